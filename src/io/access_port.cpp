@@ -16,10 +16,8 @@ const Endpoint& permitted_listen(const AccessSettings& settings) {
 
 }  // namespace
 
-AccessPort::AccessPort(const AccessSettings& settings, bool is_shared, IoCounters& counters)
-    : settings_(settings),
-      socket_(permitted_listen(settings), {.coalesce = true, .share_port = is_shared}),
-      counters_(counters) {}
+AccessPort::AccessPort(const AccessSettings& settings, const GroupOptions& options, IoCounters& counters)
+    : settings_(settings), socket_(permitted_listen(settings), options), counters_(counters) {}
 
 void AccessPort::deliver(ByteView packet) {
   if (bundle_bytes_ + packet.size() > kMaxUdpPayload) flush();

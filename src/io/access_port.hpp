@@ -1,27 +1,27 @@
-// One worker's socket on the UDP access port.
+// One worker's sockets on the UDP access port.
 #pragma once
 
 #include <memory>
 
 #include "io/io_counters.hpp"
 #include "io/settings.hpp"
-#include "io/udp_socket.hpp"
+#include "io/socket_group.hpp"
 
 namespace plantain {
 
 class AccessPort {
  public:
-  AccessPort(const AccessSettings& settings, bool is_shared, IoCounters& counters);
+  AccessPort(const AccessSettings& settings, const GroupOptions& options, IoCounters& counters);
 
-  UdpSocket& socket() { return socket_; }
-  const UdpSocket& socket() const { return socket_; }
+  SocketGroup& socket() { return socket_; }
+  const SocketGroup& socket() const { return socket_; }
 
   void deliver(ByteView packet);
   void flush();
 
  private:
   AccessSettings settings_;
-  UdpSocket socket_;
+  SocketGroup socket_;
   IoCounters& counters_;
   std::unique_ptr<std::uint8_t[]> bundle_{new std::uint8_t[kMaxUdpPayload]};
   std::size_t bundle_bytes_ = 0;

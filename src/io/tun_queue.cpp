@@ -11,9 +11,17 @@
 namespace plantain {
 namespace {
 
+// In packets. The device should hold about as many through a stall as the sockets do.
+constexpr int kStockQueueLength = 500;
+constexpr int kQueueLength = 2000;
+
 // An unprivileged router may use a device that was made for it, and then that must be up already.
 void try_to_bring_up(ifreq request) {
   const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (::ioctl(socket.get(), SIOCGIFTXQLEN, &request) == 0 && request.ifr_qlen == kStockQueueLength) {
+    request.ifr_qlen = kQueueLength;
+    ::ioctl(socket.get(), SIOCSIFTXQLEN, &request);
+  }
   if (::ioctl(socket.get(), SIOCGIFFLAGS, &request) < 0) return;
   request.ifr_flags |= IFF_UP;
   ::ioctl(socket.get(), SIOCSIFFLAGS, &request);

@@ -31,17 +31,33 @@ T get_option(int socket, int level, int name) {
   return value;
 }
 
-template <typename T>
+template <typename... Parts>
 struct alignas(cmsghdr) ControlBuffer {
-  std::array<char, CMSG_SPACE(sizeof(T))> bytes{};
+  std::array<char, (CMSG_SPACE(sizeof(Parts)) + ...)> bytes{};
 };
+
+// The stock limit overflows in one stall of a busy router, so it is passed where CAP_NET_ADMIN allows.
+void ask_for_buffer(int socket, int forced, int limited, int bytes) {
+  if (!set_option(socket, SOL_SOCKET, forced, bytes)) set_option(socket, SOL_SOCKET, limited, bytes);
+}
+
+void read_control(msghdr& header, ReceivedMessage& message) {
+  for (cmsghdr* part = CMSG_FIRSTHDR(&header); part != nullptr; part = CMSG_NXTHDR(&header, part)) {
+    if (part->cmsg_level == SOL_UDP && part->cmsg_type == UDP_GRO) {
+      message.segment_size = load<unsigned>(CMSG_DATA(part));
+    } else if (part->cmsg_level == SOL_SOCKET && part->cmsg_type == SCM_TIMESTAMPNS) {
+      const auto time = load<timespec>(CMSG_DATA(part));
+      message.arrival = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+    }
+  }
+}
 
 }  // namespace
 
 struct ReceiveBatch::Slot {
   iovec buffer;
   SocketAddress sender;
-  ControlBuffer<int> control;
+  ControlBuffer<int, timespec> control;
 };
 
 ReceiveBatch::ReceiveBatch(std::size_t messages, std::size_t message_bytes)
@@ -62,11 +78,9 @@ ReceiveBatch::~ReceiveBatch() = default;
 UdpSocket::UdpSocket(const Endpoint& local, UdpOptions options)
     : descriptor_(checked(open_socket(local.address.family), "cannot open a socket for " + to_string(local))),
       report_errors_(options.report_errors) {
-  // The stock limit overflows in one stall of a busy router, so it is passed where CAP_NET_ADMIN allows.
-  if (!set_option(descriptor(), SOL_SOCKET, SO_RCVBUFFORCE, options.buffer_bytes)) {
-    set_option(descriptor(), SOL_SOCKET, SO_RCVBUF, options.buffer_bytes);
-  }
-  set_option(descriptor(), SOL_SOCKET, SO_SNDBUF, options.buffer_bytes);
+  ask_for_buffer(descriptor(), SO_RCVBUFFORCE, SO_RCVBUF, options.buffer_bytes);
+  ask_for_buffer(descriptor(), SO_SNDBUFFORCE, SO_SNDBUF, options.buffer_bytes);
+  if (options.stamp_arrivals) set_option(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (options.coalesce) set_option(descriptor(), SOL_UDP, UDP_GRO, 1);
   if (options.share_port) set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
   if (options.report_errors) {
@@ -96,11 +110,9 @@ std::span<const ReceivedMessage> UdpSocket::receive(ReceiveBatch& batch) {
     msghdr& header = batch.headers_[i].msg_hdr;
     ReceiveBatch::Slot& slot = batch.slots_[i];
     const std::size_t size = batch.headers_[i].msg_len;
-    const cmsghdr* control = CMSG_FIRSTHDR(&header);
-    const bool coalesced = control != nullptr && control->cmsg_type == UDP_GRO;
-    batch.messages_[i] = {{static_cast<std::uint8_t*>(slot.buffer.iov_base), size},
-                          coalesced ? load<unsigned>(CMSG_DATA(control)) : size,
-                          to_endpoint(slot.sender)};
+    batch.messages_[i] = {
+        {static_cast<std::uint8_t*>(slot.buffer.iov_base), size}, size, to_endpoint(slot.sender)};
+    read_control(header, batch.messages_[i]);
     header.msg_namelen = sizeof slot.sender;
     header.msg_controllen = sizeof slot.control;
   }

@@ -3,6 +3,7 @@
 
 #include <sys/socket.h>
 
+#include <chrono>
 #include <memory>
 #include <optional>
 #include <span>
@@ -15,18 +16,22 @@
 namespace plantain {
 
 inline constexpr std::size_t kMaxUdpPayload = 65'507;
+// Room for any message, coalesced or not.
+inline constexpr std::size_t kLongestMessage = 65'536 + 64;
 
 struct UdpOptions {
   int buffer_bytes = 4 << 20;  // Asked for each way; the kernel may grant less.
   bool coalesce = false;       // UDP_GRO: one message may hold several datagrams.
   bool report_errors = false;  // ICMP errors queue for take_unreachable(), and the socket polls as EPOLLERR.
   bool share_port = false;     // SO_REUSEPORT.
+  bool stamp_arrivals = false;
 };
 
 struct ReceivedMessage {
   MutableByteView bytes;
   std::size_t segment_size = 0;  // Of each datagram in `bytes`, but the last may be shorter.
   Endpoint sender;
+  std::chrono::nanoseconds arrival{};  // With stamp_arrivals: by the kernel's wall clock.
 };
 
 // Room for the messages of one system call. Only the pages that messages reach take memory.

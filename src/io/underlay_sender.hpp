@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "io/io_counters.hpp"
-#include "io/udp_socket.hpp"
+#include "io/socket_group.hpp"
 
 namespace plantain {
 
@@ -22,7 +22,7 @@ class UnderlaySender {
   // Told when the route to a port's neighbour turns out to take only datagrams of this size.
   using SizeListener = std::function<void(PortNumber, std::size_t)>;
 
-  UnderlaySender(UdpSocket& socket, IoCounters& counters, SizeListener on_smaller_size)
+  UnderlaySender(SocketGroup& socket, IoCounters& counters, SizeListener on_smaller_size)
       : socket_(socket), counters_(counters), on_smaller_size_(std::move(on_smaller_size)) {}
 
   void send(const Burst& burst);
@@ -31,7 +31,7 @@ class UnderlaySender {
   void handle_refusal(const Burst& burst);
   void send_singly(const Burst& burst);
 
-  UdpSocket& socket_;
+  SocketGroup& socket_;
   IoCounters& counters_;
   SizeListener on_smaller_size_;
   std::array<std::uint8_t, kPortSlots> bursts_to_send_singly_{};

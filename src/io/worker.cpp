@@ -1,6 +1,5 @@
 #include "io/worker.hpp"
 
-#include <linux/filter.h>
 #include <poll.h>
 #include <sys/prctl.h>
 
@@ -15,7 +14,6 @@ namespace {
 // Four coalesced messages stay in the second-level cache until they are forwarded.
 constexpr std::size_t kCoalescedBatch = 4;
 constexpr std::size_t kPlainBatch = 32;
-constexpr std::size_t kMessageBytes = 65'536 + 64;
 // While queues stay full, bundles are sent after this much has been read, full or not.
 constexpr std::size_t kLongestRound = 2 << 20;
 // With Batching::kPoll, a worker goes to sleep this long after its last packet.
@@ -25,20 +23,11 @@ constexpr int kFullRound = 512 << 10;
 constexpr std::size_t kMessageOverhead = 512;
 constexpr int kWorkerNice = 5;
 
-// Has the kernel give each datagram to the worker that holds its lane's replay window.
-void steer_by_lane(const UdpSocket& socket, unsigned workers) {
-  std::array<sock_filter, 4> code{{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(DatagramHeader, kind)),
-                                   BPF_STMT(BPF_ALU | BPF_SUB | BPF_K, raw(DatagramKind::kData)),
-                                   BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, workers),
-                                   BPF_STMT(BPF_RET | BPF_A, 0)}};
-  const sock_fprog program{code.size(), code.data()};
-  checked(::setsockopt(socket.descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
-          "cannot share the data port between workers");
-}
-
 // A receiver coalesces datagrams by their ports, and would mix two lanes that shared a source port.
-std::optional<UdpSocket> source_port_for(unsigned worker, const Endpoint& listen) {
-  return worker == 0 ? std::nullopt : std::optional(UdpSocket({listen.address, 0}));
+std::optional<SocketGroup> source_port_for(unsigned worker, const DataPlaneSettings& settings) {
+  if (worker == 0) return std::nullopt;
+  return std::make_optional<SocketGroup>(Endpoint{settings.listen.address, 0},
+                                         GroupOptions{settings.socket_buffer_bytes});
 }
 
 }  // namespace
@@ -50,19 +39,19 @@ Worker::Worker(const DataPlaneSettings& settings, unsigned index, Mailbox<ProbeA
                   .observe = !settings.lab.trace_dir.empty(),
                   .legacy_trail_rule = settings.lab.legacy_trail_rule},
                  *this),
-      batch_(settings.udp_gro ? kCoalescedBatch : kPlainBatch, kMessageBytes),
-      socket_(endpoint_of(settings.listen, Channel::kData), {.buffer_bytes = settings.socket_buffer_bytes,
-                                                             .coalesce = settings.udp_gro,
-                                                             .share_port = settings.workers > 1}),
-      own_source_port_(source_port_for(index, settings.listen)),
+      batch_(settings.udp_gro ? kCoalescedBatch : kPlainBatch, kLongestMessage),
+      socket_(endpoint_of(settings.listen, Channel::kData),
+              {settings.socket_buffer_bytes, settings.udp_gro, index, settings.workers, Steering::kByLane}),
+      own_source_port_(source_port_for(index, settings)),
       sender_(own_source_port_ ? *own_source_port_ : socket_, counters_,
               [this](PortNumber port, std::size_t size) { forwarder_.limit_segment_size(port, size); }),
       answers_(answers) {
-  const bool is_shared = settings.workers > 1;
-  if (is_shared) steer_by_lane(socket_, settings.workers);
   if (socket_.receive_buffer_bytes() < kSocketBufferBytes) counters_[IoEvent::kSmallSocketBuffer].add();
-  if (settings.access) access_.emplace(*settings.access, is_shared, counters_);
-  if (settings.tun) tun_.emplace(open_tun_queue(settings.tun->name, is_shared), counters_);
+  if (settings.access) {
+    access_.emplace(*settings.access,
+                    GroupOptions{settings.socket_buffer_bytes, true, index, settings.workers}, counters_);
+  }
+  if (settings.tun) tun_.emplace(open_tun_queue(settings.tun->name, settings.workers > 1), counters_);
   const DataLabSettings& lab = settings.lab;
   if (!lab.conditions_file.empty())
     emulation_.emplace(lab.conditions_file, sender_, raw(lab.router) * kLanes + index);
@@ -89,8 +78,9 @@ void Worker::run() {
   BatchPacer pacer(settings_.batching, std::min(kFullRound, socket_.receive_buffer_bytes() / 2));
   Instant poll_until{};
   Instant wake = kNever;
+  Sources ready{};
   while (!stopping_) {
-    Sources ready = wait_for_work(wake);
+    wait_for_work(wake, ready);
     round_bytes_ = 0;
     while (ready != Sources{} && round_bytes_ < kLongestRound) serve(ready);
     flush();
@@ -99,7 +89,7 @@ void Worker::run() {
     const Duration pause = ready == Sources{} ? pacer.pause(now, round_bytes_) : 0ns;
     // A delayed burst leaves now or after the pause, whichever is nearer to when it is due.
     if (emulation_) emulation_->release_due(pause / 2);
-    wake = now < poll_until ? now : emulation_ ? emulation_->next_due() : kNever;
+    wake = now < poll_until || ready != Sources{} ? now : emulation_ ? emulation_->next_due() : kNever;
     if (pause > 0ns) {
       counters_[IoEvent::kBatchWaits].add();
       std::this_thread::sleep_for(pause);
@@ -107,16 +97,15 @@ void Worker::run() {
   }
 }
 
-Worker::Sources Worker::wait_for_work(Instant due) {
+// Adds to `ready`.
+void Worker::wait_for_work(Instant due, Sources& ready) {
   std::array<pollfd, kSources> sources{{{socket_.descriptor(), POLLIN},
                                         {access_ ? access_->socket().descriptor() : -1, POLLIN},
                                         {tun_ ? tun_->descriptor() : -1, POLLIN},
                                         {probes_.descriptor(), POLLIN}}};
   const timespec timeout = due == kNever ? timespec{} : timeout_until(due, Instant::clock::now());
   ::ppoll(sources.data(), sources.size(), due == kNever ? nullptr : &timeout, nullptr);
-  Sources ready;
-  for (std::size_t source = 0; source < ready.size(); ++source) ready[source] = sources[source].revents != 0;
-  return ready;
+  for (std::size_t source = 0; source < ready.size(); ++source) ready[source] |= sources[source].revents != 0;
 }
 
 // Reads each ready source once, and clears those that are now empty.
@@ -132,29 +121,30 @@ void Worker::serve(Sources& ready) {
 }
 
 // The table is taken after the read, so it is at least as new as any session that the datagrams name.
-std::span<const ReceivedMessage> Worker::receive(UdpSocket& socket) {
-  const std::span<const ReceivedMessage> messages = socket.receive(batch_);
-  for (const ReceivedMessage& message : messages) round_bytes_ += message.bytes.size() + kMessageOverhead;
+Received Worker::receive(SocketGroup& socket) {
+  const Received received = socket.receive(batch_);
+  for (const ReceivedMessage& message : received.messages)
+    round_bytes_ += message.bytes.size() + kMessageOverhead;
   install_newest_table();
-  return messages;
+  return received;
 }
 
 bool Worker::read_links() {
-  const std::span<const ReceivedMessage> messages = receive(socket_);
-  for (const ReceivedMessage& message : messages) {
+  const Received received = receive(socket_);
+  for (const ReceivedMessage& message : received.messages) {
     for_each_segment(message.bytes, message.segment_size,
                      [&](ByteView datagram) { forwarder_.receive(datagram); });
   }
-  return messages.size() == batch_.capacity();
+  return received.has_more;
 }
 
 bool Worker::read_access() {
-  const std::span<const ReceivedMessage> messages = receive(access_->socket());
-  for (const ReceivedMessage& message : messages) {
+  const Received received = receive(access_->socket());
+  for (const ReceivedMessage& message : received.messages) {
     for_each_segment(message.bytes, message.segment_size,
                      [&](MutableByteView datagram) { forwarder_.inject(datagram); });
   }
-  return messages.size() == batch_.capacity();
+  return received.has_more;
 }
 
 bool Worker::read_tun() {

@@ -34,9 +34,9 @@ class Worker final : ForwarderShell {
   using Sources = std::array<bool, kSources>;
 
   void run();
-  Sources wait_for_work(Instant due);
+  void wait_for_work(Instant due, Sources& ready);
   void serve(Sources& ready);
-  std::span<const ReceivedMessage> receive(UdpSocket& socket);
+  Received receive(SocketGroup& socket);
   bool read_links();
   bool read_access();
   bool read_tun();
@@ -53,8 +53,8 @@ class Worker final : ForwarderShell {
   Forwarder forwarder_;
   ReceiveBatch batch_;
   std::size_t round_bytes_ = 0;  // Read since the last flush.
-  UdpSocket socket_;
-  std::optional<UdpSocket> own_source_port_;
+  SocketGroup socket_;
+  std::optional<SocketGroup> own_source_port_;
   UnderlaySender sender_;
   std::optional<AccessPort> access_;
   std::optional<TunQueue> tun_;

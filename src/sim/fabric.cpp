@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/socket_count.hpp"
 #include "sim/draws.hpp"
 
 namespace plantain::sim {
@@ -18,8 +19,9 @@ Fabric::Fabric(const Topology& topology, const NetworkState& state, const Hosts&
       hosts_(hosts),
       random_(random),
       agenda_(2 * topology.routers().size()) {
-  const Socket control(hosts.control_socket_bytes);
-  const Socket data(hosts.data_socket_bytes);
+  const Socket control(hosts.socket_bytes);
+  // Linux allows twice what it grants, for its bookkeeping.
+  const Socket data(hosts.socket_bytes, socket_count_for(hosts.socket_bytes / 2));
   for (RouterIndex router = 0; router < topology.routers().size(); ++router) {
     machines_.push_back({.sockets = {control, control, data}, .customers = data});
     for (const LinkIndex link : topology.links_of(router)) {

@@ -11,7 +11,7 @@ constexpr std::size_t kStockSocketBytes = 425'984;
 
 Hosts draw_rough_hosts(const Scenario& scenario) {
   Random random = random_for(scenario.seed, Stage::kHosts);
-  Hosts hosts{
+  return {
       .control_wake = any_scale_between(random, 10us, 3ms),
       .data_wake = any_scale_between(random, 5us, 1ms),
       .compute = any_scale_between(random, 10us, 4ms),
@@ -21,12 +21,10 @@ Hosts draw_rough_hosts(const Scenario& scenario) {
       .hang_share = one_of(random, {0.0, 0.1, 0.3}),
       .late_job_share = one_of(random, {0.0, 0.02}),
       .replay_share = one_of(random, {0.0, 0.002, 0.02}),
-      .control_socket_bytes = one_of(random, {kStockSocketBytes, Hosts{}.control_socket_bytes}),
+      .socket_bytes = one_of(random, {kStockSocketBytes, Hosts{}.socket_bytes}),
       .icmp = random.chance(0.5),
       .roll_keys = random.chance(0.2),
   };
-  hosts.data_socket_bytes = hosts.control_socket_bytes;
-  return hosts;
 }
 
 }  // namespace plantain::sim

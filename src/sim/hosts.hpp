@@ -20,8 +20,7 @@ struct Hosts {
   double hang_share = 0;   // Of events: some router's control thread hangs while its forwarding goes on.
   double late_job_share = 0;
   double replay_share = 0;  // Of datagrams: the underlay delivers a second copy up to seconds later.
-  std::size_t control_socket_bytes = std::size_t{4} << 20;
-  std::size_t data_socket_bytes = std::size_t{4} << 20;
+  std::size_t socket_bytes = std::size_t{4} << 20;  // Of each socket, bookkeeping included.
   bool icmp = true;  // Whether a datagram to a stopped router brings back an error.
   bool roll_keys = false;
 };

@@ -1,6 +1,10 @@
 #include "sim/socket.hpp"
 
 #include <algorithm>
+#include <array>
+
+#include "emulation/random.hpp"
+#include "io/socket_count.hpp"
 
 namespace plantain::sim {
 namespace {
@@ -17,8 +21,10 @@ void Socket::expect(Datagram datagram) {
 }
 
 void Socket::read(Instant now, std::vector<Datagram>& batch) {
-  std::size_t used = 0;
+  std::array<std::size_t, kMostSockets> filled{};
   for (; next_arrival() <= now; ++head_) {
+    // Hashed, so that dealing takes nothing from the run's other draws.
+    std::size_t& used = filled[scramble(next_arrival().time_since_epoch().count() + head_) % buffers_];
     if (used >= buffer_bytes_) {
       ++overflows_;
       continue;

@@ -19,7 +19,9 @@ struct Datagram {
 // so what a full buffer would have dropped can be worked out at the read, and an arrival costs no event.
 class Socket {
  public:
-  explicit Socket(std::size_t buffer_bytes) : buffer_bytes_(buffer_bytes) {}
+  // With several `buffers` it is a SocketGroup: each datagram is dealt to one of them at random.
+  explicit Socket(std::size_t buffer_bytes, std::size_t buffers = 1)
+      : buffer_bytes_(buffer_bytes), buffers_(buffers) {}
 
   void expect(Datagram datagram);
   Instant next_arrival() const { return head_ < queue_.size() ? queue_[head_].arrival : kNever; }
@@ -32,6 +34,7 @@ class Socket {
 
  private:
   std::size_t buffer_bytes_;
+  std::size_t buffers_;
   std::vector<Datagram> queue_;  // From `head_` on, in order of arrival.
   std::size_t head_ = 0;
   std::uint64_t overflows_ = 0;

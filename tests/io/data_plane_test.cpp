@@ -4,12 +4,14 @@
 #include <net/if.h>
 #include <sys/ioctl.h>
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <thread>
 
 #include "emulation/conditions_file.hpp"
 #include "io/loopback.hpp"
+#include "io/socket_group.hpp"
 #include "support/scratch_folder.hpp"
 #include "support/static_network.hpp"
 #include "wire/datagram.hpp"
@@ -50,6 +52,13 @@ struct Line {
     }
     customer.send(access[1], bundle);
     EXPECT_TRUE(receive_packets(customer, expected.size()) == expected);
+  }
+
+  // A plain socket would itself overflow where the tests run under the stock limit.
+  SocketGroup take_over_customer() {
+    const Endpoint address = customer.local_endpoint();
+    customer = UdpSocket(any_loopback_port());
+    return SocketGroup(address, {.buffer_bytes = kStockLimit});
   }
 
   std::string underlay = "127.0.0.1";
@@ -109,10 +118,75 @@ TEST_F(ThreeDataPlanes, JunkAfterAPacketIsCountedAndCostsNothingElse) {
 }
 
 TEST_F(ThreeDataPlanes, TheStockSocketBufferLimitIsCountedAndStillCarriesFullBursts) {
-  start({.socket_buffer_bytes = 212'992}, true);
+  start({.socket_buffer_bytes = kStockLimit}, true);
   for (int burst = 0; burst < 20; ++burst) expect_a_bundle_to_cross();
   EXPECT_EQ(planes[2]->counters().io(IoEvent::kSmallSocketBuffer), 1);
   EXPECT_EQ(planes[2]->local_drops(), 0);
+}
+
+// While it lives the thread does not run, as if its host had stalled it.
+class Stall {
+ public:
+  explicit Stall(pid_t thread) {
+    std::signal(SIGUSR1, [](int) {
+      for (is_stalled = true; is_stalled;) ::poll(nullptr, 0, 1);
+    });
+    ::tgkill(::getpid(), thread, SIGUSR1);
+    while (!is_stalled) std::this_thread::yield();
+  }
+  ~Stall() { is_stalled = false; }
+
+ private:
+  static inline std::atomic<bool> is_stalled = false;
+};
+
+// Of a line that has just forwarded, by router from 0.
+std::vector<pid_t> worker_threads() {
+  std::vector<pid_t> threads;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    std::ifstream(task.path() / "comm") >> name;
+    if (name == "data") threads.push_back(std::stoi(task.path().filename()));
+  }
+  return threads;
+}
+
+// The router that stalls, and whether datagrams are coalesced.
+struct StockHost : testing::TestWithParam<std::tuple<int, bool>>, Line {};
+INSTANTIATE_TEST_SUITE_P(IngressAndTransit, StockHost,
+                         testing::Combine(testing::Values(1, 2), testing::Bool()));
+
+// One stock socket holds under 200 of these packets.
+TEST_P(StockHost, AStalledRouterLosesNothingAndKeepsTheOrder) {
+  const auto [stalled, udp_gro] = GetParam();
+  start({.socket_buffer_bytes = kStockLimit, .udp_gro = udp_gro}, true);
+  await_arrival_stamps();
+  expect_a_bundle_to_cross();
+  SocketGroup sink = take_over_customer();
+  std::vector<Bytes> expected;
+  {
+    const Stall stall(worker_threads().at(stalled - 1));
+    UdpSocket source(any_loopback_port());
+    for (std::uint32_t i = 0; i < 400; ++i) {
+      const Bytes packet = ip_packet(flow_between(1, 3), 1400, i);
+      source.send(access[1], packet);
+      expected.push_back(one_hop_later(packet));
+      while (stalled > 1 && planes[1]->counters().forwarding.packets(PacketTotal::kAdmitted) <= 40 + i)
+        std::this_thread::yield();
+    }
+  }
+  std::vector<Bytes> arrived;
+  ReceiveBatch batch(4, kLongestMessage);
+  for (Received got;
+       arrived.size() < expected.size() && (got.has_more || becomes_readable(sink.descriptor()));) {
+    got = sink.receive(batch);
+    for (const ReceivedMessage& message : got.messages) {
+      for_each_ip_packet(ByteView(message.bytes),
+                         [&](ByteView packet) { arrived.emplace_back(packet.begin(), packet.end()); });
+    }
+  }
+  EXPECT_EQ(arrived.size(), expected.size());
+  EXPECT_TRUE(arrived == expected);
 }
 
 // Moves this thread, and those that it starts, to a new network whose loopback has this MTU.

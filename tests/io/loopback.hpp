@@ -10,6 +10,10 @@
 
 namespace plantain {
 
+// Asking for this much gets the buffer that a router without privileges gets under net.core.rmem_max's usual
+// value.
+inline constexpr int kStockLimit = 212'992;
+
 inline Endpoint any_loopback_port() { return {ip("127.0.0.1"), 0}; }
 inline Endpoint free_loopback_port() { return UdpSocket(any_loopback_port()).local_endpoint(); }
 
@@ -17,6 +21,18 @@ inline Endpoint free_loopback_port() { return UdpSocket(any_loopback_port()).loc
 inline bool becomes_readable(int descriptor) {
   pollfd wanted{descriptor, POLLIN};
   return ::poll(&wanted, 1, 10'000) == 1;
+}
+
+// The kernel starts to stamp arrivals a moment after a host's first socket asks, and until then stamps reads.
+inline void await_arrival_stamps() {
+  UdpSocket socket(any_loopback_port(), {.stamp_arrivals = true});
+  ReceiveBatch batch(1, 1);
+  for (;;) {
+    socket.send(socket.local_endpoint(), Bytes{1});
+    ASSERT_TRUE(becomes_readable(socket.descriptor()));
+    const auto before_read = std::chrono::system_clock::now().time_since_epoch();
+    if (socket.receive(batch).front().arrival < before_read) return;
+  }
 }
 
 // Passes each message that arrives to `take`, until `done()`.

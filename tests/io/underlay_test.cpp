@@ -9,7 +9,7 @@ namespace plantain {
 namespace {
 
 TEST(UnderlaySender, ASegmentedSendThatStartsToFailIsRepeatedSinglyAndLaterTriedAgain) {
-  UdpSocket socket(any_loopback_port());
+  SocketGroup socket(any_loopback_port());
   UdpSocket neighbor(any_loopback_port());
   IoCounters counters;
   UnderlaySender sender(socket, counters,

@@ -51,6 +51,15 @@ TEST(Socket, DropsTheNewestWhileNobodyReads) {
   EXPECT_EQ(read_marks(socket, 5ms), (std::vector{5}));
 }
 
+TEST(Socket, AGroupHoldsAsMuchAsItsBuffersAndNoMore) {
+  Socket socket(10 * 768, 4);
+  for (int i = 0; i < 200; ++i) socket.expect({Instant(i * 1us), PortNumber{1}, {}});
+  std::vector<Datagram> batch;
+  socket.read(Instant(1s), batch);
+  EXPECT_EQ(batch.size(), 40);
+  EXPECT_EQ(socket.overflows(), 160);
+}
+
 TEST(Socket, ACutLosesOnlyWhatItsOwnFibreStillCarries) {
   Socket socket(1 << 20);
   socket.expect({at(1ms), PortNumber{1}, {1}});

@@ -1,0 +1,43 @@
+// One worker's share of a UDP port: one socket, or several where the host grants each only a small
+// buffer. The kernel then deals arrivals among them at random, so that even one sender can fill them all
+// while the worker is stalled, and they are read back in order. Any thread may call drops().
+#pragma once
+
+#include "io/arrival_merger.hpp"
+
+namespace plantain {
+
+// What decides which worker gets a datagram.
+enum class Steering : std::uint8_t { kByLane, kBySender };
+
+struct GroupOptions {
+  int buffer_bytes = UdpOptions{}.buffer_bytes;
+  bool coalesce = false;
+  unsigned worker = 0;  // The groups of one port must be made in this order.
+  unsigned workers = 1;
+  Steering steering = Steering::kBySender;
+};
+
+class SocketGroup {
+ public:
+  // Throws std::system_error, naming the address. Port 0 takes any free one.
+  explicit SocketGroup(Endpoint local, const GroupOptions& options = {});
+
+  int descriptor() const { return merger_ ? merger_->descriptor() : sockets_.front().descriptor(); }
+  Endpoint local_endpoint() const { return sockets_.front().local_endpoint(); }
+
+  // The messages may lie in `batch`.
+  Received receive(ReceiveBatch& batch);
+  // As UdpSocket::send(). When one socket's buffer is full, the next takes over.
+  int send(const Endpoint& to, ByteView bytes, std::size_t segment_size = 0);
+
+  std::uint64_t drops() const;
+  int receive_buffer_bytes() const;  // Of all together.
+
+ private:
+  std::vector<UdpSocket> sockets_;
+  std::optional<ArrivalMerger> merger_;
+  std::size_t sending_ = 0;
+};
+
+}  // namespace plantain
