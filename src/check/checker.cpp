@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "check/false_alarms.hpp"
 #include "check/packet_pass.hpp"
@@ -42,12 +43,10 @@ Report outline(const Evidence& evidence) {
 }
 
 void add_host_figures(const Run& run, Report& report) {
-  Duration control_cpu{};
   for (const HostRun& host : run.hosts) {
     report.hosts = std::max(report.hosts, host.host + 1);
     if (!host.figures) continue;
     const HostFigures& figures = *host.figures;
-    control_cpu += figures.control_cpu;
     report.router_pss_mb_max = std::max(report.router_pss_mb_max, figures.router_pss_mb_max);
     report.packets.damaged += figures.damaged_packets;
     for (const auto& [key, value] : figures.more) {
@@ -59,8 +58,22 @@ void add_host_figures(const Run& run, Report& report) {
                                                       : fmt::format("host {}: {}", host.host, problem));
     }
   }
-  if (!report.events.empty())
-    report.control_cpu_ms_per_change = control_cpu / 1.0ms / std::ssize(report.events);
+}
+
+CpuPerChange cpu_per_change(const Run& run, std::size_t changes) {
+  if (changes == 0) return {.why_unknown = "nothing changed"};
+  const auto each_ms = [&](Duration total) { return to_seconds(total) * 1e3 / static_cast<double>(changes); };
+  double ms = 0;
+  double doubt_ms = 0;
+  for (const HostRun& host : run.hosts) {
+    if (!host.figures) continue;
+    const std::optional<ControlCpu>& used = host.figures->control_cpu;
+    if (!used) return {.why_unknown = "no quiet time was measured to compare with"};
+    ms += each_ms(used->above_quiet);
+    doubt_ms = std::hypot(doubt_ms, each_ms(used->doubt));
+  }
+  if (ms <= doubt_ms) return {.why_unknown = "too small to tell from the varying cost of beats"};
+  return {ms, doubt_ms};
 }
 
 // Records may be missing only where a fault is known to have destroyed them.
@@ -106,6 +119,7 @@ Report check(const Run& run, const CheckOptions& options) {
   const Evidence evidence(run, options);
   Report report = outline(evidence);
   add_host_figures(run, report);
+  report.control_cpu = cpu_per_change(run, report.events.size());
   look_for_missing_records(evidence, report);
   note_clock_errors(evidence, report);
   judge_packets(evidence, report);

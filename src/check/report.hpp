@@ -99,6 +99,12 @@ struct PairPaths {
   std::vector<UsedPath> paths;
 };
 
+struct CpuPerChange {
+  double ms = 0;
+  double doubt_ms = 0;
+  std::string why_unknown;  // Empty if it is known.
+};
+
 struct Report {
   std::size_t routers = 0;
   std::size_t upgraded = 0;
@@ -126,7 +132,7 @@ struct Report {
   std::vector<std::string> false_alarms;  // Some of both.
   double flows_moved_per_change = 0;      // Shares of the watched flows.
   double untouched_flows_moved_per_change = 0;
-  double control_cpu_ms_per_change = 0;
+  CpuPerChange control_cpu;
   double router_pss_mb_max = 0;
   double path_id_bytes_mean = 0;
   std::map<std::string, double> more;

@@ -72,6 +72,11 @@ Json reasons_json(const ReasonCounts& counts) {
   return reasons;
 }
 
+Json control_cpu_json(const CpuPerChange& cpu) {
+  if (!cpu.why_unknown.empty()) return {{"control_cpu_unknown", cpu.why_unknown}};
+  return {{"control_cpu_ms_per_change", rounded(cpu.ms)}, {"control_cpu_doubt_ms", rounded(cpu.doubt_ms)}};
+}
+
 Json event_json(const Topology& topology, const EventOutcome& event) {
   Json json = {{"at", seconds(event.at)},
                {"do", to_string(event.kind)},
@@ -138,9 +143,10 @@ Json report_document(const Report& report, const Topology& topology) {
                {"untouched_flows_moved_per_change", rounded(report.untouched_flows_moved_per_change)},
                {"false_link_downs", report.false_link_downs},
                {"false_cost_outs", report.false_cost_outs},
-               {"control_cpu_ms_per_change", rounded(report.control_cpu_ms_per_change)},
+               {"control_cpu_ms_per_change", nullptr},
                {"router_pss_mb_max", rounded(report.router_pss_mb_max)},
                {"path_id_bytes_mean", rounded(report.path_id_bytes_mean)}};
+  json.update(control_cpu_json(report.control_cpu));
   for (const auto& [key, value] : report.more) json.emplace(key, rounded(value));
   json["drops"] = reasons_json(report.drops);
   json["downgrades"] = reasons_json(report.downgrades);

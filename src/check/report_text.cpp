@@ -67,9 +67,12 @@ std::string figures_text(const Report& report) {
   text += fmt::format("Healthy links withdrawn: {}, costed out: {}\n", report.false_link_downs,
                       report.false_cost_outs);
   if (report.router_pss_mb_max > 0) {
+    const CpuPerChange& cpu = report.control_cpu;
     text += fmt::format(
-        "Control CPU per change: {:.0f} ms; largest router: {:.1f} MiB; mean path ID: {:.1f} bytes\n",
-        report.control_cpu_ms_per_change, report.router_pss_mb_max, report.path_id_bytes_mean);
+        "Control CPU per change: {}; largest router: {:.1f} MiB; mean path ID: {:.1f} bytes\n",
+        cpu.why_unknown.empty() ? fmt::format("{:.0f} ms, give or take {:.0f}", cpu.ms, cpu.doubt_ms)
+                                : fmt::format("unknown ({})", cpu.why_unknown),
+        report.router_pss_mb_max, report.path_id_bytes_mean);
   }
   return text;
 }

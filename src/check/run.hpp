@@ -10,9 +10,16 @@
 
 namespace plantain {
 
+// CPU for flooding, routes and paths between time 0 and the end.
+struct ControlCpu {
+  Duration above_quiet{};  // Beyond what the same time would have taken with no change. Noise can make it
+                           // negative.
+  Duration doubt{};        // Two standard errors of that, from how the quiet rate varied.
+};
+
 // What one host's lab measured by itself. The report adds these up, or takes the largest of a "max".
 struct HostFigures {
-  Duration control_cpu{};  // For flooding, routes and paths between time 0 and the end, without idle cost.
+  std::optional<ControlCpu> control_cpu;  // None if the host's routers were never quiet.
   double router_pss_mb_max = 0;
   std::uint64_t damaged_packets = 0;  // They reached a sink, but not as they were sent.
   // Further figures, by the key that they get in the report. Keys that end in "_max" are not added up.

@@ -47,14 +47,20 @@ std::string scenario_digest_in(const fs::path& folder) {
   });
 }
 
+std::optional<ControlCpu> control_cpu_from(const json& figures) {
+  if (!figures.contains("control_cpu_ns")) return std::nullopt;
+  return ControlCpu{Duration(figures["control_cpu_ns"].get<std::int64_t>()),
+                    Duration(figures.value("control_cpu_doubt_ns", std::int64_t{0}))};
+}
+
 HostRun host_from(const json& saved) {
   HostRun host{saved.at("host"), saved.at("routers"),
                Instant(Duration(saved.at("zero_ns").get<std::int64_t>())),
                Duration(saved.at("joined_ns").get<std::int64_t>())};
   if (!saved.contains("figures")) return host;
   const json& figures = saved["figures"];
-  host.figures = {Duration(figures.at("control_cpu_ns").get<std::int64_t>()), figures.at("router_pss_mb_max"),
-                  figures.at("damaged_packets"), figures.at("more"), figures.at("problems")};
+  host.figures = {control_cpu_from(figures), figures.at("router_pss_mb_max"), figures.at("damaged_packets"),
+                  figures.at("more"), figures.at("problems")};
   return host;
 }
 
@@ -157,11 +163,14 @@ void save_host_run(const fs::path& folder, const HostRun& host) {
                 {"zero_ns", host.zero.time_since_epoch() / 1ns},
                 {"joined_ns", host.joined / 1ns}};
   if (const auto& figures = host.figures) {
-    saved["figures"] = {{"control_cpu_ns", figures->control_cpu / 1ns},
-                        {"router_pss_mb_max", figures->router_pss_mb_max},
+    saved["figures"] = {{"router_pss_mb_max", figures->router_pss_mb_max},
                         {"damaged_packets", figures->damaged_packets},
                         {"more", figures->more},
                         {"problems", figures->problems}};
+    if (const auto& cpu = figures->control_cpu) {
+      saved["figures"].update(
+          {{"control_cpu_ns", cpu->above_quiet / 1ns}, {"control_cpu_doubt_ns", cpu->doubt / 1ns}});
+    }
   }
   write_text_file(folder / kHostFile, saved.dump(-1, ' ', false, json::error_handler_t::replace) + '\n');
 }

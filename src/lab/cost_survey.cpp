@@ -2,46 +2,83 @@
 
 #include <algorithm>
 
+#include "lab/interruption.hpp"
+
 namespace plantain {
 namespace {
 
-// The last change has been paid for after this long.
-constexpr Duration kAftermath = 5s;
-// A reading takes time, and should be over before the first change.
+// Paths are reviewed a second after the last change, and beats take as long to follow new traffic.
+constexpr Duration kAftermath = 1500ms;
+// A reading takes time, and should be over before the next change.
 constexpr Duration kReadingTime = 300ms;
-constexpr double kShortestBaselineSeconds = 1;
+constexpr Duration kShortestLull = 900ms;
+// Readings cost the routers CPU too, so they are few.
+constexpr Duration kSlice = 1s;
+constexpr std::int64_t kFewestSlices = 3;
+constexpr std::int64_t kMostSlices = 6;
+
+struct Reading {
+  Duration at;
+  bool ends_slice_of_lull = false;
+  std::optional<RouterIndex> only;  // A router whose counters are about to die with it.
+};
+
+void add_lull(std::vector<Reading>& readings, Duration from, Duration to) {
+  if (to - from < kShortestLull) return;
+  const std::int64_t slices = std::clamp((to - from) / kSlice, kFewestSlices, kMostSlices);
+  for (std::int64_t end = 0; end <= slices; ++end)
+    readings.push_back({from + (to - from) * end / slices, end > 0});
+}
+
+std::vector<Reading> plan_readings(const Scenario& scenario) {
+  std::vector<Reading> readings{{}};
+  Duration last_change{};
+  bool is_overloaded = false;
+  for (const Event& event : scenario.events) {
+    if (!is_overloaded) add_lull(readings, last_change + kAftermath, event.at - kReadingTime);
+    last_change = event.at;
+    if (event.kind == EventKind::kOverload) is_overloaded = event.factor != 1;
+    if (event.kind == EventKind::kCrash || event.kind == EventKind::kStop ||
+        event.kind == EventKind::kRestart)
+      readings.push_back({.at = std::max(event.at - kReadingTime, Duration{}), .only = event.router});
+  }
+  if (!is_overloaded) add_lull(readings, last_change + kAftermath, scenario.duration);
+  if (readings.back().at < scenario.duration) readings.push_back({scenario.duration});
+  return readings;
+}
 
 }  // namespace
 
 CostSurvey::CostSurvey(const Scenario& scenario, const Fleet& fleet, Instant zero, Usage idle)
     : idle_(idle),
-      spans_(std::async(std::launch::async, [&, zero] { return measure(scenario, fleet, zero); })) {}
+      slices_(std::async(std::launch::async, [&, zero] { return measure(scenario, fleet, zero); })) {}
 
 CostSurvey::~CostSurvey() { cancel_.set_value(); }
 
-CostSurvey::Spans CostSurvey::measure(const Scenario& scenario, const Fleet& fleet, Instant zero) {
+std::vector<UsageSlice> CostSurvey::measure(const Scenario& scenario, const Fleet& fleet, Instant zero) {
   UsageMeter meter(fleet);
   const std::future<void> cancelled = cancel_.get_future();
-  const auto read_at = [&](Duration time) {
-    const Instant when = zero + std::clamp(time, Duration{}, scenario.duration);
-    return cancelled.wait_until(when) == std::future_status::timeout ? meter.read() : Usage{};
-  };
-  const Usage first = read_at({});
-  if (scenario.events.empty()) return {.quiet = read_at(scenario.duration) - first};
-  const Usage before = read_at(scenario.events.front().at - kReadingTime);
-  const Usage after = read_at(scenario.events.back().at + kAftermath);
-  Usage quiet = read_at(scenario.duration) - after;
-  quiet += before - first;
-  return {after - before, quiet};
+  std::vector<UsageSlice> slices;
+  std::optional<Usage> last;
+  for (const Reading& reading : plan_readings(scenario)) {
+    if (cancelled.wait_until(zero + reading.at) != std::future_status::timeout) break;
+    if (reading.only) {
+      meter.note(*reading.only);
+      continue;
+    }
+    // A host that joins late, or stands still, would take its overdue readings all at once.
+    const bool is_on_time = now() < zero + reading.at + kReadingTime;
+    const Usage total = meter.read();
+    if (last) slices.push_back({total - *last, reading.ends_slice_of_lull && is_on_time});
+    last = total;
+  }
+  return slices;
 }
 
-// Beats cost more on a busy machine than on an idle one, so the baseline is taken under the same traffic.
+// Beats cost more on a busy machine than on an idle one, so only quiet time under traffic is a baseline.
 void CostSurvey::add_figures(HostFigures& figures, std::size_t link_ends) {
-  const auto [changing, quiet] = spans_.get();
-  const Usage& baseline =
-      seconds_of(quiet) >= kShortestBaselineSeconds || seconds_of(idle_) == 0 ? quiet : idle_;
-  const double steady = baseline.control_seconds / seconds_of(baseline) * seconds_of(changing);
-  figures.control_cpu = from_seconds(std::max(0.0, changing.control_seconds - steady));
+  const auto [changing, quiet, cpu] = change_cost(slices_.get());
+  figures.control_cpu = cpu;
 
   const auto add_rate = [&](const char* key, double amount, const Usage& span) {
     if (seconds_of(span) > 0) figures.more.emplace_back(key, amount / seconds_of(span));
@@ -52,10 +89,10 @@ void CostSurvey::add_figures(HostFigures& figures, std::size_t link_ends) {
   figures.more.emplace_back("socket_overflows", whole.overflows);
   add_rate("idle_cores", idle_.process_seconds, idle_);
   add_rate("router_cores", whole.process_seconds, whole);
-  add_rate("control_cores_quiet", baseline.control_seconds, baseline);
+  add_rate("control_cores_quiet", quiet.control_seconds, quiet);
   add_rate("control_cores_changing", changing.control_seconds, changing);
   add_rate("control_bytes_per_s", changing.control_bytes, changing);
-  add_rate("control_bytes_per_port_s_quiet_max", baseline.control_bytes / ends, baseline);
+  add_rate("control_bytes_per_port_s_quiet_max", quiet.control_bytes / ends, quiet);
   add_rate("control_bytes_per_port_s_changing_max", changing.control_bytes / ends, changing);
 }
 

@@ -3,8 +3,7 @@
 
 #include <future>
 
-#include "check/run.hpp"
-#include "lab/usage_meter.hpp"
+#include "lab/change_cost.hpp"
 
 namespace plantain {
 
@@ -18,15 +17,11 @@ class CostSurvey {
   void add_figures(HostFigures& figures, std::size_t link_ends);
 
  private:
-  struct Spans {
-    Usage changing;
-    Usage quiet;
-  };
-  Spans measure(const Scenario& scenario, const Fleet& fleet, Instant zero);
+  std::vector<UsageSlice> measure(const Scenario& scenario, const Fleet& fleet, Instant zero);
 
   Usage idle_;
   std::promise<void> cancel_;
-  std::future<Spans> spans_;
+  std::future<std::vector<UsageSlice>> slices_;
 };
 
 }  // namespace plantain

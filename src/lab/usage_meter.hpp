@@ -11,7 +11,9 @@ namespace plantain {
 struct Usage {
   Instant time{};
   double control_seconds = 0;  // CPU for link state, routes and paths.
+  double planner_seconds = 0;  // The part of that which went to searches.
   double process_seconds = 0;
+  double adverts_stored = 0;
   double control_bytes = 0;
   double overflows = 0;  // Messages that a data socket or an access port had no room for.
 
@@ -27,8 +29,12 @@ class UsageMeter {
   explicit UsageMeter(const Fleet& fleet) : fleet_(fleet) {}
 
   Usage read();
+  // Asks one router, if it runs here, so that later readings include what it has used until now.
+  void note(RouterIndex router);
 
  private:
+  void ask(const RunningRouter& router);
+
   const Fleet& fleet_;
   std::map<pid_t, Usage> by_process_;
 };

@@ -45,7 +45,7 @@ function drawFigures(report) {
     ["Last change to all watched pairs spreading", ms(report.until_spreading_ms)],
     ["Flows that moved, per change", percent(report.flows_moved_per_change, 2)],
     ["Healthy links withdrawn, and costed out", `${count(report.false_link_downs)}, ${count(report.false_cost_outs)}`],
-    ["Control CPU per change, whole network", ms(report.control_cpu_ms_per_change || null)],
+    ["Control CPU per change, whole network", ms(report.control_cpu_ms_per_change)],
     ["Largest router's memory", report.router_pss_mb_max ? `${report.router_pss_mb_max.toFixed(1)} MiB` : "not measured"],
     ["Mean path ID", `${report.path_id_bytes_mean.toFixed(1)} bytes`],
   ];
