@@ -2,7 +2,7 @@
 #include "check/run_folder.hpp"
 #include "cli/command.hpp"
 #include "cli/report_options.hpp"
-#include "lab/placement.hpp"
+#include "lab/host_assignment.hpp"
 
 namespace plantain {
 namespace {
@@ -18,8 +18,9 @@ ExitCode check_folders(const Arguments& arguments) {
   SavedRun saved({arguments.folders.begin(), arguments.folders.end()});
   const Topology& topology = saved.run().scenario.topology;
   if (!arguments.faults.empty()) {
-    saved.run().outside_events = load_outside_faults(
-        arguments.faults, topology, [&](std::size_t hosts) { return assign_hosts(topology, hosts); });
+    saved.run().outside_events = load_outside_faults(arguments.faults, topology, [&](std::size_t hosts) {
+      return load_assignment(arguments.folders, topology, hosts);
+    });
   }
   return arguments.report.conclude(saved.run());
 }

@@ -2,11 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <bit>
 #include <set>
 
 #include "check/run_folder.hpp"
 #include "lab/cold_start.hpp"
 #include "lab/cost_survey.hpp"
+#include "lab/host_load.hpp"
 #include "lab/traffic_crew.hpp"
 
 namespace plantain {
@@ -56,13 +58,15 @@ class HostSession {
       : scenario_(scenario),
         options_(options),
         record_{.host = options.shared ? options.shared->own_index : 0},
-        placement_(scenario.topology, options.shared ? options.shared->hosts : std::vector<Endpoint>{},
-                   record_.host),
+        placement_(scenario, options.shared ? options.shared->hosts : std::vector<LabHost>{}, record_.host),
         logs_(create_run_folder(options.run_folder, scenario, record_.host)),
         traffic_(scenario, placement_, logs_, options.fitting),
         fleet_(scenario, placement_, fleet_options(scenario, options, logs_)),
         played_(logs_, LogKind::kPlayed) {
     record_.routers = placement_.local_routers();
+    // Like the scenario, it is kept on few hosts.
+    if (options.shared && std::popcount(record_.host) <= 1)
+      save_assignment(options.run_folder, placement_.assignment());
   }
 
   std::vector<std::string> run() {
@@ -155,6 +159,7 @@ class HostSession {
       if (elapsed() < next_tick_ || time - elapsed() < kTick / 10) continue;
       next_tick_ = elapsed() + kTick;
       collect_failures();
+      host_load_.note(read_cpu_times(), now());
       show_progress();
     }
   }
@@ -190,6 +195,8 @@ class HostSession {
                                                {"packets_skipped", static_cast<double>(tally.skipped)},
                                                {"event_lag_ms_max", to_seconds(latest_event_) * 1e3},
                                                {"host_stall_ms_max", to_seconds(longest_stall_) * 1e3}});
+    host_load_.add_figures(figures_);
+    if (host_load_.was_saturated()) fmt::print(stderr, "This host ran out of CPU for a second or more\n");
     record_.figures = figures_;
     save_host_run(options_.run_folder, record_);
   }
@@ -206,6 +213,7 @@ class HostSession {
 
   HostFigures figures_;
   Usage idle_;
+  HostLoad host_load_;
   std::size_t next_event_ = 0;
   Duration next_tick_{};
   Duration next_progress_ = kProgressInterval;

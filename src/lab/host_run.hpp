@@ -4,8 +4,8 @@
 #include <chrono>
 #include <filesystem>
 
-#include "base/ip.hpp"
 #include "lab/fit.hpp"
+#include "lab/placement.hpp"
 #include "linkstate/settings.hpp"
 #include "scenario/scenario.hpp"
 
@@ -13,7 +13,7 @@ namespace plantain {
 
 // What every host of a lab on several machines is told. Nothing else passes between their labs.
 struct SharedRun {
-  std::vector<Endpoint> hosts;
+  std::vector<LabHost> hosts;
   std::size_t own_index = 0;
   std::vector<SharedKey> keys;
   // Time 0, by this host's clock. If it has passed, the host joins the run as if after a power cut.

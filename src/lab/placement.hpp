@@ -1,4 +1,4 @@
-// Which host runs each router, and at which addresses. Every host derives the same answer.
+// Each router's host and addresses. Every host derives the same answer.
 #pragma once
 
 #include <string>
@@ -6,23 +6,26 @@
 
 #include "base/ip.hpp"
 #include "io/udp_socket.hpp"
-#include "topology/topology.hpp"
+#include "lab/host_assignment.hpp"
 
 namespace plantain {
 
 inline constexpr std::uint16_t kFirstLabPort = 7000;
 
-// By router. Hosts get nearly equal numbers, and a PoP is split only if it alone is far over a host's share.
-std::vector<std::size_t> assign_hosts(const Topology& topology, std::size_t hosts);
+struct LabHost {
+  Endpoint first;  // Its routers' ports begin here.
+  std::optional<unsigned> cores;
+};
 
-// One host a line: an IP address, or ADDRESS:PORT to say where its routers' ports begin.
-std::vector<Endpoint> load_hosts(const std::filesystem::path& file);
+// One host a line: an IP address or ADDRESS:PORT, and then cores=N if hosts differ.
+std::vector<LabHost> load_hosts(const std::filesystem::path& file);
 
 class Placement {
  public:
   // With no `hosts`, every router runs here, on loopback.
-  Placement(const Topology& topology, const std::vector<Endpoint>& hosts, std::size_t own_index);
+  Placement(const Scenario& scenario, const std::vector<LabHost>& hosts, std::size_t own_index);
 
+  const HostOfRouter& assignment() const { return host_of_; }
   const std::vector<RouterIndex>& local_routers() const { return local_; }
   bool is_local(RouterIndex router) const { return host_of_[router] == own_index_; }
 
@@ -38,7 +41,7 @@ class Placement {
   UdpSocket claim_;
   std::uint8_t block_;
   std::size_t own_index_;
-  std::vector<std::size_t> host_of_;
+  HostOfRouter host_of_;
   std::vector<RouterIndex> local_;
   std::vector<Endpoint> listen_;
 };

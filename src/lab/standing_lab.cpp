@@ -56,7 +56,7 @@ class Keeper {
   Keeper(const Scenario& scenario, const std::vector<RouterIndex>& hosts, const fs::path& folder)
       : scenario_(scenario),
         folder_(fs::absolute(folder)),
-        placement_(scenario.topology, {}, 0),
+        placement_(scenario, {}, 0),
         fleet_(scenario, placement_,
                {folder_, {random_key(KeyId{1})}, [this](RouterIndex router, bool, RouterConfig& config) {
                   if (hosts_.contains(router)) config.access.tun = device_of(router);
