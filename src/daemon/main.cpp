@@ -47,6 +47,7 @@ void serve(const std::filesystem::path& config_file, Signals& signals) {
   BackgroundThread reloader([] { set_up_thread("reload"); });
   spdlog::info("plantaind {} started: {}", PLANTAIN_VERSION, summary);
   return_free_memory();
+  const HeapSweeper sweeper;
   router.run([&] { reloader.post([&] { reload_on_hangup(requests); }); });
   spdlog::info("stopped");
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/pages.hpp"
 #include "forward/forwarder.hpp"
 #include "wire/data_record.hpp"
 #include "wire/datagram.hpp"
@@ -31,6 +32,8 @@ class Bundler {
   }
 
   void flush();
+  // With nothing waiting.
+  void release_scratch() { release_pages({burst_.get(), capacity_}); }
 
  private:
   // A record that came from a link lies in one piece. One that starts here has no trail yet.

@@ -223,6 +223,7 @@ void Forwarder::receive(ByteView datagram) { engine_->receive(datagram); }
 void Forwarder::inject(MutableByteView ip_packets) { engine_->inject(ip_packets); }
 void Forwarder::send_probe(const Probe& probe) { engine_->send_probe(probe); }
 void Forwarder::flush() { engine_->links().flush(); }
+void Forwarder::release_scratch() { engine_->links().release_scratch(); }
 
 void Forwarder::limit_segment_size(PortNumber port, std::size_t size) {
   engine_->links().limit_segment_size(port, size);

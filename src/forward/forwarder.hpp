@@ -90,6 +90,8 @@ class Forwarder {
   void send_probe(const Probe& probe);
   // Packets wait in their port's bundle until it is full or this is called.
   void flush();
+  // Flushes, and gives back the memory that past bursts have touched.
+  void release_scratch();
 
   // The underlay to this neighbour takes smaller datagrams than the session agreed. Lasts for the session.
   void limit_segment_size(PortNumber port, std::size_t size);

@@ -64,6 +64,13 @@ DatagramDrop Links::admit(ByteView datagram) {
   return link->gate.admit(header, lane, datagram);
 }
 
+void Links::release_scratch() {
+  flush();
+  for (const auto& link : links_) {
+    if (link) link->bundler.release_scratch();
+  }
+}
+
 void Links::flush() {
   for (Link* link : waiting_) {
     link->is_waiting = false;

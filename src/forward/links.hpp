@@ -55,6 +55,7 @@ class Links {
   }
 
   void flush();
+  void release_scratch();
   void limit_segment_size(PortNumber port, std::size_t size);
   DataArrivals arrivals(PortNumber port) const { return arrivals_[raw(port)].read(); }
 

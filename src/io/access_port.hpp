@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/pages.hpp"
 #include "io/io_counters.hpp"
 #include "io/settings.hpp"
 #include "io/socket_group.hpp"
@@ -18,6 +19,8 @@ class AccessPort {
 
   void deliver(ByteView packet);
   void flush();
+  // With nothing waiting.
+  void release_scratch() { release_pages({bundle_.get(), kMaxUdpPayload}); }
 
  private:
   AccessSettings settings_;

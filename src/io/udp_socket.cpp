@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/pages.hpp"
 #include "io/socket_address.hpp"
 
 namespace plantain {
@@ -74,6 +75,10 @@ ReceiveBatch::ReceiveBatch(std::size_t messages, std::size_t message_bytes)
 }
 
 ReceiveBatch::~ReceiveBatch() = default;
+
+void ReceiveBatch::release_scratch() {
+  release_pages({memory_.get(), capacity() * slots_.front().buffer.iov_len});
+}
 
 UdpSocket::UdpSocket(const Endpoint& local, UdpOptions options)
     : descriptor_(checked(open_socket(local.address.family), "cannot open a socket for " + to_string(local))),

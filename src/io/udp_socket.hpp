@@ -42,6 +42,8 @@ class ReceiveBatch {
   ~ReceiveBatch();
 
   std::size_t capacity() const { return messages_.size(); }
+  // Forgets the messages, and gives their pages back.
+  void release_scratch();
 
  private:
   friend class UdpSocket;

@@ -42,6 +42,7 @@ class Worker final : ForwarderShell {
   bool read_tun();
   void install_newest_table();
   void flush();
+  void release_scratch();
 
   void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) override;
   void deliver(ByteView ip_packet) override;

@@ -74,6 +74,7 @@ void PathSet::replace(std::span<const EdgePath> paths, PathContext& context) {
   for (Held& path : held_) path.is_spare = true;
   held_.reserve(paths.size());
   for (const EdgePath& path : paths) hold(path, context).is_spare = false;
+  held_.shrink_to_fit();
 }
 
 void PathSet::add_spares(std::span<const EdgePath> paths, PathContext& context) {
@@ -82,6 +83,7 @@ void PathSet::add_spares(std::span<const EdgePath> paths, PathContext& context) 
   }
   held_.reserve(held_.size() + paths.size());
   for (const EdgePath& path : paths) hold(path, context);
+  held_.shrink_to_fit();
 }
 
 void PathSet::split_again(PathContext& context) {

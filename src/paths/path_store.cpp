@@ -148,7 +148,10 @@ void PathStore::edit_paths(RouterId id, const Edit& edit) {
   edit(paths);
   const std::vector<EdgeIndex> after = paths.edges();
   for (const EdgeIndex edge : before) {
-    if (!std::binary_search(after.begin(), after.end(), edge)) std::erase(users_[edge], id);
+    if (std::binary_search(after.begin(), after.end(), edge)) continue;
+    std::erase(users_[edge], id);
+    // Or every edge would keep room for the longest detour that ever came its way.
+    if (users_[edge].size() * 2 < users_[edge].capacity()) users_[edge].shrink_to_fit();
   }
   for (const EdgeIndex edge : after) {
     if (!std::binary_search(before.begin(), before.end(), edge)) users_[edge].push_back(id);

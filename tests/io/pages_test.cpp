@@ -1,0 +1,26 @@
+#include "base/pages.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace plantain {
+namespace {
+
+// A page that was given back reads as zeros.
+TEST(ReleasePages, TakesTheWholePagesOfABufferAndNothingBesideIt) {
+  const auto page = static_cast<std::size_t>(::getpagesize());
+  for (const std::size_t size : {std::size_t{0}, page - 1, 2 * page - 1, 4 * page + 100}) {
+    for (std::size_t start = 0; start <= page; start += page / 8) {
+      Bytes memory(6 * page, 1);
+      const MutableByteView scratch = MutableByteView(memory).subspan(start, size);
+      release_pages(scratch);
+      const std::size_t released = std::count(scratch.begin(), scratch.end(), 0);
+      EXPECT_EQ(std::count(memory.begin(), memory.end(), 0), released);
+      EXPECT_LT(size - released, 2 * page - 1);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace plantain
