@@ -6,13 +6,13 @@
 #include <CLI/Formatter.hpp>
 #include <nlohmann/json.hpp>
 
-#include "base/thread_priority.hpp"
 #include "config/network_check.hpp"
 #include "config/words.hpp"
 #include "daemon/control_socket.hpp"
 #include "daemon/logging.hpp"
 #include "daemon/memory.hpp"
 #include "daemon/metrics_server.hpp"
+#include "daemon/reloader.hpp"
 #include "daemon/requests.hpp"
 #include "daemon/router.hpp"
 #include "input/input_error.hpp"
@@ -44,11 +44,11 @@ void serve(const std::filesystem::path& config_file, Signals& signals) {
   const ControlSocket control_socket(socket_path,
                                      [&](const auto& request) { return requests.answer(request); });
   const auto metrics = metrics_address ? serve_metrics(*metrics_address, requests) : nullptr;
-  BackgroundThread reloader([] { set_up_thread("reload"); });
+  Reloader reloader([&] { reload_on_hangup(requests); });
   spdlog::info("plantaind {} started: {}", PLANTAIN_VERSION, summary);
   return_free_memory();
   const HeapSweeper sweeper;
-  router.run([&] { reloader.post([&] { reload_on_hangup(requests); }); });
+  router.run([&] { reloader.request(); });
   spdlog::info("stopped");
 }
 
