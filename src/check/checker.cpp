@@ -58,6 +58,13 @@ void add_host_figures(const Run& run, Report& report) {
                                                       : fmt::format("host {}: {}", host.host, problem));
     }
   }
+  if (const auto hosts = report.more.find("hosts_saturated");
+      hosts != report.more.end() && hosts->second > 0) {
+    report.notes.push_back(
+        fmt::format("{} of the hosts ran out of CPU for a second or more, so outages and false alarms are "
+                    "partly their doing",
+                    hosts->second));
+  }
 }
 
 CpuPerChange cpu_per_change(const Run& run, std::size_t changes) {

@@ -75,6 +75,14 @@ const LinkPath& OutageMeter::default_route(RouterPair pair, Duration time) {
   return entry->second;
 }
 
+Duration OutageMeter::round_trip(RouterPair pair, Duration time) {
+  Duration total{};
+  for (const RouterPair way : {pair, RouterPair{pair.destination, pair.source}}) {
+    for (const LinkIndex link : default_route(way, time)) total += evidence_.topology.links()[link].delay;
+  }
+  return total;
+}
+
 // A packet's path is as far as it got, and its flow's last whole path. The route that replaced it is its
 // flow's next path, and the default route from a router that dropped it.
 void OutageMeter::blame_losses(const WatchedPair& watched, Harms& harms) {
@@ -139,7 +147,9 @@ void OutageMeter::measure(const WatchedPair& watched) {
   for (auto& [change, harm] : harms) {
     if (!evidence_.timeline.changes()[change].during.any->joins(watched.pair)) continue;
     const Duration outage = harm.lost == 0 ? 0s : harm.last - harm.first + watched.interval;
-    findings_.push_back({change, watched.pair, outage, std::move(harm)});
+    const Duration just_before = evidence_.timeline.changes()[change].event.at - 1ns;
+    const Duration fibre = harm.lost == 0 ? 0s : round_trip(watched.pair, just_before);
+    findings_.push_back({change, watched.pair, outage, fibre, std::move(harm)});
   }
 }
 
@@ -153,6 +163,7 @@ void OutageMeter::add_to(Report& report) const {
                           (finding.outage == event.outage() && finding.pair < event.worst_pair);
     if (finding.harm.lost > 0 && is_worst) {
       event.worst_pair = finding.pair;
+      event.round_trip = finding.round_trip;
       event.first_loss = finding.harm.first - event.at;
       event.causes = finding.harm.causes;
       event.last_journey = journey_text(evidence_, finding.harm.last_packet);
@@ -160,6 +171,8 @@ void OutageMeter::add_to(Report& report) const {
     auto& outage =
         event.outage_by_mode[raw(evidence_.timeline.router_at(finding.pair.source, event.at).mode)];
     outage = std::max(outage.value_or(0s), finding.outage);
+    event.outage_over_round_trip =
+        std::max(event.outage_over_round_trip.value_or(0s), finding.outage - finding.round_trip);
     if (evidence_.timeline.reach_at(event.at - 1ns).any->joins(finding.pair)) {
       event.outage_of_connected = std::max(event.outage_of_connected.value_or(0s), finding.outage);
     }

@@ -28,12 +28,14 @@ class OutageMeter {
     std::size_t change;
     RouterPair pair;
     Duration outage;
+    Duration round_trip;  // Not looked up if nothing was lost.
     Harm harm;
   };
 
   void blame_losses(const WatchedPair& watched, Harms& harms);
   void find_harmless_touches(const WatchedPair& watched, Harms& harms) const;
   const LinkPath& default_route(RouterPair pair, Duration time);
+  Duration round_trip(RouterPair pair, Duration time);
 
   const Evidence& evidence_;
   std::vector<Finding> findings_;

@@ -50,8 +50,8 @@ OutagesByKind Report::outages(std::optional<Mode> sources) const {
   });
 }
 
-OutagesByKind Report::outages_of_connected() const {
-  return by_kind(events, [](const EventOutcome& event) { return event.outage_of_connected; });
+OutagesByKind Report::outages(std::optional<Duration> EventOutcome::*measure) const {
+  return by_kind(events, [&](const EventOutcome& event) { return event.*measure; });
 }
 
 std::optional<Duration> Report::until_delivering() const {

@@ -62,10 +62,13 @@ struct EventOutcome {
   // Of the worst watched pair, by the Mode of its source. None: the event touched no such pair.
   std::array<std::optional<Duration>, 2> outage_by_mode;
   std::optional<Duration> outage_of_connected;  // Leaving out pairs that were cut off until the event.
+  std::optional<Duration>
+      outage_over_round_trip;  // The most by which any pair's exceeded its own round trip.
   std::size_t pairs_touched = 0;
   std::uint64_t lost = 0;  // Packets of watched pairs.
   // The worst pair, if any lost a packet.
   std::optional<RouterPair> worst_pair;
+  Duration round_trip{};  // Of the fibre, along its default routes just before the event.
   Duration first_loss{};  // From the event; negative for a packet that was already on its way.
   std::map<std::string, std::uint64_t> causes;
   std::string last_journey;  // Of its last lost packet.
@@ -145,7 +148,7 @@ struct Report {
   Verdict verdict() const;
   // For all sources, or for those in one mode.
   OutagesByKind outages(std::optional<Mode> sources = {}) const;
-  OutagesByKind outages_of_connected() const;
+  OutagesByKind outages(std::optional<Duration> EventOutcome::*measure) const;
   // The longest of the windows that begin with an event.
   std::optional<Duration> until_delivering() const;
   std::optional<Duration> until_spreading() const;

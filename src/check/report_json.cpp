@@ -85,10 +85,12 @@ Json event_json(const Topology& topology, const EventOutcome& event) {
                {"outage_ms_legacy", milliseconds(event.outage_by_mode[raw(Mode::kLegacy)])},
                {"outage_ms_upgraded", milliseconds(event.outage_by_mode[raw(Mode::kMultipath)])},
                {"outage_ms_connected", milliseconds(event.outage_of_connected)},
+               {"outage_ms_over_round_trip", milliseconds(event.outage_over_round_trip)},
                {"pairs_touched", event.pairs_touched},
                {"lost", event.lost}};
   if (event.worst_pair) {
     json["worst"] = {{"pair", pair_json(topology, *event.worst_pair)},
+                     {"round_trip_ms", milliseconds(event.round_trip)},
                      {"first_loss_ms", milliseconds(event.first_loss)},
                      {"causes", event.causes},
                      {"last_journey", event.last_journey}};
@@ -121,31 +123,33 @@ Json delivery_json(const Report& report) {
 }  // namespace
 
 Json report_document(const Report& report, const Topology& topology) {
-  Json json = {{"version", kReportVersion},
-               {"verdict", to_string(report.verdict())},
-               {"topology", topology.name()},
-               {"routers", report.routers},
-               {"upgraded", report.upgraded},
-               {"hosts", report.hosts},
-               {"flows", report.flows},
-               {"changes", report.events.size()},
-               {"duration_s", seconds(report.duration)},
-               {"packets", packets_json(report.packets)},
-               {"promises", promises_json(report)},
-               {"outage_ms", outages_json(report.outages())},
-               {"outage_ms_legacy", outages_json(report.outages(Mode::kLegacy))},
-               {"outage_ms_upgraded", outages_json(report.outages(Mode::kMultipath))},
-               {"outage_ms_connected", outages_json(report.outages_of_connected())},
-               {"losses_without_event", report.losses_without_event},
-               {"until_delivering_ms", milliseconds(report.until_delivering())},
-               {"until_spreading_ms", milliseconds(report.until_spreading())},
-               {"flows_moved_per_change", rounded(report.flows_moved_per_change)},
-               {"untouched_flows_moved_per_change", rounded(report.untouched_flows_moved_per_change)},
-               {"false_link_downs", report.false_link_downs},
-               {"false_cost_outs", report.false_cost_outs},
-               {"control_cpu_ms_per_change", nullptr},
-               {"router_pss_mb_max", rounded(report.router_pss_mb_max)},
-               {"path_id_bytes_mean", rounded(report.path_id_bytes_mean)}};
+  Json json = {
+      {"version", kReportVersion},
+      {"verdict", to_string(report.verdict())},
+      {"topology", topology.name()},
+      {"routers", report.routers},
+      {"upgraded", report.upgraded},
+      {"hosts", report.hosts},
+      {"flows", report.flows},
+      {"changes", report.events.size()},
+      {"duration_s", seconds(report.duration)},
+      {"packets", packets_json(report.packets)},
+      {"promises", promises_json(report)},
+      {"outage_ms", outages_json(report.outages())},
+      {"outage_ms_legacy", outages_json(report.outages(Mode::kLegacy))},
+      {"outage_ms_upgraded", outages_json(report.outages(Mode::kMultipath))},
+      {"outage_ms_connected", outages_json(report.outages(&EventOutcome::outage_of_connected))},
+      {"outage_ms_over_round_trip", outages_json(report.outages(&EventOutcome::outage_over_round_trip))},
+      {"losses_without_event", report.losses_without_event},
+      {"until_delivering_ms", milliseconds(report.until_delivering())},
+      {"until_spreading_ms", milliseconds(report.until_spreading())},
+      {"flows_moved_per_change", rounded(report.flows_moved_per_change)},
+      {"untouched_flows_moved_per_change", rounded(report.untouched_flows_moved_per_change)},
+      {"false_link_downs", report.false_link_downs},
+      {"false_cost_outs", report.false_cost_outs},
+      {"control_cpu_ms_per_change", nullptr},
+      {"router_pss_mb_max", rounded(report.router_pss_mb_max)},
+      {"path_id_bytes_mean", rounded(report.path_id_bytes_mean)}};
   json.update(control_cpu_json(report.control_cpu));
   for (const auto& [key, value] : report.more) json.emplace(key, rounded(value));
   json["drops"] = reasons_json(report.drops);

@@ -28,6 +28,21 @@ TEST_F(Outage, RunsFromTheFirstLostPacketToTheLastPlusOneInterval) {
   EXPECT_EQ(report.untouched_flows_moved_per_change, 0);
 }
 
+TEST_F(Outage, IsAlsoGivenBeyondTheRoundTripOfTheRouteThatFailed) {
+  Topology delayed("delayed");
+  for (const auto& router : scenario.topology.routers()) delayed.add_router(router);
+  for (TopologyLink link : scenario.topology.links()) {
+    link.delay = 4ms;
+    delayed.add_link(link);
+  }
+  scenario.topology = delayed;
+  add_event(1s, EventKind::kLinkCut, "bd");
+  fail_over(1s, 1050ms);
+  const Report report = check();
+  EXPECT_EQ(report.events[0].round_trip, 16ms);
+  EXPECT_NEAR(report.outages(&EventOutcome::outage_over_round_trip).at("link_cut").max / 1.0ms, 34, 0.001);
+}
+
 TEST_F(Outage, IsTimedFromProbesThatWereMostlyNotTraced) {
   scenario.traffic.probes_traced = 0.05;
   add_event(1s, EventKind::kLinkCut, "bd");
@@ -81,7 +96,7 @@ TEST_F(Outage, OfAPairThatTheEventReconnectsIsCountedAndAlsoLeftOutOfASecondFigu
   fail_over(500ms, 1050ms);
   const Report report = check();
   EXPECT_NEAR(report.outages().at("restart").max / 1.0ms, 50, 0.001);
-  EXPECT_TRUE(report.outages_of_connected().empty());
+  EXPECT_TRUE(report.outages(&EventOutcome::outage_of_connected).empty());
 }
 
 TEST_F(Outage, UsesTheTimeAtWhichAnEventWasReallyPlayed) {
