@@ -156,10 +156,12 @@ class ChurnDraw {
   // The small random lateness keeps changes from falling in step with beats and probes.
   void add_isolated() {
     const Duration gap = from_seconds(1 / churn_.per_second);
-    std::size_t turn = 0;
-    for (Duration slot = churn_.from; slot + gap + gap / 10 <= churn_.to; slot += 2 * gap) {
+    std::int64_t turn = 0;
+    const Duration hold = gap * churn_.batch;
+    for (Duration slot = churn_.from; slot + hold + gap / 10 <= churn_.to; slot += gap) {
       const Duration at = slot + draw_between({}, gap / 10);
-      add(churn_.kinds[turn++ % churn_.kinds.size()], at, at + gap);
+      add(churn_.kinds[turn % std::ssize(churn_.kinds)], at, at + hold);
+      if (++turn % churn_.batch == 0) slot += hold;
     }
   }
 

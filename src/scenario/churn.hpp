@@ -10,8 +10,9 @@ struct Churn {
   Duration to{};
   double per_second = 0;         // A change and its repair count as two.
   std::vector<EventKind> kinds;  // link_down, link_cut, cost, drain (of a link), crash, pause, stop.
-  // Changes come evenly and take the kinds in turn, and each is undone before the next.
+  // Changes come evenly and take the kinds in turn. A batch of them is made, and then undone in order.
   bool isolated = false;
+  std::int64_t batch = 1;
   // Only links and transit routers on the probes' shortest paths.
   bool probed_only = false;
 };

@@ -77,16 +77,19 @@ EventKind read_churn_kind(const TomlValue& word) {
 }
 
 void read_churn(const TomlValue& value, Scenario& scenario) {
-  const TomlTable table = value.table({"from", "to", "per_second", "kinds", "isolated", "probed_only"});
+  const TomlTable table =
+      value.table({"from", "to", "per_second", "kinds", "isolated", "batch", "probed_only"});
   const double end = to_seconds(scenario.duration);
   const double from = table.number_or("from", 0, 0, end);
   Churn churn{.from = from_seconds(from),
               .to = from_seconds(table.number_or("to", end, from, end)),
               .per_second = table.required("per_second").number(0.001, 10'000),
               .isolated = table.boolean_or("isolated", false),
+              .batch = table.integer_or("batch", 1, 1, 1000),
               .probed_only = table.boolean_or("probed_only", false)};
   for (const TomlValue& word : table.required("kinds").array()) churn.kinds.push_back(read_churn_kind(word));
   if (churn.kinds.empty()) table.fail("kinds is empty");
+  if (churn.batch > 1 && !churn.isolated) table.fail("batch needs isolated = true");
   if (churn.probed_only && scenario.traffic.probes.empty()) table.fail("probed_only needs traffic.probes");
   const double events = to_seconds(churn.to - churn.from) * churn.per_second;
   if (static_cast<double>(scenario.events.size()) + events > kMaxChurnEvents) {

@@ -74,5 +74,17 @@ TEST(Churn, IsolatedChangesOnProbedLinksNeverOverlap) {
   }
 }
 
+TEST(Churn, IsolatedChangesInBatchesAreHeldLongerAndStillComeEvenly) {
+  const Scenario scenario =
+      load_on_square(R"(churn = [{ per_second = 2, kinds = ["link_cut"], isolated = true, batch = 2 }])");
+  ASSERT_EQ(scenario.events.size(), 200);
+  for (std::size_t i = 2; i < scenario.events.size(); ++i) {
+    const Event& event = scenario.events[i];
+    EXPECT_GE(event.at - scenario.events[i - 1].at, 450ms);
+    EXPECT_EQ(event.kind == EventKind::kLinkUp, i % 4 >= 2);
+    EXPECT_TRUE(event.kind != EventKind::kLinkUp || event.link == scenario.events[i - 2].link);
+  }
+}
+
 }  // namespace
 }  // namespace plantain
