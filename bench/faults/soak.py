@@ -1,45 +1,120 @@
 #!/usr/bin/python3
-"""Runs a long scenario and samples the routers' memory as it goes. Exits as the lab does."""
+"""Runs a long scenario, and judges the routers' memory as well as the promises.
+
+The first sixth of the run is warm-up. The rest is cut into three equal parts, and each router's mean
+proportional set size in the last is compared with that in the first. Memory has grown if the sum rose by
+more than 1%, or any one router by more than 15%. A restart would reset what a router has leaked, so only
+processes that live through the whole run are judged, and they must be 95% of the routers.
+
+Exits as the lab does, but with 1 if memory grew and 2 if it could not be judged.
+"""
 import argparse
+import json
 import subprocess
 import sys
 import time
+import tomllib
+from dataclasses import dataclass
 from pathlib import Path
+from statistics import mean
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+WARM_UP = 1 / 6
+MOST_GROWTH_OF_ALL = 0.01
+MOST_GROWTH_OF_ONE = 0.15
+FEWEST_SURVIVORS = 0.95
+FEWEST_SAMPLES_IN_A_PART = 5
+ROWS = 10
 
 
-def routers_pss_kib(lab: int) -> list[int]:
-    sizes = []
+@dataclass(frozen=True)
+class Sample:
+    at: float  # Seconds since routers were first seen.
+    kib: dict[int, int]  # By process id.
+
+
+def routers_pss_kib(lab: int) -> dict[int, int]:
+    sizes = {}
     for child in Path(f"/proc/{lab}/task/{lab}/children").read_text().split():
         try:
             if Path(f"/proc/{child}/comm").read_text() == "plantaind\n":
-                sizes.append(int(Path(f"/proc/{child}/smaps_rollup").read_text().split("Pss:")[1].split()[0]))
-        except (FileNotFoundError, ProcessLookupError):
+                rollup = Path(f"/proc/{child}/smaps_rollup").read_text()
+                sizes[int(child)] = int(rollup.split("Pss:")[1].split()[0])
+        except (FileNotFoundError, ProcessLookupError, IndexError):
             continue  # It has just ended.
     return sizes
 
 
+def mean_sizes(samples: list[Sample], routers: set[int]) -> dict[int, float]:
+    return {router: mean(sample.kib[router] for sample in samples) for router in routers}
+
+
+def judge(samples: list[Sample], duration: float) -> int:
+    samples = [sample for sample in samples if sample.at < duration]
+    warm, part = duration * WARM_UP, duration * (1 - WARM_UP) / 3
+    early = [sample for sample in samples if warm <= sample.at < warm + part]
+    late = [sample for sample in samples if sample.at >= duration - part]
+    if min(len(early), len(late)) < FEWEST_SAMPLES_IN_A_PART:
+        print("memory NOT JUDGED: too few samples")
+        return 2
+    survivors = set.intersection(*(set(sample.kib) for sample in samples))
+    routers = max(len(sample.kib) for sample in samples)
+    if len(survivors) < FEWEST_SURVIVORS * routers:
+        print(f"memory NOT JUDGED: only {len(survivors)} of {routers} routers ran throughout")
+        return 2
+
+    print_course(samples, survivors, duration)
+    before, after = mean_sizes(early, survivors), mean_sizes(late, survivors)
+    of_all = sum(after.values()) / sum(before.values()) - 1
+    of_one = max(after[router] / before[router] - 1 for router in survivors)
+    grew = of_all > MOST_GROWTH_OF_ALL or of_one > MOST_GROWTH_OF_ONE
+    print(f"memory {'GREW' if grew else 'is flat'}: {of_all:+.2%} over {len(survivors)} of {routers} "
+          f"routers, and at most {of_one:+.1%} in one")
+    return int(grew)
+
+
+def print_course(samples: list[Sample], routers: set[int], duration: float) -> None:
+    print("until, s   all, MiB   largest, MiB")
+    for row in range(ROWS):
+        if within := [sample for sample in samples if int(sample.at / duration * ROWS) == row]:
+            sizes = mean_sizes(within, routers).values()
+            print(f"{duration * (row + 1) / ROWS:8.0f} {sum(sizes) / 1024:10.1f} {max(sizes) / 1024:14.2f}")
+
+
+def watch(lab: subprocess.Popen[bytes], every: float, log: Path) -> list[Sample]:
+    samples: list[Sample] = []
+    started = time.monotonic()
+    with log.open("w", buffering=1) as lines:
+        while True:
+            try:
+                lab.wait(every)
+                return samples
+            except subprocess.TimeoutExpired:
+                sizes = routers_pss_kib(lab.pid)
+            if not samples:
+                started = time.monotonic()
+            if sizes:
+                samples.append(Sample(time.monotonic() - started, sizes))
+                print(json.dumps(vars(samples[-1])), file=lines)
+
+
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenario", nargs="?", type=Path, default=REPOSITORY / "scenarios" / "soak.toml")
-    parser.add_argument("--every", type=float, default=60, help="seconds between samples (default: 60)")
+    # Out of step with the 10 s at which routers give memory back.
+    parser.add_argument("--every", type=float, default=7, help="seconds between samples (default: 7)")
     parser.add_argument("--build", type=Path, default=REPOSITORY / "build")
-    parser.add_argument("--out", type=Path, required=True, help="a new folder for the traces and the report")
+    parser.add_argument("--out", type=Path, required=True, help="a new folder for traces, samples and report")
     arguments = parser.parse_args()
     arguments.out.mkdir(parents=True)
 
-    started = time.monotonic()
     with subprocess.Popen([arguments.build / "bin" / "plantain", "lab", "run", arguments.scenario,
                            "--out", arguments.out / "run", "--report", arguments.out / "report.json"]) as lab:
-        while True:
-            try:
-                return lab.wait(arguments.every)
-            except subprocess.TimeoutExpired:
-                sizes = routers_pss_kib(lab.pid)
-            if sizes:
-                print(f"memory at {time.monotonic() - started:5.0f} s: {len(sizes)} routers, "
-                      f"{sum(sizes) / 1024:.1f} MiB in all, {max(sizes) / 1024:.2f} MiB at most", flush=True)
+        samples = watch(lab, arguments.every, arguments.out / "memory.jsonl")
+    if not samples:
+        return lab.returncode or 2
+    verdict = judge(samples, tomllib.loads(arguments.scenario.read_text("utf-8-sig"))["duration_s"])
+    return lab.returncode or verdict
 
 
 if __name__ == "__main__":

@@ -1,0 +1,44 @@
+"""The rule by which bench/faults/soak.py judges memory, on made-up samples."""
+import runpy
+
+import pytest
+
+FLAT, GREW, NOT_JUDGED = 0, 1, 2
+
+
+@pytest.fixture
+def verdict(repository):
+    soak = runpy.run_path(str(repository / "bench" / "faults" / "soak.py"))
+
+    def judge(size_of, pid_of=lambda router, at: router, until=1800):
+        return soak["judge"]([soak["Sample"](at, {pid_of(router, at): size_of(router, at)
+                                                  for router in range(100)})
+                              for at in range(0, until, 7)], 1800)
+    return judge
+
+
+def test_a_warm_up_and_a_sawtooth_are_not_growth(verdict):
+    assert verdict(lambda router, at: 1500 + min(at, 280) + at % 10 * 20) == FLAT
+
+
+def test_two_kib_a_minute_in_every_router_is_growth(verdict):
+    assert verdict(lambda router, at: 2000 + at // 30) == GREW
+
+
+def test_a_leak_in_one_router_is_growth(verdict):
+    assert verdict(lambda router, at: 2000 + (at // 2 if router == 0 else 0)) == GREW
+
+
+def test_restarts_cannot_hide_growth(verdict):
+    def restarting(routers):
+        return lambda router, at: router + 1000 * (at > 900 and router < routers)
+
+    def leaking_but_for(routers):
+        return lambda router, at: 100 if at > 900 and router < routers else 2000 + at // 30
+
+    assert verdict(leaking_but_for(4), restarting(4)) == GREW
+    assert verdict(leaking_but_for(50), restarting(50)) == NOT_JUDGED
+
+
+def test_a_run_that_ends_early_is_not_judged(verdict):
+    assert verdict(lambda router, at: 2000, until=1000) == NOT_JUDGED
