@@ -1,6 +1,7 @@
 """A lab on several hosts. Each is a network namespace, with its own monotonic clock, on one bridge."""
 import json
 import runpy
+import shutil
 
 import pytest
 
@@ -59,4 +60,25 @@ def test_a_host_that_loses_power_joins_again(hosts, plantain, repository, tmp_pa
         host_count = {HOSTS}
         host_events = [{{ at = {lost}, do = "crash", hosts = [0] }},
                        {{ at = {back}, do = "restart", hosts = [0] }}]""")
+    judge(plantain, tmp_path, "--faults", tmp_path / "faults.toml")
+
+
+def test_a_host_is_replaced_by_one_that_has_none_of_its_files(hosts, plantain, repository, tmp_path):
+    listed = zip(hosts.addresses, (1, 1, 2, 4))
+    (tmp_path / "hosts").write_text("".join(f"{address} cores={cores}\n" for address, cores in listed))
+    start(hosts, repository, "duration_s = 11")
+    hosts.sleep_until(1.5)
+    lost = hosts.elapsed()
+    hosts.cut_power(2)
+    for folder in (tmp_path / "out" / "host-2", hosts.disk(2)):
+        shutil.rmtree(folder)
+    hosts.sleep_until(4)
+    back = hosts.elapsed()
+    hosts.start(2)
+    assert hosts.wait() == [0] * HOSTS
+
+    (tmp_path / "faults.toml").write_text(f"""
+        host_count = {HOSTS}
+        host_events = [{{ at = {lost}, do = "crash", hosts = [2] }},
+                       {{ at = {back}, do = "restart", hosts = [2] }}]""")
     judge(plantain, tmp_path, "--faults", tmp_path / "faults.toml")
