@@ -1,6 +1,40 @@
 # What many machines showed
 
-The runs and their figures are in [docs/scale.md](../docs/scale.md); numbers here refer to its table.
+Today's figures are in [docs/scale.md](../docs/scale.md). This is how they were reached.
+
+## The first ten runs
+
+They were made with the first release's router or an earlier one, on two-core virtual machines, with routers placed by count.
+
+| | Routers | Machines | Changes/s | Delivered, packets/s | Link down, ms | Silent cut, ms | CPU per change, ms | Control, kB/s a link | Largest router, MiB | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 420 | 57 | 5 | 540,000 | 26 / 260 (11) | 70 / 113 (8) | 148 | 22 | 4.5 | held |
+| 2 | 420 | 57 | 5 | 488,000 | 1 / 838 (18) | 48 / 249 (7) | 143 | 22 | 5.4 | held |
+| 3 | 420 | 57 | 5 | 540,000 | 15 / 106 (11) | 102 / 191 (8) | 167 | 23 | 5.2 | held |
+| 4 | 420 | 160 | 3 | 160,000 | 3 / 70 (60) | 61 / 127 (60) | 186 | 22 | 5.8 | held |
+| 5 | 1,260 | 57 | 15 | 481,000 | 933 / 4,946 (14) | 2,070 / 3,582 (12) | | 41 | 9.1 | overloaded, not judged |
+| 6 | 1,260 | 57 | 15 | 86,000 | 5 / 140 (15) | 110 / 470 (11) | 1,820 | 48 | 7.5 | **recovery broken** |
+| 7 | 1,260 | 161 | 15 | 613,000 | 505 / 2,049 (13) | 96 / 2,689 (7) | 308 | 24 | 8.6 | overloaded, not judged |
+| 8 | 1,260 | 159 | 15 | 270,000 | 2 / 654 (15) | 57 / 116 (11) | 592 | 25 | 6.8 | held |
+| 9 | 4,200 | 160 | 50 | 52,000 | 5 / 747 (34) | 470 / 2,439 (41) | 1,607 | 38 | 18.1 | **recovery broken** |
+| 10 | 4,200 | 253 | 50 | 52,000 | 5 / 241 (33) | 326 / 668 (41) | 2,758 | 40 | 17.9 | held |
+
+Outages are the median and the worst, with the number of events; with so few, the worst is also the 99th percentile.
+CPU is the whole network's. Control bytes are for both directions during churn, beats included. Every run made is listed.
+CPU per change reads low in runs 7 and 9, whose quiet spells were not quiet and are subtracted from it.
+
+| | Scenario in `scenarios/hosts/` | Commit | |
+| --- | --- | --- | --- |
+| 1 | `peak.toml` | 74004bc | No router restarts, so that promise was not tested; nor in runs 3 and 4. |
+| 2 | `outside-faults.toml` | 74004bc | A machine lost power and came back; another did so with its state erased. One froze for 5 s. 15 were partitioned off, then 9 one way. One had its clock set back an hour, and one lost 5% of what it sent. |
+| 3 | `peak.toml` | 4c6f894 | Every machine's packets got 2 ms of delay, 2 ms of jitter, 1% duplication and 1% reordering. |
+| 4 | `outage.toml` | cdea6cd | One change at a time. The worst cost change lost 27 ms and the worst repair 25 ms; the median of both was 0. |
+| 5 | `x3.toml` at 600,000 packets/s | 4c6f894 | 35% lost, and generators fell behind. One machine's traces were not gathered. |
+| 6 | `x3.toml` at 60,000 | 4c6f894 | 2,913 healthy links were briefly costed out, and flooding the news filled the machines. Packets were over 1 s late until 2.9 s after the last change. |
+| 7 | `x3.toml` at 600,000 | cd7c391 | 6% lost, with sockets overflowing on three machines. Seven machines' traces were not gathered. |
+| 8 | `x3.toml` | cdea6cd | 200,000 packets/s, and all 6 million flows sent. From this commit on, false alarms make every router more patient; 10 links were wrongly costed out. |
+| 9 | `x10.toml` | cdea6cd | 40,000 packets/s, so 900,000 of the 20 million flows sent. From 1.6 s to 3 s, before any change, about 7% of packets were lost or over 1 s late, and the cause was not found. After the last change all was delivered. 2,762 links were wrongly costed out, and 2 withdrawn. |
+| 10 | `x10.toml` | cdea6cd | The same on more machines. 702 links were wrongly costed out, and none withdrawn. |
 
 ## The expected bottleneck was not the one
 
@@ -18,12 +52,49 @@ alarms (run 7); after it, 159 at a third of the load had 10 (run 8). Run 6 was n
 were still 2,762 (run 9), and with 17 there were 702 (run 10), which held every promise. Patience has a price: the median
 silent cut cost 326 ms there, against 61 ms at 420 routers.
 
-## Open: run 9's first three seconds
+## Why run 9 broke: a chain reaction
 
-Losses began 1.6 s after the traffic did, with no event, and false alarms followed at 1.7 s. No router's socket overflowed, and many
-of the packets were late, not lost, which points to a queue in one machine's tunnel. That is a guess: the tunnels' counters were not
-read in time to tell. Links that start to carry data also beat four times as often, so the routers may have caused the queue.
-It did not recur on 253 machines, which does not explain it.
+Our guess was a queue in one machine's tunnel, because no socket overflowed and many packets were late rather than lost. It
+was wrong, and the saved traces could have said so at once. They hold the time of each traced packet at each hop, and every
+change of a link's state. Splitting hops into those inside one machine, which meet no tunnel, and those between two:
+
+| Run 9, from | New false alarms | On machines | Hop inside a machine, ms (median / p99) | Between machines |
+| --- | --- | --- | --- | --- |
+| 1.2 s | 0 | 0 | 0.1 / 4 | 1.5 / 14 |
+| 1.4 s | 11 | 8 | 0.1 / 7 | 1.6 / 29 |
+| 1.6 s | 1,057 | 153 | 3.0 / 72 | 8.5 / 154 |
+| 1.8 s | 995 | 160 | 7.5 / 105 | 13 / 171 |
+| 2.0 s | 266 | 136 | 6.7 / 120 | 12 / 238 |
+| 2.4 s | 70 | 47 | 5.8 / 69 | 13 / 458 |
+| 2.8 s | 38 | 23 | 5.3 / 88 | 15 / 255 |
+
+At 1.529 s two links to one machine fell silent for 20 ms too long. Their four advertisements reached 4,200 routers, 13 to
+a core, and 55 ms later beats were late on other machines. Every alarm was for silence, and four fifths of the changes of state
+were on links inside a machine. So it was CPU, everywhere at once, with a generation time of about 60 ms. Patience ended
+the alarms within half a second, but the work that they left kept forwarding threads waiting for two seconds more.
+With a dozen hops of 10 ms and a few of 400, packets were over 1 s late.
+
+The other suspects fall with it. Faster beats, first contact between machines and the generators all began at time 0, and
+the first 1.4 s were as clean as the last ten. Run 6 is the same storm, lit at 23.0 s by the churn's last repairs, which come
+together. Run 10 had one too and merely held: its first link failure drew 671 alarms, the first after 50 ms.
+Patience that is learnt from alarms comes one generation too late.
+
+## Placement
+
+Counting routers filled the machines of transit hubs first (run 7). The lab now estimates each router's CPU from the rate of
+changes and from 4,000 sampled packets on default routes, adds a price for each datagram that crosses between machines,
+and places the heaviest PoP first. That alone cannot help a hub's PoP that outweighs a whole machine, so machines a quarter
+over the mean then shed single routers. By the estimate, as shares of a machine (median / busiest):
+
+| | By count | By load |
+| --- | --- | --- |
+| 420 routers, 400,000 packets/s, 57 x 2 cores | 0.50 / 1.68 | 0.65 / 1.18 |
+| 1,260 routers, 600,000 packets/s, 161 x 2 cores | 0.35 / 2.07 | 0.48 / 1.49 |
+| 4,200 routers, 40,000 packets/s, 160 x 2 cores | 0.60 / 0.81 | 0.60 / 0.64 |
+| 4,200 routers, 400,000 packets/s, 253 x 4 cores | 0.33 / 0.63 | 0.32 / 0.42 |
+
+Splitting a PoP makes more links cross, so the median rises as the worst falls. What remains is single hubs, which only a
+larger machine cures; hence `cores=` in the host list. The estimate costs each host 1.5 s at 4,200 routers.
 
 ## Mistakes in the lab itself
 
@@ -33,5 +104,3 @@ It did not recur on 253 machines, which does not explain it.
   test found this before any real machine was used.
 - Clocks that agree "within tens of milliseconds" are not good enough to time an announced failure. From run 3 on, each host's start
   time was corrected by its measured offset from one host, which cut the skew from 41 ms to under 6.
-- Placement evens out routers, not traffic, so the machines with transit hubs fill first (run 7). Weighing PoPs by the traffic
-  that crosses them is the obvious next step, and was not built.

@@ -7,8 +7,8 @@ import pytest
 
 def agree(repository, hosts, *options):
     command = [repository / "bench" / "hosts" / "agree_on_start.py", "127.0.0.1", *options]
-    started = [subprocess.Popen([*command, "--host", str(host)], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
-                                text=True) for host in hosts]
+    started = [subprocess.Popen([*command, "--host", str(host)], stdout=subprocess.PIPE,
+                                stderr=subprocess.PIPE, text=True) for host in hosts]
     return [process.communicate(timeout=30) for process in started]
 
 
