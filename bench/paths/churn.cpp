@@ -39,11 +39,11 @@ void apply(const Event& event, const Topology& topology, const Graph& healthy, G
       graph.shape->edge_at(router_at(topology, *event.link), port_at(topology, *event.link));
   const EdgeIndex reverse = graph.shape->edges()[edge].reverse;
   if (event.kind == EventKind::kCost) {
-    graph.costs[edge] = event.cost;
-    graph.costs[reverse] = event.cost_back.value_or(event.cost);
+    graph.costs.set(edge, event.cost);
+    graph.costs.set(reverse, event.cost_back.value_or(event.cost));
   } else {
     for (const EdgeIndex each : {edge, reverse}) {
-      graph.costs[each] = event.kind == EventKind::kLinkUp ? healthy.costs[each] : kUnusable;
+      graph.costs.set(each, event.kind == EventKind::kLinkUp ? healthy.costs[each] : kUnusable);
     }
   }
 }

@@ -200,7 +200,7 @@ void compare(const Topology& topology, double share, std::size_t k) {
     const bool fails = change % 2 == 0;
     const EdgeIndex edge = random.below(graph.costs.size());
     for (const EdgeIndex each : {edge, graph.shape->edges()[edge].reverse}) {
-      broken.costs[each] = fails ? kUnusable : 10 * broken.costs[each];
+      broken.costs.set(each, fails ? kUnusable : 10 * broken.costs[each]);
     }
     View view{std::make_shared<const Graph>(broken)};
     hashed_ms += compute_hashed(view, k);

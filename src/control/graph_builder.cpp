@@ -68,7 +68,10 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
   const auto node = shape.node_of(key.origin);
   if (!node && needs_reshape_) return;
   const AdvertContent content = database_.find(key)->content();
-  if (node) list(*node, key, content, now);
+  if (node) {
+    list(*node, key, content, now);
+    reprice(*node);
+  }
   for (const AdvertLink& link : content.links) {
     const EdgeIndex edge = node ? shape.edge_at(*node, link.port) : kNoEdge;
     if (edge != kNoEdge && far_end(shape, edge) == link.far_end) continue;
@@ -86,16 +89,24 @@ void GraphBuilder::list(NodeIndex node, AdvertKey key, const AdvertContent& cont
   auto link = content.links.begin();
   for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
     const PortNumber port = shape.edges()[edge].port;
-    if (part_of(port) == key.part) {
-      while (link != content.links.end() && link->port < port) ++link;
-      const bool listed =
-          link != content.links.end() && link->port == port && link->far_end == far_end(shape, edge);
-      const Listing next = listed ? Listing{link->cost, link->condition} : Listing{};
-      watch_alarm(edge, next, now);
-      listings_[edge] = next;
+    if (part_of(port) != key.part) continue;
+    while (link != content.links.end() && link->port < port) ++link;
+    const bool listed =
+        link != content.links.end() && link->port == port && link->far_end == far_end(shape, edge);
+    const Listing next = listed ? Listing{link->cost, link->condition} : Listing{};
+    watch_alarm(edge, next, now);
+    listings_[edge] = next;
+  }
+}
+
+void GraphBuilder::reprice(NodeIndex node) {
+  const GraphShape& shape = *graph_.shape;
+  for (EdgeIndex out = shape.first_edge(node); out < shape.end_edge(node); ++out) {
+    for (const EdgeIndex edge : {out, shape.edges()[out].reverse}) {
+      const Cost cost = price(edge);
+      changed_ = changed_ || graph_.costs[edge] != cost;
+      graph_.costs.set(edge, cost);
     }
-    price(edge);
-    price(shape.edges()[edge].reverse);
   }
 }
 
@@ -112,14 +123,13 @@ void GraphBuilder::watch_alarm(EdgeIndex edge, const Listing& next, Instant now)
   }
 }
 
-void GraphBuilder::price(EdgeIndex index) {
+Cost GraphBuilder::price(EdgeIndex index) const {
   const Edge& edge = graph_.shape->edges()[index];
   const Listing& near = listings_[index];
   const Listing& far = listings_[edge.reverse];
   const LinkCondition router = drained_[edge.from] ? LinkCondition::kDrained : LinkCondition::kClean;
   const Cost penalty = kPenaltyByCondition[raw(std::max({near.condition, far.condition, router}))];
-  const Cost cost = near.cost != 0 && far.cost != 0 ? near.cost + penalty : kUnusable;
-  changed_ = std::exchange(graph_.costs[index], cost) != cost || changed_;
+  return near.cost != 0 && far.cost != 0 ? near.cost + penalty : kUnusable;
 }
 
 void GraphBuilder::reshape(Instant now) {
@@ -146,13 +156,15 @@ void GraphBuilder::reshape(Instant now) {
 
   graph_.shape = std::make_shared<GraphShape>(std::move(routers), links);
   const std::size_t nodes = graph_.shape->node_count();
-  graph_.costs.assign(graph_.shape->edges().size(), kUnusable);
   graph_.modes.assign(nodes, Mode::kLegacy);
-  listings_.assign(graph_.costs.size(), {});
+  listings_.assign(graph_.shape->edges().size(), {});
   drained_.assign(nodes, false);
   for (const auto& [key, content] : parts) {
     if (const auto node = graph_.shape->node_of(key.origin)) list(*node, key, content, now);
   }
+  std::vector<Cost> costs(listings_.size());
+  for (EdgeIndex edge = 0; edge < costs.size(); ++edge) costs[edge] = price(edge);
+  graph_.costs = EdgeCosts(costs);
   changed_ = true;
   needs_reshape_ = false;
   next_reshape_ = now + parts.size() * kReshapeGapPerRouter;

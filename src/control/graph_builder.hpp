@@ -32,7 +32,8 @@ class GraphBuilder {
   bool is_listed_back(RouterId router, const AdvertLink& link) const;
   void list(NodeIndex node, AdvertKey key, const AdvertContent& content, Instant now);
   void watch_alarm(EdgeIndex edge, const Listing& next, Instant now);
-  void price(EdgeIndex edge);
+  Cost price(EdgeIndex edge) const;
+  void reprice(NodeIndex node);
   void reshape(Instant now);
 
   RouterId self_;

@@ -27,7 +27,7 @@ OrderedViews::OrderedViews(RouterId self, const GraphPtr& first)
       tree_(*first, root_of(*first, self)) {}
 
 // Carries all three views over to the next shape, and returns the costs of `latest` in it.
-std::vector<Cost> OrderedViews::adopt_shape(const Graph& next) {
+EdgeCosts OrderedViews::adopt_shape(const Graph& next) {
   const GraphShape& from = *latest_->shape;
   const GraphShape& to = *next.shape;
   std::vector<EdgeIndex> moved(from.edges().size(), kNoEdge);
@@ -41,11 +41,11 @@ std::vector<Cost> OrderedViews::adopt_shape(const Graph& next) {
     }
   }
   const auto carried_over = [&](const Graph& graph) {
-    Graph result{next.shape, std::vector<Cost>(next.costs.size(), kUnusable), next.modes};
+    std::vector<Cost> costs(next.costs.size(), kUnusable);
     for (EdgeIndex edge = 0; edge < moved.size(); ++edge) {
-      if (moved[edge] != kNoEdge) result.costs[moved[edge]] = graph.costs[edge];
+      if (moved[edge] != kNoEdge) costs[moved[edge]] = graph.costs[edge];
     }
-    return result;
+    return Graph{next.shape, EdgeCosts(costs), next.modes};
   };
   for (Pending& change : pending_) change.edge = moved[change.edge];
   std::erase_if(pending_, [](const Pending& change) { return change.edge == kNoEdge; });
@@ -57,14 +57,13 @@ std::vector<Cost> OrderedViews::adopt_shape(const Graph& next) {
 }
 
 void OrderedViews::learn(GraphPtr latest, Instant now) {
-  std::vector<Cost> carried;
-  const std::vector<Cost>& before =
+  EdgeCosts carried;
+  const EdgeCosts& before =
       latest->shape == latest_->shape ? latest_->costs : (carried = adopt_shape(*latest));
   std::vector<Pending> merged;
   auto older = pending_.begin();
-  for (EdgeIndex edge = 0; edge < before.size(); ++edge) {
+  for (const EdgeIndex edge : latest->costs.differences_from(before)) {
     const Cost cost = latest->costs[edge];
-    if (cost == before[edge]) continue;
     for (; older != pending_.end() && older->edge < edge; ++older) merged.push_back(*older);
     if (older != pending_.end() && older->edge == edge) ++older;
     merged.push_back({edge, now, cost > before[edge] && cost >= kLossyPenalty});
@@ -110,7 +109,7 @@ std::vector<EdgeIndex> OrderedViews::take_due(const Timers& timers, Instant now)
     const bool settles = must_not_wait(change) || now >= change.learned + timers.settling();
     if (installed_.costs[change.edge] != cost) {
       if (const Instant turn = turn_of(change, timers); settles || now >= turn) {
-        installed_.costs[change.edge] = cost;
+        installed_.costs.set(change.edge, cost);
         installed.push_back(change.edge);
       } else if (alters_routes(change.edge)) {
         next_install_ = std::min(next_install_, turn);
@@ -118,7 +117,7 @@ std::vector<EdgeIndex> OrderedViews::take_due(const Timers& timers, Instant now)
     }
     if (settles) {
       if (!settled) settled = std::make_shared<Graph>(*settled_);
-      settled->costs[change.edge] = cost;
+      settled->costs.set(change.edge, cost);
     }
     return settles;
   });

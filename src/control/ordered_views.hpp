@@ -34,7 +34,7 @@ class OrderedViews {
     bool urgent;
   };
 
-  std::vector<Cost> adopt_shape(const Graph& next);
+  EdgeCosts adopt_shape(const Graph& next);
   bool must_not_wait(const Pending& change) const;
   Instant turn_of(const Pending& change, const Timers& timers) const;
   bool alters_routes(EdgeIndex edge) const;

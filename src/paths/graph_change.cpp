@@ -11,22 +11,6 @@ Address start_of(const GraphShape& shape, EdgeIndex edge) {
 
 }  // namespace
 
-std::vector<EdgeIndex> edges_with_other_cost(const Graph& before, const Graph& after) {
-  std::vector<EdgeIndex> changed;
-  if (&before == &after) return changed;
-  // Nearly every block is equal, and std::equal tells that with vector instructions.
-  constexpr std::size_t kBlock = 128;
-  for (std::size_t first = 0; first < after.costs.size(); first += kBlock) {
-    const std::size_t end = std::min(first + kBlock, after.costs.size());
-    if (std::equal(after.costs.data() + first, after.costs.data() + end, before.costs.data() + first))
-      continue;
-    for (EdgeIndex edge = first; edge < end; ++edge) {
-      if (before.costs[edge] != after.costs[edge]) changed.push_back(edge);
-    }
-  }
-  return changed;
-}
-
 Renumbering::Renumbering(const GraphShape& before, const GraphShape& after)
     : edges_(before.edges().size(), kNoEdge) {
   for (EdgeIndex edge = 0; edge < edges_.size(); ++edge) {
@@ -48,12 +32,14 @@ void Renumbering::apply(EdgePath& path) const {
 }
 
 GraphPtr Renumbering::apply(const Graph& before, const Graph& after) const {
-  Graph graph{after.shape, std::vector<Cost>(after.costs.size(), kUnusable), after.modes};
+  Graph graph{.shape = after.shape, .modes = after.modes};
+  std::vector<Cost> costs(after.costs.size(), kUnusable);
   for (EdgeIndex edge = 0; edge < edges_.size(); ++edge) {
     if (edges_[edge] == kNoEdge) continue;
-    graph.costs[edges_[edge]] = before.costs[edge];
+    costs[edges_[edge]] = before.costs[edge];
     graph.modes[after.shape->edges()[edges_[edge]].from] = before.modes[before.shape->edges()[edge].from];
   }
+  graph.costs = EdgeCosts(costs);
   return std::make_shared<const Graph>(std::move(graph));
 }
 

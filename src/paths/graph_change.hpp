@@ -9,9 +9,6 @@
 
 namespace plantain {
 
-// The graphs share one shape.
-std::vector<EdgeIndex> edges_with_other_cost(const Graph& before, const Graph& after);
-
 // Carries edges from one shape to another.
 class Renumbering {
  public:

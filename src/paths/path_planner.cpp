@@ -67,7 +67,7 @@ std::optional<EdgePath> PathPlanner::find_disjoint(const EdgePath& first, NodeIn
   SecondGuide& guide = second_guides_[first.front()];
   if (!guide.tree && guide.work_without > shape_.node_count()) {
     Graph without = graph_;
-    without.costs[first.front()] = kUnusable;
+    without.costs.set(first.front(), kUnusable);
     guide.tree.emplace(tree_).update(without, {first.data(), 1});
   }
   const std::uint64_t work_before = work();
@@ -82,7 +82,7 @@ std::optional<EdgePath> PathPlanner::find_disjoint(const EdgePath& first, NodeIn
 // that it reached, and so every other router is behind that edge too.
 bool PathPlanner::is_behind_bridge(const EdgePath& first, NodeIndex egress) {
   std::vector<bool> has_room(graph_.costs.size());
-  std::transform(graph_.costs.begin(), graph_.costs.end(), has_room.begin(), is_clean);
+  for (EdgeIndex edge = 0; edge < has_room.size(); ++edge) has_room[edge] = is_clean(graph_.costs[edge]);
   for (const EdgeIndex edge : first) {
     has_room[edge] = false;
     has_room[shape_.edges()[edge].reverse] = true;

@@ -20,8 +20,9 @@ std::uint64_t bloom(EdgeSpan edges) {
 
 GraphPtr cheaper_of(const Graph& a, const Graph& b) {
   auto graph = std::make_shared<Graph>(a);
-  std::transform(a.costs.begin(), a.costs.end(), b.costs.begin(), graph->costs.begin(),
-                 [](Cost x, Cost y) { return std::min(x, y); });
+  for (const EdgeIndex edge : edges_with_other_cost(a, b)) {
+    graph->costs.set(edge, std::min(a.costs[edge], b.costs[edge]));
+  }
   return graph;
 }
 

@@ -9,12 +9,12 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "routing/edge_costs.hpp"
 
 namespace plantain {
 
 // A link that should be avoided stays usable as a last resort: it carries a penalty that exceeds any
 // path of kMaxHops links of the class before it.
-using Cost = std::uint64_t;
 inline constexpr Cost kDrainedPenalty = Cost{1} << 33;
 inline constexpr Cost kLossyPenalty = Cost{1} << 42;
 inline constexpr Cost kSuspectPenalty = Cost{1} << 51;
@@ -24,7 +24,6 @@ inline constexpr Cost kUnusable = std::numeric_limits<Cost>::max();
 constexpr bool is_clean(Cost cost) { return cost < kDrainedPenalty; }
 
 using NodeIndex = std::uint16_t;
-using EdgeIndex = std::uint32_t;
 inline constexpr EdgeIndex kNoEdge = std::numeric_limits<EdgeIndex>::max();
 
 struct Link {
@@ -66,10 +65,15 @@ class GraphShape {
 
 struct Graph {
   std::shared_ptr<const GraphShape> shape;
-  std::vector<Cost> costs;  // By edge; at least 1. kUnusable unless both ends list the link.
+  EdgeCosts costs;          // By edge; at least 1. kUnusable unless both ends list the link.
   std::vector<Mode> modes;  // By node.
 };
 
 using GraphPtr = std::shared_ptr<const Graph>;
+
+// In order. The graphs share one shape.
+inline std::vector<EdgeIndex> edges_with_other_cost(const Graph& before, const Graph& after) {
+  return after.costs.differences_from(before.costs);
+}
 
 }  // namespace plantain

@@ -102,7 +102,7 @@ class RouteTree::Repair {
 
   const GraphShape& shape_;
   const std::vector<Edge>& edges_;
-  const std::vector<Cost>& costs_;
+  const EdgeCosts& costs_;
   std::vector<TreeNode>& nodes_;
   std::vector<std::uint8_t> moved_;  // The node's route or its cost is not what it was.
   std::vector<NodeIndex> cut_;

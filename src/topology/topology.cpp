@@ -116,10 +116,12 @@ Graph to_graph(const Topology& topology, Mode mode) {
     wiring.push_back({{router_id(link.a), link.port_a}, {router_id(link.b), link.port_b}});
   }
   Graph graph{.shape = std::make_shared<GraphShape>(ids, wiring), .modes = std::vector(ids.size(), mode)};
+  std::vector<Cost> costs;
   for (const Edge& edge : graph.shape->edges()) {
     const LinkIndex link = topology.links_of(edge.from)[raw(edge.port) - 1];
-    graph.costs.push_back(topology.links()[link].cost_from(edge.from));
+    costs.push_back(topology.links()[link].cost_from(edge.from));
   }
+  graph.costs = EdgeCosts(costs);
   return graph;
 }
 

@@ -144,7 +144,7 @@ TEST(PathKeeper, FollowsChangesAndTheirRepairsAmongManyStretches) {
       if (kind == 1) bench.settle();
       if (kind >= 4) bench.graphs.change_link(bench.latest);
       for (EdgeIndex edge = 0; (kind == 2 || kind == 3) && edge < healthy.costs.size(); ++edge) {
-        if (bench.graphs.below(2) == 0) bench.latest.costs[edge] = healthy.costs[edge];
+        if (bench.graphs.below(2) == 0) bench.latest.costs.set(edge, healthy.costs[edge]);
       }
       bench.announce();
       ASSERT_NO_FATAL_FAILURE(expect_true_to(bench.latest, *bench.keeper.table()));
@@ -185,7 +185,7 @@ TEST(PathKeeper, MovesNoFlowOffASurvivingPathWhenThePairSurvives) {
       return std::count(route.begin(), route.end(), failed) == 0;
     };
     if (paths.size() < 2 || !paths[0].in_pair || !survives(paths[0]) || !survives(paths[1])) continue;
-    bench.latest.costs[failed] = kUnusable;
+    bench.latest.costs.set(failed, kUnusable);
     bench.settle();
     const std::vector<Bytes> after = bench.stamps(egress);
     for (const PathInfo& path : paths) {

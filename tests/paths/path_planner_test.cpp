@@ -85,7 +85,7 @@ PathPlan plan_across_ring(unsigned half) {
     routers.push_back(RouterId(id));
     links.push_back({{RouterId(id), PortNumber{1}}, {RouterId(id % (2 * half) + 1), PortNumber{2}}});
   }
-  Graph graph{std::make_shared<GraphShape>(routers, links), std::vector<Cost>(4 * half, 1),
+  Graph graph{std::make_shared<GraphShape>(routers, links), EdgeCosts(std::vector<Cost>(4 * half, 1)),
               std::vector<Mode>(2 * half, Mode::kLegacy)};
   graph.modes[0] = graph.modes[half] = Mode::kMultipath;
   return PathPlanner(graph, 0, {}).plan(half, kFirstEffort);

@@ -22,7 +22,8 @@ class SmallGraphs {
     for (unsigned node = 1; node < count; ++node) add_link(node, below(2) != 0 ? node - 1 : below(node));
     for (unsigned extra = below(count + 1); extra > 0; --extra) add_link(below(count), below(count));
 
-    Graph graph{std::make_shared<GraphShape>(routers_, links_), std::vector<Cost>(2 * links_.size()), {}};
+    Graph graph{
+        std::make_shared<GraphShape>(routers_, links_), EdgeCosts(std::vector<Cost>(2 * links_.size())), {}};
     for (EdgeIndex edge = 0; edge < graph.costs.size(); ++edge) set_cost(graph, edge);
     const unsigned upgraded_tenths = below(11);
     for (unsigned node = 0; node < count; ++node) {
@@ -36,8 +37,9 @@ class SmallGraphs {
     const EdgeIndex edge = below(graph.costs.size());
     set_cost(graph, edge);
     const unsigned kind = below(8);
-    if (kind == 0) graph.costs[edge] = graph.costs[graph.shape->edges()[edge].reverse] = kUnusable;
-    if (kind == 1) graph.costs[edge] += kDrainedPenalty;
+    if (kind == 0) graph.costs.set(edge, kUnusable);
+    if (kind == 0) graph.costs.set(graph.shape->edges()[edge].reverse, kUnusable);
+    if (kind == 1) graph.costs.set(edge, graph.costs[edge] + kDrainedPenalty);
   }
 
   // Adds a link or moves one of its ends to another router, perhaps a new one. That makes a new shape.
@@ -47,11 +49,12 @@ class SmallGraphs {
     const unsigned a = below(routers_.size());
     add_link(a, (a + 1 + below(routers_.size() - 1)) % routers_.size());
 
-    Graph next{std::make_shared<GraphShape>(routers_, links_), std::vector<Cost>(2 * links_.size()), {}};
+    Graph next{
+        std::make_shared<GraphShape>(routers_, links_), EdgeCosts(std::vector<Cost>(2 * links_.size())), {}};
     for (EdgeIndex edge = 0; edge < next.costs.size(); ++edge) {
       const Edge& ends = next.shape->edges()[edge];
       const EdgeIndex old = graph.shape->edge_at({next.shape->id_of(ends.from), ends.port});
-      next.costs[edge] = old == kNoEdge ? 1 + below(max_cost_) : graph.costs[old];
+      next.costs.set(edge, old == kNoEdge ? 1 + below(max_cost_) : graph.costs[old]);
     }
     for (std::size_t node = 0; node < routers_.size(); ++node) {
       const auto old = graph.shape->node_of(next.shape->id_of(node));
@@ -80,9 +83,9 @@ class SmallGraphs {
   }
 
   void set_cost(Graph& graph, EdgeIndex edge) {
-    graph.costs[edge] = 1 + below(max_cost_);
-    graph.costs[graph.shape->edges()[edge].reverse] =
-        below(4) == 0 ? 1 + below(max_cost_) : graph.costs[edge];
+    graph.costs.set(edge, 1 + below(max_cost_));
+    graph.costs.set(graph.shape->edges()[edge].reverse,
+                    below(4) == 0 ? 1 + below(max_cost_) : graph.costs[edge]);
   }
 
   std::mt19937 random_;
