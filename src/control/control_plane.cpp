@@ -130,7 +130,7 @@ void ControlPlane::set_carrier(PortNumber port, bool present, Instant now) {
   parts_->link_state.set_carrier(port, present, now);
 }
 
-void ControlPlane::hint_unreachable(const Endpoint& neighbor, Instant /*now*/) {
+void ControlPlane::hint_unreachable(const Endpoint& neighbor) {
   parts_->link_state.hint_unreachable(neighbor);
 }
 

@@ -38,6 +38,7 @@ json control_totals(const HealthSnapshot& health) {
   totals.update({{"adverts_stored", health.events.adverts_stored},
                  {"adverts_sent", health.events.adverts_sent},
                  {"ports_rewired", health.events.ports_rewired},
+                 {"stand_in_turns", health.stand_in_turns},
                  {"socket_drops", health.socket_drops},
                  {"sends_retried", health.sends_retried},
                  {"send_failures", health.send_failures},

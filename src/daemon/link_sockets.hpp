@@ -48,6 +48,7 @@ class LinkSockets {
     hints_.release(now, hint);
   }
 
+  const std::optional<ConditionsFile>& conditions() const { return conditions_; }
   // True unless the lab says otherwise.
   bool has_emulated_carrier(PortNumber port) const;
   std::uint64_t drops() const;

@@ -153,6 +153,8 @@ void write_packets(Exposition& out, const HealthSnapshot& health) {
   }
   out.family("control_overflows_total", "Datagrams that the control and beat sockets had no room for.")
       .sample(health.socket_drops);
+  out.family("stand_in_turns_total", "Beats for which the control thread was late and another spoke for it.")
+      .sample(health.stand_in_turns);
 }
 
 }  // namespace

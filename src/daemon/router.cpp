@@ -146,7 +146,7 @@ void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
     sockets_.read(Channel::kControl, receive);
   }
   if (at_beat || (ready & kBeatSocket)) read_beats(at_beat);
-  sockets_.take_hints(now_, [this](const Endpoint& neighbor) { plane_.hint_unreachable(neighbor, now_); });
+  sockets_.take_hints(now_, [this](const Endpoint& neighbor) { plane_.hint_unreachable(neighbor); });
 }
 
 // Beats can wait for the next beat, but junk that waited with them would fill the socket and shut them out.
@@ -200,6 +200,7 @@ void Router::begin_stopping() {
 
 void Router::leave() {
   inbox_->close();
+  stand_in_.speak_for(std::make_shared<PortTable>());
   plane_.leave(now_);  // With no advance(), so that forwarding keeps its sessions while it lingers.
   sockets_.flush();
   const Instant end = now_ + kLinger;
@@ -251,6 +252,7 @@ HealthSnapshot Router::health() {
           .convergence = convergence_,
           .beat_lateness = beat_lateness_,
           .data = data_.counters(),
+          .stand_in_turns = stand_in_.turns(),
           .socket_drops = sockets_.drops(),
           .sends_retried = sockets_.sends_retried(),
           .send_failures = sockets_.send_failures(),
@@ -288,11 +290,15 @@ DataArrivals Router::data_arrivals(PortNumber port) { return data_.arrivals(port
 
 std::uint64_t Router::local_drops() { return sockets_.drops() + data_.local_drops(); }
 
-void Router::flush_sends() { sockets_.flush(); }
+void Router::flush_sends() {
+  sockets_.flush();
+  stand_in_.expect_beat(plane_.next_beat(), settings().timers);
+}
 
 void Router::publish(std::shared_ptr<const ForwardingTable> table) {
   const bool new_routes = std::exchange(published_routes_, table->routes) != table->routes;
   data_.publish(table);
+  stand_in_.speak_for(table->ports);
   if (new_routes) convergence_.published_routes(now_, std::chrono::steady_clock::now());
 }
 

@@ -1,8 +1,8 @@
 // The shell around one ControlPlane: sockets, clock, disk and threads. The control thread owns all of
 // it and is the only caller, except that any thread may use inbox() to have something done there.
 //
-// Threads: control (this), the data plane's workers, planner (path searches), state (the disk), log, and
-// admin (one for each listener and client).
+// Threads: control (this), the data plane's workers, stand-in (for late beats), planner (path searches),
+// state (the disk), log, and admin (one for each listener and client).
 #pragma once
 
 #include <functional>
@@ -17,6 +17,7 @@
 #include "daemon/prober.hpp"
 #include "daemon/signals.hpp"
 #include "daemon/snapshots.hpp"
+#include "daemon/stand_in.hpp"
 #include "daemon/state_folder.hpp"
 #include "trace/router_trace.hpp"
 
@@ -76,6 +77,7 @@ class Router final : private ControlShell {
 
   Poller poller_;
   LinkSockets sockets_;
+  StandIn stand_in_{sockets_.descriptor(Channel::kBeat), sockets_.conditions()};
   std::optional<CarrierWatch> carrier_watch_;
   DataPlane data_;
   Prober prober_{data_};

@@ -30,6 +30,7 @@ struct HealthSnapshot {
   Convergence convergence;
   Histogram beat_lateness;
   DataPlaneCounters data;
+  std::uint64_t stand_in_turns = 0;
   std::uint64_t socket_drops = 0;  // Of the control and beat sockets, like `send_failures`.
   std::uint64_t sends_retried = 0;
   std::uint64_t send_failures = 0;

@@ -14,7 +14,8 @@ class Patience {
   void learn(const Timers& timers, Duration harmless_silence, Instant now) {
     if (harmless_silence < timers.suspect) return;
     const Duration present = allowance(timers, now);
-    const Duration wanted = std::min({harmless_silence + 2 * timers.beat, 3 * present, timers.dead / 2});
+    const Duration wanted =
+        std::min({harmless_silence + 2 * timers.beat, 3 * present, timers.longest_patience()});
     allowance_ = std::max(wanted, present);
     until_ = std::clamp(until_, now, now + kLongestMemory) + kMemory;
   }

@@ -38,8 +38,11 @@ class SecureChannel {
   std::shared_ptr<const LinkSession> session_;
   std::unique_ptr<Authenticator> signer_;
   std::vector<std::pair<KeyId, Authenticator>> verifiers_;
-  std::array<std::uint64_t, 2> sent_{};
+  std::uint64_t beat_counter_ = 0;
   std::array<ReplayWindow, 2> received_;
 };
+
+// A control datagram that says only that its sender is alive (rule D7). Any thread may seal one.
+Bytes seal_sign_of_life(const LinkSession& link);
 
 }  // namespace plantain

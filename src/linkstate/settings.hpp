@@ -36,6 +36,8 @@ struct Timers {
 
   // Between beats on a link that carries no data, where a failure harms nobody.
   Duration quiet_beat() const { return std::max(beat, std::min(4 * beat, dead / 8)); }
+  // The most lateness that is ever excused.
+  Duration longest_patience() const { return dead / 2; }
   // Paths that a planned change breaks are struck out this long before any default route moves.
   Duration ordering_lead() const { return ordering / 6; }
   // After this long every router has installed a planned change, and older packets have landed.

@@ -1,7 +1,9 @@
 // What two neighbours agreed in their handshake. Immutable, so forwarding threads may share it.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -30,6 +32,9 @@ struct LinkSession {
   std::uint32_t remote_session = 0;  // and leaving ones this.
   NumberedKey send_key;
   std::vector<NumberedKey> receive_keys;
+
+  // The last control counter used. Shared, since two threads seal control datagrams (rule D7).
+  std::shared_ptr<std::atomic<std::uint64_t>> control_counter;
 };
 
 // What forwarding has received in one session, summed over its lanes. Link state reads loss from it.

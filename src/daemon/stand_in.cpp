@@ -1,0 +1,73 @@
+#include "daemon/stand_in.hpp"
+
+#include <sys/socket.h>
+#include <sys/timerfd.h>
+
+#include "base/thread_priority.hpp"
+#include "io/socket_address.hpp"
+#include "linkstate/secure_channel.hpp"
+
+namespace plantain {
+
+StandIn::StandIn(int beat_socket, const std::optional<ConditionsFile>& conditions)
+    : beat_socket_(beat_socket),
+      conditions_(conditions),
+      timer_(checked(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")),
+      random_(::getpid()),
+      thread_([this] { run(); }) {}
+
+StandIn::~StandIn() {
+  stopping_ = true;
+  set_timer(std::chrono::steady_clock::now(), {});
+  thread_.join();
+}
+
+void StandIn::speak_for(std::shared_ptr<const PortTable> ports) {
+  const std::lock_guard lock(mutex_);
+  ports_.swap(ports);
+}
+
+void StandIn::expect_beat(Instant next_beat, const Timers& timers) {
+  if (std::exchange(expected_, next_beat) == next_beat) return;
+  // A control thread that is stuck must not be covered for: it could not route around anything.
+  give_up_at_ = next_beat + timers.longest_patience();
+  set_timer(next_beat + timers.beat / 2, timers.beat);
+}
+
+void StandIn::set_timer(Instant first, Duration interval) {
+  const itimerspec times{.it_interval = timeout_until(Instant(interval), {}),
+                         .it_value = timeout_until(first, {})};
+  ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &times, nullptr);
+}
+
+void StandIn::run() {
+  set_up_thread("stand-in", {.slice = 100us});
+  while (!stopping_) {
+    std::uint64_t expiries = 0;
+    if (::read(timer_.get(), &expiries, sizeof expiries) < 0) continue;
+    if (stopping_ || std::chrono::steady_clock::now() >= give_up_at_.load()) continue;
+    std::unique_lock lock(mutex_);
+    const std::shared_ptr<const PortTable> ports = ports_;
+    lock.unlock();
+    send_signs_of_life(*ports);
+    ++turns_;
+  }
+}
+
+// They go to the beat socket, since a late neighbour has no use for a wake-up. A lab's links may lose
+// them but do not delay them.
+void StandIn::send_signs_of_life(const PortTable& ports) {
+  for (const ForwardingPort& port : ports) {
+    if (!port.can_send) continue;
+    const LinkSession& link = *port.session;
+    const Bytes datagram = seal_sign_of_life(link);
+    if (conditions_ && draw_fate(conditions_->get(link.port), datagram.size(), random_).copies == 0) continue;
+    const SocketAddress to = to_socket_address(endpoint_of(link.neighbor_address, Channel::kBeat));
+    const auto send = [&] {
+      return ::sendto(beat_socket_, datagram.data(), datagram.size(), 0, &to.any, sizeof to) >= 0;
+    };
+    if (!send()) send();  // An ICMP error about another neighbour fails one send.
+  }
+}
+
+}  // namespace plantain

@@ -1,0 +1,53 @@
+// Tells the neighbours that this router is alive while its control thread is late (rule D7). That thread
+// is late when it has much to do on a crowded machine, and each alarm that this raised would be more work
+// for every router. The stand-in's own thread does nothing else, so the scheduler runs it at once.
+//
+// The control thread is the only caller.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "base/file_descriptor.hpp"
+#include "emulation/conditions_file.hpp"
+#include "forward/forwarding_table.hpp"
+#include "linkstate/settings.hpp"
+
+namespace plantain {
+
+class StandIn {
+ public:
+  // Both outlive it. `conditions` is empty outside a lab.
+  StandIn(int beat_socket, const std::optional<ConditionsFile>& conditions);
+  ~StandIn();
+
+  void speak_for(std::shared_ptr<const PortTable> ports);
+  // Call it whenever beats have left. It stays asleep if the next call comes in time.
+  void expect_beat(Instant next_beat, const Timers& timers);
+
+  std::uint64_t turns() const { return turns_; }
+
+ private:
+  void set_timer(Instant first, Duration interval);
+  void run();
+  void send_signs_of_life(const PortTable& ports);
+
+  const int beat_socket_;
+  const std::optional<ConditionsFile>& conditions_;
+  FileDescriptor timer_;
+  Instant expected_{};
+
+  std::mutex mutex_;
+  std::shared_ptr<const PortTable> ports_ = std::make_shared<PortTable>();
+  std::atomic<Instant> give_up_at_{};
+  std::atomic<bool> stopping_ = false;
+  std::atomic<std::uint64_t> turns_ = 0;
+
+  Random random_;
+  std::thread thread_;
+};
+
+}  // namespace plantain
