@@ -14,7 +14,41 @@ needed no fuzzing and at first fuzzed only our own decoders. A fuzzer for the wh
 
 Another library would have meant rewriting the strict reader, with no promise of fewer faults. Instead
 `input/toml_library.hpp` redefines two macros and `parse_toml` limits dots. The fuzzer then ran 200,000 inputs clean.
-The dot limit stops accidents; a key built from quoted commas can still evade it.
+
+That first limit counted dots between commas without knowing what a string was, so `",".",".",` reset it and overflowed the
+stack again. A limit for each key would not have been enough either: 120 nested inline tables, each under a key of 400 dots,
+are as deep. And toml++ finds the tables that dotted keys and `[[headers]]` make by a linear search, so 100,000 shallow ones
+take quadratic time. The guard now skips strings and comments, and allows 500 key dots and different headers in the whole
+file. One number bounds the depth and all those searches, and no file of ours needs ten.
+
+## A value given twice
+
+nlohmann/json, pugixml and igraph all let one of two values win in silence. For JSON, the library's parser callback sees
+each key, but at the end of every object it scans the enclosing list, so we extend its SAX builder instead. Looking for the
+same fault in GraphML found another: NetworkX declares `weight` once for each type of value, and we read only the last
+declaration, so whole-number weights were silently replaced by distances.
+
+## Editing a configuration in place
+
+`config generate` used to load a file, change the settings and write it anew, which lost comments, layout, explicit defaults
+and the file's mode, and overwrote a hand-set cost without a word.
+
+| Option | Why not |
+| --- | --- |
+| Refuse a file that has comments | Operators comment every port, so the command would be useless to them. |
+| Write anew and attach comments to the same keys | Guesses what each comment belongs to, and still loses the layout. |
+| A generated file included by a hand-written one | A new format, and `interface` and `mtu_bytes` belong inside generated ports. |
+| **Replace only the bytes of each changed value** | Chosen. toml++ keeps no comments, but it gives every value's position. |
+
+The edited text is loaded again and must equal what was wanted, or nothing is written. That check caught the one slip that
+random edits of six layouts found: a setting inserted at the start of a line that was being commented out.
+
+## The unit under systemd
+
+`systemd-analyze` had passed the unit, but booting it (`tests/system/service`) was the first time that anything waited for
+it. With `Type=exec`, systemd calls a service started as soon as the program is running: before the configuration has been read and before
+the TUN device exists to be given an address. The router now reports when it is ready, and a bad file is not retried.
+The run also showed two warnings in the log for every clean stop. The hardening needed no change.
 
 ## Fuzzers that could not get in
 

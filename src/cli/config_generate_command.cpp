@@ -25,19 +25,33 @@ const char* to_string(FileOutcome outcome) {
 void print_json(const std::vector<GeneratedFile>& files) {
   auto list = nlohmann::ordered_json::array();
   for (const GeneratedFile& file : files) {
-    list.push_back(
-        {{"router", file.router}, {"file", file.file.filename()}, {"outcome", to_string(file.outcome)}});
+    list.push_back({{"router", file.router},
+                    {"file", file.file.filename()},
+                    {"outcome", to_string(file.outcome)},
+                    {"changes", file.changes}});
   }
   fmt::print("{}\n", list.dump(2));
 }
 
+void add_rows(TextTable& table, const GeneratedFile& file) {
+  constexpr std::size_t kShown = 20;
+  const std::vector<std::string>& changes = file.changes;
+  table.add_row(
+      {file.router, file.file.filename(), to_string(file.outcome), changes.empty() ? "" : changes[0]});
+  for (std::size_t i = 1; i < std::min(kShown, changes.size()); ++i) table.add_row({"", "", "", changes[i]});
+  if (changes.size() > kShown) {
+    table.add_row({"", "", "",
+                   fmt::format("and {} more; compare with {}.previous", changes.size() - kShown,
+                               file.file.filename().native())});
+  }
+}
+
 void print_table(const std::vector<GeneratedFile>& files) {
-  TextTable table({"router", "file", "outcome"});
+  TextTable table({"router", "file", "outcome", "changes"});
   std::map<FileOutcome, std::size_t> counts;
   for (const GeneratedFile& file : files) {
     ++counts[file.outcome];
-    if (file.outcome != FileOutcome::kUnchanged)
-      table.add_row({file.router, file.file.filename(), to_string(file.outcome)});
+    if (file.outcome != FileOutcome::kUnchanged) add_rows(table, file);
   }
   std::vector<std::string> totals;
   totals.reserve(counts.size());

@@ -16,7 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kMaxFileBytes = 64 * kMebibyte;
 constexpr std::int64_t kMaxClockOffsetSeconds = 1'000'000'000'000;
 constexpr std::size_t kMaxKeys = 8;
 
@@ -36,9 +35,9 @@ std::string without_secrets(std::string_view text) {
 
 // Messages begin with the file's path, and `trusted` is the start of it that cannot be a misplaced secret.
 template <typename Read>
-auto read_file(const fs::path& file, const fs::path& trusted, Read read) {
+auto hiding_secrets(const fs::path& trusted, Read read) {
   try {
-    return read(parse_toml(read_text_file(file, kMaxFileBytes), file));
+    return read();
   } catch (const InputError& error) {
     const std::string_view message = error.what();
     const std::size_t named = printable(trusted.native()).size();
@@ -210,13 +209,16 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
 }  // namespace
 
 std::vector<SharedKey> load_keys(const fs::path& file) {
-  return read_file(file, file.parent_path(),
-                   [](const TomlValue& document) { return read_keys(document.table({"key"})); });
+  return hiding_secrets(file.parent_path(), [&] { return read_keys(read_toml_file(file).table({"key"})); });
 }
 
 RouterConfig load_config(const fs::path& file) {
-  RouterConfig config = read_file(
-      file, file, [&](const TomlValue& document) { return read_config(document, fs::absolute(file)); });
+  return parse_config(read_text_file(file, kMaxTomlBytes), file);
+}
+
+RouterConfig parse_config(std::string_view text, const fs::path& file) {
+  RouterConfig config =
+      hiding_secrets(file, [&] { return read_config(parse_toml(text, file), fs::absolute(file)); });
   if (!config.key_file.empty()) config.router.keys = load_keys(config.key_file);
   return config;
 }

@@ -60,8 +60,9 @@ struct RouterConfig {
 };
 
 // Also reads the key file. Relative paths are taken from the file's folder and returned absolute.
-// Both throw InputError, whose message never holds a secret.
+// All throw InputError, whose message never holds a secret.
 RouterConfig load_config(const std::filesystem::path& file);
+RouterConfig parse_config(std::string_view text, const std::filesystem::path& file);
 std::vector<SharedKey> load_keys(const std::filesystem::path& file);
 
 // Both replace the file in one step and leave it readable by its owner only. save_config() writes the

@@ -15,7 +15,6 @@ std::string read_text(const TomlValue& value);
 Endpoint read_endpoint(const TomlValue& value);
 Endpoint read_router_address(const TomlValue& value);
 std::string read_interface(const TomlValue& value);
-// Sorted and without repeats.
 std::vector<IpPrefix> read_prefixes(const TomlTable& table, std::string_view key);
 Timers read_timers(const TomlValue& value);
 

@@ -9,6 +9,7 @@
 #include "admin/unix_address.hpp"
 #include "daemon/memory.hpp"
 #include "input/input_error.hpp"
+#include "input/json.hpp"
 
 namespace plantain {
 namespace {
@@ -62,7 +63,7 @@ std::string ControlSocket::reply_to(Connection& client) const {
   try {
     const std::string line = client.read_until("\n");
     require_owner(client);
-    nlohmann::json result = answer_(nlohmann::json::parse(line));
+    nlohmann::json result = answer_(parse_json(line));
     reply["result"] = std::move(result);
   } catch (const std::future_error&) {
     reply["error"] = "the router is stopping";

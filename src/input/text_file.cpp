@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <array>
 
@@ -38,6 +39,15 @@ void write_all(const FileDescriptor& descriptor, std::string_view text, const st
     text.remove_prefix(checked(::write(descriptor.get(), text.data(), text.size()), context));
 }
 
+void copy_access(const fs::path& from, const FileDescriptor& to, const std::string& context) {
+  struct stat status {};
+  checked(::stat(from.c_str(), &status), context);
+  // Rights that were meant for one group must not pass to another.
+  const bool same_group =
+      ::fchown(to.get(), status.st_uid, status.st_gid) == 0 || ::fchown(to.get(), -1, status.st_gid) == 0;
+  checked(::fchmod(to.get(), status.st_mode & (same_group ? 0777 : 0707)), context);
+}
+
 }  // namespace
 
 std::string read_text_file(const fs::path& file, std::size_t max_bytes) {
@@ -58,10 +68,11 @@ void write_text_file(const fs::path& file, std::string_view text, Readers reader
   }
   const fs::path target = fs::weakly_canonical(file);  // A symbolic link keeps pointing at the new text.
   const fs::path draft = target.parent_path() / fmt::format(".plantain-draft-{}", ::gettid());
-  const mode_t mode = readers == Readers::kOwnerOnly ? 0600 : 0666;
+  const mode_t mode = readers == Readers::kEveryone ? 0666 : 0600;
   const FileDescriptor descriptor(
       checked(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode), context));
   try {
+    if (readers == Readers::kAsBefore) copy_access(target, descriptor, context);
     write_all(descriptor, text, context);
     checked(::rename(draft.c_str(), target.c_str()), context);
   } catch (const std::system_error&) {

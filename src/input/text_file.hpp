@@ -14,9 +14,10 @@ inline constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 // than `max_bytes`, or is UTF-16 or binary.
 std::string read_text_file(const std::filesystem::path& file, std::size_t max_bytes);
 
-enum class Readers { kEveryone, kOwnerOnly };
+enum class Readers { kEveryone, kOwnerOnly, kAsBefore };
 
 // Replaces `file` by renaming a finished copy over it. A device or a pipe is written to directly.
+// With kAsBefore the file must exist, and keeps its mode and, where the caller may set it, its owner.
 void write_text_file(const std::filesystem::path& file, std::string_view text,
                      Readers readers = Readers::kEveryone);
 

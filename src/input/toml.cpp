@@ -8,36 +8,24 @@
 #include "input/input_error.hpp"
 #include "input/text_file.hpp"
 #include "input/toml_library.hpp"
+#include "input/toml_limits.hpp"
 
 namespace plantain {
 namespace {
-
-constexpr std::size_t kMaxTomlBytes = 16 * kMebibyte;
 
 struct Document {
   std::filesystem::path file;
   toml::table root;
 };
 
-// toml++ recurses once for each part of a dotted key, with no limit.
-void refuse_endless_keys(std::string_view text, const std::filesystem::path& file) {
-  constexpr std::size_t kMaxDots = 500;
-  std::size_t line = 1;
-  std::size_t dots = 0;
-  for (const char letter : text) {
-    if (letter == '\n') ++line;
-    if (letter == '\n' || letter == ',') dots = 0;
-    if (letter == '.' && ++dots > kMaxDots)
-      throw InputError(file, line, fmt::format("more than {} dots in one key or value", kMaxDots));
-  }
-}
+TextPosition position_of(toml::source_position position) { return {position.line, position.column}; }
 
 }  // namespace
 
 struct TomlValue::Place {
   std::shared_ptr<const Document> document;
   const toml::node* node = nullptr;
-  std::string key;  // Such as "traffic.pps"; empty for the whole document.
+  std::string key;
 };
 
 TomlValue::TomlValue(Place place) : place_(std::make_shared<const Place>(std::move(place))) {}
@@ -45,7 +33,10 @@ TomlValue::TomlValue(Place place) : place_(std::make_shared<const Place>(std::mo
 bool TomlValue::is_string() const { return place_->node->is_string(); }
 bool TomlValue::is_number() const { return place_->node->is_number(); }
 bool TomlValue::is_array() const { return place_->node->is_array(); }
-std::size_t TomlValue::line() const { return place_->node->source().begin.line; }
+bool TomlValue::is_table() const { return place_->node->is_table(); }
+const std::string& TomlValue::path() const { return place_->key; }
+TextPosition TomlValue::begin() const { return position_of(place_->node->source().begin); }
+TextPosition TomlValue::end() const { return position_of(place_->node->source().end); }
 
 void TomlValue::fail(std::string_view cause) const {
   if (place_->key.empty()) throw InputError(place_->document->file, cause);
@@ -86,8 +77,27 @@ std::vector<TomlValue> TomlValue::array() const {
   return items;
 }
 
+std::optional<TomlValue> TomlValue::first_item() const {
+  if (!is_array() || place_->node->as_array()->empty()) return std::nullopt;
+  return TomlValue({place_->document, &place_->node->as_array()->front(), place_->key});
+}
+
+std::optional<TomlValue> TomlValue::member(std::string_view key) const {
+  if (!is_table()) fail("must be a table");
+  const toml::node* node = place_->node->as_table()->get(key);
+  if (node == nullptr) return std::nullopt;
+  return TomlValue({place_->document, node, fmt::format("{}{}{}", path(), path().empty() ? "" : ".", key)});
+}
+
+std::vector<std::pair<std::string, TomlValue>> TomlValue::members() const {
+  if (!is_table()) fail("must be a table");
+  std::vector<std::pair<std::string, TomlValue>> all;
+  for (const auto& [key, value] : *place_->node->as_table()) all.emplace_back(key.str(), member(key).value());
+  return all;
+}
+
 TomlTable TomlValue::table(const std::vector<std::string_view>& known_keys) const {
-  if (!place_->node->is_table()) fail("must be a table");
+  if (!is_table()) fail("must be a table");
   for (const auto& [key, value] : *place_->node->as_table()) {
     if (std::find(known_keys.begin(), known_keys.end(), key.str()) != known_keys.end()) continue;
     throw InputError(place_->document->file, key.source().begin.line,
@@ -101,14 +111,6 @@ std::size_t TomlValue::position_in(const std::vector<std::string_view>& words) c
   const auto found = std::find(words.begin(), words.end(), word);
   if (found == words.end()) fail(unknown_name("value", word, words));
   return found - words.begin();
-}
-
-std::optional<TomlValue> TomlTable::optional(std::string_view key) const {
-  const TomlValue::Place& place = *value_.place_;
-  const toml::node* node = place.node->as_table()->get(key);
-  if (node == nullptr) return std::nullopt;
-  return TomlValue(
-      {place.document, node, fmt::format("{}{}{}", place.key, place.key.empty() ? "" : ".", key)});
 }
 
 TomlValue TomlTable::required(std::string_view key) const {
@@ -139,7 +141,7 @@ std::vector<TomlValue> TomlTable::array_or_empty(std::string_view key) const {
 }
 
 TomlValue parse_toml(std::string_view text, const std::filesystem::path& file) {
-  refuse_endless_keys(text, file);
+  refuse_endless_tables(text, file);
   try {
     const auto document = std::make_shared<const Document>(Document{file, toml::parse(text)});
     return TomlValue({document, &document->root, ""});

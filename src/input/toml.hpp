@@ -15,7 +15,17 @@
 #include <utility>
 #include <vector>
 
+#include "input/text_file.hpp"
+
 namespace plantain {
+
+inline constexpr std::size_t kMaxTomlBytes = 64 * kMebibyte;
+
+// Both count from 1, and a column is a character.
+struct TextPosition {
+  std::size_t line = 0;
+  std::size_t column = 0;
+};
 
 class TomlTable;
 
@@ -25,6 +35,7 @@ class TomlValue {
   bool is_string() const;
   bool is_number() const;
   bool is_array() const;
+  bool is_table() const;
 
   std::string string() const;
   bool boolean() const;
@@ -32,6 +43,10 @@ class TomlValue {
   // Takes an integer too.
   double number(double min, double max) const;
   std::vector<TomlValue> array() const;
+  std::optional<TomlValue> first_item() const;
+  // Of a table. A reader uses table() instead, which notices misspelt keys.
+  std::optional<TomlValue> member(std::string_view key) const;
+  std::vector<std::pair<std::string, TomlValue>> members() const;
   // Refuses any other key, and suggests the nearest known one.
   TomlTable table(const std::vector<std::string_view>& known_keys) const;
 
@@ -45,12 +60,15 @@ class TomlValue {
   }
   std::size_t position_in(const std::vector<std::string_view>& words) const;
 
-  std::size_t line() const;
+  // Such as "traffic.pps"; empty for the whole document.
+  const std::string& path() const;
+  TextPosition begin() const;
+  TextPosition end() const;
+  std::size_t line() const { return begin().line; }
   // Throws "file:line: key: cause".
   [[noreturn]] void fail(std::string_view cause) const;
 
  private:
-  friend class TomlTable;
   friend TomlValue parse_toml(std::string_view text, const std::filesystem::path& file);
   struct Place;
 
@@ -62,7 +80,7 @@ class TomlValue {
 class TomlTable {
  public:
   bool has(std::string_view key) const { return optional(key).has_value(); }
-  std::optional<TomlValue> optional(std::string_view key) const;
+  std::optional<TomlValue> optional(std::string_view key) const { return value_.member(key); }
   TomlValue required(std::string_view key) const;
 
   std::string string_or(std::string_view key, std::string_view fallback) const;
@@ -84,7 +102,6 @@ class TomlTable {
 
 // `file` is only for messages.
 TomlValue parse_toml(std::string_view text, const std::filesystem::path& file);
-// The file is at most 16 MiB.
 TomlValue read_toml_file(const std::filesystem::path& file);
 
 // `text` as a TOML string, with its quotes.

@@ -8,6 +8,8 @@
 #include "config/router_config.hpp"
 #include "config/value_readers.hpp"
 #include "input/input_error.hpp"
+#include "input/toml.hpp"
+#include "provision/config_update.hpp"
 #include "provision/numbering.hpp"
 
 namespace plantain {
@@ -18,12 +20,15 @@ namespace fs = std::filesystem;
 // Neither ends in .toml, so no router's name can collide with them.
 constexpr const char* kNumberingFile = "network.numbering";
 constexpr const char* kKeyFile = "network.keys";
+constexpr const char* kPreviousEnding = ".previous";
 constexpr int kUdpPortsPerRouter = 3;
 
 struct Draft {
   fs::path file;
+  std::string text;  // Like `before`, only if the file exists.
   std::optional<RouterConfig> before;
   RouterConfig config;
+  ConfigUpdate update;
 };
 
 // A name that is not safe in a shell is changed, and then the id keeps it unique.
@@ -36,8 +41,8 @@ std::string file_name(const std::string& router, RouterId id) {
 }
 
 // Undoes the loader's work on paths, so that the file still works when it is copied to its router.
-RouterConfig load_portable(const fs::path& file) {
-  RouterConfig config = load_config(file);
+RouterConfig parse_portable(std::string_view text, const fs::path& file) {
+  RouterConfig config = parse_config(text, file);
   if (config.state_dir == fs::path(file).replace_extension(".state")) config.state_dir.clear();
   if (config.control_socket == fs::path(file).replace_extension(".sock")) config.control_socket.clear();
   const std::string folder = file.parent_path() / "";
@@ -87,7 +92,8 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
   const std::string& name = topology.routers()[router].name;
   Draft draft{.file = fs::absolute(options.folder) / file_name(name, id)};
   if (fs::exists(draft.file)) {
-    draft.before = load_portable(draft.file);
+    draft.text = read_text_file(draft.file, kMaxTomlBytes);
+    draft.before = parse_portable(draft.text, draft.file);
     require_generated(draft.file, *draft.before, name, earlier);
   }
   draft.config = draft.before.value_or(new_config(id, options.loopback_port));
@@ -116,6 +122,11 @@ Endpoint address_of(const RouterConfig& neighbor, const RouterConfig& from, cons
   return address;
 }
 
+void sort_ports(RouterConfig& config) {
+  std::sort(config.router.ports.begin(), config.router.ports.end(),
+            [](const PortSettings& a, const PortSettings& b) { return a.number < b.number; });
+}
+
 void wire(const Topology& topology, const NumberedTopology& numbered, RouterIndex router,
           std::vector<Draft>& drafts) {
   RouterConfig& config = drafts[router].config;
@@ -135,8 +146,7 @@ void wire(const Topology& topology, const NumberedTopology& numbered, RouterInde
     config.router.ports.push_back(port);
     if (interfaces.contains(number)) config.interfaces[number] = interfaces.at(number);
   }
-  std::sort(config.router.ports.begin(), config.router.ports.end(),
-            [](const PortSettings& a, const PortSettings& b) { return a.number < b.number; });
+  sort_ports(config);
 }
 
 void require_distinct_addresses(const std::vector<Draft>& drafts) {
@@ -166,10 +176,28 @@ void provide_keys(const fs::path& folder, const std::vector<Draft>& drafts) {
               folder / kKeyFile);
 }
 
+// The edited text is read back, so that a slip in editing cannot reach a router.
+void prepare_update(Draft& draft) {
+  if (!draft.before || draft.before == draft.config) return;
+  draft.update = update_config(draft.text, draft.file, *draft.before, draft.config);
+  RouterConfig edited = parse_portable(draft.update.text, draft.file);
+  sort_ports(edited);
+  if (edited == draft.config) return;
+  throw InputError(draft.file, fmt::format("cannot be edited in place; make these changes by hand: {}",
+                                           fmt::join(draft.update.changes, "; ")));
+}
+
 GeneratedFile save(const Draft& draft) {
-  if (draft.before == draft.config) return {draft.config.router.name, draft.file, FileOutcome::kUnchanged};
-  save_config(draft.config, draft.file);
-  return {draft.config.router.name, draft.file, draft.before ? FileOutcome::kChanged : FileOutcome::kCreated};
+  GeneratedFile saved{draft.config.router.name, draft.file, FileOutcome::kUnchanged, draft.update.changes};
+  if (!draft.before) {
+    save_config(draft.config, draft.file);
+    saved.outcome = FileOutcome::kCreated;
+  } else if (!saved.changes.empty()) {
+    write_text_file(draft.file.native() + kPreviousEnding, draft.text, Readers::kOwnerOnly);
+    write_text_file(draft.file, draft.update.text, Readers::kAsBefore);
+    saved.outcome = FileOutcome::kChanged;
+  }
+  return saved;
 }
 
 }  // namespace
@@ -188,6 +216,8 @@ std::vector<GeneratedFile> generate_configs(const Topology& topology, const Gene
   }
   require_distinct_addresses(drafts);
   for (RouterIndex router = 0; router < drafts.size(); ++router) wire(topology, numbered, router, drafts);
+
+  for (Draft& draft : drafts) prepare_update(draft);
 
   // The numbering goes first: a run that is cut short can then be repeated.
   fs::create_directories(folder);

@@ -1,5 +1,6 @@
 // Writes a folder of router configurations from a topology, or brings one up to date. The topology
-// decides ids, names, ports and costs. Everything else in an existing file is the operator's, and is kept.
+// decides ids, names, ports and costs. Everything else in an existing file, comments and layout
+// too, is the operator's and is kept.
 #pragma once
 
 #include <filesystem>
@@ -24,6 +25,7 @@ struct GeneratedFile {
   std::string router;
   std::filesystem::path file;
   FileOutcome outcome;
+  std::vector<std::string> changes;  // What was edited, with each value that was replaced.
 };
 
 // Writes nothing if it throws InputError. The file of a router that has left the topology stays, as kRetired.

@@ -6,7 +6,7 @@
 
 #include "input/input_error.hpp"
 #include "input/text_file.hpp"
-#include "input/toml.hpp"
+#include "input/toml_editor.hpp"
 
 namespace plantain {
 namespace {
@@ -15,6 +15,11 @@ constexpr int kVersion = 1;
 constexpr std::string_view kPreamble =
     "# Every router id and port number given so far, also to routers and links that are gone.\n"
     "# Keep this file with the topology. To rename a router, change its name here too.\n";
+
+template <typename Number>
+std::string digits(Number number) {
+  return std::to_string(raw(number));
+}
 
 Link reversed(Link link) { return {link.b, link.a}; }
 
@@ -42,18 +47,30 @@ Numbering Numbering::load(const std::filesystem::path& file) {
   return numbering;
 }
 
+// Numbers are only ever added, so the file is only added to, and keeps an operator's notes.
 void Numbering::save(const std::filesystem::path& file) const {
-  std::string text = fmt::format("{}version = {}\nrouters = [\n", kPreamble, kVersion);
-  for (const auto& [name, id] : ids_)
-    text += fmt::format("  {{ id = {}, name = {} }},\n", raw(id), toml_string(name));
-  text += "]\nlinks = [\n";
-  for (const auto& [routers, links] : between_) {
-    for (const PortPair& ports : links) {
-      text += fmt::format("  {{ a = {}, a_port = {}, b = {}, b_port = {} }},\n", raw(routers.first),
-                          raw(ports.first), raw(routers.second), raw(ports.second));
+  const bool exists = std::filesystem::exists(file);
+  const Numbering saved = exists ? load(file) : Numbering{};
+  std::vector<TomlEditor::Settings> routers;
+  for (const auto& [name, id] : ids_) {
+    if (!saved.ids_.contains(name)) routers.push_back({{"id", digits(id)}, {"name", toml_string(name)}});
+  }
+  std::vector<TomlEditor::Settings> links;
+  for (const auto& [ends, parallel] : between_) {
+    const auto [a, b] = ends;
+    for (const auto& [a_port, b_port] : parallel) {
+      if (saved.given_ports_.contains(a) && saved.has_given({a, a_port})) continue;
+      links.push_back(
+          {{"a", digits(a)}, {"a_port", digits(a_port)}, {"b", digits(b)}, {"b_port", digits(b_port)}});
     }
   }
-  write_text_file(file, text + "]\n");
+  if (exists && routers.empty() && links.empty()) return;
+  TomlEditor editor(exists ? read_text_file(file, kMaxTomlBytes)
+                           : fmt::format("{}version = {}\nrouters = []\nlinks = []\n", kPreamble, kVersion),
+                    file);
+  editor.change_tables("routers", {}, routers);
+  editor.change_tables("links", {}, links);
+  write_text_file(file, editor.result(), exists ? Readers::kAsBefore : Readers::kEveryone);
 }
 
 NumberedTopology Numbering::assign(const Topology& topology) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cmath>
 
@@ -23,6 +24,11 @@ double parse_number(std::string_view text) {
   double value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   return error == std::errc{} && end == text.end() ? value : std::nan("");
+}
+
+void fail_at(std::string_view text, std::size_t offset, std::string_view cause) {
+  const std::string_view before = text.substr(0, offset);
+  throw InputError(fmt::format("line {}: {}", 1 + std::count(before.begin(), before.end(), '\n'), cause));
 }
 
 void add_link_or_notice(Topology& topology, const TopologyLink& link, Notices& notices) {

@@ -20,6 +20,9 @@ inline Duration from_milliseconds(double milliseconds) {
   return std::chrono::round<Duration>(std::chrono::duration<double, std::milli>(milliseconds));
 }
 
+// Throws "line N: cause", for the line of `text` that holds `offset`.
+[[noreturn]] void fail_at(std::string_view text, std::size_t offset, std::string_view cause);
+
 // Return `value` if it is in range, and otherwise throw an error that calls it `what`.
 double number_within(std::string_view what, double value, double min, double max);
 std::uint32_t whole_number_within(std::string_view what, double value, std::uint32_t min, std::uint32_t max);

@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <cstdio>
+#include <set>
 
 #include "input/input_error.hpp"
 #include "topology/drawn_map.hpp"
@@ -79,9 +80,38 @@ class GmlGraph {
   igraph_t graph_{};
 };
 
+// igraph lets the last of two values win, and frees nested lists by recursion.
+void refuse_repeats_and_endless_lists(std::string_view text) {
+  constexpr std::size_t kMaxDepth = 100;
+  constexpr std::size_t kDepthOfNodesAndEdges = 2;
+  constexpr std::string_view kBlanks = " \t\r\n";
+  const std::set<std::string_view> keys_in_use{"id",     "label", "Latitude", "Longitude",   "source",
+                                               "target", "cost",  "weight",   "LinkSpeedRaw"};
+  std::vector<std::set<std::string_view>> open_lists;
+  for (std::size_t at = 0, end = 0; (at = text.find_first_not_of(kBlanks, end)) != text.npos;) {
+    end = at + 1;
+    if (text[at] == '"' || text[at] == '#') {
+      end = std::min(text.find(text[at] == '"' ? '"' : '\n', end), text.size()) + 1;
+    } else if (text[at] == '[') {
+      if (open_lists.size() == kMaxDepth)
+        fail_at(text, at, fmt::format("nested more than {} deep", kMaxDepth));
+      open_lists.emplace_back();
+    } else if (text[at] == ']') {
+      if (!open_lists.empty()) open_lists.pop_back();
+    } else {
+      end = text.find_first_of(" \t\r\n[]\"#", at);
+      const std::string_view word = text.substr(at, end - at);
+      if (open_lists.size() == kDepthOfNodesAndEdges && keys_in_use.contains(word) &&
+          !open_lists.back().insert(word).second)
+        fail_at(text, at, in_quotes(word) + " is given twice");
+    }
+  }
+}
+
 }  // namespace
 
 Topology parse_gml(std::string_view text, Notices& notices) {
+  refuse_repeats_and_endless_lists(text);
   return to_topology(GmlGraph(std::string(text) + '\n').to_map(), notices);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <pugixml.hpp>
+#include <set>
 
 #include "input/input_error.hpp"
 #include "topology/drawn_map.hpp"
@@ -9,22 +10,42 @@
 namespace plantain {
 namespace {
 
+// An element gives one value twice.
+struct Repeat {
+  pugi::xml_node element;
+  std::string name;
+};
+
+// XML forbids this, but pugixml does not check.
+bool refuse_repeated_attributes(pugi::xml_node element) {
+  std::set<std::string_view> names;
+  for (const pugi::xml_attribute attribute : element.attributes()) {
+    if (!names.insert(attribute.name()).second) throw Repeat{element, attribute.name()};
+  }
+  return false;
+}
+
 // One named attribute of nodes or of edges. Each file declares its own key for it.
 class Attribute {
  public:
-  Attribute(pugi::xml_node graphml, std::string_view domain, std::string_view name) {
+  Attribute(pugi::xml_node graphml, std::string_view domain, std::string_view name) : name_(name) {
     for (const pugi::xml_node key : graphml.children("key")) {
       const std::string_view applies_to = key.attribute("for").as_string("all");
       if (key.attribute("attr.name").value() == name && (applies_to == domain || applies_to == "all")) {
-        key_ = key.attribute("id").value();
-        default_ = key.child_value("default");
+        keys_.insert(key.attribute("id").value());
+        if (key.child("default")) default_ = key.child_value("default");
       }
     }
   }
 
   std::string_view text(pugi::xml_node element) const {
-    const pugi::xml_node data = element.find_child_by_attribute("data", "key", key_);
-    return data ? data.child_value() : default_;
+    pugi::xml_node found;
+    for (const pugi::xml_node data : element.children("data")) {
+      if (!keys_.contains(data.attribute("key").value())) continue;
+      if (found) throw Repeat{data, std::string(name_)};
+      found = data;
+    }
+    return found ? found.child_value() : default_;
   }
 
   std::optional<double> number(pugi::xml_node element) const {
@@ -33,7 +54,8 @@ class Attribute {
   }
 
  private:
-  const char* key_ = "";
+  std::string_view name_;
+  std::set<std::string_view> keys_;  // NetworkX declares one for each type of value.
   const char* default_ = "";
 };
 
@@ -79,16 +101,17 @@ Topology parse_graphml(std::string_view text, Notices& notices) {
   pugi::xml_document document;
   const auto parsed =
       document.load_buffer(text.data(), text.size(), pugi::parse_default | pugi::parse_trim_pcdata);
-  if (!parsed) {
-    const std::string_view before = text.substr(0, parsed.offset);
-    throw InputError(
-        fmt::format("line {}: {}", 1 + std::count(before.begin(), before.end(), '\n'), parsed.description()));
-  }
+  if (!parsed) fail_at(text, parsed.offset, parsed.description());
   const pugi::xml_node graph = document.child("graphml").child("graph");
   if (!graph || graph.next_sibling("graph"))
     throw InputError("expected exactly one <graph> inside <graphml>");
   DrawnMap map{.directed = graph.attribute("edgedefault").value() == std::string_view("directed")};
-  read_edges(graph, read_nodes(graph, map), map);
+  try {
+    document.find_node(refuse_repeated_attributes);
+    read_edges(graph, read_nodes(graph, map), map);
+  } catch (const Repeat& repeat) {
+    fail_at(text, repeat.element.offset_debug(), in_quotes(repeat.name) + " is given twice");
+  }
   return to_topology(map, notices);
 }
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "input/input_error.hpp"
+#include "input/json.hpp"
 #include "topology/formats.hpp"
 
 namespace plantain {
@@ -85,15 +86,6 @@ TopologyLink read_link(const Json& object, const Topology& topology) {
   if (fields.has("capacity_mbps"))
     link.capacity_mbps = fields.number("capacity_mbps", kMinCapacityMbps, kMaxCapacityMbps);
   return link;
-}
-
-Json parse_json(std::string_view text) {
-  try {
-    return Json::parse(text);
-  } catch (const Json::exception& error) {
-    const std::string_view message = error.what();  // "[json.exception.parse_error.101] parse error at ..."
-    throw InputError(printable(message.substr(message.find(' ') + 1, 300)));
-  }
 }
 
 nlohmann::ordered_json describe(const TopologyRouter& router) {

@@ -1,5 +1,6 @@
 #include "input/toml.hpp"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "support/refusal.hpp"
@@ -61,6 +62,32 @@ TEST(Toml, FilesThatTripTheLibraryGetAnOrdinaryError) {
        {endless_key + "a = 1", std::string("[="), std::string("é = 1"), std::string("x = [}")}) {
     EXPECT_THAT(refusal_of([&] { parse_toml(text, "f"); }), StartsWith("f:1: "));
   }
+}
+
+std::string repeated(std::size_t times, const std::string& pattern) {
+  std::string text;
+  for (std::size_t i = 0; i < times; ++i) text += fmt::format(fmt::runtime(pattern), i);
+  return text;
+}
+
+TEST(Toml, NoSpellingHidesEndlessTables) {
+  const std::string deep_key = repeated(400, "a.") + "a";
+  for (const std::string& text :
+       {repeated(300'000, R"(",".)") + "a = 1", repeated(300'000, "'#' . ") + "a = 1",
+        "[" + repeated(300'000, R"("]\"=".)") + "a]",
+        "x = '''a''''  # \"\n" + repeated(300'000, "a.") + "a = 1",
+        "x = " + repeated(120, "[\n{{ " + deep_key + " = "), repeated(100'000, "t{0}.a = 1\nt{0}.b = 1\n"),
+        repeated(100'000, "[[t{0}]]\n[[t{0}]]\n")}) {
+    EXPECT_THAT(refusal_of([&] { parse_toml(text, "f"); }),
+                testing::HasSubstr("more than 500 different tables"));
+  }
+}
+
+TEST(Toml, DotsInValuesAndCommentsAndRepeatedHeadersAreNotLimited) {
+  const std::string dots(1000, '.');
+  const std::string text = fmt::format("# {0} =\na = '{0}='\nb = '''\n{0}='''\nc = [\n{1}]\n{2}", dots,
+                                       repeated(1000, "[{}.5],\n"), repeated(1000, "[[d]]\nat = {}.5\n"));
+  EXPECT_EQ(parse_toml(text, "f").table({"a", "b", "c", "d"}).required("d").array().size(), 1000);
 }
 
 TEST(Toml, AChoiceMapsAWordToItsValue) {

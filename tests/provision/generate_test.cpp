@@ -1,8 +1,10 @@
 #include "provision/generate.hpp"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <random>
+#include <regex>
 
 #include "config/router_config.hpp"
 #include "input/text_file.hpp"
@@ -81,7 +83,10 @@ TEST_F(Generate, AnUpdateKeepsKeysAndTheOperatorsSettingsAndStaysPortable) {
   edited.workers = 4;
   edited.router.ports[1].mtu = 9000;
   edited.interfaces = {{PortNumber{1}, "eth1"}, {PortNumber{2}, "eth2"}};
-  save_config(edited, folder / "a.toml");
+  RouterConfig as_typed = edited;
+  as_typed.key_file = "network.keys";
+  as_typed.state_dir = as_typed.control_socket = "";
+  save_config(as_typed, folder / "a.toml");
 
   EXPECT_EQ(generate({{"a", "d"}, {"a", "c"}}).back().outcome, FileOutcome::kRetired);
   edited.router.ports = {edited.router.ports[1], {PortNumber{3}, config("d").listen, PortNumber{1}, 10}};
@@ -89,6 +94,133 @@ TEST_F(Generate, AnUpdateKeepsKeysAndTheOperatorsSettingsAndStaysPortable) {
   EXPECT_EQ(config("a"), edited);
   EXPECT_EQ(config("d").router.id, RouterId{4});
   EXPECT_THAT(contents()[folder / "a.toml"], testing::Not(HasSubstr(folder.string())));
+}
+
+TEST_F(Generate, AnUpdateChangesOnlyWhatItMustAndNamesEachChange) {
+  generate({{"a", "b"}, {"a", "c"}, {"a", "d"}});
+  const std::string by_hand = R"(# Zürich, rack 4
+id=1
+name = 'a'  # «the hub»
+listen = "127.1.0.1:7000"
+key_file = "network.keys"
+prefixes = [
+  "10.1.0.0/16",  # customer 17
+  "10.2.0.0/16"   # customer 18
+]
+
+[[port]]
+number = 1
+neighbor = "127.1.0.2:7000"
+neighbor_port = 1
+cost = 99  # raised for the roadworks
+mtu_bytes = 1500
+
+# circuit 4711
+[[port]]
+number = 2
+neighbor = "127.1.0.3:7000"
+neighbor_port = 1
+
+[[port]]
+number = 3
+neighbor = "127.1.0.4:7000"
+neighbor_port = 1
+)";
+  write_text_file(folder / "a.toml", by_hand);
+  const fs::perms shared_with_group = fs::perms::owner_all | fs::perms::group_read;
+  fs::permissions(folder / "a.toml", shared_with_group);
+  const auto files =
+      generate({{"a", "b"}, {"a", "e"}},
+               R"(router = [{ name = "a", mode = "legacy", prefixes = ["10.2.0.0/16", "10.3.0.0/16"] }])");
+  EXPECT_EQ(contents()[folder / "a.toml"], R"(# Zürich, rack 4
+id=1
+name = 'a'  # «the hub»
+listen = "127.1.0.1:7000"
+key_file = "network.keys"
+prefixes = [
+#   "10.1.0.0/16",  # customer 17
+  "10.2.0.0/16",   # customer 18
+  "10.3.0.0/16",
+]
+mode = "legacy"
+
+[[port]]
+number = 1
+neighbor = "127.1.0.2:7000"
+neighbor_port = 1
+cost = 10  # raised for the roadworks
+mtu_bytes = 1500
+
+# circuit 4711
+# [[port]]
+# number = 2
+# neighbor = "127.1.0.3:7000"
+# neighbor_port = 1
+
+[[port]]
+number = 4
+neighbor = "127.1.0.5:7000"
+neighbor_port = 1
+cost = 10
+)");
+  EXPECT_THAT(files.at(0).changes,
+              testing::ElementsAre(R"(mode "multipath" -> "legacy")", "prefix 10.1.0.0/16 removed",
+                                   "prefix 10.3.0.0/16 added", "port 1: cost 99 -> 10",
+                                   "port 2 to 127.1.0.3:7000 removed", "port 3 to 127.1.0.4:7000 removed",
+                                   "port 4 to 127.1.0.5:7000 added"));
+  EXPECT_EQ(contents()[folder / "a.toml.previous"], by_hand);
+  EXPECT_EQ(fs::status(folder / "a.toml").permissions(), shared_with_group);
+}
+
+TEST_F(Generate, EveryLayoutKeepsItsCommentsThroughRandomEdits) {
+  const std::string head =
+      "\"id\" = 1 # ü\nname = '''a''' # ü\nlisten = '127.1.0.1:7000'\nkey_file = 'network.keys'";
+  const std::string port = "{number = 1, neighbor = '127.1.0.2:7000', neighbor_port = 1}";
+  const std::vector<std::string> layouts{
+      head,
+      head + "\nprefixes = [ # ü\n]\nport = [] # ü\naccess = {} # ü",
+      head + "\nprefixes = ['10.0.0.0/16','10.1.0.0/16']\nport = [" + port +
+          "] # ü\naccess.bundle = true # ü",
+      head + "\nprefixes = [ '10.0.0.0/16' # ü, \n, '10.1.0.0/16' # ü\n , ]\nport = [\n" + port +
+          " # ü\n]\naccess = { bundle = true }",
+      head +
+          "\n[access] # ü\n  [[port]] # ü\n  number = 1\n  # ü\n  neighbor = '127.1.0.2:7000'\n  "
+          "neighbor_port = 1\n[timers]",
+      "\xEF\xBB\xBF" +
+          std::regex_replace(head + "\nport = [\n  " + port + ", # ü\n]\n", std::regex("\n"), "\r\n")};
+  const auto comments_in = [](const std::string& text) {
+    return std::count(text.begin(), text.end(), "ü"[0]);
+  };
+  std::mt19937 random(1);
+  for (std::size_t round = 0; round < 10 * layouts.size(); ++round) {
+    const std::string& layout = layouts[round % layouts.size()];
+    fs::remove_all(folder);
+    generate({{"a", "b"}});
+    write_text_file(folder / "a.toml", layout);
+    for (int edit = 0; edit < 4; ++edit) {
+      Pairs links{{"a", "c"}};
+      std::string prefixes;
+      for (int i = 0; i < 3; ++i) {
+        if (random() % 2 == 0) links.emplace_back("a", "b");
+        if (random() % 2 == 0) prefixes += fmt::format("'10.{}.0.0/16',", i);
+      }
+      generate(links,
+               fmt::format("router = [{{ name = 'a', tun = 't{}', prefixes = [{}] }}]", edit, prefixes));
+      const std::string text = contents()[folder / "a.toml"];
+      ASSERT_EQ(config("a").router.ports.size(), links.size()) << text;
+      ASSERT_EQ(comments_in(text), comments_in(layout)) << text;
+      ASSERT_EQ(text.ends_with("\r\n"), layout.ends_with("\r\n"));
+    }
+  }
+}
+
+TEST_F(Generate, NotesInTheNumberingStay) {
+  generate({{"a", "b"}});
+  write_text_file(folder / "network.numbering",
+                  contents()[folder / "network.numbering"] + "# b was once x\n");
+  generate({{"a", "b"}, {"b", "c"}});
+  EXPECT_THAT(contents()[folder / "network.numbering"],
+              testing::AllOf(HasSubstr("# b was once x"), HasSubstr(R"(name = "c")")));
 }
 
 TEST_F(Generate, TheInventoryGivesAddressesToARouterAndItsNeighbours) {

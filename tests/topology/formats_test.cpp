@@ -134,6 +134,38 @@ TEST_F(TopologyFile, SlipsInMapsAreNamed) {
   EXPECT_THAT(refusal(kGml, "ü", "\xfc"), HasSubstr("is not UTF-8"));
 }
 
+TEST_F(TopologyFile, AValueGivenTwiceIsRefusedInEveryFormat) {
+  EXPECT_THAT(refusal(kJson, R"("a": "b")", R"("a": "b", "a": "b")"),
+              HasSubstr(R"(links[1]: the key "a" is given twice)"));
+  EXPECT_THAT(refusal(kJson, R"("links")", R"("links": [], "links")"),
+              HasSubstr(R"(net.json: the key "links" is given twice)"));
+  EXPECT_THAT(refusal(kGraphMl, R"(target="9")", R"(target="9" target="4")"),
+              HasSubstr(R"(line 11: "target" is given twice)"));
+  EXPECT_THAT(refusal(kGraphMl, "48.0", R"(48</data><data key="y">49)"),
+              HasSubstr(R"(line 8: "Latitude" is given twice)"));
+  EXPECT_THAT(refusal(kGml, "target 9", "target 9 cost 1 cost 2"),
+              HasSubstr(R"(line 6: "cost" is given twice)"));
+}
+
+TEST_F(TopologyFile, EndlessNestingIsRefused) {
+  std::string lists;
+  for (int depth = 0; depth < 200; ++depth) lists += "a [ ";
+  EXPECT_THAT(refusal(kGml, "x 1", lists.c_str()), HasSubstr("nested more than 100 deep"));
+  EXPECT_THAT(refusal(kJson, "1.5", std::string(200, '[').c_str()), HasSubstr("nested more than 100 deep"));
+}
+
+TEST_F(TopologyFile, GraphMlMayDeclareAnAttributeOnceForEachType) {
+  const Topology topology = load({"typed.graphml", R"(<graphml>
+    <key attr.name="weight" for="edge" id="d0" attr.type="long"/>
+    <key attr.name="weight" for="edge" id="d1" attr.type="double"/>
+    <graph><node id="a"/><node id="b"/>
+      <edge source="a" target="b"><data key="d0">5</data></edge>
+      <edge source="a" target="b"><data key="d1">7.0</data></edge>
+    </graph></graphml>)"});
+  EXPECT_EQ(topology.links().at(0).cost_ab, 5);
+  EXPECT_EQ(topology.links().at(1).cost_ab, 7);
+}
+
 TEST_F(TopologyFile, RepetitaEdgesArePairedInOrder) {
   EXPECT_THAT(load(kRepetita).links(),
               ElementsAre(TopologyLink{0, 1, 10, 11, 3ms, 1, PortNumber{1}, PortNumber{1}},
