@@ -15,6 +15,7 @@
 #include "daemon/reloader.hpp"
 #include "daemon/requests.hpp"
 #include "daemon/router.hpp"
+#include "daemon/service_manager.hpp"
 #include "input/input_error.hpp"
 
 namespace plantain {
@@ -48,6 +49,7 @@ void serve(const std::filesystem::path& config_file, Signals& signals) {
   spdlog::info("plantaind {} started: {}", PLANTAIN_VERSION, summary);
   return_free_memory();
   const HeapSweeper sweeper;
+  report_ready();
   router.run([&] { reloader.request(); });
   spdlog::info("stopped");
 }
