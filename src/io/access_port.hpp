@@ -20,7 +20,10 @@ class AccessPort {
   void deliver(ByteView packet);
   void flush();
   // With nothing waiting.
-  void release_scratch() { release_pages({bundle_.get(), kMaxUdpPayload}); }
+  void release_scratch() {
+    socket_.release_scratch();
+    release_pages({bundle_.get(), kMaxUdpPayload});
+  }
 
  private:
   AccessSettings settings_;

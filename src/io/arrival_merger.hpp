@@ -22,6 +22,7 @@ class ArrivalMerger {
   // Polls as readable when any of the sockets does.
   int descriptor() const { return poller_.get(); }
   Received receive();
+  void release_scratch();
 
  private:
   struct Queue {

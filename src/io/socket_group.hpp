@@ -30,6 +30,9 @@ class SocketGroup {
   Received receive(ReceiveBatch& batch);
   // As UdpSocket::send(). When one socket's buffer is full, the next takes over.
   int send(const Endpoint& to, ByteView bytes, std::size_t segment_size = 0);
+  void release_scratch() {
+    if (merger_) merger_->release_scratch();
+  }
 
   std::uint64_t drops() const;
   int receive_buffer_bytes() const;  // Of all together.
