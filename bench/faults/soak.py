@@ -9,40 +9,19 @@ processes that live through the whole run are judged, and they must be 95% of th
 Exits as the lab does, but with 1 if memory grew and 2 if it could not be judged.
 """
 import argparse
-import json
-import subprocess
 import sys
-import time
 import tomllib
-from dataclasses import dataclass
 from pathlib import Path
 from statistics import mean
 
-REPOSITORY = Path(__file__).resolve().parents[2]
+from fleet import REPOSITORY, Lab, Sample
+
 WARM_UP = 1 / 6
 MOST_GROWTH_OF_ALL = 0.01
 MOST_GROWTH_OF_ONE = 0.15
 FEWEST_SURVIVORS = 0.95
 FEWEST_SAMPLES_IN_A_PART = 5
 ROWS = 10
-
-
-@dataclass(frozen=True)
-class Sample:
-    at: float  # Seconds since routers were first seen.
-    kib: dict[int, int]  # By process id.
-
-
-def routers_pss_kib(lab: int) -> dict[int, int]:
-    sizes = {}
-    for child in Path(f"/proc/{lab}/task/{lab}/children").read_text().split():
-        try:
-            if Path(f"/proc/{child}/comm").read_text() == "plantaind\n":
-                rollup = Path(f"/proc/{child}/smaps_rollup").read_text()
-                sizes[int(child)] = int(rollup.split("Pss:")[1].split()[0])
-        except (FileNotFoundError, ProcessLookupError, IndexError):
-            continue  # It has just ended.
-    return sizes
 
 
 def mean_sizes(samples: list[Sample], routers: set[int]) -> dict[int, float]:
@@ -81,23 +60,6 @@ def print_course(samples: list[Sample], routers: set[int], duration: float) -> N
             print(f"{duration * (row + 1) / ROWS:8.0f} {sum(sizes) / 1024:10.1f} {max(sizes) / 1024:14.2f}")
 
 
-def watch(lab: subprocess.Popen[bytes], every: float, log: Path) -> list[Sample]:
-    samples: list[Sample] = []
-    started = time.monotonic()
-    with log.open("w", buffering=1) as lines:
-        while True:
-            try:
-                lab.wait(every)
-                return samples
-            except subprocess.TimeoutExpired:
-                sizes = routers_pss_kib(lab.pid)
-            if not samples:
-                started = time.monotonic()
-            if sizes:
-                samples.append(Sample(time.monotonic() - started, sizes))
-                print(json.dumps(vars(samples[-1])), file=lines)
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenario", nargs="?", type=Path, default=REPOSITORY / "scenarios" / "soak.toml")
@@ -106,15 +68,13 @@ def main() -> int:
     parser.add_argument("--build", type=Path, default=REPOSITORY / "build")
     parser.add_argument("--out", type=Path, required=True, help="a new folder for traces, samples and report")
     arguments = parser.parse_args()
-    arguments.out.mkdir(parents=True)
 
-    with subprocess.Popen([arguments.build / "bin" / "plantain", "lab", "run", arguments.scenario,
-                           "--out", arguments.out / "run", "--report", arguments.out / "report.json"]) as lab:
-        samples = watch(lab, arguments.every, arguments.out / "memory.jsonl")
+    lab = Lab(arguments.build, arguments.scenario, arguments.out)
+    samples = list(lab.samples(arguments.every))
     if not samples:
-        return lab.returncode or 2
+        return lab.process.returncode or 2
     verdict = judge(samples, tomllib.loads(arguments.scenario.read_text("utf-8-sig"))["duration_s"])
-    return lab.returncode or verdict
+    return lab.process.returncode or verdict
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures the outage per topology change, by kind, on real routers under peak load.
 
-A series is played as lab runs of about a minute, each with its own seed, and their events are pooled.
+A series is played as several lab runs, each with its own seed, and their events are pooled.
 The last line of the output is JSON.
 """
 
@@ -26,27 +26,36 @@ class Series:
     per_second: float
     isolated: bool
     runs: int
+    seconds: float = 20  # Of changes in each run.
     probed_only: bool = True
     upgraded: float = 0.5
     peers_file: str = ""  # Play what FRR and BIRD played, and draw nothing.
 
 
 LINK_KINDS = ("link_down", "link_cut", "cost")
+ROUTER_KINDS = ("crash", "pause", "stop")
+# Isolated changes are held for 1.33 s: until a paused router's queue is too late to count as delivered, a
+# cut link is withdrawn and a stopping router has drained.
+ISOLATED_BATCH = 4
 SERIES = {
-    # With runs of 60 s, each of the first three has at least 300 events of each kind.
-    "links": Series(("link_down", "link_cut", "link_down", "link_cut", "cost"), 2, True, 14),
-    "routers": Series(("crash", "pause", "stop"), 2, True, 16),
-    "churn": Series(LINK_KINDS, 5, False, 7),
-    "upgraded80": Series(LINK_KINDS, 5, False, 1, probed_only=False, upgraded=0.8),
+    # Each of the first four has at least 300 events of each kind. A cost's undoing is a cost change too.
+    "links": Series(("link_down", "link_cut", "link_down", "link_cut", "cost"), 3, True, 4, 132),
+    "routers": Series(ROUTER_KINDS, 3, True, 4, 156),
+    "churn": Series(LINK_KINDS, 5, False, 4, 100),
+    "router_churn": Series(ROUTER_KINDS, 5, False, 4, 100),
+    "upgraded80": Series(LINK_KINDS, 5, False, 3, probed_only=False, upgraded=0.8),
     "peers_isolated": Series((), 0, True, 3, peers_file="isolated"),
     "peers_churn": Series((), 0, False, 3, peers_file="churn"),
-    "churn50": Series(LINK_KINDS, 50, False, 1, probed_only=False),
-    "churn200": Series(LINK_KINDS, 200, False, 1, probed_only=False),
+    "churn50": Series(LINK_KINDS, 50, False, 3, 15, probed_only=False),
+    "churn200": Series(LINK_KINDS, 200, False, 3, 15, probed_only=False),
 }
-FIGURES = ("until_delivering_ms", "until_spreading_ms", "control_cpu_ms_per_change", "cold_start_s_max",
-           "idle_cores", "router_pss_mb_max", "untouched_flows_moved_per_change", "flows_moved_per_change")
+FIGURES = ("until_delivering_ms", "until_spreading_ms", "control_cpu_ms_per_change", "control_cpu_doubt_ms",
+           "cold_start_s_max", "idle_cores", "router_pss_mb_max",
+           "untouched_flows_moved_per_change", "flows_moved_per_change")
 OUTAGES = ("outage_ms", "outage_ms_legacy", "outage_ms_upgraded", "outage_ms_connected")
 COUNTS = ("false_link_downs", "false_cost_outs")
+PLANNED_KINDS = ("cost", "link_up", "stop")
+MOST_LOSSES_SHOWN = 6
 QUIET_TAIL_S = 6.5  # Long enough for every promise to be judged.
 
 
@@ -56,7 +65,7 @@ def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str
         topology = {json.dumps(str(options.topology.resolve()))}
         seed = {seed}
         upgraded = {series.upgraded}
-        duration_s = {options.seconds + QUIET_TAIL_S}
+        duration_s = {series.seconds + QUIET_TAIL_S}
         [timers]
         {timers}
         [traffic]
@@ -66,10 +75,11 @@ def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str
         probes = {{ pairs = 100, pps = 1000, traced = 1.0 }}
         [[churn]]
         from = 0.2
-        to = {options.seconds + 0.2}
+        to = {series.seconds + 0.2}
         kinds = {json.dumps(series.kinds)}
         per_second = {series.per_second}
         isolated = {json.dumps(series.isolated)}
+        batch = {ISOLATED_BATCH if series.isolated else 1}
         probed_only = {json.dumps(series.probed_only)}
     """
 
@@ -86,7 +96,8 @@ def run_lab(name: str, series: Series, options: argparse.Namespace) -> None:
                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if not report.exists():
         sys.exit(run.stdout)
-    print(f"{name}, seed {seed}: exit {run.returncode}", flush=True)
+    print(f"{name}, seed {seed}: exit {run.returncode}", *json.loads(report.read_text())["problems"][:1],
+          flush=True)
 
 
 def percentile(values: list[float], share: float) -> float:
@@ -106,14 +117,30 @@ def print_outages(reports: list[Report]) -> dict[str, float]:
     return p99
 
 
+def print_planned_losses(reports: list[Report]) -> None:
+    """A planned change should lose nothing, so show what else had just happened when one did."""
+    lines = []
+    for report in reports:
+        for number, event in enumerate(report["events"]):
+            if event["do"] in PLANNED_KINDS and event["outage_ms"]:
+                before = report["events"][max(number - 1, 0)]
+                lines.append(f"{event['do']} {event['outage_ms']:.0f} ms from "
+                             f"{event['worst']['first_loss_ms']:+.0f} {'/'.join(event['worst']['causes'])}, "
+                             f"{(event['at'] - before['at']) * 1000:.0f} ms after {before['do']}")
+    for line in lines[:MOST_LOSSES_SHOWN]:
+        print(f"  {line}")
+
+
 def print_summary(name: str, reports: list[Report]) -> dict[str, float]:
     verdicts = [report["verdict"] for report in reports]
     print(f"\n{name}: {verdicts.count('held')} of {len(reports)} runs held every promise, "
           f"{verdicts.count('broken')} broke one")
     p99 = print_outages(reports)
+    print_planned_losses(reports)
     for figure in FIGURES:
         if values := [report[figure] for report in reports if report.get(figure) is not None]:
-            print(f"{figure} {statistics.median(values):.3g} ({min(values):.3g}-{max(values):.3g})")
+            print(f"{figure} {statistics.median(values):.3g} ({min(values):.3g}-{max(values):.3g})",
+                  *([f"in {len(values)} runs"] if len(values) < len(reports) else []))
     print(*(f"{count} {sum(report[count] for report in reports)}" for count in COUNTS))
     sent, delivered = (sum(report["packets"][key] for report in reports) for key in ("sent", "delivered"))
     print(f"undelivered {1 - delivered / sent:.4%}")
@@ -125,7 +152,7 @@ def parse_options(scratch: Path) -> argparse.Namespace:
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--series", nargs="+", choices=SERIES, default=list(SERIES), help="what to play")
     parser.add_argument("--runs", type=int, help="runs of each series, in place of its own number")
-    parser.add_argument("--seconds", type=float, default=60, help="of changes in each run")
+    parser.add_argument("--seconds", type=float, help="of changes in each run, in place of its own")
     parser.add_argument("--seed", type=int, default=1, help="of the first run")
     parser.add_argument("--topology", type=Path, default=ROOT / "topologies/corvel.json", help="the network")
     parser.add_argument("--pps", type=int, default=400_000, help="background traffic")
@@ -141,7 +168,9 @@ def main() -> None:
         options.reports.mkdir(parents=True, exist_ok=True)
         results: dict[str, float] = {}
         for name in options.series:
-            series = SERIES[name] if options.runs is None else replace(SERIES[name], runs=options.runs)
+            series = SERIES[name]
+            series = replace(series, runs=series.runs if options.runs is None else options.runs,
+                             seconds=options.seconds or series.seconds)
             for _ in range(series.runs):
                 run_lab(name, series, options)
             reports = [json.loads(path.read_text()) for path in options.reports.glob(f"{name}-*.json")]

@@ -47,6 +47,12 @@ def test_a_lossy_link_is_used_when_it_is_the_only_way(runs):
     assert not any(report["drops"].get(reason, {}).get("stable") for reason in ("no_prefix", "no_route"))
 
 
+def test_a_router_offered_twice_what_it_can_carry_drops_only_data(repository, bin_dir, tmp_path):
+    subprocess.run([repository / "bench" / "faults" / "overload.py", "--slow-hub",
+                    repository / "scenarios" / "overload-small.toml",
+                    "--build", bin_dir.parent, "--out", tmp_path / "out"], timeout=120, check=True)
+
+
 def lives_of(runs, name, router_id):
     """The control records of each start of a router. They are few, so all are in the log's buffer."""
     lives = []

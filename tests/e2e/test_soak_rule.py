@@ -7,7 +7,8 @@ FLAT, GREW, NOT_JUDGED = 0, 1, 2
 
 
 @pytest.fixture
-def verdict(repository):
+def verdict(repository, monkeypatch):
+    monkeypatch.syspath_prepend(repository / "bench" / "faults")
     soak = runpy.run_path(str(repository / "bench" / "faults" / "soak.py"))
 
     def judge(size_of, pid_of=lambda router, at: router, until=1800):

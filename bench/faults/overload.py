@@ -1,0 +1,97 @@
+#!/usr/bin/python3
+"""Offers one router at least twice what it can carry. Exits 0 only if nothing but data suffered.
+
+What it can carry is what it did carry meanwhile. With --slow-hub its forwarding thread gets about 4% of a
+core, so that a few cores can overload it.
+"""
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tomllib
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+from fleet import REPOSITORY, Lab, Sample
+
+LEAST_OVERLOAD = 2
+MOST_MIB = 7
+SETTLING_S = 0.5  # Until the queues are full, more is delivered than is carried.
+SLOW_NICE = 14
+
+
+def forwarding_thread_of_hub(sample: Sample) -> tuple[int, int] | None:
+    for pid in sample.kib:
+        if Path(f"/proc/{pid}/cmdline").read_text().endswith("/hub.toml\0"):
+            for task in Path(f"/proc/{pid}/task").iterdir():
+                if (task / "comm").exists() and (task / "comm").read_text() == "data\n":
+                    return pid, int(task.name)
+    return None
+
+
+@contextmanager
+def slowed(pid: int, forwarding_thread: int) -> Iterator[None]:
+    """The hub's control and forwarding threads share one core with a program that never sleeps."""
+    core = {max(os.sched_getaffinity(0))}
+    with subprocess.Popen(["yes"], stdout=subprocess.DEVNULL) as rival:
+        try:
+            for thread in (rival.pid, pid, forwarding_thread):
+                os.sched_setaffinity(thread, core)
+            os.setpriority(os.PRIO_PROCESS, forwarding_thread, os.nice(0) + SLOW_NICE)
+            yield
+        finally:
+            rival.kill()
+
+
+def largest_router_mib(lab: Lab, slow_hub: bool) -> float:
+    largest = 0
+    with ExitStack() as stack:
+        for sample in lab.samples(0.25):
+            largest = max(largest, *sample.kib.values())
+            if slow_hub and (hub := forwarding_thread_of_hub(sample)):
+                stack.enter_context(slowed(*hub))
+                slow_hub = False
+    return largest / 1024
+
+
+def rate(report: dict[str, Any], what: str, start: float, end: float) -> float:
+    width = report["delivery"]["bin_ms"] / 1000
+    bins = report["delivery"][what][round(start / width):round(end / width)]
+    return float(sum(bins) / (len(bins) * width))
+
+
+def figures(report: dict[str, Any], scenario: Path) -> dict[str, float]:
+    start, end = (event["at"] for event in tomllib.loads(scenario.read_text())["events"])
+    offered, carried = (rate(report, what, start + SETTLING_S, end - SETTLING_S)
+                        for what in ("sent", "delivered"))
+    drops = {reason: count["total"] for reason, count
+             in report["drops"].items() if reason != "not_traced"}
+    # What was lost before it reached the hub's full socket was never offered to the hub.
+    at_hub = drops.get("healthy_link", 0) / max(sum(drops.values()), 1)
+    return {"offered_pps": round(offered), "carried_pps": round(carried), "drops_at_hub": round(at_hub, 3),
+            "overload": round(1 + at_hub * (offered - carried) / max(carried, 1), 2),
+            "false_link_downs": report["false_link_downs"], "false_cost_outs": report["false_cost_outs"]}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", nargs="?", type=Path, default=REPOSITORY / "scenarios" / "overload.toml")
+    parser.add_argument("--slow-hub", action="store_true")
+    parser.add_argument("--build", type=Path, default=REPOSITORY / "build")
+    parser.add_argument("--out", type=Path, required=True, help="a new folder for traces, samples and report")
+    arguments = parser.parse_args()
+
+    lab = Lab(arguments.build, arguments.scenario, arguments.out)
+    mib = largest_router_mib(lab, arguments.slow_hub)
+    if lab.process.returncode != 0:
+        return lab.process.returncode
+    found = figures(lab.report(), arguments.scenario) | {"largest_router_mib": round(mib, 2)}
+    print(json.dumps(found))
+    return int(found["overload"] < LEAST_OVERLOAD or found["false_link_downs"] > 0 or mib > MOST_MIB)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
