@@ -54,15 +54,6 @@ GraphBuilder::GraphBuilder(RouterId self, const Database& database, Instant now)
   reshape(now);
 }
 
-bool GraphBuilder::is_listed_back(RouterId router, const AdvertLink& link) const {
-  const Advert* far = database_.find({link.far_end.router, part_of(link.far_end.port)});
-  if (far == nullptr) return false;
-  const std::vector<AdvertLink> links = far->content().links;
-  return std::any_of(links.begin(), links.end(), [&](const AdvertLink& back) {
-    return back.port == link.far_end.port && back.far_end == Address{router, link.port};
-  });
-}
-
 void GraphBuilder::read(AdvertKey key, Instant now) {
   const GraphShape& shape = *graph_.shape;
   const auto node = shape.node_of(key.origin);
@@ -75,7 +66,7 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
   for (const AdvertLink& link : content.links) {
     const EdgeIndex edge = node ? shape.edge_at(*node, link.port) : kNoEdge;
     if (edge != kNoEdge && far_end(shape, edge) == link.far_end) continue;
-    needs_reshape_ = needs_reshape_ || is_listed_back(key.origin, link);
+    needs_reshape_ = needs_reshape_ || database_.listed_back(key.origin, link);
   }
 }
 

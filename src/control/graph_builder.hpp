@@ -29,7 +29,6 @@ class GraphBuilder {
     LinkCondition condition{};
   };
 
-  bool is_listed_back(RouterId router, const AdvertLink& link) const;
   void list(NodeIndex node, AdvertKey key, const AdvertContent& content, Instant now);
   void watch_alarm(EdgeIndex edge, const Listing& next, Instant now);
   Cost price(EdgeIndex edge) const;

@@ -18,6 +18,8 @@ constexpr std::size_t kPaddingPerProbe = 375;
 constexpr std::size_t kAcknowledgeAtOnceBytes = 2500;
 // Gaps that our own full socket made show up only as its queue drains.
 constexpr Duration kOverloadMemory = 500ms;
+// The beat socket of a router with more links has no room to spare for advertisements.
+constexpr std::size_t kMostLinksForQuietNews = 32;
 
 }  // namespace
 
@@ -38,16 +40,17 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endp
   if (sender != settings().neighbor_address || hello.sender.port != settings().neighbor_port) {
     return Rejection::kUnknownSender;
   }
-  if (hello.sender.router == context_.settings.id) {
-    context_.shell.report(DuplicateId{});
-    return Rejection::kUnknownSender;
-  }
+  if (hello.sender.nonce == unused_nonce_) return Rejection::kReplay;  // Our own, reflected.
   if (session_ && hello.sender.nonce == session_->channel.remote().nonce) return Rejection::kReplay;
   if (hello.stage == HelloStage::kOffer) {
     if (carrier_) send_hello(HelloStage::kAnswer, unused_nonce_, hello.sender.nonce);
     return Rejection::kUnprovenOffer;
   }
   if (!carrier_ || hello.echoed_nonce != unused_nonce_) return Rejection::kStaleSession;
+  if (hello.sender.router == context_.settings.id) {
+    context_.shell.report(DuplicateId{});
+    return Rejection::kUnknownSender;
+  }
   if (hello.stage == HelloStage::kAnswer) send_hello(HelloStage::kConfirm, unused_nonce_, hello.sender.nonce);
   open_session(hello, now);
   return std::nullopt;
@@ -114,7 +117,7 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   session.confirmed = true;
   message->status.synced = message->status.synced || session.neighbor.synced;
   session.neighbor = message->status;
-  session.flooder.on_status(message->status, now);
+  session.flooder.on_status(message->status, context_.database, now);
   hear(now);
   if (channel == Channel::kBeat && header.counter > highest_before) {
     session.liveness.hear_beat(context_.settings.timers, message->status.beat_interval,
@@ -141,10 +144,15 @@ void Adjacency::hear(Instant now) {
   session_->liveness.hear(session_->neighbor.deaf, now);
 }
 
-void Adjacency::on_stored(AdvertKey key, AdvertVersion version, bool came_from_here) {
+void Adjacency::on_stored(AdvertKey key, AdvertVersion version, const Adjacency* source, Urgency urgency) {
   if (!session_) return;
-  session_->flooder.on_stored(key, version);
-  if (came_from_here) session_->flooder.on_neighbor_has(key);
+  if (source != nullptr && has_news_from(source->report_.neighbor)) urgency = Urgency::kAsBackup;
+  session_->flooder.on_stored(key, version, urgency);
+  if (source == this) session_->flooder.on_neighbor_has(key);
+}
+
+bool Adjacency::has_news_from(RouterId source) {
+  return report_.neighbor == source || context_.neighborhood.are_linked(source, report_.neighbor);
 }
 
 void Adjacency::set_carrier(bool present, Instant now) {
@@ -189,6 +197,7 @@ void Adjacency::judge(Duration own_lateness, Duration least_patience, Instant no
   session.liveness.judge(context_.settings.timers, own_lateness, least_patience, now);
   if (session.liveness.is_dead()) return close_session(LinkCause::kSilence, now);
   measure_loss(data, now);
+  session.flooder.on_beat();
   session.asks_for_probes = may_ask_for_probes(now);
   report_.counters.retransmissions += session.flooder.expire(session.liveness.beat_interval(), now);
   if (session.synced) {
@@ -268,6 +277,8 @@ void Adjacency::send_control(Instant now) {
     return send_hello(HelloStage::kOffer, unused_nonce_, 0);
   }
   Flooder& flooder = session_->flooder;
+  const bool quietly = flooder.can_send() && flooder.can_send_quietly() &&
+                       context_.neighborhood.link_count(report_.neighbor) <= kMostLinksForQuietNews;
   while (flooder.can_send()) {
     Bytes& datagram = begin_datagram(now);
     const std::size_t limit =
@@ -276,7 +287,8 @@ void Adjacency::send_control(Instant now) {
     for (const AdvertKey key : load.adverts) {
       context_.shell.report(AdvertSent{settings().number, key, context_.database.find(key)->version()});
     }
-    const std::uint64_t counter = seal_and_send(Channel::kControl, datagram);
+    const std::uint64_t counter = session_->channel.seal(Channel::kControl, datagram);
+    send(quietly ? Channel::kBeat : Channel::kControl, datagram);
     flooder.sent(std::move(load), counter, datagram.size(), now);
   }
   if (session_->status_due) seal_and_send(Channel::kControl, begin_datagram(now));
@@ -325,10 +337,9 @@ Bytes& Adjacency::begin_datagram(Instant now, bool leaving) {
   return context_.scratch;
 }
 
-std::uint64_t Adjacency::seal_and_send(Channel channel, Bytes& datagram) {
-  const std::uint64_t counter = session_->channel.seal(channel, datagram);
+void Adjacency::seal_and_send(Channel channel, Bytes& datagram) {
+  session_->channel.seal(channel, datagram);
   send(channel, datagram);
-  return counter;
 }
 
 void Adjacency::send(Channel channel, ByteView datagram) {

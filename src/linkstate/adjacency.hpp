@@ -21,6 +21,7 @@ struct PortContext {
   RouterSettings settings;
   LinkStateShell& shell;
   Database database;
+  Neighborhood neighborhood{database};
 
   std::vector<Advert> received_adverts;  // Waiting for LinkState, which empties both.
   std::vector<SummaryEntry> own_in_summaries;
@@ -39,7 +40,8 @@ class Adjacency {
 
   std::optional<Rejection> receive_hello(const Hello& hello, const Endpoint& sender, Instant now);
   std::optional<Rejection> receive_sealed(const DatagramHeader& header, ByteView datagram, Instant now);
-  void on_stored(AdvertKey key, AdvertVersion version, bool came_from_here);
+  // `source` sent it, and is null for the router's own.
+  void on_stored(AdvertKey key, AdvertVersion version, const Adjacency* source, Urgency urgency);
 
   void set_carrier(bool present, Instant now);
   void hint_unreachable();
@@ -84,6 +86,7 @@ class Adjacency {
   void open_session(const Hello& hello, Instant now);
   void close_session(LinkCause cause, Instant now);
   void hear(Instant now);
+  bool has_news_from(RouterId source);
   void note_data(const DataArrivals& data, Instant now);
   Duration beat_interval(Instant now) const;
   void measure_loss(const DataArrivals& data, Instant now);
@@ -91,7 +94,7 @@ class Adjacency {
   void set_status(LinkStatus status, LinkCause cause, Instant now);
 
   Bytes& begin_datagram(Instant now, bool leaving = false);
-  std::uint64_t seal_and_send(Channel channel, Bytes& datagram);
+  void seal_and_send(Channel channel, Bytes& datagram);
   void send(Channel channel, ByteView datagram);
 
   PortContext& context_;

@@ -22,6 +22,15 @@ bool Database::is_news(AdvertKey key, AdvertVersion version) const {
   return held == nullptr || held->version() < version;
 }
 
+std::optional<AdvertLink> Database::listed_back(RouterId router, const AdvertLink& link) const {
+  const Advert* far = find({link.far_end.router, part_of(link.far_end.port)});
+  if (far == nullptr) return std::nullopt;
+  for (const AdvertLink& back : far->content().links) {
+    if (back.port == link.far_end.port && back.far_end == Address{router, link.port}) return back;
+  }
+  return std::nullopt;
+}
+
 void Database::store(Advert advert) {
   const AdvertKey key = advert.key();
   if (const Advert* old = find(key)) digest_ ^= fingerprint(*old);

@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <optional>
 
 #include "wire/advert.hpp"
 
@@ -16,6 +17,8 @@ class Database {
   // Valid until the next store().
   const Advert* find(AdvertKey key) const;
   bool is_news(AdvertKey key, AdvertVersion version) const;
+  // What the far end says of a link that `router` lists, if it lists the same link (rule T1).
+  std::optional<AdvertLink> listed_back(RouterId router, const AdvertLink& link) const;
   void store(Advert advert);
 
   const Adverts& adverts() const { return adverts_; }

@@ -13,6 +13,9 @@ constexpr int kMaxBackoff = 8;
 constexpr std::size_t kSmallDatagram = 548;
 constexpr Duration kSmallDatagramTime = 2s;
 constexpr Duration kDigestPatience = 1s;
+// Long enough, as a rule, for the neighbour's digest to show that it needs no backup.
+constexpr int kBackupBeats = 3;
+constexpr std::size_t kMostQuietAdverts = 12;
 
 }  // namespace
 
@@ -26,7 +29,7 @@ void Flooder::on_summary(const Summary& summary, const Database& database) {
     if (theirs != summary.entries.end() && theirs->key == key && theirs->version >= advert.version()) {
       due_.erase(key);
     } else if (!awaited_.contains(key)) {
-      due_.insert(key);
+      queue(key);
     }
   }
   for (const auto& [key, version] : summary.entries) {
@@ -44,16 +47,30 @@ void Flooder::strike_summarized(KeyRange range) {
   unsummarized_ = std::move(rest);
 }
 
-void Flooder::on_stored(AdvertKey key, AdvertVersion version) {
+void Flooder::on_stored(AdvertKey key, AdvertVersion version, Urgency urgency) {
   if (const auto awaited = awaited_.find(key); awaited != awaited_.end()) {
     const AdvertVersion theirs = awaited->second;
     if (version >= theirs) awaited_.erase(awaited);
     if (version <= theirs) return;
   }
-  due_.insert(key);
+  queue(key, urgency);
 }
 
-void Flooder::on_status(const Status& status, Instant now) {
+// What can wait leaves with the first thing that cannot, so urgent news never arrives without its past.
+void Flooder::queue(AdvertKey key, Urgency urgency) {
+  if (due_.empty()) {
+    beats_to_wait_ = kBackupBeats;
+    is_urgent_ = false;
+  }
+  due_.insert(key);
+  is_urgent_ = is_urgent_ || urgency == Urgency::kAtOnce;
+  if (urgency != Urgency::kAsBackup) beats_to_wait_ = std::min(beats_to_wait_, is_urgent_ ? 0 : 1);
+}
+
+void Flooder::on_beat() { beats_to_wait_ = std::max(beats_to_wait_ - 1, 0); }
+
+void Flooder::on_status(const Status& status, const Database& database, Instant now) {
+  if (status.database_digest == database.digest()) due_.clear();
   std::erase_if(in_flight_, [&](const InFlight& datagram) {
     if (!status.acknowledges(datagram.counter)) return false;
     const Duration round_trip = now - datagram.sent;
@@ -88,7 +105,7 @@ std::size_t Flooder::requeue_sent_until(Instant time) {
     if (datagram.sent > time) return false;
     if (datagram.load.summary) summary_due_.push_back(*datagram.load.summary);
     for (const AdvertKey key : datagram.load.adverts) {
-      if (!awaited_.contains(key)) due_.insert(key);
+      if (!awaited_.contains(key)) queue(key);
     }
     bytes_in_flight_ -= datagram.bytes;
     return true;
@@ -106,8 +123,12 @@ void Flooder::compare_digests(std::uint64_t ours, std::uint64_t theirs, Instant 
 }
 
 bool Flooder::can_send() const {
-  return (!summary_due_.empty() || (has_summary() && !due_.empty())) &&
+  return (!summary_due_.empty() || (has_summary() && !due_.empty() && beats_to_wait_ == 0)) &&
          in_flight_.size() < kMaxDatagramsInFlight && bytes_in_flight_ < kMaxBytesInFlight;
+}
+
+bool Flooder::can_send_quietly() const {
+  return !is_urgent_ && summary_due_.empty() && due_.size() <= kMostQuietAdverts;
 }
 
 std::size_t Flooder::datagram_size(std::size_t capacity, Instant now) const {

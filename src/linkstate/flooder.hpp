@@ -1,4 +1,4 @@
-// Keeps one neighbour's database equal to ours during one session (rules F1 to F5 and R1).
+// Keeps one neighbour's database equal to ours during one session (rules F1 to F6 and R1).
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -10,6 +10,7 @@
 
 #include "base/time.hpp"
 #include "linkstate/database.hpp"
+#include "linkstate/urgency.hpp"
 #include "wire/control_message.hpp"
 
 namespace plantain {
@@ -26,10 +27,11 @@ class Flooder {
 
   void on_summary(const Summary& summary, const Database& database);
   // Our database took this version, from anywhere.
-  void on_stored(AdvertKey key, AdvertVersion version);
+  void on_stored(AdvertKey key, AdvertVersion version, Urgency urgency);
   // The neighbour sent us the version that we now hold.
   void on_neighbor_has(AdvertKey key) { due_.erase(key); }
-  void on_status(const Status& status, Instant now);
+  void on_status(const Status& status, const Database& database, Instant now);
+  void on_beat();
 
   // `beat` is the neighbour's interval. Returns how many datagrams it gave up on and queued again.
   std::size_t expire(Duration beat, Instant now);
@@ -37,6 +39,8 @@ class Flooder {
   void compare_digests(std::uint64_t ours, std::uint64_t theirs, Instant now);
 
   bool can_send() const;
+  // Whether what there is to send is so little, and so far from urgent, that it need not wake the neighbour.
+  bool can_send_quietly() const;
   std::size_t datagram_size(std::size_t capacity, Instant now) const;
   // Appends one item, and more until `datagram` would exceed `limit`. Follow with sent().
   Load fill(Bytes& datagram, std::size_t limit, const Database& database);
@@ -58,6 +62,7 @@ class Flooder {
     }
   };
 
+  void queue(AdvertKey key, Urgency urgency = Urgency::kAtOnce);
   bool has_summary() const { return unsummarized_.empty(); }
   void strike_summarized(KeyRange range);
   KeyRange fill_summary(Bytes& datagram, std::size_t limit, const Database& database);
@@ -67,6 +72,8 @@ class Flooder {
   std::vector<KeyRange> unsummarized_{KeyRange{}};     // Where the neighbour's holdings are still unknown.
   absl::btree_map<AdvertKey, AdvertVersion> awaited_;  // The neighbour holds these, newer than ours.
   absl::btree_set<AdvertKey, LinksFirst> due_;         // Never a key in awaited_.
+  int beats_to_wait_ = 0;                              // Before all of due_ is sent.
+  bool is_urgent_ = false;
 
   std::vector<InFlight> in_flight_;
   std::size_t bytes_in_flight_ = 0;

@@ -71,7 +71,7 @@ void LinkState::take_received(Adjacency& from) {
     const AdvertKey key = advert.key();
     const AdvertVersion version = advert.version();
     if (!database().is_news(key, version)) {
-      if (database().find(key)->version() == version) from.on_stored(key, version, true);
+      if (database().find(key)->version() == version) from.on_stored(key, version, &from, Urgency::kAsBackup);
     } else if (key.origin == settings().id) {
       originator_.challenge(key, version.sequence);
     } else {
@@ -83,8 +83,12 @@ void LinkState::take_received(Adjacency& from) {
 void LinkState::store(Advert advert, const Adjacency* from) {
   const AdvertKey key = advert.key();
   const AdvertVersion version = advert.version();
+  const bool can_wait = from != nullptr && changes_nothing(advert, database());
   context_.database.store(std::move(advert));
-  for (const auto& [number, port] : ports_) port->on_stored(key, version, port.get() == from);
+  context_.neighborhood.forget(key);
+  for (const auto& [number, port] : ports_) {
+    port->on_stored(key, version, from, can_wait ? Urgency::kAtNextBeat : Urgency::kAtOnce);
+  }
   stored_.push_back(key);
   context_.shell.report(
       AdvertStored{key, version, from != nullptr ? from->settings().number : PortNumber::kNone});
