@@ -1,30 +1,37 @@
 """The checker in tests/wire judges from a packet capture alone. See docs/wire-check.md."""
-import importlib
 import json
 import subprocess
 import sys
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
-pytestmark = [pytest.mark.root, pytest.mark.big]  # three networks, recorded once for all these tests
+sys.path.append(str(Path(__file__).resolve().parents[1] / "wire"))
+import doctoring  # noqa: E402
+from decode import on_steady_clock  # noqa: E402
+from witness import LAYOUT, WITNESS_PORT  # noqa: E402
 
-RUNS = {"by_hand": [], "lab": ["--lab"], "looping_lab": ["--lab", "--no-trail-rule"]}
+pytestmark = [pytest.mark.root, pytest.mark.big]  # five networks, recorded once for all these tests
+
+RUNS = {"mixed": ["run.py"], "stale": ["run.py", "--ordeal", "stale", "--pps", "3000"],
+        "lab": ["run.py", "--lab"], "looping_lab": ["run.py", "--lab", "--no-trail-rule"],
+        "hosts": ["rehearse.py", "--waves", "1"]}
 PROMISES = ("no_revisit", "exact_path", "recovery", "spreading", "restart")
 
 
 @pytest.fixture(scope="module")
 def runs(repository, bin_dir, tmp_path_factory):
-    """All three at once, each in a network namespace of its own."""
+    """All at once, each in network namespaces of its own."""
     folder = tmp_path_factory.mktemp("wire")
-    command = [sys.executable, repository / "tests/wire/run.py", "--programs", bin_dir]
-    processes = {name: subprocess.Popen([*command, folder / name, *options], stdout=subprocess.PIPE,
-                                        stderr=subprocess.STDOUT, text=True)
-                 for name, options in RUNS.items()}
+    processes = {name: subprocess.Popen([sys.executable, repository / "tests/wire" / script, folder / name,
+                                         "--programs", bin_dir, *options],
+                                        stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+                 for name, (script, *options) in RUNS.items()}
     yield {name: SimpleNamespace(output=process.communicate()[0], code=process.returncode,
                                  folder=folder / name)
            for name, process in processes.items()}
-    for capture in folder.glob("*/wire.pcap"):
+    for capture in folder.rglob("wire.pcap"):
         capture.unlink()
 
 
@@ -36,7 +43,7 @@ def broken(report):
     return {name for name in PROMISES if report["promises"][name]["violations"]}
 
 
-@pytest.mark.parametrize("name", ["by_hand", "lab"])
+@pytest.mark.parametrize("name", ["mixed", "stale", "lab", "hosts"])
 def test_every_promise_holds_on_the_wire(runs, name):
     assert runs[name].code == 0, runs[name].output
 
@@ -56,70 +63,53 @@ def test_both_checkers_see_loops_without_the_trail_rule(runs):
     assert broken(wire) == broken(lab) == {"no_revisit"}
 
 
+def test_packets_are_downgraded_for_every_reason(runs):
+    counts = json.loads((runs["stale"].folder / "report.json").read_text())["packets"]
+    for kind in ("packets marked off_path", "packets marked port_down", "packets marked revisit",
+                 "packets left for the egress to mark wrong_hash", "probes marked by the egress wrong_hash",
+                 "probes marked malformed_id"):
+        assert counts.get(kind, 0) > 50, counts
+
+
+def test_skewed_clocks_and_outside_faults_are_found_from_the_witnesses(runs):
+    hosts = json.loads((runs["hosts"].folder / "records/report.json").read_text())["hosts"]
+    found = {what: float(time) for time, what in (line.split(" ", 1) for line in hosts["found"])}
+    assert found["host_down 4"] == pytest.approx(12, abs=0.5)
+    assert found["joined (0, 3)"] - found["severed (0, 3)"] == pytest.approx(10, abs=0.5)
+    assert "severed (3, 0)" not in found
+    assert {round(offset, 1) for offset in hosts["clock_offsets_s"]} == {0, 0.1, 0.2, 0.3, 0.4}
+    assert len(hosts["recorded_s"]["4"]) == 1  # the replaced host's first record is lost
+
+
+def test_a_clock_that_is_set_back_moves_no_packet():
+    def witness(serial, time, zero):
+        place = b"host", WITNESS_PORT
+        return zero + time, 64, place, place, LAYOUT.pack(0, 7, serial, 0, False, time, zero)
+
+    def packet(wall):
+        return wall, 64, (b"host", 1), (b"host", 2), b""
+
+    capture = [witness(1, 1.00, 5000), packet(5001.002), packet(1401.007), witness(2, 1.01, 1400)]
+    assert [time for time, *_ in on_steady_clock(capture, 7)] == pytest.approx([1, 1.002, 1.007, 1.01])
+
+
 @pytest.fixture(scope="module")
-def record(runs, repository):
-    """The end of the lab's run, decoded: the partition, the restarts and the last quiet window."""
-    with pytest.MonkeyPatch.context() as patch:
-        patch.syspath_prepend(repository / "tests/wire")
-        checker, decode = map(importlib.import_module, ("run", "decode"))
-        network, events, capture = checker.load(runs["lab"].folder)
-    late = {seen.packet for seen in capture.observations if type(seen) is decode.Sent and seen.time > 29}
-    kept = [seen for seen in capture.observations if type(seen) is decode.Advert or seen.packet in late]
-
-    def violations(promise, change=lambda seen: seen, told=events):
-        timeline = checker.Timeline(network, told, checker.DURATION_S)
-        observations = list(filter(None, map(change, kept)))
-        return checker.Judge(network, timeline, observations).verdicts[promise].violations
-
-    return SimpleNamespace(violations=violations, events=events, network=network, kept=kept, decode=decode)
+def stale(runs):
+    return doctoring.Patient.of_one_host(runs["stale"].folder)
 
 
-def test_a_packet_on_another_explicit_path_is_caught(record):
-    first_ids = {}
-
-    def restamp(seen):
-        if type(seen) is not record.decode.Hop or not seen.path_id:
-            return seen
-        return seen._replace(path_id=first_ids.setdefault((seen.trail[:2], seen.egress), seen.path_id))
-
-    assert record.violations("exact_path", restamp) > 0
+@pytest.mark.parametrize("check", doctoring.DOCTORS)
+def test_each_check_catches_a_doctored_record(stale, check):
+    assert stale.violations(check.split(":")[0], doctoring.DOCTORS[check]) > 0
 
 
-def test_losing_one_packet_in_a_hundred_is_caught(record):
-    def lose(seen):
-        return None if type(seen) is record.decode.Delivered and seen.packet % 100 == 0 else seen
-
-    assert record.violations("recovery", lose) > 0
-
-
-def test_traffic_on_a_failed_link_is_caught(record):
-    never_healed = [event for event in record.events if event["do"] != "heal"]
-    assert record.violations("failed_links_unused", told=never_healed) > 0
+def test_every_check_has_a_doctored_record_and_passes_the_true_one(runs, stale):
+    checks = set(json.loads((runs["stale"].folder / "report.json").read_text())["promises"])
+    assert checks == {check.split(":")[0] for check in doctoring.DOCTORS}
+    assert not any(verdict.violations for verdict in stale.judged().values())
 
 
-def test_a_pair_that_does_not_spread_is_caught(record):
-    paths = {}
-    for seen in record.kept:
-        if type(seen) is record.decode.Hop and seen.path_id and seen.time > 38:
-            paths.setdefault((seen.trail[:2], seen.egress), {})[seen.packet] = seen.path_id
-    sole = {pair: min(ids.values()) for pair, ids in paths.items()}
-    elsewhere = {packet for pair, ids in paths.items() for packet in ids if ids[packet] != sole[pair]}
-
-    def one_path(seen):
-        if type(seen) is record.decode.Sent:
-            return None if seen.packet in elsewhere else seen._replace(flow=seen.packet)
-        return seen
-
-    assert record.violations("spreading", one_path) > 0
-
-
-def test_an_old_advertisement_after_a_restart_is_caught(record):
-    restart = [event for event in record.events if event["do"] == "restart"][-1]
-    router = record.network.ids[restart["router"]]
-
-    def age(seen):
-        stale = (type(seen) is record.decode.Advert and seen.time > restart["at"] and not seen.in_summary
-                 and seen.end[0] == router)
-        return seen._replace(version=(1, 0)) if stale else seen
-
-    assert record.violations("restart", age) > 0
+@pytest.mark.parametrize("check", ["recovery", "no_revisit", "restart"])
+def test_a_lost_host_and_outside_faults_hide_nothing(runs, check):
+    patient = doctoring.Patient.of_hosts(runs["hosts"].folder)
+    assert patient.judged()[check].violations == 0 < patient.violations(check, doctoring.DOCTORS[check])

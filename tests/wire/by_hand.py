@@ -1,144 +1,142 @@
-"""Runs an ordeal as an operator would: plain configuration files, signals, and clients of our own."""
+"""Runs one host's part of an ordeal as an operator would: plain configuration files, signals and commands."""
+import hashlib
+import json
 import multiprocessing
-import random
-import secrets
 import shutil
 import signal
-import socket
-import struct
 import subprocess
-import time
 
-from ordeal import DURATION_S
-from outside import play, sleep_until, write_toml
+from bad_input import meddle, send_unreadable_ids
+from clients import SINK, be_customers, command, send_probes
+from outside import play, stop_filtering, write_toml
 from truth import Network
 
-LINK_PORT, ACCESS_PORT, SINK = 7000, 7100, ("127.0.0.1", 7200)
-START_S, TICK_S, BUSY_PAIRS = 4, 0.005, 24
+FIRST_PORT, PORTS_OF_A_ROUTER, RETIRED_KEY = 7000, 4, 1
+UNREADABLE_UNTIL_S = 5  # before the key is rolled
+UNPRIVILEGED = ["setpriv", "--bounding-set", "-net_admin"]  # such a router cannot exceed net.core.rmem_max
+SIGNALS = {"crash": signal.SIGKILL, "stop": signal.SIGTERM, "pause": signal.SIGSTOP, "resume": signal.SIGCONT}
 
 
-def host(router):
-    return f"127.1.0.{router}"
-
-
-def ip_packet(draw, source, destination, serial):
-    size = draw.choices((72, 576, 1500), (14, 5, 1))[0]
-    ports, filling = draw.randbytes(4), serial.to_bytes(8) + draw.randbytes(size - 56)
-    udp = ports + struct.pack("!HH", 8 + len(filling), 0) + filling
-    if serial % 2:
-        return struct.pack("!IHBB" + "HHH8xH" * 2, 6 << 28, len(udp), 17, 64,
-                           0xFD00, 0, source, 1, 0xFD00, 0, destination, 1) + udp
-    words = [0x4500, 20 + len(udp), 0, 0x4000, 64 << 8 | 17, 0, 10 << 8, source << 8 | 1, 10 << 8,
-             destination << 8 | 1]
-    words[5] = -sum(words) % 0xFFFF
-    return struct.pack("!10H", *words) + udp
-
-
-def send_traffic(network, seed, pps, zero):
-    """Half between a few upgraded pairs, so that they have flows enough to spread. One in 100 is forged."""
-    draw, routers, upgraded = random.Random(seed), list(network.configs), network.initial_state().upgraded
-    busy = [draw.sample(sorted(upgraded), 2) for _ in range(BUSY_PAIRS)]
-    client, per_tick = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), round(pps * TICK_S)
-    for tick in range(round(DURATION_S / TICK_S)):
-        sleep_until(zero + tick * TICK_S)
-        for serial in range(tick * per_tick, (tick + 1) * per_tick):
-            ingress, destination = draw.choice(busy) if draw.random() < 0.5 else draw.sample(routers, 2)
-            source = draw.choice(routers) if draw.random() < 0.01 else ingress
-            client.sendto(ip_packet(draw, source, destination, serial), (host(ingress), ACCESS_PORT))
+def design(ordeal, hosts, secret):
+    """Every host derives the same network. Neighbours on the ring share a host."""
+    configs = {}
+    for router, name in enumerate(ordeal.names, start=1):
+        host = hosts[(router - 1) * len(hosts) // len(ordeal.names)]
+        port = FIRST_PORT + PORTS_OF_A_ROUTER * router
+        configs[router] = {
+            "id": router, "name": name, "listen": f"{host}:{port}", "key_file": f"{name}.keys",
+            "mode": "multipath" if name in ordeal.upgraded else "legacy", "workers": 1 + (router % 5 == 0),
+            "prefixes": [f"10.0.{router}.0/24", f"fd00:0:{router:x}::/48"], "port": [],
+            "access": {"listen": f"127.0.0.1:{port + 3}", "peer": "%s:%d" % SINK}}
+    for link, ends in zip(ordeal.links, ordeal.wiring):
+        for (near, far), cost in ((ends, "cost"), (ends[::-1], "cost_ba")):
+            configs[near[0]]["port"].append({"number": near[1], "neighbor": configs[far[0]]["listen"],
+                                             "neighbor_port": far[1], "cost": link[cost]})
+    secrets = {key: hashlib.sha256(secret + bytes([key])).digest() for key in (1, 2)}
+    return Network(configs.values(), secrets, hosts)
 
 
 class Operator:
-    def __init__(self, ordeal, folder, programs):
-        self.folder, self.daemon, self.processes = folder, programs / "plantaind", {}
-        self.secrets = {key: secrets.token_hex(32) for key in (1, 2)}
-        self.configs = {name: {
-            "id": router, "name": name, "listen": f"{host(router)}:{LINK_PORT}", "key_file": "network.keys",
-            "mode": "multipath" if name in ordeal.upgraded else "legacy", "workers": 1 + (router % 5 == 0),
-            "prefixes": [f"10.0.{router}.0/24", f"fd00:0:{router:x}::/48"], "port": [],
-            "access": {"listen": f"{host(router)}:{ACCESS_PORT}", "peer": "%s:%d" % SINK},
-        } for router, name in enumerate(ordeal.names, start=1)}
-        for link in ordeal.links:
-            a, b = self.configs[link["a"]], self.configs[link["b"]]
-            numbers = len(a["port"]) + 1, len(b["port"]) + 1
-            for near, far, cost, (own, other) in ((a, b, "cost", numbers), (b, a, "cost_ba", numbers[::-1])):
-                near["port"].append({"number": own, "neighbor": far["listen"], "neighbor_port": other,
-                                     "cost": link[cost]})
-        self._write_keys([1, 2])
-        self.network = Network([self._write_config(name) for name in self.configs])
-        self._write_keys([1])
+    def __init__(self, network, place, folder, daemon, older):
+        self.network, self.folder, self.daemons = network, folder, (older or daemon, daemon, daemon)
+        self.routers, self.processes, self.clock_offsets = set(network.routers_on(place)), {}, {}
+        folder.mkdir(parents=True, exist_ok=True)
 
-    def _write_keys(self, ids):
-        keys = [{"id": key, "secret": self.secrets[key]} for key in ids]
-        write_toml(self.folder / "network.keys", {"key": keys})
+    def file(self, router, suffix):
+        return self.folder / (self.network.configs[router]["name"] + suffix)
 
-    def _write_config(self, name):
-        write_toml(path := self.folder / f"{name}.toml", self.configs[name])
-        return path
+    def _configure(self, router, state):
+        configs, keys = self.network.configs, [RETIRED_KEY] if router in state.locked_out else state.keys
+        write_toml(self.file(router, ".keys"),
+                   {"key": [{"id": key, "secret": self.network.secrets[key].hex()} for key in keys]})
+        more = [f"172.16.{number}.0/24" for number in range(200 * (router in state.with_more_prefixes))]
+        write_toml(self.file(router, ".toml"), configs[router] | {
+            "mode": "multipath" if router in state.upgraded else "legacy",
+            "prefixes": configs[router]["prefixes"] + more,
+            "port": [{"number": end[1], "neighbor": configs[state.far_end[end][0]]["listen"],
+                      "neighbor_port": state.far_end[end][1], "cost": state.costs[end]}
+                     for end in self.network.ends[router]],
+        } | self.clock_offsets.get(router, {}))
 
-    def start(self, name):
-        with open(self.folder / f"{name}.log", "a") as log:
-            self.processes[name] = subprocess.Popen([self.daemon, self._write_config(name)], stderr=log)
+    def _start(self, router, state):
+        self._configure(router, state)
+        with open(self.file(router, ".log"), "a") as log:
+            self.processes[router] = subprocess.Popen(
+                [*UNPRIVILEGED * (router % 2), self.daemons[router % 3], self.file(router, ".toml")],
+                stderr=log)
 
-    def keep_old_disks(self):
-        for name in self.configs:
-            shutil.copytree(self.folder / f"{name}.state", self.folder / f"{name}.old")
+    def boot(self, state):
+        for router in self.routers - state.stopped:
+            self._start(router, state)
 
     def act(self, event, state):
-        signals = {"crash": signal.SIGKILL, "stop": signal.SIGTERM, "pause": signal.SIGSTOP,
-                   "resume": signal.SIGCONT}
-        if event["do"] in signals:
-            self.processes[event["router"]].send_signal(signals[event["do"]])
-        elif event["do"] == "restart":
-            self._restart(event["router"], event)
-        elif event["do"] == "keys":
-            self._write_keys(event["ids"])
-            self._reload(self.configs, state)
-        else:
-            self._reload(event["link"][:2], state)
+        kind, routers = event["do"], state.routers_in(event) & self.routers
+        if kind in ("drain", "undrain") and "link" in event:
+            router, port = self.network.end_of(event["link"])
+            if router in routers:
+                command(self.file(router, ".sock"), command=kind, port=port)
+            return
+        for router in routers:
+            if kind == "restart":
+                self._restart(router, event, state)
+            elif router in self.processes:
+                self._change(router, kind, state)
+            elif kind == "resume":  # its host booted while it was to be paused
+                self._start(router, state)
 
-    def _reload(self, names, state):
-        for name in names:
-            for port in self.configs[name]["port"]:
-                port["cost"] = state.costs[self.configs[name]["id"], port["number"]]
-            self._write_config(name)
-            self.processes[name].send_signal(signal.SIGHUP)
+    def _change(self, router, kind, state):
+        if kind in ("drain", "undrain"):
+            command(self.file(router, ".sock"), command=kind)
+            return
+        if kind == "bad_file":
+            write_toml(self.file(router, ".toml"), self.network.configs[router] | {"port": [], "costs": 1})
+        elif kind not in SIGNALS:
+            self._configure(router, state)
+        self.processes[router].send_signal(SIGNALS.get(kind, signal.SIGHUP))
 
-    def _restart(self, name, event):
-        self.end(name)
-        config, disk = self.configs[name], self.folder / f"{name}.state"
+    def _restart(self, router, event, state):
+        """An old disk is the one that the router had at the end of its first run."""
+        self.end(router)
+        disk, old_disk = self.file(router, ".state"), self.file(router, ".old")
+        if disk.exists() and not old_disk.exists():
+            shutil.copytree(disk, old_disk)
         if event.get("disk", "kept") != "kept":
             shutil.rmtree(disk, ignore_errors=True)
-        if event.get("disk") == "old":
-            shutil.copytree(disk.with_suffix(".old"), disk)
-        config["mode"] = event.get("mode", config["mode"])
-        config["lab"] = {"clock_offset_s": event.get("clock_offset_s", 0)}
-        self.start(name)
+        if event.get("disk") == "old" and old_disk.exists():
+            shutil.copytree(old_disk, disk)
+        self.clock_offsets[router] = {"lab": {"clock_offset_s": event.get("clock_offset_s", 0)}}
+        self._start(router, state)
 
-    def end(self, name):
-        self.processes[name].kill()
-        self.processes[name].wait()
+    def end(self, router):
+        if process := self.processes.get(router):
+            process.kill()
+            process.wait()
 
 
-def run_by_hand(ordeal, folder, options):
-    """Returns the network, the events as played, and time 0."""
-    operator = Operator(ordeal, folder, options.programs)
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sink:
-        sink.bind(SINK)  # never read: the capture is the record of what arrives
-        try:
-            for name in ordeal.names:
-                operator.start(name)
-            zero = time.time() + START_S
-            clients = multiprocessing.Process(target=send_traffic, daemon=True,
-                                              args=(operator.network, options.seed, options.pps, zero))
-            clients.start()
-            sleep_until(zero)
-            operator.keep_old_disks()
-            played = play(ordeal.events, operator.network.initial_state(), zero, operator.act)
-            clients.join()
-            time.sleep(1)
-            dead = [name for name, process in operator.processes.items() if process.poll() is not None]
-            assert not dead, f"died unasked: {dead}"
-        finally:
-            for name in operator.processes:
-                operator.end(name)
-    return operator.network, played, zero
+def run_by_hand(ordeal, network, witness, folder, options):
+    """Leaves the clients' own counts and the routers' counters in `folder`. Both are claims to be judged."""
+    place, clock = witness.place, witness.clock
+    operator = Operator(network, place, options.state or folder / "routers", options.programs / "plantaind",
+                        options.older)
+    jobs = [(be_customers, ordeal, network, place, clock, options.pps, folder / "clients.json"),
+            (meddle, ordeal, network, place, clock),
+            *[(send_unreadable_ids, network, place, clock, UNREADABLE_UNTIL_S)] * bool(ordeal.watchers),
+            *((send_probes, ordeal, network, router, clock, operator.file(router, ".sock"))
+              for router in operator.routers.intersection(map(ordeal.id, ordeal.watchers)))]
+    clients = [multiprocessing.Process(target=job, args=arguments, daemon=True) for job, *arguments in jobs]
+    try:
+        for client in clients:
+            client.start()
+        play(ordeal.events, network, witness, operator.boot, operator.act)
+        for client in clients:
+            client.join()
+        assert not any(client.exitcode for client in clients), "a client failed"
+        dead = [router for router, process in operator.processes.items() if process.poll() is not None]
+        assert not dead, f"died unasked: {dead}"
+        counters = {router: command(operator.file(router, ".sock"), command="counters")
+                    for router in operator.routers}
+        (folder / "counters.json").write_text(json.dumps(counters))
+    finally:
+        for router in operator.routers:
+            operator.end(router)
+        stop_filtering()

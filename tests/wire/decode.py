@@ -1,38 +1,75 @@
-"""Turns a capture into observations. Written from docs/wire-format.md and docs/wire-data.md alone."""
+"""Turns a host's capture into observations. Written from docs/wire-format.md and docs/wire-data.md alone."""
 import hashlib
 import mmap
+import socket
 import struct
 from collections import Counter, defaultdict, namedtuple
+from dataclasses import dataclass, field
 
 import xxhash
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from truth import endpoint
+from witness import LAYOUT, WITNESS_PORT, Witness
 
-HELLO, CONTROL, DATA = 1, 2, 16
+HELLO, CONTROL, BEAT, DATA = 1, 2, 3, 16
+IP_PACKET, PROBE, ANSWER = 0, 1, 2
 ENVELOPE, TAG, STATUS, RECORD_HEADER = 16, 16, 27, 12
 LARGEST_DATAGRAM = 1500 - 28
+MEDDLED_TTL = 7  # tells the copies that bad_input.py sends from the routers' own datagrams
 
 # `packet` identifies an IP packet by all its bytes but the TTL and the header checksum.
 Sent = namedtuple("Sent", "time router packet ttl flow source destination")
-Delivered = namedtuple("Delivered", "time router packet ttl")
-Hop = namedtuple("Hop", "time end packet mark egress to path_id trail")
-Advert = namedtuple("Advert", "time end session key version in_summary")
+Delivered = namedtuple("Delivered", "time router packet ttl source")
+# `end` sent it, to `receiver`. `overtaken`: the underlay let a later datagram pass its own.
+Hop = namedtuple("Hop", "time end receiver packet kind counter overtaken mark egress to path_id trail")
+Answer = namedtuple("Answer", "time packet router mark trail")
+Advert = namedtuple("Advert", "time end far session key version in_summary")
+Opened = namedtuple("Opened", "time end far")  # the first datagram of a session
+Status = namedtuple("Status", "time end key_id digest")  # a beat that differs from the last on its link
+Heard = namedtuple("Heard", "time witness")
 
 
 def udp_packets(path):
-    """Reads tcpdump's file: microseconds, Ethernet framing, IPv4."""
+    """Reads tcpdump's file: microseconds, cooked framing, IPv4. A power cut may have torn its end."""
+    if path.stat().st_size < 24:
+        return
     with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
         assert data[:4] == bytes.fromhex("d4c3b2a1"), "not a little-endian pcap file"
         at = 24
-        while at < len(data):
+        while at + 16 <= len(data):
             seconds, microseconds, size, full_size = struct.unpack_from("<IIII", data, at)
             assert size == full_size, "the capture cut a packet short"
-            source, destination, from_port, to_port = struct.unpack_from("!4s4sHH", data, at + 42)
-            yield (seconds + microseconds / 1e6, (source, from_port), (destination, to_port),
-                   data[at + 58:at + 16 + size])
+            if at + 16 + size > len(data):
+                return
+            ttl, source, destination, from_port, to_port = struct.unpack_from("!B3x4s4sHH", data, at + 44)
+            yield (seconds + microseconds / 1e6, ttl, (source, from_port), (destination, to_port),
+                   data[at + 64:at + 16 + size])
             at += 16 + size
+
+
+def on_steady_clock(packets, life):
+    """The capture is stamped by the wall clock, which may be set at any time. The host's own witnesses say
+    what it read. What follows the last of them is left out. No two packets get the same time."""
+    waiting, previous, latest = [], None, float("-inf")
+    for packet in packets:
+        waiting.append(packet)
+        if packet[3][1] != WITNESS_PORT or packet[2][0] != packet[3][0]:
+            continue
+        witness = Witness(*LAYOUT.unpack(packet[4]))
+        assert witness.life == life, "two runs share a host"
+        previous = previous or witness
+        assert witness.serial <= previous.serial + 1 or witness.time < previous.time + 0.05, \
+            "a gap in the capture"
+        stepped = abs(witness.zero - previous.zero) > 0.001
+        for wall, *rest in waiting:
+            time = wall - witness.zero
+            if stepped and not previous.time <= time <= packet[0] - witness.zero:
+                time = min(wall - previous.zero, witness.time)
+            latest = max(latest + 1e-9, time)
+            yield latest, *rest
+        waiting, previous = [], witness
 
 
 def split_burst(payload):
@@ -53,128 +90,174 @@ def split_ip(payload):
 def identify(ip):
     """Returns the packet's identity and its TTL."""
     if ip[0] >> 4 == 4:
-        return hash((ip[:8], ip[9], ip[12:])), ip[8]
-    return hash((ip[:7], ip[8:])), ip[7]
+        return xxhash.xxh64_intdigest(ip[:8] + ip[9:10] + ip[12:]), ip[8]
+    return xxhash.xxh64_intdigest(ip[:7] + ip[8:]), ip[7]
 
 
-def read_path_id(path_id):
-    """Returns each hop's port, and the hash."""
-    width = (path_id[1] & 7) + 2
-    bits = int.from_bytes(path_id[2:-4], "little")
-    ports = [(bits >> hop * width & (1 << width) - 1) >> 1 for hop in range(path_id[0])]
-    return ports, int.from_bytes(path_id[-4:], "little")
-
-
-def trail_bytes(ends):
-    return b"".join(struct.pack("<HB", *end) for end in ends)
+def identify_probe(token, trail):
+    return -int.from_bytes(token + trail[:2])
 
 
 def blake2b(secret, message):
     return hashlib.blake2b(message, key=secret, digest_size=16).digest()
 
 
-class Capture:
-    """`observations` are in the order of the wire. `flaws` counts departures from the documented format."""
+@dataclass
+class Direction:
+    """Of one session."""
+    end: tuple
+    far: tuple
+    session: int
+    ciphers: dict
+    tags: dict = field(default_factory=lambda: defaultdict(dict))  # by kind and counter
+    highest: Counter = field(default_factory=Counter)
+    pieces: dict = field(default_factory=lambda: defaultdict(dict))
+    status: tuple = ()
 
-    def __init__(self, path, network, zero):
-        self.network, self.observations, self.flaws, self.datagrams = network, [], Counter(), 0
-        self._sessions = defaultdict(dict)  # by sending end and session field; a nonce may have had suitors
-        self._counters = defaultdict(set)
-        self._pieces = defaultdict(dict)
-        links = {(host, port + channel): router for router, (host, port) in network.listen.items()
-                 for channel in range(3)}
-        access = {endpoint(config["access"]["listen"]): router for router, config in network.configs.items()}
-        for time, source, destination, payload in udp_packets(path):
-            if destination in links:
-                for datagram in split_burst(payload):
-                    self._datagram(time - zero, network.far_end[links[destination], datagram[3]], datagram)
-            elif destination in access:
-                self.observations += (self._sent(time - zero, access[destination], ip)
-                                      for ip in split_ip(payload))
-            elif source in access:
-                self.observations += (Delivered(time - zero, access[source], *identify(ip))
-                                      for ip in split_ip(payload))
 
-    def _sent(self, time, router, ip):
-        start, size = (12, 4) if ip[0] >> 4 == 4 else (8, 16)
-        flow = ip[start:start + 2 * size + 4]
-        return Sent(time, router, *identify(ip), hash(flow), self.network.owner(flow[:size]),
-                    self.network.owner(flow[size:2 * size]))
+class Decoder:
+    """Of the datagrams on links. `flaws` counts departures from the documented format."""
 
-    def _datagram(self, time, end, datagram):
+    def __init__(self, network):
+        self.network, self.observations, self.flaws, self.counts = network, [], Counter(), Counter()
+        self._directions = defaultdict(dict)  # by receiving end and session field; a nonce can have suitors
+
+    def sessions_in_use(self):
+        """((the receiving end, its session field), direction), the latest for each end."""
+        used = {name[0]: (name, direction) for name, candidates in self._directions.items()
+                for direction in candidates.values() if direction.status}
+        return used.values()
+
+    def _flaw(self, name, own):
+        self.flaws += {name: int(own)}
+
+    def datagram(self, time, far, datagram, own):
         version, kind, key_id, _, session_field, counter = struct.unpack_from("<BBBBIQ", datagram)
-        self.datagrams += 1
+        self.counts["datagrams"] += own
         if version != 1 or len(datagram) > LARGEST_DATAGRAM:
-            self.flaws["wrong version, or larger than the MTU"] += 1
+            self._flaw("wrong version, or larger than the MTU", True)
         if kind == HELLO:
-            return self._hello(end, self.network.secrets[key_id], datagram)
-        session = self._authenticate(self._sessions[end, session_field], key_id, datagram)
-        if not session:
-            self.flaws["tag fits no session"] += 1
-            return
-        if counter in self._counters[end, session, kind]:
-            self.flaws["nonce used twice"] += 1
-        self._counters[end, session, kind].add(counter)
+            return self._hello(far, self.network.secrets[key_id], datagram)
+        direction = self._authenticate(self._directions[far, session_field], key_id, datagram)
+        if not direction:
+            return self._flaw("tag fits no session", own)  # another host's may be older than this capture
+        if own and not direction.tags:
+            self.observations.append(Opened(time, direction.end, far))
+        if counter in direction.tags[kind]:
+            self.counts["datagrams that the underlay repeated"] += not own
+            return self._flaw("nonce used twice", own or direction.tags[kind][counter] != datagram[-TAG:])
+        direction.tags[kind][counter] = datagram[-TAG:]
+        overtaken = counter < direction.highest[kind]
+        direction.highest[kind] = max(counter, direction.highest[kind])
         if kind == CONTROL:
-            self._items(time, end, session, datagram[ENVELOPE + STATUS:-TAG])
+            self._items(time, direction, datagram[ENVELOPE + STATUS:-TAG])
         elif kind >= DATA:
-            self._stream(time, end, (end, session, kind), counter, datagram[ENVELOPE:-TAG])
+            self._stream((time, direction, counter, overtaken), kind, datagram[ENVELOPE:-TAG])
+        elif own and direction.status != (status := (key_id, datagram[ENVELOPE + 17:ENVELOPE + 25])):
+            direction.status = status
+            self.observations.append(Status(time, direction.end, *status))
 
-    def _hello(self, end, secret, datagram):
+    def _hello(self, far_end, secret, datagram):
         if blake2b(secret, datagram[:-TAG]) != datagram[-TAG:]:
-            self.flaws["hello with a wrong tag"] += 1
-        stage, _, _, own, echoed = struct.unpack_from("<BBHQQ", datagram, ENVELOPE)
+            self._flaw("hello with a wrong tag", True)
+        stage, port, router, own, echoed = struct.unpack_from("<BBHQQ", datagram, ENVELOPE)
         if stage == 1:
             return
-        near, far = (*end, own), (*self.network.far_end[end], echoed)
+        near, far = (router, port, own), (*far_end, echoed)
         for sender, receiver in ((near, far), (far, near)):
+            candidates = self._directions[receiver[:2], receiver[2] & 0xFFFFFFFF]
             context = b"plantain session" + struct.pack("<HBQHBQ", *sender, *receiver)
-            self._sessions[sender[:2], receiver[2] & 0xFFFFFFFF][frozenset((own, echoed))] = {
-                key_id: AESGCM(blake2b(key, context)) for key_id, key in self.network.secrets.items()}
+            if context not in candidates:
+                ciphers = {key_id: AESGCM(blake2b(key, context))
+                           for key_id, key in self.network.secrets.items()}
+                candidates[context] = Direction(sender[:2], receiver[:2], own ^ echoed, ciphers)
 
     @staticmethod
     def _authenticate(candidates, key_id, datagram):
         nonce = datagram[1:2] + bytes(3) + datagram[8:16]
-        for session, ciphers in candidates.items():
+        for direction in reversed(candidates.values()):
             try:
-                ciphers[key_id].decrypt(nonce, datagram[-TAG:], datagram[:-TAG])
-                return session
+                direction.ciphers[key_id].decrypt(nonce, datagram[-TAG:], datagram[:-TAG])
+                return direction
             except InvalidTag:
                 continue
 
-    def _items(self, time, end, session, items):
+    def _items(self, time, direction, items):
         while items:
             kind, size = struct.unpack_from("<BH", items)
             item, items = items[3:3 + size], items[3 + size:]
             if kind == 1 and xxhash.xxh32_intdigest(item[16:]) != int.from_bytes(item[12:16], "little"):
-                self.flaws["advertisement with a wrong hash"] += 1
+                self._flaw("advertisement with a wrong hash", True)
             headers = {1: item[:16], 2: item[8:]}.get(kind, b"")
-            self.observations += (Advert(time, end, session, fields[:2], fields[2:], kind == 2)
+            self.observations += (Advert(time, direction.end, direction.far, direction.session, fields[:2],
+                                         fields[2:], kind == 2)
                                   for fields in struct.iter_unpack("<HHQI", headers))
 
-    def _stream(self, time, end, stream, counter, body):
-        continued, place = struct.unpack_from("<HH", body)
+    def _stream(self, sighting, lane, body):
+        counter, (continued, place) = sighting[2], struct.unpack_from("<HH", body)
         at = 4 + continued
         if continued:
-            self._piece(time, end, (stream, counter - (place >> 12)), place & 0xFFF, body[4:at])
+            self._piece(sighting, (lane, counter - (place >> 12)), place & 0xFFF, body[4:at])
         while len(body) - at >= RECORD_HEADER:
             size = int.from_bytes(body[at:at + 2], "little")
             if at + size <= len(body):
-                self._record(time, end, body[at:at + size])
+                self._record(*sighting, body[at:at + size])
             else:
-                self._piece(time, end, (stream, counter), 0, body[at:])
+                self._piece(sighting, (lane, counter), 0, body[at:])
             at += size
 
-    def _piece(self, time, end, name, offset, piece):
-        pieces = self._pieces[name]
+    def _piece(self, sighting, name, offset, piece):
+        time, direction, _, overtaken = sighting
+        pieces = direction.pieces[name]
         pieces[offset] = piece
         if 0 in pieces and sum(map(len, pieces.values())) == int.from_bytes(pieces[0][:2], "little"):
-            self._record(time, end, b"".join(piece for _, piece in sorted(self._pieces.pop(name).items())))
+            record = b"".join(piece for _, piece in sorted(direction.pieces.pop(name).items()))
+            self._record(time, direction, name[1], overtaken, record)
 
-    def _record(self, time, end, record):
+    def _record(self, time, direction, counter, overtaken, record):
         _, kind, mark, egress, to_router, to_port, hops, id_size = struct.unpack_from("<HBBHHBBH", record)
-        if kind == 0:
-            payload = RECORD_HEADER + id_size
-            self.observations.append(Hop(time, end, identify(record[payload:-3 * hops])[0], mark, egress,
-                                         (to_router, to_port), record[RECORD_HEADER:payload],
-                                         record[-3 * hops:]))
+        payload, trail = record[RECORD_HEADER + id_size:-3 * hops], record[-3 * hops:]
+        if kind == ANSWER:
+            if hops == 1:
+                self.observations.append(Answer(time, identify_probe(payload[:4], payload[8:]),
+                                                direction.end[0], payload[5], payload[8:]))
+            return
+        packet = identify(payload)[0] if kind == IP_PACKET else identify_probe(payload[:4], trail)
+        path_id = record[RECORD_HEADER:RECORD_HEADER + id_size]
+        self.observations.append(Hop(time, direction.end, direction.far[0], packet, kind, counter, overtaken,
+                                     mark, egress, (to_router, to_port), path_id, trail))
+
+
+class Capture(Decoder):
+    """`observations` are in the order of the wire, on the host's clock, and include what other hosts sent."""
+
+    def __init__(self, path, network, place, life):
+        super().__init__(network)
+        own_address = socket.inet_aton(network.hosts[place])
+        links = {(host, port + channel): router for router, (host, port) in network.listen.items()
+                 for channel in range(3)}
+        access = {endpoint(config["access"]["listen"]): router for router, config in network.configs.items()}
+        for time, ttl, source, destination, payload in on_steady_clock(udp_packets(path), life):
+            if ttl == MEDDLED_TTL:
+                self.counts["replayed or forged datagrams"] += 1
+            elif destination in links:
+                own = len(network.hosts) == 1 or source[0] == own_address
+                for datagram in split_burst(payload):
+                    self.datagram(time, (links[destination], datagram[3]), datagram, own)
+            elif destination in access:
+                self.observations += (self._sent(time, access[destination], ip) for ip in split_ip(payload))
+            elif source in access:
+                self.observations += (Delivered(time, access[source], *identify(ip), self._flow(ip)[1])
+                                      for ip in split_ip(payload))
+            elif destination == (own_address, WITNESS_PORT):
+                self.observations.append(Heard(time, Witness(*LAYOUT.unpack(payload))))
+
+    def _flow(self, ip):
+        """The flow, and the owners of its source and destination."""
+        start, size = (12, 4) if ip[0] >> 4 == 4 else (8, 16)
+        flow = ip[start:start + 2 * size + 4]
+        return (xxhash.xxh64_intdigest(flow), self.network.owner(flow[:size]),
+                self.network.owner(flow[size:2 * size]))
+
+    def _sent(self, time, router, ip):
+        return Sent(time, router, *identify(ip), *self._flow(ip))

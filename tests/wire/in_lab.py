@@ -5,13 +5,9 @@ The lab owns the processes, so it sends the signals. Links are cut behind its ba
 import json
 import secrets
 import subprocess
-import time
 
-from ordeal import DURATION_S
-from outside import is_cut, play, sleep_until, write_toml
+from outside import FILTERED, play, write_toml
 from truth import Network
-
-START_S = 7
 
 
 def write_inputs(ordeal, folder, options, events):
@@ -22,23 +18,22 @@ def write_inputs(ordeal, folder, options, events):
     pairs = [list(pair) for pair in zip(ordeal.upgraded, ordeal.upgraded[1:])]
     write_toml(folder / "scenario.toml", {
         "topology": "topology.json", "seed": options.seed, "upgraded": ordeal.upgraded,
-        "duration_s": DURATION_S, "trail_rule": not options.no_trail_rule, "events": events,
+        "duration_s": ordeal.duration, "trail_rule": not options.no_trail_rule, "events": events,
         "traffic": {"flows": 20_000, "pps": options.pps, "probes": {"pairs": pairs, "pps": 100}}})
 
 
-def run_in_lab(ordeal, folder, options):
-    """Returns the network, the events as played, and time 0. The lab's verdict goes to lab-report.json."""
-    events = [event for event in ordeal.events if event["do"] != "keys"]
-    write_inputs(ordeal, folder, options, [event for event in events if not is_cut(event)])
-    plantain, zero = options.programs / "plantain", int(time.time()) + START_S
+def run_in_lab(ordeal, witness, zero, folder, options):
+    """Returns the network that the lab made. The lab's verdict goes to lab-report.json."""
+    write_inputs(ordeal, folder, options, [event for event in ordeal.events if event["do"] not in FILTERED])
+    plantain = options.programs / "plantain"
     command = [plantain, "lab", "run", "scenario.toml", "--hosts", "hosts.txt", "--host", "0", "--keys",
                "network.keys", "--start", str(zero), "--out", "out", "--state", "routers"]
     with open(folder / "lab.log", "w") as log:
         with subprocess.Popen(command, cwd=folder, stdout=log, stderr=log):
-            sleep_until(zero - 1)
-            network = Network(sorted(folder.glob("routers/*.toml")))
-            played = play(events, network.initial_state(), zero, lambda event, state: None)
-        write_toml(folder / "faults.toml", {"events": list(filter(is_cut, played))})
+            witness.clock.sleep_until(-1)
+            network = Network.read(sorted(folder.glob("routers/*.toml")))
+            played = play(ordeal.events, network, witness, lambda state: None, lambda event, state: None)
+        write_toml(folder / "faults.toml", {"events": [event for event in played if event["do"] in FILTERED]})
         subprocess.run([plantain, "check", "out", "--faults", "faults.toml", "--report", "lab-report.json"],
                        cwd=folder, stdout=log, stderr=log)
-    return network, played, zero
+    return network

@@ -1,44 +1,54 @@
-"""Draws a network and 40 s of trouble for it, in the form of the lab's topology and scenario files."""
+"""Draws a network and trouble for it. `Mixed` is in the form of the lab's topology and scenario files."""
 import random
 
-DURATION_S = 40
+BUSY_PAIRS = 24
 
 
 class Ordeal:
+    """`links` get their port numbers in order. `watchers` are the routers that send probes."""
+    duration, watchers = 40, ()
+
     def __init__(self, seed, routers, upgraded_share):
         self.random = random.Random(seed)
         self.names = [f"r{number}" for number in range(1, routers + 1)]
         self.upgraded = self.random.sample(self.names, round(upgraded_share * routers))
-        ends = list(zip(self.names, self.names[1:] + self.names[:1]))
-        ends += [tuple(self.random.sample(self.names, 2)) for _ in range(routers * 2 // 3)] + ends[:2]
+        ends = self._draw_ends()
         self.links = [{"a": a, "b": b, "cost": self.random.randint(1, 6),
                        "cost_ba": self.random.randint(1, 6), "delay_ms": (number % 8) * 1.5}
                       for number, (a, b) in enumerate(ends)]
         self._link_names = [[*pair, sum(set(earlier) == set(pair) for earlier in ends[:number])]
                             for number, pair in enumerate(ends)]
-        self.events = sorted(self._planned() + self._churn() + self._lasting(), key=lambda event: event["at"])
+        self.wiring, used = [], dict.fromkeys(self.names, 0)
+        for pair in ends:
+            used |= {name: used[name] + 1 for name in pair}
+            self.wiring.append([(self.id(name), used[name]) for name in pair])
+        self.events = sorted(self._draw_events(), key=lambda event: event["at"])
+        self.busy_pairs = [self._draw_busy_pair() for _ in range(BUSY_PAIRS)]
 
-    def _planned(self):
-        link, router = self.random.choice(self._link_names), self.random.choice(self.names)
-        return [{"at": 6.5, "do": "cost", "link": link, "cost": 50},
-                {"at": 7.2, "do": "cost", "link": link, "cost": 1},
-                *({"at": 7.9 + 0.3 * step, "do": "keys", "ids": ids}
-                  for step, ids in enumerate(([1, 2], [2, 1], [2]))),
-                {"at": 9.0, "do": "stop", "router": router},
-                {"at": 10.2, "do": "restart", "router": router}]
+    def id(self, name):
+        return self.names.index(name) + 1
+
+    def _draw_ends(self):
+        """A ring with chords and parallel links."""
+        ring = list(zip(self.names, self.names[1:] + self.names[:1]))
+        return ring + [tuple(self.random.sample(self.names, 2)) for _ in range(len(ring) * 2 // 3)] + ring[:2]
+
+    def _draw_busy_pair(self):
+        source = self.random.choice(self.watchers or self.upgraded)
+        return source, self.random.choice([name for name in self.upgraded if name != source])
 
     def _restart(self, at, router):
         return {"at": at, "do": "restart", "router": router,
                 "disk": self.random.choice(("kept", "empty", "old")),
                 "clock_offset_s": self.random.choice((-86400, -3600, 0, 86400))}
 
-    def _churn(self):
-        """Seven changes a second, each undone."""
+    def _churn(self, start, end, of_each_kind):
+        """Changes of five kinds, each undone within 2.5 s."""
         events = []
-        links = iter(self.random.sample(self._link_names, 18))
-        routers = iter(self.random.sample(self.names, 12))
-        for kind in ("link_cut", "one_way", "cost", "crash", "pause") * 6:
-            at = round(self.random.uniform(11.5, 18), 3)
+        links = iter(self.random.sample(self._link_names, 3 * of_each_kind))
+        routers = iter(self.random.sample(self.names, 2 * of_each_kind))
+        for kind in ("link_cut", "one_way", "cost", "crash", "pause") * of_each_kind:
+            at = round(self.random.uniform(start, end), 3)
             until = round(at + self.random.uniform(0.1, 2.5), 3)
             if kind == "crash":
                 restart = self._restart(until, next(routers))
@@ -58,6 +68,31 @@ class Ordeal:
                            {"at": until, "do": "link_up", "link": link}]
         return events
 
+    @staticmethod
+    def _key_roll(start, gap):
+        return [{"at": start + gap * step, "do": "keys", "ids": ids}
+                for step, ids in enumerate(([1, 2], [2, 1], [2]))]
+
+    @staticmethod
+    def _muting(routers, start, end):
+        return [{"at": at, "do": kind, "router": router}
+                for router in routers for at, kind in ((start, "mute"), (end, "unmute"))]
+
+
+class Mixed(Ordeal):
+    """Planned changes, seven failures and repairs a second, lasting faults, and a partition."""
+
+    def _draw_events(self):
+        return self._planned() + self._churn(11.5, 18, 6) + self._lasting()
+
+    def _planned(self):
+        link, router = self.random.choice(self._link_names), self.random.choice(self.names)
+        return [{"at": 6.5, "do": "cost", "link": link, "cost": 50},
+                {"at": 7.2, "do": "cost", "link": link, "cost": 1},
+                *self._key_roll(7.9, 0.3),
+                {"at": 9.0, "do": "stop", "router": router},
+                {"at": 10.2, "do": "restart", "router": router}]
+
     def _lasting(self):
         """Faults that stand through a quiet window; then a partition, with a restart behind it."""
         cut, half_cut = self.random.sample(self._link_names, 2)
@@ -75,3 +110,79 @@ class Ordeal:
                 self._restart(31.7, crashed),
                 *(self._restart(at, flapping) for at in (31.8, 31.95, 32.3, 33.3)),
                 *({"at": 33.4, "do": "link_up", "link": link} for link in (cut, half_cut))]
+
+
+class Stale(Ordeal):
+    """The busiest sources hear no flooding while the network changes, so their path IDs are out of date."""
+
+    def _draw_ends(self):
+        """A ring of sites with two routers each. Twins have like ports, so a path ID can lead through the
+        wrong twin and still reach its egress, where only the hash tells."""
+        sites = [self.names[first:first + 2] for first in range(0, len(self.names), 2)]
+        return [(a, b) for site, following in zip(sites, sites[1:] + sites[:1])
+                for a in site for b in following]
+
+    def _draw_events(self):
+        self.watchers = self.upgraded[:3]
+        self._others = [name for name in self.names if name not in self.watchers]
+        events, rewired = self._planned(), {}
+        for start in (7, 10.6, 14.2, 17.8, 21.4):
+            first_wiring = {end: far for link in self.wiring for end, far in (link, link[::-1])}
+            undone, rewired = {end: first_wiring[end] for end in rewired}, self._swap_ports(first_wiring)
+            events += [*self._muting(self.watchers, start, start + 3), *self._unheard_changes(start + 0.3),
+                       {"at": start + 0.2, "do": "rewire", "wiring": undone | rewired}]
+        return events + self._lasting()
+
+    def _planned(self):
+        link, (drained, misconfigured, self._grown) = self._link_names[0], self.random.sample(self._others, 3)
+        return [{"at": 1.0, "do": "drain", "link": link}, {"at": 1.8, "do": "undrain", "link": link},
+                {"at": 2.6, "do": "drain", "router": drained},
+                {"at": 3.4, "do": "undrain", "router": drained},
+                {"at": 4.2, "do": "bad_file", "router": misconfigured},
+                {"at": 4.5, "do": "add_prefixes", "router": self._grown}, *self._key_roll(5, 0.6)]
+
+    def _swap_ports(self, first_wiring):
+        """At some upgraded routers, two cables change places: to twins, or to opposite sides."""
+        wiring = dict(first_wiring)
+        upgraded = [name for name in self._others if name in self.upgraded]
+        for name in self.random.sample(upgraded, min(len(upgraded), len(self.names) // 6)):
+            ports = self.random.choice(((1, 2), (3, 4), (1, 3), (2, 4)))
+            one, other = ((self.id(name), port) for port in ports)
+            if one in wiring and other in wiring:
+                far_one, far_other = wiring[one], wiring[other]
+                wiring |= {one: far_other, far_other: one, other: far_one, far_one: other}
+        return {end: far for end, far in wiring.items() if far != first_wiring[end]}
+
+    def _unheard_changes(self, at):
+        links = self.random.sample(self._link_names, len(self.names) // 2)
+        return [*({"at": at + 0.1, "do": "cost", "link": link, "cost": self.random.randint(1, 20)}
+                  for link in links[3:]),
+                *({"at": when, "do": kind, "link": link}
+                  for link in links[:3] for when, kind in ((at, "link_cut"), (at + 2.8, "link_up")))]
+
+    def _lasting(self):
+        """A lossy link, a drained one and a router with a retired key stand through a quiet window.
+        That router comes back with no disk, and without the prefixes that it had added."""
+        apart = [link for link in self._link_names if self._grown not in link]
+        lossy, drained = self.random.sample(apart, 2)
+        return [{"at": 24.7, "do": "drain", "link": drained}, {"at": 25.2, "do": "link_loss", "link": lossy},
+                {"at": 25.3, "do": "restart", "router": self._grown, "retired_key": True},
+                {"at": 32.3, "do": "undrain", "link": drained},
+                {"at": 32.8, "do": "link_clean", "link": lossy},
+                self._restart(32.9, self._grown) | {"disk": "empty", "clock_offset_s": -86400}]
+
+
+class Waves(Ordeal):
+    """Churn for the first 5 s of every 20, and quiet for the rest, to leave room for faults from outside."""
+    WAVE_S, FIRST_S = 20, 10
+
+    def __init__(self, seed, routers, upgraded_share, waves):
+        self.duration = self.FIRST_S + waves * self.WAVE_S
+        super().__init__(seed, routers, upgraded_share)
+
+    def _draw_events(self):
+        events = self._key_roll(7, 1)
+        for start in range(self.FIRST_S, self.duration, self.WAVE_S):
+            muted = self.random.sample(self.upgraded, len(self.upgraded) // 3)
+            events += self._muting(muted, start, start + 3) + self._churn(start + 0.2, start + 2.4, 3)
+        return events

@@ -1,22 +1,30 @@
-"""The outside of a network under test: its capture, and its links' failures."""
+"""The outside of a network under test: its capture, its links' failures, and the playing of events."""
+import ctypes
 import re
 import signal
 import socket
 import subprocess
+import sys
 import time
 from contextlib import contextmanager
 
+CLONE_NEWNET = 0x40000000
+LOSS_PERCENT = 20
+FILTERED = ("link_cut", "link_up", "partition", "heal", "link_loss", "link_clean", "mute", "unmute")
 
-def sleep_until(moment):
-    time.sleep(max(0, moment - time.time()))
+
+def enter_own_namespace():
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        sys.exit("cannot make a network namespace; run as root")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 @contextmanager
-def capturing(path):
-    command = ["tcpdump", "-i", "lo", "-Z", "root", "-B", "262144", "-w", path, "ip and udp"]
+def capturing(path, which):
+    command = ["tcpdump", "-i", "any", "-y", "LINUX_SLL2", "-Z", "root", "-B", "262144", "-w", path, which]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tcpdump:
         try:
-            assert "listening" in (line := tcpdump.stderr.readline()), line
+            assert any("listening" in line for line in iter(tcpdump.stderr.readline, "")), "tcpdump failed"
             yield
             time.sleep(1.5)  # the kernel hands over a part-filled block only after a second
         finally:
@@ -25,35 +33,52 @@ def capturing(path):
     assert re.search(r"^0 packets dropped by kernel", report, re.M), f"the capture is incomplete: {report}"
 
 
-def cut_links(state):
+def filter_links(state):
     """Drops on arrival, after the capture: so the capture shows what is sent into a failed link."""
-    rules = ""
-    for end in state.cut | state.partitioned:
-        router, port_number = state.network.far_end[end]
+    def arriving(router, channels):
         host, port = state.network.listen[router]
-        rules += (f"ip daddr {socket.inet_ntoa(host)} udp dport {port}-{port + 2} "
-                  f"@th,88,8 {port_number} drop\n")  # the envelope's fourth byte names the link
-    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table ip faults
-flush table ip faults
-table ip faults {{ chain arrivals {{ type filter hook input priority 0;\n{rules} }}; }}""")
+        return f"ip daddr {socket.inet_ntoa(host)} udp dport {port}-{port + channels - 1}"
+
+    def sent_from(end):
+        router, port = state.far_end[end]
+        return f"{arriving(router, 3)} @th,88,8 {port}"  # the envelope's fourth byte names the link
+
+    rules = [*map(sent_from, state.cut | state.partitioned), *(arriving(muted, 1) for muted in state.muted),
+             *(f"{sent_from(end)} numgen random mod 100 < {LOSS_PERCENT}" for end in state.lossy)]
+    drops = "".join(f"{rule} drop\n" for rule in rules)
+    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table ip wire_check
+flush table ip wire_check
+table ip wire_check {{ chain arrivals {{ type filter hook input priority 0;\n{drops} }}; }}""")
 
 
-def play(events, state, zero, act):
-    """Cuts links itself and leaves the rest to `act`. Returns the events with their real times."""
-    played = []
-    for event in events:
-        sleep_until(zero + event["at"])
-        played.append(event | {"at": time.time() - zero})
+def stop_filtering():
+    subprocess.run(["nft", "delete", "table", "ip", "wire_check"], check=True)
+
+
+def play(events, network, witness, boot, act):
+    """Filters links itself and leaves the rest to `act`. A host that starts late boots in the state that the
+    others have reached. Returns the events that it played, with their real times."""
+    state, played, clock = network.initial_state(), [], witness.clock
+    missed = [event for event in events if event["at"] < clock.now()]
+    for event in missed:
         state = state.after(event)
-        if is_cut(event):
-            cut_links(state)
+    witness.start()
+    witness.tell()
+    filter_links(state)
+    boot(state)
+    for number, event in enumerate(events[len(missed):], start=len(missed)):
+        witness.tell(number)
+        clock.sleep_until(event["at"])
+        witness.tell()
+        witness.tell(number, busy=True)
+        played.append(event | {"at": clock.now()})
+        state = state.after(event)
+        if event["do"] in FILTERED:
+            filter_links(state)
         else:
             act(event, state)
+    witness.tell(len(events))
     return played
-
-
-def is_cut(event):
-    return event["do"] in ("link_cut", "link_up", "partition", "heal")
 
 
 def toml(value):

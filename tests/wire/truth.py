@@ -1,10 +1,13 @@
-"""What the network is, from its configuration files, and what was done to it. No router is asked."""
+"""What the network is, from its configuration, and what was done to it. No router is asked."""
 import heapq
 import ipaddress
 import tomllib
 from bisect import bisect_right
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from functools import cache, cached_property
+from itertools import accumulate
+
+DRAINED_COST, LOSSY_COST = 1 << 40, 1 << 50  # rule T2
 
 
 def endpoint(text):
@@ -13,17 +16,15 @@ def endpoint(text):
 
 
 class Network:
-    """Routers are ids. A link's direction is its sending `end`: (router, port)."""
+    """Routers are ids, and hosts places in the host list. A link's direction is its sending `end`:
+    (router, port)."""
 
-    def __init__(self, config_files):
-        self.configs, self.secrets = {}, {}
-        for path in config_files:
-            config = tomllib.loads(path.read_text())
-            self.configs[config["id"]] = config
-            keys = config.get("key") or tomllib.loads((path.parent / config["key_file"]).read_text())["key"]
-            self.secrets |= {key["id"]: bytes.fromhex(key["secret"]) for key in keys}
+    def __init__(self, configs, secrets, hosts):
+        self.configs, self.secrets, self.hosts = {config["id"]: config for config in configs}, secrets, hosts
         self.ids = {config["name"]: router for router, config in self.configs.items()}
         self.listen = {router: endpoint(config["listen"]) for router, config in self.configs.items()}
+        self.host = {router: hosts.index(config["listen"].split(":")[0]) if len(hosts) > 1 else 0
+                     for router, config in self.configs.items()}
         at = {address: router for router, address in self.listen.items()}
         ports = [((router, port["number"]), port) for router, config in self.configs.items()
                  for port in config["port"]]
@@ -35,6 +36,18 @@ class Network:
                          for prefix in config["prefixes"]]
         self._owners = {}
 
+    @classmethod
+    def read(cls, files):
+        """From the configuration files of routers on one host."""
+        configs, secrets = [tomllib.loads(path.read_text()) for path in files], {}
+        for path, config in zip(files, configs):
+            keys = config.get("key") or tomllib.loads((path.parent / config["key_file"]).read_text())["key"]
+            secrets |= {key["id"]: bytes.fromhex(key["secret"]) for key in keys}
+        return cls(configs, secrets, ["127.0.0.1"])
+
+    def routers_on(self, place):
+        return [router for router, host in self.host.items() if host == place]
+
     def owner(self, address):
         subnet = address[:3] if len(address) == 4 else address[:6]  # the tests use only /24 and /48
         if subnet not in self._owners:
@@ -43,88 +56,160 @@ class Network:
         return self._owners[subnet]
 
     def end_of(self, link):
-        """The first-named router's end of ["a", "b"] or ["a", "b", n]."""
+        """The first-named router's end of ["a", "b"] or ["a", "b", n], as first wired."""
         parallel = [end for end in self.ends[self.ids[link[0]]] if self.far_end[end][0] == self.ids[link[1]]]
         return parallel[link[2] if len(link) > 2 else 0]
 
-    def link(self, end):
-        return min(end, self.far_end[end])
-
     def initial_state(self):
         upgraded = {router for router, config in self.configs.items() if config.get("mode") != "legacy"}
-        return State(self, self.costs, frozenset(upgraded))
+        return State(self, self.far_end, self.costs, frozenset(upgraded))
 
 
-@dataclass(frozen=True, eq=False)
+# Events that put something into one of a state's sets, and those that take it out again.
+LINK_EVENTS = {"link_cut": "cut", "link_loss": "lossy", "drain": "drained"}
+LINK_CURES = {"link_up": "cut", "link_clean": "lossy", "undrain": "drained"}
+ROUTER_EVENTS = {"crash": "stopped", "stop": "stopped", "pause": "stopped", "mute": "muted",
+                 "drain": "drained_routers", "add_prefixes": "with_more_prefixes"}
+ROUTER_CURES = {"resume": "stopped", "unmute": "muted", "undrain": "drained_routers"}
+HOST_EVENTS = {"host_down": "absent", "host_stalled": "absent", "severed": "severed", "shaky": "shaky"}
+HOST_CURES = {"host_up": "absent", "host_woke": "absent", "joined": "severed", "steady": "shaky"}
+
+
+@dataclass(frozen=True, eq=False, repr=False)
 class State:
     network: Network
-    costs: dict = field(repr=False)
+    far_end: dict
+    costs: dict
     upgraded: frozenset
+    keys: tuple = (1,)
     cut: frozenset = frozenset()
     partitioned: frozenset = frozenset()
+    lossy: frozenset = frozenset()
+    drained: frozenset = frozenset()
     stopped: frozenset = frozenset()
+    muted: frozenset = frozenset()  # routers that get beats and data, but no flooding
+    locked_out: frozenset = frozenset()  # routers that have only a retired key
+    drained_routers: frozenset = frozenset()
+    with_more_prefixes: frozenset = frozenset()
+    absent: frozenset = frozenset()  # hosts
+    severed: frozenset = frozenset()  # (from, to) hosts between which nothing passes
+    shaky: frozenset = frozenset()  # and those between which some is lost
 
     def after(self, event):
         kind, network = event["do"], self.network
+        if "host" in event:
+            return self._toggled(kind, {event["host"]}, HOST_EVENTS, HOST_CURES)
         if "link" in event:
             end = network.end_of(event["link"])
-            ends = {end} if event.get("one_way") else {end, network.far_end[end]}
+            ends = {end} if event.get("one_way") else {end, self.far_end[end]}
             if kind == "cost":
                 return replace(self, costs=self.costs | dict.fromkeys(ends, event["cost"]))
-            return replace(self, cut={"link_cut": self.cut | ends, "link_up": self.cut - ends}[kind])
+            return self._toggled(kind, ends, LINK_EVENTS, LINK_CURES)
+        if kind == "rewire":
+            return replace(self, far_end=self.far_end | event["wiring"])
         if kind == "partition":
             side = {network.ids[name] for name in event["routers"]}
-            crossing = {end for end, far in network.far_end.items() if (end[0] in side) != (far[0] in side)}
+            crossing = {end for end, far in self.far_end.items() if (end[0] in side) != (far[0] in side)}
             return replace(self, partitioned=self.partitioned | crossing)
         if kind == "heal":
             return replace(self, partitioned=frozenset())
         if kind == "keys":
-            return self
+            return replace(self, keys=tuple(event["ids"]))
+        if kind == "bad_file":
+            return replace(self)
         router = {network.ids[event["router"]]}
-        if kind in ("crash", "stop", "pause"):
-            return replace(self, stopped=self.stopped | router)
+        if kind == "restart":
+            return self._restarted(router, event)
+        return self._toggled(kind, router, ROUTER_EVENTS, ROUTER_CURES)
+
+    def _toggled(self, kind, members, events, cures):
+        if kind in events:
+            return replace(self, **{events[kind]: getattr(self, events[kind]) | members})
+        return replace(self, **{cures[kind]: getattr(self, cures[kind]) - members})
+
+    def _restarted(self, router, event):
         modes = {None: self.upgraded, "legacy": self.upgraded - router, "multipath": self.upgraded | router}
-        return replace(self, stopped=self.stopped - router, upgraded=modes[event.get("mode")])
+        locked_out = self.locked_out | router if event.get("retired_key") else self.locked_out - router
+        return replace(self, stopped=self.stopped - router, upgraded=modes[event.get("mode")],
+                       locked_out=locked_out, with_more_prefixes=self.with_more_prefixes - router)
+
+    def routers_in(self, event):
+        """Those whose hosts have a part in a planned event."""
+        if "router" in event:
+            return {self.network.ids[event["router"]]}
+        if "link" in event:
+            end = self.network.end_of(event["link"])
+            return {end[0], self.far_end[end][0]}
+        return {router for router, _ in event.get("wiring", self.far_end)}
+
+    def link(self, end):
+        return min(end, self.far_end[end])
+
+    def _touching(self, ends, host_pairs):
+        host = self.network.host
+        ends = ends | {end for end, far in self.far_end.items() if (host[end[0]], host[far[0]]) in host_pairs}
+        return ends | {self.far_end[end] for end in ends}
+
+    @cached_property
+    def down(self):
+        return self.stopped | {router for router, host in self.network.host.items() if host in self.absent}
 
     @cached_property
     def working(self):
         """Ends of the links that work both ways, between running routers."""
-        failed = self.cut | self.partitioned
-        return {end for end, far in self.network.far_end.items()
-                if failed.isdisjoint((end, far)) and self.stopped.isdisjoint((end[0], far[0]))}
+        failed, out = self._touching(self.cut | self.partitioned, self.severed), self.down | self.locked_out
+        return {end for end, far in self.far_end.items()
+                if end not in failed and out.isdisjoint((end[0], far[0]))}
+
+    @cached_property
+    def impaired(self):
+        return self._touching(self.lossy, self.shaky)
+
+    @cached_property
+    def clean(self):
+        return {end for end in self.working - self.impaired - self.drained
+                if end[0] not in self.drained_routers}
+
+    def _weight(self, end):
+        extra = 0 if end in self.clean else LOSSY_COST if end in self.impaired else DRAINED_COST
+        return self.costs[end] + extra
 
     @cache
     def distances_to(self, destination, without=None):
-        distance, queue = {}, [] if destination in self.stopped else [(0, destination)]
+        distance, queue = {}, [] if destination in self.down else [(0, destination)]
         while queue:
             cost, router = heapq.heappop(queue)
             if router not in distance:
                 distance[router] = cost
                 for end in self.network.ends[router]:
-                    if end in self.working and self.network.link(end) != without:
-                        far = self.network.far_end[end]
-                        heapq.heappush(queue, (cost + self.costs[far], far[0]))
+                    if end in self.working and self.link(end) != without:
+                        far = self.far_end[end]
+                        heapq.heappush(queue, (cost + self._weight(far), far[0]))
         return distance
 
     def connects(self, source, destination):
-        return source in self.distances_to(destination)
+        """By links that lose nothing."""
+        return self.distances_to(destination).get(source, LOSSY_COST) < LOSSY_COST
+
+    def connects_cleanly(self, source, destination, without=None):
+        return self.distances_to(destination, without).get(source, DRAINED_COST) < DRAINED_COST
 
     @cache
     def default_route(self, source, destination):
         """The cheapest; among equals, each router's lowest port."""
         if source == destination:
             return ()
-        distance, far_end = self.distances_to(destination), self.network.far_end
+        distance = self.distances_to(destination)
         end = next(end for end in self.network.ends[source] if end in self.working
-                   and self.costs[end] + distance[far_end[end][0]] == distance[source])
-        return (end, *self.default_route(far_end[end][0], destination))
+                   and self._weight(end) + distance[self.far_end[end][0]] == distance[source])
+        return (end, *self.default_route(self.far_end[end][0], destination))
 
     def has_disjoint_paths(self, source, destination):
-        return all(source in self.distances_to(destination, self.network.link(end))
+        return all(self.connects_cleanly(source, destination, self.link(end))
                    for end in self.default_route(source, destination))
 
     def has_carriable_pair(self, source, destination):
-        return any(any(self._carriable_paths(source, destination, set(map(self.network.link, path))))
+        return any(any(self._carriable_paths(source, destination, set(map(self.link, path))))
                    for path in self._carriable_paths(source, destination, set()))
 
     def _carriable_paths(self, router, destination, avoided, path=(), stretch=()):
@@ -135,31 +220,51 @@ class State:
         if router not in self.upgraded and stretch and self.default_route(stretch[0][0], router) != stretch:
             return
         for end in self.network.ends[router]:
-            following = self.network.far_end[end][0]
-            if end in self.working and self.network.link(end) not in avoided \
+            following = self.far_end[end][0]
+            if end in self.clean and self.link(end) not in avoided \
                     and all(following != visited for visited, _ in path):
                 yield from self._carriable_paths(following, destination, avoided, (*path, end),
                                                  () if router in self.upgraded else (*stretch, end))
 
 
 class Timeline:
-    """Events are a scenario's, with `at` in seconds since time 0."""
+    """Each event happened somewhere between its `at` and its `until`, in seconds since time 0.
+    `recorded` gives, for each host, the spans of time that its captures cover."""
 
-    def __init__(self, network, events, duration):
-        self.events = events
-        self._bounds = [0, *(event["at"] for event in events), duration]
-        self.states = [network.initial_state()]
-        for event in events:
-            self.states.append(self.states[-1].after(event))
+    def __init__(self, network, events, duration, recorded):
+        self.network, self.recorded, self.duration = network, recorded, duration
+        self.events = sorted(events, key=lambda event: event["at"])
+        self.states = list(accumulate(self.events, State.after, initial=network.initial_state()))
+        self._ends = [*(event["at"] for event in self.events), float("inf")]
+        self._starts = list(accumulate((event["until"] for event in self.events), max, initial=0))
 
-    def _window(self, time):
-        return bisect_right(self._bounds, time, 1, len(self._bounds) - 1) - 1
+    @cached_property
+    def process_ends(self):
+        """(event, router) wherever a router's process, if it had one, ended."""
+        def routers(event):
+            if event["do"] in ("host_up", "host_down"):
+                return self.network.routers_on(event["host"])
+            return [self.network.ids[event["router"]]] if event["do"] in ("crash", "stop", "restart") else []
 
-    def state(self, time):
-        return self.states[self._window(time)]
+        return [(event, router) for event in self.events for router in routers(event)]
+
+    def states_between(self, start, end):
+        """Every state that may have held at some moment of that time."""
+        first = max(0, bisect_right(self._starts, start) - 1)
+        return self.states[first:bisect_right(self._ends, end) + 1]
 
     def quiet_state(self, time, settling, margin):
         """The state, if `time` is `settling` after the last event and `margin` before the next."""
-        window = self._window(time)
-        quiet = self._bounds[window] + settling <= time <= self._bounds[window + 1] - margin
-        return self.states[window] if quiet else None
+        window = bisect_right(self._ends, time)
+        quiet = self._starts[window] + settling <= time <= min(self._ends[window], self.duration) - margin
+        return self.states[window] if quiet and not self.states[window].muted else None
+
+    def quiet_windows(self, settling):
+        """(state, the moment at which it has settled, its end), for each that lasts long enough."""
+        windows = ((state, start + settling, min(end, self.duration))
+                   for state, start, end in zip(self.states, self._starts, self._ends))
+        return [window for window in windows if window[1] < window[2] and not window[0].muted]
+
+    def sees(self, router, start, end):
+        """Whether we have the capture of the router's host for all that time."""
+        return any(first <= start and end <= last for first, last in self.recorded[self.network.host[router]])

@@ -1,0 +1,84 @@
+"""Datagrams that no healthy router sends. They go only to this host's own routers, on links within it."""
+import random
+import socket
+import struct
+import time
+from contextlib import suppress
+from itertools import count
+
+from decode import DATA, MEDDLED_TTL, PROBE, RECORD_HEADER, Decoder
+from path_ids import make_path_id, trail_bytes
+
+PAUSE_S = 0.005
+
+
+def local_datagrams(network, place, clock, until):
+    """(the receiving router, the UDP header and payload) of what this host's routers send each other.
+    A slow reader misses some."""
+    routers = {network.listen[router][1] + channel: router
+               for router in network.routers_on(place) for channel in range(3)}
+    with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP) as raw:
+        raw.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 21)
+        raw.settimeout(0.1)
+        while clock.now() < until:
+            with suppress(TimeoutError):
+                ip = raw.recv(65535)
+                router = routers.get(int.from_bytes(ip[22:24]))
+                if router and ip[12:16] == ip[16:20] and ip[8] != MEDDLED_TTL and len(ip) <= 1500:
+                    yield router, ip[20:26] + bytes(2) + ip[28:]  # loopback leaves the checksum unfinished
+
+
+def falsify(draw, udp):
+    """A later counter, so that only the tag refuses it, and one more change: a goodbye, or a flipped bit."""
+    false = bytearray(udp)
+    if false[9] != 1:  # a hello has no counter
+        struct.pack_into("<Q", false, 16, struct.unpack_from("<Q", false, 16)[0] + draw.choice((1, 5000)))
+    false[24 if false[9] in (2, 3) else draw.randrange(24, len(false))] ^= 8
+    return bytes(false)
+
+
+def meddle(ordeal, network, place, clock):
+    """Sends copies again: as they were, altered, and from much earlier, so across restarts too."""
+    draw, kept = random.Random(place), {}
+    with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP) as raw:
+        raw.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, MEDDLED_TTL)
+        raw.bind((network.hosts[place], 0))
+        due = float("-inf")
+        for _, udp in local_datagrams(network, place, clock, ordeal.duration):
+            if udp[9] == 1 or clock.now() > due:
+                kept.setdefault(min(udp[9], DATA), []).append(udp)
+            if clock.now() > due:
+                due = clock.now() + PAUSE_S
+                for copy in (udp, falsify(draw, udp), draw.choice(draw.choice(list(kept.values())))):
+                    raw.sendto(copy, (network.hosts[place], 0))
+
+
+def unreadable_probe(draw, end, egress, token):
+    good = make_path_id([end, (egress, 1)], egress, {egress})
+    path_id = draw.choice((good[:draw.randrange(1, 8)], b"\0" + good[1:], b"\xff" + good[1:]))
+    rest = path_id + struct.pack("<IBBH", token, 255, 0, 0) + trail_bytes([end])
+    return struct.pack("<HBBHHBBH", RECORD_HEADER + len(rest), PROBE, 0, egress, *end, 1, len(path_id)) + rest
+
+
+def send_unreadable_ids(network, place, clock, until):
+    """No command makes a router send an unreadable path ID. So this stands in for faulty legacy neighbours:
+    it has the network's key, and signs probes in their sessions, on a lane that they do not use."""
+    draw, decoder, upgraded = random.Random(place), Decoder(network), network.initial_state().upgraded
+    for router, udp in local_datagrams(network, place, clock, -1):
+        decoder.datagram(clock.now(), (router, udp[11]), udp[8:], True)
+    ways = [(session, direction) for (far, session), direction in decoder.sessions_in_use()
+            if far[0] in upgraded and direction.end[0] not in upgraded]
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+        sender.bind((network.hosts[place], 0))
+        clock.sleep_until(0)
+        for token in count() if ways else ():
+            if clock.now() > until:
+                return
+            session, way = ways[token % len(ways)]
+            counter = 1 + token // len(ways)  # a gap would be taken for loss
+            header = struct.pack("<BBBBIQ", 1, DATA + (way.end[0] + 8) % 16, 1, way.far[1], session, counter)
+            egress = draw.choice((way.far[0], draw.choice(sorted(upgraded))))
+            signed = header + bytes(4) + unreadable_probe(draw, way.end, egress, token)
+            tag = way.ciphers[1].encrypt(header[1:2] + bytes(3) + header[8:], b"", signed)
+            sender.sendto(signed + tag, (network.hosts[place], network.listen[way.far[0]][1] + 2))
+            time.sleep(PAUSE_S / 3)

@@ -1,0 +1,94 @@
+"""Judges promise 5, and what the manual says of sessions and keys."""
+from bisect import bisect_right
+from collections import defaultdict
+from operator import attrgetter
+
+from decode import Advert, Opened, Status
+from verdicts import RECOVERY_S, Judge
+
+DYING_S = 0.2  # how long after its scheduled end a process may still be sending
+FRESH_S = 0.5  # an advertisement this new need not have arrived
+
+
+class ControlJudge(Judge):
+    def judge(self):
+        self._restart()
+        self._sessions()
+        self._statuses()
+
+    def _restart(self):
+        """A router holds what it has sent or summarised since it started. The link came up for it when it
+        first did either in that session: so only its own host's clock is read."""
+        ends, settled = list(self.timeline.process_ends), self.timeline.quiet_windows(RECOVERY_S)
+        settled.append((self.timeline.states[-1], self.timeline.duration, None))
+        held, at_link_up, listed = defaultdict(dict), {}, defaultdict(dict)
+        ended, restarted, sent_by_restarted, last_sent = {}, set(), [], {}
+        for advert in self.seen[Advert]:
+            while settled and settled[0][1] <= advert.time:
+                self._own_advertisements_prevail(*settled.pop(0)[:2], restarted, held, last_sent)
+            while ends and ends[0][0]["at"] <= advert.time:
+                event, router = ends.pop(0)
+                held[router], ended[router] = {}, event["until"]
+                restarted |= {router} if event["do"] in ("restart", "host_up") and event["at"] > 0 else set()
+            sender = advert.end[0]
+            if (advert.session, advert.end) not in at_link_up:
+                at_link_up[advert.session, advert.end] = dict(held[sender])
+            if advert.in_summary:
+                listed[advert.session, advert.end].setdefault(advert.key, advert.version)
+            elif sender in restarted:
+                sent_by_restarted.append(advert)
+            if sender == advert.key[0]:
+                last_sent[advert.key] = advert
+            if advert.time > ended.get(sender, float("-inf")) + DYING_S:
+                held[sender][advert.key] = max(advert.version, held[sender].get(advert.key, ()))
+        for window in settled:
+            self._own_advertisements_prevail(*window[:2], restarted, held, last_sent)
+        for advert in sent_by_restarted:
+            floor = max(versions.get((advert.session, advert.far), {}).get(advert.key, ())
+                        for versions in (at_link_up, listed))
+            self.verdicts["restart"].expect(advert.version >= floor, advert, floor)
+
+    def _own_advertisements_prevail(self, state, time, restarted, held, last_sent):
+        """Once settled, nobody within reach holds a newer one than the restarted router itself last sent."""
+        for holder, versions in held.items():
+            for key, version in versions.items():
+                if key[0] in restarted and key[0] != holder and state.connects(holder, key[0]) \
+                        and self.timeline.sees(key[0], time - RECOVERY_S, time):
+                    own = last_sent.get(key)
+                    self.verdicts["restart"].expect(own and version <= own.version, time, holder, own)
+
+    def _sessions(self):
+        """Neither a reload, nor a key roll, nor a replayed or forged datagram may end a session."""
+        for opened in self.seen[Opened]:
+            routers, since = {opened.end[0], opened.far[0]}, opened.time - RECOVERY_S
+            present = self.timeline.states_between(opened.time, opened.time)
+            if any(state.locked_out for state in present) or opened.time < 0:
+                self.verdicts["retired_key_opens_nothing"].expect(
+                    any(routers.isdisjoint(state.locked_out) for state in present), opened)
+            if opened.time > 0:
+                restarted = any(router in routers and since < event["until"] and event["at"] < opened.time
+                                for event, router in self.timeline.process_ends)
+                disturbed = any(opened.end not in state.working - state.impaired or routers & state.muted
+                                or state.far_end[opened.end] != opened.far
+                                for state in self.timeline.states_between(since, opened.time))
+                self.verdicts["sessions_end_only_for_cause"].expect(restarted or disturbed, opened)
+
+    def _statuses(self):
+        """Once settled, a link's two ends hold the same advertisements, and sign with the first key."""
+        history = defaultdict(list)
+        for status in self.seen[Status]:
+            history[status.end].append(status)
+
+        def between(end, start, stop):
+            first, last = (bisect_right(history[end], time, key=attrgetter("time")) for time in (start, stop))
+            return history[end][max(0, first - 1):last]
+
+        for state, time, _ in self.timeline.quiet_windows(RECOVERY_S):
+            for end in state.working - state.impaired:
+                ends = end, state.far_end[end]
+                if all(self.timeline.sees(router, time - RECOVERY_S, time) for router, _ in ends):
+                    near, far = (between(each, time - FRESH_S, time) for each in ends)
+                    agree = {each.digest for each in near} & {each.digest for each in far}
+                    self.verdicts["databases_agree"].expect(agree, time, near[-1:], far[-1:])
+                    self.verdicts["signed_with_the_first_key"].expect(
+                        near and near[-1].key_id == state.keys[0], time, near[-1:])

@@ -1,0 +1,183 @@
+"""Judges what became of each packet: promises 1, 3 and 4, and the manual's smaller ones."""
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import combinations
+
+from decode import IP_PACKET, Delivered, Hop, Sent
+from path_ids import read_trail
+from verdicts import IN_FLIGHT_S, RECOVERY_S, SPREADING_S, TOO_LATE_S, Judge
+
+FLOWS_TO_SPREAD = 64
+LONGEST_WAIT_S = 15  # of a packet, in a paused router
+PLANNED = ("cost", "keys", "drain", "undrain", "bad_file", "add_prefixes", "stop", "restart")
+
+
+@dataclass(repr=False)
+class Journey:
+    """`sent` is None for a probe, and where the ingress's record is lost. Hops are in the order of their
+    trails' lengths, which needs no clock."""
+    sent: Sent = None
+    hops: list = field(default_factory=list)
+    deliveries: list = field(default_factory=list)
+
+    @cached_property
+    def path(self):
+        return read_trail(self.hops[-1].trail) if self.hops else ()
+
+    @property
+    def arrived(self):
+        return bool(self.deliveries) and self.deliveries[0].time < self.sent.time + TOO_LATE_S
+
+    def __repr__(self):
+        hops = " ".join(f"{hop.end[0]}:{hop.end[1]}>{hop.receiver}@{hop.time:.3f}"
+                        + f"!{hop.mark}" * bool(hop.mark) for hop in self.hops)
+        sent = self.sent and f"{self.sent.router} to {self.sent.destination} at {self.sent.time:.3f}"
+        return f"{sent or 'unknown'} by [{hops}], {len(self.deliveries)} delivered"
+
+
+class PacketJudge(Judge):
+    def judge(self):
+        """Returns every journey, by packet."""
+        journeys = self._follow_packets()
+        self.genuine = [journey for journey in journeys.values() if self._admissible(journey)]
+        self.counts.update(sent=len(self.genuine), delivered=sum(journey.arrived for journey in self.genuine))
+        for journey in journeys.values():
+            self._delivery(journey)
+            if journey.hops:
+                self._no_revisit(journey)
+                self._links_used(journey)
+        self._recovery()
+        stable = [(state, journey) for journey in self.genuine if journey.hops
+                  and (state := self._judged_state(journey.sent, SPREADING_S))]
+        self._stable_routes(stable)
+        self._spreading(stable)
+        self._order()
+        self._planned_changes()
+        return journeys
+
+    def _follow_packets(self):
+        journeys = defaultdict(Journey, {sent.packet: Journey(sent) for sent in self.seen[Sent]})
+        assert len(journeys) == len(self.seen[Sent]), "the clients sent the same packet twice"
+        for hop in self.seen[Hop]:
+            journeys[hop.packet].hops.append(hop)
+            if hop.kind == IP_PACKET:
+                self._was_sent(journeys[hop.packet], hop, read_trail(hop.trail)[0][0])
+        for delivered in self.seen[Delivered]:
+            journeys[delivered.packet].deliveries.append(delivered)
+            self._was_sent(journeys[delivered.packet], delivered, delivered.source)
+        for journey in journeys.values():
+            journey.hops.sort(key=lambda hop: len(hop.trail))
+        return journeys
+
+    def _was_sent(self, journey, seen, ingress):
+        if not journey.sent and ingress in self.network.host \
+                and not self.timeline.sees(ingress, max(0, seen.time - LONGEST_WAIT_S), seen.time):
+            self.counts["sightings from hosts whose record is lost"] += 1
+        else:
+            self.verdicts["packets_unaltered"].expect(journey.sent, seen)
+
+    def _admissible(self, journey):
+        if journey.sent and journey.sent.source != journey.sent.router:
+            refused = not journey.hops and not journey.deliveries
+            self.verdicts["foreign_sources_refused"].expect(refused, journey)
+        return journey.sent and journey.sent.source == journey.sent.router
+
+    def _no_revisit(self, journey):
+        """By where it was seen, and again by its trail, which also covers hosts whose record is lost."""
+        hops, path = journey.hops, journey.path
+        ingress = journey.sent.router if journey.sent else path[0][0]
+        visits = ([ingress, *(hop.receiver for hop in hops)], [*(end[0] for end in path), hops[-1].receiver])
+        self.verdicts["no_revisit"].expect(all(len(set(each)) == len(each) for each in visits), journey)
+        start = journey.sent.time if journey.sent else hops[0].time - LONGEST_WAIT_S
+        end = hops[-1].time + IN_FLIGHT_S
+        whole = path == tuple(hop.end for hop in hops) and visits[0] == visits[1]
+        if whole or all(router in self.network.host and self.timeline.sees(router, max(0, start), end)
+                        for router, _ in path):
+            self.verdicts["trail_is_true"].expect(whole, journey)
+
+    def _delivery(self, journey):
+        if journey.deliveries:
+            sent, first = journey.sent, journey.deliveries[0]
+            self.verdicts["delivered_once_to_the_owner"].expect(
+                len(journey.deliveries) == 1 and (not sent or first.router == sent.destination), journey)
+            if sent:
+                self.verdicts["ttl_lowered_by_one"].expect(first.ttl == sent.ttl - 1, journey)
+
+    def _links_used(self, journey):
+        for hop in journey.hops:
+            if state := self.timeline.quiet_state(hop.time, RECOVERY_S, 0):
+                self.verdicts["failed_links_unused"].expect(hop.end in state.working, hop.end, journey)
+                if hop.kind == IP_PACKET and state.drained \
+                        and state.connects_cleanly(hop.end[0], hop.egress) and hop.end not in state.impaired:
+                    self.verdicts["drained_links_unused"].expect(hop.end in state.clean, hop.end, journey)
+
+    def _judged_state(self, sent, settling):
+        """The quiet state in which this packet had to arrive, if we would have seen it do so."""
+        state = self.timeline.quiet_state(sent.time, settling, IN_FLIGHT_S)
+        if state and state.connects(sent.router, sent.destination) \
+                and self.timeline.sees(sent.destination, sent.time, sent.time + TOO_LATE_S):
+            return state
+
+    def _recovery(self):
+        offered, lost, verdict = Counter(), defaultdict(list), self.verdicts["recovery"]
+        for journey in self.genuine:
+            if state := self._judged_state(journey.sent, RECOVERY_S):
+                offered[state, journey.sent.destination] += 1
+                lost[state, journey.sent.destination] += [journey] * (not journey.arrived)
+        for key, count in offered.items():
+            verdict.expect(len(lost[key]) * 1000 <= count, f"lost {len(lost[key])} of {count}", lost[key][:3])
+        self.counts.update({"due": offered.total(), "due but lost": sum(map(len, lost.values()))})
+
+    def _stable_routes(self, stable):
+        last_of_flow = {}
+        for state, journey in stable:
+            sent, last = journey.sent, journey.hops[-1]
+            self.verdicts["no_downgrade_when_stable"].expect(not last.mark, journey)
+            if not last.path_id:
+                route = state.default_route(sent.router, sent.destination)
+                self.verdicts["default_route_is_cheapest"].expect(journey.path == route, journey, route)
+            if earlier := last_of_flow.get((state, sent.flow)):
+                self.verdicts["flow_keeps_its_path"].expect(earlier.path == journey.path, earlier, journey)
+            last_of_flow[state, sent.flow] = journey
+
+    def _spreading(self, stable):
+        flows, paths = defaultdict(set), defaultdict(set)
+        for state, journey in stable:
+            pair = journey.sent.router, journey.sent.destination
+            if journey.arrived and state.upgraded.issuperset(pair):
+                flows[state, *pair].add(journey.sent.flow)
+                paths[state, *pair].add(journey.path)
+        for (state, *pair), taken in paths.items():
+            if len(flows[state, *pair]) < FLOWS_TO_SPREAD or not state.has_disjoint_paths(*pair):
+                continue
+            links = [set(map(state.link, path)) for path in taken]
+            spread = any(one.isdisjoint(other) for one, other in combinations(links, 2))
+            if spread or state.has_carriable_pair(*pair):
+                self.verdicts["spreading"].expect(spread, pair, taken)
+            else:
+                self.counts["uncarriable"] += 1
+
+    def _order(self):
+        """At any time, a flow's packets on one path stay in order, unless the underlay reordered them."""
+        last_on_path = {}
+        for journey in self.genuine:
+            if journey.deliveries and len(journey.hops) == len(journey.path):
+                if any(hop.overtaken for hop in journey.hops):
+                    self.counts["reordered by the underlay"] += 1
+                    continue
+                if earlier := last_on_path.get(key := (journey.sent.flow, journey.path)):
+                    in_order = earlier.deliveries[0].time <= journey.deliveries[0].time
+                    self.verdicts["flow_stays_in_order"].expect(in_order, earlier, journey)
+                last_on_path[key] = journey
+
+    def _planned_changes(self):
+        """Until the first failure, only packets from or to a router that is shut down may be lost."""
+        events = [event for event in self.timeline.events if event["at"] > 0]
+        end = min(event["at"] for event in events if event["do"] not in PLANNED) - IN_FLIGHT_S
+        excused = {self.network.ids[event["router"]] for event in events if event["do"] == "stop"}
+        for journey in self.genuine:
+            sent = journey.sent
+            if 0 < sent.time < end and excused.isdisjoint((sent.router, sent.destination)) \
+                    and self.timeline.sees(sent.destination, sent.time, sent.time + TOO_LATE_S):
+                self.verdicts["planned_changes_lose_nothing"].expect(journey.arrived, journey)
