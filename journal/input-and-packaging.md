@@ -57,6 +57,22 @@ broke the content hash. Correcting the hash in the harness raised its features f
 control and data fuzzers hold the session key and sign what they send, and every fuzzer refuses to start if one of
 its seeds is rejected.
 
+## Commands on inputs they were not tuned to
+
+Each command was timed on small and large inputs, on eight cores of a shared machine. `config generate` and `config check`
+grew in proportion up to 42,000 routers (3.5 s and 1.8 s) and a million prefixes (1.2 s and 0.9 s). Three did not do as well:
+
+| Command | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| `topology info`, 42,000 routers at random | The bound that spares most searches for the diameter spares none where all routers are about as far out. | 64 searches share one pass, on every core. | 26 s | 1.1 s |
+| `plan`, Kdl | Sixteen stages searched up to 120,000 pairs each. | See below. | 24 s of CPU | 6 s |
+| `show routes`, a million prefixes | The router spelt out every prefix for a table that shows two. | It is told how many are wanted. | 0.76 s | 0.08 s |
+
+A stage of `plan` used to sample its whole answer, and most of the noise came from which sources happened to hang on one
+link. That part needs no search, so it is now summed exactly and only the share that legacy routers carry is sampled, from
+a twelfth as many pairs. Against exact values for Kdl's random orders (3.13, 12.96, 29.11 and 52.28%), the worst error fell from
+0.98 to 0.13 points. The price is that two stages which were exact are now off by 0.01 and 0.13.
+
 ## GML through igraph
 
 igraph is the only GML reader in Debian's C and C++ libraries that we found. Its shared library loads 23 others,

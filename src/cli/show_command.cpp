@@ -49,7 +49,9 @@ void define_listing(CLI::App& show, const std::string& name, const std::string& 
           ->type_name("ROUTER");
   on_run(command, [=, client = RouterClient::add_to(command)] {
     if (router->empty()) {
-      client->print(client->ask({{"command", name}}), table);
+      Json request = {{"command", name}};
+      if (!client->wants_json()) request["max_prefixes"] = kPrefixesInATable;
+      client->print(client->ask(request), table);
       return ExitCode::kOk;
     }
     const Json entry = client->ask({{"command", name}, {"router", router->as<std::string>()}}).at(0);

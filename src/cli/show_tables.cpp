@@ -13,11 +13,17 @@ std::string prefix_lines(const Json& prefixes) {
   return text;
 }
 
-std::string few_prefixes(const Json& prefixes) {
-  constexpr std::size_t kShown = 2;
+// A router of release 0.1.0 lists them all, and gives no count.
+std::size_t prefix_count(const Json& entry) {
+  return entry.value("prefix_count", entry.at("prefixes").size());
+}
+
+std::string few_prefixes(const Json& entry) {
+  const std::size_t count = prefix_count(entry);
   std::vector<std::string> words;
-  for (std::size_t i = 0; i < std::min(kShown, prefixes.size()); ++i) words.push_back(cell(prefixes[i]));
-  if (prefixes.size() > kShown) words.push_back(fmt::format("and {} more", prefixes.size() - kShown));
+  for (std::size_t i = 0; i < std::min(kPrefixesInATable, count); ++i)
+    words.push_back(cell(entry.at("prefixes").at(i)));
+  if (count > words.size()) words.push_back(fmt::format("and {} more", count - words.size()));
   return words.empty() ? "-" : fmt::to_string(fmt::join(words, " "));
 }
 
@@ -95,8 +101,8 @@ std::string database_table(const Json& routers) {
   TextTable table({"ID", "ROUTER", "MODE", "DRAINED", "LINKS", "PREFIXES", "SEQUENCE"});
   for (const Json& entry : routers) {
     table.add_row({cell(entry.at("router").at("id")), router_name(entry.at("router")), cell(entry.at("mode")),
-                   cell(entry.at("drained")), cell(entry.at("links").size()),
-                   cell(entry.at("prefixes").size()), cell(entry.at("sequence"))});
+                   cell(entry.at("drained")), cell(entry.at("links").size()), cell(prefix_count(entry)),
+                   cell(entry.at("sequence"))});
   }
   return table.to_string();
 }
@@ -116,7 +122,7 @@ std::string routes_table(const Json& routes) {
   for (const Json& entry : routes) {
     const Json& route = entry.at("default_route");
     const std::string destination = router_name(entry.at("destination"));
-    const std::string prefixes = few_prefixes(entry.at("prefixes"));
+    const std::string prefixes = few_prefixes(entry);
     if (route.is_null() || route.at("hops").empty()) {
       table.add_row({destination, "", route.is_null() ? "(unreachable)" : "(this router)", "", "", prefixes});
       continue;

@@ -7,6 +7,8 @@
 
 namespace plantain {
 
+inline constexpr std::size_t kPrefixesInATable = 2;
+
 std::string status_table(const Json& status);
 std::string neighbors_table(const Json& ports);
 std::string counters_table(const Json& groups, bool with_zeros);

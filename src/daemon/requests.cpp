@@ -41,6 +41,11 @@ IpAddress address_of(const json& request, const char* key) {
   return *address;
 }
 
+std::size_t max_prefixes_in(const json& request) {
+  return request.contains("max_prefixes") ? integer_of(request, "max_prefixes", 1, kMaxPrefixesPerRouter)
+                                          : kMaxPrefixesPerRouter;
+}
+
 Flow flow_in(const json& request) {
   const Flow flow{address_of(request, "source"), address_of(request, "destination"),
                   static_cast<std::uint8_t>(integer_of(request, "protocol", 0, 255)),
@@ -61,9 +66,9 @@ json Requests::answer(const json& request) {
   if (command == "status") return status_view(health());
   if (command == "counters") return counters_view(health());
   if (command == "neighbors") return neighbors_view(health(), topology().directory());
-  if (command == "database") return list(request, &TopologyViews::advertised, true);
-  if (command == "routes") return list(request, &TopologyViews::route, true);
-  if (command == "paths") return list(request, &TopologyViews::paths, false);
+  if (command == "database") return list(request, &TopologyViews::advertised, max_prefixes_in(request));
+  if (command == "routes") return list(request, &TopologyViews::route, max_prefixes_in(request));
+  if (command == "paths") return list(request, &TopologyViews::paths, 0);
   if (command == "flow") return topology().flow(flow_in(request));
   if (command == "probe") return probe(request);
   if (command == "cost") return set_cost(request);
@@ -77,12 +82,13 @@ HealthSnapshot Requests::health() {
   return router_.inbox().call([&] { return router_.health(); });
 }
 
-TopologyViews Requests::topology(bool with_prefixes) {
-  return TopologyViews(router_.inbox().call([&] { return router_.topology(with_prefixes); }));
+TopologyViews Requests::topology(std::size_t max_prefixes) {
+  return TopologyViews(router_.inbox().call([&] { return router_.topology(max_prefixes > 0); }),
+                       max_prefixes);
 }
 
-json Requests::list(const json& request, View view, bool with_prefixes) {
-  const TopologyViews views = topology(with_prefixes);
+json Requests::list(const json& request, View view, std::size_t max_prefixes) {
+  const TopologyViews views = topology(max_prefixes);
   json result = json::array();
   if (request.contains("router")) {
     result.push_back((views.*view)(views.resolve(text_of(request, "router"))));

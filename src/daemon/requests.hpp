@@ -28,8 +28,8 @@ class Requests {
  private:
   using View = nlohmann::json (TopologyViews::*)(RouterId) const;
 
-  TopologyViews topology(bool with_prefixes = false);
-  nlohmann::json list(const nlohmann::json& request, View view, bool with_prefixes);
+  TopologyViews topology(std::size_t max_prefixes = 0);
+  nlohmann::json list(const nlohmann::json& request, View view, std::size_t max_prefixes);
   nlohmann::json probe(const nlohmann::json& request);
   nlohmann::json set_cost(const nlohmann::json& request);
   nlohmann::json set_drained(const nlohmann::json& request, bool drained);

@@ -15,12 +15,6 @@ using nlohmann::json;
 
 constexpr Words<4> kConditionWords = {"clean", "drained", "lossy", "suspect"};
 
-json prefix_list(const AdvertContent& content) {
-  json result = json::array();
-  for (const IpPrefix& prefix : content.prefixes) result.push_back(to_string(prefix));
-  return result;
-}
-
 std::string_view explain(PairStatus status) {
   switch (status) {
     case PairStatus::kFound:
@@ -40,8 +34,10 @@ std::string_view explain(PairStatus status) {
 
 }  // namespace
 
-TopologyViews::TopologyViews(TopologySnapshot snapshot)
-    : snapshot_(std::move(snapshot)), directory_(snapshot_.adverts, *snapshot_.table) {}
+TopologyViews::TopologyViews(TopologySnapshot snapshot, std::size_t max_prefixes)
+    : snapshot_(std::move(snapshot)),
+      directory_(snapshot_.adverts, *snapshot_.table),
+      max_prefixes_(max_prefixes) {}
 
 RouterId TopologyViews::resolve(std::string_view text) const {
   try {
@@ -74,14 +70,22 @@ json TopologyViews::advertised(RouterId id) const {
                  {"drained", entry.content.drained},
                  {"sequence", raw(entry.sequence)},
                  {"links", links}};
-  result["prefixes"] = prefix_list(entry.content);
+  add_prefixes(id, result);
   return result;
 }
 
 json TopologyViews::route(RouterId id) const {
   json result = {{"destination", directory_.label(id)}, {"default_route", default_route(id)}};
-  result["prefixes"] = prefix_list(directory_.entries().at(id).content);
+  add_prefixes(id, result);
   return result;
+}
+
+void TopologyViews::add_prefixes(RouterId id, json& entry) const {
+  const std::span<const IpPrefix> all = directory_.entries().at(id).content.prefixes;
+  json& listed = entry["prefixes"] = json::array();
+  for (const IpPrefix& prefix : all.first(std::min(all.size(), max_prefixes_)))
+    listed.push_back(to_string(prefix));
+  entry["prefix_count"] = all.size();
 }
 
 json TopologyViews::default_route(RouterId id) const {

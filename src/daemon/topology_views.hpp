@@ -12,7 +12,8 @@ namespace plantain {
 
 class TopologyViews {
  public:
-  explicit TopologyViews(TopologySnapshot snapshot);
+  // An entry lists at most `max_prefixes` of its router's.
+  TopologyViews(TopologySnapshot snapshot, std::size_t max_prefixes);
 
   const Directory& directory() const { return directory_; }
   // By name, by id, or by an address that it owns. Throws InputError.
@@ -28,6 +29,7 @@ class TopologyViews {
  private:
   RouterId self() const { return snapshot_.table->self; }
   RouterId egress_for(const IpAddress& address) const;
+  void add_prefixes(RouterId id, nlohmann::json& entry) const;
   // Null if the router is unreachable.
   nlohmann::json default_route(RouterId id) const;
   nlohmann::json hops(std::span<const PathHop> hops) const;
@@ -36,6 +38,7 @@ class TopologyViews {
 
   TopologySnapshot snapshot_;
   Directory directory_;
+  std::size_t max_prefixes_;
 };
 
 }  // namespace plantain

@@ -11,7 +11,8 @@ namespace plantain {
 namespace {
 
 constexpr std::size_t kStages = 5;
-constexpr std::size_t kMaxPairsPerStage = 120'000;
+constexpr std::size_t kMaxPairsPerStage = 10'000;
+constexpr std::size_t kMinSources = 8;
 // Sums of equal shares differ in their last bits, which must not decide a tie.
 constexpr double kShareResolution = 1e12;
 
@@ -40,19 +41,26 @@ struct Spread {
   bool sampled = false;
 };
 
-Spread spread_after(Graph graph, std::span<const NodeIndex> upgrades, const TrafficMatrix& traffic) {
+// The traffic of pairs that have two disjoint paths is summed exactly. Only the share of it that legacy
+// routers will carry, which is nearly all, comes from a sample.
+Spread spread_after(Graph graph, std::span<const NodeIndex> upgrades, std::span<const NodeIndex> mesh,
+                    const TrafficMatrix& traffic) {
   for (const NodeIndex router : upgrades) graph.modes[router] = Mode::kMultipath;
-  std::vector<NodeIndex> sources = upgraded_routers(graph);
-  const std::size_t all = sources.size();
-  double between_upgraded = 0;
-  for (const NodeIndex from : sources) {
-    for (const NodeIndex to : sources) between_upgraded += traffic.share(from, to);
+  const std::vector<NodeIndex> upgraded = upgraded_routers(graph);
+  std::vector<NodeIndex> sources;
+  double meshed = 0;
+  for (const NodeIndex from : upgraded) {
+    double sent = 0;
+    for (const NodeIndex to : upgraded) sent += mesh[from] == mesh[to] ? traffic.share(from, to) : 0;
+    if (sent > 0) sources.push_back(from);
+    meshed += sent;
   }
+  const std::size_t all = sources.size();
   Random(0).shuffle(sources);
-  sources.resize(std::min(all, kMaxPairsPerStage / all));
+  sources.resize(std::min(all, std::max(kMinSources, kMaxPairsPerStage / upgraded.size())));
   const Census census = take_census(graph, sources, traffic);
-  const double counted = census.upgraded().traffic;
-  return {counted > 0 ? between_upgraded * census.spreading.traffic / counted : 0, sources.size() < all};
+  const double counted = census.upgraded().traffic - census.no_disjoint_paths.traffic;
+  return {counted > 0 ? meshed * census.spreading.traffic / counted : 0, sources.size() < all};
 }
 
 }  // namespace
@@ -94,16 +102,18 @@ std::vector<RolloutStage> compare_with_random(const Graph& graph, std::span<cons
   Random random(seed);
   for (std::vector<NodeIndex>& random_order : random_orders) random.shuffle(random_order);
 
+  const std::vector<NodeIndex> mesh = label_meshes(graph);
   const std::size_t already = graph.modes.size() - order.size();
   std::vector<RolloutStage> stages;
   for (std::size_t fifths = 1; fifths < kStages; ++fifths) {
     const std::size_t upgraded = (graph.modes.size() * fifths + kStages / 2) / kStages;
     if (upgraded <= (stages.empty() ? already : stages.back().upgraded)) continue;
-    const Spread proposed = spread_after(graph, order.first(upgraded - already), traffic);
+    const Spread proposed = spread_after(graph, order.first(upgraded - already), mesh, traffic);
     RolloutStage stage{upgraded, proposed.traffic, 0, proposed.sampled};
     for (const std::span<const NodeIndex> random_order : random_orders) {
-      stage.random +=
-          spread_after(graph, random_order.first(upgraded - already), traffic).traffic / kRandomOrders;
+      const Spread by_chance = spread_after(graph, random_order.first(upgraded - already), mesh, traffic);
+      stage.random += by_chance.traffic / kRandomOrders;
+      stage.sampled |= by_chance.sampled;
     }
     stages.push_back(stage);
   }

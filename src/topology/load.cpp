@@ -13,6 +13,7 @@ constexpr std::size_t kMaxFileBytes = 64 * kMebibyte;
 template <typename Parse>
 auto parse_file(const std::filesystem::path& file, Parse parse) {
   const std::string text = read_text_file(file, kMaxFileBytes);
+  if (text.empty()) throw InputError(file, "the file is empty");
   try {
     return parse(text);
   } catch (const InputError& error) {

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
+
+#include "base/parallel.hpp"
 
 namespace plantain {
 namespace {
@@ -50,29 +53,48 @@ std::size_t count_bridges(const Topology& topology, const Forest& forest) {
   return std::count(on_cycle.begin(), on_cycle.end(), false);
 }
 
-// A router that is d hops from one whose farthest router is e hops away has none beyond d + e, so most
-// routers need no search of their own.
-std::size_t diameter_hops(const Topology& topology) {
-  const std::size_t routers = topology.routers().size();
-  std::vector<std::uint32_t> farthest_at_most(routers, kUnreached);
-  std::uint32_t diameter = 0;
-  for (RouterIndex root = 0; root < routers; ++root) {
-    if (farthest_at_most[root] <= diameter) continue;
-    Forest tree(routers);
-    tree.grow(topology, root);
-    const std::uint32_t farthest = tree.depth[tree.order.back()];
-    diameter = std::max(diameter, farthest);
-    for (const RouterIndex router : tree.order) {
-      farthest_at_most[router] = std::min(farthest_at_most[router], farthest + tree.depth[router]);
+using Roots = std::uint64_t;  // One bit for each.
+constexpr std::size_t kRootsAtOnce = std::numeric_limits<Roots>::digits;
+
+// The depth of the deepest of the breadth-first searches from `roots`, which share one pass.
+std::size_t farthest_from(const GraphShape& shape, std::span<const RouterIndex> roots) {
+  std::vector<Roots> reached(shape.node_count());
+  std::vector<Roots> arriving(shape.node_count());
+  std::vector<std::pair<NodeIndex, Roots>> front;
+  for (std::size_t i = 0; i < roots.size(); ++i)
+    front.emplace_back(roots[i], reached[roots[i]] = Roots{1} << i);
+  std::vector<NodeIndex> next;
+  for (std::size_t depth = 0;; ++depth, next.clear()) {
+    for (const auto& [node, searches] : front) {
+      for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
+        const NodeIndex to = shape.edges()[edge].to;
+        const Roots fresh = searches & ~reached[to];
+        if (fresh != 0 && arriving[to] == 0) next.push_back(to);
+        arriving[to] |= fresh;
+        reached[to] |= fresh;
+      }
     }
+    if (next.empty()) return depth;
+    front.clear();
+    for (const NodeIndex node : next) front.emplace_back(node, std::exchange(arriving[node], 0));
   }
-  return diameter;
+}
+
+// Searches from routers that are close in `order` share the most.
+std::size_t diameter_hops(const Topology& topology, std::span<const RouterIndex> order) {
+  const Graph graph = to_graph(topology);
+  std::vector<std::size_t> farthest(order.size() / kRootsAtOnce + 1);
+  in_parallel(usable_cores(), farthest.size(), [&](unsigned, std::size_t batch) {
+    const std::span rest = order.subspan(batch * kRootsAtOnce);
+    farthest[batch] = farthest_from(*graph.shape, rest.first(std::min(rest.size(), kRootsAtOnce)));
+  });
+  return *std::max_element(farthest.begin(), farthest.end());
 }
 
 }  // namespace
 
 TopologySummary summarize(const Topology& topology) {
-  TopologySummary summary{.diameter_hops = diameter_hops(topology)};
+  TopologySummary summary;
   Forest forest(topology.routers().size());
   for (RouterIndex router = 0; router < topology.routers().size(); ++router) {
     summary.largest_degree = std::max(summary.largest_degree, topology.links_of(router).size());
@@ -86,6 +108,7 @@ TopologySummary summarize(const Topology& topology) {
     summary.parallel_links += topology.ordinal_of(link) > 0 ? 1 : 0;
   }
   summary.bridges = count_bridges(topology, forest);
+  summary.diameter_hops = diameter_hops(topology, forest.order);
   return summary;
 }
 

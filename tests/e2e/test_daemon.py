@@ -217,6 +217,8 @@ def test_100_000_prefixes_are_flooded_shown_and_withdrawn_with_no_loss(network):
         c.reload()
         network.converge()
         assert set(a.json("show", "database", "c")["prefixes"]) == set(c.config["prefixes"])
+        assert " and 100000 more" in a.run("show", "routes").stdout
+        assert len(a.ask("routes", max_prefixes=3)[2]["prefixes"]) == 3
         network.own(b.connect()).sendall(b'{"command": "database"}\n')  # And never reads the answer.
         assert a.json("show", "routes", many[-1][:-3])["destination"]["name"] == "c"
         del c.config["prefixes"][2:]

@@ -69,6 +69,24 @@ TEST(Plan, UpgradesTheRoutersWithTheTrafficFirst) {
   EXPECT_LT(plan.stages.at(0).random, 0.9);
 }
 
+TEST(Plan, ASampledStageStillCountsEveryDemand) {
+  Topology ladder;
+  for (RouterIndex i = 0; i < 200; ++i) {
+    ladder.add_router({std::to_string(i)});
+    if (i % 2 == 1) ladder.add_link({i, i - 1});
+    if (i >= 2) ladder.add_link({i, i - 2});
+  }
+  const RouterIndex spur = ladder.add_router({"spur"});
+  ladder.add_link({spur, 0});
+  RolloutQuestion question{.modes = std::vector(201, Mode::kLegacy), .demands = {{spur, 1, 150}}};
+  std::fill_n(question.modes.begin(), 151, Mode::kMultipath);
+  question.modes[spur] = Mode::kMultipath;
+  for (RouterIndex from = 1; from <= 150; ++from) question.demands.push_back({from, 0, 1});
+  const RolloutStage stage = plan_rollout(ladder, question).stages.at(0);
+  EXPECT_TRUE(stage.sampled);
+  EXPECT_NEAR(stage.proposed, 0.5, 1e-9);
+}
+
 TEST(Plan, RefusesANetworkThatNoPacketCouldCross) {
   EXPECT_THROW(plan_rollout(ring(600), {.modes = std::vector(600, Mode::kMultipath)}), InputError);
 }

@@ -78,6 +78,15 @@ std::vector<std::vector<std::size_t>> hops_without(const Topology& topology,
   return hops;
 }
 
+TEST(TopologySummary, TheDiameterIsFoundWhereverItsEndsAreListed) {
+  for (const RouterIndex count : {63, 64, 65, 128, 300}) {
+    Topology line = with_routers(count);
+    // Router 0 is in the middle, and the ends come last.
+    for (RouterIndex i = 1; i < count; ++i) line.add_link({i, i < 3 ? 0 : i - 2});
+    EXPECT_EQ(summarize(line).diameter_hops, count - 1);
+  }
+}
+
 TEST(TopologySummary, BridgesAndDiameterAgreeWithBruteForce) {
   std::mt19937 random(1);
   for (int round = 0; round < 500; ++round) {
