@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 
 PORT = 7000
 ACCESS_PORT = 7010
@@ -151,7 +152,7 @@ class Network:
         self.folder, self.bin_dir, self.plantain = folder, bin_dir, plantain
         self.routers = []
         self.claim = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        self.to_close = [self.claim]
+        self.to_close = []
         while True:
             self.subnet = f"127.{128 + secrets.randbelow(127)}.{secrets.randbelow(256)}"
             try:
@@ -163,6 +164,13 @@ class Network:
     def add(self, name, **settings):
         self.routers.append(Router(self, name, len(self.routers) + 1, settings))
         return self.routers[-1]
+
+    def adopt(self, name):
+        """A router that runs from NAME.toml as it stands."""
+        router = self.add(name)
+        router.file, router.socket = self.folder / f"{name}.toml", self.folder / f"{name}.sock"
+        router.write = lambda: setattr(router, "config", tomllib.loads(router.file.read_text()))
+        return router
 
     def link(self, a, b, cost=10):
         """Takes the next port at each end, and returns the two ports' settings."""
@@ -211,12 +219,17 @@ class Network:
         self.to_close.append(closeable)
         return closeable
 
+    def dismiss_customers(self):
+        """Closes all that the network was given to own, so that other customers can take the same ports."""
+        while self.to_close:
+            self.to_close.pop().close()
+
     def close(self):
         crashed = [router for router in self.running() if router.process.poll() is not None]
         for router in self.running():
             router.kill()
-        for closeable in reversed(self.to_close):
-            closeable.close()
+        self.dismiss_customers()
+        self.claim.close()
         logs = {router.name: router.log() for router in self.routers if router.log_file.exists()}
         for name, log in logs.items():
             print(f"--- log of {name!r}\n{log[-3000:]}")

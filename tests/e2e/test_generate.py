@@ -1,6 +1,5 @@
 """Routers run from the files that `plantain config generate` writes."""
 import json
-import tomllib
 
 from routers import PORT
 
@@ -19,16 +18,9 @@ def generate(network, links):
     return {file["router"]: file["outcome"] for file in files}
 
 
-def adopt(network, name):
-    router = network.add(name)
-    router.file, router.socket = network.folder / f"{name}.toml", network.folder / f"{name}.sock"
-    router.write = lambda: setattr(router, "config", tomllib.loads(router.file.read_text()))
-    return router
-
-
 def test_a_running_network_follows_an_edit_of_its_topology(network):
     generate(network, "ab bc ca")
-    a, b, c = (adopt(network, name) for name in "abc")
+    a, b, c = (network.adopt(name) for name in "abc")
     network.start()
     a.run("ping", "c")
     assert a.route_to(c) == ["a"]
@@ -37,7 +29,7 @@ def test_a_running_network_follows_an_edit_of_its_topology(network):
     assert outcomes == {"a": "changed", "b": "unchanged", "c": "changed", "d": "created"}
     a.reload()
     c.reload()
-    d = adopt(network, "d")
+    d = network.adopt("d")
     network.start()
 
     assert [port["port"] for port in a.ask("neighbors")] == [1, 3]

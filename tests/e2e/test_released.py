@@ -1,0 +1,102 @@
+"""What release 0.1.0 wrote still opens whole, and its routers work beside these.
+
+released/ holds its output: a generated network, the state folder of a drained router, a run folder of each
+kind with its report, and the names in its replies and metrics.
+"""
+import json
+import os
+import shutil
+import tarfile
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+from customers import lossless_traffic
+
+RELEASED = Path(__file__).parent / "released"
+
+
+def leaves(value, path=""):
+    if isinstance(value, dict):
+        return [leaf for key, item in value.items() for leaf in leaves(item, f"{path}/{key}")]
+    if isinstance(value, list):
+        return [leaf for item in value for leaf in leaves(item, f"{path}[]")]
+    return [(path, value)]
+
+
+@pytest.fixture
+def configs(network):
+    """The released folder, on this network's addresses and with a key."""
+    shutil.copytree(RELEASED / "configs", network.folder, dirs_exist_ok=True)
+    for file in network.folder.glob("*.toml"):
+        file.write_text(file.read_text().replace("127.1.0.", f"{network.subnet}."))
+    (network.folder / "network.keys").touch(mode=0o600)
+    (network.folder / "network.keys").write_text(f'[[key]]\nid = 1\nsecret = "{os.urandom(32).hex()}"\n')
+    return network.folder
+
+
+def test_its_generated_folder_needs_no_change(configs, plantain):
+    before = {file: file.read_bytes() for file in configs.glob("*.*") if file.is_file()}
+    assert plantain("config", "generate", RELEASED / "topology.json", "-o", configs).stdout == "4 unchanged\n"
+    assert {file: file.read_bytes() for file in before} == before
+
+
+@pytest.mark.usefixtures("configs")
+def test_routers_run_from_its_files_and_answer_with_every_name_that_it_had(network):
+    names = json.loads((RELEASED / "names.json").read_text())
+    a, *_ = (network.adopt(name) for name in "abcd")
+    network.start()
+    assert a.ask("status")["drained"] and [port["drained"] for port in a.ask("neighbors")] == [False, True]
+    assert a.counter("control", "state_failures") == 0
+    a.run("undrain")
+    a.run("undrain", "--port", 2)
+    network.converge()
+
+    for command, released in names["replies"].items():
+        assert set(released) <= set(dict(leaves(a.json(*command.split())))), command
+    with urllib.request.urlopen(f"http://{a.config['metrics']}/metrics", timeout=30) as reply:
+        metrics = reply.read().decode()
+    assert [name for name in names["metrics"] if f"# TYPE {name} " not in metrics] == []
+
+
+@pytest.mark.parametrize("kind", ["plain", "packed"])
+def test_its_run_folders_get_the_same_verdicts_and_counts(plantain, tmp_path, kind):
+    with tarfile.open(RELEASED / "runs.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    plantain("check", tmp_path / kind, "--report", tmp_path / "now.json", "--html", tmp_path / "now.html")
+    then, now = (json.loads((tmp_path / name).read_text()) for name in (f"{kind}.json", "now.json"))
+    assert set(then) <= set(now)
+    for key in ("verdict", "flows", "changes", "packets", "promises", "outage_ms", "router_pss_mb_max"):
+        assert set(leaves(then[key])) <= set(leaves(now[key])), key
+
+
+@pytest.mark.skipif("PLANTAIN_OLD_BIN" not in os.environ, reason="PLANTAIN_OLD_BIN names no older build")
+def test_a_rolling_upgrade_and_a_rollback_lose_no_transit_packet(network):
+    new, old = network.bin_dir, Path(os.environ["PLANTAIN_OLD_BIN"]).resolve()
+    routers = network.build("ab bc cf ad de ef be", legacy="cd")
+    for router in routers:
+        del router.config["timers"]
+    a, b, c, d, e, f = routers
+    network.bin_dir = old
+    network.start()
+
+    def restart_each(transit, build):
+        for router in transit:
+            router.stop()
+            network.bin_dir = build
+            network.start()
+            assert Path(f"/proc/{router.process.pid}/exe").resolve().parent == build
+            assert router.counter("control", "state_failures") == 0
+            a.run("ping", "f")
+            for asked in routers:
+                assert "a " in asked.run("show", "routes").stdout
+
+    for build in (new, old):
+        with lossless_traffic(a, f):
+            restart_each([b, c, d, e], build)
+        network.dismiss_customers()
+        with lossless_traffic(b, e):
+            restart_each([a, f], build)
+        network.dismiss_customers()
+    assert not any("refused a datagram" in router.log() for router in routers)
