@@ -10,6 +10,7 @@
 
 #include "check/packed_logs.hpp"
 #include "input/input_error.hpp"
+#include "input/json.hpp"
 #include "input/text_file.hpp"
 #include "scenario/scenario_file.hpp"
 
@@ -27,11 +28,20 @@ constexpr const char* kTopologyFile = "topology.json";
 constexpr const char* kLogsFolder = "logs";
 constexpr const char* kPackedFile = "logs.packed";
 
+json parse_file(const fs::path& file) {
+  const std::string text = read_text_file(file, 16 * kMebibyte);
+  try {
+    return parse_json(text);
+  } catch (const InputError& error) {
+    throw InputError(file, error.what());
+  }
+}
+
 // Calls read(document), and blames the file for whatever is wrong with it.
 template <typename Read>
 auto read_json(const fs::path& file, Read read) {
   try {
-    return read(json::parse(read_text_file(file, 16 * kMebibyte)));
+    return read(parse_file(file));
   } catch (const json::exception& error) {
     throw InputError(file, printable(error.what()));
   }
