@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/prctl.h>
 
+#include "base/pages.hpp"
 #include "base/thread_priority.hpp"
 #include "forward/ip_packet.hpp"
 #include "io/visit_trace.hpp"
@@ -22,8 +23,6 @@ constexpr int kFullRound = 512 << 10;
 // Roughly what a message costs its socket's buffer, beyond its own bytes.
 constexpr std::size_t kMessageOverhead = 512;
 constexpr int kWorkerNice = 5;
-// So that memory follows the present load, and not the worst burst so far.
-constexpr Duration kScratchLifetime = 10s;
 
 // A receiver coalesces datagrams by their ports, and would mix two lanes that shared a source port.
 std::optional<SocketGroup> source_port_for(unsigned worker, const DataPlaneSettings& settings) {
@@ -80,8 +79,7 @@ void Worker::run() {
   BatchPacer pacer(settings_.batching, std::min(kFullRound, socket_.receive_buffer_bytes() / 2));
   Instant poll_until{};
   Instant wake = kNever;
-  // Routers that share a machine start together, and should not all fault their pages back in together.
-  Instant release_at = Instant::clock::now() + kScratchLifetime * (::getpid() % 256) / 256;
+  ScratchSchedule scratch;
   Sources ready{};
   while (!stopping_) {
     wait_for_work(wake, ready);
@@ -89,10 +87,7 @@ void Worker::run() {
     while (ready != Sources{} && round_bytes_ < kLongestRound) serve(ready);
     flush();
     const Instant now = Instant::clock::now();
-    if (now >= release_at) {
-      release_scratch();
-      release_at = now + kScratchLifetime;
-    }
+    if (scratch.is_due(now)) release_scratch();
     if (settings_.batching == Batching::kPoll && round_bytes_ > 0) poll_until = now + kPollingTime;
     const Duration pause = ready == Sources{} ? pacer.pause(now, round_bytes_) : 0ns;
     // A delayed burst leaves now or after the pause, whichever is nearer to when it is due.
