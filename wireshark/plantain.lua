@@ -43,6 +43,7 @@ flag("status.deaf", 2, "Deaf")
 flag("status.wants_probes", 4, "Wants probes")
 flag("status.leaving", 8, "Leaving")
 flag("status.busy", 16, "Busy")
+flag("status.same_wiring", 32, "Same wiring")
 number("status.acknowledged", 8, "Highest control counter received")
 number("status.acknowledged_bits", 8, "Received before it", nil, base.HEX)
 number("status.digest", 8, "Database digest", nil, base.HEX)
@@ -170,7 +171,8 @@ local function dissect_summary(item, tree)
 end
 
 local function dissect_control(body, tree)
-  body:add_flags(tree, "status.synced", "status.deaf", "status.wants_probes", "status.leaving", "status.busy")
+  body:add_flags(tree, "status.synced", "status.deaf", "status.wants_probes", "status.leaving", "status.busy",
+                 "status.same_wiring")
   body:add(tree, "status.acknowledged", "status.acknowledged_bits", "status.digest", "status.next_beat")
   local adverts, summaries = 0, 0
   while body:left() > 0 do

@@ -87,9 +87,9 @@ struct ControlPlane::Parts {
   void start_job(Instant now) {
     if (job_is_out) return;
     std::unique_ptr<PlanJob> job;
-    if (prefixes_changed && now >= next_prefix_job) {
+    if (prefixes_changed && prefix_jobs.allows(now)) {
       auto rebuild = std::make_unique<PrefixJob>(link_state.database(), link_state.settings().id);
-      next_prefix_job = now + rebuild->parts() * kPrefixGapPerPart;
+      prefix_jobs.note_turn(rebuild->parts() * kPrefixGapPerPart, now);
       prefixes_changed = false;
       job = std::move(rebuild);
     } else if (keeper) {
@@ -107,7 +107,7 @@ struct ControlPlane::Parts {
 
   std::shared_ptr<const PrefixTable> prefixes;
   bool prefixes_changed = false;
-  Instant next_prefix_job{};
+  Spacer prefix_jobs;
 
   std::unique_ptr<PathKeeper> keeper;  // Null in a legacy router.
   std::pair<GraphPtr, GraphPtr> keeper_target;
@@ -163,7 +163,9 @@ void ControlPlane::advance(Instant now) {
     }
   }
   if (const auto alarm = parts.builder.alarms().take_lesson()) parts.link_state.expect_lateness(*alarm, now);
-  if (GraphPtr graph = parts.builder.take_graph(now)) parts.views.learn(std::move(graph), now);
+  if (GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now))) {
+    parts.views.learn(std::move(graph), now);
+  }
   const bool routes_changed = parts.views.advance(settings().timers, now);
   parts.retarget_keeper(now);
   parts.publish(news.ports, routes_changed);

@@ -9,6 +9,8 @@ namespace {
 
 // Reshaping takes time in proportion to the network, so a cold start spaces it out in proportion too.
 constexpr Duration kReshapeGapPerRouter = 60us;
+// A machine that is short of CPU stretches the gap, but a new link must still be in use within 2 s.
+constexpr Duration kLongestStretchedGap = 700ms;
 
 constexpr std::array<Cost, 4> kPenaltyByCondition{0, kDrainedPenalty, kLossyPenalty, kSuspectPenalty};
 
@@ -158,11 +160,15 @@ void GraphBuilder::reshape(Instant now) {
   graph_.costs = EdgeCosts(costs);
   changed_ = true;
   needs_reshape_ = false;
-  next_reshape_ = now + parts.size() * kReshapeGapPerRouter;
 }
 
-GraphPtr GraphBuilder::take_graph(Instant now) {
-  if (needs_reshape_ && now >= next_reshape_) reshape(now);
+GraphPtr GraphBuilder::take_graph(Instant now, double slowness) {
+  if (needs_reshape_ && reshapes_.allows(now)) {
+    reshape(now);
+    const Duration usual = graph_.shape->node_count() * kReshapeGapPerRouter;
+    const auto stretched = std::chrono::duration_cast<Duration>(usual * slowness);
+    reshapes_.note_turn(std::max(usual, std::min(stretched, kLongestStretchedGap)), now);
+  }
   return std::exchange(changed_, false) ? std::make_shared<Graph>(graph_) : nullptr;
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/time.hpp"
 #include "control/alarm_watch.hpp"
+#include "control/spacer.hpp"
 #include "linkstate/database.hpp"
 #include "routing/graph.hpp"
 
@@ -16,8 +17,8 @@ class GraphBuilder {
 
   // The database stored this part, which holds links.
   void read(AdvertKey key, Instant now);
-  // Null if nothing has changed since the last call.
-  GraphPtr take_graph(Instant now);
+  // Null if nothing has changed since the last call. `slowness` is 1 unless this router has been late.
+  GraphPtr take_graph(Instant now, double slowness = 1);
 
   AlarmWatch& alarms() { return alarms_; }
   bool is_idle() const { return !needs_reshape_; }
@@ -43,7 +44,7 @@ class GraphBuilder {
   AlarmWatch alarms_;
   bool changed_ = false;
   bool needs_reshape_ = false;
-  Instant next_reshape_{};
+  Spacer reshapes_;
 };
 
 }  // namespace plantain

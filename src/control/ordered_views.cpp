@@ -75,6 +75,7 @@ void OrderedViews::learn(GraphPtr latest, Instant now) {
     settled_ = std::make_shared<Graph>(Graph{latest->shape, settled_->costs, latest->modes});
   }
   latest_ = std::move(latest);
+  has_news_ = true;
 }
 
 // Waiting protects traffic that is flowing. None flows over a failed link, or to a router cut off.
@@ -103,7 +104,7 @@ bool OrderedViews::alters_routes(EdgeIndex index) const {
 std::vector<EdgeIndex> OrderedViews::take_due(const Timers& timers, Instant now) {
   std::vector<EdgeIndex> installed;
   std::shared_ptr<Graph> settled;
-  next_install_ = kNever;
+  next_install_ = next_settling_ = kNever;
   std::erase_if(pending_, [&](const Pending& change) {
     const Cost cost = latest_->costs[change.edge];
     const bool settles = must_not_wait(change) || now >= change.learned + timers.settling();
@@ -118,6 +119,8 @@ std::vector<EdgeIndex> OrderedViews::take_due(const Timers& timers, Instant now)
     if (settles) {
       if (!settled) settled = std::make_shared<Graph>(*settled_);
       settled->costs.set(change.edge, cost);
+    } else {
+      next_settling_ = std::min(next_settling_, change.learned + timers.settling());
     }
     return settles;
   });
@@ -127,6 +130,8 @@ std::vector<EdgeIndex> OrderedViews::take_due(const Timers& timers, Instant now)
 
 bool OrderedViews::advance(const Timers& timers, Instant now) {
   bool changed = std::exchange(reshaped_, false);
+  // A change that alters no route is installed with the next one that does, or when it settles.
+  if (!std::exchange(has_news_, false) && now < std::min(next_install_, next_settling_)) return changed;
   // An install moves the tree, and with it the turns of the changes that still wait.
   for (auto due = take_due(timers, now); !due.empty() && tree_.update(installed_, due);
        due = take_due(timers, now)) {

@@ -48,6 +48,8 @@ class OrderedViews {
   std::vector<Pending> pending_;  // In order of edge, one for each that has not settled.
   bool reshaped_ = true;
   Instant next_install_ = kNever;
+  Instant next_settling_ = kNever;
+  bool has_news_ = false;
 };
 
 }  // namespace plantain

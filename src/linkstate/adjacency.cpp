@@ -68,14 +68,14 @@ void Adjacency::send_hello(HelloStage stage, std::uint64_t own_nonce, std::uint6
 void Adjacency::open_session(const Hello& hello, Instant now) {
   close_session(LinkCause::kNeighborRestarted, now);
   const Timers& timers = context_.settings.timers;
-  Duration hold{};
+  const bool same_wiring = report_.neighbor == hello.sender.router;
   if (report_.neighbor == RouterId::kNone) {
-    hold = timers.ordering_lead();  // It may have been rewired while this router was off.
-  } else if (report_.neighbor != hello.sender.router) {
-    hold = timers.dead;
+    // It may have been rewired while this router was off, which only the neighbour can rule out.
+    held_unless_known_until_ = now + timers.ordering_lead();
+  } else if (!same_wiring) {
+    held_until_ = now + timers.dead;
     context_.shell.report(PortRewired{settings().number, report_.neighbor, hello.sender.router});
   }
-  held_until_ = std::max(held_until_, now + hold);
   report_.neighbor = hello.sender.router;
 
   const Endpoint& address = settings().neighbor_address;
@@ -90,6 +90,7 @@ void Adjacency::open_session(const Hello& hello, Instant now) {
   session_ = std::make_unique<Session>(
       Session{SecureChannel(std::move(link), local, hello.sender, context_.settings.keys),
               Liveness(timers, now), Flooder(timers.beat)});
+  session_->same_wiring = same_wiring;
   draw_nonce();
   loss_.begin_session();
   set_status(LinkStatus::kSyncing, LinkCause::kNone, now);
@@ -247,6 +248,7 @@ void Adjacency::update_status(Instant now) {
   Session& session = *session_;
   if (!session.synced && session.flooder.has_caught_up()) session.synced = session.status_due = true;
   if (!session.synced || !session.neighbor.synced || now < held_until_) return;
+  if (now < held_unless_known_until_ && !session.neighbor.same_wiring) return;
   if (session.liveness.is_suspect()) {
     const bool hinted = session.liveness.is_hinted();
     set_status(LinkStatus::kSuspect, hinted ? LinkCause::kUnreachableHint : LinkCause::kSilence, now);
@@ -328,6 +330,7 @@ Bytes& Adjacency::begin_datagram(Instant now, bool leaving) {
                  .wants_probes = session.asks_for_probes,
                  .leaving = leaving,
                  .busy = now < session.busy_until,
+                 .same_wiring = session.same_wiring,
                  .acknowledged = received.highest(),
                  .acknowledged_bits = received.recent(),
                  .database_digest = context_.database.digest(),

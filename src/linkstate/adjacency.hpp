@@ -70,6 +70,7 @@ class Adjacency {
     Liveness liveness;
     Flooder flooder;
     Status neighbor;
+    bool same_wiring = false;
     bool confirmed = false;  // A sealed datagram has arrived, so the neighbour has this session too.
     bool synced = false;
     bool status_due = false;
@@ -102,7 +103,9 @@ class Adjacency {
   bool carrier_ = true;
   std::uint64_t unused_nonce_ = 0;
   Instant next_offer_{};
-  Instant held_until_{};  // Not advertised before this (rule S5).
+  // Not advertised before these (rule S5).
+  Instant held_until_{};
+  Instant held_unless_known_until_{};
   std::unique_ptr<Session> session_;
   LossMeter loss_;
 };

@@ -180,6 +180,11 @@ void LinkState::describe_links() {
   originator_.describe_links(settings(), links);
 }
 
+double LinkState::slowness(Instant now) const {
+  const Timers& timers = settings().timers;
+  return std::chrono::duration<double>(own_patience_.allowance(timers, now)) / timers.suspect;
+}
+
 bool LinkState::is_idle() const {
   return originator_.is_idle() && std::none_of(ports_.begin(), ports_.end(), [](const auto& entry) {
            return entry.second->status() == LinkStatus::kSyncing;

@@ -43,6 +43,8 @@ class LinkState {
   const Database& database() const { return context_.database; }
   const Ports& ports() const { return ports_; }
   bool is_idle() const;
+  // How many times the usual silence it puts up with, because it or the network has been late.
+  double slowness(Instant now) const;
   bool has_duplicate_id(Instant now) const { return originator_.has_duplicate_id(now); }
 
  private:

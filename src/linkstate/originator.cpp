@@ -1,6 +1,7 @@
 #include "linkstate/originator.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace plantain {
 namespace {
@@ -24,7 +25,9 @@ std::uint64_t first_sequence(const SequenceHints& hints) {
   return std::max(clock, raw(hints.reserved) <= kMaxReservedHint ? raw(hints.reserved) : 0);
 }
 
-bool is_bad_news(std::span<const AdvertLink> before, std::span<const AdvertLink> after) {
+// Bad news, or the first link: until that is known, nothing reaches this router.
+bool is_urgent(std::span<const AdvertLink> before, std::span<const AdvertLink> after) {
+  if (before.empty()) return !after.empty();
   return std::any_of(before.begin(), before.end(), [&](const AdvertLink& old) {
     const auto link =
         std::find_if(after.begin(), after.end(), [&](const AdvertLink& l) { return l.port == old.port; });
@@ -47,7 +50,7 @@ void Originator::describe(std::uint16_t part, AdvertContent content) {
   changed_.erase(part);
   const AdvertContent advertised = content_of(part);
   if (content == advertised) return;
-  urgent_ = urgent_ || is_bad_news(advertised.links, content.links);
+  urgent_ = urgent_ || is_urgent(advertised.links, content.links);
   changed_.emplace(part, std::move(content));
 }
 
@@ -116,13 +119,12 @@ Sequence Originator::next_sequence() {
 
 std::vector<Advert> Originator::take_due(Instant now) {
   if (!challenged_.empty()) answer_challenges(now);
-  if (changed_.empty() || (!urgent_ && now < last_origination_ + kGoodNewsInterval)) return {};
+  if (changed_.empty() || (!urgent_ && now < last_good_news_ + kGoodNewsInterval)) return {};
   std::vector<Advert> due;
   for (const auto& [part, content] : changed_)
     due.emplace_back(AdvertKey{self_, part}, next_sequence(), content);
   changed_.clear();
-  urgent_ = false;
-  last_origination_ = now;
+  if (!std::exchange(urgent_, false)) last_good_news_ = now;
   return due;
 }
 

@@ -54,7 +54,7 @@ class Originator {
   absl::btree_map<std::uint16_t, AdvertContent> changed_;
   std::optional<Relayout> relayout_;
   bool urgent_ = false;
-  Instant last_origination_ = Instant::min();
+  Instant last_good_news_ = Instant::min();
 
   absl::btree_set<std::uint16_t> challenged_;
   std::uint64_t highest_challenge_ = 0;

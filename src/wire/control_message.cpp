@@ -16,6 +16,7 @@ Status read_status(ByteReader& reader) {
           .wants_probes = (flags & 4) != 0,
           .leaving = (flags & 8) != 0,
           .busy = (flags & 16) != 0,
+          .same_wiring = (flags & 32) != 0,
           .acknowledged = reader.read<std::uint64_t>(),
           .acknowledged_bits = reader.read<std::uint64_t>(),
           .database_digest = reader.read<std::uint64_t>(),
@@ -50,7 +51,8 @@ bool keep(std::optional<Item> item, std::vector<Item>& items) {
 
 void append_status(Bytes& out, const Status& status) {
   const std::uint8_t flags = (status.synced ? 1 : 0) | (status.deaf ? 2 : 0) | (status.wants_probes ? 4 : 0) |
-                             (status.leaving ? 8 : 0) | (status.busy ? 16 : 0);
+                             (status.leaving ? 8 : 0) | (status.busy ? 16 : 0) |
+                             (status.same_wiring ? 32 : 0);
   append(out, flags, status.acknowledged, status.acknowledged_bits, status.database_digest,
          status.beat_interval.count());
 }

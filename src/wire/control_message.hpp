@@ -16,7 +16,8 @@ struct Status {
   bool deaf = false;          // It has heard nothing lately.
   bool wants_probes = false;  // It is measuring loss, and asks for more beats.
   bool leaving = false;
-  bool busy = false;  // It has received data lately, and asks for beats at the full rate.
+  bool busy = false;         // It has received data lately, and asks for beats at the full rate.
+  bool same_wiring = false;  // This port's last session was with the same router.
 
   // Control datagrams received: bit 63 - i stands for counter `acknowledged` - i.
   std::uint64_t acknowledged = 0;

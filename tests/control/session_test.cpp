@@ -91,5 +91,44 @@ TEST(Session, RewiredPortWaitsForOldPathIdsToDieOut) {
   EXPECT_EQ(net[0].seen<PortRewired>().size(), 1U);
 }
 
+TEST(Session, RestartedRouterIsHeldBackOnlyIfItsNeighborDoesNotKnowIt) {
+  FakeNetwork net(3, {{0, 1}, {1, 2}});
+  net.start_all();
+  const auto time_to_rejoin = [&] {
+    return net.run_until([&] { return net[0].route_to(2) == 1 && net[2].route_to(0) == 1; }, 1s);
+  };
+  net.start(0);
+  net.run(1ms);
+  EXPECT_LT(time_to_rejoin(), 15ms);
+  net.start(0);
+  net.start(1);
+  net.run(1ms);
+  EXPECT_GE(time_to_rejoin(), Timers{}.ordering_lead());
+}
+
+TEST(Session, OwnHellosThatAreReflectedRaiseNoAlarmButATwinNextDoorDoes) {
+  FakeNetwork net(2, {{0, 1}});
+  std::vector<Flight> sent;
+  net.lose = [&](Flight flight) {
+    flight.from = 1;
+    sent.push_back(flight);
+    net[0].inbox.push_back(flight);
+    return true;
+  };
+  for (int life = 0; life < 2; ++life) {
+    net.start(0);
+    net[0].inbox.assign(sent.begin(), sent.end());
+    net.run(1s);
+    EXPECT_FALSE(net[0].seen<DatagramRejected>().empty());
+    EXPECT_TRUE(net[0].seen<DuplicateId>().empty());
+    EXPECT_TRUE(net[0].seen<LinkChanged>().empty());
+  }
+  net.lose = [](const Flight&) { return false; };
+  net[1].settings.id = net[0].settings.id;
+  net.start_all();
+  EXPECT_FALSE(net[0].seen<DuplicateId>().empty());
+  EXPECT_TRUE(net[0].seen<LinkChanged>().empty());
+}
+
 }  // namespace
 }  // namespace plantain

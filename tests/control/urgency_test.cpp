@@ -1,0 +1,68 @@
+// Rule F6: news wakes each router about once, and every router still gets it.
+#include <gtest/gtest.h>
+
+#include "control/fake_network.hpp"
+
+namespace plantain {
+namespace {
+
+void start_triangle(FakeNetwork& net) {
+  net.start_all();
+  for (std::size_t router = 0; router < 4; ++router) net[router].events.clear();
+}
+
+// Routers 1, 2 and 3 form a triangle, and router 0 hangs off router 1.
+const std::vector<std::pair<std::size_t, std::size_t>> kTriangle{{0, 1}, {1, 2}, {1, 3}, {2, 3}};
+
+void raise_cost(FakeNetwork& net, std::size_t router) {
+  ++net[router].settings.ports[0].cost;
+  net.apply_settings(router);
+}
+
+TEST(Urgency, NewsIsNotRepeatedToRoutersThatTheSenderReaches) {
+  FakeNetwork net(4, kTriangle);
+  start_triangle(net);
+  raise_cost(net, 0);
+  EXPECT_LE(net.run_until([&] { return net.databases_agree() && !net[3].events.empty(); }, 1s), 3ms);
+  net.run(1s);
+  EXPECT_TRUE(net[2].seen<AdvertSent>().empty());
+  EXPECT_TRUE(net[3].seen<AdvertSent>().empty());
+}
+
+TEST(Urgency, TheBackupCopyArrivesIfTheSendersOwnIsLost) {
+  FakeNetwork net(4, kTriangle);
+  start_triangle(net);
+  net.lose = [](const Flight& flight) {
+    return flight.from == 1 && flight.to == 3 && flight.channel == Channel::kControl;
+  };
+  raise_cost(net, 0);
+  EXPECT_LE(net.run_until([&] { return !net[3].seen<AdvertStored>().empty(); }, 1s), 3 * Timers{}.beat + 5ms);
+  EXPECT_EQ(net[3].seen<AdvertStored>().at(0).from, PortNumber{2});
+}
+
+TEST(Urgency, NewsOfTheSendersOwnFailedLinkGoesRoundAtOnce) {
+  FakeNetwork net(4, kTriangle);
+  start_triangle(net);
+  net.lose = [](const Flight& flight) { return flight.from + flight.to == 4; };
+  net[1].plane->set_carrier(PortNumber{3}, false, net.now());
+  EXPECT_LE(net.run_until([&] { return net[3].route_to(0) == 2; }, 1s), 3ms);
+}
+
+TEST(Urgency, TheSecondEndsNewsOfAFailureWakesNobodyButReachesAll) {
+  FakeNetwork net(6, {{0, 1}, {0, 2}, {1, 3}, {2, 3}, {3, 4}, {4, 5}});
+  net.start_all();
+  net[0].plane->set_carrier(PortNumber{1}, false, net.now());
+  net.run(10ms);
+  int wake_ups = 0;
+  net.lose = [&](const Flight& flight) {
+    wake_ups += flight.to >= 4 && flight.channel == Channel::kControl;
+    return false;
+  };
+  const AdvertVersion before = net[5].version_of(1);
+  net[1].plane->set_carrier(PortNumber{1}, false, net.now());
+  EXPECT_LE(net.run_until([&] { return net[5].version_of(1) > before; }, 1s), 2 * Timers{}.beat + 5ms);
+  EXPECT_EQ(wake_ups, 0);
+}
+
+}  // namespace
+}  // namespace plantain
