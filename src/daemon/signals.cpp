@@ -17,9 +17,16 @@ Signals::Signals() {
 }
 
 std::optional<int> Signals::take() {
+  constexpr Duration kEchoTime = 100ms;
   signalfd_siginfo signal{};
-  if (::read(descriptor(), &signal, sizeof signal) != sizeof signal) return std::nullopt;
-  return signal.ssi_signo;
+  while (::read(descriptor(), &signal, sizeof signal) == sizeof signal) {
+    if (signal.ssi_signo != SIGTERM && signal.ssi_signo != SIGINT) return signal.ssi_signo;
+    const Instant now = std::chrono::steady_clock::now();
+    if (now < echoes_until_) continue;
+    echoes_until_ = now + kEchoTime;
+    return signal.ssi_signo;
+  }
+  return std::nullopt;
 }
 
 }  // namespace plantain

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/file_descriptor.hpp"
+#include "base/time.hpp"
 
 namespace plantain {
 
@@ -13,10 +14,13 @@ class Signals {
   Signals();
 
   int descriptor() const { return descriptor_.get(); }
+  // Leaves out a SIGTERM or SIGINT that closely follows another. `timeout` and other supervisors signal both
+  // the process and its group, and that must not count as being told twice.
   std::optional<int> take();
 
  private:
   FileDescriptor descriptor_;
+  Instant echoes_until_{};
 };
 
 }  // namespace plantain

@@ -1,5 +1,6 @@
 """Reloading and restarting routers that carry traffic."""
 import signal
+import time
 
 import pytest
 
@@ -105,6 +106,16 @@ def test_a_restart_by_sigterm_loses_no_transit_packet(network, legacy):
         network.converge()
 
 
+def test_signals_that_come_together_count_as_one(network):
+    a, _ = network.build("ab")
+    network.start()
+    for number in (signal.SIGSTOP, signal.SIGTERM, signal.SIGINT, signal.SIGCONT):
+        a.process.send_signal(number)
+    assert a.process.wait(30) == 0
+    a.process = None
+    assert "draining before stopping" in a.log() and "told again" not in a.log()
+
+
 def test_a_signal_drains_first_undrain_does_not_cancel_that_and_a_second_one_cuts_it_short(network):
     a, b = network.build("ab")
     a.config["timers"]["ordering_ms"] = 10_000
@@ -115,6 +126,7 @@ def test_a_signal_drains_first_undrain_does_not_cancel_that_and_a_second_one_cut
     assert b.port(1)["status"] == "up"
     a.run("undrain", "--no-wait")
     assert a.ask("status")["drained"]
+    time.sleep(0.1)
     a.stop()
     assert "not waiting for the drain" in a.log()
     b.wait_for_log("down (neighbor_left)")
