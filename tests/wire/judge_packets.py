@@ -1,10 +1,11 @@
 """Judges what became of each packet: promises 1, 3 and 4, and the manual's smaller ones."""
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import combinations
 
-from decode import IP_PACKET, Delivered, Hop, Sent
+from decode import IP_PACKET, Advert, Delivered, Hop, Sent
 from path_ids import read_trail
 from verdicts import IN_FLIGHT_S, RECOVERY_S, SPREADING_S, TOO_LATE_S, Judge
 
@@ -51,6 +52,7 @@ class PacketJudge(Judge):
         stable = [(state, journey) for journey in self.genuine if journey.hops
                   and (state := self._judged_state(journey.sent, SPREADING_S))]
         self._stable_routes(stable)
+        self._steady_flows(stable)
         self._spreading(stable)
         self._order()
         self._planned_changes()
@@ -130,16 +132,25 @@ class PacketJudge(Judge):
         self.counts.update({"due": offered.total(), "due but lost": sum(map(len, lost.values()))})
 
     def _stable_routes(self, stable):
-        last_of_flow = {}
         for state, journey in stable:
             sent, last = journey.sent, journey.hops[-1]
             self.verdicts["no_downgrade_when_stable"].expect(not last.mark, journey)
             if not last.path_id:
                 route = state.default_route(sent.router, sent.destination)
                 self.verdicts["default_route_is_cheapest"].expect(journey.path == route, journey, route)
-            if earlier := last_of_flow.get((state, sent.flow)):
+
+    def _steady_flows(self, stable):
+        """News rightly moves flows, even if it is a false alarm. Such news is counted."""
+        first_seen = {(advert.key, advert.version): advert.time for advert in reversed(self.seen[Advert])}
+        news, last_of_flow = sorted(first_seen.values()), {}
+        self.counts["advertisements made when stable"] = sum(
+            bool(self.timeline.quiet_state(time, SPREADING_S, 0)) for time in news)
+        for state, journey in stable:
+            earlier = last_of_flow.get(key := (state, journey.sent.flow))
+            if earlier and bisect_left(news, earlier.sent.time - RECOVERY_S) \
+                    == bisect_left(news, journey.sent.time + IN_FLIGHT_S):
                 self.verdicts["flow_keeps_its_path"].expect(earlier.path == journey.path, earlier, journey)
-            last_of_flow[state, sent.flow] = journey
+            last_of_flow[key] = journey
 
     def _spreading(self, stable):
         flows, paths = defaultdict(set), defaultdict(set)

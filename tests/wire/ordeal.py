@@ -161,14 +161,16 @@ class Stale(Ordeal):
                   for link in links[:3] for when, kind in ((at, "link_cut"), (at + 2.8, "link_up")))]
 
     def _lasting(self):
-        """A lossy link, a drained one and a router with a retired key stand through a quiet window.
+        """A lossy, a narrow and a drained link and a router with a retired key stand through a quiet window.
         That router comes back with no disk, and without the prefixes that it had added."""
         apart = [link for link in self._link_names if self._grown not in link]
-        lossy, drained = self.random.sample(apart, 2)
+        lossy, narrow, drained = self.random.sample(apart, 3)
         return [{"at": 24.7, "do": "drain", "link": drained}, {"at": 25.2, "do": "link_loss", "link": lossy},
+                {"at": 25.2, "do": "link_narrow", "link": narrow},
                 {"at": 25.3, "do": "restart", "router": self._grown, "retired_key": True},
                 {"at": 32.3, "do": "undrain", "link": drained},
                 {"at": 32.8, "do": "link_clean", "link": lossy},
+                {"at": 32.8, "do": "link_wide", "link": narrow},
                 self._restart(32.9, self._grown) | {"disk": "empty", "clock_offset_s": -86400}]
 
 

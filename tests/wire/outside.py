@@ -10,7 +10,8 @@ from contextlib import contextmanager
 
 CLONE_NEWNET = 0x40000000
 LOSS_PERCENT = 20
-FILTERED = ("link_cut", "link_up", "partition", "heal", "link_loss", "link_clean", "mute", "unmute")
+FILTERED = ("link_cut", "link_up", "partition", "heal", "link_loss", "link_clean", "link_narrow",
+            "link_wide", "mute", "unmute")
 
 
 def enter_own_namespace():
@@ -44,7 +45,8 @@ def filter_links(state):
         return f"{arriving(router, 3)} @th,88,8 {port}"  # the envelope's fourth byte names the link
 
     rules = [*map(sent_from, state.cut | state.partitioned), *(arriving(muted, 1) for muted in state.muted),
-             *(f"{sent_from(end)} numgen random mod 100 < {LOSS_PERCENT}" for end in state.lossy)]
+             *(f"{sent_from(end)} numgen random mod 100 < {LOSS_PERCENT}" for end in state.lossy),
+             *(f"{sent_from(end)} udp length > 1200" for end in state.narrow)]
     drops = "".join(f"{rule} drop\n" for rule in rules)
     subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table ip wire_check
 flush table ip wire_check

@@ -66,8 +66,8 @@ class Network:
 
 
 # Events that put something into one of a state's sets, and those that take it out again.
-LINK_EVENTS = {"link_cut": "cut", "link_loss": "lossy", "drain": "drained"}
-LINK_CURES = {"link_up": "cut", "link_clean": "lossy", "undrain": "drained"}
+LINK_EVENTS = {"link_cut": "cut", "link_loss": "lossy", "link_narrow": "narrow", "drain": "drained"}
+LINK_CURES = {"link_up": "cut", "link_clean": "lossy", "link_wide": "narrow", "undrain": "drained"}
 ROUTER_EVENTS = {"crash": "stopped", "stop": "stopped", "pause": "stopped", "mute": "muted",
                  "drain": "drained_routers", "add_prefixes": "with_more_prefixes"}
 ROUTER_CURES = {"resume": "stopped", "unmute": "muted", "undrain": "drained_routers"}
@@ -85,6 +85,7 @@ class State:
     cut: frozenset = frozenset()
     partitioned: frozenset = frozenset()
     lossy: frozenset = frozenset()
+    narrow: frozenset = frozenset()  # links that drop only long datagrams
     drained: frozenset = frozenset()
     stopped: frozenset = frozenset()
     muted: frozenset = frozenset()  # routers that get beats and data, but no flooding
@@ -163,7 +164,7 @@ class State:
 
     @cached_property
     def impaired(self):
-        return self._touching(self.lossy, self.shaky)
+        return self._touching(self.lossy | self.narrow, self.shaky)
 
     @cached_property
     def clean(self):
