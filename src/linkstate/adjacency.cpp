@@ -16,6 +16,8 @@ constexpr Duration kFullSizeBeatInterval = 240ms;
 constexpr std::size_t kPaddingPerProbe = 375;
 // Less than this waits for the next beat to be acknowledged, which costs no datagram and no wake-up.
 constexpr std::size_t kAcknowledgeAtOnceBytes = 2500;
+// A status names only the last 64 datagrams, and one read of the socket can bring more.
+constexpr std::uint64_t kAcknowledgeEvery = 32;
 // Gaps that our own full socket made show up only as its queue drains.
 constexpr Duration kOverloadMemory = 500ms;
 // The beat socket of a router with more links has no room to spare for advertisements.
@@ -135,6 +137,9 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
     session.unacknowledged_bytes += datagram.size();
     session.status_due =
         session.status_due || !session.synced || session.unacknowledged_bytes >= kAcknowledgeAtOnceBytes;
+    if (header.counter >= session.acknowledged + kAcknowledgeEvery) {
+      seal_and_send(Channel::kControl, begin_datagram(now));
+    }
   }
   context_.received_adverts = std::move(message->adverts);
   return std::nullopt;
@@ -337,6 +342,7 @@ Bytes& Adjacency::begin_datagram(Instant now, bool leaving) {
                  .beat_interval = std::chrono::ceil<std::chrono::milliseconds>(beat_interval(now))});
   session.status_due = false;
   session.unacknowledged_bytes = 0;
+  session.acknowledged = received.highest();
   return context_.scratch;
 }
 

@@ -76,6 +76,7 @@ class Adjacency {
     bool status_due = false;
     bool asks_for_probes = false;
     std::size_t unacknowledged_bytes = 0;
+    std::uint64_t acknowledged = 0;
     std::uint64_t data_accepted = 0;
     Instant busy_until{};
     Instant next_beat{};

@@ -5,9 +5,12 @@
 namespace plantain {
 namespace {
 
-// Within the 64 counters that one status acknowledges, and small enough for stock socket buffers.
-constexpr std::size_t kMaxDatagramsInFlight = 48;
-constexpr std::size_t kMaxBytesInFlight = 20'000;
+// Small enough for stock socket buffers when all neighbours send at once, and for one status to acknowledge.
+constexpr std::size_t kFirstWindowBytes = 20'000;
+constexpr std::size_t kBytesPerDatagramInFlight = kFirstWindowBytes / 48;
+// A window grows only to fill a long link, at a rate that brings a million prefixes in under a second.
+constexpr std::size_t kFloodBytesPerMillisecond = 12'000;
+constexpr std::size_t kLargestWindowBytes = 300'000;
 constexpr int kMaxBackoff = 8;
 // What was lost may have been lost for its size, and the link may be the only way.
 constexpr std::size_t kSmallDatagram = 548;
@@ -79,6 +82,7 @@ void Flooder::on_status(const Status& status, const Database& database, Instant 
       shortest_round_trip_ = round_trip;
     }
     bytes_in_flight_ -= datagram.bytes;
+    if (!due_.empty() || !summary_due_.empty()) window_growth_ += datagram.bytes;
     backoff_ = 1;
     return true;
   });
@@ -91,6 +95,7 @@ std::size_t Flooder::expire(Duration beat, Instant now) {
   if (expired > 0) {
     backoff_ = std::min(2 * backoff_, kMaxBackoff);
     small_until_ = now + kSmallDatagramTime;
+    window_growth_ = 0;
   }
   return expired;
 }
@@ -122,9 +127,15 @@ void Flooder::compare_digests(std::uint64_t ours, std::uint64_t theirs, Instant 
   }
 }
 
+std::size_t Flooder::window() const {
+  const std::size_t full_link = kFloodBytesPerMillisecond * (shortest_round_trip_ / 1ms);
+  return std::clamp(std::min(kFirstWindowBytes + window_growth_, full_link), kFirstWindowBytes,
+                    kLargestWindowBytes);
+}
+
 bool Flooder::can_send() const {
   return (!summary_due_.empty() || (has_summary() && !due_.empty() && beats_to_wait_ == 0)) &&
-         in_flight_.size() < kMaxDatagramsInFlight && bytes_in_flight_ < kMaxBytesInFlight;
+         in_flight_.size() < window() / kBytesPerDatagramInFlight && bytes_in_flight_ < window();
 }
 
 bool Flooder::can_send_quietly() const {

@@ -63,6 +63,7 @@ class Flooder {
   };
 
   void queue(AdvertKey key, Urgency urgency = Urgency::kAtOnce);
+  std::size_t window() const;
   bool has_summary() const { return unsummarized_.empty(); }
   void strike_summarized(KeyRange range);
   KeyRange fill_summary(Bytes& datagram, std::size_t limit, const Database& database);
@@ -77,6 +78,7 @@ class Flooder {
 
   std::vector<InFlight> in_flight_;
   std::size_t bytes_in_flight_ = 0;
+  std::size_t window_growth_ = 0;  // What was acknowledged while more waited, since the last timeout.
   Duration smoothed_round_trip_;
   Duration shortest_round_trip_{};
   int backoff_ = 1;

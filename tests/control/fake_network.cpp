@@ -4,7 +4,7 @@ namespace plantain {
 
 void FakeNetwork::Router::send(PortNumber port, Channel channel, ByteView datagram) {
   const std::size_t to = settings.ports.at(raw(port) - 1).neighbor_address.port;
-  Flight flight{index, to, port, channel, {datagram.begin(), datagram.end()}, network.now_ + 1ms};
+  Flight flight{index, to, port, channel, {datagram.begin(), datagram.end()}, network.now_ + network.delay};
   if (!network.lose(flight) && network[to].plane) network[to].inbox.push_back(std::move(flight));
 }
 

@@ -1,4 +1,4 @@
-// A few control planes joined by 1 ms links, in virtual time. Tests may cut, filter and replay.
+// A few control planes joined by links of one delay, in virtual time. Tests may cut, filter and replay.
 #pragma once
 
 #include <deque>
@@ -77,6 +77,7 @@ class FakeNetwork {
   Instant now() const { return now_; }
   bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
 
+  Duration delay = 1ms;
   bool carries_data = true;  // A data datagram arrives beside each beat.
   std::function<bool(const Flight&)> lose = [](const Flight&) { return false; };
 

@@ -90,6 +90,17 @@ TEST(Flooding, LargeDatabaseCrossesABadLink) {
   EXPECT_LT(net.run_until([&] { return net.databases_agree(); }, 20s), 20s);
 }
 
+TEST(Flooding, RestartedRouterGetsAMillionPrefixesOverALongLinkInTimeForRecovery) {
+  FakeNetwork net(2, {{0, 1}});
+  net.delay = 11ms;
+  net[0].settings.prefixes = numbered_prefixes(0, kMaxPrefixesPerRouter);
+  net.start(0);
+  net.run(1s);
+  net.start(1);
+  EXPECT_LT(net.run_until([&] { return net[1].route_to(0) == 1; }, 10s), 1s);
+  EXPECT_EQ(net[0].plane->ports()[0].counters.retransmissions, 0U);
+}
+
 TEST(Flooding, OnlyLinkSyncsThoughItDropsLargeDatagrams) {
   FakeNetwork net(40, [] {
     std::vector<std::pair<std::size_t, std::size_t>> chain;
