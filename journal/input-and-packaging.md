@@ -43,12 +43,21 @@ and the file's mode, and overwrote a hand-set cost without a word.
 The edited text is loaded again and must equal what was wanted, or nothing is written. That check caught the one slip that
 random edits of six layouts found: a setting inserted at the start of a line that was being commented out.
 
+## Arm
+
+The cross-compiled build needed no change. Under qemu-user, 4 of 305 unit tests failed, all of them about sockets: overflow counts,
+the path MTU and sharing a port. We suspected the emulator's socket options and not the code, so `tests/system/arm` boots Debian's Arm
+kernel for the tests that use sockets, and there they pass. An emulator on x86-64 does not reorder memory as Arm may, and says nothing of speed.
+
 ## The unit under systemd
 
 `systemd-analyze` had passed the unit, but booting it (`tests/system/service`) was the first time that anything waited for
 it. With `Type=exec`, systemd calls a service started as soon as the program is running: before the configuration has been read and before
 the TUN device exists to be given an address. The router now reports when it is ready, and a bad file is not retried.
 The run also showed two warnings in the log for every clean stop. The hardening needed no change.
+
+Trying the three-router example under `timeout` showed a worse fault. It signals the process and then its group, and the router
+took the second SIGTERM, 0.3 ms later, as an order to skip its drain. Signals within 100 ms now count as one.
 
 ## Fuzzers that could not get in
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <set>
 
 #include "config/router_config.hpp"
 #include "config/value_readers.hpp"
@@ -149,6 +150,34 @@ void wire(const Topology& topology, const NumberedTopology& numbered, RouterInde
   sort_ports(config);
 }
 
+std::optional<RouterId> id_in(const fs::path& file) {
+  try {
+    return load_config(file).router.id;
+  } catch (const InputError&) {
+    return std::nullopt;  // An inventory, perhaps.
+  }
+}
+
+// A router that was renamed in the numbering would start afresh, without the settings in its old file.
+void require_no_file_left_behind(const fs::path& folder, const std::vector<Draft>& drafts,
+                                 const Numbering& earlier) {
+  std::map<RouterId, fs::path> missing;
+  std::set<fs::path> in_use;
+  for (const Draft& draft : drafts) {
+    in_use.insert(draft.file);
+    if (!draft.before && earlier.routers().contains(draft.config.router.name))
+      missing[draft.config.router.id] = draft.file;
+  }
+  if (missing.empty()) return;
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    if (file.extension() != ".toml" || in_use.contains(file)) continue;
+    const auto renamed = missing.find(id_in(file).value_or(RouterId::kNone));
+    if (renamed != missing.end())
+      throw InputError(
+          file, "this router has a new name; rename its file to " + renamed->second.filename().native());
+  }
+}
+
 void require_distinct_addresses(const std::vector<Draft>& drafts) {
   std::map<Endpoint, const std::string*> owners;
   for (const Draft& draft : drafts) {
@@ -214,6 +243,7 @@ std::vector<GeneratedFile> generate_configs(const Topology& topology, const Gene
   for (RouterIndex router = 0; router < numbered.ids.size(); ++router) {
     drafts.push_back(start_draft(topology, router, numbered.ids[router], earlier, options));
   }
+  require_no_file_left_behind(folder, drafts, earlier);
   require_distinct_addresses(drafts);
   for (RouterIndex router = 0; router < drafts.size(); ++router) wire(topology, numbered, router, drafts);
 

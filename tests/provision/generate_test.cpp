@@ -214,6 +214,19 @@ TEST_F(Generate, EveryLayoutKeepsItsCommentsThroughRandomEdits) {
   }
 }
 
+TEST_F(Generate, ARenamedRouterTakesItsFileAlong) {
+  generate({{"a", "b"}}, R"(router = [{ name = "b", tun = "tun0" }])");
+  const fs::path numbering = folder / "network.numbering";
+  write_text_file(numbering, std::regex_replace(contents()[numbering], std::regex(R"("b")"), R"("x")"));
+  EXPECT_THAT(refusal_of([&] {
+                generate({{"a", "x"}});
+              }),
+              HasSubstr("b.toml: this router has a new name; rename its file to x.toml"));
+  fs::rename(folder / "b.toml", folder / "x.toml");
+  EXPECT_THAT(generate({{"a", "x"}}).at(1).changes, testing::ElementsAre(R"(name "b" -> "x")"));
+  EXPECT_EQ(config("x").access.tun, "tun0");
+}
+
 TEST_F(Generate, NotesInTheNumberingStay) {
   generate({{"a", "b"}});
   write_text_file(folder / "network.numbering",
