@@ -11,7 +11,8 @@ constexpr std::size_t kHeldPerSocket = 4;
 
 }  // namespace
 
-ArrivalMerger::Queue::Queue(UdpSocket& source) : socket(source), batch(kHeldPerSocket, kLongestMessage) {}
+ArrivalMerger::Queue::Queue(UdpSocket& source)
+    : socket(source), batch(kHeldPerSocket, kLongestMessage, Senders::kIgnored) {}
 
 ArrivalMerger::ArrivalMerger(std::span<UdpSocket> sockets)
     : poller_(checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {

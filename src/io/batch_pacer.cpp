@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <utility>
 
 namespace plantain {
 namespace {
@@ -13,15 +14,15 @@ constexpr Duration kReviewInterval = 50ms;
 constexpr Duration kShortestPause = 100us;
 constexpr Duration kLongestPause = 8ms;
 constexpr Duration kFixedPause = 1ms;
-// Mean time in the queue for a core. Waking an idle core takes well under this.
-constexpr Duration kCrowded = 50us;
-constexpr int kPausePerWait = 6;
+// Mean time in the queue for a core. Waking an idle core counts too, and takes a virtual one 40 to 90 us.
+constexpr Duration kCrowded = 100us;
+constexpr int kPausePerWait = 24;
 
 }  // namespace
 
 Duration next_pause(Duration pause, const CoreQueueing& recent) {
   const Duration wait = recent.turns == 0 ? Duration{} : recent.waited / std::int64_t(recent.turns);
-  const Duration target = wait < kCrowded ? Duration{} : std::min(wait * kPausePerWait, kLongestPause);
+  const Duration target = std::clamp((wait - kCrowded) * kPausePerWait, Duration{}, kLongestPause);
   const Duration next = pause + (target - pause) / (target > pause ? 2 : 4);
   return next < kShortestPause ? Duration{} : next;
 }
@@ -34,13 +35,19 @@ BatchPacer::BatchPacer(Batching batching, std::size_t full_round) : full_round_(
 }
 
 Duration BatchPacer::pause(Instant now, std::size_t round) {
-  if (statistics_ && now >= next_review_) {
-    const CoreQueueing total = read_queueing();
-    pause_ = next_pause(pause_, {total.waited - last_.waited, total.turns - last_.turns});
-    last_ = total;
-    next_review_ = now + kReviewInterval;
-  }
-  return pause_ * (full_round_ - std::min(round, full_round_)) / full_round_;
+  bytes_since_review_ += round;
+  if (now >= last_review_ + kReviewInterval) review(now);
+  return round >= full_round_ ? Duration{} : std::min(pause_, time_to_fill_);
+}
+
+void BatchPacer::review(Instant now) {
+  const double rounds = std::exchange(bytes_since_review_, 0) / static_cast<double>(full_round_);
+  const Duration elapsed = now - std::exchange(last_review_, now);
+  time_to_fill_ = rounds < 1 ? kLongestPause : std::chrono::duration_cast<Duration>(elapsed / rounds);
+  if (!statistics_) return;
+  const CoreQueueing total = read_queueing();
+  pause_ = next_pause(pause_, {total.waited - last_.waited, total.turns - last_.turns});
+  last_ = total;
 }
 
 // The file holds three numbers: nanoseconds run, nanoseconds queued, and turns on a core.

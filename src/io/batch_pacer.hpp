@@ -21,20 +21,24 @@ Duration next_pause(Duration pause, const CoreQueueing& recent);
 // Belongs to the thread that constructs it.
 class BatchPacer {
  public:
-  // A round that takes `full_round` bytes from the queues is a good batch already, and earns no pause.
+  // A round that takes `full_round` bytes from the queues is a good batch already. No pause is longer
+  // than it takes so many to arrive, so a hub hardly pauses while the routers round it do.
   BatchPacer(Batching batching, std::size_t full_round);
 
   // How long to pause after a round that took this many bytes, and emptied every queue.
   Duration pause(Instant now, std::size_t round);
 
  private:
+  void review(Instant now);
   CoreQueueing read_queueing() const;
 
   std::size_t full_round_;
   FileDescriptor statistics_;
   CoreQueueing last_;
-  Instant next_review_{};
+  Instant last_review_{};
+  std::size_t bytes_since_review_ = 0;
   Duration pause_{};
+  Duration time_to_fill_{};  // A full round, at the recent rate.
 };
 
 }  // namespace plantain

@@ -26,7 +26,7 @@ class SocketGroup {
   int descriptor() const { return merger_ ? merger_->descriptor() : sockets_.front().descriptor(); }
   Endpoint local_endpoint() const { return sockets_.front().local_endpoint(); }
 
-  // The messages may lie in `batch`.
+  // The messages may lie in `batch`, and need not name their senders.
   Received receive(ReceiveBatch& batch);
   // As UdpSocket::send(). When one socket's buffer is full, the next takes over.
   int send(const Endpoint& to, ByteView bytes, std::size_t segment_size = 0);

@@ -61,7 +61,7 @@ struct ReceiveBatch::Slot {
   ControlBuffer<int, timespec> control;
 };
 
-ReceiveBatch::ReceiveBatch(std::size_t messages, std::size_t message_bytes)
+ReceiveBatch::ReceiveBatch(std::size_t messages, std::size_t message_bytes, Senders senders)
     : memory_(new std::uint8_t[messages * message_bytes]),
       slots_(messages),
       headers_(messages),
@@ -69,8 +69,12 @@ ReceiveBatch::ReceiveBatch(std::size_t messages, std::size_t message_bytes)
   for (std::size_t i = 0; i < messages; ++i) {
     Slot& slot = slots_[i];
     slot.buffer = {&memory_[i * message_bytes], message_bytes};
-    headers_[i].msg_hdr = {&slot.sender,  sizeof slot.sender, &slot.buffer, 1,
-                           &slot.control, sizeof slot.control};
+    headers_[i].msg_hdr = {senders == Senders::kNamed ? &slot.sender : nullptr,
+                           sizeof slot.sender,
+                           &slot.buffer,
+                           1,
+                           &slot.control,
+                           sizeof slot.control};
   }
 }
 
@@ -115,8 +119,9 @@ std::span<const ReceivedMessage> UdpSocket::receive(ReceiveBatch& batch) {
     msghdr& header = batch.headers_[i].msg_hdr;
     ReceiveBatch::Slot& slot = batch.slots_[i];
     const std::size_t size = batch.headers_[i].msg_len;
-    batch.messages_[i] = {
-        {static_cast<std::uint8_t*>(slot.buffer.iov_base), size}, size, to_endpoint(slot.sender)};
+    batch.messages_[i] = {{static_cast<std::uint8_t*>(slot.buffer.iov_base), size},
+                          size,
+                          header.msg_name != nullptr ? to_endpoint(slot.sender) : Endpoint{}};
     read_control(header, batch.messages_[i]);
     header.msg_namelen = sizeof slot.sender;
     header.msg_controllen = sizeof slot.control;

@@ -34,11 +34,14 @@ struct ReceivedMessage {
   std::chrono::nanoseconds arrival{};  // With stamp_arrivals: by the kernel's wall clock.
 };
 
+// Naming the sender costs a few percent of receiving a datagram.
+enum class Senders : std::uint8_t { kNamed, kIgnored };
+
 // Room for the messages of one system call. Only the pages that messages reach take memory.
 class ReceiveBatch {
  public:
   // A message longer than `message_bytes` is cut short.
-  ReceiveBatch(std::size_t messages, std::size_t message_bytes);
+  ReceiveBatch(std::size_t messages, std::size_t message_bytes, Senders senders = Senders::kNamed);
   ~ReceiveBatch();
 
   std::size_t capacity() const { return messages_.size(); }

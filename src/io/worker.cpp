@@ -19,7 +19,7 @@ constexpr std::size_t kPlainBatch = 32;
 constexpr std::size_t kLongestRound = 2 << 20;
 // With Batching::kPoll, a worker goes to sleep this long after its last packet.
 constexpr Duration kPollingTime = 100ms;
-constexpr int kFullRound = 512 << 10;
+constexpr int kFullRound = 1 << 20;
 // Roughly what a message costs its socket's buffer, beyond its own bytes.
 constexpr std::size_t kMessageOverhead = 512;
 constexpr int kWorkerNice = 5;
@@ -40,7 +40,7 @@ Worker::Worker(const DataPlaneSettings& settings, unsigned index, Mailbox<ProbeA
                   .observe = !settings.lab.trace_dir.empty(),
                   .legacy_trail_rule = settings.lab.legacy_trail_rule},
                  *this),
-      batch_(settings.udp_gro ? kCoalescedBatch : kPlainBatch, kLongestMessage),
+      batch_(settings.udp_gro ? kCoalescedBatch : kPlainBatch, kLongestMessage, Senders::kIgnored),
       socket_(endpoint_of(settings.listen, Channel::kData),
               {settings.socket_buffer_bytes, settings.udp_gro, index, settings.workers, Steering::kByLane}),
       own_source_port_(source_port_for(index, settings)),

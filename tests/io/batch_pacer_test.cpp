@@ -10,20 +10,32 @@ Duration settle(Duration pause, Duration wait_for_core) {
   return pause;
 }
 
-TEST(BatchPacer, NeverWaitsWithACoreToSpare) { EXPECT_EQ(settle({}, 20us), 0ns); }
+TEST(BatchPacer, NeverWaitsWithACoreToSpare) { EXPECT_EQ(settle({}, 90us), 0ns); }
 
 TEST(BatchPacer, WaitsLongerTheMoreCrowdedTheMachineUpToALimit) {
-  EXPECT_GT(settle({}, 100us), 0ns);
-  EXPECT_GT(settle({}, 400us), settle({}, 100us));
+  EXPECT_GT(settle({}, 150us), 0ns);
+  EXPECT_GT(settle({}, 400us), settle({}, 150us));
   EXPECT_LE(settle({}, 1s), 8ms);
 }
 
 TEST(BatchPacer, StopsWaitingWhenTheCrowdHasGone) { EXPECT_EQ(settle(8ms, 20us), 0ns); }
 
+// After a second of such rounds, each 1 ms.
+Duration pause_after_rounds_of(std::size_t bytes) {
+  BatchPacer pacer(Batching::kAlwaysWait, 1000);
+  for (Instant now{}; now <= Instant(1s); now += 1ms) pacer.pause(now, bytes);
+  return pacer.pause(Instant(1s), 0);
+}
+
+TEST(BatchPacer, PausesNoLongerThanAFullRoundTakesToArrive) {
+  EXPECT_EQ(pause_after_rounds_of(10), 1ms);
+  EXPECT_EQ(pause_after_rounds_of(4000), 250us);
+}
+
 TEST(BatchPacer, AFullRoundEarnsNoPause) {
   BatchPacer pacer(Batching::kAlwaysWait, 1000);
-  EXPECT_GT(pacer.pause({}, 100), pacer.pause({}, 900));
-  EXPECT_EQ(pacer.pause({}, 5000), 0ns);
+  EXPECT_GT(pacer.pause(Instant(1s), 100), 0ns);
+  EXPECT_EQ(pacer.pause(Instant(1s), 1000), 0ns);
 }
 
 }  // namespace

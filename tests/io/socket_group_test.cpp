@@ -78,11 +78,12 @@ TEST(SocketGroup, SendersAreSpreadOverWorkersAndEachStaysWithOne) {
     std::deque<UdpSocket> senders;
     while (senders.size() < 40) {
       UdpSocket& sender = senders.emplace_back(Endpoint{ip(host), 0});
-      for (std::uint32_t i = 0; i < 10; ++i) sender.send(port, numbered(i, 50 + i));
+      for (std::uint32_t i = 0; i < 10; ++i) sender.send(port, numbered(senders.size(), 50 + i));
     }
     for (SocketGroup& group : groups) {
-      std::map<std::uint16_t, int> by_sender;
-      drain(group, [&](const ReceivedMessage& message) { ++by_sender[message.sender.port]; });
+      std::map<std::uint32_t, int> by_sender;
+      drain(group,
+            [&](const ReceivedMessage& message) { ++by_sender[load<std::uint32_t>(message.bytes.data())]; });
       EXPECT_THAT(by_sender, testing::Each(testing::Pair(testing::_, 10))) << host;
       EXPECT_FALSE(by_sender.empty()) << host;
     }
