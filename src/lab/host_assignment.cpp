@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "input/input_error.hpp"
+#include "input/json.hpp"
 #include "input/text_file.hpp"
 
 namespace plantain {
@@ -156,10 +157,11 @@ HostOfRouter by_number_of_routers(const Topology& topology, std::size_t hosts) {
 }
 
 HostOfRouter read_assignment(const fs::path& file, std::size_t routers, std::size_t hosts) {
+  const std::string text = read_text_file(file, kMebibyte);
   HostOfRouter host_of;
   try {
-    nlohmann::json::parse(read_text_file(file, kMebibyte)).get_to(host_of);
-  } catch (const nlohmann::json::exception& error) {
+    parse_json(text).get_to(host_of);
+  } catch (const std::exception& error) {
     throw InputError(file, printable(error.what()));
   }
   if (host_of.size() != routers) throw InputError(file, "it is of another topology");

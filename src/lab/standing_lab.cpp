@@ -11,6 +11,7 @@
 #include "daemon/control_socket.hpp"
 #include "daemon/inbox.hpp"
 #include "input/input_error.hpp"
+#include "input/json.hpp"
 #include "input/text_file.hpp"
 #include "lab/cold_start.hpp"
 #include "lab/customer_host.hpp"
@@ -38,7 +39,7 @@ FileDescriptor open_lock(const fs::path& folder) {
 // A keeper that was killed leaves its namespaces behind.
 void clear_remains(const fs::path& folder) {
   if (!fs::exists(folder / kSummary)) return;
-  const json summary = json::parse(read_text_file(folder / kSummary, 64 * kMebibyte));
+  const json summary = parse_json(read_text_file(folder / kSummary, 64 * kMebibyte));
   for (const json& host : summary.at("hosts")) remove_namespace(host.at("namespace"), folder / kLog);
   fs::remove(folder / kSummary);
 }
