@@ -3,6 +3,7 @@
 #include "fuzzer.hpp"
 #include "input/input_error.hpp"
 #include "input/text_file.hpp"
+#include "provision/config_update.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace plantain {
@@ -12,6 +13,27 @@ const std::filesystem::path& config_file() {
   static const ScratchFolder kFolder;
   static const std::filesystem::path kFile = kFolder.path() / "router.toml";
   return kFile;
+}
+
+void edit_in_place(const RouterConfig& before) {
+  RouterConfig wanted = before;
+  wanted.router.name = "other";
+  wanted.router.prefixes = {*IpPrefix::parse("10.0.0.0/8")};
+  wanted.access.tun = "other0";
+  std::vector<PortSettings>& ports = wanted.router.ports;
+  if (!ports.empty()) {
+    PortSettings moved{ports[0].number, ports[0].neighbor_address, ports[0].neighbor_port};
+    wanted.interfaces.erase(moved.number);
+    ports.erase(ports.begin());
+    moved.number = PortNumber{255};
+    const auto is_taken = [&](const PortSettings& port) { return port.number == moved.number; };
+    if (std::none_of(before.router.ports.begin(), before.router.ports.end(), is_taken))
+      ports.push_back(moved);
+  }
+  for (PortSettings& port : ports) port.cost = 77;
+  const ConfigUpdate update =
+      update_config(read_text_file(config_file(), kMebibyte), config_file(), before, wanted);
+  require(parse_config(update.text, config_file()) == wanted, "any layout can be edited");
 }
 
 }  // namespace
@@ -25,7 +47,16 @@ std::vector<Bytes> seeds() {
                    .keys = {{KeyId{1}, {7}}},
                    .timers = {.beat = 10ms}};
   save_config(config, config_file());
-  return {to_bytes(read_text_file(config_file(), kMebibyte))};
+  const std::string without_sections = R"(id = 1 # é
+listen = '[::1]:1'
+key = [{id = 1, secret = '0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef'}]
+access.bundle = true
+prefixes = ['::/0', # a
+  "10.0.0.0/8"]
+port = [
+  {number = 1, neighbor = '[::2]:1', neighbor_port = 1}, # b
+  {number = 2, neighbor = '[::2]:1', neighbor_port = 2, cost = 0x10}])";
+  return {to_bytes(read_text_file(config_file(), kMebibyte)), to_bytes(without_sections)};
 }
 
 bool decode(ByteView input) {
@@ -36,6 +67,7 @@ bool decode(ByteView input) {
   } catch (const InputError&) {
     return false;
   }
+  edit_in_place(config);
   save_config(config, config_file());
   require(load_config(config_file()) == config, "saving loses nothing");
   return true;
