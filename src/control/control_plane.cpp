@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/failure_list.hpp"
 #include "control/graph_builder.hpp"
 #include "control/ordered_views.hpp"
 #include "control/prefix_job.hpp"
@@ -73,12 +74,16 @@ struct ControlPlane::Parts {
 
   void publish(bool ports_changed, bool routes_changed) {
     auto paths = keeper ? keeper->table() : nullptr;
-    if (!ports_changed && !routes_changed && paths == table->paths && prefixes == table->prefixes) return;
+    if (!ports_changed && !routes_changed && paths == table->paths && prefixes == table->prefixes &&
+        failures.table() == table->failed_links) {
+      return;
+    }
     auto next = std::make_shared<ForwardingTable>(*table);
     if (ports_changed) next->ports = port_table(link_state);
     if (routes_changed) next->routes = route_table(views, *table->routes);
     next->paths = std::move(paths);
     next->prefixes = prefixes;
+    next->failed_links = failures.table();
     table = std::move(next);
     shell.publish(table);
   }
@@ -103,6 +108,7 @@ struct ControlPlane::Parts {
   LinkState link_state;
   GraphBuilder builder;
   OrderedViews views;
+  FailureList failures;
   std::shared_ptr<const ForwardingTable> table;
 
   std::shared_ptr<const PrefixTable> prefixes;
@@ -164,6 +170,7 @@ void ControlPlane::advance(Instant now) {
   }
   if (const auto alarm = parts.builder.alarms().take_lesson()) parts.link_state.expect_lateness(*alarm, now);
   if (GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now))) {
+    parts.failures.follow(*parts.views.latest(), *graph);
     parts.views.learn(std::move(graph), now);
   }
   const bool routes_changed = parts.views.advance(settings().timers, now);

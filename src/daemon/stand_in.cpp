@@ -31,7 +31,7 @@ void StandIn::expect_beat(Instant next_beat, const Timers& timers) {
   if (std::exchange(expected_, next_beat) == next_beat) return;
   // A control thread that is stuck must not be covered for: it could not route around anything.
   give_up_at_ = next_beat + timers.longest_patience();
-  set_timer(next_beat + timers.beat / 2, timers.beat);
+  set_timer(next_beat + timers.beat / 2, std::max(timers.beat, timers.suspect / 2));
 }
 
 void StandIn::set_timer(Instant first, Duration interval) {

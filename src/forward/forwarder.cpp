@@ -16,6 +16,7 @@ ForwardingTable completed(ForwardingTable table) {
   if (!table.ports) table.ports = std::make_shared<PortTable>();
   if (!table.routes) table.routes = std::make_shared<RouteTable>();
   if (!table.prefixes) table.prefixes = std::make_shared<PrefixTable>(std::vector<OwnedPrefix>{}, table.self);
+  if (!table.failed_links) table.failed_links = std::make_shared<FailedLinks>();
   return table;
 }
 
@@ -126,21 +127,30 @@ class Forwarder::Engine {
   Decision decide(Record& record) {
     Decision decision;
     if (table_.mode == Mode::kMultipath && !record.path_id.empty() && record.header.mark == 0) {
-      const PathStep step = follow_path(record.path_id, record.trail, table_.self,
-                                        record.header.egress == table_.self, links_.next_routers());
+      PathStep step = follow_path(record.path_id, record.trail, table_.self,
+                                  record.header.egress == table_.self, links_.next_routers());
+      if (has_way_round(step.port, record)) step = {.downgrade = Downgrade::kPortDown};
       if (step.downgrade != Downgrade::kNone) counters_.downgrades[step.downgrade].add();
       record.header.mark = raw(step.downgrade);
       record.address_to(step.port != PortNumber::kNone ? step.to : Address{record.header.egress});
       decision.port = step.port;
     }
     if (decision.port == PortNumber::kNone) {
-      decision = route_by_default(record.header, keeps_trail_rule_ ? record.trail : TrailView{}, table_.self,
-                                  *table_.routes, links_.next_routers());
+      decision = route_by_default(record.header, keeps_trail_rule_ ? record.trail : TrailView{}, table_,
+                                  links_.next_routers());
     }
     const bool is_spent = record.header.hops >= (keeps_trail_rule_ ? kMaxHops : kStockHopLimit) ||
                           record.header.size + kTrailHopSize > kMaxRecordSize;
     return is_spent && decision.port != PortNumber::kNone ? Decision{.drop = PacketDrop::kHopLimit}
                                                           : decision;
+  }
+
+  // A suspect port can still send, and is better than none.
+  bool has_way_round(PortNumber port, const Record& record) const {
+    if (table_.failed_links->far_end_of({table_.self, port}) == RouterId::kNone) return false;
+    const Decision other =
+        route_to(record.header.egress, record.trail, *table_.routes, links_.next_routers());
+    return other.drop == PacketDrop::kNone && other.port != port;
   }
 
   PacketDrop check_delivery(ByteView packet) const {

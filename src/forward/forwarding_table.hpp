@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "forward/failed_links.hpp"
 #include "wire/link_session.hpp"
 
 namespace plantain {
@@ -35,6 +36,7 @@ struct ForwardingTable {
   std::shared_ptr<const RouteTable> routes;
   std::shared_ptr<const PrefixTable> prefixes;
   std::shared_ptr<const PathTable> paths;  // Null in a legacy router.
+  std::shared_ptr<const FailedLinks> failed_links;
 };
 
 }  // namespace plantain

@@ -12,6 +12,7 @@ constexpr std::size_t kHashAt = 12;
 constexpr std::size_t kContentAt = 16;
 constexpr std::uint8_t kMultipathFlag = 1;
 constexpr std::uint8_t kDrainedFlag = 2;
+constexpr std::size_t kUsualLinks = 8;
 
 std::uint32_t hash_content(ByteView advert) {
   return XXH32(advert.data() + kContentAt, advert.size() - kContentAt, 0);
@@ -20,6 +21,7 @@ std::uint32_t hash_content(ByteView advert) {
 std::size_t significant_bytes(const IpPrefix& prefix) { return (prefix.length + 7U) / 8; }
 
 bool read_links(ByteReader& reader, AdvertKey key, std::vector<AdvertLink>& links) {
+  links.reserve(kUsualLinks);
   PortNumber previous = PortNumber::kNone;
   while (!reader.at_end()) {
     AdvertLink link{.port = reader.read<PortNumber>()};

@@ -182,5 +182,22 @@ TEST_F(Triangle, LeavingRouterIsWithdrawnWithoutWaitingForSilence) {
   EXPECT_LE(until_route_is(0), 5ms);
 }
 
+TEST(Detection, ForwardingKnowsOfALinkElsewhereForAsLongAsItIsSuspectOrDown) {
+  FakeNetwork net(3, {{0, 1}, {1, 2}, {2, 0}});
+  net.start_all();
+  const auto far_end = [&] {
+    return net[2].plane->table()->failed_links->far_end_of({RouterId{1}, PortNumber{1}});
+  };
+  EXPECT_EQ(far_end(), RouterId::kNone);
+  net.lose = [](const Flight& flight) { return flight.from + flight.to == 1; };
+  for (const Duration wait : {100ms, 2000ms}) {
+    net.run(wait);
+    EXPECT_EQ(far_end(), RouterId{2});
+  }
+  net.lose = [](const Flight&) { return false; };
+  net.run(1s);
+  EXPECT_EQ(far_end(), RouterId::kNone);
+}
+
 }  // namespace
 }  // namespace plantain

@@ -134,6 +134,35 @@ TEST_F(RingOfFive, ADeadPortDowngradesOnceToTheDefaultRoute) {
   EXPECT_EQ(network.at(4).counters().downgrades(Downgrade::kOffPath), 0);
 }
 
+TEST_F(RingOfFive, ASuspectPortDowngradesOnlyIfTheDefaultRouteGoesAnotherWay) {
+  network.use_path({1, 2, 3, 4, 5});
+  network.connect(2, 4);
+  network.routers[2].failed_links = FailedLinks({{{RouterId{2}, PortNumber{3}}, RouterId{3}}});
+  network.routers[2].route(5, 3);
+  network.carry(1, 5);
+  EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_EQ(network.at(2).counters().downgrades(Downgrade::kPortDown), 0);
+  network.routers[2].route(5, 4);
+  network.visits.clear();
+  network.carry(1, 5);
+  EXPECT_THAT(network.visits, ElementsAre(1, 2, 4, 5));
+  EXPECT_EQ(network.at(2).counters().downgrades(Downgrade::kPortDown), 1);
+}
+
+TEST_F(RingOfFive, LegacyRoutersTakeAPacketForAFailedLinkToItsFarEndWhichMarksIt) {
+  make_legacy({2, 3, 4});
+  network.connect(3, 5);
+  network.use_path({1, 2, 3, 5});
+  network.routers[3].ports[5].can_send = false;
+  for (const int id : {3, 4}) {
+    network.routers[id].failed_links = FailedLinks({{{RouterId{3}, PortNumber{5}}, RouterId{5}}});
+    network.routers[id].route(5, id + 1);
+  }
+  network.carry(1, 5);
+  EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 4, 5));
+  expect_delivered(network, 5, Downgrade::kOffPath);
+}
+
 TEST_F(RingOfFive, TheHashCatchesRightPortsOnWrongRouters) {
   const std::array<PathHop, 4> hops{{{RouterId{1}, PortNumber{2}},
                                      {RouterId{2}, PortNumber{3}},

@@ -42,6 +42,7 @@ struct StaticRouter {
   RouteTable routes = RouteTable(kPortSlots);
   std::vector<OwnedPrefix> prefixes;
   PathTable paths;
+  FailedLinks failed_links;
 
   void connect(const LinkSession& session) {
     ports[raw(session.port)] = {std::make_shared<LinkSession>(session), true};
@@ -60,7 +61,8 @@ struct StaticRouter {
     return std::make_shared<ForwardingTable>(ForwardingTable{
         RouterId(id), mode, std::make_shared<PortTable>(ports), std::make_shared<RouteTable>(routes),
         std::make_shared<PrefixTable>(prefixes, RouterId(id)),
-        mode == Mode::kMultipath ? std::make_shared<PathTable>(paths) : nullptr});
+        mode == Mode::kMultipath ? std::make_shared<PathTable>(paths) : nullptr,
+        std::make_shared<FailedLinks>(failed_links)});
   }
 };
 
