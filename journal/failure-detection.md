@@ -11,21 +11,26 @@ One stage withdraws the link and its session on a timeout. Two stages first cost
 it, and withdraw it much later. Both are the same code: `dead_ms = suspect_ms` gives one stage, so
 [experiments/one-stage-detection](../experiments/one-stage-detection/README.md) is only a command.
 
-Corvel, 12 isolated cuts, one run each, on part of a shared machine. The figures are guidance: the runs
-were minutes apart, and other work was going on.
+Corvel on an otherwise idle 32-core EPYC, on commit `66eb812`, which has the patience and the stand-in described below.
+Three seeds of each, in turn, with 30 isolated cuts and 25 to 30 told failures in all. Times are in ms.
 
-| Cores, load | Timers | Cut outage, median | Healthy links withdrawn | Costed out |
-| --- | --- | --- | --- | --- |
-| 14, peak | one stage, 200 ms | 233 ms | 0 | 0 |
-| 14, peak | one stage, 45 ms | 67 ms | 0 | 0 |
-| 14, peak, beside a second lab | two stages, 45 and 800 ms | 77 ms | 3 | 3,439 |
-| 14, peak, beside a second lab | the same, with growing patience | 97 ms | 0 | 6 |
-| 6, far too few | one stage, 45 ms | never converged | | |
-| 6, far too few | two stages | not judged | 290 | 21,740 |
-| 6, far too few | the same, with growing patience | not judged | 4 | 1,352 |
+| Cores, packets/s | Timers | Runs that held | Cut, median / worst | Told, median / worst | Undelivered | Withdrawn, costed out |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32, 500,000 | two stages, 45 and 800 | 3 | 56 / 138 | 4 / 52 | 0.035% | 0, 0 |
+| | one stage, 45 | 3 | 56 / 90 | 4 / 31 | 0.034% | 0, 0 |
+| | one stage, 200 | 3 | 224 / 250 | 6 / 42 | 0.12% | 0, 0 |
+| 8, 200,000 | two stages | 2; seed 3 broke a promise | 214 / 1,406 | 24 / 532 | 1.3% | 0, 0 |
+| | one stage, 45 | 0: none ended in 48 s | | | | |
+| | one stage, 200 | 2; seed 3 was not judged | 327 / 3,896 | 251 / 4,620 | 10% | 0, 0 |
 
-With CPU to spare, one stage at 45 ms is as good as two. Without, it cannot even start: each false alarm
-costs a handshake and a summary. One stage at 200 ms is safe and three times as slow. So two stages.
+With CPU to spare, one stage at 45 ms is as good as two, and its worst cut is shorter, since it has no patience to
+unlearn. Without, it does not get through a run that takes the others under 40 s: each false alarm costs a handshake and
+a summary. One stage at 200 ms is four times as slow when roomy, and when crowded it lost eight times as much, though it
+raised no false alarm either; a `dead_ms` of 200 also makes quiet links beat every 25 ms, not 60. So two stages. Eight cores are 52
+routers each, about twice what the lab's `--fit` allows at these timers, and two stages are at their limit there.
+
+Earlier single runs on a shared machine, before the stand-in, showed what patience buys: on 6 cores it cut the healthy
+links withdrawn from 290 to 4, and those costed out from 21,740 to 1,352.
 
 ## The wrong guess: "a false alarm is harmless"
 

@@ -96,8 +96,9 @@ def run_lab(name: str, series: Series, options: argparse.Namespace) -> None:
                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if not report.exists():
         sys.exit(run.stdout)
-    print(f"{name}, seed {seed}: exit {run.returncode}", *json.loads(report.read_text())["problems"][:1],
-          flush=True)
+    found = json.loads(report.read_text())
+    offences = [f"{promise}: {texts[0].splitlines()[0]}" for promise, texts in found["offences"].items()]
+    print(f"{name}, seed {seed}: exit {run.returncode}", *found["problems"][:1], *offences, flush=True)
 
 
 def percentile(values: list[float], share: float) -> float:
