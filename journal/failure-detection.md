@@ -11,7 +11,7 @@ One stage withdraws the link and its session on a timeout. Two stages first cost
 it, and withdraw it much later. Both are the same code: `dead_ms = suspect_ms` gives one stage, so
 [experiments/one-stage-detection](../experiments/one-stage-detection/README.md) is only a command.
 
-Corvel on an otherwise idle 32-core EPYC, on commit `66eb812`, which has the patience and the stand-in described below.
+Corvel on an otherwise idle 32-core EPYC, on commit `66eb812`, with patience (below) and the stand-in thread.
 Three seeds of each, in turn, with 30 isolated cuts and 25 to 30 told failures in all. Times are in ms.
 
 | Cores, packets/s | Timers | Runs that held | Cut, median / worst | Told, median / worst | Undelivered | Withdrawn, costed out |

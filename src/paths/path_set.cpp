@@ -86,6 +86,17 @@ void PathSet::add_spares(std::span<const EdgePath> paths, PathContext& context) 
   held_.shrink_to_fit();
 }
 
+void PathSet::drop_idle_spares(StretchBook& stretches) {
+  if (!uses_pair_) return;
+  drop_if(stretches, [](const Held& path) { return path.is_spare && path.is_idle; });
+  held_.shrink_to_fit();
+  for (Held& path : held_) path.is_idle = path.slot == kNoPath;
+}
+
+bool PathSet::has_spares() const {
+  return std::any_of(held_.begin(), held_.end(), [](const Held& path) { return path.is_spare; });
+}
+
 void PathSet::split_again(PathContext& context) {
   for (Held& path : held_) split_and_encode(path, context);
   edited_ = true;
@@ -174,6 +185,7 @@ bool PathSet::seat(const Indexes& carriers, bool costs_changed, const PathSettin
     const std::size_t place = std::find(carriers.begin(), carriers.end(), index) - carriers.begin();
     const std::uint8_t slot = place < carriers.size() ? place : kNoPath;
     const bool in_pair = uses_pair_ && place < 2;
+    held_[index].is_idle &= slot == kNoPath;
     changed |= std::exchange(held_[index].slot, slot) != slot;
     changed |= std::exchange(held_[index].in_pair, in_pair) != in_pair;
   }

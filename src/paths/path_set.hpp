@@ -27,6 +27,9 @@ class PathSet {
   void replace(std::span<const EdgePath> paths, PathContext& context);
   // Takes paths that serve only to make a pair.
   void add_spares(std::span<const EdgePath> paths, PathContext& context);
+  // Drops the spares that have carried nothing since the last call, unless a pair is still wanted.
+  void drop_idle_spares(StretchBook& stretches);
+  bool has_spares() const;
   // Follows a change of some router's mode.
   void split_again(PathContext& context);
   // Drops the paths over links that the new shape lacks; the others can then be renumbered.
@@ -57,6 +60,7 @@ class PathSet {
     Cost cost = kUnusable;  // In the latest view; kUnusable unless it is carriable there.
     bool is_spare = true;
     bool in_pair = false;
+    bool is_idle = false;
     std::uint8_t slot = kNoPath;  // Its place in the group, if it carries flows.
   };
 

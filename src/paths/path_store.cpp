@@ -5,6 +5,9 @@
 namespace plantain {
 namespace {
 
+// A spare outlives at least this many changes of either view, so a link that flaps is searched round once.
+constexpr std::size_t kSpareLifetime = 256;
+
 // For each router, the cost of the cheapest walk from `source` that takes one of `edges`.
 std::vector<Cost> costs_by_way_of(const Graph& graph, NodeIndex source, EdgeSpan edges) {
   const GraphShape& shape = *graph.shape;
@@ -42,6 +45,17 @@ void PathStore::retarget(const Views& views) {
   const Views before = std::exchange(context_.views, views);
   follow_costs(before);
   follow_modes(before);
+  publish();
+  drop_idle_spares();
+}
+
+// Or each egress would fill up with pairs for failures long past. A few egresses have their turn each time.
+void PathStore::drop_idle_spares() {
+  for (std::size_t index = ++retargets_ % kSpareLifetime; index < egresses_.size(); index += kSpareLifetime) {
+    if (!egresses_[index] || !egresses_[index]->paths.has_spares()) continue;
+    edit_paths(static_cast<RouterId>(index),
+               [this](PathSet& paths) { paths.drop_idle_spares(context_.stretches); });
+  }
   publish();
 }
 

@@ -46,6 +46,7 @@ class PathStore {
   void renumber(const Views& views);
   void follow_modes(const Views& before);
   void follow_costs(const Views& before);
+  void drop_idle_spares();
   void enrol(NodeIndex node);
   void remove(RouterId id);
   template <typename Edit>
@@ -60,6 +61,7 @@ class PathStore {
   PathContext context_;
   std::vector<std::unique_ptr<Egress>> egresses_;  // By router id; null unless it is upgraded.
   std::vector<std::vector<RouterId>> users_;       // By edge: the egresses with a path over it.
+  std::size_t retargets_ = 0;
   std::vector<RouterId> stale_;
   std::set<RouterId> lacking_pair_;
   std::shared_ptr<const PathTable> table_;

@@ -133,6 +133,21 @@ TEST(PathKeeper, UsesOnlyCarriablePathsUnderChurnAndFindsEveryPairAfterIt) {
   }
 }
 
+TEST(PathKeeper, StillFindsEveryPairAfterIdleSparesHaveBeenDropped) {
+  for (unsigned seed = 0; seed < 60; ++seed) {
+    Bench bench(seed);
+    for (int step = 1; step <= 2000; ++step) {
+      SCOPED_TRACE(::testing::Message() << "seed " << seed << " step " << step);
+      if (step % 50 == 0) bench.graphs.change_link(bench.latest);
+      bench.settle();
+      ASSERT_NO_FATAL_FAILURE(bench.finish_all());
+      if (step % 50 == 49) {
+        ASSERT_NO_FATAL_FAILURE(expect_at_rest(bench.latest, *bench.keeper.table()));
+      }
+    }
+  }
+}
+
 TEST(PathKeeper, FollowsChangesAndTheirRepairsAmongManyStretches) {
   for (unsigned seed = 0; seed < 400; ++seed) {
     Bench bench(seed, 32);
