@@ -1,12 +1,12 @@
-// glibc keeps every page that its heaps have ever used, so a router's size would follow its worst moment
-// so far. And reading a long list of prefixes, or showing it, takes ten times the memory that keeping it
-// does.
+// glibc keeps every page that its heaps have ever used, so a router's size would follow its worst moment.
+// Reading a long list of prefixes, or showing it, takes ten times the memory that keeping it does.
 #pragma once
 
 #include <malloc.h>
 #include <unistd.h>
 
 #include <condition_variable>
+#include <cstdlib>
 #include <thread>
 
 #include "base/thread_priority.hpp"
@@ -22,6 +22,12 @@ inline void limit_memory_hoarding() {
   ::mallopt(M_MMAP_THRESHOLD, kOwnMappingFromBytes);
   ::mallopt(M_TRIM_THRESHOLD, kLongestFreeEndBytes);
   ::mallopt(M_TOP_PAD, 0);
+}
+
+// Each thread slowly fills a cache of up to 230 KiB of freed blocks. glibc takes a limit for that only from
+// the environment, so whatever starts a router sets it: the packaged service, and the lab with this.
+inline void limit_thread_caches_of_children() {
+  ::setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_max=128", 0);
 }
 
 // It locks each thread's heap in turn, so call it only after work that was large and is rare.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "daemon/memory.hpp"
 #include "input/input_error.hpp"
 
 namespace plantain {
@@ -33,6 +34,7 @@ Fleet::Fleet(const Scenario& scenario, const Placement& placement, FleetOptions 
       options_(std::move(options)),
       daemon_(find_daemon()),
       state_(scenario) {
+  limit_thread_caches_of_children();
   options_.folder = fs::absolute(options_.folder);
   fs::create_directories(options_.folder);
   for (const RouterIndex router : placement.local_routers()) {
