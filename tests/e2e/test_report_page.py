@@ -84,6 +84,19 @@ def test_clicking_two_routers_picks_their_pair(page):
     assert texts(page("#paths .chip")) == ["l1", HOSTILE, "z"]
 
 
+def test_a_router_without_coordinates_is_drawn_between_its_neighbours(plantain, browser, tmp_path):
+    places = [("a", 0, 0), ("b", 1000, 0), ("c", 1000, 600)]
+    (tmp_path / "net.json").write_text(json.dumps({
+        "routers": [{"name": name, "x_km": x, "y_km": y} for name, x, y in places] + [{"name": "d"}],
+        "links": [{"a": a, "b": b} for a, b in ("ab", "bc", "cd", "da")]}))
+    (tmp_path / "net.toml").write_text('topology = "net.json"\nduration_s = 3\ntraffic.sweep_pps = 100')
+    plantain("sim", tmp_path / "net.toml", "--html", tmp_path / "page.html")
+    browser.get((tmp_path / "page.html").as_uri())
+    a, b, c, d = (dot.rect for dot in browser.find_elements(By.CSS_SELECTOR, "#map [data-router]"))
+    assert (a["y"], b["x"]) == pytest.approx((b["y"], c["x"]), abs=1)
+    assert (d["x"], d["y"]) == pytest.approx(((a["x"] + c["x"]) / 2, (a["y"] + c["y"]) / 2), abs=1)
+
+
 def test_names_stay_text_and_nothing_is_fetched(page, browser):
     assert texts(page("h1")) == [f"Plantain: {HOSTILE}"]
     assert page("img") == []

@@ -8,7 +8,7 @@ function hopsFrom(neighbours, root) {
   return hops;
 }
 
-// For a topology with no coordinates: distances on the page are drawn towards hop counts.
+// For a topology with few coordinates or none: distances on the page are drawn towards hop counts.
 function placeByHops({ routers, links }) {
   const neighbours = routers.map(() => []);
   for (const [a, b] of links) neighbours[a].push(b), neighbours[b].push(a);
@@ -27,6 +27,19 @@ function placeByHops({ routers, links }) {
   return places;
 }
 
+// Most maps leave a few routers without coordinates. Each settles between its neighbours.
+function placeByCoordinates({ routers, links }) {
+  const somewhere = routers.find((router) => router.at).at;
+  const places = routers.map((router) => router.at ?? somewhere);
+  const unplaced = new Map(routers.flatMap((router, i) => (router.at ? [] : [[i, []]])));
+  for (const [a, b] of links) unplaced.get(a)?.push(b), unplaced.get(b)?.push(a);
+  const mean = (ends, axis) => ends.reduce((sum, end) => sum + places[end][axis], 0) / ends.length;
+  for (let round = 0; round < 100; round++) {
+    for (const [router, ends] of unplaced) if (ends.length > 0) places[router] = [mean(ends, 0), mean(ends, 1)];
+  }
+  return places;
+}
+
 function scaledInto(places, width, height) {
   const spans = [0, 1].map((axis) => {
     const values = places.map((place) => place[axis]).sort((a, b) => a - b);
@@ -38,8 +51,8 @@ function scaledInto(places, width, height) {
 
 // Routers that share a site stand in a ring round it.
 function placeRouters(network, width, height) {
-  const located = network.routers.every((router) => router.at);
-  const places = scaledInto(located ? network.routers.map((router) => router.at) : placeByHops(network), width, height);
+  const located = network.routers.filter((router) => router.at).length > network.routers.length / 2;
+  const places = scaledInto(located ? placeByCoordinates(network) : placeByHops(network), width, height);
   const sites = new Map();
   for (const place of places) sites.set(`${place}`, [...(sites.get(`${place}`) ?? []), place]);
   const room = Math.min(12, Math.sqrt((width * height) / places.length) / 5);
