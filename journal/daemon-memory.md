@@ -27,3 +27,40 @@ Anonymous memory of the router that owns the prefixes, in MiB:
 The fix pins both limits at 2 MiB and calls `malloc_trim` after a large reload or reply. Trimming locks each heap in turn,
 the control thread's too, so small requests do not do it. Routers that only learn the prefixes went from 8 to 11 MiB at
 100,000, and from 59 and 109 to 44 at 999,000.
+
+## Growth in the soak
+
+The first soak grew from 744 to 898 MiB over 420 routers, and a slow leak had not been ruled out. We profiled 420 real routers
+on a shared machine at 10 to 25 changes a second, three ways at once: `heaptrack` on a dozen of them, `mallinfo2` in all, and a
+walk of each heap's chunks against `/proc/PID/pagemap`, which tells the resident part of every block, used or free.
+
+There was no leak. In a legacy router no call site's live bytes moved by more than 3 KiB. There were six ratchets, each
+bounded, and each slow because it takes a rare event to move it:
+
+| Ratchet | Size in an upgraded router, KiB | Fix |
+| --- | --- | --- |
+| Burst and receive buffers are resident as far as the worst stall so far has filled them | 340 after 2 minutes, of 1,500 or more reserved | Their thread gives the pages back every 10 s |
+| Free blocks stay resident; our own 2 MiB trim limit (above) kept whole heap ends | 245 | A thread calls `malloc_trim` every 10 s; the limit is 128 KiB |
+| Lists of paths kept the capacity of their fullest moment | 80 in 30 minutes, 120 in 2 hours | They shrink |
+| Spare pairs for failures too short for a review to see were kept for ever, up to 12 paths an egress | 60 in 4,000 changes | Dropped after 256 to 512 idle changes |
+| glibc's per-thread caches hold 7 blocks of each of 64 sizes | 150 at once, and 50 more over 3,000 changes | `tcache_max=128` |
+| The reload thread kept a stack and a heap from a router's first cost change on | about 20 | It ends; glibc still caches its stack |
+
+The first three fixes took the mean upgraded router after 200 s from 2,228 to 2,020 KiB and the mean legacy one from 1,635 to 1,334.
+We thought that was all, since `paths_churn` was then flat (0.42, 0.43 and 0.44 MiB after 1 minute, 30 minutes and 2 hours, against
+0.46, 0.54 and 0.58). The new rule in `soak.py` said otherwise: +3.3% on a run of 4,700 changes in bursts. `paths_churn` never has
+quiet spells between short failures, so it cannot show the spares, and its routers share one thread's cache. Dropping spares alone
+gave +3.7%, no better within the noise. The caches hid from `heaptrack`, to which they are free, and from `mallinfo2`, to which they are in use;
+the gap between the two gave them away. Setting the limit on half the routers of one run settled it: from 17 s to 157 s their live heap
+rose by 12 KiB, and the others' by 69.
+
+Options that lost:
+
+- **Touching every buffer at the start** is flat at once, but costs over 2 MiB a router.
+- **One heap for all threads** would share the holes, but the control thread would wait for a lock that the planner, at nice 10, holds.
+  For the same reason the control thread does not trim.
+- **Starting `plantaind` again from within** would set the cache limit for everyone, but slows every restart and confuses debuggers.
+  So the service and the lab set it, and a router started by hand without it is about 200 KiB larger.
+
+The cost: `paths_churn` took 466 ms before and 460 after the lists shrank, and between 0 and 12% more once spares expire (five
+workloads, one run each, on a busy machine). A thread faults a few dozen pages back in every 10 s.
