@@ -10,7 +10,8 @@ import pytest
 sys.path.append(str(Path(__file__).resolve().parents[1] / "wire"))
 import doctoring  # noqa: E402
 from decode import on_steady_clock  # noqa: E402
-from witness import LAYOUT, WITNESS_PORT  # noqa: E402
+from merge import gaps_told, troubles  # noqa: E402
+from witness import LAYOUT, WITNESS_PORT, Witness  # noqa: E402
 
 pytestmark = [pytest.mark.root, pytest.mark.big]  # five networks, recorded once for all these tests
 
@@ -84,13 +85,21 @@ def test_skewed_clocks_and_outside_faults_are_found_from_the_witnesses(runs):
 def test_a_clock_that_is_set_back_moves_no_packet():
     def witness(serial, time, zero):
         place = b"host", WITNESS_PORT
-        return zero + time, 64, place, place, LAYOUT.pack(0, 7, serial, 0, False, time, zero)
+        return zero + time, 64, place, place, LAYOUT.pack(0, 7, serial, 0, False, 0, 0, time, zero)
 
     def packet(wall):
         return wall, 64, (b"host", 1), (b"host", 2), b""
 
     capture = [witness(1, 1.00, 5000), packet(5001.002), packet(1401.007), witness(2, 1.01, 1400)]
     assert [time for time, *_ in on_steady_clock(capture, 7)] == pytest.approx([1, 1.002, 1.007, 1.01])
+
+
+def test_a_host_whose_record_is_lost_has_told_the_others_what_it_missed():
+    told = [Witness(0, 7, tick, 0, False, silent=2 * (125 < tick < 500), losing=2 * (tick in (810, 860)),
+                    time=tick / 100, zero=0) for tick in range(1000)]
+    found = {event["do"]: event["at"] for event in troubles((1, 0), gaps_told(1, told))}
+    assert found == pytest.approx({"severed": 1, "joined": 5, "shaky": 8, "steady": 8.5}, abs=0.06)
+    assert gaps_told(2, told) == []
 
 
 @pytest.fixture(scope="module")

@@ -26,12 +26,13 @@ def design(ordeal, hosts, secret):
         configs[router] = {
             "id": router, "name": name, "listen": f"{host}:{port}", "key_file": f"{name}.keys",
             "mode": "multipath" if name in ordeal.upgraded else "legacy", "workers": 1 + (router % 5 == 0),
-            "prefixes": [f"10.0.{router}.0/24", f"fd00:0:{router:x}::/48"], "port": [],
+            "prefixes": [f"10.{router >> 8}.{router & 255}.0/24", f"fd00:0:{router:x}::/48"], "port": [],
             "access": {"listen": f"127.0.0.1:{port + 3}", "peer": "%s:%d" % SINK}}
     for link, ends in zip(ordeal.links, ordeal.wiring):
         for (near, far), cost in ((ends, "cost"), (ends[::-1], "cost_ba")):
             configs[near[0]]["port"].append({"number": near[1], "neighbor": configs[far[0]]["listen"],
-                                             "neighbor_port": far[1], "cost": link[cost]})
+                                             "neighbor_port": far[1], "cost": link[cost],
+                                             "mtu_bytes": 1500 if sum(near) % 7 else 1280})
     secrets = {key: hashlib.sha256(secret + bytes([key])).digest() for key in (1, 2)}
     return Network(configs.values(), secrets, hosts)
 
@@ -54,7 +55,8 @@ class Operator:
             "mode": "multipath" if router in state.upgraded else "legacy",
             "prefixes": configs[router]["prefixes"] + more,
             "port": [{"number": end[1], "neighbor": configs[state.far_end[end][0]]["listen"],
-                      "neighbor_port": state.far_end[end][1], "cost": state.costs[end]}
+                      "neighbor_port": state.far_end[end][1], "cost": state.costs[end],
+                      "mtu_bytes": self.network.mtus[end]}
                      for end in self.network.ends[router]],
         } | self.clock_offsets.get(router, {}))
 

@@ -20,8 +20,9 @@ def ip_packet(draw, source, destination, flow):
     if flow % 2:
         return struct.pack("!IHBB" + "HHH8xH" * 2, 6 << 28, len(udp), 17, 64,
                            0xFD00, 0, source, 1, 0xFD00, 0, destination, 1) + udp
-    words = [0x4500, 20 + len(udp), 0, 0x4000, 64 << 8 | 17, 0, 10 << 8, source << 8 | 1, 10 << 8,
-             destination << 8 | 1]
+    words = [0x4500, 20 + len(udp), 0, 0x4000, 64 << 8 | 17, 0]
+    for router in (source, destination):
+        words += divmod(10 << 24 | router << 8 | 1, 1 << 16)
     words[5] = -sum(words) % 0xFFFF
     return struct.pack("!10H", *words) + udp
 

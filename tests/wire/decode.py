@@ -16,7 +16,7 @@ from witness import LAYOUT, WITNESS_PORT, Witness
 HELLO, CONTROL, BEAT, DATA = 1, 2, 3, 16
 IP_PACKET, PROBE, ANSWER = 0, 1, 2
 ENVELOPE, TAG, STATUS, RECORD_HEADER = 16, 16, 27, 12
-LARGEST_DATAGRAM = 1500 - 28
+IP_AND_UDP_HEADERS = 28
 MEDDLED_TTL = 7  # tells the copies that bad_input.py sends from the routers' own datagrams
 
 # `packet` identifies an IP packet by all its bytes but the TTL and the header checksum.
@@ -134,13 +134,15 @@ class Decoder:
     def datagram(self, time, far, datagram, own):
         version, kind, key_id, _, session_field, counter = struct.unpack_from("<BBBBIQ", datagram)
         self.counts["datagrams"] += own
-        if version != 1 or len(datagram) > LARGEST_DATAGRAM:
-            self._flaw("wrong version, or larger than the MTU", True)
+        if version != 1:
+            self._flaw("wrong version", True)
         if kind == HELLO:
             return self._hello(far, self.network.secrets[key_id], datagram)
         direction = self._authenticate(self._directions[far, session_field], key_id, datagram)
         if not direction:
             return self._flaw("tag fits no session", own)  # another host's may be older than this capture
+        if len(datagram) + IP_AND_UDP_HEADERS > min(self.network.mtus[direction.end], self.network.mtus[far]):
+            self._flaw("larger than the MTU", True)
         if own and not direction.tags:
             self.observations.append(Opened(time, direction.end, far))
         if counter in direction.tags[kind]:

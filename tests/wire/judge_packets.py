@@ -173,7 +173,9 @@ class PacketJudge(Judge):
         """At any time, a flow's packets on one path stay in order, unless the underlay reordered them."""
         last_on_path = {}
         for journey in self.genuine:
-            if journey.deliveries and len(journey.hops) == len(journey.path):
+            if journey.deliveries and len(journey.hops) == len(journey.path) and all(
+                    self.timeline.sees(hop.receiver, hop.time, hop.time + TOO_LATE_S)
+                    for hop in journey.hops):
                 if any(hop.overtaken for hop in journey.hops):
                     self.counts["reordered by the underlay"] += 1
                     continue

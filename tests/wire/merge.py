@@ -1,12 +1,12 @@
 """Puts the hosts' records on one clock, and works out from the witnesses what happened to the hosts."""
 from collections import Counter, defaultdict
+from itertools import groupby
 from operator import attrgetter
 
 from decode import Advert, Heard, Hop
 from truth import State, Timeline
-from witness import BOOTING, PERIOD_S
+from witness import BOOTING, MOST_OVERTAKEN, PERIOD_S, SILENCE_S
 
-SILENCE_S = 0.25  # a longer gap in the witnesses is a stalled host, or a severed way
 CALM_S = 1  # losses closer together than this are one spell
 DRIFT = 50e-6  # allowed between two hosts' clocks
 
@@ -62,14 +62,29 @@ def stalls(place, life):
             yield happening("host_woke", place, after.time, after.time)
 
 
-def troubles(way, sent, arrived):
+def gaps_in_capture(sent, arrived):
     """`sent` are the witnesses that the receiver's capture should hold, and `arrived` the serials in it."""
-    gaps, spells = [], []
-    for number, witness in enumerate(sent):
-        if witness.serial not in arrived:
-            if number == 0 or sent[number - 1].serial in arrived:
-                gaps.append([sent[max(0, number - 1)].time, None])
-            gaps[-1][1] = sent[min(number + 1, len(sent) - 1)].time
+    for lost, run in groupby(enumerate(sent), lambda each: each[1].serial not in arrived):
+        if lost:
+            numbers = [number for number, _ in run]
+            yield sent[max(0, numbers[0] - 1)].time, sent[min(numbers[-1] + 1, len(sent) - 1)].time
+
+
+def gaps_told(source, witnesses):
+    """The same, less exactly, from what the receiver told the others."""
+    gaps = []
+    for silent, run in groupby(witnesses, lambda witness: witness.silent >> source & 1):
+        run = list(run)
+        if silent:
+            gaps.append((run[0].time - SILENCE_S - 2 * PERIOD_S, run[-1].time + PERIOD_S))
+        else:
+            lost_at = (each.time - MOST_OVERTAKEN * PERIOD_S for each in run if each.losing >> source & 1)
+            gaps += ((time - 5 * PERIOD_S, time) for time in lost_at)
+    return sorted(gaps)
+
+
+def troubles(way, gaps):
+    spells = []
     for start, end in gaps:
         if end - start > SILENCE_S:
             yield happening("severed", way, start, start + 2 * PERIOD_S)
@@ -110,6 +125,12 @@ class Merged:
             heard, offset = record.observations[Heard], self.offsets[record.life]
             recorded[record.place].append(span := (heard[0][0] + offset, heard[-1][0] + offset))
             events += self._troubles_reaching(record, span, lives)
+        for life in lives.values():
+            place = life[0].place
+            unrecorded = [witness for witness in life if witness.played != BOOTING and not any(
+                first <= witness.time <= last for first, last in recorded[place])]
+            for source in set(range(len(self.network.hosts))) - {place}:
+                events += troubles((source, place), gaps_told(source, unrecorded))
         if len(self.network.hosts) > 1:  # alone on a machine, a stall is no excuse
             events += (event for life in lives.values() for event in stalls(life[0].place, life))
         events = [event | {"at": event["at"] - self.doubt, "until": event["until"] + self.doubt}
@@ -124,7 +145,7 @@ class Merged:
         for life, witnesses in lives.items():
             if witnesses[0].place != record.place:
                 due = [witness for witness in witnesses if span[0] < witness.time < span[1] - SILENCE_S]
-                yield from troubles((witnesses[0].place, record.place), due, arrived[life])
+                yield from troubles((witnesses[0].place, record.place), gaps_in_capture(due, arrived[life]))
 
     def _merge_observations(self):
         """The sender's sighting counts. The receiver's stands in where that is lost, and shows reordering."""

@@ -35,7 +35,7 @@ def add_ordeal_options(parser, default):
     parser.add_argument("--ordeal", choices=("mixed", "stale", "waves"), default=default)
     parser.add_argument("--waves", type=int, default=2, help="of 20 s each")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--routers", type=int, choices=range(12, 251), default=30, metavar="12..250")
+    parser.add_argument("--routers", type=int, choices=range(12, 1001), default=30, metavar="12..1000")
     parser.add_argument("--upgraded", type=float, default=0.5)
     parser.add_argument("--pps", type=int, default=5000, help="in the whole network")
 

@@ -4,21 +4,27 @@
 Needs root. Other options go to `hosts.py play`. See docs/wire-check.md.
 """
 import argparse
+import fcntl
 import os
+import queue
 import secrets
 import shutil
 import signal
+import struct
 import subprocess
 import sys
+import threading
 import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from outside import enter_own_namespace
+from witness import take_priority
 
 HOSTS_PY = [sys.executable, Path(__file__).with_name("hosts.py")]
 ADDRESSES = [f"192.0.2.{number}" for number in range(1, 6)]
-START_S, SKEW_S = 6, 0.1
+START_S, SKEW_S, DETOUR_S = 6, 0.1, 0.01
+TUNSETIFF, TAP_WITHOUT_HEADER = 0x400454CA, 0x1002
 
 
 def shell(script, *prefix):
@@ -65,19 +71,49 @@ flush table bridge outside
 table bridge outside {{ chain between {{ type filter hook forward priority 0;\n{drops} }}; }}""")
 
 
+def reorder(percent):
+    """That share of frames takes a slow detour through this process, and half of those come back twice."""
+    tap, held = os.open("/dev/net/tun", os.O_RDWR), queue.SimpleQueue()
+    fcntl.ioctl(tap, TUNSETIFF, struct.pack("16sH", b"detour", TAP_WITHOUT_HEADER))
+    shell("ip link set detour up master switch txqueuelen 20000")
+    shell("bridge link set dev detour learning off flood off")
+    ports = ", ".join(f"host{place}" for place in range(len(ADDRESSES)))
+    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table netdev outside {{
+chain detour {{ type filter hook ingress devices = {{ {ports} }} priority 0;
+ip protocol udp numgen random mod 100 < {percent} fwd to detour; }}; }}""")
+
+    def hold():
+        take_priority()
+        while True:
+            held.put((os.read(tap, 2048), time.monotonic() + DETOUR_S))
+
+    def release():
+        take_priority()
+        for number, (frame, due) in enumerate(iter(held.get, None)):
+            time.sleep(max(0, due - time.monotonic()))
+            for _ in range(1 + number % 2):
+                os.write(tap, frame)
+
+    for job in (hold, release):
+        threading.Thread(target=job, daemon=True).start()
+
+
 def faults(hosts):
     """Each begins in a wave's churn, and stands for 7 s of the quiet that follows."""
     one_way = f"ip saddr {{ {ADDRESSES[0]}, {ADDRESSES[1]} }} ip daddr {ADDRESSES[2]}-{ADDRESSES[-1]}"
     return [[(hosts[4].lose_power, hosts[4].replace), (lambda: switch_drops(one_way), switch_drops)],
             [(hosts[1].lose_power, hosts[1].boot),
              (lambda: hosts[2].signal(signal.SIGSTOP), lambda: hosts[2].signal(signal.SIGCONT))],
-            [(lambda: switch_drops(f"ip saddr {ADDRESSES[3]} numgen random mod 100 < 20"), switch_drops)]]
+            [(lambda: switch_drops(f"ip saddr {ADDRESSES[3]} numgen random mod 100 < 20"), switch_drops)],
+            [(lambda: switch_drops(f"ip daddr {ADDRESSES[0]}"), switch_drops)],
+            [(hosts[0].lose_power, hosts[0].replace)]]  # so the faults above are judged without its record
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="made new")
-    parser.add_argument("--waves", type=int, default=3, help="of 20 s each; the first three have faults")
+    parser.add_argument("--waves", type=int, default=5, help="of 20 s each; the first five have faults")
+    parser.add_argument("--reorder", type=int, default=0, metavar="PERCENT", help="held 10 ms, throughout")
     options, rest = parser.parse_known_args()
     enter_own_namespace()
     shell("ip link add switch up type bridge")
@@ -89,6 +125,8 @@ def main():
         for place in range(len(ADDRESSES)):
             hosts.append(Host(place, options.folder, zero, rest))
             cleanup.callback(hosts[-1].signal, signal.SIGKILL)
+        if options.reorder:
+            reorder(options.reorder)
         for wave, pairs in enumerate(faults(hosts)[:options.waves]):
             for at, actions in zip((12, 22), zip(*pairs)):
                 time.sleep(max(0, zero + 20 * wave + at - time.time()))

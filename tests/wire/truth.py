@@ -30,6 +30,7 @@ class Network:
                  for port in config["port"]]
         self.far_end = {end: (at[endpoint(port["neighbor"])], port["neighbor_port"]) for end, port in ports}
         self.costs = {end: port.get("cost", 1) for end, port in ports}
+        self.mtus = {end: port.get("mtu_bytes", 1500) for end, port in ports}
         self.ends = {router: sorted(end for end in self.far_end if end[0] == router)
                      for router in self.configs}
         self.prefixes = [(ipaddress.ip_network(prefix), router) for router, config in self.configs.items()
