@@ -125,6 +125,7 @@ class Stale(Ordeal):
     def _draw_events(self):
         self.watchers = self.upgraded[:3]
         self._others = [name for name in self.names if name not in self.watchers]
+        self._crossed = self._most_crossed()
         events, rewired = self._planned(), {}
         for start in (7, 10.6, 14.2, 17.8, 21.4):
             first_wiring = {end: far for link in self.wiring for end, far in (link, link[::-1])}
@@ -132,6 +133,18 @@ class Stale(Ordeal):
             events += [*self._muting(self.watchers, start, start + 3), *self._unheard_changes(start + 0.3),
                        {"at": start + 0.2, "do": "rewire", "wiring": undone | rewired}]
         return events + self._lasting()
+
+    def _most_crossed(self):
+        """Upgraded routers near the watchers, but not beside one: a muted router cannot bring a link up."""
+        def site(name):
+            return self.names.index(name) // 2
+
+        def sites_away(name):
+            sites = site(self.names[-1]) + 1
+            apart = [(site(name) - site(watcher)) % sites for watcher in self.watchers]
+            return min(min(each, sites - each) for each in apart)
+
+        return sorted(self.upgraded[3:], key=lambda name: (sites_away(name) < 2, sites_away(name)))[:6]
 
     def _planned(self):
         link, (drained, misconfigured, self._grown) = self._link_names[0], self.random.sample(self._others, 3)
@@ -144,9 +157,8 @@ class Stale(Ordeal):
     def _swap_ports(self, first_wiring):
         """At some upgraded routers, two cables change places: to twins, or to opposite sides."""
         wiring = dict(first_wiring)
-        upgraded = [name for name in self._others if name in self.upgraded]
-        for name in self.random.sample(upgraded, min(len(upgraded), len(self.names) // 6)):
-            ports = self.random.choice(((1, 2), (3, 4), (1, 3), (2, 4)))
+        for name in self.random.sample(self._crossed, min(4, len(self._crossed))):
+            ports = self.random.choice(((1, 2), (3, 4), (1, 2), (3, 4), (1, 3), (2, 4), (1, 4), (2, 3)))
             one, other = ((self.id(name), port) for port in ports)
             if one in wiring and other in wiring:
                 far_one, far_other = wiring[one], wiring[other]

@@ -44,7 +44,8 @@ def filter_links(state):
         router, port = state.far_end[end]
         return f"{arriving(router, 3)} @th,88,8 {port}"  # the envelope's fourth byte names the link
 
-    rules = [*map(sent_from, state.cut | state.partitioned), *(arriving(muted, 1) for muted in state.muted),
+    rules = [*map(sent_from, state.cut | state.partitioned),
+             *(f"{arriving(muted, 2)} @th,72,8 2" for muted in state.muted),  # kind 2 is control
              *(f"{sent_from(end)} numgen random mod 100 < {LOSS_PERCENT}" for end in state.lossy),
              *(f"{sent_from(end)} udp length > 1200" for end in state.narrow)]
     drops = "".join(f"{rule} drop\n" for rule in rules)

@@ -19,7 +19,7 @@ MOST_HOSTS, MOST_OVERTAKEN = 64, 10
 
 # A `life` is one run of the command on a host. It has `played` so many events, and is `busy` with the next.
 # It hears nothing from the hosts whose bits are set in `silent`, and has missed a witness of those in
-# `losing`: that stands in for its capture, if that is lost. `zero` is what its wall clock now makes of time 0.
+# `losing`: these stand in for a lost capture. `zero` is what its wall clock now makes of time 0.
 Witness = namedtuple("Witness", "place life serial played busy silent losing time zero")
 LAYOUT = struct.Struct("<HQIi?QQdd")
 
