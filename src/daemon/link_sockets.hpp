@@ -6,7 +6,6 @@
 #include <map>
 #include <optional>
 
-#include "base/pages.hpp"
 #include "config/router_config.hpp"
 #include "emulation/conditions_file.hpp"
 #include "emulation/delay_line.hpp"
@@ -32,9 +31,7 @@ class LinkSockets {
     }
   }
 
-  void release_scratch_if_due(Instant now) {
-    if (scratch_.is_due(now)) batch_.release_scratch();
-  }
+  void release_scratch() { batch_.release_scratch(); }
 
   // Nothing leaves before flush().
   void send(PortNumber port, Channel channel, ByteView datagram);
@@ -81,7 +78,6 @@ class LinkSockets {
 
   std::array<Line, 2> lines_;  // By channel.
   ReceiveBatch batch_;
-  ScratchSchedule scratch_;
   std::map<PortNumber, Endpoint> neighbors_;
   std::array<std::optional<std::uint32_t>, kPortSlots> beat_sessions_;  // What each port's last beat named.
   DelayLine<Endpoint> hints_;

@@ -6,13 +6,13 @@
 #include <CLI/Formatter.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/thread_priority.hpp"
 #include "config/network_check.hpp"
 #include "config/words.hpp"
 #include "daemon/control_socket.hpp"
 #include "daemon/logging.hpp"
 #include "daemon/memory.hpp"
 #include "daemon/metrics_server.hpp"
-#include "daemon/reloader.hpp"
 #include "daemon/requests.hpp"
 #include "daemon/router.hpp"
 #include "daemon/service_manager.hpp"
@@ -32,6 +32,11 @@ void reload_on_hangup(Requests& requests) {
   }
 }
 
+void tidy_memory() {
+  return_free_memory();
+  return_unused_stack();
+}
+
 void serve(const std::filesystem::path& config_file, Signals& signals) {
   RouterConfig config = load_config(config_file);
   if (const auto warning = exposed_keys(config_file, config)) spdlog::warn("{}", *warning);
@@ -45,12 +50,12 @@ void serve(const std::filesystem::path& config_file, Signals& signals) {
   const ControlSocket control_socket(socket_path,
                                      [&](const auto& request) { return requests.answer(request); });
   const auto metrics = metrics_address ? serve_metrics(*metrics_address, requests) : nullptr;
-  Reloader reloader([&] { reload_on_hangup(requests); });
+  BackgroundThread housekeeper([] { set_up_thread("housekeeper"); });
   spdlog::info("plantaind {} started: {}", PLANTAIN_VERSION, summary);
   return_free_memory();
-  const HeapSweeper sweeper;
   report_ready();
-  router.run([&] { reloader.request(); });
+  router.run([&] { housekeeper.post([&] { reload_on_hangup(requests); }); },
+             [&] { housekeeper.post(tidy_memory); });
   spdlog::info("stopped");
 }
 

@@ -3,14 +3,11 @@
 #pragma once
 
 #include <malloc.h>
-#include <unistd.h>
+#include <pthread.h>
 
-#include <condition_variable>
 #include <cstdlib>
-#include <thread>
 
-#include "base/thread_priority.hpp"
-#include "base/time.hpp"
+#include "base/pages.hpp"
 
 namespace plantain {
 
@@ -30,25 +27,21 @@ inline void limit_thread_caches_of_children() {
   ::setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_max=128", 0);
 }
 
-// It locks each thread's heap in turn, so call it only after work that was large and is rare.
+// It locks each thread's heap in turn, and so may wait for a thread of low priority. Not for the control
+// thread.
 inline void return_free_memory() { ::malloc_trim(0); }
 
-// Returns free memory now and then. It has a thread of its own, since it may have to wait for the heap of
-// a thread of low priority.
-class HeapSweeper {
- private:
-  static void sweep(const std::stop_token& stop) {
-    set_up_thread("sweeper");
-    // Routers that share a machine start together, and should not sweep together.
-    const Duration interval = 10s + ::getpid() % 1000 * 1ms;
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any stopping;
-    while (!stopping.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); }))
-      return_free_memory();
-  }
-
-  std::jthread thread_{sweep};
-};
+// The calling thread's stack stays resident as deep as its deepest call so far. Not for the main thread.
+[[gnu::noinline]] inline void return_unused_stack() {
+  constexpr std::ptrdiff_t kRoomForCalls = 2048;
+  pthread_attr_t attributes;
+  if (::pthread_getattr_np(::pthread_self(), &attributes) != 0) return;
+  void* lowest = nullptr;
+  std::size_t size = 0;
+  ::pthread_attr_getstack(&attributes, &lowest, &size);
+  ::pthread_attr_destroy(&attributes);
+  release_pages({static_cast<std::uint8_t*>(lowest),
+                 static_cast<std::uint8_t*>(__builtin_frame_address(0)) - kRoomForCalls});
+}
 
 }  // namespace plantain

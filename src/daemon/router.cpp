@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "base/pages.hpp"
 #include "base/thread_priority.hpp"
 
 namespace plantain {
@@ -107,11 +108,16 @@ Router::Router(const RouterConfig& config, Signals& signals)
   sockets_.flush();
 }
 
-void Router::run(const std::function<void()>& on_hangup) {
+void Router::run(const std::function<void()>& on_hangup, const std::function<void()>& on_time_to_tidy) {
   set_up_thread("plantaind", {.slice = 100us});
   ::prctl(PR_SET_TIMERSLACK, Duration(10us).count());
   try {
-    while (now_ < stop_at_) take_turn(on_hangup);
+    for (ScratchSchedule scratch; now_ < stop_at_;) {
+      take_turn(on_hangup);
+      if (!scratch.is_due(now_)) continue;
+      sockets_.release_scratch();
+      on_time_to_tidy();
+    }
   } catch (...) {
     inbox_->close();  // Or the clients' threads would wait for ever.
     throw;
@@ -134,7 +140,6 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   if (ready & kInbox) inbox_->run_waiting();
   plane_.advance(now_);
   sockets_.flush();
-  sockets_.release_scratch_if_due(now_);
   if (convergence_.is_unsettled()) convergence_.end_turn(plane_.is_idle(), now_);
 }
 

@@ -27,8 +27,8 @@ class Router final : private ControlShell {
  public:
   Router(const RouterConfig& config, Signals& signals);
 
-  // Returns once a signal has stopped the router. `on_hangup` must not block.
-  void run(const std::function<void()>& on_hangup);
+  // Returns once a signal has stopped the router. Neither callback may block.
+  void run(const std::function<void()>& on_hangup, const std::function<void()>& on_time_to_tidy);
 
   Inbox& inbox() { return *inbox_; }
 
