@@ -51,6 +51,18 @@ datagrams.
   Flooding now keeps to 548 bytes after a timeout. (Keying that on the lossy verdict failed: only the
   receiving end has it.)
 
+## Reordering that never stops
+
+A check on real machines, whose underlay held a tenth of all packets for 10 ms and lost none, saw links declared lossy over and over, and
+two destinations fall under 99.9%. We had taken the least number of open gaps over four beats for the number lost. On such a link some gaps
+are always open, so that number wanders, and each rise was a loss. The probes that it set off made it worse. Our own scenarios missed it, because
+the checker excuses links that the lab impairs.
+
+Now a gap is lost only if it was open three beats ago and still is. For beats that is exact, from the replay window. Forwarding has no clock
+and reports only how many gaps have closed, so there we take all of them for old ones. That never invents a loss, and hides at most as many
+as are reordered in three beats, once. The same bound would not do for beats: starting the probes would hide the very losses that they are to find.
+A datagram over 45 ms late still counts as lost.
+
 ## What it costs
 
 - A link that loses 0.1% is now costed out too, after a median of 2.5 s when busy and 14 s when idle

@@ -8,14 +8,16 @@ void ArrivalGauge::restart(std::uint64_t epoch) {
   epoch_ = 0;
   accepted_ = 0;
   missing_ = 0;
+  late_ = 0;
   epoch_ = epoch;
 }
 
 DataArrivals ArrivalGauge::read() const {
   const std::uint64_t epoch = epoch_;
+  const std::uint64_t late = late_;
   const std::uint64_t missing = missing_;
   const std::uint64_t accepted = accepted_;
-  return epoch == epoch_ ? DataArrivals{epoch, accepted + missing, accepted} : DataArrivals{};
+  return epoch == epoch_ ? DataArrivals{epoch, accepted + missing, accepted, late} : DataArrivals{};
 }
 
 void LinkGate::use_session(const LinkSession& session) {

@@ -18,6 +18,7 @@ class ArrivalGauge {
   void count(std::int64_t newly_missing) {
     accepted_.store(accepted_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
     missing_.store(missing_.load(std::memory_order_relaxed) + newly_missing, std::memory_order_release);
+    if (newly_missing < 0) late_.store(late_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
   }
   DataArrivals read() const;
 
@@ -25,6 +26,7 @@ class ArrivalGauge {
   std::atomic<std::uint64_t> epoch_ = 0;
   std::atomic<std::uint64_t> accepted_ = 0;
   std::atomic<std::uint64_t> missing_ = 0;
+  std::atomic<std::uint64_t> late_ = 0;
 };
 
 class LinkGate {

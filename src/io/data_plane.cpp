@@ -37,6 +37,7 @@ DataArrivals DataPlane::arrivals(PortNumber port) const {
     if (part.epoch != total.epoch) continue;
     total.expected += part.expected;
     total.accepted += part.accepted;
+    total.late += part.late;
   }
   return total;
 }

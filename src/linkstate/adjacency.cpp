@@ -233,8 +233,7 @@ bool Adjacency::is_quiet(Instant now) const {
 }
 
 void Adjacency::measure_loss(const DataArrivals& data, Instant now) {
-  const ReplayWindow& beats = session_->channel.received(Channel::kBeat);
-  const std::uint64_t lost = loss_.sample(beats.highest() + data.expected, beats.accepted() + data.accepted);
+  const std::uint64_t lost = loss_.sample(session_->channel.received(Channel::kBeat), data);
   if (lost == 0) return;
   const std::uint64_t drops = context_.shell.local_drops();
   if (std::exchange(context_.local_drops, drops) != drops) context_.overloaded_until = now + kOverloadMemory;

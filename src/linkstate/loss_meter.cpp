@@ -18,25 +18,10 @@ constexpr Duration kLongestWaitForProbes = 700ms;
 
 }  // namespace
 
-void LossMeter::begin_session() {
-  recent_gaps_ = {};
-  counted_gaps_ = 0;
-  accepted_ = 0;
-}
-
-std::uint64_t LossMeter::sample(std::uint64_t expected, std::uint64_t accepted) {
-  std::shift_left(recent_gaps_.begin(), recent_gaps_.end(), 1);
-  recent_gaps_.back() = static_cast<std::int64_t>(expected - accepted);
-  const std::int64_t gaps = *std::min_element(recent_gaps_.begin(), recent_gaps_.end());
-  const std::uint64_t lost = std::max<std::int64_t>(gaps - counted_gaps_, 0);
-  // It may fall: gaps that were counted and then closed must not hide as many real losses.
-  counted_gaps_ = gaps;
-
-  const std::uint64_t arrived = accepted - std::min(accepted, accepted_);
-  accepted_ += arrived;
+std::uint64_t LossMeter::sample(const ReplayWindow& beats, const DataArrivals& data) {
+  const auto [arrived, lost] = counter_.sample(beats, data);
   if (lost * kLossWeight > arrived) return lost;
-  // A busy link's arrivals must not wipe out losses that are still waiting to be counted.
-  if (!has_open_gap() || !lossy_) score_ -= std::min(score_, arrived - lost * kLossWeight);
+  score_ -= std::min(score_, arrived - lost * kLossWeight);
   if (score_ == 0) lossy_ = false;
   return 0;
 }
@@ -57,7 +42,7 @@ void LossMeter::go_without_probes(Instant now) {
 }
 
 bool LossMeter::wants_probes(Instant now) const {
-  return score_ > 0 && (!lossy_ || (!has_open_gap() && now - last_loss_ >= kProbePause));
+  return score_ > 0 && (!lossy_ || now - last_loss_ >= kProbePause);
 }
 
 }  // namespace plantain

@@ -42,6 +42,7 @@ struct DataArrivals {
   std::uint64_t epoch = 0;
   std::uint64_t expected = 0;  // The sum of the highest counters seen.
   std::uint64_t accepted = 0;
+  std::uint64_t late = 0;  // Of those accepted, the ones that closed a gap.
 };
 
 }  // namespace plantain

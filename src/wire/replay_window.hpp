@@ -31,6 +31,16 @@ class ReplayWindow {
     return newer | older;
   }
 
+  // How many counters up to `counter` have not come. Too low if that is further behind than it can tell.
+  std::uint64_t missing_up_to(std::uint64_t counter) const {
+    if (accepted_ == highest_) return 0;
+    std::uint64_t accepted = accepted_;
+    for (std::uint64_t above = highest_; above > counter && highest_ - above < kDepth; --above) {
+      accepted -= has(above);
+    }
+    return counter - std::min(counter, accepted);
+  }
+
   std::uint64_t highest() const { return highest_; }
   std::uint64_t accepted() const { return accepted_; }
 

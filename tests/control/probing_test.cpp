@@ -1,26 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "control/fake_network.hpp"
-#include "linkstate/loss_meter.hpp"
 
 namespace plantain {
 namespace {
-
-TEST(LossMeter, LateDatagramsThatWereCountedAsLostHideNoLaterLoss) {
-  LossMeter meter;
-  std::uint64_t expected = 0;
-  const auto lost_after_beats_missing = [&](std::uint64_t missing) {
-    std::uint64_t lost = 0;
-    for (int beat = 0; beat < 5; ++beat) {
-      expected += 48;
-      lost += meter.sample(expected, expected - missing);
-    }
-    return lost;
-  };
-  EXPECT_EQ(lost_after_beats_missing(20), 20);
-  EXPECT_EQ(lost_after_beats_missing(0), 0);
-  EXPECT_EQ(lost_after_beats_missing(1), 1);
-}
 
 TEST(Probing, AHubWhoseLinksAllFlapHasThemBackInTimeThoughItsBeatSocketIsSmall) {
   constexpr int kSpokes = 40;
