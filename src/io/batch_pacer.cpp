@@ -16,13 +16,15 @@ constexpr Duration kLongestPause = 8ms;
 constexpr Duration kFixedPause = 1ms;
 // Mean time in the queue for a core. Waking an idle core counts too, and takes a virtual one 40 to 90 us.
 constexpr Duration kCrowded = 100us;
-constexpr int kPausePerWait = 24;
+// The pause grows as the square of the wait, and would equal it here. So a busy machine keeps its delay low,
+// and a full one gets large batches.
+constexpr Duration kEvenWait = 50us;
 
 }  // namespace
 
 Duration next_pause(Duration pause, const CoreQueueing& recent) {
-  const Duration wait = recent.turns == 0 ? Duration{} : recent.waited / std::int64_t(recent.turns);
-  const Duration target = std::clamp((wait - kCrowded) * kPausePerWait, Duration{}, kLongestPause);
+  const Duration wait = std::min(recent.waited / std::max<std::int64_t>(recent.turns, 1), kLongestPause);
+  const Duration target = wait < kCrowded ? Duration{} : std::min(wait * (wait / kEvenWait), kLongestPause);
   const Duration next = pause + (target - pause) / (target > pause ? 2 : 4);
   return next < kShortestPause ? Duration{} : next;
 }
@@ -37,13 +39,13 @@ BatchPacer::BatchPacer(Batching batching, std::size_t full_round) : full_round_(
 Duration BatchPacer::pause(Instant now, std::size_t round) {
   bytes_since_review_ += round;
   if (now >= last_review_ + kReviewInterval) review(now);
-  return round >= full_round_ ? Duration{} : std::min(pause_, time_to_fill_);
+  if (round >= full_round_) return {};
+  return std::chrono::duration_cast<Duration>(pause_ / (1 + rounds_per_second_ * (pause_ / 1.0s)));
 }
 
 void BatchPacer::review(Instant now) {
   const double rounds = std::exchange(bytes_since_review_, 0) / static_cast<double>(full_round_);
-  const Duration elapsed = now - std::exchange(last_review_, now);
-  time_to_fill_ = rounds < 1 ? kLongestPause : std::chrono::duration_cast<Duration>(elapsed / rounds);
+  rounds_per_second_ = rounds / ((now - std::exchange(last_review_, now)) / 1.0s);
   if (!statistics_) return;
   const CoreQueueing total = read_queueing();
   pause_ = next_pause(pause_, {total.waited - last_.waited, total.turns - last_.turns});

@@ -38,7 +38,7 @@ class BatchPacer {
   Instant last_review_{};
   std::size_t bytes_since_review_ = 0;
   Duration pause_{};
-  Duration time_to_fill_{};  // A full round, at the recent rate.
+  double rounds_per_second_ = 0;  // Full ones, at the recent rate.
 };
 
 }  // namespace plantain

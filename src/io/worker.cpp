@@ -19,7 +19,7 @@ constexpr std::size_t kPlainBatch = 32;
 constexpr std::size_t kLongestRound = 2 << 20;
 // With Batching::kPoll, a worker goes to sleep this long after its last packet.
 constexpr Duration kPollingTime = 100ms;
-constexpr int kFullRound = 1 << 20;
+constexpr int kFullRound = 512 << 10;
 // Roughly what a message costs its socket's buffer, beyond its own bytes.
 constexpr std::size_t kMessageOverhead = 512;
 constexpr int kWorkerNice = 5;
