@@ -21,10 +21,10 @@ inline void limit_memory_hoarding() {
   ::mallopt(M_TOP_PAD, 0);
 }
 
-// Each thread slowly fills a cache of up to 230 KiB of freed blocks. glibc takes a limit for that only from
-// the environment, so whatever starts a router sets it: the packaged service, and the lab with this.
-inline void limit_thread_caches_of_children() {
-  ::setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_max=128", 0);
+// Each thread slowly fills a cache of up to 230 KiB of freed blocks, which pin their pages. glibc lets
+// only the environment turn that off, so whatever starts a router does: the service, and the lab with this.
+inline void turn_off_thread_caches_in_children() {
+  ::setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0", 0);
 }
 
 // It locks each thread's heap in turn, and so may wait for a thread of low priority. Not for the control

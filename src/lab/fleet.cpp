@@ -34,7 +34,7 @@ Fleet::Fleet(const Scenario& scenario, const Placement& placement, FleetOptions 
       options_(std::move(options)),
       daemon_(find_daemon()),
       state_(scenario) {
-  limit_thread_caches_of_children();
+  turn_off_thread_caches_in_children();
   options_.folder = fs::absolute(options_.folder);
   fs::create_directories(options_.folder);
   for (const RouterIndex router : placement.local_routers()) {
