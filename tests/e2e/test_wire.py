@@ -17,7 +17,7 @@ pytestmark = [pytest.mark.root, pytest.mark.big]  # five networks, recorded once
 
 RUNS = {"mixed": ["run.py"], "stale": ["run.py", "--ordeal", "stale", "--pps", "3000"],
         "lab": ["run.py", "--lab"], "looping_lab": ["run.py", "--lab", "--no-trail-rule"],
-        "hosts": ["rehearse.py", "--waves", "1"]}
+        "hosts": ["rehearse.py", "--waves", "1", "--reorder", "10"]}
 PROMISES = ("no_revisit", "exact_path", "recovery", "spreading", "restart")
 
 
