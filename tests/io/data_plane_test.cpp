@@ -1,8 +1,6 @@
 #include "io/data_plane.hpp"
 
 #include <gmock/gmock.h>
-#include <net/if.h>
-#include <sys/ioctl.h>
 
 #include <csignal>
 #include <filesystem>
@@ -187,18 +185,6 @@ TEST_P(StockHost, AStalledRouterLosesNothingAndKeepsTheOrder) {
   }
   EXPECT_EQ(arrived.size(), expected.size());
   EXPECT_TRUE(arrived == expected);
-}
-
-// Moves this thread, and those that it starts, to a new network whose loopback has this MTU.
-bool enter_network_with_mtu(int mtu) {
-  if (::unshare(CLONE_NEWNET) < 0) return false;
-  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM, 0));
-  ifreq request{.ifr_ifrn = {"lo"}};
-  request.ifr_mtu = mtu;
-  checked(::ioctl(socket.get(), SIOCSIFMTU, &request), "MTU");
-  request.ifr_flags = IFF_UP;
-  checked(::ioctl(socket.get(), SIOCSIFFLAGS, &request), "up");
-  return true;
 }
 
 struct NarrowUnderlay : testing::TestWithParam<std::tuple<std::string, int>> {};

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <net/if.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include "forward/forwarder.hpp"
 #include "io/udp_socket.hpp"
@@ -16,6 +18,18 @@ inline constexpr int kStockLimit = 212'992;
 
 inline Endpoint any_loopback_port() { return {ip("127.0.0.1"), 0}; }
 inline Endpoint free_loopback_port() { return UdpSocket(any_loopback_port()).local_endpoint(); }
+
+// Moves this thread, and those that it starts, to a new network whose loopback has this MTU.
+inline bool enter_network_with_mtu(int mtu) {
+  if (::unshare(CLONE_NEWNET) < 0) return false;
+  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM, 0));
+  ifreq request{.ifr_ifrn = {"lo"}};
+  request.ifr_mtu = mtu;
+  checked(::ioctl(socket.get(), SIOCSIFMTU, &request), "MTU");
+  request.ifr_flags = IFF_UP;
+  checked(::ioctl(socket.get(), SIOCSIFFLAGS, &request), "up");
+  return true;
+}
 
 // The limit only ends a test that has already failed.
 inline bool becomes_readable(int descriptor) {

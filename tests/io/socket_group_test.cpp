@@ -63,6 +63,21 @@ TEST(SocketGroup, CountsWhatEvenAllItsSocketsCannotHold) {
   EXPECT_EQ(received + group.drops(), 5000);
 }
 
+TEST(SocketGroup, SendsOnWhenASlowDeviceHasFilledOneSocketsBuffer) {
+  std::jthread([] {
+    if (!enter_network_with_mtu(1500) ||
+        std::system("tc qdisc add dev lo root tbf rate 8 burst 2k limit 10m") != 0)
+      GTEST_SKIP() << "needs a network namespace and a token bucket";
+    const auto count_accepted = [to = free_loopback_port()](auto socket) {
+      int accepted = 0;
+      while (accepted < 5000 && socket.send(to, numbered(0)) == 0) ++accepted;
+      return accepted;
+    };
+    EXPECT_LT(count_accepted(UdpSocket(any_loopback_port(), {.buffer_bytes = kStockLimit})), 300);
+    EXPECT_GT(count_accepted(SocketGroup(any_loopback_port(), {.buffer_bytes = kStockLimit})), 1000);
+  }).join();
+}
+
 TEST(SocketGroup, RefusesAPortThatAnotherRouterHas) {
   const SocketGroup first(any_loopback_port(), {.buffer_bytes = kStockLimit});
   EXPECT_THROW(SocketGroup(first.local_endpoint(), {.buffer_bytes = kStockLimit}), std::system_error);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <thread>
 
 #include "io/loopback.hpp"
 #include "support/static_network.hpp"
@@ -134,6 +135,18 @@ TEST_P(Tun, AHeaderThatDoesNotFitItsPacketIsCountedAndHarmless) {
   }
   EXPECT_GT(counters(IoEvent::kTunMalformed), 0);
   EXPECT_EQ(read({good}).size(), 2);
+}
+
+TEST(TunDevice, GetsAQueueThatOutlastsAStall) {
+  std::jthread([] {
+    if (!enter_network_with_mtu(1500) || ::access("/dev/net/tun", R_OK | W_OK) != 0)
+      GTEST_SKIP() << "needs a TUN device";
+    const FileDescriptor queue = open_tun_queue("customers", false);
+    const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM, 0));
+    ifreq request{.ifr_ifrn = {"customers"}};
+    ASSERT_EQ(::ioctl(socket.get(), SIOCGIFTXQLEN, &request), 0);
+    EXPECT_EQ(request.ifr_qlen, 2000);
+  }).join();
 }
 
 }  // namespace
