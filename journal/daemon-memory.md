@@ -43,8 +43,8 @@ bounded, and each slow because it takes a rare event to move it:
 | Free blocks stay resident; our own 2 MiB trim limit (above) kept whole heap ends | 245 | A thread calls `malloc_trim` every 10 s; the limit is 128 KiB |
 | Lists of paths kept the capacity of their fullest moment | 80 in 30 minutes, 120 in 2 hours | They shrink |
 | Spare pairs for failures too short for a review to see were kept for ever, up to 12 paths an egress | 60 in 4,000 changes | Dropped after 256 to 512 idle changes |
-| glibc's per-thread caches hold 7 blocks of each of 64 sizes | 150 at once, and 50 more over 3,000 changes | `tcache_max=128` |
-| The reload thread kept a stack and a heap from a router's first cost change on | about 20 | It ends; glibc still caches its stack |
+| glibc's per-thread caches hold 7 blocks of each of 64 sizes | 150 at once, and 50 more over 3,000 changes | `tcache_count=0` |
+| The reload thread kept a stack and a heap from a router's first cost change on | 28 | The thread that trims also reloads, and gives its stack back |
 
 The first three fixes took the mean upgraded router after 200 s from 2,228 to 2,020 KiB and the mean legacy one from 1,635 to 1,334.
 We thought that was all, since `paths_churn` was then flat (0.42, 0.43 and 0.44 MiB after 1 minute, 30 minutes and 2 hours, against
@@ -54,13 +54,18 @@ gave +3.7%, no better within the noise. The caches hid from `heaptrack`, to whic
 the gap between the two gave them away. Setting the limit on half the routers of one run settled it: from 17 s to 157 s their live heap
 rose by 12 KiB, and the others' by 69.
 
+Still the rule said +3.1%. Two of our fixes had been half fixes. We had made the reload thread end after its work, but glibc caches a
+finished thread's stack: one `SIGHUP` to one router showed 24 KiB that never went. And we had left the caches on for blocks of up to
+128 bytes. They hold only 4 KiB, but each block pins a page wherever it lies. In one run, upgraded routers with those small caches grew by
+1.6% from 60-100 s to 180-220 s, and those with none by 0.8%; legacy routers by 0.2% and 0.0%.
+
 Options that lost:
 
 - **Touching every buffer at the start** is flat at once, but costs over 2 MiB a router.
 - **One heap for all threads** would share the holes, but the control thread would wait for a lock that the planner, at nice 10, holds.
   For the same reason the control thread does not trim.
-- **Starting `plantaind` again from within** would set the cache limit for everyone, but slows every restart and confuses debuggers.
-  So the service and the lab set it, and a router started by hand without it is about 200 KiB larger.
+- **Starting `plantaind` again from within** would turn the caches off for everyone, but slows every restart and confuses debuggers.
+  So the service and the lab do it, and a router started by hand without that is about 200 KiB larger and takes longer to level off.
 
 The cost: `paths_churn` took 466 ms before and 460 after the lists shrank, and between 0 and 12% more once spares expire (five
-workloads, one run each, on a busy machine). A thread faults a few dozen pages back in every 10 s.
+workloads, one run each, on a busy machine). With no thread caches it took 1.15 s against 1.14 (medians of five, in turn). A thread faults a few dozen pages back in every 10 s.
