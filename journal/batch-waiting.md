@@ -35,11 +35,44 @@ workers, and `SCHED_BATCH`, changed nothing beyond that noise either.
 With a core to itself the adaptive rule does not pause. A fixed pause would add up to its length to each hop; our
 `delay` row cannot show that, because its packets come just over 1 ms apart, and it gave the same median for both.
 
-**Choice: adaptive, gain 6.** It beats never waiting on CPU, tail and overload, and costs nothing on a machine with room.
-Gain 24 looks as good or better here, on single runs. We kept 6 because on a machine crowded by other programs a
-pause relieves nothing and only lengthens outages, which come first. The other rules are in `experiments/batch-waiting`.
+**First choice: adaptive, gain 6.** It beat never waiting on CPU, tail and overload, and cost nothing on a machine with room.
+Corvel's routers then delivered 2.0 M packets/s without overflow.
 
-**The miss.** Corvel's routers deliver 2.0 M packets/s without overflow on this machine, not 4. At 4.2 M/s offered, 2% of
-the CPU was idle, 73% was in workers (tags 17%, kernel copies 15%, our copies and the lab's delay line 6%), 14% in control
-threads and 10% in generators and sinks. Each packet is forwarded about eight times, and 34 M hops a second at 390 ns
-is 13 threads before any wake-up, cold cache or shared core. No pause rule changes that.
+## A second look, at a full machine
+
+At 3 M/s sockets overflowed while 15% of the CPU was idle and the busiest worker had 37% of a core. So the hubs were
+short of turns, not of capacity. And a kernel trace of one lightly loaded hop showed a pause after every other packet: the kernel
+counts the 40 µs that an idle virtual CPU takes to wake as queueing, which came near our threshold of 50. It is now 100.
+
+Each row is 6-second runs on one Zen 3 VM, against the first choice on the same VM. The VMs differ by more than the rules do.
+*w* is the mean wait for a core. "Cap" limits the pause to the time that a batch of that size takes to arrive; "blend" adds the
+reciprocals of the two times.
+
+| rule | offered, M/s | lost | first choice lost | at peak load: transit p50 and p99, ms | first choice |
+| --- | --- | --- | --- | --- | --- |
+| light routers at nice 10, hubs at 0 | 2.8 | 0.35% | 1.8, 2.4% | | |
+| 24 *w*, cap 256 kB | 2.8 | 0.03% | the same | | |
+| the same with those priorities | 2.8 | 0.02% | the same | | |
+| 6 (*w* − 100 µs), cap 1 MB | 3.0 | 8.4% | 3.5% | | |
+| 24 (*w* − 100 µs), cap 1 MB | 3.0 | 0.19% | 3.5% | 18 and 43, twice | 15-16 and 36-38 |
+| *w*² / 50 µs, cap 1 MB, delay line's buffers reused | 3.4 | 0.14, 0.69% | not run | 16 and 38-39 | 15 and 34-35 |
+| ***w*² / 50 µs, blend 512 kB** | 2.9 | 2.6, 3.5% | 7.5, 10% | 17-21 and 43-53 | 17-22 and 39-57 |
+| the same | 3.1 | 1.5, 2.0% | 6.3% | | |
+| the same, 8 ms limit applied after the blend | 3.1 | 0.57, 0.59% | 6.3% | 16-19 and 38-45 | 15-16 and 35-36 |
+
+- We guessed that hubs suffered from alternating long pauses with full rounds. The cap with a low gain did not help;
+  what helps is that the light routers pause longer and leave cores free.
+- Priorities help, but a thread without privileges cannot take its priority back, and longer pauses do as much.
+- `SCHED_BATCH` again changed nothing.
+- The delay line's freed buffers went back to the kernel and faulted in again, some 2.5% of the machine. Reusing them cut the
+  loss at 3.4 M/s from 1.1 and 5.3% to 0.44 and 0.07%, but took the largest router at peak load from 3.0 to 4.5 MiB. With
+  only large buffers reused and the 1 MB cap it was still about 4. Not kept; see `experiments/delay-line-buffers`.
+
+**Choice: the square, blended at 512 kB.** It is not the rule that carries most: the 1 MB cap with reused buffers delivered
+3.4 M/s. But it is the only one that left delay and memory (2.5 to 2.9 MiB against 3.0 to 3.2) at peak load no worse, and peak
+load is the real job. Those delays were measured while the VM's host was busy, so a cost of a millisecond could hide in them.
+The worst outages of a run differed between repeats more than between rules. The other rules are in `experiments/batch-waiting`.
+
+**The miss.** No rule reached 4 M/s; the best delivered 3.6 M/s of 4.0 offered. At 3.2 M/s without overflow, 65% of the machine
+was in workers (tags 13%, kernel copies 9%, our copies 4%), 10% in control threads, 11% in generators and sinks, and 14% idle. Each
+packet is forwarded about eight times. Scaled to 4 M/s that is 105% of the machine.

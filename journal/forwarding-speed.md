@@ -56,6 +56,46 @@ The first run on Zen 3 gave 2.1 M/s, where prototypes on a newer processor had g
 - **Considered and not built.** Zero-copy sends are copied anyway on loopback. Authenticating only headers at each hop
   would remove most of the tag's cost, but would let a forged payload cross the backbone.
 
+## A second search
+
+We looked for anything that would close the gap, on Zen 3 unless said. The same binary's rate there falls into two groups
+a quarter apart, probably as its virtual CPU does or does not share a core, so lists are of single runs, sorted.
+
+**The ceiling.** With no tag at all, which only an experiment may do, transit IMIX gave 3.5, 3.9, 4.0 and 4.9 M/s against 2.1 to 2.4,
+and without GRO 1.2 to 1.6 against 0.9 to 1.2. The kernel forwards 0.96. So on this processor even a free tag would reach five times
+the kernel only in a lucky run, and twice the kernel without GRO never.
+
+| tag, ns | 100 bytes | 1,456 bytes | the same on Zen 4 |
+| --- | --- | --- | --- |
+| **intel-ipsec-mb 1.3** | 37 | 258 | 24 and 70 |
+| OpenSSL 3.0 by EVP | 224 | 399 | 174 and 320 |
+| **OpenSSL 3.0, `CRYPTO_gcm128`** | 78 | 238 | 65 and 208 |
+| libgcrypt 1.10 | 88 | 253 | 73 and 216 |
+| Nettle 3.8 | 61 | 412 | 53 and 341 |
+| Nettle's UMAC-128, another algorithm | 77 | 276 | 62 and 223 |
+
+Nothing in Debian 12 that we timed beats the present tag by enough to carry two libraries. But OpenSSL's lower interface now serves
+the builds without ipsec-mb, which the table at the top predates.
+
+| tried | M/s | without it | |
+| --- | --- | --- | --- |
+| Reading one coalesced message at a time | 1.91, 2.38, 2.51 | 1.91, 2.37, 2.42 | no gain |
+| Bursts of 32 kB, to fit the L2 cache | 1.90, 2.08, 2.17 | the same | worse |
+| Both, with 24 kB | 1.72, 1.72, 2.26 | the same | worse |
+| Prefetching the segment being filled | 1.89, 2.12, 2.53 | the same | no gain |
+| Prefetching the next one | 1.89, 1.89, 2.26 | the same | no gain |
+| Sending after 512 kB read, not 2 MB | 2.23, 2.45, 2.57, 2.59 | 2.06, 2.09, 2.43, 2.44 | within noise; smaller bursts for hubs |
+| No GRO: not asking for the sender's address | 1.02, 1.11, 1.15 | 0.84, 0.96, 1.03 | **kept** |
+| No GRO: bursts of 24 kB | 0.80, 0.84, 1.00 | the same | worse |
+| No GRO: sending after 256 kB | 0.92, 0.93, 1.12, 1.18 | 0.90, 0.93, 0.99, 1.19 | no gain |
+
+The working set was our first suspect, and shrinking it gained nothing. Without GRO, about an eighth of the time is the kernel's
+interrupts to hand freed buffers back to the core that allocated them. Gather sends were not built: they would save our own copy (5%),
+and give the kernel and the tag some 180 pieces a burst to walk. Nor were connected sockets: the route lookup is about 1%.
+
+In `forward-core` on Zen 4, an upgraded hop of a 64-byte packet took 38 ns. Inlining the path check made it 37 (**kept**). A separate
+path for plain transit made it 34, but the egress 58 instead of 52, for a second copy of the header logic. Counting by datagram and `-O2` gained nothing.
+
 ## Against `first-working`
 
 Zen 3, three alternating runs each, `--sleeping-edges`, `--daemon` naming the old binary. Median (range).
@@ -79,3 +119,15 @@ The first method subtracted the median across two routers from the 99th percenti
 charged three routers' wake-ups to one. A capture at the middle router's socket gives 61 µs at the median and 111 at
 p99. With polling it is 10 and 26, so five sixths of the median is waking an idle virtual CPU with cold caches. Polling
 is a setting and not the default: it would cost every lightly loaded router a whole core.
+
+Kernel trace points, which add some time of their own, split a median hop so: 40 µs from the sender's wake-up call until the
+worker runs, 4 to leave `ppoll`, 7 to receive, 4 to forward and 6 to send. Two ways of staying awake failed (`experiments/staying-awake`):
+
+| two runs each, µs | p50 | p99 |
+| --- | --- | --- |
+| Sleeping until the next packet | 55, 61 | 109, 247 |
+| Naps of 50 µs, to keep the CPU out of deep sleep | 55, 65 | 114, 266 |
+| Naps of 120, 170 and 400 µs | 48 to 67 | 100 to 140 |
+| Spinning for 100 µs after each packet (on another VM, where sleeping gave 69, 70 and 141, 143) | 59, 75 | 127, 245 |
+
+A spin helps only if it lasts until the next packet, and then it is `"poll"`.
