@@ -56,7 +56,7 @@ datagrams.
 A check on real machines, whose underlay held a tenth of all packets for 10 ms and lost none, saw links declared lossy over and over, and
 two destinations fall under 99.9%. We had taken the least number of open gaps over four beats for the number lost. On such a link some gaps
 are always open, so that number wanders, and each rise was a loss. The probes that it set off made it worse. Our own scenarios missed it, because
-the checker excuses links that the lab impairs.
+the lab holds a reordered datagram for 3 ms at most, and does not count it a false alarm when an impaired link is costed out.
 
 Now a gap is lost only if it was open three beats ago and still is. For beats that is exact, from the replay window. Forwarding has no clock
 and reports only how many gaps have closed, so there we take all of them for old ones. That never invents a loss, and hides at most as many
