@@ -19,8 +19,8 @@ def play(plantain: Path, mpps: float) -> Json:
         scenario, report = Path(folder, "corvel.toml"), Path(folder, "report.json")
         scenario.write_text(text.replace('topology = "', f'topology = "{SCENARIO.parent}/'))
         # Too high a rate breaks recovery, which is a result here, and leaves its traces in TMPDIR.
-        run = subprocess.run(["env", f"TMPDIR={folder}", plantain, "lab", "run", scenario, "--report", report],
-                             capture_output=True, text=True)
+        command = ["env", f"TMPDIR={folder}", str(plantain), "lab", "run", str(scenario)]
+        run = subprocess.run([*command, "--report", str(report)], capture_output=True, text=True)
         if not report.exists():
             raise RuntimeError(run.stderr)
         figures = json.loads(report.read_text())
