@@ -77,6 +77,7 @@ ColdStart await_convergence(Fleet& fleet, const Topology& topology, const Interr
   ColdStart start;
   for (std::optional<Instant>* stage : {&start.routed, &start.converged}) {
     for (std::size_t next = 0, ready = 0; ready < routers.size();) {
+      interruption.check();
       const RunningRouter& router = routers[next % routers.size()];
       const std::string lack = inspector.lack(router, stage == &start.routed);
       if (lack.empty()) {

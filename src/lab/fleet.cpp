@@ -62,7 +62,7 @@ fs::path Fleet::file(RouterIndex router, std::string_view extension) const {
   return options_.folder / stem(router).append(extension);
 }
 
-void Fleet::start(Start start) {
+void Fleet::start(Start start, const Interruption& interruption) {
   for (auto& [router, member] : members_) {
     member.restarted = start == Start::kAgain;
     for (const LinkIndex link : scenario_.topology.links_of(router)) {
@@ -72,6 +72,7 @@ void Fleet::start(Start start) {
   }
   const std::scoped_lock lock(mutex_);
   for (const auto& [router, member] : members_) {
+    interruption.check();  // On an overloaded host, launching takes minutes.
     const RunState run = state_.router(router).run;
     if (run != RunState::kStopped) launch(router);
     if (run == RunState::kPaused) member.process.signal(SIGSTOP);

@@ -8,6 +8,7 @@
 #include "config/router_config.hpp"
 #include "emulation/conditions_file.hpp"
 #include "lab/child_process.hpp"
+#include "lab/interruption.hpp"
 #include "lab/placement.hpp"
 #include "scenario/network_state.hpp"
 
@@ -36,7 +37,7 @@ class Fleet {
   // Takes note of an event from before start().
   void skip(const Event& event) { state_.apply(event); }
   enum class Start : bool { kFirst, kAgain };
-  void start(Start start);
+  void start(Start start, const Interruption& interruption);
   // Copies the state folders, for restarts with an "old" disk.
   void remember_disks() const;
 

@@ -92,7 +92,7 @@ class HostSession {
   void start_cold() {
     fmt::print(stderr, "Starting {} routers\n", record_.routers.size());
     const Instant began = now();
-    fleet_.start(Fleet::Start::kFirst);
+    fleet_.start(Fleet::Start::kFirst, interruption_);
     const ColdStart start =
         await_convergence(fleet_, scenario_.topology, interruption_,
                           options_.shared ? record_.zero - kNotice : began + kLongestColdStart);
@@ -133,7 +133,7 @@ class HostSession {
          ++next_event_) {
       fleet_.skip(scenario_.events[next_event_]);
     }
-    fleet_.start(Fleet::Start::kAgain);
+    fleet_.start(Fleet::Start::kAgain, interruption_);
     record_.joined = elapsed() + kNotice;
   }
 

@@ -25,6 +25,8 @@ class Interruption {
 
   // Returns early, with true, if `descriptor` becomes readable.
   bool sleep_until(Instant time, int descriptor = -1) const;
+  // For long work that never sleeps.
+  void check() const { sleep_until(now()); }
 
  private:
   sigset_t earlier_{};

@@ -67,7 +67,7 @@ class Keeper {
                          folder_ / kLog);
     }
     write_summary();
-    fleet_.start(Fleet::Start::kFirst);
+    fleet_.start(Fleet::Start::kFirst, interruption_);
     await_convergence(fleet_, scenario.topology, interruption_, now() + kLongestColdStart).require();
     fleet_.remember_disks();
     for (const auto& [router, host] : hosts_) host.attach(device_of(router));

@@ -87,6 +87,18 @@ def test_every_other_event_reaches_the_routers(plantain, repository, tmp_path):
     assert report["packets"]["sent"] > 12 * 16000 + 20000
 
 
+def test_a_lab_that_is_told_to_stop_launches_no_more_routers(bin_dir, repository, tmp_path):
+    def with_sigterm_pending():
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        os.kill(os.getpid(), signal.SIGTERM)
+
+    scenario = write_scenario(tmp_path, repository, "duration_s = 100")
+    lab = subprocess.run([bin_dir / "plantain", "lab", "run", scenario, "--out", tmp_path / "run"],
+                         preexec_fn=with_sigterm_pending, timeout=30)
+    assert lab.returncode == 2
+    assert list(tmp_path.glob("run/routers/*.toml")) and not list(tmp_path.glob("run/routers/*.log"))
+
+
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
 def test_no_process_outlives_the_lab_even_if_paused(bin_dir, repository, tmp_path, number):
     scenario = write_scenario(tmp_path, repository,
