@@ -40,9 +40,9 @@ ISOLATED_BATCH = 4
 SERIES = {
     # Each of the first four has at least 300 events of each kind. A cost's undoing is a cost change too.
     "links": Series(("link_down", "link_cut", "link_down", "link_cut", "cost"), 3, True, 4, 132),
-    "routers": Series(ROUTER_KINDS, 3, True, 4, 156),
-    "churn": Series(LINK_KINDS, 5, False, 4, 100),
-    "router_churn": Series(ROUTER_KINDS, 5, False, 4, 100),
+    "routers": Series(ROUTER_KINDS, 3, True, 4, 160),
+    "churn": Series(LINK_KINDS, 5, False, 4, 104),
+    "router_churn": Series(ROUTER_KINDS, 5, False, 4, 102),
     "upgraded80": Series(LINK_KINDS, 5, False, 3, probed_only=False, upgraded=0.8),
     "peers_isolated": Series((), 0, True, 3, peers_file="isolated"),
     "peers_churn": Series((), 0, False, 3, peers_file="churn"),
@@ -56,6 +56,8 @@ OUTAGES = ("outage_ms", "outage_ms_legacy", "outage_ms_upgraded", "outage_ms_con
 COUNTS = ("false_link_downs", "false_cost_outs")
 PLANNED_KINDS = ("cost", "link_up", "stop")
 MOST_LOSSES_SHOWN = 6
+# Routers that have just started together were late, and so are slower to suspect a link for about 2 s.
+LEAD_IN_S = 3
 QUIET_TAIL_S = 6.5  # Long enough for every promise to be judged.
 
 
@@ -65,7 +67,7 @@ def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str
         topology = {json.dumps(str(options.topology.resolve()))}
         seed = {seed}
         upgraded = {series.upgraded}
-        duration_s = {series.seconds + QUIET_TAIL_S}
+        duration_s = {LEAD_IN_S + series.seconds + QUIET_TAIL_S}
         [timers]
         {timers}
         [traffic]
@@ -74,8 +76,8 @@ def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str
         traced = 0.05
         probes = {{ pairs = 100, pps = 1000, traced = 1.0 }}
         [[churn]]
-        from = 0.2
-        to = {series.seconds + 0.2}
+        from = {LEAD_IN_S}
+        to = {LEAD_IN_S + series.seconds}
         kinds = {json.dumps(series.kinds)}
         per_second = {series.per_second}
         isolated = {json.dumps(series.isolated)}
