@@ -5,6 +5,8 @@ import os
 import signal
 import time
 
+import pytest
+
 from routers import wait_for
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
@@ -40,6 +42,7 @@ def times_costed_out(router):
     return router.port(1)["counters"]["times_costed_out"]
 
 
+@pytest.mark.sanitized
 def test_a_late_control_thread_raises_no_alarm(network):
     a, b = start_pair(network)
     refused = b.ask("counters")["rejected"]
