@@ -7,6 +7,9 @@ namespace {
 
 // Beyond this the emulated links lose what is sent, as full ones would.
 constexpr std::size_t kMaxBytesInFlight = 64 << 20;
+// Under heavy load large buffers are reused, since freed pages go back to the kernel and must fault in again.
+constexpr std::size_t kLargeBurst = 16 << 10;
+constexpr std::size_t kHeavyLoad = 256 << 10;  // In flight.
 
 }  // namespace
 
@@ -26,8 +29,13 @@ void EmulatedLinks::send_after(Duration delay, const Burst& burst) {
   if (delay < kShortestTimedDelay) return sender_.send(burst);
   if (bytes_in_flight_ > kMaxBytesInFlight) return;
   bytes_in_flight_ += burst.datagrams.size();
-  in_flight_.push(Instant::clock::now() + delay,
-                  {burst, Bytes(burst.datagrams.begin(), burst.datagrams.end())});
+  Bytes copy;
+  if (burst.datagrams.size() >= kLargeBurst && !spare_.empty()) {
+    copy = std::move(spare_.back());
+    spare_.pop_back();
+  }
+  copy.assign(burst.datagrams.begin(), burst.datagrams.end());
+  in_flight_.push(Instant::clock::now() + delay, {burst, std::move(copy)});
 }
 
 void EmulatedLinks::release_due(Duration within) {
@@ -36,6 +44,8 @@ void EmulatedLinks::release_due(Duration within) {
     bytes_in_flight_ -= held.datagrams.size();
     held.burst.datagrams = held.datagrams;
     if (!conditions_.get(held.burst.port).cut) sender_.send(held.burst);
+    if (held.datagrams.size() >= kLargeBurst && bytes_in_flight_ >= kHeavyLoad)
+      spare_.push_back(std::move(held.datagrams));
   });
 }
 

@@ -15,6 +15,7 @@ class EmulatedLinks {
   void send(const Burst& burst);
   void release_due(Duration within);
   Instant next_due() const { return in_flight_.next_due(); }
+  void release_scratch() { spare_.clear(); }
 
  private:
   struct Held {
@@ -28,6 +29,7 @@ class EmulatedLinks {
   UnderlaySender& sender_;
   Random random_;
   DelayLine<Held> in_flight_;
+  std::vector<Bytes> spare_;
   std::size_t bytes_in_flight_ = 0;
 };
 

@@ -173,6 +173,7 @@ void Worker::release_scratch() {
   forwarder_.release_scratch();
   batch_.release_scratch();
   socket_.release_scratch();
+  if (emulation_) emulation_->release_scratch();
   if (access_) access_->release_scratch();
 }
 
