@@ -24,7 +24,7 @@ Sent = namedtuple("Sent", "time router packet ttl flow source destination")
 Delivered = namedtuple("Delivered", "time router packet ttl source")
 # `end` sent it, to `receiver`. `overtaken`: the underlay let a later datagram pass its own.
 Hop = namedtuple("Hop", "time end receiver packet kind counter overtaken mark egress to path_id trail")
-Answer = namedtuple("Answer", "time packet router mark trail")
+Answer = namedtuple("Answer", "time end packet mark trail")
 Advert = namedtuple("Advert", "time end far session key version in_summary")
 Opened = namedtuple("Opened", "time end far")  # the first datagram of a session
 Status = namedtuple("Status", "time end key_id digest")  # a beat that differs from the last on its link
@@ -221,8 +221,8 @@ class Decoder:
         payload, trail = record[RECORD_HEADER + id_size:-3 * hops], record[-3 * hops:]
         if kind == ANSWER:
             if hops == 1:
-                self.observations.append(Answer(time, identify_probe(payload[:4], payload[8:]),
-                                                direction.end[0], payload[5], payload[8:]))
+                self.observations.append(Answer(time, direction.end, identify_probe(payload[:4], payload[8:]),
+                                                payload[5], payload[8:]))
             return
         packet = identify(payload)[0] if kind == IP_PACKET else identify_probe(payload[:4], trail)
         path_id = record[RECORD_HEADER:RECORD_HEADER + id_size]

@@ -95,13 +95,13 @@ class PathJudge(Judge):
     def _answer(self, answer, journey):
         """The egress's own mark shows only here."""
         last = journey.hops[-1] if journey else None
-        if last and last.path_id and last.egress == answer.router:
+        if last and last.path_id and last.egress == answer.end[0]:
             expected = last.mark or egress_mark(last)
             self.verdicts["egress_marks_what_strayed"].expect(
                 (answer.mark, answer.trail) == (expected, last.trail), answer, journey)
             if answer.mark and not last.mark:
                 self.counts[f"probes marked by the egress {MARKS[answer.mark]}"] += 1
-                self._downgrades[answer.router, answer.mark] += 1
+                self._downgrades[answer.end[0], answer.mark] += 1
 
     def _counters(self, counters):
         """A downgrade is visible to the operator. Routers also count packets that they mark and then drop."""

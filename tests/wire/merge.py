@@ -3,7 +3,7 @@ from collections import Counter, defaultdict
 from itertools import groupby
 from operator import attrgetter
 
-from decode import Advert, Heard, Hop
+from decode import Advert, Answer, Heard, Hop
 from truth import State, Timeline
 from witness import BOOTING, MOST_OVERTAKEN, PERIOD_S, SILENCE_S
 
@@ -157,16 +157,16 @@ class Merged:
                     sighting = kind(row[0] + offset, *row[1:])
                     if kind is Hop:
                         self._merge_hop(hops, sighting, host[sighting.end[0]] == record.place)
-                    elif kind is not Advert or self._is_best(sighting, record.place):
+                    elif kind not in (Advert, Answer) or self._is_best(sighting, record.place):
                         seen[kind].append(sighting)
         seen[Hop] = [hop for hop, _ in hops.values()]
         for sightings in seen.values():
             sightings.sort(key=attrgetter("time"))
         return seen
 
-    def _is_best(self, advert, place):
-        return self.network.host[advert.end[0]] == place \
-            or not self.timeline.sees(advert.end[0], advert.time - SILENCE_S, advert.time)
+    def _is_best(self, sighting, place):
+        return self.network.host[sighting.end[0]] == place \
+            or not self.timeline.sees(sighting.end[0], sighting.time - SILENCE_S, sighting.time)
 
     @staticmethod
     def _merge_hop(hops, hop, by_sender):
