@@ -77,7 +77,23 @@ With a dozen hops of 10 ms and a few of 400, packets were over 1 s late.
 The other suspects fall with it. Faster beats, first contact between machines and the generators all began at time 0, and
 the first 1.4 s were as clean as the last ten. Run 6 is the same storm, lit at 23.0 s by the churn's last repairs, which come
 together. Run 10 had one too and merely held: its first link failure drew 671 alarms, the first after 50 ms.
-Patience that is learnt from alarms comes one generation too late.
+Patience that is learnt from alarms comes one generation too late. The cure is [the stand-in](stand-in.md).
+
+## Reproducing it on one machine
+
+Two attempts, each with the first release and with the stand-in in turn, on a shared machine, showed no storm with either:
+
+| | Healthy links costed out, before | With the stand-in |
+| --- | --- | --- |
+| 1,260 routers on 20 cores, 50 changes a second from 3 s; generators fell behind, so not judged | 11, 18 | 0, 0 |
+| 420 routers on 6 cores, 12 links failing within 50 ms after 13 s of quiet; the last "before" was not judged | 0, 1, 7 | 0, 0, 0 |
+
+A storm needs routers that are usually on time, and so have no patience, and work for each change that makes them 30 ms late.
+The first had learnt patience during its slow start, and in the second a change is probably too cheap. The case that does
+reproduce it is in [stand-in.md](stand-in.md). In the first, an early stand-in also slowed the cold start from 8 and 15 s to 22 and 37.
+
+4,200 routers on 20 cores had not come up after 400 s. That also showed that a lab which was still starting routers ignored
+SIGTERM; it now looks between any two.
 
 ## Placement
 
