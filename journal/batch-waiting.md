@@ -66,12 +66,25 @@ reciprocals of the two times.
 - `SCHED_BATCH` again changed nothing.
 - The delay line's freed buffers went back to the kernel and faulted in again, some 2.5% of the machine. Reusing them cut the
   loss at 3.4 M/s from 1.1 and 5.3% to 0.44 and 0.07%, but took the largest router at peak load from 3.0 to 4.5 MiB. With
-  only large buffers reused and the 1 MB cap it was still about 4. Not kept; see `experiments/delay-line-buffers`.
+  only large buffers reused and the 1 MB cap it was still about 4. So they are now reused only while 256 kB is in flight; that form was not measured apart.
 
 **Choice: the square, blended at 512 kB.** It is not the rule that carries most: the 1 MB cap with reused buffers delivered
 3.4 M/s. But it is the only one that left delay and memory (2.5 to 2.9 MiB against 3.0 to 3.2) at peak load no worse, and peak
 load is the real job. Those delays were measured while the VM's host was busy, so a cost of a millisecond could hide in them.
 The worst outages of a run differed between repeats more than between rules. The other rules are in `experiments/batch-waiting`.
+
+**Against 0.1.0 there is no gain.** The "first choice" above ran in a daemon that had just begun to give free heap back at once, which
+0.1.0 does not, so it was probably a weakened baseline. We saw that only when we alternated whole versions, three runs each:
+
+| lost, % | offered, M/s | 0.1.0 | now |
+| --- | --- | --- | --- |
+| Quiet host, 6 s, before buffers were reused | 2.3 | 0.02, 0.02, 0.02 | 0.03, 0.06, 0.14 |
+| | 2.8 | 0.3, 0.4, 1.1 | 0.2, 1.0, 1.7 |
+| Busy host, 12 s, `92819eb` | 2.3 | 0.4, 0.8, 2.4 | 0.15, 0.6, 1.1 |
+| | 2.8 | 3.9, 5.3, 5.7 | 6.9, 11, 17 |
+
+The last row is worse. The host kept the VM's CPUs waiting longer in those three runs (45 to 107 s against 14 to 44), so we cannot tell
+how much of it is the router's. The square may also overreact to such waits. That needs a repeat on a quiet host.
 
 **The miss.** No rule reached 4 M/s; the best delivered 3.6 M/s of 4.0 offered. At 3.2 M/s without overflow, 65% of the machine
 was in workers (tags 13%, kernel copies 9%, our copies 4%), 10% in control threads, 11% in generators and sinks, and 14% idle. Each

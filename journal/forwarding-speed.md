@@ -100,7 +100,7 @@ path for plain transit made it 34, but the egress 58 instead of 52, for a second
 
 Zen 3, three alternating runs each, `--sleeping-edges`, `--daemon` naming the old binary. Median (range).
 
-| | `first-working` | now | |
+| | `first-working` | 0.1.0 | |
 | --- | --- | --- | --- |
 | transit IMIX, M/s | 1.80 (1.52-2.03) | 1.89 (1.66-2.30) | no gain shown |
 | 64 bytes | 6.40 (5.89-6.79) | 7.57 (7.36-8.04) | 1.18 times |
@@ -112,6 +112,24 @@ On another VM of the same kind, minutes earlier, `first-working` gave 1.68-2.05,
 4.05-4.67, so the gain without GRO may be nearer 1.3. One profiled IMIX run of the present code gave only 1.74.
 The benchmark's own `four_cores_speedup` was 3.5 to 4.7, more than four, because its one-core half ran slowly among
 twelve busy neighbours. The docs divide by the better `imix` row instead.
+
+Repeated after the second search, in the same way, the gains were smaller: IMIX 2.05 (1.57-2.25) then and 1.83 (1.52-2.05) now, 64 bytes
+6.4 (6.1-6.5) and 7.2 (5.0-7.4), without GRO 0.80 (0.78-0.87) and 0.96 (0.94-0.96), ingress 1.53 (1.17-1.74) and 1.50 (1.47-1.57), TCP 4.3 (4.1-4.7)
+and 5.0 (4.9-5.2). Only the gains without GRO and for TCP are clear of the ranges both times.
+
+## Against 0.1.0
+
+Three alternating runs each, with polling neighbours. Every pair of ranges overlaps, so the second search shows neither gain nor loss.
+
+| | 0.1.0 | `92819eb` |
+| --- | --- | --- |
+| transit IMIX, M/s | 2.45 (2.16-2.50) | 2.62 (2.43-2.86) |
+| without GRO | 0.95 (0.87-1.10) | 1.02 (0.99-1.03) |
+| 64 bytes | 8.0 (6.8-9.2) | 8.8 (8.3-9.2) |
+| ingress | 2.30 (2.08-2.50) | 2.05 (1.76-2.12) |
+| four cores | 8.0 (7.9-9.5) | 7.4 (6.9-8.4) |
+| TCP by TUN, Gbit/s | 5.9 (5.3-5.9) | 6.2 (5.7-6.9) |
+| hop delay p99, µs | 118 (106-125) | 112 (101-114) |
 
 ## Delay
 
