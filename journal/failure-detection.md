@@ -48,10 +48,17 @@ It was still not enough. With 1,260 routers on 57 two-core machines, 296 real ch
 alarms, and recovery took 2.9 s. Two flaws: a link learned only if a *beat* ended its silence, and in a
 storm it is flooding that ends it; and that is about one alarm for every two link ends, so most were a link's
 first. Lateness is now measured from beat to beat, and every router learns from the brief suspicions that it
-sees in others' advertisements. [docs/scale.md](../docs/scale.md) has the runs.
+sees in others' advertisements. That was not enough either: see [stand-in.md](stand-in.md).
 
 We also had the memory wrong in the other direction. At a flat 10 s, lateness during start-up doubled the
 detection time of the first cuts (about 90 ms). It is now 2 s for each incident, up to 10.
+
+## Patience adds up
+
+One simulated schedule in about 50,000 (seed 4046380) used a failed link 70 ms past the 2 s. The link was a router's last, and cut one way. Its
+receiver was patient, and only said that it was deaf once it had costed the link out. The sender's 800 ms began then, and it stalled so often that
+forgiving its own lateness added 670 ms. The receiver had given up a second earlier, and had nobody to tell. Now it says that it is deaf after the
+plain 45 ms, and says goodbye when it gives up. The first is there for a goodbye that is lost.
 
 ## What it costs
 

@@ -188,9 +188,9 @@ void Adjacency::roll_keys() {
   if (session_) session_->channel.roll_keys(context_.settings.keys);
 }
 
-void Adjacency::leave(Instant now) {
+void Adjacency::leave(Instant now, LinkCause cause) {
   if (session_) seal_and_send(Channel::kControl, begin_datagram(now, true));
-  close_session(LinkCause::kReconfigured, now);
+  close_session(cause, now);
 }
 
 void Adjacency::judge(Duration own_lateness, Duration least_patience, Instant now) {
@@ -201,7 +201,8 @@ void Adjacency::judge(Duration own_lateness, Duration least_patience, Instant no
   note_data(data, now);
 
   session.liveness.judge(context_.settings.timers, own_lateness, least_patience, now);
-  if (session.liveness.is_dead()) return close_session(LinkCause::kSilence, now);
+  // If only this direction is cut, the goodbye may be the neighbour's only way to learn of it.
+  if (session.liveness.is_dead()) return leave(now, LinkCause::kSilence);
   measure_loss(data, now);
   session.flooder.on_beat();
   session.asks_for_probes = may_ask_for_probes(now);
@@ -330,7 +331,7 @@ Bytes& Adjacency::begin_datagram(Instant now, bool leaving) {
   context_.scratch.resize(kHeaderSize);
   append_status(context_.scratch,
                 {.synced = session.synced,
-                 .deaf = session.liveness.is_suspect(),
+                 .deaf = session.liveness.is_deaf(),
                  .wants_probes = session.asks_for_probes,
                  .leaving = leaving,
                  .busy = now < session.busy_until,

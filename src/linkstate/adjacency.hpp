@@ -47,7 +47,7 @@ class Adjacency {
   void hint_unreachable();
   void reconfigure(const PortSettings& settings, Instant now);
   void roll_keys();
-  void leave(Instant now);
+  void leave(Instant now, LinkCause cause = LinkCause::kReconfigured);
 
   // Once a beat, first: judges silence and loss.
   void judge(Duration own_lateness, Duration least_patience, Instant now);

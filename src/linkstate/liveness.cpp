@@ -19,6 +19,7 @@ void Liveness::hear_beat(const Timers& timers, Duration interval, bool none_miss
 void Liveness::hear(bool neighbor_is_deaf, Instant now) {
   heard_ = now;
   if (!neighbor_is_deaf) heard_both_ways_ = now;
+  deaf_ = false;
   silent_ = false;
   hinted_ = false;
 }
@@ -26,6 +27,7 @@ void Liveness::hear(bool neighbor_is_deaf, Instant now) {
 void Liveness::judge(const Timers& timers, Duration own_lateness, Duration least_patience, Instant now) {
   heard_ = std::min(heard_ + own_lateness, now);
   heard_both_ways_ = std::min(heard_both_ways_ + own_lateness, now);
+  deaf_ = now - heard_ >= timers.suspect + slack(timers);
   silent_ = now - heard_ >= std::max(patience_.allowance(timers, now), least_patience) + slack(timers);
   dead_ = now - heard_both_ways_ >= timers.dead;
 }

@@ -21,6 +21,8 @@ class Liveness {
 
   Duration beat_interval() const { return interval_; }
   bool is_suspect() const { return silent_ || hinted_; }
+  // Patience is left out, or the neighbour's wait for two-way contact would come on top of it.
+  bool is_deaf() const { return deaf_ || hinted_; }
   bool is_hinted() const { return hinted_; }
   bool is_dead() const { return dead_; }
 
@@ -32,6 +34,7 @@ class Liveness {
   Instant last_beat_ = heard_;
   Duration interval_;
   Patience patience_;
+  bool deaf_ = false;
   bool silent_ = false;
   bool hinted_ = false;
   bool dead_ = false;

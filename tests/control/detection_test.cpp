@@ -182,6 +182,33 @@ TEST_F(Triangle, LeavingRouterIsWithdrawnWithoutWaitingForSilence) {
   EXPECT_LE(until_route_is(0), 5ms);
 }
 
+TEST(Detection, AStallingSenderGivesUpALinkThatIsCutOneWayWhenTheReceiverDoes) {
+  FakeNetwork net(2, {{0, 1}});
+  net.start_all();
+  net.lose = [](const Flight& flight) { return flight.from == 0; };
+  for (int turn = 0; turn < 10; ++turn) {
+    net[0].paused = true;
+    net.run(90ms);
+    net[0].paused = false;
+    net.run(10ms);
+  }
+  EXPECT_EQ(net[0].status(1), LinkStatus::kDown);
+}
+
+TEST(Detection, TheReceiversPatienceDoesNotDelayTheSenderOfALinkThatIsCutOneWay) {
+  FakeNetwork net(2, {{0, 1}});
+  net.start_all();
+  for (int lesson = 0; lesson < 3; ++lesson) {
+    net[0].paused = true;
+    net.run(380ms);
+    net[0].paused = false;
+    net.run(100ms);
+  }
+  // Its goodbye is lost too.
+  net.lose = [](const Flight& flight) { return flight.from == 0 || flight.channel == Channel::kControl; };
+  EXPECT_LE(net.run_until([&] { return net[0].status(1) == LinkStatus::kDown; }, 3s), Timers{}.dead + 100ms);
+}
+
 TEST(Detection, ForwardingKnowsOfALinkElsewhereForAsLongAsItIsSuspectOrDown) {
   FakeNetwork net(3, {{0, 1}, {1, 2}, {2, 0}});
   net.start_all();
