@@ -49,6 +49,9 @@ Seeds replay only on the commit of their day.
 | Spreading and recovery; 1041233, 1041556 | Our first fix of that: a budget that grew until the socket overflowed. A hundred damped links then queued for up to 9 s. | A link that is refused probes is let back until its next loss. The budget became a constant. |
 | Healthy links withdrawn; 1029742 | At an MTU of 9,000, four ports' probes still overflowed. | Fewer full-size probes on jumbo links. |
 | Recovery; 1063225, 1066503 | Hubs, on the commit before the probe fixes. Not traced; both pass since. | |
+| Recovery; 2000016, 2000057 | A stalled core router's stock socket overflowed. | [Several sockets](stock-socket-buffers.md). |
+| Recovery; 4046380 | After a one-way cut, the far end's patience, the dead interval and a stalling hub's forgiven lateness added up to 2.1 s. | A router says sooner that it is deaf, and says goodbye when a link dies of silence. |
+| A downgrade at rest; 4080086 | A stalling hub briefly suspected healthy links, and a suspect port now downgrades. | None: no promise broke. The rule stays, and the seed fails. |
 
 **In the checker**
 
@@ -66,9 +69,11 @@ Data sockets now hold 20 ms of the offered traffic, and both pass. Small network
 A later review, by reading, judged that this made the test weaker. The checker's limits, the draws and the stock
 control and beat sockets are as before, but a stall alone can no longer overflow a data socket. And the old hosts were
 realistic: the load was far below what a router forwards, and the promise assumed only enough CPU. So the two failures
-show a real limit of stock hosts. So the change was undone, and the
-router now forces its buffers past the limit where it has `CAP_NET_ADMIN`, as the packaged service does. Unprivileged
-routers on stock hosts keep the fault, and the simulator keeps showing it: 2 of the first 64 large schedules fail.
+show a real limit of stock hosts. So the change was undone, and [the router was fixed](stock-socket-buffers.md). The
+simulator now gives a port as many stock buffers as the daemon's own function says.
+
+**In a planted bug.** Once routers refused a hello with their own nonce as a reflection, "nonces count from 1" brought no link
+up at all. Every schedule failed, but none for a repeated nonce, so it was reported as missed. Each router now counts from its own start.
 
 ## What it cannot tell
 
