@@ -69,3 +69,12 @@ Options that lost:
 
 The cost: `paths_churn` took 466 ms before and 460 after the lists shrank, and between 0 and 12% more once spares expire (five
 workloads, one run each, on a busy machine). With no thread caches it took 1.15 s against 1.14 (medians of five, in turn). A thread faults a few dozen pages back in every 10 s.
+
+### What is left
+
+The half-hour soak then took 602 MiB in minutes 3 to 6 and 622 in minutes 27 to 30, where the first had taken 820 and 898. That is
++2.5% by the rule, which allows 1%, so **it still fails**, at about 2 KiB a router a minute with no clear slowing. The growth follows a
+router's size: 12 to 22 KiB in the smallest, 91 in the largest tenth. That run was not profiled. In the last one that was, from 37 s to
+217 s, an upgraded router's live heap went from 3,186 to 3,195 KiB while its free heap went from 409 to 513, so our guess is holes that
+share pages with live blocks. The soak's restarts were in no profile. Next we would walk the heaps through a whole soak, and keep paths,
+and the lab's delayed bursts, in pools of their own.

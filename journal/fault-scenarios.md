@@ -38,21 +38,33 @@ took 1.3 s to return to 99.9% once: 66 packets were lost when a hub fell silent 
 
 The first three attempts were not judged: the generators could not make 4, 3 or even 1.3 million full-size packets a
 second. The lab sized its generators by packet count alone. With size counted, 1.3 million is offered
-in full, 1.8 times what the hub carries.
+in full, 1.8 times what the hub carries. That was a limit of our asking and not of the lab: 2.6 million were generated at the first try.
+`overload.py` now works the factor out from the report, counting only what was dropped at the hub. For CI it slows the hub instead: its
+forwarding thread gets 4% of a core, and 200,000 packets a second are then about eight times too many.
 
 ## The soak
 
-It passed at the first try, and judging its 972 million packets took about 30 s. The aim of no growth in memory was
-missed: the sum rose 21% from minute 1 to minute 29, and 1.6% in the last nine minutes. From minute 13 to minute 29 the
-mean private memory went from 2,350 to 2,489 KiB in upgraded routers, and from 1,665 to 1,699 KiB in legacy ones. The
-slowing fits heaps that keep their high-water marks and path sets that fill up, but no heap profile was taken, so a
-slow leak is not ruled out.
+It broke no promise at the first try, and judging its 972 million packets took about 30 s. But memory rose 21% from minute 1 to
+minute 29; [daemon-memory.md](daemon-memory.md) has the profile. A restart resets what a router has leaked, so the soak restarts only two,
+and judges the memory of the rest.
 
-Its outages, on the shared machine and with 5% of the probes traced, so that blame is approximate:
+The second soak's outages, on the shared machine and with 5% of the probes traced, so that blame is approximate:
 
 | event | count | p50, ms | p99 | max |
 | --- | --- | --- | --- | --- |
-| `link_down` | 665 | 3.7 | 93 | 252 |
-| `link_cut` | 589 | 58 | 158 | 315 |
-| `cost` | 1,283 | 0 | 3.1 | 89 |
-| `link_up` | 1,253 | 0 | 17 | 78 |
+| `link_down` | 586 | 2.4 | 101 | 224 |
+| `link_cut` | 631 | 53 | 108 | 303 |
+| `cost` | 1,241 | 0 | 0 | 53 |
+| `link_up` | 1,222 | 0 | 1 | 49 |
+
+Of the 26 cost changes and repairs that were blamed for a loss, 21 had their first lost packet sent 17 to 250 ms before they happened. Those
+look like the losses of a failure just before, which the rule gives to the latest event on the path.
+
+## Timing pauses, restarts and first events
+
+- A pause of 0.5 s lost nothing in 78 of 102 events, because the queue was delivered within the second that a packet has. Held for 1.33 s,
+  every pause loses packets. Changes are made and undone in batches of four so that this takes no longer.
+- A restart's 67 to 87 ms, for pairs that end at the router, were 7 to 16 of starting the process, 10 to 25 of handshake and flooding, and
+  50 of waiting in case a port had been rewired. A neighbour now says when it has not.
+- In two short runs the worst cut and the worst pause took 138 and 193 ms. The pause was the first second's, and we suspect the same of the
+  cut: routers that boot together are late, and stay patient for a while. The series now wait 3 s.
