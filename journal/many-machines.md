@@ -112,6 +112,39 @@ over the mean then shed single routers. By the estimate, as shares of a machine 
 Splitting a PoP makes more links cross, so the median rises as the worst falls. What remains is single hubs, which only a
 larger machine cures; hence `cores=` in the host list. The estimate costs each host 1.5 s at 4,200 routers.
 
+## The repeats
+
+Letters refer to [today's table](../docs/scale.md). The router and the placement both changed, so their shares of a gain are not separated.
+
+| | Before | After |
+| --- | --- | --- |
+| 1,260 routers on 57 machines (6, C) | recovery broken; 2,913 false alarms; 1,820 ms a change | held; 2; 566 ms |
+| 4,200 routers on 160 machines (9, F) | recovery broken; 2,762 false alarms, 2 withdrawn; paths in about 11 s | not judged; 260, 51 withdrawn; not converged after 24 s |
+
+So the storm is gone, and run F is worse in other ways. Its machines, by median and busiest, in cores of two:
+
+| Run F | Before traffic | Traffic | 50 changes a second |
+| --- | --- | --- | --- |
+| Busy, share of the machine | 0.57 / 1.00 | 0.67 / 1.00 | 0.93 / 1.00 |
+| Control threads | 0.68 / 0.93 | 0.55 / 0.88 | 0.74 / 0.94 |
+| Control threads waiting for a core | 3.5 / 19 | 3.4 / 22 | 10 / 24 |
+| Planners | 0.05 / 0.56 | 0.01 / 0.51 | 0.23 / 0.50 |
+| Forwarding | 0 | 0.12 / 0.20 | 0.08 / 0.11 |
+| Tunnel | 0.11 / 0.18 | 0.21 / 0.27 | 0.20 / 0.24 |
+
+The tunnels carried 15 Mbit/s and no UDP socket dropped a datagram, which confirms that they are not the limit there. A few machines never got out of
+the cold start. One's log shows links, also inside the machine, withdrawn for silence and synced again every few seconds, and each new session
+costs a summary of 4,200 routers. That looks like a second feedback loop, but it is not proven. Nor do we know whether the new router or slower
+machines (10% stolen) lit it: the old router was not run on the same machines. This is the first thing to look at next.
+
+Run D is the tunnel queue that we had wrongly blamed for run 9, as far as traces can show: hops from one machine to one other rose to
+130 ms and packets vanished between them, with both routers at half a core. The router neither noticed nor moved traffic.
+Placement weighs CPU but not a machine's bytes a second, and cannot split one hub.
+
+Run A found a gap in the checker: a fault from outside has one time, but a repair's is an interval, and a machine that wakes
+early in it seems to use failed links. Pairs of times would fix that. The same run charged 13.9 s to a restart and 5.2 s to a partition
+(5.5 s to the wake-up, given its earliest time). Each joins a few untraced losses that lie far apart; we did not trace them further.
+
 ## Mistakes in the lab itself
 
 - Probes were first sampled at random. At 3%, few showed all 64 of their flows, so spreading would have gone unjudged. Now every
