@@ -133,7 +133,7 @@ So the storm is gone, and run F is worse in other ways. Its machines, by median 
 | Tunnel | 0.11 / 0.18 | 0.21 / 0.27 | 0.20 / 0.24 |
 
 The tunnels carried 15 Mbit/s and no UDP socket dropped a datagram, which confirms that they are not the limit there. A few machines never got out of
-the cold start. One's log shows links, also inside the machine, withdrawn for silence and synced again every few seconds, and each new session
+the cold start. One's log shows links, also inside the machine, withdrawn for silence and synced again, and each new session
 costs a summary of 4,200 routers. That looks like a second feedback loop, but it is not proven. Nor do we know whether the new router or slower
 machines (10% stolen) lit it: the old router was not run on the same machines. This is the first thing to look at next.
 
