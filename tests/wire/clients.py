@@ -47,9 +47,9 @@ def be_customers(ordeal, network, place, clock, pps, tally_file):
     client, sink = (socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(2))
     sink.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
     sink.bind(SINK)
-    for tick in range(round((ordeal.duration + 1) / TICK_S)):
+    for tick in range(round(ordeal.duration / TICK_S)):
         clock.sleep_until(tick * TICK_S)
-        due = clock.now() - 1 < tick * TICK_S < ordeal.duration  # what a pause held up is not made good
+        due = clock.now() - 1 < tick * TICK_S  # what a pause held up is not made good
         for _ in range(round(pps * TICK_S) * due):
             for ingress, *header in next(traffic):
                 if ingress in access:
@@ -58,6 +58,10 @@ def be_customers(ordeal, network, place, clock, pps, tally_file):
         with suppress(BlockingIOError):
             while sink.recv(2048, socket.MSG_DONTWAIT):
                 tally["received"] += 1
+    sink.settimeout(1)
+    with suppress(TimeoutError):
+        while sink.recv(2048):
+            tally["received"] += 1
     tally_file.write_text(json.dumps(tally))
 
 

@@ -116,6 +116,17 @@ def a_session_while_locked_out(patient):
     patient.seen[Opened] = [Opened(time, end, state.far_end[end])]
 
 
+def an_old_one_behind_a_false_summary(patient):
+    altering(Advert, lambda seen: seen.in_summary and seen.key[0] != seen.end[0],
+             version=lambda seen: (0, 0))(patient)
+    restart = [event for event in patient.timeline.events if event["do"] == "restart"][-1]
+    router = patient.timeline.network.ids[restart["router"]]
+    last = [seen for seen in patient.seen[Advert] if seen.end[0] == router][-1]
+    known = next(seen.key for seen in patient.seen[Advert] if seen.end[0] == last.far[0]
+                 and not seen.in_summary and seen.key[0] not in (router, last.far[0]))
+    patient.seen[Advert].append(last._replace(key=known, version=(1, 0), in_summary=False))
+
+
 def costs_told_wrongly(event):
     return event | {"cost": 21 - event["cost"]} if event["do"] == "cost" else event
 
@@ -134,6 +145,7 @@ DOCTORS = {
                         version=lambda seen: (1, 0)),
     "restart: another's": altering(Advert, lambda seen: not seen.in_summary,
                                    key=lambda seen: (seen.far[0], 0), version=lambda seen: (1, 0)),
+    "restart: behind a summary that hides it": an_old_one_behind_a_false_summary,
     "databases_agree": altering(Status, lambda status: status.end[0] == 1, digest=lambda status: b""),
     "mark_gives_the_reason": altering(Hop, lambda hop: hop.mark == 1, mark=lambda hop: 2),
     "egress_marks_what_strayed": altering(Answer, lambda answer: answer.mark == 4, mark=lambda answer: 0),

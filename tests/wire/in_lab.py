@@ -9,6 +9,8 @@ import subprocess
 from outside import FILTERED, play, write_toml
 from truth import Network
 
+LAG_S = 0.03  # the longest link's 10.5 ms, and lateness
+
 
 def write_inputs(ordeal, folder, options, events):
     topology = {"routers": [{"name": name} for name in ordeal.names], "links": ordeal.links}
@@ -32,6 +34,7 @@ def run_in_lab(ordeal, witness, zero, folder, options):
         with subprocess.Popen(command, cwd=folder, stdout=log, stderr=log):
             witness.clock.sleep_until(-1)
             network = Network.read(sorted(folder.glob("routers/*.toml")))
+            network.sending_lag_s = LAG_S
             played = play(ordeal.events, network, witness, lambda state: None, lambda event, state: None)
         write_toml(folder / "faults.toml", {"events": [event for event in played if event["do"] in FILTERED]})
         subprocess.run([plantain, "check", "out", "--faults", "faults.toml", "--report", "lab-report.json"],

@@ -22,30 +22,34 @@ class ControlJudge(Judge):
         ends, settled = list(self.timeline.process_ends), self.timeline.quiet_windows(RECOVERY_S)
         settled.append((self.timeline.states[-1], self.timeline.duration, None))
         held, at_link_up, listed = defaultdict(dict), {}, defaultdict(dict)
+        history = defaultdict(lambda: defaultdict(list))  # (time, version), by router and key
         ended, restarted, sent_by_restarted, last_sent = {}, set(), [], {}
         for advert in self.seen[Advert]:
             while settled and settled[0][1] <= advert.time:
                 self._own_advertisements_prevail(*settled.pop(0)[:2], restarted, held, last_sent)
             while ends and ends[0][0]["at"] <= advert.time:
                 event, router = ends.pop(0)
-                held[router], ended[router] = {}, event["until"]
+                held[router], history[router], ended[router] = {}, defaultdict(list), event["until"]
                 restarted |= {router} if event["do"] in ("restart", "host_up") and event["at"] > 0 else set()
             sender = advert.end[0]
-            if (advert.session, advert.end) not in at_link_up:
-                at_link_up[advert.session, advert.end] = dict(held[sender])
+            at_link_up.setdefault((advert.session, advert.end),
+                                  (advert.time - self.network.sending_lag_s, history[sender]))
             if advert.in_summary:
                 listed[advert.session, advert.end].setdefault(advert.key, advert.version)
             elif sender in restarted:
                 sent_by_restarted.append(advert)
             if sender == advert.key[0]:
                 last_sent[advert.key] = advert
-            if advert.time > ended.get(sender, float("-inf")) + DYING_S:
-                held[sender][advert.key] = max(advert.version, held[sender].get(advert.key, ()))
+            if advert.time > ended.get(sender, float("-inf")) + DYING_S \
+                    and advert.version > held[sender].get(advert.key, ()):
+                held[sender][advert.key] = advert.version
+                history[sender][advert.key].append((advert.time, advert.version))
         for window in settled:
             self._own_advertisements_prevail(*window[:2], restarted, held, last_sent)
         for advert in sent_by_restarted:
-            floor = max(versions.get((advert.session, advert.far), {}).get(advert.key, ())
-                        for versions in (at_link_up, listed))
+            link_up, versions = at_link_up.get((advert.session, advert.far), (0, {}))
+            floor = max([listed[advert.session, advert.far].get(advert.key, ()),
+                         *(version for time, version in versions.get(advert.key, ()) if time < link_up)])
             self.verdicts["restart"].expect(advert.version >= floor, advert, floor)
 
     def _own_advertisements_prevail(self, state, time, restarted, held, last_sent):

@@ -18,6 +18,7 @@ def endpoint(text):
 class Network:
     """Routers are ids, and hosts places in the host list. A link's direction is its sending `end`:
     (router, port)."""
+    sending_lag_s = 0  # the lab holds each datagram for its link's delay, before the capture sees it
 
     def __init__(self, configs, secrets, hosts):
         self.configs, self.secrets, self.hosts = {config["id"]: config for config in configs}, secrets, hosts
