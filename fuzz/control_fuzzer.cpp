@@ -90,7 +90,7 @@ bool decode(ByteView input) {
   Router router;
   router.receive(
       encode_hello({HelloStage::kAnswer, kNeighborEnd, kRouterEnd.port, kRouterEnd.nonce, 1500}, kKey));
-  SecureChannel neighbor({}, kNeighborEnd, kRouterEnd, {&kKey, 1});
+  SecureChannel neighbor({.neighbor_port = kRouterEnd.port}, kNeighborEnd, kRouterEnd, {&kKey, 1});
   for (Bytes& body : messages_in(input)) {
     correct_content_hashes(body);
     if (!decode_control_message(body)) {
