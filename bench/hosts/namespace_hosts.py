@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Iterator
 
 MOST_HOSTS = 254
+QUEUE_MS = 130
 
 
 def ip(*words: str) -> None:
@@ -40,6 +41,12 @@ class Hosts:
             ip("-n", name, "address", "add", f"{self.addresses[index]}/24", "dev", "eth0")
             for device in ("lo", "eth0"):
                 ip("-n", name, "link", "set", device, "up")
+
+    def limit_rate(self, mbit: int) -> None:
+        """Each host sends through one queue, which drops what would wait longer than QUEUE_MS."""
+        for name in self.names:
+            subprocess.run(["tc", "-n", name, "qdisc", "replace", "dev", "eth0", "root", "tbf", "rate",
+                            f"{mbit}mbit", "burst", "128k", "latency", f"{QUEUE_MS}ms"], check=True)
 
     def remove(self) -> None:
         for index in self.labs:

@@ -10,6 +10,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Iterator
 
@@ -27,26 +28,33 @@ class Saboteur:
         self.host_events: list[str] = []
         self.events: list[str] = []
 
-    def note(self, at: float, kind: str, victims: list[int]) -> None:
-        """Waits for the fault's time. It is noted just before it is made."""
+    @contextmanager
+    def timed(self, at: float, log: list[str], entries: list[str]) -> Iterator[None]:
+        """Waits for a fault's time, and notes from when to when it was being made."""
         self.hosts.sleep_until(at)
-        self.host_events.append(f'{{ at = {self.hosts.elapsed()}, do = "{kind}", hosts = {victims} }}')
+        earliest = self.hosts.elapsed()
+        yield
+        interval = [earliest, self.hosts.elapsed()]
+        log += [f"{{ at = {interval}, {entry} }}" for entry in entries]
+
+    def host_event(self, at: float, kind: str, victims: list[int]) -> AbstractContextManager[None]:
+        return self.timed(at, self.host_events, [f'do = "{kind}", hosts = {victims}'])
 
     def power_cut(self, start: float, end: float, victims: list[int], lose_disks: bool) -> None:
-        self.note(start, "crash", victims)
-        for victim in victims:
-            self.hosts.cut_power(victim)
-        self.note(end, "restart", victims)
-        for victim in victims:
-            if lose_disks:
-                shutil.rmtree(self.hosts.disk(victim))
-            self.hosts.start(victim)
+        with self.host_event(start, "crash", victims):
+            for victim in victims:
+                self.hosts.cut_power(victim)
+        with self.host_event(end, "restart", victims):
+            for victim in victims:
+                if lose_disks:
+                    shutil.rmtree(self.hosts.disk(victim))
+                self.hosts.start(victim)
 
     def freeze(self, start: float, end: float, victims: list[int]) -> None:
         for at, kind in ((start, "pause"), (end, "resume")):
-            self.note(at, kind, victims)
-            for victim in victims:
-                self.hosts.freeze(victim, kind == "pause")
+            with self.host_event(at, kind, victims):
+                for victim in victims:
+                    self.hosts.freeze(victim, kind == "pause")
 
     def filter(self, rules: str) -> None:
         table = f"table bridge faults {{ chain cut {{ type filter hook forward priority 0; {rules} }}; }}"
@@ -58,11 +66,11 @@ class Saboteur:
 
     def partition(self, start: float, end: float, victims: list[int], one_way: bool) -> None:
         side = self.address_set(victims)
-        self.note(start, "partition", victims)
-        self.filter(f"ip saddr {side} ip daddr != {side} drop;"
-                    + ("" if one_way else f"ip daddr {side} ip saddr != {side} drop;"))
-        self.note(end, "heal", [])
-        self.filter("")
+        with self.host_event(start, "partition", victims):
+            self.filter(f"ip saddr {side} ip daddr != {side} drop;"
+                        + ("" if one_way else f"ip daddr {side} ip saddr != {side} drop;"))
+        with self.host_event(end, "heal", []):
+            self.filter("")
 
     def links_leaving(self, victim: int) -> Iterator[str]:
         out = self.hosts.folder / "out"
@@ -77,10 +85,8 @@ class Saboteur:
         links = list(self.links_leaving(victim))
         rule = f"ip saddr {self.address_set([victim])} numgen random mod 1000 < {LOSS * 1000:.0f} drop;"
         for at, action, rules in ((start, f'"impair", loss = {LOSS}', rule), (end, '"link_up"', "")):
-            self.hosts.sleep_until(at)
-            now = self.hosts.elapsed()
-            self.events += [f"{{ at = {now}, do = {action}, link = {link} }}" for link in links]
-            self.filter(rules)
+            with self.timed(at, self.events, [f"do = {action}, link = {link}" for link in links]):
+                self.filter(rules)
 
     def play(self) -> None:
         count = len(self.hosts.names)
@@ -99,6 +105,8 @@ class Saboteur:
 def run(arguments: argparse.Namespace, folder: Path) -> int:
     with namespace_hosts(arguments.hosts, arguments.plantain, folder) as hosts:
         saboteur = Saboteur(hosts)
+        if arguments.mbit:
+            hosts.limit_rate(arguments.mbit)
         hosts.start_all(arguments.scenario, arguments.lead)
         if arguments.faults:
             saboteur.play()
@@ -114,6 +122,7 @@ def main() -> int:
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--hosts", type=int, default=60, choices=range(12, MOST_HOSTS + 1), metavar="N")
     parser.add_argument("--faults", action="store_true")
+    parser.add_argument("--mbit", type=int, help="the most that a host can send; the lab is not told")
     parser.add_argument("--lead", type=float, default=12, help="seconds allowed for converging")
     parser.add_argument("--plantain", type=Path, default=REPOSITORY / "build" / "bin" / "plantain")
     parser.add_argument("--report", type=Path)

@@ -119,6 +119,15 @@ void note_clock_errors(const Evidence& evidence, Report& report) {
   report.more["clock_skew_ms"] = (*most - *least) / 1.0ms;
 }
 
+void note_doubtful_times(const Run& run, Report& report) {
+  Duration widest{};
+  for (const Event& event : run.outside_events) widest = std::max(widest, event.doubt);
+  if (widest == 0s) return;
+  report.notes.push_back(
+      fmt::format("outside faults are known only to within {}, and their outages may read that much too long",
+                  seconds_text(widest)));
+}
+
 }  // namespace
 
 Report check(const Run& run, const CheckOptions& options) {
@@ -129,6 +138,7 @@ Report check(const Run& run, const CheckOptions& options) {
   report.control_cpu = cpu_per_change(run, report.events.size());
   look_for_missing_records(evidence, report);
   note_clock_errors(evidence, report);
+  note_doubtful_times(run, report);
   judge_packets(evidence, report);
   report[Promise::kRestart] = judge_restarts(evidence);
   count_false_alarms(evidence, report);

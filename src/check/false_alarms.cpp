@@ -26,8 +26,9 @@ void count_false_alarms(const Evidence& evidence, Report& report) {
       const Duration time = evidence.common_time(host, record.time);
       const std::optional<LinkIndex> link = evidence.topology.link_at(router, record.port);
       if (!link || !(withdraws || costs_out) || time < 0s || time > scenario.duration) return;
-      if (evidence.timeline.first_trouble(*link, time - scenario.timers.dead - kTimeToTell,
-                                          time + kClockDoubt))
+      const Duration since = time - scenario.timers.dead - kTimeToTell;
+      if (evidence.timeline.first_trouble(*link, since, time + kClockDoubt) ||
+          evidence.timeline.may_have_changed(*link, since, time))
         return;
 
       ++(withdraws ? report.false_link_downs : report.false_cost_outs);

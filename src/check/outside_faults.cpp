@@ -21,14 +21,13 @@ std::vector<RouterIndex> routers_on(const TomlValue& hosts, const std::vector<st
 void add_host_fault(const TomlValue& value, const std::vector<std::size_t>& host_of, std::size_t count,
                     std::vector<Event>& events) {
   const TomlTable fault = value.table({"at", "do", "hosts"});
-  const std::chrono::duration<double> at(fault.required("at").number(0, kLongestScenarioSeconds));
-  Event event{.at = std::chrono::round<Duration>(at),
-              .kind = fault.required("do").choice<EventKind>({{"crash", EventKind::kCrash},
+  Event event{.kind = fault.required("do").choice<EventKind>({{"crash", EventKind::kCrash},
                                                               {"restart", EventKind::kRestart},
                                                               {"pause", EventKind::kPause},
                                                               {"resume", EventKind::kResume},
                                                               {"partition", EventKind::kPartition},
                                                               {"heal", EventKind::kHeal}})};
+  read_event_time(fault.required("at"), Timing::kMaybeInterval, event);
   if (event.kind == EventKind::kHeal) return events.push_back(event);
   const std::vector<RouterIndex> routers = routers_on(fault.required("hosts"), host_of, count);
   if (event.kind == EventKind::kPartition) {
@@ -47,7 +46,8 @@ std::vector<Event> load_outside_faults(const std::filesystem::path& file, const 
                                        const HostAssignment& assign_hosts) {
   const TomlTable root = read_toml_file(file).table({"events", "host_count", "host_events"});
   std::vector<Event> events;
-  for (const TomlValue& event : root.array_or_empty("events")) events.push_back(read_event(event, topology));
+  for (const TomlValue& event : root.array_or_empty("events"))
+    events.push_back(read_event(event, topology, Timing::kMaybeInterval));
   if (!root.has("host_events")) return events;
 
   const std::size_t count = root.required("host_count").integer(1, kMaxRouters);

@@ -21,7 +21,7 @@ Duration lossy_since(const Timeline& timeline, LinkIndex link, Duration time) {
   for (auto change = changes.rbegin(); change != changes.rend(); ++change) {
     const Event& event = timeline.changes()[*change].event;
     if (event.at > time) continue;
-    since = event.at;
+    since = event.latest();
     // Any other change to the link or its routers may also have begun the count again.
     if (event.kind != EventKind::kCost) break;
   }

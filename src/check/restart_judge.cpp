@@ -180,7 +180,7 @@ class RestartJudge {
       if (!change.during.healthy->joins(pair)) end_span(change.event.at);
       if (next > restart && change.event.kind == EventKind::kRestart && change.event.router == pair.source)
         return starts;
-      if (change.after.healthy->joins(pair)) since = std::min(since, change.event.at);
+      if (change.after.healthy->joins(pair)) since = std::min(since, change.certain_by);
     }
     end_span(evidence_.run.scenario.duration);
     return starts;

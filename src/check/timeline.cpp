@@ -54,7 +54,8 @@ Timeline::Timeline(const Scenario& scenario, std::vector<Event> events)
 }
 
 void Timeline::play(NetworkState& state, const Event& event) {
-  Change change{event};
+  Change change{.event = event, .certain_by = event.latest()};
+  if (!changes_.empty()) change.certain_by = std::max(change.certain_by, changes_.back().certain_by);
   if (event.kind == EventKind::kRestart && routers_[*event.router].back().second.running) {
     note_event(state, Event{.at = event.at, .kind = EventKind::kCrash, .router = event.router});
     change.during = present_reach();
@@ -98,7 +99,7 @@ void Timeline::find_windows(Duration duration) {
   };
   for (const Change& change : changes_) {
     close_at(change.event.at, true);
-    from = change.event.at;
+    from = change.certain_by;
     if (change.event.kind == EventKind::kOverload) overloaded = change.event.factor > 1;
   }
   close_at(duration, false);
@@ -151,6 +152,13 @@ std::optional<Duration> Timeline::first_failure(LinkIndex link, Duration from, D
 
 std::optional<Duration> Timeline::first_trouble(LinkIndex link, Duration from, Duration to) const {
   return first_moment(links_[link], from, to, [](const LinkTruth& truth) { return !truth.is_healthy(); });
+}
+
+bool Timeline::may_have_changed(LinkIndex link, Duration from, Duration to) const {
+  return std::any_of(changes_of_[link].begin(), changes_of_[link].end(), [&](std::size_t change) {
+    const Event& event = changes_[change].event;
+    return event.doubt > 0s && event.at <= to && event.latest() >= from;
+  });
 }
 
 std::optional<Duration> Timeline::first_stop(RouterIndex router, Duration from, Duration to) const {

@@ -1,5 +1,6 @@
 // What was true of the network at each moment. It follows from the events alone, never from a
-// router's opinion. Immutable once built.
+// router's opinion. An event that is known only as an interval takes effect at its start, and the next quiet
+// window begins at its end. Immutable once built.
 #pragma once
 
 #include <algorithm>
@@ -67,6 +68,7 @@ struct Change {
   std::vector<LinkIndex> links;  // That it touched.
   Reach during;                  // Differs from `after` only when a running router is restarted.
   Reach after;
+  Duration certain_by{};  // When it and all earlier events had surely taken effect.
 };
 
 // From one event to the next, with no overload, and long enough to judge recovery.
@@ -106,6 +108,8 @@ class Timeline {
   std::optional<Duration> first_failure(LinkIndex link, Duration from, Duration to) const;
   std::optional<Duration> first_trouble(LinkIndex link, Duration from, Duration to) const;
   std::optional<Duration> first_stop(RouterIndex router, Duration from, Duration to) const;
+  // Whether the interval of an event that touched the link overlaps that time.
+  bool may_have_changed(LinkIndex link, Duration from, Duration to) const;
 
   template <typename Value>
   using History = std::vector<std::pair<Duration, Value>>;

@@ -69,6 +69,9 @@ struct Event {
   std::vector<RouterIndex> routers;  // partition
   double factor = 1;                 // overload
 
+  Duration doubt{};  // Made from outside the lab, it may have taken effect this much after `at`.
+
+  Duration latest() const { return at + doubt; }
   bool operator==(const Event&) const = default;
 };
 

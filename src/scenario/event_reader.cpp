@@ -119,13 +119,28 @@ EventKind read_event_kind(const TomlValue& word) {
   return static_cast<EventKind>(word.position_in(words));
 }
 
-Event read_event(const TomlValue& value, const Topology& topology) {
+void read_event_time(const TomlValue& at, Timing timing, Event& event) {
+  const auto time_in = [](const TomlValue& seconds) {
+    return from_seconds(seconds.number(0, kLongestScenarioSeconds));
+  };
+  if (timing == Timing::kExact || !at.is_array()) {
+    event.at = time_in(at);
+    return;
+  }
+  const std::vector<TomlValue> ends = at.array();
+  if (ends.size() != 2 || time_in(ends[0]) > time_in(ends[1])) at.fail("write a time, or [earliest, latest]");
+  event.at = time_in(ends[0]);
+  event.doubt = time_in(ends[1]) - event.at;
+}
+
+Event read_event(const TomlValue& value, const Topology& topology, Timing timing) {
   static const std::vector<std::string_view> kAnyKey = all_event_keys();
   Event event{.kind = read_event_kind(value.table(kAnyKey).required("do"))};
   const TomlTable table = value.table(keys_of(event.kind));
-  event.at = from_seconds(table.required("at").number(0, kLongestScenarioSeconds));
+  read_event_time(table.required("at"), timing, event);
   read_target(table, topology, event);
   read_details(table, event);
+  if (event.mode && event.doubt > 0s) table.fail("a change of mode needs an exact time");
   return event;
 }
 

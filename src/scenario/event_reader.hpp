@@ -10,6 +10,10 @@ inline constexpr double kLongestScenarioSeconds = 1e6;
 
 RouterIndex read_router(const TomlValue& name, const Topology& topology);
 EventKind read_event_kind(const TomlValue& word);
-Event read_event(const TomlValue& value, const Topology& topology);
+
+// Only an event that was made from outside the lab may give `at` as [earliest, latest].
+enum class Timing : std::uint8_t { kExact, kMaybeInterval };
+void read_event_time(const TomlValue& at, Timing timing, Event& event);
+Event read_event(const TomlValue& value, const Topology& topology, Timing timing = Timing::kExact);
 
 }  // namespace plantain

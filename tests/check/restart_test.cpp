@@ -131,5 +131,15 @@ TEST_F(Restart, CountsTheTwoSecondsFromWhenAPartitionHeals) {
   EXPECT_EQ(offences().size(), 1);
 }
 
+TEST_F(Restart, CountsTheTwoSecondsFromTheLatestThatAnOutsideRepairCanHaveBeen) {
+  add_event(1s, EventKind::kPartition, "").routers = {2};
+  outside_events = {{.at = 3500ms, .kind = EventKind::kHeal, .doubt = 420ms}};
+  link_up(5900ms);
+  advertise(11, 5910ms);
+  EXPECT_THAT(offences(), IsEmpty());
+  outside_events[0].doubt = 400ms;
+  EXPECT_EQ(offences().size(), 1);
+}
+
 }  // namespace
 }  // namespace plantain
