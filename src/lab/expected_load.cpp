@@ -9,7 +9,7 @@
 namespace plantain {
 namespace {
 
-// Microseconds, fitted to small virtual machines. Only their proportions matter.
+// Microseconds, fitted to small virtual machines.
 constexpr double kPerChange = 300;
 constexpr double kPerChangeAndRouter = 0.08;
 constexpr double kPerPacket = 0.5;
@@ -20,6 +20,12 @@ constexpr double kDemandSamples = 4000;
 // Packets begin to share datagrams above this rate.
 constexpr double kUnbundledPps = 1000;
 constexpr double kPacketsPerFullDatagram = 4;
+
+// Bytes. A datagram's are its Ethernet, IP, UDP and link headers, and a packet's its record header and trail.
+constexpr double kDatagramHeaders = 78;
+constexpr double kPacketHeaders = 48;
+constexpr double kControlDatagram = 200;
+constexpr double kMeanImixPacket = (7 * 64 + 4 * 576 + 1280) / 12.0;
 
 // By edge, if all traffic took default routes. Packets are sampled evenly over the streams' summed rates.
 std::vector<double> packet_rates(const Scenario& scenario, const Graph& graph) {
@@ -60,6 +66,13 @@ ExpectedLoad expected_load(const Scenario& scenario) {
   const double control_datagrams = 2 * (1 / to_seconds(scenario.timers.beat) + changes);
   const double per_change = kPerChange + kPerChangeAndRouter * static_cast<double>(topology.routers().size());
 
+  const double packet_bytes =
+      kPacketHeaders + (scenario.traffic.size ? *scenario.traffic.size : kMeanImixPacket);
+  const auto bits = [&](double pps) -> std::int64_t {
+    return std::llround(8 * (pps * packet_bytes + data_datagrams(pps) * kDatagramHeaders +
+                             control_datagrams / 2 * kControlDatagram));
+  };
+
   ExpectedLoad load{std::vector<Load>(topology.routers().size(), 1 + std::llround(changes * per_change))};
   for (const TopologyLink& link : topology.links()) {
     const double there = rates[graph.shape->edge_at(link.a, link.port_a)];
@@ -68,6 +81,7 @@ ExpectedLoad expected_load(const Scenario& scenario) {
     for (const RouterIndex end : {link.a, link.b})
       load.of_router[end] += std::llround(datagrams * kPerDatagram + (there + back) * kPerPacket);
     load.of_crossing.push_back(std::llround(datagrams * kPerCrossingDatagram));
+    load.bits.push_back({bits(there), bits(back)});
   }
   return load;
 }

@@ -64,6 +64,7 @@ class HostSession {
         fleet_(scenario, placement_, fleet_options(scenario, options, logs_)),
         played_(logs_, LogKind::kPlayed) {
     record_.routers = placement_.local_routers();
+    for (const std::string& excess : placement_.excesses()) fmt::print(stderr, "Warning: {}\n", excess);
     // Like the scenario, it is kept on few hosts.
     if (options.shared && std::popcount(record_.host) <= 1)
       save_assignment(options.run_folder, placement_.assignment());

@@ -15,8 +15,8 @@ namespace {
 constexpr std::uint8_t kFirstBlock = 100;
 constexpr std::uint8_t kLastBlock = 254;
 constexpr std::size_t kPortsPerRouter = 3;
-constexpr std::string_view kCoresKey = "cores=";
 constexpr unsigned kMostCores = 4096;
+constexpr unsigned kMostMbit = 1'000'000;
 
 UdpSocket claim_loopback_block() {
   for (std::uint8_t block = kFirstBlock;; ++block) {
@@ -28,19 +28,14 @@ UdpSocket claim_loopback_block() {
   }
 }
 
-std::optional<unsigned> parse_cores(std::string_view word) {
-  if (!word.starts_with(kCoresKey)) return std::nullopt;
-  unsigned cores = 0;
-  const auto [end, error] = std::from_chars(word.begin() + kCoresKey.size(), word.end(), cores);
-  return end == word.end() && cores >= 1 && cores <= kMostCores ? std::optional(cores) : std::nullopt;
-}
-
-HostOfRouter place(const Scenario& scenario, const std::vector<LabHost>& hosts) {
-  if (hosts.size() <= 1) return HostOfRouter(scenario.topology.routers().size());
-  std::vector<unsigned> cores(hosts.size());
-  std::transform(hosts.begin(), hosts.end(), cores.begin(),
-                 [](const LabHost& host) { return host.cores.value_or(1); });
-  return assign_hosts(scenario.topology, expected_load(scenario), cores);
+// Whether `word` is KEY=N, for a key that was not given before.
+bool read_capacity(std::string_view word, std::string_view key, unsigned most,
+                   std::optional<unsigned>& value) {
+  if (value || !word.starts_with(key)) return false;
+  unsigned number = 0;
+  const auto [end, error] = std::from_chars(word.begin() + key.size(), word.end(), number);
+  if (end == word.end() && number >= 1 && number <= most) value = number;
+  return value.has_value();
 }
 
 }  // namespace
@@ -58,15 +53,18 @@ std::vector<LabHost> load_hosts(const std::filesystem::path& file) {
     const auto first = address ? Endpoint{*address, kFirstLabPort} : Endpoint::parse(word);
     if (!first)
       throw InputError(file, number, in_quotes(word) + " is neither an IP address nor ADDRESS:PORT");
-    const bool has_more = static_cast<bool>(words >> word);
-    const LabHost host{*first, has_more ? parse_cores(word) : std::nullopt};
-    if (has_more && (!host.cores || words >> word)) {
+    LabHost host{*first};
+    while (words >> word) {
+      if (read_capacity(word, "cores=", kMostCores, host.cores) ||
+          read_capacity(word, "mbit=", kMostMbit, host.mbit))
+        continue;
       throw InputError(file, number,
-                       fmt::format("write one host a line, and after it only cores=1 to {}", kMostCores));
+                       fmt::format("write one host a line, and after it only cores=1 to {} and mbit=1 to {}",
+                                   kMostCores, kMostMbit));
     }
     if (std::any_of(hosts.begin(), hosts.end(), [&](const LabHost& other) { return other.first == *first; }))
       throw InputError(file, number, "this host is listed twice");
-    if (!hosts.empty() && hosts.front().cores.has_value() != has_more)
+    if (!hosts.empty() && hosts.front().cores.has_value() != host.cores.has_value())
       throw InputError(file, number, "give cores= for every host or for none");
     hosts.push_back(host);
   }
@@ -74,22 +72,42 @@ std::vector<LabHost> load_hosts(const std::filesystem::path& file) {
   return hosts;
 }
 
+HostPlan plan_hosts(const Scenario& scenario, const std::vector<LabHost>& hosts) {
+  std::vector<HostCapacity> capacities;
+  capacities.reserve(hosts.size());
+  for (const LabHost& host : hosts) capacities.push_back({host.cores.value_or(1), host.mbit});
+  const ExpectedLoad load = expected_load(scenario);
+  HostPlan plan{assign_hosts(scenario.topology, load, capacities)};
+  plan.demands = demands_of(plan.host_of, scenario.topology, load, hosts.size());
+  for (std::size_t host = 0; host < hosts.size(); ++host) {
+    const auto compare = [&](double needs, std::optional<unsigned> has, std::string_view unit) {
+      if (has && needs > *has)
+        plan.excesses.push_back(
+            fmt::format("host {} is expected to need {:.1f} {}, and has {}", host, needs, unit, *has));
+    };
+    compare(plan.demands[host].cores(), hosts[host].cores, "cores");
+    compare(plan.demands[host].mbit(), hosts[host].mbit, "Mbit/s");
+  }
+  return plan;
+}
+
 Placement::Placement(const Scenario& scenario, const std::vector<LabHost>& hosts, std::size_t own_index)
     : claim_(claim_loopback_block()),
       block_(claim_.local_endpoint().address.bytes[1]),
       own_index_(own_index),
-      host_of_(place(scenario, hosts)) {
+      plan_(hosts.empty() ? HostPlan{HostOfRouter(scenario.topology.routers().size())}
+                          : plan_hosts(scenario, hosts)) {
   std::vector<LabHost> next = hosts;
-  for (RouterIndex router = 0; router < host_of_.size(); ++router) {
+  for (RouterIndex router = 0; router < plan_.host_of.size(); ++router) {
     if (is_local(router)) local_.push_back(router);
     if (hosts.empty()) {
       listen_.push_back(on_loopback(router, kFirstLabPort));
       continue;
     }
-    Endpoint& address = next[host_of_[router]].first;
+    Endpoint& address = next[plan_.host_of[router]].first;
     if (address.port + kPortsPerRouter > UINT16_MAX) {
-      throw InputError(
-          fmt::format("host {} has too few ports for its routers", to_string(hosts[host_of_[router]].first)));
+      throw InputError(fmt::format("host {} has too few ports for its routers",
+                                   to_string(hosts[plan_.host_of[router]].first)));
     }
     listen_.push_back(address);
     address.port += kPortsPerRouter;

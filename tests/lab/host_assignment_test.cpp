@@ -15,7 +15,21 @@ namespace {
 class HostAssignment : public testing::Test {
  protected:
   HostOfRouter assign(const std::vector<unsigned>& cores) const {
-    return assign_hosts(topology_, load_, cores);
+    std::vector<HostCapacity> hosts;
+    hosts.reserve(cores.size());
+    for (const unsigned count : cores) hosts.push_back({count});
+    return assign_hosts(topology_, load_, hosts);
+  }
+
+  std::vector<std::int64_t> bits_sent(const HostOfRouter& host_of, std::size_t hosts) const {
+    std::vector<std::int64_t> bits(hosts);
+    for (LinkIndex link = 0; link < topology_.links().size(); ++link) {
+      const TopologyLink& ends = topology_.links()[link];
+      if (host_of[ends.a] == host_of[ends.b]) continue;
+      bits[host_of[ends.a]] += load_.bits[link][0];
+      bits[host_of[ends.b]] += load_.bits[link][1];
+    }
+    return bits;
   }
 
   // The busiest host's load for each core, over the mean.
@@ -66,6 +80,26 @@ TEST_F(HostAssignment, EvensOutLoadBetterThanCountingRouters) {
 TEST_F(HostAssignment, GivesMoreToHostsWithMoreCores) {
   const std::vector<unsigned> cores{1, 8, 2, 1, 4, 2};
   EXPECT_LT(imbalance(assign(cores), cores), 1.3);
+}
+
+TEST_F(HostAssignment, KeepsAHostWithinItsStatedBandwidth) {
+  std::vector<HostCapacity> hosts(30, {.cores = 8});
+  EXPECT_GT(bits_sent(assign_hosts(topology_, load_, hosts), 30)[0], 200'000'000);
+  hosts[0].mbit = 50;
+  EXPECT_LT(bits_sent(assign_hosts(topology_, load_, hosts), 30)[0], 50'000'000);
+}
+
+TEST_F(HostAssignment, GivesAHubEnoughCoresThoughNoHostHasItsBandwidth) {
+  std::vector<HostCapacity> hosts(60, {.cores = 2, .mbit = 100});
+  hosts.back().cores = 8;
+  const auto demands = demands_of(assign_hosts(topology_, load_, hosts), topology_, load_, hosts.size());
+  EXPECT_GT(demands.back().cores(), 2);
+}
+
+TEST_F(HostAssignment, CountsOnlyTheBitsThatLeaveAHost) {
+  const HostOfRouter host_of = assign({1, 8, 2});
+  const std::vector<HostDemand> demands = demands_of(host_of, topology_, load_, 3);
+  for (std::size_t host = 0; host < 3; ++host) EXPECT_EQ(demands[host].bits_out, bits_sent(host_of, 3)[host]);
 }
 
 TEST_F(HostAssignment, ExpectsLoadOnlyWhereTrafficPasses) {

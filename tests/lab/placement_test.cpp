@@ -15,6 +15,20 @@ TEST(Placement, TwoLabsOnOneMachineGetDifferentAddresses) {
   EXPECT_NE(first.listen(0).address, second.listen(0).address);
 }
 
+TEST(Placement, SaysWhichStatedCapacityIsTooSmall) {
+  Scenario scenario{load_topology(PLANTAIN_SOURCE_DIR "/topologies/compass.json")};
+  scenario.traffic = {.flows = 1000, .pps = 20'000, .size = 1280};
+  const ScratchFolder folder;
+  const auto excesses = [&](const char* text) {
+    return plan_hosts(scenario, load_hosts(folder.write("hosts", text))).excesses;
+  };
+  EXPECT_THAT(excesses("192.0.2.1\n192.0.2.2"), testing::IsEmpty());
+  EXPECT_THAT(excesses("192.0.2.1 mbit=1000 cores=2\n192.0.2.2 cores=2 mbit=1"),
+              testing::ElementsAre(testing::MatchesRegex("host 1 is expected to need .* Mbit/s, and has 1")));
+  scenario.traffic.pps = 2e6;
+  EXPECT_THAT(excesses("192.0.2.1 cores=1"), testing::ElementsAre(testing::HasSubstr("cores, and has 1")));
+}
+
 TEST(HostList, ReadsAddressesAsEditorsSaveThem) {
   const ScratchFolder folder;
   const auto hosts = load_hosts(folder.write("hosts",
@@ -32,9 +46,9 @@ TEST(HostList, ReadsCores) {
 
 TEST(HostList, NamesTheLineOfAMistake) {
   const ScratchFolder folder;
-  for (const char* text :
-       {"192.0.2.1\nalpha\n", "192.0.2.1\n192.0.2.1\n", "\n192.0.2.1 192.0.2.2", "\n192.0.2.1 cores=0",
-        "\n192.0.2.1 cores=2x", "\n192.0.2.1 cores=2 cores=2", "192.0.2.1 cores=2\n192.0.2.2"}) {
+  for (const char* text : {"192.0.2.1\nalpha\n", "192.0.2.1\n192.0.2.1\n", "\n192.0.2.1 192.0.2.2",
+                           "\n192.0.2.1 cores=0", "\n192.0.2.1 cores=2x", "\n192.0.2.1 mbit=0",
+                           "\n192.0.2.1 cores=2 cores=2", "192.0.2.1 cores=2\n192.0.2.2"}) {
     EXPECT_THAT(refusal_of([&] { load_hosts(folder.write("hosts", text)); }), testing::HasSubstr("hosts:2"));
   }
 }
