@@ -60,6 +60,22 @@ receiver was patient, and only said that it was deaf once it had costed the link
 forgiving its own lateness added 670 ms. The receiver had given up a second earlier, and had nobody to tell. Now it says that it is deaf after the
 plain 45 ms, and says goodbye when it gives up. The first is there for a goodbye that is lost.
 
+## A hub that drowned in beats
+
+One schedule in 100,000 (seed 4080086) downgraded a packet in a stable network. A 100-port hub with an MTU of 9,000 and stock socket buffers
+had restarted, so all its sessions began together, and every 240 ms all its neighbours sent their full-size beats together: 900 kB into 426.
+The socket dropped 1,425 datagrams in 9 s, and now and then three in a row were one link's.
+
+| | Dropped | Healthy links costed out |
+| --- | --- | --- |
+| Before | 1,425 | 4 |
+| An overflow of the beat socket teaches patience | 1,593 | 0 |
+| And neighbours take turns, by the hub's port number | 96 | 0 |
+
+The first fix alone passes, but would leave that hub slow to find cuts for ever, and blind to lossy links, since loss is not counted
+while its own sockets overflow. The second alone would leave 255 ports, or junk, to do the same again. Only the beat socket counts: a router
+whose data socket overflows must still find a cut at once.
+
 ## What it costs
 
 On a machine that really is late, a real cut is found later, in up to 400 ms. A router that is paused twice

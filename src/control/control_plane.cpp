@@ -140,6 +140,8 @@ void ControlPlane::hint_unreachable(const Endpoint& neighbor) {
   parts_->link_state.hint_unreachable(neighbor);
 }
 
+void ControlPlane::excuse_dropped_beats(Instant now) { parts_->link_state.excuse_dropped_beats(now); }
+
 void ControlPlane::reconfigure(RouterSettings settings, PathSettings paths, Instant now) {
   parts_->link_state.reconfigure(std::move(settings), now);
   parts_->wanted_path_settings = paths;

@@ -36,6 +36,8 @@ class ControlPlane {
   void set_carrier(PortNumber port, bool present, Instant now);
   // An ICMP error came back from this neighbour (its `listen`). A hint: it can only cost links out.
   void hint_unreachable(const Endpoint& neighbor);
+  // The beat socket has dropped datagrams since the last advance().
+  void excuse_dropped_beats(Instant now);
   // Anything but the id and the mode may change. Costs and drains are set this way too.
   void reconfigure(RouterSettings settings, PathSettings paths, Instant now);
   void finish_job(std::unique_ptr<PlanJob> job);

@@ -1,5 +1,7 @@
 #include "daemon/link_sockets.hpp"
 
+#include <utility>
+
 #include "io/socket_address.hpp"
 
 namespace plantain {
@@ -106,6 +108,13 @@ void LinkSockets::read_errors(Instant now) {
       break;
     }
   }
+}
+
+// A socket that held less than one batch was not full, which spares most beats a system call.
+bool LinkSockets::dropped_beats() {
+  if (!std::exchange(read_many_beats_, false)) return false;
+  const std::uint64_t drops = lines_[raw(Channel::kBeat)].socket.drops();
+  return std::exchange(beat_drops_, drops) != drops;
 }
 
 bool LinkSockets::has_emulated_carrier(PortNumber port) const {

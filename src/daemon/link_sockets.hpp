@@ -28,8 +28,11 @@ class LinkSockets {
       const std::span<const ReceivedMessage> messages = lines_[raw(channel)].socket.receive(batch_);
       for (const ReceivedMessage& message : messages) receive(message.bytes, message.sender);
       if (messages.size() < batch_.capacity()) return;
+      read_many_beats_ |= channel == Channel::kBeat;
     }
   }
+  // Whether the beat socket has overflowed since the last call. Call it after reading that socket.
+  bool dropped_beats();
 
   void release_scratch() { batch_.release_scratch(); }
 
@@ -83,6 +86,8 @@ class LinkSockets {
   DelayLine<Endpoint> hints_;
   std::optional<ConditionsFile> conditions_;
   Random random_;
+  bool read_many_beats_ = false;
+  std::uint64_t beat_drops_ = 0;
   std::uint64_t short_batches_ = 0;
   std::uint64_t send_failures_ = 0;
 };

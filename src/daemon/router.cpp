@@ -162,6 +162,7 @@ void Router::read_beats(bool at_beat) {
     plane_.receive(datagram, sender, now_);
     if (refused_) junk_bytes_ += datagram.size() + kSocketBytesPerDatagram;
   });
+  if (sockets_.dropped_beats()) plane_.excuse_dropped_beats(now_);
   if (!at_beat) return;
   if (std::exchange(junk_bytes_, 0) >= kMuchJunk) junk_until_ = now_ + kJunkMemory;
   if (const bool junk = now_ < junk_until_; std::exchange(wakes_for_beats_, junk) != junk) {

@@ -12,6 +12,8 @@ constexpr Duration kProbeSpacing = 312us;
 constexpr std::int64_t kMaxProbesPerBeat = 160;
 // Some beats are full size, or a link that drops only large datagrams would look healthy.
 constexpr Duration kFullSizeBeatInterval = 240ms;
+// A hub's neighbours take turns with them, or they would all fill its socket at once.
+constexpr int kFullSizeBeatTurns = 16;
 // Every fourth probe at the usual MTU; jumbo ones are rarer, or they would flood the socket.
 constexpr std::size_t kPaddingPerProbe = 375;
 // Less than this waits for the next beat to be acknowledged, which costs no datagram and no wake-up.
@@ -93,6 +95,8 @@ void Adjacency::open_session(const Hello& hello, Instant now) {
       Session{SecureChannel(std::move(link), local, hello.sender, context_.settings.keys),
               Liveness(timers, now), Flooder(timers.beat)});
   session_->same_wiring = same_wiring;
+  session_->next_full_size_beat =
+      now + kFullSizeBeatInterval * (raw(hello.sender.port) % kFullSizeBeatTurns) / kFullSizeBeatTurns;
   draw_nonce();
   loss_.begin_session();
   set_status(LinkStatus::kSyncing, LinkCause::kNone, now);

@@ -140,6 +140,10 @@ void LinkState::expect_lateness(Duration false_alarm, Instant now) {
   own_patience_.learn(settings().timers, settings().timers.suspect + false_alarm, now);
 }
 
+void LinkState::excuse_dropped_beats(Instant now) {
+  own_patience_.learn(settings().timers, own_patience_.allowance(settings().timers, now), now);
+}
+
 LinkState::News LinkState::advance(Instant now) {
   const Timers& timers = settings().timers;
   const bool on_beat = now >= next_beat_;

@@ -31,6 +31,8 @@ class LinkState {
   void leave(Instant now);
   // Links elsewhere keep being suspected wrongly, for about this long.
   void expect_lateness(Duration false_alarm, Instant now);
+  // The beat socket has overflowed, so a silence may be this router's own doing.
+  void excuse_dropped_beats(Instant now);
 
   // All of its timers run on the beat, which slows down while there is no data and no news.
   News advance(Instant now);

@@ -48,6 +48,9 @@ class Fabric {
   std::vector<Datagram>& read(RouterIndex router, Channel channel);
   std::vector<Datagram>& read_customers(RouterIndex router);
   std::uint64_t overflows(RouterIndex router) const;
+  std::uint64_t overflows(RouterIndex router, Channel channel) const {
+    return machines_[router].sockets[raw(channel)].overflows();
+  }
 
   void transmit(RouterIndex from, PortNumber port, Channel channel, ByteView bytes, Instant departure);
   // One that has been read, if there is one: allocating each datagram anew would dominate a run.

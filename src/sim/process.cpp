@@ -46,7 +46,7 @@ void Process::run_control() {
   busy_until_ = fabric_.now();
   handle_signals(now);
   read(Channel::kControl, now);
-  if (now >= control_->next_beat()) read(Channel::kBeat, now);
+  if (now >= control_->next_beat()) read_beats(now);
   if (job_done_ <= fabric_.now()) {
     job_done_ = kNever;
     job_->run();
@@ -86,6 +86,12 @@ void Process::read(Channel channel, Instant now) {
       control_->receive(datagram.bytes, endpoint_of(neighbor, channel), now);
     }
   }
+}
+
+void Process::read_beats(Instant now) {
+  const std::uint64_t dropped = fabric_.overflows(router_, Channel::kBeat);
+  read(Channel::kBeat, now);
+  if (fabric_.overflows(router_, Channel::kBeat) != dropped) control_->excuse_dropped_beats(now);
 }
 
 void Process::run_data() {

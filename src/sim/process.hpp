@@ -52,6 +52,7 @@ class Process final : ControlShell, ForwarderShell {
   void run_control();
   void handle_signals(Instant now);
   void read(Channel channel, Instant now);
+  void read_beats(Instant now);
   void run_data();
   void install_due_table();
 

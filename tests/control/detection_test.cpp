@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <map>
 #include <utility>
 
 #include "control/fake_network.hpp"
@@ -118,6 +119,35 @@ TEST_F(Triangle, NeighborThatIsOftenLateStopsRaisingAlarmsAndIsWatchedCloselyAga
   net.run(10s);
   net[1].paused = true;
   EXPECT_LE(net.run_until([&] { return net[0].status(1) == LinkStatus::kSuspect; }, 1s), 65ms);
+}
+
+TEST_F(Triangle, BeatsThatItsOwnSocketDroppedRaiseNoAlarmButACutIsStillFound) {
+  net.lose = [](const Flight& flight) { return flight.from == 1 && flight.to == 0; };
+  const auto suspects_while_dropping = [&] {
+    net[0].plane->excuse_dropped_beats(net.now());
+    return net[0].status(1) == LinkStatus::kSuspect;
+  };
+  const Duration found = net.run_until(suspects_while_dropping, 1s);
+  EXPECT_GT(found, 300ms);
+  EXPECT_LE(found, Timers{}.longest_patience() + 2 * Timers{}.beat);
+}
+
+TEST(Detection, AHubsNeighborsDoNotAllSendTheirFullSizeBeatsAtOnce) {
+  constexpr std::size_t kSpokes = 64;
+  std::vector<std::pair<std::size_t, std::size_t>> links;
+  for (std::size_t spoke = 1; spoke <= kSpokes; ++spoke) links.emplace_back(0, spoke);
+  FakeNetwork net(kSpokes + 1, links);
+  net.start_all();
+  std::map<std::int64_t, std::size_t> full_size_by_beat;
+  net.lose = [&](const Flight& flight) {
+    if (flight.to == 0 && flight.channel == Channel::kBeat && flight.bytes.size() > 1000) {
+      ++full_size_by_beat[net.now().time_since_epoch() / Timers{}.beat];
+    }
+    return false;
+  };
+  net.run(2s);
+  ASSERT_FALSE(full_size_by_beat.empty());
+  for (const auto& [beat, count] : full_size_by_beat) EXPECT_LE(count, kSpokes / 4);
 }
 
 TEST_F(Triangle, RouterBackFromLongPauseResyncs) {

@@ -78,6 +78,21 @@ TEST_F(LinkSocketsTest, ADeadNeighborCostsALiveOneNoBeatAndGivesAHint) {
   EXPECT_EQ(hints, std::set{loopback(6920)});
 }
 
+TEST_F(LinkSocketsTest, AnOverflowOfTheBeatSocketIsToldOnce) {
+  conditions.set(kPort, {});
+  const auto overflows = [&](std::size_t beats) {
+    for (std::size_t i = 0; i < beats; ++i) {
+      near.send(kPort, Channel::kBeat, Bytes(8000));
+      near.flush();
+    }
+    far.read(Channel::kBeat, [](ByteView, const Endpoint&) {});
+    return far.dropped_beats();
+  };
+  EXPECT_FALSE(overflows(20));
+  EXPECT_TRUE(overflows(2000));
+  EXPECT_FALSE(overflows(20));
+}
+
 TEST_F(LinkSocketsTest, ADelayedDatagramLeavesWhenDue) {
   conditions.set(kPort, {.delay = 1h});
   near.send(kPort, Channel::kControl, Bytes{1});

@@ -30,6 +30,11 @@ TEST(Campaign, AFixedSetOfSchedulesTestsEveryPromiseAndBreaksNone) {
   }
 }
 
+TEST(Campaign, AHubWithJumboLinksAndStockBuffersSuspectsNoHealthyLink) {
+  const Outcome outcome = run_rough(draw_scenario(4080086));
+  EXPECT_EQ(outcome.verdict(), Verdict::kHeld) << failure_text(outcome);
+}
+
 TEST(Campaign, TheNumberOfThreadsChangesNothing) {
   EXPECT_EQ(summary_text(run_campaign({.schedules = 8, .jobs = 1}, expect_held)),
             summary_text(run_campaign({.schedules = 8, .jobs = 4}, expect_held)));
