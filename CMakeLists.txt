@@ -25,7 +25,7 @@ if(PLANTAIN_FUZZ)
 endif()
 if(PLANTAIN_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE -O1) # With assertions on.
-  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS PLANTAIN_SANITIZED)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>) # Instrumented <regex> trips it.
   add_compile_options(-fsanitize=${PLANTAIN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
   add_link_options(-fsanitize=${PLANTAIN_SANITIZE})

@@ -19,20 +19,42 @@ inline void release_pages(MutableByteView scratch) {
   if (std::align(page, page, start, size) != nullptr) ::madvise(start, size - size % page, MADV_DONTNEED);
 }
 
+// A large buffer that is seldom full. It has a mapping of its own: in a heap it would keep the part-used
+// pages at its ends, and small blocks would scatter over the hole that it left.
+class ScratchBuffer {
+ public:
+  explicit ScratchBuffer(std::size_t size);
+
+  std::uint8_t* data() const { return bytes_.get(); }
+  std::size_t size() const { return bytes_.get_deleter().size; }
+  // Its contents are lost, and it stays usable.
+  void release();
+
+ private:
+  struct Free {
+    std::size_t size;
+    void operator()(std::uint8_t* bytes) const;
+  };
+
+  std::unique_ptr<std::uint8_t, Free> bytes_;
+};
+
 // When a thread gives its scratch back, so that memory follows the present load.
 class ScratchSchedule {
  public:
-  static constexpr Duration kInterval = 10s;
+  // The longer a thread keeps its scratch, the more its size tells of the host's worst stall.
+  explicit ScratchSchedule(Duration interval = 1s) : interval_(interval) {}
 
   bool is_due(Instant now) {
     if (now < next_) return false;
-    next_ = now + kInterval;
+    next_ = now + interval_;
     return true;
   }
 
  private:
+  Duration interval_;
   // Routers that share a machine start together, and should not all fault their pages back in together.
-  Instant next_ = Instant::clock::now() + kInterval * (::getpid() % 256) / 256;
+  Instant next_ = Instant::clock::now() + interval_ * (::getpid() % 256) / 256;
 };
 
 }  // namespace plantain

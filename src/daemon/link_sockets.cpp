@@ -8,6 +8,8 @@ namespace plantain {
 namespace {
 
 constexpr std::size_t kReceiveBatch = 16;
+// Whole pages, so that a datagram of the usual size takes one.
+constexpr std::size_t kReceiveSlotBytes = std::bit_ceil(kMaxUdpPayload);
 constexpr std::size_t kSendBatch = 32;
 
 }  // namespace
@@ -15,7 +17,7 @@ constexpr std::size_t kSendBatch = 32;
 LinkSockets::LinkSockets(const RouterConfig& config)
     : lines_{Line{UdpSocket(config.listen)},
              Line{UdpSocket(endpoint_of(config.listen, Channel::kBeat), {.report_errors = true})}},
-      batch_(kReceiveBatch, kMaxUdpPayload),
+      batch_(kReceiveBatch, kReceiveSlotBytes),
       random_(raw(config.router.id), ::getpid()) {
   if (!config.lab.conditions_file.empty()) conditions_ = ConditionsFile::open(config.lab.conditions_file);
   set_ports(config.router.ports);

@@ -31,6 +31,7 @@ constexpr Duration kLinger = 50ms;
 constexpr std::size_t kMuchJunk = 64 << 10;
 constexpr std::size_t kSocketBytesPerDatagram = 768;
 constexpr Duration kJunkMemory = 10s;
+constexpr Duration kHeapTidyInterval = 10s;
 
 Duration cpu_time(clockid_t clock) {
   timespec time{};
@@ -112,11 +113,10 @@ void Router::run(const std::function<void()>& on_hangup, const std::function<voi
   set_up_thread("plantaind", {.slice = 100us});
   ::prctl(PR_SET_TIMERSLACK, Duration(10us).count());
   try {
-    for (ScratchSchedule scratch; now_ < stop_at_;) {
+    for (ScratchSchedule scratch, heaps(kHeapTidyInterval); now_ < stop_at_;) {
       take_turn(on_hangup);
-      if (!scratch.is_due(now_)) continue;
-      sockets_.release_scratch();
-      on_time_to_tidy();
+      if (scratch.is_due(now_)) sockets_.release_scratch();
+      if (heaps.is_due(now_)) on_time_to_tidy();
     }
   } catch (...) {
     inbox_->close();  // Or the clients' threads would wait for ever.

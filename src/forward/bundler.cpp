@@ -17,7 +17,7 @@ Bundler::Bundler(ForwarderShell& shell, unsigned lane, std::size_t burst_bytes, 
       segment_size_(std::max(segment_size, kMinSegmentSize)),
       size_limit_(segment_size_),
       capacity_(std::max(burst_bytes, segment_size_)),
-      burst_(new std::uint8_t[capacity_]) {}
+      burst_(capacity_) {}
 
 void Bundler::use_session(const LinkSession& session) {
   session_ = &session;
@@ -35,7 +35,7 @@ void Bundler::limit_segment_size(std::size_t size) {
 void Bundler::add_spanning(const Record& record, Address hop) {
   if (segment_ == nullptr) {
     segment_size_ = size_limit_;
-    open_segment(burst_.get(), {});
+    open_segment(burst_.data(), {});
   } else if (room() < sizeof(RecordHeader)) {  // A header is never split.
     cursor_ = std::fill_n(cursor_, room(), 0);
     next_segment({});
@@ -78,16 +78,16 @@ void Bundler::seal_segment() {
 
 void Bundler::next_segment(SegmentPrefix prefix) {
   seal_segment();
-  const std::size_t used = cursor_ - burst_.get();
+  const std::size_t used = cursor_ - burst_.data();
   const bool full = used + segment_size_ > std::min(capacity_, kMaxSegmentsPerBurst * segment_size_);
-  if (full) shell_.send(*session_, {burst_.get(), used}, segment_size_);
-  open_segment(full ? burst_.get() : cursor_, prefix);
+  if (full) shell_.send(*session_, {burst_.data(), used}, segment_size_);
+  open_segment(full ? burst_.data() : cursor_, prefix);
 }
 
 void Bundler::flush() {
   if (segment_ == nullptr) return;
   seal_segment();
-  shell_.send(*session_, {burst_.get(), cursor_}, segment_size_);
+  shell_.send(*session_, {burst_.data(), cursor_}, segment_size_);
   segment_ = cursor_ = body_end_ = nullptr;
 }
 

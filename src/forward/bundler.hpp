@@ -1,7 +1,6 @@
 // The sending half of a link: cuts a stream of records into equal, signed segments.
 #pragma once
 
-#include <memory>
 #include <optional>
 
 #include "base/pages.hpp"
@@ -33,7 +32,7 @@ class Bundler {
 
   void flush();
   // With nothing waiting.
-  void release_scratch() { release_pages({burst_.get(), capacity_}); }
+  void release_scratch() { burst_.release(); }
 
  private:
   // A record that came from a link lies in one piece. One that starts here has no trail yet.
@@ -83,7 +82,7 @@ class Bundler {
   std::size_t segment_size_;
   std::size_t size_limit_;
   std::size_t capacity_;
-  std::unique_ptr<std::uint8_t[]> burst_;
+  ScratchBuffer burst_;
 };
 
 }  // namespace plantain

@@ -66,6 +66,7 @@ DatagramDrop Links::admit(ByteView datagram) {
 
 void Links::release_scratch() {
   flush();
+  reassembler_.release_scratch();
   for (const auto& link : links_) {
     if (link) link->bundler.release_scratch();
   }

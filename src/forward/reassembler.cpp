@@ -9,10 +9,10 @@ constexpr std::uint64_t kHopelessAge = 2048;
 }  // namespace
 
 Reassembler::Reassembler(std::size_t slots, Counter& abandoned)
-    : memory_(new std::uint8_t[slots * kMaxRecordSize]), abandoned_(abandoned) {
+    : memory_(slots * kMaxRecordSize), abandoned_(abandoned) {
   waiting_.reserve(slots);
   free_.reserve(slots);
-  while (slots > 0) free_.push_back(&memory_[--slots * kMaxRecordSize]);
+  while (slots > 0) free_.push_back(memory_.data() + --slots * kMaxRecordSize);
 }
 
 ByteView Reassembler::add(SegmentName first, std::size_t offset, ByteView piece) {
@@ -24,6 +24,15 @@ ByteView Reassembler::add(SegmentName first, std::size_t offset, ByteView piece)
   const ByteView record(partial->bytes, partial->size);
   release(partial);
   return record;
+}
+
+void Reassembler::release_scratch() {
+  while (!waiting_.empty() && waiting_.front().is_old) {
+    abandoned_.add();
+    release(waiting_.begin());
+  }
+  for (Partial& partial : waiting_) partial.is_old = true;
+  if (waiting_.empty()) memory_.release();
 }
 
 Reassembler::Position Reassembler::find_or_begin(SegmentName first) {

@@ -2,9 +2,9 @@
 // already removed duplicates, so a record is whole when its pieces add up to its size.
 #pragma once
 
-#include <memory>
 #include <vector>
 
+#include "base/pages.hpp"
 #include "forward/counters.hpp"
 #include "wire/data_record.hpp"
 
@@ -26,6 +26,8 @@ class Reassembler {
   // The piece at offset 0 holds the whole header, and every piece ends within kMaxRecordSize.
   // Returns the record if this was its last piece; it lasts until the next call.
   ByteView add(SegmentName first, std::size_t offset, ByteView piece);
+  // Also gives up the records that were waiting at the last call, as those of a link that has failed are.
+  void release_scratch();
 
  private:
   struct Partial {
@@ -33,13 +35,14 @@ class Reassembler {
     std::uint8_t* bytes = nullptr;
     std::uint16_t received = 0;
     std::uint16_t size = 0;  // 0 until the header has come.
+    bool is_old = false;
   };
   using Position = std::vector<Partial>::iterator;
 
   Position find_or_begin(SegmentName first);
   Position release(Position partial);
 
-  std::unique_ptr<std::uint8_t[]> memory_;
+  ScratchBuffer memory_;
   std::vector<std::uint8_t*> free_;  // A stack, so that a healthy link keeps to one page of memory.
   std::vector<Partial> waiting_;     // Oldest first.
   Counter& abandoned_;

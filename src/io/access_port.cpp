@@ -21,7 +21,7 @@ AccessPort::AccessPort(const AccessSettings& settings, const GroupOptions& optio
 
 void AccessPort::deliver(ByteView packet) {
   if (bundle_bytes_ + packet.size() > kMaxUdpPayload) flush();
-  std::memcpy(&bundle_[bundle_bytes_], packet.data(), packet.size());
+  std::memcpy(bundle_.data() + bundle_bytes_, packet.data(), packet.size());
   bundle_bytes_ += packet.size();
   ++bundle_packets_;
   if (!settings_.bundle) flush();
@@ -29,7 +29,7 @@ void AccessPort::deliver(ByteView packet) {
 
 void AccessPort::flush() {
   if (bundle_packets_ == 0) return;
-  if (!settings_.deliver_to || socket_.send(*settings_.deliver_to, {bundle_.get(), bundle_bytes_}) != 0) {
+  if (!settings_.deliver_to || socket_.send(*settings_.deliver_to, {bundle_.data(), bundle_bytes_}) != 0) {
     counters_[IoEvent::kDeliveryFailed].add(bundle_packets_);
   }
   bundle_bytes_ = bundle_packets_ = 0;

@@ -1,8 +1,6 @@
 // One worker's sockets on the UDP access port.
 #pragma once
 
-#include <memory>
-
 #include "base/pages.hpp"
 #include "io/io_counters.hpp"
 #include "io/settings.hpp"
@@ -22,14 +20,14 @@ class AccessPort {
   // With nothing waiting.
   void release_scratch() {
     socket_.release_scratch();
-    release_pages({bundle_.get(), kMaxUdpPayload});
+    bundle_.release();
   }
 
  private:
   AccessSettings settings_;
   SocketGroup socket_;
   IoCounters& counters_;
-  std::unique_ptr<std::uint8_t[]> bundle_{new std::uint8_t[kMaxUdpPayload]};
+  ScratchBuffer bundle_{kMaxUdpPayload};
   std::size_t bundle_bytes_ = 0;
   std::size_t bundle_packets_ = 0;
 };

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/pages.hpp"
 #include "io/socket_address.hpp"
 
 namespace plantain {
@@ -62,13 +61,10 @@ struct ReceiveBatch::Slot {
 };
 
 ReceiveBatch::ReceiveBatch(std::size_t messages, std::size_t message_bytes, Senders senders)
-    : memory_(new std::uint8_t[messages * message_bytes]),
-      slots_(messages),
-      headers_(messages),
-      messages_(messages) {
+    : memory_(messages * message_bytes), slots_(messages), headers_(messages), messages_(messages) {
   for (std::size_t i = 0; i < messages; ++i) {
     Slot& slot = slots_[i];
-    slot.buffer = {&memory_[i * message_bytes], message_bytes};
+    slot.buffer = {memory_.data() + i * message_bytes, message_bytes};
     headers_[i].msg_hdr = {senders == Senders::kNamed ? &slot.sender : nullptr,
                            sizeof slot.sender,
                            &slot.buffer,
@@ -79,10 +75,6 @@ ReceiveBatch::ReceiveBatch(std::size_t messages, std::size_t message_bytes, Send
 }
 
 ReceiveBatch::~ReceiveBatch() = default;
-
-void ReceiveBatch::release_scratch() {
-  release_pages({memory_.get(), capacity() * slots_.front().buffer.iov_len});
-}
 
 UdpSocket::UdpSocket(const Endpoint& local, UdpOptions options)
     : descriptor_(checked(open_socket(local.address.family), "cannot open a socket for " + to_string(local))),

@@ -4,7 +4,6 @@
 #include <sys/socket.h>
 
 #include <chrono>
-#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -12,6 +11,7 @@
 #include "base/bytes.hpp"
 #include "base/file_descriptor.hpp"
 #include "base/ip.hpp"
+#include "base/pages.hpp"
 
 namespace plantain {
 
@@ -46,13 +46,13 @@ class ReceiveBatch {
 
   std::size_t capacity() const { return messages_.size(); }
   // Forgets the messages, and gives their pages back.
-  void release_scratch();
+  void release_scratch() { memory_.release(); }
 
  private:
   friend class UdpSocket;
   struct Slot;
 
-  std::unique_ptr<std::uint8_t[]> memory_;
+  ScratchBuffer memory_;
   std::vector<Slot> slots_;
   std::vector<mmsghdr> headers_;
   std::vector<ReceivedMessage> messages_;

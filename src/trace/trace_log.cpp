@@ -43,6 +43,8 @@ TraceLog::TraceLog(const std::filesystem::path& folder, LogKind kind, RouterId r
   checked(-errno, "cannot reserve space for " + path);
   file_ = {static_cast<FileStart*>(map_file(descriptor_, sizeof(FileStart), PROT_READ | PROT_WRITE, path)),
            Unmap{sizeof(FileStart)}};
+  // All of it is resident from the start, or a router that traces little would seem to grow for an hour.
+  std::memset(file_->buffer, 0, sizeof file_->buffer);
   file_->magic = kLogMagic;
   file_->version = kTraceVersion;
   file_->kind = kind;

@@ -22,5 +22,17 @@ TEST(ReleasePages, TakesTheWholePagesOfABufferAndNothingBesideIt) {
   }
 }
 
+TEST(ScratchBuffer, IsUsableAfterItsPagesHaveBeenGivenBack) {
+  for (const std::size_t size : {100, 65'507}) {
+    ScratchBuffer scratch(size);
+    ASSERT_EQ(scratch.size(), size);
+    for (const std::uint8_t value : {1, 2}) {
+      std::fill_n(scratch.data(), size, value);
+      EXPECT_EQ(std::count(scratch.data(), scratch.data() + size, value), size);
+      scratch.release();
+    }
+  }
+}
+
 }  // namespace
 }  // namespace plantain

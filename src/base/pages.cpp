@@ -1,0 +1,42 @@
+#include "base/pages.hpp"
+
+#include <new>
+
+namespace plantain {
+namespace {
+
+// A small buffer is not worth two system calls, and AddressSanitizer guards only what is in the heap.
+constexpr bool is_mapped([[maybe_unused]] std::size_t size) {
+#ifdef PLANTAIN_SANITIZED
+  return false;
+#else
+  return size >= 16 << 10;
+#endif
+}
+
+std::uint8_t* allocate(std::size_t size) {
+  if (!is_mapped(size)) return new std::uint8_t[size];
+  void* const start = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) throw std::bad_alloc();
+  // Adjacent buffers may span a huge page, all of which one byte would make resident.
+  ::madvise(start, size, MADV_NOHUGEPAGE);
+  return static_cast<std::uint8_t*>(start);
+}
+
+}  // namespace
+
+ScratchBuffer::ScratchBuffer(std::size_t size) : bytes_(allocate(size), Free{size}) {}
+
+void ScratchBuffer::release() {
+  if (is_mapped(size())) ::madvise(data(), size(), MADV_DONTNEED);
+}
+
+void ScratchBuffer::Free::operator()(std::uint8_t* bytes) const {
+  if (is_mapped(size)) {
+    ::munmap(bytes, size);
+  } else {
+    delete[] bytes;
+  }
+}
+
+}  // namespace plantain
