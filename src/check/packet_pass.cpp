@@ -40,6 +40,11 @@ bool is_watched(const TrafficSettings& traffic, StreamKind kind) {
   return traffic.probes.empty() ? !traffic.pairs.empty() && is_bulk(kind) : kind == StreamKind::kProbe;
 }
 
+// Nothing says where an untraced packet was lost, and guessing blames the wrong event.
+bool can_time_outages(const TrafficSettings& traffic) {
+  return traffic.probes.empty() ? traffic.pairs.empty() || traffic.traced == 1 : traffic.probes_traced == 1;
+}
+
 WatchedPacket watched_packet(const Evidence& evidence, const Packet& packet, PathBook& paths) {
   WatchedPacket watched{packet.plan.id, packet.plan.flow, packet.sent};
   const Journey& journey = packet.journey;
@@ -101,7 +106,7 @@ struct Panel {
     watched.interval = scenario.traffic.probes.empty()
                            ? scenario.duration / std::ssize(watched.packets)
                            : std::chrono::round<Duration>(1s / scenario.traffic.probe_pps);
-    outages.measure(watched);
+    if (can_time_outages(scenario.traffic)) outages.measure(watched);
     flow_meter.measure(watched);
   }
 
@@ -158,6 +163,9 @@ void judge_packets(const Evidence& evidence, Report& report) {
   in_parallel(evidence.options.threads, sources.size(),
               [&](unsigned worker, std::size_t source) { panels[worker].judge_source(sources[source]); });
   gather(panels, report);
+  if (!can_time_outages(evidence.run.scenario.traffic))
+    report.notes.emplace_back(
+        "outages were not timed, since only some of the watched pairs' packets were traced");
 
   if (!evidence.options.collect_paths) return;
   for (const RouterTruth& router : evidence.timeline.snapshot_at(mapped_time(evidence).first).routers) {

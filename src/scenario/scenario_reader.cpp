@@ -67,7 +67,7 @@ void read_traffic(const TomlValue& value, Scenario& scenario) {
   traffic.zipf = table.number_or("zipf", traffic.zipf, 0, 4);
   traffic.pairs = read_pairs(table.array_or_empty("pairs"), scenario.topology);
   if (const auto sweep = table.optional("sweep_pps")) traffic.sweep_pps = sweep->number(0, kMaxPps);
-  traffic.probes_traced = traffic.traced = table.number_or("traced", 1, 0, 1);
+  traffic.traced = table.number_or("traced", 1, 0, 1);
   if (const auto probes = table.optional("probes")) read_probes(*probes, scenario);
 }
 

@@ -43,11 +43,13 @@ TEST_F(Outage, IsAlsoGivenBeyondTheRoundTripOfTheRouteThatFailed) {
   EXPECT_NEAR(report.outages(&EventOutcome::outage_over_round_trip).at("link_cut").max / 1.0ms, 34, 0.001);
 }
 
-TEST_F(Outage, IsTimedFromProbesThatWereMostlyNotTraced) {
+TEST_F(Outage, IsNotGuessedFromProbesThatWereMostlyNotTraced) {
   scenario.traffic.probes_traced = 0.05;
   add_event(1s, EventKind::kLinkCut, "bd");
   fail_over(1s, 1050ms);
-  EXPECT_NEAR(check().outages().at("link_cut").max / 1.0ms, 50, 0.001);
+  const Report report = check();
+  EXPECT_TRUE(report.outages().empty());
+  EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("outages were not timed")));
 }
 
 TEST_F(Outage, IsZeroForAHarmlessChangeAndAbsentForOneThatTouchesNoWatchedPair) {

@@ -20,8 +20,12 @@ def start(hosts, repository, text):
     path = hosts.folder / "scenario.toml"
     path.write_text(f"""topology = {json.dumps(str(repository / "topologies" / "compass.json"))}
         upgraded = 0.75
-        traffic = {{ flows = 20000, pps = 10000, traced = 0.2, probes = {{ pairs = 20, pps = 500 }} }}
-        {text}""")
+        {text}
+        [traffic]
+        flows = 20000
+        pps = 10000
+        traced = 0.2
+        probes = {{ pairs = 20, pps = 500, traced = 0.2 }}""")
     hosts.start_all(path, lead_seconds=5)
 
 

@@ -82,7 +82,7 @@ function drawDelivery(report) {
 
 function drawOutages(report) {
   const kinds = Object.entries(report.outage_ms);
-  if (kinds.length === 0) return byId("outages").append(row("td", ["No event touched a watched pair."]));
+  if (kinds.length === 0) return byId("outages").append(row("td", ["No event touched a watched pair whose packets were all traced."]));
   const scale = ticks(Math.max(1, ...kinds.map(([, outage]) => outage.max)), 3);
   const x = (ms) => `${4 + (ms / scale.at(-1)) * 88}%`;
   const strip = (tag, marks) => html(tag, { class: "strip" }, svg("svg", {}, marks));
