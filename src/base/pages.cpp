@@ -1,5 +1,6 @@
 #include "base/pages.hpp"
 
+#include <cstdlib>
 #include <new>
 
 namespace plantain {
@@ -24,6 +25,11 @@ std::uint8_t* allocate(std::size_t size) {
 }
 
 }  // namespace
+
+void release_heap_end() {
+  void* volatile block = std::malloc(kLongestFreeHeapEnd);
+  std::free(block);
+}
 
 ScratchBuffer::ScratchBuffer(std::size_t size) : bytes_(allocate(size), Free{size}) {}
 

@@ -19,6 +19,11 @@ inline void release_pages(MutableByteView scratch) {
   if (std::align(page, page, start, size) != nullptr) ::madvise(start, size - size % page, MADV_DONTNEED);
 }
 
+// glibc shortens a thread's heap only when its free end is this long, and malloc_trim() does not at all.
+inline constexpr int kLongestFreeHeapEnd = 128 << 10;
+// Gives back the free end of the calling thread's heap, which otherwise tells of its busiest moment.
+void release_heap_end();
+
 // A large buffer that is seldom full. It has a mapping of its own: in a heap it would keep the part-used
 // pages at its ends, and small blocks would scatter over the hole that it left.
 class ScratchBuffer {

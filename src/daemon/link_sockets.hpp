@@ -20,6 +20,7 @@ class LinkSockets {
 
   void set_ports(const std::vector<PortSettings>& ports);
   int descriptor(Channel channel) const { return lines_[raw(channel)].socket.descriptor(); }
+  UdpSocket& beat_socket() { return lines_[raw(Channel::kBeat)].socket; }
 
   // Calls receive(datagram, sender) for what waits, but stops in time for a flood not to delay the beats.
   template <typename Receive>

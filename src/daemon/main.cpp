@@ -33,8 +33,8 @@ void reload_on_hangup(Requests& requests) {
 }
 
 void tidy_memory() {
+  return_thread_memory();
   return_free_memory();
-  return_unused_stack();
 }
 
 void serve(const std::filesystem::path& config_file, Signals& signals) {

@@ -14,10 +14,8 @@ namespace plantain {
 // By default glibc raises both limits, up to 64 MiB, once it has seen a large block freed.
 inline void limit_memory_hoarding() {
   constexpr int kOwnMappingFromBytes = 2 << 20;
-  // Trimming leaves the free end of any heap but the first alone, so only this limit bounds it.
-  constexpr int kLongestFreeEndBytes = 128 << 10;
   ::mallopt(M_MMAP_THRESHOLD, kOwnMappingFromBytes);
-  ::mallopt(M_TRIM_THRESHOLD, kLongestFreeEndBytes);
+  ::mallopt(M_TRIM_THRESHOLD, kLongestFreeHeapEnd);
   ::mallopt(M_TOP_PAD, 0);
 }
 
@@ -42,6 +40,12 @@ inline void return_free_memory() { ::malloc_trim(0); }
   ::pthread_attr_destroy(&attributes);
   release_pages({static_cast<std::uint8_t*>(lowest),
                  static_cast<std::uint8_t*>(__builtin_frame_address(0)) - kRoomForCalls});
+}
+
+// What a thread's finished work has left resident. Not for the main thread.
+inline void return_thread_memory() {
+  return_unused_stack();
+  release_heap_end();
 }
 
 }  // namespace plantain

@@ -189,12 +189,15 @@ void Requests::reload() {
     RouterConfig edited = load_config(config_file_);
     was_large = edited.router.prefixes.sorted().size() > kManyPrefixes;
     require_reloadable(loaded_, edited);
-    RouterConfig as_written = edited;
+    const PrefixSet old_prefixes = loaded_.router.prefixes;  // Freed here, as there may be a million.
+    if (edited.router.prefixes == old_prefixes) edited.router.prefixes = old_prefixes;
+    // The control thread copies what lasts, which would otherwise pin pages among the parser's leavings.
     router_.inbox().call([&] {
-      keep_operator_changes(loaded_.router, router_.settings(), edited.router);
-      router_.reconfigure(std::move(edited));
+      RouterConfig running = edited;
+      keep_operator_changes(loaded_.router, router_.settings(), running.router);
+      router_.reconfigure(std::move(running));
+      loaded_ = edited;
     });
-    loaded_ = std::move(as_written);
   } catch (const InputError& error) {
     spdlog::error("not reloaded, so the running configuration stays: {}", error.what());
     throw;

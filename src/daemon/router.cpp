@@ -8,6 +8,7 @@
 
 #include "base/pages.hpp"
 #include "base/thread_priority.hpp"
+#include "daemon/memory.hpp"
 
 namespace plantain {
 namespace {
@@ -116,7 +117,9 @@ void Router::run(const std::function<void()>& on_hangup, const std::function<voi
     for (ScratchSchedule scratch, heaps(kHeapTidyInterval); now_ < stop_at_;) {
       take_turn(on_hangup);
       if (scratch.is_due(now_)) sockets_.release_scratch();
-      if (heaps.is_due(now_)) on_time_to_tidy();
+      if (!heaps.is_due(now_)) continue;
+      planner_.post(return_thread_memory);
+      on_time_to_tidy();
     }
   } catch (...) {
     inbox_->close();  // Or the clients' threads would wait for ever.

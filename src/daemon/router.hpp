@@ -77,7 +77,7 @@ class Router final : private ControlShell {
 
   Poller poller_;
   LinkSockets sockets_;
-  StandIn stand_in_{sockets_.descriptor(Channel::kBeat), sockets_.conditions()};
+  StandIn stand_in_{sockets_.beat_socket(), sockets_.conditions()};
   std::optional<CarrierWatch> carrier_watch_;
   DataPlane data_;
   Prober prober_{data_};

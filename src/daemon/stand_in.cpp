@@ -1,15 +1,13 @@
 #include "daemon/stand_in.hpp"
 
-#include <sys/socket.h>
 #include <sys/timerfd.h>
 
 #include "base/thread_priority.hpp"
-#include "io/socket_address.hpp"
 #include "linkstate/secure_channel.hpp"
 
 namespace plantain {
 
-StandIn::StandIn(int beat_socket, const std::optional<ConditionsFile>& conditions)
+StandIn::StandIn(UdpSocket& beat_socket, const std::optional<ConditionsFile>& conditions)
     : beat_socket_(beat_socket),
       conditions_(conditions),
       timer_(checked(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")),
@@ -62,11 +60,7 @@ void StandIn::send_signs_of_life(const PortTable& ports) {
     const LinkSession& link = *port.session;
     const Bytes datagram = seal_sign_of_life(link);
     if (conditions_ && draw_fate(conditions_->get(link.port), datagram.size(), random_).copies == 0) continue;
-    const SocketAddress to = to_socket_address(endpoint_of(link.neighbor_address, Channel::kBeat));
-    const auto send = [&] {
-      return ::sendto(beat_socket_, datagram.data(), datagram.size(), 0, &to.any, sizeof to) >= 0;
-    };
-    if (!send()) send();  // An ICMP error about another neighbour fails one send.
+    beat_socket_.send(endpoint_of(link.neighbor_address, Channel::kBeat), datagram);
   }
 }
 

@@ -14,6 +14,7 @@
 #include "base/file_descriptor.hpp"
 #include "emulation/conditions_file.hpp"
 #include "forward/forwarding_table.hpp"
+#include "io/udp_socket.hpp"
 #include "linkstate/settings.hpp"
 
 namespace plantain {
@@ -21,7 +22,7 @@ namespace plantain {
 class StandIn {
  public:
   // Both outlive it. `conditions` is empty outside a lab.
-  StandIn(int beat_socket, const std::optional<ConditionsFile>& conditions);
+  StandIn(UdpSocket& beat_socket, const std::optional<ConditionsFile>& conditions);
   ~StandIn();
 
   void speak_for(std::shared_ptr<const PortTable> ports);
@@ -35,7 +36,7 @@ class StandIn {
   void run();
   void send_signs_of_life(const PortTable& ports);
 
-  const int beat_socket_;
+  UdpSocket& beat_socket_;
   const std::optional<ConditionsFile>& conditions_;
   FileDescriptor timer_;
   Instant expected_{};

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/thread_priority.hpp"
+#include "daemon/memory.hpp"
 
 namespace plantain {
 namespace {
@@ -85,6 +86,7 @@ void StreamServer::serve(Client& client) {
     // The client has left or stalled, so there is nobody to tell.
   }
   ::shutdown(client.connection.descriptor(), SHUT_RDWR);
+  return_thread_memory();  // glibc keeps an ended thread's heap and stack for the next.
   client.served = true;
 }
 

@@ -136,7 +136,7 @@ int UdpSocket::send(const Endpoint& to, ByteView bytes, std::size_t segment_size
   for (int attempt = 1;; ++attempt) {
     if (::sendmsg(descriptor(), &header, 0) >= 0) return 0;
     if (!report_errors_ || errno == EAGAIN || attempt == kAttempts) return errno;
-    ++sends_retried_;
+    ++std::atomic_ref(sends_retried_);
   }
 }
 

@@ -1,8 +1,9 @@
-// A non-blocking, unconnected UDP socket. It belongs to one thread, but any may call drops().
+// A non-blocking, unconnected UDP socket. It belongs to one thread, but any may call send() or drops().
 #pragma once
 
 #include <sys/socket.h>
 
+#include <atomic>
 #include <chrono>
 #include <optional>
 #include <span>
@@ -72,7 +73,7 @@ class UdpSocket {
   // Returns 0 or an errno. With a `segment_size`, the kernel cuts `bytes` into datagrams of that size.
   // A send that fails only because of an ICMP error about an earlier one is tried again.
   int send(const Endpoint& to, ByteView bytes, std::size_t segment_size = 0);
-  std::uint64_t sends_retried() const { return sends_retried_; }
+  std::uint64_t sends_retried() const { return std::atomic_ref(sends_retried_); }
 
   // With report_errors: the destination of the next datagram that came back as unreachable. Its start, as
   // far as the error quoted it, is left in `quoted`, and zeros after that. Call it until it returns nothing.
@@ -85,7 +86,7 @@ class UdpSocket {
  private:
   FileDescriptor descriptor_;
   bool report_errors_;
-  std::uint64_t sends_retried_ = 0;
+  mutable std::uint64_t sends_retried_ = 0;  // A std::atomic would stop the socket from moving.
 };
 
 // The MTU of the kernel's present route to `to`, if there is one.

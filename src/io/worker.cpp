@@ -175,6 +175,7 @@ void Worker::release_scratch() {
   socket_.release_scratch();
   if (emulation_) emulation_->release_scratch();
   if (access_) access_->release_scratch();
+  release_heap_end();
 }
 
 void Worker::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) {
