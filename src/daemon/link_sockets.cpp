@@ -7,7 +7,7 @@
 namespace plantain {
 namespace {
 
-constexpr std::size_t kReceiveBatch = 16;
+constexpr std::size_t kReceiveBatch = 8;
 // Whole pages, so that a datagram of the usual size takes one.
 constexpr std::size_t kReceiveSlotBytes = std::bit_ceil(kMaxUdpPayload);
 constexpr std::size_t kSendBatch = 32;

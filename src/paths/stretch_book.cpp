@@ -26,33 +26,39 @@ GraphPtr cheaper_of(const Graph& a, const Graph& b) {
   return graph;
 }
 
+std::uint32_t hash_of(EdgeSpan edges) { return XXH3_64bits(edges.data(), edges.size_bytes()); }
+
 }  // namespace
 
-std::size_t StretchBook::Hash::operator()(const EdgePath& edges) const {
-  return XXH3_64bits(edges.data(), edges.size() * sizeof(EdgeIndex));
-}
-
 StretchBook::Id StretchBook::acquire(EdgeSpan edges) {
-  const auto [entry, is_new] = ids_.try_emplace(EdgePath(edges.begin(), edges.end()));
-  if (is_new) {
-    if (free_.empty()) {
-      free_.push_back(stretches_.size());
-      stretches_.emplace_back();
-      for (std::vector<Verdict>& layer : verdicts_) layer.emplace_back();
-    }
-    entry->second = free_.back();
-    free_.pop_back();
-    stretches_[entry->second].edges = entry->first;
-    new_.push_back(entry->second);
+  const std::uint32_t hash = hash_of(edges);
+  auto entry = ids_.lower_bound(hash);
+  for (; entry != ids_.end() && entry->first == hash; ++entry) {
+    Stretch& held = stretches_[entry->second];
+    if (!std::equal(edges.begin(), edges.end(), held.edges.begin(), held.edges.end())) continue;
+    ++held.users;
+    return entry->second;
   }
-  ++stretches_[entry->second].users;
-  return entry->second;
+  if (free_.empty()) {
+    free_.push_back(stretches_.size());
+    stretches_.emplace_back();
+    for (std::vector<Verdict>& layer : verdicts_) layer.emplace_back();
+  }
+  const Id id = free_.back();
+  free_.pop_back();
+  stretches_[id] = {.edges = FewEdges(edges.begin(), edges.end()), .users = 1};
+  ids_.insert(entry, {hash, id});
+  new_.push_back(id);
+  return id;
 }
 
 void StretchBook::release(Id id) {
   if (--stretches_[id].users != 0) return;
-  ids_.erase(stretches_[id].edges);
+  auto entry = ids_.lower_bound(hash_of(stretches_[id].edges));
+  while (entry->second != id) ++entry;
+  ids_.erase(entry);
   for (std::vector<Verdict>& layer : verdicts_) layer[id] = {};
+  stretches_[id].edges.clear();
   stretches_[id].rivals.clear();
   free_.push_back(id);
 }
@@ -111,8 +117,8 @@ std::vector<EdgeIndex> StretchBook::renumber(const Renumbering& renumber, const 
   floor_ = renumber.apply(*floor_, *views[kLatest]);
   ids_.clear();
   for (const Id id : held()) {
-    renumber.apply(stretches_[id].edges);
-    ids_.emplace(stretches_[id].edges, id);
+    for (EdgeIndex& edge : stretches_[id].edges) edge = renumber(edge);
+    ids_.emplace(hash_of(stretches_[id].edges), id);
     stretches_[id].rivals.clear();
     for (const Layer layer : {kFloor, Layer{kLatest}, Layer{kSettled}}) {
       const Graph& graph = layer == kFloor ? *floor_ : *views[layer];
@@ -127,7 +133,7 @@ std::vector<EdgeIndex> StretchBook::renumber(const Renumbering& renumber, const 
 }
 
 StretchBook::Verdict StretchBook::if_carried(const Graph& graph, Id id) const {
-  const EdgePath& edges = stretches_[id].edges;
+  const EdgeSpan edges = stretches_[id].edges;
   const Cost cost = clean_cost(graph, edges);
   return {bloom(edges), cost == kUnusable ? 0 : static_cast<std::uint32_t>(cost),
           graph.shape->edges()[edges.front()].from, graph.shape->edges()[edges.back()].to};
@@ -138,9 +144,11 @@ bool StretchBook::is_firm(Id id, Layer layer) const {
 }
 
 void StretchBook::judge(Id id, Layer layer, const Graph& graph) {
-  const EdgePath& edges = stretches_[id].edges;
+  const EdgeSpan edges = stretches_[id].edges;
   Verdict& verdict = verdicts_[layer][id];
   const bool was_carried = verdict.is_carried();
+  const auto carries = [id](const std::vector<Verdict>& verdicts) { return verdicts[id].is_carried(); };
+  if (std::all_of(verdicts_.begin(), verdicts_.end(), carries)) stretches_[id].rivals.clear();
   verdict = if_carried(graph, id);
   if (verdict.is_carried() && !is_firm(id, layer)) {
     to_centre_.fill(graph, verdict.last, Ball::Direction::kToCentre, verdict.cost, verdict.first);
@@ -149,7 +157,7 @@ void StretchBook::judge(Id id, Layer layer, const Graph& graph) {
       const EdgeIndex edge = to_centre_.next_hop(graph, node);
       if (hop >= edges.size() || edge != edges[hop]) verdict.cost = 0;
       verdict.watched |= bloom_bit(edge);
-      std::vector<EdgeIndex>& rivals = stretches_[id].rivals;
+      FewEdges& rivals = stretches_[id].rivals;
       if (!verdict.is_carried() && std::count(rivals.begin(), rivals.end(), edge) == 0)
         rivals.push_back(edge);
       node = graph.shape->edges()[edge].to;

@@ -7,8 +7,9 @@
 // own edges are at their floor, is firm: it is the default route whatever happens above the floor.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <array>
-#include <unordered_map>
 #include <vector>
 
 #include "paths/ball.hpp"
@@ -43,14 +44,13 @@ class StretchBook {
   using Layer = std::size_t;  // A view, or the floor.
   static constexpr Layer kFloor = kViews.size();
 
-  struct Stretch {
-    EdgePath edges;
-    std::vector<EdgeIndex> rivals;  // The edges of the routes that have beaten it.
-    std::uint32_t users = 0;
-  };
+  using FewEdges = absl::InlinedVector<EdgeIndex, 6>;
 
-  struct Hash {
-    std::size_t operator()(const EdgePath& edges) const;
+  struct Stretch {
+    FewEdges edges;
+    FewEdges
+        rivals;  // The edges of the routes that have beaten it, since it was last carried in every layer.
+    std::uint32_t users = 0;
   };
 
   struct Verdict {
@@ -76,7 +76,7 @@ class StretchBook {
 
   std::vector<Stretch> stretches_;
   std::array<std::vector<Verdict>, kFloor + 1> verdicts_;
-  std::unordered_map<EdgePath, Id, Hash> ids_;
+  absl::btree_multimap<std::uint32_t, Id> ids_;  // By the hash of the edges.
   std::vector<Id> free_;
   std::vector<Id> new_;
   GraphPtr floor_;  // No dearer than either view. Null until the first stretch.
