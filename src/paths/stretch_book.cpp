@@ -46,7 +46,8 @@ StretchBook::Id StretchBook::acquire(EdgeSpan edges) {
   }
   const Id id = free_.back();
   free_.pop_back();
-  stretches_[id] = {.edges = FewEdges(edges.begin(), edges.end()), .users = 1};
+  stretches_[id].edges.assign(edges.begin(), edges.end());
+  stretches_[id].users = 1;
   ids_.insert(entry, {hash, id});
   new_.push_back(id);
   return id;
