@@ -171,9 +171,8 @@ void ControlPlane::advance(Instant now) {
     }
   }
   if (const auto alarm = parts.builder.alarms().take_lesson()) parts.link_state.expect_lateness(*alarm, now);
-  if (GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now))) {
-    parts.failures.follow(*parts.views.latest(), *graph);
-    parts.views.learn(std::move(graph), now);
+  if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now))) {
+    parts.failures.follow(*graph, parts.views.learn(graph, now));
   }
   const bool routes_changed = parts.views.advance(settings().timers, now);
   parts.retarget_keeper(now);

@@ -12,11 +12,13 @@ namespace plantain {
 
 class FailureList {
  public:
-  void follow(const Graph& before, const Graph& after);
+  // `repriced` are the edges whose cost has changed since the last call.
+  void follow(const Graph& graph, std::span<const EdgeIndex> repriced);
   // The same pointer until the list changes.
   const std::shared_ptr<const FailedLinks>& table() const { return table_; }
 
  private:
+  std::shared_ptr<const GraphShape> shape_;
   absl::btree_set<EdgeIndex> edges_;
   std::shared_ptr<const FailedLinks> table_ = std::make_shared<FailedLinks>();
 };

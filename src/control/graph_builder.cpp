@@ -14,15 +14,6 @@ constexpr Duration kLongestStretchedGap = 700ms;
 
 constexpr std::array<Cost, 4> kPenaltyByCondition{0, kDrainedPenalty, kLossyPenalty, kSuspectPenalty};
 
-Address near_end(const GraphShape& shape, EdgeIndex index) {
-  const Edge& edge = shape.edges()[index];
-  return {shape.id_of(edge.from), edge.port};
-}
-
-Address far_end(const GraphShape& shape, EdgeIndex edge) {
-  return near_end(shape, shape.edges()[edge].reverse);
-}
-
 // The links that both ends list, and each old one whose ports none of those has taken.
 std::vector<Link> links_of(const std::vector<Link>& listed, const GraphShape* old) {
   std::vector<Link> links;
@@ -43,7 +34,7 @@ std::vector<Link> links_of(const std::vector<Link>& listed, const GraphShape* ol
     return index < 0 || !taken[index];
   };
   for (EdgeIndex edge = 0; old != nullptr && edge < old->edges().size(); ++edge) {
-    const Link link{near_end(*old, edge), far_end(*old, edge)};
+    const Link link{old->near_end(edge), old->far_end(edge)};
     if (link.a < link.b && is_free(link.a) && is_free(link.b)) links.push_back(link);
   }
   return links;
@@ -67,7 +58,7 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
   }
   for (const AdvertLink& link : content.links) {
     const EdgeIndex edge = node ? shape.edge_at(*node, link.port) : kNoEdge;
-    if (edge != kNoEdge && far_end(shape, edge) == link.far_end) continue;
+    if (edge != kNoEdge && shape.far_end(edge) == link.far_end) continue;
     needs_reshape_ = needs_reshape_ || database_.listed_back(key.origin, link);
   }
 }
@@ -85,7 +76,7 @@ void GraphBuilder::list(NodeIndex node, AdvertKey key, const AdvertContent& cont
     if (part_of(port) != key.part) continue;
     while (link != content.links.end() && link->port < port) ++link;
     const bool listed =
-        link != content.links.end() && link->port == port && link->far_end == far_end(shape, edge);
+        link != content.links.end() && link->port == port && link->far_end == shape.far_end(edge);
     const Listing next = listed ? Listing{link->cost, link->condition} : Listing{};
     watch_alarm(edge, next, now);
     listings_[edge] = next;
@@ -106,13 +97,13 @@ void GraphBuilder::reprice(NodeIndex node) {
 void GraphBuilder::watch_alarm(EdgeIndex edge, const Listing& next, Instant now) {
   const bool is_suspect = next.condition == LinkCondition::kSuspect;
   if (is_suspect == (listings_[edge].condition == LinkCondition::kSuspect)) return;
-  const Address link = near_end(*graph_.shape, edge);
+  const Address link = graph_.shape->near_end(edge);
   if (is_suspect) {
     alarms_.raised(link, now);
   } else if (next.cost == 0) {
     alarms_.withdrawn(link);
   } else {
-    alarms_.cleared(link, far_end(*graph_.shape, edge).router, now);
+    alarms_.cleared(link, graph_.shape->far_end(edge).router, now);
   }
 }
 

@@ -4,6 +4,8 @@
 #include <array>
 #include <utility>
 
+#include "paths/graph_change.hpp"
+
 namespace plantain {
 namespace {
 
@@ -26,43 +28,25 @@ OrderedViews::OrderedViews(RouterId self, const GraphPtr& first)
       installed_(*first),
       tree_(*first, root_of(*first, self)) {}
 
-// Carries all three views over to the next shape, and returns the costs of `latest` in it.
-EdgeCosts OrderedViews::adopt_shape(const Graph& next) {
-  const GraphShape& from = *latest_->shape;
-  const GraphShape& to = *next.shape;
-  std::vector<EdgeIndex> moved(from.edges().size(), kNoEdge);
-  for (std::size_t node = 0; node < from.node_count(); ++node) {
-    const auto same_node = to.node_of(from.id_of(node));
-    for (EdgeIndex edge = from.first_edge(node); same_node && edge < from.end_edge(node); ++edge) {
-      const EdgeIndex same = to.edge_at(*same_node, from.edges()[edge].port);
-      if (same != kNoEdge && to.id_of(to.edges()[same].to) == from.id_of(from.edges()[edge].to)) {
-        moved[edge] = same;
-      }
-    }
-  }
-  const auto carried_over = [&](const Graph& graph) {
-    std::vector<Cost> costs(next.costs.size(), kUnusable);
-    for (EdgeIndex edge = 0; edge < moved.size(); ++edge) {
-      if (moved[edge] != kNoEdge) costs[moved[edge]] = graph.costs[edge];
-    }
-    return Graph{next.shape, EdgeCosts(costs), next.modes};
-  };
-  for (Pending& change : pending_) change.edge = moved[change.edge];
+// Carries all three views over to the next shape. New links are down in each.
+void OrderedViews::adopt_shape(const Graph& next) {
+  const Renumbering renumber(*latest_->shape, *next.shape);
+  for (Pending& change : pending_) change.edge = renumber(change.edge);
   std::erase_if(pending_, [](const Pending& change) { return change.edge == kNoEdge; });
-  settled_ = std::make_shared<Graph>(carried_over(*settled_));
-  installed_ = carried_over(installed_);
+  latest_ = renumber.apply(*latest_, next);
+  settled_ = renumber.apply(*settled_, next);
+  installed_ = *renumber.apply(installed_, next);
   tree_ = RouteTree(installed_, root_of(installed_, self_));
   reshaped_ = true;
-  return carried_over(*latest_).costs;
 }
 
-void OrderedViews::learn(GraphPtr latest, Instant now) {
-  EdgeCosts carried;
-  const EdgeCosts& before =
-      latest->shape == latest_->shape ? latest_->costs : (carried = adopt_shape(*latest));
+std::vector<EdgeIndex> OrderedViews::learn(GraphPtr latest, Instant now) {
+  if (latest->shape != latest_->shape) adopt_shape(*latest);
+  const EdgeCosts& before = latest_->costs;
+  std::vector<EdgeIndex> changed = latest->costs.differences_from(before);
   std::vector<Pending> merged;
   auto older = pending_.begin();
-  for (const EdgeIndex edge : latest->costs.differences_from(before)) {
+  for (const EdgeIndex edge : changed) {
     const Cost cost = latest->costs[edge];
     for (; older != pending_.end() && older->edge < edge; ++older) merged.push_back(*older);
     if (older != pending_.end() && older->edge == edge) ++older;
@@ -76,6 +60,7 @@ void OrderedViews::learn(GraphPtr latest, Instant now) {
   }
   latest_ = std::move(latest);
   has_news_ = true;
+  return changed;
 }
 
 // Waiting protects traffic that is flowing. None flows over a failed link, or to a router cut off.

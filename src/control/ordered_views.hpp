@@ -15,7 +15,8 @@ class OrderedViews {
  public:
   OrderedViews(RouterId self, const GraphPtr& first);
 
-  void learn(GraphPtr latest, Instant now);
+  // Returns the edges whose cost is new.
+  std::vector<EdgeIndex> learn(GraphPtr latest, Instant now);
   // Installs and settles what is due. Returns whether the default routes may have changed.
   bool advance(const Timers& timers, Instant now);
   // When the next change that alters this router's routes is due. Others can wait for any later call.
@@ -34,7 +35,7 @@ class OrderedViews {
     bool urgent;
   };
 
-  EdgeCosts adopt_shape(const Graph& next);
+  void adopt_shape(const Graph& next);
   bool must_not_wait(const Pending& change) const;
   Instant turn_of(const Pending& change, const Timers& timers) const;
   bool alters_routes(EdgeIndex edge) const;

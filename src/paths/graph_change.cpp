@@ -3,21 +3,14 @@
 #include <algorithm>
 
 namespace plantain {
-namespace {
-
-Address start_of(const GraphShape& shape, EdgeIndex edge) {
-  return {shape.id_of(shape.edges()[edge].from), shape.edges()[edge].port};
-}
-
-}  // namespace
 
 Renumbering::Renumbering(const GraphShape& before, const GraphShape& after)
     : edges_(before.edges().size(), kNoEdge) {
   for (EdgeIndex edge = 0; edge < edges_.size(); ++edge) {
     const EdgeIndex reverse = before.edges()[edge].reverse;
     if (reverse < edge) continue;
-    const EdgeIndex now = after.edge_at(start_of(before, edge));
-    if (now == kNoEdge || start_of(after, after.edges()[now].reverse) != start_of(before, reverse)) continue;
+    const EdgeIndex now = after.edge_at(before.near_end(edge));
+    if (now == kNoEdge || after.far_end(now) != before.far_end(edge)) continue;
     edges_[edge] = now;
     edges_[reverse] = after.edges()[now].reverse;
   }

@@ -53,6 +53,9 @@ class GraphShape {
   const std::vector<Edge>& edges() const { return edges_; }
   EdgeIndex first_edge(NodeIndex node) const { return first_edge_[node]; }
   EdgeIndex end_edge(NodeIndex node) const { return first_edge_[node + 1]; }
+  // The router and port by which the edge leaves, and those by which it arrives.
+  Address near_end(EdgeIndex edge) const { return {ids_[edges_[edge].from], edges_[edge].port}; }
+  Address far_end(EdgeIndex edge) const { return near_end(edges_[edge].reverse); }
   // kNoEdge if there is none.
   EdgeIndex edge_at(Address link) const;
   EdgeIndex edge_at(NodeIndex node, PortNumber port) const;
