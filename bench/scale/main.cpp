@@ -90,10 +90,22 @@ int main(int argc, char** argv) try {
   app.add_option("topology", file)->required();
   app.add_option("--upgraded", upgraded)->check(CLI::Range(0.0, 1.0));
   app.add_option("--per-second", churn.per_second, "Changes")->check(CLI::Range(1.0, 1000.0));
+  app.add_flag_callback(
+      "--router-events",
+      [&] {
+        churn.kinds = {EventKind::kCrash, EventKind::kPause, EventKind::kStop};
+        churn.to = 12s;
+        churn.probed_only = true;
+      },
+      "Crashes, pauses and stops of transit routers, in place of link changes");
   CLI11_PARSE(app, argc, argv);
 
   Scenario scenario{.topology = load_topology(file)};
   scenario.modes = draw_modes(scenario.topology.routers().size(), upgraded, scenario.seed);
+  const std::size_t routers = scenario.modes.size();
+  for (RouterIndex source = 0; churn.probed_only && source < routers; source += 4) {
+    scenario.traffic.probes.push_back({source, static_cast<RouterIndex>((source + routers / 2) % routers)});
+  }
   add_churn(scenario, churn);
   report(scenario);
 } catch (const std::exception& error) {

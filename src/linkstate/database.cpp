@@ -25,10 +25,8 @@ bool Database::is_news(AdvertKey key, AdvertVersion version) const {
 std::optional<AdvertLink> Database::listed_back(RouterId router, const AdvertLink& link) const {
   const Advert* far = find({link.far_end.router, part_of(link.far_end.port)});
   if (far == nullptr) return std::nullopt;
-  for (const AdvertLink& back : far->content().links) {
-    if (back.port == link.far_end.port && back.far_end == Address{router, link.port}) return back;
-  }
-  return std::nullopt;
+  const std::optional<AdvertLink> back = far->links().find(link.far_end.port);
+  return back && back->far_end == Address{router, link.port} ? back : std::nullopt;
 }
 
 void Database::store(Advert advert) {

@@ -49,6 +49,7 @@ Cost carriable_cost(const Held& path, View view, const PathContext& context) {
 }  // namespace
 
 PathSet::Held& PathSet::hold(const EdgePath& path, PathContext& context) {
+  needs_choice_ = true;
   for (Held& held : held_) {
     if (held.edges == path) return held;
   }
@@ -63,6 +64,7 @@ void PathSet::drop_if(StretchBook& stretches, const Predicate& unwanted) {
     if (!unwanted(path)) return false;
     for (const StretchBook::Id id : path.stretches) stretches.release(id);
     edited_ |= path.slot != kNoPath;
+    needs_choice_ = true;
     return true;
   });
 }
@@ -72,6 +74,7 @@ void PathSet::replace(std::span<const EdgePath> paths, PathContext& context) {
     return !path.in_pair && std::find(paths.begin(), paths.end(), path.edges) == paths.end();
   });
   for (Held& path : held_) path.is_spare = true;
+  needs_choice_ = true;
   held_.reserve(paths.size());
   for (const EdgePath& path : paths) hold(path, context).is_spare = false;
   held_.shrink_to_fit();
@@ -99,7 +102,7 @@ bool PathSet::has_spares() const {
 
 void PathSet::split_again(PathContext& context) {
   for (Held& path : held_) split_and_encode(path, context);
-  edited_ = true;
+  edited_ = needs_choice_ = true;
 }
 
 void PathSet::clear(StretchBook& stretches) {
@@ -119,15 +122,19 @@ bool PathSet::choose(const PathContext& context) {
   Indexes expected;
   Indexes usable;
   bool costs_changed = false;
+  bool is_news = std::exchange(needs_choice_, false);
   for (std::size_t index = 0; index < held_.size(); ++index) {
     Held& path = held_[index];
     const Cost cost = carriable_cost(path, kLatest, context);
     costs_changed |= path.slot != kNoPath && cost != path.cost && cost != kUnusable;
-    path.cost = cost;
-    if (cost == kUnusable) continue;
-    expected.push_back(index);
-    if (is_settled || carriable_cost(path, kSettled, context) != kUnusable) usable.push_back(index);
+    const bool is_usable =
+        cost != kUnusable && (is_settled || carriable_cost(path, kSettled, context) != kUnusable);
+    is_news |= std::exchange(path.cost, cost) != cost;
+    is_news |= std::exchange(path.is_usable, is_usable) != is_usable;
+    if (cost != kUnusable) expected.push_back(index);
+    if (is_usable) usable.push_back(index);
   }
+  if (!is_news) return false;
   const bool changed = seat(pick_carriers(usable, context), costs_changed, context.settings);
   expects_pair_ = uses_pair_ || !cheapest_pair(expected, *context.views[kLatest]->shape).empty();
   appraise(context.settings);

@@ -57,7 +57,8 @@ class PathSet {
     EdgePath edges;
     absl::InlinedVector<StretchBook::Id, 4> stretches;
     absl::InlinedVector<std::uint8_t, 16> id;
-    Cost cost = kUnusable;  // In the latest view; kUnusable unless it is carriable there.
+    Cost cost = kUnusable;   // In the latest view; kUnusable unless it is carriable there.
+    bool is_usable = false;  // Carriable in both views.
     bool is_spare = true;
     bool in_pair = false;
     bool is_idle = false;
@@ -77,7 +78,8 @@ class PathSet {
   Cost cost_to_beat_ = kUnusable;
   bool expects_pair_ = false;
   bool uses_pair_ = false;
-  bool edited_ = false;  // A path that carried flows was dropped or got another ID.
+  bool needs_choice_ = true;  // The paths held have changed since choose().
+  bool edited_ = false;       // A path that carried flows was dropped or got another ID.
 };
 
 }  // namespace plantain

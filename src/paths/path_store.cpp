@@ -8,6 +8,14 @@ namespace {
 // A spare outlives at least this many changes of either view, so a link that flaps is searched round once.
 constexpr std::size_t kSpareLifetime = 256;
 
+// Paths use only clean edges, and only clean routes can beat their stretches.
+std::vector<EdgeIndex> changes_that_matter(const Graph& before, const Graph& after) {
+  std::vector<EdgeIndex> edges = edges_with_other_cost(before, after);
+  std::erase_if(edges,
+                [&](EdgeIndex edge) { return !is_clean(std::min(before.costs[edge], after.costs[edge])); });
+  return edges;
+}
+
 // For each router, the cost of the cheapest walk from `source` that takes one of `edges`.
 std::vector<Cost> costs_by_way_of(const Graph& graph, NodeIndex source, EdgeSpan edges) {
   const GraphShape& shape = *graph.shape;
@@ -90,9 +98,9 @@ void PathStore::renumber(const Views& views) {
 void PathStore::follow_costs(const Views& before) {
   const Views& after = context_.views;
   ViewChanges changed;
-  changed[kLatest] = edges_with_other_cost(*before[kLatest], *after[kLatest]);
+  changed[kLatest] = changes_that_matter(*before[kLatest], *after[kLatest]);
   const bool in_step = before[kSettled] == before[kLatest] && after[kSettled] == after[kLatest];
-  changed[kSettled] = in_step ? changed[kLatest] : edges_with_other_cost(*before[kSettled], *after[kSettled]);
+  changed[kSettled] = in_step ? changed[kLatest] : changes_that_matter(*before[kSettled], *after[kSettled]);
   mark_users_stale(context_.stretches.follow(before, after, changed));
   mark_users_stale(changed[kLatest]);
 

@@ -10,9 +10,10 @@ namespace {
 constexpr std::size_t kSequenceAt = 4;
 constexpr std::size_t kHashAt = 12;
 constexpr std::size_t kContentAt = 16;
+constexpr std::size_t kNameSizeAt = kContentAt + 1;
+constexpr std::size_t kNameAt = kContentAt + 2;
 constexpr std::uint8_t kMultipathFlag = 1;
 constexpr std::uint8_t kDrainedFlag = 2;
-constexpr std::size_t kUsualLinks = 8;
 
 std::uint32_t hash_content(ByteView advert) {
   return XXH32(advert.data() + kContentAt, advert.size() - kContentAt, 0);
@@ -20,59 +21,44 @@ std::uint32_t hash_content(ByteView advert) {
 
 std::size_t significant_bytes(const IpPrefix& prefix) { return (prefix.length + 7U) / 8; }
 
-bool read_links(ByteReader& reader, AdvertKey key, std::vector<AdvertLink>& links) {
-  links.reserve(kUsualLinks);
+bool are_valid(AdvertLinks links, AdvertKey key) {
   PortNumber previous = PortNumber::kNone;
-  while (!reader.at_end()) {
-    AdvertLink link{.port = reader.read<PortNumber>()};
-    link.far_end.router = reader.read<RouterId>();
-    link.far_end.port = reader.read<PortNumber>();
-    const auto cost_and_condition = reader.read<std::uint32_t>();
-    link.cost = cost_and_condition & kMaxLinkCost;
-    link.condition = static_cast<LinkCondition>(cost_and_condition >> 24);
+  for (const AdvertLink link : links) {
     if (link.port <= previous || part_of(link.port) != key.part || link.far_end.router == RouterId::kNone ||
         link.far_end.router == key.origin || link.far_end.port == PortNumber::kNone || link.cost == 0 ||
         link.condition > LinkCondition::kSuspect) {
       return false;
     }
     previous = link.port;
-    links.push_back(link);
   }
   return true;
 }
 
-bool read_prefixes(ByteReader& reader, std::vector<IpPrefix>& prefixes) {
-  while (!reader.at_end()) {
+template <typename Visit>
+bool read_prefixes(ByteView list, const Visit& visit) {
+  ByteReader reader(list);
+  for (std::size_t count = 0; !reader.at_end(); ++count) {
     IpPrefix prefix;
     prefix.address.family = reader.read<IpFamily>();
     prefix.length = reader.read<std::uint8_t>();
     const bool known = prefix.address.family == IpFamily::kV4 || prefix.address.family == IpFamily::kV6;
-    if (!known || prefix.length > prefix.address.bits() || prefixes.size() == kPrefixesPerPart) return false;
+    if (!known || prefix.length > prefix.address.bits() || count == kPrefixesPerPart) return false;
     const ByteView bytes = reader.take(significant_bytes(prefix));
     std::copy(bytes.begin(), bytes.end(), prefix.address.bytes.begin());
     if (!prefix.contains(prefix.address)) return false;
-    prefixes.push_back(prefix);
+    visit(prefix);
   }
-  return true;
-}
-
-std::optional<AdvertContent> read_content(AdvertKey key, ByteView advert) {
-  ByteReader reader(advert.subspan(kContentAt));
-  AdvertContent content;
-  if (key.part == 0) {
-    const auto flags = reader.read<std::uint8_t>();
-    content.mode = (flags & kMultipathFlag) != 0 ? Mode::kMultipath : Mode::kLegacy;
-    content.drained = (flags & kDrainedFlag) != 0;
-    const ByteView name = reader.take(reader.read<std::uint8_t>());
-    content.name.assign(name.begin(), name.end());
-  }
-  const bool valid =
-      key.holds_links() ? read_links(reader, key, content.links) : read_prefixes(reader, content.prefixes);
-  if (!valid || !reader.ok()) return std::nullopt;
-  return content;
+  return reader.ok();
 }
 
 }  // namespace
+
+std::optional<AdvertLink> AdvertLinks::find(PortNumber port) const {
+  for (const AdvertLink link : *this) {
+    if (link.port == port) return link;
+  }
+  return std::nullopt;
+}
 
 Advert::Advert(AdvertKey key, Sequence sequence, const AdvertContent& content) {
   append(bytes_, key.origin, key.part, sequence, std::uint32_t{0});
@@ -98,7 +84,7 @@ std::optional<Advert> Advert::decode(ByteView bytes) {
   Advert advert(bytes);
   const AdvertVersion version = advert.version();
   if (advert.key().origin == RouterId::kNone || version.sequence > kMaxSequence ||
-      version.content_hash != hash_content(bytes) || !read_content(advert.key(), bytes)) {
+      version.content_hash != hash_content(bytes) || !advert.has_valid_list()) {
     return std::nullopt;
   }
   return advert;
@@ -112,6 +98,41 @@ AdvertVersion Advert::version() const {
   return {load<Sequence>(bytes_.data() + kSequenceAt), load<std::uint32_t>(bytes_.data() + kHashAt)};
 }
 
-AdvertContent Advert::content() const { return read_content(key(), bytes_).value_or(AdvertContent{}); }
+std::uint8_t Advert::flags() const { return key().part == 0 ? bytes_[kContentAt] : 0; }
+
+Mode Advert::mode() const { return (flags() & kMultipathFlag) != 0 ? Mode::kMultipath : Mode::kLegacy; }
+
+bool Advert::is_drained() const { return (flags() & kDrainedFlag) != 0; }
+
+std::size_t Advert::list_at() const { return key().part == 0 ? kNameAt + bytes_[kNameSizeAt] : kContentAt; }
+
+bool Advert::has_valid_list() const {
+  if ((key().part == 0 && bytes_.size() < kNameAt) || list_at() > bytes_.size()) return false;
+  const ByteView list = bytes().subspan(list_at());
+  if (!key().holds_links()) return read_prefixes(list, [](const IpPrefix&) {});
+  return list.size() % AdvertLinks::kEntrySize == 0 && are_valid(links(), key());
+}
+
+AdvertLinks Advert::links() const {
+  return AdvertLinks(key().holds_links() ? bytes().subspan(list_at()) : ByteView{});
+}
+
+bool Advert::says_the_same_as(const Advert& other) const {
+  return std::equal(bytes_.begin() + kContentAt, bytes_.end(), other.bytes_.begin() + kContentAt,
+                    other.bytes_.end());
+}
+
+AdvertContent Advert::content() const {
+  AdvertContent content;
+  if (key().part == 0) {
+    content = {mode(), is_drained(), std::string(bytes_.data() + kNameAt, bytes_.data() + list_at())};
+  }
+  for (const AdvertLink link : links()) content.links.push_back(link);
+  if (!key().holds_links()) {
+    read_prefixes(bytes().subspan(list_at()),
+                  [&](const IpPrefix& prefix) { content.prefixes.push_back(prefix); });
+  }
+  return content;
+}
 
 }  // namespace plantain

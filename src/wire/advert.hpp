@@ -63,6 +63,36 @@ struct AdvertContent {
   bool operator==(const AdvertContent&) const = default;
 };
 
+// An advertisement's links, read where they lie, in order of port.
+class AdvertLinks {
+ public:
+  static constexpr std::size_t kEntrySize = 8;
+
+  struct Iterator {
+    const std::uint8_t* entry;
+
+    AdvertLink operator*() const {
+      const auto cost_and_condition = load<std::uint32_t>(entry + 4);
+      return {load<PortNumber>(entry),
+              {load<RouterId>(entry + 1), load<PortNumber>(entry + 3)},
+              cost_and_condition & kMaxLinkCost,
+              static_cast<LinkCondition>(cost_and_condition >> 24)};
+    }
+    void operator++() { entry += kEntrySize; }
+    bool operator==(const Iterator&) const = default;
+  };
+
+  // Whole entries.
+  explicit AdvertLinks(ByteView bytes) : bytes_(bytes) {}
+
+  Iterator begin() const { return {bytes_.data()}; }
+  Iterator end() const { return {bytes_.data() + bytes_.size()}; }
+  std::optional<AdvertLink> find(PortNumber port) const;
+
+ private:
+  ByteView bytes_;
+};
+
 // Kept as it travels, which is compact and is flooded without encoding again.
 class Advert {
  public:
@@ -75,8 +105,18 @@ class Advert {
   AdvertContent content() const;
   ByteView bytes() const { return bytes_; }
 
+  // Parts of content() that need no allocation.
+  Mode mode() const;
+  bool is_drained() const;
+  AdvertLinks links() const;
+  bool says_the_same_as(const Advert& other) const;
+
  private:
   explicit Advert(ByteView bytes) : bytes_(bytes.begin(), bytes.end()) {}
+  std::uint8_t flags() const;
+  // Where the links or prefixes begin.
+  std::size_t list_at() const;
+  bool has_valid_list() const;
 
   Bytes bytes_;
 };
