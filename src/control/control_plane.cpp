@@ -164,20 +164,20 @@ void ControlPlane::advance(Instant now) {
   parts.shell.flush_sends();
 
   for (const AdvertKey key : news.adverts) {
-    if (key.holds_links()) {
-      parts.builder.read(key, now);
-    } else {
-      parts.prefixes_changed = true;
-    }
+    if (key.holds_links()) parts.builder.read(key, now);
   }
+  parts.prefixes_changed |= news.prefixes;
   if (const auto alarm = parts.builder.alarms().take_lesson()) parts.link_state.expect_lateness(*alarm, now);
-  if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now))) {
+  // Tables made from part of the database would serve no packet, and use up the turns that the whole needs.
+  const bool is_joining = parts.link_state.is_joining(now);
+  if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), !is_joining)) {
     parts.failures.follow(*graph, parts.views.learn(graph, now));
   }
   const bool routes_changed = parts.views.advance(settings().timers, now);
+  parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
   parts.retarget_keeper(now);
   parts.publish(news.ports, routes_changed);
-  parts.start_job(now);
+  if (!is_joining) parts.start_job(now);
 }
 
 // Whatever else is timed can wait for the next beat.

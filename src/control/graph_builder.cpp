@@ -51,32 +51,32 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
   const GraphShape& shape = *graph_.shape;
   const auto node = shape.node_of(key.origin);
   if (!node && needs_reshape_) return;
-  const AdvertContent content = database_.find(key)->content();
+  const Advert& advert = *database_.find(key);
   if (node) {
-    list(*node, key, content, now);
+    list(*node, advert, now);
     reprice(*node);
   }
-  for (const AdvertLink& link : content.links) {
+  for (const AdvertLink link : advert.links()) {
     const EdgeIndex edge = node ? shape.edge_at(*node, link.port) : kNoEdge;
     if (edge != kNoEdge && shape.far_end(edge) == link.far_end) continue;
     needs_reshape_ = needs_reshape_ || database_.listed_back(key.origin, link);
   }
 }
 
-void GraphBuilder::list(NodeIndex node, AdvertKey key, const AdvertContent& content, Instant now) {
+void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now) {
+  const AdvertKey key = advert.key();
   const GraphShape& shape = *graph_.shape;
   if (key.part == 0) {
-    changed_ = changed_ || graph_.modes[node] != content.mode;
-    graph_.modes[node] = content.mode;
-    drained_[node] = content.drained;
+    changed_ = changed_ || graph_.modes[node] != advert.mode();
+    graph_.modes[node] = advert.mode();
+    drained_[node] = advert.is_drained();
   }
-  auto link = content.links.begin();
+  const AdvertLinks links = advert.links();
   for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
     const PortNumber port = shape.edges()[edge].port;
     if (part_of(port) != key.part) continue;
-    while (link != content.links.end() && link->port < port) ++link;
-    const bool listed =
-        link != content.links.end() && link->port == port && link->far_end == shape.far_end(edge);
+    const std::optional<AdvertLink> link = links.find(port);
+    const bool listed = link && link->far_end == shape.far_end(edge);
     const Listing next = listed ? Listing{link->cost, link->condition} : Listing{};
     watch_alarm(edge, next, now);
     listings_[edge] = next;
@@ -117,11 +117,12 @@ Cost GraphBuilder::price(EdgeIndex index) const {
 }
 
 void GraphBuilder::reshape(Instant now) {
-  std::vector<std::pair<AdvertKey, AdvertContent>> parts;
+  std::vector<const Advert*> parts;
   std::vector<Link> listed;  // In order of the near end, as the database is.
   for (const auto& [key, advert] : database_.adverts()) {
     if (!key.holds_links()) continue;
-    for (const AdvertLink& link : parts.emplace_back(key, advert.content()).second.links) {
+    parts.push_back(&advert);
+    for (const AdvertLink link : advert.links()) {
       listed.push_back({{key.origin, link.port}, link.far_end});
     }
   }
@@ -143,8 +144,8 @@ void GraphBuilder::reshape(Instant now) {
   graph_.modes.assign(nodes, Mode::kLegacy);
   listings_.assign(graph_.shape->edges().size(), {});
   drained_.assign(nodes, false);
-  for (const auto& [key, content] : parts) {
-    if (const auto node = graph_.shape->node_of(key.origin)) list(*node, key, content, now);
+  for (const Advert* advert : parts) {
+    if (const auto node = graph_.shape->node_of(advert->key().origin)) list(*node, *advert, now);
   }
   std::vector<Cost> costs(listings_.size());
   for (EdgeIndex edge = 0; edge < costs.size(); ++edge) costs[edge] = price(edge);
@@ -153,8 +154,8 @@ void GraphBuilder::reshape(Instant now) {
   needs_reshape_ = false;
 }
 
-GraphPtr GraphBuilder::take_graph(Instant now, double slowness) {
-  if (needs_reshape_ && reshapes_.allows(now)) {
+GraphPtr GraphBuilder::take_graph(Instant now, double slowness, bool may_reshape) {
+  if (needs_reshape_ && may_reshape && reshapes_.allows(now)) {
     reshape(now);
     const Duration usual = graph_.shape->node_count() * kReshapeGapPerRouter;
     const auto stretched = std::chrono::duration_cast<Duration>(usual * slowness);

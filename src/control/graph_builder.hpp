@@ -18,7 +18,7 @@ class GraphBuilder {
   // The database stored this part, which holds links.
   void read(AdvertKey key, Instant now);
   // Null if nothing has changed since the last call. `slowness` is 1 unless this router has been late.
-  GraphPtr take_graph(Instant now, double slowness = 1);
+  GraphPtr take_graph(Instant now, double slowness = 1, bool may_reshape = true);
 
   AlarmWatch& alarms() { return alarms_; }
   bool is_idle() const { return !needs_reshape_; }
@@ -30,7 +30,7 @@ class GraphBuilder {
     LinkCondition condition{};
   };
 
-  void list(NodeIndex node, AdvertKey key, const AdvertContent& content, Instant now);
+  void list(NodeIndex node, const Advert& advert, Instant now);
   void watch_alarm(EdgeIndex edge, const Listing& next, Instant now);
   Cost price(EdgeIndex edge) const;
   void reprice(NodeIndex node);

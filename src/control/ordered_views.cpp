@@ -63,6 +63,11 @@ std::vector<EdgeIndex> OrderedViews::learn(GraphPtr latest, Instant now) {
   return changed;
 }
 
+bool OrderedViews::is_cut_off(RouterId router) const {
+  const std::optional<NodeIndex> node = installed_.shape->node_of(router);
+  return !node || tree_[*node].distance >= kSuspectPenalty;
+}
+
 // Waiting protects traffic that is flowing. None flows over a failed link, or to a router cut off.
 bool OrderedViews::must_not_wait(const Pending& change) const {
   return change.urgent || tree_[installed_.shape->edges()[change.edge].to].distance >= kSuspectPenalty;

@@ -21,6 +21,8 @@ class OrderedViews {
   bool advance(const Timers& timers, Instant now);
   // When the next change that alters this router's routes is due. Others can wait for any later call.
   Instant next_install() const { return next_install_; }
+  // No working link leads to it, in the installed view.
+  bool is_cut_off(RouterId router) const;
   bool is_idle() const { return pending_.empty(); }
 
   const GraphPtr& latest() const { return latest_; }

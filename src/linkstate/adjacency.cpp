@@ -180,6 +180,13 @@ void Adjacency::hint_unreachable() {
   if (session_) session_->liveness.hint_unreachable();
 }
 
+bool Adjacency::note_accusation(RouterId router) {
+  if (router != report_.neighbor || status() < LinkStatus::kUp || session_->liveness.is_suspect())
+    return false;
+  session_->liveness.accuse();
+  return true;
+}
+
 void Adjacency::reconfigure(const PortSettings& next, Instant now) {
   if (next.neighbor_address != settings().neighbor_address ||
       next.neighbor_port != settings().neighbor_port || next.mtu != settings().mtu) {
@@ -359,6 +366,11 @@ void Adjacency::send(Channel channel, ByteView datagram) {
   ++report_.counters.datagrams_sent;
   report_.counters.bytes_sent += datagram.size();
   context_.shell.send(settings().number, channel, datagram);
+}
+
+bool Adjacency::is_back_up() const {
+  return status() == LinkStatus::kUp &&
+         (session_->same_wiring || session_->neighbor.same_wiring || report_.counters.times_costed_out > 0);
 }
 
 std::shared_ptr<const LinkSession> Adjacency::link_session() const {

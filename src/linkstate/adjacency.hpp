@@ -45,6 +45,8 @@ class Adjacency {
 
   void set_carrier(bool present, Instant now);
   void hint_unreachable();
+  // Another router suspects its own link to `router`. Returns whether that is news about this neighbour.
+  bool note_accusation(RouterId router);
   void reconfigure(const PortSettings& settings, Instant now);
   void roll_keys();
   void leave(Instant now, LinkCause cause = LinkCause::kReconfigured);
@@ -60,6 +62,10 @@ class Adjacency {
   bool is_quiet(Instant now) const;
   const PortSettings& settings() const { return report_.settings; }
   LinkStatus status() const { return report_.status; }
+  Instant since() const { return report_.since; }
+  RouterId neighbor() const { return report_.neighbor; }
+  // Up, between two routers that it has joined before.
+  bool is_back_up() const;
   std::shared_ptr<const LinkSession> link_session() const;
   std::optional<AdvertLink> advertised() const;
   PortReport report() const;

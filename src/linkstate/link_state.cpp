@@ -83,7 +83,10 @@ void LinkState::take_received(Adjacency& from) {
 void LinkState::store(Advert advert, const Adjacency* from) {
   const AdvertKey key = advert.key();
   const AdvertVersion version = advert.version();
-  const bool can_wait = from != nullptr && changes_nothing(advert, database());
+  const bool is_news = !changes_nothing(advert, database());
+  const bool can_wait = from != nullptr && !is_news;
+  prefixes_changed_ |= is_news && !key.holds_links();
+  if (from != nullptr && is_news) check_on_accused(advert, *from);
   context_.database.store(std::move(advert));
   context_.neighborhood.forget(key);
   for (const auto& [number, port] : ports_) {
@@ -92,6 +95,16 @@ void LinkState::store(Advert advert, const Adjacency* from) {
   stored_.push_back(key);
   context_.shell.report(
       AdvertStored{key, version, from != nullptr ? from->settings().number : PortNumber::kNone});
+}
+
+// Rule D8. Traffic goes on entering a dead router until the last of its neighbours has noticed.
+void LinkState::check_on_accused(const Advert& advert, const Adjacency& from) {
+  for (const AdvertLink link : advert.links()) {
+    if (link.condition != LinkCondition::kSuspect) continue;
+    for (const auto& [number, port] : ports_) {
+      if (port.get() != &from) neighbor_accused_ |= port->note_accusation(link.far_end.router);
+    }
+  }
 }
 
 void LinkState::set_carrier(PortNumber port, bool present, Instant now) {
@@ -130,8 +143,14 @@ void LinkState::apply_port_settings(Instant now) {
   context_.ports_changed = true;
 }
 
+// One advertisement withdraws every link, so that the neighbours' own need wake nobody.
 void LinkState::leave(Instant now) {
-  for (const auto& [number, port] : ports_) port->leave(now);
+  originator_.describe_links(settings(), {});
+  for (Advert& advert : originator_.take_due(now)) store(std::move(advert), nullptr);
+  for (const auto& [number, port] : ports_) {
+    port->send_control(now);
+    port->leave(now);
+  }
   ports_.clear();
   context_.ports_changed = true;
 }
@@ -142,6 +161,14 @@ void LinkState::expect_lateness(Duration false_alarm, Instant now) {
 
 void LinkState::excuse_dropped_beats(Instant now) {
   own_patience_.learn(settings().timers, own_patience_.allowance(settings().timers, now), now);
+}
+
+// Links that are new are left out, or a cold start would advertise each by itself.
+void LinkState::hurry_for_neighbors(absl::FunctionRef<bool(RouterId)> is_cut_off) {
+  originator_.hurry(originator_.has_news_waiting() &&
+                    std::any_of(ports_.begin(), ports_.end(), [&](const auto& entry) {
+                      return entry.second->is_back_up() && is_cut_off(entry.second->neighbor());
+                    }));
 }
 
 LinkState::News LinkState::advance(Instant now) {
@@ -165,7 +192,8 @@ LinkState::News LinkState::advance(Instant now) {
   if (on_beat) {
     for (const auto& [number, port] : ports_) port->send_beat(now, next_beat_);
   }
-  return {std::exchange(stored_, {}), std::exchange(context_.ports_changed, false)};
+  return {std::exchange(stored_, {}), std::exchange(context_.ports_changed, false),
+          std::exchange(prefixes_changed_, false)};
 }
 
 void LinkState::schedule_beat(bool on_beat, Instant now) {
@@ -174,6 +202,11 @@ void LinkState::schedule_beat(bool on_beat, Instant now) {
   const Timers& timers = settings().timers;
   const Instant next = now + (now - last_activity_ < kActivityMemory ? timers.beat : timers.quiet_beat());
   next_beat_ = on_beat ? next : std::min(next_beat_, next);
+  // A router that is late, or that expects false alarms, does not add to them.
+  if (std::exchange(neighbor_accused_, false) && !on_beat && now >= next_early_beat_ && slowness(now) <= 1) {
+    next_beat_ = now;
+    next_early_beat_ = now + timers.suspect;
+  }
 }
 
 void LinkState::describe_links() {
@@ -187,6 +220,15 @@ void LinkState::describe_links() {
 double LinkState::slowness(Instant now) const {
   const Timers& timers = settings().timers;
   return std::chrono::duration<double>(own_patience_.allowance(timers, now)) / timers.suspect;
+}
+
+bool LinkState::is_joining(Instant now) const {
+  bool syncing = false;
+  for (const auto& [number, port] : ports_) {
+    if (port->status() >= LinkStatus::kUp) return false;
+    syncing |= port->status() == LinkStatus::kSyncing && now < port->since() + settings().timers.dead;
+  }
+  return syncing;
 }
 
 bool LinkState::is_idle() const {

@@ -22,13 +22,17 @@ void Liveness::hear(bool neighbor_is_deaf, Instant now) {
   deaf_ = false;
   silent_ = false;
   hinted_ = false;
+  accused_ = false;
 }
 
 void Liveness::judge(const Timers& timers, Duration own_lateness, Duration least_patience, Instant now) {
   heard_ = std::min(heard_ + own_lateness, now);
   heard_both_ways_ = std::min(heard_both_ways_ + own_lateness, now);
   deaf_ = now - heard_ >= timers.suspect + slack(timers);
-  silent_ = now - heard_ >= std::max(patience_.allowance(timers, now), least_patience) + slack(timers);
+  const Duration allowance = std::max(patience_.allowance(timers, now), least_patience);
+  // With a second witness, one beat that is overdue is enough.
+  const Duration lost_beat = accused_ && allowance == timers.suspect ? std::max(interval_, timers.beat) : 0s;
+  silent_ = now - heard_ >= std::max(allowance + slack(timers) - lost_beat, interval_ + timers.beat);
   dead_ = now - heard_both_ways_ >= timers.dead;
 }
 

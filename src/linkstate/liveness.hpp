@@ -1,4 +1,4 @@
-// Two-stage failure detection for one session (rules D1 to D4).
+// Two-stage failure detection for one session (rules D1 to D4 and D8).
 #pragma once
 
 #include "base/time.hpp"
@@ -16,6 +16,7 @@ class Liveness {
   // It was the newest beat, which says when the next comes. `none_missing`: it follows the last one.
   void hear_beat(const Timers& timers, Duration interval, bool none_missing, Instant now);
   void hint_unreachable() { hinted_ = true; }
+  void accuse() { accused_ = true; }
   // Called at each beat, after the sockets were read. `own_lateness` is not held against the neighbour.
   void judge(const Timers& timers, Duration own_lateness, Duration least_patience, Instant now);
 
@@ -37,6 +38,7 @@ class Liveness {
   bool deaf_ = false;
   bool silent_ = false;
   bool hinted_ = false;
+  bool accused_ = false;  // By another router, since the neighbour was last heard.
   bool dead_ = false;
 };
 

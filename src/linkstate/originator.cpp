@@ -17,6 +17,8 @@ constexpr Duration kLeapMemory = 3s;
 constexpr Duration kTwinLeapInterval = 1s;
 // Good news can wait, which folds a booting router's many link changes into few floods.
 constexpr Duration kGoodNewsInterval = 50ms;
+// A link to a router that is cut off waits only long enough for the links beside it to come up too.
+constexpr Duration kReconnectionInterval = 2ms;
 // A few milliseconds of work. A million prefixes at once would silence the router for several beats.
 constexpr int kPartsPerSlice = 128;
 
@@ -25,9 +27,7 @@ std::uint64_t first_sequence(const SequenceHints& hints) {
   return std::max(clock, raw(hints.reserved) <= kMaxReservedHint ? raw(hints.reserved) : 0);
 }
 
-// Bad news, or the first link: until that is known, nothing reaches this router.
-bool is_urgent(std::span<const AdvertLink> before, std::span<const AdvertLink> after) {
-  if (before.empty()) return !after.empty();
+bool is_bad_news(std::span<const AdvertLink> before, std::span<const AdvertLink> after) {
   return std::any_of(before.begin(), before.end(), [&](const AdvertLink& old) {
     const auto link =
         std::find_if(after.begin(), after.end(), [&](const AdvertLink& l) { return l.port == old.port; });
@@ -50,7 +50,9 @@ void Originator::describe(std::uint16_t part, AdvertContent content) {
   changed_.erase(part);
   const AdvertContent advertised = content_of(part);
   if (content == advertised) return;
-  urgent_ = urgent_ || is_urgent(advertised.links, content.links);
+  urgent_ = urgent_ || is_bad_news(advertised.links, content.links);
+  // Until its first link is known, nothing reaches this router.
+  if (advertised.links.empty() && !content.links.empty()) last_good_news_ = Instant::min();
   changed_.emplace(part, std::move(content));
 }
 
@@ -117,9 +119,14 @@ Sequence Originator::next_sequence() {
   return Sequence{sequence_};
 }
 
+Instant Originator::next_wake() const {
+  return hurried_ && !changed_.empty() ? last_good_news_ + kReconnectionInterval : kNever;
+}
+
 std::vector<Advert> Originator::take_due(Instant now) {
   if (!challenged_.empty()) answer_challenges(now);
-  if (changed_.empty() || (!urgent_ && now < last_good_news_ + kGoodNewsInterval)) return {};
+  const Duration interval = hurried_ ? kReconnectionInterval : kGoodNewsInterval;
+  if (changed_.empty() || (!urgent_ && now < last_good_news_ + interval)) return {};
   std::vector<Advert> due;
   for (const auto& [part, content] : changed_)
     due.emplace_back(AdvertKey{self_, part}, next_sequence(), content);

@@ -29,6 +29,10 @@ class Originator {
 
   // The advertisements to store and flood now.
   std::vector<Advert> take_due(Instant now);
+  bool has_news_waiting() const { return !changed_.empty(); }
+  // Whether what waits would reconnect a router. If not, it can leave on a beat and needs no wake-up.
+  void hurry(bool hurried) { hurried_ = hurried; }
+  Instant next_wake() const;
 
   bool is_idle() const { return changed_.empty() && challenged_.empty() && !relayout_; }
   bool has_duplicate_id(Instant now) const;
@@ -54,6 +58,7 @@ class Originator {
   absl::btree_map<std::uint16_t, AdvertContent> changed_;
   std::optional<Relayout> relayout_;
   bool urgent_ = false;
+  bool hurried_ = false;
   Instant last_good_news_ = Instant::min();
 
   absl::btree_set<std::uint16_t> challenged_;

@@ -5,18 +5,14 @@
 namespace plantain {
 namespace {
 
-const AdvertLink* find_link(const AdvertContent& content, PortNumber port) {
-  const auto link = std::find_if(content.links.begin(), content.links.end(),
-                                 [port](const AdvertLink& each) { return each.port == port; });
-  return link == content.links.end() ? nullptr : &*link;
-}
-
-// The link as it counts, by rules T1 and T2, if `router` lists it so.
-std::optional<AdvertLink> as_it_counts(RouterId router, const AdvertLink* link, const Database& database) {
-  if (link == nullptr) return std::nullopt;
-  const std::optional<AdvertLink> back = database.listed_back(router, *link);
+// The link as it counts, by rules T1 and T2, if `router` lists it so. Traffic has left a suspect link
+// already, so its withdrawal is no more news than its cost is.
+std::optional<AdvertLink> as_it_counts(RouterId router, std::optional<AdvertLink> link,
+                                       const Database& database) {
+  const std::optional<AdvertLink> back = link ? database.listed_back(router, *link) : std::nullopt;
   if (!back) return std::nullopt;
-  return AdvertLink{link->port, link->far_end, link->cost, std::max(link->condition, back->condition)};
+  link->condition = std::max(link->condition, back->condition);
+  return link->condition == LinkCondition::kSuspect ? std::nullopt : link;
 }
 
 }  // namespace
@@ -24,18 +20,18 @@ std::optional<AdvertLink> as_it_counts(RouterId router, const AdvertLink* link, 
 bool changes_nothing(const Advert& advert, const Database& database) {
   const AdvertKey key = advert.key();
   const Advert* held = database.find(key);
-  if (!key.holds_links() || held == nullptr) return false;
-  const AdvertContent before = held->content();
-  const AdvertContent after = advert.content();
-  if (before.mode != after.mode || before.drained != after.drained) return false;
-  const auto counts_the_same = [&](const AdvertLink& link) {
-    const AdvertLink* was = find_link(before, link.port);
-    const AdvertLink* is = find_link(after, link.port);
-    return (was != nullptr && is != nullptr && *was == *is) ||
-           as_it_counts(key.origin, was, database) == as_it_counts(key.origin, is, database);
-  };
-  return std::all_of(before.links.begin(), before.links.end(), counts_the_same) &&
-         std::all_of(after.links.begin(), after.links.end(), counts_the_same);
+  if (held == nullptr) return false;
+  if (!key.holds_links()) return held->says_the_same_as(advert);
+  if (held->mode() != advert.mode() || held->is_drained() != advert.is_drained()) return false;
+  for (const AdvertLinks links : {held->links(), advert.links()}) {
+    for (const AdvertLink link : links) {
+      const std::optional<AdvertLink> was = held->links().find(link.port);
+      const std::optional<AdvertLink> is = advert.links().find(link.port);
+      if (was != is && as_it_counts(key.origin, was, database) != as_it_counts(key.origin, is, database))
+        return false;
+    }
+  }
+  return true;
 }
 
 void Neighborhood::forget(AdvertKey key) {
@@ -47,7 +43,7 @@ const Neighborhood::Links& Neighborhood::links_of(RouterId router) {
   for (std::uint16_t part = 0; is_new && part < kLinkParts; ++part) {
     const Advert* advert = database_.find({router, part});
     if (advert == nullptr) continue;
-    for (const AdvertLink& link : advert->content().links) {
+    for (const AdvertLink link : advert->links()) {
       ++entry->second.count;
       if (link.condition <= LinkCondition::kDrained) entry->second.clean.push_back(link.far_end.router);
     }

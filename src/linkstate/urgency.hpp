@@ -12,11 +12,11 @@ namespace plantain {
 
 enum class Urgency : std::uint8_t {
   kAtOnce,
-  kAtNextBeat,  // It changes nothing in the topology.
+  kAtNextBeat,  // It moves no traffic.
   kAsBackup,    // Another router has sent it there.
 };
 
-// Whether storing `advert` would leave every link as it is, because the far ends have said worse.
+// Whether storing `advert` would leave every prefix and every working link as it is.
 bool changes_nothing(const Advert& advert, const Database& database);
 
 // Remembers whom this router's neighbours have clean links to.

@@ -150,6 +150,25 @@ TEST(Detection, AHubsNeighborsDoNotAllSendTheirFullSizeBeatsAtOnce) {
   for (const auto& [beat, count] : full_size_by_beat) EXPECT_LE(count, kSpokes / 4);
 }
 
+// The link from router 1 is quiet, and by itself would be given three times as long.
+TEST(Detection, ARouterThatOneNeighborSuspectsIsSoonSuspectedByTheRest) {
+  FakeNetwork net(3, {{0, 1}, {0, 2}, {1, 2}});
+  net.carries_data = false;
+  net.start_all();
+  net.run(5s);
+  net[0].paused = true;
+  net.run(Timers{}.quiet_beat() + 2 * Timers{}.beat);
+  ASSERT_EQ(net[1].status(1), LinkStatus::kUp);
+  net[2].plane->hint_unreachable(FakeNetwork::address_of(0));
+  EXPECT_LE(net.run_until([&] { return net[1].status(1) == LinkStatus::kSuspect; }, 1s), 3ms);
+}
+
+TEST_F(Triangle, ACutLinkCastsNoSuspicionOnTheOtherLinksOfItsEnds) {
+  net.lose = [](const Flight& flight) { return flight.from + flight.to == 1; };
+  net.run(2s);
+  for (const PortReport& port : net[2].plane->ports()) EXPECT_EQ(port.counters.times_costed_out, 0U);
+}
+
 TEST_F(Triangle, RouterBackFromLongPauseResyncs) {
   net[0].paused = true;
   net.run(30s);

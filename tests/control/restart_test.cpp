@@ -43,6 +43,17 @@ TEST(Restart, WithNoDiskAndNoClockSendsNothingOlderThanNeighborsHold) {
   EXPECT_FALSE(net[0].plane->has_duplicate_id(net.now()));
 }
 
+TEST(Restart, ALinkThatReconnectsARouterDoesNotWaitBehindOtherGoodNews) {
+  FakeNetwork net(3, {{0, 1}, {1, 2}});
+  net.start_all();
+  net[2].paused = true;
+  net.start(1, {.reserved = net[1].reserved});
+  net.run_until([&] { return net[1].route_to(0) != 0 && net[0].route_to(2) == 0; }, 1s);
+  net[2].paused = false;
+  net.run_until([&] { return net[1].status(2) == LinkStatus::kUp; }, 1s);
+  EXPECT_LE(net.run_until([&] { return net[0].route_to(2) != 0; }, 1s), 5ms);
+}
+
 TEST(Restart, AbsurdHintsDoNotExhaustTheSequence) {
   FakeNetwork net(2, {{0, 1}});
   net.start(1);

@@ -64,5 +64,51 @@ TEST(Urgency, TheSecondEndsNewsOfAFailureWakesNobodyButReachesAll) {
   EXPECT_EQ(wake_ups, 0);
 }
 
+// Router 0 is linked to 1, 2 and 3, which reach router 5 through 4.
+class FarFromARouter : public testing::Test {
+ protected:
+  FarFromARouter() {
+    net[0].settings.prefixes = PrefixSet({{{IpFamily::kV4, {10}}, 8}});
+    net.start_all();
+    net[5].events.clear();
+  }
+
+  void count_wake_ups() {
+    net.lose = [this](const Flight& flight) {
+      wake_ups += flight.to == 5 && flight.channel == Channel::kControl;
+      return false;
+    };
+  }
+
+  FakeNetwork net{6, {{0, 1}, {0, 2}, {0, 3}, {1, 4}, {2, 4}, {3, 4}, {4, 5}}};
+  int wake_ups = 0;
+};
+
+TEST_F(FarFromARouter, WithdrawingItsSuspectLinksWakesNobodyButReachesAll) {
+  net[0].paused = true;
+  net.run(200ms);
+  EXPECT_NE(net[5].route_to(0), 0);
+  count_wake_ups();
+  net.run(Timers{}.dead);
+  EXPECT_EQ(net[5].route_to(0), 0);
+  EXPECT_EQ(wake_ups, 0);
+}
+
+TEST_F(FarFromARouter, ItsOwnLastAdvertisementWithdrawsEveryLink) {
+  net[0].plane->leave(net.now());
+  net.lose = [](const Flight& flight) { return flight.from == 0; };
+  net[2].paused = net[3].paused = true;
+  EXPECT_LE(net.run_until([&] { return net[5].route_to(0) == 0; }, 1s), 3ms);
+}
+
+TEST_F(FarFromARouter, ItsRestartRebuildsNoPrefixTable) {
+  const auto prefixes = net[5].plane->table()->prefixes;
+  const AdvertVersion before = net[5].version_of(0, kLinkParts);
+  net.start(0, {.reserved = net[0].reserved});
+  net.run(1s);
+  EXPECT_GT(net[5].version_of(0, kLinkParts), before);
+  EXPECT_EQ(net[5].plane->table()->prefixes, prefixes);
+}
+
 }  // namespace
 }  // namespace plantain
