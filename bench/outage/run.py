@@ -29,6 +29,7 @@ class Series:
     seconds: float = 20  # Of changes in each run.
     probed_only: bool = True
     upgraded: float = 0.5
+    link_changes_per_second: float = 0  # Beside the series' own changes.
     peers_file: str = ""  # Play what FRR and BIRD played, and draw nothing.
 
 
@@ -38,12 +39,14 @@ ROUTER_KINDS = ("crash", "pause", "stop")
 # cut link is withdrawn and a stopping router has drained.
 ISOLATED_BATCH = 4
 SERIES = {
-    # Each of the first four has at least 300 events of each kind. A cost's undoing is a cost change too.
+    # Each of the first five has at least 300 events of each kind. A cost's undoing is a cost change too.
     "links": Series(("link_down", "link_cut", "link_down", "link_cut", "cost"), 3, True, 4, 132),
     "routers": Series(ROUTER_KINDS, 3, True, 4, 160),
     "churn": Series(LINK_KINDS, 5, False, 4, 104),
     "router_churn": Series(ROUTER_KINDS, 5, False, 4, 102),
+    "restarts_in_churn": Series(("stop",), 3, True, 2, 104, link_changes_per_second=5),
     "upgraded80": Series(LINK_KINDS, 5, False, 3, probed_only=False, upgraded=0.8),
+    "routers80": Series(ROUTER_KINDS, 5, False, 3, upgraded=0.8),
     "peers_isolated": Series((), 0, True, 3, peers_file="isolated"),
     "peers_churn": Series((), 0, False, 3, peers_file="churn"),
     "churn50": Series(LINK_KINDS, 50, False, 3, 15, probed_only=False),
@@ -63,6 +66,14 @@ QUIET_TAIL_S = 6.5  # Long enough for every promise to be judged.
 
 def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str:
     timers = "\n".join(options.timer)
+    link_changes = f"""
+        [[churn]]
+        from = {LEAD_IN_S}
+        to = {LEAD_IN_S + series.seconds}
+        kinds = {json.dumps(LINK_KINDS)}
+        per_second = {series.link_changes_per_second}
+        probed_only = {json.dumps(series.probed_only)}
+    """
     return f"""
         topology = {json.dumps(str(options.topology.resolve()))}
         seed = {seed}
@@ -83,7 +94,7 @@ def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str
         isolated = {json.dumps(series.isolated)}
         batch = {ISOLATED_BATCH if series.isolated else 1}
         probed_only = {json.dumps(series.probed_only)}
-    """
+    """ + (link_changes if series.link_changes_per_second else "")
 
 
 def run_lab(name: str, series: Series, options: argparse.Namespace) -> None:
