@@ -10,7 +10,8 @@ constexpr Duration kUntracedFlight = 250ms;
 // Beyond its delay, by reordering and in queues.
 constexpr Duration kLongestHold = 50ms;
 
-// A packet that waited in a paused router was lost to the pause, whatever became of it later.
+// A packet that waited in a paused router was lost to the pause, whatever became of it later. One that
+// a stopping router passed on was not held at all.
 std::optional<Loss> held_up(const Timeline& timeline, const Packet& packet) {
   const Journey& journey = packet.journey;
   const Duration admitted = journey.joined == 0 ? packet.sent + kLongestTransit : journey.hops.front().time;
@@ -18,7 +19,7 @@ std::optional<Loss> held_up(const Timeline& timeline, const Packet& packet) {
     return Loss{*at, "source_down"};
   for (std::size_t hop = 1; hop < journey.joined; ++hop) {
     const Hop& from = journey.hops[hop - 1];
-    if (const auto at = timeline.first_stop(journey.hops[hop].router, from.time, journey.hops[hop].time)) {
+    if (const auto at = timeline.first_pause(journey.hops[hop].router, from.time, journey.hops[hop].time)) {
       return Loss{*at, "held_by_paused_router"};
     }
   }

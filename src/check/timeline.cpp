@@ -9,7 +9,8 @@ namespace plantain {
 namespace {
 
 RouterTruth router_truth(const NetworkState& state, RouterIndex router) {
-  return {state.router(router).run == RunState::kRunning, state.router(router).mode};
+  const RouterState& now = state.router(router);
+  return {now.run == RunState::kRunning, now.mode, now.run == RunState::kPaused};
 }
 
 LinkTruth link_truth(const Topology& topology, const NetworkState& state, LinkIndex index) {
@@ -163,6 +164,10 @@ bool Timeline::may_have_changed(LinkIndex link, Duration from, Duration to) cons
 
 std::optional<Duration> Timeline::first_stop(RouterIndex router, Duration from, Duration to) const {
   return first_moment(routers_[router], from, to, [](const RouterTruth& truth) { return !truth.running; });
+}
+
+std::optional<Duration> Timeline::first_pause(RouterIndex router, Duration from, Duration to) const {
+  return first_moment(routers_[router], from, to, [](const RouterTruth& truth) { return truth.paused; });
 }
 
 }  // namespace plantain

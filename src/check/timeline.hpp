@@ -34,6 +34,7 @@ struct LinkTruth {
 struct RouterTruth {
   bool running = true;
   Mode mode{};
+  bool paused = false;
 
   bool operator==(const RouterTruth&) const = default;
 };
@@ -108,6 +109,7 @@ class Timeline {
   std::optional<Duration> first_failure(LinkIndex link, Duration from, Duration to) const;
   std::optional<Duration> first_trouble(LinkIndex link, Duration from, Duration to) const;
   std::optional<Duration> first_stop(RouterIndex router, Duration from, Duration to) const;
+  std::optional<Duration> first_pause(RouterIndex router, Duration from, Duration to) const;
   // Whether the interval of an event that touched the link overlaps that time.
   bool may_have_changed(LinkIndex link, Duration from, Duration to) const;
 

@@ -77,6 +77,18 @@ TEST_F(Outage, BelongsToTheLatestEventThatTouchedThePathOrItsReplacement) {
   EXPECT_FALSE(report.outages().contains("link_down"));
 }
 
+TEST_F(Outage, OfAPacketThatADrainingRouterPassedOnBelongsToTheFailureThatItThenMet) {
+  scenario.topology = topology_of("ab ac bc bd cd ad");
+  add_event(1s, EventKind::kStop, "b");
+  add_event(1200ms, EventKind::kLinkCut, "cd");
+  script = [](const PacketPlan&, Duration sent) {
+    return Script{.route = "abcd", .vanishes = sent >= 1180ms && sent < 1250ms, .transit = 30ms};
+  };
+  const Report report = check();
+  EXPECT_EQ(report.events[0].lost, 0);
+  EXPECT_EQ(report.events[1].causes, (std::map<std::string, std::uint64_t>{{"failed_link", 14}}));
+}
+
 TEST_F(Outage, OfARestartIsNotBlamedOnTheNextOneASecondLater) {
   add_event(1s, EventKind::kRestart, "b");
   add_event(2s, EventKind::kRestart, "b");
