@@ -28,6 +28,14 @@ void LinkSockets::set_ports(const std::vector<PortSettings>& ports) {
   for (const PortSettings& port : ports) neighbors_[port.number] = port.neighbor_address;
 }
 
+void LinkSockets::release_scratch() {
+  batch_.release_scratch();
+  for (Line& line : lines_) {
+    if (line.ready.capacity() > kSendBatch) line.ready.shrink_to_fit();
+    line.delayed.release_scratch();
+  }
+}
+
 void LinkSockets::send(PortNumber port, Channel channel, ByteView datagram) {
   const auto neighbor = neighbors_.find(port);
   if (neighbor == neighbors_.end()) return;

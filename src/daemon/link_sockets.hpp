@@ -35,7 +35,7 @@ class LinkSockets {
   // Whether the beat socket has overflowed since the last call. Call it after reading that socket.
   bool dropped_beats();
 
-  void release_scratch() { batch_.release_scratch(); }
+  void release_scratch();
 
   // Nothing leaves before flush().
   void send(PortNumber port, Channel channel, ByteView datagram);

@@ -15,7 +15,10 @@ class EmulatedLinks {
   void send(const Burst& burst);
   void release_due(Duration within);
   Instant next_due() const { return in_flight_.next_due(); }
-  void release_scratch() { spare_.clear(); }
+  void release_scratch() {
+    spare_.clear();
+    in_flight_.release_scratch();
+  }
 
  private:
   struct Held {

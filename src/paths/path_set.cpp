@@ -109,8 +109,10 @@ void PathSet::clear(StretchBook& stretches) {
   drop_if(stretches, [](const Held&) { return true; });
 }
 
-void PathSet::drop_lost(const Renumbering& renumber, StretchBook& stretches) {
+bool PathSet::drop_lost(const Renumbering& renumber, StretchBook& stretches) {
+  const std::size_t before = held_.size();
   drop_if(stretches, [&](const Held& path) { return !renumber.keeps(path.edges); });
+  return held_.size() != before;
 }
 
 void PathSet::renumber(const Renumbering& renumber) {
@@ -237,12 +239,16 @@ std::shared_ptr<const PathGroup> PathSet::group(PairStatus status) const {
   return std::make_shared<const PathGroup>(status, std::span(members).first(carriers), buckets_);
 }
 
-std::vector<EdgeIndex> PathSet::edges() const {
-  std::vector<EdgeIndex> all;
-  for (const Held& path : held_) all.insert(all.end(), path.edges.begin(), path.edges.end());
-  std::sort(all.begin(), all.end());
-  all.erase(std::unique(all.begin(), all.end()), all.end());
-  return all;
+bool PathSet::uses(EdgeIndex edge) const {
+  return std::any_of(held_.begin(), held_.end(), [edge](const Held& path) {
+    return std::find(path.edges.begin(), path.edges.end(), edge) != path.edges.end();
+  });
+}
+
+EdgeUsers::Filter PathSet::edge_filter() const {
+  EdgeUsers::Filter filter;
+  for (const Held& path : held_) filter.add(path.edges);
+  return filter;
 }
 
 }  // namespace plantain

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "paths/edge_users.hpp"
 #include "paths/flow_shares.hpp"
 #include "paths/stretch_book.hpp"
 
@@ -33,7 +34,8 @@ class PathSet {
   // Follows a change of some router's mode.
   void split_again(PathContext& context);
   // Drops the paths over links that the new shape lacks; the others can then be renumbered.
-  void drop_lost(const Renumbering& renumber, StretchBook& stretches);
+  // Returns whether there were any.
+  bool drop_lost(const Renumbering& renumber, StretchBook& stretches);
   void renumber(const Renumbering& renumber);
   void clear(StretchBook& stretches);
 
@@ -46,8 +48,8 @@ class PathSet {
   bool uses_pair() const { return uses_pair_; }
   // A new path is worth having if it costs less than this. kUnusable if the plan is missing or damaged.
   Cost cost_to_beat() const { return cost_to_beat_; }
-  // Sorted, without repeats.
-  std::vector<EdgeIndex> edges() const;
+  bool uses(EdgeIndex edge) const;
+  EdgeUsers::Filter edge_filter() const;
 
  private:
   static constexpr std::size_t kMaxHeld = kMaxPaths + 4;

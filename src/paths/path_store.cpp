@@ -71,23 +71,16 @@ void PathStore::drop_idle_spares() {
 void PathStore::renumber(const Views& views) {
   const GraphShape& shape = *views[kLatest]->shape;
   const Renumbering renumber(*latest()->shape, shape);
-  std::set<RouterId> damaged;
-  for (EdgeIndex edge = 0; edge < users_.size(); ++edge) {
-    if (renumber(edge) == kNoEdge) damaged.insert(users_[edge].begin(), users_[edge].end());
+  for (std::size_t index = 0; index < egresses_.size(); ++index) {
+    const auto id = static_cast<RouterId>(index);
+    Egress* egress = find(id);
+    if (egress == nullptr) continue;
+    const EdgeUsers::Filter before = egress->paths.edge_filter();
+    if (egress->paths.drop_lost(renumber, context_.stretches)) mark_stale(id);
+    egress->paths.renumber(renumber);
+    users_.change(egress->column, before, egress->paths.edge_filter());
+    if (!shape.node_of(id)) remove(id);
   }
-  for (const RouterId id : damaged) {
-    edit_paths(id, [&](PathSet& paths) { paths.drop_lost(renumber, context_.stretches); });
-  }
-  for (std::size_t id = 0; id < egresses_.size(); ++id) {
-    if (!egresses_[id]) continue;
-    egresses_[id]->paths.renumber(renumber);
-    if (!shape.node_of(static_cast<RouterId>(id))) remove(static_cast<RouterId>(id));
-  }
-  std::vector<std::vector<RouterId>> users(shape.edges().size());
-  for (EdgeIndex edge = 0; edge < users_.size(); ++edge) {
-    if (renumber(edge) != kNoEdge) users[renumber(edge)] = std::move(users_[edge]);
-  }
-  users_ = std::move(users);
   for (const View view : kViews) context_.views[view] = renumber.apply(*context_.views[view], *views[view]);
   mark_users_stale(context_.stretches.renumber(renumber, context_.views));
   for (std::size_t node = 0; node < shape.node_count(); ++node) enrol(node);
@@ -133,8 +126,7 @@ void PathStore::follow_modes(const Views& before) {
     }
     enrol(node);
     for (EdgeIndex out = graph.shape->first_edge(node); out < graph.shape->end_edge(node); ++out) {
-      const std::vector<RouterId>& users = users_[graph.shape->edges()[out].reverse];
-      affected.insert(users.begin(), users.end());
+      for_each_user(graph.shape->edges()[out].reverse, [&](RouterId id) { affected.insert(id); });
     }
   }
   for (const RouterId id : affected) {
@@ -152,6 +144,7 @@ void PathStore::enrol(NodeIndex node) {
   } else if (find(id) == nullptr) {
     if (raw(id) >= egresses_.size()) egresses_.resize(raw(id) + 1);
     egresses_[raw(id)] = std::make_unique<Egress>();
+    find(id)->column = users_.enrol(id);
     mark_stale(id);
   }
 }
@@ -159,25 +152,17 @@ void PathStore::enrol(NodeIndex node) {
 void PathStore::remove(RouterId id) {
   if (find(id) == nullptr) return;
   edit_paths(id, [this](PathSet& paths) { paths.clear(context_.stretches); });
+  users_.leave(find(id)->column);
   egresses_[raw(id)].reset();
   lacking_pair_.erase(id);
 }
 
 template <typename Edit>
 void PathStore::edit_paths(RouterId id, const Edit& edit) {
-  PathSet& paths = find(id)->paths;
-  const std::vector<EdgeIndex> before = paths.edges();
-  edit(paths);
-  const std::vector<EdgeIndex> after = paths.edges();
-  for (const EdgeIndex edge : before) {
-    if (std::binary_search(after.begin(), after.end(), edge)) continue;
-    std::erase(users_[edge], id);
-    // Or every edge would keep room for the longest detour that ever came its way.
-    if (users_[edge].size() * 2 < users_[edge].capacity()) users_[edge].shrink_to_fit();
-  }
-  for (const EdgeIndex edge : after) {
-    if (!std::binary_search(before.begin(), before.end(), edge)) users_[edge].push_back(id);
-  }
+  Egress& egress = *find(id);
+  const EdgeUsers::Filter before = egress.paths.edge_filter();
+  edit(egress.paths);
+  users_.change(egress.column, before, egress.paths.edge_filter());
   mark_stale(id);
 }
 
@@ -215,7 +200,7 @@ std::vector<RouterId> PathStore::improvable(const Graph* planned_on) const {
   std::vector<bool> touched(egresses_.size(), !comparable);
   std::vector<EdgeIndex> cheaper;
   for (const EdgeIndex edge : edges_with_other_cost(comparable ? *planned_on : graph, graph)) {
-    for (const RouterId id : users_[edge]) touched[raw(id)] = true;
+    for_each_user(edge, [&](RouterId id) { touched[raw(id)] = true; });
     if (comparable && graph.costs[edge] < planned_on->costs[edge]) cheaper.push_back(edge);
   }
   const std::vector<Cost> new_costs = costs_by_way_of(graph, *source, cheaper);
@@ -234,15 +219,20 @@ PathStore::Egress* PathStore::find(RouterId id) const {
   return raw(id) < egresses_.size() ? egresses_[raw(id)].get() : nullptr;
 }
 
+template <typename Visit>
+void PathStore::for_each_user(EdgeIndex edge, const Visit& visit) const {
+  users_.for_each_candidate(edge, [&](RouterId id) {
+    if (find(id)->paths.uses(edge)) visit(id);
+  });
+}
+
 void PathStore::mark_stale(RouterId id) {
   Egress* egress = find(id);
   if (egress != nullptr && !std::exchange(egress->is_stale, true)) stale_.push_back(id);
 }
 
 void PathStore::mark_users_stale(EdgeSpan edges) {
-  for (const EdgeIndex edge : edges) {
-    for (const RouterId id : users_[edge]) mark_stale(id);
-  }
+  for (const EdgeIndex edge : edges) for_each_user(edge, [this](RouterId id) { mark_stale(id); });
 }
 
 bool PathStore::has_two_clean_links(RouterId id, Ball::Direction direction) const {

@@ -39,6 +39,7 @@ class PathStore {
     PathSet paths;
     PairStatus searched = PairStatus::kUndecided;  // The last search's result, if it was no pair.
     std::optional<PairStatus> published;
+    EdgeUsers::Column column = 0;
     bool is_stale = false;
   };
 
@@ -51,6 +52,8 @@ class PathStore {
   void remove(RouterId id);
   template <typename Edit>
   void edit_paths(RouterId id, const Edit& edit);
+  template <typename Visit>
+  void for_each_user(EdgeIndex edge, const Visit& visit) const;
   void mark_stale(RouterId id);
   void mark_users_stale(EdgeSpan edges);
   bool has_two_clean_links(RouterId id, Ball::Direction direction) const;
@@ -60,7 +63,7 @@ class PathStore {
   RouterId self_;
   PathContext context_;
   std::vector<std::unique_ptr<Egress>> egresses_;  // By router id; null unless it is upgraded.
-  std::vector<std::vector<RouterId>> users_;       // By edge: the egresses with a path over it.
+  EdgeUsers users_;
   std::size_t retargets_ = 0;
   std::vector<RouterId> stale_;
   std::set<RouterId> lacking_pair_;
