@@ -63,10 +63,11 @@ class Hosts:
     def disk(self, index: int) -> Path:
         return self.folder / "disks" / str(index)
 
-    def start(self, index: int) -> None:
+    def start(self, index: int, just_booted: bool = False) -> None:
+        clock_offset = -int(time.monotonic()) if just_booted else index * 1000
         with open(self.folder / f"host-{index}.txt", "a") as output:
             self.labs[index] = subprocess.Popen([
-                "ip", "netns", "exec", self.names[index], "unshare", "--time", f"--monotonic={index * 1000}",
+                "ip", "netns", "exec", self.names[index], "unshare", "--time", f"--monotonic={clock_offset}",
                 self.plantain, "lab", "run", self.scenario, "--hosts", self.folder / "hosts",
                 "--host", str(index), "--keys", self.folder / "keys", "--start", str(self.zero),
                 "--out", self.folder / "out", "--state", self.disk(index)], stdout=output, stderr=output)

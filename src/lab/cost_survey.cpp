@@ -61,7 +61,8 @@ std::vector<UsageSlice> CostSurvey::measure(const Scenario& scenario, const Flee
   std::vector<UsageSlice> slices;
   std::optional<Usage> last;
   for (const Reading& reading : plan_readings(scenario)) {
-    if (cancelled.wait_until(zero + reading.at) != std::future_status::timeout) break;
+    // Not wait_until, which can spin for ever on a time from before the host booted.
+    if (cancelled.wait_for(zero + reading.at - now()) != std::future_status::timeout) break;
     if (reading.only) {
       meter.note(*reading.only);
       continue;

@@ -78,7 +78,7 @@ def test_a_host_is_replaced_by_one_that_has_none_of_its_files(hosts, plantain, r
         shutil.rmtree(folder)
     hosts.sleep_until(4)
     back = hosts.elapsed()
-    hosts.start(2)
+    hosts.start(2, just_booted=True)
     assert hosts.wait() == [0] * HOSTS
 
     (tmp_path / "faults.toml").write_text(f"""
