@@ -145,6 +145,7 @@ void LinkState::apply_port_settings(Instant now) {
 
 // One advertisement withdraws every link, so that the neighbours' own need wake nobody.
 void LinkState::leave(Instant now) {
+  context_.settings.drained = false;  // Then the next life's first advertisement is no news either.
   originator_.describe_links(settings(), {});
   for (Advert& advert : originator_.take_due(now)) store(std::move(advert), nullptr);
   for (const auto& [number, port] : ports_) {

@@ -21,13 +21,14 @@ void Liveness::hear(bool neighbor_is_deaf, Instant now) {
   if (!neighbor_is_deaf) heard_both_ways_ = now;
   deaf_ = false;
   silent_ = false;
-  hinted_ = false;
+  hinted_ = hint_is_fresh_;
   accused_ = false;
 }
 
 void Liveness::judge(const Timers& timers, Duration own_lateness, Duration least_patience, Instant now) {
   heard_ = std::min(heard_ + own_lateness, now);
   heard_both_ways_ = std::min(heard_both_ways_ + own_lateness, now);
+  hint_is_fresh_ = false;
   deaf_ = now - heard_ >= timers.suspect + slack(timers);
   const Duration allowance = std::max(patience_.allowance(timers, now), least_patience);
   // With a second witness, one beat that is overdue is enough.

@@ -15,7 +15,8 @@ class Liveness {
   void hear(bool neighbor_is_deaf, Instant now);
   // It was the newest beat, which says when the next comes. `none_missing`: it follows the last one.
   void hear_beat(const Timers& timers, Duration interval, bool none_missing, Instant now);
-  void hint_unreachable() { hinted_ = true; }
+  // What is read up to the next beat may have been waiting since before the hint, and does not refute it.
+  void hint_unreachable() { hinted_ = hint_is_fresh_ = true; }
   void accuse() { accused_ = true; }
   // Called at each beat, after the sockets were read. `own_lateness` is not held against the neighbour.
   void judge(const Timers& timers, Duration own_lateness, Duration least_patience, Instant now);
@@ -38,6 +39,7 @@ class Liveness {
   bool deaf_ = false;
   bool silent_ = false;
   bool hinted_ = false;
+  bool hint_is_fresh_ = false;
   bool accused_ = false;  // By another router, since the neighbour was last heard.
   bool dead_ = false;
 };

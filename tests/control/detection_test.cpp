@@ -163,6 +163,16 @@ TEST(Detection, ARouterThatOneNeighborSuspectsIsSoonSuspectedByTheRest) {
   EXPECT_LE(net.run_until([&] { return net[1].status(1) == LinkStatus::kSuspect; }, 1s), 3ms);
 }
 
+TEST_F(Triangle, AnIcmpErrorIsNotRefutedByWhatWasSentBeforeIt) {
+  net.run_until([&] { return !net[0].inbox.empty() && net[0].inbox.back().from == 1; }, 1s);
+  net[1].paused = true;
+  net[0].plane->hint_unreachable(FakeNetwork::address_of(1));
+  EXPECT_EQ(net.run_until([&] { return net[0].status(1) != LinkStatus::kUp; }, 1s), 1ms);
+  EXPECT_EQ(net.run_until([&] { return net[0].status(1) != LinkStatus::kSuspect; }, 500ms), 500ms);
+  net[1].paused = false;
+  EXPECT_LE(until_route_is(1), Timers{}.settling() + 100ms);
+}
+
 TEST_F(Triangle, ACutLinkCastsNoSuspicionOnTheOtherLinksOfItsEnds) {
   net.lose = [](const Flight& flight) { return flight.from + flight.to == 1; };
   net.run(2s);
