@@ -93,28 +93,32 @@ bool OrderedViews::alters_routes(EdgeIndex index) const {
 
 std::vector<EdgeIndex> OrderedViews::take_due(const Timers& timers, Instant now) {
   std::vector<EdgeIndex> installed;
-  std::shared_ptr<Graph> settled;
+  std::vector<EdgeIndex> settled;
   next_install_ = next_settling_ = kNever;
   std::erase_if(pending_, [&](const Pending& change) {
-    const Cost cost = latest_->costs[change.edge];
     const bool settles = must_not_wait(change) || now >= change.learned + timers.settling();
-    if (installed_.costs[change.edge] != cost) {
+    if (installed_.costs[change.edge] != latest_->costs[change.edge]) {
       if (const Instant turn = turn_of(change, timers); settles || now >= turn) {
-        installed_.costs.set(change.edge, cost);
         installed.push_back(change.edge);
       } else if (alters_routes(change.edge)) {
         next_install_ = std::min(next_install_, turn);
       }
     }
     if (settles) {
-      if (!settled) settled = std::make_shared<Graph>(*settled_);
-      settled->costs.set(change.edge, cost);
+      settled.push_back(change.edge);
     } else {
       next_settling_ = std::min(next_settling_, change.learned + timers.settling());
     }
     return settles;
   });
-  if (settled) settled_ = pending_.empty() ? latest_ : std::move(settled);
+  installed_.costs.take_from(latest_->costs, installed);
+  if (pending_.empty()) {
+    settled_ = latest_;
+  } else if (!settled.empty()) {
+    auto next = std::make_shared<Graph>(*settled_);
+    next->costs.take_from(latest_->costs, settled);
+    settled_ = std::move(next);
+  }
   return installed;
 }
 

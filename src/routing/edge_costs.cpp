@@ -20,6 +20,15 @@ void EdgeCosts::set(EdgeIndex edge, Cost cost) {
   pages_[edge / kPageSize] = std::move(page);
 }
 
+void EdgeCosts::take_from(const EdgeCosts& other, std::span<const EdgeIndex> edges) {
+  for (auto edge = edges.begin(); edge != edges.end();) {
+    const std::size_t number = *edge / kPageSize;
+    Page page = *pages_[number];
+    for (; edge != edges.end() && *edge / kPageSize == number; ++edge) page[*edge % kPageSize] = other[*edge];
+    pages_[number] = page == *other.pages_[number] ? other.pages_[number] : std::make_shared<Page>(page);
+  }
+}
+
 std::vector<EdgeIndex> EdgeCosts::differences_from(const EdgeCosts& other) const {
   std::vector<EdgeIndex> edges;
   for (std::size_t page = 0; page < pages_.size(); ++page) {

@@ -23,6 +23,8 @@ class EdgeCosts {
   Cost operator[](EdgeIndex edge) const { return (*pages_[edge / kPageSize])[edge % kPageSize]; }
   // It copies a page, so make a whole table with the constructor.
   void set(EdgeIndex edge, Cost cost);
+  // Takes the costs of `edges`, which are in order, from `other`, and shares each page that then equals its.
+  void take_from(const EdgeCosts& other, std::span<const EdgeIndex> edges);
 
   // In order. `other` has the same size.
   std::vector<EdgeIndex> differences_from(const EdgeCosts& other) const;

@@ -28,6 +28,12 @@ TEST(EdgeCosts, CopiesKeepTheirCostsAndKnowHowTheyDiffer) {
       EXPECT_EQ(costs.differences_from(before), changed);
       EXPECT_EQ(costs == before, changed.empty());
       EXPECT_EQ(costs, EdgeCosts(model));
+
+      EdgeCosts follower = before;
+      const auto half = changed.begin() + std::ssize(changed) / 2;
+      follower.take_from(costs, {changed.begin(), half});
+      EXPECT_EQ(follower.differences_from(costs), std::vector(half, changed.end()));
+      EXPECT_EQ(follower.differences_from(before), std::vector(changed.begin(), half));
     }
   }
 }
