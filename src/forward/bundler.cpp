@@ -33,7 +33,7 @@ void Bundler::limit_segment_size(std::size_t size) {
 }
 
 void Bundler::add_spanning(const Record& record, Address hop) {
-  if (segment_ == nullptr) {
+  if (cursor_ == nullptr) {
     segment_size_ = size_limit_;
     open_segment(burst_.data(), {});
   } else if (room() < sizeof(RecordHeader)) {  // A header is never split.
@@ -66,29 +66,30 @@ void Bundler::open_segment(std::uint8_t* at, SegmentPrefix prefix) {
   ++envelope_.counter;
   store(at, envelope_);
   store(at + kHeaderSize, prefix);
-  segment_ = at;
   cursor_ = at + kHeaderSize + sizeof prefix;
   body_end_ = at + segment_size_ - kTagSize;
 }
 
-void Bundler::seal_segment() {
-  cursor_ += kTagSize;
-  signer_->sign({segment_, cursor_});
-}
-
 void Bundler::next_segment(SegmentPrefix prefix) {
-  seal_segment();
+  cursor_ += kTagSize;
   const std::size_t used = cursor_ - burst_.data();
   const bool full = used + segment_size_ > std::min(capacity_, kMaxSegmentsPerBurst * segment_size_);
-  if (full) shell_.send(*session_, {burst_.data(), used}, segment_size_);
+  if (full) sign_and_send();
   open_segment(full ? burst_.data() : cursor_, prefix);
 }
 
+// A tag is one long chain of multiplications. Back to back, the processor works on two at once.
+void Bundler::sign_and_send() {
+  const MutableByteView datagrams(burst_.data(), cursor_);
+  for_each_segment(datagrams, segment_size_, [&](MutableByteView datagram) { signer_->sign(datagram); });
+  shell_.send(*session_, datagrams, segment_size_);
+}
+
 void Bundler::flush() {
-  if (segment_ == nullptr) return;
-  seal_segment();
-  shell_.send(*session_, {burst_.data(), cursor_}, segment_size_);
-  segment_ = cursor_ = body_end_ = nullptr;
+  if (cursor_ == nullptr) return;
+  cursor_ += kTagSize;
+  sign_and_send();
+  cursor_ = body_end_ = nullptr;
 }
 
 }  // namespace plantain

@@ -67,13 +67,11 @@ class Bundler {
   void add_spanning(const Record& record, Address hop);
   void open_segment(std::uint8_t* at, SegmentPrefix prefix);
   void next_segment(SegmentPrefix prefix);
-  void seal_segment();
+  void sign_and_send();
 
-  // The open segment: its start, its first free byte, and where its tag goes if it fills. Null when
-  // nothing waits.
+  // The open segment: its first free byte, and where its tag goes if it fills. Null when nothing waits.
   std::uint8_t* cursor_ = nullptr;
   std::uint8_t* body_end_ = nullptr;
-  std::uint8_t* segment_ = nullptr;
 
   ForwarderShell& shell_;
   const LinkSession* session_ = nullptr;
