@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include <array>
+#include <bit>
 
 #include "forward/checksum.hpp"
 #include "forward/ip_packet.hpp"
@@ -49,11 +50,18 @@ ByteView write_ipv6_header(const PacketPlan& plan, std::uint8_t hop_limit, std::
   return {out + 8, 32};
 }
 
-void fill_payload(std::uint64_t id, MutableByteView payload) {
-  std::uint64_t word = scramble(id);
-  std::size_t at = 0;
-  for (; at + 8 <= payload.size(); at += 8) store(&payload[at], word += 0x9e3779b97f4a7c15);
-  for (; at < payload.size(); ++at) payload[at] = static_cast<std::uint8_t>(word >>= 8);
+// Returns add_words() of what it wrote, or an equivalent. The words rise evenly and never wrap, so their
+// sum has a closed form.
+std::uint64_t fill_payload(std::uint64_t id, MutableByteView payload) {
+  constexpr std::uint64_t kStep = 0x9e3779b97f4a7c15 >> 9;
+  static_assert(kLargestTestPacket / 8 <= UINT64_MAX / 2 / kStep);
+  const std::uint64_t start = scramble(id) / 2;
+  const std::size_t words = payload.size() / 8;
+  std::uint64_t word = start;
+  for (std::size_t i = 0; i < words; ++i) store(&payload[8 * i], word += kStep);
+  const MutableByteView tail = payload.subspan(8 * words);
+  for (std::uint8_t& byte : tail) byte = static_cast<std::uint8_t>(word >>= 8);
+  return add_words(tail, words * fold(start) + words * (words + 1) / 2 * fold(kStep));
 }
 
 void write_packet(const PacketPlan& plan, std::uint32_t sent_us, std::uint8_t hop_limit,
@@ -68,14 +76,17 @@ void write_packet(const PacketPlan& plan, std::uint32_t sent_us, std::uint8_t ho
   store_be16(&udp[4], udp.size());
   store<std::uint16_t>(&udp[6], 0);
 
-  fill_payload(plan.id, udp.subspan(kUdpHeaderSize, udp.size() - kUdpHeaderSize - kTrailerSize));
+  std::uint64_t sum = fill_payload(plan.id, udp.subspan(kUdpHeaderSize, udp.size() - kUdpHeaderSize - kTrailerSize));
   std::uint8_t* trailer = udp.last(kTrailerSize).data();
   store(trailer, sent_us);
   store(trailer + 4, plan.id);
   store(trailer + 12, plan.traced ? kTracedMagic : kUntracedMagic);
 
-  const std::uint64_t pseudo_header = add_words(addresses, htons(IPPROTO_UDP) + htons(udp.size()));
-  const std::uint16_t checksum = internet_checksum(udp, pseudo_header);
+  // In a packet of odd size the trailer's bytes fall in the other halves of the checksum's words.
+  const std::uint16_t trailer_sum = fold(add_words(udp.last(kTrailerSize)));
+  sum += plan.size % 2 == 0 ? trailer_sum : std::rotl(trailer_sum, 8);
+  sum += add_words(addresses, htons(IPPROTO_UDP) + htons(udp.size()));
+  const std::uint16_t checksum = internet_checksum(udp.first(kUdpHeaderSize), sum);
   store<std::uint16_t>(&udp[6], checksum == 0 ? 0xffff : checksum);
 }
 
