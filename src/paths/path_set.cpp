@@ -245,10 +245,10 @@ bool PathSet::uses(EdgeIndex edge) const {
   });
 }
 
-EdgeUsers::Filter PathSet::edge_filter() const {
-  EdgeUsers::Filter filter;
-  for (const Held& path : held_) filter.add(path.edges);
-  return filter;
+EdgeUsers::Rows PathSet::rows_in(const EdgeUsers& users) const {
+  EdgeUsers::Rows rows{};
+  for (const Held& path : held_) users.add_rows(path.edges, rows);
+  return rows;
 }
 
 }  // namespace plantain

@@ -49,7 +49,7 @@ class PathSet {
   // A new path is worth having if it costs less than this. kUnusable if the plan is missing or damaged.
   Cost cost_to_beat() const { return cost_to_beat_; }
   bool uses(EdgeIndex edge) const;
-  EdgeUsers::Filter edge_filter() const;
+  EdgeUsers::Rows rows_in(const EdgeUsers& users) const;
 
  private:
   static constexpr std::size_t kMaxHeld = kMaxPaths + 4;

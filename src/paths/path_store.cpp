@@ -71,18 +71,18 @@ void PathStore::drop_idle_spares() {
 void PathStore::renumber(const Views& views) {
   const GraphShape& shape = *views[kLatest]->shape;
   const Renumbering renumber(*latest()->shape, shape);
+  users_.reset(shape.edges().size());
   for (std::size_t index = 0; index < egresses_.size(); ++index) {
     const auto id = static_cast<RouterId>(index);
     Egress* egress = find(id);
     if (egress == nullptr) continue;
-    const EdgeUsers::Filter before = egress->paths.edge_filter();
     if (egress->paths.drop_lost(renumber, context_.stretches)) mark_stale(id);
     egress->paths.renumber(renumber);
-    users_.change(egress->column, before, egress->paths.edge_filter());
+    users_.change(egress->column, {}, egress->paths.rows_in(users_));
     if (!shape.node_of(id)) remove(id);
   }
   for (const View view : kViews) context_.views[view] = renumber.apply(*context_.views[view], *views[view]);
-  mark_users_stale(context_.stretches.renumber(renumber, context_.views));
+  mark_stretches_stale(context_.stretches.renumber(renumber, context_.views));
   for (std::size_t node = 0; node < shape.node_count(); ++node) enrol(node);
   // Losing a link can leave a router without two, which no path need show.
   for (const RouterId id : lacking_pair_) mark_stale(id);
@@ -94,8 +94,8 @@ void PathStore::follow_costs(const Views& before) {
   changed[kLatest] = changes_that_matter(*before[kLatest], *after[kLatest]);
   const bool in_step = before[kSettled] == before[kLatest] && after[kSettled] == after[kLatest];
   changed[kSettled] = in_step ? changed[kLatest] : changes_that_matter(*before[kSettled], *after[kSettled]);
-  mark_users_stale(context_.stretches.follow(before, after, changed));
-  mark_users_stale(changed[kLatest]);
+  mark_stretches_stale(context_.stretches.follow(before, after, changed));
+  for (const EdgeIndex edge : changed[kLatest]) mark_users_stale({&edge, 1});
 
   const auto has_flipped = [&](View view, EdgeIndex edge) {
     return is_clean(before[view]->costs[edge]) != is_clean(after[view]->costs[edge]);
@@ -160,9 +160,9 @@ void PathStore::remove(RouterId id) {
 template <typename Edit>
 void PathStore::edit_paths(RouterId id, const Edit& edit) {
   Egress& egress = *find(id);
-  const EdgeUsers::Filter before = egress.paths.edge_filter();
+  const EdgeUsers::Rows before = egress.paths.rows_in(users_);
   edit(egress.paths);
-  users_.change(egress.column, before, egress.paths.edge_filter());
+  users_.change(egress.column, before, egress.paths.rows_in(users_));
   mark_stale(id);
 }
 
@@ -221,7 +221,7 @@ PathStore::Egress* PathStore::find(RouterId id) const {
 
 template <typename Visit>
 void PathStore::for_each_user(EdgeIndex edge, const Visit& visit) const {
-  users_.for_each_candidate(edge, [&](RouterId id) {
+  users_.for_each_candidate({&edge, 1}, [&](RouterId id) {
     if (find(id)->paths.uses(edge)) visit(id);
   });
 }
@@ -231,8 +231,13 @@ void PathStore::mark_stale(RouterId id) {
   if (egress != nullptr && !std::exchange(egress->is_stale, true)) stale_.push_back(id);
 }
 
-void PathStore::mark_users_stale(EdgeSpan edges) {
-  for (const EdgeIndex edge : edges) for_each_user(edge, [this](RouterId id) { mark_stale(id); });
+// A few too many do no harm, and checking them would cost as much as choosing again.
+void PathStore::mark_users_stale(EdgeSpan run) {
+  users_.for_each_candidate(run, [this](RouterId id) { mark_stale(id); });
+}
+
+void PathStore::mark_stretches_stale(std::span<const StretchBook::Id> stretches) {
+  for (const StretchBook::Id id : stretches) mark_users_stale(context_.stretches.edges_of(id));
 }
 
 bool PathStore::has_two_clean_links(RouterId id, Ball::Direction direction) const {

@@ -55,7 +55,8 @@ class PathStore {
   template <typename Visit>
   void for_each_user(EdgeIndex edge, const Visit& visit) const;
   void mark_stale(RouterId id);
-  void mark_users_stale(EdgeSpan edges);
+  void mark_users_stale(EdgeSpan run);
+  void mark_stretches_stale(std::span<const StretchBook::Id> stretches);
   bool has_two_clean_links(RouterId id, Ball::Direction direction) const;
   PairStatus update_status(RouterId id, Egress& egress);
   void publish();

@@ -81,8 +81,8 @@ void StretchBook::judge_new(const Views& views, const Graph* carried_in) {
   flipped_.clear();
 }
 
-std::vector<EdgeIndex> StretchBook::follow(const Views& before, const Views& after,
-                                           const ViewChanges& changed) {
+std::vector<StretchBook::Id> StretchBook::follow(const Views& before, const Views& after,
+                                                 const ViewChanges& changed) {
   if (!floor_) return {};
   const std::vector<Id> ids = held();
   follow_floor(ids, after, changed);
@@ -91,8 +91,7 @@ std::vector<EdgeIndex> StretchBook::follow(const Views& before, const Views& aft
     follow_layer(ids, kSettled, *before[kSettled], *after[kSettled], changed[kSettled]);
   } else {
     for (const Id id : ids) {
-      if (is_carried(id, kSettled) != is_carried(id, kLatest))
-        flipped_.push_back(stretches_[id].edges.front());
+      if (is_carried(id, kSettled) != is_carried(id, kLatest)) flipped_.push_back(id);
     }
     verdicts_[kSettled] = verdicts_[kLatest];
   }
@@ -113,7 +112,7 @@ void StretchBook::follow_floor(std::span<const Id> ids, const Views& views, cons
   follow_layer(ids, kFloor, *before, *floor, edges_with_other_cost(*before, *floor));
 }
 
-std::vector<EdgeIndex> StretchBook::renumber(const Renumbering& renumber, const Views& views) {
+std::vector<StretchBook::Id> StretchBook::renumber(const Renumbering& renumber, const Views& views) {
   if (!floor_) return {};
   floor_ = renumber.apply(*floor_, *views[kLatest]);
   ids_.clear();
@@ -164,7 +163,7 @@ void StretchBook::judge(Id id, Layer layer, const Graph& graph) {
       node = graph.shape->edges()[edge].to;
     }
   }
-  if (layer != kFloor && verdict.is_carried() != was_carried) flipped_.push_back(edges.front());
+  if (layer != kFloor && verdict.is_carried() != was_carried) flipped_.push_back(id);
 }
 
 void StretchBook::follow_layer(std::span<const Id> ids, Layer layer, const Graph& before, const Graph& after,

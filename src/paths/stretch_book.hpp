@@ -32,13 +32,14 @@ class StretchBook {
   // `carried_in`, if not null, is a graph in which every new stretch is known to be a default route.
   void judge_new(const Views& views, const Graph* carried_in);
 
+  EdgeSpan edges_of(Id id) const { return stretches_[id].edges; }
   bool is_carried(Id id, View view) const { return verdicts_[view][id].is_carried(); }
 
-  // Each of these returns the first edge of every stretch that it found broken or mended.
+  // Each of these returns the stretches that it found broken or mended.
   // Follows a change to the costs of `changed`.
-  std::vector<EdgeIndex> follow(const Views& before, const Views& after, const ViewChanges& changed);
+  std::vector<Id> follow(const Views& before, const Views& after, const ViewChanges& changed);
   // `renumber` keeps every stretch that is still held, and `views` are in the new shape.
-  std::vector<EdgeIndex> renumber(const Renumbering& renumber, const Views& views);
+  std::vector<Id> renumber(const Renumbering& renumber, const Views& views);
 
  private:
   using Layer = std::size_t;  // A view, or the floor.
@@ -80,7 +81,7 @@ class StretchBook {
   std::vector<Id> free_;
   std::vector<Id> new_;
   GraphPtr floor_;  // No dearer than either view. Null until the first stretch.
-  std::vector<EdgeIndex> flipped_;
+  std::vector<Id> flipped_;
   Ball to_centre_;
   Ball from_centre_;
 };

@@ -9,28 +9,30 @@
 namespace plantain {
 namespace {
 
-EdgeUsers::Filter filter_of(EdgeSpan edges) {
-  EdgeUsers::Filter filter;
-  filter.add(edges);
-  return filter;
+EdgeUsers::Rows rows_of(const EdgeUsers& users, EdgeSpan edges) {
+  EdgeUsers::Rows rows{};
+  users.add_rows(edges, rows);
+  return rows;
 }
 
-TEST(EdgeUsers, NamesEveryUserAndFewOthersAsEgressesComeChangeAndGo) {
-  constexpr EdgeIndex kEdges = 5000;
+// Egresses come, change and go. Checks that every user is named, and returns the share of the others that
+// are.
+double share_named_wrongly(EdgeIndex edge_count) {
   struct Egress {
     EdgeUsers::Column column;
     std::vector<EdgeIndex> edges;
   };
   std::mt19937 random(1);
   EdgeUsers users;
+  users.reset(edge_count);
   std::map<RouterId, Egress> egresses;
   for (int step = 0; step < 5000; ++step) {
     const auto id = static_cast<RouterId>(1 + random() % 600 * 100);
     if (!egresses.contains(id)) egresses[id].column = users.enrol(id);
     Egress& egress = egresses[id];
-    std::vector<EdgeIndex> edges(random() % 4 == 0 ? 0 : 40);
-    for (EdgeIndex& edge : edges) edge = random() % kEdges;
-    users.change(egress.column, filter_of(egress.edges), filter_of(edges));
+    std::vector<EdgeIndex> edges(random() % 4 == 0 ? 0 : 150);
+    for (EdgeIndex& edge : edges) edge = random() % edge_count;
+    users.change(egress.column, rows_of(users, egress.edges), rows_of(users, edges));
     egress.edges = edges;
     if (!edges.empty()) continue;
     users.leave(egress.column);
@@ -38,8 +40,8 @@ TEST(EdgeUsers, NamesEveryUserAndFewOthersAsEgressesComeChangeAndGo) {
   }
 
   std::set<std::pair<EdgeIndex, RouterId>> named;
-  for (EdgeIndex edge = 0; edge < kEdges; ++edge) {
-    users.for_each_candidate(edge, [&](RouterId id) {
+  for (EdgeIndex edge = 0; edge < edge_count; ++edge) {
+    users.for_each_candidate({&edge, 1}, [&](RouterId id) {
       EXPECT_TRUE(egresses.contains(id));
       named.emplace(edge, id);
     });
@@ -49,7 +51,14 @@ TEST(EdgeUsers, NamesEveryUserAndFewOthersAsEgressesComeChangeAndGo) {
       EXPECT_EQ(named.erase({edge, id}), 1);
     }
   }
-  EXPECT_LT(named.size(), kEdges * egresses.size() / 100);
+  return static_cast<double>(named.size()) / static_cast<double>(edge_count * egresses.size());
+}
+
+TEST(EdgeUsers, IsExactInASmallNetwork) { EXPECT_EQ(share_named_wrongly(4095), 0); }
+
+TEST(EdgeUsers, NamesEveryUserAndFewOthersInALargeOne) {
+  EXPECT_LT(share_named_wrongly(4096), 0.001);
+  EXPECT_LT(share_named_wrongly(20'000), 0.001);
 }
 
 }  // namespace
