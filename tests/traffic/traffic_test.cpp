@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 
 #include <map>
 #include <set>
 
+#include "forward/checksum.hpp"
 #include "forward/ip_packet.hpp"
 #include "scenario/network_state.hpp"
 #include "traffic/test_packet.hpp"
@@ -101,6 +103,20 @@ TEST(TrafficModel, SampledProbesStillShowEveryFlow) {
   }
   EXPECT_LT(flows.size(), 70);
   EXPECT_EQ(std::set(flows.begin(), flows.end()).size(), kFlowsPerProbe);
+}
+
+TEST(TestPacket, HasARightUdpChecksumAtEverySize) {
+  for (std::uint16_t size = kSmallestTestPacket; size <= kLargestTestPacket; ++size) {
+    for (std::uint64_t flow = 0; flow < 8; ++flow) {
+      const Bytes packet =
+          bytes_of({.id = size * 8 + flow, .destination = 1, .flow = flow, .size = size}, 1s);
+      const bool v4 = is_ipv4(packet);
+      const ByteView udp = ByteView(packet).subspan(v4 ? kIpv4HeaderSize : kIpv6HeaderSize);
+      const ByteView addresses = ByteView(packet).subspan(v4 ? 12 : 8, v4 ? 8 : 32);
+      ASSERT_EQ(internet_checksum(udp, add_words(addresses, htons(IPPROTO_UDP) + htons(udp.size()))), 0)
+          << size;
+    }
+  }
 }
 
 TEST(TestPacket, IsSoundIpBetweenTheRightPrefixesAndAnyChangedByteIsNoticed) {
