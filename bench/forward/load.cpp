@@ -11,7 +11,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/time.hpp"
+#include "base/thread_priority.hpp"
 #include "forward/ip_packet.hpp"
 #include "forward/workload.hpp"
 #include "io/udp_socket.hpp"
@@ -35,9 +35,7 @@ void pin_to(int cpu) {
 
 Duration cpu_time_of(pid_t process) {
   clockid_t clock{};
-  timespec time{};
-  if (process != 0 && ::clock_getcpuclockid(process, &clock) == 0) ::clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  return process != 0 && ::clock_getcpuclockid(process, &clock) == 0 ? cpu_time(clock) : Duration{};
 }
 
 Workload workload_of(const json& job) {
@@ -186,7 +184,10 @@ json run(const json& job) {
       now() + kWarmUp + std::chrono::duration_cast<Duration>(job["seconds"].get<double>() * 1s);
   json result = json::object();
   if (job["trickle"]) {
+    const Instant start = now();
+    const Duration cpu_before = cpu_time_of(job["router_pid"]);
     customers.front().trickle(customers.back(), stop);
+    result["router_cores"] = (cpu_time_of(job["router_pid"]) - cpu_before) / 1.0s / ((now() - start) / 1.0s);
   } else {
     result = measure_rate(customers, outcomes, job["router_pid"], stop);
   }

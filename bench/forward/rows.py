@@ -52,8 +52,8 @@ def star(bench: Bench, workers: int, arms: int, **options: Any) -> tuple[Router,
     own, other = bench.allot(workers)
     centre = bench.router(100, own, **options)
     # With cores to spare the edges poll. Like a wire, they then cost the sender nothing to wake.
-    spare = {"batching": "poll"} if bench.polling_edges and len(bench.cpus) >= workers + 2 * arms else {}
-    edges = [Router(n + 1, [other()], options={**options, **spare}) for n in range(arms)]
+    batching = "poll" if bench.polling_edges and len(bench.cpus) >= workers + 2 * arms else "never"
+    edges = [Router(n + 1, [other()], options={**options, "batching": batching}) for n in range(arms)]
     for edge in edges:
         edge.open_access_port()
         connect(centre, edge)
@@ -141,13 +141,14 @@ def delay(bench: Bench, name: str, **options: Any) -> Figures:
     last.open_access_port()
     sites = share_out_prefixes([first, last], 840)
     customers = [customer(end, end, cpu()) for end in (first, last)]
-    with (running(bench.daemon, [first, middle, last]), ThreadPoolExecutor() as threads,
+    with (running(bench.daemon, [first, middle, last]) as network, ThreadPoolExecutor() as threads,
           socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_IP)) as capture):
         capture.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-        load = threads.submit(drive, bench.load, customers, sites=sites, seconds=bench.seconds, trickle=True)
+        load = threads.submit(drive, bench.load, customers, sites=sites, seconds=bench.seconds, trickle=True,
+                              router_pid=network.processes[middle.id].pid)
         percentiles = statistics.quantiles(hop_delays(capture, middle.data_port, load), n=100)
-        load.result()
-    return {f"{name}_p50_us": percentiles[49], f"{name}_p99_us": percentiles[98]}
+    return {f"{name}_p50_us": percentiles[49], f"{name}_p99_us": percentiles[98],
+            f"{name}_busy": load.result()["router_cores"]}
 
 
 def attach_host(stack: ExitStack, device: str, address: str) -> list[str]:
@@ -191,5 +192,5 @@ ROWS: dict[str, Callable[[Bench], Figures]] = {
     "four-cores": four_cores,
     "tcp": tcp,
     "delay": lambda bench: delay(bench, "hop"),
-    "polled-delay": lambda bench: delay(bench, "polled_hop", batching="poll"),
+    "sleeping-delay": lambda bench: delay(bench, "sleeping_hop", batching="never"),
 }

@@ -26,7 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=3, help="rounds over all rows; medians are reported")
     parser.add_argument("--set", default="", metavar="TOML", help="a line for the tested router's config")
     parser.add_argument("--sleeping-edges", action="store_true",
-                        help="leave the edge routers at their defaults, so that sending must wake them")
+                        help="let the edge routers sleep, so that sending must wake them")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if unknown := set(arguments.rows) - set(ROWS):

@@ -34,4 +34,10 @@ void set_up_thread(const char* name, ThreadPriority priority) {
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+Duration cpu_time(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
 }  // namespace plantain

@@ -13,4 +13,7 @@ struct ThreadPriority {
 // Names the calling thread and sets its priority. It needs no privileges, and a refusal only costs speed.
 void set_up_thread(const char* name, ThreadPriority priority = {});
 
+// Of CLOCK_THREAD_CPUTIME_ID, or of any other CPU clock.
+Duration cpu_time(clockid_t clock);
+
 }  // namespace plantain

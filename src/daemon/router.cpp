@@ -34,12 +34,6 @@ constexpr std::size_t kSocketBytesPerDatagram = 768;
 constexpr Duration kJunkMemory = 10s;
 constexpr Duration kHeapTidyInterval = 10s;
 
-Duration cpu_time(clockid_t clock) {
-  timespec time{};
-  ::clock_gettime(clock, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
-
 DataPlaneSettings data_plane_settings(const RouterConfig& config) {
   DataPlaneSettings settings{.listen = config.listen,
                              .workers = config.workers,

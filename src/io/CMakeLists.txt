@@ -1,1 +1,1 @@
-plantain_library(io plantain_forward plantain_emulation plantain_trace Threads::Threads)
+plantain_library(io plantain_input plantain_forward plantain_emulation plantain_trace Threads::Threads)

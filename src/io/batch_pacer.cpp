@@ -36,19 +36,27 @@ BatchPacer::BatchPacer(Batching batching, std::size_t full_round) : full_round_(
   }
 }
 
-Duration BatchPacer::pause(Instant now, std::size_t round) {
-  bytes_since_review_ += round;
+void BatchPacer::note_round(Instant now, std::size_t bytes) {
+  last_round_ = bytes;
+  bytes_since_review_ += bytes;
+  ++rounds_since_review_;
   if (now >= last_review_ + kReviewInterval) review(now);
-  if (round >= full_round_) return {};
-  return std::chrono::duration_cast<Duration>(pause_ / (1 + rounds_per_second_ * (pause_ / 1.0s)));
+}
+
+Duration BatchPacer::pause() const {
+  if (last_round_ >= full_round_) return {};
+  const double full_rounds = bytes_per_second_ * (pause_ / 1.0s) / static_cast<double>(full_round_);
+  return std::chrono::duration_cast<Duration>(pause_ / (1 + full_rounds));
 }
 
 void BatchPacer::review(Instant now) {
-  const double rounds = std::exchange(bytes_since_review_, 0) / static_cast<double>(full_round_);
-  rounds_per_second_ = rounds / ((now - std::exchange(last_review_, now)) / 1.0s);
+  bytes_per_second_ =
+      std::exchange(bytes_since_review_, 0) / ((now - std::exchange(last_review_, now)) / 1.0s);
   if (!statistics_) return;
   const CoreQueueing total = read_queueing();
-  pause_ = next_pause(pause_, {total.waited - last_.waited, total.turns - last_.turns});
+  // A worker that stays awake has few turns, and most of its rounds did not wait at all.
+  const std::uint64_t turns = std::max(total.turns - last_.turns, std::exchange(rounds_since_review_, 0));
+  pause_ = next_pause(pause_, {total.waited - last_.waited, turns});
   last_ = total;
 }
 

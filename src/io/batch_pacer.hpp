@@ -25,8 +25,10 @@ class BatchPacer {
   // than it takes so many to arrive, so a hub hardly pauses while the routers round it do.
   BatchPacer(Batching batching, std::size_t full_round);
 
-  // How long to pause after a round that took this many bytes, and emptied every queue.
-  Duration pause(Instant now, std::size_t round);
+  void note_round(Instant now, std::size_t bytes);
+  // How long to pause after the last round, if it emptied every queue.
+  Duration pause() const;
+  double bytes_per_second() const { return bytes_per_second_; }
 
  private:
   void review(Instant now);
@@ -36,9 +38,11 @@ class BatchPacer {
   FileDescriptor statistics_;
   CoreQueueing last_;
   Instant last_review_{};
+  std::size_t last_round_ = 0;
   std::size_t bytes_since_review_ = 0;
+  std::uint64_t rounds_since_review_ = 0;
   Duration pause_{};
-  double rounds_per_second_ = 0;  // Full ones, at the recent rate.
+  double bytes_per_second_ = 0;
 };
 
 }  // namespace plantain

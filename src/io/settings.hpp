@@ -11,7 +11,7 @@
 
 namespace plantain {
 
-// Holds some 10 ms of traffic at the rate of one core.
+// What each socket asks for at first.
 inline constexpr int kSocketBufferBytes = 4 << 20;
 
 // The customers' way in that needs no privileges. A datagram holds one IP packet, or several back to
@@ -35,7 +35,7 @@ struct TunSettings {
 };
 
 enum class Batching : std::uint8_t {
-  kAdaptive,  // Wait for fuller batches only while the worker has to queue for a core.
+  kAdaptive,  // Wait for fuller batches while short of a core, and stay awake with one to spare.
   kNeverWait,
   kAlwaysWait,
   kPoll,  // Never wait, and do not sleep either while packets keep coming. For workers with a core each.

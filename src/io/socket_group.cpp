@@ -2,10 +2,15 @@
 
 #include <linux/filter.h>
 
+#include "base/time.hpp"
 #include "wire/datagram.hpp"
 
 namespace plantain {
 namespace {
+
+// The kernel grants twice what is asked for, and so holds traffic for nearly twice this long.
+constexpr Duration kBufferedTime = 100ms;
+constexpr int kLargestBuffer = 16 << 20;
 
 using Program = std::vector<sock_filter>;
 
@@ -42,7 +47,7 @@ void steer(const UdpSocket& socket, const GroupOptions& options, std::uint32_t s
 
 }  // namespace
 
-SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options) {
+SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options) : asked_bytes_(options.buffer_bytes) {
   UdpOptions each{
       .buffer_bytes = options.buffer_bytes, .coalesce = options.coalesce, .share_port = options.worker > 0};
   // The port's first socket shares with nobody, and so finds out if another program has it.
@@ -71,6 +76,13 @@ int SocketGroup::send(const Endpoint& to, ByteView bytes, std::size_t segment_si
     if (error != EAGAIN || tried == sockets_.size()) return error;
     sending_ = (sending_ + 1) % sockets_.size();
   }
+}
+
+void SocketGroup::make_room_for(double bytes_per_second) {
+  const double wanted = std::min<double>(bytes_per_second * (kBufferedTime / 1.0s), kLargestBuffer);
+  if (merger_ || wanted <= asked_bytes_) return;
+  asked_bytes_ = static_cast<int>(wanted);
+  sockets_.front().ask_for_receive_buffer(asked_bytes_);
 }
 
 std::uint64_t SocketGroup::drops() const {

@@ -30,6 +30,9 @@ class SocketGroup {
   Received receive(ReceiveBatch& batch);
   // As UdpSocket::send(). When one socket's buffer is full, the next takes over.
   int send(const Endpoint& to, ByteView bytes, std::size_t segment_size = 0);
+  // Enlarges a lone socket's buffer, as far as the host allows, so that at this rate it outlasts a stall.
+  // Given the rate that is served, it does not lengthen the queue of a worker that is merely starved.
+  void make_room_for(double bytes_per_second);
   void release_scratch() {
     if (merger_) merger_->release_scratch();
   }
@@ -41,6 +44,7 @@ class SocketGroup {
   std::vector<UdpSocket> sockets_;
   std::optional<ArrivalMerger> merger_;
   std::size_t sending_ = 0;
+  int asked_bytes_;
 };
 
 }  // namespace plantain

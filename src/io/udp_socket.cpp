@@ -79,7 +79,7 @@ ReceiveBatch::~ReceiveBatch() = default;
 UdpSocket::UdpSocket(const Endpoint& local, UdpOptions options)
     : descriptor_(checked(open_socket(local.address.family), "cannot open a socket for " + to_string(local))),
       report_errors_(options.report_errors) {
-  ask_for_buffer(descriptor(), SO_RCVBUFFORCE, SO_RCVBUF, options.buffer_bytes);
+  ask_for_receive_buffer(options.buffer_bytes);
   ask_for_buffer(descriptor(), SO_SNDBUFFORCE, SO_SNDBUF, options.buffer_bytes);
   if (options.stamp_arrivals) set_option(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (options.coalesce) set_option(descriptor(), SOL_UDP, UDP_GRO, 1);
@@ -168,6 +168,10 @@ std::uint64_t UdpSocket::drops() const {
 // The kernel reports twice what it granted, the other half being for its own bookkeeping.
 int UdpSocket::receive_buffer_bytes() const {
   return get_option<int>(descriptor(), SOL_SOCKET, SO_RCVBUF) / 2;
+}
+
+void UdpSocket::ask_for_receive_buffer(int bytes) {
+  ask_for_buffer(descriptor(), SO_RCVBUFFORCE, SO_RCVBUF, bytes);
 }
 
 std::optional<std::size_t> path_mtu(const Endpoint& to) {

@@ -82,6 +82,7 @@ class UdpSocket {
   // Messages that the kernel dropped because the receive buffer was full.
   std::uint64_t drops() const;
   int receive_buffer_bytes() const;
+  void ask_for_receive_buffer(int bytes);
 
  private:
   FileDescriptor descriptor_;

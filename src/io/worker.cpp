@@ -6,6 +6,7 @@
 #include "base/pages.hpp"
 #include "base/thread_priority.hpp"
 #include "forward/ip_packet.hpp"
+#include "io/idle_policy.hpp"
 #include "io/visit_trace.hpp"
 #include "wire/datagram.hpp"
 
@@ -17,8 +18,6 @@ constexpr std::size_t kCoalescedBatch = 4;
 constexpr std::size_t kPlainBatch = 32;
 // While queues stay full, bundles are sent after this much has been read, full or not.
 constexpr std::size_t kLongestRound = 2 << 20;
-// With Batching::kPoll, a worker goes to sleep this long after its last packet.
-constexpr Duration kPollingTime = 100ms;
 constexpr int kFullRound = 512 << 10;
 // Roughly what a message costs its socket's buffer, beyond its own bytes.
 constexpr std::size_t kMessageOverhead = 512;
@@ -77,7 +76,7 @@ void Worker::run() {
   set_up_thread("data", {.nice = kWorkerNice});
   ::prctl(PR_SET_TIMERSLACK, Duration(10us).count());
   BatchPacer pacer(settings_.batching, std::min(kFullRound, socket_.receive_buffer_bytes() / 2));
-  Instant poll_until{};
+  IdlePolicy idle(settings_.batching, settings_.workers);
   Instant wake = kNever;
   ScratchSchedule scratch;
   Sources ready{};
@@ -88,11 +87,14 @@ void Worker::run() {
     flush();
     const Instant now = Instant::clock::now();
     if (scratch.is_due(now)) release_scratch();
-    if (settings_.batching == Batching::kPoll && round_bytes_ > 0) poll_until = now + kPollingTime;
-    const Duration pause = ready == Sources{} ? pacer.pause(now, round_bytes_) : 0ns;
+    pacer.note_round(now, round_bytes_);
+    socket_.make_room_for(pacer.bytes_per_second());
+    if (access_) access_->socket().make_room_for(pacer.bytes_per_second());
+    const bool goes_on = idle.stays_awake(now, round_bytes_ > 0) || ready != Sources{};
+    const Duration pause = goes_on ? 0ns : pacer.pause();
     // A delayed burst leaves now or after the pause, whichever is nearer to when it is due.
     if (emulation_) emulation_->release_due(pause / 2);
-    wake = now < poll_until || ready != Sources{} ? now : emulation_ ? emulation_->next_due() : kNever;
+    wake = goes_on ? now : emulation_ ? emulation_->next_due() : kNever;
     if (pause > 0ns) {
       counters_[IoEvent::kBatchWaits].add();
       std::this_thread::sleep_for(pause);

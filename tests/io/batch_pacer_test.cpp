@@ -23,8 +23,9 @@ TEST(BatchPacer, StopsWaitingWhenTheCrowdHasGone) { EXPECT_EQ(settle(8ms, 20us),
 // After a second of such rounds, each 1 ms.
 Duration pause_after_rounds_of(std::size_t bytes) {
   BatchPacer pacer(Batching::kAlwaysWait, 1000);
-  for (Instant now{}; now <= Instant(1s); now += 1ms) pacer.pause(now, bytes);
-  return pacer.pause(Instant(1s), 0);
+  for (Instant now{}; now <= Instant(1s); now += 1ms) pacer.note_round(now, bytes);
+  pacer.note_round(Instant(1s), 0);
+  return pacer.pause();
 }
 
 TEST(BatchPacer, PausesNoLongerThanAFullRoundTakesToArrive) {
@@ -35,8 +36,10 @@ TEST(BatchPacer, PausesNoLongerThanAFullRoundTakesToArrive) {
 
 TEST(BatchPacer, AFullRoundEarnsNoPause) {
   BatchPacer pacer(Batching::kAlwaysWait, 1000);
-  EXPECT_GT(pacer.pause(Instant(1s), 100), 0ns);
-  EXPECT_EQ(pacer.pause(Instant(1s), 1000), 0ns);
+  pacer.note_round(Instant(1s), 100);
+  EXPECT_GT(pacer.pause(), 0ns);
+  pacer.note_round(Instant(1s), 1000);
+  EXPECT_EQ(pacer.pause(), 0ns);
 }
 
 }  // namespace

@@ -63,6 +63,18 @@ TEST(SocketBuffer, PassesTheSystemLimitWherePrivilegesAllow) {
             limit + 4096);
 }
 
+TEST(SocketBuffer, GrowsWithTheRateUpToALimitAndNeverShrinks) {
+  if (UdpSocket(any_loopback_port(), {.buffer_bytes = 32 << 20}).receive_buffer_bytes() < 32 << 20) {
+    GTEST_SKIP() << "needs CAP_NET_ADMIN";
+  }
+  SocketGroup socket(any_loopback_port());
+  for (const auto& [rate, bytes] :
+       {std::pair{1e6, 4 << 20}, {80e6, 8'000'000}, {0, 8'000'000}, {9e9, 16 << 20}}) {
+    socket.make_room_for(rate);
+    EXPECT_EQ(socket.receive_buffer_bytes(), bytes) << rate;
+  }
+}
+
 TEST(UdpSocket, ASmallBufferCountsWhatItDropsAndKeepsWorking) {
   UdpSocket small(any_loopback_port(), {.buffer_bytes = 16'384});
   UdpSocket sender(any_loopback_port());
