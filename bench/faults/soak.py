@@ -6,10 +6,18 @@ proportional set size in the last is compared with that in the first. Memory has
 more than 1%, or any one router by more than 15%. A restart would reset what a router has leaked, so only
 processes that live through the whole run are judged, and they must be 95% of the routers.
 
+The routers run from copies of the programs and libraries. Otherwise any other process that began or ceased
+to share those pages would move the sum, by up to 1%.
+
 Exits as the lab does, but with 1 if memory grew and 2 if it could not be judged.
 """
 import argparse
+import os
+import re
+import shutil
+import subprocess
 import sys
+import tempfile
 import tomllib
 from pathlib import Path
 from statistics import mean
@@ -60,17 +68,31 @@ def print_course(samples: list[Sample], routers: set[int], duration: float) -> N
             print(f"{duration * (row + 1) / ROWS:8.0f} {sum(sizes) / 1024:10.1f} {max(sizes) / 1024:14.2f}")
 
 
+def copy_programs(build: Path, to: Path) -> None:
+    """Into to/bin, and the router's libraries into to/lib."""
+    for folder in ("bin", "lib"):
+        (to / folder).mkdir()
+    for program in ("plantain", "plantaind"):
+        shutil.copy(build / "bin" / program, to / "bin")
+    needed = subprocess.run(["ldd", to / "bin" / "plantaind"], capture_output=True, text=True).stdout
+    for library in re.findall(r"=> (/\S+)", needed):
+        shutil.copy(library, to / "lib")
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenario", nargs="?", type=Path, default=REPOSITORY / "scenarios" / "soak.toml")
-    # Out of step with the 10 s at which routers give memory back.
+    # Out of step with the 10 s at which routers trim their heaps.
     parser.add_argument("--every", type=float, default=7, help="seconds between samples (default: 7)")
     parser.add_argument("--build", type=Path, default=REPOSITORY / "build")
     parser.add_argument("--out", type=Path, required=True, help="a new folder for traces, samples and report")
     arguments = parser.parse_args()
 
-    lab = Lab(arguments.build, arguments.scenario, arguments.out)
-    samples = list(lab.samples(arguments.every))
+    with tempfile.TemporaryDirectory() as folder:
+        copy_programs(arguments.build, Path(folder))
+        os.environ["LD_LIBRARY_PATH"] = f"{folder}/lib"
+        lab = Lab(Path(folder), arguments.scenario, arguments.out)
+        samples = list(lab.samples(arguments.every))
     if not samples:
         return lab.process.returncode or 2
     verdict = judge(samples, tomllib.loads(arguments.scenario.read_text("utf-8-sig"))["duration_s"])
