@@ -137,13 +137,46 @@ the cold start. One's log shows links, also inside the machine, withdrawn for si
 costs a summary of 4,200 routers. That looks like a second feedback loop, but it is not proven. Nor do we know whether the new router or slower
 machines (10% stolen) lit it: the old router was not run on the same machines. This is the first thing to look at next.
 
-Run D is the tunnel queue that we had wrongly blamed for run 9, as far as traces can show: hops from one machine to one other rose to
-130 ms and packets vanished between them, with both routers at half a core. The router neither noticed nor moved traffic.
-Placement weighs CPU but not a machine's bytes a second, and cannot split one hub.
+## Run D: a full link
 
-Run A found a gap in the checker: a fault from outside has one time, but a repair's is an interval, and a machine that wakes
-early in it seems to use failed links. Pairs of times would fix that. The same run charged 13.9 s to a restart and 5.2 s to a partition
-(5.5 s to the wake-up, given its earliest time). Each joins a few untraced losses that lie far apart; we did not trace them further.
+Run D is the tunnel queue that we had wrongly blamed for run 9: hops from one machine to one other rose to 130 ms, and packets
+vanished between them for 0.2 s with both routers at half a core. No link changed state, so we suspected rule D5. To test that, 12 routers
+on four namespaces carried 40,000 packets/s, and the busiest host was squeezed by a token bucket with a 130 ms queue:
+
+| Rate allowed | For | Packets lost | First loss to first link costed out |
+| --- | --- | --- | --- |
+| 60% of its traffic | 0.5 s | 1,242 | about 230 ms |
+| 80% | 1 s | 619 | about 230 ms |
+| 80% | 3.5 s | 1,844, in three bursts a second apart | about 230 ms |
+
+D5 works. The gap shows only when the next datagram has come through the queue, must stay open for three beats, and counts after three
+incidents. Run D's burst was over sooner, and by then the 99.9% was gone anyway. Under lasting congestion the link that was costed out
+goes idle, looks clean and is let back (D6), so it loses again each second. Routing by load is not this router's job; the promise assumes bandwidth.
+
+So the lab now estimates bits as well as CPU. For run D's list of machines it gives the busiest 531 Mbit/s, against the 500 measured.
+We hoped that placement would cure it, but it cannot: weighing bandwidth brings that to 526, because it is one router. The estimate's use is to
+choose the rate beforehand. Two details came from trying it. Taking a neighbour in can relieve a host as well as giving a router away. And with the plain larger of the
+two shares, a hub that filled any host's bandwidth was put on two cores when it needed three, so the smaller share counts a quarter.
+
+## Runs A and E: outages that never were
+
+Run A charged 13.9 s to a restart and 5.2 s to a partition, and run E 225 ms to a failure that came 241 ms after the first loss. Only 1 or 2% of their probes were traced,
+and their traces are gone. So we made runs with every probe traced, and judged the same losses again with 1%:
+
+| Outage, ms | All traced | 1% traced |
+| --- | --- | --- |
+| 72 routers on 18 namespaces, run A's faults, 1% duplication and reordering: a repair | 0 | 215, from 221 ms before it |
+| Corvel in the simulator, a PoP frozen | 57 | 356 |
+| The same run, a repair | 0 | 49, from 55 ms before it |
+
+An untraced loss was dated 250 ms after its sending and given to the latest event on any path that its pair was seen on, which is often
+another event's loss. With every probe traced, no loss on the namespaces was due to duplication or reordering.
+
+We considered better guesses, and keeping only the traces of lost probes, which no host can know alone. But the fear that led to sampling
+was unfounded: sorted by packet and differenced, a probe's hop packs to about a byte. Probes are now all traced, and a run that samples them reports no outages.
+
+Run A's verdict also hung on 0.2 s, since a fault from outside had one time and a repair's is an interval. Requiring the run to hold at both ends
+would call a correct router broken, as the latest time did. Now the window before ends at the earliest time, and the next begins at the latest.
 
 ## Mistakes in the lab itself
 
@@ -153,3 +186,5 @@ early in it seems to use failed links. Pairs of times would fix that. The same r
   test found this before any real machine was used.
 - Clocks that agree "within tens of milliseconds" are not good enough to time an announced failure. From run 3 on, each host's start
   time was corrected by its measured offset from one host, which cut the skew from 41 ms to under 6.
+- A replaced machine had booted after time 0, so some of the lab's deadlines lay before its monotonic clock's zero. On one of those
+  `std::future::wait_until` spun for ever. A rehearsal on three machines found it; the namespaces' clocks had only ever been set forward.
