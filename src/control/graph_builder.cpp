@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kReshapeGapPerRouter = 60us;
 // A machine that is short of CPU stretches the gap, but a new link must still be in use within 2 s.
 constexpr Duration kLongestStretchedGap = 700ms;
+constexpr Duration kLongestCatchingUp = 500ms;
+// News of one part in this many, between two turns, is more than 200 changes a second bring.
+constexpr std::size_t kTorrentShare = 32;
 
 constexpr std::array<Cost, 4> kPenaltyByCondition{0, kDrainedPenalty, kLossyPenalty, kSuspectPenalty};
 
@@ -50,6 +53,7 @@ GraphBuilder::GraphBuilder(RouterId self, const Database& database, Instant now)
 void GraphBuilder::read(AdvertKey key, Instant now) {
   const GraphShape& shape = *graph_.shape;
   const auto node = shape.node_of(key.origin);
+  reads_ += needs_reshape_;
   if (!node && needs_reshape_) return;
   const Advert& advert = *database_.find(key);
   if (node) {
@@ -154,8 +158,17 @@ void GraphBuilder::reshape(Instant now) {
   needs_reshape_ = false;
 }
 
+// A late router does not build on a database that is still pouring in: it would only get later (rule O5).
+bool GraphBuilder::is_catching_up(Instant now, double slowness) {
+  const std::size_t parts = database_.adverts().size();
+  if (now >= catching_up_until_ && std::exchange(reads_, 0) > parts / kTorrentShare && slowness > 1) {
+    catching_up_until_ = now + std::min<Duration>(parts * kReshapeGapPerRouter, kLongestCatchingUp);
+  }
+  return now < catching_up_until_;
+}
+
 GraphPtr GraphBuilder::take_graph(Instant now, double slowness, bool may_reshape) {
-  if (needs_reshape_ && may_reshape && reshapes_.allows(now)) {
+  if (needs_reshape_ && may_reshape && reshapes_.allows(now) && !is_catching_up(now, slowness)) {
     reshape(now);
     const Duration usual = graph_.shape->node_count() * kReshapeGapPerRouter;
     const auto stretched = std::chrono::duration_cast<Duration>(usual * slowness);

@@ -35,6 +35,7 @@ class GraphBuilder {
   Cost price(EdgeIndex edge) const;
   void reprice(NodeIndex node);
   void reshape(Instant now);
+  bool is_catching_up(Instant now, double slowness);
 
   RouterId self_;
   const Database& database_;
@@ -45,6 +46,8 @@ class GraphBuilder {
   bool changed_ = false;
   bool needs_reshape_ = false;
   Spacer reshapes_;
+  std::size_t reads_ = 0;  // While a reshape was needed, since one was last considered.
+  Instant catching_up_until_{};
 };
 
 }  // namespace plantain

@@ -27,9 +27,13 @@ void StandIn::speak_for(std::shared_ptr<const PortTable> ports) {
 
 void StandIn::expect_beat(Instant next_beat, const Timers& timers) {
   if (std::exchange(expected_, next_beat) == next_beat) return;
-  // A control thread that is stuck must not be covered for: it could not route around anything.
-  give_up_at_ = next_beat + timers.longest_patience();
+  note_progress(timers);
   set_timer(next_beat + timers.beat / 2, std::max(timers.beat, timers.suspect / 2));
+}
+
+// A control thread that is stuck must not be covered for: it could not route around anything.
+void StandIn::note_progress(const Timers& timers) {
+  give_up_at_ = std::max(expected_, std::chrono::steady_clock::now()) + timers.longest_patience();
 }
 
 void StandIn::set_timer(Instant first, Duration interval) {
@@ -56,7 +60,7 @@ void StandIn::run() {
 // them but do not delay them.
 void StandIn::send_signs_of_life(const PortTable& ports) {
   for (const ForwardingPort& port : ports) {
-    if (!port.can_send) continue;
+    if (!port.session) continue;
     const LinkSession& link = *port.session;
     const Bytes datagram = seal_sign_of_life(link);
     if (conditions_ && draw_fate(conditions_->get(link.port), datagram.size(), random_).copies == 0) continue;

@@ -28,6 +28,8 @@ class StandIn {
   void speak_for(std::shared_ptr<const PortTable> ports);
   // Call it whenever beats have left. It stays asleep if the next call comes in time.
   void expect_beat(Instant next_beat, const Timers& timers);
+  // The control thread has got on with a long turn, so it is not stuck.
+  void note_progress(const Timers& timers);
 
   std::uint64_t turns() const { return turns_; }
 

@@ -127,6 +127,7 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   session.flooder.on_status(message->status, context_.database, now);
   hear(now);
   if (channel == Channel::kBeat && header.counter > highest_before) {
+    session.flooder.on_neighbor_beat();
     session.liveness.hear_beat(context_.settings.timers, message->status.beat_interval,
                                header.counter == highest_before + 1, now);
   }
@@ -137,16 +138,22 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
                  std::back_inserter(context_.own_in_summaries),
                  [&](const SummaryEntry& entry) { return entry.key.origin == context_.settings.id; });
   }
-  if (!message->summaries.empty() || !message->adverts.empty()) {
-    session.unacknowledged_bytes += datagram.size();
-    session.status_due =
-        session.status_due || !session.synced || session.unacknowledged_bytes >= kAcknowledgeAtOnceBytes;
-    if (header.counter >= session.acknowledged + kAcknowledgeEvery) {
-      seal_and_send(Channel::kControl, begin_datagram(now));
-    }
+  if (channel == Channel::kControl && (!message->summaries.empty() || !message->adverts.empty())) {
+    note_load(header.counter, datagram.size(), now);
   }
   context_.received_adverts = std::move(message->adverts);
   return std::nullopt;
+}
+
+void Adjacency::note_load(std::uint64_t counter, std::size_t bytes, Instant now) {
+  Session& session = *session_;
+  if (session.unacknowledged_bytes > 0 && counter >= session.acknowledged + kAcknowledgeEvery) {
+    seal_and_send(Channel::kControl, begin_datagram(now));
+  }
+  session.loads_received.accept(counter);
+  session.unacknowledged_bytes += bytes;
+  session.status_due =
+      session.status_due || !session.synced || session.unacknowledged_bytes >= kAcknowledgeAtOnceBytes;
 }
 
 void Adjacency::hear(Instant now) {
@@ -338,7 +345,7 @@ void Adjacency::send_beat(Instant now, Instant next_chance) {
 
 Bytes& Adjacency::begin_datagram(Instant now, bool leaving) {
   Session& session = *session_;
-  const ReplayWindow& received = session.channel.received(Channel::kControl);
+  const ReplayWindow& received = session.loads_received;
   context_.scratch.resize(kHeaderSize);
   append_status(context_.scratch,
                 {.synced = session.synced,

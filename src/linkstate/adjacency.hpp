@@ -82,6 +82,8 @@ class Adjacency {
     bool status_due = false;
     bool asks_for_probes = false;
     std::size_t unacknowledged_bytes = 0;
+    ReplayWindow
+        loads_received;  // Only datagrams with items, or signs of life would push them out of a status.
     std::uint64_t acknowledged = 0;
     std::uint64_t data_accepted = 0;
     Instant busy_until{};
@@ -94,6 +96,7 @@ class Adjacency {
   void open_session(const Hello& hello, Instant now);
   void close_session(LinkCause cause, Instant now);
   void hear(Instant now);
+  void note_load(std::uint64_t counter, std::size_t bytes, Instant now);
   bool has_news_from(RouterId source);
   void note_data(const DataArrivals& data, Instant now);
   Duration beat_interval(Instant now) const;

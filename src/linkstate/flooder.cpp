@@ -1,6 +1,7 @@
 #include "linkstate/flooder.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace plantain {
 namespace {
@@ -12,6 +13,10 @@ constexpr std::size_t kBytesPerDatagramInFlight = kFirstWindowBytes / 48;
 constexpr std::size_t kFloodBytesPerMillisecond = 12'000;
 constexpr std::size_t kLargestWindowBytes = 300'000;
 constexpr int kMaxBackoff = 8;
+// A router beats after reading, so its second beat tells of all that it has had. One that does not beat is
+// probably late, and sending it more would make it later.
+constexpr int kChancesToAcknowledge = 2;
+constexpr Duration kLongestWaitForBeats = 1s;
 // What was lost may have been lost for its size, and the link may be the only way.
 constexpr std::size_t kSmallDatagram = 548;
 constexpr Duration kSmallDatagramTime = 2s;
@@ -70,7 +75,11 @@ void Flooder::queue(AdvertKey key, Urgency urgency) {
   if (urgency != Urgency::kAsBackup) beats_to_wait_ = std::min(beats_to_wait_, is_urgent_ ? 0 : 1);
 }
 
-void Flooder::on_beat() { beats_to_wait_ = std::max(beats_to_wait_ - 1, 0); }
+void Flooder::on_beat() {
+  beats_to_wait_ = std::max(beats_to_wait_ - 1, 0);
+  if (!std::exchange(heard_beat_, false)) return;
+  for (InFlight& datagram : in_flight_) ++datagram.chances;
+}
 
 void Flooder::on_status(const Status& status, const Database& database, Instant now) {
   if (status.database_digest == database.digest()) due_.clear();
@@ -91,7 +100,10 @@ void Flooder::on_status(const Status& status, const Database& database, Instant 
 std::size_t Flooder::expire(Duration beat, Instant now) {
   // An acknowledgement may wait for the neighbour's next beat, and then for ours to be read.
   const Duration timeout = (smoothed_round_trip_ * 3 / 2 + 3 * beat) * backoff_;
-  const std::size_t expired = requeue_sent_until(now - timeout);
+  const std::size_t expired = requeue([&](const InFlight& datagram) {
+    const Duration wait = datagram.chances < kChancesToAcknowledge ? kLongestWaitForBeats : Duration{};
+    return now - datagram.sent >= timeout + wait;
+  });
   if (expired > 0) {
     backoff_ = std::min(2 * backoff_, kMaxBackoff);
     small_until_ = now + kSmallDatagramTime;
@@ -101,13 +113,13 @@ std::size_t Flooder::expire(Duration beat, Instant now) {
 }
 
 void Flooder::resend_unacknowledged() {
-  requeue_sent_until(kNever);
+  requeue([](const InFlight& /*datagram*/) { return true; });
   backoff_ = 1;
 }
 
-std::size_t Flooder::requeue_sent_until(Instant time) {
+std::size_t Flooder::requeue(const std::function<bool(const InFlight&)>& is_lost) {
   return std::erase_if(in_flight_, [&](const InFlight& datagram) {
-    if (datagram.sent > time) return false;
+    if (!is_lost(datagram)) return false;
     if (datagram.load.summary) summary_due_.push_back(*datagram.load.summary);
     for (const AdvertKey key : datagram.load.adverts) {
       if (!awaited_.contains(key)) queue(key);

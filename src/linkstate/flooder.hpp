@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <functional>
 #include <optional>
 #include <tuple>
 #include <vector>
@@ -31,6 +32,7 @@ class Flooder {
   // The neighbour sent us the version that we now hold.
   void on_neighbor_has(AdvertKey key) { due_.erase(key); }
   void on_status(const Status& status, const Database& database, Instant now);
+  void on_neighbor_beat() { heard_beat_ = true; }
   void on_beat();
 
   // `beat` is the neighbour's interval. Returns how many datagrams it gave up on and queued again.
@@ -55,6 +57,7 @@ class Flooder {
     std::uint64_t counter;
     std::size_t bytes;
     Instant sent;
+    int chances = 0;  // Our beats since then that followed a beat of the neighbour's.
   };
   struct LinksFirst {
     bool operator()(AdvertKey a, AdvertKey b) const {
@@ -67,7 +70,7 @@ class Flooder {
   bool has_summary() const { return unsummarized_.empty(); }
   void strike_summarized(KeyRange range);
   KeyRange fill_summary(Bytes& datagram, std::size_t limit, const Database& database);
-  std::size_t requeue_sent_until(Instant time);
+  std::size_t requeue(const std::function<bool(const InFlight&)>& is_lost);
 
   std::vector<KeyRange> summary_due_{KeyRange{}};
   std::vector<KeyRange> unsummarized_{KeyRange{}};     // Where the neighbour's holdings are still unknown.
@@ -82,6 +85,7 @@ class Flooder {
   Duration smoothed_round_trip_;
   Duration shortest_round_trip_{};
   int backoff_ = 1;
+  bool heard_beat_ = false;  // Since our last.
   Instant small_until_{};
 
   std::pair<std::uint64_t, std::uint64_t> digests_;

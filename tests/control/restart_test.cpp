@@ -2,6 +2,7 @@
 
 #include "control/fake_network.hpp"
 #include "forward/prefix_table.hpp"
+#include "linkstate/secure_channel.hpp"
 
 namespace plantain {
 namespace {
@@ -110,6 +111,57 @@ TEST(Flooding, RestartedRouterGetsAMillionPrefixesOverALongLinkInTimeForRecovery
   net.start(1);
   EXPECT_LT(net.run_until([&] { return net[1].route_to(0) == 1; }, 10s), 1s);
   EXPECT_EQ(net[0].plane->ports()[0].counters.retransmissions, 0U);
+}
+
+std::uint64_t retransmissions(FakeNetwork::Router& router) {
+  return router.plane->ports()[0].counters.retransmissions;
+}
+
+TEST(Flooding, ALateNeighborIsNotSentEverythingAgain) {
+  FakeNetwork net(2, {{0, 1}});
+  net.start_all();
+  net[1].paused = true;
+  net[0].settings.ports[0].cost = 20;
+  net.apply_settings(0);
+  net.run(700ms);
+  net[1].paused = false;
+  net.run(200ms);
+  EXPECT_TRUE(net.databases_agree());
+  EXPECT_EQ(retransmissions(net[0]), 0U);
+}
+
+TEST(Flooding, SignsOfLifeDoNotPushNewsOutOfTheAcknowledgements) {
+  FakeNetwork net(2, {{0, 1}});
+  net.start_all();
+  net[0].settings.ports[0].cost = 20;
+  net.apply_settings(0);
+  net[1].paused = true;
+  net.run(20ms);
+  for (int sign = 0; sign < 100; ++sign) {
+    net[0].send(PortNumber{1}, Channel::kBeat,
+                seal_sign_of_life(*net[0].plane->table()->ports->at(1).session));
+  }
+  net.run(5ms);
+  net[1].paused = false;
+  net.run(2s);
+  EXPECT_TRUE(net.databases_agree());
+  EXPECT_EQ(retransmissions(net[0]), 0U);
+}
+
+TEST(Flooding, LostNewsIsSentAgainThoughNoBeatArrives) {
+  FakeNetwork net(2, {{0, 1}});
+  net.start_all();
+  net.lose = [](const Flight& flight) { return flight.from == 0 && flight.channel == Channel::kControl; };
+  net[0].settings.ports[0].cost = 20;
+  net.apply_settings(0);
+  net.run(20ms);
+  ASSERT_FALSE(net.databases_agree());
+  net.lose = [](const Flight& flight) { return flight.from == 1 && flight.channel == Channel::kBeat; };
+  const auto agree_while_data_flows = [&] {
+    net[0].data[1].expected = ++net[0].data[1].accepted;
+    return net.databases_agree();
+  };
+  EXPECT_LT(net.run_until(agree_while_data_flows, 3s), 1500ms);
 }
 
 TEST(Flooding, OnlyLinkSyncsThoughItDropsLargeDatagrams) {

@@ -1,0 +1,47 @@
+#include "control/graph_builder.hpp"
+
+#include <gtest/gtest.h>
+
+namespace plantain {
+namespace {
+
+// A line of routers whose advertisements arrive a hundred at a time.
+class GrowingLine : public testing::Test {
+ protected:
+  std::size_t routers_after_another_hundred(double slowness) {
+    for (int i = 0; i < 100; ++i) {
+      const auto id = static_cast<std::uint16_t>(++last_);
+      AdvertContent content;
+      if (id > 1) content.links.push_back({PortNumber{1}, {static_cast<RouterId>(id - 1), PortNumber{2}}, 1});
+      content.links.push_back({PortNumber{2}, {static_cast<RouterId>(id + 1), PortNumber{1}}, 1});
+      database_.store(Advert({RouterId{id}, 0}, Sequence{1}, content));
+      builder_.read({RouterId{id}, 0}, now_);
+    }
+    return routers_after_a_while(slowness);
+  }
+
+  std::size_t routers_after_a_while(double slowness) {
+    now_ += 100ms;
+    if (const GraphPtr graph = builder_.take_graph(now_, slowness)) routers_ = graph->shape->node_count();
+    return routers_;
+  }
+
+ private:
+  Instant now_{1h};
+  Database database_;
+  GraphBuilder builder_{RouterId{1}, database_, now_};
+  int last_ = 0;
+  std::size_t routers_ = 1;
+};
+
+TEST_F(GrowingLine, ARouterThatIsOnTimeBuildsOnWhatItHas) {
+  for (const std::size_t routers : {100, 200, 300}) EXPECT_EQ(routers_after_another_hundred(1), routers);
+}
+
+TEST_F(GrowingLine, ALateRouterWaitsUntilTheNewsStopsPouringIn) {
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(routers_after_another_hundred(2), 1U);
+  EXPECT_EQ(routers_after_a_while(2), 300U);
+}
+
+}  // namespace
+}  // namespace plantain
