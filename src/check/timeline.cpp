@@ -14,7 +14,7 @@ RouterTruth router_truth(const NetworkState& state, RouterIndex router) {
 }
 
 LinkTruth link_truth(const Topology& topology, const NetworkState& state, LinkIndex index) {
-  const LinkState& link = state.link(index);
+  const LinkSituation& link = state.link(index);
   LinkTruth truth{.failed = link.down || link.partitioned || link.cut[0] || link.cut[1],
                   .impaired = link.impairment != Impairment{} || link.extra_delay != 0s,
                   .lossy = link.impairment.loss > 0 || link.impairment.max_datagram != 0,

@@ -27,7 +27,7 @@ Effects NetworkState::apply(const Event& event) {
 }
 
 Effects NetworkState::apply_to_link(const Event& event, LinkEnd end) {
-  LinkState& link = links_[end.link];
+  LinkSituation& link = links_[end.link];
   const RouterIndex near = router_at(scenario_->topology, end);
   const RouterIndex far = router_at(scenario_->topology, end.far());
   switch (event.kind) {
@@ -104,7 +104,7 @@ Effects NetworkState::heal() {
 }
 
 LinkConditions NetworkState::conditions(LinkEnd end) const {
-  const LinkState& link = links_[end.link];
+  const LinkSituation& link = links_[end.link];
   return {.delay = scenario_->topology.links()[end.link].delay + link.extra_delay,
           .impairment = link.impairment,
           .cut = link.down || link.partitioned || link.cut[end.side],

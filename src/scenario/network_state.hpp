@@ -22,7 +22,7 @@ struct RouterState {
   std::chrono::seconds clock_offset{};
 };
 
-struct LinkState {
+struct LinkSituation {
   bool down = false;
   std::array<bool, 2> cut{};  // By sending side, like `cost`.
   bool partitioned = false;
@@ -46,7 +46,7 @@ class NetworkState {
   Effects apply(const Event& event);
 
   const RouterState& router(RouterIndex index) const { return routers_[index]; }
-  const LinkState& link(LinkIndex index) const { return links_[index]; }
+  const LinkSituation& link(LinkIndex index) const { return links_[index]; }
   // For what `end` sends.
   LinkConditions conditions(LinkEnd end) const;
   // All but the keys. `address_of` gives a router's `listen`.
@@ -60,7 +60,7 @@ class NetworkState {
 
   const Scenario* scenario_;
   std::vector<RouterState> routers_;
-  std::vector<LinkState> links_;
+  std::vector<LinkSituation> links_;
 };
 
 }  // namespace plantain

@@ -110,7 +110,7 @@ class Inspection {
   bool is_true_cost(LinkEnd end, Cost cost) const {
     if (!is_alive(end.link)) return cost == kUnusable;
     if (is_impaired(end.link)) return true;
-    const LinkState& link = network_.state().link(end.link);
+    const LinkSituation& link = network_.state().link(end.link);
     if (link.drained || network_.state().router(router_at(topology_, end)).drained) {
       return !is_clean(cost) && cost < kLossyPenalty;
     }
