@@ -54,13 +54,15 @@ void PathStore::retarget(const Views& views) {
   follow_costs(before);
   follow_modes(before);
   publish();
-  drop_idle_spares();
+  tidy_some();
 }
 
-// Or each egress would fill up with pairs for failures long past. A few egresses have their turn each time.
-void PathStore::drop_idle_spares() {
+// A few egresses have their turn each time. Each would otherwise fill up with pairs for failures long past.
+void PathStore::tidy_some() {
   for (std::size_t index = ++retargets_ % kSpareLifetime; index < egresses_.size(); index += kSpareLifetime) {
-    if (!egresses_[index] || !egresses_[index]->paths.has_spares()) continue;
+    if (!egresses_[index]) continue;
+    egresses_[index]->paths.reallocate();
+    if (!egresses_[index]->paths.has_spares()) continue;
     edit_paths(static_cast<RouterId>(index),
                [this](PathSet& paths) { paths.drop_idle_spares(context_.stretches); });
   }

@@ -47,7 +47,7 @@ class PathStore {
   void renumber(const Views& views);
   void follow_modes(const Views& before);
   void follow_costs(const Views& before);
-  void drop_idle_spares();
+  void tidy_some();
   void enrol(NodeIndex node);
   void remove(RouterId id);
   template <typename Edit>
