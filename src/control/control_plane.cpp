@@ -14,6 +14,15 @@ namespace {
 // Spaces rebuilds of the prefix table in proportion to its size, while a cold start keeps adding to it.
 constexpr Duration kPrefixGapPerPart = 100us;
 
+using Pace = GraphBuilder::Pace;
+
+// Tables made from part of the database would serve no packet. A router that returns must know its own links
+// as soon as its neighbours do, or their turns to use them (rule O2) come before its own.
+Pace pace_of(const LinkState& link_state, Instant now) {
+  if (link_state.is_joining(now)) return Pace::kLater;
+  return link_state.is_returning(now) && link_state.slowness(now) <= 1 ? Pace::kAtOnce : Pace::kSpaced;
+}
+
 std::shared_ptr<const PortTable> port_table(const LinkState& link_state) {
   auto ports = std::make_shared<PortTable>();
   for (const auto& [number, port] : link_state.ports()) {
@@ -96,7 +105,12 @@ struct ControlPlane::Parts {
       auto rebuild = std::make_unique<PrefixJob>(link_state.database(), link_state.settings().id);
       prefix_jobs.note_turn(rebuild->parts() * kPrefixGapPerPart, now);
       prefixes_changed = false;
-      job = std::move(rebuild);
+      if (rebuild->is_small()) {
+        rebuild->run();
+        prefixes = rebuild->table();
+      } else {
+        job = std::move(rebuild);
+      }
     } else if (keeper) {
       job = keeper->take_job(now);
     }
@@ -168,16 +182,15 @@ void ControlPlane::advance(Instant now) {
   }
   parts.prefixes_changed |= news.prefixes;
   if (const auto alarm = parts.builder.alarms().take_lesson()) parts.link_state.expect_lateness(*alarm, now);
-  // Tables made from part of the database would serve no packet, and use up the turns that the whole needs.
-  const bool is_joining = parts.link_state.is_joining(now);
-  if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), !is_joining)) {
+  const Pace pace = pace_of(parts.link_state, now);
+  if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
     parts.failures.follow(*graph, parts.views.learn(graph, now));
   }
   const bool routes_changed = parts.views.advance(settings().timers, now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
   parts.retarget_keeper(now);
+  if (pace != Pace::kLater) parts.start_job(now);
   parts.publish(news.ports, routes_changed);
-  if (!is_joining) parts.start_job(now);
 }
 
 // Whatever else is timed can wait for the next beat.

@@ -167,8 +167,9 @@ bool GraphBuilder::is_catching_up(Instant now, double slowness) {
   return now < catching_up_until_;
 }
 
-GraphPtr GraphBuilder::take_graph(Instant now, double slowness, bool may_reshape) {
-  if (needs_reshape_ && may_reshape && reshapes_.allows(now) && !is_catching_up(now, slowness)) {
+GraphPtr GraphBuilder::take_graph(Instant now, double slowness, Pace pace) {
+  const auto has_turn = [&] { return reshapes_.allows(now) && !is_catching_up(now, slowness); };
+  if (needs_reshape_ && (pace == Pace::kAtOnce || (pace == Pace::kSpaced && has_turn()))) {
     reshape(now);
     const Duration usual = graph_.shape->node_count() * kReshapeGapPerRouter;
     const auto stretched = std::chrono::duration_cast<Duration>(usual * slowness);

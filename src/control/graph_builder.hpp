@@ -13,12 +13,15 @@ namespace plantain {
 
 class GraphBuilder {
  public:
+  // When a change of shape is taken in.
+  enum class Pace : std::uint8_t { kLater, kSpaced, kAtOnce };
+
   GraphBuilder(RouterId self, const Database& database, Instant now);
 
   // The database stored this part, which holds links.
   void read(AdvertKey key, Instant now);
   // Null if nothing has changed since the last call. `slowness` is 1 unless this router has been late.
-  GraphPtr take_graph(Instant now, double slowness = 1, bool may_reshape = true);
+  GraphPtr take_graph(Instant now, double slowness = 1, Pace pace = Pace::kSpaced);
 
   AlarmWatch& alarms() { return alarms_; }
   bool is_idle() const { return !needs_reshape_; }

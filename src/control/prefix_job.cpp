@@ -4,7 +4,9 @@ namespace plantain {
 
 PrefixJob::PrefixJob(const Database& database, RouterId self) : self_(self) {
   for (const auto& [key, advert] : database.adverts()) {
-    if (!key.holds_links()) adverts_.push_back(advert);
+    if (key.holds_links()) continue;
+    adverts_.push_back(advert);
+    bytes_ += advert.bytes().size();
   }
 }
 

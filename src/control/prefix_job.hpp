@@ -1,4 +1,5 @@
-// Builds the prefix table away from the control thread, which a million prefixes would stall.
+// Builds the prefix table, away from the control thread unless it is small: a million prefixes would stall
+// it.
 #pragma once
 
 #include <memory>
@@ -16,10 +17,15 @@ class PrefixJob : public PlanJob {
   void run() override;
 
   std::size_t parts() const { return adverts_.size(); }
+  // Done in a millisecond or two, which is less than the planner may wait for a core.
+  bool is_small() const { return bytes_ <= kSmallBytes; }
   const std::shared_ptr<const PrefixTable>& table() const { return table_; }
 
  private:
+  static constexpr std::size_t kSmallBytes = 16 << 10;
+
   RouterId self_;
+  std::size_t bytes_ = 0;
   std::vector<Advert> adverts_;
   std::shared_ptr<const PrefixTable> table_;
 };

@@ -232,6 +232,16 @@ bool LinkState::is_joining(Instant now) const {
   return syncing;
 }
 
+bool LinkState::is_returning(Instant now) const {
+  bool is_back = false;
+  for (const auto& [number, port] : ports_) {
+    if (port->status() >= LinkStatus::kUp && now >= port->since() + settings().timers.settling())
+      return false;
+    is_back |= port->is_back_up();
+  }
+  return is_back;
+}
+
 bool LinkState::is_idle() const {
   return originator_.is_idle() && std::none_of(ports_.begin(), ports_.end(), [](const auto& entry) {
            return entry.second->status() == LinkStatus::kSyncing;

@@ -52,6 +52,8 @@ class LinkState {
   bool is_idle() const;
   // No link is up yet, and the database has just begun to arrive.
   bool is_joining(Instant now) const;
+  // A link has just come back, after a time with none. A cold start, whose links are new, does not count.
+  bool is_returning(Instant now) const;
   // How many times the usual silence it puts up with, because it or the network has been late.
   double slowness(Instant now) const;
   bool has_duplicate_id(Instant now) const { return originator_.has_duplicate_id(now); }

@@ -55,6 +55,25 @@ TEST(Restart, ALinkThatReconnectsARouterDoesNotWaitBehindOtherGoodNews) {
   EXPECT_LE(net.run_until([&] { return net[0].route_to(2) != 0; }, 1s), 5ms);
 }
 
+// Each link changes the shape of its graph, which a cold start of this many routers would space out.
+TEST(Restart, AReturningRouterUsesEachOfItsLinksAsSoonAsItIsUp) {
+  constexpr std::size_t kRouters = 400;
+  constexpr std::size_t kLateNeighbors = 10;
+  std::vector<std::pair<std::size_t, std::size_t>> links;
+  for (std::size_t i = 1; i < kRouters; ++i)
+    links.emplace_back(i <= kLateNeighbors + 1 ? 0 : kLateNeighbors + 1 + (i - kLateNeighbors - 2) / 20, i);
+  FakeNetwork net(kRouters, links);
+  net.start_all();
+  for (std::size_t late = 1; late <= kLateNeighbors; ++late) net[late].paused = true;
+  net.start(0, {.reserved = net[0].reserved});
+  net.run_until([&] { return net[0].route_to(kRouters - 1) != 0; }, 1s);
+  for (std::size_t late = 1; late <= kLateNeighbors; ++late) {
+    net[late].paused = false;
+    net.run_until([&] { return net[0].status(late) == LinkStatus::kUp; }, 1s);
+    EXPECT_LE(net.run_until([&] { return net[0].route_to(late) != 0; }, 1s), 3ms) << late;
+  }
+}
+
 TEST(Restart, AbsurdHintsDoNotExhaustTheSequence) {
   FakeNetwork net(2, {{0, 1}});
   net.start(1);
