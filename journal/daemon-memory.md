@@ -70,11 +70,66 @@ Options that lost:
 The cost: `paths_churn` took 466 ms before and 460 after the lists shrank, and between 0 and 12% more once spares expire (five
 workloads, one run each, on a busy machine). With no thread caches it took 1.15 s against 1.14 (medians of five, in turn). A thread faults a few dozen pages back in every 10 s.
 
-### What is left
+## The second soak failed too
 
-The half-hour soak then took 602 MiB in minutes 3 to 6 and 622 in minutes 27 to 30, where the first had taken 820 and 898. That is
-+2.5% by the rule, which allows 1%, so **it still fails**, at about 2 KiB a router a minute with no clear slowing. The growth follows a
-router's size: 12 to 22 KiB in the smallest, 91 in the largest tenth. That run was not profiled. In the last one that was, from 37 s to
-217 s, an upgraded router's live heap went from 3,186 to 3,195 KiB while its free heap went from 409 to 513, so our guess is holes that
-share pages with live blocks. The soak's restarts were in no profile. Next we would walk the heaps through a whole soak, and keep paths,
-and the lab's delayed bursts, in pools of their own.
+It took 602 MiB in minutes 3 to 6 and 622 in minutes 27 to 30: +2.5% by a rule that allows 1%. We guessed at holes among the paths. That was
+a sixth of it.
+
+This time we ran the soak's own churn and restarts on 420 routers at three times the speed, with light traffic and slow beats so that they fitted on 8 cores. A
+second run had 135 of the routers, default timers and the soak's traffic for each. We sampled every mapping's PSS, and walked every thread's heap
+through `/proc/PID/mem` and `pagemap`, counting resident bytes by block size. A size that grew was then identified by dumping such a block.
+
+| Cause | KiB a router | Fix |
+| --- | --- | --- |
+| **Other programs on the machine.** PSS counts a share of library pages, 8 MiB in all. When someone else's lab ended, ours grew by 0.8% | 12, either way | `soak.py` runs private copies |
+| `malloc_trim` leaves the free end of every heap but the first, so each thread kept up to 128 KiB from its busiest moment | 70 to 110 | Each thread takes and frees one block of that size, which makes glibc cut the end off |
+| Scratch buffers lay in the heaps. Each new session freed a 64 KiB burst buffer, and small blocks scattered over the hole | 10 to 50 | `ScratchBuffer`, a mapping of its own |
+| Kept for 10 s, scratch followed the host's worst stall | the sum swung by 2% | Given back every second |
+| Send queues kept the room of a router's first burst of probes, which comes when one of its links first fails | 12 to 28 | They shrink |
+| A router's first reload left its settings among the parser's freed blocks | 12 | The control thread copies them |
+| A trace's mapped buffer became resident only as it filled | up to 28 | Touched at the start |
+| Holes among the paths | 10 in an upgraded router | Below |
+
+Most of these happen once in a router's life. They looked like steady growth because an edge router has two links, and waits about ten minutes for
+its first failure or new cost. Reading the code showed one more, which a lab's whole-burst cuts seldom cause: a piece of a packet from a failed link held
+its reassembly slot until all 256 were taken. It is now given up within 2 s.
+
+### Paths
+
+One path keeper to a process, in virtual time, gave an answer in 20 s. The figures are resident KiB: the size in the last three minutes of 30, and the growth as
+the soak measures it. With one churn seed for all, the workload's own swings looked like 2 KiB of growth and hid the differences, so the
+second table has 40 routers with a seed each.
+
+| 32 routers, one seed | Size | Growth |
+| --- | --- | --- |
+| A list of egresses for each edge, and a block of paths for each egress | 554 | 7 |
+| Path IDs inside their group | 574 | 6 |
+| **One table of bits for all edges' users** | 508 | 6 |
+| That, and each path a block of its own | 542 | 4 |
+| That, and [paths in a pool](../experiments/pooled-paths/README.md) | 541 | 15 |
+
+| 40 routers and seeds, with the exact table of bits | Size | Growth |
+| --- | --- | --- |
+| As it was | 536 | 11.0 |
+| No fast bins | 533 | 7.6 |
+| Pages of edge costs in a pool | 559 | 10.4 |
+| Room for paths in steps of two | 569 | 12.9 |
+| Room for 8 paths inside each egress | 610 | 10.5 |
+| Room for all 12 | 658 | 4.8 |
+| **Each egress copies its paths to a fresh block every 256 changes** | 524 | 2.9 |
+| And publishes a fresh group | 521 | 2.8 |
+
+Pools were the obvious design and lost, since a pool is as large as its fullest moment, and a core link's failure brings hundreds of spare paths. The heap
+has the same trouble: what is stored at such a moment lies far out, and pins its page afterwards. But glibc gives a new block the hole that fits best, so merely
+copying long-lived blocks now and then compacts the heap. Of the 2.9 KiB that remain, 1.4 are live, and over two hours the live bytes do not rise.
+
+The table of bits began as a Bloom filter of 1,024 rows, two to an edge. At 4,200 routers it named so many egresses wrongly that a change
+took 210 us where it had taken 150, and five rows to an edge did not cure that. It is now exact up to 4,095 edges, and a filter of 4,096 rows beyond.
+It also finds the users of a whole stretch, where the lists gave those of its first edge. In turn on busy cores, medians of three, a change took
+71 us against 87 at 420 routers and 174 against 157 at 4,200, where runs ranged from 126 to 241.
+
+We did not try jemalloc or mimalloc: the causes were in what we kept, and not in the allocator. `GLIBC_TUNABLES` stays. Without it the same keeper
+took 657 KiB and grew by 19.
+
+`tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
+0.2.0 stays 112 KiB larger.

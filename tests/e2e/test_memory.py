@@ -24,7 +24,7 @@ def stall_under_traffic(router, customer, destination):
 
 
 def test_a_router_returns_to_its_size_after_busy_moments(network, monkeypatch):
-    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")  # As the service does.
     hub, *spokes = network.build("ab ac ad ae")
     hub.config["prefixes"] += [f"172.16.{n // 8}.{n % 8 * 32}/27" for n in range(300)]
     network.start()
