@@ -8,8 +8,8 @@ namespace {
 // Beyond this the emulated links lose what is sent, as full ones would.
 constexpr std::size_t kMaxBytesInFlight = 64 << 20;
 // Under heavy load large buffers are reused, since freed pages go back to the kernel and must fault in again.
-constexpr std::size_t kLargeBurst = 16 << 10;
-constexpr std::size_t kHeavyLoad = 256 << 10;  // In flight.
+constexpr std::size_t kLargeBurst = 8 << 10;
+constexpr std::size_t kHeavyLoad = 40 << 20;  // Delayed between two releases of scratch.
 
 }  // namespace
 
@@ -30,7 +30,9 @@ void EmulatedLinks::send_after(Duration delay, const Burst& burst) {
   if (bytes_in_flight_ > kMaxBytesInFlight) return;
   bytes_in_flight_ += burst.datagrams.size();
   Bytes copy;
-  if (burst.datagrams.size() >= kLargeBurst && !spare_.empty()) {
+  bytes_delayed_ += burst.datagrams.size();
+  if (is_heavily_loaded_ && burst.datagrams.size() >= kLargeBurst) {
+    if (spare_.empty()) spare_.emplace_back().reserve(kMaxUdpPayload);
     copy = std::move(spare_.back());
     spare_.pop_back();
   }
@@ -44,9 +46,15 @@ void EmulatedLinks::release_due(Duration within) {
     bytes_in_flight_ -= held.datagrams.size();
     held.burst.datagrams = held.datagrams;
     if (!conditions_.get(held.burst.port).cut) sender_.send(held.burst);
-    if (held.datagrams.size() >= kLargeBurst && bytes_in_flight_ >= kHeavyLoad)
+    if (is_heavily_loaded_ && held.datagrams.capacity() >= kMaxUdpPayload)
       spare_.push_back(std::move(held.datagrams));
   });
+}
+
+void EmulatedLinks::release_scratch() {
+  is_heavily_loaded_ = std::exchange(bytes_delayed_, 0) >= kHeavyLoad;
+  spare_ = std::vector<Bytes>();
+  in_flight_.release_scratch();
 }
 
 }  // namespace plantain

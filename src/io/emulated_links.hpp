@@ -15,10 +15,7 @@ class EmulatedLinks {
   void send(const Burst& burst);
   void release_due(Duration within);
   Instant next_due() const { return in_flight_.next_due(); }
-  void release_scratch() {
-    spare_.clear();
-    in_flight_.release_scratch();
-  }
+  void release_scratch();
 
  private:
   struct Held {
@@ -34,6 +31,8 @@ class EmulatedLinks {
   DelayLine<Held> in_flight_;
   std::vector<Bytes> spare_;
   std::size_t bytes_in_flight_ = 0;
+  std::size_t bytes_delayed_ = 0;  // Since scratch was released.
+  bool is_heavily_loaded_ = false;
 };
 
 }  // namespace plantain
