@@ -11,6 +11,8 @@ namespace {
 // The kernel grants twice what is asked for, and so holds traffic for nearly twice this long.
 constexpr Duration kBufferedTime = 100ms;
 constexpr int kLargestBuffer = 16 << 20;
+// From this size, a system call for each message costs less than filling memory that is not in the cache.
+constexpr std::size_t kLongMessage = 4 << 10;
 
 using Program = std::vector<sock_filter>;
 
@@ -66,8 +68,10 @@ SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options) : asked_by
 
 Received SocketGroup::receive(ReceiveBatch& batch) {
   if (merger_) return merger_->receive();
-  const std::span<const ReceivedMessage> messages = sockets_.front().receive(batch);
-  return {messages, messages.size() == batch.capacity()};
+  const std::size_t most = reads_singly_ ? 1 : batch.capacity();
+  const std::span<const ReceivedMessage> messages = sockets_.front().receive(batch, most);
+  if (!messages.empty()) reads_singly_ = messages.back().bytes.size() >= kLongMessage;
+  return {messages, messages.size() == most};
 }
 
 int SocketGroup::send(const Endpoint& to, ByteView bytes, std::size_t segment_size) {

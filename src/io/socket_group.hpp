@@ -45,6 +45,7 @@ class SocketGroup {
   std::optional<ArrivalMerger> merger_;
   std::size_t sending_ = 0;
   int asked_bytes_;
+  bool reads_singly_ = false;
 };
 
 }  // namespace plantain

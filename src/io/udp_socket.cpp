@@ -100,11 +100,11 @@ Endpoint UdpSocket::local_endpoint() const {
   return to_endpoint(address);
 }
 
-std::span<const ReceivedMessage> UdpSocket::receive(ReceiveBatch& batch) {
+std::span<const ReceivedMessage> UdpSocket::receive(ReceiveBatch& batch, std::size_t most) {
   int count = -1;
   // A pending ICMP error fails one receive, too.
   for (int attempt = 0; attempt < kAttempts && count < 0; ++attempt) {
-    count = ::recvmmsg(descriptor(), batch.headers_.data(), batch.capacity(), 0, nullptr);
+    count = ::recvmmsg(descriptor(), batch.headers_.data(), std::min(batch.capacity(), most), 0, nullptr);
     if (count < 0 && errno == EAGAIN) return {};
   }
   for (int i = 0; i < count; ++i) {

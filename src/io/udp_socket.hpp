@@ -67,8 +67,8 @@ class UdpSocket {
   int descriptor() const { return descriptor_.get(); }
   Endpoint local_endpoint() const;
 
-  // What is waiting, up to the batch's capacity. Valid until the batch is used again.
-  std::span<const ReceivedMessage> receive(ReceiveBatch& batch);
+  // What is waiting, up to the batch's capacity or `most`. Valid until the batch is used again.
+  std::span<const ReceivedMessage> receive(ReceiveBatch& batch, std::size_t most = SIZE_MAX);
 
   // Returns 0 or an errno. With a `segment_size`, the kernel cuts `bytes` into datagrams of that size.
   // A send that fails only because of an ICMP error about an earlier one is tried again.

@@ -13,7 +13,6 @@
 namespace plantain {
 namespace {
 
-// Four coalesced messages stay in the second-level cache until they are forwarded.
 constexpr std::size_t kCoalescedBatch = 4;
 constexpr std::size_t kPlainBatch = 32;
 // While queues stay full, bundles are sent after this much has been read, full or not.
