@@ -11,6 +11,8 @@ from routers import Json
 from run import BUILD, describe_processor
 
 SCENARIO = Path(__file__).resolve().with_name("corvel.toml")
+# Losses that no change of topology explains. Only traced packets, a random sample, have a known cause.
+OWN_CAUSES = ("healthy_link", "before_ingress", "after_egress", "late", "misdelivered")
 
 
 def play(plantain: Path, mpps: float) -> Json:
@@ -25,9 +27,11 @@ def play(plantain: Path, mpps: float) -> Json:
             raise RuntimeError(run.stderr)
         figures = json.loads(report.read_text())
     packets = figures["packets"]
+    own_losses = sum(figures["drops"].get(cause, {}).get("total", 0) for cause in OWN_CAUSES)
     return {"asked_mpps": mpps,
             "delivered_mpps": round(packets["delivered"] / figures["duration_s"] / 1e6, 2),
             "lost_percent": round(100 - 100 * packets["delivered"] / packets["sent"], 3),
+            "lost_outside_outages_percent": round(100 * own_losses / packets["traced"], 4),
             **{key: figures[key] for key in ("socket_overflows", "router_cores", "verdict")}}
 
 
