@@ -150,9 +150,7 @@ void ControlPlane::set_carrier(PortNumber port, bool present, Instant now) {
   parts_->link_state.set_carrier(port, present, now);
 }
 
-void ControlPlane::hint_unreachable(const Endpoint& neighbor) {
-  parts_->link_state.hint_unreachable(neighbor);
-}
+void ControlPlane::hint_unreachable(PortNumber port) { parts_->link_state.hint_unreachable(port); }
 
 void ControlPlane::excuse_dropped_beats(Instant now) { parts_->link_state.excuse_dropped_beats(now); }
 

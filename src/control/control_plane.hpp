@@ -34,8 +34,8 @@ class ControlPlane {
   // but both must be read empty before an advance() at or after next_beat().
   void receive(ByteView datagram, const Endpoint& sender, Instant now);
   void set_carrier(PortNumber port, bool present, Instant now);
-  // An ICMP error came back from this neighbour (its `listen`). A hint: it can only cost links out.
-  void hint_unreachable(const Endpoint& neighbor);
+  // An ICMP error came back for this port's session. A hint: it can only cost the link out.
+  void hint_unreachable(PortNumber port);
   // The beat socket has dropped datagrams since the last advance().
   void excuse_dropped_beats(Instant now);
   // Anything but the id and the mode may change. Costs and drains are set this way too.

@@ -114,7 +114,7 @@ void LinkSockets::read_errors(Instant now) {
       if (endpoint_of(neighbor, Channel::kBeat) != *unreachable) continue;
       if (beat_sessions_[raw(port)] != load<DatagramHeader>(quoted.data()).to_session) continue;
       // The error has to cross an emulated link too, or a crash would look quicker to find than it is.
-      hints_.push(now + (conditions_ ? conditions_->get(port).delay : 0ms), neighbor);
+      hints_.push(now + (conditions_ ? conditions_->get(port).delay : 0ms), port);
       break;
     }
   }

@@ -48,7 +48,7 @@ class LinkSockets {
 
   // Call it when the beat socket polls as an error.
   void read_errors(Instant now);
-  // Calls hint(neighbor's listen address) for each ICMP error that has come back by `now`.
+  // Calls hint(port) for each ICMP error that has come back by `now`.
   template <typename Hint>
   void take_hints(Instant now, Hint hint) {
     hints_.release(now, hint);
@@ -84,7 +84,7 @@ class LinkSockets {
   ReceiveBatch batch_;
   std::map<PortNumber, Endpoint> neighbors_;
   std::array<std::optional<std::uint32_t>, kPortSlots> beat_sessions_;  // What each port's last beat named.
-  DelayLine<Endpoint> hints_;
+  DelayLine<PortNumber> hints_;
   std::optional<ConditionsFile> conditions_;
   Random random_;
   bool read_many_beats_ = false;

@@ -150,7 +150,7 @@ void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
     sockets_.read(Channel::kControl, receive);
   }
   if (at_beat || (ready & kBeatSocket)) read_beats(at_beat);
-  sockets_.take_hints(now_, [this](const Endpoint& neighbor) { plane_.hint_unreachable(neighbor); });
+  sockets_.take_hints(now_, [this](PortNumber port) { plane_.hint_unreachable(port); });
 }
 
 // Beats can wait for the next beat, but junk that waited with them would fill the socket and shut them out.
@@ -213,7 +213,7 @@ void Router::leave() {
     std::this_thread::sleep_until(sockets_.next_due());
     now_ = std::chrono::steady_clock::now();
     sockets_.release_delayed(now_, true);
-    sockets_.take_hints(now_, [](const Endpoint&) {});
+    sockets_.take_hints(now_, [](PortNumber) {});
     sockets_.flush();
   }
   std::this_thread::sleep_until(end);

@@ -111,10 +111,8 @@ void LinkState::set_carrier(PortNumber port, bool present, Instant now) {
   if (Adjacency* adjacency = find_port(port)) adjacency->set_carrier(present, now);
 }
 
-void LinkState::hint_unreachable(const Endpoint& neighbor) {
-  for (const auto& [number, port] : ports_) {
-    if (port->settings().neighbor_address == neighbor) port->hint_unreachable();
-  }
+void LinkState::hint_unreachable(PortNumber port) {
+  if (Adjacency* adjacency = find_port(port)) adjacency->hint_unreachable();
 }
 
 void LinkState::reconfigure(RouterSettings next, Instant now) {

@@ -28,7 +28,7 @@ class LinkState {
 
   void receive(ByteView datagram, const Endpoint& sender, Instant now);
   void set_carrier(PortNumber port, bool present, Instant now);
-  void hint_unreachable(const Endpoint& neighbor);
+  void hint_unreachable(PortNumber port);
   void reconfigure(RouterSettings settings, Instant now);
   void leave(Instant now);
   // Links elsewhere keep being suspected wrongly, for about this long.

@@ -24,7 +24,7 @@ class Liveness {
   Duration beat_interval() const { return interval_; }
   bool is_suspect() const { return silent_ || hinted_; }
   // Patience is left out, or the neighbour's wait for two-way contact would come on top of it.
-  bool is_deaf() const { return deaf_ || hinted_; }
+  bool is_deaf() const { return deaf_; }
   bool is_hinted() const { return hinted_; }
   bool is_dead() const { return dead_; }
 

@@ -81,7 +81,7 @@ void Process::read(Channel channel, Instant now) {
   for (const Datagram& datagram : fabric_.read(router_, channel)) {
     const Endpoint& neighbor = control_->settings().ports[raw(datagram.port) - 1].neighbor_address;
     if (datagram.bytes.empty()) {
-      control_->hint_unreachable(neighbor);
+      control_->hint_unreachable(datagram.port);
     } else {
       control_->receive(datagram.bytes, endpoint_of(neighbor, channel), now);
     }

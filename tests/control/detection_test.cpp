@@ -159,18 +159,27 @@ TEST(Detection, ARouterThatOneNeighborSuspectsIsSoonSuspectedByTheRest) {
   net[0].paused = true;
   net.run(Timers{}.quiet_beat() + 2 * Timers{}.beat);
   ASSERT_EQ(net[1].status(1), LinkStatus::kUp);
-  net[2].plane->hint_unreachable(FakeNetwork::address_of(0));
+  net[2].plane->hint_unreachable(PortNumber{1});
   EXPECT_LE(net.run_until([&] { return net[1].status(1) == LinkStatus::kSuspect; }, 1s), 3ms);
 }
 
 TEST_F(Triangle, AnIcmpErrorIsNotRefutedByWhatWasSentBeforeIt) {
   net.run_until([&] { return !net[0].inbox.empty() && net[0].inbox.back().from == 1; }, 1s);
   net[1].paused = true;
-  net[0].plane->hint_unreachable(FakeNetwork::address_of(1));
+  net[0].plane->hint_unreachable(PortNumber{1});
   EXPECT_EQ(net.run_until([&] { return net[0].status(1) != LinkStatus::kUp; }, 1s), 1ms);
   EXPECT_EQ(net.run_until([&] { return net[0].status(1) != LinkStatus::kSuspect; }, 500ms), 500ms);
   net[1].paused = false;
   EXPECT_LE(until_route_is(1), Timers{}.settling() + 100ms);
+}
+
+TEST(Detection, EndlessIcmpErrorsCostOutOnlyTheirOwnLinkAndWithdrawNone) {
+  FakeNetwork net(2, {{0, 1}, {0, 1}});
+  net.start_all();
+  net.run_until([&] { return net[0].plane->hint_unreachable(PortNumber{1}), false; }, 2s);
+  EXPECT_EQ(net[0].status(1), LinkStatus::kSuspect);
+  EXPECT_EQ(net[0].plane->ports()[0].counters.times_down, 0U);
+  EXPECT_EQ(net[0].plane->ports()[1].counters.times_costed_out, 0U);
 }
 
 TEST_F(Triangle, ACutLinkCastsNoSuspicionOnTheOtherLinksOfItsEnds) {

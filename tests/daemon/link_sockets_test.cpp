@@ -73,9 +73,9 @@ TEST_F(LinkSocketsTest, ADeadNeighborCostsALiveOneNoBeatAndGivesAHint) {
 
   ASSERT_TRUE(becomes_ready(near.descriptor(Channel::kBeat), POLLERR));
   near.read_errors(in(0s));
-  std::set<Endpoint> hints;
-  near.take_hints(in(0s), [&](const Endpoint& neighbor) { hints.insert(neighbor); });
-  EXPECT_EQ(hints, std::set{loopback(6920)});
+  std::set<PortNumber> hints;
+  near.take_hints(in(0s), [&](PortNumber port) { hints.insert(port); });
+  EXPECT_EQ(hints, std::set{PortNumber{2}});
 }
 
 TEST_F(LinkSocketsTest, AnOverflowOfTheBeatSocketIsToldOnce) {
