@@ -143,7 +143,6 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
 void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
   const auto receive = [this](ByteView datagram, const Endpoint& sender) {
     plane_.receive(datagram, sender, now_);
-    stand_in_.note_progress(settings().timers);
   };
   if (ready & kBeatSocket) sockets_.read_errors(now_);
   if ((ready & kControlSocket) || (at_beat && now_ - plane_.next_beat() > kLateTurn)) {

@@ -1,16 +1,28 @@
 #include "daemon/stand_in.hpp"
 
+#include <pthread.h>
 #include <sys/timerfd.h>
 
 #include "base/thread_priority.hpp"
 #include "linkstate/secure_channel.hpp"
 
 namespace plantain {
+namespace {
+
+// Unlike CLOCK_THREAD_CPUTIME_ID, another thread can read it.
+clockid_t own_cpu_clock() {
+  clockid_t clock{};
+  ::pthread_getcpuclockid(::pthread_self(), &clock);
+  return clock;
+}
+
+}  // namespace
 
 StandIn::StandIn(UdpSocket& beat_socket, const std::optional<ConditionsFile>& conditions)
     : beat_socket_(beat_socket),
       conditions_(conditions),
       timer_(checked(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")),
+      control_clock_(own_cpu_clock()),
       random_(::getpid()),
       thread_([this] { run(); }) {}
 
@@ -26,14 +38,20 @@ void StandIn::speak_for(std::shared_ptr<const PortTable> ports) {
 }
 
 void StandIn::expect_beat(Instant next_beat, const Timers& timers) {
-  if (std::exchange(expected_, next_beat) == next_beat) return;
-  note_progress(timers);
+  patience_ = timers.longest_patience();
+  if (expected_.exchange(next_beat) == next_beat) return;
   set_timer(next_beat + timers.beat / 2, std::max(timers.beat, timers.suspect / 2));
 }
 
-// A control thread that is stuck must not be covered for: it could not route around anything.
-void StandIn::note_progress(const Timers& timers) {
-  give_up_at_ = std::max(expected_, std::chrono::steady_clock::now()) + timers.longest_patience();
+// One that is blocked, or running in circles, must not be covered for: it could not route around anything.
+// One that gets a little CPU now and then is only starved, and would be worse off with sessions to sync
+// again.
+bool StandIn::is_control_stuck(LateTurn& turn) const {
+  const Instant now = std::chrono::steady_clock::now();
+  const Duration cpu = cpu_time(control_clock_);
+  if (const Instant beat = expected_; beat != turn.beat) turn = {beat, beat, cpu, cpu};
+  if (std::exchange(turn.cpu_at_last, cpu) != cpu) turn.last_ran = now;
+  return std::max(now - turn.last_ran, cpu - turn.cpu_at_first) >= patience_.load();
 }
 
 void StandIn::set_timer(Instant first, Duration interval) {
@@ -44,10 +62,10 @@ void StandIn::set_timer(Instant first, Duration interval) {
 
 void StandIn::run() {
   set_up_thread("stand-in", {.slice = 100us});
-  while (!stopping_) {
+  for (LateTurn turn; !stopping_;) {
     std::uint64_t expiries = 0;
     if (::read(timer_.get(), &expiries, sizeof expiries) < 0) continue;
-    if (stopping_ || std::chrono::steady_clock::now() >= give_up_at_.load()) continue;
+    if (stopping_ || is_control_stuck(turn)) continue;
     std::unique_lock lock(mutex_);
     const std::shared_ptr<const PortTable> ports = ports_;
     lock.unlock();
