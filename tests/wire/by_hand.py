@@ -2,14 +2,16 @@
 import hashlib
 import json
 import multiprocessing
+import os
 import shutil
 import signal
 import subprocess
+from collections import Counter
 
 from bad_input import meddle, send_unreadable_ids
 from clients import SINK, be_customers, command, send_probes
 from outside import play, stop_filtering, write_toml
-from truth import Network
+from truth import COVER, Network
 
 FIRST_PORT, PORTS_OF_A_ROUTER, RETIRED_KEY = 7000, 4, 1
 UNREADABLE_UNTIL_S = 5  # before the key is rolled
@@ -38,8 +40,10 @@ def design(ordeal, hosts, secret):
 
 
 class Operator:
-    def __init__(self, network, place, folder, daemon, older):
-        self.network, self.folder, self.daemons = network, folder, (older or daemon, daemon, daemon)
+    def __init__(self, network, place, folder, options):
+        daemon = options.programs / "plantaind"
+        self.network, self.folder, self.daemons = network, folder, (options.older or daemon, daemon, daemon)
+        self.pinned, self.starts = options.pinned, Counter()
         self.routers, self.processes, self.clock_offsets = set(network.routers_on(place)), {}, {}
         folder.mkdir(parents=True, exist_ok=True)
 
@@ -51,6 +55,8 @@ class Operator:
         write_toml(self.file(router, ".keys"),
                    {"key": [{"id": key, "secret": self.network.secrets[key].hex()} for key in keys]})
         more = [f"172.16.{number}.0/24" for number in range(200 * (router in state.with_more_prefixes))]
+        more += [f"198.18.{service}.0/{16 if service == COVER else 24}"
+                 for service, owner in state.services if owner == router]
         write_toml(self.file(router, ".toml"), configs[router] | {
             "mode": "multipath" if router in state.upgraded else "legacy",
             "prefixes": configs[router]["prefixes"] + more,
@@ -62,10 +68,17 @@ class Operator:
 
     def _start(self, router, state):
         self._configure(router, state)
+        daemon = self.daemons[(router + self.starts[router]) % 3]  # a restart may upgrade or roll back
+        self.starts[router] += 1
         with open(self.file(router, ".log"), "a") as log:
             self.processes[router] = subprocess.Popen(
-                [*UNPRIVILEGED * (router % 2), self.daemons[router % 3], self.file(router, ".toml")],
+                [*self._pinning(router), *UNPRIVILEGED * (router % 2), daemon, self.file(router, ".toml")],
                 stderr=log)
+
+    def _pinning(self, router):
+        cores, workers = sorted(os.sched_getaffinity(0)), self.network.configs[router]["workers"]
+        own = (str(cores[(router + worker) % len(cores)]) for worker in range(workers))
+        return ["taskset", "--cpu-list", ",".join(own)] * self.pinned
 
     def boot(self, state):
         for router in self.routers - state.stopped:
@@ -118,8 +131,7 @@ class Operator:
 def run_by_hand(ordeal, network, witness, folder, options):
     """Leaves the clients' own counts and the routers' counters in `folder`. Both are claims to be judged."""
     place, clock = witness.place, witness.clock
-    operator = Operator(network, place, options.state or folder / "routers", options.programs / "plantaind",
-                        options.older)
+    operator = Operator(network, place, options.state or folder / "routers", options)
     jobs = [(be_customers, ordeal, network, place, clock, options.pps, folder / "clients.json"),
             (meddle, ordeal, network, place, clock),
             *[(send_unreadable_ids, network, place, clock, UNREADABLE_UNTIL_S)] * bool(ordeal.watchers),

@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 
 from path_ids import make_path_id
-from truth import endpoint
+from truth import SERVICES, endpoint
 
 SINK = ("127.0.0.1", 6998)
 TICK_S, FLOWS_OF_A_PAIR, TRAIN = 0.005, 4, 4
@@ -17,21 +17,24 @@ SO_RCVBUFFORCE = 33
 def ip_packet(draw, source, destination, flow):
     size = draw.choices((72, 576, 1500), (14, 5, 1))[0]
     udp = flow.to_bytes(4) + struct.pack("!HH", size - 40, 0) + draw.randbytes(size - 48)
-    if flow % 2:
+    if flow % 2 and destination > 0:
         return struct.pack("!IHBB" + "HHH8xH" * 2, 6 << 28, len(udp), 17, 64,
                            0xFD00, 0, source, 1, 0xFD00, 0, destination, 1) + udp
     words = [0x4500, 20 + len(udp), 0, 0x4000, 64 << 8 | 17, 0]
     for router in (source, destination):
-        words += divmod(10 << 24 | router << 8 | 1, 1 << 16)
+        network = 10 << 24 if router > 0 else int.from_bytes(SERVICES) << 16
+        words += divmod(network | abs(router) << 8 | 1, 1 << 16)
     words[5] = -sum(words) % 0xFFFF
     return struct.pack("!10H", *words) + udp
 
 
-def draw_traffic(draw, routers, busy):
+def draw_traffic(draw, routers, busy, services):
     """(ingress, source, destination, flow) without end. Half goes between a few upgraded pairs, so that they
     have flows enough to spread. One in 100 is forged. Trains in lasting flows come on top, to show order."""
     while True:
         ingress, destination = draw.choice(busy) if draw.random() < 0.5 else draw.sample(routers, 2)
+        if services and draw.random() < 0.2:
+            destination = -draw.choice(services)
         source = draw.choice(routers) if draw.random() < 0.01 else ingress
         train = [(ingress, ingress, destination, draw.randrange(FLOWS_OF_A_PAIR))] * TRAIN
         yield [(ingress, source, destination, draw.getrandbits(32))] + train * (draw.random() < 0.04)
@@ -43,7 +46,7 @@ def be_customers(ordeal, network, place, clock, pps, tally_file):
     access = {router: ("127.0.0.1", endpoint(network.configs[router]["access"]["listen"])[1])
               for router in network.routers_on(place)}
     busy = [tuple(map(ordeal.id, pair)) for pair in ordeal.busy_pairs]
-    traffic = draw_traffic(draw, list(network.configs), busy)
+    traffic = draw_traffic(draw, list(network.configs), busy, ordeal.services)
     client, sink = (socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(2))
     sink.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
     sink.bind(SINK)

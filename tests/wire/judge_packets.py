@@ -11,7 +11,7 @@ from verdicts import IN_FLIGHT_S, RECOVERY_S, SPREADING_S, TOO_LATE_S, Judge
 
 FLOWS_TO_SPREAD = 64
 LONGEST_WAIT_S = 15  # of a packet, in a paused router
-PLANNED = ("cost", "keys", "drain", "undrain", "bad_file", "add_prefixes", "stop", "restart")
+PLANNED = ("cost", "keys", "drain", "undrain", "bad_file", "add_prefixes", "own", "stop", "restart")
 
 
 @dataclass(repr=False)
@@ -70,7 +70,19 @@ class PacketJudge(Judge):
             self._was_sent(journeys[delivered.packet], delivered, delivered.source)
         for journey in journeys.values():
             journey.hops.sort(key=lambda hop: len(hop.trail))
+            if journey.sent and journey.sent.destination < 0:
+                journey.sent = journey.sent._replace(destination=self._owner_of_service(journey))
         return journeys
+
+    def _owner_of_service(self, journey):
+        """The egress that the ingress chose, if it was free to, and otherwise one that it should have."""
+        sent, service = journey.sent, -journey.sent.destination
+        state = self.timeline.quiet_state(sent.time, RECOVERY_S, IN_FLIGHT_S)
+        due = state and state.egresses(sent.router, service)
+        self.counts["due at a shared or moving prefix"] += bool(due)
+        allowed = due or self.timeline.possible_egresses(service)
+        chosen = [*(hop.egress for hop in journey.hops), *(seen.router for seen in journey.deliveries)]
+        return chosen[0] if chosen and chosen[0] in allowed else min(allowed)
 
     def _was_sent(self, journey, seen, ingress):
         if not journey.sent and ingress in self.network.host \

@@ -6,7 +6,7 @@ BUSY_PAIRS = 24
 
 class Ordeal:
     """`links` get their port numbers in order. `watchers` are the routers that send probes."""
-    duration, watchers = 40, ()
+    duration, watchers, services = 40, (), ()
 
     def __init__(self, seed, routers, upgraded_share):
         self.random = random.Random(seed)
@@ -29,9 +29,12 @@ class Ordeal:
         return self.names.index(name) + 1
 
     def _draw_ends(self):
-        """A ring with chords and parallel links."""
-        ring = list(zip(self.names, self.names[1:] + self.names[:1]))
-        return ring + [tuple(self.random.sample(self.names, 2)) for _ in range(len(ring) * 2 // 3)] + ring[:2]
+        return self._ring_with_chords(self.names)
+
+    def _ring_with_chords(self, names):
+        """Two of its links are doubled."""
+        ring = list(zip(names, names[1:] + names[:1]))
+        return ring + [tuple(self.random.sample(names, 2)) for _ in range(len(ring) * 2 // 3)] + ring[:2]
 
     def _draw_busy_pair(self):
         source = self.random.choice(self.watchers or self.upgraded)

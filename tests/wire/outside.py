@@ -11,7 +11,7 @@ from contextlib import contextmanager
 CLONE_NEWNET = 0x40000000
 LOSS_PERCENT = 20
 FILTERED = ("link_cut", "link_up", "partition", "heal", "link_loss", "link_clean", "link_narrow",
-            "link_wide", "mute", "unmute")
+            "link_wide", "link_refuse", "link_admit", "mute", "unmute")
 
 
 def enter_own_namespace():
@@ -48,7 +48,8 @@ def filter_links(state):
              *(f"{arriving(muted, 2)} @th,72,8 2" for muted in state.muted),  # kind 2 is control
              *(f"{sent_from(end)} numgen random mod 100 < {LOSS_PERCENT}" for end in state.lossy),
              *(f"{sent_from(end)} udp length > 1200" for end in state.narrow)]
-    drops = "".join(f"{rule} drop\n" for rule in rules)
+    drops = "".join([*(f"{rule} drop\n" for rule in rules),
+                     *(f"{sent_from(end)} reject\n" for end in state.refusing)])
     subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table ip wire_check
 flush table ip wire_check
 table ip wire_check {{ chain arrivals {{ type filter hook input priority 0;\n{drops} }}; }}""")

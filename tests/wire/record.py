@@ -11,6 +11,7 @@ from clients import SINK
 from decode import Capture
 from ordeal import Mixed, Stale, Waves
 from outside import capturing
+from restarts import Restarts
 from truth import Network
 
 
@@ -32,7 +33,8 @@ def add_ordeal_options(parser, default):
     parser.add_argument("--programs", type=lambda text: Path(text).resolve(),
                         default=Path(__file__).resolve().parents[2] / "build/bin")
     parser.add_argument("--older", type=Path, help="another release's plantaind, for every third router")
-    parser.add_argument("--ordeal", choices=("mixed", "stale", "waves"), default=default)
+    parser.add_argument("--pinned", action="store_true", help="confine each router to a core for each worker")
+    parser.add_argument("--ordeal", choices=("mixed", "stale", "restarts", "waves"), default=default)
     parser.add_argument("--waves", type=int, default=2, help="of 20 s each")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--routers", type=int, choices=range(12, 1001), default=30, metavar="12..1000")
@@ -44,7 +46,7 @@ def draw_ordeal(options):
     arguments = options.seed, options.routers, options.upgraded
     if options.ordeal == "waves":
         return Waves(*arguments, options.waves)
-    return {"mixed": Mixed, "stale": Stale}[options.ordeal](*arguments)
+    return {"mixed": Mixed, "stale": Stale, "restarts": Restarts}[options.ordeal](*arguments)
 
 
 def save_plan(folder, ordeal, network, witness):

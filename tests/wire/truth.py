@@ -8,6 +8,7 @@ from functools import cache, cached_property
 from itertools import accumulate
 
 DRAINED_COST, LOSSY_COST = 1 << 40, 1 << 50  # rule T2
+SERVICES, COVER = bytes((198, 18)), 0  # service n is 198.18.n.0/24, and the /16 covers them all
 
 
 def endpoint(text):
@@ -51,6 +52,9 @@ class Network:
         return [router for router, host in self.host.items() if host == place]
 
     def owner(self, address):
+        """A router; or minus the number of a service, whose owners change."""
+        if address[:2] == SERVICES:
+            return -address[2]
         subnet = address[:3] if len(address) == 4 else address[:6]  # the tests use only /24 and /48
         if subnet not in self._owners:
             address = ipaddress.ip_address(address)
@@ -68,8 +72,10 @@ class Network:
 
 
 # Events that put something into one of a state's sets, and those that take it out again.
-LINK_EVENTS = {"link_cut": "cut", "link_loss": "lossy", "link_narrow": "narrow", "drain": "drained"}
-LINK_CURES = {"link_up": "cut", "link_clean": "lossy", "link_wide": "narrow", "undrain": "drained"}
+LINK_EVENTS = {"link_cut": "cut", "link_loss": "lossy", "link_narrow": "narrow", "drain": "drained",
+               "link_refuse": "refusing"}
+LINK_CURES = {"link_up": "cut", "link_clean": "lossy", "link_wide": "narrow", "undrain": "drained",
+              "link_admit": "refusing"}
 ROUTER_EVENTS = {"crash": "stopped", "stop": "stopped", "pause": "stopped", "mute": "muted",
                  "drain": "drained_routers", "add_prefixes": "with_more_prefixes"}
 ROUTER_CURES = {"resume": "stopped", "unmute": "muted", "undrain": "drained_routers"}
@@ -85,6 +91,7 @@ class State:
     upgraded: frozenset
     keys: tuple = (1,)
     cut: frozenset = frozenset()
+    refusing: frozenset = frozenset()  # links that answer each datagram with an ICMP error
     partitioned: frozenset = frozenset()
     lossy: frozenset = frozenset()
     narrow: frozenset = frozenset()  # links that drop only long datagrams
@@ -94,6 +101,7 @@ class State:
     locked_out: frozenset = frozenset()  # routers that have only a retired key
     drained_routers: frozenset = frozenset()
     with_more_prefixes: frozenset = frozenset()
+    services: frozenset = frozenset()  # (service, owner)
     absent: frozenset = frozenset()  # hosts
     severed: frozenset = frozenset()  # (from, to) hosts between which nothing passes
     shaky: frozenset = frozenset()  # and those between which some is lost
@@ -121,6 +129,9 @@ class State:
         if kind == "bad_file":
             return replace(self)
         router = {network.ids[event["router"]]}
+        if "service" in event:
+            owning = {(event["service"], *router)}
+            return self._toggled(kind, owning, {"own": "services"}, {"disown": "services"})
         if kind == "restart":
             return self._restarted(router, event)
         return self._toggled(kind, router, ROUTER_EVENTS, ROUTER_CURES)
@@ -160,7 +171,8 @@ class State:
     @cached_property
     def working(self):
         """Ends of the links that work both ways, between running routers."""
-        failed, out = self._touching(self.cut | self.partitioned, self.severed), self.down | self.locked_out
+        failed = self._touching(self.cut | self.refusing | self.partitioned, self.severed)
+        out = self.down | self.locked_out
         return {end for end, far in self.far_end.items()
                 if end not in failed and out.isdisjoint((end[0], far[0]))}
 
@@ -196,6 +208,16 @@ class State:
 
     def connects_cleanly(self, source, destination, without=None):
         return self.distances_to(destination, without).get(source, DRAINED_COST) < DRAINED_COST
+
+    @cache
+    def egresses(self, source, service):
+        """The nearest reachable owners of the longest prefix that has any (rule T5)."""
+        for prefix in (service, COVER):
+            distances = {owner: self.distances_to(owner)[source] for owned, owner in self.services
+                         if owned == prefix and source in self.distances_to(owner)}
+            if distances:
+                return {owner for owner, cost in distances.items() if cost == min(distances.values())}
+        return set()
 
     @cache
     def default_route(self, source, destination):
@@ -250,6 +272,11 @@ class Timeline:
             return [self.network.ids[event["router"]]] if event["do"] in ("crash", "stop", "restart") else []
 
         return [(event, router) for event in self.events for router in routers(event)]
+
+    @cache
+    def possible_egresses(self, service):
+        return {owner for state in self.states for owned, owner in state.services
+                if owned in (service, COVER)}
 
     def states_between(self, start, end):
         """Every state that may have held at some moment of that time."""
