@@ -2,7 +2,9 @@
 import random
 import socket
 import struct
+import sys
 import time
+from collections import namedtuple
 from contextlib import suppress
 from itertools import count
 
@@ -10,6 +12,18 @@ from decode import DATA, MEDDLED_TTL, PROBE, RECORD_HEADER, Decoder
 from path_ids import make_path_id, trail_bytes
 
 PAUSE_S = 0.005
+IpOptions = namedtuple("IpOptions", "family level set_ttl get_ttl")
+IP_OPTIONS = {4: IpOptions(socket.AF_INET, socket.IPPROTO_IP, socket.IP_TTL, 12),  # IP_RECVTTL
+              6: IpOptions(socket.AF_INET6, socket.IPPROTO_IPV6, socket.IPV6_UNICAST_HOPS,
+                           socket.IPV6_RECVHOPLIMIT)}
+
+
+def own_socket(network, place, kind):
+    """Bound to the address of this host's routers. Returns that too."""
+    host = "::1" if network.ip_version == 6 else network.hosts[place]
+    opened = socket.socket(IP_OPTIONS[network.ip_version].family, kind, socket.IPPROTO_UDP)
+    opened.bind((host, 0))
+    return opened, host
 
 
 def local_datagrams(network, place, clock, until):
@@ -17,15 +31,18 @@ def local_datagrams(network, place, clock, until):
     A slow reader misses some."""
     routers = {network.listen[router][1] + channel: router
                for router in network.routers_on(place) for channel in range(3)}
-    with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP) as raw:
+    (raw, host), ip = own_socket(network, place, socket.SOCK_RAW), IP_OPTIONS[network.ip_version]
+    with raw:
+        raw.setsockopt(ip.level, ip.get_ttl, 1)
         raw.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 21)
         raw.settimeout(0.1)
         while clock.now() < until:
             with suppress(TimeoutError):
-                ip = raw.recv(65535)
-                router = routers.get(int.from_bytes(ip[22:24]))
-                if router and ip[12:16] == ip[16:20] and ip[8] != MEDDLED_TTL and len(ip) <= 1500:
-                    yield router, ip[20:26] + bytes(2) + ip[28:]  # loopback leaves the checksum unfinished
+                udp, [(_, _, ttl)], _, sender = raw.recvmsg(65535, socket.CMSG_SPACE(4))
+                udp = udp[20:] if network.ip_version == 4 else udp
+                router, ttl = routers.get(int.from_bytes(udp[2:4])), int.from_bytes(ttl, sys.byteorder)
+                if router and sender[0] == host and ttl != MEDDLED_TTL and len(udp) <= 1480:
+                    yield router, udp[:6] + bytes(2) + udp[8:]  # loopback leaves the checksum unfinished
 
 
 def falsify(draw, udp):
@@ -40,9 +57,11 @@ def falsify(draw, udp):
 def meddle(ordeal, network, place, clock):
     """Sends copies again: as they were, altered, and from much earlier, so across restarts too."""
     draw, kept = random.Random(place), {}
-    with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP) as raw:
-        raw.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, MEDDLED_TTL)
-        raw.bind((network.hosts[place], 0))
+    (raw, host), ip = own_socket(network, place, socket.SOCK_RAW), IP_OPTIONS[network.ip_version]
+    with raw:
+        raw.setsockopt(ip.level, ip.set_ttl, MEDDLED_TTL)
+        if network.ip_version == 6:  # where UDP cannot go without a checksum
+            raw.setsockopt(ip.level, socket.IPV6_CHECKSUM, 6)
         due = float("-inf")
         for _, udp in local_datagrams(network, place, clock, ordeal.duration):
             if udp[9] == 1 or clock.now() > due:
@@ -50,7 +69,7 @@ def meddle(ordeal, network, place, clock):
             if clock.now() > due:
                 due = clock.now() + PAUSE_S
                 for copy in (udp, falsify(draw, udp), draw.choice(draw.choice(list(kept.values())))):
-                    raw.sendto(copy, (network.hosts[place], 0))
+                    raw.sendto(copy, (host, 0))
 
 
 def unreadable_probe(draw, end, egress, token):
@@ -68,8 +87,8 @@ def send_unreadable_ids(network, place, clock, until):
         decoder.datagram(clock.now(), (router, udp[11]), udp[8:], True)
     ways = [(session, direction) for (far, session), direction in decoder.sessions_in_use()
             if far[0] in upgraded and direction.end[0] not in upgraded]
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
-        sender.bind((network.hosts[place], 0))
+    sender, host = own_socket(network, place, socket.SOCK_DGRAM)
+    with sender:
         clock.sleep_until(0)
         for token in count() if ways else ():
             if clock.now() > until:
@@ -80,5 +99,5 @@ def send_unreadable_ids(network, place, clock, until):
             egress = draw.choice((way.far[0], draw.choice(sorted(upgraded))))
             signed = header + bytes(4) + unreadable_probe(draw, way.end, egress, token)
             tag = way.ciphers[1].encrypt(header[1:2] + bytes(3) + header[8:], b"", signed)
-            sender.sendto(signed + tag, (network.hosts[place], network.listen[way.far[0]][1] + 2))
+            sender.sendto(signed + tag, (host, network.listen[way.far[0]][1] + 2))
             time.sleep(PAUSE_S / 3)

@@ -12,6 +12,7 @@ from bad_input import meddle, send_unreadable_ids
 from clients import SINK, be_customers, command, send_probes
 from outside import play, stop_filtering, write_toml
 from truth import COVER, Network
+from tun_hosts import device_of, join_devices
 
 FIRST_PORT, PORTS_OF_A_ROUTER, RETIRED_KEY = 7000, 4, 1
 UNREADABLE_UNTIL_S = 5  # before the key is rolled
@@ -19,11 +20,11 @@ UNPRIVILEGED = ["setpriv", "--bounding-set", "-net_admin"]  # such a router cann
 SIGNALS = {"crash": signal.SIGKILL, "stop": signal.SIGTERM, "pause": signal.SIGSTOP, "resume": signal.SIGCONT}
 
 
-def design(ordeal, hosts, secret):
+def design(ordeal, hosts, secret, ipv6):
     """Every host derives the same network. Neighbours on the ring share a host."""
     configs = {}
     for router, name in enumerate(ordeal.names, start=1):
-        host = hosts[(router - 1) * len(hosts) // len(ordeal.names)]
+        host = "[::1]" if ipv6 else hosts[(router - 1) * len(hosts) // len(ordeal.names)]
         port = FIRST_PORT + PORTS_OF_A_ROUTER * router
         configs[router] = {
             "id": router, "name": name, "listen": f"{host}:{port}", "key_file": f"{name}.keys",
@@ -45,6 +46,7 @@ class Operator:
         self.network, self.folder, self.daemons = network, folder, (options.older or daemon, daemon, daemon)
         self.pinned, self.starts = options.pinned, Counter()
         self.routers, self.processes, self.clock_offsets = set(network.routers_on(place)), {}, {}
+        self.with_tun = {router for router in self.routers if options.tun and router % 2 == 0}
         folder.mkdir(parents=True, exist_ok=True)
 
     def file(self, router, suffix):
@@ -60,6 +62,7 @@ class Operator:
         write_toml(self.file(router, ".toml"), configs[router] | {
             "mode": "multipath" if router in state.upgraded else "legacy",
             "prefixes": configs[router]["prefixes"] + more,
+            "access": {"tun": device_of(router)} if router in self.with_tun else configs[router]["access"],
             "port": [{"number": end[1], "neighbor": configs[state.far_end[end][0]]["listen"],
                       "neighbor_port": state.far_end[end][1], "cost": state.costs[end],
                       "mtu_bytes": self.network.mtus[end]}
@@ -133,6 +136,7 @@ def run_by_hand(ordeal, network, witness, folder, options):
     place, clock = witness.place, witness.clock
     operator = Operator(network, place, options.state or folder / "routers", options)
     jobs = [(be_customers, ordeal, network, place, clock, options.pps, folder / "clients.json"),
+            *[(join_devices, network, operator.with_tun, clock, ordeal.duration)] * options.tun,
             (meddle, ordeal, network, place, clock),
             *[(send_unreadable_ids, network, place, clock, UNREADABLE_UNTIL_S)] * bool(ordeal.watchers),
             *((send_probes, ordeal, network, router, clock, operator.file(router, ".sock"))

@@ -16,7 +16,7 @@ from witness import LAYOUT, WITNESS_PORT, Witness
 HELLO, CONTROL, BEAT, DATA = 1, 2, 3, 16
 IP_PACKET, PROBE, ANSWER = 0, 1, 2
 ENVELOPE, TAG, STATUS, RECORD_HEADER = 16, 16, 27, 12
-IP_AND_UDP_HEADERS = 28
+IP_AND_UDP = {4: struct.Struct("!8xB3x4s4sHH4x"), 6: struct.Struct("!7xB16s16sHH4x")}  # by IP version
 MEDDLED_TTL = 7  # tells the copies that bad_input.py sends from the routers' own datagrams
 
 # `packet` identifies an IP packet by all its bytes but the TTL and the header checksum.
@@ -32,7 +32,7 @@ Heard = namedtuple("Heard", "time witness")
 
 
 def udp_packets(path):
-    """Reads tcpdump's file: microseconds, cooked framing, IPv4. A power cut may have torn its end."""
+    """Reads tcpdump's file: microseconds, cooked framing. A power cut may have torn its end."""
     if path.stat().st_size < 24:
         return
     with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
@@ -43,9 +43,10 @@ def udp_packets(path):
             assert size == full_size, "the capture cut a packet short"
             if at + 16 + size > len(data):
                 return
-            ttl, source, destination, from_port, to_port = struct.unpack_from("!B3x4s4sHH", data, at + 44)
+            headers = IP_AND_UDP[data[at + 36] >> 4]
+            ttl, source, destination, from_port, to_port = headers.unpack_from(data, at + 36)
             yield (seconds + microseconds / 1e6, ttl, (source, from_port), (destination, to_port),
-                   data[at + 64:at + 16 + size])
+                   data[at + 36 + headers.size:at + 16 + size])
             at += 16 + size
 
 
@@ -120,6 +121,7 @@ class Decoder:
 
     def __init__(self, network):
         self.network, self.observations, self.flaws, self.counts = network, [], Counter(), Counter()
+        self._headers = IP_AND_UDP[network.ip_version].size
         self._directions = defaultdict(dict)  # by receiving end and session field; a nonce can have suitors
 
     def sessions_in_use(self):
@@ -141,7 +143,7 @@ class Decoder:
         direction = self._authenticate(self._directions[far, session_field], key_id, datagram)
         if not direction:
             return self._flaw("tag fits no session", own)  # another host's may be older than this capture
-        if len(datagram) + IP_AND_UDP_HEADERS > min(self.network.mtus[direction.end], self.network.mtus[far]):
+        if len(datagram) + self._headers > min(self.network.mtus[direction.end], self.network.mtus[far]):
             self._flaw("larger than the MTU", True)
         if own and not direction.tags:
             self.observations.append(Opened(time, direction.end, far))

@@ -1,15 +1,15 @@
 """The outside of a network under test: its capture, its links' failures, and the playing of events."""
 import ctypes
+import ipaddress
 import re
 import signal
-import socket
 import subprocess
 import sys
 import time
 from contextlib import contextmanager
 
 CLONE_NEWNET = 0x40000000
-LOSS_PERCENT = 20
+LOSS_PERCENT, TUN_PREFIX = 20, "wire-tun"
 FILTERED = ("link_cut", "link_up", "partition", "heal", "link_loss", "link_clean", "link_narrow",
             "link_wide", "link_refuse", "link_admit", "mute", "unmute")
 
@@ -35,10 +35,12 @@ def capturing(path, which):
 
 
 def filter_links(state):
-    """Drops on arrival, after the capture: so the capture shows what is sent into a failed link."""
+    """Drops on arrival, after the capture: so the capture shows what is sent into a failed link.
+    What a router delivers to a TUN device goes no further, even on a host that forwards."""
     def arriving(router, channels):
         host, port = state.network.listen[router]
-        return f"ip daddr {socket.inet_ntoa(host)} udp dport {port}-{port + channels - 1}"
+        family = "ip" if len(host) == 4 else "ip6"
+        return f"{family} daddr {ipaddress.ip_address(host)} udp dport {port}-{port + channels - 1}"
 
     def sent_from(end):
         router, port = state.far_end[end]
@@ -50,13 +52,14 @@ def filter_links(state):
              *(f"{sent_from(end)} udp length > 1200" for end in state.narrow)]
     drops = "".join([*(f"{rule} drop\n" for rule in rules),
                      *(f"{sent_from(end)} reject\n" for end in state.refusing)])
-    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table ip wire_check
-flush table ip wire_check
-table ip wire_check {{ chain arrivals {{ type filter hook input priority 0;\n{drops} }}; }}""")
+    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table inet wire_check
+flush table inet wire_check
+table inet wire_check {{ chain arrivals {{ type filter hook input priority 0;\n{drops} }};
+chain delivered {{ type filter hook prerouting priority 0; iifname "{TUN_PREFIX}*" drop; }}; }}""")
 
 
 def stop_filtering():
-    subprocess.run(["nft", "delete", "table", "ip", "wire_check"], check=True)
+    subprocess.run(["nft", "delete", "table", "inet", "wire_check"], check=True)
 
 
 def play(events, network, witness, boot, act):

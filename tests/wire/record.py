@@ -34,6 +34,7 @@ def add_ordeal_options(parser, default):
                         default=Path(__file__).resolve().parents[2] / "build/bin")
     parser.add_argument("--older", type=Path, help="another release's plantaind, for every third router")
     parser.add_argument("--pinned", action="store_true", help="confine each router to a core for each worker")
+    parser.add_argument("--tun", action="store_true", help="give every second router a TUN device")
     parser.add_argument("--ordeal", choices=("mixed", "stale", "restarts", "waves"), default=default)
     parser.add_argument("--waves", type=int, default=2, help="of 20 s each")
     parser.add_argument("--seed", type=int, default=1)
@@ -54,12 +55,12 @@ def save_plan(folder, ordeal, network, witness):
     (folder / "plan.pickle").write_bytes(pickle.dumps(plan))
 
 
-def record_by_hand(folder, witness, secret, options):
+def record_by_hand(folder, witness, secret, options, ipv6=False):
     ordeal = draw_ordeal(options)
-    network = design(ordeal, witness.hosts, secret)
+    network = design(ordeal, witness.hosts, secret, ipv6)
     save_plan(folder, ordeal, network, witness)
     last_port = FIRST_PORT + PORTS_OF_A_ROUTER * (options.routers + 1)
-    with capturing(folder / "wire.pcap", f"ip and udp dst portrange {SINK[1]}-{last_port}"):
+    with capturing(folder / "wire.pcap", f"udp dst portrange {SINK[1]}-{last_port}"):
         run_by_hand(ordeal, network, witness, folder, options)
 
 

@@ -23,11 +23,14 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="made new, for the capture, configs, logs and report.json")
     add_ordeal_options(parser, "mixed")
+    parser.add_argument("--ipv6", action="store_true", help="link the routers over IPv6")
     parser.add_argument("--lab", action="store_true", help="let `plantain lab` run it, and judge it too")
     parser.add_argument("--no-trail-rule", action="store_true", help="with --lab: let legacy routers loop")
     options = parser.parse_args()
     if options.lab and options.ordeal != "mixed":
         parser.error("the lab can play only the mixed ordeal")
+    if options.lab and (options.ipv6 or options.tun or options.pinned or options.older):
+        parser.error("--ipv6, --tun, --pinned and --older do not go with --lab")
     options.folder, options.state = options.folder.resolve(), None
     return options
 
@@ -49,7 +52,7 @@ def main():
         record_in_lab(options)
     else:
         witness = Witnessing(["127.0.0.1"], 0, time.time() + START_S)
-        record_by_hand(options.folder, witness, secrets.token_bytes(32), options)
+        record_by_hand(options.folder, witness, secrets.token_bytes(32), options, options.ipv6)
     gc.disable()  # millions of observations, none of them garbage
     return not report([decode_life(options.folder)], options.folder / "report.json")
 

@@ -13,7 +13,7 @@ SERVICES, COVER = bytes((198, 18)), 0  # service n is 198.18.n.0/24, and the /16
 
 def endpoint(text):
     host, port = text.rsplit(":", 1)
-    return ipaddress.IPv4Address(host).packed, int(port)
+    return ipaddress.ip_address(host.strip("[]")).packed, int(port)
 
 
 class Network:
@@ -27,6 +27,7 @@ class Network:
         self.listen = {router: endpoint(config["listen"]) for router, config in self.configs.items()}
         self.host = {router: hosts.index(config["listen"].split(":")[0]) if len(hosts) > 1 else 0
                      for router, config in self.configs.items()}
+        self.ip_version = ipaddress.ip_address(min(self.listen.values())[0]).version
         at = {address: router for router, address in self.listen.items()}
         ports = [((router, port["number"]), port) for router, config in self.configs.items()
                  for port in config["port"]]
