@@ -22,7 +22,7 @@ its twelve neighbours on the core use theirs.
 
 The first four were judged on paper. The stand-in sends a control datagram with an empty status, from a counter that it shares with the
 control thread. A beat would have been the obvious choice, but one that overtook the late thread's own would look like loss. Released routers
-accept it as it is. It gives up after 400 ms, since a router that cannot route around failures should not look healthy.
+accept it as it is. It gives up on a stuck thread after 400 ms, since a router that cannot route around failures should not look healthy. A [starved](starved-cold-start.md) one is another matter.
 
 ## Measured
 
