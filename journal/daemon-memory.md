@@ -73,7 +73,7 @@ workloads, one run each, on a busy machine). With no thread caches it took 1.15 
 ## The second soak failed too
 
 It took 602 MiB in minutes 3 to 6 and 622 in minutes 27 to 30: +2.5% by a rule that allows 1%. We guessed at holes among the paths. That was
-a sixth of it.
+a small part of it.
 
 This time we ran the soak's own churn and restarts on 420 routers at three times the speed, with light traffic and slow beats so that they fitted on 8 cores. A
 second run had 135 of the routers, default timers and the soak's traffic for each. We sampled every mapping's PSS, and walked every thread's heap
@@ -83,9 +83,9 @@ through `/proc/PID/mem` and `pagemap`, counting resident bytes by block size. A 
 | --- | --- | --- |
 | **Other programs on the machine.** PSS counts a share of library pages, 8 MiB in all. When someone else's lab ended, ours grew by 0.8% | 12, either way | `soak.py` runs private copies |
 | `malloc_trim` leaves the free end of every heap but the first, so each thread kept up to 128 KiB from its busiest moment | 70 to 110 | Each thread takes and frees one block of that size, which makes glibc cut the end off |
-| Scratch buffers lay in the heaps. Each new session freed a 64 KiB burst buffer, and small blocks scattered over the hole | 10 to 50 | `ScratchBuffer`, a mapping of its own |
+| Scratch buffers lay in the heaps. Each new session freed a 64 KiB burst buffer, and small blocks scattered over the hole | 10 to 35 | `ScratchBuffer`, a mapping of its own |
 | Kept for 10 s, scratch followed the host's worst stall | the sum swung by 2% | Given back every second |
-| Send queues kept the room of a router's first burst of probes, which comes when one of its links first fails | 12 to 28 | They shrink |
+| Send queues kept the room of their longest burst, 160 datagrams or more even in a router with two links | 12 to 28 | They shrink |
 | A router's first reload left its settings among the parser's freed blocks | 12 | The control thread copies them |
 | A trace's mapped buffer became resident only as it filled | up to 28 | Touched at the start |
 | Holes among the paths | 10 in an upgraded router | Below |
@@ -102,11 +102,11 @@ second table has 40 routers with a seed each.
 
 | 32 routers, one seed | Size | Growth |
 | --- | --- | --- |
-| A list of egresses for each edge, and a block of paths for each egress | 554 | 7 |
-| Path IDs inside their group | 574 | 6 |
-| **One table of bits for all edges' users** | 508 | 6 |
-| That, and each path a block of its own | 542 | 4 |
-| That, and [paths in a pool](../experiments/pooled-paths/README.md) | 541 | 15 |
+| A list of egresses for each edge, and a block of paths for each egress | 554 | 8 |
+| Path IDs inside their group | 574 | 8 |
+| **One table of bits for all edges' users** | 508 | 7 |
+| That, and each path a block of its own | 542 | 5 |
+| That, and [paths in a pool](../experiments/pooled-paths/README.md) | 542 | 15 |
 
 | 40 routers and seeds, with the exact table of bits | Size | Growth |
 | --- | --- | --- |

@@ -30,6 +30,7 @@ void reload_on_hangup(Requests& requests) {
   } catch (const std::exception&) {
     // A bad file has been logged. Otherwise the router is stopping.
   }
+  return_thread_memory();  // Now, before this thread's next block lands among what the parser freed.
 }
 
 void tidy_memory() {
