@@ -50,9 +50,11 @@ class Bench:
 def star(bench: Bench, workers: int, arms: int, **options: Any) -> tuple[Router, list[Router], list[int]]:
     """The router under test, the edge routers round it, and a core for each edge's customer."""
     own, other = bench.allot(workers)
-    centre = bench.router(100, own, **options)
+    is_roomy = len(bench.cpus) >= workers + 2 * arms
+    # Where the load cannot keep it busy, it must sleep, or its CPU time would not measure its work.
+    centre = bench.router(100, own, **options, **({} if is_roomy else {"batching": "never"}))
     # With cores to spare the edges poll. Like a wire, they then cost the sender nothing to wake.
-    batching = "poll" if bench.polling_edges and len(bench.cpus) >= workers + 2 * arms else "never"
+    batching = "poll" if bench.polling_edges and is_roomy else "never"
     edges = [Router(n + 1, [other()], options={**options, "batching": batching}) for n in range(arms)]
     for edge in edges:
         edge.open_access_port()

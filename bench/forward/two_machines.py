@@ -46,7 +46,9 @@ def main() -> None:
     parser.add_argument("--size", type=int, default=0, help="of each packet, from 64 bytes; default IMIX")
     arguments = parser.parse_args()
 
-    bench = Bench(arguments.build, arguments.build / "bin" / "plantaind", arguments.seconds, {})
+    # The link leaves the router half idle, and it must sleep for its CPU time to measure its work.
+    daemon = arguments.build / "bin" / "plantaind"
+    bench = Bench(arguments.build, daemon, arguments.seconds, {"batching": "never"})
     centre, edges, cpus = star(bench, 1, EDGES)
     centre.host = arguments.transit_address
     for edge in edges:
