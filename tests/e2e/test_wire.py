@@ -13,10 +13,11 @@ from decode import on_steady_clock  # noqa: E402
 from merge import gaps_told, troubles  # noqa: E402
 from witness import LAYOUT, WITNESS_PORT, Witness  # noqa: E402
 
-pytestmark = [pytest.mark.root, pytest.mark.big]  # five networks, recorded once for all these tests
+pytestmark = [pytest.mark.root, pytest.mark.big]  # six networks, recorded once for all these tests
 
 RUNS = {"mixed": ["run.py"], "stale": ["run.py", "--ordeal", "stale", "--pps", "3000"],
         "lab": ["run.py", "--lab"], "looping_lab": ["run.py", "--lab", "--no-trail-rule"],
+        "restarts": ["run.py", "--ordeal", "restarts", "--pps", "2000", "--tun", "--ipv6"],
         "hosts": ["rehearse.py", "--waves", "1", "--reorder", "10"]}
 PROMISES = ("no_revisit", "exact_path", "recovery", "spreading", "restart")
 
@@ -44,7 +45,7 @@ def broken(report):
     return {name for name in PROMISES if report["promises"][name]["violations"]}
 
 
-@pytest.mark.parametrize("name", ["mixed", "stale", "lab", "hosts"])
+@pytest.mark.parametrize("name", ["mixed", "stale", "lab", "restarts", "hosts"])
 def test_every_promise_holds_on_the_wire(runs, name):
     assert runs[name].code == 0, runs[name].output
 
@@ -122,3 +123,8 @@ def test_every_check_has_a_doctored_record_and_passes_the_true_one(runs, stale):
 def test_a_lost_host_and_outside_faults_hide_nothing(runs, check):
     patient = doctoring.Patient.of_hosts(runs["hosts"].folder)
     assert patient.judged()[check].violations == 0 < patient.violations(check, doctoring.DOCTORS[check])
+
+
+def test_a_packet_for_a_prefix_that_has_moved_must_go_to_its_nearest_owner(runs):
+    patient = doctoring.Patient.of_one_host(runs["restarts"].folder)
+    assert patient.judged()["recovery"].violations == 0 < patient.violations("recovery", doctoring.UNMOVED)

@@ -82,7 +82,8 @@ def unreadable_probe(draw, end, egress, token):
 def send_unreadable_ids(network, place, clock, until):
     """No command makes a router send an unreadable path ID. So this stands in for faulty legacy neighbours:
     it has the network's key, and signs probes in their sessions, on a lane that they do not use."""
-    draw, decoder, upgraded = random.Random(place), Decoder(network), network.initial_state().upgraded
+    draw, decoder = random.Random(place), Decoder(network, place)
+    upgraded = network.initial_state().upgraded
     for router, udp in local_datagrams(network, place, clock, -1):
         decoder.datagram(clock.now(), (router, udp[11]), udp[8:], True)
     ways = [(session, direction) for (far, session), direction in decoder.sessions_in_use()

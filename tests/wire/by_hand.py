@@ -9,6 +9,7 @@ import subprocess
 from collections import Counter
 
 from bad_input import meddle, send_unreadable_ids
+from ballast import send_ballast
 from clients import SINK, be_customers, command, send_probes
 from outside import play, stop_filtering, write_toml
 from truth import COVER, Network
@@ -137,6 +138,7 @@ def run_by_hand(ordeal, network, witness, folder, options):
     operator = Operator(network, place, options.state or folder / "routers", options)
     jobs = [(be_customers, ordeal, network, place, clock, options.pps, folder / "clients.json"),
             *[(join_devices, network, operator.with_tun, clock, ordeal.duration)] * options.tun,
+            *[(send_ballast, ordeal, network, place, clock, options.ballast)] * bool(options.ballast),
             (meddle, ordeal, network, place, clock),
             *[(send_unreadable_ids, network, place, clock, UNREADABLE_UNTIL_S)] * bool(ordeal.watchers),
             *((send_probes, ordeal, network, router, clock, operator.file(router, ".sock"))

@@ -1,4 +1,5 @@
 """What is sent into the routers of one host: customers' packets and an operator's probes."""
+import ctypes
 import json
 import random
 import socket
@@ -6,21 +7,32 @@ import struct
 import time
 from contextlib import suppress
 
+from decode import BALLAST_ID
 from path_ids import make_path_id
-from truth import SERVICES, endpoint
+from truth import SERVICES
 
 SINK = ("127.0.0.1", 6998)
 TICK_S, FLOWS_OF_A_PAIR, TRAIN = 0.005, 4, 4
-SO_RCVBUFFORCE = 33
+SO_ATTACH_FILTER, SO_RCVBUFFORCE = 26, 33
+# Classic BPF, which sees the UDP header first: if the IP packet's bytes 4 to 7 are ballast's, drop it.
+NOT_BALLAST = (0x20, 0, 0, 12), (0x15, 1, 0, int.from_bytes(BALLAST_ID) << 16 | 0x4000)
 
 
-def ip_packet(draw, source, destination, flow):
-    size = draw.choices((72, 576, 1500), (14, 5, 1))[0]
+def keep_only(receiver, steps):
+    """A socket filter whose last step goes on to keep the packet, or skips one step to drop it."""
+    steps = *steps, (0x06, 0, 0, 0xFFFF), (0x06, 0, 0, 0)
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    program = struct.pack("HP", len(steps), ctypes.addressof(code))
+    receiver.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+
+
+def ip_packet(draw, source, destination, flow, size=None, identification=bytes(2)):
+    size = size or draw.choices((72, 576, 1500), (14, 5, 1))[0]
     udp = flow.to_bytes(4) + struct.pack("!HH", size - 40, 0) + draw.randbytes(size - 48)
     if flow % 2 and destination > 0:
         return struct.pack("!IHBB" + "HHH8xH" * 2, 6 << 28, len(udp), 17, 64,
                            0xFD00, 0, source, 1, 0xFD00, 0, destination, 1) + udp
-    words = [0x4500, 20 + len(udp), 0, 0x4000, 64 << 8 | 17, 0]
+    words = [0x4500, 20 + len(udp), int.from_bytes(identification), 0x4000, 64 << 8 | 17, 0]
     for router in (source, destination):
         network = 10 << 24 if router > 0 else int.from_bytes(SERVICES) << 16
         words += divmod(network | abs(router) << 8 | 1, 1 << 16)
@@ -43,12 +55,12 @@ def draw_traffic(draw, routers, busy, services):
 def be_customers(ordeal, network, place, clock, pps, tally_file):
     """Sends this host's share, reads what comes back, and leaves its own count of both."""
     draw, tally = random.Random(), {"sent": 0, "received": 0}
-    access = {router: ("127.0.0.1", endpoint(network.configs[router]["access"]["listen"])[1])
-              for router in network.routers_on(place)}
+    access = {router: network.access_port(router) for router in network.routers_on(place)}
     busy = [tuple(map(ordeal.id, pair)) for pair in ordeal.busy_pairs]
     traffic = draw_traffic(draw, list(network.configs), busy, ordeal.services)
     client, sink = (socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(2))
     sink.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
+    keep_only(sink, NOT_BALLAST)
     sink.bind(SINK)
     for tick in range(round(ordeal.duration / TICK_S)):
         clock.sleep_until(tick * TICK_S)

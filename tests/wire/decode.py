@@ -17,6 +17,7 @@ HELLO, CONTROL, BEAT, DATA = 1, 2, 3, 16
 IP_PACKET, PROBE, ANSWER = 0, 1, 2
 ENVELOPE, TAG, STATUS, RECORD_HEADER = 16, 16, 27, 12
 IP_AND_UDP = {4: struct.Struct("!8xB3x4s4sHH4x"), 6: struct.Struct("!7xB16s16sHH4x")}  # by IP version
+BALLAST_ID = bytes.fromhex("ba11")  # see ballast.py
 MEDDLED_TTL = 7  # tells the copies that bad_input.py sends from the routers' own datagrams
 
 # `packet` identifies an IP packet by all its bytes but the TTL and the header checksum.
@@ -119,7 +120,8 @@ class Direction:
 class Decoder:
     """Of the datagrams on links. `flaws` counts departures from the documented format."""
 
-    def __init__(self, network):
+    def __init__(self, network, place):
+        self.place = place
         self.network, self.observations, self.flaws, self.counts = network, [], Counter(), Counter()
         self._headers = IP_AND_UDP[network.ip_version].size
         self._directions = defaultdict(dict)  # by receiving end and session field; a nonce can have suitors
@@ -221,6 +223,9 @@ class Decoder:
     def _record(self, time, direction, counter, overtaken, record):
         _, kind, mark, egress, to_router, to_port, hops, id_size = struct.unpack_from("<HBBHHBBH", record)
         payload, trail = record[RECORD_HEADER + id_size:-3 * hops], record[-3 * hops:]
+        if kind == IP_PACKET and payload[4:6] == BALLAST_ID and payload[0] == 0x45:
+            self.counts["ballast packets"] += hops == 1 and self.network.host[direction.end[0]] == self.place
+            return
         if kind == ANSWER:
             if hops == 1:
                 self.observations.append(Answer(time, direction.end, identify_probe(payload[:4], payload[8:]),
@@ -236,7 +241,7 @@ class Capture(Decoder):
     """`observations` are in the order of the wire, on the host's clock, and include what other hosts sent."""
 
     def __init__(self, path, network, place, life):
-        super().__init__(network)
+        super().__init__(network, place)
         own_address = socket.inet_aton(network.hosts[place])
         links = {(host, port + channel): router for router, (host, port) in network.listen.items()
                  for channel in range(3)}

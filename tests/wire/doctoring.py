@@ -131,6 +131,7 @@ def costs_told_wrongly(event):
     return event | {"cost": 21 - event["cost"]} if event["do"] == "cost" else event
 
 
+UNMOVED = without("disown")  # for a record of the restarts ordeal
 DOCTORS = {
     "no_revisit": altering(Hop, lambda hop: hop.packet % 500 == 0, receiver=lambda hop: hop.trail[0]),
     "exact_path: another path": another_path_of_the_pair,

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from by_hand import FIRST_PORT, PORTS_OF_A_ROUTER, design, run_by_hand
 from clients import SINK
-from decode import Capture
+from decode import BALLAST_ID, Capture
 from ordeal import Mixed, Stale, Waves
 from outside import capturing
 from restarts import Restarts
@@ -41,6 +41,7 @@ def add_ordeal_options(parser, default):
     parser.add_argument("--routers", type=int, choices=range(12, 1001), default=30, metavar="12..1000")
     parser.add_argument("--upgraded", type=float, default=0.5)
     parser.add_argument("--pps", type=int, default=5000, help="in the whole network")
+    parser.add_argument("--ballast", type=int, default=0, metavar="PPS", help="more, which is not followed")
 
 
 def draw_ordeal(options):
@@ -60,7 +61,8 @@ def record_by_hand(folder, witness, secret, options, ipv6=False):
     network = design(ordeal, witness.hosts, secret, ipv6)
     save_plan(folder, ordeal, network, witness)
     last_port = FIRST_PORT + PORTS_OF_A_ROUTER * (options.routers + 1)
-    with capturing(folder / "wire.pcap", f"udp dst portrange {SINK[1]}-{last_port}"):
+    bare_ballast = f"ip and udp[8] = 0x45 and udp[12:2] = 0x{BALLAST_ID.hex()}"
+    with capturing(folder / "wire.pcap", f"udp dst portrange {SINK[1]}-{last_port} and not ({bare_ballast})"):
         run_by_hand(ordeal, network, witness, folder, options)
 
 

@@ -31,6 +31,8 @@ def parse_options():
         parser.error("the lab can play only the mixed ordeal")
     if options.lab and (options.ipv6 or options.tun or options.pinned or options.older):
         parser.error("--ipv6, --tun, --pinned and --older do not go with --lab")
+    if options.ballast and (options.lab or options.tun):
+        parser.error("--ballast needs the routers' own access ports, so neither --lab nor --tun")
     options.folder, options.state = options.folder.resolve(), None
     return options
 

@@ -52,6 +52,9 @@ class Network:
     def routers_on(self, place):
         return [router for router, host in self.host.items() if host == place]
 
+    def access_port(self, router):
+        return "127.0.0.1", endpoint(self.configs[router]["access"]["listen"])[1]
+
     def owner(self, address):
         """A router; or minus the number of a service, whose owners change."""
         if address[:2] == SERVICES:

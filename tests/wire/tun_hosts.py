@@ -1,20 +1,16 @@
 """The hosts behind TUN devices. Each is joined to the UDP port that its router would otherwise have had, so
 the clients and the capture treat all routers alike. What is sent while a device is missing is lost."""
-import ctypes
 import select
 import socket
-import struct
 from contextlib import suppress
 
-from clients import SINK, SO_RCVBUFFORCE
+from clients import SINK, SO_RCVBUFFORCE, keep_only
 from outside import TUN_PREFIX
-from truth import endpoint
 from verdicts import TOO_LATE_S
 
 ETH_P_ALL, ETH_P_IP, ETH_P_IPV6 = 3, 0x0800, 0x86DD
-SOL_PACKET, PACKET_IGNORE_OUTGOING, SO_ATTACH_FILTER = 263, 23, 26
-# Classic BPF: load the hardware type; if it is ARPHRD_NONE, keep the packet; else drop it.
-TUN_FILTER = (0x20, 0, 0, 0xFFFFF01C), (0x15, 0, 1, 0xFFFE), (0x06, 0, 0, 0xFFFF), (0x06, 0, 0, 0)
+SOL_PACKET, PACKET_IGNORE_OUTGOING = 263, 23
+ON_A_TUN_DEVICE = (0x20, 0, 0, 0xFFFFF01C), (0x15, 0, 1, 0xFFFE)  # the hardware type is ARPHRD_NONE
 
 
 def device_of(router):
@@ -24,16 +20,8 @@ def device_of(router):
 def open_port(network, router):
     port = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     port.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 24)
-    port.bind(("127.0.0.1", endpoint(network.configs[router]["access"]["listen"])[1]))
+    port.bind(network.access_port(router))
     return port
-
-
-def hear_only_tun_devices(wire):
-    """Or it would get every datagram on loopback too."""
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in TUN_FILTER))
-    program = struct.pack("HP", len(TUN_FILTER), ctypes.addressof(code))
-    wire.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
-    wire.setsockopt(SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)
 
 
 def join_devices(network, routers, clock, duration):
@@ -41,7 +29,8 @@ def join_devices(network, routers, clock, duration):
     devices = {port: device for device, port in ports.items()}
     with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_ALL)) as wire:
         wire.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
-        hear_only_tun_devices(wire)
+        wire.setsockopt(SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)
+        keep_only(wire, ON_A_TUN_DEVICE)
         while clock.now() < duration + TOO_LATE_S / 2:
             for ready in select.select([wire, *devices], [], [], 0.1)[0]:
                 with suppress(OSError):  # nothing more waits, or the device has gone with its router
