@@ -28,7 +28,8 @@ class Journey:
 
     @property
     def arrived(self):
-        return bool(self.deliveries) and self.deliveries[0].time < self.sent.time + TOO_LATE_S
+        return any(first.router == self.sent.destination and first.time < self.sent.time + TOO_LATE_S
+                   for first in self.deliveries[:1])
 
     def __repr__(self):
         hops = " ".join(f"{hop.end[0]}:{hop.end[1]}>{hop.receiver}@{hop.time:.3f}"
