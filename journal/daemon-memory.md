@@ -125,11 +125,22 @@ copying long-lived blocks now and then compacts the heap. Of the 2.9 KiB that re
 
 The table of bits began as a Bloom filter of 1,024 rows, two to an edge. At 4,200 routers it named so many egresses wrongly that a change
 took 210 us where it had taken 150, and five rows to an edge did not cure that. It is now exact up to 4,095 edges, and a filter of 4,096 rows beyond.
-It also finds the users of a whole stretch, where the lists gave those of its first edge. In turn on busy cores, medians of three, a change took
-71 us against 87 at 420 routers and 174 against 157 at 4,200, where runs ranged from 126 to 241.
+It also finds the users of a whole stretch, where the lists gave those of its first edge. A change costs what it did, within the noise of a shared machine: medians of five, in
+turn, were 72 us against 71 at 420 routers, 83 against 90 at 1,260, and at 4,200 186 against 184 with half upgraded and 240 against 232 with 80%. Adopting
+a plan takes 40% less. The table is smaller than the lists were only where under half the routers are upgraded, or in a small network.
 
 We did not try jemalloc or mimalloc: the causes were in what we kept, and not in the allocator. `GLIBC_TUNABLES` stays. Without it the same keeper
 took 657 KiB and grew by 19.
+
+### Rehearsals
+
+| 420 routers, the soak's events at three times the speed | MiB | By the rule |
+| --- | --- | --- |
+| Heap ends and scratch | 526 | +1.23% |
+| And send queues, flat stretches and the table of bits | 493 | +0.74% |
+| And copied paths | 491 | +0.47% |
+
+Scratch still follows the load on the host: with the soak's traffic, compiling on the same cores raised the sum by 3% while it lasted.
 
 `tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
 0.2.0 stays 112 KiB larger.
