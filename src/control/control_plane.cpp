@@ -20,7 +20,7 @@ using Pace = GraphBuilder::Pace;
 // as soon as its neighbours do, or their turns to use them (rule O2) come before its own.
 Pace pace_of(const LinkState& link_state, Instant now) {
   if (link_state.is_joining(now)) return Pace::kLater;
-  return link_state.is_returning(now) && link_state.slowness(now) <= 1 ? Pace::kAtOnce : Pace::kSpaced;
+  return link_state.is_returning(now) ? Pace::kAtOnce : Pace::kSpaced;
 }
 
 std::shared_ptr<const PortTable> port_table(const LinkState& link_state) {

@@ -66,6 +66,10 @@ class Adjacency {
   RouterId neighbor() const { return report_.neighbor; }
   // Up, between two routers that it has joined before.
   bool is_back_up() const;
+  // The neighbour has had a session with this router, but not with this process.
+  bool knew_an_earlier_life() const {
+    return session_ && session_->neighbor.same_wiring && !session_->same_wiring;
+  }
   std::shared_ptr<const LinkSession> link_session() const;
   std::optional<AdvertLink> advertised() const;
   PortReport report() const;

@@ -235,7 +235,7 @@ bool LinkState::is_returning(Instant now) const {
   for (const auto& [number, port] : ports_) {
     if (port->status() >= LinkStatus::kUp && now >= port->since() + settings().timers.settling())
       return false;
-    is_back |= port->is_back_up();
+    is_back |= port->knew_an_earlier_life();
   }
   return is_back;
 }

@@ -52,7 +52,7 @@ class LinkState {
   bool is_idle() const;
   // No link is up yet, and the database has just begun to arrive.
   bool is_joining(Instant now) const;
-  // A link has just come back, after a time with none. A cold start, whose links are new, does not count.
+  // It has restarted in a running network, and its first link has just come up.
   bool is_returning(Instant now) const;
   // How many times the usual silence it puts up with, because it or the network has been late.
   double slowness(Instant now) const;

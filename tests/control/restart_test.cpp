@@ -66,7 +66,10 @@ TEST(Restart, AReturningRouterUsesEachOfItsLinksAsSoonAsItIsUp) {
   net.start_all();
   for (std::size_t late = 1; late <= kLateNeighbors; ++late) net[late].paused = true;
   net.start(0, {.reserved = net[0].reserved});
-  net.run_until([&] { return net[0].route_to(kRouters - 1) != 0; }, 1s);
+  net[0].paused = true;  // A slow start makes it patient.
+  net.run(30ms);
+  net[0].paused = false;
+  EXPECT_LE(net.run_until([&] { return net[0].route_to(kRouters - 1) != 0; }, 1s), 15ms);
   for (std::size_t late = 1; late <= kLateNeighbors; ++late) {
     net[late].paused = false;
     net.run_until([&] { return net[0].status(late) == LinkStatus::kUp; }, 1s);
