@@ -5,14 +5,14 @@
 namespace plantain {
 namespace {
 
-// The link as it counts, by rules T1 and T2, if `router` lists it so. Traffic has left a suspect link
-// already, so its withdrawal is no more news than its cost is.
+// The link as it counts, by rules T1 and T2, if `router` lists it so. Suspect differs from
+// withdrawn: only a router that cannot be reached at all yields its prefixes to shorter ones (rule T5).
 std::optional<AdvertLink> as_it_counts(RouterId router, std::optional<AdvertLink> link,
                                        const Database& database) {
   const std::optional<AdvertLink> back = link ? database.listed_back(router, *link) : std::nullopt;
   if (!back) return std::nullopt;
   link->condition = std::max(link->condition, back->condition);
-  return link->condition == LinkCondition::kSuspect ? std::nullopt : link;
+  return link;
 }
 
 }  // namespace

@@ -12,11 +12,12 @@ namespace plantain {
 
 enum class Urgency : std::uint8_t {
   kAtOnce,
-  kAtNextBeat,  // It moves no traffic.
+  kAtNextBeat,  // It changes nothing.
   kAsBackup,    // Another router has sent it there.
 };
 
-// Whether storing `advert` would leave every prefix and every working link as it is.
+// Whether storing `advert` would leave every prefix and every link as it is, if only because the far end has
+// said worse.
 bool changes_nothing(const Advert& advert, const Database& database);
 
 // Remembers whom this router's neighbours have clean links to.

@@ -73,25 +73,16 @@ class FarFromARouter : public testing::Test {
     net[5].events.clear();
   }
 
-  void count_wake_ups() {
-    net.lose = [this](const Flight& flight) {
-      wake_ups += flight.to == 5 && flight.channel == Channel::kControl;
-      return false;
-    };
-  }
-
   FakeNetwork net{6, {{0, 1}, {0, 2}, {0, 3}, {1, 4}, {2, 4}, {3, 4}, {4, 5}}};
-  int wake_ups = 0;
 };
 
-TEST_F(FarFromARouter, WithdrawingItsSuspectLinksWakesNobodyButReachesAll) {
+// Until then its prefixes do not pass to a shorter one, and a beat for each hop would break recovery.
+TEST_F(FarFromARouter, TheWithdrawalOfItsLastSuspectLinkIsFloodedAtOnce) {
   net[0].paused = true;
-  net.run(200ms);
+  const auto is_down = [&](std::size_t router) { return net[router].status(1) == LinkStatus::kDown; };
+  net.run_until([&] { return is_down(1) && is_down(2) && is_down(3); }, 2s);
   EXPECT_NE(net[5].route_to(0), 0);
-  count_wake_ups();
-  net.run(Timers{}.dead);
-  EXPECT_EQ(net[5].route_to(0), 0);
-  EXPECT_EQ(wake_ups, 0);
+  EXPECT_LE(net.run_until([&] { return net[5].route_to(0) == 0; }, 1s), 2ms);
 }
 
 TEST_F(FarFromARouter, ItsOwnLastAdvertisementWithdrawsEveryLink) {
