@@ -39,7 +39,7 @@ struct Surroundings::Border final : LinkStateShell {
 };
 
 Surroundings::Surroundings(const Topology& topology, std::size_t real,
-                           std::function<RouterConfig(RouterIndex)> config_of)
+                           const std::function<RouterConfig(RouterIndex)>& config_of)
     : topology_(topology), real_(real), links_up_(topology.links().size()) {
   for (RouterIndex router = 0; router < topology.routers().size(); ++router) {
     const RouterConfig config = config_of(router);

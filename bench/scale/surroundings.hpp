@@ -17,7 +17,7 @@ class Surroundings {
  public:
   // The first `real` routers of the topology run elsewhere. `config_of` gives any router's present config.
   Surroundings(const Topology& topology, std::size_t real,
-               std::function<RouterConfig(RouterIndex)> config_of);
+               const std::function<RouterConfig(RouterIndex)>& config_of);
   ~Surroundings();
 
   // Every link between made-up routers is down at first.

@@ -76,7 +76,8 @@ void write_packet(const PacketPlan& plan, std::uint32_t sent_us, std::uint8_t ho
   store_be16(&udp[4], udp.size());
   store<std::uint16_t>(&udp[6], 0);
 
-  std::uint64_t sum = fill_payload(plan.id, udp.subspan(kUdpHeaderSize, udp.size() - kUdpHeaderSize - kTrailerSize));
+  std::uint64_t sum =
+      fill_payload(plan.id, udp.subspan(kUdpHeaderSize, udp.size() - kUdpHeaderSize - kTrailerSize));
   std::uint8_t* trailer = udp.last(kTrailerSize).data();
   store(trailer, sent_us);
   store(trailer + 4, plan.id);
