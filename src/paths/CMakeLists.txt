@@ -1,2 +1,1 @@
-# Of Abseil only InlinedVector is used, which needs no library.
-plantain_library(paths plantain_routing plantain_wire)
+plantain_library(paths plantain_routing plantain_wire PkgConfig::absl)
