@@ -84,8 +84,50 @@ The worst outages of a run differed between repeats more than between rules. The
 | | 2.8 | 3.9, 5.3, 5.7 | 6.9, 11, 17 |
 
 The last row is worse. The host kept the VM's CPUs waiting longer in those three runs (45 to 107 s against 14 to 44), so we cannot tell
-how much of it is the router's. The square may also overreact to such waits. That needs a repeat on a quiet host.
+how much of it is the router's.
+A repeat on a quiet Zen 3 host showed no regression. Three alternating 12-second runs lost 0.15, 0.52 and 0.70% at 2.8 M/s with 0.1.0, and 0.14, 0.18 and 0.34%
+with 0.2.0. At 4 M/s they lost 10, 13 and 21% against 3.7, 5.3 and 18%.
 
-**The miss.** No rule reached 4 M/s; the best delivered 3.6 M/s of 4.0 offered. At 3.2 M/s without overflow, 65% of the machine
+**The miss on Zen 3.** No rule reached 4 M/s; the best delivered 3.6 M/s of 4.0 offered. At 3.2 M/s without overflow, 65% of the machine
 was in workers (tags 13%, kernel copies 9%, our copies 4%), 10% in control threads, 11% in generators and sinks, and 14% idle. Each
 packet is forwarded about eight times. Scaled to 4 M/s that is 105% of the machine.
+
+## A third look: outlasting a stall
+
+Two different things lose packets. Near its limit a machine still has idle time, but a hub's 4 MiB is some 30 ms of its traffic, and a hub is
+sometimes kept from its core for longer. Beyond the limit there is not enough CPU, and no rule helps.
+
+We tried remedies on a quarter of the job: 101 of Corvel's routers on 8 Zen 5 cores of a shared machine, 1.8 M/s, two 7-second runs each.
+Then some on the whole, at 4 M/s on a Zen 3 whose host was busy, three runs each.
+
+| | the quarter: lost, % | the whole: lost, % |
+| --- | --- | --- |
+| As it was | 0.69, 1.4 | 26, 26, 39 |
+| Workers' nice values from 5 down to 0, by their rate | 0.43, 1.1 | |
+| The same from 10 down to 0 | 1.1, 1.1 | |
+| From 5 down to −10 | 0.13, 0.13 | 17, 18, 29, with 16 MiB |
+| A 300 µs slice for hubs | 0.28, 0.36 | 6.5, 19, 23, with 16 MiB |
+| 3 ms for hubs, and 30 for the rest | 0.43, 0.82 | |
+| Pauses over three times as long, up to 16 ms | 0, 0.001 | 14, 22, 28 |
+| **Sockets of 16 MiB** | 0, 0 | 18, 31, 31 |
+
+We expected priorities to win, since a hub needs more than an equal share. They help only when far enough apart to put forwarding above
+the control threads. Longer pauses work, but every packet pays for them, in delay and so in outage. A larger socket costs nothing until it is needed.
+
+**Choice: sockets that grow with the rate served,** from 4 MiB at 40 MB/s to 16 MiB at 170. A fixed 16 MiB would give a starved, light router a
+queue of many seconds. Growing needs `CAP_NET_ADMIN` or a larger `rmem_max`. Without either, a router is as it was.
+
+**Where the machine goes.** The profile is flat, and what we found came to a few percent. "Cost" is the workers' samples over those in
+the tag, which is fixed work; that ratio moves less with the host than a rate does. Single profiles of the quarter, overloaded:
+
+| tried | cost | without it | |
+| --- | --- | --- | --- |
+| Reading long messages one at a time, into one warm buffer | 7.6 | 7.9 | **kept** |
+| That, and reusing delay buffers by rate: page faults fell from 2% of the machine to 1.1 | 7.5 | 7.8 | **kept** |
+| Prefetching the next datagram's memory | 7.5, 7.7 | 7.2, 8.2 | no gain shown |
+| Hubs pausing for 2 MB, not 512 kB | 6.9, 7.1 | the same | a little, for more delay |
+| Pauses of up to 16 ms | 7.1, 7.2 | the same | the same |
+| Generators sending every 6 ms, not 2 | 7.3, 7.8 | the same | no gain shown |
+
+Doubling the pauses again gains so little that most of what remains must be paid by the byte or the packet, not by the turn.
+Handing the bundler's buffer to the delay line was not built: all of our own copies together are under 6% of the machine.
