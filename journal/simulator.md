@@ -51,7 +51,7 @@ Seeds replay only on the commit of their day.
 | Recovery; 1063225, 1066503 | Hubs, on the commit before the probe fixes. Not traced; both pass since. | |
 | Recovery; 2000016, 2000057 | A stalled core router's stock socket overflowed. | [Several sockets](stock-socket-buffers.md). |
 | Recovery; 4046380 | After a one-way cut, the far end's patience, the dead interval and a stalling hub's forgiven lateness added up to 2.1 s. | A router says sooner that it is deaf, and says goodbye when a link dies of silence. |
-| A downgrade at rest; 4080086 | A stalling hub briefly suspected healthy links, and a suspect port now downgrades. | None: no promise broke. The rule stays, and the seed fails. |
+| A downgrade at rest; 4080086 | A stalling hub briefly suspected healthy links, and a suspect port now downgrades. | Its neighbours [take turns with full-size beats](failure-detection.md#a-hub-that-drowned-in-beats). |
 
 **In the checker**
 
