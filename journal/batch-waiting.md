@@ -131,3 +131,8 @@ the tag, which is fixed work; that ratio moves less with the host than a rate do
 
 Doubling the pauses again gains so little that most of what remains must be paid by the byte or the packet, not by the turn.
 Handing the bundler's buffer to the delay line was not built: all of our own copies together are under 6% of the machine.
+
+**What is left.** With the larger sockets, Zen 5 delivers 5.3 M/s when overloaded and still lost 0.13 and 0.34% in two runs of three at 4. On Zen 3
+the loss comes in spells of 0.1 to 0.8 s, far longer than any stall that the lab saw. So our best guess is still a hub that gets an equal share of a
+core and needs more. We chose against priorities from runs in which the whole machine was far past its limit, where nothing could have helped. Larger shares
+for hubs, just under that limit, are the next thing to measure; the lab knows each router's expected load and could set them.

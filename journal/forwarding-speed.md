@@ -1,10 +1,10 @@
 # Packets per core
 
-The goal was five times the kernel's IMIX rate on one core. We reached 2.8 times on the only idle machine that we
-had. The present figures are in [docs/forwarding.md](../docs/forwarding.md#speed); this is how they came about.
+The goal was five times the kernel's IMIX rate on one core. We reached 2.7 times on one processor and
+7 on another. The present figures are in [docs/forwarding.md](../docs/forwarding.md#speed); this is how they came about.
 
-Two machines appear below. "Zen 3" is an idle 32-thread EPYC VM without AVX-512. "Zen 4" is a shared and heavily loaded
-one with AVX-512, good only for comparisons made back to back.
+Three machines appear below. "Zen 3" is an idle 32-thread EPYC VM without AVX-512. "Zen 4" is a shared and heavily loaded
+one with AVX-512, good only for comparisons made back to back. "Zen 5" has AVX-512 too, and was idle only for the published figures.
 
 ## The tag: intel-ipsec-mb or OpenSSL
 
@@ -96,6 +96,47 @@ and give the kernel and the tag some 180 pieces a burst to walk. Nor were connec
 In `forward-core` on Zen 4, an upgraded hop of a 64-byte packet took 38 ns. Inlining the path check made it 37 (**kept**). A separate
 path for plain transit made it 34, but the egress 58 instead of 52, for a second copy of the header logic. Counting by datagram and `-O2` gained nothing.
 
+## A third search, on Zen 5
+
+Here the tags are a fifth of a packet's time and the kernel nearly half. `forward-core` gives an upgraded IMIX hop 88 ns, or about 135 when
+its virtual CPU seems to share a core, so each change was compared within one group. Patches are in `experiments/forwarding-speed`.
+
+| tried | ns a hop | without it | |
+| --- | --- | --- | --- |
+| Signing a burst's datagrams back to back, when it is sent | 88, 119, 120 | 92, 124, 127 | **kept** |
+| Verifying 16 datagrams before reading any | 88, 120, 127 | 88, 119, 120 | no gain |
+| Copying a record whole, then moving what overran its datagram | 89, 138 | 88, 140 | no gain |
+| Building for x86-64-v3 | 86, 139 | 88 to 94, 144 | too little for a second build |
+| Link-time optimisation | 86, 142 | the same | the same |
+| Profile-guided optimisation | 90, 130 | the same | shows that hints could gain a tenth at most |
+
+A real router among four neighbours, nine alternating runs on shared cores, gave 4.43 M/s (4.18-5.16) as 0.2.0, 4.67 (4.26-5.28) with signing together,
+4.57 (3.86-6.16) when also reading long messages singly, and 4.76 (4.02-5.56) with prefetching on top. None of that is clear of the noise, and
+on the idle machines no gain shows at all (below). We had expected cheap tags to expose our own copies, but they are 6%.
+
+The other aims are as far off. A 64-byte packet takes 81 ns against the aim's 50, and the forwarder alone 36 to 57 of that. Without GRO the tags and our
+code are under a fifth of the time, and the rest is the kernel's work for each datagram. TCP and the fourth core were not profiled on this machine.
+
+## Against 0.2.0
+
+Three alternating runs each. Only the delay, the loss and perhaps 64-byte packets changed; the move from Zen 3 to Zen 5 is no gain of ours.
+
+| | 0.2.0 | `a63e2bc` |
+| --- | --- | --- |
+| Zen 5: transit IMIX, M/s | 4.14 (3.86-4.47) | 3.95 (3.76-4.43) |
+| Zen 5: Corvel at 4 M/s, lost outside outages, % | 1.6, one run | 0, 0.13, 0.34 |
+| Zen 3: transit IMIX | 2.56 (2.36-2.62) | 2.55 (2.54-2.76) |
+| without GRO | 1.11 (1.01-1.13) | 1.14 (1.00-1.14) |
+| 64 bytes | 7.2 (7.0-8.7) | 8.9 (8.8-9.5) |
+| ingress | 2.33 (2.22-2.36) | 2.39 (2.33-2.68) |
+| four cores | 8.3 (7.7-8.4) | 8.1 (8.0-8.6) |
+| TCP by TUN, Gbit/s | 5.7 (4.7-5.9) | 5.6 (5.4-6.0) |
+| hop delay p99, µs | 129 (105-222) | 29 (24-49) |
+| Corvel at 3 M/s, lost outside outages, % | 1.2, 1.6, 5.6 | 0.15, 0.19, 3.0 |
+
+On another Zen 3, with the same forwarding code at `b989675`, 64-byte packets gave 9.4 (9.2-9.9) then and 9.7 (9.6-9.7) now, so that gain is doubtful.
+Corvel at 3 M/s lost 0.59, 0.73 and 1.4% then, and 0, 0.15 and 0.21% now.
+
 ## Against `first-working`
 
 Zen 3, three alternating runs each, `--sleeping-edges`, `--daemon` naming the old binary. Median (range).
@@ -117,6 +158,17 @@ Repeated after the second search, in the same way, the gains were smaller: IMIX 
 6.4 (6.1-6.5) and 7.2 (5.0-7.4), without GRO 0.80 (0.78-0.87) and 0.96 (0.94-0.96), ingress 1.53 (1.17-1.74) and 1.50 (1.47-1.57), TCP 4.3 (4.1-4.7)
 and 5.0 (4.9-5.2). Only the gains without GRO and for TCP are clear of the ranges both times.
 
+After the third search, five alternating runs each on Zen 3. Only ingress and delay are clear of the ranges.
+
+| | `first-working` | `926463a` |
+| --- | --- | --- |
+| transit IMIX, M/s | 1.92 (1.86-2.17) | 2.11 (1.97-2.21) |
+| 64 bytes | 6.7 (6.7-7.0) | 7.4 (6.3-7.7) |
+| without GRO | 0.81 (0.64-0.82) | 0.86 (0.79-1.01) |
+| ingress | 1.26 (1.09-1.48) | 1.95 (1.81-2.14) |
+| TCP by TUN, Gbit/s | 5.1 (4.6-5.6) | 5.5 (5.1-5.7) |
+| hop delay p99, µs | 114 (90-138) | 46 (24-66) |
+
 ## Against 0.1.0
 
 Three alternating runs each, with polling neighbours. Every pair of ranges overlaps, so the second search shows neither gain nor loss.
@@ -136,7 +188,7 @@ Three alternating runs each, with polling neighbours. Every pair of ranges overl
 The first method subtracted the median across two routers from the 99th percentile across three, and gave 190 µs. That
 charged three routers' wake-ups to one. A capture at the middle router's socket gives 61 µs at the median and 111 at
 p99. With polling it is 10 and 26, so five sixths of the median is waking an idle virtual CPU with cold caches. Polling
-is a setting and not the default: it would cost every lightly loaded router a whole core.
+everywhere would cost every lightly loaded router a whole core, so [only a pinned one does it by default](staying-awake.md).
 
 Kernel trace points, which add some time of their own, split a median hop so: 40 µs from the sender's wake-up call until the
 worker runs, 4 to leave `ppoll`, 7 to receive, 4 to forward and 6 to send. Two ways of staying awake failed (`experiments/staying-awake`):
