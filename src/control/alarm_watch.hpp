@@ -9,13 +9,14 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "linkstate/settings.hpp"
 
 namespace plantain {
 
 class AlarmWatch {
  public:
   void raised(Address link, Instant now) { raised_[link] = now; }
-  void withdrawn(Address link) { raised_.erase(link); }
+  void confirmed(Address link) { raised_.erase(link); }
 
   // `link` and `far_end` name the two ends. One flapping link or one paused router is not a pattern.
   void cleared(Address link, RouterId far_end, Instant now) {
@@ -33,7 +34,6 @@ class AlarmWatch {
   std::optional<Duration> take_lesson() { return std::exchange(lesson_, std::nullopt); }
 
  private:
-  static constexpr Duration kLongestFalseAlarm = 300ms;
   static constexpr Duration kApart = 100ms;
   static constexpr Duration kMemory = 1s;
   static constexpr int kPattern = 3;

@@ -104,8 +104,8 @@ void GraphBuilder::watch_alarm(EdgeIndex edge, const Listing& next, Instant now)
   const Address link = graph_.shape->near_end(edge);
   if (is_suspect) {
     alarms_.raised(link, now);
-  } else if (next.cost == 0) {
-    alarms_.withdrawn(link);
+  } else if (next.cost == 0 || next.condition == LinkCondition::kLossy) {
+    alarms_.confirmed(link);
   } else {
     alarms_.cleared(link, graph_.shape->far_end(edge).router, now);
   }

@@ -62,7 +62,7 @@ void EventLog::record(const LinkStateEvent& event, Instant now) {
 void EventLog::note(const LinkChanged& change, Instant now) {
   // An operator who stops this router or removes a port needs no warning of it.
   const bool good = change.to == LinkStatus::kUp || change.to == LinkStatus::kSyncing ||
-                    change.cause == LinkCause::kReconfigured;
+                    change.cause == LinkCause::kReconfigured || change.cause == LinkCause::kStopping;
   log_within(link_changes_, now, good ? spdlog::level::info : spdlog::level::warn, [&] {
     return fmt::format("port {} to router {}: {} -> {}{}", raw(change.port), raw(change.neighbor),
                        to_string(change.from), to_string(change.to),

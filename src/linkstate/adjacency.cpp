@@ -272,7 +272,7 @@ void Adjacency::update_status(Instant now) {
   if (!session.synced && session.flooder.has_caught_up()) session.synced = session.status_due = true;
   if (!session.synced || !session.neighbor.synced || now < held_until_) return;
   if (now < held_unless_known_until_ && !session.neighbor.same_wiring) return;
-  if (session.liveness.is_suspect()) {
+  if (session.liveness.is_suspect() || (session.liveness.is_on_probation(now) && !loss_.is_lossy())) {
     const bool hinted = session.liveness.is_hinted();
     set_status(LinkStatus::kSuspect, hinted ? LinkCause::kUnreachableHint : LinkCause::kSilence, now);
   } else if (loss_.is_lossy()) {

@@ -11,7 +11,8 @@ std::string_view to_string(LinkStatus status) {
 
 std::string_view to_string(LinkCause cause) {
   constexpr std::array kNames{"none",          "carrier_lost", "silence", "neighbor_restarted",
-                              "neighbor_left", "reconfigured", "loss",    "unreachable_hint"};
+                              "neighbor_left", "reconfigured", "loss",    "unreachable_hint",
+                              "stopping"};
   return kNames.at(raw(cause));
 }
 

@@ -22,6 +22,7 @@ enum class LinkCause : std::uint8_t {
   kReconfigured,
   kLoss,
   kUnreachableHint,
+  kStopping,
 };
 
 enum class Rejection : std::uint8_t {

@@ -148,7 +148,7 @@ void LinkState::leave(Instant now) {
   for (Advert& advert : originator_.take_due(now)) store(std::move(advert), nullptr);
   for (const auto& [number, port] : ports_) {
     port->send_control(now);
-    port->leave(now);
+    port->leave(now, LinkCause::kStopping);
   }
   ports_.clear();
   context_.ports_changed = true;

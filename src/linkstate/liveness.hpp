@@ -1,4 +1,4 @@
-// Two-stage failure detection for one session (rules D1 to D4 and D8).
+// Two-stage failure detection for one session (rules D1 to D4, D8 and D9).
 #pragma once
 
 #include "base/time.hpp"
@@ -23,6 +23,8 @@ class Liveness {
 
   Duration beat_interval() const { return interval_; }
   bool is_suspect() const { return silent_ || hinted_; }
+  // Heard again after a silence, but not yet known to have lost nothing in it.
+  bool is_on_probation(Instant now) const { return now < probation_until_; }
   // Patience is left out, or the neighbour's wait for two-way contact would come on top of it.
   bool is_deaf() const { return deaf_; }
   bool is_hinted() const { return hinted_; }
@@ -34,10 +36,13 @@ class Liveness {
   Instant heard_;
   Instant heard_both_ways_;
   Instant last_beat_ = heard_;
+  Instant suspected_{};
+  Instant probation_until_{};
   Duration interval_;
   Patience patience_;
   bool deaf_ = false;
   bool silent_ = false;
+  bool awaits_beat_ = false;  // The first after a silence shows whether any was lost.
   bool hinted_ = false;
   bool hint_is_fresh_ = false;
   bool accused_ = false;  // By another router, since the neighbour was last heard.

@@ -17,6 +17,9 @@ namespace plantain {
 inline constexpr std::size_t kMaxNameBytes = 64;
 inline constexpr std::size_t kMaxPrefixesPerRouter = 1'000'000;
 
+// A suspicion that is advertised for longer is not taken for a false alarm (rules D2 and D9).
+inline constexpr Duration kLongestFalseAlarm = 300ms;
+
 struct PortSettings {
   PortNumber number{};
   Endpoint neighbor_address;  // The neighbour's `listen`.
