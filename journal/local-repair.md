@@ -31,7 +31,7 @@ Simulator, half upgraded, 60 pairs at 1,000 packets/s, isolated failures on thei
 
 We expected the egress to win clearly, as it is the shorter way and survives the far end's crash. It wins by about 1%
 of packets. The far end keeps a legacy router what the design says it is, with one route for each address and no look
-at the egress, so we took that. The other is in [experiments/detour-to-egress](../experiments/detour-to-egress/README.md).
+at the egress, so we took that. We later found what it loses to [a false alarm](false-alarms.md), and changed to the egress.
 
 One pair of real runs on a shared machine (34 told failures during churn) lowered the worst from 25 to 21 ms. The
 figures on an idle machine are in [docs/performance.md](../docs/performance.md).

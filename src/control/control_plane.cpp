@@ -6,6 +6,7 @@
 #include "control/graph_builder.hpp"
 #include "control/ordered_views.hpp"
 #include "control/prefix_job.hpp"
+#include "control/route_keeper.hpp"
 #include "linkstate/link_state.hpp"
 
 namespace plantain {
@@ -32,20 +33,6 @@ std::shared_ptr<const PortTable> port_table(const LinkState& link_state) {
   return ports;
 }
 
-std::shared_ptr<const RouteTable> route_table(const OrderedViews& views, const RouteTable& before) {
-  const GraphShape& shape = *views.installed().shape;
-  auto routes = std::make_shared<RouteTable>(raw(shape.id_of(shape.node_count() - 1)) + 1);
-  for (std::size_t node = 0; node < shape.node_count(); ++node) {
-    const TreeNode& now = views.tree()[node];
-    if (now.first_port == PortNumber::kNone) continue;
-    const std::size_t id = raw(shape.id_of(node));
-    const DefaultRoute old = id < before.size() ? before[id] : DefaultRoute{};
-    (*routes)[id] = {now.first_port, old.port == now.first_port ? old.previous_port : old.port,
-                     static_cast<float>(now.distance)};
-  }
-  return routes;
-}
-
 }  // namespace
 
 struct ControlPlane::Parts {
@@ -58,7 +45,7 @@ struct ControlPlane::Parts {
             .self = link_state.settings().id,
             .mode = link_state.settings().mode,
             .ports = std::make_shared<PortTable>(),
-            .routes = std::make_shared<RouteTable>(),
+            .routes = routes.table(),
             .prefixes =
                 std::make_shared<PrefixTable>(std::vector<OwnedPrefix>{}, link_state.settings().id)})),
         prefixes(table->prefixes) {
@@ -81,15 +68,15 @@ struct ControlPlane::Parts {
     keeper_target = std::move(target);
   }
 
-  void publish(bool ports_changed, bool routes_changed) {
+  void publish(bool ports_changed) {
     auto paths = keeper ? keeper->table() : nullptr;
-    if (!ports_changed && !routes_changed && paths == table->paths && prefixes == table->prefixes &&
-        failures.table() == table->failed_links) {
+    if (!ports_changed && routes.table() == table->routes && paths == table->paths &&
+        prefixes == table->prefixes && failures.table() == table->failed_links) {
       return;
     }
     auto next = std::make_shared<ForwardingTable>(*table);
     if (ports_changed) next->ports = port_table(link_state);
-    if (routes_changed) next->routes = route_table(views, *table->routes);
+    next->routes = routes.table();
     next->paths = std::move(paths);
     next->prefixes = prefixes;
     next->failed_links = failures.table();
@@ -122,6 +109,7 @@ struct ControlPlane::Parts {
   LinkState link_state;
   GraphBuilder builder;
   OrderedViews views;
+  RouteKeeper routes;
   FailureList failures;
   std::shared_ptr<const ForwardingTable> table;
 
@@ -184,11 +172,14 @@ void ControlPlane::advance(Instant now) {
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
     parts.failures.follow(*graph, parts.views.learn(graph, now));
   }
-  const bool routes_changed = parts.views.advance(settings().timers, now);
+  if (parts.views.advance(settings().timers, now)) {
+    parts.routes.follow(*parts.views.installed().shape, parts.views.tree(), settings().timers.settling(),
+                        now);
+  }
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
   parts.retarget_keeper(now);
   if (pace != Pace::kLater) parts.start_job(now);
-  parts.publish(news.ports, routes_changed);
+  parts.publish(news.ports);
 }
 
 // Whatever else is timed can wait for the next beat.

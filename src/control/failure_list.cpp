@@ -17,11 +17,10 @@ void FailureList::follow(const Graph& graph, std::span<const EdgeIndex> repriced
   }
   if (!changed) return;
 
-  std::vector<FailedLinks::Entry> entries;
-  entries.reserve(edges_.size());
-  for (const EdgeIndex edge : edges_)
-    entries.push_back({shape_->near_end(edge), shape_->far_end(edge).router});
-  table_ = std::make_shared<FailedLinks>(std::move(entries));
+  std::vector<Address> links;
+  links.reserve(edges_.size());
+  for (const EdgeIndex edge : edges_) links.push_back(shape_->near_end(edge));
+  table_ = std::make_shared<FailedLinks>(std::move(links));
 }
 
 }  // namespace plantain

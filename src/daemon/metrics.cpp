@@ -138,7 +138,7 @@ void write_ports(Exposition& out, const HealthSnapshot& health) {
 
 void write_packets(Exposition& out, const HealthSnapshot& health) {
   const ForwardCounters& forwarding = health.data.forwarding;
-  out.family("packets_total", "Customers' packets that entered or left here.")
+  out.family("packets_total", "Customers' packets that entered, were held or left here.")
       .samples("event", forwarding.packets);
   out.family("packets_dropped_total", "Customers' packets dropped.")
       .samples("reason", forwarding.packet_drops);

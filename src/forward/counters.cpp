@@ -18,7 +18,7 @@ std::string_view to_string(Downgrade reason) {
 }
 
 std::string_view to_string(PacketTotal total) {
-  return name_of(total, "admitted", "stamped", "delivered", "delivered_marked");
+  return name_of(total, "admitted", "stamped", "delivered", "delivered_marked", "held");
 }
 
 void ForwardCounters::add(const ForwardCounters& other) {

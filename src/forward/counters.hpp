@@ -97,7 +97,15 @@ enum class Downgrade : std::uint8_t {
   kCount
 };
 
-enum class PacketTotal : std::uint8_t { kNone, kAdmitted, kStamped, kDelivered, kDeliveredMarked, kCount };
+enum class PacketTotal : std::uint8_t {
+  kNone,
+  kAdmitted,
+  kStamped,
+  kDelivered,
+  kDeliveredMarked,
+  kHeld,
+  kCount
+};
 
 // In snake case, for tables, JSON and metrics.
 std::string_view to_string(DatagramDrop reason);

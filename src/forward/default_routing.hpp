@@ -27,6 +27,14 @@ inline Decision leave_by(PortNumber port, const NextRouters& next_routers, Trail
   return {port};
 }
 
+// Whether any router along the default route, and not only the next, is in the trail.
+[[gnu::noinline]] inline bool runs_into(TrailView visited, RouterId router, const RouteTable& routes) {
+  for (; router != RouterId::kNone; router = routes[raw(router)].via) {
+    if (visited.contains(router)) return true;
+  }
+  return false;
+}
+
 // `router` is another router.
 inline Decision route_to(RouterId router, TrailView visited, const RouteTable& routes,
                          const NextRouters& next_routers) {
@@ -35,19 +43,30 @@ inline Decision route_to(RouterId router, TrailView visited, const RouteTable& r
   if (route.port == PortNumber::kNone) return {.drop = PacketDrop::kNoRoute};
 
   const Decision present = leave_by(route.port, next_routers, visited);
-  if (present.drop == PacketDrop::kNone) return present;
+  if (present.drop == PacketDrop::kNone && !(route.has_just_moved && runs_into(visited, router, routes)))
+    return present;
   const Decision previous = leave_by(route.previous_port, next_routers, visited);
   return previous.drop == PacketDrop::kNone ? previous : present;
 }
 
+// For a packet that is bound for `link`: the default route's port to its egress, if the link has failed and
+// the packet can go that way to the end. A link that is only suspect may still work, so no lesser way will
+// do.
+inline PortNumber way_round(Address link, RouterId egress, TrailView visited, const ForwardingTable& table,
+                            const NextRouters& next_routers) {
+  const RouteTable& routes = *table.routes;
+  if (!table.failed_links->contains(link) || raw(egress) >= routes.size() ||
+      runs_into(visited, egress, routes))
+    return PortNumber::kNone;
+  return leave_by(routes[raw(egress)].port, next_routers, visited).port;
+}
+
 inline Decision route_by_default(const RecordHeader& header, TrailView visited, const ForwardingTable& table,
                                  const NextRouters& next_routers) {
-  // The route to a failed link leads to its far end, or these packets would die until their source heard.
-  const RouterId far_end = table.failed_links->far_end_of({header.to_router, header.to_port});
-  if (far_end != RouterId::kNone) {
-    const Decision detour = route_to(far_end, visited, *table.routes, next_routers);
-    if (detour.drop == PacketDrop::kNone) return detour;
-  }
+  // Or packets for a failed link would die until their source heard.
+  const PortNumber detour =
+      way_round({header.to_router, header.to_port}, header.egress, visited, table, next_routers);
+  if (detour != PortNumber::kNone) return {detour};
   if (header.to_router != table.self) return route_to(header.to_router, visited, *table.routes, next_routers);
   return header.to_port == PortNumber::kNone ? Decision{} : leave_by(header.to_port, next_routers, visited);
 }

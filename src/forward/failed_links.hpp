@@ -11,23 +11,14 @@ namespace plantain {
 
 class FailedLinks {
  public:
-  struct Entry {
-    Address link;
-    RouterId far_end{};
-  };
-
   FailedLinks() = default;
-  // In order of link.
-  explicit FailedLinks(std::vector<Entry> entries) : entries_(std::move(entries)) {
-    for (const Entry& entry : entries_) filter_.set(bit_of(entry.link));
+  // In order.
+  explicit FailedLinks(std::vector<Address> links) : links_(std::move(links)) {
+    for (const Address link : links_) filter_.set(bit_of(link));
   }
 
-  // The router that the link leads to if it has failed, and otherwise kNone.
-  RouterId far_end_of(Address link) const {
-    if (!filter_[bit_of(link)]) return RouterId::kNone;
-    const auto found = std::lower_bound(entries_.begin(), entries_.end(), link,
-                                        [](const Entry& entry, Address a) { return entry.link < a; });
-    return found != entries_.end() && found->link == link ? found->far_end : RouterId::kNone;
+  bool contains(Address link) const {
+    return filter_[bit_of(link)] && std::binary_search(links_.begin(), links_.end(), link);
   }
 
  private:
@@ -36,7 +27,7 @@ class FailedLinks {
   static std::size_t bit_of(Address link) { return (raw(link.router) * 29U + raw(link.port)) % kFilterBits; }
 
   std::bitset<kFilterBits> filter_;
-  std::vector<Entry> entries_;
+  std::vector<Address> links_;
 };
 
 }  // namespace plantain

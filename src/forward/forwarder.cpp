@@ -1,5 +1,6 @@
 #include "forward/forwarder.hpp"
 
+#include "forward/held_packets.hpp"
 #include "forward/ip_packet.hpp"
 #include "forward/links.hpp"
 #include "forward/path_following.hpp"
@@ -10,6 +11,8 @@ namespace {
 
 // What a stock router's TTL would allow, when the lab turns the trail rule off.
 constexpr std::size_t kStockHopLimit = 64;
+// Nothing wakes a forwarder for a new table, so it looks for one while it holds packets.
+constexpr Duration kLookInterval = 1ms;
 
 // Until the first table, and for any part that a table lacks, nothing is known.
 ForwardingTable completed(ForwardingTable table) {
@@ -33,6 +36,27 @@ class Forwarder::Engine {
     table_ = completed(table);
     if (!same_ports) links_.install(table_.self, *table_.ports);
     keeps_trail_rule_ = settings_.legacy_trail_rule || table_.mode == Mode::kMultipath;
+    held_.sift([this](Record& record, Arrival arrival, Instant /*deadline*/) {
+      const Decision decision = decide(record);
+      if (decision.drop != PacketDrop::kTrail) conclude(record, arrival, decision);
+      return decision.drop == PacketDrop::kTrail;
+    });
+  }
+
+  bool is_holding() const { return !held_.empty(); }
+
+  Instant age_held(Instant now) {
+    held_.sift([&](Record& record, Arrival arrival, Instant& deadline) {
+      deadline = std::min(deadline, now + kLongestHold);
+      if (now >= deadline) conclude(record, arrival, {.drop = PacketDrop::kTrail});
+      return now < deadline;
+    });
+    return is_holding() ? now + kLookInterval : kNever;
+  }
+
+  void release_scratch() {
+    links_.release_scratch();
+    held_.release_scratch();
   }
 
   [[gnu::flatten]] void receive(ByteView datagram) {
@@ -67,6 +91,8 @@ class Forwarder::Engine {
   const ForwardCounters& counters() const { return counters_; }
 
  private:
+  using Arrival = HeldPackets::Arrival;
+
   void count_in(PortNumber port, ByteView packet) {
     counters_.ports[raw(port)].packets_in.add();
     counters_.ports[raw(port)].bytes_in.add(packet.size());
@@ -107,15 +133,28 @@ class Forwarder::Engine {
   }
 
   void forward(Record& record, PortNumber in_port) {
-    const Downgrade mark_in{record.header.mark};
+    const Arrival arrival{in_port, Downgrade{record.header.mark}};
     Decision decision = decide(record);
     if (record.header.kind != RecordKind::kIpPacket) {
       const std::optional<Decision> onward = handle_probe(record, decision);
       if (!onward) return;
       decision = *onward;
-    } else {
+    } else if (decision.drop == PacketDrop::kTrail && hold(record, arrival)) {
+      return;
+    }
+    conclude(record, arrival, decision);
+  }
+
+  [[gnu::noinline]] bool hold(Record record, Arrival arrival) {
+    const bool is_held = held_.add(record, arrival);
+    counters_.packets[PacketTotal::kHeld].add(is_held);
+    return is_held;
+  }
+
+  void conclude(const Record& record, Arrival arrival, Decision decision) {
+    if (record.header.kind == RecordKind::kIpPacket) {
       if (is_for_this_router(decision)) decision.drop = check_delivery(record.payload);
-      if (settings_.observe) observe(record, in_port, mark_in, decision);
+      if (settings_.observe) observe(record, arrival, decision);
     }
     carry_out(record, decision);
   }
@@ -147,10 +186,9 @@ class Forwarder::Engine {
 
   // A suspect port can still send, and is better than none.
   bool has_way_round(PortNumber port, const Record& record) const {
-    if (table_.failed_links->far_end_of({table_.self, port}) == RouterId::kNone) return false;
-    const Decision other =
-        route_to(record.header.egress, record.trail, *table_.routes, links_.next_routers());
-    return other.drop == PacketDrop::kNone && other.port != port;
+    const PortNumber other =
+        way_round({table_.self, port}, record.header.egress, record.trail, table_, links_.next_routers());
+    return other != PortNumber::kNone && other != port;
   }
 
   PacketDrop check_delivery(ByteView packet) const {
@@ -160,11 +198,11 @@ class Forwarder::Engine {
     return is_ours ? PacketDrop::kNone : PacketDrop::kForeignDestination;
   }
 
-  void observe(const Record& record, PortNumber in_port, Downgrade mark_in, Decision decision) {
-    PacketEvent event{record.payload, record.header.egress, in_port, decision.port, decision.drop};
+  void observe(const Record& record, Arrival arrival, Decision decision) {
+    PacketEvent event{record.payload, record.header.egress, arrival.port, decision.port, decision.drop};
     if (table_.mode == Mode::kMultipath) {
       event.path_id = record.path_id;
-      event.mark_in = mark_in;
+      event.mark_in = arrival.mark;
       event.mark_out = Downgrade{record.header.mark};
     }
     shell_.observe(event);
@@ -222,6 +260,7 @@ class Forwarder::Engine {
   bool keeps_trail_rule_ = true;
   ForwardCounters counters_;
   Links links_;
+  HeldPackets held_;
 };
 
 Forwarder::Forwarder(ForwarderSettings settings, ForwarderShell& shell)
@@ -233,7 +272,9 @@ void Forwarder::receive(ByteView datagram) { engine_->receive(datagram); }
 void Forwarder::inject(MutableByteView ip_packets) { engine_->inject(ip_packets); }
 void Forwarder::send_probe(const Probe& probe) { engine_->send_probe(probe); }
 void Forwarder::flush() { engine_->links().flush(); }
-void Forwarder::release_scratch() { engine_->links().release_scratch(); }
+void Forwarder::release_scratch() { engine_->release_scratch(); }
+bool Forwarder::is_holding() const { return engine_->is_holding(); }
+Instant Forwarder::age_held(Instant now) { return engine_->age_held(now); }
 
 void Forwarder::limit_segment_size(PortNumber port, std::size_t size) {
   engine_->links().limit_segment_size(port, size);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/time.hpp"
 #include "forward/counters.hpp"
 #include "forward/forwarding_table.hpp"
 
@@ -92,6 +93,11 @@ class Forwarder {
   void flush();
   // Flushes, and gives back the memory that past bursts have touched.
   void release_scratch();
+
+  // A packet that the trail rule stops is held, and tried again on each new table (rule P4).
+  bool is_holding() const;
+  // Drops those that have been held too long. Returns when to look for a table and call again, if ever.
+  Instant age_held(Instant now);
 
   // The underlay to this neighbour takes smaller datagrams than the session agreed. Lasts for the session.
   void limit_segment_size(PortNumber port, std::size_t size);

@@ -23,7 +23,9 @@ struct DefaultRoute {
   // The default route before this one. A packet that was routed on the older view, and that `port`
   // would turn back into its trail, finishes on it.
   PortNumber previous_port{};
-  float distance = 0;  // Only for choosing among the owners of one prefix.
+  bool has_just_moved = false;  // So such packets may be about.
+  RouterId via{};               // The router before the last on the route, unless that is this one.
+  float distance = 0;           // Only for choosing among the owners of one prefix.
 };
 
 using PortTable = std::vector<ForwardingPort>;  // By port number, up to the highest in use.

@@ -83,8 +83,10 @@ void Worker::run() {
     wait_for_work(wake, ready);
     round_bytes_ = 0;
     while (ready != Sources{} && round_bytes_ < kLongestRound) serve(ready);
+    if (forwarder_.is_holding()) install_newest_table();
     flush();
     const Instant now = Instant::clock::now();
+    const Instant next_look = forwarder_.age_held(now);
     if (scratch.is_due(now)) release_scratch();
     pacer.note_round(now, round_bytes_);
     socket_.make_room_for(pacer.bytes_per_second());
@@ -93,7 +95,7 @@ void Worker::run() {
     const Duration pause = goes_on ? 0ns : pacer.pause();
     // A delayed burst leaves now or after the pause, whichever is nearer to when it is due.
     if (emulation_) emulation_->release_due(pause / 2);
-    wake = goes_on ? now : emulation_ ? emulation_->next_due() : kNever;
+    wake = goes_on ? now : std::min(next_look, emulation_ ? emulation_->next_due() : kNever);
     if (pause > 0ns) {
       counters_[IoEvent::kBatchWaits].add();
       std::this_thread::sleep_for(pause);

@@ -98,7 +98,7 @@ void Process::run_data() {
   for (const Datagram& datagram : fabric_.read(router_, Channel::kData)) forwarder_.receive(datagram.bytes);
   for (Datagram& packet : fabric_.read_customers(router_)) forwarder_.inject(packet.bytes);
   forwarder_.flush();
-  fabric_.sleep(router_, Thread::kData, kNever, fabric_.now());
+  fabric_.sleep(router_, Thread::kData, forwarder_.age_held(fabric_.now()), fabric_.now());
 }
 
 void Process::install_due_table() {

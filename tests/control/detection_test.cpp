@@ -121,6 +121,22 @@ TEST_F(Triangle, NeighborThatIsOftenLateStopsRaisingAlarmsAndIsWatchedCloselyAga
   EXPECT_LE(net.run_until([&] { return net[0].status(1) == LinkStatus::kSuspect; }, 1s), 65ms);
 }
 
+TEST_F(Triangle, ALinkThatWasOnlyLateIsBackAtOnceAndOneThatLostBeatsIsNot) {
+  const auto until_up = [&] {
+    return net.run_until([&] { return net[1].status(1) == LinkStatus::kUp; }, 1s);
+  };
+  lose_from_0_to_1([](const Flight&) { return true; });
+  net.run(100ms);
+  repair();
+  EXPECT_GT(until_up(), 250ms);
+  net.run(5s);
+  net[0].paused = true;
+  net.run(100ms);
+  ASSERT_EQ(net[1].status(1), LinkStatus::kSuspect);
+  net[0].paused = false;
+  EXPECT_LE(until_up(), 2 * Timers{}.beat);
+}
+
 TEST_F(Triangle, BeatsThatItsOwnSocketDroppedRaiseNoAlarmButACutIsStillFound) {
   net.lose = [](const Flight& flight) { return flight.from == 1 && flight.to == 0; };
   const auto suspects_while_dropping = [&] {
@@ -280,18 +296,18 @@ TEST(Detection, TheReceiversPatienceDoesNotDelayTheSenderOfALinkThatIsCutOneWay)
 TEST(Detection, ForwardingKnowsOfALinkElsewhereForAsLongAsItIsSuspectOrDown) {
   FakeNetwork net(3, {{0, 1}, {1, 2}, {2, 0}});
   net.start_all();
-  const auto far_end = [&] {
-    return net[2].plane->table()->failed_links->far_end_of({RouterId{1}, PortNumber{1}});
+  const auto is_listed = [&] {
+    return net[2].plane->table()->failed_links->contains({RouterId{1}, PortNumber{1}});
   };
-  EXPECT_EQ(far_end(), RouterId::kNone);
+  EXPECT_FALSE(is_listed());
   net.lose = [](const Flight& flight) { return flight.from + flight.to == 1; };
   for (const Duration wait : {100ms, 2000ms}) {
     net.run(wait);
-    EXPECT_EQ(far_end(), RouterId{2});
+    EXPECT_TRUE(is_listed());
   }
   net.lose = [](const Flight&) { return false; };
   net.run(1s);
-  EXPECT_EQ(far_end(), RouterId::kNone);
+  EXPECT_FALSE(is_listed());
 }
 
 }  // namespace

@@ -84,6 +84,32 @@ TEST_F(Ring, FalseAlarmsElsewhereMakeEveryRouterPatient) {
   EXPECT_EQ(stall(10), 1U);
 }
 
+TEST_F(Ring, BriefCutsAreNoFalseAlarmsAndDelayNoLaterOne) {
+  for (std::size_t router = 0; router < kSize - 1; router += 2) {
+    net.lose = [router](const Flight& flight) { return flight.from + flight.to == 2 * router + 1; };
+    EXPECT_LE(net.run_until([&] { return net[router + 1].status(1) == LinkStatus::kSuspect; }, 1s), 65ms);
+    net.run(router * 15ms + 20ms);
+    net.lose = [](const Flight&) { return false; };
+    net.run(300ms);
+  }
+}
+
+TEST_F(Ring, ARouteThatHasJustMovedSaysSoAndNamesItsRouters) {
+  const auto route_to = [&](int id) { return net[0].plane->table()->routes->at(id); };
+  net[0].plane->set_carrier(PortNumber{1}, false, net.now());
+  net.run(10ms);
+  EXPECT_TRUE(route_to(2).has_just_moved);
+  EXPECT_EQ(route_to(2).via, RouterId{3});
+  EXPECT_FALSE(route_to(kSize).has_just_moved);
+  EXPECT_EQ(route_to(kSize).via, RouterId::kNone);
+  net.run(1s);
+  net[5].settings.ports[0].cost = 11;
+  net.apply_settings(5);
+  net.run(1s);
+  EXPECT_FALSE(route_to(2).has_just_moved);
+  EXPECT_EQ(route_to(2).previous_port, PortNumber{1});
+}
+
 TEST_F(Ring, WithoutOrderingTheSameChangeLoops) {
   for (std::size_t i = 0; i < kSize; ++i) {
     net[i].settings.timers.ordering = {};

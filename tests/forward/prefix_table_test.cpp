@@ -45,7 +45,8 @@ TEST(PrefixTable, AgreesWithALinearSearch) {
   std::mt19937 random(1);
   for (int round = 0; round < 150; ++round) {
     RouteTable routes(8);
-    for (DefaultRoute& route : routes) route = {PortNumber(random() % 3), {}, float(random() % 3)};
+    for (DefaultRoute& route : routes)
+      route = {.port = PortNumber(random() % 3), .distance = float(random() % 3)};
     std::vector<OwnedPrefix> prefixes(round % 10 == 0 ? round * 10 : round % 40);
     for (OwnedPrefix& owned : prefixes) {
       const IpAddress address = draw_address(random);

@@ -4,6 +4,7 @@
 #include <random>
 #include <set>
 
+#include "forward/held_packets.hpp"
 #include "forward/wired_routers.hpp"
 
 namespace plantain {
@@ -61,6 +62,74 @@ TEST(TrailRule, APacketFinishesOnThePreviousRouteRatherThanTurnBack) {
   network.routers[3].routes[4] = {PortNumber{2}, PortNumber{4}};
   network.carry(1, 4);
   expect_delivered(network, 4, Downgrade::kNone);
+}
+
+TEST(TrailRule, APacketTakesThePreviousRouteIfTheNewOneMeetsItsTrailFurtherOn) {
+  WiredRouters network(5);
+  network.connect(3, 5);
+  network.connect(4, 2);
+  network.routers[4].route(5, 2);
+  network.routers[3].routes[5] = {PortNumber{4}, PortNumber{5}, true, RouterId{2}};
+  network.carry(1, 5);
+  EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 5));
+}
+
+// Router 3 has yet to hear that the way to 4 no longer lies behind it.
+struct LateRouter : testing::Test {
+  LateRouter() {
+    network.routers[3].route(4, 2);
+    network.install();
+  }
+  void send(std::uint32_t first, std::uint32_t end) {
+    for (std::uint32_t i = first; i < end; ++i) network.inject(1, packet(i));
+    network.run();
+  }
+  void hear() {
+    network.routers[3].route(4, 4);
+    network.install();
+    network.run();
+  }
+  void expect_delivered_in_order(std::uint32_t first, std::uint32_t end) {
+    ASSERT_EQ(network.deliveries.size(), end - first);
+    for (std::uint32_t i = first; i < end; ++i)
+      EXPECT_EQ(network.deliveries[i - first].packet, one_hop_later(packet(i)));
+  }
+  static Bytes packet(std::uint32_t i) { return ip_packet(flow_between(1, 4), 1000 + i % 7, i); }
+
+  WiredRouters network{4};
+};
+
+TEST_F(LateRouter, HoldsPacketsUntilItHasHeardAndSeesEachOnce) {
+  send(0, 20);
+  network.install();
+  EXPECT_TRUE(network.deliveries.empty());
+  hear();
+  send(20, 30);
+  expect_delivered_in_order(0, 30);
+  EXPECT_EQ(std::count(network.visits.begin(), network.visits.end(), 3), 30);
+  EXPECT_EQ(network.at(3).counters().packets(PacketTotal::kHeld), 20);
+  EXPECT_EQ(network.at(3).age_held({}), kNever);
+}
+
+TEST_F(LateRouter, DropsOnlyThoseThatHaveWaitedTooLong) {
+  send(0, 5);
+  network.at(3).age_held({});
+  send(5, 8);
+  network.at(3).age_held(Instant(kLongestHold - 1ms));
+  EXPECT_EQ(network.drops(3, PacketDrop::kTrail), 0);
+  network.at(3).age_held(Instant(kLongestHold));
+  EXPECT_EQ(network.drops(3, PacketDrop::kTrail), 5);
+  network.at(3).release_scratch();
+  hear();
+  expect_delivered_in_order(5, 8);
+}
+
+TEST_F(LateRouter, DropsWhatItHasNoRoomFor) {
+  send(0, 1000);
+  const std::uint64_t dropped = network.drops(3, PacketDrop::kTrail);
+  EXPECT_GT(dropped, 700);
+  hear();
+  expect_delivered_in_order(0, 1000 - dropped);
 }
 
 TEST(TrailRule, NoRoutesOrPathsMakeAPacketRevisit) {
@@ -137,7 +206,7 @@ TEST_F(RingOfFive, ADeadPortDowngradesOnceToTheDefaultRoute) {
 TEST_F(RingOfFive, ASuspectPortDowngradesOnlyIfTheDefaultRouteGoesAnotherWay) {
   network.use_path({1, 2, 3, 4, 5});
   network.connect(2, 4);
-  network.routers[2].failed_links = FailedLinks({{{RouterId{2}, PortNumber{3}}, RouterId{3}}});
+  network.routers[2].failed_links = FailedLinks({{RouterId{2}, PortNumber{3}}});
   network.routers[2].route(5, 3);
   network.carry(1, 5);
   EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 4, 5));
@@ -149,18 +218,31 @@ TEST_F(RingOfFive, ASuspectPortDowngradesOnlyIfTheDefaultRouteGoesAnotherWay) {
   EXPECT_EQ(network.at(2).counters().downgrades(Downgrade::kPortDown), 1);
 }
 
-TEST_F(RingOfFive, LegacyRoutersTakeAPacketForAFailedLinkToItsFarEndWhichMarksIt) {
+TEST_F(RingOfFive, LegacyRoutersTakeAPacketForAFailedLinkTowardsItsEgress) {
   make_legacy({2, 3, 4});
   network.connect(3, 5);
   network.use_path({1, 2, 3, 5});
   network.routers[3].ports[5].can_send = false;
   for (const int id : {3, 4}) {
-    network.routers[id].failed_links = FailedLinks({{{RouterId{3}, PortNumber{5}}, RouterId{5}}});
+    network.routers[id].failed_links = FailedLinks({{RouterId{3}, PortNumber{5}}});
     network.routers[id].route(5, id + 1);
   }
   network.carry(1, 5);
   EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 4, 5));
   expect_delivered(network, 5, Downgrade::kOffPath);
+}
+
+TEST_F(RingOfFive, APacketKeepsToASuspectLinkIfTheWayRoundMeetsItsTrail) {
+  for (const Mode mode : {Mode::kLegacy, Mode::kMultipath}) {
+    network.connect(3, 5);
+    network.routers[3].mode = mode;
+    network.use_path({1, 2, 3, 5});
+    network.routers[3].failed_links = FailedLinks({{RouterId{3}, PortNumber{5}}});
+    network.routers[3].routes[5] = {.port = PortNumber{4}, .via = RouterId{1}};
+    network.visits.clear();
+    network.carry(1, 5);
+    EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 5));
+  }
 }
 
 TEST_F(RingOfFive, TheHashCatchesRightPortsOnWrongRouters) {

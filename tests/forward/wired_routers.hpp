@@ -66,10 +66,18 @@ class WiredRouters {
     }
   }
 
+  // No new table comes in time for what is held.
+  void give_up() {
+    for (const auto& [id, node] : nodes_) {
+      for (Instant now{}; now != kNever;) now = node->forwarder.age_held(now);
+    }
+  }
+
   void carry(int from, int to, std::size_t size = 100) {
     install();
     inject(from, ip_packet(flow_between(from, to), size));
     run();
+    give_up();
   }
 
   std::map<int, StaticRouter> routers;

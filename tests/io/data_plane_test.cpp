@@ -80,6 +80,28 @@ TEST_F(ThreeDataPlanes, APlainPacketPerDatagramCrossesAndComesOutTheSameWay) {
   EXPECT_GE(planes[3]->arrivals(PortNumber{2}).accepted, 2);
 }
 
+TEST_F(ThreeDataPlanes, AHeldPacketIsDroppedOrSentOnThoughNoOtherWakesTheWorker) {
+  routers[2].route(3, 1);
+  start();
+  const auto late = routers[2].table();
+  routers[2].route(3, 3);
+  const auto counters = [&] { return planes[2]->counters().forwarding; };
+  const auto gone = [&] {
+    return counters().packet_drops(PacketDrop::kTrail) + counters().ports[3].packets_out.value();
+  };
+  const Bytes packet = ip_packet(flow_between(1, 3), 64);
+  // The first gets no table. On a busy machine the table may come too late for others.
+  for (std::uint64_t sent = 1; sent < 50 && counters().ports[3].packets_out.value() == 0; ++sent) {
+    planes[2]->publish(late);
+    customer.send(access[1], packet);
+    ASSERT_TRUE(eventually([&] { return counters().packets(PacketTotal::kHeld) == sent; }));
+    if (sent > 1) planes[2]->publish(routers[2].table());
+    ASSERT_TRUE(eventually([&] { return gone() == sent; }));
+  }
+  EXPECT_GE(counters().packet_drops(PacketDrop::kTrail), 1);
+  EXPECT_THAT(receive_datagrams(customer, 1), testing::ElementsAre(one_hop_later(packet)));
+}
+
 TEST_F(ThreeDataPlanes, SeveralWorkersKeepEachFlowInOrder) {
   start({.workers = 3}, true);
   std::vector<UdpSocket> sources;

@@ -6,6 +6,8 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
+#include <thread>
+
 #include "forward/forwarder.hpp"
 #include "io/udp_socket.hpp"
 #include "support/ip_packets.hpp"
@@ -35,6 +37,13 @@ inline bool enter_network_with_mtu(int mtu) {
 inline bool becomes_readable(int descriptor) {
   pollfd wanted{descriptor, POLLIN};
   return ::poll(&wanted, 1, 10'000) == 1;
+}
+
+template <typename Condition>
+bool eventually(Condition holds) {
+  const Instant give_up = Instant::clock::now() + 10s;
+  while (!holds() && Instant::clock::now() < give_up) std::this_thread::yield();
+  return holds();
 }
 
 // The kernel starts to stamp arrivals a moment after a host's first socket asks, and until then stamps reads.

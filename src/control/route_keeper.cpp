@@ -1,0 +1,25 @@
+#include "control/route_keeper.hpp"
+
+namespace plantain {
+
+void RouteKeeper::follow(const GraphShape& shape, const RouteTree& tree, Duration memory, Instant now) {
+  auto routes = std::make_shared<RouteTable>(raw(shape.id_of(shape.node_count() - 1)) + 1);
+  recent_until_.resize(routes->size());
+  for (std::size_t node = 0; node < shape.node_count(); ++node) {
+    const TreeNode& present = tree[node];
+    if (present.first_port == PortNumber::kNone) continue;
+    const std::size_t id = raw(shape.id_of(node));
+    const DefaultRoute old = id < table_->size() ? (*table_)[id] : DefaultRoute{};
+    const bool moves = old.port != present.first_port;
+    if (moves) recent_until_[id] = old.port == PortNumber::kNone ? now : now + memory;
+    (*routes)[id] = {.port = present.first_port,
+                     .previous_port = moves ? old.port : old.previous_port,
+                     .has_just_moved = now<recent_until_[id], .via = present.hops> 1
+                                           ? shape.id_of(shape.edges()[present.parent].from)
+                                           : RouterId::kNone,
+                     .distance = static_cast<float>(present.distance)};
+  }
+  table_ = std::move(routes);
+}
+
+}  // namespace plantain
