@@ -131,6 +131,21 @@ def print_outages(reports: list[Report]) -> dict[str, float]:
     return p99
 
 
+def print_slowest(reports: list[Report]) -> None:
+    """Splits the longest outages at the event: what was sent before it was already on its way."""
+    events = [event for report in reports for event in report["events"] if event["outage_ms"]]
+    print("slowest twentieth, means: kind outage sent-before sent-after fibre-round-trip")
+    for kind in sorted({event["do"] for event in events} - set(PLANNED_KINDS)):
+        of_kind = [event for event in events if event["do"] == kind]
+        least = percentile([event["outage_ms"] for event in of_kind], 0.95)
+        parts = []
+        for event in (event for event in of_kind if event["outage_ms"] >= least):
+            outage, worst = event["outage_ms"], event["worst"]
+            before = min(max(-worst["first_loss_ms"], 0), outage)
+            parts.append((outage, before, outage - before, worst["round_trip_ms"]))
+        print(kind, *(f"{statistics.mean(part):.0f}" for part in zip(*parts)))
+
+
 def print_planned_losses(reports: list[Report]) -> None:
     """A planned change should lose nothing, so show what else had just happened when one did."""
     lines = []
@@ -150,6 +165,7 @@ def print_summary(name: str, reports: list[Report]) -> dict[str, float]:
     print(f"\n{name}: {verdicts.count('held')} of {len(reports)} runs held every promise, "
           f"{verdicts.count('broken')} broke one")
     p99 = print_outages(reports)
+    print_slowest(reports)
     print_planned_losses(reports)
     for figure in FIGURES:
         if values := [report[figure] for report in reports if report.get(figure) is not None]:
