@@ -178,6 +178,11 @@ was unfounded: sorted by packet and differenced, a probe's hop packs to about a 
 Run A's verdict also hung on 0.2 s, since a fault from outside had one time and a repair's is an interval. Requiring the run to hold at both ends
 would call a correct router broken, as the latest time did. Now the window before ends at the earliest time, and the next begins at the latest.
 
+## Runs G to J
+
+Three of four broke recovery, each for another reason. In G and I the underlay dropped the datagrams, for a stalled machine and a full tunnel.
+J was the router's own doing: see [false-alarms.md](false-alarms.md). Their traces and reports were lost before they were written up, so J's outages were never split into their parts.
+
 ## Mistakes in the lab itself
 
 - Probes were first sampled at random. At 3%, few showed all 64 of their flows, so spreading would have gone unjudged. Now every
