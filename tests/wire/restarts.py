@@ -31,7 +31,8 @@ class Restarts(Ordeal):
         owned = [*zip((COVER, SHARED, SHARED, MOVING), self._owners), (AT_THE_END, self._tail[-1])]
         episodes = [episode for story in (
             self._rolling_restart, self._dead_owners, self._unheard_goodbye, self._neighbours_stop_together,
-            self._stalls, self._gateway_flaps, self._refusals, self._moves) for episode in story()]
+            self._stalls, self._gateway_flaps, self._refusals, self._moves, self._links_flap,
+            self._far_future) for episode in story()]
         starts = list(accumulate((max(event["at"] for event in episode) + QUIET_S for episode in episodes),
                                  initial=1))
         self.duration = round(starts[-1] + 4)
@@ -104,3 +105,17 @@ class Restarts(Ordeal):
         old, new = self._owners[3:]
         yield [*self._all(0, "crash", [old]), {"at": 0.1, "do": "own", "service": MOVING, "router": new},
                {"at": 0.2, "do": "disown", "service": MOVING, "router": old}, self._forgetful(0.5, old)]
+
+    def _links_flap(self):
+        """Cuts about as brief as a false alarm, ten changes a second, also on the only way to a stub.
+        Then another link is cut to stay, so what flapped must carry its traffic."""
+        *flapping, lasting = self.random.sample(self._link_names[:len(self._core)], 4)
+        yield [*({"at": 0.2 * turn + at, "do": kind, "link": link}
+                 for link in (*flapping, *self._links_of(self._stubs[0])) for turn in range(8)
+                 for at, kind in ((0, "link_cut"), (self.random.uniform(0.05, 0.12), "link_up"))),
+               {"at": 1.6, "do": "link_cut", "link": lasting}]
+
+    def _far_future(self):
+        """A clock 127 years ahead, and then no memory of it."""
+        router = self.random.choice(self._core)
+        yield [self._restart(0, router) | {"clock_offset_s": 4_000_000_000}, self._forgetful(1, router)]
