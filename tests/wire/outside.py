@@ -8,7 +8,7 @@ import sys
 import time
 from contextlib import contextmanager
 
-CLONE_NEWNET = 0x40000000
+CLONE_NEWNET, LOOPBACK = 0x40000000, 1
 LOSS_PERCENT, TUN_PREFIX = 20, "wire-tun"
 FILTERED = ("link_cut", "link_up", "partition", "heal", "link_loss", "link_clean", "link_narrow",
             "link_wide", "link_refuse", "link_admit", "mute", "unmute")
@@ -21,9 +21,13 @@ def enter_own_namespace():
 
 
 @contextmanager
-def capturing(path, which):
-    command = ["tcpdump", "-i", "any", "-y", "LINUX_SLL2", "-Z", "root", "-B", "262144", "-w", path, which]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tcpdump:
+def capturing(path, which, buffer_mib=256):
+    """Loopback shows each packet twice. That and tcpdump's 4 kB writes would lose some under heavy load."""
+    command = ["nice", "-n", "-20", "stdbuf", "-o256K", "tcpdump", "-i", "any", "-y", "LINUX_SLL2",
+               "-Z", "root", "-B", str(buffer_mib << 10), "-w", "-",
+               f"({which}) and not (outbound and ifindex {LOOPBACK})"]
+    with open(path, "wb") as file, \
+            subprocess.Popen(command, stdout=file, stderr=subprocess.PIPE, text=True) as tcpdump:
         try:
             assert any("listening" in line for line in iter(tcpdump.stderr.readline, "")), "tcpdump failed"
             yield

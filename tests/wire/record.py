@@ -62,7 +62,8 @@ def record_by_hand(folder, witness, secret, options, ipv6=False):
     save_plan(folder, ordeal, network, witness)
     last_port = FIRST_PORT + PORTS_OF_A_ROUTER * (options.routers + 1)
     bare_ballast = f"ip and udp[8] = 0x45 and udp[12:2] = 0x{BALLAST_ID.hex()}"
-    with capturing(folder / "wire.pcap", f"udp dst portrange {SINK[1]}-{last_port} and not ({bare_ballast})"):
+    with capturing(folder / "wire.pcap", f"udp dst portrange {SINK[1]}-{last_port} and not ({bare_ballast})",
+                   buffer_mib=1024 if options.ballast else 256):
         run_by_hand(ordeal, network, witness, folder, options)
 
 

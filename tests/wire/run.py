@@ -16,7 +16,7 @@ from record import add_ordeal_options, decode_life, draw_ordeal, record_by_hand,
 from report import report
 from witness import Witnessing
 
-START_S, LAB_START_S = 5, 7
+START_S, LAB_START_S, STARTS_A_SECOND = 5, 7, 40
 
 
 def parse_options():
@@ -53,7 +53,7 @@ def main():
     if options.lab:
         record_in_lab(options)
     else:
-        witness = Witnessing(["127.0.0.1"], 0, time.time() + START_S)
+        witness = Witnessing(["127.0.0.1"], 0, time.time() + START_S + options.routers // STARTS_A_SECOND)
         record_by_hand(options.folder, witness, secrets.token_bytes(32), options, options.ipv6)
     gc.disable()  # millions of observations, none of them garbage
     return not report([decode_life(options.folder)], options.folder / "report.json")
