@@ -8,6 +8,7 @@ The last line of the output is JSON.
 import argparse
 import json
 import math
+import os
 import statistics
 import subprocess
 import sys
@@ -97,6 +98,11 @@ def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str
     """ + (link_changes if series.link_changes_per_second else "")
 
 
+def stolen_seconds() -> float:
+    """How long this virtual machine's cores have waited for its host's."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def run_lab(name: str, series: Series, options: argparse.Namespace) -> None:
     seed = options.seed + len(list(options.reports.glob(f"{name}-*.json")))
     report = options.reports / f"{name}-{seed}.json"
@@ -105,13 +111,15 @@ def run_lab(name: str, series: Series, options: argparse.Namespace) -> None:
     else:
         scenario = report.with_suffix(".toml")
         scenario.write_text(scenario_text(series, seed, options))
+    stolen_before = stolen_seconds()
     run = subprocess.run([options.bin / "plantain", "lab", "run", scenario, "--report", report],
                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if not report.exists():
         sys.exit(run.stdout)
     found = json.loads(report.read_text())
     offences = [f"{promise}: {texts[0].splitlines()[0]}" for promise, texts in found["offences"].items()]
-    print(f"{name}, seed {seed}: exit {run.returncode}", *found["problems"][:1], *offences, flush=True)
+    print(f"{name}, seed {seed}: exit {run.returncode}, {stolen_seconds() - stolen_before:.0f} core-s stolen",
+          *found["problems"][:1], *offences, flush=True)
 
 
 def percentile(values: list[float], share: float) -> float:
