@@ -8,7 +8,6 @@ The last line of the output is JSON.
 import argparse
 import json
 import math
-import os
 import statistics
 import subprocess
 import sys
@@ -55,7 +54,7 @@ SERIES = {
 }
 FIGURES = ("until_delivering_ms", "until_spreading_ms", "control_cpu_ms_per_change", "control_cpu_doubt_ms",
            "cold_start_s_max", "idle_cores", "router_pss_mb_max",
-           "untouched_flows_moved_per_change", "flows_moved_per_change")
+           "untouched_flows_moved_per_change", "flows_moved_per_change", "host_stolen_share_max")
 OUTAGES = ("outage_ms", "outage_ms_legacy", "outage_ms_upgraded", "outage_ms_connected")
 COUNTS = ("false_link_downs", "false_cost_outs")
 PLANNED_KINDS = ("cost", "link_up", "stop")
@@ -98,11 +97,6 @@ def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str
     """ + (link_changes if series.link_changes_per_second else "")
 
 
-def stolen_seconds() -> float:
-    """How long this virtual machine's cores have waited for its host's."""
-    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
-
-
 def run_lab(name: str, series: Series, options: argparse.Namespace) -> None:
     seed = options.seed + len(list(options.reports.glob(f"{name}-*.json")))
     report = options.reports / f"{name}-{seed}.json"
@@ -111,15 +105,13 @@ def run_lab(name: str, series: Series, options: argparse.Namespace) -> None:
     else:
         scenario = report.with_suffix(".toml")
         scenario.write_text(scenario_text(series, seed, options))
-    stolen_before = stolen_seconds()
     run = subprocess.run([options.bin / "plantain", "lab", "run", scenario, "--report", report],
                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if not report.exists():
         sys.exit(run.stdout)
     found = json.loads(report.read_text())
     offences = [f"{promise}: {texts[0].splitlines()[0]}" for promise, texts in found["offences"].items()]
-    print(f"{name}, seed {seed}: exit {run.returncode}, {stolen_seconds() - stolen_before:.0f} core-s stolen",
-          *found["problems"][:1], *offences, flush=True)
+    print(f"{name}, seed {seed}: exit {run.returncode}", *found["problems"][:1], *offences, flush=True)
 
 
 def percentile(values: list[float], share: float) -> float:
@@ -150,7 +142,7 @@ def print_slowest(reports: list[Report]) -> None:
         for event in (event for event in of_kind if event["outage_ms"] >= least):
             outage, worst = event["outage_ms"], event["worst"]
             before = min(max(-worst["first_loss_ms"], 0), outage)
-            parts.append((outage, before, outage - before, worst["round_trip_ms"]))
+            parts.append((outage, before, outage - before, worst.get("round_trip_ms", math.nan)))
         print(kind, *(f"{statistics.mean(part):.0f}" for part in zip(*parts)))
 
 
