@@ -89,6 +89,18 @@ TEST_F(Outage, OfAPacketThatADrainingRouterPassedOnBelongsToTheFailureThatItThen
   EXPECT_EQ(report.events[1].causes, (std::map<std::string, std::uint64_t>{{"failed_link", 14}}));
 }
 
+TEST_F(Outage, OfAPacketThatAPausedRouterHeldBelongsToThePauseWhateverItThenMet) {
+  scenario.topology = topology_of("ab ac bc bd cd ad");
+  add_event(1s, EventKind::kPause, "b");
+  add_event(1200ms, EventKind::kLinkCut, "cd");
+  script = [](const PacketPlan&, Duration sent) {
+    return Script{.route = "abcd", .vanishes = sent >= 1180ms && sent < 1195ms, .transit = 30ms};
+  };
+  const Report report = check();
+  EXPECT_EQ(report.events[0].causes, (std::map<std::string, std::uint64_t>{{"held_by_paused_router", 3}}));
+  EXPECT_EQ(report.events[1].lost, 0);
+}
+
 TEST_F(Outage, OfARestartIsNotBlamedOnTheNextOneASecondLater) {
   add_event(1s, EventKind::kRestart, "b");
   add_event(2s, EventKind::kRestart, "b");
