@@ -66,6 +66,7 @@ QUIET_TAIL_S = 6.5  # Long enough for every promise to be judged.
 
 def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str:
     timers = "\n".join(options.timer)
+    isolation = f"isolated = true\nbatch = {ISOLATED_BATCH}" if series.isolated else ""
     link_changes = f"""
         [[churn]]
         from = {LEAD_IN_S}
@@ -91,8 +92,7 @@ def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str
         to = {LEAD_IN_S + series.seconds}
         kinds = {json.dumps(series.kinds)}
         per_second = {series.per_second}
-        isolated = {json.dumps(series.isolated)}
-        batch = {ISOLATED_BATCH if series.isolated else 1}
+        {isolation}
         probed_only = {json.dumps(series.probed_only)}
     """ + (link_changes if series.link_changes_per_second else "")
 
