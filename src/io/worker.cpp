@@ -55,7 +55,10 @@ Worker::Worker(const DataPlaneSettings& settings, unsigned index, Mailbox<ProbeA
   if (!lab.conditions_file.empty())
     emulation_.emplace(lab.conditions_file, sender_, raw(lab.router) * kLanes + index);
   if (!lab.trace_dir.empty()) trace_.emplace(lab.trace_dir, lab.router);
-  thread_ = std::thread([this] { run(); });
+  thread_ = std::thread([this, index] {
+    if (index > 0) Authenticator::use_library_copy(index);
+    run();
+  });
 }
 
 Worker::~Worker() {

@@ -28,6 +28,8 @@ Authenticator::Authenticator(Authenticator&&) noexcept = default;
 Authenticator& Authenticator::operator=(Authenticator&&) noexcept = default;
 Authenticator::~Authenticator() = default;
 
+void Authenticator::use_library_copy(unsigned number) { Gmac::use_library_copy(number); }
+
 void Authenticator::sign(MutableByteView datagram) {
   state_->compute_tag(datagram, datagram.last(kTagSize).data());
 }

@@ -23,6 +23,10 @@ class Authenticator {
   void sign(MutableByteView datagram);
   bool verify(ByteView datagram);
 
+  // Lets threads that each give another number compute tags without slowing each other. It holds for the
+  // instances that the calling thread makes from now on.
+  static void use_library_copy(unsigned number);
+
  private:
   struct State;
   std::unique_ptr<State> state_;

@@ -1,8 +1,11 @@
 // AES-128-GMAC from intel-ipsec-mb, for x86-64.
 #pragma once
 
+#include <dlfcn.h>
 #include <intel-ipsec-mb.h>
 
+#include <map>
+#include <mutex>
 #include <stdexcept>
 
 #include "wire/authenticator.hpp"
@@ -11,14 +14,22 @@ namespace plantain {
 
 class IpsecMbGmac {
  public:
-  explicit IpsecMbGmac(const SessionKey& key) { routines().expand_key(key.data(), &key_); }
+  explicit IpsecMbGmac(const SessionKey& key) { routines_.expand_key(key.data(), &key_); }
   ~IpsecMbGmac() { imb_clear_mem(&key_, sizeof key_); }
 
   // GMAC is GCM with everything as associated data, and that one call is quicker than the three for GMAC.
   void compute(const std::array<std::uint8_t, 12>& nonce, ByteView message, std::uint8_t* tag) const {
     gcm_context_data context;
-    routines().encrypt(&key_, &context, nullptr, nullptr, 0, nonce.data(), message.data(), message.size(),
-                       tag, 16);
+    routines_.encrypt(&key_, &context, nullptr, nullptr, 0, nonce.data(), message.data(), message.size(), tag,
+                      16);
+  }
+
+  static void use_library_copy(unsigned number) {
+    static std::mutex mutex;
+    static std::map<unsigned, Routines> copies;
+    const std::scoped_lock lock(mutex);
+    if (!copies.contains(number)) copies[number] = load_copy();
+    of_this_thread() = copies[number];
   }
 
  private:
@@ -36,12 +47,37 @@ class IpsecMbGmac {
     return {manager->gcm128_pre, manager->gcm128_enc};
   }
 
-  static const Routines& routines() {
+  static const Routines& shared() {
     static const Routines chosen = choose_routines();
     return chosen;
   }
 
+  static Routines& of_this_thread() {
+    thread_local Routines routines = shared();
+    return routines;
+  }
+
+  // Before 1.4 the library clears one global error code in every call, and cores fight over its cache line.
+  // A copy in a namespace of its own has its own. It stays loaded. If there is none, the shared one serves.
+  static Routines load_copy() {
+#ifndef PLANTAIN_STATIC
+    Dl_info expand_key{};
+    Dl_info encrypt{};
+    ::dladdr(reinterpret_cast<void*>(shared().expand_key), &expand_key);
+    ::dladdr(reinterpret_cast<void*>(shared().encrypt), &encrypt);
+    if (imb_get_version() >= IMB_VERSION(1, 4, 0) || !expand_key.dli_sname || !encrypt.dli_sname)
+      return shared();
+    if (void* library = ::dlmopen(LM_ID_NEWLM, encrypt.dli_fname, RTLD_NOW)) {
+      const Routines copy{reinterpret_cast<aes_gcm_pre_t>(::dlsym(library, expand_key.dli_sname)),
+                          reinterpret_cast<aes_gcm_enc_dec_t>(::dlsym(library, encrypt.dli_sname))};
+      if (copy.expand_key && copy.encrypt) return copy;
+    }
+#endif
+    return shared();
+  }
+
   alignas(64) gcm_key_data key_;
+  Routines routines_ = of_this_thread();
 };
 
 }  // namespace plantain

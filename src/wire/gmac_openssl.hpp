@@ -26,6 +26,9 @@ class OpenSslGmac {
     CRYPTO_gcm128_tag(mode_.get(), tag, 16);
   }
 
+  // Its threads share nothing that they write.
+  static void use_library_copy(unsigned /*number*/) {}
+
  private:
   static void require(bool succeeded) {
     if (!succeeded) throw std::runtime_error("OpenSSL could not compute AES-128-GMAC");

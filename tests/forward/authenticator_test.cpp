@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "wire/datagram.hpp"
 #include "wire/gmac_openssl.hpp"
 
@@ -21,6 +23,21 @@ TEST(Authenticator, GivesOpenSslsTagAtEverySize) {
                       tag.data());
     ASSERT_TRUE(std::equal(tag.begin(), tag.end(), datagram.end() - kTagSize)) << body;
     ASSERT_TRUE(authenticator.verify(datagram));
+  }
+}
+
+// More threads than glibc has namespaces, so the last ones must do without a copy.
+TEST(Authenticator, GivesTheSameTagWithOrWithoutACopyOfTheLibrary) {
+  const SessionKey key{7};
+  Bytes expected(1472, 3);
+  Authenticator(key).sign(expected);
+  for (unsigned number = 1; number <= 20; ++number) {
+    std::thread([&] {
+      Authenticator::use_library_copy(number);
+      Bytes datagram(expected.size(), 3);
+      Authenticator(key).sign(datagram);
+      EXPECT_TRUE(datagram == expected) << number;
+    }).join();
   }
 }
 
