@@ -1,6 +1,7 @@
 #include "forward/bundler.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace plantain {
 namespace {
@@ -32,7 +33,25 @@ void Bundler::limit_segment_size(std::size_t size) {
   size_limit_ = std::clamp(size, kMinSegmentSize, size_limit_);
 }
 
+// Nearly every segment ends inside a record, and nearly always between its header and its new hop.
 void Bundler::add_spanning(const Record& record, Address hop) {
+  const std::size_t here = room();
+  const std::size_t there = record.header.size + kTrailHopSize - here;
+  const std::size_t lead_end = sizeof(RecordHeader) + lead_of(record).size();
+  if (here < lead_end || there < kTrailHopSize || there > segment_size_ - kSegmentOverhead) {
+    return add_by_parts(record, hop);
+  }
+  const ByteView rest = rest_of(record);
+  store_next_header(cursor_, record.header);
+  copy_body(lead_of(record), rest.first(here - lead_end), cursor_ + sizeof(RecordHeader));
+  cursor_ = body_end_;
+  next_segment({std::uint16_t(there), std::uint16_t(here), 1});
+  std::uint8_t* const to = std::exchange(cursor_, cursor_ + there);
+  std::memcpy(to, rest.data() + (here - lead_end), there - kTrailHopSize);
+  store_trail_hop(to + there - kTrailHopSize, hop);
+}
+
+void Bundler::add_by_parts(const Record& record, Address hop) {
   if (cursor_ == nullptr) {
     segment_size_ = size_limit_;
     open_segment(burst_.data(), {});

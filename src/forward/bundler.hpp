@@ -26,7 +26,7 @@ class Bundler {
     std::uint8_t* const to = cursor_;
     cursor_ += size;
     store_next_header(to, record.header);
-    copy_body(record, to + sizeof(RecordHeader));
+    copy_body(lead_of(record), rest_of(record), to + sizeof(RecordHeader));
     store_trail_hop(to + size - kTrailHopSize, hop);
   }
 
@@ -56,15 +56,14 @@ class Bundler {
     store(to + offsetof(RecordHeader, path_id_size), header.path_id_size);
   }
 
-  static void copy_body(const Record& record, std::uint8_t* to) {
-    const ByteView lead = lead_of(record);
-    const ByteView rest = rest_of(record);
+  static void copy_body(ByteView lead, ByteView rest, std::uint8_t* to) {
     if (!lead.empty()) std::memcpy(to, lead.data(), lead.size());
     std::memcpy(to + lead.size(), rest.data(), rest.size());
   }
 
   std::size_t room() const { return body_end_ - cursor_; }
   void add_spanning(const Record& record, Address hop);
+  [[gnu::noinline]] void add_by_parts(const Record& record, Address hop);
   void open_segment(std::uint8_t* at, SegmentPrefix prefix);
   void next_segment(SegmentPrefix prefix);
   void sign_and_send();
