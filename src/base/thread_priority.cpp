@@ -29,10 +29,13 @@ void set_up_thread(const char* name, ThreadPriority priority) {
   ::pthread_setname_np(::pthread_self(), name);
   SchedulerAttributes attributes;
   attributes.policy = priority.batch ? SCHED_BATCH : SCHED_OTHER;
-  attributes.nice = ::getpriority(PRIO_PROCESS, 0) + priority.nice;
+  attributes.nice = thread_nice() + priority.nice;
   attributes.runtime_ns = priority.slice.count();
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
+
+int thread_nice() { return ::getpriority(PRIO_PROCESS, 0); }
+void set_thread_nice(int nice) { ::setpriority(PRIO_PROCESS, 0, nice); }
 
 Duration cpu_time(clockid_t clock) {
   timespec time{};

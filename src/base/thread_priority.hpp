@@ -13,6 +13,10 @@ struct ThreadPriority {
 // Names the calling thread and sets its priority. It needs no privileges, and a refusal only costs speed.
 void set_up_thread(const char* name, ThreadPriority priority = {});
 
+// Of the calling thread. A lower value may be refused.
+int thread_nice();
+void set_thread_nice(int nice);
+
 // Of CLOCK_THREAD_CPUTIME_ID, or of any other CPU clock.
 Duration cpu_time(clockid_t clock);
 

@@ -49,6 +49,12 @@ Duration BatchPacer::pause() const {
   return std::chrono::duration_cast<Duration>(pause_ / (1 + full_rounds));
 }
 
+bool BatchPacer::is_short_of_a_core() const {
+  if (!statistics_) return false;
+  const CoreQueueing total = read_queueing();
+  return total.waited - last_.waited > total.ran - last_.ran;
+}
+
 void BatchPacer::review(Instant now) {
   bytes_per_second_ =
       std::exchange(bytes_since_review_, 0) / ((now - std::exchange(last_review_, now)) / 1.0s);
@@ -67,7 +73,7 @@ CoreQueueing BatchPacer::read_queueing() const {
   char* next = text.data();
   std::array<std::uint64_t, 3> numbers;
   for (std::uint64_t& number : numbers) number = std::strtoull(next, &next, 10);
-  return {Duration(numbers[1]), numbers[2]};
+  return {Duration(numbers[1]), numbers[2], Duration(numbers[0])};
 }
 
 }  // namespace plantain

@@ -13,6 +13,7 @@ namespace plantain {
 struct CoreQueueing {
   Duration waited{};
   std::uint64_t turns = 0;
+  Duration ran{};
 };
 
 // The pause that should follow `pause`, given the queueing since that was chosen.
@@ -29,6 +30,8 @@ class BatchPacer {
   // How long to pause after the last round, if it emptied every queue.
   Duration pause() const;
   double bytes_per_second() const { return bytes_per_second_; }
+  // Whether the thread has lately queued for a core longer than it has run. Costs a system call.
+  bool is_short_of_a_core() const;
 
  private:
   void review(Instant now);

@@ -6,6 +6,7 @@
 #include "base/pages.hpp"
 #include "base/thread_priority.hpp"
 #include "forward/ip_packet.hpp"
+#include "io/catch_up.hpp"
 #include "io/idle_policy.hpp"
 #include "io/visit_trace.hpp"
 #include "wire/datagram.hpp"
@@ -20,6 +21,8 @@ constexpr std::size_t kLongestRound = 2 << 20;
 constexpr int kFullRound = 512 << 10;
 // Roughly what a message costs its socket's buffer, beyond its own bytes.
 constexpr std::size_t kMessageOverhead = 512;
+// A worker that finds this much waiting is behind.
+constexpr std::size_t kBacklog = 1 << 20;
 constexpr int kWorkerNice = 5;
 
 // A receiver coalesces datagrams by their ports, and would mix two lanes that shared a source port.
@@ -75,7 +78,9 @@ void Worker::add_counters_to(DataPlaneCounters& total) const {
 }
 
 void Worker::run() {
+  const int routers_nice = thread_nice();
   set_up_thread("data", {.nice = kWorkerNice});
+  CatchUp catch_up(routers_nice);
   ::prctl(PR_SET_TIMERSLACK, Duration(10us).count());
   BatchPacer pacer(settings_.batching, std::min(kFullRound, socket_.receive_buffer_bytes() / 2));
   IdlePolicy idle(settings_.batching, settings_.workers);
@@ -91,6 +96,7 @@ void Worker::run() {
     const Instant now = Instant::clock::now();
     const Instant next_look = forwarder_.age_held(now);
     if (scratch.is_due(now)) release_scratch();
+    catch_up.note_round(now, round_bytes_ >= kBacklog && pacer.is_short_of_a_core());
     pacer.note_round(now, round_bytes_);
     socket_.make_room_for(pacer.bytes_per_second());
     if (access_) access_->socket().make_room_for(pacer.bytes_per_second());

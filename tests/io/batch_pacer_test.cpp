@@ -1,6 +1,13 @@
 #include "io/batch_pacer.hpp"
 
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <thread>
+#include <vector>
+
+#include "base/thread_priority.hpp"
 
 namespace plantain {
 namespace {
@@ -40,6 +47,28 @@ TEST(BatchPacer, AFullRoundEarnsNoPause) {
   EXPECT_GT(pacer.pause(), 0ns);
   pacer.note_round(Instant(1s), 1000);
   EXPECT_EQ(pacer.pause(), 0ns);
+}
+
+// Other load on the machine can only make it shorter of one.
+TEST(BatchPacer, KnowsThatItIsShortOfACoreThatFourOthersWant) {
+  if (::access("/proc/thread-self/schedstat", R_OK) != 0)
+    GTEST_SKIP() << "this kernel does not count queueing";
+  std::thread([] {
+    cpu_set_t core{};
+    CPU_SET(::sched_getcpu(), &core);
+    ASSERT_EQ(::sched_setaffinity(0, sizeof core, &core), 0);
+    const BatchPacer pacer(Batching::kAdaptive, 1000);
+    std::vector<std::jthread> rivals(4);
+    for (std::jthread& rival : rivals) {
+      rival = std::jthread([](const std::stop_token& stop) {
+        while (!stop.stop_requested()) {
+        }
+      });
+    }
+    while (cpu_time(CLOCK_THREAD_CPUTIME_ID) < 50ms) {
+    }
+    EXPECT_TRUE(pacer.is_short_of_a_core());
+  }).join();
 }
 
 }  // namespace
