@@ -140,6 +140,8 @@ took 657 KiB and grew by 19.
 | And send queues, flat stretches and the table of bits | 493 | +0.74% |
 | And copied paths | 491 | +0.47% |
 
+The soak itself, on `b1dac31`, then gave -0.31% and 503 MiB, where 0.2.0 gave +2.5% and 622.
+
 Scratch still follows the load on the host: with the soak's traffic, compiling on the same cores raised the sum by 3% while it lasted.
 
 `tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
