@@ -159,6 +159,38 @@ TEST(TrailRule, NoRoutesOrPathsMakeAPacketRevisit) {
   EXPECT_GT(delivered, 50);
 }
 
+TEST(TrailRule, NoRunOfNewTablesMakesAHeldPacketRevisit) {
+  constexpr int kRouters = 7;
+  std::mt19937 random(1);
+  std::size_t rescued = 0;
+  for (int round = 0; round < 300; ++round) {
+    WiredRouters network(kRouters);
+    const auto install_any_routes = [&] {
+      for (auto& [id, router] : network.routers) {
+        for (int to = 1; to <= kRouters; ++to) {
+          router.routes[to] = {PortNumber(1 + random() % kRouters), PortNumber(random() % kRouters),
+                               random() % 2 == 0, RouterId(random() % to)};
+        }
+      }
+      network.install();
+    };
+    for (int a = 1; a <= kRouters; ++a) {
+      for (int b = a + 1; b <= kRouters; ++b) network.connect(a, b);
+    }
+    install_any_routes();
+    network.inject(1, ip_packet(flow_between(1, kRouters), 100));
+    network.run();
+    const std::size_t at_once = network.deliveries.size();
+    for (int table = 0; table < 5; ++table) {
+      install_any_routes();
+      network.run();
+    }
+    EXPECT_EQ(std::set(network.visits.begin(), network.visits.end()).size(), network.visits.size());
+    rescued += network.deliveries.size() - at_once;
+  }
+  EXPECT_GT(rescued, 20);
+}
+
 TEST_F(RingOfFive, AnUnstampedPacketTakesTheDefaultRoute) {
   network.carry(1, 5);
   EXPECT_THAT(network.visits, ElementsAre(1, 5));
