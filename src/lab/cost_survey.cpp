@@ -72,6 +72,8 @@ std::vector<UsageSlice> CostSurvey::measure(const Scenario& scenario, const Flee
     const Usage total = meter.read();
     if (last) slices.push_back({total - *last, reading.ends_slice_of_lull && is_on_time});
     last = total;
+    // The first reading is taken while traffic begins, and what that overflows belongs to the run.
+    if (slices.empty()) last->overflows = 0;
   }
   return slices;
 }
