@@ -133,6 +133,49 @@ Doubling the pauses again gains so little that most of what remains must be paid
 Handing the bundler's buffer to the delay line was not built: all of our own copies together are under 6% of the machine.
 
 **What is left.** With the larger sockets, Zen 5 delivers 5.3 M/s when overloaded and still lost 0.13 and 0.34% in two runs of three at 4. On Zen 3
-the loss comes in spells of 0.1 to 0.8 s, far longer than any stall that the lab saw. So our best guess is still a hub that gets an equal share of a
-core and needs more. We chose against priorities from runs in which the whole machine was far past its limit, where nothing could have helped. Larger shares
-for hubs, just under that limit, are the next thing to measure; the lab knows each router's expected load and could set them.
+the loss comes in spells of 0.1 to 0.8 s, far longer than any stall that the lab saw.
+
+## A fourth look: the starved hub
+
+We sampled every socket's queue and every worker's scheduler counts each 60 ms, on 107 of Corvel's routers and 12 Zen 5 cores at 2.8 M/s. Every spell looked alike. The data socket of one of the
+four busiest routers filled its whole 32 MB. Its worker, which needed a fifth to a third of a core, ran for 7 to 30% of the time and queued for the rest, for up to 0.8 s. It was
+not blocked, no time was stolen, and 2 to 10% of the machine was idle. So it is the share, not the buffer or the pause.
+
+A first sift, two runs each at 2.3 M/s on 10 cores. Other work took anything up to half of them, so this only chose what to try next.
+
+| | lost outside outages, % |
+| --- | --- |
+| As it was | 0.16, 0.62 |
+| **Nice 0 while behind** | 0, 0.05 |
+| Nice 0 to 10 by rate | 0, 1.3 |
+| Nice 5 to 14 by rate | 0, 0.9 |
+| Sockets of up to 64 MiB | 0.14, 66 |
+| A 20 µs sleep while behind, to be placed afresh | 4.9, 9.1 |
+| Leaving its core by changing its affinity | 0.29, 55 |
+| A 10 ms slice while behind, and `SCHED_BATCH` otherwise | 4.2, 6.1 |
+
+Then with a second condition, that the worker has queued longer than it has run, so that one which is simply overloaded does not take time from its planner. Alternating runs:
+
+| lost outside outages, % | as it was | **nice 0 while starved** | that, and usually nice 9 | that, and sockets of 48 MiB |
+| --- | --- | --- | --- | --- |
+| The quarter, 2.5 M/s, shared cores | 0.014, 0.28, 0.31 | 0, 0, 0 | 0, 0, 0 | |
+| The whole, idle machine, 4 M/s | 0, 0, 0, 0, 0.003 | 0 in five | | |
+| 5 M/s | 0, 0.19, 0.31 | 0, 0, 0.013 | | |
+| 5.5 M/s | 0.051 | 0 | 0 | 0 |
+| 6 M/s, on a busier host | 9.5, 16 | 9.2, 9.4 | 8.2, 9.8 | 2.7, 8.0 |
+| 7 M/s | 29 | 7.9 | 15 | 25 |
+
+Calling 512 kB a backlog, not 1 MB, gave 0, 0 and 0.22 on the quarter. This host was quicker than the one that missed at 4 M/s, and the old rule met that goal here too. The gain shows nearer the limit.
+It is no cure there: eight more runs at 5 M/s lost 0 to 0.004% in five and 0.12 to 0.25% in three.
+
+**Choice: nice 0 while starved.** Light routers keep their priority, and nothing happens until 1 MB waits, so a machine with room is as it was. Lower priority for all and larger sockets gained nothing clear.
+
+- **Control.** A raised worker is level with the control threads, never above. No run had a false alarm, up to 7 M/s. A hub that shared one core with its control thread and a busy
+  program carried 754,000 packets/s against 397,000, also with none.
+- **Memory.** The largest router at 4 M/s took 3.9 to 6.4 MiB against 6.0 to 8.2, since less piles up to be delayed.
+- **The lab.** Past the limit, raised workers now starve the generators too, and such runs end as not judged instead of broken.
+- **Privilege.** A thread cannot lower its nice value without it. Handing the work to a second thread that had kept nice 0 would need none, but costs every router a thread and its
+  memory; it was not built. The unit's `LimitNICE` is accepted by systemd, but our machine may not raise that limit, so the rule was exercised only as root.
+
+**What is left.** In one run at 5 M/s the loss came in the first tenth of a second, and the counters suggest the same of others. The load arrives all at once, and pauses and sockets are adjusted only every 50 ms.
+The report's `socket_overflows` left those moments out, and now counts them.

@@ -115,7 +115,48 @@ A real router among four neighbours, nine alternating runs on shared cores, gave
 on the idle machines no gain shows at all (below). We had expected cheap tags to expose our own copies, but they are 6%.
 
 The other aims are as far off. A 64-byte packet takes 81 ns against the aim's 50, and the forwarder alone 36 to 57 of that. Without GRO the tags and our
-code are under a fifth of the time, and the rest is the kernel's work for each datagram. TCP and the fourth core were not profiled on this machine.
+code are under a fifth of the time, and the rest is the kernel's work for each datagram.
+
+## A fourth search: the kernel's part, and four cores
+
+All on one Zen 5, whose host drifted more than any change did: within 20 minutes the same binary gave 4.4 to 8.2 M/s. Only alternating runs are compared.
+
+**The kernel's half** has nothing to remove. A trace showed that nearly every send is a full 64,768 bytes. Of the core, the two copies take 12%,
+allocating and zeroing pages 8 (this kernel zeroes every page that it hands out), freeing buffers that a neighbour has read 5, the route lookup 1.3 and the IP ID 0.7.
+The rest is spread over some hundred functions. So connected sockets could gain 2%, and `sendmmsg` about 1; neither was built. Splicing our pages into the socket
+would avoid the zeroing and a copy, but on loopback nothing says when the receiver has finished with them.
+
+**The tag** of a full datagram takes 70 ns, and the library's bare GHASH 64. Storing the nonce in one piece, or a whole burst's nonces ahead, changed nothing.
+
+| `forward-core`, ns a hop, best of five | IMIX: second router | seventh | 64 bytes: second | seventh |
+| --- | --- | --- | --- | --- |
+| Before | 82 | 89 | 33 | 40 |
+| Counting legacy stretches only before one, and a short way for a record that is cut once: **kept** | 79 | 83 | 32 | 35 |
+| That, and joining a cut record in the receive buffer | 81 | 81 | 36 | 38 |
+
+| a real router, transit IMIX, M/s | five runs | eleven runs, minutes later |
+| --- | --- | --- |
+| Before | 6.6 (6.3-8.0) | 7.8 (6.9-8.1) |
+| What was kept | 6.8 (6.5-8.0) | 7.8 (6.9-8.2) |
+| Joining in the receive buffer | 7.0 (6.5-7.6), alone | 7.9 (7.2-8.5) |
+| Prefetching the datagram being filled | 6.8 (5.9-8.1) | |
+| Prefetching the next | 6.9 (6.4-7.5) | 7.8 (6.7-8.2) |
+| Sending after 512 kB read | 6.5 (6.0-6.9) | |
+| Bursts of 32 kB | 5.6 (5.4-6.0) | |
+
+So one core gained nothing that this benchmark can see, and its published rise from 3.95 to 4.8 is the host's. What was kept helps on long paths, which the benchmark lacks.
+Joining in place cost 64-byte packets a tenth (22.5 M/s against 24.8). We did not build a cache of decisions by path ID and trail: the benchmark's 56 paths would always hit, and we doubt that a hub's would.
+
+**Four cores** did gain. The disassembly of intel-ipsec-mb 1.3 shows a store to one global error code at the start of every call that hashes, so workers pass its cache line round
+twice a datagram. [Its makers fixed that](https://github.com/intel/intel-ipsec-mb/issues/112) after 1.3, which is Debian 12's version. OpenSSL's tag takes three times as long, and building
+the library ourselves would cut it off from Debian's security updates. So each further worker loads the same file again with `dlmopen`, and keeps to the shared one if that fails.
+
+| four workers, M/s | one library | a copy each |
+| --- | --- | --- |
+| Four alternating runs | 24.2 (23.1-25.7) | **28.2** (28.0-29.8) |
+| Five, on a busier host | 19.4 (19.2-20.2) | **21.2** (20.2-22.5) |
+
+It costs 100 kB a copy, and nothing with one worker. It works under the systemd unit's sandbox. It can go once the oldest supported system has 1.4.
 
 ## Against 0.2.0
 
@@ -168,6 +209,17 @@ After the third search, five alternating runs each on Zen 3. Only ingress and de
 | ingress | 1.26 (1.09-1.48) | 1.95 (1.81-2.14) |
 | TCP by TUN, Gbit/s | 5.1 (4.6-5.6) | 5.5 (5.1-5.7) |
 | hop delay p99, µs | 114 (90-138) | 46 (24-66) |
+
+After the fourth search, three alternating runs each on Zen 5. The ranges overlap for IMIX and TCP.
+
+| | `first-working` | `b702c37` | |
+| --- | --- | --- | --- |
+| transit IMIX, M/s | 4.07 (3.73-4.08) | 4.29 (4.01-4.43) | no clear gain |
+| 64 bytes | 12.1 (11.4-12.5) | 14.2 (13.9-15.1) | 1.2 times |
+| without GRO | 1.22 (1.20-1.22) | 1.63 (1.59-1.67) | 1.3 times |
+| ingress | 1.25 (1.03-1.29) | 2.98 (2.95-3.04) | 2.4 times |
+| TCP by TUN, Gbit/s | 10.9 (9.5-11.5) | 10.5 (10.0-11.9) | no gain |
+| hop delay p99, µs | 134 (103-143) | 26 (22-47) | |
 
 ## Against 0.1.0
 
