@@ -138,7 +138,7 @@ the loss comes in spells of 0.1 to 0.8 s, far longer than any stall that the lab
 ## A fourth look: the starved hub
 
 We sampled every socket's queue and every worker's scheduler counts each 60 ms, on 107 of Corvel's routers and 12 Zen 5 cores at 2.8 M/s. Every spell looked alike. The data socket of one of the
-four busiest routers filled its whole 32 MB. Its worker, which needed a fifth to a third of a core, ran for 7 to 30% of the time and queued for the rest, for up to 0.8 s. It was
+four busiest routers filled its whole 32 MB. Its worker, which needed a fifth to a third of a core, ran for 7 to 30% of the time and queued for the rest, for up to a second. It was
 not blocked, no time was stolen, and 2 to 10% of the machine was idle. So it is the share, not the buffer or the pause.
 
 A first sift, two runs each at 2.3 M/s on 10 cores. Other work took anything up to half of them, so this only chose what to try next.
@@ -170,7 +170,7 @@ It is no cure there: eight more runs at 5 M/s lost 0 to 0.004% in five and 0.12 
 
 **Choice: nice 0 while starved.** Light routers keep their priority, and nothing happens until 1 MB waits, so a machine with room is as it was. Lower priority for all and larger sockets gained nothing clear.
 
-- **Control.** A raised worker is level with the control threads, never above. No run had a false alarm, up to 7 M/s. A hub that shared one core with its control thread and a busy
+- **Control.** A raised worker is level with the control threads, never above. No run with this rule had a false alarm, up to 7 M/s. A hub that shared one core with its control thread and a busy
   program carried 754,000 packets/s against 397,000, also with none.
 - **Memory.** The largest router at 4 M/s took 3.9 to 6.4 MiB against 6.0 to 8.2, since less piles up to be delayed.
 - **The lab.** Past the limit, raised workers now starve the generators too, and such runs end as not judged instead of broken.
