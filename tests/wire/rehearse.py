@@ -10,6 +10,7 @@ import queue
 import secrets
 import shutil
 import signal
+import socket
 import struct
 import subprocess
 import sys
@@ -23,7 +24,7 @@ from witness import take_priority
 
 HOSTS_PY = [sys.executable, Path(__file__).with_name("hosts.py")]
 ADDRESSES = [f"192.0.2.{number}" for number in range(1, 6)]
-START_S, SKEW_S, DETOUR_S = 6, 0.1, 0.01
+START_S, SKEW_S, DETOUR_S, STALL_TURN_S = 6, 0.1, 0.01, 3.7
 TUNSETIFF, TAP_WITHOUT_HEADER = 0x400454CA, 0x1002
 
 
@@ -71,16 +72,22 @@ flush table bridge outside
 table bridge outside {{ chain between {{ type filter hook forward priority 0;\n{drops} }}; }}""")
 
 
-def reorder(percent):
-    """That share of frames takes a slow detour through this process, and half of those come back twice."""
-    tap, held = os.open("/dev/net/tun", os.O_RDWR), queue.SimpleQueue()
+def open_detour(percent):
+    """That share of frames comes out of the returned file, and goes on when it is written back."""
+    tap = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(tap, TUNSETIFF, struct.pack("16sH", b"detour", TAP_WITHOUT_HEADER))
     shell("ip link set detour up master switch txqueuelen 20000")
     shell("bridge link set dev detour learning off flood off")
     ports = ", ".join(f"host{place}" for place in range(len(ADDRESSES)))
     subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table netdev outside {{
 chain detour {{ type filter hook ingress devices = {{ {ports} }} priority 0;
-ip protocol udp numgen random mod 100 < {percent} fwd to detour; }}; }}""")
+ip protocol udp numgen random mod 100 <= {percent - 1} fwd to detour; }}; }}""")
+    return tap
+
+
+def reorder(percent):
+    """That share of frames is late, and half of those come twice."""
+    tap, held = open_detour(percent), queue.SimpleQueue()
 
     def hold():
         take_priority()
@@ -98,6 +105,21 @@ ip protocol udp numgen random mod 100 < {percent} fwd to detour; }}; }}""")
         threading.Thread(target=job, daemon=True).start()
 
 
+def stall(seconds, zero):
+    """Each host in turn has its frames held, both ways, and then let go in order. None is lost."""
+    tap, held = open_detour(100), []
+    take_priority()
+    while frame := os.read(tap, 2048):
+        turn, into_turn = divmod(time.time() - zero, STALL_TURN_S)
+        stalled = socket.inet_aton(ADDRESSES[int(turn) % len(ADDRESSES)])
+        if turn > 2 and into_turn < seconds and stalled in (frame[26:30], frame[30:34]):
+            held.append(frame)
+            continue
+        while held and into_turn >= seconds:
+            os.write(tap, held.pop(0))
+        os.write(tap, frame)
+
+
 def faults(hosts):
     """Each begins in a wave's churn, and stands for 7 s of the quiet that follows."""
     one_way = f"ip saddr {{ {ADDRESSES[0]}, {ADDRESSES[1]} }} ip daddr {ADDRESSES[2]}-{ADDRESSES[-1]}"
@@ -113,7 +135,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="made new")
     parser.add_argument("--waves", type=int, default=5, help="of 20 s each; the first five have faults")
-    parser.add_argument("--reorder", type=int, default=0, metavar="PERCENT", help="held 10 ms, throughout")
+    underlay = parser.add_mutually_exclusive_group()
+    underlay.add_argument("--reorder", type=int, default=0, metavar="PERCENT", help="held 10 ms, throughout")
+    underlay.add_argument("--stalls", type=int, default=0, metavar="MS", help="in place of the faults")
     options, rest = parser.parse_known_args()
     enter_own_namespace()
     shell("ip link add switch up type bridge")
@@ -127,7 +151,9 @@ def main():
             cleanup.callback(hosts[-1].signal, signal.SIGKILL)
         if options.reorder:
             reorder(options.reorder)
-        for wave, pairs in enumerate(faults(hosts)[:options.waves]):
+        if options.stalls:
+            threading.Thread(target=stall, args=(options.stalls / 1000, zero), daemon=True).start()
+        for wave, pairs in enumerate(faults(hosts)[:0 if options.stalls else options.waves]):
             for at, actions in zip((12, 22), zip(*pairs)):
                 time.sleep(max(0, zero + 20 * wave + at - time.time()))
                 for action in actions:
