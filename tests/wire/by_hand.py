@@ -74,10 +74,13 @@ class Operator:
         self._configure(router, state)
         daemon = self.daemons[(router + self.starts[router]) % 3]  # a restart may upgrade or roll back
         self.starts[router] += 1
+        # A host that catches up after a pause may ask for a reload before the program has even loaded.
+        usual_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
         with open(self.file(router, ".log"), "a") as log:
             self.processes[router] = subprocess.Popen(
                 [*self._pinning(router), *UNPRIVILEGED * (router % 2), daemon, self.file(router, ".toml")],
                 stderr=log)
+        signal.pthread_sigmask(signal.SIG_SETMASK, usual_mask)
 
     def _pinning(self, router):
         cores, workers = sorted(os.sched_getaffinity(0)), self.network.configs[router]["workers"]
