@@ -47,6 +47,20 @@ Each change to the router redraws the hosts' hangs, so these differ by chance to
 We had guessed that the first kind was nearly all of it. Holding alone cured a third. The egress and no detour are level here, and only the egress also saves packets when
 the link has really failed. It reverses [an earlier choice](local-repair.md): a legacy router now reads a packet's egress, though still never its ID.
 
+## An alarm that is over at once
+
+[The check from the wire](independent-check.md) then broke recovery on six real machines, by 12 packets. A host stalled for 60 ms, so its links were suspect for
+only 10 to 17 ms. Packets had set out round one of them, and met routers that had already heard it was back. Those sent them towards the link's owner, which
+was in their trail. Our stalls had all been longer, and traffic surged only when the alarm was raised.
+
+Now a packet whose trail bars the way to its link goes on towards its egress. With stalls of 55 to 80 ms, and a surge over both moments, six seeds of each kind:
+
+| | Corvel, of 14 million | Cogentco, of 3.1 million |
+| --- | --- | --- |
+| As chosen above | 61 | 61 |
+| And going on: **chosen** | 19 | 63 |
+| Going on, but no detour round a failed link | 41 | 56 |
+
 ## What is left, and what it costs
 
 A false alarm in the middle of a legacy stretch still moves the route to the stretch's end, and the stamped packets then in it are the third kind. A legacy

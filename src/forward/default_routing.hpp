@@ -49,26 +49,32 @@ inline Decision route_to(RouterId router, TrailView visited, const RouteTable& r
   return previous.drop == PacketDrop::kNone ? previous : present;
 }
 
-// For a packet that is bound for `link`: the default route's port to its egress, if the link has failed and
-// the packet can go that way to the end. A link that is only suspect may still work, so no lesser way will
-// do.
-inline PortNumber way_round(Address link, RouterId egress, TrailView visited, const ForwardingTable& table,
-                            const NextRouters& next_routers) {
-  const RouteTable& routes = *table.routes;
-  if (!table.failed_links->contains(link) || raw(egress) >= routes.size() ||
-      runs_into(visited, egress, routes))
-    return PortNumber::kNone;
-  return leave_by(routes[raw(egress)].port, next_routers, visited).port;
+// The default route's port, if the packet can go that way to the end.
+inline PortNumber clear_way_to(RouterId router, TrailView visited, const RouteTable& routes,
+                               const NextRouters& next_routers) {
+  if (raw(router) >= routes.size() || runs_into(visited, router, routes)) return PortNumber::kNone;
+  return leave_by(routes[raw(router)].port, next_routers, visited).port;
+}
+
+// `link` names a port.
+inline Decision route_to_link(Address link, TrailView visited, const ForwardingTable& table,
+                              const NextRouters& next_routers) {
+  if (link.router == table.self) return leave_by(link.port, next_routers, visited);
+  if (visited.contains(link.router)) return {.drop = PacketDrop::kTrail};
+  return route_to(link.router, visited, *table.routes, next_routers);
 }
 
 inline Decision route_by_default(const RecordHeader& header, TrailView visited, const ForwardingTable& table,
                                  const NextRouters& next_routers) {
-  // Or packets for a failed link would die until their source heard.
-  const PortNumber detour =
-      way_round({header.to_router, header.to_port}, header.egress, visited, table, next_routers);
-  if (detour != PortNumber::kNone) return {detour};
-  if (header.to_router != table.self) return route_to(header.to_router, visited, *table.routes, next_routers);
-  return header.to_port == PortNumber::kNone ? Decision{} : leave_by(header.to_port, next_routers, visited);
+  const Address to{header.to_router, header.to_port};
+  if (to.port == PortNumber::kNone) {
+    return to.router == table.self ? Decision{} : route_to(to.router, visited, *table.routes, next_routers);
+  }
+  const Decision onward = route_to_link(to, visited, table, next_routers);
+  if (onward.drop != PacketDrop::kTrail && !table.failed_links->contains(to)) return onward;
+  // Rule T4. A packet that has set out round a failed link must go on, even if the link is back by now.
+  const PortNumber detour = clear_way_to(header.egress, visited, *table.routes, next_routers);
+  return detour != PortNumber::kNone ? Decision{detour} : onward;
 }
 
 }  // namespace plantain

@@ -186,8 +186,9 @@ class Forwarder::Engine {
 
   // A suspect port can still send, and is better than none.
   bool has_way_round(PortNumber port, const Record& record) const {
+    if (!table_.failed_links->contains({table_.self, port})) return false;
     const PortNumber other =
-        way_round({table_.self, port}, record.header.egress, record.trail, table_, links_.next_routers());
+        clear_way_to(record.header.egress, record.trail, *table_.routes, links_.next_routers());
     return other != PortNumber::kNone && other != port;
   }
 

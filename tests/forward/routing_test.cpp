@@ -264,6 +264,16 @@ TEST_F(RingOfFive, LegacyRoutersTakeAPacketForAFailedLinkTowardsItsEgress) {
   expect_delivered(network, 5, Downgrade::kOffPath);
 }
 
+TEST_F(RingOfFive, APacketOnItsWayRoundGoesOnPastRoutersThatTakeTheLinkForHealthy) {
+  make_legacy({2, 3, 4});
+  network.connect(2, 5);
+  network.use_path({1, 2, 5});
+  network.routers[2].failed_links = FailedLinks({{RouterId{2}, PortNumber{5}}});
+  network.carry(1, 5);
+  EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 4, 5));
+  expect_delivered(network, 5, Downgrade::kOffPath);
+}
+
 TEST_F(RingOfFive, APacketKeepsToASuspectLinkIfTheWayRoundMeetsItsTrail) {
   for (const Mode mode : {Mode::kLegacy, Mode::kMultipath}) {
     network.connect(3, 5);
