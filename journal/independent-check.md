@@ -7,47 +7,94 @@ promises and the manual, and takes a packet capture as its record of what client
 
 ## Result
 
-Commit 29babc8: 21 runs, all listed here. **No promise was broken.** Two runs failed, both through
-[mistakes of the checker](#the-checkers-own-mistakes). The one machine was a shared 32-core EPYC with a load average of 65 to 130.
+The router of commit dc19ab7: 27 runs, all listed here. **None of the five promises was broken.** Three runs failed finer checks.
+The router before it, of b702c37, [broke promise 3 on six machines](#a-stall-of-60-ms-broke-promise-3), and only part of that cause is cured.
+The one machine was 12 threads of a shared EPYC, with three runs at a time.
 
 | Where | Runs | Passed |
 | --- | --- | --- |
-| One machine | `repeat 12 101`: 30 routers, at 20, 50 and 80% upgraded | 11 of 12; seed 107 failed `restart` |
-| | Seeds 113 (`mixed`) and 114 (`stale`), every third router from a001350 | 2 of 2 |
-| | Seed 116, 56 routers, 20,000 packets a second | Failed `clients_agree_with_the_capture`; passed once the client was mended |
-| | Seed 118, 420 routers | 1 of 1 |
-| Five namespaces | `rehearse.py`: seed 115 with `--reorder 10`; seed 117 `stale`, with no outside fault | 2 of 2 |
-| Six machines | 36 routers: seed 120 `stale`; seed 2 `waves`, for 230 s with the faults below | 2 of 2 |
+| One machine | Seeds 201 to 212, as `repeat 12 201` has them: `mixed`, `stale`, `restarts` and `--lab`, each at 20, 50 and 80% upgraded | 12 of 12 |
+| | 213 `--tun`; 214 `stale --ipv6`; 215 `restarts --tun --ipv6` | 3 of 3 |
+| | 216 to 218: `mixed`, `stale` and `restarts`, with a third of the routers at release 0.2.0 | 3 of 3 |
+| | 219 `waves --pinned` | 1 of 1 |
+| | 220 `stale --pinned --tun` | Failed `downgraded_take_the_default_route` 5 times, through a [mistake of the checker](#the-checkers-own-mistakes) |
+| | 223 `--ballast 300000`; 225 `restarts --pinned --ballast 100000` | 2 of 2 |
+| | 226, with 420 routers | 1 of 1 |
+| Five namespaces | 222 `--reorder 10`; 224 with release 0.2.0 | 2 of 2 |
+| | 301 `--stalls 60`, with 36 routers | Failed the four checks that stalls must fail, 4,185 times |
+| Six machines | 301 `waves --ballast 20000`, with 36 routers, for 230 s | Failed the same four, 376 times |
 
-The six were two-core virtual machines at an MTU of 1,500, with the stock `net.core.rmem_max`. For 10 s each, one was paused,
-one lost power, two were partitioned off, one was cut off one way, and one lost 20% of what it sent. One had its clock set back an hour,
-lost power and booted with no disk. For 20 s all got 2 to 4 ms of delay, 5% duplication and 10% reordering. One was destroyed
-with its record, and replaced 45 s later. That left 95 s to judge recovery in, and 56 s for spreading.
+Those four are `default_route_is_cheapest`, `no_downgrade_when_stable`, `mark_gives_the_reason` and `downgraded_take_the_default_route`.
+They expect a stable network to cost out no link. On the six machines every failure was at one of nine moments when the witnesses show
+a gap of 45 to 65 ms. The checker excuses no stall under 250 ms, and we have not changed that.
+
+The six were two-core virtual machines at an MTU of 1,500, and about 70% busy, the busiest 89%. For 10 s each, one was paused, one lost power,
+two were partitioned off, one was cut off one way, one lost 20% of what it sent, and two heard nothing from the rest. One had its clock set back
+an hour, lost power and booted with no disk. One lost power while another was paused. For 20 s all got 2 to 4 ms of delay, 5% duplication and
+10% reordering. The witnesses showed each pause, power cut, partition and spell of loss. That left 115 s to judge recovery in, and 66 s for spreading.
 
 | Judged | One machine | Namespaces | Six machines |
 | --- | --- | --- | --- |
-| Packets that clients sent | 5,290,206 | 685,811 | 1,421,557 |
-| 1: journeys | 5,118,583 | 734,421 | 1,378,465 |
-| 2: stamped packets and probes | 2,893,124 | 345,013 | 467,743 |
-| packets downgraded for `off_path` | 49,855 | 11,746 | 6,531 |
-| for `port_down` | 34,828 | 6,494 | 6,513 |
-| for `revisit` | 15,525 | 1,207 | 4,367 |
-| for `wrong_hash` (inferred, and checked against counters) | 5,881 | 130 | 613 |
-| probes marked `wrong_hash` | 14,396 | 2,306 | 2,015 |
-| probes marked `malformed_id` | 16,800 | 12,298 | 10,897 |
-| 3: packets due in settled windows, none of them lost | 1,627,399 | 227,341 | 449,290 |
-| hops in those windows | 7,133,303 | 1,125,783 | 2,229,751 |
-| 4: pairs | 768 | 83 | 146 |
-| 5: advertisements | 93,932 | 25,526 | 63,390 |
-| Packets during planned changes and before them | 1,269,632 | 53,825 | 80,260 |
-| Packets in order within a flow | 1,097,600 | 58,266 | 102,054 |
-| Replayed or altered datagrams | 327,648 | 317,784 | 725,577 |
-| Datagrams with the right tag, nonce and size | 24,919,875 | 2,875,184 | 5,675,453 |
+| Packets that clients sent | 6,264,945 | 1,591,929 | 1,256,925 |
+| Ballast beside them, only counted | 16,336,615 | 0 | 4,791,111 |
+| 1: journeys | 6,117,493 | 1,693,203 | 1,142,900 |
+| 2: stamped packets and probes | 3,605,094 | 864,205 | 528,310 |
+| packets downgraded for `off_path` | 37,139 | 3,478 | 3,251 |
+| for `port_down` | 32,992 | 3,598 | 2,288 |
+| for `revisit` | 14,654 | 0 | 0 |
+| for `wrong_hash` (inferred, and checked against counters) | 9,401 | 0 | 0 |
+| probes marked `wrong_hash` | 24,199 | 0 | 0 |
+| probes marked `malformed_id` | 14,646 | 0 | 0 |
+| 3: packets due in settled windows, none of them lost | 1,846,231 | 801,235 | 585,374 |
+| hops in those windows | 8,010,901 | 3,264,735 | 2,196,709 |
+| 4: pairs | 887 | 293 | 202 |
+| 5: advertisements | 157,195 | 99,319 | 88,048 |
+| Packets during planned changes and before them | 1,131,009 | 84,007 | 56,813 |
+| Packets in order within a flow | 1,221,830 | 156,461 | 143,530 |
+| Replayed or altered datagrams | 564,498 | 760,671 | 741,561 |
+| Datagrams with the right tag, nonce and size | 51,850,470 | 6,415,499 | 13,179,807 |
 
-The same seeds on one machine and on namespaces, but for the 420 routers, passed 17 of 17 on 92819eb, one fix earlier.
+### What is promised, and what this check covers
 
-Not judged: TUN devices, an IPv6 underlay, overload, duplicate ids, shared or moving prefixes, hung or full state folders, more than
-36 routers on several machines, rates near the peak, and the outage and throughput figures. Only the routers' own traces and tests cover those.
+| Promised by the brief or the manual | From the wire |
+| --- | --- |
+| The five promises, while routers crash, pause, restart or are partitioned, at 20 to 80% upgraded | Yes |
+| Drains, shutdowns, reloads, bad files and key rolls lose nothing | Yes |
+| Default routes are cheapest; a flow keeps its path and its order; packets arrive once and unaltered | Yes |
+| Shared, nested and moving prefixes; foreign sources are refused | Yes |
+| Replays, altered datagrams and retired keys change nothing; no nonce repeats | Yes |
+| Damping ends within the 2 s; no clock exhausts the sequence numbers | Yes |
+| Releases work together | 0.2.0 only |
+| TUN devices, an IPv6 underlay, pinned routers | On one machine, and without TCP offloads |
+| Commands, exit codes, metrics, an owner-only control socket, no secret in logs | No; tried once on three routers, from the manual |
+| 420 routers | Once, at 5,000 packets a second on one machine; 36 on several |
+| 2 million flows at the peak rate with every packet followed; overload; duplicate ids; hung or full state folders | No |
+| The figures for outages, throughput and memory | No |
+
+### Earlier checks
+
+| Commit | Runs | Result |
+| --- | --- | --- |
+| b702c37 | The same seeds 201 to 217 and 222 to 225, until the router was changed | 20 of 21; seed 224 was not judged, through a mistake of the checker |
+| | `--stalls 60`; six machines | [Below](#a-stall-of-60-ms-broke-promise-3) |
+| 29babc8 | 21, of which two on six machines, one of those with a machine destroyed and replaced | No promise broken; two failed through mistakes of the checker |
+
+## A stall of 60 ms broke promise 3
+
+On six machines, the router of b702c37 lost 12 of 597,049 packets that were due, 4 s after the last change. That put five destinations
+under 99.9%. The other four promises held. The finer checks failed 595 times, at four other stalls.
+
+One machine's traffic had stopped for 60 ms both ways, and none was lost. Its links were suspect for under 20 ms. All 12 packets were stamped, and addressed to
+a link of one legacy router there. That router sent them round its suspect link. Two hops on, the alarm was over, so the way to that link led back through their trail.
+For each of the 12, the default route from there to its egress was clear. Rule T4 now takes that route.
+
+| Due packets lost | b702c37 | dc19ab7 |
+| --- | --- | --- |
+| Six machines, with the same seed and faults | 12 of 597,049 | 0 of 585,374 |
+| `rehearse.py --stalls 60 --seed 301 --routers 36 --waves 6` | 3 of 482,873 | 0 of 485,690 |
+
+These are single runs, and the machines' stalls fall differently each time, so they do not prove a cure. The three packets in the second row were of another kind: the router that they
+were addressed to was not in their trail. [Such losses remain](false-alarms.md), and [the promise](../docs/promises.md) counts a stall of 45 ms as a change. The brief does not say so.
 
 ## What the first version left out
 
@@ -118,11 +165,18 @@ The simulator's 14 bugs (`tests/planted/bugs.toml`) were each built into `planta
 
 Most of these first looked like a fault of the routers.
 
-- **Seed 107 in the final check failed `restart`, once.** A summary listed an older version than its sender had flooded 1.7 ms before.
+- **Seed 220 on dc19ab7 failed `downgraded_take_the_default_route`.** Five marked probes left a default route that led, three hops on, into their own trail.
+  Rule P2 had come to allow that, and the check still looked only at the next router. It now looks along the route, and so judges 466 of that run's
+  500 hops; the same capture then passes. The run also shows that P2's "at least 400 ms" lasts until the next change, here over 4 s.
+- **Seed 224 on b702c37:** a router "died unasked", with no log line. Its host was catching up after a pause, and asked for a reload within a millisecond or so of starting it.
+  Routers now start with SIGHUP blocked.
+- At 300,000 packets a second of ballast the capture dropped 169,376 datagrams, and the run was refused. With a larger buffer, larger writes and
+  one copy of each loopback packet, it drops none.
+- **Seed 107 on 29babc8 failed `restart`, once.** A summary listed an older version than its sender had flooded 1.7 ms before.
   But the lab holds each datagram for its link's delay, 6 ms here, before the capture sees it: the summary was made first. `plantain check`
   passed the run. With `--lab`, what was sent in the 30 ms before a session no longer counts as held, which is that much looser; the summary
   still binds, and runs by hand are judged as before. The same capture, judged again, passes with as little as 3 ms.
-- **Seed 116 in the final check:** the client fell behind and stopped reading 3 packets early, so its count differed from the capture's.
+- **Seed 116 on 29babc8:** the client fell behind and stopped reading 3 packets early, so its count differed from the capture's.
 - Its made-up probes shared one counter over several links. The routers rightly took the gaps for loss.
 - It took an event's start from a witness sent during the event, and saw traffic on a link 10 ms before the partition "healed".
 - Hosts that started 0.33 s apart took the steps of a key roll, 0.3 s apart, out of order. 15 packets were lost.
@@ -131,22 +185,23 @@ Most of these first looked like a fault of the routers.
 
 ## The two checkers on the same runs
 
-Seed 1 with `--lab`:
+Seeds 203, 207 and 211 with `--lab`, on dc19ab7:
 
 | | From the wire | `plantain check` |
 | --- | --- | --- |
-| Sent | 325,607 | 325,607 |
-| Delivered within 1 s | 295,089 | 295,089 |
-| Stamped | 104,500 | 104,506 |
-| Downgraded | 13 marked, 6 left for the egress | 20 |
-| Pairs judged for spreading | 49 | 50 |
-| Revisits with the trail rule off | 124 | 123 |
+| Promises broken | 0 | 0 |
+| Sent | 976,800 | 976,800 |
+| Delivered within 1 s | 875,156 | 875,154 |
+| Stamped | 367,094 | 367,114 |
+| Downgraded | 236 | 238 |
+| Pairs judged for spreading | 130 | 134 |
+| Uncarriable pairs, by each checker's own search | 1 | 1 |
+| Revisits in seed 221, a control with the trail rule off | 156 | 156 |
 
 The small differences were not traced packet by packet. Some are expected: the wire sees what is sent into a cut link,
 the traces see what a router stamps or marks and never sends, and the two use different margins before an event.
-With seed 4, each checker's own search found one uncarriable pair.
 
-## What it found
+## What else it found
 
 - **Reordering broke promise 3.** On six machines (836c2fb), 10% of packets were held for 10 ms and none was lost: all 90,891 records
   that were captured at both ends arrived. Yet routers declared links lossy 31 times in 20 s, and let them back. 26,134 packets left the
