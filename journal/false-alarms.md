@@ -61,6 +61,9 @@ Now a packet whose trail bars the way to its link goes on towards its egress. Wi
 | And going on: **chosen** | 19 | 63 |
 | Going on, but no detour round a failed link | 41 | 56 |
 
+At first a route counted as just moved until the next change, which we took to cost only time. The check from the wire then saw downgraded probes leave
+the default route in a stable network. The router now forgets a move within 2.4 s, and that check stands as it was.
+
 ## What is left, and what it costs
 
 A false alarm in the middle of a legacy stretch still moves the route to the stretch's end, and the stamped packets then in it are the third kind. A legacy

@@ -172,7 +172,7 @@ void ControlPlane::advance(Instant now) {
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
     parts.failures.follow(*graph, parts.views.learn(graph, now));
   }
-  if (parts.views.advance(settings().timers, now)) {
+  if (parts.views.advance(settings().timers, now) || parts.routes.is_due(now)) {
     parts.routes.follow(*parts.views.installed().shape, parts.views.tree(), settings().timers.settling(),
                         now);
   }

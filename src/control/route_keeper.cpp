@@ -1,10 +1,17 @@
 #include "control/route_keeper.hpp"
 
 namespace plantain {
+namespace {
+
+// Under churn the next change comes sooner, so forgetting costs no table of its own.
+constexpr Duration kLongestUnreviewed = 2s;
+
+}  // namespace
 
 void RouteKeeper::follow(const GraphShape& shape, const RouteTree& tree, Duration memory, Instant now) {
   auto routes = std::make_shared<RouteTable>(raw(shape.id_of(shape.node_count() - 1)) + 1);
   recent_until_.resize(routes->size());
+  due_ = kNever;
   for (std::size_t node = 0; node < shape.node_count(); ++node) {
     const TreeNode& present = tree[node];
     if (present.first_port == PortNumber::kNone) continue;
@@ -12,6 +19,7 @@ void RouteKeeper::follow(const GraphShape& shape, const RouteTree& tree, Duratio
     const DefaultRoute old = id < table_->size() ? (*table_)[id] : DefaultRoute{};
     const bool moves = old.port != present.first_port;
     if (moves) recent_until_[id] = old.port == PortNumber::kNone ? now : now + memory;
+    if (now < recent_until_[id]) due_ = now + kLongestUnreviewed;
     (*routes)[id] = {.port = present.first_port,
                      .previous_port = moves ? old.port : old.previous_port,
                      .has_just_moved = now<recent_until_[id], .via = present.hops> 1

@@ -102,10 +102,7 @@ TEST_F(Ring, ARouteThatHasJustMovedSaysSoAndNamesItsRouters) {
   EXPECT_EQ(route_to(2).via, RouterId{3});
   EXPECT_FALSE(route_to(kSize).has_just_moved);
   EXPECT_EQ(route_to(kSize).via, RouterId::kNone);
-  net.run(1s);
-  net[5].settings.ports[0].cost = 11;
-  net.apply_settings(5);
-  net.run(1s);
+  net.run(2500ms);
   EXPECT_FALSE(route_to(2).has_just_moved);
   EXPECT_EQ(route_to(2).previous_port, PortNumber{1});
 }

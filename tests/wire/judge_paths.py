@@ -76,9 +76,9 @@ class PathJudge(Judge):
         for hop in marked:
             state = self.timeline.quiet_state(hop.time, SPREADING_S, IN_FLIGHT_S)
             if state and state.connects(hop.end[0], hop.egress):
-                route, visited = state.default_route(hop.end[0], hop.egress), dict(read_trail(hop.trail))
-                if not any(state.far_end[end][0] in visited for end in route):  # else rule P2 applies
-                    self.verdicts["downgraded_take_the_default_route"].expect(hop.end == route[0], journey)
+                default = state.default_route(hop.end[0], hop.egress)[0]
+                if state.far_end[default][0] not in dict(read_trail(hop.trail)):  # else rule P2 applies
+                    self.verdicts["downgraded_take_the_default_route"].expect(hop.end == default, journey)
 
     def _reason_fits(self, hop):
         before, ports = read_trail(hop.trail)[:-1], read_ports(hop.path_id)
