@@ -34,3 +34,21 @@ Only idle CPU and the worst outages moved by more than the runs differ. The jour
 shown that the worst outages were mostly packets already on their way, sent 40 to 120 ms *before* the
 failure and waiting at each hop for a batch to fill. Halving that pause ([batch-waiting.md](batch-waiting.md))
 was the main change aimed at them; we did not measure it apart from the rest. Idle CPU is [idle-beats.md](idle-beats.md).
+
+## Against `169c4d1`
+
+The same, with `--seconds 40` and seeds 1 to 4. Each commit is judged by its own checker. Every promise held in all eight runs.
+
+| | `first-working` | `169c4d1` |
+| --- | --- | --- |
+| 133 `link_down`, median / p99 / worst, ms | 4 / 44 / 49 | 4 / 32 / 41 |
+| 127 `link_cut`, median / p99 / worst, ms | 57 / 92 / 100 | 54 / 77 / 79 |
+| Cost changes and repairs that lost a packet | 3 of 510 | 3 of 511 |
+| Packets undelivered | 0.071% | 0.067% |
+| CPU per change, ms | 191 (183 to 199) | 131 (120 to 139) |
+| Idle cores | 2.29 (2.05 to 2.54) | 0.76 (0.72 to 0.83) |
+| Cold start, s | 1.24 (1.02 to 1.30) | 1.25 (1.12 to 1.40) |
+| Largest router | 3.32 (3.22 to 3.41) | 2.20 (2.05 to 2.37) |
+
+The medians had little room: they are fibre and the detection timer. The tails are a sixth to a quarter shorter. Two rows include a change of
+method: [how CPU per change is measured](cpu-per-change.md), and glibc's thread caches, which the lab now turns off as the packaged service does.

@@ -63,7 +63,12 @@ those. On real routers half of the control threads' time, beats included, is the
 
 - **A returning router installs at once the planned changes that others still hold back**, since it cannot know their age. If one is under way
   nearby, it and its neighbour disagree until the neighbour's turn: 26 ms of loss in one of 258 simulated restarts. Keeping transit off it
-  for 400 ms would cure that, and delay spreading by as much after every restart.
+  for 400 ms would cure that, and delay spreading by as much after every restart. With only planned changes, 10 a second, it was the one
+  cause of loss that we found between connected routers: 1 of 386 simulated restarts, and none of 385 stops and 789 cost changes. Real routers met it in 2 of 988.
+  Having all routers put off the return until earlier changes have settled was dropped on paper, as they would disagree on which came earlier.
+- **Stops among router failures still miss 15 ms at p99**: 25 ms before the checker's fix above, which is a change of method, and 16 and 19 ms in two
+  series since. Each such loss is that of a crash or pause a moment earlier on the same path, which the definition of outage gives to the later event.
+  We left the definition alone.
 - **Every neighbour sends a restarted router the whole database.** With 18 neighbours that took 5 to 8 ms on an idle Zen 5, after some 10 ms to start the
   process. Syncing with one first needs a timeout for a bad link, and would not reach 15 ms either.
 - **Deflecting a packet** that may not turn back, to any neighbour outside its trail, would shorten the tail of told failures and cuts. A
