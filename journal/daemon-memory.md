@@ -142,6 +142,12 @@ took 657 KiB and grew by 19.
 
 The soak itself, on `b1dac31`, then gave -0.31% and 503 MiB, where 0.2.0 gave +2.5% and 622.
 
+A second soak, on `b702c37`, failed with +2.06%. It is a step and not a slope. By each router's median over five minutes, the sum rose 0.2 MiB before it, 9.7 across it,
+and 1.7 in the nine minutes after. It came between two samples 7 s apart, at about 940 s, when a core router crashes and restarts with an old disk. The larger routers took 22 KiB
+each at the median, and the smaller 8. The same restart left no step at 400 or 1,480 s, or in the first soak. We first blamed work that had begun on the other cores, but that had run
+since minute 6. The host did run out of CPU for a second at some point, so our guess is a high-water mark of the heap, set by a stall during the restart. That is untested.
+Next would be to stall the host during a restart, and compare `smaps` before and after.
+
 Scratch still follows the load on the host: with the soak's traffic, compiling on the same cores raised the sum by 3% while it lasted.
 
 `tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
