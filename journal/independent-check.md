@@ -7,7 +7,32 @@ promises and the manual, and takes a packet capture as its record of what client
 
 ## Result
 
-The router of commit dc19ab7: 27 runs, all listed here. **None of the five promises was broken.** Three runs failed finer checks.
+The router of commit e6489ed: 15 runs, all listed here. **All 15 passed every check.** They ran on 12 threads of a shared EPYC, three at a time.
+
+| Where | Runs | Passed |
+| --- | --- | --- |
+| One machine | Seeds 201 to 212: `mixed`, `stale`, `restarts` and `--lab`, each at 20, 50 and 80% upgraded | 12 of 12 |
+| | 218 `restarts`, with a third of the routers at release 0.2.0 | 1 of 1 |
+| | 220 `stale --pinned --tun`, which [failed on dc19ab7](#a-route-stayed-just-moved) | 1 of 1 |
+| Five namespaces | 222 `--reorder 10` | 1 of 1 |
+
+| Judged | |
+| --- | --- |
+| Packets that clients sent | 4,262,791 |
+| 1: journeys | 4,219,312 |
+| 2: stamped packets and probes | 2,277,465 |
+| hops of marked packets in a stable network, all on the default route | 2,032 |
+| 3: packets due in settled windows, none of them lost | 1,179,516 |
+| 4: pairs | 551 |
+| pairs excused as uncarriable | 1 |
+| 5: advertisements | 102,877 |
+
+`plantain check` also passed the three `--lab` runs. The router differs from dc19ab7 only in when it forgets that a route has moved.
+The other runs below were not repeated on it, among them six machines, stalls, 420 routers, ballast and IPv6 links.
+
+### The full series, on dc19ab7
+
+27 runs, all listed here. **None of the five promises was broken.** Three runs failed finer checks.
 The router before it, of b702c37, [broke promise 3 on six machines](#a-stall-of-60-ms-broke-promise-3), and only part of that cause is cured.
 The one machine was 12 threads of a shared EPYC, with three runs at a time.
 
@@ -17,7 +42,7 @@ The one machine was 12 threads of a shared EPYC, with three runs at a time.
 | | 213 `--tun`; 214 `stale --ipv6`; 215 `restarts --tun --ipv6` | 3 of 3 |
 | | 216 to 218: `mixed`, `stale` and `restarts`, with a third of the routers at release 0.2.0 | 3 of 3 |
 | | 219 `waves --pinned` | 1 of 1 |
-| | 220 `stale --pinned --tun` | Failed `downgraded_take_the_default_route` 5 times, through a [mistake of the checker](#the-checkers-own-mistakes) |
+| | 220 `stale --pinned --tun` | Failed `downgraded_take_the_default_route` 5 times, through a [fault of the router](#a-route-stayed-just-moved) |
 | | 223 `--ballast 300000`; 225 `restarts --pinned --ballast 100000` | 2 of 2 |
 | | 226, with 420 routers | 1 of 1 |
 | Five namespaces | 222 `--reorder 10`; 224 with release 0.2.0 | 2 of 2 |
@@ -67,7 +92,7 @@ an hour, lost power and booted with no disk. One lost power while another was pa
 | Releases work together | 0.2.0 only |
 | TUN devices, an IPv6 underlay, pinned routers | On one machine, and without TCP offloads |
 | Commands, exit codes, metrics, an owner-only control socket, no secret in logs | No; tried once on three routers, from the manual |
-| 420 routers | Once, at 5,000 packets a second on one machine; 36 on several |
+| 420 routers | Once, on dc19ab7, at 5,000 packets a second on one machine; 36 on several |
 | 2 million flows at the peak rate with every packet followed; overload; duplicate ids; hung or full state folders | No |
 | The figures for outages, throughput and memory | No |
 
@@ -95,6 +120,16 @@ For each of the 12, the default route from there to its egress was clear. Rule T
 
 These are single runs, and the machines' stalls fall differently each time, so they do not prove a cure. The three packets in the second row were of another kind: the router that they
 were addressed to was not in their trail. [Such losses remain](false-alarms.md), and [the promise](../docs/promises.md) counts a stall of 45 ms as a change. The brief does not say so.
+
+## A route stayed just moved
+
+Seed 220 on dc19ab7 failed `downgraded_take_the_default_route` at 5 of 500 hops. In a stable network, marked probes left a default route
+that led, three hops on, into their own trail. Rule P2 looks that far ahead only for a route that has just moved. But the router forgot a move only
+at the next change, here over 4 s later. Promise 2 sends a downgraded packet by the default route, so this was a fault of the router, though no mark was missing.
+
+At first we blamed the checker, and loosened it to skip such routes (e9c7654). That left 466 hops to judge, and hid the fault.
+Commit e6489ed reverted that, and made the router forget a move within 2.4 s. The check is again exactly the one that failed.
+Seed 220 then passed it at all 409 hops, in one run.
 
 ## What the first version left out
 
@@ -165,9 +200,6 @@ The simulator's 14 bugs (`tests/planted/bugs.toml`) were each built into `planta
 
 Most of these first looked like a fault of the routers.
 
-- **Seed 220 on dc19ab7 failed `downgraded_take_the_default_route`.** Five marked probes left a default route that led, three hops on, into their own trail.
-  Rule P2 had come to allow that, and the check still looked only at the next router. It now looks along the route, and so judges 466 of that run's
-  500 hops; the same capture then passes. The run also shows that P2's "at least 400 ms" lasts until the next change, here over 4 s.
 - **Seed 224 on b702c37:** a router "died unasked", with no log line. Its host was catching up after a pause, and asked for a reload within a millisecond or so of starting it.
   Routers now start with SIGHUP blocked.
 - At 300,000 packets a second of ballast the capture dropped 169,376 datagrams, and the run was refused. With a larger buffer, larger writes and
