@@ -31,7 +31,7 @@ inline bool has_same_ports(const PathIdView& id, TrailView trail) {
 inline std::size_t stretches_before(const PathIdView& id, std::size_t hop) {
   std::size_t stretches = 0;
   for (std::size_t earlier = 0; earlier < hop; ++earlier)
-    stretches += id[earlier].is_legacy & !id[earlier + 1].is_legacy;
+    stretches += id[earlier].is_legacy && !id[earlier + 1].is_legacy;
   return stretches;
 }
 
