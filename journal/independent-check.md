@@ -247,3 +247,10 @@ the traces see what a router stamps or marks and never sends, and the two use di
 - **A resumed router forwards what queued while it was paused**, 10 s late in these runs. No promise forbids it.
   It twice tripped this checker, which first judged a hop by when its packet was sent, and then looked for a
   default route from a router that was down. Hops are now judged by their own time.
+
+## One reordering that is not explained
+
+One CI run on `cdc7b5b` failed `flow_stays_in_order`, by one pair of packets in 11,206, in the rehearsal whose underlay holds 10% of datagrams for 10 ms.
+The two left the last router but one in order, 11 ms apart, and were delivered the other way round. No router held either for a table, since that cannot happen at the egress.
+So the first was probably held by the underlay until the moment when the second arrived, and the capture and the egress's sockets disagreed on which came first. That is not
+proven, and the egress's merging of its sockets is the other suspect. The check is unchanged.
