@@ -19,12 +19,13 @@ void RouteKeeper::follow(const GraphShape& shape, const RouteTree& tree, Duratio
     const DefaultRoute old = id < table_->size() ? (*table_)[id] : DefaultRoute{};
     const bool moves = old.port != present.first_port;
     if (moves) recent_until_[id] = old.port == PortNumber::kNone ? now : now + memory;
-    if (now < recent_until_[id]) due_ = now + kLongestUnreviewed;
+    const bool has_just_moved = now < recent_until_[id];
+    if (has_just_moved) due_ = now + kLongestUnreviewed;
+    const RouterId via = present.hops > 1 ? shape.id_of(shape.edges()[present.parent].from) : RouterId::kNone;
     (*routes)[id] = {.port = present.first_port,
                      .previous_port = moves ? old.port : old.previous_port,
-                     .has_just_moved = now<recent_until_[id], .via = present.hops> 1
-                                           ? shape.id_of(shape.edges()[present.parent].from)
-                                           : RouterId::kNone,
+                     .has_just_moved = has_just_moved,
+                     .via = via,
                      .distance = static_cast<float>(present.distance)};
   }
   table_ = std::move(routes);
