@@ -142,13 +142,29 @@ took 657 KiB and grew by 19.
 
 The soak itself, on `b1dac31`, then gave -0.31% and 503 MiB, where 0.2.0 gave +2.5% and 622.
 
-A second soak, on `b702c37`, failed with +2.06%. It is a step and not a slope. By each router's median over five minutes, the sum rose 0.2 MiB before it, 9.7 across it,
-and 1.7 in the nine minutes after. It came between two samples 7 s apart, at about 940 s, when a core router crashes and restarts with an old disk. The larger routers took 22 KiB
-each at the median, and the smaller 8. The same restart left no step at 400 or 1,480 s, or in the first soak. We first blamed work that had begun on the other cores, but that had run
-since minute 6. The host did run out of CPU for a second at some point, so our guess is a high-water mark of the heap, set by a stall during the restart. That is untested.
-Next would be to stall the host during a restart, and compare `smaps` before and after.
+### A step that was the host's
 
-Scratch still follows the load on the host: with the soak's traffic, compiling on the same cores raised the sum by 3% while it lasted.
+A second soak, on `b702c37`, failed with +2.06%. It was a step and not a slope. By each router's median over five minutes, the sum rose 0.2 MiB before it, 9.7 across it,
+and 1.7 in the nine minutes after. It came at about 940 s, when a core router crashes and restarts with an old disk, and the host had run out of CPU at some point. So we guessed
+at a high-water mark of the heap, set by a stall during the restart.
+
+That was wrong. We stalled the host for 1.5 s with 60 busy programs, once during that restart and once apart from any, and read every mapping of every router. Neither left a step:
+the mean router's lowest reading was 1,267 KiB before, and 1,250 to 1,260 in the two minutes after.
+
+The step was also in the wrong routers for that. It followed the traffic that a router carries, not its paths, and that is how scratch behaves. A worker that has to queue for a core
+[pauses for fuller batches](batch-waiting.md), and those fill more of its buffers. Three busy programs on the soak's 20 cores, for 45 s, gave a step of the same shape, which mostly went with them:
+
+| Mean KiB | Core routers | Edge routers |
+| --- | --- | --- |
+| The soak's step | +54 | +12 |
+| With three busy programs | +66 | +20 |
+| of that, scratch mappings; threads' heaps, which hold the lab's delayed bursts; the main heap | +36; +20; +2 | +9; +10; +1 |
+| After they ended | +17 | +10 |
+
+The last row includes warming up, as that run was only three minutes old. The soak's own record agrees: from the step on, reading all routers' sizes took its
+sampler 0.135 to 0.151 s, where it had taken 0.125 in the five minutes before. So the machine had become slower. That is strong evidence but no proof, since the soak kept no sizes by mapping.
+
+We left the rule as it is. Leaving scratch out of it would have hidden the ratchets above, and buffers of a fixed size cost over 2 MiB a router. A soak needs the machine to itself.
 
 `tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
 0.2.0 stays 112 KiB larger.
