@@ -45,8 +45,10 @@ SERIES = {
     "churn": Series(LINK_KINDS, 5, False, 4, 104),
     "router_churn": Series(ROUTER_KINDS, 5, False, 4, 102),
     "restarts_in_churn": Series(("stop",), 3, True, 2, 104, link_changes_per_second=5),
-    "upgraded80": Series(LINK_KINDS, 5, False, 3, probed_only=False, upgraded=0.8),
+    # Shorter runs leave its CPU in doubt by a third.
+    "upgraded80": Series(LINK_KINDS, 5, False, 3, 50, probed_only=False, upgraded=0.8),
     "routers80": Series(ROUTER_KINDS, 5, False, 3, upgraded=0.8),
+    "routers0": Series(ROUTER_KINDS, 5, False, 3, upgraded=0.0),  # routers80 without any paths.
     "peers_isolated": Series((), 0, True, 3, peers_file="isolated"),
     "peers_churn": Series((), 0, False, 3, peers_file="churn"),
     "churn50": Series(LINK_KINDS, 50, False, 3, 15, probed_only=False),
@@ -54,7 +56,8 @@ SERIES = {
 }
 FIGURES = ("until_delivering_ms", "until_spreading_ms", "control_cpu_ms_per_change", "control_cpu_doubt_ms",
            "cold_start_s_max", "idle_cores", "router_pss_mb_max",
-           "untouched_flows_moved_per_change", "flows_moved_per_change", "host_stolen_share_max")
+           "untouched_flows_moved_per_change", "flows_moved_per_change",
+           "host_busy_share_max", "host_stolen_share_max")
 OUTAGES = ("outage_ms", "outage_ms_legacy", "outage_ms_upgraded", "outage_ms_connected")
 COUNTS = ("false_link_downs", "false_cost_outs")
 PLANNED_KINDS = ("cost", "link_up", "stop")
