@@ -248,9 +248,32 @@ the traces see what a router stamps or marks and never sends, and the two use di
   It twice tripped this checker, which first judged a hop by when its packet was sent, and then looked for a
   default route from a router that was down. Hops are now judged by their own time.
 
-## One reordering that is not explained
+## The capture and the socket disagreed on order
 
 One CI run on `cdc7b5b` failed `flow_stays_in_order`, by one pair of packets in 11,206, in the rehearsal whose underlay holds 10% of datagrams for 10 ms.
-The two left the last router but one in order, 11 ms apart, and were delivered the other way round. No router held either for a table, since that cannot happen at the egress.
-So the first was probably held by the underlay until the moment when the second arrived, and the capture and the egress's sockets disagreed on which came first. That is not
-proven, and the egress's merging of its sockets is the other suspect. The check is unchanged.
+The fault was the rehearsal's. The two packets set out together, and each was held once, on different links, so they reached the egress at the same moment.
+The detour's CPU carried one through the host's network stack, and the sending router's CPU the other. One passed the other after the capture and before the socket.
+
+That run's capture was not kept, so the proof is by reproduction. `close_calls.py` spaces each flow's packets by the hold, and a preloaded library logs what
+the router's own `recvmmsg` calls return. Each run has about 125,000 pairs, on release 0.3.0 and six threads of a shared Zen 5.
+
+| Switch | Routers | Pairs out of order, by run | Of those, not already swapped at the socket |
+| --- | --- | --- | --- |
+| Any CPU, as in that CI run | One socket; no packet spans datagrams | 115 | 0 |
+| | One socket; half the packets span two | 128, 51 | 0 |
+| | Ten sockets, merged | 15, 16, 11 | 0 |
+| One CPU | One socket | 0, 0, 0 | |
+| | Ten sockets, merged | 0, 0 | |
+| | Planted bug: each batch is read backwards | 1,613 | 1,613 |
+
+So neither the merging of sockets nor packets that span datagrams is needed, and the failed run merged none: its host allowed 4 MiB a socket.
+Two earlier runs with ten sockets, on any CPU, left 3 of 11 and 11 of 13 unexplained. Their log did not name the socket, and so took the kernel's
+stamps for the order even where one socket had queued two datagrams against them.
+
+| Cure | |
+| --- | --- |
+| Excuse pairs that arrive close together | No. Swapped datagrams were up to 394 µs apart, and a router that swaps packets does so within a batch. |
+| Judge by the log of reads | No. The check would no longer rest on the wire alone. |
+| Have one CPU run the switch, as one queue of a network card would | Taken. The judge, the workload, the seed and the hold are unchanged. |
+
+Close calls, within 50 µs, are as common as before: 2,000 to 3,400 a run, against 1,400 to 3,400. CI's own rehearsal catches the planted bug, in 155 of 11,453 pairs.

@@ -72,6 +72,15 @@ flush table bridge outside
 table bridge outside {{ chain between {{ type filter hook forward priority 0;\n{drops} }}; }}""")
 
 
+def switch_on_one_cpu():
+    """A network card hands over a link's frames one at a time. Here the sender's CPU would, and the detour's
+    too, so that one frame could pass another between a host's capture and its socket."""
+    words, bit = divmod(max(os.sched_getaffinity(0)), 32)
+    mask = f"{1 << bit:x}" + ",0" * words
+    shell(f"mount -t sysfs sysfs /sys; for queue in /sys/class/net/*/queues/rx-*; "
+          f"do echo {mask} > $queue/rps_cpus; done", "unshare", "--mount")
+
+
 def open_detour(percent):
     """That share of frames comes out of the returned file, and goes on when it is written back."""
     tap = os.open("/dev/net/tun", os.O_RDWR)
@@ -88,6 +97,7 @@ ip protocol udp numgen random mod 100 <= {percent - 1} fwd to detour; }}; }}""")
 def reorder(percent):
     """That share of frames is late, and half of those come twice."""
     tap, held = open_detour(percent), queue.SimpleQueue()
+    switch_on_one_cpu()
 
     def hold():
         take_priority()
