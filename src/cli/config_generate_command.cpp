@@ -2,7 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/file_descriptor.hpp"
 #include "cli/topology_argument.hpp"
+#include "input/input_error.hpp"
 #include "input/text_table.hpp"
 #include "provision/generate.hpp"
 
@@ -65,7 +67,14 @@ ExitCode generate(Options& options) {
   const Topology topology = options.topology.load();
   options.generate.folder = options.folder;
   if (!options.inventory.empty()) options.generate.inventory = load_inventory(options.inventory, topology);
-  (options.json ? print_json : print_table)(generate_configs(topology, options.generate));
+  try {
+    generate_configs(topology, options.generate, [&](const std::vector<GeneratedFile>& files) {
+      (options.json ? print_json : print_table)(files);
+      checked(std::fflush(stdout), "cannot write the list of files");
+    });
+  } catch (const std::filesystem::filesystem_error& error) {
+    throw InputError(error.path1(), error.code().message());
+  }
   return ExitCode::kOk;
 }
 
@@ -74,13 +83,16 @@ void define(CLI::App& plantain) {
   CLI::App& command =
       *group.add_subcommand("generate", "Write or update every router's configuration, and the keys");
   const auto options = std::make_shared<Options>();
+  const auto not_empty = [](const std::string& path) { return path.empty() ? "must not be empty" : ""; };
   options->topology.add_to(command);
   command.add_option("-o,--output", options->folder, "The folder to write or update")
       ->type_name("DIR")
+      ->check(not_empty)
       ->capture_default_str();
   command
       .add_option("--inventory", options->inventory, "Routers' addresses, prefixes, modes and TUN devices")
-      ->type_name("FILE");
+      ->type_name("FILE")
+      ->check(not_empty);
   command
       .add_option("--loopback-port", options->generate.loopback_port,
                   "First UDP port of new routers that have no address in the inventory")

@@ -12,6 +12,7 @@
 #include "input/toml.hpp"
 #include "provision/config_update.hpp"
 #include "provision/numbering.hpp"
+#include "provision/unlisted_files.hpp"
 
 namespace plantain {
 namespace {
@@ -22,6 +23,7 @@ namespace fs = std::filesystem;
 constexpr const char* kNumberingFile = "network.numbering";
 constexpr const char* kKeyFile = "network.keys";
 constexpr const char* kPreviousEnding = ".previous";
+constexpr const char* kRetiredEnding = ".retired";
 constexpr int kUdpPortsPerRouter = 3;
 
 struct Draft {
@@ -30,7 +32,10 @@ struct Draft {
   std::optional<RouterConfig> before;
   RouterConfig config;
   ConfigUpdate update;
+  bool was_retired = false;
 };
+
+fs::path retired(const fs::path& file) { return file.native() + kRetiredEnding; }
 
 // A name that is not safe in a shell is changed, and then the id keeps it unique.
 std::string file_name(const std::string& router, RouterId id) {
@@ -92,10 +97,11 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
                   const GenerateOptions& options) {
   const std::string& name = topology.routers()[router].name;
   Draft draft{.file = fs::absolute(options.folder) / file_name(name, id)};
-  if (fs::exists(draft.file)) {
-    draft.text = read_text_file(draft.file, kMaxTomlBytes);
-    draft.before = parse_portable(draft.text, draft.file);
-    require_generated(draft.file, *draft.before, name, earlier);
+  draft.was_retired = !fs::exists(draft.file) && fs::exists(retired(draft.file));
+  if (const fs::path source = draft.was_retired ? retired(draft.file) : draft.file; fs::exists(source)) {
+    draft.text = read_text_file(source, kMaxTomlBytes);
+    draft.before = parse_portable(draft.text, source);
+    require_generated(source, *draft.before, name, earlier);
   }
   draft.config = draft.before.value_or(new_config(id, options.loopback_port));
   draft.config.router.name = name;
@@ -109,16 +115,24 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
 
 bool is_wildcard(const IpAddress& address) { return address == address.masked(0); }
 
+// Null if a router that listens on `own` can send to `other`.
+const char* why_unreachable(const IpAddress& own, const IpAddress& other) {
+  if (is_wildcard(other))
+    return "the neighbour's `listen` must be one address, so that others know where to send";
+  const bool one_is_local = !is_wildcard(own) && is_loopback(own) != is_loopback(other);
+  if (one_is_local)
+    return "only one is on loopback, as a router is by default; give both a `listen` that the other can "
+           "reach";
+  return own.family == other.family ? nullptr : "both ends of a link must be IPv4, or both IPv6";
+}
+
 // A router that listens on every address does not say which one a neighbour uses, so `present` is kept.
 Endpoint address_of(const RouterConfig& neighbor, const RouterConfig& from, const Endpoint& present) {
   const Endpoint address = is_wildcard(neighbor.listen.address) ? present : neighbor.listen;
-  const IpAddress& own = from.listen.address;
-  if (is_wildcard(address.address) || address.address.family != own.family ||
-      (!is_wildcard(own) && is_loopback(own) != is_loopback(address.address))) {
-    throw InputError(
-        fmt::format("{} at {} cannot reach its neighbour {} at {}; give both a `listen` in the inventory",
-                    in_quotes(from.router.name), to_string(from.listen), in_quotes(neighbor.router.name),
-                    to_string(neighbor.listen)));
+  if (const char* cause = why_unreachable(from.listen.address, address.address)) {
+    throw InputError(fmt::format("{} at {} cannot reach its neighbour {} at {}; {}",
+                                 in_quotes(from.router.name), to_string(from.listen),
+                                 in_quotes(neighbor.router.name), to_string(neighbor.listen), cause));
   }
   return address;
 }
@@ -170,7 +184,8 @@ void require_no_file_left_behind(const fs::path& folder, const std::vector<Draft
   }
   if (missing.empty()) return;
   for (const fs::path& file : fs::directory_iterator(folder)) {
-    if (file.extension() != ".toml" || in_use.contains(file)) continue;
+    if ((file.extension() != ".toml" && file.extension() != kRetiredEnding) || in_use.contains(file))
+      continue;
     const auto renamed = missing.find(id_in(file).value_or(RouterId::kNone));
     if (renamed != missing.end())
       throw InputError(
@@ -216,7 +231,8 @@ void prepare_update(Draft& draft) {
                                            fmt::join(draft.update.changes, "; ")));
 }
 
-GeneratedFile save(const Draft& draft) {
+GeneratedFile save(const Draft& draft, const UnlistedFiles& unlisted) {
+  if (draft.was_retired) fs::rename(retired(draft.file), draft.file);
   GeneratedFile saved{draft.config.router.name, draft.file, FileOutcome::kUnchanged, draft.update.changes};
   if (!draft.before) {
     save_config(draft.config, draft.file);
@@ -225,13 +241,24 @@ GeneratedFile save(const Draft& draft) {
     write_text_file(draft.file.native() + kPreviousEnding, draft.text, Readers::kOwnerOnly);
     write_text_file(draft.file, draft.update.text, Readers::kAsBefore);
     saved.outcome = FileOutcome::kChanged;
+  } else if (draft.was_retired || unlisted.left_by_earlier_run(draft.file)) {
+    saved.changes = {draft.was_retired ? "no longer retired" : "by an earlier run that was cut short"};
+    saved.outcome = FileOutcome::kChanged;
   }
   return saved;
 }
 
+std::vector<fs::path> files_to_write(const std::vector<Draft>& drafts) {
+  std::vector<fs::path> files;
+  for (const Draft& draft : drafts) {
+    if (!draft.before || draft.was_retired || !draft.update.changes.empty()) files.push_back(draft.file);
+  }
+  return files;
+}
+
 }  // namespace
 
-std::vector<GeneratedFile> generate_configs(const Topology& topology, const GenerateOptions& options) {
+void generate_configs(const Topology& topology, const GenerateOptions& options, const ListFiles& list) {
   const fs::path folder = fs::absolute(options.folder);
   const Numbering earlier =
       fs::exists(folder / kNumberingFile) ? Numbering::load(folder / kNumberingFile) : Numbering{};
@@ -248,18 +275,24 @@ std::vector<GeneratedFile> generate_configs(const Topology& topology, const Gene
   for (RouterIndex router = 0; router < drafts.size(); ++router) wire(topology, numbered, router, drafts);
 
   for (Draft& draft : drafts) prepare_update(draft);
+  const UnlistedFiles unlisted(folder);
 
   // The numbering goes first: a run that is cut short can then be repeated.
   fs::create_directories(folder);
   numbering.save(folder / kNumberingFile);
   provide_keys(folder, drafts);
+  unlisted.note(files_to_write(drafts));
   std::vector<GeneratedFile> files;
-  std::transform(drafts.begin(), drafts.end(), std::back_inserter(files), save);
+  files.reserve(drafts.size());
+  for (const Draft& draft : drafts) files.push_back(save(draft, unlisted));
   for (const auto& [name, id] : earlier.routers()) {
+    if (topology.find_router(name)) continue;
     const fs::path file = folder / file_name(name, id);
-    if (!topology.find_router(name) && fs::exists(file)) files.push_back({name, file, FileOutcome::kRetired});
+    if (fs::exists(file)) fs::rename(file, retired(file));
+    if (fs::exists(retired(file))) files.push_back({name, retired(file), FileOutcome::kRetired});
   }
-  return files;
+  list(files);
+  unlisted.forget_all();
 }
 
 }  // namespace plantain

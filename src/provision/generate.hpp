@@ -4,6 +4,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -28,7 +29,10 @@ struct GeneratedFile {
   std::vector<std::string> changes;  // What was edited, with each value that was replaced.
 };
 
-// Writes nothing if it throws InputError. The file of a router that has left the topology stays, as kRetired.
-std::vector<GeneratedFile> generate_configs(const Topology& topology, const GenerateOptions& options);
+using ListFiles = std::function<void(const std::vector<GeneratedFile>&)>;
+
+// Writes nothing if it throws InputError. Until `list` has returned, later runs too give the files that this
+// one wrote as changed. The file of a router that has left the topology is set aside until it comes back.
+void generate_configs(const Topology& topology, const GenerateOptions& options, const ListFiles& list);
 
 }  // namespace plantain

@@ -1,5 +1,8 @@
 """Routers run from the files that `plantain config generate` writes."""
 import json
+import subprocess
+
+import pytest
 
 from routers import PORT
 
@@ -14,7 +17,7 @@ def generate(network, links):
         for name in names))
     files = json.loads(network.plantain("config", "generate", topology, "--inventory", inventory,
                                         "-o", network.folder, "--json").stdout)
-    network.plantain("config", "check", *(network.folder / file["file"] for file in files))
+    network.plantain("config", "check", *set(network.folder.glob("*.toml")) - {inventory})
     return {file["router"]: file["outcome"] for file in files}
 
 
@@ -35,3 +38,30 @@ def test_a_running_network_follows_an_edit_of_its_topology(network):
     assert [port["port"] for port in a.ask("neighbors")] == [1, 3]
     assert (a.route_to(b), a.route_to(c), a.route_to(d)) == (["a"], ["a", "b"], ["a"])
     d.run("ping", "b")
+
+
+def test_the_folder_passes_the_check_after_a_router_is_retired(network):
+    generate(network, "ab bc cd")
+    assert generate(network, "ab bc")["d"] == "retired"
+
+
+def test_changes_whose_list_was_lost_are_listed_again(network, bin_dir):
+    generate(network, "ab bc")
+    topology = network.folder / "net.json"
+    topology.write_text(topology.read_text().replace('"b": "b"', '"b": "b", "cost": 77'))
+    command = ["config", "generate", topology, "-o", network.folder]
+    with open("/dev/full", "w") as full:
+        assert subprocess.run([bin_dir / "plantain", *command], stdout=full).returncode == 2
+    assert network.plantain(*command).stdout.endswith("2 changed, 1 unchanged\n")
+    assert network.plantain(*command).stdout == "3 unchanged\n"
+
+
+@pytest.mark.parametrize("option, path, message", [
+    ("-o", "net.json", "net.json: Not a directory"),
+    ("-o", "net.json/configs", "net.json/configs: Not a directory"),
+    ("-o", "", "--output: must not be empty"),
+    ("--inventory", "", "--inventory: must not be empty")])
+def test_an_unusable_path_is_named(network, plantain, option, path, message):
+    generate(network, "ab")
+    result = plantain("config", "generate", "net.json", option, path, cwd=network.folder, check=False)
+    assert result.returncode == 2 and message in result.stderr

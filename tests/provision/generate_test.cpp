@@ -33,8 +33,10 @@ class Generate : public testing::Test {
  protected:
   std::vector<GeneratedFile> generate(const Pairs& links, const std::string& inventory = "router = []") {
     const Topology topology = topology_of(links);
-    return generate_configs(topology,
-                            {folder, load_inventory(scratch.write("inventory.toml", inventory), topology)});
+    std::vector<GeneratedFile> listed;
+    generate_configs(topology, {folder, load_inventory(scratch.write("inventory.toml", inventory), topology)},
+                     [&](const std::vector<GeneratedFile>& files) { listed = files; });
+    return listed;
   }
 
   RouterConfig config(const std::string& router) const { return load_config(folder / (router + ".toml")); }
@@ -225,6 +227,43 @@ TEST_F(Generate, ARenamedRouterTakesItsFileAlong) {
   fs::rename(folder / "b.toml", folder / "x.toml");
   EXPECT_THAT(generate({{"a", "x"}}).at(1).changes, testing::ElementsAre(R"(name "b" -> "x")"));
   EXPECT_EQ(config("x").access.tun, "tun0");
+}
+
+TEST_F(Generate, ARunThatStopsPartWayLeavesItsFilesForTheNextToList) {
+  const auto outcomes = [&](const Pairs& links) {
+    std::vector<FileOutcome> listed;
+    for (const GeneratedFile& file : generate(links)) listed.push_back(file.outcome);
+    return listed;
+  };
+  using enum FileOutcome;
+  generate({{"a", "b"}, {"b", "c"}, {"c", "d"}});
+  const Pairs links{{"a", "b"}, {"b", "c"}, {"c", "d"}, {"a", "c"}};
+  fs::create_directory(folder / "c.toml.previous");
+  for (int run = 0; run < 2; ++run) EXPECT_THROW(generate(links), std::system_error);
+  ASSERT_EQ(config("a").router.ports.size(), 2);
+  fs::remove(folder / "c.toml.previous");
+  EXPECT_EQ(outcomes(links), (std::vector{kChanged, kUnchanged, kChanged, kUnchanged}));
+  EXPECT_THAT(outcomes(links), testing::Each(kUnchanged));
+}
+
+TEST_F(Generate, ARetiredRoutersFileIsSetAsideUntilItComesBack) {
+  generate({{"a", "b"}, {"b", "c"}}, R"(router = [{ name = "c", tun = "tun0" }])");
+  const auto before = contents();
+  EXPECT_EQ(generate({{"a", "b"}}).back().file, folder / "c.toml.retired");
+  EXPECT_FALSE(fs::exists(folder / "c.toml"));
+  EXPECT_EQ(generate({{"a", "b"}, {"b", "c"}}).back().outcome, FileOutcome::kChanged);
+  EXPECT_EQ(contents()[folder / "c.toml"], before.at(folder / "c.toml"));
+  EXPECT_FALSE(fs::exists(folder / "c.toml.retired"));
+}
+
+TEST_F(Generate, AnUnreachableNeighbourIsRefusedWithTheCause) {
+  for (const auto& [listen, cause] : Pairs{{"[2001:db8::1]:7000", "must be IPv4, or both IPv6"},
+                                           {"0.0.0.0:7000", "must be one address"},
+                                           {"127.0.0.1:7000", "only one is on loopback"}}) {
+    const std::string inventory =
+        "router = [{ name = 'a', listen = '192.0.2.1:7000' }, { name = 'b', listen = '" + listen + "' }]";
+    EXPECT_THAT(refusal_of([&] { generate({{"a", "b"}}, inventory); }), HasSubstr(cause));
+  }
 }
 
 TEST_F(Generate, NotesInTheNumberingStay) {
