@@ -43,6 +43,12 @@ and the file's mode, and overwrote a hand-set cost without a word.
 The edited text is loaded again and must equal what was wanted, or nothing is written. That check caught the one slip that
 random edits of six layouts found: a setting inserted at the start of a line that was being commented out.
 
+## A run that is cut short
+
+An interrupted `config generate` had rewritten some files, and the next run listed only the rest. Staging every file and renaming
+them with signals held off would still lose the list to `kill -9`, a failed rename or an output that cannot be written.
+So the names go into `network.unlisted` before any router's file is touched, and that is deleted once the list is out.
+
 ## Arm
 
 The cross-compiled build needed no change. Under qemu-user, 4 of 305 unit tests failed, all of them about sockets: overflow counts,

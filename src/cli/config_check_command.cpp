@@ -5,6 +5,7 @@
 #include "cli/router_client.hpp"
 #include "config/network_check.hpp"
 #include "input/input_error.hpp"
+#include "provision/host_clashes.hpp"
 
 namespace plantain {
 namespace {
@@ -21,7 +22,9 @@ ExitCode check_configs(const std::vector<std::string>& paths, bool as_json) {
       errors.emplace_back(error.what());
     }
   }
-  for (std::string& problem : find_disagreements(files)) errors.push_back(std::move(problem));
+  for (const auto find : {find_disagreements, find_hidden_ids, find_host_clashes}) {
+    for (std::string& problem : find(files)) errors.push_back(std::move(problem));
+  }
 
   if (as_json) {
     print_json({{"ok", errors.empty()}, {"errors", errors}, {"warnings", warnings}});

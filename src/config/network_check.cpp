@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "input/input_error.hpp"
-#include "wire/datagram.hpp"
 
 namespace plantain {
 namespace {
@@ -20,8 +19,8 @@ std::string link_fault(const RouterConfig& near, const PortSettings& port, const
   });
   if (end == neighbor.ports.end())
     return fmt::format("{} has no port {}", name_of(far), raw(port.neighbor_port));
-  const bool listens_everywhere = near.listen.address == near.listen.address.masked(0);
-  if (end->neighbor_port != port.number || (!listens_everywhere && end->neighbor_address != near.listen)) {
+  if (end->neighbor_port != port.number ||
+      (!is_wildcard(near.listen.address) && end->neighbor_address != near.listen)) {
     return fmt::format("port {} of {} does not lead back here, but to port {} of {}", raw(end->number),
                        name_of(far), raw(end->neighbor_port), to_string(end->neighbor_address));
   }
@@ -38,6 +37,7 @@ std::string link_fault(const RouterConfig& near, const PortSettings& port, const
 std::vector<std::string> find_disagreements(std::span<const ConfigFile> files) {
   std::vector<std::string> problems;
   std::map<RouterId, const ConfigFile*> by_id;
+  std::map<std::string, const ConfigFile*> by_name;
   std::map<Endpoint, const ConfigFile*> by_address;
   for (const ConfigFile& file : files) {
     const auto [same_id, is_new_id] = by_id.emplace(file.config.router.id, &file);
@@ -45,24 +45,38 @@ std::vector<std::string> find_disagreements(std::span<const ConfigFile> files) {
       problems.push_back(fmt::format("{}: id {} is also that of {}", name_of(file), raw(same_id->first),
                                      name_of(*same_id->second)));
     }
+    const auto [same_name, is_new_name] = by_name.emplace(file.config.router.name, &file);
+    if (!is_new_name) {
+      problems.push_back(fmt::format("{}: name {} is also that of {}", name_of(file),
+                                     in_quotes(same_name->first), name_of(*same_name->second)));
+    }
     by_address.emplace(file.config.listen, &file);
   }
   for (const ConfigFile& file : files) {
-    const Endpoint& listen = file.config.listen;
-    // Routers on different hosts may all listen on every address.
-    for (const Channel channel : {Channel::kControl, Channel::kBeat, Channel::kData}) {
-      const auto other = by_address.find(endpoint_of(listen, channel));
-      if (listen.address == listen.address.masked(0) || other == by_address.end() || other->second == &file)
-        continue;
-      problems.push_back(fmt::format("{}: the three UDP ports from {} overlap those of {}", name_of(file),
-                                     to_string(listen), name_of(*other->second)));
-    }
     for (const PortSettings& port : file.config.router.ports) {
       const auto far = by_address.find(port.neighbor_address);
       const std::string fault = far == by_address.end() ? "" : link_fault(file.config, port, *far->second);
       if (!fault.empty())
         problems.push_back(fmt::format("{}: port {}: {}", name_of(file), raw(port.number), fault));
     }
+  }
+  return problems;
+}
+
+std::vector<std::string> find_hidden_ids(std::span<const ConfigFile> files) {
+  std::map<std::string, const ConfigFile*> by_id;
+  std::size_t named_by_number = 0;
+  for (const ConfigFile& file : files) {
+    by_id.emplace(std::to_string(raw(file.config.router.id)), &file);
+    if (file.config.router.name.find_first_not_of("0123456789") == std::string::npos) ++named_by_number;
+  }
+  if (2 * named_by_number > files.size()) return {};
+  std::vector<std::string> problems;
+  for (const ConfigFile& file : files) {
+    const auto hidden = by_id.find(file.config.router.name);
+    if (hidden == by_id.end() || hidden->second == &file) continue;
+    problems.push_back(fmt::format("{}: name {} is the id of {}, so a command could act on the wrong router",
+                                   name_of(file), in_quotes(hidden->first), name_of(*hidden->second)));
   }
   return problems;
 }

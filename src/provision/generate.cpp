@@ -6,6 +6,7 @@
 #include <cctype>
 #include <set>
 
+#include "config/network_check.hpp"
 #include "config/router_config.hpp"
 #include "config/value_readers.hpp"
 #include "input/input_error.hpp"
@@ -112,8 +113,6 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
   }
   return draft;
 }
-
-bool is_wildcard(const IpAddress& address) { return address == address.masked(0); }
 
 // Null if a router that listens on `own` can send to `other`.
 const char* why_unreachable(const IpAddress& own, const IpAddress& other) {

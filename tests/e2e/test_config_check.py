@@ -25,7 +25,18 @@ def test_a_sound_network_passes(network):
 
 @pytest.mark.parametrize("spoil, message", [
     (lambda b: b.update(id=1), "id 1 is also that of"),
-    (lambda b: b.update(listen=b["port"][0]["neighbor"][:-1] + "2"), "overlap those of"),
+    (lambda b: b.update(listen=b["port"][0]["neighbor"][:-1] + "2"), "overlap the three UDP ports from"),
+    (lambda b: b.update(name="a"), 'name "a" is also that of'),
+    (lambda b: b.update(name="1"), 'name "1" is the id of'),
+    (lambda b: b["access"].update(listen=b["listen"][:-1] + "1"), ":7000 of this router"),
+    (lambda b: b["access"].update(listen="[::]:7002", peer="[::1]:9", allow_remote=True),
+     "must not overlap access.listen [::]:7002"),
+    (lambda b: b["access"].update(peer=b["access"]["listen"]), "leads back to this router, to access.listen"),
+    (lambda b: b["access"].update(peer=b["listen"]), "leads back to this router, to the three UDP ports"),
+    (lambda b: b.update(listen="0.0.0.0:7000"), "must not overlap the three UDP ports from 0.0.0.0:7000"),
+    (lambda b: b.update(metrics=b["port"][0]["neighbor"]), "must not overlap metrics"),
+    (lambda b: b.update(state_dir="./1.state/"), "must not overlap state_dir"),
+    (lambda b: b.update(control_socket="1.sock"), "must not overlap control_socket"),
     (lambda b: b["port"][0].update(number=5), "2.toml has no port 1"),
     (lambda b: b["port"][0].update(neighbor_port=5), "does not lead back here"),
     (lambda b: b["key"][0].update(secret="1234" * 16), "has another secret"),
@@ -35,6 +46,24 @@ def test_each_disagreement_is_named(network, spoil, message):
     result = check(network)
     assert result.returncode == 1 and message in result.stderr
     assert json.loads(check(network, "--json").stdout)["errors"] == result.stderr.splitlines()
+
+
+@pytest.mark.parametrize("first, second, clashes", [
+    ("192.0.2.1:7000", "192.0.2.2:7000", 0),
+    ("0.0.0.0:7000", "0.0.0.0:7000", 0),
+    ("192.0.2.1:7000", "192.0.2.1:7003", 5),
+    ("127.0.0.1:7000", "[::1]:7000", 5)])
+def test_only_routers_on_one_host_need_places_of_their_own(network, first, second, clashes):
+    for name, listen in ("a", first), ("b", second):
+        network.add(name, listen=listen, state_dir="/var/lib/plantain", control_socket="/run/plantain/s",
+                    metrics="127.0.0.1:9100", access={"listen": "127.0.0.1:7100", "tun": "plantain0"})
+    assert len(json.loads(check(network, "--json").stdout)["errors"]) == clashes
+
+
+def test_a_map_may_name_its_routers_by_number(network):
+    for name in "012":
+        network.add(name)
+    assert check(network).stdout == "3 files are good\n"
 
 
 def test_keys_that_everyone_can_read_get_a_warning(network):
