@@ -59,6 +59,27 @@ each destination's paths saved 2.5% of the simulator's time, and was dropped.
 third of which change; 14% is receiving, 10% timers and sending, 12% the graph and routes, and 10% searching. Allocation is a fifth, spread over all of
 those. On real routers half of the control threads' time, beats included, is the kernel's. 300 ms would need sources to hold fewer paths, or to strike them out later.
 
+**A second look** found no way to 300 ms either. On real routers (`routers80`, Zen 5, 10 s of `perf record -a`, beats included) the control plane's
+time is 44% the kernel's, 11% choosing paths, 11% allocation, 11% link state, 6% graph and routes, 3% searching, and 15% the event loop and the rest. The profiler
+pushed that machine into overload, so these are shares and not times. Counted in the simulator, for each router and each of 54 router changes at 80% upgraded:
+
+| | Times | Destinations looked at | Whose paths changed |
+| --- | --- | --- | --- |
+| Advertisements stored | 13.6 | | |
+| Turns that stored any | 5.7 | | |
+| New graphs, new route tables | 4.8, 3.2 | | |
+| Paths follow a failure | 1.8 | 57 | 17 |
+| A drain | 0.2 | 10 | 6 |
+| Good news, when it is heard | 1.5 | 56 | 1 |
+| Any change, when it settles | 0.8 | 36 | 18 |
+| A search's results | 0.5 | 8 | 5 |
+
+So paths follow a failure less than twice a change, and not once for each neighbour: there is little left to fold together. These were dropped on paper.
+
+- **Not looking at good news until it settles**, for a destination that has its pair, skips a third of the choices. They are 15% of the simulator's time, so it saves 5% at most, which real routers could not show.
+- **Striking out paths at the next beat** folds 1.8 passes into perhaps 1.3, and adds up to 15 ms to a told failure.
+- **Choosing only when a packet needs the destination** needs a worker to ask the control thread, and in the benchmark most destinations have traffic.
+
 ## Not done
 
 - **A returning router installs at once the planned changes that others still hold back**, since it cannot know their age. If one is under way
