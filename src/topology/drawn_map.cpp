@@ -89,10 +89,11 @@ std::vector<double> edge_lengths_km(const DrawnMap& map, const Places& places, N
   return lengths;
 }
 
+double cost_of_length(double km) { return std::max(1.0, std::round(km)); }
+
 TopologyLink to_link(const DrawnMap::Edge& edge, double length_km) {
   TopologyLink link{.a = edge.from, .b = edge.to};
-  link.cost_ab =
-      whole_number_within("cost", edge.cost.value_or(std::max(1.0, std::round(length_km))), 1, kMaxLinkCost);
+  link.cost_ab = whole_number_within("cost", edge.cost.value_or(cost_of_length(length_km)), 1, kMaxLinkCost);
   link.cost_ba = link.cost_ab;
   link.delay = std::chrono::round<std::chrono::microseconds>(from_milliseconds(length_km / kFibreKmPerMs));
   if (edge.bits_per_second && *edge.bits_per_second != 0) {
@@ -100,6 +101,22 @@ TopologyLink to_link(const DrawnMap::Edge& edge, double length_km) {
         number_within("LinkSpeedRaw", *edge.bits_per_second, 1, kMaxCapacityMbps * 1e6) / 1e6;
   }
   return link;
+}
+
+// A length in km has nothing to do with the costs that other edges were given.
+void notice_missing_costs(const DrawnMap& map, const std::vector<double>& lengths, Notices& notices) {
+  const auto lacks_cost = [](const DrawnMap::Edge& edge) { return !edge.cost && edge.from != edge.to; };
+  const auto first = std::find_if(map.edges.begin(), map.edges.end(), lacks_cost);
+  if (first == map.edges.end() ||
+      std::none_of(map.edges.begin(), map.edges.end(),
+                   [](const DrawnMap::Edge& edge) { return edge.cost.has_value(); }))
+    return;
+  notices.push_back(
+      fmt::format("{} of {} edges have no cost or weight, so their length in km stands for it; the first, "
+                  "from {} to {}, gets {}",
+                  std::count_if(first, map.edges.end(), lacks_cost), map.edges.size(),
+                  in_quotes(map.nodes[first->from].id), in_quotes(map.nodes[first->to].id),
+                  cost_of_length(lengths[first - map.edges.begin()])));
 }
 
 }  // namespace
@@ -112,6 +129,7 @@ Topology to_topology(const DrawnMap& map, Notices& notices) {
   Topology topology;
   add_routers(map, places, topology);
   const std::vector<double> lengths = edge_lengths_km(map, places, notices);
+  notice_missing_costs(map, lengths, notices);
   for (std::size_t i = 0; i < map.edges.size(); ++i) {
     const DrawnMap::Edge& edge = map.edges[i];
     try {

@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <cstdio>
+#include <pugixml.hpp>
 #include <set>
 
 #include "input/input_error.hpp"
@@ -20,6 +21,23 @@ std::string& first_error() {
 void remember_error(const char* reason, const char* /*file*/, int /*line*/, igraph_error_t /*code*/) {
   if (first_error().empty()) first_error() = reason;
   IGRAPH_FINALLY_FREE();
+}
+
+// igraph decodes "&amp;" but not "&#252;". This makes it hand over each string as it was written.
+std::string with_ampersands_escaped(std::string_view text) {
+  std::string escaped;
+  for (const char letter : text) {
+    escaped += letter;
+    if (letter == '&') escaped += "amp;";
+  }
+  return escaped;
+}
+
+// A GML string is spelt like the value of an XML attribute.
+std::string decoded(const char* text) {
+  pugi::xml_document document;
+  document.load_string(fmt::format("<a b=\"{}\"/>", text).c_str(), pugi::parse_escapes);
+  return document.first_child().first_attribute().value();
 }
 
 class GmlGraph {
@@ -66,7 +84,7 @@ class GmlGraph {
     igraph_attribute_type_t type{};
     igraph_cattribute_table.gettype(&graph_, &type, domain, name);
     if (type == IGRAPH_ATTRIBUTE_STRING)
-      return domain == kNode ? VAS(&graph_, name, i) : EAS(&graph_, name, i);
+      return decoded(domain == kNode ? VAS(&graph_, name, i) : EAS(&graph_, name, i));
     const double value = domain == kNode ? VAN(&graph_, name, i) : EAN(&graph_, name, i);
     return std::isnan(value) ? "" : fmt::to_string(value);
   }
@@ -112,7 +130,7 @@ void refuse_repeats_and_endless_lists(std::string_view text) {
 
 Topology parse_gml(std::string_view text, Notices& notices) {
   refuse_repeats_and_endless_lists(text);
-  return to_topology(GmlGraph(std::string(text) + '\n').to_map(), notices);
+  return to_topology(GmlGraph(with_ampersands_escaped(text) + '\n').to_map(), notices);
 }
 
 }  // namespace plantain

@@ -21,11 +21,17 @@ auto parse_file(const std::filesystem::path& file, Parse parse) {
   }
 }
 
-Topology parse_by_extension(std::string extension, std::string_view text, const LoadOptions& options,
-                            Notices& notices) {
+std::string lower_case_extension(const std::filesystem::path& file) {
+  std::string extension = file.extension();
   std::transform(extension.begin(), extension.end(), extension.begin(),
                  [](unsigned char c) { return std::tolower(c); });
-  if (extension == ".json" || extension.empty()) return parse_json_topology(text, notices);
+  return extension;
+}
+
+Topology parse_by_extension(const std::filesystem::path& file, std::string_view text,
+                            const LoadOptions& options, Notices& notices) {
+  if (is_named_as_json(file)) return parse_json_topology(text, notices);
+  const std::string extension = lower_case_extension(file);
   if (extension == ".graphml") return parse_graphml(text, notices);
   if (extension == ".gml") return parse_gml(text, notices);
   if (extension == ".graph") return parse_repetita_graph(text, options.repetita_delay_unit, notices);
@@ -34,14 +40,18 @@ Topology parse_by_extension(std::string extension, std::string_view text, const 
 
 }  // namespace
 
+bool is_named_as_json(const std::filesystem::path& file) {
+  return !file.has_extension() || lower_case_extension(file) == ".json";
+}
+
 Topology load_topology(const std::filesystem::path& file, const LoadOptions& options, Notices* notices) {
   Notices unheard;
   return parse_file(file, [&](std::string_view text) {
-    Topology topology =
-        parse_by_extension(file.extension(), text, options, notices != nullptr ? *notices : unheard);
+    Topology topology = parse_by_extension(file, text, options, notices != nullptr ? *notices : unheard);
     if (topology.routers().empty()) throw InputError("there are no routers");
     if (topology.name().empty()) topology.rename(printable(file.stem().native()));
     if (options.unit_costs) topology.use_unit_costs();
+    topology.set_file(file);
     return topology;
   });
 }

@@ -1,7 +1,9 @@
 #include "topology/summary.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <limits>
+#include <numeric>
 #include <utility>
 
 #include "base/parallel.hpp"
@@ -37,20 +39,53 @@ struct Forest {
 
 // Each link outside the forest closes a cycle through the tree links between its ends. The rest are bridges.
 std::size_t count_bridges(const Topology& topology, const Forest& forest) {
-  std::vector<bool> on_cycle(topology.links().size());
-  for (LinkIndex link = 0; link < on_cycle.size(); ++link) {
+  // Leads up the tree past links that are known to lie on a cycle, so that none is walked twice.
+  std::vector<RouterIndex> above(topology.routers().size());
+  std::iota(above.begin(), above.end(), 0);
+  const auto top = [&](RouterIndex router) {
+    while (above[router] != router) router = above[router] = above[above[router]];
+    return router;
+  };
+  std::size_t bridges = topology.links().size();
+  for (LinkIndex link = 0; link < topology.links().size(); ++link) {
     RouterIndex a = topology.links()[link].a;
     RouterIndex b = topology.links()[link].b;
     if (forest.uplink[a] == link || forest.uplink[b] == link) continue;
-    on_cycle[link] = true;
-    while (a != b) {
+    --bridges;
+    for (a = top(a), b = top(b); a != b; --bridges) {
       RouterIndex& deeper = forest.depth[a] > forest.depth[b] ? a : b;
-      const LinkIndex uplink = forest.uplink[deeper].value();
-      on_cycle[uplink] = true;
-      deeper = topology.links()[uplink].other(deeper);
+      above[deeper] = topology.links()[forest.uplink[deeper].value()].other(deeper);
+      deeper = top(deeper);
     }
   }
-  return std::count(on_cycle.begin(), on_cycle.end(), false);
+  return bridges;
+}
+
+// Grows each tree again, from the first of its routers by `before`.
+template <typename Before>
+Forest regrown(const Topology& topology, const Forest& old, Before before) {
+  Forest forest(old.order.size());
+  for (auto tree = old.order.begin(); tree != old.order.end();) {
+    const auto next =
+        std::find_if(tree + 1, old.order.end(), [&](RouterIndex router) { return old.depth[router] == 0; });
+    forest.grow(topology, *std::min_element(tree, next, before));
+    tree = next;
+  }
+  return forest;
+}
+
+// Moves each root towards the middle: to the router that is nearest to all the outposts found so far.
+Forest centred(const Topology& topology, Forest forest) {
+  constexpr int kOutposts = 6;
+  std::vector<std::uint32_t> reach(forest.order.size());
+  for (int i = 0; i < kOutposts; ++i) {
+    const Forest from_outpost = regrown(
+        topology, forest, [&](RouterIndex a, RouterIndex b) { return forest.depth[a] > forest.depth[b]; });
+    for (const RouterIndex router : forest.order)
+      reach[router] = std::max(reach[router], from_outpost.depth[router]);
+    forest = regrown(topology, forest, [&](RouterIndex a, RouterIndex b) { return reach[a] < reach[b]; });
+  }
+  return forest;
 }
 
 using Roots = std::uint64_t;  // One bit for each.
@@ -80,15 +115,24 @@ std::size_t farthest_from(const GraphShape& shape, std::span<const RouterIndex> 
   }
 }
 
-// Searches from routers that are close in `order` share the most.
-std::size_t diameter_hops(const Topology& topology, std::span<const RouterIndex> order) {
+// Searches from the deepest routers first. Those within d hops of a root are within 2d of each other, so they
+// need no search once a distance of 2d is known.
+std::size_t diameter_hops(const Topology& topology, Forest forest) {
   const Graph graph = to_graph(topology);
-  std::vector<std::size_t> farthest(order.size() / kRootsAtOnce + 1);
-  in_parallel(usable_cores(), farthest.size(), [&](unsigned, std::size_t batch) {
-    const std::span rest = order.subspan(batch * kRootsAtOnce);
-    farthest[batch] = farthest_from(*graph.shape, rest.first(std::min(rest.size(), kRootsAtOnce)));
-  });
-  return *std::max_element(farthest.begin(), farthest.end());
+  std::vector<RouterIndex>& order = forest.order;
+  std::stable_sort(order.begin(), order.end(),
+                   [&](RouterIndex a, RouterIndex b) { return forest.depth[a] > forest.depth[b]; });
+  std::atomic<std::size_t> longest = 0;
+  in_parallel(
+      usable_cores(), (order.size() + kRootsAtOnce - 1) / kRootsAtOnce, [&](unsigned, std::size_t batch) {
+        const std::span rest = std::span(order).subspan(batch * kRootsAtOnce);
+        if (std::size_t{2} * forest.depth[rest.front()] <= longest) return;
+        const std::size_t found =
+            farthest_from(*graph.shape, rest.first(std::min(rest.size(), kRootsAtOnce)));
+        for (std::size_t known = longest; known < found && !longest.compare_exchange_weak(known, found);) {
+        }
+      });
+  return longest;
 }
 
 }  // namespace
@@ -108,7 +152,7 @@ TopologySummary summarize(const Topology& topology) {
     summary.parallel_links += topology.ordinal_of(link) > 0 ? 1 : 0;
   }
   summary.bridges = count_bridges(topology, forest);
-  summary.diameter_hops = diameter_hops(topology, forest.order);
+  summary.diameter_hops = diameter_hops(topology, centred(topology, std::move(forest)));
   return summary;
 }
 

@@ -67,9 +67,12 @@ class Topology {
   RouterIndex add_router(TopologyRouter router);
   LinkIndex add_link(TopologyLink link);
   void rename(std::string name) { name_ = std::move(name); }
+  void set_file(std::filesystem::path file) { file_ = std::move(file); }
   void use_unit_costs();
 
   const std::string& name() const { return name_; }
+  // Where it was read from, if anywhere.
+  const std::filesystem::path& file() const { return file_; }
   const std::vector<TopologyRouter>& routers() const { return routers_; }
   const std::vector<TopologyLink>& links() const { return links_; }
   // In order of port: the link at port p is links_of(router)[p - 1].
@@ -87,6 +90,7 @@ class Topology {
 
  private:
   std::string name_;
+  std::filesystem::path file_;
   std::vector<TopologyRouter> routers_;
   std::vector<TopologyLink> links_;
   std::vector<std::vector<LinkIndex>> links_of_;
@@ -104,6 +108,9 @@ struct LoadOptions {
 // Reads .json, .graphml, .gml or .graph (REPETITA). What was skipped or guessed goes into `notices`.
 Topology load_topology(const std::filesystem::path& file, const LoadOptions& options = {},
                        std::vector<std::string>* notices = nullptr);
+
+// Whether load_topology takes a file of this name for JSON.
+bool is_named_as_json(const std::filesystem::path& file);
 
 // The JSON that load_topology reads.
 std::string to_json(const Topology& topology);

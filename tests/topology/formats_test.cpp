@@ -119,6 +119,27 @@ TEST_F(TopologyFile, AMapsOwnWeightsWinOverDistance) {
               HasSubstr(R"(edge from "4" to "7": "cost" must be)"));
 }
 
+TEST_F(TopologyFile, AnEdgeWithNoCostAmongOthersGetsANotice) {
+  const auto notice = HasSubstr(
+      R"(2 of 4 edges have no cost or weight, so their length in km stands for it; the first, from "4" to "7", gets 111)");
+  load_edited(kGml, "LinkSpeedRaw 2500000000.0", "weight 7");
+  EXPECT_THAT(notices, testing::Contains(notice));
+  notices.clear();
+  load_edited(
+      kGraphMl, R"(<edge source="4" target="7"><data key="s">2.5e9</data></edge>([^]*</graph>))",
+      R"(<edge source="4" target="7"><data key="w">7</data></edge>$1<key attr.name="weight" id="w"/>)");
+  EXPECT_THAT(notices, testing::Contains(notice));
+}
+
+TEST_F(TopologyFile, CharacterReferencesAreDecodedOnce) {
+  for (const Sample& sample : {kGraphMl, kGml}) {
+    const Topology topology =
+        load_edited(sample, "Zürich &amp; Co", "Z&#252;rich &#x6771; &#34;&#38;lt;&amp;#252; AT&T");
+    EXPECT_EQ(topology.routers()[0].name, R"(Zürich 東 "&lt;&#252; AT&T)");
+  }
+  EXPECT_EQ(load_edited(kGml, "Zürich &amp; Co", " <a>  'b' ").routers()[0].name, " <a>  'b' ");
+}
+
 TEST_F(TopologyFile, UnitCostsKeepTheDelays) {
   const TopologyLink link = load(kGraphMl, {.unit_costs = true}).links()[0];
   EXPECT_EQ(link.cost_ab + link.cost_ba, 2);

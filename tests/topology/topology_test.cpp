@@ -78,12 +78,47 @@ std::vector<std::vector<std::size_t>> hops_without(const Topology& topology,
   return hops;
 }
 
+std::size_t diameter_by_brute_force(const Topology& topology) {
+  std::size_t diameter = 0;
+  for (const auto& row : hops_without(topology, std::nullopt)) {
+    for (const std::size_t hops : row) diameter = std::max(diameter, hops == kFar ? 0 : hops);
+  }
+  return diameter;
+}
+
 TEST(TopologySummary, TheDiameterIsFoundWhereverItsEndsAreListed) {
   for (const RouterIndex count : {63, 64, 65, 128, 300}) {
     Topology line = with_routers(count);
     // Router 0 is in the middle, and the ends come last.
     for (RouterIndex i = 1; i < count; ++i) line.add_link({i, i < 3 ? 0 : i - 2});
     EXPECT_EQ(summarize(line).diameter_hops, count - 1);
+  }
+}
+
+TEST(TopologySummary, LargeLaddersAndGridsAreMeasuredExactly) {
+  for (const auto& [width, height] :
+       {std::pair<std::size_t, std::size_t>{1, 60'000}, {2, 30'000}, {240, 250}}) {
+    Topology grid = with_routers(width * height);
+    for (RouterIndex i = 1; i < width * height; ++i) {
+      if (i % width != 0) grid.add_link({i - 1, i});
+      if (i >= width) grid.add_link({i - width, i});
+    }
+    const TopologySummary summary = summarize(grid);
+    EXPECT_EQ(summary.diameter_hops, width + height - 2);
+    EXPECT_EQ(summary.bridges, width == 1 ? height - 1 : 0);
+  }
+}
+
+TEST(TopologySummary, SkippingSearchesNeverShortensTheDiameter) {
+  std::mt19937 random(2);
+  for (int round = 0; round < 30; ++round) {
+    constexpr std::size_t kCount = 200;
+    Topology topology = with_routers(kCount);
+    for (std::size_t links = 150 + random() % 200; links > 0; --links) {
+      const RouterIndex a = random() % kCount;
+      topology.add_link({a, (a + 1 + random() % (kCount - 1)) % kCount});
+    }
+    ASSERT_EQ(summarize(topology).diameter_hops, diameter_by_brute_force(topology)) << to_json(topology);
   }
 }
 
@@ -100,12 +135,8 @@ TEST(TopologySummary, BridgesAndDiameterAgreeWithBruteForce) {
     for (LinkIndex i = 0; i < topology.links().size(); ++i) {
       bridges += hops_without(topology, i)[topology.links()[i].a][topology.links()[i].b] == kFar ? 1 : 0;
     }
-    std::size_t diameter = 0;
-    for (const auto& row : hops_without(topology, std::nullopt)) {
-      for (const std::size_t hops : row) diameter = std::max(diameter, hops == kFar ? 0 : hops);
-    }
     ASSERT_EQ(summarize(topology).bridges, bridges) << to_json(topology);
-    ASSERT_EQ(summarize(topology).diameter_hops, diameter) << to_json(topology);
+    ASSERT_EQ(summarize(topology).diameter_hops, diameter_by_brute_force(topology)) << to_json(topology);
   }
 }
 
