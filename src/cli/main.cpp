@@ -1,7 +1,7 @@
 #include <cstdio>
 #include <iostream>
 
-#include "cli/command.hpp"
+#include "cli/arguments.hpp"
 #include "input/input_error.hpp"
 
 namespace plantain {
@@ -13,7 +13,8 @@ constexpr int kCouldNotRun = static_cast<int>(ExitCode::kCouldNotRun);
 std::string explain(const CLI::App* plantain, const CLI::Error& error) {
   const CLI::App* command = plantain;
   while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
-  if (command->get_require_subcommand_min() == 0) return CLI::FailureMessage::simple(plantain, error);
+  if (command->get_require_subcommand_min() == 0 || error.get_name() == "ValidationError")
+    return CLI::FailureMessage::simple(plantain, error);
   if (command->remaining().empty()) return plantain->help();
   std::vector<std::string_view> known;
   for (const CLI::App* child : command->get_subcommands({})) {
@@ -29,7 +30,7 @@ int run(int argc, char** argv) {
   plantain.failure_message(explain);
   define_commands(plantain);
   try {
-    plantain.parse(argc, argv);
+    parse_arguments(plantain, {argv + 1, argv + argc});
   } catch (const CLI::RuntimeError& result) {
     return result.get_exit_code();
   } catch (const CLI::ParseError& error) {
