@@ -5,6 +5,7 @@
 
 #include <array>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "admin/unix_address.hpp"
 
@@ -22,11 +23,14 @@ FileDescriptor connect_to(const std::filesystem::path& path, Duration timeout) {
   return socket;
 }
 
-std::string round_trip(const FileDescriptor& socket, std::string_view request) {
+void send_all(const FileDescriptor& socket, std::string_view request) {
   while (!request.empty()) {
     request.remove_prefix(
         checked(::send(socket.get(), request.data(), request.size(), MSG_NOSIGNAL), "send"));
   }
+}
+
+std::string receive_line(const FileDescriptor& socket) {
   std::string reply;
   std::array<char, 16384> block{};
   while (!reply.ends_with('\n')) {
@@ -39,18 +43,29 @@ std::string round_trip(const FileDescriptor& socket, std::string_view request) {
   return reply;
 }
 
+bool changes_something(const nlohmann::json& request) {
+  const std::set<std::string> changes{"cost", "drain", "undrain", "reload", "event"};
+  return changes.contains(request.value("command", ""));
+}
+
 }  // namespace
 
 nlohmann::json ask_router(const std::filesystem::path& control_socket, const nlohmann::json& request,
                           Duration timeout) {
   const std::string line = request.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
   nlohmann::json reply;
+  bool sent = false;
   try {
-    reply = nlohmann::json::parse(round_trip(connect_to(control_socket, timeout), line));
+    const FileDescriptor socket = connect_to(control_socket, timeout);
+    send_all(socket, line);
+    sent = true;
+    reply = nlohmann::json::parse(receive_line(socket));
   } catch (const std::system_error& error) {
     const bool late = error.code() == std::errc::resource_unavailable_try_again;
-    throw RouterUnreachable(fmt::format("no router answers at {}: {}", control_socket.string(),
-                                        late ? "timed out" : error.code().message()));
+    // A router that is only paused finds the request in its socket when it goes on.
+    throw RouterUnreachable(fmt::format(
+        "no router answers at {}: {}{}", control_socket.string(), late ? "timed out" : error.code().message(),
+        sent && changes_something(request) ? "; the command was sent and may still apply" : ""));
   }
   if (reply.contains("error")) throw RequestRefused(reply["error"].get<std::string>());
   return std::move(reply.at("result"));
