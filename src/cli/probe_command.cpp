@@ -1,11 +1,14 @@
 // ping and traceroute, over each of a router's paths to another.
 #include <fmt/core.h>
+#include <unistd.h>
 
+#include <future>
 #include <thread>
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "cli/router_client.hpp"
+#include "lab/interruption.hpp"
 
 namespace plantain {
 namespace {
@@ -17,19 +20,6 @@ struct ProbeOptions {
   unsigned count = 3;
   unsigned interval_ms = 50;
 };
-
-// Probes one path and adds the findings to it, with "ok" among them.
-using Measure = void (*)(const ProbeOptions& options, const Json& destination, Json& path);
-using Render = std::string (*)(const Json& path);
-
-Json send_probe(const ProbeOptions& options, const Json& destination, const Json& path,
-                std::size_t hop_limit) {
-  return options.client->ask({{"command", "probe"},
-                              {"router_id", destination.at("id")},
-                              {"path_id", path.value("path_id", "")},
-                              {"hop_limit", hop_limit},
-                              {"timeout_ms", options.timeout_ms}});
-}
 
 bool arrived_on_path(const Json& reply, const Json& destination) {
   return reply.at("answered").get<bool>() && reply.at("responder").at("id") == destination.at("id") &&
@@ -45,63 +35,123 @@ std::string reply_text(const Json& reply) {
                      hop_list(reply.at("trail"), responder));
 }
 
-void ping(const ProbeOptions& options, const Json& destination, Json& path) {
-  path["ok"] = true;
-  for (unsigned i = 0; i < options.count; ++i) {
-    if (i > 0) std::this_thread::sleep_for(1ms * options.interval_ms);
-    path["replies"].push_back(send_probe(options, destination, path, kMaxHops));
-    if (!arrived_on_path(path["replies"].back(), destination)) path["ok"] = false;
+enum class Tool { kPing, kTraceroute };
+
+// Probes one path after another, and prints each answer as it comes.
+class Probing {
+ public:
+  Probing(const ProbeOptions& options, Tool tool, Json destination)
+      : options_(options), tool_(tool), destination_(std::move(destination)) {}
+
+  // Whether the path is good.
+  bool probe(Json path) {
+    path_ = std::move(path);
+    show(fmt::format("{}: {}",
+                     path_.contains("path_id") ? "path " + cell(path_.at("path_id")) : "default route",
+                     hop_list(path_.at("hops"), router_name(destination_))));
+    tool_ == Tool::kPing ? ping() : trace();
+    close_path();
+    return paths_.back().at("ok").get<bool>();
   }
-}
 
-std::string ping_lines(const Json& path) {
-  std::string text;
-  for (const Json& reply : path.at("replies")) text += fmt::format("  {}\n", reply_text(reply));
-  return text;
-}
-
-void trace(const ProbeOptions& options, const Json& destination, Json& path) {
-  constexpr unsigned kSilentHopsToGiveUp = 3;
-  unsigned silent = 0;
-  for (std::size_t hop = 1; hop <= kMaxHops && silent < kSilentHopsToGiveUp; ++hop) {
-    const Json reply = send_probe(options, destination, path, hop);
-    path["replies"].push_back(reply);
-    silent = reply.at("answered").get<bool>() ? 0 : silent + 1;
-    if (silent == 0 && reply.at("responder").at("id") == destination.at("id")) break;
+  void conclude() const {
+    if (options_.client->wants_json()) print_json({{"destination", destination_}, {"paths", paths_}});
+    std::fflush(stdout);
   }
-  path["ok"] = arrived_on_path(path["replies"].back(), destination);
-}
 
-std::string trace_lines(const Json& path) {
-  std::string text;
-  std::size_t hop = 0;
-  for (const Json& reply : path.at("replies")) text += fmt::format("{:4}  {}\n", ++hop, reply_text(reply));
-  return text;
-}
+ private:
+  static constexpr Duration kLookForSignals = 20ms;
 
-ExitCode probe_each_path(const ProbeOptions& options, Measure measure, Render render) {
+  void ping() {
+    for (unsigned i = 0; i < options_.count; ++i) {
+      if (i > 0) pause(1ms * options_.interval_ms);
+      show("  " + reply_text(send(kMaxHops)));
+    }
+  }
+
+  void trace() {
+    constexpr unsigned kSilentHopsToGiveUp = 3;
+    unsigned silent = 0;
+    for (std::size_t hop = 1; hop <= kMaxHops && silent < kSilentHopsToGiveUp; ++hop) {
+      const Json& reply = send(hop);
+      show(fmt::format("{:4}  {}", hop, reply_text(reply)));
+      silent = reply.at("answered").get<bool>() ? 0 : silent + 1;
+      if (silent == 0 && reply.at("responder").at("id") == destination_.at("id")) break;
+    }
+  }
+
+  const Json& send(std::size_t hop_limit) {
+    stop_if_interrupted();
+    const Json request = {{"command", "probe"},
+                          {"router_id", destination_.at("id")},
+                          {"path_id", path_.value("path_id", "")},
+                          {"hop_limit", hop_limit},
+                          {"timeout_ms", options_.timeout_ms}};
+    auto reply = std::async(std::launch::async, [&] { return options_.client->ask(request); });
+    while (reply.wait_for(kLookForSignals) != std::future_status::ready) stop_if_interrupted();
+    return path_["replies"].emplace_back(reply.get());
+  }
+
+  void pause(Duration length) {
+    for (const Instant end = now() + length; now() < end; stop_if_interrupted())
+      std::this_thread::sleep_until(std::min(end, now() + kLookForSignals));
+  }
+
+  void close_path() {
+    if (!path_.contains("replies")) return;
+    const Json& replies = path_.at("replies");
+    const auto arrives = [&](const Json& reply) { return arrived_on_path(reply, destination_); };
+    const std::size_t arrived = std::count_if(replies.begin(), replies.end(), arrives);
+    if (tool_ == Tool::kPing) show(fmt::format("  {} of {} answered on this path", arrived, replies.size()));
+    path_["ok"] = tool_ == Tool::kPing ? arrived == replies.size() : arrives(replies.back());
+    paths_.push_back(std::exchange(path_, {}));
+  }
+
+  // Sums up, and then lets the signal end the process.
+  void stop_if_interrupted() {
+    sigset_t pending;
+    sigpending(&pending);
+    if (std::ranges::none_of(std::array{SIGINT, SIGTERM, SIGHUP},
+                             [&](int signal) { return sigismember(&pending, signal) == 1; }))
+      return;
+    close_path();
+    conclude();
+    held_signals_.reset();
+    throw Interrupted();  // Only if the process was started with the signal blocked.
+  }
+
+  // JSON comes whole at the end. Meanwhile someone at a terminal sees the lines on standard error.
+  void show(const std::string& line) const {
+    const bool json = options_.client->wants_json();
+    if (json && isatty(STDERR_FILENO) == 0) return;
+    fmt::print(json ? stderr : stdout, "{}\n", line);
+    std::fflush(stdout);
+  }
+
+  const ProbeOptions& options_;
+  Tool tool_;
+  Json destination_;
+  Json path_;  // The one being probed.
+  Json paths_ = Json::array();
+  std::optional<Interruption> held_signals_{std::in_place};
+};
+
+ExitCode probe_each_path(const ProbeOptions& options, Tool tool) {
   const Json known = options.client->ask({{"command", "paths"}, {"router", options.destination}}).at(0);
   const Json& destination = known.at("destination");
   if (known.at("status") == "local" || known.at("status") == "unreachable") {
     fmt::print(stderr, "plantain: cannot probe {}: {}\n", router_name(destination), cell(known.at("reason")));
     return ExitCode::kAnswerIsNo;
   }
-  Json paths = known.at("paths");
-  paths.push_back(known.at("default_route"));
+  Probing probing(options, tool, destination);
   bool all_ok = true;
-  for (Json& path : paths) {
-    measure(options, destination, path);
-    all_ok &= path.at("ok").get<bool>();
-    if (options.client->wants_json()) continue;
-    fmt::print("{}: {}\n{}", path.contains("path_id") ? "path " + cell(path.at("path_id")) : "default route",
-               hop_list(path.at("hops"), router_name(destination)), render(path));
-    std::fflush(stdout);
-  }
-  if (options.client->wants_json()) print_json({{"destination", destination}, {"paths", paths}});
+  for (const Json& path : known.at("paths")) all_ok &= probing.probe(path);
+  all_ok &= probing.probe(known.at("default_route"));
+  probing.conclude();
   return all_ok ? ExitCode::kOk : ExitCode::kAnswerIsNo;
 }
 
-std::shared_ptr<ProbeOptions> define_probing(CLI::App& command, Measure measure, Render render) {
+std::shared_ptr<ProbeOptions> define_probing(CLI::App& command, Tool tool) {
   auto options = std::make_shared<ProbeOptions>();
   command.add_option("router", options->destination, "A router's name or id, or an address that it owns")
       ->required()
@@ -110,14 +160,16 @@ std::shared_ptr<ProbeOptions> define_probing(CLI::App& command, Measure measure,
       ->check(CLI::Range(1, 5000))
       ->capture_default_str();
   options->client = RouterClient::add_to(command);
-  command.footer("Answers come back on the default route. Exits 1 if any path loses or downgrades a probe.");
-  on_run(command, [=] { return probe_each_path(*options, measure, render); });
+  command.footer(
+      "Answers come back on the default route. Exits 1 if any path loses or downgrades a probe.\n"
+      "Ctrl-C prints the results so far.");
+  on_run(command, [=] { return probe_each_path(*options, tool); });
   return options;
 }
 
 void define(CLI::App& plantain) {
   CLI::App& command = *plantain.add_subcommand("ping", "Time the round trip to a router over each path");
-  const auto options = define_probing(command, ping, ping_lines);
+  const auto options = define_probing(command, Tool::kPing);
   command.add_option("-c,--count", options->count, "Probes on each path")
       ->check(CLI::Range(1, 10'000))
       ->capture_default_str();
@@ -126,7 +178,7 @@ void define(CLI::App& plantain) {
       ->capture_default_str();
   define_probing(
       *plantain.add_subcommand("traceroute", "List the routers that really carry each path to a router"),
-      trace, trace_lines);
+      Tool::kTraceroute);
 }
 
 const CommandRegistration kRegistration(define);

@@ -2,6 +2,7 @@
 import json
 import os
 import signal
+import subprocess
 
 import pytest
 
@@ -55,7 +56,7 @@ def test_show_paths_gives_hops_stretches_costs_shares_and_ids(ring, plantain):
     assert "at router 5" in plantain("decode", bytes.fromhex(long["path_id"]).hex(":").upper()).stdout
 
 
-@pytest.mark.parametrize("text", ["", "xyz", "0", "00", "ff" * 8, "02012" * 999])
+@pytest.mark.parametrize("text", ["xyz", "0", "00", "ff" * 8, "02012" * 999])
 def test_decode_refuses_what_is_no_path_id(plantain, text):
     result = plantain("decode", text, check=False)
     assert result.returncode == 2 and "is not a" in result.stderr
@@ -134,8 +135,74 @@ def test_an_unreachable_router_exits_1_and_a_stopped_one_2(network):
     network.converge()
     assert a.run("ping", "b", check=False).returncode == 1
     assert a.run("show", "routes", "b", check=False).returncode == 1
+    for args in [["ping"], ["traceroute"], ["show", "paths"], ["show", "flow", "icmp", "10.1.0.1"]]:
+        result = a.run(*args, "10.2.0.1", check=False)
+        assert result.returncode == 1 and "no route leads to b" in result.stderr
     result = b.run("show", "status", check=False)
     assert result.returncode == 2 and f"no router answers at {b.socket}" in result.stderr
+
+
+@pytest.fixture
+def launch(bin_dir):
+    """Starts `plantain ARGS` against a router, and does not wait for it."""
+    started = []
+
+    def start(router, *args, stderr=subprocess.PIPE):
+        started.append(subprocess.Popen([bin_dir / "plantain", *args, "-s", router.socket], text=True,
+                                        stdout=subprocess.PIPE, stderr=stderr,
+                                        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL)))
+        return started[-1]
+
+    yield start
+    for process in started:
+        process.kill()
+        process.communicate()
+
+
+def test_ping_prints_each_answer_at_once_and_sums_up_when_interrupted(ring, launch):
+    ping = launch(ring[0], "ping", "c", "-i", "60000", "-W", "5000")
+    assert ping.stdout.readline().startswith("path ") and ping.stdout.readline().endswith(" ms\n")
+    ping.send_signal(signal.SIGINT)
+    assert ping.wait(30) == -signal.SIGINT
+    assert ping.stdout.read() == "  1 of 1 answered on this path\n"
+
+
+@pytest.mark.sanitized
+def test_an_interrupted_ping_gives_its_json_even_if_the_router_hangs(ring, launch):
+    screen, terminal = os.openpty()
+    with open(screen) as lines, open(terminal):
+        ping = launch(ring[0], "ping", "c", "-c", "10000", "-i", "1", "-W", "5000", "--json", stderr=terminal)
+        assert lines.readline().startswith("path ") and lines.readline().endswith(" ms\n")
+        ring[0].process.send_signal(signal.SIGSTOP)
+        ping.send_signal(signal.SIGTERM)
+        output = ping.communicate(timeout=20)[0]
+        ring[0].process.send_signal(signal.SIGCONT)
+    (path,) = json.loads(output)["paths"]
+    assert ping.returncode == -signal.SIGTERM and path["ok"] and path["replies"]
+
+
+def test_a_change_that_times_out_says_that_it_may_still_apply(network, launch):
+    a, _ = network.build("ab")
+    network.start()
+    a.process.send_signal(signal.SIGSTOP)
+    commands = [launch(a, *args.split())
+                for args in ["show status", "drain", "undrain -p 1", "cost -p 1 7", "reload"]]
+    results = [("sent and may still apply" in command.communicate()[1], command.returncode)
+               for command in commands]
+    a.process.send_signal(signal.SIGCONT)
+    assert results == [(False, 2)] + [(True, 2)] * 4
+    wait_for(lambda: a.ask("status")["drained"], "the drain")
+    a.stop()
+    assert "was sent" not in a.run("drain", check=False).stderr
+
+
+def test_numbers_are_decimal_and_the_socket_may_come_first(ring, plantain):
+    a = ring[0]
+    assert plantain("-s", a.socket, "cost", "--port", "01", "010").stdout == "port 1 now costs 10\n"
+    assert "no port 10" in a.run("drain", "--port", "010", check=False).stderr
+    assert json.loads(plantain("--json", "show", f"--socket={a.socket}", "status").stdout)["name"] == "a"
+    assert "is not an address and a port" in a.run("show", "flow", "017", "10.1.0.1", "10.3.0.1",
+                                                   check=False).stderr
 
 
 def test_the_socket_can_come_from_the_environment(ring, plantain):
@@ -176,7 +243,7 @@ def test_bad_changes_are_refused_and_change_nothing(network):
                           (["cost", 5], "--port"),
                           (["drain", "-n", "b"], "ports 1, 2 all lead to"),
                           (["drain", "-n", "c"], "no port leads to"),
-                          (["drain", "-n", ""], "unknown router")]:
+                          (["drain", "-n", ""], "the value is empty")]:
         result = a.run(*args, check=False)
         assert result.returncode == 2 and message in result.stderr, args
     assert a.ask("database") == before
