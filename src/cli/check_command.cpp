@@ -14,7 +14,7 @@ struct Arguments {
 };
 
 ExitCode check_folders(const Arguments& arguments) {
-  arguments.report.check_folders();
+  arguments.report.check_files({arguments.faults});
   SavedRun saved({arguments.folders.begin(), arguments.folders.end()});
   const Topology& topology = saved.run().scenario.topology;
   if (!arguments.faults.empty()) {

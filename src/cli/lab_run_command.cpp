@@ -70,7 +70,9 @@ ExitCode run_share(const Scenario& scenario, const RunArguments& arguments) {
 }
 
 ExitCode run_whole(Scenario scenario, const RunArguments& arguments) {
-  arguments.report.check_folders();
+  const Paths inputs{arguments.scenario, scenario.topology.file()};
+  arguments.report.check_files(inputs);
+  if (!arguments.out.empty()) refuse_run_over(arguments.out, inputs);
   WorkFolder folder(arguments.out);
   HostOptions options{
       .run_folder = folder.path(),
@@ -122,6 +124,8 @@ void define(CLI::App& plantain) {
   define_sharing(command, *arguments);
   on_run(command, [arguments] {
     Scenario scenario = load_scenario(arguments->scenario, arguments->seed);
+    if (!arguments->state.empty())
+      refuse_configs_over(arguments->state, scenario.topology, {arguments->scenario, arguments->keys});
     return arguments->hosts.empty() ? run_whole(std::move(scenario), *arguments)
                                     : run_share(scenario, *arguments);
   });

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include "cli/lab_group.hpp"
+#include "cli/output_files.hpp"
+#include "cli/topology_argument.hpp"
 #include "input/input_error.hpp"
 #include "input/toml.hpp"
 #include "lab/standing_lab.hpp"
@@ -31,11 +33,12 @@ std::shared_ptr<std::string> add_folder_option(CLI::App& command) {
 ExitCode bring_up(const UpArguments& arguments, const std::string& folder) {
   const bool is_scenario = arguments.network.extension() == ".toml";
   Scenario scenario =
-      is_scenario ? load_scenario(arguments.network) : Scenario{load_topology(arguments.network)};
+      is_scenario ? load_scenario(arguments.network) : Scenario{load_with_notices(arguments.network)};
   if (arguments.upgraded || !is_scenario) {
     scenario.modes =
         draw_modes(scenario.topology.routers().size(), arguments.upgraded.value_or(1), scenario.seed);
   }
+  refuse_configs_over(folder, scenario.topology, {arguments.network});
   std::vector<RouterIndex> hosts;
   hosts.reserve(arguments.hosts.size());
   for (const std::string& name : arguments.hosts) hosts.push_back(scenario.topology.router_named(name));

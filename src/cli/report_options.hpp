@@ -4,6 +4,7 @@
 
 #include "check/checker.hpp"
 #include "cli/command.hpp"
+#include "cli/output_files.hpp"
 
 namespace plantain {
 
@@ -12,8 +13,9 @@ class ReportOptions {
  public:
   // This object must stay where it is until the command has run.
   void add_to(CLI::App& command);
-  // Throws if a file could not be written, so that a long run is not wasted on a mistyped name.
-  void check_folders() const;
+  // Throws if a file could not be written, so that a long run is not wasted on a mistyped name, or if it
+  // would replace one of `inputs`.
+  void check_files(const Paths& inputs) const;
   CheckOptions check_options() const { return {.collect_paths = !html_.empty()}; }
   // Prints the verdict and any offences, and writes the files.
   ExitCode publish(const Report& report, const Topology& topology) const;

@@ -30,7 +30,7 @@ struct SimOptions {
 
 ExitCode run_scenario(const SimOptions& options) {
   const Scenario scenario = load_scenario(options.scenario, options.seed);
-  options.report.check_folders();
+  options.report.check_files({options.scenario, scenario.topology.file()});
   const sim::Hosts hosts = options.rough ? sim::draw_rough_hosts(scenario) : sim::Hosts{};
   sim::Outcome outcome =
       sim::simulate(scenario, hosts, options.report.check_options(), options.log ? &std::cout : nullptr);

@@ -21,4 +21,7 @@ class TopologyArgument {
   std::string delay_unit_;
 };
 
+// Prints what was skipped or guessed on standard error.
+Topology load_with_notices(const std::string& file, const LoadOptions& options = {});
+
 }  // namespace plantain

@@ -2,7 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/output_files.hpp"
 #include "cli/topology_argument.hpp"
+#include "input/input_error.hpp"
 #include "input/text_file.hpp"
 #include "input/text_table.hpp"
 #include "topology/summary.hpp"
@@ -46,10 +48,14 @@ struct ConvertOptions {
 };
 
 ExitCode convert(const ConvertOptions& options) {
-  const std::string json = to_json(options.topology.load());
+  const Topology topology = options.topology.load();
+  const std::string json = to_json(topology);
   if (options.output.empty()) {
     fmt::print("{}", json);
   } else {
+    refuse_overwriting(options.output, {topology.file()});
+    if (!is_named_as_json(options.output))
+      throw InputError(options.output, "only JSON is written, so the name must end in .json");
     write_text_file(options.output, json);
   }
   return ExitCode::kOk;
@@ -69,7 +75,8 @@ void define(CLI::App& plantain) {
   CLI::App& converter = *group.add_subcommand("convert", "Write a topology as Plantain's JSON");
   const auto convert_options = std::make_shared<ConvertOptions>();
   convert_options->topology.add_to(converter);
-  converter.add_option("-o,--output", convert_options->output, "Default: standard output")->type_name("FILE");
+  converter.add_option("-o,--output", convert_options->output, "A .json file. Default: standard output")
+      ->type_name("FILE");
   on_run(converter, [convert_options] { return convert(*convert_options); });
 }
 

@@ -66,6 +66,15 @@ def test_a_missing_trace_is_not_judged(plantain, stable, tmp_path):
     assert "trace records were lost" in result.stdout
 
 
+def test_a_report_may_lie_in_a_run_s_folder_but_replaces_none_of_its_files(plantain, stable, tmp_path):
+    run = shutil.copytree(stable[0] / "run", tmp_path / "run", ignore=shutil.ignore_patterns("routers"))
+    for file in filter(lambda path: path.is_file(), run.rglob("*")):
+        result = plantain("check", tmp_path, "--report", file, check=False)
+        assert result.returncode == 2 and "part of a saved run" in result.stderr, file
+    for _ in range(2):
+        plantain("check", run, "--report", run / "report.json")
+
+
 def test_an_outside_fault_is_held_against_the_traces(plantain, stable, tmp_path):
     faults = tmp_path / "faults.toml"
     faults.write_text('events = [{ at = 1, do = "link_cut", link = ["r1", "r2"] }]')

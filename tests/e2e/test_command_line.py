@@ -1,6 +1,7 @@
 """The frame of the `plantain` program, and the commands that need no router."""
 import json
 import os
+import re
 import shlex
 import subprocess
 from pathlib import Path
@@ -50,6 +51,12 @@ def test_notices_go_to_standard_error_so_that_converted_output_stays_json(planta
     ([], "Subcommands:"),
     (["topolgy"], 'did you mean "topology"?'),
     (["topology", "conver"], 'did you mean "convert"?'),
+    (["-s", "a.sock", "shwo"], 'did you mean "show"?'),
+    (["plan", "net.json", "--demands=", "--json"], "--demands: the value is empty"),
+    (["show", "paths", ""], "router: the value is empty"),
+    (["cost", "--port", "1", "0x10"], '"0x10" is not a decimal number'),
+    (["plan", "net.json", "--upgraded=nan"], '"nan" is not a decimal number'),
+    (["lab", "up", "absent.json", "--upgraded", "nan"], '"nan" is not a decimal number'),
     (["topology", "info"], "topology is required"),
     (["topology", "info", "absent.json"], "absent.json: cannot open"),
 ])
@@ -57,6 +64,57 @@ def test_a_command_that_cannot_run_exits_2_and_says_why(plantain, args, message)
     result = plantain(*args, check=False)
     assert (result.returncode, result.stdout) == (2, "")
     assert message in result.stderr
+
+
+def test_no_option_takes_an_empty_value_and_no_number_is_hexadecimal(plantain, tmp_path):
+    numbers = 0
+    for section in plantain("manual").stdout.replace("\\&", "").replace("\\-", "-").split(".SS ")[1:]:
+        command = re.match(r"plantain (show \w+|lab \w+|config \w+|topology \w+|\w+)", section)[1].split()
+        for option, kind in re.findall(r"(--[\w-]+)\\fR \\fI(.+)\\fR", section):
+            def refusal(value):
+                # The stray option keeps the command from running, whatever becomes of the value.
+                result = plantain(*command, option, value, "--stray", check=False, cwd=tmp_path)
+                assert result.returncode == 2
+                return result.stderr
+            assert f"{option}: the value is empty" in refusal("")
+            is_number = kind in ("INT", "UINT", "NUMBER", "N", "SHARE", "TIME")
+            assert ("not a decimal number" in refusal("0x10")) == is_number, (command, option)
+            numbers += is_number
+    assert numbers >= 15
+
+
+@pytest.mark.parametrize("padded, plain", [("010", "10"), ("08", "8"), ("+010", "10"), ("000", "0")])
+def test_a_leading_zero_changes_no_number(plantain, repository, padded, plain):
+    def plan(seed, share):
+        return plantain("plan", repository / "topologies/compass.json", "--seed", seed, "--upgraded", share,
+                        "--json").stdout
+    assert plan(padded, "00.50") == plan(plain, ".5") != plan(7, "0.5")
+
+
+@pytest.mark.parametrize("args, message", [
+    ("topology convert net.gml -o net.gml", "would write over it"),
+    ("topology convert net.gml -o link.json", "would write over it"),
+    ("topology convert topology.json -o ./topology.json", "would write over it"),
+    ("topology convert net.gml -o out.gml", "must end in .json"),
+    ("sim s.toml --report s.toml", "would write over it"),
+    ("sim s.toml --html topology.json", "would write over it"),
+    ("sim s.toml --report out --html ./out", "a file each"),
+    ("lab run s.toml --report topology.json", "would write over it"),
+    ("lab run s.toml --out .", "would write over it"),
+    ("lab run s.toml --state .", "would write over it"),
+    ("lab up s.toml --dir .", "would write over it"),
+    ("check . --faults s.toml --report s.toml", "would write over it"),
+])
+def test_no_command_writes_over_its_input(plantain, tmp_path, args, message):
+    (tmp_path / "net.gml").write_text('graph [ node [ id 1 label "s" ] node [ id 2 ] '
+                                      'edge [ source 1 target 2 ] ]')
+    (tmp_path / "link.json").symlink_to("net.gml")
+    (tmp_path / "s.toml").write_text('topology = "topology.json"\nduration_s = 1')
+    plantain("topology", "convert", "net.gml", "-o", "topology.json", cwd=tmp_path)
+    before = {file: file.read_text() for file in tmp_path.iterdir()}
+    result = plantain(*args.split(), check=False, cwd=tmp_path)
+    assert result.returncode == 2 and message in result.stderr
+    assert {file: file.read_text() for file in tmp_path.iterdir()} == before
 
 
 def test_output_lost_to_a_full_disk_is_an_error(bin_dir, repository):
