@@ -11,7 +11,7 @@
 namespace plantain {
 namespace {
 
-constexpr const char* kEmpty = "the value is empty";
+constexpr const char* kEmpty = "must not be empty";
 
 // CLI11 would read 010 as octal and 0x10 as hexadecimal.
 std::string make_decimal(std::string& value) {

@@ -52,8 +52,8 @@ def test_notices_go_to_standard_error_so_that_converted_output_stays_json(planta
     (["topolgy"], 'did you mean "topology"?'),
     (["topology", "conver"], 'did you mean "convert"?'),
     (["-s", "a.sock", "shwo"], 'did you mean "show"?'),
-    (["plan", "net.json", "--demands=", "--json"], "--demands: the value is empty"),
-    (["show", "paths", ""], "router: the value is empty"),
+    (["plan", "net.json", "--demands=", "--json"], "--demands: must not be empty"),
+    (["show", "paths", ""], "router: must not be empty"),
     (["cost", "--port", "1", "0x10"], '"0x10" is not a decimal number'),
     (["plan", "net.json", "--upgraded=nan"], '"nan" is not a decimal number'),
     (["lab", "up", "absent.json", "--upgraded", "nan"], '"nan" is not a decimal number'),
@@ -76,7 +76,7 @@ def test_no_option_takes_an_empty_value_and_no_number_is_hexadecimal(plantain, t
                 result = plantain(*command, option, value, "--stray", check=False, cwd=tmp_path)
                 assert result.returncode == 2
                 return result.stderr
-            assert f"{option}: the value is empty" in refusal("")
+            assert f"{option}: must not be empty" in refusal("")
             is_number = kind in ("INT", "UINT", "NUMBER", "N", "SHARE", "TIME")
             assert ("not a decimal number" in refusal("0x10")) == is_number, (command, option)
             numbers += is_number

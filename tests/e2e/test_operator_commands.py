@@ -243,7 +243,7 @@ def test_bad_changes_are_refused_and_change_nothing(network):
                           (["cost", 5], "--port"),
                           (["drain", "-n", "b"], "ports 1, 2 all lead to"),
                           (["drain", "-n", "c"], "no port leads to"),
-                          (["drain", "-n", ""], "the value is empty")]:
+                          (["drain", "-n", ""], "must not be empty")]:
         result = a.run(*args, check=False)
         assert result.returncode == 2 and message in result.stderr, args
     assert a.ask("database") == before
