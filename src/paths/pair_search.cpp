@@ -22,13 +22,18 @@ struct Ban {
 using Clash = std::array<Ban, 2>;
 using Paths = std::array<EdgePath, 2>;
 
+bool contains(const std::vector<EdgeIndex>& edges, EdgeIndex edge) {
+  return std::find(edges.begin(), edges.end(), edge) != edges.end();
+}
+
 class Brancher {
  public:
   Brancher(const Graph& graph, PathSearch& search, const RouteTree& tree, NodeIndex egress,
            std::uint64_t effort)
       : shape_(*graph.shape),
         search_(search),
-        query_{egress, tree, PathSearch::Style::kExhaustive},
+        tree_(tree),
+        egress_(egress),
         work_limit_(search.work() + effort) {}
 
   PairResult run() {
@@ -50,7 +55,9 @@ class Brancher {
     if (steps_left_ == 0 || bans_.size() == kMaxBans || search_.work() > work_limit_) return {};
     --steps_left_;
     for (const std::size_t side : {stale, 1 - stale}) {
-      if (!reroute(paths, side)) return {PairStatus::kImpossible, blocking_bans(side)};
+      PathSearch::Verdict verdict = reroute(paths, side);
+      if (!verdict.path) return {PairStatus::kImpossible, indexes_of_bans(side, verdict.blocking_bans)};
+      paths[side] = *std::move(verdict.path);
     }
     if (const std::optional<Clash> clash = worst_clash(paths)) return branch(paths, *clash);
     if (std::max(paths[0].size(), paths[1].size()) > kMaxHops) return {};
@@ -72,27 +79,29 @@ class Brancher {
     return both;
   }
 
-  bool reroute(Paths& paths, std::size_t side) {
-    search_.penalize_links(paths[1 - side], kDrainedPenalty);
-    for (const Ban& ban : bans_) {
-      if (ban.side == side) search_.ban(ban.edge);
+  // Shuns the other path's links, but for those that a failed search names.
+  PathSearch::Verdict reroute(const Paths& paths, std::size_t side) {
+    std::vector<EdgeIndex> shunned;
+    for (const EdgeIndex edge : paths[1 - side])
+      shunned.insert(shunned.end(), {edge, shape_.edges()[edge].reverse});
+    for (;;) {
+      for (const EdgeIndex edge : shunned) search_.ban(edge);
+      for (const Ban& ban : bans_) {
+        if (ban.side == side) search_.ban(ban.edge);
+      }
+      PathSearch::Verdict verdict = search_.find_any(egress_, tree_);
+      search_.clear_penalties();
+      const auto is_in_the_way = [&](EdgeIndex edge) { return contains(verdict.blocking_bans, edge); };
+      if (std::erase_if(shunned, is_in_the_way) == 0) return verdict;
     }
-    std::optional<EdgePath> path = search_.find(query_);
-    search_.clear_penalties();
-    if (!path) return false;
-    paths[side] = *std::move(path);
-    return true;
   }
 
-  std::set<std::size_t> blocking_bans(std::size_t side) {
-    const std::vector<EdgeIndex> edges = search_.blocking_bans();
-    std::set<std::size_t> causes;
+  std::set<std::size_t> indexes_of_bans(std::size_t side, const std::vector<EdgeIndex>& edges) const {
+    std::set<std::size_t> indexes;
     for (std::size_t index = 0; index < bans_.size(); ++index) {
-      if (bans_[index].side == side && std::count(edges.begin(), edges.end(), bans_[index].edge) != 0) {
-        causes.insert(index);
-      }
+      if (bans_[index].side == side && contains(edges, bans_[index].edge)) indexes.insert(index);
     }
-    return causes;
+    return indexes;
   }
 
   std::vector<Clash> clashes(const Paths& paths) const {
@@ -127,7 +136,8 @@ class Brancher {
 
   const GraphShape& shape_;
   PathSearch& search_;
-  PathSearch::Query query_;
+  const RouteTree& tree_;
+  NodeIndex egress_;
   std::uint64_t work_limit_;
   std::size_t steps_left_ = 0;
   std::vector<Ban> bans_;

@@ -31,42 +31,53 @@ struct Task {
   std::uint64_t effort = kFirstEffort;
 };
 
-// The source's tree goes from job to job, and is repaired and not built again.
-class LastingTree {
+// Goes from job to job. The source's tree is repaired and not built again, and a job that runs out of work
+// leaves what it has learnt of the graph to the next.
+class LastingPlanner {
  public:
-  const RouteTree& on(const GraphPtr& graph, NodeIndex source) {
+  PathPlanner& on(const GraphPtr& graph, NodeIndex source, const PathSettings& settings) {
+    if (planner_ && graph_ == graph && max_paths_ == settings.max_paths) return *planner_;
+    planner_.reset();
     if (graph_ && graph_->shape == graph->shape) {
       tree_.update(*graph, edges_with_other_cost(*graph_, *graph));
     } else {
       tree_ = RouteTree(*graph, source);
     }
     graph_ = graph;
-    return tree_;
+    max_paths_ = settings.max_paths;
+    planner_ = std::make_unique<PathPlanner>(*graph_, source, settings, tree_);
+    return *planner_;
   }
+
+  void keep_only_the_tree() { planner_.reset(); }
 
  private:
   GraphPtr graph_;
   RouteTree tree_;
+  unsigned max_paths_ = 0;
+  std::unique_ptr<PathPlanner> planner_;
 };
 
 struct Job final : PlanJob {
   void run() override {
     const std::optional<NodeIndex> source = graph->shape->node_of(self);
     if (!source) return tasks.clear();
-    PathPlanner planner(*graph, *source, settings, tree.on(graph, *source));
-    for (; !tasks.empty() && planner.work() < kWorkPerJob; tasks.pop_front()) {
+    PathPlanner& planner = lasting.on(graph, *source, settings);
+    const std::uint64_t work_limit = planner.work() + kWorkPerJob;
+    for (; !tasks.empty() && planner.work() < work_limit; tasks.pop_front()) {
       const Task& task = tasks.front();
       const std::optional<NodeIndex> egress = graph->shape->node_of(task.egress);
       if (!egress || graph->modes[*egress] == Mode::kLegacy) continue;
       plans.push_back({task.egress, planner.plan(*egress, task.effort)});
     }
+    if (tasks.empty()) lasting.keep_only_the_tree();
   }
 
   RouterId self{};
   PathSettings settings;
   PlanScope scope{};
   GraphPtr graph;
-  LastingTree tree;
+  LastingPlanner lasting;
   std::deque<Task> tasks;  // After run(), those that did not fit.
   std::vector<EgressPlan> plans;
 };
@@ -122,7 +133,7 @@ struct PathKeeper::State {
     job->self = self;
     job->settings = settings;
     job->scope = scope;
-    job->tree = std::move(tree);
+    job->lasting = std::move(lasting);
     job->graph = scope == PlanScope::kPair ? store.latest() : reviewed;
     if (scope == PlanScope::kPair) job->settings.max_paths = 2;
     std::deque<Task>& waiting = tasks(scope);
@@ -141,7 +152,7 @@ struct PathKeeper::State {
   PathStore store;
   Instant clock;  // The last time that the caller gave.
   bool job_is_out = false;
-  LastingTree tree;
+  LastingPlanner lasting;
 
   Instant held_until;
   Instant hold_deadline = kNever;
@@ -203,7 +214,7 @@ void PathKeeper::finish_job(std::unique_ptr<PlanJob> finished) {
   State& state = *state_;
   Job& job = static_cast<Job&>(*finished);
   state.job_is_out = false;
-  state.tree = std::move(job.tree);
+  state.lasting = std::move(job.lasting);
   std::deque<Task>& waiting = state.tasks(job.scope);
   waiting.insert(waiting.begin(), job.tasks.begin(), job.tasks.end());
   // A review of an older graph can drop paths that the latest one needs.

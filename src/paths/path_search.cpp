@@ -53,8 +53,42 @@ std::optional<EdgePath> PathSearch::find(const Query& query) {
   return std::nullopt;
 }
 
-std::vector<EdgeIndex> PathSearch::blocking_bans() {
+PathSearch::Verdict PathSearch::find_any(NodeIndex egress, const RouteTree& tree) {
+  const auto is_banned = [this](EdgeIndex edge) { return penalties_[edge] == kUnusable; };
+  for (const Blockade& known : blockades_) {
+    if (known.shuts_out[egress] && std::all_of(known.bans.begin(), known.bans.end(), is_banned))
+      return {.blocking_bans = known.bans};
+  }
+  const RouteTree guide = without_bans(tree);
+  if (std::optional<EdgePath> path = find({egress, guide, Style::kExhaustive})) return {std::move(path)};
+  std::vector<EdgeIndex> bans = blocking_bans(guide);
+  if (labels_.size() > visits_.size()) remember_blockade(egress, bans);
+  return {.blocking_bans = std::move(bans)};
+}
+
+// A ban beside the source would otherwise have the search try the whole network first.
+RouteTree PathSearch::without_bans(RouteTree tree) {
+  Graph allowed = graph_;
+  for (const EdgeIndex edge : penalized_) allowed.costs.set(edge, kUnusable);
+  tree.update(allowed, penalized_);
+  work_ += visits_.size();
+  return tree;
+}
+
+// A path to an upgraded router that has two ways on to the egress could have gone on to the egress.
+void PathSearch::remember_blockade(NodeIndex egress, const std::vector<EdgeIndex>& bans) {
+  Blockade& blockade = blockades_.emplace_back(Blockade{bans, std::vector<bool>(visits_.size())});
+  for (std::size_t node = 0; node < visits_.size(); ++node)
+    blockade.shuts_out[node] = node == egress || visits(node).free == kExhaustiveFreeVisits;
+}
+
+std::vector<EdgeIndex> PathSearch::blocking_bans(const RouteTree& guide) {
   std::vector<EdgeIndex> bans;
+  // The search did not look at the routers that bans cut off from the source.
+  for (const EdgeIndex edge : penalized_) {
+    if (is_clean(guide[edges_[edge].from].distance) && !is_clean(guide[edges_[edge].to].distance))
+      bans.push_back(edge);
+  }
   for (const Label& label : banned_labels_) {
     const bool leads_somewhere_new = label.stretch_cost != 0
                                          ? follows_default_route(label)
@@ -107,13 +141,17 @@ bool PathSearch::admit(const Label& label, Style style) {
     if (label.stretch_cost != 0 ? seen.in_stretch == kQuickStretchVisits : seen.free != 0) return false;
     if (seen.free + seen.in_stretch != 0 && repeats_router(label)) return false;
   }
+  if (seen.free == kExhaustiveFreeVisits) return false;
   if (label.stretch_cost != 0) {
     if (!follows_default_route(label)) return false;
     ++seen.in_stretch;
+    // A stretch that ends here serves every way in that a longer one would, except from the upgraded
+    // router that it goes on to. Any stretch serves that, so no third is needed.
+    if (style == Style::kExhaustive && seen.free != 0) ++seen.free;
     return true;
   }
   const NodeIndex next = edges_[label.edge].to;
-  if (seen.free == kExhaustiveFreeVisits || (seen.free != 0 && seen.first_next == next)) return false;
+  if (seen.free != 0 && seen.first_next == next) return false;
   seen.first_next = next;
   ++seen.free;
   return true;

@@ -29,18 +29,22 @@ class PathSearch {
     bool hasty = false;
   };
 
+  struct Verdict {
+    std::optional<EdgePath> path;
+    std::vector<EdgeIndex> blocking_bans;  // If none: the bans that leave none even if no other holds.
+  };
+
   PathSearch(const Graph& graph, NodeIndex source);
 
   std::optional<EdgePath> find(const Query& query);
+  // An exhaustive search, under bans and no other penalties. `tree` is the source's.
+  Verdict find_any(NodeIndex egress, const RouteTree& tree);
 
   // These hold until clear_penalties().
   void penalize(EdgeIndex edge, Cost penalty);
   void ban(EdgeIndex edge) { penalize(edge, kUnusable); }
   void penalize_links(EdgeSpan path, Cost penalty);
   void clear_penalties();
-
-  // After an exhaustive search that failed: the bans that it would fail with even if no other held.
-  std::vector<EdgeIndex> blocking_bans();
 
   // Routers looked at so far: a measure of time that is the same on every machine.
   std::uint64_t work() const { return work_; }
@@ -72,6 +76,13 @@ class PathSearch {
     std::vector<EdgeIndex> edges;  // Sorted.
   };
 
+  // What a long search that failed has shown. An obstacle near the source is in the way of most egresses,
+  // and is the last thing that a search from any of them would meet.
+  struct Blockade {
+    std::vector<EdgeIndex> bans;
+    std::vector<bool> shuts_out;  // By node; meaningful for upgraded ones.
+  };
+
   struct Queued {
     Cost estimate;
     LabelIndex label;
@@ -82,6 +93,9 @@ class PathSearch {
     }
   };
 
+  RouteTree without_bans(RouteTree tree);
+  void remember_blockade(NodeIndex egress, const std::vector<EdgeIndex>& bans);
+  std::vector<EdgeIndex> blocking_bans(const RouteTree& guide);
   Label extended(LabelIndex rest, EdgeIndex edge) const;
   void expand(LabelIndex index, const Query& query);
   bool admit(const Label& label, Style style);
@@ -101,6 +115,7 @@ class PathSearch {
   std::vector<Visits> visits_;
   std::uint32_t search_ = 0;
   std::unordered_map<NodeIndex, LegacyRoutes> legacy_routes_;
+  std::vector<Blockade> blockades_;
   Ball ball_;
   std::uint64_t work_ = 0;
 };

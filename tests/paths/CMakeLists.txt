@@ -1,1 +1,1 @@
-plantain_tests(paths plantain_paths)
+plantain_tests(paths plantain_paths plantain_topology)
