@@ -83,16 +83,13 @@ void define(CLI::App& plantain) {
   CLI::App& command =
       *group.add_subcommand("generate", "Write or update every router's configuration, and the keys");
   const auto options = std::make_shared<Options>();
-  const auto not_empty = [](const std::string& path) { return path.empty() ? "must not be empty" : ""; };
   options->topology.add_to(command);
   command.add_option("-o,--output", options->folder, "The folder to write or update")
       ->type_name("DIR")
-      ->check(not_empty)
       ->capture_default_str();
   command
       .add_option("--inventory", options->inventory, "Routers' addresses, prefixes, modes and TUN devices")
-      ->type_name("FILE")
-      ->check(not_empty);
+      ->type_name("FILE");
   command
       .add_option("--loopback-port", options->generate.loopback_port,
                   "First UDP port of new routers that have no address in the inventory")

@@ -2,8 +2,8 @@
 #include <fmt/core.h>
 
 #include "cli/lab_group.hpp"
+#include "cli/notices.hpp"
 #include "lab/placement.hpp"
-#include "scenario/scenario_file.hpp"
 
 namespace plantain {
 namespace {
@@ -14,7 +14,8 @@ struct Arguments {
 };
 
 ExitCode show_plan(const Arguments& arguments) {
-  const HostPlan plan = plan_hosts(load_scenario(arguments.scenario), load_hosts(arguments.hosts));
+  const HostPlan plan =
+      plan_hosts(load_scenario_with_notices(arguments.scenario), load_hosts(arguments.hosts));
   fmt::print("host  routers  cores  Mbit/s\n");
   for (std::size_t host = 0; host < plan.demands.size(); ++host) {
     const HostDemand& demand = plan.demands[host];

@@ -4,6 +4,7 @@
 #include "base/parallel.hpp"
 #include "check/run_folder.hpp"
 #include "cli/lab_group.hpp"
+#include "cli/notices.hpp"
 #include "cli/report_options.hpp"
 #include "config/router_config.hpp"
 #include "input/input_error.hpp"
@@ -11,7 +12,6 @@
 #include "lab/host_run.hpp"
 #include "lab/placement.hpp"
 #include "lab/work_folder.hpp"
-#include "scenario/scenario_file.hpp"
 
 namespace plantain {
 namespace {
@@ -123,7 +123,7 @@ void define(CLI::App& plantain) {
   command.add_flag("--fit", arguments->fit, "Lower the load and slow the timers to fit this machine");
   define_sharing(command, *arguments);
   on_run(command, [arguments] {
-    Scenario scenario = load_scenario(arguments->scenario, arguments->seed);
+    Scenario scenario = load_scenario_with_notices(arguments->scenario, arguments->seed);
     if (!arguments->state.empty())
       refuse_configs_over(arguments->state, scenario.topology, {arguments->scenario, arguments->keys});
     return arguments->hosts.empty() ? run_whole(std::move(scenario), *arguments)

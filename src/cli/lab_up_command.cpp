@@ -2,12 +2,11 @@
 #include <fmt/format.h>
 
 #include "cli/lab_group.hpp"
+#include "cli/notices.hpp"
 #include "cli/output_files.hpp"
-#include "cli/topology_argument.hpp"
 #include "input/input_error.hpp"
 #include "input/toml.hpp"
 #include "lab/standing_lab.hpp"
-#include "scenario/scenario_file.hpp"
 
 namespace plantain {
 namespace {
@@ -32,8 +31,8 @@ std::shared_ptr<std::string> add_folder_option(CLI::App& command) {
 
 ExitCode bring_up(const UpArguments& arguments, const std::string& folder) {
   const bool is_scenario = arguments.network.extension() == ".toml";
-  Scenario scenario =
-      is_scenario ? load_scenario(arguments.network) : Scenario{load_with_notices(arguments.network)};
+  Scenario scenario = is_scenario ? load_scenario_with_notices(arguments.network)
+                                  : Scenario{load_topology_with_notices(arguments.network)};
   if (arguments.upgraded || !is_scenario) {
     scenario.modes =
         draw_modes(scenario.topology.routers().size(), arguments.upgraded.value_or(1), scenario.seed);

@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 
+#include <set>
 #include <sstream>
 
+#include "cli/notices.hpp"
 #include "cli/topology_argument.hpp"
 #include "input/input_error.hpp"
 #include "input/text_file.hpp"
@@ -35,6 +37,18 @@ void upgrade_listed(const std::string& file, const Topology& topology, std::vect
   }
 }
 
+// The file names routers only by number, so one made for a smaller map would fit unnoticed.
+std::vector<Demand> read_demands(const std::string& file, const Topology& topology) {
+  std::vector<Demand> demands = load_demands(file, topology);
+  if (demands.empty()) throw InputError(file, "no demand is above zero");
+  std::set<RouterIndex> named;
+  for (const Demand& demand : demands) named.insert({demand.from, demand.to});
+  if (named.size() < topology.routers().size())
+    print_notice(
+        file, fmt::format("only {} of the {} routers have traffic", named.size(), topology.routers().size()));
+  return demands;
+}
+
 ExitCode run(const PlanOptions& options) {
   if (!(options.share >= 0 && options.share <= 1)) throw InputError("--upgraded is a share, from 0 to 1");
   const Topology topology = options.topology.load();
@@ -44,10 +58,7 @@ ExitCode run(const PlanOptions& options) {
   for (const std::string& name : options.routers)
     question.modes[topology.router_named(name)] = Mode::kMultipath;
   if (!options.routers_file.empty()) upgrade_listed(options.routers_file, topology, question.modes);
-  if (!options.demands.empty()) {
-    question.demands = load_demands(options.demands, topology);
-    if (question.demands.empty()) throw InputError(options.demands, "no demand is above zero");
-  }
+  if (!options.demands.empty()) question.demands = read_demands(options.demands, topology);
   const RolloutPlan plan = plan_rollout(topology, question);
   fmt::print("{}", options.json ? to_json(plan, topology) : to_text(plan, topology));
   return ExitCode::kOk;

@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "base/parallel.hpp"
+#include "cli/notices.hpp"
 #include "cli/report_options.hpp"
 #include "input/input_error.hpp"
 #include "input/text_file.hpp"
@@ -29,7 +30,7 @@ struct SimOptions {
 };
 
 ExitCode run_scenario(const SimOptions& options) {
-  const Scenario scenario = load_scenario(options.scenario, options.seed);
+  const Scenario scenario = load_scenario_with_notices(options.scenario, options.seed);
   options.report.check_files({options.scenario, scenario.topology.file()});
   const sim::Hosts hosts = options.rough ? sim::draw_rough_hosts(scenario) : sim::Hosts{};
   sim::Outcome outcome =

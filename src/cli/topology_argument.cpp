@@ -1,8 +1,6 @@
 #include "cli/topology_argument.hpp"
 
-#include <fmt/core.h>
-
-#include "input/input_error.hpp"
+#include "cli/notices.hpp"
 
 namespace plantain {
 
@@ -20,14 +18,7 @@ void TopologyArgument::add_to(CLI::App& command) {
 Topology TopologyArgument::load() const {
   LoadOptions options{.unit_costs = unit_costs_};
   if (!delay_unit_.empty()) options.repetita_delay_unit = delay_unit_ == "ms" ? 1ms : 1us;
-  return load_with_notices(file_, options);
-}
-
-Topology load_with_notices(const std::string& file, const LoadOptions& options) {
-  std::vector<std::string> notices;
-  Topology topology = load_topology(file, options, &notices);
-  for (const std::string& notice : notices) fmt::print(stderr, "notice: {}: {}\n", printable(file), notice);
-  return topology;
+  return load_topology_with_notices(file_, options);
 }
 
 }  // namespace plantain

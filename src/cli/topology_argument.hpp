@@ -21,7 +21,4 @@ class TopologyArgument {
   std::string delay_unit_;
 };
 
-// Prints what was skipped or guessed on standard error.
-Topology load_with_notices(const std::string& file, const LoadOptions& options = {});
-
 }  // namespace plantain

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <queue>
 #include <tuple>
 
 #include "emulation/random.hpp"
@@ -36,6 +37,20 @@ std::vector<NodeIndex> label_meshes(Graph graph) {
   return labels;
 }
 
+// `hops` holds each router's distance from the nearest upgraded one.
+void note_upgrade(const GraphShape& shape, NodeIndex upgraded, std::vector<std::size_t>& hops) {
+  hops[upgraded] = 0;
+  for (std::queue<NodeIndex> nearer({upgraded}); !nearer.empty(); nearer.pop()) {
+    const NodeIndex node = nearer.front();
+    for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
+      const NodeIndex next = shape.edges()[edge].to;
+      if (hops[next] <= hops[node] + 1) continue;
+      hops[next] = hops[node] + 1;
+      nearer.push(next);
+    }
+  }
+}
+
 struct Spread {
   double traffic = 0;
   bool sampled = false;
@@ -66,7 +81,8 @@ Spread spread_after(Graph graph, std::span<const NodeIndex> upgrades, std::span<
 }  // namespace
 
 // Each step takes the router that exchanges the most traffic with those upgraded before it, counting only
-// pairs that have two paths. Among equals it takes a junction, where a path can leave the default route.
+// pairs that have two paths. Among equals it takes a junction, where a path can leave the default route,
+// and then the farthest from any upgraded router, since a long legacy stretch is seldom a default route.
 std::vector<NodeIndex> propose_order(const Graph& graph, const TrafficMatrix& traffic) {
   const std::vector<NodeIndex> mesh = label_meshes(graph);
   const auto exchanged = [&](std::size_t a, std::size_t b) {
@@ -83,14 +99,17 @@ std::vector<NodeIndex> propose_order(const Graph& graph, const TrafficMatrix& tr
       if (graph.modes[other] == Mode::kMultipath) gain[router] += exchanged(router, other);
     }
   }
+  std::vector<std::size_t> hops(mesh.size(), mesh.size());
+  for (const NodeIndex router : upgraded_routers(graph)) note_upgrade(*graph.shape, router, hops);
   const auto merit = [&](NodeIndex router) {
     return std::tuple(std::llround(gain[router] * kShareResolution),
                       std::llround(potential[router] * kShareResolution),
-                      graph.shape->end_edge(router) - graph.shape->first_edge(router), -router);
+                      graph.shape->end_edge(router) - graph.shape->first_edge(router), hops[router], -router);
   };
   for (auto next = order.begin(); next != order.end(); ++next) {
     std::iter_swap(next,
                    std::max_element(next, order.end(), [&](auto a, auto b) { return merit(a) < merit(b); }));
+    note_upgrade(*graph.shape, *next, hops);
     for (auto later = next + 1; later != order.end(); ++later) gain[*later] += exchanged(*later, *next);
   }
   return order;

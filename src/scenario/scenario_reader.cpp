@@ -100,10 +100,12 @@ void read_churn(const TomlValue& value, Scenario& scenario) {
 
 }  // namespace
 
-Scenario load_scenario(const std::filesystem::path& path, std::optional<std::uint64_t> seed) {
+Scenario load_scenario(const std::filesystem::path& path, std::optional<std::uint64_t> seed,
+                       std::vector<std::string>* notices) {
   const TomlTable root = read_toml_file(path).table({"topology", "seed", "upgraded", "duration_s", "events",
                                                      "traffic", "churn", "timers", "trail_rule", "mtu"});
-  Scenario scenario{.topology = load_topology(path.parent_path() / root.required("topology").string())};
+  Scenario scenario{.topology =
+                        load_topology(path.parent_path() / root.required("topology").string(), {}, notices)};
   if (scenario.topology.routers().size() < 2)
     root.required("topology").fail("a lab needs two routers or more");
   scenario.seed = seed.value_or(root.integer_or("seed", 1, 0, kLargestSeed));

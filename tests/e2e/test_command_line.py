@@ -47,6 +47,14 @@ def test_notices_go_to_standard_error_so_that_converted_output_stays_json(planta
     assert 'skipped a link from "1" to itself' in result.stderr
 
 
+def test_a_scenario_passes_on_the_notices_of_its_map(plantain, tmp_path):
+    (tmp_path / "net.gml").write_text("graph [ node [ id 1 ] node [ id 2 ] edge [ source 1 target 1 ] "
+                                      "edge [ source 1 target 2 ] ]")
+    scenario = tmp_path / "run.toml"
+    scenario.write_text('topology = "net.gml"\nduration_s = 0.5\n[traffic]\nflows = 10\npps = 100\n')
+    assert 'net.gml: skipped a link from "1" to itself' in plantain("sim", scenario).stderr
+
+
 @pytest.mark.parametrize("args, message", [
     ([], "Subcommands:"),
     (["topolgy"], 'did you mean "topology"?'),

@@ -42,6 +42,12 @@ def test_an_unknown_router_is_named_with_its_line(plantain, ring, tmp_path):
     assert "upgraded.txt:2" in result.stderr and "Bern" in result.stderr
 
 
+def test_demands_that_leave_routers_out_get_a_notice(plantain, ring, tmp_path):
+    demands = tmp_path / "other.demands"
+    demands.write_text("DEMANDS 1\nlabel src dest bw\nd0 0 3 1000\n")
+    assert "only 2 of the 12 routers have traffic" in plantain("plan", ring, "--demands", demands).stderr
+
+
 @pytest.mark.parametrize("share", ["50", "-0.1"])
 def test_a_share_outside_0_to_1_is_refused(plantain, ring, share):
     result = plantain("plan", ring, f"--upgraded={share}", check=False)

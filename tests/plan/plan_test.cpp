@@ -64,9 +64,16 @@ TEST(Plan, NeighboursOnALongLegacyRingNeedOneUpgrade) {
 TEST(Plan, UpgradesTheRoutersWithTheTrafficFirst) {
   const RolloutPlan plan =
       plan_rollout(ring(10), {.modes = std::vector(10, Mode::kLegacy), .demands = {{2, 7, 90}, {1, 4, 10}}});
-  EXPECT_THAT(plan.order, ::testing::ElementsAre(2, 7, 1, 4, 0, 3, 5, 6, 8, 9));
+  EXPECT_THAT(plan.order, ::testing::ElementsAre(2, 7, 4, 1, 9, 0, 3, 5, 6, 8));
   EXPECT_DOUBLE_EQ(plan.stages.at(0).proposed, 0.9);
   EXPECT_LT(plan.stages.at(0).random, 0.9);
+}
+
+TEST(Plan, SpacesOutTheUpgradesOfARing) {
+  const RolloutPlan plan = plan_rollout(ring(60), {.modes = std::vector(60, Mode::kLegacy)});
+  ASSERT_EQ(plan.stages.size(), 4U);
+  for (const RolloutStage& stage : plan.stages)
+    EXPECT_NEAR(stage.proposed, stage.upgraded * (stage.upgraded - 1) / (60.0 * 59), 1e-9);
 }
 
 TEST(Plan, ASampledStageStillCountsEveryDemand) {
