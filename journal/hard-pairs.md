@@ -7,7 +7,7 @@ All the time went to one source, Paris4051, which has an obstacle a few hops awa
 stretch in the dense core. Then it did the same for the next egress.
 
 Those pairs were impossible, so nothing was lost there. We then built a case where they exist: 420 routers in a random mesh, a fifth upgraded, and one source whose shortest
-way in blocks every second way. **On real routers 0.3.0 broke the promise of spreading**, from 5 s after the source's restart to the end of the run. Its cold start had taken 70 s to find all paths.
+way in blocks every second way. **On real routers 0.3.0 broke the promise of spreading**, from 5 s after the source's restart to the end of the run. On that crowded host its cold start had taken 70 s to find all paths.
 
 None of our checks could have seen it. The coverage tests ask whether a pair is found, and not when. The simulator draws the time that a planner's job takes, whatever is in it.
 Corvel almost never needs the complete search.
@@ -54,6 +54,9 @@ Each step is needed. `tests/paths/hard_pairs_test.cpp` counts the planner's jobs
 | Without 5 | 6 | 126 | 128 |
 
 The answers did not change. Brute force agrees on 400,000 graphs of up to 18 routers, and every count for the public topologies is as before. Those plans took 320 s of CPU, against 363.
+
+The cost is on long rings, where searches are many and short and each now builds a tree. Under churn on Kdl, a fifth upgraded, a router searched for 2.7 and 3.6 ms a change, against 2.4 and 2.4
+(`paths_churn`, on a busy machine). At 4,200 routers of Corvel's kind, time and memory are as they were.
 
 ## Not taken, and what is left
 
