@@ -1,5 +1,6 @@
 """The checker in tests/wire judges from a packet capture alone. See docs/wire-check.md."""
 import json
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -9,7 +10,7 @@ import pytest
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "wire"))
 import doctoring  # noqa: E402
-from decode import on_steady_clock  # noqa: E402
+from decode import FIRST_SUMMARY, LATER_SUMMARY, Decoder, Direction, on_steady_clock  # noqa: E402
 from merge import gaps_told, troubles  # noqa: E402
 from witness import LAYOUT, WITNESS_PORT, Witness  # noqa: E402
 
@@ -93,6 +94,13 @@ def test_a_clock_that_is_set_back_moves_no_packet():
 
     capture = [witness(1, 1.00, 5000), packet(5001.002), packet(1401.007), witness(2, 1.01, 1400)]
     assert [time for time, *_ in on_steady_clock(capture, 7)] == pytest.approx([1, 1.002, 1.007, 1.01])
+
+
+def test_only_the_first_summary_says_what_was_held_when_a_link_came_up():
+    decoder, direction = Decoder(SimpleNamespace(ip_version=4), 0), Direction((1, 1), (2, 1), 7, {})
+    for first, last, origin in (0, 0x4FFFF, 1), (0x50000, 0xFFFFFFFF, 5), (0, 0xFFFFFFFF, 2):
+        decoder._items(0, direction, struct.pack("<BHIIHHQI", 2, 24, first, last, origin, 0, 1, 1))
+    assert [seen.in_summary for seen in decoder.observations] == [FIRST_SUMMARY, FIRST_SUMMARY, LATER_SUMMARY]
 
 
 def test_a_host_whose_record_is_lost_has_told_the_others_what_it_missed():

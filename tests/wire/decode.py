@@ -26,6 +26,7 @@ Delivered = namedtuple("Delivered", "time router packet ttl source")
 # `end` sent it, to `receiver`. `overtaken`: the underlay let a later datagram pass its own.
 Hop = namedtuple("Hop", "time end receiver packet kind counter overtaken mark egress to path_id trail")
 Answer = namedtuple("Answer", "time end packet mark trail")
+FLOODED, FIRST_SUMMARY, LATER_SUMMARY = 0, 1, 2  # an Advert's `in_summary`; rule F5 makes later ones
 Advert = namedtuple("Advert", "time end far session key version in_summary")
 Opened = namedtuple("Opened", "time end far")  # the first datagram of a session
 Status = namedtuple("Status", "time end key_id digest")  # a beat that differs from the last on its link
@@ -115,6 +116,11 @@ class Direction:
     highest: Counter = field(default_factory=Counter)
     pieces: dict = field(default_factory=lambda: defaultdict(dict))
     status: tuple = ()
+    summarised: set = field(default_factory=set)  # the bounds of its summaries' pieces
+
+    def summary_of(self, origin, part):
+        covered = any(first <= (origin << 16 | part) <= last for first, last in self.summarised)
+        return LATER_SUMMARY if covered else FIRST_SUMMARY
 
 
 class Decoder:
@@ -195,9 +201,12 @@ class Decoder:
             if kind == 1 and xxhash.xxh32_intdigest(item[16:]) != int.from_bytes(item[12:16], "little"):
                 self._flaw("advertisement with a wrong hash", True)
             headers = {1: item[:16], 2: item[8:]}.get(kind, b"")
-            self.observations += (Advert(time, direction.end, direction.far, direction.session, fields[:2],
-                                         fields[2:], kind == 2)
-                                  for fields in struct.iter_unpack("<HHQI", headers))
+            for fields in struct.iter_unpack("<HHQI", headers):
+                in_summary = direction.summary_of(*fields[:2]) if kind == 2 else FLOODED
+                self.observations.append(Advert(time, direction.end, direction.far, direction.session,
+                                                fields[:2], fields[2:], in_summary))
+            if kind == 2:
+                direction.summarised.add(struct.unpack_from("<II", item))
 
     def _stream(self, sighting, lane, body):
         counter, (continued, place) = sighting[2], struct.unpack_from("<HH", body)

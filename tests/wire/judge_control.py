@@ -3,7 +3,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from operator import attrgetter
 
-from decode import Advert, Opened, Status
+from decode import FIRST_SUMMARY, FLOODED, Advert, Opened, Status
 from verdicts import RECOVERY_S, Judge
 
 DYING_S = 0.2  # how long after its scheduled end a process may still be sending
@@ -34,9 +34,9 @@ class ControlJudge(Judge):
             sender = advert.end[0]
             at_link_up.setdefault((advert.session, advert.end),
                                   (advert.time - self.network.sending_lag_s, history[sender]))
-            if advert.in_summary:
+            if advert.in_summary == FIRST_SUMMARY:
                 listed[advert.session, advert.end].setdefault(advert.key, advert.version)
-            elif sender in restarted:
+            elif advert.in_summary == FLOODED and sender in restarted:
                 sent_by_restarted.append(advert)
             if sender == advert.key[0]:
                 last_sent[advert.key] = advert
