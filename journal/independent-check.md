@@ -7,77 +7,67 @@ promises and the manual, and takes a packet capture as its record of what client
 
 ## Result
 
-The router of commit e6489ed: 15 runs, all listed here. **All 15 passed every check.** They ran on 12 threads of a shared EPYC, three at a time.
+The router of commit f01c840 (0.4.0): 27 runs, all listed here, of which 24 passed every check. **Promises 1, 2, 4 and 5 held in all. Promise 3 broke in one**,
+on an overloaded machine. The one machine was 12 threads of a shared Zen 5, with four runs at a time.
 
 | Where | Runs | Passed |
 | --- | --- | --- |
-| One machine | Seeds 201 to 212: `mixed`, `stale`, `restarts` and `--lab`, each at 20, 50 and 80% upgraded | 12 of 12 |
-| | 218 `restarts`, with a third of the routers at release 0.2.0 | 1 of 1 |
-| | 220 `stale --pinned --tun`, which [failed on dc19ab7](#a-route-stayed-just-moved) | 1 of 1 |
-| Five namespaces | 222 `--reorder 10` | 1 of 1 |
+| One machine | Seeds 501 to 512, as `repeat 12 501` has them: `mixed`, `stale`, `restarts` and `--lab`, each at 20, 50 and 80% upgraded | 12 of 12 |
+| | 515 `restarts --tun --ipv6`; 519 `waves --pinned`; 520 `stale --pinned --tun` | 3 of 3 |
+| | A third of the routers at an older release: 517 `stale` and 518 `restarts` at 0.3.0, 516 at 0.2.0, 530 at 0.1.0 | 4 of 4 |
+| | 532, with stock socket buffers, so that each router merges ten sockets | 1 of 1 |
+| | 523 `--ballast 100000` | **Failed `recovery`** for 7 destinations, and `default_route_is_cheapest` 8 times |
+| | 513 `--tun --ipv6`, with release 0.3.0 | Failed `planned_changes_lose_nothing` 29 times |
+| | 523 and 513 once more, to tell load from logic | 2 of 2 |
+| Five namespaces | 522 `--reorder 10`; 528 | 2 of 2 |
+| Six machines | 301 `waves --ballast 20000`, with 36 routers, for 230 s | Failed the four checks that stalls must fail, 1,307 times |
 
-| Judged | |
-| --- | --- |
-| Packets that clients sent | 4,262,791 |
-| 1: journeys | 4,219,312 |
-| 2: stamped packets and probes | 2,277,465 |
-| hops of marked packets in a stable network, all on the default route | 2,032 |
-| 3: packets due in settled windows, none of them lost | 1,179,516 |
-| 4: pairs | 551 |
-| pairs excused as uncarriable | 1 |
-| 5: advertisements | 102,877 |
+**Seeds 523 and 513** ran at the same time as both rehearsals and a build, all on those 12 threads. In 523, 34 of 73,855 due packets were lost. Those that the report lists
+waited 0.2 to 1 s in a router, and so came late or met the next partition. In 513, all 29 packets entered by a TUN device, took 0.2 s or more to leave their first router,
+and met the first failures. Both look like a lack of CPU, which promise 3 assumes. The repeats, with no rehearsal or build beside them, fit that but do not prove it.
 
-`plantain check` also passed the three `--lab` runs. The router differs from dc19ab7 only in when it forgets that a route has moved.
-The other runs below were not repeated on it, among them six machines, stalls, 420 routers, ballast and IPv6 links.
+**The four checks** are `default_route_is_cheapest`, `no_downgrade_when_stable`, `mark_gives_the_reason` and `downgraded_take_the_default_route`.
+They expect a stable network to cost out no link. On the six machines all failures fell in five spells of under a second, and in each the witnesses show
+a gap of 67 to 97 ms. The checker excuses no stall under 250 ms, and we have not changed that.
 
-### The full series, on dc19ab7
-
-27 runs, all listed here. **None of the five promises was broken.** Three runs failed finer checks.
-The router before it, of b702c37, [broke promise 3 on six machines](#a-stall-of-60-ms-broke-promise-3), and only part of that cause is cured.
-The one machine was 12 threads of a shared EPYC, with three runs at a time.
-
-| Where | Runs | Passed |
-| --- | --- | --- |
-| One machine | Seeds 201 to 212, as `repeat 12 201` has them: `mixed`, `stale`, `restarts` and `--lab`, each at 20, 50 and 80% upgraded | 12 of 12 |
-| | 213 `--tun`; 214 `stale --ipv6`; 215 `restarts --tun --ipv6` | 3 of 3 |
-| | 216 to 218: `mixed`, `stale` and `restarts`, with a third of the routers at release 0.2.0 | 3 of 3 |
-| | 219 `waves --pinned` | 1 of 1 |
-| | 220 `stale --pinned --tun` | Failed `downgraded_take_the_default_route` 5 times, through a [fault of the router](#a-route-stayed-just-moved) |
-| | 223 `--ballast 300000`; 225 `restarts --pinned --ballast 100000` | 2 of 2 |
-| | 226, with 420 routers | 1 of 1 |
-| Five namespaces | 222 `--reorder 10`; 224 with release 0.2.0 | 2 of 2 |
-| | 301 `--stalls 60`, with 36 routers | Failed the four checks that stalls must fail, 4,185 times |
-| Six machines | 301 `waves --ballast 20000`, with 36 routers, for 230 s | Failed the same four, 376 times |
-
-Those four are `default_route_is_cheapest`, `no_downgrade_when_stable`, `mark_gives_the_reason` and `downgraded_take_the_default_route`.
-They expect a stable network to cost out no link. On the six machines every failure was at one of nine moments when the witnesses show
-a gap of 45 to 65 ms. The checker excuses no stall under 250 ms, and we have not changed that.
-
-The six were two-core virtual machines at an MTU of 1,500, and about 70% busy, the busiest 89%. For 10 s each, one was paused, one lost power,
+The six were two-core virtual machines at an MTU of 1,500, and about 70% busy, the busiest 83%. For 10 s each, one was paused, one lost power,
 two were partitioned off, one was cut off one way, one lost 20% of what it sent, and two heard nothing from the rest. One had its clock set back
 an hour, lost power and booted with no disk. One lost power while another was paused. For 20 s all got 2 to 4 ms of delay, 5% duplication and
-10% reordering. The witnesses showed each pause, power cut, partition and spell of loss. That left 115 s to judge recovery in, and 66 s for spreading.
+10% reordering. The witnesses showed each pause, power cut, partition and spell of loss. That left 112 s to judge recovery in, and 66 s for spreading.
 
 | Judged | One machine | Namespaces | Six machines |
 | --- | --- | --- | --- |
-| Packets that clients sent | 6,264,945 | 1,591,929 | 1,256,925 |
-| Ballast beside them, only counted | 16,336,615 | 0 | 4,791,111 |
-| 1: journeys | 6,117,493 | 1,693,203 | 1,142,900 |
-| 2: stamped packets and probes | 3,605,094 | 864,205 | 528,310 |
-| packets downgraded for `off_path` | 37,139 | 3,478 | 3,251 |
-| for `port_down` | 32,992 | 3,598 | 2,288 |
-| for `revisit` | 14,654 | 0 | 0 |
-| for `wrong_hash` (inferred, and checked against counters) | 9,401 | 0 | 0 |
-| probes marked `wrong_hash` | 24,199 | 0 | 0 |
-| probes marked `malformed_id` | 14,646 | 0 | 0 |
-| 3: packets due in settled windows, none of them lost | 1,846,231 | 801,235 | 585,374 |
-| hops in those windows | 8,010,901 | 3,264,735 | 2,196,709 |
-| 4: pairs | 887 | 293 | 202 |
-| 5: advertisements | 157,195 | 99,319 | 88,048 |
-| Packets during planned changes and before them | 1,131,009 | 84,007 | 56,813 |
-| Packets in order within a flow | 1,221,830 | 156,461 | 143,530 |
-| Replayed or altered datagrams | 564,498 | 760,671 | 741,561 |
-| Datagrams with the right tag, nonce and size | 51,850,470 | 6,415,499 | 13,179,807 |
+| Packets that clients sent | 6,288,340 | 859,805 | 1,252,800 |
+| Ballast beside them, only counted | 7,371,880 | 0 | 4,764,098 |
+| 1: journeys | 5,994,982 | 962,568 | 1,137,112 |
+| 2: stamped packets and probes | 3,367,998 | 518,255 | 522,726 |
+| packets downgraded for `off_path` | 26,573 | 1,332 | 3,305 |
+| for `port_down` | 21,112 | 2,884 | 2,347 |
+| for `revisit` | 11,998 | 0 | 0 |
+| for `wrong_hash` (inferred, and checked against counters) | 9,312 | 0 | 0 |
+| probes marked `wrong_hash` | 8,357 | 0 | 0 |
+| probes marked `malformed_id` | 9,253 | 0 | 0 |
+| 3: packets due in settled windows | 1,837,433 | 291,437 | 569,657 |
+| of those, lost | 34, all in seed 523 | 0 | 0 |
+| hops in those windows | 7,342,787 | 1,613,954 | 2,141,063 |
+| 4: pairs | 956 | 133 | 202 |
+| 5: advertisements | 131,535 | 44,592 | 101,069 |
+| Packets during planned changes and before them | 1,231,851 | 32,110 | 56,145 |
+| Packets in order within a flow | 1,213,938 | 61,670 | 141,194 |
+| Replayed or altered datagrams | 550,074 | 404,001 | 696,186 |
+| Datagrams with the right tag, nonce and size | 29,346,441 | 2,750,240 | 10,931,773 |
+
+### On 0.3.0
+
+The router of 0.3.0 differs only in its search for hard pairs of paths. It had 32 runs, with seeds 401 to 433, and 29 passed every check.
+They included 300,000 packets a second of ballast, releases 0.1.0 and 0.2.0, and stock buffers. The first two failures below were not tried again on 0.4.0.
+
+| Seed | Failed | Cause |
+| --- | --- | --- |
+| 429, `--stalls 60` | **`recovery`**, for one destination (2 of 1,089 packets), and the four checks. In all, 6 of 489,783 due packets were lost. | [A stall](#a-stall-of-60-ms-broke-promise-3), which the promise counts as a change and this checker does not. |
+| 426, 420 routers | **`failed_links_unused`**, by one packet 4 s after a partition; `databases_agree` 4 times | Too little CPU: two more runs shared the 12 threads, and the machine's load was 220. Routers sent no beat for up to 1.85 s. |
+| | `planned_changes_lose_nothing`, once | The ordeal itself ran late, and killed a router 1 ms after asking it to stop. |
+| 428 | `restart`, 160 times | [The checker's mistake](#the-checkers-own-mistakes) |
 
 ### What is promised, and what this check covers
 
@@ -89,10 +79,13 @@ an hour, lost power and booted with no disk. One lost power while another was pa
 | Shared, nested and moving prefixes; foreign sources are refused | Yes |
 | Replays, altered datagrams and retired keys change nothing; no nonce repeats | Yes |
 | Damping ends within the 2 s; no clock exhausts the sequence numbers | Yes |
-| Releases work together | 0.2.0 only |
+| Releases work together | Each of 0.1.0, 0.2.0 and 0.3.0 beside 0.4.0 |
 | TUN devices, an IPv6 underlay, pinned routers | On one machine, and without TCP offloads |
+| Several sockets in place of a large buffer | Only where `net.core.rmem_max` is low; here by preloading `log_reads.c` |
 | Commands, exit codes, metrics, an owner-only control socket, no secret in logs | No; tried once on three routers, from the manual |
-| 420 routers | Once, on dc19ab7, at 5,000 packets a second on one machine; 36 on several |
+| The largest id, port, cost and `workers`; 255 hops; every packet size, TTLs, fragments and IP options; which settings reload; what outlasts a restart; edits by `config generate` | No; tried once on 0.3.0, from the manual, and all held |
+| 420 routers | Passed once, on dc19ab7; failed once, above. 36 on several machines. |
+| Spreading where the search for a pair is hard, as in dense meshes | No; the networks are rings with chords |
 | 2 million flows at the peak rate with every packet followed; overload; duplicate ids; hung or full state folders | No |
 | The figures for outages, throughput and memory | No |
 
@@ -100,7 +93,9 @@ an hour, lost power and booted with no disk. One lost power while another was pa
 
 | Commit | Runs | Result |
 | --- | --- | --- |
-| b702c37 | The same seeds 201 to 217 and 222 to 225, until the router was changed | 20 of 21; seed 224 was not judged, through a mistake of the checker |
+| e6489ed | 15 | All passed |
+| dc19ab7 | 27, of which one on six machines | No promise broken. That one and `--stalls 60` failed the four checks, and seed 220 found [a fault](#a-route-stayed-just-moved). |
+| b702c37 | Seeds 201 to 217 and 222 to 225, until the router was changed | 20 of 21; seed 224 was not judged, through a mistake of the checker |
 | | `--stalls 60`; six machines | [Below](#a-stall-of-60-ms-broke-promise-3) |
 | 29babc8 | 21, of which two on six machines, one of those with a machine destroyed and replaced | No promise broken; two failed through mistakes of the checker |
 
@@ -200,6 +195,9 @@ The simulator's 14 bugs (`tests/planted/bugs.toml`) were each built into `planta
 
 Most of these first looked like a fault of the routers.
 
+- **Seed 428 on 0.3.0 failed `restart`, 160 times.** A neighbour came up with an empty database, and 20 s later sent a second summary (F5). The checker took
+  what that one listed as held when the link came up. Now only a session's first summary counts, as the promise says. The same capture then passes all 29,696
+  advertisements, and the doctored records are still caught. The runs above on one machine and in namespaces were judged before this change.
 - **Seed 224 on b702c37:** a router "died unasked", with no log line. Its host was catching up after a pause, and asked for a reload within a millisecond or so of starting it.
   Routers now start with SIGHUP blocked.
 - At 300,000 packets a second of ballast the capture dropped 169,376 datagrams, and the run was refused. With a larger buffer, larger writes and
@@ -217,18 +215,15 @@ Most of these first looked like a fault of the routers.
 
 ## The two checkers on the same runs
 
-Seeds 203, 207 and 211 with `--lab`, on dc19ab7:
+Seeds 503, 507 and 511 with `--lab`:
 
 | | From the wire | `plantain check` |
 | --- | --- | --- |
 | Promises broken | 0 | 0 |
-| Sent | 976,800 | 976,800 |
-| Delivered within 1 s | 875,156 | 875,154 |
-| Stamped | 367,094 | 367,114 |
-| Downgraded | 236 | 238 |
-| Pairs judged for spreading | 130 | 134 |
-| Uncarriable pairs, by each checker's own search | 1 | 1 |
-| Revisits in seed 221, a control with the trail rule off | 156 | 156 |
+| Sent | 976,798 | 976,798 |
+| Delivered within 1 s | 864,370 | 864,364 |
+| Stamped | 343,171 | 343,193 |
+| Revisits in seed 421 on 0.3.0, a control with the trail rule off | 214 | 214 |
 
 The small differences were not traced packet by packet. Some are expected: the wire sees what is sent into a cut link,
 the traces see what a router stamps or marks and never sends, and the two use different margins before an event.

@@ -7,10 +7,12 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+import xxhash
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "wire"))
 import doctoring  # noqa: E402
-from decode import FIRST_SUMMARY, LATER_SUMMARY, Decoder, Direction, on_steady_clock  # noqa: E402
+from decode import Advert, Decoder, Direction, on_steady_clock  # noqa: E402
+from judge_control import ControlJudge  # noqa: E402
 from merge import gaps_told, troubles  # noqa: E402
 from witness import LAYOUT, WITNESS_PORT, Witness  # noqa: E402
 
@@ -96,11 +98,27 @@ def test_a_clock_that_is_set_back_moves_no_packet():
     assert [time for time, *_ in on_steady_clock(capture, 7)] == pytest.approx([1, 1.002, 1.007, 1.01])
 
 
-def test_only_the_first_summary_says_what_was_held_when_a_link_came_up():
-    decoder, direction = Decoder(SimpleNamespace(ip_version=4), 0), Direction((1, 1), (2, 1), 7, {})
-    for first, last, origin in (0, 0x4FFFF, 1), (0x50000, 0xFFFFFFFF, 5), (0, 0xFFFFFFFF, 2):
-        decoder._items(0, direction, struct.pack("<BHIIHHQI", 2, 24, first, last, origin, 0, 1, 1))
-    assert [seen.in_summary for seen in decoder.observations] == [FIRST_SUMMARY, FIRST_SUMMARY, LATER_SUMMARY]
+def summary(first, last, sequences):
+    entries = b"".join(struct.pack("<HHQI", origin, 0, sequence, 1) for origin, sequence in sequences.items())
+    return struct.pack("<BHII", 2, 8 + len(entries), first, last) + entries
+
+
+@pytest.mark.parametrize("first_summary, violations", [
+    ([summary(0, 0xFFFFFFFF, {2: 1, 5: 9})], 1),
+    ([summary(0, 0x4FFFF, {2: 1}), summary(0x50000, 0xFFFFFFFF, {5: 9})], 1),
+    ([summary(0, 0xFFFFFFFF, {2: 1})], 0)], ids=["listed", "in_a_second_piece", "only_in_a_later_summary"])
+def test_only_the_first_summary_says_what_was_held_when_a_link_came_up(first_summary, violations):
+    decoder = Decoder(SimpleNamespace(ip_version=4), 0)
+    restarted, neighbor = Direction((1, 1), (2, 1), 7, {}), Direction((2, 1), (1, 1), 7, {})
+    decoder._items(2, neighbor, b"".join(first_summary))
+    decoder._items(2.1, restarted, struct.pack("<BHHHQI", 1, 16, 5, 0, 3, xxhash.xxh32_intdigest(b"")))
+    decoder._items(22, neighbor, summary(0, 0xFFFFFFFF, {2: 1, 5: 9}))
+    timeline = SimpleNamespace(network=SimpleNamespace(sending_lag_s=0), quiet_windows=lambda _: [],
+                               process_ends=[({"at": 1, "until": 1, "do": "restart"}, 1)], duration=30,
+                               states=[SimpleNamespace(connects=lambda *_: False)])
+    judge = ControlJudge(timeline, {Advert: decoder.observations})
+    judge._restart()
+    assert (judge.verdicts["restart"].checked, judge.verdicts["restart"].violations) == (1, violations)
 
 
 def test_a_host_whose_record_is_lost_has_told_the_others_what_it_missed():
