@@ -164,7 +164,11 @@ The step was also in the wrong routers for that. It followed the traffic that a 
 The last row includes warming up, as that run was only three minutes old. The soak's own record agrees: from the step on, reading all routers' sizes took its
 sampler 0.135 to 0.151 s, where it had taken 0.125 in the five minutes before. So the machine had become slower. That is strong evidence but no proof, since the soak kept no sizes by mapping.
 
-We left the rule as it is. Leaving scratch out of it would have hidden the ratchets above, and buffers of a fixed size cost over 2 MiB a router. A soak needs the machine to itself.
+A third soak, on `f01c840` with the machine to itself, showed the same thing by accident. The sum stayed at 520 to 532 MiB for 1,000 s. Then the hypervisor took 24 to 46% of the CPU for four minutes. The sum
+rose to 630 MiB, followed the stolen share down, and was at 522 to 548 while 5 to 10% was still being taken. The generators had skipped some 350,000 packets, so the lab could not have judged that run, and we
+stopped it at 1,355 s. On what there was of its last part, `soak.py` read +2.2%.
+
+We left the rule as it is. Leaving scratch out of it would have hidden the ratchets above, and buffers of a fixed size cost over 2 MiB a router. A soak needs a machine of steady speed.
 
 `tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
 0.2.0 stays 112 KiB larger.
