@@ -52,3 +52,18 @@ The same, with `--seconds 40` and seeds 1 to 4. Each commit is judged by its own
 
 The medians had little room: they are fibre and the detection timer. The tails are a sixth to a quarter shorter. Two rows include a change of
 method: [how CPU per change is measured](cpu-per-change.md), and glibc's thread caches, which the lab now turns off as the packaged service does.
+
+## Against 0.3.0
+
+The same, with `--seconds 35` and seeds 1 to 3, on Zen 3, and with the same two changes of method. Every promise held in all six runs.
+
+| | `first-working` | 0.3.0 |
+| --- | --- | --- |
+| 85 `link_down`, median / worst, ms | 4 / 48 | 3 / 27 |
+| 78 `link_cut`, median / worst, ms | 54 / 92 | 54 / 81 |
+| Cost changes and repairs that lost a packet | 1 of 314 | 0 of 314 |
+| Packets undelivered | 0.056% | 0.055% |
+| CPU per change, ms | 196 (168 to 197) | 147 (136 to 158) |
+| Idle cores | 1.98 (1.94 to 2.64) | 0.72 (0.66 to 0.73) |
+| Cold start, s | 1.36 (1.33 to 1.46) | 1.26 (1.20 to 1.29) |
+| Largest router | 3.32 (3.24 to 3.57) | 2.10 (2.07 to 2.13) |

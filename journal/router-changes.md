@@ -87,8 +87,8 @@ So paths follow a failure less than twice a change, and not once for each neighb
   for 400 ms would cure that, and delay spreading by as much after every restart. With only planned changes, 10 a second, it was the one
   cause of loss that we found between connected routers: 1 of 386 simulated restarts, and none of 385 stops and 789 cost changes. Real routers met it in 2 of 988.
   Having all routers put off the return until earlier changes have settled was dropped on paper, as they would disagree on which came earlier.
-- **Stops among router failures still miss 15 ms at p99**: 25 ms before the checker's fix above, which is a change of method, and 16 and 19 ms in two
-  series since. Each such loss is that of a crash or pause a moment earlier on the same path, which the definition of outage gives to the later event.
+- **Stops among router failures can miss 15 ms at p99**: 25 ms before the checker's fix above, which is a change of method, and 16, 19 and 9 ms in three
+  series since. Seven of 315 lose packets, so p99 is the fourth of those, and a matter of chance. Each such loss is that of a crash or pause a moment earlier on the same path, which the definition of outage gives to the later event.
   We left the definition alone.
 - **Every neighbour sends a restarted router the whole database.** With 18 neighbours that took 5 to 8 ms on an idle Zen 5, after some 10 ms to start the
   process. Syncing with one first needs a timeout for a bad link, and would not reach 15 ms either.
