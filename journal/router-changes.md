@@ -57,7 +57,10 @@ each destination's paths saved 2.5% of the simulator's time, and was dropped.
 
 **What is left** is flat. In the simulator a third is choosing again among the paths of some 165 destinations in each upgraded router, a
 third of which change; 14% is receiving, 10% timers and sending, 12% the graph and routes, and 10% searching. Allocation is a fifth, spread over all of
-those. On real routers half of the control threads' time, beats included, is the kernel's. 300 ms would need sources to hold fewer paths, or to strike them out later.
+those. On real routers half of the control threads' time, beats included, is the kernel's.
+
+We had thought that 300 ms needed fewer paths, or striking them out later. It would not be enough. With no router upgraded, and so no paths at all, a change
+costs 501 ms (378 to 547), against 654 (635 to 714) at 80% on the same Zen 3 machine, three runs each. Only fewer floods could meet the limit.
 
 **A second look** found no way to 300 ms either. On real routers (`routers80`, Zen 5, 10 s of `perf record -a`, beats included) the control plane's
 time is 44% the kernel's, 11% choosing paths, 11% allocation, 11% link state, 6% graph and routes, 3% searching, and 15% the event loop and the rest. The profiler
