@@ -168,7 +168,13 @@ A third soak, on `f01c840` with the machine to itself, showed the same thing by 
 rose to 630 MiB, followed the stolen share down, and was at 522 to 548 while 5 to 10% was still being taken. The generators had skipped some 350,000 packets, so the lab could not have judged that run, and we
 stopped it at 1,355 s. On what there was of its last part, `soak.py` read +2.2%.
 
-We left the rule as it is. Leaving scratch out of it would have hidden the ratchets above, and buffers of a fixed size cost over 2 MiB a router. A soak needs a machine of steady speed.
+A fourth ran to its end and met the same weather, in the very minutes that the rule compares: +7.2%. This time we read the mappings as the theft ended. In the mean router, scratch fell from 293 KiB to 198
+and the threads' heaps from 150 to 128. The main heap held 544 to 548 KiB, where the short run above had 543 after three minutes. The sum's last minute was 525 MiB, against 517 in minutes 5 to 13, which is still 1.6%.
+So a small growth is not ruled out, and no soak of 0.4.0 has passed.
+
+Next would be a rule that the host cannot move and that still sees every ratchet: stop the traffic for a few seconds in each lull, and compare sizes only then, when no scratch should be left.
+
+So far we have left the rule as it is. Leaving scratch out of it would have hidden the ratchets above, and buffers of a fixed size cost over 2 MiB a router. A soak needs a machine of steady speed.
 
 `tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
 0.2.0 stays 112 KiB larger.
