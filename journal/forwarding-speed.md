@@ -158,6 +158,18 @@ the library ourselves would cut it off from Debian's security updates. So each f
 
 It costs 100 kB a copy, and nothing with one worker. It works under the systemd unit's sandbox. It can go once the oldest supported system has 1.4.
 
+## What the detour round a failed link costs
+
+Since `b702c37`, a legacy router looks through the trail once more for each stamped packet. Three alternating runs each on Zen 3 show no cost in any rate.
+Nothing that we changed explains the gain at 64 bytes, or the two slow runs of the sleeping delay.
+
+| | `b702c37` | `f01c840` |
+| --- | --- | --- |
+| transit IMIX, M/s | 2.71 (2.22-2.87) | 2.53 (2.23-2.58) |
+| 64 bytes | 8.1 (8.1-8.4) | 9.5 (9.5-9.6) |
+| Corvel offered 4 M/s, delivered | 3.55 (3.38-3.61) | 3.58 (3.52-3.61) |
+| sleeping hop p99, µs | 106, 108, 115 | 108, 252, 261 |
+
 ## Against 0.2.0
 
 Three alternating runs each. Only the delay, the loss and perhaps 64-byte packets changed; the move from Zen 3 to Zen 5 is no gain of ours.
