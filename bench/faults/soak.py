@@ -7,8 +7,8 @@ more than 1%, or any one router by more than 15%. A restart would reset what a r
 processes that live through the whole run are judged, and they must be 95% of the routers.
 
 The routers run from copies of the programs and libraries. Otherwise any other process that began or ceased
-to share those pages would move the sum, by up to 1%. Run it on an otherwise idle machine: routers that have
-to queue for a core forward in larger batches, which take up to 3% more memory for as long as that lasts.
+to share those pages would move the sum, by up to 1%. Run it on a machine of steady speed: routers that have
+to queue for a core forward in larger batches, which have taken a fifth more memory while that lasted.
 
 Exits as the lab does, but with 1 if memory grew and 2 if it could not be judged.
 """
