@@ -67,6 +67,7 @@ bench-forward: build
 
 # BENCH takes the options of bench/outage/run.py.
 bench-outage: build
+	$(call compile,$(BUILD),cold_start_bench)
 	@bench/outage/run.py --bin $(BUILD)/bin $(BENCH)
 
 deb: build

@@ -30,7 +30,7 @@ class Series:
     probed_only: bool = True
     upgraded: float = 0.5
     link_changes_per_second: float = 0  # Beside the series' own changes.
-    peers_file: str = ""  # Play what FRR and BIRD played, and draw nothing.
+    only_start: bool = False  # Time the cold start until all pairs deliver, and play no changes.
 
 
 LINK_KINDS = ("link_down", "link_cut", "cost")
@@ -39,18 +39,19 @@ ROUTER_KINDS = ("crash", "pause", "stop")
 # cut link is withdrawn and a stopping router has drained.
 ISOLATED_BATCH = 4
 SERIES = {
-    # Each of the first five has at least 300 events of each kind. A cost's undoing is a cost change too.
+    # Each of the first six has at least 300 events of each kind. A cost's undoing is a cost change too.
     "links": Series(("link_down", "link_cut", "link_down", "link_cut", "cost"), 3, True, 4, 132),
     "routers": Series(ROUTER_KINDS, 3, True, 4, 160),
     "churn": Series(LINK_KINDS, 5, False, 4, 104),
     "router_churn": Series(ROUTER_KINDS, 5, False, 4, 102),
     "restarts_in_churn": Series(("stop",), 3, True, 2, 104, link_changes_per_second=5),
+    "failures_in_churn": Series(("crash", "pause"), 3, True, 4, 104, link_changes_per_second=5),
     # Shorter runs leave its CPU in doubt by a third.
     "upgraded80": Series(LINK_KINDS, 5, False, 3, 50, probed_only=False, upgraded=0.8),
     "routers80": Series(ROUTER_KINDS, 5, False, 3, upgraded=0.8),
     "routers0": Series(ROUTER_KINDS, 5, False, 3, upgraded=0.0),  # routers80 without any paths.
-    "peers_isolated": Series((), 0, True, 3, peers_file="isolated"),
-    "peers_churn": Series((), 0, False, 3, peers_file="churn"),
+    "cold_start": Series(LINK_KINDS, 5, False, 10, only_start=True),
+    "cold_start80": Series(LINK_KINDS, 5, False, 10, upgraded=0.8, only_start=True),
     "churn50": Series(LINK_KINDS, 50, False, 3, 15, probed_only=False),
     "churn200": Series(LINK_KINDS, 200, False, 3, 15, probed_only=False),
 }
@@ -100,14 +101,14 @@ def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str
     """ + (link_changes if series.link_changes_per_second else "")
 
 
-def run_lab(name: str, series: Series, options: argparse.Namespace) -> None:
+def run_once(name: str, series: Series, options: argparse.Namespace) -> None:
     seed = options.seed + len(list(options.reports.glob(f"{name}-*.json")))
     report = options.reports / f"{name}-{seed}.json"
-    if series.peers_file:
-        scenario = ROOT / f"bench/peers/scenarios/{series.peers_file}-{seed}.toml"
-    else:
-        scenario = report.with_suffix(".toml")
-        scenario.write_text(scenario_text(series, seed, options))
+    scenario = report.with_suffix(".toml")
+    scenario.write_text(scenario_text(series, seed, options))
+    if series.only_start:
+        report.write_bytes(subprocess.check_output([options.bin / "cold_start_bench", scenario]))
+        return
     run = subprocess.run([options.bin / "plantain", "lab", "run", scenario, "--report", report],
                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if not report.exists():
@@ -180,6 +181,13 @@ def print_summary(name: str, reports: list[Report]) -> dict[str, float]:
     return {f"{name}_{kind}_p99_ms": value for kind, value in p99.items()}
 
 
+def print_starts(name: str, reports: list[Report]) -> dict[str, float]:
+    print(f"\n{name}: {reports[0]['pairs']} pairs")
+    for figure in ("each_pair_delivered_s", "cold_start_s"):
+        print(figure, *sorted(report[figure] for report in reports))
+    return {f"{name}_max_s": max(report["cold_start_s"] for report in reports)}
+
+
 def parse_options(scratch: Path) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
@@ -205,9 +213,9 @@ def main() -> None:
             series = replace(series, runs=series.runs if options.runs is None else options.runs,
                              seconds=options.seconds or series.seconds)
             for _ in range(series.runs):
-                run_lab(name, series, options)
+                run_once(name, series, options)
             reports = [json.loads(path.read_text()) for path in options.reports.glob(f"{name}-*.json")]
-            results |= print_summary(name, reports)
+            results |= (print_starts if series.only_start else print_summary)(name, reports)
         print(json.dumps(results))
 
 

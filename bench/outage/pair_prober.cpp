@@ -1,0 +1,101 @@
+#include "pair_prober.hpp"
+
+#include <sys/epoll.h>
+
+#include <thread>
+
+#include "forward/ip_packet.hpp"
+#include "lab/interruption.hpp"
+#include "traffic/test_packet.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr std::size_t kBatchMessages = 32;
+constexpr std::size_t kLargestBundle = 30'000;
+// It never waits on a socket, so that routers do not pay for waking it.
+constexpr Duration kPollInterval = 1ms;
+
+Scenario with_only_the_sweep(Scenario scenario) {
+  scenario.traffic = {.size = kSmallestTestPacket, .sweep_pps = 1, .traced = 0};
+  return scenario;
+}
+
+}  // namespace
+
+PairProber::PairProber(const Scenario& scenario, const Placement& placement)
+    : placement_(placement),
+      model_(with_only_the_sweep(scenario)),
+      others_(scenario.topology.routers().size() - 1),
+      sender_({{IpFamily::kV4, {127, 0, 0, 1}}, 0}),
+      poller_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot poll")),
+      batch_(kBatchMessages, kMaxUdpPayload),
+      delivered_((others_ + 1) * others_),
+      missing_(pairs()),
+      last_missing_arrived_(now()) {
+  for (const RouterIndex router : placement.local_routers()) {
+    epoll_event event{.events = EPOLLIN, .data = {.u64 = router}};
+    sinks_.emplace_back(placement.sink(router));
+    checked(epoll_ctl(poller_.get(), EPOLL_CTL_ADD, sinks_.back().descriptor(), &event), "cannot poll");
+  }
+}
+
+void PairProber::forget_deliveries() {
+  delivered_.assign(pairs(), false);
+  missing_ = pairs();
+  first_counted_round_ = round_;
+}
+
+void PairProber::probe_missing(Duration span) {
+  const Instant start = now();
+  const Duration gap = span / std::ssize(sinks_);
+  for (RouterIndex source = 0; source < sinks_.size(); ++source) {
+    send_from(source);
+    receive_until(start + gap * static_cast<Duration::rep>(source + 1));
+  }
+  ++round_;
+}
+
+void PairProber::receive_until(Instant time) {
+  std::vector<epoll_event> ready(sinks_.size());
+  while (missing_ > 0 && now() < time) {
+    const int count = epoll_wait(poller_.get(), ready.data(), static_cast<int>(ready.size()), 0);
+    for (int i = 0; i < count; ++i) {
+      const RouterIndex router = ready[i].data.u64;
+      for (const ReceivedMessage& message : sinks_[router].receive(batch_))
+        for_each_ip_packet(message.bytes, [&](ByteView packet) { take(packet, router); });
+    }
+    if (count <= 0) std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+std::size_t PairProber::pair_of(std::uint64_t id) const {
+  return stream_of(id) * others_ + number_of(id) % others_;
+}
+
+void PairProber::send_from(RouterIndex source) {
+  Bytes bundle;
+  for (std::size_t nth = 0; nth < others_; ++nth) {
+    const std::uint64_t id = packet_id(source, round_ * others_ + nth);
+    if (!delivered_[pair_of(id)]) {
+      bundle.resize(bundle.size() + kSmallestTestPacket);
+      write_test_packet(model_.describe(id), {}, MutableByteView(bundle).last(kSmallestTestPacket));
+    }
+    if (bundle.empty() || (bundle.size() < kLargestBundle && nth + 1 < others_)) continue;
+    if (const int error = sender_.send(placement_.access(source), bundle); error != 0)
+      throw std::system_error(error, std::generic_category(), "cannot send a probe");
+    bundle.clear();
+  }
+}
+
+void PairProber::take(ByteView bytes, RouterIndex router) {
+  const auto packet = read_test_packet(model_, bytes, {});
+  if (!packet || packet->plan.destination != router) return;
+  const std::uint64_t id = packet->plan.id;
+  if (number_of(id) / others_ < first_counted_round_ || delivered_[pair_of(id)]) return;
+  delivered_[pair_of(id)] = true;
+  --missing_;
+  last_missing_arrived_ = now();
+}
+
+}  // namespace plantain
