@@ -23,6 +23,14 @@ struct RouterPair {
   auto operator<=>(const RouterPair&) const = default;
 };
 
+// A time in which nothing is sent.
+struct Rest {
+  Duration from{};
+  Duration to{};
+
+  bool operator==(const Rest&) const = default;
+};
+
 struct TrafficSettings {
   std::uint64_t flows = 0;
   double pps = 0;
@@ -35,6 +43,7 @@ struct TrafficSettings {
   std::optional<double> sweep_pps;  // For the sweep of all pairs. None: fitted to the network.
   double traced = 1;                // The share of packets that routers trace,
   double probes_traced = 1;         // and of the probes.
+  std::vector<Rest> rests;          // In order, and apart.
 
   bool operator==(const TrafficSettings&) const = default;
 };

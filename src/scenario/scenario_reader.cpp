@@ -50,9 +50,19 @@ void read_probes(const TomlValue& value, Scenario& scenario) {
   traffic.probes_traced = table.number_or("traced", traffic.probes_traced, 0, 1);
 }
 
+void read_rest(const TomlValue& value, Scenario& scenario) {
+  const TomlTable table = value.table({"from", "to"});
+  std::vector<Rest>& rests = scenario.traffic.rests;
+  const double end = to_seconds(scenario.duration);
+  const double from = table.required("from").number(0, end);
+  const Rest rest{from_seconds(from), from_seconds(table.required("to").number(from, end))};
+  if (!rests.empty() && rest.from < rests.back().to) table.fail("this rest begins before the last has ended");
+  rests.push_back(rest);
+}
+
 void read_traffic(const TomlValue& value, Scenario& scenario) {
   const TomlTable table =
-      value.table({"flows", "pps", "sizes", "zipf", "pairs", "probes", "sweep_pps", "traced"});
+      value.table({"flows", "pps", "sizes", "zipf", "pairs", "probes", "sweep_pps", "traced", "rests"});
   TrafficSettings& traffic = scenario.traffic;
   traffic.flows = table.integer_or("flows", 0, 0, kMaxFlows);
   traffic.pps = table.number_or("pps", 0, 0, kMaxPps);
@@ -69,6 +79,7 @@ void read_traffic(const TomlValue& value, Scenario& scenario) {
   if (const auto sweep = table.optional("sweep_pps")) traffic.sweep_pps = sweep->number(0, kMaxPps);
   traffic.traced = table.number_or("traced", 1, 0, 1);
   if (const auto probes = table.optional("probes")) read_probes(*probes, scenario);
+  for (const TomlValue& rest : table.array_or_empty("rests")) read_rest(rest, scenario);
 }
 
 EventKind read_churn_kind(const TomlValue& word) {

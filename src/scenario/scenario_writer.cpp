@@ -66,6 +66,12 @@ std::string traffic_table(const TrafficSettings& traffic, const Topology& topolo
       traffic.size ? std::to_string(*traffic.size) : toml_string("imix"), traffic.zipf, traffic.traced);
   if (traffic.sweep_pps) text += fmt::format("sweep_pps = {}\n", *traffic.sweep_pps);
   if (!traffic.pairs.empty()) text += fmt::format("pairs = {}\n", list_of(traffic.pairs, topology));
+  if (!traffic.rests.empty()) {
+    text += "rests = [\n";
+    for (const Rest& rest : traffic.rests)
+      text += fmt::format("  {{ from = {}, to = {} }},\n", to_seconds(rest.from), to_seconds(rest.to));
+    text += "]\n";
+  }
   return text + fmt::format("probes = {{ pps = {}, traced = {}, pairs = {} }}\n", traffic.probe_pps,
                             traffic.probes_traced, list_of(traffic.probes, topology));
 }

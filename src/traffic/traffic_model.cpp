@@ -28,14 +28,6 @@ std::uint64_t odd_step_for(double share) {
   return share < 1e-9 ? 0 : (static_cast<std::uint64_t>(1 / share) - 1) | 1;
 }
 
-// The last pace whose `field` is at most `value`. The first pace starts at zero.
-template <typename Pace>
-const Pace& pace_at(const std::vector<Pace>& paces, double Pace::*field, double value) {
-  return *(std::partition_point(paces.begin() + 1, paces.end(),
-                                [&](const Pace& pace) { return pace.*field <= value; }) -
-           1);
-}
-
 }  // namespace
 
 TrafficModel::TrafficModel(const Scenario& scenario)
@@ -44,7 +36,8 @@ TrafficModel::TrafficModel(const Scenario& scenario)
       traced_probe_step_(odd_step_for(scenario.traffic.probes_traced)),
       shuffled_(scenario.topology.routers().size()),
       place_(shuffled_.size()),
-      paces_{{0, 0, 1}} {
+      bulk_clock_(scenario.traffic.rests, scenario.events),
+      steady_clock_(scenario.traffic.rests) {
   Random random = random_for(scenario.seed, Draw::kTraffic);
   salt_ = random.next();
   std::iota(shuffled_.begin(), shuffled_.end(), 0);
@@ -54,12 +47,6 @@ TrafficModel::TrafficModel(const Scenario& scenario)
 
   if (scenario.traffic.pps > 0) add_bulk(scenario.traffic, random);
   add_probes_and_sweep(scenario.traffic, random);
-  for (const Event& event : scenario.events) {
-    if (event.kind != EventKind::kOverload) continue;
-    const Pace last = paces_.back();
-    const double start = to_seconds(event.at);
-    paces_.push_back({start, last.reading + (start - last.start) * last.factor, event.factor});
-  }
 }
 
 // Pairs are ranked by their number of flows, and flows by their popularity. Both rankings are dealt to
@@ -160,21 +147,14 @@ PacketPlan TrafficModel::describe(std::uint64_t id) const {
 
 Duration TrafficModel::due(std::uint64_t id) const {
   const Stream& stream = streams_[stream_of(id)];
-  double seconds = (static_cast<double>(number_of(id)) + stream.phase) / stream.pps;
-  if (is_bulk(stream.kind)) {
-    const Pace& pace = pace_at(paces_, &Pace::reading, seconds);
-    seconds = pace.start + (seconds - pace.reading) / pace.factor;
-  }
+  const double seconds =
+      clock_of(stream).time_of((static_cast<double>(number_of(id)) + stream.phase) / stream.pps);
   return Duration(static_cast<Duration::rep>(std::min(seconds * 1e9, 9e18)));
 }
 
 std::uint64_t TrafficModel::count_due(std::size_t stream_index, Duration time) const {
   const Stream& stream = streams_[stream_index];
-  double seconds = to_seconds(time);
-  if (is_bulk(stream.kind)) {
-    const Pace& pace = pace_at(paces_, &Pace::start, seconds);
-    seconds = pace.reading + (seconds - pace.start) * pace.factor;
-  }
+  const double seconds = clock_of(stream).reading_at(to_seconds(time));
   auto count = static_cast<std::uint64_t>(std::max(0.0, std::ceil(seconds * stream.pps - stream.phase)));
   // Rounding may leave it one off, and due() has the last word.
   if (count > 0 && due(packet_id(stream_index, count - 1)) >= time) return count - 1;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "scenario/scenario.hpp"
+#include "traffic/traffic_clock.hpp"
 #include "traffic/zipf_ranks.hpp"
 
 namespace plantain {
@@ -65,16 +66,13 @@ class TrafficModel {
     ZipfRanks pairs;
     ZipfRanks popularity;
   };
-  // From `start` on, bulk streams' clocks read `reading` and run at `factor`.
-  struct Pace {
-    double start;
-    double reading;
-    double factor;
-  };
 
   void add_bulk(const TrafficSettings& traffic, Random& random);
   void add_probes_and_sweep(const TrafficSettings& traffic, Random& random);
   RouterIndex nth_other(RouterIndex source, std::uint64_t n) const;
+  const TrafficClock& clock_of(const Stream& stream) const {
+    return is_bulk(stream.kind) ? bulk_clock_ : steady_clock_;
+  }
 
   std::uint64_t salt_ = 0;
   std::optional<std::uint16_t> size_;
@@ -84,7 +82,8 @@ class TrafficModel {
   std::vector<std::uint32_t> place_;  // By router, in shuffled_.
   std::vector<Stream> streams_;
   std::vector<Lane> lanes_;
-  std::vector<Pace> paces_;
+  TrafficClock bulk_clock_;
+  TrafficClock steady_clock_;  // For probes and sweeps, which an overload leaves alone.
 };
 
 }  // namespace plantain

@@ -22,7 +22,7 @@ TEST(ScenarioFile, WhatIsWrittenReadsBackTheSame) {
       { at = 5, do = "drain", router = "a" },
       { at = 6, do = "heal" }]
     timers = { beat_ms = 20.5, suspect_ms = 90 }
-    traffic = { flows = 10, pps = 1e3, sizes = 1500, pairs = [["a", "c"]], traced = 0.5, sweep_pps = 7, probes = { pairs = 3, traced = 1 } }
+    traffic = { flows = 10, pps = 1e3, sizes = 1500, pairs = [["a", "c"]], traced = 0.5, sweep_pps = 7, rests = [{ from = 1, to = 2.5 }], probes = { pairs = 3, traced = 1 } }
     churn = [{ per_second = 3, kinds = ["cost", "link_down", "crash", "drain"] }])");
   const ScratchFolder folder;
   folder.write("t.json", kSquare);

@@ -95,6 +95,23 @@ TEST(TrafficModel, AnOverloadSpeedsUpTheBulkButNotTheProbes) {
   }
 }
 
+TEST(TrafficModel, NothingIsSentInARestAndNothingIsMadeUpAfterIt) {
+  Scenario scenario = with_traffic(2, {.flows = 10,
+                                       .pps = 1000,
+                                       .probes = {{0, 1}},
+                                       .sweep_pps = 100,
+                                       .rests = {{0s, 1s}, {2s, 3s}, {3s, 5s}}});
+  scenario.events = {{.at = 4s, .kind = EventKind::kOverload, .factor = 5}};
+  const TrafficModel model(scenario);
+  std::map<std::int64_t, int> counts;
+  for (const PacketPlan& plan : packets_until(model, 6s)) ++counts[model.due(plan.id) / 1s];
+  EXPECT_EQ(counts.size(), 2);
+  EXPECT_NEAR(counts[1], 2100, 8);
+  EXPECT_NEAR(counts[5], 6100, 8);
+  for (std::size_t stream = 0; stream < model.streams().size(); ++stream)
+    EXPECT_EQ(model.count_due(stream, 2500ms), model.count_due(stream, 5s));
+}
+
 TEST(TrafficModel, SampledProbesStillShowEveryFlow) {
   const TrafficModel model(with_traffic(2, {.probes = {{0, 1}}, .sweep_pps = 0, .probes_traced = 1.0 / 16}));
   std::multiset<std::uint64_t> flows;
