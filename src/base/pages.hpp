@@ -55,6 +55,7 @@ class ScratchSchedule {
     next_ = now + interval_;
     return true;
   }
+  Instant next() const { return next_; }
 
  private:
   Duration interval_;

@@ -24,6 +24,8 @@ constexpr std::size_t kMessageOverhead = 512;
 // A worker that finds this much waiting is behind.
 constexpr std::size_t kBacklog = 1 << 20;
 constexpr int kWorkerNice = 5;
+// Pieces of packets outlast one release of scratch, and delayed bursts may outlast another.
+constexpr int kReleasesAfterData = 3;
 
 // A receiver coalesces datagrams by their ports, and would mix two lanes that shared a source port.
 std::optional<SocketGroup> source_port_for(unsigned worker, const DataPlaneSettings& settings) {
@@ -86,6 +88,7 @@ void Worker::run() {
   IdlePolicy idle(settings_.batching, settings_.workers);
   Instant wake = kNever;
   ScratchSchedule scratch;
+  int releases_owed = 0;
   Sources ready{};
   while (!stopping_) {
     wait_for_work(wake, ready);
@@ -95,7 +98,11 @@ void Worker::run() {
     flush();
     const Instant now = Instant::clock::now();
     const Instant next_look = forwarder_.age_held(now);
-    if (scratch.is_due(now)) release_scratch();
+    if (round_bytes_ > 0) releases_owed = kReleasesAfterData;
+    if (releases_owed > 0 && scratch.is_due(now)) {
+      release_scratch();
+      --releases_owed;
+    }
     catch_up.note_round(now, round_bytes_ >= kBacklog && pacer.is_short_of_a_core());
     pacer.note_round(now, round_bytes_);
     socket_.make_room_for(pacer.bytes_per_second());
@@ -105,6 +112,7 @@ void Worker::run() {
     // A delayed burst leaves now or after the pause, whichever is nearer to when it is due.
     if (emulation_) emulation_->release_due(pause / 2);
     wake = goes_on ? now : std::min(next_look, emulation_ ? emulation_->next_due() : kNever);
+    if (releases_owed > 0) wake = std::min(wake, scratch.next());
     if (pause > 0ns) {
       counters_[IoEvent::kBatchWaits].add();
       std::this_thread::sleep_for(pause);

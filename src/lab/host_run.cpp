@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kIdleSpan = 1s;
 // The traffic processes look for time 0 at intervals, and must all have seen it before it comes.
 constexpr Duration kNotice = 100ms;
+constexpr Duration kWeighingTime = 300ms;
 constexpr Duration kTick = 250ms;
 constexpr Duration kProgressInterval = 5s;
 // The lab's own thread is nearly idle, so when it is this late the whole host has stood still.
@@ -149,6 +150,9 @@ class HostSession {
       }
       fleet_.play(event);
     }
+    // Routers shrink as soon as their traffic ends.
+    wait_until(scenario_.duration - kWeighingTime);
+    figures_.router_pss_mb_max = largest_pss_mib(fleet_);
     wait_until(scenario_.duration);
   }
 
@@ -181,7 +185,6 @@ class HostSession {
   }
 
   void finish() {
-    figures_.router_pss_mb_max = largest_pss_mib(fleet_);
     collect_failures();
     for (std::string& problem : traffic_.finish()) figures_.problems.push_back(std::move(problem));
     const TrafficTally& tally = traffic_.tally();

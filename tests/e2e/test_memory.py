@@ -46,11 +46,8 @@ def test_a_router_returns_to_its_size_after_busy_moments(network, monkeypatch):
         hub.ask("routes")
     assert private_kib(hub) > before + SLACK_KIB, "that was not busy enough to tell"
 
-    def has_shrunk():
-        customer.send("10.2.0.1", b"an idle worker sleeps, and gives nothing back")
-        return private_kib(hub) <= before + SLACK_KIB
-
     try:
-        wait_for(has_shrunk, "the router to shrink", timeout=2 * TIDY_INTERVAL_S + 5)
+        wait_for(lambda: private_kib(hub) <= before + SLACK_KIB, "the idle router to shrink",
+                 timeout=2 * TIDY_INTERVAL_S + 5)
     finally:
         print(f"KiB: {before} before, {private_kib(hub)} after")
