@@ -1,14 +1,19 @@
 #!/usr/bin/python3
 """Runs a long scenario, and judges the routers' memory as well as the promises.
 
-The first sixth of the run is warm-up. The rest is cut into three equal parts, and each router's mean
-proportional set size in the last is compared with that in the first. Memory has grown if the sum rose by
-more than 1%, or any one router by more than 15%. A restart would reset what a router has leaked, so only
-processes that live through the whole run are judged, and they must be 95% of the routers.
+Routers that have to queue for a core forward in larger batches, which have taken a fifth more memory while
+that lasted. So each router's proportional set size is compared in two ways that leave the batches out:
+
+- At rest: in the last of the scenario's traffic.rests, against the first.
+- Under load: the first sixth of the traffic is warm-up, and the rest is cut into three equal parts. Its lowest
+  size in the last is compared with that in the first.
+
+Memory has grown if, either way, the sum rose by more than 1%, or any one router by more than 15%. A restart
+would reset what a router has leaked, so only processes that live through the whole run are judged, and they
+must be 95% of the routers.
 
 The routers run from copies of the programs and libraries. Otherwise any other process that began or ceased
-to share those pages would move the sum, by up to 1%. Run it on a machine of steady speed: routers that have
-to queue for a core forward in larger batches, which have taken a fifth more memory while that lasted.
+to share those pages would move the sum, by up to 1%.
 
 Exits as the lab does, but with 1 if memory grew and 2 if it could not be judged.
 """
@@ -20,6 +25,7 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from collections.abc import Callable
 from pathlib import Path
 from statistics import mean
 
@@ -30,19 +36,50 @@ MOST_GROWTH_OF_ALL = 0.01
 MOST_GROWTH_OF_ONE = 0.15
 FEWEST_SURVIVORS = 0.95
 FEWEST_SAMPLES_IN_A_PART = 5
+FEWEST_SAMPLES_IN_A_REST = 3
+CLOCK_DOUBT_S = 10  # The samples' clock starts within this of the scenario's.
 ROWS = 10
 
-
-def mean_sizes(samples: list[Sample], routers: set[int]) -> dict[int, float]:
-    return {router: mean(sample.kib[router] for sample in samples) for router in routers}
+Span = tuple[float, float]
 
 
-def judge(samples: list[Sample], duration: float) -> int:
-    samples = [sample for sample in samples if sample.at < duration]
-    warm, part = duration * WARM_UP, duration * (1 - WARM_UP) / 3
-    early = [sample for sample in samples if warm <= sample.at < warm + part]
-    late = [sample for sample in samples if sample.at >= duration - part]
-    if min(len(early), len(late)) < FEWEST_SAMPLES_IN_A_PART:
+def sizes(samples: list[Sample], routers: set[int], of: Callable[[list[int]], float]) -> dict[int, float]:
+    return {router: of([sample.kib[router] for sample in samples]) for router in routers}
+
+
+def during(samples: list[Sample], span: Span) -> list[Sample]:
+    return [sample for sample in samples if span[0] <= sample.at < span[1]]
+
+
+def loaded_parts(samples: list[Sample], duration: float, rests: list[Span]) -> list[list[Sample]]:
+    """The first and last parts after the warm-up, by a clock that stands still in the rests."""
+    def traffic_until(time: float) -> float:
+        return time - sum(min(time, end) - start for start, end in rests if start < time)
+
+    loaded = [Sample(traffic_until(sample.at), sample.kib) for sample in samples
+              if not any(start - CLOCK_DOUBT_S <= sample.at < end + CLOCK_DOUBT_S for start, end in rests)]
+    total = traffic_until(duration)
+    warm, part = total * WARM_UP, total * (1 - WARM_UP) / 3
+    return [during(loaded, (warm, warm + part)), during(loaded, (total - part, total))]
+
+
+def has_grown(how: str, before: dict[int, float], after: dict[int, float]) -> bool:
+    of_all = sum(after.values()) / sum(before.values()) - 1
+    of_one = max(after[router] / before[router] - 1 for router in before)
+    grew = of_all > MOST_GROWTH_OF_ALL or of_one > MOST_GROWTH_OF_ONE
+    print(f"memory {how} {'GREW' if grew else 'is flat'}: {sum(before.values()) / 1024:.1f} MiB {of_all:+.2%} "
+          f"over {len(before)} routers, and at most {of_one:+.1%} in one")
+    return grew
+
+
+def judge(samples: list[Sample], duration: float, rests: list[Span]) -> int:
+    samples = during(samples, (0, duration - CLOCK_DOUBT_S))
+    if len(rests) < 2:
+        print("memory NOT JUDGED: the scenario needs two traffic.rests")
+        return 2
+    resting = [during(samples, rests[0]), during(samples, rests[-1])]
+    loaded = loaded_parts(samples, duration, rests)
+    if min(map(len, resting)) < FEWEST_SAMPLES_IN_A_REST or min(map(len, loaded)) < FEWEST_SAMPLES_IN_A_PART:
         print("memory NOT JUDGED: too few samples")
         return 2
     survivors = set.intersection(*(set(sample.kib) for sample in samples))
@@ -52,21 +89,16 @@ def judge(samples: list[Sample], duration: float) -> int:
         return 2
 
     print_course(samples, survivors, duration)
-    before, after = mean_sizes(early, survivors), mean_sizes(late, survivors)
-    of_all = sum(after.values()) / sum(before.values()) - 1
-    of_one = max(after[router] / before[router] - 1 for router in survivors)
-    grew = of_all > MOST_GROWTH_OF_ALL or of_one > MOST_GROWTH_OF_ONE
-    print(f"memory {'GREW' if grew else 'is flat'}: {of_all:+.2%} over {len(survivors)} of {routers} "
-          f"routers, and at most {of_one:+.1%} in one")
-    return int(grew)
+    return int(max(has_grown(how, *(sizes(part, survivors, min) for part in parts))
+                   for how, parts in (("at rest", resting), ("under load", loaded))))
 
 
 def print_course(samples: list[Sample], routers: set[int], duration: float) -> None:
     print("until, s   all, MiB   largest, MiB")
     for row in range(ROWS):
         if within := [sample for sample in samples if int(sample.at / duration * ROWS) == row]:
-            sizes = mean_sizes(within, routers).values()
-            print(f"{duration * (row + 1) / ROWS:8.0f} {sum(sizes) / 1024:10.1f} {max(sizes) / 1024:14.2f}")
+            kib = sizes(within, routers, mean).values()
+            print(f"{duration * (row + 1) / ROWS:8.0f} {sum(kib) / 1024:10.1f} {max(kib) / 1024:14.2f}")
 
 
 def copy_programs(build: Path, to: Path) -> None:
@@ -96,7 +128,9 @@ def main() -> int:
         samples = list(lab.samples(arguments.every))
     if not samples:
         return lab.process.returncode or 2
-    verdict = judge(samples, tomllib.loads(arguments.scenario.read_text("utf-8-sig"))["duration_s"])
+    scenario = tomllib.loads(arguments.scenario.read_text("utf-8-sig"))
+    rests = [(rest["from"], rest["to"]) for rest in scenario.get("traffic", {}).get("rests", [])]
+    verdict = judge(samples, scenario["duration_s"], rests)
     return lab.process.returncode or verdict
 
 

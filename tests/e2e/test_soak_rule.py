@@ -5,6 +5,11 @@ from pathlib import Path
 import pytest
 
 FLAT, GREW, NOT_JUDGED = 0, 1, 2
+RESTS = [(540, 580), (1840, 1880)]
+
+
+def is_rest(at):
+    return any(start <= at < end for start, end in RESTS)
 
 
 @pytest.fixture
@@ -12,19 +17,35 @@ def verdict(repository, monkeypatch):
     monkeypatch.syspath_prepend(repository / "bench" / "faults")
     soak = runpy.run_path(str(repository / "bench" / "faults" / "soak.py"))
 
-    def judge(size_of, pid_of=lambda router, at: router, until=1800):
+    def judge(size_of, pid_of=lambda router, at: router, until=1880, rests=RESTS):
         return soak["judge"]([soak["Sample"](at, {pid_of(router, at): size_of(router, at)
                                                   for router in range(100)})
-                              for at in range(0, until, 7)], 1800)
+                              for at in range(0, until, 7)], 1880, rests)
     return judge
 
 
 def test_a_warm_up_and_a_sawtooth_are_not_growth(verdict):
-    assert verdict(lambda router, at: 1500 + min(at, 280) + at % 10 * 20) == FLAT
+    assert verdict(lambda router, at: 1500 + min(at, 280) + (0 if is_rest(at) else at % 10 * 20)) == FLAT
 
 
 def test_two_kib_a_minute_in_every_router_is_growth(verdict):
     assert verdict(lambda router, at: 2000 + at // 30) == GREW
+
+
+def test_larger_batches_on_a_slow_host_are_not_growth(verdict):
+    assert verdict(lambda router, at: 2000 + 400 * (1400 < at < 1840)) == FLAT
+
+
+def test_growth_that_a_rest_gives_back_is_growth(verdict):
+    assert verdict(lambda router, at: 2000 + (0 if is_rest(at) else at // 30)) == GREW
+
+
+def test_growth_that_a_host_slow_at_first_would_hide_is_growth(verdict):
+    assert verdict(lambda router, at: 2000 + at // 30 + 400 * (at < 900 and not is_rest(at))) == GREW
+
+
+def test_a_scenario_without_rests_is_not_judged(verdict):
+    assert verdict(lambda router, at: 2000, rests=[]) == NOT_JUDGED
 
 
 def test_a_leak_in_one_router_is_growth(verdict):
