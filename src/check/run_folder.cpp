@@ -9,6 +9,7 @@
 #include <set>
 
 #include "check/packed_logs.hpp"
+#include "check/run_files.hpp"
 #include "input/input_error.hpp"
 #include "input/json.hpp"
 #include "input/text_file.hpp"
@@ -21,12 +22,6 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr int kFolderVersion = 1;
-constexpr const char* kRunFile = "run.json";
-constexpr const char* kHostFile = "host.json";
-constexpr const char* kScenarioFile = "scenario.toml";
-constexpr const char* kTopologyFile = "topology.json";
-constexpr const char* kLogsFolder = "logs";
-constexpr const char* kPackedFile = "logs.packed";
 
 json parse_file(const fs::path& file) {
   const std::string text = read_text_file(file, 16 * kMebibyte);

@@ -1,19 +1,13 @@
 #include "cli/output_files.hpp"
 
 #include <algorithm>
-#include <array>
 
+#include "check/run_files.hpp"
 #include "input/input_error.hpp"
 
 namespace plantain {
-namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::array kRunFiles{"run.json",      "host.json",      "scenario.toml",
-                               "topology.json", "placement.json", "logs.packed"};
-
-}  // namespace
 
 void refuse_overwriting(const fs::path& output, const Paths& inputs) {
   for (const fs::path& input : inputs) {
@@ -26,9 +20,9 @@ void refuse_overwriting(const fs::path& output, const Paths& inputs) {
 void refuse_overwriting_run(const fs::path& output) {
   if (!fs::is_regular_file(output)) return;
   const fs::path file = fs::canonical(output);
-  const bool is_log = file.parent_path().filename() == "logs";
+  const bool is_log = file.parent_path().filename() == kLogsFolder;
   const fs::path folder = is_log ? file.parent_path().parent_path() : file.parent_path();
-  if (fs::exists(folder / "run.json") &&
+  if (fs::exists(folder / kRunFile) &&
       (is_log || std::find(kRunFiles.begin(), kRunFiles.end(), file.filename()) != kRunFiles.end()))
     throw InputError(output, "it is part of a saved run; choose another name");
 }

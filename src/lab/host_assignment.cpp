@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "check/run_files.hpp"
 #include "input/input_error.hpp"
 #include "input/json.hpp"
 #include "input/text_file.hpp"
@@ -14,7 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kAssignmentFile = "placement.json";
 constexpr std::size_t kNowhere = SIZE_MAX;
 // Millionths of a host's cores or bandwidth.
 using Strain = std::int64_t;
