@@ -16,6 +16,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <stdexcept>
 
+#include "admin/refusal.hpp"
 #include "base/time.hpp"
 
 namespace plantain {
@@ -26,12 +27,7 @@ class RouterUnreachable : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// The router answered that it cannot do this, and why.
-class RequestRefused : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
-
+// Throws RouterUnreachable or RequestRefused.
 nlohmann::json ask_router(const std::filesystem::path& control_socket, const nlohmann::json& request,
                           Duration timeout = 10s);
 

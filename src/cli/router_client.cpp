@@ -3,30 +3,12 @@
 #include <fmt/core.h>
 
 #include "admin/client.hpp"
-#include "base/ip.hpp"
 #include "input/input_error.hpp"
 
 namespace plantain {
 namespace {
 
 constexpr Duration kAnswerWait = 30s;
-
-// A router refuses alike an address that nobody owns and one whose owner it cannot reach.
-void answer_no_if_owner_is_unreachable(const std::string& socket, std::string_view refusal) {
-  constexpr std::string_view kNoOwner = "no reachable router owns ";
-  if (!refusal.starts_with(kNoOwner)) return;
-  const std::optional<IpAddress> address = IpAddress::parse(refusal.substr(kNoOwner.size()));
-  if (!address) return;
-  for (const Json& route : ask_router(socket, {{"command", "routes"}}, kAnswerWait)) {
-    for (const Json& text : route.at("prefixes")) {
-      const std::optional<IpPrefix> prefix = IpPrefix::parse(text.get<std::string>());
-      if (!prefix || !prefix->contains(*address)) continue;
-      fmt::print(stderr, "plantain: {}: no route leads to {}\n", refusal,
-                 router_name(route.at("destination")));
-      throw CLI::RuntimeError(static_cast<int>(ExitCode::kAnswerIsNo));
-    }
-  }
-}
 
 }  // namespace
 
@@ -43,9 +25,9 @@ std::shared_ptr<const RouterClient> RouterClient::add_to(CLI::App& command) {
 Json RouterClient::ask(const Json& request) const {
   try {
     return ask_router(socket_, request, kAnswerWait);
-  } catch (const RequestRefused& refusal) {
-    answer_no_if_owner_is_unreachable(socket_, refusal.what());
-    throw;
+  } catch (const NoRoute& refusal) {
+    fmt::print(stderr, "plantain: {}\n", refusal.what());
+    throw CLI::RuntimeError(static_cast<int>(ExitCode::kAnswerIsNo));
   }
 }
 

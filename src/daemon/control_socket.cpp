@@ -6,6 +6,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "admin/refusal.hpp"
 #include "admin/unix_address.hpp"
 #include "daemon/memory.hpp"
 #include "input/input_error.hpp"
@@ -67,6 +68,8 @@ std::string ControlSocket::reply_to(Connection& client) const {
     reply["result"] = std::move(result);
   } catch (const std::future_error&) {
     reply["error"] = "the router is stopping";
+  } catch (const NoRoute& error) {
+    reply = {{"error", error.what()}, {"code", NoRoute::kCode}};
   } catch (const std::exception& error) {
     reply["error"] = error.what();
   }
