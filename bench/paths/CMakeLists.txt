@@ -1,6 +1,7 @@
 # Benchmarks of path computation; docs/paths.md says how to run them.
-foreach(name churn load)
+foreach(name churn load obstacles)
   add_executable(paths_${name} ${name}.cpp)
   target_link_libraries(paths_${name} PRIVATE plantain_plan plantain_traffic CLI11::CLI11)
   set_target_properties(paths_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
 endforeach()
+target_include_directories(paths_obstacles PRIVATE ${PROJECT_SOURCE_DIR}/tests)

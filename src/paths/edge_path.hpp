@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <span>
 
 #include "routing/graph.hpp"
@@ -10,6 +11,7 @@
 namespace plantain {
 
 using EdgePath = absl::InlinedVector<EdgeIndex, 14>;
+using EdgePair = std::array<EdgePath, 2>;
 using EdgeSpan = std::span<const EdgeIndex>;
 
 // kUnusable unless every edge is clean.

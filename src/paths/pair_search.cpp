@@ -2,7 +2,8 @@
 // a link in both, or two edges by which one path enters the same router. A right answer avoids one half
 // of every clash, so banning each half in turn misses nothing. Two things keep the tree of bans small:
 // a failure names the bans that caused it, and a ban that is not named is not reconsidered; and the
-// search restarts now and then, taking first the clashes that have led to failures.
+// search restarts now and then, taking first the clashes that have led to failures. A clash does not depend
+// on the egress, so a proof holds for every egress that all of its failed searches shut out.
 #include "paths/pair_search.hpp"
 
 #include <algorithm>
@@ -20,7 +21,6 @@ struct Ban {
 };
 
 using Clash = std::array<Ban, 2>;
-using Paths = std::array<EdgePath, 2>;
 
 bool contains(const std::vector<EdgeIndex>& edges, EdgeIndex edge) {
   return std::find(edges.begin(), edges.end(), edge) != edges.end();
@@ -39,8 +39,9 @@ class Brancher {
   PairResult run() {
     for (std::size_t steps = kFirstRestartSteps;; steps *= 2) {
       steps_left_ = steps;
-      const PairStatus status = solve({}, 0).status;
-      if (status != PairStatus::kUndecided || steps_left_ != 0) return {status, answer_};
+      Outcome outcome = solve({}, 0);
+      if (outcome.status != PairStatus::kUndecided || steps_left_ != 0)
+        return {outcome.status, answer_, std::move(outcome.impossible_for)};
     }
   }
 
@@ -48,15 +49,18 @@ class Brancher {
   struct Outcome {
     PairStatus status = PairStatus::kUndecided;
     std::set<std::size_t> causes;  // If impossible: the indexes of the bans that make it so.
+    std::vector<bool> impossible_for;
   };
 
   // `paths[stale]` breaks the newest ban.
-  Outcome solve(Paths paths, std::size_t stale) {
+  Outcome solve(EdgePair paths, std::size_t stale) {
     if (steps_left_ == 0 || bans_.size() == kMaxBans || search_.work() > work_limit_) return {};
     --steps_left_;
     for (const std::size_t side : {stale, 1 - stale}) {
       PathSearch::Verdict verdict = reroute(paths, side);
-      if (!verdict.path) return {PairStatus::kImpossible, indexes_of_bans(side, verdict.blocking_bans)};
+      if (!verdict.path)
+        return {PairStatus::kImpossible, indexes_of_bans(side, verdict.blockade.bans),
+                std::move(verdict.blockade.shuts_out)};
       paths[side] = *std::move(verdict.path);
     }
     if (const std::optional<Clash> clash = worst_clash(paths)) return branch(paths, *clash);
@@ -65,8 +69,8 @@ class Brancher {
     return {PairStatus::kFound};
   }
 
-  Outcome branch(const Paths& paths, const Clash& clash) {
-    Outcome both{PairStatus::kImpossible};
+  Outcome branch(const EdgePair& paths, const Clash& clash) {
+    Outcome both{PairStatus::kImpossible, {}, std::vector<bool>(shape_.node_count(), true)};
     for (const Ban& ban : clash) {
       bans_.push_back(ban);
       Outcome outcome = solve(paths, ban.side);
@@ -75,12 +79,15 @@ class Brancher {
         return outcome;
       ++failures_[ban.edge];
       both.causes.merge(outcome.causes);
+      for (std::size_t node = 0; node < shape_.node_count(); ++node) {
+        if (!outcome.impossible_for[node]) both.impossible_for[node] = false;
+      }
     }
     return both;
   }
 
   // Shuns the other path's links, but for those that a failed search names.
-  PathSearch::Verdict reroute(const Paths& paths, std::size_t side) {
+  PathSearch::Verdict reroute(const EdgePair& paths, std::size_t side) {
     std::vector<EdgeIndex> shunned;
     for (const EdgeIndex edge : paths[1 - side])
       shunned.insert(shunned.end(), {edge, shape_.edges()[edge].reverse});
@@ -91,7 +98,7 @@ class Brancher {
       }
       PathSearch::Verdict verdict = search_.find_any(egress_, tree_);
       search_.clear_penalties();
-      const auto is_in_the_way = [&](EdgeIndex edge) { return contains(verdict.blocking_bans, edge); };
+      const auto is_in_the_way = [&](EdgeIndex edge) { return contains(verdict.blockade.bans, edge); };
       if (std::erase_if(shunned, is_in_the_way) == 0) return verdict;
     }
   }
@@ -104,7 +111,7 @@ class Brancher {
     return indexes;
   }
 
-  std::vector<Clash> clashes(const Paths& paths) const {
+  std::vector<Clash> clashes(const EdgePair& paths) const {
     const std::vector<Edge>& edges = shape_.edges();
     std::vector<Clash> found;
     for (const EdgeIndex a : paths[0]) {
@@ -122,7 +129,7 @@ class Brancher {
     return found;
   }
 
-  std::optional<Clash> worst_clash(const Paths& paths) {
+  std::optional<Clash> worst_clash(const EdgePair& paths) {
     std::optional<Clash> worst;
     std::size_t most_failures = 0;
     for (const Clash& clash : clashes(paths)) {
@@ -142,7 +149,7 @@ class Brancher {
   std::size_t steps_left_ = 0;
   std::vector<Ban> bans_;
   std::unordered_map<EdgeIndex, std::size_t> failures_;
-  Paths answer_;
+  EdgePair answer_;
 };
 
 }  // namespace

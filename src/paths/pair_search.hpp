@@ -1,8 +1,6 @@
 // Decides whether two link-disjoint carriable paths exist, when the quick way has found none.
 #pragma once
 
-#include <array>
-
 #include "paths/path_search.hpp"
 #include "paths/path_table.hpp"
 
@@ -10,7 +8,8 @@ namespace plantain {
 
 struct PairResult {
   PairStatus status = PairStatus::kUndecided;  // Found, impossible or undecided.
-  std::array<EdgePath, 2> paths;
+  EdgePair paths;
+  std::vector<bool> impossible_for;  // If impossible: by node, the egresses for which the same proof holds.
 };
 
 // Gives up, undecided, after about `effort` of PathSearch::work(). `search` has no penalties.

@@ -32,11 +32,14 @@ struct Task {
 };
 
 // Goes from job to job. The source's tree is repaired and not built again, and a job that runs out of work
-// leaves what it has learnt of the graph to the next.
+// or meets an obstacle leaves what it has learnt of the graph to the next.
 class LastingPlanner {
  public:
   PathPlanner& on(const GraphPtr& graph, NodeIndex source, const PathSettings& settings) {
-    if (planner_ && graph_ == graph && max_paths_ == settings.max_paths) return *planner_;
+    if (planner_ && graph_ == graph) {
+      planner_->change_settings(settings);
+      return *planner_;
+    }
     planner_.reset();
     if (graph_ && graph_->shape == graph->shape) {
       tree_.update(*graph, edges_with_other_cost(*graph_, *graph));
@@ -44,7 +47,6 @@ class LastingPlanner {
       tree_ = RouteTree(*graph, source);
     }
     graph_ = graph;
-    max_paths_ = settings.max_paths;
     planner_ = std::make_unique<PathPlanner>(*graph_, source, settings, tree_);
     return *planner_;
   }
@@ -54,7 +56,6 @@ class LastingPlanner {
  private:
   GraphPtr graph_;
   RouteTree tree_;
-  unsigned max_paths_ = 0;
   std::unique_ptr<PathPlanner> planner_;
 };
 
@@ -70,7 +71,7 @@ struct Job final : PlanJob {
       if (!egress || graph->modes[*egress] == Mode::kLegacy) continue;
       plans.push_back({task.egress, planner.plan(*egress, task.effort)});
     }
-    if (tasks.empty()) lasting.keep_only_the_tree();
+    if (tasks.empty() && !planner.has_met_obstacle()) lasting.keep_only_the_tree();
   }
 
   RouterId self{};
@@ -207,7 +208,9 @@ std::unique_ptr<PlanJob> PathKeeper::take_job(Instant now) {
   if (state.pair_tasks.empty() && now >= state.round_at) state.start_round();
   if (!state.pair_tasks.empty()) return state.make_job(PlanScope::kPair);
   if (state.review_tasks.empty() && now >= state.review_at()) state.start_review();
-  return state.review_tasks.empty() ? nullptr : state.make_job(PlanScope::kWhole);
+  if (!state.review_tasks.empty()) return state.make_job(PlanScope::kWhole);
+  state.lasting.keep_only_the_tree();
+  return nullptr;
 }
 
 void PathKeeper::finish_job(std::unique_ptr<PlanJob> finished) {
@@ -225,6 +228,7 @@ void PathKeeper::finish_job(std::unique_ptr<PlanJob> finished) {
   }
   state.store.adopt(std::move(job.plans), job.scope, *job.graph);
   state.schedule_round();
+  if (next_job() == kNever) state.lasting.keep_only_the_tree();
 }
 
 std::shared_ptr<const PathTable> PathKeeper::table() const { return state_->store.table(); }

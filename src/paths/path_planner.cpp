@@ -1,14 +1,17 @@
 #include "paths/path_planner.hpp"
 
 #include <algorithm>
-
-#include "paths/pair_search.hpp"
+#include <utility>
 
 namespace plantain {
 namespace {
 
 // The search for alternatives ends when it has come back this often with a path already held.
 constexpr unsigned kMaxRepeats = 2;
+// Searches give cheaper pairs than splicing does, so it starts only once long ones have taken this much work.
+constexpr std::uint64_t kObstacleWork = 500'000;
+// From then on, a search for the shortest path's partner gets this much before splicing is tried.
+constexpr std::uint64_t kShortSearchWork = 500;
 
 }  // namespace
 
@@ -22,7 +25,13 @@ PathPlanner::PathPlanner(const Graph& graph, NodeIndex source, PathSettings sett
       settings_(settings),
       tree_(std::move(tree)),
       search_(graph, source),
-      behind_bridge_(shape_.node_count()) {}
+      splicer_(graph, source),
+      behind_bridge_(shape_.node_count()),
+      has_no_pair_(shape_.node_count()) {}
+
+void PathPlanner::change_settings(PathSettings settings) {
+  if (std::exchange(settings_, settings) != settings) twin_plans_.clear();
+}
 
 // Routers that hang off the same two neighbours at the same costs, as a site's edge routers do, are
 // twins: one's paths serve the other with the last edge changed.
@@ -44,25 +53,55 @@ PathPlan PathPlanner::plan_pair(NodeIndex egress, std::uint64_t effort) {
   // Any part of a default route is a default route, so the shortest path is carriable.
   const std::vector<EdgeIndex> route = tree_.route_to(shape_, egress);
   const EdgePath shortest(route.begin(), route.end());
-  PathPlan plan{PairStatus::kNoDisjointPaths};
-  if (shortest.size() <= kMaxHops) plan.paths.push_back(shortest);
-  if (behind_bridge_[egress]) return plan;
-
-  const std::optional<EdgePath> second = find_disjoint(shortest, egress);
-  if (second && std::max(shortest.size(), second->size()) <= kMaxHops) {
-    return {PairStatus::kFound, {shortest, *second}};
-  }
-  if (is_behind_bridge(shortest, egress)) return plan;
-
-  const PairResult pair = search_pair(graph_, search_, tree_, egress, effort);
-  plan.status = pair.status;
-  if (pair.status != PairStatus::kFound) return plan;
-  if (settings_.max_paths == 2 || pair.paths[0] == shortest || pair.paths[1] == shortest) plan.paths.clear();
-  plan.paths.insert(plan.paths.begin(), pair.paths.begin(), pair.paths.end());
+  const PairResult pair = find_pair(shortest, egress, effort);
+  PathPlan plan{pair.status};
+  if (pair.status == PairStatus::kFound) plan.paths.assign(pair.paths.begin(), pair.paths.end());
+  const bool has_room = plan.paths.size() < settings_.max_paths && shortest.size() <= kMaxHops;
+  if (has_room && std::count(plan.paths.begin(), plan.paths.end(), shortest) == 0)
+    plan.paths.push_back(shortest);
   return plan;
 }
 
-std::optional<EdgePath> PathPlanner::find_disjoint(const EdgePath& first, NodeIndex egress) {
+bool PathPlanner::has_met_obstacle() const { return long_search_work_ > kObstacleWork; }
+
+// Takes the answer from what other egresses have shown, if it can.
+PairResult PathPlanner::find_pair(const EdgePath& shortest, NodeIndex egress, std::uint64_t effort) {
+  if (behind_bridge_[egress]) return {PairStatus::kNoDisjointPaths};
+  if (has_no_pair_[egress])
+    return {is_behind_bridge(shortest, egress) ? PairStatus::kNoDisjointPaths : PairStatus::kImpossible};
+  if (!splicer_.is_empty()) {
+    std::optional<EdgePair> pair = pair_with(shortest, egress, kShortSearchWork);
+    if (!pair) pair = splicer_.pair_to(egress);
+    if (pair) return {PairStatus::kFound, *std::move(pair)};
+  }
+
+  // Searches that run out add to the next one's effort, since one answer may serve them all.
+  effort = std::max(effort, std::min(undecided_work_, kMostEffort));
+  const std::uint64_t work_before = work();
+  PairResult result = search_for_pair(shortest, egress, effort);
+  learn(result, work() - work_before);
+  return result;
+}
+
+void PathPlanner::learn(const PairResult& result, std::uint64_t work_spent) {
+  for (std::size_t node = 0; node < result.impossible_for.size(); ++node) {
+    if (result.impossible_for[node]) has_no_pair_[node] = true;
+  }
+  if (result.status == PairStatus::kUndecided) undecided_work_ += work_spent;
+  if (work_spent <= shape_.node_count()) return;
+  long_search_work_ += work_spent;
+  if (result.status == PairStatus::kFound && has_met_obstacle()) splicer_.learn(result.paths);
+}
+
+PairResult PathPlanner::search_for_pair(const EdgePath& shortest, NodeIndex egress, std::uint64_t effort) {
+  if (std::optional<EdgePair> pair = pair_with(shortest, egress, PathSearch::kNoLimit))
+    return {PairStatus::kFound, *std::move(pair)};
+  if (is_behind_bridge(shortest, egress)) return {PairStatus::kNoDisjointPaths};
+  return search_pair(graph_, search_, tree_, egress, effort);
+}
+
+std::optional<EdgePair> PathPlanner::pair_with(const EdgePath& first, NodeIndex egress,
+                                               std::uint64_t max_work) {
   // A tree without the first edge is built once the searches have cost as much as it will.
   SecondGuide& guide = second_guides_[first.front()];
   if (!guide.tree && guide.work_without > shape_.node_count()) {
@@ -72,10 +111,12 @@ std::optional<EdgePath> PathPlanner::find_disjoint(const EdgePath& first, NodeIn
   }
   const std::uint64_t work_before = work();
   search_.penalize_links(first, kUnusable);
-  std::optional<EdgePath> second = search_.find({egress, guide.tree ? *guide.tree : tree_});
+  std::optional<EdgePath> second =
+      search_.find({.egress = egress, .guide = guide.tree ? *guide.tree : tree_, .max_work = max_work});
   search_.clear_penalties();
   guide.work_without += work() - work_before;
-  return second;
+  if (!second || std::max(first.size(), second->size()) > kMaxHops) return std::nullopt;
+  return EdgePair{first, *std::move(second)};
 }
 
 // Looks for a second unit of flow beside `first`. If there is none, a single edge leaves the routers
@@ -113,8 +154,7 @@ void PathPlanner::add_alternatives(PathPlan& plan, NodeIndex egress) {
     for (const EdgeIndex edge : EdgeSpan(path).subspan(1)) search_.penalize(edge, graph_.costs[edge] / 2 + 1);
   };
   std::for_each(plan.paths.begin(), plan.paths.end(), discourage);
-  const PathSearch::Query query{egress, tree_, PathSearch::Style::kQuick,
-                                settings_.cost_limit(tree_[egress].distance), true};
+  const PathSearch::Query query{egress, tree_, settings_.cost_limit(tree_[egress].distance), true};
   for (unsigned repeats = 0; repeats < kMaxRepeats && plan.paths.size() < settings_.max_paths;) {
     std::optional<EdgePath> path = search_.find(query);
     if (!path || path->size() > kMaxHops) break;

@@ -1,11 +1,13 @@
-// Plans one source's paths on one snapshot. Trees, stretches and cuts found for one egress serve the
-// next, so keep a planner for a whole batch. One thread at a time, any thread.
+// Plans one source's paths on one snapshot. Trees, stretches, cuts, proofs and hard pairs found for one
+// egress serve the next, so keep a planner for a whole batch. One thread at a time, any thread.
 #pragma once
 
 #include <map>
 #include <unordered_map>
 #include <vector>
 
+#include "paths/pair_search.hpp"
+#include "paths/pair_splicer.hpp"
 #include "paths/path_search.hpp"
 #include "paths/path_settings.hpp"
 #include "paths/path_table.hpp"
@@ -28,10 +30,14 @@ class PathPlanner {
   // The same, given the source's tree on `graph`.
   PathPlanner(const Graph& graph, NodeIndex source, PathSettings settings, RouteTree tree);
 
+  void change_settings(PathSettings settings);
+
   // `egress` is upgraded and is not the source.
   PathPlan plan(NodeIndex egress, std::uint64_t effort);
 
-  std::uint64_t work() const { return search_.work(); }
+  std::uint64_t work() const { return search_.work() + splicer_.work(); }
+  // Whether a new planner would have much to find out again.
+  bool has_met_obstacle() const;
 
  private:
   // The clean edges into a router: whence each comes, and its cost.
@@ -44,7 +50,10 @@ class PathPlanner {
   };
 
   PathPlan plan_pair(NodeIndex egress, std::uint64_t effort);
-  std::optional<EdgePath> find_disjoint(const EdgePath& first, NodeIndex egress);
+  PairResult find_pair(const EdgePath& shortest, NodeIndex egress, std::uint64_t effort);
+  void learn(const PairResult& result, std::uint64_t work_spent);
+  PairResult search_for_pair(const EdgePath& shortest, NodeIndex egress, std::uint64_t effort);
+  std::optional<EdgePair> pair_with(const EdgePath& first, NodeIndex egress, std::uint64_t max_work);
   bool is_behind_bridge(const EdgePath& first, NodeIndex egress);
   void add_alternatives(PathPlan& plan, NodeIndex egress);
   Approaches approaches(NodeIndex egress) const;
@@ -56,8 +65,12 @@ class PathPlanner {
   PathSettings settings_;
   RouteTree tree_;
   PathSearch search_;
+  PairSplicer splicer_;
+  std::uint64_t long_search_work_ = 0;
+  std::uint64_t undecided_work_ = 0;
   std::unordered_map<EdgeIndex, SecondGuide> second_guides_;  // By the first path's first edge.
   std::vector<bool> behind_bridge_;
+  std::vector<bool> has_no_pair_;  // By node, as far as is proven.
   std::map<Approaches, PathPlan> twin_plans_;
 };
 

@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint8_t kQuickStretchVisits = 2;
 // A path never turns straight back, so two ways on from a router are enough for every way into it.
 constexpr std::uint8_t kExhaustiveFreeVisits = 2;
+// An exhaustive search that has grown this long is worth a look from the source's end.
+constexpr std::uint64_t kWorkPerRouterBeforeProbe = 8;
 
 }  // namespace
 
@@ -17,7 +19,8 @@ PathSearch::PathSearch(const Graph& graph, NodeIndex source)
       edges_(graph.shape->edges()),
       source_(source),
       penalties_(edges_.size()),
-      visits_(graph.shape->node_count()) {}
+      visits_(graph.shape->node_count()),
+      probe_(graph, source) {}
 
 void PathSearch::penalize(EdgeIndex edge, Cost penalty) {
   if (penalties_[edge] == 0) penalized_.push_back(edge);
@@ -36,19 +39,20 @@ void PathSearch::clear_penalties() {
   penalized_.clear();
 }
 
-std::optional<EdgePath> PathSearch::find(const Query& query) {
+std::optional<EdgePath> PathSearch::run(const Query& query, Style style) {
+  const std::uint64_t work_before = work_;
   ++search_;
   queue_.clear();
   banned_labels_.clear();
   labels_.assign(1, {.node = query.egress});
-  expand(0, query);
-  while (!queue_.empty()) {
+  expand(0, query, style);
+  while (!queue_.empty() && work_ - work_before < query.max_work) {
     std::pop_heap(queue_.begin(), queue_.end());
     const LabelIndex index = queue_.back().label;
     queue_.pop_back();
     ++work_;
     if (labels_[index].node == source_) return path_of(index);
-    if (admit(labels_[index], query.style)) expand(index, query);
+    if (admit(labels_[index], style)) expand(index, query, style);
   }
   return std::nullopt;
 }
@@ -57,13 +61,21 @@ PathSearch::Verdict PathSearch::find_any(NodeIndex egress, const RouteTree& tree
   const auto is_banned = [this](EdgeIndex edge) { return penalties_[edge] == kUnusable; };
   for (const Blockade& known : blockades_) {
     if (known.shuts_out[egress] && std::all_of(known.bans.begin(), known.bans.end(), is_banned))
-      return {.blocking_bans = known.bans};
+      return {.blockade = known};
   }
   const RouteTree guide = without_bans(tree);
-  if (std::optional<EdgePath> path = find({egress, guide, Style::kExhaustive})) return {std::move(path)};
-  std::vector<EdgeIndex> bans = blocking_bans(guide);
-  if (labels_.size() > visits_.size()) remember_blockade(egress, bans);
-  return {.blocking_bans = std::move(bans)};
+  const Query brief{.egress = egress, .guide = guide, .max_work = kWorkPerRouterBeforeProbe * visits_.size()};
+  std::optional<EdgePath> path = run(brief, Style::kExhaustive);
+  if (!path && !queue_.empty()) {
+    std::optional<Blockade> blockade = probe_.blockade(penalized_);
+    if (blockade && blockade->shuts_out[egress])
+      return {.blockade = blockades_.emplace_back(*std::move(blockade))};
+    path = run({egress, guide}, Style::kExhaustive);
+  }
+  if (path) return {std::move(path)};
+  Blockade blockade{blocking_bans(guide), shut_out(egress, guide)};
+  if (labels_.size() > visits_.size()) blockades_.push_back(blockade);
+  return {.blockade = std::move(blockade)};
 }
 
 // A ban beside the source would otherwise have the search try the whole network first.
@@ -76,10 +88,12 @@ RouteTree PathSearch::without_bans(RouteTree tree) {
 }
 
 // A path to an upgraded router that has two ways on to the egress could have gone on to the egress.
-void PathSearch::remember_blockade(NodeIndex egress, const std::vector<EdgeIndex>& bans) {
-  Blockade& blockade = blockades_.emplace_back(Blockade{bans, std::vector<bool>(visits_.size())});
-  for (std::size_t node = 0; node < visits_.size(); ++node)
-    blockade.shuts_out[node] = node == egress || visits(node).free == kExhaustiveFreeVisits;
+std::vector<bool> PathSearch::shut_out(NodeIndex egress, const RouteTree& guide) {
+  std::vector<bool> nodes(visits_.size());
+  for (std::size_t node = 0; node < nodes.size(); ++node)
+    nodes[node] =
+        node == egress || !is_clean(guide[node].distance) || visits(node).free == kExhaustiveFreeVisits;
+  return nodes;
 }
 
 std::vector<EdgeIndex> PathSearch::blocking_bans(const RouteTree& guide) {
@@ -113,7 +127,7 @@ PathSearch::Label PathSearch::extended(LabelIndex rest, EdgeIndex edge) const {
           .stretch_end = in_stretch ? after.stretch_end : node};
 }
 
-void PathSearch::expand(LabelIndex index, const Query& query) {
+void PathSearch::expand(LabelIndex index, const Query& query, Style style) {
   const NodeIndex node = labels_[index].node;
   const NodeIndex next = labels_[labels_[index].rest].node;
   const Cost spent = labels_[index].cost;
@@ -124,7 +138,7 @@ void PathSearch::expand(LabelIndex index, const Query& query) {
     if (!is_clean(graph_.costs[in] | ahead) || spent + graph_.costs[in] + ahead > query.max_cost) continue;
     if (before == next || before == query.egress) continue;
     if (penalties_[in] == kUnusable) {
-      if (query.style == Style::kExhaustive) banned_labels_.push_back(extended(index, in));
+      if (style == Style::kExhaustive) banned_labels_.push_back(extended(index, in));
       continue;
     }
     labels_.push_back(extended(index, in));

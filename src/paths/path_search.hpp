@@ -9,35 +9,35 @@
 
 #include "paths/ball.hpp"
 #include "paths/edge_path.hpp"
+#include "paths/source_probe.hpp"
 #include "routing/route_tree.hpp"
 
 namespace plantain {
 
 class PathSearch {
  public:
-  enum class Style {
-    kQuick,       // The answer repeats no router, but the search may miss one.
-    kExhaustive,  // Misses nothing, but the answer may repeat a router.
-  };
+  static constexpr std::uint64_t kNoLimit = std::numeric_limits<std::uint64_t>::max();
 
   struct Query {
     NodeIndex egress = 0;
-    const RouteTree& guide;  // From the source, on a graph that has at least the edges not banned.
-    Style style = Style::kQuick;
+    const RouteTree& guide;     // From the source, on a graph that has at least the edges not banned.
     Cost max_cost = kUnusable;  // Not counting penalties.
     // Counts the way still to go as half as dear again. Far quicker, but may not find the cheapest.
     bool hasty = false;
+    std::uint64_t max_work = kNoLimit;
   };
 
   struct Verdict {
     std::optional<EdgePath> path;
-    std::vector<EdgeIndex> blocking_bans;  // If none: the bans that leave none even if no other holds.
+    Blockade blockade;  // If there is none.
   };
 
   PathSearch(const Graph& graph, NodeIndex source);
 
-  std::optional<EdgePath> find(const Query& query);
-  // An exhaustive search, under bans and no other penalties. `tree` is the source's.
+  // The answer repeats no router, but the search may miss one.
+  std::optional<EdgePath> find(const Query& query) { return run(query, Style::kQuick); }
+  // Misses nothing, but the answer may repeat a router. Needs bans to be the only penalties. `tree` is the
+  // source's.
   Verdict find_any(NodeIndex egress, const RouteTree& tree);
 
   // These hold until clear_penalties().
@@ -47,10 +47,12 @@ class PathSearch {
   void clear_penalties();
 
   // Routers looked at so far: a measure of time that is the same on every machine.
-  std::uint64_t work() const { return work_; }
+  std::uint64_t work() const { return work_ + probe_.work(); }
 
  private:
   using LabelIndex = std::uint32_t;
+
+  enum class Style { kQuick, kExhaustive };
 
   // A path from `node` to the egress.
   struct Label {
@@ -76,13 +78,6 @@ class PathSearch {
     std::vector<EdgeIndex> edges;  // Sorted.
   };
 
-  // What a long search that failed has shown. An obstacle near the source is in the way of most egresses,
-  // and is the last thing that a search from any of them would meet.
-  struct Blockade {
-    std::vector<EdgeIndex> bans;
-    std::vector<bool> shuts_out;  // By node; meaningful for upgraded ones.
-  };
-
   struct Queued {
     Cost estimate;
     LabelIndex label;
@@ -93,11 +88,12 @@ class PathSearch {
     }
   };
 
+  std::optional<EdgePath> run(const Query& query, Style style);
   RouteTree without_bans(RouteTree tree);
-  void remember_blockade(NodeIndex egress, const std::vector<EdgeIndex>& bans);
+  std::vector<bool> shut_out(NodeIndex egress, const RouteTree& guide);
   std::vector<EdgeIndex> blocking_bans(const RouteTree& guide);
   Label extended(LabelIndex rest, EdgeIndex edge) const;
-  void expand(LabelIndex index, const Query& query);
+  void expand(LabelIndex index, const Query& query, Style style);
   bool admit(const Label& label, Style style);
   bool repeats_router(const Label& label) const;
   bool follows_default_route(const Label& label);
@@ -115,7 +111,8 @@ class PathSearch {
   std::vector<Visits> visits_;
   std::uint32_t search_ = 0;
   std::unordered_map<NodeIndex, LegacyRoutes> legacy_routes_;
-  std::vector<Blockade> blockades_;
+  std::vector<Blockade> blockades_;  // Of the long searches.
+  SourceProbe probe_;
   Ball ball_;
   std::uint64_t work_ = 0;
 };

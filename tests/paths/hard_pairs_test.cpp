@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "emulation/random.hpp"
+#include "paths/obstacles.hpp"
 #include "paths/path_keeper.hpp"
 #include "paths/path_planner.hpp"
 #include "topology/topology.hpp"
@@ -70,6 +71,20 @@ TEST(HardPairs, LegacyRoutesThatADecoyCallsForAreWorkedOutOnce) {
 
 TEST(HardPairs, OneFailedSearchAnswersForMostEgresses) {
   expect_all_pairs_within(24, PairStatus::kImpossible, {kDecoy});
+}
+
+TEST(HardPairs, ASourceBehindADrawnObstacleDecidesAllItsPairsWithinBoundedWork) {
+  constexpr RouterIndex kRouters = 1260;
+  constexpr std::uint64_t kMostWork = 3'000'000;  // Well under a second.
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    const Graph graph = ObstacleDraw::graph(seed, kRouters);
+    PathPlanner planner(graph, kRouters - 1, {.max_paths = 2});
+    for (NodeIndex egress = 0; egress < kRouters - 1; ++egress) {
+      if (graph.modes[egress] == Mode::kLegacy) continue;
+      ASSERT_NE(planner.plan(egress, kMostEffort).status, PairStatus::kUndecided) << "seed " << seed;
+    }
+    EXPECT_LT(planner.work(), kMostWork) << "seed " << seed;
+  }
 }
 
 TEST(HardPairs, OneIsFoundAmongThousandsOfRouters) {

@@ -6,6 +6,8 @@
 
 #include "paths/brute_force.hpp"
 #include "paths/pair_search.hpp"
+#include "paths/pair_splicer.hpp"
+#include "paths/source_probe.hpp"
 
 namespace plantain::testing {
 namespace {
@@ -75,6 +77,59 @@ TEST(PairSearch, IsCompleteByItselfAndNeverCallsAnUnfinishedSearchImpossible) {
     }
   });
   EXPECT_GT(undecided, 100);
+}
+
+TEST(PairSearch, ItsProofsHoldForTheOtherEgressesThatTheyName) {
+  int shared = 0;
+  for_each_graph(20'000, [&](const Graph& graph, const BruteForce& model, const auto& egresses) {
+    const RouteTree tree(graph, 0);
+    PathSearch search(graph, 0);
+    for (const NodeIndex egress : egresses) {
+      const PairResult result = search_pair(graph, search, tree, egress, kMostEffort);
+      if (result.status != PairStatus::kImpossible) continue;
+      for (const NodeIndex other : egresses) {
+        if (other == egress || !result.impossible_for[other]) continue;
+        EXPECT_NE(model.status(0, other), PairStatus::kFound) << egress << " for " << other;
+        shared += model.status(0, other) == PairStatus::kImpossible ? 1 : 0;
+      }
+    }
+  });
+  EXPECT_GT(shared, 100);
+}
+
+TEST(PairSplicer, GivesOnlyDisjointCarriablePaths) {
+  int spliced = 0;
+  for_each_graph(20'000, [&](const Graph& graph, const BruteForce& model, const auto& egresses) {
+    PathPlanner planner(graph, 0, {.max_paths = 2});
+    PairSplicer splicer(graph, 0);
+    for (const NodeIndex egress : egresses) {
+      if (const std::optional<EdgePair> pair = splicer.pair_to(egress)) {
+        expect_sound({PairStatus::kFound, {pair->begin(), pair->end()}}, graph, model, egress);
+        ++spliced;
+      }
+      const PathPlan plan = planner.plan(egress, kMostEffort);
+      if (plan.status == PairStatus::kFound) splicer.learn({plan.paths[0], plan.paths[1]});
+    }
+  });
+  EXPECT_GT(spliced, 10'000);
+}
+
+TEST(SourceProbe, ShutsOutNoEgressThatASearchReachesUnderTheBansItNames) {
+  int shut_out = 0;
+  for_each_graph(20'000, [&](const Graph& graph, const BruteForce& /*model*/, const auto& egresses) {
+    std::vector<EdgeIndex> bans;
+    for (EdgeIndex edge = egresses.size() % 5; edge < graph.costs.size(); edge += 5) bans.push_back(edge);
+    const std::optional<Blockade> blockade = SourceProbe(graph, 0).blockade(bans);
+    if (!blockade) return;
+    PathSearch search(graph, 0);
+    for (const EdgeIndex edge : blockade->bans) search.ban(edge);
+    for (const NodeIndex egress : egresses) {
+      if (!blockade->shuts_out[egress]) continue;
+      EXPECT_FALSE(search.find_any(egress, RouteTree(graph, 0)).path) << "egress " << egress;
+      ++shut_out;
+    }
+  });
+  EXPECT_GT(shut_out, 10'000);
 }
 
 // Two upgraded routers face each other across a ring with `half` links on each side.
