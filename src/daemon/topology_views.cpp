@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "admin/refusal.hpp"
@@ -55,16 +54,11 @@ RouterId TopologyViews::egress_for(const IpAddress& address) const {
   const RouterId egress = snapshot_.table->prefixes->egress_for(address, *snapshot_.table->routes);
   if (egress != RouterId::kNone) return egress;
   const std::string refusal = "no reachable router owns " + to_string(address);
-  const auto holds_address = [&](const IpPrefix& prefix) { return prefix.contains(address); };
-  for (const Advert& advert : snapshot_.adverts) {
-    const std::vector<IpPrefix> prefixes = advert.content().prefixes;
-    if (std::none_of(prefixes.begin(), prefixes.end(), holds_address)) continue;
-    const RouterId id = advert.key().origin;
-    const std::string& name = directory_.entries().at(id).content.name;
-    throw NoRoute(fmt::format("{}: no route leads to {}", refusal,
-                              name.empty() ? std::to_string(raw(id)) : printable(name)));
-  }
-  throw InputError(refusal);
+  const auto owner = directory_.entries().find(snapshot_.table->prefixes->owner_of(address));
+  if (owner == directory_.entries().end()) throw InputError(refusal);
+  const std::string& name = owner->second.content.name;
+  throw NoRoute(fmt::format("{}: no route leads to {}", refusal,
+                            name.empty() ? std::to_string(raw(owner->first)) : printable(name)));
 }
 
 json TopologyViews::advertised(RouterId id) const {

@@ -134,11 +134,18 @@ RouterId PrefixTable::egress_for(Match match, const RouteTable& routes) const {
   return nearest;
 }
 
+PrefixTable::Match PrefixTable::match_for(const IpAddress& address) const {
+  return Match{address.family == IpFamily::kV4 ? v4_.matches.find(key_of<std::uint32_t>(address))
+                                               : v6_.matches.find(key_of<Key6>(address))};
+}
+
 RouterId PrefixTable::egress_for(const IpAddress& destination, const RouteTable& routes) const {
-  const bool v4 = destination.family == IpFamily::kV4;
-  return egress_for(Match{v4 ? v4_.matches.find(key_of<std::uint32_t>(destination))
-                             : v6_.matches.find(key_of<Key6>(destination))},
-                    routes);
+  return egress_for(match_for(destination), routes);
+}
+
+RouterId PrefixTable::owner_of(const IpAddress& address) const {
+  const Match match = match_for(address);
+  return match == Match::kNone ? RouterId::kNone : claims_[raw(match)].owner;
 }
 
 AddressRight PrefixTable::right_to(const IpAddress& address) const {

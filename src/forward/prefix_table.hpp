@@ -37,6 +37,8 @@ class PrefixTable {
   // The nearest reachable owner of the longest prefix that has one (the lowest id among equals), or kNone.
   RouterId egress_for(Match match, const RouteTable& routes) const;
   RouterId egress_for(const IpAddress& destination, const RouteTable& routes) const;
+  // An owner of the longest prefix, whether or not it can be reached, or kNone.
+  RouterId owner_of(const IpAddress& address) const;
   AddressRight right_to(const IpAddress& address) const;
   // Advertisements do not age, so a longer prefix bars a source only while its owner can be reached.
   bool may_send(const IpAddress& source, const RouteTable& routes) const;
@@ -64,6 +66,7 @@ class PrefixTable {
 
   template <typename Key>
   Family<Key> index_family(const std::vector<OwnedPrefix>& sorted, IpFamily family);
+  Match match_for(const IpAddress& address) const;
 
   __extension__ using Key6 = unsigned __int128;
 
