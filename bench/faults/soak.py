@@ -1,19 +1,20 @@
 #!/usr/bin/python3
 """Runs a long scenario, and judges the routers' memory as well as the promises.
 
-Routers that have to queue for a core forward in larger batches, which have taken a fifth more memory while
-that lasted. So each router's proportional set size is compared in two ways that leave the batches out:
+Each router's proportional set size is compared in two ways:
 
-- At rest: in the last of the scenario's traffic.rests, against the first.
-- Under load: the first sixth of the traffic is warm-up, and the rest is cut into three equal parts. Its lowest
-  size in the last is compared with that in the first.
+- Under load. The first sixth of the traffic is warm-up, and what follows is cut into three equal parts. Its
+  mean size in the last is compared with that in the first.
+- At rest. Its size in the last of the scenario's traffic.rests is compared with that in the first.
 
 Memory has grown if, either way, the sum rose by more than 1%, or any one router by more than 15%. A restart
 would reset what a router has leaked, so only processes that live through the whole run are judged, and they
 must be 95% of the routers.
 
 The routers run from copies of the programs and libraries. Otherwise any other process that began or ceased
-to share those pages would move the sum, by up to 1%.
+to share those pages would move the sum, by up to 1%. Run it on a machine of steady speed: routers that have
+to queue for a core forward in larger batches, which have taken a fifth more memory while that lasted. A
+slower host thus fails the comparison under load, but not that at rest.
 
 Exits as the lab does, but with 1 if memory grew and 2 if it could not be judged.
 """
@@ -67,8 +68,8 @@ def has_grown(how: str, before: dict[int, float], after: dict[int, float]) -> bo
     of_all = sum(after.values()) / sum(before.values()) - 1
     of_one = max(after[router] / before[router] - 1 for router in before)
     grew = of_all > MOST_GROWTH_OF_ALL or of_one > MOST_GROWTH_OF_ONE
-    print(f"memory {how} {'GREW' if grew else 'is flat'}: {sum(before.values()) / 1024:.1f} MiB {of_all:+.2%} "
-          f"over {len(before)} routers, and at most {of_one:+.1%} in one")
+    print(f"memory {how} {'GREW' if grew else 'is flat'}: {sum(before.values()) / 1024:.1f} MiB "
+          f"{of_all:+.2%} over {len(before)} routers, and at most {of_one:+.1%} in one")
     return grew
 
 
@@ -89,8 +90,10 @@ def judge(samples: list[Sample], duration: float, rests: list[Span]) -> int:
         return 2
 
     print_course(samples, survivors, duration)
-    return int(max(has_grown(how, *(sizes(part, survivors, min) for part in parts))
-                   for how, parts in (("at rest", resting), ("under load", loaded))))
+    under_load = has_grown("under load", *(sizes(part, survivors, mean) for part in loaded))
+    # A rest's first samples may still hold what the traffic left.
+    at_rest = has_grown("at rest", *(sizes(rest, survivors, min) for rest in resting))
+    return int(under_load or at_rest)
 
 
 def print_course(samples: list[Sample], routers: set[int], duration: float) -> None:

@@ -151,7 +151,9 @@ class HostSession {
       fleet_.play(event);
     }
     // Routers shrink as soon as their traffic ends.
-    wait_until(scenario_.duration - kWeighingTime);
+    const std::vector<Rest>& rests = scenario_.traffic.rests;
+    const bool ends_resting = !rests.empty() && rests.back().to == scenario_.duration;
+    wait_until((ends_resting ? rests.back().from : scenario_.duration) - kWeighingTime);
     figures_.router_pss_mb_max = largest_pss_mib(fleet_);
     wait_until(scenario_.duration);
   }

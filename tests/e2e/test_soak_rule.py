@@ -1,4 +1,5 @@
 """The rule by which bench/faults/soak.py judges memory, on made-up samples, and what it measures."""
+import random
 import runpy
 from pathlib import Path
 
@@ -32,12 +33,16 @@ def test_two_kib_a_minute_in_every_router_is_growth(verdict):
     assert verdict(lambda router, at: 2000 + at // 30) == GREW
 
 
-def test_larger_batches_on_a_slow_host_are_not_growth(verdict):
-    assert verdict(lambda router, at: 2000 + 400 * (1400 < at < 1840)) == FLAT
+def test_noise_under_load_is_not_growth(verdict):
+    noise = random.Random(1)
+    assert verdict(lambda router, at: 1700 if is_rest(at) else noise.gauss(2000, 150)) == FLAT
 
 
-def test_growth_that_a_rest_gives_back_is_growth(verdict):
-    assert verdict(lambda router, at: 2000 + (0 if is_rest(at) else at // 30)) == GREW
+@pytest.mark.parametrize("added", [
+    lambda at: at // 30, lambda at: 200 * (at > 1600), lambda at: at % 10 * at // 100
+], ids=["a slope", "a late step", "rising peaks"])
+def test_growth_that_a_rest_gives_back_is_growth(verdict, added):
+    assert verdict(lambda router, at: 2000 + (0 if is_rest(at) else added(at))) == GREW
 
 
 def test_growth_that_a_host_slow_at_first_would_hide_is_growth(verdict):
