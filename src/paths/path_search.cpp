@@ -10,7 +10,7 @@ constexpr std::uint8_t kQuickStretchVisits = 2;
 // A path never turns straight back, so two ways on from a router are enough for every way into it.
 constexpr std::uint8_t kExhaustiveFreeVisits = 2;
 // An exhaustive search that has grown this long is worth a look from the source's end.
-constexpr std::uint64_t kWorkPerRouterBeforeProbe = 8;
+constexpr std::uint64_t kBriefWorkPerRouter = 8;
 
 }  // namespace
 
@@ -63,14 +63,20 @@ PathSearch::Verdict PathSearch::find_any(NodeIndex egress, const RouteTree& tree
     if (known.shuts_out[egress] && std::all_of(known.bans.begin(), known.bans.end(), is_banned))
       return {.blockade = known};
   }
-  const RouteTree guide = without_bans(tree);
-  const Query brief{.egress = egress, .guide = guide, .max_work = kWorkPerRouterBeforeProbe * visits_.size()};
-  std::optional<EdgePath> path = run(brief, Style::kExhaustive);
+  const auto run_briefly = [&](const RouteTree& guide) {
+    const std::uint64_t max_work = kBriefWorkPerRouter * visits_.size();
+    return run({.egress = egress, .guide = guide, .max_work = max_work}, Style::kExhaustive);
+  };
+  const RouteTree guide = without(tree, penalized_);
+  std::optional<EdgePath> path = run_briefly(guide);
   if (!path && !queue_.empty()) {
-    std::optional<Blockade> blockade = probe_.blockade(penalized_);
-    if (blockade && blockade->shuts_out[egress])
-      return {.blockade = blockades_.emplace_back(*std::move(blockade))};
-    path = run({egress, guide}, Style::kExhaustive);
+    SourceProbe::Findings near = probe_.explore(penalized_);
+    if (near.blockade && near.blockade->shuts_out[egress])
+      return {.blockade = blockades_.emplace_back(*std::move(near.blockade))};
+    // A path may yet come to a refused edge by another way, so only the first guide can prove there is none.
+    near.refused.insert(near.refused.end(), penalized_.begin(), penalized_.end());
+    path = run_briefly(without(tree, near.refused));
+    if (!path) path = run({egress, guide}, Style::kExhaustive);
   }
   if (path) return {std::move(path)};
   Blockade blockade{blocking_bans(guide), shut_out(egress, guide)};
@@ -79,10 +85,10 @@ PathSearch::Verdict PathSearch::find_any(NodeIndex egress, const RouteTree& tree
 }
 
 // A ban beside the source would otherwise have the search try the whole network first.
-RouteTree PathSearch::without_bans(RouteTree tree) {
+RouteTree PathSearch::without(RouteTree tree, EdgeSpan edges) {
   Graph allowed = graph_;
-  for (const EdgeIndex edge : penalized_) allowed.costs.set(edge, kUnusable);
-  tree.update(allowed, penalized_);
+  for (const EdgeIndex edge : edges) allowed.costs.set(edge, kUnusable);
+  tree.update(allowed, edges);
   work_ += visits_.size();
   return tree;
 }

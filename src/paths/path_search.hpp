@@ -89,7 +89,7 @@ class PathSearch {
   };
 
   std::optional<EdgePath> run(const Query& query, Style style);
-  RouteTree without_bans(RouteTree tree);
+  RouteTree without(RouteTree tree, EdgeSpan edges);
   std::vector<bool> shut_out(NodeIndex egress, const RouteTree& guide);
   std::vector<EdgeIndex> blocking_bans(const RouteTree& guide);
   Label extended(LabelIndex rest, EdgeIndex edge) const;

@@ -11,17 +11,19 @@ constexpr std::size_t kMaxSteps = 128;
 
 }  // namespace
 
-std::optional<Blockade> SourceProbe::blockade(std::span<const EdgeIndex> bans) {
+SourceProbe::Findings SourceProbe::explore(std::span<const EdgeIndex> bans) {
   const GraphShape& shape = *graph_.shape;
   Blockade found{{}, std::vector<bool>(shape.node_count(), true)};
   std::set<Step> seen;
   std::vector<Step> steps;
+  std::vector<EdgeIndex> refused;
   const auto go_on = [&](NodeIndex node, NodeIndex came_from, NodeIndex stretch_start) {
     found.shuts_out[node] = false;
     for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
       const NodeIndex to = shape.edges()[edge].to;
       if (to == came_from || to == source_) continue;
       const std::optional<Step> step = step_over(edge, stretch_start);
+      if (!step) refused.push_back(edge);
       if (!step || !seen.insert(*step).second) continue;
       if (std::find(bans.begin(), bans.end(), edge) != bans.end()) {
         found.bans.push_back(edge);
@@ -31,12 +33,13 @@ std::optional<Blockade> SourceProbe::blockade(std::span<const EdgeIndex> bans) {
     }
   };
   go_on(source_, source_, source_);
-  for (std::size_t next = 0; next < steps.size(); ++next) {
-    if (steps.size() > kMaxSteps) return std::nullopt;
+  for (std::size_t next = 0; next < steps.size() && steps.size() <= kMaxSteps; ++next) {
     const Edge& edge = shape.edges()[steps[next].edge];
     go_on(edge.to, edge.from, steps[next].stretch_start);
   }
-  return found;
+  if (steps.size() <= kMaxSteps) return {std::move(found)};
+  for (const Step& step : steps) std::erase(refused, step.edge);
+  return {.refused = std::move(refused)};
 }
 
 std::optional<SourceProbe::Step> SourceProbe::step_over(EdgeIndex edge, NodeIndex stretch_start) {

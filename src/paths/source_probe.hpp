@@ -1,5 +1,5 @@
-// Tells whether bans shut the source in. A search from an egress learns that last, when it has tried every
-// stretch in the network. This one goes forwards from the source, and gives up soon.
+// Finds the ways out of the source that bans and legacy routers leave. A search from an egress learns that
+// last, when it has tried every stretch in the network. This one goes forwards, and stops soon.
 #pragma once
 
 #include <optional>
@@ -19,10 +19,14 @@ struct Blockade {
 
 class SourceProbe {
  public:
+  struct Findings {
+    std::optional<Blockade> blockade;  // If it came to the end of every way.
+    std::vector<EdgeIndex> refused;    // Edges that it met and that legacy routers never let it take.
+  };
+
   SourceProbe(const Graph& graph, NodeIndex source) : graph_(graph), source_(source) {}
 
-  // Nothing if there are too many ways to go.
-  std::optional<Blockade> blockade(std::span<const EdgeIndex> bans);
+  Findings explore(std::span<const EdgeIndex> bans);
 
   // As PathSearch::work().
   std::uint64_t work() const { return work_; }

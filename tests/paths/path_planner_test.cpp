@@ -119,7 +119,7 @@ TEST(SourceProbe, ShutsOutNoEgressThatASearchReachesUnderTheBansItNames) {
   for_each_graph(20'000, [&](const Graph& graph, const BruteForce& /*model*/, const auto& egresses) {
     std::vector<EdgeIndex> bans;
     for (EdgeIndex edge = egresses.size() % 5; edge < graph.costs.size(); edge += 5) bans.push_back(edge);
-    const std::optional<Blockade> blockade = SourceProbe(graph, 0).blockade(bans);
+    const std::optional<Blockade> blockade = SourceProbe(graph, 0).explore(bans).blockade;
     if (!blockade) return;
     PathSearch search(graph, 0);
     for (const EdgeIndex edge : blockade->bans) search.ban(edge);
