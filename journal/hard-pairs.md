@@ -58,10 +58,63 @@ The answers did not change. Brute force agrees on 400,000 graphs of up to 18 rou
 The cost is on long rings, where searches are many and short and each now builds a tree. Under churn on Kdl, a fifth upgraded, a router searched for 2.7 and 3.6 ms a change, against 2.4 and 2.4
 (`paths_churn`, on a busy machine). At 4,200 routers of Corvel's kind, time and memory are as they were.
 
-## Not taken, and what is left
+## Not taken
 
 **Short stretches first.** A search that has grown long could prefer short stretches to cheap paths, which makes step 1 prune more. Over 480 draws that took the worst from 1.4 s to 0.7, and left the
 total as it was. But the pair may then be dearer than it need be, and carries half of the flows. At 420 routers there is time enough without it.
 
-**Larger dense meshes can still be late.** At 1,260 routers, 2 of 140 draws needed 6 s, and 20 more draws had not been reached or finished when we stopped. Two disjoint paths under such constraints have no
-quick method that we know, so some limit will remain. [The promise](../docs/promises.md) states it.
+## Larger meshes
+
+0.4.0 was still late at 1,260 routers: 2 of 140 draws needed 6 s. Their profiles had no hot spot to mend. Most of the time was in `PathSearch`'s queue and its checks of
+stretches, because each egress still paid for its own search of the whole mesh. Draws with no pair at all took up to 36 s. Such proofs are not owed in time, but
+pairs that are owed wait behind them. The first draws hid that, since the ring's routers had the lowest ids and went first. `paths_obstacles` puts them last.
+
+| What we added | Why |
+| --- | --- |
+| 6. A hard pair is spliced to other egresses | Wherever no stretch is under way, a path may turn onto any default route. A few trees then give a pair for most egresses with no search. It starts only after 500,000 of work in long searches. |
+| 7. A proof names the egresses that it holds for | A clash does not depend on the egress, so the proof covers all that each of its failed searches shut out. |
+| 8. A long search stops for a probe from the source | If bans shut the source in, 128 steps forwards show it. With 5% upgraded, one search backwards had 250,000 labels. |
+| 9. Work that ended undecided is added to the next search's effort | Otherwise every egress runs out in turn before any gives the answer that serves them all. |
+| 10. A planner that has met an obstacle is kept until the keeper is idle | Each batch, round and review was learning the same things again. |
+| 11. The probe's refused edges are left out of a second guide | Added after seeds from 10000 showed searches that succeed, but only after trying the whole mesh. That guide may miss a path, so its failure proves nothing. |
+
+CPU seconds on a busy Zen 5, in 45 draws of 4,200 routers from seed 20000. A draw was stopped after 10 s.
+
+| | Sum | Draws whose last pair came after 4.5 s | Draws undecided at 4.5 s |
+| --- | --- | --- | --- |
+| 0.4.0 | 202 | 7 | 18 |
+| With 6 to 10 | 30 | 1 | 1 |
+| Those without 6 | 96 | 8 | 8 |
+| without 7 | 114 | 0 | 10 |
+| without 8 | 81 | 4 | 8 |
+| without 9 | 48 | 0 | 3 |
+| without 10 | 67 | 0 | 2 |
+| **With all** | 20 | 0 | 0 |
+
+No code changed after we first ran the seeds from 20000. Worst CPU seconds on the same draws, until the last pair is found / until all is decided:
+
+| The source is | Routers | Draws | 0.4.0, stopped after 10 s | With all |
+| --- | --- | --- | --- | --- |
+| On the ring | 420 | 2,400 | 2.2 / 8.3 | 0.15 / 0.18 |
+| | 1,260 | 300 | over 10; 16 draws left undecided | 0.31 / 0.31 |
+| | 4,200 | 45 | over 10; 15 left undecided | 1.7 / 1.7 |
+| In a second mesh | 420 | 400 | 0.22 / 0.49 | 0.47 / 0.47 |
+| | 1,260 | 90 | 2.2 / 5.3 | 0.72 / 0.72 |
+| | 4,200 | 45 | over 10; 14 left undecided | 6.3 / over 30; 1 left undecided |
+
+[The manual](../docs/paths.md#hard-pairs) has more draws. The counts of found and impossible pairs agree in all 3,204 draws of the first five rows that 0.4.0 finished, and for every public topology.
+Brute force agrees on 200,000 graphs with the thresholds lowered so that small graphs splice and probe. Summed over all draws of a row, the pairs cost the same to within 0.2%; the worst draw's cost 9% more.
+`paths_churn` gives the same mean path cost and memory on Corvel and Kdl, and runs 0.2 to 0.3% more instructions on Corvel at 420 and 4,200 routers (cachegrind).
+Its medians per change were from 21% lower to 17% higher, on a busy machine.
+
+We tried short stretches first again. Before 11 it took the worst of 60 draws with two meshes of 2,100 from 7.6 s to 5.6. After 11, on the ring and on two smaller meshes, it changed nothing.
+
+## What is left
+
+**At 4,200 routers a source can still be late.** With an obstacle between two dense meshes the probe cannot reach it, and one search of the far mesh takes seconds: 3 of 100 draws needed 4.7 to 10 s, and one
+had decided nothing after 30. With the source on the ring it was 1 of 800 draws, at 9.5 s. Putting easy pairs first should help in some of these, but not before the first long search has ended, so we did not build it.
+
+**A search can run out for good.** The most effort is the same at every size, while each branch costs a tree. At 4,200 routers we saw one egress on the ring stay `undecided` in each of two draws from seed 10000.
+With more effort one was proven impossible; the other was still open at 8 times the limit.
+
+Two disjoint paths under such constraints have no quick method that we know, so some limit will remain. [The promise](../docs/promises.md) states it.
