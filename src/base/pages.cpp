@@ -27,7 +27,10 @@ std::uint8_t* allocate(std::size_t size) {
 }  // namespace
 
 void release_heap_end() {
-  void* volatile block = std::malloc(kLongestFreeHeapEnd);
+  // Too large for the holes that bursts leave, so that it lengthens the end, and too small for its own
+  // mapping.
+  constexpr std::size_t kBlockBytes = 15 * kLongestFreeHeapEnd;
+  void* volatile block = std::malloc(kBlockBytes);
   std::free(block);
 }
 
