@@ -10,7 +10,7 @@ namespace {
 
 // The kernel grants twice what is asked for, and so holds traffic for nearly twice this long.
 constexpr Duration kBufferedTime = 100ms;
-constexpr int kLargestBuffer = 16 << 20;
+constexpr int kLargestBuffer = 32 << 20;
 // From this size, a system call for each message costs less than filling memory that is not in the cache.
 constexpr std::size_t kLongMessage = 4 << 10;
 

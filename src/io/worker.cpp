@@ -103,7 +103,8 @@ void Worker::run() {
       release_scratch();
       --releases_owed;
     }
-    catch_up.note_round(now, round_bytes_ >= kBacklog && pacer.is_short_of_a_core());
+    catch_up.note_round(now, round_bytes_ >= kBacklog && pacer.is_short_of_a_core(),
+                        pacer.bytes_per_second());
     pacer.note_round(now, round_bytes_);
     socket_.make_room_for(pacer.bytes_per_second());
     if (access_) access_->socket().make_room_for(pacer.bytes_per_second());

@@ -25,7 +25,6 @@ constexpr double kPacketsPerFullDatagram = 4;
 constexpr double kDatagramHeaders = 78;
 constexpr double kPacketHeaders = 48;
 constexpr double kControlDatagram = 200;
-constexpr double kMeanImixPacket = (7 * 64 + 4 * 576 + 1280) / 12.0;
 
 // By edge, if all traffic took default routes. Packets are sampled evenly over the streams' summed rates.
 std::vector<double> packet_rates(const Scenario& scenario, const Graph& graph) {
@@ -66,8 +65,7 @@ ExpectedLoad expected_load(const Scenario& scenario) {
   const double control_datagrams = 2 * (1 / to_seconds(scenario.timers.beat) + changes);
   const double per_change = kPerChange + kPerChangeAndRouter * static_cast<double>(topology.routers().size());
 
-  const double packet_bytes =
-      kPacketHeaders + (scenario.traffic.size ? *scenario.traffic.size : kMeanImixPacket);
+  const double packet_bytes = kPacketHeaders + mean_packet_size(scenario.traffic);
   const auto bits = [&](double pps) -> std::int64_t {
     return std::llround(8 * (pps * packet_bytes + data_datagrams(pps) * kDatagramHeaders +
                              control_datagrams / 2 * kControlDatagram));

@@ -5,7 +5,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
+#include "base/thread_priority.hpp"
+#include "io/catch_up.hpp"
 #include "lab/sink.hpp"
 
 namespace plantain {
@@ -39,6 +42,16 @@ std::vector<double> estimate_work(const Scenario& scenario, const TrafficModel& 
   return work;
 }
 
+double bytes_per_second(const Scenario& scenario, const TrafficModel& model,
+                        const std::vector<RouterIndex>& sources) {
+  const std::set<RouterIndex> is_source(sources.begin(), sources.end());
+  double pps = 0;
+  for (const Stream& stream : model.streams()) {
+    if (is_source.contains(stream.source)) pps += stream.pps;
+  }
+  return pps * mean_packet_size(scenario.traffic);
+}
+
 std::vector<std::vector<RouterIndex>> share_out(std::vector<RouterIndex> routers,
                                                 const std::vector<double>& work) {
   double total = 0;
@@ -63,9 +76,15 @@ TrafficCrew::TrafficCrew(const Scenario& scenario, const Placement& placement,
   const TrafficModel model(scenario);
   for (const auto& routers :
        share_out(placement.local_routers(), estimate_work(scenario, model, fitting.bundle_wait))) {
+    // Or the hubs that their traffic makes would outrank them.
+    const int nice = thread_nice() - nice_steps_for(bytes_per_second(scenario, model, routers));
     const TrafficJob job{scenario, model, placement, routers, logs, fitting, *tally_};
-    processes_.push_back(ChildProcess::fork("lab-generator", [&] { run_generator(job); }));
-    processes_.push_back(ChildProcess::fork("lab-sink", [&] { run_sink(job); }));
+    for (const auto& [name, run] : {std::pair{"lab-generator", &run_generator}, {"lab-sink", &run_sink}}) {
+      processes_.push_back(ChildProcess::fork(name, [&, run = run] {
+        set_thread_nice(nice);
+        run(job);
+      }));
+    }
   }
 }
 

@@ -30,6 +30,13 @@ std::uint64_t odd_step_for(double share) {
 
 }  // namespace
 
+double mean_packet_size(const TrafficSettings& traffic) {
+  if (traffic.size) return *traffic.size;
+  double sum = 0;
+  for (std::uint64_t twelfth = 0; twelfth < 12; ++twelfth) sum += imix_size(twelfth);
+  return sum / 12;
+}
+
 TrafficModel::TrafficModel(const Scenario& scenario)
     : size_(scenario.traffic.size),
       traced_(scenario.traffic.traced),

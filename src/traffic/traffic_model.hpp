@@ -49,6 +49,8 @@ struct PacketPlan {
   bool traced = false;
 };
 
+double mean_packet_size(const TrafficSettings& traffic);
+
 class TrafficModel {
  public:
   explicit TrafficModel(const Scenario& scenario);

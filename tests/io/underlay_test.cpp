@@ -69,7 +69,7 @@ TEST(SocketBuffer, GrowsWithTheRateUpToALimitAndNeverShrinks) {
   }
   SocketGroup socket(any_loopback_port());
   for (const auto& [rate, bytes] :
-       {std::pair{1e6, 4 << 20}, {80e6, 8'000'000}, {0, 8'000'000}, {9e9, 16 << 20}}) {
+       {std::pair{1e6, 4 << 20}, {80e6, 8'000'000}, {0, 8'000'000}, {9e9, 32 << 20}}) {
     socket.make_room_for(rate);
     EXPECT_EQ(socket.receive_buffer_bytes(), bytes) << rate;
   }
