@@ -179,3 +179,47 @@ It is no cure there: eight more runs at 5 M/s lost 0 to 0.004% in five and 0.12 
 
 **What is left.** In one run at 5 M/s the loss came in the first tenth of a second, and the counters suggest the same of others. The load arrives all at once, and pauses and sockets are adjusted only every 50 ms.
 The report's `socket_overflows` left those moments out, and now counts them.
+
+## A fifth look: an equal share of the raised
+
+0.4.0 still lost 0.1 to 4% at 4 M/s unless the Zen 5 host was at its quickest. On a slow day it delivered 3.07 M/s when overloaded, yet lost 1% at 2.5. So a
+fifth of the capacity could not be used. The loss was all through the run, and not at its start as we had thought.
+
+The scheduler's counts for every thread, at 2.7 M/s, showed why. Nearly all drops were at one hub, which was already at nice 0. It ran for 0.34 to 0.38 of the time and queued for 0.61.
+Some 115 other workers, 14 control threads and the lab's 8 traffic processes were queueing too, so a third of a core was its fair share, and it needed nearly half. The generators and sinks got the same third, and
+that was why runs ended as not judged.
+
+Each group below is runs in turn. The host's speed changed by a factor of 1.5 within the hour, so only figures in one group can be compared. All are in [graded.patch](../experiments/batch-waiting/README.md), or are its simpler forerunners.
+
+| Offered, M/s | Rule | Lost outside outages, % |
+| --- | --- | --- |
+| 2.9 | As it was | 0.59, 2.7, 3.3 |
+| | All workers usually at nice 12 | 0.09, 0.30, 0.97 |
+| | Every starved worker to nice -5; to -10 | 2.4, 2.9, 17; 5.9, 8.3, 8.8 |
+| 3.0, with 2.5 times the traffic processes | As it was | 11, 11, 13 |
+| | Usually at nice 10; at 15 | 6.4, 9.4, 11; 1.7, 4.7, 5.3 |
+| | Usually at 10, and starved at -3 | 2.0, 2.8, 3.6 |
+| 4.0 | As it was | 0.42, 0.68, 3.0 |
+| | Light workers lowered by their use of a core, as far as nice 12; as far as 15 | 0.36, 0.97, 1.4; 0.12, 0.33, 0.58 |
+| 4.0, a quicker host | As it was | 0, 0.010 |
+| | Buffers kept from 6 MB/s, to save the 5% of the machine that page faults take | 0, 0.12 |
+| | Pauses of up to 16 ms; with those buffers | 0, 0.023; 0, 0.002 |
+| 4.3 | As it was | 0.21, 0.29, 1.4 |
+| | **Starved hubs raised by their rate, as far as -8, and the traffic processes to -5** | 0, 0.014, 0.081 |
+| | **That, and sockets twice as large** | 0, 0.001, 0.008 |
+
+- Raising every starved worker was worse than nothing. Dozens are starved at once, so the hub gains nothing on them, and together they starve the generators.
+- Lowering the light workers helps, but is unsafe. Twelve routers on two cores, beside four busy programs, delivered packets over a second late and **broke recovery** in 2 of 4 runs at nice 12. With a slice shortened
+  to match they held in 4 of 4, as they did unchanged, but Linux takes such a slice only from 6.12.
+- Longer pauses save about a core, and every packet pays for them.
+
+**Choice: raise only starved hubs, by their rate.** Nothing changes below 100 MB/s, which Corvel's hubs reach at about three times its peak load. As built, only the sockets' limit is doubled, and the traffic processes follow the hubs' scale.
+
+| In turn, lost outside outages, % | Before (`2c9923c`) | After (`323766e`) |
+| --- | --- | --- |
+| 4.0 M/s | 0, 0, 0, 0.037; and 0, 0.026, 0.066, 0.25, 0.58 just before | 0, 0, 0, 0.0025 |
+| 4.6 M/s, far past a host that had slowed again | 10, 16, 20 | 14, 29, 32 |
+| delivered then, M/s | 3.4, 3.7, 3.8 | 3.1, 3.3, 4.0 |
+
+**The cost** is in the last two rows. Past the limit the generators now keep up, so more is offered and lost, and hubs spend time on packets that others then drop. Three runs of a hub at 3.2 to 3.6 times its capacity
+had no false alarm. A router run as root can now outrank other programs on its host; the packaged service cannot.

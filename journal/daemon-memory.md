@@ -170,11 +170,25 @@ stopped it at 1,355 s. On what there was of its last part, `soak.py` read +2.2%.
 
 A fourth ran to its end and met the same weather, in the very minutes that the rule compares: +7.2%. This time we read the mappings as the theft ended. In the mean router, scratch fell from 293 KiB to 198
 and the threads' heaps from 150 to 128. The main heap held 544 to 548 KiB, where the short run above had 543 after three minutes. The sum's last minute was 525 MiB, against 517 in minutes 5 to 13, which is still 1.6%.
-So a small growth is not ruled out, and no soak of 0.4.0 has passed.
+So a small growth was not ruled out, and no soak of 0.4.0 passed.
 
-Next would be a rule that the host cannot move and that still sees every ratchet: stop the traffic for a few seconds in each lull, and compare sizes only then, when no scratch should be left.
+### Weighing routers at rest
 
-So far we have left the rule as it is. Leaving scratch out of it would have hidden the ratchets above, and buffers of a fixed size cost over 2 MiB a router. A soak needs a machine of steady speed.
+To tell growth from batches, the soak gained two rests of 40 s with no traffic, after minute 9 and at the end. That showed two more things that were kept:
+
+| Cause | KiB a router | Fix |
+| --- | --- | --- |
+| A worker gave its scratch back only in a round, so one whose traffic stopped kept it for ever | up to several thousand after heavy load | It wakes three more times |
+| The block that shortens a heap fitted into the hole of an earlier burst, so the end stayed | up to 128, in a few workers | The block is 15 times as large |
+
+We meant to replace the comparison under load by one of each router's *lowest* size, which the host should move less. A review refused that, and was right. Made-up growth that a rest gives back, such as a late step or
+rising peaks, passed it. And one router's lowest sample is mostly chance: odd against even samples of one window differed by up to 39%. A fifth soak, on `75c8cf5` and started before the review, duly failed it with +35% in one router and -0.3% in all.
+
+So the old rule stands unchanged, and the comparison at rest is added to it. A slow host can still fail a soak, but the rests then say whether anything stayed. Leaving scratch out of the rule would have hidden the ratchets above, and
+buffers of a fixed size cost over 2 MiB a router.
+
+By that rule the fifth soak's samples pass: -2.7% under load, and +0.58% at rest, with +14.5% in one router. That one was the second cause above. Of the 6 KiB that the mean router gained, 1.4 were in the main heap and 3.8 in the threads' heaps.
+The review also doubted that the second soak's step was the host's, since it did not follow the sampler's slowness there. We cannot settle that now.
 
 `tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
 0.2.0 stays 112 KiB larger.
