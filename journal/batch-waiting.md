@@ -213,7 +213,7 @@ Each group below is runs in turn. The host's speed changed by a factor of 1.5 wi
   to match they held in 4 of 4, as they did unchanged, but Linux takes such a slice only from 6.12.
 - Longer pauses save about a core, and every packet pays for them.
 
-**Choice: raise only starved hubs, by their rate.** Nothing changes below 100 MB/s, which Corvel's hubs reach at about three times its peak load. As built, only the sockets' limit is doubled, and the traffic processes follow the hubs' scale.
+**Choice: raise only starved hubs, by their rate.** Nothing changes below 100 MB/s, which Corvel's hubs reach at over twice its peak load. As built, only the sockets' limit is doubled, and the traffic processes follow the hubs' scale.
 
 | In turn, lost outside outages, % | Before (`2c9923c`) | After (`323766e`) |
 | --- | --- | --- |
