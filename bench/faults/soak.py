@@ -5,7 +5,8 @@ Each router's proportional set size is compared in two ways:
 
 - Under load. The first sixth of the traffic is warm-up, and what follows is cut into three equal parts. Its
   mean size in the last is compared with that in the first.
-- At rest. Its size in the last of the scenario's traffic.rests is compared with that in the first.
+- At rest. Its size in the last of the scenario's traffic.rests is compared with that in the first. A rest
+  may free what has grown, so the first should come at the end of the warm-up, and the next at the very end.
 
 Memory has grown if, either way, the sum rose by more than 1%, or any one router by more than 15%. A restart
 would reset what a router has leaked, so only processes that live through the whole run are judged, and they

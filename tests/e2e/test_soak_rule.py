@@ -1,12 +1,15 @@
 """The rule by which bench/faults/soak.py judges memory, on made-up samples, and what it measures."""
 import random
 import runpy
+import tomllib
 from pathlib import Path
 
 import pytest
 
 FLAT, GREW, NOT_JUDGED = 0, 1, 2
-RESTS = [(540, 580), (1840, 1880)]
+SOAK = tomllib.loads((Path(__file__).parents[2] / "scenarios" / "soak.toml").read_text())
+DURATION = SOAK["duration_s"]
+RESTS = [(rest["from"], rest["to"]) for rest in SOAK["traffic"]["rests"]]
 
 
 def is_rest(at):
@@ -18,10 +21,10 @@ def verdict(repository, monkeypatch):
     monkeypatch.syspath_prepend(repository / "bench" / "faults")
     soak = runpy.run_path(str(repository / "bench" / "faults" / "soak.py"))
 
-    def judge(size_of, pid_of=lambda router, at: router, until=1880, rests=RESTS):
+    def judge(size_of, pid_of=lambda router, at: router, until=DURATION, rests=RESTS):
         return soak["judge"]([soak["Sample"](at, {pid_of(router, at): size_of(router, at)
                                                   for router in range(100)})
-                              for at in range(0, until, 7)], 1880, rests)
+                              for at in range(0, until, 7)], DURATION, rests)
     return judge
 
 
@@ -43,6 +46,16 @@ def test_noise_under_load_is_not_growth(verdict):
 ], ids=["a slope", "a late step", "rising peaks"])
 def test_growth_that_a_rest_gives_back_is_growth(verdict, added):
     assert verdict(lambda router, at: 2000 + (0 if is_rest(at) else added(at))) == GREW
+
+
+@pytest.mark.parametrize("added", [lambda loaded: loaded / 40, lambda loaded: 200 * (loaded > 1600)],
+                         ids=["a slope", "a late step"])
+def test_growth_that_starts_afresh_after_a_rest_is_growth(verdict, added):
+    def size(router, at):
+        since = max((end for _, end in RESTS if end <= at), default=0)
+        return 2000 + (0 if is_rest(at) else added(at - since))
+
+    assert verdict(size) == GREW
 
 
 def test_growth_that_a_host_slow_at_first_would_hide_is_growth(verdict):
