@@ -37,3 +37,23 @@ The two failed starts were under the heavy sweep and were not tried again with t
 
 Expired TTLs miss a packet that escapes a loop, and with fibre delay 64 hops can outlast a short one. So each router
 also marks and counts a probe that turns back. The two counts differed by 7% at most: these loops are long-lived.
+
+## The same machine
+
+The first comparison set Plantain's runs beside the peers' from another machine of the same kind. Now all three take turns on one, for the same three seeds.
+The peers' figures for link failures moved by up to a quarter, in both directions:
+
+| Median / worst, ms | FRR, earlier | FRR, in turn | BIRD, earlier | BIRD, in turn |
+| --- | --- | --- | --- | --- |
+| Isolated `link_down` | 84 / 304 | 62 / 304 | 788 / 1,868 | 816 / 1,646 |
+| Isolated `link_cut` | 126 / 390 | 118 / 304 | 978 / 2,008 | 848 / 1,736 |
+| `link_down` at 5 changes/s | 486 / 1,450 | 424 / 1,782 | 778 / 2,508 | 786 / 2,528 |
+| `link_cut` at 5 changes/s | 568 / 2,260 | 572 / 2,286 | 818 / 2,746 | 842 / 2,738 |
+
+Our smallest lead, in the worst isolated cut, fell from 5.1 times to 4.4. At the median it is 2.0.
+
+## Timing our cold start as theirs
+
+Theirs ran until all pairs delivered, and ours only until every router had all routes. Probing from the lab would have put 175,980 packets before time 0 of every
+run, quickened the beats just before the idle figure is read, and needed the sinks' sockets. So `cold_start_bench` is a program of its own, on the lab's fleet.
+It probes every pair, where the peers get a sample because a sweep slowed them. Any cost of that falls on us.
