@@ -7,6 +7,68 @@ promises and the manual, and takes a packet capture as its record of what client
 
 ## Result
 
+The router of commit 323766e (0.5.0): 21 runs, all listed here, and **all passed every check**. None was repeated. The machine was ten threads of a
+Zen 5 whose other threads ran a soak. At most two networks ran at a time.
+
+| Where | Runs, with the share upgraded where it is not 50% |
+| --- | --- |
+| One machine, 30 routers | `mixed` 601 (20%) and 614; `stale` 604 (20%) and 613 (80%); `restarts` 602; `--lab` 603 (80%), 615 (20%) and 617 |
+| | 607 `waves --pinned`; 611 `mixed --ballast 50000` (80%); 612 `restarts --tun --ipv6` (20%) |
+| | A third of the routers at 0.4.0: 605 `restarts` (80%), 606 `stale`, 608 `mixed --tun --ipv6`, 616 `waves` (80%) |
+| Five namespaces | 609 `--reorder 10 --waves 2`; 610, with a third at 0.4.0 |
+| Behind an obstacle | Four, [below](#hard-pairs-on-real-routers) |
+
+| Judged | 30 routers | Obstacles | Namespaces |
+| --- | --- | --- | --- |
+| Packets that clients sent | 4,114,087 | 828,093 | 713,302 |
+| Ballast beside them, only counted | 1,842,284 | 0 | 0 |
+| 1: journeys | 3,958,995 | 820,628 | 714,588 |
+| 2: stamped packets and probes | 2,165,953 | 543,284 | 367,451 |
+| of those, marked on a link | 52,114 | 22 | 2,374 |
+| 3: packets due in settled windows, none lost | 1,355,228 | 568,675 | 241,883 |
+| 4: pairs | 577 | 1,016 | 152 |
+| 5: advertisements | 80,126 | 27,008 | 33,460 |
+| Replayed or altered datagrams | 328,029 | 100,905 | 319,863 |
+
+This is a lighter series than that of 0.4.0, so its clean result is no sign of a better router. It had fewer runs at a time, half the ballast, and no real machines,
+`--stalls` or stock socket buffers. No worker came near the 100 MB/s at which it raises its priority further, and the check does not weigh memory.
+
+### Hard pairs on real routers
+
+0.5.0 splices pairs and shares proofs among destinations, which rings with chords hardly call for. Splicing starts only after about 0.1 s of search,
+which few small networks need. So the new `obstacle` ordeal draws the networks of `paths_obstacles`, and the seeds were picked from its slowest draws.
+Only the draw was copied from there. The judge still decides for itself which pairs are carriable.
+
+| Seed | Routers | `--pps` | Destinations with / without a pair | Pairs judged in three windows, all spread | Proved uncarriable | Calls to the splicer |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9125 | 160 | 6,000 | 126 / 0 | 377 | 0 | 174 |
+| 9197, with a third at 0.4.0 | 160 | 5,000 | 79 / 0 | 236 | 0 | 91 |
+| 1439 | 240 | 6,000 | 133 / 0 | 397 | 0 | 190 |
+| 6719 | 160 | 3,000 | 2 / 28 | 6 | 84 | |
+
+The calls were counted with a debugger, in a separate start of the source in each network. The capture cannot tell which of the pairs on the wire were spliced.
+
+The judge's search of all paths grows exponentially in a mesh. It now first looks for two disjoint beginnings, through one to four upgraded routers, as any pair must have them.
+On 2,200 pairs of small networks its answers are unchanged, though only 4 of them are uncarriable. On seed 6719 it counts the same 2 and 28 as the router's search.
+Seed 6171 was not run, as the judge left 14 of its 34 pairs undecided after 0.7 s each.
+
+### The soak's rule for memory
+
+The soak gained two rests, in which it weighs idle routers. The rule had to stay as strict as that of 0.4.0. We gave each version made-up samples:
+routers of 2,000 KiB that grow under unbroken load, and lose that growth in a rest. The limit is +1% in all.
+
+| Growth | 0.4.0 | First rest at 540 s: refused | First rest at 360 s, then 1,800 s unbroken: accepted |
+| --- | --- | --- | --- |
+| 1.5 KiB a minute | +1.24% | **+0.92%** | +1.48% |
+| 1.1 KiB a minute | +0.91% | | +1.09% |
+| 10% after 1,300 s | +10% | **0** | +8.3% |
+| 2% after 1,520 s | +1.11% | | **+0.90%** |
+
+The refused version had its first rest inside the early window, and only 1,260 s of unbroken load. The accepted one weighs a slope a fifth more than 0.4.0 did.
+It is looser in one case: its windows are 600 s, not 500, so a late step weighs a sixth less under load. The comparison at rest sees such a step in full, unless the rest frees it.
+
+### On 0.4.0
+
 The router of commit f01c840 (0.4.0): 27 runs, all listed here, of which 24 passed every check. **Promises 1, 2, 4 and 5 held in all. Promise 3 broke in one**,
 on an overloaded machine. The one machine was 12 threads of a shared Zen 5, with four runs at a time.
 
@@ -59,7 +121,7 @@ an hour, lost power and booted with no disk. One lost power while another was pa
 
 ### On 0.3.0
 
-The router of 0.3.0 differs only in its search for hard pairs of paths. It had 32 runs, with seeds 401 to 433, and 29 passed every check.
+The router of 0.3.0 differs from that of 0.4.0 only in its search for hard pairs of paths. It had 32 runs, with seeds 401 to 433, and 29 passed every check.
 They included 300,000 packets a second of ballast, releases 0.1.0 and 0.2.0, and stock buffers. The first two failures below were not tried again on 0.4.0.
 
 | Seed | Failed | Cause |
@@ -79,13 +141,14 @@ They included 300,000 packets a second of ballast, releases 0.1.0 and 0.2.0, and
 | Shared, nested and moving prefixes; foreign sources are refused | Yes |
 | Replays, altered datagrams and retired keys change nothing; no nonce repeats | Yes |
 | Damping ends within the 2 s; no clock exhausts the sequence numbers | Yes |
-| Releases work together | Each of 0.1.0, 0.2.0 and 0.3.0 beside 0.4.0 |
+| Releases work together | Each of 0.1.0, 0.2.0 and 0.3.0 beside 0.4.0; 0.4.0 beside 0.5.0 |
 | TUN devices, an IPv6 underlay, pinned routers | On one machine, and without TCP offloads |
 | Several sockets in place of a large buffer | Only where `net.core.rmem_max` is low; here by preloading `log_reads.c` |
 | Commands, exit codes, metrics, an owner-only control socket, no secret in logs | No; tried once on three routers, from the manual |
+| `ping` exits 1 for an address whose owner is unreachable, and 2 for one with no owner | No; tried once on 0.5.0, and it held |
 | The largest id, port, cost and `workers`; 255 hops; every packet size, TTLs, fragments and IP options; which settings reload; what outlasts a restart; edits by `config generate` | No; tried once on 0.3.0, from the manual, and all held |
 | 420 routers | Passed once, on dc19ab7; failed once, above. 36 on several machines. |
-| Spreading where the search for a pair is hard, as in dense meshes | No; the networks are rings with chords |
+| Spreading where the search for a pair is hard, as in dense meshes | Yes, at 160 and 240 routers, with the source on the ring |
 | 2 million flows at the peak rate with every packet followed; overload; duplicate ids; hung or full state folders | No |
 | The figures for outages, throughput and memory | No |
 

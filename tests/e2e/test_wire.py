@@ -11,9 +11,11 @@ import xxhash
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "wire"))
 import doctoring  # noqa: E402
+from by_hand import design  # noqa: E402
 from decode import Advert, Decoder, Direction, on_steady_clock  # noqa: E402
 from judge_control import ControlJudge  # noqa: E402
 from merge import gaps_told, troubles  # noqa: E402
+from obstacle import Obstacle  # noqa: E402
 from witness import LAYOUT, WITNESS_PORT, Witness  # noqa: E402
 
 pytestmark = [pytest.mark.root, pytest.mark.big]  # six networks, recorded once for all these tests
@@ -154,3 +156,10 @@ def test_a_lost_host_and_outside_faults_hide_nothing(runs, check):
 def test_a_packet_for_a_prefix_that_has_moved_must_go_to_its_nearest_owner(runs):
     patient = doctoring.Patient.of_one_host(runs["restarts"].folder)
     assert patient.judged()["recovery"].violations == 0 < patient.violations("recovery", doctoring.UNMOVED)
+
+
+def test_the_pairs_behind_an_obstacle_are_those_that_paths_obstacles_finds():
+    ordeal = Obstacle(6719, 160, 0.5)
+    state = design(ordeal, ["127.0.0.1"], b"", False).initial_state()
+    carriable = [state.has_carriable_pair(*map(ordeal.id, pair)) for pair in ordeal.busy_pairs]
+    assert (carriable.count(True), carriable.count(False)) == (2, 28)

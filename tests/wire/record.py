@@ -9,10 +9,13 @@ from pathlib import Path
 from by_hand import FIRST_PORT, PORTS_OF_A_ROUTER, design, run_by_hand
 from clients import SINK
 from decode import BALLAST_ID, Capture
+from obstacle import Obstacle
 from ordeal import Mixed, Stale, Waves
 from outside import capturing
 from restarts import Restarts
 from truth import Network
+
+ORDEALS = {"mixed": Mixed, "stale": Stale, "restarts": Restarts, "waves": Waves, "obstacle": Obstacle}
 
 
 @dataclass
@@ -35,7 +38,7 @@ def add_ordeal_options(parser, default):
     parser.add_argument("--older", type=Path, help="another release's plantaind, for every third router")
     parser.add_argument("--pinned", action="store_true", help="confine each router to a core for each worker")
     parser.add_argument("--tun", action="store_true", help="give every second router a TUN device")
-    parser.add_argument("--ordeal", choices=("mixed", "stale", "restarts", "waves"), default=default)
+    parser.add_argument("--ordeal", choices=ORDEALS, default=default)
     parser.add_argument("--waves", type=int, default=2, help="of 20 s each")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--routers", type=int, choices=range(12, 1001), default=30, metavar="12..1000")
@@ -46,9 +49,7 @@ def add_ordeal_options(parser, default):
 
 def draw_ordeal(options):
     arguments = options.seed, options.routers, options.upgraded
-    if options.ordeal == "waves":
-        return Waves(*arguments, options.waves)
-    return {"mixed": Mixed, "stale": Stale, "restarts": Restarts}[options.ordeal](*arguments)
+    return ORDEALS[options.ordeal](*arguments, *[options.waves] * (options.ordeal == "waves"))
 
 
 def save_plan(folder, ordeal, network, witness):

@@ -238,12 +238,15 @@ class State:
                    for end in self.default_route(source, destination))
 
     def has_carriable_pair(self, source, destination):
-        return any(any(self._carriable_paths(source, destination, set(map(self.link, path))))
-                   for path in self._carriable_paths(source, destination, set()))
+        """If no two paths can even begin apart, the mesh beyond need not be searched."""
+        return all(any(any(self._carriable_paths(source, destination, set(map(self.link, path)), choices))
+                       for path in self._carriable_paths(source, destination, set(), choices))
+                   for choices in (1, 2, 3, 4, len(self.upgraded)))
 
-    def _carriable_paths(self, router, destination, avoided, path=(), stretch=()):
-        """Every loop-free path on which each run of legacy routers is a default route."""
-        if router == destination:
+    def _carriable_paths(self, router, destination, avoided, choices, path=(), stretch=()):
+        """Every loop-free path on which each run of legacy routers is a default route. One that has left
+        `choices` upgraded routers is cut short at the next."""
+        if router == destination or router in self.upgraded and not choices:
             yield path
             return
         if router not in self.upgraded and stretch and self.default_route(stretch[0][0], router) != stretch:
@@ -252,8 +255,9 @@ class State:
             following = self.far_end[end][0]
             if end in self.clean and self.link(end) not in avoided \
                     and all(following != visited for visited, _ in path):
-                yield from self._carriable_paths(following, destination, avoided, (*path, end),
-                                                 () if router in self.upgraded else (*stretch, end))
+                chooses = router in self.upgraded
+                yield from self._carriable_paths(following, destination, avoided, choices - chooses,
+                                                 (*path, end), () if chooses else (*stretch, end))
 
 
 class Timeline:
