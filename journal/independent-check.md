@@ -7,12 +7,12 @@ promises and the manual, and takes a packet capture as its record of what client
 
 ## Result
 
-The router of commit 323766e (0.5.0): 21 runs, all listed here, and **all passed every check**. None was repeated. The machine was ten threads of a
+The router of commit 323766e (0.5.0): 22 runs, all listed here, and **all passed every check**. None was repeated. The machine was ten threads of a
 Zen 5 whose other threads ran a soak. At most two networks ran at a time.
 
 | Where | Runs, with the share upgraded where it is not 50% |
 | --- | --- |
-| One machine, 30 routers | `mixed` 601 (20%) and 614; `stale` 604 (20%) and 613 (80%); `restarts` 602; `--lab` 603 (80%), 615 (20%) and 617 |
+| One machine, 30 routers | `mixed` 601 (20%) and 614; `stale` 604 (20%), 613 (80%) and 618 (`--pps 3000`); `restarts` 602; `--lab` 603 (80%), 615 (20%) and 617 |
 | | 607 `waves --pinned`; 611 `mixed --ballast 50000` (80%); 612 `restarts --tun --ipv6` (20%) |
 | | A third of the routers at 0.4.0: 605 `restarts` (80%), 606 `stale`, 608 `mixed --tun --ipv6`, 616 `waves` (80%) |
 | Five namespaces | 609 `--reorder 10 --waves 2`; 610, with a third at 0.4.0 |
@@ -20,15 +20,15 @@ Zen 5 whose other threads ran a soak. At most two networks ran at a time.
 
 | Judged | 30 routers | Obstacles | Namespaces |
 | --- | --- | --- | --- |
-| Packets that clients sent | 4,114,087 | 828,093 | 713,302 |
+| Packets that clients sent | 4,252,477 | 828,093 | 713,302 |
 | Ballast beside them, only counted | 1,842,284 | 0 | 0 |
-| 1: journeys | 3,958,995 | 820,628 | 714,588 |
-| 2: stamped packets and probes | 2,165,953 | 543,284 | 367,451 |
-| of those, marked on a link | 52,114 | 22 | 2,374 |
-| 3: packets due in settled windows, none lost | 1,355,228 | 568,675 | 241,883 |
-| 4: pairs | 577 | 1,016 | 152 |
-| 5: advertisements | 80,126 | 27,008 | 33,460 |
-| Replayed or altered datagrams | 328,029 | 100,905 | 319,863 |
+| 1: journeys | 4,109,580 | 820,628 | 714,588 |
+| 2: stamped packets and probes | 2,262,979 | 543,284 | 367,451 |
+| of those, marked on a link | 63,473 | 22 | 2,374 |
+| 3: packets due in settled windows, none lost | 1,388,600 | 568,675 | 241,883 |
+| 4: pairs | 619 | 1,016 | 152 |
+| 5: advertisements | 80,472 | 27,008 | 33,460 |
+| Replayed or altered datagrams | 352,050 | 100,905 | 319,863 |
 
 This is a lighter series than that of 0.4.0, so its clean result is no sign of a better router. It had fewer runs at a time, half the ballast, and no real machines,
 `--stalls` or stock socket buffers. No worker came near the 100 MB/s at which it raises its priority further, and the check does not weigh memory.
@@ -49,7 +49,7 @@ Only the draw was copied from there. The judge still decides for itself which pa
 The calls were counted with a debugger, in a separate start of the source in each network. The capture cannot tell which of the pairs on the wire were spliced.
 
 The judge's search of all paths grows exponentially in a mesh. It now first looks for two disjoint beginnings, through one to four upgraded routers, as any pair must have them.
-On 2,200 pairs of small networks its answers are unchanged, though only 4 of them are uncarriable. On seed 6719 it counts the same 2 and 28 as the router's search.
+On 2,200 pairs of small networks its answers are unchanged, though only 4 of them are uncarriable. It still catches a doctored record. On seed 6719 it counts the same 2 and 28 as the router's search.
 Seed 6171 was not run, as the judge left 14 of its 34 pairs undecided after 0.7 s each.
 
 ### The soak's rule for memory
