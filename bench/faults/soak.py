@@ -3,7 +3,7 @@
 
 Each router's proportional set size is compared in two ways:
 
-- Under load. The first sixth of the traffic is warm-up, and what follows is cut into three equal parts. Its
+- Under load. The first sixth of the traffic is warm-up, and what follows is cut into four equal parts. Its
   mean size in the last is compared with that in the first.
 - At rest. Its size in the last of the scenario's traffic.rests is compared with that in the first. A rest
   may free what has grown, so the first should come at the end of the warm-up, and the next at the very end.
@@ -61,7 +61,7 @@ def loaded_parts(samples: list[Sample], duration: float, rests: list[Span]) -> l
     loaded = [Sample(traffic_until(sample.at), sample.kib) for sample in samples
               if not any(start - CLOCK_DOUBT_S <= sample.at < end + CLOCK_DOUBT_S for start, end in rests)]
     total = traffic_until(duration)
-    warm, part = total * WARM_UP, total * (1 - WARM_UP) / 3
+    warm, part = total * WARM_UP, total * (1 - WARM_UP) / 4
     return [during(loaded, (warm, warm + part)), during(loaded, (total - part, total))]
 
 
