@@ -184,7 +184,7 @@ To tell growth from batches, the soak gained two rests of 40 s with no traffic, 
 We meant to replace the comparison under load by one of each router's *lowest* size, which the host should move less. A review refused that, and was right. Made-up growth that a rest gives back, such as a late step or
 rising peaks, passed it. And one router's lowest sample is mostly chance: odd against even samples of one window differed by up to 39%. A fifth soak, on `75c8cf5` and started before the review, duly failed it with +35% in one router and -0.3% in all.
 
-So the old rule stands unchanged, and the comparison at rest is added to it. A slow host can still fail a soak, but the rests then say whether anything stayed. Leaving scratch out of the rule would have hidden the ratchets above, and
+So the old comparison of means stays, and that at rest is added to it. [A second review](independent-check.md#the-soaks-rule-for-memory) moved the first rest to the end of the warm-up, with half an hour of unbroken load after it. A slow host can still fail a soak, but the rests then say whether anything stayed. Leaving scratch out of the rule would have hidden the ratchets above, and
 buffers of a fixed size cost over 2 MiB a router.
 
 By that rule the fifth soak's samples pass: -2.7% under load, and +0.58% at rest, with +14.5% in one router. That one was the second cause above. Of the 6 KiB that the mean router gained, 1.4 were in the main heap and 3.8 in the threads' heaps.

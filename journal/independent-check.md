@@ -52,6 +52,11 @@ The judge's search of all paths grows exponentially in a mesh. It now first look
 On 2,200 pairs of small networks its answers are unchanged, though only 4 of them are uncarriable. It still catches a doctored record. On seed 6719 it counts the same 2 and 28 as the router's search.
 Seed 6171 was not run, as the judge left 14 of its 34 pairs undecided after 0.7 s each.
 
+### Six networks on eight cores
+
+`tests/e2e/test_wire.py` runs six networks at once. Confined to eight cores it **failed**, on 0.5.0 and on 0.4.0 alike: workers waited up to 2 s for a core, so packets were late and recovery broke in one or two networks.
+On 0.4.0 the judge also faulted 27 exact paths. The three that it printed followed their IDs. They had waited at their ingress while their prefix moved, and the judge goes by the owner at the time of sending.
+
 ### The soak's rule for memory
 
 The soak gained two rests, in which it weighs idle routers. The rule had to stay as strict as that of 0.4.0. We gave each version made-up samples:
@@ -66,6 +71,7 @@ routers of 2,000 KiB that grow under unbroken load, and lose that growth in a re
 
 The refused version had its first rest inside the early window, and only 1,260 s of unbroken load. The accepted one weighs a slope a fifth more than 0.4.0 did.
 It is looser in one case: its windows are 600 s, not 500, so a late step weighs a sixth less under load. The comparison at rest sees such a step in full, unless the rest frees it.
+So the windows were then cut to 450 s, before any soak had been judged by them. That change was not reviewed.
 
 ### On 0.4.0
 
