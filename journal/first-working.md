@@ -67,3 +67,21 @@ The same, with `--seconds 35` and seeds 1 to 3, on Zen 3, and with the same two 
 | Idle cores | 1.98 (1.94 to 2.64) | 0.72 (0.66 to 0.73) |
 | Cold start, s | 1.36 (1.33 to 1.46) | 1.26 (1.20 to 1.29) |
 | Largest router | 3.32 (3.24 to 3.57) | 2.10 (2.07 to 2.13) |
+
+## Against 0.5.0
+
+The same again, on commit `323766e`. Every promise held in all six runs. Memory has a third change of method: it is now read just before the traffic ends.
+
+| | `first-working` | 0.5.0 |
+| --- | --- | --- |
+| 84 or 85 `link_down`, median / worst, ms | 6 / 65 | 3 / 43 |
+| 78 `link_cut`, median / worst, ms | 57 / 132 | 54 / 73 |
+| Cost changes and repairs that lost a packet | 1 of 313 | 0 of 313 |
+| Packets undelivered | 0.059% | 0.054% |
+| CPU per change, ms | 206 (183 to 207) | 161 (133 to 174) |
+| Idle cores | 2.51 (2.34 to 2.94) | 0.92 (0.82 to 0.93) |
+| Cold start to all routes, s | 1.65 (1.50 to 1.81) | 1.43 (1.37 to 1.49) |
+| Largest router | 3.41 (3.25 to 3.49) | 2.12 (2.01 to 2.27) |
+| Seconds for which the 32 CPUs waited for their host, by run | 187, 20, 14 | 23, 11, 25 |
+
+The host was busy, above all in the baseline's first run. So its worst outages are overstated here, and the table before this one is the fairer measure of the tails.

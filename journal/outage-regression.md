@@ -54,3 +54,22 @@ On a Zen 5 machine, which `churn200` kept 96% busy, three seeds in turn gave 1,5
 
 There is no regression. Isolated link changes are level, and pauses and heavy churn are better. The tails of `churn200` measure the machine: in its slowest
 outages most lost packets had been sent long before the event, up to 600 ms, and hops that take 1 ms in fibre took tens. Only runs that alternate on one machine can be compared.
+
+## 0.5.0
+
+It changes the search for hard pairs, and gives idle workers' memory back. 0.4.0 and commit `ced3d2b` took turns on one Zen 3 machine, with `--series churn --seconds 40` and seeds 1 to 3.
+The host took at most 2%.
+
+| | 0.4.0 | `ced3d2b` |
+| --- | --- | --- |
+| 100 `link_down`, median / p99 / worst, ms | 4 / 24 / 31 | 3 / 23 / 39 |
+| 90 `link_cut`, median / worst, ms | 54 / 83 | 54 / 76 |
+| Packets undelivered | 0.060% | 0.061% |
+| CPU per change, ms | 144 (143 to 150) | 125 (112 to 164) |
+
+They are level. The full series on `323766e` ran on other machines than 0.4.0's, and their p99s lie within 5 ms of those for each kind of failure, isolated or in `churn`.
+`failures_in_churn` read 55 and 89 ms for crash and pause on 0.4.0's router, and 49 and 86 on `323766e`.
+CPU per change at 80% upgraded read 147 ms for a link, against 126, and 698 for a router, against 654. Those were not run in turn, so the machine may explain them.
+
+One of nine runs of `churn200` on `323766e` withdrew one end of a healthy link. We had kept only the count, and six further runs, with their reports kept, did not repeat it.
+0.3.0 did so once too, on an overloaded machine. To catch it, run the series with `--reports` and read `false_alarms`.
