@@ -190,5 +190,8 @@ buffers of a fixed size cost over 2 MiB a router.
 By that rule the fifth soak's samples pass: -2.7% under load, and +0.58% at rest, with +14.5% in one router. That one was the second cause above. Of the 6 KiB that the mean router gained, 1.4 were in the main heap and 3.8 in the threads' heaps.
 The review also doubted that the second soak's step was the host's, since it did not follow the sampler's slowness there. We cannot settle that now.
 
+The sixth soak was stopped in minute 4 for that second review. The seventh and eighth, on `323766e`, could not have been judged, so we stopped them in minutes 30 and 7: the hypervisor took up to 30% and 20% of the CPU, and the
+generators had skipped 1.1 million and 6,000 packets. Before stopping the seventh we froze its traffic in the middle of its churn. After 18 s it was 1.1% above its first rest, nearly all in upgraded routers, which then still held spare paths.
+
 `tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
 0.2.0 stays 112 KiB larger.

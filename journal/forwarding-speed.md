@@ -233,6 +233,16 @@ After the fourth search, three alternating runs each on Zen 5. The ranges overla
 | TCP by TUN, Gbit/s | 10.9 (9.5-11.5) | 10.5 (10.0-11.9) | no gain |
 | hop delay p99, µs | 134 (103-143) | 26 (22-47) | |
 
+For 0.5.0, three alternating runs each on Zen 3, with `--sleeping-edges`.
+
+| | `first-working` | `323766e` | |
+| --- | --- | --- | --- |
+| transit IMIX, M/s | 2.47 (2.03-2.48) | 2.47 (2.21-2.54) | no gain |
+| 64 bytes | 7.4 (6.6-8.0) | 8.7 (8.7-9.1) | 1.2 times |
+| without GRO | 0.85 (0.81-0.88) | 1.03 (0.99-1.04) | 1.2 times |
+| ingress | 1.63 (1.33-1.66) | 2.08 (2.05-2.09) | 1.3 times |
+| TCP by TUN, Gbit/s | 5.5 (5.1-6.2) | 5.6 (5.3-6.2) | no gain |
+
 ## Against 0.1.0
 
 Three alternating runs each, with polling neighbours. Every pair of ranges overlaps, so the second search shows neither gain nor loss.
