@@ -193,5 +193,16 @@ The review also doubted that the second soak's step was the host's, since it did
 The sixth soak was stopped in minute 4 for that second review. The seventh and eighth, on `323766e`, could not have been judged, so we stopped them in minutes 30 and 7: the hypervisor took up to 30% and 20% of the CPU, and the
 generators had skipped 1.1 million and 6,000 packets. Before stopping the seventh we froze its traffic in the middle of its churn. After 18 s it was 1.1% above its first rest, nearly all in upgraded routers, which then still held spare paths.
 
+**The ninth ran to its end on a steady host, kept every promise, and failed on memory:** +1.08% at rest, and under load -1.4% in all but +17% in one router. We did not run it again. From one reading of the mappings in each rest:
+
+| Mean growth in half an hour, KiB | Main heap | Threads' heaps |
+| --- | --- | --- |
+| Legacy routers | -2.4 | +3.1 |
+| Upgraded routers | +12.6 | +4.0 |
+
+So the growth is real, and mostly in what only upgraded routers keep. The fifth soak, from minute 9 on and before the new search for hard pairs, had +3.8 there. Whether the difference is warm-up or that search is the
+next thing to learn. In the threads' heaps the median router gains one page. The router that grew under load went from 1,540 to about 1,830 KiB between minutes 13 and 20 and stayed there, yet took 962 and 967 in the rests. So that was
+scratch, but we do not know why it needed more.
+
 `tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
 0.2.0 stays 112 KiB larger.
