@@ -48,11 +48,6 @@ std::string cell(const Json& value) {
   return printable(value.is_string() ? value.get<std::string>() : value.dump());
 }
 
-std::string router_name(const Json& router) {
-  if (router.is_null()) return "?";
-  return cell(router.value("name", "").empty() ? router.at("id") : router.at("name"));
-}
-
 std::string hop_list(const Json& hops, const std::string& last) {
   const auto is_legacy = [&](std::size_t hop) {
     return hop < hops.size() && hops[hop].value("legacy", false);

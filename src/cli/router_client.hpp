@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "admin/router_label.hpp"
 #include "cli/command.hpp"
 
 namespace plantain {
@@ -33,8 +34,6 @@ void print_json(const Json& value);
 
 // Text as it is, yes or no, a number, or "-" for null.
 std::string cell(const Json& value);
-// From {"id", "name"}.
-std::string router_name(const Json& router);
 // "a:1 [b:2 c:1] d": each router and the port it leaves by, with each legacy stretch in brackets.
 std::string hop_list(const Json& hops, const std::string& last);
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/refusal.hpp"
+#include "admin/router_label.hpp"
 #include "config/words.hpp"
 #include "forward/prefix_table.hpp"
 #include "input/input_error.hpp"
@@ -54,11 +55,9 @@ RouterId TopologyViews::egress_for(const IpAddress& address) const {
   const RouterId egress = snapshot_.table->prefixes->egress_for(address, *snapshot_.table->routes);
   if (egress != RouterId::kNone) return egress;
   const std::string refusal = "no reachable router owns " + to_string(address);
-  const auto owner = directory_.entries().find(snapshot_.table->prefixes->owner_of(address));
-  if (owner == directory_.entries().end()) throw InputError(refusal);
-  const std::string& name = owner->second.content.name;
-  throw NoRoute(fmt::format("{}: no route leads to {}", refusal,
-                            name.empty() ? std::to_string(raw(owner->first)) : printable(name)));
+  const RouterId owner = snapshot_.table->prefixes->owner_of(address);
+  if (!directory_.entries().contains(owner)) throw InputError(refusal);
+  throw NoRoute(fmt::format("{}: no route leads to {}", refusal, router_name(directory_.label(owner))));
 }
 
 json TopologyViews::advertised(RouterId id) const {
