@@ -67,6 +67,7 @@ std::string neighbors_table(const Json& ports) {
     const auto field = [&](const char* key) { return cell(port.at(key)); };
     std::string status = field("status");
     if (status != "up" && field("cause") != "none") status += fmt::format(" ({})", field("cause"));
+    if (port.at("neighbor").is_null()) status += " (no answer yet)";
     if (port.at("drained").get<bool>()) status += ", drained";
     table.add_row({field("port"), router_name(port.at("neighbor")), field("address"), field("neighbor_port"),
                    status, field("since_s"), field("cost"), field("round_trip_ms"),

@@ -24,8 +24,12 @@ LinkSockets::LinkSockets(const RouterConfig& config)
 }
 
 void LinkSockets::set_ports(const std::vector<PortSettings>& ports) {
-  neighbors_.clear();
-  for (const PortSettings& port : ports) neighbors_[port.number] = port.neighbor_address;
+  const std::map<PortNumber, Endpoint> old = std::exchange(neighbors_, {});
+  for (const PortSettings& port : ports) {
+    neighbors_[port.number] = port.neighbor_address;
+    const auto was = old.find(port.number);
+    if (was == old.end() || was->second != port.neighbor_address) unanswered_.expect_answer(port.number);
+  }
 }
 
 void LinkSockets::release_scratch() {
@@ -41,6 +45,9 @@ void LinkSockets::send(PortNumber port, Channel channel, ByteView datagram) {
   if (neighbor == neighbors_.end()) return;
   if (const auto header = read_header(datagram); header && channel == Channel::kBeat) {
     beat_sessions_[raw(port)] = header->to_session;
+    unanswered_.note_session(port);
+  } else if (header && header->kind == DatagramKind::kHello) {
+    unanswered_.note_hello(port, neighbor->second, std::chrono::steady_clock::now());
   }
   Line& line = lines_[raw(channel)];
   const auto copy = [&] {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "config/router_config.hpp"
+#include "daemon/unanswered_ports.hpp"
 #include "emulation/conditions_file.hpp"
 #include "emulation/delay_line.hpp"
 #include "io/udp_socket.hpp"
@@ -84,6 +85,7 @@ class LinkSockets {
   ReceiveBatch batch_;
   std::map<PortNumber, Endpoint> neighbors_;
   std::array<std::optional<std::uint32_t>, kPortSlots> beat_sessions_;  // What each port's last beat named.
+  UnansweredPorts unanswered_;
   DelayLine<PortNumber> hints_;
   std::optional<ConditionsFile> conditions_;
   Random random_;

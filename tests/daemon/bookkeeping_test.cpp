@@ -5,6 +5,7 @@
 #include "daemon/convergence.hpp"
 #include "daemon/event_log.hpp"
 #include "daemon/inbox.hpp"
+#include "daemon/unanswered_ports.hpp"
 
 namespace plantain {
 namespace {
@@ -18,6 +19,26 @@ TEST(LogBudget, AllowsABurstThenOneAnIntervalAndCountsTheRest) {
   EXPECT_EQ(allowed, 3 + 9);
   EXPECT_EQ(budget.take_refused(), 1000U - 12);
   EXPECT_EQ(budget.take_refused(), 0U);
+}
+
+TEST(UnansweredPorts, WarnsOnceForEachAddressAndNeverOfAPortThatHadASession) {
+  constexpr PortNumber kPort{1};
+  UnansweredPorts ports;
+  Instant now = kStart;
+  const auto warnings_in = [&](Duration span) {
+    int warnings = 0;
+    for (const Instant end = now + span; now < end; now += 1s) warnings += ports.note_hello(kPort, {}, now);
+    return warnings;
+  };
+  for (int address = 0; address < 2; ++address) {
+    ports.expect_answer(kPort);
+    EXPECT_EQ(warnings_in(UnansweredPorts::kPatience), 0);
+    EXPECT_EQ(warnings_in(1h), 1);
+  }
+  ports.expect_answer(kPort);
+  EXPECT_EQ(warnings_in(1s), 0);
+  ports.note_session(kPort);
+  EXPECT_EQ(warnings_in(1h), 0);
 }
 
 TEST(Convergence, TimesABurstFromItsFirstChangeUntilIdle) {

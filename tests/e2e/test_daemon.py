@@ -175,6 +175,21 @@ def test_a_crashed_neighbor_is_found_by_icmp_and_spoils_no_other_link(network):
     assert a.counter("control", "send_failures") == 0
 
 
+def test_a_neighbor_at_the_wrong_udp_port_is_pointed_out(network):
+    a, b, c = network.build("ab ac")
+    wrong = a.config["port"][0]["neighbor"] = f"{b.host}:{PORT + 100}"
+    network.start(converge=False)
+    a.wait_for_log(f"port 1: no answer from {wrong}")
+    b.wait_for_log(f"port 1: no answer from {a.address}")
+    assert [" down (no answer yet) " in line for line in a.run("show", "neighbors").stdout.splitlines()] == [
+        False, True, False]
+    a.config["port"][0]["neighbor"] = b.address
+    a.reload()
+    network.converge()
+    assert "no answer" not in a.run("show", "neighbors").stdout
+    assert [router.log().count("no answer") for router in (a, b, c)] == [1, 1, 0]
+
+
 @pytest.mark.root
 def test_a_port_follows_its_interfaces_carrier(network):
     a, b = network.build("ab")
