@@ -136,6 +136,20 @@ def test_a_load_that_cannot_be_generated_is_not_judged(plantain, repository, tmp
     assert "fell" in result.stdout and "behind" in result.stdout
 
 
+@pytest.mark.parametrize("pps, overflows", [(100, False), (20_000, True)])
+def test_the_report_counts_what_a_paused_router_had_no_room_for(plantain, repository, tmp_path, pps,
+                                                                overflows):
+    scenario = write_scenario(tmp_path, repository, f"""
+        duration_s = 4
+        traffic = {{ flows = 1, pps = {pps}, sizes = 1400, traced = 0, pairs = [["east-e1", "west-e1"]] }}
+        events = [{{ at = 0.5, do = "pause", router = "east-e1" }},
+                  {{ at = 3.0, do = "resume", router = "east-e1" }}]""")
+    plantain("lab", "run", scenario, "--report", tmp_path / "report.json")
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert (report["socket_overflows"] > 0) == overflows
+    assert report["socket_overflows"] < report["packets"]["sent"]
+
+
 def test_a_mistake_in_the_scenario_starts_nothing(plantain, repository, tmp_path):
     scenario = write_scenario(tmp_path, repository, "duration_s = 1\nupgrade = 0.5")
     result = plantain("lab", "run", scenario, "--out", tmp_path / "run", check=False)
