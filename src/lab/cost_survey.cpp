@@ -36,15 +36,18 @@ std::vector<Reading> plan_readings(const Scenario& scenario) {
   // Beats slow down in a rest, so no one rate would be the quiet one.
   const bool has_lulls = scenario.traffic.rests.empty();
   bool is_overloaded = false;
+  const auto add_lull_until = [&](Duration end) {
+    if (has_lulls && !is_overloaded) add_lull(readings, last_change + kAftermath, end);
+  };
   for (const Event& event : scenario.events) {
-    if (has_lulls && !is_overloaded) add_lull(readings, last_change + kAftermath, event.at - kReadingTime);
+    add_lull_until(event.at - kReadingTime);
     last_change = event.at;
     if (event.kind == EventKind::kOverload) is_overloaded = event.factor != 1;
     if (event.kind == EventKind::kCrash || event.kind == EventKind::kStop ||
         event.kind == EventKind::kRestart)
       readings.push_back({.at = std::max(event.at - kReadingTime, Duration{}), .only = event.router});
   }
-  if (has_lulls && !is_overloaded) add_lull(readings, last_change + kAftermath, scenario.duration);
+  add_lull_until(scenario.duration);
   if (readings.back().at < scenario.duration) readings.push_back({scenario.duration});
   return readings;
 }
