@@ -1,19 +1,14 @@
 #include "pair_prober.hpp"
 
-#include <sys/epoll.h>
-
 #include <thread>
 
-#include "forward/ip_packet.hpp"
 #include "lab/interruption.hpp"
 #include "traffic/test_packet.hpp"
 
 namespace plantain {
 namespace {
 
-constexpr std::size_t kBatchMessages = 32;
 constexpr std::size_t kLargestBundle = 30'000;
-// It never waits on a socket, so that routers do not pay for waking it.
 constexpr Duration kPollInterval = 1ms;
 
 Scenario with_only_the_sweep(Scenario scenario) {
@@ -28,17 +23,10 @@ PairProber::PairProber(const Scenario& scenario, const Placement& placement)
       model_(with_only_the_sweep(scenario)),
       others_(scenario.topology.routers().size() - 1),
       sender_({{IpFamily::kV4, {127, 0, 0, 1}}, 0}),
-      poller_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot poll")),
-      batch_(kBatchMessages, kMaxUdpPayload),
+      sinks_(placement, placement.local_routers()),
       delivered_((others_ + 1) * others_),
       missing_(pairs()),
-      last_missing_arrived_(now()) {
-  for (const RouterIndex router : placement.local_routers()) {
-    epoll_event event{.events = EPOLLIN, .data = {.u64 = router}};
-    sinks_.emplace_back(placement.sink(router));
-    checked(epoll_ctl(poller_.get(), EPOLL_CTL_ADD, sinks_.back().descriptor(), &event), "cannot poll");
-  }
-}
+      last_missing_arrived_(now()) {}
 
 void PairProber::forget_deliveries() {
   delivered_.assign(pairs(), false);
@@ -48,8 +36,9 @@ void PairProber::forget_deliveries() {
 
 void PairProber::probe_missing(Duration span) {
   const Instant start = now();
-  const Duration gap = span / std::ssize(sinks_);
-  for (RouterIndex source = 0; source < sinks_.size(); ++source) {
+  const std::size_t routers = others_ + 1;
+  const Duration gap = span / static_cast<Duration::rep>(routers);
+  for (RouterIndex source = 0; source < routers; ++source) {
     send_from(source);
     receive_until(start + gap * static_cast<Duration::rep>(source + 1));
   }
@@ -57,15 +46,9 @@ void PairProber::probe_missing(Duration span) {
 }
 
 void PairProber::receive_until(Instant time) {
-  std::vector<epoll_event> ready(sinks_.size());
   while (missing_ > 0 && now() < time) {
-    const int count = epoll_wait(poller_.get(), ready.data(), static_cast<int>(ready.size()), 0);
-    for (int i = 0; i < count; ++i) {
-      const RouterIndex router = ready[i].data.u64;
-      for (const ReceivedMessage& message : sinks_[router].receive(batch_))
-        for_each_ip_packet(message.bytes, [&](ByteView packet) { take(packet, router); });
-    }
-    if (count <= 0) std::this_thread::sleep_for(kPollInterval);
+    if (!sinks_.drain([this](ByteView packet, RouterIndex router, Instant) { take(packet, router); }))
+      std::this_thread::sleep_for(kPollInterval);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "lab/placement.hpp"
+#include "lab/sink_sockets.hpp"
 #include "traffic/traffic_model.hpp"
 
 namespace plantain {
@@ -34,9 +35,7 @@ class PairProber {
   TrafficModel model_;  // Its stream N sweeps from router N, so a packet's id names its round and its pair.
   std::size_t others_;
   UdpSocket sender_;
-  std::vector<UdpSocket> sinks_;  // By router.
-  FileDescriptor poller_;
-  ReceiveBatch batch_;
+  SinkSockets sinks_;
 
   std::uint64_t round_ = 0;
   std::uint64_t first_counted_round_ = 0;
