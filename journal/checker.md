@@ -79,3 +79,19 @@ of the ten restarts fall inside a summary exchange.
 When a crashed router boots, its own customers lose packets until it has routes. By the definition of an outage that
 belongs to the restart, and it then dominates the kind, hiding whether transit traffic lost anything. Leaving it out
 would flatter the figure. `outage_ms` keeps it, and `outage_ms_connected` is reported beside it.
+
+## A healthy link that was not
+
+Twice, at 200 changes a second, a report said that one end of a healthy link had been withdrawn. No link had been costed out first, and the other end
+had not followed, so silence was an unlikely cause. With only `link_down` events, and Corvel crowded onto 12 cores, 0.5.0 showed 83, 76 and 83 such withdrawals
+in three runs. All 60 that the reports described were for a lost carrier.
+
+The links had really failed. A router dated its records by the start of its turn. A hub that was woken for one link, and then waited for a core, saw a second
+link's carrier gone, and recorded that as before the lab had taken it away. The checker allows 2 ms.
+
+| Option | |
+| --- | --- |
+| Allow more in the checker | A turn has no longest length, and any allowance hides real alarms just before a failure. |
+| Do not count a lost carrier | It would hide a router that misreads one. |
+| Move the router's own time on within a turn | It could pass the next beat, and judge silence without having read the beats. |
+| **Read the clock for each record** | Chosen, as packets' visits already did. The same three runs showed none. The checker and the routing are unchanged. |

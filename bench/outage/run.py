@@ -115,7 +115,8 @@ def run_once(name: str, series: Series, options: argparse.Namespace) -> None:
         sys.exit(run.stdout)
     found = json.loads(report.read_text())
     offences = [f"{promise}: {texts[0].splitlines()[0]}" for promise, texts in found["offences"].items()]
-    print(f"{name}, seed {seed}: exit {run.returncode}", *found["problems"][:1], *offences, flush=True)
+    print(f"{name}, seed {seed}: exit {run.returncode}", *found["problems"][:1], *offences,
+          *found["false_alarms"][:1], flush=True)
 
 
 def percentile(values: list[float], share: float) -> float:

@@ -286,7 +286,8 @@ void Router::reserve_sequence(Sequence limit) { state_.store_reservation(limit);
 void Router::report(const LinkStateEvent& event) {
   if (std::holds_alternative<AdvertStored>(event)) convergence_.heard_change(now_);
   refused_ |= std::holds_alternative<DatagramRejected>(event);
-  if (trace_) trace_->record(event, now_);
+  // A turn that is held up can see what happened after it began, and no record may precede its cause.
+  if (trace_) trace_->record(event, std::chrono::steady_clock::now());
   events_.record(event, now_);
 }
 

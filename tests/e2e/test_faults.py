@@ -14,7 +14,7 @@ SCENARIOS = sorted((Path(__file__).resolve().parents[2] / "scenarios" / "faults"
 
 # As in src/trace/records.hpp.
 ControlRecord = namedtuple("ControlRecord", "time sequence hash origin part kind port was now")
-LINK_CHANGED, ADVERT_STORED, SYNCING = 1, 2, 1
+LINK_CHANGED, ADVERT_STORED, DOWN, SYNCING = 1, 2, 0, 1
 
 
 @pytest.fixture(scope="module")
@@ -78,3 +78,23 @@ def test_some_of_the_ten_restarts_really_cut_a_summary_exchange_short(runs):
         return SYNCING in (statuses.get(slow_port) for slow_port in (3, 4))
 
     assert any(map(ends_syncing, lives_of(runs, "ten-restarts", 4)))
+
+
+def test_a_link_change_is_dated_when_it_is_seen_and_not_when_the_turn_began(plantain, repository, tmp_path):
+    """Or a router that is held up within a turn seems to withdraw a link before it fails."""
+    scenario = tmp_path / "one-turn.toml"
+    scenario.write_text(f"""
+        topology = {json.dumps(str(repository / "topologies" / "compass.json"))}
+        duration_s = 1
+        timers = {{ suspect_ms = 2000, dead_ms = 4000 }}
+        traffic = {{ flows = 100, pps = 100 }}
+        events = [
+          {{ at = 0.1, do = "pause", router = "north-c1" }},
+          {{ at = 0.2, do = "link_down", link = ["north-c1", "north-c2"] }},
+          {{ at = 0.2, do = "link_down", link = ["north-c1", "north-e1"] }},
+          {{ at = 0.3, do = "resume", router = "north-c1" }},
+        ]""")
+    plantain("lab", "run", scenario, "--out", tmp_path / "one-turn-1", check=False)
+    [life] = lives_of(tmp_path, "one-turn", 1)
+    first, second = [record.time for record in life if (record.kind, record.now) == (LINK_CHANGED, DOWN)][:2]
+    assert first < second
