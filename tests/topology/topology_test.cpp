@@ -122,6 +122,37 @@ TEST(TopologySummary, SkippingSearchesNeverShortensTheDiameter) {
   }
 }
 
+// Joins `from` to `to` through new routers.
+void add_chain(Topology& topology, RouterIndex from, RouterIndex to, std::size_t inner) {
+  for (; inner > 0; --inner) {
+    const RouterIndex next = topology.add_router({"r" + std::to_string(topology.routers().size())});
+    topology.add_link({std::exchange(from, next), next});
+  }
+  topology.add_link({from, to});
+}
+
+TEST(TopologySummary, RingsAreMeasuredExactly) {
+  for (const std::size_t count : {2, 3, 8, 9, 10, 11, 65'534, 65'535}) {
+    Topology ring = with_routers(1);
+    add_chain(ring, 0, 0, count - 1);
+    EXPECT_EQ(summarize(ring).diameter_hops, count / 2);
+  }
+}
+
+TEST(TopologySummary, TheDiameterOfChainsAndRingsAgreesWithBruteForce) {
+  std::mt19937 random(3);
+  for (int round = 0; round < 500; ++round) {
+    const std::size_t junctions = 1 + random() % 6;
+    Topology topology = with_routers(junctions);
+    for (std::size_t chains = 1 + random() % 7; chains > 0; --chains) {
+      const RouterIndex from = random() % junctions;
+      const RouterIndex to = random() % junctions;
+      add_chain(topology, from, to, (from == to ? 1 : 0) + random() % 20);
+    }
+    ASSERT_EQ(summarize(topology).diameter_hops, diameter_by_brute_force(topology)) << to_json(topology);
+  }
+}
+
 TEST(TopologySummary, BridgesAndDiameterAgreeWithBruteForce) {
   std::mt19937 random(1);
   for (int round = 0; round < 500; ++round) {
