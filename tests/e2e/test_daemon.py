@@ -179,6 +179,8 @@ def test_a_neighbor_at_the_wrong_udp_port_is_pointed_out(network):
     a, b, c = network.build("ab ac")
     wrong = a.config["port"][0]["neighbor"] = f"{b.host}:{PORT + 100}"
     network.start(converge=False)
+    wait_for(lambda: a.port(2)["status"] == "up", "the good link")
+    c.stop()  # The loss of a link that was up has a line of its own.
     a.wait_for_log(f"port 1: no answer from {wrong}")
     b.wait_for_log(f"port 1: no answer from {a.address}")
     assert [" down (no answer yet) " in line for line in a.run("show", "neighbors").stdout.splitlines()] == [
