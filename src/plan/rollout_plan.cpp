@@ -4,6 +4,7 @@
 
 #include "input/input_error.hpp"
 #include "routing/route_tree.hpp"
+#include "topology/meshes.hpp"
 
 namespace plantain {
 namespace {
@@ -41,8 +42,9 @@ RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& questi
   RolloutPlan plan{upgraded.size(), take_census(graph, upgraded, traffic)};
   plan.cures = find_cures(graph, plan.census.stuck);
   if (question.wants_order) {
-    plan.order = propose_order(graph, traffic);
-    plan.stages = compare_with_random(graph, plan.order, traffic, question.seed);
+    const std::vector<RouterIndex> mesh = label_meshes(topology);
+    plan.order = propose_order(graph, mesh, traffic);
+    plan.stages = compare_with_random(graph, plan.order, mesh, traffic, question.seed);
   }
   return plan;
 }

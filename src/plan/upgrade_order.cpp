@@ -6,7 +6,6 @@
 #include <tuple>
 
 #include "emulation/random.hpp"
-#include "paths/path_planner.hpp"
 
 namespace plantain {
 namespace {
@@ -16,26 +15,6 @@ constexpr std::size_t kMaxPairsPerStage = 10'000;
 constexpr std::size_t kMinSources = 8;
 // Sums of equal shares differ in their last bits, which must not decide a tie.
 constexpr double kShareResolution = 1e12;
-
-// Routers have the same label when two link-disjoint paths join them.
-std::vector<NodeIndex> label_meshes(Graph graph) {
-  std::fill(graph.modes.begin(), graph.modes.end(), Mode::kMultipath);
-  const std::size_t routers = graph.modes.size();
-  std::vector<NodeIndex> labels(routers);
-  std::vector<bool> labelled(routers);
-  for (std::size_t first = 0; first < routers; ++first) {
-    if (labelled[first]) continue;
-    labels[first] = first;
-    PathPlanner planner(graph, first, {.max_paths = 2});
-    for (std::size_t other = first + 1; other < routers; ++other) {
-      if (labelled[other] || planner.plan(other, kFirstEffort).status == PairStatus::kNoDisjointPaths)
-        continue;
-      labels[other] = first;
-      labelled[other] = true;
-    }
-  }
-  return labels;
-}
 
 // `hops` holds each router's distance from the nearest upgraded one.
 void note_upgrade(const GraphShape& shape, NodeIndex upgraded, std::vector<std::size_t>& hops) {
@@ -58,7 +37,7 @@ struct Spread {
 
 // The traffic of pairs that have two disjoint paths is summed exactly. Only the share of it that legacy
 // routers will carry, which is nearly all, comes from a sample.
-Spread spread_after(Graph graph, std::span<const NodeIndex> upgrades, std::span<const NodeIndex> mesh,
+Spread spread_after(Graph graph, std::span<const NodeIndex> upgrades, std::span<const RouterIndex> mesh,
                     const TrafficMatrix& traffic) {
   for (const NodeIndex router : upgrades) graph.modes[router] = Mode::kMultipath;
   const std::vector<NodeIndex> upgraded = upgraded_routers(graph);
@@ -83,8 +62,8 @@ Spread spread_after(Graph graph, std::span<const NodeIndex> upgrades, std::span<
 // Each step takes the router that exchanges the most traffic with those upgraded before it, counting only
 // pairs that have two paths. Among equals it takes a junction, where a path can leave the default route,
 // and then the farthest from any upgraded router, since a long legacy stretch is seldom a default route.
-std::vector<NodeIndex> propose_order(const Graph& graph, const TrafficMatrix& traffic) {
-  const std::vector<NodeIndex> mesh = label_meshes(graph);
+std::vector<NodeIndex> propose_order(const Graph& graph, std::span<const RouterIndex> mesh,
+                                     const TrafficMatrix& traffic) {
   const auto exchanged = [&](std::size_t a, std::size_t b) {
     return mesh[a] == mesh[b] ? traffic.share(a, b) + traffic.share(b, a) : 0;
   };
@@ -116,12 +95,12 @@ std::vector<NodeIndex> propose_order(const Graph& graph, const TrafficMatrix& tr
 }
 
 std::vector<RolloutStage> compare_with_random(const Graph& graph, std::span<const NodeIndex> order,
-                                              const TrafficMatrix& traffic, std::uint64_t seed) {
+                                              std::span<const RouterIndex> mesh, const TrafficMatrix& traffic,
+                                              std::uint64_t seed) {
   std::vector<std::vector<NodeIndex>> random_orders(kRandomOrders, {order.begin(), order.end()});
   Random random(seed);
   for (std::vector<NodeIndex>& random_order : random_orders) random.shuffle(random_order);
 
-  const std::vector<NodeIndex> mesh = label_meshes(graph);
   const std::size_t already = graph.modes.size() - order.size();
   std::vector<RolloutStage> stages;
   for (std::size_t fifths = 1; fifths < kStages; ++fifths) {

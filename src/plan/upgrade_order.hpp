@@ -9,8 +9,9 @@ namespace plantain {
 
 inline constexpr std::size_t kRandomOrders = 3;
 
-// Every legacy router, the most useful first.
-std::vector<NodeIndex> propose_order(const Graph& graph, const TrafficMatrix& traffic);
+// Every legacy router, the most useful first. `mesh` is from label_meshes().
+std::vector<NodeIndex> propose_order(const Graph& graph, std::span<const RouterIndex> mesh,
+                                     const TrafficMatrix& traffic);
 
 struct RolloutStage {
   std::size_t upgraded = 0;
@@ -22,6 +23,7 @@ struct RolloutStage {
 
 // At each fifth of the network that is still to come.
 std::vector<RolloutStage> compare_with_random(const Graph& graph, std::span<const NodeIndex> order,
-                                              const TrafficMatrix& traffic, std::uint64_t seed);
+                                              std::span<const RouterIndex> mesh, const TrafficMatrix& traffic,
+                                              std::uint64_t seed);
 
 }  // namespace plantain

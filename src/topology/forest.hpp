@@ -12,6 +12,14 @@ inline constexpr std::uint32_t kUnreached = std::numeric_limits<std::uint32_t>::
 struct Forest {
   explicit Forest(std::size_t routers) : depth(routers, kUnreached), uplink(routers) {}
 
+  static Forest spanning(const Topology& topology) {
+    Forest forest(topology.routers().size());
+    for (RouterIndex router = 0; router < topology.routers().size(); ++router) {
+      if (forest.depth[router] == kUnreached) forest.grow(topology, router);
+    }
+    return forest;
+  }
+
   void grow(const Topology& topology, RouterIndex root) {
     depth[root] = 0;
     order.push_back(root);

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "support/refusal.hpp"
+#include "topology/meshes.hpp"
 #include "topology/summary.hpp"
 
 namespace plantain {
@@ -153,7 +154,7 @@ TEST(TopologySummary, TheDiameterOfChainsAndRingsAgreesWithBruteForce) {
   }
 }
 
-TEST(TopologySummary, BridgesAndDiameterAgreeWithBruteForce) {
+TEST(TopologySummary, BridgesMeshesAndDiameterAgreeWithBruteForce) {
   std::mt19937 random(1);
   for (int round = 0; round < 500; ++round) {
     const std::size_t count = 2 + random() % 12;
@@ -163,8 +164,18 @@ TEST(TopologySummary, BridgesAndDiameterAgreeWithBruteForce) {
       topology.add_link({a, (a + 1 + random() % (count - 1)) % count});
     }
     std::size_t bridges = 0;
+    std::vector cuts(1, hops_without(topology, std::nullopt));
     for (LinkIndex i = 0; i < topology.links().size(); ++i) {
-      bridges += hops_without(topology, i)[topology.links()[i].a][topology.links()[i].b] == kFar ? 1 : 0;
+      cuts.push_back(hops_without(topology, i));
+      bridges += cuts.back()[topology.links()[i].a][topology.links()[i].b] == kFar ? 1 : 0;
+    }
+    const std::vector<RouterIndex> mesh = label_meshes(topology);
+    for (RouterIndex a = 0; a < count; ++a) {
+      for (RouterIndex b = 0; b < count; ++b) {
+        const bool can_be_cut =
+            std::ranges::any_of(cuts, [&](const auto& hops) { return hops[a][b] == kFar; });
+        ASSERT_EQ(mesh[a] != mesh[b], can_be_cut) << to_json(topology);
+      }
     }
     ASSERT_EQ(summarize(topology).bridges, bridges) << to_json(topology);
     ASSERT_EQ(summarize(topology).diameter_hops, diameter_by_brute_force(topology)) << to_json(topology);
