@@ -75,13 +75,14 @@ its seeds is rejected.
 ## Commands on inputs they were not tuned to
 
 Each command was timed on small and large inputs, on eight cores of a shared machine. `config generate` and `config check`
-grew in proportion up to 42,000 routers (3.5 s and 1.8 s) and a million prefixes (1.2 s and 0.9 s). Four cases did not do as well:
+grew in proportion up to 42,000 routers (3.5 s and 1.8 s) and a million prefixes (1.2 s and 0.9 s). Five cases did not do as well:
 
 | Command | Cause | Change | Before | After |
 | --- | --- | --- | --- | --- |
 | `topology info`, 42,000 routers at random | The bound that spares most searches for the diameter spares none where all routers are about as far out. | 64 searches share one pass, on every core. | 26 s | 1.1 s |
 | `topology info`, a ring of 64,000 | The same, and searches on a ring share no steps. | Two searches do for a whole chain of routers with two links. A double ring has no chains, and still takes 12 s of CPU. | 13.6 s of CPU | 0.2 s |
 | `plan`, Kdl | Sixteen stages searched up to 120,000 pairs each. | See below. | 24 s of CPU | 6 s |
+| `plan`, a tree of 10,000 | It searched every pair to learn which have two disjoint paths. | The walk that counts bridges tells that. Each pair that a stage samples is still searched, so a core of 2,500 with 7,500 stubs takes 65 s of CPU. | over 30 s | 2.6 s |
 | `show routes`, a million prefixes | The router spelt out every prefix for a table that shows two. | It is told how many are wanted. | 0.76 s | 0.08 s |
 
 A stage of `plan` used to sample its whole answer, and most of the noise came from which sources happened to hang on one
