@@ -95,3 +95,6 @@ link's carrier gone, and recorded that as before the lab had taken it away. The 
 | Do not count a lost carrier | It would hide a router that misreads one. |
 | Move the router's own time on within a turn | It could pass the next beat, and judge silence without having read the beats. |
 | **Read the clock for each record** | Chosen, as packets' visits already did. The same three runs showed none. The checker and the routing are unchanged. |
+
+The benchmark's own `churn200` agrees. In 15 runs each, in turn, on a host that took up to 57% of the CPU, 0.5.0 reported 20 healthy link ends withdrawn, and `a4a5299` none.
+Every one that we read was for a lost carrier. Each commit costed out four, and the generators fell behind in most runs.
