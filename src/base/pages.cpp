@@ -36,8 +36,10 @@ void release_heap_end() {
 
 ScratchBuffer::ScratchBuffer(std::size_t size) : bytes_(allocate(size), Free{size}) {}
 
-void ScratchBuffer::release() {
-  if (is_mapped(size())) ::madvise(data(), size(), MADV_DONTNEED);
+void ScratchBuffer::release(std::size_t kept) {
+  const auto page = static_cast<std::size_t>(::getpagesize());
+  const std::size_t from = (kept + page - 1) / page * page;
+  if (is_mapped(size()) && from < size()) ::madvise(data() + from, size() - from, MADV_DONTNEED);
 }
 
 void ScratchBuffer::Free::operator()(std::uint8_t* bytes) const {

@@ -32,8 +32,8 @@ class ScratchBuffer {
 
   std::uint8_t* data() const { return bytes_.get(); }
   std::size_t size() const { return bytes_.get_deleter().size; }
-  // Its contents are lost, and it stays usable.
-  void release();
+  // Its contents from `kept` on are lost, and it stays usable.
+  void release(std::size_t kept = 0);
 
  private:
   struct Free {

@@ -7,9 +7,6 @@ namespace {
 
 // Beyond this the emulated links lose what is sent, as full ones would.
 constexpr std::size_t kMaxBytesInFlight = 64 << 20;
-// Under heavy load large buffers are reused, since freed pages go back to the kernel and must fault in again.
-constexpr std::size_t kLargeBurst = 8 << 10;
-constexpr std::size_t kHeavyLoad = 40 << 20;  // Delayed between two releases of scratch.
 
 }  // namespace
 
@@ -29,31 +26,26 @@ void EmulatedLinks::send_after(Duration delay, const Burst& burst) {
   if (delay < kShortestTimedDelay) return sender_.send(burst);
   if (bytes_in_flight_ > kMaxBytesInFlight) return;
   bytes_in_flight_ += burst.datagrams.size();
-  Bytes copy;
-  bytes_delayed_ += burst.datagrams.size();
-  if (is_heavily_loaded_ && burst.datagrams.size() >= kLargeBurst) {
-    if (spare_.empty()) spare_.emplace_back().reserve(kMaxUdpPayload);
-    copy = std::move(spare_.back());
-    spare_.pop_back();
+  Held held{burst};
+  held.burst.datagrams = store_.keep(burst.datagrams);
+  if (held.burst.datagrams.empty()) {
+    held.own_copy.assign(burst.datagrams.begin(), burst.datagrams.end());
+    held.burst.datagrams = held.own_copy;
   }
-  copy.assign(burst.datagrams.begin(), burst.datagrams.end());
-  in_flight_.push(Instant::clock::now() + delay, {burst, std::move(copy)});
+  in_flight_.push(Instant::clock::now() + delay, std::move(held));
 }
 
 void EmulatedLinks::release_due(Duration within) {
   if (in_flight_.size() == 0) return;
-  in_flight_.release(Instant::clock::now() + within, [&](Held held) {
-    bytes_in_flight_ -= held.datagrams.size();
-    held.burst.datagrams = held.datagrams;
+  in_flight_.release(Instant::clock::now() + within, [&](const Held& held) {
+    bytes_in_flight_ -= held.burst.datagrams.size();
     if (!conditions_.get(held.burst.port).cut) sender_.send(held.burst);
-    if (is_heavily_loaded_ && held.datagrams.capacity() >= kMaxUdpPayload)
-      spare_.push_back(std::move(held.datagrams));
+    if (held.own_copy.empty()) store_.drop(held.burst.datagrams);
   });
 }
 
 void EmulatedLinks::release_scratch() {
-  is_heavily_loaded_ = std::exchange(bytes_delayed_, 0) >= kHeavyLoad;
-  spare_ = std::vector<Bytes>();
+  store_.release_scratch();
   in_flight_.release_scratch();
 }
 

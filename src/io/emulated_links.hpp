@@ -3,6 +3,7 @@
 
 #include "emulation/conditions_file.hpp"
 #include "emulation/delay_line.hpp"
+#include "io/burst_store.hpp"
 #include "io/underlay_sender.hpp"
 
 namespace plantain {
@@ -20,7 +21,7 @@ class EmulatedLinks {
  private:
   struct Held {
     Burst burst;
-    Bytes datagrams;
+    Bytes own_copy;  // Empty if the burst lies in the store.
   };
 
   void send_after(Duration delay, const Burst& burst);
@@ -29,10 +30,8 @@ class EmulatedLinks {
   UnderlaySender& sender_;
   Random random_;
   DelayLine<Held> in_flight_;
-  std::vector<Bytes> spare_;
+  BurstStore store_;
   std::size_t bytes_in_flight_ = 0;
-  std::size_t bytes_delayed_ = 0;  // Since scratch was released.
-  bool is_heavily_loaded_ = false;
 };
 
 }  // namespace plantain
