@@ -26,6 +26,8 @@ class PathStore {
   void retarget(const Views& views);
   // `planned_on` may be any older graph, of any shape.
   void adopt(std::vector<EgressPlan> plans, PlanScope scope, const Graph& planned_on);
+  // For a quiet network: sheds what past changes left, a share at a time. Returns whether more remains.
+  bool spring_clean();
 
   const GraphPtr& latest() const { return context_.views[kLatest]; }
   const std::shared_ptr<const PathTable>& table() const { return table_; }
@@ -66,6 +68,7 @@ class PathStore {
   std::vector<std::unique_ptr<Egress>> egresses_;  // By router id; null unless it is upgraded.
   EdgeUsers users_;
   std::size_t retargets_ = 0;
+  std::size_t next_to_clean_ = 0;
   std::vector<RouterId> stale_;
   std::set<RouterId> lacking_pair_;
   std::shared_ptr<const PathTable> table_;
