@@ -4,9 +4,9 @@
 
 #include <sys/eventfd.h>
 
-#include <algorithm>
 #include <atomic>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "base/file_descriptor.hpp"
@@ -39,26 +39,46 @@ class Mailbox {
 
   void put(Item item) {
     auto* letter = new Letter{std::move(item), newest_.load()};
-    while (!newest_.compare_exchange_weak(letter->older, letter)) continue;
+    while (!newest_.compare_exchange_weak(letter->next, letter)) continue;
     ring();
   }
 
   // Oldest first.
   std::vector<Item> take_all() {
+    std::vector<Item> items;
+    take_each([&](Item& item) { items.push_back(std::move(item)); });
+    return items;
+  }
+
+  // The same with no block of the reader's own, which would pin a page while an item tidied its heap.
+  template <typename Use>
+  void take_each(const Use& use) {
     eventfd_t rings = 0;
     ::eventfd_read(descriptor(), &rings);
-    std::vector<Item> items;
-    for (std::unique_ptr<Letter> letter(newest_.exchange(nullptr)); letter; letter.reset(letter->older)) {
-      items.push_back(std::move(letter->item));
+    Pile oldest_first;
+    for (Letter* letter = newest_.exchange(nullptr); letter != nullptr;) {
+      Letter* const older = std::exchange(letter->next, oldest_first.top);
+      oldest_first.top = std::exchange(letter, older);
     }
-    std::reverse(items.begin(), items.end());
-    return items;
+    while (const auto letter = oldest_first.pop()) use(letter->item);
   }
 
  private:
   struct Letter {
     Item item;
-    Letter* older;
+    Letter* next;
+  };
+
+  // Frees what is left if using an item throws.
+  struct Pile {
+    ~Pile() {
+      while (pop()) continue;
+    }
+    std::unique_ptr<Letter> pop() {
+      return std::unique_ptr<Letter>(top == nullptr ? nullptr : std::exchange(top, top->next));
+    }
+
+    Letter* top = nullptr;
   };
 
   FileDescriptor bell_{checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")};

@@ -5,6 +5,7 @@
 #include <intel-ipsec-mb.h>
 
 #include <map>
+#include <memory>
 #include <mutex>
 #include <stdexcept>
 
@@ -14,13 +15,15 @@ namespace plantain {
 
 class IpsecMbGmac {
  public:
-  explicit IpsecMbGmac(const SessionKey& key) { routines_.expand_key(key.data(), &key_); }
-  ~IpsecMbGmac() { imb_clear_mem(&key_, sizeof key_); }
+  explicit IpsecMbGmac(const SessionKey& key) { routines_.expand_key(key.data(), key_); }
+  ~IpsecMbGmac() { imb_clear_mem(key_, sizeof *key_); }
+  IpsecMbGmac(const IpsecMbGmac&) = delete;
+  IpsecMbGmac& operator=(const IpsecMbGmac&) = delete;
 
   // GMAC is GCM with everything as associated data, and that one call is quicker than the three for GMAC.
   void compute(const std::array<std::uint8_t, 12>& nonce, ByteView message, std::uint8_t* tag) const {
     gcm_context_data context;
-    routines_.encrypt(&key_, &context, nullptr, nullptr, 0, nonce.data(), message.data(), message.size(), tag,
+    routines_.encrypt(key_, &context, nullptr, nullptr, 0, nonce.data(), message.data(), message.size(), tag,
                       16);
   }
 
@@ -76,7 +79,17 @@ class IpsecMbGmac {
     return shared();
   }
 
-  alignas(64) gcm_key_data key_;
+  gcm_key_data* place_key() {
+    void* start = room_.data();
+    std::size_t size = room_.size();
+    return new (std::align(kKeyAlignment, sizeof(gcm_key_data), start, size)) gcm_key_data;
+  }
+
+  // Aligned by hand. glibc never fits an aligned block into the hole that one left, so each new session would
+  // lie further out in the heap.
+  static constexpr std::size_t kKeyAlignment = 64;
+  std::array<std::byte, sizeof(gcm_key_data) + kKeyAlignment> room_;
+  gcm_key_data* key_ = place_key();
   Routines routines_ = of_this_thread();
 };
 

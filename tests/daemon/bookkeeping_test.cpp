@@ -55,6 +55,17 @@ TEST(Convergence, TimesABurstFromItsFirstChangeUntilIdle) {
   EXPECT_FALSE(convergence.is_unsettled());
 }
 
+TEST(Inbox, RunsTasksInOrderAndFreesThoseBehindOneThatThrows) {
+  Inbox inbox;
+  const auto done = std::make_shared<std::vector<int>>();
+  for (const int task : {1, 2, 3, 4}) {
+    inbox.post([done, task] { task == 3 ? throw std::range_error("") : done->push_back(task); });
+  }
+  EXPECT_THROW(inbox.run_waiting(), std::range_error);
+  EXPECT_EQ(*done, (std::vector{1, 2}));
+  EXPECT_EQ(done.use_count(), 1);
+}
+
 TEST(Inbox, ClosingReleasesThoseWhoWait) {
   Inbox inbox;
   const std::jthread caller([&] { EXPECT_THROW(inbox.call([] {}), std::future_error); });
