@@ -29,11 +29,13 @@ std::optional<AdvertLink> Database::listed_back(RouterId router, const AdvertLin
   return back && back->far_end == Address{router, link.port} ? back : std::nullopt;
 }
 
-void Database::store(Advert advert) {
+void Database::store(const Advert& advert) {
   const AdvertKey key = advert.key();
   if (const Advert* old = find(key)) digest_ ^= fingerprint(*old);
   digest_ ^= fingerprint(advert);
-  adverts_.insert_or_assign(key, std::move(advert));
+  // A copy reuses the old one's block. Moved ones would, over hours, scatter across the heap and pin its
+  // pages.
+  adverts_.insert_or_assign(key, advert);
 }
 
 }  // namespace plantain

@@ -19,7 +19,7 @@ class Database {
   bool is_news(AdvertKey key, AdvertVersion version) const;
   // What the far end says of a link that `router` lists, if it lists the same link (rule T1).
   std::optional<AdvertLink> listed_back(RouterId router, const AdvertLink& link) const;
-  void store(Advert advert);
+  void store(const Advert& advert);
 
   const Adverts& adverts() const { return adverts_; }
   std::uint64_t digest() const { return digest_; }

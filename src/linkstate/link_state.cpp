@@ -67,7 +67,7 @@ void LinkState::take_received(Adjacency& from) {
   for (const auto& [key, version] : std::exchange(context_.own_in_summaries, {})) {
     if (database().is_news(key, version)) originator_.challenge(key, version.sequence);
   }
-  for (Advert& advert : std::exchange(context_.received_adverts, {})) {
+  for (const Advert& advert : std::exchange(context_.received_adverts, {})) {
     const AdvertKey key = advert.key();
     const AdvertVersion version = advert.version();
     if (!database().is_news(key, version)) {
@@ -75,19 +75,19 @@ void LinkState::take_received(Adjacency& from) {
     } else if (key.origin == settings().id) {
       originator_.challenge(key, version.sequence);
     } else {
-      store(std::move(advert), &from);
+      store(advert, &from);
     }
   }
 }
 
-void LinkState::store(Advert advert, const Adjacency* from) {
+void LinkState::store(const Advert& advert, const Adjacency* from) {
   const AdvertKey key = advert.key();
   const AdvertVersion version = advert.version();
   const bool is_news = !changes_nothing(advert, database());
   const bool can_wait = from != nullptr && !is_news;
   prefixes_changed_ |= is_news && !key.holds_links();
   if (from != nullptr && is_news) check_on_accused(advert, *from);
-  context_.database.store(std::move(advert));
+  context_.database.store(advert);
   context_.neighborhood.forget(key);
   for (const auto& [number, port] : ports_) {
     port->on_stored(key, version, from, can_wait ? Urgency::kAtNextBeat : Urgency::kAtOnce);
@@ -145,7 +145,7 @@ void LinkState::apply_port_settings(Instant now) {
 void LinkState::leave(Instant now) {
   context_.settings.drained = false;  // Then the next life's first advertisement is no news either.
   originator_.describe_links(settings(), {});
-  for (Advert& advert : originator_.take_due(now)) store(std::move(advert), nullptr);
+  for (const Advert& advert : originator_.take_due(now)) store(advert, nullptr);
   for (const auto& [number, port] : ports_) {
     port->send_control(now);
     port->leave(now, LinkCause::kStopping);
@@ -184,7 +184,7 @@ LinkState::News LinkState::advance(Instant now) {
     originator_.lay_out_some_prefixes();
     next_slice_ = now + kSliceInterval;
   }
-  for (Advert& advert : originator_.take_due(now)) store(std::move(advert), nullptr);
+  for (const Advert& advert : originator_.take_due(now)) store(advert, nullptr);
 
   for (const auto& [number, port] : ports_) port->send_control(now);
   schedule_beat(on_beat, now);
