@@ -15,7 +15,7 @@ must be 95% of the routers.
 The routers run from copies of the programs and libraries. Otherwise any other process that began or ceased
 to share those pages would move the sum, by up to 1%. Run it on a machine of steady speed: routers that have
 to queue for a core forward in larger batches, which have taken a fifth more memory while that lasted. A
-slower host thus fails the comparison under load, but not that at rest.
+host that slows down thus fails the comparison under load, and one that speeds up hides growth from it.
 
 Exits as the lab does, but with 1 if memory grew and 2 if it could not be judged.
 """
