@@ -204,5 +204,38 @@ So the growth is real, and mostly in what only upgraded routers keep. The fifth 
 next thing to learn. In the threads' heaps the median router gains one page. The router that grew under load went from 1,540 to about 1,830 KiB between minutes 13 and 20 and stayed there, yet took 962 and 967 in the rests. So that was
 scratch, but we do not know why it needed more.
 
+### What the ninth soak had found
+
+**The one router.** Its size under load had two levels, and so had our own lab code. A worker that delayed over 40 MB/s switched from exact copies in the heap to reused buffers of 64 KiB, each of which became resident in full. At the soak's load
+several hubs lie at that limit; one took 180 to 1,156 KiB there within a minute. Flows stay on a path once they have moved to it, so a hub can cross the limit for good. We did not record which router had grown, so this fits and is not proven.
+
+A higher limit would only have moved the step, and buffers by size class each keep their own peak. Now every delayed burst goes in the lowest gap of one mapping, which is cut back once a second. All routers' scratch was 159 MiB against 160 on 18 crowded cores.
+At 4 million packets a second, in turn on a busy host, Corvel lost 0.21 and 0.09% against 0.91 and 0.07%, and the largest router took 6.6 MiB against 7.4.
+
+**At rest.** We suspected the new pair search. It was not that: one keeper to a process, through the soak's own events, grew by only 1 to 4 KiB. Real routers showed it, with those events at six times the speed and a tenth of the traffic. We copied every heap in both rests and compared them block by block.
+
+| Cause | Fix |
+| --- | --- |
+| A thread held a list of its tasks while one of them trimmed its heap. After a reload that 48-byte block lay far out, and came back from the same fast bin for ever | Tasks run straight from the mailbox |
+| Each session's keys were an aligned block, which glibc never fits into the hole that the last one left | They are aligned within a plain block |
+| Spare paths expired by the count of changes, so a quiet router kept those of its last 500 | After 5 s of quiet they go, and the other paths are freed and stored again |
+| Each new version of an advertisement was a new block. The 420 began side by side and slowly scattered, each pinning a page | A new version is copied over the old |
+
+| Mean growth between the rests, KiB | Upgraded: main heap | Legacy: main heap | Threads' heaps |
+| --- | --- | --- | --- |
+| 0.5.0 | 771.5 to 783.3 | +0.2 | +4 |
+| The first three fixes | 765.8 to 778.2 | +0.5 | 0.0 |
+| All four, without storing the paths again | 766.5 to 775.0 | +1.6 | |
+| All four | to 769.4 | +1.8 | |
+
+The figures are good to about 2 KiB. The last run's first reading is left out: its churn ended so near the rest that idle workers still held the table before the last. We had expected most from storing the paths again, and by itself it did nothing, since small blocks keep the holes apart.
+Three more runs, one of them with no fast bins, told nothing. They shared the machine, at 30 to 47 routers to a core and 30 changes a second; the generators fell far behind, healthy links were withdrawn, and in one a restarted router's advertisement came later than promise 5 allows.
+
+**The tenth soak, the first on these fixes (`a5ccd8b`), passed:** +0.58% at rest, and under load -0.9% in all and at most +2.9% in one router. The threads' heaps did not grow. Upgraded routers' main heap gained 9.5 KiB, and legacy routers' lost 0.3.
+
+Copying over an advertisement has a cost. A part that once listed many prefixes keeps its room, up to 1 KiB, after they are withdrawn.
+
+What remains is the heap's extent, which the largest failure so far sets. A region of its own for all paths and groups, copied whole from time to time, would end that. We did not build it: groups are freed by workers, so it needs counted generations, for under 0.5% of a router.
+
 `tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
 0.2.0 stays 112 KiB larger.

@@ -70,8 +70,9 @@ routers of 2,000 KiB that grow under unbroken load, and lose that growth in a re
 | 2% after 1,520 s | +1.11% | | **+0.90%** |
 
 The refused version had its first rest inside the early window, and only 1,260 s of unbroken load. The accepted one weighs a slope a fifth more than 0.4.0 did.
-It is looser in one case: its windows are 600 s, not 500, so a late step weighs a sixth less under load. The comparison at rest sees such a step in full, unless the rest frees it.
-So the windows were then cut to 450 s, before any soak had been judged by them. That change was not reviewed.
+It is looser for a late step: its windows are 600 s, not 500, so a late step weighs a sixth less under load. The comparison at rest sees such a step in full, unless the rest frees it.
+So the windows were then cut to 450 s, before any soak had been judged by them. A third review accepted that, but found another case that 0.4.0 caught and this rule did not: a step just after
+the warm-up, which had grown from 300 to 360 s. A step of 6% at 400 s weighed 1.19% then and 0.36% now. So the windows of 0.4.0, 300 to 800 s of traffic and 1,300 to 1,800, are now compared as well.
 
 ### On 0.4.0
 

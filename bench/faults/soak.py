@@ -4,7 +4,8 @@
 Each router's proportional set size is compared in two ways:
 
 - Under load. The first sixth of the traffic is warm-up, and what follows is cut into four equal parts. Its
-  mean size in the last is compared with that in the first.
+  mean size in the last is compared with that in the first. So that an early step weighs more, the same is
+  done with the first five sixths of the traffic, cut into three.
 - At rest. Its size in the last of the scenario's traffic.rests is compared with that in the first. A rest
   may free what has grown, so the first should come at the end of the warm-up, and the next at the very end.
 
@@ -53,16 +54,19 @@ def during(samples: list[Sample], span: Span) -> list[Sample]:
     return [sample for sample in samples if span[0] <= sample.at < span[1]]
 
 
-def loaded_parts(samples: list[Sample], duration: float, rests: list[Span]) -> list[list[Sample]]:
-    """The first and last parts after the warm-up, by a clock that stands still in the rests."""
+def loaded_parts(samples: list[Sample], duration: float, rests: list[Span], share: float,
+                 parts: int) -> list[list[Sample]]:
+    """The first and last parts of `share` of the traffic, by a clock that stands still in the rests."""
     def traffic_until(time: float) -> float:
         return time - sum(min(time, end) - start for start, end in rests if start < time)
 
     loaded = [Sample(traffic_until(sample.at), sample.kib) for sample in samples
               if not any(start - CLOCK_DOUBT_S <= sample.at < end + CLOCK_DOUBT_S for start, end in rests)]
-    total = traffic_until(duration)
-    warm, part = total * WARM_UP, total * (1 - WARM_UP) / 4
-    return [during(loaded, (warm, warm + part)), during(loaded, (total - part, total))]
+    total = traffic_until(duration) * share
+    warm, part = total * WARM_UP, total * (1 - WARM_UP) / parts
+    # A rest within the first part takes samples from it, which an earlier start makes up for.
+    lost = sum(2 * CLOCK_DOUBT_S for start, _ in rests if warm + CLOCK_DOUBT_S < start < warm + part)
+    return [during(loaded, (warm - lost, warm + part)), during(loaded, (total - part, total))]
 
 
 def has_grown(how: str, before: dict[int, float], after: dict[int, float]) -> bool:
@@ -80,8 +84,10 @@ def judge(samples: list[Sample], duration: float, rests: list[Span]) -> int:
         print("memory NOT JUDGED: the scenario needs two traffic.rests")
         return 2
     resting = [during(samples, rests[0]), during(samples, rests[-1])]
-    loaded = loaded_parts(samples, duration, rests)
-    if min(map(len, resting)) < FEWEST_SAMPLES_IN_A_REST or min(map(len, loaded)) < FEWEST_SAMPLES_IN_A_PART:
+    loaded = loaded_parts(samples, duration, rests, share=1, parts=4)
+    earlier = loaded_parts(samples, duration, rests, share=5 / 6, parts=3)
+    if (min(map(len, resting)) < FEWEST_SAMPLES_IN_A_REST
+            or min(map(len, loaded + earlier)) < FEWEST_SAMPLES_IN_A_PART):
         print("memory NOT JUDGED: too few samples")
         return 2
     survivors = set.intersection(*(set(sample.kib) for sample in samples))
@@ -92,9 +98,10 @@ def judge(samples: list[Sample], duration: float, rests: list[Span]) -> int:
 
     print_course(samples, survivors, duration)
     under_load = has_grown("under load", *(sizes(part, survivors, mean) for part in loaded))
+    early = has_grown("under load, earlier,", *(sizes(part, survivors, mean) for part in earlier))
     # A rest's first samples may still hold what the traffic left.
     at_rest = has_grown("at rest", *(sizes(rest, survivors, min) for rest in resting))
-    return int(under_load or at_rest)
+    return int(under_load or early or at_rest)
 
 
 def print_course(samples: list[Sample], routers: set[int], duration: float) -> None:

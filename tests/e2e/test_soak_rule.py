@@ -42,8 +42,9 @@ def test_noise_under_load_is_not_growth(verdict):
 
 
 @pytest.mark.parametrize("added", [
-    lambda at: at // 30, lambda at: 200 * (at > 1600), lambda at: at % 10 * at // 100
-], ids=["a slope", "a late step", "rising peaks"])
+    lambda at: at // 30, lambda at: 200 * (at > 1600), lambda at: at % 10 * at // 100,
+    lambda at: 120 * (at > 440)
+], ids=["a slope", "a late step", "rising peaks", "an early step"])
 def test_growth_that_a_rest_gives_back_is_growth(verdict, added):
     assert verdict(lambda router, at: 2000 + (0 if is_rest(at) else added(at))) == GREW
 
