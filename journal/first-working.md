@@ -85,3 +85,20 @@ The same again, on commit `323766e`. Every promise held in all six runs. Memory 
 | Seconds for which the 32 CPUs waited for their host, by run | 187, 20, 14 | 23, 11, 25 |
 
 The host was busy, above all in the baseline's first run. So its worst outages are overstated here, and the table before this one is the fairer measure of the tails.
+
+## Against 0.6.0
+
+The same, on commit `a5ccd8b`. Every promise held in all six runs, and in none did the CPUs wait 2 s in all for their host.
+
+| | `first-working` | 0.6.0 |
+| --- | --- | --- |
+| 85 `link_down`, median / worst, ms | 4 / 60 | 3 / 32 |
+| 78 `link_cut`, median / worst, ms | 56 / 94 | 53 / 72 |
+| Cost changes and repairs that lost a packet | 1 of 314 | 0 of 314 |
+| Packets undelivered | 0.057% | 0.053% |
+| CPU per change, ms | 191 (183 to 196) | 109 (105 to 148) |
+| Idle cores | 2.34 (2.26 to 2.47) | 0.83 (0.74 to 0.84) |
+| Cold start to all routes, s | 1.42 (1.27 to 1.60) | 1.26 (1.18 to 1.33) |
+| Largest router | 3.27 (3.13 to 3.50) | 2.19 (2.17 to 2.43) |
+
+The worst told failure is one event of the third seed. Over the first two it was 30 ms against 32, so no gain is shown there.

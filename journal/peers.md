@@ -52,6 +52,9 @@ The peers' figures for link failures moved by up to a quarter, in both direction
 
 Our smallest lead, in the worst isolated cut, fell from 5.1 times to 4.4. At the median it is 2.0.
 
+That was beside 0.4.0. Beside 0.6.0 the same lead is 4.3, and 2.5 at the median. Our worst told failures were longer than 0.4.0's: 20 ms against 7 isolated, and 50 against 25
+in churn. Each is a single event, and the medians did not move.
+
 ## Timing our cold start as theirs
 
 Theirs ran until all pairs delivered, and ours only until every router had all routes. Probing from the lab would have put 175,980 packets before time 0 of every
