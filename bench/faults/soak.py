@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Runs a long scenario, and judges the routers' memory as well as the promises.
 
-Each router's proportional set size is compared in two ways:
+Each router's proportional set size is compared:
 
 - Under load. The first sixth of the traffic is warm-up, and what follows is cut into four equal parts. Its
   mean size in the last is compared with that in the first. So that an early step weighs more, the same is
@@ -9,9 +9,9 @@ Each router's proportional set size is compared in two ways:
 - At rest. Its size in the last of the scenario's traffic.rests is compared with that in the first. A rest
   may free what has grown, so the first should come at the end of the warm-up, and the next at the very end.
 
-Memory has grown if, either way, the sum rose by more than 1%, or any one router by more than 15%. A restart
-would reset what a router has leaked, so only processes that live through the whole run are judged, and they
-must be 95% of the routers.
+Memory has grown if, by any of the three, the sum rose by more than 1%, or any one router by more than 15%. A
+restart would reset what a router has leaked, so only processes that live through the whole run are judged,
+and they must be 95% of the routers.
 
 The routers run from copies of the programs and libraries. Otherwise any other process that began or ceased
 to share those pages would move the sum, by up to 1%. Run it on a machine of steady speed: routers that have
