@@ -165,6 +165,7 @@ DOCTORS = {
     "trail_is_true": altering(Hop, lambda hop: len(hop.trail) > 6,
                               trail=lambda hop: hop.trail[:3] + hop.trail[6:]),
     "flow_keeps_its_path": one_flow_for_each_pair,
+    "forgetting_moves_no_flow": one_flow_for_each_pair,
     "flow_stays_in_order": altering(Delivered, lambda seen: seen.packet % 9 == 0,
                                     time=lambda seen: seen.time + 0.01),
     "sessions_end_only_for_cause": a_session_in_quiet,

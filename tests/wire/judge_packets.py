@@ -10,6 +10,7 @@ from path_ids import read_trail
 from verdicts import IN_FLIGHT_S, RECOVERY_S, SPREADING_S, TOO_LATE_S, Judge
 
 FLOWS_TO_SPREAD = 64
+BEFORE_FORGETTING_S = 4  # routers forget their spare paths after 5 s of quiet
 LONGEST_WAIT_S = 15  # of a packet, in a paused router
 PLANNED = ("cost", "keys", "drain", "undrain", "bad_file", "add_prefixes", "own", "stop", "restart")
 
@@ -54,6 +55,7 @@ class PacketJudge(Judge):
                   and (state := self._judged_state(journey.sent, SPREADING_S))]
         self._stable_routes(stable)
         self._steady_flows(stable)
+        self._forgetting(stable)
         self._spreading(stable)
         self._order()
         self._planned_changes()
@@ -152,18 +154,36 @@ class PacketJudge(Judge):
                 route = state.default_route(sent.router, sent.destination)
                 self.verdicts["default_route_is_cheapest"].expect(journey.path == route, journey, route)
 
-    def _steady_flows(self, stable):
-        """News rightly moves flows, even if it is a false alarm. Such news is counted."""
+    @cached_property
+    def _news(self):
         first_seen = {(advert.key, advert.version): advert.time for advert in reversed(self.seen[Advert])}
-        news, last_of_flow = sorted(first_seen.values()), {}
+        return sorted(first_seen.values())
+
+    def _expect_one_path(self, check, earlier, later):
+        """News rightly moves flows, even if it is a false alarm."""
+        if earlier and bisect_left(self._news, earlier.sent.time - RECOVERY_S) \
+                == bisect_left(self._news, later.sent.time + IN_FLIGHT_S):
+            self.verdicts[check].expect(earlier.path == later.path, earlier, later)
+
+    def _steady_flows(self, stable):
+        last_of_flow = {}
         self.counts["advertisements made when stable"] = sum(
-            bool(self.timeline.quiet_state(time, SPREADING_S, 0)) for time in news)
+            bool(self.timeline.quiet_state(time, SPREADING_S, 0)) for time in self._news)
         for state, journey in stable:
-            earlier = last_of_flow.get(key := (state, journey.sent.flow))
-            if earlier and bisect_left(news, earlier.sent.time - RECOVERY_S) \
-                    == bisect_left(news, journey.sent.time + IN_FLIGHT_S):
-                self.verdicts["flow_keeps_its_path"].expect(earlier.path == journey.path, earlier, journey)
+            key = state, journey.sent.flow
+            self._expect_one_path("flow_keeps_its_path", last_of_flow.get(key), journey)
             last_of_flow[key] = journey
+
+    def _forgetting(self, stable):
+        """Compares a flow's first stamped packet in the second before the network is stable with its last."""
+        first, last = {}, {(state, journey.sent.flow): journey for state, journey in stable}
+        for journey in self.genuine:
+            if journey.hops and journey.hops[0].path_id \
+                    and (state := self._judged_state(journey.sent, BEFORE_FORGETTING_S)) \
+                    and not self._judged_state(journey.sent, SPREADING_S):
+                first.setdefault((state, journey.sent.flow), journey)
+        for key in first.keys() & last.keys():
+            self._expect_one_path("forgetting_moves_no_flow", first[key], last[key])
 
     def _spreading(self, stable):
         flows, paths = defaultdict(set), defaultdict(set)

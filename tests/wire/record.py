@@ -12,10 +12,12 @@ from decode import BALLAST_ID, Capture
 from obstacle import Obstacle
 from ordeal import Mixed, Stale, Waves
 from outside import capturing
+from relapse import ObstacleRelapse, Relapse
 from restarts import Restarts
 from truth import Network
 
-ORDEALS = {"mixed": Mixed, "stale": Stale, "restarts": Restarts, "waves": Waves, "obstacle": Obstacle}
+ORDEALS = {"mixed": Mixed, "stale": Stale, "restarts": Restarts, "waves": Waves, "obstacle": Obstacle,
+           "relapse": Relapse, "obstacle_relapse": ObstacleRelapse}
 
 
 @dataclass
