@@ -3,6 +3,7 @@ from obstacle import Obstacle
 from ordeal import Ordeal
 
 SPELL_S = 9  # time to forget, and then to judge spreading
+CUT_LINKS = 5  # they are cut one by one, so many would use up the spell
 
 
 class Relapse(Ordeal):
@@ -16,7 +17,7 @@ class Relapse(Ordeal):
     def _draw_events(self):
         liable = self._liable()
         links = [link for link in self._link_names if set(link[:2]) <= set(liable)]
-        cut, (crashed, paused) = self.random.sample(links, len(links) // 10), self.random.sample(liable, 2)
+        cut, (crashed, paused) = self.random.sample(links, CUT_LINKS), self.random.sample(liable, 2)
         events, start = [], 10
         for quiet in (SPELL_S, round(self.random.uniform(4.9, 5.6), 3), 0):
             end = start + SPELL_S
