@@ -7,6 +7,47 @@ promises and the manual, and takes a packet capture as its record of what client
 
 ## Result
 
+The router of commit a5ccd8b (0.6.0): 27 runs, all listed here, and **all passed every check**. The machine was 12 threads of a Zen 5 whose other threads
+ran other work. Up to four small networks ran at a time, or two larger ones while others were being judged.
+
+| Where | Runs, with the share upgraded where it is not 50% |
+| --- | --- |
+| One machine, 30 routers | `relapse` 701, 704 (20%) and 709 (80%); `mixed` 703 (20%); `stale` 702 (80%), 713 (20%) and 1, which CI uses; `restarts` 710; `--lab` 707, 712 (80%) and 716 (20%) |
+| | 719 `waves --pinned`; 720 `mixed --ballast 50000` (80%); 714 `restarts --tun --ipv6` (20%) |
+| | A third of the routers at 0.5.0: 705 (80%) and 715 `relapse`, 706 `restarts` (80%), 708 `stale`, 711 `mixed --tun --ipv6` |
+| | At 0.4.0: 717 `waves` (80%). At 0.3.0: 718 `restarts` |
+| 100 and 160 routers | 723 `relapse`; `obstacle_relapse` 9125, 9197 with a third at 0.5.0, and 9197 without. Those two seeds are known hard networks, and so not fresh. |
+| Five namespaces | 721 `--reorder 10 --waves 2`; 722, with a third at 0.5.0 |
+
+| Judged | 30 routers | 100 and 160 | Namespaces |
+| --- | --- | --- | --- |
+| Packets that clients sent | 5,825,847 | 1,265,861 | 713,019 |
+| Ballast beside them, only counted | 1,817,501 | 0 | 0 |
+| 1: journeys | 5,559,571 | 1,256,883 | 703,456 |
+| 2: stamped packets and probes | 3,215,303 | 858,711 | 317,710 |
+| of those, marked on a link | 62,748 | 485 | 1,501 |
+| 3: packets due in settled windows, none lost | 2,365,166 | 661,811 | 273,487 |
+| 4: pairs | 984 | 714 | 153 |
+| 5: advertisements | 87,745 | 9,649 | 32,118 |
+| Flows compared across the forgetting of spare paths | 10,080 | 791 | 378 |
+| Replayed or altered datagrams | 528,339 | 137,832 | 317,523 |
+
+There were no real machines, `--stalls`, stock socket buffers or uncarriable pairs. A plain `obstacle` run was planned, and left out for lack of time.
+
+### A failure that returns
+
+0.6.0 forgets spare paths after 5 s of quiet, and promises that this moves no flow. Flows were compared only from 5 s on, which could miss that moment.
+So `forgetting_moves_no_flow` starts at 4 s, and the `relapse` ordeals repeat one failure after the forgetting and during it.
+The wire cannot show that a path was forgotten, only that traffic was none the worse.
+
+In seed 701 the failure broke a path of 172 of the 182 stamped pairs that stayed connected. Its three occurrences lost 106, 119 and 100 packets between such
+routers of either mode, the last within 0.26 s of the first cut. Playing the faults took 0.2 s of that.
+
+The ordeal first cut a tenth of the links. At 160 routers that took about 3 s, so 9125 and the mixed 9197 were judged for recovery after each failure,
+but for spreading only before the first. It now cuts five, as it always did at 30 routers. The second run of 9197 then judged 389 pairs, not 79.
+
+### On 0.5.0
+
 The router of commit 323766e (0.5.0): 22 runs, all listed here, and **all passed every check**. None was repeated. The machine was ten threads of a
 Zen 5 whose other threads ran a soak. At most two networks ran at a time.
 
@@ -148,7 +189,10 @@ They included 300,000 packets a second of ballast, releases 0.1.0 and 0.2.0, and
 | Shared, nested and moving prefixes; foreign sources are refused | Yes |
 | Replays, altered datagrams and retired keys change nothing; no nonce repeats | Yes |
 | Damping ends within the 2 s; no clock exhausts the sequence numbers | Yes |
-| Releases work together | Each of 0.1.0, 0.2.0 and 0.3.0 beside 0.4.0; 0.4.0 beside 0.5.0 |
+| Releases work together | Each of 0.1.0, 0.2.0 and 0.3.0 beside 0.4.0; 0.4.0 beside 0.5.0; each of 0.3.0, 0.4.0 and 0.5.0 beside 0.6.0 |
+| Forgetting spare paths moves no flow, and the promises hold when the failure returns | Yes |
+| A port with no answer in 10 s is logged once, and marked in `show neighbors` | No; tried once on 0.6.0, and it held. A port that had been up was neither logged nor marked. |
+| Reloads and new sessions leave no pages behind; the speed of `topology info` and `plan`; a lab's count of withdrawn links | No |
 | TUN devices, an IPv6 underlay, pinned routers | On one machine, and without TCP offloads |
 | Several sockets in place of a large buffer | Only where `net.core.rmem_max` is low; here by preloading `log_reads.c` |
 | Commands, exit codes, metrics, an owner-only control socket, no secret in logs | No; tried once on three routers, from the manual |
