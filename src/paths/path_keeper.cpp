@@ -17,7 +17,7 @@ constexpr Duration kReviewAfterQuiet = 1s;
 // Under churn that never pauses, a review comes this long after the first change that it will cover.
 constexpr Duration kReviewAtLatest = 30s;
 constexpr Duration kReviewDelayPerRouter = 30ms;
-// Then a router's size depends on the network, and not on what has happened to it.
+// Spares expire by the count of changes, so a quiet router would otherwise keep them for ever.
 constexpr Duration kCleanAfterQuiet = 5s;
 // While routers are still being discovered, each new shape puts the searches off, but not for ever.
 constexpr Duration kShapeDelayPerRouter = 100us;
