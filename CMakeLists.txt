@@ -36,10 +36,14 @@ include(cmake/Libraries.cmake)
 
 # A folder may include only those before it; `make lint` checks that.
 set(layers
-  base input
-  wire routing linkstate paths forward control  # The protocol: no sockets, threads or clocks.
-  emulation trace io config admin daemon        # plantaind
-  topology provision scenario traffic check plan sim lab cli)
+  common/base common/input
+  # The protocol: no sockets, threads or clocks.
+  core/wire core/routing core/forward core/linkstate core/paths core/control
+  lab/emulation lab/trace
+  runtime daemon/config daemon/admin daemon/shell
+  tools/topology tools/provision
+  lab/scenario lab/traffic lab/check lab/sim lab/runner
+  tools/plan tools/cli)
 foreach(layer IN LISTS layers)
   add_subdirectory(src/${layer})
 endforeach()

@@ -1,10 +1,10 @@
 // A running router reads its file again on request, so no file may crash it.
-#include "config/router_config.hpp"
+#include "common/input/input_error.hpp"
+#include "common/input/text_file.hpp"
+#include "daemon/config/router_config.hpp"
 #include "fuzzer.hpp"
-#include "input/input_error.hpp"
-#include "input/text_file.hpp"
-#include "provision/config_update.hpp"
 #include "support/scratch_folder.hpp"
+#include "tools/provision/config_update.hpp"
 
 namespace plantain {
 namespace {

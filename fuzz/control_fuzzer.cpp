@@ -1,9 +1,9 @@
 // A neighbour that holds the key sends a running control plane any control messages.
 #include <algorithm>
 
-#include "control/control_plane.hpp"
+#include "core/control/control_plane.hpp"
+#include "core/linkstate/secure_channel.hpp"
 #include "fuzzer.hpp"
-#include "linkstate/secure_channel.hpp"
 #include "samples.hpp"
 
 namespace plantain {

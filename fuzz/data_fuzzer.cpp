@@ -1,6 +1,6 @@
 // A neighbour that holds the key sends any data segments, in any order. Each starts with its counter.
+#include "core/wire/data_record.hpp"
 #include "forwarder_rig.hpp"
-#include "wire/data_record.hpp"
 
 namespace plantain {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <cstdlib>
 
+#include "common/input/text_file.hpp"
 #include "fuzzer.hpp"
-#include "input/text_file.hpp"
 
 extern "C" int LLVMFuzzerInitialize(int* /*argc*/, char*** /*argv*/) {
   using namespace plantain;

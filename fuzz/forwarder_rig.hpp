@@ -3,12 +3,12 @@
 
 #include <fmt/format.h>
 
-#include "forward/forwarder.hpp"
-#include "forward/prefix_table.hpp"
+#include "core/forward/forwarder.hpp"
+#include "core/forward/path_table.hpp"
+#include "core/forward/prefix_table.hpp"
+#include "core/wire/datagram.hpp"
 #include "fuzzer.hpp"
-#include "paths/path_table.hpp"
 #include "samples.hpp"
-#include "wire/datagram.hpp"
 
 namespace plantain {
 

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/bytes.hpp"
+#include "common/base/bytes.hpp"
 
 namespace plantain {
 

@@ -1,8 +1,8 @@
 #include <algorithm>
 
+#include "core/wire/datagram.hpp"
+#include "core/wire/hello.hpp"
 #include "fuzzer.hpp"
-#include "wire/datagram.hpp"
-#include "wire/hello.hpp"
 
 namespace plantain {
 namespace {

@@ -1,6 +1,6 @@
 // Packets from a TUN device, each after its offload header, are cut into segments and joined again.
 #include "fuzzer.hpp"
-#include "io/tcp_offload.hpp"
+#include "runtime/tcp_offload.hpp"
 #include "samples.hpp"
 
 namespace plantain {

@@ -3,10 +3,10 @@
 
 #include <xxhash.h>
 
-#include "forward/checksum.hpp"
-#include "forward/ip_packet.hpp"
-#include "wire/control_message.hpp"
-#include "wire/path_id.hpp"
+#include "core/forward/checksum.hpp"
+#include "core/forward/ip_packet.hpp"
+#include "core/wire/control_message.hpp"
+#include "core/wire/path_id.hpp"
 
 namespace plantain {
 

@@ -1,8 +1,8 @@
 // The first byte of an input chooses the format.
+#include "common/input/input_error.hpp"
 #include "fuzzer.hpp"
-#include "input/input_error.hpp"
-#include "topology/formats.hpp"
-#include "topology/summary.hpp"
+#include "tools/topology/formats.hpp"
+#include "tools/topology/summary.hpp"
 
 namespace plantain {
 namespace {

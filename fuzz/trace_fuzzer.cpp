@@ -3,9 +3,9 @@
 #include <sys/mman.h>
 
 #include "fuzzer.hpp"
+#include "lab/trace/router_trace.hpp"
 #include "samples.hpp"
 #include "support/scratch_folder.hpp"
-#include "trace/router_trace.hpp"
 
 namespace plantain {
 

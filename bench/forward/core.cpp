@@ -6,10 +6,10 @@
 #include <CLI/CLI.hpp>
 #include <deque>
 
-#include "base/time.hpp"
-#include "emulation/random.hpp"
-#include "forward/forwarder.hpp"
+#include "common/base/time.hpp"
+#include "core/forward/forwarder.hpp"
 #include "forward/workload.hpp"
+#include "lab/emulation/random.hpp"
 #include "support/static_network.hpp"
 
 namespace plantain {

@@ -11,9 +11,9 @@
 #include <array>
 #include <iostream>
 
-#include "base/file_descriptor.hpp"
-#include "base/time.hpp"
-#include "forward/ip_packet.hpp"
+#include "common/base/file_descriptor.hpp"
+#include "common/base/time.hpp"
+#include "core/forward/ip_packet.hpp"
 #include "forward/workload.hpp"
 
 namespace plantain {

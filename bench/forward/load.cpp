@@ -11,10 +11,10 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/thread_priority.hpp"
-#include "forward/ip_packet.hpp"
+#include "common/base/thread_priority.hpp"
+#include "core/forward/ip_packet.hpp"
 #include "forward/workload.hpp"
-#include "io/udp_socket.hpp"
+#include "runtime/udp_socket.hpp"
 
 namespace plantain {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <array>
 
-#include "emulation/random.hpp"
-#include "forward/checksum.hpp"
-#include "forward/ip_packet.hpp"
+#include "core/forward/checksum.hpp"
+#include "core/forward/ip_packet.hpp"
+#include "lab/emulation/random.hpp"
 
 namespace plantain {
 namespace {

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/bytes.hpp"
-#include "base/ip.hpp"
+#include "common/base/bytes.hpp"
+#include "common/base/ip.hpp"
 
 namespace plantain {
 

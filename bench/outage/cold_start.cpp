@@ -4,10 +4,10 @@
 
 #include <CLI/CLI.hpp>
 
-#include "lab/fleet.hpp"
-#include "lab/work_folder.hpp"
+#include "lab/runner/fleet.hpp"
+#include "lab/runner/work_folder.hpp"
+#include "lab/scenario/scenario_file.hpp"
 #include "pair_prober.hpp"
-#include "scenario/scenario_file.hpp"
 
 namespace plantain {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "lab/interruption.hpp"
-#include "traffic/test_packet.hpp"
+#include "lab/runner/interruption.hpp"
+#include "lab/traffic/test_packet.hpp"
 
 namespace plantain {
 namespace {

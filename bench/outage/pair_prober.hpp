@@ -3,9 +3,9 @@
 
 #include <vector>
 
-#include "lab/placement.hpp"
-#include "lab/sink_sockets.hpp"
-#include "traffic/traffic_model.hpp"
+#include "lab/runner/placement.hpp"
+#include "lab/runner/sink_sockets.hpp"
+#include "lab/traffic/traffic_model.hpp"
 
 namespace plantain {
 

@@ -1,6 +1,6 @@
 // Drives many routers' path keepers through one network's churn, in virtual time, and measures their CPU.
 // They take turns on one thread, so each finds the cache cold, as it does on a crowded machine.
-#include "scenario/churn.hpp"
+#include "lab/scenario/churn.hpp"
 
 #include <fmt/format.h>
 #include <malloc.h>
@@ -9,8 +9,8 @@
 #include <algorithm>
 #include <deque>
 
-#include "paths/path_keeper.hpp"
-#include "plan/census.hpp"
+#include "core/paths/path_keeper.hpp"
+#include "tools/plan/census.hpp"
 
 namespace plantain {
 namespace {

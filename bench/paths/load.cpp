@@ -5,10 +5,10 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
-#include "paths/path_keeper.hpp"
-#include "plan/census.hpp"
-#include "routing/route_tree.hpp"
-#include "traffic/traffic_model.hpp"
+#include "core/paths/path_keeper.hpp"
+#include "core/routing/route_tree.hpp"
+#include "lab/traffic/traffic_model.hpp"
+#include "tools/plan/census.hpp"
 
 namespace plantain {
 namespace {

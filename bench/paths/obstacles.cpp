@@ -8,9 +8,9 @@
 #include <ctime>
 #include <map>
 
-#include "paths/path_keeper.hpp"
-#include "paths/path_table.hpp"
-#include "scenario/event.hpp"
+#include "core/forward/path_table.hpp"
+#include "core/paths/path_keeper.hpp"
+#include "lab/scenario/event.hpp"
 
 namespace plantain {
 namespace {

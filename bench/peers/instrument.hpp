@@ -8,7 +8,7 @@
 #include <iostream>
 #include <thread>
 
-#include "base/file_descriptor.hpp"
+#include "common/base/file_descriptor.hpp"
 
 namespace plantain::peers {
 

@@ -8,12 +8,12 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "admin/client.hpp"
-#include "daemon/memory.hpp"
-#include "emulation/random.hpp"
-#include "lab/child_process.hpp"
-#include "lab/work_folder.hpp"
-#include "scenario/network_state.hpp"
+#include "daemon/admin/client.hpp"
+#include "daemon/shell/memory.hpp"
+#include "lab/emulation/random.hpp"
+#include "lab/runner/child_process.hpp"
+#include "lab/runner/work_folder.hpp"
+#include "lab/scenario/network_state.hpp"
 #include "surroundings.hpp"
 
 namespace plantain {

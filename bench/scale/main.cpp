@@ -6,8 +6,8 @@
 #include <CLI/CLI.hpp>
 #include <ctime>
 
-#include "scenario/churn.hpp"
-#include "sim/convergence.hpp"
+#include "lab/scenario/churn.hpp"
+#include "lab/sim/convergence.hpp"
 
 namespace plantain {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "daemon/link_sockets.hpp"
+#include "daemon/shell/link_sockets.hpp"
 
 namespace plantain {
 

@@ -7,9 +7,9 @@
 #include <memory>
 #include <vector>
 
-#include "config/router_config.hpp"
-#include "linkstate/adjacency.hpp"
-#include "topology/topology.hpp"
+#include "core/linkstate/adjacency.hpp"
+#include "daemon/config/router_config.hpp"
+#include "tools/topology/topology.hpp"
 
 namespace plantain {
 

@@ -1,5 +1,5 @@
 // The checker's searches against brute force, on small graphs with ties, parallel links and uneven costs.
-#include "check/carriable.hpp"
+#include "lab/check/carriable.hpp"
 
 #include <gtest/gtest.h>
 

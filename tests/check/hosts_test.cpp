@@ -1,8 +1,8 @@
 // Runs on several hosts: skewed clocks, lost hosts, outside faults, and folders on disk.
 #include <gmock/gmock.h>
 
-#include "check/outside_faults.hpp"
-#include "check/run_folder.hpp"
+#include "lab/check/outside_faults.hpp"
+#include "lab/check/run_folder.hpp"
 #include "scripted_run.hpp"
 #include "support/scratch_folder.hpp"
 

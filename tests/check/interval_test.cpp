@@ -1,7 +1,7 @@
 // Outside faults whose time is known only as an interval.
 #include <gmock/gmock.h>
 
-#include "check/outside_faults.hpp"
+#include "lab/check/outside_faults.hpp"
 #include "scripted_run.hpp"
 #include "support/refusal.hpp"
 #include "support/scratch_folder.hpp"

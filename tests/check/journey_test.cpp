@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "check/journeys.hpp"
+#include "core/wire/path_id.hpp"
+#include "lab/check/journeys.hpp"
 #include "scripted_run.hpp"
-#include "wire/path_id.hpp"
 
 namespace plantain {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <sstream>
 
-#include "trace/traffic_trace.hpp"
-#include "wire/path_id.hpp"
+#include "core/wire/path_id.hpp"
+#include "lab/trace/traffic_trace.hpp"
 
 namespace plantain {
 namespace {

@@ -4,10 +4,10 @@
 #include <deque>
 #include <functional>
 
-#include "check/checker.hpp"
-#include "forward/counters.hpp"
-#include "trace/router_trace.hpp"
-#include "traffic/traffic_model.hpp"
+#include "core/forward/counters.hpp"
+#include "lab/check/checker.hpp"
+#include "lab/trace/router_trace.hpp"
+#include "lab/traffic/traffic_model.hpp"
 
 namespace plantain {
 

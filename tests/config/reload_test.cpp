@@ -1,4 +1,4 @@
-#include "config/reload.hpp"
+#include "daemon/config/reload.hpp"
 
 #include <gtest/gtest.h>
 

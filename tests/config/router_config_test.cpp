@@ -1,4 +1,4 @@
-#include "config/router_config.hpp"
+#include "daemon/config/router_config.hpp"
 
 #include <gmock/gmock.h>
 

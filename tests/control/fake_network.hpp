@@ -5,7 +5,7 @@
 #include <functional>
 #include <random>
 
-#include "control/control_plane.hpp"
+#include "core/control/control_plane.hpp"
 
 namespace plantain {
 

@@ -1,4 +1,4 @@
-#include "control/graph_builder.hpp"
+#include "core/control/graph_builder.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "control/fake_network.hpp"
-#include "forward/prefix_table.hpp"
-#include "linkstate/secure_channel.hpp"
+#include "core/forward/prefix_table.hpp"
+#include "core/linkstate/secure_channel.hpp"
 
 namespace plantain {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <thread>
 
-#include "daemon/convergence.hpp"
-#include "daemon/event_log.hpp"
-#include "daemon/inbox.hpp"
-#include "daemon/unanswered_ports.hpp"
+#include "daemon/shell/convergence.hpp"
+#include "daemon/shell/event_log.hpp"
+#include "daemon/shell/inbox.hpp"
+#include "daemon/shell/unanswered_ports.hpp"
 
 namespace plantain {
 namespace {

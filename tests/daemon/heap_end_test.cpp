@@ -3,7 +3,7 @@
 #include <memory>
 #include <thread>
 
-#include "daemon/memory.hpp"
+#include "daemon/shell/memory.hpp"
 
 namespace plantain {
 namespace {

@@ -1,4 +1,4 @@
-#include "daemon/link_sockets.hpp"
+#include "daemon/shell/link_sockets.hpp"
 
 #include <gtest/gtest.h>
 #include <poll.h>

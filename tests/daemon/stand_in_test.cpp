@@ -1,9 +1,9 @@
-#include "daemon/stand_in.hpp"
+#include "daemon/shell/stand_in.hpp"
 
 #include <gtest/gtest.h>
 
-#include "base/thread_priority.hpp"
-#include "wire/datagram.hpp"
+#include "common/base/thread_priority.hpp"
+#include "core/wire/datagram.hpp"
 
 namespace plantain {
 namespace {

@@ -12,7 +12,7 @@ pytestmark = pytest.mark.big
 
 SCENARIOS = sorted((Path(__file__).resolve().parents[2] / "scenarios" / "faults").glob("*.toml"))
 
-# As in src/trace/records.hpp.
+# As in src/lab/trace/records.hpp.
 ControlRecord = namedtuple("ControlRecord", "time sequence hash origin part kind port was now")
 LINK_CHANGED, ADVERT_STORED, DOWN, SYNCING = 1, 2, 0, 1
 

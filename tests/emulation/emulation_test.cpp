@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "emulation/conditions_file.hpp"
-#include "emulation/delay_line.hpp"
+#include "lab/emulation/conditions_file.hpp"
+#include "lab/emulation/delay_line.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace plantain {

@@ -2,7 +2,7 @@
 
 #include <cstdlib>
 
-#include "forward/forwarder.hpp"
+#include "core/forward/forwarder.hpp"
 #include "support/static_network.hpp"
 
 namespace {

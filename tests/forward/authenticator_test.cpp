@@ -1,11 +1,11 @@
-#include "wire/authenticator.hpp"
+#include "core/wire/authenticator.hpp"
 
 #include <gtest/gtest.h>
 
 #include <thread>
 
-#include "wire/datagram.hpp"
-#include "wire/gmac_openssl.hpp"
+#include "core/wire/datagram.hpp"
+#include "core/wire/gmac_openssl.hpp"
 
 namespace plantain {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <random>
 
+#include "core/wire/datagram.hpp"
 #include "forward/wired_routers.hpp"
-#include "wire/datagram.hpp"
 
 namespace plantain {
 namespace {

@@ -1,4 +1,4 @@
-#include "wire/path_id.hpp"
+#include "core/wire/path_id.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "forward/prefix_table.hpp"
+#include "core/forward/prefix_table.hpp"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 #include <random>
 #include <set>
 
-#include "forward/held_packets.hpp"
+#include "core/forward/held_packets.hpp"
 #include "forward/wired_routers.hpp"
 
 namespace plantain {

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "forward/forwarder.hpp"
+#include "core/forward/forwarder.hpp"
 #include "support/static_network.hpp"
 
 namespace plantain {

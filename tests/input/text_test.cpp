@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "input/text_file.hpp"
-#include "input/text_table.hpp"
+#include "common/input/text_file.hpp"
+#include "common/input/text_table.hpp"
 #include "support/refusal.hpp"
 #include "support/scratch_folder.hpp"
 

@@ -1,4 +1,4 @@
-#include "input/toml.hpp"
+#include "common/input/toml.hpp"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>

@@ -1,4 +1,4 @@
-#include "linkstate/database.hpp"
+#include "core/linkstate/database.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-#include "linkstate/loss_meter.hpp"
+#include "core/linkstate/loss_meter.hpp"
 
 #include <gtest/gtest.h>
 
 #include <map>
 #include <random>
 
-#include "wire/datagram.hpp"
+#include "core/wire/datagram.hpp"
 
 namespace plantain {
 namespace {

@@ -3,8 +3,8 @@
 #include <random>
 #include <set>
 
-#include "wire/control_message.hpp"
-#include "wire/replay_window.hpp"
+#include "core/wire/control_message.hpp"
+#include "core/wire/replay_window.hpp"
 
 namespace plantain {
 namespace {

@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "paths/path_table.hpp"
+#include "core/forward/path_table.hpp"
 #include "routing/small_graphs.hpp"
 
 namespace plantain::testing {

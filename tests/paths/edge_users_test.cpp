@@ -1,4 +1,4 @@
-#include "paths/edge_users.hpp"
+#include "core/paths/edge_users.hpp"
 
 #include <gtest/gtest.h>
 

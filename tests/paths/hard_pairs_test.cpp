@@ -1,11 +1,11 @@
 // An obstacle beside the source makes every one of its pairs hard, and searches start at the other end.
 #include <gtest/gtest.h>
 
-#include "emulation/random.hpp"
+#include "core/paths/path_keeper.hpp"
+#include "core/paths/path_planner.hpp"
+#include "lab/emulation/random.hpp"
 #include "paths/obstacles.hpp"
-#include "paths/path_keeper.hpp"
-#include "paths/path_planner.hpp"
-#include "topology/topology.hpp"
+#include "tools/topology/topology.hpp"
 
 namespace plantain::testing {
 namespace {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <array>
 
-#include "emulation/random.hpp"
-#include "topology/topology.hpp"
+#include "lab/emulation/random.hpp"
+#include "tools/topology/topology.hpp"
 
 namespace plantain::testing {
 

@@ -1,9 +1,9 @@
-#include "paths/path_keeper.hpp"
+#include "core/paths/path_keeper.hpp"
 
 #include <gtest/gtest.h>
 
+#include "core/paths/path_store.hpp"
 #include "paths/brute_force.hpp"
-#include "paths/path_store.hpp"
 
 namespace plantain::testing {
 namespace {

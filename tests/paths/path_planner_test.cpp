@@ -1,13 +1,13 @@
-#include "paths/path_planner.hpp"
+#include "core/paths/path_planner.hpp"
 
 #include <gtest/gtest.h>
 
 #include <map>
 
+#include "core/paths/pair_search.hpp"
+#include "core/paths/pair_splicer.hpp"
+#include "core/paths/source_probe.hpp"
 #include "paths/brute_force.hpp"
-#include "paths/pair_search.hpp"
-#include "paths/pair_splicer.hpp"
-#include "paths/source_probe.hpp"
 
 namespace plantain::testing {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <cstdlib>
 
-#include "check/carriable.hpp"
-#include "plan/census.hpp"
+#include "lab/check/carriable.hpp"
+#include "tools/plan/census.hpp"
 
 namespace plantain {
 namespace {

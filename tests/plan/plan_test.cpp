@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "input/input_error.hpp"
+#include "common/input/input_error.hpp"
 #include "paths/brute_force.hpp"
-#include "plan/rollout_plan.hpp"
+#include "tools/plan/rollout_plan.hpp"
 
 namespace plantain::testing {
 namespace {

@@ -1,4 +1,4 @@
-#include "provision/generate.hpp"
+#include "tools/provision/generate.hpp"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
@@ -6,11 +6,11 @@
 #include <random>
 #include <regex>
 
-#include "config/router_config.hpp"
-#include "input/text_file.hpp"
-#include "provision/numbering.hpp"
+#include "common/input/text_file.hpp"
+#include "daemon/config/router_config.hpp"
 #include "support/refusal.hpp"
 #include "support/scratch_folder.hpp"
+#include "tools/provision/numbering.hpp"
 
 namespace plantain {
 namespace {

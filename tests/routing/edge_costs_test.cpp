@@ -1,4 +1,4 @@
-#include "routing/edge_costs.hpp"
+#include "core/routing/edge_costs.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "routing/route_tree.hpp"
+#include "core/routing/route_tree.hpp"
 
 #include <gtest/gtest.h>
 

@@ -6,7 +6,7 @@
 #include <random>
 #include <vector>
 
-#include "routing/graph.hpp"
+#include "core/routing/graph.hpp"
 
 namespace plantain::testing {
 

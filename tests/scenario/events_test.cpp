@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "scenario/churn.hpp"
-#include "scenario/network_state.hpp"
+#include "lab/scenario/churn.hpp"
+#include "lab/scenario/network_state.hpp"
 #include "scenario/square.hpp"
 
 namespace plantain {

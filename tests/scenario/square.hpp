@@ -1,6 +1,6 @@
 #pragma once
 
-#include "scenario/scenario_file.hpp"
+#include "lab/scenario/scenario_file.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace plantain {

@@ -1,14 +1,14 @@
-#include "sim/campaign.hpp"
+#include "lab/sim/campaign.hpp"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "input/text_file.hpp"
-#include "scenario/scenario_file.hpp"
-#include "sim/random_scenario.hpp"
+#include "common/input/text_file.hpp"
+#include "lab/scenario/scenario_file.hpp"
+#include "lab/sim/random_scenario.hpp"
 #include "support/scratch_folder.hpp"
-#include "topology/summary.hpp"
+#include "tools/topology/summary.hpp"
 
 namespace plantain::sim {
 namespace {

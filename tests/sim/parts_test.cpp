@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "emulation/random.hpp"
-#include "sim/agenda.hpp"
-#include "sim/nonce_watch.hpp"
-#include "sim/socket.hpp"
+#include "lab/emulation/random.hpp"
+#include "lab/sim/agenda.hpp"
+#include "lab/sim/nonce_watch.hpp"
+#include "lab/sim/socket.hpp"
 
 namespace plantain::sim {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <string_view>
 
-#include "forward/checksum.hpp"
-#include "forward/ip_packet.hpp"
+#include "core/forward/checksum.hpp"
+#include "core/forward/ip_packet.hpp"
 
 namespace plantain {
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "input/input_error.hpp"
+#include "common/input/input_error.hpp"
 
 namespace plantain {
 

@@ -6,10 +6,10 @@
 
 #include <map>
 
-#include "forward/prefix_table.hpp"
-#include "paths/path_table.hpp"
+#include "core/forward/path_table.hpp"
+#include "core/forward/prefix_table.hpp"
+#include "core/wire/path_id.hpp"
 #include "support/ip_packets.hpp"
-#include "wire/path_id.hpp"
 
 namespace plantain {
 

@@ -4,7 +4,7 @@
 
 #include "support/refusal.hpp"
 #include "support/scratch_folder.hpp"
-#include "topology/topology.hpp"
+#include "tools/topology/topology.hpp"
 
 namespace plantain {
 namespace {

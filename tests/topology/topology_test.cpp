@@ -1,4 +1,4 @@
-#include "topology/topology.hpp"
+#include "tools/topology/topology.hpp"
 
 #include <gmock/gmock.h>
 
@@ -6,8 +6,8 @@
 #include <random>
 
 #include "support/refusal.hpp"
-#include "topology/meshes.hpp"
-#include "topology/summary.hpp"
+#include "tools/topology/meshes.hpp"
+#include "tools/topology/summary.hpp"
 
 namespace plantain {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <csignal>
 
+#include "lab/trace/router_trace.hpp"
+#include "lab/trace/traffic_trace.hpp"
 #include "support/scratch_folder.hpp"
-#include "trace/router_trace.hpp"
-#include "trace/traffic_trace.hpp"
 
 namespace plantain {
 namespace {

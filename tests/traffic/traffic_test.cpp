@@ -4,10 +4,10 @@
 #include <map>
 #include <set>
 
-#include "forward/checksum.hpp"
-#include "forward/ip_packet.hpp"
-#include "scenario/network_state.hpp"
-#include "traffic/test_packet.hpp"
+#include "core/forward/checksum.hpp"
+#include "core/forward/ip_packet.hpp"
+#include "lab/scenario/network_state.hpp"
+#include "lab/traffic/test_packet.hpp"
 
 namespace plantain {
 namespace {

@@ -1,6 +1,0 @@
-plantain_library(cli plantain_admin plantain_config plantain_lab plantain_plan
-                 plantain_provision plantain_sim plantain_topology plantain_wire CLI11::CLI11)
-# Commands register themselves, so they must be linked although nothing refers to them.
-add_executable(plantain main.cpp)
-target_compile_definitions(plantain PRIVATE PLANTAIN_DESCRIPTION="${PROJECT_DESCRIPTION}")
-target_link_libraries(plantain PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,plantain_cli>")

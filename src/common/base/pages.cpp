@@ -1,0 +1,53 @@
+#include "common/base/pages.hpp"
+
+#include <cstdlib>
+#include <new>
+
+namespace plantain {
+namespace {
+
+// A small buffer is not worth two system calls, and AddressSanitizer guards only what is in the heap.
+constexpr bool is_mapped([[maybe_unused]] std::size_t size) {
+#ifdef PLANTAIN_SANITIZED
+  return false;
+#else
+  return size >= 16 << 10;
+#endif
+}
+
+std::uint8_t* allocate(std::size_t size) {
+  if (!is_mapped(size)) return new std::uint8_t[size];
+  void* const start = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) throw std::bad_alloc();
+  // Adjacent buffers may span a huge page, all of which one byte would make resident.
+  ::madvise(start, size, MADV_NOHUGEPAGE);
+  return static_cast<std::uint8_t*>(start);
+}
+
+}  // namespace
+
+void release_heap_end() {
+  // Too large for the holes that bursts leave, so that it lengthens the end, and too small for its own
+  // mapping.
+  constexpr std::size_t kBlockBytes = 15 * kLongestFreeHeapEnd;
+  void* volatile block = std::malloc(kBlockBytes);
+  std::free(block);
+}
+
+ScratchBuffer::ScratchBuffer(std::size_t size) : bytes_(allocate(size), Free{size}) {}
+
+void ScratchBuffer::release(std::size_t kept) {
+  const auto page = static_cast<std::size_t>(::getpagesize());
+  const std::size_t from = (kept + page - 1) / page * page;
+  if (is_mapped(size()) && from < size()) ::madvise(data() + from, size() - from, MADV_DONTNEED);
+}
+
+void ScratchBuffer::Free::operator()(std::uint8_t* bytes) const {
+  if (is_mapped(size)) {
+    ::munmap(bytes, size);
+  } else {
+    delete[] bytes;
+  }
+}
+
+}  // namespace plantain

@@ -1,0 +1,221 @@
+#include "core/control/control_plane.hpp"
+
+#include <algorithm>
+
+#include "core/control/failure_list.hpp"
+#include "core/control/graph_builder.hpp"
+#include "core/control/ordered_views.hpp"
+#include "core/control/prefix_job.hpp"
+#include "core/control/route_keeper.hpp"
+#include "core/linkstate/link_state.hpp"
+
+namespace plantain {
+namespace {
+
+// Spaces rebuilds of the prefix table in proportion to its size, while a cold start keeps adding to it.
+constexpr Duration kPrefixGapPerPart = 100us;
+
+using Pace = GraphBuilder::Pace;
+
+// Tables made from part of the database would serve no packet. A router that returns must know its own links
+// as soon as its neighbours do, or their turns to use them (rule O2) come before its own.
+Pace pace_of(const LinkState& link_state, Instant now) {
+  if (link_state.is_joining(now)) return Pace::kLater;
+  return link_state.is_returning(now) ? Pace::kAtOnce : Pace::kSpaced;
+}
+
+std::shared_ptr<const PortTable> port_table(const LinkState& link_state) {
+  auto ports = std::make_shared<PortTable>();
+  for (const auto& [number, port] : link_state.ports()) {
+    ports->resize(raw(number) + 1);
+    ports->back() = {port->link_session(), port->status() >= LinkStatus::kUp};
+  }
+  return ports;
+}
+
+}  // namespace
+
+struct ControlPlane::Parts {
+  Parts(RouterSettings settings, PathSettings paths, SequenceHints hints, ControlShell& outside, Instant now)
+      : shell(outside),
+        link_state(std::move(settings), hints, outside, now),
+        builder(link_state.settings().id, link_state.database(), now),
+        views(link_state.settings().id, builder.take_graph(now)),
+        table(std::make_shared<ForwardingTable>(ForwardingTable{
+            .self = link_state.settings().id,
+            .mode = link_state.settings().mode,
+            .ports = std::make_shared<PortTable>(),
+            .routes = routes.table(),
+            .prefixes =
+                std::make_shared<PrefixTable>(std::vector<OwnedPrefix>{}, link_state.settings().id)})),
+        prefixes(table->prefixes) {
+    start_keeper(paths);
+  }
+
+  void start_keeper(PathSettings paths) {
+    path_settings = paths;
+    if (table->mode == Mode::kMultipath) keeper = std::make_unique<PathKeeper>(table->self, paths);
+    keeper_target = {};
+  }
+
+  void retarget_keeper(Instant now) {
+    if (!job_is_out && wanted_path_settings && *wanted_path_settings != path_settings) {
+      start_keeper(*wanted_path_settings);
+    }
+    std::pair target(views.latest(), views.settled());
+    if (!keeper || target == keeper_target) return;
+    keeper->retarget(target.first, target.second, now);
+    keeper_target = std::move(target);
+  }
+
+  void publish(bool ports_changed) {
+    auto paths = keeper ? keeper->table() : nullptr;
+    if (!ports_changed && routes.table() == table->routes && paths == table->paths &&
+        prefixes == table->prefixes && failures.table() == table->failed_links) {
+      return;
+    }
+    auto next = std::make_shared<ForwardingTable>(*table);
+    if (ports_changed) next->ports = port_table(link_state);
+    next->routes = routes.table();
+    next->paths = std::move(paths);
+    next->prefixes = prefixes;
+    next->failed_links = failures.table();
+    table = std::move(next);
+    shell.publish(table);
+  }
+
+  // One job at a time, prefixes first: without them nothing is delivered at all.
+  void start_job(Instant now) {
+    if (job_is_out) return;
+    std::unique_ptr<PlanJob> job;
+    if (prefixes_changed && prefix_jobs.allows(now)) {
+      auto rebuild = std::make_unique<PrefixJob>(link_state.database(), link_state.settings().id);
+      prefix_jobs.note_turn(rebuild->parts() * kPrefixGapPerPart, now);
+      prefixes_changed = false;
+      if (rebuild->is_small()) {
+        rebuild->run();
+        prefixes = rebuild->table();
+      } else {
+        job = std::move(rebuild);
+      }
+    } else if (keeper) {
+      job = keeper->take_job(now);
+    }
+    job_is_out = job != nullptr;
+    if (job) shell.start_job(std::move(job));
+  }
+
+  ControlShell& shell;
+  LinkState link_state;
+  GraphBuilder builder;
+  OrderedViews views;
+  RouteKeeper routes;
+  FailureList failures;
+  std::shared_ptr<const ForwardingTable> table;
+
+  std::shared_ptr<const PrefixTable> prefixes;
+  bool prefixes_changed = false;
+  Spacer prefix_jobs;
+
+  std::unique_ptr<PathKeeper> keeper;  // Null in a legacy router.
+  std::pair<GraphPtr, GraphPtr> keeper_target;
+  PathSettings path_settings;
+  std::optional<PathSettings> wanted_path_settings;  // Waits until the old keeper's job is back.
+  bool job_is_out = false;
+};
+
+ControlPlane::ControlPlane(RouterSettings settings, PathSettings paths, SequenceHints hints,
+                           ControlShell& shell, Instant now)
+    : parts_(std::make_unique<Parts>(std::move(settings), paths, hints, shell, now)) {}
+
+ControlPlane::~ControlPlane() = default;
+
+void ControlPlane::receive(ByteView datagram, const Endpoint& sender, Instant now) {
+  parts_->link_state.receive(datagram, sender, now);
+}
+
+void ControlPlane::set_carrier(PortNumber port, bool present, Instant now) {
+  parts_->link_state.set_carrier(port, present, now);
+}
+
+void ControlPlane::hint_unreachable(PortNumber port) { parts_->link_state.hint_unreachable(port); }
+
+void ControlPlane::excuse_dropped_beats(Instant now) { parts_->link_state.excuse_dropped_beats(now); }
+
+void ControlPlane::reconfigure(RouterSettings settings, PathSettings paths, Instant now) {
+  parts_->link_state.reconfigure(std::move(settings), now);
+  parts_->wanted_path_settings = paths;
+}
+
+void ControlPlane::finish_job(std::unique_ptr<PlanJob> job) {
+  parts_->job_is_out = false;
+  if (const auto* rebuild = dynamic_cast<const PrefixJob*>(job.get())) {
+    parts_->prefixes = rebuild->table();
+  } else {
+    parts_->keeper->finish_job(std::move(job));
+  }
+}
+
+void ControlPlane::leave(Instant now) { parts_->link_state.leave(now); }
+
+void ControlPlane::advance(Instant now) {
+  Parts& parts = *parts_;
+  const LinkState::News news = parts.link_state.advance(now);
+  parts.shell.flush_sends();
+
+  for (const AdvertKey key : news.adverts) {
+    if (key.holds_links()) parts.builder.read(key, now);
+  }
+  parts.prefixes_changed |= news.prefixes;
+  if (const auto alarm = parts.builder.alarms().take_lesson()) parts.link_state.expect_lateness(*alarm, now);
+  const Pace pace = pace_of(parts.link_state, now);
+  if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
+    parts.failures.follow(*graph, parts.views.learn(graph, now));
+  }
+  if (parts.views.advance(settings().timers, now) || parts.routes.is_due(now)) {
+    parts.routes.follow(*parts.views.installed().shape, parts.views.tree(), settings().timers.settling(),
+                        now);
+  }
+  parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
+  parts.retarget_keeper(now);
+  if (pace != Pace::kLater) parts.start_job(now);
+  parts.publish(news.ports);
+}
+
+// Whatever else is timed can wait for the next beat.
+Instant ControlPlane::next_wake() const {
+  return std::min(parts_->link_state.next_wake(), parts_->views.next_install());
+}
+
+Instant ControlPlane::next_beat() const { return parts_->link_state.next_beat(); }
+
+const RouterSettings& ControlPlane::settings() const { return parts_->link_state.settings(); }
+
+std::vector<PortReport> ControlPlane::ports() const {
+  std::vector<PortReport> reports;
+  for (const auto& [number, port] : parts_->link_state.ports()) reports.push_back(port->report());
+  return reports;
+}
+
+void ControlPlane::for_each_advert(const std::function<void(const Advert&)>& visit) const {
+  for (const auto& [key, advert] : parts_->link_state.database().adverts()) visit(advert);
+}
+
+std::uint64_t ControlPlane::database_digest() const { return parts_->link_state.database().digest(); }
+
+bool ControlPlane::is_idle() const {
+  const Parts& parts = *parts_;
+  return parts.link_state.is_idle() && parts.builder.is_idle() && parts.views.is_idle() &&
+         !parts.prefixes_changed && !parts.job_is_out &&
+         (!parts.keeper || parts.keeper->next_job() == kNever);
+}
+
+bool ControlPlane::has_duplicate_id(Instant now) const { return parts_->link_state.has_duplicate_id(now); }
+
+const Graph& ControlPlane::installed_graph() const { return parts_->views.installed(); }
+
+const RouteTree& ControlPlane::route_tree() const { return parts_->views.tree(); }
+
+std::shared_ptr<const ForwardingTable> ControlPlane::table() const { return parts_->table; }
+
+}  // namespace plantain

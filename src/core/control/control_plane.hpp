@@ -1,0 +1,70 @@
+// One router's control plane: link state, default routes and paths, wired together. It has no
+// socket, thread or clock, and one thread calls it. After any other non-const call, call advance().
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "core/forward/forwarding_table.hpp"
+#include "core/linkstate/port_report.hpp"
+#include "core/linkstate/settings.hpp"
+#include "core/linkstate/shell.hpp"
+#include "core/paths/path_keeper.hpp"
+#include "core/routing/route_tree.hpp"
+
+namespace plantain {
+
+class ControlShell : public LinkStateShell {
+ public:
+  // Datagrams passed to send() must be on their way before this takes effect: flood, then install.
+  virtual void flush_sends() = 0;
+  virtual void publish(std::shared_ptr<const ForwardingTable> table) = 0;
+  // Run it in the background, then hand it to ControlPlane::finish_job().
+  virtual void start_job(std::unique_ptr<PlanJob> job) = 0;
+};
+
+class ControlPlane {
+ public:
+  ControlPlane(RouterSettings settings, PathSettings paths, SequenceHints hints, ControlShell& shell,
+               Instant now);
+  ~ControlPlane();
+
+  // A datagram from the control or the beat socket. Only the control socket needs to wake the caller,
+  // but both must be read empty before an advance() at or after next_beat().
+  void receive(ByteView datagram, const Endpoint& sender, Instant now);
+  void set_carrier(PortNumber port, bool present, Instant now);
+  // An ICMP error came back for this port's session. A hint: it can only cost the link out.
+  void hint_unreachable(PortNumber port);
+  // The beat socket has dropped datagrams since the last advance().
+  void excuse_dropped_beats(Instant now);
+  // Anything but the id and the mode may change. Costs and drains are set this way too.
+  void reconfigure(RouterSettings settings, PathSettings paths, Instant now);
+  void finish_job(std::unique_ptr<PlanJob> job);
+  // Tells the neighbours that this router is stopping, so that they need not wait for silence.
+  void leave(Instant now);
+
+  // Runs timers, sends what is due and publishes tables.
+  void advance(Instant now);
+  Instant next_wake() const;
+  Instant next_beat() const;
+
+  const RouterSettings& settings() const;
+  std::vector<PortReport> ports() const;
+  void for_each_advert(const std::function<void(const Advert&)>& visit) const;
+  // Equal in two routers when their databases are.
+  std::uint64_t database_digest() const;
+  // True when no link is syncing, no change waits to be installed and no path search is due.
+  bool is_idle() const;
+  bool has_duplicate_id(Instant now) const;
+  // The view that default routes are computed on, and those routes.
+  const Graph& installed_graph() const;
+  const RouteTree& route_tree() const;
+  std::shared_ptr<const ForwardingTable> table() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace plantain

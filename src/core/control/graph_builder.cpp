@@ -1,0 +1,181 @@
+#include "core/control/graph_builder.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace plantain {
+namespace {
+
+// Reshaping takes time in proportion to the network, so a cold start spaces it out in proportion too.
+constexpr Duration kReshapeGapPerRouter = 60us;
+// A machine that is short of CPU stretches the gap, but a new link must still be in use within 2 s.
+constexpr Duration kLongestStretchedGap = 700ms;
+constexpr Duration kLongestCatchingUp = 500ms;
+// News of one part in this many, between two turns, is more than 200 changes a second bring.
+constexpr std::size_t kTorrentShare = 32;
+
+constexpr std::array<Cost, 4> kPenaltyByCondition{0, kDrainedPenalty, kLossyPenalty, kSuspectPenalty};
+
+// The links that both ends list, and each old one whose ports none of those has taken.
+std::vector<Link> links_of(const std::vector<Link>& listed, const GraphShape* old) {
+  std::vector<Link> links;
+  std::vector<bool> taken(listed.size());
+  const auto find = [&](Address end) {
+    const auto found = std::lower_bound(listed.begin(), listed.end(), end,
+                                        [](const Link& link, Address a) { return link.a < a; });
+    return found != listed.end() && found->a == end ? found - listed.begin() : -1;
+  };
+  for (std::size_t i = 0; i < listed.size(); ++i) {
+    const auto back = listed[i].a < listed[i].b ? find(listed[i].b) : -1;
+    if (back < 0 || listed[back].b != listed[i].a) continue;
+    links.push_back(listed[i]);
+    taken[i] = taken[back] = true;
+  }
+  const auto is_free = [&](Address end) {
+    const auto index = find(end);
+    return index < 0 || !taken[index];
+  };
+  for (EdgeIndex edge = 0; old != nullptr && edge < old->edges().size(); ++edge) {
+    const Link link{old->near_end(edge), old->far_end(edge)};
+    if (link.a < link.b && is_free(link.a) && is_free(link.b)) links.push_back(link);
+  }
+  return links;
+}
+
+}  // namespace
+
+GraphBuilder::GraphBuilder(RouterId self, const Database& database, Instant now)
+    : self_(self), database_(database) {
+  reshape(now);
+}
+
+void GraphBuilder::read(AdvertKey key, Instant now) {
+  const GraphShape& shape = *graph_.shape;
+  const auto node = shape.node_of(key.origin);
+  reads_ += needs_reshape_;
+  if (!node && needs_reshape_) return;
+  const Advert& advert = *database_.find(key);
+  if (node) {
+    list(*node, advert, now);
+    reprice(*node);
+  }
+  for (const AdvertLink link : advert.links()) {
+    const EdgeIndex edge = node ? shape.edge_at(*node, link.port) : kNoEdge;
+    if (edge != kNoEdge && shape.far_end(edge) == link.far_end) continue;
+    needs_reshape_ = needs_reshape_ || database_.listed_back(key.origin, link);
+  }
+}
+
+void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now) {
+  const AdvertKey key = advert.key();
+  const GraphShape& shape = *graph_.shape;
+  if (key.part == 0) {
+    changed_ = changed_ || graph_.modes[node] != advert.mode();
+    graph_.modes[node] = advert.mode();
+    drained_[node] = advert.is_drained();
+  }
+  const AdvertLinks links = advert.links();
+  for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
+    const PortNumber port = shape.edges()[edge].port;
+    if (part_of(port) != key.part) continue;
+    const std::optional<AdvertLink> link = links.find(port);
+    const bool listed = link && link->far_end == shape.far_end(edge);
+    const Listing next = listed ? Listing{link->cost, link->condition} : Listing{};
+    watch_alarm(edge, next, now);
+    listings_[edge] = next;
+  }
+}
+
+void GraphBuilder::reprice(NodeIndex node) {
+  const GraphShape& shape = *graph_.shape;
+  for (EdgeIndex out = shape.first_edge(node); out < shape.end_edge(node); ++out) {
+    for (const EdgeIndex edge : {out, shape.edges()[out].reverse}) {
+      const Cost cost = price(edge);
+      changed_ = changed_ || graph_.costs[edge] != cost;
+      graph_.costs.set(edge, cost);
+    }
+  }
+}
+
+void GraphBuilder::watch_alarm(EdgeIndex edge, const Listing& next, Instant now) {
+  const bool is_suspect = next.condition == LinkCondition::kSuspect;
+  if (is_suspect == (listings_[edge].condition == LinkCondition::kSuspect)) return;
+  const Address link = graph_.shape->near_end(edge);
+  if (is_suspect) {
+    alarms_.raised(link, now);
+  } else if (next.cost == 0 || next.condition == LinkCondition::kLossy) {
+    alarms_.confirmed(link);
+  } else {
+    alarms_.cleared(link, graph_.shape->far_end(edge).router, now);
+  }
+}
+
+Cost GraphBuilder::price(EdgeIndex index) const {
+  const Edge& edge = graph_.shape->edges()[index];
+  const Listing& near = listings_[index];
+  const Listing& far = listings_[edge.reverse];
+  const LinkCondition router = drained_[edge.from] ? LinkCondition::kDrained : LinkCondition::kClean;
+  const Cost penalty = kPenaltyByCondition[raw(std::max({near.condition, far.condition, router}))];
+  return near.cost != 0 && far.cost != 0 ? near.cost + penalty : kUnusable;
+}
+
+void GraphBuilder::reshape(Instant now) {
+  std::vector<const Advert*> parts;
+  std::vector<Link> listed;  // In order of the near end, as the database is.
+  for (const auto& [key, advert] : database_.adverts()) {
+    if (!key.holds_links()) continue;
+    parts.push_back(&advert);
+    for (const AdvertLink link : advert.links()) {
+      listed.push_back({{key.origin, link.port}, link.far_end});
+    }
+  }
+  const std::vector<Link> links = links_of(listed, graph_.shape.get());
+  std::vector<bool> is_linked(std::size_t{1} << 16);
+  std::vector<RouterId> routers;
+  const auto add = [&](RouterId id) {
+    if (!is_linked[raw(id)]) routers.push_back(id);
+    is_linked[raw(id)] = true;
+  };
+  add(self_);
+  for (const Link& link : links) {
+    add(link.a.router);
+    add(link.b.router);
+  }
+
+  graph_.shape = std::make_shared<GraphShape>(std::move(routers), links);
+  const std::size_t nodes = graph_.shape->node_count();
+  graph_.modes.assign(nodes, Mode::kLegacy);
+  listings_.assign(graph_.shape->edges().size(), {});
+  drained_.assign(nodes, false);
+  for (const Advert* advert : parts) {
+    if (const auto node = graph_.shape->node_of(advert->key().origin)) list(*node, *advert, now);
+  }
+  std::vector<Cost> costs(listings_.size());
+  for (EdgeIndex edge = 0; edge < costs.size(); ++edge) costs[edge] = price(edge);
+  graph_.costs = EdgeCosts(costs);
+  changed_ = true;
+  needs_reshape_ = false;
+}
+
+// A late router does not build on a database that is still pouring in: it would only get later (rule O5).
+bool GraphBuilder::is_catching_up(Instant now, double slowness) {
+  const std::size_t parts = database_.adverts().size();
+  if (now >= catching_up_until_ && std::exchange(reads_, 0) > parts / kTorrentShare && slowness > 1) {
+    catching_up_until_ = now + std::min<Duration>(parts * kReshapeGapPerRouter, kLongestCatchingUp);
+  }
+  return now < catching_up_until_;
+}
+
+GraphPtr GraphBuilder::take_graph(Instant now, double slowness, Pace pace) {
+  const auto has_turn = [&] { return reshapes_.allows(now) && !is_catching_up(now, slowness); };
+  if (needs_reshape_ && (pace == Pace::kAtOnce || (pace == Pace::kSpaced && has_turn()))) {
+    reshape(now);
+    const Duration usual = graph_.shape->node_count() * kReshapeGapPerRouter;
+    const auto stretched = std::chrono::duration_cast<Duration>(usual * slowness);
+    reshapes_.note_turn(std::max(usual, std::min(stretched, kLongestStretchedGap)), now);
+  }
+  return std::exchange(changed_, false) ? std::make_shared<Graph>(graph_) : nullptr;
+}
+
+}  // namespace plantain

@@ -1,0 +1,56 @@
+// Turns the link-state database into a graph (rules T1 and T2).
+#pragma once
+
+#include <vector>
+
+#include "common/base/time.hpp"
+#include "core/control/alarm_watch.hpp"
+#include "core/control/spacer.hpp"
+#include "core/linkstate/database.hpp"
+#include "core/routing/graph.hpp"
+
+namespace plantain {
+
+class GraphBuilder {
+ public:
+  // When a change of shape is taken in.
+  enum class Pace : std::uint8_t { kLater, kSpaced, kAtOnce };
+
+  GraphBuilder(RouterId self, const Database& database, Instant now);
+
+  // The database stored this part, which holds links.
+  void read(AdvertKey key, Instant now);
+  // Null if nothing has changed since the last call. `slowness` is 1 unless this router has been late.
+  GraphPtr take_graph(Instant now, double slowness = 1, Pace pace = Pace::kSpaced);
+
+  AlarmWatch& alarms() { return alarms_; }
+  bool is_idle() const { return !needs_reshape_; }
+
+ private:
+  // What the router at the start of an edge says about it.
+  struct Listing {
+    std::uint32_t cost = 0;  // Zero: not listed.
+    LinkCondition condition{};
+  };
+
+  void list(NodeIndex node, const Advert& advert, Instant now);
+  void watch_alarm(EdgeIndex edge, const Listing& next, Instant now);
+  Cost price(EdgeIndex edge) const;
+  void reprice(NodeIndex node);
+  void reshape(Instant now);
+  bool is_catching_up(Instant now, double slowness);
+
+  RouterId self_;
+  const Database& database_;
+  Graph graph_;
+  std::vector<Listing> listings_;  // By edge.
+  std::vector<bool> drained_;      // By node.
+  AlarmWatch alarms_;
+  bool changed_ = false;
+  bool needs_reshape_ = false;
+  Spacer reshapes_;
+  std::size_t reads_ = 0;  // While a reshape was needed, since one was last considered.
+  Instant catching_up_until_{};
+};
+
+}  // namespace plantain

@@ -1,0 +1,37 @@
+#include "core/forward/counters.hpp"
+
+namespace plantain {
+
+std::string_view to_string(DatagramDrop reason) {
+  return name_of(reason, "malformed", "wrong_version", "unknown_session", "unknown_key", "bad_tag",
+                 "replayed", "wrong_worker");
+}
+
+std::string_view to_string(PacketDrop reason) {
+  return name_of(reason, "malformed_record", "incomplete", "malformed_ip", "too_big", "ttl_expired",
+                 "foreign_source", "no_prefix", "no_route", "port_down", "trail", "hop_limit",
+                 "foreign_destination");
+}
+
+std::string_view to_string(Downgrade reason) {
+  return name_of(reason, "off_path", "port_down", "revisit", "wrong_hash", "malformed_id");
+}
+
+std::string_view to_string(PacketTotal total) {
+  return name_of(total, "admitted", "stamped", "delivered", "delivered_marked", "held");
+}
+
+void ForwardCounters::add(const ForwardCounters& other) {
+  packets.add(other.packets);
+  datagram_drops.add(other.datagram_drops);
+  packet_drops.add(other.packet_drops);
+  downgrades.add(other.downgrades);
+  for (std::size_t port = 0; port < ports.size(); ++port) {
+    for (const auto counter : {&PortTraffic::packets_in, &PortTraffic::bytes_in, &PortTraffic::packets_out,
+                               &PortTraffic::bytes_out}) {
+      (ports[port].*counter).add((other.ports[port].*counter).value());
+    }
+  }
+}
+
+}  // namespace plantain

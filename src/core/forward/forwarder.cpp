@@ -1,0 +1,287 @@
+#include "core/forward/forwarder.hpp"
+
+#include "core/forward/held_packets.hpp"
+#include "core/forward/ip_packet.hpp"
+#include "core/forward/links.hpp"
+#include "core/forward/path_following.hpp"
+#include "core/forward/prefix_table.hpp"
+
+namespace plantain {
+namespace {
+
+// What a stock router's TTL would allow, when the lab turns the trail rule off.
+constexpr std::size_t kStockHopLimit = 64;
+// Nothing wakes a forwarder for a new table, so it looks for one while it holds packets.
+constexpr Duration kLookInterval = 1ms;
+
+// Until the first table, and for any part that a table lacks, nothing is known.
+ForwardingTable completed(ForwardingTable table) {
+  if (!table.ports) table.ports = std::make_shared<PortTable>();
+  if (!table.routes) table.routes = std::make_shared<RouteTable>();
+  if (!table.prefixes) table.prefixes = std::make_shared<PrefixTable>(std::vector<OwnedPrefix>{}, table.self);
+  if (!table.failed_links) table.failed_links = std::make_shared<FailedLinks>();
+  return table;
+}
+
+}  // namespace
+
+class Forwarder::Engine {
+ public:
+  Engine(const ForwarderSettings& settings, ForwarderShell& shell)
+      : settings_(settings), shell_(shell), table_(completed({})), links_(settings, shell, counters_) {}
+
+  void install(const ForwardingTable& table) {
+    links_.flush();
+    const bool same_ports = table.ports == table_.ports;
+    table_ = completed(table);
+    if (!same_ports) links_.install(table_.self, *table_.ports);
+    keeps_trail_rule_ = settings_.legacy_trail_rule || table_.mode == Mode::kMultipath;
+    held_.sift([this](Record& record, Arrival arrival, Instant /*deadline*/) {
+      const Decision decision = decide(record);
+      if (decision.drop != PacketDrop::kTrail) conclude(record, arrival, decision);
+      return decision.drop == PacketDrop::kTrail;
+    });
+  }
+
+  bool is_holding() const { return !held_.empty(); }
+
+  Instant age_held(Instant now) {
+    held_.sift([&](Record& record, Arrival arrival, Instant& deadline) {
+      deadline = std::min(deadline, now + kLongestHold);
+      if (now >= deadline) conclude(record, arrival, {.drop = PacketDrop::kTrail});
+      return now < deadline;
+    });
+    return is_holding() ? now + kLookInterval : kNever;
+  }
+
+  void release_scratch() {
+    links_.release_scratch();
+    held_.release_scratch();
+  }
+
+  [[gnu::flatten]] void receive(ByteView datagram) {
+    links_.receive(datagram, [this](PortNumber port, ByteView bytes) {
+      Record record;
+      if (!parse_record(bytes, record)) return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
+      count_in(port, record.payload);
+      forward(record, port);
+    });
+  }
+
+  [[gnu::flatten]] void inject(MutableByteView packets) {
+    std::array<MutableByteView, kLookupBatch> batch;
+    std::size_t count = 0;
+    for_each_ip_packet(packets, [&](MutableByteView packet) {
+      count_in(PortNumber::kNone, packet);
+      if (!is_well_formed_ip(packet)) return refuse(packet, PacketDrop::kMalformedIp);
+      batch[count++] = packet;
+      if (count == batch.size()) admit_all({batch.data(), std::exchange(count, 0)});
+    });
+    admit_all({batch.data(), count});
+  }
+
+  void send_probe(const Probe& probe) {
+    const ProbeBody body{probe.token, probe.hop_limit};
+    Record record{{.kind = RecordKind::kProbe, .egress = probe.egress}, {}, bytes_of(body)};
+    if (table_.mode == Mode::kMultipath) record.path_id = probe.path_id;
+    if (record.path_id.size() < kCustomerMtu) originate(record);
+  }
+
+  Links& links() { return links_; }
+  const ForwardCounters& counters() const { return counters_; }
+
+ private:
+  using Arrival = HeldPackets::Arrival;
+
+  void count_in(PortNumber port, ByteView packet) {
+    counters_.ports[raw(port)].packets_in.add();
+    counters_.ports[raw(port)].bytes_in.add(packet.size());
+  }
+
+  [[gnu::noinline, gnu::flatten]] void admit_all(std::span<const MutableByteView> packets) {
+    std::array<PrefixTable::Admission, kLookupBatch> found;
+    table_.prefixes->look_up(packets, found.data());
+    for (std::size_t i = 0; i < packets.size(); ++i) admit(packets[i], found[i]);
+  }
+
+  // Only this router's own sources may enter, so a delivered packet cannot come back with an empty trail.
+  void admit(MutableByteView packet, const PrefixTable::Admission& found) {
+    if (packet.size() > kCustomerMtu) return refuse(packet, PacketDrop::kTooBig);
+    if (found.source != AddressRight::kSend && !table_.prefixes->may_send(source_of(packet), *table_.routes))
+      return refuse(packet, PacketDrop::kForeignSource);
+    const RouterId egress = table_.prefixes->egress_for(found.destination, *table_.routes);
+    if (egress == RouterId::kNone) return refuse(packet, PacketDrop::kNoPrefix);
+    if (!lower_ttl(packet)) return refuse(packet, PacketDrop::kTtlExpired);
+
+    Record record{{.egress = egress}, {}, packet};
+    if (table_.paths) record.path_id = path_for(packet, egress, *table_.paths);
+    counters_.packets[PacketTotal::kAdmitted].add();
+    counters_.packets[PacketTotal::kStamped].add(!record.path_id.empty());
+    originate(record);
+  }
+
+  [[gnu::noinline]] void refuse(ByteView packet, PacketDrop reason) {
+    if (settings_.observe) shell_.observe({.packet = packet, .drop = reason});
+    counters_.packet_drops[reason].add();
+  }
+
+  void originate(Record& record) {
+    record.header.size = sizeof(RecordHeader) + record.path_id.size() + record.payload.size();
+    record.header.path_id_size = record.path_id.size();
+    record.address_to({record.header.egress});
+    forward(record, PortNumber::kNone);
+  }
+
+  void forward(Record& record, PortNumber in_port) {
+    const Arrival arrival{in_port, Downgrade{record.header.mark}};
+    Decision decision = decide(record);
+    if (record.header.kind != RecordKind::kIpPacket) {
+      const std::optional<Decision> onward = handle_probe(record, decision);
+      if (!onward) return;
+      decision = *onward;
+    } else if (decision.drop == PacketDrop::kTrail && hold(record, arrival)) {
+      return;
+    }
+    conclude(record, arrival, decision);
+  }
+
+  [[gnu::noinline]] bool hold(Record record, Arrival arrival) {
+    const bool is_held = held_.add(record, arrival);
+    counters_.packets[PacketTotal::kHeld].add(is_held);
+    return is_held;
+  }
+
+  void conclude(const Record& record, Arrival arrival, Decision decision) {
+    if (record.header.kind == RecordKind::kIpPacket) {
+      if (is_for_this_router(decision)) decision.drop = check_delivery(record.payload);
+      if (settings_.observe) observe(record, arrival, decision);
+    }
+    carry_out(record, decision);
+  }
+
+  static bool is_for_this_router(Decision decision) {
+    return decision.port == PortNumber::kNone && decision.drop == PacketDrop::kNone;
+  }
+
+  Decision decide(Record& record) {
+    Decision decision;
+    if (table_.mode == Mode::kMultipath && !record.path_id.empty() && record.header.mark == 0) {
+      PathStep step = follow_path(record.path_id, record.trail, table_.self,
+                                  record.header.egress == table_.self, links_.next_routers());
+      if (has_way_round(step.port, record)) step = {.downgrade = Downgrade::kPortDown};
+      if (step.downgrade != Downgrade::kNone) counters_.downgrades[step.downgrade].add();
+      record.header.mark = raw(step.downgrade);
+      record.address_to(step.port != PortNumber::kNone ? step.to : Address{record.header.egress});
+      decision.port = step.port;
+    }
+    if (decision.port == PortNumber::kNone) {
+      decision = route_by_default(record.header, keeps_trail_rule_ ? record.trail : TrailView{}, table_,
+                                  links_.next_routers());
+    }
+    const bool is_spent = record.header.hops >= (keeps_trail_rule_ ? kMaxHops : kStockHopLimit) ||
+                          record.header.size + kTrailHopSize > kMaxRecordSize;
+    return is_spent && decision.port != PortNumber::kNone ? Decision{.drop = PacketDrop::kHopLimit}
+                                                          : decision;
+  }
+
+  // A suspect port can still send, and is better than none.
+  bool has_way_round(PortNumber port, const Record& record) const {
+    if (!table_.failed_links->contains({table_.self, port})) return false;
+    const PortNumber other =
+        clear_way_to(record.header.egress, record.trail, *table_.routes, links_.next_routers());
+    return other != PortNumber::kNone && other != port;
+  }
+
+  PacketDrop check_delivery(ByteView packet) const {
+    if (packet.empty() || ip_packet_size(packet) != packet.size()) return PacketDrop::kMalformedIp;
+    if (packet.size() > kCustomerMtu) return PacketDrop::kTooBig;
+    const bool is_ours = table_.prefixes->right_to(destination_of(packet)) != AddressRight::kNone;
+    return is_ours ? PacketDrop::kNone : PacketDrop::kForeignDestination;
+  }
+
+  void observe(const Record& record, Arrival arrival, Decision decision) {
+    PacketEvent event{record.payload, record.header.egress, arrival.port, decision.port, decision.drop};
+    if (table_.mode == Mode::kMultipath) {
+      event.path_id = record.path_id;
+      event.mark_in = arrival.mark;
+      event.mark_out = Downgrade{record.header.mark};
+    }
+    shell_.observe(event);
+  }
+
+  void carry_out(const Record& record, Decision decision) {
+    if (decision.drop != PacketDrop::kNone) return counters_.packet_drops[decision.drop].add();
+    counters_.ports[raw(decision.port)].packets_out.add();
+    counters_.ports[raw(decision.port)].bytes_out.add(record.payload.size());
+    if (decision.port != PortNumber::kNone) return links_.send(record, {table_.self, decision.port});
+    counters_.packets[PacketTotal::kDelivered].add();
+    counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0);
+    shell_.deliver(record.payload);
+  }
+
+  // Null if the way of this probe or answer ends here. By value, so that the caller's can stay in registers.
+  [[gnu::noinline]] std::optional<Decision> handle_probe(Record record, Decision decision) {
+    if (record.header.kind > RecordKind::kProbeAnswer || record.payload.size() < sizeof(ProbeBody)) {
+      return Decision{.drop = PacketDrop::kMalformedRecord};
+    }
+    const auto body = load<ProbeBody>(record.payload.data());
+    if (record.header.kind == RecordKind::kProbe) {
+      if (!is_for_this_router(decision) && record.header.hops < body.hop_limit) return decision;
+      answer_probe(record, body);
+    } else {
+      if (!is_for_this_router(decision)) return decision;
+      report_answer(body, record.payload.subspan(sizeof body));
+    }
+    return std::nullopt;
+  }
+
+  void answer_probe(const Record& probe, ProbeBody body) {
+    body.mark = probe.header.mark;
+    body.responder = table_.self;
+    const ByteView trail = probe.trail.bytes();
+    std::array<std::uint8_t, sizeof body + kMaxHops * kTrailHopSize> payload;
+    store(payload.data(), body);
+    std::copy(trail.begin(), trail.end(), &payload[sizeof body]);
+    const RouterId asker = trail.empty() ? table_.self : probe.trail[0].router;
+    Record answer{{.kind = RecordKind::kProbeAnswer, .egress = asker}};
+    answer.payload = ByteView(payload).first(sizeof body + trail.size());
+    originate(answer);
+  }
+
+  void report_answer(const ProbeBody& body, ByteView trail_bytes) {
+    const TrailView trail(trail_bytes.data(), trail_bytes.size() / kTrailHopSize);
+    ProbeAnswer answer{body.token, body.responder, Downgrade{body.mark}};
+    for (std::size_t hop = 0; hop < trail.hops(); ++hop) answer.trail.push_back(trail[hop]);
+    shell_.probe_answered(answer);
+  }
+
+  const ForwarderSettings settings_;
+  ForwarderShell& shell_;
+  ForwardingTable table_;
+  bool keeps_trail_rule_ = true;
+  ForwardCounters counters_;
+  Links links_;
+  HeldPackets held_;
+};
+
+Forwarder::Forwarder(ForwarderSettings settings, ForwarderShell& shell)
+    : engine_(std::make_unique<Engine>(settings, shell)) {}
+Forwarder::~Forwarder() = default;
+
+void Forwarder::install(const std::shared_ptr<const ForwardingTable>& table) { engine_->install(*table); }
+void Forwarder::receive(ByteView datagram) { engine_->receive(datagram); }
+void Forwarder::inject(MutableByteView ip_packets) { engine_->inject(ip_packets); }
+void Forwarder::send_probe(const Probe& probe) { engine_->send_probe(probe); }
+void Forwarder::flush() { engine_->links().flush(); }
+void Forwarder::release_scratch() { engine_->release_scratch(); }
+bool Forwarder::is_holding() const { return engine_->is_holding(); }
+Instant Forwarder::age_held(Instant now) { return engine_->age_held(now); }
+
+void Forwarder::limit_segment_size(PortNumber port, std::size_t size) {
+  engine_->links().limit_segment_size(port, size);
+}
+
+const ForwardCounters& Forwarder::counters() const { return engine_->counters(); }
+DataArrivals Forwarder::arrivals(PortNumber port) const { return engine_->links().arrivals(port); }
+
+}  // namespace plantain

@@ -1,0 +1,72 @@
+// Packets that the trail rule stops, kept in order of arrival in case this router's routes are merely
+// behind its neighbour's (rule P4).
+#pragma once
+
+#include "common/base/pages.hpp"
+#include "core/forward/counters.hpp"
+#include "core/wire/data_record.hpp"
+
+namespace plantain {
+
+// Longer than a control thread is late on a crowded host, and far below the second after which a packet is
+// of no use.
+inline constexpr Duration kLongestHold = 100ms;
+
+class HeldPackets {
+ public:
+  struct Arrival {
+    PortNumber port{};
+    Downgrade mark{};
+  };
+
+  bool empty() const { return used_ == 0; }
+
+  // The record came from a link. False if there is no room.
+  bool add(const Record& record, Arrival arrival) {
+    const std::size_t size = sizeof(Label) + record.header.size;
+    if (size > memory_.size() - used_) return false;
+    std::uint8_t* const at = memory_.data() + used_;
+    store(at, Label{kNever, arrival});
+    store(at + sizeof(Label), record.header);
+    std::memcpy(at + sizeof(Label) + sizeof(RecordHeader), record.path_id.data(),
+                record.header.size - sizeof(RecordHeader));
+    used_ += size;
+    return true;
+  }
+
+  // Keeps those for which stays(record, arrival, deadline) is true. It may set the deadline, which begins
+  // as kNever.
+  template <typename Stays>
+  void sift(Stays stays) {
+    std::size_t kept = 0;
+    for (std::size_t from = 0; from < used_;) {
+      std::uint8_t* const at = memory_.data() + from;
+      auto label = load<Label>(at);
+      const ByteView bytes(at + sizeof label, load<RecordHeader>(at + sizeof label).size);
+      const std::size_t size = sizeof label + bytes.size();
+      from += size;
+      Record record;
+      parse_record(bytes, record);
+      if (!stays(record, label.arrival, label.deadline)) continue;
+      store(at, label);
+      if (at != memory_.data() + kept) std::memmove(memory_.data() + kept, at, size);
+      kept += size;
+    }
+    used_ = kept;
+  }
+
+  void release_scratch() {
+    if (empty()) memory_.release();
+  }
+
+ private:
+  struct Label {
+    Instant deadline;
+    Arrival arrival;
+  };
+
+  ScratchBuffer memory_{256 << 10};
+  std::size_t used_ = 0;
+};
+
+}  // namespace plantain

@@ -1,0 +1,68 @@
+// The little that a router reads of a customer's IPv4 or IPv6 packet.
+#pragma once
+
+#include <cstdint>
+
+#include "common/base/bytes.hpp"
+#include "common/base/ip.hpp"
+
+namespace plantain {
+
+inline constexpr std::size_t kCustomerMtu = 1500;
+inline constexpr std::size_t kIpv4HeaderSize = 20;
+inline constexpr std::size_t kIpv6HeaderSize = 40;
+inline constexpr std::size_t kIpv4SourceOffset = 12;
+inline constexpr std::size_t kIpv6SourceOffset = 8;
+
+inline std::uint16_t load_be16(const std::uint8_t* from) { return from[0] << 8 | from[1]; }
+inline void store_be16(std::uint8_t* to, std::uint16_t value) { store(to, __builtin_bswap16(value)); }
+
+// The length of the IP packet at the front of `bytes`, by its own header; 0 if there is no whole one.
+inline std::size_t ip_packet_size(ByteView bytes) {
+  if (bytes.size() < kIpv4HeaderSize) return 0;
+  const unsigned version = bytes[0] >> 4;
+  const std::size_t size = version == 4 ? load_be16(&bytes[2]) : kIpv6HeaderSize + load_be16(&bytes[4]);
+  return (version == 4 || version == 6) && size >= kIpv4HeaderSize && size <= bytes.size() ? size : 0;
+}
+
+// Calls visit(packet) for each of the packets that lie back to back in `bytes`. Whatever follows the last
+// whole one is passed as it is, for the visitor to refuse.
+template <typename View, typename Visit>
+void for_each_ip_packet(View bytes, Visit visit) {
+  while (!bytes.empty()) {
+    const std::size_t claimed = ip_packet_size(bytes);
+    const std::size_t size = claimed != 0 ? claimed : bytes.size();
+    visit(bytes.first(size));
+    bytes = bytes.subspan(size);
+  }
+}
+
+// Exactly one packet, with a sound header and, for IPv4, a right header checksum.
+bool is_well_formed_ip(ByteView packet);
+
+// The rest need a packet for which ip_packet_size() is not 0.
+inline bool is_ipv4(ByteView packet) { return packet[0] >> 4 == 4; }
+inline std::size_t ip_header_size(ByteView packet) {
+  return is_ipv4(packet) ? (packet[0] & 15) * 4 : kIpv6HeaderSize;
+}
+IpAddress source_of(ByteView packet);
+IpAddress destination_of(ByteView packet);
+// False, with nothing changed, if the TTL or hop limit would reach 0.
+bool lower_ttl(MutableByteView packet);
+
+// What picks a packet's path. Ports are 0 for fragments, so that all of a datagram's take one path,
+// and for protocols other than TCP, UDP, DCCP, SCTP and UDP-Lite.
+struct Flow {
+  IpAddress source;
+  IpAddress destination;
+  std::uint8_t protocol = 0;
+  std::uint16_t source_port = 0;
+  std::uint16_t destination_port = 0;
+};
+
+Flow flow_of(ByteView packet);
+std::uint64_t flow_hash(const Flow& flow);
+// The same as flow_hash(flow_of(packet)).
+std::uint64_t flow_hash(ByteView packet);
+
+}  // namespace plantain

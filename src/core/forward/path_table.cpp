@@ -1,0 +1,74 @@
+#include "core/forward/path_table.hpp"
+
+#include <algorithm>
+
+namespace plantain {
+
+std::string_view name_of(PairStatus status) {
+  constexpr std::array kNames{"found", "no_disjoint_paths", "impossible", "undecided", "legacy_egress"};
+  return kNames.at(raw(status));
+}
+
+PathGroup::PathGroup(PairStatus status, std::span<const Member> members, const Buckets& buckets)
+    : status_(status) {
+  if (members.empty()) return;
+  buckets_ = buckets;
+  for (std::size_t path = 0; path < kMaxPaths; ++path) {
+    const Member member = path < members.size() ? members[path] : Member{};
+    id_start_[path + 1] = id_start_[path] + member.id.size();
+    costs_[path] = member.cost;
+    if (member.in_pair) pair_mask_ |= 1U << path;
+  }
+  ids_.reserve(id_start_.back());
+  for (const Member& member : members) ids_.insert(ids_.end(), member.id.begin(), member.id.end());
+}
+
+std::vector<PathInfo> PathGroup::paths_without_hops() const {
+  std::vector<PathInfo> paths;
+  for (std::size_t path = 0; path < kMaxPaths && !id(path).empty(); ++path) {
+    paths.push_back({
+        .cost = costs_[path],
+        .share = static_cast<double>(std::count(buckets_.begin(), buckets_.end(), path)) / kFlowBuckets,
+        .in_pair = (pair_mask_ >> path & 1U) != 0,
+        .id = {id(path).begin(), id(path).end()},
+    });
+  }
+  return paths;
+}
+
+PathTable::PathTable(const PathTable& base, std::span<const Change> changes,
+                     std::shared_ptr<const GraphShape> shape, RouterId source)
+    : pages_(base.pages_), shape_(std::move(shape)), source_(source) {
+  std::shared_ptr<Page> copy;
+  for (const auto& [egress, paths] : changes) {
+    const std::size_t page = raw(egress) / kPageSize;
+    if (page >= pages_.size()) pages_.resize(page + 1);
+    if (!copy || pages_[page] != copy) {
+      copy = pages_[page] ? std::make_shared<Page>(*pages_[page]) : std::make_shared<Page>();
+      pages_[page] = copy;
+    }
+    (*copy)[raw(egress) % kPageSize] = paths;
+  }
+}
+
+PairStatus PathTable::status(RouterId egress) const {
+  const PathGroup* found = group(egress);
+  return found != nullptr ? found->status() : PairStatus::kLegacyEgress;
+}
+
+std::vector<PathInfo> PathTable::paths(RouterId egress) const {
+  const PathGroup* found = group(egress);
+  if (found == nullptr) return {};
+  std::vector<PathInfo> paths = found->paths_without_hops();
+  for (PathInfo& path : paths) {
+    path.hops = decode_path_id(path.id).value().hops;
+    RouterId router = source_;
+    for (PathHop& hop : path.hops) {
+      hop.router = router;
+      router = shape_->id_of(shape_->edges()[shape_->edge_at({router, hop.port})].to);
+    }
+  }
+  return paths;
+}
+
+}  // namespace plantain

@@ -1,0 +1,112 @@
+// An upgraded router's own paths, as forwarding and the operator see them. Immutable: the control
+// thread makes a new table for each change, sharing what stayed the same, and any thread may read one.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/base/bytes.hpp"
+#include "common/base/ids.hpp"
+#include "core/routing/graph.hpp"
+#include "core/wire/path_id.hpp"
+
+namespace plantain {
+
+inline constexpr std::size_t kMaxPaths = 8;
+// Flows hash to buckets, and a bucket changes path only when its path goes or the shares change.
+inline constexpr std::size_t kFlowBuckets = 64;
+
+// The result of the search for two link-disjoint paths that legacy routers will carry.
+enum class PairStatus : std::uint8_t {
+  kFound,
+  kNoDisjointPaths,  // Not even in the graph of clean links.
+  kImpossible,       // The graph has two, but it is proven that no two are carriable.
+  kUndecided,        // The search has not finished.
+  kLegacyEgress,
+};
+
+// "found", "no_disjoint_paths", "impossible", "undecided" or "legacy_egress".
+std::string_view name_of(PairStatus status);
+
+struct PathInfo {
+  std::vector<PathHop> hops;  // From the source; the egress is not among them.
+  std::uint64_t cost = 0;
+  double share = 0;      // Of the flows.
+  bool in_pair = false;  // One of the two that share no link.
+  Bytes id;
+};
+
+// The paths to one egress.
+class PathGroup {
+ public:
+  using Buckets = std::array<std::uint8_t, kFlowBuckets>;  // Indexes into the paths.
+
+  struct Member {
+    ByteView id;
+    std::uint64_t cost = 0;
+    bool in_pair = false;
+  };
+
+  PathGroup(PairStatus status, std::span<const Member> members, const Buckets& buckets);
+
+  PairStatus status() const { return status_; }
+
+  // An index into PathTable::paths(), if there are any. Uses the top bits of the hash.
+  std::size_t path_for(std::uint64_t flow_hash) const {
+    return buckets_[flow_hash / (UINT64_MAX / kFlowBuckets + 1)];
+  }
+  // Empty if there is no such path.
+  ByteView id(std::size_t path) const {
+    return {ids_.data() + id_start_[path], ids_.data() + id_start_[path + 1]};
+  }
+
+ private:
+  friend class PathTable;
+
+  std::vector<PathInfo> paths_without_hops() const;
+
+  Buckets buckets_{};
+  std::array<std::uint16_t, kMaxPaths + 1> id_start_{};
+  Bytes ids_;
+  std::array<std::uint64_t, kMaxPaths> costs_{};
+  std::uint8_t pair_mask_ = 0;
+  PairStatus status_;
+};
+
+class PathTable {
+ public:
+  using Change = std::pair<RouterId, std::shared_ptr<const PathGroup>>;  // Null removes the egress.
+
+  PathTable() = default;
+  // Only paths() reads `shape` and `source`: it names each path's routers by following its ID's ports.
+  PathTable(const PathTable& base, std::span<const Change> changes,
+            std::shared_ptr<const GraphShape> shape = {}, RouterId source = {});
+
+  // Null for a legacy or unknown egress.
+  const PathGroup* group(RouterId egress) const {
+    const std::size_t page = raw(egress) / kPageSize;
+    return page < pages_.size() && pages_[page] ? (*pages_[page])[raw(egress) % kPageSize].get() : nullptr;
+  }
+
+  // The encoded path ID to stamp, or empty for the default route. `flow_hash` has 64 well-mixed bits.
+  ByteView path_id(RouterId egress, std::uint64_t flow_hash) const {
+    const PathGroup* found = group(egress);
+    return found != nullptr ? found->id(found->path_for(flow_hash)) : ByteView{};
+  }
+
+  PairStatus status(RouterId egress) const;
+  std::vector<PathInfo> paths(RouterId egress) const;
+
+ private:
+  static constexpr std::size_t kPageSize = 16;
+  using Page = std::array<std::shared_ptr<const PathGroup>, kPageSize>;
+
+  std::vector<std::shared_ptr<const Page>> pages_;
+  std::shared_ptr<const GraphShape> shape_;
+  RouterId source_{};
+};
+
+}  // namespace plantain

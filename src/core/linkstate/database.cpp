@@ -1,0 +1,41 @@
+#include "core/linkstate/database.hpp"
+
+#include <xxhash.h>
+
+namespace plantain {
+namespace {
+
+std::uint64_t fingerprint(const Advert& advert) {
+  constexpr std::size_t kKeyAndVersionSize = 16;
+  return XXH64(advert.bytes().data(), kKeyAndVersionSize, 0);
+}
+
+}  // namespace
+
+const Advert* Database::find(AdvertKey key) const {
+  const auto found = adverts_.find(key);
+  return found == adverts_.end() ? nullptr : &found->second;
+}
+
+bool Database::is_news(AdvertKey key, AdvertVersion version) const {
+  const Advert* held = find(key);
+  return held == nullptr || held->version() < version;
+}
+
+std::optional<AdvertLink> Database::listed_back(RouterId router, const AdvertLink& link) const {
+  const Advert* far = find({link.far_end.router, part_of(link.far_end.port)});
+  if (far == nullptr) return std::nullopt;
+  const std::optional<AdvertLink> back = far->links().find(link.far_end.port);
+  return back && back->far_end == Address{router, link.port} ? back : std::nullopt;
+}
+
+void Database::store(const Advert& advert) {
+  const AdvertKey key = advert.key();
+  if (const Advert* old = find(key)) digest_ ^= fingerprint(*old);
+  digest_ ^= fingerprint(advert);
+  // A copy reuses the old one's block. Moved ones would, over hours, scatter across the heap and pin its
+  // pages.
+  adverts_.insert_or_assign(key, advert);
+}
+
+}  // namespace plantain

@@ -1,0 +1,32 @@
+// The newest advertisement known for each key. It lives in memory only (rule R4).
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "core/wire/advert.hpp"
+
+namespace plantain {
+
+class Database {
+ public:
+  using Adverts = absl::btree_map<AdvertKey, Advert>;
+
+  // Valid until the next store().
+  const Advert* find(AdvertKey key) const;
+  bool is_news(AdvertKey key, AdvertVersion version) const;
+  // What the far end says of a link that `router` lists, if it lists the same link (rule T1).
+  std::optional<AdvertLink> listed_back(RouterId router, const AdvertLink& link) const;
+  void store(const Advert& advert);
+
+  const Adverts& adverts() const { return adverts_; }
+  std::uint64_t digest() const { return digest_; }
+
+ private:
+  Adverts adverts_;
+  std::uint64_t digest_ = 0;
+};
+
+}  // namespace plantain

@@ -1,0 +1,26 @@
+#include "core/linkstate/events.hpp"
+
+#include <array>
+
+namespace plantain {
+
+std::string_view to_string(LinkStatus status) {
+  constexpr std::array kNames{"down", "syncing", "up", "lossy", "suspect"};
+  return kNames.at(raw(status));
+}
+
+std::string_view to_string(LinkCause cause) {
+  constexpr std::array kNames{"none",          "carrier_lost", "silence", "neighbor_restarted",
+                              "neighbor_left", "reconfigured", "loss",    "unreachable_hint",
+                              "stopping"};
+  return kNames.at(raw(cause));
+}
+
+std::string_view to_string(Rejection rejection) {
+  constexpr std::array<std::string_view, kRejectionCount> kNames{
+      "malformed", "wrong_version", "unknown_sender", "unknown_key",
+      "bad_tag",   "stale_session", "replay",         "unproven_offer"};
+  return kNames.at(raw(rejection));
+}
+
+}  // namespace plantain

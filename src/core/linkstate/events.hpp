@@ -1,0 +1,86 @@
+// What link state tells its shell, for logs, counters and traces.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <variant>
+
+#include "common/base/ip.hpp"
+#include "core/wire/advert.hpp"
+
+namespace plantain {
+
+// A link is advertised from kUp on; kLossy and kSuspect are costed out.
+enum class LinkStatus : std::uint8_t { kDown, kSyncing, kUp, kLossy, kSuspect };
+
+enum class LinkCause : std::uint8_t {
+  kNone,
+  kCarrierLost,
+  kSilence,
+  kNeighborRestarted,
+  kNeighborLeft,
+  kReconfigured,
+  kLoss,
+  kUnreachableHint,
+  kStopping,
+};
+
+enum class Rejection : std::uint8_t {
+  kMalformed,
+  kWrongVersion,
+  kUnknownSender,
+  kUnknownKey,
+  kBadTag,
+  kStaleSession,
+  kReplay,
+  kUnprovenOffer,  // Answered, since a new offer and a recorded one look alike.
+};
+inline constexpr std::size_t kRejectionCount = 8;
+
+// Lower-case words joined by underscores, fit for JSON keys and metric labels.
+std::string_view to_string(LinkStatus status);
+std::string_view to_string(LinkCause cause);
+std::string_view to_string(Rejection rejection);
+
+// A change to kSyncing is the moment when the link "comes up" for the restart promise.
+struct LinkChanged {
+  PortNumber port;
+  RouterId neighbor;
+  LinkStatus from;
+  LinkStatus to;
+  LinkCause cause;
+  std::uint32_t session = 0;  // The same at both ends of one session; 0 without one.
+};
+
+struct DatagramRejected {
+  Rejection reason;
+  Endpoint sender;
+  std::uint8_t wire_version;
+};
+
+// Also for the router's own advertisements.
+struct AdvertStored {
+  AdvertKey key;
+  AdvertVersion version;
+  PortNumber from{};  // None if this router made it.
+};
+
+struct AdvertSent {
+  PortNumber port;
+  AdvertKey key;
+  AdvertVersion version;
+};
+
+// Another running router uses this router's id.
+struct DuplicateId {};
+
+struct PortRewired {
+  PortNumber port;
+  RouterId was;
+  RouterId is;
+};
+
+using LinkStateEvent =
+    std::variant<LinkChanged, DatagramRejected, AdvertStored, AdvertSent, DuplicateId, PortRewired>;
+
+}  // namespace plantain

@@ -1,0 +1,197 @@
+#include "core/linkstate/flooder.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace plantain {
+namespace {
+
+// Small enough for stock socket buffers when all neighbours send at once, and for one status to acknowledge.
+constexpr std::size_t kFirstWindowBytes = 20'000;
+constexpr std::size_t kBytesPerDatagramInFlight = kFirstWindowBytes / 48;
+// A window grows only to fill a long link, at a rate that brings a million prefixes in under a second.
+constexpr std::size_t kFloodBytesPerMillisecond = 12'000;
+constexpr std::size_t kLargestWindowBytes = 300'000;
+constexpr int kMaxBackoff = 8;
+// A router beats after reading, so its second beat tells of all that it has had. One that does not beat is
+// probably late, and sending it more would make it later.
+constexpr int kChancesToAcknowledge = 2;
+constexpr Duration kLongestWaitForBeats = 1s;
+// What was lost may have been lost for its size, and the link may be the only way.
+constexpr std::size_t kSmallDatagram = 548;
+constexpr Duration kSmallDatagramTime = 2s;
+constexpr Duration kDigestPatience = 1s;
+// Long enough, as a rule, for the neighbour's digest to show that it needs no backup.
+constexpr int kBackupBeats = 3;
+constexpr std::size_t kMostQuietAdverts = 12;
+
+}  // namespace
+
+void Flooder::on_summary(const Summary& summary, const Database& database) {
+  auto theirs = summary.entries.begin();
+  const auto end = database.adverts().upper_bound(KeyRange::key_of(summary.range.last));
+  for (auto ours = database.adverts().lower_bound(KeyRange::key_of(summary.range.first)); ours != end;
+       ++ours) {
+    const auto& [key, advert] = *ours;
+    while (theirs != summary.entries.end() && theirs->key < key) ++theirs;
+    if (theirs != summary.entries.end() && theirs->key == key && theirs->version >= advert.version()) {
+      due_.erase(key);
+    } else if (!awaited_.contains(key)) {
+      queue(key);
+    }
+  }
+  for (const auto& [key, version] : summary.entries) {
+    if (database.is_news(key, version)) awaited_[key] = std::max(awaited_[key], version);
+  }
+  strike_summarized(summary.range);
+}
+
+void Flooder::strike_summarized(KeyRange range) {
+  std::vector<KeyRange> rest;
+  for (const KeyRange& open : unsummarized_) {
+    if (open.first < range.first) rest.push_back({open.first, std::min(open.last, range.first - 1)});
+    if (open.last > range.last) rest.push_back({std::max(open.first, range.last + 1), open.last});
+  }
+  unsummarized_ = std::move(rest);
+}
+
+void Flooder::on_stored(AdvertKey key, AdvertVersion version, Urgency urgency) {
+  if (const auto awaited = awaited_.find(key); awaited != awaited_.end()) {
+    const AdvertVersion theirs = awaited->second;
+    if (version >= theirs) awaited_.erase(awaited);
+    if (version <= theirs) return;
+  }
+  queue(key, urgency);
+}
+
+// What can wait leaves with the first thing that cannot, so urgent news never arrives without its past.
+void Flooder::queue(AdvertKey key, Urgency urgency) {
+  if (due_.empty()) {
+    beats_to_wait_ = kBackupBeats;
+    is_urgent_ = false;
+  }
+  due_.insert(key);
+  is_urgent_ = is_urgent_ || urgency == Urgency::kAtOnce;
+  if (urgency != Urgency::kAsBackup) beats_to_wait_ = std::min(beats_to_wait_, is_urgent_ ? 0 : 1);
+}
+
+void Flooder::on_beat() {
+  beats_to_wait_ = std::max(beats_to_wait_ - 1, 0);
+  if (!std::exchange(heard_beat_, false)) return;
+  for (InFlight& datagram : in_flight_) ++datagram.chances;
+}
+
+void Flooder::on_status(const Status& status, const Database& database, Instant now) {
+  if (status.database_digest == database.digest()) due_.clear();
+  std::erase_if(in_flight_, [&](const InFlight& datagram) {
+    if (!status.acknowledges(datagram.counter)) return false;
+    const Duration round_trip = now - datagram.sent;
+    smoothed_round_trip_ += (round_trip - smoothed_round_trip_) / 8;
+    if (shortest_round_trip_ == Duration{} || round_trip < shortest_round_trip_) {
+      shortest_round_trip_ = round_trip;
+    }
+    bytes_in_flight_ -= datagram.bytes;
+    if (!due_.empty() || !summary_due_.empty()) window_growth_ += datagram.bytes;
+    backoff_ = 1;
+    return true;
+  });
+}
+
+std::size_t Flooder::expire(Duration beat, Instant now) {
+  // An acknowledgement may wait for the neighbour's next beat, and then for ours to be read.
+  const Duration timeout = (smoothed_round_trip_ * 3 / 2 + 3 * beat) * backoff_;
+  const std::size_t expired = requeue([&](const InFlight& datagram) {
+    const Duration wait = datagram.chances < kChancesToAcknowledge ? kLongestWaitForBeats : Duration{};
+    return now - datagram.sent >= timeout + wait;
+  });
+  if (expired > 0) {
+    backoff_ = std::min(2 * backoff_, kMaxBackoff);
+    small_until_ = now + kSmallDatagramTime;
+    window_growth_ = 0;
+  }
+  return expired;
+}
+
+void Flooder::resend_unacknowledged() {
+  requeue([](const InFlight& /*datagram*/) { return true; });
+  backoff_ = 1;
+}
+
+std::size_t Flooder::requeue(const std::function<bool(const InFlight&)>& is_lost) {
+  return std::erase_if(in_flight_, [&](const InFlight& datagram) {
+    if (!is_lost(datagram)) return false;
+    if (datagram.load.summary) summary_due_.push_back(*datagram.load.summary);
+    for (const AdvertKey key : datagram.load.adverts) {
+      if (!awaited_.contains(key)) queue(key);
+    }
+    bytes_in_flight_ -= datagram.bytes;
+    return true;
+  });
+}
+
+void Flooder::compare_digests(std::uint64_t ours, std::uint64_t theirs, Instant now) {
+  if (ours == theirs || digests_ != std::pair(ours, theirs) || !in_flight_.empty()) {
+    digests_ = {ours, theirs};
+    digests_since_ = now;
+  } else if (now - digests_since_ >= kDigestPatience) {
+    summary_due_ = {KeyRange{}};
+    digests_since_ = now;
+  }
+}
+
+std::size_t Flooder::window() const {
+  const std::size_t full_link = kFloodBytesPerMillisecond * (shortest_round_trip_ / 1ms);
+  return std::clamp(std::min(kFirstWindowBytes + window_growth_, full_link), kFirstWindowBytes,
+                    kLargestWindowBytes);
+}
+
+bool Flooder::can_send() const {
+  return (!summary_due_.empty() || (has_summary() && !due_.empty() && beats_to_wait_ == 0)) &&
+         in_flight_.size() < window() / kBytesPerDatagramInFlight && bytes_in_flight_ < window();
+}
+
+bool Flooder::can_send_quietly() const {
+  return !is_urgent_ && summary_due_.empty() && due_.size() <= kMostQuietAdverts;
+}
+
+std::size_t Flooder::datagram_size(std::size_t capacity, Instant now) const {
+  return now < small_until_ ? kSmallDatagram : capacity;
+}
+
+Flooder::Load Flooder::fill(Bytes& datagram, std::size_t limit, const Database& database) {
+  if (!summary_due_.empty()) return {.summary = fill_summary(datagram, limit, database)};
+  Load load;
+  auto key = due_.begin();
+  for (; key != due_.end(); ++key) {
+    const Advert& advert = *database.find(*key);
+    if (!load.adverts.empty() && datagram.size() + kItemOverhead + advert.bytes().size() > limit) break;
+    append_advert(datagram, advert);
+    load.adverts.push_back(*key);
+  }
+  due_.erase(due_.begin(), key);
+  return load;
+}
+
+KeyRange Flooder::fill_summary(Bytes& datagram, std::size_t limit, const Database& database) {
+  Summary summary{.range = summary_due_.back()};
+  summary_due_.pop_back();
+  const std::size_t room = (limit - datagram.size() - kSummaryOverhead) / kSummaryEntrySize;
+  const auto end = database.adverts().upper_bound(KeyRange::key_of(summary.range.last));
+  auto next = database.adverts().lower_bound(KeyRange::key_of(summary.range.first));
+  for (; next != end && summary.entries.size() < room; ++next) {
+    summary.entries.push_back({next->first, next->second.version()});
+  }
+  if (next != end) {
+    summary_due_.push_back({KeyRange::number_of(next->first), summary.range.last});
+    summary.range.last = summary_due_.back().first - 1;
+  }
+  append_summary(datagram, summary);
+  return summary.range;
+}
+
+void Flooder::sent(Load load, std::uint64_t counter, std::size_t bytes, Instant now) {
+  in_flight_.push_back({std::move(load), counter, bytes, now});
+  bytes_in_flight_ += bytes;
+}
+
+}  // namespace plantain

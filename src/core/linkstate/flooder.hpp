@@ -1,0 +1,95 @@
+// Keeps one neighbour's database equal to ours during one session (rules F1 to F6 and R1).
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "common/base/time.hpp"
+#include "core/linkstate/database.hpp"
+#include "core/linkstate/urgency.hpp"
+#include "core/wire/control_message.hpp"
+
+namespace plantain {
+
+class Flooder {
+ public:
+  // What one datagram carried, kept until it is acknowledged.
+  struct Load {
+    std::optional<KeyRange> summary;
+    std::vector<AdvertKey> adverts;
+  };
+
+  explicit Flooder(Duration beat) : smoothed_round_trip_(3 * beat) {}
+
+  void on_summary(const Summary& summary, const Database& database);
+  // Our database took this version, from anywhere.
+  void on_stored(AdvertKey key, AdvertVersion version, Urgency urgency);
+  // The neighbour sent us the version that we now hold.
+  void on_neighbor_has(AdvertKey key) { due_.erase(key); }
+  void on_status(const Status& status, const Database& database, Instant now);
+  void on_neighbor_beat() { heard_beat_ = true; }
+  void on_beat();
+
+  // `beat` is the neighbour's interval. Returns how many datagrams it gave up on and queued again.
+  std::size_t expire(Duration beat, Instant now);
+  void resend_unacknowledged();
+  void compare_digests(std::uint64_t ours, std::uint64_t theirs, Instant now);
+
+  bool can_send() const;
+  // Whether what there is to send is so little, and so far from urgent, that it need not wake the neighbour.
+  bool can_send_quietly() const;
+  std::size_t datagram_size(std::size_t capacity, Instant now) const;
+  // Appends one item, and more until `datagram` would exceed `limit`. Follow with sent().
+  Load fill(Bytes& datagram, std::size_t limit, const Database& database);
+  void sent(Load load, std::uint64_t counter, std::size_t bytes, Instant now);
+
+  bool has_caught_up() const { return has_summary() && awaited_.empty(); }
+  Duration shortest_round_trip() const { return shortest_round_trip_; }
+
+ private:
+  struct InFlight {
+    Load load;
+    std::uint64_t counter;
+    std::size_t bytes;
+    Instant sent;
+    int chances = 0;  // Our beats since then that followed a beat of the neighbour's.
+  };
+  struct LinksFirst {
+    bool operator()(AdvertKey a, AdvertKey b) const {
+      return std::tie(a.part, a.origin) < std::tie(b.part, b.origin);
+    }
+  };
+
+  void queue(AdvertKey key, Urgency urgency = Urgency::kAtOnce);
+  std::size_t window() const;
+  bool has_summary() const { return unsummarized_.empty(); }
+  void strike_summarized(KeyRange range);
+  KeyRange fill_summary(Bytes& datagram, std::size_t limit, const Database& database);
+  std::size_t requeue(const std::function<bool(const InFlight&)>& is_lost);
+
+  std::vector<KeyRange> summary_due_{KeyRange{}};
+  std::vector<KeyRange> unsummarized_{KeyRange{}};     // Where the neighbour's holdings are still unknown.
+  absl::btree_map<AdvertKey, AdvertVersion> awaited_;  // The neighbour holds these, newer than ours.
+  absl::btree_set<AdvertKey, LinksFirst> due_;         // Never a key in awaited_.
+  int beats_to_wait_ = 0;                              // Before all of due_ is sent.
+  bool is_urgent_ = false;
+
+  std::vector<InFlight> in_flight_;
+  std::size_t bytes_in_flight_ = 0;
+  std::size_t window_growth_ = 0;  // What was acknowledged while more waited, since the last timeout.
+  Duration smoothed_round_trip_;
+  Duration shortest_round_trip_{};
+  int backoff_ = 1;
+  bool heard_beat_ = false;  // Since our last.
+  Instant small_until_{};
+
+  std::pair<std::uint64_t, std::uint64_t> digests_;
+  Instant digests_since_{};
+};
+
+}  // namespace plantain

@@ -1,0 +1,249 @@
+#include "core/linkstate/link_state.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace plantain {
+namespace {
+
+// Long enough for a change to settle and its paths to be found.
+constexpr Duration kActivityMemory = 1s;
+// Leaves the control thread idle between slices of a large change of prefixes.
+constexpr Duration kSliceInterval = 5ms;
+
+}  // namespace
+
+LinkState::LinkState(RouterSettings settings, SequenceHints hints, LinkStateShell& shell, Instant now)
+    : context_{.settings = std::move(settings), .shell = shell},
+      originator_(context_.settings.id, hints, context_.database, shell),
+      next_beat_(now),
+      last_activity_(now) {
+  apply_port_settings(now);
+  originator_.describe_prefixes(context_.settings.prefixes);
+  while (originator_.is_laying_out()) originator_.lay_out_some_prefixes();
+}
+
+Adjacency* LinkState::find_port(PortNumber number) const {
+  const auto found = ports_.find(number);
+  return found == ports_.end() ? nullptr : found->second.get();
+}
+
+void LinkState::receive(ByteView datagram, const Endpoint& sender, Instant now) {
+  if (const auto rejection = dispatch(datagram, sender, now)) {
+    context_.shell.report(
+        DatagramRejected{*rejection, sender, datagram.empty() ? std::uint8_t{0} : datagram[0]});
+  }
+}
+
+std::optional<Rejection> LinkState::dispatch(ByteView datagram, const Endpoint& sender, Instant now) {
+  const auto header = read_header(datagram);
+  if (!header) return Rejection::kMalformed;
+  if (header->version != kWireVersion) return Rejection::kWrongVersion;
+  if (header->kind == DatagramKind::kHello) return dispatch_hello(*header, datagram, sender, now);
+  if (header->kind != DatagramKind::kControl && header->kind != DatagramKind::kBeat)
+    return Rejection::kMalformed;
+
+  Adjacency* port = find_port(header->to_port);
+  if (port == nullptr) return Rejection::kUnknownSender;
+  const auto rejection = port->receive_sealed(*header, datagram, now);
+  take_received(*port);
+  return rejection;
+}
+
+std::optional<Rejection> LinkState::dispatch_hello(const DatagramHeader& header, ByteView datagram,
+                                                   const Endpoint& sender, Instant now) {
+  const auto hello = decode_hello(datagram);
+  if (!hello) return Rejection::kMalformed;
+  const auto& keys = settings().keys;
+  const auto key =
+      std::find_if(keys.begin(), keys.end(), [&](const SharedKey& k) { return k.id == header.key; });
+  if (key == keys.end()) return Rejection::kUnknownKey;
+  if (!verify_hello(datagram, *key)) return Rejection::kBadTag;
+  Adjacency* port = find_port(header.to_port);
+  return port != nullptr ? port->receive_hello(*hello, sender, now) : Rejection::kUnknownSender;
+}
+
+void LinkState::take_received(Adjacency& from) {
+  for (const auto& [key, version] : std::exchange(context_.own_in_summaries, {})) {
+    if (database().is_news(key, version)) originator_.challenge(key, version.sequence);
+  }
+  for (const Advert& advert : std::exchange(context_.received_adverts, {})) {
+    const AdvertKey key = advert.key();
+    const AdvertVersion version = advert.version();
+    if (!database().is_news(key, version)) {
+      if (database().find(key)->version() == version) from.on_stored(key, version, &from, Urgency::kAsBackup);
+    } else if (key.origin == settings().id) {
+      originator_.challenge(key, version.sequence);
+    } else {
+      store(advert, &from);
+    }
+  }
+}
+
+void LinkState::store(const Advert& advert, const Adjacency* from) {
+  const AdvertKey key = advert.key();
+  const AdvertVersion version = advert.version();
+  const bool is_news = !changes_nothing(advert, database());
+  const bool can_wait = from != nullptr && !is_news;
+  prefixes_changed_ |= is_news && !key.holds_links();
+  if (from != nullptr && is_news) check_on_accused(advert, *from);
+  context_.database.store(advert);
+  context_.neighborhood.forget(key);
+  for (const auto& [number, port] : ports_) {
+    port->on_stored(key, version, from, can_wait ? Urgency::kAtNextBeat : Urgency::kAtOnce);
+  }
+  stored_.push_back(key);
+  context_.shell.report(
+      AdvertStored{key, version, from != nullptr ? from->settings().number : PortNumber::kNone});
+}
+
+// Rule D8. Traffic goes on entering a dead router until the last of its neighbours has noticed.
+void LinkState::check_on_accused(const Advert& advert, const Adjacency& from) {
+  for (const AdvertLink link : advert.links()) {
+    if (link.condition != LinkCondition::kSuspect) continue;
+    for (const auto& [number, port] : ports_) {
+      if (port.get() != &from) neighbor_accused_ |= port->note_accusation(link.far_end.router);
+    }
+  }
+}
+
+void LinkState::set_carrier(PortNumber port, bool present, Instant now) {
+  if (Adjacency* adjacency = find_port(port)) adjacency->set_carrier(present, now);
+}
+
+void LinkState::hint_unreachable(PortNumber port) {
+  if (Adjacency* adjacency = find_port(port)) adjacency->hint_unreachable();
+}
+
+void LinkState::reconfigure(RouterSettings next, Instant now) {
+  absl::erase_if(ports_, [&](const auto& entry) {
+    const bool kept = std::any_of(next.ports.begin(), next.ports.end(),
+                                  [&](const PortSettings& port) { return port.number == entry.first; });
+    if (!kept) entry.second->leave(now);
+    return !kept;
+  });
+  const RouterSettings old = std::exchange(context_.settings, std::move(next));
+  if (old.prefixes != settings().prefixes) originator_.describe_prefixes(settings().prefixes);
+  if (old.keys != settings().keys) {
+    for (const auto& [number, port] : ports_) port->roll_keys();
+  }
+  apply_port_settings(now);
+}
+
+void LinkState::apply_port_settings(Instant now) {
+  for (const PortSettings& port : settings().ports) {
+    if (Adjacency* adjacency = find_port(port.number)) {
+      adjacency->reconfigure(port, now);
+    } else {
+      ports_.emplace(port.number, std::make_unique<Adjacency>(context_, port, now));
+    }
+  }
+  context_.ports_changed = true;
+}
+
+// One advertisement withdraws every link, so that the neighbours' own need wake nobody.
+void LinkState::leave(Instant now) {
+  context_.settings.drained = false;  // Then the next life's first advertisement is no news either.
+  originator_.describe_links(settings(), {});
+  for (const Advert& advert : originator_.take_due(now)) store(advert, nullptr);
+  for (const auto& [number, port] : ports_) {
+    port->send_control(now);
+    port->leave(now, LinkCause::kStopping);
+  }
+  ports_.clear();
+  context_.ports_changed = true;
+}
+
+void LinkState::expect_lateness(Duration false_alarm, Instant now) {
+  own_patience_.learn(settings().timers, settings().timers.suspect + false_alarm, now);
+}
+
+void LinkState::excuse_dropped_beats(Instant now) {
+  own_patience_.learn(settings().timers, own_patience_.allowance(settings().timers, now), now);
+}
+
+// Links that are new are left out, or a cold start would advertise each by itself.
+void LinkState::hurry_for_neighbors(absl::FunctionRef<bool(RouterId)> is_cut_off) {
+  originator_.hurry(originator_.has_news_waiting() &&
+                    std::any_of(ports_.begin(), ports_.end(), [&](const auto& entry) {
+                      return entry.second->is_back_up() && is_cut_off(entry.second->neighbor());
+                    }));
+}
+
+LinkState::News LinkState::advance(Instant now) {
+  const Timers& timers = settings().timers;
+  const bool on_beat = now >= next_beat_;
+  if (on_beat) own_patience_.learn(timers, now - next_beat_ + 2 * timers.beat, now);
+  if (on_beat) context_.probes.refill();
+  for (const auto& [number, port] : ports_) {
+    if (on_beat) port->judge(now - next_beat_, own_patience_.allowance(timers, now), now);
+    port->update_status(now);
+  }
+  if (context_.ports_changed) describe_links();
+  if (now >= next_slice_ && originator_.is_laying_out()) {
+    originator_.lay_out_some_prefixes();
+    next_slice_ = now + kSliceInterval;
+  }
+  for (const Advert& advert : originator_.take_due(now)) store(advert, nullptr);
+
+  for (const auto& [number, port] : ports_) port->send_control(now);
+  schedule_beat(on_beat, now);
+  if (on_beat) {
+    for (const auto& [number, port] : ports_) port->send_beat(now, next_beat_);
+  }
+  return {std::exchange(stored_, {}), std::exchange(context_.ports_changed, false),
+          std::exchange(prefixes_changed_, false)};
+}
+
+void LinkState::schedule_beat(bool on_beat, Instant now) {
+  const auto is_quiet = [&](const auto& entry) { return entry.second->is_quiet(now); };
+  if (!stored_.empty() || !std::all_of(ports_.begin(), ports_.end(), is_quiet)) last_activity_ = now;
+  const Timers& timers = settings().timers;
+  const Instant next = now + (now - last_activity_ < kActivityMemory ? timers.beat : timers.quiet_beat());
+  next_beat_ = on_beat ? next : std::min(next_beat_, next);
+  // A router that is late, or that expects false alarms, does not add to them.
+  if (std::exchange(neighbor_accused_, false) && !on_beat && now >= next_early_beat_ && slowness(now) <= 1) {
+    next_beat_ = now;
+    next_early_beat_ = now + timers.suspect;
+  }
+}
+
+void LinkState::describe_links() {
+  std::vector<AdvertLink> links;
+  for (const auto& [number, port] : ports_) {
+    if (const auto link = port->advertised()) links.push_back(*link);
+  }
+  originator_.describe_links(settings(), links);
+}
+
+double LinkState::slowness(Instant now) const {
+  const Timers& timers = settings().timers;
+  return std::chrono::duration<double>(own_patience_.allowance(timers, now)) / timers.suspect;
+}
+
+bool LinkState::is_joining(Instant now) const {
+  bool syncing = false;
+  for (const auto& [number, port] : ports_) {
+    if (port->status() >= LinkStatus::kUp) return false;
+    syncing |= port->status() == LinkStatus::kSyncing && now < port->since() + settings().timers.dead;
+  }
+  return syncing;
+}
+
+bool LinkState::is_returning(Instant now) const {
+  bool is_back = false;
+  for (const auto& [number, port] : ports_) {
+    if (port->status() >= LinkStatus::kUp && now >= port->since() + settings().timers.settling())
+      return false;
+    is_back |= port->knew_an_earlier_life();
+  }
+  return is_back;
+}
+
+bool LinkState::is_idle() const {
+  return originator_.is_idle() && std::none_of(ports_.begin(), ports_.end(), [](const auto& entry) {
+           return entry.second->status() == LinkStatus::kSyncing;
+         });
+}
+
+}  // namespace plantain

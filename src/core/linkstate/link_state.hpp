@@ -1,0 +1,86 @@
+// The link-state protocol of one router: its ports, its database and its own advertisements. It knows
+// nothing of routes or paths. One thread calls it, and calls advance() after any other change.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <vector>
+
+#include "core/linkstate/adjacency.hpp"
+#include "core/linkstate/originator.hpp"
+
+namespace plantain {
+
+class LinkState {
+ public:
+  using Ports = absl::btree_map<PortNumber, std::unique_ptr<Adjacency>>;
+
+  // What changed since the last advance().
+  struct News {
+    std::vector<AdvertKey> adverts;
+    bool ports = false;
+    bool prefixes = false;
+  };
+
+  LinkState(RouterSettings settings, SequenceHints hints, LinkStateShell& shell, Instant now);
+
+  void receive(ByteView datagram, const Endpoint& sender, Instant now);
+  void set_carrier(PortNumber port, bool present, Instant now);
+  void hint_unreachable(PortNumber port);
+  void reconfigure(RouterSettings settings, Instant now);
+  void leave(Instant now);
+  // Links elsewhere keep being suspected wrongly, for about this long.
+  void expect_lateness(Duration false_alarm, Instant now);
+  // The beat socket has overflowed, so a silence may be this router's own doing.
+  void excuse_dropped_beats(Instant now);
+  // Hurries the advertisement of a link that has come back, if no other reaches that neighbour (rule R6).
+  void hurry_for_neighbors(absl::FunctionRef<bool(RouterId)> is_cut_off);
+
+  // All of its timers run on the beat, which slows down while there is no data and no news.
+  News advance(Instant now);
+  Instant next_beat() const { return next_beat_; }
+  Instant next_wake() const {
+    return std::min(
+        {next_beat_, originator_.next_wake(), originator_.is_laying_out() ? next_slice_ : kNever});
+  }
+
+  const RouterSettings& settings() const { return context_.settings; }
+  const Database& database() const { return context_.database; }
+  const Ports& ports() const { return ports_; }
+  bool is_idle() const;
+  // No link is up yet, and the database has just begun to arrive.
+  bool is_joining(Instant now) const;
+  // It has restarted in a running network, and its first link has just come up.
+  bool is_returning(Instant now) const;
+  // How many times the usual silence it puts up with, because it or the network has been late.
+  double slowness(Instant now) const;
+  bool has_duplicate_id(Instant now) const { return originator_.has_duplicate_id(now); }
+
+ private:
+  std::optional<Rejection> dispatch(ByteView datagram, const Endpoint& sender, Instant now);
+  std::optional<Rejection> dispatch_hello(const DatagramHeader& header, ByteView datagram,
+                                          const Endpoint& sender, Instant now);
+  void take_received(Adjacency& from);
+  void store(const Advert& advert, const Adjacency* from);
+  void check_on_accused(const Advert& advert, const Adjacency& from);
+  void schedule_beat(bool on_beat, Instant now);
+  void describe_links();
+  void apply_port_settings(Instant now);
+  Adjacency* find_port(PortNumber number) const;
+
+  PortContext context_;
+  Originator originator_;
+  Ports ports_;
+  std::vector<AdvertKey> stored_;
+  bool prefixes_changed_ = false;
+  bool neighbor_accused_ = false;
+  Instant next_beat_;
+  Instant next_early_beat_{};
+  Instant next_slice_{};
+  Instant last_activity_;
+  Patience own_patience_;  // Whatever makes this router late may be doing the same to its neighbours.
+};
+
+}  // namespace plantain

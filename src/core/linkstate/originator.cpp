@@ -1,0 +1,138 @@
+#include "core/linkstate/originator.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace plantain {
+namespace {
+
+// Hints beyond these are damage. Ignoring them is safe, since neighbours supply the real floor.
+constexpr std::int64_t kMaxClockHint = std::int64_t{1} << 62;
+constexpr std::uint64_t kMaxReservedHint = std::uint64_t{1} << 63;
+constexpr std::uint64_t kReservation = 1 << 24;
+// One leap passes all of an earlier life's versions, so only a living twin can force several.
+constexpr std::uint64_t kLeap = 1 << 20;
+constexpr int kLeapsThatMeanATwin = 5;
+constexpr Duration kLeapMemory = 3s;
+constexpr Duration kTwinLeapInterval = 1s;
+// Good news can wait, which folds a booting router's many link changes into few floods.
+constexpr Duration kGoodNewsInterval = 50ms;
+// A link to a router that is cut off waits only long enough for the links beside it to come up too.
+constexpr Duration kReconnectionInterval = 2ms;
+// A few milliseconds of work. A million prefixes at once would silence the router for several beats.
+constexpr int kPartsPerSlice = 128;
+
+std::uint64_t first_sequence(const SequenceHints& hints) {
+  const std::uint64_t clock = std::clamp<std::int64_t>(hints.since_unix_epoch.count(), 0, kMaxClockHint);
+  return std::max(clock, raw(hints.reserved) <= kMaxReservedHint ? raw(hints.reserved) : 0);
+}
+
+bool is_bad_news(std::span<const AdvertLink> before, std::span<const AdvertLink> after) {
+  return std::any_of(before.begin(), before.end(), [&](const AdvertLink& old) {
+    const auto link =
+        std::find_if(after.begin(), after.end(), [&](const AdvertLink& l) { return l.port == old.port; });
+    return link == after.end() || link->condition > old.condition;
+  });
+}
+
+}  // namespace
+
+Originator::Originator(RouterId self, SequenceHints hints, const Database& database, LinkStateShell& shell)
+    : self_(self), database_(database), shell_(shell), sequence_(first_sequence(hints)) {}
+
+AdvertContent Originator::content_of(std::uint16_t part) const {
+  if (const auto changed = changed_.find(part); changed != changed_.end()) return changed->second;
+  const Advert* advert = database_.find({self_, part});
+  return advert != nullptr ? advert->content() : AdvertContent{};
+}
+
+void Originator::describe(std::uint16_t part, AdvertContent content) {
+  changed_.erase(part);
+  const AdvertContent advertised = content_of(part);
+  if (content == advertised) return;
+  urgent_ = urgent_ || is_bad_news(advertised.links, content.links);
+  // Until its first link is known, nothing reaches this router.
+  if (advertised.links.empty() && !content.links.empty()) last_good_news_ = Instant::min();
+  changed_.emplace(part, std::move(content));
+}
+
+void Originator::describe_links(const RouterSettings& settings, std::span<const AdvertLink> links) {
+  for (std::uint16_t part = 0; part < kLinkParts; ++part) {
+    AdvertContent content;
+    if (part == 0) content = {.mode = settings.mode, .drained = settings.drained, .name = settings.name};
+    std::copy_if(links.begin(), links.end(), std::back_inserter(content.links),
+                 [&](const AdvertLink& link) { return part_of(link.port) == part; });
+    describe(part, std::move(content));
+  }
+}
+
+void Originator::describe_prefixes(PrefixSet prefixes) {
+  relayout_.emplace(Relayout{PrefixLayout(std::move(prefixes))});
+}
+
+void Originator::lay_out_some_prefixes() {
+  for (int step = 0; step < kPartsPerSlice && relayout_; ++step) {
+    auto& [layout, part, refilling] = *relayout_;
+    const bool exists = changed_.contains(part) || database_.find({self_, part}) != nullptr;
+    if (!refilling && exists) {
+      layout.note_placed(content_of(part++).prefixes);
+    } else if (!refilling) {
+      refilling = true;
+      part = kLinkParts;
+    } else if (exists || !layout.all_placed()) {
+      AdvertContent content = content_of(part);
+      layout.refill(content.prefixes);
+      describe(part++, std::move(content));
+    } else {
+      relayout_.reset();
+    }
+  }
+}
+
+void Originator::challenge(AdvertKey key, Sequence sequence) {
+  challenged_.insert(key.part);
+  highest_challenge_ = std::max(highest_challenge_, raw(sequence));
+}
+
+bool Originator::has_duplicate_id(Instant now) const {
+  return leaps_in_a_row_ >= kLeapsThatMeanATwin && now < last_leap_ + kLeapMemory;
+}
+
+void Originator::answer_challenges(Instant now) {
+  if (highest_challenge_ >= sequence_) {
+    if (has_duplicate_id(now) && now < last_leap_ + kTwinLeapInterval) return;
+    leaps_in_a_row_ = now < last_leap_ + kLeapMemory ? std::min(leaps_in_a_row_ + 1, kLeapsThatMeanATwin) : 1;
+    last_leap_ = now;
+    sequence_ = highest_challenge_ + kLeap;
+    if (has_duplicate_id(now)) shell_.report(DuplicateId{});
+  }
+  for (const std::uint16_t part : challenged_) changed_.insert_or_assign(part, content_of(part));
+  challenged_.clear();
+  urgent_ = true;
+}
+
+Sequence Originator::next_sequence() {
+  if (++sequence_ + kReservation / 2 > reserved_) {
+    reserved_ = sequence_ + kReservation;
+    shell_.reserve_sequence(Sequence{reserved_});
+  }
+  return Sequence{sequence_};
+}
+
+Instant Originator::next_wake() const {
+  return hurried_ && !changed_.empty() ? last_good_news_ + kReconnectionInterval : kNever;
+}
+
+std::vector<Advert> Originator::take_due(Instant now) {
+  if (!challenged_.empty()) answer_challenges(now);
+  const Duration interval = hurried_ ? kReconnectionInterval : kGoodNewsInterval;
+  if (changed_.empty() || (!urgent_ && now < last_good_news_ + interval)) return {};
+  std::vector<Advert> due;
+  for (const auto& [part, content] : changed_)
+    due.emplace_back(AdvertKey{self_, part}, next_sequence(), content);
+  changed_.clear();
+  if (!std::exchange(urgent_, false)) last_good_news_ = now;
+  return due;
+}
+
+}  // namespace plantain

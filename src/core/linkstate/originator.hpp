@@ -1,0 +1,70 @@
+// Writes this router's own advertisements and chooses their sequence numbers (rules R2, R3 and R5).
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <span>
+#include <vector>
+
+#include "core/linkstate/database.hpp"
+#include "core/linkstate/prefix_layout.hpp"
+#include "core/linkstate/settings.hpp"
+#include "core/linkstate/shell.hpp"
+
+namespace plantain {
+
+class Originator {
+ public:
+  // `database` holds what was last originated.
+  Originator(RouterId self, SequenceHints hints, const Database& database, LinkStateShell& shell);
+
+  void describe_links(const RouterSettings& settings, std::span<const AdvertLink> links);
+  // Takes effect as lay_out_some_prefixes() is called, until is_laying_out() is false.
+  void describe_prefixes(PrefixSet prefixes);
+  void lay_out_some_prefixes();
+  bool is_laying_out() const { return relayout_.has_value(); }
+  // Someone holds a copy of our own that is newer than ours: from an earlier life, or from a twin.
+  void challenge(AdvertKey key, Sequence sequence);
+
+  // The advertisements to store and flood now.
+  std::vector<Advert> take_due(Instant now);
+  bool has_news_waiting() const { return !changed_.empty(); }
+  // Whether what waits would reconnect a router. If not, it can leave on a beat and needs no wake-up.
+  void hurry(bool hurried) { hurried_ = hurried; }
+  Instant next_wake() const;
+
+  bool is_idle() const { return changed_.empty() && challenged_.empty() && !relayout_; }
+  bool has_duplicate_id(Instant now) const;
+
+ private:
+  struct Relayout {
+    PrefixLayout layout;
+    std::uint16_t part = kLinkParts;
+    bool refilling = false;  // The second pass over the parts.
+  };
+
+  AdvertContent content_of(std::uint16_t part) const;
+  void describe(std::uint16_t part, AdvertContent content);
+  void answer_challenges(Instant now);
+  Sequence next_sequence();
+
+  RouterId self_;
+  const Database& database_;
+  LinkStateShell& shell_;
+
+  std::uint64_t sequence_;
+  std::uint64_t reserved_ = 0;
+  absl::btree_map<std::uint16_t, AdvertContent> changed_;
+  std::optional<Relayout> relayout_;
+  bool urgent_ = false;
+  bool hurried_ = false;
+  Instant last_good_news_ = Instant::min();
+
+  absl::btree_set<std::uint16_t> challenged_;
+  std::uint64_t highest_challenge_ = 0;
+  int leaps_in_a_row_ = 0;
+  Instant last_leap_ = Instant::min();
+};
+
+}  // namespace plantain

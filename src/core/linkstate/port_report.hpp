@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/base/time.hpp"
+#include "core/linkstate/events.hpp"
+#include "core/linkstate/settings.hpp"
+
+namespace plantain {
+
+struct PortCounters {
+  std::uint64_t datagrams_sent = 0;  // Control and beats, not data.
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t retransmissions = 0;
+  std::uint64_t times_down = 0;
+  std::uint64_t times_costed_out = 0;
+};
+
+// One port as an operator sees it.
+struct PortReport {
+  PortSettings settings;
+  RouterId neighbor{};  // The last one heard, if any.
+  LinkStatus status{};
+  LinkCause cause{};
+  Instant since{};
+  Duration round_trip{};  // The shortest seen in this session.
+  PortCounters counters;
+};
+
+}  // namespace plantain

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "common/base/ip.hpp"
+
+namespace plantain {
+
+// Sorted, distinct and immutable. Copies share their contents, so that the control thread can copy and
+// compare settings that hold a million prefixes without missing a beat.
+class PrefixSet {
+ public:
+  PrefixSet() = default;
+  PrefixSet(std::initializer_list<IpPrefix> prefixes) : PrefixSet(std::vector(prefixes)) {}
+  explicit PrefixSet(std::vector<IpPrefix> prefixes) {
+    std::sort(prefixes.begin(), prefixes.end());
+    prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
+    sorted_ = std::make_shared<std::vector<IpPrefix>>(std::move(prefixes));
+  }
+
+  const std::vector<IpPrefix>& sorted() const {
+    static const std::vector<IpPrefix> none;
+    return sorted_ ? *sorted_ : none;
+  }
+
+  bool operator==(const PrefixSet& other) const {
+    return sorted_ == other.sorted_ || sorted() == other.sorted();
+  }
+
+ private:
+  std::shared_ptr<const std::vector<IpPrefix>> sorted_;
+};
+
+}  // namespace plantain

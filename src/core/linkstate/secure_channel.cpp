@@ -1,0 +1,72 @@
+#include "core/linkstate/secure_channel.hpp"
+
+#include <algorithm>
+
+#include "core/wire/control_message.hpp"
+
+namespace plantain {
+namespace {
+
+void seal_as(DatagramKind kind, std::uint64_t counter, const LinkSession& link, Authenticator& signer,
+             Bytes& datagram) {
+  store(datagram.data(), DatagramHeader{.kind = kind,
+                                        .key = link.send_key.id,
+                                        .to_port = link.neighbor_port,
+                                        .to_session = link.remote_session,
+                                        .counter = counter});
+  datagram.resize(datagram.size() + kTagSize);
+  signer.sign(datagram);
+}
+
+}  // namespace
+
+Bytes seal_sign_of_life(const LinkSession& link) {
+  Bytes datagram(kHeaderSize);
+  append_status(datagram, {.busy = true});  // Or the neighbour might slow its beats on a link with data.
+  Authenticator signer(link.send_key.key);
+  seal_as(DatagramKind::kControl, ++*link.control_counter, link, signer, datagram);
+  return datagram;
+}
+
+SecureChannel::SecureChannel(LinkSession link, SessionEnd local, SessionEnd remote,
+                             std::span<const SharedKey> keys)
+    : local_(local), remote_(remote) {
+  link.local_session = static_cast<std::uint32_t>(local.nonce);
+  link.remote_session = static_cast<std::uint32_t>(remote.nonce);
+  link.control_counter = std::make_shared<std::atomic<std::uint64_t>>(0);
+  session_ = std::make_shared<LinkSession>(std::move(link));
+  roll_keys(keys);
+}
+
+void SecureChannel::roll_keys(std::span<const SharedKey> keys) {
+  auto session = std::make_shared<LinkSession>(*session_);
+  session->send_key = {keys.front().id, derive_session_key(keys.front(), local_, remote_)};
+  signer_ = std::make_unique<Authenticator>(session->send_key.key);
+  session->receive_keys.clear();
+  verifiers_.clear();
+  for (const SharedKey& key : keys) {
+    session->receive_keys.push_back({key.id, derive_session_key(key, remote_, local_)});
+    verifiers_.emplace_back(key.id, session->receive_keys.back().key);
+  }
+  session_ = std::move(session);
+}
+
+std::uint64_t SecureChannel::seal(Channel channel, Bytes& datagram) {
+  const bool is_beat = channel == Channel::kBeat;
+  const std::uint64_t counter = is_beat ? ++beat_counter_ : ++*session_->control_counter;
+  seal_as(is_beat ? DatagramKind::kBeat : DatagramKind::kControl, counter, *session_, *signer_, datagram);
+  return counter;
+}
+
+std::optional<Rejection> SecureChannel::open(const DatagramHeader& header, ByteView datagram) {
+  if (header.to_session != session_->local_session) return Rejection::kStaleSession;
+  const auto verifier = std::find_if(verifiers_.begin(), verifiers_.end(),
+                                     [&](const auto& entry) { return entry.first == header.key; });
+  if (verifier == verifiers_.end()) return Rejection::kUnknownKey;
+  if (!verifier->second.verify(datagram)) return Rejection::kBadTag;
+  const Channel channel = header.kind == DatagramKind::kBeat ? Channel::kBeat : Channel::kControl;
+  if (!received_[raw(channel)].accept(header.counter)) return Rejection::kReplay;
+  return std::nullopt;
+}
+
+}  // namespace plantain

@@ -1,0 +1,65 @@
+// What the protocol needs from a router's configuration.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/base/ids.hpp"
+#include "common/base/ip.hpp"
+#include "common/base/time.hpp"
+#include "core/linkstate/prefix_set.hpp"
+#include "core/wire/hello.hpp"
+
+namespace plantain {
+
+inline constexpr std::size_t kMaxNameBytes = 64;
+inline constexpr std::size_t kMaxPrefixesPerRouter = 1'000'000;
+
+// A suspicion that is advertised for longer is not taken for a false alarm (rules D2 and D9).
+inline constexpr Duration kLongestFalseAlarm = 300ms;
+
+struct PortSettings {
+  PortNumber number{};
+  Endpoint neighbor_address;  // The neighbour's `listen`.
+  PortNumber neighbor_port{};
+  std::uint32_t cost = 1;
+  std::uint16_t mtu = 1500;  // Of the underlay; at least kMinMtu.
+  bool drained = false;
+
+  bool operator==(const PortSettings&) const = default;
+};
+
+struct Timers {
+  Duration beat = 15ms;       // Between beats on a link that carries data.
+  Duration suspect = 45ms;    // Silence after which a link is costed out.
+  Duration dead = 800ms;      // Silence after which it is withdrawn.
+  Duration ordering = 300ms;  // The time over which routers install a planned change, in turn.
+
+  // Between beats on a link that carries no data, where a failure harms nobody.
+  Duration quiet_beat() const { return std::max(beat, std::min(4 * beat, dead / 8)); }
+  // The most lateness that is ever excused.
+  Duration longest_patience() const { return dead / 2; }
+  // Paths that a planned change breaks are struck out this long before any default route moves.
+  Duration ordering_lead() const { return ordering / 6; }
+  // After this long every router has installed a planned change, and older packets have landed.
+  Duration settling() const { return ordering + 2 * ordering_lead(); }
+
+  bool operator==(const Timers&) const = default;
+};
+
+struct RouterSettings {
+  RouterId id{};
+  std::string name;
+  Mode mode = Mode::kMultipath;
+  bool drained = false;  // Keeps transit traffic away.
+  std::vector<PortSettings> ports;
+  PrefixSet prefixes;
+  std::vector<SharedKey> keys;  // The first one signs; all are accepted.
+  Timers timers;
+
+  bool operator==(const RouterSettings&) const = default;
+};
+
+}  // namespace plantain

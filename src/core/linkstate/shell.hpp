@@ -1,0 +1,36 @@
+// The outside world as link state sees it. The daemon and the simulator each provide one.
+#pragma once
+
+#include <chrono>
+
+#include "common/base/bytes.hpp"
+#include "core/linkstate/events.hpp"
+#include "core/wire/datagram.hpp"
+#include "core/wire/link_session.hpp"
+
+namespace plantain {
+
+class LinkStateShell {
+ public:
+  virtual ~LinkStateShell() = default;
+
+  // From this router's `channel` socket to the same channel of the port's neighbour.
+  virtual void send(PortNumber port, Channel channel, ByteView datagram) = 0;
+  virtual void fill_random(MutableByteView bytes) = 0;
+  // Should be stored, and given back at the next start. Nothing breaks if that fails.
+  virtual void reserve_sequence(Sequence limit) = 0;
+  virtual void report(const LinkStateEvent& event) = 0;
+
+  virtual DataArrivals data_arrivals(PortNumber port) = 0;
+  // Datagrams that this router's own sockets have dropped so far: such loss is not a link's fault.
+  // Asked only when a link seems to have lost something.
+  virtual std::uint64_t local_drops() = 0;
+};
+
+// Where a starting router's sequence numbers begin. Either may be missing, old or absurd.
+struct SequenceHints {
+  Sequence reserved{};
+  std::chrono::microseconds since_unix_epoch{};
+};
+
+}  // namespace plantain

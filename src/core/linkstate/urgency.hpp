@@ -1,0 +1,46 @@
+// Which neighbours a new advertisement must wake (rule F6). Waking a router costs several times what
+// it then does with the news, and most copies in a flood tell it nothing that it needs at once.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "core/linkstate/database.hpp"
+
+namespace plantain {
+
+enum class Urgency : std::uint8_t {
+  kAtOnce,
+  kAtNextBeat,  // It changes nothing.
+  kAsBackup,    // Another router has sent it there.
+};
+
+// Whether storing `advert` would leave every prefix and every link as it is, if only because the far end has
+// said worse.
+bool changes_nothing(const Advert& advert, const Database& database);
+
+// Remembers whom this router's neighbours have clean links to.
+class Neighborhood {
+ public:
+  explicit Neighborhood(const Database& database) : database_(database) {}
+
+  // The database stored this part.
+  void forget(AdvertKey key);
+  bool are_linked(RouterId a, RouterId b);
+  std::size_t link_count(RouterId router) { return links_of(router).count; }
+
+ private:
+  struct Links {
+    std::size_t count = 0;
+    std::vector<RouterId> clean;
+  };
+
+  const Links& links_of(RouterId router);
+  bool lists(RouterId router, RouterId other);
+
+  const Database& database_;
+  absl::btree_map<RouterId, Links> links_;
+};
+
+}  // namespace plantain

@@ -1,0 +1,1 @@
+plantain_library(paths plantain_forward PkgConfig::absl)

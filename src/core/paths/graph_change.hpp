@@ -1,0 +1,29 @@
+// What differs between two snapshots.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/paths/edge_path.hpp"
+
+namespace plantain {
+
+// Carries edges from one shape to another.
+class Renumbering {
+ public:
+  Renumbering(const GraphShape& before, const GraphShape& after);
+
+  // kNoEdge if the link is gone.
+  EdgeIndex operator()(EdgeIndex edge) const { return edges_[edge]; }
+  bool keeps(EdgeSpan path) const;
+  // Needs keeps(path).
+  void apply(EdgePath& path) const;
+  // `before` in the shape of `after`. New links are down, and new routers have their mode in `after`.
+  GraphPtr apply(const Graph& before, const Graph& after) const;
+
+ private:
+  std::vector<EdgeIndex> edges_;
+};
+
+}  // namespace plantain

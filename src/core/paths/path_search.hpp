@@ -1,0 +1,120 @@
+// Finds one cheap path that legacy routers will carry. It is an A* search backwards from the egress,
+// guided by the source's own tree, so it looks at little more than the routers beside its answer.
+// Going backwards, a stretch is met at its last router and grows along the default routes to it.
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "core/paths/ball.hpp"
+#include "core/paths/edge_path.hpp"
+#include "core/paths/source_probe.hpp"
+#include "core/routing/route_tree.hpp"
+
+namespace plantain {
+
+class PathSearch {
+ public:
+  static constexpr std::uint64_t kNoLimit = std::numeric_limits<std::uint64_t>::max();
+
+  struct Query {
+    NodeIndex egress = 0;
+    const RouteTree& guide;     // From the source, on a graph that has at least the edges not banned.
+    Cost max_cost = kUnusable;  // Not counting penalties.
+    // Counts the way still to go as half as dear again. Far quicker, but may not find the cheapest.
+    bool hasty = false;
+    std::uint64_t max_work = kNoLimit;
+  };
+
+  struct Verdict {
+    std::optional<EdgePath> path;
+    Blockade blockade;  // If there is none.
+  };
+
+  PathSearch(const Graph& graph, NodeIndex source);
+
+  // The answer repeats no router, but the search may miss one.
+  std::optional<EdgePath> find(const Query& query) { return run(query, Style::kQuick); }
+  // Misses nothing, but the answer may repeat a router. Needs bans to be the only penalties. `tree` is the
+  // source's.
+  Verdict find_any(NodeIndex egress, const RouteTree& tree);
+
+  // These hold until clear_penalties().
+  void penalize(EdgeIndex edge, Cost penalty);
+  void ban(EdgeIndex edge) { penalize(edge, kUnusable); }
+  void penalize_links(EdgeSpan path, Cost penalty);
+  void clear_penalties();
+
+  // Routers looked at so far: a measure of time that is the same on every machine.
+  std::uint64_t work() const { return work_ + probe_.work(); }
+
+ private:
+  using LabelIndex = std::uint32_t;
+
+  enum class Style { kQuick, kExhaustive };
+
+  // A path from `node` to the egress.
+  struct Label {
+    Cost cost = 0;
+    Cost penalized_cost = 0;
+    Cost stretch_cost = 0;  // From `node` to `stretch_end`; 0 if no stretch goes on from here.
+    LabelIndex rest = 0;
+    EdgeIndex edge = kNoEdge;
+    NodeIndex node = 0;
+    NodeIndex stretch_end = 0;
+  };
+
+  struct Visits {
+    std::uint32_t search = 0;
+    std::uint8_t free = 0;  // By paths that may leave the router as they like.
+    std::uint8_t in_stretch = 0;
+    NodeIndex first_next = 0;  // Where the first free one went.
+  };
+
+  // The legacy routers' next hops to one of them, as far out as has been needed.
+  struct LegacyRoutes {
+    Cost radius = 0;
+    std::vector<EdgeIndex> edges;  // Sorted.
+  };
+
+  struct Queued {
+    Cost estimate;
+    LabelIndex label;
+
+    // The newest among equals comes first, which heads straight for the source.
+    bool operator<(const Queued& other) const {
+      return estimate != other.estimate ? estimate > other.estimate : label < other.label;
+    }
+  };
+
+  std::optional<EdgePath> run(const Query& query, Style style);
+  RouteTree without(RouteTree tree, EdgeSpan edges);
+  std::vector<bool> shut_out(NodeIndex egress, const RouteTree& guide);
+  std::vector<EdgeIndex> blocking_bans(const RouteTree& guide);
+  Label extended(LabelIndex rest, EdgeIndex edge) const;
+  void expand(LabelIndex index, const Query& query, Style style);
+  bool admit(const Label& label, Style style);
+  bool repeats_router(const Label& label) const;
+  bool follows_default_route(const Label& label);
+  Visits& visits(NodeIndex node);
+  EdgePath path_of(LabelIndex index) const;
+
+  const Graph& graph_;
+  const std::vector<Edge>& edges_;
+  NodeIndex source_;
+  std::vector<Cost> penalties_;
+  std::vector<EdgeIndex> penalized_;
+  std::vector<Label> labels_;
+  std::vector<Label> banned_labels_;
+  std::vector<Queued> queue_;
+  std::vector<Visits> visits_;
+  std::uint32_t search_ = 0;
+  std::unordered_map<NodeIndex, LegacyRoutes> legacy_routes_;
+  std::vector<Blockade> blockades_;  // Of the long searches.
+  SourceProbe probe_;
+  Ball ball_;
+  std::uint64_t work_ = 0;
+};
+
+}  // namespace plantain

@@ -1,0 +1,273 @@
+#include "core/paths/path_set.hpp"
+
+#include <algorithm>
+
+#include "core/wire/path_id.hpp"
+
+namespace plantain {
+namespace {
+
+Bytes id_of(const Graph& graph, EdgeSpan path) {
+  const GraphShape& shape = *graph.shape;
+  absl::InlinedVector<PathHop, 32> hops;
+  for (const EdgeIndex index : path) {
+    const Edge& edge = shape.edges()[index];
+    hops.push_back(
+        {shape.id_of(edge.from), edge.port, hops.empty() ? Mode::kMultipath : graph.modes[edge.from]});
+  }
+  return encode_path_id(hops, shape.id_of(shape.edges()[path.back()].to));
+}
+
+template <typename Held>
+void split_and_encode(Held& path, PathContext& context) {
+  const Graph& graph = *context.views[kLatest];
+  const auto old_stretches = path.stretches;
+  path.stretches.clear();
+  for_each_stretch(graph, path.edges,
+                   [&](EdgeSpan edges) { path.stretches.push_back(context.stretches.acquire(edges)); });
+  for (const StretchBook::Id id : old_stretches) context.stretches.release(id);
+  const Bytes id = id_of(graph, path.edges);
+  path.id.assign(id.begin(), id.end());
+}
+
+// kUnusable unless the path is carriable in the view.
+template <typename Held>
+Cost carriable_cost(const Held& path, View view, const PathContext& context) {
+  const Graph& graph = *context.views[view];
+  for (const StretchBook::Id id : path.stretches) {
+    if (!context.stretches.is_carried(id, view)) return kUnusable;
+  }
+  if (context.modes_differ) {
+    for (const EdgeIndex edge : path.edges) {
+      const NodeIndex node = graph.shape->edges()[edge].to;
+      if (graph.modes[node] != context.views[kLatest]->modes[node]) return kUnusable;
+    }
+  }
+  return clean_cost(graph, path.edges);
+}
+
+}  // namespace
+
+PathSet::Held& PathSet::hold(const EdgePath& path, PathContext& context) {
+  needs_choice_ = true;
+  for (Held& held : held_) {
+    if (held.edges == path) return held;
+  }
+  held_.emplace_back().edges = path;
+  split_and_encode(held_.back(), context);
+  return held_.back();
+}
+
+template <typename Predicate>
+void PathSet::drop_if(StretchBook& stretches, const Predicate& unwanted) {
+  std::erase_if(held_, [&](const Held& path) {
+    if (!unwanted(path)) return false;
+    for (const StretchBook::Id id : path.stretches) stretches.release(id);
+    edited_ |= path.slot != kNoPath;
+    needs_choice_ = true;
+    return true;
+  });
+}
+
+void PathSet::replace(std::span<const EdgePath> paths, PathContext& context) {
+  drop_if(context.stretches, [&](const Held& path) {
+    return !path.in_pair && std::find(paths.begin(), paths.end(), path.edges) == paths.end();
+  });
+  for (Held& path : held_) path.is_spare = true;
+  needs_choice_ = true;
+  held_.reserve(paths.size());
+  for (const EdgePath& path : paths) hold(path, context).is_spare = false;
+  held_.shrink_to_fit();
+}
+
+void PathSet::add_spares(std::span<const EdgePath> paths, PathContext& context) {
+  if (held_.size() + paths.size() > kMaxHeld) {
+    drop_if(context.stretches, [](const Held& path) { return path.is_spare && !path.in_pair; });
+  }
+  held_.reserve(held_.size() + paths.size());
+  for (const EdgePath& path : paths) hold(path, context);
+  held_.shrink_to_fit();
+}
+
+void PathSet::drop_idle_spares(StretchBook& stretches) {
+  if (!uses_pair_) return;
+  drop_if(stretches, [](const Held& path) { return path.is_spare && path.is_idle; });
+  held_.shrink_to_fit();
+  for (Held& path : held_) path.is_idle = path.slot == kNoPath;
+}
+
+void PathSet::drop_unused_spares(StretchBook& stretches) {
+  for (Held& path : held_) path.is_idle = path.slot == kNoPath;
+  drop_idle_spares(stretches);
+}
+
+void PathSet::repack(std::span<PathSet* const> sets) {
+  std::vector<std::size_t> starts(sets.size() + 1);
+  for (std::size_t set = 0; set < sets.size(); ++set) starts[set + 1] = starts[set] + sets[set]->held_.size();
+  std::vector<Held> parked;
+  parked.reserve(starts.back());
+  for (PathSet* set : sets) {
+    std::vector<Held> held = std::move(set->held_);
+    std::move(held.begin(), held.end(), std::back_inserter(parked));
+  }
+  const auto paths = std::make_move_iterator(parked.begin());
+  for (std::size_t set = 0; set < sets.size(); ++set)
+    sets[set]->held_.assign(paths + starts[set], paths + starts[set + 1]);
+}
+
+bool PathSet::has_spares() const {
+  return std::any_of(held_.begin(), held_.end(), [](const Held& path) { return path.is_spare; });
+}
+
+void PathSet::split_again(PathContext& context) {
+  for (Held& path : held_) split_and_encode(path, context);
+  edited_ = needs_choice_ = true;
+}
+
+void PathSet::clear(StretchBook& stretches) {
+  drop_if(stretches, [](const Held&) { return true; });
+}
+
+bool PathSet::drop_lost(const Renumbering& renumber, StretchBook& stretches) {
+  const std::size_t before = held_.size();
+  drop_if(stretches, [&](const Held& path) { return !renumber.keeps(path.edges); });
+  return held_.size() != before;
+}
+
+void PathSet::renumber(const Renumbering& renumber) {
+  for (Held& path : held_) renumber.apply(path.edges);
+}
+
+bool PathSet::choose(const PathContext& context) {
+  const bool is_settled = context.views[kSettled] == context.views[kLatest];
+  Indexes expected;
+  Indexes usable;
+  bool costs_changed = false;
+  bool is_news = std::exchange(needs_choice_, false);
+  for (std::size_t index = 0; index < held_.size(); ++index) {
+    Held& path = held_[index];
+    const Cost cost = carriable_cost(path, kLatest, context);
+    costs_changed |= path.slot != kNoPath && cost != path.cost && cost != kUnusable;
+    const bool is_usable =
+        cost != kUnusable && (is_settled || carriable_cost(path, kSettled, context) != kUnusable);
+    is_news |= std::exchange(path.cost, cost) != cost;
+    is_news |= std::exchange(path.is_usable, is_usable) != is_usable;
+    if (cost != kUnusable) expected.push_back(index);
+    if (is_usable) usable.push_back(index);
+  }
+  if (!is_news) return false;
+  const bool changed = seat(pick_carriers(usable, context), costs_changed, context.settings);
+  expects_pair_ = uses_pair_ || !cheapest_pair(expected, *context.views[kLatest]->shape).empty();
+  appraise(context.settings);
+  return changed;
+}
+
+// Empty if no two are disjoint. Among equals the pair in use stays.
+PathSet::Indexes PathSet::cheapest_pair(const Indexes& candidates, const GraphShape& shape) const {
+  const auto rank = [this](std::uint8_t index) {
+    return 4 * held_[index].cost - (held_[index].in_pair ? 1 : 0);
+  };
+  Indexes pair;
+  Cost best = kUnusable;
+  for (const auto* a = candidates.begin(); a != candidates.end(); ++a) {
+    for (const auto* b = a + 1; b != candidates.end(); ++b) {
+      if (rank(*a) + rank(*b) >= best || share_link(shape, held_[*a].edges, held_[*b].edges)) continue;
+      best = rank(*a) + rank(*b);
+      pair = held_[*a].cost <= held_[*b].cost ? Indexes{*a, *b} : Indexes{*b, *a};
+    }
+  }
+  return pair;
+}
+
+// The pair first, if there is one.
+PathSet::Indexes PathSet::pick_carriers(const Indexes& usable, const PathContext& context) {
+  Indexes carriers = cheapest_pair(usable, *context.views[kLatest]->shape);
+  uses_pair_ = !carriers.empty();
+  Cost shortest = kUnusable;
+  for (const std::uint8_t index : usable) shortest = std::min(shortest, held_[index].cost);
+  for (const std::uint8_t index : usable) {
+    const Held& path = held_[index];
+    const bool is_wanted =
+        path.cost == shortest || (!path.is_spare && path.cost <= context.settings.cost_limit(shortest));
+    if (is_wanted && carriers.size() < context.settings.max_paths &&
+        std::find(carriers.begin(), carriers.end(), index) == carriers.end()) {
+      carriers.push_back(index);
+    }
+  }
+  return carriers;
+}
+
+bool PathSet::seat(const Indexes& carriers, bool costs_changed, const PathSettings& settings) {
+  std::array<std::uint8_t, kMaxPaths> new_slots{};
+  new_slots.fill(kNoPath);
+  absl::InlinedVector<Carrier, kMaxPaths> seated;
+  bool changed = std::exchange(edited_, false) || costs_changed;
+  bool rebalance = costs_changed;
+  for (const std::uint8_t index : carriers) {
+    const Held& path = held_[index];
+    rebalance |= path.slot == kNoPath;
+    if (path.slot != kNoPath) new_slots[path.slot] = seated.size();
+    seated.push_back({path.cost, uses_pair_ && seated.size() < 2});
+  }
+  for (std::size_t index = 0; index < held_.size(); ++index) {
+    const std::size_t place = std::find(carriers.begin(), carriers.end(), index) - carriers.begin();
+    const std::uint8_t slot = place < carriers.size() ? place : kNoPath;
+    const bool in_pair = uses_pair_ && place < 2;
+    held_[index].is_idle &= slot == kNoPath;
+    changed |= std::exchange(held_[index].slot, slot) != slot;
+    changed |= std::exchange(held_[index].in_pair, in_pair) != in_pair;
+  }
+  if (!changed) return false;
+
+  for (std::uint8_t& slot : buckets_) slot = slot == kNoPath ? kNoPath : new_slots[slot];
+  if (seated.empty()) return true;
+  // When paths have only been lost, the survivors keep their flows unless the pair needs some.
+  const BucketCounts quotas = bucket_quotas(seated, settings);
+  BucketCounts floors;
+  for (const Carrier& carrier : seated) floors.push_back(carrier.in_pair ? kPairBuckets : 0);
+  deal_buckets(buckets_, quotas, rebalance ? quotas : floors);
+  return true;
+}
+
+void PathSet::appraise(const PathSettings& settings) {
+  Cost shortest = kUnusable;
+  Cost longest = 0;
+  std::size_t planned = 0;
+  for (const Held& path : held_) {
+    if (path.is_spare) continue;
+    shortest = std::min(shortest, path.cost);
+    longest = std::max(longest, path.cost);
+    ++planned;
+  }
+  if (planned == 0 || longest == kUnusable) {
+    cost_to_beat_ = kUnusable;
+  } else {
+    cost_to_beat_ =
+        planned < settings.max_paths ? std::max(longest, settings.cost_limit(shortest) + 1) : longest;
+  }
+}
+
+std::shared_ptr<const PathGroup> PathSet::group(PairStatus status) const {
+  std::array<PathGroup::Member, kMaxPaths> members;
+  std::size_t carriers = 0;
+  for (const Held& path : held_) {
+    if (path.slot == kNoPath) continue;
+    members[path.slot] = {path.id, path.cost, path.in_pair};
+    ++carriers;
+  }
+  return std::make_shared<const PathGroup>(status, std::span(members).first(carriers), buckets_);
+}
+
+bool PathSet::uses(EdgeIndex edge) const {
+  return std::any_of(held_.begin(), held_.end(), [edge](const Held& path) {
+    return std::find(path.edges.begin(), path.edges.end(), edge) != path.edges.end();
+  });
+}
+
+EdgeUsers::Rows PathSet::rows_in(const EdgeUsers& users) const {
+  EdgeUsers::Rows rows{};
+  for (const Held& path : held_) users.add_rows(path.edges, rows);
+  return rows;
+}
+
+}  // namespace plantain

@@ -1,0 +1,94 @@
+// The paths held for one egress. A path that a change breaks is not forgotten but lies dormant, and
+// carries flows again when the change is undone; most churn then needs no search at all.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/paths/edge_users.hpp"
+#include "core/paths/flow_shares.hpp"
+#include "core/paths/stretch_book.hpp"
+
+namespace plantain {
+
+// What paths are judged against.
+struct PathContext {
+  PathSettings settings;
+  Views views;
+  bool modes_differ = false;  // Between the views.
+  StretchBook stretches;
+};
+
+class PathSet {
+ public:
+  PathSet() { buckets_.fill(kNoPath); }
+
+  // After any edit, judge the new stretches and call choose() before anything else.
+  // Takes a whole plan. Of the old paths that it lacks, only the pair stays, as spares.
+  void replace(std::span<const EdgePath> paths, PathContext& context);
+  // Takes paths that serve only to make a pair.
+  void add_spares(std::span<const EdgePath> paths, PathContext& context);
+  // Drops the spares that have carried nothing since the last call, unless a pair is still wanted.
+  void drop_idle_spares(StretchBook& stretches);
+  // The same for those that carry nothing now.
+  void drop_unused_spares(StretchBook& stretches);
+  bool has_spares() const;
+  // Paths that were stored at a busy moment lie far out in the heap, and keep its pages. A fresh block comes
+  // from the hole that fits best, so doing this now and then keeps the heap compact.
+  void reallocate() { held_ = std::vector(held_); }
+  // Frees all their blocks before taking any, so that the holes between them close too.
+  static void repack(std::span<PathSet* const> sets);
+  // Follows a change of some router's mode.
+  void split_again(PathContext& context);
+  // Drops the paths over links that the new shape lacks; the others can then be renumbered.
+  // Returns whether there were any.
+  bool drop_lost(const Renumbering& renumber, StretchBook& stretches);
+  void renumber(const Renumbering& renumber);
+  void clear(StretchBook& stretches);
+
+  // Decides which paths carry which flows. Returns whether that, or a cost, changed.
+  bool choose(const PathContext& context);
+  std::shared_ptr<const PathGroup> group(PairStatus status) const;
+
+  // Whether two disjoint paths carry flows, or will once the latest view has settled.
+  bool expects_pair() const { return expects_pair_; }
+  bool uses_pair() const { return uses_pair_; }
+  // A new path is worth having if it costs less than this. kUnusable if the plan is missing or damaged.
+  Cost cost_to_beat() const { return cost_to_beat_; }
+  bool uses(EdgeIndex edge) const;
+  EdgeUsers::Rows rows_in(const EdgeUsers& users) const;
+
+ private:
+  static constexpr std::size_t kMaxHeld = kMaxPaths + 4;
+  using Indexes = absl::InlinedVector<std::uint8_t, kMaxHeld>;
+
+  struct Held {
+    EdgePath edges;
+    absl::InlinedVector<StretchBook::Id, 4> stretches;
+    absl::InlinedVector<std::uint8_t, 16> id;
+    Cost cost = kUnusable;   // In the latest view; kUnusable unless it is carriable there.
+    bool is_usable = false;  // Carriable in both views.
+    bool is_spare = true;
+    bool in_pair = false;
+    bool is_idle = false;
+    std::uint8_t slot = kNoPath;  // Its place in the group, if it carries flows.
+  };
+
+  Held& hold(const EdgePath& path, PathContext& context);
+  template <typename Predicate>
+  void drop_if(StretchBook& stretches, const Predicate& unwanted);
+  Indexes cheapest_pair(const Indexes& candidates, const GraphShape& shape) const;
+  Indexes pick_carriers(const Indexes& usable, const PathContext& context);
+  bool seat(const Indexes& carriers, bool costs_changed, const PathSettings& settings);
+  void appraise(const PathSettings& settings);
+
+  std::vector<Held> held_;
+  PathGroup::Buckets buckets_{};
+  Cost cost_to_beat_ = kUnusable;
+  bool expects_pair_ = false;
+  bool uses_pair_ = false;
+  bool needs_choice_ = true;  // The paths held have changed since choose().
+  bool edited_ = false;       // A path that carried flows was dropped or got another ID.
+};
+
+}  // namespace plantain

@@ -1,0 +1,305 @@
+#include "core/paths/path_store.hpp"
+
+#include <algorithm>
+
+namespace plantain {
+namespace {
+
+// A spare outlives at least this many changes of either view, so a link that flaps is searched round once.
+constexpr std::size_t kSpareLifetime = 256;
+// Bounds the time that cleaning takes the control thread at once.
+constexpr std::size_t kCleanedAtOnce = 512;
+
+// Paths use only clean edges, and only clean routes can beat their stretches.
+std::vector<EdgeIndex> changes_that_matter(const Graph& before, const Graph& after) {
+  std::vector<EdgeIndex> edges = edges_with_other_cost(before, after);
+  std::erase_if(edges,
+                [&](EdgeIndex edge) { return !is_clean(std::min(before.costs[edge], after.costs[edge])); });
+  return edges;
+}
+
+// For each router, the cost of the cheapest walk from `source` that takes one of `edges`.
+std::vector<Cost> costs_by_way_of(const Graph& graph, NodeIndex source, EdgeSpan edges) {
+  const GraphShape& shape = *graph.shape;
+  std::vector<Cost> costs(shape.node_count(), kUnusable);
+  if (edges.empty()) return costs;
+  NodeQueue queue;
+  const auto offer = [&](Cost before, EdgeIndex edge) {
+    const Cost cost = add_costs(before, graph.costs[edge]);
+    const NodeIndex to = shape.edges()[edge].to;
+    if (!is_clean(cost) || cost >= costs[to] || to == source) return;
+    costs[to] = cost;
+    queue.emplace(cost, to);
+  };
+  const RouteTree tree(graph, source);
+  for (const EdgeIndex edge : edges) offer(tree[shape.edges()[edge].from].distance, edge);
+  while (!queue.empty()) {
+    const auto [cost, node] = queue.top();
+    queue.pop();
+    if (cost != costs[node]) continue;
+    for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) offer(cost, edge);
+  }
+  return costs;
+}
+
+}  // namespace
+
+PathStore::PathStore(RouterId self, PathSettings settings)
+    : self_(self), context_{settings}, table_(std::make_shared<const PathTable>()) {
+  const auto no_routers = std::make_shared<GraphShape>(std::vector<RouterId>{}, std::span<const Link>{});
+  context_.views.fill(std::make_shared<const Graph>(Graph{no_routers}));
+}
+
+void PathStore::retarget(const Views& views) {
+  if (latest()->shape != views[kLatest]->shape) renumber(views);
+  const Views before = std::exchange(context_.views, views);
+  follow_costs(before);
+  follow_modes(before);
+  publish();
+  tidy_some();
+}
+
+// A few egresses have their turn each time. Each would otherwise fill up with pairs for failures long past.
+void PathStore::tidy_some() {
+  for (std::size_t index = ++retargets_ % kSpareLifetime; index < egresses_.size(); index += kSpareLifetime) {
+    if (!egresses_[index]) continue;
+    egresses_[index]->paths.reallocate();
+    if (!egresses_[index]->paths.has_spares()) continue;
+    edit_paths(static_cast<RouterId>(index),
+               [this](PathSet& paths) { paths.drop_idle_spares(context_.stretches); });
+  }
+  publish();
+}
+
+bool PathStore::spring_clean() {
+  std::vector<PathSet*> sets;
+  for (; next_to_clean_ < egresses_.size() && sets.size() < kCleanedAtOnce; ++next_to_clean_) {
+    if (!egresses_[next_to_clean_]) continue;
+    if (!sets.emplace_back(&egresses_[next_to_clean_]->paths)->has_spares()) continue;
+    edit_paths(static_cast<RouterId>(next_to_clean_),
+               [this](PathSet& paths) { paths.drop_unused_spares(context_.stretches); });
+  }
+  publish();
+  PathSet::repack(sets);
+  if (next_to_clean_ >= egresses_.size()) next_to_clean_ = 0;
+  return next_to_clean_ != 0;
+}
+
+// Brings everything into the new shape, with the new links down. They then come up as any link does.
+void PathStore::renumber(const Views& views) {
+  const GraphShape& shape = *views[kLatest]->shape;
+  const Renumbering renumber(*latest()->shape, shape);
+  users_.reset(shape.edges().size());
+  for (std::size_t index = 0; index < egresses_.size(); ++index) {
+    const auto id = static_cast<RouterId>(index);
+    Egress* egress = find(id);
+    if (egress == nullptr) continue;
+    if (egress->paths.drop_lost(renumber, context_.stretches)) mark_stale(id);
+    egress->paths.renumber(renumber);
+    users_.change(egress->column, {}, egress->paths.rows_in(users_));
+    if (!shape.node_of(id)) remove(id);
+  }
+  for (const View view : kViews) context_.views[view] = renumber.apply(*context_.views[view], *views[view]);
+  mark_stretches_stale(context_.stretches.renumber(renumber, context_.views));
+  for (std::size_t node = 0; node < shape.node_count(); ++node) enrol(node);
+  // Losing a link can leave a router without two, which no path need show.
+  for (const RouterId id : lacking_pair_) mark_stale(id);
+}
+
+void PathStore::follow_costs(const Views& before) {
+  const Views& after = context_.views;
+  ViewChanges changed;
+  changed[kLatest] = changes_that_matter(*before[kLatest], *after[kLatest]);
+  const bool in_step = before[kSettled] == before[kLatest] && after[kSettled] == after[kLatest];
+  changed[kSettled] = in_step ? changed[kLatest] : changes_that_matter(*before[kSettled], *after[kSettled]);
+  mark_stretches_stale(context_.stretches.follow(before, after, changed));
+  for (const EdgeIndex edge : changed[kLatest]) mark_users_stale({&edge, 1});
+
+  const auto has_flipped = [&](View view, EdgeIndex edge) {
+    return is_clean(before[view]->costs[edge]) != is_clean(after[view]->costs[edge]);
+  };
+  for (const EdgeIndex edge : changed[kSettled]) {
+    if (has_flipped(kSettled, edge)) mark_users_stale({&edge, 1});
+  }
+  // Whether a pair is worth a search depends on the links at its two ends, used or not.
+  const GraphShape& shape = *latest()->shape;
+  for (const EdgeIndex edge : changed[kLatest]) {
+    if (!has_flipped(kLatest, edge)) continue;
+    mark_stale(shape.id_of(shape.edges()[edge].to));
+    if (shape.id_of(shape.edges()[edge].from) != self_) continue;
+    for (std::size_t node = 0; node < shape.node_count(); ++node) mark_stale(shape.id_of(node));
+  }
+}
+
+void PathStore::follow_modes(const Views& before) {
+  const Graph& graph = *latest();
+  const Graph& settled = *context_.views[kSettled];
+  context_.modes_differ = graph.modes != settled.modes;
+  if (before[kLatest]->modes == graph.modes && before[kSettled]->modes == settled.modes) return;
+  std::set<RouterId> affected;
+  for (std::size_t node = 0; node < graph.modes.size(); ++node) {
+    if (before[kLatest]->modes[node] == graph.modes[node] &&
+        before[kSettled]->modes[node] == settled.modes[node]) {
+      continue;
+    }
+    enrol(node);
+    for (EdgeIndex out = graph.shape->first_edge(node); out < graph.shape->end_edge(node); ++out) {
+      for_each_user(graph.shape->edges()[out].reverse, [&](RouterId id) { affected.insert(id); });
+    }
+  }
+  for (const RouterId id : affected) {
+    if (Egress* egress = find(id)) egress->paths.split_again(context_);
+    mark_stale(id);
+  }
+  context_.stretches.judge_new(context_.views, nullptr);
+}
+
+// Makes the node an egress or not, as its mode says.
+void PathStore::enrol(NodeIndex node) {
+  const RouterId id = latest()->shape->id_of(node);
+  if (latest()->modes[node] == Mode::kLegacy || id == self_) {
+    remove(id);
+  } else if (find(id) == nullptr) {
+    if (raw(id) >= egresses_.size()) egresses_.resize(raw(id) + 1);
+    egresses_[raw(id)] = std::make_unique<Egress>();
+    find(id)->column = users_.enrol(id);
+    mark_stale(id);
+  }
+}
+
+void PathStore::remove(RouterId id) {
+  if (find(id) == nullptr) return;
+  edit_paths(id, [this](PathSet& paths) { paths.clear(context_.stretches); });
+  users_.leave(find(id)->column);
+  egresses_[raw(id)].reset();
+  lacking_pair_.erase(id);
+}
+
+template <typename Edit>
+void PathStore::edit_paths(RouterId id, const Edit& edit) {
+  Egress& egress = *find(id);
+  const EdgeUsers::Rows before = egress.paths.rows_in(users_);
+  edit(egress.paths);
+  users_.change(egress.column, before, egress.paths.rows_in(users_));
+  mark_stale(id);
+}
+
+void PathStore::adopt(std::vector<EgressPlan> plans, PlanScope scope, const Graph& planned_on) {
+  std::optional<Renumbering> renumber;
+  if (planned_on.shape != latest()->shape) renumber.emplace(*planned_on.shape, *latest()->shape);
+  for (EgressPlan& result : plans) {
+    Egress* egress = find(result.egress);
+    if (egress == nullptr) continue;
+    std::vector<EdgePath>& paths = result.plan.paths;
+    if (renumber) {
+      std::erase_if(paths, [&](const EdgePath& path) { return !renumber->keeps(path); });
+      for (EdgePath& path : paths) renumber->apply(path);
+    }
+    if (scope == PlanScope::kWhole) {
+      edit_paths(result.egress, [&](PathSet& held) { held.replace(paths, context_); });
+    } else if (result.plan.status == PairStatus::kFound) {
+      egress->searched = PairStatus::kUndecided;
+      edit_paths(result.egress, [&](PathSet& held) { held.add_spares(paths, context_); });
+    } else if (std::exchange(egress->searched, result.plan.status) != result.plan.status) {
+      mark_stale(result.egress);
+    }
+  }
+  const bool same_stretches = !renumber && planned_on.modes == latest()->modes;
+  context_.stretches.judge_new(context_.views, same_stretches ? &planned_on : nullptr);
+  publish();
+}
+
+std::vector<RouterId> PathStore::improvable(const Graph* planned_on) const {
+  const Graph& graph = *latest();
+  const std::optional<NodeIndex> source = graph.shape->node_of(self_);
+  if (!source) return {};
+  const bool comparable =
+      planned_on != nullptr && planned_on->shape == graph.shape && planned_on->modes == graph.modes;
+  std::vector<bool> touched(egresses_.size(), !comparable);
+  std::vector<EdgeIndex> cheaper;
+  for (const EdgeIndex edge : edges_with_other_cost(comparable ? *planned_on : graph, graph)) {
+    for_each_user(edge, [&](RouterId id) { touched[raw(id)] = true; });
+    if (comparable && graph.costs[edge] < planned_on->costs[edge]) cheaper.push_back(edge);
+  }
+  const std::vector<Cost> new_costs = costs_by_way_of(graph, *source, cheaper);
+  std::vector<RouterId> ids;
+  for (std::size_t node = 0; node < new_costs.size(); ++node) {
+    const RouterId id = graph.shape->id_of(node);
+    const Egress* egress = find(id);
+    if (egress == nullptr) continue;
+    const Cost to_beat = egress->paths.cost_to_beat();
+    if (touched[raw(id)] || to_beat == kUnusable || new_costs[node] < to_beat) ids.push_back(id);
+  }
+  return ids;
+}
+
+PathStore::Egress* PathStore::find(RouterId id) const {
+  return raw(id) < egresses_.size() ? egresses_[raw(id)].get() : nullptr;
+}
+
+template <typename Visit>
+void PathStore::for_each_user(EdgeIndex edge, const Visit& visit) const {
+  users_.for_each_candidate({&edge, 1}, [&](RouterId id) {
+    if (find(id)->paths.uses(edge)) visit(id);
+  });
+}
+
+void PathStore::mark_stale(RouterId id) {
+  Egress* egress = find(id);
+  if (egress != nullptr && !std::exchange(egress->is_stale, true)) stale_.push_back(id);
+}
+
+// A few too many do no harm, and checking them would cost as much as choosing again.
+void PathStore::mark_users_stale(EdgeSpan run) {
+  users_.for_each_candidate(run, [this](RouterId id) { mark_stale(id); });
+}
+
+void PathStore::mark_stretches_stale(std::span<const StretchBook::Id> stretches) {
+  for (const StretchBook::Id id : stretches) mark_users_stale(context_.stretches.edges_of(id));
+}
+
+bool PathStore::has_two_clean_links(RouterId id, Ball::Direction direction) const {
+  const Graph& graph = *latest();
+  const std::optional<NodeIndex> node = graph.shape->node_of(id);
+  if (!node) return false;
+  int clean = 0;
+  for (EdgeIndex out = graph.shape->first_edge(*node); out < graph.shape->end_edge(*node); ++out) {
+    const bool inward = direction == Ball::Direction::kToCentre;
+    if (is_clean(graph.costs[inward ? graph.shape->edges()[out].reverse : out])) ++clean;
+  }
+  return clean >= 2;
+}
+
+PairStatus PathStore::update_status(RouterId id, Egress& egress) {
+  const bool has_pair = egress.paths.expects_pair();
+  if (!has_pair && has_two_clean_links(self_, Ball::Direction::kFromCentre) &&
+      has_two_clean_links(id, Ball::Direction::kToCentre)) {
+    lacking_pair_.insert(id);
+    return egress.searched;
+  }
+  lacking_pair_.erase(id);
+  egress.searched = PairStatus::kUndecided;
+  if (!has_pair) return PairStatus::kNoDisjointPaths;
+  return egress.paths.uses_pair() ? PairStatus::kFound : PairStatus::kUndecided;
+}
+
+void PathStore::publish() {
+  std::sort(stale_.begin(), stale_.end());
+  std::vector<PathTable::Change> changes;
+  for (const RouterId id : stale_) {
+    Egress* egress = find(id);
+    if (egress == nullptr) {
+      changes.emplace_back(id, nullptr);
+      continue;
+    }
+    egress->is_stale = false;
+    const bool changed = egress->paths.choose(context_);
+    const PairStatus status = update_status(id, *egress);
+    if (std::exchange(egress->published, status) != status || changed)
+      changes.emplace_back(id, egress->paths.group(status));
+  }
+  stale_.clear();
+  if (!changes.empty()) table_ = std::make_shared<const PathTable>(*table_, changes, latest()->shape, self_);
+}
+
+}  // namespace plantain

@@ -1,0 +1,138 @@
+#include "core/wire/advert.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace plantain {
+namespace {
+
+constexpr std::size_t kSequenceAt = 4;
+constexpr std::size_t kHashAt = 12;
+constexpr std::size_t kContentAt = 16;
+constexpr std::size_t kNameSizeAt = kContentAt + 1;
+constexpr std::size_t kNameAt = kContentAt + 2;
+constexpr std::uint8_t kMultipathFlag = 1;
+constexpr std::uint8_t kDrainedFlag = 2;
+
+std::uint32_t hash_content(ByteView advert) {
+  return XXH32(advert.data() + kContentAt, advert.size() - kContentAt, 0);
+}
+
+std::size_t significant_bytes(const IpPrefix& prefix) { return (prefix.length + 7U) / 8; }
+
+bool are_valid(AdvertLinks links, AdvertKey key) {
+  PortNumber previous = PortNumber::kNone;
+  for (const AdvertLink link : links) {
+    if (link.port <= previous || part_of(link.port) != key.part || link.far_end.router == RouterId::kNone ||
+        link.far_end.router == key.origin || link.far_end.port == PortNumber::kNone || link.cost == 0 ||
+        link.condition > LinkCondition::kSuspect) {
+      return false;
+    }
+    previous = link.port;
+  }
+  return true;
+}
+
+template <typename Visit>
+bool read_prefixes(ByteView list, const Visit& visit) {
+  ByteReader reader(list);
+  for (std::size_t count = 0; !reader.at_end(); ++count) {
+    IpPrefix prefix;
+    prefix.address.family = reader.read<IpFamily>();
+    prefix.length = reader.read<std::uint8_t>();
+    const bool known = prefix.address.family == IpFamily::kV4 || prefix.address.family == IpFamily::kV6;
+    if (!known || prefix.length > prefix.address.bits() || count == kPrefixesPerPart) return false;
+    const ByteView bytes = reader.take(significant_bytes(prefix));
+    std::copy(bytes.begin(), bytes.end(), prefix.address.bytes.begin());
+    if (!prefix.contains(prefix.address)) return false;
+    visit(prefix);
+  }
+  return reader.ok();
+}
+
+}  // namespace
+
+std::optional<AdvertLink> AdvertLinks::find(PortNumber port) const {
+  for (const AdvertLink link : *this) {
+    if (link.port == port) return link;
+  }
+  return std::nullopt;
+}
+
+Advert::Advert(AdvertKey key, Sequence sequence, const AdvertContent& content) {
+  append(bytes_, key.origin, key.part, sequence, std::uint32_t{0});
+  if (key.part == 0) {
+    const std::uint8_t flags =
+        (content.mode == Mode::kMultipath ? kMultipathFlag : 0) | (content.drained ? kDrainedFlag : 0);
+    append(bytes_, flags, static_cast<std::uint8_t>(content.name.size()));
+    bytes_.insert(bytes_.end(), content.name.begin(), content.name.end());
+  }
+  for (const AdvertLink& link : content.links) {
+    append(bytes_, link.port, link.far_end.router, link.far_end.port,
+           link.cost | std::uint32_t{raw(link.condition)} << 24);
+  }
+  for (const IpPrefix& prefix : content.prefixes) {
+    append(bytes_, prefix.address.family, prefix.length);
+    append_bytes(bytes_, ByteView(prefix.address.bytes).first(significant_bytes(prefix)));
+  }
+  store(bytes_.data() + kHashAt, hash_content(bytes_));
+}
+
+std::optional<Advert> Advert::decode(ByteView bytes) {
+  if (bytes.size() < kContentAt) return std::nullopt;
+  Advert advert(bytes);
+  const AdvertVersion version = advert.version();
+  if (advert.key().origin == RouterId::kNone || version.sequence > kMaxSequence ||
+      version.content_hash != hash_content(bytes) || !advert.has_valid_list()) {
+    return std::nullopt;
+  }
+  return advert;
+}
+
+AdvertKey Advert::key() const {
+  return {load<RouterId>(bytes_.data()), load<std::uint16_t>(bytes_.data() + 2)};
+}
+
+AdvertVersion Advert::version() const {
+  return {load<Sequence>(bytes_.data() + kSequenceAt), load<std::uint32_t>(bytes_.data() + kHashAt)};
+}
+
+std::uint8_t Advert::flags() const { return key().part == 0 ? bytes_[kContentAt] : 0; }
+
+Mode Advert::mode() const { return (flags() & kMultipathFlag) != 0 ? Mode::kMultipath : Mode::kLegacy; }
+
+bool Advert::is_drained() const { return (flags() & kDrainedFlag) != 0; }
+
+std::size_t Advert::list_at() const { return key().part == 0 ? kNameAt + bytes_[kNameSizeAt] : kContentAt; }
+
+bool Advert::has_valid_list() const {
+  if ((key().part == 0 && bytes_.size() < kNameAt) || list_at() > bytes_.size()) return false;
+  const ByteView list = bytes().subspan(list_at());
+  if (!key().holds_links()) return read_prefixes(list, [](const IpPrefix&) {});
+  return list.size() % AdvertLinks::kEntrySize == 0 && are_valid(links(), key());
+}
+
+AdvertLinks Advert::links() const {
+  return AdvertLinks(key().holds_links() ? bytes().subspan(list_at()) : ByteView{});
+}
+
+bool Advert::says_the_same_as(const Advert& other) const {
+  return std::equal(bytes_.begin() + kContentAt, bytes_.end(), other.bytes_.begin() + kContentAt,
+                    other.bytes_.end());
+}
+
+AdvertContent Advert::content() const {
+  AdvertContent content;
+  if (key().part == 0) {
+    content = {mode(), is_drained(), std::string(bytes_.data() + kNameAt, bytes_.data() + list_at())};
+  }
+  for (const AdvertLink link : links()) content.links.push_back(link);
+  if (!key().holds_links()) {
+    read_prefixes(bytes().subspan(list_at()),
+                  [&](const IpPrefix& prefix) { content.prefixes.push_back(prefix); });
+  }
+  return content;
+}
+
+}  // namespace plantain

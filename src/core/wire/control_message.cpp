@@ -1,0 +1,93 @@
+#include "core/wire/control_message.hpp"
+
+namespace plantain {
+namespace {
+
+enum class ItemType : std::uint8_t { kPadding = 0, kAdvert = 1, kSummary = 2 };
+
+void begin_item(Bytes& out, ItemType type, std::size_t size) {
+  append(out, type, static_cast<std::uint16_t>(size));
+}
+
+Status read_status(ByteReader& reader) {
+  const auto flags = reader.read<std::uint8_t>();
+  return {.synced = (flags & 1) != 0,
+          .deaf = (flags & 2) != 0,
+          .wants_probes = (flags & 4) != 0,
+          .leaving = (flags & 8) != 0,
+          .busy = (flags & 16) != 0,
+          .same_wiring = (flags & 32) != 0,
+          .acknowledged = reader.read<std::uint64_t>(),
+          .acknowledged_bits = reader.read<std::uint64_t>(),
+          .database_digest = reader.read<std::uint64_t>(),
+          .beat_interval = decltype(Status::beat_interval)(reader.read<std::uint16_t>())};
+}
+
+std::optional<Summary> decode_summary(ByteView item) {
+  ByteReader reader(item);
+  Summary summary{.range = {reader.read<std::uint32_t>(), reader.read<std::uint32_t>()}};
+  std::uint64_t lowest_next = summary.range.first;
+  while (!reader.at_end()) {
+    const SummaryEntry entry{{reader.read<RouterId>(), reader.read<std::uint16_t>()},
+                             {reader.read<Sequence>(), reader.read<std::uint32_t>()}};
+    const std::uint64_t number = KeyRange::number_of(entry.key);
+    if (number < lowest_next || number > summary.range.last || entry.version.sequence > kMaxSequence) {
+      return std::nullopt;
+    }
+    lowest_next = number + 1;
+    summary.entries.push_back(entry);
+  }
+  if (!reader.ok() || summary.range.first > summary.range.last) return std::nullopt;
+  return summary;
+}
+
+template <typename Item>
+bool keep(std::optional<Item> item, std::vector<Item>& items) {
+  if (item) items.push_back(std::move(*item));
+  return item.has_value();
+}
+
+}  // namespace
+
+void append_status(Bytes& out, const Status& status) {
+  const std::uint8_t flags = (status.synced ? 1 : 0) | (status.deaf ? 2 : 0) | (status.wants_probes ? 4 : 0) |
+                             (status.leaving ? 8 : 0) | (status.busy ? 16 : 0) |
+                             (status.same_wiring ? 32 : 0);
+  append(out, flags, status.acknowledged, status.acknowledged_bits, status.database_digest,
+         status.beat_interval.count());
+}
+
+void append_summary(Bytes& out, const Summary& summary) {
+  begin_item(out, ItemType::kSummary,
+             kSummaryOverhead - kItemOverhead + summary.entries.size() * kSummaryEntrySize);
+  append(out, summary.range.first, summary.range.last);
+  for (const auto& [key, version] : summary.entries) {
+    append(out, key.origin, key.part, version.sequence, version.content_hash);
+  }
+}
+
+void append_advert(Bytes& out, const Advert& advert) {
+  begin_item(out, ItemType::kAdvert, advert.bytes().size());
+  append_bytes(out, advert.bytes());
+}
+
+void append_padding(Bytes& out, std::size_t size) {
+  begin_item(out, ItemType::kPadding, size - out.size() - kItemOverhead);
+  out.resize(size);
+}
+
+std::optional<ControlMessage> decode_control_message(ByteView body) {
+  ByteReader reader(body);
+  ControlMessage message{.status = read_status(reader)};
+  while (!reader.at_end()) {
+    const auto type = reader.read<ItemType>();
+    const ByteView item = reader.take(reader.read<std::uint16_t>());
+    // Other types are skipped, so that a later version may add some.
+    if (type == ItemType::kAdvert && !keep(Advert::decode(item), message.adverts)) return std::nullopt;
+    if (type == ItemType::kSummary && !keep(decode_summary(item), message.summaries)) return std::nullopt;
+  }
+  if (!reader.ok()) return std::nullopt;
+  return message;
+}
+
+}  // namespace plantain

@@ -1,0 +1,74 @@
+// The body of control and beat datagrams: a status, then any number of items.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/base/bytes.hpp"
+#include "core/wire/advert.hpp"
+
+namespace plantain {
+
+struct Status {
+  bool synced = false;        // The sender holds all that the receiver's summary listed.
+  bool deaf = false;          // It has heard nothing lately.
+  bool wants_probes = false;  // It is measuring loss, and asks for more beats.
+  bool leaving = false;
+  bool busy = false;         // It has received data lately, and asks for beats at the full rate.
+  bool same_wiring = false;  // This port's last session was with the same router.
+
+  // Control datagrams received: bit 63 - i stands for counter `acknowledged` - i.
+  std::uint64_t acknowledged = 0;
+  std::uint64_t acknowledged_bits = 0;
+  std::uint64_t database_digest = 0;
+  std::chrono::duration<std::uint16_t, std::milli> beat_interval{};  // Until the sender's next beat.
+
+  bool acknowledges(std::uint64_t counter) const {
+    return counter <= acknowledged && acknowledged - counter < 64 &&
+           (acknowledged_bits >> (63 - (acknowledged - counter)) & 1) != 0;
+  }
+};
+
+// Keys in order, as numbers. Both ends are included.
+struct KeyRange {
+  std::uint32_t first = 0;
+  std::uint32_t last = UINT32_MAX;
+
+  static std::uint32_t number_of(AdvertKey key) { return std::uint32_t{raw(key.origin)} << 16 | key.part; }
+  static AdvertKey key_of(std::uint32_t number) {
+    return {static_cast<RouterId>(number >> 16), static_cast<std::uint16_t>(number)};
+  }
+};
+
+struct SummaryEntry {
+  AdvertKey key;
+  AdvertVersion version;
+};
+
+// Everything that the sender holds within a range, in order of key.
+struct Summary {
+  KeyRange range;
+  std::vector<SummaryEntry> entries;
+};
+
+struct ControlMessage {
+  Status status;
+  std::vector<Summary> summaries;
+  std::vector<Advert> adverts;
+};
+
+inline constexpr std::size_t kItemOverhead = 3;
+inline constexpr std::size_t kSummaryOverhead = kItemOverhead + 8;
+inline constexpr std::size_t kSummaryEntrySize = 16;
+
+void append_status(Bytes& out, const Status& status);
+void append_summary(Bytes& out, const Summary& summary);
+void append_advert(Bytes& out, const Advert& advert);
+// Fills `out` to `size` bytes.
+void append_padding(Bytes& out, std::size_t size);
+
+std::optional<ControlMessage> decode_control_message(ByteView body);
+
+}  // namespace plantain

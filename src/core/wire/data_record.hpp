@@ -1,0 +1,71 @@
+// The body of a data datagram: a prefix, then a piece of the link's stream of records, one per packet.
+// docs/wire-data.md has the layout.
+#pragma once
+
+#include "common/base/bytes.hpp"
+#include "common/base/ids.hpp"
+#include "core/wire/trail.hpp"
+
+namespace plantain {
+
+// Says how the segment's first bytes continue a record that began in an earlier one. All 0 if they do not.
+struct SegmentPrefix {
+  std::uint16_t continued = 0;    // How many bytes they are,
+  std::uint16_t offset : 12 = 0;  // where in the record they belong,
+  std::uint16_t back : 4 = 0;     // and how many counters ago it began.
+};
+static_assert(sizeof(SegmentPrefix) == 4, "copied to and from the wire as it is");
+
+inline constexpr std::size_t kMaxRecordSize = 3072;
+
+enum class RecordKind : std::uint8_t { kIpPacket, kProbe, kProbeAnswer };
+
+// Followed by the path ID, the payload and the trail. With the trail last, forwarding copies all three
+// at once and adds its own hop.
+struct RecordHeader {
+  std::uint16_t size = 0;  // Of the whole record.
+  RecordKind kind{};
+  std::uint8_t mark = 0;  // Why it was downgraded; 0 if it was not.
+  RouterId egress{};
+  RouterId to_router{};
+  PortNumber to_port{};
+  std::uint8_t hops = 0;
+  std::uint16_t path_id_size = 0;
+};
+static_assert(sizeof(RecordHeader) == 12, "copied to and from the wire as it is");
+
+// A record on its way through a router: its header may change, and the rest is only viewed.
+struct Record {
+  RecordHeader header;
+  ByteView path_id;
+  ByteView payload;
+  TrailView trail;
+
+  void address_to(Address to) {
+    header.to_router = to.router;
+    header.to_port = to.port;
+  }
+};
+
+// `bytes` is one record, of at least a header's size. False if its parts do not fit in it.
+inline bool parse_record(ByteView bytes, Record& record) {
+  record.header = load<RecordHeader>(bytes.data());
+  const std::size_t payload_at = sizeof(RecordHeader) + record.header.path_id_size;
+  const std::size_t trail_size = record.header.hops * kTrailHopSize;
+  if (record.header.hops == 0 || payload_at + trail_size > bytes.size()) return false;
+  record.path_id = bytes.subspan(sizeof(RecordHeader), record.header.path_id_size);
+  record.payload = bytes.subspan(payload_at, bytes.size() - payload_at - trail_size);
+  record.trail = {bytes.last(trail_size).data(), record.header.hops};
+  return true;
+}
+
+// The payload of a probe, and the start of its answer's, which goes on with the probe's trail.
+struct ProbeBody {
+  std::uint32_t token = 0;
+  std::uint8_t hop_limit = 0;
+  std::uint8_t mark = 0;  // In the answer: the probe's.
+  RouterId responder{};   // In the answer.
+};
+static_assert(sizeof(ProbeBody) == 8, "copied to and from the wire as it is");
+
+}  // namespace plantain

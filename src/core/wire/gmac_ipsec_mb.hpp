@@ -1,0 +1,96 @@
+// AES-128-GMAC from intel-ipsec-mb, for x86-64.
+#pragma once
+
+#include <dlfcn.h>
+#include <intel-ipsec-mb.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <stdexcept>
+
+#include "core/wire/authenticator.hpp"
+
+namespace plantain {
+
+class IpsecMbGmac {
+ public:
+  explicit IpsecMbGmac(const SessionKey& key) { routines_.expand_key(key.data(), key_); }
+  ~IpsecMbGmac() { imb_clear_mem(key_, sizeof *key_); }
+  IpsecMbGmac(const IpsecMbGmac&) = delete;
+  IpsecMbGmac& operator=(const IpsecMbGmac&) = delete;
+
+  // GMAC is GCM with everything as associated data, and that one call is quicker than the three for GMAC.
+  void compute(const std::array<std::uint8_t, 12>& nonce, ByteView message, std::uint8_t* tag) const {
+    gcm_context_data context;
+    routines_.encrypt(key_, &context, nullptr, nullptr, 0, nonce.data(), message.data(), message.size(), tag,
+                      16);
+  }
+
+  static void use_library_copy(unsigned number) {
+    static std::mutex mutex;
+    static std::map<unsigned, Routines> copies;
+    const std::scoped_lock lock(mutex);
+    if (!copies.contains(number)) copies[number] = load_copy();
+    of_this_thread() = copies[number];
+  }
+
+ private:
+  struct Routines {
+    aes_gcm_pre_t expand_key;
+    aes_gcm_enc_dec_t encrypt;
+  };
+
+  // The library's manager is some 200 KB of job queues. Only its choice of routines for this CPU is kept.
+  static Routines choose_routines() {
+    const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
+    if (!manager) throw std::bad_alloc();
+    init_mb_mgr_auto(manager.get(), nullptr);
+    if (const int error = imb_get_errno(manager.get())) throw std::runtime_error(imb_get_strerror(error));
+    return {manager->gcm128_pre, manager->gcm128_enc};
+  }
+
+  static const Routines& shared() {
+    static const Routines chosen = choose_routines();
+    return chosen;
+  }
+
+  static Routines& of_this_thread() {
+    thread_local Routines routines = shared();
+    return routines;
+  }
+
+  // Before 1.4 the library clears one global error code in every call, and cores fight over its cache line.
+  // A copy in a namespace of its own has its own. It stays loaded. If there is none, the shared one serves.
+  static Routines load_copy() {
+#ifndef PLANTAIN_STATIC
+    Dl_info expand_key{};
+    Dl_info encrypt{};
+    ::dladdr(reinterpret_cast<void*>(shared().expand_key), &expand_key);
+    ::dladdr(reinterpret_cast<void*>(shared().encrypt), &encrypt);
+    if (imb_get_version() >= IMB_VERSION(1, 4, 0) || !expand_key.dli_sname || !encrypt.dli_sname)
+      return shared();
+    if (void* library = ::dlmopen(LM_ID_NEWLM, encrypt.dli_fname, RTLD_NOW)) {
+      const Routines copy{reinterpret_cast<aes_gcm_pre_t>(::dlsym(library, expand_key.dli_sname)),
+                          reinterpret_cast<aes_gcm_enc_dec_t>(::dlsym(library, encrypt.dli_sname))};
+      if (copy.expand_key && copy.encrypt) return copy;
+    }
+#endif
+    return shared();
+  }
+
+  gcm_key_data* place_key() {
+    void* start = room_.data();
+    std::size_t size = room_.size();
+    return new (std::align(kKeyAlignment, sizeof(gcm_key_data), start, size)) gcm_key_data;
+  }
+
+  // Aligned by hand. glibc never fits an aligned block into the hole that one left, so each new session would
+  // lie further out in the heap.
+  static constexpr std::size_t kKeyAlignment = 64;
+  std::array<std::byte, sizeof(gcm_key_data) + kKeyAlignment> room_;
+  gcm_key_data* key_ = place_key();
+  Routines routines_ = of_this_thread();
+};
+
+}  // namespace plantain

@@ -1,0 +1,64 @@
+#include "core/wire/hello.hpp"
+
+#include <sodium.h>
+
+#include <string_view>
+
+#include "core/wire/datagram.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr std::size_t kHelloSize = kHeaderSize + 22 + kTagSize;
+
+// Hellos come before any session, so their tag must need no nonce.
+std::array<std::uint8_t, kTagSize> keyed_hash(ByteView message, const SharedKey& key) {
+  std::array<std::uint8_t, kTagSize> hash{};
+  crypto_generichash_blake2b(hash.data(), hash.size(), message.data(), message.size(), key.secret.data(),
+                             key.secret.size());
+  return hash;
+}
+
+}  // namespace
+
+Bytes encode_hello(const Hello& hello, const SharedKey& key) {
+  Bytes datagram;
+  append(datagram, DatagramHeader{.kind = DatagramKind::kHello, .key = key.id, .to_port = hello.to_port},
+         hello.stage, hello.sender.port, hello.sender.router, hello.sender.nonce, hello.echoed_nonce,
+         hello.mtu);
+  append(datagram, keyed_hash(datagram, key));
+  return datagram;
+}
+
+bool verify_hello(ByteView datagram, const SharedKey& key) {
+  return datagram.size() == kHelloSize &&
+         crypto_verify_16(keyed_hash(datagram.first(kHelloSize - kTagSize), key).data(),
+                          datagram.last(kTagSize).data()) == 0;
+}
+
+std::optional<Hello> decode_hello(ByteView datagram) {
+  if (datagram.size() != kHelloSize) return std::nullopt;
+  ByteReader reader(datagram);
+  Hello hello;
+  hello.to_port = reader.read<DatagramHeader>().to_port;
+  hello.stage = reader.read<HelloStage>();
+  hello.sender.port = reader.read<PortNumber>();
+  hello.sender.router = reader.read<RouterId>();
+  hello.sender.nonce = reader.read<std::uint64_t>();
+  hello.echoed_nonce = reader.read<std::uint64_t>();
+  hello.mtu = reader.read<std::uint16_t>();
+  if (hello.stage < HelloStage::kOffer || hello.stage > HelloStage::kConfirm ||
+      hello.sender.router == RouterId::kNone || hello.mtu < kMinMtu) {
+    return std::nullopt;
+  }
+  return hello;
+}
+
+SessionKey derive_session_key(const SharedKey& key, const SessionEnd& sender, const SessionEnd& receiver) {
+  constexpr std::string_view kLabel = "plantain session";
+  Bytes message(kLabel.begin(), kLabel.end());
+  append(message, sender.router, sender.port, sender.nonce, receiver.router, receiver.port, receiver.nonce);
+  return keyed_hash(message, key);
+}
+
+}  // namespace plantain

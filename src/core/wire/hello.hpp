@@ -1,0 +1,46 @@
+// The handshake's datagrams, and the session keys that follow from them.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "common/base/bytes.hpp"
+#include "common/base/ids.hpp"
+#include "core/wire/authenticator.hpp"
+
+namespace plantain {
+
+struct SharedKey {
+  KeyId id{};
+  std::array<std::uint8_t, 32> secret{};
+
+  bool operator==(const SharedKey&) const = default;
+};
+
+enum class HelloStage : std::uint8_t { kOffer = 1, kAnswer = 2, kConfirm = 3 };
+
+// One end of one session. The nonce is random and serves a single session.
+struct SessionEnd {
+  RouterId router{};
+  PortNumber port{};
+  std::uint64_t nonce = 0;
+};
+
+struct Hello {
+  HelloStage stage{};
+  SessionEnd sender;
+  PortNumber to_port{};
+  std::uint64_t echoed_nonce = 0;  // Zero in an offer.
+  std::uint16_t mtu = 0;
+};
+
+inline constexpr std::uint16_t kMinMtu = 1280;
+
+Bytes encode_hello(const Hello& hello, const SharedKey& key);
+bool verify_hello(ByteView datagram, const SharedKey& key);
+std::optional<Hello> decode_hello(ByteView datagram);
+
+SessionKey derive_session_key(const SharedKey& key, const SessionEnd& sender, const SessionEnd& receiver);
+
+}  // namespace plantain

@@ -1,0 +1,48 @@
+// What two neighbours agreed in their handshake. Immutable, so forwarding threads may share it.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "common/base/ids.hpp"
+#include "common/base/ip.hpp"
+#include "core/wire/authenticator.hpp"
+
+namespace plantain {
+
+struct NumberedKey {
+  KeyId id{};
+  SessionKey key{};
+};
+
+struct LinkSession {
+  // Unique within the process. A key roll makes a new LinkSession with the same epoch; counters and
+  // replay windows start afresh when, and only when, the epoch changes.
+  std::uint64_t epoch = 0;
+
+  PortNumber port{};
+  RouterId neighbor{};
+  PortNumber neighbor_port{};
+  Endpoint neighbor_address;          // Its control channel; see endpoint_of().
+  std::size_t datagram_capacity = 0;  // From the smaller of the two ends' MTUs.
+
+  std::uint32_t local_session = 0;   // Arriving datagrams must name this,
+  std::uint32_t remote_session = 0;  // and leaving ones this.
+  NumberedKey send_key;
+  std::vector<NumberedKey> receive_keys;
+
+  // The last control counter used. Shared, since two threads seal control datagrams (rule D7).
+  std::shared_ptr<std::atomic<std::uint64_t>> control_counter;
+};
+
+// What forwarding has received in one session, summed over its lanes. Link state reads loss from it.
+struct DataArrivals {
+  std::uint64_t epoch = 0;
+  std::uint64_t expected = 0;  // The sum of the highest counters seen.
+  std::uint64_t accepted = 0;
+  std::uint64_t late = 0;  // Of those accepted, the ones that closed a gap.
+};
+
+}  // namespace plantain

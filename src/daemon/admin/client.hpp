@@ -1,0 +1,34 @@
+// The client of a router's control socket: one line of JSON each way, one request a connection.
+//
+//   {"command": "status"}  ->  {"id", "name", "mode", "pid", "drained", "idle", "database_digest" (hex text),
+//                               "routers", "reachable_routers" (with itself), "ports", "links_up", ...}
+//   {"command": "counters"}  ->  {"control": {"bytes_sent", "datagrams_sent", "times_down", ...},
+//                                 "cpu_ns": {"control", "planner", "process"}, "rejected": {reason: n},
+//                                 "data": {name: n}, "drops": {reason: n}, "downgrades": {reason: n}}
+//   {"command": "cost", "port": 2, "cost": 50}
+//   {"command": "drain"} and {"command": "undrain"}, for the router or, with "port", for a link
+//   {"command": "reload"}
+//
+// Costs and drains last until the process ends. docs/operations.md lists the other requests.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <stdexcept>
+
+#include "common/base/time.hpp"
+#include "daemon/admin/refusal.hpp"
+
+namespace plantain {
+
+// The router is not running, is not this user's, or did not answer in time.
+class RouterUnreachable : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Throws RouterUnreachable or RequestRefused.
+nlohmann::json ask_router(const std::filesystem::path& control_socket, const nlohmann::json& request,
+                          Duration timeout = 10s);
+
+}  // namespace plantain

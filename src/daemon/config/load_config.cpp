@@ -1,0 +1,226 @@
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/input/input_error.hpp"
+#include "common/input/text_file.hpp"
+#include "common/input/toml.hpp"
+#include "daemon/config/router_config.hpp"
+#include "daemon/config/value_readers.hpp"
+#include "daemon/config/words.hpp"
+
+namespace plantain {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::int64_t kMaxClockOffsetSeconds = 1'000'000'000'000;
+constexpr std::size_t kMaxKeys = 8;
+
+// Messages quote the file, and a slip can put a secret anywhere in it. A secret is 64 hex digits; no
+// address, prefix or limit has a run of more than a few.
+std::string without_secrets(std::string_view text) {
+  constexpr std::size_t kSuspiciousRun = 14;
+  std::string result;
+  while (!text.empty()) {
+    const std::size_t run = std::min(text.find_first_not_of("0123456789abcdefABCDEF"), text.size());
+    const std::size_t step = std::max<std::size_t>(run, 1);
+    result += run >= kSuspiciousRun ? "<hidden>" : text.substr(0, step);
+    text.remove_prefix(step);
+  }
+  return result;
+}
+
+// Messages begin with the file's path, and `trusted` is the start of it that cannot be a misplaced secret.
+template <typename Read>
+auto hiding_secrets(const fs::path& trusted, Read read) {
+  try {
+    return read();
+  } catch (const InputError& error) {
+    const std::string_view message = error.what();
+    const std::size_t named = printable(trusted.native()).size();
+    throw InputError(std::string(message.substr(0, named)) + without_secrets(message.substr(named)));
+  }
+}
+
+template <typename Enum, std::size_t Count>
+void read_word(const TomlTable& table, std::string_view key, const Words<Count>& words, Enum& setting) {
+  if (table.has(key))
+    setting = static_cast<Enum>(table.required(key).position_in({words.begin(), words.end()}));
+}
+
+fs::path read_path(const TomlTable& table, std::string_view key, const fs::path& file) {
+  return table.has(key) ? file.parent_path() / read_text(table.required(key)) : fs::path{};
+}
+
+SharedKey read_key(const TomlTable& table) {
+  SharedKey key{.id = static_cast<KeyId>(table.required("id").integer(0, 255))};
+  const std::string hex = table.required("secret").string();
+  if (hex.size() != 2 * key.secret.size() || sodium_hex2bin(key.secret.data(), key.secret.size(), hex.data(),
+                                                            hex.size(), nullptr, nullptr, nullptr) != 0) {
+    fail(table, "secret", "must be 64 hex digits; `openssl rand -hex 32` makes one");
+  }
+  if (std::count(key.secret.begin(), key.secret.end(), key.secret[0]) == std::ssize(key.secret)) {
+    fail(table, "secret",
+         "is a placeholder that anyone could guess; `openssl rand -hex 32` makes a real one");
+  }
+  return key;
+}
+
+std::vector<SharedKey> read_keys(const TomlTable& parent) {
+  std::vector<SharedKey> keys;
+  std::set<KeyId> ids;
+  for (const TomlValue& value : parent.array_or_empty("key")) {
+    const TomlTable table = value.table({"id", "secret"});
+    keys.push_back(read_key(table));
+    if (!ids.insert(keys.back().id).second) fail(table, "id", "is already used by another key");
+    if (keys.size() > kMaxKeys) table.fail(fmt::format("there can be at most {} keys", kMaxKeys));
+  }
+  if (keys.empty())
+    parent.fail("no key: every link is authenticated, so give a [[key]] or a key_file with one");
+  return keys;
+}
+
+PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
+  PortSettings port;
+  port.number = static_cast<PortNumber>(table.required("number").integer(1, kPortSlots - 1));
+  port.neighbor_address = read_router_address(table.required("neighbor"));
+  port.neighbor_port = static_cast<PortNumber>(table.required("neighbor_port").integer(1, kPortSlots - 1));
+  port.cost = table.integer_or("cost", port.cost, 1, kMaxLinkCost);
+  port.mtu = table.integer_or("mtu_bytes", port.mtu, kMinMtu, 65535);
+  port.drained = table.boolean_or("drained", false);
+  const IpAddress& host = port.neighbor_address.address;
+  if (port.neighbor_address == listen) fail(table, "neighbor", "is this router's own listen address");
+  if (host == host.masked(0)) fail(table, "neighbor", "must be one host's address");
+  if (host.family != listen.address.family)
+    fail(table, "neighbor", "must be of the same IP version as listen");
+  return port;
+}
+
+void read_ports(const TomlTable& top, RouterConfig& config) {
+  std::set<PortNumber> numbers;
+  std::set<std::pair<Endpoint, PortNumber>> far_ends;
+  for (const TomlValue& value : top.array_or_empty("port")) {
+    const TomlTable table =
+        value.table({"number", "neighbor", "neighbor_port", "cost", "mtu_bytes", "drained", "interface"});
+    const PortSettings port = read_port(table, config.listen);
+    if (!numbers.insert(port.number).second) fail(table, "number", "is already used by another port");
+    if (!far_ends.emplace(port.neighbor_address, port.neighbor_port).second) {
+      fail(table, "neighbor_port", "is already the far end of another port");
+    }
+    if (const auto name = table.optional("interface")) config.interfaces[port.number] = read_interface(*name);
+    config.router.ports.push_back(port);
+  }
+}
+
+PathSettings read_paths(const TomlValue& value) {
+  const TomlTable table = value.table({"max_paths", "max_stretch"});
+  PathSettings paths;
+  paths.max_paths = table.integer_or("max_paths", paths.max_paths, 2, 8);
+  paths.max_stretch = table.number_or("max_stretch", paths.max_stretch, 1, 100);
+  return paths;
+}
+
+AccessConfig read_access(const TomlValue& value) {
+  const TomlTable table = value.table({"listen", "peer", "bundle", "allow_remote", "tun", "tun_prefixes"});
+  AccessConfig access;
+  if (const auto listen = table.optional("listen")) access.listen = read_endpoint(*listen);
+  if (const auto peer = table.optional("peer")) access.peer = read_endpoint(*peer);
+  if (const auto tun = table.optional("tun")) access.tun = read_interface(*tun);
+  access.tun_prefixes = read_prefixes(table, "tun_prefixes");
+  access.bundle = table.boolean_or("bundle", false);
+  access.allow_remote = table.boolean_or("allow_remote", false);
+  if (access.listen && !access.allow_remote && !is_loopback(access.listen->address)) {
+    fail(table, "listen",
+         "the access port has no authentication, so it must be on loopback unless allow_remote = true");
+  }
+  if (!access.tun_prefixes.empty() && access.tun.empty()) fail(table, "tun_prefixes", "needs a tun");
+  if (access.peer && (!access.listen || access.listen->address.family != access.peer->address.family)) {
+    fail(table, "peer", "needs an access.listen of the same IP version");
+  }
+  return access;
+}
+
+std::optional<Endpoint> read_metrics(const TomlTable& top, const Endpoint& listen) {
+  if (top.string_or("metrics", "") == "off") return std::nullopt;
+  if (top.has("metrics")) return read_endpoint(top.required("metrics"));
+  return default_metrics(listen);
+}
+
+LabConfig read_lab(const TomlValue& value, Mode mode, const fs::path& file) {
+  const TomlTable table =
+      value.table({"conditions_file", "trace_dir", "trace_adverts", "trail_rule", "clock_offset_s"});
+  LabConfig lab;
+  lab.conditions_file = read_path(table, "conditions_file", file);
+  lab.trace_dir = read_path(table, "trace_dir", file);
+  read_word(table, "trace_adverts", kTracingWords, lab.trace_adverts);
+  lab.trail_rule = table.boolean_or("trail_rule", lab.trail_rule);
+  lab.clock_offset =
+      1s * table.integer_or("clock_offset_s", 0, -kMaxClockOffsetSeconds, kMaxClockOffsetSeconds);
+  if (!lab.trail_rule && mode != Mode::kLegacy)
+    fail(table, "trail_rule", "can be off only in a legacy router");
+  return lab;
+}
+
+void read_identity(const TomlTable& top, RouterSettings& router) {
+  router.id = static_cast<RouterId>(top.required("id").integer(1, 65535));
+  router.name = top.has("name") ? read_text(top.required("name")) : fmt::format("r{}", raw(router.id));
+  if (router.name.size() > kMaxNameBytes) fail(top, "name", fmt::format("is over {} bytes", kMaxNameBytes));
+  read_word(top, "mode", kModeWords, router.mode);
+  router.drained = top.boolean_or("drained", false);
+}
+
+void read_places(const TomlTable& top, const fs::path& file, RouterConfig& config) {
+  config.key_file = read_path(top, "key_file", file);
+  config.state_dir = read_path(top, "state_dir", file);
+  config.control_socket = read_path(top, "control_socket", file);
+  if (config.state_dir.empty()) config.state_dir = fs::path(file).replace_extension(".state");
+  if (config.control_socket.empty()) config.control_socket = fs::path(file).replace_extension(".sock");
+}
+
+RouterConfig read_config(const TomlValue& document, const fs::path& file) {
+  const TomlTable top = document.table({"id", "name", "mode", "drained", "listen", "prefixes", "key_file",
+                                        "state_dir", "control_socket", "workers", "udp_gro", "batching",
+                                        "metrics", "key", "port", "access", "timers", "paths", "lab"});
+  RouterConfig config;
+  read_identity(top, config.router);
+  read_places(top, file, config);
+  config.listen = read_router_address(top.required("listen"));
+  config.router.prefixes = PrefixSet(read_prefixes(top, "prefixes"));
+  config.workers = top.integer_or("workers", config.workers, 1, kMaxWorkers);
+  config.udp_gro = top.boolean_or("udp_gro", config.udp_gro);
+  read_word(top, "batching", kBatchingWords, config.batching);
+  config.metrics = read_metrics(top, config.listen);
+  read_ports(top, config);
+  if (const auto value = top.optional("timers")) config.router.timers = read_timers(*value);
+  if (const auto value = top.optional("paths")) config.paths = read_paths(*value);
+  if (const auto value = top.optional("access")) config.access = read_access(*value);
+  if (const auto value = top.optional("lab")) config.lab = read_lab(*value, config.router.mode, file);
+  if (config.key_file.empty()) {
+    config.router.keys = read_keys(top);
+  } else if (top.has("key")) {
+    fail(top, "key_file", "cannot be used together with [[key]]");
+  }
+  return config;
+}
+
+}  // namespace
+
+std::vector<SharedKey> load_keys(const fs::path& file) {
+  return hiding_secrets(file.parent_path(), [&] { return read_keys(read_toml_file(file).table({"key"})); });
+}
+
+RouterConfig load_config(const fs::path& file) {
+  return parse_config(read_text_file(file, kMaxTomlBytes), file);
+}
+
+RouterConfig parse_config(std::string_view text, const fs::path& file) {
+  RouterConfig config =
+      hiding_secrets(file, [&] { return read_config(parse_toml(text, file), fs::absolute(file)); });
+  if (!config.key_file.empty()) config.router.keys = load_keys(config.key_file);
+  return config;
+}
+
+}  // namespace plantain

@@ -1,0 +1,75 @@
+// Everything that one plantaind is told by its configuration file. See docs/configuration.md.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/linkstate/settings.hpp"
+#include "core/paths/path_keeper.hpp"
+#include "lab/trace/records.hpp"
+#include "runtime/settings.hpp"
+
+namespace plantain {
+
+inline constexpr unsigned kMaxWorkers = 16;
+
+// Where customers' packets enter and leave. A router with neither way in only carries transit.
+struct AccessConfig {
+  std::optional<Endpoint> listen;  // The UDP access port,
+  std::optional<Endpoint> peer;    // and where it sends the packets that are for this router's prefixes.
+  std::string tun;                 // The name of a TUN device, or empty.
+  // See AccessSettings and TunSettings.
+  bool bundle = false;
+  bool allow_remote = false;
+  std::vector<IpPrefix> tun_prefixes;
+
+  bool operator==(const AccessConfig&) const = default;
+};
+
+// Test facilities. The defaults switch them all off.
+struct LabConfig {
+  std::filesystem::path conditions_file;  // Link delay, loss, cuts and carrier.
+  std::filesystem::path trace_dir;
+  AdvertTracing trace_adverts = AdvertTracing::kStoredAndSent;
+  bool trail_rule = true;  // Only a legacy router can go without.
+  std::chrono::seconds clock_offset{};
+
+  bool operator==(const LabConfig&) const = default;
+};
+
+struct RouterConfig {
+  RouterSettings router;
+  PathSettings paths;
+  Endpoint listen;                 // The first of three consecutive UDP ports.
+  std::filesystem::path key_file;  // Where router.keys come from; empty when they are inline.
+  // Loading sets these two, when the file does not, to its own path ending in .state and .sock.
+  std::filesystem::path state_dir;
+  std::filesystem::path control_socket;
+  AccessConfig access;
+  unsigned workers = 1;
+  bool udp_gro = true;
+  Batching batching = Batching::kAdaptive;
+  std::optional<Endpoint> metrics;               // Off when empty. A file that is silent gets loopback.
+  std::map<PortNumber, std::string> interfaces;  // A port listed here follows that interface's carrier.
+  LabConfig lab;
+
+  bool operator==(const RouterConfig&) const = default;
+};
+
+// Also reads the key file. Relative paths are taken from the file's folder and returned absolute.
+// All throw InputError, whose message never holds a secret.
+RouterConfig load_config(const std::filesystem::path& file);
+RouterConfig parse_config(std::string_view text, const std::filesystem::path& file);
+std::vector<SharedKey> load_keys(const std::filesystem::path& file);
+
+// Both replace the file in one step and leave it readable by its owner only. save_config() writes the
+// keys inline when key_file is empty; otherwise write them with save_keys().
+void save_config(const RouterConfig& config, const std::filesystem::path& file);
+void save_keys(const std::vector<SharedKey>& keys, const std::filesystem::path& file);
+
+SharedKey random_key(KeyId id);
+
+}  // namespace plantain

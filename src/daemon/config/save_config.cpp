@@ -1,0 +1,133 @@
+// toml++ sorts a table's keys, so it only quotes values here and the layout is ours: people read these files.
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include "common/input/text_file.hpp"
+#include "common/input/toml.hpp"
+#include "daemon/config/router_config.hpp"
+#include "daemon/config/words.hpp"
+
+namespace plantain {
+namespace {
+
+class TomlWriter {
+ public:
+  void section(std::string_view heading) { text_ += fmt::format("\n{}\n", heading); }
+  template <typename Value>
+  void value(std::string_view key, const Value& value) {
+    text_ += fmt::format("{} = {}\n", key, value);
+  }
+  void text(std::string_view key, std::string_view text) {
+    if (!text.empty()) value(key, toml_string(text));
+  }
+  void endpoint(std::string_view key, const std::optional<Endpoint>& endpoint) {
+    if (endpoint) text(key, to_string(*endpoint));
+  }
+  void prefixes(std::string_view key, const std::vector<IpPrefix>& prefixes) {
+    std::string lines;
+    for (const IpPrefix& prefix : prefixes) lines += fmt::format("  \"{}\",\n", to_string(prefix));
+    if (!prefixes.empty()) value(key, fmt::format("[\n{}]", lines));
+  }
+  const std::string& result() const { return text_; }
+
+ private:
+  std::string text_;
+};
+
+void write_keys(TomlWriter& out, const std::vector<SharedKey>& keys) {
+  for (const SharedKey& key : keys) {
+    out.section("[[key]]");
+    out.value("id", raw(key.id));
+    out.text("secret", fmt::format("{:02x}", fmt::join(key.secret, "")));
+  }
+}
+
+void write_top(TomlWriter& out, const RouterConfig& config) {
+  out.value("id", raw(config.router.id));
+  out.text("name", config.router.name);
+  out.text("mode", kModeWords[raw(config.router.mode)]);
+  if (config.router.drained) out.value("drained", true);
+  out.endpoint("listen", config.listen);
+  out.text("key_file", config.key_file.native());
+  out.text("state_dir", config.state_dir.native());
+  out.text("control_socket", config.control_socket.native());
+  out.text("metrics", config.metrics ? to_string(*config.metrics) : "off");
+  out.value("workers", config.workers);
+  if (!config.udp_gro) out.value("udp_gro", false);
+  if (config.batching != Batching::kAdaptive) out.text("batching", kBatchingWords[raw(config.batching)]);
+  out.prefixes("prefixes", config.router.prefixes.sorted());
+}
+
+void write_ports(TomlWriter& out, const RouterConfig& config) {
+  for (const PortSettings& port : config.router.ports) {
+    out.section("[[port]]");
+    out.value("number", raw(port.number));
+    out.endpoint("neighbor", port.neighbor_address);
+    out.value("neighbor_port", raw(port.neighbor_port));
+    out.value("cost", port.cost);
+    if (port.mtu != PortSettings{}.mtu) out.value("mtu_bytes", port.mtu);
+    if (port.drained) out.value("drained", true);
+    if (config.interfaces.contains(port.number)) out.text("interface", config.interfaces.at(port.number));
+  }
+}
+
+void write_access(TomlWriter& out, const AccessConfig& access) {
+  out.section("[access]");
+  out.endpoint("listen", access.listen);
+  out.endpoint("peer", access.peer);
+  if (access.bundle) out.value("bundle", true);
+  if (access.allow_remote) out.value("allow_remote", true);
+  out.text("tun", access.tun);
+  out.prefixes("tun_prefixes", access.tun_prefixes);
+}
+
+void write_timers(TomlWriter& out, const Timers& timers) {
+  out.section("[timers]");
+  out.value("beat_ms", timers.beat / 1.0ms);
+  out.value("suspect_ms", timers.suspect / 1.0ms);
+  out.value("dead_ms", timers.dead / 1.0ms);
+  out.value("ordering_ms", timers.ordering / 1.0ms);
+}
+
+void write_paths(TomlWriter& out, const PathSettings& paths) {
+  out.section("[paths]");
+  out.value("max_paths", paths.max_paths);
+  out.value("max_stretch", paths.max_stretch);
+}
+
+void write_lab(TomlWriter& out, const LabConfig& lab) {
+  out.section("[lab]");
+  out.text("conditions_file", lab.conditions_file.native());
+  out.text("trace_dir", lab.trace_dir.native());
+  out.text("trace_adverts", kTracingWords[raw(lab.trace_adverts)]);
+  out.value("trail_rule", lab.trail_rule);
+  out.value("clock_offset_s", lab.clock_offset.count());
+}
+
+}  // namespace
+
+void save_config(const RouterConfig& config, const std::filesystem::path& file) {
+  TomlWriter out;
+  write_top(out, config);
+  if (config.key_file.empty()) write_keys(out, config.router.keys);
+  write_ports(out, config);
+  if (config.access != AccessConfig{}) write_access(out, config.access);
+  if (config.router.timers != Timers{}) write_timers(out, config.router.timers);
+  if (config.paths != PathSettings{}) write_paths(out, config.paths);
+  if (config.lab != LabConfig{}) write_lab(out, config.lab);
+  write_text_file(file, out.result(), Readers::kOwnerOnly);
+}
+
+void save_keys(const std::vector<SharedKey>& keys, const std::filesystem::path& file) {
+  TomlWriter out;
+  write_keys(out, keys);
+  write_text_file(file, "# The first key signs. All are accepted.\n" + out.result(), Readers::kOwnerOnly);
+}
+
+SharedKey random_key(KeyId id) {
+  SharedKey key{.id = id};
+  randombytes_buf(key.secret.data(), key.secret.size());
+  return key;
+}
+
+}  // namespace plantain

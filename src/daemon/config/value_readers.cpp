@@ -1,0 +1,87 @@
+#include "daemon/config/value_readers.hpp"
+
+#include <fmt/format.h>
+#include <net/if.h>
+
+#include <algorithm>
+
+#include "common/input/input_error.hpp"
+
+namespace plantain {
+
+std::string read_text(const TomlValue& value) {
+  std::string text = value.string();
+  if (text.empty()) value.fail("must not be empty");
+  if (std::any_of(text.begin(), text.end(), [](unsigned char byte) { return byte < ' ' || byte == 0x7f; })) {
+    value.fail("must not contain control characters");
+  }
+  return text;
+}
+
+Endpoint read_endpoint(const TomlValue& value) {
+  const auto endpoint = Endpoint::parse(read_text(value));
+  if (!endpoint || endpoint->port == 0) {
+    value.fail(fmt::format(R"({} is not an address and a port, as "192.0.2.1:7000" or "[2001:db8::1]:7000")",
+                           in_quotes(value.string())));
+  }
+  return *endpoint;
+}
+
+Endpoint read_router_address(const TomlValue& value) {
+  const Endpoint address = read_endpoint(value);
+  if (address.port > 65533) value.fail("a router takes three consecutive UDP ports, so 65533 is the highest");
+  return address;
+}
+
+std::string read_interface(const TomlValue& value) {
+  std::string name = read_text(value);
+  if (name.size() >= IFNAMSIZ || name.find_first_of("/ %") != std::string::npos) {
+    value.fail("must be an interface name: at most 15 bytes, with no space, slash or percent sign");
+  }
+  return name;
+}
+
+std::vector<IpPrefix> read_prefixes(const TomlTable& table, std::string_view key) {
+  std::vector<IpPrefix> prefixes;
+  for (const TomlValue& value : table.array_or_empty(key)) {
+    const auto prefix = IpPrefix::parse(read_text(value));
+    if (!prefix) {
+      value.fail(fmt::format(R"({} is not a prefix with its host bits zero, as "192.0.2.0/24")",
+                             in_quotes(value.string())));
+    }
+    if (prefixes.size() == kMaxPrefixesPerRouter) {
+      value.fail(fmt::format("there can be at most {}", kMaxPrefixesPerRouter));
+    }
+    prefixes.push_back(*prefix);
+  }
+  return prefixes;
+}
+
+void fail(const TomlTable& table, std::string_view key, std::string_view cause) {
+  if (table.has(key)) table.required(key).fail(cause);
+  table.fail(fmt::format("{}: {}", key, cause));
+}
+
+Timers read_timers(const TomlValue& value) {
+  const TomlTable table = value.table({"beat_ms", "suspect_ms", "dead_ms", "ordering_ms"});
+  const auto read = [&](std::string_view key, Duration& timer, Duration least, Duration most) {
+    timer = std::chrono::round<Duration>(1.0ms *
+                                         table.number_or(key, timer / 1.0ms, least / 1.0ms, most / 1.0ms));
+  };
+  Timers timers;
+  read("beat_ms", timers.beat, 1ms, 10s);
+  read("suspect_ms", timers.suspect, 2ms, 60s);
+  read("dead_ms", timers.dead, 2ms, 600s);
+  read("ordering_ms", timers.ordering, 0ms, 10s);
+  if (timers.suspect < 2 * timers.beat) fail(table, "suspect_ms", "must be at least twice beat_ms");
+  if (timers.dead < timers.suspect) fail(table, "dead_ms", "must be at least suspect_ms");
+  return timers;
+}
+
+// The TCP port with the number of the router's UDP port is free of other routers on the same host.
+Endpoint default_metrics(const Endpoint& listen) {
+  if (is_loopback(listen.address)) return listen;
+  return Endpoint{*IpAddress::parse("127.0.0.1"), listen.port};
+}
+
+}  // namespace plantain

@@ -1,0 +1,79 @@
+#include "daemon/shell/control_socket.hpp"
+
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "common/input/input_error.hpp"
+#include "common/input/json.hpp"
+#include "daemon/admin/refusal.hpp"
+#include "daemon/admin/unix_address.hpp"
+#include "daemon/shell/memory.hpp"
+
+namespace plantain {
+namespace {
+
+FileDescriptor bind_privately(const std::filesystem::path& path) {
+  const std::string context = "cannot make the control socket " + printable(path.native());
+  std::error_code shown_by_bind;
+  std::filesystem::create_directories(path.parent_path(), shown_by_bind);
+  const UnixAddress address(path);
+  if (std::filesystem::is_socket(path)) {
+    if (::connect(unix_stream_socket().get(), address.get(), address.size()) == 0) {
+      throw std::runtime_error(context + ": another router is using it");
+    }
+    std::filesystem::remove(path);
+  }
+  FileDescriptor socket = unix_stream_socket();
+  // Linux gives the file the socket's own mode, so it is never open to others, not even for a moment.
+  checked(::fchmod(socket.get(), S_IRUSR | S_IWUSR), context);
+  checked(::bind(socket.get(), address.get(), address.size()), context);
+  return socket;
+}
+
+// The file's mode already says so, but a mode can be changed by a stray chmod -R.
+void require_owner(const Connection& client) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  checked(::getsockopt(client.descriptor(), SOL_SOCKET, SO_PEERCRED, &peer, &size), "SO_PEERCRED");
+  if (peer.uid != ::geteuid() && peer.uid != 0) {
+    throw std::runtime_error("the control socket is for the router's own user only");
+  }
+}
+
+}  // namespace
+
+ControlSocket::ControlSocket(std::filesystem::path path, Answer answer)
+    : path_(std::move(path)),
+      answer_(std::move(answer)),
+      server_(bind_privately(path_), [this](Connection& client) { serve(client); }) {}
+
+ControlSocket::~ControlSocket() { ::unlink(path_.c_str()); }
+
+void ControlSocket::serve(Connection& client) const {
+  constexpr std::size_t kLargeReplyBytes = 256 << 10;
+  const std::string reply = reply_to(client);
+  if (reply.size() > kLargeReplyBytes) return_free_memory();
+  client.write(reply);
+}
+
+std::string ControlSocket::reply_to(Connection& client) const {
+  nlohmann::json reply;
+  try {
+    const std::string line = client.read_until("\n");
+    require_owner(client);
+    nlohmann::json result = answer_(parse_json(line));
+    reply["result"] = std::move(result);
+  } catch (const std::future_error&) {
+    reply["error"] = "the router is stopping";
+  } catch (const NoRoute& error) {
+    reply = {{"error", error.what()}, {"code", NoRoute::kCode}};
+  } catch (const std::exception& error) {
+    reply["error"] = error.what();
+  }
+  return reply.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace plantain

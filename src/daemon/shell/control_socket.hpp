@@ -1,0 +1,30 @@
+// The Unix socket behind `plantain show` and the other commands; admin/client.hpp is its client.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+
+#include "daemon/shell/stream_server.hpp"
+
+namespace plantain {
+
+class ControlSocket {
+ public:
+  // Runs on a client's thread. The message of any exception becomes the reply's "error".
+  using Answer = std::function<nlohmann::json(const nlohmann::json& request)>;
+
+  // Takes over the socket of a router that has died. Throws if one still answers there.
+  ControlSocket(std::filesystem::path path, Answer answer);
+  ~ControlSocket();
+
+ private:
+  void serve(Connection& client) const;
+  std::string reply_to(Connection& client) const;
+
+  std::filesystem::path path_;
+  Answer answer_;
+  StreamServer server_;
+};
+
+}  // namespace plantain

@@ -1,0 +1,35 @@
+// What each router in the link-state database says about itself, put together from its parts.
+#pragma once
+
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <span>
+#include <string_view>
+
+#include "core/forward/forwarding_table.hpp"
+#include "core/wire/advert.hpp"
+
+namespace plantain {
+
+class Directory {
+ public:
+  struct Entry {
+    Sequence sequence{};  // The highest among the parts.
+    AdvertContent content;
+    bool reachable = false;
+  };
+
+  Directory(std::span<const Advert> adverts, const ForwardingTable& table);
+
+  const std::map<RouterId, Entry>& entries() const { return entries_; }
+  // By name or, failing that, by id. Throws InputError unless exactly one router fits. A router that
+  // cannot be reached, such as one that was replaced, gives up its name to one that can.
+  RouterId resolve(std::string_view text) const;
+  // {"id", "name"}; the name is empty while it is unknown. Null for RouterId::kNone.
+  nlohmann::json label(RouterId id) const;
+
+ private:
+  std::map<RouterId, Entry> entries_;
+};
+
+}  // namespace plantain

@@ -1,0 +1,104 @@
+#include "daemon/shell/event_log.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "core/wire/datagram.hpp"
+
+namespace plantain {
+namespace {
+
+// `describe` is called only if the line will be written.
+template <typename Describe>
+void log_within(LogBudget& budget, Instant now, spdlog::level::level_enum level, Describe describe) {
+  if (!spdlog::should_log(level) || !budget.allows(now)) return;
+  const std::uint64_t refused = budget.take_refused();
+  spdlog::log(level, "{}{}", describe(),
+              refused == 0 ? "" : fmt::format(" [{} such lines left out]", refused));
+}
+
+std::string explain(const DatagramRejected& rejection) {
+  switch (rejection.reason) {
+    case Rejection::kMalformed:
+      return "it is malformed";
+    case Rejection::kWrongVersion:
+      return fmt::format("it has wire version {}, and this router speaks version {}", rejection.wire_version,
+                         kWireVersion);
+    case Rejection::kUnknownSender:
+      return "no port has this neighbor; check `neighbor` and `neighbor_port` at both ends";
+    case Rejection::kUnknownKey:
+      return "it is signed with a key id that this router does not have";
+    case Rejection::kBadTag:
+      return "its tag is wrong; check that both ends have the same secret";
+    case Rejection::kStaleSession:
+      return "it belongs to an earlier session";
+    case Rejection::kReplay:
+      return "it was seen before";
+    case Rejection::kUnprovenOffer:
+      return "it offers a session, and has yet to prove that it is not a recording";
+  }
+  return {};
+}
+
+}  // namespace
+
+bool LogBudget::allows(Instant now) {
+  const Instant spent_until = std::max(spent_until_, now) + interval_;
+  if (spent_until > now + burst_ * interval_) {
+    ++refused_;
+    return false;
+  }
+  spent_until_ = spent_until;
+  return true;
+}
+
+std::uint64_t LogBudget::take_refused() { return std::exchange(refused_, 0); }
+
+void EventLog::record(const LinkStateEvent& event, Instant now) {
+  std::visit([&](const auto& specific) { note(specific, now); }, event);
+}
+
+void EventLog::note(const LinkChanged& change, Instant now) {
+  // An operator who stops this router or removes a port needs no warning of it.
+  const bool good = change.to == LinkStatus::kUp || change.to == LinkStatus::kSyncing ||
+                    change.cause == LinkCause::kReconfigured || change.cause == LinkCause::kStopping;
+  log_within(link_changes_, now, good ? spdlog::level::info : spdlog::level::warn, [&] {
+    return fmt::format("port {} to router {}: {} -> {}{}", raw(change.port), raw(change.neighbor),
+                       to_string(change.from), to_string(change.to),
+                       change.cause == LinkCause::kNone ? "" : fmt::format(" ({})", to_string(change.cause)));
+  });
+}
+
+void EventLog::note(const DatagramRejected& rejection, Instant now) {
+  ++counts_.rejected[raw(rejection.reason)];
+  // Any restart, and any underlay that duplicates, gives a few of these.
+  const bool ordinary = rejection.reason == Rejection::kStaleSession ||
+                        rejection.reason == Rejection::kReplay ||
+                        rejection.reason == Rejection::kUnprovenOffer;
+  log_within(
+      rejections_[raw(rejection.reason)], now, ordinary ? spdlog::level::debug : spdlog::level::warn, [&] {
+        return fmt::format("refused a datagram from {}: {}", to_string(rejection.sender), explain(rejection));
+      });
+}
+
+void EventLog::note(const AdvertStored& /*stored*/, Instant /*now*/) { ++counts_.adverts_stored; }
+
+void EventLog::note(const AdvertSent& /*sent*/, Instant /*now*/) { ++counts_.adverts_sent; }
+
+void EventLog::note(const DuplicateId& /*duplicate*/, Instant now) {
+  log_within(duplicates_, now, spdlog::level::err, [] {
+    return "duplicate id: another running router has this router's id; give one of them a new id";
+  });
+}
+
+void EventLog::note(const PortRewired& rewired, Instant now) {
+  ++counts_.ports_rewired;
+  log_within(rewirings_, now, spdlog::level::warn, [&] {
+    return fmt::format(
+        "port {} was rewired from router {} to router {}; it stays down until old path IDs have gone",
+        raw(rewired.port), raw(rewired.was), raw(rewired.is));
+  });
+}
+
+}  // namespace plantain

@@ -1,0 +1,57 @@
+// Turns link-state events into log lines and counts. It belongs to the control thread.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "common/base/time.hpp"
+#include "core/linkstate/events.hpp"
+
+namespace plantain {
+
+// Allows a burst, then one for each `interval`.
+class LogBudget {
+ public:
+  LogBudget(unsigned burst, Duration interval) : burst_(burst), interval_(interval) {}
+
+  bool allows(Instant now);
+  // How many were refused since this was last asked.
+  std::uint64_t take_refused();
+
+ private:
+  unsigned burst_;
+  Duration interval_;
+  Instant spent_until_{};
+  std::uint64_t refused_ = 0;
+};
+
+struct EventCounts {
+  std::array<std::uint64_t, kRejectionCount> rejected{};
+  std::uint64_t adverts_stored = 0;
+  std::uint64_t adverts_sent = 0;
+  std::uint64_t ports_rewired = 0;
+};
+
+class EventLog {
+ public:
+  void record(const LinkStateEvent& event, Instant now);
+  const EventCounts& counts() const { return counts_; }
+
+ private:
+  void note(const LinkChanged& change, Instant now);
+  void note(const DatagramRejected& rejection, Instant now);
+  void note(const AdvertStored& stored, Instant now);
+  void note(const AdvertSent& sent, Instant now);
+  void note(const DuplicateId& duplicate, Instant now);
+  void note(const PortRewired& rewired, Instant now);
+
+  EventCounts counts_;
+  // A budget for each kind, so that a flood of one cannot hide the first line of another.
+  LogBudget link_changes_{1000, 100ms};
+  LogBudget duplicates_{1, 10s};
+  LogBudget rewirings_{256, 1s};
+  std::vector<LogBudget> rejections_{kRejectionCount, LogBudget(3, 10s)};
+};
+
+}  // namespace plantain

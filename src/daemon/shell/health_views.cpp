@@ -1,0 +1,113 @@
+#include "daemon/shell/health_views.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "daemon/config/words.hpp"
+
+namespace plantain {
+namespace {
+
+using nlohmann::json;
+
+template <typename Reason>
+json by_name(const CounterSet<Reason>& counters) {
+  json result = json::object();
+  counters.for_each([&](std::string_view name, std::uint64_t value) { result[name] = value; });
+  return result;
+}
+
+json control_counters(const PortCounters& counters) {
+  return {{"datagrams_sent", counters.datagrams_sent},
+          {"bytes_sent", counters.bytes_sent},
+          {"retransmissions", counters.retransmissions},
+          {"times_down", counters.times_down},
+          {"times_costed_out", counters.times_costed_out}};
+}
+
+json control_totals(const HealthSnapshot& health) {
+  json totals = control_counters({});
+  for (const PortReport& port : health.ports) {
+    const json counters = control_counters(port.counters);
+    for (const auto& [name, value] : counters.items()) {
+      totals[name] = totals[name].get<std::uint64_t>() + value.get<std::uint64_t>();
+    }
+  }
+  totals.update({{"adverts_stored", health.events.adverts_stored},
+                 {"adverts_sent", health.events.adverts_sent},
+                 {"ports_rewired", health.events.ports_rewired},
+                 {"stand_in_turns", health.stand_in_turns},
+                 {"socket_drops", health.socket_drops},
+                 {"sends_retried", health.sends_retried},
+                 {"send_failures", health.send_failures},
+                 {"state_failures", health.state_failures}});
+  return totals;
+}
+
+}  // namespace
+
+json status_view(const HealthSnapshot& health) {
+  const auto is_up = [](const PortReport& port) { return port.status == LinkStatus::kUp; };
+  return {{"id", raw(health.table->self)},
+          {"name", health.name},
+          {"mode", kModeWords[raw(health.table->mode)]},
+          {"version", PLANTAIN_VERSION},
+          {"pid", ::getpid()},
+          {"uptime_s", health.uptime / 1.0s},
+          {"drained", health.drained},
+          {"idle", health.idle},
+          {"duplicate_id", health.duplicate_id},
+          {"database_digest", fmt::format("{:016x}", health.database_digest)},
+          {"routers", health.routers},
+          {"reachable_routers", health.reachable_routers().size()},
+          {"ports", health.ports.size()},
+          {"links_up", std::count_if(health.ports.begin(), health.ports.end(), is_up)},
+          {"disjoint_pairs", health.disjoint_pairs()}};
+}
+
+json neighbors_view(const HealthSnapshot& health, const Directory& directory) {
+  json result = json::array();
+  for (const PortReport& port : health.ports) {
+    const auto& traffic = health.data.forwarding.ports[raw(port.settings.number)];
+    json counters = control_counters(port.counters);
+    counters.update({{"packets_in", traffic.packets_in.value()},
+                     {"packets_out", traffic.packets_out.value()},
+                     {"bytes_in", traffic.bytes_in.value()},
+                     {"bytes_out", traffic.bytes_out.value()}});
+    result.push_back({{"port", raw(port.settings.number)},
+                      {"neighbor", directory.label(port.neighbor)},
+                      {"address", to_string(port.settings.neighbor_address)},
+                      {"neighbor_port", raw(port.settings.neighbor_port)},
+                      {"status", to_string(port.status)},
+                      {"cause", to_string(port.cause)},
+                      {"since_s", std::min(health.taken - port.since, health.uptime) / 1.0s},
+                      {"cost", port.settings.cost},
+                      {"drained", port.settings.drained},
+                      {"round_trip_ms", port.round_trip / 1.0ms},
+                      {"counters", counters}});
+  }
+  return result;
+}
+
+json counters_view(const HealthSnapshot& health) {
+  json rejected;
+  for (std::size_t i = 0; i < kRejectionCount; ++i) {
+    rejected[to_string(static_cast<Rejection>(i))] = health.events.rejected[i];
+  }
+  const ForwardCounters& forwarding = health.data.forwarding;
+  return {{"control", control_totals(health)},
+          {"rejected", rejected},
+          {"data", by_name(forwarding.packets)},
+          {"data_rejected", by_name(forwarding.datagram_drops)},
+          {"drops", by_name(forwarding.packet_drops)},
+          {"downgrades", by_name(forwarding.downgrades)},
+          {"io", by_name(health.data.io)},
+          {"cpu_ns",
+           {{"control", health.control_cpu.count()},
+            {"planner", health.planner_cpu.count()},
+            {"process", health.process_cpu.count()}}}};
+}
+
+}  // namespace plantain

@@ -1,0 +1,15 @@
+// The answers to `show status`, `show neighbors` and `show counters`.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "daemon/shell/directory.hpp"
+#include "daemon/shell/snapshots.hpp"
+
+namespace plantain {
+
+nlohmann::json status_view(const HealthSnapshot& health);
+nlohmann::json neighbors_view(const HealthSnapshot& health, const Directory& directory);
+nlohmann::json counters_view(const HealthSnapshot& health);
+
+}  // namespace plantain

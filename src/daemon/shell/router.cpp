@@ -1,0 +1,321 @@
+#include "daemon/shell/router.hpp"
+
+#include <sodium.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+
+#include "common/base/pages.hpp"
+#include "common/base/thread_priority.hpp"
+#include "daemon/shell/memory.hpp"
+
+namespace plantain {
+namespace {
+
+enum Source : Poller::Sources {
+  kControlSocket = 1 << 0,
+  kBeatSocket = 1 << 1,
+  kSignals = 1 << 2,
+  kInbox = 1 << 3,
+  kInterfaces = 1 << 4,
+  kProbeAnswers = 1 << 5,
+};
+
+// A turn that begins later than this may have been held up after polling, so the poll is out of date.
+constexpr Duration kLateTurn = 2ms;
+// Beyond Timers::settling(), for routers that are slow to take their turn.
+constexpr Duration kDrainMargin = 200ms;
+// For packets that neighbours sent before they heard that this router is leaving.
+constexpr Duration kLinger = 50ms;
+// Between two beats: a sixth of a stock socket buffer, which each datagram costs more than its size.
+constexpr std::size_t kMuchJunk = 64 << 10;
+constexpr std::size_t kSocketBytesPerDatagram = 768;
+constexpr Duration kJunkMemory = 10s;
+constexpr Duration kHeapTidyInterval = 10s;
+
+DataPlaneSettings data_plane_settings(const RouterConfig& config) {
+  DataPlaneSettings settings{.listen = config.listen,
+                             .workers = config.workers,
+                             .udp_gro = config.udp_gro,
+                             .batching = config.batching};
+  settings.lab = {config.router.id, config.lab.conditions_file, config.lab.trace_dir, config.lab.trail_rule};
+  const AccessConfig& access = config.access;
+  if (access.listen) settings.access = {*access.listen, access.peer, access.bundle, access.allow_remote};
+  if (!access.tun.empty()) settings.tun = {access.tun, access.tun_prefixes};
+  return settings;
+}
+
+std::optional<ControlWriter> open_trace(const RouterConfig& config, Instant now) {
+  if (config.lab.trace_dir.empty()) return std::nullopt;
+  return std::make_optional<ControlWriter>(config.lab.trace_dir, config.router.id, config.lab.trace_adverts,
+                                           now);
+}
+
+std::chrono::microseconds wall_clock(const LabConfig& lab) {
+  return std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now().time_since_epoch()) +
+         lab.clock_offset;
+}
+
+// PortNumber::kNone stands for the whole router. Null if there is no such port.
+bool* drain_flag(RouterSettings& settings, PortNumber number) {
+  if (number == PortNumber::kNone) return &settings.drained;
+  for (PortSettings& port : settings.ports) {
+    if (port.number == number) return &port.drained;
+  }
+  return nullptr;
+}
+
+// Work on a drained router or link often includes a restart, which must not bring the traffic back.
+RouterSettings with_drains(RouterSettings settings, const std::set<PortNumber>& drains) {
+  for (const PortNumber port : drains) {
+    bool* drained = drain_flag(settings, port);
+    if (drained == nullptr) continue;
+    *drained = true;
+    spdlog::warn("{} is still drained by an operator; `plantain undrain` lifts that",
+                 port == PortNumber::kNone ? "the router" : fmt::format("port {}", raw(port)));
+  }
+  return settings;
+}
+
+}  // namespace
+
+Router::Router(const RouterConfig& config, Signals& signals)
+    : signals_(signals),
+      path_settings_(config.paths),
+      interfaces_(config.interfaces),
+      sockets_(config),
+      data_(data_plane_settings(config)),
+      state_(config.state_dir),
+      trace_(open_trace(config, started_)),
+      // Against a busy data worker at nice 5, nice 10 still gets a quarter of the core.
+      planner_([] { set_up_thread("planner", {.nice = 10, .batch = true}); }),
+      plane_(with_drains(config.router, state_.drains()), config.paths,
+             {state_.reservation_at_start(), wall_clock(config.lab)}, *this, now_) {
+  poller_.watch_input(sockets_.descriptor(Channel::kControl), kControlSocket);
+  poller_.watch_errors(sockets_.descriptor(Channel::kBeat), kBeatSocket);
+  poller_.watch_input(signals_.descriptor(), kSignals);
+  poller_.watch_input(inbox_->descriptor(), kInbox);
+  poller_.watch_input(data_.probe_answer_descriptor(), kProbeAnswers);
+  forget_lifted_drains();
+  update_carrier();
+  now_ = std::chrono::steady_clock::now();
+  plane_.advance(now_);
+  sockets_.flush();
+}
+
+void Router::run(const std::function<void()>& on_hangup, const std::function<void()>& on_time_to_tidy) {
+  set_up_thread("plantaind", {.slice = 100us});
+  ::prctl(PR_SET_TIMERSLACK, Duration(10us).count());
+  try {
+    for (ScratchSchedule scratch, heaps(kHeapTidyInterval); now_ < stop_at_;) {
+      take_turn(on_hangup);
+      if (scratch.is_due(now_)) sockets_.release_scratch();
+      if (!heaps.is_due(now_)) continue;
+      planner_.post(return_thread_memory);
+      on_time_to_tidy();
+    }
+  } catch (...) {
+    inbox_->close();  // Or the clients' threads would wait for ever.
+    throw;
+  }
+  leave();
+}
+
+// An idle turn makes three system calls: the wait, one read of the beats and one send.
+void Router::take_turn(const std::function<void()>& on_hangup) {
+  const Poller::Sources ready =
+      poller_.wait_until(std::min({plane_.next_wake(), sockets_.next_due(), stop_at_}));
+  now_ = std::chrono::steady_clock::now();
+  const bool at_beat = now_ >= plane_.next_beat();
+  if (at_beat) beat_lateness_.add(now_ - plane_.next_beat());
+  sockets_.release_delayed(now_, at_beat);
+  read_datagrams(ready, at_beat);
+  if (ready & kSignals) handle_signals(on_hangup);
+  if (ready & kInterfaces) update_carrier();
+  if (ready & kProbeAnswers) prober_.take_answers();
+  if (ready & kInbox) inbox_->run_waiting();
+  plane_.advance(now_);
+  sockets_.flush();
+  if (convergence_.is_unsettled()) convergence_.end_turn(plane_.is_idle(), now_);
+}
+
+void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
+  const auto receive = [this](ByteView datagram, const Endpoint& sender) {
+    plane_.receive(datagram, sender, now_);
+  };
+  if (ready & kBeatSocket) sockets_.read_errors(now_);
+  if ((ready & kControlSocket) || (at_beat && now_ - plane_.next_beat() > kLateTurn)) {
+    sockets_.read(Channel::kControl, receive);
+  }
+  if (at_beat || (ready & kBeatSocket)) read_beats(at_beat);
+  sockets_.take_hints(now_, [this](PortNumber port) { plane_.hint_unreachable(port); });
+}
+
+// Beats can wait for the next beat, but junk that waited with them would fill the socket and shut them out.
+void Router::read_beats(bool at_beat) {
+  sockets_.read(Channel::kBeat, [this](ByteView datagram, const Endpoint& sender) {
+    refused_ = false;
+    plane_.receive(datagram, sender, now_);
+    if (refused_) junk_bytes_ += datagram.size() + kSocketBytesPerDatagram;
+  });
+  if (sockets_.dropped_beats()) plane_.excuse_dropped_beats(now_);
+  if (!at_beat) return;
+  if (std::exchange(junk_bytes_, 0) >= kMuchJunk) junk_until_ = now_ + kJunkMemory;
+  if (const bool junk = now_ < junk_until_; std::exchange(wakes_for_beats_, junk) != junk) {
+    poller_.wake_on_input(sockets_.descriptor(Channel::kBeat), kBeatSocket, junk);
+  }
+}
+
+void Router::handle_signals(const std::function<void()>& on_hangup) {
+  while (const std::optional<int> signal = signals_.take()) {
+    if (signal == SIGHUP) {
+      on_hangup();
+    } else if (signal == SIGUSR1) {
+      update_carrier();
+    } else {
+      begin_stopping();
+    }
+  }
+}
+
+void Router::update_carrier() {
+  if (!carrier_watch_ && !interfaces_.empty()) {
+    poller_.watch_input(carrier_watch_.emplace().descriptor(), kInterfaces);
+  }
+  if (carrier_watch_) carrier_watch_->discard_notices();
+  for (const PortSettings& port : settings().ports) {
+    const auto interface = interfaces_.find(port.number);
+    const bool real = interface == interfaces_.end() || carrier_watch_->has_carrier(interface->second);
+    plane_.set_carrier(port.number, real && sockets_.has_emulated_carrier(port.number), now_);
+  }
+}
+
+void Router::begin_stopping() {
+  if (stop_at_ != kNever) {
+    spdlog::info("told again to stop, so not waiting for the drain");
+    stop_at_ = now_;
+    return;
+  }
+  spdlog::info("draining before stopping");
+  stop_at_ = now_ + settings().timers.settling() + kDrainMargin;
+  change_settings(settings());
+}
+
+void Router::leave() {
+  inbox_->close();
+  stand_in_.speak_for(std::make_shared<PortTable>());
+  plane_.leave(now_);  // With no advance(), so that forwarding keeps its sessions while it lingers.
+  sockets_.flush();
+  const Instant end = now_ + kLinger;
+  while (sockets_.next_due() < end) {
+    std::this_thread::sleep_until(sockets_.next_due());
+    now_ = std::chrono::steady_clock::now();
+    sockets_.release_delayed(now_, true);
+    sockets_.take_hints(now_, [](PortNumber) {});
+    sockets_.flush();
+  }
+  std::this_thread::sleep_until(end);
+}
+
+void Router::change_settings(RouterSettings settings) {
+  settings.drained |= stop_at_ != kNever;
+  plane_.reconfigure(std::move(settings), path_settings_, now_);
+  sockets_.set_ports(plane_.settings().ports);  // Only now, since a removed port says goodbye.
+}
+
+void Router::reconfigure(RouterConfig config) {
+  path_settings_ = config.paths;
+  interfaces_ = std::move(config.interfaces);
+  change_settings(std::move(config.router));
+  forget_lifted_drains();
+  update_carrier();
+}
+
+void Router::forget_lifted_drains() {
+  RouterSettings running = settings();
+  for (const PortNumber port : std::set(state_.drains())) {
+    const bool* drained = drain_flag(running, port);
+    if (drained == nullptr || !*drained) state_.store_drain(port, false);
+  }
+}
+
+HealthSnapshot Router::health() {
+  plane_.advance(now_);  // `idle` must take in what this turn has read.
+  return {.taken = now_,
+          .uptime = now_ - started_,
+          .name = settings().name,
+          .drained = settings().drained,
+          .idle = plane_.is_idle(),
+          .duplicate_id = plane_.has_duplicate_id(now_),
+          .database_digest = plane_.database_digest(),
+          .routers = plane_.installed_graph().shape->node_count(),
+          .ports = plane_.ports(),
+          .table = plane_.table(),
+          .events = events_.counts(),
+          .convergence = convergence_,
+          .beat_lateness = beat_lateness_,
+          .data = data_.counters(),
+          .stand_in_turns = stand_in_.turns(),
+          .socket_drops = sockets_.drops(),
+          .sends_retried = sockets_.sends_retried(),
+          .send_failures = sockets_.send_failures(),
+          .state_failures = state_.failures(),
+          .control_cpu = cpu_time(CLOCK_THREAD_CPUTIME_ID),
+          .planner_cpu = planner_cpu_,
+          .process_cpu = cpu_time(CLOCK_PROCESS_CPUTIME_ID)};
+}
+
+TopologySnapshot Router::topology(bool with_prefixes) const {
+  TopologySnapshot snapshot{
+      .graph = plane_.installed_graph(), .tree = plane_.route_tree(), .table = plane_.table()};
+  plane_.for_each_advert([&](const Advert& advert) {
+    if (with_prefixes || advert.key().part < kLinkParts) snapshot.adverts.push_back(advert);
+  });
+  return snapshot;
+}
+
+void Router::send(PortNumber port, Channel channel, ByteView datagram) {
+  sockets_.send(port, channel, datagram);
+}
+
+void Router::fill_random(MutableByteView bytes) { randombytes_buf(bytes.data(), bytes.size()); }
+
+void Router::reserve_sequence(Sequence limit) { state_.store_reservation(limit); }
+
+void Router::report(const LinkStateEvent& event) {
+  if (std::holds_alternative<AdvertStored>(event)) convergence_.heard_change(now_);
+  refused_ |= std::holds_alternative<DatagramRejected>(event);
+  // A turn that is held up can see what happened after it began, and no record may precede its cause.
+  if (trace_) trace_->record(event, std::chrono::steady_clock::now());
+  events_.record(event, now_);
+}
+
+DataArrivals Router::data_arrivals(PortNumber port) { return data_.arrivals(port); }
+
+std::uint64_t Router::local_drops() { return sockets_.drops() + data_.local_drops(); }
+
+void Router::flush_sends() {
+  sockets_.flush();
+  stand_in_.expect_beat(plane_.next_beat(), settings().timers);
+}
+
+void Router::publish(std::shared_ptr<const ForwardingTable> table) {
+  const bool new_routes = std::exchange(published_routes_, table->routes) != table->routes;
+  data_.publish(table);
+  stand_in_.speak_for(table->ports);
+  if (new_routes) convergence_.published_routes(now_, std::chrono::steady_clock::now());
+}
+
+void Router::start_job(std::unique_ptr<PlanJob> job) {
+  // std::function must be able to copy what it holds.
+  planner_.post([this, inbox = inbox_, held = std::make_shared<std::unique_ptr<PlanJob>>(std::move(job))] {
+    (*held)->run();
+    inbox->post([this, held, cpu = cpu_time(CLOCK_THREAD_CPUTIME_ID)] {
+      planner_cpu_ = cpu;
+      plane_.finish_job(std::move(*held));
+    });
+  });
+}
+
+}  // namespace plantain

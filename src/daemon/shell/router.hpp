@@ -1,0 +1,99 @@
+// The shell around one ControlPlane: sockets, clock, disk and threads. The control thread owns all of
+// it and is the only caller, except that any thread may use inbox() to have something done there.
+//
+// Threads: control (this), the data plane's workers, stand-in (for late beats), planner (path searches),
+// state (the disk), log, and admin (one for each listener and client).
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "core/control/control_plane.hpp"
+#include "daemon/config/router_config.hpp"
+#include "daemon/shell/carrier_watch.hpp"
+#include "daemon/shell/inbox.hpp"
+#include "daemon/shell/link_sockets.hpp"
+#include "daemon/shell/poller.hpp"
+#include "daemon/shell/prober.hpp"
+#include "daemon/shell/signals.hpp"
+#include "daemon/shell/snapshots.hpp"
+#include "daemon/shell/stand_in.hpp"
+#include "daemon/shell/state_folder.hpp"
+#include "lab/trace/router_trace.hpp"
+
+namespace plantain {
+
+class Router final : private ControlShell {
+ public:
+  Router(const RouterConfig& config, Signals& signals);
+
+  // Returns once a signal has stopped the router. Neither callback may block.
+  void run(const std::function<void()>& on_hangup, const std::function<void()>& on_time_to_tidy);
+
+  Inbox& inbox() { return *inbox_; }
+
+  const RouterSettings& settings() const { return plane_.settings(); }
+  void change_settings(RouterSettings settings);
+  // Keeps an operator's drain across restarts. PortNumber::kNone stands for the whole router.
+  void remember_drain(PortNumber port, bool drained) { state_.store_drain(port, drained); }
+  // Takes what can change while the router runs, and ignores the rest.
+  void reconfigure(RouterConfig config);
+
+  HealthSnapshot health();
+  TopologySnapshot topology(bool with_prefixes) const;
+  Prober& prober() { return prober_; }
+
+ private:
+  void send(PortNumber port, Channel channel, ByteView datagram) override;
+  void fill_random(MutableByteView bytes) override;
+  void reserve_sequence(Sequence limit) override;
+  void report(const LinkStateEvent& event) override;
+  DataArrivals data_arrivals(PortNumber port) override;
+  std::uint64_t local_drops() override;
+  void flush_sends() override;
+  void publish(std::shared_ptr<const ForwardingTable> table) override;
+  void start_job(std::unique_ptr<PlanJob> job) override;
+
+  void take_turn(const std::function<void()>& on_hangup);
+  void read_datagrams(Poller::Sources ready, bool at_beat);
+  void read_beats(bool at_beat);
+  void handle_signals(const std::function<void()>& on_hangup);
+  void forget_lifted_drains();
+  void update_carrier();
+  void begin_stopping();
+  void leave();
+
+  Signals& signals_;
+  const Instant started_ = std::chrono::steady_clock::now();
+  Instant now_ = started_;  // When this turn of the loop began.
+  Instant stop_at_ = kNever;
+  PathSettings path_settings_;
+  std::map<PortNumber, std::string> interfaces_;
+
+  bool refused_ = false;  // The datagram just received.
+  std::size_t junk_bytes_ = 0;
+  Instant junk_until_{};
+  bool wakes_for_beats_ = false;
+
+  Poller poller_;
+  LinkSockets sockets_;
+  StandIn stand_in_{sockets_.beat_socket(), sockets_.conditions()};
+  std::optional<CarrierWatch> carrier_watch_;
+  DataPlane data_;
+  Prober prober_{data_};
+  StateFolder state_;
+  EventLog events_;
+  Convergence convergence_;
+  Histogram beat_lateness_;
+  std::optional<ControlWriter> trace_;
+  std::shared_ptr<const RouteTable> published_routes_;
+
+  // Shared with the planner, which a starved machine can keep running after the router has gone.
+  std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
+  BackgroundThread planner_;
+  Duration planner_cpu_{};
+
+  ControlPlane plane_;  // Last, because it may call the shell from the start.
+};
+
+}  // namespace plantain

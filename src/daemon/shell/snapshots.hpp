@@ -1,0 +1,55 @@
+// Copies that the control thread makes quickly, so that other threads can take their time over them.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/linkstate/port_report.hpp"
+#include "core/routing/route_tree.hpp"
+#include "daemon/shell/convergence.hpp"
+#include "daemon/shell/event_log.hpp"
+#include "runtime/data_plane.hpp"
+
+namespace plantain {
+
+struct HealthSnapshot {
+  Instant taken{};
+  Duration uptime{};
+  std::string name;
+  bool drained = false;
+  bool idle = false;
+  bool duplicate_id = false;
+  std::uint64_t database_digest = 0;
+  std::size_t routers = 0;
+  std::vector<PortReport> ports;
+  std::shared_ptr<const ForwardingTable> table;
+
+  EventCounts events;
+  Convergence convergence;
+  Histogram beat_lateness;
+  DataPlaneCounters data;
+  std::uint64_t stand_in_turns = 0;
+  std::uint64_t socket_drops = 0;  // Of the control and beat sockets, like `send_failures`.
+  std::uint64_t sends_retried = 0;
+  std::uint64_t send_failures = 0;
+  std::uint64_t state_failures = 0;
+  Duration control_cpu{};
+  Duration planner_cpu{};
+  Duration process_cpu{};
+
+  // With this router.
+  std::vector<RouterId> reachable_routers() const;
+  // How many reachable routers have each PairStatus. Empty in a legacy router.
+  std::map<std::string, std::size_t> disjoint_pairs() const;
+};
+
+struct TopologySnapshot {
+  std::vector<Advert> adverts;
+  Graph graph;
+  RouteTree tree;
+  std::shared_ptr<const ForwardingTable> table;
+};
+
+}  // namespace plantain

@@ -1,0 +1,162 @@
+#include "daemon/shell/topology_views.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/input/input_error.hpp"
+#include "core/forward/prefix_table.hpp"
+#include "daemon/admin/refusal.hpp"
+#include "daemon/admin/router_label.hpp"
+#include "daemon/config/words.hpp"
+
+namespace plantain {
+namespace {
+
+using nlohmann::json;
+
+constexpr Words<4> kConditionWords = {"clean", "drained", "lossy", "suspect"};
+
+std::string_view explain(PairStatus status) {
+  switch (status) {
+    case PairStatus::kFound:
+      return "two of the paths share no link";
+    case PairStatus::kNoDisjointPaths:
+      return "the network has no two link-disjoint paths to it over healthy, undrained links";
+    case PairStatus::kImpossible:
+      return "there are two link-disjoint paths, but legacy routers would not carry them both; "
+             "`plantain plan` names the upgrade that cures this";
+    case PairStatus::kUndecided:
+      return "the search for two link-disjoint paths has not finished";
+    case PairStatus::kLegacyEgress:
+      return "it is a legacy router, so packets take the default route";
+  }
+  return {};
+}
+
+}  // namespace
+
+TopologyViews::TopologyViews(TopologySnapshot snapshot, std::size_t max_prefixes)
+    : snapshot_(std::move(snapshot)),
+      directory_(snapshot_.adverts, *snapshot_.table),
+      max_prefixes_(max_prefixes) {}
+
+RouterId TopologyViews::resolve(std::string_view text) const {
+  try {
+    return directory_.resolve(text);
+  } catch (const InputError&) {
+    const std::optional<IpAddress> address = IpAddress::parse(text);
+    if (!address) throw;
+    return egress_for(*address);
+  }
+}
+
+RouterId TopologyViews::egress_for(const IpAddress& address) const {
+  const RouterId egress = snapshot_.table->prefixes->egress_for(address, *snapshot_.table->routes);
+  if (egress != RouterId::kNone) return egress;
+  const std::string refusal = "no reachable router owns " + to_string(address);
+  const RouterId owner = snapshot_.table->prefixes->owner_of(address);
+  if (!directory_.entries().contains(owner)) throw InputError(refusal);
+  throw NoRoute(fmt::format("{}: no route leads to {}", refusal, router_name(directory_.label(owner))));
+}
+
+json TopologyViews::advertised(RouterId id) const {
+  const Directory::Entry& entry = directory_.entries().at(id);
+  json links = json::array();
+  for (const AdvertLink& link : entry.content.links) {
+    links.push_back({{"port", raw(link.port)},
+                     {"neighbor", directory_.label(link.far_end.router)},
+                     {"neighbor_port", raw(link.far_end.port)},
+                     {"cost", link.cost},
+                     {"condition", kConditionWords.at(raw(link.condition))}});
+  }
+  json result = {{"router", directory_.label(id)},
+                 {"mode", kModeWords.at(raw(entry.content.mode))},
+                 {"drained", entry.content.drained},
+                 {"sequence", raw(entry.sequence)},
+                 {"links", links}};
+  add_prefixes(id, result);
+  return result;
+}
+
+json TopologyViews::route(RouterId id) const {
+  json result = {{"destination", directory_.label(id)}, {"default_route", default_route(id)}};
+  add_prefixes(id, result);
+  return result;
+}
+
+void TopologyViews::add_prefixes(RouterId id, json& entry) const {
+  const std::span<const IpPrefix> all = directory_.entries().at(id).content.prefixes;
+  json& listed = entry["prefixes"] = json::array();
+  for (const IpPrefix& prefix : all.first(std::min(all.size(), max_prefixes_)))
+    listed.push_back(to_string(prefix));
+  entry["prefix_count"] = all.size();
+}
+
+json TopologyViews::default_route(RouterId id) const {
+  const GraphShape& shape = *snapshot_.graph.shape;
+  const std::optional<NodeIndex> node = shape.node_of(id);
+  if (!node || snapshot_.tree[*node].distance == kUnusable) return nullptr;
+  std::vector<PathHop> route;
+  for (const EdgeIndex index : snapshot_.tree.route_to(shape, *node)) {
+    const Edge& edge = shape.edges()[index];
+    route.push_back({shape.id_of(edge.from), edge.port, snapshot_.graph.modes[edge.from]});
+  }
+  const Cost distance = snapshot_.tree[*node].distance;
+  return {{"hops", hops(route)}, {"cost", distance % kDrainedPenalty}, {"last_resort", !is_clean(distance)}};
+}
+
+json TopologyViews::hops(std::span<const PathHop> hops) const {
+  json result = json::array();
+  for (const PathHop& hop : hops) {
+    result.push_back({{"router", directory_.label(hop.router)},
+                      {"port", raw(hop.port)},
+                      {"legacy", hop.mode == Mode::kLegacy}});
+  }
+  return result;
+}
+
+json TopologyViews::explicit_path(const PathInfo& path) const {
+  return {{"hops", hops(path.hops)},
+          {"cost", path.cost},
+          {"share", path.share},
+          {"disjoint", path.in_pair},
+          {"path_id", fmt::format("{:02x}", fmt::join(path.id, ""))}};
+}
+
+std::pair<std::string_view, std::string_view> TopologyViews::pair_status(RouterId id) const {
+  if (id == self()) return {"local", "it is this router"};
+  if (default_route(id).is_null()) return {"unreachable", "no route leads to it"};
+  if (!snapshot_.table->paths)
+    return {"legacy_ingress", "this is a legacy router, so packets take the default route"};
+  const PairStatus status = snapshot_.table->paths->status(id);
+  return {name_of(status), explain(status)};
+}
+
+json TopologyViews::paths(RouterId id) const {
+  json paths = json::array();
+  if (snapshot_.table->paths) {
+    for (const PathInfo& path : snapshot_.table->paths->paths(id)) paths.push_back(explicit_path(path));
+  }
+  const auto [status, reason] = pair_status(id);
+  return {{"destination", directory_.label(id)},
+          {"status", status},
+          {"reason", reason},
+          {"paths", paths},
+          {"default_route", default_route(id)}};
+}
+
+json TopologyViews::flow(const Flow& flow) const {
+  const RouterId egress = egress_for(flow.destination);
+  json result = {{"destination", directory_.label(egress)},
+                 {"admitted", snapshot_.table->prefixes->may_send(flow.source, *snapshot_.table->routes)},
+                 {"path", default_route(egress)}};
+  const PathGroup* group = snapshot_.table->paths ? snapshot_.table->paths->group(egress) : nullptr;
+  if (group == nullptr) return result;
+  const std::size_t chosen = group->path_for(flow_hash(flow));
+  if (!group->id(chosen).empty())
+    result["path"] = explicit_path(snapshot_.table->paths->paths(egress).at(chosen));
+  return result;
+}
+
+}  // namespace plantain

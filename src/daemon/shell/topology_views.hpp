@@ -1,0 +1,44 @@
+// The answers to `show database`, `show routes`, `show paths` and `show flow`.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "core/forward/ip_packet.hpp"
+#include "core/forward/path_table.hpp"
+#include "daemon/shell/directory.hpp"
+#include "daemon/shell/snapshots.hpp"
+
+namespace plantain {
+
+class TopologyViews {
+ public:
+  // An entry lists at most `max_prefixes` of its router's.
+  TopologyViews(TopologySnapshot snapshot, std::size_t max_prefixes);
+
+  const Directory& directory() const { return directory_; }
+  // By name, by id, or by an address that it owns. Throws InputError.
+  RouterId resolve(std::string_view text) const;
+
+  // One entry of each, for this router.
+  nlohmann::json advertised(RouterId id) const;
+  nlohmann::json route(RouterId id) const;
+  nlohmann::json paths(RouterId id) const;
+
+  nlohmann::json flow(const Flow& flow) const;
+
+ private:
+  RouterId self() const { return snapshot_.table->self; }
+  RouterId egress_for(const IpAddress& address) const;
+  void add_prefixes(RouterId id, nlohmann::json& entry) const;
+  // Null if the router is unreachable.
+  nlohmann::json default_route(RouterId id) const;
+  nlohmann::json hops(std::span<const PathHop> hops) const;
+  nlohmann::json explicit_path(const PathInfo& path) const;
+  std::pair<std::string_view, std::string_view> pair_status(RouterId id) const;
+
+  TopologySnapshot snapshot_;
+  Directory directory_;
+  std::size_t max_prefixes_;
+};
+
+}  // namespace plantain

@@ -1,3 +1,0 @@
-plantain_library(forward plantain_wire plantain_paths)
-# Joining neighbouring fields into vector loads, just after they were stored, stalls on every packet.
-target_compile_options(plantain_forward PRIVATE -fno-tree-slp-vectorize)

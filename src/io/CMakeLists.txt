@@ -1,1 +1,0 @@
-plantain_library(io plantain_input plantain_forward plantain_emulation plantain_trace Threads::Threads)

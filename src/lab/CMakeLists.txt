@@ -1,2 +1,0 @@
-plantain_library(lab plantain_traffic plantain_check plantain_config plantain_admin plantain_daemon plantain_io plantain_trace
-                 nlohmann_json::nlohmann_json Threads::Threads)

@@ -1,0 +1,149 @@
+#include "lab/check/checker.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "lab/check/false_alarms.hpp"
+#include "lab/check/packet_pass.hpp"
+#include "lab/check/restart_judge.hpp"
+#include "lab/check/wording.hpp"
+
+namespace plantain {
+namespace {
+
+void refuse_foreign_routers(const Run& run) {
+  const auto require_known = [&](RouterIndex router) {
+    if (router >= run.scenario.topology.routers().size())
+      throw std::runtime_error("the traces are of another topology");
+  };
+  for (const HostRun& host : run.hosts) {
+    std::for_each(host.routers.begin(), host.routers.end(), require_known);
+    for (const LogView& log : host.logs) {
+      if (log.kind == LogKind::kVisits || log.kind == LogKind::kControl)
+        require_known(router_index(log.router));
+    }
+  }
+}
+
+Report outline(const Evidence& evidence) {
+  const Scenario& scenario = evidence.run.scenario;
+  Report report;
+  report.routers = scenario.modes.size();
+  report.upgraded = std::count(scenario.modes.begin(), scenario.modes.end(), Mode::kMultipath);
+  report.duration = scenario.duration;
+  for (const Change& change : evidence.timeline.changes()) {
+    report.events.push_back(
+        {change.event.at, change.event.kind, subject_text(evidence.topology, change.event)});
+  }
+  for (const QuietWindow& window : evidence.timeline.windows())
+    report.windows.push_back({window.from, window.to});
+  return report;
+}
+
+void add_host_figures(const Run& run, Report& report) {
+  for (const HostRun& host : run.hosts) {
+    report.hosts = std::max(report.hosts, host.host + 1);
+    if (!host.figures) continue;
+    const HostFigures& figures = *host.figures;
+    report.router_pss_mb_max = std::max(report.router_pss_mb_max, figures.router_pss_mb_max);
+    report.packets.damaged += figures.damaged_packets;
+    for (const auto& [key, value] : figures.more) {
+      double& total = report.more[key];
+      total = key.ends_with("_max") ? std::max(total, value) : total + value;
+    }
+    for (const std::string& problem : figures.problems) {
+      report.problems.push_back(run.hosts.size() == 1 ? problem
+                                                      : fmt::format("host {}: {}", host.host, problem));
+    }
+  }
+  if (const auto hosts = report.more.find("hosts_saturated");
+      hosts != report.more.end() && hosts->second > 0) {
+    report.notes.push_back(
+        fmt::format("{} of the hosts ran out of CPU for a second or more, so outages and false alarms are "
+                    "partly their doing",
+                    hosts->second));
+  }
+}
+
+CpuPerChange cpu_per_change(const Run& run, std::size_t changes) {
+  if (changes == 0) return {.why_unknown = "nothing changed"};
+  const auto each_ms = [&](Duration total) { return to_seconds(total) * 1e3 / static_cast<double>(changes); };
+  double ms = 0;
+  double doubt_ms = 0;
+  for (const HostRun& host : run.hosts) {
+    if (!host.figures) continue;
+    const std::optional<ControlCpu>& used = host.figures->control_cpu;
+    if (!used) return {.why_unknown = "no quiet time was measured to compare with"};
+    ms += each_ms(used->above_quiet);
+    doubt_ms = std::hypot(doubt_ms, each_ms(used->doubt));
+  }
+  if (ms <= doubt_ms) return {.why_unknown = "too small to tell from the varying cost of beats"};
+  return {ms, doubt_ms};
+}
+
+// Records may be missing only where a fault is known to have destroyed them.
+void look_for_missing_records(const Evidence& evidence, Report& report) {
+  const Run& run = evidence.run;
+  bool complete = evidence.journeys.is_well_formed();
+  for (const HostRun& host : run.hosts) {
+    for (const LogView& log : host.logs) complete &= log.complete;
+  }
+  if (!complete) report.problems.emplace_back("a trace is damaged or incomplete; was the disk full?");
+
+  std::vector<RouterIndex> unexplained;
+  std::size_t lost = 0;
+  for (RouterIndex router = 0; router < report.routers; ++router) {
+    if (evidence.observes(router, 0s) && evidence.observes(router, run.scenario.duration)) continue;
+    const auto destroys = [&](const Event& event) {
+      return event.kind == EventKind::kCrash && event.router == router;
+    };
+    if (std::none_of(run.outside_events.begin(), run.outside_events.end(), destroys))
+      unexplained.push_back(router);
+    ++lost;
+  }
+  if (!unexplained.empty()) {
+    report.problems.push_back(
+        fmt::format("no finished lab recorded {} of the routers, such as {}; if their host was lost, say "
+                    "when in a file for --faults",
+                    unexplained.size(), router_text(evidence.topology, unexplained.front())));
+  } else if (lost > 0) {
+    report.notes.push_back(fmt::format("{} routers were on hosts that were lost", lost));
+  }
+}
+
+void note_clock_errors(const Evidence& evidence, Report& report) {
+  if (evidence.clock_errors.size() < 2) return;
+  const auto [least, most] = std::minmax_element(evidence.clock_errors.begin(), evidence.clock_errors.end());
+  report.more["clock_skew_ms"] = (*most - *least) / 1.0ms;
+}
+
+void note_doubtful_times(const Run& run, Report& report) {
+  Duration widest{};
+  for (const Event& event : run.outside_events) widest = std::max(widest, event.doubt);
+  if (widest == 0s) return;
+  report.notes.push_back(
+      fmt::format("outside faults are known only to within {}, and their outages may read that much too long",
+                  seconds_text(widest)));
+}
+
+}  // namespace
+
+Report check(const Run& run, const CheckOptions& options) {
+  refuse_foreign_routers(run);
+  const Evidence evidence(run, options);
+  Report report = outline(evidence);
+  add_host_figures(run, report);
+  report.control_cpu = cpu_per_change(run, report.events.size());
+  look_for_missing_records(evidence, report);
+  note_clock_errors(evidence, report);
+  note_doubtful_times(run, report);
+  judge_packets(evidence, report);
+  report[Promise::kRestart] = judge_restarts(evidence);
+  count_false_alarms(evidence, report);
+  if (report.packets.sent == 0) report.problems.emplace_back("no packet was sent");
+  return report;
+}
+
+}  // namespace plantain

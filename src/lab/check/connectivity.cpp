@@ -1,0 +1,153 @@
+#include "lab/check/connectivity.hpp"
+
+#include <algorithm>
+#include <queue>
+
+namespace plantain {
+namespace {
+
+constexpr std::uint64_t kFar = std::numeric_limits<std::uint64_t>::max();
+
+template <typename CanUse>
+Groups flood_groups(const Snapshot& network, CanUse can_use) {
+  std::vector<std::uint16_t> group(network.routers.size(), Groups::kNoGroup);
+  std::vector<RouterIndex> pending;
+  for (RouterIndex first = 0; first < group.size(); ++first) {
+    if (group[first] != Groups::kNoGroup || !network.routers[first].running) continue;
+    group[first] = static_cast<std::uint16_t>(first);
+    pending.push_back(first);
+    while (!pending.empty()) {
+      const RouterIndex router = pending.back();
+      pending.pop_back();
+      for (const LinkIndex link : network.topology.links_of(router)) {
+        const RouterIndex next = network.topology.links()[link].other(router);
+        if (group[next] != Groups::kNoGroup || !can_use(link)) continue;
+        group[next] = group[first];
+        pending.push_back(next);
+      }
+    }
+  }
+  return Groups(std::move(group));
+}
+
+// Depth first from `root`, lowest port first. enter(from, link, to) says whether to go on to `to`;
+// leave(from, link, to) is called on the way back.
+template <typename Enter, typename Leave>
+void walk_depth_first(const Topology& topology, RouterIndex root, Enter enter, Leave leave) {
+  struct Frame {
+    RouterIndex router;
+    LinkIndex arrived_by;
+    std::size_t next_port;
+  };
+  std::vector<Frame> stack{{root, kNoLink, 0}};
+  while (!stack.empty()) {
+    const Frame frame = stack.back();
+    const auto links = topology.links_of(frame.router);
+    if (frame.next_port == links.size()) {
+      stack.pop_back();
+      if (!stack.empty()) leave(stack.back().router, frame.arrived_by, frame.router);
+      continue;
+    }
+    const LinkIndex link = links[stack.back().next_port++];
+    const RouterIndex next = topology.links()[link].other(frame.router);
+    if (link != frame.arrived_by && enter(frame.router, link, next)) stack.push_back({next, link, 0});
+  }
+}
+
+// Tarjan's method: a link is a bridge if nothing below it in the walk reaches back above it.
+std::vector<bool> clean_bridges(const Snapshot& network) {
+  std::vector<bool> is_bridge(network.links.size());
+  std::vector<std::size_t> order(network.routers.size());
+  std::vector<std::size_t> highest_reached(order.size());
+  std::size_t entered = 0;
+  const auto enter = [&](RouterIndex from, LinkIndex link, RouterIndex to) {
+    if (!network.links[link].is_clean()) return false;
+    if (order[to] != 0) {
+      highest_reached[from] = std::min(highest_reached[from], order[to]);
+      return false;
+    }
+    order[to] = highest_reached[to] = ++entered;
+    return true;
+  };
+  const auto leave = [&](RouterIndex from, LinkIndex link, RouterIndex to) {
+    highest_reached[from] = std::min(highest_reached[from], highest_reached[to]);
+    is_bridge[link] = highest_reached[to] > order[from];
+  };
+  for (RouterIndex root = 0; root < order.size(); ++root) {
+    if (order[root] != 0) continue;
+    order[root] = highest_reached[root] = ++entered;
+    walk_depth_first(network.topology, root, enter, leave);
+  }
+  return is_bridge;
+}
+
+// Routers use a drained link only if there is no other way, and a lossy one only after that.
+std::uint64_t cost_from(const Snapshot& network, LinkIndex link, RouterIndex router) {
+  const LinkTruth& truth = network.links[link];
+  const unsigned side = network.topology.links()[link].a == router ? 0 : 1;
+  const std::uint64_t last_resort = truth.lossy ? 1ULL << 42 : truth.drained[side] ? 1ULL << 33 : 0;
+  return truth.cost[side] + last_resort;
+}
+
+std::vector<std::uint64_t> distances_from(const Snapshot& network, RouterIndex source) {
+  using Entry = std::pair<std::uint64_t, RouterIndex>;
+  std::vector<std::uint64_t> distance(network.routers.size(), kFar);
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> pending;
+  pending.emplace(distance[source] = 0, source);
+  while (!pending.empty()) {
+    const auto [so_far, router] = pending.top();
+    pending.pop();
+    if (so_far > distance[router]) continue;
+    for (const LinkIndex link : network.topology.links_of(router)) {
+      const RouterIndex next = network.topology.links()[link].other(router);
+      const std::uint64_t total = so_far + cost_from(network, link, router);
+      if (!network.links[link].failed && total < distance[next])
+        pending.emplace(distance[next] = total, next);
+    }
+  }
+  return distance;
+}
+
+}  // namespace
+
+Groups connected_groups(const Snapshot& network, Usable usable) {
+  return flood_groups(network, [&](LinkIndex link) {
+    return usable == Usable::kHealthy ? network.links[link].is_healthy() : !network.links[link].failed;
+  });
+}
+
+Groups twice_connected_groups(const Snapshot& network) {
+  const std::vector<bool> is_bridge = clean_bridges(network);
+  return flood_groups(network,
+                      [&](LinkIndex link) { return network.links[link].is_clean() && !is_bridge[link]; });
+}
+
+bool share_no_link(const LinkPath& a, const LinkPath& b) {
+  return std::find_first_of(a.begin(), a.end(), b.begin(), b.end()) == a.end();
+}
+
+// If each router takes its lowest port among equal costs, a route is the shortest path whose ports come
+// first in dictionary order. A depth-first walk over shortest paths meets that one first.
+DefaultRoutes::DefaultRoutes(const Snapshot& network, RouterIndex source)
+    : topology_(network.topology), last_link_(network.routers.size(), kNoLink) {
+  const std::vector<std::uint64_t> distance = distances_from(network, source);
+  const auto enter = [&](RouterIndex from, LinkIndex link, RouterIndex to) {
+    if (network.links[link].failed || last_link_[to] != kNoLink) return false;
+    if (distance[from] + cost_from(network, link, from) != distance[to]) return false;
+    last_link_[to] = link;
+    return true;
+  };
+  walk_depth_first(topology_, source, enter, [](RouterIndex, LinkIndex, RouterIndex) {});
+}
+
+LinkPath DefaultRoutes::route_to(RouterIndex destination) const {
+  LinkPath route;
+  for (RouterIndex at = destination; last_link_[at] != kNoLink;
+       at = topology_.links()[route.back()].other(at)) {
+    route.push_back(last_link_[at]);
+  }
+  std::reverse(route.begin(), route.end());
+  return route;
+}
+
+}  // namespace plantain

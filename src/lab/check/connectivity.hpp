@@ -1,0 +1,38 @@
+// The checker's own graph searches, written apart from the router's.
+#pragma once
+
+#include <limits>
+
+#include "lab/check/timeline.hpp"
+
+namespace plantain {
+
+using LinkPath = std::vector<LinkIndex>;
+
+inline constexpr LinkIndex kNoLink = std::numeric_limits<LinkIndex>::max();
+
+enum class Usable : std::uint8_t { kNotFailed, kHealthy };
+
+// Running routers that usable links connect.
+Groups connected_groups(const Snapshot& network, Usable usable);
+
+// Running routers that two link-disjoint paths of clean links connect.
+Groups twice_connected_groups(const Snapshot& network);
+
+bool share_no_link(const LinkPath& a, const LinkPath& b);
+
+// Where routers that all know `network` send packets that start at one of them.
+class DefaultRoutes {
+ public:
+  DefaultRoutes(const Snapshot& network, RouterIndex source);
+
+  // kNoLink for the source and for a router that it cannot reach.
+  LinkIndex last_link(RouterIndex destination) const { return last_link_[destination]; }
+  LinkPath route_to(RouterIndex destination) const;
+
+ private:
+  const Topology& topology_;
+  std::vector<LinkIndex> last_link_;
+};
+
+}  // namespace plantain

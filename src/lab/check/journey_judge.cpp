@@ -1,0 +1,94 @@
+#include "lab/check/journey_judge.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "lab/check/wording.hpp"
+
+namespace plantain {
+namespace {
+
+// A restart is noted just before the old process is killed, and that process may be in another mode.
+constexpr Duration kTimeToKill = 100ms;
+
+constexpr std::string_view kRecordsLost = "trace records were lost, as in this journey:\n";
+
+}  // namespace
+
+JourneyJudge::JourneyJudge(const Evidence& evidence)
+    : evidence_(evidence), last_visitor_(evidence.topology.routers().size()) {}
+
+void JourneyJudge::see(const Packet& packet) {
+  const bool revisited = !packet.journey.hops.empty() && judge_revisits(packet);
+  if (packet.journey.joined > 0 && packet.journey.hops.front().visit.stamps()) judge_path(packet);
+  if (!revisited && !broken_journey_ && lacks_records(packet)) broken_journey_ = packet.plan.id;
+}
+
+bool JourneyJudge::judge_revisits(const Packet& packet) {
+  const std::uint64_t visitor = ++no_revisit_.checked;
+  for (const Hop& hop : packet.journey.hops) {
+    if (std::exchange(last_visitor_[hop.router], visitor) != visitor) continue;
+    add_violation(no_revisit_, evidence_.options, [&] {
+      return fmt::format("{} accepted a packet twice\n{}", router_text(evidence_.topology, hop.router),
+                         journey_text(evidence_, packet));
+    });
+    return true;
+  }
+  return false;
+}
+
+bool JourneyJudge::was_upgraded(const Hop& hop) const {
+  return evidence_.timeline.router_at(hop.router, hop.time + kClockDoubt).mode == Mode::kMultipath &&
+         evidence_.timeline.router_at(hop.router, hop.time - kTimeToKill).mode == Mode::kMultipath;
+}
+
+void JourneyJudge::judge_path(const Packet& packet) {
+  ++exact_path_.checked;
+  read_stamped_ports(packet.journey.path_id, stamped_ports_);
+  bool left_path = false;
+  for (std::size_t number = 0; number < packet.journey.joined; ++number) {
+    const Hop& hop = packet.journey.hops[number];
+    if (hop.visit.drop != 0) return;
+    left_path |=
+        hop.visit.out != (number < stamped_ports_.size() ? stamped_ports_[number] : PortNumber::kNone);
+    if (!left_path || hop.visit.marked_out) continue;
+
+    // A legacy router does not read the mark, so it passes on whatever the last upgraded one left.
+    const auto before = std::span(packet.journey.hops).first(number);
+    const auto is_marked = [](const Hop& earlier) { return earlier.visit.marked_out; };
+    if (!was_upgraded(hop) && (hop.forwards() || std::any_of(before.begin(), before.end(), is_marked)))
+      continue;
+    return add_violation(exact_path_, evidence_.options, [&] {
+      return fmt::format("{} {} a packet that had left its stamped path, unmarked\n{}",
+                         router_text(evidence_.topology, hop.router),
+                         hop.forwards() ? "sent on" : "delivered", journey_text(evidence_, packet));
+    });
+  }
+}
+
+// A journey may break off only where it enters a router whose host is lost.
+bool JourneyJudge::lacks_records(const Packet& packet) const {
+  const Journey& journey = packet.journey;
+  const bool arrived = packet.outcome == Outcome::kDelivered;
+  if (!packet.plan.traced || (arrived ? journey.ends_in_delivery() : journey.is_unbroken())) return false;
+  RouterIndex silent = packet.plan.source;
+  if (journey.joined > 0) {
+    const Hop& last = journey.hops[journey.joined - 1];
+    if (!last.forwards()) return true;
+    silent = evidence_.topology.links()[last.link].other(last.router);
+  }
+  return evidence_.observes(silent, packet.sent - kLongestTransit) &&
+         evidence_.observes(silent, packet.sent + kLongestTransit);
+}
+
+void JourneyJudge::add_to(Report& report) const {
+  add_result(report[Promise::kNoRevisit], no_revisit_, evidence_.options);
+  add_result(report[Promise::kExactPath], exact_path_, evidence_.options);
+  const auto says_so = [](const std::string& problem) { return problem.starts_with(kRecordsLost); };
+  if (broken_journey_ && std::none_of(report.problems.begin(), report.problems.end(), says_so)) {
+    report.problems.push_back(std::string(kRecordsLost) + journey_text(evidence_, *broken_journey_));
+  }
+}
+
+}  // namespace plantain

@@ -1,0 +1,133 @@
+#include "lab/check/journeys.hpp"
+
+#include <algorithm>
+
+#include "common/base/parallel.hpp"
+#include "lab/trace/router_trace.hpp"
+
+namespace plantain {
+
+Duration widen(ShortTime time, Instant zero, Duration near) {
+  const Instant expected = std::chrono::floor<std::chrono::microseconds>(zero + near);
+  const auto off_by = static_cast<std::int32_t>(raw(time) - raw(short_time(expected)));
+  return expected - zero + off_by * 1us;
+}
+
+void read_stamped_ports(ByteView path_id, std::vector<PortNumber>& ports) {
+  constexpr std::size_t kPreambleBytes = 2;
+  constexpr std::size_t kHashBytes = 4;
+  ports.clear();
+  if (path_id.size() <= kPreambleBytes + kHashBytes) return;
+  const std::size_t hops = path_id[0];
+  const std::size_t port_bits = path_id[1] % 8 + 1;
+  const ByteView fields = path_id.subspan(kPreambleBytes, path_id.size() - kPreambleBytes - kHashBytes);
+  if (hops * (1 + port_bits) > fields.size() * 8) return;
+
+  for (std::size_t hop = 0; hop < hops; ++hop) {
+    const std::size_t first_bit = hop * (1 + port_bits) + 1;  // After the bit that says "legacy".
+    const unsigned two_bytes = load<std::uint16_t>(&fields[first_bit / 8]);
+    ports.push_back(static_cast<PortNumber>((two_bytes >> first_bit % 8) % (1U << port_bits)));
+  }
+}
+
+template <typename Action>
+void JourneyStore::for_each_stored_visit(unsigned threads, Action action) {
+  std::vector<std::pair<std::size_t, const LogView*>> logs;
+  for (std::size_t host = 0; host < run_.hosts.size(); ++host) {
+    for (const LogView& log : run_.hosts[host].logs) {
+      if (log.kind == LogKind::kVisits) logs.emplace_back(host, &log);
+    }
+  }
+  in_parallel(threads, logs.size(), [&](unsigned, std::size_t item) {
+    const std::size_t host = logs[item].first;
+    const RouterIndex router = router_index(logs[item].second->router);
+    const std::size_t ports = run_.scenario.topology.links_of(router).size();
+    const bool whole = for_each_visit(*logs[item].second, [&](const Visit& visit, ByteView path_id) {
+      if (raw(visit.in) > ports || raw(visit.out) > ports) {
+        well_formed_ = false;
+      } else if (const auto packet = index_.find(visit.packet)) {
+        action(*packet, visit, path_id, router, host);
+      }
+    });
+    if (!whole) well_formed_ = false;
+  });
+}
+
+// A counting sort by packet. One pass sizes each packet's share of the array, and another fills it.
+JourneyStore::JourneyStore(const Run& run, const PacketIndex& index, unsigned threads)
+    : run_(run), index_(index) {
+  const bool sampled = run.scenario.traffic.traced < 1 || run.scenario.traffic.probes_traced < 1;
+  if (sampled) {
+    recorded_ = PacketSubset(index.size());
+    for_each_stored_visit(threads, [&](std::size_t packet, auto&&...) { recorded_.add(packet); });
+  }
+  path_ids_.resize(sampled ? recorded_.number_members() : index.size());
+  ends_.resize(path_ids_.size() + 1);
+
+  const auto take_next = [&](std::size_t packet) {
+    return std::atomic_ref(ends_[recorded_.number_of(packet) + 1]).fetch_add(1, std::memory_order_relaxed);
+  };
+  for_each_stored_visit(threads, [&](std::size_t packet, auto&&...) { take_next(packet); });
+
+  std::uint64_t total = 0;
+  for (std::uint32_t& end : ends_) total += std::exchange(end, static_cast<std::uint32_t>(total));
+  if (total > std::numeric_limits<std::uint32_t>::max()) {
+    throw std::runtime_error("the traces hold over 4 billion visits; trace a smaller share of the packets");
+  }
+
+  visits_ = std::make_unique_for_overwrite<Stored[]>(total);
+  for_each_stored_visit(threads, [&](std::size_t packet, const Visit& visit, ByteView path_id,
+                                     RouterIndex router, std::size_t host) {
+    Stored& stored = visits_[take_next(packet)];
+    std::copy_n(bytes_of(visit).begin() + sizeof visit.packet, 8, stored.rest_of_visit.begin());
+    stored.router = static_cast<std::uint16_t>(router);
+    stored.host = static_cast<std::uint16_t>(host);
+    if (!path_id.empty())
+      std::atomic_ref(path_ids_[recorded_.number_of(packet)])
+          .store(path_id.data(), std::memory_order_relaxed);
+  });
+}
+
+void JourneyStore::read(std::uint64_t packet, Duration due, std::span<const Duration> clock_errors,
+                        Journey& journey) const {
+  journey.hops.clear();
+  journey.joined = 0;
+  journey.path_id = {};
+  if (!has(packet)) return;
+  const std::size_t position = recorded_.number_of(index_[packet]);
+  for (std::size_t slot = ends_[position]; slot < ends_[position + 1]; ++slot) {
+    const Stored& stored = visits_[slot];
+    std::array<std::uint8_t, sizeof(Visit)> bytes{};
+    std::copy_n(stored.rest_of_visit.begin(), 8, bytes.begin() + sizeof packet);
+    Hop hop{std::bit_cast<Visit>(bytes), stored.router, stored.host};
+    hop.time = widen(hop.visit.time, run_.hosts[hop.host].zero, due) - clock_errors[hop.host];
+    if (hop.forwards()) hop.link = run_.scenario.topology.links_of(hop.router)[raw(hop.visit.out) - 1];
+    const auto later = std::find_if(journey.hops.begin(), journey.hops.end(),
+                                    [&](const Hop& other) { return other.time > hop.time; });
+    journey.hops.insert(later, hop);
+  }
+  const std::uint8_t* path_id = path_ids_[position];
+  if (path_id) journey.path_id = {path_id, load<std::uint16_t>(path_id - 2)};
+  join(journey);
+}
+
+void JourneyStore::join(Journey& journey) const {
+  auto next = journey.hops.begin();
+  const auto bring_forward = [&](auto is_next) {
+    const auto found = std::find_if(next, journey.hops.end(), is_next);
+    if (found == journey.hops.end()) return false;
+    std::rotate(next, found, found + 1);
+    ++next;
+    return true;
+  };
+  bool more = bring_forward([](const Hop& hop) { return hop.visit.in == PortNumber::kNone; });
+  while (more && next[-1].forwards()) {
+    const TopologyLink& link = run_.scenario.topology.links()[next[-1].link];
+    const RouterIndex router = link.other(next[-1].router);
+    more = bring_forward(
+        [&](const Hop& hop) { return hop.router == router && hop.visit.in == link.port_at(router); });
+  }
+  journey.joined = next - journey.hops.begin();
+}
+
+}  // namespace plantain

@@ -1,0 +1,16 @@
+// When, where and why a packet was lost, as far as its journey tells.
+#pragma once
+
+#include "lab/check/evidence.hpp"
+
+namespace plantain {
+
+struct Loss {
+  Duration at{};
+  std::string_view cause;    // A router's drop reason, or where the packet was last seen.
+  LinkIndex link = kNoLink;  // That it went into and never left.
+};
+
+Loss explain_loss(const Evidence& evidence, const Packet& packet);
+
+}  // namespace plantain

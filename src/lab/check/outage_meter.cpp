@@ -1,0 +1,182 @@
+#include "lab/check/outage_meter.hpp"
+
+#include <algorithm>
+
+#include "lab/check/wording.hpp"
+
+namespace plantain {
+namespace {
+
+// A repair draws traffic within this time, or not at all.
+constexpr Duration kTimeToAttract = 1s;
+// The paths that a pair took this close to an untraced packet are taken as the packet's own.
+constexpr Duration kNearby = 500ms;
+
+// For each packet, the whole path last seen of its flow when going through them from `first` to `last`.
+template <typename Iterator>
+std::vector<std::optional<PathNumber>> neighbouring_paths(Iterator first, Iterator last) {
+  std::vector<std::optional<PathNumber>> found;
+  std::unordered_map<std::uint64_t, std::optional<PathNumber>> by_flow;
+  for (; first != last; ++first) {
+    std::optional<PathNumber>& seen = by_flow[first->flow];
+    found.push_back(seen);
+    if (first->shows_whole_path()) seen = first->path;
+  }
+  return found;
+}
+
+// When each path was taken, in order.
+using PathTimes = std::map<PathNumber, std::vector<Duration>>;
+
+PathTimes path_times(const WatchedPair& watched) {
+  PathTimes times;
+  for (const WatchedPacket& packet : watched.packets) {
+    if (packet.path) times[*packet.path].push_back(packet.sent);
+  }
+  return times;
+}
+
+bool any_between(const std::vector<Duration>& times, Duration from, Duration to) {
+  const auto first = std::lower_bound(times.begin(), times.end(), from);
+  return first != times.end() && *first < to;
+}
+
+// The times at which a packet on a link shows that the link's `nth` change mattered to its pair: before
+// a change that can push traffic away, after one that can draw it. `round` is one packet of each flow.
+std::pair<Duration, Duration> telling_time(const Timeline& timeline, LinkIndex link, std::size_t nth,
+                                           Duration round) {
+  const std::vector<std::size_t>& changes = timeline.changes_of(link);
+  const auto time_of = [&](std::size_t n) { return timeline.changes()[changes[n]].event.at; };
+  const Duration at = time_of(nth);
+  const Duration before = std::max(at - round, nth > 0 ? time_of(nth - 1) : Duration::min());
+  const Duration after =
+      std::min(at + kTimeToAttract + round, nth + 1 < changes.size() ? time_of(nth + 1) : Duration::max());
+  switch (timeline.changes()[changes[nth]].event.kind) {
+    case EventKind::kLinkUp:
+    case EventKind::kResume:
+    case EventKind::kHeal:
+    case EventKind::kUndrain:
+      return {at, after};
+    case EventKind::kCost:
+    case EventKind::kRestart:
+      return {before, after};
+    default:
+      return {before, at};
+  }
+}
+
+}  // namespace
+
+const LinkPath& OutageMeter::default_route(RouterPair pair, Duration time) {
+  const auto [entry, is_new] = default_routes_.try_emplace({evidence_.timeline.epoch_at(time), pair});
+  if (is_new)
+    entry->second =
+        DefaultRoutes(evidence_.timeline.snapshot_at(time), pair.source).route_to(pair.destination);
+  return entry->second;
+}
+
+Duration OutageMeter::round_trip(RouterPair pair, Duration time) {
+  Duration total{};
+  for (const RouterPair way : {pair, RouterPair{pair.destination, pair.source}}) {
+    for (const LinkIndex link : default_route(way, time)) total += evidence_.topology.links()[link].delay;
+  }
+  return total;
+}
+
+// A packet's path is as far as it got, and its flow's last whole path. The route that replaced it is its
+// flow's next path, and the default route from a router that dropped it.
+void OutageMeter::blame_losses(const WatchedPair& watched, Harms& harms) {
+  const Timeline& timeline = evidence_.timeline;
+  const std::vector<WatchedPacket>& packets = watched.packets;
+  const auto earlier = neighbouring_paths(packets.begin(), packets.end());
+  const auto later = neighbouring_paths(packets.rbegin(), packets.rend());
+  const PathTimes times = path_times(watched);
+
+  for (std::size_t i = 0; i < packets.size(); ++i) {
+    const WatchedPacket& packet = packets[i];
+    if (!packet.loss || !timeline.reach_at(packet.sent).any->joins(watched.pair)) continue;
+    const Loss& loss = *packet.loss;
+    if (!timeline.reach_at(loss.at).any->joins(watched.pair)) continue;
+
+    std::optional<std::size_t> change;
+    const auto consider = [&](const LinkPath& path) {
+      for (const LinkIndex link : path)
+        change = std::max(change, timeline.last_change_of(link, loss.at + kClockDoubt));
+    };
+    for (const auto& path : {packet.path, earlier[i], later[packets.size() - 1 - i]}) {
+      if (path) consider(watched.paths[*path]);
+    }
+    if (packet.dropped_by) consider(default_route({*packet.dropped_by, watched.pair.destination}, loss.at));
+    for (auto use = times.begin(); !packet.path && use != times.end(); ++use) {
+      if (any_between(use->second, packet.sent - kNearby, packet.sent + kNearby))
+        consider(watched.paths[use->first]);
+    }
+
+    losses_without_event_ += !change;
+    if (!change) continue;
+    Harm& harm = harms[*change];
+    if (harm.lost++ == 0) harm.first = packet.sent;
+    harm.last = packet.sent;
+    harm.last_packet = packet.id;
+    ++harm.causes[std::string(loss.cause)];
+  }
+}
+
+void OutageMeter::find_harmless_touches(const WatchedPair& watched, Harms& harms) const {
+  const PathTimes times = path_times(watched);
+  std::int64_t traced = 0;
+  for (const auto& [path, when] : times) traced += std::ssize(when);
+  if (traced == 0) return;
+  const Duration round = watched.interval * kFlowsPerProbe * std::ssize(watched.packets) / traced;
+
+  for (const auto& [path, when] : times) {
+    for (const LinkIndex link : watched.paths[path]) {
+      const std::vector<std::size_t>& changes = evidence_.timeline.changes_of(link);
+      for (std::size_t nth = 0; nth < changes.size(); ++nth) {
+        const auto [from, to] = telling_time(evidence_.timeline, link, nth, round);
+        if (any_between(when, from, to)) harms.try_emplace(changes[nth]);
+      }
+    }
+  }
+}
+
+void OutageMeter::measure(const WatchedPair& watched) {
+  Harms harms;
+  blame_losses(watched, harms);
+  find_harmless_touches(watched, harms);
+  for (auto& [change, harm] : harms) {
+    if (!evidence_.timeline.changes()[change].during.any->joins(watched.pair)) continue;
+    const Duration outage = harm.lost == 0 ? 0s : harm.last - harm.first + watched.interval;
+    const Duration just_before = evidence_.timeline.changes()[change].event.at - 1ns;
+    const Duration fibre = harm.lost == 0 ? 0s : round_trip(watched.pair, just_before);
+    findings_.push_back({change, watched.pair, outage, fibre, std::move(harm)});
+  }
+}
+
+void OutageMeter::add_to(Report& report) const {
+  report.losses_without_event += losses_without_event_;
+  for (const Finding& finding : findings_) {
+    EventOutcome& event = report.events[finding.change];
+    ++event.pairs_touched;
+    event.lost += finding.harm.lost;
+    const bool is_worst = finding.outage > event.outage() ||
+                          (finding.outage == event.outage() && finding.pair < event.worst_pair);
+    if (finding.harm.lost > 0 && is_worst) {
+      event.worst_pair = finding.pair;
+      event.round_trip = finding.round_trip;
+      event.first_loss = finding.harm.first - event.at;
+      event.causes = finding.harm.causes;
+      event.last_journey = journey_text(evidence_, finding.harm.last_packet);
+    }
+    auto& outage =
+        event.outage_by_mode[raw(evidence_.timeline.router_at(finding.pair.source, event.at).mode)];
+    outage = std::max(outage.value_or(0s), finding.outage);
+    event.outage_over_round_trip =
+        std::max(event.outage_over_round_trip.value_or(0s), finding.outage - finding.round_trip);
+    if (evidence_.timeline.reach_at(event.at - 1ns).any->joins(finding.pair)) {
+      event.outage_of_connected = std::max(event.outage_of_connected.value_or(0s), finding.outage);
+    }
+  }
+}
+
+}  // namespace plantain

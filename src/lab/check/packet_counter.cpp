@@ -1,0 +1,95 @@
+#include "lab/check/packet_counter.hpp"
+
+#include <algorithm>
+
+#include "lab/check/loss.hpp"
+#include "lab/check/wording.hpp"
+
+namespace plantain {
+namespace {
+
+// At most 2,000 bins cover a run.
+Duration delivery_bin_width(Duration duration) { return (duration / 100s + 1) * 50ms; }
+
+void add_reasons(ReasonCounts& total, const std::map<std::string_view, ReasonCount>& part) {
+  for (const auto& [reason, count] : part) {
+    ReasonCount& sum = total[std::string(reason)];
+    sum.total += count.total;
+    sum.stable += count.stable;
+  }
+}
+
+}  // namespace
+
+PacketCounter::PacketCounter(const Evidence& evidence)
+    : evidence_(evidence),
+      bin_width_(delivery_bin_width(evidence.run.scenario.duration)),
+      bins_(std::max<std::size_t>(1, (evidence.run.scenario.duration + bin_width_ - 1ns) / bin_width_)) {}
+
+void PacketCounter::see(const Packet& packet) {
+  if (!packet.journey.hops.empty()) count_journey(packet);
+  counts_.unobserved += packet.outcome == Outcome::kUnobserved;
+  if (!packet.counts()) return;
+
+  DeliveryBin& bin = bins_[std::clamp<std::int64_t>(packet.sent / bin_width_, 0, std::ssize(bins_) - 1)];
+  ++counts_.sent;
+  ++bin.sent;
+  counts_.traced += packet.plan.traced;
+  counts_.duplicated += packet.duplicated;
+  if (packet.is_lost()) return count_loss(packet, bin);
+  ++counts_.delivered;
+  ++bin.delivered;
+}
+
+void PacketCounter::count_journey(const Packet& packet) {
+  counts_.stamped += !packet.journey.path_id.empty();
+  path_id_bytes_ += packet.journey.path_id.size();
+  for (const Hop& hop : packet.journey.hops) {
+    if (!hop.visit.marked_out || hop.visit.marked_in) continue;
+    ++counts_.downgraded;
+    return count_reason(downgrades_, downgrade_text(hop.visit.downgrade), packet, hop.time);
+  }
+}
+
+void PacketCounter::count_loss(const Packet& packet, DeliveryBin& bin) {
+  counts_.late += packet.outcome == Outcome::kLate;
+  counts_.misdelivered += packet.outcome == Outcome::kMisdelivered;
+  const Loss loss = explain_loss(evidence_, packet);
+  const Timeline& timeline = evidence_.timeline;
+  if (timeline.reach_at(packet.sent).any->joins(packet.pair()) &&
+      timeline.reach_at(loss.at).any->joins(packet.pair())) {
+    return count_reason(drops_, loss.cause, packet, loss.at);
+  }
+  ++counts_.unreachable;
+  ++bin.unreachable;
+}
+
+void PacketCounter::count_reason(std::map<std::string_view, ReasonCount>& counts, std::string_view reason,
+                                 const Packet& packet, Duration at) const {
+  ReasonCount& count = counts[reason];
+  ++count.total;
+  const Timeline& timeline = evidence_.timeline;
+  const std::optional<std::size_t> window = timeline.window_at(packet.sent);
+  if (!window || timeline.epoch_at(at + kClockDoubt) != timeline.epoch_at(packet.sent)) return;
+  count.stable += packet.sent >= timeline.windows()[*window].from + kRecoveryTime;
+}
+
+void PacketCounter::add_to(Report& report) const {
+  for (const auto field :
+       {&PacketCounts::sent, &PacketCounts::delivered, &PacketCounts::traced, &PacketCounts::stamped,
+        &PacketCounts::downgraded, &PacketCounts::unreachable, &PacketCounts::late, &PacketCounts::duplicated,
+        &PacketCounts::misdelivered, &PacketCounts::unobserved}) {
+    report.packets.*field += counts_.*field;
+  }
+  report.bin_width = bin_width_;
+  report.delivery.resize(bins_.size());
+  for (std::size_t bin = 0; bin < bins_.size(); ++bin) {
+    report.delivery[bin].sent += bins_[bin].sent;
+    report.delivery[bin].delivered += bins_[bin].delivered;
+    report.delivery[bin].unreachable += bins_[bin].unreachable;
+  }
+  add_reasons(report.drops, drops_);
+  add_reasons(report.downgrades, downgrades_);
+}
+
+}  // namespace plantain

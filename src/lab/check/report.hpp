@@ -1,0 +1,165 @@
+// What the checker found. docs/reports.md defines each figure.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "lab/scenario/scenario.hpp"
+
+namespace plantain {
+
+enum class Promise : std::uint8_t { kNoRevisit, kExactPath, kRecovery, kSpreading, kRestart };
+inline constexpr std::array kPromises = {Promise::kNoRevisit, Promise::kExactPath, Promise::kRecovery,
+                                         Promise::kSpreading, Promise::kRestart};
+std::string_view to_string(Promise promise);
+
+// The values are the exit codes.
+enum class Verdict : std::uint8_t { kHeld = 0, kBroken = 1, kNotJudged = 2 };
+std::string_view to_string(Verdict verdict);
+
+struct PromiseResult {
+  std::uint64_t checked = 0;
+  std::uint64_t violations = 0;
+  std::vector<std::string> offences;  // Some of the violations, each with its packet's journey.
+};
+
+struct PacketCounts {
+  std::uint64_t sent = 0;
+  std::uint64_t delivered = 0;
+  std::uint64_t traced = 0;
+  std::uint64_t stamped = 0;
+  std::uint64_t downgraded = 0;
+  std::uint64_t unreachable = 0;  // Lost while nothing connected their pair.
+  std::uint64_t late = 0;
+  std::uint64_t duplicated = 0;
+  std::uint64_t misdelivered = 0;
+  std::uint64_t damaged = 0;
+  std::uint64_t unobserved = 0;  // Sent towards a host whose records are gone; not part of `sent`.
+};
+
+struct ReasonCount {
+  std::uint64_t total = 0;
+  std::uint64_t stable = 0;  // From 2 s into a quiet window.
+};
+using ReasonCounts = std::map<std::string, ReasonCount>;
+
+struct Percentiles {
+  std::size_t events = 0;
+  Duration p50{};
+  Duration p99{};
+  Duration max{};
+};
+using OutagesByKind = std::map<std::string, Percentiles>;
+
+struct EventOutcome {
+  Duration at{};
+  EventKind kind{};
+  std::string subject;
+  // Of the worst watched pair, by the Mode of its source. None: the event touched no such pair.
+  std::array<std::optional<Duration>, 2> outage_by_mode;
+  std::optional<Duration> outage_of_connected;  // Leaving out pairs that were cut off until the event.
+  std::optional<Duration>
+      outage_over_round_trip;  // The most by which any pair's exceeded its own round trip.
+  std::size_t pairs_touched = 0;
+  std::uint64_t lost = 0;  // Packets of watched pairs.
+  // The worst pair, if any lost a packet.
+  std::optional<RouterPair> worst_pair;
+  Duration round_trip{};  // Of the fibre, along its default routes just before the event.
+  Duration first_loss{};  // From the event; negative for a packet that was already on its way.
+  std::map<std::string, std::uint64_t> causes;
+  std::string last_journey;  // Of its last lost packet.
+
+  std::optional<Duration> outage() const { return std::max(outage_by_mode[0], outage_by_mode[1]); }
+};
+
+// A quiet window that was long enough to judge.
+struct WindowOutcome {
+  Duration from{};
+  Duration to{};
+  std::uint64_t packets_judged = 0;
+  Duration until_delivering{};
+  std::optional<Duration> until_spreading;
+};
+
+struct DeliveryBin {
+  std::uint64_t sent = 0;
+  std::uint64_t delivered = 0;
+  std::uint64_t unreachable = 0;
+};
+
+struct UsedPath {
+  std::vector<LinkIndex> links;
+  std::uint64_t packets = 0;
+};
+
+// The paths that a pair's delivered packets took in the last quiet window that was judged.
+struct PairPaths {
+  RouterPair pair;
+  std::vector<UsedPath> paths;
+};
+
+struct CpuPerChange {
+  double ms = 0;
+  double doubt_ms = 0;
+  std::string why_unknown;  // Empty if it is known.
+};
+
+struct Report {
+  std::size_t routers = 0;
+  std::size_t upgraded = 0;
+  std::size_t hosts = 0;
+  std::uint64_t flows = 0;
+  Duration duration{};
+  PacketCounts packets;
+  std::array<PromiseResult, kPromises.size()> promises;
+  std::uint64_t uncarriable = 0;
+  std::uint64_t undecided = 0;  // Among the violations of spreading.
+  std::vector<RouterPair> uncarriable_pairs;
+  std::vector<std::string> problems;  // Why the run cannot be judged.
+  std::vector<std::string> notes;
+
+  std::vector<EventOutcome> events;
+  std::uint64_t losses_without_event = 0;  // Of watched pairs.
+  std::vector<WindowOutcome> windows;
+  Duration bin_width{};
+  std::vector<DeliveryBin> delivery;  // By time of sending.
+
+  ReasonCounts drops;
+  ReasonCounts downgrades;
+  std::uint64_t false_link_downs = 0;
+  std::uint64_t false_cost_outs = 0;
+  std::vector<std::string> false_alarms;  // Some of both.
+  double flows_moved_per_change = 0;      // Shares of the watched flows.
+  double untouched_flows_moved_per_change = 0;
+  CpuPerChange control_cpu;
+  double router_pss_mb_max = 0;
+  double path_id_bytes_mean = 0;
+  std::map<std::string, double> more;
+
+  std::vector<PairPaths> paths;
+  std::vector<Mode> modes_on_paths;  // By router, when `paths` were taken.
+
+  PromiseResult& operator[](Promise promise) { return promises[raw(promise)]; }
+  const PromiseResult& operator[](Promise promise) const { return promises[raw(promise)]; }
+  Verdict verdict() const;
+  // For all sources, or for those in one mode.
+  OutagesByKind outages(std::optional<Mode> sources = {}) const;
+  OutagesByKind outages(std::optional<Duration> EventOutcome::*measure) const;
+  // The longest of the windows that begin with an event.
+  std::optional<Duration> until_delivering() const;
+  std::optional<Duration> until_spreading() const;
+};
+
+// About twenty lines for a terminal.
+std::string summary_text(const Report& report);
+// Each offence, with its packet's journey.
+std::string offences_text(const Report& report);
+std::string to_json(const Report& report, const Topology& topology);
+// One page that needs no other file. The map needs CheckOptions::collect_paths.
+std::string to_html(const Report& report, const Topology& topology);
+
+}  // namespace plantain

@@ -1,0 +1,174 @@
+#include "lab/check/report_json.hpp"
+
+#include <cmath>
+
+namespace plantain {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kReportVersion = 1;
+
+double rounded(double value) { return std::round(value * 1e6) / 1e6; }
+double seconds(Duration time) { return rounded(time / 1.0s); }
+
+Json milliseconds(std::optional<Duration> time) {
+  return time ? Json(std::round(*time / 1.0us) / 1000) : Json(nullptr);
+}
+
+Json pair_json(const Topology& topology, RouterPair pair) {
+  return Json::array({topology.routers()[pair.source].name, topology.routers()[pair.destination].name});
+}
+
+Json packets_json(const PacketCounts& packets) {
+  return {{"sent", packets.sent},
+          {"delivered", packets.delivered},
+          {"traced", packets.traced},
+          {"stamped", packets.stamped},
+          {"downgraded", packets.downgraded},
+          {"unreachable", packets.unreachable},
+          {"late", packets.late},
+          {"duplicated", packets.duplicated},
+          {"misdelivered", packets.misdelivered},
+          {"damaged", packets.damaged},
+          {"unobserved", packets.unobserved}};
+}
+
+Json promises_json(const Report& report) {
+  Json promises;
+  for (const Promise promise : kPromises) {
+    promises[std::string(to_string(promise))] = {{"checked", report[promise].checked},
+                                                 {"violations", report[promise].violations}};
+  }
+  promises["spreading"]["uncarriable"] = report.uncarriable;
+  promises["spreading"]["undecided"] = report.undecided;
+  return promises;
+}
+
+Json offences_json(const Report& report) {
+  Json offences = Json::object();
+  for (const Promise promise : kPromises) {
+    if (!report[promise].offences.empty())
+      offences[std::string(to_string(promise))] = report[promise].offences;
+  }
+  return offences;
+}
+
+Json outages_json(const OutagesByKind& outages) {
+  Json kinds = Json::object();
+  for (const auto& [kind, outage] : outages) {
+    kinds[kind] = {{"events", outage.events},
+                   {"p50", milliseconds(outage.p50)},
+                   {"p99", milliseconds(outage.p99)},
+                   {"max", milliseconds(outage.max)}};
+  }
+  return kinds;
+}
+
+Json reasons_json(const ReasonCounts& counts) {
+  Json reasons = Json::object();
+  for (const auto& [reason, count] : counts)
+    reasons[reason] = {{"total", count.total}, {"stable", count.stable}};
+  return reasons;
+}
+
+Json control_cpu_json(const CpuPerChange& cpu) {
+  if (!cpu.why_unknown.empty()) return {{"control_cpu_unknown", cpu.why_unknown}};
+  return {{"control_cpu_ms_per_change", rounded(cpu.ms)}, {"control_cpu_doubt_ms", rounded(cpu.doubt_ms)}};
+}
+
+Json event_json(const Topology& topology, const EventOutcome& event) {
+  Json json = {{"at", seconds(event.at)},
+               {"do", to_string(event.kind)},
+               {"subject", event.subject},
+               {"outage_ms", milliseconds(event.outage())},
+               {"outage_ms_legacy", milliseconds(event.outage_by_mode[raw(Mode::kLegacy)])},
+               {"outage_ms_upgraded", milliseconds(event.outage_by_mode[raw(Mode::kMultipath)])},
+               {"outage_ms_connected", milliseconds(event.outage_of_connected)},
+               {"outage_ms_over_round_trip", milliseconds(event.outage_over_round_trip)},
+               {"pairs_touched", event.pairs_touched},
+               {"lost", event.lost}};
+  if (event.worst_pair) {
+    json["worst"] = {{"pair", pair_json(topology, *event.worst_pair)},
+                     {"round_trip_ms", milliseconds(event.round_trip)},
+                     {"first_loss_ms", milliseconds(event.first_loss)},
+                     {"causes", event.causes},
+                     {"last_journey", event.last_journey}};
+  }
+  return json;
+}
+
+Json window_json(const WindowOutcome& window) {
+  return {{"from", seconds(window.from)},
+          {"to", seconds(window.to)},
+          {"packets_judged", window.packets_judged},
+          {"until_delivering_ms", milliseconds(window.until_delivering)},
+          {"until_spreading_ms", milliseconds(window.until_spreading)}};
+}
+
+template <typename Item, typename Convert>
+Json list_of(const std::vector<Item>& items, Convert convert) {
+  Json list = Json::array();
+  for (const Item& item : items) list.push_back(std::invoke(convert, item));
+  return list;
+}
+
+Json delivery_json(const Report& report) {
+  return {{"bin_ms", milliseconds(report.bin_width)},
+          {"sent", list_of(report.delivery, &DeliveryBin::sent)},
+          {"delivered", list_of(report.delivery, &DeliveryBin::delivered)},
+          {"unreachable", list_of(report.delivery, &DeliveryBin::unreachable)}};
+}
+
+}  // namespace
+
+Json report_document(const Report& report, const Topology& topology) {
+  Json json = {
+      {"version", kReportVersion},
+      {"verdict", to_string(report.verdict())},
+      {"topology", topology.name()},
+      {"routers", report.routers},
+      {"upgraded", report.upgraded},
+      {"hosts", report.hosts},
+      {"flows", report.flows},
+      {"changes", report.events.size()},
+      {"duration_s", seconds(report.duration)},
+      {"packets", packets_json(report.packets)},
+      {"promises", promises_json(report)},
+      {"outage_ms", outages_json(report.outages())},
+      {"outage_ms_legacy", outages_json(report.outages(Mode::kLegacy))},
+      {"outage_ms_upgraded", outages_json(report.outages(Mode::kMultipath))},
+      {"outage_ms_connected", outages_json(report.outages(&EventOutcome::outage_of_connected))},
+      {"outage_ms_over_round_trip", outages_json(report.outages(&EventOutcome::outage_over_round_trip))},
+      {"losses_without_event", report.losses_without_event},
+      {"until_delivering_ms", milliseconds(report.until_delivering())},
+      {"until_spreading_ms", milliseconds(report.until_spreading())},
+      {"flows_moved_per_change", rounded(report.flows_moved_per_change)},
+      {"untouched_flows_moved_per_change", rounded(report.untouched_flows_moved_per_change)},
+      {"false_link_downs", report.false_link_downs},
+      {"false_cost_outs", report.false_cost_outs},
+      {"control_cpu_ms_per_change", nullptr},
+      {"router_pss_mb_max", rounded(report.router_pss_mb_max)},
+      {"path_id_bytes_mean", rounded(report.path_id_bytes_mean)}};
+  json.update(control_cpu_json(report.control_cpu));
+  for (const auto& [key, value] : report.more) json.emplace(key, rounded(value));
+  json["drops"] = reasons_json(report.drops);
+  json["downgrades"] = reasons_json(report.downgrades);
+  json["problems"] = report.problems;
+  json["notes"] = report.notes;
+  json["offences"] = offences_json(report);
+  json["false_alarms"] = report.false_alarms;
+  json["uncarriable_pairs"] =
+      list_of(report.uncarriable_pairs, [&](RouterPair pair) { return pair_json(topology, pair); });
+  json["windows"] = list_of(report.windows, window_json);
+  json["events"] =
+      list_of(report.events, [&](const EventOutcome& event) { return event_json(topology, event); });
+  json["delivery"] = delivery_json(report);
+  return json;
+}
+
+std::string to_json(const Report& report, const Topology& topology) {
+  return report_document(report, topology).dump(1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace plantain

@@ -1,0 +1,110 @@
+#include <fmt/format.h>
+
+#include "common/input/text_table.hpp"
+#include "lab/check/report.hpp"
+
+namespace plantain {
+namespace {
+
+std::string count_text(std::uint64_t count) { return fmt::to_string(fmt::group_digits(count)); }
+std::string ms_text(Duration time) { return fmt::format("{:.1f}", time / 1.0ms); }
+
+std::string traffic_text(const Report& report) {
+  const PacketCounts& packets = report.packets;
+  const std::uint64_t lost = packets.sent - packets.delivered - packets.unreachable;
+  std::string text =
+      fmt::format("{} routers ({} upgraded), {} flows, {} changes in {:g} s\n", count_text(report.routers),
+                  count_text(report.upgraded), count_text(report.flows), count_text(report.events.size()),
+                  report.duration / 1.0s);
+  text += fmt::format("{} packets sent: {} delivered, {} lost", count_text(packets.sent),
+                      count_text(packets.delivered), count_text(lost));
+  for (const auto& [count, what] :
+       {std::pair(packets.unreachable, "to unreachable routers"), std::pair(packets.damaged, "damaged"),
+        std::pair(packets.duplicated, "duplicated"), std::pair(packets.misdelivered, "misdelivered")}) {
+    if (count > 0) text += fmt::format(", {} {}", count_text(count), what);
+  }
+  return text + fmt::format("; {} stamped, {} downgraded\n", count_text(packets.stamped),
+                            count_text(packets.downgraded));
+}
+
+std::string promises_text(const Report& report) {
+  constexpr std::array kUnits = {"journeys", "stamped packets", "destinations and failed links", "pairs",
+                                 "advertisements"};
+  TextTable table;
+  for (const Promise promise : kPromises) {
+    const PromiseResult& result = report[promise];
+    const char* verdict = result.violations > 0 ? "BROKEN" : result.checked > 0 ? "held" : "not tested";
+    std::string detail;
+    if (result.violations > 0) detail = count_text(result.violations) + " of ";
+    if (result.violations + result.checked > 0)
+      detail += count_text(result.checked) + " " + kUnits.at(raw(promise));
+    if (promise == Promise::kSpreading && result.checked > 0)
+      detail += fmt::format(" ({} uncarriable)", count_text(report.uncarriable));
+    table.add_row({std::string(to_string(promise)), verdict, detail});
+  }
+  return table.to_string();
+}
+
+std::string outages_text(const Report& report) {
+  const OutagesByKind outages = report.outages();
+  if (outages.empty()) return "";
+  TextTable table({"outage, ms", "events", "p50", "p99", "max"});
+  for (const auto& [kind, outage] : outages) {
+    table.add_row(
+        {kind, std::to_string(outage.events), ms_text(outage.p50), ms_text(outage.p99), ms_text(outage.max)});
+  }
+  return table.to_string() + '\n';
+}
+
+std::string figures_text(const Report& report) {
+  std::string text;
+  if (const auto delivering = report.until_delivering()) {
+    text = fmt::format("After the last change: 99.9% delivery in {} ms", ms_text(*delivering));
+    if (const auto spreading = report.until_spreading())
+      text += fmt::format(", spreading in {} ms", ms_text(*spreading));
+    text += '\n';
+  }
+  text += fmt::format("Healthy links withdrawn: {}, costed out: {}\n", report.false_link_downs,
+                      report.false_cost_outs);
+  if (report.router_pss_mb_max > 0) {
+    const CpuPerChange& cpu = report.control_cpu;
+    text += fmt::format(
+        "Control CPU per change: {}; largest router: {:.1f} MiB; mean path ID: {:.1f} bytes\n",
+        cpu.why_unknown.empty() ? fmt::format("{:.0f} ms, give or take {:.0f}", cpu.ms, cpu.doubt_ms)
+                                : fmt::format("unknown ({})", cpu.why_unknown),
+        report.router_pss_mb_max, report.path_id_bytes_mean);
+  }
+  return text;
+}
+
+std::string verdict_text(const Report& report) {
+  std::string text;
+  for (const std::string& note : report.notes) text += "Note: " + note + '\n';
+  for (const std::string& problem : report.problems) text += "Problem: " + problem + '\n';
+  constexpr std::array kVerdicts = {"PASSED: no promise was broken.\n", "FAILED: a promise was broken.\n",
+                                    "NOT JUDGED: the run cannot be trusted.\n"};
+  return text + kVerdicts.at(raw(report.verdict()));
+}
+
+}  // namespace
+
+std::string summary_text(const Report& report) {
+  return traffic_text(report) + '\n' + promises_text(report) + '\n' + outages_text(report) +
+         figures_text(report) + verdict_text(report);
+}
+
+std::string offences_text(const Report& report) {
+  std::string text;
+  for (const Promise promise : kPromises) {
+    const PromiseResult& result = report[promise];
+    for (const std::string& offence : result.offences)
+      text += fmt::format("{}: {}\n\n", to_string(promise), offence);
+    if (result.violations > result.offences.size()) {
+      text += fmt::format("{}: {} more\n\n", to_string(promise),
+                          count_text(result.violations - result.offences.size()));
+    }
+  }
+  return text;
+}
+
+}  // namespace plantain

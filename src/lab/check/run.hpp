@@ -1,0 +1,53 @@
+// All that the checker knows about a run: the scenario, and what each host recorded.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lab/scenario/scenario.hpp"
+#include "lab/trace/trace_log.hpp"
+
+namespace plantain {
+
+// CPU for flooding, routes and paths between time 0 and the end.
+struct ControlCpu {
+  Duration above_quiet{};  // Beyond what the same time would have taken with no change. Noise can make it
+                           // negative.
+  Duration doubt{};        // Two standard errors of that, from how the quiet rate varied.
+};
+
+// What one host's lab measured by itself. The report adds these up, or takes the largest of a "max".
+struct HostFigures {
+  std::optional<ControlCpu> control_cpu;  // None if the host's routers were never quiet.
+  double router_pss_mb_max = 0;
+  std::uint64_t damaged_packets = 0;  // They reached a sink, but not as they were sent.
+  // Further figures, by the key that they get in the report. Keys that end in "_max" are not added up.
+  std::vector<std::pair<std::string, double>> more;
+  // Why the run cannot be judged, such as a generator that fell behind.
+  std::vector<std::string> problems;
+};
+
+// One run of the lab on one host. A host that is started again during a run has a second one.
+struct HostRun {
+  std::size_t host = 0;
+  std::vector<RouterIndex> routers;
+  Instant zero{};     // Time 0 on this host's monotonic clock.
+  Duration joined{};  // When its sinks began to listen, from time 0.
+  // None if the lab did not finish, as when its host lost power.
+  std::optional<HostFigures> figures;
+  // Of its routers, generators and sinks, and a kPlayed log. An event that no host noted there is taken
+  // to have happened on time.
+  std::vector<LogView> logs;
+};
+
+struct Run {
+  const Scenario& scenario;
+  std::vector<HostRun> hosts;
+  std::vector<Event> outside_events;  // Faults that the lab did not make.
+};
+
+// Sinks keep listening, and nothing is stopped, for this long after the scenario's end.
+inline constexpr Duration kLongestTransit = 1s;
+
+}  // namespace plantain

@@ -1,0 +1,212 @@
+#include "lab/check/run_folder.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "common/input/input_error.hpp"
+#include "common/input/json.hpp"
+#include "common/input/text_file.hpp"
+#include "lab/check/packed_logs.hpp"
+#include "lab/check/run_files.hpp"
+#include "lab/scenario/scenario_file.hpp"
+
+namespace plantain {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr int kFolderVersion = 1;
+
+json parse_file(const fs::path& file) {
+  const std::string text = read_text_file(file, 16 * kMebibyte);
+  try {
+    return parse_json(text);
+  } catch (const InputError& error) {
+    throw InputError(file, error.what());
+  }
+}
+
+// Calls read(document), and blames the file for whatever is wrong with it.
+template <typename Read>
+auto read_json(const fs::path& file, Read read) {
+  try {
+    return read(parse_file(file));
+  } catch (const json::exception& error) {
+    throw InputError(file, printable(error.what()));
+  }
+}
+
+std::string scenario_digest_in(const fs::path& folder) {
+  return read_json(folder / kRunFile, [&](const json& run) {
+    if (run.at("version") != kFolderVersion) {
+      throw InputError(folder,
+                       fmt::format("this program reads only version {} of a run folder", kFolderVersion));
+    }
+    return run.at("scenario").get<std::string>();
+  });
+}
+
+std::optional<ControlCpu> control_cpu_from(const json& figures) {
+  if (!figures.contains("control_cpu_ns")) return std::nullopt;
+  return ControlCpu{Duration(figures["control_cpu_ns"].get<std::int64_t>()),
+                    Duration(figures.value("control_cpu_doubt_ns", std::int64_t{0}))};
+}
+
+HostRun host_from(const json& saved) {
+  HostRun host{saved.at("host"), saved.at("routers"),
+               Instant(Duration(saved.at("zero_ns").get<std::int64_t>())),
+               Duration(saved.at("joined_ns").get<std::int64_t>())};
+  if (!saved.contains("figures")) return host;
+  const json& figures = saved["figures"];
+  host.figures = {control_cpu_from(figures), figures.at("router_pss_mb_max"), figures.at("damaged_packets"),
+                  figures.at("more"), figures.at("problems")};
+  return host;
+}
+
+// Owns what a HostRun's views point into.
+class LogStore {
+ public:
+  HostRun load(const fs::path& folder) {
+    HostRun host = read_json(folder / kHostFile, host_from);
+    host.logs =
+        fs::exists(folder / kPackedFile) ? unpack(folder / kPackedFile) : map_all(folder / kLogsFolder);
+    return host;
+  }
+
+ private:
+  std::vector<LogView> unpack(const fs::path& file) {
+    std::ifstream stream(file, std::ios::binary);
+    const Bytes packed(std::istreambuf_iterator<char>(stream), {});
+    try {
+      return unpack_logs(packed, unpacked_);
+    } catch (const std::runtime_error& error) {
+      throw InputError(file, error.what());
+    }
+  }
+
+  std::vector<LogView> map_all(const fs::path& folder) {
+    std::vector<LogView> logs;
+    for (const fs::path& file : std::set<fs::path>(fs::directory_iterator(folder), {})) {
+      if (file.extension() == kLogExtension) logs.push_back(files_.emplace_back(file).view());
+    }
+    return logs;
+  }
+
+  std::deque<LogFile> files_;
+  std::deque<Bytes> unpacked_;
+};
+
+std::set<fs::path> find_run_folders(const std::vector<fs::path>& roots) {
+  std::set<fs::path> found;
+  for (const fs::path& root : roots) {
+    if (!fs::is_directory(root)) throw InputError(root, fs::exists(root) ? "not a folder" : "no such folder");
+    bool any = false;
+    for (const fs::path& file : fs::recursive_directory_iterator(root)) {
+      if (file.filename() != kRunFile) continue;
+      found.insert(fs::canonical(file.parent_path()));
+      any = true;
+    }
+    if (!any && roots.size() == 1) throw InputError(root, "it holds no traces of a lab run");
+  }
+  if (found.empty()) throw InputError("none of these folders holds traces of a lab run");
+  return found;
+}
+
+Scenario common_scenario(const std::set<fs::path>& folders) {
+  const std::string digest = scenario_digest_in(*folders.begin());
+  for (const fs::path& folder : folders) {
+    if (scenario_digest_in(folder) == digest) continue;
+    throw InputError(folder,
+                     "it is of another scenario or seed than " + printable(folders.begin()->string()));
+  }
+  for (const fs::path& folder : folders) {
+    if (fs::exists(folder / kScenarioFile)) return load_scenario(folder / kScenarioFile);
+  }
+  throw InputError("no folder holds the scenario; hosts 0, 1, 2, 4, 8 and so on keep a copy");
+}
+
+// A host's second run must have joined later than its first, or the two are of different runs.
+void refuse_repeated_hosts(std::vector<HostRun>& hosts) {
+  const auto place = [](const HostRun& host) { return std::pair(host.host, host.joined); };
+  std::sort(hosts.begin(), hosts.end(),
+            [&](const HostRun& a, const HostRun& b) { return place(a) < place(b); });
+  const auto repeat = std::adjacent_find(hosts.begin(), hosts.end(), [](const HostRun& a, const HostRun& b) {
+    return a.host == b.host && (a.figures || a.joined == b.joined);
+  });
+  if (repeat != hosts.end())
+    throw InputError(fmt::format("the folders hold two separate runs of host {}", repeat->host));
+}
+
+}  // namespace
+
+fs::path create_run_folder(const fs::path& folder, const Scenario& scenario, std::size_t host) {
+  if (fs::exists(folder / kRunFile)) throw InputError(folder, "it already holds a run");
+  fs::create_directories(folder / kLogsFolder);
+  const std::string topology_text = to_json(scenario.topology);
+  const std::string scenario_text = to_toml(scenario, kTopologyFile);
+  // A copy on each of a thousand hosts would outweigh their traces.
+  if (std::popcount(host) <= 1) {
+    write_text_file(folder / kTopologyFile, topology_text);
+    write_text_file(folder / kScenarioFile, scenario_text);
+  }
+  const std::string both = topology_text + scenario_text;
+  const json run = {{"version", kFolderVersion},
+                    {"scenario", fmt::format("{:016x}", XXH3_64bits(both.data(), both.size()))}};
+  write_text_file(folder / kRunFile, run.dump() + '\n');
+  return folder / kLogsFolder;
+}
+
+void save_host_run(const fs::path& folder, const HostRun& host) {
+  json saved = {{"host", host.host},
+                {"routers", host.routers},
+                {"zero_ns", host.zero.time_since_epoch() / 1ns},
+                {"joined_ns", host.joined / 1ns}};
+  if (const auto& figures = host.figures) {
+    saved["figures"] = {{"router_pss_mb_max", figures->router_pss_mb_max},
+                        {"damaged_packets", figures->damaged_packets},
+                        {"more", figures->more},
+                        {"problems", figures->problems}};
+    if (const auto& cpu = figures->control_cpu) {
+      saved["figures"].update(
+          {{"control_cpu_ns", cpu->above_quiet / 1ns}, {"control_cpu_doubt_ns", cpu->doubt / 1ns}});
+    }
+  }
+  write_text_file(folder / kHostFile, saved.dump(-1, ' ', false, json::error_handler_t::replace) + '\n');
+}
+
+void pack_run_folder(const fs::path& folder, const Scenario& scenario) {
+  if (fs::exists(folder / kPackedFile) || !fs::exists(folder / kHostFile)) return;
+  LogStore store;
+  const Bytes packed = pack_logs(scenario, store.load(folder));
+  write_text_file(folder / kPackedFile, {reinterpret_cast<const char*>(packed.data()), packed.size()});
+  fs::remove_all(folder / kLogsFolder);
+}
+
+struct SavedRun::Contents {
+  Scenario scenario;
+  LogStore logs;
+  Run run{scenario};
+};
+
+SavedRun::SavedRun(const std::vector<fs::path>& folders) : contents_(std::make_unique<Contents>()) {
+  const std::set<fs::path> found = find_run_folders(folders);
+  contents_->scenario = common_scenario(found);
+  for (const fs::path& folder : found) {
+    // Without this file the lab never reached time 0, and recorded nothing of use.
+    if (fs::exists(folder / kHostFile)) contents_->run.hosts.push_back(contents_->logs.load(folder));
+  }
+  refuse_repeated_hosts(contents_->run.hosts);
+}
+
+SavedRun::~SavedRun() = default;
+
+const Run& SavedRun::run() const { return contents_->run; }
+Run& SavedRun::run() { return contents_->run; }
+
+}  // namespace plantain

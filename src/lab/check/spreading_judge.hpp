@@ -1,0 +1,60 @@
+// The spreading promise: from 5 s into a quiet window, the flows of an upgraded pair that has two
+// link-disjoint paths take two paths that share no link.
+#pragma once
+
+#include <mutex>
+
+#include "lab/check/carriable.hpp"
+#include "lab/check/judge.hpp"
+#include "lab/check/path_book.hpp"
+
+namespace plantain {
+
+inline constexpr std::size_t kFlowsToSpread = 64;
+
+// Which pairs must spread in one window. Any thread may ask.
+class SpreadingDuty {
+ public:
+  explicit SpreadingDuty(Snapshot network)
+      : network_(std::move(network)), twice_connected_(twice_connected_groups(network_)) {}
+
+  bool binds(RouterPair pair) const;
+  Carriable search(RouterPair pair) const;
+
+ private:
+  Snapshot network_;
+  Groups twice_connected_;
+  mutable std::once_flag search_built_;  // Most runs never need the search.
+  mutable std::unique_ptr<CarriableSearch> search_;
+};
+
+// By window. Null for one that is too short.
+using SpreadingDuties = std::vector<std::unique_ptr<const SpreadingDuty>>;
+SpreadingDuties find_spreading_duties(const Timeline& timeline);
+
+class SpreadingJudge {
+ public:
+  SpreadingJudge(const Evidence& evidence, const SpreadingDuties& duties)
+      : evidence_(evidence), duties_(duties) {}
+
+  void see(const Packet& packet, PathBook& paths);
+  void finish_source(RouterIndex source, const PathBook& paths);
+  void add_to(Report& report) const;
+
+ private:
+  struct Use {
+    std::vector<std::uint64_t> flows;  // Up to kFlowsToSpread.
+    std::map<PathNumber, std::uint64_t> packets_by_path;
+  };
+
+  void judge(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths);
+
+  const Evidence& evidence_;
+  const SpreadingDuties& duties_;
+  std::map<std::pair<std::size_t, RouterIndex>, Use> uses_;  // By window and destination.
+  PromiseResult result_;
+  std::uint64_t undecided_ = 0;
+  std::vector<RouterPair> uncarriable_;
+};
+
+}  // namespace plantain

@@ -1,0 +1,173 @@
+#include "lab/check/timeline.hpp"
+
+#include <algorithm>
+
+#include "lab/check/connectivity.hpp"
+#include "lab/scenario/network_state.hpp"
+
+namespace plantain {
+namespace {
+
+RouterTruth router_truth(const NetworkState& state, RouterIndex router) {
+  const RouterState& now = state.router(router);
+  return {now.run == RunState::kRunning, now.mode, now.run == RunState::kPaused};
+}
+
+LinkTruth link_truth(const Topology& topology, const NetworkState& state, LinkIndex index) {
+  const LinkSituation& link = state.link(index);
+  LinkTruth truth{.failed = link.down || link.partitioned || link.cut[0] || link.cut[1],
+                  .impaired = link.impairment != Impairment{} || link.extra_delay != 0s,
+                  .lossy = link.impairment.loss > 0 || link.impairment.max_datagram != 0,
+                  .extra_delay = link.extra_delay,
+                  .cost = link.cost};
+  for (const unsigned side : {0U, 1U}) {
+    const RouterState& router = state.router(router_at(topology, {index, side}));
+    truth.failed |= router.run != RunState::kRunning;
+    truth.drained[side] = link.drained || router.drained;
+  }
+  return truth;
+}
+
+template <typename Value>
+void note(Timeline::History<Value>& history, Duration at, const Value& value) {
+  if (history.empty() || history.back().second != value) history.emplace_back(at, value);
+}
+
+}  // namespace
+
+Timeline::Timeline(const Scenario& scenario, std::vector<Event> events)
+    : topology_(scenario.topology),
+      links_(topology_.links().size()),
+      routers_(topology_.routers().size()),
+      changes_of_(links_.size()) {
+  NetworkState state(scenario);
+  for (LinkIndex link = 0; link < links_.size(); ++link) {
+    note(links_[link], Duration::min(), link_truth(topology_, state, link));
+  }
+  for (RouterIndex router = 0; router < routers_.size(); ++router) {
+    note(routers_[router], Duration::min(), router_truth(state, router));
+  }
+  initial_reach_ = present_reach();
+
+  std::stable_sort(events.begin(), events.end(), [](const Event& a, const Event& b) { return a.at < b.at; });
+  for (const Event& event : events) play(state, event);
+  find_windows(scenario.duration);
+}
+
+void Timeline::play(NetworkState& state, const Event& event) {
+  Change change{.event = event, .certain_by = event.latest()};
+  if (!changes_.empty()) change.certain_by = std::max(change.certain_by, changes_.back().certain_by);
+  if (event.kind == EventKind::kRestart && routers_[*event.router].back().second.running) {
+    note_event(state, Event{.at = event.at, .kind = EventKind::kCrash, .router = event.router});
+    change.during = present_reach();
+  }
+  change.links = note_event(state, event);
+  change.after = present_reach();
+  if (!change.during.any) change.during = change.after;
+
+  for (const LinkIndex link : change.links) changes_of_[link].push_back(changes_.size());
+  times_.push_back(event.at);
+  changes_.push_back(std::move(change));
+}
+
+std::vector<LinkIndex> Timeline::note_event(NetworkState& state, const Event& event) {
+  std::vector<LinkIndex> touched = state.apply(event).links;
+  if (event.link) touched = {event.link->link};
+  if (event.router) {
+    const auto own = topology_.links_of(*event.router);
+    touched.assign(own.begin(), own.end());
+    note(routers_[*event.router], event.at, router_truth(state, *event.router));
+  }
+  for (const LinkIndex link : touched) note(links_[link], event.at, link_truth(topology_, state, link));
+  return touched;
+}
+
+Reach Timeline::present_reach() const {
+  const Snapshot now = snapshot_at(Duration::max());
+  const auto any = std::make_shared<const Groups>(connected_groups(now, Usable::kNotFailed));
+  if (std::none_of(now.links.begin(), now.links.end(), [](const LinkTruth& link) { return link.impaired; })) {
+    return {any, any};
+  }
+  return {any, std::make_shared<const Groups>(connected_groups(now, Usable::kHealthy))};
+}
+
+void Timeline::find_windows(Duration duration) {
+  Duration from{};
+  bool overloaded = false;
+  const auto close_at = [&](Duration end, bool with_event) {
+    const Duration to = std::min(end, duration);
+    if (!overloaded && to - from > kRecoveryTime) windows_.push_back({from, to, with_event});
+  };
+  for (const Change& change : changes_) {
+    close_at(change.event.at, true);
+    from = change.certain_by;
+    if (change.event.kind == EventKind::kOverload) overloaded = change.event.factor > 1;
+  }
+  close_at(duration, false);
+}
+
+std::size_t Timeline::epoch_at(Duration time) const {
+  return std::upper_bound(times_.begin(), times_.end(), time) - times_.begin();
+}
+
+std::optional<std::size_t> Timeline::last_change_of(LinkIndex link, Duration time) const {
+  const std::vector<std::size_t>& changes = changes_of_[link];
+  const auto later = std::partition_point(changes.begin(), changes.end(),
+                                          [&](std::size_t change) { return times_[change] <= time; });
+  return later == changes.begin() ? std::nullopt : std::optional(later[-1]);
+}
+
+std::optional<std::size_t> Timeline::window_at(Duration time) const {
+  const auto window = std::partition_point(windows_.begin(), windows_.end(),
+                                           [&](const QuietWindow& each) { return each.to <= time; });
+  if (window == windows_.end() || time < window->from) return std::nullopt;
+  return window - windows_.begin();
+}
+
+const Reach& Timeline::reach_at(Duration time) const {
+  const std::size_t epoch = epoch_at(time);
+  return epoch == 0 ? initial_reach_ : changes_[epoch - 1].after;
+}
+
+Snapshot Timeline::snapshot_at(Duration time) const {
+  Snapshot snapshot{topology_};
+  snapshot.links.reserve(links_.size());
+  snapshot.routers.reserve(routers_.size());
+  for (const auto& history : links_) snapshot.links.push_back(value_at(history, time));
+  for (const auto& history : routers_) snapshot.routers.push_back(value_at(history, time));
+  return snapshot;
+}
+
+template <typename Value, typename Test>
+std::optional<Duration> Timeline::first_moment(const History<Value>& history, Duration from, Duration to,
+                                               Test test) {
+  for (auto entry = entry_at(history, from); entry != history.end() && entry->first <= to; ++entry) {
+    if (test(entry->second)) return std::max(from, entry->first);
+  }
+  return std::nullopt;
+}
+
+std::optional<Duration> Timeline::first_failure(LinkIndex link, Duration from, Duration to) const {
+  return first_moment(links_[link], from, to, [](const LinkTruth& truth) { return truth.failed; });
+}
+
+std::optional<Duration> Timeline::first_trouble(LinkIndex link, Duration from, Duration to) const {
+  return first_moment(links_[link], from, to, [](const LinkTruth& truth) { return !truth.is_healthy(); });
+}
+
+bool Timeline::may_have_changed(LinkIndex link, Duration from, Duration to) const {
+  return std::any_of(changes_of_[link].begin(), changes_of_[link].end(), [&](std::size_t change) {
+    const Event& event = changes_[change].event;
+    return event.doubt > 0s && event.at <= to && event.latest() >= from;
+  });
+}
+
+std::optional<Duration> Timeline::first_stop(RouterIndex router, Duration from, Duration to) const {
+  return first_moment(routers_[router], from, to, [](const RouterTruth& truth) { return !truth.running; });
+}
+
+std::optional<Duration> Timeline::first_pause(RouterIndex router, Duration from, Duration to) const {
+  return first_moment(routers_[router], from, to, [](const RouterTruth& truth) { return truth.paused; });
+}
+
+}  // namespace plantain

@@ -1,0 +1,194 @@
+#include "lab/runner/fleet.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "common/input/input_error.hpp"
+#include "daemon/shell/memory.hpp"
+
+namespace plantain {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kLongestStem = 40;
+
+fs::path find_daemon() {
+  fs::path daemon = fs::read_symlink("/proc/self/exe").parent_path() / "plantaind";
+  if (!fs::exists(daemon)) throw InputError(daemon, "not found; the lab needs it beside plantain");
+  return daemon;
+}
+
+void copy_folder(const fs::path& from, const fs::path& to) {
+  fs::remove_all(to);
+  if (fs::exists(from)) fs::copy(from, to, fs::copy_options::recursive);
+}
+
+}  // namespace
+
+Fleet::Fleet(const Scenario& scenario, const Placement& placement, FleetOptions options)
+    : scenario_(scenario),
+      placement_(placement),
+      options_(std::move(options)),
+      daemon_(find_daemon()),
+      state_(scenario) {
+  turn_off_thread_caches_in_children();
+  options_.folder = fs::absolute(options_.folder);
+  fs::create_directories(options_.folder);
+  for (const RouterIndex router : placement.local_routers()) {
+    members_.emplace(router, Member{ConditionsFile::create(file(router, ".links"))});
+  }
+}
+
+// Killing them all before waiting for any is quicker, and none lives to report its neighbours' deaths.
+Fleet::~Fleet() {
+  for (const int number : {SIGSTOP, SIGKILL}) {
+    for (const auto& [router, member] : members_) member.process.signal(number);
+  }
+}
+
+std::string Fleet::stem(RouterIndex router) const {
+  const std::string& name = scenario_.topology.routers()[router].name;
+  const bool plain = std::all_of(name.begin(), name.end(), [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '_';
+  });
+  if (plain && name.size() <= kLongestStem && !name.starts_with('-')) return name;
+  return fmt::format("router.{}", raw(router_id(router)));
+}
+
+fs::path Fleet::file(RouterIndex router, std::string_view extension) const {
+  return options_.folder / stem(router).append(extension);
+}
+
+void Fleet::start(Start start, const Interruption& interruption) {
+  for (auto& [router, member] : members_) {
+    member.restarted = start == Start::kAgain;
+    for (const LinkIndex link : scenario_.topology.links_of(router)) {
+      write_conditions(end_at(scenario_.topology, link, router));
+    }
+    write_config(router);
+  }
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [router, member] : members_) {
+    interruption.check();  // On an overloaded host, launching takes minutes.
+    const RunState run = state_.router(router).run;
+    if (run != RunState::kStopped) launch(router);
+    if (run == RunState::kPaused) member.process.signal(SIGSTOP);
+  }
+}
+
+void Fleet::write_config(RouterIndex router) const {
+  RouterConfig config{
+      .router = state_.settings(router, [&](RouterIndex other) { return placement_.listen(other); }),
+      .listen = placement_.listen(router),
+      .state_dir = file(router, ".state"),
+      .control_socket = file(router, ".sock")};
+  config.router.keys = options_.keys;
+  config.access.listen = placement_.access(router);
+  config.access.peer = placement_.sink(router);
+  config.lab.conditions_file = file(router, ".links");
+  config.lab.trail_rule = scenario_.trail_rule || config.router.mode == Mode::kMultipath;
+  config.lab.clock_offset = state_.router(router).clock_offset;
+  options_.adjust(router, members_.at(router).restarted, config);
+  save_config(config, file(router, ".toml"));
+}
+
+void Fleet::write_conditions(LinkEnd end) {
+  const auto found = members_.find(router_at(scenario_.topology, end));
+  if (found == members_.end()) return;
+  found->second.conditions.set(port_at(scenario_.topology, end), state_.conditions(end));
+}
+
+void Fleet::launch(RouterIndex router) {
+  members_.at(router).process =
+      ChildProcess::execute({daemon_, file(router, ".toml")}, file(router, ".log"),
+                            options_.nice_by.empty() ? 0 : options_.nice_by[router]);
+}
+
+void Fleet::remember_disks() const {
+  for (const RouterIndex router : placement_.local_routers())
+    copy_folder(file(router, ".state"), file(router, ".old-state"));
+}
+
+void Fleet::restore_disk(RouterIndex router, Disk disk) const {
+  if (disk == Disk::kEmpty) fs::remove_all(file(router, ".state"));
+  if (disk == Disk::kOld) copy_folder(file(router, ".old-state"), file(router, ".state"));
+}
+
+bool Fleet::concerns(const Event& event) const {
+  if (event.router) return placement_.is_local(*event.router);
+  if (!event.link) return true;
+  return placement_.is_local(router_at(scenario_.topology, *event.link)) ||
+         placement_.is_local(router_at(scenario_.topology, event.link->far()));
+}
+
+void Fleet::play(const Event& event) {
+  const std::scoped_lock lock(mutex_);
+  const auto tell = [&](RouterIndex router, int number) {
+    if (placement_.is_local(router)) members_.at(router).process.signal(number);
+  };
+  const bool had_carrier = !event.link || state_.conditions(*event.link).carrier;
+  const Effects effects = state_.apply(event);
+  for (const LinkIndex link : effects.links) {
+    for (const unsigned side : {0U, 1U}) write_conditions({link, side});
+  }
+  if (event.link && state_.conditions(*event.link).carrier != had_carrier) {
+    for (const LinkEnd end : {*event.link, event.link->far()})
+      tell(router_at(scenario_.topology, end), SIGUSR1);
+  }
+  for (const RouterIndex router : effects.reconfigured) {
+    if (placement_.is_local(router)) write_config(router);
+  }
+  for (const RouterIndex router : effects.reconfigured) tell(router, SIGHUP);
+  if (event.router && placement_.is_local(*event.router)) play_on_router(event, *event.router);
+}
+
+void Fleet::play_on_router(const Event& event, RouterIndex router) {
+  Member& member = members_.at(router);
+  switch (event.kind) {
+    case EventKind::kCrash:
+      return member.process.signal(SIGKILL);
+    case EventKind::kStop:
+      member.process.signal(SIGTERM);
+      return member.process.signal(SIGCONT);
+    case EventKind::kPause:
+      return member.process.signal(SIGSTOP);
+    case EventKind::kResume:
+      return member.process.signal(SIGCONT);
+    case EventKind::kRestart:
+      member.process = {};
+      member.restarted = true;
+      restore_disk(router, event.disk);
+      write_config(router);
+      return launch(router);
+    default:
+      return;
+  }
+}
+
+std::vector<std::string> Fleet::take_failures() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> failures;
+  for (auto& [router, member] : members_) {
+    const auto ending = member.process.reap(ChildProcess::Wait::kNo);
+    if (!ending || state_.router(router).run == RunState::kStopped) continue;
+    failures.push_back(fmt::format("router {} {}; its log ends: {}",
+                                   in_quotes(scenario_.topology.routers()[router].name),
+                                   ending->empty() ? "exited" : *ending, last_line(file(router, ".log"))));
+  }
+  return failures;
+}
+
+std::vector<RunningRouter> Fleet::running() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<RunningRouter> routers;
+  for (const auto& [router, member] : members_) {
+    if (member.process.pid() == 0 || state_.router(router).run != RunState::kRunning) continue;
+    routers.push_back({router, member.process.pid(), file(router, ".sock")});
+  }
+  return routers;
+}
+
+}  // namespace plantain

@@ -1,0 +1,79 @@
+// The routers of one host: their files, their processes, and what events do to them. Main thread only,
+// but any thread may call running().
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "daemon/config/router_config.hpp"
+#include "lab/emulation/conditions_file.hpp"
+#include "lab/runner/child_process.hpp"
+#include "lab/runner/interruption.hpp"
+#include "lab/runner/placement.hpp"
+#include "lab/scenario/network_state.hpp"
+
+namespace plantain {
+
+struct FleetOptions {
+  std::filesystem::path folder;  // For each router's config, log, socket and state.
+  std::vector<SharedKey> keys;
+  // Adds to a router's config, each time that it is written. `restarted`: not its first process.
+  std::function<void(RouterIndex router, bool restarted, RouterConfig& config)> adjust;
+  std::vector<int> nice_by;  // By router. Empty: all run at the lab's own priority.
+};
+
+struct RunningRouter {
+  RouterIndex index;
+  pid_t pid;
+  std::filesystem::path socket;
+};
+
+class Fleet {
+ public:
+  // Starts nothing. `scenario` and `placement` must outlive it.
+  Fleet(const Scenario& scenario, const Placement& placement, FleetOptions options);
+  ~Fleet();
+
+  // Takes note of an event from before start().
+  void skip(const Event& event) { state_.apply(event); }
+  enum class Start : bool { kFirst, kAgain };
+  void start(Start start, const Interruption& interruption);
+  // Copies the state folders, for restarts with an "old" disk.
+  void remember_disks() const;
+
+  // Whether the event is this host's to play, wholly or in part.
+  bool concerns(const Event& event) const;
+  void play(const Event& event);
+
+  // Describes each router that has ended unasked since the last call.
+  std::vector<std::string> take_failures();
+  // Not the paused ones.
+  std::vector<RunningRouter> running() const;
+  const NetworkState& state() const { return state_; }
+  // The name of a router's files: its own, where that is safe.
+  std::string stem(RouterIndex router) const;
+  std::filesystem::path file(RouterIndex router, std::string_view extension) const;
+
+ private:
+  struct Member {
+    ConditionsFile conditions;
+    ChildProcess process;
+    bool restarted = false;
+  };
+
+  void write_config(RouterIndex router) const;
+  void write_conditions(LinkEnd end);
+  void launch(RouterIndex router);
+  void play_on_router(const Event& event, RouterIndex router);
+  void restore_disk(RouterIndex router, Disk disk) const;
+
+  const Scenario& scenario_;
+  const Placement& placement_;
+  FleetOptions options_;
+  std::filesystem::path daemon_;
+  mutable std::mutex mutex_;  // Held to change the two below, and by running().
+  NetworkState state_;
+  std::map<RouterIndex, Member> members_;
+};
+
+}  // namespace plantain

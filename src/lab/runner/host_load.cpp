@@ -1,0 +1,61 @@
+#include "lab/runner/host_load.hpp"
+
+#include <sched.h>
+
+#include <array>
+#include <fstream>
+#include <numeric>
+#include <sstream>
+
+#include "common/base/file_descriptor.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr double kSaturated = 0.95;
+// The columns of /proc/stat. Those after these are already counted in the first two.
+enum Column { kUser, kNice, kSystem, kIdle, kIoWait, kIrq, kSoftIrq, kSteal, kColumns };
+
+}  // namespace
+
+CpuTimes read_cpu_times() {
+  cpu_set_t usable;
+  checked(sched_getaffinity(0, sizeof usable, &usable), "cannot list the cores");
+  CpuTimes times;
+  std::ifstream lines("/proc/stat");
+  std::string line;
+  std::getline(lines, line);  // The sum of all cores.
+  while (std::getline(lines, line) && line.starts_with("cpu")) {
+    std::istringstream words(line.substr(3));
+    unsigned core = 0;
+    std::array<double, kColumns> ticks{};
+    words >> core;
+    for (double& column : ticks) words >> column;
+    if (!CPU_ISSET(core, &usable)) continue;
+    times.total += std::reduce(ticks.begin(), ticks.end());
+    times.idle += ticks[kIdle] + ticks[kIoWait];
+    times.stolen += ticks[kSteal];
+  }
+  return times;
+}
+
+void HostLoad::note(const CpuTimes& times, Instant now) {
+  last_second_.emplace_back(now, times);
+  for (; now - last_second_.front().first >= 1s; last_second_.pop_front()) {
+    const CpuTimes& before = last_second_.front().second;
+    const double total = times.total - before.total;
+    if (total <= 0) continue;
+    busiest_ = std::max(busiest_, 1 - (times.idle - before.idle) / total);
+    most_stolen_ = std::max(most_stolen_, (times.stolen - before.stolen) / total);
+  }
+}
+
+bool HostLoad::was_saturated() const { return busiest_ >= kSaturated; }
+
+void HostLoad::add_figures(HostFigures& figures) const {
+  figures.more.insert(figures.more.end(), {{"host_busy_share_max", busiest_},
+                                           {"host_stolen_share_max", most_stolen_},
+                                           {"hosts_saturated", was_saturated() ? 1 : 0}});
+}
+
+}  // namespace plantain

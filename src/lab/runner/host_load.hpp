@@ -1,0 +1,34 @@
+// How busy a host's cores were during a run, whoever used them. The lab's main thread samples it.
+#pragma once
+
+#include <deque>
+
+#include "lab/check/run.hpp"
+
+namespace plantain {
+
+// Clock ticks since boot.
+struct CpuTimes {
+  double total = 0;
+  double idle = 0;
+  double stolen = 0;  // By the hypervisor. It counts as busy.
+};
+
+// Summed over the cores that this process may use.
+CpuTimes read_cpu_times();
+
+class HostLoad {
+ public:
+  // Several times a second.
+  void note(const CpuTimes& times, Instant now);
+
+  bool was_saturated() const;
+  void add_figures(HostFigures& figures) const;
+
+ private:
+  std::deque<std::pair<Instant, CpuTimes>> last_second_;
+  double busiest_ = 0;  // Shares of any one second.
+  double most_stolen_ = 0;
+};
+
+}  // namespace plantain

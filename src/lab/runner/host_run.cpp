@@ -1,0 +1,236 @@
+#include "lab/runner/host_run.hpp"
+
+#include <fmt/core.h>
+
+#include <bit>
+#include <set>
+
+#include "lab/check/run_folder.hpp"
+#include "lab/runner/cold_start.hpp"
+#include "lab/runner/cost_survey.hpp"
+#include "lab/runner/host_load.hpp"
+#include "lab/runner/traffic_crew.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr Duration kIdleSpan = 1s;
+// The traffic processes look for time 0 at intervals, and must all have seen it before it comes.
+constexpr Duration kNotice = 100ms;
+constexpr Duration kWeighingTime = 300ms;
+constexpr Duration kTick = 250ms;
+constexpr Duration kProgressInterval = 5s;
+// The lab's own thread is nearly idle, so when it is this late the whole host has stood still.
+constexpr Duration kHostStall = 125ms;
+// In a larger network, noting every stored advertisement would take more room than the packets' traces.
+constexpr std::size_t kMostRoutersFullyTraced = 1'000;
+
+// The restart promise is judged from what restarted routers sent and what their neighbours held.
+std::set<RouterIndex> near_restarts(const Scenario& scenario) {
+  std::set<RouterIndex> routers;
+  for (const Event& event : scenario.events) {
+    if (event.kind != EventKind::kRestart || !event.router) continue;
+    routers.insert(*event.router);
+    for (const LinkIndex link : scenario.topology.links_of(*event.router)) {
+      routers.insert(scenario.topology.links()[link].other(*event.router));
+    }
+  }
+  return routers;
+}
+
+FleetOptions fleet_options(const Scenario& scenario, const HostOptions& options,
+                           const std::filesystem::path& logs) {
+  const bool trace_all = scenario.modes.size() <= kMostRoutersFullyTraced;
+  const auto adjust = [logs = std::filesystem::absolute(logs), trace_all, near = near_restarts(scenario)](
+                          RouterIndex router, bool restarted, RouterConfig& config) {
+    config.access.bundle = true;
+    config.lab.trace_dir = logs;
+    config.lab.trace_adverts =
+        trace_all || near.contains(router) ? AdvertTracing::kStored : AdvertTracing::kNone;
+    if (restarted) config.lab.trace_adverts = AdvertTracing::kStoredAndSent;
+  };
+  return {options.router_folder, options.shared ? options.shared->keys : std::vector{random_key(KeyId{1})},
+          adjust, options.fitting.nice_by};
+}
+
+class HostSession {
+ public:
+  HostSession(const Scenario& scenario, const HostOptions& options)
+      : scenario_(scenario),
+        options_(options),
+        record_{.host = options.shared ? options.shared->own_index : 0},
+        placement_(scenario, options.shared ? options.shared->hosts : std::vector<LabHost>{}, record_.host),
+        logs_(create_run_folder(options.run_folder, scenario, record_.host)),
+        traffic_(scenario, placement_, logs_, options.fitting),
+        fleet_(scenario, placement_, fleet_options(scenario, options, logs_)),
+        played_(logs_, LogKind::kPlayed) {
+    record_.routers = placement_.local_routers();
+    for (const std::string& excess : placement_.excesses()) fmt::print(stderr, "Warning: {}\n", excess);
+    // Like the scenario, it is kept on few hosts.
+    if (options.shared && std::popcount(record_.host) <= 1)
+      save_assignment(options.run_folder, placement_.assignment());
+  }
+
+  std::vector<std::string> run() {
+    record_.zero = kNever;
+    if (options_.shared) record_.zero = now() + (options_.shared->start - std::chrono::system_clock::now());
+    record_.zero < now() ? rejoin() : start_cold();
+    traffic_.set_zero(record_.zero);
+    save_host_run(options_.run_folder, record_);
+
+    CostSurvey survey(scenario_, fleet_, record_.zero, idle_);
+    play_events();
+    std::size_t link_ends = 0;
+    for (const RouterIndex router : record_.routers) link_ends += scenario_.topology.links_of(router).size();
+    survey.add_figures(figures_, link_ends);
+    wait_until(scenario_.duration + kLongestTransit);
+    finish();
+    return figures_.problems;
+  }
+
+ private:
+  Duration elapsed() const { return now() - record_.zero; }
+
+  void start_cold() {
+    fmt::print(stderr, "Starting {} routers\n", record_.routers.size());
+    const Instant began = now();
+    fleet_.start(Fleet::Start::kFirst, interruption_);
+    const ColdStart start =
+        await_convergence(fleet_, scenario_.topology, interruption_,
+                          options_.shared ? record_.zero - kNotice : began + kLongestColdStart);
+    if (!options_.shared) start.require();
+    fleet_.remember_disks();
+    if (start.routed && start.converged) {
+      fmt::print(stderr, "All routes after {:.2f} s, all paths after {:.2f} s\n",
+                 to_seconds(*start.routed - began), to_seconds(*start.converged - began));
+      figures_.more = {{"cold_start_s_max", to_seconds(*start.routed - began)},
+                       {"cold_start_paths_s_max", to_seconds(*start.converged - began)}};
+      measure_idle();
+    } else {
+      figures_.problems.push_back("the network had not converged by the start time: " + start.holdout);
+    }
+    if (!options_.shared) record_.zero = now() + kNotice;
+  }
+
+  // On several hosts it is taken just before time 0, when the slowest has converged too.
+  void measure_idle() {
+    if (options_.shared) {
+      const Instant from = record_.zero - kIdleSpan - 5 * kNotice;
+      if (now() > from) return;
+      interruption_.sleep_until(from);
+    }
+    UsageMeter meter(fleet_);
+    const Usage before = meter.read();
+    interruption_.sleep_until(now() + kIdleSpan);
+    idle_ = meter.read() - before;
+  }
+
+  void rejoin() {
+    record_.joined = elapsed() + kNotice;
+    if (record_.joined >= scenario_.duration)
+      throw std::runtime_error("the run that began at the start time is over");
+    fmt::print(stderr, "Joining the run at {:.1f} s with {} routers\n", to_seconds(elapsed()),
+               record_.routers.size());
+    for (; next_event_ < scenario_.events.size() && scenario_.events[next_event_].at < elapsed();
+         ++next_event_) {
+      fleet_.skip(scenario_.events[next_event_]);
+    }
+    fleet_.start(Fleet::Start::kAgain, interruption_);
+    record_.joined = elapsed() + kNotice;
+  }
+
+  void play_events() {
+    for (; next_event_ < scenario_.events.size(); ++next_event_) {
+      const Event& event = scenario_.events[next_event_];
+      if (fleet_.concerns(event)) {
+        wait_until(event.at);
+        const PlayedEvent played{next_event_, elapsed()};
+        played_.append(bytes_of(played));
+        latest_event_ = std::max(latest_event_, played.time - event.at);
+      }
+      fleet_.play(event);
+    }
+    // Routers shrink as soon as their traffic ends.
+    const std::vector<Rest>& rests = scenario_.traffic.rests;
+    const bool ends_resting = !rests.empty() && rests.back().to == scenario_.duration;
+    wait_until((ends_resting ? rests.back().from : scenario_.duration) - kWeighingTime);
+    figures_.router_pss_mb_max = largest_pss_mib(fleet_);
+    wait_until(scenario_.duration);
+  }
+
+  void wait_until(Duration time) {
+    while (elapsed() < time) {
+      const Duration wake = std::min(time, elapsed() + kTick / 5);
+      interruption_.sleep_until(record_.zero + wake);
+      longest_stall_ = std::max(longest_stall_, elapsed() - wake);
+      if (elapsed() < next_tick_ || time - elapsed() < kTick / 10) continue;
+      next_tick_ = elapsed() + kTick;
+      collect_failures();
+      host_load_.note(read_cpu_times(), now());
+      show_progress();
+    }
+  }
+
+  void collect_failures() {
+    for (std::string& failure : fleet_.take_failures()) {
+      fmt::print(stderr, "{}\n", failure);
+      figures_.problems.push_back(std::move(failure));
+    }
+  }
+
+  void show_progress() {
+    if (elapsed() < next_progress_) return;
+    next_progress_ += kProgressInterval * (1 + (elapsed() - next_progress_) / kProgressInterval);
+    fmt::print(stderr, "{:4} of {} s: {} of {} events, {} packets sent, {} delivered\n", elapsed() / 1s,
+               to_seconds(scenario_.duration), next_event_, scenario_.events.size(),
+               traffic_.tally().sent.load(), traffic_.tally().arrived.load());
+  }
+
+  void finish() {
+    collect_failures();
+    for (std::string& problem : traffic_.finish()) figures_.problems.push_back(std::move(problem));
+    const TrafficTally& tally = traffic_.tally();
+    // A host that is frozen from outside freezes its customers too. That is a fault to judge, not the lab's.
+    if (tally.skipped > 0 && !(options_.shared && longest_stall_ > kHostStall)) {
+      figures_.problems.push_back(
+          fmt::format("the generators fell {} ms behind and skipped {} packets; lower the load",
+                      tally.longest_lag.load() / 1ms, tally.skipped.load()));
+    }
+    figures_.damaged_packets = tally.damaged;
+    figures_.more.insert(figures_.more.end(), {{"generator_lag_ms_max", to_seconds(tally.longest_lag) * 1e3},
+                                               {"packets_skipped", static_cast<double>(tally.skipped)},
+                                               {"event_lag_ms_max", to_seconds(latest_event_) * 1e3},
+                                               {"host_stall_ms_max", to_seconds(longest_stall_) * 1e3}});
+    host_load_.add_figures(figures_);
+    if (host_load_.was_saturated()) fmt::print(stderr, "This host ran out of CPU for a second or more\n");
+    record_.figures = figures_;
+    save_host_run(options_.run_folder, record_);
+  }
+
+  const Scenario& scenario_;
+  const HostOptions& options_;
+  Interruption interruption_;
+  HostRun record_;
+  Placement placement_;
+  std::filesystem::path logs_;
+  TrafficCrew traffic_;
+  Fleet fleet_;
+  TraceLog played_;
+
+  HostFigures figures_;
+  Usage idle_;
+  HostLoad host_load_;
+  std::size_t next_event_ = 0;
+  Duration next_tick_{};
+  Duration next_progress_ = kProgressInterval;
+  Duration latest_event_{};
+  Duration longest_stall_{};
+};
+
+}  // namespace
+
+std::vector<std::string> run_on_this_host(const Scenario& scenario, const HostOptions& options) {
+  return HostSession(scenario, options).run();
+}
+
+}  // namespace plantain

@@ -1,0 +1,34 @@
+// One host's part in running a scenario, from starting its routers to its finished run folder.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+
+#include "core/linkstate/settings.hpp"
+#include "lab/runner/fit.hpp"
+#include "lab/runner/placement.hpp"
+#include "lab/scenario/scenario.hpp"
+
+namespace plantain {
+
+// What every host of a lab on several machines is told. Nothing else passes between their labs.
+struct SharedRun {
+  std::vector<LabHost> hosts;
+  std::size_t own_index = 0;
+  std::vector<SharedKey> keys;
+  // Time 0, by this host's clock. If it has passed, the host joins the run as if after a power cut.
+  std::chrono::system_clock::time_point start;
+};
+
+struct HostOptions {
+  std::filesystem::path run_folder;
+  std::filesystem::path router_folder;
+  Fitting fitting;
+  std::optional<SharedRun> shared;  // None: the whole network runs here.
+};
+
+// Prints its progress to standard error, and returns any reasons why the run cannot be judged. No process
+// is left when it returns or throws.
+std::vector<std::string> run_on_this_host(const Scenario& scenario, const HostOptions& options);
+
+}  // namespace plantain

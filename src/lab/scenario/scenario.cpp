@@ -1,0 +1,30 @@
+#include "lab/scenario/scenario.hpp"
+
+#include <cmath>
+#include <numeric>
+#include <set>
+
+namespace plantain {
+
+std::vector<Mode> draw_modes(std::size_t routers, double share, std::uint64_t seed) {
+  std::vector<RouterIndex> order(routers);
+  std::iota(order.begin(), order.end(), 0);
+  random_for(seed, Draw::kModes).shuffle(order);
+  order.resize(std::llround(share * static_cast<double>(routers)));
+
+  std::vector<Mode> modes(routers, Mode::kLegacy);
+  for (const RouterIndex router : order) modes[router] = Mode::kMultipath;
+  return modes;
+}
+
+std::vector<RouterPair> draw_pairs(std::size_t routers, std::size_t count, std::uint64_t seed) {
+  Random random = random_for(seed, Draw::kProbes);
+  std::set<RouterPair> pairs;
+  while (pairs.size() < std::min(count, routers * (routers - 1))) {
+    const RouterIndex source = random.below(routers);
+    pairs.insert({source, (source + 1 + random.below(routers - 1)) % routers});
+  }
+  return {pairs.begin(), pairs.end()};
+}
+
+}  // namespace plantain

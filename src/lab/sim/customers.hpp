@@ -1,0 +1,37 @@
+// The hosts behind every router: they send a scenario's traffic and note what arrives.
+#pragma once
+
+#include "lab/sim/fabric.hpp"
+#include "lab/trace/traffic_trace.hpp"
+#include "lab/traffic/traffic_model.hpp"
+
+namespace plantain::sim {
+
+class Customers {
+ public:
+  Customers(const Scenario& scenario, Fabric& fabric);
+
+  void start(Instant zero);
+  Instant next_send() const { return streams_.first().at; }
+  void send_next();
+  void receive(RouterIndex router, ByteView packet);
+
+  std::uint64_t damaged() const { return damaged_; }
+  // Valid until the next packet.
+  std::array<LogView, 2> finish_logs();
+
+ private:
+  void schedule(std::size_t stream);
+
+  Fabric& fabric_;
+  TrafficModel model_;
+  Duration duration_;
+  Instant zero_{};
+  Agenda streams_;
+  std::vector<std::uint64_t> sent_counts_;  // By stream.
+  SentWriter sent_{{}};
+  ArrivalWriter arrivals_{{}};
+  std::uint64_t damaged_ = 0;
+};
+
+}  // namespace plantain::sim

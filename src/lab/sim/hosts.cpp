@@ -1,0 +1,30 @@
+#include "lab/sim/hosts.hpp"
+
+#include "lab/sim/draws.hpp"
+
+namespace plantain::sim {
+namespace {
+
+constexpr std::size_t kStockSocketBytes = 425'984;
+
+}  // namespace
+
+Hosts draw_rough_hosts(const Scenario& scenario) {
+  Random random = random_for(scenario.seed, Stage::kHosts);
+  return {
+      .control_wake = any_scale_between(random, 10us, 3ms),
+      .data_wake = any_scale_between(random, 5us, 1ms),
+      .compute = any_scale_between(random, 10us, 4ms),
+      .plan_job = any_scale_between(random, 100us, 20ms),
+      .boot = any_scale_between(random, 100us, 50ms),
+      .stall_share = one_of(random, {0.0, 0.001, 0.02}),
+      .hang_share = one_of(random, {0.0, 0.1, 0.3}),
+      .late_job_share = one_of(random, {0.0, 0.02}),
+      .replay_share = one_of(random, {0.0, 0.002, 0.02}),
+      .socket_bytes = one_of(random, {kStockSocketBytes, Hosts{}.socket_bytes}),
+      .icmp = random.chance(0.5),
+      .roll_keys = random.chance(0.2),
+  };
+}
+
+}  // namespace plantain::sim

@@ -1,0 +1,34 @@
+// How the simulated machines behave, apart from what a scenario does to them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "lab/scenario/scenario.hpp"
+
+namespace plantain::sim {
+
+// The defaults are idle, healthy machines. Each use of a time draws between a quarter of it and all of it.
+struct Hosts {
+  Duration control_wake = 80us;  // From a datagram or a timer until the control thread runs.
+  Duration data_wake = 20us;
+  Duration compute = 100us;  // Before a new table takes effect.
+  Duration plan_job = 2ms;
+  Duration boot = 20ms;
+
+  double stall_share = 0;  // Of wake-ups: late by up to kLongestStall.
+  double hang_share = 0;   // Of events: some router's control thread hangs while its forwarding goes on.
+  double late_job_share = 0;
+  double replay_share = 0;  // Of datagrams: the underlay delivers a second copy up to seconds later.
+  std::size_t socket_bytes = std::size_t{4} << 20;  // Of each socket, bookkeeping included.
+  bool icmp = true;  // Whether a datagram to a stopped router brings back an error.
+  bool roll_keys = false;
+};
+
+// Shorter than a neighbour's patience. A longer one would be a pause, which ends a quiet window.
+inline constexpr Duration kLongestStall = 20ms;
+
+// Slow, stalling machines on an underlay that replays datagrams.
+Hosts draw_rough_hosts(const Scenario& scenario);
+
+}  // namespace plantain::sim

@@ -1,0 +1,184 @@
+#include "lab/sim/network.hpp"
+
+#include <algorithm>
+
+#include "lab/sim/draws.hpp"
+
+namespace plantain::sim {
+namespace {
+
+constexpr std::chrono::seconds kWallClockAtStart{1'800'000'000};
+constexpr Duration kLongestHang = 300ms;
+// Longer than any hang, so that every running router has taken one step before the next.
+constexpr Duration kKeyStep = 1s;
+
+SharedKey nth_key(unsigned n) {
+  const auto byte = static_cast<std::uint8_t>(n % 255 + 1);
+  SharedKey key{.id = KeyId{byte}};
+  key.secret.fill(byte);
+  return key;
+}
+
+// A roll takes three steps: accept the new key, sign with it, forget the old one.
+std::vector<SharedKey> keys_after(unsigned steps) {
+  const SharedKey old_key = nth_key(steps / 3);
+  const SharedKey new_key = nth_key(steps / 3 + 1);
+  if (steps % 3 == 0) return {old_key};
+  return steps % 3 == 1 ? std::vector{old_key, new_key} : std::vector{new_key, old_key};
+}
+
+}  // namespace
+
+Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log)
+    : scenario_(scenario),
+      random_(random_for(scenario.seed, Stage::kRun)),
+      state_(scenario),
+      fabric_(scenario.topology, state_, hosts, random_),
+      customers_(scenario, fabric_),
+      diary_(scenario.topology, log),
+      surroundings_{fabric_,
+                    customers_,
+                    nonces_,
+                    diary_,
+                    [this](RouterIndex router) { return settings_of(router); },
+                    scenario.trail_rule} {
+  std::vector<AdvertTracing> tracing(scenario.modes.size(), AdvertTracing::kNone);
+  for (const Event& event : scenario.events) {
+    if (event.kind != EventKind::kRestart) continue;
+    tracing[*event.router] = AdvertTracing::kStored;
+    for (const LinkIndex link : scenario.topology.links_of(*event.router)) {
+      tracing[scenario.topology.links()[link].other(*event.router)] = AdvertTracing::kStored;
+    }
+  }
+  routers_.reserve(tracing.size());
+  for (RouterIndex router = 0; router < tracing.size(); ++router) {
+    routers_.push_back({.storage = {.visits = VisitWriter({}, router_id(router))}});
+    start(router, tracing[router]);
+  }
+}
+
+RouterSettings Network::settings_of(RouterIndex router) const {
+  RouterSettings settings = state_.settings(router, address_of);
+  settings.keys = keys_after(key_steps_);
+  return settings;
+}
+
+void Network::run_until(Instant end) {
+  for (;;) {
+    const Turn turn = fabric_.next_turn();
+    const Instant next = std::min({end, turn.at, customers_.next_send(), next_key_step_});
+    fabric_.advance_to(next);
+    if (next == end) return;
+    if (next == turn.at) {
+      take_turn(turn);
+    } else if (next == next_key_step_) {
+      roll_keys();
+    } else {
+      customers_.send_next();
+    }
+  }
+}
+
+void Network::take_turn(const Turn& turn) {
+  Process& process = *routers_[turn.router].process;
+  process.run(turn.thread);
+  if (process.has_exited()) kill(turn.router);
+}
+
+void Network::start_traffic() {
+  zero_ = now();
+  for (Router& router : routers_) router.reserved_at_zero = router.storage.reserved;
+  customers_.start(zero_);
+  diary_.start(zero_);
+  if (fabric_.hosts().roll_keys) next_key_step_ = zero_ + fabric_.draw(kKeyStep);
+}
+
+void Network::roll_keys() {
+  ++key_steps_;
+  next_key_step_ += kKeyStep;
+  for (RouterIndex router = 0; router < routers_.size(); ++router) signal(router, &Process::signal_reload);
+}
+
+void Network::play(const Event& event) {
+  diary_.note(now(), event);
+  const RunState before = event.router ? state_.router(*event.router).run : RunState{};
+  const Effects effects = state_.apply(event);
+  for (const LinkIndex link : effects.links) {
+    fabric_.update(link);
+    signal(scenario_.topology.links()[link].a, &Process::signal_carrier);
+    signal(scenario_.topology.links()[link].b, &Process::signal_carrier);
+  }
+  for (const RouterIndex router : effects.reconfigured) signal(router, &Process::signal_reload);
+  if (event.router) act_on(*event.router, event, before);
+
+  if (random_.chance(fabric_.hosts().hang_share)) {
+    const RouterIndex router = random_.below(routers_.size());
+    fabric_.hold(router, Thread::kControl, now() + any_scale_between(random_, kLongestStall, kLongestHang));
+  }
+}
+
+void Network::act_on(RouterIndex router, const Event& event, RunState before) {
+  Storage& storage = routers_[router].storage;
+  switch (event.kind) {
+    case EventKind::kCrash:
+      return kill(router);
+    case EventKind::kStop:
+      if (before == RunState::kPaused) fabric_.release(router);
+      return signal(router, &Process::signal_stop);
+    case EventKind::kRestart:
+      kill(router);
+      if (event.disk == Disk::kEmpty) storage.reserved = {};
+      if (event.disk == Disk::kOld) storage.reserved = routers_[router].reserved_at_zero;
+      return start(router, AdvertTracing::kStoredAndSent);
+    case EventKind::kPause:
+      if (before == RunState::kRunning) freeze(router);
+      return;
+    case EventKind::kResume:
+      if (before == RunState::kPaused) fabric_.release(router);
+      return;
+    default:
+      return;
+  }
+}
+
+void Network::start(RouterIndex router, AdvertTracing tracing) {
+  Storage& storage = routers_[router].storage;
+  storage.control_logs.emplace_back(std::filesystem::path{}, router_id(router), tracing, now());
+  const auto wall_clock = kWallClockAtStart + state_.router(router).clock_offset +
+                          std::chrono::duration_cast<std::chrono::microseconds>(now().time_since_epoch());
+  routers_[router].process = std::make_unique<Process>(router, surroundings_, storage, wall_clock);
+  fabric_.open_sockets(router);
+  const Instant booted = now() + fabric_.draw(fabric_.hosts().boot);
+  for (const Thread thread : {Thread::kControl, Thread::kData}) fabric_.sleep(router, thread, booted, booted);
+}
+
+void Network::kill(RouterIndex router) {
+  freeze(router);
+  fabric_.close_sockets(router);
+  routers_[router].process.reset();
+}
+
+void Network::freeze(RouterIndex router) {
+  for (const Thread thread : {Thread::kControl, Thread::kData}) fabric_.hold(router, thread, kNever);
+}
+
+void Network::signal(RouterIndex router, void (Process::*which)()) {
+  if (Process* process = routers_[router].process.get()) (process->*which)();
+}
+
+const ControlPlane* Network::control_of(RouterIndex router) const {
+  return state_.router(router).run == RunState::kRunning ? &routers_[router].process->control() : nullptr;
+}
+
+HostRun Network::records() {
+  HostRun host{.zero = zero_, .figures = HostFigures{.damaged_packets = customers_.damaged()}};
+  for (const LogView& log : customers_.finish_logs()) host.logs.push_back(log);
+  for (RouterIndex router = 0; router < routers_.size(); ++router) {
+    host.routers.push_back(router);
+    host.logs.push_back(routers_[router].storage.visits.view());
+    for (const ControlWriter& log : routers_[router].storage.control_logs) host.logs.push_back(log.view());
+  }
+  return host;
+}
+
+}  // namespace plantain::sim

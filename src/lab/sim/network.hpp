@@ -1,0 +1,64 @@
+// A scenario's routers, running in virtual time. One thread drives it, and it touches nothing global.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "lab/check/run.hpp"
+#include "lab/sim/process.hpp"
+
+namespace plantain::sim {
+
+class Network {
+ public:
+  // Boots every router. `scenario` must outlive this.
+  Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log);
+  Network(const Network&) = delete;
+  Network& operator=(const Network&) = delete;
+
+  Instant now() const { return fabric_.now(); }
+  void run_until(Instant end);
+  // This moment becomes the scenario's time 0.
+  void start_traffic();
+  void play(const Event& event);
+
+  const Scenario& scenario() const { return scenario_; }
+  const NetworkState& state() const { return state_; }
+  const Fabric& fabric() const { return fabric_; }
+  const NonceWatch& nonces() const { return nonces_; }
+  // Null unless the router runs.
+  const ControlPlane* control_of(RouterIndex router) const;
+  // For the checker. Valid until the network runs on.
+  HostRun records();
+
+ private:
+  struct Router {
+    Storage storage;
+    Sequence reserved_at_zero{};
+    std::unique_ptr<Process> process;
+  };
+
+  RouterSettings settings_of(RouterIndex router) const;
+  void take_turn(const Turn& turn);
+  void act_on(RouterIndex router, const Event& event, RunState before);
+  void start(RouterIndex router, AdvertTracing tracing);
+  void kill(RouterIndex router);
+  void freeze(RouterIndex router);
+  void signal(RouterIndex router, void (Process::*which)());
+  void roll_keys();
+
+  const Scenario& scenario_;
+  Random random_;
+  NetworkState state_;
+  Fabric fabric_;
+  Customers customers_;
+  NonceWatch nonces_;
+  Diary diary_;
+  Surroundings surroundings_;
+  std::vector<Router> routers_;
+  Instant zero_{};
+  unsigned key_steps_ = 0;
+  Instant next_key_step_ = kNever;
+};
+
+}  // namespace plantain::sim

@@ -1,0 +1,47 @@
+#include "lab/sim/nonce_watch.hpp"
+
+namespace plantain::sim {
+
+void NonceWatch::use(Counters& counters, const DatagramHeader& header) {
+  ++checked_;
+  std::uint64_t& highest = counters.at(raw(header.kind));
+  if (header.counter <= highest) ++repeats_;
+  highest = std::max(highest, header.counter);
+}
+
+SenderNonces::KnownKey& SenderNonces::last_key(PortNumber port) {
+  if (raw(port) >= last_keys_.size()) last_keys_.resize(raw(port) + 1);
+  return last_keys_[raw(port)];
+}
+
+SenderNonces::KnownKey& SenderNonces::learn(const LinkSession& session) {
+  KnownKey& known = last_key(session.port);
+  if (known.counters == nullptr || known.key.key != session.send_key.key) {
+    known = {session.remote_session, session.send_key, &watch_.counters_of(session.send_key.key)};
+  }
+  return known;
+}
+
+void SenderNonces::sent_data(const LinkSession& session, ByteView datagram) {
+  watch_.use(*learn(session).counters, load<DatagramHeader>(datagram.data()));
+}
+
+void SenderNonces::sent_control(PortNumber port, ByteView datagram) {
+  const auto header = load<DatagramHeader>(datagram.data());
+  // A hello is signed by a keyed hash, which takes no nonce.
+  if (header.kind != DatagramKind::kHello) unchecked_.emplace_back(port, header);
+}
+
+void SenderNonces::check_control(const PortTable& ports) {
+  for (const auto& [port, header] : unchecked_) {
+    const LinkSession* session = raw(port) < ports.size() ? ports[raw(port)].session.get() : nullptr;
+    // With no session left, it was the closing one's last word.
+    const KnownKey& known = session != nullptr ? learn(*session) : last_key(port);
+    if (known.counters != nullptr && known.to_session == header.to_session && known.key.id == header.key) {
+      watch_.use(*known.counters, header);
+    }
+  }
+  unchecked_.clear();
+}
+
+}  // namespace plantain::sim

@@ -1,0 +1,57 @@
+// A nonce used twice under one key would give the key's authentication away. This notices, across
+// all routers and all their restarts.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "core/forward/forwarder.hpp"
+#include "core/wire/datagram.hpp"
+
+namespace plantain::sim {
+
+class NonceWatch {
+ public:
+  // The highest counter used under one key, by DatagramKind.
+  using Counters = std::array<std::uint64_t, raw(DatagramKind::kData) + kLanes>;
+
+  Counters& counters_of(const SessionKey& key) { return counters_[key]; }
+  // Counters only ever rise, so one that does not is taken as a repeat.
+  void use(Counters& counters, const DatagramHeader& header);
+
+  std::uint64_t checked() const { return checked_; }
+  std::uint64_t repeats() const { return repeats_; }
+
+ private:
+  std::map<SessionKey, Counters> counters_;
+  std::uint64_t checked_ = 0;
+  std::uint64_t repeats_ = 0;
+};
+
+// One process's part. Control datagrams leave before their session is published, so they wait here for it.
+class SenderNonces {
+ public:
+  explicit SenderNonces(NonceWatch& watch) : watch_(watch) {}
+
+  void sent_data(const LinkSession& session, ByteView datagram);
+  void sent_control(PortNumber port, ByteView datagram);
+  void check_control(const PortTable& ports);
+
+ private:
+  struct KnownKey {
+    std::uint32_t to_session = 0;
+    NumberedKey key;
+    NonceWatch::Counters* counters = nullptr;
+  };
+
+  KnownKey& last_key(PortNumber port);
+  KnownKey& learn(const LinkSession& session);
+
+  NonceWatch& watch_;
+  std::vector<KnownKey> last_keys_;  // By port.
+  std::vector<std::pair<PortNumber, DatagramHeader>> unchecked_;
+};
+
+}  // namespace plantain::sim

@@ -1,0 +1,149 @@
+#include "lab/sim/process.hpp"
+
+#include <utility>
+
+#include "lab/sim/draws.hpp"
+#include "runtime/visit_trace.hpp"
+
+namespace plantain::sim {
+namespace {
+
+constexpr Duration kLateJob = 300ms;
+
+}  // namespace
+
+Process::Process(RouterIndex router, const Surroundings& surroundings, Storage& storage,
+                 std::chrono::microseconds wall_clock)
+    : router_(router),
+      surroundings_(surroundings),
+      fabric_(surroundings.fabric),
+      storage_(storage),
+      nonces_(surroundings.nonces),
+      clock_lead_(any_scale_between(fabric_.random(), 1ms, 10'000h) - fabric_.now().time_since_epoch()),
+      busy_until_(fabric_.now()),
+      forwarder_({.burst_bytes = 4096,
+                  .reassembly_slots = 32,
+                  .observe = true,
+                  .legacy_trail_rule = surroundings.legacy_trail_rule},
+                 *this) {
+  control_.emplace(surroundings.settings_of(router), PathSettings{},
+                   SequenceHints{storage.reserved, wall_clock}, static_cast<ControlShell&>(*this),
+                   fabric_.now() + clock_lead_);
+}
+
+void Process::run(Thread thread) {
+  install_due_table();
+  thread == Thread::kControl ? run_control() : run_data();
+}
+
+void Process::signal(bool& flag) {
+  flag = true;
+  fabric_.wake(router_, Thread::kControl, fabric_.now());
+}
+
+void Process::run_control() {
+  const Instant now = fabric_.now() + clock_lead_;
+  busy_until_ = fabric_.now();
+  handle_signals(now);
+  read(Channel::kControl, now);
+  if (now >= control_->next_beat()) read_beats(now);
+  if (job_done_ <= fabric_.now()) {
+    job_done_ = kNever;
+    job_->run();
+    control_->finish_job(std::move(job_));
+  }
+  exited_ = exit_at_ <= fabric_.now();
+  if (exited_) control_->leave(now);
+  control_->advance(now);
+  nonces_.check_control(*ports_);
+  const Instant timer = std::min({control_->next_wake() - clock_lead_, job_done_, exit_at_});
+  fabric_.sleep(router_, Thread::kControl, timer, busy_until_);
+}
+
+void Process::handle_signals(Instant now) {
+  if (std::exchange(stop_signalled_, false) && exit_at_ == kNever) {
+    exit_at_ = fabric_.now() + control_->settings().timers.settling();
+    reload_signalled_ = true;
+  }
+  if (std::exchange(reload_signalled_, false)) {
+    RouterSettings settings = surroundings_.settings_of(router_);
+    settings.drained = settings.drained || exit_at_ != kNever;
+    control_->reconfigure(std::move(settings), {}, now);
+  }
+  if (std::exchange(carrier_signalled_, false)) {
+    for (const PortSettings& port : control_->settings().ports) {
+      control_->set_carrier(port.number, fabric_.has_carrier(router_, port.number), now);
+    }
+  }
+}
+
+void Process::read(Channel channel, Instant now) {
+  for (const Datagram& datagram : fabric_.read(router_, channel)) {
+    const Endpoint& neighbor = control_->settings().ports[raw(datagram.port) - 1].neighbor_address;
+    if (datagram.bytes.empty()) {
+      control_->hint_unreachable(datagram.port);
+    } else {
+      control_->receive(datagram.bytes, endpoint_of(neighbor, channel), now);
+    }
+  }
+}
+
+void Process::read_beats(Instant now) {
+  const std::uint64_t dropped = fabric_.overflows(router_, Channel::kBeat);
+  read(Channel::kBeat, now);
+  if (fabric_.overflows(router_, Channel::kBeat) != dropped) control_->excuse_dropped_beats(now);
+}
+
+void Process::run_data() {
+  for (const Datagram& datagram : fabric_.read(router_, Channel::kData)) forwarder_.receive(datagram.bytes);
+  for (Datagram& packet : fabric_.read_customers(router_)) forwarder_.inject(packet.bytes);
+  forwarder_.flush();
+  fabric_.sleep(router_, Thread::kData, forwarder_.age_held(fabric_.now()), fabric_.now());
+}
+
+void Process::install_due_table() {
+  std::shared_ptr<const ForwardingTable> newest;
+  for (; !due_tables_.empty() && due_tables_.front().first <= fabric_.now(); due_tables_.pop_front()) {
+    newest = std::move(due_tables_.front().second);
+  }
+  if (newest) forwarder_.install(newest);
+}
+
+void Process::send(PortNumber port, Channel channel, ByteView datagram) {
+  nonces_.sent_control(port, datagram);
+  fabric_.transmit(router_, port, channel, datagram, busy_until_);
+}
+
+void Process::fill_random(MutableByteView bytes) {
+  for (std::uint8_t& byte : bytes) byte = static_cast<std::uint8_t>(fabric_.random().next());
+}
+
+void Process::report(const LinkStateEvent& event) {
+  storage_.control_logs.back().record(event, fabric_.now());
+  surroundings_.diary.note(fabric_.now(), router_, event);
+}
+
+void Process::publish(std::shared_ptr<const ForwardingTable> table) {
+  ports_ = table->ports;
+  busy_until_ += fabric_.draw(fabric_.hosts().compute);
+  due_tables_.emplace_back(busy_until_, std::move(table));
+}
+
+void Process::start_job(std::unique_ptr<PlanJob> job) {
+  const bool late = fabric_.random().chance(fabric_.hosts().late_job_share);
+  job_ = std::move(job);
+  job_done_ = busy_until_ + fabric_.draw(late ? kLateJob : fabric_.hosts().plan_job);
+}
+
+void Process::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) {
+  for_each_segment(datagrams, segment_size, [&](ByteView datagram) {
+    nonces_.sent_data(link, datagram);
+    fabric_.transmit(router_, link.port, Channel::kData, datagram, fabric_.now());
+  });
+}
+
+void Process::observe(const PacketEvent& event) {
+  record_visit(storage_.visits, event, [this] { return fabric_.now(); });
+}
+
+}  // namespace plantain::sim

@@ -1,0 +1,96 @@
+// One life of one router: the daemon's own control plane and forwarder, with the simulator in place of
+// its threads, sockets, clocks and disk.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "core/control/control_plane.hpp"
+#include "lab/sim/customers.hpp"
+#include "lab/sim/diary.hpp"
+#include "lab/sim/nonce_watch.hpp"
+#include "lab/trace/router_trace.hpp"
+
+namespace plantain::sim {
+
+// What all processes of a run share.
+struct Surroundings {
+  Fabric& fabric;
+  Customers& customers;
+  NonceWatch& nonces;
+  const Diary& diary;
+  // What the router's configuration file says now.
+  std::function<RouterSettings(RouterIndex)> settings_of;
+  bool legacy_trail_rule = true;
+};
+
+// What outlives a process.
+struct Storage {
+  Sequence reserved{};
+  VisitWriter visits;
+  std::deque<ControlWriter> control_logs;  // One for each life.
+};
+
+class Process final : ControlShell, ForwarderShell {
+ public:
+  // The process writes to the last of the storage's control logs.
+  Process(RouterIndex router, const Surroundings& surroundings, Storage& storage,
+          std::chrono::microseconds wall_clock);
+
+  void run(Thread thread);
+
+  // Signals, which the control thread handles when it next runs.
+  void signal_carrier() { signal(carrier_signalled_); }
+  void signal_reload() { signal(reload_signalled_); }
+  void signal_stop() { signal(stop_signalled_); }
+
+  bool has_exited() const { return exited_; }
+  const ControlPlane& control() const { return *control_; }
+
+ private:
+  void signal(bool& flag);
+  void run_control();
+  void handle_signals(Instant now);
+  void read(Channel channel, Instant now);
+  void read_beats(Instant now);
+  void run_data();
+  void install_due_table();
+
+  void send(PortNumber port, Channel channel, ByteView datagram) override;
+  void fill_random(MutableByteView bytes) override;
+  void reserve_sequence(Sequence limit) override { storage_.reserved = limit; }
+  void report(const LinkStateEvent& event) override;
+  DataArrivals data_arrivals(PortNumber port) override { return forwarder_.arrivals(port); }
+  std::uint64_t local_drops() override { return fabric_.overflows(router_); }
+  void flush_sends() override {}
+  void publish(std::shared_ptr<const ForwardingTable> table) override;
+  void start_job(std::unique_ptr<PlanJob> job) override;
+
+  void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) override;
+  void deliver(ByteView ip_packet) override { surroundings_.customers.receive(router_, ip_packet); }
+  void observe(const PacketEvent& event) override;
+
+  RouterIndex router_;
+  const Surroundings& surroundings_;
+  Fabric& fabric_;
+  Storage& storage_;
+  SenderNonces nonces_;
+  Duration clock_lead_;  // Of this machine's monotonic clock over the simulator's.
+  Instant busy_until_;   // The control thread's work so far ends then.
+
+  bool carrier_signalled_ = true;
+  bool reload_signalled_ = false;
+  bool stop_signalled_ = false;
+  Instant exit_at_ = kNever;
+  bool exited_ = false;
+
+  std::unique_ptr<PlanJob> job_;
+  Instant job_done_ = kNever;
+  std::deque<std::pair<Instant, std::shared_ptr<const ForwardingTable>>> due_tables_;
+  std::shared_ptr<const PortTable> ports_ = std::make_shared<PortTable>();
+
+  Forwarder forwarder_;
+  std::optional<ControlPlane> control_;
+};
+
+}  // namespace plantain::sim

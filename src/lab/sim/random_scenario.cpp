@@ -1,0 +1,69 @@
+#include "lab/sim/random_scenario.hpp"
+
+#include <algorithm>
+
+#include "lab/scenario/network_state.hpp"
+#include "lab/sim/draws.hpp"
+#include "lab/sim/random_faults.hpp"
+#include "lab/sim/random_network.hpp"
+
+namespace plantain::sim {
+namespace {
+
+constexpr Duration kQuietForRecovery = 2600ms;
+constexpr Duration kQuietForSpreading = 5800ms;
+// All 64 flows of a probed pair fit into the part of the last window that judges spreading.
+constexpr double kProbePps = 90;
+
+// Upgraded pairs first: only they can spread.
+std::vector<RouterPair> draw_probes(Random& random, const std::vector<Mode>& modes) {
+  const std::size_t count = 4 + modes.size() / 8;
+  std::vector<RouterPair> pairs = draw_pairs(modes.size(), 30 * count, random.next());
+  std::stable_partition(pairs.begin(), pairs.end(), [&](const RouterPair& pair) {
+    return modes[pair.source] == Mode::kMultipath && modes[pair.destination] == Mode::kMultipath;
+  });
+  pairs.resize(std::min(pairs.size(), count));
+  return pairs;
+}
+
+TrafficSettings draw_traffic(Random& random, const std::vector<Mode>& modes) {
+  const auto routers = static_cast<double>(modes.size());
+  return {.flows = 1000,
+          .pps = 8 * routers,
+          .size = one_of<std::optional<std::uint16_t>>(random, {std::nullopt, std::nullopt, 64, 1500}),
+          .probes = draw_probes(random, modes),
+          .probe_pps = kProbePps,
+          .sweep_pps = routers * std::min(routers, 20.0)};
+}
+
+// Overlapping episodes may send signals to a router that is in no state to take them.
+bool makes_sense(const Event& event, const NetworkState& state) {
+  if (event.kind == EventKind::kResume) return state.router(*event.router).run == RunState::kPaused;
+  if (event.kind != EventKind::kPause && event.kind != EventKind::kStop) return true;
+  return state.router(*event.router).run == RunState::kRunning;
+}
+
+}  // namespace
+
+Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers) {
+  Random random = random_for(seed, Stage::kSchedule);
+  Scenario scenario{.topology = draw_topology(random, routers), .seed = seed};
+  while (scenario.topology.links().empty()) scenario.topology = draw_topology(random, routers);
+  scenario.modes = draw_rollout(random, scenario.topology);
+  scenario.traffic = draw_traffic(random, scenario.modes);
+  scenario.mtu = one_of<std::uint16_t>(random, {1500, 1500, kMinMtu, 9000});
+
+  NetworkState state(scenario);
+  for (int bursts_left = random.chance(0.5) ? 2 : 1; bursts_left > 0; --bursts_left) {
+    for (const Event& event : draw_burst(random, scenario.topology, scenario.duration)) {
+      if (!makes_sense(event, state)) continue;
+      state.apply(event);
+      scenario.events.push_back(event);
+      scenario.duration = event.at;
+    }
+    scenario.duration += bursts_left > 1 ? kQuietForRecovery : kQuietForSpreading;
+  }
+  return scenario;
+}
+
+}  // namespace plantain::sim

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <optional>
+
+#include "lab/scenario/scenario.hpp"
+
+namespace plantain::sim {
+
+// A drawn network, light traffic, and bursts of faults. The quiet after each burst is long enough to
+// judge recovery, and the last one to judge spreading too.
+Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers = {});
+
+}  // namespace plantain::sim

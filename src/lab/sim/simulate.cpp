@@ -1,0 +1,98 @@
+#include "lab/sim/simulate.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "lab/sim/convergence.hpp"
+
+namespace plantain::sim {
+namespace {
+
+constexpr Duration kInspectionInterval = 50ms;
+// Beyond any promise. Routers that have not come to rest by then never will.
+constexpr Duration kPatience = 20s;
+
+// Returns what was still wrong when patience ran out.
+std::optional<std::string> run_until_at_rest(Network& network) {
+  const Instant give_up = network.now() + kPatience;
+  for (;;) {
+    auto unrest = find_unrest(network);
+    if (!unrest || network.now() >= give_up) return unrest;
+    network.run_until(network.now() + kInspectionInterval);
+  }
+}
+
+void play_scenario(Network& network) {
+  const Instant zero = network.now();
+  network.start_traffic();
+  for (const Event& event : network.scenario().events) {
+    network.run_until(zero + event.at);
+    network.play(event);
+  }
+  const Instant end = zero + network.scenario().duration;
+  network.run_until(end);
+  while (network.fabric().carries_data() && network.now() < end + kLongestTransit) {
+    network.run_until(network.now() + kInspectionInterval);
+  }
+}
+
+// An impaired link is costed in and out without any event, so a network with one is never stable.
+void find_detours_at_rest(const Scenario& scenario, Outcome& outcome) {
+  const auto impairs = [](const Event& event) { return event.kind == EventKind::kImpair; };
+  if (std::any_of(scenario.events.begin(), scenario.events.end(), impairs)) return;
+  std::uint64_t detours = 0;
+  for (const auto& [reason, count] : outcome.report.downgrades) detours += count.stable;
+  const auto trail = outcome.report.drops.find(std::string(to_string(PacketDrop::kTrail)));
+  if (trail != outcome.report.drops.end()) detours += trail->second.stable;
+  if (detours == 0) return;
+  outcome.defects.push_back(
+      fmt::format("{} packets were downgraded or dropped by the trail rule in a stable network", detours));
+}
+
+double socket_overflows(const Network& network) {
+  std::uint64_t total = 0;
+  for (RouterIndex router = 0; router < network.scenario().modes.size(); ++router) {
+    total += network.fabric().overflows(router);
+  }
+  return static_cast<double>(total);
+}
+
+double control_bytes(const Fabric& fabric) {
+  return static_cast<double>(fabric.bytes_sent(Channel::kControl) + fabric.bytes_sent(Channel::kBeat));
+}
+
+}  // namespace
+
+Outcome simulate(const Scenario& scenario, const Hosts& hosts, const CheckOptions& options,
+                 std::ostream* log) {
+  Outcome outcome;
+  Network network(scenario, hosts, log);
+  const Instant power_on = network.now();
+  network.run_until(power_on + hosts.boot + kInspectionInterval);
+  if (const auto unrest = run_until_at_rest(network)) outcome.defects.push_back("after booting, " + *unrest);
+
+  const Instant zero = network.now();
+  const double booting_bytes = control_bytes(network.fabric());
+  play_scenario(network);
+  const double link_seconds =
+      static_cast<double>(scenario.topology.links().size()) * to_seconds(network.now() - zero);
+  const double bytes = control_bytes(network.fabric()) - booting_bytes;
+
+  HostRun records = network.records();
+  records.figures->more = {{"socket_overflows", socket_overflows(network)},
+                           {"cold_start_s", to_seconds(zero - power_on)},
+                           {"control_bytes_per_link_per_s", link_seconds > 0 ? bytes / link_seconds : 0}};
+  outcome.report = check({scenario, {std::move(records)}}, options);
+  find_detours_at_rest(scenario, outcome);
+
+  if (const auto unrest = run_until_at_rest(network)) outcome.defects.push_back("at the end, " + *unrest);
+  if (network.nonces().repeats() > 0) {
+    outcome.defects.push_back(fmt::format("{} datagrams repeated a nonce", network.nonces().repeats()));
+  }
+  outcome.nonces_checked = network.nonces().checked();
+  outcome.fingerprint = network.fabric().fingerprint();
+  return outcome;
+}
+
+}  // namespace plantain::sim

@@ -1,0 +1,98 @@
+// What routers, traffic generators and the lab write down for the checker, exactly as it is stored.
+// A change to any layout here needs a new kTraceVersion.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "common/base/bytes.hpp"
+#include "common/base/ids.hpp"
+#include "common/base/time.hpp"
+
+namespace plantain {
+
+inline constexpr std::uint16_t kTraceVersion = 1;
+
+// A log holds records of one kind, from one thread.
+enum class LogKind : std::uint16_t { kVisits = 1, kControl, kSent, kArrivals, kMissing, kPlayed };
+
+// A packet that routers should trace ends in its 8-byte id and this.
+inline constexpr std::uint32_t kTracedMagic = 0x7ACE'D1D5;
+
+inline std::optional<std::uint64_t> traced_packet_id(ByteView ip_packet) {
+  if (ip_packet.size() < 12) return std::nullopt;
+  const std::uint8_t* trailer = ip_packet.data() + ip_packet.size() - 12;
+  if (load<std::uint32_t>(trailer + 8) != kTracedMagic) return std::nullopt;
+  return load<std::uint64_t>(trailer);
+}
+
+// The low 32 bits of the host's monotonic clock in microseconds. The checker recovers the rest from
+// the time when the packet was due.
+enum class ShortTime : std::uint32_t {};
+
+constexpr ShortTime short_time(Instant time) {
+  return static_cast<ShortTime>(static_cast<std::uint32_t>(time.time_since_epoch() / 1us));
+}
+
+// One router received one packet and forwarded, dropped or (with neither set) delivered it.
+struct Visit {
+  std::uint64_t packet = 0;
+  ShortTime time{};
+  PortNumber in{};        // kNone: from a customer.
+  PortNumber out{};       // kNone: not forwarded.
+  std::uint8_t drop = 0;  // A DropReason.
+  // What the header said on arrival and on leaving or delivery. A legacy router leaves these clear.
+  bool stamped_in : 1 = false;
+  bool marked_in : 1 = false;
+  bool stamped_out : 1 = false;
+  bool marked_out : 1 = false;
+  std::uint8_t downgrade : 4 = 0;  // A DowngradeReason, if this router set the mark.
+
+  // Such a record is followed by a 16-bit length and the path ID.
+  bool stamps() const { return in == PortNumber::kNone && stamped_out; }
+};
+static_assert(sizeof(Visit) == 16);
+
+// The restart promise needs what a restarted router sent and what its neighbours held.
+enum class AdvertTracing : std::uint8_t { kNone, kStored, kStoredAndSent };
+
+enum class ControlKind : std::uint8_t { kStarted, kLinkChanged, kAdvertStored, kAdvertSent };
+
+struct ControlRecord {
+  Instant time{};
+  Sequence sequence{};
+  std::uint32_t content_hash = 0;  // In a kLinkChanged record, its LinkChanged::session.
+  RouterId origin{};
+  std::uint16_t part = 0;
+  ControlKind kind{};
+  PortNumber port{};      // kAdvertStored: where it came from, or none if the router made it.
+  std::uint8_t from = 0;  // LinkStatus, like `to`.
+  std::uint8_t to = 0;
+  std::uint8_t cause = 0;   // LinkCause.
+  AdvertTracing tracing{};  // kStarted
+  std::uint16_t unused = 0;
+};
+static_assert(sizeof(ControlRecord) == 32);
+
+// Packets `first` to `first + count - 1` were sent.
+struct SentSpan {
+  std::uint64_t first = 0;
+  std::uint32_t count = 0;
+  std::uint32_t late_us = 0;  // After they were due. Only noted for packets that time an outage.
+};
+
+// A packet reached a customer with every byte right.
+struct Arrival {
+  std::uint64_t packet = 0;
+  std::int32_t transit_us = 0;  // By the sender's and the receiver's clocks.
+  RouterId router{};
+  std::uint16_t unused = 0;
+};
+
+// Event number `index` of the scenario really began at `time`, counted from time 0.
+struct PlayedEvent {
+  std::uint64_t index = 0;
+  Duration time{};
+};
+
+}  // namespace plantain

@@ -1,0 +1,51 @@
+#include "lab/trace/router_trace.hpp"
+
+#include <algorithm>
+#include <array>
+
+namespace plantain {
+namespace {
+
+ControlRecord advert_record(ControlKind kind, AdvertKey key, AdvertVersion version, Instant now,
+                            PortNumber port) {
+  return {now, version.sequence, version.content_hash, key.origin, key.part, kind, port};
+}
+
+}  // namespace
+
+void VisitWriter::record_stamp(const Visit& visit, ByteView path_id) {
+  constexpr std::size_t kFixed = sizeof visit + sizeof(std::uint16_t);
+  std::array<std::uint8_t, TraceLog::kLongestRecord> record;
+  const std::size_t length = std::min(path_id.size(), record.size() - kFixed);
+  store(record.data(), visit);
+  store(record.data() + sizeof visit, static_cast<std::uint16_t>(length));
+  std::copy_n(path_id.begin(), length, record.begin() + kFixed);
+  log_.append(ByteView(record).first(kFixed + length));
+}
+
+ControlWriter::ControlWriter(const std::filesystem::path& folder, RouterId router, AdvertTracing tracing,
+                             Instant now)
+    : log_(folder, LogKind::kControl, router), tracing_(tracing) {
+  log_.append(bytes_of(ControlRecord{.time = now, .kind = ControlKind::kStarted, .tracing = tracing}));
+}
+
+void ControlWriter::record(const LinkStateEvent& event, Instant now) {
+  if (const auto* link = std::get_if<LinkChanged>(&event)) {
+    log_.append(bytes_of(ControlRecord{.time = now,
+                                       .content_hash = link->session,
+                                       .kind = ControlKind::kLinkChanged,
+                                       .port = link->port,
+                                       .from = raw(link->from),
+                                       .to = raw(link->to),
+                                       .cause = raw(link->cause)}));
+  }
+  if (const auto* stored = std::get_if<AdvertStored>(&event); stored && tracing_ != AdvertTracing::kNone) {
+    log_.append(
+        bytes_of(advert_record(ControlKind::kAdvertStored, stored->key, stored->version, now, stored->from)));
+  }
+  if (const auto* sent = std::get_if<AdvertSent>(&event); sent && tracing_ == AdvertTracing::kStoredAndSent) {
+    log_.append(bytes_of(advert_record(ControlKind::kAdvertSent, sent->key, sent->version, now, sent->port)));
+  }
+}
+
+}  // namespace plantain

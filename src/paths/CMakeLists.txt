@@ -1,1 +1,0 @@
-plantain_library(paths plantain_routing plantain_wire PkgConfig::absl)

@@ -1,0 +1,35 @@
+// One worker's sockets on the UDP access port.
+#pragma once
+
+#include "common/base/pages.hpp"
+#include "runtime/io_counters.hpp"
+#include "runtime/settings.hpp"
+#include "runtime/socket_group.hpp"
+
+namespace plantain {
+
+class AccessPort {
+ public:
+  AccessPort(const AccessSettings& settings, const GroupOptions& options, IoCounters& counters);
+
+  SocketGroup& socket() { return socket_; }
+  const SocketGroup& socket() const { return socket_; }
+
+  void deliver(ByteView packet);
+  void flush();
+  // With nothing waiting.
+  void release_scratch() {
+    socket_.release_scratch();
+    bundle_.release();
+  }
+
+ private:
+  AccessSettings settings_;
+  SocketGroup socket_;
+  IoCounters& counters_;
+  ScratchBuffer bundle_{kMaxUdpPayload};
+  std::size_t bundle_bytes_ = 0;
+  std::size_t bundle_packets_ = 0;
+};
+
+}  // namespace plantain

@@ -1,0 +1,79 @@
+#include "runtime/batch_pacer.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <utility>
+
+namespace plantain {
+namespace {
+
+constexpr Duration kReviewInterval = 50ms;
+constexpr Duration kShortestPause = 100us;
+constexpr Duration kLongestPause = 8ms;
+constexpr Duration kFixedPause = 1ms;
+// Mean time in the queue for a core. Waking an idle core counts too, and takes a virtual one 40 to 90 us.
+constexpr Duration kCrowded = 100us;
+// The pause grows as the square of the wait, and would equal it here. So a busy machine keeps its delay low,
+// and a full one gets large batches.
+constexpr Duration kEvenWait = 50us;
+
+}  // namespace
+
+Duration next_pause(Duration pause, const CoreQueueing& recent) {
+  const Duration wait = std::min(recent.waited / std::max<std::int64_t>(recent.turns, 1), kLongestPause);
+  const Duration target = wait < kCrowded ? Duration{} : std::min(wait * (wait / kEvenWait), kLongestPause);
+  const Duration next = pause + (target - pause) / (target > pause ? 2 : 4);
+  return next < kShortestPause ? Duration{} : next;
+}
+
+BatchPacer::BatchPacer(Batching batching, std::size_t full_round) : full_round_(full_round) {
+  if (batching == Batching::kAlwaysWait) pause_ = kFixedPause;
+  if (batching == Batching::kAdaptive) {
+    statistics_ = FileDescriptor(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+  }
+}
+
+void BatchPacer::note_round(Instant now, std::size_t bytes) {
+  last_round_ = bytes;
+  bytes_since_review_ += bytes;
+  ++rounds_since_review_;
+  if (now >= last_review_ + kReviewInterval) review(now);
+}
+
+Duration BatchPacer::pause() const {
+  if (last_round_ >= full_round_) return {};
+  const double full_rounds = bytes_per_second_ * (pause_ / 1.0s) / static_cast<double>(full_round_);
+  return std::chrono::duration_cast<Duration>(pause_ / (1 + full_rounds));
+}
+
+bool BatchPacer::is_short_of_a_core() const {
+  if (!statistics_) return false;
+  const CoreQueueing total = read_queueing();
+  return total.waited - last_.waited > total.ran - last_.ran;
+}
+
+void BatchPacer::review(Instant now) {
+  bytes_per_second_ =
+      std::exchange(bytes_since_review_, 0) / ((now - std::exchange(last_review_, now)) / 1.0s);
+  if (!statistics_) return;
+  const CoreQueueing total = read_queueing();
+  // A worker that stays awake has few turns, and most of its rounds did not wait at all.
+  const std::uint64_t turns = std::max(total.turns - last_.turns, std::exchange(rounds_since_review_, 0));
+  pause_ = next_pause(pause_, {total.waited - last_.waited, turns});
+  last_ = total;
+}
+
+// The file holds three numbers: nanoseconds run, nanoseconds queued, and turns on a core.
+CoreQueueing BatchPacer::read_queueing() const {
+  std::array<char, 80> text{};
+  if (::pread(statistics_.get(), text.data(), text.size() - 1, 0) <= 0) return last_;
+  char* next = text.data();
+  std::array<std::uint64_t, 3> numbers;
+  for (std::uint64_t& number : numbers) number = std::strtoull(next, &next, 10);
+  return {Duration(numbers[1]), numbers[2], Duration(numbers[0])};
+}
+
+}  // namespace plantain

@@ -1,0 +1,51 @@
+// Decides how long a worker pauses to let a batch fill. A wake-up and a send cost the same for one packet
+// as for a hundred, so on a crowded machine waiting saves more time than it takes. With a core to spare
+// it only adds delay. The kernel knows which holds: it counts how long each thread queued for a core.
+#pragma once
+
+#include "common/base/file_descriptor.hpp"
+#include "common/base/time.hpp"
+#include "runtime/settings.hpp"
+
+namespace plantain {
+
+// Totals since a thread started.
+struct CoreQueueing {
+  Duration waited{};
+  std::uint64_t turns = 0;
+  Duration ran{};
+};
+
+// The pause that should follow `pause`, given the queueing since that was chosen.
+Duration next_pause(Duration pause, const CoreQueueing& recent);
+
+// Belongs to the thread that constructs it.
+class BatchPacer {
+ public:
+  // A round that takes `full_round` bytes from the queues is a good batch already. No pause is longer
+  // than it takes so many to arrive, so a hub hardly pauses while the routers round it do.
+  BatchPacer(Batching batching, std::size_t full_round);
+
+  void note_round(Instant now, std::size_t bytes);
+  // How long to pause after the last round, if it emptied every queue.
+  Duration pause() const;
+  double bytes_per_second() const { return bytes_per_second_; }
+  // Whether the thread has lately queued for a core longer than it has run. Costs a system call.
+  bool is_short_of_a_core() const;
+
+ private:
+  void review(Instant now);
+  CoreQueueing read_queueing() const;
+
+  std::size_t full_round_;
+  FileDescriptor statistics_;
+  CoreQueueing last_;
+  Instant last_review_{};
+  std::size_t last_round_ = 0;
+  std::size_t bytes_since_review_ = 0;
+  std::uint64_t rounds_since_review_ = 0;
+  Duration pause_{};
+  double bytes_per_second_ = 0;
+};
+
+}  // namespace plantain

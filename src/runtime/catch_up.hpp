@@ -1,0 +1,29 @@
+// A crowded host gives each worker an equal share of a core, and a hub needs more. So a worker that falls
+// behind for want of a core takes back, for a while, the priority that the router was started with, and more
+// if it carries much. Linux allows that with CAP_SYS_NICE, or as far as RLIMIT_NICE goes.
+#pragma once
+
+#include "common/base/time.hpp"
+
+namespace plantain {
+
+// By how many nice steps a thread that moves so much must outrank the others to get its share.
+int nice_steps_for(double bytes_per_second);
+
+// Belongs to the thread that constructs it.
+class CatchUp {
+ public:
+  // The thread's present nice value is its usual one.
+  explicit CatchUp(int routers_nice);
+
+  void note_round(Instant now, bool is_starved, double bytes_per_second);
+
+ private:
+  int usual_nice_;
+  int routers_nice_;
+  int wanted_nice_ = usual_nice_;
+  int granted_nice_ = usual_nice_;
+  Instant raised_until_{};
+};
+
+}  // namespace plantain

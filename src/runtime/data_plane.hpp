@@ -1,0 +1,44 @@
+// A router's data plane: its data socket, access port and TUN device, and the worker threads that serve
+// them. The control thread owns this object. No call here waits for a worker, except the destructor.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/forward/forwarder.hpp"
+#include "runtime/io_counters.hpp"
+#include "runtime/settings.hpp"
+
+namespace plantain {
+
+struct DataPlaneCounters {
+  ForwardCounters forwarding;
+  IoCounters io;
+};
+
+class DataPlane {
+ public:
+  // Opens everything and starts the workers, which inherit the caller's signal mask. Throws with a
+  // message for the operator.
+  explicit DataPlane(const DataPlaneSettings& settings);
+  ~DataPlane();
+
+  // Wakes nobody: a worker takes the newest table before its next batch.
+  void publish(const std::shared_ptr<const ForwardingTable>& table);
+
+  DataArrivals arrivals(PortNumber port) const;
+  // Messages that the data sockets had no room for.
+  std::uint64_t local_drops() const;
+  DataPlaneCounters counters() const;
+
+  void send_probe(Probe probe);
+  // Polls as readable while answers wait.
+  int probe_answer_descriptor() const;
+  std::vector<ProbeAnswer> take_probe_answers();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace plantain

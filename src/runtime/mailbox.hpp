@@ -1,0 +1,88 @@
+// Ways for the control thread and a worker to pass things without ever waiting for each other: a worker
+// has a low priority, and may be off its core for long.
+#pragma once
+
+#include <sys/eventfd.h>
+
+#include <atomic>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "common/base/file_descriptor.hpp"
+
+namespace plantain {
+
+// Keeps only the newest item.
+template <typename Item>
+class LatestBox {
+ public:
+  ~LatestBox() { take(); }
+
+  void put(Item item) { delete held_.exchange(new Item(std::move(item))); }
+  std::unique_ptr<Item> take() {
+    return std::unique_ptr<Item>(held_.load(std::memory_order_relaxed) ? held_.exchange(nullptr) : nullptr);
+  }
+
+ private:
+  std::atomic<Item*> held_ = nullptr;
+};
+
+// Keeps every item, and polls as readable once it has been rung.
+template <typename Item>
+class Mailbox {
+ public:
+  ~Mailbox() { take_all(); }
+
+  int descriptor() const { return bell_.get(); }
+  void ring() { ::eventfd_write(descriptor(), 1); }
+
+  void put(Item item) {
+    auto* letter = new Letter{std::move(item), newest_.load()};
+    while (!newest_.compare_exchange_weak(letter->next, letter)) continue;
+    ring();
+  }
+
+  // Oldest first.
+  std::vector<Item> take_all() {
+    std::vector<Item> items;
+    take_each([&](Item& item) { items.push_back(std::move(item)); });
+    return items;
+  }
+
+  // The same with no block of the reader's own, which would pin a page while an item tidied its heap.
+  template <typename Use>
+  void take_each(const Use& use) {
+    eventfd_t rings = 0;
+    ::eventfd_read(descriptor(), &rings);
+    Pile oldest_first;
+    for (Letter* letter = newest_.exchange(nullptr); letter != nullptr;) {
+      Letter* const older = std::exchange(letter->next, oldest_first.top);
+      oldest_first.top = std::exchange(letter, older);
+    }
+    while (const auto letter = oldest_first.pop()) use(letter->item);
+  }
+
+ private:
+  struct Letter {
+    Item item;
+    Letter* next;
+  };
+
+  // Frees what is left if using an item throws.
+  struct Pile {
+    ~Pile() {
+      while (pop()) continue;
+    }
+    std::unique_ptr<Letter> pop() {
+      return std::unique_ptr<Letter>(top == nullptr ? nullptr : std::exchange(top, top->next));
+    }
+
+    Letter* top = nullptr;
+  };
+
+  FileDescriptor bell_{checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")};
+  std::atomic<Letter*> newest_ = nullptr;
+};
+
+}  // namespace plantain

@@ -1,0 +1,67 @@
+// What the data plane needs from a router's configuration. None of it changes while the router runs.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/ids.hpp"
+#include "common/base/ip.hpp"
+
+namespace plantain {
+
+// What each socket asks for at first.
+inline constexpr int kSocketBufferBytes = 4 << 20;
+
+// The customers' way in that needs no privileges. A datagram holds one IP packet, or several back to
+// back: each says its own length (see ip_packet_size()), so a bundle needs no framing.
+struct AccessSettings {
+  Endpoint listen;
+  std::optional<Endpoint> deliver_to;  // Without it, and without a TUN device, deliveries are dropped.
+  bool bundle = false;                 // Deliver several packets in a datagram, of up to 65,507 bytes.
+  bool allow_remote = false;  // The port has no authentication, so `listen` must be loopback unless set.
+
+  bool operator==(const AccessSettings&) const = default;
+};
+
+struct TunSettings {
+  // Created, unless it exists, and brought up. It keeps working if moved to another network namespace.
+  std::string name;
+  // If not empty, only these destinations leave by the device, and the rest by the access port.
+  std::vector<IpPrefix> prefixes;
+
+  bool operator==(const TunSettings&) const = default;
+};
+
+enum class Batching : std::uint8_t {
+  kAdaptive,  // Wait for fuller batches while short of a core, and stay awake with one to spare.
+  kNeverWait,
+  kAlwaysWait,
+  kPoll,  // Never wait, and do not sleep either while packets keep coming. For workers with a core each.
+};
+
+// All off in a normal daemon.
+struct DataLabSettings {
+  RouterId router{};                      // Names the traces.
+  std::filesystem::path conditions_file;  // Link delay, loss and cuts, applied to what is sent.
+  std::filesystem::path trace_dir;        // Where each traced packet's visit is recorded.
+  bool legacy_trail_rule = true;
+
+  bool operator==(const DataLabSettings&) const = default;
+};
+
+struct DataPlaneSettings {
+  Endpoint listen;       // The router's `listen`; see endpoint_of().
+  unsigned workers = 1;  // 1 to kLanes.
+  std::optional<AccessSettings> access;
+  std::optional<TunSettings> tun;
+  int socket_buffer_bytes = kSocketBufferBytes;  // Without CAP_NET_ADMIN, at most net.core.rmem_max.
+  bool udp_gro = true;
+  Batching batching = Batching::kAdaptive;
+  DataLabSettings lab;
+
+  bool operator==(const DataPlaneSettings&) const = default;
+};
+
+}  // namespace plantain

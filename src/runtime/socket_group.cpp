@@ -1,0 +1,102 @@
+#include "runtime/socket_group.hpp"
+
+#include <linux/filter.h>
+
+#include "common/base/time.hpp"
+#include "core/wire/datagram.hpp"
+
+namespace plantain {
+namespace {
+
+// The kernel grants twice what is asked for, and so holds traffic for nearly twice this long.
+constexpr Duration kBufferedTime = 100ms;
+constexpr int kLargestBuffer = 32 << 20;
+// From this size, a system call for each message costs less than filling memory that is not in the cache.
+constexpr std::size_t kLongMessage = 4 << 10;
+
+using Program = std::vector<sock_filter>;
+
+constexpr std::uint32_t in_ip_header(int offset) { return SKF_NET_OFF + offset; }
+
+// Each lane's replay window is with one worker.
+Program load_lane() {
+  return {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(DatagramHeader, kind)),
+          BPF_STMT(BPF_ALU | BPF_SUB | BPF_K, raw(DatagramKind::kData))};
+}
+
+// The end of the source address plus the source port, of IPv4 or IPv6.
+Program load_sender() {
+  return {
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, in_ip_header(0)),  BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, 0x60, 4, 0),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, in_ip_header(14)), BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, in_ip_header(20)), BPF_STMT(BPF_JMP | BPF_JA, 3),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, in_ip_header(22)), BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, in_ip_header(40)), BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0)};
+}
+
+// The program returns a socket's place among all that share the port, in the order of their binding.
+void steer(const UdpSocket& socket, const GroupOptions& options, std::uint32_t sockets_each) {
+  Program code = options.steering == Steering::kByLane ? load_lane() : load_sender();
+  code.insert(code.end(), {BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, options.workers),
+                           BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, sockets_each), BPF_STMT(BPF_MISC | BPF_TAX, 0),
+                           BPF_STMT(BPF_LD | BPF_W | BPF_ABS, std::uint32_t(SKF_AD_OFF + SKF_AD_RANDOM)),
+                           BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, sockets_each),
+                           BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0), BPF_STMT(BPF_RET | BPF_A, 0)});
+  const sock_fprog program{static_cast<std::uint16_t>(code.size()), code.data()};
+  checked(::setsockopt(socket.descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
+          "cannot share a port between sockets");
+}
+
+}  // namespace
+
+SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options) : asked_bytes_(options.buffer_bytes) {
+  UdpOptions each{
+      .buffer_bytes = options.buffer_bytes, .coalesce = options.coalesce, .share_port = options.worker > 0};
+  // The port's first socket shares with nobody, and so finds out if another program has it.
+  sockets_.emplace_back(local, each);
+  const std::size_t count = socket_count_for(receive_buffer_bytes());
+  if (count * options.workers == 1) return;
+
+  local = local_endpoint();
+  sockets_.clear();
+  each.share_port = true;
+  each.stamp_arrivals = count > 1;
+  while (sockets_.size() < count) sockets_.emplace_back(local, each);
+  if (count > 1) merger_.emplace(sockets_);
+  steer(sockets_.front(), options, count);
+}
+
+Received SocketGroup::receive(ReceiveBatch& batch) {
+  if (merger_) return merger_->receive();
+  const std::size_t most = reads_singly_ ? 1 : batch.capacity();
+  const std::span<const ReceivedMessage> messages = sockets_.front().receive(batch, most);
+  if (!messages.empty()) reads_singly_ = messages.back().bytes.size() >= kLongMessage;
+  return {messages, messages.size() == most};
+}
+
+int SocketGroup::send(const Endpoint& to, ByteView bytes, std::size_t segment_size) {
+  for (std::size_t tried = 1;; ++tried) {
+    const int error = sockets_[sending_].send(to, bytes, segment_size);
+    if (error != EAGAIN || tried == sockets_.size()) return error;
+    sending_ = (sending_ + 1) % sockets_.size();
+  }
+}
+
+void SocketGroup::make_room_for(double bytes_per_second) {
+  const double wanted = std::min<double>(bytes_per_second * (kBufferedTime / 1.0s), kLargestBuffer);
+  if (merger_ || wanted <= asked_bytes_) return;
+  asked_bytes_ = static_cast<int>(wanted);
+  sockets_.front().ask_for_receive_buffer(asked_bytes_);
+}
+
+std::uint64_t SocketGroup::drops() const {
+  std::uint64_t total = 0;
+  for (const UdpSocket& socket : sockets_) total += socket.drops();
+  return total;
+}
+
+int SocketGroup::receive_buffer_bytes() const {
+  return sockets_.front().receive_buffer_bytes() * static_cast<int>(sockets_.size());
+}
+
+}  // namespace plantain

@@ -1,0 +1,51 @@
+// One worker's share of a UDP port: one socket, or several where the host grants each only a small
+// buffer. The kernel then deals arrivals among them at random, so that even one sender can fill them all
+// while the worker is stalled, and they are read back in order. Any thread may call drops().
+#pragma once
+
+#include "runtime/arrival_merger.hpp"
+
+namespace plantain {
+
+// What decides which worker gets a datagram.
+enum class Steering : std::uint8_t { kByLane, kBySender };
+
+struct GroupOptions {
+  int buffer_bytes = UdpOptions{}.buffer_bytes;
+  bool coalesce = false;
+  unsigned worker = 0;  // The groups of one port must be made in this order.
+  unsigned workers = 1;
+  Steering steering = Steering::kBySender;
+};
+
+class SocketGroup {
+ public:
+  // Throws std::system_error, naming the address. Port 0 takes any free one.
+  explicit SocketGroup(Endpoint local, const GroupOptions& options = {});
+
+  int descriptor() const { return merger_ ? merger_->descriptor() : sockets_.front().descriptor(); }
+  Endpoint local_endpoint() const { return sockets_.front().local_endpoint(); }
+
+  // The messages may lie in `batch`, and need not name their senders.
+  Received receive(ReceiveBatch& batch);
+  // As UdpSocket::send(). When one socket's buffer is full, the next takes over.
+  int send(const Endpoint& to, ByteView bytes, std::size_t segment_size = 0);
+  // Enlarges a lone socket's buffer, as far as the host allows, so that at this rate it outlasts a stall.
+  // Given the rate that is served, it does not lengthen the queue of a worker that is merely starved.
+  void make_room_for(double bytes_per_second);
+  void release_scratch() {
+    if (merger_) merger_->release_scratch();
+  }
+
+  std::uint64_t drops() const;
+  int receive_buffer_bytes() const;  // Of all together.
+
+ private:
+  std::vector<UdpSocket> sockets_;
+  std::optional<ArrivalMerger> merger_;
+  std::size_t sending_ = 0;
+  int asked_bytes_;
+  bool reads_singly_ = false;
+};
+
+}  // namespace plantain

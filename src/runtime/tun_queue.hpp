@@ -1,0 +1,42 @@
+// One worker's queue of a TUN device. The kernel passes TCP in long packets both ways; the network only
+// ever carries ordinary ones, with their checksums filled in.
+#pragma once
+
+#include <string>
+
+#include "common/base/file_descriptor.hpp"
+#include "runtime/io_counters.hpp"
+#include "runtime/tcp_offload.hpp"
+
+namespace plantain {
+
+// Creates the device, or adds a queue to it, and brings it up. Throws std::system_error.
+FileDescriptor open_tun_queue(const std::string& name, bool is_one_of_several);
+
+class TunQueue {
+ public:
+  // `descriptor` is non-blocking, and carries an OffloadHeader before each packet.
+  TunQueue(FileDescriptor descriptor, IoCounters& counters)
+      : descriptor_(std::move(descriptor)), counters_(counters) {}
+
+  // -1 once the device has been deleted.
+  int descriptor() const { return descriptor_.get(); }
+
+  // One read, which may stand for many packets. False if nothing was waiting.
+  bool read(const std::function<void(MutableByteView)>& accept);
+  void deliver(ByteView packet);
+  void flush();
+
+ private:
+  static constexpr std::size_t kReadSize = sizeof(OffloadHeader) + kMaxOffloadedPacket;
+
+  bool write(const OffloadHeader& header, ByteView packet);
+  void write_plain(ByteView packet);
+
+  FileDescriptor descriptor_;
+  IoCounters& counters_;
+  std::unique_ptr<std::uint8_t[]> read_buffer_{new std::uint8_t[kReadSize]};
+  TcpRun run_;
+};
+
+}  // namespace plantain

@@ -1,0 +1,185 @@
+#include "runtime/udp_socket.hpp"
+
+#include <linux/errqueue.h>
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+
+#include <algorithm>
+#include <array>
+
+#include "runtime/socket_address.hpp"
+
+namespace plantain {
+namespace {
+
+// Each ICMP error can fail one call, and several may arrive in a row.
+constexpr int kAttempts = 4;
+
+int open_socket(IpFamily family) {
+  return ::socket(family == IpFamily::kV4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+}
+
+bool set_option(int socket, int level, int name, int value) {
+  return ::setsockopt(socket, level, name, &value, sizeof value) == 0;
+}
+
+template <typename T>
+T get_option(int socket, int level, int name) {
+  T value{};
+  socklen_t size = sizeof value;
+  ::getsockopt(socket, level, name, &value, &size);
+  return value;
+}
+
+template <typename... Parts>
+struct alignas(cmsghdr) ControlBuffer {
+  std::array<char, (CMSG_SPACE(sizeof(Parts)) + ...)> bytes{};
+};
+
+// The stock limit overflows in one stall of a busy router, so it is passed where CAP_NET_ADMIN allows.
+void ask_for_buffer(int socket, int forced, int limited, int bytes) {
+  if (!set_option(socket, SOL_SOCKET, forced, bytes)) set_option(socket, SOL_SOCKET, limited, bytes);
+}
+
+void read_control(msghdr& header, ReceivedMessage& message) {
+  for (cmsghdr* part = CMSG_FIRSTHDR(&header); part != nullptr; part = CMSG_NXTHDR(&header, part)) {
+    if (part->cmsg_level == SOL_UDP && part->cmsg_type == UDP_GRO) {
+      message.segment_size = load<unsigned>(CMSG_DATA(part));
+    } else if (part->cmsg_level == SOL_SOCKET && part->cmsg_type == SCM_TIMESTAMPNS) {
+      const auto time = load<timespec>(CMSG_DATA(part));
+      message.arrival = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+    }
+  }
+}
+
+}  // namespace
+
+struct ReceiveBatch::Slot {
+  iovec buffer;
+  SocketAddress sender;
+  ControlBuffer<int, timespec> control;
+};
+
+ReceiveBatch::ReceiveBatch(std::size_t messages, std::size_t message_bytes, Senders senders)
+    : memory_(messages * message_bytes), slots_(messages), headers_(messages), messages_(messages) {
+  for (std::size_t i = 0; i < messages; ++i) {
+    Slot& slot = slots_[i];
+    slot.buffer = {memory_.data() + i * message_bytes, message_bytes};
+    headers_[i].msg_hdr = {senders == Senders::kNamed ? &slot.sender : nullptr,
+                           sizeof slot.sender,
+                           &slot.buffer,
+                           1,
+                           &slot.control,
+                           sizeof slot.control};
+  }
+}
+
+ReceiveBatch::~ReceiveBatch() = default;
+
+UdpSocket::UdpSocket(const Endpoint& local, UdpOptions options)
+    : descriptor_(checked(open_socket(local.address.family), "cannot open a socket for " + to_string(local))),
+      report_errors_(options.report_errors) {
+  ask_for_receive_buffer(options.buffer_bytes);
+  ask_for_buffer(descriptor(), SO_SNDBUFFORCE, SO_SNDBUF, options.buffer_bytes);
+  if (options.stamp_arrivals) set_option(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (options.coalesce) set_option(descriptor(), SOL_UDP, UDP_GRO, 1);
+  if (options.share_port) set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
+  if (options.report_errors) {
+    const bool v4 = local.address.family == IpFamily::kV4;
+    set_option(descriptor(), v4 ? SOL_IP : SOL_IPV6, v4 ? IP_RECVERR : IPV6_RECVERR, 1);
+  }
+  const SocketAddress address = to_socket_address(local);
+  const std::string failure = "cannot listen on UDP " + to_string(local);
+  checked(::bind(descriptor(), &address.any, sizeof address), failure);
+}
+
+Endpoint UdpSocket::local_endpoint() const {
+  SocketAddress address{};
+  socklen_t size = sizeof address;
+  checked(::getsockname(descriptor(), &address.any, &size), "getsockname");
+  return to_endpoint(address);
+}
+
+std::span<const ReceivedMessage> UdpSocket::receive(ReceiveBatch& batch, std::size_t most) {
+  int count = -1;
+  // A pending ICMP error fails one receive, too.
+  for (int attempt = 0; attempt < kAttempts && count < 0; ++attempt) {
+    count = ::recvmmsg(descriptor(), batch.headers_.data(), std::min(batch.capacity(), most), 0, nullptr);
+    if (count < 0 && errno == EAGAIN) return {};
+  }
+  for (int i = 0; i < count; ++i) {
+    msghdr& header = batch.headers_[i].msg_hdr;
+    ReceiveBatch::Slot& slot = batch.slots_[i];
+    const std::size_t size = batch.headers_[i].msg_len;
+    batch.messages_[i] = {{static_cast<std::uint8_t*>(slot.buffer.iov_base), size},
+                          size,
+                          header.msg_name != nullptr ? to_endpoint(slot.sender) : Endpoint{}};
+    read_control(header, batch.messages_[i]);
+    header.msg_namelen = sizeof slot.sender;
+    header.msg_controllen = sizeof slot.control;
+  }
+  return std::span(batch.messages_).first(std::max(count, 0));
+}
+
+int UdpSocket::send(const Endpoint& to, ByteView bytes, std::size_t segment_size) {
+  SocketAddress address = to_socket_address(to);
+  iovec buffer{const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
+  msghdr header{&address, sizeof address, &buffer, 1};
+  ControlBuffer<std::uint16_t> control;
+  if (segment_size != 0 && bytes.size() > segment_size) {
+    header.msg_control = &control;
+    header.msg_controllen = sizeof control;
+    cmsghdr* option = CMSG_FIRSTHDR(&header);
+    *option = {CMSG_LEN(sizeof(std::uint16_t)), SOL_UDP, UDP_SEGMENT};
+    store<std::uint16_t>(CMSG_DATA(option), segment_size);
+  }
+  for (int attempt = 1;; ++attempt) {
+    if (::sendmsg(descriptor(), &header, 0) >= 0) return 0;
+    if (!report_errors_ || errno == EAGAIN || attempt == kAttempts) return errno;
+    ++std::atomic_ref(sends_retried_);
+  }
+}
+
+std::optional<Endpoint> UdpSocket::take_unreachable(MutableByteView quoted) {
+  struct Report {
+    sock_extended_err error;
+    SocketAddress offender;
+  };
+  for (;;) {
+    SocketAddress destination{};
+    ControlBuffer<Report> control;
+    std::fill(quoted.begin(), quoted.end(), 0);
+    iovec buffer{quoted.data(), quoted.size()};
+    msghdr header{&destination, sizeof destination, &buffer, 1, &control, sizeof control};
+    if (::recvmsg(descriptor(), &header, MSG_ERRQUEUE) < 0) return std::nullopt;
+    const cmsghdr* report = CMSG_FIRSTHDR(&header);
+    if (report == nullptr) continue;
+    const std::uint32_t error = load<sock_extended_err>(CMSG_DATA(report)).ee_errno;
+    if (error == ECONNREFUSED || error == EHOSTUNREACH || error == ENETUNREACH)
+      return to_endpoint(destination);
+  }
+}
+
+std::uint64_t UdpSocket::drops() const {
+  using MemoryInfo = std::array<std::uint32_t, SK_MEMINFO_VARS>;
+  return get_option<MemoryInfo>(descriptor(), SOL_SOCKET, SO_MEMINFO)[SK_MEMINFO_DROPS];
+}
+
+// The kernel reports twice what it granted, the other half being for its own bookkeeping.
+int UdpSocket::receive_buffer_bytes() const {
+  return get_option<int>(descriptor(), SOL_SOCKET, SO_RCVBUF) / 2;
+}
+
+void UdpSocket::ask_for_receive_buffer(int bytes) {
+  ask_for_buffer(descriptor(), SO_RCVBUFFORCE, SO_RCVBUF, bytes);
+}
+
+std::optional<std::size_t> path_mtu(const Endpoint& to) {
+  const FileDescriptor socket(open_socket(to.address.family));
+  const SocketAddress address = to_socket_address(to);
+  if (::connect(socket.get(), &address.any, sizeof address) < 0) return std::nullopt;
+  const bool v4 = to.address.family == IpFamily::kV4;
+  return get_option<int>(socket.get(), v4 ? SOL_IP : SOL_IPV6, v4 ? IP_MTU : IPV6_MTU);
+}
+
+}  // namespace plantain

@@ -1,0 +1,96 @@
+// A non-blocking, unconnected UDP socket. It belongs to one thread, but any may call send() or drops().
+#pragma once
+
+#include <sys/socket.h>
+
+#include <atomic>
+#include <chrono>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/base/bytes.hpp"
+#include "common/base/file_descriptor.hpp"
+#include "common/base/ip.hpp"
+#include "common/base/pages.hpp"
+
+namespace plantain {
+
+inline constexpr std::size_t kMaxUdpPayload = 65'507;
+// Room for any message, coalesced or not.
+inline constexpr std::size_t kLongestMessage = 65'536 + 64;
+
+struct UdpOptions {
+  int buffer_bytes = 4 << 20;  // Asked for each way; the kernel may grant less.
+  bool coalesce = false;       // UDP_GRO: one message may hold several datagrams.
+  bool report_errors = false;  // ICMP errors queue for take_unreachable(), and the socket polls as EPOLLERR.
+  bool share_port = false;     // SO_REUSEPORT.
+  bool stamp_arrivals = false;
+};
+
+struct ReceivedMessage {
+  MutableByteView bytes;
+  std::size_t segment_size = 0;  // Of each datagram in `bytes`, but the last may be shorter.
+  Endpoint sender;
+  std::chrono::nanoseconds arrival{};  // With stamp_arrivals: by the kernel's wall clock.
+};
+
+// Naming the sender costs a few percent of receiving a datagram.
+enum class Senders : std::uint8_t { kNamed, kIgnored };
+
+// Room for the messages of one system call. Only the pages that messages reach take memory.
+class ReceiveBatch {
+ public:
+  // A message longer than `message_bytes` is cut short.
+  ReceiveBatch(std::size_t messages, std::size_t message_bytes, Senders senders = Senders::kNamed);
+  ~ReceiveBatch();
+
+  std::size_t capacity() const { return messages_.size(); }
+  // Forgets the messages, and gives their pages back.
+  void release_scratch() { memory_.release(); }
+
+ private:
+  friend class UdpSocket;
+  struct Slot;
+
+  ScratchBuffer memory_;
+  std::vector<Slot> slots_;
+  std::vector<mmsghdr> headers_;
+  std::vector<ReceivedMessage> messages_;
+};
+
+class UdpSocket {
+ public:
+  // Throws std::system_error, naming the address. Port 0 takes any free one.
+  explicit UdpSocket(const Endpoint& local, UdpOptions options = {});
+
+  int descriptor() const { return descriptor_.get(); }
+  Endpoint local_endpoint() const;
+
+  // What is waiting, up to the batch's capacity or `most`. Valid until the batch is used again.
+  std::span<const ReceivedMessage> receive(ReceiveBatch& batch, std::size_t most = SIZE_MAX);
+
+  // Returns 0 or an errno. With a `segment_size`, the kernel cuts `bytes` into datagrams of that size.
+  // A send that fails only because of an ICMP error about an earlier one is tried again.
+  int send(const Endpoint& to, ByteView bytes, std::size_t segment_size = 0);
+  std::uint64_t sends_retried() const { return std::atomic_ref(sends_retried_); }
+
+  // With report_errors: the destination of the next datagram that came back as unreachable. Its start, as
+  // far as the error quoted it, is left in `quoted`, and zeros after that. Call it until it returns nothing.
+  std::optional<Endpoint> take_unreachable(MutableByteView quoted = {});
+
+  // Messages that the kernel dropped because the receive buffer was full.
+  std::uint64_t drops() const;
+  int receive_buffer_bytes() const;
+  void ask_for_receive_buffer(int bytes);
+
+ private:
+  FileDescriptor descriptor_;
+  bool report_errors_;
+  mutable std::uint64_t sends_retried_ = 0;  // A std::atomic would stop the socket from moving.
+};
+
+// The MTU of the kernel's present route to `to`, if there is one.
+std::optional<std::size_t> path_mtu(const Endpoint& to);
+
+}  // namespace plantain

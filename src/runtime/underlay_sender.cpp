@@ -1,0 +1,53 @@
+#include "runtime/underlay_sender.hpp"
+
+#include "core/forward/forwarder.hpp"
+#include "core/wire/datagram.hpp"
+
+namespace plantain {
+namespace {
+
+// A route or a device can change, so segmentation is tried again after this many bursts.
+constexpr std::uint8_t kBurstsBetweenTries = 255;
+
+// EIO: the device cannot checksum, or IPsec applies. EINVAL or EMSGSIZE: a segment exceeds the route's MTU.
+bool refuses_segmentation(int error) {
+  return error == EIO || error == EINVAL || error == EMSGSIZE || error == EOPNOTSUPP;
+}
+
+}  // namespace
+
+void UnderlaySender::send(const Burst& burst) {
+  const std::size_t count = (burst.datagrams.size() + burst.segment_size - 1) / burst.segment_size;
+  if (std::uint8_t& singly = bursts_to_send_singly_[raw(burst.port)]; count > 1 && singly > 0) {
+    --singly;
+    counters_[IoEvent::kSegmentationRefused].add();
+    return send_singly(burst);
+  }
+  const int error = socket_.send(burst.to, burst.datagrams, burst.segment_size);
+  if (count > 1 && refuses_segmentation(error)) {
+    handle_refusal(burst);
+  } else if (error != 0) {
+    counters_[IoEvent::kSendFailed].add(count);
+  }
+}
+
+void UnderlaySender::handle_refusal(const Burst& burst) {
+  counters_[IoEvent::kSegmentationRefused].add();
+  const std::optional<std::size_t> mtu = path_mtu(burst.to);
+  const std::size_t fitting = mtu ? datagram_capacity(*mtu, burst.to.address.family) : burst.segment_size;
+  if (fitting < burst.segment_size) {
+    counters_[IoEvent::kMtuLowered].add();
+    on_smaller_size_(burst.port, fitting);
+  } else {
+    bursts_to_send_singly_[raw(burst.port)] = kBurstsBetweenTries;
+  }
+  send_singly(burst);  // The kernel fragments a lone datagram that is too long.
+}
+
+void UnderlaySender::send_singly(const Burst& burst) {
+  for_each_segment(burst.datagrams, burst.segment_size, [&](ByteView datagram) {
+    if (socket_.send(burst.to, datagram) != 0) counters_[IoEvent::kSendFailed].add();
+  });
+}
+
+}  // namespace plantain

@@ -1,0 +1,40 @@
+// Hands bursts of datagrams to the kernel: in one segmented send where that works, and one at a time
+// where it does not.
+#pragma once
+
+#include <array>
+#include <functional>
+
+#include "runtime/io_counters.hpp"
+#include "runtime/socket_group.hpp"
+
+namespace plantain {
+
+struct Burst {
+  PortNumber port{};
+  Endpoint to;
+  ByteView datagrams;
+  std::size_t segment_size = 0;
+};
+
+class UnderlaySender {
+ public:
+  // Told when the route to a port's neighbour turns out to take only datagrams of this size.
+  using SizeListener = std::function<void(PortNumber, std::size_t)>;
+
+  UnderlaySender(SocketGroup& socket, IoCounters& counters, SizeListener on_smaller_size)
+      : socket_(socket), counters_(counters), on_smaller_size_(std::move(on_smaller_size)) {}
+
+  void send(const Burst& burst);
+
+ private:
+  void handle_refusal(const Burst& burst);
+  void send_singly(const Burst& burst);
+
+  SocketGroup& socket_;
+  IoCounters& counters_;
+  SizeListener on_smaller_size_;
+  std::array<std::uint8_t, kPortSlots> bursts_to_send_singly_{};
+};
+
+}  // namespace plantain

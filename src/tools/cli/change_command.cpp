@@ -1,0 +1,93 @@
+// The commands that change a running router: cost, drain, undrain and reload.
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "common/base/ids.hpp"
+#include "daemon/admin/client.hpp"
+#include "tools/cli/router_client.hpp"
+
+namespace plantain {
+namespace {
+
+// Returns the request, which parsing fills in.
+std::shared_ptr<Json> add_link_options(CLI::App& command, int least_options) {
+  auto request = std::make_shared<Json>(Json{{"command", command.get_name()}});
+  CLI::App& link = *command.add_option_group("Link")->require_option(least_options, 1);
+  link.add_option_function<int>(
+          "-p,--port", [request](int port) { (*request)["port"] = port; }, "The link at this port")
+      ->type_name("NUMBER");
+  link.add_option_function<std::string>(
+          "-n,--neighbor", [request](const std::string& name) { (*request)["neighbor"] = name; },
+          "The only link to this neighbor, by name or id")
+      ->type_name("ROUTER");
+  return request;
+}
+
+std::string describe(const Json& request, const Json& answer) {
+  const std::string subject = answer.contains("port") ? "port " + cell(answer.at("port")) : "the router";
+  if (request.contains("cost")) return fmt::format("{} now costs {}\n", subject, cell(request.at("cost")));
+  return fmt::format("{} is {}ed\n", subject, cell(request.at("command")));
+}
+
+void send_on_run(CLI::App& command, const std::shared_ptr<const Json>& request) {
+  const CLI::Option* no_wait =
+      command.add_flag("--no-wait")->description("Return before the other routers have followed");
+  on_run(command, [request, no_wait, client = RouterClient::add_to(command)] {
+    const Json answer = client->ask(*request);
+    if (no_wait->empty()) std::this_thread::sleep_for(1ms * answer.at("settling_ms").get<int>());
+    client->print(answer, [&](const Json&) { return describe(*request, answer); });
+    return ExitCode::kOk;
+  });
+}
+
+void define_cost(CLI::App& plantain) {
+  CLI::App& command =
+      *plantain.add_subcommand("cost", "Set the cost of leaving a running router by one link");
+  const std::shared_ptr<Json> request = add_link_options(command, 1);
+  command
+      .add_option_function<std::int64_t>(
+          "cost", [request](std::int64_t cost) { (*request)["cost"] = cost; },
+          fmt::format("1 to {}; the other direction keeps its own", kMaxLinkCost))
+      ->required()
+      ->type_name("NUMBER");
+  command.footer("The cost outlasts a reload, but not a restart: write it in the configuration to keep it.");
+  send_on_run(command, request);
+}
+
+void define_drain(CLI::App& plantain, const std::string& name, const std::string& help) {
+  CLI::App& command = *plantain.add_subcommand(name, help);
+  command.footer(
+      "A drain outlasts reloads and restarts, until undrain. One that is written in the configuration\ncomes "
+      "back at a restart.");
+  send_on_run(command, add_link_options(command, 0));
+}
+
+void define_reload(CLI::App& plantain) {
+  CLI::App& command =
+      *plantain.add_subcommand("reload", "Make a running router read its configuration again");
+  command.footer("Exits 1, and nothing changes, if the file is bad or the edit needs a restart.");
+  on_run(command, [client = RouterClient::add_to(command)] {
+    try {
+      client->print(client->ask({{"command", "reload"}}),
+                    [](const Json& answer) { return fmt::format("reloaded {}\n", cell(answer.at("file"))); });
+    } catch (const RequestRefused& refusal) {
+      fmt::print(stderr, "plantain: not reloaded: {}\n", refusal.what());
+      return ExitCode::kAnswerIsNo;
+    }
+    return ExitCode::kOk;
+  });
+}
+
+void define(CLI::App& plantain) {
+  define_cost(plantain);
+  define_drain(plantain, "drain",
+               "Move traffic off a link or, if none is given, transit traffic off the router");
+  define_drain(plantain, "undrain", "Let traffic back on a link or, if none is given, on the router");
+  define_reload(plantain);
+}
+
+const CommandRegistration kRegistration(define);
+
+}  // namespace
+}  // namespace plantain

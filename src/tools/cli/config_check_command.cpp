@@ -1,0 +1,53 @@
+#include <fmt/core.h>
+
+#include <set>
+
+#include "common/input/input_error.hpp"
+#include "daemon/config/network_check.hpp"
+#include "tools/cli/router_client.hpp"
+#include "tools/provision/host_clashes.hpp"
+
+namespace plantain {
+namespace {
+
+ExitCode check_configs(const std::vector<std::string>& paths, bool as_json) {
+  std::vector<ConfigFile> files;
+  std::vector<std::string> errors;
+  std::set<std::string> warnings;
+  for (const std::string& path : paths) {
+    try {
+      files.push_back({path, load_config(path)});
+      if (const auto warning = exposed_keys(path, files.back().config)) warnings.insert(*warning);
+    } catch (const InputError& error) {
+      errors.emplace_back(error.what());
+    }
+  }
+  for (const auto find : {find_disagreements, find_hidden_ids, find_host_clashes}) {
+    for (std::string& problem : find(files)) errors.push_back(std::move(problem));
+  }
+
+  if (as_json) {
+    print_json({{"ok", errors.empty()}, {"errors", errors}, {"warnings", warnings}});
+  } else {
+    for (const std::string& warning : warnings) fmt::print(stderr, "warning: {}\n", warning);
+    for (const std::string& error : errors) fmt::print(stderr, "{}\n", error);
+    if (errors.empty()) fmt::print("{} {} good\n", files.size(), files.size() == 1 ? "file is" : "files are");
+  }
+  return errors.empty() ? ExitCode::kOk : ExitCode::kAnswerIsNo;
+}
+
+void define(CLI::App& plantain) {
+  CLI::App& command =
+      *command_group(plantain, "config", "Write and check routers' configurations")
+           .add_subcommand("check", "Check configurations, and that several agree on links and keys");
+  auto paths = std::make_shared<std::vector<std::string>>();
+  command.add_option("files", *paths, "Routers' configuration files")->required()->type_name("FILE");
+  const CLI::Option* json = command.add_flag("--json")->description("Print JSON");
+  command.footer("Exits 1 if anything is wrong.");
+  on_run(command, [paths, json] { return check_configs(*paths, !json->empty()); });
+}
+
+const CommandRegistration kRegistration(define);
+
+}  // namespace
+}  // namespace plantain

@@ -1,0 +1,137 @@
+// plantain lab run
+#include <fmt/core.h>
+
+#include "common/base/parallel.hpp"
+#include "common/input/input_error.hpp"
+#include "daemon/config/router_config.hpp"
+#include "lab/check/run_folder.hpp"
+#include "lab/runner/fit.hpp"
+#include "lab/runner/host_run.hpp"
+#include "lab/runner/placement.hpp"
+#include "lab/runner/work_folder.hpp"
+#include "tools/cli/lab_group.hpp"
+#include "tools/cli/notices.hpp"
+#include "tools/cli/report_options.hpp"
+
+namespace plantain {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr double kLatestStart = 9e9;
+
+struct RunArguments {
+  std::string scenario;
+  std::optional<std::uint64_t> seed;
+  bool fit = false;
+  std::string out;
+  std::string state;
+  ReportOptions report;
+
+  std::string hosts;
+  std::size_t host = 0;
+  std::string keys;
+  double start = 0;
+};
+
+SharedRun read_shared_run(const RunArguments& arguments) {
+  SharedRun shared{load_hosts(arguments.hosts), arguments.host, load_keys(arguments.keys),
+                   std::chrono::system_clock::time_point(from_seconds(arguments.start))};
+  if (shared.own_index >= shared.hosts.size()) {
+    throw InputError(arguments.hosts, fmt::format("it lists {} hosts, counted from 0, so there is no host {}",
+                                                  shared.hosts.size(), shared.own_index));
+  }
+  return shared;
+}
+
+// A host that is started again during a run gets another folder. The last one is unused.
+std::vector<fs::path> run_folders_of(const fs::path& out, std::size_t host) {
+  std::vector<fs::path> folders{out / fmt::format("host-{}", host)};
+  while (fs::exists(folders.back()))
+    folders.push_back(out / fmt::format("host-{}.{}", host, folders.size() + 1));
+  return folders;
+}
+
+ExitCode run_share(const Scenario& scenario, const RunArguments& arguments) {
+  const fs::path out = arguments.out;
+  const std::vector<fs::path> folders = run_folders_of(out, arguments.host);
+  const HostOptions options{
+      .run_folder = folders.back(),
+      .router_folder = arguments.state.empty() ? out / "routers" : fs::path(arguments.state),
+      .shared = read_shared_run(arguments)};
+  if (folders.size() > 1 && options.shared->start > std::chrono::system_clock::now())
+    throw InputError(out, "it already holds a run");
+  const std::vector<std::string> problems = run_on_this_host(scenario, options);
+  for (const fs::path& folder : folders) pack_run_folder(folder, scenario);
+  for (const std::string& problem : problems) fmt::print(stderr, "Problem: {}\n", problem);
+  fmt::print("Gather {} with the other hosts' folders, and give them to `plantain check`.\n",
+             printable(out.string()));
+  return problems.empty() ? ExitCode::kOk : ExitCode::kCouldNotRun;
+}
+
+ExitCode run_whole(Scenario scenario, const RunArguments& arguments) {
+  const Paths inputs{arguments.scenario, scenario.topology.file()};
+  arguments.report.check_files(inputs);
+  if (!arguments.out.empty()) refuse_run_over(arguments.out, inputs);
+  WorkFolder folder(arguments.out);
+  HostOptions options{
+      .run_folder = folder.path(),
+      .router_folder = arguments.state.empty() ? folder.path() / "routers" : fs::path(arguments.state)};
+  if (arguments.fit) fmt::print(stderr, "{}\n", fit_to_machine(scenario, options.fitting, usable_cores()));
+  run_on_this_host(scenario, options);
+
+  fmt::print(stderr, "Judging the traces\n");
+  const ExitCode code = arguments.report.conclude(SavedRun({folder.path()}).run());
+  if (code != ExitCode::kOk) {
+    folder.keep();
+    fmt::print("Traces and logs are in {}\n", printable(folder.path().string()));
+  }
+  return code;
+}
+
+void define_sharing(CLI::App& command, RunArguments& arguments) {
+  CLI::Option* hosts =
+      command.add_option("--hosts", arguments.hosts, "Every host's address, one a line")->type_name("FILE");
+  for (CLI::Option* option :
+       {command.add_option("--host", arguments.host, "This host's place in that list, from 0")
+            ->type_name("N"),
+        command.add_option("--keys", arguments.keys, "The key file, the same on every host")
+            ->type_name("FILE"),
+        command.add_option("--start", arguments.start, "Time 0, in seconds since 1970")
+            ->type_name("TIME")
+            ->check(CLI::Range(0.0, kLatestStart).description(""))}) {
+    option->group("On several hosts")->needs(hosts);
+    hosts->needs(option);
+  }
+  hosts->group("On several hosts")->needs("--out")->excludes("--fit", "--report", "--html");
+}
+
+void define(CLI::App& plantain) {
+  auto arguments = std::make_shared<RunArguments>();
+  CLI::App& command =
+      *lab_group(plantain).add_subcommand("run", "Run a scenario on real routers and judge the promises");
+  command.footer(
+      "Exits 0 if every promise held, 1 if one broke, and 2 if the run could not be made or judged.");
+  command.add_option("scenario", arguments->scenario, "Scenario file")->required()->type_name("FILE");
+  arguments->report.add_to(command);
+  command.add_option("--out", arguments->out, "Keep the traces in this folder")->type_name("DIR");
+  command.add_option("--state", arguments->state, "Routers' configs, logs and state [OUT/routers]")
+      ->type_name("DIR");
+  command.add_option("--seed", arguments->seed, "Replace the scenario's seed")
+      ->type_name("N")
+      ->check(CLI::Range(std::int64_t{0}, kLargestSeed).description(""));
+  command.add_flag("--fit", arguments->fit, "Lower the load and slow the timers to fit this machine");
+  define_sharing(command, *arguments);
+  on_run(command, [arguments] {
+    Scenario scenario = load_scenario_with_notices(arguments->scenario, arguments->seed);
+    if (!arguments->state.empty())
+      refuse_configs_over(arguments->state, scenario.topology, {arguments->scenario, arguments->keys});
+    return arguments->hosts.empty() ? run_whole(std::move(scenario), *arguments)
+                                    : run_share(scenario, *arguments);
+  });
+}
+
+const CommandRegistration kRegistration(define);
+
+}  // namespace
+}  // namespace plantain

@@ -1,0 +1,168 @@
+#include "tools/cli/show_tables.hpp"
+
+#include <fmt/format.h>
+
+#include "common/input/text_table.hpp"
+
+namespace plantain {
+namespace {
+
+std::string prefix_lines(const Json& prefixes) {
+  std::string text = prefixes.empty() ? "" : "\nPREFIXES\n";
+  for (const Json& prefix : prefixes) text += cell(prefix) + '\n';
+  return text;
+}
+
+// A router of release 0.1.0 lists them all, and gives no count.
+std::size_t prefix_count(const Json& entry) {
+  return entry.value("prefix_count", entry.at("prefixes").size());
+}
+
+std::string few_prefixes(const Json& entry) {
+  const std::size_t count = prefix_count(entry);
+  std::vector<std::string> words;
+  for (std::size_t i = 0; i < std::min(kPrefixesInATable, count); ++i)
+    words.push_back(cell(entry.at("prefixes").at(i)));
+  if (count > words.size()) words.push_back(fmt::format("and {} more", count - words.size()));
+  return words.empty() ? "-" : fmt::to_string(fmt::join(words, " "));
+}
+
+std::string route_line(const Json& route, const Json& destination) {
+  if (route.is_null()) return "default route: none\n";
+  return fmt::format("default route: {} (cost {}{})\n", hop_list(route.at("hops"), router_name(destination)),
+                     cell(route.at("cost")),
+                     route.at("last_resort").get<bool>() ? ", over a drained or unhealthy link" : "");
+}
+
+std::string next_router(const Json& route) {
+  const Json& hops = route.at("default_route").at("hops");
+  return router_name(hops.size() > 1 ? hops[1].at("router") : route.at("destination"));
+}
+
+}  // namespace
+
+std::string status_table(const Json& status) {
+  const auto field = [&](const char* key) { return cell(status.at(key)); };
+  TextTable table;
+  table.add_row({"router", fmt::format("{} (id {})", field("name"), field("id"))});
+  table.add_row({"mode", field("mode")});
+  table.add_row({"process", fmt::format("plantaind {}, pid {}, up {} s", field("version"), field("pid"),
+                                        field("uptime_s"))});
+  table.add_row({"links up", fmt::format("{} of {}", field("links_up"), field("ports"))});
+  table.add_row({"routers reachable", fmt::format("{} of {}", field("reachable_routers"), field("routers"))});
+  for (const auto& [result, count] : status.at("disjoint_pairs").items()) {
+    if (count != 0) table.add_row({"disjoint pair", fmt::format("{}: {}", result, cell(count))});
+  }
+  table.add_row({"database digest", field("database_digest")});
+  table.add_row({"converged", field("idle")});
+  table.add_row({"drained", field("drained")});
+  if (status.at("duplicate_id").get<bool>()) table.add_row({"ALARM", "another router uses this router's id"});
+  return table.to_string();
+}
+
+std::string neighbors_table(const Json& ports) {
+  TextTable table({"PORT", "NEIGHBOR", "ADDRESS", "ITS PORT", "STATUS", "FOR (s)", "COST", "RTT (ms)",
+                   "PACKETS IN", "PACKETS OUT"});
+  for (const Json& port : ports) {
+    const auto field = [&](const char* key) { return cell(port.at(key)); };
+    std::string status = field("status");
+    if (status != "up" && field("cause") != "none") status += fmt::format(" ({})", field("cause"));
+    if (port.at("neighbor").is_null()) status += " (no answer yet)";
+    if (port.at("drained").get<bool>()) status += ", drained";
+    table.add_row({field("port"), router_name(port.at("neighbor")), field("address"), field("neighbor_port"),
+                   status, field("since_s"), field("cost"), field("round_trip_ms"),
+                   cell(port.at("counters").at("packets_in")), cell(port.at("counters").at("packets_out"))});
+  }
+  return table.to_string();
+}
+
+std::string counters_table(const Json& groups, bool with_zeros) {
+  TextTable table({"GROUP", "COUNTER", "VALUE"});
+  for (const auto& [group, counters] : groups.items()) {
+    for (const auto& [name, value] : counters.items()) {
+      if (with_zeros || value != 0) table.add_row({group, name, cell(value)});
+    }
+  }
+  return table.to_string();
+}
+
+std::string flow_text(const Json& flow) {
+  const Json& path = flow.at("path");
+  std::string text =
+      path.contains("path_id")
+          ? fmt::format("path {}: {} (cost {})\n", cell(path.at("path_id")),
+                        hop_list(path.at("hops"), router_name(flow.at("destination"))), cell(path.at("cost")))
+          : route_line(path, flow.at("destination"));
+  if (!flow.at("admitted").get<bool>())
+    text += "but this router would drop it: the source is not in its prefixes\n";
+  return text;
+}
+
+std::string database_table(const Json& routers) {
+  TextTable table({"ID", "ROUTER", "MODE", "DRAINED", "LINKS", "PREFIXES", "SEQUENCE"});
+  for (const Json& entry : routers) {
+    table.add_row({cell(entry.at("router").at("id")), router_name(entry.at("router")), cell(entry.at("mode")),
+                   cell(entry.at("drained")), cell(entry.at("links").size()), cell(prefix_count(entry)),
+                   cell(entry.at("sequence"))});
+  }
+  return table.to_string();
+}
+
+std::string database_details(const Json& router) {
+  TextTable links({"PORT", "NEIGHBOR", "ITS PORT", "COST", "CONDITION"});
+  for (const Json& link : router.at("links")) {
+    links.add_row({cell(link.at("port")), router_name(link.at("neighbor")), cell(link.at("neighbor_port")),
+                   cell(link.at("cost")), cell(link.at("condition"))});
+  }
+  return database_table(Json::array({router})) + '\n' + links.to_string() +
+         prefix_lines(router.at("prefixes"));
+}
+
+std::string routes_table(const Json& routes) {
+  TextTable table({"DESTINATION", "PORT", "VIA", "COST", "HOPS", "PREFIXES"});
+  for (const Json& entry : routes) {
+    const Json& route = entry.at("default_route");
+    const std::string destination = router_name(entry.at("destination"));
+    const std::string prefixes = few_prefixes(entry);
+    if (route.is_null() || route.at("hops").empty()) {
+      table.add_row({destination, "", route.is_null() ? "(unreachable)" : "(this router)", "", "", prefixes});
+      continue;
+    }
+    table.add_row({destination, cell(route.at("hops").at(0).at("port")),
+                   next_router(entry) + (route.at("last_resort").get<bool>() ? " (last resort)" : ""),
+                   cell(route.at("cost")), cell(route.at("hops").size()), prefixes});
+  }
+  return table.to_string();
+}
+
+std::string route_details(const Json& route) {
+  return route_line(route.at("default_route"), route.at("destination")) + prefix_lines(route.at("prefixes"));
+}
+
+std::string paths_table(const Json& destinations) {
+  TextTable table({"DESTINATION", "PATHS", "DISJOINT PAIR"});
+  for (const Json& entry : destinations) {
+    if (entry.at("status") == "local") continue;
+    table.add_row(
+        {router_name(entry.at("destination")), cell(entry.at("paths").size()), cell(entry.at("status"))});
+  }
+  return table.to_string();
+}
+
+std::string paths_details(const Json& destination) {
+  const Json& paths = destination.at("paths");
+  const std::string name = router_name(destination.at("destination"));
+  TextTable table(
+      {"PATH", "SHARE (%)", "COST", "DISJOINT", "PATH ID", "HOPS (router:port, [legacy stretch])"});
+  for (std::size_t i = 0; i < paths.size(); ++i) {
+    const Json& path = paths[i];
+    table.add_row({cell(i + 1), fmt::format("{:.1f}", 100 * path.at("share").get<double>()),
+                   cell(path.at("cost")), cell(path.at("disjoint")), cell(path.at("path_id")),
+                   hop_list(path.at("hops"), name)});
+  }
+  return fmt::format("{} explicit {} to {}: {}\n{}{}", paths.size(), paths.size() == 1 ? "path" : "paths",
+                     name, cell(destination.at("reason")), paths.empty() ? "" : table.to_string(),
+                     route_line(destination.at("default_route"), destination.at("destination")));
+}
+
+}  // namespace plantain

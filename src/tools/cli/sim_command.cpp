@@ -1,0 +1,137 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <iostream>
+
+#include "common/base/parallel.hpp"
+#include "common/input/input_error.hpp"
+#include "common/input/text_file.hpp"
+#include "lab/scenario/scenario_file.hpp"
+#include "lab/sim/campaign.hpp"
+#include "lab/sim/random_network.hpp"
+#include "tools/cli/notices.hpp"
+#include "tools/cli/report_options.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr unsigned kMaxJobs = 1024;
+constexpr std::size_t kMaxDrawnRouters = 2000;
+
+struct SimOptions {
+  std::string scenario;
+  std::optional<std::uint64_t> seed;
+  ReportOptions report;
+  bool rough = false;
+  bool log = false;
+
+  sim::Campaign campaign{.schedules = 0, .jobs = usable_cores()};
+  std::string save;
+};
+
+ExitCode run_scenario(const SimOptions& options) {
+  const Scenario scenario = load_scenario_with_notices(options.scenario, options.seed);
+  options.report.check_files({options.scenario, scenario.topology.file()});
+  const sim::Hosts hosts = options.rough ? sim::draw_rough_hosts(scenario) : sim::Hosts{};
+  sim::Outcome outcome =
+      sim::simulate(scenario, hosts, options.report.check_options(), options.log ? &std::cout : nullptr);
+  for (const std::string& defect : outcome.defects) outcome.report.notes.push_back("defect: " + defect);
+
+  options.report.publish(outcome.report, scenario.topology);
+  if (!outcome.defects.empty()) fmt::print("FAILED: {}\n", printable(sim::failure_text(outcome)));
+  fmt::print("fingerprint {:016x}\n", outcome.fingerprint);
+  return static_cast<ExitCode>(outcome.verdict());
+}
+
+std::filesystem::path save(const std::filesystem::path& folder, const Scenario& scenario) {
+  const std::string name = fmt::format("seed-{}", scenario.seed);
+  write_text_file(folder / (name + ".json"), to_json(scenario.topology));
+  write_text_file(folder / (name + ".toml"), to_toml(scenario, name + ".json"));
+  return folder / (name + ".toml");
+}
+
+void print_failure(const SimOptions& options, const Scenario& scenario, const sim::Outcome& outcome) {
+  fmt::print("seed {} ({}, {} routers): {}\n", scenario.seed, scenario.topology.name(), scenario.modes.size(),
+             sim::failure_text(outcome));
+  if (options.save.empty()) {
+    const auto routers = options.campaign.routers;
+    fmt::print("  replay: plantain sim --random 1 --seed {}{} --save DIR\n", scenario.seed,
+               routers ? fmt::format(" --routers {}", *routers) : "");
+  } else {
+    fmt::print("  replay: plantain sim --rough {}\n", save(options.save, scenario).string());
+  }
+  std::fflush(stdout);
+}
+
+ExitCode run_random(const SimOptions& options) {
+  sim::Campaign campaign = options.campaign;
+  campaign.first_seed = options.seed.value_or(1);
+  if (!options.save.empty()) std::filesystem::create_directories(options.save);
+  const bool show_progress = isatty(STDERR_FILENO) != 0;
+  const sim::CampaignTotals totals = sim::run_campaign(
+      campaign,
+      [&](const Scenario& scenario, const sim::Outcome& outcome, const sim::CampaignTotals& so_far) {
+        if (outcome.verdict() != Verdict::kHeld) {
+          print_failure(options, scenario, outcome);
+        } else if (campaign.schedules == 1 && !options.save.empty()) {
+          save(options.save, scenario);
+        }
+        if (const std::uint64_t withdrawn = outcome.report.false_link_downs; withdrawn > 0) {
+          fmt::print("note: in seed {}, {} healthy links were withdrawn\n", scenario.seed, withdrawn);
+          std::fflush(stdout);
+        }
+        if (show_progress) fmt::print(stderr, "{} of {}\r", so_far.schedules, campaign.schedules);
+      });
+  fmt::print("{}", sim::summary_text(totals));
+  return static_cast<ExitCode>(totals.verdict());
+}
+
+void define_random(CLI::App& command, SimOptions& options, CLI::Option* scenario) {
+  CLI::Option* random = command
+                            .add_option("--random", options.campaign.schedules,
+                                        "Draw N networks with faults, one for each seed")
+                            ->type_name("N")
+                            ->check(CLI::Range(1, 1'000'000'000).description(""))
+                            ->excludes(scenario)
+                            ->excludes("--report", "--html");
+  command
+      .add_option("--routers", options.campaign.routers, "Routers in each drawn network (default: drawn too)")
+      ->check(CLI::Range(sim::kFewestRouters, kMaxDrawnRouters))
+      ->needs(random);
+  command.add_option("--jobs", options.campaign.jobs, "Threads (default: one for each core)")
+      ->check(CLI::Range(1U, kMaxJobs))
+      ->needs(random);
+  command.add_flag("--fail-fast", options.campaign.stop_at_failure, "Stop at the first failure")
+      ->needs(random);
+  command
+      .add_option("--save", options.save,
+                  "Write the scenario and topology of each failure, or of the only run")
+      ->type_name("DIR")
+      ->needs(random);
+}
+
+void define(CLI::App& plantain) {
+  auto options = std::make_shared<SimOptions>();
+  CLI::App* command =
+      plantain.add_subcommand("sim", "Run the routers' own code in virtual time and judge it");
+  CLI::Option* scenario =
+      command->add_option("scenario", options->scenario, "Scenario file, as for the lab")->type_name("FILE");
+  command->add_option("--seed", options->seed, "Replaces the scenario's seed; with --random, the first seed")
+      ->check(CLI::Range(std::int64_t{0}, std::int64_t{1} << 62).description(""));
+  options->report.add_to(*command);
+  command->add_flag("--rough", options->rough, "Slow, stalling hosts drawn from the seed, as --random uses")
+      ->needs(scenario);
+  command->add_flag("--log", options->log, "Print each event, link change and advertisement")
+      ->needs(scenario);
+  define_random(*command, *options, scenario);
+  on_run(*command, [options] {
+    if (options->campaign.schedules > 0) return run_random(*options);
+    if (options->scenario.empty()) throw InputError("give a scenario file, or --random N");
+    return run_scenario(*options);
+  });
+}
+
+const CommandRegistration kRegistration(define);
+
+}  // namespace
+}  // namespace plantain

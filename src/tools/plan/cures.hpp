@@ -1,0 +1,25 @@
+// Finds upgrades that let stuck pairs spread.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "tools/plan/census.hpp"
+
+namespace plantain {
+
+struct CureStep {
+  NodeIndex router = 0;
+  std::size_t pairs = 0;  // Cured by this upgrade, given those before it.
+};
+
+struct Cures {
+  std::vector<CureStep> steps;  // Together they cure every pair that has a cure.
+  // By stuck pair: the routers among `steps` that it needs. Empty if a path would have too many hops.
+  std::vector<std::vector<NodeIndex>> by_pair;
+};
+
+// The cures are certain, and few, but may not be the fewest. `stuck` is in order of source.
+Cures find_cures(const Graph& graph, std::span<const StuckPair> stuck);
+
+}  // namespace plantain

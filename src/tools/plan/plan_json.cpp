@@ -1,0 +1,55 @@
+#include <nlohmann/json.hpp>
+
+#include "tools/plan/rollout_plan.hpp"
+
+namespace plantain {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kFormatVersion = 1;
+
+Json json_of(const Tally& tally) { return {{"pairs", tally.pairs}, {"traffic", tally.traffic}}; }
+
+Json names_of(std::span<const NodeIndex> routers, const Topology& topology) {
+  Json names = Json::array();
+  for (const NodeIndex router : routers) names.push_back(topology.routers()[router].name);
+  return names;
+}
+
+}  // namespace
+
+std::string to_json(const RolloutPlan& plan, const Topology& topology) {
+  const auto name = [&](NodeIndex router) { return topology.routers()[router].name; };
+  Json json{{"version", kFormatVersion},
+            {"routers", topology.routers().size()},
+            {"upgraded", plan.upgraded},
+            {"upgraded_pairs", json_of(plan.census.upgraded())},
+            {"spreading", json_of(plan.census.spreading)},
+            {"no_disjoint_paths", json_of(plan.census.no_disjoint_paths)},
+            {"impossible", json_of(plan.census.impossible)},
+            {"undecided", json_of(plan.census.undecided)},
+            {"stuck", Json::array()},
+            {"cures", Json::array()},
+            {"order", names_of(plan.order, topology)},
+            {"stages", Json::array()}};
+  for (std::size_t index = 0; index < plan.census.stuck.size(); ++index) {
+    const StuckPair& pair = plan.census.stuck[index];
+    json["stuck"].push_back({{"from", name(pair.from)},
+                             {"to", name(pair.to)},
+                             {"search", name_of(pair.status)},
+                             {"cured_by", names_of(plan.cures.by_pair[index], topology)}});
+  }
+  for (const CureStep& step : plan.cures.steps) {
+    json["cures"].push_back({{"router", name(step.router)}, {"pairs", step.pairs}});
+  }
+  for (const RolloutStage& stage : plan.stages) {
+    json["stages"].push_back({{"upgraded", stage.upgraded},
+                              {"proposed", stage.proposed},
+                              {"random", stage.random},
+                              {"sampled", stage.sampled}});
+  }
+  return json.dump(2) + "\n";
+}
+
+}  // namespace plantain

@@ -1,0 +1,84 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/input/input_error.hpp"
+#include "common/input/text_table.hpp"
+#include "tools/plan/rollout_plan.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr std::size_t kShown = 10;
+
+std::string percent(double share) { return fmt::format("{:.2f}%", 100 * share); }
+
+std::string note_on_rest(std::size_t count) {
+  return count > kShown ? fmt::format("and {} more; --json lists all\n", count - kShown) : "";
+}
+
+std::string names_of(std::span<const NodeIndex> routers, const Topology& topology) {
+  std::vector<std::string> names;
+  for (const NodeIndex router : routers) names.push_back(printable(topology.routers()[router].name));
+  return fmt::format("{}", fmt::join(names, "; "));
+}
+
+std::string census_text(const Census& census) {
+  const std::size_t pairs = census.upgraded().pairs;
+  if (pairs == 0) return "";
+  TextTable table({"Upgraded pairs", "Count", "Share", "Of all traffic"});
+  for (const auto& [label, tally] : {std::pair{"can spread", census.spreading},
+                                     {"need another link", census.no_disjoint_paths},
+                                     {"need an upgrade", census.impossible},
+                                     {"undecided", census.undecided}}) {
+    table.add_row({label, std::to_string(tally.pairs),
+                   percent(static_cast<double>(tally.pairs) / static_cast<double>(pairs)),
+                   percent(tally.traffic)});
+  }
+  return "\n" + table.to_string();
+}
+
+std::string stuck_text(const RolloutPlan& plan, const Topology& topology) {
+  const std::vector<StuckPair>& stuck = plan.census.stuck;
+  if (stuck.empty()) return "";
+  TextTable table({"From", "To", "Search", "Cured by upgrading"});
+  for (std::size_t pair = 0; pair < std::min(stuck.size(), kShown); ++pair) {
+    table.add_row({topology.routers()[stuck[pair].from].name, topology.routers()[stuck[pair].to].name,
+                   std::string(name_of(stuck[pair].status)), names_of(plan.cures.by_pair[pair], topology)});
+  }
+  return "\nPairs whose second path legacy routers will not carry:\n" + table.to_string() +
+         note_on_rest(stuck.size());
+}
+
+std::string cures_text(const std::vector<CureStep>& steps, const Topology& topology) {
+  if (steps.empty()) return "";
+  TextTable table({"Upgrade", "Pairs cured"});
+  for (std::size_t step = 0; step < std::min(steps.size(), kShown); ++step) {
+    table.add_row({topology.routers()[steps[step].router].name, std::to_string(steps[step].pairs)});
+  }
+  return "\nUpgrades that cure them, in order:\n" + table.to_string() + note_on_rest(steps.size());
+}
+
+std::string order_text(const RolloutPlan& plan, const Topology& topology) {
+  if (plan.order.empty()) return "";
+  const std::span<const NodeIndex> first(plan.order.data(), std::min(plan.order.size(), kShown));
+  std::string text = fmt::format("\nProposed order of upgrades:\n{}\n{}", names_of(first, topology),
+                                 note_on_rest(plan.order.size()));
+  if (plan.stages.empty()) return text;
+  TextTable table({"Routers upgraded", "Proposed order", "Random order", ""});
+  for (const RolloutStage& stage : plan.stages) {
+    table.add_row({std::to_string(stage.upgraded), percent(stage.proposed), percent(stage.random),
+                   stage.sampled ? "from a sample" : ""});
+  }
+  return text + "\nShare of all traffic that can spread:\n" + table.to_string();
+}
+
+}  // namespace
+
+std::string to_text(const RolloutPlan& plan, const Topology& topology) {
+  return fmt::format("{} of {} routers upgraded\n", plan.upgraded, topology.routers().size()) +
+         census_text(plan.census) + stuck_text(plan, topology) + cures_text(plan.cures.steps, topology) +
+         order_text(plan, topology);
+}
+
+}  // namespace plantain

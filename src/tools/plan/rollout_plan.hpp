@@ -1,0 +1,37 @@
+// All that `plantain plan` works out, and its two printed forms.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "tools/plan/cures.hpp"
+#include "tools/plan/upgrade_order.hpp"
+
+namespace plantain {
+
+// The work grows with the square of this.
+inline constexpr std::size_t kMaxPlannedRouters = 10'000;
+
+struct RolloutPlan {
+  std::size_t upgraded = 0;
+  Census census;
+  Cures cures;
+  std::vector<NodeIndex> order;
+  std::vector<RolloutStage> stages;
+};
+
+struct RolloutQuestion {
+  std::vector<Mode> modes;      // By router.
+  std::vector<Demand> demands;  // Empty: even traffic.
+  std::uint64_t seed = 1;       // For the random orders.
+  bool wants_order = true;
+};
+
+// Throws InputError if the topology is too large, or too long for a packet to cross.
+RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& question);
+
+// Shows only the first few entries of each long list.
+std::string to_text(const RolloutPlan& plan, const Topology& topology);
+std::string to_json(const RolloutPlan& plan, const Topology& topology);
+
+}  // namespace plantain

@@ -1,0 +1,141 @@
+#include "tools/provision/config_update.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/input/toml_editor.hpp"
+#include "daemon/config/words.hpp"
+
+namespace plantain {
+namespace {
+
+using Settings = TomlEditor::Settings;
+
+Settings top_settings(const RouterConfig& config) {
+  return {{"name", toml_string(config.router.name)},
+          {"mode", toml_string(kModeWords[raw(config.router.mode)])},
+          {"listen", toml_string(to_string(config.listen))},
+          {"metrics", toml_string(config.metrics ? to_string(*config.metrics) : "off")},
+          {"state_dir", toml_string(config.state_dir.native())},
+          {"control_socket", toml_string(config.control_socket.native())}};
+}
+
+Settings port_settings(const PortSettings& port) {
+  return {{"number", std::to_string(raw(port.number))},
+          {"neighbor", toml_string(to_string(port.neighbor_address))},
+          {"neighbor_port", std::to_string(raw(port.neighbor_port))},
+          {"cost", std::to_string(port.cost)}};
+}
+
+const PortSettings* find_port(const RouterConfig& config, PortNumber number) {
+  const std::vector<PortSettings>& ports = config.router.ports;
+  const auto found = std::find_if(ports.begin(), ports.end(),
+                                  [&](const PortSettings& port) { return port.number == number; });
+  return found == ports.end() ? nullptr : &*found;
+}
+
+class Updater {
+ public:
+  Updater(std::string text, const std::filesystem::path& file, const RouterConfig& before,
+          const RouterConfig& wanted)
+      : editor_(std::move(text), file), top_(editor_.document()), before_(before), wanted_(wanted) {}
+
+  ConfigUpdate run() {
+    update_settings(top_, "", top_settings(before_), top_settings(wanted_));
+    if (before_.router.prefixes != wanted_.router.prefixes) update_prefixes();
+    update_ports();
+    if (before_.access.tun != wanted_.access.tun) update_tun();
+    return {editor_.result(), std::move(changes_)};
+  }
+
+ private:
+  void update_settings(const TomlValue& table, std::string_view owner, const Settings& before,
+                       const Settings& wanted) {
+    for (std::size_t i = 0; i < wanted.size(); ++i) {
+      if (before[i] == wanted[i]) continue;
+      const auto& [key, value] = wanted[i];
+      editor_.set(table, key, value);
+      changes_.push_back(fmt::format("{}{} {} -> {}", owner, key, before[i].second, value));
+    }
+  }
+
+  void update_prefixes() {
+    const std::vector<IpPrefix>& before = before_.router.prefixes.sorted();
+    const std::vector<IpPrefix>& wanted = wanted_.router.prefixes.sorted();
+    if (!top_.member("prefixes")) {
+      const std::vector<std::string> added = added_prefixes(before, wanted);
+      return editor_.set(top_, "prefixes", fmt::format("[\n  {},\n]", fmt::join(added, ",\n  ")));
+    }
+    const TomlValue list = top_.member("prefixes").value();
+    std::vector<TomlValue> removed;
+    for (const TomlValue& item : list.array()) {
+      if (std::binary_search(wanted.begin(), wanted.end(), IpPrefix::parse(item.string()).value())) continue;
+      removed.push_back(item);
+      changes_.push_back(fmt::format("prefix {} removed", item.string()));
+    }
+    editor_.change_list(list, removed, added_prefixes(before, wanted));
+  }
+
+  std::vector<std::string> added_prefixes(const std::vector<IpPrefix>& before,
+                                          const std::vector<IpPrefix>& wanted) {
+    std::vector<std::string> added;
+    for (const IpPrefix& prefix : wanted) {
+      if (std::binary_search(before.begin(), before.end(), prefix)) continue;
+      added.push_back(fmt::format("\"{}\"", to_string(prefix)));
+      changes_.push_back(fmt::format("prefix {} added", to_string(prefix)));
+    }
+    return added;
+  }
+
+  void update_ports() {
+    const std::optional<TomlValue> list = top_.member("port");
+    const std::vector<TomlValue> tables = list ? list->array() : std::vector<TomlValue>{};
+    std::vector<TomlValue> removed;
+    for (std::size_t i = 0; i < tables.size(); ++i) {
+      const PortSettings& port = before_.router.ports[i];
+      if (const PortSettings* wanted = find_port(wanted_, port.number)) {
+        update_settings(tables[i], fmt::format("port {}: ", raw(port.number)), port_settings(port),
+                        port_settings(*wanted));
+      } else {
+        removed.push_back(tables[i]);
+        note_port(port, "removed");
+      }
+    }
+    std::vector<Settings> added;
+    for (const PortSettings& port : wanted_.router.ports) {
+      if (find_port(before_, port.number) != nullptr) continue;
+      added.push_back(port_settings(port));
+      note_port(port, "added");
+    }
+    editor_.change_tables("port", removed, added);
+  }
+
+  void note_port(const PortSettings& port, std::string_view what) {
+    changes_.push_back(
+        fmt::format("port {} to {} {}", raw(port.number), to_string(port.neighbor_address), what));
+  }
+
+  void update_tun() {
+    const Settings wanted{{"tun", toml_string(wanted_.access.tun)}};
+    if (const std::optional<TomlValue> access = top_.member("access"))
+      return update_settings(*access, "", {{"tun", toml_string(before_.access.tun)}}, wanted);
+    editor_.add_table("access", wanted);
+    changes_.push_back(fmt::format("tun {} added", wanted.front().second));
+  }
+
+  TomlEditor editor_;
+  TomlValue top_;
+  const RouterConfig& before_;
+  const RouterConfig& wanted_;
+  std::vector<std::string> changes_;
+};
+
+}  // namespace
+
+ConfigUpdate update_config(std::string text, const std::filesystem::path& file, const RouterConfig& before,
+                           const RouterConfig& wanted) {
+  return Updater(std::move(text), file, before, wanted).run();
+}
+
+}  // namespace plantain

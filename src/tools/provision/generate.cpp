@@ -1,0 +1,297 @@
+#include "tools/provision/generate.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <set>
+
+#include "common/input/input_error.hpp"
+#include "common/input/toml.hpp"
+#include "daemon/config/network_check.hpp"
+#include "daemon/config/router_config.hpp"
+#include "daemon/config/value_readers.hpp"
+#include "tools/provision/config_update.hpp"
+#include "tools/provision/numbering.hpp"
+#include "tools/provision/unlisted_files.hpp"
+
+namespace plantain {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Neither ends in .toml, so no router's name can collide with them.
+constexpr const char* kNumberingFile = "network.numbering";
+constexpr const char* kKeyFile = "network.keys";
+constexpr const char* kPreviousEnding = ".previous";
+constexpr const char* kRetiredEnding = ".retired";
+constexpr int kUdpPortsPerRouter = 3;
+
+struct Draft {
+  fs::path file;
+  std::string text;  // Like `before`, only if the file exists.
+  std::optional<RouterConfig> before;
+  RouterConfig config;
+  ConfigUpdate update;
+  bool was_retired = false;
+};
+
+fs::path retired(const fs::path& file) { return file.native() + kRetiredEnding; }
+
+// A name that is not safe in a shell is changed, and then the id keeps it unique.
+std::string file_name(const std::string& router, RouterId id) {
+  std::string safe = router;
+  std::replace_if(
+      safe.begin(), safe.end(), [](unsigned char c) { return std::isalnum(c) == 0 && c != '-'; }, '_');
+  if (safe.starts_with('-')) safe[0] = '_';
+  return safe == router ? safe + ".toml" : fmt::format("{}.{}.toml", safe, raw(id));
+}
+
+// Undoes the loader's work on paths, so that the file still works when it is copied to its router.
+RouterConfig parse_portable(std::string_view text, const fs::path& file) {
+  RouterConfig config = parse_config(text, file);
+  if (config.state_dir == fs::path(file).replace_extension(".state")) config.state_dir.clear();
+  if (config.control_socket == fs::path(file).replace_extension(".sock")) config.control_socket.clear();
+  const std::string folder = file.parent_path() / "";
+  for (fs::path* path : {&config.key_file, &config.state_dir, &config.control_socket,
+                         &config.lab.conditions_file, &config.lab.trace_dir}) {
+    if (path->native().starts_with(folder)) *path = path->native().substr(folder.size());
+  }
+  return config;
+}
+
+RouterConfig new_config(RouterId id, std::uint16_t loopback_port) {
+  const IpAddress loopback{
+      IpFamily::kV4, {127, 1, static_cast<std::uint8_t>(raw(id) >> 8), static_cast<std::uint8_t>(raw(id))}};
+  RouterConfig config{.listen = {loopback, loopback_port}, .key_file = kKeyFile};
+  config.router.id = id;
+  config.metrics = default_metrics(config.listen);
+  return config;
+}
+
+void apply(const InventoryEntry& entry, RouterConfig& config) {
+  if (entry.listen && config.metrics == default_metrics(config.listen))
+    config.metrics = default_metrics(*entry.listen);
+  config.listen = entry.listen.value_or(config.listen);
+  config.router.mode = entry.mode.value_or(config.router.mode);
+  if (entry.prefixes) config.router.prefixes = PrefixSet(*entry.prefixes);
+  config.access.tun = entry.tun.value_or(config.access.tun);
+}
+
+void require_generated(const fs::path& file, const RouterConfig& config, const std::string& router,
+                       const Numbering& earlier) {
+  const auto known = earlier.routers().find(router);
+  if (known == earlier.routers().end() || known->second != config.router.id) {
+    throw InputError(
+        file, fmt::format("{} does not give this router the id {}; restore that file, or move this one away",
+                          kNumberingFile, raw(config.router.id)));
+  }
+  for (const PortSettings& port : config.router.ports) {
+    if (earlier.has_given({config.router.id, port.number})) continue;
+    throw InputError(file,
+                     fmt::format("port {} was added by hand; remove it here and add its link to the topology",
+                                 raw(port.number)));
+  }
+}
+
+Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, const Numbering& earlier,
+                  const GenerateOptions& options) {
+  const std::string& name = topology.routers()[router].name;
+  Draft draft{.file = fs::absolute(options.folder) / file_name(name, id)};
+  draft.was_retired = !fs::exists(draft.file) && fs::exists(retired(draft.file));
+  if (const fs::path source = draft.was_retired ? retired(draft.file) : draft.file; fs::exists(source)) {
+    draft.text = read_text_file(source, kMaxTomlBytes);
+    draft.before = parse_portable(draft.text, source);
+    require_generated(source, *draft.before, name, earlier);
+  }
+  draft.config = draft.before.value_or(new_config(id, options.loopback_port));
+  draft.config.router.name = name;
+  if (options.inventory.contains(router)) apply(options.inventory.at(router), draft.config);
+  if (options.for_service) {
+    draft.config.state_dir = "/var/lib/plantain";
+    draft.config.control_socket = "/run/plantain/plantaind.sock";
+  }
+  return draft;
+}
+
+// Null if a router that listens on `own` can send to `other`.
+const char* why_unreachable(const IpAddress& own, const IpAddress& other) {
+  if (is_wildcard(other))
+    return "the neighbour's `listen` must be one address, so that others know where to send";
+  const bool one_is_local = !is_wildcard(own) && is_loopback(own) != is_loopback(other);
+  if (one_is_local)
+    return "only one is on loopback, as a router is by default; give both a `listen` that the other can "
+           "reach";
+  return own.family == other.family ? nullptr : "both ends of a link must be IPv4, or both IPv6";
+}
+
+// A router that listens on every address does not say which one a neighbour uses, so `present` is kept.
+Endpoint address_of(const RouterConfig& neighbor, const RouterConfig& from, const Endpoint& present) {
+  const Endpoint address = is_wildcard(neighbor.listen.address) ? present : neighbor.listen;
+  if (const char* cause = why_unreachable(from.listen.address, address.address)) {
+    throw InputError(fmt::format("{} at {} cannot reach its neighbour {} at {}; {}",
+                                 in_quotes(from.router.name), to_string(from.listen),
+                                 in_quotes(neighbor.router.name), to_string(neighbor.listen), cause));
+  }
+  return address;
+}
+
+void sort_ports(RouterConfig& config) {
+  std::sort(config.router.ports.begin(), config.router.ports.end(),
+            [](const PortSettings& a, const PortSettings& b) { return a.number < b.number; });
+}
+
+void wire(const Topology& topology, const NumberedTopology& numbered, RouterIndex router,
+          std::vector<Draft>& drafts) {
+  RouterConfig& config = drafts[router].config;
+  std::map<PortNumber, PortSettings> earlier;
+  for (const PortSettings& port : std::exchange(config.router.ports, {})) earlier[port.number] = port;
+  const auto interfaces = std::exchange(config.interfaces, {});
+
+  for (const LinkIndex index : topology.links_of(router)) {
+    const TopologyLink& link = topology.links()[index];
+    const Link& ends = numbered.links[index];
+    const PortNumber number = (router == link.a ? ends.a : ends.b).port;
+    PortSettings port = earlier[number];
+    port.number = number;
+    port.neighbor_port = (router == link.a ? ends.b : ends.a).port;
+    port.neighbor_address = address_of(drafts[link.other(router)].config, config, port.neighbor_address);
+    port.cost = link.cost_from(router);
+    config.router.ports.push_back(port);
+    if (interfaces.contains(number)) config.interfaces[number] = interfaces.at(number);
+  }
+  sort_ports(config);
+}
+
+std::optional<RouterId> id_in(const fs::path& file) {
+  try {
+    return load_config(file).router.id;
+  } catch (const InputError&) {
+    return std::nullopt;  // An inventory, perhaps.
+  }
+}
+
+// A router that was renamed in the numbering would start afresh, without the settings in its old file.
+void require_no_file_left_behind(const fs::path& folder, const std::vector<Draft>& drafts,
+                                 const Numbering& earlier) {
+  std::map<RouterId, fs::path> missing;
+  std::set<fs::path> in_use;
+  for (const Draft& draft : drafts) {
+    in_use.insert(draft.file);
+    if (!draft.before && earlier.routers().contains(draft.config.router.name))
+      missing[draft.config.router.id] = draft.file;
+  }
+  if (missing.empty()) return;
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    if ((file.extension() != ".toml" && file.extension() != kRetiredEnding) || in_use.contains(file))
+      continue;
+    const auto renamed = missing.find(id_in(file).value_or(RouterId::kNone));
+    if (renamed != missing.end())
+      throw InputError(
+          file, "this router has a new name; rename its file to " + renamed->second.filename().native());
+  }
+}
+
+void require_distinct_addresses(const std::vector<Draft>& drafts) {
+  std::map<Endpoint, const std::string*> owners;
+  for (const Draft& draft : drafts) {
+    Endpoint address = draft.config.listen;
+    if (is_wildcard(address.address)) continue;
+    for (int i = 0; i < kUdpPortsPerRouter; ++i, ++address.port) {
+      const auto [owner, is_first] = owners.emplace(address, &draft.config.router.name);
+      if (is_first) continue;
+      throw InputError(fmt::format("{} and {} would both use {}; a router takes {} consecutive UDP ports",
+                                   in_quotes(*owner->second), in_quotes(draft.config.router.name),
+                                   to_string(address), kUdpPortsPerRouter));
+    }
+  }
+}
+
+// A new key beside files that use another would give routers that cannot talk to each other.
+void provide_keys(const fs::path& folder, const std::vector<Draft>& drafts) {
+  if (fs::exists(folder / kKeyFile)) return;
+  const auto keyed =
+      std::find_if(drafts.begin(), drafts.end(), [](const Draft& draft) { return draft.before.has_value(); });
+  const bool needed =
+      std::any_of(drafts.begin(), drafts.end(), [](const Draft& draft) { return !draft.before; });
+  if (needed)
+    save_keys(keyed == drafts.end() ? std::vector{random_key(KeyId{1})} : keyed->config.router.keys,
+              folder / kKeyFile);
+}
+
+// The edited text is read back, so that a slip in editing cannot reach a router.
+void prepare_update(Draft& draft) {
+  if (!draft.before || draft.before == draft.config) return;
+  draft.update = update_config(draft.text, draft.file, *draft.before, draft.config);
+  RouterConfig edited = parse_portable(draft.update.text, draft.file);
+  sort_ports(edited);
+  if (edited == draft.config) return;
+  throw InputError(draft.file, fmt::format("cannot be edited in place; make these changes by hand: {}",
+                                           fmt::join(draft.update.changes, "; ")));
+}
+
+GeneratedFile save(const Draft& draft, const UnlistedFiles& unlisted) {
+  if (draft.was_retired) fs::rename(retired(draft.file), draft.file);
+  GeneratedFile saved{draft.config.router.name, draft.file, FileOutcome::kUnchanged, draft.update.changes};
+  if (!draft.before) {
+    save_config(draft.config, draft.file);
+    saved.outcome = FileOutcome::kCreated;
+  } else if (!saved.changes.empty()) {
+    write_text_file(draft.file.native() + kPreviousEnding, draft.text, Readers::kOwnerOnly);
+    write_text_file(draft.file, draft.update.text, Readers::kAsBefore);
+    saved.outcome = FileOutcome::kChanged;
+  } else if (draft.was_retired || unlisted.left_by_earlier_run(draft.file)) {
+    saved.changes = {draft.was_retired ? "no longer retired" : "by an earlier run that was cut short"};
+    saved.outcome = FileOutcome::kChanged;
+  }
+  return saved;
+}
+
+std::vector<fs::path> files_to_write(const std::vector<Draft>& drafts) {
+  std::vector<fs::path> files;
+  for (const Draft& draft : drafts) {
+    if (!draft.before || draft.was_retired || !draft.update.changes.empty()) files.push_back(draft.file);
+  }
+  return files;
+}
+
+}  // namespace
+
+void generate_configs(const Topology& topology, const GenerateOptions& options, const ListFiles& list) {
+  const fs::path folder = fs::absolute(options.folder);
+  const Numbering earlier =
+      fs::exists(folder / kNumberingFile) ? Numbering::load(folder / kNumberingFile) : Numbering{};
+  Numbering numbering = earlier;
+  const NumberedTopology numbered = numbering.assign(topology);
+
+  std::vector<Draft> drafts;
+  drafts.reserve(numbered.ids.size());
+  for (RouterIndex router = 0; router < numbered.ids.size(); ++router) {
+    drafts.push_back(start_draft(topology, router, numbered.ids[router], earlier, options));
+  }
+  require_no_file_left_behind(folder, drafts, earlier);
+  require_distinct_addresses(drafts);
+  for (RouterIndex router = 0; router < drafts.size(); ++router) wire(topology, numbered, router, drafts);
+
+  for (Draft& draft : drafts) prepare_update(draft);
+  const UnlistedFiles unlisted(folder);
+
+  // The numbering goes first: a run that is cut short can then be repeated.
+  fs::create_directories(folder);
+  numbering.save(folder / kNumberingFile);
+  provide_keys(folder, drafts);
+  unlisted.note(files_to_write(drafts));
+  std::vector<GeneratedFile> files;
+  files.reserve(drafts.size());
+  for (const Draft& draft : drafts) files.push_back(save(draft, unlisted));
+  for (const auto& [name, id] : earlier.routers()) {
+    if (topology.find_router(name)) continue;
+    const fs::path file = folder / file_name(name, id);
+    if (fs::exists(file)) fs::rename(file, retired(file));
+    if (fs::exists(retired(file))) files.push_back({name, retired(file), FileOutcome::kRetired});
+  }
+  list(files);
+  unlisted.forget_all();
+}
+
+}  // namespace plantain

@@ -1,0 +1,132 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "common/input/input_error.hpp"
+#include "common/input/json.hpp"
+#include "tools/topology/formats.hpp"
+
+namespace plantain {
+namespace {
+
+using Json = nlohmann::json;
+
+// An object that has only known keys.
+class Fields {
+ public:
+  Fields(const Json& object, std::initializer_list<std::string_view> known) : object_(object) {
+    if (!object.is_object()) throw InputError("must be an object, in braces");
+    for (const auto& field : object.items()) {
+      if (std::find(known.begin(), known.end(), field.key()) == known.end()) {
+        throw InputError(unknown_name("key", field.key(), known));
+      }
+    }
+  }
+
+  bool has(const char* key) const { return object_.contains(key); }
+
+  std::string text(const char* key) const {
+    if (!required(key).is_string()) throw InputError(fmt::format("\"{}\" must be a string", key));
+    return required(key).get<std::string>();
+  }
+
+  double number(const char* key, double min, double max) const {
+    return number_within(key, as_number(key), min, max);
+  }
+
+  std::uint32_t cost_or(const char* key, std::uint32_t fallback) const {
+    return has(key) ? whole_number_within(key, as_number(key), 1, kMaxLinkCost) : fallback;
+  }
+
+  template <typename Read>
+  void for_each(const char* key, Read read) const {
+    const Json& items = required(key);
+    if (!items.is_array()) throw InputError(fmt::format("\"{}\" must be a list", key));
+    for (std::size_t i = 0; i < items.size(); ++i) {
+      try {
+        read(items[i]);
+      } catch (const InputError& error) {
+        throw InputError(fmt::format("{}[{}]: {}", key, i, error.what()));
+      }
+    }
+  }
+
+ private:
+  double as_number(const char* key) const {
+    return required(key).is_number() ? required(key).get<double>() : std::nan("");
+  }
+
+  const Json& required(const char* key) const {
+    if (!has(key)) throw InputError(fmt::format("\"{}\" is missing", key));
+    return object_[key];
+  }
+
+  const Json& object_;
+};
+
+TopologyRouter read_router(const Json& object) {
+  const Fields fields(object, {"name", "pop", "x_km", "y_km"});
+  TopologyRouter router{.name = fields.text("name"), .pop = fields.has("pop") ? fields.text("pop") : ""};
+  if (fields.has("x_km") || fields.has("y_km")) {
+    router.position = {fields.number("x_km", -kMaxCoordinateKm, kMaxCoordinateKm),
+                       fields.number("y_km", -kMaxCoordinateKm, kMaxCoordinateKm)};
+  }
+  return router;
+}
+
+TopologyLink read_link(const Json& object, const Topology& topology) {
+  const Fields fields(object, {"a", "b", "cost", "cost_ba", "delay_ms", "capacity_mbps"});
+  TopologyLink link{.a = topology.router_named(fields.text("a")),
+                    .b = topology.router_named(fields.text("b"))};
+  link.cost_ab = fields.cost_or("cost", 1);
+  link.cost_ba = fields.cost_or("cost_ba", link.cost_ab);
+  if (fields.has("delay_ms")) link.delay = from_milliseconds(fields.number("delay_ms", 0, kMaxDelayMs));
+  if (fields.has("capacity_mbps"))
+    link.capacity_mbps = fields.number("capacity_mbps", kMinCapacityMbps, kMaxCapacityMbps);
+  return link;
+}
+
+nlohmann::ordered_json describe(const TopologyRouter& router) {
+  nlohmann::ordered_json object{{"name", router.name}};
+  if (!router.pop.empty()) object["pop"] = router.pop;
+  if (router.position) {
+    object["x_km"] = router.position->x_km;
+    object["y_km"] = router.position->y_km;
+  }
+  return object;
+}
+
+nlohmann::ordered_json describe(const TopologyLink& link, const Topology& topology) {
+  nlohmann::ordered_json object{
+      {"a", topology.routers()[link.a].name}, {"b", topology.routers()[link.b].name}, {"cost", link.cost_ab}};
+  if (link.cost_ba != link.cost_ab) object["cost_ba"] = link.cost_ba;
+  if (link.delay > 0ns) object["delay_ms"] = std::chrono::duration<double, std::milli>(link.delay).count();
+  if (link.capacity_mbps) object["capacity_mbps"] = *link.capacity_mbps;
+  return object;
+}
+
+}  // namespace
+
+Topology parse_json_topology(std::string_view text, Notices& notices) {
+  const Json document = parse_json(text);
+  const Fields fields(document, {"name", "routers", "links"});
+  Topology topology(fields.has("name") ? fields.text("name") : "");
+  fields.for_each("routers", [&](const Json& item) { topology.add_router(read_router(item)); });
+  fields.for_each(
+      "links", [&](const Json& item) { add_link_or_notice(topology, read_link(item, topology), notices); });
+  return topology;
+}
+
+std::string to_json(const Topology& topology) {
+  // One router or link a line, so that the file is easy to edit and to compare.
+  std::vector<std::string> routers;
+  for (const TopologyRouter& router : topology.routers()) routers.push_back("\n  " + describe(router).dump());
+  std::vector<std::string> links;
+  for (const TopologyLink& link : topology.links()) links.push_back("\n  " + describe(link, topology).dump());
+  return fmt::format("{{\"name\": {},\n \"routers\": [{}],\n \"links\": [{}]}}\n",
+                     Json(topology.name()).dump(), fmt::join(routers, ","), fmt::join(links, ","));
+}
+
+}  // namespace plantain

@@ -1,0 +1,128 @@
+#include "tools/topology/topology.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <nlohmann/json.hpp>
+
+#include "common/input/input_error.hpp"
+#include "core/linkstate/settings.hpp"
+
+namespace plantain {
+namespace {
+
+bool is_utf8(const std::string& text) {
+  using Json = nlohmann::json;
+  return Json(text).dump(-1, ' ', false, Json::error_handler_t::ignore) ==
+         Json(text).dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace
+
+RouterIndex Topology::add_router(TopologyRouter router) {
+  if (routers_.size() == kMaxRouters) throw InputError(fmt::format("more than {} routers", kMaxRouters));
+  if (router.name.empty() || router.name.size() > kMaxNameBytes) {
+    throw InputError(
+        fmt::format("the name {} must have 1 to {} bytes", in_quotes(router.name), kMaxNameBytes));
+  }
+  if (!is_utf8(router.name)) {
+    throw InputError(fmt::format("the name {} is not UTF-8; save the file as UTF-8", in_quotes(router.name)));
+  }
+  if (std::any_of(router.name.begin(), router.name.end(), [](unsigned char c) { return std::iscntrl(c); })) {
+    throw InputError(fmt::format("the name {} holds a control character", in_quotes(router.name)));
+  }
+  if (!by_name_.emplace(router.name, routers_.size()).second) {
+    throw InputError(fmt::format("two routers are named {}", in_quotes(router.name)));
+  }
+  routers_.push_back(std::move(router));
+  links_of_.emplace_back();
+  return routers_.size() - 1;
+}
+
+LinkIndex Topology::add_link(TopologyLink link) {
+  if (link.a == link.b) {
+    throw InputError(fmt::format("a link joins {} to itself", in_quotes(routers_.at(link.a).name)));
+  }
+  for (const RouterIndex end : {link.a, link.b}) {
+    if (links_of_.at(end).size() == kMaxPortsPerRouter) {
+      throw InputError(
+          fmt::format("router {} has more than {} links", in_quotes(routers_[end].name), kMaxPortsPerRouter));
+    }
+  }
+  const auto attach = [this](RouterIndex end) {
+    links_of_[end].push_back(links_.size());
+    return static_cast<PortNumber>(links_of_[end].size());
+  };
+  link.port_a = attach(link.a);
+  link.port_b = attach(link.b);
+  links_.push_back(link);
+  return links_.size() - 1;
+}
+
+void Topology::use_unit_costs() {
+  for (TopologyLink& link : links_) link.cost_ab = link.cost_ba = 1;
+}
+
+std::optional<LinkIndex> Topology::link_at(RouterIndex router, PortNumber port) const {
+  if (router >= routers_.size() || port == PortNumber::kNone || raw(port) > links_of_[router].size()) {
+    return std::nullopt;
+  }
+  return links_of_[router][raw(port) - 1];
+}
+
+std::optional<RouterIndex> Topology::find_router(std::string_view name) const {
+  const auto found = by_name_.find(name);
+  return found == by_name_.end() ? std::nullopt : std::optional(found->second);
+}
+
+RouterIndex Topology::router_named(std::string_view name) const {
+  if (const auto found = find_router(name)) return *found;
+  std::vector<std::string_view> names;
+  names.reserve(routers_.size());
+  for (const TopologyRouter& router : routers_) names.push_back(router.name);
+  throw InputError(unknown_name("router", name, names));
+}
+
+std::vector<LinkIndex> Topology::links_between(RouterIndex a, RouterIndex b) const {
+  std::vector<LinkIndex> between;
+  for (const LinkIndex link : links_of_[a]) {
+    if (links_[link].other(a) == b) between.push_back(link);
+  }
+  return between;
+}
+
+LinkIndex Topology::link_named(std::string_view a, std::string_view b, std::size_t nth) const {
+  const RouterIndex first = router_named(a);
+  const std::vector<LinkIndex> between = links_between(first, router_named(b));
+  if (between.empty()) throw InputError(fmt::format("no link joins {} and {}", in_quotes(a), in_quotes(b)));
+  if (nth >= between.size()) {
+    throw InputError(fmt::format("there is no link {} between {} and {}: they are numbered from 0 to {}", nth,
+                                 in_quotes(a), in_quotes(b), between.size() - 1));
+  }
+  return between[nth];
+}
+
+std::size_t Topology::ordinal_of(LinkIndex link) const {
+  const std::vector<LinkIndex> between = links_between(links_[link].a, links_[link].b);
+  return std::find(between.begin(), between.end(), link) - between.begin();
+}
+
+Graph to_graph(const Topology& topology, Mode mode) {
+  std::vector<RouterId> ids(topology.routers().size());
+  for (RouterIndex router = 0; router < ids.size(); ++router) ids[router] = router_id(router);
+  std::vector<Link> wiring;
+  for (const TopologyLink& link : topology.links()) {
+    wiring.push_back({{router_id(link.a), link.port_a}, {router_id(link.b), link.port_b}});
+  }
+  Graph graph{.shape = std::make_shared<GraphShape>(ids, wiring), .modes = std::vector(ids.size(), mode)};
+  std::vector<Cost> costs;
+  for (const Edge& edge : graph.shape->edges()) {
+    const LinkIndex link = topology.links_of(edge.from)[raw(edge.port) - 1];
+    costs.push_back(topology.links()[link].cost_from(edge.from));
+  }
+  graph.costs = EdgeCosts(costs);
+  return graph;
+}
+
+}  // namespace plantain

@@ -1,1 +1,0 @@
-plantain_tests(io plantain_io)

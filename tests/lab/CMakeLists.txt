@@ -1,1 +1,0 @@
-plantain_tests(lab plantain_lab)

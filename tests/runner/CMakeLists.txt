@@ -1,0 +1,1 @@
+plantain_tests(runner plantain_runner)

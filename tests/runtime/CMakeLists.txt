@@ -1,0 +1,1 @@
+plantain_tests(runtime plantain_runtime)

@@ -1,0 +1,75 @@
+#include "runtime/batch_pacer.hpp"
+
+#include <gtest/gtest.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <thread>
+#include <vector>
+
+#include "common/base/thread_priority.hpp"
+
+namespace plantain {
+namespace {
+
+Duration settle(Duration pause, Duration wait_for_core) {
+  for (int review = 0; review < 30; ++review) pause = next_pause(pause, {wait_for_core * 100, 100});
+  return pause;
+}
+
+TEST(BatchPacer, NeverWaitsWithACoreToSpare) { EXPECT_EQ(settle({}, 90us), 0ns); }
+
+TEST(BatchPacer, WaitsLongerTheMoreCrowdedTheMachineUpToALimit) {
+  EXPECT_GT(settle({}, 150us), 0ns);
+  EXPECT_GT(settle({}, 400us), settle({}, 150us));
+  EXPECT_LE(settle({}, 1s), 8ms);
+}
+
+TEST(BatchPacer, StopsWaitingWhenTheCrowdHasGone) { EXPECT_EQ(settle(8ms, 20us), 0ns); }
+
+// After a second of such rounds, each 1 ms.
+Duration pause_after_rounds_of(std::size_t bytes) {
+  BatchPacer pacer(Batching::kAlwaysWait, 1000);
+  for (Instant now{}; now <= Instant(1s); now += 1ms) pacer.note_round(now, bytes);
+  pacer.note_round(Instant(1s), 0);
+  return pacer.pause();
+}
+
+TEST(BatchPacer, PausesNoLongerThanAFullRoundTakesToArrive) {
+  EXPECT_GT(pause_after_rounds_of(10), 950us);
+  EXPECT_GT(pause_after_rounds_of(4000), 150us);
+  EXPECT_LT(pause_after_rounds_of(4000), 250us);
+}
+
+TEST(BatchPacer, AFullRoundEarnsNoPause) {
+  BatchPacer pacer(Batching::kAlwaysWait, 1000);
+  pacer.note_round(Instant(1s), 100);
+  EXPECT_GT(pacer.pause(), 0ns);
+  pacer.note_round(Instant(1s), 1000);
+  EXPECT_EQ(pacer.pause(), 0ns);
+}
+
+// Other load on the machine can only make it shorter of one.
+TEST(BatchPacer, KnowsThatItIsShortOfACoreThatFourOthersWant) {
+  if (::access("/proc/thread-self/schedstat", R_OK) != 0)
+    GTEST_SKIP() << "this kernel does not count queueing";
+  std::thread([] {
+    cpu_set_t core{};
+    CPU_SET(::sched_getcpu(), &core);
+    ASSERT_EQ(::sched_setaffinity(0, sizeof core, &core), 0);
+    const BatchPacer pacer(Batching::kAdaptive, 1000);
+    std::vector<std::jthread> rivals(4);
+    for (std::jthread& rival : rivals) {
+      rival = std::jthread([](const std::stop_token& stop) {
+        while (!stop.stop_requested()) {
+        }
+      });
+    }
+    while (cpu_time(CLOCK_THREAD_CPUTIME_ID) < 50ms) {
+    }
+    EXPECT_TRUE(pacer.is_short_of_a_core());
+  }).join();
+}
+
+}  // namespace
+}  // namespace plantain

@@ -1,0 +1,109 @@
+#include "runtime/socket_group.hpp"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <thread>
+
+#include "runtime/loopback.hpp"
+
+namespace plantain {
+namespace {
+
+Bytes numbered(std::uint32_t number, std::size_t size = 1400) {
+  Bytes datagram(size);
+  store(datagram.data(), number);
+  return datagram;
+}
+
+// Passes each message that waits now to `take`.
+template <typename Take>
+void drain(SocketGroup& group, Take take) {
+  ReceiveBatch batch(4, kLongestMessage);
+  for (Received received{.has_more = true}; received.has_more;) {
+    received = group.receive(batch);
+    for (const ReceivedMessage& message : received.messages) take(message);
+  }
+}
+
+TEST(SocketCount, MakesUpForASmallLimitOnly) {
+  EXPECT_EQ(socket_count_for(kStockLimit), 10);
+  EXPECT_EQ(socket_count_for(2 << 20), 1);
+  EXPECT_EQ(socket_count_for(4096), kMostSockets);
+}
+
+TEST(SocketGroup, KeepsASendersOrderWhileItIsRead) {
+  constexpr std::uint32_t kCount = 50'000;
+  SocketGroup group(any_loopback_port(), {.buffer_bytes = kStockLimit});
+  await_arrival_stamps();
+  std::atomic<std::uint32_t> next = 0;
+  const std::jthread sender([&, to = group.local_endpoint()](const std::stop_token& stop) {
+    UdpSocket socket(any_loopback_port());
+    for (std::uint32_t number = 0; number < kCount && !stop.stop_requested();) {
+      number < next + 500 ? void(socket.send(to, numbered(number++, 100))) : std::this_thread::yield();
+    }
+  });
+  std::uint32_t out_of_order = 0;
+  while (next < kCount && becomes_readable(group.descriptor())) {
+    drain(group, [&](const ReceivedMessage& got) {
+      out_of_order += load<std::uint32_t>(got.bytes.data()) != next++;
+    });
+  }
+  EXPECT_EQ(next, kCount);
+  EXPECT_EQ(out_of_order, 0);
+}
+
+TEST(SocketGroup, CountsWhatEvenAllItsSocketsCannotHold) {
+  SocketGroup group(any_loopback_port(), {.buffer_bytes = kStockLimit});
+  UdpSocket sender(any_loopback_port());
+  for (std::uint32_t i = 0; i < 5000; ++i) sender.send(group.local_endpoint(), numbered(i));
+  std::uint64_t received = 0;
+  drain(group, [&](const ReceivedMessage&) { ++received; });
+  EXPECT_GT(group.drops(), 0);
+  EXPECT_EQ(received + group.drops(), 5000);
+}
+
+TEST(SocketGroup, SendsOnWhenASlowDeviceHasFilledOneSocketsBuffer) {
+  std::jthread([] {
+    if (!enter_network_with_mtu(1500) ||
+        std::system("tc qdisc add dev lo root tbf rate 8 burst 2k limit 10m") != 0)
+      GTEST_SKIP() << "needs a network namespace and a token bucket";
+    const auto count_accepted = [to = free_loopback_port()](auto socket) {
+      int accepted = 0;
+      while (accepted < 5000 && socket.send(to, numbered(0)) == 0) ++accepted;
+      return accepted;
+    };
+    EXPECT_LT(count_accepted(UdpSocket(any_loopback_port(), {.buffer_bytes = kStockLimit})), 300);
+    EXPECT_GT(count_accepted(SocketGroup(any_loopback_port(), {.buffer_bytes = kStockLimit})), 1000);
+  }).join();
+}
+
+TEST(SocketGroup, RefusesAPortThatAnotherRouterHas) {
+  const SocketGroup first(any_loopback_port(), {.buffer_bytes = kStockLimit});
+  EXPECT_THROW(SocketGroup(first.local_endpoint(), {.buffer_bytes = kStockLimit}), std::system_error);
+}
+
+TEST(SocketGroup, SendersAreSpreadOverWorkersAndEachStaysWithOne) {
+  for (const char* host : {"127.0.0.1", "::1"}) {
+    std::deque<SocketGroup> groups;
+    Endpoint port{ip(host), 0};
+    for (unsigned worker = 0; worker < 2; ++worker) {
+      port = groups.emplace_back(port, GroupOptions{kStockLimit, false, worker, 2}).local_endpoint();
+    }
+    std::deque<UdpSocket> senders;
+    while (senders.size() < 40) {
+      UdpSocket& sender = senders.emplace_back(Endpoint{ip(host), 0});
+      for (std::uint32_t i = 0; i < 10; ++i) sender.send(port, numbered(senders.size(), 50 + i));
+    }
+    for (SocketGroup& group : groups) {
+      std::map<std::uint32_t, int> by_sender;
+      drain(group,
+            [&](const ReceivedMessage& message) { ++by_sender[load<std::uint32_t>(message.bytes.data())]; });
+      EXPECT_THAT(by_sender, testing::Each(testing::Pair(testing::_, 10))) << host;
+      EXPECT_FALSE(by_sender.empty()) << host;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace plantain

@@ -1,0 +1,153 @@
+#include "runtime/tun_queue.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <thread>
+
+#include "runtime/loopback.hpp"
+#include "support/static_network.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr std::size_t kMss = 1400;
+
+// By the book, sharing nothing with the code under test. 0 if the packet's own checksum is right.
+std::uint16_t transport_checksum(ByteView packet, bool pseudo_header_only = false) {
+  const std::size_t start = ip_header_size(packet);
+  std::uint32_t sum = packet[is_ipv4(packet) ? 9 : 6] + packet.size() - start;
+  for (std::size_t at = is_ipv4(packet) ? 12 : 8; at < (pseudo_header_only ? start : packet.size()); ++at) {
+    sum += at % 2 == 0 ? packet[at] << 8 : packet[at];
+  }
+  while (sum > 0xffff) sum = (sum & 0xffff) + (sum >> 16);
+  return pseudo_header_only ? sum : ~sum;
+}
+
+// A socket pair stands in for the device.
+struct Tun : testing::TestWithParam<IpFamily> {
+  Tun() {
+    std::array<int, 2> ends{};
+    checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, ends.data()), "socketpair");
+    kernel = FileDescriptor(ends[0]);
+    queue.emplace(FileDescriptor(ends[1]), counters);
+  }
+
+  Bytes segment(std::uint32_t index, std::size_t payload = kMss, std::uint8_t flags = 0x10) {
+    Flow flow = flow_between(1, 2, GetParam());
+    flow.protocol = IPPROTO_TCP;
+    const std::size_t tcp = GetParam() == IpFamily::kV4 ? kIpv4HeaderSize : kIpv6HeaderSize;
+    Bytes packet = ip_packet(flow, tcp + 32 + payload, index);
+    std::fill_n(&packet[tcp + 4], 28, 0);
+    store(&packet[tcp + 4], htonl(0xffff'f000 + index * kMss));
+    packet[tcp + 12] = 8 << 4;
+    packet[tcp + 13] = flags;
+    store_be16(&packet[tcp + 16], transport_checksum(packet));
+    if (is_ipv4(packet)) {
+      store_be16(&packet[4], 0xfffe + index);
+      set_ipv4_checksum(packet);
+    }
+    return packet;
+  }
+
+  std::vector<Bytes> deliver(const std::vector<Bytes>& packets) {
+    for (const Bytes& packet : packets) queue->deliver(packet);
+    queue->flush();
+    std::vector<Bytes> frames;
+    Bytes frame(70'000);
+    for (ssize_t size = 0; (size = ::read(kernel.get(), frame.data(), frame.size())) > 0;) {
+      frames.emplace_back(frame.begin(), frame.begin() + size);
+    }
+    return frames;
+  }
+
+  std::vector<Bytes> read(const std::vector<Bytes>& frames) {
+    std::vector<Bytes> packets;
+    for (const Bytes& frame : frames) {
+      checked(::write(kernel.get(), frame.data(), frame.size()), "write");
+      queue->read([&](ByteView packet) { packets.emplace_back(packet.begin(), packet.end()); });
+    }
+    return packets;
+  }
+
+  IoCounters counters;
+  FileDescriptor kernel;
+  std::optional<TunQueue> queue;
+};
+
+INSTANTIATE_TEST_SUITE_P(Families, Tun, testing::Values(IpFamily::kV4, IpFamily::kV6));
+
+TEST_P(Tun, ConsecutiveSegmentsAreJoinedAndCutBackIntoTheSameOnes) {
+  std::vector<Bytes> segments;
+  for (std::uint32_t i = 0; i < 60; ++i) segments.push_back(segment(i));
+  segments.push_back(segment(60, 333, 0x18));
+  const std::vector<Bytes> frames = deliver(segments);
+  EXPECT_EQ(frames.size(), 2);
+  EXPECT_TRUE(read(frames) == segments);
+}
+
+TEST_P(Tun, GapsFlagsAndCorruptSegmentsAreNeverJoined) {
+  Bytes corrupt = segment(3);
+  corrupt.back() ^= 1;
+  const std::vector<Bytes> segments{
+      segment(0),      segment(2), corrupt, segment(4, kMss, 0x18), segment(5), segment(6, kMss, 0x11),
+      segment(7, 100), segment(8)};
+  const std::vector<Bytes> frames = deliver(segments);
+  EXPECT_EQ(frames.size(), segments.size());
+  EXPECT_TRUE(read(frames) == segments);
+}
+
+TEST_P(Tun, ARejectedJoinedWriteIsRepeatedASegmentAtATime) {
+  std::vector<Bytes> segments;
+  for (std::uint32_t i = 0; i < 3; ++i) segments.push_back(segment(i));
+  // A socket refuses a message longer than its buffer, but takes short ones until that is overdrawn.
+  const int buffer = 0;
+  ::setsockopt(queue->descriptor(), SOL_SOCKET, SO_SNDBUF, &buffer, sizeof buffer);
+  segments.push_back(segment(3));
+  const std::vector<Bytes> frames = deliver(segments);
+  EXPECT_EQ(counters(IoEvent::kTunCoalescingRefused), 1);
+  ASSERT_GE(frames.size(), 2);
+  EXPECT_EQ(frames.size() + counters(IoEvent::kDeliveryFailed), segments.size());
+  segments.resize(frames.size());
+  EXPECT_TRUE(read(frames) == segments);
+}
+
+TEST_P(Tun, AChecksumLeftToTheDeviceIsFilledIn) {
+  Bytes udp = ip_packet(flow_between(1, 2, GetParam()), 101);
+  const std::uint16_t start = ip_header_size(udp);
+  store_be16(&udp[start + 6], transport_checksum(udp, true));
+  Bytes frame;
+  append(frame, OffloadHeader{
+                    .flags = OffloadHeader::kNeedsChecksum, .checksum_start = start, .checksum_offset = 6});
+  append_bytes(frame, udp);
+  EXPECT_EQ(transport_checksum(read({frame}).at(0)), 0);
+  EXPECT_EQ(counters(IoEvent::kTunChecksumFilled), 1);
+}
+
+TEST_P(Tun, AHeaderThatDoesNotFitItsPacketIsCountedAndHarmless) {
+  const Bytes good = deliver({segment(0), segment(1)}).at(0);
+  std::mt19937 random(1);
+  for (int round = 0; round < 2000; ++round) {
+    Bytes frame = good;
+    frame[random() % 70] = random();
+    frame.resize(sizeof(OffloadHeader) + random() % (round % 2 == 0 ? 100 : 2800));
+    read({frame});
+  }
+  EXPECT_GT(counters(IoEvent::kTunMalformed), 0);
+  EXPECT_EQ(read({good}).size(), 2);
+}
+
+TEST(TunDevice, GetsAQueueThatOutlastsAStall) {
+  std::jthread([] {
+    if (!enter_network_with_mtu(1500) || ::access("/dev/net/tun", R_OK | W_OK) != 0)
+      GTEST_SKIP() << "needs a TUN device";
+    const FileDescriptor queue = open_tun_queue("customers", false);
+    const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM, 0));
+    ifreq request{.ifr_ifrn = {"customers"}};
+    ASSERT_EQ(::ioctl(socket.get(), SIOCGIFTXQLEN, &request), 0);
+    EXPECT_EQ(request.ifr_qlen, 2000);
+  }).join();
+}
+
+}  // namespace
+}  // namespace plantain
