@@ -19,7 +19,7 @@ Branching alone is known to blow up when the real obstacle lies near one end and
 matter. So from the start a failed search names the bans that stopped it, other bans are skipped on the way back, and
 restarts take first the clashes that have failed before. The relaxed search also may not turn straight back, or every
 upgraded neighbour would seem a place to end a stretch. We did not measure these one by one. Together they left no pair
-undecided on twelve topologies ([counts](../docs/rollout.md#how-many-pairs-need-an-upgrade)). Making it quick enough came [later](hard-pairs.md).
+undecided on twelve topologies ([counts](past-runs.md#how-many-pairs-need-an-upgrade)). Making it quick enough came [later](hard-pairs.md).
 
 **The other six paths.** Each path found makes its edges half as dear again. That weakens the guide, and at 4,200 routers
 a whole plan took over a second. Overweighting the guide makes the search head for the source (half upgraded, one

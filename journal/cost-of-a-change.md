@@ -18,7 +18,7 @@ All figures here are from a shared machine, so counts are firm and times are gui
 | News that changes nothing travels with the beats | Both ends advertise a failure, and the second tells nobody anything. | |
 
 The first three runs of the whole (420 routers, 80% upgraded) gave 193 ms a change before, 113 with the pages and 136 with quiet
-flooding too, each give or take 30. That shows a gain but not whose it is. [docs/performance.md](../docs/performance.md) has the idle machine's figure.
+flooding too, each give or take 30. That shows a gain but not whose it is. [past-runs.md](past-runs.md#outages-and-control-plane-cost) has the idle machine's figure.
 
 ## Options that we did not take
 

@@ -102,7 +102,7 @@ No code changed after we first ran the seeds from 20000. Worst CPU seconds on th
 | | 1,260 | 90 | 2.2 / 5.3 | 0.72 / 0.72 |
 | | 4,200 | 45 | over 10; 14 left undecided | 6.3 / over 30; 1 left undecided |
 
-[The manual](../docs/paths.md#hard-pairs) has more draws. The counts of found and impossible pairs agree in all 3,204 draws of the first five rows that 0.4.0 finished, and for every public topology.
+[past-runs.md](past-runs.md#hard-pairs) has more draws. The counts of found and impossible pairs agree in all 3,204 draws of the first five rows that 0.4.0 finished, and for every public topology.
 Brute force agrees on 200,000 graphs with the thresholds lowered so that small graphs splice and probe. Summed over all draws of a row, the pairs cost the same to within 0.2%; the worst draw's cost 9% more.
 `paths_churn` gives the same mean path cost and memory on Corvel and Kdl, and runs 0.2 to 0.3% more instructions on Corvel at 420 and 4,200 routers (cachegrind).
 Its medians per change were from 21% lower to 17% higher, on a busy machine.

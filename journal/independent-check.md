@@ -3,7 +3,7 @@
 The lab's checker believes the routers' own traces, and was written beside them. A router that sent one thing and
 recorded another would pass. So `tests/wire` was written without reading the router's source, from the list of
 promises and the manual, and takes a packet capture as its record of what clients sent and got back.
-[docs/wire-check.md](../docs/wire-check.md) has the method.
+[tests/wire/README.md](../tests/wire/README.md) has the method.
 
 ## Result
 

@@ -34,7 +34,7 @@ of packets. The far end keeps a legacy router what the design says it is, with o
 at the egress, so we took that. We later found what it loses to [a false alarm](false-alarms.md), and changed to the egress.
 
 One pair of real runs on a shared machine (34 told failures during churn) lowered the worst from 25 to 21 ms. The
-figures on an idle machine are in [docs/performance.md](../docs/performance.md).
+figures on an idle machine are in [past-runs.md](past-runs.md#outages-and-control-plane-cost).
 
 ## What is left, and what it costs
 

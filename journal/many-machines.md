@@ -1,6 +1,6 @@
 # What many machines showed
 
-Today's figures are in [docs/scale.md](../docs/scale.md). This is how they were reached.
+The figures are in [past-runs.md](past-runs.md#many-machines-and-larger-networks). This is how they were reached.
 
 ## The first ten runs
 
@@ -114,7 +114,7 @@ larger machine cures; hence `cores=` in the host list. The estimate costs each h
 
 ## The repeats
 
-Letters refer to [today's table](../docs/scale.md). The router and the placement both changed, so their shares of a gain are not separated.
+Letters refer to [the later table](past-runs.md#against-routers-and-machines). The router and the placement both changed, so their shares of a gain are not separated.
 
 | | Before | After |
 | --- | --- | --- |

@@ -48,7 +48,7 @@ packets where order cannot: a link that was wrongly suspected, or turns closer t
 On a ring of 15 the tables loop during a cost change without ordering, and at no moment with it
 (`tests/control/ordering_test.cpp`). The simulator's figures for each net on and off are in
 [ordering-and-fallback.md](ordering-and-fallback.md); real routers' are in
-[docs/performance.md](../docs/performance.md).
+[past-runs.md](past-runs.md#outages-and-control-plane-cost).
 
 ## What it costs
 

@@ -23,7 +23,7 @@ of 780 simulated router events (Corvel, half upgraded, 5 a second), and counted 
 | Resume, p99 | 58 | 10 |
 
 The second column has 130 to 262 events of each kind, and the third 69 to 258, half of its restarts among link changes. Real routers
-on a full machine gain much less: see [docs/performance.md](../docs/performance.md).
+on a full machine gain much less: see [past-runs.md](past-runs.md#outages-and-control-plane-cost).
 
 We expected D8 to cure the slow pauses. It moved the median from 60 to 52 and left p90 at 102; the tail was the flapping.
 

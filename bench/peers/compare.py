@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plays lab scenarios on FRR or BIRD and prints one JSON summary. Needs root; see docs/peers.md."""
+"""Plays lab scenarios on FRR or BIRD and prints one JSON summary. Needs root; see docs/benchmarks.md."""
 import argparse
 import json
 import resource

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Pools compare.py's summaries into the outage tables of docs/peers.md."""
+"""Pools compare.py's summaries into outage tables."""
 import argparse
 import json
 import statistics

@@ -1,4 +1,4 @@
-"""The checker in tests/wire judges from a packet capture alone. See docs/wire-check.md."""
+"""The checker in tests/wire judges from a packet capture alone. See tests/wire/README.md."""
 import json
 import struct
 import subprocess

@@ -2,7 +2,7 @@
 """A rehearsal with no faults, in which each packet comes just as the underlay lets go of the one before.
 Compares the capture's order with the sockets' and with the deliveries'.
 
-Needs root and a C compiler. Other options go to rehearse.py. See docs/wire-check.md.
+Needs root and a C compiler. Other options go to rehearse.py. See tests/wire/README.md.
 """
 import argparse
 import heapq

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The check from the wire on several machines. See docs/wire-check.md."""
+"""The check from the wire on several machines. See tests/wire/README.md."""
 import argparse
 import gc
 import sys

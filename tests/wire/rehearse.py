@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Runs hosts.py on network namespaces of this machine, with skewed starts and faults from outside.
 
-Needs root. Other options go to `hosts.py play`. See docs/wire-check.md.
+Needs root. Other options go to `hosts.py play`. See tests/wire/README.md.
 """
 import argparse
 import fcntl

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Puts routers on this machine through an ordeal, and judges them from the wire.
 
-Needs root. Exits 0 if every promise was tested and held. See docs/wire-check.md.
+Needs root. Exits 0 if every promise was tested and held. See tests/wire/README.md.
 """
 import argparse
 import gc
