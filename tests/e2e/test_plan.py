@@ -57,3 +57,11 @@ def test_a_share_outside_0_to_1_is_refused(plantain, ring, share):
 def test_every_upgraded_pair_of_corvel_spreads(plantain, repository):
     result = plan(plantain, repository / "topologies" / "corvel-uneven.json", "--upgraded", 0.2, "--no-order")
     assert result["spreading"]["pairs"] == 84 * 83
+
+
+@pytest.mark.parametrize("text", ["", "\ufeff\r\n  \r\n"])
+def test_a_list_of_no_routers_is_refused(plantain, ring, tmp_path, text):
+    listed = tmp_path / "upgraded.txt"
+    listed.write_text(text, encoding="utf-8")
+    result = plantain("plan", ring, "--routers-from", listed, check=False)
+    assert result.returncode == 2 and "upgraded.txt: names no router" in result.stderr

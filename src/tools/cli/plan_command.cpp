@@ -25,7 +25,10 @@ struct PlanOptions {
 };
 
 void upgrade_listed(const std::string& file, const Topology& topology, std::vector<Mode>& modes) {
-  std::istringstream lines(read_text_file(file, 16 * kMebibyte));
+  const std::string text = read_text_file(file, 16 * kMebibyte);
+  if (text.find_first_not_of(" \t\r\n") == std::string::npos)
+    throw InputError(file, "names no router; write one name on each line, or leave out --routers-from");
+  std::istringstream lines(text);
   std::string line;
   for (std::size_t number = 1; std::getline(lines, line); ++number) {
     const std::string name = CLI::detail::trim_copy(line, " \t\r");
