@@ -199,6 +199,50 @@ TEST_F(TopologyFile, RepetitaDelaysAreMicrosecondsIfLongOrIfAsked) {
   EXPECT_EQ(load(kRepetita, {.repetita_delay_unit = 1us}).links()[0].delay, 3us);
 }
 
+TEST_F(TopologyFile, CoordinatesTellTheUnitOfShortRepetitaDelays) {
+  EXPECT_EQ(load_edited(kRepetita, "0.0 0.0\nb 0.0 0.0", "8.54 47.37\nb 8.545 47.37").links()[0].delay, 3us);
+  EXPECT_THAT(notices, testing::IsEmpty());
+  EXPECT_EQ(load_edited(kRepetita, "0.0 0.0\nb 0.0 0.0", "8.54 47.37\nb 2.35 48.86").links()[0].delay, 3ms);
+}
+
+TEST_F(TopologyFile, ALongLabelIsCutBetweenCharactersWithANotice) {
+  std::string label = "x";
+  for (int i = 0; i < 40; ++i) label += "ü";
+  for (const Sample& sample : {kGraphMl, kGml, kRepetita}) {
+    notices.clear();
+    const std::string name = load_edited(sample, "Zürich", label.c_str()).routers()[0].name;
+    EXPECT_THAT(name, testing::AnyOf(label.substr(0, 61) + "#4", label.substr(0, 61) + "#0"));
+    EXPECT_THAT(notices, testing::Contains(HasSubstr("names are cut to 64 bytes")));
+  }
+  const Topology twins = load_edited(kGml, "Twin", std::string(64, 'a').c_str());
+  EXPECT_EQ(twins.routers()[2].name, std::string(62, 'a') + "#9");
+}
+
+TEST_F(TopologyFile, LabelsMayRepeatAndSpanLines) {
+  for (const Sample& sample : {kGraphMl, kGml})
+    EXPECT_EQ(load_edited(sample, " &amp; ", "\r\n    &amp;\t").routers()[0].name, "Zürich & Co");
+  EXPECT_EQ(load_edited(kRepetita, "Zürich,.CH", "b").routers()[1].name, "b#1");
+}
+
+TEST_F(TopologyFile, AttributesAreReadInAnyCase) {
+  for (const Sample& sample : {kGraphMl, kGml}) {
+    for (const auto& [name, spelling] :
+         {std::pair{"label", "Label"}, {"Latitude", "latitude"}, {"LinkSpeedRaw", "LINKSPEEDRAW"}})
+      EXPECT_EQ(to_json(load_edited(sample, name, spelling)), to_json(load(sample))) << spelling;
+  }
+  EXPECT_EQ(load_edited(kGml, "LinkSpeedRaw 2500000000.0", "Weight 7").links()[0].cost_ab, 7);
+  EXPECT_EQ(load_edited(kGml, "LinkSpeedRaw 2500000000.0", "Weight 7 weight 8").links()[0].cost_ab, 8);
+  EXPECT_EQ(load_edited(kGraphMl, "LinkSpeedRaw([^]*)2.5e9", "Weight$017").links()[0].cost_ab, 7);
+}
+
+TEST_F(TopologyFile, ACostUnderAnotherNameGetsANotice) {
+  for (const Sample& sample : {kGraphMl, kGml}) {
+    notices.clear();
+    load_edited(sample, "LinkSpeedRaw", "IgpMetric");
+    EXPECT_THAT(notices, testing::Contains(HasSubstr(R"("IgpMetric" instead, rename it to "cost")")));
+  }
+}
+
 TEST_F(TopologyFile, SlipsInRepetitaAreNamed) {
   EXPECT_THAT(refusal(kRepetita, "e3 1 0", "e3 1 2"),
               HasSubstr(R"(line 11: "dest" must be a whole number from 0 to 1)"));

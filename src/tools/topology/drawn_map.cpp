@@ -7,6 +7,7 @@
 #include <numbers>
 
 #include "common/input/input_error.hpp"
+#include "tools/topology/router_names.hpp"
 
 namespace plantain {
 namespace {
@@ -46,9 +47,11 @@ double median_or_zero(std::vector<double> values) {
   return values[values.size() / 2];
 }
 
-void add_routers(const DrawnMap& map, const Places& places, Topology& topology) {
-  std::map<std::string_view, std::size_t> label_uses;
-  for (const DrawnMap::Node& node : map.nodes) ++label_uses[node.label];
+void add_routers(const DrawnMap& map, const Places& places, Topology& topology, Notices& notices) {
+  std::vector<NodeLabel> labels;
+  labels.reserve(map.nodes.size());
+  for (const DrawnMap::Node& node : map.nodes) labels.push_back({node.label, node.id});
+  const std::vector<std::string> names = router_names(labels, notices);
   std::vector<double> latitudes;
   for (const auto& place : places) {
     if (place) latitudes.push_back(place->latitude);
@@ -57,9 +60,7 @@ void add_routers(const DrawnMap& map, const Places& places, Topology& topology) 
   const double east_km = kEarthRadiusKm * std::cos(median_or_zero(latitudes));
 
   for (std::size_t i = 0; i < map.nodes.size(); ++i) {
-    const DrawnMap::Node& node = map.nodes[i];
-    TopologyRouter router{.name = node.label.empty() ? node.id : node.label};
-    if (!node.label.empty() && label_uses[node.label] > 1) router.name += "#" + node.id;
+    TopologyRouter router{.name = names[i]};
     if (const auto& place = places[i]) {
       router.position = {std::round(place->longitude * east_km),
                          std::round(place->latitude * kEarthRadiusKm)};
@@ -103,14 +104,13 @@ TopologyLink to_link(const DrawnMap::Edge& edge, double length_km) {
   return link;
 }
 
+bool has_cost(const DrawnMap::Edge& edge) { return edge.cost.has_value(); }
+
 // A length in km has nothing to do with the costs that other edges were given.
 void notice_missing_costs(const DrawnMap& map, const std::vector<double>& lengths, Notices& notices) {
   const auto lacks_cost = [](const DrawnMap::Edge& edge) { return !edge.cost && edge.from != edge.to; };
   const auto first = std::find_if(map.edges.begin(), map.edges.end(), lacks_cost);
-  if (first == map.edges.end() ||
-      std::none_of(map.edges.begin(), map.edges.end(),
-                   [](const DrawnMap::Edge& edge) { return edge.cost.has_value(); }))
-    return;
+  if (first == map.edges.end() || std::none_of(map.edges.begin(), map.edges.end(), has_cost)) return;
   notices.push_back(
       fmt::format("{} of {} edges have no cost or weight, so their length in km stands for it; the first, "
                   "from {} to {}, gets {}",
@@ -119,7 +119,30 @@ void notice_missing_costs(const DrawnMap& map, const std::vector<double>& length
                   cost_of_length(lengths[first - map.edges.begin()])));
 }
 
+void notice_unread_costs(const DrawnMap& map, Notices& notices) {
+  if (std::any_of(map.edges.begin(), map.edges.end(), has_cost)) return;
+  for (const std::string& attribute : map.edge_attributes) {
+    const std::string name = lower_case(attribute);
+    if (name == "cost" || name == "weight") continue;
+    for (const char* word : {"cost", "weight", "metric"}) {
+      if (name.find(word) == std::string::npos) continue;
+      return notices.push_back(
+          fmt::format(R"(links cost their length in km; to use the edges' {} instead, rename it to "cost")",
+                      in_quotes(attribute)));
+    }
+  }
+}
+
 }  // namespace
+
+std::string spelling_of(std::string_view name, const std::vector<std::string>& declared) {
+  std::string spelling(name);
+  for (const std::string& candidate : declared) {
+    if (candidate == name) return candidate;
+    if (lower_case(candidate) == lower_case(name)) spelling = candidate;
+  }
+  return spelling;
+}
 
 Topology to_topology(const DrawnMap& map, Notices& notices) {
   if (map.directed)
@@ -127,9 +150,10 @@ Topology to_topology(const DrawnMap& map, Notices& notices) {
   Places places(map.nodes.size());
   std::transform(map.nodes.begin(), map.nodes.end(), places.begin(), place_of);
   Topology topology;
-  add_routers(map, places, topology);
+  add_routers(map, places, topology, notices);
   const std::vector<double> lengths = edge_lengths_km(map, places, notices);
   notice_missing_costs(map, lengths, notices);
+  notice_unread_costs(map, notices);
   for (std::size_t i = 0; i < map.edges.size(); ++i) {
     const DrawnMap::Edge& edge = map.edges[i];
     try {

@@ -23,10 +23,14 @@ struct DrawnMap {
   bool directed = false;
   std::vector<Node> nodes;
   std::vector<Edge> edges;
+  std::vector<std::string> edge_attributes;  // Their names, read or not.
 };
 
-// A router is named by its label, or "label#id" where labels repeat. A link's cost is its own if it has
-// one, and otherwise its length in km; its delay is that of light in so much fibre.
+// How a file that declares these attributes spells `name`: exactly, or failing that in another case.
+std::string spelling_of(std::string_view name, const std::vector<std::string>& declared);
+
+// A link's cost is its own if it has one, and otherwise its length in km; its delay is that of light in so
+// much fibre.
 Topology to_topology(const DrawnMap& map, Notices& notices);
 
 }  // namespace plantain

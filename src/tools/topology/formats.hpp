@@ -29,6 +29,8 @@ std::uint32_t whole_number_within(std::string_view what, double value, std::uint
 // Not a number, which is in no range, unless all of `text` is one.
 double parse_number(std::string_view text);
 
+std::string lower_case(std::string_view text);
+
 // Adds the link unless it joins a router to itself.
 void add_link_or_notice(Topology& topology, const TopologyLink& link, Notices& notices);
 

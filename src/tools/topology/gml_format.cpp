@@ -53,23 +53,30 @@ class GmlGraph {
     if (!stream) throw std::bad_alloc();
     if (igraph_read_graph_gml(&graph_, stream.get()) != IGRAPH_SUCCESS)
       throw InputError(printable(first_error()));
+    list_attributes();
   }
   GmlGraph(const GmlGraph&) = delete;
   GmlGraph& operator=(const GmlGraph&) = delete;
   ~GmlGraph() { igraph_destroy(&graph_); }
 
   DrawnMap to_map() const {
-    DrawnMap map{.directed = igraph_is_directed(&graph_)};
+    DrawnMap map{.directed = igraph_is_directed(&graph_), .edge_attributes = edge_attributes_};
+    const std::string label = spelling_of("label", node_attributes_);
+    const std::string latitude = spelling_of("Latitude", node_attributes_);
+    const std::string longitude = spelling_of("Longitude", node_attributes_);
+    const std::string cost = spelling_of("cost", edge_attributes_);
+    const std::string weight = spelling_of("weight", edge_attributes_);
+    const std::string speed = spelling_of("LinkSpeedRaw", edge_attributes_);
     for (igraph_integer_t i = 0; i < igraph_vcount(&graph_); ++i) {
-      map.nodes.push_back({text(kNode, "id", i), text(kNode, "label", i), number(kNode, "Latitude", i),
-                           number(kNode, "Longitude", i)});
+      map.nodes.push_back({text(kNode, "id", i), text(kNode, label, i), number(kNode, latitude, i),
+                           number(kNode, longitude, i)});
     }
     for (igraph_integer_t i = 0; i < igraph_ecount(&graph_); ++i) {
-      const auto cost = number(kEdge, "cost", i);
+      const auto own_cost = number(kEdge, cost, i);
       // igraph keeps the ends of an undirected edge in falling order.
       map.edges.push_back({static_cast<std::size_t>(IGRAPH_TO(&graph_, i)),
                            static_cast<std::size_t>(IGRAPH_FROM(&graph_, i)),
-                           cost ? cost : number(kEdge, "weight", i), number(kEdge, "LinkSpeedRaw", i)});
+                           own_cost ? own_cost : number(kEdge, weight, i), number(kEdge, speed, i)});
     }
     return map;
   }
@@ -78,8 +85,23 @@ class GmlGraph {
   static constexpr auto kNode = IGRAPH_ATTRIBUTE_VERTEX;
   static constexpr auto kEdge = IGRAPH_ATTRIBUTE_EDGE;
 
+  void list_attributes() {
+    for (std::vector<std::string>* names : {&node_attributes_, &edge_attributes_}) {
+      igraph_strvector_t list;
+      igraph_strvector_init(&list, 0);
+      const bool of_nodes = names == &node_attributes_;
+      igraph_cattribute_list(&graph_, nullptr, nullptr, of_nodes ? &list : nullptr, nullptr,
+                             of_nodes ? nullptr : &list, nullptr);
+      for (igraph_integer_t i = 0; i < igraph_strvector_size(&list); ++i)
+        names->emplace_back(igraph_strvector_get(&list, i));
+      igraph_strvector_destroy(&list);
+    }
+  }
+
   // One quoted value makes igraph store the whole attribute as strings, so both kinds are read as text.
-  std::string text(igraph_attribute_elemtype_t domain, const char* name, igraph_integer_t i) const {
+  std::string text(igraph_attribute_elemtype_t domain, const std::string& attribute,
+                   igraph_integer_t i) const {
+    const char* name = attribute.c_str();
     if (!igraph_cattribute_has_attr(&graph_, domain, name)) return "";
     igraph_attribute_type_t type{};
     igraph_cattribute_table.gettype(&graph_, &type, domain, name);
@@ -89,13 +111,15 @@ class GmlGraph {
     return std::isnan(value) ? "" : fmt::to_string(value);
   }
 
-  std::optional<double> number(igraph_attribute_elemtype_t domain, const char* name,
+  std::optional<double> number(igraph_attribute_elemtype_t domain, const std::string& name,
                                igraph_integer_t i) const {
     const std::string value = text(domain, name, i);
     return value.empty() ? std::nullopt : std::optional(parse_number(value));
   }
 
   igraph_t graph_{};
+  std::vector<std::string> node_attributes_;
+  std::vector<std::string> edge_attributes_;
 };
 
 // igraph lets the last of two values win, and frees nested lists by recursion.
@@ -103,8 +127,8 @@ void refuse_repeats_and_endless_lists(std::string_view text) {
   constexpr std::size_t kMaxDepth = 100;
   constexpr std::size_t kDepthOfNodesAndEdges = 2;
   constexpr std::string_view kBlanks = " \t\r\n";
-  const std::set<std::string_view> keys_in_use{"id",     "label", "Latitude", "Longitude",   "source",
-                                               "target", "cost",  "weight",   "LinkSpeedRaw"};
+  const std::set<std::string_view> keys_in_use{"id",     "label", "latitude", "longitude",   "source",
+                                               "target", "cost",  "weight",   "linkspeedraw"};
   std::vector<std::set<std::string_view>> open_lists;
   for (std::size_t at = 0, end = 0; (at = text.find_first_not_of(kBlanks, end)) != text.npos;) {
     end = at + 1;
@@ -119,7 +143,7 @@ void refuse_repeats_and_endless_lists(std::string_view text) {
     } else {
       end = text.find_first_of(" \t\r\n[]\"#", at);
       const std::string_view word = text.substr(at, end - at);
-      if (open_lists.size() == kDepthOfNodesAndEdges && keys_in_use.contains(word) &&
+      if (open_lists.size() == kDepthOfNodesAndEdges && keys_in_use.contains(lower_case(word)) &&
           !open_lists.back().insert(word).second)
         fail_at(text, at, in_quotes(word) + " is given twice");
     }

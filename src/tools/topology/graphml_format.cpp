@@ -25,13 +25,26 @@ bool refuse_repeated_attributes(pugi::xml_node element) {
   return false;
 }
 
+bool applies_to(pugi::xml_node key, std::string_view domain) {
+  const std::string_view declared = key.attribute("for").as_string("all");
+  return declared == domain || declared == "all";
+}
+
+std::vector<std::string> attribute_names(pugi::xml_node graphml, std::string_view domain) {
+  std::vector<std::string> names;
+  for (const pugi::xml_node key : graphml.children("key")) {
+    if (applies_to(key, domain)) names.emplace_back(key.attribute("attr.name").value());
+  }
+  return names;
+}
+
 // One named attribute of nodes or of edges. Each file declares its own key for it.
 class Attribute {
  public:
-  Attribute(pugi::xml_node graphml, std::string_view domain, std::string_view name) : name_(name) {
+  Attribute(pugi::xml_node graphml, std::string_view domain, std::string_view name)
+      : name_(spelling_of(name, attribute_names(graphml, domain))) {
     for (const pugi::xml_node key : graphml.children("key")) {
-      const std::string_view applies_to = key.attribute("for").as_string("all");
-      if (key.attribute("attr.name").value() == name && (applies_to == domain || applies_to == "all")) {
+      if (key.attribute("attr.name").value() == name_ && applies_to(key, domain)) {
         keys_.insert(key.attribute("id").value());
         if (key.child("default")) default_ = key.child_value("default");
       }
@@ -42,7 +55,7 @@ class Attribute {
     pugi::xml_node found;
     for (const pugi::xml_node data : element.children("data")) {
       if (!keys_.contains(data.attribute("key").value())) continue;
-      if (found) throw Repeat{data, std::string(name_)};
+      if (found) throw Repeat{data, name_};
       found = data;
     }
     return found ? found.child_value() : default_;
@@ -54,7 +67,7 @@ class Attribute {
   }
 
  private:
-  std::string_view name_;
+  std::string name_;
   std::set<std::string_view> keys_;  // NetworkX declares one for each type of value.
   const char* default_ = "";
 };
@@ -105,7 +118,8 @@ Topology parse_graphml(std::string_view text, Notices& notices) {
   const pugi::xml_node graph = document.child("graphml").child("graph");
   if (!graph || graph.next_sibling("graph"))
     throw InputError("expected exactly one <graph> inside <graphml>");
-  DrawnMap map{.directed = graph.attribute("edgedefault").value() == std::string_view("directed")};
+  DrawnMap map{.directed = graph.attribute("edgedefault").value() == std::string_view("directed"),
+               .edge_attributes = attribute_names(graph.parent(), "edge")};
   try {
     document.find_node(refuse_repeated_attributes);
     read_edges(graph, read_nodes(graph, map), map);

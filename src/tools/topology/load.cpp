@@ -1,6 +1,3 @@
-#include <algorithm>
-#include <cctype>
-
 #include "common/input/input_error.hpp"
 #include "common/input/text_file.hpp"
 #include "tools/topology/formats.hpp"
@@ -22,10 +19,7 @@ auto parse_file(const std::filesystem::path& file, Parse parse) {
 }
 
 std::string lower_case_extension(const std::filesystem::path& file) {
-  std::string extension = file.extension();
-  std::transform(extension.begin(), extension.end(), extension.begin(),
-                 [](unsigned char c) { return std::tolower(c); });
-  return extension;
+  return lower_case(file.extension().native());
 }
 
 Topology parse_by_extension(const std::filesystem::path& file, std::string_view text,

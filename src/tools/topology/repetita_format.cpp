@@ -2,10 +2,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "common/input/input_error.hpp"
 #include "tools/topology/formats.hpp"
+#include "tools/topology/router_names.hpp"
 
 namespace plantain {
 namespace {
@@ -13,9 +15,11 @@ namespace {
 using Row = std::vector<std::string_view>;
 
 constexpr double kKbpsPerMbps = 1000;
-// The format's delays are in microseconds, but its Rocketfuel files hold milliseconds. No backbone's
-// longest link is as short as 100 microseconds, which is 20 km.
+// The format's delays are in microseconds, but its Rocketfuel files hold milliseconds.
 constexpr double kLongestDelayTakenAsMs = 100;
+// Fibre takes about 500 microseconds to cross a degree, or 0.5 ms. This lies between, by a factor of 30 each
+// way.
+constexpr double kLeastMicrosecondsPerDegree = 16;
 
 class SectionReader {
  public:
@@ -25,10 +29,11 @@ class SectionReader {
   void read(std::string_view name, const Row& columns, ReadRow read_row) {
     try {
       const Row title = next_row();
-      if (title.size() != 2 || title[0] != name) throw InputError(fmt::format("expected \"{} count\"", name));
+      if (title.size() != 2 || lower_case(title[0]) != lower_case(name))
+        throw InputError(fmt::format("expected \"{} count\"", name));
       const auto count =
           whole_number_within(name, parse_number(title[1]), 0, std::numeric_limits<int>::max());
-      if (next_row() != columns)
+      if (!std::ranges::equal(next_row(), columns, {}, lower_case))
         throw InputError(fmt::format("expected the heading \"{}\"", fmt::join(columns, " ")));
       for (std::uint32_t i = 0; i < count; ++i) {
         const Row row = next_row();
@@ -88,11 +93,35 @@ struct Arc {
   double delay = 0;
 };
 
-Duration guess_delay_unit(const std::vector<Arc>& arcs, Notices& notices) {
+struct Point {
+  double x = 0;
+  double y = 0;
+};
+
+// Only a file that places its nodes can show that short delays are those of a small network.
+bool delays_fit_as_microseconds(const std::vector<Arc>& arcs, const std::vector<Point>& places) {
+  const auto is_placed = [](Point place) { return std::hypot(place.x, place.y) > 0; };
+  double degrees = 0;
+  double delay = 0;
+  for (const Arc& arc : arcs) {
+    const Point from = places[arc.from];
+    const Point to = places[arc.to];
+    if (!is_placed(from) || !is_placed(to)) continue;
+    degrees += std::hypot(to.x - from.x, to.y - from.y);
+    delay += arc.delay;
+  }
+  return delay > degrees * kLeastMicrosecondsPerDegree;
+}
+
+Duration guess_delay_unit(const std::vector<Arc>& arcs, const std::vector<Point>& places, Notices& notices) {
   double longest = 0;
   for (const Arc& arc : arcs) longest = std::max(longest, arc.delay);
-  if (longest == 0 || longest > kLongestDelayTakenAsMs) return 1us;
-  notices.push_back(fmt::format("read delays as milliseconds, since the longest is only {}", longest));
+  if (longest == 0 || longest > kLongestDelayTakenAsMs || delays_fit_as_microseconds(arcs, places))
+    return 1us;
+  notices.push_back(
+      fmt::format("read delays as milliseconds, since the longest is only {} and no coordinates show so "
+                  "small a network; --delay-unit settles it",
+                  longest));
   return 1ms;
 }
 
@@ -137,9 +166,14 @@ Topology parse_repetita_graph(std::string_view text, std::optional<Duration> del
   Topology topology;
   std::vector<Arc> arcs;
   SectionReader sections(text);
-  // The coordinates have no stated unit, so they are not read.
-  sections.read("NODES", {"label", "x", "y"},
-                [&](const Row& row) { topology.add_router({std::string(row[0])}); });
+  std::vector<NodeLabel> labels;
+  std::vector<Point> places;  // They have no stated unit, so the routers get no position.
+  sections.read("NODES", {"label", "x", "y"}, [&](const Row& row) {
+    if (labels.size() == kMaxRouters) throw InputError(fmt::format("more than {} routers", kMaxRouters));
+    labels.push_back({row[0], std::to_string(labels.size())});
+    places.push_back({parse_number(row[1]), parse_number(row[2])});
+  });
+  for (std::string& name : router_names(labels, notices)) topology.add_router({std::move(name)});
   sections.read("EDGES", {"label", "src", "dest", "weight", "bw", "delay"}, [&](const Row& row) {
     arcs.push_back({row[0], router_in("src", row[1], topology), router_in("dest", row[2], topology),
                     whole_number_within("weight", parse_number(row[3]), 1, kMaxLinkCost),
@@ -147,7 +181,7 @@ Topology parse_repetita_graph(std::string_view text, std::optional<Duration> del
                     number_within("delay", parse_number(row[5]), 0, kMaxDelayMs * 1000)});
   });
   sections.expect_end();
-  add_links(arcs, delay_unit ? *delay_unit : guess_delay_unit(arcs, notices), topology, notices);
+  add_links(arcs, delay_unit ? *delay_unit : guess_delay_unit(arcs, places, notices), topology, notices);
   return topology;
 }
 
