@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "core/paths/path_store.hpp"
 #include "paths/brute_force.hpp"
 
 namespace plantain::testing {
@@ -185,44 +184,6 @@ TEST(PathKeeper, RevivesPathsWithoutASearchWhenAChangeIsUndone) {
       ASSERT_EQ(bench.keeper.table()->status(egress), PairStatus::kFound) << "seed " << seed;
     }
   }
-}
-
-TEST(PathKeeper, ForgetsItsSparesOnceTheNetworkIsQuietAndMovesNoFlowByIt) {
-  const auto pairs_ready_on_repair = [](Duration quiet) {
-    int ready = 0;
-    for (unsigned seed = 0; seed < 1000; ++seed) {
-      Bench bench(seed);
-      bench.finish_all();
-      const Graph original = bench.latest;
-      for (int change = 0; change < 3; ++change) bench.graphs.change_link(bench.latest);
-      bench.settle();
-      bench.finish_all();
-      const auto before = bench.keeper.table();
-      EXPECT_EQ(bench.keeper.take_job(bench.now += quiet), nullptr);
-      EXPECT_EQ(bench.keeper.table(), before) << "seed " << seed;
-
-      bench.latest = original;
-      bench.settle();
-      expect_true_to(original, *bench.keeper.table());
-      for (std::size_t node = 1; node < original.modes.size(); ++node)
-        ready += bench.keeper.table()->status(original.shape->id_of(node)) == PairStatus::kFound ? 1 : 0;
-      bench.finish_all();
-      expect_at_rest(original, *bench.keeper.table());
-    }
-    return ready;
-  };
-  EXPECT_LT(pairs_ready_on_repair(5s), pairs_ready_on_repair(3s));
-}
-
-TEST(PathStore, CleansALargeNetworkInSeveralGoes) {
-  constexpr unsigned kRouters = 1200;
-  std::vector<RouterId> ids;
-  for (unsigned id = 1; id <= kRouters; ++id) ids.push_back(static_cast<RouterId>(id));
-  const auto shape = std::make_shared<GraphShape>(ids, std::span<const Link>{});
-  const auto graph = std::make_shared<Graph>(Graph{shape, {}, std::vector(kRouters, Mode::kMultipath)});
-  PathStore store(kSelf, {});
-  store.retarget({graph, graph});
-  for (const bool more : {true, true, false, true, true, false}) EXPECT_EQ(store.spring_clean(), more);
 }
 
 TEST(PathKeeper, MovesNoFlowOffASurvivingPathWhenThePairSurvives) {

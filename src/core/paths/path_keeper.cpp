@@ -17,8 +17,6 @@ constexpr Duration kReviewAfterQuiet = 1s;
 // Under churn that never pauses, a review comes this long after the first change that it will cover.
 constexpr Duration kReviewAtLatest = 30s;
 constexpr Duration kReviewDelayPerRouter = 30ms;
-// Spares expire by the count of changes, so a quiet router would otherwise keep them for ever.
-constexpr Duration kCleanAfterQuiet = 5s;
 // While routers are still being discovered, each new shape puts the searches off, but not for ever.
 constexpr Duration kShapeDelayPerRouter = 100us;
 constexpr Duration kMaxShapeDelay = 10s;
@@ -168,8 +166,6 @@ struct PathKeeper::State {
   Instant review_deadline = kNever;
   std::deque<Task> review_tasks;
   GraphPtr reviewed;
-
-  Instant clean_at = kNever;
 };
 
 PathKeeper::PathKeeper(RouterId self, PathSettings settings)
@@ -191,7 +187,6 @@ void PathKeeper::retarget(GraphPtr latest, GraphPtr settled, Instant now) {
       (before != latest && (before->costs != latest->costs || before->modes != latest->modes))) {
     state.effort_spent.clear();
     state.quiet_at = now + kReviewAfterQuiet;
-    state.clean_at = now + kCleanAfterQuiet;
     state.review_deadline =
         std::min(state.review_deadline, now + kReviewAtLatest + kReviewDelayPerRouter * routers);
   }
@@ -208,8 +203,6 @@ Instant PathKeeper::next_job() const {
 
 std::unique_ptr<PlanJob> PathKeeper::take_job(Instant now) {
   State& state = *state_;
-  if (now >= state.clean_at && !state.job_is_out && next_job() == kNever && !state.store.spring_clean())
-    state.clean_at = kNever;
   if (now < next_job()) return nullptr;
   state.clock = now;
   if (state.pair_tasks.empty() && now >= state.round_at) state.start_round();

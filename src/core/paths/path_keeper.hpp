@@ -30,8 +30,7 @@ class PathKeeper {
 
   // When take_job() next has work. kNever if there is none, or while a job is out.
   Instant next_job() const;
-  // Null before next_job(), or if the work turned out to need no search. Call it now and then without
-  // work too: it then frees what a network that has gone quiet no longer needs.
+  // Null before next_job(), or if the work turned out to need no search.
   std::unique_ptr<PlanJob> take_job(Instant now);
   void finish_job(std::unique_ptr<PlanJob> job);
 

@@ -96,25 +96,6 @@ void PathSet::drop_idle_spares(StretchBook& stretches) {
   for (Held& path : held_) path.is_idle = path.slot == kNoPath;
 }
 
-void PathSet::drop_unused_spares(StretchBook& stretches) {
-  for (Held& path : held_) path.is_idle = path.slot == kNoPath;
-  drop_idle_spares(stretches);
-}
-
-void PathSet::repack(std::span<PathSet* const> sets) {
-  std::vector<std::size_t> starts(sets.size() + 1);
-  for (std::size_t set = 0; set < sets.size(); ++set) starts[set + 1] = starts[set] + sets[set]->held_.size();
-  std::vector<Held> parked;
-  parked.reserve(starts.back());
-  for (PathSet* set : sets) {
-    std::vector<Held> held = std::move(set->held_);
-    std::move(held.begin(), held.end(), std::back_inserter(parked));
-  }
-  const auto paths = std::make_move_iterator(parked.begin());
-  for (std::size_t set = 0; set < sets.size(); ++set)
-    sets[set]->held_.assign(paths + starts[set], paths + starts[set + 1]);
-}
-
 bool PathSet::has_spares() const {
   return std::any_of(held_.begin(), held_.end(), [](const Held& path) { return path.is_spare; });
 }

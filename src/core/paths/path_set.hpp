@@ -30,14 +30,7 @@ class PathSet {
   void add_spares(std::span<const EdgePath> paths, PathContext& context);
   // Drops the spares that have carried nothing since the last call, unless a pair is still wanted.
   void drop_idle_spares(StretchBook& stretches);
-  // The same for those that carry nothing now.
-  void drop_unused_spares(StretchBook& stretches);
   bool has_spares() const;
-  // Paths that were stored at a busy moment lie far out in the heap, and keep its pages. A fresh block comes
-  // from the hole that fits best, so doing this now and then keeps the heap compact.
-  void reallocate() { held_ = std::vector(held_); }
-  // Frees all their blocks before taking any, so that the holes between them close too.
-  static void repack(std::span<PathSet* const> sets);
   // Follows a change of some router's mode.
   void split_again(PathContext& context);
   // Drops the paths over links that the new shape lacks; the others can then be renumbered.

@@ -7,8 +7,6 @@ namespace {
 
 // A spare outlives at least this many changes of either view, so a link that flaps is searched round once.
 constexpr std::size_t kSpareLifetime = 256;
-// Bounds the time that cleaning takes the control thread at once.
-constexpr std::size_t kCleanedAtOnce = 512;
 
 // Paths use only clean edges, and only clean routes can beat their stretches.
 std::vector<EdgeIndex> changes_that_matter(const Graph& before, const Graph& after) {
@@ -56,33 +54,17 @@ void PathStore::retarget(const Views& views) {
   follow_costs(before);
   follow_modes(before);
   publish();
-  tidy_some();
+  expire_spares();
 }
 
 // A few egresses have their turn each time. Each would otherwise fill up with pairs for failures long past.
-void PathStore::tidy_some() {
+void PathStore::expire_spares() {
   for (std::size_t index = ++retargets_ % kSpareLifetime; index < egresses_.size(); index += kSpareLifetime) {
-    if (!egresses_[index]) continue;
-    egresses_[index]->paths.reallocate();
-    if (!egresses_[index]->paths.has_spares()) continue;
+    if (!egresses_[index] || !egresses_[index]->paths.has_spares()) continue;
     edit_paths(static_cast<RouterId>(index),
                [this](PathSet& paths) { paths.drop_idle_spares(context_.stretches); });
   }
   publish();
-}
-
-bool PathStore::spring_clean() {
-  std::vector<PathSet*> sets;
-  for (; next_to_clean_ < egresses_.size() && sets.size() < kCleanedAtOnce; ++next_to_clean_) {
-    if (!egresses_[next_to_clean_]) continue;
-    if (!sets.emplace_back(&egresses_[next_to_clean_]->paths)->has_spares()) continue;
-    edit_paths(static_cast<RouterId>(next_to_clean_),
-               [this](PathSet& paths) { paths.drop_unused_spares(context_.stretches); });
-  }
-  publish();
-  PathSet::repack(sets);
-  if (next_to_clean_ >= egresses_.size()) next_to_clean_ = 0;
-  return next_to_clean_ != 0;
 }
 
 // Brings everything into the new shape, with the new links down. They then come up as any link does.

@@ -26,8 +26,6 @@ class PathStore {
   void retarget(const Views& views);
   // `planned_on` may be any older graph, of any shape.
   void adopt(std::vector<EgressPlan> plans, PlanScope scope, const Graph& planned_on);
-  // For a quiet network: sheds what past changes left, a share at a time. Returns whether more remains.
-  bool spring_clean();
 
   const GraphPtr& latest() const { return context_.views[kLatest]; }
   const std::shared_ptr<const PathTable>& table() const { return table_; }
@@ -49,7 +47,7 @@ class PathStore {
   void renumber(const Views& views);
   void follow_modes(const Views& before);
   void follow_costs(const Views& before);
-  void tidy_some();
+  void expire_spares();
   void enrol(NodeIndex node);
   void remove(RouterId id);
   template <typename Edit>
@@ -68,7 +66,6 @@ class PathStore {
   std::vector<std::unique_ptr<Egress>> egresses_;  // By router id; null unless it is upgraded.
   EdgeUsers users_;
   std::size_t retargets_ = 0;
-  std::size_t next_to_clean_ = 0;
   std::vector<RouterId> stale_;
   std::set<RouterId> lacking_pair_;
   std::shared_ptr<const PathTable> table_;
