@@ -10,7 +10,6 @@
 #include "common/input/json.hpp"
 #include "daemon/admin/refusal.hpp"
 #include "daemon/admin/unix_address.hpp"
-#include "daemon/shell/memory.hpp"
 
 namespace plantain {
 namespace {
@@ -34,10 +33,10 @@ FileDescriptor bind_privately(const std::filesystem::path& path) {
 }
 
 // The file's mode already says so, but a mode can be changed by a stray chmod -R.
-void require_owner(const Connection& client) {
+void require_owner(int client) {
   ucred peer{};
   socklen_t size = sizeof peer;
-  checked(::getsockopt(client.descriptor(), SOL_SOCKET, SO_PEERCRED, &peer, &size), "SO_PEERCRED");
+  checked(::getsockopt(client, SOL_SOCKET, SO_PEERCRED, &peer, &size), "SO_PEERCRED");
   if (peer.uid != ::geteuid() && peer.uid != 0) {
     throw std::runtime_error("the control socket is for the router's own user only");
   }
@@ -48,23 +47,17 @@ void require_owner(const Connection& client) {
 ControlSocket::ControlSocket(std::filesystem::path path, Answer answer)
     : path_(std::move(path)),
       answer_(std::move(answer)),
-      server_(bind_privately(path_), [this](Connection& client) { serve(client); }) {}
+      server_(bind_privately(path_), "\n",
+              [this](const StreamRequest& request) { return reply_to(request); }) {}
 
 ControlSocket::~ControlSocket() { ::unlink(path_.c_str()); }
 
-void ControlSocket::serve(Connection& client) const {
-  constexpr std::size_t kLargeReplyBytes = 256 << 10;
-  const std::string reply = reply_to(client);
-  if (reply.size() > kLargeReplyBytes) return_free_memory();
-  client.write(reply);
-}
-
-std::string ControlSocket::reply_to(Connection& client) const {
+std::string ControlSocket::reply_to(const StreamRequest& request) const {
   nlohmann::json reply;
   try {
-    const std::string line = client.read_until("\n");
-    require_owner(client);
-    nlohmann::json result = answer_(parse_json(line));
+    require_owner(request.socket);
+    if (!request.fault.empty()) throw InputError(std::string(request.fault));
+    nlohmann::json result = answer_(parse_json(request.text));
     reply["result"] = std::move(result);
   } catch (const std::future_error&) {
     reply["error"] = "the router is stopping";

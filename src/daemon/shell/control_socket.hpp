@@ -11,7 +11,7 @@ namespace plantain {
 
 class ControlSocket {
  public:
-  // Runs on a client's thread. The message of any exception becomes the reply's "error".
+  // Runs on a thread of its own. The message of any exception becomes the reply's "error".
   using Answer = std::function<nlohmann::json(const nlohmann::json& request)>;
 
   // Takes over the socket of a router that has died. Throws if one still answers there.
@@ -19,8 +19,7 @@ class ControlSocket {
   ~ControlSocket();
 
  private:
-  void serve(Connection& client) const;
-  std::string reply_to(Connection& client) const;
+  std::string reply_to(const StreamRequest& request) const;
 
   std::filesystem::path path_;
   Answer answer_;

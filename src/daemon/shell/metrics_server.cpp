@@ -26,8 +26,8 @@ http::status judge(const std::string& header) {
   return parser.get().method() == http::verb::get ? http::status::ok : http::status::method_not_allowed;
 }
 
-void serve(Connection& client, Requests& requests) {
-  http::response<http::string_body> response(judge(client.read_until("\r\n\r\n")), 11);
+std::string reply_to(const StreamRequest& request, Requests& requests) {
+  http::response<http::string_body> response(judge(request.text), 11);
   response.set(http::field::content_type, "text/plain; version=0.0.4; charset=utf-8");
   response.keep_alive(false);
   response.body() = response.result() == http::status::ok ? metrics_text(requests.health())
@@ -35,7 +35,7 @@ void serve(Connection& client, Requests& requests) {
   response.prepare_payload();
   std::ostringstream header;
   header << response.base();
-  client.write(header.str() + response.body());
+  return header.str() + response.body();
 }
 
 FileDescriptor bind_tcp(const Endpoint& endpoint) {
@@ -51,8 +51,9 @@ FileDescriptor bind_tcp(const Endpoint& endpoint) {
 
 std::unique_ptr<StreamServer> serve_metrics(const Endpoint& address, Requests& requests) {
   try {
-    return std::make_unique<StreamServer>(bind_tcp(address),
-                                          [&](Connection& client) { serve(client, requests); });
+    return std::make_unique<StreamServer>(bind_tcp(address), "\r\n\r\n", [&](const StreamRequest& request) {
+      return reply_to(request, requests);
+    });
   } catch (const std::system_error& error) {
     spdlog::error("running without metrics: cannot listen on TCP {}: {}", to_string(address),
                   error.code().message());

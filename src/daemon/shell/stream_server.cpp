@@ -1,93 +1,168 @@
 #include "daemon/shell/stream_server.hpp"
 
-#include <poll.h>
-#include <sys/socket.h>
+#include <fcntl.h>
 
-#include <array>
+#include <boost/asio/basic_socket_acceptor.hpp>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/generic/stream_protocol.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <list>
+#include <thread>
 
 #include "common/base/thread_priority.hpp"
-#include "daemon/shell/memory.hpp"
 
 namespace plantain {
 namespace {
 
-constexpr std::size_t kMaxClients = 32;
+namespace asio = boost::asio;
+using boost::system::error_code;
+using Protocol = asio::generic::stream_protocol;
+
+// Clients whose turn it is to send or read. One more displaces the one that has kept us waiting longest.
+constexpr std::size_t kMostAwaited = 64;
+// With this many handlers at work, new clients wait in the kernel's queue.
+constexpr std::size_t kMostHandlers = 32;
 constexpr std::size_t kMaxRequestBytes = 8192;
 constexpr Duration kPatience = 10s;
+constexpr Duration kAcceptAgainAfter = 20ms;
 
-void wait_for(int descriptor, short event, Instant deadline) {
-  pollfd wanted{.fd = descriptor, .events = event};
-  const auto left = (deadline - std::chrono::steady_clock::now()) / 1ms;
-  if (left <= 0 || ::poll(&wanted, 1, static_cast<int>(left)) <= 0) {
-    throw std::runtime_error("the client is too slow");
-  }
+struct Client {
+  explicit Client(Protocol::socket accepted) : socket(std::move(accepted)), patience(socket.get_executor()) {}
+
+  Protocol::socket socket;
+  asio::steady_timer patience;
+  StreamRequest request;
+  std::string reply;
+  std::thread handler;
+};
+using ClientPtr = std::shared_ptr<Client>;
+
+Protocol protocol_of(const FileDescriptor& socket) {
+  Protocol::endpoint address;
+  auto size = static_cast<socklen_t>(address.capacity());
+  checked(::getsockname(socket.get(), address.data(), &size), "getsockname");
+  return address.protocol();
 }
 
 }  // namespace
 
-std::string Connection::read_until(std::string_view ending) {
-  const Instant deadline = std::chrono::steady_clock::now() + kPatience;
-  std::string text;
-  std::array<char, 512> block{};
-  while (text.find(ending) == std::string::npos) {
-    if (text.size() > kMaxRequestBytes) throw std::runtime_error("the request is longer than 8 KiB");
-    wait_for(descriptor(), POLLIN, deadline);
-    const ssize_t count = checked(::recv(descriptor(), block.data(), block.size(), 0), "recv");
-    if (count == 0) throw std::runtime_error("the request is not complete");
-    text.append(block.data(), count);
+class StreamServer::Loop {
+ public:
+  Loop(const FileDescriptor& listener, std::string ending, Handler handler)
+      : ending_(std::move(ending)),
+        handler_(std::move(handler)),
+        acceptor_(io_, protocol_of(listener), checked(::fcntl(listener.get(), F_DUPFD_CLOEXEC, 0), "dup")) {
+    checked(::listen(acceptor_.native_handle(), SOMAXCONN), "listen");
+    accept();
+    thread_ = std::jthread([this] {
+      set_up_thread("admin");
+      io_.run();
+    });
   }
-  return text.substr(0, text.find(ending) + ending.size());
-}
 
-void Connection::write(std::string_view text) {
-  const Instant deadline = std::chrono::steady_clock::now() + kPatience;
-  while (!text.empty()) {
-    wait_for(descriptor(), POLLOUT, deadline);
-    text.remove_prefix(checked(::send(descriptor(), text.data(), text.size(), MSG_NOSIGNAL), "send"));
+  ~Loop() {
+    asio::post(io_, [this] {
+      acceptor_.close();
+      while (!awaited_.empty()) hang_up(awaited_.front());
+    });
   }
-}
 
-StreamServer::StreamServer(FileDescriptor listener, Handler handler)
-    : listener_(std::move(listener)), handler_(std::move(handler)) {
-  checked(::listen(listener_.get(), kMaxClients), "listen");
-  acceptor_ = std::jthread([this](const std::stop_token& stop) { accept_clients(stop); });
-}
+ private:
+  void accept() {
+    if (!acceptor_.is_open()) return;
+    if (handlers_ >= kMostHandlers) return accept_later();
+    acceptor_.async_accept([this](error_code error, Protocol::socket socket) {
+      if (!acceptor_.is_open()) return;
+      if (error) return accept_later();  // Out of descriptors or memory, which may pass.
+      ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+      read_request(std::make_shared<Client>(std::move(socket)));
+      accept();
+    });
+  }
 
-StreamServer::~StreamServer() {
-  acceptor_.request_stop();
-  ::shutdown(listener_.get(), SHUT_RDWR);
-  acceptor_.join();
-  for (const Client& client : clients_) ::shutdown(client.connection.descriptor(), SHUT_RDWR);
-}
+  void accept_later() {
+    pause_.expires_after(kAcceptAgainAfter);
+    pause_.async_wait([this](error_code) { accept(); });
+  }
 
-void StreamServer::accept_clients(const std::stop_token& stop) {
-  set_up_thread("admin");
-  while (true) {
-    FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (stop.stop_requested()) return;
-    clients_.remove_if([](const Client& client) { return client.served.load(); });
-    if (!socket) {
-      std::this_thread::sleep_for(100ms);  // Out of descriptors or memory, which may pass.
-    } else if (clients_.size() < kMaxClients) {
-      Client& client = clients_.emplace_back(std::move(socket));
-      try {
-        client.thread = std::jthread([this, &client] { serve(client); });
-      } catch (const std::system_error&) {
-        clients_.pop_back();
-      }
+  void read_request(const ClientPtr& client) {
+    await(client);
+    asio::async_read_until(client->socket, asio::dynamic_buffer(client->request.text, kMaxRequestBytes),
+                           ending_, [this, client](error_code error, std::size_t length) {
+                             if (!client->socket.is_open()) return;
+                             StreamRequest& request = client->request;
+                             request.text.resize(length);
+                             request.socket = client->socket.native_handle();
+                             if (error) request.fault = "the request is not complete";
+                             if (error == asio::error::not_found)
+                               request.fault = "the request is longer than 8 KiB";
+                             start_handler(client);
+                           });
+  }
+
+  void start_handler(const ClientPtr& client) {
+    stop_awaiting(client);
+    try {
+      client->handler = std::thread([this, client = client, running = asio::make_work_guard(io_)]() mutable {
+        try {
+          client->reply = handler_(client->request);
+        } catch (const std::exception&) {
+          client->reply.clear();
+        }
+        asio::post(io_, [this, client = std::move(client)] { write_reply(client); });
+      });
+      ++handlers_;
+    } catch (const std::system_error&) {
+      hang_up(client);
     }
   }
-}
 
-void StreamServer::serve(Client& client) {
-  try {
-    handler_(client.connection);
-  } catch (const std::exception&) {
-    // The client has left or stalled, so there is nobody to tell.
+  void write_reply(const ClientPtr& client) {
+    client->handler.join();
+    --handlers_;
+    await(client);
+    asio::async_write(client->socket, asio::buffer(client->reply),
+                      [this, client](error_code, std::size_t) { hang_up(client); });
+    if (!acceptor_.is_open()) hang_up(client);  // It has as much as its socket took at once.
   }
-  ::shutdown(client.connection.descriptor(), SHUT_RDWR);
-  return_thread_memory();  // glibc keeps an ended thread's heap and stack for the next.
-  client.served = true;
-}
+
+  void await(const ClientPtr& client) {
+    if (awaited_.size() == kMostAwaited) hang_up(awaited_.front());
+    awaited_.push_back(client);
+    client->patience.expires_after(kPatience);
+    client->patience.async_wait([this, client](error_code) {
+      if (client->patience.expiry() <= std::chrono::steady_clock::now()) hang_up(client);
+    });
+  }
+
+  void stop_awaiting(const ClientPtr& client) {
+    client->patience.expires_at(kNever);
+    awaited_.remove(client);
+  }
+
+  void hang_up(const ClientPtr& client) {
+    error_code already_gone;
+    client->socket.close(already_gone);
+    stop_awaiting(client);
+  }
+
+  const std::string ending_;
+  const Handler handler_;
+  asio::io_context io_{1};
+  asio::basic_socket_acceptor<Protocol> acceptor_;
+  asio::steady_timer pause_{io_};
+  std::list<ClientPtr> awaited_;  // Oldest first.
+  std::size_t handlers_ = 0;
+  std::jthread thread_;  // Last, so that it has ended before the rest goes.
+};
+
+StreamServer::StreamServer(const FileDescriptor& listener, std::string ending, Handler handler)
+    : loop_(std::make_unique<Loop>(listener, std::move(ending), std::move(handler))) {}
+
+StreamServer::~StreamServer() = default;
 
 }  // namespace plantain

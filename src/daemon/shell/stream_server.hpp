@@ -1,56 +1,35 @@
-// Serves a listening socket: one thread accepts, and each client has a thread of its own, so a slow one
-// holds up nobody. None of them is the control thread.
+// Serves a listening socket, with one request and one reply for each connection. One thread moves all the
+// bytes, so a client that is silent or does not read costs only a descriptor, and gives way to newer ones.
 #pragma once
 
-#include <atomic>
 #include <functional>
-#include <list>
+#include <memory>
 #include <string>
 #include <string_view>
-#include <thread>
 
 #include "common/base/file_descriptor.hpp"
 
 namespace plantain {
 
-// Both throw std::runtime_error when the client is gone, too slow or too wordy.
-class Connection {
- public:
-  explicit Connection(FileDescriptor socket) : socket_(std::move(socket)) {}
-
-  // Everything up to and including the first `ending`.
-  std::string read_until(std::string_view ending);
-  void write(std::string_view text);
-  int descriptor() const { return socket_.get(); }
-
- private:
-  FileDescriptor socket_;
+struct StreamRequest {
+  std::string text;        // Up to and including its ending.
+  std::string_view fault;  // Why there is no text, in words for the client.
+  int socket = -1;         // Only to ask who the client is.
 };
 
 class StreamServer {
  public:
-  using Handler = std::function<void(Connection&)>;
+  // Returns the reply. Each call has a thread of its own, and may block. If it throws, there is no reply.
+  using Handler = std::function<std::string(const StreamRequest&)>;
 
-  StreamServer(FileDescriptor listener, Handler handler);
-  // Hangs up on every client and waits for their handlers.
+  // `listener` is bound. A request is complete at the first `ending`.
+  StreamServer(const FileDescriptor& listener, std::string ending, Handler handler);
+  // Waits for the handlers, but not for any client.
   ~StreamServer();
 
  private:
-  struct Client {
-    explicit Client(FileDescriptor socket) : connection(std::move(socket)) {}
-
-    Connection connection;
-    std::atomic<bool> served = false;
-    std::jthread thread;
-  };
-
-  void accept_clients(const std::stop_token& stop);
-  void serve(Client& client);
-
-  FileDescriptor listener_;
-  Handler handler_;
-  std::list<Client> clients_;  // Belongs to the accepting thread while that runs.
-  std::jthread acceptor_;
+  class Loop;
+  std::unique_ptr<Loop> loop_;
 };
 
 }  // namespace plantain
