@@ -1,4 +1,4 @@
-"""How BIRD and FRR are configured, started and told of a new cost. journal/past-runs.md lists the settings."""
+"""How BIRD and FRR are configured, started and told of a new cost. journal/peers.md explains the settings."""
 import ipaddress
 import os
 import shutil
