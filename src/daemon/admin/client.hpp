@@ -4,7 +4,8 @@
 //                               "routers", "reachable_routers" (with itself), "ports", "links_up", ...}
 //   {"command": "counters"}  ->  {"control": {"bytes_sent", "datagrams_sent", "times_down", ...},
 //                                 "cpu_ns": {"control", "planner", "process"}, "rejected": {reason: n},
-//                                 "data": {name: n}, "drops": {reason: n}, "downgrades": {reason: n}}
+//                                 "data": {name: n}, "drops": {reason: n}, "downgrades": {reason: n},
+//                                 "memory": {"live_heap_bytes"}}
 //   {"command": "cost", "port": 2, "cost": 50}
 //   {"command": "drain"} and {"command": "undrain"}, for the router or, with "port", for a link
 //   {"command": "reload"}

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/config/words.hpp"
+#include "daemon/shell/live_heap.hpp"
 
 namespace plantain {
 namespace {
@@ -104,6 +105,7 @@ json counters_view(const HealthSnapshot& health) {
           {"drops", by_name(forwarding.packet_drops)},
           {"downgrades", by_name(forwarding.downgrades)},
           {"io", by_name(health.data.io)},
+          {"memory", {{"live_heap_bytes", live_heap_bytes()}}},
           {"cpu_ns",
            {{"control", health.control_cpu.count()},
             {"planner", health.planner_cpu.count()},

@@ -4,6 +4,7 @@
 
 #include "common/input/input_error.hpp"
 #include "daemon/config/words.hpp"
+#include "daemon/shell/live_heap.hpp"
 
 namespace plantain {
 namespace {
@@ -79,6 +80,7 @@ void write_router(Exposition& out, const HealthSnapshot& health) {
   out.histogram("beat_lateness_seconds", "How late the control thread was for each beat.",
                 health.beat_lateness);
   out.family("process_cpu_seconds_total", "CPU time of the whole process.").sample(health.process_cpu / 1.0s);
+  out.family("live_heap_bytes", "Allocated and not yet freed.").sample(live_heap_bytes());
 }
 
 void write_topology(Exposition& out, const HealthSnapshot& health) {

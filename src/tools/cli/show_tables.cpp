@@ -13,13 +13,8 @@ std::string prefix_lines(const Json& prefixes) {
   return text;
 }
 
-// A router of release 0.1.0 lists them all, and gives no count.
-std::size_t prefix_count(const Json& entry) {
-  return entry.value("prefix_count", entry.at("prefixes").size());
-}
-
 std::string few_prefixes(const Json& entry) {
-  const std::size_t count = prefix_count(entry);
+  const auto count = entry.at("prefix_count").get<std::size_t>();
   std::vector<std::string> words;
   for (std::size_t i = 0; i < std::min(kPrefixesInATable, count); ++i)
     words.push_back(cell(entry.at("prefixes").at(i)));
@@ -102,7 +97,7 @@ std::string database_table(const Json& routers) {
   TextTable table({"ID", "ROUTER", "MODE", "DRAINED", "LINKS", "PREFIXES", "SEQUENCE"});
   for (const Json& entry : routers) {
     table.add_row({cell(entry.at("router").at("id")), router_name(entry.at("router")), cell(entry.at("mode")),
-                   cell(entry.at("drained")), cell(entry.at("links").size()), cell(prefix_count(entry)),
+                   cell(entry.at("drained")), cell(entry.at("links").size()), cell(entry.at("prefix_count")),
                    cell(entry.at("sequence"))});
   }
   return table.to_string();
