@@ -61,6 +61,31 @@ TEST(Churn, CountsAChangeAndItsRepairAsTwo) {
   EXPECT_NEAR(scenario.events.size(), 5000, 300);
 }
 
+TEST(Churn, StallsAreHalfOfRoutersAndCountAsOne) {
+  Scenario scenario{.topology = load_topology(PLANTAIN_SOURCE_DIR "/topologies/corvel.json")};
+  add_churn(scenario, {.to = 1000s, .per_second = 5, .kinds = {EventKind::kStall}, .stall_loss = 0.3F});
+  EXPECT_NEAR(scenario.events.size(), 5000, 300);
+  int of_routers = 0;
+  Duration total{};
+  for (const Event& event : scenario.events) {
+    of_routers += event.router ? 1 : 0;
+    total += event.stall;
+    EXPECT_TRUE(event.stall >= 20ms && event.stall <= 200ms && event.stall_loss == 0.3F);
+  }
+  EXPECT_NEAR(of_routers, 2500, 200);
+  EXPECT_NEAR(total / 1.0ms / static_cast<double>(scenario.events.size()), 110, 4);
+}
+
+TEST(NetworkState, AStallMeetsWhatIsSentToItAndChangesNothing) {
+  const Scenario scenario = load_on_square("");
+  NetworkState state(scenario);
+  EXPECT_THAT(state.apply({.kind = EventKind::kStall, .router = 2}).stalled,
+              testing::ElementsAre(LinkEnd{1, 0}, LinkEnd{2, 1}));
+  EXPECT_THAT(state.apply({.kind = EventKind::kStall, .link = LinkEnd{3}}).stalled,
+              testing::ElementsAre(LinkEnd{3, 0}, LinkEnd{3, 1}));
+  EXPECT_EQ(state.router(2).run, RunState::kRunning);
+}
+
 TEST(Churn, IsolatedChangesOnProbedLinksNeverOverlap) {
   const Scenario scenario = load_on_square(R"(
       traffic = { probes = { pairs = [["a", "c"]] } }

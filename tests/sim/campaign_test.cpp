@@ -80,6 +80,7 @@ TEST(RandomScenario, CoversEveryKindOfEventAndTheHardShapes) {
       most.*figure = std::max(most.*figure, summary.*figure);
     }
   }
+  kinds.insert({EventKind::kStall, EventKind::kShrink});  // Only scenario files have these.
   EXPECT_EQ(kinds.size(), kEventKindCount);
   EXPECT_GT(most.parallel_links, 0);
   EXPECT_GT(most.bridges, 0);

@@ -12,6 +12,8 @@
 namespace plantain {
 namespace {
 
+using testing::ElementsAre;
+
 Scenario with_traffic(std::size_t routers, TrafficSettings traffic) {
   Scenario scenario{.topology = Topology("test"), .traffic = std::move(traffic)};
   for (std::size_t i = 0; i < routers; ++i) scenario.topology.add_router({std::to_string(i)});
@@ -44,6 +46,54 @@ TEST(TrafficModel, SendsExactlyTheStatedNumberOfFiveTuples) {
   }
   EXPECT_NEAR(plans.size(), 110'000, 60);
   EXPECT_EQ(tuples.size(), 50'000);
+}
+
+std::map<RouterPair, double> packets_by_pair(TrafficSettings traffic) {
+  traffic.flows = 10'000;
+  traffic.pps = 22'000;
+  traffic.sweep_pps = 0;
+  std::map<RouterPair, double> counts;
+  for (const PacketPlan& plan : packets_until(TrafficModel(with_traffic(4, traffic)), 100ms)) {
+    ++counts[{plan.source, plan.destination}];
+  }
+  return counts;
+}
+
+TEST(TrafficModel, PairsGetTheSharesOfTheMatrixEvenInAShortTime) {
+  const auto has = [](RouterIndex source, RouterIndex destination, double packets) {
+    return testing::Pair(RouterPair{source, destination}, testing::DoubleNear(packets, 8));
+  };
+  EXPECT_THAT(packets_by_pair({.weights = {1, 0, 2, 3}}),
+              ElementsAre(has(0, 2, 200), has(0, 3, 300), has(2, 0, 200), has(2, 3, 600), has(3, 0, 300),
+                          has(3, 2, 600)));
+  EXPECT_THAT(packets_by_pair({.pairs = {{0, 2}, {3, 2}}, .weights = {1, 0, 2, 3}}),
+              ElementsAre(has(0, 2, 550), has(3, 2, 1650)));
+  EXPECT_THAT(packets_by_pair({.demands = {{{1, 3}, 5}, {{1, 0}, 1}, {{2, 1}, 3}, {{1, 3}, 2}}}),
+              ElementsAre(has(1, 0, 200), has(1, 3, 1400), has(2, 1, 600)));
+}
+
+TEST(TrafficModel, WithAMatrixEveryFlowIsActiveAndZipfSkewsThoseOfAPair) {
+  const TrafficModel model(
+      with_traffic(3, {.flows = 600, .pps = 120'000, .weights = {1, 1, 1}, .sweep_pps = 0}));
+  std::map<RouterPair, std::map<std::uint64_t, double>> packets;
+  for (const PacketPlan& plan : packets_until(model, 1s))
+    ++packets[{plan.source, plan.destination}][plan.flow];
+  ASSERT_EQ(packets.size(), 6);
+  for (const auto& [pair, by_flow] : packets) {
+    EXPECT_EQ(by_flow.size(), 100);
+    // Its turns, and 1 / H(100) of the pair's other half.
+    EXPECT_NEAR(by_flow.begin()->second, 100 + 10'000 / 5.19, 150);
+  }
+}
+
+TEST(TrafficModel, TracedProbesMeetEveryOneOfTheirFlows) {
+  const TrafficModel model(
+      with_traffic(2, {.probes = {{0, 1}}, .probe_flows = 400, .sweep_pps = 0, .probes_traced = 0.2}));
+  std::set<std::uint64_t> flows;
+  for (const PacketPlan& plan : packets_until(model, 2s)) {
+    if (plan.traced) flows.insert(plan.flow);
+  }
+  EXPECT_EQ(flows.size(), 400);
 }
 
 TEST(TrafficModel, PairsAndFlowsFollowZipfsLaw) {

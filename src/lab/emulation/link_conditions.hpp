@@ -20,6 +20,9 @@ struct Impairment {
   float duplicate = 0;
   float reorder = 0;
   std::uint32_t max_datagram = 0;  // Longer UDP payloads are dropped. 0: no limit.
+  std::uint32_t burst = 1;         // Losses come this many in a row. `loss` stays their share.
+  float rate_mbps = 0;             // Replaces the link's capacity. 0: it does not.
+  bool data_only = false;          // All of it, and an extra delay, spares the other channels.
 
   bool operator==(const Impairment&) const = default;
 };

@@ -75,7 +75,9 @@ class Holds {
   void add(const Event& event) {
     if (!event.link && !event.router) return;
     std::vector<Span>& spans = spans_[slot_of(event)];
-    if (spans.empty() || spans.back().to != Duration::max()) spans.push_back({event.at, Duration::max()});
+    if (spans.empty() || spans.back().to != Duration::max()) {
+      spans.push_back({event.at, is_change(event.kind) ? Duration::max() : event.at + event.stall});
+    }
     if (is_repair(event)) spans.back().to = event.at;
   }
 
@@ -146,7 +148,12 @@ class ChurnDraw {
   }
 
   void add_poisson() {
-    const auto gap = [&] { return from_seconds(-std::log1p(-random_.fraction()) * 2 / churn_.per_second); };
+    double events_per_draw = 0;
+    for (const EventKind kind : churn_.kinds) events_per_draw += is_change(kind) ? 2 : 1;
+    events_per_draw /= static_cast<double>(churn_.kinds.size());
+    const auto gap = [&] {
+      return from_seconds(-std::log1p(-random_.fraction()) * events_per_draw / churn_.per_second);
+    };
     for (Duration at = churn_.from + gap(); at + kShortestHold <= churn_.to; at += gap()) {
       const EventKind kind = churn_.kinds[random_.below(churn_.kinds.size())];
       add(kind, at, std::min(at + draw_between(kShortestHold, kLongestHold), churn_.to));
@@ -171,7 +178,11 @@ class ChurnDraw {
   }
 
   void add(EventKind kind, Duration at, Duration until) {
-    const bool on_router = kind == EventKind::kCrash || kind == EventKind::kPause || kind == EventKind::kStop;
+    bool on_router = kind == EventKind::kCrash || kind == EventKind::kPause || kind == EventKind::kStop;
+    if (kind == EventKind::kStall) {
+      on_router = random_.chance(0.5);
+      until = std::min(until, at + draw_between(churn_.shortest_stall, churn_.longest_stall));
+    }
     const std::vector<std::size_t>& candidates = on_router ? targets_.routers : targets_.links;
     for (int draw = 0; draw < kDraws && !candidates.empty(); ++draw) {
       const std::size_t target = candidates[random_.below(candidates.size())];
@@ -179,6 +190,11 @@ class ChurnDraw {
                                : Event{.at = at, .kind = kind, .link = LinkEnd{target}};
       if (!holds_.is_free(change, until)) continue;
       holds_.hold(change, until);
+      if (kind == EventKind::kStall) {
+        change.stall = until - at;
+        change.stall_loss = churn_.stall_loss;
+        return scenario_.events.push_back(change);
+      }
       Event repair{.at = until, .kind = repair_of(kind), .link = change.link, .router = change.router};
       if (kind == EventKind::kCost) {
         set_costs(change, scenario_.topology.links()[target], kCostFactor);

@@ -28,8 +28,15 @@ enum class EventKind : std::uint8_t {
   kHeal,
   kStop,      // SIGTERM: the router drains, then exits.
   kOverload,  // The bulk traffic runs at `factor` times its rate, until an overload with factor 1.
+  kStall,
+  kShrink,  // A step of the capacities towards their value. It follows from [capacity], and has no `do`.
 };
-inline constexpr std::size_t kEventKindCount = 15;
+inline constexpr std::size_t kEventKindCount = 17;
+
+inline constexpr Duration kLongestScenarioStall = 200ms;
+
+// A stall ends no quiet window, and excuses nothing.
+constexpr bool is_change(EventKind kind) { return kind != EventKind::kStall; }
 
 // As `do` spells it.
 std::string_view to_string(EventKind kind);
@@ -68,6 +75,10 @@ struct Event {
 
   std::vector<RouterIndex> routers;  // partition
   double factor = 1;                 // overload
+  double load = 0;                   // shrink: from now on, as CapacitySettings::load.
+
+  Duration stall{};      // How long it lasts.
+  float stall_loss = 0;  // Of the datagrams that routers send to it meanwhile.
 
   Duration doubt{};  // Made from outside the lab, it may have taken effect this much after `at`.
 

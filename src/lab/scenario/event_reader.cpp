@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::int64_t kLargestClockOffsetSeconds = 9'000'000'000;
 constexpr double kLargestOverload = 10'000;
+constexpr std::int64_t kLongestBurst = 1'000'000;
+constexpr double kLeastRateMbps = 0.001;
+constexpr double kMostRateMbps = 1e9;
 
 // Gives the topology's refusal the line of the value that caused it.
 template <typename Lookup>
@@ -41,7 +44,10 @@ std::vector<std::string_view> keys_of(EventKind kind) {
     case EventKind::kCost:
       return {"at", "do", "link", "cost", "cost_back", "one_way"};
     case EventKind::kImpair:
-      return {"at", "do", "link", "loss", "duplicate", "reorder", "delay_ms", "max_datagram"};
+      return {"at",       "do",           "link",  "loss",      "duplicate", "reorder",
+              "delay_ms", "max_datagram", "burst", "data_only", "rate_mbps"};
+    case EventKind::kStall:
+      return {"at", "do", "router", "link", "ms", "loss"};
     case EventKind::kRestart:
       return {"at", "do", "router", "disk", "clock_offset_s", "mode"};
     case EventKind::kDrain:
@@ -91,8 +97,19 @@ void read_details(const TomlTable& table, Event& event) {
   if (event.kind == EventKind::kOverload) event.factor = table.required("factor").number(1, kLargestOverload);
 
   const auto share = [&](std::string_view key) { return static_cast<float>(table.number_or(key, 0, 0, 1)); };
-  event.impairment = {share("loss"), share("duplicate"), share("reorder"),
-                      static_cast<std::uint32_t>(table.integer_or("max_datagram", 0, 1, 65'535))};
+  if (event.kind == EventKind::kStall) {
+    event.stall = read_stall_time(table.required("ms"));
+    event.stall_loss = share("loss");
+    return;
+  }
+  event.impairment = {
+      .loss = share("loss"),
+      .duplicate = share("duplicate"),
+      .reorder = share("reorder"),
+      .max_datagram = static_cast<std::uint32_t>(table.integer_or("max_datagram", 0, 1, 65'535)),
+      .burst = static_cast<std::uint32_t>(table.integer_or("burst", 1, 1, kLongestBurst)),
+      .rate_mbps = static_cast<float>(table.number_or("rate_mbps", 0, kLeastRateMbps, kMostRateMbps)),
+      .data_only = table.boolean_or("data_only", false)};
   event.extra_delay = from_seconds(table.number_or("delay_ms", 0, 0, 60'000) / 1000);
 
   if (const auto disk = table.optional("disk")) {
@@ -112,9 +129,13 @@ RouterIndex read_router(const TomlValue& name, const Topology& topology) {
   return looked_up(name, [&] { return topology.router_named(text); });
 }
 
+Duration read_stall_time(const TomlValue& milliseconds) {
+  return from_seconds(milliseconds.number(0, kLongestScenarioStall / 1.0ms) / 1000);
+}
+
 EventKind read_event_kind(const TomlValue& word) {
   std::vector<std::string_view> words;
-  for (std::size_t kind = 0; kind < kEventKindCount; ++kind)
+  for (std::size_t kind = 0; kind < raw(EventKind::kShrink); ++kind)
     words.push_back(to_string(static_cast<EventKind>(kind)));
   return static_cast<EventKind>(word.position_in(words));
 }

@@ -9,6 +9,7 @@ namespace plantain {
 inline constexpr double kLongestScenarioSeconds = 1e6;
 
 RouterIndex read_router(const TomlValue& name, const Topology& topology);
+Duration read_stall_time(const TomlValue& milliseconds);
 EventKind read_event_kind(const TomlValue& word);
 
 // Only an event that was made from outside the lab may give `at` as [earliest, latest].

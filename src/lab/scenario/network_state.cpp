@@ -1,8 +1,20 @@
 #include "lab/scenario/network_state.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace plantain {
+namespace {
+
+std::vector<LinkEnd> directions_into(const Topology& topology, const Event& stall) {
+  if (stall.link) return {*stall.link, stall.link->far()};
+  std::vector<LinkEnd> ends;
+  const RouterIndex router = stall.router.value_or(0);
+  for (const LinkIndex link : topology.links_of(router)) ends.push_back(end_at(topology, link, router).far());
+  return ends;
+}
+
+}  // namespace
 
 IpPrefix lab_prefix(RouterIndex router, IpFamily family) {
   const auto high = static_cast<std::uint8_t>(raw(router_id(router)) >> 8);
@@ -12,6 +24,7 @@ IpPrefix lab_prefix(RouterIndex router, IpFamily family) {
 }
 
 NetworkState::NetworkState(const Scenario& scenario) : scenario_(&scenario) {
+  if (scenario.capacity) load_ = std::min(scenario.capacity->load, kHighestStartingLoad);
   for (const Mode mode : scenario.modes) routers_.push_back({.mode = mode});
   for (const TopologyLink& link : scenario.topology.links()) {
     links_.push_back({.cost = {link.cost_ab, link.cost_ba}});
@@ -19,6 +32,8 @@ NetworkState::NetworkState(const Scenario& scenario) : scenario_(&scenario) {
 }
 
 Effects NetworkState::apply(const Event& event) {
+  if (event.kind == EventKind::kStall) return {.stalled = directions_into(scenario_->topology, event)};
+  if (event.kind == EventKind::kShrink) return shrink(event.load);
   if (event.link) return apply_to_link(event, *event.link);
   if (event.router) return apply_to_router(event, *event.router);
   if (event.kind == EventKind::kPartition) return partition(event.routers);
@@ -100,6 +115,13 @@ Effects NetworkState::heal() {
   for (LinkIndex index = 0; index < links_.size(); ++index) {
     if (std::exchange(links_[index].partitioned, false)) effects.links.push_back(index);
   }
+  return effects;
+}
+
+Effects NetworkState::shrink(double load) {
+  load_ = load;
+  Effects effects{.links = std::vector<LinkIndex>(links_.size())};
+  std::iota(effects.links.begin(), effects.links.end(), 0);
   return effects;
 }
 

@@ -32,10 +32,11 @@ struct LinkSituation {
   bool drained = false;
 };
 
-// What must follow an event. Starting, stopping and pausing its router is left to the caller.
+// What must follow an event. Starting, stopping, pausing and stalling its router is left to the caller.
 struct Effects {
   std::vector<LinkIndex> links;           // Their conditions may have changed, either way.
   std::vector<RouterIndex> reconfigured;  // Their settings have changed.
+  std::vector<LinkEnd> stalled;           // What they send meets the event's stall, which changes no state.
 };
 
 class NetworkState {
@@ -57,10 +58,12 @@ class NetworkState {
   Effects apply_to_router(const Event& event, RouterIndex index);
   Effects partition(const std::vector<RouterIndex>& side);
   Effects heal();
+  Effects shrink(double load);
 
   const Scenario* scenario_;
   std::vector<RouterState> routers_;
   std::vector<LinkSituation> links_;
+  double load_ = 0;
 };
 
 }  // namespace plantain

@@ -6,6 +6,17 @@
 
 namespace plantain {
 
+void limit_capacity(Scenario& scenario, const CapacitySettings& capacity) {
+  scenario.capacity = capacity;
+  if (!capacity.shrinks()) return;
+  for (Duration at = 1s; at <= kShrunkBy; at += 1s) {
+    const double load =
+        std::lerp(kHighestStartingLoad, capacity.load, to_seconds(at) / to_seconds(kShrunkBy));
+    scenario.events.push_back({.at = at, .kind = EventKind::kShrink, .load = load});
+  }
+  sort_by_time(scenario.events);
+}
+
 std::vector<Mode> draw_modes(std::size_t routers, double share, std::uint64_t seed) {
   std::vector<RouterIndex> order(routers);
   std::iota(order.begin(), order.end(), 0);

@@ -31,21 +31,46 @@ struct Rest {
   bool operator==(const Rest&) const = default;
 };
 
+struct PairDemand {
+  RouterPair pair;
+  double amount = 0;  // In any unit, and above 0.
+
+  bool operator==(const PairDemand&) const = default;
+};
+
 struct TrafficSettings {
   std::uint64_t flows = 0;
   double pps = 0;
   std::optional<std::uint16_t> size;  // Of the IP packets. None: IMIX.
   double zipf = 1;
   std::vector<RouterPair> pairs;  // Empty: all.
+  // At most one of these two gives the pairs' shares. `zipf` then skews only the flows within a pair.
+  std::vector<double> weights;  // By router. A pair's share is the product of its two.
+  std::vector<PairDemand> demands;
 
   std::vector<RouterPair> probes;
   double probe_pps = 1000;          // For each probed pair.
+  std::uint32_t probe_flows = 64;   // Likewise.
   std::optional<double> sweep_pps;  // For the sweep of all pairs. None: fitted to the network.
   double traced = 1;                // The share of packets that routers trace,
   double probes_traced = 1;         // and of the probes.
   std::vector<Rest> rests;          // In order, and apart.
 
   bool operator==(const TrafficSettings&) const = default;
+};
+
+// A network is started at no higher load than this. Its capacities then shrink, by kShrink events.
+inline constexpr double kHighestStartingLoad = 0.9;
+inline constexpr Duration kShrunkBy = 8s;
+
+struct CapacitySettings {
+  double load = 0;  // The share of its capacity that an all-legacy network would offer its fullest link.
+  Duration queue = 20ms;  // Also of a link that is only limited by `rate_mbps`.
+  bool known = true;      // Routers are told the final capacities.
+  bool room = true;       // The network is expected to carry it all.
+
+  bool shrinks() const { return load > kHighestStartingLoad; }
+  bool operator==(const CapacitySettings&) const = default;
 };
 
 struct Scenario {
@@ -55,6 +80,7 @@ struct Scenario {
   Duration duration{};
   std::vector<Event> events;  // In order of time, churn included.
   TrafficSettings traffic;
+  std::optional<CapacitySettings> capacity;  // None: links carry whatever they are sent.
 
   Timers timers;
   bool trail_rule = true;  // In legacy routers. Upgraded ones always keep it.
@@ -64,6 +90,9 @@ struct Scenario {
 // Each kind of draw has its own random stream, so that changing one leaves the others alone.
 enum class Draw : std::uint8_t { kModes, kProbes, kChurn, kTraffic };
 inline Random random_for(std::uint64_t seed, Draw draw) { return Random(seed, raw(draw)); }
+
+// Sets `capacity`, and adds the events by which it shrinks.
+void limit_capacity(Scenario& scenario, const CapacitySettings& capacity);
 
 // Upgrades `share` of the routers. With one seed, a larger share includes a smaller one.
 std::vector<Mode> draw_modes(std::size_t routers, double share, std::uint64_t seed);

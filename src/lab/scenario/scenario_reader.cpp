@@ -1,16 +1,23 @@
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <set>
 
 #include "daemon/config/value_readers.hpp"
 #include "lab/scenario/churn.hpp"
 #include "lab/scenario/event_reader.hpp"
+#include "lab/scenario/pair_shares.hpp"
 #include "lab/scenario/scenario_file.hpp"
 
 namespace plantain {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr std::int64_t kMaxFlows = 1'000'000'000;
 constexpr std::int64_t kMaxProbes = 100'000;
+constexpr std::int64_t kMaxProbeFlows = 1'000'000;
+constexpr double kMaxAmount = 1e15;
 constexpr double kMaxPps = 1e9;
 constexpr double kMaxChurnEvents = 200'000;
 
@@ -40,13 +47,14 @@ std::vector<RouterPair> read_pairs(const std::vector<TomlValue>& values, const T
 }
 
 void read_probes(const TomlValue& value, Scenario& scenario) {
-  const TomlTable table = value.table({"pairs", "pps", "traced"});
+  const TomlTable table = value.table({"pairs", "pps", "flows", "traced"});
   TrafficSettings& traffic = scenario.traffic;
   const TomlValue pairs = table.required("pairs");
   traffic.probes = pairs.is_array() ? read_pairs(pairs.array(), scenario.topology)
                                     : draw_pairs(scenario.topology.routers().size(),
                                                  pairs.integer(0, kMaxProbes), scenario.seed);
   traffic.probe_pps = table.number_or("pps", traffic.probe_pps, 1, 1e6);
+  traffic.probe_flows = table.integer_or("flows", traffic.probe_flows, 1, kMaxProbeFlows);
   traffic.probes_traced = table.number_or("traced", traffic.probes_traced, 0, 1);
 }
 
@@ -60,9 +68,52 @@ void read_rest(const TomlValue& value, Scenario& scenario) {
   rests.push_back(rest);
 }
 
-void read_traffic(const TomlValue& value, Scenario& scenario) {
-  const TomlTable table =
-      value.table({"flows", "pps", "sizes", "zipf", "pairs", "probes", "sweep_pps", "traced", "rests"});
+std::vector<double> read_weights(const TomlValue& list, const Topology& topology) {
+  std::vector<double> weights;
+  for (const TomlValue& weight : list.array()) weights.push_back(weight.number(0, kMaxAmount));
+  if (weights.size() != topology.routers().size()) {
+    list.fail(fmt::format("there are {} weights for {} routers", weights.size(), topology.routers().size()));
+  }
+  return weights;
+}
+
+// A REPETITA file, or its rows in a list.
+std::vector<PairDemand> read_demands(const TomlValue& value, const fs::path& folder,
+                                     const Topology& topology) {
+  std::vector<PairDemand> demands;
+  if (!value.is_array()) {
+    for (const Demand& demand : load_demands(folder / value.string(), topology)) {
+      demands.push_back({{demand.from, demand.to}, demand.mbps});
+    }
+    return demands;
+  }
+  const auto router = [&](const TomlValue& place) -> RouterIndex {
+    return place.integer(0, std::ssize(topology.routers()) - 1);
+  };
+  for (const TomlValue& row : value.array()) {
+    const std::vector<TomlValue> cells = row.array();
+    if (cells.size() != 3) row.fail("a demand is [source, destination, amount], with routers counted from 0");
+    const PairDemand demand{{router(cells[0]), router(cells[1])}, cells[2].number(0, kMaxAmount)};
+    if (demand.pair.source != demand.pair.destination && demand.amount > 0) demands.push_back(demand);
+  }
+  return demands;
+}
+
+void read_matrix(const TomlTable& table, const fs::path& folder, Scenario& scenario) {
+  TrafficSettings& traffic = scenario.traffic;
+  const auto weights = table.optional("weights");
+  const auto demands = table.optional("demands");
+  if (weights && demands) table.fail("give weights or demands, not both");
+  if (weights) traffic.weights = read_weights(*weights, scenario.topology);
+  if (demands) traffic.demands = read_demands(*demands, folder, scenario.topology);
+  if ((weights || demands) && PairShares(traffic, scenario.topology.routers().size()).total() <= 0) {
+    table.fail(fmt::format("the {} give no pair any traffic", weights ? "weights" : "demands"));
+  }
+}
+
+void read_traffic(const TomlValue& value, const fs::path& folder, Scenario& scenario) {
+  const TomlTable table = value.table({"flows", "pps", "sizes", "zipf", "pairs", "weights", "demands",
+                                       "probes", "sweep_pps", "traced", "rests"});
   TrafficSettings& traffic = scenario.traffic;
   traffic.flows = table.integer_or("flows", 0, 0, kMaxFlows);
   traffic.pps = table.number_or("pps", 0, 0, kMaxPps);
@@ -76,6 +127,7 @@ void read_traffic(const TomlValue& value, Scenario& scenario) {
   }
   traffic.zipf = table.number_or("zipf", traffic.zipf, 0, 4);
   traffic.pairs = read_pairs(table.array_or_empty("pairs"), scenario.topology);
+  read_matrix(table, folder, scenario);
   if (const auto sweep = table.optional("sweep_pps")) traffic.sweep_pps = sweep->number(0, kMaxPps);
   traffic.traced = table.number_or("traced", 1, 0, 1);
   if (const auto probes = table.optional("probes")) read_probes(*probes, scenario);
@@ -83,13 +135,25 @@ void read_traffic(const TomlValue& value, Scenario& scenario) {
 }
 
 EventKind read_churn_kind(const TomlValue& word) {
-  word.position_in({"link_down", "link_cut", "cost", "drain", "crash", "pause", "stop"});
+  word.position_in({"link_down", "link_cut", "cost", "drain", "crash", "pause", "stop", "stall"});
   return read_event_kind(word);
 }
 
+void read_stalls(const TomlTable& table, Churn& churn) {
+  if (const auto range = table.optional("stall_ms")) {
+    const std::vector<TomlValue> ends = range->is_array() ? range->array() : std::vector{*range, *range};
+    if (ends.size() != 2 || read_stall_time(ends[0]) > read_stall_time(ends[1])) {
+      range->fail("write a time, or [shortest, longest]");
+    }
+    churn.shortest_stall = read_stall_time(ends[0]);
+    churn.longest_stall = read_stall_time(ends[1]);
+  }
+  churn.stall_loss = static_cast<float>(table.number_or("stall_loss", 0, 0, 1));
+}
+
 void read_churn(const TomlValue& value, Scenario& scenario) {
-  const TomlTable table =
-      value.table({"from", "to", "per_second", "kinds", "isolated", "batch", "probed_only"});
+  const TomlTable table = value.table(
+      {"from", "to", "per_second", "kinds", "isolated", "batch", "probed_only", "stall_ms", "stall_loss"});
   const double end = to_seconds(scenario.duration);
   const double from = table.number_or("from", 0, 0, end);
   Churn churn{.from = from_seconds(from),
@@ -99,6 +163,7 @@ void read_churn(const TomlValue& value, Scenario& scenario) {
               .batch = table.integer_or("batch", 1, 1, 1000),
               .probed_only = table.boolean_or("probed_only", false)};
   for (const TomlValue& word : table.required("kinds").array()) churn.kinds.push_back(read_churn_kind(word));
+  read_stalls(table, churn);
   if (churn.kinds.empty()) table.fail("kinds is empty");
   if (churn.batch > 1 && !churn.isolated) table.fail("batch needs isolated = true");
   if (churn.probed_only && scenario.traffic.probes.empty()) table.fail("probed_only needs traffic.probes");
@@ -109,12 +174,30 @@ void read_churn(const TomlValue& value, Scenario& scenario) {
   add_churn(scenario, churn);
 }
 
+void read_capacity(const TomlValue& value, Scenario& scenario) {
+  const TomlTable table = value.table({"load", "queue_ms", "known", "room"});
+  CapacitySettings capacity{.load = table.required("load").number(0.001, 1000),
+                            .known = table.boolean_or("known", true),
+                            .room = table.boolean_or("room", true)};
+  if (const auto queue = table.optional("queue_ms"))
+    capacity.queue = from_seconds(queue->number(0.1, 10'000) / 1000);
+  if (scenario.traffic.pps == 0 && scenario.traffic.probes.empty()) {
+    table.fail("capacities are scaled to the traffic, so set traffic.pps or traffic.probes");
+  }
+  if (capacity.shrinks() && scenario.duration <= kShrunkBy) {
+    table.fail(fmt::format("a load over {} is reached only after {} s, so raise duration_s",
+                           kHighestStartingLoad, to_seconds(kShrunkBy)));
+  }
+  limit_capacity(scenario, capacity);
+}
+
 }  // namespace
 
 Scenario load_scenario(const std::filesystem::path& path, std::optional<std::uint64_t> seed,
                        std::vector<std::string>* notices) {
-  const TomlTable root = read_toml_file(path).table({"topology", "seed", "upgraded", "duration_s", "events",
-                                                     "traffic", "churn", "timers", "trail_rule", "mtu"});
+  const TomlTable root =
+      read_toml_file(path).table({"topology", "seed", "upgraded", "duration_s", "events", "traffic",
+                                  "capacity", "churn", "timers", "trail_rule", "mtu"});
   Scenario scenario{.topology =
                         load_topology(path.parent_path() / root.required("topology").string(), {}, notices)};
   if (scenario.topology.routers().size() < 2)
@@ -125,7 +208,7 @@ Scenario load_scenario(const std::filesystem::path& path, std::optional<std::uin
   scenario.trail_rule = root.boolean_or("trail_rule", true);
   scenario.mtu = root.integer_or("mtu", scenario.mtu, kMinMtu, 9000);
   if (const auto timers = root.optional("timers")) scenario.timers = read_timers(*timers);
-  if (const auto traffic = root.optional("traffic")) read_traffic(*traffic, scenario);
+  if (const auto traffic = root.optional("traffic")) read_traffic(*traffic, path.parent_path(), scenario);
 
   for (const TomlValue& value : root.array_or_empty("events")) {
     scenario.events.push_back(read_event(value, scenario.topology));
@@ -133,6 +216,7 @@ Scenario load_scenario(const std::filesystem::path& path, std::optional<std::uin
   }
   sort_by_time(scenario.events);
   for (const TomlValue& churn : root.array_or_empty("churn")) read_churn(churn, scenario);
+  if (const auto capacity = root.optional("capacity")) read_capacity(*capacity, scenario);
   return scenario;
 }
 

@@ -52,6 +52,11 @@ std::string details_of(const Event& event) {
   add_if(impairment.duplicate > 0, "duplicate", impairment.duplicate);
   add_if(impairment.reorder > 0, "reorder", impairment.reorder);
   add_if(impairment.max_datagram > 0, "max_datagram", impairment.max_datagram);
+  add_if(impairment.burst > 1, "burst", impairment.burst);
+  add_if(impairment.rate_mbps > 0, "rate_mbps", impairment.rate_mbps);
+  add_if(impairment.data_only, "data_only", true);
+  add_if(event.kind == EventKind::kStall, "ms", to_milliseconds(event.stall));
+  add_if(event.stall_loss > 0, "loss", event.stall_loss);
   add_if(event.extra_delay > 0s, "delay_ms", to_milliseconds(event.extra_delay));
   add_if(event.disk != Disk::kKept, "disk", toml_string(event.disk == Disk::kOld ? "old" : "empty"));
   add_if(event.clock_offset != 0s, "clock_offset_s", event.clock_offset.count());
@@ -66,14 +71,22 @@ std::string traffic_table(const TrafficSettings& traffic, const Topology& topolo
       traffic.size ? std::to_string(*traffic.size) : toml_string("imix"), traffic.zipf, traffic.traced);
   if (traffic.sweep_pps) text += fmt::format("sweep_pps = {}\n", *traffic.sweep_pps);
   if (!traffic.pairs.empty()) text += fmt::format("pairs = {}\n", list_of(traffic.pairs, topology));
+  if (!traffic.weights.empty()) text += fmt::format("weights = [{}]\n", fmt::join(traffic.weights, ", "));
+  if (!traffic.demands.empty()) {
+    text += "demands = [\n";
+    for (const auto& [pair, amount] : traffic.demands)
+      text += fmt::format("  [{}, {}, {}],\n", pair.source, pair.destination, amount);
+    text += "]\n";
+  }
   if (!traffic.rests.empty()) {
     text += "rests = [\n";
     for (const Rest& rest : traffic.rests)
       text += fmt::format("  {{ from = {}, to = {} }},\n", to_seconds(rest.from), to_seconds(rest.to));
     text += "]\n";
   }
-  return text + fmt::format("probes = {{ pps = {}, traced = {}, pairs = {} }}\n", traffic.probe_pps,
-                            traffic.probes_traced, list_of(traffic.probes, topology));
+  return text + fmt::format("probes = {{ pps = {}, flows = {}, traced = {}, pairs = {} }}\n",
+                            traffic.probe_pps, traffic.probe_flows, traffic.probes_traced,
+                            list_of(traffic.probes, topology));
 }
 
 }  // namespace
@@ -94,8 +107,14 @@ std::string to_toml(const Scenario& scenario, const std::string& topology_path) 
                   toml_string(topology_path), scenario.seed, list_of(upgraded, topology),
                   to_seconds(scenario.duration), scenario.trail_rule, scenario.mtu);
   text += "events = [\n";
-  for (const Event& event : scenario.events) text += fmt::format("  {},\n", to_toml(event, topology));
+  for (const Event& event : scenario.events) {
+    if (event.kind != EventKind::kShrink) text += fmt::format("  {},\n", to_toml(event, topology));
+  }
   text += "]\n\n" + traffic_table(scenario.traffic, topology);
+  if (const auto& capacity = scenario.capacity) {
+    text += fmt::format("\n[capacity]\nload = {}\nqueue_ms = {}\nknown = {}\nroom = {}\n", capacity->load,
+                        to_milliseconds(capacity->queue), capacity->known, capacity->room);
+  }
 
   const Timers& timers = scenario.timers;
   return text + fmt::format("\n[timers]\nbeat_ms = {}\nsuspect_ms = {}\ndead_ms = {}\nordering_ms = {}\n",

@@ -14,7 +14,7 @@ namespace plantain {
 inline constexpr std::uint16_t kTraceVersion = 1;
 
 // A log holds records of one kind, from one thread.
-enum class LogKind : std::uint16_t { kVisits = 1, kControl, kSent, kArrivals, kMissing, kPlayed };
+enum class LogKind : std::uint16_t { kVisits = 1, kControl, kSent, kArrivals, kMissing, kPlayed, kLinkUse };
 
 // A packet that routers should trace ends in its 8-byte id and this.
 inline constexpr std::uint32_t kTracedMagic = 0x7ACE'D1D5;
@@ -94,5 +94,21 @@ struct PlayedEvent {
   std::uint64_t index = 0;
   Duration time{};
 };
+
+// What the queue of one direction of a link did between two times, counted from time 0 on its sender's host.
+// There is none for a direction without a capacity, or for a time in which it was offered nothing.
+struct LinkUse {
+  Duration from{};
+  Duration to{};
+  std::uint32_t link : 31 = 0;  // With `side`, the LinkEnd that sends.
+  std::uint32_t side : 1 = 0;
+  std::uint32_t bytes = 0;    // Accepted, on the wire.
+  std::uint32_t busy_us = 0;  // Spent sending. Over `to - from`, the share of its capacity that was used.
+  std::uint32_t dropped = 0;  // Datagrams that found it full.
+};
+static_assert(sizeof(LinkUse) == 32);
+
+// How long `to - from` is, unless the host is late.
+inline constexpr Duration kLinkUseInterval = 100ms;
 
 }  // namespace plantain

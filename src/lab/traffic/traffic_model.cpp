@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 
 namespace plantain {
@@ -11,7 +12,7 @@ namespace {
 constexpr std::uint64_t kScatter = 2'654'435'761;
 // The flow numbers of one pair: bulk flows lie below these.
 constexpr std::uint64_t kFirstProbeFlow = 1ULL << 30;
-constexpr std::uint64_t kSweepFlow = kFirstProbeFlow + kFlowsPerProbe;
+constexpr std::uint64_t kSweepFlows = 64;
 
 constexpr double kSweepSeconds = 4;
 constexpr double kSweepShareOfBulk = 0.1;
@@ -23,9 +24,19 @@ std::uint16_t imix_size(std::uint64_t bits) {
   return twelfth < 11 ? 576 : 1280;
 }
 
-// Taking every n-th probe, for an odd n, meets all of its flows in the fewest packets. 0 takes none.
-std::uint64_t odd_step_for(double share) {
-  return share < 1e-9 ? 0 : (static_cast<std::uint64_t>(1 / share) - 1) | 1;
+// Taking every n-th probe, for an n prime to its flows, meets them all in the fewest packets. 0 takes none.
+std::uint64_t step_for(double share, std::uint64_t flows) {
+  if (share < 1e-9) return 0;
+  auto step = static_cast<std::uint64_t>(1 / share);
+  while (std::gcd(step, flows) != 1) --step;
+  return step;
+}
+
+// Steps of about the golden section cover a range most evenly, after any number of them.
+std::uint64_t golden_stride(std::uint64_t count) {
+  auto stride = static_cast<std::uint64_t>(static_cast<double>(count) / std::numbers::phi);
+  while (std::gcd(stride, count) != 1) ++stride;
+  return stride;
 }
 
 }  // namespace
@@ -39,8 +50,10 @@ double mean_packet_size(const TrafficSettings& traffic) {
 
 TrafficModel::TrafficModel(const Scenario& scenario)
     : size_(scenario.traffic.size),
+      zipf_(scenario.traffic.zipf),
       traced_(scenario.traffic.traced),
-      traced_probe_step_(odd_step_for(scenario.traffic.probes_traced)),
+      first_sweep_flow_(kFirstProbeFlow + scenario.traffic.probe_flows),
+      traced_probe_step_(step_for(scenario.traffic.probes_traced, scenario.traffic.probe_flows)),
       shuffled_(scenario.topology.routers().size()),
       place_(shuffled_.size()),
       bulk_clock_(scenario.traffic.rests, scenario.events),
@@ -52,8 +65,10 @@ TrafficModel::TrafficModel(const Scenario& scenario)
   for (std::uint32_t place = 0; place < shuffled_.size(); ++place) place_[shuffled_[place]] = place;
   if (shuffled_.size() < 2) return;
 
-  if (scenario.traffic.pps > 0) add_bulk(scenario.traffic, random);
-  add_probes_and_sweep(scenario.traffic, random);
+  const TrafficSettings& traffic = scenario.traffic;
+  const bool has_matrix = !traffic.weights.empty() || !traffic.demands.empty();
+  if (traffic.pps > 0) has_matrix ? add_matrix(traffic, random) : add_bulk(traffic, random);
+  add_probes_and_sweep(traffic, random);
 }
 
 // Pairs are ranked by their number of flows, and flows by their popularity. Both rankings are dealt to
@@ -94,6 +109,7 @@ void TrafficModel::add_bulk(const TrafficSettings& traffic, Random& random) {
   for (std::uint32_t lane = 0; lane < lanes_.size(); ++lane) {
     Stream stream = senders[with_flows[lane]];
     stream.lane = lane;
+    stream.stride = kScatter;
     for (const auto& [kind, share] :
          {std::pair{StreamKind::kRound, stream.flows / flows},
           {StreamKind::kPopular, lanes_[lane].popularity.total_weight() / popularity}}) {
@@ -105,10 +121,33 @@ void TrafficModel::add_bulk(const TrafficSettings& traffic, Random& random) {
   }
 }
 
+// Each source is a lane. Its flows lie in order of destination, so a pair's are a range of them.
+void TrafficModel::add_matrix(const TrafficSettings& traffic, Random& random) {
+  const PairShares& matrix = matrix_.emplace(traffic, shuffled_.size());
+  const auto flows = static_cast<double>(traffic.flows);
+  double amount = 0;
+  std::int64_t dealt = 0;
+  for (const RouterIndex source : shuffled_) {
+    amount += matrix.sent_by(source);
+    const std::int64_t own = std::llround(amount / matrix.total() * flows) - dealt;
+    dealt += own;
+    if (own == 0) continue;
+    for (const StreamKind kind : {StreamKind::kRound, StreamKind::kPopular}) {
+      streams_.push_back({.kind = kind,
+                          .source = source,
+                          .pps = static_cast<double>(own) / flows * traffic.pps / 2,
+                          .phase = random.fraction(),
+                          .flows = static_cast<std::uint32_t>(own),
+                          .lane = static_cast<std::uint32_t>(source),
+                          .stride = golden_stride(own)});
+    }
+  }
+}
+
 void TrafficModel::add_probes_and_sweep(const TrafficSettings& traffic, Random& random) {
   for (const RouterPair& pair : traffic.probes) {
     streams_.push_back({StreamKind::kProbe, pair.source, pair.destination, traffic.probe_pps,
-                        random.fraction(), kFlowsPerProbe});
+                        random.fraction(), traffic.probe_flows});
   }
   const auto routers = static_cast<double>(shuffled_.size());
   const double affordable = std::max(kAlwaysAffordablePps, traffic.pps * kSweepShareOfBulk);
@@ -126,6 +165,28 @@ RouterIndex TrafficModel::nth_other(RouterIndex source, std::uint64_t n) const {
   return shuffled_[(place_[source] + 1 + (n + scramble(salt_ + source) / 2) % (routers - 1)) % routers];
 }
 
+std::uint64_t TrafficModel::flow_in_turn(const Stream& stream, std::uint64_t turn) const {
+  return (turn % stream.flows * stream.stride + scramble(salt_ ^ stream.lane) / 2) % stream.flows;
+}
+
+void TrafficModel::pick_from_lane(const Stream& stream, std::uint64_t bits, PacketPlan& plan) const {
+  const Lane& lane = lanes_[stream.lane];
+  const bool goes_round = stream.kind == StreamKind::kRound;
+  plan.flow = flow_in_turn(stream, goes_round ? number_of(plan.id) : lane.popularity.pick(to_fraction(bits)));
+  const double place = (static_cast<double>(plan.flow) + 0.5) / stream.flows;
+  plan.destination =
+      stream.destination ? *stream.destination : nth_other(stream.source, lane.pairs.pick(place));
+}
+
+// Both kinds of stream meet the pairs in turn, so that even a short time has the matrix's shares.
+void TrafficModel::pick_from_matrix(const Stream& stream, std::uint64_t bits, PacketPlan& plan) const {
+  plan.flow = flow_in_turn(stream, number_of(plan.id));
+  const PairShares::Flows pair = matrix_->pair_of(stream.source, plan.flow, stream.flows);
+  plan.destination = pair.destination;
+  if (stream.kind == StreamKind::kRound) return;
+  plan.flow = pair.first + ZipfRanks(zipf_, 1, 1, pair.count).pick(to_fraction(bits));
+}
+
 PacketPlan TrafficModel::describe(std::uint64_t id) const {
   const Stream& stream = streams_[stream_of(id)];
   const std::uint64_t number = number_of(id);
@@ -135,20 +196,17 @@ PacketPlan TrafficModel::describe(std::uint64_t id) const {
                   .source = stream.source,
                   .size = size_ ? *size_ : imix_size(bits),
                   .traced = to_fraction(bits) < traced_};
-  std::uint64_t nth_pair = number;
   if (is_bulk(stream.kind)) {
-    const Lane& lane = lanes_[stream.lane];
-    const std::uint64_t turn =
-        stream.kind == StreamKind::kRound ? number : lane.popularity.pick(to_fraction(scramble(bits)));
-    plan.flow = (turn % stream.flows * kScatter + scramble(salt_ ^ stream.lane) / 2) % stream.flows;
-    nth_pair = lane.pairs.pick((static_cast<double>(plan.flow) + 0.5) / stream.flows);
-  } else if (stream.kind == StreamKind::kProbe) {
-    plan.flow = kFirstProbeFlow + number % kFlowsPerProbe;
+    matrix_ ? pick_from_matrix(stream, scramble(bits), plan) : pick_from_lane(stream, scramble(bits), plan);
+    return plan;
+  }
+  if (stream.kind == StreamKind::kProbe) {
+    plan.flow = kFirstProbeFlow + number % stream.flows;
     plan.traced = traced_probe_step_ != 0 && (number + stream_of(id)) % traced_probe_step_ == 0;
   } else {
-    plan.flow = kSweepFlow + number / (shuffled_.size() - 1) % kFlowsPerProbe;
+    plan.flow = first_sweep_flow_ + number / (shuffled_.size() - 1) % kSweepFlows;
   }
-  plan.destination = stream.destination ? *stream.destination : nth_other(stream.source, nth_pair);
+  plan.destination = stream.destination ? *stream.destination : nth_other(stream.source, number);
   return plan;
 }
 

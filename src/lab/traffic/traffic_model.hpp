@@ -5,13 +5,14 @@
 #include <optional>
 #include <vector>
 
+#include "lab/scenario/pair_shares.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/traffic/traffic_clock.hpp"
 #include "lab/traffic/zipf_ranks.hpp"
 
 namespace plantain {
 
-inline constexpr std::uint32_t kFlowsPerProbe = 64;
+inline constexpr std::uint32_t kFlowsPerProbe = 64;  // Unless the scenario says otherwise.
 
 enum class StreamKind : std::uint8_t {
   kRound,    // Goes round its share of the scenario's flows in turn.
@@ -26,9 +27,10 @@ struct Stream {
   RouterIndex source = 0;
   std::optional<RouterIndex> destination;  // None: it sends to many.
   double pps = 0;
-  double phase = 0;         // Its first packet leaves after this share of an interval.
-  std::uint32_t flows = 0;  // A kRound stream has used min(flows, packets sent) distinct ones.
-  std::uint32_t lane = 0;   // A kRound and a kPopular stream share each lane of flows.
+  double phase = 0;          // Its first packet leaves after this share of an interval.
+  std::uint32_t flows = 0;   // A kRound stream has used min(flows, packets sent) distinct ones.
+  std::uint32_t lane = 0;    // A kRound and a kPopular stream share each lane of flows.
+  std::uint64_t stride = 0;  // From one turn's flow to the next one's; prime to `flows`.
 };
 
 // Stream number, then the packet's number in the stream, from 0.
@@ -70,6 +72,10 @@ class TrafficModel {
   };
 
   void add_bulk(const TrafficSettings& traffic, Random& random);
+  void add_matrix(const TrafficSettings& traffic, Random& random);
+  void pick_from_lane(const Stream& stream, std::uint64_t bits, PacketPlan& plan) const;
+  void pick_from_matrix(const Stream& stream, std::uint64_t bits, PacketPlan& plan) const;
+  std::uint64_t flow_in_turn(const Stream& stream, std::uint64_t turn) const;
   void add_probes_and_sweep(const TrafficSettings& traffic, Random& random);
   RouterIndex nth_other(RouterIndex source, std::uint64_t n) const;
   const TrafficClock& clock_of(const Stream& stream) const {
@@ -78,12 +84,15 @@ class TrafficModel {
 
   std::uint64_t salt_ = 0;
   std::optional<std::uint16_t> size_;
+  double zipf_;
   double traced_;
+  std::uint64_t first_sweep_flow_;
   std::uint64_t traced_probe_step_;
   std::vector<RouterIndex> shuffled_;
   std::vector<std::uint32_t> place_;  // By router, in shuffled_.
   std::vector<Stream> streams_;
   std::vector<Lane> lanes_;
+  std::optional<PairShares> matrix_;  // In place of lanes_.
   TrafficClock bulk_clock_;
   TrafficClock steady_clock_;  // For probes and sweeps, which an overload leaves alone.
 };
