@@ -1,8 +1,8 @@
 // Plans every egress afresh after each change. Changes within 100 ms share one pass, and broken paths
 // are struck out as in the product, so only the policy differs.
-#include "paths/path_keeper.hpp"
+#include "core/paths/path_keeper.hpp"
 
-#include "paths/path_store.hpp"
+#include "core/paths/path_store.hpp"
 
 namespace plantain {
 namespace {

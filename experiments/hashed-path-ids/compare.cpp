@@ -4,10 +4,10 @@
 
 #include <map>
 
+#include "core/paths/path_keeper.hpp"
 #include "hashed_tables.hpp"
-#include "paths/path_keeper.hpp"
-#include "plan/census.hpp"
-#include "traffic/traffic_model.hpp"
+#include "lab/traffic/traffic_model.hpp"
+#include "tools/plan/census.hpp"
 
 namespace plantain {
 namespace {

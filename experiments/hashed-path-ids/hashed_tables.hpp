@@ -9,9 +9,9 @@
 #include <queue>
 #include <vector>
 
-#include "emulation/random.hpp"
-#include "paths/ball.hpp"
-#include "paths/edge_path.hpp"
+#include "core/paths/ball.hpp"
+#include "core/paths/edge_path.hpp"
+#include "lab/emulation/random.hpp"
 
 namespace plantain {
 

@@ -2,7 +2,7 @@
 #include <cstdlib>
 #include <string_view>
 
-#include "wire/trail.hpp"
+#include "core/wire/trail.hpp"
 
 namespace {
 
