@@ -39,10 +39,10 @@ set(layers
   common/base common/input
   # The protocol: no sockets, threads or clocks.
   core/wire core/routing core/forward core/linkstate core/paths core/control
-  lab/emulation lab/trace
+  # The rest of plantaind, which so cannot include anything of the lab.
   runtime daemon/config daemon/admin daemon/shell
   tools/topology tools/provision
-  lab/scenario lab/traffic lab/check lab/sim lab/runner
+  lab/emulation lab/trace lab/daemon lab/scenario lab/traffic lab/check lab/sim lab/runner
   tools/plan tools/cli)
 foreach(layer IN LISTS layers)
   add_subdirectory(src/${layer})

@@ -13,11 +13,12 @@ add_custom_command(OUTPUT ${made}/plantain.1.gz ${made}/plantaind.8.gz ${made}/p
   COMMAND gzip -9n < ${packaging}/plantaind.8 > plantaind.8.gz
   DEPENDS plantain ${packaging}/plantaind.8
   WORKING_DIRECTORY ${made})
-add_custom_target(programs ALL DEPENDS plantain plantaind ${made}/plantain.1.gz)
+add_custom_target(programs ALL DEPENDS plantain plantaind plantaind-lab ${made}/plantain.1.gz)
 
-install(TARGETS plantain plantaind)
+install(TARGETS plantain plantaind plantaind-lab)
 install(FILES ${made}/plantain.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${made}/plantaind.8.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
+install(FILES ${made}/plantaind.8.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man8 RENAME plantaind-lab.8.gz)
 install(FILES ${made}/plantain.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME plantain)
 install(DIRECTORY scenarios topologies wireshark DESTINATION ${data})
 install(FILES README.md CHANGELOG.md TYPE DOC)

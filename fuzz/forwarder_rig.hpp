@@ -12,7 +12,7 @@
 
 namespace plantain {
 
-class ForwarderRig : public ForwarderShell {
+class ForwarderRig : public ForwarderShell, PacketObserver {
  public:
   static constexpr std::size_t kDatagramCapacity = 1232;
 
@@ -40,9 +40,10 @@ class ForwarderRig : public ForwarderShell {
     return passed_on_;
   }
 
-  Forwarder forwarder{{.reassembly_slots = 4, .observe = true}, *this};
+  Forwarder forwarder{{.reassembly_slots = 4, .observer = this}, *this};
 
  private:
+  void observe(const PacketEvent& /*event*/) override {}
   static ForwardingTable make_table() {
     PortTable ports(1);
     for (const std::uint8_t port : {1, 2}) {

@@ -116,9 +116,9 @@ def copy_programs(build: Path, to: Path) -> None:
     """Into to/bin, and the router's libraries into to/lib."""
     for folder in ("bin", "lib"):
         (to / folder).mkdir()
-    for program in ("plantain", "plantaind"):
+    for program in ("plantain", "plantaind-lab"):
         shutil.copy(build / "bin" / program, to / "bin")
-    needed = subprocess.run(["ldd", to / "bin" / "plantaind"], capture_output=True, text=True).stdout
+    needed = subprocess.run(["ldd", to / "bin" / "plantaind-lab"], capture_output=True, text=True).stdout
     for library in re.findall(r"=> (/\S+)", needed):
         shutil.copy(library, to / "lib")
 

@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "daemon/admin/client.hpp"
-#include "daemon/shell/memory.hpp"
 #include "lab/emulation/random.hpp"
 #include "lab/runner/child_process.hpp"
 #include "lab/runner/work_folder.hpp"
@@ -189,7 +188,6 @@ int main(int argc, char** argv) try {
 
   Scenario scenario{.topology = load_topology(options.topology)};
   scenario.modes = draw_modes(scenario.topology.routers().size(), 0.5, scenario.seed);
-  turn_off_thread_caches_in_children();
   Crowd crowd(options, scenario);
   crowd.boot();
   crowd.churn();

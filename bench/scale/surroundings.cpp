@@ -5,12 +5,14 @@
 #include <utility>
 
 #include "daemon/shell/link_sockets.hpp"
+#include "daemon/shell/udp_control_underlay.hpp"
 
 namespace plantain {
 
 struct Surroundings::Border final : LinkStateShell {
   explicit Border(const RouterConfig& config)
-      : sockets(config), context{.settings = config.router, .shell = *this} {}
+      : sockets(std::make_unique<UdpControlUnderlay>(config.listen), config.router.ports),
+        context{.settings = config.router, .shell = *this} {}
 
   void send(PortNumber port, Channel channel, ByteView datagram) override {
     sockets.send(port, channel, datagram);
@@ -100,7 +102,8 @@ void Surroundings::take_turn() {
   if (on_beat) next_beat_ = now + Timers{}.beat;
   for (const auto& entry : borders_) {
     Border& border = *entry.second;
-    border.sockets.read_errors(now);
+    border.sockets.underlay().read_errors(now);
+    border.sockets.underlay().take_errors(now);
     for (const Channel channel : {Channel::kControl, Channel::kBeat}) {
       border.sockets.read(channel, [&](ByteView datagram, const Endpoint& sender) {
         const Adjacency* source = border.receive(datagram, sender, now);

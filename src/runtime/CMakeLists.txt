@@ -1,1 +1,1 @@
-plantain_library(runtime plantain_input plantain_forward plantain_emulation plantain_trace Threads::Threads)
+plantain_library(runtime plantain_input plantain_forward Threads::Threads)

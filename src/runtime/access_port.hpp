@@ -17,11 +17,6 @@ class AccessPort {
 
   void deliver(ByteView packet);
   void flush();
-  // With nothing waiting.
-  void release_scratch() {
-    socket_.release_scratch();
-    bundle_.release();
-  }
 
  private:
   AccessSettings settings_;

@@ -39,12 +39,6 @@ Received ArrivalMerger::receive() {
   return {merged_, readable_.any()};
 }
 
-void ArrivalMerger::release_scratch() {
-  for (Queue& queue : queues_) {
-    if (queue.held.empty()) queue.batch.release_scratch();
-  }
-}
-
 void ArrivalMerger::find_readable() {
   std::array<epoll_event, kMostSockets> events;
   const int count = ::epoll_wait(descriptor(), events.data(), events.size(), 0);

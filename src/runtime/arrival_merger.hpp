@@ -9,11 +9,6 @@
 
 namespace plantain {
 
-struct Received {
-  std::span<const ReceivedMessage> messages;  // Valid until the next read.
-  bool has_more = false;                      // Read again, without waiting for the descriptor.
-};
-
 class ArrivalMerger {
  public:
   // The sockets must stamp arrivals, and outlive this.
@@ -22,7 +17,6 @@ class ArrivalMerger {
   // Polls as readable when any of the sockets does.
   int descriptor() const { return poller_.get(); }
   Received receive();
-  void release_scratch();
 
  private:
   struct Queue {

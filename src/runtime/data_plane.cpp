@@ -11,12 +11,13 @@ struct DataPlane::Parts {
   std::vector<std::unique_ptr<Worker>> workers;
 };
 
-DataPlane::DataPlane(const DataPlaneSettings& settings) : parts_(new Parts{settings}) {
+DataPlane::DataPlane(const DataPlaneSettings& settings, const RewireWorker& rewire)
+    : parts_(new Parts{settings}) {
   if (settings.workers < 1 || settings.workers > kLanes) {
     throw std::invalid_argument("a router has 1 to " + std::to_string(kLanes) + " workers");
   }
   for (unsigned index = 0; index < settings.workers; ++index) {
-    parts_->workers.push_back(std::make_unique<Worker>(parts_->settings, index, parts_->answers));
+    parts_->workers.push_back(std::make_unique<Worker>(parts_->settings, index, rewire, parts_->answers));
   }
 }
 

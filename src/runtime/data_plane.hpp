@@ -2,12 +2,14 @@
 // them. The control thread owns this object. No call here waits for a worker, except the destructor.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include "core/forward/forwarder.hpp"
 #include "runtime/io_counters.hpp"
 #include "runtime/settings.hpp"
+#include "runtime/underlay.hpp"
 
 namespace plantain {
 
@@ -16,11 +18,21 @@ struct DataPlaneCounters {
   IoCounters io;
 };
 
+// What one worker is connected to. It begins as the real underlay and nothing else.
+struct WorkerWiring {
+  std::unique_ptr<Underlay> underlay;
+  std::unique_ptr<PacketObserver> observer;
+  ForeignRouting legacy_routing = nullptr;
+};
+
+// May wrap the underlay and fill in the rest, before the worker starts.
+using RewireWorker = std::function<void(unsigned worker, WorkerWiring& wiring)>;
+
 class DataPlane {
  public:
   // Opens everything and starts the workers, which inherit the caller's signal mask. Throws with a
   // message for the operator.
-  explicit DataPlane(const DataPlaneSettings& settings);
+  explicit DataPlane(const DataPlaneSettings& settings, const RewireWorker& rewire = {});
   ~DataPlane();
 
   // Wakes nobody: a worker takes the newest table before its next batch.

@@ -4,6 +4,7 @@
 
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <utility>
@@ -45,40 +46,20 @@ class Mailbox {
 
   // Oldest first.
   std::vector<Item> take_all() {
-    std::vector<Item> items;
-    take_each([&](Item& item) { items.push_back(std::move(item)); });
-    return items;
-  }
-
-  // The same with no block of the reader's own, which would pin a page while an item tidied its heap.
-  template <typename Use>
-  void take_each(const Use& use) {
     eventfd_t rings = 0;
     ::eventfd_read(descriptor(), &rings);
-    Pile oldest_first;
-    for (Letter* letter = newest_.exchange(nullptr); letter != nullptr;) {
-      Letter* const older = std::exchange(letter->next, oldest_first.top);
-      oldest_first.top = std::exchange(letter, older);
+    std::vector<Item> items;
+    for (std::unique_ptr<Letter> letter(newest_.exchange(nullptr)); letter; letter.reset(letter->next)) {
+      items.push_back(std::move(letter->item));
     }
-    while (const auto letter = oldest_first.pop()) use(letter->item);
+    std::reverse(items.begin(), items.end());
+    return items;
   }
 
  private:
   struct Letter {
     Item item;
     Letter* next;
-  };
-
-  // Frees what is left if using an item throws.
-  struct Pile {
-    ~Pile() {
-      while (pop()) continue;
-    }
-    std::unique_ptr<Letter> pop() {
-      return std::unique_ptr<Letter>(top == nullptr ? nullptr : std::exchange(top, top->next));
-    }
-
-    Letter* top = nullptr;
   };
 
   FileDescriptor bell_{checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")};

@@ -1,7 +1,6 @@
 // What the data plane needs from a router's configuration. None of it changes while the router runs.
 #pragma once
 
-#include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
@@ -41,16 +40,6 @@ enum class Batching : std::uint8_t {
   kPoll,  // Never wait, and do not sleep either while packets keep coming. For workers with a core each.
 };
 
-// All off in a normal daemon.
-struct DataLabSettings {
-  RouterId router{};                      // Names the traces.
-  std::filesystem::path conditions_file;  // Link delay, loss and cuts, applied to what is sent.
-  std::filesystem::path trace_dir;        // Where each traced packet's visit is recorded.
-  bool legacy_trail_rule = true;
-
-  bool operator==(const DataLabSettings&) const = default;
-};
-
 struct DataPlaneSettings {
   Endpoint listen;       // The router's `listen`; see endpoint_of().
   unsigned workers = 1;  // 1 to kLanes.
@@ -59,7 +48,6 @@ struct DataPlaneSettings {
   int socket_buffer_bytes = kSocketBufferBytes;  // Without CAP_NET_ADMIN, at most net.core.rmem_max.
   bool udp_gro = true;
   Batching batching = Batching::kAdaptive;
-  DataLabSettings lab;
 
   bool operator==(const DataPlaneSettings&) const = default;
 };

@@ -33,9 +33,6 @@ class SocketGroup {
   // Enlarges a lone socket's buffer, as far as the host allows, so that at this rate it outlasts a stall.
   // Given the rate that is served, it does not lengthen the queue of a worker that is merely starved.
   void make_room_for(double bytes_per_second);
-  void release_scratch() {
-    if (merger_) merger_->release_scratch();
-  }
 
   std::uint64_t drops() const;
   int receive_buffer_bytes() const;  // Of all together.

@@ -35,6 +35,11 @@ struct ReceivedMessage {
   std::chrono::nanoseconds arrival{};  // With stamp_arrivals: by the kernel's wall clock.
 };
 
+struct Received {
+  std::span<const ReceivedMessage> messages;  // Valid until the next read.
+  bool has_more = false;                      // Read again, without waiting for the descriptor.
+};
+
 // Naming the sender costs a few percent of receiving a datagram.
 enum class Senders : std::uint8_t { kNamed, kIgnored };
 
@@ -46,8 +51,6 @@ class ReceiveBatch {
   ~ReceiveBatch();
 
   std::size_t capacity() const { return messages_.size(); }
-  // Forgets the messages, and gives their pages back.
-  void release_scratch() { memory_.release(); }
 
  private:
   friend class UdpSocket;

@@ -7,15 +7,9 @@
 
 #include "runtime/io_counters.hpp"
 #include "runtime/socket_group.hpp"
+#include "runtime/underlay.hpp"
 
 namespace plantain {
-
-struct Burst {
-  PortNumber port{};
-  Endpoint to;
-  ByteView datagrams;
-  std::size_t segment_size = 0;
-};
 
 class UnderlaySender {
  public:

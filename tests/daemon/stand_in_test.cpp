@@ -4,6 +4,7 @@
 
 #include "common/base/thread_priority.hpp"
 #include "core/wire/datagram.hpp"
+#include "daemon/linked_sockets.hpp"
 
 namespace plantain {
 namespace {
@@ -30,10 +31,9 @@ class LateControlThread : public testing::Test {
 
   const Timers timers{.dead = 200ms};
   const Instant start = std::chrono::steady_clock::now();
-  const std::optional<ConditionsFile> no_lab;
-  UdpSocket own{kAnyPort};
+  UdpControlUnderlay own{own_loopback(6930)};
   UdpSocket neighbor{kAnyPort};
-  StandIn stand_in{own, no_lab};
+  StandIn stand_in{own};
 };
 
 TEST_F(LateControlThread, IsSpokenForAsLongAsItGetsALittleCpu) {

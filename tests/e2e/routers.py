@@ -66,8 +66,9 @@ class Router:
 
     def launch(self, wrapper=(), **options):
         self.write()
+        daemon = "plantaind-lab" if "lab" in self.config else "plantaind"
         with self.log_file.open("ab") as log:
-            self.process = subprocess.Popen([*wrapper, self.network.bin_dir / "plantaind", self.file],
+            self.process = subprocess.Popen([*wrapper, self.network.bin_dir / daemon, self.file],
                                             **{"stderr": log, **options})
 
     def start(self, **options):

@@ -1,4 +1,4 @@
-"""The rule by which bench/faults/soak.py judges memory, on made-up samples, and what it measures."""
+"""The rule by which bench/faults/soak.py judges memory, on made-up samples."""
 import random
 import runpy
 import tomllib
@@ -84,17 +84,3 @@ def test_restarts_cannot_hide_growth(verdict):
 
 def test_a_run_that_ends_early_is_not_judged(verdict):
     assert verdict(lambda router, at: 2000, until=1000) == NOT_JUDGED
-
-
-def test_the_lab_starts_routers_with_the_heap_settings_of_the_packaged_service(repository, bin_dir, tmp_path):
-    lab = runpy.run_path(str(repository / "bench" / "faults" / "fleet.py"))["Lab"](
-        bin_dir.parent, repository / "scenarios" / "small.toml", tmp_path / "out")
-    try:
-        router = min(next(lab.samples(0.1)).kib)
-        environment = Path(f"/proc/{router}/environ").read_text().split("\0")
-    finally:
-        lab.process.terminate()
-        lab.process.wait(30)
-    unit = (repository / "packaging" / "plantaind.service.in").read_text().splitlines()
-    assert [line for line in unit if "GLIBC" in line] == [
-        f"Environment={setting}" for setting in environment if setting.startswith("GLIBC")] != []

@@ -98,17 +98,18 @@ TEST(Spanning, OrphanedPiecesAreGivenUpAndCountedWhenSlotsRunOut) {
   EXPECT_EQ(network.drops(2, PacketDrop::kIncomplete), 7);
 }
 
-TEST(Spanning, APieceWaitsThroughOneReleaseOfScratchButNotTwo) {
-  for (const unsigned releases : {1U, 2U}) {
+TEST(Spanning, APieceWaitsASecondForTheRestAndNoLonger) {
+  for (const Duration wait : {999ms, 1000ms}) {
     WiredRouters network(2);
     network.inject(1, ip_packet(flow_between(1, 2), kCustomerMtu));
     network.flush();
     network.at(2).receive(network.in_flight.front().datagram);
     network.in_flight.erase(network.in_flight.begin());
-    for (unsigned i = 0; i < releases; ++i) network.at(2).release_scratch();
+    EXPECT_EQ(network.at(2).age_pieces({}), Instant(1s));
+    network.at(2).age_pieces(Instant(wait));
     network.run();
-    EXPECT_EQ(network.deliveries.size(), 2 - releases);
-    EXPECT_EQ(network.drops(2, PacketDrop::kIncomplete), releases - 1);
+    EXPECT_EQ(network.deliveries.size(), wait < 1s ? 1 : 0);
+    EXPECT_EQ(network.drops(2, PacketDrop::kIncomplete), wait < 1s ? 0 : 1);
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "core/forward/held_packets.hpp"
 #include "forward/wired_routers.hpp"
+#include "lab/daemon/stock_routing.hpp"
 
 namespace plantain {
 namespace {
@@ -42,7 +43,7 @@ TEST(TrailRule, DropsAPacketThatTwoViewsWouldBounce) {
 }
 
 TEST(TrailRule, WithoutItLegacyRoutersLoopUntilTheHopLimit) {
-  WiredRouters network(4, {.legacy_trail_rule = false});
+  WiredRouters network(4, {.legacy_routing = route_like_a_stock_router});
   network.routers[2].mode = network.routers[3].mode = Mode::kLegacy;
   network.routers[3].route(4, 2);
   network.carry(1, 4);
@@ -51,7 +52,7 @@ TEST(TrailRule, WithoutItLegacyRoutersLoopUntilTheHopLimit) {
 }
 
 TEST(TrailRule, AnUpgradedRouterKeepsItWhateverTheLabSays) {
-  WiredRouters network(4, {.legacy_trail_rule = false});
+  WiredRouters network(4, {.legacy_routing = route_like_a_stock_router});
   network.routers[3].route(4, 2);
   network.carry(1, 4);
   EXPECT_THAT(network.visits, ElementsAre(1, 2, 3));
@@ -119,7 +120,6 @@ TEST_F(LateRouter, DropsOnlyThoseThatHaveWaitedTooLong) {
   EXPECT_EQ(network.drops(3, PacketDrop::kTrail), 0);
   network.at(3).age_held(Instant(kLongestHold));
   EXPECT_EQ(network.drops(3, PacketDrop::kTrail), 5);
-  network.at(3).release_scratch();
   hear();
   expect_delivered_in_order(5, 8);
 }

@@ -22,7 +22,6 @@ class WiredRouters {
   };
 
   explicit WiredRouters(int count, ForwarderSettings settings = {}) : routers(static_line(count)) {
-    settings.observe = true;
     for (int id = 1; id <= count; ++id) nodes_[id] = std::make_unique<Node>(*this, id, settings);
     install();
   }
@@ -87,9 +86,14 @@ class WiredRouters {
   std::vector<ProbeAnswer> answers;
 
  private:
-  struct Node : ForwarderShell {
+  struct Node : ForwarderShell, PacketObserver {
     Node(WiredRouters& owner, int router, ForwarderSettings settings)
-        : network(owner), id(router), forwarder(settings, *this) {}
+        : network(owner), id(router), forwarder(observed(settings), *this) {}
+
+    ForwarderSettings observed(ForwarderSettings settings) {
+      settings.observer = this;
+      return settings;
+    }
 
     void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) override {
       for_each_segment(datagrams, segment_size, [&](ByteView datagram) {

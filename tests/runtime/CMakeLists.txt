@@ -1,1 +1,1 @@
-plantain_tests(runtime plantain_runtime)
+plantain_tests(runtime plantain_runtime plantain_lab_daemon)

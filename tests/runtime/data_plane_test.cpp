@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "core/wire/datagram.hpp"
+#include "lab/daemon/lab_wiring.hpp"
 #include "lab/emulation/conditions_file.hpp"
 #include "runtime/loopback.hpp"
 #include "runtime/socket_group.hpp"
@@ -27,7 +28,7 @@ struct Line {
       settings[id].listen.port -= raw(Channel::kData);
       access[id] = free_loopback_port();
       settings[id].access = {access[id], customer.local_endpoint(), bundle};
-      planes[id] = std::make_unique<DataPlane>(settings[id]);
+      planes[id] = std::make_unique<DataPlane>(settings[id], rewire);
     }
     for (auto& [id, router] : routers) {
       for (const ForwardingPort& port : router.ports) {
@@ -60,6 +61,7 @@ struct Line {
   }
 
   std::string underlay = "127.0.0.1";
+  RewireWorker rewire;
   std::map<int, StaticRouter> routers = static_line(3);
   UdpSocket customer{any_loopback_port()};
   std::map<int, Endpoint> access;
@@ -239,7 +241,8 @@ TEST_F(ThreeDataPlanes, TheLabsDelayHoldsPacketsBack) {
   const ScratchFolder folder;
   ConditionsFile conditions = ConditionsFile::create(folder.path() / "links");
   conditions.set(PortNumber{3}, {.delay = 30ms});
-  start({.lab = {.conditions_file = folder.path() / "links"}});
+  rewire = wire_to_lab(RouterId{1}, {.conditions_file = folder.path() / "links"}).rewire_worker;
+  start();
   const Instant sent = Instant::clock::now();
   customer.send(access[1], ip_packet(flow_between(1, 3), 100));
   EXPECT_EQ(receive_datagrams(customer, 1).size(), 1);

@@ -45,6 +45,7 @@ class Operator:
     def __init__(self, network, place, folder, options):
         daemon = options.programs / "plantaind"
         self.network, self.folder, self.daemons = network, folder, (options.older or daemon, daemon, daemon)
+        self.lab_daemon = options.programs / "plantaind-lab"
         self.pinned, self.starts = options.pinned, Counter()
         self.routers, self.processes, self.clock_offsets = set(network.routers_on(place)), {}, {}
         self.with_tun = {router for router in self.routers if options.tun and router % 2 == 0}
@@ -73,6 +74,8 @@ class Operator:
     def _start(self, router, state):
         self._configure(router, state)
         daemon = self.daemons[(router + self.starts[router]) % 3]  # a restart may upgrade or roll back
+        if self.clock_offsets.get(router, {}).get("lab", {}).get("clock_offset_s"):
+            daemon = self.lab_daemon
         self.starts[router] += 1
         # A host that catches up after a pause may ask for a reload before the program has even loaded.
         usual_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])

@@ -48,12 +48,13 @@ def send_at_the_hold(ordeal, network, place, clock, pps, tally_file):
 
 
 def logging_programs(folder, programs, stock):
-    library, wrapper = folder / "log_reads.so", folder / "plantaind"
+    library = folder / "log_reads.so"
     source = Path(__file__).with_name("log_reads.c")
     subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source], check=True)
-    wrapper.write_text(f'#!/bin/sh\n{"STOCK=1 " * stock}READS={folder} LD_PRELOAD={library} '
-                       f'exec {programs.resolve()}/plantaind "$@"\n')
-    wrapper.chmod(0o755)
+    for daemon in ("plantaind", "plantaind-lab"):
+        (folder / daemon).write_text(f'#!/bin/sh\n{"STOCK=1 " * stock}READS={folder} LD_PRELOAD={library} '
+                                     f'exec {programs.resolve()}/{daemon} "$@"\n')
+        (folder / daemon).chmod(0o755)
 
 
 def order_at_sockets(folder):

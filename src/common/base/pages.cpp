@@ -1,6 +1,7 @@
 #include "common/base/pages.hpp"
 
-#include <cstdlib>
+#include <sys/mman.h>
+
 #include <new>
 
 namespace plantain {
@@ -26,21 +27,7 @@ std::uint8_t* allocate(std::size_t size) {
 
 }  // namespace
 
-void release_heap_end() {
-  // Too large for the holes that bursts leave, so that it lengthens the end, and too small for its own
-  // mapping.
-  constexpr std::size_t kBlockBytes = 15 * kLongestFreeHeapEnd;
-  void* volatile block = std::malloc(kBlockBytes);
-  std::free(block);
-}
-
 ScratchBuffer::ScratchBuffer(std::size_t size) : bytes_(allocate(size), Free{size}) {}
-
-void ScratchBuffer::release(std::size_t kept) {
-  const auto page = static_cast<std::size_t>(::getpagesize());
-  const std::size_t from = (kept + page - 1) / page * page;
-  if (is_mapped(size()) && from < size()) ::madvise(data() + from, size() - from, MADV_DONTNEED);
-}
 
 void ScratchBuffer::Free::operator()(std::uint8_t* bytes) const {
   if (is_mapped(size)) {

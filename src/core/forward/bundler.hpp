@@ -31,8 +31,6 @@ class Bundler {
   }
 
   void flush();
-  // With nothing waiting.
-  void release_scratch() { burst_.release(); }
 
  private:
   // A record that came from a link lies in one piece. One that starts here has no trail yet.

@@ -9,8 +9,6 @@
 namespace plantain {
 namespace {
 
-// What a stock router's TTL would allow, when the lab turns the trail rule off.
-constexpr std::size_t kStockHopLimit = 64;
 // Nothing wakes a forwarder for a new table, so it looks for one while it holds packets.
 constexpr Duration kLookInterval = 1ms;
 
@@ -35,7 +33,7 @@ class Forwarder::Engine {
     const bool same_ports = table.ports == table_.ports;
     table_ = completed(table);
     if (!same_ports) links_.install(table_.self, *table_.ports);
-    keeps_trail_rule_ = settings_.legacy_trail_rule || table_.mode == Mode::kMultipath;
+    foreign_routing_ = table_.mode == Mode::kLegacy ? settings_.legacy_routing : nullptr;
     held_.sift([this](Record& record, Arrival arrival, Instant /*deadline*/) {
       const Decision decision = decide(record);
       if (decision.drop != PacketDrop::kTrail) conclude(record, arrival, decision);
@@ -52,11 +50,6 @@ class Forwarder::Engine {
       return now < deadline;
     });
     return is_holding() ? now + kLookInterval : kNever;
-  }
-
-  void release_scratch() {
-    links_.release_scratch();
-    held_.release_scratch();
   }
 
   [[gnu::flatten]] void receive(ByteView datagram) {
@@ -121,7 +114,7 @@ class Forwarder::Engine {
   }
 
   [[gnu::noinline]] void refuse(ByteView packet, PacketDrop reason) {
-    if (settings_.observe) shell_.observe({.packet = packet, .drop = reason});
+    if (settings_.observer != nullptr) settings_.observer->observe({.packet = packet, .drop = reason});
     counters_.packet_drops[reason].add();
   }
 
@@ -154,7 +147,7 @@ class Forwarder::Engine {
   void conclude(const Record& record, Arrival arrival, Decision decision) {
     if (record.header.kind == RecordKind::kIpPacket) {
       if (is_for_this_router(decision)) decision.drop = check_delivery(record.payload);
-      if (settings_.observe) observe(record, arrival, decision);
+      if (settings_.observer != nullptr) observe(record, arrival, decision);
     }
     carry_out(record, decision);
   }
@@ -175,11 +168,12 @@ class Forwarder::Engine {
       decision.port = step.port;
     }
     if (decision.port == PortNumber::kNone) {
-      decision = route_by_default(record.header, keeps_trail_rule_ ? record.trail : TrailView{}, table_,
-                                  links_.next_routers());
+      decision = foreign_routing_ != nullptr
+                     ? foreign_routing_(record.header, table_, links_.next_routers())
+                     : route_by_default(record.header, record.trail, table_, links_.next_routers());
     }
-    const bool is_spent = record.header.hops >= (keeps_trail_rule_ ? kMaxHops : kStockHopLimit) ||
-                          record.header.size + kTrailHopSize > kMaxRecordSize;
+    const bool is_spent =
+        record.header.hops >= kMaxHops || record.header.size + kTrailHopSize > kMaxRecordSize;
     return is_spent && decision.port != PortNumber::kNone ? Decision{.drop = PacketDrop::kHopLimit}
                                                           : decision;
   }
@@ -206,7 +200,7 @@ class Forwarder::Engine {
       event.mark_in = arrival.mark;
       event.mark_out = Downgrade{record.header.mark};
     }
-    shell_.observe(event);
+    settings_.observer->observe(event);
   }
 
   void carry_out(const Record& record, Decision decision) {
@@ -258,7 +252,7 @@ class Forwarder::Engine {
   const ForwarderSettings settings_;
   ForwarderShell& shell_;
   ForwardingTable table_;
-  bool keeps_trail_rule_ = true;
+  ForeignRouting foreign_routing_ = nullptr;
   ForwardCounters counters_;
   Links links_;
   HeldPackets held_;
@@ -273,9 +267,9 @@ void Forwarder::receive(ByteView datagram) { engine_->receive(datagram); }
 void Forwarder::inject(MutableByteView ip_packets) { engine_->inject(ip_packets); }
 void Forwarder::send_probe(const Probe& probe) { engine_->send_probe(probe); }
 void Forwarder::flush() { engine_->links().flush(); }
-void Forwarder::release_scratch() { engine_->release_scratch(); }
 bool Forwarder::is_holding() const { return engine_->is_holding(); }
 Instant Forwarder::age_held(Instant now) { return engine_->age_held(now); }
+Instant Forwarder::age_pieces(Instant now) { return engine_->links().age_pieces(now); }
 
 void Forwarder::limit_segment_size(PortNumber port, std::size_t size) {
   engine_->links().limit_segment_size(port, size);

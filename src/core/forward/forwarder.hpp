@@ -9,6 +9,7 @@
 #include "common/base/bytes.hpp"
 #include "common/base/time.hpp"
 #include "core/forward/counters.hpp"
+#include "core/forward/default_routing.hpp"
 #include "core/forward/forwarding_table.hpp"
 
 namespace plantain {
@@ -25,6 +26,18 @@ struct PacketEvent {
   Downgrade mark_in{};
   Downgrade mark_out{};
 };
+
+class PacketObserver {
+ public:
+  virtual ~PacketObserver() = default;
+
+  // Once for each customer packet, before it is sent or delivered. It may not call the forwarder.
+  virtual void observe(const PacketEvent& event) = 0;
+};
+
+// How some other make of router would route a packet, in place of route_by_default().
+using ForeignRouting = Decision (*)(RecordHeader header, const ForwardingTable& table,
+                                    const NextRouters& next_routers);
 
 // A router's own packet, for ping and traceroute.
 struct Probe {
@@ -59,8 +72,6 @@ class ForwarderShell {
   virtual void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) = 0;
   virtual void deliver(ByteView ip_packet) = 0;
   virtual void probe_answered(const ProbeAnswer& /*answer*/) {}
-  // With ForwarderSettings::observe: once for each customer packet, before it is sent or delivered.
-  virtual void observe(const PacketEvent& /*event*/) {}
 };
 
 // Each forwarder of a router sends on a lane of its own, which has its own counter and replay window.
@@ -71,9 +82,8 @@ struct ForwarderSettings {
   unsigned workers = 1;              // At most kLanes.
   std::size_t burst_bytes = 65'507;  // The most that one send() carries, unless a single datagram is longer.
   std::size_t reassembly_slots = 256;  // Packets that may wait for the rest of their segments; 3 KB each.
-  bool observe = false;
-  // False makes a legacy router act as a stock one, with only a hop limit. For the lab.
-  bool legacy_trail_rule = true;
+  PacketObserver* observer = nullptr;
+  ForeignRouting legacy_routing = nullptr;  // An upgraded router ignores it.
 };
 
 class Forwarder {
@@ -91,13 +101,13 @@ class Forwarder {
   void send_probe(const Probe& probe);
   // Packets wait in their port's bundle until it is full or this is called.
   void flush();
-  // Flushes, and gives back the memory that past bursts have touched.
-  void release_scratch();
 
   // A packet that the trail rule stops is held, and tried again on each new table (rule P4).
   bool is_holding() const;
   // Drops those that have been held too long. Returns when to look for a table and call again, if ever.
   Instant age_held(Instant now);
+  // The same for packets of which only a part has come.
+  Instant age_pieces(Instant now);
 
   // The underlay to this neighbour takes smaller datagrams than the session agreed. Lasts for the session.
   void limit_segment_size(PortNumber port, std::size_t size);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/base/pages.hpp"
+#include "common/base/time.hpp"
 #include "core/forward/counters.hpp"
 #include "core/wire/data_record.hpp"
 
@@ -53,10 +54,6 @@ class HeldPackets {
       kept += size;
     }
     used_ = kept;
-  }
-
-  void release_scratch() {
-    if (empty()) memory_.release();
   }
 
  private:

@@ -37,7 +37,6 @@ void Links::install_session(std::size_t port, unsigned lane,
   std::unique_ptr<Link>& link = links_[port];
   if (session && (!link || link->epoch != session->epoch)) {
     arrivals_[port].restart(session->epoch);
-    link.reset();  // First, so that the new one takes its place in the heap.
     link.reset(new Link{.bundler = Bundler(shell_, lane, settings_.burst_bytes, session->datagram_capacity),
                         .epoch = session->epoch,
                         .gate = LinkGate(arrivals_[port])});
@@ -63,14 +62,6 @@ DatagramDrop Links::admit(ByteView datagram) {
     return DatagramDrop::kUnknownSession;
   }
   return link->gate.admit(header, lane, datagram);
-}
-
-void Links::release_scratch() {
-  flush();
-  reassembler_.release_scratch();
-  for (const auto& link : links_) {
-    if (link) link->bundler.release_scratch();
-  }
 }
 
 void Links::flush() {

@@ -55,7 +55,7 @@ class Links {
   }
 
   void flush();
-  void release_scratch();
+  Instant age_pieces(Instant now) { return reassembler_.age(now); }
   void limit_segment_size(PortNumber port, std::size_t size);
   DataArrivals arrivals(PortNumber port) const { return arrivals_[raw(port)].read(); }
 

@@ -5,6 +5,7 @@ namespace {
 
 // No replay window reaches back this far, so the missing segment would be refused if it came.
 constexpr std::uint64_t kHopelessAge = 2048;
+constexpr Duration kLongestWait = 1s;
 
 }  // namespace
 
@@ -26,13 +27,13 @@ ByteView Reassembler::add(SegmentName first, std::size_t offset, ByteView piece)
   return record;
 }
 
-void Reassembler::release_scratch() {
-  while (!waiting_.empty() && waiting_.front().is_old) {
+Instant Reassembler::age(Instant now) {
+  for (Partial& partial : waiting_) partial.deadline = std::min(partial.deadline, now + kLongestWait);
+  while (!waiting_.empty() && waiting_.front().deadline <= now) {
     abandoned_.add();
     release(waiting_.begin());
   }
-  for (Partial& partial : waiting_) partial.is_old = true;
-  if (waiting_.empty()) memory_.release();
+  return waiting_.empty() ? kNever : waiting_.front().deadline;
 }
 
 Reassembler::Position Reassembler::find_or_begin(SegmentName first) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/base/pages.hpp"
+#include "common/base/time.hpp"
 #include "core/forward/counters.hpp"
 #include "core/wire/data_record.hpp"
 
@@ -26,8 +27,9 @@ class Reassembler {
   // The piece at offset 0 holds the whole header, and every piece ends within kMaxRecordSize.
   // Returns the record if this was its last piece; it lasts until the next call.
   ByteView add(SegmentName first, std::size_t offset, ByteView piece);
-  // Also gives up the records that were waiting at the last call, as those of a link that has failed are.
-  void release_scratch();
+  // Gives up the records that have waited too long, as those of a link that has failed do. Returns when
+  // to call again, if ever.
+  Instant age(Instant now);
 
  private:
   struct Partial {
@@ -35,7 +37,7 @@ class Reassembler {
     std::uint8_t* bytes = nullptr;
     std::uint16_t received = 0;
     std::uint16_t size = 0;  // 0 until the header has come.
-    bool is_old = false;
+    Instant deadline = kNever;
   };
   using Position = std::vector<Partial>::iterator;
 
@@ -43,7 +45,7 @@ class Reassembler {
   Position release(Position partial);
 
   ScratchBuffer memory_;
-  std::vector<std::uint8_t*> free_;  // A stack, so that a healthy link keeps to one page of memory.
+  std::vector<std::uint8_t*> free_;  // A stack, so that a healthy link keeps to one slot in the cache.
   std::vector<Partial> waiting_;     // Oldest first.
   Counter& abandoned_;
 };

@@ -9,7 +9,7 @@
 
 #include "core/linkstate/settings.hpp"
 #include "core/paths/path_keeper.hpp"
-#include "lab/trace/records.hpp"
+#include "daemon/config/lab_config.hpp"
 #include "runtime/settings.hpp"
 
 namespace plantain {
@@ -27,17 +27,6 @@ struct AccessConfig {
   std::vector<IpPrefix> tun_prefixes;
 
   bool operator==(const AccessConfig&) const = default;
-};
-
-// Test facilities. The defaults switch them all off.
-struct LabConfig {
-  std::filesystem::path conditions_file;  // Link delay, loss, cuts and carrier.
-  std::filesystem::path trace_dir;
-  AdvertTracing trace_adverts = AdvertTracing::kStoredAndSent;
-  bool trail_rule = true;  // Only a legacy router can go without.
-  std::chrono::seconds clock_offset{};
-
-  bool operator==(const LabConfig&) const = default;
 };
 
 struct RouterConfig {

@@ -33,7 +33,7 @@ class Inbox {
 
   // The rest are for the owner.
   void run_waiting() {
-    tasks_.take_each([](const std::function<void()>& task) { task(); });
+    for (const std::function<void()>& task : tasks_.take_all()) task();
   }
 
   // Discards tasks, waiting and to come.

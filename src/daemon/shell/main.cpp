@@ -1,102 +1,22 @@
-#include <sodium.h>
-#include <spdlog/spdlog.h>
-
-#include <CLI/App.hpp>
-#include <CLI/Config.hpp>
-#include <CLI/Formatter.hpp>
-#include <nlohmann/json.hpp>
-
-#include "common/base/thread_priority.hpp"
 #include "common/input/input_error.hpp"
-#include "daemon/config/network_check.hpp"
-#include "daemon/config/words.hpp"
-#include "daemon/shell/control_socket.hpp"
-#include "daemon/shell/logging.hpp"
-#include "daemon/shell/memory.hpp"
-#include "daemon/shell/metrics_server.hpp"
-#include "daemon/shell/requests.hpp"
-#include "daemon/shell/router.hpp"
-#include "daemon/shell/service_manager.hpp"
+#include "daemon/shell/daemon.hpp"
 
 namespace plantain {
 namespace {
 
-constexpr int kFailed = 1;
-constexpr int kBadInput = 2;
-
-void reload_on_hangup(Requests& requests) {
-  try {
-    requests.reload();
-  } catch (const std::exception&) {
-    // A bad file has been logged. Otherwise the router is stopping.
+Wiring wire_to_host(const RouterConfig& config, const std::filesystem::path& file) {
+  if (config.lab != LabConfig{}) {
+    throw InputError(file, "[lab] is for test routers only; remove it, or run this file with plantaind-lab");
   }
-  return_thread_memory();  // Now, before this thread's next block lands among what the parser freed.
-}
-
-void tidy_memory() {
-  return_thread_memory();
-  return_free_memory();
-}
-
-void serve(const std::filesystem::path& config_file, Signals& signals) {
-  RouterConfig config = load_config(config_file);
-  if (const auto warning = exposed_keys(config_file, config)) spdlog::warn("{}", *warning);
-  Router router(config, signals);
-  const std::filesystem::path socket_path = config.control_socket;
-  const std::optional<Endpoint> metrics_address = config.metrics;
-  const std::string summary =
-      fmt::format("router {} ({}), {}, on {}", raw(config.router.id), printable(config.router.name),
-                  kModeWords[raw(config.router.mode)], to_string(config.listen));
-  Requests requests(router, config_file, std::move(config));
-  const ControlSocket control_socket(socket_path,
-                                     [&](const auto& request) { return requests.answer(request); });
-  const auto metrics = metrics_address ? serve_metrics(*metrics_address, requests) : nullptr;
-  BackgroundThread housekeeper([] { set_up_thread("housekeeper"); });
-  spdlog::info("plantaind {} started: {}", PLANTAIN_VERSION, summary);
-  return_free_memory();
-  report_ready();
-  router.run([&] { housekeeper.post([&] { reload_on_hangup(requests); }); },
-             [&] { housekeeper.post(tidy_memory); });
-  spdlog::info("stopped");
-}
-
-int run(int argc, char** argv) {
-  Signals signals;
-  limit_memory_hoarding();
-  std::string config_file;
-  std::string log_level = "info";
-  {
-    CLI::App app("The Plantain router. It stays in the foreground and logs to standard error.", "plantaind");
-    app.set_version_flag("--version", "plantaind " PLANTAIN_VERSION);
-    app.add_option("config", config_file, "The router's TOML configuration")->required()->type_name("FILE");
-    app.add_option("--log-level", log_level, "The least serious lines to log")
-        ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
-        ->capture_default_str();
-    app.footer(
-        "SIGHUP reloads the configuration. SIGTERM or SIGINT drains the router, then stops it; a second one "
-        "stops\n"
-        "it at once. Exit codes: 0 stopped, 1 could not run, 2 bad arguments or configuration.");
-    try {
-      app.parse(argc, argv);
-    } catch (const CLI::ParseError& error) {
-      return app.exit(error) == 0 ? 0 : kBadInput;
-    }
-  }
-  if (sodium_init() < 0) throw std::runtime_error("cannot start libsodium");
-  start_logging(log_level);
-  serve(std::filesystem::absolute(config_file), signals);
-  return 0;
+  return {};
 }
 
 }  // namespace
 }  // namespace plantain
 
 int main(int argc, char** argv) {
-  try {
-    return plantain::run(argc, argv);
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "plantaind: %s\n", error.what());
-    return dynamic_cast<const plantain::InputError*>(&error) != nullptr ? plantain::kBadInput
-                                                                        : plantain::kFailed;
-  }
+  return plantain::run_daemon(
+      {"plantaind", "The Plantain router. It stays in the foreground and logs to standard error.",
+       plantain::wire_to_host},
+      argc, argv);
 }

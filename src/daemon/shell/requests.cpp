@@ -191,7 +191,6 @@ void Requests::reload() {
     require_reloadable(loaded_, edited);
     const PrefixSet old_prefixes = loaded_.router.prefixes;  // Freed here, as there may be a million.
     if (edited.router.prefixes == old_prefixes) edited.router.prefixes = old_prefixes;
-    // The control thread copies what lasts, which would otherwise pin pages among the parser's leavings.
     router_.inbox().call([&] {
       RouterConfig running = edited;
       keep_operator_changes(loaded_.router, router_.settings(), running.router);

@@ -6,9 +6,8 @@
 
 #include <csignal>
 
-#include "common/base/pages.hpp"
 #include "common/base/thread_priority.hpp"
-#include "daemon/shell/memory.hpp"
+#include "daemon/shell/udp_control_underlay.hpp"
 
 namespace plantain {
 namespace {
@@ -32,29 +31,26 @@ constexpr Duration kLinger = 50ms;
 constexpr std::size_t kMuchJunk = 64 << 10;
 constexpr std::size_t kSocketBytesPerDatagram = 768;
 constexpr Duration kJunkMemory = 10s;
-constexpr Duration kHeapTidyInterval = 10s;
 
 DataPlaneSettings data_plane_settings(const RouterConfig& config) {
   DataPlaneSettings settings{.listen = config.listen,
                              .workers = config.workers,
                              .udp_gro = config.udp_gro,
                              .batching = config.batching};
-  settings.lab = {config.router.id, config.lab.conditions_file, config.lab.trace_dir, config.lab.trail_rule};
   const AccessConfig& access = config.access;
   if (access.listen) settings.access = {*access.listen, access.peer, access.bundle, access.allow_remote};
   if (!access.tun.empty()) settings.tun = {access.tun, access.tun_prefixes};
   return settings;
 }
 
-std::optional<ControlWriter> open_trace(const RouterConfig& config, Instant now) {
-  if (config.lab.trace_dir.empty()) return std::nullopt;
-  return std::make_optional<ControlWriter>(config.lab.trace_dir, config.router.id, config.lab.trace_adverts,
-                                           now);
+std::unique_ptr<ControlUnderlay> open_underlay(const Endpoint& listen, const Wiring& wiring) {
+  std::unique_ptr<ControlUnderlay> underlay = std::make_unique<UdpControlUnderlay>(listen);
+  if (wiring.wrap_control) wiring.wrap_control(underlay);
+  return underlay;
 }
 
-std::chrono::microseconds wall_clock(const LabConfig& lab) {
-  return std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now().time_since_epoch()) +
-         lab.clock_offset;
+std::chrono::microseconds wall_clock() {
+  return std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now().time_since_epoch());
 }
 
 // PortNumber::kNone stands for the whole router. Null if there is no such port.
@@ -80,20 +76,20 @@ RouterSettings with_drains(RouterSettings settings, const std::set<PortNumber>& 
 
 }  // namespace
 
-Router::Router(const RouterConfig& config, Signals& signals)
+Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signals)
     : signals_(signals),
       path_settings_(config.paths),
       interfaces_(config.interfaces),
-      sockets_(config),
-      data_(data_plane_settings(config)),
+      sockets_(open_underlay(config.listen, wiring), config.router.ports),
+      data_(data_plane_settings(config), wiring.rewire_worker),
       state_(config.state_dir),
-      trace_(open_trace(config, started_)),
+      on_event_(wiring.on_event),
       // Against a busy data worker at nice 5, nice 10 still gets a quarter of the core.
       planner_([] { set_up_thread("planner", {.nice = 10, .batch = true}); }),
       plane_(with_drains(config.router, state_.drains()), config.paths,
-             {state_.reservation_at_start(), wall_clock(config.lab)}, *this, now_) {
-  poller_.watch_input(sockets_.descriptor(Channel::kControl), kControlSocket);
-  poller_.watch_errors(sockets_.descriptor(Channel::kBeat), kBeatSocket);
+             {state_.reservation_at_start(), wall_clock() + wiring.wall_clock_offset}, *this, now_) {
+  poller_.watch_input(underlay_.descriptor(Channel::kControl), kControlSocket);
+  poller_.watch_errors(underlay_.descriptor(Channel::kBeat), kBeatSocket);
   poller_.watch_input(signals_.descriptor(), kSignals);
   poller_.watch_input(inbox_->descriptor(), kInbox);
   poller_.watch_input(data_.probe_answer_descriptor(), kProbeAnswers);
@@ -104,17 +100,11 @@ Router::Router(const RouterConfig& config, Signals& signals)
   sockets_.flush();
 }
 
-void Router::run(const std::function<void()>& on_hangup, const std::function<void()>& on_time_to_tidy) {
+void Router::run(const std::function<void()>& on_hangup) {
   set_up_thread("plantaind", {.slice = 100us});
   ::prctl(PR_SET_TIMERSLACK, Duration(10us).count());
   try {
-    for (ScratchSchedule scratch, heaps(kHeapTidyInterval); now_ < stop_at_;) {
-      take_turn(on_hangup);
-      if (scratch.is_due(now_)) sockets_.release_scratch();
-      if (!heaps.is_due(now_)) continue;
-      planner_.post(return_thread_memory);
-      on_time_to_tidy();
-    }
+    while (now_ < stop_at_) take_turn(on_hangup);
   } catch (...) {
     inbox_->close();  // Or the clients' threads would wait for ever.
     throw;
@@ -125,11 +115,11 @@ void Router::run(const std::function<void()>& on_hangup, const std::function<voi
 // An idle turn makes three system calls: the wait, one read of the beats and one send.
 void Router::take_turn(const std::function<void()>& on_hangup) {
   const Poller::Sources ready =
-      poller_.wait_until(std::min({plane_.next_wake(), sockets_.next_due(), stop_at_}));
+      poller_.wait_until(std::min({plane_.next_wake(), underlay_.next_due(), stop_at_}));
   now_ = std::chrono::steady_clock::now();
   const bool at_beat = now_ >= plane_.next_beat();
   if (at_beat) beat_lateness_.add(now_ - plane_.next_beat());
-  sockets_.release_delayed(now_, at_beat);
+  underlay_.begin_turn(now_, at_beat);
   read_datagrams(ready, at_beat);
   if (ready & kSignals) handle_signals(on_hangup);
   if (ready & kInterfaces) update_carrier();
@@ -144,12 +134,12 @@ void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
   const auto receive = [this](ByteView datagram, const Endpoint& sender) {
     plane_.receive(datagram, sender, now_);
   };
-  if (ready & kBeatSocket) sockets_.read_errors(now_);
+  if (ready & kBeatSocket) underlay_.read_errors(now_);
   if ((ready & kControlSocket) || (at_beat && now_ - plane_.next_beat() > kLateTurn)) {
     sockets_.read(Channel::kControl, receive);
   }
   if (at_beat || (ready & kBeatSocket)) read_beats(at_beat);
-  sockets_.take_hints(now_, [this](PortNumber port) { plane_.hint_unreachable(port); });
+  for (const PortNumber port : sockets_.take_hints(now_)) plane_.hint_unreachable(port);
 }
 
 // Beats can wait for the next beat, but junk that waited with them would fill the socket and shut them out.
@@ -163,7 +153,7 @@ void Router::read_beats(bool at_beat) {
   if (!at_beat) return;
   if (std::exchange(junk_bytes_, 0) >= kMuchJunk) junk_until_ = now_ + kJunkMemory;
   if (const bool junk = now_ < junk_until_; std::exchange(wakes_for_beats_, junk) != junk) {
-    poller_.wake_on_input(sockets_.descriptor(Channel::kBeat), kBeatSocket, junk);
+    poller_.wake_on_input(underlay_.descriptor(Channel::kBeat), kBeatSocket, junk);
   }
 }
 
@@ -187,7 +177,7 @@ void Router::update_carrier() {
   for (const PortSettings& port : settings().ports) {
     const auto interface = interfaces_.find(port.number);
     const bool real = interface == interfaces_.end() || carrier_watch_->has_carrier(interface->second);
-    plane_.set_carrier(port.number, real && sockets_.has_emulated_carrier(port.number), now_);
+    plane_.set_carrier(port.number, real && underlay_.has_carrier(port.number), now_);
   }
 }
 
@@ -208,11 +198,11 @@ void Router::leave() {
   plane_.leave(now_);  // With no advance(), so that forwarding keeps its sessions while it lingers.
   sockets_.flush();
   const Instant end = now_ + kLinger;
-  while (sockets_.next_due() < end) {
-    std::this_thread::sleep_until(sockets_.next_due());
+  while (underlay_.next_due() < end) {
+    std::this_thread::sleep_until(underlay_.next_due());
     now_ = std::chrono::steady_clock::now();
-    sockets_.release_delayed(now_, true);
-    sockets_.take_hints(now_, [](PortNumber) {});
+    underlay_.begin_turn(now_, true);
+    underlay_.take_errors(now_);
     sockets_.flush();
   }
   std::this_thread::sleep_until(end);
@@ -258,8 +248,8 @@ HealthSnapshot Router::health() {
           .data = data_.counters(),
           .stand_in_turns = stand_in_.turns(),
           .socket_drops = sockets_.drops(),
-          .sends_retried = sockets_.sends_retried(),
-          .send_failures = sockets_.send_failures(),
+          .sends_retried = underlay_.counts().sends_retried,
+          .send_failures = underlay_.counts().send_failures,
           .state_failures = state_.failures(),
           .control_cpu = cpu_time(CLOCK_THREAD_CPUTIME_ID),
           .planner_cpu = planner_cpu_,
@@ -286,8 +276,7 @@ void Router::reserve_sequence(Sequence limit) { state_.store_reservation(limit);
 void Router::report(const LinkStateEvent& event) {
   if (std::holds_alternative<AdvertStored>(event)) convergence_.heard_change(now_);
   refused_ |= std::holds_alternative<DatagramRejected>(event);
-  // A turn that is held up can see what happened after it began, and no record may precede its cause.
-  if (trace_) trace_->record(event, std::chrono::steady_clock::now());
+  if (on_event_) on_event_(event);
   events_.record(event, now_);
 }
 

@@ -19,16 +19,16 @@
 #include "daemon/shell/snapshots.hpp"
 #include "daemon/shell/stand_in.hpp"
 #include "daemon/shell/state_folder.hpp"
-#include "lab/trace/router_trace.hpp"
+#include "daemon/shell/wiring.hpp"
 
 namespace plantain {
 
 class Router final : private ControlShell {
  public:
-  Router(const RouterConfig& config, Signals& signals);
+  Router(const RouterConfig& config, const Wiring& wiring, Signals& signals);
 
-  // Returns once a signal has stopped the router. Neither callback may block.
-  void run(const std::function<void()>& on_hangup, const std::function<void()>& on_time_to_tidy);
+  // Returns once a signal has stopped the router. The callback may not block.
+  void run(const std::function<void()>& on_hangup);
 
   Inbox& inbox() { return *inbox_; }
 
@@ -77,7 +77,8 @@ class Router final : private ControlShell {
 
   Poller poller_;
   LinkSockets sockets_;
-  StandIn stand_in_{sockets_.beat_socket(), sockets_.conditions()};
+  ControlUnderlay& underlay_ = sockets_.underlay();
+  StandIn stand_in_{underlay_};
   std::optional<CarrierWatch> carrier_watch_;
   DataPlane data_;
   Prober prober_{data_};
@@ -85,7 +86,7 @@ class Router final : private ControlShell {
   EventLog events_;
   Convergence convergence_;
   Histogram beat_lateness_;
-  std::optional<ControlWriter> trace_;
+  std::function<void(const LinkStateEvent&)> on_event_;
   std::shared_ptr<const RouteTable> published_routes_;
 
   // Shared with the planner, which a starved machine can keep running after the router has gone.

@@ -18,12 +18,10 @@ clockid_t own_cpu_clock() {
 
 }  // namespace
 
-StandIn::StandIn(UdpSocket& beat_socket, const std::optional<ConditionsFile>& conditions)
-    : beat_socket_(beat_socket),
-      conditions_(conditions),
+StandIn::StandIn(ControlUnderlay& underlay)
+    : underlay_(underlay),
       timer_(checked(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")),
       control_clock_(own_cpu_clock()),
-      random_(::getpid()),
       thread_([this] { run(); }) {}
 
 StandIn::~StandIn() {
@@ -74,15 +72,13 @@ void StandIn::run() {
   }
 }
 
-// They go to the beat socket, since a late neighbour has no use for a wake-up. A lab's links may lose
-// them but do not delay them.
+// They go to the beat socket, since a late neighbour has no use for a wake-up.
 void StandIn::send_signs_of_life(const PortTable& ports) {
   for (const ForwardingPort& port : ports) {
     if (!port.session) continue;
     const LinkSession& link = *port.session;
-    const Bytes datagram = seal_sign_of_life(link);
-    if (conditions_ && draw_fate(conditions_->get(link.port), datagram.size(), random_).copies == 0) continue;
-    beat_socket_.send(endpoint_of(link.neighbor_address, Channel::kBeat), datagram);
+    underlay_.send_sign_of_life(
+        {link.port, endpoint_of(link.neighbor_address, Channel::kBeat), seal_sign_of_life(link)});
   }
 }
 

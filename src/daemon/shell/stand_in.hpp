@@ -8,21 +8,19 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <thread>
 
 #include "common/base/file_descriptor.hpp"
 #include "core/forward/forwarding_table.hpp"
 #include "core/linkstate/settings.hpp"
-#include "lab/emulation/conditions_file.hpp"
-#include "runtime/udp_socket.hpp"
+#include "daemon/shell/control_underlay.hpp"
 
 namespace plantain {
 
 class StandIn {
  public:
-  // Both outlive it. `conditions` is empty outside a lab.
-  StandIn(UdpSocket& beat_socket, const std::optional<ConditionsFile>& conditions);
+  // The underlay outlives it.
+  explicit StandIn(ControlUnderlay& underlay);
   ~StandIn();
 
   void speak_for(std::shared_ptr<const PortTable> ports);
@@ -45,8 +43,7 @@ class StandIn {
   void run();
   void send_signs_of_life(const PortTable& ports);
 
-  UdpSocket& beat_socket_;
-  const std::optional<ConditionsFile>& conditions_;
+  ControlUnderlay& underlay_;
   FileDescriptor timer_;
   clockid_t control_clock_{};
 
@@ -57,7 +54,6 @@ class StandIn {
   std::atomic<bool> stopping_ = false;
   std::atomic<std::uint64_t> turns_ = 0;
 
-  Random random_;
   std::thread thread_;
 };
 

@@ -20,10 +20,6 @@ class DelayLine {
 
   Instant next_due() const { return waiting_.empty() ? kNever : waiting_.front().due; }
   std::size_t size() const { return waiting_.size(); }
-  // Gives up the room that a burst took.
-  void release_scratch() {
-    if (waiting_.capacity() > kRoomKept + 4 * waiting_.size()) waiting_.shrink_to_fit();
-  }
 
   // Hands over what is due, oldest first. `send` should drop an item whose link has since been cut.
   template <typename Send>
@@ -37,8 +33,6 @@ class DelayLine {
   }
 
  private:
-  static constexpr std::size_t kRoomKept = 16;
-
   struct Entry {
     Instant due;
     std::uint64_t order;

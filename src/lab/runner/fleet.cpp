@@ -6,7 +6,6 @@
 #include <csignal>
 
 #include "common/input/input_error.hpp"
-#include "daemon/shell/memory.hpp"
 
 namespace plantain {
 namespace {
@@ -16,7 +15,7 @@ namespace fs = std::filesystem;
 constexpr std::size_t kLongestStem = 40;
 
 fs::path find_daemon() {
-  fs::path daemon = fs::read_symlink("/proc/self/exe").parent_path() / "plantaind";
+  fs::path daemon = fs::read_symlink("/proc/self/exe").parent_path() / "plantaind-lab";
   if (!fs::exists(daemon)) throw InputError(daemon, "not found; the lab needs it beside plantain");
   return daemon;
 }
@@ -34,7 +33,6 @@ Fleet::Fleet(const Scenario& scenario, const Placement& placement, FleetOptions 
       options_(std::move(options)),
       daemon_(find_daemon()),
       state_(scenario) {
-  turn_off_thread_caches_in_children();
   options_.folder = fs::absolute(options_.folder);
   fs::create_directories(options_.folder);
   for (const RouterIndex router : placement.local_routers()) {

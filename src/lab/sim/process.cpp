@@ -2,8 +2,9 @@
 
 #include <utility>
 
+#include "lab/daemon/stock_routing.hpp"
 #include "lab/sim/draws.hpp"
-#include "runtime/visit_trace.hpp"
+#include "lab/trace/visit_trace.hpp"
 
 namespace plantain::sim {
 namespace {
@@ -23,8 +24,8 @@ Process::Process(RouterIndex router, const Surroundings& surroundings, Storage& 
       busy_until_(fabric_.now()),
       forwarder_({.burst_bytes = 4096,
                   .reassembly_slots = 32,
-                  .observe = true,
-                  .legacy_trail_rule = surroundings.legacy_trail_rule},
+                  .observer = this,
+                  .legacy_routing = surroundings.legacy_trail_rule ? nullptr : route_like_a_stock_router},
                  *this) {
   control_.emplace(surroundings.settings_of(router), PathSettings{},
                    SequenceHints{storage.reserved, wall_clock}, static_cast<ControlShell&>(*this),

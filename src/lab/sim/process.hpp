@@ -31,7 +31,7 @@ struct Storage {
   std::deque<ControlWriter> control_logs;  // One for each life.
 };
 
-class Process final : ControlShell, ForwarderShell {
+class Process final : ControlShell, ForwarderShell, PacketObserver {
  public:
   // The process writes to the last of the storage's control logs.
   Process(RouterIndex router, const Surroundings& surroundings, Storage& storage,

@@ -8,6 +8,7 @@
 #include "common/base/bytes.hpp"
 #include "common/base/ids.hpp"
 #include "common/base/time.hpp"
+#include "daemon/config/lab_config.hpp"
 
 namespace plantain {
 
@@ -52,9 +53,6 @@ struct Visit {
   bool stamps() const { return in == PortNumber::kNone && stamped_out; }
 };
 static_assert(sizeof(Visit) == 16);
-
-// The restart promise needs what a restarted router sent and what its neighbours held.
-enum class AdvertTracing : std::uint8_t { kNone, kStored, kStoredAndSent };
 
 enum class ControlKind : std::uint8_t { kStarted, kLinkChanged, kAdvertStored, kAdvertSent };
 

@@ -1,4 +1,4 @@
-#include "runtime/emulated_links.hpp"
+#include "lab/daemon/emulated_underlay.hpp"
 
 #include "core/forward/forwarder.hpp"
 
@@ -10,7 +10,7 @@ constexpr std::size_t kMaxBytesInFlight = 64 << 20;
 
 }  // namespace
 
-void EmulatedLinks::send(const Burst& burst) {
+void EmulatedUnderlay::send(const Burst& burst) {
   const LinkConditions link = conditions_.get(burst.port);
   if (link.cut) return;
   if (!link.is_impaired()) return send_after(link.delay, burst);
@@ -22,31 +22,26 @@ void EmulatedLinks::send(const Burst& burst) {
   });
 }
 
-void EmulatedLinks::send_after(Duration delay, const Burst& burst) {
-  if (delay < kShortestTimedDelay) return sender_.send(burst);
+void EmulatedUnderlay::send_after(Duration delay, const Burst& burst) {
+  if (delay < kShortestTimedDelay) return real_->send(burst);
   if (bytes_in_flight_ > kMaxBytesInFlight) return;
   bytes_in_flight_ += burst.datagrams.size();
-  Held held{burst};
-  held.burst.datagrams = store_.keep(burst.datagrams);
-  if (held.burst.datagrams.empty()) {
-    held.own_copy.assign(burst.datagrams.begin(), burst.datagrams.end());
-    held.burst.datagrams = held.own_copy;
-  }
+  Held held{burst, Bytes(burst.datagrams.begin(), burst.datagrams.end())};
+  held.burst.datagrams = held.bytes;
   in_flight_.push(Instant::clock::now() + delay, std::move(held));
 }
 
-void EmulatedLinks::release_due(Duration within) {
-  if (in_flight_.size() == 0) return;
-  in_flight_.release(Instant::clock::now() + within, [&](const Held& held) {
+void EmulatedUnderlay::release_due(Instant by) {
+  in_flight_.release(by, [&](const Held& held) {
     bytes_in_flight_ -= held.burst.datagrams.size();
-    if (!conditions_.get(held.burst.port).cut) sender_.send(held.burst);
-    if (held.own_copy.empty()) store_.drop(held.burst.datagrams);
+    if (!conditions_.get(held.burst.port).cut) real_->send(held.burst);
   });
 }
 
-void EmulatedLinks::release_scratch() {
-  store_.release_scratch();
-  in_flight_.release_scratch();
+// A delayed burst leaves now or after the pause, whichever is nearer to when it is due.
+Instant EmulatedUnderlay::end_round(const RoundEnd& round) {
+  if (in_flight_.size() > 0) release_due(Instant::clock::now() + round.pause / 2);
+  return std::min(real_->end_round(round), in_flight_.next_due());
 }
 
 }  // namespace plantain

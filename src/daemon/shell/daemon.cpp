@@ -1,0 +1,92 @@
+#include "daemon/shell/daemon.hpp"
+
+#include <sodium.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <nlohmann/json.hpp>
+
+#include "common/base/thread_priority.hpp"
+#include "common/input/input_error.hpp"
+#include "daemon/config/network_check.hpp"
+#include "daemon/config/words.hpp"
+#include "daemon/shell/control_socket.hpp"
+#include "daemon/shell/logging.hpp"
+#include "daemon/shell/memory.hpp"
+#include "daemon/shell/metrics_server.hpp"
+#include "daemon/shell/requests.hpp"
+#include "daemon/shell/router.hpp"
+#include "daemon/shell/service_manager.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr int kFailed = 1;
+constexpr int kBadInput = 2;
+
+void reload_on_hangup(Requests& requests) {
+  try {
+    requests.reload();
+  } catch (const std::exception&) {
+    // A bad file has been logged. Otherwise the router is stopping.
+  }
+}
+
+void serve(const DaemonProgram& program, const std::filesystem::path& config_file, Signals& signals) {
+  RouterConfig config = load_config(config_file);
+  if (const auto warning = exposed_keys(config_file, config)) spdlog::warn("{}", *warning);
+  Router router(config, program.wire(config, config_file), signals);
+  const std::filesystem::path socket_path = config.control_socket;
+  const std::optional<Endpoint> metrics_address = config.metrics;
+  const std::string summary =
+      fmt::format("router {} ({}), {}, on {}", raw(config.router.id), printable(config.router.name),
+                  kModeWords[raw(config.router.mode)], to_string(config.listen));
+  Requests requests(router, config_file, std::move(config));
+  const ControlSocket control_socket(socket_path,
+                                     [&](const auto& request) { return requests.answer(request); });
+  const auto metrics = metrics_address ? serve_metrics(*metrics_address, requests) : nullptr;
+  BackgroundThread housekeeper([] { set_up_thread("housekeeper"); });
+  spdlog::info("{} {} started: {}", program.name, PLANTAIN_VERSION, summary);
+  return_free_memory();
+  report_ready();
+  router.run([&] { housekeeper.post([&] { reload_on_hangup(requests); }); });
+  spdlog::info("stopped");
+}
+
+int run(const DaemonProgram& program, int argc, char** argv) {
+  Signals signals;
+  std::string config_file;
+  std::string log_level = "info";
+  CLI::App app(program.description, program.name);
+  app.set_version_flag("--version", fmt::format("{} {}", program.name, PLANTAIN_VERSION));
+  app.add_option("config", config_file, "The router's TOML configuration")->required()->type_name("FILE");
+  app.add_option("--log-level", log_level, "The least serious lines to log")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+      ->capture_default_str();
+  app.footer(
+      "SIGHUP reloads the configuration. SIGTERM or SIGINT drains the router, then stops it; a second one "
+      "stops\n"
+      "it at once. Exit codes: 0 stopped, 1 could not run, 2 bad arguments or configuration.");
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kBadInput;
+  }
+  if (sodium_init() < 0) throw std::runtime_error("cannot start libsodium");
+  start_logging(log_level);
+  serve(program, std::filesystem::absolute(config_file), signals);
+  return 0;
+}
+
+}  // namespace
+
+int run_daemon(const DaemonProgram& program, int argc, char** argv) try {
+  return run(program, argc, argv);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s: %s\n", program.name, error.what());
+  return dynamic_cast<const InputError*>(&error) != nullptr ? kBadInput : kFailed;
+}
+
+}  // namespace plantain

@@ -1,0 +1,3 @@
+plantain_library(lab_daemon plantain_daemon plantain_emulation plantain_trace)
+add_executable(plantaind-lab main.cpp)
+target_link_libraries(plantaind-lab PRIVATE plantain_lab_daemon)

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "daemon/config/lab_config.hpp"
+#include "daemon/shell/wiring.hpp"
+
+namespace plantain {
+
+// Emulated links, traces, a wrong clock and stock routing, as far as `lab` asks for each.
+Wiring wire_to_lab(RouterId router, const LabConfig& lab);
+
+}  // namespace plantain

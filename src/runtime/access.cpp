@@ -1,0 +1,55 @@
+#include "runtime/access.hpp"
+
+#include "core/forward/forwarder.hpp"
+#include "core/forward/ip_packet.hpp"
+
+namespace plantain {
+
+Access::Access(const DataPlaneSettings& settings, unsigned worker, IoCounters& counters)
+    : counters_(counters) {
+  if (settings.access) {
+    port_.emplace(*settings.access,
+                  GroupOptions{settings.socket_buffer_bytes, true, worker, settings.workers}, counters);
+  }
+  if (settings.tun) {
+    tun_.emplace(open_tun_queue(settings.tun->name, settings.workers > 1), counters);
+    tun_prefixes_ = settings.tun->prefixes;
+  }
+}
+
+int Access::descriptor(Way way) const {
+  if (way == Way::kTun) return tun_ ? tun_->descriptor() : -1;
+  return port_ ? port_->socket().descriptor() : -1;
+}
+
+Access::Read Access::read(Way way, ReceiveBatch& batch, const Accept& accept) {
+  if (way == Way::kTun) return {1, tun_->read(accept)};
+  const Received received = port_->socket().receive(batch);
+  for (const ReceivedMessage& message : received.messages) {
+    for_each_segment(message.bytes, message.segment_size, std::cref(accept));
+  }
+  return {received.messages.size(), received.has_more};
+}
+
+void Access::deliver(ByteView ip_packet) {
+  if (tun_ && leaves_by_tun(ip_packet)) return tun_->deliver(ip_packet);
+  port_ ? port_->deliver(ip_packet) : counters_[IoEvent::kDeliveryFailed].add();
+}
+
+bool Access::leaves_by_tun(ByteView ip_packet) const {
+  const auto holds_destination = [&](const IpPrefix& prefix) {
+    return prefix.contains(destination_of(ip_packet));
+  };
+  return tun_prefixes_.empty() || std::any_of(tun_prefixes_.begin(), tun_prefixes_.end(), holds_destination);
+}
+
+void Access::flush() {
+  if (port_) port_->flush();
+  if (tun_) tun_->flush();
+}
+
+void Access::end_round(const RoundEnd& round) {
+  if (port_) port_->socket().make_room_for(round.bytes_per_second);
+}
+
+}  // namespace plantain

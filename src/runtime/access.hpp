@@ -1,0 +1,49 @@
+// One worker's way to the customers: its share of the UDP access port and of the TUN device, whichever the
+// router has. Only the worker calls it, but any thread may call drops().
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "runtime/access_port.hpp"
+#include "runtime/tun_queue.hpp"
+#include "runtime/underlay.hpp"
+
+namespace plantain {
+
+// Not abstract, since deliver() is called for each packet and has to cost no more than its copy.
+class Access {
+ public:
+  enum class Way : std::uint8_t { kPort, kTun };
+  // Takes one IP packet or several back to back, which it may overwrite.
+  using Accept = std::function<void(MutableByteView)>;
+  struct Read {
+    std::size_t messages = 0;
+    bool has_more = false;  // Read again, without waiting for the descriptor.
+  };
+
+  // Those of one router must be made in order of `worker`. Throws with a message for the operator.
+  Access(const DataPlaneSettings& settings, unsigned worker, IoCounters& counters);
+
+  // Polls as readable while packets wait, or is -1. Ask before each wait, since it can change.
+  int descriptor(Way way) const;
+  // Reads one batch from a way that has polled as readable.
+  Read read(Way way, ReceiveBatch& batch, const Accept& accept);
+  // The packet may wait for others until flush().
+  void deliver(ByteView ip_packet);
+  void flush();
+  void end_round(const RoundEnd& round);
+
+  // Messages that the access port had no room for.
+  std::uint64_t drops() const { return port_ ? port_->socket().drops() : 0; }
+
+ private:
+  bool leaves_by_tun(ByteView ip_packet) const;
+
+  IoCounters& counters_;
+  std::optional<AccessPort> port_;
+  std::optional<TunQueue> tun_;
+  std::vector<IpPrefix> tun_prefixes_;
+};
+
+}  // namespace plantain

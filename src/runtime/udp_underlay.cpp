@@ -1,0 +1,31 @@
+#include "runtime/udp_underlay.hpp"
+
+#include "core/wire/datagram.hpp"
+
+namespace plantain {
+namespace {
+
+// A receiver coalesces datagrams by their ports, and would mix two lanes that shared a source port.
+std::optional<SocketGroup> source_port_for(unsigned worker, const DataPlaneSettings& settings) {
+  if (worker == 0) return std::nullopt;
+  return std::make_optional<SocketGroup>(Endpoint{settings.listen.address, 0},
+                                         GroupOptions{settings.socket_buffer_bytes});
+}
+
+}  // namespace
+
+UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoCounters& counters,
+                         UnderlaySender::SizeListener on_smaller_size)
+    : socket_(endpoint_of(settings.listen, Channel::kData),
+              {settings.socket_buffer_bytes, settings.udp_gro, worker, settings.workers, Steering::kByLane}),
+      own_source_port_(source_port_for(worker, settings)),
+      sender_(own_source_port_ ? *own_source_port_ : socket_, counters, std::move(on_smaller_size)) {
+  if (socket_.receive_buffer_bytes() < kSocketBufferBytes) counters[IoEvent::kSmallSocketBuffer].add();
+}
+
+Instant UdpUnderlay::end_round(const RoundEnd& round) {
+  socket_.make_room_for(round.bytes_per_second);
+  return kNever;
+}
+
+}  // namespace plantain

@@ -1,0 +1,28 @@
+// The real underlay: one worker's share of the router's UDP data port.
+#pragma once
+
+#include "runtime/settings.hpp"
+#include "runtime/underlay_sender.hpp"
+
+namespace plantain {
+
+class UdpUnderlay final : public Underlay {
+ public:
+  // Those of one router must be made in order of `worker`.
+  UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoCounters& counters,
+              UnderlaySender::SizeListener on_smaller_size);
+
+  int descriptor() const override { return socket_.descriptor(); }
+  Received receive(ReceiveBatch& batch) override { return socket_.receive(batch); }
+  void send(const Burst& burst) override { sender_.send(burst); }
+  Instant end_round(const RoundEnd& round) override;
+  std::uint64_t drops() const override { return socket_.drops(); }
+  int receive_buffer_bytes() const override { return socket_.receive_buffer_bytes(); }
+
+ private:
+  SocketGroup socket_;
+  std::optional<SocketGroup> own_source_port_;
+  UnderlaySender sender_;
+};
+
+}  // namespace plantain

@@ -1,0 +1,43 @@
+// One worker's way to its neighbours. Every call moves a batch, so a wrapper costs nothing per packet.
+#pragma once
+
+#include "common/base/ids.hpp"
+#include "common/base/time.hpp"
+#include "runtime/udp_socket.hpp"
+
+namespace plantain {
+
+// Datagrams for one neighbour, back to back: `segment_size` bytes each, but the last may be shorter.
+struct Burst {
+  PortNumber port{};
+  Endpoint to;
+  ByteView datagrams;
+  std::size_t segment_size = 0;
+};
+
+// What a worker knows once it has read its queues and sent what that gave.
+struct RoundEnd {
+  double bytes_per_second = 0;  // Read lately, from all its queues.
+  Duration pause{};             // It is about to sleep this long, whatever arrives.
+};
+
+// Only the worker calls it, but any thread may call drops().
+class Underlay {
+ public:
+  virtual ~Underlay() = default;
+
+  // Polls as readable while messages wait.
+  virtual int descriptor() const = 0;
+  // The messages may lie in `batch`, and need not name their senders.
+  virtual Received receive(ReceiveBatch& batch) = 0;
+  // Never blocks. The burst's bytes last only for the call.
+  virtual void send(const Burst& burst) = 0;
+  // Returns when the next round must begin even if nothing arrives, if ever.
+  virtual Instant end_round(const RoundEnd& round) = 0;
+
+  // Messages that there was no room for.
+  virtual std::uint64_t drops() const = 0;
+  virtual int receive_buffer_bytes() const = 0;
+};
+
+}  // namespace plantain

@@ -1,0 +1,1 @@
+plantain_tests(lab_daemon plantain_lab_daemon)
