@@ -30,7 +30,7 @@ class Lab:
         sizes = {}
         for child in Path(f"/proc/{self.process.pid}/task/{self.process.pid}/children").read_text().split():
             try:
-                if Path(f"/proc/{child}/comm").read_text() == "plantaind\n":
+                if Path(f"/proc/{child}/comm").read_text().startswith("plantaind"):
                     rollup = Path(f"/proc/{child}/smaps_rollup").read_text()
                     sizes[int(child)] = int(rollup.split("Pss:")[1].split()[0])
             except (FileNotFoundError, ProcessLookupError, IndexError):

@@ -1,148 +1,101 @@
 #!/usr/bin/python3
-"""Runs a long scenario, and judges the routers' memory as well as the promises.
+"""Runs a long scenario, and judges the routers' memory as well as the promises. memory_rule.py has the rule.
 
-Each router's proportional set size is compared:
+glibc counts the freed blocks in its threads' caches as in use, and those caches fill as slowly as a small
+leak. So the routers run without them, and each thread's is added to the resident size as if it were full.
 
-- Under load. The first sixth of the traffic is warm-up, and what follows is cut into four equal parts. Its
-  mean size in the last is compared with that in the first. So that an early step weighs more, the same is
-  done with the first five sixths of the traffic, cut into three.
-- At rest. Its size in the last of the scenario's traffic.rests is compared with that in the first. A rest
-  may free what has grown, so the first should come at the end of the warm-up, and the next at the very end.
-
-Memory has grown if, by any of the three, the sum rose by more than 1%, or any one router by more than 15%. A
-restart would reset what a router has leaked, so only processes that live through the whole run are judged,
-and they must be 95% of the routers.
-
-The routers run from copies of the programs and libraries. Otherwise any other process that began or ceased
-to share those pages would move the sum, by up to 1%. Run it on a machine of steady speed: routers that have
-to queue for a core forward in larger batches, which have taken a fifth more memory while that lasted. A
-host that slows down thus fails the comparison under load, and one that speeds up hides growth from it.
-
-Exits as the lab does, but with 1 if memory grew and 2 if it could not be judged.
+Exits as the lab does, but with 1 if memory broke the rule and 2 if it could not be judged.
 """
 import argparse
+import json
 import os
-import re
-import shutil
-import subprocess
+import socket
 import sys
-import tempfile
+import time
 import tomllib
-from collections.abc import Callable
+from collections.abc import Iterator
+from dataclasses import asdict
 from pathlib import Path
-from statistics import mean
+from typing import Any
 
-from fleet import REPOSITORY, Lab, Sample
+from fleet import REPOSITORY, Lab
+from memory_rule import FAILED, NOT_JUDGED, Reading, Survey, judge
 
-WARM_UP = 1 / 6
-MOST_GROWTH_OF_ALL = 0.01
-MOST_GROWTH_OF_ONE = 0.15
-FEWEST_SURVIVORS = 0.95
-FEWEST_SAMPLES_IN_A_PART = 5
-FEWEST_SAMPLES_IN_A_REST = 3
-CLOCK_DOUBT_S = 10  # The samples' clock starts within this of the scenario's.
-ROWS = 10
-
-Span = tuple[float, float]
+NO_THREAD_CACHES = "glibc.malloc.tcache_count=0"
+FULL_THREAD_CACHE_BYTES = 7 * sum(range(32, 1056, 16))  # Seven blocks of each size.
+SAMPLES_IN_A_REST = 6
+START_POLL_S = 0.25
+ANSWER_WITHIN_S = 2
 
 
-def sizes(samples: list[Sample], routers: set[int], of: Callable[[list[int]], float]) -> dict[int, float]:
-    return {router: of([sample.kib[router] for sample in samples]) for router in routers}
+def ask(pid: int, command: str) -> Any:
+    config = Path(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1])
+    # Through its folder, since a socket's address is short.
+    folder = os.open(config.parent, os.O_PATH)
+    try:
+        with socket.socket(socket.AF_UNIX) as client:
+            client.settimeout(ANSWER_WITHIN_S)
+            client.connect(f"/proc/self/fd/{folder}/{config.stem}.sock")
+            client.sendall(json.dumps({"command": command}).encode() + b"\n")
+            return json.loads(client.makefile("rb").readline())["result"]
+    finally:
+        os.close(folder)
 
 
-def during(samples: list[Sample], span: Span) -> list[Sample]:
-    return [sample for sample in samples if span[0] <= sample.at < span[1]]
+def read_router(pid: int, resident_kib: int) -> Reading | None:
+    """None if it is starting, stopping or paused."""
+    try:
+        threads = len(os.listdir(f"/proc/{pid}/task"))
+        counters, status = ask(pid, "counters"), ask(pid, "status")
+    except (OSError, LookupError, ValueError):
+        return None
+    memory = counters | counters["memory"]
+    return Reading(status["name"], status["mode"], status["ports"], heap=memory["live_heap_bytes"],
+                   link_buffers=memory.get("link_buffer_bytes", 0),
+                   resident=resident_kib * 1024 + threads * FULL_THREAD_CACHE_BYTES)
 
 
-def loaded_parts(samples: list[Sample], duration: float, rests: list[Span], share: float,
-                 parts: int) -> list[list[Sample]]:
-    """The first and last parts of `share` of the traffic, by a clock that stands still in the rests."""
-    def traffic_until(time: float) -> float:
-        return time - sum(min(time, end) - start for start, end in rests if start < time)
-
-    loaded = [Sample(traffic_until(sample.at), sample.kib) for sample in samples
-              if not any(start - CLOCK_DOUBT_S <= sample.at < end + CLOCK_DOUBT_S for start, end in rests)]
-    total = traffic_until(duration) * share
-    warm, part = total * WARM_UP, total * (1 - WARM_UP) / parts
-    # A rest within the first part takes samples from it, which an earlier start makes up for.
-    lost = sum(2 * CLOCK_DOUBT_S for start, _ in rests if warm + CLOCK_DOUBT_S < start < warm + part)
-    return [during(loaded, (warm - lost, warm + part)), during(loaded, (total - part, total))]
+def traffic_has_started(lab: Lab) -> bool:
+    try:
+        return any(any(ask(pid, "counters")["data"].values()) for pid in list(lab.routers_kib())[:10])
+    except (OSError, LookupError, ValueError):
+        return False
 
 
-def has_grown(how: str, before: dict[int, float], after: dict[int, float]) -> bool:
-    of_all = sum(after.values()) / sum(before.values()) - 1
-    of_one = max(after[router] / before[router] - 1 for router in before)
-    grew = of_all > MOST_GROWTH_OF_ALL or of_one > MOST_GROWTH_OF_ONE
-    print(f"memory {how} {'GREW' if grew else 'is flat'}: {sum(before.values()) / 1024:.1f} MiB "
-          f"{of_all:+.2%} over {len(before)} routers, and at most {of_one:+.1%} in one")
-    return grew
-
-
-def judge(samples: list[Sample], duration: float, rests: list[Span]) -> int:
-    samples = during(samples, (0, duration - CLOCK_DOUBT_S))
-    if len(rests) < 2:
-        print("memory NOT JUDGED: the scenario needs two traffic.rests")
-        return 2
-    resting = [during(samples, rests[0]), during(samples, rests[-1])]
-    loaded = loaded_parts(samples, duration, rests, share=1, parts=4)
-    earlier = loaded_parts(samples, duration, rests, share=5 / 6, parts=3)
-    if (min(map(len, resting)) < FEWEST_SAMPLES_IN_A_REST
-            or min(map(len, loaded + earlier)) < FEWEST_SAMPLES_IN_A_PART):
-        print("memory NOT JUDGED: too few samples")
-        return 2
-    survivors = set.intersection(*(set(sample.kib) for sample in samples))
-    routers = max(len(sample.kib) for sample in samples)
-    if len(survivors) < FEWEST_SURVIVORS * routers:
-        print(f"memory NOT JUDGED: only {len(survivors)} of {routers} routers ran throughout")
-        return 2
-
-    print_course(samples, survivors, duration)
-    under_load = has_grown("under load", *(sizes(part, survivors, mean) for part in loaded))
-    early = has_grown("under load, earlier,", *(sizes(part, survivors, mean) for part in earlier))
-    # A rest's first samples may still hold what the traffic left.
-    at_rest = has_grown("at rest", *(sizes(rest, survivors, min) for rest in resting))
-    return int(under_load or early or at_rest)
-
-
-def print_course(samples: list[Sample], routers: set[int], duration: float) -> None:
-    print("until, s   all, MiB   largest, MiB")
-    for row in range(ROWS):
-        if within := [sample for sample in samples if int(sample.at / duration * ROWS) == row]:
-            kib = sizes(within, routers, mean).values()
-            print(f"{duration * (row + 1) / ROWS:8.0f} {sum(kib) / 1024:10.1f} {max(kib) / 1024:14.2f}")
-
-
-def copy_programs(build: Path, to: Path) -> None:
-    """Into to/bin, and the router's libraries into to/lib."""
-    for folder in ("bin", "lib"):
-        (to / folder).mkdir()
-    for program in ("plantain", "plantaind-lab"):
-        shutil.copy(build / "bin" / program, to / "bin")
-    needed = subprocess.run(["ldd", to / "bin" / "plantaind-lab"], capture_output=True, text=True).stdout
-    for library in re.findall(r"=> (/\S+)", needed):
-        shutil.copy(library, to / "lib")
+def surveys(lab: Lab, every: float, duration: float) -> Iterator[Survey]:
+    """From the scenario's start until just before its end. They are also kept in memory.jsonl."""
+    while not lab.ends_within(START_POLL_S) and not traffic_has_started(lab):
+        pass
+    started = time.monotonic()
+    with (lab.out / "memory.jsonl").open("w", buffering=1) as lines:
+        while not lab.ends_within(every - (time.monotonic() - started) % every):
+            at = time.monotonic() - started
+            readings = {pid: read_router(pid, kib) for pid, kib in lab.routers_kib().items()}
+            if time.monotonic() - started < duration - 1:
+                survey = Survey(at, {pid: reading for pid, reading in readings.items() if reading})
+                print(json.dumps(asdict(survey)), file=lines)
+                yield survey
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenario", nargs="?", type=Path, default=REPOSITORY / "scenarios" / "soak.toml")
-    # Out of step with the 10 s at which routers trim their heaps.
-    parser.add_argument("--every", type=float, default=7, help="seconds between samples (default: 7)")
     parser.add_argument("--build", type=Path, default=REPOSITORY / "build")
     parser.add_argument("--out", type=Path, required=True, help="a new folder for traces, samples and report")
     arguments = parser.parse_args()
 
-    with tempfile.TemporaryDirectory() as folder:
-        copy_programs(arguments.build, Path(folder))
-        os.environ["LD_LIBRARY_PATH"] = f"{folder}/lib"
-        lab = Lab(Path(folder), arguments.scenario, arguments.out)
-        samples = list(lab.samples(arguments.every))
-    if not samples:
-        return lab.process.returncode or 2
     scenario = tomllib.loads(arguments.scenario.read_text("utf-8-sig"))
-    rests = [(rest["from"], rest["to"]) for rest in scenario.get("traffic", {}).get("rests", [])]
-    verdict = judge(samples, scenario["duration_s"], rests)
-    return lab.process.returncode or verdict
+    rests = scenario.get("traffic", {}).get("rests", [])
+    if len(rests) < 2:
+        parser.error("the scenario needs two traffic.rests")
+    every = min(rest["to"] - rest["from"] for rest in rests) / SAMPLES_IN_A_REST
+    os.environ["GLIBC_TUNABLES"] = NO_THREAD_CACHES
+    lab = Lab(arguments.build, arguments.scenario, arguments.out)
+    seen = list(surveys(lab, every, scenario["duration_s"]))
+    if not (lab.out / "report.json").exists():
+        return lab.process.returncode or NOT_JUDGED
+    verdict = judge(seen, scenario, [event["at"] for event in lab.report()["events"]])
+    return FAILED if verdict == FAILED else lab.process.returncode or verdict
 
 
 if __name__ == "__main__":

@@ -1,53 +1,73 @@
-"""A router's size must follow what it holds now. Whatever keeps the mark of a busy moment grows for hours,
-since such moments are rare."""
-import signal
-import time
-from pathlib import Path
+"""A router's live bytes follow what it holds now, and not what it has been through."""
+from itertools import pairwise
 
-from customers import Customer
+import pytest
+
 from routers import wait_for
-
-TIDY_INTERVAL_S = 10
-SLACK_KIB = 40
+from test_metrics import samples
 
 
-def private_kib(router):
-    rollup = Path(f"/proc/{router.process.pid}/smaps_rollup").read_text()
-    return int(rollup.split("Anonymous:")[1].split()[0])
+@pytest.fixture(autouse=True)
+def no_thread_caches(monkeypatch):
+    """glibc counts the freed blocks in them as in use."""
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")
 
 
-def stall_under_traffic(router, customer, destination):
-    router.process.send_signal(signal.SIGSTOP)
-    for _ in range(200):
-        customer.send(destination, bytes(1400))
-    router.process.send_signal(signal.SIGCONT)
+def live_bytes(router):
+    """The least of a few readings, since some work may be under way."""
+    return min(router.counter("memory", "live_heap_bytes") for _ in range(5))
 
 
-def test_a_router_returns_to_its_size_after_busy_moments(network, monkeypatch):
-    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")  # As the service does.
+def least_gains(routers, work):
+    """A leak gains in every round, but a queue that reaches a new length only in some."""
+    sizes = []
+    for _ in range(5):
+        work()
+        sizes.append([live_bytes(router) for router in routers])
+    return [min(after - before for before, after in pairwise(course)) for course in zip(*sizes)]
+
+
+def test_the_counter_and_the_metric_show_what_a_router_holds(network):
+    few, many = network.add("few"), network.add("many")
+    many.config["prefixes"] += [f"172.16.{n // 256}.{n % 256}/32" for n in range(20_000)]
+    network.start(converge=False)
+    least = 20_000 * 4
+    assert live_bytes(many) > live_bytes(few) + least
+    assert samples(many)["plantain_live_heap_bytes"] > samples(few)["plantain_live_heap_bytes"] + least
+    assert "live_heap_bytes" in few.run("show", "counters").stdout
+
+
+def test_changes_and_requests_leave_nothing_behind(network):
+    a, b, c, _ = network.build("ab bc cd ad ac", legacy="b")
+    network.start()
+
+    changes = 24
+
+    def churn():
+        for change in range(changes):
+            stored = c.counter("control", "adverts_stored")
+            a.ask("cost", port=1 + change % 2, cost=100 - change // 2 % 2 * 90)
+            # Quicker changes would be flooded as one.
+            wait_for(lambda stored=stored: c.counter("control", "adverts_stored") > stored, "the news")
+            b.ask("routes")
+        network.converge()
+
+    assert max(least_gains(network.routers, churn)) < 4 * changes
+
+
+def test_reloads_and_new_sessions_leave_nothing_behind(network):
     hub, *spokes = network.build("ab ac ad ae")
     hub.config["prefixes"] += [f"172.16.{n // 8}.{n % 8 * 32}/27" for n in range(300)]
     network.start()
-    customer = network.own(Customer(hub))
-    customer.send("10.2.0.1", b"a worker sets up its links at the first packet")
-    time.sleep(TIDY_INTERVAL_S + 1)
-    before = private_kib(hub)
 
-    for cost in (100, 10):
-        hub.config["port"][0]["cost"] = cost
-        hub.write()
-        hub.hang_up()
-        wait_for(lambda cost=cost: hub.port(1)["cost"] == cost, "the reload")
+    def upheaval():
+        for cost in (100, 10):
+            hub.config["port"][0]["cost"] = cost
+            hub.write()
+            hub.hang_up()
+            wait_for(lambda cost=cost: hub.port(1)["cost"] == cost, "the reload")
         for spoke in spokes:
             spoke.kill()
         network.start()
-        for spoke in spokes:
-            stall_under_traffic(hub, customer, f"10.{spoke.number}.0.1")
-        hub.ask("routes")
-    assert private_kib(hub) > before + SLACK_KIB, "that was not busy enough to tell"
 
-    try:
-        wait_for(lambda: private_kib(hub) <= before + SLACK_KIB, "the idle router to shrink",
-                 timeout=2 * TIDY_INTERVAL_S + 5)
-    finally:
-        print(f"KiB: {before} before, {private_kib(hub)} after")
+    assert least_gains([hub], upheaval)[0] < 256

@@ -1,7 +1,7 @@
-"""What release 0.1.0 wrote still opens whole, and its routers work beside these.
+"""Stored files of format version 1 open whole, and replies and metrics keep their names.
 
-released/ holds its output: a generated network, the state folder of a drained router, a run folder of each
-kind with its report, and the names in its replies and metrics.
+released/ holds a release's output: a generated network, the state folder of a drained router, a run
+folder of each kind with its report, and the names in its replies and metrics.
 """
 import json
 import os
