@@ -1,5 +1,6 @@
 #include "core/forward/forwarder.hpp"
 
+#include "core/forward/customer_edge.hpp"
 #include "core/forward/held_packets.hpp"
 #include "core/forward/ip_packet.hpp"
 #include "core/forward/links.hpp"
@@ -62,15 +63,7 @@ class Forwarder::Engine {
   }
 
   [[gnu::flatten]] void inject(MutableByteView packets) {
-    std::array<MutableByteView, kLookupBatch> batch;
-    std::size_t count = 0;
-    for_each_ip_packet(packets, [&](MutableByteView packet) {
-      count_in(PortNumber::kNone, packet);
-      if (!is_well_formed_ip(packet)) return refuse(packet, PacketDrop::kMalformedIp);
-      batch[count++] = packet;
-      if (count == batch.size()) admit_all({batch.data(), std::exchange(count, 0)});
-    });
-    admit_all({batch.data(), count});
+    edge_.admit(packets, [this](ByteView packet, RouterId egress) { originate_packet(packet, egress); });
   }
 
   void send_probe(const Probe& probe) {
@@ -91,31 +84,11 @@ class Forwarder::Engine {
     counters_.ports[raw(port)].bytes_in.add(packet.size());
   }
 
-  [[gnu::noinline, gnu::flatten]] void admit_all(std::span<const MutableByteView> packets) {
-    std::array<PrefixTable::Admission, kLookupBatch> found;
-    table_.prefixes->look_up(packets, found.data());
-    for (std::size_t i = 0; i < packets.size(); ++i) admit(packets[i], found[i]);
-  }
-
-  // Only this router's own sources may enter, so a delivered packet cannot come back with an empty trail.
-  void admit(MutableByteView packet, const PrefixTable::Admission& found) {
-    if (packet.size() > kCustomerMtu) return refuse(packet, PacketDrop::kTooBig);
-    if (found.source != AddressRight::kSend && !table_.prefixes->may_send(source_of(packet), *table_.routes))
-      return refuse(packet, PacketDrop::kForeignSource);
-    const RouterId egress = table_.prefixes->egress_for(found.destination, *table_.routes);
-    if (egress == RouterId::kNone) return refuse(packet, PacketDrop::kNoPrefix);
-    if (!lower_ttl(packet)) return refuse(packet, PacketDrop::kTtlExpired);
-
+  void originate_packet(ByteView packet, RouterId egress) {
     Record record{{.egress = egress}, {}, packet};
     if (table_.paths) record.path_id = path_for(packet, egress, *table_.paths);
-    counters_.packets[PacketTotal::kAdmitted].add();
     counters_.packets[PacketTotal::kStamped].add(!record.path_id.empty());
     originate(record);
-  }
-
-  [[gnu::noinline]] void refuse(ByteView packet, PacketDrop reason) {
-    if (settings_.observer != nullptr) settings_.observer->observe({.packet = packet, .drop = reason});
-    counters_.packet_drops[reason].add();
   }
 
   void originate(Record& record) {
@@ -146,7 +119,7 @@ class Forwarder::Engine {
 
   void conclude(const Record& record, Arrival arrival, Decision decision) {
     if (record.header.kind == RecordKind::kIpPacket) {
-      if (is_for_this_router(decision)) decision.drop = check_delivery(record.payload);
+      if (is_for_this_router(decision)) decision.drop = edge_.check_delivery(record.payload);
       if (settings_.observer != nullptr) observe(record, arrival, decision);
     }
     carry_out(record, decision);
@@ -186,13 +159,6 @@ class Forwarder::Engine {
     return other != PortNumber::kNone && other != port;
   }
 
-  PacketDrop check_delivery(ByteView packet) const {
-    if (packet.empty() || ip_packet_size(packet) != packet.size()) return PacketDrop::kMalformedIp;
-    if (packet.size() > kCustomerMtu) return PacketDrop::kTooBig;
-    const bool is_ours = table_.prefixes->right_to(destination_of(packet)) != AddressRight::kNone;
-    return is_ours ? PacketDrop::kNone : PacketDrop::kForeignDestination;
-  }
-
   void observe(const Record& record, Arrival arrival, Decision decision) {
     PacketEvent event{record.payload, record.header.egress, arrival.port, decision.port, decision.drop};
     if (table_.mode == Mode::kMultipath) {
@@ -210,7 +176,7 @@ class Forwarder::Engine {
     if (decision.port != PortNumber::kNone) return links_.send(record, {table_.self, decision.port});
     counters_.packets[PacketTotal::kDelivered].add();
     counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0);
-    shell_.deliver(record.payload);
+    edge_.deliver(record);
   }
 
   // Null if the way of this probe or answer ends here. By value, so that the caller's can stay in registers.
@@ -256,6 +222,7 @@ class Forwarder::Engine {
   ForwardCounters counters_;
   Links links_;
   HeldPackets held_;
+  CustomerEdge edge_{table_, shell_, counters_, settings_.observer};
 };
 
 Forwarder::Forwarder(ForwarderSettings settings, ForwarderShell& shell)
