@@ -48,8 +48,13 @@ TEST_F(RouterConfigTest, EverySettingSurvivesSavingAndLoading) {
   const IpPrefix prefix = *IpPrefix::parse("2001:db8::/32");
   RouterConfig config;
   config.router = {RouterId{65535}, R"(Zürich "1" \ 'x')", Mode::kLegacy, true};
-  config.router.ports = {
-      {PortNumber{255}, *Endpoint::parse("[::2]:9"), PortNumber{3}, kMaxLinkCost, 9000, true}};
+  config.router.ports = {{PortNumber{255},
+                          *Endpoint::parse("[::2]:9"),
+                          PortNumber{3},
+                          kMaxLinkCost,
+                          9000,
+                          true,
+                          {IpAddress::parse("::1")}}};
   config.router.prefixes = {*IpPrefix::parse("0.0.0.0/0"), prefix};
   config.router.keys = {random_key(KeyId{2}), random_key(KeyId{0})};
   config.router.timers = {2500us, 50ms, 1s, 0ms};
@@ -104,6 +109,8 @@ TEST_F(RouterConfigTest, EachMistakeIsNamedWithItsLine) {
       {"name = \n", ":3: "},
       {"[[port]]\nnumber = 1\n", ":3: port: \"neighbor\" is missing"},
       {port + port, ":8: port.number: is already used"},
+      {port + "local_address = \"192.0.2.9\"\n", ":7: port.local_address: nothing sent to it would be heard"},
+      {port + "local_address = \"2001:db8::9\"\n", ":7: port.local_address: must be of the same"},
       {port + "cost = 16777216\n", ":7: port.cost: must be"},
       {port + "mtu_bytes = 1279\n", ":7: port.mtu_bytes: must be"},
       {"[[port]]\nnumber = 1\nneighbor = \"[::1]:1\"\nneighbor_port = 1\n",

@@ -60,6 +60,44 @@ def test_only_routers_on_one_host_need_places_of_their_own(network, first, secon
     assert len(json.loads(check(network, "--json").stdout)["errors"]) == clashes
 
 
+def errors_with_two_links(network, listen, *ends):
+    """Each end is (a's address, b's address, a's interface)."""
+    a, b = (network.add(name, listen=listen) for name in "ab")
+    for near, far, interface in ends:
+        ports = network.link(a, b)
+        for port, own, other in zip(ports, (near, far), (far, near)):
+            port.update(local_address=own, neighbor=f"[{other}]:7000" if ":" in other else f"{other}:7000")
+            if interface:
+                port["interface"] = interface
+    return json.loads(check(network, "--json").stdout)["errors"]
+
+
+@pytest.mark.parametrize("first, second, cause", [
+    (("192.0.2.0", "192.0.2.1", None), ("192.0.2.2", "192.0.2.3", None), None),
+    (("192.0.2.0", "192.0.2.1", "eth0"), ("192.0.2.0", "192.0.2.1", "eth1"), None),
+    (("fe80::1", "fe80::2", "eth0"), ("fe80::1", "fe80::2", "eth1"), None),
+    (("192.0.2.0", "192.0.2.1", None), ("192.0.2.0", "192.0.2.1", None), "both send to"),
+    (("192.0.2.0", "192.0.2.1", "eth0"), ("192.0.2.0", "192.0.2.1", None), "both send to"),
+    (("2001:db8::1", "2001:db8::2", "eth0"), ("2001:db8::1", "2001:db8::2", "eth1"), "both send to"),
+    (("192.0.2.0", "192.0.2.1", "eth0"), ("192.0.2.2", "192.0.2.3", "eth0"), "both leave by eth0")])
+def test_parallel_links_need_a_wire_each(network, first, second, cause):
+    errors = errors_with_two_links(network, "[::]:7000" if ":" in first[0] else "0.0.0.0:7000", first, second)
+    assert len(errors) == (2 if cause else 0)
+    assert all(f"ports 1 and 2 would share a wire: {cause}" in error for error in errors)
+
+
+def test_crossed_link_addresses_are_named(network):
+    errors_with_two_links(network, "0.0.0.0:7000", ("192.0.2.0", "192.0.2.1", None),
+                          ("192.0.2.2", "192.0.2.3", None))
+    network.routers[0].config["port"][0]["local_address"] = "192.0.2.2"
+    assert "does not lead back here" in check(network).stderr
+
+
+def test_a_link_local_neighbour_needs_an_interface(network):
+    network.add("a", listen="[::]:7000", port=[{"number": 1, "neighbor": "[fe80::2]:7000", "neighbor_port": 1}])
+    assert "is link-local, so the port needs an interface" in check(network).stderr
+
+
 def test_a_map_may_name_its_routers_by_number(network):
     for name in "012":
         network.add(name)

@@ -34,8 +34,9 @@ class Generate : public testing::Test {
   std::vector<GeneratedFile> generate(const Pairs& links, const std::string& inventory = "router = []") {
     const Topology topology = topology_of(links);
     std::vector<GeneratedFile> listed;
-    generate_configs(topology, {folder, load_inventory(scratch.write("inventory.toml", inventory), topology)},
-                     [&](const std::vector<GeneratedFile>& files) { listed = files; });
+    warnings = generate_configs(
+        topology, {folder, load_inventory(scratch.write("inventory.toml", inventory), topology)},
+        [&](const std::vector<GeneratedFile>& files) { listed = files; });
     return listed;
   }
 
@@ -47,6 +48,7 @@ class Generate : public testing::Test {
     return files;
   }
 
+  std::vector<std::string> warnings;
   ScratchFolder scratch;
   fs::path folder = scratch.path() / "configs";
 };
@@ -283,6 +285,74 @@ TEST_F(Generate, TheInventoryGivesAddressesToARouterAndItsNeighbours) {
   EXPECT_EQ(config("a").router.mode, Mode::kLegacy);
   EXPECT_THAT(config("a").router.prefixes.sorted(), testing::ElementsAre(IpPrefix::parse("10.1.0.0/16")));
   EXPECT_EQ(config("a").access.tun, "tun0");
+}
+
+constexpr const char* kTwoWires = R"(link = [
+  { name = ["a", "b"], addresses = ["192.0.2.0/31", "192.0.2.1/31"], interfaces = ["a0", "b0"] },
+  { name = ["b", "a", 1], addresses = ["192.0.2.3", "192.0.2.2"], interfaces = ["b1", "a1"] }]
+)";
+
+TEST_F(Generate, TheInventoryGivesEachLinkItsAddressesAndInterfaces) {
+  generate({{"a", "b"}, {"a", "b"}}, kTwoWires);
+  const RouterConfig a = config("a");
+  EXPECT_EQ(a.listen, Endpoint::parse("0.0.0.0:7000"));
+  EXPECT_EQ(a.metrics, Endpoint::parse("127.0.0.1:7000"));
+  EXPECT_EQ(a.router.ports.at(1).outlet.address, IpAddress::parse("192.0.2.2"));
+  EXPECT_EQ(a.router.ports.at(1).neighbor_address, Endpoint::parse("192.0.2.3:7000"));
+  EXPECT_EQ(config("b").router.ports.at(0).neighbor_address, Endpoint::parse("192.0.2.0:7000"));
+  EXPECT_THAT(a.interfaces,
+              testing::ElementsAre(testing::Pair(PortNumber{1}, "a0"), testing::Pair(PortNumber{2}, "a1")));
+  EXPECT_THAT(warnings, testing::IsEmpty());
+  const auto before = contents();
+  generate({{"a", "b"}, {"a", "b"}}, kTwoWires);
+  generate({{"a", "b"}, {"a", "b"}});
+  EXPECT_EQ(contents(), before);
+}
+
+TEST_F(Generate, ANetworkMovesToLinkAddressesAFewLinksAtATime) {
+  const Pairs links{{"a", "b"}, {"a", "b"}, {"b", "c"}};
+  const std::string routers = R"(router = [{ name = "a", listen = "10.0.0.1:7000" },
+    { name = "b", listen = "10.0.0.2:7100" }, { name = "c", listen = "10.0.0.3:7000" }]
+)";
+  generate(links, routers);
+  EXPECT_THAT(warnings, testing::ElementsAre(HasSubstr("a.toml: ports 1 and 2 would share a wire"),
+                                             HasSubstr("b.toml")));
+  const std::string c_before = contents()[folder / "c.toml"];
+  generate(links, routers + kTwoWires);
+  EXPECT_THAT(warnings, testing::IsEmpty());
+  EXPECT_EQ(contents()[folder / "c.toml"], c_before);
+  EXPECT_EQ(config("a").router.ports.at(0).neighbor_address, Endpoint::parse("192.0.2.1:7100"));
+  EXPECT_EQ(config("b").listen, Endpoint::parse("0.0.0.0:7100"));
+  EXPECT_EQ(config("b").router.ports.at(2).outlet.address, IpAddress::parse("10.0.0.2"));
+}
+
+TEST_F(Generate, EveryLinkMayHaveTheSameLinkLocalAddresses) {
+  generate({{"a", "b"}, {"a", "c"}}, R"(link = [
+    { name = ["a", "b"], addresses = ["fe80::1", "fe80::2"], interfaces = ["to-b", "to-a"] },
+    { name = ["a", "c"], addresses = ["fe80::1", "fe80::2"], interfaces = ["to-c", "to-a"] }])");
+  EXPECT_EQ(config("a").router.ports.at(1).neighbor_address, Endpoint::parse("[fe80::2]:7000"));
+  EXPECT_THAT(warnings, testing::IsEmpty());
+}
+
+TEST_F(Generate, SlipsInALinksEntryAreNamed) {
+  for (const auto& [pattern, replacement, cause] : std::vector<std::array<const char*, 3>>{
+           {R"(, 1\])", "]", "this link is listed twice"},
+           {R"(, 1\])", ", 2]", "there is no link 2 between"},
+           {R"("192.0.2.3", )", "", "addresses: must have two items"},
+           {"192.0.2.3", "192.0.2.3:7000", "is not one host's address"},
+           {"/31", "/33", "is not one host's address"},
+           {"192.0.2.3", "192.0.2.2", "must differ"},
+           {"192.0.2.3", "192.0.2.0", "would both use 192.0.2.0:7000"},
+           {"192.0.2.3", "2001:db8::3", "must both be IPv4, or both IPv6"},
+           {R"(192.0.2.([23]))", "2001:db8::$1", "must all be IPv4, or all IPv6"},
+           {R"("192.0.2.3".*"a1")", R"("fe80::1", "fe80::2")", "needs `interfaces`"},
+           {"192.0.2.3", "fe80::3%b1", "leave out the %"},
+           {R"(addresses = ."192.0.2.3", "192.0.2.2".,)", "",
+            R"(the link ["a", "b", 1] has no `addresses`)"}}) {
+    const std::string inventory = std::regex_replace(kTwoWires, std::regex(pattern), replacement);
+    EXPECT_THAT(refusal_of([&] { generate({{"a", "b"}, {"a", "b"}}, inventory); }), HasSubstr(cause));
+  }
+  EXPECT_FALSE(fs::exists(folder));
 }
 
 TEST_F(Generate, ARefusedUpdateWritesNothing) {

@@ -63,6 +63,10 @@ bool is_loopback(const IpAddress& address) {
   return address.family == IpFamily::kV4 ? address.bytes[0] == 127 : address == IpAddress::parse("::1");
 }
 
+bool needs_interface(const IpAddress& address) {
+  return IpPrefix{{IpFamily::kV6, {0xfe, 0x80}}, 10}.contains(address);
+}
+
 std::string to_string(const IpAddress& address) {
   std::array<char, INET6_ADDRSTRLEN> text{};
   return inet_ntop(socket_family(address.family), address.bytes.data(), text.data(), text.size());

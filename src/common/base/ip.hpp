@@ -41,7 +41,27 @@ struct Endpoint {
   auto operator<=>(const Endpoint&) const = default;
 };
 
+// Where a datagram leaves its host. The kernel's routes choose whatever is not given.
+struct Outlet {
+  std::optional<IpAddress> address;
+  unsigned interface = 0;  // The kernel's index.
+
+  bool operator==(const Outlet&) const = default;
+};
+
+struct Destination {
+  Destination() = default;
+  Destination(const Endpoint& to, const Outlet& from = {}) : endpoint(to), outlet(from) {}
+  bool operator==(const Destination&) const = default;
+
+  Endpoint endpoint;
+  Outlet outlet;
+};
+
+inline bool is_wildcard(const IpAddress& address) { return address == address.masked(0); }
 bool is_loopback(const IpAddress& address);
+// In fe80::/10, so that it means something only together with an interface.
+bool needs_interface(const IpAddress& address);
 
 std::string to_string(const IpAddress& address);
 std::string to_string(const IpPrefix& prefix);

@@ -22,11 +22,12 @@ inline constexpr Duration kLongestFalseAlarm = 300ms;
 
 struct PortSettings {
   PortNumber number{};
-  Endpoint neighbor_address;  // The neighbour's `listen`.
+  Endpoint neighbor_address;  // The neighbour's `listen`, or its address on this link.
   PortNumber neighbor_port{};
   std::uint32_t cost = 1;
   std::uint16_t mtu = 1500;  // Of the underlay; at least kMinMtu.
   bool drained = false;
+  Outlet outlet;  // The shell fills in the interface's index.
 
   bool operator==(const PortSettings&) const = default;
 };

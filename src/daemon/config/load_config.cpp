@@ -83,6 +83,16 @@ std::vector<SharedKey> read_keys(const TomlTable& parent) {
   return keys;
 }
 
+IpAddress read_local_address(const TomlValue& value, const Endpoint& listen) {
+  const IpAddress address = read_host_address(value);
+  if (address.family != listen.address.family) value.fail("must be of the same IP version as listen");
+  if (!is_wildcard(listen.address) && address != listen.address) {
+    value.fail(fmt::format(R"(nothing sent to it would be heard; set listen = "{}")",
+                           to_string(Endpoint{address.masked(0), listen.port})));
+  }
+  return address;
+}
+
 PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
   PortSettings port;
   port.number = static_cast<PortNumber>(table.required("number").integer(1, kPortSlots - 1));
@@ -91,9 +101,15 @@ PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
   port.cost = table.integer_or("cost", port.cost, 1, kMaxLinkCost);
   port.mtu = table.integer_or("mtu_bytes", port.mtu, kMinMtu, 65535);
   port.drained = table.boolean_or("drained", false);
+  if (const auto local = table.optional("local_address"))
+    port.outlet.address = read_local_address(*local, listen);
+  const IpAddress own = port.outlet.address.value_or(listen.address);
+  if (needs_interface(own) && !table.has("interface"))
+    fail(table, "local_address", "is link-local, so the port needs an interface");
   const IpAddress& host = port.neighbor_address.address;
-  if (port.neighbor_address == listen) fail(table, "neighbor", "is this router's own listen address");
-  if (host == host.masked(0)) fail(table, "neighbor", "must be one host's address");
+  if (port.neighbor_address == Endpoint{own, listen.port})
+    fail(table, "neighbor", "is this router's own listen address");
+  if (is_wildcard(host)) fail(table, "neighbor", "must be one host's address");
   if (host.family != listen.address.family)
     fail(table, "neighbor", "must be of the same IP version as listen");
   return port;
@@ -101,13 +117,15 @@ PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
 
 void read_ports(const TomlTable& top, RouterConfig& config) {
   std::set<PortNumber> numbers;
-  std::set<std::pair<Endpoint, PortNumber>> far_ends;
+  std::set<std::tuple<Endpoint, std::string, PortNumber>> far_ends;
   for (const TomlValue& value : top.array_or_empty("port")) {
-    const TomlTable table =
-        value.table({"number", "neighbor", "neighbor_port", "cost", "mtu_bytes", "drained", "interface"});
+    const TomlTable table = value.table({"number", "neighbor", "neighbor_port", "cost", "mtu_bytes",
+                                         "drained", "interface", "local_address"});
     const PortSettings port = read_port(table, config.listen);
     if (!numbers.insert(port.number).second) fail(table, "number", "is already used by another port");
-    if (!far_ends.emplace(port.neighbor_address, port.neighbor_port).second) {
+    const std::string zone =
+        needs_interface(port.neighbor_address.address) ? table.string_or("interface", "") : "";
+    if (!far_ends.emplace(port.neighbor_address, zone, port.neighbor_port).second) {
       fail(table, "neighbor_port", "is already the far end of another port");
     }
     if (const auto name = table.optional("interface")) config.interfaces[port.number] = read_interface(*name);
@@ -188,6 +206,9 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
   read_identity(top, config.router);
   read_places(top, file, config);
   config.listen = read_router_address(top.required("listen"));
+  if (needs_interface(config.listen.address))
+    fail(top, "listen",
+         "is link-local; listen on [::], and give this address to a port as its local_address");
   config.router.prefixes = PrefixSet(read_prefixes(top, "prefixes"));
   config.workers = top.integer_or("workers", config.workers, 1, kMaxWorkers);
   config.udp_gro = top.boolean_or("udp_gro", config.udp_gro);

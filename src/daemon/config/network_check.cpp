@@ -11,6 +11,53 @@ namespace {
 
 std::string name_of(const ConfigFile& file) { return printable(file.path.native()); }
 
+// Finds the router at the far end of a port.
+class AddressBook {
+ public:
+  explicit AddressBook(std::span<const ConfigFile> files) {
+    for (const ConfigFile& file : files) {
+      owners_.emplace(file.config.listen, &file);
+      for (const PortSettings& port : file.config.router.ports) {
+        const Endpoint own = own_endpoint(file.config, port);
+        if (!needs_interface(own.address)) owners_.emplace(own, &file);  // Or every link may have the same.
+      }
+    }
+  }
+
+  const ConfigFile* neighbor_on(const PortSettings& port) const {
+    const auto owner = owners_.find(port.neighbor_address);
+    return owner == owners_.end() ? nullptr : owner->second;
+  }
+
+ private:
+  std::map<Endpoint, const ConfigFile*> owners_;
+};
+
+std::string_view interface_of(const RouterConfig& config, const PortSettings& port) {
+  const auto named = config.interfaces.find(port.number);
+  return named == config.interfaces.end() ? std::string_view() : named->second;
+}
+
+// Empty if the two ports are not parallel, or have a wire each.
+std::string why_shared(const RouterConfig& config, const PortSettings& one, const PortSettings& other,
+                       const AddressBook& book) {
+  const std::string_view interface = interface_of(config, one);
+  const std::string_view other_interface = interface_of(config, other);
+  const bool both_named = !interface.empty() && !other_interface.empty();
+  const bool same_address = one.neighbor_address == other.neighbor_address;
+  const bool same_router =
+      book.neighbor_on(one) != nullptr && book.neighbor_on(one) == book.neighbor_on(other);
+  if (both_named && interface == other_interface && (same_address || same_router))
+    return fmt::format("both leave by {} for one neighbour; give each an interface of its own",
+                       printable(interface));
+  // Linux holds IPv4 and link-local datagrams to their interface. For other IPv6 it is only a preference.
+  const IpAddress& address = one.neighbor_address.address;
+  const bool interface_decides = address.family == IpFamily::kV4 || needs_interface(address);
+  if (!same_address || (both_named && interface_decides)) return {};
+  return fmt::format("both send to {}; give each link addresses{} of its own",
+                     to_string(one.neighbor_address), interface_decides ? " or an interface" : "");
+}
+
 // Empty if the link can come up.
 std::string link_fault(const RouterConfig& near, const PortSettings& port, const ConfigFile& far) {
   const RouterSettings& neighbor = far.config.router;
@@ -19,8 +66,8 @@ std::string link_fault(const RouterConfig& near, const PortSettings& port, const
   });
   if (end == neighbor.ports.end())
     return fmt::format("{} has no port {}", name_of(far), raw(port.neighbor_port));
-  if (end->neighbor_port != port.number ||
-      (!is_wildcard(near.listen.address) && end->neighbor_address != near.listen)) {
+  const Endpoint own = own_endpoint(near, port);
+  if (end->neighbor_port != port.number || (!is_wildcard(own.address) && end->neighbor_address != own)) {
     return fmt::format("port {} of {} does not lead back here, but to port {} of {}", raw(end->number),
                        name_of(far), raw(end->neighbor_port), to_string(end->neighbor_address));
   }
@@ -34,11 +81,14 @@ std::string link_fault(const RouterConfig& near, const PortSettings& port, const
 
 }  // namespace
 
+Endpoint own_endpoint(const RouterConfig& config, const PortSettings& port) {
+  return {port.outlet.address.value_or(config.listen.address), config.listen.port};
+}
+
 std::vector<std::string> find_disagreements(std::span<const ConfigFile> files) {
   std::vector<std::string> problems;
   std::map<RouterId, const ConfigFile*> by_id;
   std::map<std::string, const ConfigFile*> by_name;
-  std::map<Endpoint, const ConfigFile*> by_address;
   for (const ConfigFile& file : files) {
     const auto [same_id, is_new_id] = by_id.emplace(file.config.router.id, &file);
     if (!is_new_id) {
@@ -50,14 +100,47 @@ std::vector<std::string> find_disagreements(std::span<const ConfigFile> files) {
       problems.push_back(fmt::format("{}: name {} is also that of {}", name_of(file),
                                      in_quotes(same_name->first), name_of(*same_name->second)));
     }
-    by_address.emplace(file.config.listen, &file);
   }
+  const AddressBook book(files);
   for (const ConfigFile& file : files) {
     for (const PortSettings& port : file.config.router.ports) {
-      const auto far = by_address.find(port.neighbor_address);
-      const std::string fault = far == by_address.end() ? "" : link_fault(file.config, port, *far->second);
+      const ConfigFile* far = book.neighbor_on(port);
+      const std::string fault = far == nullptr ? "" : link_fault(file.config, port, *far);
       if (!fault.empty())
         problems.push_back(fmt::format("{}: port {}: {}", name_of(file), raw(port.number), fault));
+    }
+  }
+  return problems;
+}
+
+std::vector<std::string> find_shared_wires(std::span<const ConfigFile> files) {
+  std::vector<std::string> problems;
+  const AddressBook book(files);
+  for (const ConfigFile& file : files) {
+    if (!file.config.lab.conditions_file.empty()) continue;
+    const std::vector<PortSettings>& ports = file.config.router.ports;
+    for (auto port = ports.begin(); port != ports.end(); ++port) {
+      if (is_loopback(port->neighbor_address.address)) continue;
+      for (auto earlier = ports.begin(); earlier != port; ++earlier) {
+        const std::string cause = why_shared(file.config, *earlier, *port, book);
+        if (cause.empty()) continue;
+        problems.push_back(fmt::format("{}: ports {} and {} would share a wire: {}", name_of(file),
+                                       raw(earlier->number), raw(port->number), cause));
+        break;
+      }
+    }
+  }
+  return problems;
+}
+
+std::vector<std::string> find_unscoped_neighbors(std::span<const ConfigFile> files) {
+  std::vector<std::string> problems;
+  for (const ConfigFile& file : files) {
+    for (const PortSettings& port : file.config.router.ports) {
+      if (!needs_interface(port.neighbor_address.address) || file.config.interfaces.contains(port.number))
+        continue;
+      problems.push_back(fmt::format("{}: port {}: neighbor {} is link-local, so the port needs an interface",
+                                     name_of(file), raw(port.number), to_string(port.neighbor_address)));
     }
   }
   return problems;

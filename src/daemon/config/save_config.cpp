@@ -67,6 +67,7 @@ void write_ports(TomlWriter& out, const RouterConfig& config) {
     out.value("cost", port.cost);
     if (port.mtu != PortSettings{}.mtu) out.value("mtu_bytes", port.mtu);
     if (port.drained) out.value("drained", true);
+    if (port.outlet.address) out.text("local_address", to_string(*port.outlet.address));
     if (config.interfaces.contains(port.number)) out.text("interface", config.interfaces.at(port.number));
   }
 }

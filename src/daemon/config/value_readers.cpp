@@ -8,6 +8,14 @@
 #include "common/input/input_error.hpp"
 
 namespace plantain {
+namespace {
+
+void refuse_zone(const TomlValue& value) {
+  if (value.string().find('%') != std::string::npos)
+    value.fail("leave out the % and what follows, and name the link's interface in its own setting");
+}
+
+}  // namespace
 
 std::string read_text(const TomlValue& value) {
   std::string text = value.string();
@@ -19,6 +27,7 @@ std::string read_text(const TomlValue& value) {
 }
 
 Endpoint read_endpoint(const TomlValue& value) {
+  refuse_zone(value);
   const auto endpoint = Endpoint::parse(read_text(value));
   if (!endpoint || endpoint->port == 0) {
     value.fail(fmt::format(R"({} is not an address and a port, as "192.0.2.1:7000" or "[2001:db8::1]:7000")",
@@ -31,6 +40,20 @@ Endpoint read_router_address(const TomlValue& value) {
   const Endpoint address = read_endpoint(value);
   if (address.port > 65533) value.fail("a router takes three consecutive UDP ports, so 65533 is the highest");
   return address;
+}
+
+IpAddress read_host_address(const TomlValue& value) {
+  refuse_zone(value);
+  const std::string text = read_text(value);
+  const std::size_t slash = std::min(text.find('/'), text.size());
+  const auto address = IpAddress::parse(text.substr(0, slash));
+  const bool has_sound_length =
+      slash == text.size() ||
+      (address && IpPrefix::parse(to_string(address->masked(0)) + text.substr(slash)));
+  if (!address || is_wildcard(*address) || !has_sound_length)
+    value.fail(
+        fmt::format(R"({} is not one host's address, as "192.0.2.1" or "2001:db8::1")", in_quotes(text)));
+  return *address;
 }
 
 std::string read_interface(const TomlValue& value) {

@@ -14,6 +14,8 @@ namespace plantain {
 std::string read_text(const TomlValue& value);
 Endpoint read_endpoint(const TomlValue& value);
 Endpoint read_router_address(const TomlValue& value);
+// May end in a prefix length, as `ip address` shows it.
+IpAddress read_host_address(const TomlValue& value);
 std::string read_interface(const TomlValue& value);
 std::vector<IpPrefix> read_prefixes(const TomlTable& table, std::string_view key);
 Timers read_timers(const TomlValue& value);

@@ -22,7 +22,8 @@ ExitCode check_configs(const std::vector<std::string>& paths, bool as_json) {
       errors.emplace_back(error.what());
     }
   }
-  for (const auto find : {find_disagreements, find_hidden_ids, find_host_clashes}) {
+  for (const auto find :
+       {find_disagreements, find_shared_wires, find_unscoped_neighbors, find_hidden_ids, find_host_clashes}) {
     for (std::string& problem : find(files)) errors.push_back(std::move(problem));
   }
 

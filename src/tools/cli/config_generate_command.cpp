@@ -68,10 +68,12 @@ ExitCode generate(Options& options) {
   options.generate.folder = options.folder;
   if (!options.inventory.empty()) options.generate.inventory = load_inventory(options.inventory, topology);
   try {
-    generate_configs(topology, options.generate, [&](const std::vector<GeneratedFile>& files) {
-      (options.json ? print_json : print_table)(files);
-      checked(std::fflush(stdout), "cannot write the list of files");
-    });
+    const auto warnings =
+        generate_configs(topology, options.generate, [&](const std::vector<GeneratedFile>& files) {
+          (options.json ? print_json : print_table)(files);
+          checked(std::fflush(stdout), "cannot write the list of files");
+        });
+    for (const std::string& warning : warnings) fmt::print(stderr, "warning: {}\n", warning);
   } catch (const std::filesystem::filesystem_error& error) {
     throw InputError(error.path1(), error.code().message());
   }
@@ -88,7 +90,8 @@ void define(CLI::App& plantain) {
       ->type_name("DIR")
       ->capture_default_str();
   command
-      .add_option("--inventory", options->inventory, "Routers' addresses, prefixes, modes and TUN devices")
+      .add_option("--inventory", options->inventory,
+                  "Routers' and links' addresses, interfaces, prefixes and modes")
       ->type_name("FILE");
   command
       .add_option("--loopback-port", options->generate.loopback_port,

@@ -12,6 +12,8 @@ namespace {
 
 using Settings = TomlEditor::Settings;
 
+constexpr const char* kUnset = "none";
+
 Settings top_settings(const RouterConfig& config) {
   return {{"name", toml_string(config.router.name)},
           {"mode", toml_string(kModeWords[raw(config.router.mode)])},
@@ -21,11 +23,15 @@ Settings top_settings(const RouterConfig& config) {
           {"control_socket", toml_string(config.control_socket.native())}};
 }
 
-Settings port_settings(const PortSettings& port) {
+// What the port lacks is given as kUnset.
+Settings port_settings(const RouterConfig& config, const PortSettings& port) {
+  const auto interface = config.interfaces.find(port.number);
   return {{"number", std::to_string(raw(port.number))},
           {"neighbor", toml_string(to_string(port.neighbor_address))},
           {"neighbor_port", std::to_string(raw(port.neighbor_port))},
-          {"cost", std::to_string(port.cost)}};
+          {"cost", std::to_string(port.cost)},
+          {"local_address", port.outlet.address ? toml_string(to_string(*port.outlet.address)) : kUnset},
+          {"interface", interface != config.interfaces.end() ? toml_string(interface->second) : kUnset}};
 }
 
 const PortSettings* find_port(const RouterConfig& config, PortNumber number) {
@@ -95,8 +101,8 @@ class Updater {
     for (std::size_t i = 0; i < tables.size(); ++i) {
       const PortSettings& port = before_.router.ports[i];
       if (const PortSettings* wanted = find_port(wanted_, port.number)) {
-        update_settings(tables[i], fmt::format("port {}: ", raw(port.number)), port_settings(port),
-                        port_settings(*wanted));
+        update_settings(tables[i], fmt::format("port {}: ", raw(port.number)), port_settings(before_, port),
+                        port_settings(wanted_, *wanted));
       } else {
         removed.push_back(tables[i]);
         note_port(port, "removed");
@@ -105,7 +111,8 @@ class Updater {
     std::vector<Settings> added;
     for (const PortSettings& port : wanted_.router.ports) {
       if (find_port(before_, port.number) != nullptr) continue;
-      added.push_back(port_settings(port));
+      added.push_back(port_settings(wanted_, port));
+      std::erase_if(added.back(), [](const auto& setting) { return setting.second == kUnset; });
       note_port(port, "added");
     }
     editor_.change_tables("port", removed, added);

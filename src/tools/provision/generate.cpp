@@ -13,6 +13,7 @@
 #include "daemon/config/value_readers.hpp"
 #include "tools/provision/config_update.hpp"
 #include "tools/provision/numbering.hpp"
+#include "tools/provision/port_wiring.hpp"
 #include "tools/provision/unlisted_files.hpp"
 
 namespace plantain {
@@ -106,61 +107,12 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
   }
   draft.config = draft.before.value_or(new_config(id, options.loopback_port));
   draft.config.router.name = name;
-  if (options.inventory.contains(router)) apply(options.inventory.at(router), draft.config);
+  if (options.inventory.routers.contains(router)) apply(options.inventory.routers.at(router), draft.config);
   if (options.for_service) {
     draft.config.state_dir = "/var/lib/plantain";
     draft.config.control_socket = "/run/plantain/plantaind.sock";
   }
   return draft;
-}
-
-// Null if a router that listens on `own` can send to `other`.
-const char* why_unreachable(const IpAddress& own, const IpAddress& other) {
-  if (is_wildcard(other))
-    return "the neighbour's `listen` must be one address, so that others know where to send";
-  const bool one_is_local = !is_wildcard(own) && is_loopback(own) != is_loopback(other);
-  if (one_is_local)
-    return "only one is on loopback, as a router is by default; give both a `listen` that the other can "
-           "reach";
-  return own.family == other.family ? nullptr : "both ends of a link must be IPv4, or both IPv6";
-}
-
-// A router that listens on every address does not say which one a neighbour uses, so `present` is kept.
-Endpoint address_of(const RouterConfig& neighbor, const RouterConfig& from, const Endpoint& present) {
-  const Endpoint address = is_wildcard(neighbor.listen.address) ? present : neighbor.listen;
-  if (const char* cause = why_unreachable(from.listen.address, address.address)) {
-    throw InputError(fmt::format("{} at {} cannot reach its neighbour {} at {}; {}",
-                                 in_quotes(from.router.name), to_string(from.listen),
-                                 in_quotes(neighbor.router.name), to_string(neighbor.listen), cause));
-  }
-  return address;
-}
-
-void sort_ports(RouterConfig& config) {
-  std::sort(config.router.ports.begin(), config.router.ports.end(),
-            [](const PortSettings& a, const PortSettings& b) { return a.number < b.number; });
-}
-
-void wire(const Topology& topology, const NumberedTopology& numbered, RouterIndex router,
-          std::vector<Draft>& drafts) {
-  RouterConfig& config = drafts[router].config;
-  std::map<PortNumber, PortSettings> earlier;
-  for (const PortSettings& port : std::exchange(config.router.ports, {})) earlier[port.number] = port;
-  const auto interfaces = std::exchange(config.interfaces, {});
-
-  for (const LinkIndex index : topology.links_of(router)) {
-    const TopologyLink& link = topology.links()[index];
-    const Link& ends = numbered.links[index];
-    const PortNumber number = (router == link.a ? ends.a : ends.b).port;
-    PortSettings port = earlier[number];
-    port.number = number;
-    port.neighbor_port = (router == link.a ? ends.b : ends.a).port;
-    port.neighbor_address = address_of(drafts[link.other(router)].config, config, port.neighbor_address);
-    port.cost = link.cost_from(router);
-    config.router.ports.push_back(port);
-    if (interfaces.contains(number)) config.interfaces[number] = interfaces.at(number);
-  }
-  sort_ports(config);
 }
 
 std::optional<RouterId> id_in(const fs::path& file) {
@@ -192,19 +144,48 @@ void require_no_file_left_behind(const fs::path& folder, const std::vector<Draft
   }
 }
 
+std::set<Endpoint> addresses_of(const RouterConfig& config) {
+  std::set<Endpoint> addresses{config.listen};
+  for (const PortSettings& port : config.router.ports) addresses.insert(own_endpoint(config, port));
+  std::erase_if(addresses,
+                [](const Endpoint& own) { return is_wildcard(own.address) || needs_interface(own.address); });
+  return addresses;
+}
+
 void require_distinct_addresses(const std::vector<Draft>& drafts) {
   std::map<Endpoint, const std::string*> owners;
   for (const Draft& draft : drafts) {
-    Endpoint address = draft.config.listen;
-    if (is_wildcard(address.address)) continue;
-    for (int i = 0; i < kUdpPortsPerRouter; ++i, ++address.port) {
-      const auto [owner, is_first] = owners.emplace(address, &draft.config.router.name);
-      if (is_first) continue;
-      throw InputError(fmt::format("{} and {} would both use {}; a router takes {} consecutive UDP ports",
-                                   in_quotes(*owner->second), in_quotes(draft.config.router.name),
-                                   to_string(address), kUdpPortsPerRouter));
+    for (Endpoint address : addresses_of(draft.config)) {
+      for (int i = 0; i < kUdpPortsPerRouter; ++i, ++address.port) {
+        const auto [owner, is_first] = owners.emplace(address, &draft.config.router.name);
+        if (is_first) continue;
+        throw InputError(fmt::format("{} and {} would both use {}; a router takes {} consecutive UDP ports",
+                                     in_quotes(*owner->second), in_quotes(draft.config.router.name),
+                                     to_string(address), kUdpPortsPerRouter));
+      }
     }
   }
+}
+
+void wire(const Topology& topology, const NumberedTopology& numbered, const Inventory& inventory,
+          std::vector<Draft>& drafts) {
+  std::vector<RouterConfig*> configs;
+  std::vector<bool> has_default_metrics;
+  for (Draft& draft : drafts) {
+    configs.push_back(&draft.config);
+    has_default_metrics.push_back(draft.config.metrics == default_metrics(draft.config.listen));
+  }
+  wire_ports(topology, numbered, inventory, configs);
+  for (std::size_t i = 0; i < configs.size(); ++i) {
+    if (has_default_metrics[i]) configs[i]->metrics = default_metrics(configs[i]->listen);
+  }
+}
+
+std::vector<std::string> shared_wires(const std::vector<Draft>& drafts) {
+  std::vector<ConfigFile> files;
+  files.reserve(drafts.size());
+  for (const Draft& draft : drafts) files.push_back({draft.file.filename(), draft.config});
+  return find_shared_wires(files);
 }
 
 // A new key beside files that use another would give routers that cannot talk to each other.
@@ -257,7 +238,8 @@ std::vector<fs::path> files_to_write(const std::vector<Draft>& drafts) {
 
 }  // namespace
 
-void generate_configs(const Topology& topology, const GenerateOptions& options, const ListFiles& list) {
+std::vector<std::string> generate_configs(const Topology& topology, const GenerateOptions& options,
+                                          const ListFiles& list) {
   const fs::path folder = fs::absolute(options.folder);
   const Numbering earlier =
       fs::exists(folder / kNumberingFile) ? Numbering::load(folder / kNumberingFile) : Numbering{};
@@ -270,8 +252,8 @@ void generate_configs(const Topology& topology, const GenerateOptions& options, 
     drafts.push_back(start_draft(topology, router, numbered.ids[router], earlier, options));
   }
   require_no_file_left_behind(folder, drafts, earlier);
+  wire(topology, numbered, options.inventory, drafts);
   require_distinct_addresses(drafts);
-  for (RouterIndex router = 0; router < drafts.size(); ++router) wire(topology, numbered, router, drafts);
 
   for (Draft& draft : drafts) prepare_update(draft);
   const UnlistedFiles unlisted(folder);
@@ -292,6 +274,7 @@ void generate_configs(const Topology& topology, const GenerateOptions& options, 
   }
   list(files);
   unlisted.forget_all();
+  return shared_wires(drafts);
 }
 
 }  // namespace plantain

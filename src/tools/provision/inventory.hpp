@@ -1,4 +1,5 @@
-// What a topology does not say about a router: where it listens, what it serves and whether it is upgraded.
+// What a topology does not say: where a router listens, what it serves and whether it is upgraded, and which
+// addresses and interfaces a link has.
 #pragma once
 
 #include <filesystem>
@@ -17,7 +18,15 @@ struct InventoryEntry {
   std::optional<std::string> tun;
 };
 
-using Inventory = std::map<RouterIndex, InventoryEntry>;
+struct InventoryLinkEnd {
+  std::optional<IpAddress> address;
+  std::optional<std::string> interface;
+};
+
+struct Inventory {
+  std::map<RouterIndex, InventoryEntry> routers;
+  std::map<std::pair<LinkIndex, RouterIndex>, InventoryLinkEnd> link_ends;
+};
 
 Inventory load_inventory(const std::filesystem::path& file, const Topology& topology);
 
