@@ -44,13 +44,17 @@ TEST(Toml, AnUnknownKeyIsRefusedWithItsLineAndTheNearestKnownOne) {
 }
 
 TEST(Toml, WrongTypesAndValuesOutOfRangeAreRefused) {
-  for (const char* literal : {"0", "11", "1.5", "'3'", "true"}) {
+  for (const char* literal : {"0", "11", "1.5", "true"}) {
     EXPECT_EQ(refusal_of([&] { value_of(literal).integer(1, 10); }),
               "f:2: x: must be a whole number from 1 to 10");
   }
-  for (const char* literal : {"nan", "inf", "-0.1", "'1'", "true"}) {
+  for (const char* literal : {"nan", "inf", "-0.1", "true"}) {
     EXPECT_EQ(refusal_of([&] { value_of(literal).number(0, 1); }), "f:2: x: must be a number from 0 to 1");
   }
+  EXPECT_EQ(refusal_of([] { value_of("'3'").integer(1, 10); }),
+            "f:2: x: must be a whole number from 1 to 10, without quotes");
+  EXPECT_EQ(refusal_of([] { value_of("'1'").number(0, 1); }),
+            "f:2: x: must be a number from 0 to 1, without quotes");
   EXPECT_EQ(refusal_of([] { value_of("{}").table({"id"}).required("id"); }), R"(f:2: x: "id" is missing)");
   EXPECT_THAT(refusal_of([] { value_of("= 1"); }), StartsWith("f:2: "));
 }

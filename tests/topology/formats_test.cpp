@@ -92,7 +92,8 @@ TEST_F(TopologyFile, SlipsInJsonAreNamed) {
               HasSubstr(R"(links[1]: unknown router "Zurich"; did you mean "Zürich"?)"));
   EXPECT_THAT(refusal(kJson, R"("name": "b")", R"("name": "Zürich")"), HasSubstr("two routers are named"));
   EXPECT_THAT(refusal(kJson, "1.5,", "1.5"), HasSubstr("line 2"));
-  for (const char* cost : {"0", "16777216", "1.5", "\"12\"", "null"}) {
+  EXPECT_THAT(refusal(kJson, "12", "\"12\""), HasSubstr(R"("cost_ba" must be a number, without quotes)"));
+  for (const char* cost : {"0", "16777216", "1.5", "null"}) {
     EXPECT_THAT(refusal(kJson, "12", cost),
                 HasSubstr(R"("cost_ba" must be a whole number from 1 to 16777215)"));
   }
@@ -244,6 +245,7 @@ TEST_F(TopologyFile, ACostUnderAnotherNameGetsANotice) {
 }
 
 TEST_F(TopologyFile, SlipsInRepetitaAreNamed) {
+  EXPECT_THAT(refusal(kRepetita, "label src", "label\u00a0src"), HasSubstr(R"(, not "label\xa0src dest)"));
   EXPECT_THAT(refusal(kRepetita, "e3 1 0", "e3 1 2"),
               HasSubstr(R"(line 11: "dest" must be a whole number from 0 to 1)"));
   EXPECT_THAT(refusal(kRepetita, "e3 1 0", "e3 0 1"),
@@ -263,6 +265,8 @@ TEST_F(TopologyFile, EveryFormatReadsTheSameAsWindowsSavesItAndAfterConversion) 
     const Topology clean = load(sample);
     const std::string saved = "\xEF\xBB\xBF" + std::regex_replace(sample.text, std::regex("\n"), "\r\n");
     EXPECT_EQ(to_json(load({sample.file, saved.c_str()})), to_json(clean));
+    const std::string with_cr = std::regex_replace(sample.text, std::regex("\n"), "\r");
+    EXPECT_EQ(to_json(load({sample.file, with_cr.c_str()})), to_json(clean));
     const Topology converted = load({"converted.json", to_json(clean).c_str()});
     EXPECT_EQ(converted.routers(), clean.routers());
     EXPECT_EQ(converted.links(), clean.links());

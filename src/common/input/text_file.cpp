@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 
 #include "common/base/file_descriptor.hpp"
@@ -57,6 +58,7 @@ std::string read_text_file(const fs::path& file, std::size_t max_bytes) {
   }
   if (text.find('\0') != std::string::npos) throw InputError(file, "not UTF-8 text: it holds a zero byte");
   if (text.starts_with(kUtf8Mark)) text.erase(0, kUtf8Mark.size());
+  if (text.find('\n') == std::string::npos) std::replace(text.begin(), text.end(), '\r', '\n');
   return text;
 }
 

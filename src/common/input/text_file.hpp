@@ -10,8 +10,8 @@ namespace plantain {
 
 inline constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 
-// The file's text without a UTF-8 byte order mark. Throws InputError if it cannot be read, is longer
-// than `max_bytes`, or is UTF-16 or binary.
+// The file's text without a UTF-8 byte order mark, and with LF where all its lines end in CR alone.
+// Throws InputError if it cannot be read, is longer than `max_bytes`, or is UTF-16 or binary.
 std::string read_text_file(const std::filesystem::path& file, std::size_t max_bytes);
 
 enum class Readers { kEveryone, kOwnerOnly, kAsBefore };

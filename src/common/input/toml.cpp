@@ -56,7 +56,8 @@ bool TomlValue::boolean() const {
 std::int64_t TomlValue::integer(std::int64_t min, std::int64_t max) const {
   const auto* value = place_->node->as_integer();
   if (value == nullptr || value->get() < min || value->get() > max) {
-    fail(fmt::format("must be a whole number from {} to {}", min, max));
+    fail(fmt::format("must be a whole number from {} to {}{}", min, max,
+                     is_string() ? ", without quotes" : ""));
   }
   return value->get();
 }
@@ -64,7 +65,7 @@ std::int64_t TomlValue::integer(std::int64_t min, std::int64_t max) const {
 double TomlValue::number(double min, double max) const {
   const std::optional<double> value = place_->node->value<double>();
   if (!value || !(*value >= min && *value <= max))
-    fail(fmt::format("must be a number from {} to {}", min, max));
+    fail(fmt::format("must be a number from {} to {}{}", min, max, is_string() ? ", without quotes" : ""));
   return *value;
 }
 

@@ -55,6 +55,8 @@ class Fields {
 
  private:
   double as_number(const char* key) const {
+    if (required(key).is_string())
+      throw InputError(fmt::format("\"{}\" must be a number, without quotes", key));
     return required(key).is_number() ? required(key).get<double>() : std::nan("");
   }
 

@@ -21,6 +21,11 @@ constexpr double kLongestDelayTakenAsMs = 100;
 // way.
 constexpr double kLeastMicrosecondsPerDegree = 16;
 
+// Shows what an editor may hide, such as a no-break space.
+std::string as_read(const Row& row) {
+  return row.empty() ? "the end of the file" : in_quotes(fmt::to_string(fmt::join(row, " ")));
+}
+
 class SectionReader {
  public:
   explicit SectionReader(std::string_view text) : rest_(text) {}
@@ -30,16 +35,17 @@ class SectionReader {
     try {
       const Row title = next_row();
       if (title.size() != 2 || lower_case(title[0]) != lower_case(name))
-        throw InputError(fmt::format("expected \"{} count\"", name));
+        throw InputError(fmt::format("expected \"{} count\", not {}", name, as_read(title)));
       const auto count =
           whole_number_within(name, parse_number(title[1]), 0, std::numeric_limits<int>::max());
-      if (!std::ranges::equal(next_row(), columns, {}, lower_case))
-        throw InputError(fmt::format("expected the heading \"{}\"", fmt::join(columns, " ")));
+      if (const Row heading = next_row(); !std::ranges::equal(heading, columns, {}, lower_case))
+        throw InputError(
+            fmt::format("expected the heading \"{}\", not {}", fmt::join(columns, " "), as_read(heading)));
       for (std::uint32_t i = 0; i < count; ++i) {
         const Row row = next_row();
         if (row.size() != columns.size()) {
-          throw InputError(
-              fmt::format("expected \"{}\" for row {} of {}", fmt::join(columns, " "), i + 1, count));
+          throw InputError(fmt::format("expected \"{}\" for row {} of {}, not {}", fmt::join(columns, " "),
+                                       i + 1, count, as_read(row)));
         }
         read_row(row);
       }
