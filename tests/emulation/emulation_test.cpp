@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "lab/emulation/conditions_file.hpp"
 #include "lab/emulation/delay_line.hpp"
 #include "support/scratch_folder.hpp"
@@ -17,37 +19,31 @@ TEST(DelayLine, ReleasesByDueTimeAndKeepsTheOrderOfTies) {
   EXPECT_EQ(line.next_due(), Instant(5ms));
 }
 
-TEST(Fate, FollowsTheImpairmentsShares) {
-  const LinkConditions conditions{.delay = 2ms,
-                                  .impairment = {.loss = 0.2F, .duplicate = 0.1F, .reorder = 0.3F}};
-  Random random(1);
-  std::array<int, 3> by_copies{};
-  int held = 0;
-  for (int i = 0; i < 100'000; ++i) {
-    const Fate fate = draw_fate(conditions, 100, random);
-    ++by_copies.at(fate.copies);
-    held += fate.copies > 0 && fate.delays[0] > 2ms ? 1 : 0;
-  }
-  EXPECT_NEAR(by_copies[0], 20'000, 600);
-  EXPECT_NEAR(by_copies[2], 8'000, 600);
-  EXPECT_NEAR(held, 24'000, 600);
-}
-
-TEST(Fate, ACutDropsEverythingAndASizeLimitOnlyLongerDatagrams) {
-  Random random(1);
-  EXPECT_EQ(draw_fate({.cut = true}, 1, random).copies, 0);
-  EXPECT_EQ(draw_fate({.impairment = {.max_datagram = 600}}, 600, random).copies, 1);
-  EXPECT_EQ(draw_fate({.impairment = {.max_datagram = 600}}, 601, random).copies, 0);
-}
-
 TEST(ConditionsFile, TheRouterSeesWhatTheLabWrites) {
   const ScratchFolder folder;
   ConditionsFile lab = ConditionsFile::create(folder.path() / "links");
   const ConditionsFile router = ConditionsFile::open(folder.path() / "links");
-  const LinkConditions conditions{3ms, {0.1F, 0.2F, 0.3F, 900}, true, false};
+  const LinkConditions conditions{3ms, {0.1F, 0.2F, 0.3F, 900, 4, 2.5F, true}, true, false, 1ms, 0.5, 7ms};
   lab.set(PortNumber{255}, conditions);
   EXPECT_EQ(router.get(PortNumber{255}), conditions);
   EXPECT_EQ(router.get(PortNumber{1}), LinkConditions{});
+}
+
+TEST(ConditionsFile, ThreadsWithMappingsOfTheirOwnShareOneQueue) {
+  const ScratchFolder folder;
+  const ConditionsFile lab = ConditionsFile::create(folder.path() / "links");
+  lab.set(PortNumber{1}, {.capacity_mbps = 8000, .queue = 20ms - 1ns});
+  std::atomic<int> carried = 0;
+  const auto send = [&] {
+    const ConditionsFile router = ConditionsFile::open(folder.path() / "links");
+    Random random(1);
+    for (int i = 0; i < 20'000; ++i) {
+      carried += router.link(PortNumber{1}).carry(Channel::kData, 1000 - kUnderlayHeaders, {}, random).copies;
+    }
+  };
+  { const std::array threads{std::jthread(send), std::jthread(send), std::jthread(send)}; }
+  EXPECT_EQ(carried, 20'000);
+  EXPECT_EQ(lab.link(PortNumber{1}).totals(Instant(1s)), (QueueTotals{20'000'000, 20ms, 40'000}));
 }
 
 TEST(ConditionsFile, RefusesAnotherKindOfFile) {

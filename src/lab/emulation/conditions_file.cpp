@@ -3,32 +3,18 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
-#include <atomic>
-
 #include "common/base/file_descriptor.hpp"
 
 namespace plantain {
 namespace {
 
-constexpr std::uint64_t kFormat = 0x01'444e4f43'4e4c50;  // "PLNCOND", version 1.
-constexpr auto kRelaxed = std::memory_order_relaxed;
-
-// All zeros is a clean link. Fields change one by one, which is no worse than two events in a row.
-struct Slot {
-  std::atomic<Duration::rep> delay;
-  std::atomic<float> loss;
-  std::atomic<float> duplicate;
-  std::atomic<float> reorder;
-  std::atomic<std::uint32_t> max_datagram;
-  std::atomic<bool> cut;
-  std::atomic<bool> dark;
-};
+constexpr std::uint64_t kFormat = 0x02'444e4f43'4e4c50;  // "PLNCOND", version 2.
 
 }  // namespace
 
 struct ConditionsFile::Layout {
   std::uint64_t format;
-  std::array<Slot, kPortSlots> slots;
+  std::array<EmulatedLink, kPortSlots> links;
 };
 
 void ConditionsFile::Unmap::operator()(Layout* layout) const { munmap(layout, sizeof(Layout)); }
@@ -59,24 +45,6 @@ ConditionsFile ConditionsFile::open(const std::filesystem::path& path) {
   return conditions;
 }
 
-LinkConditions ConditionsFile::get(PortNumber port) const {
-  const Slot& slot = layout_->slots[raw(port)];
-  return {.delay = Duration(slot.delay.load(kRelaxed)),
-          .impairment = {slot.loss.load(kRelaxed), slot.duplicate.load(kRelaxed), slot.reorder.load(kRelaxed),
-                         slot.max_datagram.load(kRelaxed)},
-          .cut = slot.cut.load(kRelaxed),
-          .carrier = !slot.dark.load(kRelaxed)};
-}
-
-void ConditionsFile::set(PortNumber port, const LinkConditions& conditions) {
-  Slot& slot = layout_->slots[raw(port)];
-  slot.delay = conditions.delay.count();
-  slot.loss = conditions.impairment.loss;
-  slot.duplicate = conditions.impairment.duplicate;
-  slot.reorder = conditions.impairment.reorder;
-  slot.max_datagram = conditions.impairment.max_datagram;
-  slot.cut = conditions.cut;
-  slot.dark = !conditions.carrier;
-}
+EmulatedLink& ConditionsFile::link(PortNumber port) const { return layout_->links[raw(port)]; }
 
 }  // namespace plantain

@@ -1,12 +1,12 @@
-// One router's outgoing link conditions, by port, in a file that the lab and the router both map.
-// The lab sets them. Any thread of the router reads them, without a system call.
+// One router's outgoing links, by port, in a file that the lab and the router both map.
+// The lab sets their conditions and reads their totals. All threads of the router send through them.
 #pragma once
 
 #include <filesystem>
 #include <memory>
 
 #include "common/base/ids.hpp"
-#include "lab/emulation/link_conditions.hpp"
+#include "lab/emulation/emulated_link.hpp"
 
 namespace plantain {
 
@@ -16,8 +16,9 @@ class ConditionsFile {
   static ConditionsFile create(const std::filesystem::path& path);
   static ConditionsFile open(const std::filesystem::path& path);
 
-  LinkConditions get(PortNumber port) const;
-  void set(PortNumber port, const LinkConditions& conditions);
+  EmulatedLink& link(PortNumber port) const;
+  LinkConditions get(PortNumber port) const { return link(port).conditions(); }
+  void set(PortNumber port, const LinkConditions& conditions) const { link(port).set(conditions); }
 
  private:
   struct Layout;

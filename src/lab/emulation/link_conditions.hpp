@@ -32,8 +32,10 @@ struct LinkConditions {
   Impairment impairment;
   bool cut = false;  // Drops everything, also what waits in the delay line. Set whenever carrier is not.
   bool carrier = true;
+  Duration data_delay{};     // Added by an impairment that is `data_only`.
+  double capacity_mbps = 0;  // 0: unlimited.
+  Duration queue{};          // The backlog beyond which a limited link drops.
 
-  // If not, a whole batch shares one fate: `cut` or `delay`.
   bool is_impaired() const { return impairment != Impairment{}; }
   bool operator==(const LinkConditions&) const = default;
 };

@@ -7,7 +7,7 @@
 
 #include "common/base/ids.hpp"
 #include "common/base/time.hpp"
-#include "lab/emulation/link_conditions.hpp"
+#include "lab/emulation/emulated_link.hpp"
 #include "tools/topology/topology.hpp"
 
 namespace plantain {
@@ -82,6 +82,7 @@ struct Event {
 
   Duration doubt{};  // Made from outside the lab, it may have taken effect this much after `at`.
 
+  Stall stall_from(Instant now) const { return {now + stall, stall_loss, link.has_value()}; }
   Duration latest() const { return at + doubt; }
   bool operator==(const Event&) const = default;
 };

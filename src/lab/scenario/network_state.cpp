@@ -23,7 +23,9 @@ IpPrefix lab_prefix(RouterIndex router, IpFamily family) {
   return {{family, {0xfd, 0, 0, 0, high, low}}, 48};
 }
 
-NetworkState::NetworkState(const Scenario& scenario) : scenario_(&scenario) {
+NetworkState::NetworkState(const Scenario& scenario, double full_load_scale)
+    : scenario_(&scenario), full_load_mbps_(capacities_of(scenario.topology)) {
+  for (double& mbps : full_load_mbps_) mbps *= full_load_scale;
   if (scenario.capacity) load_ = std::min(scenario.capacity->load, kHighestStartingLoad);
   for (const Mode mode : scenario.modes) routers_.push_back({.mode = mode});
   for (const TopologyLink& link : scenario.topology.links()) {
@@ -127,10 +129,15 @@ Effects NetworkState::shrink(double load) {
 
 LinkConditions NetworkState::conditions(LinkEnd end) const {
   const LinkSituation& link = links_[end.link];
-  return {.delay = scenario_->topology.links()[end.link].delay + link.extra_delay,
+  const Duration data_delay = link.impairment.data_only ? link.extra_delay : 0s;
+  const bool is_limited = scenario_->capacity || link.impairment.rate_mbps > 0;
+  return {.delay = scenario_->topology.links()[end.link].delay + link.extra_delay - data_delay,
           .impairment = link.impairment,
           .cut = link.down || link.partitioned || link.cut[end.side],
-          .carrier = !link.down};
+          .carrier = !link.down,
+          .data_delay = data_delay,
+          .capacity_mbps = full_load_mbps_[end.link] / load_,
+          .queue = is_limited ? scenario_->capacity.value_or(CapacitySettings{}).queue : 0s};
 }
 
 RouterSettings NetworkState::settings(RouterIndex index,

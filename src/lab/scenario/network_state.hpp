@@ -41,8 +41,8 @@ struct Effects {
 
 class NetworkState {
  public:
-  // `scenario` must outlive this.
-  explicit NetworkState(const Scenario& scenario);
+  // `scenario` must outlive this. Its links have capacities only if given its full_load_scale().
+  explicit NetworkState(const Scenario& scenario, double full_load_scale = 0);
 
   Effects apply(const Event& event);
 
@@ -63,7 +63,8 @@ class NetworkState {
   const Scenario* scenario_;
   std::vector<RouterState> routers_;
   std::vector<LinkSituation> links_;
-  double load_ = 0;
+  std::vector<double> full_load_mbps_;  // By link: its capacity at a load of 1.
+  double load_ = 1;
 };
 
 }  // namespace plantain

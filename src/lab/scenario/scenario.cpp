@@ -1,10 +1,29 @@
 #include "lab/scenario/scenario.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <numeric>
 #include <set>
 
 namespace plantain {
+
+void thin_traffic(TrafficSettings& traffic, double divisor) {
+  constexpr double kFewestProbePps = 50;
+  traffic.flows = static_cast<std::uint64_t>(std::ceil(static_cast<double>(traffic.flows) / divisor));
+  traffic.pps /= divisor;
+  traffic.probe_pps = std::max(traffic.probe_pps / divisor, std::min(traffic.probe_pps, kFewestProbePps));
+  if (traffic.sweep_pps) *traffic.sweep_pps /= divisor;
+}
+
+std::vector<double> capacities_of(const Topology& topology) {
+  std::optional<double> largest;
+  for (const TopologyLink& link : topology.links()) largest = std::max(largest, link.capacity_mbps);
+  std::vector<double> capacities;
+  for (const TopologyLink& link : topology.links()) {
+    capacities.push_back(link.capacity_mbps.value_or(largest.value_or(1)));
+  }
+  return capacities;
+}
 
 void limit_capacity(Scenario& scenario, const CapacitySettings& capacity) {
   scenario.capacity = capacity;

@@ -65,7 +65,7 @@ inline constexpr Duration kShrunkBy = 8s;
 
 struct CapacitySettings {
   double load = 0;  // The share of its capacity that an all-legacy network would offer its fullest link.
-  Duration queue = 20ms;  // Also of a link that is only limited by `rate_mbps`.
+  Duration queue = 20ms;  // The default also holds for a link that only `rate_mbps` limits.
   bool known = true;      // Routers are told the final capacities.
   bool room = true;       // The network is expected to carry it all.
 
@@ -91,6 +91,11 @@ struct Scenario {
 enum class Draw : std::uint8_t { kModes, kProbes, kChurn, kTraffic };
 inline Random random_for(std::uint64_t seed, Draw draw) { return Random(seed, raw(draw)); }
 
+// Divides the flows and the rates by `divisor`, but keeps enough probes to judge spreading.
+void thin_traffic(TrafficSettings& traffic, double divisor);
+
+// By link, before scaling. A link that states none counts as the largest that does.
+std::vector<double> capacities_of(const Topology& topology);
 // Sets `capacity`, and adds the events by which it shrinks.
 void limit_capacity(Scenario& scenario, const CapacitySettings& capacity);
 

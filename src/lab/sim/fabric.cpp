@@ -18,16 +18,18 @@ Fabric::Fabric(const Topology& topology, const NetworkState& state, const Hosts&
       state_(state),
       hosts_(hosts),
       random_(random),
-      agenda_(2 * topology.routers().size()) {
+      agenda_(2 * topology.routers().size()),
+      links_(2 * topology.links().size()) {
   const Socket control(hosts.socket_bytes);
   // Linux allows twice what it grants, for its bookkeeping.
   const Socket data(hosts.socket_bytes, socket_count_for(hosts.socket_bytes / 2));
   for (RouterIndex router = 0; router < topology.routers().size(); ++router) {
     machines_.push_back({.sockets = {control, control, data}, .customers = data});
-    for (const LinkIndex link : topology.links_of(router)) {
-      const LinkEnd end = end_at(topology, link, router);
+    for (const LinkIndex index : topology.links_of(router)) {
+      const LinkEnd end = end_at(topology, index, router);
+      link(end).set(state.conditions(end));
       machines_.back().fibres.push_back(
-          {state.conditions(end), router_at(topology, end.far()), port_at(topology, end.far())});
+          {&link(end), router_at(topology, end.far()), port_at(topology, end.far())});
     }
   }
 }
@@ -102,7 +104,7 @@ void Fabric::transmit(RouterIndex from, PortNumber port, Channel channel, ByteVi
   bytes_sent_[raw(channel)] += bytes.size();
 
   const Fibre& fibre = machines_[from].fibres[raw(port) - 1];
-  const Fate fate = draw_fate(fibre.conditions, bytes.size(), random_);
+  const Fate fate = fibre.link->carry(channel, bytes.size(), now_, random_);
   if (fate.copies == 0) return;
   for (std::size_t i = 0; i < fate.copies; ++i) convey(fibre, channel, bytes, departure + fate.delays[i]);
   if (random_.chance(hosts_.replay_share)) {
@@ -112,7 +114,8 @@ void Fabric::transmit(RouterIndex from, PortNumber port, Channel channel, ByteVi
   const Machine& receiver = machines_[fibre.to];
   if (receiver.listening || !hosts_.icmp) return;
   const Fibre& back = receiver.fibres[raw(fibre.to_port) - 1];
-  if (!back.conditions.cut) convey(back, Channel::kControl, {}, departure + 2 * back.conditions.delay);
+  const LinkConditions way_back = back.link->conditions();
+  if (!way_back.cut) convey(back, Channel::kControl, {}, departure + 2 * way_back.delay);
 }
 
 void Fabric::convey(const Fibre& fibre, Channel channel, ByteView bytes, Instant arrival) {
@@ -138,15 +141,16 @@ void Fabric::offer(RouterIndex router, Bytes customer_packet) {
 
 void Fabric::update(LinkIndex link) {
   for (const LinkEnd end : {LinkEnd{link, 0}, LinkEnd{link, 1}}) {
-    Fibre& fibre = machines_[router_at(topology_, end)].fibres[raw(port_at(topology_, end)) - 1];
-    fibre.conditions = state_.conditions(end);
-    if (!fibre.conditions.cut) continue;
+    const Fibre& fibre = machines_[router_at(topology_, end)].fibres[raw(port_at(topology_, end)) - 1];
+    const LinkConditions conditions = state_.conditions(end);
+    fibre.link->set(conditions);
+    if (!conditions.cut) continue;
     for (Socket& socket : machines_[fibre.to].sockets) socket.lose_in_flight(fibre.to_port, now_);
   }
 }
 
 bool Fabric::has_carrier(RouterIndex router, PortNumber port) const {
-  return machines_[router].fibres[raw(port) - 1].conditions.carrier;
+  return machines_[router].fibres[raw(port) - 1].link->conditions().carrier;
 }
 
 bool Fabric::carries_data() const {

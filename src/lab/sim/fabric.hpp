@@ -58,6 +58,7 @@ class Fabric {
   void offer(RouterIndex router, Bytes customer_packet);
   // Takes over the link's present conditions from the network's state.
   void update(LinkIndex link);
+  EmulatedLink& link(LinkEnd end) { return links_[2 * end.link + end.side]; }
   bool has_carrier(RouterIndex router, PortNumber port) const;
   bool carries_data() const;
 
@@ -67,7 +68,7 @@ class Fabric {
 
  private:
   struct Fibre {
-    LinkConditions conditions;
+    EmulatedLink* link = nullptr;
     RouterIndex to = 0;
     PortNumber to_port{};
   };
@@ -93,6 +94,7 @@ class Fabric {
   Random& random_;
   Instant now_{};
   Agenda agenda_;
+  std::vector<EmulatedLink> links_;
   std::vector<Machine> machines_;
   std::vector<Datagram> batch_;
   std::vector<Bytes> spare_buffers_;

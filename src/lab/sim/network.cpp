@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/sim/draws.hpp"
+#include "lab/traffic/default_load.hpp"
 
 namespace plantain::sim {
 namespace {
@@ -32,7 +33,7 @@ std::vector<SharedKey> keys_after(unsigned steps) {
 Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log)
     : scenario_(scenario),
       random_(random_for(scenario.seed, Stage::kRun)),
-      state_(scenario),
+      state_(scenario, full_load_scale(scenario)),
       fabric_(scenario.topology, state_, hosts, random_),
       customers_(scenario, fabric_),
       diary_(scenario.topology, log),
@@ -50,6 +51,9 @@ Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log
       tracing[scenario.topology.links()[link].other(*event.router)] = AdvertTracing::kStored;
     }
   }
+  for (LinkIndex link = 0; link < scenario.topology.links().size(); ++link) {
+    for (const unsigned side : {0U, 1U}) link_meter_.watch(link, side, fabric_.link({link, side}));
+  }
   routers_.reserve(tracing.size());
   for (RouterIndex router = 0; router < tracing.size(); ++router) {
     routers_.push_back({.storage = {.visits = VisitWriter({}, router_id(router))}});
@@ -66,13 +70,15 @@ RouterSettings Network::settings_of(RouterIndex router) const {
 void Network::run_until(Instant end) {
   for (;;) {
     const Turn turn = fabric_.next_turn();
-    const Instant next = std::min({end, turn.at, customers_.next_send(), next_key_step_});
+    const Instant next = std::min({end, turn.at, customers_.next_send(), next_key_step_, next_link_reading_});
     fabric_.advance_to(next);
     if (next == end) return;
     if (next == turn.at) {
       take_turn(turn);
     } else if (next == next_key_step_) {
       roll_keys();
+    } else if (next == next_link_reading_) {
+      read_links();
     } else {
       customers_.send_next();
     }
@@ -90,7 +96,13 @@ void Network::start_traffic() {
   for (Router& router : routers_) router.reserved_at_zero = router.storage.reserved;
   customers_.start(zero_);
   diary_.start(zero_);
+  read_links();
   if (fabric_.hosts().roll_keys) next_key_step_ = zero_ + fabric_.draw(kKeyStep);
+}
+
+void Network::read_links() {
+  link_meter_.read(now(), zero_);
+  next_link_reading_ = zero_ + link_meter_.next_reading();
 }
 
 void Network::roll_keys() {
@@ -108,10 +120,12 @@ void Network::play(const Event& event) {
     signal(scenario_.topology.links()[link].a, &Process::signal_carrier);
     signal(scenario_.topology.links()[link].b, &Process::signal_carrier);
   }
+  for (const LinkEnd end : effects.stalled) fabric_.link(end).stall(event.stall_from(now()), now());
   for (const RouterIndex router : effects.reconfigured) signal(router, &Process::signal_reload);
   if (event.router) act_on(*event.router, event, before);
 
-  if (random_.chance(fabric_.hosts().hang_share)) {
+  // A hang is excused by the change that it comes with, and a stall is none.
+  if (is_change(event.kind) && random_.chance(fabric_.hosts().hang_share)) {
     const RouterIndex router = random_.below(routers_.size());
     fabric_.hold(router, Thread::kControl, now() + any_scale_between(random_, kLongestStall, kLongestHang));
   }
@@ -133,6 +147,8 @@ void Network::act_on(RouterIndex router, const Event& event, RunState before) {
     case EventKind::kPause:
       if (before == RunState::kRunning) freeze(router);
       return;
+    case EventKind::kStall:
+      return freeze(router, now() + event.stall);
     case EventKind::kResume:
       if (before == RunState::kPaused) fabric_.release(router);
       return;
@@ -158,8 +174,8 @@ void Network::kill(RouterIndex router) {
   routers_[router].process.reset();
 }
 
-void Network::freeze(RouterIndex router) {
-  for (const Thread thread : {Thread::kControl, Thread::kData}) fabric_.hold(router, thread, kNever);
+void Network::freeze(RouterIndex router, Instant until) {
+  for (const Thread thread : {Thread::kControl, Thread::kData}) fabric_.hold(router, thread, until);
 }
 
 void Network::signal(RouterIndex router, void (Process::*which)()) {
@@ -172,6 +188,8 @@ const ControlPlane* Network::control_of(RouterIndex router) const {
 
 HostRun Network::records() {
   HostRun host{.zero = zero_, .figures = HostFigures{.damaged_packets = customers_.damaged()}};
+  read_links();
+  host.logs.push_back(link_meter_.view());
   for (const LogView& log : customers_.finish_logs()) host.logs.push_back(log);
   for (RouterIndex router = 0; router < routers_.size(); ++router) {
     host.routers.push_back(router);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "lab/check/run.hpp"
+#include "lab/emulation/link_meter.hpp"
 #include "lab/sim/process.hpp"
 
 namespace plantain::sim {
@@ -43,9 +44,10 @@ class Network {
   void act_on(RouterIndex router, const Event& event, RunState before);
   void start(RouterIndex router, AdvertTracing tracing);
   void kill(RouterIndex router);
-  void freeze(RouterIndex router);
+  void freeze(RouterIndex router, Instant until = kNever);
   void signal(RouterIndex router, void (Process::*which)());
   void roll_keys();
+  void read_links();
 
   const Scenario& scenario_;
   Random random_;
@@ -54,11 +56,13 @@ class Network {
   Customers customers_;
   NonceWatch nonces_;
   Diary diary_;
+  LinkMeter link_meter_{{}};
   Surroundings surroundings_;
   std::vector<Router> routers_;
   Instant zero_{};
   unsigned key_steps_ = 0;
   Instant next_key_step_ = kNever;
+  Instant next_link_reading_ = kNever;
 };
 
 }  // namespace plantain::sim

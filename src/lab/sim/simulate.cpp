@@ -10,6 +10,7 @@ namespace plantain::sim {
 namespace {
 
 constexpr Duration kInspectionInterval = 50ms;
+constexpr Duration kProgressInterval = 100ms;
 // Beyond any promise. Routers that have not come to rest by then never will.
 constexpr Duration kPatience = 20s;
 
@@ -23,16 +24,24 @@ std::optional<std::string> run_until_at_rest(Network& network) {
   }
 }
 
-void play_scenario(Network& network) {
+void play_scenario(Network& network, const Progress& progress) {
   const Instant zero = network.now();
+  const Duration duration = network.scenario().duration;
+  Duration next_report{};
+  const auto run_until = [&](Duration time) {
+    for (; next_report <= time; next_report += kProgressInterval) {
+      network.run_until(zero + next_report);
+      progress(fmt::format("{:.1f} of {} s", to_seconds(next_report), to_seconds(duration)));
+    }
+    network.run_until(zero + time);
+  };
   network.start_traffic();
   for (const Event& event : network.scenario().events) {
-    network.run_until(zero + event.at);
+    run_until(event.at);
     network.play(event);
   }
-  const Instant end = zero + network.scenario().duration;
-  network.run_until(end);
-  while (network.fabric().carries_data() && network.now() < end + kLongestTransit) {
+  run_until(duration);
+  while (network.fabric().carries_data() && network.now() < zero + duration + kLongestTransit) {
     network.run_until(network.now() + kInspectionInterval);
   }
 }
@@ -64,9 +73,10 @@ double control_bytes(const Fabric& fabric) {
 
 }  // namespace
 
-Outcome simulate(const Scenario& scenario, const Hosts& hosts, const CheckOptions& options,
-                 std::ostream* log) {
+Outcome simulate(const Scenario& scenario, const Hosts& hosts, const CheckOptions& options, std::ostream* log,
+                 const Progress& progress) {
   Outcome outcome;
+  progress(fmt::format("starting {} routers", scenario.modes.size()));
   Network network(scenario, hosts, log);
   const Instant power_on = network.now();
   network.run_until(power_on + hosts.boot + kInspectionInterval);
@@ -74,7 +84,7 @@ Outcome simulate(const Scenario& scenario, const Hosts& hosts, const CheckOption
 
   const Instant zero = network.now();
   const double booting_bytes = control_bytes(network.fabric());
-  play_scenario(network);
+  play_scenario(network, progress);
   const double link_seconds =
       static_cast<double>(scenario.topology.links().size()) * to_seconds(network.now() - zero);
   const double bytes = control_bytes(network.fabric()) - booting_bytes;
@@ -83,6 +93,7 @@ Outcome simulate(const Scenario& scenario, const Hosts& hosts, const CheckOption
   records.figures->more = {{"socket_overflows", socket_overflows(network)},
                            {"cold_start_s", to_seconds(zero - power_on)},
                            {"control_bytes_per_link_per_s", link_seconds > 0 ? bytes / link_seconds : 0}};
+  progress("judging");
   outcome.report = check({scenario, {std::move(records)}}, options);
   find_detours_at_rest(scenario, outcome);
 

@@ -1,0 +1,70 @@
+#include "lab/traffic/default_load.hpp"
+
+#include <algorithm>
+
+#include "core/routing/route_tree.hpp"
+#include "core/wire/data_record.hpp"
+#include "lab/emulation/emulated_link.hpp"
+#include "lab/traffic/traffic_model.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr double kCapacitySamples = 1e6;
+constexpr double kEnvelope = kUnderlayHeaders + kHeaderSize + kTagSize;
+
+// Each packet is counted as a record in a datagram of its own, and a long one's second datagram is not.
+double wire_mbps(const DirectionLoad& load, const Scenario& scenario) {
+  const double packet =
+      kEnvelope + sizeof(SegmentPrefix) + sizeof(RecordHeader) + mean_packet_size(scenario.traffic);
+  const double beats = kEnvelope / to_seconds(scenario.timers.beat);
+  return (load.pps * packet + load.trail_hops * kTrailHopSize + beats) * 8e-6;
+}
+
+}  // namespace
+
+std::vector<std::array<DirectionLoad, 2>> default_loads(const Scenario& scenario, double samples) {
+  const Graph graph = to_graph(scenario.topology);
+  const TrafficModel model(scenario);
+  double total = 0;
+  for (const Stream& stream : model.streams()) total += stream.pps;
+  const double step = total / samples;
+
+  std::vector<DirectionLoad> by_edge(graph.costs.size());
+  double owed = 0;
+  for (std::size_t index = 0; index < model.streams().size(); ++index) {
+    const Stream& stream = model.streams()[index];
+    owed += stream.pps;
+    if (owed < step) continue;
+    const RouteTree tree(graph, stream.source);
+    for (std::uint64_t number = 0; owed >= step; owed -= step, ++number) {
+      const RouterIndex destination = model.describe(packet_id(index, number)).destination;
+      double hops = 0;
+      for (const EdgeIndex edge : tree.route_to(*graph.shape, destination)) {
+        by_edge[edge].pps += step;
+        by_edge[edge].trail_hops += step * ++hops;
+      }
+    }
+  }
+  std::vector<std::array<DirectionLoad, 2>> loads;
+  for (const TopologyLink& link : scenario.topology.links()) {
+    loads.push_back({by_edge[graph.shape->edge_at(link.a, link.port_a)],
+                     by_edge[graph.shape->edge_at(link.b, link.port_b)]});
+  }
+  return loads;
+}
+
+double full_load_scale(const Scenario& scenario) {
+  if (!scenario.capacity) return 0;
+  const std::vector<double> capacities = capacities_of(scenario.topology);
+  const auto loads = default_loads(scenario, kCapacitySamples);
+  double scale = 0;
+  for (LinkIndex link = 0; link < loads.size(); ++link) {
+    for (const DirectionLoad& load : loads[link]) {
+      scale = std::max(scale, wire_mbps(load, scenario) / capacities[link]);
+    }
+  }
+  return scale;
+}
+
+}  // namespace plantain

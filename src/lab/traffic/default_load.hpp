@@ -1,0 +1,23 @@
+// What a scenario's traffic would put on each link if it all took default routes.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "lab/scenario/scenario.hpp"
+
+namespace plantain {
+
+struct DirectionLoad {
+  double pps = 0;
+  double trail_hops = 0;  // In a second's packets.
+};
+
+// By link and sending side, from about `samples` packets taken evenly over the streams' summed rates.
+std::vector<std::array<DirectionLoad, 2>> default_loads(const Scenario& scenario, double samples);
+
+// The factor on the map's capacities at which an all-legacy network would just fill its fullest link, for
+// NetworkState. 0 without [capacity].
+double full_load_scale(const Scenario& scenario);
+
+}  // namespace plantain

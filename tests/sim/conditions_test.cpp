@@ -1,0 +1,89 @@
+// What the simulated links do to real routers' traffic.
+#include <gmock/gmock.h>
+
+#include "lab/sim/network.hpp"
+#include "scenario/square.hpp"
+
+namespace plantain::sim {
+namespace {
+
+struct Seen {
+  std::vector<LinkUse> uses;
+  Duration longest_transit{};
+
+  // Of the first link from a to b.
+  double fullness(Duration from, Duration to) const {
+    double busy_us = 0;
+    for (const LinkUse& use : uses) busy_us += use.from >= from && use.to <= to ? use.busy_us : 0;
+    return busy_us / ((to - from) / 1.0us);
+  }
+  std::uint64_t dropped() const {
+    std::uint64_t total = 0;
+    for (const LinkUse& use : uses) total += use.dropped;
+    return total;
+  }
+};
+
+Seen run_until(Duration end, const std::string& text) {
+  const Scenario scenario = load_on_square(
+      "upgraded = 0\ntraffic = { flows = 100, pps = 2000, pairs = [['a', 'b']], sweep_pps = 0 }\n" + text);
+  Network network(scenario, {}, nullptr);
+  const Instant zero(2s);
+  network.run_until(zero);
+  network.start_traffic();
+  for (const Event& event : scenario.events) {
+    if (event.at > end) break;
+    network.run_until(zero + event.at);
+    network.play(event);
+  }
+  network.run_until(zero + end);
+
+  Seen seen;
+  for (const LogView& log : network.records().logs) {
+    if (log.kind == LogKind::kLinkUse) {
+      log.for_each<LinkUse>([&](const LinkUse& use) {
+        if (use.link == 0 && use.side == 0) seen.uses.push_back(use);
+      });
+    } else if (log.kind == LogKind::kArrivals) {
+      log.for_each<Arrival>([&](const Arrival& arrival) {
+        seen.longest_transit = std::max<Duration>(seen.longest_transit, arrival.transit_us * 1us);
+      });
+    }
+  }
+  return seen;
+}
+
+TEST(SimulatedLinks, AnAllLegacyNetworkOffersItsFullestLinkTheLoad) {
+  const Seen seen = run_until(5s, "capacity = { load = 0.6 }");
+  EXPECT_NEAR(seen.fullness(1s, 5s), 0.6, 0.03);
+  EXPECT_EQ(seen.dropped(), 0);
+}
+
+TEST(SimulatedLinks, AHighLoadIsReachedByShrinking) {
+  const Scenario scenario = load_on_square("traffic = { flows = 1, pps = 1 }\ncapacity = { load = 1.8 }");
+  NetworkState state(scenario, 9);
+  EXPECT_DOUBLE_EQ(state.conditions({0}).capacity_mbps, 10);
+  for (const Event& event : scenario.events) EXPECT_EQ(state.apply(event).links.size(), 5);
+  EXPECT_EQ(scenario.events.back().at, 8s);
+  EXPECT_DOUBLE_EQ(state.conditions({0}).capacity_mbps, 5);
+}
+
+TEST(SimulatedLinks, ARateLimitFillsTheQueueAndThenDrops) {
+  const Seen seen =
+      run_until(1200ms, "events = [{ at = 1, do = 'impair', link = ['a', 'b'], rate_mbps = 2 }]");
+  EXPECT_EQ(seen.fullness(0s, 1s), 0);
+  EXPECT_GT(seen.fullness(1s, 1100ms), 0.95);
+  EXPECT_GT(seen.dropped(), 0);
+  EXPECT_GT(seen.longest_transit, 20ms);
+}
+
+TEST(SimulatedLinks, AStallDelaysTrafficByItsLength) {
+  EXPECT_LT(run_until(2s, "").longest_transit, 3ms);
+  for (const std::string target : {"link = ['a', 'b']", "router = 'a'", "router = 'b'"}) {
+    const Seen seen = run_until(2s, "events = [{ at = 1, do = 'stall', ms = 25, " + target + " }]");
+    EXPECT_NEAR(seen.longest_transit / 1.0ms, 26, 2) << target;
+  }
+}
+
+}  // namespace
+}  // namespace plantain::sim
