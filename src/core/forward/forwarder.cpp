@@ -4,6 +4,7 @@
 #include "core/forward/held_packets.hpp"
 #include "core/forward/ip_packet.hpp"
 #include "core/forward/links.hpp"
+#include "core/forward/next_hop.hpp"
 #include "core/forward/path_following.hpp"
 #include "core/forward/prefix_table.hpp"
 
@@ -34,9 +35,8 @@ class Forwarder::Engine {
     const bool same_ports = table.ports == table_.ports;
     table_ = completed(table);
     if (!same_ports) links_.install(table_.self, *table_.ports);
-    foreign_routing_ = table_.mode == Mode::kLegacy ? settings_.legacy_routing : nullptr;
     held_.sift([this](Record& record, Arrival arrival, Instant /*deadline*/) {
-      const Decision decision = decide(record);
+      const Decision decision = next_hop_.decide(record);
       if (decision.drop != PacketDrop::kTrail) conclude(record, arrival, decision);
       return decision.drop == PacketDrop::kTrail;
     });
@@ -100,7 +100,7 @@ class Forwarder::Engine {
 
   void forward(Record& record, PortNumber in_port) {
     const Arrival arrival{in_port, Downgrade{record.header.mark}};
-    Decision decision = decide(record);
+    Decision decision = next_hop_.decide(record);
     if (record.header.kind != RecordKind::kIpPacket) {
       const std::optional<Decision> onward = handle_probe(record, decision);
       if (!onward) return;
@@ -127,36 +127,6 @@ class Forwarder::Engine {
 
   static bool is_for_this_router(Decision decision) {
     return decision.port == PortNumber::kNone && decision.drop == PacketDrop::kNone;
-  }
-
-  Decision decide(Record& record) {
-    Decision decision;
-    if (table_.mode == Mode::kMultipath && !record.path_id.empty() && record.header.mark == 0) {
-      PathStep step = follow_path(record.path_id, record.trail, table_.self,
-                                  record.header.egress == table_.self, links_.next_routers());
-      if (has_way_round(step.port, record)) step = {.downgrade = Downgrade::kPortDown};
-      if (step.downgrade != Downgrade::kNone) counters_.downgrades[step.downgrade].add();
-      record.header.mark = raw(step.downgrade);
-      record.address_to(step.port != PortNumber::kNone ? step.to : Address{record.header.egress});
-      decision.port = step.port;
-    }
-    if (decision.port == PortNumber::kNone) {
-      decision = foreign_routing_ != nullptr
-                     ? foreign_routing_(record.header, table_, links_.next_routers())
-                     : route_by_default(record.header, record.trail, table_, links_.next_routers());
-    }
-    const bool is_spent =
-        record.header.hops >= kMaxHops || record.header.size + kTrailHopSize > kMaxRecordSize;
-    return is_spent && decision.port != PortNumber::kNone ? Decision{.drop = PacketDrop::kHopLimit}
-                                                          : decision;
-  }
-
-  // A suspect port can still send, and is better than none.
-  bool has_way_round(PortNumber port, const Record& record) const {
-    if (!table_.failed_links->contains({table_.self, port})) return false;
-    const PortNumber other =
-        clear_way_to(record.header.egress, record.trail, *table_.routes, links_.next_routers());
-    return other != PortNumber::kNone && other != port;
   }
 
   void observe(const Record& record, Arrival arrival, Decision decision) {
@@ -218,9 +188,9 @@ class Forwarder::Engine {
   const ForwarderSettings settings_;
   ForwarderShell& shell_;
   ForwardingTable table_;
-  ForeignRouting foreign_routing_ = nullptr;
   ForwardCounters counters_;
   Links links_;
+  NextHop next_hop_{table_, links_.next_routers(), counters_, settings_.legacy_routing};
   HeldPackets held_;
   CustomerEdge edge_{table_, shell_, counters_, settings_.observer};
 };

@@ -9,8 +9,8 @@
 #include "common/base/bytes.hpp"
 #include "common/base/time.hpp"
 #include "core/forward/counters.hpp"
-#include "core/forward/default_routing.hpp"
 #include "core/forward/forwarding_table.hpp"
+#include "core/forward/next_hop.hpp"
 
 namespace plantain {
 
@@ -34,10 +34,6 @@ class PacketObserver {
   // Once for each customer packet, before it is sent or delivered. It may not call the forwarder.
   virtual void observe(const PacketEvent& event) = 0;
 };
-
-// How some other make of router would route a packet, in place of route_by_default().
-using ForeignRouting = Decision (*)(RecordHeader header, const ForwardingTable& table,
-                                    const NextRouters& next_routers);
 
 // A router's own packet, for ping and traceroute.
 struct Probe {
