@@ -14,6 +14,7 @@ import sys
 import time
 import tomllib
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
 from typing import Any
@@ -26,6 +27,7 @@ FULL_THREAD_CACHE_BYTES = 7 * sum(range(32, 1056, 16))  # Seven blocks of each s
 SAMPLES_IN_A_REST = 6
 START_POLL_S = 0.25
 ANSWER_WITHIN_S = 2
+ASKED_AT_ONCE = 32  # On a crowded machine each answer waits for a core.
 
 
 def ask(pid: int, command: str) -> Any:
@@ -67,10 +69,12 @@ def surveys(lab: Lab, every: float, duration: float) -> Iterator[Survey]:
     while not lab.ends_within(START_POLL_S) and not traffic_has_started(lab):
         pass
     started = time.monotonic()
-    with (lab.out / "memory.jsonl").open("w", buffering=1) as lines:
+    record = lab.out / "memory.jsonl"
+    with record.open("w", buffering=1) as lines, ThreadPoolExecutor(ASKED_AT_ONCE) as pool:
         while not lab.ends_within(every - (time.monotonic() - started) % every):
             at = time.monotonic() - started
-            readings = {pid: read_router(pid, kib) for pid, kib in lab.routers_kib().items()}
+            sizes = lab.routers_kib()
+            readings = dict(zip(sizes, pool.map(read_router, sizes, sizes.values())))
             if time.monotonic() - started < duration - 1:
                 survey = Survey(at, {pid: reading for pid, reading in readings.items() if reading})
                 print(json.dumps(asdict(survey)), file=lines)
