@@ -10,7 +10,7 @@ from path_ids import read_trail
 from verdicts import IN_FLIGHT_S, RECOVERY_S, SPREADING_S, TOO_LATE_S, Judge
 
 FLOWS_TO_SPREAD = 64
-BEFORE_FORGETTING_S = 4  # routers forget their spare paths after 5 s of quiet
+BEFORE_FORGETTING_S = 4  # by then the paths are final, and dropping a spare must move no flow
 LONGEST_WAIT_S = 15  # of a packet, in a paused router
 PLANNED = ("cost", "keys", "drain", "undrain", "bad_file", "add_prefixes", "own", "stop", "restart")
 

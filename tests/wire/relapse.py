@@ -1,13 +1,13 @@
-"""Ordeals in which one failure comes back after routers have forgotten the paths that they kept for it."""
+"""Ordeals in which one failure comes back after routers have planned their paths without it."""
 from obstacle import Obstacle
 from ordeal import Ordeal
 
-SPELL_S = 9  # time to forget, and then to judge spreading
+SPELL_S = 9  # time to plan again, and then to judge spreading
 CUT_LINKS = 5  # they are cut one by one, so many would use up the spell
 
 
 class Relapse(Ordeal):
-    """The third failure comes at about the moment of forgetting."""
+    """The third failure comes about 5 s after the repair."""
     duration = 55
 
     def _liable(self):
