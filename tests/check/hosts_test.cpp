@@ -97,6 +97,7 @@ TEST_F(Hosts, PacketsTowardsALostHostAreNeitherLostNorDelivered) {
 
 TEST_F(Hosts, SavedAndPackedFoldersGiveTheSameReportAsMemory) {
   add_event(1s, EventKind::kCrash, "b");
+  load_link("ac", 3s, 5s, 0.5);
   script = [usual = script](const PacketPlan& plan, Duration sent) {
     Script fate = usual(plan, sent);
     if (number_of(plan.id) == 5) fate.transit = 1500ms;
@@ -104,7 +105,8 @@ TEST_F(Hosts, SavedAndPackedFoldersGiveTheSameReportAsMemory) {
     if (number_of(plan.id) == 9) fate = {.route = fate.route.substr(0, 2)};
     return fate;
   };
-  const plantain::Run run = record();
+  plantain::Run run = record();
+  run.hosts[2].figures = HostFigures{.started_unconverged = true, .deaths = {{2, "c exited"}}};
   const Report report = plantain::check(run);
   EXPECT_EQ(report.packets.late, 2);
   EXPECT_EQ(report.packets.misdelivered, 2);

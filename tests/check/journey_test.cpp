@@ -50,6 +50,21 @@ TEST(NoRevisit, CountsArrivingAsAVisitEvenIfThePacketIsDroppedThere) {
   EXPECT_EQ(with_one_packet({.route = "aba", .drop = PacketDrop::kTrail})[Promise::kNoRevisit].violations, 1);
 }
 
+TEST(NoRevisit, CatchesAPacketThatIsDeliveredTwiceWhetherOrNotItWasTraced) {
+  for (const double traced : {0.0, 1.0}) {
+    ScriptedRun run;
+    run.scenario.traffic.probes_traced = traced;
+    run.script = [](const PacketPlan& plan, Duration) {
+      Script fate = ScriptedRun::spread(plan);
+      fate.arrives_twice = number_of(plan.id) == 10;
+      return fate;
+    };
+    const Report report = run.check();
+    EXPECT_EQ(report.verdict(), Verdict::kBroken);
+    EXPECT_THAT(report[Promise::kNoRevisit].offences, ElementsAre(HasSubstr("delivered twice")));
+  }
+}
+
 TEST(ExactPath, CatchesADetourThatLeavesAnUpgradedRouterUnmarked) {
   const Report report = with_one_packet({.route = "abcd", .stamped = "abd", .marked_by = 'd'});
   EXPECT_EQ(report.verdict(), Verdict::kBroken);
@@ -99,6 +114,44 @@ TEST(Checker, CannotJudgeWhenTheLabReportsAProblemOrALogIsIncomplete) {
   cut_short.hosts[0].logs[0].complete = false;
   EXPECT_EQ(check(lagged).verdict(), Verdict::kNotJudged);
   EXPECT_EQ(check(cut_short).verdict(), Verdict::kNotJudged);
+}
+
+TEST(Checker, FailsARunInWhichARouterDiedUnasked) {
+  ScriptedRun scripted;
+  plantain::Run run = scripted.record();
+  run.hosts[0].figures = HostFigures{.problems = {"the generator fell behind"}, .deaths = {{1, "b exited"}}};
+  EXPECT_EQ(check(run).verdict(), Verdict::kBroken);
+  EXPECT_THAT(summary_text(check(run)), HasSubstr("Died: b exited\nFAILED: a router died."));
+  run.outside_events = {{.at = 8s, .kind = EventKind::kCrash, .router = 1}};
+  EXPECT_EQ(check(run).verdict(), Verdict::kNotJudged);
+}
+
+TEST(Checker, CountsTheViolationsThatTheLabsTroubleCannotExplain) {
+  ScriptedRun scripted;
+  const auto verdict_when = [&](bool records_lost) {
+    plantain::Run run = scripted.record();
+    if (records_lost) run.hosts[0].logs[0].complete = false;
+    run.hosts[0].figures = HostFigures{.problems = {"the generator fell behind"}};
+    return check(run).verdict();
+  };
+  scripted.script = [](const PacketPlan& plan, Duration) {
+    return plan.flow % 8 == 0 ? Script{.route = "abd", .vanishes = true} : ScriptedRun::spread(plan);
+  };
+  EXPECT_EQ(verdict_when(false), Verdict::kNotJudged);
+
+  scripted.add_event(1s, EventKind::kLinkCut, "bd");
+  EXPECT_EQ(verdict_when(true), Verdict::kBroken);
+
+  scripted.scenario.events.clear();
+  scripted.script = [](const PacketPlan&, Duration) { return ScriptedRun::along("acd"); };
+  EXPECT_EQ(verdict_when(false), Verdict::kBroken);
+  EXPECT_EQ(verdict_when(true), Verdict::kNotJudged);
+}
+
+TEST(Checker, GivesTheShareOfPacketsThatALaterOneOfTheirFlowOvertook) {
+  // A flow sends every 320 ms.
+  EXPECT_EQ(with_one_packet({.route = "abd", .held = 310ms}).reordered_share, 0);
+  EXPECT_EQ(with_one_packet({.route = "abd", .held = 700ms}).reordered_share, 1.0 / 1600);
 }
 
 TEST(StampedPorts, AgreeWithTheRoutersEncoderOnRandomPaths) {

@@ -14,7 +14,21 @@ class Outage : public testing::Test, public ScriptedRun {
       return sent < to ? Script{.route = "abd", .vanishes = true} : along("acd");
     };
   }
+
+  // Packets that are sent within one of `spans` meet `fate`. The others go by b.
+  void during(const std::vector<std::pair<Duration, Duration>>& spans, const Script& fate) {
+    script = [=](const PacketPlan&, Duration sent) {
+      const auto holds = [&](const auto& span) { return sent >= span.first && sent < span.second; };
+      return std::any_of(spans.begin(), spans.end(), holds) ? fate : along("abd");
+    };
+  }
 };
+
+const Script kVanishes{.route = "abd", .vanishes = true};
+
+double longest_ms(const Report& report, std::optional<Duration> EventOutcome::*measure = nullptr) {
+  return (measure ? report.outages(measure) : report.outages()).begin()->second.max / 1.0ms;
+}
 
 TEST_F(Outage, RunsFromTheFirstLostPacketToTheLastPlusOneInterval) {
   add_event(1s, EventKind::kLinkCut, "bd");
@@ -26,6 +40,54 @@ TEST_F(Outage, RunsFromTheFirstLostPacketToTheLastPlusOneInterval) {
   EXPECT_EQ(report.events[0].causes.at("failed_link"), 10);
   EXPECT_EQ(report.flows_moved_per_change, 1);
   EXPECT_EQ(report.untouched_flows_moved_per_change, 0);
+}
+
+TEST_F(Outage, IsTheSumOfItsRuns) {
+  add_event(1s, EventKind::kCost, "bd").cost = 2;
+  during({{1s, 1020ms}, {1100ms, 1110ms}, {2s, 2005ms}}, kVanishes);
+  const Report report = check();
+  EXPECT_NEAR(longest_ms(report), 110 + 5, 0.001);
+  EXPECT_EQ(report.outages().at("cost").lost_mean, 7);
+}
+
+TEST_F(Outage, TakesInLossesOverTwoSecondsLaterOnlyAfterAnUnbrokenRun) {
+  add_event(1s, EventKind::kRestart, "b");
+  during({{1s, 1050ms}, {4700ms, 4705ms}}, kVanishes);
+  const Report stray = check();
+  EXPECT_NEAR(longest_ms(stray), 50, 0.001);
+  EXPECT_EQ(stray.losses_without_event, 1);
+
+  during({{1s, 4s}}, kVanishes);
+  EXPECT_NEAR(longest_ms(check()), 3000, 0.001);
+}
+
+TEST_F(Outage, DisruptionAlsoCountsPacketsThatWereHeldOverTenMilliseconds) {
+  add_event(1s, EventKind::kCost, "bd").cost = 2;
+  during({{1s, 1100ms}, {5s, 5010ms}}, {.route = "abd", .held = 11ms});
+  const Report report = check();
+  EXPECT_EQ(longest_ms(report), 0);
+  EXPECT_NEAR(longest_ms(report, &EventOutcome::disruption), 100, 0.001);
+  EXPECT_EQ(report.late_without_event, 2);
+
+  during({{1s, 1100ms}}, {.route = "abd", .held = 9ms});
+  EXPECT_EQ(longest_ms(check(), &EventOutcome::disruption), 0);
+}
+
+TEST_F(Outage, ASlowerNewPathIsNoDisruptionButASlowDetourIs) {
+  Topology delayed("delayed");
+  for (const auto& router : scenario.topology.routers()) delayed.add_router(router);
+  for (TopologyLink link : scenario.topology.links()) {
+    if (link.a == 2) link.delay = 30ms;
+    delayed.add_link(link);
+  }
+  scenario.topology = delayed;
+  add_event(1s, EventKind::kCost, "bd").cost = 2;
+  scenario.traffic.probe_pps = 1000;
+  const Script by_c{.route = "acd", .held = 30ms};
+  during({{1s, 1640ms}}, by_c);
+  EXPECT_EQ(longest_ms(check(), &EventOutcome::disruption), 0);
+  during({{1s, 1100ms}}, by_c);
+  EXPECT_NEAR(longest_ms(check(), &EventOutcome::disruption), 100, 0.001);
 }
 
 TEST_F(Outage, IsAlsoGivenBeyondTheRoundTripOfTheRouteThatFailed) {
@@ -147,6 +209,7 @@ TEST(OutagePercentiles, AreByNearestRank) {
 
 TEST_F(Outage, AFalseAlarmIsALinkGivenUpWhileItWasHealthy) {
   add_event(1s, EventKind::kLinkCut, "ab");
+  add_event(1900ms, EventKind::kStall, "ac").stall = 200ms;
   ControlWriter& a = start_router('a', -1s);
   const auto change = [&](char to, LinkStatus was, LinkStatus is, Duration at) {
     a.record(LinkChanged{port('a', to), {}, was, is, LinkCause::kSilence}, clock_at(at));

@@ -40,10 +40,17 @@ TEST_F(Recovery, AllowsNoLossBelowAThousandPackets) {
 }
 
 TEST_F(Recovery, AllowsOneLossInAThousandButNotTwo) {
-  between(4s, 4005ms, kIntoBd);
+  between(6s, 6005ms, kIntoBd);
   EXPECT_EQ(violations(), 0);
-  between(4s, 4010ms, kIntoBd);
+  between(6s, 6010ms, kIntoBd);
   EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(Recovery, DoesNotLetALongWindowHideALateRecovery) {
+  scenario.duration = 60s;
+  between(0s, 2025ms, kIntoBd);
+  EXPECT_THAT(check()[Promise::kRecovery].offences,
+              ElementsAre(HasSubstr("missed 5 of 600 packets from 2.000000 s to 5.000000 s")));
 }
 
 TEST_F(Recovery, CountsALatePacketAndAMisdeliveredOneAsLost) {
@@ -63,7 +70,7 @@ TEST_F(Recovery, CatchesDataOnALinkThatHasFailedTheOtherWay) {
 
 TEST_F(Recovery, TakesAPausedRouterAsDown) {
   add_event(1s, EventKind::kPause, "b");
-  between(4s, 4005ms, {.route = "ab", .vanishes = true});
+  between(7s, 7005ms, {.route = "ab", .vanishes = true});
   EXPECT_THAT(check()[Promise::kRecovery].offences, ElementsAre(HasSubstr("failed link a - b")));
 }
 
@@ -84,6 +91,52 @@ TEST_F(Recovery, ExcusesPacketsThatTheNextEventCaughtOnTheirWay) {
   EXPECT_EQ(violations(), 1);
 }
 
+TEST_F(Recovery, ExcusesALossOnlyByAnEventOnItsOwnPairsWay) {
+  const Script dropped_late{.route = "ac", .drop = PacketDrop::kNoRoute, .held = 100ms};
+  between(3950ms, 4s, dropped_late);
+  add_event(4s, EventKind::kCost, "cd").cost = 2;
+  EXPECT_EQ(violations(), 0);
+  scenario.events.clear();
+  add_event(4s, EventKind::kCost, "bc").cost = 2;
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(Recovery, ALossyLinkExcusesNoUntracedLoss) {
+  scenario.traffic.probes_traced = 0;
+  add_event(1s, EventKind::kImpair, "bc").impairment.loss = 0.1F;
+  between(3s, 3100ms, kIntoBd);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(Recovery, TakesALinkThatDropsAllDataAsFailed) {
+  between(7s, 7005ms, kIntoBd);
+  for (const Impairment impairment : {Impairment{.loss = 1}, Impairment{.max_datagram = 20}}) {
+    scenario.events.clear();
+    add_event(1s, EventKind::kImpair, "bd").impairment = impairment;
+    EXPECT_THAT(check()[Promise::kRecovery].offences, ElementsAre(HasSubstr("on the failed link b - d")));
+  }
+}
+
+TEST_F(Recovery, CannotBeJudgedInARunThatIsNeverQuiet) {
+  for (Duration at = 100ms; at < 8s; at += 1900ms) add_event(at, EventKind::kCost, "bc").cost = 2;
+  between(1s, 8s, kIntoBd);
+  const Report report = check();
+  EXPECT_EQ(report.verdict(), Verdict::kNotJudged);
+  EXPECT_THAT(report.problems, ElementsAre(HasSubstr("no quiet window was long enough")));
+  EXPECT_THAT(summary_text(report), testing::EndsWith(" Not tested: recovery, spreading, restart.\n"));
+}
+
+TEST_F(Recovery, AStallIsNoChangeAndExcusesNothing) {
+  add_event(4s, EventKind::kStall, "b").stall = 200ms;
+  add_event(6s, EventKind::kStall, "bd").stall = 200ms;
+  between(4s, 4020ms, kIntoBd);
+  const Report report = check();
+  EXPECT_EQ(report.changes, 0);
+  EXPECT_EQ(report.windows.size(), 1);
+  EXPECT_EQ(report[Promise::kRecovery].violations, 1);
+  EXPECT_EQ(report.outages().at("stall").max, 20ms);
+}
+
 TEST_F(Recovery, ExcusesPacketsStillOnASlowLinkWhenItIsCut) {
   add_event(1s, EventKind::kImpair, "bd").extra_delay = 200ms;
   add_event(6s, EventKind::kLinkCut, "bd");
@@ -100,20 +153,47 @@ TEST_F(Recovery, TakesOverloadAsAChangeUntilItEnds) {
   EXPECT_EQ(violations(), 1);
 }
 
-// With 200 packets and 133 beats a second, the thousandth datagram crosses after 3 s.
-TEST_F(Recovery, CountsLossesOnAnImpairedLinkOnceItHasCarriedAThousandDatagrams) {
-  add_event(1s, EventKind::kImpair, "bd").impairment.loss = 0.1F;
-  between(1s, 3900ms, kIntoBd);
+TEST_F(Recovery, GivesAnImpairedLinkTwoSecondsAndNoMore) {
+  add_event(1s, EventKind::kImpair, "bd").impairment.loss = 0.01F;
+  between(1s, 3s, kIntoBd);
   EXPECT_EQ(violations(), 0);
-  between(1s, 4100ms, kIntoBd);
+  between(1s, 3005ms, kIntoBd);
   EXPECT_EQ(violations(), 1);
 }
 
-TEST_F(Recovery, NeverCountsLossesOnAnImpairedLinkThatIsTheOnlyWay) {
-  add_event(1s, EventKind::kLinkDown, "cd");
-  add_event(1s, EventKind::kImpair, "bd").impairment.loss = 0.1F;
-  script = [](const PacketPlan& plan, Duration) { return plan.flow % 2 == 0 ? kIntoBd : along("abd"); };
+class OnlyImpairedLinks : public Recovery {
+ protected:
+  OnlyImpairedLinks() {
+    scenario.traffic.probe_pps = 2000;
+    add_event(1s, EventKind::kImpair, "bd").impairment.loss = 0.1F;
+    add_event(1s, EventKind::kImpair, "cd").impairment.loss = 0.5F;
+  }
+  void lose(std::uint64_t percent, const Script& fate) {
+    script = [=](const PacketPlan& plan, Duration sent) {
+      return sent > 1s && number_of(plan.id) % 100 < percent ? fate : along("abd");
+    };
+  }
+};
+
+TEST_F(OnlyImpairedLinks, MustDeliverWhatTheLeastLossyPathDoesButForChance) {
+  lose(11, kIntoBd);
   EXPECT_EQ(violations(), 0);
+  lose(12, kIntoBd);
+  EXPECT_THAT(check()[Promise::kRecovery].offences, ElementsAre(HasSubstr("its least lossy path loses 10%")));
+}
+
+TEST_F(OnlyImpairedLinks, GetNoAllowanceForChanceWhereARouterDroppedThePackets) {
+  const Script dropped{.route = "a", .drop = PacketDrop::kNoRoute};
+  lose(10, dropped);
+  EXPECT_EQ(violations(), 0);
+  lose(11, dropped);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(OnlyImpairedLinks, ThatLoseNothingExcuseNothing) {
+  scenario.events[0].impairment = {.reorder = 0.5F};
+  lose(1, kIntoBd);
+  EXPECT_EQ(violations(), 1);
 }
 
 TEST_F(Recovery, CountsTheLossesOfPacketsThatWereNotTraced) {

@@ -51,6 +51,18 @@ Event& ScriptedRun::add_event(Duration at, EventKind kind, std::string_view rout
   return event;
 }
 
+void ScriptedRun::load_link(std::string_view routers, Duration from, Duration to, double share,
+                            std::uint32_t dropped) {
+  const RouterIndex sender = index_of(routers[0]);
+  const LinkEnd end =
+      end_at(scenario.topology, scenario.topology.links_between(sender, index_of(routers[1]))[0], sender);
+  const auto busy_us = static_cast<std::uint32_t>(share * (kLinkUseInterval / 1us));
+  for (Duration at = from; at < to; at += kLinkUseInterval) {
+    link_uses_.append(bytes_of(LinkUse{at, at + kLinkUseInterval, static_cast<std::uint32_t>(end.link),
+                                       end.side, 0, busy_us, dropped}));
+  }
+}
+
 PortNumber ScriptedRun::port(char from, char to) const {
   const LinkIndex link = scenario.topology.links_between(index_of(from), index_of(to)).at(0);
   return scenario.topology.links()[link].port_at(index_of(from));
@@ -82,22 +94,24 @@ void ScriptedRun::record_packet(const PacketPlan& plan, Duration due) {
     const bool is_last = hop + 1 == route.size();
     const bool marked_in =
         std::exchange(marked, (marked || route[hop] == fate.marked_by) && route[hop] != fate.cleared_by);
-    const Visit visit{.packet = plan.id,
-                      .time = short_time(clock_at(sent + hop * kHopTime + error_of(router))),
-                      .in = hop == 0 ? PortNumber::kNone : port(route[hop], route[hop - 1]),
-                      .out = is_last ? PortNumber::kNone : port(route[hop], route[hop + 1]),
-                      .drop = raw(is_last ? fate.drop : PacketDrop::kNone),
-                      .stamped_in = reads_header && hop > 0,
-                      .marked_in = reads_header && marked_in,
-                      .stamped_out = reads_header,
-                      .marked_out = reads_header && marked,
-                      .downgrade = raw(marked && !marked_in ? Downgrade::kOffPath : Downgrade::kNone)};
+    const Visit visit{
+        .packet = plan.id,
+        .time = short_time(clock_at(sent + hop * kHopTime + (is_last ? fate.held : 0s) + error_of(router))),
+        .in = hop == 0 ? PortNumber::kNone : port(route[hop], route[hop - 1]),
+        .out = is_last ? PortNumber::kNone : port(route[hop], route[hop + 1]),
+        .drop = raw(is_last ? fate.drop : PacketDrop::kNone),
+        .stamped_in = reads_header && hop > 0,
+        .marked_in = reads_header && marked_in,
+        .stamped_out = reads_header,
+        .marked_out = reads_header && marked,
+        .downgrade = raw(marked && !marked_in ? Downgrade::kOffPath : Downgrade::kNone)};
     if (route[hop] != fate.unrecorded_by) logs_[router]->visits.record(visit, path_id_of(fate.stamped));
   }
   if (route.empty() || fate.vanishes || fate.drop != PacketDrop::kNone) return;
   const RouterIndex egress = index_of(route.back());
-  logs_[egress]->arrivals.arrived(plan.id, router_id(egress),
-                                  fate.transit + error_of(egress) - error_of(plan.source));
+  for (int copies = fate.arrives_twice ? 2 : 1; copies > 0; --copies)
+    logs_[egress]->arrivals.arrived(plan.id, router_id(egress),
+                                    fate.transit + error_of(egress) - error_of(plan.source));
 }
 
 Run ScriptedRun::record() {
@@ -122,6 +136,7 @@ Run ScriptedRun::record() {
     host.logs.insert(host.logs.end(), {logs.visits.view(), logs.sent.view(), logs.arrivals.view()});
   }
   for (const ControlWriter& writer : control_) run.hosts.front().logs.push_back(writer.view());
+  run.hosts.front().logs.push_back(link_uses_.view());
   return run;
 }
 

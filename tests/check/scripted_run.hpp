@@ -23,6 +23,8 @@ struct Script {
   PacketDrop drop = PacketDrop::kNone;  // By the route's last router.
   bool vanishes = false;                // On the route's last link.
   Duration transit = 3ms;
+  Duration held{};  // Before the route's last router.
+  bool arrives_twice = false;
 };
 
 //     b        Only b is legacy. A probe sends 200 packets a second from a to d for 8 s, and unless
@@ -45,6 +47,9 @@ class ScriptedRun {
   static Script along(const std::string& route) { return {route, route}; }
 
   Event& add_event(Duration at, EventKind kind, std::string_view router_or_link);
+  // The direction from the first of `routers` to the second was that busy.
+  void load_link(std::string_view routers, Duration from, Duration to, double share,
+                 std::uint32_t dropped = 0);
   PortNumber port(char from, char to) const;
   // Time 0 is not 0 on any clock, and the records' short times wrap round during the run.
   static Instant clock_at(Duration time) { return Instant((1LL << 32) * 1us - 3s + time); }
@@ -61,6 +66,7 @@ class ScriptedRun {
   Duration error_of(RouterIndex router) const { return clock_errors.empty() ? 0s : clock_errors[router]; }
 
   std::deque<ControlWriter> control_;
+  TraceLog link_uses_{{}, LogKind::kLinkUse};
   struct Logs;
   std::vector<std::shared_ptr<Logs>> logs_;  // By router.
 };

@@ -17,7 +17,7 @@ TEST_F(Spreading, CatchesAPairOnOnePath) {
   take("acd", "acd");
   const Report report = check();
   EXPECT_EQ(report.verdict(), Verdict::kBroken);
-  EXPECT_THAT(offences_text(report), testing::HasSubstr("600 packets: a:2 > c:2 > d"));
+  EXPECT_THAT(offences_text(report), testing::HasSubstr("64 flows: a:2 > c:2 > d"));
 }
 
 TEST_F(Spreading, CatchesTwoPathsThatShareALink) {
@@ -28,6 +28,31 @@ TEST_F(Spreading, CatchesTwoPathsThatShareALink) {
 TEST_F(Spreading, IgnoresWhatWasSentInTheFirstFiveSeconds) {
   script = [](const PacketPlan& plan, Duration sent) { return sent < 5s ? spread(plan) : along("acd"); };
   EXPECT_EQ(result().violations, 1);
+}
+
+TEST_F(Spreading, MustHoldForTheFirstFlowsAndForTheLast) {
+  script = [](const PacketPlan& plan, Duration sent) { return sent > 6s ? spread(plan) : along("acd"); };
+  EXPECT_THAT(result().offences, testing::ElementsAre(testing::HasSubstr("the first 64 flows")));
+  script = [](const PacketPlan& plan, Duration sent) { return sent < 7s ? spread(plan) : along("acd"); };
+  EXPECT_THAT(result().offences, testing::ElementsAre(testing::HasSubstr("the last 64 flows")));
+}
+
+TEST_F(Spreading, TakesAnUnknownTimeIfOnePairNeverSpreads) {
+  add_event(1s, EventKind::kLinkUp, "bc");
+  scenario.traffic.probes.push_back({3, 0});
+  script = [](const PacketPlan& plan, Duration) { return plan.source == 0 ? spread(plan) : along("dca"); };
+  const Report report = check();
+  EXPECT_EQ(report.until_spreading(), std::nullopt);
+  EXPECT_THAT(summary_text(report), testing::HasSubstr("time to spread unknown (1 watched pairs never did)"));
+}
+
+TEST_F(Spreading, TakesALinkAtTheLargestCostAsDrained) {
+  take("acd", "acd");
+  Event& event = add_event(1s, EventKind::kCost, "bd");
+  event.cost = kMaxLinkCost - 1;
+  EXPECT_EQ(result().violations, 1);
+  event.cost = kMaxLinkCost;
+  EXPECT_EQ(result().checked, 0);
 }
 
 TEST_F(Spreading, IsTimedFromTheLastChange) {

@@ -13,7 +13,8 @@ def run_lab(plantain, folder, settings, churn=""):
     (folder / "ring.json").write_text(json.dumps({
         "routers": [{"name": name} for name in names],
         "links": [{"a": a, "b": b, "cost": 10, "delay_ms": 5} for a, b in zip(names, names[1:] + names)]}))
-    (folder / "ring.toml").write_text(f'topology = "ring.json"\nduration_s = 6\n{settings}\n'
+    (folder / "ring.toml").write_text(f'topology = "ring.json"\nduration_s = {9 if churn else 6}\n'
+                                      f"{settings}\n"
                                       f"traffic = {{ flows = 5000, pps = 10000, zipf = 0 }}\n{churn}")
     result = plantain("lab", "run", folder / "ring.toml", "--out", folder / "run",
                       "--report", folder / "report.json", check=False)
@@ -86,6 +87,36 @@ def test_an_outside_fault_is_held_against_the_traces(plantain, stable, tmp_path)
     result = plantain("check", stable[0] / "run", "--faults", faults, check=False)
     assert result.returncode == 2
     assert "faults.toml:2" in result.stderr
+
+
+def simulate(plantain, repository, folder, settings):
+    (folder / "s.toml").write_text(f"""
+        topology = "{repository}/topologies/compass.json"
+        upgraded = ["north-e1", "east-e1", "south-e1", "west-e1", "north-c1", "south-c2"]
+        {settings}""")
+    result = plantain("sim", folder / "s.toml", "--report", folder / "r.json", check=False)
+    return result, json.loads((folder / "r.json").read_text())
+
+
+@pytest.mark.parametrize("duration, spreads", [(11, False), (18, True)])
+def test_routers_that_are_set_to_spread_late_fail(plantain, repository, tmp_path, duration, spreads):
+    result, report = simulate(plantain, repository, tmp_path, f"""
+        duration_s = {duration}
+        events = [{{ at = 0.5, do = "link_down", link = ["east-e1", "east-c1"] }},
+                  {{ at = 2.0, do = "link_up", link = ["east-e1", "east-c1"] }}]
+        timers.ordering_ms = 9000
+        traffic.probes = {{ pairs = 60, pps = 50 }}""")
+    assert result.returncode == 1 and report["promises"]["spreading"]["violations"] > 0
+    assert report["until_spreading_ms"] > 5000 if spreads else report["until_spreading_ms"] is None
+
+
+def test_a_run_that_is_never_quiet_is_not_judged_and_its_last_line_says_what_was_not_tested(
+        plantain, repository, tmp_path):
+    result, _ = simulate(plantain, repository, tmp_path, """
+        duration_s = 3
+        events = [{ at = 1.5, do = "link_cut", link = ["north-c1", "east-c1"] }]""")
+    assert result.returncode == 2
+    assert result.stdout.endswith("Not tested: recovery, spreading, restart.\n")
 
 
 def test_a_folder_with_no_run_is_named(plantain, tmp_path):

@@ -51,7 +51,7 @@ def test_a_scenario_passes_on_the_notices_of_its_map(plantain, tmp_path):
     (tmp_path / "net.gml").write_text("graph [ node [ id 1 ] node [ id 2 ] edge [ source 1 target 1 ] "
                                       "edge [ source 1 target 2 ] ]")
     scenario = tmp_path / "run.toml"
-    scenario.write_text('topology = "net.gml"\nduration_s = 0.5\n[traffic]\nflows = 10\npps = 100\n')
+    scenario.write_text('topology = "net.gml"\nduration_s = 3\n[traffic]\nflows = 10\npps = 100\n')
     assert 'net.gml: skipped a link from "1" to itself' in plantain("sim", scenario).stderr
 
 

@@ -60,9 +60,12 @@ def texts(elements):
 def test_it_shows_the_verdicts_and_outages_of_the_report(page, run):
     assert texts(page("#verdict")) == ["No promise was broken"]
     assert texts(page("#promises strong")) == ["held"] * 4 + ["not tested"]
-    kind, events, _, _, p99, _ = texts(page("#outages tr:nth-child(2) td"))
-    assert (kind, events) == ("link_cut", "1")
-    assert float(p99) == pytest.approx(run[1]["outage_ms"]["link_cut"]["p99"], abs=0.051)
+    for table, key in [("outages", "outage_ms"), ("disruptions", "disruption_ms")]:
+        kind, events, _, _, p99, *_ = texts(page(f"#{table} tr:nth-child(2) td"))
+        assert (kind, events) == ("link_cut", "1")
+        assert float(p99) == pytest.approx(run[1][key]["link_cut"]["p99"], abs=0.051)
+    assert float(page("#outages tr:nth-child(2) td")[-1].text) == run[1]["outage_ms"]["link_cut"]["lost_mean"]
+    assert "Packets reordered" in texts(page("#figures td"))
 
 
 def test_pointing_at_an_event_names_it(page, browser):

@@ -33,13 +33,20 @@ Report outline(const Evidence& evidence) {
   report.routers = scenario.modes.size();
   report.upgraded = std::count(scenario.modes.begin(), scenario.modes.end(), Mode::kMultipath);
   report.duration = scenario.duration;
-  for (const Change& change : evidence.timeline.changes()) {
+  report.changes = evidence.timeline.changes().size();
+  for (const Change& change : evidence.timeline.events().all()) {
     report.events.push_back(
         {change.event.at, change.event.kind, subject_text(evidence.topology, change.event)});
   }
   for (const QuietWindow& window : evidence.timeline.windows())
     report.windows.push_back({window.from, window.to});
   return report;
+}
+
+bool was_crashed_from_outside(const Run& run, RouterIndex router) {
+  return std::any_of(run.outside_events.begin(), run.outside_events.end(), [&](const Event& event) {
+    return event.kind == EventKind::kCrash && event.router == router;
+  });
 }
 
 void add_host_figures(const Run& run, Report& report) {
@@ -53,6 +60,11 @@ void add_host_figures(const Run& run, Report& report) {
       double& total = report.more[key];
       total = key.ends_with("_max") ? std::max(total, value) : total + value;
     }
+    for (const Death& death : figures.deaths) {
+      if (!was_crashed_from_outside(run, death.router)) report.deaths.push_back(death.how);
+    }
+    report.doubts.losses |= !figures.problems.empty();
+    report.doubts.records |= figures.started_unconverged;
     for (const std::string& problem : figures.problems) {
       report.problems.push_back(run.hosts.size() == 1 ? problem
                                                       : fmt::format("host {}: {}", host.host, problem));
@@ -96,13 +108,10 @@ void look_for_missing_records(const Evidence& evidence, Report& report) {
   std::size_t lost = 0;
   for (RouterIndex router = 0; router < report.routers; ++router) {
     if (evidence.observes(router, 0s) && evidence.observes(router, run.scenario.duration)) continue;
-    const auto destroys = [&](const Event& event) {
-      return event.kind == EventKind::kCrash && event.router == router;
-    };
-    if (std::none_of(run.outside_events.begin(), run.outside_events.end(), destroys))
-      unexplained.push_back(router);
+    if (!was_crashed_from_outside(run, router)) unexplained.push_back(router);
     ++lost;
   }
+  report.doubts.records |= !complete || !unexplained.empty();
   if (!unexplained.empty()) {
     report.problems.push_back(
         fmt::format("no finished lab recorded {} of the routers, such as {}; if their host was lost, say "
@@ -135,13 +144,14 @@ Report check(const Run& run, const CheckOptions& options) {
   const Evidence evidence(run, options);
   Report report = outline(evidence);
   add_host_figures(run, report);
-  report.control_cpu = cpu_per_change(run, report.events.size());
+  report.control_cpu = cpu_per_change(run, report.changes);
   look_for_missing_records(evidence, report);
   note_clock_errors(evidence, report);
   note_doubtful_times(run, report);
   judge_packets(evidence, report);
   report[Promise::kRestart] = judge_restarts(evidence);
   count_false_alarms(evidence, report);
+  report.capacity.fullest_link = evidence.link_loads.fullest_share(capacity_counts_from(run.scenario));
   if (report.packets.sent == 0) report.problems.emplace_back("no packet was sent");
   return report;
 }

@@ -126,6 +126,23 @@ bool share_no_link(const LinkPath& a, const LinkPath& b) {
   return std::find_first_of(a.begin(), a.end(), b.begin(), b.end()) == a.end();
 }
 
+std::vector<double> best_delivery_from(const Snapshot& network, RouterIndex source) {
+  std::vector<double> best(network.routers.size());
+  std::priority_queue<std::pair<double, RouterIndex>> pending;
+  pending.emplace(best[source] = 1, source);
+  while (!pending.empty()) {
+    const auto [so_far, router] = pending.top();
+    pending.pop();
+    if (so_far < best[router]) continue;
+    for (const LinkIndex link : network.topology.links_of(router)) {
+      const RouterIndex next = network.topology.links()[link].other(router);
+      const double share = so_far * network.links[link].delivery;
+      if (!network.links[link].failed && share > best[next]) pending.emplace(best[next] = share, next);
+    }
+  }
+  return best;
+}
+
 // If each router takes its lowest port among equal costs, a route is the shortest path whose ports come
 // first in dictionary order. A depth-first walk over shortest paths meets that one first.
 DefaultRoutes::DefaultRoutes(const Snapshot& network, RouterIndex source)

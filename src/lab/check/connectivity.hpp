@@ -21,6 +21,9 @@ Groups twice_connected_groups(const Snapshot& network);
 
 bool share_no_link(const LinkPath& a, const LinkPath& b);
 
+// By destination: the share of datagrams that the least lossy path from `source` delivers.
+std::vector<double> best_delivery_from(const Snapshot& network, RouterIndex source);
+
 // Where routers that all know `network` send packets that start at one of them.
 class DefaultRoutes {
  public:

@@ -37,6 +37,7 @@ Evidence::Evidence(const Run& checked_run, const CheckOptions& given_options)
       journeys(run, index, options.threads),
       clock_errors(estimate_clock_errors(run, model, index, journeys)),
       timeline(run.scenario, events_as_played()),
+      link_loads(run, clock_errors),
       watches_(topology.routers().size()),
       facts_(index.size()) {
   find_watches();
@@ -99,7 +100,7 @@ void Evidence::note_arrival(std::size_t host, const Arrival& arrival) {
   const Fact fact = arrival.router != router_id(plan.destination)       ? kArrivedElsewhere
                     : arrival.transit_us * 1us - skew > kLongestTransit ? kArrivedLate
                                                                         : kArrived;
-  if (note(*packet, fact) & (kArrived | kArrivedLate)) note(*packet, kArrivedTwice);
+  if (note(*packet, fact) & (kArrived | kArrivedLate | kArrivedElsewhere)) note(*packet, kArrivedTwice);
 }
 
 void Evidence::read_traffic_logs() {

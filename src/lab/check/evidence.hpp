@@ -3,6 +3,7 @@
 
 #include "lab/check/checker.hpp"
 #include "lab/check/journeys.hpp"
+#include "lab/check/link_loads.hpp"
 #include "lab/check/timeline.hpp"
 
 namespace plantain {
@@ -54,6 +55,7 @@ class Evidence {
   const JourneyStore journeys;
   const std::vector<Duration> clock_errors;
   const Timeline timeline;
+  const LinkLoads link_loads;
 
  private:
   // A time in which one host recorded a router.

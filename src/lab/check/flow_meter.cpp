@@ -62,9 +62,13 @@ void FlowMeter::time_spreading(const WatchedPair& watched) {
       const bool spreads = watched.paths.has_disjoint_pair(flows_on);
       spreading_since = spreads ? std::optional(spreading_since.value_or(packet->sent)) : std::nullopt;
     }
-    if (!spreading_since || !duties_[window] || !duties_[window]->binds(watched.pair)) continue;
-    until_spreading_[window] =
-        std::max(until_spreading_[window].value_or(0s), *spreading_since - windows[window].from);
+    if (!duties_[window] || !duties_[window]->binds(watched.pair)) continue;
+    Spreading& found = spreading_[window];
+    if (spreading_since) {
+      found.slowest = std::max(found.slowest.value_or(0s), *spreading_since - windows[window].from);
+    } else if (path_of.size() >= kFlowsToSpread) {
+      found.never += duties_[window]->search(watched.pair) != Carriable::kImpossible;
+    }
   }
 }
 
@@ -72,9 +76,10 @@ void FlowMeter::add_to(Report& report, FlowMoves& moves) const {
   moves.flows += moves_.flows;
   moves.moves += moves_.moves;
   moves.untouched_moves += moves_.untouched_moves;
-  for (std::size_t window = 0; window < until_spreading_.size(); ++window) {
-    std::optional<Duration>& longest = report.windows[window].until_spreading;
-    longest = std::max(longest, until_spreading_[window]);
+  for (std::size_t window = 0; window < spreading_.size(); ++window) {
+    WindowOutcome& outcome = report.windows[window];
+    outcome.slowest_to_spread = std::max(outcome.slowest_to_spread, spreading_[window].slowest);
+    outcome.never_spread += spreading_[window].never;
   }
 }
 

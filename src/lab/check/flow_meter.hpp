@@ -15,12 +15,17 @@ struct FlowMoves {
 class FlowMeter {
  public:
   FlowMeter(const Evidence& evidence, const SpreadingDuties& duties)
-      : evidence_(evidence), duties_(duties), until_spreading_(duties.size()) {}
+      : evidence_(evidence), duties_(duties), spreading_(duties.size()) {}
 
   void measure(const WatchedPair& watched);
   void add_to(Report& report, FlowMoves& moves) const;
 
  private:
+  struct Spreading {
+    std::optional<Duration> slowest;
+    std::size_t never = 0;
+  };
+
   void count_moves(const WatchedPair& watched);
   void time_spreading(const WatchedPair& watched);
   bool was_touched(const LinkPath& path, Duration from, Duration to) const;
@@ -28,7 +33,7 @@ class FlowMeter {
   const Evidence& evidence_;
   const SpreadingDuties& duties_;
   FlowMoves moves_;
-  std::vector<std::optional<Duration>> until_spreading_;  // By window.
+  std::vector<Spreading> spreading_;  // By window.
 };
 
 }  // namespace plantain

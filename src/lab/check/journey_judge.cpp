@@ -21,6 +21,7 @@ JourneyJudge::JourneyJudge(const Evidence& evidence)
 
 void JourneyJudge::see(const Packet& packet) {
   const bool revisited = !packet.journey.hops.empty() && judge_revisits(packet);
+  if (packet.duplicated && !revisited) count_second_delivery(packet);
   if (packet.journey.joined > 0 && packet.journey.hops.front().visit.stamps()) judge_path(packet);
   if (!revisited && !broken_journey_ && lacks_records(packet)) broken_journey_ = packet.plan.id;
 }
@@ -36,6 +37,13 @@ bool JourneyJudge::judge_revisits(const Packet& packet) {
     return true;
   }
   return false;
+}
+
+// Sinks note every arrival, so this shows even in a packet that no router traced.
+void JourneyJudge::count_second_delivery(const Packet& packet) {
+  no_revisit_.checked += packet.journey.hops.empty();
+  add_violation(no_revisit_, evidence_.options,
+                [&] { return "a packet was delivered twice\n" + journey_text(evidence_, packet); });
 }
 
 bool JourneyJudge::was_upgraded(const Hop& hop) const {
@@ -87,6 +95,7 @@ void JourneyJudge::add_to(Report& report) const {
   add_result(report[Promise::kExactPath], exact_path_, evidence_.options);
   const auto says_so = [](const std::string& problem) { return problem.starts_with(kRecordsLost); };
   if (broken_journey_ && std::none_of(report.problems.begin(), report.problems.end(), says_so)) {
+    report.doubts.records = true;
     report.problems.push_back(std::string(kRecordsLost) + journey_text(evidence_, *broken_journey_));
   }
 }

@@ -14,6 +14,7 @@ class JourneyJudge {
 
  private:
   bool judge_revisits(const Packet& packet);
+  void count_second_delivery(const Packet& packet);
   void judge_path(const Packet& packet);
   bool was_upgraded(const Hop& hop) const;
   bool lacks_records(const Packet& packet) const;

@@ -5,8 +5,6 @@
 namespace plantain {
 namespace {
 
-// Nothing says where an untraced packet was lost, so it may have been this much after it was sent.
-constexpr Duration kUntracedFlight = 250ms;
 // Beyond its delay, by reordering and in queues.
 constexpr Duration kLongestHold = 50ms;
 
@@ -42,6 +40,8 @@ Loss lost_on_link(const Evidence& evidence, const Hop& last) {
   const Duration until = last.time + delay + longest_wait(timeline, last);
   if (const auto at = timeline.first_failure(last.link, last.time, until))
     return {*at, "failed_link", last.link};
+  if (evidence.link_loads.was_full(last, last.time - kClockDoubt, last.time + kClockDoubt))
+    return {last.time, "full_link", last.link};
   if (const auto at = timeline.first_trouble(last.link, last.time, until))
     return {*at, "impaired_link", last.link};
   return {last.time + delay, "healthy_link", last.link};

@@ -5,6 +5,9 @@
 
 namespace plantain {
 
+// Nothing says where an untraced packet was lost, so it may have been this much after it was sent.
+inline constexpr Duration kUntracedFlight = 250ms;
+
 struct Loss {
   Duration at{};
   std::string_view cause;    // A router's drop reason, or where the packet was last seen.

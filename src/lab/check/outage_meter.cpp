@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "lab/check/lateness.hpp"
 #include "lab/check/wording.hpp"
 
 namespace plantain {
 namespace {
 
+constexpr Duration kGapBetweenRuns = 100ms;
 // A repair draws traffic within this time, or not at all.
 constexpr Duration kTimeToAttract = 1s;
 // The paths that a pair took this close to an untraced packet are taken as the packet's own.
@@ -45,18 +47,20 @@ bool any_between(const std::vector<Duration>& times, Duration from, Duration to)
 // a change that can push traffic away, after one that can draw it. `round` is one packet of each flow.
 std::pair<Duration, Duration> telling_time(const Timeline& timeline, LinkIndex link, std::size_t nth,
                                            Duration round) {
-  const std::vector<std::size_t>& changes = timeline.changes_of(link);
-  const auto time_of = [&](std::size_t n) { return timeline.changes()[changes[n]].event.at; };
+  const std::vector<std::size_t>& changes = timeline.events().of(link);
+  const auto time_of = [&](std::size_t n) { return timeline.events().all()[changes[n]].event.at; };
   const Duration at = time_of(nth);
   const Duration before = std::max(at - round, nth > 0 ? time_of(nth - 1) : Duration::min());
   const Duration after =
       std::min(at + kTimeToAttract + round, nth + 1 < changes.size() ? time_of(nth + 1) : Duration::max());
-  switch (timeline.changes()[changes[nth]].event.kind) {
+  switch (timeline.events().all()[changes[nth]].event.kind) {
     case EventKind::kLinkUp:
     case EventKind::kResume:
     case EventKind::kHeal:
     case EventKind::kUndrain:
       return {at, after};
+    case EventKind::kStall:
+      return {before, at + kLongestScenarioStall};
     case EventKind::kCost:
     case EventKind::kRestart:
       return {before, after};
@@ -66,6 +70,14 @@ std::pair<Duration, Duration> telling_time(const Timeline& timeline, LinkIndex l
 }
 
 }  // namespace
+
+bool OutageMeter::Runs::reaches(Duration sent) const { return packets > 0 && sent - last < kGapBetweenRuns; }
+
+void OutageMeter::Runs::add(Duration sent, Duration interval) {
+  total += reaches(sent) ? sent - last : interval;
+  if (packets++ == 0) first = sent;
+  last = sent;
+}
 
 const LinkPath& OutageMeter::default_route(RouterPair pair, Duration time) {
   const auto [entry, is_new] = default_routes_.try_emplace({evidence_.timeline.epoch_at(time), pair});
@@ -83,42 +95,63 @@ Duration OutageMeter::round_trip(RouterPair pair, Duration time) {
   return total;
 }
 
+// The latest of the suspects that is recent, or whose harm has not let up.
+std::optional<std::size_t> OutageMeter::culprit(const std::set<std::size_t>& suspects, Duration sent,
+                                                const Harms& harms, Runs Harm::*runs) const {
+  const auto found = std::find_if(suspects.rbegin(), suspects.rend(), [&](std::size_t suspect) {
+    const auto harm = harms.find(suspect);
+    return sent - evidence_.timeline.events().all()[suspect].event.latest() <= kRecoveryTime ||
+           (harm != harms.end() && (harm->second.*runs).reaches(sent));
+  });
+  return found == suspects.rend() ? std::nullopt : std::optional(*found);
+}
+
 // A packet's path is as far as it got, and its flow's last whole path. The route that replaced it is its
 // flow's next path, and the default route from a router that dropped it.
-void OutageMeter::blame_losses(const WatchedPair& watched, Harms& harms) {
+void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
   const Timeline& timeline = evidence_.timeline;
   const std::vector<WatchedPacket>& packets = watched.packets;
   const auto earlier = neighbouring_paths(packets.begin(), packets.end());
   const auto later = neighbouring_paths(packets.rbegin(), packets.rend());
   const PathTimes times = path_times(watched);
+  const std::vector<bool> late = find_late_packets(evidence_, watched);
 
   for (std::size_t i = 0; i < packets.size(); ++i) {
     const WatchedPacket& packet = packets[i];
-    if (!packet.loss || !timeline.reach_at(packet.sent).any->joins(watched.pair)) continue;
-    const Loss& loss = *packet.loss;
-    if (!timeline.reach_at(loss.at).any->joins(watched.pair)) continue;
+    if (!packet.loss && !late[i]) continue;
+    const Duration ended = packet.loss ? packet.loss->at : packet.delivered;
+    if (!timeline.reach_at(packet.sent).any->joins(watched.pair) ||
+        !timeline.reach_at(ended).any->joins(watched.pair))
+      continue;
 
-    std::optional<std::size_t> change;
+    std::set<std::size_t> suspects;
     const auto consider = [&](const LinkPath& path) {
-      for (const LinkIndex link : path)
-        change = std::max(change, timeline.last_change_of(link, loss.at + kClockDoubt));
+      for (const LinkIndex link : path) {
+        if (const auto change = timeline.events().last_of(link, ended + kClockDoubt))
+          suspects.insert(*change);
+      }
     };
     for (const auto& path : {packet.path, earlier[i], later[packets.size() - 1 - i]}) {
       if (path) consider(watched.paths[*path]);
     }
-    if (packet.dropped_by) consider(default_route({*packet.dropped_by, watched.pair.destination}, loss.at));
+    if (packet.dropped_by) consider(default_route({*packet.dropped_by, watched.pair.destination}, ended));
     for (auto use = times.begin(); !packet.path && use != times.end(); ++use) {
       if (any_between(use->second, packet.sent - kNearby, packet.sent + kNearby))
         consider(watched.paths[use->first]);
     }
 
+    const auto disruptor = culprit(suspects, packet.sent, harms, &Harm::lost_or_late);
+    if (disruptor) harms[*disruptor].lost_or_late.add(packet.sent, watched.interval);
+    late_without_event_ += late[i] && !disruptor;
+    if (!packet.loss) continue;
+
+    const auto change = culprit(suspects, packet.sent, harms, &Harm::lost);
     losses_without_event_ += !change;
     if (!change) continue;
     Harm& harm = harms[*change];
-    if (harm.lost++ == 0) harm.first = packet.sent;
-    harm.last = packet.sent;
+    harm.lost.add(packet.sent, watched.interval);
     harm.last_packet = packet.id;
-    ++harm.causes[std::string(loss.cause)];
+    ++harm.causes[std::string(packet.loss->cause)];
   }
 }
 
@@ -127,11 +160,12 @@ void OutageMeter::find_harmless_touches(const WatchedPair& watched, Harms& harms
   std::int64_t traced = 0;
   for (const auto& [path, when] : times) traced += std::ssize(when);
   if (traced == 0) return;
-  const Duration round = watched.interval * kFlowsPerProbe * std::ssize(watched.packets) / traced;
+  const Duration round =
+      watched.interval * evidence_.run.scenario.traffic.probe_flows * std::ssize(watched.packets) / traced;
 
   for (const auto& [path, when] : times) {
     for (const LinkIndex link : watched.paths[path]) {
-      const std::vector<std::size_t>& changes = evidence_.timeline.changes_of(link);
+      const std::vector<std::size_t>& changes = evidence_.timeline.events().of(link);
       for (std::size_t nth = 0; nth < changes.size(); ++nth) {
         const auto [from, to] = telling_time(evidence_.timeline, link, nth, round);
         if (any_between(when, from, to)) harms.try_emplace(changes[nth]);
@@ -142,39 +176,41 @@ void OutageMeter::find_harmless_touches(const WatchedPair& watched, Harms& harms
 
 void OutageMeter::measure(const WatchedPair& watched) {
   Harms harms;
-  blame_losses(watched, harms);
+  blame_packets(watched, harms);
   find_harmless_touches(watched, harms);
   for (auto& [change, harm] : harms) {
-    if (!evidence_.timeline.changes()[change].during.any->joins(watched.pair)) continue;
-    const Duration outage = harm.lost == 0 ? 0s : harm.last - harm.first + watched.interval;
-    const Duration just_before = evidence_.timeline.changes()[change].event.at - 1ns;
-    const Duration fibre = harm.lost == 0 ? 0s : round_trip(watched.pair, just_before);
-    findings_.push_back({change, watched.pair, outage, fibre, std::move(harm)});
+    if (!evidence_.timeline.events().all()[change].during.any->joins(watched.pair)) continue;
+    const Duration just_before = evidence_.timeline.events().all()[change].event.at - 1ns;
+    const Duration fibre = harm.lost.packets == 0 ? 0s : round_trip(watched.pair, just_before);
+    findings_.push_back({change, watched.pair, fibre, std::move(harm)});
   }
 }
 
 void OutageMeter::add_to(Report& report) const {
   report.losses_without_event += losses_without_event_;
+  report.late_without_event += late_without_event_;
   for (const Finding& finding : findings_) {
     EventOutcome& event = report.events[finding.change];
     ++event.pairs_touched;
-    event.lost += finding.harm.lost;
-    const bool is_worst = finding.outage > event.outage() ||
-                          (finding.outage == event.outage() && finding.pair < event.worst_pair);
-    if (finding.harm.lost > 0 && is_worst) {
+    const Runs& lost = finding.harm.lost;
+    event.lost += lost.packets;
+    event.disruption = std::max(event.disruption.value_or(0s), finding.harm.lost_or_late.total);
+    const bool is_worst =
+        lost.total > event.outage() || (lost.total == event.outage() && finding.pair < event.worst_pair);
+    if (lost.packets > 0 && is_worst) {
       event.worst_pair = finding.pair;
       event.round_trip = finding.round_trip;
-      event.first_loss = finding.harm.first - event.at;
+      event.first_loss = lost.first - event.at;
       event.causes = finding.harm.causes;
       event.last_journey = journey_text(evidence_, finding.harm.last_packet);
     }
     auto& outage =
         event.outage_by_mode[raw(evidence_.timeline.router_at(finding.pair.source, event.at).mode)];
-    outage = std::max(outage.value_or(0s), finding.outage);
+    outage = std::max(outage.value_or(0s), lost.total);
     event.outage_over_round_trip =
-        std::max(event.outage_over_round_trip.value_or(0s), finding.outage - finding.round_trip);
+        std::max(event.outage_over_round_trip.value_or(0s), lost.total - finding.round_trip);
     if (evidence_.timeline.reach_at(event.at - 1ns).any->joins(finding.pair)) {
-      event.outage_of_connected = std::max(event.outage_of_connected.value_or(0s), finding.outage);
+      event.outage_of_connected = std::max(event.outage_of_connected.value_or(0s), lost.total);
     }
   }
 }

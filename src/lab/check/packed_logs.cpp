@@ -27,6 +27,7 @@ struct SectionStart {
 
 std::size_t record_size(LogKind kind) {
   if (kind == LogKind::kControl) return sizeof(ControlRecord);
+  if (kind == LogKind::kLinkUse) return sizeof(LinkUse);
   return kind == LogKind::kMissing ? sizeof(std::uint64_t) : sizeof(Visit);
 }
 static_assert(sizeof(SentSpan) == sizeof(Visit) && sizeof(Arrival) == sizeof(Visit) &&

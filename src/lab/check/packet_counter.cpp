@@ -36,6 +36,11 @@ void PacketCounter::see(const Packet& packet) {
   ++bin.sent;
   counts_.traced += packet.plan.traced;
   counts_.duplicated += packet.duplicated;
+  if (packet.sent >= capacity_counts_from(evidence_.run.scenario) &&
+      evidence_.timeline.reach_at(packet.sent).any->joins(packet.pair())) {
+    ++capacity_.sent;
+    capacity_.delivered += !packet.is_lost();
+  }
   if (packet.is_lost()) return count_loss(packet, bin);
   ++counts_.delivered;
   ++bin.delivered;
@@ -81,6 +86,8 @@ void PacketCounter::add_to(Report& report) const {
         &PacketCounts::misdelivered, &PacketCounts::unobserved}) {
     report.packets.*field += counts_.*field;
   }
+  report.capacity.sent += capacity_.sent;
+  report.capacity.delivered += capacity_.delivered;
   report.bin_width = bin_width_;
   report.delivery.resize(bins_.size());
   for (std::size_t bin = 0; bin < bins_.size(); ++bin) {

@@ -23,6 +23,7 @@ class PacketCounter {
   const Evidence& evidence_;
   Duration bin_width_;
   PacketCounts counts_;
+  CapacityUse capacity_;
   std::uint64_t path_id_bytes_ = 0;
   std::vector<DeliveryBin> bins_;
   std::map<std::string_view, ReasonCount> drops_;

@@ -7,6 +7,7 @@
 #include "common/base/parallel.hpp"
 #include "lab/check/flow_meter.hpp"
 #include "lab/check/journey_judge.hpp"
+#include "lab/check/order_meter.hpp"
 #include "lab/check/outage_meter.hpp"
 #include "lab/check/packet_counter.hpp"
 #include "lab/check/path_collector.hpp"
@@ -50,6 +51,7 @@ WatchedPacket watched_packet(const Evidence& evidence, const Packet& packet, Pat
   const Journey& journey = packet.journey;
   if (packet.is_lost() ? journey.joined > 0 : journey.ends_in_delivery())
     watched.path = paths.number_of(journey);
+  if (!journey.hops.empty()) watched.delivered = journey.hops.back().time;
   if (!packet.is_lost()) return watched;
   watched.loss = explain_loss(evidence, packet);
   if (!journey.hops.empty() && journey.hops.back().visit.drop != 0)
@@ -59,11 +61,11 @@ WatchedPacket watched_packet(const Evidence& evidence, const Packet& packet, Pat
 
 // One thread's judges.
 struct Panel {
-  Panel(const Evidence& of, const LossyLinks& lossy_links, const SpreadingDuties& duties)
+  Panel(const Evidence& of, const SpreadingDuties& duties)
       : evidence(of),
         journeys(of),
         counter(of),
-        recovery(of, lossy_links),
+        recovery(of),
         spreading(of, duties),
         outages(of),
         flow_meter(of, duties),
@@ -76,6 +78,7 @@ struct Panel {
     WatchedPackets watched;
     for (const std::size_t stream : source.streams) judge_stream(stream, paths, watched);
     spreading.finish_source(source.router, paths);
+    order.finish_source();
     collector.finish_source(source.router, paths);
     for (auto& [destination, packets] : watched)
       measure({{source.router, destination}, std::move(packets), {}, paths});
@@ -92,6 +95,7 @@ struct Panel {
       counter.see(packet);
       recovery.see(packet);
       spreading.see(packet, paths);
+      order.see(packet);
       if (evidence.options.collect_paths) collector.see(packet, paths);
       if (watch && packet.counts())
         watched[packet.plan.destination].push_back(watched_packet(evidence, packet, paths));
@@ -116,6 +120,7 @@ struct Panel {
   PacketCounter counter;
   RecoveryJudge recovery;
   SpreadingJudge spreading;
+  OrderMeter order;
   OutageMeter outages;
   FlowMeter flow_meter;
   PathCollector collector;
@@ -129,6 +134,8 @@ double ratio(std::uint64_t part, std::uint64_t whole) {
 void gather(std::deque<Panel>& panels, Report& report) {
   FlowMoves moves;
   std::uint64_t path_id_bytes = 0;
+  std::uint64_t reordered = 0;
+  std::uint64_t of_known_order = 0;
   for (const Panel& panel : panels) {
     panel.journeys.add_to(report);
     panel.counter.add_to(report);
@@ -138,12 +145,15 @@ void gather(std::deque<Panel>& panels, Report& report) {
     panel.collector.add_to(report);
     report.flows += panel.flows;
     path_id_bytes += panel.counter.path_id_bytes();
+    reordered += panel.order.reordered();
+    of_known_order += panel.order.delivered();
     if (&panel != &panels.front()) panels.front().recovery.absorb(panel.recovery);
   }
   panels.front().recovery.add_to(report);
   report.path_id_bytes_mean = ratio(path_id_bytes, report.packets.stamped);
-  report.flows_moved_per_change = ratio(moves.moves, moves.flows * report.events.size());
-  report.untouched_flows_moved_per_change = ratio(moves.untouched_moves, moves.flows * report.events.size());
+  report.reordered_share = ratio(reordered, of_known_order);
+  report.flows_moved_per_change = ratio(moves.moves, moves.flows * report.changes);
+  report.untouched_flows_moved_per_change = ratio(moves.untouched_moves, moves.flows * report.changes);
 
   const std::set<RouterPair> uncarriable(report.uncarriable_pairs.begin(), report.uncarriable_pairs.end());
   report.uncarriable_pairs.assign(uncarriable.begin(), uncarriable.end());
@@ -154,12 +164,11 @@ void gather(std::deque<Panel>& panels, Report& report) {
 }  // namespace
 
 void judge_packets(const Evidence& evidence, Report& report) {
-  const LossyLinks lossy_links = find_lossy_links(evidence);
   const SpreadingDuties duties = find_spreading_duties(evidence.timeline);
   const std::vector<Source> sources = sources_of(evidence);
 
   std::deque<Panel> panels;
-  while (panels.size() < evidence.options.threads) panels.emplace_back(evidence, lossy_links, duties);
+  while (panels.size() < evidence.options.threads) panels.emplace_back(evidence, duties);
   in_parallel(evidence.options.threads, sources.size(),
               [&](unsigned worker, std::size_t source) { panels[worker].judge_source(sources[source]); });
   gather(panels, report);

@@ -3,56 +3,36 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "lab/check/wording.hpp"
-#include "lab/trace/router_trace.hpp"
 
 namespace plantain {
 namespace {
 
-constexpr std::size_t kDatagramsToNoticeLoss = 1000;
+constexpr double kAllowedLoss = 0.001;
+constexpr Duration kEarlyEnd = kRecoveryTime + 3s;
 constexpr Duration kTimeStep = 10ms;
 // A window with less than this to judge may by chance hold no packet.
 constexpr Duration kEnoughToJudge = 500ms;
 
-Duration lossy_since(const Timeline& timeline, LinkIndex link, Duration time) {
-  Duration since = time;
-  const std::vector<std::size_t>& changes = timeline.changes_of(link);
-  for (auto change = changes.rbegin(); change != changes.rend(); ++change) {
-    const Event& event = timeline.changes()[*change].event;
-    if (event.at > time) continue;
-    since = event.latest();
-    // Any other change to the link or its routers may also have begun the count again.
-    if (event.kind != EventKind::kCost) break;
-  }
-  return since;
+// A lossy link draws its losses at random, so what a path delivers varies. A shortfall that is less likely
+// than this is not put down to the draw.
+constexpr double kLeastChance = 1e-6;
+
+// By Chernoff's bound, for `draws` that each lose with chance `expected`.
+bool is_beyond_chance(double share, double expected, double draws) {
+  const auto term = [](double seen, double due) { return seen > 0 ? seen * std::log(seen / due) : 0; };
+  return draws * (term(share, expected) + term(1 - share, 1 - expected)) > -std::log(kLeastChance);
 }
 
-// Packets that a router sent in one batch may share a datagram, so they count as one, beside the beats.
-Duration time_to_notice_loss(const Evidence& evidence, LinkIndex link, Duration since) {
-  std::vector<Duration> datagrams;
-  for (std::size_t beat = 0; beat < kDatagramsToNoticeLoss; ++beat) {
-    datagrams.push_back(since + (beat / 2 + 1) * evidence.run.scenario.timers.beat);
-  }
-  const TopologyLink& ends = evidence.topology.links()[link];
-  evidence.for_each_log(LogKind::kVisits, [&](std::size_t host, const LogView& log) {
-    const RouterIndex router = router_index(log.router);
-    if (router != ends.a && router != ends.b) return;
-    for_each_visit(log, [&](const Visit& visit, ByteView) {
-      if (visit.out != ends.port_at(router) || !evidence.index.find(visit.packet)) return;
-      const Duration time =
-          widen(visit.time, evidence.run.hosts[host].zero, evidence.model.due(visit.packet)) -
-          evidence.clock_errors[host];
-      if (time >= since && time != datagrams.back()) datagrams.push_back(time);
-    });
-  });
-  const auto last = datagrams.begin() + kDatagramsToNoticeLoss - 1;
-  std::nth_element(datagrams.begin(), last, datagrams.end());
-  return *last;
+std::string window_text(const QuietWindow& window, bool early = false) {
+  return fmt::format("from {} to {}", seconds_text(window.from + kRecoveryTime),
+                     seconds_text(early ? window.from + kEarlyEnd : window.to));
 }
 
-std::string window_text(const QuietWindow& window) {
-  return fmt::format("from {} to {}", seconds_text(window.from + kRecoveryTime), seconds_text(window.to));
+bool is_long_enough(const QuietWindow& window) {
+  return window.to - window.from >= kRecoveryTime + kEnoughToJudge;
 }
 
 bool has_a_working_link(const Snapshot& network) {
@@ -61,19 +41,6 @@ bool has_a_working_link(const Snapshot& network) {
 }
 
 }  // namespace
-
-LossyLinks find_lossy_links(const Evidence& evidence) {
-  LossyLinks lossy_links;
-  for (const QuietWindow& window : evidence.timeline.windows()) {
-    auto& lossy = lossy_links.emplace_back();
-    for (LinkIndex link = 0; link < evidence.topology.links().size(); ++link) {
-      const LinkTruth& truth = evidence.timeline.link_at(link, window.from);
-      if (!truth.lossy || truth.failed) continue;
-      lossy[link] = time_to_notice_loss(evidence, link, lossy_since(evidence.timeline, link, window.from));
-    }
-  }
-  return lossy_links;
-}
 
 void RecoveryJudge::Tally::count(const Packet& packet, bool is_bad) {
   ++packets;
@@ -88,40 +55,58 @@ void RecoveryJudge::Tally::add(const Tally& other) {
   last_bad_packet = other.last_bad_packet;
 }
 
-RecoveryJudge::RecoveryJudge(const Evidence& evidence, const LossyLinks& lossy_links)
-    : evidence_(evidence), lossy_links_(lossy_links) {
+void RecoveryJudge::Tallies::count(const Packet& packet, bool is_bad, Duration into_window) {
+  if (into_window < kRecoveryTime) return;
+  whole.count(packet, is_bad);
+  if (into_window < kEarlyEnd) early.count(packet, is_bad);
+}
+
+void RecoveryJudge::Tallies::add(const Tallies& other) {
+  whole.add(other.whole);
+  early.add(other.early);
+}
+
+RecoveryJudge::RecoveryJudge(const Evidence& evidence) : evidence_(evidence), excuses_(evidence) {
   for (const QuietWindow& window : evidence.timeline.windows()) {
-    windows_.push_back({std::vector<Tally>(evidence.topology.routers().size()),
+    windows_.push_back({std::vector<Tallies>(evidence.topology.routers().size()),
                         std::vector<Tally>((window.to - window.from) / kTimeStep + 1)});
   }
 }
 
 void RecoveryJudge::see(const Packet& packet) {
   look_for_failed_links(packet);
-  const std::optional<std::size_t> window = evidence_.timeline.window_at(packet.sent);
-  if (!window || !packet.counts() || !evidence_.timeline.reach_at(packet.sent).any->joins(packet.pair()))
-    return;
-  if (packet.is_lost() && is_excused(packet, *window)) return;
+  const Timeline& timeline = evidence_.timeline;
+  const std::optional<std::size_t> window = timeline.window_at(packet.sent);
+  if (!window || !packet.counts()) return;
+  const QuietWindow& quiet = timeline.windows()[*window];
+  const Reach& reach = timeline.reach_at(packet.sent);
+  if (!reach.any->joins(packet.pair()) || excuses_.cannot_be_judged(packet, quiet)) return;
+  const auto loss = packet.is_lost() ? std::optional(explain_loss(evidence_, packet)) : std::nullopt;
+  if (loss && excuses_.covers(packet, *loss, quiet)) return;
 
-  const Duration into_window = packet.sent - evidence_.timeline.windows()[*window].from;
+  const Duration into_window = packet.sent - quiet.from;
   WindowTallies& tallies = windows_[*window];
-  tallies.by_time[into_window / kTimeStep].count(packet, packet.is_lost());
-  if (into_window >= kRecoveryTime)
-    tallies.by_destination[packet.plan.destination].count(packet, packet.is_lost());
+  const double expected = reach.healthy->joins(packet.pair()) ? 0 : expected_loss(packet.pair(), *window);
+  if (expected == 0) {
+    tallies.by_time[into_window / kTimeStep].count(packet, packet.is_lost());
+    tallies.by_destination[packet.plan.destination].count(packet, packet.is_lost(), into_window);
+  } else if (expected + kAllowedLoss < 1) {
+    LossyPair& pair = tallies.lossy_pairs[packet.pair()];
+    pair.expected_loss = expected;
+    pair.all.count(packet, packet.is_lost(), into_window);
+    const bool elsewhere = loss && packet.plan.traced &&
+                           (loss->link == kNoLink || !timeline.link_at(loss->link, packet.sent).lossy);
+    pair.elsewhere.count(packet, elsewhere, into_window);
+  }
 }
 
-bool RecoveryJudge::is_excused(const Packet& packet, std::size_t window) const {
-  const QuietWindow& quiet = evidence_.timeline.windows()[window];
-  const Loss loss = explain_loss(evidence_, packet);
-  if (quiet.ends_with_event && loss.at + kClockDoubt >= quiet.to) return true;
-
-  // A link that loses packets also loses the advertisements that routes across it need.
-  const auto& lossy_links = lossy_links_[window];
-  if (!lossy_links.empty() && !evidence_.timeline.reach_at(packet.sent).healthy->joins(packet.pair()))
-    return true;
-  return std::any_of(lossy_links.begin(), lossy_links.end(), [&](const auto& lossy) {
-    return (loss.link == lossy.first || !packet.plan.traced) && packet.sent < lossy.second;
-  });
+double RecoveryJudge::expected_loss(RouterPair pair, std::size_t window) {
+  const std::pair wanted(window, pair.source);
+  if (std::exchange(best_delivery_of_, wanted) != wanted) {
+    const Timeline& timeline = evidence_.timeline;
+    best_delivery_ = best_delivery_from(timeline.snapshot_at(timeline.windows()[window].from), pair.source);
+  }
+  return 1 - best_delivery_[pair.destination];
 }
 
 void RecoveryJudge::look_for_failed_links(const Packet& packet) {
@@ -140,9 +125,11 @@ void RecoveryJudge::absorb(const RecoveryJudge& other) {
   for (std::size_t window = 0; window < windows_.size(); ++window) {
     WindowTallies& ours = windows_[window];
     const WindowTallies& theirs = other.windows_[window];
-    for (const auto list : {&WindowTallies::by_destination, &WindowTallies::by_time}) {
-      for (std::size_t i = 0; i < (ours.*list).size(); ++i) (ours.*list)[i].add((theirs.*list)[i]);
-    }
+    for (std::size_t i = 0; i < ours.by_destination.size(); ++i)
+      ours.by_destination[i].add(theirs.by_destination[i]);
+    for (std::size_t i = 0; i < ours.by_time.size(); ++i) ours.by_time[i].add(theirs.by_time[i]);
+    // One judge sees all of a source's packets.
+    ours.lossy_pairs.insert(theirs.lossy_pairs.begin(), theirs.lossy_pairs.end());
     for (const auto& [link, tally] : theirs.on_failed_links) ours.on_failed_links[link].add(tally);
   }
 }
@@ -150,14 +137,46 @@ void RecoveryJudge::absorb(const RecoveryJudge& other) {
 void RecoveryJudge::judge_destinations(std::size_t window, Report& report) const {
   const QuietWindow& quiet = evidence_.timeline.windows()[window];
   for (RouterIndex router = 0; router < windows_[window].by_destination.size(); ++router) {
-    const Tally& tally = windows_[window].by_destination[router];
-    report.windows[window].packets_judged += tally.packets;
-    report[Promise::kRecovery].checked += tally.packets > 0;
+    const Tallies& tallies = windows_[window].by_destination[router];
+    report.windows[window].packets_judged += tallies.whole.packets;
+    report[Promise::kRecovery].checked += tallies.whole.packets > 0;
+    const bool early = !tallies.whole.falls_short();
+    const Tally& tally = early ? tallies.early : tallies.whole;
     if (!tally.falls_short()) continue;
     add_violation(report[Promise::kRecovery], evidence_.options, [&] {
       return fmt::format("{} missed {} of {} packets {}; the last:\n{}",
                          router_text(evidence_.topology, router), tally.bad, tally.packets,
-                         window_text(quiet), journey_text(evidence_, tally.last_bad_packet));
+                         window_text(quiet, early), journey_text(evidence_, tally.last_bad_packet));
+    });
+  }
+}
+
+void RecoveryJudge::judge_lossy_pairs(std::size_t window, Report& report) const {
+  if (windows_[window].lossy_pairs.empty()) return;
+  const QuietWindow& quiet = evidence_.timeline.windows()[window];
+  double burst = 1;
+  for (const LinkTruth& link : evidence_.timeline.snapshot_at(quiet.from).links)
+    burst = std::max<double>(burst, link.burst);
+
+  for (const auto& entry : windows_[window].lossy_pairs) {
+    const LossyPair& pair = entry.second;
+    const auto falls_short = [&](const Tally& all, const Tally& elsewhere) {
+      const auto packets = static_cast<double>(all.packets);
+      const auto lost = static_cast<double>(all.bad);
+      const double allowed = pair.expected_loss + kAllowedLoss;
+      return lost > allowed * packets &&
+             (elsewhere.falls_short() || is_beyond_chance(lost / packets, allowed, packets / burst));
+    };
+    report.windows[window].packets_judged += pair.all.whole.packets;
+    report[Promise::kRecovery].checked += pair.all.whole.packets > 0;
+    const bool early = !falls_short(pair.all.whole, pair.elsewhere.whole);
+    if (early && !falls_short(pair.all.early, pair.elsewhere.early)) continue;
+    const Tally& tally = early ? pair.all.early : pair.all.whole;
+    add_violation(report[Promise::kRecovery], evidence_.options, [&] {
+      return fmt::format(
+          "{} lost {} of {} packets {}, where its least lossy path loses {:.3g}%; the last:\n{}",
+          pair_text(evidence_.topology, entry.first), tally.bad, tally.packets, window_text(quiet, early),
+          pair.expected_loss * 100, journey_text(evidence_, tally.last_bad_packet));
     });
   }
 }
@@ -168,9 +187,10 @@ void RecoveryJudge::judge_failed_links(std::size_t window, Report& report) const
   if (report.windows[window].packets_judged > 0) {
     report[Promise::kRecovery].checked += std::count_if(network.links.begin(), network.links.end(),
                                                         [](const LinkTruth& link) { return link.failed; });
-  } else if (quiet.to - quiet.from >= kRecoveryTime + kEnoughToJudge && has_a_working_link(network)) {
+  } else if (is_long_enough(quiet) && has_a_working_link(network)) {
     report.problems.push_back("no packet could be judged " + window_text(quiet));
   }
+  report.failed_links_used += windows_[window].on_failed_links.size();
   for (const auto& use : windows_[window].on_failed_links) {
     add_violation(report[Promise::kRecovery], evidence_.options, [&] {
       return fmt::format("{} packets were sent on the failed link {} {}; the last:\n{}", use.second.bad,
@@ -183,11 +203,18 @@ void RecoveryJudge::judge_failed_links(std::size_t window, Report& report) const
 void RecoveryJudge::add_to(Report& report) const {
   for (std::size_t window = 0; window < windows_.size(); ++window) {
     judge_destinations(window, report);
+    judge_lossy_pairs(window, report);
     judge_failed_links(window, report);
     WindowOutcome& outcome = report.windows[window];
     for (const Tally& step : windows_[window].by_time) {
       if (step.falls_short()) outcome.until_delivering = step.last_bad - outcome.from;
     }
+  }
+  const std::vector<QuietWindow>& windows = evidence_.timeline.windows();
+  if (report[Promise::kRecovery].checked == 0 &&
+      std::none_of(windows.begin(), windows.end(), is_long_enough)) {
+    report.problems.emplace_back(
+        "no quiet window was long enough to judge recovery; leave 2.5 s or more without a change");
   }
 }
 

@@ -4,18 +4,14 @@
 
 #include <map>
 
+#include "lab/check/excuses.hpp"
 #include "lab/check/judge.hpp"
-#include "lab/check/loss.hpp"
 
 namespace plantain {
 
-// By window: each lossy link, and when it had carried 1,000 datagrams and its losses began to count.
-using LossyLinks = std::vector<std::map<LinkIndex, Duration>>;
-LossyLinks find_lossy_links(const Evidence& evidence);
-
 class RecoveryJudge {
  public:
-  RecoveryJudge(const Evidence& evidence, const LossyLinks& lossy_links);
+  explicit RecoveryJudge(const Evidence& evidence);
 
   void see(const Packet& packet);
   void absorb(const RecoveryJudge& other);
@@ -34,19 +30,39 @@ class RecoveryJudge {
     bool falls_short() const { return bad * 1000 > packets; }
   };
 
+  // A long window must not hide a late recovery, so the start of its judged part is also judged alone.
+  struct Tallies {
+    Tally whole;
+    Tally early;
+
+    void count(const Packet& packet, bool is_bad, Duration into_window);
+    void add(const Tallies& other);
+  };
+
+  // A pair that only lossy links join.
+  struct LossyPair {
+    double expected_loss = 0;  // On its least lossy path.
+    Tallies all;
+    Tallies elsewhere;  // Only packets that are known to be lost other than on a lossy link are bad.
+  };
+
   struct WindowTallies {
-    std::vector<Tally> by_destination;
+    std::vector<Tallies> by_destination;
     std::vector<Tally> by_time;
+    std::map<RouterPair, LossyPair> lossy_pairs;
     std::map<LinkIndex, Tally> on_failed_links;
   };
 
-  bool is_excused(const Packet& packet, std::size_t window) const;
+  double expected_loss(RouterPair pair, std::size_t window);
+  void judge_lossy_pairs(std::size_t window, Report& report) const;
   void look_for_failed_links(const Packet& packet);
   void judge_destinations(std::size_t window, Report& report) const;
   void judge_failed_links(std::size_t window, Report& report) const;
 
   const Evidence& evidence_;
-  const LossyLinks& lossy_links_;
+  Excuses excuses_;
+  std::optional<std::pair<std::size_t, RouterIndex>> best_delivery_of_;  // A window and a source.
+  std::vector<double> best_delivery_;
   std::vector<WindowTallies> windows_;
 };
 

@@ -13,13 +13,19 @@ Duration percentile(const std::vector<Duration>& sorted, std::size_t percent) {
 template <typename OutageOf>
 OutagesByKind by_kind(const std::vector<EventOutcome>& events, OutageOf outage_of) {
   std::map<std::string, std::vector<Duration>> outages;
+  std::map<std::string, double> lost;
   for (const EventOutcome& event : events) {
-    if (const auto outage = outage_of(event)) outages[std::string(to_string(event.kind))].push_back(*outage);
+    const auto outage = outage_of(event);
+    if (!outage) continue;
+    const std::string kind(to_string(event.kind));
+    outages[kind].push_back(*outage);
+    lost[kind] += static_cast<double>(event.lost);
   }
   OutagesByKind result;
   for (auto& [kind, all] : outages) {
     std::sort(all.begin(), all.end());
-    result[kind] = {all.size(), percentile(all, 50), percentile(all, 99), all.back()};
+    result[kind] = {all.size(), percentile(all, 50), percentile(all, 99), all.back(),
+                    lost[kind] / static_cast<double>(all.size())};
   }
   return result;
 }
@@ -36,12 +42,14 @@ std::string_view to_string(Verdict verdict) {
   return kNames.at(raw(verdict));
 }
 
-// Missing records can make the other promises seem broken, but cannot invent a visit.
+// No trouble of the lab's can invent a visit, a delivery or a router's death.
 Verdict Report::verdict() const {
   const auto broke = [&](Promise promise) { return (*this)[promise].violations > 0; };
-  if (broke(Promise::kNoRevisit) || broke(Promise::kExactPath)) return Verdict::kBroken;
-  if (!problems.empty()) return Verdict::kNotJudged;
-  return std::any_of(kPromises.begin(), kPromises.end(), broke) ? Verdict::kBroken : Verdict::kHeld;
+  if (!deaths.empty() || broke(Promise::kNoRevisit) || broke(Promise::kExactPath) || failed_links_used > 0)
+    return Verdict::kBroken;
+  if (broke(Promise::kRecovery) && !doubts.losses && !doubts.records) return Verdict::kBroken;
+  if ((broke(Promise::kSpreading) || broke(Promise::kRestart)) && !doubts.records) return Verdict::kBroken;
+  return problems.empty() ? Verdict::kHeld : Verdict::kNotJudged;
 }
 
 OutagesByKind Report::outages(std::optional<Mode> sources) const {
@@ -65,9 +73,17 @@ std::optional<Duration> Report::until_delivering() const {
 std::optional<Duration> Report::until_spreading() const {
   std::optional<Duration> longest;
   for (const WindowOutcome& window : windows) {
-    if (window.from > 0s) longest = std::max(longest, window.until_spreading);
+    if (window.from > 0s) longest = std::max(longest, window.slowest_to_spread);
   }
-  return longest;
+  return never_spread() > 0 ? std::nullopt : longest;
+}
+
+std::size_t Report::never_spread() const {
+  std::size_t most = 0;
+  for (const WindowOutcome& window : windows) {
+    if (window.from > 0s) most = std::max(most, window.never_spread);
+  }
+  return most;
 }
 
 }  // namespace plantain

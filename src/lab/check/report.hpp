@@ -47,11 +47,18 @@ struct ReasonCount {
 };
 using ReasonCounts = std::map<std::string, ReasonCount>;
 
+// What the lab's own trouble could have made up.
+struct Doubts {
+  bool losses = false;   // It was overloaded, or a sink's records may be gone.
+  bool records = false;  // Paths and advertisements may be missing from the traces, or time 0 came too soon.
+};
+
 struct Percentiles {
   std::size_t events = 0;
   Duration p50{};
   Duration p99{};
   Duration max{};
+  double lost_mean = 0;  // Of all watched pairs.
 };
 using OutagesByKind = std::map<std::string, Percentiles>;
 
@@ -63,7 +70,8 @@ struct EventOutcome {
   std::array<std::optional<Duration>, 2> outage_by_mode;
   std::optional<Duration> outage_of_connected;  // Leaving out pairs that were cut off until the event.
   std::optional<Duration>
-      outage_over_round_trip;  // The most by which any pair's exceeded its own round trip.
+      outage_over_round_trip;          // The most by which any pair's exceeded its own round trip.
+  std::optional<Duration> disruption;  // Like the outage, for packets that were lost or late.
   std::size_t pairs_touched = 0;
   std::uint64_t lost = 0;  // Packets of watched pairs.
   // The worst pair, if any lost a packet.
@@ -82,7 +90,12 @@ struct WindowOutcome {
   Duration to{};
   std::uint64_t packets_judged = 0;
   Duration until_delivering{};
-  std::optional<Duration> until_spreading;
+  std::optional<Duration> slowest_to_spread;  // Of the watched pairs that did.
+  std::size_t never_spread = 0;               // Watched pairs that could have.
+
+  std::optional<Duration> until_spreading() const {
+    return never_spread > 0 ? std::nullopt : slowest_to_spread;
+  }
 };
 
 struct DeliveryBin {
@@ -102,6 +115,18 @@ struct PairPaths {
   std::vector<UsedPath> paths;
 };
 
+// From 2 s after the capacities have reached their value.
+struct CapacityUse {
+  std::uint64_t sent = 0;  // Between routers that something connected.
+  std::uint64_t delivered = 0;
+  std::optional<double> fullest_link;  // None if no link had a capacity.
+
+  std::optional<double> delivered_share() const {
+    if (sent == 0) return std::nullopt;
+    return static_cast<double>(delivered) / static_cast<double>(sent);
+  }
+};
+
 struct CpuPerChange {
   double ms = 0;
   double doubt_ms = 0;
@@ -113,21 +138,28 @@ struct Report {
   std::size_t upgraded = 0;
   std::size_t hosts = 0;
   std::uint64_t flows = 0;
+  std::size_t changes = 0;
   Duration duration{};
   PacketCounts packets;
   std::array<PromiseResult, kPromises.size()> promises;
+  std::uint64_t failed_links_used = 0;  // Among the violations of recovery.
   std::uint64_t uncarriable = 0;
   std::uint64_t undecided = 0;  // Among the violations of spreading.
   std::vector<RouterPair> uncarriable_pairs;
+  std::vector<std::string> deaths;    // Of routers that nobody had asked to stop.
   std::vector<std::string> problems;  // Why the run cannot be judged.
+  Doubts doubts;
   std::vector<std::string> notes;
 
   std::vector<EventOutcome> events;
   std::uint64_t losses_without_event = 0;  // Of watched pairs.
+  std::uint64_t late_without_event = 0;
+  double reordered_share = 0;  // Of the traced packets that were delivered.
   std::vector<WindowOutcome> windows;
   Duration bin_width{};
   std::vector<DeliveryBin> delivery;  // By time of sending.
 
+  CapacityUse capacity;
   ReasonCounts drops;
   ReasonCounts downgrades;
   std::uint64_t false_link_downs = 0;
@@ -149,9 +181,10 @@ struct Report {
   // For all sources, or for those in one mode.
   OutagesByKind outages(std::optional<Mode> sources = {}) const;
   OutagesByKind outages(std::optional<Duration> EventOutcome::*measure) const;
-  // The longest of the windows that begin with an event.
+  // Of the windows that begin with an event: the longest, and none if that is unknown.
   std::optional<Duration> until_delivering() const;
   std::optional<Duration> until_spreading() const;
+  std::size_t never_spread() const;
 };
 
 // About twenty lines for a terminal.

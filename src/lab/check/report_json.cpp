@@ -16,6 +16,8 @@ Json milliseconds(std::optional<Duration> time) {
   return time ? Json(std::round(*time / 1.0us) / 1000) : Json(nullptr);
 }
 
+Json share_json(std::optional<double> share) { return share ? Json(rounded(*share)) : Json(nullptr); }
+
 Json pair_json(const Topology& topology, RouterPair pair) {
   return Json::array({topology.routers()[pair.source].name, topology.routers()[pair.destination].name});
 }
@@ -65,6 +67,12 @@ Json outages_json(const OutagesByKind& outages) {
   return kinds;
 }
 
+Json outages_with_losses_json(const OutagesByKind& outages) {
+  Json kinds = outages_json(outages);
+  for (const auto& [kind, outage] : outages) kinds[kind]["lost_mean"] = rounded(outage.lost_mean);
+  return kinds;
+}
+
 Json reasons_json(const ReasonCounts& counts) {
   Json reasons = Json::object();
   for (const auto& [reason, count] : counts)
@@ -86,6 +94,7 @@ Json event_json(const Topology& topology, const EventOutcome& event) {
                {"outage_ms_upgraded", milliseconds(event.outage_by_mode[raw(Mode::kMultipath)])},
                {"outage_ms_connected", milliseconds(event.outage_of_connected)},
                {"outage_ms_over_round_trip", milliseconds(event.outage_over_round_trip)},
+               {"disruption_ms", milliseconds(event.disruption)},
                {"pairs_touched", event.pairs_touched},
                {"lost", event.lost}};
   if (event.worst_pair) {
@@ -103,7 +112,8 @@ Json window_json(const WindowOutcome& window) {
           {"to", seconds(window.to)},
           {"packets_judged", window.packets_judged},
           {"until_delivering_ms", milliseconds(window.until_delivering)},
-          {"until_spreading_ms", milliseconds(window.until_spreading)}};
+          {"until_spreading_ms", milliseconds(window.until_spreading())},
+          {"never_spread", window.never_spread}};
 }
 
 template <typename Item, typename Convert>
@@ -131,18 +141,25 @@ Json report_document(const Report& report, const Topology& topology) {
       {"upgraded", report.upgraded},
       {"hosts", report.hosts},
       {"flows", report.flows},
-      {"changes", report.events.size()},
+      {"changes", report.changes},
       {"duration_s", seconds(report.duration)},
       {"packets", packets_json(report.packets)},
       {"promises", promises_json(report)},
-      {"outage_ms", outages_json(report.outages())},
+      {"outage_ms", outages_with_losses_json(report.outages())},
+      {"disruption_ms", outages_json(report.outages(&EventOutcome::disruption))},
       {"outage_ms_legacy", outages_json(report.outages(Mode::kLegacy))},
       {"outage_ms_upgraded", outages_json(report.outages(Mode::kMultipath))},
       {"outage_ms_connected", outages_json(report.outages(&EventOutcome::outage_of_connected))},
       {"outage_ms_over_round_trip", outages_json(report.outages(&EventOutcome::outage_over_round_trip))},
       {"losses_without_event", report.losses_without_event},
+      {"late_without_event", report.late_without_event},
+      {"reordered_share", report.reordered_share},
+      {"capacity",
+       {{"delivered_share", share_json(report.capacity.delivered_share())},
+        {"fullest_link", share_json(report.capacity.fullest_link)}}},
       {"until_delivering_ms", milliseconds(report.until_delivering())},
       {"until_spreading_ms", milliseconds(report.until_spreading())},
+      {"never_spread", report.never_spread()},
       {"flows_moved_per_change", rounded(report.flows_moved_per_change)},
       {"untouched_flows_moved_per_change", rounded(report.untouched_flows_moved_per_change)},
       {"false_link_downs", report.false_link_downs},
@@ -154,6 +171,7 @@ Json report_document(const Report& report, const Topology& topology) {
   for (const auto& [key, value] : report.more) json.emplace(key, rounded(value));
   json["drops"] = reasons_json(report.drops);
   json["downgrades"] = reasons_json(report.downgrades);
+  json["deaths"] = report.deaths;
   json["problems"] = report.problems;
   json["notes"] = report.notes;
   json["offences"] = offences_json(report);

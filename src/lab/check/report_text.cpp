@@ -14,7 +14,7 @@ std::string traffic_text(const Report& report) {
   const std::uint64_t lost = packets.sent - packets.delivered - packets.unreachable;
   std::string text =
       fmt::format("{} routers ({} upgraded), {} flows, {} changes in {:g} s\n", count_text(report.routers),
-                  count_text(report.upgraded), count_text(report.flows), count_text(report.events.size()),
+                  count_text(report.upgraded), count_text(report.flows), count_text(report.changes),
                   report.duration / 1.0s);
   text += fmt::format("{} packets sent: {} delivered, {} lost", count_text(packets.sent),
                       count_text(packets.delivered), count_text(lost));
@@ -48,10 +48,14 @@ std::string promises_text(const Report& report) {
 std::string outages_text(const Report& report) {
   const OutagesByKind outages = report.outages();
   if (outages.empty()) return "";
-  TextTable table({"outage, ms", "events", "p50", "p99", "max"});
+  const OutagesByKind disruptions = report.outages(&EventOutcome::disruption);
+  TextTable table({"ms per event", "events", "lost or late: p50", "p99", "max", "lost: p50", "p99", "max",
+                   "packets lost, mean"});
   for (const auto& [kind, outage] : outages) {
-    table.add_row(
-        {kind, std::to_string(outage.events), ms_text(outage.p50), ms_text(outage.p99), ms_text(outage.max)});
+    const Percentiles& disruption = disruptions.at(kind);
+    table.add_row({kind, std::to_string(outage.events), ms_text(disruption.p50), ms_text(disruption.p99),
+                   ms_text(disruption.max), ms_text(outage.p50), ms_text(outage.p99), ms_text(outage.max),
+                   fmt::format("{:.1f}", outage.lost_mean)});
   }
   return table.to_string() + '\n';
 }
@@ -62,8 +66,21 @@ std::string figures_text(const Report& report) {
     text = fmt::format("After the last change: 99.9% delivery in {} ms", ms_text(*delivering));
     if (const auto spreading = report.until_spreading())
       text += fmt::format(", spreading in {} ms", ms_text(*spreading));
+    if (report.never_spread() > 0)
+      text += fmt::format(", time to spread unknown ({} watched pairs never did)",
+                          count_text(report.never_spread()));
     text += '\n';
   }
+  if (report.losses_without_event + report.late_without_event > 0) {
+    text += fmt::format("Watched packets that no event explains: {} lost, {} late\n",
+                        count_text(report.losses_without_event), count_text(report.late_without_event));
+  }
+  if (const auto delivered = report.capacity.delivered_share(); delivered && report.capacity.fullest_link) {
+    text += fmt::format(
+        "Capacity: {:.2f}% of packets delivered; the fullest link at {:.1f}% in its worst second\n",
+        *delivered * 100, *report.capacity.fullest_link * 100);
+  }
+  text += fmt::format("Packets reordered: {:.4f}%\n", report.reordered_share * 100);
   text += fmt::format("Healthy links withdrawn: {}, costed out: {}\n", report.false_link_downs,
                       report.false_cost_outs);
   if (report.router_pss_mb_max > 0) {
@@ -77,13 +94,23 @@ std::string figures_text(const Report& report) {
   return text;
 }
 
+std::string untested_text(const Report& report) {
+  std::vector<std::string_view> untested;
+  for (const Promise promise : kPromises) {
+    if (report[promise].checked + report[promise].violations == 0) untested.push_back(to_string(promise));
+  }
+  return untested.empty() ? "" : fmt::format(" Not tested: {}.", fmt::join(untested, ", "));
+}
+
 std::string verdict_text(const Report& report) {
   std::string text;
   for (const std::string& note : report.notes) text += "Note: " + note + '\n';
   for (const std::string& problem : report.problems) text += "Problem: " + problem + '\n';
-  constexpr std::array kVerdicts = {"PASSED: no promise was broken.\n", "FAILED: a promise was broken.\n",
-                                    "NOT JUDGED: the run cannot be trusted.\n"};
-  return text + kVerdicts.at(raw(report.verdict()));
+  for (const std::string& death : report.deaths) text += "Died: " + death + '\n';
+  constexpr std::array kVerdicts = {"PASSED: no promise was broken.", "FAILED: a promise was broken.",
+                                    "NOT JUDGED: the run cannot be trusted."};
+  text += report.deaths.empty() ? kVerdicts.at(raw(report.verdict())) : "FAILED: a router died.";
+  return text + untested_text(report) + '\n';
 }
 
 }  // namespace

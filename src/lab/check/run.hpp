@@ -17,6 +17,12 @@ struct ControlCpu {
   Duration doubt{};        // Two standard errors of that, from how the quiet rate varied.
 };
 
+// A router ended though its lab had not asked it to.
+struct Death {
+  RouterIndex router = 0;
+  std::string how;
+};
+
 // What one host's lab measured by itself. The report adds these up, or takes the largest of a "max".
 struct HostFigures {
   std::optional<ControlCpu> control_cpu;  // None if the host's routers were never quiet.
@@ -26,6 +32,8 @@ struct HostFigures {
   std::vector<std::pair<std::string, double>> more;
   // Why the run cannot be judged, such as a generator that fell behind.
   std::vector<std::string> problems;
+  bool started_unconverged = false;  // Also among the problems.
+  std::vector<Death> deaths;
 };
 
 // One run of the lab on one host. A host that is started again during a run has a second one.

@@ -64,8 +64,11 @@ HostRun host_from(const json& saved) {
                Duration(saved.at("joined_ns").get<std::int64_t>())};
   if (!saved.contains("figures")) return host;
   const json& figures = saved["figures"];
-  host.figures = {control_cpu_from(figures), figures.at("router_pss_mb_max"), figures.at("damaged_packets"),
-                  figures.at("more"), figures.at("problems")};
+  host.figures = {control_cpu_from(figures),     figures.at("router_pss_mb_max"),
+                  figures.at("damaged_packets"), figures.at("more"),
+                  figures.at("problems"),        figures.value("started_unconverged", false)};
+  for (const json& death : figures.value("deaths", json::array()))
+    host.figures->deaths.push_back({death.at("router"), death.at("how")});
   return host;
 }
 
@@ -171,7 +174,10 @@ void save_host_run(const fs::path& folder, const HostRun& host) {
     saved["figures"] = {{"router_pss_mb_max", figures->router_pss_mb_max},
                         {"damaged_packets", figures->damaged_packets},
                         {"more", figures->more},
-                        {"problems", figures->problems}};
+                        {"problems", figures->problems},
+                        {"started_unconverged", figures->started_unconverged}};
+    for (const Death& death : figures->deaths)
+      saved["figures"]["deaths"].push_back({{"router", death.router}, {"how", death.how}});
     if (const auto& cpu = figures->control_cpu) {
       saved["figures"].update(
           {{"control_cpu_ns", cpu->above_quiet / 1ns}, {"control_cpu_doubt_ns", cpu->doubt / 1ns}});

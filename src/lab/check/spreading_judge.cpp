@@ -30,43 +30,60 @@ SpreadingDuties find_spreading_duties(const Timeline& timeline) {
 
 // A flow counts once a packet of it is delivered by a known path. Losing packets breaks another promise.
 void SpreadingJudge::see(const Packet& packet, PathBook& paths) {
-  if (packet.outcome != Outcome::kDelivered || !packet.journey.ends_in_delivery()) return;
+  if (packet.journey.hops.empty()) return;
   const std::optional<std::size_t> window = evidence_.timeline.window_at(packet.sent);
   if (!window || !duties_[*window] || !duties_[*window]->binds(packet.pair())) return;
-  if (packet.sent < evidence_.timeline.windows()[*window].from + kSpreadingTime) return;
-
+  const QuietWindow& quiet = evidence_.timeline.windows()[*window];
   Use& use = uses_[{*window, packet.plan.destination}];
-  ++use.packets_by_path[paths.number_of(packet.journey)];
-  if (use.flows.size() < kFlowsToSpread &&
-      std::find(use.flows.begin(), use.flows.end(), packet.plan.flow) == use.flows.end()) {
-    use.flows.push_back(packet.plan.flow);
-  }
+  for (const Hop& hop : packet.journey.hops)
+    use.met_full_link = use.met_full_link || evidence_.link_loads.was_full(hop, quiet.from, quiet.to);
+  if (packet.outcome != Outcome::kDelivered || !packet.journey.ends_in_delivery() ||
+      packet.sent < quiet.from + kSpreadingTime)
+    return;
+
+  const Sighting now{packet.sent, paths.number_of(packet.journey)};
+  Flow& flow = use.flows.try_emplace(packet.plan.flow, Flow{now, now}).first->second;
+  flow = {std::min(flow.first, now), std::max(flow.last, now)};
+}
+
+SpreadingJudge::FlowsByPath SpreadingJudge::paths_at_one_end(const Use& use, std::size_t count, bool last) {
+  std::vector<Sighting> sightings;
+  sightings.reserve(use.flows.size());
+  for (const auto& [number, flow] : use.flows) sightings.push_back(last ? flow.last : flow.first);
+  std::sort(sightings.begin(), sightings.end());
+  FlowsByPath taken;
+  const std::span all(sightings);
+  for (const Sighting& sighting : last ? all.last(count) : all.first(count)) ++taken[sighting.path];
+  return taken;
 }
 
 void SpreadingJudge::finish_source(RouterIndex source, const PathBook& paths) {
-  for (const auto& [key, use] : uses_) {
-    if (use.flows.size() == kFlowsToSpread) judge(key.first, {source, key.second}, use, paths);
-  }
+  for (const auto& [key, use] : uses_) judge(key.first, {source, key.second}, use, paths);
   uses_.clear();
 }
 
 void SpreadingJudge::judge(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths) {
+  const std::size_t count = use.met_full_link ? kFlowsToSpreadPastFullLink : kFlowsToSpread;
+  if (use.flows.size() < count) return;
   ++result_.checked;
-  if (paths.has_disjoint_pair(use.packets_by_path)) return;
+  FlowsByPath taken = paths_at_one_end(use, count, false);
+  const bool began_well = paths.has_disjoint_pair(taken);
+  if (began_well) taken = paths_at_one_end(use, count, true);
+  if (paths.has_disjoint_pair(taken)) return;
   const Carriable carriable = duties_[window]->search(pair);
   if (carriable == Carriable::kImpossible) return uncarriable_.push_back(pair);
 
   undecided_ += carriable == Carriable::kUndecided;
   add_violation(result_, evidence_.options, [&] {
     const QuietWindow& quiet = evidence_.timeline.windows()[window];
-    std::string text = fmt::format(
-        "{} took no two link-disjoint paths from {} to {}, and {}", pair_text(evidence_.topology, pair),
-        seconds_text(quiet.from + kSpreadingTime), seconds_text(quiet.to),
-        carriable == Carriable::kFound ? "two carriable ones exist"
-                                       : "the search could not prove that none are carriable");
-    for (const auto& [path, packets] : use.packets_by_path) {
-      text +=
-          fmt::format("\n  {} packets: {}", packets, path_text(evidence_.topology, pair.source, paths[path]));
+    std::string text =
+        fmt::format("the {} {} flows of {} from {} to {} took no two link-disjoint paths, and {}",
+                    began_well ? "last" : "first", count, pair_text(evidence_.topology, pair),
+                    seconds_text(quiet.from + kSpreadingTime), seconds_text(quiet.to),
+                    carriable == Carriable::kFound ? "two carriable ones exist"
+                                                   : "the search could not prove that none are carriable");
+    for (const auto& [path, flows] : taken) {
+      text += fmt::format("\n  {} flows: {}", flows, path_text(evidence_.topology, pair.source, paths[path]));
     }
     return text;
   });

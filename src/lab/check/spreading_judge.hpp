@@ -1,5 +1,5 @@
 // The spreading promise: from 5 s into a quiet window, the flows of an upgraded pair that has two
-// link-disjoint paths take two paths that share no link.
+// link-disjoint paths take two paths that share no link. Both its first flows and its last must.
 #pragma once
 
 #include <mutex>
@@ -11,6 +11,8 @@
 namespace plantain {
 
 inline constexpr std::size_t kFlowsToSpread = 64;
+// A path over a full link may be given as little as 5% of the flows.
+inline constexpr std::size_t kFlowsToSpreadPastFullLink = 300;
 
 // Which pairs must spread in one window. Any thread may ask.
 class SpreadingDuty {
@@ -42,11 +44,23 @@ class SpreadingJudge {
   void add_to(Report& report) const;
 
  private:
-  struct Use {
-    std::vector<std::uint64_t> flows;  // Up to kFlowsToSpread.
-    std::map<PathNumber, std::uint64_t> packets_by_path;
-  };
+  struct Sighting {
+    Duration sent{};
+    PathNumber path = 0;
 
+    auto operator<=>(const Sighting&) const = default;
+  };
+  struct Flow {
+    Sighting first;
+    Sighting last;
+  };
+  struct Use {
+    std::unordered_map<std::uint64_t, Flow> flows;
+    bool met_full_link = false;
+  };
+  using FlowsByPath = std::map<PathNumber, std::size_t>;
+
+  static FlowsByPath paths_at_one_end(const Use& use, std::size_t count, bool last);
   void judge(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths);
 
   const Evidence& evidence_;

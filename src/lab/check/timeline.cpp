@@ -15,9 +15,15 @@ RouterTruth router_truth(const NetworkState& state, RouterIndex router) {
 
 LinkTruth link_truth(const Topology& topology, const NetworkState& state, LinkIndex index) {
   const LinkSituation& link = state.link(index);
-  LinkTruth truth{.failed = link.down || link.partitioned || link.cut[0] || link.cut[1],
-                  .impaired = link.impairment != Impairment{} || link.extra_delay != 0s,
-                  .lossy = link.impairment.loss > 0 || link.impairment.max_datagram != 0,
+  const Impairment& impairment = link.impairment;
+  const bool limits_size = impairment.max_datagram != 0;
+  const bool drops_all_data =
+      impairment.loss >= 1 || (limits_size && impairment.max_datagram <= kSmallestTestPacket);
+  LinkTruth truth{.failed = link.down || link.partitioned || link.cut[0] || link.cut[1] || drops_all_data,
+                  .impaired = impairment != Impairment{} || link.extra_delay != 0s,
+                  .lossy = impairment.loss > 0 || limits_size,
+                  .delivery = limits_size ? 0 : 1 - double{impairment.loss},
+                  .burst = impairment.burst,
                   .extra_delay = link.extra_delay,
                   .cost = link.cost};
   for (const unsigned side : {0U, 1U}) {
@@ -35,11 +41,29 @@ void note(Timeline::History<Value>& history, Duration at, const Value& value) {
 
 }  // namespace
 
+void EventList::add(const Change& change) {
+  for (const LinkIndex link : change.links) of_link_[link].push_back(all_.size());
+  times_.push_back(change.event.at);
+  all_.push_back(change);
+}
+
+std::size_t EventList::count_by(Duration time) const {
+  return std::upper_bound(times_.begin(), times_.end(), time) - times_.begin();
+}
+
+std::optional<std::size_t> EventList::last_of(LinkIndex link, Duration time) const {
+  const std::vector<std::size_t>& events = of_link_[link];
+  const auto later = std::partition_point(events.begin(), events.end(),
+                                          [&](std::size_t event) { return times_[event] <= time; });
+  return later == events.begin() ? std::nullopt : std::optional(later[-1]);
+}
+
 Timeline::Timeline(const Scenario& scenario, std::vector<Event> events)
     : topology_(scenario.topology),
       links_(topology_.links().size()),
       routers_(topology_.routers().size()),
-      changes_of_(links_.size()) {
+      events_(links_.size()),
+      changes_(links_.size()) {
   NetworkState state(scenario);
   for (LinkIndex link = 0; link < links_.size(); ++link) {
     note(links_[link], Duration::min(), link_truth(topology_, state, link));
@@ -56,18 +80,17 @@ Timeline::Timeline(const Scenario& scenario, std::vector<Event> events)
 
 void Timeline::play(NetworkState& state, const Event& event) {
   Change change{.event = event, .certain_by = event.latest()};
-  if (!changes_.empty()) change.certain_by = std::max(change.certain_by, changes_.back().certain_by);
+  if (!changes().empty()) change.certain_by = std::max(change.certain_by, changes().back().certain_by);
   if (event.kind == EventKind::kRestart && routers_[*event.router].back().second.running) {
     note_event(state, Event{.at = event.at, .kind = EventKind::kCrash, .router = event.router});
     change.during = present_reach();
   }
   change.links = note_event(state, event);
-  change.after = present_reach();
+  change.after = is_change(event.kind) ? present_reach() : reach_at(event.at);
   if (!change.during.any) change.during = change.after;
 
-  for (const LinkIndex link : change.links) changes_of_[link].push_back(changes_.size());
-  times_.push_back(event.at);
-  changes_.push_back(std::move(change));
+  events_.add(change);
+  if (is_change(event.kind)) changes_.add(change);
 }
 
 std::vector<LinkIndex> Timeline::note_event(NetworkState& state, const Event& event) {
@@ -98,23 +121,12 @@ void Timeline::find_windows(Duration duration) {
     const Duration to = std::min(end, duration);
     if (!overloaded && to - from > kRecoveryTime) windows_.push_back({from, to, with_event});
   };
-  for (const Change& change : changes_) {
+  for (const Change& change : changes()) {
     close_at(change.event.at, true);
     from = change.certain_by;
     if (change.event.kind == EventKind::kOverload) overloaded = change.event.factor > 1;
   }
   close_at(duration, false);
-}
-
-std::size_t Timeline::epoch_at(Duration time) const {
-  return std::upper_bound(times_.begin(), times_.end(), time) - times_.begin();
-}
-
-std::optional<std::size_t> Timeline::last_change_of(LinkIndex link, Duration time) const {
-  const std::vector<std::size_t>& changes = changes_of_[link];
-  const auto later = std::partition_point(changes.begin(), changes.end(),
-                                          [&](std::size_t change) { return times_[change] <= time; });
-  return later == changes.begin() ? std::nullopt : std::optional(later[-1]);
 }
 
 std::optional<std::size_t> Timeline::window_at(Duration time) const {
@@ -126,7 +138,7 @@ std::optional<std::size_t> Timeline::window_at(Duration time) const {
 
 const Reach& Timeline::reach_at(Duration time) const {
   const std::size_t epoch = epoch_at(time);
-  return epoch == 0 ? initial_reach_ : changes_[epoch - 1].after;
+  return epoch == 0 ? initial_reach_ : changes()[epoch - 1].after;
 }
 
 Snapshot Timeline::snapshot_at(Duration time) const {
@@ -156,8 +168,8 @@ std::optional<Duration> Timeline::first_trouble(LinkIndex link, Duration from, D
 }
 
 bool Timeline::may_have_changed(LinkIndex link, Duration from, Duration to) const {
-  return std::any_of(changes_of_[link].begin(), changes_of_[link].end(), [&](std::size_t change) {
-    const Event& event = changes_[change].event;
+  return std::any_of(changes_of(link).begin(), changes_of(link).end(), [&](std::size_t change) {
+    const Event& event = changes()[change].event;
     return event.doubt > 0s && event.at <= to && event.latest() >= from;
   });
 }

@@ -19,15 +19,19 @@ inline constexpr Duration kRecoveryTime = 2s;
 inline constexpr Duration kSpreadingTime = 5s;
 
 struct LinkTruth {
-  bool failed = false;  // Even one way, or because a router at one end is not running.
+  bool failed = false;  // Even one way, or only for data, or because a router at one end is not running.
   bool impaired = false;
   bool lossy = false;
+  double delivery = 1;      // The share of datagrams that it is sure to carry, whatever their size.
+  std::uint32_t burst = 1;  // Its losses come this many in a row.
   Duration extra_delay{};
   std::array<bool, 2> drained{};  // By sending side, like `cost`. A drained router drains what it sends.
   std::array<std::uint32_t, 2> cost{};
 
   bool is_healthy() const { return !failed && !impaired; }
-  bool is_clean() const { return is_healthy() && !drained[0] && !drained[1]; }
+  bool is_clean() const {
+    return is_healthy() && !drained[0] && !drained[1] && std::max(cost[0], cost[1]) < kMaxLinkCost;
+  }
   bool operator==(const LinkTruth&) const = default;
 };
 
@@ -72,7 +76,27 @@ struct Change {
   Duration certain_by{};  // When it and all earlier events had surely taken effect.
 };
 
-// From one event to the next, with no overload, and long enough to judge recovery.
+// Events in order of time, and by the links that they touched.
+class EventList {
+ public:
+  explicit EventList(std::size_t links) : of_link_(links) {}
+
+  void add(const Change& change);
+
+  const std::vector<Change>& all() const { return all_; }
+  std::size_t count_by(Duration time) const;
+  // Positions in all(), in order.
+  const std::vector<std::size_t>& of(LinkIndex link) const { return of_link_[link]; }
+  // The last of those up to `time`.
+  std::optional<std::size_t> last_of(LinkIndex link, Duration time) const;
+
+ private:
+  std::vector<Change> all_;
+  std::vector<Duration> times_;  // Compact for searching.
+  std::vector<std::vector<std::size_t>> of_link_;
+};
+
+// From one change to the next, with no overload, and long enough to judge recovery.
 struct QuietWindow {
   Duration from{};
   Duration to{};
@@ -85,14 +109,16 @@ class Timeline {
  public:
   Timeline(const Scenario& scenario, std::vector<Event> events);
 
-  const std::vector<Change>& changes() const { return changes_; }
+  // Stalls are among the events, but not among the changes.
+  const EventList& events() const { return events_; }
+  const std::vector<Change>& changes() const { return changes_.all(); }
   // How many changes have happened by `time`.
-  std::size_t epoch_at(Duration time) const;
-  // Positions in changes(), in order.
-  const std::vector<std::size_t>& changes_of(LinkIndex link) const { return changes_of_[link]; }
-
-  // The last of those up to `time`.
-  std::optional<std::size_t> last_change_of(LinkIndex link, Duration time) const;
+  std::size_t epoch_at(Duration time) const { return changes_.count_by(time); }
+  // Positions in changes().
+  const std::vector<std::size_t>& changes_of(LinkIndex link) const { return changes_.of(link); }
+  std::optional<std::size_t> last_change_of(LinkIndex link, Duration time) const {
+    return changes_.last_of(link, time);
+  }
 
   const std::vector<QuietWindow>& windows() const { return windows_; }
   // The position in windows() of the one that holds `time`.
@@ -139,9 +165,8 @@ class Timeline {
   std::vector<History<LinkTruth>> links_;
   std::vector<History<RouterTruth>> routers_;
   Reach initial_reach_;
-  std::vector<Change> changes_;
-  std::vector<Duration> times_;  // Of changes_, compact for searching.
-  std::vector<std::vector<std::size_t>> changes_of_;
+  EventList events_;
+  EventList changes_;
   std::vector<QuietWindow> windows_;
 };
 

@@ -37,9 +37,9 @@ ExitCode run_scenario(const SimOptions& options) {
       sim::simulate(scenario, hosts, options.report.check_options(), options.log ? &std::cout : nullptr);
   for (const std::string& defect : outcome.defects) outcome.report.notes.push_back("defect: " + defect);
 
+  fmt::print("fingerprint {:016x}\n", outcome.fingerprint);
   options.report.publish(outcome.report, scenario.topology);
   if (!outcome.defects.empty()) fmt::print("FAILED: {}\n", printable(sim::failure_text(outcome)));
-  fmt::print("fingerprint {:016x}\n", outcome.fingerprint);
   return static_cast<ExitCode>(outcome.verdict());
 }
 

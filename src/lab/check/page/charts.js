@@ -25,7 +25,7 @@ function ticks(limit, wanted) {
 const kindsOf = (report) => [...new Set(report.events.map((event) => event.do))].sort();
 const colourOf = (report, kind) => COLOURS[kindsOf(report).indexOf(kind) % COLOURS.length];
 const eventText = (event) =>
-  `${event.do} ${event.subject}` + (event.outage_ms === null ? "" : ` (outage ${event.outage_ms.toFixed(1)} ms)`);
+  `${event.do} ${event.subject}` + (event.outage_ms === null ? "" : ` (lost or late ${event.disruption_ms.toFixed(1)} ms, lost ${event.outage_ms.toFixed(1)} ms)`);
 
 function deliveryBins({ bin_ms, sent, delivered, unreachable }) {
   return sent.map((total, i) => {
@@ -80,20 +80,25 @@ function drawDelivery(report) {
   });
 }
 
-function drawOutages(report) {
-  const kinds = Object.entries(report.outage_ms);
-  if (kinds.length === 0) return byId("outages").append(row("td", ["No event touched a watched pair whose packets were all traced."]));
-  const scale = ticks(Math.max(1, ...kinds.map(([, outage]) => outage.max)), 3);
+// `key` names a time that both the report and each event have. `more` gives further columns, by heading.
+function drawTimes(report, table, key, more = {}) {
+  const kinds = Object.entries(report[key]);
+  if (kinds.length === 0) return table.append(row("td", ["No event touched a watched pair whose packets were all traced."]));
+  const scale = ticks(Math.max(1, ...kinds.map(([, times]) => times.max)), 3);
   const x = (ms) => `${4 + (ms / scale.at(-1)) * 88}%`;
   const strip = (tag, marks) => html(tag, { class: "strip" }, svg("svg", {}, marks));
   const axis = scale.map((ms) => svg("text", { x: x(ms), y: 13, "text-anchor": "middle" }, `${ms}`));
-  byId("outages").append(row("th", ["event", "count", strip("th", axis), "p50", "p99", "max"]));
-  for (const [kind, outage] of kinds) {
+  const columns = { p50: "p50", p99: "p99", max: "max", ...more };
+  table.append(row("th", ["event", "count", strip("th", axis), ...Object.keys(columns)]));
+  for (const [kind, times] of kinds) {
     const grid = scale.map((ms) => svg("line", { class: "grid", x1: x(ms), x2: x(ms), y1: -6, y2: 24 }));
-    const dots = report.events.filter((event) => event.do === kind && event.outage_ms !== null).map((event) =>
-      svg("circle", { cx: x(event.outage_ms), cy: 9, r: 4, fill: colourOf(report, kind), opacity: 0.5 },
+    const dots = report.events.filter((event) => event.do === kind && event[key] !== null).map((event) =>
+      svg("circle", { cx: x(event[key]), cy: 9, r: 4, fill: colourOf(report, kind), opacity: 0.5 },
         svg("title", {}, `${event.at.toFixed(3)} s: ${eventText(event)}`)));
-    const figures = [outage.p50, outage.p99, outage.max].map((ms) => ms.toFixed(1));
-    byId("outages").append(row("td", [kind, count(outage.events), strip("td", [...grid, ...dots]), ...figures]));
+    const figures = Object.values(columns).map((column) => times[column].toFixed(1));
+    table.append(row("td", [kind, count(times.events), strip("td", [...grid, ...dots]), ...figures]));
   }
 }
+
+const drawDisruptions = (report) => drawTimes(report, byId("disruptions"), "disruption_ms");
+const drawOutages = (report) => drawTimes(report, byId("outages"), "outage_ms", { "mean lost": "lost_mean" });

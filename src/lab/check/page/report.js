@@ -13,7 +13,7 @@ function drawVerdicts(report) {
   byId("subtitle").textContent = [
     `${count(report.routers)} routers, ${count(report.upgraded)} upgraded`, `${count(report.flows)} flows`,
     `${count(report.packets.sent)} packets`, `${count(report.changes)} changes in ${report.duration_s} s`].join(" · ");
-  fill(byId("verdict"), { class: report.verdict }, [VERDICTS[report.verdict]]);
+  fill(byId("verdict"), { class: report.verdict }, [report.deaths.length ? "A router died" : VERDICTS[report.verdict]]);
   for (const [key, [name, unit]] of Object.entries(PROMISES)) {
     const { checked, violations, uncarriable } = report.promises[key];
     const [state, word] = violations ? ["broken", "broken"] : checked ? ["held", "held"] : ["untested", "not tested"];
@@ -24,11 +24,11 @@ function drawVerdicts(report) {
 }
 
 function drawFindings(report) {
-  const groups = [["Why the run could not be judged", report.problems],
+  const groups = [["Routers that died", report.deaths], ["Why the run could not be judged", report.problems],
     ...Object.entries(report.offences).map(([key, texts]) => [`${PROMISES[key][0]}: examples`, texts]),
-    ["Healthy links given up", report.false_link_downs ? report.false_alarms : []], ["Notes", report.notes]];
+    ["Healthy links given up", report.false_alarms], ["Notes", report.notes]];
   for (const [heading, texts] of groups.filter(([, each]) => each.length > 0)) {
-    const state = texts === report.problems ? { open: "" } : {};
+    const state = texts === report.problems || texts === report.deaths ? { open: "" } : {};
     byId("findings").append(html("details", state, html("summary", {}, heading), texts.map((text) => html("pre", {}, text))));
     byId("findings").hidden = false;
   }
@@ -36,13 +36,19 @@ function drawFindings(report) {
 
 function drawFigures(report) {
   const ms = (value) => (value === null ? "not measured" : `${value.toFixed(1)} ms`);
+  const share = (value) => (value === null ? "not measured" : percent(value, 2));
   const { sent, delivered, unreachable, stamped, downgraded } = report.packets;
   const figures = [
     ["Packets lost", count(sent - delivered - unreachable)],
     ["Packets to unreachable routers", count(unreachable)],
     ["Packets stamped, and of those downgraded", `${count(stamped)}, ${count(downgraded)}`],
     ["Last change to 99.9% delivery", ms(report.until_delivering_ms)],
-    ["Last change to all watched pairs spreading", ms(report.until_spreading_ms)],
+    ["Last change to all watched pairs spreading",
+      report.never_spread ? `unknown: ${count(report.never_spread)} never did` : ms(report.until_spreading_ms)],
+    ["Watched packets that no event explains: lost, late", `${count(report.losses_without_event)}, ${count(report.late_without_event)}`],
+    ["Packets delivered, once capacities had settled", share(report.capacity.delivered_share)],
+    ["Fullest link, in its worst second", share(report.capacity.fullest_link)],
+    ["Packets reordered", percent(report.reordered_share, 4)],
     ["Flows that moved, per change", percent(report.flows_moved_per_change, 2)],
     ["Healthy links withdrawn, and costed out", `${count(report.false_link_downs)}, ${count(report.false_cost_outs)}`],
     ["Control CPU per change, whole network", ms(report.control_cpu_ms_per_change)],
@@ -56,5 +62,5 @@ function drawFigures(report) {
 }
 
 const data = JSON.parse(byId("data").textContent);
-for (const draw of [drawVerdicts, drawFindings, drawDelivery, drawOutages, drawFigures]) draw(data.report);
+for (const draw of [drawVerdicts, drawFindings, drawDelivery, drawDisruptions, drawOutages, drawFigures]) draw(data.report);
 drawExplorer(data.network);

@@ -1,0 +1,30 @@
+// Which losses in a quiet window are not the routers' doing. Only what happened to the packet's own pair
+// is an excuse.
+#pragma once
+
+#include <map>
+
+#include "lab/check/loss.hpp"
+
+namespace plantain {
+
+// For one thread.
+class Excuses {
+ public:
+  explicit Excuses(const Evidence& evidence) : evidence_(evidence) {}
+
+  // Nothing says what an untraced packet met. Where it may have met an excuse it is left out, whether or
+  // not it arrived.
+  bool cannot_be_judged(const Packet& packet, const QuietWindow& window) const;
+  bool covers(const Packet& packet, const Loss& loss, const QuietWindow& window);
+
+ private:
+  bool lacks_room(const Packet& packet, const Hop* at = nullptr) const;
+  bool was_in_the_way(const Change& change, const Packet& packet);
+  const DefaultRoutes& routes_from(RouterIndex router, Duration time);
+
+  const Evidence& evidence_;
+  std::map<std::pair<std::size_t, RouterIndex>, DefaultRoutes> routes_;  // By epoch and source.
+};
+
+}  // namespace plantain

@@ -1,0 +1,39 @@
+// How full each direction of each link was, by the lab's own queues.
+#pragma once
+
+#include <map>
+
+#include "lab/check/journeys.hpp"
+
+namespace plantain {
+
+// When the report's `capacity` begins to count.
+Duration capacity_counts_from(const Scenario& scenario);
+
+// Immutable once built.
+class LinkLoads {
+ public:
+  // `clock_errors` is by host.
+  LinkLoads(const Run& run, std::span<const Duration> clock_errors);
+
+  // Whether the link by which the packet left `hop` was full at some time from `from` to `to`.
+  bool was_full(const Hop& hop, Duration from, Duration to) const;
+  bool any_was_full(Duration from, Duration to) const { return any_full_.overlaps(from, to); }
+  // Of any link's capacity, in its worst second from `from` on. None if no link with a capacity was used.
+  std::optional<double> fullest_share(Duration from) const;
+
+ private:
+  struct Spans {
+    std::vector<std::pair<Duration, Duration>> merged;  // In order, and apart.
+
+    void add_latest(Duration from, Duration to);
+    bool overlaps(Duration from, Duration to) const;
+  };
+
+  const Scenario& scenario_;
+  std::vector<LinkUse> uses_;  // In order of time.
+  std::map<LinkEnd, Spans> full_;
+  Spans any_full_;
+};
+
+}  // namespace plantain
