@@ -60,7 +60,7 @@ bool start_cold(const Scenario& scenario, Duration limit) {
   fleet.start(Fleet::Start::kFirst, interruption);
   for (;; interruption.sleep_until(now() + kWatchInterval)) {
     if (const auto failures = fleet.take_failures(); !failures.empty())
-      throw std::runtime_error(failures.front());
+      throw std::runtime_error(failures.front().how);
     if (const auto ending = probing.reap(ChildProcess::Wait::kNo)) return ending->empty();
   }
 }

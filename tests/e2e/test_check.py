@@ -1,8 +1,14 @@
 """`plantain check` and its verdicts, on the traces of real routers."""
 import json
+import os
 import shutil
+import signal
+import subprocess
+from pathlib import Path
 
 import pytest
+
+from routers import wait_for
 
 CHURN = '[[churn]]\nfrom = 0.2\nto = 6\nper_second = 20\nkinds = ["link_down", "cost"]\n'
 
@@ -87,6 +93,22 @@ def test_an_outside_fault_is_held_against_the_traces(plantain, stable, tmp_path)
     result = plantain("check", stable[0] / "run", "--faults", faults, check=False)
     assert result.returncode == 2
     assert "faults.toml:2" in result.stderr
+
+
+def test_a_router_that_dies_unasked_breaks_the_run(plantain, bin_dir, repository, tmp_path):
+    (tmp_path / "s.toml").write_text(f'topology = "{repository}/topologies/compass.json"\nduration_s = 3')
+    command = [bin_dir / "plantain", "lab", "run", tmp_path / "s.toml", "--out", tmp_path / "run"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as lab:
+        wait_for((tmp_path / "run" / "host.json").exists, "time 0")
+        children = [child for file in Path(f"/proc/{lab.pid}/task").glob("*/children")
+                    for child in file.read_text().split()]
+        [victim] = [child for child in children if "north-e1" in Path(f"/proc/{child}/cmdline").read_text()]
+        os.kill(int(victim), signal.SIGKILL)
+        output = lab.communicate(timeout=60)[0]
+    assert lab.returncode == 1
+    assert 'Died: router "north-e1"' in output
+    again = plantain("check", tmp_path / "run", check=False)
+    assert again.returncode == 1 and "FAILED: a router died." in again.stdout
 
 
 def simulate(plantain, repository, folder, settings):

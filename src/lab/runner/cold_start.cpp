@@ -87,7 +87,7 @@ ColdStart await_convergence(Fleet& fleet, const Topology& topology, const Interr
       }
       start.holdout = fmt::format("router {} {}", in_quotes(topology.routers()[router.index].name), lack);
       if (const auto failures = fleet.take_failures(); !failures.empty())
-        throw std::runtime_error(failures.front());
+        throw std::runtime_error(failures.front().how);
       if (now() >= deadline) return start;
       interruption.sleep_until(now() + kPollInterval);
       ready = 0;

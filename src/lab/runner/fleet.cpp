@@ -166,15 +166,16 @@ void Fleet::play_on_router(const Event& event, RouterIndex router) {
   }
 }
 
-std::vector<std::string> Fleet::take_failures() {
+std::vector<Death> Fleet::take_failures() {
   const std::scoped_lock lock(mutex_);
-  std::vector<std::string> failures;
+  std::vector<Death> failures;
   for (auto& [router, member] : members_) {
     const auto ending = member.process.reap(ChildProcess::Wait::kNo);
     if (!ending || state_.router(router).run == RunState::kStopped) continue;
-    failures.push_back(fmt::format("router {} {}; its log ends: {}",
-                                   in_quotes(scenario_.topology.routers()[router].name),
-                                   ending->empty() ? "exited" : *ending, last_line(file(router, ".log"))));
+    failures.push_back(
+        {router,
+         fmt::format("router {} {}; its log ends: {}", in_quotes(scenario_.topology.routers()[router].name),
+                     ending->empty() ? "exited" : *ending, last_line(file(router, ".log")))});
   }
   return failures;
 }

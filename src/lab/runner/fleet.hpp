@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "daemon/config/router_config.hpp"
+#include "lab/check/run.hpp"
 #include "lab/emulation/conditions_file.hpp"
 #include "lab/runner/child_process.hpp"
 #include "lab/runner/interruption.hpp"
@@ -46,7 +47,7 @@ class Fleet {
   void play(const Event& event);
 
   // Describes each router that has ended unasked since the last call.
-  std::vector<std::string> take_failures();
+  std::vector<Death> take_failures();
   // Not the paused ones.
   std::vector<RunningRouter> running() const;
   const NetworkState& state() const { return state_; }

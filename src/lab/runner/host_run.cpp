@@ -71,7 +71,7 @@ class HostSession {
       save_assignment(options.run_folder, placement_.assignment());
   }
 
-  std::vector<std::string> run() {
+  HostFigures run() {
     record_.zero = kNever;
     if (options_.shared) record_.zero = now() + (options_.shared->start - std::chrono::system_clock::now());
     record_.zero < now() ? rejoin() : start_cold();
@@ -85,7 +85,7 @@ class HostSession {
     survey.add_figures(figures_, link_ends);
     wait_until(scenario_.duration + kLongestTransit);
     finish();
-    return figures_.problems;
+    return figures_;
   }
 
  private:
@@ -108,6 +108,7 @@ class HostSession {
       measure_idle();
     } else {
       figures_.problems.push_back("the network had not converged by the start time: " + start.holdout);
+      figures_.started_unconverged = true;
     }
     if (!options_.shared) record_.zero = now() + kNotice;
   }
@@ -172,9 +173,9 @@ class HostSession {
   }
 
   void collect_failures() {
-    for (std::string& failure : fleet_.take_failures()) {
-      fmt::print(stderr, "{}\n", failure);
-      figures_.problems.push_back(std::move(failure));
+    for (Death& death : fleet_.take_failures()) {
+      fmt::print(stderr, "{}\n", death.how);
+      figures_.deaths.push_back(std::move(death));
     }
   }
 
@@ -229,7 +230,7 @@ class HostSession {
 
 }  // namespace
 
-std::vector<std::string> run_on_this_host(const Scenario& scenario, const HostOptions& options) {
+HostFigures run_on_this_host(const Scenario& scenario, const HostOptions& options) {
   return HostSession(scenario, options).run();
 }
 

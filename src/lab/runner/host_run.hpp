@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "core/linkstate/settings.hpp"
+#include "lab/check/run.hpp"
 #include "lab/runner/fit.hpp"
 #include "lab/runner/placement.hpp"
 #include "lab/scenario/scenario.hpp"
@@ -27,8 +28,7 @@ struct HostOptions {
   std::optional<SharedRun> shared;  // None: the whole network runs here.
 };
 
-// Prints its progress to standard error, and returns any reasons why the run cannot be judged. No process
-// is left when it returns or throws.
-std::vector<std::string> run_on_this_host(const Scenario& scenario, const HostOptions& options);
+// Prints its progress to standard error. No process is left when it returns or throws.
+HostFigures run_on_this_host(const Scenario& scenario, const HostOptions& options);
 
 }  // namespace plantain

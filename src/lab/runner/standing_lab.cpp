@@ -98,7 +98,7 @@ class Keeper {
     try {
       while (!stopping_) {
         if (interruption_.sleep_until(now() + 1s, inbox.descriptor())) inbox.run_waiting();
-        for (const std::string& failure : fleet_.take_failures()) fmt::print(stderr, "{}\n", failure);
+        for (const Death& death : fleet_.take_failures()) fmt::print(stderr, "{}\n", death.how);
       }
     } catch (const Interrupted&) {
       stopping_ = true;

@@ -14,7 +14,7 @@ constexpr std::uint32_t kLogMagic = 0x52'54'4C'50;  // "PLTR"
 constexpr const char* kUnfinishedExtension = ".new";
 
 std::string file_stem(LogKind kind, RouterId router) {
-  constexpr std::array kNames = {"", "visits", "control", "sent", "arrivals", "missing", "played"};
+  constexpr std::array kNames = {"", "visits", "control", "sent", "arrivals", "missing", "played", "links"};
   const std::string name = kNames.at(raw(kind));
   return router == RouterId::kNone ? name : fmt::format("{}-{}", name, raw(router));
 }

@@ -61,12 +61,13 @@ ExitCode run_share(const Scenario& scenario, const RunArguments& arguments) {
       .shared = read_shared_run(arguments)};
   if (folders.size() > 1 && options.shared->start > std::chrono::system_clock::now())
     throw InputError(out, "it already holds a run");
-  const std::vector<std::string> problems = run_on_this_host(scenario, options);
+  const HostFigures figures = run_on_this_host(scenario, options);
   for (const fs::path& folder : folders) pack_run_folder(folder, scenario);
-  for (const std::string& problem : problems) fmt::print(stderr, "Problem: {}\n", problem);
+  for (const std::string& problem : figures.problems) fmt::print(stderr, "Problem: {}\n", problem);
   fmt::print("Gather {} with the other hosts' folders, and give them to `plantain check`.\n",
              printable(out.string()));
-  return problems.empty() ? ExitCode::kOk : ExitCode::kCouldNotRun;
+  if (!figures.deaths.empty()) return ExitCode::kAnswerIsNo;
+  return figures.problems.empty() ? ExitCode::kOk : ExitCode::kCouldNotRun;
 }
 
 ExitCode run_whole(Scenario scenario, const RunArguments& arguments) {
