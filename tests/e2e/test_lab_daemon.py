@@ -22,7 +22,7 @@ def lab_symbols(repository, program):
 def test_only_the_lab_daemon_links_the_lab(repository, bin_dir):
     assert lab_symbols(repository, bin_dir / "plantaind") == set()
     assert lab_symbols(repository, bin_dir / "plantaind-lab") >= {
-        "ConditionsFile", "TraceLog", "draw_fate", "route_like_a_stock_router"}
+        "ConditionsFile", "TraceLog", "EmulatedLink", "route_like_a_stock_router"}
 
 
 @pytest.mark.parametrize("lab", [{"trail_rule": False}, {"clock_offset_s": 5}, {"trace_dir": "traces"}])

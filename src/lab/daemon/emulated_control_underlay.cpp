@@ -14,14 +14,15 @@ EmulatedControlUnderlay::EmulatedControlUnderlay(std::unique_ptr<ControlUnderlay
 
 void EmulatedControlUnderlay::send(Channel channel, std::span<ControlDatagram> datagrams) {
   Line& line = lines_[raw(channel)];
+  const Instant now = Instant::clock::now();
   for (const ControlDatagram& datagram : datagrams) {
     if (channel == Channel::kBeat) beat_destinations_[datagram.port] = datagram.to;
-    const Fate fate = draw_fate(conditions_.get(datagram.port), datagram.bytes.size(), random_);
+    const Fate fate = conditions_.link(datagram.port).carry(channel, datagram.bytes.size(), now, random_);
     for (const Duration delay : std::span(fate.delays).first(fate.copies)) {
       if (delay < kShortestTimedDelay) {
         line.crossed.push_back(datagram);
       } else {
-        line.delayed.push(Instant::clock::now() + delay, datagram);
+        line.delayed.push(now + delay, datagram);
       }
     }
   }
@@ -30,8 +31,10 @@ void EmulatedControlUnderlay::send(Channel channel, std::span<ControlDatagram> d
 }
 
 void EmulatedControlUnderlay::send_sign_of_life(const ControlDatagram& datagram) {
-  const Fate fate = draw_fate(conditions_.get(datagram.port), datagram.bytes.size(), stand_ins_random_);
-  if (fate.copies > 0) real_->send_sign_of_life(datagram);
+  const Instant now = Instant::clock::now();
+  EmulatedLink& link = conditions_.link(datagram.port);
+  const Fate fate = link.carry(Channel::kBeat, datagram.bytes.size(), now, stand_ins_random_);
+  if (fate.copies > 0 && !link.is_holding(now)) real_->send_sign_of_life(datagram);
 }
 
 // An error has to cross the link too, or a crash would look quicker to find than it is.

@@ -1,4 +1,4 @@
-// The lab's link delay, loss, cuts and carrier, applied to what the control thread sends.
+// The lab's emulated links, applied to what the control thread sends.
 #pragma once
 
 #include <map>
@@ -19,7 +19,7 @@ class EmulatedControlUnderlay final : public ControlUnderlay {
     return real_->receive(channel, batch);
   }
   void send(Channel channel, std::span<ControlDatagram> datagrams) override;
-  // The link may lose it, but does not delay it.
+  // The link may lose it, but does not delay it, so a stalled link loses it.
   void send_sign_of_life(const ControlDatagram& datagram) override;
   void read_errors(Instant now) override;
   std::vector<Unreachable> take_errors(Instant now) override;

@@ -1,7 +1,5 @@
 #include "lab/daemon/emulated_underlay.hpp"
 
-#include "core/forward/forwarder.hpp"
-
 namespace plantain {
 namespace {
 
@@ -11,29 +9,30 @@ constexpr std::size_t kMaxBytesInFlight = 64 << 20;
 }  // namespace
 
 void EmulatedUnderlay::send(const Burst& burst) {
-  const LinkConditions link = conditions_.get(burst.port);
-  if (link.cut) return;
-  if (!link.is_impaired()) return send_after(link.delay, burst);
-  for_each_segment(burst.datagrams, burst.segment_size, [&](ByteView datagram) {
-    const Fate fate = draw_fate(link, datagram.size(), random_);
-    for (std::size_t copy = 0; copy < fate.copies; ++copy) {
-      send_after(fate.delays[copy], {burst.port, burst.to, datagram, burst.segment_size});
-    }
-  });
+  const Instant now = Instant::clock::now();
+  const auto send_run = [&](ByteView datagrams, Duration delay) {
+    Burst run = burst;
+    run.datagrams = datagrams;
+    // What is sent at once must not overtake what a queue or a stall has held.
+    delay < kShortestTimedDelay&& held_by_port_[raw(run.port)] == 0 ? real_->send(run)
+                                                                    : hold(run, now + delay);
+  };
+  conditions_.link(burst.port).carry_burst(burst.datagrams, burst.segment_size, now, random_, send_run);
 }
 
-void EmulatedUnderlay::send_after(Duration delay, const Burst& burst) {
-  if (delay < kShortestTimedDelay) return real_->send(burst);
+void EmulatedUnderlay::hold(const Burst& burst, Instant due) {
   if (bytes_in_flight_ > kMaxBytesInFlight) return;
   bytes_in_flight_ += burst.datagrams.size();
+  ++held_by_port_[raw(burst.port)];
   Held held{burst, Bytes(burst.datagrams.begin(), burst.datagrams.end())};
   held.burst.datagrams = held.bytes;
-  in_flight_.push(Instant::clock::now() + delay, std::move(held));
+  in_flight_.push(due, std::move(held));
 }
 
 void EmulatedUnderlay::release_due(Instant by) {
   in_flight_.release(by, [&](const Held& held) {
     bytes_in_flight_ -= held.burst.datagrams.size();
+    --held_by_port_[raw(held.burst.port)];
     if (!conditions_.get(held.burst.port).cut) real_->send(held.burst);
   });
 }

@@ -1,4 +1,4 @@
-// The lab's link delay, loss and cuts, applied to what one worker sends.
+// The lab's emulated links, applied to what one worker sends.
 #pragma once
 
 #include "lab/emulation/conditions_file.hpp"
@@ -26,7 +26,7 @@ class EmulatedUnderlay final : public Underlay {
     Bytes bytes;
   };
 
-  void send_after(Duration delay, const Burst& burst);
+  void hold(const Burst& burst, Instant due);
   void release_due(Instant by);
 
   std::unique_ptr<Underlay> real_;
@@ -34,6 +34,7 @@ class EmulatedUnderlay final : public Underlay {
   Random random_;
   DelayLine<Held> in_flight_;
   std::size_t bytes_in_flight_ = 0;
+  std::array<std::uint32_t, kPortSlots> held_by_port_{};
 };
 
 }  // namespace plantain

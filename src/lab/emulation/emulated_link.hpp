@@ -32,7 +32,7 @@ struct QueueTotals {
   bool operator==(const QueueTotals&) const = default;
 };
 
-class alignas(64) EmulatedLink {
+class EmulatedLink {
  public:
   LinkConditions conditions() const;
   void set(const LinkConditions& conditions);
@@ -59,7 +59,7 @@ class alignas(64) EmulatedLink {
   bool loses(const Impairment& impairment, Random& random);
 
   // Conditions change field by field, which is no worse than two events in a row.
-  std::atomic<Duration> delay_;
+  alignas(64) std::atomic<Duration> delay_;
   std::atomic<Duration> data_delay_;
   std::atomic<Duration> queue_;
   std::atomic<double> capacity_mbps_;

@@ -46,6 +46,4 @@ struct Fate {
   std::array<Duration, 2> delays{};
 };
 
-Fate draw_fate(const LinkConditions& conditions, std::size_t datagram_size, Random& random);
-
 }  // namespace plantain
