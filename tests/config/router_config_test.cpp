@@ -54,7 +54,8 @@ TEST_F(RouterConfigTest, EverySettingSurvivesSavingAndLoading) {
                           kMaxLinkCost,
                           9000,
                           true,
-                          {IpAddress::parse("::1")}}};
+                          {IpAddress::parse("::1")},
+                          0.375}};
   config.router.prefixes = {*IpPrefix::parse("0.0.0.0/0"), prefix};
   config.router.keys = {random_key(KeyId{2}), random_key(KeyId{0})};
   config.router.timers = {2500us, 50ms, 1s, 0ms};

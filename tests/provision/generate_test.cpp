@@ -100,6 +100,17 @@ TEST_F(Generate, AnUpdateKeepsKeysAndTheOperatorsSettingsAndStaysPortable) {
   EXPECT_THAT(contents()[folder / "a.toml"], testing::Not(HasSubstr(folder.string())));
 }
 
+TEST_F(Generate, ACapacityComesFromTheMapAndStaysWhenTheMapHasNone) {
+  generate({{"a", "b"}});
+  EXPECT_EQ(config("a").router.ports.at(0).capacity_mbps, 0);
+  Topology sized = topology_of({{"a", "b"}});
+  sized.add_link({.a = 0, .b = 1, .capacity_mbps = 2.5});
+  generate_configs(sized, {folder}, [](const std::vector<GeneratedFile>& /*files*/) {});
+  EXPECT_EQ(config("a").router.ports.at(1).capacity_mbps, 2.5);
+  generate({{"a", "b"}, {"a", "b"}});
+  EXPECT_EQ(config("b").router.ports.at(1).capacity_mbps, 2.5);
+}
+
 TEST_F(Generate, AnUpdateChangesOnlyWhatItMustAndNamesEachChange) {
   generate({{"a", "b"}, {"a", "c"}, {"a", "d"}});
   const std::string by_hand = R"(# Zürich, rack 4

@@ -68,6 +68,16 @@ TEST(SimulatedLinks, AHighLoadIsReachedByShrinking) {
   EXPECT_DOUBLE_EQ(state.conditions({0}).capacity_mbps, 5);
 }
 
+TEST(SimulatedLinks, RoutersAreToldTheFinalCapacitiesOrNone) {
+  const auto told = [](const std::string& text) {
+    const Scenario scenario = load_on_square("traffic = { flows = 1, pps = 1 }\n" + text);
+    return NetworkState(scenario, 9).settings(0, address_of).ports[0].capacity_mbps;
+  };
+  EXPECT_DOUBLE_EQ(told("capacity = { load = 1.8 }"), 5);
+  EXPECT_EQ(told("capacity = { load = 1.8, known = false }"), 0);
+  EXPECT_EQ(told(""), 0);
+}
+
 TEST(SimulatedLinks, ARateLimitFillsTheQueueAndThenDrops) {
   const Seen seen =
       run_until(1200ms, "events = [{ at = 1, do = 'impair', link = ['a', 'b'], rate_mbps = 2 }]");

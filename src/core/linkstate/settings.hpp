@@ -27,7 +27,8 @@ struct PortSettings {
   std::uint32_t cost = 1;
   std::uint16_t mtu = 1500;  // Of the underlay; at least kMinMtu.
   bool drained = false;
-  Outlet outlet;  // The shell fills in the interface's index.
+  Outlet outlet;             // The shell fills in the interface's index.
+  double capacity_mbps = 0;  // Of leaving by it, in bytes on the wire. 0: unknown.
 
   bool operator==(const PortSettings&) const = default;
 };

@@ -100,6 +100,7 @@ PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
   port.neighbor_port = static_cast<PortNumber>(table.required("neighbor_port").integer(1, kPortSlots - 1));
   port.cost = table.integer_or("cost", port.cost, 1, kMaxLinkCost);
   port.mtu = table.integer_or("mtu_bytes", port.mtu, kMinMtu, 65535);
+  port.capacity_mbps = table.number_or("capacity_mbps", 0, 0, 1e12);
   port.drained = table.boolean_or("drained", false);
   if (const auto local = table.optional("local_address"))
     port.outlet.address = read_local_address(*local, listen);
@@ -119,8 +120,8 @@ void read_ports(const TomlTable& top, RouterConfig& config) {
   std::set<PortNumber> numbers;
   std::set<std::tuple<Endpoint, std::string, PortNumber>> far_ends;
   for (const TomlValue& value : top.array_or_empty("port")) {
-    const TomlTable table = value.table({"number", "neighbor", "neighbor_port", "cost", "mtu_bytes",
-                                         "drained", "interface", "local_address"});
+    const TomlTable table = value.table({"number", "neighbor", "neighbor_port", "cost", "capacity_mbps",
+                                         "mtu_bytes", "drained", "interface", "local_address"});
     const PortSettings port = read_port(table, config.listen);
     if (!numbers.insert(port.number).second) fail(table, "number", "is already used by another port");
     const std::string zone =

@@ -65,6 +65,7 @@ void write_ports(TomlWriter& out, const RouterConfig& config) {
     out.endpoint("neighbor", port.neighbor_address);
     out.value("neighbor_port", raw(port.neighbor_port));
     out.value("cost", port.cost);
+    if (port.capacity_mbps > 0) out.value("capacity_mbps", port.capacity_mbps);
     if (port.mtu != PortSettings{}.mtu) out.value("mtu_bytes", port.mtu);
     if (port.drained) out.value("drained", true);
     if (port.outlet.address) out.text("local_address", to_string(*port.outlet.address));

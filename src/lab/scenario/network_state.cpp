@@ -143,6 +143,7 @@ LinkConditions NetworkState::conditions(LinkEnd end) const {
 RouterSettings NetworkState::settings(RouterIndex index,
                                       const std::function<Endpoint(RouterIndex)>& address_of) const {
   const Topology& topology = scenario_->topology;
+  const std::optional<CapacitySettings>& capacity = scenario_->capacity;
   RouterSettings settings{.id = router_id(index),
                           .name = topology.routers()[index].name,
                           .mode = routers_[index].mode,
@@ -151,12 +152,14 @@ RouterSettings NetworkState::settings(RouterIndex index,
                           .timers = scenario_->timers};
   for (const LinkIndex link : topology.links_of(index)) {
     const LinkEnd end = end_at(topology, link, index);
-    settings.ports.push_back({.number = port_at(topology, end),
-                              .neighbor_address = address_of(router_at(topology, end.far())),
-                              .neighbor_port = port_at(topology, end.far()),
-                              .cost = links_[link].cost[end.side],
-                              .mtu = scenario_->mtu,
-                              .drained = links_[link].drained});
+    settings.ports.push_back(
+        {.number = port_at(topology, end),
+         .neighbor_address = address_of(router_at(topology, end.far())),
+         .neighbor_port = port_at(topology, end.far()),
+         .cost = links_[link].cost[end.side],
+         .mtu = scenario_->mtu,
+         .drained = links_[link].drained,
+         .capacity_mbps = capacity && capacity->known ? full_load_mbps_[link] / capacity->load : 0});
   }
   return settings;
 }

@@ -30,6 +30,7 @@ Settings port_settings(const RouterConfig& config, const PortSettings& port) {
           {"neighbor", toml_string(to_string(port.neighbor_address))},
           {"neighbor_port", std::to_string(raw(port.neighbor_port))},
           {"cost", std::to_string(port.cost)},
+          {"capacity_mbps", port.capacity_mbps > 0 ? fmt::to_string(port.capacity_mbps) : kUnset},
           {"local_address", port.outlet.address ? toml_string(to_string(*port.outlet.address)) : kUnset},
           {"interface", interface != config.interfaces.end() ? toml_string(interface->second) : kUnset}};
 }

@@ -44,6 +44,7 @@ class PortWiring {
       port.number = number;
       port.neighbor_port = (router == link.a ? ends.b : ends.a).port;
       port.cost = link.cost_from(router);
+      port.capacity_mbps = link.capacity_mbps.value_or(port.capacity_mbps);
       if (interfaces.contains(number)) config.interfaces[number] = interfaces.at(number);
       const InventoryLinkEnd given = given_end(index, router);
       if (given.interface) config.interfaces[number] = *given.interface;
