@@ -21,7 +21,8 @@ bool decode(ByteView input) {
   const auto hello = decode_hello(input);
   if (!hello) return false;
   const Bytes again = encode_hello(*hello, kKey);
-  require(std::ranges::equal(body_of(again), body_of(input)), "a hello has one encoding");
+  require(std::ranges::equal(body_of(again), body_of(input).first(body_of(again).size())),
+          "the known fields have one encoding");
   require(verify_hello(input, kKey) == std::ranges::equal(again, input), "only the signed bytes verify");
   return true;
 }

@@ -21,7 +21,9 @@ inline std::vector<Advert> sample_adverts() {
            {Mode::kMultipath, false, "b", {link(1, 1, 1), link(2, 3, 1), link(3, 4, 1)}}},
           {{RouterId{3}, 0}, Sequence{6}, {Mode::kLegacy, false, "c", {link(1, 2, 2), link(2, 4, 2)}}},
           {{RouterId{4}, 0}, Sequence{7}, {Mode::kMultipath, false, "d", {link(1, 2, 3), link(2, 3, 2)}}},
-          {{RouterId{2}, kLinkParts}, Sequence{5}, {.prefixes = prefixes}}};
+          {{RouterId{2}, kLinkParts},
+           Sequence{5},
+           {.prefixes = prefixes, .items = {{200, PortNumber{1}, {1, 2}}}}}};
 }
 
 // A fuzzer cannot guess a hash, and would never get past it.

@@ -1,9 +1,9 @@
--- Wireshark dissector for Plantain's wire format, version 1: docs/wire-format.md and docs/wire-data.md.
+-- Wireshark dissector for Plantain's wire format, version 2: docs/wire-format.md and docs/wire-data.md.
 -- It has no keys, so it shows tags without checking them.
 
 local plantain = Proto("plantain", "Plantain multipath routing")
 
-local VERSION, HEADER_SIZE, TAG_SIZE, RECORD_HEADER_SIZE = 1, 16, 16, 12
+local VERSION, HEADER_SIZE, TAG_SIZE, RECORD_HEADER_SIZE = 2, 16, 16, 12
 local HELLO, CONTROL, BEAT, FIRST_LANE, LANES = 1, 2, 3, 16, 16
 local ADVERT, SUMMARY, LINK_PARTS = 1, 2, 3
 local IP_PACKET, PROBE_ANSWER = 0, 2
@@ -12,7 +12,8 @@ local kinds = { [HELLO] = "Hello", [CONTROL] = "Control", [BEAT] = "Beat" }
 for lane = 0, LANES - 1 do kinds[FIRST_LANE + lane] = "Data, lane " .. lane end
 local stages = { "offer", "answer", "confirm" }
 local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary" }
-local conditions = { [0] = "clean", "drained", "lossy", "suspect" }
+local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect" }
+for degree = 0, 7 do conditions[128 + degree] = "lossy, degree " .. degree end
 local record_kinds = { [IP_PACKET] = "IP packet", "Probe", [PROBE_ANSWER] = "Probe answer" }
 local marks = { [0] = "none", "off path", "port down", "revisit", "wrong hash", "malformed ID" }
 
@@ -38,6 +39,7 @@ number("hello.router", 2, "Sender")
 number("hello.nonce", 8, "Nonce", nil, base.HEX)
 number("hello.echo", 8, "Echoed nonce", nil, base.HEX)
 number("hello.mtu", 2, "MTU")
+number("hello.capabilities", 8, "Capabilities", nil, base.HEX)
 flag("status.synced", 1, "Synced")
 flag("status.deaf", 2, "Deaf")
 flag("status.wants_probes", 4, "Wants probes")
@@ -59,6 +61,10 @@ number("summary.first", 4, "First key", nil, base.HEX)
 number("summary.last", 4, "Last key", nil, base.HEX)
 flag("advert.multipath", 1, "Multipath")
 flag("advert.drained", 2, "Drained")
+flag("advert.retired", 4, "Retired")
+number("advert.item.type", 1, "Type")
+number("advert.item.port", 1, "Port")
+other("bytes", "advert.item.value", "Value")
 other("string", "advert.name", "Name")
 other("string", "advert.prefix", "Prefix")
 number("link.port", 1, "Port")
@@ -123,7 +129,7 @@ end
 
 local function dissect_hello(body, tree)
   local stage, port, router = body:add(tree, "hello.stage", "hello.port", "hello.router", "hello.nonce",
-    "hello.echo", "hello.mtu")
+    "hello.echo", "hello.mtu", "hello.capabilities")
   return string.format("%s from router %d port %d", stages[stage] or "?", router, port)
 end
 
@@ -153,8 +159,14 @@ local function dissect_advert(item, tree)
   local origin, part = item:add(tree, "advert.origin", "advert.part", "advert.sequence", "advert.hash")
   tree:append_text(string.format(", router %d, part %d", origin, part))
   if part == 0 then
-    item:add_flags(tree, "advert.multipath", "advert.drained")
+    item:add_flags(tree, "advert.multipath", "advert.drained", "advert.retired")
     tree:add_packet_field(fields["advert.name"], item:take(item:take(1):uint()), ENC_UTF_8)
+  end
+  local extras = reader_of(item:take(item:take(2):le_uint()))
+  while extras:left() > 0 do
+    local branch = tree:add(extras.range, "Item")
+    extras:add(branch, "advert.item.type", "advert.item.port")
+    branch:add(fields["advert.item.value"], extras:take(extras:take(2):le_uint()))
   end
   while item:left() > 0 do
     if part < LINK_PARTS then dissect_link(item:take(8), tree) else dissect_prefix(item, tree) end

@@ -162,7 +162,7 @@ def test_a_neighbor_with_another_wire_version_gets_a_clear_log_line(network):
     a, b = network.add("a"), network.add("b")
     Relay(a, b).alter = lambda datagram: b"\x07" + datagram[1:]
     network.start(converge=False)
-    b.wait_for_log("it has wire version 7, and this router speaks version 1")
+    b.wait_for_log("it has wire version 7, and this router speaks version 2")
     assert b.counter("rejected", "wrong_version") > 0 and b.port(1)["status"] == "down"
 
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/wire/control_message.hpp"
+#include "core/wire/hello.hpp"
 #include "core/wire/replay_window.hpp"
 
 namespace plantain {
@@ -13,7 +14,9 @@ const AdvertContent kLinks{
     .mode = Mode::kMultipath,
     .drained = true,
     .name = "zürich-1",
-    .links = {{PortNumber{3}, {RouterId{9}, PortNumber{200}}, kMaxLinkCost, LinkCondition::kSuspect}}};
+    .links = {{PortNumber{3}, {RouterId{9}, PortNumber{200}}, kMaxLinkCost, LinkCondition::kSuspect}},
+    .items = {{200, PortNumber{3}, {1, 2, 3}}, {201}},
+    .retired = true};
 
 TEST(Advert, ContentSurvivesTheWire) {
   const AdvertContent prefixes{.prefixes = {{{IpFamily::kV4, {10, 128}}, 9}, {{IpFamily::kV6}, 0}}};
@@ -30,8 +33,42 @@ TEST(Advert, EveryTruncationIsRefused) {
   }
 }
 
-TEST(Advert, SequenceWithNoRoomAboveItIsRefused) {
-  EXPECT_FALSE(Advert::decode(Advert({RouterId{1}, 0}, Sequence{UINT64_MAX}, kLinks).bytes()));
+TEST(Advert, OneThatSomeLinkCouldNotCarryIsRefused) {
+  const auto decodes = [](std::size_t size) {
+    return Advert::decode(Advert({RouterId{1}, 7}, {}, {.items = {{.value = Bytes(size)}}}).bytes())
+        .has_value();
+  };
+  EXPECT_TRUE(decodes(kMaxAdvertSize - 22));
+  EXPECT_FALSE(decodes(kMaxAdvertSize - 21));
+}
+
+TEST(Advert, AnUnknownConditionCountsAsTheNextWorseOne) {
+  for (const auto& [stated, known] :
+       {std::pair{0, 0}, {1, 64}, {64, 64}, {65, 128}, {135, 135}, {136, 192}, {255, 192}}) {
+    AdvertContent content = kLinks;
+    content.links[0].condition = static_cast<LinkCondition>(stated);
+    const Advert sent({RouterId{1}, 0}, {}, content);
+    ASSERT_TRUE(Advert::decode(sent.bytes()));
+    EXPECT_EQ(raw(sent.content().links[0].condition), known);
+  }
+}
+
+TEST(Sequence, EveryOneHasANewerAndNoTwoAreEachNewerThanTheOther) {
+  const std::array<std::uint64_t, 7> numbers{0,          1ULL << 63,     kCircleStart - 1, kCircleStart,
+                                             7ULL << 61, UINT64_MAX - 1, UINT64_MAX};
+  for (const std::uint64_t a : numbers) {
+    EXPECT_TRUE(compare_sequences(advanced(Sequence{a}, 1), Sequence{a}) > 0) << a;
+    for (const std::uint64_t b : numbers) {
+      EXPECT_EQ(compare_sequences(Sequence{a}, Sequence{b}) > 0,
+                compare_sequences(Sequence{b}, Sequence{a}) < 0);
+    }
+  }
+}
+
+TEST(Hello, ASessionHasTheCapabilitiesOfBothEnds) {
+  const Hello sent{HelloStage::kOffer, {RouterId{1}, PortNumber{2}, 3, 0b110}, PortNumber{4}, 0, 1500};
+  const Hello heard = decode_hello(encode_hello(sent, {})).value_or(Hello{});
+  EXPECT_EQ(shared_capabilities({.capabilities = 0b011}, heard.sender), 0b010U);
 }
 
 TEST(ControlMessage, SummaryOutOfOrderIsRefused) {

@@ -8,7 +8,7 @@ from collections import namedtuple
 from contextlib import suppress
 from itertools import count
 
-from decode import DATA, MEDDLED_TTL, PROBE, RECORD_HEADER, Decoder
+from decode import DATA, MEDDLED_TTL, PROBE, RECORD_HEADER, VERSION, Decoder
 from path_ids import make_path_id, trail_bytes
 
 PAUSE_S = 0.005
@@ -96,7 +96,7 @@ def send_unreadable_ids(network, place, clock, until):
                 return
             session, way = ways[token % len(ways)]
             counter = 1 + token // len(ways)  # a gap would be taken for loss
-            header = struct.pack("<BBBBIQ", 1, DATA + (way.end[0] + 8) % 16, 1, way.far[1], session, counter)
+            header = struct.pack("<BBBBIQ", VERSION, DATA + (way.end[0] + 8) % 16, 1, way.far[1], session, counter)
             egress = draw.choice((way.far[0], draw.choice(sorted(upgraded))))
             signed = header + bytes(4) + unreadable_probe(draw, way.end, egress, token)
             tag = way.ciphers[1].encrypt(header[1:2] + bytes(3) + header[8:], b"", signed)

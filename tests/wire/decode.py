@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from truth import endpoint
 from witness import LAYOUT, WITNESS_PORT, Witness
 
+VERSION, ADVERT = 2, 1
 HELLO, CONTROL, BEAT, DATA = 1, 2, 3, 16
 IP_PACKET, PROBE, ANSWER = 0, 1, 2
 ENVELOPE, TAG, STATUS, RECORD_HEADER = 16, 16, 27, 12
@@ -144,7 +145,7 @@ class Decoder:
     def datagram(self, time, far, datagram, own):
         version, kind, key_id, _, session_field, counter = struct.unpack_from("<BBBBIQ", datagram)
         self.counts["datagrams"] += own
-        if version != 1:
+        if version != VERSION:
             self._flaw("wrong version", True)
         if kind == HELLO:
             return self._hello(far, self.network.secrets[key_id], datagram)

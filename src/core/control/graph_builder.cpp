@@ -1,7 +1,6 @@
 #include "core/control/graph_builder.hpp"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 namespace plantain {
@@ -15,7 +14,14 @@ constexpr Duration kLongestCatchingUp = 500ms;
 // News of one part in this many, between two turns, is more than 200 changes a second bring.
 constexpr std::size_t kTorrentShare = 32;
 
-constexpr std::array<Cost, 4> kPenaltyByCondition{0, kDrainedPenalty, kLossyPenalty, kSuspectPenalty};
+constexpr Cost penalty_of(LinkCondition condition) {
+  if (is_lossy(condition)) return kLossyPenalty << (raw(condition) - raw(LinkCondition::kLossy));
+  if (condition == LinkCondition::kSuspect) return kSuspectPenalty;
+  return condition == LinkCondition::kDrained ? kDrainedPenalty : 0;
+}
+static_assert(kMaxHops * (kDrainedPenalty + kMaxLinkCost) < kLossyPenalty);
+static_assert(kMaxHops * (penalty_of(lossy_condition(kLossDegrees - 1)) + kMaxLinkCost) < kSuspectPenalty);
+static_assert(kSuspectPenalty + kMaxLinkCost < kUnusable / kMaxHops);
 
 // The links that both ends list, and each old one whose ports none of those has taken.
 std::vector<Link> links_of(const std::vector<Link>& listed, const GraphShape* old) {
@@ -104,7 +110,7 @@ void GraphBuilder::watch_alarm(EdgeIndex edge, const Listing& next, Instant now)
   const Address link = graph_.shape->near_end(edge);
   if (is_suspect) {
     alarms_.raised(link, now);
-  } else if (next.cost == 0 || next.condition == LinkCondition::kLossy) {
+  } else if (next.cost == 0 || is_lossy(next.condition)) {
     alarms_.confirmed(link);
   } else {
     alarms_.cleared(link, graph_.shape->far_end(edge).router, now);
@@ -115,8 +121,9 @@ Cost GraphBuilder::price(EdgeIndex index) const {
   const Edge& edge = graph_.shape->edges()[index];
   const Listing& near = listings_[index];
   const Listing& far = listings_[edge.reverse];
-  const LinkCondition router = drained_[edge.from] ? LinkCondition::kDrained : LinkCondition::kClean;
-  const Cost penalty = kPenaltyByCondition[raw(std::max({near.condition, far.condition, router}))];
+  const bool drained = drained_[edge.from] || std::max(near.cost, far.cost) == kMaxLinkCost;
+  const LinkCondition least = drained ? LinkCondition::kDrained : LinkCondition::kClean;
+  const Cost penalty = penalty_of(std::max({near.condition, far.condition, least}));
   return near.cost != 0 && far.cost != 0 ? near.cost + penalty : kUnusable;
 }
 

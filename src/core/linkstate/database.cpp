@@ -5,6 +5,9 @@
 namespace plantain {
 namespace {
 
+// Longer than a flood takes.
+constexpr Duration kReplacedMemory = 1s;
+
 std::uint64_t fingerprint(const Advert& advert) {
   constexpr std::size_t kKeyAndVersionSize = 16;
   return XXH64(advert.bytes().data(), kKeyAndVersionSize, 0);
@@ -19,7 +22,8 @@ const Advert* Database::find(AdvertKey key) const {
 
 bool Database::is_news(AdvertKey key, AdvertVersion version) const {
   const Advert* held = find(key);
-  return held == nullptr || held->version() < version;
+  if (held == nullptr) return true;
+  return held->version() < version && !replaced_.contains({key, version.sequence, version.content_hash});
 }
 
 std::optional<AdvertLink> Database::listed_back(RouterId router, const AdvertLink& link) const {
@@ -31,11 +35,20 @@ std::optional<AdvertLink> Database::listed_back(RouterId router, const AdvertLin
 
 void Database::store(const Advert& advert) {
   const AdvertKey key = advert.key();
-  if (const Advert* old = find(key)) digest_ ^= fingerprint(*old);
+  if (const Advert* old = find(key)) {
+    digest_ ^= fingerprint(*old);
+    const auto [sequence, content_hash] = old->version();
+    if (raw(advert.version().sequence) < raw(sequence)) replaced_.emplace(key, sequence, content_hash);
+  }
   digest_ ^= fingerprint(advert);
   // A copy reuses the old one's block. Moved ones would, over hours, scatter across the heap and pin its
   // pages.
   adverts_.insert_or_assign(key, advert);
+}
+
+void Database::advance(Instant now) {
+  if (now >= forget_replaced_at_) replaced_.clear();
+  if (replaced_.empty()) forget_replaced_at_ = now + kReplacedMemory;
 }
 
 }  // namespace plantain

@@ -2,10 +2,13 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <cstdint>
 #include <optional>
+#include <tuple>
 
+#include "common/base/time.hpp"
 #include "core/wire/advert.hpp"
 
 namespace plantain {
@@ -20,12 +23,17 @@ class Database {
   // What the far end says of a link that `router` lists, if it lists the same link (rule T1).
   std::optional<AdvertLink> listed_back(RouterId router, const AdvertLink& link) const;
   void store(const Advert& advert);
+  void advance(Instant now);
 
   const Adverts& adverts() const { return adverts_; }
   std::uint64_t digest() const { return digest_; }
 
  private:
   Adverts adverts_;
+  // Versions that were lately replaced from beyond the top of the circle. Three that are each newer than the
+  // last would otherwise chase each other round the network for ever (rule R8).
+  absl::btree_set<std::tuple<AdvertKey, Sequence, std::uint32_t>> replaced_;
+  Instant forget_replaced_at_{};
   std::uint64_t digest_ = 0;
 };
 

@@ -71,13 +71,21 @@ void LinkState::take_received(Adjacency& from) {
     const AdvertKey key = advert.key();
     const AdvertVersion version = advert.version();
     if (!database().is_news(key, version)) {
-      if (database().find(key)->version() == version) from.on_stored(key, version, &from, Urgency::kAsBackup);
+      note_no_news(key, version, from);
     } else if (key.origin == settings().id) {
       originator_.challenge(key, version.sequence);
     } else {
       store(advert, &from);
     }
   }
+}
+
+// On the circle a neighbour may have moved past the version that we await, to one that is older than ours.
+void LinkState::note_no_news(AdvertKey key, AdvertVersion version, Adjacency& from) const {
+  const AdvertVersion held = database().find(key)->version();
+  if (held != version && !is_on_circle(version.sequence)) return;
+  from.on_stored(key, version, &from, Urgency::kAsBackup);
+  if (held > version) from.on_stored(key, held, nullptr, Urgency::kAtOnce);
 }
 
 void LinkState::store(const Advert& advert, const Adjacency* from) {
@@ -179,6 +187,7 @@ LinkState::News LinkState::advance(Instant now) {
     if (on_beat) port->judge(now - next_beat_, own_patience_.allowance(timers, now), now);
     port->update_status(now);
   }
+  context_.database.advance(now);
   if (context_.ports_changed) describe_links();
   if (now >= next_slice_ && originator_.is_laying_out()) {
     originator_.lay_out_some_prefixes();

@@ -63,6 +63,7 @@ class LinkState {
   std::optional<Rejection> dispatch_hello(const DatagramHeader& header, ByteView datagram,
                                           const Endpoint& sender, Instant now);
   void take_received(Adjacency& from);
+  void note_no_news(AdvertKey key, AdvertVersion version, Adjacency& from) const;
   void store(const Advert& advert, const Adjacency* from);
   void check_on_accused(const Advert& advert, const Adjacency& from);
   void schedule_beat(bool on_beat, Instant now);

@@ -38,7 +38,7 @@ bool is_bad_news(std::span<const AdvertLink> before, std::span<const AdvertLink>
 }  // namespace
 
 Originator::Originator(RouterId self, SequenceHints hints, const Database& database, LinkStateShell& shell)
-    : self_(self), database_(database), shell_(shell), sequence_(first_sequence(hints)) {}
+    : self_(self), database_(database), shell_(shell), sequence_{first_sequence(hints)} {}
 
 AdvertContent Originator::content_of(std::uint16_t part) const {
   if (const auto changed = changed_.find(part); changed != changed_.end()) return changed->second;
@@ -90,8 +90,8 @@ void Originator::lay_out_some_prefixes() {
 }
 
 void Originator::challenge(AdvertKey key, Sequence sequence) {
-  challenged_.insert(key.part);
-  highest_challenge_ = std::max(highest_challenge_, raw(sequence));
+  Sequence& newest = challenged_[key.part];
+  if (compare_sequences(sequence, newest) > 0) newest = sequence;
 }
 
 bool Originator::has_duplicate_id(Instant now) const {
@@ -99,24 +99,35 @@ bool Originator::has_duplicate_id(Instant now) const {
 }
 
 void Originator::answer_challenges(Instant now) {
-  if (highest_challenge_ >= sequence_) {
+  const auto is_ahead = [&](const auto& entry) { return compare_sequences(entry.second, sequence_) > 0; };
+  if (std::any_of(challenged_.begin(), challenged_.end(), is_ahead)) {
     if (has_duplicate_id(now) && now < last_leap_ + kTwinLeapInterval) return;
     leaps_in_a_row_ = now < last_leap_ + kLeapMemory ? std::min(leaps_in_a_row_ + 1, kLeapsThatMeanATwin) : 1;
     last_leap_ = now;
-    sequence_ = highest_challenge_ + kLeap;
     if (has_duplicate_id(now)) shell_.report(DuplicateId{});
   }
-  for (const std::uint16_t part : challenged_) changed_.insert_or_assign(part, content_of(part));
-  challenged_.clear();
+  for (const auto& [part, sequence] : std::exchange(challenged_, {})) {
+    leap_over(sequence);
+    changed_.insert_or_assign(part, content_of(part));
+    to_outdo_.insert_or_assign(part, sequence);
+  }
   urgent_ = true;
 }
 
-Sequence Originator::next_sequence() {
-  if (++sequence_ + kReservation / 2 > reserved_) {
-    reserved_ = sequence_ + kReservation;
+void Originator::leap_over(Sequence other) {
+  if (compare_sequences(advanced(sequence_, 1), other) <= 0) sequence_ = advanced(other, kLeap);
+}
+
+// On the circle no one number need be ahead of all the parts, so each is checked.
+Sequence Originator::next_sequence(std::uint16_t part) {
+  if (const Advert* held = database_.find({self_, part})) leap_over(held->version().sequence);
+  if (const auto challenge = to_outdo_.extract(part)) leap_over(challenge.mapped());
+  sequence_ = advanced(sequence_, 1);
+  if (!is_on_circle(sequence_) && raw(sequence_) + kReservation / 2 > reserved_) {
+    reserved_ = raw(sequence_) + kReservation;
     shell_.reserve_sequence(Sequence{reserved_});
   }
-  return Sequence{sequence_};
+  return sequence_;
 }
 
 Instant Originator::next_wake() const {
@@ -129,7 +140,7 @@ std::vector<Advert> Originator::take_due(Instant now) {
   if (changed_.empty() || (!urgent_ && now < last_good_news_ + interval)) return {};
   std::vector<Advert> due;
   for (const auto& [part, content] : changed_)
-    due.emplace_back(AdvertKey{self_, part}, next_sequence(), content);
+    due.emplace_back(AdvertKey{self_, part}, next_sequence(part), content);
   changed_.clear();
   if (!std::exchange(urgent_, false)) last_good_news_ = now;
   return due;

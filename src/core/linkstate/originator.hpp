@@ -1,8 +1,7 @@
-// Writes this router's own advertisements and chooses their sequence numbers (rules R2, R3 and R5).
+// Writes this router's own advertisements and chooses their sequence numbers (rules R2, R3, R5 and R8).
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <span>
 #include <vector>
@@ -47,13 +46,14 @@ class Originator {
   AdvertContent content_of(std::uint16_t part) const;
   void describe(std::uint16_t part, AdvertContent content);
   void answer_challenges(Instant now);
-  Sequence next_sequence();
+  void leap_over(Sequence other);
+  Sequence next_sequence(std::uint16_t part);
 
   RouterId self_;
   const Database& database_;
   LinkStateShell& shell_;
 
-  std::uint64_t sequence_;
+  Sequence sequence_;
   std::uint64_t reserved_ = 0;
   absl::btree_map<std::uint16_t, AdvertContent> changed_;
   std::optional<Relayout> relayout_;
@@ -61,8 +61,8 @@ class Originator {
   bool hurried_ = false;
   Instant last_good_news_ = Instant::min();
 
-  absl::btree_set<std::uint16_t> challenged_;
-  std::uint64_t highest_challenge_ = 0;
+  absl::btree_map<std::uint16_t, Sequence> challenged_;  // The newest that others hold, by part.
+  absl::btree_map<std::uint16_t, Sequence> to_outdo_;    // Those that are being answered.
   int leaps_in_a_row_ = 0;
   Instant last_leap_ = Instant::min();
 };

@@ -14,10 +14,11 @@
 namespace plantain {
 
 // A link that should be avoided stays usable as a last resort: it carries a penalty that exceeds any
-// path of kMaxHops links of the class before it.
+// path of kMaxHops links of the class before it. Degrees of loss share one class, as there are not bits
+// enough for a class each, and each has twice the penalty of the last.
 inline constexpr Cost kDrainedPenalty = Cost{1} << 33;
-inline constexpr Cost kLossyPenalty = Cost{1} << 42;
-inline constexpr Cost kSuspectPenalty = Cost{1} << 51;
+inline constexpr Cost kLossyPenalty = Cost{1} << 41;
+inline constexpr Cost kSuspectPenalty = Cost{1} << 56;
 inline constexpr Cost kUnusable = std::numeric_limits<Cost>::max();
 
 // Only such edges may be part of an explicit path.

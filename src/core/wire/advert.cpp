@@ -14,6 +14,7 @@ constexpr std::size_t kNameSizeAt = kContentAt + 1;
 constexpr std::size_t kNameAt = kContentAt + 2;
 constexpr std::uint8_t kMultipathFlag = 1;
 constexpr std::uint8_t kDrainedFlag = 2;
+constexpr std::uint8_t kRetiredFlag = 4;
 
 std::uint32_t hash_content(ByteView advert) {
   return XXH32(advert.data() + kContentAt, advert.size() - kContentAt, 0);
@@ -25,8 +26,7 @@ bool are_valid(AdvertLinks links, AdvertKey key) {
   PortNumber previous = PortNumber::kNone;
   for (const AdvertLink link : links) {
     if (link.port <= previous || part_of(link.port) != key.part || link.far_end.router == RouterId::kNone ||
-        link.far_end.router == key.origin || link.far_end.port == PortNumber::kNone || link.cost == 0 ||
-        link.condition > LinkCondition::kSuspect) {
+        link.far_end.router == key.origin || link.far_end.port == PortNumber::kNone || link.cost == 0) {
       return false;
     }
     previous = link.port;
@@ -51,6 +51,27 @@ bool read_prefixes(ByteView list, const Visit& visit) {
   return reader.ok();
 }
 
+template <typename Visit>
+bool read_items(ByteReader& content, const Visit& visit) {
+  ByteReader reader(content.take(content.read<std::uint16_t>()));
+  while (!reader.at_end()) {
+    const auto type = reader.read<std::uint8_t>();
+    const auto port = reader.read<PortNumber>();
+    visit(type, port, reader.take(reader.read<std::uint16_t>()));
+  }
+  return reader.ok() && content.ok();
+}
+
+void append_items(Bytes& out, const std::vector<AdvertItem>& items) {
+  Bytes all;
+  for (const AdvertItem& item : items) {
+    append(all, item.type, item.port, static_cast<std::uint16_t>(item.value.size()));
+    append_bytes(all, item.value);
+  }
+  append(out, static_cast<std::uint16_t>(all.size()));
+  append_bytes(out, all);
+}
+
 }  // namespace
 
 std::optional<AdvertLink> AdvertLinks::find(PortNumber port) const {
@@ -63,11 +84,12 @@ std::optional<AdvertLink> AdvertLinks::find(PortNumber port) const {
 Advert::Advert(AdvertKey key, Sequence sequence, const AdvertContent& content) {
   append(bytes_, key.origin, key.part, sequence, std::uint32_t{0});
   if (key.part == 0) {
-    const std::uint8_t flags =
-        (content.mode == Mode::kMultipath ? kMultipathFlag : 0) | (content.drained ? kDrainedFlag : 0);
+    const std::uint8_t flags = (content.mode == Mode::kMultipath ? kMultipathFlag : 0) |
+                               (content.drained ? kDrainedFlag : 0) | (content.retired ? kRetiredFlag : 0);
     append(bytes_, flags, static_cast<std::uint8_t>(content.name.size()));
     bytes_.insert(bytes_.end(), content.name.begin(), content.name.end());
   }
+  append_items(bytes_, content.items);
   for (const AdvertLink& link : content.links) {
     append(bytes_, link.port, link.far_end.router, link.far_end.port,
            link.cost | std::uint32_t{raw(link.condition)} << 24);
@@ -80,11 +102,11 @@ Advert::Advert(AdvertKey key, Sequence sequence, const AdvertContent& content) {
 }
 
 std::optional<Advert> Advert::decode(ByteView bytes) {
-  if (bytes.size() < kContentAt) return std::nullopt;
+  if (bytes.size() < kContentAt || bytes.size() > kMaxAdvertSize) return std::nullopt;
   Advert advert(bytes);
   const AdvertVersion version = advert.version();
-  if (advert.key().origin == RouterId::kNone || version.sequence > kMaxSequence ||
-      version.content_hash != hash_content(bytes) || !advert.has_valid_list()) {
+  if (advert.key().origin == RouterId::kNone || version.content_hash != hash_content(bytes) ||
+      !advert.has_valid_content()) {
     return std::nullopt;
   }
   return advert;
@@ -104,10 +126,18 @@ Mode Advert::mode() const { return (flags() & kMultipathFlag) != 0 ? Mode::kMult
 
 bool Advert::is_drained() const { return (flags() & kDrainedFlag) != 0; }
 
-std::size_t Advert::list_at() const { return key().part == 0 ? kNameAt + bytes_[kNameSizeAt] : kContentAt; }
+bool Advert::is_retired() const { return (flags() & kRetiredFlag) != 0; }
 
-bool Advert::has_valid_list() const {
-  if ((key().part == 0 && bytes_.size() < kNameAt) || list_at() > bytes_.size()) return false;
+std::size_t Advert::items_at() const { return key().part == 0 ? kNameAt + bytes_[kNameSizeAt] : kContentAt; }
+
+std::size_t Advert::list_at() const {
+  return items_at() + sizeof(std::uint16_t) + load<std::uint16_t>(&bytes_[items_at()]);
+}
+
+bool Advert::has_valid_content() const {
+  if ((key().part == 0 && bytes_.size() < kNameAt) || items_at() > bytes_.size()) return false;
+  ByteReader items(bytes().subspan(items_at()));
+  if (!read_items(items, [](std::uint8_t, PortNumber, ByteView) {})) return false;
   const ByteView list = bytes().subspan(list_at());
   if (!key().holds_links()) return read_prefixes(list, [](const IpPrefix&) {});
   return list.size() % AdvertLinks::kEntrySize == 0 && are_valid(links(), key());
@@ -125,8 +155,13 @@ bool Advert::says_the_same_as(const Advert& other) const {
 AdvertContent Advert::content() const {
   AdvertContent content;
   if (key().part == 0) {
-    content = {mode(), is_drained(), std::string(bytes_.data() + kNameAt, bytes_.data() + list_at())};
+    content = {mode(), is_drained(), std::string(bytes_.data() + kNameAt, bytes_.data() + items_at())};
+    content.retired = is_retired();
   }
+  ByteReader items(bytes().subspan(items_at()));
+  read_items(items, [&](std::uint8_t type, PortNumber port, ByteView value) {
+    content.items.push_back({type, port, {value.begin(), value.end()}});
+  });
   for (const AdvertLink link : links()) content.links.push_back(link);
   if (!key().holds_links()) {
     read_prefixes(bytes().subspan(list_at()),

@@ -10,6 +10,7 @@
 #include "common/base/bytes.hpp"
 #include "common/base/ids.hpp"
 #include "common/base/ip.hpp"
+#include "core/wire/sequence.hpp"
 
 namespace plantain {
 
@@ -18,8 +19,8 @@ inline constexpr std::uint16_t kLinkParts = 3;
 inline constexpr std::size_t kPortsPerPart = 96;
 inline constexpr std::size_t kPrefixesPerPart = 56;
 
-// No start comes near this, so there is always room above any sequence that was accepted.
-inline constexpr Sequence kMaxSequence{0xf000'0000'0000'0000};
+// With its items. A larger one could not be flooded over every link.
+inline constexpr std::size_t kMaxAdvertSize = 1100;
 
 constexpr std::uint16_t part_of(PortNumber port) { return raw(port) / kPortsPerPart; }
 
@@ -36,11 +37,33 @@ struct AdvertVersion {
   Sequence sequence{};
   std::uint32_t content_hash = 0;
 
-  auto operator<=>(const AdvertVersion&) const = default;
+  bool operator==(const AdvertVersion&) const = default;
+  std::strong_ordering operator<=>(const AdvertVersion& other) const {
+    return sequence != other.sequence ? compare_sequences(sequence, other.sequence)
+                                      : content_hash <=> other.content_hash;
+  }
 };
 
 // From best to worst. A link is as bad as the worse of its two ends says.
-enum class LinkCondition : std::uint8_t { kClean, kDrained, kLossy, kSuspect };
+enum class LinkCondition : std::uint8_t { kClean = 0, kDrained = 64, kLossy = 128, kSuspect = 192 };
+
+// kLossy is the first of this many conditions, each for more loss than the last.
+inline constexpr unsigned kLossDegrees = 8;
+
+constexpr LinkCondition lossy_condition(unsigned degree) {
+  return static_cast<LinkCondition>(raw(LinkCondition::kLossy) + degree);
+}
+
+constexpr bool is_lossy(LinkCondition condition) {
+  return condition >= LinkCondition::kLossy && condition < lossy_condition(kLossDegrees);
+}
+
+// A condition that this release does not know counts as the next worse one that it does, or as the worst.
+constexpr LinkCondition known_condition(LinkCondition stated) {
+  if (stated == LinkCondition::kClean || is_lossy(stated)) return stated;
+  if (stated <= LinkCondition::kDrained) return LinkCondition::kDrained;
+  return stated < LinkCondition::kLossy ? LinkCondition::kLossy : LinkCondition::kSuspect;
+}
 
 struct AdvertLink {
   PortNumber port{};
@@ -51,6 +74,15 @@ struct AdvertLink {
   bool operator==(const AdvertLink&) const = default;
 };
 
+// What a later release says of a router or a link. Any part may hold some, and they are flooded with it.
+struct AdvertItem {
+  std::uint8_t type = 0;
+  PortNumber port{};  // kNone: it is about the router.
+  Bytes value;
+
+  bool operator==(const AdvertItem&) const = default;
+};
+
 struct AdvertContent {
   // Part 0 only.
   Mode mode{};
@@ -59,6 +91,8 @@ struct AdvertContent {
 
   std::vector<AdvertLink> links;  // In order of port.
   std::vector<IpPrefix> prefixes;
+  std::vector<AdvertItem> items;
+  bool retired = false;  // Part 0 only: it is a tombstone (rule R9).
 
   bool operator==(const AdvertContent&) const = default;
 };
@@ -76,7 +110,7 @@ class AdvertLinks {
       return {load<PortNumber>(entry),
               {load<RouterId>(entry + 1), load<PortNumber>(entry + 3)},
               cost_and_condition & kMaxLinkCost,
-              static_cast<LinkCondition>(cost_and_condition >> 24)};
+              known_condition(static_cast<LinkCondition>(cost_and_condition >> 24))};
     }
     void operator++() { entry += kEntrySize; }
     bool operator==(const Iterator&) const = default;
@@ -108,15 +142,17 @@ class Advert {
   // Parts of content() that need no allocation.
   Mode mode() const;
   bool is_drained() const;
+  bool is_retired() const;
   AdvertLinks links() const;
   bool says_the_same_as(const Advert& other) const;
 
  private:
   explicit Advert(ByteView bytes) : bytes_(bytes.begin(), bytes.end()) {}
   std::uint8_t flags() const;
-  // Where the links or prefixes begin.
+  // Where the size of the items stands, and where the links or prefixes begin.
+  std::size_t items_at() const;
   std::size_t list_at() const;
-  bool has_valid_list() const;
+  bool has_valid_content() const;
 
   Bytes bytes_;
 };

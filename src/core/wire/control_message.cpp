@@ -31,9 +31,7 @@ std::optional<Summary> decode_summary(ByteView item) {
     const SummaryEntry entry{{reader.read<RouterId>(), reader.read<std::uint16_t>()},
                              {reader.read<Sequence>(), reader.read<std::uint32_t>()}};
     const std::uint64_t number = KeyRange::number_of(entry.key);
-    if (number < lowest_next || number > summary.range.last || entry.version.sequence > kMaxSequence) {
-      return std::nullopt;
-    }
+    if (number < lowest_next || number > summary.range.last) return std::nullopt;
     lowest_next = number + 1;
     summary.entries.push_back(entry);
   }

@@ -11,7 +11,7 @@
 
 namespace plantain {
 
-inline constexpr std::uint8_t kWireVersion = 1;
+inline constexpr std::uint8_t kWireVersion = 2;
 
 // A router listens on three consecutive UDP ports, so that data never queues ahead of control and
 // the steady beats can be read in batches without waking the router.

@@ -9,7 +9,8 @@
 namespace plantain {
 namespace {
 
-constexpr std::size_t kHelloSize = kHeaderSize + 22 + kTagSize;
+// Later releases may add fields, which the tag covers and this one skips.
+constexpr std::size_t kLeastHelloSize = kHeaderSize + 30 + kTagSize;
 
 // Hellos come before any session, so their tag must need no nonce.
 std::array<std::uint8_t, kTagSize> keyed_hash(ByteView message, const SharedKey& key) {
@@ -25,19 +26,19 @@ Bytes encode_hello(const Hello& hello, const SharedKey& key) {
   Bytes datagram;
   append(datagram, DatagramHeader{.kind = DatagramKind::kHello, .key = key.id, .to_port = hello.to_port},
          hello.stage, hello.sender.port, hello.sender.router, hello.sender.nonce, hello.echoed_nonce,
-         hello.mtu);
+         hello.mtu, hello.sender.capabilities);
   append(datagram, keyed_hash(datagram, key));
   return datagram;
 }
 
 bool verify_hello(ByteView datagram, const SharedKey& key) {
-  return datagram.size() == kHelloSize &&
-         crypto_verify_16(keyed_hash(datagram.first(kHelloSize - kTagSize), key).data(),
+  return datagram.size() >= kLeastHelloSize &&
+         crypto_verify_16(keyed_hash(datagram.first(datagram.size() - kTagSize), key).data(),
                           datagram.last(kTagSize).data()) == 0;
 }
 
 std::optional<Hello> decode_hello(ByteView datagram) {
-  if (datagram.size() != kHelloSize) return std::nullopt;
+  if (datagram.size() < kLeastHelloSize) return std::nullopt;
   ByteReader reader(datagram);
   Hello hello;
   hello.to_port = reader.read<DatagramHeader>().to_port;
@@ -47,6 +48,7 @@ std::optional<Hello> decode_hello(ByteView datagram) {
   hello.sender.nonce = reader.read<std::uint64_t>();
   hello.echoed_nonce = reader.read<std::uint64_t>();
   hello.mtu = reader.read<std::uint16_t>();
+  hello.sender.capabilities = reader.read<std::uint64_t>();
   if (hello.stage < HelloStage::kOffer || hello.stage > HelloStage::kConfirm ||
       hello.sender.router == RouterId::kNone || hello.mtu < kMinMtu) {
     return std::nullopt;

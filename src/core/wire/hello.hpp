@@ -20,12 +20,21 @@ struct SharedKey {
 
 enum class HelloStage : std::uint8_t { kOffer = 1, kAnswer = 2, kConfirm = 3 };
 
+// A bit for each optional feature of a link that this release has. There are none yet.
+inline constexpr std::uint64_t kCapabilities = 0;
+
 // One end of one session. The nonce is random and serves a single session.
 struct SessionEnd {
   RouterId router{};
   PortNumber port{};
   std::uint64_t nonce = 0;
+  std::uint64_t capabilities = kCapabilities;
 };
+
+// What a session may use.
+constexpr std::uint64_t shared_capabilities(const SessionEnd& a, const SessionEnd& b) {
+  return a.capabilities & b.capabilities;
+}
 
 struct Hello {
   HelloStage stage{};

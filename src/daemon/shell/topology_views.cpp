@@ -15,7 +15,11 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Words<4> kConditionWords = {"clean", "drained", "lossy", "suspect"};
+std::string_view word_for(LinkCondition condition) {
+  if (is_lossy(condition)) return "lossy";
+  if (condition == LinkCondition::kSuspect) return "suspect";
+  return condition == LinkCondition::kDrained ? "drained" : "clean";
+}
 
 std::string_view explain(PairStatus status) {
   switch (status) {
@@ -68,7 +72,7 @@ json TopologyViews::advertised(RouterId id) const {
                      {"neighbor", directory_.label(link.far_end.router)},
                      {"neighbor_port", raw(link.far_end.port)},
                      {"cost", link.cost},
-                     {"condition", kConditionWords.at(raw(link.condition))}});
+                     {"condition", word_for(link.condition)}});
   }
   json result = {{"router", directory_.label(id)},
                  {"mode", kModeWords.at(raw(entry.content.mode))},

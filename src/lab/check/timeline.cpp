@@ -29,7 +29,7 @@ LinkTruth link_truth(const Topology& topology, const NetworkState& state, LinkIn
   for (const unsigned side : {0U, 1U}) {
     const RouterState& router = state.router(router_at(topology, {index, side}));
     truth.failed |= router.run != RunState::kRunning;
-    truth.drained[side] = link.drained || router.drained;
+    truth.drained[side] = link.drained || router.drained || std::ranges::max(link.cost) == kMaxLinkCost;
   }
   return truth;
 }

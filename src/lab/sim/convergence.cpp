@@ -111,7 +111,8 @@ class Inspection {
     if (!is_alive(end.link)) return cost == kUnusable;
     if (is_impaired(end.link)) return true;
     const LinkSituation& link = network_.state().link(end.link);
-    if (link.drained || network_.state().router(router_at(topology_, end)).drained) {
+    if (link.drained || std::ranges::max(link.cost) == kMaxLinkCost ||
+        network_.state().router(router_at(topology_, end)).drained) {
       return !is_clean(cost) && cost < kLossyPenalty;
     }
     return cost == link.cost[end.side];
