@@ -1,13 +1,67 @@
 # Memory of one router
 
-The aim was 3 MiB of PSS with 420 routers on a machine.
+The first section is what holds now. The rest is the chase after 3 MiB of PSS and a flat resident size, both since withdrawn.
+
+## The rule today
+
+The old rule allowed the sum of all routers' PSS to grow by 1%. It took ten soaks to pass, and nearly all that it found was where glibc put blocks, or how
+busy the host was. The router gained code that only trimmed pages. In the paths that was copying and repacking, and forgetting spares after 5 s of quiet; all three are gone.
+Spares still expire by the count of changes, and lists still shrink, because those bound live bytes.
+
+**What is measured.** `bench/faults/soak.py` asks every router's control socket six times in the length of the shortest rest, from the first packet until a second before the end.
+
+| | |
+| --- | --- |
+| Heap | `memory.live_heap_bytes` of the counters: `uordblks + hblkhd` of `mallinfo2`, so all threads' heaps and malloc's own mappings, with block headers |
+| Link buffers | `link_buffer_bytes`, at the top of the counters or under `memory`; 0 if it is absent |
+| Live | Their sum. A link buffer on the heap counts twice, which only makes the rule stricter |
+| Resident | PSS, plus 235 KiB for each thread |
+| Changes | The events in the lab's report, by their times. A change and its repair are two |
+
+`mallinfo2` takes the blocks in glibc's thread caches for used, and those rose by 50 KiB in 3,000 changes (below): just the leak that we want to see. So the soak, and
+nothing else, runs routers with `tcache_count=0`. A full cache is 235 KiB, and the soak adds that for each thread, so that this cannot flatter the resident size. It is a high bound, some 1.5 to 2 MiB a router.
+Counting in `operator new` would need no such setting, but would miss what C libraries allocate. We did not build it.
+
+**What fails** (`bench/faults/memory_rule.py`):
+
+| Check | Compares | Limit |
+| --- | --- | --- |
+| Growth at rest | Each router's least live bytes in the last rest and in the first | 8 bytes for each change between them, in the mean legacy router or the mean upgraded one; 15 in any one router |
+| Growth under load | Its median in the last and first quarters of the load between those rests | 8 bytes for each change between the quarters' middles, in either mean |
+| Resident size | Every sample of every router, less its link buffers | 7 MiB |
+| Link buffers | Every sample | `link_buffer_limit(ports)` |
+
+Growth is not judged with under 3 samples in one of those four spans, under 1,000 changes between the quarters, or under 95% of the routers in all of the spans' samples as the same process.
+
+It does not see a leak under 8 bytes a change, growth before the first rest, a router's own mappings except through the 7 MiB, or growth in a single router that a rest gives back.
+The old rule saw the last of those, above 15%. Its 1% was about 12 KiB a router; this allows the mean router about 65 KiB in the full soak, and 20 KiB in the small one.
+
+**Runs.** `scenarios/soak-small.toml` has 12 routers and 2,500 changes between its rests, and takes 204 s. [The planted leak](../experiments/planted-leak/README.md) loses a block of 32 bytes at every fourth advertisement.
+By the difference of each pair that came to 12 to 14 bytes a change, a little under the 16 that must be caught. Other work kept the 32 cores at a load of up to 240.
+
+| Bytes a change, at rest | Clean: legacy, upgraded, worst one | With the leak | The lab's own verdict |
+| --- | --- | --- | --- |
+| Before the data path stopped trimming; first draft of the scenario | +1.0, +0.1, +1.5 | +12.9, +12.1, +14.3 | Not judged: the churn ended 2 s before the rest, and now ends 8 s before |
+| The same programs | +1.1, -0.5, +2.3 | +13.5, +11.6, +15.1 | Not judged: the generators fell behind |
+| After it stopped | +2.9, +3.0, +9.5 | +17.0, +16.2, +22.3 | The same |
+| Again | +2.9, +1.2, +7.8 | +16.4, +15.4, +21.7 | Passed; `soak.py` exited 0 and 1 |
+
+All four clean runs were flat and all four leaky ones grew, both at rest and under load. Without trimming the worst clean router gains 19 to 23 KiB. Queues that keep the room of their longest stall are the likely cause, but we did not
+trace it. On a host that stalls more, they could fail the small scenario; the full soak has three times the allowance.
+
+Corvel ran once, for 250 s at 10 changes and 100,000 packets a second, on the same starved machine. The largest router was at 6.74 MiB with the caches' bound added (the lab read 4.8 MiB of PSS), and the mean at 3.5. Growth was
+not judged, since asking 420 routers in turn left two samples in the first rest; they are now asked 32 at a time. Between the rests the mean legacy heap went from 392 to 396 KiB, and the upgraded from 790 to 798. The full soak has not run under this rule.
+
+In CI, `test_soak_rule.py` puts made-up samples through the rule and reads a real lab once. `test_memory.py` takes the least gain of real routers over four rounds, since a leak gains in every round and a queue only in some.
+Its first draft passed with the planted leak: a hundred quick cost changes were flooded as a few. It now waits for each, and failed with the leak at 7 to 8 bytes for each one-sided change, against a limit of 4.
 
 ## The metrics server
 
 Debian's cpp-httplib is a shared library that loads OpenSSL, zlib and brotli. Linking it into an empty program raised its
 private memory from 192 to 848 KiB before it served anything, which is a fifth of the budget, and it cannot be linked
 statically. Boost.Beast is headers only, so its pages are shared between routers. We use its parser and serialiser over
-the same small thread-per-client server as the control socket.
+the same small server as the control socket. That began with a thread for each client, 32 at most, so 32 silent clients locked the operator out. Now one Asio loop moves the bytes,
+a request gets a thread only once it is complete, and the oldest of 64 clients that keep the loop waiting gives way to a new one.
 
 With that, 420 idle multipath routers on Corvel, metrics on, took 1.5 to 2.1 MiB of PSS each, median 1.8 (from
 `smaps_rollup`, two cold starts). About 1.2 MiB is the main heap; all libraries together are under 0.2 MiB.
