@@ -119,7 +119,8 @@ def test_no_process_outlives_the_lab_even_if_paused(bin_dir, repository, tmp_pat
 def test_it_needs_no_privileges(bin_dir, repository):
     folder = Path(subprocess.check_output(["mktemp", "-d"], user="nobody", text=True).strip())
     try:
-        for source in (bin_dir / "plantain", bin_dir / "plantaind-lab", repository / "topologies/compass.json"):
+        for source in (bin_dir / "plantain", bin_dir / "plantaind-lab",
+                       repository / "topologies/compass.json"):
             shutil.copy(source, folder)
         (folder / "s.toml").write_text('topology = "compass.json"\nduration_s = 3\n')
         subprocess.run(["./plantain", "lab", "run", "s.toml"], cwd=folder, user="nobody", check=True)
