@@ -21,6 +21,7 @@ struct PacketEvent {
   PortNumber in_port{};   // kNone: from a customer.
   PortNumber out_port{};  // kNone: delivered, or dropped.
   PacketDrop drop{};
+  Address to{};  // Where default routes take it next.
   // A legacy router leaves these empty.
   ByteView path_id;
   Downgrade mark_in{};

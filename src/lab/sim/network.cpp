@@ -40,6 +40,7 @@ Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log
       surroundings_{fabric_,
                     customers_,
                     nonces_,
+                    hops_off_default_routes_,
                     diary_,
                     [this](RouterIndex router) { return settings_of(router); },
                     scenario.trail_rule} {

@@ -27,6 +27,7 @@ class Network {
   const NetworkState& state() const { return state_; }
   const Fabric& fabric() const { return fabric_; }
   const NonceWatch& nonces() const { return nonces_; }
+  std::uint64_t hops_off_default_routes() const { return hops_off_default_routes_; }
   // Null unless the router runs.
   const ControlPlane* control_of(RouterIndex router) const;
   // For the checker. Valid until the network runs on.
@@ -55,6 +56,7 @@ class Network {
   Fabric fabric_;
   Customers customers_;
   NonceWatch nonces_;
+  std::uint64_t hops_off_default_routes_ = 0;
   Diary diary_;
   LinkMeter link_meter_{{}};
   Surroundings surroundings_;

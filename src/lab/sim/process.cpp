@@ -106,6 +106,7 @@ void Process::install_due_table() {
   std::shared_ptr<const ForwardingTable> newest;
   for (; !due_tables_.empty() && due_tables_.front().first <= fabric_.now(); due_tables_.pop_front()) {
     newest = std::move(due_tables_.front().second);
+    routes_.note_installed(*newest);
   }
   if (newest) forwarder_.install(newest);
 }
@@ -144,6 +145,7 @@ void Process::send(const LinkSession& link, ByteView datagrams, std::size_t segm
 }
 
 void Process::observe(const PacketEvent& event) {
+  surroundings_.hops_off_default_routes += !routes_.allows(event);
   record_visit(storage_.visits, event, [this] { return fabric_.now(); });
 }
 

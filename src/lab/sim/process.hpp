@@ -9,6 +9,7 @@
 #include "lab/sim/customers.hpp"
 #include "lab/sim/diary.hpp"
 #include "lab/sim/nonce_watch.hpp"
+#include "lab/sim/route_watch.hpp"
 #include "lab/trace/router_trace.hpp"
 
 namespace plantain::sim {
@@ -18,6 +19,7 @@ struct Surroundings {
   Fabric& fabric;
   Customers& customers;
   NonceWatch& nonces;
+  std::uint64_t& hops_off_default_routes;
   const Diary& diary;
   // What the router's configuration file says now.
   std::function<RouterSettings(RouterIndex)> settings_of;
@@ -75,6 +77,7 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   Fabric& fabric_;
   Storage& storage_;
   SenderNonces nonces_;
+  RouteWatch routes_;
   Duration clock_lead_;  // Of this machine's monotonic clock over the simulator's.
   Instant busy_until_;   // The control thread's work so far ends then.
 

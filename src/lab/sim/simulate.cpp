@@ -59,6 +59,14 @@ void find_detours_at_rest(const Scenario& scenario, Outcome& outcome) {
       fmt::format("{} packets were downgraded or dropped by the trail rule in a stable network", detours));
 }
 
+void judge_default_routes(const Network& network, PromiseResult& exact_path) {
+  if (network.hops_off_default_routes() == 0) return;
+  ++exact_path.violations;
+  exact_path.offences.push_back(fmt::format(
+      "{} hops of legacy routers or of downgraded packets were on no present or previous default route",
+      network.hops_off_default_routes()));
+}
+
 double socket_overflows(const Network& network) {
   std::uint64_t total = 0;
   for (RouterIndex router = 0; router < network.scenario().modes.size(); ++router) {
@@ -96,6 +104,7 @@ Outcome simulate(const Scenario& scenario, const Hosts& hosts, const CheckOption
   progress("judging");
   outcome.report = check({scenario, {std::move(records)}}, options);
   find_detours_at_rest(scenario, outcome);
+  judge_default_routes(network, outcome.report[Promise::kExactPath]);
 
   if (const auto unrest = run_until_at_rest(network)) outcome.defects.push_back("at the end, " + *unrest);
   if (network.nonces().repeats() > 0) {
