@@ -40,6 +40,7 @@ std::vector<Reading> plan_readings(const Scenario& scenario) {
     if (has_lulls && !is_overloaded) add_lull(readings, last_change + kAftermath, end);
   };
   for (const Event& event : scenario.events) {
+    if (!is_change(event.kind)) continue;
     add_lull_until(event.at - kReadingTime);
     last_change = event.at;
     if (event.kind == EventKind::kOverload) is_overloaded = event.factor != 1;

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "common/input/input_error.hpp"
+#include "lab/traffic/default_load.hpp"
 
 namespace plantain {
 namespace {
@@ -32,7 +34,7 @@ Fleet::Fleet(const Scenario& scenario, const Placement& placement, FleetOptions 
       placement_(placement),
       options_(std::move(options)),
       daemon_(find_daemon()),
-      state_(scenario) {
+      state_(scenario, full_load_scale(scenario)) {
   options_.folder = fs::absolute(options_.folder);
   fs::create_directories(options_.folder);
   for (const RouterIndex router : placement.local_routers()) {
@@ -93,10 +95,21 @@ void Fleet::write_config(RouterIndex router) const {
   save_config(config, file(router, ".toml"));
 }
 
-void Fleet::write_conditions(LinkEnd end) {
+EmulatedLink* Fleet::link_from(LinkEnd end) const {
   const auto found = members_.find(router_at(scenario_.topology, end));
-  if (found == members_.end()) return;
-  found->second.conditions.set(port_at(scenario_.topology, end), state_.conditions(end));
+  return found == members_.end() ? nullptr : &found->second.conditions.link(port_at(scenario_.topology, end));
+}
+
+void Fleet::write_conditions(LinkEnd end) {
+  if (EmulatedLink* link = link_from(end)) link->set(state_.conditions(end));
+}
+
+void Fleet::connect(LinkMeter& meter) const {
+  for (LinkIndex index = 0; index < scenario_.topology.links().size(); ++index) {
+    for (const unsigned side : {0U, 1U}) {
+      if (const EmulatedLink* link = link_from({index, side})) meter.watch(index, side, *link);
+    }
+  }
 }
 
 void Fleet::launch(RouterIndex router) {
@@ -116,6 +129,11 @@ void Fleet::restore_disk(RouterIndex router, Disk disk) const {
 }
 
 bool Fleet::concerns(const Event& event) const {
+  if (event.kind == EventKind::kStall && event.router) {
+    for (const LinkIndex link : scenario_.topology.links_of(*event.router)) {
+      if (placement_.is_local(scenario_.topology.links()[link].other(*event.router))) return true;
+    }
+  }
   if (event.router) return placement_.is_local(*event.router);
   if (!event.link) return true;
   return placement_.is_local(router_at(scenario_.topology, *event.link)) ||
@@ -131,6 +149,9 @@ void Fleet::play(const Event& event) {
   const Effects effects = state_.apply(event);
   for (const LinkIndex link : effects.links) {
     for (const unsigned side : {0U, 1U}) write_conditions({link, side});
+  }
+  for (const LinkEnd end : effects.stalled) {
+    if (EmulatedLink* link = link_from(end)) link->stall(event.stall_from(now()), now());
   }
   if (event.link && state_.conditions(*event.link).carrier != had_carrier) {
     for (const LinkEnd end : {*event.link, event.link->far()})
@@ -154,7 +175,9 @@ void Fleet::play_on_router(const Event& event, RouterIndex router) {
     case EventKind::kPause:
       return member.process.signal(SIGSTOP);
     case EventKind::kResume:
-      return member.process.signal(SIGCONT);
+      return resume_if_due(router);
+    case EventKind::kStall:
+      return stall(router, now() + event.stall);
     case EventKind::kRestart:
       member.process = {};
       member.restarted = true;
@@ -164,6 +187,24 @@ void Fleet::play_on_router(const Event& event, RouterIndex router) {
     default:
       return;
   }
+}
+
+void Fleet::stall(RouterIndex router, Instant until) {
+  Member& member = members_.at(router);
+  member.stalled_until = std::max(member.stalled_until, until);
+  member.process.signal(SIGSTOP);
+  std::erase_if(stall_ends_, [](const auto& end) { return end.wait_for(0s) == std::future_status::ready; });
+  stall_ends_.push_back(std::async(std::launch::async, [this, router, until] {
+    std::this_thread::sleep_until(until);
+    const std::scoped_lock lock(mutex_);
+    resume_if_due(router);
+  }));
+}
+
+void Fleet::resume_if_due(RouterIndex router) {
+  const Member& member = members_.at(router);
+  if (state_.router(router).run == RunState::kPaused || now() < member.stalled_until) return;
+  member.process.signal(SIGCONT);
 }
 
 std::vector<Death> Fleet::take_failures() {

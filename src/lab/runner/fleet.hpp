@@ -2,12 +2,14 @@
 // but any thread may call running().
 #pragma once
 
+#include <future>
 #include <map>
 #include <mutex>
 
 #include "daemon/config/router_config.hpp"
 #include "lab/check/run.hpp"
 #include "lab/emulation/conditions_file.hpp"
+#include "lab/emulation/link_meter.hpp"
 #include "lab/runner/child_process.hpp"
 #include "lab/runner/interruption.hpp"
 #include "lab/runner/placement.hpp"
@@ -46,6 +48,9 @@ class Fleet {
   bool concerns(const Event& event) const;
   void play(const Event& event);
 
+  // Has the meter watch all that this host's routers send on.
+  void connect(LinkMeter& meter) const;
+
   // Describes each router that has ended unasked since the last call.
   std::vector<Death> take_failures();
   // Not the paused ones.
@@ -60,10 +65,15 @@ class Fleet {
     ConditionsFile conditions;
     ChildProcess process;
     bool restarted = false;
+    Instant stalled_until{};
   };
 
   void write_config(RouterIndex router) const;
+  // Null unless its sender is on this host.
+  EmulatedLink* link_from(LinkEnd end) const;
   void write_conditions(LinkEnd end);
+  void stall(RouterIndex router, Instant until);
+  void resume_if_due(RouterIndex router);
   void launch(RouterIndex router);
   void play_on_router(const Event& event, RouterIndex router);
   void restore_disk(RouterIndex router, Disk disk) const;
@@ -75,6 +85,8 @@ class Fleet {
   mutable std::mutex mutex_;  // Held to change the two below, and by running().
   NetworkState state_;
   std::map<RouterIndex, Member> members_;
+  // Each ends one stall on time, whatever the main thread is doing.
+  std::vector<std::future<void>> stall_ends_;
 };
 
 }  // namespace plantain

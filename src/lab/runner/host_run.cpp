@@ -63,7 +63,9 @@ class HostSession {
         logs_(create_run_folder(options.run_folder, scenario, record_.host)),
         traffic_(scenario, placement_, logs_, options.fitting),
         fleet_(scenario, placement_, fleet_options(scenario, options, logs_)),
-        played_(logs_, LogKind::kPlayed) {
+        played_(logs_, LogKind::kPlayed),
+        link_meter_(logs_) {
+    fleet_.connect(link_meter_);
     record_.routers = placement_.local_routers();
     for (const std::string& excess : placement_.excesses()) fmt::print(stderr, "Warning: {}\n", excess);
     // Like the scenario, it is kept on few hosts.
@@ -161,9 +163,11 @@ class HostSession {
 
   void wait_until(Duration time) {
     while (elapsed() < time) {
-      const Duration wake = std::min(time, elapsed() + kTick / 5);
+      const Duration wake =
+          std::min({time, elapsed() + kTick / 5, std::max(link_meter_.next_reading(), elapsed())});
       interruption_.sleep_until(record_.zero + wake);
       longest_stall_ = std::max(longest_stall_, elapsed() - wake);
+      if (elapsed() >= link_meter_.next_reading()) link_meter_.read(now(), record_.zero);
       if (elapsed() < next_tick_ || time - elapsed() < kTick / 10) continue;
       next_tick_ = elapsed() + kTick;
       collect_failures();
@@ -217,6 +221,7 @@ class HostSession {
   TrafficCrew traffic_;
   Fleet fleet_;
   TraceLog played_;
+  LinkMeter link_meter_;
 
   HostFigures figures_;
   Usage idle_;

@@ -24,17 +24,26 @@ struct SimOptions {
   ReportOptions report;
   bool rough = false;
   bool log = false;
+  int thin = 1;
 
   sim::Campaign campaign{.schedules = 0, .jobs = usable_cores()};
   std::string save;
 };
 
 ExitCode run_scenario(const SimOptions& options) {
-  const Scenario scenario = load_scenario_with_notices(options.scenario, options.seed);
+  Scenario scenario = load_scenario_with_notices(options.scenario, options.seed);
+  thin_traffic(scenario.traffic, options.thin);
   options.report.check_files({options.scenario, scenario.topology.file()});
   const sim::Hosts hosts = options.rough ? sim::draw_rough_hosts(scenario) : sim::Hosts{};
-  sim::Outcome outcome =
-      sim::simulate(scenario, hosts, options.report.check_options(), options.log ? &std::cout : nullptr);
+  const bool is_watched = isatty(STDERR_FILENO) != 0 && !options.log;
+  const auto show_progress = [&](std::string_view text) {
+    if (is_watched) fmt::print(stderr, "\r{:<40}\r", text);
+  };
+  sim::Outcome outcome = sim::simulate(scenario, hosts, options.report.check_options(),
+                                       options.log ? &std::cout : nullptr, show_progress);
+  show_progress("");
+  if (options.thin > 1)
+    outcome.report.notes.push_back(fmt::format("the traffic was thinned {} times", options.thin));
   for (const std::string& defect : outcome.defects) outcome.report.notes.push_back("defect: " + defect);
 
   fmt::print("fingerprint {:016x}\n", outcome.fingerprint);
@@ -122,6 +131,10 @@ void define(CLI::App& plantain) {
   command->add_flag("--rough", options->rough, "Slow, stalling hosts drawn from the seed, as --random uses")
       ->needs(scenario);
   command->add_flag("--log", options->log, "Print each event, link change and advertisement")
+      ->needs(scenario);
+  command->add_option("--thin", options->thin, "Divide flows and packet rates by N; probes keep 50 packets/s")
+      ->type_name("N")
+      ->check(CLI::Range(1, 1'000'000).description(""))
       ->needs(scenario);
   define_random(*command, *options, scenario);
   on_run(*command, [options] {
