@@ -38,11 +38,16 @@ class BruteForce {
 
   bool are_disjoint(const Route& a, const Route& b) const { return (links_of(a) & links_of(b)).none(); }
 
+  std::vector<Route> routes(NodeIndex from, NodeIndex to) const {
+    std::vector<Route> found;
+    Route route;
+    list_routes(from, to, std::uint64_t{1} << from, route, found);
+    return found;
+  }
+
   PairStatus status(NodeIndex from, NodeIndex to) const {
     if (is_legacy(to)) return PairStatus::kLegacyEgress;
-    std::vector<Route> routes;
-    Route route;
-    list_routes(from, to, std::uint64_t{1} << from, route, routes);
+    std::vector<Route> routes = this->routes(from, to);
     if (!has_pair(routes)) return PairStatus::kNoDisjointPaths;
     std::erase_if(routes, [&](const Route& each) { return !is_carriable(each, from, to); });
     return has_pair(routes) ? PairStatus::kFound : PairStatus::kImpossible;

@@ -73,18 +73,31 @@ TEST(HardPairs, OneFailedSearchAnswersForMostEgresses) {
   expect_all_pairs_within(24, PairStatus::kImpossible, {kDecoy});
 }
 
-TEST(HardPairs, ASourceBehindADrawnObstacleDecidesAllItsPairsWithinBoundedWork) {
-  constexpr RouterIndex kRouters = 1260;
-  constexpr std::uint64_t kMostWork = 3'000'000;  // Well under a second.
-  for (std::uint64_t seed = 0; seed < 40; ++seed) {
-    const Graph graph = ObstacleDraw::graph(seed, kRouters);
-    PathPlanner planner(graph, kRouters - 1, {.max_paths = 2});
-    for (NodeIndex egress = 0; egress < kRouters - 1; ++egress) {
-      if (graph.modes[egress] == Mode::kLegacy) continue;
-      ASSERT_NE(planner.plan(egress, kMostEffort).status, PairStatus::kUndecided) << "seed " << seed;
-    }
-    EXPECT_LT(planner.work(), kMostWork) << "seed " << seed;
+// The work that the last router needs to decide all of its pairs.
+std::uint64_t work_behind_obstacle(std::uint64_t seed, RouterIndex routers, RouterIndex near_mesh = 0) {
+  const Graph graph = ObstacleDraw::graph(seed, routers, near_mesh);
+  PathPlanner planner(graph, routers - 1, {.max_paths = 2});
+  for (NodeIndex egress = 0; egress < routers - 1; ++egress) {
+    if (graph.modes[egress] == Mode::kLegacy) continue;
+    EXPECT_NE(planner.plan(egress, kMostEffort).status, PairStatus::kUndecided) << "seed " << seed;
   }
+  return planner.work();
+}
+
+TEST(HardPairs, ASourceBehindADrawnObstacleDecidesAllItsPairsWithinBoundedWork) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed)
+    EXPECT_LT(work_behind_obstacle(seed, 1260), 3'000'000U) << seed;
+}
+
+// A million of work takes about a quarter of a second.
+TEST(HardPairs, AnObstacleBetweenTwoLargeMeshesCostsNoTreeForEachRouter) {
+  for (const std::uint64_t seed : {20026, 20029, 20058})
+    EXPECT_LT(work_behind_obstacle(seed, 4200, 2100), 2'000'000U) << seed;
+}
+
+TEST(HardPairs, AWalkThatTurnsRoundInALargeMeshIsRuledOutForAllItsWaysBack) {
+  for (const std::uint64_t seed : {10106, 10314})
+    EXPECT_LT(work_behind_obstacle(seed, 4200), 4'000'000U) << seed;
 }
 
 TEST(HardPairs, OneIsFoundAmongThousandsOfRouters) {

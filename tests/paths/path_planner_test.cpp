@@ -6,7 +6,7 @@
 
 #include "core/paths/pair_search.hpp"
 #include "core/paths/pair_splicer.hpp"
-#include "core/paths/source_probe.hpp"
+#include "core/paths/source_sweep.hpp"
 #include "paths/brute_force.hpp"
 
 namespace plantain::testing {
@@ -114,22 +114,49 @@ TEST(PairSplicer, GivesOnlyDisjointCarriablePaths) {
   EXPECT_GT(spliced, 10'000);
 }
 
-TEST(SourceProbe, ShutsOutNoEgressThatASearchReachesUnderTheBansItNames) {
-  int shut_out = 0;
-  for_each_graph(20'000, [&](const Graph& graph, const BruteForce& /*model*/, const auto& egresses) {
+bool is_reachable(const BruteForce& model, NodeIndex egress, EdgeSpan bans) {
+  const std::vector<Route> routes = model.routes(0, egress);
+  return std::any_of(routes.begin(), routes.end(), [&](const Route& route) {
+    return std::find_first_of(route.begin(), route.end(), bans.begin(), bans.end()) == route.end() &&
+           model.is_carriable(route, 0, egress);
+  });
+}
+
+bool repeats_router(const Graph& graph, const EdgePath& path) {
+  std::set<NodeIndex> routers;
+  for (const EdgeIndex edge : path) routers.insert(graph.shape->edges()[edge].to);
+  return routers.size() != path.size();
+}
+
+TEST(SourceSweep, GivesCarriableWalksOrNamesJustTheBansThatLeaveNone) {
+  int found = 0;
+  int named = 0;
+  for_each_graph(20'000, [&](const Graph& graph, const BruteForce& model, const auto& egresses) {
     std::vector<EdgeIndex> bans;
     for (EdgeIndex edge = egresses.size() % 5; edge < graph.costs.size(); edge += 5) bans.push_back(edge);
-    const std::optional<Blockade> blockade = SourceProbe(graph, 0).explore(bans).blockade;
-    if (!blockade) return;
-    PathSearch search(graph, 0);
-    for (const EdgeIndex edge : blockade->bans) search.ban(edge);
+    LegacyRoutes routes(graph);
+    std::uint64_t work = 0;
     for (const NodeIndex egress : egresses) {
-      if (!blockade->shuts_out[egress]) continue;
-      EXPECT_FALSE(search.find_any(egress, RouteTree(graph, 0)).path) << "egress " << egress;
-      ++shut_out;
+      const auto [path, blockade] = sweep_from_source(graph, routes, {0, egress, bans}, work);
+      if (path) {
+        EXPECT_EQ(std::find_first_of(path->begin(), path->end(), bans.begin(), bans.end()), path->end());
+        EXPECT_TRUE(repeats_router(graph, *path) || model.is_carriable(route_of(*path), 0, egress));
+        ++found;
+        continue;
+      }
+      EXPECT_TRUE(blockade.shuts_out[egress]);
+      for (const NodeIndex other : egresses)
+        EXPECT_FALSE(blockade.shuts_out[other] && is_reachable(model, other, blockade.bans)) << other;
+      for (const EdgeIndex lifted : blockade.bans) {
+        std::vector<EdgeIndex> fewer = blockade.bans;
+        std::erase(fewer, lifted);
+        EXPECT_TRUE(sweep_from_source(graph, routes, {0, egress, fewer}, work).path);
+        ++named;
+      }
     }
   });
-  EXPECT_GT(shut_out, 10'000);
+  EXPECT_GT(found, 10'000);
+  EXPECT_GT(named, 10'000);
 }
 
 // Two upgraded routers face each other across a ring with `half` links on each side.

@@ -2,8 +2,8 @@
 
 namespace plantain {
 
-void Ball::fill(const Graph& graph, NodeIndex centre, Direction direction, Cost radius,
-                std::optional<NodeIndex> enough) {
+Cost Ball::fill(const Graph& graph, NodeIndex centre, Direction direction, Cost radius,
+                std::optional<Enough> enough) {
   const GraphShape& shape = *graph.shape;
   for (const NodeIndex node : members_) distances_[node] = kUnusable;
   distances_.resize(shape.node_count(), kUnusable);
@@ -19,7 +19,7 @@ void Ball::fill(const Graph& graph, NodeIndex centre, Direction direction, Cost 
       if (distances_[edge.to] == kUnusable) members_.push_back(edge.to);
       distances_[edge.to] = distance += cost;
       const EdgeIndex first = shape.first_edge(edge.to);
-      if (shape.end_edge(edge.to) != first + 2 || edge.to == enough)
+      if (shape.end_edge(edge.to) != first + 2 || (enough && edge.to == enough->router))
         return void(queue_.emplace(distance, edge.to));
       out = edge.reverse == first ? first + 1 : first;
     }
@@ -27,11 +27,19 @@ void Ball::fill(const Graph& graph, NodeIndex centre, Direction direction, Cost 
   for (queue_.emplace(0, centre); !queue_.empty();) {
     const auto [distance, node] = queue_.top();
     queue_.pop();
-    if (node == enough) break;
+    if (enough && has_enough(*enough, distance)) {
+      queue_ = {};
+      return distance;
+    }
     if (distance != distances_[node]) continue;
     for (EdgeIndex out = shape.first_edge(node); out < shape.end_edge(node); ++out) follow(out, distance);
   }
-  if (!queue_.empty()) queue_ = {};
+  return radius;
+}
+
+bool Ball::has_enough(const Enough& enough, Cost distance) const {
+  return members_.size() > enough.most_members ||
+         (members_.size() >= enough.least_members && distance >= distances_[enough.router]);
 }
 
 EdgeIndex Ball::next_hop(const Graph& graph, NodeIndex node) const {

@@ -14,9 +14,16 @@ class Ball {
  public:
   enum class Direction { kToCentre, kFromCentre };
 
-  // Forgets the last filling. Given `enough`, it is exact only as far out as that router.
-  void fill(const Graph& graph, NodeIndex centre, Direction direction, Cost radius,
-            std::optional<NodeIndex> enough = {});
+  // Where to stop short of the radius: as far out as `router`, but with about these numbers of members.
+  struct Enough {
+    NodeIndex router = 0;
+    std::size_t least_members = 0;
+    std::size_t most_members = std::numeric_limits<std::size_t>::max();
+  };
+
+  // Forgets the last filling. Returns how far out it is exact.
+  Cost fill(const Graph& graph, NodeIndex centre, Direction direction, Cost radius,
+            std::optional<Enough> enough = {});
 
   // The centre first.
   std::span<const NodeIndex> members() const { return members_; }
@@ -26,6 +33,8 @@ class Ball {
   EdgeIndex next_hop(const Graph& graph, NodeIndex node) const;
 
  private:
+  bool has_enough(const Enough& enough, Cost distance) const;
+
   std::vector<Cost> distances_;
   std::vector<NodeIndex> members_;
   NodeQueue queue_;

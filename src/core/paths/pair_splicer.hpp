@@ -29,18 +29,23 @@ class PairSplicer {
  private:
   // A place where a path may start on any default route.
   struct Turning {
-    EdgePath lead;   // From the source.
+    EdgePath lead;  // From the source.
+    Cost lead_cost = 0;
     RouteTree tree;  // From the end of `lead`.
   };
   using Turnings = std::vector<Turning>;
 
+  // From a turning to a neighbour of the egress, and on to it, since a stretch may be left by any link.
   struct Candidate {
     Cost cost = 0;
-    EdgePath path;
+    const Turning* turning = nullptr;
+    EdgeIndex last_edge = kNoEdge;
+    std::optional<EdgePath> path;  // Once it has been needed. Empty if it cannot be used.
   };
 
   Turnings turnings_of(const EdgePath& path);
   std::vector<Candidate> candidates(const Turnings& turnings, NodeIndex egress);
+  const EdgePath& path_of(Candidate& candidate);
   bool repeats_router(const EdgePath& path) const;
 
   const Graph& graph_;

@@ -8,10 +8,12 @@ namespace {
 
 // The search for alternatives ends when it has come back this often with a path already held.
 constexpr unsigned kMaxRepeats = 2;
+// The same at every size, since a source may have thousands of egresses that each need a little more.
+constexpr std::uint64_t kLongSearchWork = 500;
 // Searches give cheaper pairs than splicing does, so it starts only once long ones have taken this much work.
-constexpr std::uint64_t kObstacleWork = 500'000;
+constexpr std::uint64_t kSplicingWork = 500'000;
 // From then on, a search for the shortest path's partner gets this much before splicing is tried.
-constexpr std::uint64_t kShortSearchWork = 500;
+constexpr std::uint64_t kShortSearchWork = 150;
 
 }  // namespace
 
@@ -62,7 +64,7 @@ PathPlan PathPlanner::plan_pair(NodeIndex egress, std::uint64_t effort) {
   return plan;
 }
 
-bool PathPlanner::has_met_obstacle() const { return long_search_work_ > kObstacleWork; }
+bool PathPlanner::has_met_obstacle() const { return long_search_work_ > kFirstEffort; }
 
 // Takes the answer from what other egresses have shown, if it can.
 PairResult PathPlanner::find_pair(const EdgePath& shortest, NodeIndex egress, std::uint64_t effort) {
@@ -88,13 +90,13 @@ void PathPlanner::learn(const PairResult& result, std::uint64_t work_spent) {
     if (result.impossible_for[node]) has_no_pair_[node] = true;
   }
   if (result.status == PairStatus::kUndecided) undecided_work_ += work_spent;
-  if (work_spent <= shape_.node_count()) return;
+  if (work_spent <= kLongSearchWork) return;
   long_search_work_ += work_spent;
-  if (result.status == PairStatus::kFound && has_met_obstacle()) splicer_.learn(result.paths);
+  if (result.status == PairStatus::kFound && long_search_work_ > kSplicingWork) splicer_.learn(result.paths);
 }
 
 PairResult PathPlanner::search_for_pair(const EdgePath& shortest, NodeIndex egress, std::uint64_t effort) {
-  if (std::optional<EdgePair> pair = pair_with(shortest, egress, PathSearch::kNoLimit))
+  if (std::optional<EdgePair> pair = pair_with(shortest, egress, search_.brief_work()))
     return {PairStatus::kFound, *std::move(pair)};
   if (is_behind_bridge(shortest, egress)) return {PairStatus::kNoDisjointPaths};
   return search_pair(graph_, search_, tree_, egress, effort);

@@ -9,7 +9,6 @@ namespace {
 constexpr std::uint8_t kQuickStretchVisits = 2;
 // A path never turns straight back, so two ways on from a router are enough for every way into it.
 constexpr std::uint8_t kExhaustiveFreeVisits = 2;
-// An exhaustive search that has grown this long is worth a look from the source's end.
 constexpr std::uint64_t kBriefWorkPerRouter = 8;
 
 }  // namespace
@@ -20,7 +19,7 @@ PathSearch::PathSearch(const Graph& graph, NodeIndex source)
       source_(source),
       penalties_(edges_.size()),
       visits_(graph.shape->node_count()),
-      probe_(graph, source) {}
+      routes_(graph) {}
 
 void PathSearch::penalize(EdgeIndex edge, Cost penalty) {
   if (penalties_[edge] == 0) penalized_.push_back(edge);
@@ -40,13 +39,14 @@ void PathSearch::clear_penalties() {
 }
 
 std::optional<EdgePath> PathSearch::run(const Query& query, Style style) {
-  const std::uint64_t work_before = work_;
+  const std::uint64_t work_before = work();
   ++search_;
+  ball_limit_ = style == Style::kQuick ? query.max_work : kNoLimit;
   queue_.clear();
   banned_labels_.clear();
   labels_.assign(1, {.node = query.egress});
   expand(0, query, style);
-  while (!queue_.empty() && work_ - work_before < query.max_work) {
+  while (!queue_.empty() && work() - work_before < query.max_work) {
     std::pop_heap(queue_.begin(), queue_.end());
     const LabelIndex index = queue_.back().label;
     queue_.pop_back();
@@ -57,32 +57,37 @@ std::optional<EdgePath> PathSearch::run(const Query& query, Style style) {
   return std::nullopt;
 }
 
-PathSearch::Verdict PathSearch::find_any(NodeIndex egress, const RouteTree& tree) {
+Verdict PathSearch::find_any(NodeIndex egress, const RouteTree& tree, EdgeSpan bans,
+                             std::vector<EdgeIndex> shunned) {
+  for (;;) {
+    for (const EdgeIndex edge : shunned) penalize(edge, kUnusable);
+    for (const EdgeIndex edge : bans) penalize(edge, kUnusable);
+    std::optional<Verdict> verdict = try_briefly(egress, tree);
+    clear_penalties();
+    if (!verdict) break;
+    const std::vector<EdgeIndex>& named = verdict->blockade.bans;
+    const auto is_in_the_way = [&](EdgeIndex edge) { return std::count(named.begin(), named.end(), edge); };
+    if (std::erase_if(shunned, is_in_the_way) == 0) return *std::move(verdict);
+  }
+  Verdict verdict = sweep_from_source(graph_, routes_, {source_, egress, bans, shunned}, work_);
+  if (!verdict.path) blockades_.push_back(verdict.blockade);
+  return verdict;
+}
+
+std::optional<Verdict> PathSearch::try_briefly(NodeIndex egress, const RouteTree& tree) {
   const auto is_banned = [this](EdgeIndex edge) { return penalties_[edge] == kUnusable; };
   for (const Blockade& known : blockades_) {
     if (known.shuts_out[egress] && std::all_of(known.bans.begin(), known.bans.end(), is_banned))
-      return {.blockade = known};
+      return Verdict{.blockade = known};
   }
-  const auto run_briefly = [&](const RouteTree& guide) {
-    const std::uint64_t max_work = kBriefWorkPerRouter * visits_.size();
-    return run({.egress = egress, .guide = guide, .max_work = max_work}, Style::kExhaustive);
-  };
   const RouteTree guide = without(tree, penalized_);
-  std::optional<EdgePath> path = run_briefly(guide);
-  if (!path && !queue_.empty()) {
-    SourceProbe::Findings near = probe_.explore(penalized_);
-    if (near.blockade && near.blockade->shuts_out[egress])
-      return {.blockade = blockades_.emplace_back(*std::move(near.blockade))};
-    // A path may yet come to a refused edge by another way, so only the first guide can prove there is none.
-    near.refused.insert(near.refused.end(), penalized_.begin(), penalized_.end());
-    path = run_briefly(without(tree, near.refused));
-    if (!path) path = run({egress, guide}, Style::kExhaustive);
-  }
-  if (path) return {std::move(path)};
-  Blockade blockade{blocking_bans(guide), shut_out(egress, guide)};
-  if (labels_.size() > visits_.size()) blockades_.push_back(blockade);
-  return {.blockade = std::move(blockade)};
+  const Query query{.egress = egress, .guide = guide, .max_work = brief_work()};
+  if (std::optional<EdgePath> path = run(query, Style::kExhaustive)) return Verdict{std::move(path)};
+  if (!queue_.empty()) return std::nullopt;
+  return Verdict{.blockade = {blocking_bans(guide), shut_out(egress, guide)}};
 }
+
+std::uint64_t PathSearch::brief_work() const { return kBriefWorkPerRouter * visits_.size(); }
 
 // A ban beside the source would otherwise have the search try the whole network first.
 RouteTree PathSearch::without(RouteTree tree, EdgeSpan edges) {
@@ -185,18 +190,7 @@ bool PathSearch::repeats_router(const Label& label) const {
 }
 
 bool PathSearch::follows_default_route(const Label& label) {
-  LegacyRoutes& routes = legacy_routes_[label.stretch_end];
-  if (label.stretch_cost > routes.radius) {
-    routes.radius = label.stretch_cost + label.stretch_cost / 2;
-    routes.edges.clear();
-    ball_.fill(graph_, label.stretch_end, Ball::Direction::kToCentre, routes.radius);
-    work_ += ball_.members().size();
-    for (const NodeIndex node : ball_.members().subspan(1)) {
-      if (graph_.modes[node] == Mode::kLegacy) routes.edges.push_back(ball_.next_hop(graph_, node));
-    }
-    std::sort(routes.edges.begin(), routes.edges.end());
-  }
-  return std::binary_search(routes.edges.begin(), routes.edges.end(), label.edge);
+  return routes_.is_next_hop(label.edge, label.stretch_end, label.stretch_cost, ball_limit_);
 }
 
 PathSearch::Visits& PathSearch::visits(NodeIndex node) {

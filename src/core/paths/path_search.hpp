@@ -4,12 +4,10 @@
 #pragma once
 
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
-#include "core/paths/ball.hpp"
 #include "core/paths/edge_path.hpp"
-#include "core/paths/source_probe.hpp"
+#include "core/paths/source_sweep.hpp"
 #include "core/routing/route_tree.hpp"
 
 namespace plantain {
@@ -27,27 +25,23 @@ class PathSearch {
     std::uint64_t max_work = kNoLimit;
   };
 
-  struct Verdict {
-    std::optional<EdgePath> path;
-    Blockade blockade;  // If there is none.
-  };
-
   PathSearch(const Graph& graph, NodeIndex source);
 
   // The answer repeats no router, but the search may miss one.
   std::optional<EdgePath> find(const Query& query) { return run(query, Style::kQuick); }
-  // Misses nothing, but the answer may repeat a router. Needs bans to be the only penalties. `tree` is the
-  // source's.
-  Verdict find_any(NodeIndex egress, const RouteTree& tree);
+  // Misses nothing, but the answer may repeat a router. It takes edges of `shunned` only where it must, and
+  // a failure names none of them. Needs no penalties to be set. `tree` is the source's.
+  Verdict find_any(NodeIndex egress, const RouteTree& tree, EdgeSpan bans, std::vector<EdgeIndex> shunned);
 
   // These hold until clear_penalties().
   void penalize(EdgeIndex edge, Cost penalty);
-  void ban(EdgeIndex edge) { penalize(edge, kUnusable); }
   void penalize_links(EdgeSpan path, Cost penalty);
   void clear_penalties();
 
   // Routers looked at so far: a measure of time that is the same on every machine.
-  std::uint64_t work() const { return work_ + probe_.work(); }
+  std::uint64_t work() const { return work_ + routes_.work(); }
+  // A search that needs more is likely to be lost in a mesh behind an obstacle.
+  std::uint64_t brief_work() const;
 
  private:
   using LabelIndex = std::uint32_t;
@@ -72,12 +66,6 @@ class PathSearch {
     NodeIndex first_next = 0;  // Where the first free one went.
   };
 
-  // The legacy routers' next hops to one of them, as far out as has been needed.
-  struct LegacyRoutes {
-    Cost radius = 0;
-    std::vector<EdgeIndex> edges;  // Sorted.
-  };
-
   struct Queued {
     Cost estimate;
     LabelIndex label;
@@ -89,6 +77,7 @@ class PathSearch {
   };
 
   std::optional<EdgePath> run(const Query& query, Style style);
+  std::optional<Verdict> try_briefly(NodeIndex egress, const RouteTree& tree);
   RouteTree without(RouteTree tree, EdgeSpan edges);
   std::vector<bool> shut_out(NodeIndex egress, const RouteTree& guide);
   std::vector<EdgeIndex> blocking_bans(const RouteTree& guide);
@@ -110,10 +99,9 @@ class PathSearch {
   std::vector<Queued> queue_;
   std::vector<Visits> visits_;
   std::uint32_t search_ = 0;
-  std::unordered_map<NodeIndex, LegacyRoutes> legacy_routes_;
-  std::vector<Blockade> blockades_;  // Of the long searches.
-  SourceProbe probe_;
-  Ball ball_;
+  LegacyRoutes routes_;
+  std::uint64_t ball_limit_ = kNoLimit;  // A search that may miss a path need not pay for a large ball.
+  std::vector<Blockade> blockades_;      // Of the sweeps.
   std::uint64_t work_ = 0;
 };
 

@@ -151,7 +151,8 @@ void StretchBook::judge(Id id, Layer layer, const Graph& graph) {
   if (std::all_of(verdicts_.begin(), verdicts_.end(), carries)) stretches_[id].rivals.clear();
   verdict = if_carried(graph, id);
   if (verdict.is_carried() && !is_firm(id, layer)) {
-    to_centre_.fill(graph, verdict.last, Ball::Direction::kToCentre, verdict.cost, verdict.first);
+    to_centre_.fill(graph, verdict.last, Ball::Direction::kToCentre, verdict.cost,
+                    Ball::Enough{verdict.first});
     std::size_t hop = 0;
     for (NodeIndex node = verdict.first; node != verdict.last; ++hop) {
       const EdgeIndex edge = to_centre_.next_hop(graph, node);
