@@ -33,47 +33,83 @@ RouterId slow_egress(const std::vector<OwnedPrefix>& covering, const RouteTable&
 
 void expect_same_in_a_batch(const PrefixTable& table, std::vector<Bytes> packets, const RouteTable& routes) {
   std::array<PrefixTable::Admission, kLookupBatch> found;
-  table.look_up(std::vector<MutableByteView>(packets.begin(), packets.end()), found.data());
+  table.look_up(std::vector<MutableByteView>(packets.begin(), packets.end()), routes, found.data());
   for (std::size_t i = 0; i < packets.size(); ++i) {
-    EXPECT_EQ(found[i].source, table.right_to(source_of(packets[i])));
-    EXPECT_EQ(table.egress_for(found[i].destination, routes),
-              table.egress_for(destination_of(packets[i]), routes));
+    EXPECT_EQ(found[i].owns_source, table.owns(source_of(packets[i])));
+    EXPECT_EQ(found[i].egress, table.egress_for(destination_of(packets[i]), routes));
   }
 }
 
-TEST(PrefixTable, AgreesWithALinearSearch) {
-  std::mt19937 random(1);
-  for (int round = 0; round < 150; ++round) {
+// Some are claimed again, by the same owner or another, and some lie in the same byte as an earlier one.
+std::vector<OwnedPrefix> draw_prefixes(std::mt19937& random, std::size_t count) {
+  std::vector<OwnedPrefix> prefixes;
+  while (prefixes.size() < count) {
+    const IpAddress address = draw_address(random);
+    const std::uint8_t length = random() % (address.bits() + 1);
+    IpPrefix prefix{address.masked(length), length};
+    if (!prefixes.empty() && random() % 2 == 0)
+      prefix = prefixes[prefixes.size() - 1 - random() % 2 % prefixes.size()].prefix;
+    if (prefix.length > 0 && random() % 2 == 0) {
+      prefix.address.bytes[(prefix.length - 1) / 8] = random();
+      prefix.address = prefix.address.masked(prefix.length);
+    }
+    prefixes.push_back({prefix, RouterId(1 + random() % 7)});
+  }
+  return prefixes;
+}
+
+// A table, and the same as a plain list.
+struct Model {
+  PrefixTable table{{}, kSelf};
+  std::vector<OwnedPrefix> prefixes;
+  RouterId withholding{};
+
+  Model changed_at_random(std::mt19937& random, std::size_t size) const {
+    Model next = *this;
+    const std::vector<OwnedPrefix> added =
+        draw_prefixes(random, random() % 3 == 0 ? random() % size : random() % 3);
+    next.prefixes.insert(next.prefixes.end(), added.begin(), added.end());
+    std::shuffle(next.prefixes.begin(), next.prefixes.end(), random);
+    const std::size_t held = next.prefixes.size();
+    const std::size_t kept =
+        random() % 3 == 0 ? random() % (held + 1) : held - std::min<std::size_t>(held, 1);
+    next.withholding = RouterId(1 + random() % 16);
+    next.table = table.changed(added, std::span(next.prefixes).subspan(kept))
+                     .with_withholding(withholding, false)
+                     .with_withholding(next.withholding, true);
+    next.prefixes.resize(kept);
+    return next;
+  }
+
+  void expect_agreement(std::mt19937& random) const {
     RouteTable routes(8);
     for (DefaultRoute& route : routes)
       route = {.port = PortNumber(random() % 3), .distance = float(random() % 3)};
-    std::vector<OwnedPrefix> prefixes(round % 10 == 0 ? round * 10 : round % 40);
-    for (OwnedPrefix& owned : prefixes) {
-      const IpAddress address = draw_address(random);
-      const std::uint8_t length = random() % (address.bits() + 1);
-      owned = {{address.masked(length), length}, RouterId(1 + random() % 7)};
-    }
-    const PrefixTable table(prefixes, kSelf);
     std::vector<Bytes> packets;
-    for (int lookup = 0; lookup < 300; ++lookup) {
-      const bool at_edge = !prefixes.empty() && lookup % 3 == 0;
+    for (int lookup = 0; lookup < 100; ++lookup) {
+      const bool at_edge = !prefixes.empty() && lookup % 2 == 0;
       const IpAddress address =
           at_edge ? prefixes[random() % prefixes.size()].prefix.address : draw_address(random);
       std::vector<OwnedPrefix> covering;
-      int longest = -1;
-      int longest_own = -1;
-      for (const OwnedPrefix& owned : prefixes) {
-        if (!owned.prefix.contains(address)) continue;
-        covering.push_back(owned);
-        longest = std::max<int>(longest, owned.prefix.length);
-        if (owned.owner == kSelf) longest_own = std::max<int>(longest_own, owned.prefix.length);
-      }
+      std::ranges::copy_if(prefixes, std::back_inserter(covering), [&](const OwnedPrefix& owned) {
+        return owned.owner != withholding && owned.prefix.contains(address);
+      });
       ASSERT_EQ(table.egress_for(address, routes), slow_egress(covering, routes)) << to_string(address);
-      ASSERT_EQ(table.right_to(address) == AddressRight::kSend, longest_own >= 0 && longest_own == longest);
-      ASSERT_EQ(table.right_to(address) != AddressRight::kNone, longest_own >= 0);
+      ASSERT_EQ(table.owns(address), std::ranges::count(covering, kSelf, &OwnedPrefix::owner) > 0);
       packets.push_back(ip_packet({address, address}, 48));
       if (packets.size() == kLookupBatch) expect_same_in_a_batch(table, std::exchange(packets, {}), routes);
     }
+  }
+};
+
+TEST(PrefixTable, AgreesWithALinearSearchThroughChangesThatLeaveOlderTablesAlone) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 30; ++round) {
+    std::vector<Model> models(1);
+    for (int change = 0; change < 20; ++change) {
+      models.push_back(models.back().changed_at_random(random, round % 3 == 0 ? 1500 : 60));
+    }
+    for (const Model& model : models) model.expect_agreement(random);
   }
 }
 

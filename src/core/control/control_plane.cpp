@@ -5,15 +5,12 @@
 #include "core/control/failure_list.hpp"
 #include "core/control/graph_builder.hpp"
 #include "core/control/ordered_views.hpp"
-#include "core/control/prefix_job.hpp"
+#include "core/control/prefix_keeper.hpp"
 #include "core/control/route_keeper.hpp"
 #include "core/linkstate/link_state.hpp"
 
 namespace plantain {
 namespace {
-
-// Spaces rebuilds of the prefix table in proportion to its size, while a cold start keeps adding to it.
-constexpr Duration kPrefixGapPerPart = 100us;
 
 using Pace = GraphBuilder::Pace;
 
@@ -41,14 +38,12 @@ struct ControlPlane::Parts {
         link_state(std::move(settings), hints, outside, now),
         builder(link_state.settings().id, link_state.database(), now),
         views(link_state.settings().id, builder.take_graph(now)),
-        table(std::make_shared<ForwardingTable>(ForwardingTable{
-            .self = link_state.settings().id,
-            .mode = link_state.settings().mode,
-            .ports = std::make_shared<PortTable>(),
-            .routes = routes.table(),
-            .prefixes =
-                std::make_shared<PrefixTable>(std::vector<OwnedPrefix>{}, link_state.settings().id)})),
-        prefixes(table->prefixes) {
+        prefixes(link_state.settings().id, link_state.database()),
+        table(std::make_shared<ForwardingTable>(ForwardingTable{.self = link_state.settings().id,
+                                                                .mode = link_state.settings().mode,
+                                                                .ports = std::make_shared<PortTable>(),
+                                                                .routes = routes.table(),
+                                                                .prefixes = prefixes.table()})) {
     start_keeper(paths);
   }
 
@@ -71,36 +66,22 @@ struct ControlPlane::Parts {
   void publish(bool ports_changed) {
     auto paths = keeper ? keeper->table() : nullptr;
     if (!ports_changed && routes.table() == table->routes && paths == table->paths &&
-        prefixes == table->prefixes && failures.table() == table->failed_links) {
+        prefixes.table() == table->prefixes && failures.table() == table->failed_links) {
       return;
     }
     auto next = std::make_shared<ForwardingTable>(*table);
     if (ports_changed) next->ports = port_table(link_state);
     next->routes = routes.table();
     next->paths = std::move(paths);
-    next->prefixes = prefixes;
+    next->prefixes = prefixes.table();
     next->failed_links = failures.table();
     table = std::move(next);
     shell.publish(table);
   }
 
-  // One job at a time, prefixes first: without them nothing is delivered at all.
   void start_job(Instant now) {
-    if (job_is_out) return;
-    std::unique_ptr<PlanJob> job;
-    if (prefixes_changed && prefix_jobs.allows(now)) {
-      auto rebuild = std::make_unique<PrefixJob>(link_state.database(), link_state.settings().id);
-      prefix_jobs.note_turn(rebuild->parts() * kPrefixGapPerPart, now);
-      prefixes_changed = false;
-      if (rebuild->is_small()) {
-        rebuild->run();
-        prefixes = rebuild->table();
-      } else {
-        job = std::move(rebuild);
-      }
-    } else if (keeper) {
-      job = keeper->take_job(now);
-    }
+    if (job_is_out || !keeper) return;
+    std::unique_ptr<PlanJob> job = keeper->take_job(now);
     job_is_out = job != nullptr;
     if (job) shell.start_job(std::move(job));
   }
@@ -111,11 +92,8 @@ struct ControlPlane::Parts {
   OrderedViews views;
   RouteKeeper routes;
   FailureList failures;
+  PrefixKeeper prefixes;
   std::shared_ptr<const ForwardingTable> table;
-
-  std::shared_ptr<const PrefixTable> prefixes;
-  bool prefixes_changed = false;
-  Spacer prefix_jobs;
 
   std::unique_ptr<PathKeeper> keeper;  // Null in a legacy router.
   std::pair<GraphPtr, GraphPtr> keeper_target;
@@ -149,12 +127,14 @@ void ControlPlane::reconfigure(RouterSettings settings, PathSettings paths, Inst
 
 void ControlPlane::finish_job(std::unique_ptr<PlanJob> job) {
   parts_->job_is_out = false;
-  if (const auto* rebuild = dynamic_cast<const PrefixJob*>(job.get())) {
-    parts_->prefixes = rebuild->table();
-  } else {
-    parts_->keeper->finish_job(std::move(job));
-  }
+  parts_->keeper->finish_job(std::move(job));
 }
+
+void ControlPlane::learn_prefixes(PrefixDelta delta) { parts_->link_state.learn_prefixes(std::move(delta)); }
+
+void ControlPlane::withhold_prefixes(bool withheld) { parts_->link_state.withhold_prefixes(withheld); }
+
+void ControlPlane::retire(RouterId router) { parts_->link_state.retire(router); }
 
 void ControlPlane::leave(Instant now) { parts_->link_state.leave(now); }
 
@@ -165,8 +145,9 @@ void ControlPlane::advance(Instant now) {
 
   for (const AdvertKey key : news.adverts) {
     if (key.holds_links()) parts.builder.read(key, now);
+    parts.prefixes.read(key);
   }
-  parts.prefixes_changed |= news.prefixes;
+  parts.prefixes.advance(now);
   if (const auto alarm = parts.builder.alarms().take_lesson()) parts.link_state.expect_lateness(*alarm, now);
   const Pace pace = pace_of(parts.link_state, now);
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
@@ -184,7 +165,8 @@ void ControlPlane::advance(Instant now) {
 
 // Whatever else is timed can wait for the next beat.
 Instant ControlPlane::next_wake() const {
-  return std::min(parts_->link_state.next_wake(), parts_->views.next_install());
+  return std::min(
+      {parts_->link_state.next_wake(), parts_->views.next_install(), parts_->prefixes.next_wake()});
 }
 
 Instant ControlPlane::next_beat() const { return parts_->link_state.next_beat(); }
@@ -206,7 +188,7 @@ std::uint64_t ControlPlane::database_digest() const { return parts_->link_state.
 bool ControlPlane::is_idle() const {
   const Parts& parts = *parts_;
   return parts.link_state.is_idle() && parts.builder.is_idle() && parts.views.is_idle() &&
-         !parts.prefixes_changed && !parts.job_is_out &&
+         parts.prefixes.next_wake() == kNever && !parts.job_is_out &&
          (!parts.keeper || parts.keeper->next_job() == kNever);
 }
 

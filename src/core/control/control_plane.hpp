@@ -8,6 +8,7 @@
 
 #include "core/forward/forwarding_table.hpp"
 #include "core/linkstate/port_report.hpp"
+#include "core/linkstate/prefix_set.hpp"
 #include "core/linkstate/settings.hpp"
 #include "core/linkstate/shell.hpp"
 #include "core/paths/path_keeper.hpp"
@@ -41,6 +42,14 @@ class ControlPlane {
   // Anything but the id and the mode may change. Costs and drains are set this way too.
   void reconfigure(RouterSettings settings, PathSettings paths, Instant now);
   void finish_job(std::unique_ptr<PlanJob> job);
+  // Changes a set of prefixes that is advertised beside the configured one. It holds kMaxPrefixesPerRouter at
+  // most, and further additions are ignored. A delta of any size returns at once, and deltas take effect in
+  // order.
+  void learn_prefixes(PrefixDelta delta);
+  // Withdraws all of this router's prefixes, or restores them, in one advertisement.
+  void withhold_prefixes(bool withheld);
+  // Another router is gone for good (rule R9).
+  void retire(RouterId router);
   // Tells the neighbours that this router is stopping, so that they need not wait for silence.
   void leave(Instant now);
 

@@ -35,7 +35,7 @@ class CustomerEdge {
   PacketDrop check_delivery(ByteView packet) const {
     if (packet.empty() || ip_packet_size(packet) != packet.size()) return PacketDrop::kMalformedIp;
     if (packet.size() > kCustomerMtu) return PacketDrop::kTooBig;
-    const bool is_ours = table_.prefixes->right_to(destination_of(packet)) != AddressRight::kNone;
+    const bool is_ours = table_.prefixes->owns(destination_of(packet));
     return is_ours ? PacketDrop::kNone : PacketDrop::kForeignDestination;
   }
 
@@ -46,7 +46,7 @@ class CustomerEdge {
   [[gnu::noinline, gnu::flatten]] void admit_all(std::span<const MutableByteView> packets,
                                                  Originate originate) {
     std::array<PrefixTable::Admission, kLookupBatch> found;
-    table_.prefixes->look_up(packets, found.data());
+    table_.prefixes->look_up(packets, *table_.routes, found.data());
     for (std::size_t i = 0; i < packets.size(); ++i) admit_one(packets[i], found[i], originate);
   }
 
@@ -54,9 +54,9 @@ class CustomerEdge {
   template <typename Originate>
   void admit_one(MutableByteView packet, const PrefixTable::Admission& found, Originate originate) {
     if (packet.size() > kCustomerMtu) return refuse(packet, PacketDrop::kTooBig);
-    if (found.source != AddressRight::kSend && !table_.prefixes->may_send(source_of(packet), *table_.routes))
+    if (!found.owns_source || !table_.prefixes->may_send(source_of(packet), *table_.routes))
       return refuse(packet, PacketDrop::kForeignSource);
-    const RouterId egress = table_.prefixes->egress_for(found.destination, *table_.routes);
+    const RouterId egress = found.egress;
     if (egress == RouterId::kNone) return refuse(packet, PacketDrop::kNoPrefix);
     if (!lower_ttl(packet)) return refuse(packet, PacketDrop::kTtlExpired);
     counters_.packets[PacketTotal::kAdmitted].add();

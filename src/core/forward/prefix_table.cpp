@@ -1,6 +1,6 @@
 #include "core/forward/prefix_table.hpp"
 
-#include <algorithm>
+#include <array>
 
 #include "core/forward/ip_packet.hpp"
 
@@ -22,143 +22,123 @@ Key key_of(const IpAddress& address) {
   return key_at<Key>(address.bytes.data());
 }
 
+// Those of the key's family, and of `only` unless that is kNone.
 template <typename Key>
-Key last_key_of(const IpPrefix& prefix) {
-  const Key host_bits = prefix.length >= sizeof(Key) * 8 ? 0 : ~Key{0} >> prefix.length;
-  return key_of<Key>(prefix.address) | host_bits;
-}
-
-// Collects ranges in rising order, and joins neighbours with one value.
-template <typename Key>
-struct RangeList {
-  void start(Key key, std::uint32_t value) {
-    if (!ranges.empty() && ranges.back().start == key) ranges.pop_back();
-    if (ranges.empty() || ranges.back().value != value) ranges.push_back({key, value});
+auto claims_of(std::span<const OwnedPrefix> prefixes, RouterId only) {
+  typename PrefixTrie<Key>::Claims claims;
+  for (const auto& [prefix, owner] : prefixes) {
+    if (prefix.address.bits() != PrefixTrie<Key>::kBits || (only != RouterId::kNone && owner != only))
+      continue;
+    claims.push_back({.key = key_of<Key>(prefix.address), .length = prefix.length, .owner = owner});
   }
-
-  std::vector<typename RangeIndex<Key>::Range> ranges;
-};
-
-// The packets of a batch that are of one family.
-struct Selection {
-  std::array<std::uint8_t, kLookupBatch> indexes;
-  std::size_t count = 0;
-};
-
-// The destination address follows the source in both kinds of header.
-template <typename Key>
-void look_up_family(const RangeIndex<Key>& rights, const RangeIndex<Key>& matches, std::size_t source_offset,
-                    std::span<const MutableByteView> packets, const Selection& selection,
-                    PrefixTable::Admission* results) {
-  std::array<Key, kLookupBatch> sources;
-  std::array<Key, kLookupBatch> destinations;
-  for (std::size_t i = 0; i < selection.count; ++i) {
-    const std::uint8_t* addresses = &packets[selection.indexes[i]][source_offset];
-    sources[i] = key_at<Key>(addresses);
-    destinations[i] = key_at<Key>(addresses + sizeof(Key));
-  }
-  std::array<std::uint32_t, kLookupBatch> right;
-  std::array<std::uint32_t, kLookupBatch> match;
-  rights.find_all({sources.data(), selection.count}, right.data());
-  matches.find_all({destinations.data(), selection.count}, match.data());
-  for (std::size_t i = 0; i < selection.count; ++i) {
-    results[selection.indexes[i]] = {AddressRight(right[i]), PrefixTable::Match{match[i]}};
-  }
+  return claims;
 }
 
 }  // namespace
 
-PrefixTable::PrefixTable(std::vector<OwnedPrefix> prefixes, RouterId self) : self_(self) {
-  std::sort(prefixes.begin(), prefixes.end());
-  claims_.resize(prefixes.size());
-  v4_ = index_family<std::uint32_t>(prefixes, IpFamily::kV4);
-  v6_ = index_family<Key6>(prefixes, IpFamily::kV6);
-}
+// The packets of a batch that are of one family.
+struct PrefixTable::Selection {
+  std::array<std::uint8_t, kLookupBatch> indexes;
+  std::size_t count = 0;
+};
 
-// In sorted order a prefix comes before those inside it, so a stack holds the ones that cover the present
-// key.
 template <typename Key>
-PrefixTable::Family<Key> PrefixTable::index_family(const std::vector<OwnedPrefix>& sorted, IpFamily family) {
-  struct Cover {
-    Key last;
-    Match match;
-    AddressRight right;
-  };
-  std::vector<Cover> covers{{~Key{0}, Match::kNone, AddressRight::kNone}};
-  RangeList<Key> matches;
-  RangeList<Key> rights;
-  const auto start_range = [&](Key start) {
-    matches.start(start, raw(covers.back().match));
-    rights.start(start, raw(covers.back().right));
-  };
-  const auto close_covers_before = [&](Key key) {
-    while (covers.back().last < key) {
-      const Key after = covers.back().last + 1;
-      covers.pop_back();
-      start_range(after);
-    }
-  };
-
-  start_range(0);
-  for (std::uint32_t first = 0, end = 0; first < sorted.size(); first = end) {
-    const IpPrefix& prefix = sorted[first].prefix;
-    while (end < sorted.size() && sorted[end].prefix == prefix) ++end;
-    if (prefix.address.family != family) continue;
-    close_covers_before(key_of<Key>(prefix.address));
-    AddressRight right = std::min(covers.back().right, AddressRight::kDeliver);
-    for (std::uint32_t claim = first; claim < end; ++claim) {
-      const bool last = claim + 1 == end;
-      claims_[claim] = {last ? covers.back().match : Match{claim + 1}, sorted[claim].owner, last};
-      if (sorted[claim].owner == self_) right = AddressRight::kSend;
-    }
-    covers.push_back({last_key_of<Key>(prefix), Match{first}, right});
-    start_range(key_of<Key>(prefix.address));
-  }
-  close_covers_before(~Key{0});
-  return {RangeIndex<Key>(std::move(matches.ranges)), RangeIndex<Key>(std::move(rights.ranges))};
+void PrefixTable::change_family(Family<Key>& family, std::span<const OwnedPrefix> added,
+                                std::span<const OwnedPrefix> removed) const {
+  family.all =
+      family.all.changed(claims_of<Key>(added, RouterId::kNone), claims_of<Key>(removed, RouterId::kNone));
+  family.own = family.own.changed(claims_of<Key>(added, self_), claims_of<Key>(removed, self_));
 }
 
-RouterId PrefixTable::egress_for(Match match, const RouteTable& routes) const {
+template <typename Visit>
+auto PrefixTable::in_family_of(const IpAddress& address, const Visit& visit) const {
+  return address.family == IpFamily::kV4 ? visit(v4_, key_of<std::uint32_t>(address))
+                                         : visit(v6_, key_of<Ipv6Key>(address));
+}
+
+PrefixTable::PrefixTable(const std::vector<OwnedPrefix>& prefixes, RouterId self) : self_(self) {
+  *this = changed(prefixes, {});
+}
+
+PrefixTable PrefixTable::changed(std::span<const OwnedPrefix> added,
+                                 std::span<const OwnedPrefix> removed) const {
+  PrefixTable next = *this;
+  change_family(next.v4_, added, removed);
+  change_family(next.v6_, added, removed);
+  return next;
+}
+
+PrefixTable PrefixTable::with_withholding(RouterId owner, bool withholds) const {
+  PrefixTable next = *this;
+  if (raw(owner) >= withholding_.size()) next.withholding_.resize(raw(owner) + 1);
+  next.withholding_[raw(owner)] = withholds;
+  return next;
+}
+
+// From the last claim on a prefix back through its owners, and then through those of each shorter one.
+template <typename Key>
+[[gnu::always_inline]] inline RouterId PrefixTable::nearest_owner(
+    const PrefixTrie<Key>& trie, const typename PrefixTrie<Key>::Claim* claim,
+    const RouteTable& routes) const {
   RouterId nearest = RouterId::kNone;
-  while (match != Match::kNone) {
-    const Claim& claim = claims_[raw(match)];
-    if (claim.owner == self_) return self_;
-    const std::size_t owner = raw(claim.owner);
-    const bool reachable = owner < routes.size() && routes[owner].port != PortNumber::kNone;
-    if (reachable && (nearest == RouterId::kNone || routes[owner].distance < routes[raw(nearest)].distance)) {
-      nearest = claim.owner;
+  while (claim != nullptr) {
+    const RouterId owner = claim->owner;
+    if (!is_withholding(owner)) {
+      if (owner == self_) return self_;
+      const bool reachable = raw(owner) < routes.size() && routes[raw(owner)].port != PortNumber::kNone;
+      if (reachable &&
+          (nearest == RouterId::kNone || routes[raw(owner)].distance <= routes[raw(nearest)].distance))
+        nearest = owner;
     }
-    if (claim.last_of_prefix && nearest != RouterId::kNone) break;
-    match = claim.next;
+    if (claim->is_first && nearest != RouterId::kNone) break;
+    claim = claim->is_first ? trie.find(claim->key, claim->length) : claim - 1;
   }
   return nearest;
 }
 
-PrefixTable::Match PrefixTable::match_for(const IpAddress& address) const {
-  return Match{address.family == IpFamily::kV4 ? v4_.matches.find(key_of<std::uint32_t>(address))
-                                               : v6_.matches.find(key_of<Key6>(address))};
-}
-
 RouterId PrefixTable::egress_for(const IpAddress& destination, const RouteTable& routes) const {
-  return egress_for(match_for(destination), routes);
+  return in_family_of(destination, [&](const auto& family, auto key) {
+    return nearest_owner(family.all, family.all.find(key), routes);
+  });
 }
 
 RouterId PrefixTable::owner_of(const IpAddress& address) const {
-  const Match match = match_for(address);
-  return match == Match::kNone ? RouterId::kNone : claims_[raw(match)].owner;
+  return in_family_of(address, [&](const auto& family, auto key) {
+    const auto* claim = family.all.find(key);
+    return claim == nullptr || is_withholding(claim->owner) ? RouterId::kNone : RouterId{claim->owner};
+  });
 }
 
-AddressRight PrefixTable::right_to(const IpAddress& address) const {
-  const bool v4 = address.family == IpFamily::kV4;
-  return AddressRight(v4 ? v4_.rights.find(key_of<std::uint32_t>(address))
-                         : v6_.rights.find(key_of<Key6>(address)));
+bool PrefixTable::owns(const IpAddress& address) const {
+  return !is_withholding(self_) &&
+         in_family_of(address, [](const auto& family, auto key) { return family.own.find(key) != nullptr; });
 }
 
-bool PrefixTable::may_send(const IpAddress& source, const RouteTable& routes) const {
-  return right_to(source) != AddressRight::kNone && egress_for(source, routes) == self_;
+// The destination address follows the source in both kinds of header.
+template <typename Key>
+void PrefixTable::look_up_family(const Family<Key>& family, std::span<const MutableByteView> packets,
+                                 const Selection& selection, const RouteTable& routes,
+                                 Admission* results) const {
+  std::array<Key, kLookupBatch> sources;
+  std::array<Key, kLookupBatch> destinations;
+  for (std::size_t i = 0; i < selection.count; ++i) {
+    const std::uint8_t* addresses =
+        &packets[selection.indexes[i]][sizeof(Key) == 4 ? kIpv4SourceOffset : kIpv6SourceOffset];
+    sources[i] = key_at<Key>(addresses);
+    destinations[i] = key_at<Key>(addresses + sizeof(Key));
+  }
+  std::array<const typename PrefixTrie<Key>::Claim*, kLookupBatch> on_source;
+  std::array<const typename PrefixTrie<Key>::Claim*, kLookupBatch> on_destination;
+  family.own.find_all({sources.data(), selection.count}, on_source.data());
+  family.all.find_all({destinations.data(), selection.count}, on_destination.data());
+  for (std::size_t i = 0; i < selection.count; ++i) {
+    results[selection.indexes[i]] = {on_source[i] != nullptr && !is_withholding(self_),
+                                     nearest_owner(family.all, on_destination[i], routes)};
+  }
 }
 
-void PrefixTable::look_up(std::span<const MutableByteView> packets, Admission* results) const {
+void PrefixTable::look_up(std::span<const MutableByteView> packets, const RouteTable& routes,
+                          Admission* results) const {
   Selection v4;
   Selection v6;
   for (std::size_t i = 0; i < packets.size(); ++i) {
@@ -166,11 +146,8 @@ void PrefixTable::look_up(std::span<const MutableByteView> packets, Admission* r
     v4.count += is_ipv4(packets[i]);
     v6.count += !is_ipv4(packets[i]);
   }
-  look_up_family(v4_.rights, v4_.matches, kIpv4SourceOffset, packets, v4, results);
-  look_up_family(v6_.rights, v6_.matches, kIpv6SourceOffset, packets, v6, results);
-  for (std::size_t i = 0; i < packets.size(); ++i) {
-    if (results[i].destination != Match::kNone) __builtin_prefetch(&claims_[raw(results[i].destination)]);
-  }
+  look_up_family(v4_, packets, v4, routes, results);
+  look_up_family(v6_, packets, v6, routes, results);
 }
 
 }  // namespace plantain

@@ -1,14 +1,15 @@
-// Which routers own which addresses. Immutable, and independent of routes, so that it is rebuilt only
-// when prefixes change.
+// Which routers own which addresses. Immutable, and independent of routes, so that it changes only when
+// prefixes do. Copies are cheap.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "common/base/bytes.hpp"
 #include "common/base/ids.hpp"
 #include "common/base/ip.hpp"
 #include "core/forward/forwarding_table.hpp"
-#include "core/forward/range_index.hpp"
+#include "core/forward/prefix_trie.hpp"
 
 namespace plantain {
 
@@ -19,61 +20,62 @@ struct OwnedPrefix {
   auto operator<=>(const OwnedPrefix&) const = default;
 };
 
-// What a router may do with an address.
-enum class AddressRight : std::uint8_t {
-  kNone,
-  kDeliver,  // It owns a prefix that holds the address,
-  kSend,     // and the longest one, too.
-};
-
 class PrefixTable {
  public:
-  // Names the claims on an address.
-  enum class Match : std::uint32_t { kNone = ~0U };
-
   // In any order, those of `self` included. A prefix may have several owners.
-  PrefixTable(std::vector<OwnedPrefix> prefixes, RouterId self);
+  PrefixTable(const std::vector<OwnedPrefix>& prefixes, RouterId self);
+
+  // Takes time in proportion to the change. A prefix that is added twice for one owner must be removed twice.
+  PrefixTable changed(std::span<const OwnedPrefix> added, std::span<const OwnedPrefix> removed) const;
+  // While a router withholds its prefixes, it owns none.
+  PrefixTable with_withholding(RouterId owner, bool withholds) const;
+  bool is_withholding(RouterId owner) const {
+    return raw(owner) < withholding_.size() && withholding_[raw(owner)];
+  }
 
   // The nearest reachable owner of the longest prefix that has one (the lowest id among equals), or kNone.
-  RouterId egress_for(Match match, const RouteTable& routes) const;
   RouterId egress_for(const IpAddress& destination, const RouteTable& routes) const;
   // An owner of the longest prefix, whether or not it can be reached, or kNone.
   RouterId owner_of(const IpAddress& address) const;
-  AddressRight right_to(const IpAddress& address) const;
+  // Whether this router has a prefix, of any length, that holds the address.
+  bool owns(const IpAddress& address) const;
   // Advertisements do not age, so a longer prefix bars a source only while its owner can be reached.
-  bool may_send(const IpAddress& source, const RouteTable& routes) const;
+  bool may_send(const IpAddress& source, const RouteTable& routes) const {
+    return egress_for(source, routes) == self_;
+  }
 
   struct Admission {
-    AddressRight source{};
-    Match destination{};
+    bool owns_source = false;
+    RouterId egress{};
   };
   // For up to kLookupBatch well-formed IP packets; much quicker than one by one when the table is large.
-  void look_up(std::span<const MutableByteView> packets, Admission* results) const;
+  void look_up(std::span<const MutableByteView> packets, const RouteTable& routes, Admission* results) const;
 
  private:
-  // The claims on an address form a chain: the owners of its longest prefix, then those of each shorter one.
-  struct Claim {
-    Match next;
-    RouterId owner;
-    bool last_of_prefix;
-  };
-
   template <typename Key>
   struct Family {
-    RangeIndex<Key> matches;
-    RangeIndex<Key> rights;  // Only as large as this router's own prefixes make it.
+    PrefixTrie<Key> all;
+    PrefixTrie<Key> own;  // Only as large as this router's own prefixes make it.
   };
+  struct Selection;
 
   template <typename Key>
-  Family<Key> index_family(const std::vector<OwnedPrefix>& sorted, IpFamily family);
-  Match match_for(const IpAddress& address) const;
-
-  __extension__ using Key6 = unsigned __int128;
+  void change_family(Family<Key>& family, std::span<const OwnedPrefix> added,
+                     std::span<const OwnedPrefix> removed) const;
+  template <typename Key>
+  RouterId nearest_owner(const PrefixTrie<Key>& trie, const typename PrefixTrie<Key>::Claim* claim,
+                         const RouteTable& routes) const;
+  template <typename Key>
+  void look_up_family(const Family<Key>& family, std::span<const MutableByteView> packets,
+                      const Selection& selection, const RouteTable& routes, Admission* results) const;
+  // Calls `visit` with the address's family and key.
+  template <typename Visit>
+  auto in_family_of(const IpAddress& address, const Visit& visit) const;
 
   RouterId self_;
-  std::vector<Claim> claims_;
   Family<std::uint32_t> v4_;
-  Family<Key6> v6_;
+  Family<Ipv6Key> v6_;
+  std::vector<bool> withholding_;  // By router id.
 };
 
 }  // namespace plantain

@@ -19,7 +19,7 @@ LinkState::LinkState(RouterSettings settings, SequenceHints hints, LinkStateShel
       next_beat_(now),
       last_activity_(now) {
   apply_port_settings(now);
-  originator_.describe_prefixes(context_.settings.prefixes);
+  originator_.prefixes().configure(context_.settings.prefixes);
   while (originator_.is_laying_out()) originator_.lay_out_some_prefixes();
 }
 
@@ -93,10 +93,10 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
   const AdvertVersion version = advert.version();
   const bool is_news = !changes_nothing(advert, database());
   const bool can_wait = from != nullptr && !is_news;
-  prefixes_changed_ |= is_news && !key.holds_links();
   if (from != nullptr && is_news) check_on_accused(advert, *from);
   context_.database.store(advert);
   context_.neighborhood.forget(key);
+  tombstones_.note_stored(key);
   for (const auto& [number, port] : ports_) {
     port->on_stored(key, version, from, can_wait ? Urgency::kAtNextBeat : Urgency::kAtOnce);
   }
@@ -131,11 +131,20 @@ void LinkState::reconfigure(RouterSettings next, Instant now) {
     return !kept;
   });
   const RouterSettings old = std::exchange(context_.settings, std::move(next));
-  if (old.prefixes != settings().prefixes) originator_.describe_prefixes(settings().prefixes);
+  originator_.prefixes().configure(settings().prefixes);
   if (old.keys != settings().keys) {
     for (const auto& [number, port] : ports_) port->roll_keys();
   }
   apply_port_settings(now);
+}
+
+void LinkState::withhold_prefixes(bool withheld) {
+  originator_.withhold_prefixes(withheld);
+  describe_links();
+}
+
+void LinkState::retire(RouterId router) {
+  if (router != settings().id) store(tombstones_.make_for(router), nullptr);
 }
 
 void LinkState::apply_port_settings(Instant now) {
@@ -189,8 +198,9 @@ LinkState::News LinkState::advance(Instant now) {
   }
   context_.database.advance(now);
   if (context_.ports_changed) describe_links();
-  if (now >= next_slice_ && originator_.is_laying_out()) {
+  if (now >= next_slice_ && has_slices()) {
     originator_.lay_out_some_prefixes();
+    for (const Advert& advert : tombstones_.take_slice()) store(advert, nullptr);
     next_slice_ = now + kSliceInterval;
   }
   for (const Advert& advert : originator_.take_due(now)) store(advert, nullptr);
@@ -200,8 +210,7 @@ LinkState::News LinkState::advance(Instant now) {
   if (on_beat) {
     for (const auto& [number, port] : ports_) port->send_beat(now, next_beat_);
   }
-  return {std::exchange(stored_, {}), std::exchange(context_.ports_changed, false),
-          std::exchange(prefixes_changed_, false)};
+  return {std::exchange(stored_, {}), std::exchange(context_.ports_changed, false)};
 }
 
 void LinkState::schedule_beat(bool on_beat, Instant now) {
@@ -250,9 +259,9 @@ bool LinkState::is_returning(Instant now) const {
 }
 
 bool LinkState::is_idle() const {
-  return originator_.is_idle() && std::none_of(ports_.begin(), ports_.end(), [](const auto& entry) {
-           return entry.second->status() == LinkStatus::kSyncing;
-         });
+  return originator_.is_idle() && !has_slices() &&
+         std::none_of(ports_.begin(), ports_.end(),
+                      [](const auto& entry) { return entry.second->status() == LinkStatus::kSyncing; });
 }
 
 }  // namespace plantain

@@ -10,6 +10,7 @@
 
 #include "core/linkstate/adjacency.hpp"
 #include "core/linkstate/originator.hpp"
+#include "core/linkstate/tombstones.hpp"
 
 namespace plantain {
 
@@ -21,7 +22,6 @@ class LinkState {
   struct News {
     std::vector<AdvertKey> adverts;
     bool ports = false;
-    bool prefixes = false;
   };
 
   LinkState(RouterSettings settings, SequenceHints hints, LinkStateShell& shell, Instant now);
@@ -30,6 +30,9 @@ class LinkState {
   void set_carrier(PortNumber port, bool present, Instant now);
   void hint_unreachable(PortNumber port);
   void reconfigure(RouterSettings settings, Instant now);
+  void learn_prefixes(PrefixDelta delta) { originator_.prefixes().learn(std::move(delta)); }
+  void withhold_prefixes(bool withheld);
+  void retire(RouterId router);
   void leave(Instant now);
   // Links elsewhere keep being suspected wrongly, for about this long.
   void expect_lateness(Duration false_alarm, Instant now);
@@ -42,8 +45,7 @@ class LinkState {
   News advance(Instant now);
   Instant next_beat() const { return next_beat_; }
   Instant next_wake() const {
-    return std::min(
-        {next_beat_, originator_.next_wake(), originator_.is_laying_out() ? next_slice_ : kNever});
+    return std::min({next_beat_, originator_.next_wake(), has_slices() ? next_slice_ : kNever});
   }
 
   const RouterSettings& settings() const { return context_.settings; }
@@ -67,15 +69,16 @@ class LinkState {
   void store(const Advert& advert, const Adjacency* from);
   void check_on_accused(const Advert& advert, const Adjacency& from);
   void schedule_beat(bool on_beat, Instant now);
+  bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
   void describe_links();
   void apply_port_settings(Instant now);
   Adjacency* find_port(PortNumber number) const;
 
   PortContext context_;
   Originator originator_;
+  Tombstones tombstones_{context_.database};
   Ports ports_;
   std::vector<AdvertKey> stored_;
-  bool prefixes_changed_ = false;
   bool neighbor_accused_ = false;
   Instant next_beat_;
   Instant next_early_beat_{};

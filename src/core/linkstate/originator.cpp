@@ -19,8 +19,6 @@ constexpr Duration kTwinLeapInterval = 1s;
 constexpr Duration kGoodNewsInterval = 50ms;
 // A link to a router that is cut off waits only long enough for the links beside it to come up too.
 constexpr Duration kReconnectionInterval = 2ms;
-// A few milliseconds of work. A million prefixes at once would silence the router for several beats.
-constexpr int kPartsPerSlice = 128;
 
 std::uint64_t first_sequence(const SequenceHints& hints) {
   const std::uint64_t clock = std::clamp<std::int64_t>(hints.since_unix_epoch.count(), 0, kMaxClockHint);
@@ -50,7 +48,8 @@ void Originator::describe(std::uint16_t part, AdvertContent content) {
   changed_.erase(part);
   const AdvertContent advertised = content_of(part);
   if (content == advertised) return;
-  urgent_ = urgent_ || is_bad_news(advertised.links, content.links);
+  urgent_ = urgent_ || is_bad_news(advertised.links, content.links) ||
+            content.withholding != advertised.withholding;
   // Until its first link is known, nothing reaches this router.
   if (advertised.links.empty() && !content.links.empty()) last_good_news_ = Instant::min();
   changed_.emplace(part, std::move(content));
@@ -59,33 +58,30 @@ void Originator::describe(std::uint16_t part, AdvertContent content) {
 void Originator::describe_links(const RouterSettings& settings, std::span<const AdvertLink> links) {
   for (std::uint16_t part = 0; part < kLinkParts; ++part) {
     AdvertContent content;
-    if (part == 0) content = {.mode = settings.mode, .drained = settings.drained, .name = settings.name};
+    if (part == 0)
+      content = {.mode = settings.mode,
+                 .drained = settings.drained,
+                 .name = settings.name,
+                 .withholding = withholding_};
     std::copy_if(links.begin(), links.end(), std::back_inserter(content.links),
                  [&](const AdvertLink& link) { return part_of(link.port) == part; });
     describe(part, std::move(content));
   }
 }
 
-void Originator::describe_prefixes(PrefixSet prefixes) {
-  relayout_.emplace(Relayout{PrefixLayout(std::move(prefixes))});
-}
-
 void Originator::lay_out_some_prefixes() {
-  for (int step = 0; step < kPartsPerSlice && relayout_; ++step) {
-    auto& [layout, part, refilling] = *relayout_;
-    const bool exists = changed_.contains(part) || database_.find({self_, part}) != nullptr;
-    if (!refilling && exists) {
-      layout.note_placed(content_of(part++).prefixes);
-    } else if (!refilling) {
-      refilling = true;
-      part = kLinkParts;
-    } else if (exists || !layout.all_placed()) {
-      AdvertContent content = content_of(part);
-      layout.refill(content.prefixes);
-      describe(part++, std::move(content));
-    } else {
-      relayout_.reset();
+  for (const auto& [part, edits] : layout_.take_slice()) {
+    AdvertContent content = content_of(part);
+    std::vector<IpPrefix>& listed = content.prefixes;
+    for (const IpPrefix& prefix : edits) {
+      const auto place = std::ranges::lower_bound(listed, prefix);
+      if (place != listed.end() && *place == prefix) {
+        listed.erase(place);
+      } else {
+        listed.insert(place, prefix);
+      }
     }
+    describe(part, std::move(content));
   }
 }
 

@@ -19,10 +19,12 @@ class Originator {
   Originator(RouterId self, SequenceHints hints, const Database& database, LinkStateShell& shell);
 
   void describe_links(const RouterSettings& settings, std::span<const AdvertLink> links);
-  // Takes effect as lay_out_some_prefixes() is called, until is_laying_out() is false.
-  void describe_prefixes(PrefixSet prefixes);
+  // Takes effect with the next describe_links().
+  void withhold_prefixes(bool withheld) { withholding_ = withheld; }
+  // Changes to it take effect as lay_out_some_prefixes() is called, until is_laying_out() is false.
+  PrefixLayout& prefixes() { return layout_; }
   void lay_out_some_prefixes();
-  bool is_laying_out() const { return relayout_.has_value(); }
+  bool is_laying_out() const { return layout_.has_work(); }
   // Someone holds a copy of our own that is newer than ours: from an earlier life, or from a twin.
   void challenge(AdvertKey key, Sequence sequence);
 
@@ -33,16 +35,10 @@ class Originator {
   void hurry(bool hurried) { hurried_ = hurried; }
   Instant next_wake() const;
 
-  bool is_idle() const { return changed_.empty() && challenged_.empty() && !relayout_; }
+  bool is_idle() const { return changed_.empty() && challenged_.empty() && !is_laying_out(); }
   bool has_duplicate_id(Instant now) const;
 
  private:
-  struct Relayout {
-    PrefixLayout layout;
-    std::uint16_t part = kLinkParts;
-    bool refilling = false;  // The second pass over the parts.
-  };
-
   AdvertContent content_of(std::uint16_t part) const;
   void describe(std::uint16_t part, AdvertContent content);
   void answer_challenges(Instant now);
@@ -56,7 +52,8 @@ class Originator {
   Sequence sequence_;
   std::uint64_t reserved_ = 0;
   absl::btree_map<std::uint16_t, AdvertContent> changed_;
-  std::optional<Relayout> relayout_;
+  PrefixLayout layout_;
+  bool withholding_ = false;
   bool urgent_ = false;
   bool hurried_ = false;
   Instant last_good_news_ = Instant::min();

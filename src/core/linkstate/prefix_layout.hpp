@@ -1,8 +1,11 @@
-// Fits a new set of prefixes into a router's advertised parts, a part at a time. A prefix stays in its part
-// for as long as it is wanted, so that no router ever misses it in between.
+// Decides which advertised part holds each of a router's prefixes, a slice of the work at a time. A prefix
+// stays in its part for as long as it is wanted, so that no router ever misses it in between.
 #pragma once
 
-#include <optional>
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <deque>
 #include <vector>
 
 #include "core/linkstate/prefix_set.hpp"
@@ -11,20 +14,38 @@ namespace plantain {
 
 class PrefixLayout {
  public:
-  explicit PrefixLayout(PrefixSet wanted) : wanted_(std::move(wanted)), placed_(wanted_.sorted().size()) {}
+  // By part, the prefixes that come or go, in order: each is added if the part lacks it, and else removed.
+  using Edits = absl::btree_map<std::uint16_t, std::vector<IpPrefix>>;
 
-  // First, for each part as it stands.
-  void note_placed(const std::vector<IpPrefix>& part);
-  // Then for each again, and for new ones until all are placed: drops what is unwanted and fills the room.
-  void refill(std::vector<IpPrefix>& part);
-  bool all_placed() const { return next_ == placed_.size(); }
+  // A prefix is wanted while it is configured, or learnt, or both.
+  void configure(PrefixSet prefixes) { next_ = std::move(prefixes); }
+  void learn(PrefixDelta delta);
+
+  bool has_work() const { return !deltas_.empty() || is_sweeping() || !next_.shares_with(target_); }
+  Edits take_slice();
 
  private:
-  std::optional<std::size_t> position_of(const IpPrefix& prefix) const;
+  bool is_sweeping() const { return !before_.shares_with(target_); }
+  void sweep(Edits& edits);
+  void apply_deltas(Edits& edits);
+  void place(const IpPrefix& prefix, Edits& edits);
+  void displace(const IpPrefix& prefix, Edits& edits);
 
-  PrefixSet wanted_;
-  std::vector<bool> placed_;
-  std::size_t next_ = 0;  // All before this one are placed.
+  // A sweep goes through two configured sets side by side. It always ends before the next begins, so that
+  // reloads cannot starve the last prefixes.
+  PrefixSet before_;
+  PrefixSet target_;
+  PrefixSet next_;
+  std::size_t before_at_ = 0;
+  std::size_t target_at_ = 0;
+
+  std::deque<PrefixDelta> deltas_;
+  std::size_t delta_at_ = 0;
+  absl::btree_set<IpPrefix> learnt_;
+
+  absl::btree_map<IpPrefix, std::uint16_t> part_of_;
+  std::vector<std::uint8_t> sizes_;  // By part, from the first that holds prefixes.
+  absl::btree_set<std::uint16_t> with_room_;
 };
 
 }  // namespace plantain

@@ -25,12 +25,17 @@ class PrefixSet {
     return sorted_ ? *sorted_ : none;
   }
 
-  bool operator==(const PrefixSet& other) const {
-    return sorted_ == other.sorted_ || sorted() == other.sorted();
-  }
+  bool shares_with(const PrefixSet& other) const { return sorted_ == other.sorted_; }
+  bool operator==(const PrefixSet& other) const { return shares_with(other) || sorted() == other.sorted(); }
 
  private:
   std::shared_ptr<const std::vector<IpPrefix>> sorted_;
+};
+
+// Removals count first.
+struct PrefixDelta {
+  std::vector<IpPrefix> added;
+  std::vector<IpPrefix> removed;
 };
 
 }  // namespace plantain

@@ -22,7 +22,9 @@ bool changes_nothing(const Advert& advert, const Database& database) {
   const Advert* held = database.find(key);
   if (held == nullptr) return false;
   if (!key.holds_links()) return held->says_the_same_as(advert);
-  if (held->mode() != advert.mode() || held->is_drained() != advert.is_drained()) return false;
+  if (held->mode() != advert.mode() || held->is_drained() != advert.is_drained() ||
+      held->is_withholding() != advert.is_withholding())
+    return false;
   for (const AdvertLinks links : {held->links(), advert.links()}) {
     for (const AdvertLink link : links) {
       const std::optional<AdvertLink> was = held->links().find(link.port);

@@ -15,6 +15,7 @@ constexpr std::size_t kNameAt = kContentAt + 2;
 constexpr std::uint8_t kMultipathFlag = 1;
 constexpr std::uint8_t kDrainedFlag = 2;
 constexpr std::uint8_t kRetiredFlag = 4;
+constexpr std::uint8_t kWithholdingFlag = 8;
 
 std::uint32_t hash_content(ByteView advert) {
   return XXH32(advert.data() + kContentAt, advert.size() - kContentAt, 0);
@@ -85,7 +86,8 @@ Advert::Advert(AdvertKey key, Sequence sequence, const AdvertContent& content) {
   append(bytes_, key.origin, key.part, sequence, std::uint32_t{0});
   if (key.part == 0) {
     const std::uint8_t flags = (content.mode == Mode::kMultipath ? kMultipathFlag : 0) |
-                               (content.drained ? kDrainedFlag : 0) | (content.retired ? kRetiredFlag : 0);
+                               (content.drained ? kDrainedFlag : 0) | (content.retired ? kRetiredFlag : 0) |
+                               (content.withholding ? kWithholdingFlag : 0);
     append(bytes_, flags, static_cast<std::uint8_t>(content.name.size()));
     bytes_.insert(bytes_.end(), content.name.begin(), content.name.end());
   }
@@ -128,6 +130,8 @@ bool Advert::is_drained() const { return (flags() & kDrainedFlag) != 0; }
 
 bool Advert::is_retired() const { return (flags() & kRetiredFlag) != 0; }
 
+bool Advert::is_withholding() const { return (flags() & kWithholdingFlag) != 0; }
+
 std::size_t Advert::items_at() const { return key().part == 0 ? kNameAt + bytes_[kNameSizeAt] : kContentAt; }
 
 std::size_t Advert::list_at() const {
@@ -157,6 +161,7 @@ AdvertContent Advert::content() const {
   if (key().part == 0) {
     content = {mode(), is_drained(), std::string(bytes_.data() + kNameAt, bytes_.data() + items_at())};
     content.retired = is_retired();
+    content.withholding = is_withholding();
   }
   ByteReader items(bytes().subspan(items_at()));
   read_items(items, [&](std::uint8_t type, PortNumber port, ByteView value) {

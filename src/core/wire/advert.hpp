@@ -92,7 +92,10 @@ struct AdvertContent {
   std::vector<AdvertLink> links;  // In order of port.
   std::vector<IpPrefix> prefixes;
   std::vector<AdvertItem> items;
-  bool retired = false;  // Part 0 only: it is a tombstone (rule R9).
+
+  // Part 0 only.
+  bool retired = false;      // It is a tombstone (rule R9).
+  bool withholding = false;  // None of the router's prefixes counts for now.
 
   bool operator==(const AdvertContent&) const = default;
 };
@@ -143,6 +146,7 @@ class Advert {
   Mode mode() const;
   bool is_drained() const;
   bool is_retired() const;
+  bool is_withholding() const;
   AdvertLinks links() const;
   bool says_the_same_as(const Advert& other) const;
 

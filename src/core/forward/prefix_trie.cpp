@@ -1,0 +1,301 @@
+#include "core/forward/prefix_trie.hpp"
+
+#include <algorithm>
+#include <array>
+#include <iterator>
+#include <memory>
+#include <tuple>
+
+namespace plantain {
+namespace {
+
+constexpr std::size_t kMostInBucket = 12;
+// A branch's last slot is for keys that differ in the bytes that it skips, and stays empty.
+constexpr unsigned kOutside = 256;
+constexpr std::size_t kCacheLine = 64;
+
+// By length of prefix.
+template <typename Key>
+constexpr auto kMasks = [] {
+  std::array<Key, sizeof(Key) * 8 + 1> masks{};
+  for (std::size_t length = 1; length < masks.size(); ++length)
+    masks[length] = ~Key{0} << (sizeof(Key) * 8 - length);
+  return masks;
+}();
+
+constexpr auto kInOrder = [](const auto& a, const auto& b) {
+  return std::tuple(+a.key, +a.length, raw(a.owner)) < std::tuple(+b.key, +b.length, raw(b.owner));
+};
+
+template <typename Claim, typename Key>
+const Claim* last_holding(std::span<const Claim> claims, Key key, unsigned limit) {
+  for (auto claim = claims.rbegin(); claim != claims.rend(); ++claim) {
+    if ((key & kMasks<Key>[claim->length]) == claim->key && claim->length < limit) return &*claim;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+template <typename Key>
+struct PrefixTrie<Key>::Branch {
+  // For each slot, how many of its own claims there are up to the last that covers it.
+  using Ends = std::array<std::uint32_t, kOutside + 1>;
+  using Children = std::array<Node, kOutside + 1>;
+
+  // Most branches have only claims or only children, and point here for the other.
+  static constexpr Ends kNoEnds{};
+  static inline const Children kNoChildren{};
+
+  Branch(Key key, unsigned byte) : base(key & kMasks<Key>[8 * byte]), shift(kBits - 8 - 8 * byte) {}
+
+  unsigned byte() const { return (kBits - 8 - shift) / 8; }
+  unsigned slot_of(Key key) const { return std::min<Key>((key ^ base) >> shift, kOutside); }
+
+  Key base;
+  unsigned shift;
+  const Claim* first = nullptr;
+  const Ends* ends = &kNoEnds;
+  const Children* children = &kNoChildren;
+
+  Node own;
+  std::shared_ptr<const Ends> kept_ends;
+  std::unique_ptr<Children> kept_children;
+};
+
+// A node is one block: the header, and then its claims or its branch.
+template <typename Key>
+PrefixTrie<Key>::Node::Node(std::span<const Claim> claims) {
+  if (claims.empty()) return;
+  tagged_ = static_cast<std::byte*>(operator new(sizeof(Header) + claims.size_bytes()));
+  new (tagged_) Header{1, static_cast<std::uint32_t>(claims.size())};
+  auto* copies = reinterpret_cast<Claim*>(header() + 1);
+  std::uninitialized_copy(claims.begin(), claims.end(), copies);
+  for (std::size_t i = 0; i < claims.size(); ++i) {
+    copies[i].is_first =
+        i == 0 || claims[i].key != claims[i - 1].key || claims[i].length != claims[i - 1].length;
+  }
+}
+
+template <typename Key>
+PrefixTrie<Key>::Node::Node(Branch&& branch) {
+  std::size_t size = branch.own.size();
+  for (const Node& child : *branch.children) size += child.size();
+  auto* block = static_cast<std::byte*>(operator new(alignof(Branch) + sizeof(Branch)));
+  static_assert(sizeof(Header) <= alignof(Branch));
+  new (block) Header{1, static_cast<std::uint32_t>(size)};
+  new (block + alignof(Branch)) Branch(std::move(branch));
+  tagged_ = block + 1;
+}
+
+template <typename Key>
+PrefixTrie<Key>::Node::Node(const Node& other) : tagged_(other.tagged_) {
+  if (*this) header()->references.fetch_add(1, std::memory_order_relaxed);
+}
+
+template <typename Key>
+PrefixTrie<Key>::Node::~Node() {
+  if (!*this || header()->references.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+  if (is_branch()) branch().~Branch();
+  operator delete(header());
+}
+
+template <typename Key>
+auto PrefixTrie<Key>::Node::branch() const -> const Branch& {
+  return *reinterpret_cast<const Branch*>(tagged_ - 1 + alignof(Branch));
+}
+
+template <typename Key>
+auto PrefixTrie<Key>::Node::claims() const -> std::span<const Claim> {
+  if (!*this) return {};
+  return {reinterpret_cast<const Claim*>(header() + 1), header()->size};
+}
+
+template <typename Key>
+std::size_t PrefixTrie<Key>::Node::size() const {
+  return *this ? header()->size : 0;
+}
+
+template <typename Key>
+void PrefixTrie<Key>::Node::prefetch() const {
+  const auto address = reinterpret_cast<std::uintptr_t>(tagged_);
+  for (std::size_t ahead = 0; ahead < kMostInBucket * sizeof(Claim); ahead += kCacheLine) {
+    __builtin_prefetch(reinterpret_cast<const void*>(address + ahead));  // NOLINT(performance-no-int-to-ptr)
+  }
+}
+
+// Makes the nodes of a changed trie. Every list of claims is in order.
+template <typename Key>
+struct PrefixTrie<Key>::Editor {
+  using Span = std::span<const Claim>;
+
+  static Node changed(const Node& node, Span added, Span removed) {
+    if (!node.is_branch()) return built(merged(node.claims(), added, removed));
+    const Branch& old = node.branch();
+    const unsigned byte = parting_byte(added, old.base, old.byte());
+    if (byte == old.byte()) return changed(old, added, removed);
+    Branch above(old.base, byte);
+    children_of(above)[above.slot_of(old.base)] = node;
+    return changed(above, added, removed);
+  }
+
+  static Node built(const Claims& claims) {
+    if (claims.size() <= kMostInBucket) return Node(claims);
+    return changed(Branch(claims[0].key, parting_byte(claims, claims[0].key, sizeof(Key) - 1)), claims, {});
+  }
+
+  static Node changed(const Branch& old, Span added, Span removed) {
+    const auto [own_added, deeper_added] = split(old, added);
+    const auto [own_removed, deeper_removed] = split(old, removed);
+    Branch next(old.base, old.byte());
+    if (own_added.empty() && own_removed.empty()) {
+      next.own = old.own;
+      next.kept_ends = old.kept_ends;
+    } else {
+      next.own = Node(merged(old.own.claims(), own_added, own_removed));
+      if (next.own) next.kept_ends = ends_of(next);
+    }
+    next.first = next.own.claims().data();
+    if (next.kept_ends) next.ends = next.kept_ends.get();
+
+    Span adding = deeper_added;
+    Span removing = deeper_removed;
+    const bool has_children = old.kept_children || !adding.empty();
+    for (unsigned slot = 0; has_children && slot < kOutside; ++slot) {
+      const Span in = take_slot(old, slot, adding);
+      const Span out = take_slot(old, slot, removing);
+      const Node& child = (*old.children)[slot];
+      if (Node made = in.empty() && out.empty() ? child : changed(child, in, out))
+        children_of(next)[slot] = std::move(made);
+    }
+    return simplified(Node(std::move(next)));
+  }
+
+  // The first byte, up to `last`, in which a claim ends or differs from `key`.
+  static unsigned parting_byte(Span claims, Key key, unsigned last) {
+    for (const Claim& claim : claims) {
+      while (last > 0 && (claim.length <= 8 * last || ((claim.key ^ key) & kMasks<Key>[8 * last]) != 0))
+        --last;
+    }
+    return last;
+  }
+
+  // Those that end in the branch's byte, and those that belong to its children.
+  static std::pair<Claims, Claims> split(const Branch& branch, Span claims) {
+    std::pair<Claims, Claims> lists;
+    for (const Claim& claim : claims) {
+      if (branch.slot_of(claim.key) == kOutside) continue;
+      (claim.length <= kBits - branch.shift ? lists.first : lists.second).push_back(claim);
+    }
+    return lists;
+  }
+
+  static Span take_slot(const Branch& branch, unsigned slot, Span& rest) {
+    std::size_t count = 0;
+    while (count < rest.size() && branch.slot_of(rest[count].key) == slot) ++count;
+    return std::exchange(rest, rest.subspan(count)).first(count);
+  }
+
+  static Claims merged(Span held, Span added, Span removed) {
+    Claims all(held.size() + added.size());
+    std::merge(held.begin(), held.end(), added.begin(), added.end(), all.begin(), kInOrder);
+    if (removed.empty()) return all;
+    Claims kept;
+    std::set_difference(all.begin(), all.end(), removed.begin(), removed.end(), std::back_inserter(kept),
+                        kInOrder);
+    return kept;
+  }
+
+  static auto ends_of(const Branch& branch) {
+    auto ends = std::make_shared<typename Branch::Ends>();
+    std::uint32_t end = 0;
+    for (const Claim& claim : branch.own.claims()) {
+      std::fill_n(&(*ends)[branch.slot_of(claim.key)], 1U << (kBits - branch.shift - claim.length), ++end);
+    }
+    return ends;
+  }
+
+  static auto& children_of(Branch& branch) {
+    if (!branch.kept_children) branch.kept_children = std::make_unique<typename Branch::Children>();
+    branch.children = branch.kept_children.get();
+    return *branch.kept_children;
+  }
+
+  // So that what has been withdrawn leaves nothing behind.
+  static Node simplified(const Node& node) {
+    const Branch& branch = node.branch();
+    if (node.size() <= kMostInBucket) {
+      Claims all(branch.own.claims().begin(), branch.own.claims().end());
+      for (const Node& child : *branch.children) std::ranges::copy(child.claims(), std::back_inserter(all));
+      std::sort(all.begin(), all.end(), kInOrder);
+      return Node(all);
+    }
+    if (branch.own) return node;
+    const Node& child = *std::ranges::find_if(*branch.children, &Node::operator bool);
+    return child.size() == node.size() ? child : node;
+  }
+};
+
+template <typename Key>
+PrefixTrie<Key> PrefixTrie<Key>::changed(Claims added, Claims removed) const {
+  if (added.empty() && removed.empty()) return *this;
+  for (Claims* claims : {&added, &removed}) {
+    if (!std::is_sorted(claims->begin(), claims->end(), kInOrder))
+      std::sort(claims->begin(), claims->end(), kInOrder);
+  }
+  PrefixTrie next;
+  next.root_ = Editor::changed(root_, added, removed);
+  return next;
+}
+
+template <typename Key>
+auto PrefixTrie<Key>::find(Key key, unsigned limit) const -> const Claim* {
+  const Claim* found = nullptr;
+  const Node* node = &root_;
+  while (node->is_branch()) {
+    const Branch& branch = node->branch();
+    const unsigned slot = branch.slot_of(key);
+    if (const Claim* own = last_holding<Claim>({branch.first, (*branch.ends)[slot]}, key, limit)) found = own;
+    node = &(*branch.children)[slot];
+  }
+  const Claim* last = last_holding(node->claims(), key, limit);
+  return last != nullptr ? last : found;
+}
+
+template <typename Key>
+void PrefixTrie<Key>::find_all(std::span<const Key> keys, const Claim** found) const {
+  std::array<const Node*, kLookupBatch> nodes;
+  std::array<std::uint32_t, kLookupBatch> descending;
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    found[i] = nullptr;
+    nodes[i] = &root_;
+    descending[i] = i;
+  }
+  for (std::size_t count = root_.is_branch() ? keys.size() : 0; count > 0;) {
+    const std::span level(descending.data(), std::exchange(count, 0));
+    for (const std::uint32_t i : level) {
+      const Branch& branch = nodes[i]->branch();
+      const unsigned slot = branch.slot_of(keys[i]);
+      const std::uint32_t end = (*branch.ends)[slot];
+      found[i] = end != 0 ? branch.first + end - 1 : found[i];
+      nodes[i] = &(*branch.children)[slot];
+      __builtin_prefetch(nodes[i]);
+    }
+    for (const std::uint32_t i : level) {
+      descending[count] = i;
+      count += nodes[i]->is_branch();
+    }
+  }
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    nodes[i]->prefetch();
+    __builtin_prefetch(found[i]);
+  }
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    if (const Claim* last = last_holding(nodes[i]->claims(), keys[i], kBits + 1)) found[i] = last;
+  }
+}
+
+template class PrefixTrie<std::uint32_t>;
+template class PrefixTrie<Ipv6Key>;
+
+}  // namespace plantain

@@ -1,0 +1,32 @@
+// Retires routers that are gone for good (rule R9). Part 0 of one is replaced by a tombstone, and whoever
+// holds that empties each older part, also those that turn up later from beyond a partition.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "core/linkstate/database.hpp"
+
+namespace plantain {
+
+class Tombstones {
+ public:
+  explicit Tombstones(const Database& database) : database_(database) {}
+
+  Advert make_for(RouterId router) const;
+  // The database stored this part.
+  void note_stored(AdvertKey key);
+
+  bool has_work() const { return !next_part_.empty(); }
+  // Empty parts to store and flood. Every router makes the same ones.
+  std::vector<Advert> take_slice();
+
+ private:
+  const Advert* find(RouterId router) const;
+
+  const Database& database_;
+  absl::btree_map<RouterId, std::uint16_t> next_part_;  // Where each router's older parts may begin.
+};
+
+}  // namespace plantain
