@@ -73,6 +73,15 @@ TEST_F(Outage, DisruptionAlsoCountsPacketsThatWereHeldOverTenMilliseconds) {
   EXPECT_EQ(longest_ms(check(), &EventOutcome::disruption), 0);
 }
 
+TEST_F(Outage, OfAHeldPacketBelongsToWhatHeldItAndNotToWhatReleasedIt) {
+  add_event(1s, EventKind::kPause, "b");
+  add_event(1500ms, EventKind::kResume, "b");
+  during({{1s, 1050ms}}, {.route = "abd", .held = 500ms});
+  const Report report = check();
+  EXPECT_EQ(report.events[0].disruption, 50ms);
+  EXPECT_EQ(report.events[1].disruption, 0ms);
+}
+
 TEST_F(Outage, ASlowerNewPathIsNoDisruptionButASlowDetourIs) {
   Topology delayed("delayed");
   for (const auto& router : scenario.topology.routers()) delayed.add_router(router);

@@ -79,6 +79,20 @@ std::unordered_map<std::uint64_t, std::vector<Stay>> find_stays(const WatchedPai
 
 }  // namespace
 
+Duration start_of_longest_wait(const Topology& topology, const Packet& packet) {
+  Duration due = packet.sent;
+  Duration start = due;
+  Duration longest{};
+  for (const Hop& hop : packet.journey.hops) {
+    if (hop.time - due > longest) {
+      longest = hop.time - due;
+      start = due;
+    }
+    if (hop.forwards()) due = hop.time + topology.links()[hop.link].delay;
+  }
+  return start;
+}
+
 std::vector<bool> find_late_packets(const Evidence& evidence, const WatchedPair& watched) {
   const UsualDelays usual(evidence, watched);
   const auto stays_by_flow = find_stays(watched);

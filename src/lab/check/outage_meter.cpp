@@ -119,22 +119,22 @@ void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
   for (std::size_t i = 0; i < packets.size(); ++i) {
     const WatchedPacket& packet = packets[i];
     if (!packet.loss && !late[i]) continue;
-    const Duration ended = packet.loss ? packet.loss->at : packet.delivered;
+    const Duration harmed = packet.loss ? packet.loss->at : packet.held_from;
     if (!timeline.reach_at(packet.sent).any->joins(watched.pair) ||
-        !timeline.reach_at(ended).any->joins(watched.pair))
+        !timeline.reach_at(harmed).any->joins(watched.pair))
       continue;
 
     std::set<std::size_t> suspects;
     const auto consider = [&](const LinkPath& path) {
       for (const LinkIndex link : path) {
-        if (const auto change = timeline.events().last_of(link, ended + kClockDoubt))
+        if (const auto change = timeline.events().last_of(link, harmed + kClockDoubt))
           suspects.insert(*change);
       }
     };
     for (const auto& path : {packet.path, earlier[i], later[packets.size() - 1 - i]}) {
       if (path) consider(watched.paths[*path]);
     }
-    if (packet.dropped_by) consider(default_route({*packet.dropped_by, watched.pair.destination}, ended));
+    if (packet.dropped_by) consider(default_route({*packet.dropped_by, watched.pair.destination}, harmed));
     for (auto use = times.begin(); !packet.path && use != times.end(); ++use) {
       if (any_between(use->second, packet.sent - kNearby, packet.sent + kNearby))
         consider(watched.paths[use->first]);

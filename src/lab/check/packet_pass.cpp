@@ -7,6 +7,7 @@
 #include "common/base/parallel.hpp"
 #include "lab/check/flow_meter.hpp"
 #include "lab/check/journey_judge.hpp"
+#include "lab/check/lateness.hpp"
 #include "lab/check/order_meter.hpp"
 #include "lab/check/outage_meter.hpp"
 #include "lab/check/packet_counter.hpp"
@@ -52,6 +53,7 @@ WatchedPacket watched_packet(const Evidence& evidence, const Packet& packet, Pat
   if (packet.is_lost() ? journey.joined > 0 : journey.ends_in_delivery())
     watched.path = paths.number_of(journey);
   if (!journey.hops.empty()) watched.delivered = journey.hops.back().time;
+  watched.held_from = start_of_longest_wait(evidence.topology, packet);
   if (!packet.is_lost()) return watched;
   watched.loss = explain_loss(evidence, packet);
   if (!journey.hops.empty() && journey.hops.back().visit.drop != 0)

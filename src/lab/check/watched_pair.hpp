@@ -13,7 +13,9 @@ struct WatchedPacket {
   std::optional<PathNumber> path;  // As far as it got. None if that is not known.
   std::optional<Loss> loss;
   std::optional<RouterIndex> dropped_by;
-  Duration delivered{};  // By its last router, if it shows its whole path.
+  // If it shows its whole path:
+  Duration delivered{};  // By its last router.
+  Duration held_from{};  // When its longest wait began.
 
   bool shows_whole_path() const { return path && !loss; }
 };
