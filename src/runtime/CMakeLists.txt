@@ -1,1 +1,1 @@
-plantain_library(runtime plantain_input plantain_forward Threads::Threads)
+plantain_library(runtime plantain_input plantain_forward Threads::Threads spdlog::spdlog)

@@ -23,7 +23,12 @@ int Access::descriptor(Way way) const {
 }
 
 Access::Read Access::read(Way way, ReceiveBatch& batch, const Accept& accept) {
-  if (way == Way::kTun) return {1, tun_->read(accept)};
+  if (way == Way::kTun) {
+    const auto admit = [&](MutableByteView packet) {
+      if (!guard_.refuses(packet)) accept(packet);
+    };
+    return {1, tun_->read(admit)};
+  }
   const Received received = port_->socket().receive(batch);
   for (const ReceivedMessage& message : received.messages) {
     for_each_segment(message.bytes, message.segment_size, std::cref(accept));
@@ -32,7 +37,10 @@ Access::Read Access::read(Way way, ReceiveBatch& batch, const Accept& accept) {
 }
 
 void Access::deliver(ByteView ip_packet) {
-  if (tun_ && leaves_by_tun(ip_packet)) return tun_->deliver(ip_packet);
+  if (tun_ && leaves_by_tun(ip_packet)) {
+    if (!guard_.refuses(ip_packet)) tun_->deliver(ip_packet);
+    return;
+  }
   port_ ? port_->deliver(ip_packet) : counters_[IoEvent::kDeliveryFailed].add();
 }
 

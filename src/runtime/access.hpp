@@ -1,5 +1,5 @@
 // One worker's way to the customers: its share of the UDP access port and of the TUN device, whichever the
-// router has. Only the worker calls it, but any thread may call drops().
+// router has. Only the worker calls it, but any thread may call drops() and guard_underlay().
 #pragma once
 
 #include <functional>
@@ -8,6 +8,7 @@
 #include "runtime/access_port.hpp"
 #include "runtime/tun_queue.hpp"
 #include "runtime/underlay.hpp"
+#include "runtime/underlay_guard.hpp"
 
 namespace plantain {
 
@@ -34,6 +35,8 @@ class Access {
   void flush();
   void end_round(const RoundEnd& round);
 
+  void guard_underlay(const std::vector<Endpoint>& routers) { guard_.set_routers(routers); }
+
   // Messages that the access port had no room for.
   std::uint64_t drops() const { return port_ ? port_->socket().drops() : 0; }
 
@@ -41,6 +44,7 @@ class Access {
   bool leaves_by_tun(ByteView ip_packet) const;
 
   IoCounters& counters_;
+  UnderlayGuard guard_{counters_};
   std::optional<AccessPort> port_;
   std::optional<TunQueue> tun_;
   std::vector<IpPrefix> tun_prefixes_;

@@ -28,6 +28,10 @@ void DataPlane::publish(const std::shared_ptr<const ForwardingTable>& table) {
   for (const auto& worker : parts_->workers) worker->publish(table);
 }
 
+void DataPlane::guard_underlay(const std::vector<Endpoint>& routers) {
+  for (const auto& worker : parts_->workers) worker->guard_underlay(routers);
+}
+
 // An idle worker may still hold an older session, and then has received nothing in this one.
 DataArrivals DataPlane::arrivals(PortNumber port) const {
   const PortTable* ports = parts_->ports.get();

@@ -38,6 +38,9 @@ class DataPlane {
   // Wakes nobody: a worker takes the newest table before its next batch.
   void publish(const std::shared_ptr<const ForwardingTable>& table);
 
+  // Where this router and its neighbours listen; see UnderlayGuard.
+  void guard_underlay(const std::vector<Endpoint>& routers);
+
   DataArrivals arrivals(PortNumber port) const;
   // Messages that the data sockets had no room for.
   std::uint64_t local_drops() const;

@@ -17,6 +17,7 @@ enum class IoEvent : std::uint8_t {
   kTunMalformed,          // Reads from the TUN device with an offload header that made no sense.
   kTunChecksumFilled,     // Packets whose checksum the kernel had left to the device.
   kTunCoalescingRefused,  // Coalesced writes that had to be repeated a packet at a time.
+  kUnderlayRefused,       // Links' own datagrams that were routed into the TUN device, or would leave by it.
   kBatchWaits,            // Pauses to let a batch fill.
   kCount
 };
@@ -24,7 +25,7 @@ enum class IoEvent : std::uint8_t {
 inline std::string_view to_string(IoEvent event) {
   return name_of(event, "socket_overflow", "access_overflow", "small_socket_buffer", "send_failed",
                  "segmentation_refused", "mtu_lowered", "delivery_failed", "tun_malformed",
-                 "tun_checksum_filled", "tun_coalescing_refused", "batch_waits");
+                 "tun_checksum_filled", "tun_coalescing_refused", "underlay_refused", "batch_waits");
 }
 
 using IoCounters = CounterSet<IoEvent>;

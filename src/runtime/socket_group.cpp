@@ -74,7 +74,7 @@ Received SocketGroup::receive(ReceiveBatch& batch) {
   return {messages, messages.size() == most};
 }
 
-int SocketGroup::send(const Endpoint& to, ByteView bytes, std::size_t segment_size) {
+int SocketGroup::send(const Destination& to, ByteView bytes, std::size_t segment_size) {
   for (std::size_t tried = 1;; ++tried) {
     const int error = sockets_[sending_].send(to, bytes, segment_size);
     if (error != EAGAIN || tried == sockets_.size()) return error;

@@ -29,7 +29,7 @@ class SocketGroup {
   // The messages may lie in `batch`, and need not name their senders.
   Received receive(ReceiveBatch& batch);
   // As UdpSocket::send(). When one socket's buffer is full, the next takes over.
-  int send(const Endpoint& to, ByteView bytes, std::size_t segment_size = 0);
+  int send(const Destination& to, ByteView bytes, std::size_t segment_size = 0);
   // Enlarges a lone socket's buffer, as far as the host allows, so that at this rate it outlasts a stall.
   // Given the rate that is served, it does not lengthen the queue of a worker that is merely starved.
   void make_room_for(double bytes_per_second);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "runtime/outgoing_message.hpp"
 #include "runtime/socket_address.hpp"
 
 namespace plantain {
@@ -78,6 +79,7 @@ ReceiveBatch::~ReceiveBatch() = default;
 
 UdpSocket::UdpSocket(const Endpoint& local, UdpOptions options)
     : descriptor_(checked(open_socket(local.address.family), "cannot open a socket for " + to_string(local))),
+      bound_address_(local.address),
       report_errors_(options.report_errors) {
   ask_for_receive_buffer(options.buffer_bytes);
   ask_for_buffer(descriptor(), SO_SNDBUFFORCE, SO_SNDBUF, options.buffer_bytes);
@@ -121,18 +123,9 @@ std::span<const ReceivedMessage> UdpSocket::receive(ReceiveBatch& batch, std::si
   return std::span(batch.messages_).first(std::max(count, 0));
 }
 
-int UdpSocket::send(const Endpoint& to, ByteView bytes, std::size_t segment_size) {
-  SocketAddress address = to_socket_address(to);
-  iovec buffer{const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
-  msghdr header{&address, sizeof address, &buffer, 1};
-  ControlBuffer<std::uint16_t> control;
-  if (segment_size != 0 && bytes.size() > segment_size) {
-    header.msg_control = &control;
-    header.msg_controllen = sizeof control;
-    cmsghdr* option = CMSG_FIRSTHDR(&header);
-    *option = {CMSG_LEN(sizeof(std::uint16_t)), SOL_UDP, UDP_SEGMENT};
-    store<std::uint16_t>(CMSG_DATA(option), segment_size);
-  }
+int UdpSocket::send(const Destination& to, ByteView bytes, std::size_t segment_size) {
+  OutgoingMessage message;
+  const msghdr header = message.prepare(to, bound_address_, bytes, segment_size);
   for (int attempt = 1;; ++attempt) {
     if (::sendmsg(descriptor(), &header, 0) >= 0) return 0;
     if (!report_errors_ || errno == EAGAIN || attempt == kAttempts) return errno;
@@ -174,11 +167,12 @@ void UdpSocket::ask_for_receive_buffer(int bytes) {
   ask_for_buffer(descriptor(), SO_RCVBUFFORCE, SO_RCVBUF, bytes);
 }
 
-std::optional<std::size_t> path_mtu(const Endpoint& to) {
-  const FileDescriptor socket(open_socket(to.address.family));
-  const SocketAddress address = to_socket_address(to);
+std::optional<std::size_t> path_mtu(const Destination& to) {
+  const FileDescriptor socket(open_socket(to.endpoint.address.family));
+  set_option(socket.get(), SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(to.outlet.interface));
+  const SocketAddress address = to_socket_address(to.endpoint);
   if (::connect(socket.get(), &address.any, sizeof address) < 0) return std::nullopt;
-  const bool v4 = to.address.family == IpFamily::kV4;
+  const bool v4 = to.endpoint.address.family == IpFamily::kV4;
   return get_option<int>(socket.get(), v4 ? SOL_IP : SOL_IPV6, v4 ? IP_MTU : IPV6_MTU);
 }
 

@@ -69,13 +69,14 @@ class UdpSocket {
 
   int descriptor() const { return descriptor_.get(); }
   Endpoint local_endpoint() const;
+  const IpAddress& bound_address() const { return bound_address_; }
 
   // What is waiting, up to the batch's capacity or `most`. Valid until the batch is used again.
   std::span<const ReceivedMessage> receive(ReceiveBatch& batch, std::size_t most = SIZE_MAX);
 
   // Returns 0 or an errno. With a `segment_size`, the kernel cuts `bytes` into datagrams of that size.
   // A send that fails only because of an ICMP error about an earlier one is tried again.
-  int send(const Endpoint& to, ByteView bytes, std::size_t segment_size = 0);
+  int send(const Destination& to, ByteView bytes, std::size_t segment_size = 0);
   std::uint64_t sends_retried() const { return std::atomic_ref(sends_retried_); }
 
   // With report_errors: the destination of the next datagram that came back as unreachable. Its start, as
@@ -89,11 +90,12 @@ class UdpSocket {
 
  private:
   FileDescriptor descriptor_;
+  IpAddress bound_address_;
   bool report_errors_;
   mutable std::uint64_t sends_retried_ = 0;  // A std::atomic would stop the socket from moving.
 };
 
 // The MTU of the kernel's present route to `to`, if there is one.
-std::optional<std::size_t> path_mtu(const Endpoint& to);
+std::optional<std::size_t> path_mtu(const Destination& to);
 
 }  // namespace plantain

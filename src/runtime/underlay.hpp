@@ -10,7 +10,7 @@ namespace plantain {
 // Datagrams for one neighbour, back to back: `segment_size` bytes each, but the last may be shorter.
 struct Burst {
   PortNumber port{};
-  Endpoint to;
+  Destination to;
   ByteView datagrams;
   std::size_t segment_size = 0;
 };

@@ -34,7 +34,8 @@ void UnderlaySender::send(const Burst& burst) {
 void UnderlaySender::handle_refusal(const Burst& burst) {
   counters_[IoEvent::kSegmentationRefused].add();
   const std::optional<std::size_t> mtu = path_mtu(burst.to);
-  const std::size_t fitting = mtu ? datagram_capacity(*mtu, burst.to.address.family) : burst.segment_size;
+  const std::size_t fitting =
+      mtu ? datagram_capacity(*mtu, burst.to.endpoint.address.family) : burst.segment_size;
   if (fitting < burst.segment_size) {
     counters_[IoEvent::kMtuLowered].add();
     on_smaller_size_(burst.port, fitting);

@@ -148,8 +148,7 @@ void Worker::install_newest_table() {
 }
 
 void Worker::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) {
-  wiring_.underlay->send(
-      {link.port, endpoint_of(link.neighbor_address, Channel::kData), datagrams, segment_size});
+  wiring_.underlay->send({link.port, link.destination(Channel::kData), datagrams, segment_size});
 }
 
 }  // namespace plantain

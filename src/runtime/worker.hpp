@@ -20,6 +20,7 @@ class Worker final : ForwarderShell {
   ~Worker() override;
 
   void publish(std::shared_ptr<const ForwardingTable> table) { tables_.put(std::move(table)); }
+  void guard_underlay(const std::vector<Endpoint>& routers) { access_.guard_underlay(routers); }
   void send_probe(Probe probe) { probes_.put(std::move(probe)); }
 
   DataArrivals arrivals(PortNumber port) const { return forwarder_.arrivals(port); }

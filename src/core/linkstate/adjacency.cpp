@@ -89,6 +89,7 @@ void Adjacency::open_session(const Hello& hello, Instant now) {
       .neighbor = hello.sender.router,
       .neighbor_port = hello.sender.port,
       .neighbor_address = address,
+      .outlet = settings().outlet,
       .datagram_capacity = datagram_capacity(std::min(settings().mtu, hello.mtu), address.address.family)};
   const SessionEnd local{context_.settings.id, settings().number, unused_nonce_};
   session_ = std::make_unique<Session>(
@@ -195,7 +196,7 @@ bool Adjacency::note_accusation(RouterId router) {
 }
 
 void Adjacency::reconfigure(const PortSettings& next, Instant now) {
-  if (next.neighbor_address != settings().neighbor_address ||
+  if (next.neighbor_address != settings().neighbor_address || next.outlet != settings().outlet ||
       next.neighbor_port != settings().neighbor_port || next.mtu != settings().mtu) {
     leave(now);
   }

@@ -9,6 +9,7 @@
 #include "common/base/ids.hpp"
 #include "common/base/ip.hpp"
 #include "core/wire/authenticator.hpp"
+#include "core/wire/datagram.hpp"
 
 namespace plantain {
 
@@ -25,7 +26,8 @@ struct LinkSession {
   PortNumber port{};
   RouterId neighbor{};
   PortNumber neighbor_port{};
-  Endpoint neighbor_address;          // Its control channel; see endpoint_of().
+  Endpoint neighbor_address;  // Its control channel; see endpoint_of().
+  Outlet outlet;
   std::size_t datagram_capacity = 0;  // From the smaller of the two ends' MTUs.
 
   std::uint32_t local_session = 0;   // Arriving datagrams must name this,
@@ -35,6 +37,8 @@ struct LinkSession {
 
   // The last control counter used. Shared, since two threads seal control datagrams (rule D7).
   std::shared_ptr<std::atomic<std::uint64_t>> control_counter;
+
+  Destination destination(Channel channel) const { return {endpoint_of(neighbor_address, channel), outlet}; }
 };
 
 // What forwarding has received in one session, summed over its lanes. Link state reads loss from it.

@@ -12,7 +12,7 @@ namespace plantain {
 
 struct ControlDatagram {
   PortNumber port{};
-  Endpoint to;
+  Destination to;
   Bytes bytes;
 };
 

@@ -72,6 +72,7 @@ json neighbors_view(const HealthSnapshot& health, const Directory& directory) {
   json result = json::array();
   for (const PortReport& port : health.ports) {
     const auto& traffic = health.data.forwarding.ports[raw(port.settings.number)];
+    const bool lacks_interface = health.missing_interfaces.contains(port.settings.number);
     json counters = control_counters(port.counters);
     counters.update({{"packets_in", traffic.packets_in.value()},
                      {"packets_out", traffic.packets_out.value()},
@@ -82,7 +83,7 @@ json neighbors_view(const HealthSnapshot& health, const Directory& directory) {
                       {"address", to_string(port.settings.neighbor_address)},
                       {"neighbor_port", raw(port.settings.neighbor_port)},
                       {"status", to_string(port.status)},
-                      {"cause", to_string(port.cause)},
+                      {"cause", lacks_interface ? "no_such_interface" : to_string(port.cause)},
                       {"since_s", std::min(health.taken - port.since, health.uptime) / 1.0s},
                       {"cost", port.settings.cost},
                       {"drained", port.settings.drained},

@@ -15,11 +15,11 @@ LinkSockets::LinkSockets(std::unique_ptr<ControlUnderlay> underlay, const std::v
 }
 
 void LinkSockets::set_ports(const std::vector<PortSettings>& ports) {
-  const std::map<PortNumber, Endpoint> old = std::exchange(neighbors_, {});
+  const std::map<PortNumber, Destination> old = std::exchange(neighbors_, {});
   for (const PortSettings& port : ports) {
-    neighbors_[port.number] = port.neighbor_address;
+    const Destination& to = neighbors_[port.number] = {port.neighbor_address, port.outlet};
     const auto was = old.find(port.number);
-    if (was == old.end() || was->second != port.neighbor_address) unanswered_.expect_answer(port.number);
+    if (was == old.end() || was->second != to) unanswered_.expect_answer(port.number);
   }
 }
 
@@ -30,10 +30,11 @@ void LinkSockets::send(PortNumber port, Channel channel, ByteView datagram) {
     beat_sessions_[raw(port)] = header->to_session;
     unanswered_.note_session(port);
   } else if (header && header->kind == DatagramKind::kHello) {
-    unanswered_.note_hello(port, neighbor->second, std::chrono::steady_clock::now());
+    unanswered_.note_hello(port, neighbor->second.endpoint, std::chrono::steady_clock::now());
   }
-  ready_[raw(channel)].push_back(
-      {port, endpoint_of(neighbor->second, channel), Bytes(datagram.begin(), datagram.end())});
+  ready_[raw(channel)].push_back({port,
+                                  {endpoint_of(neighbor->second.endpoint, channel), neighbor->second.outlet},
+                                  Bytes(datagram.begin(), datagram.end())});
 }
 
 void LinkSockets::flush() {
@@ -48,7 +49,7 @@ std::vector<PortNumber> LinkSockets::take_hints(Instant now) {
   std::vector<PortNumber> hints;
   for (const Unreachable& error : underlay_->take_errors(now)) {
     for (const auto& [port, neighbor] : neighbors_) {
-      if (endpoint_of(neighbor, Channel::kBeat) != error.destination) continue;
+      if (endpoint_of(neighbor.endpoint, Channel::kBeat) != error.destination) continue;
       if (beat_sessions_[raw(port)] != load<DatagramHeader>(error.quoted.data()).to_session) continue;
       hints.push_back(port);
       break;

@@ -48,7 +48,7 @@ class LinkSockets {
   std::unique_ptr<ControlUnderlay> underlay_;
   std::array<std::vector<ControlDatagram>, 2> ready_;  // By channel.
   ReceiveBatch batch_;
-  std::map<PortNumber, Endpoint> neighbors_;
+  std::map<PortNumber, Destination> neighbors_;
   std::array<std::optional<std::uint32_t>, kPortSlots> beat_sessions_;  // What each port's last beat named.
   UnansweredPorts unanswered_;
   bool read_many_beats_ = false;

@@ -79,6 +79,7 @@ RouterSettings with_drains(RouterSettings settings, const std::set<PortNumber>& 
 Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signals)
     : signals_(signals),
       path_settings_(config.paths),
+      listen_(config.listen),
       interfaces_(config.interfaces),
       sockets_(open_underlay(config.listen, wiring), config.router.ports),
       data_(data_plane_settings(config), wiring.rewire_worker),
@@ -93,6 +94,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
   poller_.watch_input(signals_.descriptor(), kSignals);
   poller_.watch_input(inbox_->descriptor(), kInbox);
   poller_.watch_input(data_.probe_answer_descriptor(), kProbeAnswers);
+  guard_underlay();
   forget_lifted_drains();
   update_carrier();
   now_ = std::chrono::steady_clock::now();
@@ -174,11 +176,21 @@ void Router::update_carrier() {
     poller_.watch_input(carrier_watch_.emplace().descriptor(), kInterfaces);
   }
   if (carrier_watch_) carrier_watch_->discard_notices();
+  if (interfaces_.look_up()) change_settings(settings());
   for (const PortSettings& port : settings().ports) {
-    const auto interface = interfaces_.find(port.number);
-    const bool real = interface == interfaces_.end() || carrier_watch_->has_carrier(interface->second);
+    const std::string* interface = interfaces_.name_of(port.number);
+    const bool real = interface == nullptr || carrier_watch_->has_carrier(*interface);
     plane_.set_carrier(port.number, real && underlay_.has_carrier(port.number), now_);
   }
+}
+
+void Router::guard_underlay() {
+  std::vector<Endpoint> routers{listen_};
+  for (const PortSettings& port : settings().ports) {
+    routers.push_back(port.neighbor_address);
+    if (port.outlet.address) routers.push_back({*port.outlet.address, listen_.port});
+  }
+  data_.guard_underlay(routers);
 }
 
 void Router::begin_stopping() {
@@ -210,13 +222,16 @@ void Router::leave() {
 
 void Router::change_settings(RouterSettings settings) {
   settings.drained |= stop_at_ != kNever;
+  interfaces_.fill_in(settings.ports);
   plane_.reconfigure(std::move(settings), path_settings_, now_);
   sockets_.set_ports(plane_.settings().ports);  // Only now, since a removed port says goodbye.
+  guard_underlay();
 }
 
 void Router::reconfigure(RouterConfig config) {
   path_settings_ = config.paths;
-  interfaces_ = std::move(config.interfaces);
+  interfaces_.set_names(config.interfaces);
+  interfaces_.look_up();
   change_settings(std::move(config.router));
   forget_lifted_drains();
   update_carrier();
@@ -241,6 +256,7 @@ HealthSnapshot Router::health() {
           .database_digest = plane_.database_digest(),
           .routers = plane_.installed_graph().shape->node_count(),
           .ports = plane_.ports(),
+          .missing_interfaces = interfaces_.missing(),
           .table = plane_.table(),
           .events = events_.counts(),
           .convergence = convergence_,

@@ -14,6 +14,7 @@
 #include "daemon/shell/inbox.hpp"
 #include "daemon/shell/link_sockets.hpp"
 #include "daemon/shell/poller.hpp"
+#include "daemon/shell/port_interfaces.hpp"
 #include "daemon/shell/prober.hpp"
 #include "daemon/shell/signals.hpp"
 #include "daemon/shell/snapshots.hpp"
@@ -60,6 +61,7 @@ class Router final : private ControlShell {
   void handle_signals(const std::function<void()>& on_hangup);
   void forget_lifted_drains();
   void update_carrier();
+  void guard_underlay();
   void begin_stopping();
   void leave();
 
@@ -68,7 +70,8 @@ class Router final : private ControlShell {
   Instant now_ = started_;  // When this turn of the loop began.
   Instant stop_at_ = kNever;
   PathSettings path_settings_;
-  std::map<PortNumber, std::string> interfaces_;
+  Endpoint listen_;
+  PortInterfaces interfaces_;
 
   bool refused_ = false;  // The datagram just received.
   std::size_t junk_bytes_ = 0;

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,7 @@ struct HealthSnapshot {
   std::uint64_t database_digest = 0;
   std::size_t routers = 0;
   std::vector<PortReport> ports;
+  std::set<PortNumber> missing_interfaces;
   std::shared_ptr<const ForwardingTable> table;
 
   EventCounts events;

@@ -77,8 +77,7 @@ void StandIn::send_signs_of_life(const PortTable& ports) {
   for (const ForwardingPort& port : ports) {
     if (!port.session) continue;
     const LinkSession& link = *port.session;
-    underlay_.send_sign_of_life(
-        {link.port, endpoint_of(link.neighbor_address, Channel::kBeat), seal_sign_of_life(link)});
+    underlay_.send_sign_of_life({link.port, link.destination(Channel::kBeat), seal_sign_of_life(link)});
   }
 }
 

@@ -1,6 +1,6 @@
 #include "daemon/shell/udp_control_underlay.hpp"
 
-#include "runtime/socket_address.hpp"
+#include "runtime/outgoing_message.hpp"
 
 namespace plantain {
 namespace {
@@ -19,13 +19,10 @@ void UdpControlUnderlay::send(Channel channel, std::span<ControlDatagram> datagr
 }
 
 std::size_t UdpControlUnderlay::send_some(UdpSocket& socket, std::span<ControlDatagram> datagrams) {
-  std::array<SocketAddress, kSendBatch> addresses;
-  std::array<iovec, kSendBatch> buffers;
+  std::array<OutgoingMessage, kSendBatch> messages;
   std::array<mmsghdr, kSendBatch> headers;
   for (std::size_t i = 0; i < datagrams.size(); ++i) {
-    addresses[i] = to_socket_address(datagrams[i].to);
-    buffers[i] = {datagrams[i].bytes.data(), datagrams[i].bytes.size()};
-    headers[i] = {{&addresses[i], sizeof addresses[i], &buffers[i], 1}};
+    headers[i] = {messages[i].prepare(datagrams[i].to, socket.bound_address(), datagrams[i].bytes)};
   }
   const int sent = ::sendmmsg(socket.descriptor(), headers.data(), datagrams.size(), 0);
   short_batches_ += sent < std::ssize(datagrams);

@@ -16,7 +16,7 @@ void EmulatedControlUnderlay::send(Channel channel, std::span<ControlDatagram> d
   Line& line = lines_[raw(channel)];
   const Instant now = Instant::clock::now();
   for (const ControlDatagram& datagram : datagrams) {
-    if (channel == Channel::kBeat) beat_destinations_[datagram.port] = datagram.to;
+    if (channel == Channel::kBeat) beat_destinations_[datagram.port] = datagram.to.endpoint;
     const Fate fate = conditions_.link(datagram.port).carry(channel, datagram.bytes.size(), now, random_);
     for (const Duration delay : std::span(fate.delays).first(fate.copies)) {
       if (delay < kShortestTimedDelay) {
