@@ -46,9 +46,11 @@ void play_scenario(Network& network, const Progress& progress) {
   }
 }
 
-// An impaired link is costed in and out without any event, so a network with one is never stable.
+// An impaired or stalled link is costed in and out without any change, so a network with one is never stable.
 void find_detours_at_rest(const Scenario& scenario, Outcome& outcome) {
-  const auto impairs = [](const Event& event) { return event.kind == EventKind::kImpair; };
+  const auto impairs = [](const Event& event) {
+    return event.kind == EventKind::kImpair || event.kind == EventKind::kStall;
+  };
   if (std::any_of(scenario.events.begin(), scenario.events.end(), impairs)) return;
   std::uint64_t detours = 0;
   for (const auto& [reason, count] : outcome.report.downgrades) detours += count.stable;
