@@ -13,8 +13,9 @@ def start_two_routers(bin_dir, folder, text):
         duration_s = 3
         traffic = {{ flows = 100, pps = 1000, sizes = 1000, pairs = [["a", "b"]], sweep_pps = 0 }}
         {text}""")
-    return subprocess.Popen([bin_dir / "plantain", "lab", "run", folder / "scenario.toml", "--out", folder / "out",
-                             "--report", folder / "report.json"], stdout=subprocess.DEVNULL)
+    return subprocess.Popen([bin_dir / "plantain", "lab", "run", folder / "scenario.toml",
+                             "--out", folder / "out", "--report", folder / "report.json"],
+                            stdout=subprocess.DEVNULL)
 
 
 def report_of(lab, folder):

@@ -1,1 +1,1 @@
-plantain_tests(emulation plantain_emulation)
+plantain_tests(emulation plantain_emulation plantain_trace)

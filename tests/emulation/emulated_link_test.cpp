@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "lab/emulation/link_meter.hpp"
+#include "lab/trace/link_meter.hpp"
 
 namespace plantain {
 namespace {

@@ -1,1 +1,1 @@
-plantain_library(emulation plantain_base plantain_trace)
+plantain_library(emulation plantain_base)

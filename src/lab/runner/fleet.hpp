@@ -9,11 +9,11 @@
 #include "daemon/config/router_config.hpp"
 #include "lab/check/run.hpp"
 #include "lab/emulation/conditions_file.hpp"
-#include "lab/emulation/link_meter.hpp"
 #include "lab/runner/child_process.hpp"
 #include "lab/runner/interruption.hpp"
 #include "lab/runner/placement.hpp"
 #include "lab/scenario/network_state.hpp"
+#include "lab/trace/link_meter.hpp"
 
 namespace plantain {
 

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "lab/check/run.hpp"
-#include "lab/emulation/link_meter.hpp"
 #include "lab/sim/process.hpp"
+#include "lab/trace/link_meter.hpp"
 
 namespace plantain::sim {
 

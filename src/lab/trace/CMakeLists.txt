@@ -1,1 +1,1 @@
-plantain_library(trace plantain_base)
+plantain_library(trace plantain_base plantain_emulation)

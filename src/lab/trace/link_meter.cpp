@@ -1,4 +1,4 @@
-#include "lab/emulation/link_meter.hpp"
+#include "lab/trace/link_meter.hpp"
 
 namespace plantain {
 
