@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "common/base/time.hpp"
+#include "core/forward/edge_policy.hpp"
 #include "core/forward/forwarder.hpp"
 #include "forward/workload.hpp"
 #include "lab/emulation/random.hpp"
@@ -27,6 +28,7 @@ struct Options {
   std::size_t rounds = 2000;
   double loss = 0;
   double reorder = 0;
+  bool default_routes = false;
 };
 
 // Keeps what its forwarder sends, for the next one.
@@ -64,6 +66,7 @@ AddressPool share_out(std::size_t count, std::vector<OwnedPrefix>& prefixes) {
   for (std::uint32_t site = 0; site < count / 2; ++site) {
     AddressPool::Site addresses{{}, {IpFamily::kV6, {0x20}}};
     store(addresses.v4.bytes.data(), htonl(site * 2'654'435'761U << 8));
+    if (!is_routable(addresses.v4)) addresses.v4.bytes[0] ^= 0x20;
     store<std::uint32_t>(&addresses.v6.bytes[2], random.next());
     const RouterId owner(static_cast<RouterId>(site % 8 == 0 ? 1 : kRouters));
     (site % 8 == 0 ? pool.own : pool.others).push_back(addresses);
@@ -86,6 +89,12 @@ std::deque<Node> make_line(const Options& options, const std::vector<OwnedPrefix
   std::deque<Node> nodes(kRouters);
   for (auto& [id, router] : routers) {
     router.prefixes = prefixes;
+    if (options.default_routes) {
+      for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6})
+        router.prefixes.push_back({{{family}}, RouterId(id)});
+    }
+    router.edge =
+        std::make_shared<EdgePolicy>(EdgePolicy::Settings{}, std::make_shared<RecentDeliveries>(id));
     nodes[id - 1].forwarder.install(router.table());
   }
   return nodes;
@@ -160,6 +169,7 @@ int main(int count, char** arguments) try {
   app.add_option("--rounds", options.rounds)->check(CLI::PositiveNumber);
   app.add_option("--loss", options.loss, "Share of one link's datagrams");
   app.add_option("--reorder", options.reorder, "Share of one link's datagrams");
+  app.add_flag("--default-routes", options.default_routes, "So that the egress must remember every delivery");
   CLI11_PARSE(app, count, arguments);
   plantain::run(options);
 } catch (const std::exception& error) {

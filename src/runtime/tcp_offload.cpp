@@ -1,5 +1,6 @@
 #include "runtime/tcp_offload.hpp"
 
+#include <absl/container/inlined_vector.h>
 #include <netinet/in.h>
 
 #include <algorithm>
@@ -14,14 +15,13 @@ namespace {
 
 // Offsets in the IPv4 header, then in the TCP header.
 constexpr std::size_t kIpId = 4;
-constexpr std::size_t kIpChecksum = 10;
 constexpr std::size_t kSequence = 4;
 constexpr std::size_t kDataOffset = 12;
 constexpr std::size_t kFlags = 13;
 constexpr std::size_t kTcpChecksum = 16;
 
 constexpr std::size_t kTcpHeaderSize = 20;
-constexpr std::size_t kMaxHeaders = 256;
+constexpr std::size_t kMaxJoinedHeaders = kIpv6HeaderSize + 60;
 constexpr std::uint8_t kFin = 0x01;
 constexpr std::uint8_t kPush = 0x08;
 constexpr std::uint8_t kAck = 0x10;
@@ -34,16 +34,8 @@ std::size_t headers_size(ByteView packet, std::size_t tcp_start) {
   return tcp_size >= kTcpHeaderSize && tcp_start + tcp_size <= packet.size() ? tcp_start + tcp_size : 0;
 }
 
-std::uint64_t pseudo_header_sum(ByteView packet, std::size_t tcp_start) {
-  const ByteView addresses = is_ipv4(packet) ? packet.subspan(12, 8) : packet.subspan(8, 32);
-  return add_words(addresses, htons(IPPROTO_TCP) + htons(packet.size() - tcp_start));
-}
-
-void set_ip_length(MutableByteView packet) {
-  if (!is_ipv4(packet)) return store_be16(&packet[4], packet.size() - kIpv6HeaderSize);
-  store_be16(&packet[2], packet.size());
-  store_be16(&packet[kIpChecksum], 0);
-  store(&packet[kIpChecksum], internet_checksum(packet.first(ip_header_size(packet))));
+std::uint64_t tcp_pseudo_sum(ByteView packet, std::size_t tcp_start) {
+  return pseudo_header_sum(packet, IPPROTO_TCP, packet.size() - tcp_start);
 }
 
 // Makes the headers of a stream's first segment into those of a later one, but for lengths and checksums.
@@ -67,9 +59,11 @@ bool split_tcp(const OffloadHeader& header, MutableByteView packet,
                const std::function<void(MutableByteView)>& emit) {
   const std::size_t tcp_start = header.checksum_start;
   const std::size_t headers = packet.size() < kIpv6HeaderSize ? 0 : headers_size(packet, tcp_start);
-  if (headers == 0 || headers > kMaxHeaders || header.segment_payload == 0) return false;
-  std::array<std::uint8_t, kMaxHeaders> original;
-  std::copy_n(packet.begin(), headers, original.begin());
+  if (headers == 0 || header.segment_payload == 0) return false;
+  const absl::InlinedVector<std::uint8_t, 128> original(packet.begin(), packet.begin() + headers);
+  // The kernel's own sum names the last destination of a routing header, which the IPv6 header does not.
+  const std::uint16_t minus_length = ~htons(packet.size() - tcp_start);
+  const std::uint64_t sum_but_length = load<std::uint16_t>(&packet[tcp_start + kTcpChecksum]) + minus_length;
 
   const std::size_t payload = packet.size() - headers;
   for (std::size_t index = 0, done = 0; done < payload; ++index, done += header.segment_payload) {
@@ -83,7 +77,7 @@ bool split_tcp(const OffloadHeader& header, MutableByteView packet,
     if (done + size < payload) tcp[kFlags] &= ~(kFin | kPush);
     store_be16(tcp + kTcpChecksum, 0);
     store(tcp + kTcpChecksum,
-          internet_checksum(segment.subspan(tcp_start), pseudo_header_sum(segment, tcp_start)));
+          internet_checksum(segment.subspan(tcp_start), sum_but_length + htons(segment.size() - tcp_start)));
     emit(segment);
   }
   return true;
@@ -98,8 +92,7 @@ std::size_t joinable_headers(ByteView packet) {
                                             : packet[6] == IPPROTO_TCP;
   const std::size_t headers = is_plain_tcp ? headers_size(packet, tcp_start) : 0;
   if (headers == 0 || headers == packet.size() || (packet[tcp_start + kFlags] & ~kPush) != kAck) return 0;
-  return internet_checksum(packet.subspan(tcp_start), pseudo_header_sum(packet, tcp_start)) == 0 ? headers
-                                                                                                 : 0;
+  return internet_checksum(packet.subspan(tcp_start), tcp_pseudo_sum(packet, tcp_start)) == 0 ? headers : 0;
 }
 
 }  // namespace
@@ -121,12 +114,12 @@ bool TcpRun::continues(ByteView packet) const {
   const std::size_t payload = packet.size() - header_size_;
   if (is_closed || payload > segment_payload_ || size_ + payload > kMaxOffloadedPacket) return false;
 
-  std::array<std::uint8_t, kMaxHeaders> expected;
+  std::array<std::uint8_t, kMaxJoinedHeaders> expected;
   std::copy_n(bytes_.get(), header_size_, expected.begin());
   advance_headers(expected, tcp_start_, segments_, held);
   const auto may_differ = [&](std::size_t field) { std::copy_n(&packet[field], 2, &expected[field]); };
   may_differ(is_ipv4(expected) ? 2 : 4);
-  if (is_ipv4(expected)) may_differ(kIpChecksum);
+  if (is_ipv4(expected)) may_differ(kIpv4ChecksumOffset);
   may_differ(tcp_start_ + kTcpChecksum);
   expected[tcp_start_ + kFlags] |= packet[tcp_start_ + kFlags] & kPush;
   return std::equal(expected.begin(), expected.begin() + header_size_, packet.begin());
@@ -152,7 +145,7 @@ TcpRun::Joined TcpRun::take() {
   const MutableByteView packet(bytes_.get(), size_);
   if (std::exchange(segments_, 0) == 1) return {{}, packet};
   set_ip_length(packet);
-  store(&packet[tcp_start_ + kTcpChecksum], fold(pseudo_header_sum(packet, tcp_start_)));
+  store(&packet[tcp_start_ + kTcpChecksum], fold(tcp_pseudo_sum(packet, tcp_start_)));
   using enum OffloadHeader::Segmentation;
   return {{OffloadHeader::kNeedsChecksum, is_ipv4(packet) ? kTcpV4 : kTcpV6, std::uint16_t(header_size_),
            std::uint16_t(segment_payload_), std::uint16_t(tcp_start_), kTcpChecksum},

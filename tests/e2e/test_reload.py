@@ -188,18 +188,18 @@ def test_a_new_router_at_a_neighbors_address_counts_as_rewiring(network):
     assert a.port(1)["neighbor"]["id"] == 20
 
 
-def test_a_router_that_is_gone_keeps_neither_its_sources_nor_its_name(network):
+def test_a_router_that_is_gone_keeps_neither_its_addresses_nor_its_name(network):
     a, b, c = network.build("ab bc")
     c.config.update(name="a", prefixes=["10.1.77.0/24"])
     network.start()
-    sender, receiver = Customer(a), Customer(b)
-    sender.send(receiver.address, b"too soon", source="10.1.77.1")
-    wait_for(lambda: a.counter("drops", "foreign_source") == 1, "the refusal")
+    sender, at_a, at_c = Customer(b), Customer(a), Customer(c)
+    sender.send("10.1.77.1", b"before")
+    at_c.wait_for(b"before")
     c.stop()
     network.converge()
-    sender.send(receiver.address, b"moved", source="10.1.77.1")
-    receiver.wait_for(b"moved")
-    a.run("show", "flow", "udp", "10.1.77.1:1", f"{receiver.address}:1")
+    sender.send("10.1.77.1", b"moved")
+    at_a.wait_for(b"moved")
+    assert at_a.received == [b"moved"]
     assert b.json("show", "routes", "a")["destination"]["id"] == 1
 
 

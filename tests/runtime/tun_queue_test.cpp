@@ -86,6 +86,26 @@ TEST_P(Tun, ConsecutiveSegmentsAreJoinedAndCutBackIntoTheSameOnes) {
   EXPECT_TRUE(read(frames) == segments);
 }
 
+using Ipv6Tun = Tun;
+INSTANTIATE_TEST_SUITE_P(Families, Ipv6Tun, testing::Values(IpFamily::kV6));
+
+TEST_P(Ipv6Tun, LongExtensionHeadersAreRepeatedInEachSegment) {
+  constexpr std::size_t kOptions = 800;
+  const auto with_options = [](Bytes packet) {
+    packet.insert(packet.begin() + kIpv6HeaderSize, kOptions, 0);
+    packet[kIpv6HeaderSize] = std::exchange(packet[6], IPPROTO_DSTOPTS);
+    packet[kIpv6HeaderSize + 1] = kOptions / 8 - 1;
+    set_ip_length(packet);
+    return packet;
+  };
+  const Bytes frame = deliver({segment(0), segment(1)}).at(0);
+  auto header = load<OffloadHeader>(frame.data());
+  header.checksum_start += kOptions;
+  Bytes longer = with_options({frame.begin() + sizeof header, frame.end()});
+  longer.insert(longer.begin(), bytes_of(header).begin(), bytes_of(header).end());
+  EXPECT_THAT(read({longer}), testing::ElementsAre(with_options(segment(0)), with_options(segment(1))));
+}
+
 TEST_P(Tun, GapsFlagsAndCorruptSegmentsAreNeverJoined) {
   Bytes corrupt = segment(3);
   corrupt.back() ^= 1;

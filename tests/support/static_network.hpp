@@ -43,6 +43,7 @@ struct StaticRouter {
   std::vector<OwnedPrefix> prefixes;
   PathTable paths;
   FailedLinks failed_links;
+  std::shared_ptr<const EdgePolicy> edge;
 
   void connect(const LinkSession& session) {
     ports[raw(session.port)] = {std::make_shared<LinkSession>(session), true};
@@ -62,7 +63,7 @@ struct StaticRouter {
         RouterId(id), mode, std::make_shared<PortTable>(ports), std::make_shared<RouteTable>(routes),
         std::make_shared<PrefixTable>(prefixes, RouterId(id)),
         mode == Mode::kMultipath ? std::make_shared<PathTable>(paths) : nullptr,
-        std::make_shared<FailedLinks>(failed_links)});
+        std::make_shared<FailedLinks>(failed_links), edge});
   }
 };
 

@@ -10,7 +10,7 @@ std::string_view to_string(DatagramDrop reason) {
 std::string_view to_string(PacketDrop reason) {
   return name_of(reason, "malformed_record", "incomplete", "malformed_ip", "too_big", "ttl_expired",
                  "foreign_source", "no_prefix", "no_route", "port_down", "trail", "hop_limit",
-                 "foreign_destination");
+                 "foreign_destination", "unroutable", "handed_back");
 }
 
 std::string_view to_string(Downgrade reason) {
@@ -18,7 +18,8 @@ std::string_view to_string(Downgrade reason) {
 }
 
 std::string_view to_string(PacketTotal total) {
-  return name_of(total, "admitted", "stamped", "delivered", "delivered_marked", "held");
+  return name_of(total, "admitted", "stamped", "delivered", "delivered_marked", "held", "icmp_sent",
+                 "icmp_suppressed");
 }
 
 void ForwardCounters::add(const ForwardCounters& other) {

@@ -35,6 +35,8 @@ enum class PacketDrop : std::uint8_t {
   kTrail,  // The next router is in the trail.
   kHopLimit,
   kForeignDestination,  // It reached its egress, which no longer owns the destination.
+  kUnroutable,          // See is_routable().
+  kHandedBack,          // This router has just delivered it.
   kCount
 };
 
@@ -56,6 +58,8 @@ enum class PacketTotal : std::uint8_t {
   kDelivered,
   kDeliveredMarked,
   kHeld,
+  kIcmpSent,
+  kIcmpSuppressed,
   kCount
 };
 

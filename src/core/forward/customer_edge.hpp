@@ -1,10 +1,12 @@
-// Where customers' packets enter the network and leave it. Each forwarder has one.
+// Where customers' packets enter the network and leave it (rule P3). Each forwarder has one.
 #pragma once
 
+#include <functional>
 #include <span>
 
+#include "core/forward/edge_policy.hpp"
 #include "core/forward/forwarder.hpp"
-#include "core/forward/ip_packet.hpp"
+#include "core/forward/icmp.hpp"
 #include "core/forward/prefix_table.hpp"
 
 namespace plantain {
@@ -39,39 +41,71 @@ class CustomerEdge {
     return is_ours ? PacketDrop::kNone : PacketDrop::kForeignDestination;
   }
 
-  void deliver(const Record& record) { shell_.deliver(record.payload); }
+  // The source check stops most packets from coming back. Only the rest need remembering.
+  void deliver(const Record& record) {
+    if (table_.edge && passes_source_check(record.payload)) {
+      using enum RecentDeliveries::Key;
+      table_.edge->deliveries().add(record.payload, record.trail.hops() == 0 ? kFlow : kAddresses);
+    }
+    shell_.deliver(record.payload);
+  }
+
+  // Returns when to call again, if ever.
+  Instant age(Instant now);
 
  private:
+  using Send = std::function<void(ByteView packet, RouterId egress)>;
+
   template <typename Originate>
   [[gnu::noinline, gnu::flatten]] void admit_all(std::span<const MutableByteView> packets,
                                                  Originate originate) {
     std::array<PrefixTable::Admission, kLookupBatch> found;
     table_.prefixes->look_up(packets, *table_.routes, found.data());
-    for (std::size_t i = 0; i < packets.size(); ++i) admit_one(packets[i], found[i], originate);
+    for (std::size_t i = 0; i < packets.size(); ++i) {
+      const MutableByteView packet = packets[i];
+      const RouterId egress = found[i].egress;
+      const bool is_plain = found[i].owns_source && egress != RouterId::kNone &&
+                            packet.size() <= kCustomerMtu && !may_be_unroutable(packet) &&
+                            !has_come_back(packet);
+      if (is_plain && lower_ttl(packet)) {
+        counters_.packets[PacketTotal::kAdmitted].add();
+        originate(packet, egress);
+      } else {
+        admit_with_care(packet, egress, std::ref(originate));
+      }
+    }
   }
 
-  // Only this router's own sources may enter, so a delivered packet cannot come back with an empty trail.
-  template <typename Originate>
-  void admit_one(MutableByteView packet, const PrefixTable::Admission& found, Originate originate) {
-    if (packet.size() > kCustomerMtu) return refuse(packet, PacketDrop::kTooBig);
-    if (!found.owns_source || !table_.prefixes->may_send(source_of(packet), *table_.routes))
-      return refuse(packet, PacketDrop::kForeignSource);
-    const RouterId egress = found.egress;
-    if (egress == RouterId::kNone) return refuse(packet, PacketDrop::kNoPrefix);
-    if (!lower_ttl(packet)) return refuse(packet, PacketDrop::kTtlExpired);
-    counters_.packets[PacketTotal::kAdmitted].add();
-    originate(packet, egress);
+  // By the first byte of each address.
+  static bool may_be_unroutable(ByteView packet) {
+    static constexpr auto kDoubts = [] {
+      std::array<std::uint8_t, 256> versions{};
+      for (unsigned byte = 224; byte < 240; ++byte) versions[byte] = 1;
+      versions[127] = versions[169] = 1;
+      versions[0xfe] = 2;
+      versions[0] = versions[0xff] = 3;
+      return versions;
+    }();
+    const std::size_t v6 = packet[0] >> 5 & 1;
+    return ((kDoubts[packet[12 - 4 * v6]] | kDoubts[packet[16 + 8 * v6]]) >> v6 & 1) != 0;
   }
 
-  [[gnu::noinline]] void refuse(ByteView packet, PacketDrop reason) {
-    if (observer_ != nullptr) observer_->observe({.packet = packet, .drop = reason});
-    counters_.packet_drops[reason].add();
+  bool has_come_back(ByteView packet) const {
+    return table_.edge && !table_.edge->deliveries().empty() && table_.edge->deliveries().holds(packet);
   }
+
+  bool passes_source_check(ByteView packet) const;
+  PacketDrop judge(ByteView packet, RouterId egress) const;
+  [[gnu::noinline]] void admit_with_care(MutableByteView packet, RouterId egress, const Send& originate);
+  [[gnu::noinline]] void refuse(ByteView packet, PacketDrop reason);
+  void tell_sender(ByteView packet, IcmpError error, const Send& originate);
 
   const ForwardingTable& table_;
   ForwarderShell& shell_;
   ForwardCounters& counters_;
   PacketObserver* const observer_;
+  IcmpAllowance allowance_;
+  Instant refill_at_ = kNever;
 };
 
 }  // namespace plantain

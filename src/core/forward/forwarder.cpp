@@ -50,7 +50,7 @@ class Forwarder::Engine {
       if (now >= deadline) conclude(record, arrival, {.drop = PacketDrop::kTrail});
       return now < deadline;
     });
-    return is_holding() ? now + kLookInterval : kNever;
+    return std::min(is_holding() ? now + kLookInterval : kNever, edge_.age(now));
   }
 
   [[gnu::flatten]] void receive(ByteView datagram) {

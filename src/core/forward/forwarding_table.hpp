@@ -10,6 +10,7 @@
 
 namespace plantain {
 
+class EdgePolicy;
 class PathTable;
 class PrefixTable;
 
@@ -39,6 +40,7 @@ struct ForwardingTable {
   std::shared_ptr<const PrefixTable> prefixes;
   std::shared_ptr<const PathTable> paths;  // Null in a legacy router.
   std::shared_ptr<const FailedLinks> failed_links;
+  std::shared_ptr<const EdgePolicy> edge;  // Null where there is no host to tell, or to hand a packet back.
 };
 
 }  // namespace plantain

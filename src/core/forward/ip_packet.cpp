@@ -2,6 +2,8 @@
 
 #include <netinet/in.h>
 
+#include <bit>
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -10,33 +12,25 @@
 namespace plantain {
 namespace {
 
-// Enough for each kind of extension header that may stand before the ports.
-constexpr int kMaxExtensionHeaders = 4;
-
-struct Transport {
-  std::uint8_t protocol = 0;
-  std::size_t offset = 0;
-  bool is_fragment = false;
-};
-
-Transport transport_of(ByteView packet) {
-  if (is_ipv4(packet)) return {packet[9], ip_header_size(packet), (load_be16(&packet[6]) & 0x3fff) != 0};
-  Transport next{packet[6], kIpv6HeaderSize};
-  for (int skipped = 0; skipped < kMaxExtensionHeaders && next.offset + 8 <= packet.size(); ++skipped) {
-    const std::uint8_t* header = &packet[next.offset];
-    if (next.protocol == IPPROTO_FRAGMENT) return {header[0], 0, true};
-    if (next.protocol != IPPROTO_HOPOPTS && next.protocol != IPPROTO_ROUTING &&
-        next.protocol != IPPROTO_DSTOPTS) {
-      break;
-    }
-    next = {header[0], next.offset + 8 + 8 * header[1]};
-  }
-  return next;
-}
+constexpr std::size_t kExtensionUnit = 8;
+constexpr std::uint8_t kGreHasChecksum = 0x80;
+constexpr std::uint8_t kGreHasKey = 0x20;
 
 bool has_ports(std::uint8_t protocol) {
   return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP || protocol == IPPROTO_DCCP ||
          protocol == IPPROTO_SCTP || protocol == IPPROTO_UDPLITE;
+}
+
+// ESP's SPI or GRE's key.
+std::uint32_t tunnel_key(const Transport& transport) {
+  const ByteView header = transport.bytes;
+  if (header.size() < 4) return 0;
+  if (transport.protocol == IPPROTO_ESP) return load<std::uint32_t>(header.data());
+  if (transport.protocol != IPPROTO_GRE || (header[0] & kGreHasKey) == 0) return 0;
+  const std::size_t key = (header[0] & kGreHasChecksum) != 0 ? 8 : 4;
+  if (header.size() < key + 4) return 0;
+  const bool is_pptp = (header[1] & 7) == 1;  // Half of whose key is the payload's length.
+  return is_pptp ? load_be16(&header[key + 2]) : load<std::uint32_t>(&header[key]);
 }
 
 IpAddress address_at(ByteView packet, std::size_t v4_offset, std::size_t v6_offset) {
@@ -65,8 +59,30 @@ IpAddress destination_of(ByteView packet) {
   return address_at(packet, kIpv4SourceOffset + 4, kIpv6SourceOffset + 16);
 }
 
+bool is_routable(const IpAddress& address) {
+  const std::uint8_t first = address.bytes[0];
+  const std::uint8_t second = address.bytes[1];
+  if (address.family == IpFamily::kV4) {
+    return first != 0 && first != 127 && first >> 4 != 14 && (first != 169 || second != 254) &&
+           load<std::uint32_t>(address.bytes.data()) != INADDR_BROADCAST;
+  }
+  return first != 0xff && (first != 0xfe || second >> 6 != 2) &&
+         load<std::uint64_t>(address.bytes.data()) != 0;
+}
+
+void set_ip_length(MutableByteView packet) {
+  if (!is_ipv4(packet)) return store_be16(&packet[4], packet.size() - kIpv6HeaderSize);
+  store_be16(&packet[2], packet.size());
+  store_be16(&packet[kIpv4ChecksumOffset], 0);
+  store(&packet[kIpv4ChecksumOffset], internet_checksum(packet.first(ip_header_size(packet))));
+}
+
+std::uint64_t pseudo_header_sum(ByteView packet, std::uint8_t protocol, std::size_t transport_size) {
+  return add_words(addresses_of(packet), htons(protocol) + htons(transport_size));
+}
+
 bool lower_ttl(MutableByteView packet) {
-  std::uint8_t& ttl = packet[is_ipv4(packet) ? 8 : 7];
+  std::uint8_t& ttl = packet[ttl_offset(packet)];
   if (ttl <= 1) return false;
   --ttl;
   if (is_ipv4(packet)) {  // RFC 1624, equation 3: the word with the TTL fell by one.
@@ -76,12 +92,38 @@ bool lower_ttl(MutableByteView packet) {
   return true;
 }
 
+Transport transport_of(ByteView packet) {
+  if (is_ipv4(packet)) {
+    const std::uint16_t fragment = load_be16(&packet[kIpv4FragmentOffset]);
+    const ByteView bytes = packet.subspan(std::min(ip_header_size(packet), packet.size()));
+    return {packet[9], (fragment & kFragmentPosition) == 0 ? bytes : ByteView{},
+            (fragment & (kMoreFragments | kFragmentPosition)) != 0};
+  }
+  Transport next{packet[6], packet.subspan(kIpv6HeaderSize)};
+  while (next.bytes.size() >= kExtensionUnit) {
+    const ByteView header = next.bytes;
+    if (next.protocol == IPPROTO_FRAGMENT) {
+      return {header[0], load_be16(&header[2]) < kExtensionUnit ? header.subspan(kExtensionUnit) : ByteView{},
+              true};
+    }
+    if (next.protocol != IPPROTO_HOPOPTS && next.protocol != IPPROTO_ROUTING &&
+        next.protocol != IPPROTO_DSTOPTS) {
+      break;
+    }
+    next = {header[0], header.subspan(std::min(kExtensionUnit * (header[1] + 1), header.size()))};
+  }
+  return next;
+}
+
 Flow flow_of(ByteView packet) {
   const Transport transport = transport_of(packet);
   Flow flow{source_of(packet), destination_of(packet), transport.protocol};
-  if (!transport.is_fragment && has_ports(flow.protocol) && transport.offset + 4 <= packet.size()) {
-    flow.source_port = load_be16(&packet[transport.offset]);
-    flow.destination_port = load_be16(&packet[transport.offset + 2]);
+  if (!transport.is_fragment && has_ports(flow.protocol) && transport.bytes.size() >= 4) {
+    flow.source_port = load_be16(transport.bytes.data());
+    flow.destination_port = load_be16(&transport.bytes[2]);
+  } else if (flow.protocol != IPPROTO_ICMPV6) {
+    const std::uint32_t label = is_ipv4(packet) ? 0 : (packet[1] & 15) << 16 | load_be16(&packet[2]);
+    flow.tunnel = std::uint64_t{label} << 32 | (transport.is_fragment ? 0 : tunnel_key(transport));
   }
   return flow;
 }
@@ -92,7 +134,8 @@ std::uint64_t flow_hash(const Flow& flow) {
   const std::array<std::uint64_t, 5> words{
       load<std::uint64_t>(source), load<std::uint64_t>(source + 8), load<std::uint64_t>(destination),
       load<std::uint64_t>(destination + 8),
-      std::uint64_t{flow.protocol} << 32 | std::uint64_t{flow.source_port} << 16 | flow.destination_port};
+      (std::uint64_t{flow.protocol} << 32 | std::uint64_t{flow.source_port} << 16 | flow.destination_port) ^
+          std::rotl(flow.tunnel, 8)};
   return XXH3_64bits(words.data(), sizeof words);
 }
 

@@ -11,8 +11,15 @@ namespace plantain {
 inline constexpr std::size_t kCustomerMtu = 1500;
 inline constexpr std::size_t kIpv4HeaderSize = 20;
 inline constexpr std::size_t kIpv6HeaderSize = 40;
+inline constexpr std::size_t kIpv4FragmentOffset = 6;
+inline constexpr std::size_t kIpv4ChecksumOffset = 10;
 inline constexpr std::size_t kIpv4SourceOffset = 12;
 inline constexpr std::size_t kIpv6SourceOffset = 8;
+
+// The parts of the word at kIpv4FragmentOffset.
+inline constexpr std::uint16_t kDontFragment = 0x4000;
+inline constexpr std::uint16_t kMoreFragments = 0x2000;
+inline constexpr std::uint16_t kFragmentPosition = 0x1fff;
 
 inline std::uint16_t load_be16(const std::uint8_t* from) { return from[0] << 8 | from[1]; }
 inline void store_be16(std::uint8_t* to, std::uint16_t value) { store(to, __builtin_bswap16(value)); }
@@ -40,15 +47,36 @@ void for_each_ip_packet(View bytes, Visit visit) {
 // Exactly one packet, with a sound header and, for IPv4, a right header checksum.
 bool is_well_formed_ip(ByteView packet);
 
+// False for what no router may forward from or to: unspecified, loopback, link-local, multicast, broadcast
+// and IPv4-mapped addresses.
+bool is_routable(const IpAddress& address);
+
 // The rest need a packet for which ip_packet_size() is not 0.
 inline bool is_ipv4(ByteView packet) { return packet[0] >> 4 == 4; }
 inline std::size_t ip_header_size(ByteView packet) {
   return is_ipv4(packet) ? (packet[0] & 15) * 4 : kIpv6HeaderSize;
 }
+inline std::size_t ttl_offset(ByteView packet) { return is_ipv4(packet) ? 8 : 7; }
+// The source, then the destination.
+inline ByteView addresses_of(ByteView packet) {
+  return is_ipv4(packet) ? packet.subspan(kIpv4SourceOffset, 8) : packet.subspan(kIpv6SourceOffset, 32);
+}
 IpAddress source_of(ByteView packet);
 IpAddress destination_of(ByteView packet);
 // False, with nothing changed, if the TTL or hop limit would reach 0.
 bool lower_ttl(MutableByteView packet);
+// Makes the header's length, and IPv4's checksum, fit the view.
+void set_ip_length(MutableByteView packet);
+std::uint64_t pseudo_header_sum(ByteView packet, std::uint8_t protocol, std::size_t transport_size);
+
+// What follows the IP header and its extensions.
+struct Transport {
+  std::uint8_t protocol = 0;
+  ByteView bytes;  // Empty in any fragment but the first.
+  bool is_fragment = false;
+};
+
+Transport transport_of(ByteView packet);
 
 // What picks a packet's path. Ports are 0 for fragments, so that all of a datagram's take one path,
 // and for protocols other than TCP, UDP, DCCP, SCTP and UDP-Lite.
@@ -58,6 +86,9 @@ struct Flow {
   std::uint8_t protocol = 0;
   std::uint16_t source_port = 0;
   std::uint16_t destination_port = 0;
+  // In place of ports: the IPv6 flow label, with ESP's SPI or GRE's key. Not beside them, since hosts label
+  // their own flows at random, and an operator could then not ask which path one takes.
+  std::uint64_t tunnel = 0;
 };
 
 Flow flow_of(ByteView packet);

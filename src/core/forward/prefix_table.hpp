@@ -39,10 +39,6 @@ class PrefixTable {
   RouterId owner_of(const IpAddress& address) const;
   // Whether this router has a prefix, of any length, that holds the address.
   bool owns(const IpAddress& address) const;
-  // Advertisements do not age, so a longer prefix bars a source only while its owner can be reached.
-  bool may_send(const IpAddress& source, const RouteTable& routes) const {
-    return egress_for(source, routes) == self_;
-  }
 
   struct Admission {
     bool owns_source = false;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/input/input_error.hpp"
+#include "core/forward/edge_policy.hpp"
 #include "core/forward/prefix_table.hpp"
 #include "daemon/admin/refusal.hpp"
 #include "daemon/admin/router_label.hpp"
@@ -153,7 +154,7 @@ json TopologyViews::paths(RouterId id) const {
 json TopologyViews::flow(const Flow& flow) const {
   const RouterId egress = egress_for(flow.destination);
   json result = {{"destination", directory_.label(egress)},
-                 {"admitted", snapshot_.table->prefixes->may_send(flow.source, *snapshot_.table->routes)},
+                 {"admitted", admits_source(*snapshot_.table, flow.source)},
                  {"path", default_route(egress)}};
   const PathGroup* group = snapshot_.table->paths ? snapshot_.table->paths->group(egress) : nullptr;
   if (group == nullptr) return result;

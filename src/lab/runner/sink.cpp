@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "core/forward/icmp.hpp"
 #include "lab/check/run.hpp"
 #include "lab/runner/sink_sockets.hpp"
 #include "lab/trace/traffic_trace.hpp"
@@ -22,7 +23,7 @@ void run_sink(const TrafficJob& job) {
       if (const auto packet = read_test_packet(job.model, bytes, time)) {
         log.arrived(packet->plan.id, router_id(router), time - packet->sent);
         ++arrived;
-      } else {
+      } else if (ip_packet_size(bytes) == 0 || !is_icmp_error(bytes)) {
         ++job.tally.damaged;
       }
     });

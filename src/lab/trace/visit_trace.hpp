@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/forward/forwarder.hpp"
+#include "core/forward/icmp.hpp"
 #include "lab/trace/router_trace.hpp"
 
 namespace plantain {
@@ -10,7 +11,7 @@ namespace plantain {
 template <typename Clock>
 void record_visit(VisitWriter& writer, const PacketEvent& event, Clock now) {
   const std::optional<std::uint64_t> id = traced_packet_id(event.packet);
-  if (!id) return;
+  if (!id || is_icmp_error(event.packet)) return;  // An error may end in the packet that it quotes.
   const bool marked_in = event.mark_in != Downgrade::kNone;
   writer.record({.packet = *id,
                  .time = short_time(now()),

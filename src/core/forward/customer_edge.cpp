@@ -1,0 +1,91 @@
+#include "core/forward/customer_edge.hpp"
+
+#include <netinet/in.h>
+
+#include "core/forward/fragments.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr Duration kIcmpRefill = 100ms;
+
+std::optional<IcmpError> error_for(PacketDrop reason, bool is_for_this_router) {
+  switch (reason) {
+    case PacketDrop::kForeignSource:  // As a delivered packet has, if it is handed back.
+      return is_for_this_router ? std::optional(IcmpError::kNoHost) : std::nullopt;
+    case PacketDrop::kNoPrefix:
+      return IcmpError::kNoRoute;
+    case PacketDrop::kHandedBack:
+      return IcmpError::kNoHost;
+    case PacketDrop::kTtlExpired:
+      return IcmpError::kTtlExpired;
+    case PacketDrop::kTooBig:
+      return IcmpError::kTooBig;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+// Customers' routers send errors from link addresses that nobody advertises, so an error may also be judged
+// by the packet that it is about.
+[[gnu::flatten]] bool CustomerEdge::passes_source_check(ByteView packet) const {
+  if (admits_source(table_, source_of(packet))) return true;
+  const std::uint8_t protocol = packet[is_ipv4(packet) ? 9 : 6];
+  if (protocol == IPPROTO_TCP || protocol == IPPROTO_UDP) return false;
+  const std::optional<IpAddress> destination = quoted_destination(packet);
+  return destination && admits_source(table_, *destination);
+}
+
+PacketDrop CustomerEdge::judge(ByteView packet, RouterId egress) const {
+  if (!is_routable(source_of(packet)) || !is_routable(destination_of(packet))) return PacketDrop::kUnroutable;
+  if (!passes_source_check(packet)) return PacketDrop::kForeignSource;
+  if (has_come_back(packet)) return PacketDrop::kHandedBack;
+  if (egress == RouterId::kNone) return PacketDrop::kNoPrefix;
+  if (packet[ttl_offset(packet)] <= 1) return PacketDrop::kTtlExpired;
+  return packet.size() > kCustomerMtu && !may_fragment(packet) ? PacketDrop::kTooBig : PacketDrop::kNone;
+}
+
+void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, const Send& originate) {
+  if (const PacketDrop reason = judge(packet, egress); reason != PacketDrop::kNone) {
+    refuse(packet, reason);
+    if (const auto error = error_for(reason, egress == table_.self)) tell_sender(packet, *error, originate);
+    return;
+  }
+  lower_ttl(packet);
+  const auto enter = [&](ByteView piece) {
+    counters_.packets[PacketTotal::kAdmitted].add();
+    originate(piece, egress);
+  };
+  packet.size() <= kCustomerMtu ? enter(packet) : for_each_fragment(packet, enter);
+}
+
+void CustomerEdge::refuse(ByteView packet, PacketDrop reason) {
+  if (observer_ != nullptr) observer_->observe({.packet = packet, .drop = reason});
+  counters_.packet_drops[reason].add();
+}
+
+// The error goes back the way that the packet came, unless that is not where its sender is.
+void CustomerEdge::tell_sender(ByteView packet, IcmpError error, const Send& originate) {
+  if (!table_.edge || !may_draw_icmp_error(packet)) return;
+  const RouterId egress = error == IcmpError::kNoHost
+                              ? table_.prefixes->egress_for(source_of(packet), *table_.routes)
+                              : table_.self;
+  if (egress == RouterId::kNone) return;
+  if (!allowance_.take(error, packet)) return counters_.packets[PacketTotal::kIcmpSuppressed].add();
+  counters_.packets[PacketTotal::kIcmpSent].add();
+  IcmpBuffer buffer;
+  const ByteView message = write_icmp_error(error, packet, table_.edge->icmp_source_for(packet), buffer);
+  egress == table_.self ? shell_.deliver(message) : originate(message, egress);
+}
+
+Instant CustomerEdge::age(Instant now) {
+  if (now >= refill_at_) allowance_.refill();
+  refill_at_ = allowance_.is_full() ? kNever : std::min(refill_at_, now + kIcmpRefill);
+  if (!table_.edge || table_.edge->deliveries().empty()) return refill_at_;
+  table_.edge->deliveries().age(now);
+  return std::min(refill_at_, now + RecentDeliveries::kTick);
+}
+
+}  // namespace plantain

@@ -1,0 +1,35 @@
+// What the customers' side of a router is told, beyond the prefixes that it advertises.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/forward/forwarding_table.hpp"
+#include "core/forward/ip_packet.hpp"
+#include "core/forward/recent_deliveries.hpp"
+
+namespace plantain {
+
+class EdgePolicy {
+ public:
+  struct Settings {
+    std::vector<IpPrefix> extra_sources;  // Admitted, though not advertised.
+    std::vector<IpAddress> icmp_sources;  // The first of each IP version is used.
+  };
+
+  EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries);
+
+  bool is_extra_source(const IpAddress& source) const;
+  // The packet's own destination if no address is known, since the way back accepts that one.
+  IpAddress icmp_source_for(ByteView packet) const;
+  RecentDeliveries& deliveries() const { return *deliveries_; }
+
+ private:
+  Settings settings_;  // With extra_sources sorted, and none of them inside another.
+  std::shared_ptr<RecentDeliveries> deliveries_;
+};
+
+// Feasible paths (RFC 3704): any prefix of the router's own will do, whoever has a longer one.
+bool admits_source(const ForwardingTable& table, const IpAddress& source);
+
+}  // namespace plantain

@@ -1,0 +1,51 @@
+#include "core/forward/fragments.hpp"
+
+#include <netinet/ip.h>
+
+#include <algorithm>
+#include <array>
+
+namespace plantain {
+namespace {
+
+constexpr std::size_t kFragmentUnit = 8;
+
+// Options that belong in the first fragment alone become padding, so the header keeps its size.
+void blank_uncopied(MutableByteView options) {
+  while (options.size() >= 2 && options[0] != IPOPT_END) {
+    const std::size_t size =
+        options[0] == IPOPT_NOP ? 1 : std::clamp<std::size_t>(options[1], 2, options.size());
+    if (IPOPT_COPIED(options[0]) == 0) std::fill_n(options.begin(), size, IPOPT_NOP);
+    options = options.subspan(size);
+  }
+}
+
+}  // namespace
+
+bool may_fragment(ByteView packet) {
+  if (!is_ipv4(packet)) return false;
+  const std::uint16_t word = load_be16(&packet[kIpv4FragmentOffset]);
+  return (word & kDontFragment) == 0 &&
+         (word & kFragmentPosition) * kFragmentUnit + packet.size() <= IP_MAXPACKET;
+}
+
+void for_each_fragment(ByteView packet, const std::function<void(ByteView)>& emit) {
+  const std::size_t header = ip_header_size(packet);
+  const std::size_t step = (kCustomerMtu - header) / kFragmentUnit * kFragmentUnit;
+  const std::uint16_t word = load_be16(&packet[kIpv4FragmentOffset]);
+  const ByteView payload = packet.subspan(header);
+  std::array<std::uint8_t, kCustomerMtu> buffer;
+  std::copy_n(packet.begin(), header, buffer.begin());
+  for (std::size_t done = 0; done < payload.size(); done += step) {
+    const std::size_t size = std::min(step, payload.size() - done);
+    const MutableByteView fragment(buffer.data(), header + size);
+    std::copy_n(&payload[done], size, &fragment[header]);
+    store_be16(&fragment[kIpv4FragmentOffset],
+               (word + done / kFragmentUnit) | (done + size < payload.size() ? kMoreFragments : 0));
+    set_ip_length(fragment);
+    emit(fragment);
+    blank_uncopied(fragment.first(header).subspan(kIpv4HeaderSize));
+  }
+}
+
+}  // namespace plantain

@@ -1,0 +1,179 @@
+// Rule P3, and the duties of a router to its customers.
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+
+#include "core/forward/checksum.hpp"
+#include "core/forward/edge_policy.hpp"
+#include "core/forward/icmp.hpp"
+#include "forward/wired_routers.hpp"
+
+namespace plantain {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+IpAddress address(std::string_view text) { return IpAddress::parse(text).value(); }
+
+Bytes packet_between(std::string_view source, std::string_view destination, std::size_t size = 100) {
+  return ip_packet({address(source), address(destination), IPPROTO_UDP, 1000, 80}, size);
+}
+
+Bytes with_ttl(Bytes packet, std::uint8_t ttl) {
+  packet[ttl_offset(packet)] = ttl;
+  set_ip_length(packet);
+  return packet;
+}
+
+Bytes error_about(const Bytes& packet, const IpAddress& source) {
+  IcmpBuffer buffer;
+  const ByteView error = write_icmp_error(IcmpError::kTooBig, packet, source, buffer);
+  return {error.begin(), error.end()};
+}
+
+struct Edge : testing::Test {
+  Edge() {
+    for (const int id : {1, 2, 3}) set_policy(id, {});
+  }
+
+  void set_policy(int id, const EdgePolicy::Settings& settings) {
+    network.routers[id].edge = std::make_shared<EdgePolicy>(settings, std::make_shared<RecentDeliveries>(id));
+    network.install();
+  }
+
+  void advertise(int owner, std::string_view text) {
+    for (auto& [id, router] : network.routers) router.prefixes.push_back({prefix(text), RouterId(owner)});
+    network.install();
+  }
+
+  // Returns the routers that delivered something.
+  std::vector<int> offer(int id, Bytes packet) {
+    network.deliveries.clear();
+    network.inject(id, std::move(packet));
+    network.run();
+    std::vector<int> routers;
+    for (const auto& delivery : network.deliveries) routers.push_back(delivery.router);
+    return routers;
+  }
+
+  Bytes delivered() const { return network.deliveries.at(0).packet; }
+
+  WiredRouters network{3};
+};
+
+TEST_F(Edge, ASourceIsFeasibleUnderAnyOwnPrefixWhoeverHasALongerOne) {
+  advertise(2, "10.1.77.0/24");
+  EXPECT_THAT(offer(1, packet_between("10.1.77.1", "10.3.0.1")), ElementsAre(3));
+  EXPECT_THAT(offer(1, packet_between("10.2.0.1", "10.3.0.1")), IsEmpty());
+  advertise(1, "0.0.0.0/0");
+  EXPECT_THAT(offer(1, packet_between("10.2.0.1", "10.3.0.1")), ElementsAre(3));
+}
+
+TEST_F(Edge, ExtraSourcesMayNest) {
+  set_policy(1, {.extra_sources = {prefix("20.1.0.0/16"), prefix("20.0.0.0/8"), prefix("30.0.0.0/8")}});
+  for (const auto* source : {"20.0.0.0", "20.1.0.1", "20.255.255.255", "30.0.0.1"}) {
+    EXPECT_THAT(offer(1, packet_between(source, "10.3.0.1")), ElementsAre(3)) << source;
+  }
+  for (const auto* source : {"19.255.255.255", "21.0.0.0", "31.0.0.0"}) {
+    EXPECT_THAT(offer(1, packet_between(source, "10.3.0.1")), IsEmpty()) << source;
+  }
+}
+
+TEST_F(Edge, AnErrorFromAStrangeAddressEntersOnlyIfItIsAboutAPacketForThisRouter) {
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    const IpAddress link = address(family == IpFamily::kV4 ? "198.51.100.2" : "2001:db8:ffff::2");
+    Bytes error = error_about(ip_packet(flow_between(3, 1, family), 1500), link);
+    EXPECT_THAT(offer(1, error), ElementsAre(3));
+    EXPECT_THAT(offer(1, error_about(ip_packet(flow_between(3, 2, family), 100), link)), IsEmpty());
+    error[ip_header_size(error) - 1] ^= 2;  // No longer for the quoted packet's sender.
+    EXPECT_THAT(offer(1, with_ttl(error, 64)), IsEmpty());
+  }
+}
+
+TEST_F(Edge, LocalAndGroupAddressesAreNeitherForwardedNorAnswered) {
+  for (const auto* all : {"0.0.0.0/0", "::/0"}) advertise(1, all);
+  for (const std::string odd : {"0.0.0.0", "127.0.0.1", "169.254.1.1", "224.0.0.5", "239.1.1.1", "255.255.255.255", "::", "::1",
+                                "::ffff:10.3.0.1", "fe80::1", "febf::1", "ff02::1"}) {
+    const auto* plain = address(odd).family == IpFamily::kV4 ? "169.253.0.1" : "fec0::1";
+    EXPECT_THAT(offer(1, packet_between(odd, plain)), IsEmpty()) << odd;
+    EXPECT_THAT(offer(1, packet_between(plain, odd)), IsEmpty()) << odd;
+    EXPECT_THAT(offer(1, packet_between(plain, plain)), ElementsAre(1));
+  }
+  EXPECT_EQ(network.drops(1, PacketDrop::kUnroutable), 24);
+}
+
+TEST_F(Edge, ADeliveredPacketCannotComeBackThoughItsDestinationHasMoved) {
+  advertise(3, "0.0.0.0/0");
+  ASSERT_THAT(offer(1, packet_between("10.1.0.1", "10.3.0.1")), ElementsAre(3));
+  const Bytes handed_back = delivered();
+  advertise(2, "10.3.0.0/24");
+  for (const Instant now : {Instant{}, Instant{1h}}) network.at(3).age_held(now);  // A stall is no excuse.
+  EXPECT_THAT(offer(3, handed_back), ElementsAre(1));
+  EXPECT_TRUE(is_icmp_error(delivered()));
+  EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), 1);
+  EXPECT_THAT(offer(3, packet_between("10.1.0.1", "10.3.0.1")), ElementsAre(2));
+  network.give_up();
+  EXPECT_THAT(offer(3, handed_back), ElementsAre(2));
+}
+
+TEST_F(Edge, LocalTrafficGoesOnWhileWhatComesBackIsRefused) {
+  const Flow flow = flow_between(1, 1);
+  Flow other = flow;
+  ++other.source_port;
+  for (int round = 0; round < 3; ++round) {
+    offer(1, with_ttl(ip_packet(other, 100), 255));
+    offer(1, ip_packet(flow, 100));
+    offer(1, delivered());
+  }
+  EXPECT_EQ(network.at(1).counters().packets(PacketTotal::kAdmitted), 6);
+  EXPECT_EQ(network.drops(1, PacketDrop::kHandedBack), 3);
+}
+
+TEST(RecentDeliveries, AFloodOfSourcesIsAllRememberedAndSparesOtherDestinations) {
+  RecentDeliveries deliveries(1, 256);
+  const auto packet_from = [](std::uint32_t number, int to) {
+    Flow flow = flow_between(1, to);
+    store(flow.source.bytes.data(), number);
+    return ip_packet(flow, 64);
+  };
+  for (std::uint32_t i = 0; i < 20'000; ++i) deliveries.add(packet_from(i, 2), RecentDeliveries::Key::kAddresses);
+  for (std::uint32_t i = 0; i < 20'000; ++i) {
+    ASSERT_TRUE(deliveries.holds(packet_from(i, 2)));
+    ASSERT_FALSE(deliveries.holds(packet_from(i, 3)));
+  }
+}
+
+TEST_F(Edge, ErrorsAreLimitedByKindAndNeverAboutErrorsOrLaterFragments) {
+  const Bytes lost = packet_between("10.1.0.1", "10.9.0.1");
+  Bytes fragment = lost;
+  store_be16(&fragment[kIpv4FragmentOffset], 8);
+  EXPECT_THAT(offer(1, with_ttl(fragment, 64)), IsEmpty());
+  EXPECT_THAT(offer(1, error_about(packet_between("10.9.0.1", "10.1.0.1"), address("10.1.0.1"))), IsEmpty());
+
+  std::size_t told = 0;
+  for (int i = 0; i < 500; ++i) told += offer(1, lost).size();
+  EXPECT_EQ(told, IcmpAllowance::kPerRefill);
+  EXPECT_THAT(offer(1, with_ttl(packet_between("10.1.0.1", "10.3.0.1"), 1)), ElementsAre(1));
+  network.give_up();
+  EXPECT_THAT(offer(1, lost), ElementsAre(1));
+}
+
+TEST_F(Edge, ALongIpv4PacketIsFragmentedUnlessItForbidsThat) {
+  Bytes packet = packet_between("10.1.0.1", "10.3.0.1", 4000);
+  store_be16(&packet[kIpv4FragmentOffset], kDontFragment);
+  EXPECT_THAT(offer(1, with_ttl(packet, 64)), ElementsAre(1));
+  EXPECT_EQ(delivered().size(), 576);
+
+  store_be16(&packet[kIpv4FragmentOffset], 0);
+  ASSERT_THAT(offer(1, with_ttl(packet, 64)), ElementsAre(3, 3, 3));
+  Bytes joined;
+  for (const auto& [router, piece, mark] : network.deliveries) {
+    EXPECT_TRUE(is_well_formed_ip(piece));
+    EXPECT_EQ(load_be16(&piece[kIpv4FragmentOffset]), joined.size() / 8 | (piece.size() == kCustomerMtu ? kMoreFragments : 0));
+    joined.insert(joined.end(), piece.begin() + kIpv4HeaderSize, piece.end());
+  }
+  EXPECT_EQ(joined, Bytes(packet.begin() + kIpv4HeaderSize, packet.end()));
+}
+
+}  // namespace
+}  // namespace plantain
