@@ -175,3 +175,18 @@ def test_a_customers_own_plantain_runs_over_the_network(network, triangle):
     x.run("ping", "y", "-c", 1, "-W", 5000)
     assert admitted(routers) > 0
     assert not any(router.counter("io", "underlay_refused") for router in routers)
+
+
+def test_a_links_datagram_that_enters_far_away_is_not_delivered(network, triangle):
+    hosts, (_, b, c) = triangle
+    far, d = Host(network), network.add("d", listen="192.0.2.101:7000", access=TUN)
+    far.wire(hosts[2], "wire34", "192.0.2.101/31", "192.0.2.100/31")
+    far.sh("ip route add 10.3.255.1 dev wire34")
+    link(network, c, d, "10.3.255.1", "192.0.2.101")
+    c.reload()
+    far.start(d)
+    network.converge()
+    far.run("bash", "-c", "echo hello > /dev/udp/10.2.255.1/7000")
+    wait_for(lambda: b.counter("io", "underlay_refused") == 1, "b to refuse it")
+    assert d.counter("data", "admitted") == 1 and not any(b.ask("counters")["rejected"][cause]
+                                                          for cause in ("malformed", "wrong_version"))
