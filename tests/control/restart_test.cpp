@@ -1,31 +1,13 @@
 #include <gtest/gtest.h>
 
 #include "control/fake_network.hpp"
-#include "core/forward/prefix_table.hpp"
+#include "control/numbered_prefixes.hpp"
 #include "core/linkstate/secure_channel.hpp"
 
 namespace plantain {
 namespace {
 
 constexpr auto kToday = std::chrono::duration_cast<std::chrono::microseconds>(24h * 365 * 57);
-
-IpPrefix numbered_prefix(std::uint32_t number) {
-  return {{IpFamily::kV4,
-           {10, static_cast<std::uint8_t>(number >> 16), static_cast<std::uint8_t>(number >> 8),
-            static_cast<std::uint8_t>(number)}},
-          32};
-}
-
-PrefixSet numbered_prefixes(std::uint32_t first, std::uint32_t end) {
-  std::vector<IpPrefix> prefixes;
-  for (std::uint32_t i = first; i < end; ++i) prefixes.push_back(numbered_prefix(i));
-  return PrefixSet(std::move(prefixes));
-}
-
-RouterId owner_seen_by(const FakeNetwork::Router& router, std::uint32_t number) {
-  const auto table = router.plane->table();
-  return table->prefixes->egress_for(numbered_prefix(number).address, *table->routes);
-}
 
 TEST(Restart, WithNoDiskAndNoClockSendsNothingOlderThanNeighborsHold) {
   FakeNetwork net(3, {{0, 1}, {0, 2}, {1, 2}});
@@ -196,41 +178,6 @@ TEST(Flooding, OnlyLinkSyncsThoughItDropsLargeDatagrams) {
   net.start_all();
   net.start(0);
   EXPECT_LT(net.run_until([&] { return net[0].route_to(39) == 1; }, 2s), 2s);
-}
-
-TEST(Flooding, LargeChangesOfPrefixesComeInSlicesAndNeverLoseOneThatStays) {
-  FakeNetwork net(2, {{0, 1}});
-  net[0].settings.prefixes = numbered_prefixes(0, 30'000);
-  net.start_all();
-  net.run(2s);
-  const auto misses_one = [&] { return owner_seen_by(net[1], 25'000) != RouterId{1}; };
-  for (const std::uint32_t first : {20'000, 5'000, 10'000}) {
-    net[0].settings.prefixes = numbered_prefixes(first, first + 40'000);
-    net.apply_settings(0);
-    net[0].plane->advance(net.now());
-    EXPECT_LT(net[0].plane->next_wake(), net.now() + Timers{}.beat);
-    EXPECT_EQ(net.run_until(misses_one, 35ms), 35ms);  // The next change comes before this one is done.
-  }
-  EXPECT_EQ(net.run_until(misses_one, 3s), 3s);
-  std::vector<IpPrefix> advertised;
-  net[1].plane->for_each_advert([&](const Advert& advert) {
-    for (const IpPrefix& prefix : advert.content().prefixes) advertised.push_back(prefix);
-  });
-  std::sort(advertised.begin(), advertised.end());
-  EXPECT_TRUE(advertised == net[0].settings.prefixes.sorted());
-}
-
-TEST(Flooding, ChangingOnePrefixRewritesOnePart) {
-  FakeNetwork net(2, {{0, 1}});
-  net[0].settings.prefixes = numbered_prefixes(0, 5000);
-  net.start_all();
-  net[1].events.clear();
-  net[0].settings.prefixes = numbered_prefixes(1, 5001);
-  net.apply_settings(0);
-  net.run(1s);
-  EXPECT_EQ(net[1].seen<AdvertStored>().size(), 1U);
-  EXPECT_EQ(owner_seen_by(net[1], 5000), RouterId{1});
-  EXPECT_EQ(owner_seen_by(net[1], 0), RouterId::kNone);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "core/control/graph_builder.hpp"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -65,6 +67,7 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
   if (node) {
     list(*node, advert, now);
     reprice(*node);
+    needs_reshape_ |= advert.is_retired();
   }
   for (const AdvertLink link : advert.links()) {
     const EdgeIndex edge = node ? shape.edge_at(*node, link.port) : kNoEdge;
@@ -129,15 +132,20 @@ Cost GraphBuilder::price(EdgeIndex index) const {
 
 void GraphBuilder::reshape(Instant now) {
   std::vector<const Advert*> parts;
+  absl::btree_set<RouterId> retired;
   std::vector<Link> listed;  // In order of the near end, as the database is.
   for (const auto& [key, advert] : database_.adverts()) {
     if (!key.holds_links()) continue;
+    if (advert.is_retired()) retired.insert(key.origin);
     parts.push_back(&advert);
     for (const AdvertLink link : advert.links()) {
       listed.push_back({{key.origin, link.port}, link.far_end});
     }
   }
-  const std::vector<Link> links = links_of(listed, graph_.shape.get());
+  std::vector<Link> links = links_of(listed, graph_.shape.get());
+  std::erase_if(links, [&](const Link& link) {
+    return retired.contains(link.a.router) || retired.contains(link.b.router);
+  });
   std::vector<bool> is_linked(std::size_t{1} << 16);
   std::vector<RouterId> routers;
   const auto add = [&](RouterId id) {

@@ -44,7 +44,7 @@ std::string receive_line(const FileDescriptor& socket) {
 }
 
 bool changes_something(const nlohmann::json& request) {
-  const std::set<std::string> changes{"cost", "drain", "undrain", "reload", "event"};
+  const std::set<std::string> changes{"cost", "drain", "undrain", "retire", "reload", "event"};
   return changes.contains(request.value("command", ""));
 }
 

@@ -7,6 +7,7 @@
 //                                 "data": {name: n}, "drops": {reason: n}, "downgrades": {reason: n},
 //                                 "memory": {"live_heap_bytes"}}
 //   {"command": "cost", "port": 2, "cost": 50}
+//   {"command": "retire", "router": NAME}
 //   {"command": "drain"} and {"command": "undrain"}, for the router or, with "port", for a link
 //   {"command": "reload"}
 //

@@ -10,7 +10,10 @@
 namespace plantain {
 
 Directory::Directory(std::span<const Advert> adverts, const ForwardingTable& table) {
+  RouterId retired = RouterId::kNone;
   for (const Advert& advert : adverts) {
+    if (advert.is_retired()) retired = advert.key().origin;
+    if (advert.key().origin == retired) continue;
     Entry& entry = entries_[advert.key().origin];
     const AdvertContent part = advert.content();
     AdvertContent& whole = entry.content;
@@ -22,9 +25,11 @@ Directory::Directory(std::span<const Advert> adverts, const ForwardingTable& tab
       whole.mode = part.mode;
       whole.drained = part.drained;
       whole.name = part.name;
+      whole.withholding = part.withholding;
     }
     whole.links.insert(whole.links.end(), part.links.begin(), part.links.end());
-    whole.prefixes.insert(whole.prefixes.end(), part.prefixes.begin(), part.prefixes.end());
+    if (!whole.withholding)
+      whole.prefixes.insert(whole.prefixes.end(), part.prefixes.begin(), part.prefixes.end());
   }
 }
 

@@ -73,6 +73,7 @@ json Requests::answer(const json& request) {
   if (command == "probe") return probe(request);
   if (command == "cost") return set_cost(request);
   if (command == "drain" || command == "undrain") return set_drained(request, command == "drain");
+  if (command == "retire") return retire(request);
   if (command != "reload") throw InputError(unknown_name("command", command, {}));
   reload();
   return {{"file", config_file_.string()}};
@@ -142,6 +143,18 @@ json Requests::set_drained(const json& request, bool drained) {
   router_.inbox().call([&] { router_.remember_drain(port, drained); });
   spdlog::info("operator: port {} {}", raw(port), done);
   return result;
+}
+
+json Requests::retire(const json& request) {
+  const std::string name = text_of(request, "router");
+  const TopologyViews views = topology();
+  const RouterId id = views.directory().resolve(name);
+  if (views.directory().entries().at(id).reachable) {
+    throw InputError(in_quotes(name) + " can be reached, so it is not gone; stop it first");
+  }
+  router_.inbox().call([&] { router_.retire(id); });
+  spdlog::info("operator: router {} retired", raw(id));
+  return {{"router", views.directory().label(id)}};
 }
 
 PortNumber Requests::chosen_port(const json& request) {

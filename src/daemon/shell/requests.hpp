@@ -33,6 +33,7 @@ class Requests {
   nlohmann::json probe(const nlohmann::json& request);
   nlohmann::json set_cost(const nlohmann::json& request);
   nlohmann::json set_drained(const nlohmann::json& request, bool drained);
+  nlohmann::json retire(const nlohmann::json& request);
   PortNumber chosen_port(const nlohmann::json& request);
   // Both return how long the network will take to follow.
   nlohmann::json change_port(PortNumber port, const std::function<void(PortSettings&)>& change);

@@ -35,6 +35,7 @@ class Router final : private ControlShell {
 
   const RouterSettings& settings() const { return plane_.settings(); }
   void change_settings(RouterSettings settings);
+  void retire(RouterId router) { plane_.retire(router); }
   // Keeps an operator's drain across restarts. PortNumber::kNone stands for the whole router.
   void remember_drain(PortNumber port, bool drained) { state_.store_drain(port, drained); }
   // Takes what can change while the router runs, and ignores the rest.

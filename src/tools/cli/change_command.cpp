@@ -1,4 +1,4 @@
-// The commands that change a running router: cost, drain, undrain and reload.
+// The commands that change a running router: cost, drain, undrain, retire and reload.
 #include <fmt/core.h>
 
 #include <thread>
@@ -63,6 +63,21 @@ void define_drain(CLI::App& plantain, const std::string& name, const std::string
   send_on_run(command, add_link_options(command, 0));
 }
 
+void define_retire(CLI::App& plantain) {
+  CLI::App& command =
+      *plantain.add_subcommand("retire", "Make the whole network forget a router that is gone for good");
+  const CLI::Option* router =
+      command.add_option("router")->description("Its name or id")->required()->type_name("ROUTER");
+  command.footer("Ask any running router. If the retired one is ever heard from again, it is taken back.");
+  on_run(command, [router, client = RouterClient::add_to(command)] {
+    const auto name = router->as<std::string>();
+    client->print(client->ask({{"command", "retire"}, {"router", name}}), [](const Json& answer) {
+      return fmt::format("router {} is retired\n", cell(answer.at("router").at("id")));
+    });
+    return ExitCode::kOk;
+  });
+}
+
 void define_reload(CLI::App& plantain) {
   CLI::App& command =
       *plantain.add_subcommand("reload", "Make a running router read its configuration again");
@@ -84,6 +99,7 @@ void define(CLI::App& plantain) {
   define_drain(plantain, "drain",
                "Move traffic off a link or, if none is given, transit traffic off the router");
   define_drain(plantain, "undrain", "Let traffic back on a link or, if none is given, on the router");
+  define_retire(plantain);
   define_reload(plantain);
 }
 
