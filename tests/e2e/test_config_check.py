@@ -94,7 +94,8 @@ def test_crossed_link_addresses_are_named(network):
 
 
 def test_a_link_local_neighbour_needs_an_interface(network):
-    network.add("a", listen="[::]:7000", port=[{"number": 1, "neighbor": "[fe80::2]:7000", "neighbor_port": 1}])
+    port = {"number": 1, "neighbor": "[fe80::2]:7000", "neighbor_port": 1}
+    network.add("a", listen="[::]:7000", port=[port])
     assert "is link-local, so the port needs an interface" in check(network).stderr
 
 

@@ -89,4 +89,4 @@ def endpoint(address):
 
 
 def wait_for_port(router, number, status):
-    wait_for(lambda: router.port(number)["status"] == status, f"port {number} of {router.name} to be {status}")
+    wait_for(lambda: router.port(number)["status"] == status, f"{router.name}:{number} to be {status}")
