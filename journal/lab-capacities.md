@@ -65,3 +65,6 @@ With stalls, bursts, data-only loss and rate limits drawn too, 15 of 60 random s
 ## Limits
 
 A real router applies its links' delays itself, so its stall also holds back what it had already sent. The simulator's does not.
+
+`plantain sim scenarios/x3.toml --thin 50` passed in 296 s of user CPU and 2.2 GiB. With `--thin 200` it was at 8.7 of 35 s after 150 s on the same
+busy machine, so what remains is probably the 1,260 control planes, which thinning does not touch.
