@@ -77,7 +77,7 @@ TEST(HardPairs, OneFailedSearchAnswersForMostEgresses) {
 std::uint64_t work_behind_obstacle(std::uint64_t seed, RouterIndex routers, RouterIndex near_mesh = 0) {
   const Graph graph = ObstacleDraw::graph(seed, routers, near_mesh);
   PathPlanner planner(graph, routers - 1, {.max_paths = 2});
-  for (NodeIndex egress = 0; egress < routers - 1; ++egress) {
+  for (RouterIndex egress = 0; egress < routers - 1; ++egress) {
     if (graph.modes[egress] == Mode::kLegacy) continue;
     EXPECT_NE(planner.plan(egress, kMostEffort).status, PairStatus::kUndecided) << "seed " << seed;
   }

@@ -134,10 +134,13 @@ TEST(SourceSweep, GivesCarriableWalksOrNamesJustTheBansThatLeaveNone) {
   for_each_graph(20'000, [&](const Graph& graph, const BruteForce& model, const auto& egresses) {
     std::vector<EdgeIndex> bans;
     for (EdgeIndex edge = egresses.size() % 5; edge < graph.costs.size(); edge += 5) bans.push_back(edge);
+    std::vector<EdgeIndex> shunned;
+    for (EdgeIndex edge = egresses.size() % 5 + 2; edge < graph.costs.size(); edge += 5)
+      shunned.push_back(edge);
     LegacyRoutes routes(graph);
     std::uint64_t work = 0;
     for (const NodeIndex egress : egresses) {
-      const auto [path, blockade] = sweep_from_source(graph, routes, {0, egress, bans}, work);
+      const auto [path, blockade] = sweep_from_source(graph, routes, {0, egress, bans, shunned}, work);
       if (path) {
         EXPECT_EQ(std::find_first_of(path->begin(), path->end(), bans.begin(), bans.end()), path->end());
         EXPECT_TRUE(repeats_router(graph, *path) || model.is_carriable(route_of(*path), 0, egress));
