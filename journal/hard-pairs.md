@@ -109,12 +109,58 @@ Its medians per change were from 21% lower to 17% higher, on a busy machine.
 
 We tried short stretches first again. Before 11 it took the worst of 60 draws with two meshes of 2,100 from 7.6 s to 5.6. After 11, on the ring and on two smaller meshes, it changed nothing.
 
+## At 4,200 routers
+
+**0.6.0 could still be late.** With an obstacle between two dense meshes the probe could not reach it, and one search of the far mesh took seconds: 3 of 100 draws needed 4.7 to 10 s, and one
+had decided nothing after 30. With the source on the ring it was 1 of 800 draws, at 9.5 s. Some egresses on the ring stayed `undecided` for good.
+
+Steps 8 and 11 had treated a symptom. The cause was that the complete search asked for the *cheapest* walk, so it tried each stretch through each router, and needed a ball about every
+stretch's end. To decide a pair, *any* walk will do. Any part of a stretch is a stretch, so the first new router on one lies on the border of what has been reached. It is enough to look back
+from the border for a router where a stretch may start. In a mesh one is a hop or two away, and at an obstacle the border is a handful of routers. `source_sweep.cpp` does that when the
+cheapest-first search has grown long, and the probe and the second guide are gone.
+
+| What we changed | Why |
+| --- | --- |
+| 12. The sweep. It also spreads forwards from starts, with equal work, and ends when either side is done | Looking back alone would cost a tree for each router where almost none is upgraded. A failure lifts each ban in turn, so it names only those that are needed. Balls grow by their count of routers: in a mesh, half as far again was the whole network. |
+| 13. A start that served one look is spread next | Past an obstacle, hundreds of looks each filled a whole ball to reach back across it. |
+| 14. Splicing takes candidates cheapest first, and builds a path only when it could win | It took 0.3 ms for each of 3,400 egresses. |
+| 15. A branch takes an edge or avoids it, where it used to ban one of two. The sweep opens the other path's links as it needs them | A walk that turns round in the mesh came back by each of a router's links in turn, on both sides: that was the search that ran out for good. And a chain of bridges cost a sweep for each. |
+| 16. A planner is kept after 40,000 of long work, not 500,000 | Proofs had become so cheap that each batch of 256 egresses threw one away and made it again. |
+| 17. A search is long at 500 of work at any size, and gets 150 before splicing | Thousands of searches that were each just under a tree's work never started the splicing. |
+| 18. A first look back tries three edges, and a quick search fills no ball beyond its allowance | Long looks mostly turn out to be needless once the short ones have filled the mesh. |
+
+CPU seconds until all is decided, in 19 draws of 4,200 routers that were among the slowest at some step. Each row includes those above it. The host was a Zen 5 with a load of over 150 on 32 cores, and repeats differ by up to a third.
+
+| | Sum | Worst | |
+| --- | --- | --- | --- |
+| 0.6.0 | 60 | 19 | Two draws left undecided |
+| 12 | 24 | 3.1 | |
+| 13 | 21 | 2.3 | Seed 20029 from 3.1 to 1.3 |
+| 14 | 21 | 2.0 | No clear gain until 17: comparing links was the larger part |
+| 15 | 19 | 1.5 | Seed 10106 from 1.4, and undecided, to 0.25 |
+| 16 | 18 | 1.5 | It serves draws with no pair, which this set lacks. Two of those had taken 1.5 and 1.9 |
+| 17, and marking links when splicing | 10 | 1.2 | |
+| **18** | 8.0 | 0.57 | Work in seed 20029 from 4.7 million to 1.2; the limit on balls alone took seed 10314 from 4.9 to 4.2 |
+
+No code changed after we first ran the seeds from 500000. Worst CPU seconds until all is decided, on that host; no pair was left undecided:
+
+| The source is | 420 routers | 1,260 | 4,200 |
+| --- | --- | --- | --- |
+| On the ring | 0.22 in 2,400 draws | 0.32 in 1,000 | 0.95 in 1,000 |
+| In a second mesh | 0.15 in 2,400 | 0.22 in 1,000 | 0.84 in 1,500 |
+
+With only 0.1 to 2% upgraded, the worst of 160 draws of 4,200 routers took 0.89 s.
+
+The counts of found and impossible pairs are 0.6.0's in all 3,298 draws that it finished, and in 117 rollouts of Corvel and the public maps. Brute force agrees on 200,000 graphs with every complete
+search made a sweep. The price is in the pairs' cost: up to 0.2% more summed over a set of draws, and 30% more in the worst draw. `paths_churn` gives the same paths' cost and memory on Corvel and Kdl,
+and runs no more instructions (cachegrind; 13.1 against 13.2 billion on Corvel and 16.9 against 17.7 on Kdl, with repacking removed in between).
+
+**Tried and dropped.** A first look of 1 or 8 edges: 1.0 and 1.7 million of work in seed 20029, so the choice is not delicate. Overweighting the guide in the short search before splicing, and
+starting the sweep after 1 or 2 of work a router rather than 8: sums of 17.2 to 17.3 s against 17.2.
+
+**Not built.** A tree for every stretch's end, or a bit for each end on each edge, would make any search take milliseconds. But that is up to 2,500 trees, about a second, after every change.
+
 ## What is left
 
-**At 4,200 routers a source can still be late.** With an obstacle between two dense meshes the probe cannot reach it, and one search of the far mesh takes seconds: 3 of 100 draws needed 4.7 to 10 s, and one
-had decided nothing after 30. With the source on the ring it was 1 of 800 draws, at 9.5 s. Putting easy pairs first should help in some of these, but not before the first long search has ended, so we did not build it.
-
-**A search can run out for good.** The most effort is the same at every size, while each branch costs a tree. At 4,200 routers we saw one egress on the ring stay `undecided` in each of two draws from seed 10000.
-With more effort one was proven impossible; the other was still open at 8 times the limit.
-
-Two disjoint paths under such constraints have no quick method that we know, so some limit will remain. [The promise](../docs/promises.md) states it.
+A sweep is polynomial: at worst about two trees for each router of the border or each start, whichever are fewer. The branching above it is not, and we know no quick method for two disjoint paths under
+such constraints. So a network built for the purpose may still leave a pair `undecided`, which the router shows and the checker counts as a violation. No draw has.
