@@ -126,6 +126,13 @@ TEST(Checker, FailsARunInWhichARouterDiedUnasked) {
   EXPECT_EQ(check(run).verdict(), Verdict::kNotJudged);
 }
 
+TEST(Checker, FailsARunInWhichTheSimulatorFoundADefect) {
+  Report report = ScriptedRun().check();
+  report.has_defects = true;
+  EXPECT_EQ(report.verdict(), Verdict::kBroken);
+  EXPECT_THAT(summary_text(report), testing::EndsWith("found a defect. Not tested: restart.\n"));
+}
+
 TEST(Checker, CountsTheViolationsThatTheLabsTroubleCannotExplain) {
   ScriptedRun scripted;
   const auto verdict_when = [&](bool records_lost) {

@@ -45,7 +45,8 @@ std::string_view to_string(Verdict verdict) {
 // No trouble of the lab's can invent a visit, a delivery or a router's death.
 Verdict Report::verdict() const {
   const auto broke = [&](Promise promise) { return (*this)[promise].violations > 0; };
-  if (!deaths.empty() || broke(Promise::kNoRevisit) || broke(Promise::kExactPath) || failed_links_used > 0)
+  if (has_defects || !deaths.empty()) return Verdict::kBroken;
+  if (broke(Promise::kNoRevisit) || broke(Promise::kExactPath) || failed_links_used > 0)
     return Verdict::kBroken;
   if (broke(Promise::kRecovery) && !doubts.losses && !doubts.records) return Verdict::kBroken;
   if ((broke(Promise::kSpreading) || broke(Promise::kRestart)) && !doubts.records) return Verdict::kBroken;

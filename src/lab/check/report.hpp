@@ -149,6 +149,7 @@ struct Report {
   std::vector<std::string> deaths;    // Of routers that nobody had asked to stop.
   std::vector<std::string> problems;  // Why the run cannot be judged.
   Doubts doubts;
+  bool has_defects = false;  // That only the simulator can see. They are among the notes.
   std::vector<std::string> notes;
 
   std::vector<EventOutcome> events;

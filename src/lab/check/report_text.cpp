@@ -109,7 +109,12 @@ std::string verdict_text(const Report& report) {
   for (const std::string& death : report.deaths) text += "Died: " + death + '\n';
   constexpr std::array kVerdicts = {"PASSED: no promise was broken.", "FAILED: a promise was broken.",
                                     "NOT JUDGED: the run cannot be trusted."};
-  text += report.deaths.empty() ? kVerdicts.at(raw(report.verdict())) : "FAILED: a router died.";
+  if (!report.deaths.empty()) {
+    text += "FAILED: a router died.";
+  } else {
+    text +=
+        report.has_defects ? "FAILED: the simulator found a defect." : kVerdicts.at(raw(report.verdict()));
+  }
   return text + untested_text(report) + '\n';
 }
 

@@ -45,11 +45,10 @@ ExitCode run_scenario(const SimOptions& options) {
   if (options.thin > 1)
     outcome.report.notes.push_back(fmt::format("the traffic was thinned {} times", options.thin));
   for (const std::string& defect : outcome.defects) outcome.report.notes.push_back("defect: " + defect);
+  outcome.report.has_defects = !outcome.defects.empty();
 
   fmt::print("fingerprint {:016x}\n", outcome.fingerprint);
-  options.report.publish(outcome.report, scenario.topology);
-  if (!outcome.defects.empty()) fmt::print("FAILED: {}\n", printable(sim::failure_text(outcome)));
-  return static_cast<ExitCode>(outcome.verdict());
+  return options.report.publish(outcome.report, scenario.topology);
 }
 
 std::filesystem::path save(const std::filesystem::path& folder, const Scenario& scenario) {
