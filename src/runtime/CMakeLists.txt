@@ -1,1 +1,2 @@
-plantain_library(runtime plantain_input plantain_forward Threads::Threads spdlog::spdlog)
+pkg_check_modules(netlink REQUIRED IMPORTED_TARGET libnl-3.0)
+plantain_library(runtime plantain_input plantain_forward Threads::Threads spdlog::spdlog PkgConfig::netlink)

@@ -12,18 +12,26 @@ Access::Access(const DataPlaneSettings& settings, unsigned worker, IoCounters& c
                   GroupOptions{settings.socket_buffer_bytes, true, worker, settings.workers}, counters);
   }
   if (settings.tun) {
-    tun_.emplace(open_tun_queue(settings.tun->name, settings.workers > 1), counters);
+    tun_.emplace(FileDescriptor{}, counters);
+    new_queues_ = &settings.tun->device->queues_for(worker);
+    take_new_queue();
     tun_prefixes_ = settings.tun->prefixes;
   }
 }
 
 int Access::descriptor(Way way) const {
-  if (way == Way::kTun) return tun_ ? tun_->descriptor() : -1;
-  return port_ ? port_->socket().descriptor() : -1;
+  if (way == Way::kPort) return port_ ? port_->socket().descriptor() : -1;
+  if (!tun_) return -1;
+  return tun_->descriptor() >= 0 ? tun_->descriptor() : new_queues_->descriptor();
+}
+
+void Access::take_new_queue() {
+  for (FileDescriptor& queue : new_queues_->take_all()) tun_->replace(std::move(queue));
 }
 
 Access::Read Access::read(Way way, ReceiveBatch& batch, const Accept& accept) {
   if (way == Way::kTun) {
+    if (tun_->descriptor() < 0) take_new_queue();
     const auto admit = [&](MutableByteView packet) {
       if (!guard_.refuses(packet)) accept(packet);
     };

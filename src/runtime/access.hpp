@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "runtime/access_port.hpp"
+#include "runtime/tun_device.hpp"
 #include "runtime/tun_queue.hpp"
 #include "runtime/underlay.hpp"
 #include "runtime/underlay_guard.hpp"
@@ -41,12 +42,14 @@ class Access {
   std::uint64_t drops() const { return port_ ? port_->socket().drops() : 0; }
 
  private:
+  void take_new_queue();
   bool leaves_by_tun(ByteView ip_packet) const;
 
   IoCounters& counters_;
   UnderlayGuard guard_{counters_};
   std::optional<AccessPort> port_;
   std::optional<TunQueue> tun_;
+  Mailbox<FileDescriptor>* new_queues_ = nullptr;
   std::vector<IpPrefix> tun_prefixes_;
 };
 

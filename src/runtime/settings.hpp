@@ -1,14 +1,16 @@
 // What the data plane needs from a router's configuration. None of it changes while the router runs.
 #pragma once
 
+#include <memory>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "common/base/ids.hpp"
 #include "common/base/ip.hpp"
 
 namespace plantain {
+
+class TunDevice;
 
 // What each socket asks for at first.
 inline constexpr int kSocketBufferBytes = 4 << 20;
@@ -25,8 +27,7 @@ struct AccessSettings {
 };
 
 struct TunSettings {
-  // Created, unless it exists, and brought up. It keeps working if moved to another network namespace.
-  std::string name;
+  std::shared_ptr<TunDevice> device;  // With a queue for each worker.
   // If not empty, only these destinations leave by the device, and the rest by the access port.
   std::vector<IpPrefix> prefixes;
 

@@ -2,16 +2,11 @@
 // ever carries ordinary ones, with their checksums filled in.
 #pragma once
 
-#include <string>
-
 #include "common/base/file_descriptor.hpp"
 #include "runtime/io_counters.hpp"
 #include "runtime/tcp_offload.hpp"
 
 namespace plantain {
-
-// Creates the device, or adds a queue to it, and brings it up. Throws std::system_error.
-FileDescriptor open_tun_queue(const std::string& name, bool is_one_of_several);
 
 class TunQueue {
  public:
@@ -21,6 +16,8 @@ class TunQueue {
 
   // -1 once the device has been deleted.
   int descriptor() const { return descriptor_.get(); }
+
+  void replace(FileDescriptor descriptor) { descriptor_ = std::move(descriptor); }
 
   // One read, which may stand for many packets. False if nothing was waiting.
   bool read(const std::function<void(MutableByteView)>& accept);

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "runtime/loopback.hpp"
+#include "runtime/tun_device.hpp"
 #include "support/static_network.hpp"
 
 namespace plantain {
@@ -161,7 +162,7 @@ TEST(TunDevice, GetsAQueueThatOutlastsAStall) {
   std::jthread([] {
     if (!enter_network_with_mtu(1500) || ::access("/dev/net/tun", R_OK | W_OK) != 0)
       GTEST_SKIP() << "needs a TUN device";
-    const FileDescriptor queue = open_tun_queue("customers", false);
+    const TunDevice device("customers", 1);
     const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM, 0));
     ifreq request{.ifr_ifrn = {"customers"}};
     ASSERT_EQ(::ioctl(socket.get(), SIOCGIFTXQLEN, &request), 0);

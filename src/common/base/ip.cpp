@@ -5,6 +5,8 @@
 
 #include <charconv>
 
+#include "common/base/bytes.hpp"
+
 namespace plantain {
 namespace {
 
@@ -57,6 +59,17 @@ std::optional<Endpoint> Endpoint::parse(std::string_view text) {
   const auto port = parse_number<std::uint16_t>(text.substr(colon + 1));
   if (!address || !port || bracketed != (address->family == IpFamily::kV6)) return std::nullopt;
   return Endpoint{*address, *port};
+}
+
+bool is_routable(const IpAddress& address) {
+  const std::uint8_t first = address.bytes[0];
+  const std::uint8_t second = address.bytes[1];
+  if (address.family == IpFamily::kV4) {
+    return first != 0 && first != 127 && first >> 4 != 14 && (first != 169 || second != 254) &&
+           load<std::uint32_t>(address.bytes.data()) != INADDR_BROADCAST;
+  }
+  return first != 0xff && (first != 0xfe || second >> 6 != 2) &&
+         load<std::uint64_t>(address.bytes.data()) != 0;
 }
 
 bool is_loopback(const IpAddress& address) {

@@ -60,6 +60,9 @@ struct Destination {
 
 inline bool is_wildcard(const IpAddress& address) { return address == address.masked(0); }
 bool is_loopback(const IpAddress& address);
+// False for what no router may forward from or to: unspecified, loopback, link-local, multicast, broadcast
+// and IPv4-mapped addresses.
+bool is_routable(const IpAddress& address);
 // In fe80::/10, so that it means something only together with an interface.
 bool needs_interface(const IpAddress& address);
 

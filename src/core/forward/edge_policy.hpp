@@ -15,6 +15,8 @@ class EdgePolicy {
   struct Settings {
     std::vector<IpPrefix> extra_sources;  // Admitted, though not advertised.
     std::vector<IpAddress> icmp_sources;  // The first of each IP version is used.
+
+    bool operator==(const Settings&) const = default;
   };
 
   EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries);

@@ -59,17 +59,6 @@ IpAddress destination_of(ByteView packet) {
   return address_at(packet, kIpv4SourceOffset + 4, kIpv6SourceOffset + 16);
 }
 
-bool is_routable(const IpAddress& address) {
-  const std::uint8_t first = address.bytes[0];
-  const std::uint8_t second = address.bytes[1];
-  if (address.family == IpFamily::kV4) {
-    return first != 0 && first != 127 && first >> 4 != 14 && (first != 169 || second != 254) &&
-           load<std::uint32_t>(address.bytes.data()) != INADDR_BROADCAST;
-  }
-  return first != 0xff && (first != 0xfe || second >> 6 != 2) &&
-         load<std::uint64_t>(address.bytes.data()) != 0;
-}
-
 void set_ip_length(MutableByteView packet) {
   if (!is_ipv4(packet)) return store_be16(&packet[4], packet.size() - kIpv6HeaderSize);
   store_be16(&packet[2], packet.size());

@@ -47,10 +47,6 @@ void for_each_ip_packet(View bytes, Visit visit) {
 // Exactly one packet, with a sound header and, for IPv4, a right header checksum.
 bool is_well_formed_ip(ByteView packet);
 
-// False for what no router may forward from or to: unspecified, loopback, link-local, multicast, broadcast
-// and IPv4-mapped addresses.
-bool is_routable(const IpAddress& address);
-
 // The rest need a packet for which ip_packet_size() is not 0.
 inline bool is_ipv4(ByteView packet) { return packet[0] >> 4 == 4; }
 inline std::size_t ip_header_size(ByteView packet) {

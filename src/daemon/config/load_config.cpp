@@ -142,9 +142,22 @@ PathSettings read_paths(const TomlValue& value) {
   return paths;
 }
 
-AccessConfig read_access(const TomlValue& value) {
-  const TomlTable table = value.table({"listen", "peer", "bundle", "allow_remote", "tun", "tun_prefixes"});
-  AccessConfig access;
+EdgePolicy::Settings read_edge(const TomlTable& table) {
+  EdgePolicy::Settings edge{.extra_sources = read_prefixes(table, "extra_sources")};
+  std::set<IpFamily> families;
+  for (const TomlValue& value : table.array_or_empty("icmp_sources")) {
+    const IpAddress address = edge.icmp_sources.emplace_back(read_host_address(value));
+    if (!is_routable(address)) value.fail("must be an address that routers forward");
+    if (!families.insert(address.family).second) value.fail("there can be only one of each IP version");
+  }
+  return edge;
+}
+
+void read_access(const TomlValue& value, RouterConfig& config) {
+  const TomlTable table = value.table(
+      {"listen", "peer", "bundle", "allow_remote", "tun", "tun_prefixes", "extra_sources", "icmp_sources"});
+  config.edge = read_edge(table);
+  AccessConfig& access = config.access;
   if (const auto listen = table.optional("listen")) access.listen = read_endpoint(*listen);
   if (const auto peer = table.optional("peer")) access.peer = read_endpoint(*peer);
   if (const auto tun = table.optional("tun")) access.tun = read_interface(*tun);
@@ -159,7 +172,14 @@ AccessConfig read_access(const TomlValue& value) {
   if (access.peer && (!access.listen || access.listen->address.family != access.peer->address.family)) {
     fail(table, "peer", "needs an access.listen of the same IP version");
   }
-  return access;
+}
+
+void read_kernel(const TomlValue& value, RouterConfig& config) {
+  const TomlTable table = value.table({"advertise_table"});
+  if (!table.has("advertise_table")) return;
+  config.advertise_table = table.required("advertise_table").integer(1, UINT32_MAX);
+  if (!config.access.tun_prefixes.empty())
+    fail(table, "advertise_table", "cannot be used together with access.tun_prefixes");
 }
 
 std::optional<Endpoint> read_metrics(const TomlTable& top, const Endpoint& listen) {
@@ -200,9 +220,10 @@ void read_places(const TomlTable& top, const fs::path& file, RouterConfig& confi
 }
 
 RouterConfig read_config(const TomlValue& document, const fs::path& file) {
-  const TomlTable top = document.table({"id", "name", "mode", "drained", "listen", "prefixes", "key_file",
-                                        "state_dir", "control_socket", "workers", "udp_gro", "batching",
-                                        "metrics", "key", "port", "access", "timers", "paths", "lab"});
+  const TomlTable top =
+      document.table({"id",        "name",           "mode",    "drained", "listen",   "prefixes", "key_file",
+                      "state_dir", "control_socket", "workers", "udp_gro", "batching", "metrics",  "key",
+                      "port",      "access",         "kernel",  "timers",  "paths",    "lab"});
   RouterConfig config;
   read_identity(top, config.router);
   read_places(top, file, config);
@@ -218,7 +239,8 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
   read_ports(top, config);
   if (const auto value = top.optional("timers")) config.router.timers = read_timers(*value);
   if (const auto value = top.optional("paths")) config.paths = read_paths(*value);
-  if (const auto value = top.optional("access")) config.access = read_access(*value);
+  if (const auto value = top.optional("access")) read_access(*value, config);
+  if (const auto value = top.optional("kernel")) read_kernel(*value, config);
   if (const auto value = top.optional("lab")) config.lab = read_lab(*value, config.router.mode, file);
   if (config.key_file.empty()) {
     config.router.keys = read_keys(top);

@@ -22,6 +22,7 @@ void require_reloadable(const RouterConfig& loaded, const RouterConfig& edited) 
   require(loaded.udp_gro == edited.udp_gro, "udp_gro");
   require(loaded.batching == edited.batching, "batching");
   require(loaded.access == edited.access, "[access]");
+  require(loaded.advertise_table == edited.advertise_table, "[kernel]");
   require(loaded.lab == edited.lab, "[lab]");
 }
 

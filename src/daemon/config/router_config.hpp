@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "core/forward/edge_policy.hpp"
 #include "core/linkstate/settings.hpp"
 #include "core/paths/path_keeper.hpp"
 #include "daemon/config/lab_config.hpp"
@@ -38,6 +39,8 @@ struct RouterConfig {
   std::filesystem::path state_dir;
   std::filesystem::path control_socket;
   AccessConfig access;
+  EdgePolicy::Settings edge;  // The part of [access] that reloads.
+  std::optional<std::uint32_t> advertise_table;
   unsigned workers = 1;
   bool udp_gro = true;
   Batching batching = Batching::kAdaptive;

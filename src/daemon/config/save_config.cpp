@@ -23,10 +23,11 @@ class TomlWriter {
   void endpoint(std::string_view key, const std::optional<Endpoint>& endpoint) {
     if (endpoint) text(key, to_string(*endpoint));
   }
-  void prefixes(std::string_view key, const std::vector<IpPrefix>& prefixes) {
+  template <typename Item>
+  void list(std::string_view key, const std::vector<Item>& items) {
     std::string lines;
-    for (const IpPrefix& prefix : prefixes) lines += fmt::format("  \"{}\",\n", to_string(prefix));
-    if (!prefixes.empty()) value(key, fmt::format("[\n{}]", lines));
+    for (const Item& item : items) lines += fmt::format("  \"{}\",\n", to_string(item));
+    if (!items.empty()) value(key, fmt::format("[\n{}]", lines));
   }
   const std::string& result() const { return text_; }
 
@@ -55,7 +56,7 @@ void write_top(TomlWriter& out, const RouterConfig& config) {
   out.value("workers", config.workers);
   if (!config.udp_gro) out.value("udp_gro", false);
   if (config.batching != Batching::kAdaptive) out.text("batching", kBatchingWords[raw(config.batching)]);
-  out.prefixes("prefixes", config.router.prefixes.sorted());
+  out.list("prefixes", config.router.prefixes.sorted());
 }
 
 void write_ports(TomlWriter& out, const RouterConfig& config) {
@@ -73,14 +74,16 @@ void write_ports(TomlWriter& out, const RouterConfig& config) {
   }
 }
 
-void write_access(TomlWriter& out, const AccessConfig& access) {
+void write_access(TomlWriter& out, const AccessConfig& access, const EdgePolicy::Settings& edge) {
   out.section("[access]");
   out.endpoint("listen", access.listen);
   out.endpoint("peer", access.peer);
   if (access.bundle) out.value("bundle", true);
   if (access.allow_remote) out.value("allow_remote", true);
   out.text("tun", access.tun);
-  out.prefixes("tun_prefixes", access.tun_prefixes);
+  out.list("tun_prefixes", access.tun_prefixes);
+  out.list("extra_sources", edge.extra_sources);
+  out.list("icmp_sources", edge.icmp_sources);
 }
 
 void write_timers(TomlWriter& out, const Timers& timers) {
@@ -113,7 +116,12 @@ void save_config(const RouterConfig& config, const std::filesystem::path& file) 
   write_top(out, config);
   if (config.key_file.empty()) write_keys(out, config.router.keys);
   write_ports(out, config);
-  if (config.access != AccessConfig{}) write_access(out, config.access);
+  if (config.access != AccessConfig{} || config.edge != EdgePolicy::Settings{})
+    write_access(out, config.access, config.edge);
+  if (config.advertise_table) {
+    out.section("[kernel]");
+    out.value("advertise_table", *config.advertise_table);
+  }
   if (config.router.timers != Timers{}) write_timers(out, config.router.timers);
   if (config.paths != PathSettings{}) write_paths(out, config.paths);
   if (config.lab != LabConfig{}) write_lab(out, config.lab);

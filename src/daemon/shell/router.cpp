@@ -32,14 +32,14 @@ constexpr std::size_t kMuchJunk = 64 << 10;
 constexpr std::size_t kSocketBytesPerDatagram = 768;
 constexpr Duration kJunkMemory = 10s;
 
-DataPlaneSettings data_plane_settings(const RouterConfig& config) {
+DataPlaneSettings data_plane_settings(const RouterConfig& config, const CustomerSide& customers) {
   DataPlaneSettings settings{.listen = config.listen,
                              .workers = config.workers,
                              .udp_gro = config.udp_gro,
                              .batching = config.batching};
   const AccessConfig& access = config.access;
   if (access.listen) settings.access = {*access.listen, access.peer, access.bundle, access.allow_remote};
-  if (!access.tun.empty()) settings.tun = {access.tun, access.tun_prefixes};
+  if (customers.device()) settings.tun = {customers.device(), access.tun_prefixes};
   return settings;
 }
 
@@ -82,7 +82,8 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
       listen_(config.listen),
       interfaces_(config.interfaces),
       sockets_(open_underlay(config.listen, wiring), config.router.ports),
-      data_(data_plane_settings(config), wiring.rewire_worker),
+      customers_(config),
+      data_(data_plane_settings(config, customers_), wiring.rewire_worker),
       state_(config.state_dir),
       on_event_(wiring.on_event),
       // Against a busy data worker at nice 5, nice 10 still gets a quarter of the core.
@@ -95,6 +96,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
   poller_.watch_input(inbox_->descriptor(), kInbox);
   poller_.watch_input(data_.probe_answer_descriptor(), kProbeAnswers);
   guard_underlay();
+  customers_.watch(inbox_, plane_, [this] { change_settings(settings()); });
   forget_lifted_drains();
   update_carrier();
   now_ = std::chrono::steady_clock::now();
@@ -222,6 +224,7 @@ void Router::leave() {
 
 void Router::change_settings(RouterSettings settings) {
   settings.drained |= stop_at_ != kNever;
+  settings.prefixes = customers_.prefixes();
   interfaces_.fill_in(settings.ports);
   plane_.reconfigure(std::move(settings), path_settings_, now_);
   sockets_.set_ports(plane_.settings().ports);  // Only now, since a removed port says goodbye.
@@ -230,6 +233,8 @@ void Router::change_settings(RouterSettings settings) {
 
 void Router::reconfigure(RouterConfig config) {
   path_settings_ = config.paths;
+  customers_.reconfigure(config);
+  publish(plane_.table());
   interfaces_.set_names(config.interfaces);
   interfaces_.look_up();
   change_settings(std::move(config.router));
@@ -273,8 +278,9 @@ HealthSnapshot Router::health() {
 }
 
 TopologySnapshot Router::topology(bool with_prefixes) const {
-  TopologySnapshot snapshot{
-      .graph = plane_.installed_graph(), .tree = plane_.route_tree(), .table = plane_.table()};
+  TopologySnapshot snapshot{.graph = plane_.installed_graph(),
+                            .tree = plane_.route_tree(),
+                            .table = customers_.with_policy(*plane_.table())};
   plane_.for_each_advert([&](const Advert& advert) {
     if (with_prefixes || advert.key().part < kLinkParts) snapshot.adverts.push_back(advert);
   });
@@ -307,7 +313,7 @@ void Router::flush_sends() {
 
 void Router::publish(std::shared_ptr<const ForwardingTable> table) {
   const bool new_routes = std::exchange(published_routes_, table->routes) != table->routes;
-  data_.publish(table);
+  data_.publish(customers_.with_policy(*table));
   stand_in_.speak_for(table->ports);
   if (new_routes) convergence_.published_routes(now_, std::chrono::steady_clock::now());
 }

@@ -2,7 +2,7 @@
 // it and is the only caller, except that any thread may use inbox() to have something done there.
 //
 // Threads: control (this), the data plane's workers, stand-in (for late beats), planner (path searches),
-// state (the disk), log, and admin (one for each listener and client).
+// state (the disk), host (its TUN device and routes), log, and admin (one for each listener and client).
 #pragma once
 
 #include <functional>
@@ -11,6 +11,7 @@
 #include "core/control/control_plane.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/shell/carrier_watch.hpp"
+#include "daemon/shell/customer_side.hpp"
 #include "daemon/shell/inbox.hpp"
 #include "daemon/shell/link_sockets.hpp"
 #include "daemon/shell/poller.hpp"
@@ -84,6 +85,7 @@ class Router final : private ControlShell {
   ControlUnderlay& underlay_ = sockets_.underlay();
   StandIn stand_in_{underlay_};
   std::optional<CarrierWatch> carrier_watch_;
+  CustomerSide customers_;
   DataPlane data_;
   Prober prober_{data_};
   StateFolder state_;

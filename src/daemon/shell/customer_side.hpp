@@ -1,0 +1,41 @@
+// A router's side towards its customers, as the control thread sees it: the TUN device, which of its prefixes
+// can be delivered, and what forwarding is told about sources and ICMP.
+#pragma once
+
+#include "core/control/control_plane.hpp"
+#include "daemon/config/router_config.hpp"
+#include "daemon/shell/host_watch.hpp"
+#include "daemon/shell/inbox.hpp"
+
+namespace plantain {
+
+class CustomerSide {
+ public:
+  // Opens the TUN device, if there is one.
+  explicit CustomerSide(const RouterConfig& config);
+
+  const std::shared_ptr<TunDevice>& device() const { return device_; }
+  // From now on, has the owner of `inbox` tell `plane` what can be delivered, or call `prefixes_changed`.
+  void watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plane,
+             const std::function<void()>& prefixes_changed);
+  void reconfigure(const RouterConfig& config);
+
+  // The configured ones, but for any that a device shared with the access port cannot deliver.
+  PrefixSet prefixes() const;
+  std::shared_ptr<const ForwardingTable> with_policy(ForwardingTable table) const;
+
+ private:
+  void learn(ControlPlane& plane, KernelTable::Changes changes);
+
+  const std::shared_ptr<TunDevice> device_;
+  const std::vector<IpPrefix> device_prefixes_;
+  const std::optional<std::uint32_t> table_;
+  const std::shared_ptr<RecentDeliveries> deliveries_;
+  PrefixSet configured_;
+  std::shared_ptr<const EdgePolicy> policy_;
+  bool is_device_up_ = true;
+  std::size_t learnt_ = 0;
+  std::optional<HostWatch> watch_;
+};
+
+}  // namespace plantain

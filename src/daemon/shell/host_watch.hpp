@@ -1,0 +1,45 @@
+// Watches what the host can deliver: the TUN device, and the kernel table whose routes are advertised. It has
+// a thread of its own, since the kernel can keep it waiting.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <optional>
+#include <thread>
+
+#include "common/base/time.hpp"
+#include "runtime/kernel_table.hpp"
+#include "runtime/tun_device.hpp"
+
+namespace plantain {
+
+class HostWatch {
+ public:
+  // Called on the watch's thread.
+  struct Listener {
+    std::function<void(bool is_up)> device_changed;  // It counts as up until then.
+    std::function<void(KernelTable::Changes)> routes_changed;
+  };
+
+  // Either may be missing.
+  HostWatch(std::shared_ptr<TunDevice> device, std::optional<std::uint32_t> table, Listener listener);
+  ~HostWatch();
+
+ private:
+  void run();
+  void look();
+  void look_at_device();
+  void complain(const std::exception& error);
+
+  std::shared_ptr<TunDevice> device_;
+  std::optional<KernelTable> table_;
+  Listener listener_;
+  TunDevice::State state_ = TunDevice::State::kUp;
+  Instant reopen_at_ = kNever;
+  Instant poll_at_{};
+  std::string last_complaint_;
+  Mailbox<bool> stop_;
+  std::thread thread_;
+};
+
+}  // namespace plantain

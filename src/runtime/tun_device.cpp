@@ -1,0 +1,89 @@
+#include "runtime/tun_device.hpp"
+
+#include <fcntl.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
+#include "runtime/netlink.hpp"
+#include "runtime/tcp_offload.hpp"
+
+namespace plantain {
+namespace {
+
+// In packets. The device should hold about as many through a stall as the sockets do.
+constexpr int kStockQueueLength = 500;
+constexpr int kQueueLength = 2000;
+
+// An unprivileged router may use a device that was made for it, and then that must be up already.
+void try_to_bring_up(ifreq request) {
+  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (::ioctl(socket.get(), SIOCGIFTXQLEN, &request) == 0 && request.ifr_qlen == kStockQueueLength) {
+    request.ifr_qlen = kQueueLength;
+    ::ioctl(socket.get(), SIOCSIFTXQLEN, &request);
+  }
+  if (::ioctl(socket.get(), SIOCGIFFLAGS, &request) < 0) return;
+  request.ifr_flags |= IFF_UP;
+  ::ioctl(socket.get(), SIOCSIFFLAGS, &request);
+}
+
+// Empty if the error's own words will do.
+std::string cause_of(int error, const std::string& name, bool is_one_of_several) {
+  const std::optional<KernelInterface> found = kernel_interface(name);
+  if (!found) return error == EPERM ? ": making it needs CAP_NET_ADMIN" : "";
+  if (!found->is_tun) return ": that interface is not a TUN device (`ip tuntap add mode tun` makes one)";
+  if (found->is_multi_queue != is_one_of_several) {
+    return is_one_of_several ? ": it was made without multi_queue, which several workers need"
+                             : ": it was made with multi_queue, which is only for several workers";
+  }
+  if (error == EBUSY) return ": another program has it open";
+  return error == EPERM ? ": it belongs to another user or group" : "";
+}
+
+FileDescriptor open_queue(const std::string& name, bool is_one_of_several) {
+  const std::string failure = "cannot open the TUN device " + name;
+  if (name.empty() || name.size() >= IFNAMSIZ)
+    throw std::system_error(ENAMETOOLONG, std::generic_category(), failure);
+  FileDescriptor queue(
+      checked(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), failure + ": /dev/net/tun"));
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR | (is_one_of_several ? IFF_MULTI_QUEUE : 0);
+  if (::ioctl(queue.get(), TUNSETIFF, &request) < 0) {
+    const int error = errno;
+    throw std::system_error(error, std::generic_category(),
+                            failure + cause_of(error, name, is_one_of_several));
+  }
+  // A device that outlived another program keeps that program's header size.
+  const int header_size = sizeof(OffloadHeader);
+  checked(::ioctl(queue.get(), TUNSETVNETHDRSZ, &header_size), failure);
+  // If this is refused, the kernel segments and checksums by itself.
+  ::ioctl(queue.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6);
+  try_to_bring_up(request);
+  return queue;
+}
+
+}  // namespace
+
+TunDevice::TunDevice(std::string name, unsigned queues) : name_(std::move(name)), handed_over_(queues) {
+  open();
+}
+
+void TunDevice::open() {
+  std::vector<FileDescriptor> queues;
+  while (queues.size() < handed_over_.size()) queues.push_back(open_queue(name_, handed_over_.size() > 1));
+  first_queue_ =
+      FileDescriptor(checked(::fcntl(queues.front().get(), F_DUPFD_CLOEXEC, 0), "cannot watch " + name_));
+  for (std::size_t i = 0; i < queues.size(); ++i) handed_over_[i].put(std::move(queues[i]));
+}
+
+// A queue is writable exactly while its device is up.
+TunDevice::State TunDevice::state() const {
+  pollfd queue{first_queue_.get(), POLLOUT};
+  while (::poll(&queue, 1, 0) < 0 && errno == EINTR) continue;
+  if ((queue.revents & POLLERR) != 0) return State::kGone;
+  return (queue.revents & POLLOUT) != 0 ? State::kUp : State::kDown;
+}
+
+}  // namespace plantain

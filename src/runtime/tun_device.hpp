@@ -1,0 +1,35 @@
+// A router's TUN device, with a queue for each worker. One thread watches it and, if it is deleted, opens it
+// again; the workers then find their new queues waiting.
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "runtime/mailbox.hpp"
+
+namespace plantain {
+
+class TunDevice {
+ public:
+  enum class State : std::uint8_t { kUp, kDown, kGone };
+
+  // As open().
+  TunDevice(std::string name, unsigned queues);
+
+  // Creates the device, or attaches to one that is ready, and brings it up. Throws with a message for the
+  // operator.
+  void open();
+  // Wherever the device is: it keeps working if it is renamed or moved to another network namespace.
+  State state() const;
+  const std::string& name() const { return name_; }
+
+  // For the worker of that number.
+  Mailbox<FileDescriptor>& queues_for(unsigned worker) { return handed_over_.at(worker); }
+
+ private:
+  std::string name_;
+  std::deque<Mailbox<FileDescriptor>> handed_over_;
+  FileDescriptor first_queue_;
+};
+
+}  // namespace plantain
