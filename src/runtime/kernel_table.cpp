@@ -3,20 +3,30 @@
 #include <utility>
 
 namespace plantain {
+namespace {
 
-void KernelTable::read_all() {
-  notices_.discard();
+constexpr int kUnnamed = 0;
+
+}  // namespace
+
+void KernelTable::read_again(int interface) {
+  if (interface == kAll) {
+    notices_.discard();
+    interfaces_.clear();
+    for (const KernelInterface& found : kernel_interfaces()) interfaces_[found.index] = found;
+    used_interfaces_.clear();
+  }
   // A notice can go out before the routes that it dooms have gone. This waits for the lock that covers both.
   kernel_interface("lo");
-  interfaces_.clear();
-  for (const KernelInterface& interface : kernel_interfaces()) interfaces_[interface.index] = interface;
-  ways_.clear();
-  used_interfaces_.clear();
-  for_each_kernel_route(table_, [this](const KernelRoute& route) {
+  absl::erase_if(ways_, [&](const Way& way) {
+    if (interface != kAll && way.next_hop.interface != interface) return false;
+    touched_.push_back(way.prefix);
+    return true;
+  });
+  for_each_kernel_route(table_, interface, [this](const KernelRoute& route) {
     note({RouteNotice::Change::kAdded, route});
   });
-  touched_.insert(touched_.end(), deliverable_.begin(), deliverable_.end());
-  is_in_doubt_ = false;
+  std::erase_if(in_doubt_, [&](int other) { return interface == kAll || other == interface; });
 }
 
 void KernelTable::note(const RouteNotice& notice) {
@@ -36,7 +46,7 @@ void KernelTable::note(const RouteNotice& notice) {
       ways_.erase(way);
     } else {
       ways_.insert(way);
-      used_interfaces_.insert(next_hop.interface);
+      if (route.is_unicast) used_interfaces_.insert(next_hop.interface);
     }
   }
 }
@@ -46,7 +56,10 @@ void KernelTable::note(const InterfaceNotice& notice) {
   const KernelInterface& now = notice.interface;
   const KernelInterface before = std::exchange(interfaces_[now.index], now);
   if (before.is_up == now.is_up && before.has_carrier == now.has_carrier) return;
-  is_in_doubt_ = true;
+  // Without it go whole routes of several next hops, and those that do not say which they have.
+  const bool reaches_others =
+      (!now.is_up && used_interfaces_.contains(now.index)) || used_interfaces_.contains(kUnnamed);
+  in_doubt_.insert(reaches_others ? kAll : now.index);
   // What comes back may have lost its routes meanwhile, so it waits for the table to be read.
   if (now.has_carrier || !used_interfaces_.contains(now.index)) return;
   for (const Way& way : ways_) {
@@ -63,7 +76,7 @@ void KernelTable::poll_carriers() {
 }
 
 bool KernelTable::leads_out(int interface) const {
-  if (interface == 0) return true;  // The kernel removes a next hop object that loses its carrier.
+  if (interface == kUnnamed) return true;  // The kernel removes a next hop object that loses its carrier.
   const auto known = interfaces_.find(interface);
   return known != interfaces_.end() && known->second.has_carrier && known->second.name != own_device_;
 }
@@ -78,7 +91,7 @@ bool KernelTable::can_deliver(const IpPrefix& prefix) const {
 }
 
 KernelTable::Changes KernelTable::update() {
-  if (is_in_doubt_ && touched_.empty()) read_all();
+  if (is_in_doubt() && touched_.empty()) read_again(*in_doubt_.begin());
   notices_.read(
       [this](const KernelNotice& notice) { std::visit([this](const auto& one) { note(one); }, notice); });
   Changes changes;

@@ -23,14 +23,16 @@ class KernelTable {
 
   // Readable when update() has something to do.
   int descriptor() const { return notices_.descriptor(); }
-  // Then update() should be called again at once: it reports what is known before it reads the whole table.
-  bool is_in_doubt() const { return is_in_doubt_; }
+  // Then update() should be called again at once: it reports what is known before it reads routes again.
+  bool is_in_doubt() const { return !in_doubt_.empty(); }
   // Asks about the carriers whose notices may come late.
   void poll_carriers();
   // Since the last call.
   Changes update();
 
  private:
+  static constexpr int kAll = 0;
+
   struct Way {
     IpPrefix prefix;
     std::uint32_t metric = 0;
@@ -40,10 +42,10 @@ class KernelTable {
     auto operator<=>(const Way&) const = default;
   };
 
-  void read_all();
+  void read_again(int interface);
   void note(const RouteNotice& notice);
   void note(const InterfaceNotice& notice);
-  void note(DoubtNotice /*notice*/) { is_in_doubt_ = true; }
+  void note(DoubtNotice /*notice*/) { in_doubt_.insert(kAll); }
   bool leads_out(int interface) const;
   bool can_deliver(const IpPrefix& prefix) const;
 
@@ -55,7 +57,7 @@ class KernelTable {
   absl::btree_set<Way> ways_;
   absl::btree_set<IpPrefix> deliverable_;  // As last reported.
   std::vector<IpPrefix> touched_;
-  bool is_in_doubt_ = true;
+  std::set<int> in_doubt_{kAll};  // Interfaces whose routes must be read again.
 };
 
 }  // namespace plantain

@@ -190,9 +190,11 @@ std::optional<KernelInterface> kernel_interface(const std::string& name) {
   return interface;
 }
 
-void for_each_kernel_route(std::uint32_t table, const std::function<void(const KernelRoute&)>& visit) {
+void for_each_kernel_route(std::uint32_t table, int interface,
+                           const std::function<void(const KernelRoute&)>& visit) {
   Request request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{});
   require(nla_put_u32(request.message(), RTA_TABLE, table));
+  if (interface != 0) require(nla_put_u32(request.message(), RTA_OIF, interface));
   request.run([&](const nlmsghdr& message) {
     if (const auto route = parse_route(message)) visit(*route);
   });

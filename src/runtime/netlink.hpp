@@ -43,8 +43,10 @@ struct KernelRoute {
 
 std::vector<KernelInterface> kernel_interfaces();
 std::optional<KernelInterface> kernel_interface(const std::string& name);
-// Routes that select by source or type of service are left out, here and in notices.
-void for_each_kernel_route(std::uint32_t table, const std::function<void(const KernelRoute&)>& visit);
+// Routes that select by source or type of service are left out, here and in notices. `interface` may be 0 for
+// any.
+void for_each_kernel_route(std::uint32_t table, int interface,
+                           const std::function<void(const KernelRoute&)>& visit);
 
 struct RouteNotice {
   enum class Change : std::uint8_t { kAdded, kReplaced, kRemoved };

@@ -7,7 +7,7 @@ import struct
 import time
 from contextlib import suppress
 
-from decode import BALLAST_ID
+from decode import BALLAST_ID, is_icmp
 from path_ids import make_path_id
 from truth import SERVICES
 
@@ -71,12 +71,12 @@ def be_customers(ordeal, network, place, clock, pps, tally_file):
                     client.sendto(ip_packet(draw, *header), access[ingress])
                     tally["sent"] += 1
         with suppress(BlockingIOError):
-            while sink.recv(2048, socket.MSG_DONTWAIT):
-                tally["received"] += 1
+            while ip := sink.recv(2048, socket.MSG_DONTWAIT):
+                tally["received"] += not is_icmp(ip)
     sink.settimeout(1)
     with suppress(TimeoutError):
-        while sink.recv(2048):
-            tally["received"] += 1
+        while ip := sink.recv(2048):
+            tally["received"] += not is_icmp(ip)
     tally_file.write_text(json.dumps(tally))
 
 

@@ -91,6 +91,11 @@ def split_ip(payload):
         at += size
 
 
+def is_icmp(ip):
+    """Customers here send none, so it is a router's answer to what it could not carry."""
+    return ip[9] == 1 if ip[0] >> 4 == 4 else ip[6] == 58
+
+
 def identify(ip):
     """Returns the packet's identity and its TTL."""
     if ip[0] >> 4 == 4:
@@ -267,7 +272,7 @@ class Capture(Decoder):
                 self.observations += (self._sent(time, access[destination], ip) for ip in split_ip(payload))
             elif source in access:
                 self.observations += (Delivered(time, access[source], *identify(ip), self._flow(ip)[1])
-                                      for ip in split_ip(payload))
+                                      for ip in split_ip(payload) if not is_icmp(ip))
             elif destination == (own_address, WITNESS_PORT):
                 self.observations.append(Heard(time, Witness(*LAYOUT.unpack(payload))))
 

@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/forward/prefix_table.hpp"
 #include "daemon/config/words.hpp"
 #include "daemon/shell/live_heap.hpp"
 
@@ -58,6 +59,7 @@ json status_view(const HealthSnapshot& health) {
           {"pid", ::getpid()},
           {"uptime_s", health.uptime / 1.0s},
           {"drained", health.drained},
+          {"prefixes_withheld", health.table->prefixes->is_withholding(health.table->self)},
           {"idle", health.idle},
           {"duplicate_id", health.duplicate_id},
           {"database_digest", fmt::format("{:016x}", health.database_digest)},

@@ -44,9 +44,9 @@ void clear_remains(const fs::path& folder) {
   fs::remove(folder / kSummary);
 }
 
-bool answers(const fs::path& socket) {
+bool delivers(const fs::path& socket) {
   try {
-    return ask_router(socket, {{"command", "status"}}).is_object();
+    return ask_router(socket, {{"command", "status"}}).at("prefixes_withheld") == false;
   } catch (const RouterUnreachable&) {
     return false;
   }
@@ -70,7 +70,8 @@ class Keeper {
     fleet_.start(Fleet::Start::kFirst, interruption_);
     await_convergence(fleet_, scenario.topology, interruption_, now() + kLongestColdStart).require();
     fleet_.remember_disks();
-    for (const auto& [router, host] : hosts_) host.attach(device_of(router));
+    for (const auto& [router, host] : hosts_) attach(router);
+    await_convergence(fleet_, scenario.topology, interruption_, now() + kLongestColdStart).require();
   }
   Keeper(const Keeper&) = delete;
   ~Keeper() {
@@ -126,12 +127,20 @@ class Keeper {
     if (event.kind == EventKind::kOverload) throw InputError("this lab has no traffic of its own to raise");
     fleet_.play(event);
     if (event.kind != EventKind::kRestart || !event.router || !hosts_.contains(*event.router)) return;
-    // A router has set its device up by the time that it answers.
-    for (const Instant end = now() + kRouterStart;
-         now() < end && !answers(fleet_.file(*event.router, ".sock"));) {
+    attach(*event.router);
+  }
+
+  // A router has set its device up by the time that it answers, and the move takes it down for a moment.
+  void attach(RouterIndex router) {
+    await_delivery(router);
+    hosts_.at(router).attach(device_of(router));
+    await_delivery(router);
+  }
+
+  void await_delivery(RouterIndex router) {
+    for (const Instant end = now() + kRouterStart; now() < end && !delivers(fleet_.file(router, ".sock"));) {
       interruption_.sleep_until(now() + 10ms);
     }
-    hosts_.at(*event.router).attach(device_of(*event.router));
   }
 
   void write_summary() const {
