@@ -111,7 +111,7 @@ RouterId PrefixTable::owner_of(const IpAddress& address) const {
 
 bool PrefixTable::owns(const IpAddress& address) const {
   return !is_withholding(self_) &&
-         in_family_of(address, [](const auto& family, auto key) { return family.own.find(key) != nullptr; });
+         in_family_of(address, [](const auto& family, auto key) { return family.own.covers(key); });
 }
 
 // The destination address follows the source in both kinds of header.
@@ -129,8 +129,11 @@ void PrefixTable::look_up_family(const Family<Key>& family, std::span<const Muta
   }
   std::array<const typename PrefixTrie<Key>::Claim*, kLookupBatch> on_source;
   std::array<const typename PrefixTrie<Key>::Claim*, kLookupBatch> on_destination;
-  family.own.find_all({sources.data(), selection.count}, on_source.data());
   family.all.find_all({destinations.data(), selection.count}, on_destination.data());
+  for (std::size_t i = 0; i < selection.count; ++i) {
+    if (on_destination[i] != nullptr) __builtin_prefetch(on_destination[i]);
+  }
+  family.own.find_all({sources.data(), selection.count}, on_source.data());
   for (std::size_t i = 0; i < selection.count; ++i) {
     results[selection.indexes[i]] = {on_source[i] != nullptr && !is_withholding(self_),
                                      nearest_owner(family.all, on_destination[i], routes)};

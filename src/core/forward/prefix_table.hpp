@@ -30,7 +30,7 @@ class PrefixTable {
   // While a router withholds its prefixes, it owns none.
   PrefixTable with_withholding(RouterId owner, bool withholds) const;
   bool is_withholding(RouterId owner) const {
-    return raw(owner) < withholding_.size() && withholding_[raw(owner)];
+    return raw(owner) < withholding_.size() && withholding_[raw(owner)] != 0;
   }
 
   // The nearest reachable owner of the longest prefix that has one (the lowest id among equals), or kNone.
@@ -71,7 +71,7 @@ class PrefixTable {
   RouterId self_;
   Family<std::uint32_t> v4_;
   Family<Ipv6Key> v6_;
-  std::vector<bool> withholding_;  // By router id.
+  std::vector<std::uint8_t> withholding_;  // By router id.
 };
 
 }  // namespace plantain

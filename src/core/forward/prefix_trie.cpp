@@ -6,13 +6,21 @@
 #include <memory>
 #include <tuple>
 
+#include "common/base/bytes.hpp"
+
 namespace plantain {
 namespace {
 
-constexpr std::size_t kMostInBucket = 12;
+// A branch with no children is quicker than a bucket and costs no further cache miss, so it takes over
+// sooner.
+constexpr std::size_t kMostInBucket = 32;
+constexpr std::size_t kMostInFlatBucket = 16;
+// A trie this small has no cache misses to overlap.
+constexpr std::size_t kMostInCache = 2000;
 // A branch's last slot is for keys that differ in the bytes that it skips, and stays empty.
 constexpr unsigned kOutside = 256;
 constexpr std::size_t kCacheLine = 64;
+constexpr std::size_t kPrefetchedBytes = 3 * kCacheLine;  // Most buckets are no larger.
 
 // By length of prefix.
 template <typename Key>
@@ -35,6 +43,25 @@ const Claim* last_holding(std::span<const Claim> claims, Key key, unsigned limit
   return nullptr;
 }
 
+// A binary search, with no branch on what it reads, for the last claim that begins at or before a key.
+template <typename Claim>
+struct BucketSearch {
+  const Claim* first;
+  std::uint32_t at;
+  std::uint32_t left;
+
+  static BucketSearch in(std::span<const Claim> claims) {
+    return {claims.data(), 0, static_cast<std::uint32_t>(claims.size())};
+  }
+
+  void step(auto key) {
+    const std::uint32_t half = left / 2;
+    at += half & -static_cast<std::uint32_t>(first[at + half].key <= key);
+    left -= half;
+  }
+  std::span<const Claim> candidates() const { return {first, at + 1}; }
+};
+
 }  // namespace
 
 template <typename Key>
@@ -47,11 +74,16 @@ struct PrefixTrie<Key>::Branch {
   static constexpr Ends kNoEnds{};
   static inline const Children kNoChildren{};
 
-  Branch(Key key, unsigned byte) : base(key & kMasks<Key>[8 * byte]), shift(kBits - 8 - 8 * byte) {}
+  Branch(Key key, unsigned byte)
+      : mask(kMasks<Key>[8 * byte]), base(key & mask), shift(kBits - 8 - 8 * byte) {}
 
   unsigned byte() const { return (kBits - 8 - shift) / 8; }
-  unsigned slot_of(Key key) const { return std::min<Key>((key ^ base) >> shift, kOutside); }
+  // Reading the byte where it lies is quicker than shifting 128 bits.
+  unsigned slot_of(const Key& key) const {
+    return (key & mask) == base ? bytes_of(key)[shift / 8] : kOutside;
+  }
 
+  Key mask;
   Key base;
   unsigned shift;
   const Claim* first = nullptr;
@@ -119,9 +151,21 @@ std::size_t PrefixTrie<Key>::Node::size() const {
 template <typename Key>
 void PrefixTrie<Key>::Node::prefetch() const {
   const auto address = reinterpret_cast<std::uintptr_t>(tagged_);
-  for (std::size_t ahead = 0; ahead < kMostInBucket * sizeof(Claim); ahead += kCacheLine) {
+  for (std::size_t ahead = 0; ahead < kPrefetchedBytes; ahead += kCacheLine) {
     __builtin_prefetch(reinterpret_cast<const void*>(address + ahead));  // NOLINT(performance-no-int-to-ptr)
   }
+}
+
+template <typename Key>
+[[gnu::always_inline]] inline auto PrefixTrie<Key>::Node::find_in_bucket(Key key, unsigned limit) const
+    -> const Claim* {
+  if (!*this) return nullptr;
+  prefetch();
+  auto search = BucketSearch<Claim>::in(claims());
+  search.step(key);  // Two are enough for most, and one too many costs less than a mispredicted branch.
+  search.step(key);
+  while (search.left > 1) search.step(key);
+  return last_holding(search.candidates(), key, limit);
 }
 
 // Makes the nodes of a changed trie. Every list of claims is in order.
@@ -140,8 +184,11 @@ struct PrefixTrie<Key>::Editor {
   }
 
   static Node built(const Claims& claims) {
-    if (claims.size() <= kMostInBucket) return Node(claims);
-    return changed(Branch(claims[0].key, parting_byte(claims, claims[0].key, sizeof(Key) - 1)), claims, {});
+    if (claims.size() <= kMostInFlatBucket) return Node(claims);
+    const unsigned byte = parting_byte(claims, claims[0].key, sizeof(Key) - 1);
+    const auto goes_deeper = [&](const Claim& claim) { return claim.length > 8 * (byte + 1); };
+    if (claims.size() <= kMostInBucket && std::ranges::any_of(claims, goes_deeper)) return Node(claims);
+    return changed(Branch(claims[0].key, byte), claims, {});
   }
 
   static Node changed(const Branch& old, Span added, Span removed) {
@@ -184,7 +231,7 @@ struct PrefixTrie<Key>::Editor {
   static std::pair<Claims, Claims> split(const Branch& branch, Span claims) {
     std::pair<Claims, Claims> lists;
     for (const Claim& claim : claims) {
-      if (branch.slot_of(claim.key) == kOutside) continue;
+      if (branch.slot_of(+claim.key) == kOutside) continue;
       (claim.length <= kBits - branch.shift ? lists.first : lists.second).push_back(claim);
     }
     return lists;
@@ -192,7 +239,7 @@ struct PrefixTrie<Key>::Editor {
 
   static Span take_slot(const Branch& branch, unsigned slot, Span& rest) {
     std::size_t count = 0;
-    while (count < rest.size() && branch.slot_of(rest[count].key) == slot) ++count;
+    while (count < rest.size() && branch.slot_of(+rest[count].key) == slot) ++count;
     return std::exchange(rest, rest.subspan(count)).first(count);
   }
 
@@ -210,7 +257,7 @@ struct PrefixTrie<Key>::Editor {
     auto ends = std::make_shared<typename Branch::Ends>();
     std::uint32_t end = 0;
     for (const Claim& claim : branch.own.claims()) {
-      std::fill_n(&(*ends)[branch.slot_of(claim.key)], 1U << (kBits - branch.shift - claim.length), ++end);
+      std::fill_n(&(*ends)[branch.slot_of(+claim.key)], 1U << (kBits - branch.shift - claim.length), ++end);
     }
     return ends;
   }
@@ -221,14 +268,23 @@ struct PrefixTrie<Key>::Editor {
     return *branch.kept_children;
   }
 
+  static void gather(const Node& node, Claims& all) {
+    if (!node.is_branch()) {
+      std::ranges::copy(node.claims(), std::back_inserter(all));
+      return;
+    }
+    gather(node.branch().own, all);
+    for (const Node& child : *node.branch().children) gather(child, all);
+  }
+
   // So that what has been withdrawn leaves nothing behind.
   static Node simplified(const Node& node) {
     const Branch& branch = node.branch();
-    if (node.size() <= kMostInBucket) {
-      Claims all(branch.own.claims().begin(), branch.own.claims().end());
-      for (const Node& child : *branch.children) std::ranges::copy(child.claims(), std::back_inserter(all));
+    if (node.size() <= (branch.kept_children ? kMostInBucket : kMostInFlatBucket)) {
+      Claims all;
+      gather(node, all);
       std::sort(all.begin(), all.end(), kInOrder);
-      return Node(all);
+      return built(all);
     }
     if (branch.own) return node;
     const Node& child = *std::ranges::find_if(*branch.children, &Node::operator bool);
@@ -250,6 +306,11 @@ PrefixTrie<Key> PrefixTrie<Key>::changed(Claims added, Claims removed) const {
 
 template <typename Key>
 auto PrefixTrie<Key>::find(Key key, unsigned limit) const -> const Claim* {
+  return longest(key, limit);
+}
+
+template <typename Key>
+[[gnu::always_inline]] inline auto PrefixTrie<Key>::longest(Key key, unsigned limit) const -> const Claim* {
   const Claim* found = nullptr;
   const Node* node = &root_;
   while (node->is_branch()) {
@@ -258,12 +319,28 @@ auto PrefixTrie<Key>::find(Key key, unsigned limit) const -> const Claim* {
     if (const Claim* own = last_holding<Claim>({branch.first, (*branch.ends)[slot]}, key, limit)) found = own;
     node = &(*branch.children)[slot];
   }
-  const Claim* last = last_holding(node->claims(), key, limit);
+  const Claim* last = node->find_in_bucket(key, limit);
   return last != nullptr ? last : found;
 }
 
 template <typename Key>
+bool PrefixTrie<Key>::covers(Key key) const {
+  const Node* node = &root_;
+  while (node->is_branch()) {
+    const Branch& branch = node->branch();
+    const unsigned slot = branch.slot_of(key);
+    if ((*branch.ends)[slot] != 0) return true;
+    node = &(*branch.children)[slot];
+  }
+  return node->find_in_bucket(key, kBits + 1) != nullptr;
+}
+
+template <typename Key>
 void PrefixTrie<Key>::find_all(std::span<const Key> keys, const Claim** found) const {
+  if (root_.size() <= kMostInCache) {
+    for (std::size_t i = 0; i < keys.size(); ++i) found[i] = longest(keys[i], kBits + 1);
+    return;
+  }
   std::array<const Node*, kLookupBatch> nodes;
   std::array<std::uint32_t, kLookupBatch> descending;
   for (std::size_t i = 0; i < keys.size(); ++i) {
@@ -273,25 +350,38 @@ void PrefixTrie<Key>::find_all(std::span<const Key> keys, const Claim** found) c
   }
   for (std::size_t count = root_.is_branch() ? keys.size() : 0; count > 0;) {
     const std::span level(descending.data(), std::exchange(count, 0));
+    for (const std::uint32_t i : level) __builtin_prefetch(&nodes[i]->branch());
     for (const std::uint32_t i : level) {
       const Branch& branch = nodes[i]->branch();
       const unsigned slot = branch.slot_of(keys[i]);
       const std::uint32_t end = (*branch.ends)[slot];
       found[i] = end != 0 ? branch.first + end - 1 : found[i];
       nodes[i] = &(*branch.children)[slot];
-      __builtin_prefetch(nodes[i]);
     }
     for (const std::uint32_t i : level) {
       descending[count] = i;
       count += nodes[i]->is_branch();
     }
   }
+
+  std::size_t count = 0;
   for (std::size_t i = 0; i < keys.size(); ++i) {
-    nodes[i]->prefetch();
-    __builtin_prefetch(found[i]);
+    descending[count] = i;
+    count += static_cast<bool>(*nodes[i]);
   }
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    if (const Claim* last = last_holding(nodes[i]->claims(), keys[i], kBits + 1)) found[i] = last;
+  const std::span in_buckets(descending.data(), count);
+  for (const std::uint32_t i : in_buckets) nodes[i]->prefetch();
+  std::array<BucketSearch<Claim>, kLookupBatch> searches;
+  std::uint32_t most = 0;
+  for (const std::uint32_t i : in_buckets) {
+    searches[i] = BucketSearch<Claim>::in(nodes[i]->claims());
+    most = std::max(most, searches[i].left);
+  }
+  for (; most > 1; most -= most / 2) {
+    for (const std::uint32_t i : in_buckets) searches[i].step(keys[i]);
+  }
+  for (const std::uint32_t i : in_buckets) {
+    if (const Claim* last = last_holding(searches[i].candidates(), keys[i], kBits + 1)) found[i] = last;
   }
 }
 

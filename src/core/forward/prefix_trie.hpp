@@ -40,6 +40,7 @@ class PrefixTrie {
 
   // The last claim on the longest prefix that holds `key` and is shorter than `limit`, or null.
   const Claim* find(Key key, unsigned limit = kBits + 1) const;
+  bool covers(Key key) const;
   // For up to kLookupBatch keys. They go down a level at a time, so that their cache misses overlap.
   void find_all(std::span<const Key> keys, const Claim** found) const;
 
@@ -67,6 +68,7 @@ class PrefixTrie {
     std::span<const Claim> claims() const;  // Unless it is a branch.
     std::size_t size() const;               // All the claims in and beneath it.
     void prefetch() const;
+    const Claim* find_in_bucket(Key key, unsigned limit) const;
 
    private:
     struct Header {
@@ -77,6 +79,8 @@ class PrefixTrie {
 
     std::byte* tagged_ = nullptr;
   };
+
+  const Claim* longest(Key key, unsigned limit) const;
 
   Node root_;
 };
