@@ -7,7 +7,7 @@ namespace plantain {
 struct DataPlane::Parts {
   DataPlaneSettings settings;
   std::shared_ptr<const PortTable> ports;
-  Mailbox<ProbeAnswer> answers;
+  WorkerMail mail{settings.workers};
   std::vector<std::unique_ptr<Worker>> workers;
 };
 
@@ -17,41 +17,29 @@ DataPlane::DataPlane(const DataPlaneSettings& settings, const RewireWorker& rewi
     throw std::invalid_argument("a router has 1 to " + std::to_string(kLanes) + " workers");
   }
   for (unsigned index = 0; index < settings.workers; ++index) {
-    parts_->workers.push_back(std::make_unique<Worker>(parts_->settings, index, rewire, parts_->answers));
+    parts_->workers.push_back(std::make_unique<Worker>(parts_->settings, index, rewire, parts_->mail));
   }
 }
 
 DataPlane::~DataPlane() = default;
 
 void DataPlane::publish(const std::shared_ptr<const ForwardingTable>& table) {
-  parts_->ports = table->ports;
   for (const auto& worker : parts_->workers) worker->publish(table);
+  if (std::exchange(parts_->ports, table->ports) == table->ports) return;
+  for (auto& tasks : parts_->mail.tasks) tasks.ring();
 }
 
 void DataPlane::guard_underlay(const std::vector<Endpoint>& routers) {
   for (const auto& worker : parts_->workers) worker->guard_underlay(routers);
 }
 
-// An idle worker may still hold an older session, and then has received nothing in this one.
-DataArrivals DataPlane::arrivals(PortNumber port) const {
-  const PortTable* ports = parts_->ports.get();
-  if (ports == nullptr || raw(port) >= ports->size() || !(*ports)[raw(port)].session) return {};
-  DataArrivals total{(*ports)[raw(port)].session->epoch};
-  for (const auto& worker : parts_->workers) {
-    const DataArrivals part = worker->arrivals(port);
-    if (part.epoch != total.epoch) continue;
-    total.expected += part.expected;
-    total.accepted += part.accepted;
-    total.late += part.late;
-  }
-  return total;
+void DataPlane::check_link(PortNumber port) {
+  for (auto& tasks : parts_->mail.tasks)
+    tasks.put([port](Forwarder& forwarder) { forwarder.check_link(port); });
 }
 
-std::uint64_t DataPlane::local_drops() const {
-  std::uint64_t drops = 0;
-  for (const auto& worker : parts_->workers) drops += worker->local_drops();
-  return drops;
-}
+int DataPlane::verdict_descriptor() const { return parts_->mail.verdicts.descriptor(); }
+std::vector<LinkVerdict> DataPlane::take_verdicts() { return parts_->mail.verdicts.take_all(); }
 
 DataPlaneCounters DataPlane::counters() const {
   DataPlaneCounters total;
@@ -59,8 +47,12 @@ DataPlaneCounters DataPlane::counters() const {
   return total;
 }
 
-void DataPlane::send_probe(Probe probe) { parts_->workers.front()->send_probe(std::move(probe)); }
-int DataPlane::probe_answer_descriptor() const { return parts_->answers.descriptor(); }
-std::vector<ProbeAnswer> DataPlane::take_probe_answers() { return parts_->answers.take_all(); }
+void DataPlane::send_probe(Probe probe) {
+  parts_->mail.tasks.front().put(
+      [probe = std::move(probe)](Forwarder& forwarder) { forwarder.send_probe(probe); });
+}
+
+int DataPlane::probe_answer_descriptor() const { return parts_->mail.answers.descriptor(); }
+std::vector<ProbeAnswer> DataPlane::take_probe_answers() { return parts_->mail.answers.take_all(); }
 
 }  // namespace plantain

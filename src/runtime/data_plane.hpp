@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -16,6 +17,7 @@ namespace plantain {
 struct DataPlaneCounters {
   ForwardCounters forwarding;
   IoCounters io;
+  std::map<PortNumber, LinkFigures> links;
 };
 
 // What one worker is connected to. It begins as the real underlay and nothing else.
@@ -35,15 +37,17 @@ class DataPlane {
   explicit DataPlane(const DataPlaneSettings& settings, const RewireWorker& rewire = {});
   ~DataPlane();
 
-  // Wakes nobody: a worker takes the newest table before its next batch.
+  // Wakes the workers only if the ports have changed: each takes the newest table before its next batch.
   void publish(const std::shared_ptr<const ForwardingTable>& table);
 
   // Where this router and its neighbours listen; see UnderlayGuard.
   void guard_underlay(const std::vector<Endpoint>& routers);
 
-  DataArrivals arrivals(PortNumber port) const;
-  // Messages that the data sockets had no room for.
-  std::uint64_t local_drops() const;
+  void check_link(PortNumber port);
+  // Polls as readable while verdicts wait.
+  int verdict_descriptor() const;
+  std::vector<LinkVerdict> take_verdicts();
+
   DataPlaneCounters counters() const;
 
   void send_probe(Probe probe);

@@ -23,6 +23,8 @@ msghdr OutgoingMessage::prepare(const Destination& to, const IpAddress& bound, B
   msghdr header{&address_, sizeof address_, &buffer_, 1};
   if (segment_size != 0 && bytes.size() > segment_size)
     add_option(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(segment_size));
+  const bool is_v4 = to.endpoint.address.family == IpFamily::kV4;
+  if (to.tos != 0) add_option(header, is_v4 ? SOL_IP : SOL_IPV6, is_v4 ? IP_TOS : IPV6_TCLASS, int{to.tos});
   if (to.outlet == Outlet{}) return header;
 
   // IP_PKTINFO with no address would override the one that the socket is bound to.

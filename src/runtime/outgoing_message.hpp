@@ -17,7 +17,7 @@ class OutgoingMessage {
 
  private:
   static constexpr std::size_t kOptionBytes =
-      CMSG_SPACE(sizeof(std::uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo));
+      CMSG_SPACE(sizeof(std::uint16_t)) + CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo));
 
   template <typename Value>
   void add_option(msghdr& header, int level, int type, const Value& value);

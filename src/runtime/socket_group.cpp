@@ -21,7 +21,7 @@ constexpr std::uint32_t in_ip_header(int offset) { return SKF_NET_OFF + offset; 
 // Each lane's replay window is with one worker.
 Program load_lane() {
   return {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(DatagramHeader, kind)),
-          BPF_STMT(BPF_ALU | BPF_SUB | BPF_K, raw(DatagramKind::kData))};
+          BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, kLanes)};
 }
 
 // The end of the source address plus the source port, of IPv4 or IPv6.
@@ -50,8 +50,10 @@ void steer(const UdpSocket& socket, const GroupOptions& options, std::uint32_t s
 }  // namespace
 
 SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options) : asked_bytes_(options.buffer_bytes) {
-  UdpOptions each{
-      .buffer_bytes = options.buffer_bytes, .coalesce = options.coalesce, .share_port = options.worker > 0};
+  UdpOptions each{.buffer_bytes = options.buffer_bytes,
+                  .coalesce = options.coalesce,
+                  .read_tos = options.steering == Steering::kByLane,
+                  .share_port = options.worker > 0};
   // The port's first socket shares with nobody, and so finds out if another program has it.
   sockets_.emplace_back(local, each);
   const std::size_t count = socket_count_for(receive_buffer_bytes());

@@ -1,6 +1,5 @@
 #include "runtime/udp_socket.hpp"
 
-#include <linux/errqueue.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
@@ -12,9 +11,6 @@
 
 namespace plantain {
 namespace {
-
-// Each ICMP error can fail one call, and several may arrive in a row.
-constexpr int kAttempts = 4;
 
 int open_socket(IpFamily family) {
   return ::socket(family == IpFamily::kV4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
@@ -46,6 +42,10 @@ void read_control(msghdr& header, ReceivedMessage& message) {
   for (cmsghdr* part = CMSG_FIRSTHDR(&header); part != nullptr; part = CMSG_NXTHDR(&header, part)) {
     if (part->cmsg_level == SOL_UDP && part->cmsg_type == UDP_GRO) {
       message.segment_size = load<unsigned>(CMSG_DATA(part));
+    } else if (part->cmsg_level == SOL_IP && part->cmsg_type == IP_TOS) {
+      message.tos = *CMSG_DATA(part);
+    } else if (part->cmsg_level == SOL_IPV6 && part->cmsg_type == IPV6_TCLASS) {
+      message.tos = load<int>(CMSG_DATA(part));
     } else if (part->cmsg_level == SOL_SOCKET && part->cmsg_type == SCM_TIMESTAMPNS) {
       const auto time = load<timespec>(CMSG_DATA(part));
       message.arrival = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
@@ -58,7 +58,7 @@ void read_control(msghdr& header, ReceivedMessage& message) {
 struct ReceiveBatch::Slot {
   iovec buffer;
   SocketAddress sender;
-  ControlBuffer<int, timespec> control;
+  ControlBuffer<int, int, timespec> control;
 };
 
 ReceiveBatch::ReceiveBatch(std::size_t messages, std::size_t message_bytes, Senders senders)
@@ -79,16 +79,15 @@ ReceiveBatch::~ReceiveBatch() = default;
 
 UdpSocket::UdpSocket(const Endpoint& local, UdpOptions options)
     : descriptor_(checked(open_socket(local.address.family), "cannot open a socket for " + to_string(local))),
-      bound_address_(local.address),
-      report_errors_(options.report_errors) {
+      bound_address_(local.address) {
   ask_for_receive_buffer(options.buffer_bytes);
   ask_for_buffer(descriptor(), SO_SNDBUFFORCE, SO_SNDBUF, options.buffer_bytes);
   if (options.stamp_arrivals) set_option(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (options.coalesce) set_option(descriptor(), SOL_UDP, UDP_GRO, 1);
   if (options.share_port) set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
-  if (options.report_errors) {
+  if (options.read_tos) {
     const bool v4 = local.address.family == IpFamily::kV4;
-    set_option(descriptor(), v4 ? SOL_IP : SOL_IPV6, v4 ? IP_RECVERR : IPV6_RECVERR, 1);
+    set_option(descriptor(), v4 ? SOL_IP : SOL_IPV6, v4 ? IP_RECVTOS : IPV6_RECVTCLASS, 1);
   }
   const SocketAddress address = to_socket_address(local);
   const std::string failure = "cannot listen on UDP " + to_string(local);
@@ -103,12 +102,8 @@ Endpoint UdpSocket::local_endpoint() const {
 }
 
 std::span<const ReceivedMessage> UdpSocket::receive(ReceiveBatch& batch, std::size_t most) {
-  int count = -1;
-  // A pending ICMP error fails one receive, too.
-  for (int attempt = 0; attempt < kAttempts && count < 0; ++attempt) {
-    count = ::recvmmsg(descriptor(), batch.headers_.data(), std::min(batch.capacity(), most), 0, nullptr);
-    if (count < 0 && errno == EAGAIN) return {};
-  }
+  const int count =
+      ::recvmmsg(descriptor(), batch.headers_.data(), std::min(batch.capacity(), most), 0, nullptr);
   for (int i = 0; i < count; ++i) {
     msghdr& header = batch.headers_[i].msg_hdr;
     ReceiveBatch::Slot& slot = batch.slots_[i];
@@ -126,31 +121,7 @@ std::span<const ReceivedMessage> UdpSocket::receive(ReceiveBatch& batch, std::si
 int UdpSocket::send(const Destination& to, ByteView bytes, std::size_t segment_size) {
   OutgoingMessage message;
   const msghdr header = message.prepare(to, bound_address_, bytes, segment_size);
-  for (int attempt = 1;; ++attempt) {
-    if (::sendmsg(descriptor(), &header, 0) >= 0) return 0;
-    if (!report_errors_ || errno == EAGAIN || attempt == kAttempts) return errno;
-    ++std::atomic_ref(sends_retried_);
-  }
-}
-
-std::optional<Endpoint> UdpSocket::take_unreachable(MutableByteView quoted) {
-  struct Report {
-    sock_extended_err error;
-    SocketAddress offender;
-  };
-  for (;;) {
-    SocketAddress destination{};
-    ControlBuffer<Report> control;
-    std::fill(quoted.begin(), quoted.end(), 0);
-    iovec buffer{quoted.data(), quoted.size()};
-    msghdr header{&destination, sizeof destination, &buffer, 1, &control, sizeof control};
-    if (::recvmsg(descriptor(), &header, MSG_ERRQUEUE) < 0) return std::nullopt;
-    const cmsghdr* report = CMSG_FIRSTHDR(&header);
-    if (report == nullptr) continue;
-    const std::uint32_t error = load<sock_extended_err>(CMSG_DATA(report)).ee_errno;
-    if (error == ECONNREFUSED || error == EHOSTUNREACH || error == ENETUNREACH)
-      return to_endpoint(destination);
-  }
+  return ::sendmsg(descriptor(), &header, 0) >= 0 ? 0 : errno;
 }
 
 std::uint64_t UdpSocket::drops() const {

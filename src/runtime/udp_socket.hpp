@@ -3,7 +3,6 @@
 
 #include <sys/socket.h>
 
-#include <atomic>
 #include <chrono>
 #include <optional>
 #include <span>
@@ -23,8 +22,8 @@ inline constexpr std::size_t kLongestMessage = 65'536 + 64;
 struct UdpOptions {
   int buffer_bytes = 4 << 20;  // Asked for each way; the kernel may grant less.
   bool coalesce = false;       // UDP_GRO: one message may hold several datagrams.
-  bool report_errors = false;  // ICMP errors queue for take_unreachable(), and the socket polls as EPOLLERR.
-  bool share_port = false;     // SO_REUSEPORT.
+  bool read_tos = false;
+  bool share_port = false;  // SO_REUSEPORT.
   bool stamp_arrivals = false;
 };
 
@@ -33,6 +32,7 @@ struct ReceivedMessage {
   std::size_t segment_size = 0;  // Of each datagram in `bytes`, but the last may be shorter.
   Endpoint sender;
   std::chrono::nanoseconds arrival{};  // With stamp_arrivals: by the kernel's wall clock.
+  std::uint8_t tos = 0;                // With read_tos.
 };
 
 struct Received {
@@ -75,13 +75,7 @@ class UdpSocket {
   std::span<const ReceivedMessage> receive(ReceiveBatch& batch, std::size_t most = SIZE_MAX);
 
   // Returns 0 or an errno. With a `segment_size`, the kernel cuts `bytes` into datagrams of that size.
-  // A send that fails only because of an ICMP error about an earlier one is tried again.
   int send(const Destination& to, ByteView bytes, std::size_t segment_size = 0);
-  std::uint64_t sends_retried() const { return std::atomic_ref(sends_retried_); }
-
-  // With report_errors: the destination of the next datagram that came back as unreachable. Its start, as
-  // far as the error quoted it, is left in `quoted`, and zeros after that. Call it until it returns nothing.
-  std::optional<Endpoint> take_unreachable(MutableByteView quoted = {});
 
   // Messages that the kernel dropped because the receive buffer was full.
   std::uint64_t drops() const;
@@ -91,8 +85,6 @@ class UdpSocket {
  private:
   FileDescriptor descriptor_;
   IpAddress bound_address_;
-  bool report_errors_;
-  mutable std::uint64_t sends_retried_ = 0;  // A std::atomic would stop the socket from moving.
 };
 
 // The MTU of the kernel's present route to `to`, if there is one.

@@ -1,6 +1,6 @@
 #include "runtime/underlay_sender.hpp"
 
-#include "core/forward/forwarder.hpp"
+#include "core/link/link_context.hpp"
 #include "core/wire/datagram.hpp"
 
 namespace plantain {

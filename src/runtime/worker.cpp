@@ -26,17 +26,17 @@ constexpr int kWorkerNice = 5;
 }  // namespace
 
 Worker::Worker(const DataPlaneSettings& settings, unsigned index, const RewireWorker& rewire,
-               Mailbox<ProbeAnswer>& answers)
+               WorkerMail& mail)
     : settings_(settings),
       wiring_(wire(index, rewire)),
       access_(settings, index, counters_),
-      forwarder_({.worker = index,
-                  .workers = settings.workers,
+      forwarder_({.links = {index, settings.workers},
                   .observer = wiring_.observer.get(),
                   .legacy_routing = wiring_.legacy_routing},
                  *this),
       batch_(settings.udp_gro ? kCoalescedBatch : kPlainBatch, kLongestMessage, Senders::kIgnored),
-      answers_(answers) {
+      mail_(mail),
+      tasks_(mail.tasks[index]) {
   thread_ = std::thread([this, index] {
     if (index > 0) Authenticator::use_library_copy(index);
     run();
@@ -53,14 +53,18 @@ WorkerWiring Worker::wire(unsigned index, const RewireWorker& rewire) {
 
 Worker::~Worker() {
   stopping_ = true;
-  probes_.ring();
+  tasks_.ring();
   thread_.join();
 }
 
 void Worker::add_counters_to(DataPlaneCounters& total) const {
   total.forwarding.add(forwarder_.counters());
   total.io.add(counters_);
-  total.io[IoEvent::kSocketOverflow].add(local_drops());
+  for (std::size_t port = 1; port < kPortSlots; ++port) {
+    if (const LinkFigures* figures = forwarder_.link_figures(PortNumber(port)))
+      total.links[PortNumber(port)].add(*figures);
+  }
+  total.io[IoEvent::kSocketOverflow].add(wiring_.underlay->drops());
   total.io[IoEvent::kAccessOverflow].add(access_.drops());
 }
 
@@ -77,11 +81,10 @@ void Worker::run() {
     wait_for_work(wake, ready);
     round_bytes_ = 0;
     while (ready != Sources{} && round_bytes_ < kLongestRound) serve(ready);
-    if (forwarder_.is_holding()) install_newest_table();
-    forwarder_.flush();
+    catch_up_forwarder();
+    const Instant next_look = forwarder_.advance();
     access_.flush();
     const Instant now = Instant::clock::now();
-    const Instant next_look = std::min(forwarder_.age_held(now), forwarder_.age_pieces(now));
     catch_up.note_round(now, round_bytes_ >= kBacklog && pacer.is_short_of_a_core(),
                         pacer.bytes_per_second());
     pacer.note_round(now, round_bytes_);
@@ -103,7 +106,7 @@ void Worker::wait_for_work(Instant due, Sources& ready) {
   std::array<pollfd, kSources> sources{{{wiring_.underlay->descriptor(), POLLIN},
                                         {access_.descriptor(Access::Way::kPort), POLLIN},
                                         {access_.descriptor(Access::Way::kTun), POLLIN},
-                                        {probes_.descriptor(), POLLIN}}};
+                                        {tasks_.descriptor(), POLLIN}}};
   const timespec timeout = due == kNever ? timespec{} : timeout_until(due, Instant::clock::now());
   ::ppoll(sources.data(), sources.size(), due == kNever ? nullptr : &timeout, nullptr);
   for (std::size_t source = 0; source < ready.size(); ++source) ready[source] |= sources[source].revents != 0;
@@ -114,27 +117,27 @@ void Worker::serve(Sources& ready) {
   ready[kLinks] = ready[kLinks] && read_links();
   ready[kAccessPort] = ready[kAccessPort] && read_access(Access::Way::kPort);
   ready[kTun] = ready[kTun] && read_access(Access::Way::kTun);
-  if (std::exchange(ready[kProbes], false)) {
-    const std::vector<Probe> probes = probes_.take_all();
-    install_newest_table();
-    for (const Probe& probe : probes) forwarder_.send_probe(probe);
+  if (std::exchange(ready[kTasks], false)) {
+    const std::vector<WorkerMail::Task> tasks = tasks_.take_all();
+    catch_up_forwarder();
+    for (const WorkerMail::Task& task : tasks) task(forwarder_);
   }
 }
 
 // The table is taken after the read, so it is at least as new as any session that the datagrams name.
 bool Worker::read_links() {
   const Received received = wiring_.underlay->receive(batch_);
-  install_newest_table();
+  catch_up_forwarder();
   for (const ReceivedMessage& message : received.messages) {
     round_bytes_ += message.bytes.size() + kMessageOverhead;
     for_each_segment(message.bytes, message.segment_size,
-                     [&](ByteView datagram) { forwarder_.receive(datagram); });
+                     [&](ByteView datagram) { forwarder_.receive(datagram, message.tos); });
   }
   return received.has_more;
 }
 
 bool Worker::read_access(Access::Way way) {
-  install_newest_table();
+  catch_up_forwarder();
   const Access::Read read = access_.read(way, batch_, [this](MutableByteView packets) {
     round_bytes_ += packets.size();
     forwarder_.inject(packets);
@@ -143,12 +146,20 @@ bool Worker::read_access(Access::Way way) {
   return read.has_more;
 }
 
-void Worker::install_newest_table() {
+void Worker::catch_up_forwarder() {
+  forwarder_.set_time(Instant::clock::now());
   if (const auto table = tables_.take()) forwarder_.install(*table);
 }
 
-void Worker::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) {
-  wiring_.underlay->send({link.port, link.destination(Channel::kData), datagrams, segment_size});
+void Worker::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) {
+  wiring_.underlay->send({link.port, link.destination(Channel::kData, tos), datagrams, segment_size});
+}
+
+void Worker::pass_on(ByteView report, bool is_detoured) {
+  const unsigned owner = lane_in(load<DatagramHeader>(report.data()).kind) % settings_.workers;
+  mail_.tasks[owner].put([bytes = Bytes(report.begin(), report.end()), is_detoured](Forwarder& forwarder) {
+    forwarder.receive_report(bytes, is_detoured);
+  });
 }
 
 }  // namespace plantain

@@ -12,23 +12,30 @@
 
 namespace plantain {
 
+// How the control thread and the workers reach each other. It outlives the workers.
+struct WorkerMail {
+  using Task = std::function<void(Forwarder&)>;
+
+  explicit WorkerMail(unsigned workers) : tasks(workers) {}
+
+  std::vector<Mailbox<Task>> tasks;  // By worker.
+  Mailbox<ProbeAnswer> answers;
+  Mailbox<LinkVerdict> verdicts;
+};
+
 class Worker final : ForwarderShell {
  public:
   // Workers must be made in order of `index`, which is also their place in the sockets' group.
-  Worker(const DataPlaneSettings& settings, unsigned index, const RewireWorker& rewire,
-         Mailbox<ProbeAnswer>& answers);
+  Worker(const DataPlaneSettings& settings, unsigned index, const RewireWorker& rewire, WorkerMail& mail);
   ~Worker() override;
 
   void publish(std::shared_ptr<const ForwardingTable> table) { tables_.put(std::move(table)); }
   void guard_underlay(const std::vector<Endpoint>& routers) { access_.guard_underlay(routers); }
-  void send_probe(Probe probe) { probes_.put(std::move(probe)); }
 
-  DataArrivals arrivals(PortNumber port) const { return forwarder_.arrivals(port); }
-  std::uint64_t local_drops() const { return wiring_.underlay->drops(); }
   void add_counters_to(DataPlaneCounters& total) const;
 
  private:
-  enum Source { kLinks, kAccessPort, kTun, kProbes, kSources };
+  enum Source { kLinks, kAccessPort, kTun, kTasks, kSources };
   using Sources = std::array<bool, kSources>;
 
   WorkerWiring wire(unsigned index, const RewireWorker& rewire);
@@ -37,11 +44,13 @@ class Worker final : ForwarderShell {
   void serve(Sources& ready);
   bool read_links();
   bool read_access(Access::Way way);
-  void install_newest_table();
+  void catch_up_forwarder();
 
-  void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) override;
+  void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) override;
+  void judge(const LinkVerdict& verdict) override { mail_.verdicts.put(verdict); }
+  void pass_on(ByteView report, bool is_detoured) override;
   void deliver(ByteView ip_packet) override { access_.deliver(ip_packet); }
-  void probe_answered(const ProbeAnswer& answer) override { answers_.put(answer); }
+  void probe_answered(const ProbeAnswer& answer) override { mail_.answers.put(answer); }
 
   const DataPlaneSettings& settings_;
   IoCounters counters_;
@@ -52,8 +61,8 @@ class Worker final : ForwarderShell {
   std::size_t round_bytes_ = 0;  // Read since the last flush.
 
   LatestBox<std::shared_ptr<const ForwardingTable>> tables_;
-  Mailbox<Probe> probes_;
-  Mailbox<ProbeAnswer>& answers_;
+  WorkerMail& mail_;
+  Mailbox<WorkerMail::Task>& tasks_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

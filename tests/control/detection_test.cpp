@@ -1,8 +1,5 @@
 #include <gtest/gtest.h>
 
-#include <map>
-#include <utility>
-
 #include "control/fake_network.hpp"
 
 namespace plantain {
@@ -11,7 +8,10 @@ namespace {
 // Router 0 reaches 1 by port 1, or round by port 2.
 class Triangle : public testing::Test {
  protected:
-  Triangle() { net.start_all(); }
+  Triangle() {
+    net.carries_data = true;
+    net.start_all();
+  }
 
   void lose_from_0_to_1(const std::function<bool(const Flight&)>& which) {
     net.lose = [which](const Flight& flight) { return flight.from == 0 && flight.to == 1 && which(flight); };
@@ -40,8 +40,7 @@ TEST_F(Triangle, LostCarrierMovesRoutesAtOnce) {
 
 TEST_F(Triangle, OneWayCutIsCostedOutThenWithdrawnAtBothEnds) {
   lose_from_0_to_1([](const Flight&) { return true; });
-  EXPECT_LE(until_route_is(2), 65ms);
-  EXPECT_EQ(net[1].status(1), LinkStatus::kSuspect);
+  EXPECT_LE(until_route_is(2), 30ms);
   net.run(900ms);
   EXPECT_EQ(net[0].status(1), LinkStatus::kDown);
   EXPECT_EQ(net[1].status(1), LinkStatus::kDown);
@@ -49,43 +48,30 @@ TEST_F(Triangle, OneWayCutIsCostedOutThenWithdrawnAtBothEnds) {
   EXPECT_LT(until_route_is(1), 500ms);
 }
 
-TEST_F(Triangle, QuietLinkBeatsSlowlyAndIsStillWatched) {
+TEST_F(Triangle, ALinkThatDropsOnlyDataIsLeftAsFastAndStaysOut) {
+  lose_from_0_to_1([](const Flight& flight) { return flight.channel == Channel::kData; });
+  EXPECT_LE(until_route_is(2), 30ms);
+  EXPECT_EQ(net.run_until([&] { return net[0].route_to(1) != 2; }, 10s), 10s);
+  for (const std::size_t end : {0, 1}) {
+    EXPECT_EQ(net[end].plane->ports()[0].cause, LinkCause::kDataBlocked);
+    EXPECT_EQ(net[end].seen<DataBlocked>().size(), 1U);
+    EXPECT_TRUE(net[end].plane->is_idle());
+  }
+  repair();
+  EXPECT_LT(until_route_is(1), 600ms);
+}
+
+TEST_F(Triangle, AnIdleLinkBeatsSlowlyAndIsStillWatched) {
   net.carries_data = false;
   net.run(5s);
   int beats = 0;
-  lose_from_0_to_1([&](const Flight&) { return ++beats < 0; });
+  lose_from_0_to_1([&](const Flight& flight) { return (beats += flight.channel == Channel::kBeat) < 0; });
   net[0].events.clear();
   net.run(6s);
-  EXPECT_EQ(beats, 100);
+  EXPECT_EQ(beats, 60);
   EXPECT_TRUE(net[0].events.empty());
   lose_from_0_to_1([](const Flight&) { return true; });
-  EXPECT_LE(until_route_is(2), 250ms);
-}
-
-TEST_F(Triangle, QuietBeatsKeepTheirWordWhenTheRouterSlowsDown) {
-  net.carries_data = false;
-  Instant last = net.now();
-  Duration longest{};
-  lose_from_0_to_1([&](const Flight& flight) {
-    if (flight.channel == Channel::kBeat)
-      longest = std::max(longest, net.now() - std::exchange(last, net.now()));
-    return false;
-  });
-  for (int round = 0; round < 20; ++round) {
-    net.run(4s + round * 7ms);
-    ++net[2].settings.ports[0].cost;
-    net.apply_settings(2);
-  }
-  EXPECT_LE(longest, 68ms);
-}
-
-TEST_F(Triangle, DataSpeedsDetectionUpAgain) {
-  net.carries_data = false;
-  net.run(5s);
-  net.carries_data = true;
-  net.run(150ms);
-  lose_from_0_to_1([](const Flight&) { return true; });
-  EXPECT_LE(until_route_is(2), 65ms);
+  EXPECT_LE(until_route_is(2), 150ms);
 }
 
 TEST_F(Triangle, NeighborWithSlowerTimersIsNotSuspected) {
@@ -115,87 +101,63 @@ TEST_F(Triangle, NeighborThatIsOftenLateStopsRaisingAlarmsAndIsWatchedCloselyAga
     net[1].paused = false;
     net.run(300ms);
   }
-  EXPECT_EQ(net[0].plane->ports()[0].counters.times_costed_out, 2U);
+  EXPECT_LE(net[0].plane->ports()[0].counters.times_costed_out, 10U);
   net.run(10s);
   net[1].paused = true;
-  EXPECT_LE(net.run_until([&] { return net[0].status(1) == LinkStatus::kSuspect; }, 1s), 65ms);
+  EXPECT_LE(net.run_until([&] { return net[0].status(1) == LinkStatus::kSuspect; }, 1s), 30ms);
 }
 
-TEST_F(Triangle, ALinkThatWasOnlyLateIsBackAtOnceAndOneThatLostBeatsIsNot) {
-  const auto until_up = [&] {
-    return net.run_until([&] { return net[1].status(1) == LinkStatus::kUp; }, 1s);
-  };
+TEST_F(Triangle, ALinkThatIsHeardAgainWithinAStallIsBackAtOnceHoweverOften) {
+  for (int stall = 0; stall < 3; ++stall) {
+    lose_from_0_to_1([](const Flight&) { return true; });
+    net.run(200ms);
+    ASSERT_EQ(net[0].status(1), LinkStatus::kSuspect);
+    repair();
+    EXPECT_LE(net.run_until([&] { return net[0].status(1) == LinkStatus::kUp; }, 1s), 20ms);
+    net.run(1s);
+  }
+}
+
+TEST_F(Triangle, ALinkThatKeepsFailingIsHeldDownForLongerEachTimeButStaysTheLastResort) {
+  std::vector<Duration> holds;
+  for (int failure = 0; failure < 5; ++failure) {
+    lose_from_0_to_1([](const Flight&) { return true; });
+    net.run(failure % 2 == 0 ? 500ms : 1500ms);
+    repair();
+    holds.push_back(until_route_is(1));
+  }
+  EXPECT_LT(holds[0], 500ms);
+  for (int failure = 1; failure < 4; ++failure) EXPECT_GT(holds[failure], holds[failure - 1] + 500ms);
+  EXPECT_LT(holds[4], 3600ms);
   lose_from_0_to_1([](const Flight&) { return true; });
-  net.run(100ms);
+  net.run(500ms);
   repair();
-  EXPECT_GT(until_up(), 250ms);
-  net.run(5s);
-  net[0].paused = true;
-  net.run(100ms);
-  ASSERT_EQ(net[1].status(1), LinkStatus::kSuspect);
-  net[0].paused = false;
-  EXPECT_LE(until_up(), 2 * Timers{}.beat);
+  net.run(500ms);
+  EXPECT_EQ(net[0].plane->ports()[0].cause, LinkCause::kHeldDown);
+  net[0].plane->set_carrier(PortNumber{2}, false, net.now());
+  EXPECT_EQ(until_route_is(1), 1ms);
 }
 
-TEST_F(Triangle, BeatsThatItsOwnSocketDroppedRaiseNoAlarmButACutIsStillFound) {
-  net.lose = [](const Flight& flight) { return flight.from == 1 && flight.to == 0; };
-  const auto suspects_while_dropping = [&] {
-    net[0].plane->excuse_dropped_beats(net.now());
-    return net[0].status(1) == LinkStatus::kSuspect;
-  };
-  const Duration found = net.run_until(suspects_while_dropping, 1s);
-  EXPECT_GT(found, 300ms);
-  EXPECT_LE(found, Timers{}.longest_patience() + 2 * Timers{}.beat);
-}
-
-TEST(Detection, AHubsNeighborsDoNotAllSendTheirFullSizeBeatsAtOnce) {
-  constexpr std::size_t kSpokes = 64;
-  std::vector<std::pair<std::size_t, std::size_t>> links;
-  for (std::size_t spoke = 1; spoke <= kSpokes; ++spoke) links.emplace_back(0, spoke);
-  FakeNetwork net(kSpokes + 1, links);
-  net.start_all();
-  std::map<std::int64_t, std::size_t> full_size_by_beat;
+TEST_F(Triangle, TheLessLossyOfTwoLinksWins) {
   net.lose = [&](const Flight& flight) {
-    if (flight.to == 0 && flight.channel == Channel::kBeat && flight.bytes.size() > 1000) {
-      ++full_size_by_beat[net.now().time_since_epoch() / Timers{}.beat];
-    }
-    return false;
+    return flight.from == 0 && net.chance(flight.to == 1 ? 0.3 : 0.03);
   };
-  net.run(2s);
-  ASSERT_FALSE(full_size_by_beat.empty());
-  for (const auto& [beat, count] : full_size_by_beat) EXPECT_LE(count, kSpokes / 4);
+  net.run(4s);
+  EXPECT_EQ(net.run_until([&] { return net[0].route_to(1) != 2; }, 5s), 5s);
+  EXPECT_EQ(net[0].status(2), LinkStatus::kLossy);
 }
 
-// The link from router 1 is quiet, and by itself would be given three times as long.
+// The link from router 1 is idle, and by itself would not be polled for up to 100 ms.
 TEST(Detection, ARouterThatOneNeighborSuspectsIsSoonSuspectedByTheRest) {
-  FakeNetwork net(3, {{0, 1}, {0, 2}, {1, 2}});
-  net.carries_data = false;
-  net.start_all();
-  net.run(5s);
-  net[0].paused = true;
-  net.run(Timers{}.quiet_beat() + 2 * Timers{}.beat);
-  ASSERT_EQ(net[1].status(1), LinkStatus::kUp);
-  net[2].plane->hint_unreachable(PortNumber{1});
-  EXPECT_LE(net.run_until([&] { return net[1].status(1) == LinkStatus::kSuspect; }, 1s), 3ms);
-}
-
-TEST_F(Triangle, AnIcmpErrorIsNotRefutedByWhatWasSentBeforeIt) {
-  net.run_until([&] { return !net[0].inbox.empty() && net[0].inbox.back().from == 1; }, 1s);
-  net[1].paused = true;
-  net[0].plane->hint_unreachable(PortNumber{1});
-  EXPECT_EQ(net.run_until([&] { return net[0].status(1) != LinkStatus::kUp; }, 1s), 1ms);
-  EXPECT_EQ(net.run_until([&] { return net[0].status(1) != LinkStatus::kSuspect; }, 500ms), 500ms);
-  net[1].paused = false;
-  EXPECT_LE(until_route_is(1), Timers{}.settling() + 100ms);
-}
-
-TEST(Detection, EndlessIcmpErrorsCostOutOnlyTheirOwnLinkAndWithdrawNone) {
-  FakeNetwork net(2, {{0, 1}, {0, 1}});
-  net.start_all();
-  net.run_until([&] { return net[0].plane->hint_unreachable(PortNumber{1}), false; }, 2s);
-  EXPECT_EQ(net[0].status(1), LinkStatus::kSuspect);
-  EXPECT_EQ(net[0].plane->ports()[0].counters.times_down, 0U);
-  EXPECT_EQ(net[0].plane->ports()[1].counters.times_costed_out, 0U);
+  for (Duration phase{}; phase < 100ms; phase += 20ms) {
+    FakeNetwork net(3, {{0, 1}, {0, 2}, {1, 2}});
+    net.start_all();
+    net.run(2s + phase);
+    net[0].paused = true;
+    net[2].check_link(PortNumber{1});
+    net.run_until([&] { return net[2].status(1) == LinkStatus::kSuspect; }, 1s);
+    EXPECT_LE(net.run_until([&] { return net[1].status(1) == LinkStatus::kSuspect; }, 1s), 40ms);
+  }
 }
 
 TEST_F(Triangle, ACutLinkCastsNoSuspicionOnTheOtherLinksOfItsEnds) {
@@ -214,22 +176,12 @@ TEST_F(Triangle, RouterBackFromLongPauseResyncs) {
   EXPECT_TRUE(net.databases_agree());
 }
 
-TEST_F(Triangle, OnePercentLossIsCostedOutUntilItEnds) {
-  int carried = 0;
-  Instant first_loss = kNever;
-  lose_from_0_to_1([&](const Flight&) {
-    ++carried;
-    const bool lost = net.chance(0.01);
-    if (lost) first_loss = std::min(first_loss, net.now());
-    return lost;
-  });
-  until_route_is(2);
-  EXPECT_EQ(net[0].route_to(1), 2);
-  EXPECT_LT(carried, 1000);
-  EXPECT_LT(net.now() - first_loss, 500ms);
+TEST_F(Triangle, TwoPercentLossIsCostedOutUntilItEnds) {
+  lose_from_0_to_1([&](const Flight&) { return net.chance(0.02); });
+  EXPECT_LT(until_route_is(2), 2s);
   EXPECT_EQ(net.run_until([&] { return net[0].route_to(1) != 2; }, 60s), 60s);
   repair();
-  EXPECT_LT(until_route_is(1), 1700ms);
+  EXPECT_LT(until_route_is(1), 3s);
 }
 
 TEST_F(Triangle, RareLossIsTolerated) {
@@ -237,15 +189,10 @@ TEST_F(Triangle, RareLossIsTolerated) {
   EXPECT_EQ(net.run_until([&] { return net[0].route_to(1) != 1; }, 120s), 120s);
 }
 
-TEST_F(Triangle, LossInOwnSocketsIsNotTheLinksFault) {
-  lose_from_0_to_1([&](const Flight&) { return net.chance(0.05) && ++net[1].drops > 0; });
-  net.run(10s);
-  for (const LinkChanged& change : net[1].seen<LinkChanged>()) EXPECT_NE(change.to, LinkStatus::kLossy);
-}
-
 TEST_F(Triangle, LinkThatDropsOnlyLargeDatagramsIsCostedOutButKeptAsLastResort) {
   lose_from_0_to_1([](const Flight& flight) { return flight.bytes.size() > 1200; });
-  EXPECT_LT(until_route_is(2), 1s);
+  net.carries_data = false;
+  EXPECT_LT(until_route_is(2), 2s);
   net[0].plane->set_carrier(PortNumber{2}, false, net.now());
   EXPECT_EQ(until_route_is(1), 1ms);
 }
@@ -258,7 +205,7 @@ TEST_F(Triangle, FlappingLinkIsDamped) {
     }
   }
   EXPECT_EQ(net[0].status(1), LinkStatus::kLossy);
-  EXPECT_LT(until_route_is(1), 1700ms);
+  EXPECT_LT(until_route_is(1), 3500ms);
 }
 
 TEST_F(Triangle, LeavingRouterIsWithdrawnWithoutWaitingForSilence) {
@@ -301,7 +248,7 @@ TEST(Detection, ForwardingKnowsOfALinkElsewhereForAsLongAsItIsSuspectOrDown) {
   };
   EXPECT_FALSE(is_listed());
   net.lose = [](const Flight& flight) { return flight.from + flight.to == 1; };
-  for (const Duration wait : {100ms, 2000ms}) {
+  for (const Duration wait : {200ms, 2000ms}) {
     net.run(wait);
     EXPECT_TRUE(is_listed());
   }

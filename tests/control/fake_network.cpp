@@ -8,7 +8,15 @@ void FakeNetwork::Router::send(PortNumber port, Channel channel, ByteView datagr
   if (!network.lose(flight) && network[to].plane) network[to].inbox.push_back(std::move(flight));
 }
 
-DataArrivals FakeNetwork::Router::data_arrivals(PortNumber port) { return data[raw(port)]; }
+void FakeNetwork::Router::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
+                               std::uint8_t /*tos*/) {
+  for_each_segment(datagrams, segment_size,
+                   [&](ByteView datagram) { send(link.port, Channel::kData, datagram); });
+}
+
+void FakeNetwork::Router::check_link(PortNumber port) {
+  if (DataLink* link = links->at(port)) link->check();
+}
 
 void FakeNetwork::Router::fill_random(MutableByteView bytes) {
   for (std::uint8_t& byte : bytes) byte = network.random_();
@@ -51,6 +59,7 @@ void FakeNetwork::start(std::size_t index, SequenceHints hints) {
   router.inbox.clear();
   router.events.clear();
   router.job.reset();
+  router.links.emplace(LinkSettings{}, router, router.drops, router.bad_records, router.bad_records);
   router.plane = std::make_unique<ControlPlane>(router.settings, PathSettings{}, hints, router, now_);
 }
 
@@ -63,22 +72,33 @@ void FakeNetwork::apply_settings(std::size_t index) {
   routers_[index].plane->reconfigure(routers_[index].settings, {}, now_);
 }
 
-void FakeNetwork::Router::count_data_beside(ByteView beat) {
-  const PortNumber port = load<DatagramHeader>(beat.data()).to_port;
-  const PortTable& ports = *plane->table()->ports;
-  if (raw(port) >= ports.size() || !ports[raw(port)].session) return;
-  const std::uint64_t epoch = ports[raw(port)].session->epoch;
-  DataArrivals& arrivals = data[raw(port)];
-  if (arrivals.epoch != epoch) arrivals = {epoch};
-  arrivals.expected = ++arrivals.accepted;
+void FakeNetwork::Router::run_links() {
+  if (std::exchange(installed_ports, plane->table()->ports) != installed_ports)
+    links->install(settings.id, *installed_ports);
+  for (std::size_t port = 1; network.carries_data && port < installed_ports->size(); ++port) {
+    if (links->next_routers()[port] == RouterId::kNone) continue;
+    const Bytes payload(100);
+    Record record{{.size = sizeof(RecordHeader) + 100}, {}, payload};
+    DataLink& link = *links->at(PortNumber(port));
+    if (ClassQueue* queue = link.queue_for(record, 0))
+      link.send(*queue, record, {settings.id, PortNumber(port)}, 0);
+  }
+  links->advance();
+  links->take_returned();
+  links->take_detoured();
 }
 
 void FakeNetwork::step(Router& router) {
+  router.links->set_time(now_);
   for (; !router.inbox.empty() && router.inbox.front().due <= now_; router.inbox.pop_front()) {
-    if (carries_data && router.inbox.front().channel == Channel::kBeat)
-      router.count_data_beside(router.inbox.front().bytes);
-    router.plane->receive(router.inbox.front().bytes, address_of(router.inbox.front().from), now_);
+    const Flight& flight = router.inbox.front();
+    if (flight.channel == Channel::kData) {
+      router.links->receive(flight.bytes, 0, [](ByteView, const Crossing&) {});
+    } else {
+      router.plane->receive(flight.bytes, address_of(flight.from), now_);
+    }
   }
+  router.run_links();
   if (router.job) {
     router.job->run();
     router.plane->finish_job(std::move(router.job));

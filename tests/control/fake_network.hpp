@@ -1,4 +1,5 @@
-// A few control planes joined by links of one delay, in virtual time. Tests may cut, filter and replay.
+// A few control planes, with their workers' ends of the links, joined by links of one delay, in virtual time.
+// Tests may cut, filter and replay.
 #pragma once
 
 #include <deque>
@@ -6,6 +7,7 @@
 #include <random>
 
 #include "core/control/control_plane.hpp"
+#include "core/link/links.hpp"
 
 namespace plantain {
 
@@ -20,20 +22,22 @@ struct Flight {
 
 class FakeNetwork {
  public:
-  struct Router final : ControlShell {
+  struct Router final : ControlShell, LinkShell {
     Router(FakeNetwork& owner, std::size_t place) : network(owner), index(place) {}
 
     void send(PortNumber port, Channel channel, ByteView datagram) override;
     void fill_random(MutableByteView bytes) override;
     void reserve_sequence(Sequence limit) override { reserved = limit; }
     void report(const LinkStateEvent& event) override { events.push_back(event); }
-    DataArrivals data_arrivals(PortNumber port) override;
-    std::uint64_t local_drops() override { return drops; }
+    void check_link(PortNumber port) override;
+    void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
+              std::uint8_t tos) override;
+    void judge(const LinkVerdict& verdict) override { plane->hear_verdict(verdict, network.now_); }
     void flush_sends() override {}
     void publish(std::shared_ptr<const ForwardingTable> /*table*/) override {}
     void start_job(std::unique_ptr<PlanJob> next) override { job = std::move(next); }
 
-    void count_data_beside(ByteView beat);
+    void run_links();
     LinkStatus status(int port) const { return plane->ports().at(port - 1).status; }
     int route_to(std::size_t other) const;
     AdvertVersion version_of(std::size_t origin, std::uint16_t part = 0) const;
@@ -55,8 +59,10 @@ class FakeNetwork {
     std::deque<Flight> inbox;
     std::vector<LinkStateEvent> events;
     Sequence reserved{};
-    std::uint64_t drops = 0;
-    std::array<DataArrivals, kPortSlots> data{};
+    std::optional<Links> links;
+    std::shared_ptr<const PortTable> installed_ports;
+    CounterSet<DatagramDrop> drops;
+    Counter bad_records;
     bool paused = false;
   };
 
@@ -78,7 +84,7 @@ class FakeNetwork {
   bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
 
   Duration delay = 1ms;
-  bool carries_data = true;  // A data datagram arrives beside each beat.
+  bool carries_data = false;  // Each end of each link sends a packet every millisecond.
   std::function<bool(const Flight&)> lose = [](const Flight&) { return false; };
 
  private:

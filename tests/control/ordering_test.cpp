@@ -70,24 +70,29 @@ TEST_F(Ring, RepairNeverMakesALoop) {
   EXPECT_EQ(net[0].route_to(1), 1);
 }
 
-TEST_F(Ring, FalseAlarmsElsewhereMakeEveryRouterPatient) {
-  const auto stall = [&](std::size_t router) {
+TEST_F(Ring, FalseAlarmsElsewhereMakeEveryRouterHesitateForAWhile) {
+  net.carries_data = true;
+  const auto time_to_suspect = [&](std::size_t router) {
     net[router].paused = true;
-    net.run(90ms);
+    const Duration time =
+        net.run_until([&] { return net[router + 1].status(1) == LinkStatus::kSuspect; }, 1s);
+    net.run(10ms);
     net[router].paused = false;
-    net.run(200ms);
-    return net[router + 1].plane->ports()[0].counters.times_costed_out;
+    net.run(60ms);
+    return time;
   };
-  for (const std::size_t router : {1, 4, 7}) EXPECT_EQ(stall(router), 1U);
-  EXPECT_EQ(stall(10), 0U);
-  net.run(11s);
-  EXPECT_EQ(stall(10), 1U);
+  const Duration usual = time_to_suspect(1);
+  for (const std::size_t router : {3, 5, 7, 1, 3, 5, 7}) time_to_suspect(router);
+  EXPECT_GE(time_to_suspect(10), usual + 5ms);
+  net.run(6s);
+  EXPECT_LE(time_to_suspect(10), usual + 1ms);
 }
 
-TEST_F(Ring, BriefCutsAreNoFalseAlarmsAndDelayNoLaterOne) {
+TEST_F(Ring, BriefCutsHardlyDelayLaterOnes) {
+  net.carries_data = true;
   for (std::size_t router = 0; router < kSize - 1; router += 2) {
     net.lose = [router](const Flight& flight) { return flight.from + flight.to == 2 * router + 1; };
-    EXPECT_LE(net.run_until([&] { return net[router + 1].status(1) == LinkStatus::kSuspect; }, 1s), 65ms);
+    EXPECT_LE(net.run_until([&] { return net[router + 1].status(1) == LinkStatus::kSuspect; }, 1s), 35ms);
     net.run(router * 15ms + 20ms);
     net.lose = [](const Flight&) { return false; };
     net.run(300ms);

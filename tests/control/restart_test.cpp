@@ -134,24 +134,6 @@ TEST(Flooding, ALateNeighborIsNotSentEverythingAgain) {
   EXPECT_EQ(retransmissions(net[0]), 0U);
 }
 
-TEST(Flooding, SignsOfLifeDoNotPushNewsOutOfTheAcknowledgements) {
-  FakeNetwork net(2, {{0, 1}});
-  net.start_all();
-  net[0].settings.ports[0].cost = 20;
-  net.apply_settings(0);
-  net[1].paused = true;
-  net.run(20ms);
-  for (int sign = 0; sign < 100; ++sign) {
-    net[0].send(PortNumber{1}, Channel::kBeat,
-                seal_sign_of_life(*net[0].plane->table()->ports->at(1).session));
-  }
-  net.run(5ms);
-  net[1].paused = false;
-  net.run(2s);
-  EXPECT_TRUE(net.databases_agree());
-  EXPECT_EQ(retransmissions(net[0]), 0U);
-}
-
 TEST(Flooding, LostNewsIsSentAgainThoughNoBeatArrives) {
   FakeNetwork net(2, {{0, 1}});
   net.start_all();
@@ -161,11 +143,7 @@ TEST(Flooding, LostNewsIsSentAgainThoughNoBeatArrives) {
   net.run(20ms);
   ASSERT_FALSE(net.databases_agree());
   net.lose = [](const Flight& flight) { return flight.from == 1 && flight.channel == Channel::kBeat; };
-  const auto agree_while_data_flows = [&] {
-    net[0].data[1].expected = ++net[0].data[1].accepted;
-    return net.databases_agree();
-  };
-  EXPECT_LT(net.run_until(agree_while_data_flows, 3s), 1500ms);
+  EXPECT_LT(net.run_until([&] { return net.databases_agree(); }, 3s), 1500ms);
 }
 
 TEST(Flooding, OnlyLinkSyncsThoughItDropsLargeDatagrams) {

@@ -28,11 +28,11 @@ class FalseSequences : public testing::Test {
   void forge(std::size_t from, std::uint64_t sequence, std::uint16_t part = 0) {
     const LinkSession& link = *net_[from].plane->table()->ports->at(1).session;
     Bytes datagram;
-    append(datagram, DatagramHeader{.kind = DatagramKind::kControl,
+    append(datagram, DatagramHeader{.kind = DatagramKind::kBeat,
                                     .key = link.send_key.id,
                                     .to_port = link.neighbor_port,
                                     .to_session = link.remote_session,
-                                    .counter = ++*link.control_counter});
+                                    .counter = ++forged_counter_});
     append_status(datagram, {});
     append_advert(datagram, Advert({RouterId{1}, part}, Sequence{sequence}, {}));
     datagram.resize(datagram.size() + kTagSize);
@@ -52,6 +52,7 @@ class FalseSequences : public testing::Test {
   }
 
   FakeNetwork net_{kRouters, links()};
+  std::uint64_t forged_counter_ = 1900;  // Beyond the real beats, which stay within the replay window.
 };
 
 TEST_F(FalseSequences, NoneSilencesTheRouterEvenAfterARestartWithNoDiskAndNoClock) {

@@ -9,7 +9,7 @@ namespace {
 std::vector<Flight> start_and_record(FakeNetwork& net) {
   std::vector<Flight> recorded;
   net.lose = [&](const Flight& flight) {
-    if (flight.to == 0) recorded.push_back(flight);
+    if (flight.to == 0 && flight.channel != Channel::kData) recorded.push_back(flight);
     return false;
   };
   net.start_all();

@@ -19,7 +19,7 @@ TEST(Authenticator, GivesOpenSslsTagAtEverySize) {
     store(datagram.data(), DatagramHeader{.kind = DatagramKind::kData, .counter = 0x0807060504030201});
     authenticator.sign(datagram);
     std::array<std::uint8_t, kTagSize> tag;
-    reference.compute({16, 0, 0, 0, 1, 2, 3, 4, 5, 6, 7, 8}, ByteView(datagram).first(kHeaderSize + body),
+    reference.compute({64, 0, 0, 0, 1, 2, 3, 4, 5, 6, 7, 8}, ByteView(datagram).first(kHeaderSize + body),
                       tag.data());
     ASSERT_TRUE(std::equal(tag.begin(), tag.end(), datagram.end() - kTagSize)) << body;
     ASSERT_TRUE(authenticator.verify(datagram));

@@ -92,8 +92,9 @@ TEST_F(Edge, AnErrorFromAStrangeAddressEntersOnlyIfItIsAboutAPacketForThisRouter
 
 TEST_F(Edge, LocalAndGroupAddressesAreNeitherForwardedNorAnswered) {
   for (const auto* all : {"0.0.0.0/0", "::/0"}) advertise(1, all);
-  for (const std::string odd : {"0.0.0.0", "127.0.0.1", "169.254.1.1", "224.0.0.5", "239.1.1.1", "255.255.255.255", "::", "::1",
-                                "::ffff:10.3.0.1", "fe80::1", "febf::1", "ff02::1"}) {
+  for (const std::string odd :
+       {"0.0.0.0", "127.0.0.1", "169.254.1.1", "224.0.0.5", "239.1.1.1", "255.255.255.255", "::", "::1",
+        "::ffff:10.3.0.1", "fe80::1", "febf::1", "ff02::1"}) {
     const auto* plain = address(odd).family == IpFamily::kV4 ? "169.253.0.1" : "fec0::1";
     EXPECT_THAT(offer(1, packet_between(odd, plain)), IsEmpty()) << odd;
     EXPECT_THAT(offer(1, packet_between(plain, odd)), IsEmpty()) << odd;
@@ -107,12 +108,12 @@ TEST_F(Edge, ADeliveredPacketCannotComeBackThoughItsDestinationHasMoved) {
   ASSERT_THAT(offer(1, packet_between("10.1.0.1", "10.3.0.1")), ElementsAre(3));
   const Bytes handed_back = delivered();
   advertise(2, "10.3.0.0/24");
-  for (const Instant now : {Instant{}, Instant{1h}}) network.at(3).age_held(now);  // A stall is no excuse.
+  network.stall_for(1h);  // A stall is no excuse.
   EXPECT_THAT(offer(3, handed_back), ElementsAre(1));
   EXPECT_TRUE(is_icmp_error(delivered()));
   EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), 1);
   EXPECT_THAT(offer(3, packet_between("10.1.0.1", "10.3.0.1")), ElementsAre(2));
-  network.give_up();
+  network.run_for(5s);
   EXPECT_THAT(offer(3, handed_back), ElementsAre(2));
 }
 
@@ -136,7 +137,8 @@ TEST(RecentDeliveries, AFloodOfSourcesIsAllRememberedAndSparesOtherDestinations)
     store(flow.source.bytes.data(), number);
     return ip_packet(flow, 64);
   };
-  for (std::uint32_t i = 0; i < 20'000; ++i) deliveries.add(packet_from(i, 2), RecentDeliveries::Key::kAddresses);
+  for (std::uint32_t i = 0; i < 20'000; ++i)
+    deliveries.add(packet_from(i, 2), RecentDeliveries::Key::kAddresses);
   for (std::uint32_t i = 0; i < 20'000; ++i) {
     ASSERT_TRUE(deliveries.holds(packet_from(i, 2)));
     ASSERT_FALSE(deliveries.holds(packet_from(i, 3)));
@@ -169,7 +171,8 @@ TEST_F(Edge, ALongIpv4PacketIsFragmentedUnlessItForbidsThat) {
   Bytes joined;
   for (const auto& [router, piece, mark] : network.deliveries) {
     EXPECT_TRUE(is_well_formed_ip(piece));
-    EXPECT_EQ(load_be16(&piece[kIpv4FragmentOffset]), joined.size() / 8 | (piece.size() == kCustomerMtu ? kMoreFragments : 0));
+    EXPECT_EQ(load_be16(&piece[kIpv4FragmentOffset]),
+              joined.size() / 8 | (piece.size() == kCustomerMtu ? kMoreFragments : 0));
     joined.insert(joined.end(), piece.begin() + kIpv4HeaderSize, piece.end());
   }
   EXPECT_EQ(joined, Bytes(packet.begin() + kIpv4HeaderSize, packet.end()));

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "core/forward/checksum.hpp"
 #include "core/wire/datagram.hpp"
 #include "forward/wired_routers.hpp"
 
@@ -65,51 +66,68 @@ TEST_P(Underlay, ReorderedAndDuplicatedSegmentsDeliverEachPacketOnce) {
   network.run();
   EXPECT_TRUE(sorted(delivered(network)) == sorted(expected));
   EXPECT_EQ(network.drops(2, DatagramDrop::kReplayed), segments);
-  EXPECT_EQ(network.at(2).arrivals(PortNumber{1}).expected, segments);
-  EXPECT_EQ(network.at(2).arrivals(PortNumber{1}).accepted, segments);
 }
 
-TEST_P(Underlay, ALostSegmentCostsOnlyThePacketsThatTouchIt) {
+TEST_P(Underlay, LostSegmentsAreRepairedAndNoPieceIsGivenUp) {
   const auto expected = sorted(send_assorted(network, random));
-  const std::size_t lost_bytes = network.in_flight[1].datagram.size();
-  network.in_flight.erase(network.in_flight.begin() + 1);
-  network.run();
-  const auto arrived = sorted(delivered(network));
-  std::vector<std::string> missing;
-  std::set_difference(expected.begin(), expected.end(), arrived.begin(), arrived.end(),
-                      std::back_inserter(missing));
-  EXPECT_EQ(arrived.size() + missing.size(), kPackets);
-  std::size_t missing_bytes = 0;
-  for (const std::string& packet : missing) missing_bytes += packet.size();
-  EXPECT_LT(missing_bytes, lost_bytes + 2 * kCustomerMtu);
-  const DataArrivals arrivals = network.at(2).arrivals(PortNumber{1});
-  EXPECT_EQ(arrivals.expected - arrivals.accepted, 1);
+  std::erase_if(network.in_flight, [count = 0](const auto&) mutable { return ++count % 2 == 0; });
+  network.run_for(500ms);
+  EXPECT_TRUE(sorted(delivered(network)) == expected);
+  EXPECT_EQ(network.drops(2, PacketDrop::kIncomplete), 0);
 }
 
-TEST(Spanning, OrphanedPiecesAreGivenUpAndCountedWhenSlotsRunOut) {
-  WiredRouters network(2, {.reassembly_slots = 4});
-  for (int i = 0; i < 10; ++i) {
-    network.inject(1, ip_packet(flow_between(1, 2), kCustomerMtu));
-    network.flush();
-    network.in_flight.pop_back();
+TEST(Spanning, APieceThatItsSenderGaveUpIsCountedAtBothEnds) {
+  WiredRouters network(2);
+  network.inject(1, ip_packet(flow_between(1, 2), kCustomerMtu));
+  network.flush();
+  network.in_flight.pop_back();
+  network.is_cut = [](int, int) { return true; };
+  network.run_for(1100ms);
+  network.is_cut = [](int, int) { return false; };
+  for (int i = 0; i < 10; ++i) network.carry(1, 2, kCustomerMtu);
+  EXPECT_EQ(network.deliveries.size(), 10);
+  EXPECT_EQ(network.drops(1, PacketDrop::kUnacknowledged), 1);
+  EXPECT_EQ(network.drops(2, PacketDrop::kIncomplete), 1);
+}
+
+Bytes with_tos(Bytes packet, std::uint8_t tos) {
+  if (!is_ipv4(packet)) return store_be16(packet.data(), 0x6000 | tos << 4), packet;
+  packet[1] = tos;
+  store_be16(&packet[10], 0);
+  store(&packet[10], internet_checksum(ByteView(packet).first(kIpv4HeaderSize)));
+  return packet;
+}
+
+TEST(OuterHeader, HasTheClassesDscpAndIsEcnCapableOnlyIfAllItsPacketsAre) {
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    const auto outer_of = [&](const std::vector<std::uint8_t>& inner) {
+      WiredRouters network(2);
+      for (const std::uint8_t tos : inner)
+        network.inject(1, with_tos(ip_packet(flow_between(1, 2, family), 100), tos));
+      network.flush();
+      std::vector<int> outer;
+      for (const auto& next : network.in_flight) outer.push_back(next.tos);
+      return outer;
+    };
+    EXPECT_THAT(outer_of({0, 0xb8}), testing::ElementsAre(0xb8, 0));
+    EXPECT_THAT(outer_of({0xba, 0xc2}), testing::ElementsAre(0xba));
+    EXPECT_THAT(outer_of({2, 0}), testing::ElementsAre(0));
   }
-  network.carry(1, 2, kCustomerMtu);
-  EXPECT_EQ(network.deliveries.size(), 1);
-  EXPECT_EQ(network.drops(2, PacketDrop::kIncomplete), 7);
 }
 
-TEST(Spanning, APieceWaitsASecondForTheRestAndNoLonger) {
-  for (const Duration wait : {999ms, 1000ms}) {
-    WiredRouters network(2);
-    network.inject(1, ip_packet(flow_between(1, 2), kCustomerMtu));
-    network.flush();
-    network.at(2).receive(network.in_flight.front().datagram);
-    network.in_flight.erase(network.in_flight.begin());
-    EXPECT_EQ(network.at(2).age_pieces({}), Instant(1s));
-    network.at(2).age_pieces(Instant(wait));
-    network.run();
-    EXPECT_EQ(network.deliveries.size(), wait < 1s ? 1 : 0);
-    EXPECT_EQ(network.drops(2, PacketDrop::kIncomplete), wait < 1s ? 0 : 1);
+TEST(OuterHeader, ItsCongestionMarkReachesTheCustomerOrDropsAPacketThatCannotCarryIt) {
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    WiredRouters network(3);
+    const Bytes packet = ip_packet(flow_between(1, 3, family), kCustomerMtu);
+    for (const std::uint8_t tos : {2, 0}) {
+      network.inject(1, with_tos(packet, tos));
+      network.flush();
+      network.in_flight.front().tos |= kCongestionExperienced;
+      network.run();
+    }
+    EXPECT_THAT(delivered(network),
+                testing::ElementsAre(one_hop_later(with_tos(packet, kCongestionExperienced))));
+    EXPECT_EQ(network.drops(3, PacketDrop::kQueueFull), 1);
   }
 }
 
@@ -144,15 +162,14 @@ TEST_F(OneDatagram, IsRefusedByAnotherRouterAndByALaterSession) {
   network.at(3).receive(datagram);
   network.connect(1, 2);
   network.install();
+  network.run_for(1100ms);
   network.at(2).receive(datagram);
   EXPECT_EQ(network.drops(2, DatagramDrop::kUnknownSession), 1);
   EXPECT_EQ(network.drops(3, DatagramDrop::kUnknownSession), 1);
 }
 
-TEST_F(OneDatagram, CountersAndWindowsSurviveAKeyRollAndAnAbsenceFromTheTable) {
+TEST_F(OneDatagram, CountersAndWindowsSurviveAKeyRoll) {
   network.at(2).receive(datagram);
-  network.routers[1].ports[2] = network.routers[2].ports[1] = {};
-  network.install();
   const NumberedKey next{KeyId{2}, {42}};
   LinkSession sender = session_between(1, 2);
   LinkSession receiver = session_between(2, 1);
@@ -166,18 +183,26 @@ TEST_F(OneDatagram, CountersAndWindowsSurviveAKeyRollAndAnAbsenceFromTheTable) {
   EXPECT_EQ(network.drops(2, DatagramDrop::kReplayed), 1);
 }
 
-TEST_F(OneDatagram, WhatCameBeforeTheSessionWasKnownIsNotLinkLoss) {
-  network.carry(1, 2);
-  EXPECT_EQ(network.at(2).arrivals(PortNumber{1}).expected, 1);
+TEST_F(OneDatagram, ASessionThatHasEndedIsNeverTakenUpAgain) {
+  const LinkTerms ended = std::exchange(network.routers[1].ports[2], {});
+  network.install();
+  network.run_for(2s);
+  network.routers[1].ports[2] = ended;
+  network.install();
+  network.inject(1, ip_packet(flow_between(1, 2), 100));
+  network.flush();
+  EXPECT_TRUE(network.in_flight.empty());
 }
 
 TEST(Workers, ALaneIsAcceptedOnlyByTheWorkerThatHoldsItsWindow) {
-  WiredRouters network(2, {.worker = 0, .workers = 2});
-  network.carry(1, 2);
-  network.carry(2, 1);
-  EXPECT_EQ(network.drops(2, DatagramDrop::kWrongWorker), 1);
-  ASSERT_EQ(network.deliveries.size(), 1);
-  EXPECT_EQ(network.deliveries[0].router, 1);
+  WiredRouters sender(2, {.links = {.worker = 1, .workers = 2}});
+  WiredRouters receiver(2, {.links = {.worker = 0, .workers = 2}});
+  sender.inject(1, ip_packet(flow_between(1, 2), 100));
+  sender.flush();
+  receiver.at(2).receive(sender.in_flight.front().datagram);
+  EXPECT_EQ(receiver.drops(2, DatagramDrop::kWrongWorker), 1);
+  sender.run();
+  EXPECT_EQ(sender.deliveries.size(), 1);
 }
 
 TEST(FaultyNeighbor, AuthenticNonsenseIsCountedAndLeavesTheLinkWorking) {
@@ -190,7 +215,7 @@ TEST(FaultyNeighbor, AuthenticNonsenseIsCountedAndLeavesTheLinkWorking) {
     for (int i = 0; i < 3; ++i)
       network.inject(1, ip_packet(flow_between(1, 3), i == 0 ? 30 : 30 + random() % 1400));
     network.flush();
-    for (auto& [to, datagram] : network.in_flight) {
+    for (auto& [to, datagram, tos] : network.in_flight) {
       datagram[kHeaderSize + random() % std::min<std::size_t>(64, body_of(datagram).size())] = random();
       signer.sign(datagram);
     }
@@ -198,6 +223,7 @@ TEST(FaultyNeighbor, AuthenticNonsenseIsCountedAndLeavesTheLinkWorking) {
   }
   EXPECT_GT(network.drops(2, PacketDrop::kMalformedRecord), 0);
   EXPECT_GT(network.drops(2, DatagramDrop::kMalformed), 0);
+  network.run_for(3s);
   network.deliveries.clear();
   network.carry(1, 3, kCustomerMtu);
   EXPECT_EQ(network.deliveries.size(), 1);

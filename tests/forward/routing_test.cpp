@@ -109,16 +109,15 @@ TEST_F(LateRouter, HoldsPacketsUntilItHasHeardAndSeesEachOnce) {
   expect_delivered_in_order(0, 30);
   EXPECT_EQ(std::count(network.visits.begin(), network.visits.end(), 3), 30);
   EXPECT_EQ(network.at(3).counters().packets(PacketTotal::kHeld), 20);
-  EXPECT_EQ(network.at(3).age_held({}), kNever);
 }
 
 TEST_F(LateRouter, DropsOnlyThoseThatHaveWaitedTooLong) {
   send(0, 5);
-  network.at(3).age_held({});
+  network.run_for(2ms);
   send(5, 8);
-  network.at(3).age_held(Instant(kLongestHold - 1ms));
+  network.run_for(kLongestHold - 3ms);
   EXPECT_EQ(network.drops(3, PacketDrop::kTrail), 0);
-  network.at(3).age_held(Instant(kLongestHold));
+  network.run_for(1ms);
   EXPECT_EQ(network.drops(3, PacketDrop::kTrail), 5);
   hear();
   expect_delivered_in_order(5, 8);

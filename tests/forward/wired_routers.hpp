@@ -2,8 +2,10 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "core/forward/forwarder.hpp"
+#include "core/forward/held_packets.hpp"
 #include "support/static_network.hpp"
 
 namespace plantain {
@@ -13,6 +15,7 @@ class WiredRouters {
   struct InFlight {
     int to;
     Bytes datagram;
+    std::uint8_t tos = 0;
   };
 
   struct Delivery {
@@ -23,6 +26,7 @@ class WiredRouters {
 
   explicit WiredRouters(int count, ForwarderSettings settings = {}) : routers(static_line(count)) {
     for (int id = 1; id <= count; ++id) nodes_[id] = std::make_unique<Node>(*this, id, settings);
+    set_time(now_);
     install();
   }
 
@@ -56,20 +60,28 @@ class WiredRouters {
   void inject(int id, Bytes packet) { at(id).inject(packet); }
 
   void flush() {
-    for (const auto& [id, node] : nodes_) node->forwarder.flush();
+    for (const auto& [id, node] : nodes_) node->forwarder.advance();
   }
 
   void run() {
-    for (flush(); !in_flight.empty(); flush()) {
-      for (const InFlight& next : std::exchange(in_flight, {})) at(next.to).receive(next.datagram);
+    for (flush(); !in_flight.empty() || !reports_.empty(); flush()) {
+      for (const InFlight& next : std::exchange(in_flight, {})) at(next.to).receive(next.datagram, next.tos);
+      for (const InFlight& next : std::exchange(reports_, {})) at(next.to).receive(next.datagram);
+    }
+  }
+
+  void run_for(Duration time) {
+    for (const Instant end = now_ + time; now_ < end;) {
+      set_time(now_ + 1ms);
+      run();
     }
   }
 
   // No new table comes in time for what is held.
-  void give_up() {
-    for (const auto& [id, node] : nodes_) {
-      for (Instant now{}; now != kNever;) now = node->forwarder.age_held(now);
-    }
+  void give_up() { run_for(kLongestHold + 1ms); }
+  void stall_for(Duration time) {
+    set_time(now_ + time);
+    run();
   }
 
   void carry(int from, int to, std::size_t size = 100) {
@@ -80,7 +92,8 @@ class WiredRouters {
   }
 
   std::map<int, StaticRouter> routers;
-  std::deque<InFlight> in_flight;
+  std::deque<InFlight> in_flight;  // Data only.
+  std::function<bool(int from, int to)> is_cut = [](int, int) { return false; };
   std::vector<int> visits;
   std::vector<Delivery> deliveries;
   std::vector<ProbeAnswer> answers;
@@ -95,17 +108,22 @@ class WiredRouters {
       return settings;
     }
 
-    void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) override {
+    void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
+              std::uint8_t tos) override {
+      if (network.is_cut(id, raw(link.neighbor))) return;
       for_each_segment(datagrams, segment_size, [&](ByteView datagram) {
-        network.in_flight.push_back({raw(link.neighbor), {datagram.begin(), datagram.end()}});
+        auto& queue =
+            is_data(load<DatagramHeader>(datagram.data()).kind) ? network.in_flight : network.reports_;
+        queue.push_back({raw(link.neighbor), {datagram.begin(), datagram.end()}, tos});
       });
     }
+    void judge(const LinkVerdict& /*verdict*/) override {}
     void deliver(ByteView packet) override {
       network.deliveries.push_back({id, {packet.begin(), packet.end()}, network.last_mark_});
     }
     void probe_answered(const ProbeAnswer& answer) override { network.answers.push_back(answer); }
     void observe(const PacketEvent& event) override {
-      network.visits.push_back(id);
+      if (!event.is_taken_back) network.visits.push_back(id);
       if (network.routers[id].mode == Mode::kMultipath) network.last_mark_ = event.mark_out;
     }
 
@@ -114,6 +132,13 @@ class WiredRouters {
     Forwarder forwarder;
   };
 
+  void set_time(Instant now) {
+    now_ = now;
+    for (const auto& [id, node] : nodes_) node->forwarder.set_time(now);
+  }
+
+  Instant now_{1h};
+  std::deque<InFlight> reports_;
   std::map<int, std::unique_ptr<Node>> nodes_;
   Downgrade last_mark_{};  // As the last upgraded router left it; a legacy one does not read it.
 };

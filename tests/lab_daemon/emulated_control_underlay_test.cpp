@@ -57,16 +57,5 @@ TEST_F(EmulatedControl, ACutDropsWhatIsOnItsWayToo) {
   EXPECT_EQ(arrivals(Channel::kControl, 1), std::vector<Bytes>{{3}});
 }
 
-TEST_F(EmulatedControl, AnIcmpErrorTakesTheLinksDelayToComeBack) {
-  near.send(kDeadPort, Channel::kBeat, Bytes(kHeaderSize + kTagSize, 7));
-  near.flush();
-  conditions.set(kDeadPort, {.delay = 1h});
-  ASSERT_TRUE(becomes_ready(near, Channel::kBeat, POLLERR));
-  near.underlay().read_errors(in(0s));
-  EXPECT_LT(near.underlay().next_due(), kNever);
-  EXPECT_TRUE(near.take_hints(in(30min)).empty());
-  EXPECT_EQ(near.take_hints(in(2h)), std::vector{kDeadPort});
-}
-
 }  // namespace
 }  // namespace plantain

@@ -31,7 +31,7 @@ struct Line {
       planes[id] = std::make_unique<DataPlane>(settings[id], rewire);
     }
     for (auto& [id, router] : routers) {
-      for (const ForwardingPort& port : router.ports) {
+      for (const LinkTerms& port : router.ports) {
         if (!port.session) continue;
         LinkSession session = *port.session;
         session.neighbor_address = settings[raw(session.neighbor)].listen;
@@ -78,8 +78,7 @@ TEST_F(ThreeDataPlanes, APlainPacketPerDatagramCrossesAndComesOutTheSameWay) {
   customer.send(access[1], v6);
   EXPECT_THAT(receive_datagrams(customer, 2), testing::ElementsAre(one_hop_later(v4), one_hop_later(v6)));
   EXPECT_EQ(planes[2]->counters().forwarding.ports[3].packets_out.value(), 2);
-  EXPECT_EQ(planes[3]->arrivals(PortNumber{2}).epoch, session_between(3, 2).epoch);
-  EXPECT_GE(planes[3]->arrivals(PortNumber{2}).accepted, 2);
+  EXPECT_GE(planes[2]->counters().links.at(PortNumber{3}).events(LinkEvent::kDatagramsSent), 2);
 }
 
 TEST_F(ThreeDataPlanes, AHeldPacketIsDroppedOrSentOnThoughNoOtherWakesTheWorker) {
@@ -143,7 +142,7 @@ TEST_F(ThreeDataPlanes, TheStockSocketBufferLimitIsCountedAndStillCarriesFullBur
   start({.socket_buffer_bytes = kStockLimit}, true);
   for (int burst = 0; burst < 20; ++burst) expect_a_bundle_to_cross();
   EXPECT_EQ(planes[2]->counters().io(IoEvent::kSmallSocketBuffer), 1);
-  EXPECT_EQ(planes[2]->local_drops(), 0);
+  EXPECT_EQ(planes[2]->counters().io(IoEvent::kSocketOverflow), 0);
 }
 
 // While it lives the thread does not run, as if its host had stalled it.
@@ -266,13 +265,16 @@ std::uint64_t worker_sleeps(std::size_t workers) {
   }
 }
 
-TEST_F(ThreeDataPlanes, NeitherTimeNorNewTablesWakeAnIdleWorker) {
+TEST_F(ThreeDataPlanes, NewRoutesDoNotWakeAWorker) {
   start();
-  std::this_thread::sleep_for(100ms);
+  const std::shared_ptr<const ForwardingTable> table = routers[2].table();
+  planes[2]->publish(table);
   const std::uint64_t before = worker_sleeps(3);
-  for (int i = 0; i < 20; ++i) planes[2]->publish(routers[2].table());
-  std::this_thread::sleep_for(100ms);
-  EXPECT_EQ(worker_sleeps(3), before);
+  for (int i = 0; i < 200; ++i) {
+    planes[2]->publish(std::make_shared<ForwardingTable>(*table));
+    std::this_thread::sleep_for(100us);
+  }
+  EXPECT_LT(worker_sleeps(3), before + 100);  // Their polls do.
 }
 
 TEST_F(ThreeDataPlanes, APollingWorkerForwardsAndSleepsOnceTrafficEnds) {

@@ -36,19 +36,14 @@ TEST(UnderlaySender, ASegmentedSendThatStartsToFailIsRepeatedSinglyAndLaterTried
   EXPECT_EQ(counters(IoEvent::kSendFailed), 0);
 }
 
-TEST(UdpSocket, AnIcmpErrorAboutOneNeighborDoesNotLoseTheNextSendToAnother) {
-  for (const bool report_errors : {true, false}) {
-    UdpSocket socket(any_loopback_port(), {.report_errors = report_errors});
-    UdpSocket healthy(any_loopback_port());
-    const Endpoint dead = free_loopback_port();
-    EXPECT_EQ(socket.send(dead, Bytes{1}), 0);
-    if (report_errors) {
-      ASSERT_TRUE(becomes_readable(socket.descriptor()));
-    }
-    EXPECT_EQ(socket.send(healthy.local_endpoint(), Bytes{2}), 0);
-    EXPECT_THAT(receive_datagrams(healthy, 1), testing::ElementsAre(Bytes{2}));
-    EXPECT_EQ(socket.sends_retried(), report_errors ? 1 : 0);
-    EXPECT_EQ(socket.take_unreachable(), report_errors ? std::optional(dead) : std::nullopt);
+TEST(UdpSocket, CarriesTheTosByteOfEitherFamily) {
+  for (const char* address : {"127.0.0.1", "::1"}) {
+    UdpSocket sender({ip(address), 0});
+    UdpSocket receiver({ip(address), 0}, {.read_tos = true});
+    EXPECT_EQ(sender.send({receiver.local_endpoint(), {}, 0xba}, Bytes{1}), 0);
+    ASSERT_TRUE(becomes_readable(receiver.descriptor()));
+    ReceiveBatch batch(1, 100);
+    EXPECT_EQ(receiver.receive(batch).front().tos, 0xba);
   }
 }
 

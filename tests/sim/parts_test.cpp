@@ -70,16 +70,18 @@ TEST(Socket, ACutLosesOnlyWhatItsOwnFibreStillCarries) {
 }
 
 TEST(NonceWatch, NoticesACounterThatARestartedSenderUsesAgainUnderOneKey) {
-  const auto send = [](NonceWatch& watch, std::uint8_t key) {
+  const auto send = [](NonceWatch& watch, std::uint8_t key, std::uint8_t tag = 0) {
     Bytes datagram;
     append(datagram, DatagramHeader{.kind = DatagramKind::kData, .counter = 1});
+    datagram.resize(kHeaderSize + kTagSize, tag);
     SenderNonces(watch).sent_data({.port = PortNumber{1}, .send_key = {.key = {key}}}, datagram);
   };
   NonceWatch watch;
   send(watch, 1);
   send(watch, 2);
+  send(watch, 1);  // A repair.
   EXPECT_EQ(watch.repeats(), 0);
-  send(watch, 1);
+  send(watch, 1, 7);
   EXPECT_EQ(watch.repeats(), 1);
 }
 

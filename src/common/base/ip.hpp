@@ -51,11 +51,13 @@ struct Outlet {
 
 struct Destination {
   Destination() = default;
-  Destination(const Endpoint& to, const Outlet& from = {}) : endpoint(to), outlet(from) {}
+  Destination(const Endpoint& to, const Outlet& from = {}, std::uint8_t tos_byte = 0)
+      : endpoint(to), outlet(from), tos(tos_byte) {}
   bool operator==(const Destination&) const = default;
 
   Endpoint endpoint;
   Outlet outlet;
+  std::uint8_t tos = 0;
 };
 
 inline bool is_wildcard(const IpAddress& address) { return address == address.masked(0); }

@@ -27,6 +27,7 @@ struct SchedulerAttributes {
 
 void set_up_thread(const char* name, ThreadPriority priority) {
   ::pthread_setname_np(::pthread_self(), name);
+  if ((::sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) != SCHED_OTHER) return;
   SchedulerAttributes attributes;
   attributes.policy = priority.batch ? SCHED_BATCH : SCHED_OTHER;
   attributes.nice = thread_nice() + priority.nice;

@@ -11,6 +11,7 @@ struct ThreadPriority {
 };
 
 // Names the calling thread and sets its priority. It needs no privileges, and a refusal only costs speed.
+// A policy that an operator has chosen, as with chrt, stands.
 void set_up_thread(const char* name, ThreadPriority priority = {});
 
 // Of the calling thread. A lower value may be refused.

@@ -25,7 +25,7 @@ std::shared_ptr<const PortTable> port_table(const LinkState& link_state) {
   auto ports = std::make_shared<PortTable>();
   for (const auto& [number, port] : link_state.ports()) {
     ports->resize(raw(number) + 1);
-    ports->back() = {port->link_session(), port->status() >= LinkStatus::kUp};
+    ports->back() = port->terms();
   }
   return ports;
 }
@@ -116,9 +116,9 @@ void ControlPlane::set_carrier(PortNumber port, bool present, Instant now) {
   parts_->link_state.set_carrier(port, present, now);
 }
 
-void ControlPlane::hint_unreachable(PortNumber port) { parts_->link_state.hint_unreachable(port); }
-
-void ControlPlane::excuse_dropped_beats(Instant now) { parts_->link_state.excuse_dropped_beats(now); }
+void ControlPlane::hear_verdict(const LinkVerdict& verdict, Instant now) {
+  parts_->link_state.hear_verdict(verdict, now);
+}
 
 void ControlPlane::reconfigure(RouterSettings settings, PathSettings paths, Instant now) {
   parts_->link_state.reconfigure(std::move(settings), now);
@@ -140,6 +140,7 @@ void ControlPlane::leave(Instant now) { parts_->link_state.leave(now); }
 
 void ControlPlane::advance(Instant now) {
   Parts& parts = *parts_;
+  parts.link_state.hesitate(parts.builder.alarms().hesitation(now));
   const LinkState::News news = parts.link_state.advance(now);
   parts.shell.flush_sends();
 
@@ -148,7 +149,6 @@ void ControlPlane::advance(Instant now) {
     parts.prefixes.read(key);
   }
   parts.prefixes.advance(now);
-  if (const auto alarm = parts.builder.alarms().take_lesson()) parts.link_state.expect_lateness(*alarm, now);
   const Pace pace = pace_of(parts.link_state, now);
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
     parts.failures.follow(*graph, parts.views.learn(graph, now));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/forward/forwarding_table.hpp"
+#include "core/link/link_verdict.hpp"
 #include "core/linkstate/port_report.hpp"
 #include "core/linkstate/prefix_set.hpp"
 #include "core/linkstate/settings.hpp"
@@ -35,10 +36,7 @@ class ControlPlane {
   // but both must be read empty before an advance() at or after next_beat().
   void receive(ByteView datagram, const Endpoint& sender, Instant now);
   void set_carrier(PortNumber port, bool present, Instant now);
-  // An ICMP error came back for this port's session. A hint: it can only cost the link out.
-  void hint_unreachable(PortNumber port);
-  // The beat socket has dropped datagrams since the last advance().
-  void excuse_dropped_beats(Instant now);
+  void hear_verdict(const LinkVerdict& verdict, Instant now);
   // Anything but the id and the mode may change. Costs and drains are set this way too.
   void reconfigure(RouterSettings settings, PathSettings paths, Instant now);
   void finish_job(std::unique_ptr<PlanJob> job);

@@ -116,7 +116,7 @@ void GraphBuilder::watch_alarm(EdgeIndex edge, const Listing& next, Instant now)
   } else if (next.cost == 0 || is_lossy(next.condition)) {
     alarms_.confirmed(link);
   } else {
-    alarms_.cleared(link, graph_.shape->far_end(edge).router, now);
+    alarms_.cleared(link, now);
   }
 }
 

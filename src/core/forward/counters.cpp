@@ -2,15 +2,11 @@
 
 namespace plantain {
 
-std::string_view to_string(DatagramDrop reason) {
-  return name_of(reason, "malformed", "wrong_version", "unknown_session", "unknown_key", "bad_tag",
-                 "replayed", "wrong_worker");
-}
-
 std::string_view to_string(PacketDrop reason) {
   return name_of(reason, "malformed_record", "incomplete", "malformed_ip", "too_big", "ttl_expired",
                  "foreign_source", "no_prefix", "no_route", "port_down", "trail", "hop_limit",
-                 "foreign_destination", "unroutable", "handed_back");
+                 "foreign_destination", "unroutable", "handed_back", "queue_full", "unacknowledged",
+                 "too_late");
 }
 
 std::string_view to_string(Downgrade reason) {
@@ -19,7 +15,7 @@ std::string_view to_string(Downgrade reason) {
 
 std::string_view to_string(PacketTotal total) {
   return name_of(total, "admitted", "stamped", "delivered", "delivered_marked", "held", "icmp_sent",
-                 "icmp_suppressed");
+                 "icmp_suppressed", "taken_back");
 }
 
 void ForwardCounters::add(const ForwardCounters& other) {

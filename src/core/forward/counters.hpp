@@ -5,21 +5,9 @@
 #include <cstdint>
 #include <string_view>
 
-#include "common/base/counter.hpp"
+#include "core/link/link_figures.hpp"
 
 namespace plantain {
-
-enum class DatagramDrop : std::uint8_t {
-  kNone,
-  kMalformed,
-  kWrongVersion,
-  kUnknownSession,  // Also an unknown port, and a datagram from before a restart.
-  kUnknownKey,
-  kBadTag,
-  kReplayed,     // A duplicate, or too old to tell.
-  kWrongWorker,  // Only the worker that holds a lane's replay window may accept from it.
-  kCount
-};
 
 enum class PacketDrop : std::uint8_t {
   kNone,
@@ -37,6 +25,9 @@ enum class PacketDrop : std::uint8_t {
   kForeignDestination,  // It reached its egress, which no longer owns the destination.
   kUnroutable,          // See is_routable().
   kHandedBack,          // This router has just delivered it.
+  kQueueFull,
+  kUnacknowledged,  // Its link gave up on it. It may have arrived all the same.
+  kTooLate,         // It had waited a second for repairs.
   kCount
 };
 
@@ -60,11 +51,11 @@ enum class PacketTotal : std::uint8_t {
   kHeld,
   kIcmpSent,
   kIcmpSuppressed,
+  kTakenBack,  // From a link that had failed, to be routed anew.
   kCount
 };
 
 // In snake case, for tables, JSON and metrics.
-std::string_view to_string(DatagramDrop reason);
 std::string_view to_string(PacketDrop reason);
 std::string_view to_string(Downgrade reason);
 std::string_view to_string(PacketTotal total);

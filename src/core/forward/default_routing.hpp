@@ -10,9 +10,6 @@
 
 namespace plantain {
 
-// By port: the router that it can send to, or kNone.
-using NextRouters = std::array<RouterId, kPortSlots>;
-
 // A port, or a reason to drop. Neither: the packet is for this router.
 struct Decision {
   PortNumber port{};

@@ -1,12 +1,13 @@
 #include "core/forward/forwarder.hpp"
 
 #include "core/forward/customer_edge.hpp"
+#include "core/forward/ecn.hpp"
 #include "core/forward/held_packets.hpp"
 #include "core/forward/ip_packet.hpp"
-#include "core/forward/links.hpp"
 #include "core/forward/next_hop.hpp"
 #include "core/forward/path_following.hpp"
 #include "core/forward/prefix_table.hpp"
+#include "core/link/links.hpp"
 
 namespace plantain {
 namespace {
@@ -28,13 +29,23 @@ ForwardingTable completed(ForwardingTable table) {
 class Forwarder::Engine {
  public:
   Engine(const ForwarderSettings& settings, ForwarderShell& shell)
-      : settings_(settings), shell_(shell), table_(completed({})), links_(settings, shell, counters_) {}
+      : settings_(settings),
+        shell_(shell),
+        table_(completed({})),
+        links_(settings.links, shell, counters_.datagram_drops,
+               counters_.packet_drops[PacketDrop::kIncomplete],
+               counters_.packet_drops[PacketDrop::kMalformedRecord]) {}
 
   void install(const ForwardingTable& table) {
-    links_.flush();
     const bool same_ports = table.ports == table_.ports;
+    const bool same_routes = table.routes == table_.routes && table.failed_links == table_.failed_links;
     table_ = completed(table);
     if (!same_ports) links_.install(table_.self, *table_.ports);
+    if (!same_routes) {
+      links_.note_new_routes([&](PortNumber port) {
+        return table_.failed_links->contains({table_.self, port});
+      });
+    }
     held_.sift([this](Record& record, Arrival arrival, Instant /*deadline*/) {
       const Decision decision = next_hop_.decide(record);
       if (decision.drop != PacketDrop::kTrail) conclude(record, arrival, decision);
@@ -42,23 +53,26 @@ class Forwarder::Engine {
     });
   }
 
-  bool is_holding() const { return !held_.empty(); }
-
-  Instant age_held(Instant now) {
+  Instant advance() {
+    const Instant now = links_.now();
     held_.sift([&](Record& record, Arrival arrival, Instant& deadline) {
       deadline = std::min(deadline, now + kLongestHold);
       if (now >= deadline) conclude(record, arrival, {.drop = PacketDrop::kTrail});
       return now < deadline;
     });
-    return std::min(is_holding() ? now + kLookInterval : kNever, edge_.age(now));
+    Instant due = links_.advance();
+    while (route_returned()) due = links_.advance();
+    return std::min({due, held_.empty() ? kNever : now + kLookInterval, edge_.age(now)});
   }
 
-  [[gnu::flatten]] void receive(ByteView datagram) {
-    links_.receive(datagram, [this](PortNumber port, ByteView bytes) {
+  [[gnu::flatten]] void receive(ByteView datagram, std::uint8_t tos) {
+    links_.receive(datagram, tos, [this](ByteView bytes, const Crossing& crossing) {
       Record record;
       if (!parse_record(bytes, record)) return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
-      count_in(port, record.payload);
-      forward(record, port);
+      if (record.header.kind != RecordKind::kLinkReport) count_in(crossing.port, record.payload);
+      if (crossing.is_congested) record.header.flags |= RecordHeader::kCongested;
+      if (crossing.repair_delay > 0ns) record.header.add_wait(crossing.repair_delay);
+      forward(record, {crossing.port, Downgrade{record.header.mark}});
     });
   }
 
@@ -95,14 +109,38 @@ class Forwarder::Engine {
     record.header.size = sizeof(RecordHeader) + record.path_id.size() + record.payload.size();
     record.header.path_id_size = record.path_id.size();
     record.address_to({record.header.egress});
-    forward(record, PortNumber::kNone);
+    forward(record, {});
   }
 
-  void forward(Record& record, PortNumber in_port) {
-    const Arrival arrival{in_port, Downgrade{record.header.mark}};
+  // What the links have handed back (rule L8). False if there was nothing.
+  bool route_returned() {
+    const std::vector<ReturnedRecord> returned = links_.take_returned();
+    for (const ReturnedRecord& each : returned) take_back(each);
+    const std::vector<DetouredReport> reports = links_.take_detoured();
+    for (const DetouredReport& report : reports) {
+      Record record{{.kind = RecordKind::kLinkReport, .egress = report.neighbor}, {}, report.datagram};
+      originate(record);
+    }
+    return !returned.empty() || !reports.empty();
+  }
+
+  void take_back(const ReturnedRecord& returned) {
+    Record record;
+    parse_record(returned.bytes, record);
+    if (record.header.kind == RecordKind::kLinkReport) return;
+    if (!returned.is_undelivered) return counters_.packet_drops[PacketDrop::kUnacknowledged].add();
+    const PortNumber port = record.trail[--record.header.hops].port;
+    record.header.size -= kTrailHopSize;
+    record.trail = {record.trail.bytes().data(), record.header.hops};
+    record.header.add_wait(returned.kept);
+    counters_.packets[PacketTotal::kTakenBack].add();
+    forward(record, {port, Downgrade{record.header.mark}, true});
+  }
+
+  void forward(Record& record, Arrival arrival) {
     Decision decision = next_hop_.decide(record);
     if (record.header.kind != RecordKind::kIpPacket) {
-      const std::optional<Decision> onward = handle_probe(record, decision);
+      const std::optional<Decision> onward = handle_own_kinds(record, decision);
       if (!onward) return;
       decision = *onward;
     } else if (decision.drop == PacketDrop::kTrail && hold(record, arrival)) {
@@ -117,12 +155,31 @@ class Forwarder::Engine {
     return is_held;
   }
 
-  void conclude(const Record& record, Arrival arrival, Decision decision) {
-    if (record.header.kind == RecordKind::kIpPacket) {
-      if (is_for_this_router(decision)) decision.drop = edge_.check_delivery(record.payload);
-      if (settings_.observer != nullptr) observe(record, arrival, decision);
+  void conclude(Record& record, Arrival arrival, Decision decision) {
+    const bool is_customers = record.header.kind == RecordKind::kIpPacket;
+    const std::uint8_t tos = is_customers ? tos_of(record.payload) : 0;
+    ClassQueue* queue = nullptr;
+    if (record.header.waited == RecordHeader::kWaitedTooLong) {
+      decision = {.drop = PacketDrop::kTooLate};
+    } else if (decision.port != PortNumber::kNone) {
+      queue = links_.at(decision.port)->queue_for(record, tos);
+      if (queue == nullptr) decision.drop = PacketDrop::kQueueFull;
+    } else if (is_for_this_router(decision)) {
+      decision.drop = is_customers ? edge_.check_delivery(record.payload) : PacketDrop::kMalformedRecord;
+      // A mark that the packet cannot carry stands for a drop (RFC 6040).
+      if (is_congested(record) && (tos & kEcnBits) == 0) decision.drop = PacketDrop::kQueueFull;
     }
-    carry_out(record, decision);
+    if (is_customers && settings_.observer != nullptr) observe(record, arrival, decision);
+
+    if (decision.drop != PacketDrop::kNone) return counters_.packet_drops[decision.drop].add();
+    counters_.ports[raw(decision.port)].packets_out.add();
+    counters_.ports[raw(decision.port)].bytes_out.add(record.payload.size());
+    if (queue == nullptr) return deliver(record);
+    links_.at(decision.port)->send(*queue, record, {table_.self, decision.port}, tos);
+  }
+
+  static bool is_congested(const Record& record) {
+    return (record.header.flags & RecordHeader::kCongested) != 0;
   }
 
   static bool is_for_this_router(Decision decision) {
@@ -137,24 +194,28 @@ class Forwarder::Engine {
       event.mark_in = arrival.mark;
       event.mark_out = Downgrade{record.header.mark};
     }
+    event.is_taken_back = arrival.is_taken_back;
     settings_.observer->observe(event);
   }
 
-  void carry_out(const Record& record, Decision decision) {
-    if (decision.drop != PacketDrop::kNone) return counters_.packet_drops[decision.drop].add();
-    counters_.ports[raw(decision.port)].packets_out.add();
-    counters_.ports[raw(decision.port)].bytes_out.add(record.payload.size());
-    if (decision.port != PortNumber::kNone) return links_.send(record, {table_.self, decision.port});
+  void deliver(const Record& record) {
     counters_.packets[PacketTotal::kDelivered].add();
     counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0);
+    is_congested(record) ? deliver_congested(record) : edge_.deliver(record);
+  }
+
+  [[gnu::noinline]] void deliver_congested(Record record) {
+    Bytes packet(record.payload.begin(), record.payload.end());
+    mark_congested(packet);
+    record.payload = packet;
     edge_.deliver(record);
   }
 
-  // Null if the way of this probe or answer ends here. By value, so that the caller's can stay in registers.
-  [[gnu::noinline]] std::optional<Decision> handle_probe(Record record, Decision decision) {
-    if (record.header.kind > RecordKind::kProbeAnswer || record.payload.size() < sizeof(ProbeBody)) {
-      return Decision{.drop = PacketDrop::kMalformedRecord};
-    }
+  // Null if the record's way ends here. By value, so that the caller's can stay in registers.
+  [[gnu::noinline]] std::optional<Decision> handle_own_kinds(Record record, Decision decision) {
+    if (record.header.kind == RecordKind::kLinkReport) return handle_report(record, decision), std::nullopt;
+    if (record.header.kind > RecordKind::kLinkReport) return decision;
+    if (record.payload.size() < sizeof(ProbeBody)) return Decision{.drop = PacketDrop::kMalformedRecord};
     const auto body = load<ProbeBody>(record.payload.data());
     if (record.header.kind == RecordKind::kProbe) {
       if (!is_for_this_router(decision) && record.header.hops < body.hop_limit) return decision;
@@ -164,6 +225,18 @@ class Forwarder::Engine {
       report_answer(body, record.payload.subspan(sizeof body));
     }
     return std::nullopt;
+  }
+
+  // Its sender repeats it, so it is never held, kept on a failed link or counted as traffic.
+  void handle_report(Record& record, Decision decision) {
+    if (is_for_this_router(decision)) {
+      links_.receive_report(record.payload, true);
+    } else if (decision.port != PortNumber::kNone &&
+               !table_.failed_links->contains({table_.self, decision.port})) {
+      DataLink& link = *links_.at(decision.port);
+      ClassQueue* queue = link.queue_for(record, kControlTos);
+      if (queue != nullptr) link.send(*queue, record, {table_.self, decision.port}, kControlTos);
+    }
   }
 
   void answer_probe(const Record& probe, ProbeBody body) {
@@ -200,20 +273,25 @@ Forwarder::Forwarder(ForwarderSettings settings, ForwarderShell& shell)
     : engine_(std::make_unique<Engine>(settings, shell)) {}
 Forwarder::~Forwarder() = default;
 
+void Forwarder::set_time(Instant now) { engine_->links().set_time(now); }
 void Forwarder::install(const std::shared_ptr<const ForwardingTable>& table) { engine_->install(*table); }
-void Forwarder::receive(ByteView datagram) { engine_->receive(datagram); }
+void Forwarder::receive(ByteView datagram, std::uint8_t tos) { engine_->receive(datagram, tos); }
+void Forwarder::receive_report(ByteView report, bool is_detoured) {
+  engine_->links().receive_report(report, is_detoured);
+}
 void Forwarder::inject(MutableByteView ip_packets) { engine_->inject(ip_packets); }
 void Forwarder::send_probe(const Probe& probe) { engine_->send_probe(probe); }
-void Forwarder::flush() { engine_->links().flush(); }
-bool Forwarder::is_holding() const { return engine_->is_holding(); }
-Instant Forwarder::age_held(Instant now) { return engine_->age_held(now); }
-Instant Forwarder::age_pieces(Instant now) { return engine_->links().age_pieces(now); }
+Instant Forwarder::advance() { return engine_->advance(); }
+
+void Forwarder::check_link(PortNumber port) {
+  if (DataLink* link = engine_->links().at(port)) link->check();
+}
 
 void Forwarder::limit_segment_size(PortNumber port, std::size_t size) {
-  engine_->links().limit_segment_size(port, size);
+  if (DataLink* link = engine_->links().at(port)) link->limit_datagram_size(size);
 }
 
 const ForwardCounters& Forwarder::counters() const { return engine_->counters(); }
-DataArrivals Forwarder::arrivals(PortNumber port) const { return engine_->links().arrivals(port); }
+const LinkFigures* Forwarder::link_figures(PortNumber port) const { return engine_->links().figures(port); }
 
 }  // namespace plantain

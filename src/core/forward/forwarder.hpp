@@ -1,8 +1,7 @@
 // Moves packets: datagrams and customers' packets go in, datagrams and deliveries come out. It has no
-// socket, thread or clock. One thread calls it; only counters() and arrivals() may be read by others.
+// socket, thread or clock. One thread calls it; only counters() and link_figures() may be read by others.
 #pragma once
 
-#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -11,6 +10,7 @@
 #include "core/forward/counters.hpp"
 #include "core/forward/forwarding_table.hpp"
 #include "core/forward/next_hop.hpp"
+#include "core/link/link_context.hpp"
 
 namespace plantain {
 
@@ -19,20 +19,22 @@ struct PacketEvent {
   ByteView packet;        // The IP packet.
   RouterId egress{};      // kNone if the ingress refused it.
   PortNumber in_port{};   // kNone: from a customer.
-  PortNumber out_port{};  // kNone: delivered, or dropped.
+  PortNumber out_port{};  // kNone: delivered, or dropped other than by a link's queue.
   PacketDrop drop{};
   Address to{};  // Where default routes take it next.
   // A legacy router leaves these empty.
   ByteView path_id;
   Downgrade mark_in{};
   Downgrade mark_out{};
+  // The router had sent it by `in_port`, which is proved not to have delivered it. This is no second visit.
+  bool is_taken_back = false;
 };
 
 class PacketObserver {
  public:
   virtual ~PacketObserver() = default;
 
-  // Once for each customer packet, before it is sent or delivered. It may not call the forwarder.
+  // For each customer packet, before it is sent or delivered. It may not call the forwarder.
   virtual void observe(const PacketEvent& event) = 0;
 };
 
@@ -51,34 +53,15 @@ struct ProbeAnswer {
   std::vector<Address> trail;  // As the responder saw it, from this router on.
 };
 
-// Calls visit(datagram) for each datagram of a burst.
-template <typename View, typename Visit>
-void for_each_segment(View datagrams, std::size_t segment_size, Visit visit) {
-  for (std::size_t at = 0; at < datagrams.size(); at += segment_size) {
-    visit(datagrams.subspan(at, std::min(segment_size, datagrams.size() - at)));
-  }
-}
-
 // None of these may call back into the forwarder, except for limit_segment_size().
-class ForwarderShell {
+class ForwarderShell : public LinkShell {
  public:
-  virtual ~ForwarderShell() = default;
-
-  // Datagrams for the neighbour's data channel, back to back: `segment_size` bytes each, but the last
-  // may be shorter.
-  virtual void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) = 0;
   virtual void deliver(ByteView ip_packet) = 0;
   virtual void probe_answered(const ProbeAnswer& /*answer*/) {}
 };
 
-// Each forwarder of a router sends on a lane of its own, which has its own counter and replay window.
-inline constexpr unsigned kLanes = 16;
-
 struct ForwarderSettings {
-  unsigned worker = 0;               // This one takes the lanes that equal `worker`, modulo `workers`.
-  unsigned workers = 1;              // At most kLanes.
-  std::size_t burst_bytes = 65'507;  // The most that one send() carries, unless a single datagram is longer.
-  std::size_t reassembly_slots = 256;  // Packets that may wait for the rest of their segments; 3 KB each.
+  LinkSettings links;
   PacketObserver* observer = nullptr;
   ForeignRouting legacy_routing = nullptr;  // An upgraded router ignores it.
 };
@@ -88,30 +71,30 @@ class Forwarder {
   Forwarder(ForwarderSettings settings, ForwarderShell& shell);
   ~Forwarder();
 
-  // Flushes first. This is where memory is allocated, when a session is new.
+  // All other calls take place at the time that was last set.
+  void set_time(Instant now);
   void install(const std::shared_ptr<const ForwardingTable>& table);
 
-  // One datagram from the data channel.
-  void receive(ByteView datagram);
+  // One datagram from the data channel, with its outer TOS byte.
+  void receive(ByteView datagram, std::uint8_t tos = 0);
+  // One that another worker has passed on.
+  void receive_report(ByteView report, bool is_detoured);
   // A customer's IP packet, or several back to back. Their TTLs are lowered in place.
   void inject(MutableByteView ip_packets);
   void send_probe(const Probe& probe);
-  // Packets wait in their port's bundle until it is full or this is called.
-  void flush();
+  // Polls the neighbour at once, to find out whether it still answers.
+  void check_link(PortNumber port);
 
-  // A packet that the trail rule stops is held, and tried again on each new table (rule P4).
-  bool is_holding() const;
-  // Drops those that have been held too long. Returns when to look for a table and call again, if ever.
-  Instant age_held(Instant now);
-  // The same for packets of which only a part has come.
-  Instant age_pieces(Instant now);
+  // Sends what waits and runs the timers. Call it when nothing more is waiting to be read, with the newest
+  // table installed, and again by the time that it returns.
+  Instant advance();
 
   // The underlay to this neighbour takes smaller datagrams than the session agreed. Lasts for the session.
   void limit_segment_size(PortNumber port, std::size_t size);
 
   const ForwardCounters& counters() const;
-  // For the port's session as of the last install().
-  DataArrivals arrivals(PortNumber port) const;
+  // Null if the port never had a session.
+  const LinkFigures* link_figures(PortNumber port) const;
 
  private:
   class Engine;

@@ -6,18 +6,13 @@
 
 #include "common/base/ids.hpp"
 #include "core/forward/failed_links.hpp"
-#include "core/wire/link_session.hpp"
+#include "core/link/link_terms.hpp"
 
 namespace plantain {
 
 class EdgePolicy;
 class PathTable;
 class PrefixTable;
-
-struct ForwardingPort {
-  std::shared_ptr<const LinkSession> session;  // Data is accepted whenever there is one,
-  bool can_send = false;                       // and sent only once the link is up.
-};
 
 struct DefaultRoute {
   PortNumber port{};  // kNone: unreachable.
@@ -29,8 +24,7 @@ struct DefaultRoute {
   float distance = 0;           // Only for choosing among the owners of one prefix.
 };
 
-using PortTable = std::vector<ForwardingPort>;  // By port number, up to the highest in use.
-using RouteTable = std::vector<DefaultRoute>;   // By router id, up to the highest known.
+using RouteTable = std::vector<DefaultRoute>;  // By router id, up to the highest known.
 
 struct ForwardingTable {
   RouterId self{};

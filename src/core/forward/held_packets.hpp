@@ -18,6 +18,7 @@ class HeldPackets {
   struct Arrival {
     PortNumber port{};
     Downgrade mark{};
+    bool is_taken_back = false;
   };
 
   bool empty() const { return used_ == 0; }

@@ -1,1 +1,1 @@
-plantain_library(linkstate plantain_wire PkgConfig::absl)
+plantain_library(linkstate plantain_link PkgConfig::absl)

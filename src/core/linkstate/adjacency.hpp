@@ -1,18 +1,18 @@
-// One port: its handshake, its session if it has one, and the status that follows from them.
+// One port's control session, if it has one, and the status that follows from it and from the workers'
+// verdicts.
 #pragma once
 
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "core/link/link_terms.hpp"
 #include "core/linkstate/database.hpp"
 #include "core/linkstate/flooder.hpp"
-#include "core/linkstate/liveness.hpp"
-#include "core/linkstate/loss_meter.hpp"
+#include "core/linkstate/handshake.hpp"
+#include "core/linkstate/link_standing.hpp"
 #include "core/linkstate/port_report.hpp"
-#include "core/linkstate/probe_budget.hpp"
 #include "core/linkstate/secure_channel.hpp"
-#include "core/linkstate/shell.hpp"
 
 namespace plantain {
 
@@ -28,9 +28,7 @@ struct PortContext {
   bool ports_changed = true;
 
   std::uint64_t last_epoch = 0;
-  std::uint64_t local_drops = 0;
-  Instant overloaded_until{};
-  ProbeBudget probes;
+  Duration hesitation{};  // Before a silent link is costed out (rule L4).
   Bytes scratch;
 };
 
@@ -43,23 +41,25 @@ class Adjacency {
   // `source` sent it, and is null for the router's own.
   void on_stored(AdvertKey key, AdvertVersion version, const Adjacency* source, Urgency urgency);
 
+  void hear_verdict(const LinkVerdict& verdict, Instant now);
   void set_carrier(bool present, Instant now);
-  void hint_unreachable();
-  // Another router suspects its own link to `router`. Returns whether that is news about this neighbour.
-  bool note_accusation(RouterId router);
   void reconfigure(const PortSettings& settings, Instant now);
   void roll_keys();
   void leave(Instant now, LinkCause cause = LinkCause::kReconfigured);
 
-  // Once a beat, first: judges silence and loss.
-  void judge(Duration own_lateness, Duration least_patience, Instant now);
+  // Once a beat, first. `own_lateness` is not held against the neighbour.
+  void run_timers(Duration own_lateness, Instant now);
   void update_status(Instant now);
   void send_control(Instant now);
-  // Once a beat, last. `next_chance` is the router's next beat.
-  void send_beat(Instant now, Instant next_chance);
+  // Once a beat, last.
+  void send_beat(Instant now);
+  // When update_status() must be called, if before the next beat.
+  Instant next_wake() const;
 
-  // Whether the router's timers may run at the quiet rate, as far as this port goes.
-  bool is_quiet(Instant now) const;
+  // Whether the router's timers may run at the slow rate, as far as this port goes.
+  bool is_resting(Instant now) const;
+  // It is syncing, and has not been found to carry no data.
+  bool is_coming_up() const { return status() == LinkStatus::kSyncing && report_.cause == LinkCause::kNone; }
   const PortSettings& settings() const { return report_.settings; }
   LinkStatus status() const { return report_.status; }
   Instant since() const { return report_.since; }
@@ -70,58 +70,53 @@ class Adjacency {
   bool knew_an_earlier_life() const {
     return session_ && session_->neighbor.same_wiring && !session_->same_wiring;
   }
-  std::shared_ptr<const LinkSession> link_session() const;
+  LinkTerms terms() const;
   std::optional<AdvertLink> advertised() const;
   PortReport report() const;
 
  private:
   struct Session {
     SecureChannel channel;
-    Liveness liveness;
     Flooder flooder;
+    Duration round_trip;  // Of the handshake.
+    Instant heard;
+    std::optional<Hello>
+        confirm;  // Repeated until a sealed datagram shows that the neighbour has the session.
     Status neighbor;
+    Status last_sent;
+    Instant last_beat{};
     bool same_wiring = false;
-    bool confirmed = false;  // A sealed datagram has arrived, so the neighbour has this session too.
     bool synced = false;
     bool status_due = false;
-    bool asks_for_probes = false;
+    bool owes_beat = false;
     std::size_t unacknowledged_bytes = 0;
-    ReplayWindow
-        loads_received;  // Only datagrams with items, or signs of life would push them out of a status.
-    std::uint64_t acknowledged = 0;
-    std::uint64_t data_accepted = 0;
-    Instant busy_until{};
-    Instant next_beat{};
-    Instant next_full_size_beat{};
+    ReplayWindow loads_received;  // Only datagrams with items, or others would push them out of a status.
   };
 
-  void draw_nonce();
-  void send_hello(HelloStage stage, std::uint64_t own_nonce, std::uint64_t echoed_nonce);
-  void open_session(const Hello& hello, Instant now);
+  void open_session(const Hello& hello, const Handshake::Outcome& outcome, Instant now);
   void close_session(LinkCause cause, Instant now);
-  void hear(Instant now);
   void note_load(std::uint64_t counter, std::size_t bytes, Instant now);
   bool has_news_from(RouterId source);
-  void note_data(const DataArrivals& data, Instant now);
-  Duration beat_interval(Instant now) const;
-  void measure_loss(const DataArrivals& data, Instant now);
-  bool may_ask_for_probes(Instant now);
+  bool may_come_up(Instant now);
   void set_status(LinkStatus status, LinkCause cause, Instant now);
 
+  bool is_waiting(Instant now) const;
+  Status own_status(Instant now) const;
   Bytes& begin_datagram(Instant now, bool leaving = false);
   void seal_and_send(Channel channel, Bytes& datagram);
+  void send_hello(const Hello& hello);
   void send(Channel channel, ByteView datagram);
 
   PortContext& context_;
   PortReport report_;
+  Handshake handshake_{context_.settings, report_.settings, context_.shell};
   bool carrier_ = true;
-  std::uint64_t unused_nonce_ = 0;
   Instant next_offer_{};
   // Not advertised before these (rule S5).
   Instant held_until_{};
   Instant held_unless_known_until_{};
   std::unique_ptr<Session> session_;
-  LossMeter loss_;
+  LinkStanding standing_;
 };
 
 }  // namespace plantain

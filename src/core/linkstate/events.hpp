@@ -21,8 +21,10 @@ enum class LinkCause : std::uint8_t {
   kNeighborLeft,
   kReconfigured,
   kLoss,
-  kUnreachableHint,
+  kUnreachableHint,  // Only in saved runs.
   kStopping,
+  kHeldDown,
+  kDataBlocked,
 };
 
 enum class Rejection : std::uint8_t {
@@ -80,7 +82,14 @@ struct PortRewired {
   RouterId is;
 };
 
-using LinkStateEvent =
-    std::variant<LinkChanged, DatagramRejected, AdvertStored, AdvertSent, DuplicateId, PortRewired>;
+// The neighbour answers on its control port, and not on its data port.
+struct DataBlocked {
+  PortNumber port;
+  RouterId neighbor;
+  Endpoint data_address;
+};
+
+using LinkStateEvent = std::variant<LinkChanged, DatagramRejected, AdvertStored, AdvertSent, DuplicateId,
+                                    PortRewired, DataBlocked>;
 
 }  // namespace plantain

@@ -11,6 +11,8 @@ constexpr std::size_t kFirstWindowBytes = 20'000;
 constexpr std::size_t kBytesPerDatagramInFlight = kFirstWindowBytes / 48;
 // A window grows only to fill a long link, at a rate that brings a million prefixes in under a second.
 constexpr std::size_t kFloodBytesPerMillisecond = 12'000;
+// A long link has no time to grow one: a restart behind it must be over within two seconds.
+constexpr std::size_t kFirstBytesPerMillisecond = 400;
 constexpr std::size_t kLargestWindowBytes = 300'000;
 constexpr int kMaxBackoff = 8;
 // A router beats after reading, so its second beat tells of all that it has had. One that does not beat is
@@ -26,6 +28,11 @@ constexpr int kBackupBeats = 3;
 constexpr std::size_t kMostQuietAdverts = 12;
 
 }  // namespace
+
+Flooder::Flooder(Duration beat, Duration round_trip)
+    : window_growth_(kFirstBytesPerMillisecond * (round_trip / 1ms)),
+      smoothed_round_trip_(round_trip + 3 * beat),
+      shortest_round_trip_(round_trip) {}
 
 void Flooder::on_summary(const Summary& summary, const Database& database) {
   auto theirs = summary.entries.begin();
@@ -87,9 +94,7 @@ void Flooder::on_status(const Status& status, const Database& database, Instant 
     if (!status.acknowledges(datagram.counter)) return false;
     const Duration round_trip = now - datagram.sent;
     smoothed_round_trip_ += (round_trip - smoothed_round_trip_) / 8;
-    if (shortest_round_trip_ == Duration{} || round_trip < shortest_round_trip_) {
-      shortest_round_trip_ = round_trip;
-    }
+    shortest_round_trip_ = std::min(shortest_round_trip_, round_trip);
     bytes_in_flight_ -= datagram.bytes;
     if (!due_.empty() || !summary_due_.empty()) window_growth_ += datagram.bytes;
     backoff_ = 1;

@@ -24,7 +24,8 @@ class Flooder {
     std::vector<AdvertKey> adverts;
   };
 
-  explicit Flooder(Duration beat) : smoothed_round_trip_(3 * beat) {}
+  // `round_trip` is the handshake's.
+  Flooder(Duration beat, Duration round_trip);
 
   void on_summary(const Summary& summary, const Database& database);
   // Our database took this version, from anywhere.
@@ -35,7 +36,7 @@ class Flooder {
   void on_neighbor_beat() { heard_beat_ = true; }
   void on_beat();
 
-  // `beat` is the neighbour's interval. Returns how many datagrams it gave up on and queued again.
+  // Returns how many datagrams it gave up on and queued again.
   std::size_t expire(Duration beat, Instant now);
   void resend_unacknowledged();
   void compare_digests(std::uint64_t ours, std::uint64_t theirs, Instant now);
@@ -49,7 +50,7 @@ class Flooder {
   void sent(Load load, std::uint64_t counter, std::size_t bytes, Instant now);
 
   bool has_caught_up() const { return has_summary() && awaited_.empty(); }
-  Duration shortest_round_trip() const { return shortest_round_trip_; }
+  bool awaits_acknowledgement() const { return !in_flight_.empty(); }
 
  private:
   struct InFlight {
@@ -81,7 +82,7 @@ class Flooder {
 
   std::vector<InFlight> in_flight_;
   std::size_t bytes_in_flight_ = 0;
-  std::size_t window_growth_ = 0;  // What was acknowledged while more waited, since the last timeout.
+  std::size_t window_growth_;  // What was acknowledged while more waited, since the last timeout.
   Duration smoothed_round_trip_;
   Duration shortest_round_trip_{};
   int backoff_ = 1;

@@ -105,12 +105,14 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
       AdvertStored{key, version, from != nullptr ? from->settings().number : PortNumber::kNone});
 }
 
-// Rule D8. Traffic goes on entering a dead router until the last of its neighbours has noticed.
+// Rule L3. Traffic goes on entering a dead router until the last of its neighbours has noticed.
 void LinkState::check_on_accused(const Advert& advert, const Adjacency& from) {
   for (const AdvertLink link : advert.links()) {
     if (link.condition != LinkCondition::kSuspect) continue;
     for (const auto& [number, port] : ports_) {
-      if (port.get() != &from) neighbor_accused_ |= port->note_accusation(link.far_end.router);
+      if (port.get() == &from || port->neighbor() != link.far_end.router) continue;
+      if (port->status() == LinkStatus::kUp || port->status() == LinkStatus::kLossy)
+        context_.shell.check_link(number);
     }
   }
 }
@@ -119,8 +121,8 @@ void LinkState::set_carrier(PortNumber port, bool present, Instant now) {
   if (Adjacency* adjacency = find_port(port)) adjacency->set_carrier(present, now);
 }
 
-void LinkState::hint_unreachable(PortNumber port) {
-  if (Adjacency* adjacency = find_port(port)) adjacency->hint_unreachable();
+void LinkState::hear_verdict(const LinkVerdict& verdict, Instant now) {
+  if (Adjacency* adjacency = find_port(verdict.port)) adjacency->hear_verdict(verdict, now);
 }
 
 void LinkState::reconfigure(RouterSettings next, Instant now) {
@@ -171,14 +173,6 @@ void LinkState::leave(Instant now) {
   context_.ports_changed = true;
 }
 
-void LinkState::expect_lateness(Duration false_alarm, Instant now) {
-  own_patience_.learn(settings().timers, settings().timers.suspect + false_alarm, now);
-}
-
-void LinkState::excuse_dropped_beats(Instant now) {
-  own_patience_.learn(settings().timers, own_patience_.allowance(settings().timers, now), now);
-}
-
 // Links that are new are left out, or a cold start would advertise each by itself.
 void LinkState::hurry_for_neighbors(absl::FunctionRef<bool(RouterId)> is_cut_off) {
   originator_.hurry(originator_.has_news_waiting() &&
@@ -188,12 +182,10 @@ void LinkState::hurry_for_neighbors(absl::FunctionRef<bool(RouterId)> is_cut_off
 }
 
 LinkState::News LinkState::advance(Instant now) {
-  const Timers& timers = settings().timers;
   const bool on_beat = now >= next_beat_;
-  if (on_beat) own_patience_.learn(timers, now - next_beat_ + 2 * timers.beat, now);
-  if (on_beat) context_.probes.refill();
+  if (on_beat) lateness_.note(now - next_beat_, settings().timers, now);
   for (const auto& [number, port] : ports_) {
-    if (on_beat) port->judge(now - next_beat_, own_patience_.allowance(timers, now), now);
+    if (on_beat) port->run_timers(now - next_beat_, now);
     port->update_status(now);
   }
   context_.database.advance(now);
@@ -208,22 +200,24 @@ LinkState::News LinkState::advance(Instant now) {
   for (const auto& [number, port] : ports_) port->send_control(now);
   schedule_beat(on_beat, now);
   if (on_beat) {
-    for (const auto& [number, port] : ports_) port->send_beat(now, next_beat_);
+    for (const auto& [number, port] : ports_) port->send_beat(now);
   }
   return {std::exchange(stored_, {}), std::exchange(context_.ports_changed, false)};
 }
 
 void LinkState::schedule_beat(bool on_beat, Instant now) {
-  const auto is_quiet = [&](const auto& entry) { return entry.second->is_quiet(now); };
-  if (!stored_.empty() || !std::all_of(ports_.begin(), ports_.end(), is_quiet)) last_activity_ = now;
-  const Timers& timers = settings().timers;
-  const Instant next = now + (now - last_activity_ < kActivityMemory ? timers.beat : timers.quiet_beat());
+  const auto is_resting = [&](const auto& entry) { return entry.second->is_resting(now); };
+  if (!stored_.empty()) last_activity_ = now;
+  const bool rests =
+      now - last_activity_ >= kActivityMemory && std::all_of(ports_.begin(), ports_.end(), is_resting);
+  const Instant next = now + (rests ? settings().timers.quiet_beat() : settings().timers.beat);
   next_beat_ = on_beat ? next : std::min(next_beat_, next);
-  // A router that is late, or that expects false alarms, does not add to them.
-  if (std::exchange(neighbor_accused_, false) && !on_beat && now >= next_early_beat_ && slowness(now) <= 1) {
-    next_beat_ = now;
-    next_early_beat_ = now + timers.suspect;
-  }
+}
+
+Instant LinkState::next_wake() const {
+  Instant wake = std::min({next_beat_, originator_.next_wake(), has_slices() ? next_slice_ : kNever});
+  for (const auto& [number, port] : ports_) wake = std::min(wake, port->next_wake());
+  return wake;
 }
 
 void LinkState::describe_links() {
@@ -232,11 +226,6 @@ void LinkState::describe_links() {
     if (const auto link = port->advertised()) links.push_back(*link);
   }
   originator_.describe_links(settings(), links);
-}
-
-double LinkState::slowness(Instant now) const {
-  const Timers& timers = settings().timers;
-  return std::chrono::duration<double>(own_patience_.allowance(timers, now)) / timers.suspect;
 }
 
 bool LinkState::is_joining(Instant now) const {
@@ -261,7 +250,7 @@ bool LinkState::is_returning(Instant now) const {
 bool LinkState::is_idle() const {
   return originator_.is_idle() && !has_slices() &&
          std::none_of(ports_.begin(), ports_.end(),
-                      [](const auto& entry) { return entry.second->status() == LinkStatus::kSyncing; });
+                      [](const auto& entry) { return entry.second->is_coming_up(); });
 }
 
 }  // namespace plantain

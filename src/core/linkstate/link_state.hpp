@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/linkstate/adjacency.hpp"
+#include "core/linkstate/lateness.hpp"
 #include "core/linkstate/originator.hpp"
 #include "core/linkstate/tombstones.hpp"
 
@@ -28,25 +29,21 @@ class LinkState {
 
   void receive(ByteView datagram, const Endpoint& sender, Instant now);
   void set_carrier(PortNumber port, bool present, Instant now);
-  void hint_unreachable(PortNumber port);
+  void hear_verdict(const LinkVerdict& verdict, Instant now);
   void reconfigure(RouterSettings settings, Instant now);
   void learn_prefixes(PrefixDelta delta) { originator_.prefixes().learn(std::move(delta)); }
   void withhold_prefixes(bool withheld);
   void retire(RouterId router);
   void leave(Instant now);
-  // Links elsewhere keep being suspected wrongly, for about this long.
-  void expect_lateness(Duration false_alarm, Instant now);
-  // The beat socket has overflowed, so a silence may be this router's own doing.
-  void excuse_dropped_beats(Instant now);
+  // False alarms are common, so a silence must last this much longer before it is flooded.
+  void hesitate(Duration wait) { context_.hesitation = wait; }
   // Hurries the advertisement of a link that has come back, if no other reaches that neighbour (rule R6).
   void hurry_for_neighbors(absl::FunctionRef<bool(RouterId)> is_cut_off);
 
-  // All of its timers run on the beat, which slows down while there is no data and no news.
+  // All of its timers run on the beat, which slows down while there is no news.
   News advance(Instant now);
   Instant next_beat() const { return next_beat_; }
-  Instant next_wake() const {
-    return std::min({next_beat_, originator_.next_wake(), has_slices() ? next_slice_ : kNever});
-  }
+  Instant next_wake() const;
 
   const RouterSettings& settings() const { return context_.settings; }
   const Database& database() const { return context_.database; }
@@ -56,8 +53,7 @@ class LinkState {
   bool is_joining(Instant now) const;
   // It has restarted in a running network, and its first link has just come up.
   bool is_returning(Instant now) const;
-  // How many times the usual silence it puts up with, because it or the network has been late.
-  double slowness(Instant now) const;
+  double slowness(Instant now) const { return lateness_.factor(now); }
   bool has_duplicate_id(Instant now) const { return originator_.has_duplicate_id(now); }
 
  private:
@@ -79,12 +75,10 @@ class LinkState {
   Tombstones tombstones_{context_.database};
   Ports ports_;
   std::vector<AdvertKey> stored_;
-  bool neighbor_accused_ = false;
   Instant next_beat_;
-  Instant next_early_beat_{};
   Instant next_slice_{};
   Instant last_activity_;
-  Patience own_patience_;  // Whatever makes this router late may be doing the same to its neighbours.
+  Lateness lateness_;
 };
 
 }  // namespace plantain

@@ -23,7 +23,8 @@ struct PortReport {
   LinkStatus status{};
   LinkCause cause{};
   Instant since{};
-  Duration round_trip{};  // The shortest seen in this session.
+  unsigned loss_grade = 0;
+  LinkStatus neighbor_status{};  // What the far end last said of the link.
   PortCounters counters;
 };
 

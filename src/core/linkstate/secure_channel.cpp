@@ -2,38 +2,13 @@
 
 #include <algorithm>
 
-#include "core/wire/control_message.hpp"
-
 namespace plantain {
-namespace {
-
-void seal_as(DatagramKind kind, std::uint64_t counter, const LinkSession& link, Authenticator& signer,
-             Bytes& datagram) {
-  store(datagram.data(), DatagramHeader{.kind = kind,
-                                        .key = link.send_key.id,
-                                        .to_port = link.neighbor_port,
-                                        .to_session = link.remote_session,
-                                        .counter = counter});
-  datagram.resize(datagram.size() + kTagSize);
-  signer.sign(datagram);
-}
-
-}  // namespace
-
-Bytes seal_sign_of_life(const LinkSession& link) {
-  Bytes datagram(kHeaderSize);
-  append_status(datagram, {.busy = true});  // Or the neighbour might slow its beats on a link with data.
-  Authenticator signer(link.send_key.key);
-  seal_as(DatagramKind::kControl, ++*link.control_counter, link, signer, datagram);
-  return datagram;
-}
 
 SecureChannel::SecureChannel(LinkSession link, SessionEnd local, SessionEnd remote,
                              std::span<const SharedKey> keys)
     : local_(local), remote_(remote) {
   link.local_session = static_cast<std::uint32_t>(local.nonce);
   link.remote_session = static_cast<std::uint32_t>(remote.nonce);
-  link.control_counter = std::make_shared<std::atomic<std::uint64_t>>(0);
   session_ = std::make_shared<LinkSession>(std::move(link));
   roll_keys(keys);
 }
@@ -53,8 +28,14 @@ void SecureChannel::roll_keys(std::span<const SharedKey> keys) {
 
 std::uint64_t SecureChannel::seal(Channel channel, Bytes& datagram) {
   const bool is_beat = channel == Channel::kBeat;
-  const std::uint64_t counter = is_beat ? ++beat_counter_ : ++*session_->control_counter;
-  seal_as(is_beat ? DatagramKind::kBeat : DatagramKind::kControl, counter, *session_, *signer_, datagram);
+  const std::uint64_t counter = ++sent_[raw(channel)];
+  store(datagram.data(), DatagramHeader{.kind = is_beat ? DatagramKind::kBeat : DatagramKind::kControl,
+                                        .key = session_->send_key.id,
+                                        .to_port = session_->neighbor_port,
+                                        .to_session = session_->remote_session,
+                                        .counter = counter});
+  datagram.resize(datagram.size() + kTagSize);
+  signer_->sign(datagram);
   return counter;
 }
 

@@ -27,7 +27,6 @@ class SecureChannel {
   std::uint64_t seal(Channel channel, Bytes& datagram);
   std::optional<Rejection> open(const DatagramHeader& header, ByteView datagram);
 
-  const ReplayWindow& received(Channel channel) const { return received_[raw(channel)]; }
   const std::shared_ptr<const LinkSession>& session() const { return session_; }
   const SessionEnd& local() const { return local_; }
   const SessionEnd& remote() const { return remote_; }
@@ -38,11 +37,8 @@ class SecureChannel {
   std::shared_ptr<const LinkSession> session_;
   std::unique_ptr<Authenticator> signer_;
   std::vector<std::pair<KeyId, Authenticator>> verifiers_;
-  std::uint64_t beat_counter_ = 0;
+  std::array<std::uint64_t, 2> sent_{};  // By channel, as is the next.
   std::array<ReplayWindow, 2> received_;
 };
-
-// A control datagram that says only that its sender is alive (rule D7). Any thread may seal one.
-Bytes seal_sign_of_life(const LinkSession& link);
 
 }  // namespace plantain

@@ -9,6 +9,7 @@
 #include "common/base/ids.hpp"
 #include "common/base/ip.hpp"
 #include "common/base/time.hpp"
+#include "core/link/link_terms.hpp"
 #include "core/linkstate/prefix_set.hpp"
 #include "core/wire/hello.hpp"
 
@@ -17,7 +18,7 @@ namespace plantain {
 inline constexpr std::size_t kMaxNameBytes = 64;
 inline constexpr std::size_t kMaxPrefixesPerRouter = 1'000'000;
 
-// A suspicion that is advertised for longer is not taken for a false alarm (rules D2 and D9).
+// A link that is silent for longer has really failed (rule L4).
 inline constexpr Duration kLongestFalseAlarm = 300ms;
 
 struct PortSettings {
@@ -34,15 +35,13 @@ struct PortSettings {
 };
 
 struct Timers {
-  Duration beat = 15ms;       // Between beats on a link that carries data.
-  Duration suspect = 45ms;    // Silence after which a link is costed out.
-  Duration dead = 800ms;      // Silence after which it is withdrawn.
+  Duration beat = 15ms;                        // Between beats while there is news.
+  Duration suspect = SilenceLimits{}.suspect;  // The least silence after which a link is costed out.
+  Duration dead = SilenceLimits{}.dead;        // Silence after which it is withdrawn.
   Duration ordering = 300ms;  // The time over which routers install a planned change, in turn.
 
-  // Between beats on a link that carries no data, where a failure harms nobody.
-  Duration quiet_beat() const { return std::max(beat, std::min(4 * beat, dead / 8)); }
-  // The most lateness that is ever excused.
-  Duration longest_patience() const { return dead / 2; }
+  // Between beats while there is none.
+  Duration quiet_beat() const { return std::max(beat, std::min<Duration>(100ms, dead / 8)); }
   // Paths that a planned change breaks are struck out this long before any default route moves.
   Duration ordering_lead() const { return ordering / 6; }
   // After this long every router has installed a planned change, and older packets have landed.

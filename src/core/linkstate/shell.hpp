@@ -6,7 +6,6 @@
 #include "common/base/bytes.hpp"
 #include "core/linkstate/events.hpp"
 #include "core/wire/datagram.hpp"
-#include "core/wire/link_session.hpp"
 
 namespace plantain {
 
@@ -20,11 +19,8 @@ class LinkStateShell {
   // Should be stored, and given back at the next start. Nothing breaks if that fails.
   virtual void reserve_sequence(Sequence limit) = 0;
   virtual void report(const LinkStateEvent& event) = 0;
-
-  virtual DataArrivals data_arrivals(PortNumber port) = 0;
-  // Datagrams that this router's own sockets have dropped so far: such loss is not a link's fault.
-  // Asked only when a link seems to have lost something.
-  virtual std::uint64_t local_drops() = 0;
+  // The workers should find out at once whether the neighbour still answers.
+  virtual void check_link(PortNumber port) = 0;
 };
 
 // Where a starting router's sequence numbers begin. Either may be missing, old or absurd.

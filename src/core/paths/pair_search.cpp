@@ -66,7 +66,7 @@ class Brancher {
     if (steps_left_ == 0 || choices_.size() == kMaxChoices || search_.work() > work_limit_) return {};
     --steps_left_;
     for (const std::size_t side : {stale, 1 - stale}) {
-      Verdict verdict = reroute(paths, side);
+      SweepVerdict verdict = reroute(paths, side);
       if (!verdict.path)
         return {PairStatus::kImpossible, choices_behind(side, verdict.blockade.bans),
                 std::move(verdict.blockade.shuts_out)};
@@ -116,7 +116,7 @@ class Brancher {
     return choice;
   }
 
-  Verdict reroute(const EdgePair& paths, std::size_t side) {
+  SweepVerdict reroute(const EdgePair& paths, std::size_t side) {
     std::vector<EdgeIndex> bans;
     for (const Choice& choice : choices_) bans.insert(bans.end(), choice[side].begin(), choice[side].end());
     std::vector<EdgeIndex> shunned;

@@ -57,34 +57,34 @@ std::optional<EdgePath> PathSearch::run(const Query& query, Style style) {
   return std::nullopt;
 }
 
-Verdict PathSearch::find_any(NodeIndex egress, const RouteTree& tree, EdgeSpan bans,
-                             std::vector<EdgeIndex> shunned) {
+SweepVerdict PathSearch::find_any(NodeIndex egress, const RouteTree& tree, EdgeSpan bans,
+                                  std::vector<EdgeIndex> shunned) {
   for (;;) {
     for (const EdgeIndex edge : shunned) penalize(edge, kUnusable);
     for (const EdgeIndex edge : bans) penalize(edge, kUnusable);
-    std::optional<Verdict> verdict = try_briefly(egress, tree);
+    std::optional<SweepVerdict> verdict = try_briefly(egress, tree);
     clear_penalties();
     if (!verdict) break;
     const std::vector<EdgeIndex>& named = verdict->blockade.bans;
     const auto is_in_the_way = [&](EdgeIndex edge) { return std::count(named.begin(), named.end(), edge); };
     if (std::erase_if(shunned, is_in_the_way) == 0) return *std::move(verdict);
   }
-  Verdict verdict = sweep_from_source(graph_, routes_, {source_, egress, bans, shunned}, work_);
+  SweepVerdict verdict = sweep_from_source(graph_, routes_, {source_, egress, bans, shunned}, work_);
   if (!verdict.path) blockades_.push_back(verdict.blockade);
   return verdict;
 }
 
-std::optional<Verdict> PathSearch::try_briefly(NodeIndex egress, const RouteTree& tree) {
+std::optional<SweepVerdict> PathSearch::try_briefly(NodeIndex egress, const RouteTree& tree) {
   const auto is_banned = [this](EdgeIndex edge) { return penalties_[edge] == kUnusable; };
   for (const Blockade& known : blockades_) {
     if (known.shuts_out[egress] && std::all_of(known.bans.begin(), known.bans.end(), is_banned))
-      return Verdict{.blockade = known};
+      return SweepVerdict{.blockade = known};
   }
   const RouteTree guide = without(tree, penalized_);
   const Query query{.egress = egress, .guide = guide, .max_work = brief_work()};
-  if (std::optional<EdgePath> path = run(query, Style::kExhaustive)) return Verdict{std::move(path)};
+  if (std::optional<EdgePath> path = run(query, Style::kExhaustive)) return SweepVerdict{std::move(path)};
   if (!queue_.empty()) return std::nullopt;
-  return Verdict{.blockade = {blocking_bans(guide), shut_out(egress, guide)}};
+  return SweepVerdict{.blockade = {blocking_bans(guide), shut_out(egress, guide)}};
 }
 
 std::uint64_t PathSearch::brief_work() const { return kBriefWorkPerRouter * visits_.size(); }

@@ -31,7 +31,8 @@ class PathSearch {
   std::optional<EdgePath> find(const Query& query) { return run(query, Style::kQuick); }
   // Misses nothing, but the answer may repeat a router. It takes edges of `shunned` only where it must, and
   // a failure names none of them. Needs no penalties to be set. `tree` is the source's.
-  Verdict find_any(NodeIndex egress, const RouteTree& tree, EdgeSpan bans, std::vector<EdgeIndex> shunned);
+  SweepVerdict find_any(NodeIndex egress, const RouteTree& tree, EdgeSpan bans,
+                        std::vector<EdgeIndex> shunned);
 
   // These hold until clear_penalties().
   void penalize(EdgeIndex edge, Cost penalty);
@@ -77,7 +78,7 @@ class PathSearch {
   };
 
   std::optional<EdgePath> run(const Query& query, Style style);
-  std::optional<Verdict> try_briefly(NodeIndex egress, const RouteTree& tree);
+  std::optional<SweepVerdict> try_briefly(NodeIndex egress, const RouteTree& tree);
   RouteTree without(RouteTree tree, EdgeSpan edges);
   std::vector<bool> shut_out(NodeIndex egress, const RouteTree& guide);
   std::vector<EdgeIndex> blocking_bans(const RouteTree& guide);

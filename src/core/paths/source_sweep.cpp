@@ -50,7 +50,7 @@ class Sweep {
         is_banned_(edges_.size()),
         was_in_the_way_(edges_.size()) {}
 
-  Verdict run(EdgeSpan bans, EdgeSpan shunned) {
+  SweepVerdict run(EdgeSpan bans, EdgeSpan shunned) {
     for (const EdgeIndex edge : bans) is_banned_[edge] = true;
     for (const EdgeIndex edge : shunned) is_banned_[edge] = true;
     state_.routers.resize(shape_.node_count());
@@ -270,8 +270,8 @@ class Sweep {
 
 }  // namespace
 
-Verdict sweep_from_source(const Graph& graph, LegacyRoutes& routes, const SweepQuery& query,
-                          std::uint64_t& work) {
+SweepVerdict sweep_from_source(const Graph& graph, LegacyRoutes& routes, const SweepQuery& query,
+                               std::uint64_t& work) {
   return Sweep(graph, routes, query, work).run(query.bans, query.shunned);
 }
 

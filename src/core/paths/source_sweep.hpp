@@ -16,7 +16,7 @@ struct Blockade {
   std::vector<bool> shuts_out;  // By node; meaningful for upgraded ones.
 };
 
-struct Verdict {
+struct SweepVerdict {
   std::optional<EdgePath> path;  // It may repeat a router.
   Blockade blockade;             // If there is none.
 };
@@ -29,7 +29,7 @@ struct SweepQuery {
 };
 
 // Misses nothing, and names only bans that are needed. Adds to `work` as PathSearch::work() counts.
-Verdict sweep_from_source(const Graph& graph, LegacyRoutes& routes, const SweepQuery& query,
-                          std::uint64_t& work);
+SweepVerdict sweep_from_source(const Graph& graph, LegacyRoutes& routes, const SweepQuery& query,
+                               std::uint64_t& work);
 
 }  // namespace plantain

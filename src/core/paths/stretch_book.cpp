@@ -42,7 +42,7 @@ StretchBook::Id StretchBook::acquire(EdgeSpan edges) {
   if (free_.empty()) {
     free_.push_back(stretches_.size());
     stretches_.emplace_back();
-    for (std::vector<Verdict>& layer : verdicts_) layer.emplace_back();
+    for (std::vector<SweepVerdict>& layer : verdicts_) layer.emplace_back();
   }
   const Id id = free_.back();
   free_.pop_back();
@@ -58,7 +58,7 @@ void StretchBook::release(Id id) {
   auto entry = ids_.lower_bound(hash_of(stretches_[id].edges));
   while (entry->second != id) ++entry;
   ids_.erase(entry);
-  for (std::vector<Verdict>& layer : verdicts_) layer[id] = {};
+  for (std::vector<SweepVerdict>& layer : verdicts_) layer[id] = {};
   stretches_[id].edges.clear();
   stretches_[id].rivals.clear();
   free_.push_back(id);
@@ -132,7 +132,7 @@ std::vector<StretchBook::Id> StretchBook::renumber(const Renumbering& renumber, 
   return std::exchange(flipped_, {});
 }
 
-StretchBook::Verdict StretchBook::if_carried(const Graph& graph, Id id) const {
+StretchBook::SweepVerdict StretchBook::if_carried(const Graph& graph, Id id) const {
   const EdgeSpan edges = stretches_[id].edges;
   const Cost cost = clean_cost(graph, edges);
   return {bloom(edges), cost == kUnusable ? 0 : static_cast<std::uint32_t>(cost),
@@ -145,9 +145,9 @@ bool StretchBook::is_firm(Id id, Layer layer) const {
 
 void StretchBook::judge(Id id, Layer layer, const Graph& graph) {
   const EdgeSpan edges = stretches_[id].edges;
-  Verdict& verdict = verdicts_[layer][id];
+  SweepVerdict& verdict = verdicts_[layer][id];
   const bool was_carried = verdict.is_carried();
-  const auto carries = [id](const std::vector<Verdict>& verdicts) { return verdicts[id].is_carried(); };
+  const auto carries = [id](const std::vector<SweepVerdict>& verdicts) { return verdicts[id].is_carried(); };
   if (std::all_of(verdicts_.begin(), verdicts_.end(), carries)) stretches_[id].rivals.clear();
   verdict = if_carried(graph, id);
   if (verdict.is_carried() && !is_firm(id, layer)) {
@@ -177,7 +177,7 @@ void StretchBook::follow_layer(std::span<const Id> ids, Layer layer, const Graph
   };
   std::vector<Id> exposed;
   for (const Id id : ids) {
-    const Verdict& verdict = verdicts_[layer][id];
+    const SweepVerdict& verdict = verdicts_[layer][id];
     const Stretch& stretch = stretches_[id];
     if ((verdict.watched & changed_bits) != 0 &&
         (any_changed(stretch.edges) || any_changed(stretch.rivals))) {
@@ -204,7 +204,7 @@ void StretchBook::follow_layer(std::span<const Id> ids, Layer layer, const Graph
 // cost, so the balls start at that size and grow only as far as the stretches found in them need.
 void StretchBook::add_suspects(std::span<const Id> ids, Layer layer, const Graph& graph, EdgeIndex cheaper,
                                std::vector<Id>& suspects) {
-  const std::vector<Verdict>& verdicts = verdicts_[layer];
+  const std::vector<SweepVerdict>& verdicts = verdicts_[layer];
   const Edge& edge = graph.shape->edges()[cheaper];
   const Cost cost = graph.costs[cheaper];
   Cost longest = 0;

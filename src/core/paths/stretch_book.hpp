@@ -54,7 +54,7 @@ class StretchBook {
     std::uint32_t users = 0;
   };
 
-  struct Verdict {
+  struct SweepVerdict {
     // A Bloom filter of its own edges and, if it is not carried, those of the route that beats it.
     // While those stay as they are, only a cheaper edge elsewhere can change the verdict. 0 if not held.
     std::uint64_t watched = 0;
@@ -65,7 +65,7 @@ class StretchBook {
     bool is_carried() const { return cost != 0; }
   };
 
-  Verdict if_carried(const Graph& graph, Id id) const;
+  SweepVerdict if_carried(const Graph& graph, Id id) const;
   void judge(Id id, Layer layer, const Graph& graph);
   void follow_layer(std::span<const Id> ids, Layer layer, const Graph& before, const Graph& after,
                     EdgeSpan changed);
@@ -76,7 +76,7 @@ class StretchBook {
   std::vector<Id> held() const;
 
   std::vector<Stretch> stretches_;
-  std::array<std::vector<Verdict>, kFloor + 1> verdicts_;
+  std::array<std::vector<SweepVerdict>, kFloor + 1> verdicts_;
   absl::btree_multimap<std::uint32_t, Id> ids_;  // By the hash of the edges.
   std::vector<Id> free_;
   std::vector<Id> new_;

@@ -3,7 +3,7 @@
 namespace plantain {
 namespace {
 
-enum class ItemType : std::uint8_t { kPadding = 0, kAdvert = 1, kSummary = 2 };
+enum class ItemType : std::uint8_t { kAdvert = 1, kSummary = 2 };
 
 void begin_item(Bytes& out, ItemType type, std::size_t size) {
   append(out, type, static_cast<std::uint16_t>(size));
@@ -12,15 +12,13 @@ void begin_item(Bytes& out, ItemType type, std::size_t size) {
 Status read_status(ByteReader& reader) {
   const auto flags = reader.read<std::uint8_t>();
   return {.synced = (flags & 1) != 0,
-          .deaf = (flags & 2) != 0,
-          .wants_probes = (flags & 4) != 0,
-          .leaving = (flags & 8) != 0,
-          .busy = (flags & 16) != 0,
-          .same_wiring = (flags & 32) != 0,
+          .waiting = (flags & 2) != 0,
+          .leaving = (flags & 4) != 0,
+          .same_wiring = (flags & 8) != 0,
+          .link_status = reader.read<std::uint8_t>(),
           .acknowledged = reader.read<std::uint64_t>(),
           .acknowledged_bits = reader.read<std::uint64_t>(),
-          .database_digest = reader.read<std::uint64_t>(),
-          .beat_interval = decltype(Status::beat_interval)(reader.read<std::uint16_t>())};
+          .database_digest = reader.read<std::uint64_t>()};
 }
 
 std::optional<Summary> decode_summary(ByteView item) {
@@ -48,11 +46,10 @@ bool keep(std::optional<Item> item, std::vector<Item>& items) {
 }  // namespace
 
 void append_status(Bytes& out, const Status& status) {
-  const std::uint8_t flags = (status.synced ? 1 : 0) | (status.deaf ? 2 : 0) | (status.wants_probes ? 4 : 0) |
-                             (status.leaving ? 8 : 0) | (status.busy ? 16 : 0) |
-                             (status.same_wiring ? 32 : 0);
-  append(out, flags, status.acknowledged, status.acknowledged_bits, status.database_digest,
-         status.beat_interval.count());
+  const std::uint8_t flags = (status.synced ? 1 : 0) | (status.waiting ? 2 : 0) | (status.leaving ? 4 : 0) |
+                             (status.same_wiring ? 8 : 0);
+  append(out, flags, status.link_status, status.acknowledged, status.acknowledged_bits,
+         status.database_digest);
 }
 
 void append_summary(Bytes& out, const Summary& summary) {
@@ -67,11 +64,6 @@ void append_summary(Bytes& out, const Summary& summary) {
 void append_advert(Bytes& out, const Advert& advert) {
   begin_item(out, ItemType::kAdvert, advert.bytes().size());
   append_bytes(out, advert.bytes());
-}
-
-void append_padding(Bytes& out, std::size_t size) {
-  begin_item(out, ItemType::kPadding, size - out.size() - kItemOverhead);
-  out.resize(size);
 }
 
 std::optional<ControlMessage> decode_control_message(ByteView body) {

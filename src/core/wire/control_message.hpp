@@ -1,7 +1,6 @@
 // The body of control and beat datagrams: a status, then any number of items.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -12,19 +11,18 @@
 namespace plantain {
 
 struct Status {
-  bool synced = false;        // The sender holds all that the receiver's summary listed.
-  bool deaf = false;          // It has heard nothing lately.
-  bool wants_probes = false;  // It is measuring loss, and asks for more beats.
+  bool synced = false;   // The sender holds all that the receiver's summary listed.
+  bool waiting = false;  // It asks for a beat.
   bool leaving = false;
-  bool busy = false;         // It has received data lately, and asks for beats at the full rate.
-  bool same_wiring = false;  // This port's last session was with the same router.
+  bool same_wiring = false;      // This port's last session was with the same router.
+  std::uint8_t link_status = 0;  // The sender's LinkStatus, for operators.
 
   // Control datagrams received: bit 63 - i stands for counter `acknowledged` - i.
   std::uint64_t acknowledged = 0;
   std::uint64_t acknowledged_bits = 0;
   std::uint64_t database_digest = 0;
-  std::chrono::duration<std::uint16_t, std::milli> beat_interval{};  // Until the sender's next beat.
 
+  bool operator==(const Status&) const = default;
   bool acknowledges(std::uint64_t counter) const {
     return counter <= acknowledged && acknowledged - counter < 64 &&
            (acknowledged_bits >> (63 - (acknowledged - counter)) & 1) != 0;
@@ -66,8 +64,6 @@ inline constexpr std::size_t kSummaryEntrySize = 16;
 void append_status(Bytes& out, const Status& status);
 void append_summary(Bytes& out, const Summary& summary);
 void append_advert(Bytes& out, const Advert& advert);
-// Fills `out` to `size` bytes.
-void append_padding(Bytes& out, std::size_t size);
 
 std::optional<ControlMessage> decode_control_message(ByteView body);
 

@@ -4,25 +4,40 @@
 
 #include "common/base/bytes.hpp"
 #include "common/base/ids.hpp"
+#include "common/base/time.hpp"
+#include "core/wire/link_report.hpp"
 #include "core/wire/trail.hpp"
 
 namespace plantain {
 
-// Says how the segment's first bytes continue a record that began in an earlier one. All 0 if they do not.
-struct SegmentPrefix {
+// Says how a datagram's first bytes continue a record that began in an earlier one. All 0 if they do not.
+struct [[gnu::packed]] StreamPlace {
   std::uint16_t continued = 0;    // How many bytes they are,
   std::uint16_t offset : 12 = 0;  // where in the record they belong,
   std::uint16_t back : 4 = 0;     // and how many counters ago it began.
 };
-static_assert(sizeof(SegmentPrefix) == 4, "copied to and from the wire as it is");
+inline constexpr std::uint64_t kMostDatagramsBack = 15;
+
+struct [[gnu::packed]] DataPrefix {
+  // Of the same lane and class the other way: the low bits of the counter up to which nothing is missed.
+  std::uint32_t acknowledged = 0;
+  ArrivalTime arrival;
+  StreamPlace place;
+};
+static_assert(sizeof(DataPrefix) == 14, "copied to and from the wire as it is");
 
 inline constexpr std::size_t kMaxRecordSize = 3072;
 
-enum class RecordKind : std::uint8_t { kIpPacket, kProbe, kProbeAnswer };
+// A router passes on a kind that it does not know, and the egress drops it.
+enum class RecordKind : std::uint8_t { kIpPacket, kProbe, kProbeAnswer, kLinkReport };
 
 // Followed by the path ID, the payload and the trail. With the trail last, forwarding copies all three
 // at once and adds its own hop.
 struct RecordHeader {
+  static constexpr std::uint8_t kCongested = 1;  // The egress sets the packet's ECN field to CE.
+  static constexpr Duration kWaitedUnit = 4ms;
+  static constexpr std::uint8_t kWaitedTooLong = UINT8_MAX;
+
   std::uint16_t size = 0;  // Of the whole record.
   RecordKind kind{};
   std::uint8_t mark = 0;  // Why it was downgraded; 0 if it was not.
@@ -31,8 +46,14 @@ struct RecordHeader {
   PortNumber to_port{};
   std::uint8_t hops = 0;
   std::uint16_t path_id_size = 0;
+  std::uint8_t flags = 0;   // Unknown ones are passed on.
+  std::uint8_t waited = 0;  // For repairs, on all its links together.
+
+  void add_wait(Duration wait) {
+    waited = std::min<std::int64_t>(waited + wait / kWaitedUnit, kWaitedTooLong);
+  }
 };
-static_assert(sizeof(RecordHeader) == 12, "copied to and from the wire as it is");
+static_assert(sizeof(RecordHeader) == 14, "copied to and from the wire as it is");
 
 // A record on its way through a router: its header may change, and the rest is only viewed.
 struct Record {

@@ -10,7 +10,7 @@ namespace plantain {
 namespace {
 
 // Later releases may add fields, which the tag covers and this one skips.
-constexpr std::size_t kLeastHelloSize = kHeaderSize + 30 + kTagSize;
+constexpr std::size_t kLeastHelloSize = kHeaderSize + 38 + kTagSize;
 
 // Hellos come before any session, so their tag must need no nonce.
 std::array<std::uint8_t, kTagSize> keyed_hash(ByteView message, const SharedKey& key) {
@@ -26,7 +26,7 @@ Bytes encode_hello(const Hello& hello, const SharedKey& key) {
   Bytes datagram;
   append(datagram, DatagramHeader{.kind = DatagramKind::kHello, .key = key.id, .to_port = hello.to_port},
          hello.stage, hello.sender.port, hello.sender.router, hello.sender.nonce, hello.echoed_nonce,
-         hello.mtu, hello.sender.capabilities);
+         hello.mtu, hello.sender.capabilities, hello.stamp, hello.echoed_stamp);
   append(datagram, keyed_hash(datagram, key));
   return datagram;
 }
@@ -49,6 +49,8 @@ std::optional<Hello> decode_hello(ByteView datagram) {
   hello.echoed_nonce = reader.read<std::uint64_t>();
   hello.mtu = reader.read<std::uint16_t>();
   hello.sender.capabilities = reader.read<std::uint64_t>();
+  hello.stamp = reader.read<std::uint32_t>();
+  hello.echoed_stamp = reader.read<std::uint32_t>();
   if (hello.stage < HelloStage::kOffer || hello.stage > HelloStage::kConfirm ||
       hello.sender.router == RouterId::kNone || hello.mtu < kMinMtu) {
     return std::nullopt;
@@ -59,7 +61,9 @@ std::optional<Hello> decode_hello(ByteView datagram) {
 SessionKey derive_session_key(const SharedKey& key, const SessionEnd& sender, const SessionEnd& receiver) {
   constexpr std::string_view kLabel = "plantain session";
   Bytes message(kLabel.begin(), kLabel.end());
-  append(message, sender.router, sender.port, sender.nonce, receiver.router, receiver.port, receiver.nonce);
+  // With the id, one secret under two ids gives two keys, so a repair sealed under each shares no nonce.
+  append(message, key.id, sender.router, sender.port, sender.nonce, receiver.router, receiver.port,
+         receiver.nonce);
   return keyed_hash(message, key);
 }
 

@@ -42,6 +42,8 @@ struct Hello {
   PortNumber to_port{};
   std::uint64_t echoed_nonce = 0;  // Zero in an offer.
   std::uint16_t mtu = 0;
+  std::uint32_t stamp = 0;  // The sender's milliseconds. Their echo gives it the round trip.
+  std::uint32_t echoed_stamp = 0;
 };
 
 inline constexpr std::uint16_t kMinMtu = 1280;

@@ -8,6 +8,7 @@
 
 #include "common/base/ids.hpp"
 #include "common/base/ip.hpp"
+#include "common/base/time.hpp"
 #include "core/wire/authenticator.hpp"
 #include "core/wire/datagram.hpp"
 
@@ -35,18 +36,12 @@ struct LinkSession {
   NumberedKey send_key;
   std::vector<NumberedKey> receive_keys;
 
-  // The last control counter used. Shared, since two threads seal control datagrams (rule D7).
-  std::shared_ptr<std::atomic<std::uint64_t>> control_counter;
+  // The workers share the link's capacity by this; see Pacer.
+  std::shared_ptr<std::atomic<Instant>> line_free_at = std::make_shared<std::atomic<Instant>>();
 
-  Destination destination(Channel channel) const { return {endpoint_of(neighbor_address, channel), outlet}; }
-};
-
-// What forwarding has received in one session, summed over its lanes. Link state reads loss from it.
-struct DataArrivals {
-  std::uint64_t epoch = 0;
-  std::uint64_t expected = 0;  // The sum of the highest counters seen.
-  std::uint64_t accepted = 0;
-  std::uint64_t late = 0;  // Of those accepted, the ones that closed a gap.
+  Destination destination(Channel channel, std::uint8_t tos) const {
+    return {endpoint_of(neighbor_address, channel), outlet, tos};
+  }
 };
 
 }  // namespace plantain

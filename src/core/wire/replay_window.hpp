@@ -19,7 +19,6 @@ class ReplayWindow {
       return false;
     }
     seen_[counter / 64 % kWords] |= std::uint64_t{1} << (counter % 64);
-    ++accepted_;
     return true;
   }
 
@@ -31,18 +30,7 @@ class ReplayWindow {
     return newer | older;
   }
 
-  // How many counters up to `counter` have not come. Too low if that is further behind than it can tell.
-  std::uint64_t missing_up_to(std::uint64_t counter) const {
-    if (accepted_ == highest_) return 0;
-    std::uint64_t accepted = accepted_;
-    for (std::uint64_t above = highest_; above > counter && highest_ - above < kDepth; --above) {
-      accepted -= has(above);
-    }
-    return counter - std::min(counter, accepted);
-  }
-
   std::uint64_t highest() const { return highest_; }
-  std::uint64_t accepted() const { return accepted_; }
 
  private:
   static constexpr std::uint64_t kWords = 32;
@@ -51,7 +39,6 @@ class ReplayWindow {
   bool has(std::uint64_t counter) const { return (seen_[counter / 64 % kWords] >> (counter % 64) & 1) != 0; }
 
   std::uint64_t highest_ = 0;
-  std::uint64_t accepted_ = 0;
   std::array<std::uint64_t, kWords> seen_{};
 };
 

@@ -96,7 +96,6 @@ Timers read_timers(const TomlValue& value) {
   read("suspect_ms", timers.suspect, 2ms, 60s);
   read("dead_ms", timers.dead, 2ms, 600s);
   read("ordering_ms", timers.ordering, 0ms, 10s);
-  if (timers.suspect < 2 * timers.beat) fail(table, "suspect_ms", "must be at least twice beat_ms");
   if (timers.dead < timers.suspect) fail(table, "dead_ms", "must be at least suspect_ms");
   return timers;
 }

@@ -92,6 +92,16 @@ void EventLog::note(const DuplicateId& /*duplicate*/, Instant now) {
   });
 }
 
+void EventLog::note(const DataBlocked& blocked, Instant now) {
+  log_within(link_changes_, now, spdlog::level::warn, [&] {
+    return fmt::format(
+        "port {} to router {}: link state gets through but data does not, so the link stays out of use; "
+        "check "
+        "that UDP to {} is allowed, and the same the other way",
+        raw(blocked.port), raw(blocked.neighbor), to_string(blocked.data_address));
+  });
+}
+
 void EventLog::note(const PortRewired& rewired, Instant now) {
   ++counts_.ports_rewired;
   log_within(rewirings_, now, spdlog::level::warn, [&] {

@@ -44,6 +44,7 @@ class EventLog {
   void note(const AdvertStored& stored, Instant now);
   void note(const AdvertSent& sent, Instant now);
   void note(const DuplicateId& duplicate, Instant now);
+  void note(const DataBlocked& blocked, Instant now);
   void note(const PortRewired& rewired, Instant now);
 
   EventCounts counts_;

@@ -40,9 +40,7 @@ json control_totals(const HealthSnapshot& health) {
   totals.update({{"adverts_stored", health.events.adverts_stored},
                  {"adverts_sent", health.events.adverts_sent},
                  {"ports_rewired", health.events.ports_rewired},
-                 {"stand_in_turns", health.stand_in_turns},
                  {"socket_drops", health.socket_drops},
-                 {"sends_retried", health.sends_retried},
                  {"send_failures", health.send_failures},
                  {"state_failures", health.state_failures}});
   return totals;
@@ -75,6 +73,9 @@ json neighbors_view(const HealthSnapshot& health, const Directory& directory) {
   for (const PortReport& port : health.ports) {
     const auto& traffic = health.data.forwarding.ports[raw(port.settings.number)];
     const bool lacks_interface = health.missing_interfaces.contains(port.settings.number);
+    const LinkFigures& figures = health.figures_of(port);
+    const auto gauge = [&](LinkGauge name) { return static_cast<double>(figures.gauges(name)); };
+    const double rate = health.rate_of(port);
     json counters = control_counters(port.counters);
     counters.update({{"packets_in", traffic.packets_in.value()},
                      {"packets_out", traffic.packets_out.value()},
@@ -89,7 +90,15 @@ json neighbors_view(const HealthSnapshot& health, const Directory& directory) {
                       {"since_s", std::min(health.taken - port.since, health.uptime) / 1.0s},
                       {"cost", port.settings.cost},
                       {"drained", port.settings.drained},
-                      {"round_trip_ms", port.round_trip / 1.0ms},
+                      {"neighbor_status", to_string(port.neighbor_status)},
+                      {"round_trip_ms", gauge(LinkGauge::kRoundTripMicroseconds) / 1e3},
+                      {"loss", gauge(LinkGauge::kLossPerMillion) / 1e6},
+                      {"queue_ms", gauge(LinkGauge::kQueueMicroseconds) / 1e3},
+                      {"queue_bytes", figures.gauges(LinkGauge::kQueuedBytes)},
+                      {"sending_mbps", gauge(LinkGauge::kSentBytesPerSecond) * 8 / 1e6},
+                      {"rate_mbps", rate > 0 ? json(rate * 8 / 1e6) : json()},
+                      {"fullness", rate > 0 ? json(health.fullness_of(port)) : json()},
+                      {"link", by_name(figures.events)},
                       {"counters", counters}});
   }
   return result;
@@ -101,18 +110,19 @@ json counters_view(const HealthSnapshot& health) {
     rejected[to_string(static_cast<Rejection>(i))] = health.events.rejected[i];
   }
   const ForwardCounters& forwarding = health.data.forwarding;
-  return {{"control", control_totals(health)},
-          {"rejected", rejected},
-          {"data", by_name(forwarding.packets)},
-          {"data_rejected", by_name(forwarding.datagram_drops)},
-          {"drops", by_name(forwarding.packet_drops)},
-          {"downgrades", by_name(forwarding.downgrades)},
-          {"io", by_name(health.data.io)},
-          {"memory", {{"live_heap_bytes", live_heap_bytes()}}},
-          {"cpu_ns",
-           {{"control", health.control_cpu.count()},
-            {"planner", health.planner_cpu.count()},
-            {"process", health.process_cpu.count()}}}};
+  return {
+      {"control", control_totals(health)},
+      {"rejected", rejected},
+      {"data", by_name(forwarding.packets)},
+      {"data_rejected", by_name(forwarding.datagram_drops)},
+      {"drops", by_name(forwarding.packet_drops)},
+      {"downgrades", by_name(forwarding.downgrades)},
+      {"io", by_name(health.data.io)},
+      {"memory", {{"live_heap_bytes", live_heap_bytes()}, {"link_buffer_bytes", health.link_buffer_bytes()}}},
+      {"cpu_ns",
+       {{"control", health.control_cpu.count()},
+        {"planner", health.planner_cpu.count()},
+        {"process", health.process_cpu.count()}}}};
 }
 
 }  // namespace plantain

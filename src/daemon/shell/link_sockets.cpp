@@ -27,14 +27,14 @@ void LinkSockets::send(PortNumber port, Channel channel, ByteView datagram) {
   const auto neighbor = neighbors_.find(port);
   if (neighbor == neighbors_.end()) return;
   if (const auto header = read_header(datagram); header && channel == Channel::kBeat) {
-    beat_sessions_[raw(port)] = header->to_session;
     unanswered_.note_session(port);
   } else if (header && header->kind == DatagramKind::kHello) {
     unanswered_.note_hello(port, neighbor->second.endpoint, std::chrono::steady_clock::now());
   }
-  ready_[raw(channel)].push_back({port,
-                                  {endpoint_of(neighbor->second.endpoint, channel), neighbor->second.outlet},
-                                  Bytes(datagram.begin(), datagram.end())});
+  ready_[raw(channel)].push_back(
+      {port,
+       {endpoint_of(neighbor->second.endpoint, channel), neighbor->second.outlet, kControlTos},
+       Bytes(datagram.begin(), datagram.end())});
 }
 
 void LinkSockets::flush() {
@@ -42,27 +42,6 @@ void LinkSockets::flush() {
     underlay_->send(channel, ready_[raw(channel)]);
     ready_[raw(channel)].clear();
   }
-}
-
-// Anyone can make an ICMP error, but only a host on the link's way has seen its session (as in RFC 5927).
-std::vector<PortNumber> LinkSockets::take_hints(Instant now) {
-  std::vector<PortNumber> hints;
-  for (const Unreachable& error : underlay_->take_errors(now)) {
-    for (const auto& [port, neighbor] : neighbors_) {
-      if (endpoint_of(neighbor.endpoint, Channel::kBeat) != error.destination) continue;
-      if (beat_sessions_[raw(port)] != load<DatagramHeader>(error.quoted.data()).to_session) continue;
-      hints.push_back(port);
-      break;
-    }
-  }
-  return hints;
-}
-
-// A socket that held less than one batch was not full, which spares most beats a system call.
-bool LinkSockets::dropped_beats() {
-  if (!std::exchange(read_many_beats_, false)) return false;
-  const std::uint64_t drops = underlay_->drops(Channel::kBeat);
-  return std::exchange(beat_drops_, drops) != drops;
 }
 
 std::uint64_t LinkSockets::drops() const {

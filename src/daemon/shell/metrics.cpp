@@ -81,6 +81,8 @@ void write_router(Exposition& out, const HealthSnapshot& health) {
                 health.beat_lateness);
   out.family("process_cpu_seconds_total", "CPU time of the whole process.").sample(health.process_cpu / 1.0s);
   out.family("live_heap_bytes", "Allocated and not yet freed.").sample(live_heap_bytes());
+  out.family("link_buffer_bytes", "Of that, what holds datagrams that are queued or unacknowledged.")
+      .sample(health.link_buffer_bytes());
 }
 
 void write_topology(Exposition& out, const HealthSnapshot& health) {
@@ -107,18 +109,42 @@ void write_ports(Exposition& out, const HealthSnapshot& health) {
     out.family(name, help);
     for (Port port : health.ports) out.sample(value(port), label("port", raw(port.settings.number)));
   };
-  out.family("link_status", "1 for the status that the link has.");
-  for (Port port : health.ports) {
-    for (std::uint8_t status = 0; status <= raw(LinkStatus::kSuspect); ++status) {
-      out.sample(status == raw(port.status), label("port", raw(port.settings.number)) + ',' +
-                                                 label("status", to_string(LinkStatus{status})));
+  const auto each_status = [&](std::string_view name, std::string_view help,
+                               LinkStatus PortReport::*verdict) {
+    out.family(name, help);
+    for (Port port : health.ports) {
+      for (std::uint8_t status = 0; status <= raw(LinkStatus::kSuspect); ++status) {
+        out.sample(status == raw(port.*verdict), label("port", raw(port.settings.number)) + ',' +
+                                                     label("status", to_string(LinkStatus{status})));
+      }
     }
-  }
+  };
+  each_status("link_status", "1 for the status that the link has.", &PortReport::status);
+  each_status("link_neighbor_status", "1 for the status that its far end gives it.",
+              &PortReport::neighbor_status);
   each_port("link_neighbor_id", "The router last heard on the port, or 0.",
             [](Port p) { return raw(p.neighbor); });
   each_port("link_cost", "The cost that this end advertises.", [](Port p) { return p.settings.cost; });
   each_port("link_drained", "1 while this end drains the link.", [](Port p) { return p.settings.drained; });
-  each_port("link_round_trip_seconds", "Of the handshake.", [](Port p) { return p.round_trip / 1.0s; });
+  const auto millionths = [&](LinkGauge gauge) {
+    return [&, gauge](Port p) { return static_cast<double>(health.figures_of(p).gauges(gauge)) / 1e6; };
+  };
+  each_port("link_round_trip_seconds", "The shortest of the last few.",
+            millionths(LinkGauge::kRoundTripMicroseconds));
+  each_port("link_loss_ratio", "Of the datagrams lately sent, before repair.",
+            millionths(LinkGauge::kLossPerMillion));
+  each_port("link_queue_seconds", "How long the oldest queued packet has waited.",
+            millionths(LinkGauge::kQueueMicroseconds));
+  each_port("link_rate_bytes_per_second", "Configured or learnt; 0 if unknown.",
+            [&](Port p) { return health.rate_of(p); });
+  each_port("link_fullness_ratio", "The share of that rate in use.",
+            [&](Port p) { return health.fullness_of(p); });
+  out.family("link_events_total", "What the data path has sent, repaired, dropped and marked.");
+  for (Port port : health.ports) {
+    health.figures_of(port).events.for_each([&](std::string_view event, std::uint64_t count) {
+      out.sample(count, label("port", raw(port.settings.number)) + ',' + label("event", event));
+    });
+  }
   each_port("link_downs_total", "Times the link was withdrawn.",
             [](Port p) { return p.counters.times_down; });
   each_port("link_costed_out_total", "Times the link was costed out.",
@@ -155,8 +181,6 @@ void write_packets(Exposition& out, const HealthSnapshot& health) {
   }
   out.family("control_overflows_total", "Datagrams that the control and beat sockets had no room for.")
       .sample(health.socket_drops);
-  out.family("stand_in_turns_total", "Beats for which the control thread was late and another spoke for it.")
-      .sample(health.stand_in_turns);
 }
 
 }  // namespace

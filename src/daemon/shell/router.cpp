@@ -19,6 +19,7 @@ enum Source : Poller::Sources {
   kInbox = 1 << 3,
   kInterfaces = 1 << 4,
   kProbeAnswers = 1 << 5,
+  kVerdicts = 1 << 6,
 };
 
 // A turn that begins later than this may have been held up after polling, so the poll is out of date.
@@ -95,6 +96,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
   poller_.watch_input(signals_.descriptor(), kSignals);
   poller_.watch_input(inbox_->descriptor(), kInbox);
   poller_.watch_input(data_.probe_answer_descriptor(), kProbeAnswers);
+  poller_.watch_input(data_.verdict_descriptor(), kVerdicts);
   guard_underlay();
   customers_.watch(inbox_, plane_, [this] { change_settings(settings()); });
   forget_lifted_drains();
@@ -128,6 +130,9 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   if (ready & kSignals) handle_signals(on_hangup);
   if (ready & kInterfaces) update_carrier();
   if (ready & kProbeAnswers) prober_.take_answers();
+  if (ready & kVerdicts) {
+    for (const LinkVerdict& verdict : data_.take_verdicts()) plane_.hear_verdict(verdict, now_);
+  }
   if (ready & kInbox) inbox_->run_waiting();
   plane_.advance(now_);
   sockets_.flush();
@@ -138,12 +143,10 @@ void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
   const auto receive = [this](ByteView datagram, const Endpoint& sender) {
     plane_.receive(datagram, sender, now_);
   };
-  if (ready & kBeatSocket) underlay_.read_errors(now_);
   if ((ready & kControlSocket) || (at_beat && now_ - plane_.next_beat() > kLateTurn)) {
     sockets_.read(Channel::kControl, receive);
   }
   if (at_beat || (ready & kBeatSocket)) read_beats(at_beat);
-  for (const PortNumber port : sockets_.take_hints(now_)) plane_.hint_unreachable(port);
 }
 
 // Beats can wait for the next beat, but junk that waited with them would fill the socket and shut them out.
@@ -153,7 +156,6 @@ void Router::read_beats(bool at_beat) {
     plane_.receive(datagram, sender, now_);
     if (refused_) junk_bytes_ += datagram.size() + kSocketBytesPerDatagram;
   });
-  if (sockets_.dropped_beats()) plane_.excuse_dropped_beats(now_);
   if (!at_beat) return;
   if (std::exchange(junk_bytes_, 0) >= kMuchJunk) junk_until_ = now_ + kJunkMemory;
   if (const bool junk = now_ < junk_until_; std::exchange(wakes_for_beats_, junk) != junk) {
@@ -208,7 +210,6 @@ void Router::begin_stopping() {
 
 void Router::leave() {
   inbox_->close();
-  stand_in_.speak_for(std::make_shared<PortTable>());
   plane_.leave(now_);  // With no advance(), so that forwarding keeps its sessions while it lingers.
   sockets_.flush();
   const Instant end = now_ + kLinger;
@@ -216,7 +217,6 @@ void Router::leave() {
     std::this_thread::sleep_until(underlay_.next_due());
     now_ = std::chrono::steady_clock::now();
     underlay_.begin_turn(now_, true);
-    underlay_.take_errors(now_);
     sockets_.flush();
   }
   std::this_thread::sleep_until(end);
@@ -267,10 +267,8 @@ HealthSnapshot Router::health() {
           .convergence = convergence_,
           .beat_lateness = beat_lateness_,
           .data = data_.counters(),
-          .stand_in_turns = stand_in_.turns(),
           .socket_drops = sockets_.drops(),
-          .sends_retried = underlay_.counts().sends_retried,
-          .send_failures = underlay_.counts().send_failures,
+          .send_failures = underlay_.send_failures(),
           .state_failures = state_.failures(),
           .control_cpu = cpu_time(CLOCK_THREAD_CPUTIME_ID),
           .planner_cpu = planner_cpu_,
@@ -302,19 +300,9 @@ void Router::report(const LinkStateEvent& event) {
   events_.record(event, now_);
 }
 
-DataArrivals Router::data_arrivals(PortNumber port) { return data_.arrivals(port); }
-
-std::uint64_t Router::local_drops() { return sockets_.drops() + data_.local_drops(); }
-
-void Router::flush_sends() {
-  sockets_.flush();
-  stand_in_.expect_beat(plane_.next_beat(), settings().timers);
-}
-
 void Router::publish(std::shared_ptr<const ForwardingTable> table) {
   const bool new_routes = std::exchange(published_routes_, table->routes) != table->routes;
   data_.publish(customers_.with_policy(*table));
-  stand_in_.speak_for(table->ports);
   if (new_routes) convergence_.published_routes(now_, std::chrono::steady_clock::now());
 }
 

@@ -1,8 +1,8 @@
 // The shell around one ControlPlane: sockets, clock, disk and threads. The control thread owns all of
 // it and is the only caller, except that any thread may use inbox() to have something done there.
 //
-// Threads: control (this), the data plane's workers, stand-in (for late beats), planner (path searches),
-// state (the disk), host (its TUN device and routes), log, and admin (one for each listener and client).
+// Threads: control (this), the data plane's workers, planner (path searches), state (the disk),
+// host (its TUN device and routes), log, and admin (one for each listener and client).
 #pragma once
 
 #include <functional>
@@ -19,7 +19,6 @@
 #include "daemon/shell/prober.hpp"
 #include "daemon/shell/signals.hpp"
 #include "daemon/shell/snapshots.hpp"
-#include "daemon/shell/stand_in.hpp"
 #include "daemon/shell/state_folder.hpp"
 #include "daemon/shell/wiring.hpp"
 
@@ -51,9 +50,8 @@ class Router final : private ControlShell {
   void fill_random(MutableByteView bytes) override;
   void reserve_sequence(Sequence limit) override;
   void report(const LinkStateEvent& event) override;
-  DataArrivals data_arrivals(PortNumber port) override;
-  std::uint64_t local_drops() override;
-  void flush_sends() override;
+  void check_link(PortNumber port) override { data_.check_link(port); }
+  void flush_sends() override { sockets_.flush(); }
   void publish(std::shared_ptr<const ForwardingTable> table) override;
   void start_job(std::unique_ptr<PlanJob> job) override;
 
@@ -83,7 +81,6 @@ class Router final : private ControlShell {
   Poller poller_;
   LinkSockets sockets_;
   ControlUnderlay& underlay_ = sockets_.underlay();
-  StandIn stand_in_{underlay_};
   std::optional<CarrierWatch> carrier_watch_;
   CustomerSide customers_;
   DataPlane data_;

@@ -4,6 +4,29 @@
 
 namespace plantain {
 
+const LinkFigures& HealthSnapshot::figures_of(const PortReport& port) const {
+  static const LinkFigures none;
+  const auto found = data.links.find(port.settings.number);
+  return found != data.links.end() ? found->second : none;
+}
+
+double HealthSnapshot::rate_of(const PortReport& port) const {
+  const double configured = port.settings.capacity_mbps * 1e6 / 8;
+  const auto learnt = static_cast<double>(figures_of(port).gauges(LinkGauge::kLearntBytesPerSecond));
+  return configured > 0 && learnt > 0 ? std::min(configured, learnt) : std::max(configured, learnt);
+}
+
+double HealthSnapshot::fullness_of(const PortReport& port) const {
+  const double rate = rate_of(port);
+  return rate > 0 ? static_cast<double>(figures_of(port).gauges(LinkGauge::kSentBytesPerSecond)) / rate : 0;
+}
+
+std::uint64_t HealthSnapshot::link_buffer_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [port, figures] : data.links) bytes += figures.gauges(LinkGauge::kBufferBytes);
+  return bytes;
+}
+
 std::vector<RouterId> HealthSnapshot::reachable_routers() const {
   std::vector<RouterId> reachable{table->self};
   for (std::size_t id = 1; id < table->routes->size(); ++id) {

@@ -32,15 +32,19 @@ struct HealthSnapshot {
   Convergence convergence;
   Histogram beat_lateness;
   DataPlaneCounters data;
-  std::uint64_t stand_in_turns = 0;
   std::uint64_t socket_drops = 0;  // Of the control and beat sockets, like `send_failures`.
-  std::uint64_t sends_retried = 0;
   std::uint64_t send_failures = 0;
   std::uint64_t state_failures = 0;
   Duration control_cpu{};
   Duration planner_cpu{};
   Duration process_cpu{};
 
+  const LinkFigures& figures_of(const PortReport& port) const;
+  // In bytes a second: configured, or learnt if that is less. 0 if it is not known.
+  double rate_of(const PortReport& port) const;
+  // The share of that rate that is in use, or 0.
+  double fullness_of(const PortReport& port) const;
+  std::uint64_t link_buffer_bytes() const;
   // With this router.
   std::vector<RouterId> reachable_routers() const;
   // How many reachable routers have each PairStatus. Empty in a legacy router.

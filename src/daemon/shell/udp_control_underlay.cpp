@@ -10,7 +10,7 @@ constexpr std::size_t kSendBatch = 32;
 }  // namespace
 
 UdpControlUnderlay::UdpControlUnderlay(const Endpoint& listen)
-    : sockets_{UdpSocket(listen), UdpSocket(endpoint_of(listen, Channel::kBeat), {.report_errors = true})} {}
+    : sockets_{UdpSocket(listen), UdpSocket(endpoint_of(listen, Channel::kBeat))} {}
 
 void UdpControlUnderlay::send(Channel channel, std::span<ControlDatagram> datagrams) {
   for (std::span<ControlDatagram> left = datagrams; !left.empty();) {
@@ -25,26 +25,8 @@ std::size_t UdpControlUnderlay::send_some(UdpSocket& socket, std::span<ControlDa
     headers[i] = {messages[i].prepare(datagrams[i].to, socket.bound_address(), datagrams[i].bytes)};
   }
   const int sent = ::sendmmsg(socket.descriptor(), headers.data(), datagrams.size(), 0);
-  short_batches_ += sent < std::ssize(datagrams);
-  if (sent > 0) return sent;
-  // An ICMP error about one neighbour fails the next send, to whichever neighbour that is.
-  send_failures_ += socket.send(datagrams.front().to, datagrams.front().bytes) != 0;
-  return 1;
-}
-
-void UdpControlUnderlay::send_sign_of_life(const ControlDatagram& datagram) {
-  sockets_[raw(Channel::kBeat)].send(datagram.to, datagram.bytes);
-}
-
-void UdpControlUnderlay::read_errors(Instant /*now*/) {
-  Unreachable error;
-  while (const std::optional<Endpoint> to = sockets_[raw(Channel::kBeat)].take_unreachable(error.quoted)) {
-    errors_.push_back({*to, error.quoted});
-  }
-}
-
-ControlIoCounts UdpControlUnderlay::counts() const {
-  return {short_batches_ + sockets_[raw(Channel::kBeat)].sends_retried(), send_failures_};
+  send_failures_ += sent <= 0;
+  return std::max(sent, 1);
 }
 
 }  // namespace plantain

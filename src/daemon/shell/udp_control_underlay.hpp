@@ -1,7 +1,7 @@
 // The real control and beat sockets.
 #pragma once
 
-#include <utility>
+#include <array>
 
 #include "daemon/shell/control_underlay.hpp"
 
@@ -16,19 +16,14 @@ class UdpControlUnderlay final : public ControlUnderlay {
     return sockets_[raw(channel)].receive(batch);
   }
   void send(Channel channel, std::span<ControlDatagram> datagrams) override;
-  void send_sign_of_life(const ControlDatagram& datagram) override;
-  void read_errors(Instant now) override;
-  std::vector<Unreachable> take_errors(Instant /*now*/) override { return std::exchange(errors_, {}); }
   std::uint64_t drops(Channel channel) const override { return sockets_[raw(channel)].drops(); }
-  ControlIoCounts counts() const override;
+  std::uint64_t send_failures() const override { return send_failures_; }
 
  private:
   // Returns how many were sent or given up on: at least one.
   std::size_t send_some(UdpSocket& socket, std::span<ControlDatagram> datagrams);
 
   std::array<UdpSocket, 2> sockets_;  // By channel.
-  std::vector<Unreachable> errors_;
-  std::uint64_t short_batches_ = 0;
   std::uint64_t send_failures_ = 0;
 };
 

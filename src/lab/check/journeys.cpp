@@ -6,6 +6,32 @@
 #include "lab/trace/router_trace.hpp"
 
 namespace plantain {
+namespace {
+
+// One that fits no earlier record of its router stays, and so counts as a second visit.
+void merge_taken_back(Journey& journey) {
+  std::vector<Hop>& hops = journey.hops;
+  for (auto again = hops.begin(); again != hops.end();) {
+    const auto first =
+        !again->visit.is_taken_back ? again : std::find_if(hops.begin(), again, [&](const Hop& hop) {
+          return hop.router == again->router && hop.visit.out == again->visit.in;
+        });
+    if (first == again) {
+      ++again;
+      continue;
+    }
+    journey.withdrawn.push_back(*first);
+    first->time = again->time;
+    first->link = again->link;
+    first->visit.out = again->visit.out;
+    first->visit.drop = again->visit.drop;
+    first->visit.marked_out = again->visit.marked_out;
+    if (again->visit.downgrade != 0) first->visit.downgrade = again->visit.downgrade;
+    again = hops.erase(again);
+  }
+}
+
+}  // namespace
 
 Duration widen(ShortTime time, Instant zero, Duration near) {
   const Instant expected = std::chrono::floor<std::chrono::microseconds>(zero + near);
@@ -91,6 +117,7 @@ JourneyStore::JourneyStore(const Run& run, const PacketIndex& index, unsigned th
 void JourneyStore::read(std::uint64_t packet, Duration due, std::span<const Duration> clock_errors,
                         Journey& journey) const {
   journey.hops.clear();
+  journey.withdrawn.clear();
   journey.joined = 0;
   journey.path_id = {};
   if (!has(packet)) return;
@@ -108,6 +135,7 @@ void JourneyStore::read(std::uint64_t packet, Duration due, std::span<const Dura
   }
   const std::uint8_t* path_id = path_ids_[position];
   if (path_id) journey.path_id = {path_id, load<std::uint16_t>(path_id - 2)};
+  merge_taken_back(journey);
   join(journey);
 }
 

@@ -28,8 +28,9 @@ struct Hop {
 
 struct Journey {
   std::vector<Hop> hops;
-  std::size_t joined = 0;  // This many hops lead on from the ingress with no record missing.
-  ByteView path_id;        // As stamped at the ingress.
+  std::vector<Hop> withdrawn;  // Ways out that a router chose first, and took the packet back from.
+  std::size_t joined = 0;      // This many hops lead on from the ingress with no record missing.
+  ByteView path_id;            // As stamped at the ingress.
 
   bool is_unbroken() const { return joined == hops.size(); }
   bool ends_in_delivery() const { return is_unbroken() && !hops.empty() && hops.back().delivers(); }

@@ -111,14 +111,16 @@ double RecoveryJudge::expected_loss(RouterPair pair, std::size_t window) {
 
 void RecoveryJudge::look_for_failed_links(const Packet& packet) {
   const Timeline& timeline = evidence_.timeline;
-  for (const Hop& hop : packet.journey.hops) {
-    if (!hop.forwards() || !timeline.link_at(hop.link, hop.time).failed) continue;
+  const auto judge = [&](const Hop& hop) {
+    if (!hop.forwards() || !timeline.link_at(hop.link, hop.time).failed) return;
     const std::optional<std::size_t> window = timeline.window_at(hop.time);
-    if (!window) continue;
+    if (!window) return;
     const QuietWindow& quiet = timeline.windows()[*window];
-    if (hop.time < quiet.from + kRecoveryTime || hop.time + kClockDoubt >= quiet.to) continue;
+    if (hop.time < quiet.from + kRecoveryTime || hop.time + kClockDoubt >= quiet.to) return;
     windows_[*window].on_failed_links[hop.link].count(packet, true);
-  }
+  };
+  std::ranges::for_each(packet.journey.hops, judge);
+  std::ranges::for_each(packet.journey.withdrawn, judge);
 }
 
 void RecoveryJudge::absorb(const RecoveryJudge& other) {

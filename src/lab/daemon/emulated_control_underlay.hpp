@@ -1,8 +1,6 @@
 // The lab's emulated links, applied to what the control thread sends.
 #pragma once
 
-#include <map>
-
 #include "daemon/shell/control_underlay.hpp"
 #include "lab/emulation/conditions_file.hpp"
 #include "lab/emulation/delay_line.hpp"
@@ -19,16 +17,12 @@ class EmulatedControlUnderlay final : public ControlUnderlay {
     return real_->receive(channel, batch);
   }
   void send(Channel channel, std::span<ControlDatagram> datagrams) override;
-  // The link may lose it, but does not delay it, so a stalled link loses it.
-  void send_sign_of_life(const ControlDatagram& datagram) override;
-  void read_errors(Instant now) override;
-  std::vector<Unreachable> take_errors(Instant now) override;
   // Delayed beats wait for the next beat, which saves a wake-up for each and keeps their spacing even.
   void begin_turn(Instant now, bool at_beat) override;
   Instant next_due() const override;
   bool has_carrier(PortNumber port) const override { return conditions_.get(port).carrier; }
   std::uint64_t drops(Channel channel) const override { return real_->drops(channel); }
-  ControlIoCounts counts() const override { return real_->counts(); }
+  std::uint64_t send_failures() const override { return real_->send_failures(); }
 
  private:
   struct Line {
@@ -41,10 +35,7 @@ class EmulatedControlUnderlay final : public ControlUnderlay {
   std::unique_ptr<ControlUnderlay> real_;
   ConditionsFile conditions_;
   std::array<Line, 2> lines_;  // By channel.
-  std::map<PortNumber, Endpoint> beat_destinations_;
-  DelayLine<Unreachable> errors_;
   Random random_;
-  Random stand_ins_random_;
 };
 
 }  // namespace plantain

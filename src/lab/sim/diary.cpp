@@ -35,6 +35,9 @@ struct Wording {
     return fmt::format("rejects a datagram ({})", to_string(rejected.reason));
   }
   std::string operator()(const DuplicateId&) const { return "believes that another router has its id"; }
+  std::string operator()(const DataBlocked& blocked) const {
+    return port_text(blocked.port) + " carries no data";
+  }
   std::string operator()(const PortRewired& rewired) const {
     return port_text(rewired.port) + " was rewired";
   }

@@ -110,12 +110,6 @@ void Fabric::transmit(RouterIndex from, PortNumber port, Channel channel, ByteVi
   if (random_.chance(hosts_.replay_share)) {
     convey(fibre, channel, bytes, departure + fate.delays[0] + any_scale_between(random_, 1ms, 3s));
   }
-
-  const Machine& receiver = machines_[fibre.to];
-  if (receiver.listening || !hosts_.icmp) return;
-  const Fibre& back = receiver.fibres[raw(fibre.to_port) - 1];
-  const LinkConditions way_back = back.link->conditions();
-  if (!way_back.cut) convey(back, Channel::kControl, {}, departure + 2 * way_back.delay);
 }
 
 void Fabric::convey(const Fibre& fibre, Channel channel, ByteView bytes, Instant arrival) {
@@ -151,14 +145,6 @@ void Fabric::update(LinkIndex link) {
 
 bool Fabric::has_carrier(RouterIndex router, PortNumber port) const {
   return machines_[router].fibres[raw(port) - 1].link->conditions().carrier;
-}
-
-bool Fabric::carries_data() const {
-  return std::any_of(machines_.begin(), machines_.end(), [](const Machine& machine) {
-    const Instant next =
-        std::min(machine.sockets[raw(Channel::kData)].next_arrival(), machine.customers.next_arrival());
-    return next != kNever && machine.threads[raw(Thread::kData)].held_until != kNever;
-  });
 }
 
 }  // namespace plantain::sim

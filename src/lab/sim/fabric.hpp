@@ -48,9 +48,6 @@ class Fabric {
   std::vector<Datagram>& read(RouterIndex router, Channel channel);
   std::vector<Datagram>& read_customers(RouterIndex router);
   std::uint64_t overflows(RouterIndex router) const;
-  std::uint64_t overflows(RouterIndex router, Channel channel) const {
-    return machines_[router].sockets[raw(channel)].overflows();
-  }
 
   void transmit(RouterIndex from, PortNumber port, Channel channel, ByteView bytes, Instant departure);
   // One that has been read, if there is one: allocating each datagram anew would dominate a run.
@@ -60,7 +57,6 @@ class Fabric {
   void update(LinkIndex link);
   EmulatedLink& link(LinkEnd end) { return links_[2 * end.link + end.side]; }
   bool has_carrier(RouterIndex router, PortNumber port) const;
-  bool carries_data() const;
 
   // Sums up the time and the bytes of every datagram so far.
   std::uint64_t fingerprint() const { return fingerprint_; }

@@ -22,7 +22,6 @@ Hosts draw_rough_hosts(const Scenario& scenario) {
       .late_job_share = one_of(random, {0.0, 0.02}),
       .replay_share = one_of(random, {0.0, 0.002, 0.02}),
       .socket_bytes = one_of(random, {kStockSocketBytes, Hosts{}.socket_bytes}),
-      .icmp = random.chance(0.5),
       .roll_keys = random.chance(0.2),
   };
 }

@@ -21,7 +21,6 @@ struct Hosts {
   double late_job_share = 0;
   double replay_share = 0;  // Of datagrams: the underlay delivers a second copy up to seconds later.
   std::size_t socket_bytes = std::size_t{4} << 20;  // Of each socket, bookkeeping included.
-  bool icmp = true;  // Whether a datagram to a stopped router brings back an error.
   bool roll_keys = false;
 };
 

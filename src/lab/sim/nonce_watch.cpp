@@ -2,11 +2,19 @@
 
 namespace plantain::sim {
 
-void NonceWatch::use(Counters& counters, const DatagramHeader& header) {
+void NonceWatch::use(Counters& counters, const DatagramHeader& header, std::uint64_t tag) {
+  constexpr std::size_t kRemembered = 256;
   ++checked_;
-  std::uint64_t& highest = counters.at(raw(header.kind));
-  if (header.counter <= highest) ++repeats_;
-  highest = std::max(highest, header.counter);
+  Uses& uses = counters[header.kind];
+  if (is_data(header.kind)) {
+    uses.recent.resize(kRemembered);
+    auto& earlier = uses.recent[header.counter % kRemembered];
+    repeats_ += earlier.first == header.counter && earlier.second != tag;
+    earlier = std::max(earlier, std::pair(header.counter, tag));
+  } else {
+    repeats_ += header.counter <= uses.highest;
+  }
+  uses.highest = std::max(uses.highest, header.counter);
 }
 
 SenderNonces::KnownKey& SenderNonces::last_key(PortNumber port) {
@@ -23,7 +31,8 @@ SenderNonces::KnownKey& SenderNonces::learn(const LinkSession& session) {
 }
 
 void SenderNonces::sent_data(const LinkSession& session, ByteView datagram) {
-  watch_.use(*learn(session).counters, load<DatagramHeader>(datagram.data()));
+  watch_.use(*learn(session).counters, load<DatagramHeader>(datagram.data()),
+             load<std::uint64_t>(datagram.last(kTagSize).data()));
 }
 
 void SenderNonces::sent_control(PortNumber port, ByteView datagram) {

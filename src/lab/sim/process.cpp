@@ -22,8 +22,7 @@ Process::Process(RouterIndex router, const Surroundings& surroundings, Storage& 
       nonces_(surroundings.nonces),
       clock_lead_(any_scale_between(fabric_.random(), 1ms, 10'000h) - fabric_.now().time_since_epoch()),
       busy_until_(fabric_.now()),
-      forwarder_({.burst_bytes = 4096,
-                  .reassembly_slots = 32,
+      forwarder_({.links = {.burst_bytes = 4096},
                   .observer = this,
                   .legacy_routing = surroundings.legacy_trail_rule ? nullptr : route_like_a_stock_router},
                  *this) {
@@ -32,10 +31,7 @@ Process::Process(RouterIndex router, const Surroundings& surroundings, Storage& 
                    fabric_.now() + clock_lead_);
 }
 
-void Process::run(Thread thread) {
-  install_due_table();
-  thread == Thread::kControl ? run_control() : run_data();
-}
+void Process::run(Thread thread) { thread == Thread::kControl ? run_control() : run_data(); }
 
 void Process::signal(bool& flag) {
   flag = true;
@@ -47,7 +43,8 @@ void Process::run_control() {
   busy_until_ = fabric_.now();
   handle_signals(now);
   read(Channel::kControl, now);
-  if (now >= control_->next_beat()) read_beats(now);
+  if (now >= control_->next_beat()) read(Channel::kBeat, now);
+  for (const LinkVerdict& verdict : std::exchange(verdicts_, {})) control_->hear_verdict(verdict, now);
   if (job_done_ <= fabric_.now()) {
     job_done_ = kNever;
     job_->run();
@@ -81,25 +78,20 @@ void Process::handle_signals(Instant now) {
 void Process::read(Channel channel, Instant now) {
   for (const Datagram& datagram : fabric_.read(router_, channel)) {
     const Endpoint& neighbor = control_->settings().ports[raw(datagram.port) - 1].neighbor_address;
-    if (datagram.bytes.empty()) {
-      control_->hint_unreachable(datagram.port);
-    } else {
-      control_->receive(datagram.bytes, endpoint_of(neighbor, channel), now);
-    }
+    control_->receive(datagram.bytes, endpoint_of(neighbor, channel), now);
   }
 }
 
-void Process::read_beats(Instant now) {
-  const std::uint64_t dropped = fabric_.overflows(router_, Channel::kBeat);
-  read(Channel::kBeat, now);
-  if (fabric_.overflows(router_, Channel::kBeat) != dropped) control_->excuse_dropped_beats(now);
-}
-
 void Process::run_data() {
+  forwarder_.set_time(fabric_.now() + clock_lead_);
+  install_due_table();
+  for (const PortNumber port : std::exchange(links_to_check_, {})) forwarder_.check_link(port);
   for (const Datagram& datagram : fabric_.read(router_, Channel::kData)) forwarder_.receive(datagram.bytes);
   for (Datagram& packet : fabric_.read_customers(router_)) forwarder_.inject(packet.bytes);
-  forwarder_.flush();
-  fabric_.sleep(router_, Thread::kData, forwarder_.age_held(fabric_.now()), fabric_.now());
+  const Instant due = forwarder_.advance();
+  const Instant new_ports = ports_due_ > fabric_.now() ? ports_due_ : kNever;
+  fabric_.sleep(router_, Thread::kData, std::min(due == kNever ? kNever : due - clock_lead_, new_ports),
+                fabric_.now());
 }
 
 void Process::install_due_table() {
@@ -126,9 +118,22 @@ void Process::report(const LinkStateEvent& event) {
 }
 
 void Process::publish(std::shared_ptr<const ForwardingTable> table) {
-  ports_ = table->ports;
   busy_until_ += fabric_.draw(fabric_.hosts().compute);
+  if (std::exchange(ports_, table->ports) != ports_) {
+    ports_due_ = busy_until_;
+    fabric_.wake(router_, Thread::kData, ports_due_);
+  }
   due_tables_.emplace_back(busy_until_, std::move(table));
+}
+
+void Process::check_link(PortNumber port) {
+  links_to_check_.push_back(port);
+  fabric_.wake(router_, Thread::kData, fabric_.now());
+}
+
+void Process::judge(const LinkVerdict& verdict) {
+  verdicts_.push_back(verdict);
+  fabric_.wake(router_, Thread::kControl, fabric_.now());
 }
 
 void Process::start_job(std::unique_ptr<PlanJob> job) {
@@ -137,7 +142,8 @@ void Process::start_job(std::unique_ptr<PlanJob> job) {
   job_done_ = busy_until_ + fabric_.draw(late ? kLateJob : fabric_.hosts().plan_job);
 }
 
-void Process::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) {
+void Process::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
+                   std::uint8_t /*tos*/) {
   for_each_segment(datagrams, segment_size, [&](ByteView datagram) {
     nonces_.sent_data(link, datagram);
     fabric_.transmit(router_, link.port, Channel::kData, datagram, fabric_.now());

@@ -54,7 +54,6 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   void run_control();
   void handle_signals(Instant now);
   void read(Channel channel, Instant now);
-  void read_beats(Instant now);
   void run_data();
   void install_due_table();
 
@@ -62,13 +61,13 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   void fill_random(MutableByteView bytes) override;
   void reserve_sequence(Sequence limit) override { storage_.reserved = limit; }
   void report(const LinkStateEvent& event) override;
-  DataArrivals data_arrivals(PortNumber port) override { return forwarder_.arrivals(port); }
-  std::uint64_t local_drops() override { return fabric_.overflows(router_); }
+  void check_link(PortNumber port) override;
   void flush_sends() override {}
   void publish(std::shared_ptr<const ForwardingTable> table) override;
   void start_job(std::unique_ptr<PlanJob> job) override;
 
-  void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size) override;
+  void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) override;
+  void judge(const LinkVerdict& verdict) override;
   void deliver(ByteView ip_packet) override { surroundings_.customers.receive(router_, ip_packet); }
   void observe(const PacketEvent& event) override;
 
@@ -86,6 +85,11 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   bool stop_signalled_ = false;
   Instant exit_at_ = kNever;
   bool exited_ = false;
+
+  // On their way from one thread to the other.
+  std::vector<LinkVerdict> verdicts_;
+  std::vector<PortNumber> links_to_check_;
+  Instant ports_due_{};
 
   std::unique_ptr<PlanJob> job_;
   Instant job_done_ = kNever;

@@ -41,9 +41,7 @@ void play_scenario(Network& network, const Progress& progress) {
     network.play(event);
   }
   run_until(duration);
-  while (network.fabric().carries_data() && network.now() < zero + duration + kLongestTransit) {
-    network.run_until(network.now() + kInspectionInterval);
-  }
+  network.run_until(zero + duration + kLongestTransit);
 }
 
 // An impaired or stalled link is costed in and out without any change, so a network with one is never stable.

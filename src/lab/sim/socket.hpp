@@ -12,7 +12,7 @@ namespace plantain::sim {
 struct Datagram {
   Instant arrival;
   PortNumber port{};  // The receiver's end of the link that carries it.
-  Bytes bytes;        // Empty: an ICMP error about something sent on that link.
+  Bytes bytes;
 };
 
 // A UDP socket, together with what is still on the wire towards it. A reader always reads it empty,

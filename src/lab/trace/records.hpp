@@ -39,9 +39,11 @@ constexpr ShortTime short_time(Instant time) {
 struct Visit {
   std::uint64_t packet = 0;
   ShortTime time{};
-  PortNumber in{};        // kNone: from a customer.
-  PortNumber out{};       // kNone: not forwarded.
-  std::uint8_t drop = 0;  // A DropReason.
+  PortNumber in{};            // kNone: from a customer.
+  PortNumber out{};           // kNone: not forwarded.
+  std::uint8_t drop : 7 = 0;  // A DropReason.
+  // No second visit: the router took the packet back from the link on port `in`, and decided anew.
+  bool is_taken_back : 1 = false;
   // What the header said on arrival and on leaving or delivery. A legacy router leaves these clear.
   bool stamped_in : 1 = false;
   bool marked_in : 1 = false;

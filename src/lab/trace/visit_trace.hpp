@@ -18,6 +18,7 @@ void record_visit(VisitWriter& writer, const PacketEvent& event, Clock now) {
                  .in = event.in_port,
                  .out = event.out_port,
                  .drop = raw(event.drop),
+                 .is_taken_back = event.is_taken_back,
                  .stamped_in = !event.path_id.empty() && event.in_port != PortNumber::kNone,
                  .marked_in = marked_in,
                  .stamped_out = !event.path_id.empty(),

@@ -16,7 +16,7 @@ constexpr double kEnvelope = kUnderlayHeaders + kHeaderSize + kTagSize;
 // Each packet is counted as a record in a datagram of its own, and a long one's second datagram is not.
 double wire_mbps(const DirectionLoad& load, const Scenario& scenario) {
   const double packet =
-      kEnvelope + sizeof(SegmentPrefix) + sizeof(RecordHeader) + mean_packet_size(scenario.traffic);
+      kEnvelope + sizeof(DataPrefix) + sizeof(RecordHeader) + mean_packet_size(scenario.traffic);
   const double beats = kEnvelope / to_seconds(scenario.timers.beat);
   return (load.pps * packet + load.trail_hops * kTrailHopSize + beats) * 8e-6;
 }

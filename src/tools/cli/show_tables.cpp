@@ -55,9 +55,13 @@ std::string status_table(const Json& status) {
   return table.to_string();
 }
 
+std::string percent(const Json& share) {
+  return share.is_null() ? cell(share) : fmt::format("{:.1f}%", share.get<double>() * 100);
+}
+
 std::string neighbors_table(const Json& ports) {
-  TextTable table({"PORT", "NEIGHBOR", "ADDRESS", "ITS PORT", "STATUS", "FOR (s)", "COST", "RTT (ms)",
-                   "PACKETS IN", "PACKETS OUT"});
+  TextTable table({"PORT", "NEIGHBOR", "ADDRESS", "ITS PORT", "STATUS", "ITS STATUS", "FOR (s)", "COST",
+                   "RTT (ms)", "LOSS", "REPAIRS", "QUEUE (ms)", "FULL", "PACKETS IN", "PACKETS OUT"});
   for (const Json& port : ports) {
     const auto field = [&](const char* key) { return cell(port.at(key)); };
     std::string status = field("status");
@@ -65,8 +69,10 @@ std::string neighbors_table(const Json& ports) {
     if (port.at("neighbor").is_null()) status += " (no answer yet)";
     if (port.at("drained").get<bool>()) status += ", drained";
     table.add_row({field("port"), router_name(port.at("neighbor")), field("address"), field("neighbor_port"),
-                   status, field("since_s"), field("cost"), field("round_trip_ms"),
-                   cell(port.at("counters").at("packets_in")), cell(port.at("counters").at("packets_out"))});
+                   status, field("neighbor_status"), field("since_s"), field("cost"), field("round_trip_ms"),
+                   percent(port.at("loss")), cell(port.at("link").at("repairs")), field("queue_ms"),
+                   percent(port.at("fullness")), cell(port.at("counters").at("packets_in")),
+                   cell(port.at("counters").at("packets_out"))});
   }
   return table.to_string();
 }

@@ -1,0 +1,1 @@
+plantain_library(link plantain_wire PkgConfig::absl)

@@ -1,0 +1,49 @@
+// Which counters of one stream have been accepted: the replay check, and the source of acknowledgements. It
+// keeps the gaps and not a window, so it covers all that the sender may send again, at any rate.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/base/time.hpp"
+#include "core/wire/link_report.hpp"
+
+namespace plantain {
+
+class Arrivals {
+ public:
+  // A datagram that would open one more is treated as lost.
+  static constexpr std::size_t kMostGaps = 4096;
+
+  // How long the datagram had been missed. Null if it is refused: each counter is accepted at most once.
+  std::optional<Duration> accept(std::uint64_t counter, Instant now) {
+    if (counter != highest_ + 1 || counter <= fence_) return accept_out_of_order(counter, now);
+    highest_ = counter;
+    highest_came_ = now;
+    return Duration{};
+  }
+
+  void apply(const Limits& limits);
+
+  // Nothing up to this is missed.
+  std::uint64_t settled() const { return gaps_.empty() ? highest_ : gaps_.front().first - 1; }
+  bool has_gaps() const { return !gaps_.empty(); }
+  std::uint64_t highest() const { return highest_; }
+  std::uint64_t fence() const { return fence_; }
+  ArrivalTime arrival(Instant now) const;
+  Acknowledgement describe(std::size_t most_gaps, Instant now) const;
+
+ private:
+  struct Gap : CounterRange {
+    Instant opened;
+  };
+
+  std::optional<Duration> accept_out_of_order(std::uint64_t counter, Instant now);
+
+  std::uint64_t highest_ = 0;
+  std::uint64_t fence_ = 0;
+  Instant highest_came_ = kNever;
+  std::vector<Gap> gaps_;  // In order.
+};
+
+}  // namespace plantain

@@ -1,0 +1,372 @@
+#include "core/link/data_link.hpp"
+
+#include <cmath>
+
+namespace plantain {
+namespace {
+
+// Beyond two round trips. A packet that is later still is of no use.
+constexpr Duration kLifetime = 1s;
+// Between polls while answers are overdue; it grows with the silence.
+constexpr Duration kShortestPollGap = 3ms;
+constexpr Duration kLongestPollGap = 15ms;
+// A link that has lost lately is polled this often, so that it is graded without traffic too.
+constexpr Duration kLossyPollGap = 20ms;
+// Polls take at most this part of a link whose rate is known.
+constexpr double kPollPart = 20;
+constexpr double kPollBytes = 128;
+// Every so many reviews an idle link's poll is full size, or one that drops only large datagrams would look
+// well.
+constexpr unsigned kReviewsPerFullSizePoll = 3;
+constexpr unsigned kReviewsPerTrim = 10;
+
+// Both ends begin at the same lane, so that acknowledgements can ride on returning data, and a hub's
+// neighbours begin at different ones, so that they spread over its workers.
+unsigned own_lane(const LinkContext& context, RouterId neighbor) {
+  unsigned lane = (raw(context.self) + raw(neighbor)) % kLanes;
+  while (!context.settings.owns(lane)) lane = (lane + 1) % kLanes;
+  return lane;
+}
+
+bool has_sound_place(ByteView body, std::uint64_t counter) {
+  if (body.size() < sizeof(DataPrefix)) return false;
+  const StreamPlace place = load<DataPrefix>(body.data()).place;
+  return place.continued == 0 ||
+         (place.continued <= body.size() - sizeof(DataPrefix) && place.offset >= sizeof(RecordHeader) &&
+          std::size_t{place.offset} + place.continued <= kMaxRecordSize && place.back != 0 &&
+          place.back < counter);
+}
+
+}  // namespace
+
+InboundStream& DataLink::Lane::of(TrafficClass traffic_class) {
+  std::unique_ptr<InboundStream>& stream = streams[raw(traffic_class)];
+  if (!stream) stream = std::make_unique<InboundStream>();
+  return *stream;
+}
+
+DataLink::DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures)
+    : context_(context),
+      figures_(figures),
+      queues_(context, *terms.session, monitor_.rate),
+      bytes_at_review_(figures.events(LinkEvent::kBytesSent)),
+      last_review_(context.now),
+      verdict_{terms.session->port, terms.session->epoch, context.settings.worker, context.settings.workers} {
+  set_terms(terms);
+  lane_of(own_lane(context, session_->neighbor));
+}
+
+void DataLink::set_terms(const LinkTerms& terms) {
+  if (std::exchange(session_, terms.session) != session_) keys_.use(*session_);
+  queues_.set_capacity(terms.capacity);
+  monitor_.silence.set_limits(terms.silence);
+  due_ = {};
+}
+
+void DataLink::retire() {
+  finished_at_ = context_.now + kLifetime;
+  figures_.gauges = {};
+  note_new_routes(true);
+}
+
+void DataLink::note_new_routes(bool avoid_this_link) {
+  is_avoided_ = has_new_routes_ = avoid_this_link;
+  if (avoid_this_link) due_ = {};
+}
+
+void DataLink::check() {
+  if (!monitor_.is_quiet(context_.now)) poll(queues_.of(TrafficClass::kDefault));
+  due_ = {};
+}
+
+DataLink::Lane& DataLink::lane_of(unsigned number) {
+  for (const auto& lane : lanes_) {
+    if (lane->number == number) return *lane;
+  }
+  return *lanes_.emplace_back(new Lane{number});
+}
+
+bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
+  const QueueVerdict verdict = queue.is_overfull
+                                   ? QueueVerdict::kDrop
+                                   : queue.pie.judge(queue.stream.queued_bytes(), (tos & kEcnBits) != 0);
+  if (verdict == QueueVerdict::kMark) record.header.flags |= RecordHeader::kCongested;
+  figures_.events[LinkEvent::kQueueMarks].add(verdict == QueueVerdict::kMark);
+  figures_.events[LinkEvent::kQueueDrops].add(verdict == QueueVerdict::kDrop);
+  due_ = {};
+  return verdict != QueueVerdict::kDrop;
+}
+
+DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView datagram) {
+  if (!has_sound_place(body_of(datagram), header.counter)) return {DatagramDrop::kMalformed};
+  if (const DatagramDrop drop = keys_.verify(header.key, datagram); drop != DatagramDrop::kNone)
+    return {drop};
+  Lane& lane = lane_of(lane_in(header.kind));
+  InboundStream& stream = lane.of(class_in(header.kind));
+  const std::optional<Duration> delay = stream.accept(header.counter, context_.now);
+  due_ = {};
+  if (!delay) return {DatagramDrop::kReplayed};
+
+  if (&lane != lanes_[0].get()) return {.stream = &stream, .repair_delay = *delay};
+  monitor_.silence.note_data(context_.now);
+  if (ClassQueue* queue = queues_.find(class_in(header.kind))) {
+    const auto prefix = load<DataPrefix>(body_of(datagram).data());
+    const std::uint64_t highest = queue->stream.widen(prefix.acknowledged);
+    if (queue->stream.is_news(highest)) {
+      take_answers(*queue, {Acknowledgement{.highest = highest, .arrival = prefix.arrival}}, false);
+    }
+  }
+  return {.stream = &stream, .repair_delay = *delay};
+}
+
+DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView datagram, bool is_detoured) {
+  if (const DatagramDrop drop = keys_.verify(header.key, datagram); drop != DatagramDrop::kNone) return drop;
+  if (!context_.settings.owns(lane_in(header.kind))) {
+    context_.shell.pass_on(datagram, is_detoured);
+    return DatagramDrop::kNone;
+  }
+  Lane& lane = lane_of(lane_in(header.kind));
+  if (!lane.reports_received.accept(header.counter)) return DatagramDrop::kReplayed;
+  const std::optional<LinkReport> report = decode_link_report(body_of(datagram));
+  if (!report) return DatagramDrop::kMalformed;
+  due_ = {};
+
+  for (std::size_t index = 0; index < kTrafficClasses; ++index) {
+    const ClassReport& part = (*report)[index];
+    const auto traffic_class = static_cast<TrafficClass>(index);
+    if (part.limits) lane.of(traffic_class).apply(*part.limits);
+    if (part.limits && is_detoured) {
+      LinkReport answer;
+      answer[index].acknowledgement = lane.of(traffic_class).describe(kMostGapsInReport, context_.now);
+      send_detoured(lane, answer);
+    }
+    if (part.poll && !is_detoured) lane.of(traffic_class).note_poll(*part.poll, context_.now);
+    ClassQueue* queue = queues_.find(traffic_class);
+    if (part.acknowledgement && queue != nullptr && &lane == lanes_[0].get())
+      take_answers(*queue, part, is_detoured);
+  }
+  return DatagramDrop::kNone;
+}
+
+// What came by another way says nothing of this link.
+void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool is_detoured) {
+  const Instant now = context_.now;
+  const Acknowledgement& ack = *report.acknowledgement;
+  const OutboundStream::Progress progress = queue.stream.acknowledge(ack, now);
+  if (is_detoured) return;
+  monitor_.note_progress(queue.traffic_class, progress, ack.arrival.held_microseconds * 1us, now);
+  if (const auto outcome = report.answer ? queue.stream.note_answer(*report.answer, ack) : std::nullopt) {
+    monitor_.note_poll(*outcome, now);
+  }
+  owes_limits_ |= !ack.gaps.empty() && queue.stream.limits().has_value();
+}
+
+Instant DataLink::advance() {
+  const Instant now = context_.now;
+  if (now < due_) return due_;
+  std::array<Instant, kTrafficClasses> unanswered{};
+  due_ = finished_at_;
+  const auto next = [this](Instant at) { due_ = std::min(due_, at); };
+
+  queues_.for_each([&](ClassQueue& queue) { next(repair(queue, unanswered[raw(queue.traffic_class)])); });
+  next(hand_over());
+  if (is_retired()) return due_;
+  if (now >= next_review_) review();
+  next(transmit(false));
+  queues_.for_each(
+      [&](ClassQueue& queue) { next(poll_if_overdue(queue, unanswered[raw(queue.traffic_class)])); });
+  if (now >= next_idle_poll_) {
+    const bool is_idle = now - monitor_.last_answer() >= poll_time() / 2 && !monitor_.is_quiet(now);
+    if (is_idle) poll(queues_.of(TrafficClass::kDefault), std::exchange(owes_full_size_poll_, false));
+    next_idle_poll_ = poll_time() < kReviewInterval ? now + poll_time() : next_review_;
+  }
+  for (const auto& lane : lanes_) next(send_due_reports(*lane));
+
+  const bool is_quiet = monitor_.is_quiet(now);
+  figures_.events[LinkEvent::kQuietSpells].add(is_quiet && !std::exchange(was_quiet_, is_quiet));
+  was_quiet_ = is_quiet;
+  LinkVerdict verdict = verdict_;
+  verdict.liveness = monitor_.liveness(now);
+  verdict.loss_grade = monitor_.loss.grade();
+  if (std::exchange(verdict_, verdict) != verdict) context_.shell.judge(verdict);
+  next(std::min({monitor_.next_change(now), next_review_, next_idle_poll_}));
+  return due_;
+}
+
+Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
+  const Duration lifetime = is_finished() ? 0ns : kLifetime + 2 * monitor_.silence.round_trip();
+  const OutboundStream::Review review = queue.stream.review(monitor_.loss_wait(), lifetime, context_.now);
+  monitor_.note_losses(review.lost, context_.now);
+  unanswered = review.unanswered;
+  return review.next;
+}
+
+// Rule L8. What never left is taken back at once. The rest waits for the neighbour to say what it refuses.
+Instant DataLink::hand_over() {
+  const Instant now = context_.now;
+  if (!is_retired() && !(is_avoided_ && monitor_.is_quiet(now))) return kNever;
+  const bool reconsiders = std::exchange(has_new_routes_, false);
+  LinkReport demand;
+  bool awaits_answer = false;
+  queues_.for_each([&](ClassQueue& queue) {
+    queue.stream.fence();
+    if (reconsiders) queue.stream.take_back_queued(now);
+    if (!queue.stream.awaits_fence()) return;
+    demand[raw(queue.traffic_class)].limits = queue.stream.limits();
+    awaits_answer = true;
+  });
+  if (!awaits_answer) return kNever;
+  if (now >= next_fence_) {
+    send_detoured(*lanes_[0], demand);
+    next_fence_ = now + kLongestPollGap;
+  }
+  return next_fence_;
+}
+
+// A quiet link gets only polls: what is kept back can still go another way, whatever becomes of the
+// neighbour.
+Instant DataLink::transmit(bool closed_only) {
+  const Instant now = context_.now;
+  Lane& lane = *lanes_[0];
+  const auto send = [&](ClassQueue& queue, double most_bytes, bool only_closed, std::size_t& wire_bytes) {
+    const DatagramKind kind = data_kind(lane.number, queue.traffic_class);
+    DataPrefix prefix;
+    InboundStream* returning = lane.streams[raw(queue.traffic_class)].get();
+    const auto seal = [&](std::uint64_t counter, const KeptDatagram& datagram) {
+      // A repair is the same bytes again, or its counter would be a nonce used twice.
+      if (datagram.attempts == 0) {
+        if (returning != nullptr) std::exchange(returning, nullptr)->acknowledge_in(prefix, now);
+        std::memcpy(datagram.bytes + kHeaderSize, &prefix, offsetof(DataPrefix, place));
+      }
+      keys_.seal(kind, counter, datagram.view());
+    };
+    const OutboundStream::Burst burst = queue.stream.take_burst(most_bytes, only_closed, now, seal);
+    figures_.events[LinkEvent::kDatagramsSent].add(burst.count);
+    figures_.events[LinkEvent::kRepairs].add(burst.is_repair ? burst.count : 0);
+    monitor_.silence.note_sent(now);
+    wire_bytes +=
+        emit(burst.datagrams, burst.count, burst.segment_size, outer_tos(queue.traffic_class) | burst.ecn);
+  };
+  const Instant next = monitor_.is_quiet(now) ? kNever : queues_.drain(closed_only, send);
+  queues_.guard(now >= monitor_.silence.suspect_at());
+  return next;
+}
+
+// Nothing is sent again on a timeout alone: a neighbour that is merely late would get everything twice.
+Instant DataLink::poll_if_overdue(ClassQueue& queue, Instant unanswered) {
+  const Instant now = context_.now;
+  const bool is_wanted = queue.stream.awaits_fence() ||
+                         (queue.traffic_class == TrafficClass::kDefault && monitor_.is_quiet(now));
+  const Instant overdue = std::min(is_wanted ? now : kNever,
+                                   unanswered == kNever ? kNever : monitor_.silence.overdue_at(unanswered));
+  if (now < overdue) return overdue;
+  const Duration waited = now - std::min(overdue, monitor_.silence.quiet_at());
+  const Duration affordable =
+      std::chrono::duration_cast<Duration>(1.0s * kPollPart * kPollBytes / queues_.rate());
+  const Duration gap =
+      waited > kLifetime ? kReviewInterval : std::clamp(waited / 4, kShortestPollGap, kLongestPollGap);
+  if (now >= queue.stream.last_poll() + std::max(gap, affordable)) poll(queue);
+  return queue.stream.last_poll() + std::max(gap, affordable);
+}
+
+Duration DataLink::poll_time() const { return monitor_.loss.loss() > 0 ? kLossyPollGap : kReviewInterval; }
+
+// It travels as its class does, so that it neither overtakes the data nor finds a way that the data lacks.
+void DataLink::poll(ClassQueue& queue, bool full_size) {
+  LinkReport report;
+  report[raw(queue.traffic_class)] = {.poll = queue.stream.poll(context_.now),
+                                      .limits = queue.stream.limits()};
+  monitor_.silence.note_sent(context_.now);
+  send_report(*lanes_[0], report, outer_tos(queue.traffic_class), full_size);
+}
+
+Instant DataLink::send_due_reports(Lane& lane) {
+  Instant due = kNever;
+  for (const auto& stream : lane.streams) {
+    if (stream) due = std::min(due, stream->report_due());
+  }
+  const bool sends_limits = &lane == lanes_[0].get() && std::exchange(owes_limits_, false);
+  // Leaving a little early saves waking for it.
+  if (!sends_limits && due > context_.now + kAcknowledgementDelay / 2) return due;
+  LinkReport report;
+  if (sends_limits) {
+    queues_.for_each(
+        [&](ClassQueue& queue) { report[raw(queue.traffic_class)].limits = queue.stream.limits(); });
+  }
+  send_report(lane, report, kControlTos);
+  return kNever;
+}
+
+// Adds the acknowledgements that the lane owes, unless it is a full-size poll, which the link may not carry.
+void DataLink::send_report(Lane& lane, LinkReport report, std::uint8_t tos, bool full_size) {
+  std::size_t room_for_gaps = kMostGapsInReport;
+  for (std::size_t index = 0; index < kTrafficClasses && !full_size; ++index) {
+    InboundStream* stream = lane.streams[index].get();
+    if (stream == nullptr || stream->report_due() == kNever) continue;
+    ClassReport owed = stream->take_report(room_for_gaps, context_.now);
+    room_for_gaps -= owed.acknowledgement->gaps.size();
+    report[index].acknowledgement = std::move(owed.acknowledgement);
+    report[index].answer = owed.answer;
+  }
+  const ByteView datagram = seal_report(lane, report, full_size);
+  figures_.events[LinkEvent::kReportsSent].add();
+  queues_.charge(emit(datagram, 1, datagram.size(), tos));
+}
+
+void DataLink::send_detoured(Lane& lane, const LinkReport& report) {
+  const ByteView datagram = seal_report(lane, report, false);
+  context_.detoured.push_back({session_->neighbor, {datagram.begin(), datagram.end()}});
+}
+
+MutableByteView DataLink::seal_report(Lane& lane, const LinkReport& report, bool full_size) {
+  Bytes& datagram = context_.scratch;
+  datagram.resize(kHeaderSize);
+  append_link_report(datagram, report);
+  datagram.resize(std::max(datagram.size() + kTagSize, full_size ? queues_.datagram_size() : 0));
+  keys_.seal(report_kind(lane.number), ++lane.reports_sent, datagram);
+  return datagram;
+}
+
+std::size_t DataLink::emit(ByteView datagrams, std::size_t count, std::size_t segment_size,
+                           std::uint8_t tos) {
+  const std::size_t wire_bytes =
+      datagrams.size() + count * udp_overhead(session_->neighbor_address.address.family);
+  figures_.events[LinkEvent::kBytesSent].add(wire_bytes);
+  context_.shell.send(*session_, datagrams, segment_size, tos);
+  return wire_bytes;
+}
+
+// All of a worker's links are reviewed together, which costs one wake-up, and routers take turns.
+void DataLink::review() {
+  const Instant now = context_.now;
+  const Duration phase = kReviewInterval * (raw(context_.self) * 37 % 101) / 101;
+  next_review_ = now + kReviewInterval - (now.time_since_epoch() + phase) % kReviewInterval;
+  owes_full_size_poll_ |= ++reviews_ % kReviewsPerFullSizePoll == 0;
+  monitor_.loss.review();
+  for (const auto& lane : lanes_) {
+    for (const auto& stream : lane->streams) incomplete_ += stream ? stream->drop_hopeless_pieces() : 0;
+  }
+
+  Duration delay{};
+  std::size_t queued = 0;
+  std::size_t kept = 0;
+  queues_.for_each([&](ClassQueue& queue) {
+    if (reviews_ % kReviewsPerTrim == 0) queue.stream.buffer().trim();
+    delay = std::max(delay, queue.stream.queue_delay(now));
+    queued += queue.stream.queued_bytes();
+    kept += queue.stream.buffer().bytes();
+  });
+  const std::uint64_t bytes = figures_.events(LinkEvent::kBytesSent);
+  const double seconds = std::max(now - std::exchange(last_review_, now), kReviewInterval / 2) / 1.0s;
+  CounterSet<LinkGauge>& gauges = figures_.gauges;
+  gauges[LinkGauge::kRoundTripMicroseconds].set(monitor_.silence.round_trip() / 1us);
+  gauges[LinkGauge::kQueueMicroseconds].set(delay / 1us);
+  gauges[LinkGauge::kLossPerMillion].set(std::llround(monitor_.loss.loss() * 1e6));
+  gauges[LinkGauge::kQueuedBytes].set(queued);
+  gauges[LinkGauge::kBufferBytes].set(kept);
+  gauges[LinkGauge::kSentBytesPerSecond].set(
+      std::llround((bytes - std::exchange(bytes_at_review_, bytes)) / seconds));
+  gauges[LinkGauge::kLearntBytesPerSecond].set(std::llround(monitor_.rate.rate()));
+}
+
+}  // namespace plantain

@@ -1,0 +1,110 @@
+// One worker's end of one session. It sends data on a lane of its own, and answers on every lane that it
+// owns. The streams keep the datagrams, the queues pace them and the monitor judges; this class joins them to
+// the wire.
+#pragma once
+
+#include "core/link/inbound_stream.hpp"
+#include "core/link/link_keys.hpp"
+#include "core/link/link_monitor.hpp"
+#include "core/link/link_queues.hpp"
+#include "core/wire/replay_window.hpp"
+
+namespace plantain {
+
+class DataLink {
+ public:
+  // `terms` has a session. `figures` is the port's, and outlives this.
+  DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures);
+
+  // The session must keep its epoch.
+  void set_terms(const LinkTerms& terms);
+  // The session is over. What it holds is taken back, as far as the neighbour confirms (rule L8).
+  void retire();
+  bool is_finished() const { return context_.now >= finished_at_; }
+  // Routes have changed. While they avoid this link and it is quiet, what it holds is taken back too.
+  void note_new_routes(bool avoid_this_link);
+  // Finds out at once whether the neighbour still answers.
+  void check();
+  void limit_datagram_size(std::size_t size) { queues_.limit_datagram_size(size); }
+
+  // Null if the queue has no room for the record. It may mark the record instead.
+  ClassQueue* queue_for(Record& record, std::uint8_t tos) {
+    ClassQueue& queue = queues_.of(class_of(tos));
+    return queue.is_guarded && !may_join(queue, record, tos) ? nullptr : &queue;
+  }
+  void send(ClassQueue& queue, const Record& record, Address hop, std::uint8_t tos) {
+    due_ = {};
+    if (queue.stream.bundler().add(record, hop, tos & kEcnBits, context_.now)) transmit(true);
+  }
+
+  struct Admission {
+    DatagramDrop drop{};
+    InboundStream* stream = nullptr;  // With the datagram accepted, and still to be unpacked.
+    Duration repair_delay{};
+  };
+  // Both take a datagram of this session. Data must be on a lane that this worker owns.
+  Admission admit_data(const DatagramHeader& header, ByteView datagram);
+  DatagramDrop receive_report(const DatagramHeader& header, ByteView datagram, bool is_detoured);
+
+  // Sends what is due and judges. Returns when to call again; it does nothing before then.
+  Instant advance();
+  // This thread has not run for a while.
+  void excuse_silence() { monitor_.silence.excuse(context_.now); }
+  std::size_t take_incomplete() { return std::exchange(incomplete_, 0); }
+
+  const LinkSession& session() const { return *session_; }
+
+ private:
+  struct Lane {
+    InboundStream& of(TrafficClass traffic_class);
+
+    unsigned number = 0;
+    std::array<std::unique_ptr<InboundStream>, kTrafficClasses> streams;
+    ReplayWindow reports_received;
+    std::uint64_t reports_sent = 0;
+  };
+
+  Lane& lane_of(unsigned number);
+  bool is_retired() const { return finished_at_ != kNever; }
+  [[gnu::noinline]] bool may_join(ClassQueue& queue, Record& record, std::uint8_t tos);
+  void take_answers(ClassQueue& queue, const ClassReport& report, bool is_detoured);
+
+  [[gnu::noinline]] Instant transmit(bool closed_only);
+  Instant repair(ClassQueue& queue, Instant& unanswered);
+  Instant hand_over();
+  Instant poll_if_overdue(ClassQueue& queue, Instant unanswered);
+  void poll(ClassQueue& queue, bool full_size = false);
+  Instant send_due_reports(Lane& lane);
+  void send_report(Lane& lane, LinkReport report, std::uint8_t tos, bool full_size = false);
+  void send_detoured(Lane& lane, const LinkReport& report);
+  MutableByteView seal_report(Lane& lane, const LinkReport& report, bool full_size);
+  std::size_t emit(ByteView datagrams, std::size_t count, std::size_t segment_size, std::uint8_t tos);
+  void review();
+  Duration poll_time() const;
+
+  LinkContext& context_;
+  LinkFigures& figures_;
+  std::shared_ptr<const LinkSession> session_;
+  LinkKeys keys_;
+  LinkMonitor monitor_;
+  LinkQueues queues_;
+  std::vector<std::unique_ptr<Lane>> lanes_;  // This worker's own comes first.
+
+  Instant due_{};
+  Instant next_review_{};
+  Instant next_idle_poll_{};
+  Instant next_fence_{};
+  Instant finished_at_ = kNever;
+  unsigned reviews_ = 0;
+  std::uint64_t bytes_at_review_ = 0;
+  Instant last_review_{};
+  std::size_t incomplete_ = 0;
+  LinkVerdict verdict_;
+  bool was_quiet_ = false;
+  bool is_avoided_ = false;
+  bool has_new_routes_ = false;
+  bool owes_limits_ = false;
+  bool owes_full_size_poll_ = false;
+};
+
+}  // namespace plantain

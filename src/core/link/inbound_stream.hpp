@@ -1,0 +1,97 @@
+// The receiving half of one class of one lane: datagrams become records, and the sender is owed an answer.
+#pragma once
+
+#include <utility>
+
+#include "core/link/arrivals.hpp"
+#include "core/link/link_constants.hpp"
+#include "core/link/reassembler.hpp"
+
+namespace plantain {
+
+// What a link did to a record on its way.
+struct Crossing {
+  PortNumber port{};
+  Duration repair_delay{};
+  bool is_congested = false;  // The underlay marked it.
+};
+
+class InboundStream {
+ public:
+  // Null if the datagram is refused.
+  std::optional<Duration> accept(std::uint64_t counter, Instant now) {
+    const bool is_next = counter == arrivals_.highest() + 1;
+    // The sender needs news of a gap at once, and so does one that repeats what has come.
+    const bool is_urgent = !is_next || ++unacknowledged_ >= kMostUnacknowledged;
+    report_due_ = std::min(report_due_, is_urgent ? now : now + kAcknowledgementDelay);
+    return arrivals_.accept(counter, now);
+  }
+
+  // For an accepted datagram whose place is sound. Calls handle(bytes, crossing) for each record that it
+  // completes. False if the rest of it makes no sense.
+  template <typename Handle>
+  bool unpack(std::uint64_t counter, ByteView body, const Crossing& crossing, Handle handle) {
+    const auto place = load<StreamPlace>(&body[offsetof(DataPrefix, place)]);
+    const ByteView stream = body.subspan(sizeof(DataPrefix));
+    const auto add_piece = [&](std::uint64_t first, std::size_t offset, ByteView piece) {
+      const Reassembler::Partial* whole = pieces_.add(first, offset, piece, crossing.is_congested);
+      if (whole == nullptr) return;
+      handle(ByteView(whole->bytes).first(whole->size),
+             Crossing{crossing.port, crossing.repair_delay, whole->is_congested});
+    };
+    if (place.continued > 0) add_piece(counter - place.back, place.offset, stream.first(place.continued));
+    for (ByteView rest = stream.subspan(place.continued); rest.size() >= sizeof(RecordHeader);) {
+      const std::size_t size = load<std::uint16_t>(rest.data());
+      if (size < sizeof(RecordHeader) || size > kMaxRecordSize) return false;
+      if (size > rest.size()) return add_piece(counter, 0, rest), true;
+      handle(rest.first(size), crossing);
+      rest = rest.subspan(size);
+    }
+    return true;
+  }
+
+  void apply(const Limits& limits) { arrivals_.apply(limits); }
+  void note_poll(const Poll& poll, Instant now) {
+    ++answer_.polls_heard;
+    if (poll.stamp > answer_.poll.stamp) answer_.poll = poll;
+    is_polled_ = true;
+    report_due_ = now;
+  }
+  // Returns how many records were given up.
+  std::size_t drop_hopeless_pieces() { return pieces_.give_up(arrivals_.settled(), arrivals_.fence()); }
+
+  Instant report_due() const { return report_due_; }
+  Acknowledgement describe(std::size_t most_gaps, Instant now) const {
+    return arrivals_.describe(most_gaps, now);
+  }
+  ClassReport take_report(std::size_t most_gaps, Instant now) {
+    note_acknowledged();
+    return {describe(most_gaps, now),
+            std::exchange(is_polled_, false) ? std::optional(answer_) : std::nullopt};
+  }
+  // For returning data. It cannot tell of gaps, so a report is still due while there are any.
+  void acknowledge_in(DataPrefix& prefix, Instant now) {
+    prefix.acknowledged = static_cast<std::uint32_t>(arrivals_.settled());
+    if (arrivals_.has_gaps()) return;
+    prefix.arrival = arrivals_.arrival(now);
+    if (!is_polled_) note_acknowledged();
+  }
+
+ private:
+  // Keeps what a fast sender must hold within its cache.
+  static constexpr unsigned kMostUnacknowledged = 192;
+
+  void note_acknowledged() {
+    report_due_ = kNever;
+    unacknowledged_ = 0;
+  }
+
+  Arrivals arrivals_;
+  Reassembler pieces_;
+  Instant report_due_ = kNever;
+  unsigned unacknowledged_ = 0;
+  PollAnswer answer_;
+  bool is_polled_ = false;
+};
+
+}  // namespace plantain

@@ -1,0 +1,17 @@
+// The times and sizes that several parts of a link share.
+#pragma once
+
+#include <cstddef>
+
+#include "common/base/time.hpp"
+
+namespace plantain {
+
+// How long an acknowledgement waits for returning data to carry it; see journal/acknowledged-links.md.
+inline constexpr Duration kAcknowledgementDelay = 4ms;
+// A link looks after itself this often: it polls if it is idle, and reviews its loss.
+inline constexpr Duration kReviewInterval = 100ms;
+// What a queue is measured in where a link is too slow for time alone to do.
+inline constexpr std::size_t kUsualDatagram = 1500;
+
+}  // namespace plantain

@@ -1,0 +1,26 @@
+#include "core/link/link_figures.hpp"
+
+#include <algorithm>
+
+namespace plantain {
+
+std::string_view to_string(DatagramDrop reason) {
+  return name_of(reason, "malformed", "wrong_version", "unknown_session", "unknown_key", "bad_tag",
+                 "replayed", "wrong_worker");
+}
+
+std::string_view to_string(LinkEvent event) {
+  return name_of(event, "datagrams_sent", "bytes_sent", "reports_sent", "repairs", "queue_drops",
+                 "queue_marks", "quiet_spells");
+}
+
+void LinkFigures::add(const LinkFigures& other) {
+  events.add(other.events);
+  for (auto gauge = LinkGauge::kNone; gauge < LinkGauge::kCount; gauge = LinkGauge(raw(gauge) + 1)) {
+    const std::uint64_t ours = gauges(gauge);
+    const std::uint64_t theirs = other.gauges(gauge);
+    gauges[gauge].set(gauge < LinkGauge::kQueuedBytes ? std::max(ours, theirs) : ours + theirs);
+  }
+}
+
+}  // namespace plantain

@@ -1,0 +1,58 @@
+// What a link counts and measures, for operators.
+#pragma once
+
+#include "common/base/counter.hpp"
+
+namespace plantain {
+
+enum class DatagramDrop : std::uint8_t {
+  kNone,
+  kMalformed,
+  kWrongVersion,
+  kUnknownSession,  // Also an unknown port, and a datagram from before a restart.
+  kUnknownKey,
+  kBadTag,
+  kReplayed,     // A duplicate, or one that its sender has withdrawn.
+  kWrongWorker,  // Only the worker that owns a lane may accept from it.
+  kCount
+};
+
+enum class LinkEvent : std::uint8_t {
+  kNone,
+  kDatagramsSent,  // Data, repairs included.
+  kBytesSent,      // As capacities count them: with their IP and UDP headers.
+  kReportsSent,
+  kRepairs,  // Datagrams sent again.
+  kQueueDrops,
+  kQueueMarks,
+  kQuietSpells,
+  kCount
+};
+
+enum class LinkGauge : std::uint8_t {
+  kNone,
+  // Of a router's workers, the greatest counts,
+  kRoundTripMicroseconds,
+  kQueueMicroseconds,
+  kLossPerMillion,
+  // and these add up.
+  kQueuedBytes,
+  kBufferBytes,
+  kSentBytesPerSecond,
+  kLearntBytesPerSecond,  // 0 if the link was never found full.
+  kCount
+};
+
+// In snake case, for tables, JSON and metrics.
+std::string_view to_string(DatagramDrop reason);
+std::string_view to_string(LinkEvent event);
+
+struct LinkFigures {
+  CounterSet<LinkEvent> events;
+  CounterSet<LinkGauge> gauges;
+
+  // Another worker's, of the same port.
+  void add(const LinkFigures& other);
+};
+
+}  // namespace plantain

@@ -1,0 +1,62 @@
+#include "core/link/link_monitor.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr Duration kReorderingAllowed = 4ms;
+
+}  // namespace
+
+void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream::Progress& progress,
+                                Duration held, Instant now) {
+  if (progress.answered) note_answer(*progress.answered, now);
+  loss.add(progress.delivery.arrived, 0);
+  rate.note_delivery(progress.delivery);
+  if (!progress.transit) return;
+  silence.note_round_trip(now - progress.transit->sent - held);
+  rate.note_transit(traffic_class, *progress.transit, now);
+}
+
+void LinkMonitor::note_poll(const OutboundStream::PollOutcome& outcome, Instant now) {
+  const bool was_proven = is_proven_;
+  silence.note_round_trip(now - outcome.sent);
+  note_answer(outcome.sent, now);
+  loss.add(outcome.arrived, 0);
+  if (was_proven) note_losses(outcome.lost, now);
+}
+
+// What a stall or an outage swallowed says nothing of the link's quality or rate.
+void LinkMonitor::note_answer(Instant sent, Instant now) {
+  if (now >= silence.suspect_at()) {
+    losses_count_from_ = now + 2 * loss_wait();
+    rate.start_afresh(now);
+  }
+  silence.note_answer(sent, now);
+  is_proven_ = true;
+  last_answer_ = now;
+}
+
+void LinkMonitor::note_losses(std::size_t datagrams, Instant now) {
+  if (rate.suspects_congestion(now)) losses_count_from_ = now + 2 * loss_wait();
+  if (now >= losses_count_from_) loss.add(0, datagrams);
+}
+
+Liveness LinkMonitor::liveness(Instant now) const {
+  if (!is_proven_) return Liveness::kUnproven;
+  if (now >= silence.dead_at()) return Liveness::kDead;
+  return now >= silence.suspect_at() ? Liveness::kSilent : Liveness::kAlive;
+}
+
+Instant LinkMonitor::next_change(Instant now) const {
+  Instant next = kNever;
+  for (const Instant change : {silence.quiet_at(), silence.suspect_at(), silence.dead_at()}) {
+    if (change > now) next = std::min(next, change);
+  }
+  return next;
+}
+
+Duration LinkMonitor::loss_wait() const {
+  return silence.round_trip() + kReorderingAllowed + 2 * rate.jitter();
+}
+
+}  // namespace plantain

@@ -1,0 +1,40 @@
+// All that one worker knows of how a link delivers, derived from the neighbour's answers alone: whether it is
+// alive (rule L3), what it loses (L5) and how fast it is (L6).
+#pragma once
+
+#include "core/link/link_verdict.hpp"
+#include "core/link/loss_meter.hpp"
+#include "core/link/outbound_stream.hpp"
+#include "core/link/rate_finder.hpp"
+#include "core/link/silence_watch.hpp"
+
+namespace plantain {
+
+class LinkMonitor {
+ public:
+  void note_progress(TrafficClass traffic_class, const OutboundStream::Progress& progress, Duration held,
+                     Instant now);
+  void note_poll(const OutboundStream::PollOutcome& outcome, Instant now);
+  void note_losses(std::size_t datagrams, Instant now);
+
+  Liveness liveness(Instant now) const;
+  // When liveness() or is_quiet() next changes, unless an answer comes.
+  Instant next_change(Instant now) const;
+  bool is_quiet(Instant now) const { return now >= silence.quiet_at(); }
+  Instant last_answer() const { return last_answer_; }
+  // How long after it was sent a datagram that others have overtaken counts as lost.
+  Duration loss_wait() const;
+
+  SilenceWatch silence;
+  LossMeter loss;
+  RateFinder rate;
+
+ private:
+  void note_answer(Instant sent, Instant now);
+
+  bool is_proven_ = false;
+  Instant last_answer_{};
+  Instant losses_count_from_{};
+};
+
+}  // namespace plantain

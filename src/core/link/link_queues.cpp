@@ -1,0 +1,89 @@
+#include "core/link/link_queues.hpp"
+
+namespace plantain {
+namespace {
+
+// Weights and not priorities, so that no customer's marking can starve the rest.
+constexpr std::array<double, kTrafficClasses> kWeights{8, 128, 32, 1};
+// The rest is for control, and for the difference between two clocks.
+constexpr double kPacedShare = 0.99;
+// Longer than a stall, and short enough for a packet to be of use.
+constexpr Duration kLongestQueue = 500ms;
+constexpr std::size_t kMostDatagramsKept = 1 << 17;
+
+}  // namespace
+
+LinkQueues::LinkQueues(LinkContext& context, const LinkSession& session, RateFinder& finder)
+    : context_(context),
+      finder_(finder),
+      datagram_size_(session.datagram_capacity),
+      line_free_at_(session.line_free_at) {}
+
+ClassQueue& LinkQueues::make(TrafficClass traffic_class) {
+  const std::size_t block_bytes = std::max(context_.settings.burst_bytes, datagram_size_);
+  std::unique_ptr<ClassQueue>& queue = queues_[raw(traffic_class)];
+  queue.reset(new ClassQueue{{datagram_size_, block_bytes, context_.returned}, traffic_class});
+  return *queue;
+}
+
+void LinkQueues::limit_datagram_size(std::size_t size) {
+  datagram_size_ = std::clamp(size, kSmallestDatagram, datagram_size_);
+  for_each([&](ClassQueue& queue) { queue.stream.bundler().limit_size(datagram_size_); });
+}
+
+ClassQueue* LinkQueues::next_in_turn(bool closed_only) {
+  ClassQueue* next = nullptr;
+  for_each([&](ClassQueue& queue) {
+    if (!queue.stream.has_work(closed_only)) return;
+    queue.served = std::max(queue.served, virtual_time_);
+    if (next == nullptr || queue.served < next->served ||
+        (queue.served == next->served && queue.traffic_class == TrafficClass::kExpedited)) {
+      next = &queue;
+    }
+  });
+  return next;
+}
+
+Instant LinkQueues::drain(bool closed_only, Send send) {
+  ClassQueue* queue = next_in_turn(closed_only);
+  if (queue == nullptr) return kNever;
+  const Instant now = context_.now;
+  const double line_rate = capacity_ * kPacedShare;
+  const double own_allowance = own_.allowance(finder_.pace(), now);
+  const double allowance = std::min(line_.allowance(line_rate, now), own_allowance);
+  std::size_t sent = 0;
+  for (; queue != nullptr && static_cast<double>(sent) < allowance; queue = next_in_turn(closed_only)) {
+    const std::size_t before = sent;
+    send(*queue, allowance - static_cast<double>(sent), closed_only, sent);
+    virtual_time_ = queue->served;
+    queue->served += static_cast<double>(sent - before) / kWeights[raw(queue->traffic_class)];
+  }
+  line_.spend(sent, line_rate, now);
+  own_.spend(sent, finder_.pace(), now);
+  line_.note_backlog(queue != nullptr);
+  own_.note_backlog(queue != nullptr);
+  if (queue == nullptr) return kNever;
+  if (static_cast<double>(sent) >= own_allowance) finder_.note_limited();
+  return std::max(line_.next_turn(line_rate), own_.next_turn(finder_.pace()));
+}
+
+void LinkQueues::charge(std::size_t wire_bytes) {
+  line_.spend(wire_bytes, capacity_ * kPacedShare, context_.now);
+}
+
+void LinkQueues::guard(bool is_silent) {
+  const double drain_rate =
+      is_silent ? kUnpaced : std::min(capacity_, finder_.is_pace_proven() ? finder_.rate() : kUnpaced);
+  for_each([&](ClassQueue& queue) {
+    queue.pie.update(queue.stream.queued_bytes(), drain_rate, context_.now);
+    queue.is_overfull = queue.stream.queue_delay(context_.now) >= kLongestQueue ||
+                        queue.stream.datagrams_kept() >= kMostDatagramsKept;
+    queue.is_guarded = queue.is_overfull || queue.pie.is_active();
+  });
+}
+
+double LinkQueues::rate() const {
+  return std::min(capacity_, finder_.rate() > 0 ? finder_.rate() : kUnpaced);
+}
+
+}  // namespace plantain

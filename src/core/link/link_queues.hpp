@@ -1,0 +1,73 @@
+// One worker's queues for one link, a stream for each class, and the pace at which they drain (rules L6 and
+// L7).
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "core/link/link_context.hpp"
+#include "core/link/pacer.hpp"
+#include "core/link/pie.hpp"
+
+namespace plantain {
+
+struct ClassQueue {
+  OutboundStream stream;
+  TrafficClass traffic_class;
+  bool is_guarded = false;  // A packet must be judged before it joins.
+  bool is_overfull = false;
+  Pie pie;
+  double served = 0;  // Bytes over its weight, as in start-time fair queueing.
+};
+
+class LinkQueues {
+ public:
+  using Send =
+      absl::FunctionRef<void(ClassQueue&, double most_bytes, bool closed_only, std::size_t& wire_bytes)>;
+
+  LinkQueues(LinkContext& context, const LinkSession& session, RateFinder& finder);
+
+  void set_capacity(double capacity) { capacity_ = capacity; }
+  void limit_datagram_size(std::size_t size);
+  std::size_t datagram_size() const { return datagram_size_; }
+
+  ClassQueue& of(TrafficClass traffic_class) {
+    std::unique_ptr<ClassQueue>& queue = queues_[raw(traffic_class)];
+    return queue ? *queue : make(traffic_class);
+  }
+  ClassQueue* find(TrafficClass traffic_class) const { return queues_[raw(traffic_class)].get(); }
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    for (const auto& queue : queues_) {
+      if (queue) visit(*queue);
+    }
+  }
+
+  // Calls `send` with each queue whose turn it is, while the pace allows. Returns when to call again, if
+  // ever.
+  Instant drain(bool closed_only, Send send);
+  // For bytes that left without waiting.
+  void charge(std::size_t wire_bytes);
+  // Decides which queues must drop or mark. What gathers while the link is silent is no sign that it is full.
+  void guard(bool is_silent);
+  // Infinite unless it is configured or has been learnt.
+  double rate() const;
+
+ private:
+  ClassQueue& make(TrafficClass traffic_class);
+  ClassQueue* next_in_turn(bool closed_only);
+
+  LinkContext& context_;
+  RateFinder& finder_;
+  std::size_t datagram_size_;
+  std::array<std::unique_ptr<ClassQueue>, kTrafficClasses> queues_;
+  double virtual_time_ = 0;
+
+  double capacity_ = kUnpaced;
+  std::shared_ptr<std::atomic<Instant>> line_free_at_;  // Shared with the other workers.
+  std::atomic<Instant> own_free_at_{};
+  Pacer line_{*line_free_at_};
+  Pacer own_{own_free_at_};
+};
+
+}  // namespace plantain

@@ -1,0 +1,31 @@
+// What the control plane tells the workers of each port.
+#pragma once
+
+#include <array>
+#include <limits>
+#include <vector>
+
+#include "core/wire/link_session.hpp"
+
+namespace plantain {
+
+// In bytes a second, as all rates of a link.
+inline constexpr double kUnpaced = std::numeric_limits<double>::infinity();
+
+struct SilenceLimits {
+  Duration suspect = 20ms;  // The least silence after which a link is costed out.
+  Duration dead = 800ms;    // The silence after which it is withdrawn.
+};
+
+struct LinkTerms {
+  std::shared_ptr<const LinkSession> session;  // Data is accepted whenever there is one,
+  bool can_send = false;                       // and sent only once the link is up.
+  double capacity = kUnpaced;                  // In bytes a second.
+  SilenceLimits silence;
+};
+
+using PortTable = std::vector<LinkTerms>;  // By port number, up to the highest in use.
+// By port: the router that it can send to, or kNone.
+using NextRouters = std::array<RouterId, kPortSlots>;
+
+}  // namespace plantain

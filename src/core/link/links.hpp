@@ -1,0 +1,69 @@
+// One worker's ends of all its links: datagrams become records, and records become datagrams.
+#pragma once
+
+#include <atomic>
+#include <deque>
+
+#include "core/link/data_link.hpp"
+
+namespace plantain {
+
+class Links {
+ public:
+  Links(const LinkSettings& settings, LinkShell& shell, CounterSet<DatagramDrop>& drops, Counter& incomplete,
+        Counter& malformed);
+
+  // All other calls take place at this time.
+  void set_time(Instant now) { context_.now = now; }
+  Instant now() const { return context_.now; }
+
+  void install(RouterId self, const PortTable& ports);
+  const NextRouters& next_routers() const { return next_routers_; }
+  // Null without a session. A port that has a next router has a link.
+  DataLink* at(PortNumber port) const { return raw(port) < by_port_.size() ? by_port_[raw(port)] : nullptr; }
+  void note_new_routes(absl::FunctionRef<bool(PortNumber)> is_avoided);
+
+  // Calls handle(bytes, crossing) for each record that this datagram completes.
+  template <typename Handle>
+  void receive(ByteView datagram, std::uint8_t tos, Handle handle) {
+    const DataLink::Admission admission = admit(datagram, false, true);
+    if (admission.stream == nullptr) return;
+    const auto header = load<DatagramHeader>(datagram.data());
+    const Crossing crossing{header.to_port, admission.repair_delay,
+                            (tos & kEcnBits) == kCongestionExperienced};
+    if (!admission.stream->unpack(header.counter, body_of(datagram), crossing, handle)) malformed_.add();
+  }
+  void receive_report(ByteView datagram, bool is_detoured) { admit(datagram, is_detoured, false); }
+
+  // Sends what is due. Returns when to call again.
+  Instant advance();
+  std::vector<ReturnedRecord> take_returned() { return std::exchange(context_.returned, {}); }
+  std::vector<DetouredReport> take_detoured() { return std::exchange(context_.detoured, {}); }
+
+  // For any thread. Null if the port never had a session.
+  const LinkFigures* figures(PortNumber port) const {
+    return figures_[raw(port)].load(std::memory_order_acquire);
+  }
+
+ private:
+  DataLink::Admission admit(ByteView datagram, bool is_detoured, bool may_be_data);
+  DataLink* find(const DatagramHeader& header) const;
+  void install_port(std::size_t port, const LinkTerms& terms);
+
+  LinkContext context_;
+  CounterSet<DatagramDrop>& drops_;
+  Counter& incomplete_;
+  Counter& malformed_;
+
+  NextRouters next_routers_{};
+  std::vector<DataLink*> by_port_;
+  std::vector<std::uint64_t>
+      last_epochs_;  // By port. No session is taken up twice, or counters would repeat.
+  std::vector<std::unique_ptr<DataLink>> links_;  // The retired ones too.
+  Instant due_ = kNever;
+
+  std::deque<LinkFigures> figures_store_;
+  std::array<std::atomic<LinkFigures*>, kPortSlots> figures_{};
+};
+
+}  // namespace plantain

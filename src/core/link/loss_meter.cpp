@@ -1,0 +1,37 @@
+#include "core/link/loss_meter.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace plantain {
+namespace {
+
+// Repair hides less than this at little cost in delay.
+constexpr double kLossyShare = 0.01;
+// One burst is no pattern, even if it falls across two periods.
+constexpr std::size_t kLossyPeriods = 3;
+
+}  // namespace
+
+void LossMeter::review() {
+  Period total;
+  std::size_t lossy_periods = 0;
+  for (const Period& period : periods_) {
+    total.arrived += period.arrived;
+    total.lost += period.lost;
+    lossy_periods += period.lost > 0;
+  }
+  present_ = (present_ + 1) % kPeriods;
+  periods_[present_] = {};
+
+  loss_ =
+      total.lost == 0 ? 0 : static_cast<double>(total.lost) / static_cast<double>(total.lost + total.arrived);
+  const unsigned measured =
+      loss_ < kLossyShare ? 0 : std::min<unsigned>(std::log2(loss_ / kLossyShare) + 1, kWorstLossGrade);
+  // Each change is flooded, so a grade falls only by two, or when the loss has all but ended.
+  if (measured > grade_ && lossy_periods >= kLossyPeriods) grade_ = measured;
+  if (measured > 0 && measured + 2 <= grade_) grade_ = measured;
+  if (loss_ < kLossyShare / 4) grade_ = 0;
+}
+
+}  // namespace plantain

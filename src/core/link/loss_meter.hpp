@@ -1,0 +1,41 @@
+// Grades a link by the share of its datagrams that it has lately lost (rule L5).
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/link/link_constants.hpp"
+
+namespace plantain {
+
+// Grade 0 is clean. Grade 1 loses 1% or more, and each further one twice as much.
+inline constexpr unsigned kWorstLossGrade = 7;
+
+class LossMeter {
+ public:
+  void add(std::uint64_t arrived, std::uint64_t lost) {
+    periods_[present_].arrived += arrived;
+    periods_[present_].lost += lost;
+  }
+  // Once every kReviewInterval.
+  void review();
+
+  unsigned grade() const { return grade_; }
+  double loss() const { return loss_; }
+
+ private:
+  // Short enough for a mended link to be back within the five seconds that spreading may take.
+  static constexpr std::size_t kPeriods = 2500ms / kReviewInterval;
+
+  struct Period {
+    std::uint64_t arrived = 0;
+    std::uint64_t lost = 0;
+  };
+
+  std::array<Period, kPeriods> periods_{};
+  std::size_t present_ = 0;
+  unsigned grade_ = 0;
+  double loss_ = 0;
+};
+
+}  // namespace plantain

@@ -1,0 +1,236 @@
+#include "core/link/outbound_stream.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace plantain {
+namespace {
+
+constexpr std::size_t kMostDatagramsInBurst = 64;  // The kernel's limit for UDP_SEGMENT.
+// Enough for 99.99% on a link that loses half, and the most that repair can multiply the load by.
+constexpr int kMostAttempts = 16;
+
+StreamPlace place_of(const KeptDatagram& datagram) {
+  return load<StreamPlace>(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place));
+}
+
+ByteView stream_of(const KeptDatagram& datagram) {
+  return body_of(datagram.view()).subspan(sizeof(DataPrefix));
+}
+
+// Calls visit(record) for each that lies wholly in the datagram. Returns the start of one that goes on.
+template <typename Visit>
+ByteView for_each_whole_record(const KeptDatagram& datagram, Visit visit) {
+  ByteView rest = stream_of(datagram).subspan(place_of(datagram).continued);
+  while (rest.size() >= sizeof(RecordHeader)) {
+    const std::size_t size = load<std::uint16_t>(rest.data());
+    if (size > rest.size()) return rest;
+    visit(rest.first(size));
+    rest = rest.subspan(size);
+  }
+  return {};
+}
+
+// Tells what an acknowledgement says of counters that are asked about in rising order.
+class Verdicts {
+ public:
+  enum Verdict { kAccepted, kMissing, kRefused, kUnknown };
+
+  explicit Verdicts(const Acknowledgement& ack) : ack_(ack), gap_(ack.gaps.begin()) {}
+
+  Verdict of(std::uint64_t counter) {
+    if (counter < ack_.highest && counter >= ack_.highest - ack_.undescribed) return kUnknown;
+    while (gap_ != ack_.gaps.end() && gap_->last < counter) ++gap_;
+    if (counter <= ack_.highest && (gap_ == ack_.gaps.end() || gap_->first > counter)) return kAccepted;
+    return counter <= ack_.fence ? kRefused : kMissing;
+  }
+
+ private:
+  const Acknowledgement& ack_;
+  std::vector<CounterRange>::const_iterator gap_;
+};
+
+}  // namespace
+
+bool OutboundStream::has_work(bool closed_only) {
+  while (!lost_.empty() && (lost_.front() <= fence_ || !is_unresolved(lost_.front()))) lost_.pop_front();
+  return !lost_.empty() || next_queued_ + (closed_only && bundler_.is_open()) < buffer_.end();
+}
+
+OutboundStream::Burst OutboundStream::take_burst(
+    double most_bytes, bool closed_only, Instant now,
+    absl::FunctionRef<void(std::uint64_t counter, const KeptDatagram&)> seal) {
+  Burst burst{.ecn = kEcnBits, .is_repair = !lost_.empty()};
+  for (std::uint64_t counter = burst.is_repair ? lost_.front() : next_queued_;; ++counter) {
+    if (counter + 1 == buffer_.end()) bundler_.close();
+    KeptDatagram& datagram = buffer_[counter];
+    if (burst.count == 0) {
+      burst.datagrams = {datagram.bytes, 0};
+      burst.segment_size = datagram.size;
+    } else if (datagram.size > burst.segment_size) {
+      return burst;
+    }
+    seal(counter, datagram);
+    datagram.state = State::kInFlight;
+    datagram.sent = now;
+    ++datagram.attempts;
+    if (burst.is_repair) {
+      lost_.pop_front();
+    } else {
+      ++next_queued_;
+      bytes_dequeued_ += datagram.size;
+    }
+    burst.datagrams = {burst.datagrams.data(), burst.datagrams.size() + datagram.size};
+    burst.ecn &= datagram.ecn;
+
+    const bool goes_on = has_work(closed_only) &&
+                         (burst.is_repair ? !lost_.empty() && lost_.front() == counter + 1 : true) &&
+                         !buffer_[counter + 1].starts_block && datagram.size == burst.segment_size;
+    if (++burst.count == kMostDatagramsInBurst || !goes_on ||
+        static_cast<double>(burst.datagrams.size()) >= most_bytes) {
+      return burst;
+    }
+  }
+}
+
+std::uint64_t OutboundStream::widen(std::uint32_t low_bits) const {
+  const std::uint64_t last = next_queued_ - 1;
+  return last - std::min<std::uint64_t>(static_cast<std::uint32_t>(last - low_bits), last);
+}
+
+OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack, Instant now) {
+  Progress progress;
+  if (ack.highest >= next_queued_ || ack.fence > fence_) return progress;
+  const std::uint64_t described = ack.highest - ack.undescribed - (ack.undescribed > 0);
+  neighbor_settled_ = std::max(neighbor_settled_, ack.gaps.empty() ? described : ack.gaps.front().first - 1);
+
+  // Which copy of a repaired datagram arrived is not known, so it tells no time.
+  if (is_unresolved(ack.highest) && buffer_[ack.highest].attempts == 1) {
+    const Instant sent = buffer_[ack.highest].sent;
+    answered_ = std::max(answered_, sent);
+    if (ack.arrival.is_known()) progress.transit = {sent, ack.arrival.microseconds};
+  }
+  Verdicts verdicts(ack);
+  const auto resolve = [&](std::uint64_t counter) {
+    if (!is_unresolved(counter)) return true;
+    const Verdicts::Verdict verdict = verdicts.of(counter);
+    if (verdict == Verdicts::kRefused) withdraw(counter, true, now);
+    if (verdict != Verdicts::kAccepted) return verdict == Verdicts::kRefused;
+    KeptDatagram& datagram = buffer_[counter];
+    datagram.state = State::kAccepted;
+    progress.delivery.bytes += datagram.size;
+    ++progress.delivery.arrived;
+    progress.answered = std::max(progress.answered.value_or(Instant{}), datagram.sent);
+    return true;
+  };
+  std::erase_if(missing_, resolve);
+  for (const std::uint64_t last = ack.undescribed > 0 ? described : std::max(ack.highest, ack.fence);
+       examined_ < last;) {
+    if (resolve(++examined_)) continue;
+    missing_.push_back(examined_);
+    ++progress.delivery.missing;
+    progress.delivery.last_missing = buffer_[examined_].sent;
+  }
+  if (ack.undescribed > 0) resolve(ack.highest);
+  drop_resolved();
+  return progress;
+}
+
+Poll OutboundStream::poll(Instant now) {
+  last_poll_ = now;
+  unanswered_poll_ = std::min(unanswered_poll_, now);
+  return {++polls_sent_, static_cast<std::uint64_t>(now.time_since_epoch().count())};
+}
+
+std::optional<OutboundStream::PollOutcome> OutboundStream::note_answer(const PollAnswer& answer,
+                                                                       const Acknowledgement& ack) {
+  const Instant sent{Duration(answer.poll.stamp)};
+  if (sent <= Instant(Duration(last_answer_.poll.stamp)) || sent > last_poll_) return std::nullopt;
+  const std::uint32_t polls = answer.poll.number - last_answer_.poll.number;
+  const std::uint32_t arrived = std::min(answer.polls_heard - last_answer_.polls_heard, polls);
+  last_answer_ = answer;
+  unanswered_poll_ = sent < last_poll_ ? last_poll_ : kNever;
+  answered_ = std::max(answered_, sent);
+  while (ack.undescribed == 0 && examined_ + 1 < next_queued_ && buffer_[examined_ + 1].sent <= sent) {
+    missing_.push_back(++examined_);
+  }
+  return PollOutcome{sent, arrived, polls - arrived};
+}
+
+OutboundStream::Review OutboundStream::review(Duration wait, Duration lifetime, Instant now) {
+  Review review{.unanswered = unanswered_poll_};
+  while (unresolved_ < buffer_.end() && now >= buffer_[unresolved_].begun + lifetime) {
+    withdraw(unresolved_, false, now);
+    drop_resolved();
+  }
+  for (const std::uint64_t counter : missing_) {
+    if (counter <= fence_ || !is_unresolved(counter) || buffer_[counter].state != State::kInFlight) continue;
+    KeptDatagram& datagram = buffer_[counter];
+    if (datagram.sent > answered_) {
+      review.unanswered = std::min(review.unanswered, datagram.sent);
+    } else if (now < datagram.sent + wait) {
+      review.next = std::min(review.next, datagram.sent + wait);
+    } else if (++review.lost; datagram.attempts < kMostAttempts) {
+      datagram.state = State::kLost;
+      lost_.push_back(counter);
+    } else {
+      withdraw(counter, false, now);
+    }
+  }
+  drop_resolved();
+  if (examined_ + 1 < next_queued_)
+    review.unanswered = std::min(review.unanswered, buffer_[examined_ + 1].sent);
+  return review;
+}
+
+void OutboundStream::take_back_queued(Instant now) {
+  while (next_queued_ < buffer_.end()) withdraw(next_queued_, true, now);
+  drop_resolved();
+}
+
+std::optional<Limits> OutboundStream::limits() const {
+  if (!awaits_fence() && unresolved_ - 1 <= neighbor_settled_) return std::nullopt;
+  return Limits{unresolved_ - 1, fence_};
+}
+
+Duration OutboundStream::queue_delay(Instant now) const {
+  return next_queued_ < buffer_.end() ? now - buffer_[next_queued_].begun : 0ns;
+}
+
+void OutboundStream::withdraw(std::uint64_t counter, bool is_undelivered, Instant now) {
+  bundler_.close();  // A record of this datagram may end in the open one.
+  KeptDatagram& datagram = buffer_[counter];
+  if (const StreamPlace place = place_of(datagram); place.continued > 0) {
+    return_spanning(counter - place.back, is_undelivered, now);
+  }
+  const ByteView goes_on = for_each_whole_record(datagram, [&](ByteView record) {
+    returned_.push_back({{record.begin(), record.end()}, now - datagram.begun, is_undelivered});
+  });
+  if (!goes_on.empty()) return_spanning(counter, is_undelivered, now);
+  if (std::exchange(datagram.state, State::kWithdrawn) != State::kQueued) return;
+  ++next_queued_;
+  bytes_dequeued_ += datagram.size;
+}
+
+// A record is returned once, with the first of its pieces that is withdrawn. One piece that is proved
+// undelivered is enough: the neighbour can never make it whole.
+void OutboundStream::return_spanning(std::uint64_t first, bool is_undelivered, Instant now) {
+  if (buffer_[first].state == State::kWithdrawn) return;
+  const ByteView start = for_each_whole_record(buffer_[first], [](ByteView) {});
+  Bytes record(start.begin(), start.end());
+  for (std::uint64_t next = first + 1; record.size() < load<std::uint16_t>(record.data()); ++next) {
+    if (buffer_[next].state == State::kWithdrawn) return;
+    append_bytes(record, stream_of(buffer_[next]).first(place_of(buffer_[next]).continued));
+  }
+  returned_.push_back({std::move(record), now - buffer_[first].begun, is_undelivered});
+}
+
+// The earlier pieces of a record stay for as long as a later one may be withdrawn.
+void OutboundStream::drop_resolved() {
+  while (unresolved_ < buffer_.end() && buffer_[unresolved_].is_resolved()) ++unresolved_;
+  examined_ = std::max(examined_, unresolved_ - 1);
+  while (examined_ + 1 < next_queued_ && buffer_[examined_ + 1].is_resolved()) ++examined_;
+  buffer_.drop_before(unresolved_ - (unresolved_ < buffer_.end() ? place_of(buffer_[unresolved_]).back : 0));
+}
+
+}  // namespace plantain

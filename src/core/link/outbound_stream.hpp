@@ -1,0 +1,117 @@
+// The sending half of one class of one link (rules L1, L2 and L8). It owns each record from when it is queued
+// until the neighbour has accepted all its pieces, and is the only place that hands a record back.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "core/link/bundler.hpp"
+#include "core/link/rate_finder.hpp"
+#include "core/wire/link_report.hpp"
+
+namespace plantain {
+
+// A record as it was queued, with this router's hop in its trail.
+struct ReturnedRecord {
+  Bytes bytes;
+  Duration kept{};
+  bool is_undelivered =
+      false;  // Proved so. Otherwise the neighbour may have it, and it must go nowhere else.
+};
+
+class OutboundStream {
+ public:
+  OutboundStream(std::size_t datagram_size, std::size_t block_bytes, std::vector<ReturnedRecord>& returned)
+      : buffer_(block_bytes), bundler_(buffer_, datagram_size), returned_(returned) {}
+
+  Bundler& bundler() { return bundler_; }
+
+  struct Burst {
+    MutableByteView datagrams;
+    std::size_t count = 0;
+    std::size_t segment_size = 0;
+    std::uint8_t ecn = 0;
+    bool is_repair = false;
+  };
+  // With `closed_only`, a datagram that is still being filled does not count.
+  bool has_work(bool closed_only);
+  // Lost datagrams first. Takes one, and more up to `most_bytes`. `seal` finishes each where it lies.
+  Burst take_burst(double most_bytes, bool closed_only, Instant now,
+                   absl::FunctionRef<void(std::uint64_t counter, const KeptDatagram&)> seal);
+
+  struct Progress {
+    RateFinder::Delivery delivery;
+    std::optional<Instant> answered;  // When the latest of what is newly accepted was sent.
+    std::optional<RateFinder::Transit> transit;
+  };
+  Progress acknowledge(const Acknowledgement& ack, Instant now);
+  // The counter that ends in these bits, among those that may be acknowledged.
+  std::uint64_t widen(std::uint32_t low_bits) const;
+  bool is_news(std::uint64_t settled) const { return settled >= unresolved_; }
+
+  Poll poll(Instant now);
+  struct PollOutcome {
+    Instant sent;
+    std::uint32_t arrived;
+    std::uint32_t lost;
+  };
+  // After the acknowledgement that came with it. Null unless it is the newest.
+  std::optional<PollOutcome> note_answer(const PollAnswer& answer, const Acknowledgement& ack);
+  Instant last_poll() const { return last_poll_; }
+
+  struct Review {
+    std::size_t lost = 0;
+    Instant next = kNever;        // When to call again,
+    Instant unanswered = kNever;  // and since when something has had no answer at all.
+  };
+  // A datagram is lost `wait` after it was sent, if something sent later has been answered.
+  Review review(Duration wait, Duration lifetime, Instant now);
+
+  void take_back_queued(Instant now);
+  // Nothing that has left so far is sent again. The neighbour's answer decides what is taken back.
+  void fence() { fence_ = next_queued_ - 1; }
+  bool awaits_fence() const { return unresolved_ <= fence_; }
+  // Null while the neighbour needs to hear none.
+  std::optional<Limits> limits() const;
+
+  std::size_t queued_bytes() const { return bundler_.bytes_closed() - bytes_dequeued_; }
+  Duration queue_delay(Instant now) const;
+  std::size_t datagrams_kept() const { return buffer_.end() - buffer_.first(); }
+  SendBuffer& buffer() { return buffer_; }
+
+ private:
+  using State = KeptDatagram::State;
+
+  bool is_unresolved(std::uint64_t counter) const {
+    return counter >= unresolved_ && !buffer_[counter].is_resolved();
+  }
+  void withdraw(std::uint64_t counter, bool is_undelivered, Instant now);
+  void return_spanning(std::uint64_t first, bool is_undelivered, Instant now);
+  void drop_resolved();
+
+  SendBuffer buffer_;
+  Bundler bundler_;
+  std::vector<ReturnedRecord>& returned_;
+
+  // unresolved_ <= examined_ + 1 <= next_queued_ <= buffer_.end().
+  std::uint64_t unresolved_ = 1;
+  std::uint64_t examined_ = 0;  // The neighbour has said of all up to this whether it has them.
+  std::uint64_t next_queued_ = 1;
+  std::vector<std::uint64_t> missing_;  // Those that it had not, in order.
+  std::deque<std::uint64_t> lost_;
+  Instant answered_{};  // When the latest datagram or poll that is known to have arrived was sent.
+
+  std::uint64_t fence_ = 0;
+  std::uint64_t neighbor_settled_ = 0;
+  std::uint64_t bytes_dequeued_ = 0;
+
+  std::uint32_t polls_sent_ = 0;
+  PollAnswer last_answer_;
+  Instant last_poll_{};
+  Instant unanswered_poll_ = kNever;
+};
+
+}  // namespace plantain

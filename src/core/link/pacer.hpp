@@ -1,0 +1,43 @@
+// A token bucket, kept as the time at which the line is free again, so that several workers can share one.
+#pragma once
+
+#include <atomic>
+
+#include "core/link/rate_finder.hpp"
+
+namespace plantain {
+
+class Pacer {
+ public:
+  explicit Pacer(std::atomic<Instant>& free_at) : free_at_(&free_at) {}
+
+  // The bytes that may leave now. A datagram may go while any are left.
+  double allowance(double rate, Instant now) const {
+    return rate == kUnpaced ? kUnpaced : rate * ((now + kLead - start(free_at_->load(), now)) / 1.0s);
+  }
+
+  void note_backlog(bool has_backlog) { was_backlogged_ = has_backlog; }
+  void spend(std::size_t bytes, double rate, Instant now) {
+    if (rate == kUnpaced) return;
+    const auto time = std::chrono::duration_cast<Duration>(1.0s * static_cast<double>(bytes) / rate);
+    Instant free_at = free_at_->load();
+    while (!free_at_->compare_exchange_weak(free_at, start(free_at, now) + time)) continue;
+  }
+
+  Instant next_turn(double rate) const { return rate == kUnpaced ? Instant{} : free_at_->load() - kLead / 2; }
+
+ private:
+  // How far the sender may be ahead of the line, which is what an urgent packet may find in the underlay.
+  static constexpr Duration kLead = 500us;
+  // A backlog makes up for a worker that woke late, or a crowded host would lose a part of each link.
+  static constexpr Duration kLongestCatchUp = 10ms;
+
+  Instant start(Instant free_at, Instant now) const {
+    return std::max(free_at, was_backlogged_ ? now - kLongestCatchUp : now);
+  }
+
+  std::atomic<Instant>* free_at_;
+  bool was_backlogged_ = false;
+};
+
+}  // namespace plantain

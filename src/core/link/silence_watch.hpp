@@ -1,0 +1,56 @@
+// Tells from one link's answers whether it delivers (rule L3). Its times follow the link's own recent delays.
+#pragma once
+
+#include <array>
+#include <boost/circular_buffer.hpp>
+
+#include "core/link/link_terms.hpp"
+
+namespace plantain {
+
+class SilenceWatch {
+ public:
+  void set_limits(const SilenceLimits& limits) { limits_ = limits; }
+
+  // Something left that the neighbour must answer.
+  void note_sent(Instant now);
+  // The neighbour has answered what left at `sent`.
+  void note_answer(Instant sent, Instant now);
+  void note_round_trip(Duration sample);
+  // This thread was not running, so the silence so far says nothing of the link.
+  void excuse(Instant now) { heard_ = std::max(heard_, now); }
+
+  // A neighbour sends data only while it hears from us, so its answers may just be queued behind that data.
+  void note_data(Instant now) { data_heard_ = now; }
+
+  // The shortest of the last few.
+  Duration round_trip() const { return round_trip_; }
+  // When an answer to what left at `sent` is overdue.
+  Instant overdue_at(Instant sent) const { return sent + round_trip_ + quiet_time(); }
+
+  // Each is kNever while too little is unanswered.
+  Instant quiet_at() const { return after_silence(0, quiet_time()); }
+  Instant suspect_at() const {
+    return std::max(after_silence(kWitnesses - 1, suspect_time()), data_heard_ + suspect_time());
+  }
+  Instant dead_at() const { return after_silence(kWitnesses - 1, limits_.dead); }
+
+ private:
+  // One lost datagram must not cost a link out, however long its round trip.
+  static constexpr std::size_t kWitnesses = 3;
+
+  Duration quiet_time() const;
+  Duration suspect_time() const;
+  Instant after_silence(std::size_t unanswered, Duration silence) const;
+
+  SilenceLimits limits_;
+  boost::circular_buffer<Instant> unanswered_{16};
+  Instant heard_{};
+  Instant data_heard_{};
+  Duration longest_silence_{};  // Recently.
+  std::array<Duration, 8> samples_{};
+  std::size_t samples_taken_ = 0;
+  Duration round_trip_{};
+};
+
+}  // namespace plantain

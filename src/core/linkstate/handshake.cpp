@@ -1,0 +1,58 @@
+#include "core/linkstate/handshake.hpp"
+
+namespace plantain {
+namespace {
+
+// A confirm that was lost is repeated, so a longer time is no round trip.
+constexpr Duration kLongestRoundTrip = 2s;
+
+std::uint32_t stamp_of(Instant now) { return now.time_since_epoch() / 1ms; }
+
+}  // namespace
+
+Handshake::Handshake(const RouterSettings& router, const PortSettings& port, LinkStateShell& shell)
+    : router_(router), port_(port), shell_(shell) {
+  draw_nonce();
+}
+
+void Handshake::draw_nonce() {
+  std::array<std::uint8_t, sizeof unused_nonce_> bytes{};
+  shell_.fill_random(bytes);
+  unused_nonce_ = load<std::uint64_t>(bytes.data());
+}
+
+Hello Handshake::make(HelloStage stage, const Hello& echoed, Instant now) const {
+  return {.stage = stage,
+          .sender = {router_.id, port_.number, unused_nonce_},
+          .to_port = port_.neighbor_port,
+          .echoed_nonce = echoed.sender.nonce,
+          .mtu = port_.mtu,
+          .stamp = stamp_of(now),
+          .echoed_stamp = echoed.stamp};
+}
+
+// Only the echo of a nonce that no session has used changes anything, and any other hello is counted.
+Handshake::Outcome Handshake::receive(const Hello& hello, const Endpoint& sender, const SessionEnd* present,
+                                      bool has_carrier, Instant now) {
+  if (sender != port_.neighbor_address || hello.sender.port != port_.neighbor_port) {
+    return {Rejection::kUnknownSender};
+  }
+  if (hello.sender.nonce == unused_nonce_) return {Rejection::kReplay};  // Our own, reflected.
+  if (present != nullptr && hello.sender.nonce == present->nonce) return {Rejection::kReplay};
+  if (hello.stage == HelloStage::kOffer) {
+    return {Rejection::kUnprovenOffer,
+            has_carrier ? std::optional(make(HelloStage::kAnswer, hello, now)) : std::nullopt};
+  }
+  if (!has_carrier || hello.echoed_nonce != unused_nonce_) return {Rejection::kStaleSession};
+  if (hello.sender.router == router_.id) {
+    shell_.report(DuplicateId{});
+    return {Rejection::kUnknownSender};
+  }
+  const Hello confirm = make(HelloStage::kConfirm, hello, now);
+  draw_nonce();
+  return {.reply = confirm,
+          .local = confirm.sender,
+          .round_trip = std::min<Duration>((stamp_of(now) - hello.echoed_stamp) * 1ms, kLongestRoundTrip)};
+}
+
+}  // namespace plantain

@@ -1,0 +1,39 @@
+// One port's hellos (rules S1, S2 and S6). It says when a session opens, and keeps none.
+#pragma once
+
+#include <optional>
+
+#include "core/linkstate/settings.hpp"
+#include "core/linkstate/shell.hpp"
+
+namespace plantain {
+
+class Handshake {
+ public:
+  // What a hello calls for.
+  struct Outcome {
+    std::optional<Rejection> rejection;  // Without one, a session opens.
+    std::optional<Hello> reply;
+    SessionEnd local;
+    Duration round_trip{};
+  };
+
+  // All outlive it.
+  Handshake(const RouterSettings& router, const PortSettings& port, LinkStateShell& shell);
+
+  // `present` is the far end of the present session, if there is one.
+  Outcome receive(const Hello& hello, const Endpoint& sender, const SessionEnd* present, bool has_carrier,
+                  Instant now);
+  Hello offer(Instant now) const { return make(HelloStage::kOffer, {}, now); }
+
+ private:
+  Hello make(HelloStage stage, const Hello& echoed, Instant now) const;
+  void draw_nonce();
+
+  const RouterSettings& router_;
+  const PortSettings& port_;
+  LinkStateShell& shell_;
+  std::uint64_t unused_nonce_ = 0;
+};
+
+}  // namespace plantain

@@ -1,0 +1,97 @@
+#include "core/wire/link_report.hpp"
+
+namespace plantain {
+namespace {
+
+enum class ItemType : std::uint8_t { kEnd, kAcknowledgement, kPoll, kPollAnswer, kLimits };
+
+template <typename WriteBody>
+void append_item(Bytes& out, ItemType type, std::size_t traffic_class, WriteBody write_body) {
+  append(out, type, static_cast<std::uint8_t>(traffic_class), std::uint16_t{0});
+  const std::size_t body = out.size();
+  write_body();
+  store<std::uint16_t>(&out[body - sizeof(std::uint16_t)], out.size() - body);
+}
+
+void append_acknowledgement(Bytes& out, const Acknowledgement& ack) {
+  append(out, ack.highest, ack.undescribed, ack.arrival, ack.fence);
+  for (const CounterRange& gap : ack.gaps) {
+    append(out, static_cast<std::uint32_t>(ack.highest - gap.first),
+           static_cast<std::uint32_t>(ack.highest - gap.last));
+  }
+}
+
+std::optional<Acknowledgement> read_acknowledgement(ByteReader& item) {
+  Acknowledgement ack{item.read<std::uint64_t>(), item.read<std::uint32_t>(), item.read<ArrivalTime>(),
+                      item.read<std::uint64_t>()};
+  if (ack.undescribed > ack.highest) return std::nullopt;
+  for (std::uint64_t furthest = ack.highest; !item.at_end();) {
+    const auto first_back = item.read<std::uint32_t>();
+    const auto last_back = item.read<std::uint32_t>();
+    if (first_back >= furthest || last_back > first_back || last_back == 0) return std::nullopt;
+    ack.gaps.push_back({ack.highest - first_back, ack.highest - last_back});
+    furthest = last_back;
+  }
+  return ack;
+}
+
+Poll read_poll(ByteReader& item) { return {item.read<std::uint32_t>(), item.read<std::uint64_t>()}; }
+
+// Other types are skipped, and so are bytes after the fixed fields, so that a later version may add some.
+bool read_item(ItemType type, ByteReader item, ClassReport& report) {
+  switch (type) {
+    case ItemType::kAcknowledgement:
+      report.acknowledgement = read_acknowledgement(item);
+      return report.acknowledgement && item.ok();
+    case ItemType::kPoll:
+      report.poll = read_poll(item);
+      break;
+    case ItemType::kPollAnswer:
+      report.answer = {read_poll(item), item.read<std::uint32_t>()};
+      break;
+    case ItemType::kLimits:
+      report.limits = {item.read<std::uint64_t>(), item.read<std::uint64_t>()};
+      break;
+    default:
+      break;
+  }
+  return item.ok();
+}
+
+}  // namespace
+
+void append_link_report(Bytes& out, const LinkReport& report) {
+  for (std::size_t index = 0; index < report.size(); ++index) {
+    const ClassReport& part = report[index];
+    if (const auto& ack = part.acknowledgement) {
+      append_item(out, ItemType::kAcknowledgement, index, [&] { append_acknowledgement(out, *ack); });
+    }
+    if (const auto& poll = part.poll) {
+      append_item(out, ItemType::kPoll, index, [&] { append(out, poll->number, poll->stamp); });
+    }
+    if (const auto& answer = part.answer) {
+      append_item(out, ItemType::kPollAnswer, index,
+                  [&] { append(out, answer->poll.number, answer->poll.stamp, answer->polls_heard); });
+    }
+    if (const auto& limits = part.limits) {
+      append_item(out, ItemType::kLimits, index, [&] { append(out, limits->floor, limits->fence); });
+    }
+  }
+}
+
+std::optional<LinkReport> decode_link_report(ByteView body) {
+  std::optional<LinkReport> report(std::in_place);
+  ByteReader reader(body);
+  while (!reader.at_end()) {
+    const auto type = reader.read<ItemType>();
+    if (type == ItemType::kEnd) break;
+    const auto index = reader.read<std::uint8_t>();
+    const ByteReader item(reader.take(reader.read<std::uint16_t>()));
+    if (!reader.ok() || (index < kTrafficClasses && !read_item(type, item, (*report)[index]))) {
+      return std::nullopt;
+    }
+  }
+  return report;
+}
+
+}  // namespace plantain

@@ -1,0 +1,75 @@
+// The body of a report: what one end of a lane tells the other about its data. Every field is a fact that
+// stays true, so reports may be lost, reordered or sent round by another way. docs/wire-data.md has the
+// layout.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "common/base/bytes.hpp"
+#include "core/wire/traffic_class.hpp"
+
+namespace plantain {
+
+// Both ends are included.
+struct CounterRange {
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+
+  bool operator==(const CounterRange&) const = default;
+};
+
+// When the highest datagram came, by the receiver's clock, and how long it has waited to be acknowledged.
+struct [[gnu::packed]] ArrivalTime {
+  static constexpr std::uint16_t kUnknown = UINT16_MAX;
+
+  std::uint32_t microseconds = 0;
+  std::uint16_t held_microseconds = kUnknown;
+
+  bool is_known() const { return held_microseconds != kUnknown; }
+};
+
+struct Acknowledgement {
+  std::uint64_t highest = 0;
+  // Of the counters just below `highest`, this many are left out because their gaps did not fit.
+  std::uint32_t undescribed = 0;
+  ArrivalTime arrival;
+  std::uint64_t fence = 0;         // No counter up to this will be accepted any more.
+  std::vector<CounterRange> gaps;  // In order. All else up to `highest` needs no sending.
+};
+
+// Asks for a report at once.
+struct Poll {
+  std::uint32_t number = 0;  // From 1.
+  std::uint64_t stamp = 0;   // The sender's own, to be echoed.
+};
+
+struct PollAnswer {
+  Poll poll;
+  std::uint32_t polls_heard = 0;
+};
+
+// The sender's demands on the receiver.
+struct Limits {
+  std::uint64_t floor = 0;  // Forget all up to this: it will not be sent again.
+  std::uint64_t fence = 0;  // Refuse all up to this, and say which had been accepted.
+};
+
+struct ClassReport {
+  std::optional<Acknowledgement> acknowledgement;
+  std::optional<PollAnswer> answer;
+  std::optional<Poll> poll;
+  std::optional<Limits> limits;
+};
+
+using LinkReport = std::array<ClassReport, kTrafficClasses>;
+
+// So that a report on every class fits the smallest MTU.
+inline constexpr std::size_t kMostGapsInReport = 100;
+
+void append_link_report(Bytes& out, const LinkReport& report);
+// Zeros may follow the items, as padding.
+std::optional<LinkReport> decode_link_report(ByteView body);
+
+}  // namespace plantain

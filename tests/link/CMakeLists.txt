@@ -1,0 +1,1 @@
+plantain_tests(link plantain_link plantain_emulation)

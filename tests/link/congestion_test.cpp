@@ -1,0 +1,133 @@
+// Rules L6 and L7.
+#include <gtest/gtest.h>
+
+#include "link/two_ends.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr std::uint8_t kVoice = 46 << 2;
+// What is left of a link for packets of 1,200 bytes.
+constexpr double kPayloadShare = 0.935;
+
+// Mbit/s, the underlay's queue and one-way delay in ms, and whether the capacity is configured.
+class FullLink : public testing::TestWithParam<std::tuple<double, int, int, bool>> {
+ protected:
+  FullLink() {
+    const auto [mbps, queue_ms, delay_ms, is_configured] = GetParam();
+    capacity = mbps * kPayloadShare;
+    pair.set_both({.delay = delay_ms * 1ms,
+                   .mbps = mbps,
+                   .queue = std::max<Duration>(queue_ms * 1ms, 30ms / static_cast<int>(mbps))});
+    pair.ends[0].terms.capacity = is_configured ? mbps * 1e6 / 8 : kUnpaced;
+    pair.ends[0].install();
+    pair.run_for(3s);
+    for (TwoEnds::End& end : pair.ends) end.verdicts.clear();
+  }
+
+  TwoEnds pair;
+  double capacity;
+};
+
+TEST_P(FullLink, StaysUpCarriesItsRateAndLosesInOurQueue) {
+  pair.offer(1.5 * capacity, 3s);
+  const Instant steady = pair.now;
+  const std::uint64_t repairs = pair.ends[0].count(LinkEvent::kRepairs);
+  const std::uint64_t sent = pair.ends[0].count(LinkEvent::kDatagramsSent);
+  pair.offer(1.5 * capacity, 5s);
+  EXPECT_NEAR(static_cast<double>(pair.ends[0].gauge(LinkGauge::kSentBytesPerSecond)) * 8e-6 * kPayloadShare,
+              capacity, capacity / 2);
+  pair.run_for(1s);
+  EXPECT_GE(pair.delivered_share(steady) * 1.5, 0.9);
+  EXPECT_LE(pair.ends[0].count(LinkEvent::kRepairs) - repairs,
+            (pair.ends[0].count(LinkEvent::kDatagramsSent) - sent) / 30);
+  EXPECT_FALSE(pair.was_ever_costed_out());
+  for (const TwoEnds::Packet& packet : pair.packets) {
+    if (packet.sent >= steady) {
+      ASSERT_EQ(packet.arrivals + packet.was_refused, 1);
+    }
+  }
+}
+
+TEST_P(FullLink, LosesNothingSoonAfterABurst) {
+  pair.offer(0.7 * capacity, 1s);
+  pair.offer(2 * capacity, 500ms);
+  pair.offer(0.7 * capacity, 2s);
+  const Instant calm = pair.now;
+  pair.offer(0.7 * capacity, 5s);
+  pair.run_for(1s);
+  EXPECT_GE(pair.delivered_share(calm), 0.999);
+  EXPECT_EQ(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Link, FullLink,
+                         testing::Combine(testing::Values(1, 10, 100), testing::Values(1, 20, 200),
+                                          testing::Values(0, 20), testing::Bool()));
+
+TEST(Congestion, VoicePassesAFullLinksQueue) {
+  for (const bool is_configured : {false, true}) {
+    TwoEnds pair;
+    pair.set_both({.delay = 0ms, .mbps = 50, .queue = 100ms});
+    pair.ends[0].terms.capacity = is_configured ? 50e6 / 8 : kUnpaced;
+    pair.ends[0].install();
+    pair.offer(80, 2s);
+    const Instant steady = pair.now;
+    pair.offer(80, 5s, 1200, 0, [&, step = 0]() mutable {
+      if (++step % 50 == 0) pair.send(200, kVoice);
+    });
+    pair.run_for(1s);
+    EXPECT_EQ(pair.delivered_share(steady, kVoice), 1);
+    EXPECT_LT(pair.delay_quantile(0.99, steady, kVoice), 5ms) << is_configured;
+  }
+}
+
+TEST(Congestion, NoClassStarvesAnother) {
+  TwoEnds pair;
+  pair.ends[0].terms.capacity = 50e6 / 8;
+  pair.ends[0].install();
+  pair.offer(100, 3s, 1200, kVoice, [&, step = 0]() mutable {
+    if (++step % 50 == 0) pair.send(1000);
+  });
+  pair.run_for(1s);
+  EXPECT_EQ(pair.delivered_share(), 1);
+}
+
+TEST(Congestion, EcnCapablePacketsAreMarkedAndNotDropped) {
+  TwoEnds pair;
+  pair.ends[0].terms.capacity = 50e6 / 8;
+  pair.ends[0].install();
+  pair.offer(50 * kPayloadShare * 1.05, 1s, 1200, 2);
+  pair.run_for(1s);
+  EXPECT_EQ(pair.delivered_share({}, 2), 1);
+  EXPECT_GT(std::count_if(pair.packets.begin(), pair.packets.end(),
+                          [](const auto& each) { return each.was_marked; }),
+            0);
+}
+
+TEST(Congestion, ALongerRouteIsNotTakenForAQueue) {
+  TwoEnds pair;
+  pair.offer(50, 1s);
+  pair.ends[0].fibre.delay = 30ms;
+  pair.offer(50, 1s);
+  const Instant settled = pair.now;
+  pair.offer(100, 1s);
+  pair.run_for(1s);
+  EXPECT_EQ(pair.delivered_share(), 1);
+  EXPECT_LT(pair.delay_quantile(0.99, settled), 32ms);
+}
+
+TEST(Congestion, ALinkThatGrowsIsUsedAgain) {
+  TwoEnds pair;
+  pair.set_both({.mbps = 20});
+  pair.offer(60, 3s);
+  EXPECT_NEAR(static_cast<double>(pair.ends[0].gauge(LinkGauge::kLearntBytesPerSecond)) * 8e-6, 20, 2);
+  pair.ends[0].fibre.mbps = 100;
+  pair.offer(60, 2s);
+  const Instant grown = pair.now;
+  pair.offer(60, 1s);
+  pair.run_for(1s);
+  EXPECT_EQ(pair.delivered_share(grown), 1);
+}
+
+}  // namespace
+}  // namespace plantain
