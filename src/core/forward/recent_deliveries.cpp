@@ -19,12 +19,14 @@ void raise_to(std::atomic<std::uint32_t>& latest, std::uint32_t tick) {
 }  // namespace
 
 RecentDeliveries::RecentDeliveries(std::uint64_t seed, std::size_t buckets)
-    : seed_(seed),
-      buckets_(std::bit_ceil(buckets)),
-      words_(static_cast<std::uint64_t*>(
-                 std::calloc(buckets_ * (kBucketSize + kSpillsPerBucket), sizeof(Entry))),
-             &std::free) {
-  if (!words_) throw std::bad_alloc();
+    : seed_(seed), buckets_(std::bit_ceil(buckets)), memory_(nullptr, &std::free) {
+  constexpr std::size_t kLine = kBucketSize * sizeof(Entry);
+  const std::size_t size = buckets_ * (kBucketSize + kSpillsPerBucket) * sizeof(Entry);
+  std::size_t room = size + kLine;
+  memory_.reset(std::calloc(room, 1));
+  void* start = memory_.get();
+  if (start == nullptr) throw std::bad_alloc();
+  words_ = static_cast<std::uint64_t*>(std::align(kLine, size, start, room));
 }
 
 std::uint64_t RecentDeliveries::hash(ByteView bytes) const {
@@ -34,13 +36,13 @@ std::uint64_t RecentDeliveries::hash(ByteView bytes) const {
 RecentDeliveries::Place RecentDeliveries::place_of(ByteView packet, Key key) const {
   const std::uint64_t mixed =
       key == Key::kFlow ? hash(bytes_of(flow_hash(packet))) : hash(addresses_of(packet));
-  return {{words_.get() + (mixed & (buckets_ - 1)) * kBucketSize, kBucketSize}, std::uint32_t(mixed >> 32)};
+  return {{words_ + (mixed & (buckets_ - 1)) * kBucketSize, kBucketSize}, std::uint32_t(mixed >> 32)};
 }
 
 RecentDeliveries::Place RecentDeliveries::spill_of(ByteView packet) const {
   const ByteView addresses = addresses_of(packet);
   const std::size_t group = hash(addresses.last(addresses.size() / 2)) & (buckets_ * kSpillsPerBucket - 1);
-  return {{words_.get() + buckets_ * kBucketSize + group, 1}, 0};
+  return {{words_ + buckets_ * kBucketSize + group, 1}, 0};
 }
 
 // A key may come to have two entries, which does no harm.

@@ -59,8 +59,10 @@ class RecentDeliveries {
 
   std::uint64_t seed_;
   std::size_t buckets_;
-  // The buckets, and then an entry for each group of destinations, which stands for all that found no room.
-  std::unique_ptr<std::uint64_t, decltype(&std::free)> words_;
+  std::unique_ptr<void, decltype(&std::free)> memory_;
+  // The buckets, a cache line each, and then an entry for each group of destinations, which stands for all
+  // that found no room.
+  std::uint64_t* words_ = nullptr;
   std::atomic<std::uint32_t> tick_ = 1;  // Never 0, which stands for never.
   std::atomic<std::uint32_t> newest_ = 0;
   std::atomic<std::uint32_t> newest_flow_ = 0;
