@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "core/forward/edge_policy.hpp"
 #include "core/forward/forwarder.hpp"
 #include "core/forward/path_table.hpp"
 #include "core/forward/prefix_table.hpp"
@@ -20,6 +21,8 @@ class ForwarderRig : public ForwarderShell, PacketObserver {
     static const ForwardingTable kTable = make_table();
     ForwardingTable table = kTable;
     table.mode = mode;
+    table.edge =
+        std::make_shared<EdgePolicy>(EdgePolicy::Settings{}, std::make_shared<RecentDeliveries>(1, 1));
     if (mode == Mode::kMultipath) table.paths = std::make_shared<PathTable>();
     forwarder.install(std::make_shared<ForwardingTable>(table));
   }

@@ -65,6 +65,7 @@ TEST_F(RouterConfigTest, EverySettingSurvivesSavingAndLoading) {
   config.control_socket = "/run/ü.sock";
   config.access = {
       Endpoint::parse("192.0.2.1:1"), Endpoint::parse("192.0.2.2:2"), "tun0", true, true, {prefix}};
+  config.edge = {{prefix}, {prefix.address}};
   config.workers = kMaxWorkers;
   config.udp_gro = false;
   config.batching = Batching::kAlwaysWait;
@@ -74,6 +75,10 @@ TEST_F(RouterConfigTest, EverySettingSurvivesSavingAndLoading) {
   save_config(config, file);
   EXPECT_EQ(load_config(file), config);
   EXPECT_EQ(fs::status(file).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  config.access = {};
+  config.advertise_table = UINT32_MAX;
+  save_config(config, file);
+  EXPECT_EQ(load_config(file), config);
 }
 
 TEST_F(RouterConfigTest, AKeyFileIsFoundBesideTheConfiguration) {
@@ -107,6 +112,10 @@ TEST_F(RouterConfigTest, EachMistakeIsNamedWithItsLine) {
       {"workers = 0\n", ":3: workers: must be a whole number from 1"},
       {"prefixes = [\n\"10.0.0.0/8\",\n\"10.0.0.1/8\"]\n", ":5: prefixes: \"10.0.0.1/8\" is not a prefix"},
       {"key_file = \"k\"\n", ":3: key_file: cannot be used together"},
+      {"access.icmp_sources = ['fe80::1']\n",
+       ":3: access.icmp_sources: must be an address that routers forward"},
+      {"access.icmp_sources = ['10.0.0.1', '10.0.0.2']\n", "only one of each IP version"},
+      {"kernel.advertise_table = 0\n", ":3: kernel.advertise_table: must be a whole number from 1"},
       {"name = \n", ":3: "},
       {"[[port]]\nnumber = 1\n", ":3: port: \"neighbor\" is missing"},
       {port + port, ":8: port.number: is already used"},
