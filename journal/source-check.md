@@ -75,6 +75,8 @@ with a prefetch has not been tried.
   twin. The packet's destination always passes, but shows in traceroute as the wrong hop. The start of the router's lowest prefix
   passes in the documented set-up and names the router, so it is the default, with the destination as the last resort.
 - **Its limit** is by kind and by a hash of the sender, so that a scan does not silence path MTU discovery.
+- **None for a foreign source.** A packet for an unused address comes back from the host with one, so at first it drew "host unreachable".
+  The wire checker then found errors crossing the backbone to the supposed senders of forged packets, which look the same.
 - The lab's sinks and tracer, and the wire checker, took errors for test packets, since an error ends in the packet that it quotes.
 
 ## Flow hashes

@@ -114,7 +114,7 @@ TEST_F(RouterConfigTest, EachMistakeIsNamedWithItsLine) {
       {"key_file = \"k\"\n", ":3: key_file: cannot be used together"},
       {"access.icmp_sources = ['fe80::1']\n",
        ":3: access.icmp_sources: must be an address that routers forward"},
-      {"access.icmp_sources = ['10.0.0.1', '10.0.0.2']\n", "only one of each IP version"},
+      {"access.icmp_sources = ['10.0.0.1', '10.0.0.2']\n", ":3: access.icmp_sources: there can be only one"},
       {"kernel.advertise_table = 0\n", ":3: kernel.advertise_table: must be a whole number from 1"},
       {"name = \n", ":3: "},
       {"[[port]]\nnumber = 1\n", ":3: port: \"neighbor\" is missing"},

@@ -207,7 +207,9 @@ def test_a_kernel_table_is_followed_through_lost_notices(site, tmp_path):
 @pytest.mark.parametrize("sender, address", [("h", "10.1.99.9"), ("h", "fd00:1:99::9"), ("c", "10.1.99.9")])
 def test_a_packet_for_an_unused_address_does_not_circle_through_the_host(site, sender, address):
     site.start()
-    assert re.search("Host Unreachable|Address unreachable", site.ping(f"-t255 {address}", sender))
+    answer = site.ping(f"-W{5 if sender == 'h' else 1} -t255 {address}", sender)
+    # From afar it comes back looking like a forgery, whose supposed sender must hear nothing.
+    assert bool(re.search("Host Unreachable|Address unreachable", answer)) == (sender == "h")
     counters = site.a.ask("counters")
     assert counters["drops"]["handed_back"] + counters["drops"]["foreign_source"] == 1
 

@@ -9,10 +9,8 @@ namespace {
 
 constexpr Duration kIcmpRefill = 100ms;
 
-std::optional<IcmpError> error_for(PacketDrop reason, bool is_for_this_router) {
+std::optional<IcmpError> error_for(PacketDrop reason) {
   switch (reason) {
-    case PacketDrop::kForeignSource:  // As a delivered packet has, if it is handed back.
-      return is_for_this_router ? std::optional(IcmpError::kNoHost) : std::nullopt;
     case PacketDrop::kNoPrefix:
       return IcmpError::kNoRoute;
     case PacketDrop::kHandedBack:
@@ -50,7 +48,7 @@ PacketDrop CustomerEdge::judge(ByteView packet, RouterId egress) const {
 void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, const Send& originate) {
   if (const PacketDrop reason = judge(packet, egress); reason != PacketDrop::kNone) {
     refuse(packet, reason);
-    if (const auto error = error_for(reason, egress == table_.self)) tell_sender(packet, *error, originate);
+    if (const auto error = error_for(reason)) tell_sender(packet, *error, originate);
     return;
   }
   lower_ttl(packet);
