@@ -1,5 +1,7 @@
 # Prefix lookup
 
+This is the table of 0.6.0. [prefix-deltas.md](prefix-deltas.md) says what replaced it, and why.
+
 **Problem.** Most routers in the lab hold 840 prefixes and have about 3 MiB to live in; some must hold 100,000 or
 a million, IPv4 and IPv6. A direct table for IPv4 (32 MB or more) fails the first need, and a binary search or a
 bit trie the second.

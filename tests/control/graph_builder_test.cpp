@@ -43,5 +43,26 @@ TEST_F(GrowingLine, ALateRouterWaitsUntilTheNewsStopsPouringIn) {
   EXPECT_EQ(routers_after_a_while(2), 300U);
 }
 
+Cost price_of(std::uint32_t far_cost, LinkCondition far_condition) {
+  Database database;
+  database.store(Advert({RouterId{1}, 0}, {}, {.links = {{PortNumber{1}, {RouterId{2}, PortNumber{1}}, 1}}}));
+  database.store(Advert({RouterId{2}, 0}, {},
+                        {.links = {{PortNumber{1}, {RouterId{1}, PortNumber{1}}, far_cost, far_condition}}}));
+  return GraphBuilder(RouterId{1}, database, {}).take_graph({})->costs[0];
+}
+
+TEST(GraphBuilder, EachConditionOfTheFarEndCostsMoreThanTheLast) {
+  std::vector<Cost> prices{price_of(1, LinkCondition::kClean), price_of(1, LinkCondition::kDrained)};
+  for (unsigned degree = 0; degree < kLossDegrees; ++degree)
+    prices.push_back(price_of(1, lossy_condition(degree)));
+  prices.push_back(price_of(1, LinkCondition::kSuspect));
+  EXPECT_EQ(std::ranges::adjacent_find(prices, std::greater_equal()), prices.end());
+}
+
+TEST(GraphBuilder, OnlyTheLargestCostDrains) {
+  EXPECT_EQ(price_of(kMaxLinkCost, LinkCondition::kClean), price_of(1, LinkCondition::kDrained));
+  EXPECT_EQ(price_of(kMaxLinkCost - 1, LinkCondition::kClean), 1U);
+}
+
 }  // namespace
 }  // namespace plantain

@@ -83,6 +83,14 @@ struct PrefixTrie<Key>::Branch {
     return (key & mask) == base ? bytes_of(key)[shift / 8] : kOutside;
   }
 
+  // Counting a reference waits for memory, so without this their cache misses would come one at a time.
+  void prefetch_children() const {
+    if (!kept_children) return;
+    for (const Node& child : *kept_children) {
+      if (child) __builtin_prefetch(child.header());
+    }
+  }
+
   Key mask;
   Key base;
   unsigned shift;
@@ -128,7 +136,10 @@ PrefixTrie<Key>::Node::Node(const Node& other) : tagged_(other.tagged_) {
 template <typename Key>
 PrefixTrie<Key>::Node::~Node() {
   if (!*this || header()->references.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
-  if (is_branch()) branch().~Branch();
+  if (is_branch()) {
+    branch().prefetch_children();
+    branch().~Branch();
+  }
   operator delete(header());
 }
 
@@ -205,6 +216,7 @@ struct PrefixTrie<Key>::Editor {
     next.first = next.own.claims().data();
     if (next.kept_ends) next.ends = next.kept_ends.get();
 
+    old.prefetch_children();
     Span adding = deeper_added;
     Span removing = deeper_removed;
     const bool has_children = old.kept_children || !adding.empty();

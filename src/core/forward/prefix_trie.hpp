@@ -71,6 +71,7 @@ class PrefixTrie {
     const Claim* find_in_bucket(Key key, unsigned limit) const;
 
    private:
+    friend Branch;
     struct Header {
       std::atomic<std::uint32_t> references;
       std::uint32_t size;

@@ -39,6 +39,8 @@ void Database::store(const Advert& advert) {
     digest_ ^= fingerprint(*old);
     const auto [sequence, content_hash] = old->version();
     if (raw(advert.version().sequence) < raw(sequence)) replaced_.emplace(key, sequence, content_hash);
+    if (!key.holds_links() && 2 * advert.bytes().size() < old->bytes().size())
+      adverts_.erase(key);  // Frees its block.
   }
   digest_ ^= fingerprint(advert);
   // A copy reuses the old one's block. Moved ones would, over hours, scatter across the heap and pin its
