@@ -26,6 +26,7 @@ class Router : public ControlShell {
 
   void run_for(Duration time) {
     for (const Instant end = now_ + time; now_ <= end; now_ += 20ms) {
+      if (const auto verdict = std::exchange(verdict_, std::nullopt)) plane_.hear_verdict(*verdict, now_);
       plane_.advance(now_);
       if (auto job = std::move(job_)) {
         job->run();
@@ -50,14 +51,19 @@ class Router : public ControlShell {
   void fill_random(MutableByteView bytes) override { std::fill(bytes.begin(), bytes.end(), kRandomByte); }
   void reserve_sequence(Sequence /*limit*/) override {}
   void report(const LinkStateEvent& /*event*/) override {}
-  DataArrivals data_arrivals(PortNumber /*port*/) override { return {}; }
-  std::uint64_t local_drops() override { return 0; }
+  void check_link(PortNumber /*port*/) override {}
   void flush_sends() override {}
-  void publish(std::shared_ptr<const ForwardingTable> /*table*/) override {}
+  // Its link carries data, or it would never come up.
+  void publish(std::shared_ptr<const ForwardingTable> table) override {
+    if (!table->ports || table->ports->empty()) return;
+    if (const auto& session = table->ports->back().session)
+      verdict_ = {.port = session->port, .epoch = session->epoch, .liveness = Liveness::kAlive};
+  }
   void start_job(std::unique_ptr<PlanJob> job) override { job_ = std::move(job); }
 
   Instant now_{1h};
   std::unique_ptr<PlanJob> job_;
+  std::optional<LinkVerdict> verdict_;
   ControlPlane plane_{{.id = kRouterEnd.router,
                        .name = "a",
                        .ports = {{kRouterEnd.port, kNeighborAddress, kNeighborEnd.port}},

@@ -18,9 +18,9 @@ Bytes record_of(RecordKind kind, RouterId egress, ByteView path_id, ByteView pay
   return record;
 }
 
-Bytes segment_of(std::uint8_t counter, SegmentPrefix prefix, ByteView piece) {
+Bytes segment_of(std::uint8_t counter, StreamPlace place, ByteView piece) {
   Bytes segment;
-  append(segment, counter, prefix);
+  append(segment, counter, DataPrefix{.place = place});
   append_bytes(segment, piece);
   return segment;
 }

@@ -16,6 +16,7 @@ namespace plantain {
 class ForwarderRig : public ForwarderShell, PacketObserver {
  public:
   static constexpr std::size_t kDatagramCapacity = 1232;
+  static constexpr Instant kStart{1h};
 
   explicit ForwarderRig(Mode mode) {
     static const ForwardingTable kTable = make_table();
@@ -24,6 +25,7 @@ class ForwarderRig : public ForwarderShell, PacketObserver {
     table.edge =
         std::make_shared<EdgePolicy>(EdgePolicy::Settings{}, std::make_shared<RecentDeliveries>(1, 1));
     if (mode == Mode::kMultipath) table.paths = std::make_shared<PathTable>();
+    forwarder.set_time(kStart);
     forwarder.install(std::make_shared<ForwardingTable>(table));
   }
 
@@ -31,7 +33,8 @@ class ForwarderRig : public ForwarderShell, PacketObserver {
   void receive_from_neighbor(std::uint64_t counter, ByteView body) {
     Bytes datagram;
     append(datagram,
-           DatagramHeader{.kind = DatagramKind::kData, .to_port = PortNumber{1}, .counter = counter});
+           DatagramHeader{
+               .kind = data_kind(0, TrafficClass::kDefault), .to_port = PortNumber{1}, .counter = counter});
     append_bytes(datagram, body);
     datagram.resize(datagram.size() + kTagSize);
     Authenticator(SessionKey{}).sign(datagram);
@@ -39,11 +42,14 @@ class ForwarderRig : public ForwarderShell, PacketObserver {
   }
 
   bool passed_something_on() {
-    forwarder.flush();
+    forwarder.advance();
+    // Nothing is acknowledged, so by then the links have handed it all back.
+    forwarder.set_time(kStart + 2s);
+    forwarder.advance();
     return passed_on_;
   }
 
-  Forwarder forwarder{{.reassembly_slots = 4, .observer = this}, *this};
+  Forwarder forwarder{{.observer = this}, *this};
 
  private:
   void observe(const PacketEvent& /*event*/) override {}
@@ -70,10 +76,12 @@ class ForwarderRig : public ForwarderShell, PacketObserver {
             .prefixes = std::make_shared<PrefixTable>(prefixes, RouterId{1})};
   }
 
-  void send(const LinkSession& /*link*/, ByteView /*datagrams*/, std::size_t segment_size) override {
+  void send(const LinkSession& /*link*/, ByteView datagrams, std::size_t segment_size,
+            std::uint8_t /*tos*/) override {
     require(segment_size <= kDatagramCapacity, "datagrams fit the link");
-    passed_on_ = true;
+    passed_on_ |= is_data(read_header(datagrams).value().kind);
   }
+  void judge(const LinkVerdict& /*verdict*/) override {}
 
   void deliver(ByteView packet) override {
     require(ip_packet_size(packet) == packet.size(), "a delivery is exactly one IP packet");

@@ -43,7 +43,6 @@ inline Bytes sample_control_message() {
     if (advert.key().holds_links()) summary.entries.push_back({advert.key(), advert.version()});
   }
   append_summary(body, summary);
-  append_padding(body, body.size() + 8);
   return body;
 }
 

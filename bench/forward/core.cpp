@@ -19,6 +19,10 @@ namespace {
 constexpr int kRouters = 8;
 constexpr int kImpairedSender = 4;
 constexpr std::size_t kBytesPerRound = 200'000;
+// The links' clock, which is not the real one, so that they acknowledge alike on any machine: 8 Gbit/s.
+constexpr Duration kTimePerRound = 200us;
+constexpr Instant kStart{1h};
+constexpr Duration kTimeToRepair = 2s;
 constexpr std::size_t kUnderlayHeaders = 28;
 
 struct Options {
@@ -31,32 +35,54 @@ struct Options {
   bool default_routes = false;
 };
 
-// Keeps what its forwarder sends, for the next one.
+// Pieces of bytes, kept back to back.
+class Heap {
+ public:
+  void add(ByteView piece) {
+    if (size_ + piece.size() > bytes_.size()) bytes_.resize(2 * (size_ + piece.size()));
+    std::memcpy(&bytes_[size_], piece.data(), piece.size());
+    places_.emplace_back(std::exchange(size_, size_ + piece.size()), piece.size());
+  }
+  // They last until the next add().
+  std::vector<ByteView> take() {
+    std::vector<ByteView> pieces;
+    pieces.reserve(places_.size());
+    for (const auto& [at, size] : places_) pieces.emplace_back(&bytes_[at], size);
+    places_.clear();
+    size_ = 0;
+    return pieces;
+  }
+
+ private:
+  Bytes bytes_;
+  std::size_t size_ = 0;
+  std::vector<std::pair<std::size_t, std::size_t>> places_;
+};
+
+// Keeps what its forwarder sends: data for the next one, and acknowledgements for the one before.
 struct Node : ForwarderShell {
-  void send(const LinkSession& /*link*/, ByteView datagrams, std::size_t segment_size) override {
+  void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
+            std::uint8_t /*tos*/) override {
     const Instant start = Instant::clock::now();
-    std::copy(datagrams.begin(), datagrams.end(), &wire[used]);
-    for_each_segment(ByteView(&wire[used], datagrams.size()), segment_size, [&](ByteView datagram) {
-      sent.push_back(datagram);
-      wire_bytes += datagram.size() + kUnderlayHeaders;
+    Heap& wire = link.neighbor == next ? onward : back;
+    for_each_segment(datagrams, segment_size, [&](ByteView datagram) {
+      wire.add(datagram);
+      (link.neighbor == next ? bytes_onward : bytes_back) += datagram.size() + kUnderlayHeaders;
     });
-    used += datagrams.size();
     copying += Instant::clock::now() - start;
   }
+  void judge(const LinkVerdict& /*verdict*/) override {}
   void deliver(ByteView packet) override { delivered.add(packet); }
 
   Forwarder forwarder{{}, *this};
-  Bytes wire = Bytes(8 * kBytesPerRound);
-  std::size_t used = 0;
-  std::vector<ByteView> sent;
-  std::uint64_t wire_bytes = 0;
+  RouterId next{};
+  Heap onward;
+  Heap back;
+  Heap delivered;
+  std::uint64_t bytes_onward = 0;
+  std::uint64_t bytes_back = 0;
   Duration copying{};
   std::vector<double> nanoseconds_per_packet;
-  struct {
-    void add(ByteView packet) { size = std::copy(packet.begin(), packet.end(), &bytes[size]) - bytes.data(); }
-    Bytes bytes = Bytes(2 * kBytesPerRound);
-    std::size_t size = 0;
-  } delivered;
 };
 
 // Scattered prefixes, which the two ends share.
@@ -95,20 +121,22 @@ std::deque<Node> make_line(const Options& options, const std::vector<OwnedPrefix
     }
     router.edge =
         std::make_shared<EdgePolicy>(EdgePolicy::Settings{}, std::make_shared<RecentDeliveries>(id));
+    nodes[id - 1].next = RouterId(id + 1);
+    nodes[id - 1].forwarder.set_time(kStart);
     nodes[id - 1].forwarder.install(router.table());
   }
   return nodes;
 }
 
-template <typename Feed>
-void time_round(Node& node, std::size_t packets, Feed feed) {
-  node.sent.clear();
-  node.used = node.delivered.size = 0;
+void take_turn(Node& node, MutableByteView offered, const std::vector<ByteView>& datagrams,
+               std::size_t packets) {
   node.copying = {};
   const Instant start = Instant::clock::now();
-  feed();
-  node.forwarder.flush();
-  node.nanoseconds_per_packet.push_back((Instant::clock::now() - start - node.copying) / 1.0ns / packets);
+  if (!offered.empty()) node.forwarder.inject(offered);
+  for (const ByteView datagram : datagrams) node.forwarder.receive(datagram);
+  node.forwarder.advance();
+  const Duration spent = Instant::clock::now() - start - node.copying;
+  if (packets > 0) node.nanoseconds_per_packet.push_back(spent / 1.0ns / packets);
 }
 
 // A reordered datagram falls up to 32 places behind.
@@ -130,31 +158,32 @@ void run(const Options& options) {
   Bytes offered(kBytesPerRound + kCustomerMtu);
   std::uint64_t sent = 0;
   std::uint64_t intact = 0;
-  for (std::size_t round = 0; round < options.rounds; ++round) {
+  for (std::size_t round = 0; round < options.rounds + kTimeToRepair / kTimePerRound; ++round) {
+    if (round >= options.rounds && intact == sent) break;
     std::size_t size = 0;
     std::size_t packets = 0;
-    for (; size < kBytesPerRound; ++packets) size += workload.write({0, sent++}, &offered[size]);
-    time_round(nodes[0], packets, [&] { nodes[0].forwarder.inject({offered.data(), size}); });
-    for (int i = 1; i < kRouters; ++i) {
-      if (i == kImpairedSender) impair(nodes[i - 1].sent, options, random);
-      time_round(nodes[i], packets, [&] {
-        for (const ByteView datagram : nodes[i - 1].sent) nodes[i].forwarder.receive(datagram);
-      });
+    for (; round < options.rounds && size < kBytesPerRound; ++packets)
+      size += workload.write({0, sent++}, &offered[size]);
+    for (int i = 0; i < kRouters; ++i) {
+      std::vector<ByteView> datagrams = i > 0 ? nodes[i - 1].onward.take() : std::vector<ByteView>{};
+      if (i == kImpairedSender) impair(datagrams, options, random);
+      if (i + 1 < kRouters) std::ranges::copy(nodes[i + 1].back.take(), std::back_inserter(datagrams));
+      nodes[i].forwarder.set_time(kStart + static_cast<int>(round) * kTimePerRound);
+      take_turn(nodes[i], {offered.data(), i == 0 ? size : 0}, datagrams, packets);
     }
-    for_each_ip_packet(ByteView(nodes.back().delivered.bytes).first(nodes.back().delivered.size),
-                       [&](ByteView packet) {
-                         if (!workload.verify(packet)) throw std::runtime_error("a packet arrived corrupt");
-                         ++intact;
-                       });
+    for (const ByteView packet : nodes.back().delivered.take()) {
+      if (!workload.verify(packet)) throw std::runtime_error("a packet arrived corrupt");
+      ++intact;
+    }
   }
   fmt::print("median ns per packet, by router:");
   for (Node& node : nodes) {
     std::sort(node.nanoseconds_per_packet.begin(), node.nanoseconds_per_packet.end());
     fmt::print(" {:.0f}", node.nanoseconds_per_packet[options.rounds / 2]);
   }
-  fmt::print("; {:.1f} underlay bytes per packet at hop {}; {:.3f}% of {} lost\n",
-             1.0 * nodes[kImpairedSender - 1].wire_bytes / sent, kImpairedSender,
-             100.0 * (sent - intact) / sent, sent);
+  fmt::print("; {:.1f} underlay bytes per packet at hop {}, both ways; {:.3f}% of {} lost\n",
+             1.0 * (nodes[kImpairedSender - 1].bytes_onward + nodes[kImpairedSender].bytes_back) / sent,
+             kImpairedSender, 100.0 * (sent - intact) / sent, sent);
 }
 
 }  // namespace

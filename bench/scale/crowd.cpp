@@ -131,7 +131,7 @@ class Crowd {
     std::map<std::string, double> totals{{"routes_after_s", await_routes()}};
     for (RouterIndex router = 0; router < options_.routers; ++router) {
       const nlohmann::json counters = ask(router, "counters");
-      for (const char* name : {"times_down", "times_costed_out", "retransmissions", "stand_in_turns"}) {
+      for (const char* name : {"times_down", "times_costed_out", "retransmissions"}) {
         totals[name] += counters.at("control").at(name).get<double>();
       }
       for (const std::string thread : {"control", "planner"}) {

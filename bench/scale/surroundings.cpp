@@ -6,12 +6,14 @@
 
 #include "daemon/shell/link_sockets.hpp"
 #include "daemon/shell/udp_control_underlay.hpp"
+#include "runtime/data_plane.hpp"
 
 namespace plantain {
 
 struct Surroundings::Border final : LinkStateShell {
   explicit Border(const RouterConfig& config)
       : sockets(std::make_unique<UdpControlUnderlay>(config.listen), config.router.ports),
+        data({.listen = config.listen}),
         context{.settings = config.router, .shell = *this} {}
 
   void send(PortNumber port, Channel channel, ByteView datagram) override {
@@ -20,8 +22,15 @@ struct Surroundings::Border final : LinkStateShell {
   void fill_random(MutableByteView bytes) override { randombytes_buf(bytes.data(), bytes.size()); }
   void reserve_sequence(Sequence /*limit*/) override {}
   void report(const LinkStateEvent& /*event*/) override {}
-  DataArrivals data_arrivals(PortNumber /*port*/) override { return {}; }
-  std::uint64_t local_drops() override { return sockets.drops(); }
+  void check_link(PortNumber port) override { data.check_link(port); }
+
+  // The worker needs no routes to answer polls.
+  void publish_ports() {
+    auto terms = std::make_shared<PortTable>(raw(ports.rbegin()->first) + 1);
+    for (const auto& [number, port] : ports) (*terms)[raw(number)] = port.terms();
+    data.publish(
+        std::make_shared<ForwardingTable>(ForwardingTable{.self = context.settings.id, .ports = terms}));
+  }
 
   // Returns the port that it came by.
   Adjacency* receive(ByteView datagram, const Endpoint& sender, Instant now) {
@@ -36,6 +45,7 @@ struct Surroundings::Border final : LinkStateShell {
   }
 
   LinkSockets sockets;
+  DataPlane data;
   PortContext context;
   std::map<PortNumber, Adjacency> ports;
 };
@@ -102,23 +112,25 @@ void Surroundings::take_turn() {
   if (on_beat) next_beat_ = now + Timers{}.beat;
   for (const auto& entry : borders_) {
     Border& border = *entry.second;
-    border.sockets.underlay().read_errors(now);
-    border.sockets.underlay().take_errors(now);
     for (const Channel channel : {Channel::kControl, Channel::kBeat}) {
       border.sockets.read(channel, [&](ByteView datagram, const Endpoint& sender) {
         const Adjacency* source = border.receive(datagram, sender, now);
         for (const Advert& advert : std::exchange(border.context.received_adverts, {})) store(advert, source);
       });
     }
-    if (on_beat) border.context.probes.refill();
+    for (const LinkVerdict& verdict : border.data.take_verdicts())
+      border.ports.at(verdict.port).hear_verdict(verdict, now);
     for (auto& [number, port] : border.ports) {
-      if (on_beat) port.judge(lateness, {}, now);
+      if (on_beat) port.run_timers(lateness, now);
       port.update_status(now);
     }
-    if (std::exchange(border.context.ports_changed, false)) advertise_links(entry.first);
+    if (std::exchange(border.context.ports_changed, false)) {
+      advertise_links(entry.first);
+      border.publish_ports();
+    }
     for (auto& [number, port] : border.ports) {
       port.send_control(now);
-      if (on_beat) port.send_beat(now, next_beat_);
+      if (on_beat) port.send_beat(now);
     }
     border.sockets.flush();
   }
