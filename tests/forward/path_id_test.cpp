@@ -35,5 +35,18 @@ TEST(PathId, MatchesTheDocumentedExample) {
             (Bytes{0x04, 0x82, 0xb4, 0x63, 0x2c, 0x01, 0x94, 0x1f, 0x94, 0xee}));
 }
 
+TEST(PathId, ToALegacyEgressEndsWithThePortOfTheLastUpgradedRouter) {
+  const std::vector<PathHop> hops{{RouterId{1}, PortNumber{2}},
+                                  {RouterId{7}, PortNumber{5}, Mode::kLegacy},
+                                  {RouterId{9}, PortNumber{3}},
+                                  {RouterId{300}, PortNumber{1}, Mode::kLegacy}};
+  const DecodedPathId id = decode_path_id(encode_path_id(hops, RouterId{12}, Mode::kLegacy)).value();
+  EXPECT_TRUE(id.is_open);
+  ASSERT_EQ(id.hops.size(), 3U);
+  EXPECT_EQ(id.hops.back().port, PortNumber{3});
+  const Bytes trail{1, 0, 2, 7, 0, 5};
+  EXPECT_EQ(id.hash, path_hash({trail.data(), 2}, RouterId{9}));
+}
+
 }  // namespace
 }  // namespace plantain

@@ -34,11 +34,14 @@ bool ends_stretch(std::span<const PathHop> hops, std::size_t hop) {
 
 }  // namespace
 
-std::uint32_t path_hash(TrailView trail, RouterId egress) {
-  return XXH32(trail.bytes().data(), trail.bytes().size(), raw(egress));
+std::uint32_t path_hash(TrailView trail, RouterId checker) {
+  return XXH32(trail.bytes().data(), trail.bytes().size(), raw(checker));
 }
 
-Bytes encode_path_id(std::span<const PathHop> hops, RouterId egress) {
+Bytes encode_path_id(std::span<const PathHop> hops, RouterId egress, Mode egress_mode) {
+  const bool is_open = egress_mode == Mode::kLegacy;
+  while (is_open && hops.size() > 1 && hops.back().mode == Mode::kLegacy) hops = hops.first(hops.size() - 1);
+
   std::array<std::uint8_t, kMaxHops * kTrailHopSize> trail;
   unsigned all_ports = 1;
   unsigned all_routers = 1;
@@ -54,21 +57,24 @@ Bytes encode_path_id(std::span<const PathHop> hops, RouterId egress) {
   id.reserve(8 + 2 * hops.size());
   BitWriter writer(id);
   writer.put(hops.size(), 8);
-  writer.put(port_bits - 1, 4);
+  writer.put(port_bits - 1, 3);
+  writer.put(static_cast<unsigned>(is_open), 1);
   writer.put(router_bits - 1, 4);
   for (const PathHop& hop : hops) writer.put(raw(hop.port) << 1 | (hop.mode == Mode::kLegacy), port_bits + 1);
   for (std::size_t hop = 0; hop < hops.size(); ++hop) {
     if (ends_stretch(hops, hop)) writer.put(raw(hops[hop].router), router_bits);
   }
   writer.pad_to_byte();
-  append(id, path_hash({trail.data(), hops.size()}, egress));
+  append(id, is_open ? path_hash({trail.data(), hops.size() - 1}, hops.back().router)
+                     : path_hash({trail.data(), hops.size()}, egress));
   return id;
 }
 
 std::optional<DecodedPathId> decode_path_id(ByteView id) {
   const PathIdView view(id);
   if (!view.is_readable()) return std::nullopt;
-  DecodedPathId decoded{.hash = view.hash()};
+  if (view.is_open() && view.is_legacy(view.checking_hop())) return std::nullopt;
+  DecodedPathId decoded{.hash = view.hash(), .is_open = view.is_open()};
   std::size_t stretches = 0;
   for (std::size_t hop = 0; hop < view.hops(); ++hop) {
     PathHop next{.port = view[hop].port, .mode = view.is_legacy(hop) ? Mode::kLegacy : Mode::kMultipath};

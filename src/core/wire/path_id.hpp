@@ -21,15 +21,20 @@ struct PathHop {
   bool operator==(const PathHop&) const = default;
 };
 
-// `hops` starts at the ingress and has 1 to kMaxHops entries.
-Bytes encode_path_id(std::span<const PathHop> hops, RouterId egress);
+// `hops` is a whole path from the stamping router, with 1 to kMaxHops entries. A legacy egress cannot check
+// an ID, so its ID is *open*: it ends with the port of the last upgraded router, and the hops after that must
+// be the default route to the egress. The ID is the same wherever in a packet's journey it is stamped, but it
+// does not name the path's routers, and stamping in transit needs them all to keep clear of the trail.
+Bytes encode_path_id(std::span<const PathHop> hops, RouterId egress, Mode egress_mode = Mode::kMultipath);
 
-// The seal of the path that a packet with this trail has taken, on reaching `egress`.
-std::uint32_t path_hash(TrailView trail, RouterId egress);
+// The seal of a packet's trail from the stamping router on, as it is on reaching the router that checks it:
+// the egress, or the last hop of an open ID.
+std::uint32_t path_hash(TrailView trail, RouterId checker);
 
 struct DecodedPathId {
   std::vector<PathHop> hops;  // Only the last router of each legacy stretch is named; the rest are kNone.
   std::uint32_t hash = 0;
+  bool is_open = false;
 };
 
 // Null unless `id` is exactly one well-formed path ID.
@@ -40,6 +45,7 @@ class PathIdView {
  public:
   static constexpr std::size_t kPreambleSize = 2;
   static constexpr std::size_t kHashSize = 4;
+  static constexpr std::uint8_t kOpenBit = 8;
 
   explicit PathIdView(ByteView id) : id_(id), hop_bits_(id.size() > 1 ? (id[1] & 7U) + 2 : 0) {}
 
@@ -49,6 +55,9 @@ class PathIdView {
   }
 
   std::size_t hops() const { return id_[0]; }
+  bool is_open() const { return (id_[1] & kOpenBit) != 0; }
+  // The hop whose router checks the hash.
+  std::size_t checking_hop() const { return hops() - static_cast<std::size_t>(is_open()); }
   std::uint32_t hash() const { return load<std::uint32_t>(id_.last(kHashSize).data()); }
 
   struct Hop {
