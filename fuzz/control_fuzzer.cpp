@@ -1,5 +1,6 @@
 // A neighbour that holds the key sends a running control plane any control messages.
 #include <algorithm>
+#include <utility>
 
 #include "core/control/control_plane.hpp"
 #include "core/linkstate/secure_channel.hpp"
