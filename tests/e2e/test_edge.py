@@ -30,8 +30,8 @@ SOURCE = """
 import socket, sys
 client, options = socket.socket(socket.AF_INET6 if ":" in sys.argv[1] else socket.AF_INET), int(sys.argv[2])
 if options:
-    client.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_DSTOPTS,
-                      bytes([0, options // 8 - 1]) + bytes([30, 2, 0, 0]) * (options // 4 - 1) + bytes([30, 0]))
+    header = bytes([0, options // 8 - 1, 30, 0]) + bytes([30, 2, 0, 0]) * (options // 4 - 1)
+    client.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_DSTOPTS, header)
 client.settimeout(20)
 client.connect((sys.argv[1], 9000))
 client.sendall(bytes(1_000_000))
@@ -64,8 +64,9 @@ class Site:
     def __init__(self, network):
         self.network = network
         self.hosts = {name: Host(network) for name in "abch"}
-        self.a, self.b, self.c = (network.add(name, listen="0.0.0.0:7000", access={"tun": "pl0"}) for name in "abc")
-        for n, (one, other, cost) in enumerate([(self.a, self.b, 10), (self.a, self.c, 11), (self.b, self.c, 10)]):
+        self.a, self.b, self.c = a, b, c = [network.add(name, listen="0.0.0.0:7000", access={"tun": "pl0"})
+                                            for name in "abc"]
+        for n, (one, other, cost) in enumerate([(a, b, 10), (a, c, 11), (b, c, 10)]):
             addresses = [f"192.0.2.{2 * n + end}" for end in (0, 1)]
             self.hosts[one.name].wire(self.hosts[other.name], f"core{n}", *(f"{own}/31" for own in addresses))
             for port, far in zip(network.link(one, other, cost), reversed(addresses)):
@@ -81,12 +82,12 @@ class Site:
     def start(self):
         for router in self.a, self.b, self.c:
             self.hosts[router.name].start(router)
-            self.sh(router.name, f"ip address add fd00:{router.number}::1/32 dev pl0; ip route add fd00::/16 dev pl0;"
-                                 "sysctl -qw net.ipv6.conf.all.forwarding=1")
+            self.sh(router.name, f"ip address add fd00:{router.number}::1/32 dev pl0;"
+                                 "ip route add fd00::/16 dev pl0; sysctl -qw net.ipv6.conf.all.forwarding=1")
         self.network.converge()
 
     def add_dual_homed_customer(self):
-        """e has 10.9/16, by static routes in table 100 of b and c, whose hosts skip a route without carrier."""
+        """e has 10.9/16, by routes in table 100 of b and c, whose hosts skip one without carrier."""
         self.hosts["e"] = Host(self.network)
         self.sh("e", "ip address add 10.9.0.1/16 dev lo")
         for n, router in enumerate((self.b, self.c)):
@@ -156,7 +157,8 @@ def test_the_access_port_keeps_its_prefixes_without_the_device(site):
 
 
 @pytest.mark.parametrize("made, workers, cause", [
-    ("ip tuntap add pl0 mode tap", 1, "not a TUN device"), ("ip link add pl0 type veth", 1, "not a TUN device"),
+    ("ip tuntap add pl0 mode tap", 1, "not a TUN device"),
+    ("ip link add pl0 type veth", 1, "not a TUN device"),
     ("ip tuntap add pl0 mode tun", 2, "without multi_queue"),
     ("ip tuntap add pl0 mode tun multi_queue", 1, "with multi_queue")])
 def test_a_device_of_the_wrong_kind_is_named(network, made, workers, cause):
@@ -176,10 +178,12 @@ def test_a_kernel_table_is_followed_through_every_kind_of_change(site):
     for host, change, address, egress in [
             ("e", "link set to-b down", "10.9.0.1", "c"), ("e", "link set to-b up", "10.9.0.1", "b"),
             ("b", "route add blackhole 10.7.0.0/16 table 100; ip route add 10.7.1.0/24 dev pl0 table 100;"
-                  f"ip route add 10.7.2.0/24 dev to-b table 101; ip route add {way} metric 5", "10.8.0.1", "b"),
+                  f"ip route add 10.7.2.0/24 dev to-b table 101; ip route add {way} metric 5",
+             "10.8.0.1", "b"),
             ("b", "route add unreachable 10.8.0.0/16 table 100", "10.8.0.1", None),
             ("b", f"route replace {way}", "10.8.0.1", "b"),
-            ("b", "route add fd00:8::/32 table 100 nexthop via 2001:db8::2 nexthop via 2001:db8::3", "fd00:8::1", "b"),
+            ("b", "route add fd00:8::/32 table 100 nexthop via 2001:db8::2 nexthop via 2001:db8::3",
+             "fd00:8::1", "b"),
             ("b", "route del fd00:8::/32 table 100 via 2001:db8::2; ip nexthop add id 1 dev to-b;"
                   "ip route add 10.6.0.0/16 nhid 1 table 100", "10.6.0.1", "b"),
             ("b", "nexthop del id 1", "10.6.0.1", None),
@@ -198,7 +202,8 @@ def test_a_kernel_table_is_followed_through_lost_notices(site, tmp_path):
     routes = "".join(f"route add 11.{n >> 8}.{n & 255}.0/24 dev to-b table 100\n" for n in range(30_000))
     (tmp_path / "routes").write_text(routes + "route del 10.9.0.0/16 table 100\n")
     pid = site.b.process.pid
-    sockets = site.sh("b", f"kill -STOP {pid}; ip -batch {tmp_path}/routes; cat /proc/net/netlink; kill -CONT {pid}")
+    sockets = site.sh("b", f"kill -STOP {pid}; ip -batch {tmp_path}/routes; cat /proc/net/netlink;"
+                           f"kill -CONT {pid}")
     assert any(int(line.split()[8]) for line in sockets.splitlines()[1:]), "no notice was lost"
     site.wait_for_egress("11.117.47.1", "b")
     site.wait_for_egress("10.9.0.1", "c")
@@ -215,7 +220,7 @@ def test_a_packet_for_an_unused_address_does_not_circle_through_the_host(site, s
 
 
 @pytest.mark.parametrize("defaults", ["b", "c", "bc"])
-def test_no_packet_is_delivered_twice_when_both_circuits_fail_beside_a_default_route(site, tmp_path, defaults):
+def test_no_packet_is_delivered_twice_when_both_circuits_fail_by_a_default_route(site, tmp_path, defaults):
     site.add_dual_homed_customer()
     for name in defaults:
         getattr(site, name).config["prefixes"].append("0.0.0.0/0")
@@ -271,7 +276,8 @@ def test_tcp_learns_of_a_narrow_link_from_an_address_that_nobody_advertises(site
 def test_what_cannot_be_carried_draws_icmp_or_is_fragmented(site):
     site.a.config["access"]["icmp_sources"] = ["fd00:1::ff"]
     site.start()
-    site.sh("a", "sysctl -qw net.ipv4.conf.all.rp_filter=1; ip link set pl0 mtu 9000; ip link set lan mtu 9000")
+    site.sh("a", "sysctl -qw net.ipv4.conf.all.rp_filter=1; ip link set pl0 mtu 9000;"
+                 "ip link set lan mtu 9000")
     site.sh("h", "ip link set lan mtu 9000")
     for hops in ["10.1.7.1", "10.1.0.0", "10.2.0.1"], ["fd00:1:7::1", "fd00:1::ff", "fd00:2::1"]:
         assert "1 received" in site.ping(hops[-1])
@@ -290,8 +296,9 @@ def test_errors_are_limited_and_local_addresses_are_not_forwarded(network):
     network.start()
     sender, receiver = Customer(a), Customer(b)
     sender.send_raw(ip_packet(sender.address, "10.77.0.1", b"") * 1000)
-    for source, destination in [("fd00:1::1", "ff02::1"), ("fd00:1::1", "fe80::1"), ("169.254.0.1", "10.2.0.1"),
-                                ("10.1.0.1", "224.0.0.5"), ("10.1.0.1", "255.255.255.255")]:
+    for source, destination in [("fd00:1::1", "ff02::1"), ("fd00:1::1", "fe80::1"),
+                                ("169.254.0.1", "10.2.0.1"), ("10.1.0.1", "224.0.0.5"),
+                                ("10.1.0.1", "255.255.255.255")]:
         sender.send(destination, b"local", source=source)
     sender.send(receiver.address, b"last")
     receiver.wait_for(b"last")
@@ -330,11 +337,12 @@ def test_the_guides_real_boxes_run_as_written(network, repository):
     boxes, customer = {"east": Host(network), "west": Host(network)}, Host(network)
     for link in "core1", "core2":
         boxes["east"].wire(boxes["west"], link)
-    customer.sh("ip address add 10.9.0.1/16 dev lo; sysctl -qw net.ipv4.conf.all.ignore_routes_with_linkdown=1")
+    customer.sh("ip address add 10.9.0.1/16 dev lo")
     for n, (name, box) in enumerate(boxes.items()):
         box.sh(f"ip link add cust1 type veth peer name {name} netns {customer.pid}; n={n}\n{set_up}")
         customer.sh(f"ip link set {name} up; ip address add 198.51.100.{2 * n + 1}/31 dev {name}")
-        (network.folder / f"{name}.toml").write_text(re.search(rf"```toml\n(# {name}.toml.*?)```", section, re.S)[1])
+        text = re.search(rf"```toml\n(# {name}.toml.*?)```", section, re.S)[1]
+        (network.folder / f"{name}.toml").write_text(text)
         network.adopt(name).start(wrapper=box.wrapper)
     network.plantain("config", "check", *(router.file for router in network.routers))
     network.converge()
