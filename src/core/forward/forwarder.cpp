@@ -72,6 +72,8 @@ class Forwarder::Engine {
       if (record.header.kind != RecordKind::kLinkReport) count_in(crossing.port, record.payload);
       if (crossing.is_congested) record.header.flags |= RecordHeader::kCongested;
       if (crossing.repair_delay > 0ns) record.header.add_wait(crossing.repair_delay);
+      if (table_.paths && record.path_id.empty() && record.header.kind == RecordKind::kIpPacket)
+        steerable_bytes_.add(record.header.egress, record.payload.size());
       forward(record, {crossing.port, Downgrade{record.header.mark}});
     });
   }
@@ -89,6 +91,7 @@ class Forwarder::Engine {
 
   Links& links() { return links_; }
   const ForwardCounters& counters() const { return counters_; }
+  const EgressBytes& steerable_bytes() const { return steerable_bytes_; }
 
  private:
   using Arrival = HeldPackets::Arrival;
@@ -100,6 +103,7 @@ class Forwarder::Engine {
 
   void originate_packet(ByteView packet, RouterId egress) {
     Record record{{.egress = egress}, {}, packet};
+    if (table_.paths) steerable_bytes_.add(egress, packet.size());
     if (table_.paths) record.path_id = path_for(packet, egress, *table_.paths);
     counters_.packets[PacketTotal::kStamped].add(!record.path_id.empty());
     originate(record);
@@ -263,6 +267,7 @@ class Forwarder::Engine {
   ForwarderShell& shell_;
   ForwardingTable table_;
   ForwardCounters counters_;
+  EgressBytes steerable_bytes_;
   Links links_;
   NextHop next_hop_{table_, links_.next_routers(), counters_, settings_.legacy_routing};
   HeldPackets held_;
@@ -292,6 +297,7 @@ void Forwarder::limit_segment_size(PortNumber port, std::size_t size) {
 }
 
 const ForwardCounters& Forwarder::counters() const { return engine_->counters(); }
+const EgressBytes& Forwarder::steerable_bytes() const { return engine_->steerable_bytes(); }
 const LinkFigures* Forwarder::link_figures(PortNumber port) const { return engine_->links().figures(port); }
 
 }  // namespace plantain

@@ -1,5 +1,5 @@
 // Moves packets: datagrams and customers' packets go in, datagrams and deliveries come out. It has no
-// socket, thread or clock. One thread calls it; only counters() and link_figures() may be read by others.
+// socket, thread or clock. One thread calls it; only its counters and figures may be read by others.
 #pragma once
 
 #include <memory>
@@ -8,6 +8,7 @@
 #include "common/base/bytes.hpp"
 #include "common/base/time.hpp"
 #include "core/forward/counters.hpp"
+#include "core/forward/egress_bytes.hpp"
 #include "core/forward/forwarding_table.hpp"
 #include "core/forward/next_hop.hpp"
 #include "core/link/link_context.hpp"
@@ -93,6 +94,8 @@ class Forwarder {
   void limit_segment_size(PortNumber port, std::size_t size);
 
   const ForwardCounters& counters() const;
+  // What an upgraded router was free to stamp: its own customers' packets, and those that came unstamped.
+  const EgressBytes& steerable_bytes() const;
   // Null if the port never had a session.
   const LinkFigures* link_figures(PortNumber port) const;
 
