@@ -15,7 +15,8 @@ local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "S
 local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect" }
 for degree = 0, 7 do conditions[128 + degree] = "lossy, degree " .. degree end
 local record_kinds = { [IP_PACKET] = "IP packet", "Probe", [PROBE_ANSWER] = "Probe answer" }
-local marks = { [0] = "none", "off path", "port down", "revisit", "wrong hash", "malformed ID" }
+local marks = { [0] = "none", "off path", "port down", "revisit", "wrong hash", "malformed ID",
+                "stretch blocked" }
 
 -- Fields, by their filter name without "plantain.".
 local fields, sizes = {}, {}

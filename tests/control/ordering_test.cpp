@@ -99,19 +99,6 @@ TEST_F(Ring, BriefCutsHardlyDelayLaterOnes) {
   }
 }
 
-TEST_F(Ring, ARouteThatHasJustMovedSaysSoAndNamesItsRouters) {
-  const auto route_to = [&](int id) { return net[0].plane->table()->routes->at(id); };
-  net[0].plane->set_carrier(PortNumber{1}, false, net.now());
-  net.run(10ms);
-  EXPECT_TRUE(route_to(2).has_just_moved);
-  EXPECT_EQ(route_to(2).via, RouterId{3});
-  EXPECT_FALSE(route_to(kSize).has_just_moved);
-  EXPECT_EQ(route_to(kSize).via, RouterId::kNone);
-  net.run(2500ms);
-  EXPECT_FALSE(route_to(2).has_just_moved);
-  EXPECT_EQ(route_to(2).previous_port, PortNumber{1});
-}
-
 TEST_F(Ring, WithoutOrderingTheSameChangeLoops) {
   for (std::size_t i = 0; i < kSize; ++i) {
     net[i].settings.timers.ordering = {};

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/forward/held_packets.hpp"
+#include "core/routing/graph.hpp"
 #include "forward/wired_routers.hpp"
 #include "lab/daemon/stock_routing.hpp"
 
@@ -58,21 +59,13 @@ TEST(TrailRule, AnUpgradedRouterKeepsItWhateverTheLabSays) {
   EXPECT_THAT(network.visits, ElementsAre(1, 2, 3));
 }
 
-TEST(TrailRule, APacketFinishesOnThePreviousRouteRatherThanTurnBack) {
-  WiredRouters network(4);
-  network.routers[3].routes[4] = {PortNumber{2}, PortNumber{4}};
-  network.carry(1, 4);
-  expect_delivered(network, 4, Downgrade::kNone);
-}
-
-TEST(TrailRule, APacketTakesThePreviousRouteIfTheNewOneMeetsItsTrailFurtherOn) {
+TEST(TrailRule, ARouterKeepsAPacketWhoseRouteMeetsItsTrailFurtherOn) {
   WiredRouters network(5);
-  network.connect(3, 5);
-  network.connect(4, 2);
-  network.routers[4].route(5, 2);
-  network.routers[3].routes[5] = {PortNumber{4}, PortNumber{5}, true, RouterId{2}};
+  network.routers[3].routes[5] = {.port = PortNumber{4}, .via = RouterId{2}};
+  network.routers[3].routes[2] = {.port = PortNumber{4}, .via = RouterId{4}};
   network.carry(1, 5);
-  EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 5));
+  EXPECT_THAT(network.visits, ElementsAre(1, 2, 3));
+  EXPECT_EQ(network.at(3).counters().packets(PacketTotal::kHeld), 1);
 }
 
 // Router 3 has yet to hear that the way to 4 no longer lies behind it.
@@ -141,7 +134,7 @@ TEST(TrailRule, NoRoutesOrPathsMakeAPacketRevisit) {
       router.mode = id == 1 || random() % 2 == 0 ? Mode::kMultipath : Mode::kLegacy;
       for (int other = 1; other <= kRouters; ++other) {
         if (other > id) network.connect(id, other);
-        router.routes[other] = {PortNumber(1 + random() % kRouters), PortNumber(random() % kRouters)};
+        router.route(other, static_cast<int>(1 + random() % kRouters));
       }
     }
     std::vector<int> path{1};
@@ -167,8 +160,7 @@ TEST(TrailRule, NoRunOfNewTablesMakesAHeldPacketRevisit) {
     const auto install_any_routes = [&] {
       for (auto& [id, router] : network.routers) {
         for (int to = 1; to <= kRouters; ++to) {
-          router.routes[to] = {PortNumber(1 + random() % kRouters), PortNumber(random() % kRouters),
-                               random() % 2 == 0, RouterId(random() % to)};
+          router.routes[to] = {.port = PortNumber(1 + random() % kRouters), .via = RouterId(random() % to)};
         }
       }
       network.install();
@@ -238,11 +230,11 @@ TEST_F(RingOfFive, ASuspectPortDowngradesOnlyIfTheDefaultRouteGoesAnotherWay) {
   network.use_path({1, 2, 3, 4, 5});
   network.connect(2, 4);
   network.routers[2].failed_links = FailedLinks({{RouterId{2}, PortNumber{3}}});
-  network.routers[2].route(5, 3);
+  network.routers[2].routes[5] = {.port = PortNumber{3}, .distance = static_cast<float>(kSuspectPenalty)};
   network.carry(1, 5);
   EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 4, 5));
   EXPECT_EQ(network.at(2).counters().downgrades(Downgrade::kPortDown), 0);
-  network.routers[2].route(5, 4);
+  network.routers[2].routes[5] = {.port = PortNumber{4}};
   network.visits.clear();
   network.carry(1, 5);
   EXPECT_THAT(network.visits, ElementsAre(1, 2, 4, 5));
@@ -260,7 +252,7 @@ TEST_F(RingOfFive, LegacyRoutersTakeAPacketForAFailedLinkTowardsItsEgress) {
   }
   network.carry(1, 5);
   EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 4, 5));
-  expect_delivered(network, 5, Downgrade::kOffPath);
+  expect_delivered(network, 5, Downgrade::kStretchBlocked);
 }
 
 TEST_F(RingOfFive, APacketOnItsWayRoundGoesOnPastRoutersThatTakeTheLinkForHealthy) {
@@ -270,7 +262,7 @@ TEST_F(RingOfFive, APacketOnItsWayRoundGoesOnPastRoutersThatTakeTheLinkForHealth
   network.routers[2].failed_links = FailedLinks({{RouterId{2}, PortNumber{5}}});
   network.carry(1, 5);
   EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 4, 5));
-  expect_delivered(network, 5, Downgrade::kOffPath);
+  expect_delivered(network, 5, Downgrade::kStretchBlocked);
 }
 
 TEST_F(RingOfFive, APacketKeepsToASuspectLinkIfTheWayRoundMeetsItsTrail) {
@@ -280,6 +272,7 @@ TEST_F(RingOfFive, APacketKeepsToASuspectLinkIfTheWayRoundMeetsItsTrail) {
     network.use_path({1, 2, 3, 5});
     network.routers[3].failed_links = FailedLinks({{RouterId{3}, PortNumber{5}}});
     network.routers[3].routes[5] = {.port = PortNumber{4}, .via = RouterId{1}};
+    network.routers[3].routes[1] = {.port = PortNumber{4}, .via = RouterId{4}};
     network.visits.clear();
     network.carry(1, 5);
     EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 5));
@@ -300,8 +293,7 @@ TEST_F(RingOfFive, AnEgressRolledBackToLegacyCannotDeliverAnUnmarkedPacket) {
   network.use_path({1, 2, 3, 4, 5});
   make_legacy({5});
   network.carry(1, 5);
-  EXPECT_TRUE(network.deliveries.empty());
-  EXPECT_EQ(network.drops(5, PacketDrop::kTrail), 1);
+  expect_delivered(network, 5, Downgrade::kStretchBlocked);
 }
 
 TEST_F(RingOfFive, AProbeComesBackWithTheTrailThatItsResponderSaw) {

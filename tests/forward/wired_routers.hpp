@@ -124,7 +124,7 @@ class WiredRouters {
     void probe_answered(const ProbeAnswer& answer) override { network.answers.push_back(answer); }
     void observe(const PacketEvent& event) override {
       if (!event.is_taken_back) network.visits.push_back(id);
-      if (network.routers[id].mode == Mode::kMultipath) network.last_mark_ = event.mark_out;
+      network.last_mark_ = event.mark_out;
     }
 
     WiredRouters& network;
@@ -140,7 +140,7 @@ class WiredRouters {
   Instant now_{1h};
   std::deque<InFlight> reports_;
   std::map<int, std::unique_ptr<Node>> nodes_;
-  Downgrade last_mark_{};  // As the last upgraded router left it; a legacy one does not read it.
+  Downgrade last_mark_{};
 };
 
 }  // namespace plantain

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/routing/recent_costs.hpp"
+
 namespace plantain::sim {
 namespace {
 
@@ -9,13 +11,30 @@ constexpr RouterId kSelf{1};
 constexpr RouterId kEgress{2};
 constexpr RouterId kStretchEnd{3};
 
-// The route to the egress has been by ports 1, 2 and now 3. The one to the stretch's end is by port 4.
+// Five links lead to the egress. Port 1's was the cheapest long ago, port 2's until just now, and port 3's
+// is. The route to the stretch's end is by port 4.
 RouteWatch watch_of(Mode mode) {
+  std::vector<Link> links;
+  for (int port = 1; port <= 5; ++port)
+    links.push_back({{kSelf, PortNumber(port)}, {kEgress, PortNumber(port)}});
+  Graph graph{std::make_shared<GraphShape>(std::vector{kSelf, kEgress}, links),
+              EdgeCosts(std::vector<Cost>{1, 2, 3, 4, 5, 1, 2, 3, 4, 5})};
   RouteWatch watch;
-  for (const PortNumber port : {PortNumber{1}, PortNumber{2}, PortNumber{3}, PortNumber{3}}) {
-    const RouteTable routes{{}, {}, {.port = port, .previous_port = PortNumber{1}}, {.port = PortNumber{4}}};
-    watch.note_installed({.self = kSelf, .mode = mode, .routes = std::make_shared<RouteTable>(routes)});
-  }
+  const auto install = [&](PortNumber port, Duration at) {
+    const RouteTable routes{{}, {}, {.port = port}, {.port = PortNumber{4}}};
+    const auto costs = std::make_shared<RecentCosts>(RecentCosts{std::make_shared<Graph>(graph)});
+    watch.note_installed(
+        std::make_shared<ForwardingTable>(ForwardingTable{.self = kSelf,
+                                                          .mode = mode,
+                                                          .routes = std::make_shared<RouteTable>(routes),
+                                                          .recent_costs = costs}),
+        Instant(at));
+  };
+  install(PortNumber{1}, 0s);
+  graph.costs.set(0, 9);
+  install(PortNumber{2}, 1s);
+  graph.costs.set(1, 9);
+  install(PortNumber{3}, 4s);
   return watch;
 }
 
@@ -28,14 +47,15 @@ std::vector<int> allowed_ports(Mode mode, Address to, Downgrade mark = Downgrade
   return ports;
 }
 
-TEST(RouteWatch, HoldsALegacyRouterToItsPresentAndPreviousRoutes) {
+TEST(RouteWatch, HoldsALegacyRouterToItsPresentAndRecentRoutes) {
   EXPECT_EQ(allowed_ports(Mode::kLegacy, {kEgress}), (std::vector{2, 3}));
-  EXPECT_EQ(allowed_ports(Mode::kLegacy, {kStretchEnd, PortNumber{5}}), (std::vector{2, 3, 4}));
-  EXPECT_EQ(allowed_ports(Mode::kLegacy, {kSelf, PortNumber{5}}), (std::vector{2, 3, 5}));
+  EXPECT_EQ(allowed_ports(Mode::kLegacy, {kStretchEnd, PortNumber{5}}), (std::vector{4}));
+  EXPECT_EQ(allowed_ports(Mode::kLegacy, {kSelf, PortNumber{5}}), (std::vector{5}));
 }
 
-TEST(RouteWatch, HoldsAnUpgradedRouterToThemOnlyWithADowngradedPacket) {
-  EXPECT_EQ(allowed_ports(Mode::kMultipath, {kEgress}).size(), 5);
+TEST(RouteWatch, HoldsAnUpgradedRouterToThemUnlessItFollowsAPath) {
+  EXPECT_EQ(allowed_ports(Mode::kMultipath, {kStretchEnd, PortNumber{5}}).size(), 5);
+  EXPECT_EQ(allowed_ports(Mode::kMultipath, {kEgress}), (std::vector{2, 3}));
   EXPECT_EQ(allowed_ports(Mode::kMultipath, {kStretchEnd}, Downgrade::kOffPath), (std::vector{2, 3}));
 }
 

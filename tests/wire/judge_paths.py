@@ -6,7 +6,7 @@ from decode import IP_PACKET, Answer
 from path_ids import path_hash, read_ports, read_trail
 from verdicts import IN_FLIGHT_S, SPREADING_S, Judge
 
-MARKS = (None, "off_path", "port_down", "revisit", "wrong_hash", "malformed_id")
+MARKS = (None, "off_path", "port_down", "revisit", "wrong_hash", "malformed_id", "stretch_blocked")
 OFF_PATH, PORT_DOWN, REVISIT, WRONG_HASH, MALFORMED_ID = range(1, 6)
 
 
@@ -82,6 +82,9 @@ class PathJudge(Judge):
 
     def _reason_fits(self, hop):
         before, ports = read_trail(hop.trail)[:-1], read_ports(hop.path_id)
+        state = self.timeline.quiet_state(hop.time, SPREADING_S, IN_FLIGHT_S)
+        if MARKS[hop.mark] == "stretch_blocked":
+            return not (state and hop.end[0] in state.upgraded and state.clean >= state.far_end.keys())
         if not ports:
             return hop.mark == MALFORMED_ID
         if ports_of(before) != ports[:len(before)] or len(before) == len(ports):
@@ -89,7 +92,6 @@ class PathJudge(Judge):
         end = hop.end[0], ports[len(before)]
         if hop.mark == REVISIT:
             return any(wiring[end][0] in dict(before) for wiring in self._wirings if end in wiring)
-        state = self.timeline.quiet_state(hop.time, SPREADING_S, IN_FLIGHT_S)
         return hop.mark == PORT_DOWN and not (state and end in state.clean)
 
     def _answer(self, answer, journey):

@@ -65,13 +65,13 @@ struct ControlPlane::Parts {
 
   void publish(bool ports_changed) {
     auto paths = keeper ? keeper->table() : nullptr;
-    if (!ports_changed && routes.table() == table->routes && paths == table->paths &&
+    if (!ports_changed && routes.is_in(*table) && paths == table->paths &&
         prefixes.table() == table->prefixes && failures.table() == table->failed_links) {
       return;
     }
     auto next = std::make_shared<ForwardingTable>(*table);
     if (ports_changed) next->ports = port_table(link_state);
-    next->routes = routes.table();
+    routes.put_in(*next);
     next->paths = std::move(paths);
     next->prefixes = prefixes.table();
     next->failed_links = failures.table();
@@ -151,12 +151,11 @@ void ControlPlane::advance(Instant now) {
   parts.prefixes.advance(now);
   const Pace pace = pace_of(parts.link_state, now);
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
-    parts.failures.follow(*graph, parts.views.learn(graph, now));
+    const std::vector<EdgeIndex> repriced = parts.views.learn(graph, now);
+    parts.failures.follow(*graph, repriced);
+    parts.routes.learn(graph, repriced, now);
   }
-  if (parts.views.advance(settings().timers, now) || parts.routes.is_due(now)) {
-    parts.routes.follow(*parts.views.installed().shape, parts.views.tree(), settings().timers.settling(),
-                        now);
-  }
+  parts.routes.follow(parts.views, parts.views.advance(settings().timers, now), now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
   parts.retarget_keeper(now);
   if (pace != Pace::kLater) parts.start_job(now);

@@ -17,26 +17,36 @@ constexpr auto kShareByHops = [] {
   return shares;
 }();
 
-NodeIndex root_of(const Graph& graph, RouterId self) { return graph.shape->node_of(self).value_or(0); }
-
 }  // namespace
 
-OrderedViews::OrderedViews(RouterId self, const GraphPtr& first)
-    : self_(self),
-      latest_(first),
-      settled_(first),
-      installed_(*first),
-      tree_(*first, root_of(*first, self)) {}
+OrderedViews::RoutedView::RoutedView(Graph view, RouterId self)
+    : graph(std::move(view)), tree(graph, graph.shape->node_of(self).value_or(0)) {}
 
-// Carries all three views over to the next shape. New links are down in each.
+bool OrderedViews::RoutedView::take(const Graph& latest, std::span<const EdgeIndex> edges) {
+  if (edges.empty()) return false;
+  graph.costs.take_from(latest.costs, edges);
+  return tree.update(graph, edges);
+}
+
+bool OrderedViews::RoutedView::is_moved_by(const Graph& latest, EdgeIndex edge) const {
+  const Edge& ends = graph.shape->edges()[edge];
+  const Cost cost = latest.costs[edge];
+  if (cost > graph.costs[edge]) return tree[ends.to].parent == edge;
+  return tree[ends.from].distance != kUnusable && tree[ends.from].distance + cost <= tree[ends.to].distance;
+}
+
+OrderedViews::OrderedViews(RouterId self, const GraphPtr& first)
+    : self_(self), latest_(first), settled_(first), installed_(*first, self) {}
+
+// Carries all views over to the next shape. New links are down in each.
 void OrderedViews::adopt_shape(const Graph& next) {
   const Renumbering renumber(*latest_->shape, *next.shape);
   for (Pending& change : pending_) change.edge = renumber(change.edge);
   std::erase_if(pending_, [](const Pending& change) { return change.edge == kNoEdge; });
   latest_ = renumber.apply(*latest_, next);
   settled_ = renumber.apply(*settled_, next);
-  installed_ = *renumber.apply(installed_, next);
-  tree_ = RouteTree(installed_, root_of(installed_, self_));
+  installed_ = {*renumber.apply(installed_.graph, next), self_};
+  if (steady_) steady_ = {*renumber.apply(steady_->graph, next), self_};
   reshaped_ = true;
 }
 
@@ -50,11 +60,13 @@ std::vector<EdgeIndex> OrderedViews::learn(GraphPtr latest, Instant now) {
     const Cost cost = latest->costs[edge];
     for (; older != pending_.end() && older->edge < edge; ++older) merged.push_back(*older);
     if (older != pending_.end() && older->edge == edge) ++older;
-    merged.push_back({edge, now, cost > before[edge] && cost >= kLossyPenalty});
+    const bool is_failure = cost > before[edge] && cost >= kLossyPenalty;
+    if (is_failure && !steady_) steady_ = installed_;
+    merged.push_back({edge, now, is_failure});
   }
   merged.insert(merged.end(), older, pending_.end());
   pending_ = std::move(merged);
-  installed_.modes = latest->modes;
+  installed_.graph.modes = latest->modes;
   if (settled_->modes != latest->modes) {
     settled_ = std::make_shared<Graph>(Graph{latest->shape, settled_->costs, latest->modes});
   }
@@ -64,54 +76,56 @@ std::vector<EdgeIndex> OrderedViews::learn(GraphPtr latest, Instant now) {
 }
 
 bool OrderedViews::is_cut_off(RouterId router) const {
-  const std::optional<NodeIndex> node = installed_.shape->node_of(router);
-  return !node || tree_[*node].distance >= kSuspectPenalty;
+  const std::optional<NodeIndex> node = latest_->shape->node_of(router);
+  return !node || tree()[*node].distance >= kSuspectPenalty;
 }
 
-// Waiting protects traffic that is flowing. None flows over a failed link, or to a router cut off.
-bool OrderedViews::must_not_wait(const Pending& change) const {
-  return change.urgent || tree_[installed_.shape->edges()[change.edge].to].distance >= kSuspectPenalty;
+// Waiting protects traffic that is flowing, and none flows to a router that is cut off.
+bool OrderedViews::leads_to_cut_off(const Pending& change) const {
+  return tree()[latest_->shape->edges()[change.edge].to].distance >= kSuspectPenalty;
 }
 
 // Bad news reaches the tables from far to near, and good news from near to far, so that a packet is
 // never handed to a router that would hand it back (RFC 6976).
 Instant OrderedViews::turn_of(const Pending& change, const Timers& timers) const {
-  const std::size_t hops = tree_[installed_.shape->edges()[change.edge].from].hops;
+  const std::size_t hops = tree()[latest_->shape->edges()[change.edge].from].hops;
   const double outwards = kShareByHops[std::min(hops, kMaxHops)];
-  const bool good_news = latest_->costs[change.edge] < installed_.costs[change.edge];
+  const bool good_news = latest_->costs[change.edge] < installed_.graph.costs[change.edge];
   return change.learned + timers.ordering_lead() +
          std::chrono::duration_cast<Duration>(timers.ordering * (good_news ? outwards : 1 - outwards));
 }
 
-bool OrderedViews::alters_routes(EdgeIndex index) const {
-  const Edge& edge = installed_.shape->edges()[index];
-  const Cost cost = latest_->costs[index];
-  if (cost > installed_.costs[index]) return tree_[edge.to].parent == index;
-  return tree_[edge.from].distance != kUnusable &&
-         tree_[edge.from].distance + cost <= tree_[edge.to].distance;
+void OrderedViews::schedule(const Pending& change, bool settles, const Timers& timers, Instant now,
+                            Due& due) {
+  const auto install = [&](const RoutedView& view, Instant turn, std::vector<EdgeIndex>& edges) {
+    if (view.graph.costs[change.edge] == latest_->costs[change.edge]) return;
+    if (settles || now >= turn) {
+      edges.push_back(change.edge);
+    } else if (view.is_moved_by(*latest_, change.edge)) {
+      next_install_ = std::min(next_install_, turn);
+    }
+  };
+  const Instant turn = change.urgent ? now : turn_of(change, timers);
+  install(installed_, turn, due.installed);
+  const Instant last_turn = change.learned + timers.ordering_lead() + timers.ordering;
+  if (steady_) install(*steady_, change.urgent ? last_turn : turn, due.steady);
 }
 
-std::vector<EdgeIndex> OrderedViews::take_due(const Timers& timers, Instant now) {
-  std::vector<EdgeIndex> installed;
+OrderedViews::Due OrderedViews::take_due(const Timers& timers, Instant now) {
+  Due due;
   std::vector<EdgeIndex> settled;
   next_install_ = next_settling_ = kNever;
   std::erase_if(pending_, [&](const Pending& change) {
-    const bool settles = must_not_wait(change) || now >= change.learned + timers.settling();
-    if (installed_.costs[change.edge] != latest_->costs[change.edge]) {
-      if (const Instant turn = turn_of(change, timers); settles || now >= turn) {
-        installed.push_back(change.edge);
-      } else if (alters_routes(change.edge)) {
-        next_install_ = std::min(next_install_, turn);
-      }
-    }
+    const Instant settling = change.learned + timers.settling();
+    const bool settles = now >= settling || (!change.urgent && leads_to_cut_off(change));
+    schedule(change, settles, timers, now, due);
     if (settles) {
       settled.push_back(change.edge);
     } else {
-      next_settling_ = std::min(next_settling_, change.learned + timers.settling());
+      next_settling_ = std::min(next_settling_, settling);
     }
     return settles;
   });
-  installed_.costs.take_from(latest_->costs, installed);
   if (pending_.empty()) {
     settled_ = latest_;
   } else if (!settled.empty()) {
@@ -119,19 +133,23 @@ std::vector<EdgeIndex> OrderedViews::take_due(const Timers& timers, Instant now)
     next->costs.take_from(latest_->costs, settled);
     settled_ = std::move(next);
   }
-  return installed;
+  return due;
 }
 
-bool OrderedViews::advance(const Timers& timers, Instant now) {
-  bool changed = std::exchange(reshaped_, false);
+OrderedViews::Moves OrderedViews::advance(const Timers& timers, Instant now) {
+  Moves moves{reshaped_, reshaped_};
+  reshaped_ = false;
   // A change that alters no route is installed with the next one that does, or when it settles.
-  if (!std::exchange(has_news_, false) && now < std::min(next_install_, next_settling_)) return changed;
+  if (!std::exchange(has_news_, false) && now < std::min(next_install_, next_settling_)) return moves;
   // An install moves the tree, and with it the turns of the changes that still wait.
-  for (auto due = take_due(timers, now); !due.empty() && tree_.update(installed_, due);
-       due = take_due(timers, now)) {
-    changed = true;
+  for (bool has_moved = true; has_moved;) {
+    const Due due = take_due(timers, now);
+    has_moved = installed_.take(*latest_, due.installed);
+    moves.installed |= has_moved;
+    if (steady_ && steady_->take(*latest_, due.steady)) moves.steady = has_moved = true;
   }
-  return changed;
+  if (steady_ && steady_->graph.costs == installed_.graph.costs) steady_.reset();
+  return moves;
 }
 
 }  // namespace plantain

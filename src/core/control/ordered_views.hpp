@@ -1,9 +1,11 @@
-// Decides when each change takes effect in this router (rules O1 to O4).
+// Decides when each change takes effect in this router (rules O1 to O4 and O6).
 //
-// It keeps three views of one shape: `latest` has every known change, `installed` those that this
-// router's default routes follow, and `settled` those that every router has had time to install.
+// It keeps four views of one shape. `latest` has every known change, and `installed` those that this router's
+// default routes follow. `steady` is that without the failures which may yet prove false alarms. `settled`
+// has the changes that every router has had time to take into its steady view.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/linkstate/settings.hpp"
@@ -13,12 +15,18 @@ namespace plantain {
 
 class OrderedViews {
  public:
+  // Whose default routes may have changed.
+  struct Moves {
+    bool installed = false;
+    bool steady = false;
+  };
+
   OrderedViews(RouterId self, const GraphPtr& first);
 
   // Returns the edges whose cost is new.
   std::vector<EdgeIndex> learn(GraphPtr latest, Instant now);
-  // Installs and settles what is due. Returns whether the default routes may have changed.
-  bool advance(const Timers& timers, Instant now);
+  // Installs and settles what is due.
+  Moves advance(const Timers& timers, Instant now);
   // When the next change that alters this router's routes is due. Others can wait for any later call.
   Instant next_install() const { return next_install_; }
   // No working link leads to it, in the installed view.
@@ -27,8 +35,10 @@ class OrderedViews {
 
   const GraphPtr& latest() const { return latest_; }
   GraphPtr settled() const { return pending_.empty() ? latest_ : settled_; }
-  const Graph& installed() const { return installed_; }
-  const RouteTree& tree() const { return tree_; }
+  const Graph& installed() const { return installed_.graph; }
+  const RouteTree& tree() const { return installed_.tree; }
+  // Null while the steady view is the installed one.
+  const RouteTree* steady_tree() const { return steady_ ? &steady_->tree : nullptr; }
 
  private:
   struct Pending {
@@ -37,17 +47,32 @@ class OrderedViews {
     bool urgent;
   };
 
+  struct RoutedView {
+    RoutedView(Graph view, RouterId self);
+    // Both are about the costs in `latest`.
+    bool take(const Graph& latest, std::span<const EdgeIndex> edges);
+    bool is_moved_by(const Graph& latest, EdgeIndex edge) const;
+
+    Graph graph;
+    RouteTree tree;
+  };
+
+  struct Due {
+    std::vector<EdgeIndex> installed;
+    std::vector<EdgeIndex> steady;
+  };
+
   void adopt_shape(const Graph& next);
-  bool must_not_wait(const Pending& change) const;
+  bool leads_to_cut_off(const Pending& change) const;
   Instant turn_of(const Pending& change, const Timers& timers) const;
-  bool alters_routes(EdgeIndex edge) const;
-  std::vector<EdgeIndex> take_due(const Timers& timers, Instant now);
+  void schedule(const Pending& change, bool settles, const Timers& timers, Instant now, Due& due);
+  Due take_due(const Timers& timers, Instant now);
 
   RouterId self_;
   GraphPtr latest_;
   GraphPtr settled_;
-  Graph installed_;
-  RouteTree tree_;
+  RoutedView installed_;
+  std::optional<RoutedView> steady_;
   std::vector<Pending> pending_;  // In order of edge, one for each that has not settled.
   bool reshaped_ = true;
   Instant next_install_ = kNever;

@@ -1,34 +1,63 @@
 #include "core/control/route_keeper.hpp"
 
+#include <algorithm>
+
 namespace plantain {
 namespace {
 
+// Covers the last router's turn to install a change, and then a packet that waits out a stall or two.
+constexpr Duration kCostMemory = 1s;
 // Under churn the next change comes sooner, so forgetting costs no table of its own.
-constexpr Duration kLongestUnreviewed = 2s;
+constexpr Duration kLongestMemory = 1500ms;
+
+std::shared_ptr<const RouteTable> table_of(const GraphShape& shape, const RouteTree& tree) {
+  auto routes = std::make_shared<RouteTable>(raw(shape.id_of(shape.node_count() - 1)) + 1);
+  for (std::size_t node = 0; node < shape.node_count(); ++node) {
+    const TreeNode& route = tree[node];
+    if (route.first_port == PortNumber::kNone) continue;
+    const Address last = shape.near_end(route.parent);
+    (*routes)[raw(shape.id_of(node))] = {.port = route.first_port,
+                                         .via_port = last.port,
+                                         .via = route.hops > 1 ? last.router : RouterId::kNone,
+                                         .distance = static_cast<float>(route.distance)};
+  }
+  return routes;
+}
 
 }  // namespace
 
-void RouteKeeper::follow(const GraphShape& shape, const RouteTree& tree, Duration memory, Instant now) {
-  auto routes = std::make_shared<RouteTable>(raw(shape.id_of(shape.node_count() - 1)) + 1);
-  recent_until_.resize(routes->size());
-  due_ = kNever;
-  for (std::size_t node = 0; node < shape.node_count(); ++node) {
-    const TreeNode& present = tree[node];
-    if (present.first_port == PortNumber::kNone) continue;
-    const std::size_t id = raw(shape.id_of(node));
-    const DefaultRoute old = id < table_->size() ? (*table_)[id] : DefaultRoute{};
-    const bool moves = old.port != present.first_port;
-    if (moves) recent_until_[id] = old.port == PortNumber::kNone ? now : now + memory;
-    const bool has_just_moved = now < recent_until_[id];
-    if (has_just_moved) due_ = now + kLongestUnreviewed;
-    const RouterId via = present.hops > 1 ? shape.id_of(shape.edges()[present.parent].from) : RouterId::kNone;
-    (*routes)[id] = {.port = present.first_port,
-                     .previous_port = moves ? old.port : old.previous_port,
-                     .has_just_moved = has_just_moved,
-                     .via = via,
-                     .distance = static_cast<float>(present.distance)};
+// New wiring numbers the edges anew, and is rare enough to start afresh.
+void RouteKeeper::learn(GraphPtr latest, std::span<const EdgeIndex> repriced, Instant now) {
+  std::vector<FormerCost> former;
+  if (recent_ && recent_->latest->shape == latest->shape) {
+    std::ranges::copy_if(recent_->former, std::back_inserter(former),
+                         [now](const FormerCost& old) { return now < old.replaced + kCostMemory; });
+    for (const EdgeIndex edge : repriced) former.push_back({edge, recent_->latest->costs[edge], now});
   }
-  table_ = std::move(routes);
+  recent_ = std::make_shared<RecentCosts>(RecentCosts{std::move(latest), std::move(former)});
+}
+
+void RouteKeeper::follow(const OrderedViews& views, OrderedViews::Moves moves, Instant now) {
+  const GraphShape& shape = *views.latest()->shape;
+  if (moves.installed) present_ = table_of(shape, views.tree());
+  if (views.steady_tree() == nullptr) {
+    steady_ = present_;
+  } else if (moves.steady) {
+    steady_ = table_of(shape, *views.steady_tree());
+  }
+  if (recent_ && !recent_->former.empty() && now >= recent_->former.front().replaced + kLongestMemory)
+    learn(recent_->latest, {}, now);
+}
+
+bool RouteKeeper::is_in(const ForwardingTable& table) const {
+  return table.routes == present_ && table.steady_routes == distinct_steady() &&
+         table.recent_costs == recent_;
+}
+
+void RouteKeeper::put_in(ForwardingTable& table) const {
+  table.routes = present_;
+  table.steady_routes = distinct_steady();
+  table.recent_costs = recent_;
 }
 
 }  // namespace plantain

@@ -1,27 +1,33 @@
-// Turns the route tree into forwarding's table, and remembers how each route last moved (rule P2).
+// Keeps all that forwarding knows of default routes: the present ones, the steady ones, and what links have
+// cost of late (rule P2).
 #pragma once
 
 #include <memory>
-#include <vector>
 
-#include "common/base/time.hpp"
+#include "core/control/ordered_views.hpp"
 #include "core/forward/forwarding_table.hpp"
-#include "core/routing/route_tree.hpp"
+#include "core/routing/recent_costs.hpp"
 
 namespace plantain {
 
 class RouteKeeper {
  public:
-  // A move counts as recent until the first call that is `memory` later.
-  void follow(const GraphShape& shape, const RouteTree& tree, Duration memory, Instant now);
-  // Whether such a call is needed although the tree has not changed.
-  bool is_due(Instant now) const { return now >= due_; }
-  const std::shared_ptr<const RouteTable>& table() const { return table_; }
+  // `repriced` are the edges whose cost has changed since the last call.
+  void learn(GraphPtr latest, std::span<const EdgeIndex> repriced, Instant now);
+  void follow(const OrderedViews& views, OrderedViews::Moves moves, Instant now);
+
+  const std::shared_ptr<const RouteTable>& table() const { return present_; }
+  bool is_in(const ForwardingTable& table) const;
+  void put_in(ForwardingTable& table) const;
 
  private:
-  std::shared_ptr<const RouteTable> table_ = std::make_shared<RouteTable>();
-  std::vector<Instant> recent_until_;  // By router id.
-  Instant due_ = kNever;
+  std::shared_ptr<const RouteTable> distinct_steady() const {
+    return steady_ != present_ ? steady_ : nullptr;
+  }
+
+  std::shared_ptr<const RouteTable> present_ = std::make_shared<RouteTable>();
+  std::shared_ptr<const RouteTable> steady_ = present_;
+  std::shared_ptr<const RecentCosts> recent_;
 };
 
 }  // namespace plantain

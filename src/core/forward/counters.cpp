@@ -10,7 +10,7 @@ std::string_view to_string(PacketDrop reason) {
 }
 
 std::string_view to_string(Downgrade reason) {
-  return name_of(reason, "off_path", "port_down", "revisit", "wrong_hash", "malformed_id");
+  return name_of(reason, "off_path", "port_down", "revisit", "wrong_hash", "malformed_id", "stretch_blocked");
 }
 
 std::string_view to_string(PacketTotal total) {

@@ -39,6 +39,7 @@ enum class Downgrade : std::uint8_t {
   kRevisit,    // The ID's next port leads into the trail.
   kWrongHash,  // The ports were right, but the routers were not.
   kMalformedId,
+  kStretchBlocked,  // The way to the link that it was addressed to has failed, or leads into the trail.
   kCount
 };
 

@@ -1,5 +1,4 @@
-// All that a legacy router does with a packet: the default route to its `to`, under the trail rule.
-// Nothing here knows of path IDs.
+// Default routes to routers and to links, under the trail rule. Nothing here knows of path IDs.
 #pragma once
 
 #include <array>
@@ -24,54 +23,37 @@ inline Decision leave_by(PortNumber port, const NextRouters& next_routers, Trail
   return {port};
 }
 
-// Whether any router along the default route, and not only the next, is in the trail.
-[[gnu::noinline]] inline bool runs_into(TrailView visited, RouterId router, const RouteTable& routes) {
-  for (; router != RouterId::kNone; router = routes[raw(router)].via) {
-    if (visited.contains(router)) return true;
-  }
-  return false;
-}
-
-// `router` is another router.
+// `router` is another router. The whole route must be clear, so that the next router has a way on too.
 inline Decision route_to(RouterId router, TrailView visited, const RouteTable& routes,
                          const NextRouters& next_routers) {
   if (raw(router) >= routes.size()) return {.drop = PacketDrop::kNoRoute};
-  const DefaultRoute& route = routes[raw(router)];
-  if (route.port == PortNumber::kNone) return {.drop = PacketDrop::kNoRoute};
-
-  const Decision present = leave_by(route.port, next_routers, visited);
-  if (present.drop == PacketDrop::kNone && !(route.has_just_moved && runs_into(visited, router, routes)))
-    return present;
-  const Decision previous = leave_by(route.previous_port, next_routers, visited);
-  return previous.drop == PacketDrop::kNone ? previous : present;
+  const PortNumber port = routes[raw(router)].port;
+  if (port == PortNumber::kNone) return {.drop = PacketDrop::kNoRoute};
+  // leave_by() looks for the route's first router.
+  for (RouterId via; (via = routes[raw(router)].via) != RouterId::kNone; router = via) {
+    if (visited.contains(router)) return {.drop = PacketDrop::kTrail};
+  }
+  return leave_by(port, next_routers, visited);
 }
 
-// The default route's port, if the packet can go that way to the end.
-inline PortNumber clear_way_to(RouterId router, TrailView visited, const RouteTable& routes,
-                               const NextRouters& next_routers) {
-  if (raw(router) >= routes.size() || runs_into(visited, router, routes)) return PortNumber::kNone;
-  return leave_by(routes[raw(router)].port, next_routers, visited).port;
-}
-
-// `link` names a port.
+// Rule T4. `link` names a port.
 inline Decision route_to_link(Address link, TrailView visited, const ForwardingTable& table,
                               const NextRouters& next_routers) {
   if (link.router == table.self) return leave_by(link.port, next_routers, visited);
-  if (visited.contains(link.router)) return {.drop = PacketDrop::kTrail};
-  return route_to(link.router, visited, *table.routes, next_routers);
+  return route_to(link.router, visited, table.steady_routes ? *table.steady_routes : *table.routes,
+                  next_routers);
 }
 
-inline Decision route_by_default(const RecordHeader& header, TrailView visited, const ForwardingTable& table,
-                                 const NextRouters& next_routers) {
-  const Address to{header.to_router, header.to_port};
-  if (to.port == PortNumber::kNone) {
-    return to.router == table.self ? Decision{} : route_to(to.router, visited, *table.routes, next_routers);
+// Whether `link` has failed, or any on the way to it. There is such a way.
+inline bool meets_failure(Address link, const ForwardingTable& table) {
+  if (table.failed_links->contains(link)) return true;
+  if (!table.steady_routes) return false;
+  while (link.router != table.self) {
+    const DefaultRoute& route = (*table.steady_routes)[raw(link.router)];
+    link = {route.via != RouterId::kNone ? route.via : table.self, route.via_port};
+    if (table.failed_links->contains(link)) return true;
   }
-  const Decision onward = route_to_link(to, visited, table, next_routers);
-  if (onward.drop != PacketDrop::kTrail && !table.failed_links->contains(to)) return onward;
-  // Rule T4. A packet that has set out round a failed link must go on, even if the link is back by now.
-  const PortNumber detour = clear_way_to(header.egress, visited, *table.routes, next_routers);
-  return detour != PortNumber::kNone ? Decision{detour} : onward;
+  return false;
 }
 
 }  // namespace plantain

@@ -193,11 +193,9 @@ class Forwarder::Engine {
   void observe(const Record& record, Arrival arrival, Decision decision) {
     PacketEvent event{record.payload, record.header.egress, arrival.port, decision.port, decision.drop};
     event.to = {record.header.to_router, record.header.to_port};
-    if (table_.mode == Mode::kMultipath) {
-      event.path_id = record.path_id;
-      event.mark_in = arrival.mark;
-      event.mark_out = Downgrade{record.header.mark};
-    }
+    if (table_.mode == Mode::kMultipath) event.path_id = record.path_id;
+    event.mark_in = arrival.mark;
+    event.mark_out = Downgrade{record.header.mark};
     event.is_taken_back = arrival.is_taken_back;
     settings_.observer->observe(event);
   }

@@ -22,9 +22,8 @@ struct PacketEvent {
   PortNumber in_port{};   // kNone: from a customer.
   PortNumber out_port{};  // kNone: delivered, or dropped other than by a link's queue.
   PacketDrop drop{};
-  Address to{};  // Where default routes take it next.
-  // A legacy router leaves these empty.
-  ByteView path_id;
+  Address to{};      // Where default routes take it next.
+  ByteView path_id;  // A legacy router leaves it empty.
   Downgrade mark_in{};
   Downgrade mark_out{};
   // The router had sent it by `in_port`, which is proved not to have delivered it. This is no second visit.

@@ -13,15 +13,14 @@ namespace plantain {
 class EdgePolicy;
 class PathTable;
 class PrefixTable;
+struct RecentCosts;
 
 struct DefaultRoute {
   PortNumber port{};  // kNone: unreachable.
-  // The default route before this one. A packet that was routed on the older view, and that `port`
-  // would turn back into its trail, finishes on it.
-  PortNumber previous_port{};
-  bool has_just_moved = false;  // So such packets may be about.
-  RouterId via{};               // The router before the last on the route, unless that is this one.
-  float distance = 0;           // Only for choosing among the owners of one prefix.
+  // The route's last link. Each route names the one before, so the table spells out whole routes.
+  PortNumber via_port{};
+  RouterId via{};  // kNone: this router.
+  float distance = 0;
 };
 
 using RouteTable = std::vector<DefaultRoute>;  // By router id, up to the highest known.
@@ -35,6 +34,9 @@ struct ForwardingTable {
   std::shared_ptr<const PathTable> paths;  // Null in a legacy router.
   std::shared_ptr<const FailedLinks> failed_links;
   std::shared_ptr<const EdgePolicy> edge;  // Null where there is no host to tell, or to hand a packet back.
+  // Without the failures that may yet prove false alarms (rule O6). Null if the routes are the same.
+  std::shared_ptr<const RouteTable> steady_routes;
+  std::shared_ptr<const RecentCosts> recent_costs;  // Null before any link is known.
 };
 
 }  // namespace plantain

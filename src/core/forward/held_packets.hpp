@@ -1,5 +1,5 @@
 // Packets that the trail rule stops, kept in order of arrival in case this router's routes are merely
-// behind its neighbour's (rule P4).
+// behind its neighbour's (rule P2).
 #pragma once
 
 #include "common/base/pages.hpp"

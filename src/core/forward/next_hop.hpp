@@ -1,12 +1,14 @@
-// Chooses the port by which a record leaves: its path's if it is stamped, and otherwise a default route's.
+// Chooses the port by which a record leaves: by its plan, which is its path or the default route to its
+// address, and by the one fallback (rule P2) if that is blocked.
 #pragma once
 
 #include "core/forward/default_routing.hpp"
 #include "core/forward/path_following.hpp"
+#include "core/forward/way_search.hpp"
 
 namespace plantain {
 
-// How some other make of router would route a packet, in place of route_by_default().
+// How some other make of router would route a packet.
 using ForeignRouting = Decision (*)(RecordHeader header, const ForwardingTable& table,
                                     const NextRouters& next_routers);
 
@@ -18,21 +20,7 @@ class NextHop {
 
   // May mark the record and address it anew.
   Decision decide(Record& record) {
-    Decision decision;
-    if (table_.mode == Mode::kMultipath && !record.path_id.empty() && record.header.mark == 0) {
-      PathStep step = follow_path(record.path_id, record.trail, table_.self,
-                                  record.header.egress == table_.self, next_routers_);
-      if (has_way_round(step.port, record)) step = {.downgrade = Downgrade::kPortDown};
-      if (step.downgrade != Downgrade::kNone) counters_.downgrades[step.downgrade].add();
-      record.header.mark = raw(step.downgrade);
-      record.address_to(step.port != PortNumber::kNone ? step.to : Address{record.header.egress});
-      decision.port = step.port;
-    }
-    if (decision.port == PortNumber::kNone) {
-      decision = legacy_routing_ != nullptr && table_.mode == Mode::kLegacy
-                     ? legacy_routing_(record.header, table_, next_routers_)
-                     : route_by_default(record.header, record.trail, table_, next_routers_);
-    }
+    const Decision decision = choose(record);
     const bool is_spent =
         record.header.hops >= kMaxHops || record.header.size + kTrailHopSize > kMaxRecordSize;
     return is_spent && decision.port != PortNumber::kNone ? Decision{.drop = PacketDrop::kHopLimit}
@@ -40,17 +28,62 @@ class NextHop {
   }
 
  private:
-  // A suspect port can still send, and is better than none.
-  bool has_way_round(PortNumber port, const Record& record) const {
-    if (!table_.failed_links->contains({table_.self, port})) return false;
-    const PortNumber other = clear_way_to(record.header.egress, record.trail, *table_.routes, next_routers_);
-    return other != PortNumber::kNone && other != port;
+  Decision choose(Record& record) {
+    const RecordHeader& header = record.header;
+    if (table_.mode == Mode::kLegacy) {
+      if (legacy_routing_ != nullptr) return legacy_routing_(header, table_, next_routers_);
+    } else if (!record.path_id.empty() && header.mark == 0) {
+      const PortNumber port = follow_stamp(record);
+      if (port != PortNumber::kNone) return {port};
+    }
+    if (header.to_port != PortNumber::kNone) {
+      const PortNumber port = follow_stretch(record);
+      if (port != PortNumber::kNone) return {port};
+    }
+    if (header.to_router == table_.self) return {};
+    const Decision present = route_to(header.to_router, record.trail, *table_.routes, next_routers_);
+    return present.drop == PacketDrop::kNone ? present : fall_back(header.to_router, record.trail, present);
   }
+
+  // kNone if the path ends here, or is given up: the record is then addressed to its egress.
+  PortNumber follow_stamp(Record& record) {
+    const FailedLinks& failed = *table_.failed_links;
+    const PathStep step = follow_path(record.path_id, record.trail, table_.self,
+                                      record.header.egress == table_.self, next_routers_);
+    if (step.port == PortNumber::kNone) return head_for_egress(record, step.downgrade);
+    const bool port_failed = failed.contains({table_.self, step.port});
+    if ((port_failed || failed.contains(step.to)) && has_way_round(record.header.egress, record.trail))
+      return head_for_egress(record, port_failed ? Downgrade::kPortDown : Downgrade::kStretchBlocked);
+    record.address_to(step.to);
+    return step.port;
+  }
+
+  // The same for a record that is addressed to a link.
+  PortNumber follow_stretch(Record& record) {
+    const Address link{record.header.to_router, record.header.to_port};
+    const PortNumber port = route_to_link(link, record.trail, table_, next_routers_).port;
+    const bool is_blocked = port == PortNumber::kNone || (meets_failure(link, table_) &&
+                                                          has_way_round(record.header.egress, record.trail));
+    return is_blocked ? head_for_egress(record, Downgrade::kStretchBlocked) : port;
+  }
+
+  PortNumber head_for_egress(Record& record, Downgrade reason) {
+    if (reason != Downgrade::kNone && record.header.mark == 0) {
+      counters_.downgrades[reason].add();
+      record.header.mark = raw(reason);
+    }
+    record.address_to({record.header.egress});
+    return PortNumber::kNone;
+  }
+
+  bool has_way_round(RouterId egress, TrailView visited);
+  Decision fall_back(RouterId egress, TrailView visited, Decision present);
 
   const ForwardingTable& table_;
   const NextRouters& next_routers_;
   ForwardCounters& counters_;
   ForeignRouting legacy_routing_;
+  WaySearch search_{table_, next_routers_};
 };
 
 }  // namespace plantain

@@ -10,7 +10,10 @@ namespace plantain {
 inline Decision route_like_a_stock_router(RecordHeader header, const ForwardingTable& table,
                                           const NextRouters& next_routers) {
   constexpr std::size_t kStockTtl = 64;
-  const Decision decision = route_by_default(header, {}, table, next_routers);
+  const Decision decision = header.to_router != table.self
+                                ? route_to(header.to_router, {}, *table.routes, next_routers)
+                            : header.to_port != PortNumber::kNone ? leave_by(header.to_port, next_routers, {})
+                                                                  : Decision{};
   if (decision.port != PortNumber::kNone && header.hops >= kStockTtl) return {.drop = PacketDrop::kHopLimit};
   return decision;
 }

@@ -98,7 +98,7 @@ void Process::install_due_table() {
   std::shared_ptr<const ForwardingTable> newest;
   for (; !due_tables_.empty() && due_tables_.front().first <= fabric_.now(); due_tables_.pop_front()) {
     newest = std::move(due_tables_.front().second);
-    routes_.note_installed(*newest);
+    routes_.note_installed(newest, fabric_.now());
   }
   if (newest) forwarder_.install(newest);
 }

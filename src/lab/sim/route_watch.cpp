@@ -1,31 +1,64 @@
 #include "lab/sim/route_watch.hpp"
 
+#include <algorithm>
 #include <utility>
 
-namespace plantain::sim {
+#include "core/routing/node_queue.hpp"
+#include "core/routing/recent_costs.hpp"
+#include "core/routing/route_tree.hpp"
 
-void RouteWatch::note_installed(const ForwardingTable& table) {
-  self_ = table.self;
-  mode_ = table.mode;
-  const RouteTable& routes = *table.routes;
-  routes_.resize(std::max(routes_.size(), routes.size()));
-  for (std::size_t id = 0; id < routes_.size(); ++id) {
-    const PortNumber port = id < routes.size() ? routes[id].port : PortNumber::kNone;
-    if (port != routes_[id].present) routes_[id].previous = std::exchange(routes_[id].present, port);
-  }
+namespace plantain::sim {
+namespace {
+
+// What the third promise allows for recovery.
+constexpr Duration kJustPast = 2s;
+
+bool leaves_by(const std::shared_ptr<const RouteTable>& routes, RouterId router, PortNumber port) {
+  return routes && raw(router) < routes->size() && (*routes)[raw(router)].port == port;
 }
 
-bool RouteWatch::leads_to(RouterId router, PortNumber port) const {
-  if (raw(router) >= routes_.size()) return false;
-  return port == routes_[raw(router)].present || port == routes_[raw(router)].previous;
+}  // namespace
+
+void RouteWatch::note_installed(std::shared_ptr<const ForwardingTable> table, Instant now) {
+  table_ = std::move(table);
+  while (!past_.empty() && now >= past_.front().replaced + kJustPast) past_.pop_front();
+  if (!table_->recent_costs || table_->recent_costs->latest == latest_) return;
+  past_.push_back({std::exchange(latest_, table_->recent_costs->latest), now});
+  if (!past_.back().graph || past_.back().graph->shape != latest_->shape) past_.clear();
+}
+
+// If a route by this port is the shortest in any mixture of recent costs, then at the lowest costs it is no
+// longer than the shortest at the highest.
+bool RouteWatch::could_be_shortest(RouterId router, PortNumber port) const {
+  if (past_.empty()) return false;
+  Graph lowest = *latest_;
+  Graph highest = *latest_;
+  for (const PastGraph& past : past_) {
+    for (const EdgeIndex edge : edges_with_other_cost(*past.graph, *latest_)) {
+      const Cost cost = past.graph->costs[edge];
+      if (cost < lowest.costs[edge]) lowest.costs.set(edge, cost);
+      if (cost > highest.costs[edge]) highest.costs.set(edge, cost);
+    }
+  }
+  const GraphShape& shape = *latest_->shape;
+  const EdgeIndex first = shape.edge_at({table_->self, port});
+  const std::optional<NodeIndex> end = shape.node_of(router);
+  if (first == kNoEdge || !end) return false;
+  const Edge& hop = shape.edges()[first];
+  const Cost by_port = add_costs(lowest.costs[first], RouteTree(lowest, hop.to)[*end].distance);
+  return by_port != kUnusable && by_port <= RouteTree(highest, hop.from)[*end].distance;
 }
 
 bool RouteWatch::allows(const PacketEvent& event) const {
-  if (event.out_port == PortNumber::kNone || leads_to(event.egress, event.out_port)) return true;
-  if (mode_ == Mode::kMultipath) return event.mark_out == Downgrade::kNone;
+  const PortNumber port = event.out_port;
+  if (port == PortNumber::kNone) return true;
+  if (event.to.port == PortNumber::kNone || event.mark_out != Downgrade::kNone)
+    return leaves_by(table_->routes, event.egress, port) || could_be_shortest(event.egress, port);
+  if (table_->mode == Mode::kMultipath) return true;
   // It is addressed to the link that ends its legacy stretch.
-  return event.to.router == self_ ? event.out_port == event.to.port
-                                  : leads_to(event.to.router, event.out_port);
+  if (event.to.router == table_->self) return port == event.to.port;
+  return leaves_by(table_->routes, event.to.router, port) ||
+         leaves_by(table_->steady_routes, event.to.router, port);
 }
 
 }  // namespace plantain::sim

@@ -1,30 +1,33 @@
 // A legacy router, and any router with a downgraded packet, may send only along a default route, present or
-// previous. Traces cannot show that, since they do not say which routes a router had installed.
+// just past. Traces cannot show that, since they do not say what a router had heard.
 #pragma once
 
-#include <vector>
+#include <deque>
+#include <memory>
 
 #include "core/forward/forwarder.hpp"
+#include "core/routing/graph.hpp"
 
 namespace plantain::sim {
 
-// For one life of one router. It keeps its own history, and does not believe DefaultRoute::previous_port.
+// For one life of one router. It keeps its own history of costs, and shares no logic with the router's
+// search.
 class RouteWatch {
  public:
-  void note_installed(const ForwardingTable& table);
+  void note_installed(std::shared_ptr<const ForwardingTable> table, Instant now);
   bool allows(const PacketEvent& event) const;
 
  private:
-  struct Route {
-    PortNumber present{};
-    PortNumber previous{};
+  struct PastGraph {
+    GraphPtr graph;
+    Instant replaced;
   };
 
-  bool leads_to(RouterId router, PortNumber port) const;
+  bool could_be_shortest(RouterId router, PortNumber port) const;
 
-  RouterId self_{};
-  Mode mode_ = Mode::kLegacy;
-  std::vector<Route> routes_;  // By router id.
+  std::shared_ptr<const ForwardingTable> table_;
+  GraphPtr latest_;
+  std::deque<PastGraph> past_;  // Of the latest's shape.
 };
 
 }  // namespace plantain::sim
