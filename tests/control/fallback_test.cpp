@@ -83,16 +83,18 @@ struct Listeners {
     std::vector<int> visits;
     for (int id = from; id != 0; id = raw(at(id).forward(record, trail))) {
       visits.push_back(id);
-      mark = Downgrade{record.header.mark};
       if (record.header.to_port != PortNumber::kNone && record.trail.contains(link.router))
         record.address_to({record.header.egress});
     }
+    mark = Downgrade{record.header.mark};
+    is_rerouted = record.header.flags == RecordHeader::kRerouted;
     return visits;
   }
 
   Graph graph;
   std::deque<Listener> all;
   Downgrade mark{};
+  bool is_rerouted = false;
 };
 
 TEST(Fallback, NoDisagreementAboutAlarmsThatAllHaveHeardOfStrandsAPacket) {
@@ -203,6 +205,22 @@ TEST_F(Stretch, MovesOnlyOnceAFailureHasLastedAndBeforeSourcesCountOnIt) {
   EXPECT_EQ(router.views.settled()->costs[link], 1);
   advance(kStart + 400ms);
   EXPECT_EQ(router.views.settled()->costs[link], kSuspect);
+}
+
+// The default route from 3 round its link to 4 is back by 2, and there is a dearer one by 7.
+TEST(FastReroute, TakesTheCheapestWayThatMissesTheTrailAndSaysSo) {
+  for (const Address link : {Address{}, Address{RouterId{3}, PortNumber{4}}}) {
+    Listeners net(graph_of(
+        7,
+        {{1, 2, 1}, {2, 3, 1}, {3, 4, 1}, {4, 5, 1}, {2, 6, 2}, {6, 4, 2}, {3, 7, 1}, {7, 2, 2}, {7, 5, 9}}));
+    net.at(3).hear(net.graph.shape->edge_at({RouterId{3}, PortNumber{4}}), kSuspectPenalty + 1, kStart);
+    EXPECT_THAT(net.carry(1, 5, link), ElementsAre(1, 2, 3, 4, 5));
+    EXPECT_FALSE(net.is_rerouted);
+    for (Listener& router : net.all) router.table.fast_reroute = true;
+    EXPECT_THAT(net.carry(1, 5, link), ElementsAre(1, 2, 3, 7, 5));
+    EXPECT_TRUE(net.is_rerouted);
+    EXPECT_EQ(net.mark, link.port == PortNumber::kNone ? Downgrade::kNone : Downgrade::kStretchBlocked);
+  }
 }
 
 }  // namespace

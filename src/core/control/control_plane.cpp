@@ -64,9 +64,11 @@ struct ControlPlane::Parts {
   }
 
   void publish(bool ports_changed) {
+    const bool fast_reroute = link_state.settings().fast_reroute;
     auto paths = keeper ? keeper->table() : nullptr;
     if (!ports_changed && routes.is_in(*table) && paths == table->paths &&
-        prefixes.table() == table->prefixes && failures.table() == table->failed_links) {
+        prefixes.table() == table->prefixes && failures.table() == table->failed_links &&
+        fast_reroute == table->fast_reroute) {
       return;
     }
     auto next = std::make_shared<ForwardingTable>(*table);
@@ -75,6 +77,7 @@ struct ControlPlane::Parts {
     next->paths = std::move(paths);
     next->prefixes = prefixes.table();
     next->failed_links = failures.table();
+    next->fast_reroute = fast_reroute;
     table = std::move(next);
     shell.publish(table);
   }

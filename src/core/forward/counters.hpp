@@ -53,6 +53,7 @@ enum class PacketTotal : std::uint8_t {
   kIcmpSent,
   kIcmpSuppressed,
   kTakenBack,  // From a link that had failed, to be routed anew.
+  kRerouted,
   kCount
 };
 

@@ -197,6 +197,7 @@ class Forwarder::Engine {
     event.mark_in = arrival.mark;
     event.mark_out = Downgrade{record.header.mark};
     event.is_taken_back = arrival.is_taken_back;
+    event.is_rerouted = (record.header.flags & RecordHeader::kRerouted) != 0;
     settings_.observer->observe(event);
   }
 

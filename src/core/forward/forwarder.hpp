@@ -28,6 +28,7 @@ struct PacketEvent {
   Downgrade mark_out{};
   // The router had sent it by `in_port`, which is proved not to have delivered it. This is no second visit.
   bool is_taken_back = false;
+  bool is_rerouted = false;
 };
 
 class PacketObserver {

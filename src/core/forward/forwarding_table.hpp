@@ -37,6 +37,7 @@ struct ForwardingTable {
   // Without the failures that may yet prove false alarms (rule O6). Null if the routes are the same.
   std::shared_ptr<const RouteTable> steady_routes;
   std::shared_ptr<const RecentCosts> recent_costs;  // Null before any link is known.
+  bool fast_reroute = false;
 };
 
 }  // namespace plantain

@@ -42,7 +42,7 @@ class NextHop {
     }
     if (header.to_router == table_.self) return {};
     const Decision present = route_to(header.to_router, record.trail, *table_.routes, next_routers_);
-    return present.drop == PacketDrop::kNone ? present : fall_back(header.to_router, record.trail, present);
+    return present.drop == PacketDrop::kNone ? present : fall_back(record.header, record.trail, present);
   }
 
   // kNone if the path ends here, or is given up: the record is then addressed to its egress.
@@ -77,7 +77,7 @@ class NextHop {
   }
 
   bool has_way_round(RouterId egress, TrailView visited);
-  Decision fall_back(RouterId egress, TrailView visited, Decision present);
+  Decision fall_back(RecordHeader& header, TrailView visited, Decision present);
 
   const ForwardingTable& table_;
   const NextRouters& next_routers_;

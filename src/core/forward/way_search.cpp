@@ -10,21 +10,33 @@ namespace {
 constexpr int kViewsPerPacket = 32;
 constexpr std::size_t kMostViews = 128;
 
+constexpr Cost too_far(WaySearch::Links links) {
+  return links == WaySearch::Links::kWorking ? kSuspectPenalty : kUnusable;
+}
+
 }  // namespace
 
-// False if no link is known.
-bool WaySearch::follow_table() {
-  if (costs_ == table_.recent_costs) return costs_ != nullptr;
-  costs_ = table_.recent_costs;
-  views_.clear();
-  lowest_ = {};
-  if (!costs_) return false;
-  self_ = costs_->latest->shape->node_of(table_.self).value_or(0);
-  highest_ = costs_->latest->costs;
-  for (const FormerCost& former : costs_->former) {
-    if (former.cost > highest_[former.edge]) highest_.set(former.edge, former.cost);
+// Starts afresh if there is news.
+std::optional<NodeIndex> WaySearch::find(RouterId egress) {
+  if (!table_.recent_costs) return std::nullopt;
+  const Graph& latest = *table_.recent_costs->latest;
+  if (costs_ != table_.recent_costs) {
+    costs_ = table_.recent_costs;
+    views_.clear();
+    lowest_ = {};
+    latest_ = nullptr;
+    self_ = latest.shape->node_of(table_.self).value_or(0);
+    highest_ = latest.costs;
+    for (const FormerCost& former : costs_->former) {
+      if (former.cost > highest_[former.edge]) highest_.set(former.edge, former.cost);
+    }
   }
-  return true;
+  return latest.shape->node_of(egress);
+}
+
+WaySearch::View& WaySearch::add_view(Graph graph) {
+  RouteTree tree(graph, self_);
+  return views_.emplace_back(View{std::move(graph), std::move(tree)});
 }
 
 WaySearch::View& WaySearch::lowest_view(Links links) {
@@ -36,20 +48,19 @@ WaySearch::View& WaySearch::lowest_view(Links links) {
     if (former.cost < cost && (links == Links::kAny || cost < kSuspectPenalty))
       graph.costs.set(former.edge, former.cost);
   }
-  RouteTree tree(graph, self_);
-  view = &views_.emplace_back(View{std::move(graph), std::move(tree)});
+  view = &add_view(std::move(graph));
   return *view;
 }
 
-// Null if there is no room for it.
-WaySearch::View* WaySearch::with_dearer(View& view, EdgeIndex edge) {
-  const auto known = std::ranges::find(view.dearer, edge, &std::pair<EdgeIndex, View*>::first);
-  if (known != view.dearer.end()) return known->second;
+// reprice(costs) makes the difference, and returns the edges that it changed. Null if there is no room.
+template <typename Reprice>
+WaySearch::View* WaySearch::next_view(View& view, EdgeIndex edge, Reprice reprice) {
+  const auto known = std::ranges::find(view.next, edge, &std::pair<EdgeIndex, View*>::first);
+  if (known != view.next.end()) return known->second;
   if (views_.size() >= kMostViews) return nullptr;
   View& next = views_.emplace_back(View{view.graph, view.tree});
-  next.graph.costs.set(edge, highest_[edge]);
-  next.tree.update(next.graph, {&edge, 1});
-  view.dearer.emplace_back(edge, &next);
+  next.tree.update(next.graph, reprice(next.graph.costs));
+  view.next.emplace_back(edge, &next);
   return &next;
 }
 
@@ -63,8 +74,7 @@ bool WaySearch::is_barred(EdgeIndex edge, TrailView visited) const {
 
 PortNumber WaySearch::search(View& view, Quest& quest) {
   const TreeNode& end = view.tree[quest.egress];
-  const Cost too_far = quest.links == Links::kWorking ? kSuspectPenalty : kUnusable;
-  if (--quest.views_left < 0 || end.distance >= too_far) return PortNumber::kNone;
+  if (--quest.views_left < 0 || end.distance >= too_far(quest.links)) return PortNumber::kNone;
 
   std::vector<EdgeIndex> route = view.tree.route_to(*view.graph.shape, quest.egress);
   const auto is_in_the_way = [&](EdgeIndex edge) { return is_barred(edge, quest.visited); };
@@ -75,7 +85,10 @@ PortNumber WaySearch::search(View& view, Quest& quest) {
   if (const auto barred = std::ranges::find_if(route, is_in_the_way); barred != route.end())
     route = {*barred};
   for (const EdgeIndex edge : route) {
-    View* const next = with_dearer(view, edge);
+    View* const next = next_view(view, edge, [&](EdgeCosts& costs) {
+      costs.set(edge, highest_[edge]);
+      return std::array{edge};
+    });
     const PortNumber port = next != nullptr ? search(*next, quest) : PortNumber::kNone;
     if (port != PortNumber::kNone) return port;
   }
@@ -83,11 +96,31 @@ PortNumber WaySearch::search(View& view, Quest& quest) {
 }
 
 PortNumber WaySearch::recent_default(RouterId egress, TrailView visited, Links links) {
-  if (!follow_table() || costs_->former.empty()) return PortNumber::kNone;
-  const std::optional<NodeIndex> node = costs_->latest->shape->node_of(egress);
-  if (!node) return PortNumber::kNone;
+  const std::optional<NodeIndex> node = find(egress);
+  if (!node || costs_->former.empty()) return PortNumber::kNone;
   Quest quest{*node, visited, links, kViewsPerPacket};
   return search(lowest_view(links), quest);
+}
+
+// Leaves out only the routers that are in the way, so that packets with different trails share views.
+PortNumber WaySearch::cheapest_clear(RouterId egress, TrailView visited, Links links) {
+  const std::optional<NodeIndex> node = find(egress);
+  if (!node) return PortNumber::kNone;
+  const GraphShape& shape = *costs_->latest->shape;
+  if (latest_ == nullptr) latest_ = &add_view(*costs_->latest);
+  for (View* view = latest_; view != nullptr && view->tree[*node].distance < too_far(links);) {
+    const std::vector<EdgeIndex> route = view->tree.route_to(shape, *node);
+    const auto barred = std::ranges::find_if(route, [&](EdgeIndex edge) { return is_barred(edge, visited); });
+    if (barred == route.end()) return view->tree[*node].first_port;
+    view = next_view(*view, *barred, [&](EdgeCosts& costs) {
+      const NodeIndex router = shape.edges()[*barred].to;
+      std::vector<EdgeIndex> into;
+      for (EdgeIndex out = shape.first_edge(router); out < shape.end_edge(router); ++out)
+        costs.set(into.emplace_back(shape.edges()[out].reverse), kUnusable);
+      return into;
+    });
+  }
+  return PortNumber::kNone;
 }
 
 }  // namespace plantain

@@ -26,12 +26,15 @@ class WaySearch {
 
   // The first port of such a route to `egress`, which is another router. kNone if there is none.
   PortNumber recent_default(RouterId egress, TrailView visited, Links links);
+  // The same for the cheapest way that misses the trail, which need be no default route (rule P4).
+  PortNumber cheapest_clear(RouterId egress, TrailView visited, Links links);
 
  private:
   struct View {
     Graph graph;
     RouteTree tree;
-    std::vector<std::pair<EdgeIndex, View*>> dearer;  // This view with one more edge at its highest cost.
+    std::vector<std::pair<EdgeIndex, View*>>
+        next;  // Views that differ from this, by the edge that made them.
   };
 
   struct Quest {
@@ -41,9 +44,11 @@ class WaySearch {
     int views_left = 0;
   };
 
-  bool follow_table();
+  std::optional<NodeIndex> find(RouterId egress);
+  View& add_view(Graph graph);
   View& lowest_view(Links links);
-  View* with_dearer(View& view, EdgeIndex edge);
+  template <typename Reprice>
+  View* next_view(View& view, EdgeIndex edge, Reprice reprice);
   bool is_barred(EdgeIndex edge, TrailView visited) const;
   PortNumber search(View& view, Quest& quest);
 
@@ -54,6 +59,7 @@ class WaySearch {
   EdgeCosts highest_;
   std::deque<View> views_;
   std::array<View*, 2> lowest_{};  // By Links.
+  View* latest_ = nullptr;
 };
 
 }  // namespace plantain

@@ -59,6 +59,11 @@ struct RouterSettings {
   PrefixSet prefixes;
   std::vector<SharedKey> keys;  // The first one signs; all are accepted.
   Timers timers;
+  // Sends a blocked packet on the cheapest way that misses its trail, which saves most of what a failure
+  // still loses. It is off because that way is no default shortest path, which is all that the second promise
+  // allows a legacy router or a downgraded packet. Turn it on where loss matters more
+  // (journal/one-fallback.md).
+  bool fast_reroute = false;
 
   bool operator==(const RouterSettings&) const = default;
 };

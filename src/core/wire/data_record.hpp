@@ -35,6 +35,7 @@ enum class RecordKind : std::uint8_t { kIpPacket, kProbe, kProbeAnswer, kLinkRep
 // at once and adds its own hop.
 struct RecordHeader {
   static constexpr std::uint8_t kCongested = 1;  // The egress sets the packet's ECN field to CE.
+  static constexpr std::uint8_t kRerouted = 2;   // It has left the default routes (rule P4).
   static constexpr Duration kWaitedUnit = 4ms;
   static constexpr std::uint8_t kWaitedTooLong = UINT8_MAX;
 

@@ -220,13 +220,14 @@ void read_places(const TomlTable& top, const fs::path& file, RouterConfig& confi
 }
 
 RouterConfig read_config(const TomlValue& document, const fs::path& file) {
-  const TomlTable top =
-      document.table({"id",        "name",           "mode",    "drained", "listen",   "prefixes", "key_file",
-                      "state_dir", "control_socket", "workers", "udp_gro", "batching", "metrics",  "key",
-                      "port",      "access",         "kernel",  "timers",  "paths",    "lab"});
+  const TomlTable top = document.table(
+      {"id",        "name",           "mode",    "drained", "listen",   "prefixes", "key_file",
+       "state_dir", "control_socket", "workers", "udp_gro", "batching", "metrics",  "key",
+       "port",      "access",         "kernel",  "timers",  "paths",    "lab",      "fast_reroute"});
   RouterConfig config;
   read_identity(top, config.router);
   read_places(top, file, config);
+  config.router.fast_reroute = top.boolean_or("fast_reroute", false);
   config.listen = read_router_address(top.required("listen"));
   if (needs_interface(config.listen.address))
     fail(top, "listen",

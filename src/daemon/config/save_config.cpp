@@ -48,6 +48,7 @@ void write_top(TomlWriter& out, const RouterConfig& config) {
   out.text("name", config.router.name);
   out.text("mode", kModeWords[raw(config.router.mode)]);
   if (config.router.drained) out.value("drained", true);
+  if (config.router.fast_reroute) out.value("fast_reroute", true);
   out.endpoint("listen", config.listen);
   out.text("key_file", config.key_file.native());
   out.text("state_dir", config.state_dir.native());

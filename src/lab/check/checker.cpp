@@ -31,6 +31,10 @@ Report outline(const Evidence& evidence) {
   const Scenario& scenario = evidence.run.scenario;
   Report report;
   report.routers = scenario.modes.size();
+  report.fast_reroute = scenario.fast_reroute;
+  if (scenario.fast_reroute)
+    report.notes.emplace_back(
+        "fast_reroute is on, which waives the default shortest path for blocked packets");
   report.upgraded = std::count(scenario.modes.begin(), scenario.modes.end(), Mode::kMultipath);
   report.duration = scenario.duration;
   report.changes = evidence.timeline.changes().size();

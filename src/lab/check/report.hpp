@@ -136,6 +136,7 @@ struct CpuPerChange {
 struct Report {
   std::size_t routers = 0;
   std::size_t upgraded = 0;
+  bool fast_reroute = false;
   std::size_t hosts = 0;
   std::uint64_t flows = 0;
   std::size_t changes = 0;

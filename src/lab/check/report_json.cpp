@@ -139,6 +139,7 @@ Json report_document(const Report& report, const Topology& topology) {
       {"topology", topology.name()},
       {"routers", report.routers},
       {"upgraded", report.upgraded},
+      {"fast_reroute", report.fast_reroute},
       {"hosts", report.hosts},
       {"flows", report.flows},
       {"changes", report.changes},

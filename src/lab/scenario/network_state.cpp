@@ -149,7 +149,8 @@ RouterSettings NetworkState::settings(RouterIndex index,
                           .mode = routers_[index].mode,
                           .drained = routers_[index].drained,
                           .prefixes = {lab_prefix(index, IpFamily::kV4), lab_prefix(index, IpFamily::kV6)},
-                          .timers = scenario_->timers};
+                          .timers = scenario_->timers,
+                          .fast_reroute = scenario_->fast_reroute};
   for (const LinkIndex link : topology.links_of(index)) {
     const LinkEnd end = end_at(topology, link, index);
     settings.ports.push_back(

@@ -83,6 +83,7 @@ struct Scenario {
   std::optional<CapacitySettings> capacity;  // None: links carry whatever they are sent.
 
   Timers timers;
+  bool fast_reroute = false;
   bool trail_rule = true;  // In legacy routers. Upgraded ones always keep it.
   std::uint16_t mtu = 1500;
 };

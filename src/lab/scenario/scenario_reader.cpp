@@ -197,7 +197,7 @@ Scenario load_scenario(const std::filesystem::path& path, std::optional<std::uin
                        std::vector<std::string>* notices) {
   const TomlTable root =
       read_toml_file(path).table({"topology", "seed", "upgraded", "duration_s", "events", "traffic",
-                                  "capacity", "churn", "timers", "trail_rule", "mtu"});
+                                  "capacity", "churn", "timers", "trail_rule", "fast_reroute", "mtu"});
   Scenario scenario{.topology =
                         load_topology(path.parent_path() / root.required("topology").string(), {}, notices)};
   if (scenario.topology.routers().size() < 2)
@@ -206,6 +206,7 @@ Scenario load_scenario(const std::filesystem::path& path, std::optional<std::uin
   scenario.modes = read_modes(root.optional("upgraded"), scenario);
   scenario.duration = from_seconds(root.required("duration_s").number(0.1, kLongestScenarioSeconds));
   scenario.trail_rule = root.boolean_or("trail_rule", true);
+  scenario.fast_reroute = root.boolean_or("fast_reroute", false);
   scenario.mtu = root.integer_or("mtu", scenario.mtu, kMinMtu, 9000);
   if (const auto timers = root.optional("timers")) scenario.timers = read_timers(*timers);
   if (const auto traffic = root.optional("traffic")) read_traffic(*traffic, path.parent_path(), scenario);

@@ -106,6 +106,7 @@ std::string to_toml(const Scenario& scenario, const std::string& topology_path) 
       fmt::format("topology = {}\nseed = {}\nupgraded = {}\nduration_s = {}\ntrail_rule = {}\nmtu = {}\n\n",
                   toml_string(topology_path), scenario.seed, list_of(upgraded, topology),
                   to_seconds(scenario.duration), scenario.trail_rule, scenario.mtu);
+  if (scenario.fast_reroute) text += "fast_reroute = true\n\n";
   text += "events = [\n";
   for (const Event& event : scenario.events) {
     if (event.kind != EventKind::kShrink) text += fmt::format("  {},\n", to_toml(event, topology));

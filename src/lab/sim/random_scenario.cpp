@@ -63,6 +63,7 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers) {
     }
     scenario.duration += bursts_left > 1 ? kQuietForRecovery : kQuietForSpreading;
   }
+  scenario.fast_reroute = random.chance(0.25);
   return scenario;
 }
 

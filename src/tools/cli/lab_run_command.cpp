@@ -24,6 +24,7 @@ struct RunArguments {
   std::string scenario;
   std::optional<std::uint64_t> seed;
   bool fit = false;
+  bool fast_reroute = false;
   std::string out;
   std::string state;
   ReportOptions report;
@@ -122,9 +123,11 @@ void define(CLI::App& plantain) {
       ->type_name("N")
       ->check(CLI::Range(std::int64_t{0}, kLargestSeed).description(""));
   command.add_flag("--fit", arguments->fit, "Lower the load and slow the timers to fit this machine");
+  command.add_flag("--fast-reroute", arguments->fast_reroute, "Turn fast_reroute on in every router");
   define_sharing(command, *arguments);
   on_run(command, [arguments] {
     Scenario scenario = load_scenario_with_notices(arguments->scenario, arguments->seed);
+    scenario.fast_reroute |= arguments->fast_reroute;
     if (!arguments->state.empty())
       refuse_configs_over(arguments->state, scenario.topology, {arguments->scenario, arguments->keys});
     return arguments->hosts.empty() ? run_whole(std::move(scenario), *arguments)

@@ -23,6 +23,7 @@ struct SimOptions {
   std::optional<std::uint64_t> seed;
   ReportOptions report;
   bool rough = false;
+  bool fast_reroute = false;
   bool log = false;
   int thin = 1;
 
@@ -32,6 +33,7 @@ struct SimOptions {
 
 ExitCode run_scenario(const SimOptions& options) {
   Scenario scenario = load_scenario_with_notices(options.scenario, options.seed);
+  scenario.fast_reroute |= options.fast_reroute;
   thin_traffic(scenario.traffic, options.thin);
   options.report.check_files({options.scenario, scenario.topology.file()});
   const sim::Hosts hosts = options.rough ? sim::draw_rough_hosts(scenario) : sim::Hosts{};
@@ -128,6 +130,8 @@ void define(CLI::App& plantain) {
       ->check(CLI::Range(std::int64_t{0}, std::int64_t{1} << 62).description(""));
   options->report.add_to(*command);
   command->add_flag("--rough", options->rough, "Slow, stalling hosts drawn from the seed, as --random uses")
+      ->needs(scenario);
+  command->add_flag("--fast-reroute", options->fast_reroute, "Turn fast_reroute on in every router")
       ->needs(scenario);
   command->add_flag("--log", options->log, "Print each event, link change and advertisement")
       ->needs(scenario);
