@@ -1,4 +1,4 @@
-"""Running routers hear what only a later release, or a broken one, would say. A relay says it for router a."""
+"""Running routers hear what only a later release, or a broken one, would say. A relay says it for a."""
 import struct
 import sys
 from pathlib import Path
