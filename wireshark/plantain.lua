@@ -3,18 +3,25 @@
 
 local plantain = Proto("plantain", "Plantain multipath routing")
 
-local VERSION, HEADER_SIZE, TAG_SIZE, RECORD_HEADER_SIZE = 2, 16, 16, 12
-local HELLO, CONTROL, BEAT, FIRST_LANE, LANES = 1, 2, 3, 16, 16
+local VERSION, HEADER_SIZE, TAG_SIZE, RECORD_HEADER_SIZE = 2, 16, 16, 14
+local HELLO, CONTROL, BEAT, REPORT, DATA, LANES = 1, 2, 3, 32, 64, 16
+local ACKNOWLEDGEMENT = 1
 local ADVERT, SUMMARY, LINK_PARTS = 1, 2, 3
-local IP_PACKET, PROBE_ANSWER = 0, 2
+local IP_PACKET, PROBE, PROBE_ANSWER, LINK_REPORT = 0, 1, 2, 3
 
 local kinds = { [HELLO] = "Hello", [CONTROL] = "Control", [BEAT] = "Beat" }
-for lane = 0, LANES - 1 do kinds[FIRST_LANE + lane] = "Data, lane " .. lane end
+local classes = { [0] = "default", "expedited", "assured", "lower effort" }
+for lane = 0, LANES - 1 do
+  kinds[REPORT + lane] = "Report, lane " .. lane
+  for class, name in pairs(classes) do kinds[DATA + class * LANES + lane] = "Data, lane " .. lane .. ", " .. name end
+end
+local link_statuses = { [0] = "down", "syncing", "up", "lossy", "suspect" }
+local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits" }
 local stages = { "offer", "answer", "confirm" }
 local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary" }
 local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect" }
 for degree = 0, 7 do conditions[128 + degree] = "lossy, degree " .. degree end
-local record_kinds = { [IP_PACKET] = "IP packet", "Probe", [PROBE_ANSWER] = "Probe answer" }
+local record_kinds = { [IP_PACKET] = "IP packet", "Probe", "Probe answer", "Report" }
 local marks = { [0] = "none", "off path", "port down", "revisit", "wrong hash", "malformed ID",
                 "stretch blocked" }
 
@@ -41,16 +48,16 @@ number("hello.nonce", 8, "Nonce", nil, base.HEX)
 number("hello.echo", 8, "Echoed nonce", nil, base.HEX)
 number("hello.mtu", 2, "MTU")
 number("hello.capabilities", 8, "Capabilities", nil, base.HEX)
+number("hello.stamp", 4, "Stamp (ms)")
+number("hello.echoed_stamp", 4, "Echoed stamp")
 flag("status.synced", 1, "Synced")
-flag("status.deaf", 2, "Deaf")
-flag("status.wants_probes", 4, "Wants probes")
-flag("status.leaving", 8, "Leaving")
-flag("status.busy", 16, "Busy")
-flag("status.same_wiring", 32, "Same wiring")
+flag("status.waiting", 2, "Waiting")
+flag("status.leaving", 4, "Leaving")
+flag("status.same_wiring", 8, "Same wiring")
+number("status.link", 1, "The sender's verdict on the link", link_statuses)
 number("status.acknowledged", 8, "Highest control counter received")
 number("status.acknowledged_bits", 8, "Received before it", nil, base.HEX)
 number("status.digest", 8, "Database digest", nil, base.HEX)
-number("status.next_beat", 2, "Milliseconds until the next beat")
 number("item", 1, "Item", item_types)
 for _, owner in ipairs({ "advert", "summary" }) do
   number(owner .. ".origin", 2, "Origin")
@@ -74,6 +81,21 @@ number("link.neighbor", 2, "Neighbour")
 number("link.neighbor_port", 1, "Neighbour's port")
 number("link.cost", 3, "Cost")
 number("link.condition", 1, "Condition", conditions)
+number("report.item", 1, "Item", report_items)
+number("report.class", 1, "Class", classes)
+number("ack.highest", 8, "Highest counter")
+number("ack.undescribed", 4, "Counters left out")
+number("ack.arrival", 4, "Arrival of the highest (us)")
+number("ack.held", 2, "Held for (us)")
+number("ack.fence", 8, "Refusing up to")
+number("ack.gap_first", 4, "A gap begins, this far back")
+number("ack.gap_last", 4, "and ends, this far back")
+number("poll.number", 4, "Poll number")
+number("poll.stamp", 8, "Poll stamp")
+number("poll.heard", 4, "Polls heard")
+number("limits.floor", 8, "Forget up to")
+number("limits.fence", 8, "Refuse up to")
+number("segment.acknowledged", 4, "Acknowledged")
 number("segment.continued", 2, "Bytes that continue a record")
 number("record.size", 2, "Size")
 number("record.kind", 1, "Kind", record_kinds)
@@ -83,6 +105,8 @@ number("record.to_router", 2, "Addressed to router")
 number("record.to_port", 1, "Addressed to its port")
 number("record.hops", 1, "Hops so far")
 number("record.path_id_size", 2, "Path ID size")
+flag("record.congested", 1, "Congested")
+number("record.waited", 1, "Waited (4 ms)")
 other("bytes", "path_id", "Path ID")
 number("path.port", 1, "Port")
 number("path.stretch_end", 2, "Last router of the legacy stretch")
@@ -131,7 +155,7 @@ end
 
 local function dissect_hello(body, tree)
   local stage, port, router = body:add(tree, "hello.stage", "hello.port", "hello.router", "hello.nonce",
-    "hello.echo", "hello.mtu", "hello.capabilities")
+    "hello.echo", "hello.mtu", "hello.capabilities", "hello.stamp", "hello.echoed_stamp")
   return string.format("%s from router %d port %d", stages[stage] or "?", router, port)
 end
 
@@ -185,9 +209,8 @@ local function dissect_summary(item, tree)
 end
 
 local function dissect_control(body, tree)
-  body:add_flags(tree, "status.synced", "status.deaf", "status.wants_probes", "status.leaving", "status.busy",
-                 "status.same_wiring")
-  body:add(tree, "status.acknowledged", "status.acknowledged_bits", "status.digest", "status.next_beat")
+  body:add_flags(tree, "status.synced", "status.waiting", "status.leaving", "status.same_wiring")
+  body:add(tree, "status.link", "status.acknowledged", "status.acknowledged_bits", "status.digest")
   local adverts, summaries = 0, 0
   while body:left() > 0 do
     local type_range = body:take(1)
@@ -202,6 +225,31 @@ local function dissect_control(body, tree)
     end
   end
   return adverts + summaries > 0 and string.format("advertisements: %d, summaries: %d", adverts, summaries) or nil
+end
+
+-- Reports ---------------------------------------------------------------------------------------------
+
+local report_fields = {
+  { "ack.highest", "ack.undescribed", "ack.arrival", "ack.held", "ack.fence" },
+  { "poll.number", "poll.stamp" },
+  { "poll.number", "poll.stamp", "poll.heard" },
+  { "limits.floor", "limits.fence" },
+}
+
+local function dissect_report(body, tree)
+  local names = {}
+  while body:left() > 0 do
+    local type_range = body:take(1)
+    local type = type_range:uint()
+    if type == 0 then break end
+    local branch = tree:add(fields["report.item"], type_range)
+    body:add(branch, "report.class")
+    local item = reader_of(body:take(body:take(2):le_uint()))
+    item:add(branch, table.unpack(report_fields[type] or {}))
+    while type == ACKNOWLEDGEMENT and item:left() > 0 do item:add(branch, "ack.gap_first", "ack.gap_last") end
+    names[#names + 1] = report_items[type] or "?"
+  end
+  return table.concat(names, ", ")
 end
 
 -- Data ------------------------------------------------------------------------------------------------
@@ -237,10 +285,14 @@ local function dissect_trail(range, tree, label)
   end
 end
 
+local dissect_datagram
+
 local function dissect_record(range, pinfo, tree)
   local branch, record = tree:add(range, "Record"), reader_of(range)
   local _, kind, mark, egress, _, _, hops, path_id_size = record:add(branch, "record.size", "record.kind",
     "record.mark", "record.egress", "record.to_router", "record.to_port", "record.hops", "record.path_id_size")
+  record:add_flags(branch, "record.congested")
+  record:add(branch, "record.waited")
   local route = mark ~= 0 and "downgraded" or path_id_size > 0 and "stamped" or "default route"
   branch:append_text(string.format(": %s for router %d, %s", record_kinds[kind] or "?", egress, route))
   if path_id_size > 0 then dissect_path_id(record:take(path_id_size), branch) end
@@ -249,11 +301,13 @@ local function dissect_record(range, pinfo, tree)
   if kind == IP_PACKET then
     -- A customer's bad packet is reported by its own dissector, and must not hide the records after it.
     pcall(Dissector.call, Dissector.get("ip"), payload:tvb(), pinfo, branch)
-    return
+  elseif kind == LINK_REPORT then
+    dissect_datagram(payload, pinfo, branch:add(plantain, payload))
+  elseif kind == PROBE or kind == PROBE_ANSWER then
+    local probe = reader_of(payload)
+    probe:add(branch, "probe.token", "probe.hop_limit", "probe.mark", "probe.responder")
+    if kind == PROBE_ANSWER then branch:add(probe:take(probe:left()), "The probe's trail") end
   end
-  local probe = reader_of(payload)
-  probe:add(branch, "probe.token", "probe.hop_limit", "probe.mark", "probe.responder")
-  if kind == PROBE_ANSWER then branch:add(probe:take(probe:left()), "The probe's trail") end
 end
 
 -- Records that span segments, by the segment in which each began. Pieces may come in any order.
@@ -281,7 +335,7 @@ local function add_piece(stream, first_counter, offset, range, pinfo, tree)
 end
 
 local function dissect_data(body, stream, counter, pinfo, tree)
-  local continued = body:add(tree, "segment.continued")
+  local _, _, _, continued = body:add(tree, "segment.acknowledged", "ack.arrival", "ack.held", "segment.continued")
   local place = body:take(2):le_uint()
   if continued > 0 then
     add_piece(stream, counter - bits(place, 12, 4), bits(place, 0, 12), body:take(continued), pinfo, tree)
@@ -299,7 +353,7 @@ end
 
 -- Datagrams -------------------------------------------------------------------------------------------
 
-local function dissect_datagram(range, pinfo, tree)
+function dissect_datagram(range, pinfo, tree)
   local datagram = reader_of(range)
   local _, kind, _, port, session, counter = datagram:add(tree, "version", "kind", "key", "to_port", "session",
     "counter")
@@ -308,10 +362,10 @@ local function dissect_datagram(range, pinfo, tree)
   pinfo.cols.protocol = "Plantain"
   pinfo.cols.info = kinds[kind]
   local detail
-  if kind >= FIRST_LANE then
+  if kind >= DATA then
     dissect_data(body, string.format("%d %d %d ", port, session, kind), counter, pinfo, tree)
   else
-    detail = (kind == HELLO and dissect_hello or dissect_control)(body, tree)
+    detail = (kind == HELLO and dissect_hello or kind >= REPORT and dissect_report or dissect_control)(body, tree)
   end
   if detail then pinfo.cols.info:append(": " .. detail) end
   tree:add(fields.tag, datagram:take(TAG_SIZE))
@@ -320,7 +374,7 @@ end
 -- With segmentation or receive offload, a capture shows several data datagrams as one, without their
 -- size. The second begins where the first one's header recurs with the next counter.
 local function segment_size(buffer)
-  if buffer(1, 1):uint() < FIRST_LANE then return buffer:len() end
+  if buffer(1, 1):uint() < DATA then return buffer:len() end
   local next_header = buffer:raw(0, 8) .. (buffer(8, 8):le_uint64() + 1):encode(true)
   return (buffer:raw():find(next_header, HEADER_SIZE + TAG_SIZE + 1, true) or buffer:len() + 1) - 1
 end

@@ -13,6 +13,7 @@ from customers import Customer, Relay, ip_packet, udp_socket
 from routers import PORT, SECRET, wait_for
 
 BEAT, DATA = 1, 2
+FIRST_DATA_KIND = 64
 
 
 def refusals(router):
@@ -75,8 +76,12 @@ def test_a_replay_changes_nothing_and_is_counted(tapped):
     _, receiver, relay = tapped
     b = receiver.router
     before = network_as_seen_by(b)
-    send_and_see_refused(b, relay.send_as_a, list(relay.from_a))
-    assert b.counter("rejected", "replay") > 0 and b.counter("data_rejected", "replayed") == 1
+    recorded = list(relay.from_a)
+    repairs_refused = b.counter("data_rejected", "replayed")
+    send_and_see_refused(b, relay.send_as_a, recorded)
+    assert b.counter("rejected", "replay") > 0
+    assert b.counter("data_rejected", "replayed") - repairs_refused == \
+        sum(channel == DATA for channel, _ in recorded)
     assert network_as_seen_by(b) == before and receiver.received == [b"once"]
 
 
@@ -142,7 +147,7 @@ def port_unreachable(router, neighbor, beat):
 
 
 @pytest.mark.root
-def test_an_icmp_error_counts_only_if_it_quotes_the_present_session(network, tapped):
+def test_an_icmp_error_costs_no_link_out_even_if_it_quotes_the_present_session(network, tapped):
     sender, _, relay = tapped
     a, neighbor = sender.router, relay.as_b[BEAT].getsockname()[0]
     icmp = network.own(socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP))
@@ -155,7 +160,7 @@ def test_an_icmp_error_counts_only_if_it_quotes_the_present_session(network, tap
         return a.counter("control", "times_costed_out") > 0
 
     assert not costed_out_by(beat[:4] + bytes(4) + beat[8:])
-    assert costed_out_by(beat)
+    assert not costed_out_by(beat)
 
 
 def test_a_neighbor_with_another_wire_version_gets_a_clear_log_line(network):
@@ -170,7 +175,7 @@ def test_a_customer_cannot_inject_a_path_id_a_trail_or_a_control_message(tapped)
     at_a, receiver, relay = tapped
     b = receiver.router
     before = network_as_seen_by(b)
-    recorded = list(dict(reversed(relay.from_a)).values())
+    recorded = list({datagram[1]: datagram for _, datagram in reversed(relay.from_a)}.values())
     for datagram in recorded:
         receiver.send_raw(datagram)
         receiver.send_raw(datagram[16:-16])
@@ -178,7 +183,7 @@ def test_a_customer_cannot_inject_a_path_id_a_trail_or_a_control_message(tapped)
     assert b.counter("data", "admitted") == 0
 
     # Inside a good packet, or after one, they are only bytes.
-    record = next(datagram for channel, datagram in relay.from_a if channel == DATA)[16:-16]
+    record = next(datagram for datagram in recorded if datagram[1] >= FIRST_DATA_KIND)[16:-16]
     receiver.send_raw(ip_packet(receiver.address, at_a.address, record) + record)
     at_a.wait_for(record)
     assert at_a.received == [record] and receiver.received == [b"once"]

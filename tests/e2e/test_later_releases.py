@@ -11,7 +11,8 @@ from customers import Customer, Relay
 from routers import SECRET, wait_for
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "wire"))
-from decode import ADVERT, CONTROL, ENVELOPE, HELLO, STATUS, TAG, blake2b  # noqa: E402
+from decode import (ADVERT, CONTROL, ENVELOPE, HELLO, STATUS, TAG, blake2b, nonce_of,  # noqa: E402
+                    session_context)
 
 KEY = bytes.fromhex(SECRET)
 
@@ -33,13 +34,13 @@ class Interpreter:
         if header[1] != CONTROL or not self.cipher:
             return datagram
         signed = header + body[:STATUS] + self.items(b"".join(self.rewritten(body[STATUS:])))
-        return signed + self.cipher.encrypt(header[1:2] + bytes(3) + header[8:], b"", signed)
+        return signed + self.cipher.encrypt(nonce_of(header), b"", signed)
 
     def hellos_seen(self, header, body):
         _, port, router, own, echoed = struct.unpack_from("<BBHQQ", body)
         if echoed:
-            ends = struct.pack("<HBQHBQ", router, port, own, self.b.number, header[3], echoed)
-            self.cipher = AESGCM(blake2b(KEY, b"plantain session" + ends))
+            context = session_context(header[2], (router, port, own), (self.b.number, header[3], echoed))
+            self.cipher = AESGCM(blake2b(KEY, context))
 
     def rewritten(self, items):
         while items:
@@ -72,7 +73,7 @@ def say_once(interpreter, a, items):
 def test_routers_carry_a_capability_an_item_and_a_condition_that_they_do_not_know(network):
     a, b, c, d = (network.add(name) for name in "abcd")
     interpreter, onward = Interpreter(a, b), []
-    interpreter.hello = lambda body: body[:22] + b"\xff" * 8 + b"a later field"
+    interpreter.hello = lambda body: body[:22] + b"\xff" * 8 + body[30:] + b"a later field"
     network.link(b, c)
     network.link(c, d)
     network.start()

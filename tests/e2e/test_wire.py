@@ -3,6 +3,7 @@ import json
 import struct
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -11,18 +12,20 @@ import xxhash
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "wire"))
 import doctoring  # noqa: E402
+import second_copies  # noqa: E402
 from by_hand import design  # noqa: E402
-from decode import Advert, Decoder, Direction, on_steady_clock  # noqa: E402
+from decode import Advert, Decoder, Direction, Repair, on_steady_clock  # noqa: E402
 from judge_control import ControlJudge  # noqa: E402
 from merge import gaps_told, troubles  # noqa: E402
 from obstacle import Obstacle  # noqa: E402
 from witness import LAYOUT, WITNESS_PORT, Witness  # noqa: E402
 
-pytestmark = [pytest.mark.root, pytest.mark.big]  # six networks, recorded once for all these tests
+pytestmark = [pytest.mark.root, pytest.mark.big]  # seven networks, recorded once for all these tests
 
 RUNS = {"mixed": ["run.py"], "stale": ["run.py", "--ordeal", "stale", "--pps", "3000"],
         "lab": ["run.py", "--lab"], "looping_lab": ["run.py", "--lab", "--no-trail-rule"],
         "restarts": ["run.py", "--ordeal", "restarts", "--pps", "2000", "--tun", "--ipv6"],
+        "links": ["run.py", "--ordeal", "links", "--routers", "16", "--pps", "4000"],
         "hosts": ["rehearse.py", "--waves", "1", "--reorder", "10"]}
 PROMISES = ("no_revisit", "exact_path", "recovery", "spreading", "restart")
 
@@ -50,7 +53,7 @@ def broken(report):
     return {name for name in PROMISES if report["promises"][name]["violations"]}
 
 
-@pytest.mark.parametrize("name", ["mixed", "stale", "lab", "restarts", "hosts"])
+@pytest.mark.parametrize("name", ["mixed", "stale", "lab", "restarts", "links", "hosts"])
 def test_every_promise_holds_on_the_wire(runs, name):
     assert runs[name].code == 0, runs[name].output
 
@@ -136,15 +139,42 @@ def stale(runs):
     return doctoring.Patient.of_one_host(runs["stale"].folder)
 
 
+@pytest.fixture(scope="module")
+def links(runs):
+    return doctoring.Patient.of_one_host(runs["links"].folder)
+
+
 @pytest.mark.parametrize("check", doctoring.DOCTORS)
 def test_each_check_catches_a_doctored_record(stale, check):
     assert stale.violations(check.split(":")[0], doctoring.DOCTORS[check]) > 0
 
 
-def test_every_check_has_a_doctored_record_and_passes_the_true_one(runs, stale):
-    checks = set(json.loads((runs["stale"].folder / "report.json").read_text())["promises"])
-    assert checks == {check.split(":")[0] for check in doctoring.DOCTORS}
-    assert not any(verdict.violations for verdict in stale.judged().values())
+def test_every_check_has_a_doctored_record_and_passes_the_true_one(runs, stale, links):
+    checks = {check for name in ("stale", "links")
+              for check in json.loads((runs[name].folder / "report.json").read_text())["promises"]}
+    assert checks == {check.split(":")[0] for check in doctoring.DOCTORS | doctoring.HAND_OVER_DOCTORS}
+    assert not any(verdict.violations for each in (stale, links) for verdict in each.judged().values())
+
+
+@pytest.mark.parametrize("check", doctoring.HAND_OVER_DOCTORS)
+def test_each_check_of_a_hand_over_catches_a_doctored_record(links, check):
+    assert links.violations(check.split(":")[0], doctoring.HAND_OVER_DOCTORS[check]) > 0
+
+
+def test_links_repair_and_hand_over(runs):
+    counts = json.loads((runs["links"].folder / "report.json").read_text())["packets"]
+    for kind in ("repairs", "handed over", "reports that came by another way"):
+        assert counts.get(kind, 0) > 50, counts
+
+
+@pytest.mark.parametrize("forgery, flaws", [
+    ("the same bytes", 0), ("the same body under the next key", 0), ("another acknowledgement", 1),
+    ("another body under the next key", 1), ("cut to a lower MTU", 1), ("anew in a session that recurs", 1),
+    ("a report twice", 1)])
+def test_a_counter_has_only_one_body(runs, forgery, flaws):
+    decoder = second_copies.decode_with_a_second_copy(runs["links"].folder, forgery)
+    assert +decoder.flaws == +Counter({"nonce used twice": flaws})
+    assert flaws or isinstance(decoder.observations[-1], Repair)
 
 
 @pytest.mark.parametrize("check", ["recovery", "no_revisit", "restart"])

@@ -8,7 +8,7 @@ from collections import namedtuple
 from contextlib import suppress
 from itertools import count
 
-from decode import DATA, MEDDLED_TTL, PROBE, RECORD_HEADER, VERSION, Decoder
+from decode import DATA, LANES, MEDDLED_TTL, PREFIX, PROBE, RECORD_HEADER, REPORT, VERSION, Decoder, nonce_of
 from path_ids import make_path_id, trail_bytes
 
 PAUSE_S = 0.005
@@ -50,7 +50,7 @@ def falsify(draw, udp):
     false = bytearray(udp)
     if false[9] != 1:  # a hello has no counter
         struct.pack_into("<Q", false, 16, struct.unpack_from("<Q", false, 16)[0] + draw.choice((1, 5000)))
-    false[24 if false[9] in (2, 3) else draw.randrange(24, len(false))] ^= 8
+    false[24 if false[9] in (2, 3) else draw.randrange(24, len(false))] ^= 4
     return bytes(false)
 
 
@@ -65,7 +65,7 @@ def meddle(ordeal, network, place, clock):
         due = float("-inf")
         for _, udp in local_datagrams(network, place, clock, ordeal.duration):
             if udp[9] == 1 or clock.now() > due:
-                kept.setdefault(min(udp[9], DATA), []).append(udp)
+                kept.setdefault(udp[9] if udp[9] < REPORT else udp[9] & (REPORT | DATA), []).append(udp)
             if clock.now() > due:
                 due = clock.now() + PAUSE_S
                 for copy in (udp, falsify(draw, udp), draw.choice(draw.choice(list(kept.values())))):
@@ -76,7 +76,8 @@ def unreadable_probe(draw, end, egress, token):
     good = make_path_id([end, (egress, 1)], egress, {egress})
     path_id = draw.choice((good[:draw.randrange(1, 8)], b"\0" + good[1:], b"\xff" + good[1:]))
     rest = path_id + struct.pack("<IBBH", token, 255, 0, 0) + trail_bytes([end])
-    return struct.pack("<HBBHHBBH", RECORD_HEADER + len(rest), PROBE, 0, egress, *end, 1, len(path_id)) + rest
+    size = RECORD_HEADER + len(rest)
+    return struct.pack("<HBBHHBBHxx", size, PROBE, 0, egress, *end, 1, len(path_id)) + rest
 
 
 def send_unreadable_ids(network, place, clock, until):
@@ -96,9 +97,10 @@ def send_unreadable_ids(network, place, clock, until):
                 return
             session, way = ways[token % len(ways)]
             counter = 1 + token // len(ways)  # a gap would be taken for loss
-            header = struct.pack("<BBBBIQ", VERSION, DATA + (way.end[0] + 8) % 16, 1, way.far[1], session, counter)
+            lane = (way.end[0] + way.far[0] + LANES // 2) % LANES
+            header = struct.pack("<BBBBIQ", VERSION, DATA + lane, 1, way.far[1], session, counter)
             egress = draw.choice((way.far[0], draw.choice(sorted(upgraded))))
-            signed = header + bytes(4) + unreadable_probe(draw, way.end, egress, token)
-            tag = way.ciphers[1].encrypt(header[1:2] + bytes(3) + header[8:], b"", signed)
+            signed = header + bytes(PREFIX) + unreadable_probe(draw, way.end, egress, token)
+            tag = way.ciphers[1].encrypt(nonce_of(header), b"", signed)
             sender.sendto(signed + tag, (host, network.listen[way.far[0]][1] + 2))
             time.sleep(PAUSE_S / 3)

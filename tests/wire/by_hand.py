@@ -6,16 +6,18 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from collections import Counter
 
 from bad_input import meddle, send_unreadable_ids
 from ballast import send_ballast
 from clients import SINK, be_customers, command, send_probes
-from outside import play, stop_filtering, write_toml
+from outside import lose_datagrams_of, play, stop_filtering, write_toml
 from truth import COVER, Network
 from tun_hosts import device_of, join_devices
 
 FIRST_PORT, PORTS_OF_A_ROUTER, RETIRED_KEY = 7000, 4, 1
+PACED_MBPS, LEAST_MTU = 0.3, 1280
 UNREADABLE_UNTIL_S = 5  # before the key is rolled
 UNPRIVILEGED = ["setpriv", "--bounding-set", "-net_admin"]  # such a router cannot exceed net.core.rmem_max
 SIGNALS = {"crash": signal.SIGKILL, "stop": signal.SIGTERM, "pause": signal.SIGSTOP, "resume": signal.SIGCONT}
@@ -67,7 +69,8 @@ class Operator:
             "access": {"tun": device_of(router)} if router in self.with_tun else configs[router]["access"],
             "port": [{"number": end[1], "neighbor": configs[state.far_end[end][0]]["listen"],
                       "neighbor_port": state.far_end[end][1], "cost": state.costs[end],
-                      "mtu_bytes": self.network.mtus[end]}
+                      "mtu_bytes": LEAST_MTU if end in state.lowered else self.network.mtus[end]}
+                     | ({"capacity_mbps": PACED_MBPS} if end in state.paced else {})
                      for end in self.network.ends[router]],
         } | self.clock_offsets.get(router, {}))
 
@@ -104,10 +107,20 @@ class Operator:
         for router in routers:
             if kind == "restart":
                 self._restart(router, event, state)
+            elif kind == "stall":
+                self._stall(router, event)
             elif router in self.processes:
                 self._change(router, kind, state)
             elif kind == "resume":  # its host booted while it was to be paused
                 self._start(router, state)
+
+    def _stall(self, router, event):
+        nft = event["loses"] and lose_datagrams_of(self.network.listen[router][1], event["seconds"])
+        if event["stops"]:
+            self.processes[router].send_signal(signal.SIGSTOP)
+            time.sleep(event["seconds"])
+            self.processes[router].send_signal(signal.SIGCONT)
+        assert not nft or nft.wait() == 0, "nft failed"
 
     def _change(self, router, kind, state):
         if kind in ("drain", "undrain"):

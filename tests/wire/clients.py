@@ -12,7 +12,7 @@ from path_ids import make_path_id
 from truth import SERVICES
 
 SINK = ("127.0.0.1", 6998)
-TICK_S, FLOWS_OF_A_PAIR, TRAIN = 0.005, 4, 4
+TICK_S, BURST_S, FLOWS_OF_A_PAIR, TRAIN = 0.005, 0.2, 4, 4
 SO_ATTACH_FILTER, SO_RCVBUFFORCE = 26, 33
 # Classic BPF, which sees the UDP header first: if the IP packet's bytes 4 to 7 are ballast's, drop it.
 NOT_BALLAST = (0x20, 0, 0, 12), (0x15, 1, 0, int.from_bytes(BALLAST_ID) << 16 | 0x4000)
@@ -58,6 +58,7 @@ def be_customers(ordeal, network, place, clock, pps, tally_file):
     access = {router: network.access_port(router) for router in network.routers_on(place)}
     busy = [tuple(map(ordeal.id, pair)) for pair in ordeal.busy_pairs]
     traffic = draw_traffic(draw, list(network.configs), busy, ordeal.services)
+    bursts = {round(at / TICK_S) for at in ordeal.bursts}
     client, sink = (socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(2))
     sink.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
     keep_only(sink, NOT_BALLAST)
@@ -65,7 +66,7 @@ def be_customers(ordeal, network, place, clock, pps, tally_file):
     for tick in range(round(ordeal.duration / TICK_S)):
         clock.sleep_until(tick * TICK_S)
         due = clock.now() - 1 < tick * TICK_S  # what a pause held up is not made good
-        for _ in range(round(pps * TICK_S) * due):
+        for _ in range(round(pps * (BURST_S if tick in bursts else TICK_S)) * due):
             for ingress, *header in next(traffic):
                 if ingress in access:
                     client.sendto(ip_packet(draw, *header), access[ingress])

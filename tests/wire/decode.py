@@ -10,13 +10,14 @@ import xxhash
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from link_reports import refusals
 from truth import endpoint
 from witness import LAYOUT, WITNESS_PORT, Witness
 
 VERSION, ADVERT = 2, 1
-HELLO, CONTROL, BEAT, DATA = 1, 2, 3, 16
-IP_PACKET, PROBE, ANSWER = 0, 1, 2
-ENVELOPE, TAG, STATUS, RECORD_HEADER = 16, 16, 27, 12
+HELLO, CONTROL, BEAT, REPORT, DATA, LANES = 1, 2, 3, 32, 64, 16
+IP_PACKET, PROBE, ANSWER, DETOURED_REPORT = range(4)
+ENVELOPE, TAG, STATUS, DIGEST_AT, PREFIX, RECORD_HEADER = 16, 16, 26, 18, 14, 14
 IP_AND_UDP = {4: struct.Struct("!8xB3x4s4sHH4x"), 6: struct.Struct("!7xB16s16sHH4x")}  # by IP version
 BALLAST_ID = bytes.fromhex("ba11")  # see ballast.py
 MEDDLED_TTL = 7  # tells the copies that bad_input.py sends from the routers' own datagrams
@@ -25,7 +26,11 @@ MEDDLED_TTL = 7  # tells the copies that bad_input.py sends from the routers' ow
 Sent = namedtuple("Sent", "time router packet ttl flow source destination")
 Delivered = namedtuple("Delivered", "time router packet ttl source")
 # `end` sent it, to `receiver`. `overtaken`: the underlay let a later datagram pass its own.
-Hop = namedtuple("Hop", "time end receiver packet kind counter overtaken mark egress to path_id trail")
+# It lay in the datagrams of `stream` from `counter` to `last_counter`.
+Hop = namedtuple("Hop", "time end receiver packet kind stream counter last_counter overtaken mark egress to "
+                        "path_id trail")
+Repair = namedtuple("Repair", "time end stream counter")  # a data datagram that is sent again
+Refusal = namedtuple("Refusal", "time stream first last")  # counters, as a report to their sender had them
 Answer = namedtuple("Answer", "time end packet mark trail")
 FLOODED, FIRST_SUMMARY, LATER_SUMMARY = 0, 1, 2  # an Advert's `in_summary`; rule F5 makes later ones
 Advert = namedtuple("Advert", "time end far session key version in_summary")
@@ -111,6 +116,15 @@ def blake2b(secret, message):
     return hashlib.blake2b(message, key=secret, digest_size=16).digest()
 
 
+def session_context(key_id, sender, receiver):
+    """Each end is (router, port, nonce)."""
+    return b"plantain session" + struct.pack("<BHBQHBQ", key_id, *sender, *receiver)
+
+
+def nonce_of(datagram):
+    return datagram[1:2] + bytes(3) + datagram[8:ENVELOPE]
+
+
 @dataclass
 class Direction:
     """Of one session."""
@@ -118,11 +132,15 @@ class Direction:
     far: tuple
     session: int
     ciphers: dict
-    tags: dict = field(default_factory=lambda: defaultdict(dict))  # by kind and counter
+    bodies: dict = field(default_factory=lambda: defaultdict(dict))  # their hashes, by kind and counter
+    refusals: set = field(default_factory=set)
     highest: Counter = field(default_factory=Counter)
     pieces: dict = field(default_factory=lambda: defaultdict(dict))
     status: tuple = ()
     summarised: set = field(default_factory=set)  # the bounds of its summaries' pieces
+
+    def stream(self, kind):
+        return self.session, self.end, kind
 
     def summary_of(self, origin, part):
         covered = any(first <= (origin << 16 | part) <= last for first, last in self.summarised)
@@ -148,32 +166,63 @@ class Decoder:
         self.flaws += {name: int(own)}
 
     def datagram(self, time, far, datagram, own):
-        version, kind, key_id, _, session_field, counter = struct.unpack_from("<BBBBIQ", datagram)
+        version, kind, key_id, counter = struct.unpack_from("<BBB5xQ", datagram)
         self.counts["datagrams"] += own
         if version != VERSION:
             self._flaw("wrong version", True)
         if kind == HELLO:
             return self._hello(far, self.network.secrets[key_id], datagram)
-        direction = self._authenticate(self._directions[far, session_field], key_id, datagram)
+        direction = self.direction_of(far, datagram)
         if not direction:
             return self._flaw("tag fits no session", own)  # another host's may be older than this capture
         if len(datagram) + self._headers > min(self.network.mtus[direction.end], self.network.mtus[far]):
             self._flaw("larger than the MTU", True)
-        if own and not direction.tags:
+        if own and not direction.bodies:
             self.observations.append(Opened(time, direction.end, far))
-        if counter in direction.tags[kind]:
+        body = datagram[ENVELOPE:-TAG]
+        if self._is_repeated(direction, kind, counter, body):
+            if kind >= DATA:
+                return self.observations.append(Repair(time, direction.end, direction.stream(kind), counter))
             self.counts["datagrams that the underlay repeated"] += not own
-            return self._flaw("nonce used twice", own or direction.tags[kind][counter] != datagram[-TAG:])
-        direction.tags[kind][counter] = datagram[-TAG:]
+            return self._flaw("nonce used twice", own)
         overtaken = counter < direction.highest[kind]
         direction.highest[kind] = max(counter, direction.highest[kind])
         if kind == CONTROL:
-            self._items(time, direction, datagram[ENVELOPE + STATUS:-TAG])
+            self._items(time, direction, body[STATUS:])
         elif kind >= DATA:
-            self._stream((time, direction, counter, overtaken), kind, datagram[ENVELOPE:-TAG])
-        elif own and direction.status != (status := (key_id, datagram[ENVELOPE + 17:ENVELOPE + 25])):
+            self._stream((time, direction, counter, overtaken), kind, body)
+        elif kind >= REPORT:
+            self._report(time, direction, kind, body)
+        elif own and direction.status != (status := (key_id, body[DIGEST_AT:STATUS])):
             direction.status = status
             self.observations.append(Status(time, direction.end, *status))
+
+    def _is_repeated(self, direction, kind, counter, body):
+        """A counter has one body, even under another key. A session that recurred would be caught too."""
+        known, digest = direction.bodies[kind], xxhash.xxh64_intdigest(body)
+        if counter not in known:
+            known[counter] = digest
+            return False
+        self._flaw("nonce used twice", known[counter] != digest)
+        return True
+
+    def _report(self, time, direction, kind, body):
+        for traffic_class, *counters in refusals(body):
+            stream = direction.session, direction.far, DATA + traffic_class * LANES + kind % LANES
+            if (refusal := (stream, *counters)) not in direction.refusals:
+                direction.refusals.add(refusal)
+                self.observations.append(Refusal(time, *refusal))
+
+    def _detoured_report(self, time, egress, has_arrived, datagram):
+        """Only the hosts at its link's ends know its session. It proves nothing until it has arrived."""
+        kind, port, counter = struct.unpack_from("<xBxB4xQ", datagram)
+        direction = self.direction_of((egress, port), datagram)
+        if not direction:
+            return self._flaw("tag fits no session", len(self.network.hosts) == 1)
+        self._is_repeated(direction, kind, counter, datagram[ENVELOPE:-TAG])
+        if has_arrived:
+            self.counts["reports that came by another way"] += 1
+            self._report(time, direction, kind, datagram[ENVELOPE:-TAG])
 
     def _hello(self, far_end, secret, datagram):
         if blake2b(secret, datagram[:-TAG]) != datagram[-TAG:]:
@@ -184,18 +233,17 @@ class Decoder:
         near, far = (router, port, own), (*far_end, echoed)
         for sender, receiver in ((near, far), (far, near)):
             candidates = self._directions[receiver[:2], receiver[2] & 0xFFFFFFFF]
-            context = b"plantain session" + struct.pack("<HBQHBQ", *sender, *receiver)
-            if context not in candidates:
-                ciphers = {key_id: AESGCM(blake2b(key, context))
+            if (sender, receiver) not in candidates:
+                ciphers = {key_id: AESGCM(blake2b(key, session_context(key_id, sender, receiver)))
                            for key_id, key in self.network.secrets.items()}
-                candidates[context] = Direction(sender[:2], receiver[:2], own ^ echoed, ciphers)
+                candidates[sender, receiver] = Direction(sender[:2], receiver[:2], own ^ echoed, ciphers)
 
-    @staticmethod
-    def _authenticate(candidates, key_id, datagram):
-        nonce = datagram[1:2] + bytes(3) + datagram[8:16]
-        for direction in reversed(candidates.values()):
+    def direction_of(self, far, datagram):
+        """That whose key gives the datagram's tag, if any."""
+        key_id, session_field = struct.unpack_from("<2xBxI", datagram)
+        for direction in reversed(self._directions[far, session_field].values()):
             try:
-                direction.ciphers[key_id].decrypt(nonce, datagram[-TAG:], datagram[:-TAG])
+                direction.ciphers[key_id].decrypt(nonce_of(datagram), datagram[-TAG:], datagram[:-TAG])
                 return direction
             except InvalidTag:
                 continue
@@ -214,30 +262,32 @@ class Decoder:
             if kind == 2:
                 direction.summarised.add(struct.unpack_from("<II", item))
 
-    def _stream(self, sighting, lane, body):
-        counter, (continued, place) = sighting[2], struct.unpack_from("<HH", body)
-        at = 4 + continued
+    def _stream(self, sighting, kind, body):
+        counter, (continued, place) = sighting[2], struct.unpack_from("<HH", body, PREFIX - 4)
+        at = PREFIX + continued
         if continued:
-            self._piece(sighting, (lane, counter - (place >> 12)), place & 0xFFF, body[4:at])
+            self._piece(sighting, (kind, counter - (place >> 12)), place & 0xFFF, body[PREFIX:at])
         while len(body) - at >= RECORD_HEADER:
             size = int.from_bytes(body[at:at + 2], "little")
             if at + size <= len(body):
-                self._record(*sighting, body[at:at + size])
+                self._record(sighting, kind, (counter, counter), body[at:at + size])
             else:
-                self._piece(sighting, (lane, counter), 0, body[at:])
+                self._piece(sighting, (kind, counter), 0, body[at:])
             at += size
 
     def _piece(self, sighting, name, offset, piece):
-        time, direction, _, overtaken = sighting
-        pieces = direction.pieces[name]
+        pieces = sighting[1].pieces[name]
         pieces[offset] = piece
         if 0 in pieces and sum(map(len, pieces.values())) == int.from_bytes(pieces[0][:2], "little"):
-            record = b"".join(piece for _, piece in sorted(direction.pieces.pop(name).items()))
-            self._record(time, direction, name[1], overtaken, record)
+            record = b"".join(piece for _, piece in sorted(sighting[1].pieces.pop(name).items()))
+            self._record(sighting, name[0], (name[1], name[1] + len(pieces) - 1), record)
 
-    def _record(self, time, direction, counter, overtaken, record):
+    def _record(self, sighting, datagram_kind, counters, record):
+        time, direction, _, overtaken = sighting
         _, kind, mark, egress, to_router, to_port, hops, id_size = struct.unpack_from("<HBBHHBBH", record)
         payload, trail = record[RECORD_HEADER + id_size:-3 * hops], record[-3 * hops:]
+        if kind == DETOURED_REPORT:
+            return self._detoured_report(time, egress, direction.far[0] == egress, payload)
         if kind == IP_PACKET and payload[4:6] == BALLAST_ID and payload[0] == 0x45:
             self.counts["ballast packets"] += hops == 1 and self.network.host[direction.end[0]] == self.place
             return
@@ -248,8 +298,9 @@ class Decoder:
             return
         packet = identify(payload)[0] if kind == IP_PACKET else identify_probe(payload[:4], trail)
         path_id = record[RECORD_HEADER:RECORD_HEADER + id_size]
-        self.observations.append(Hop(time, direction.end, direction.far[0], packet, kind, counter, overtaken,
-                                     mark, egress, (to_router, to_port), path_id, trail))
+        self.observations.append(Hop(time, direction.end, direction.far[0], packet, kind,
+                                     direction.stream(datagram_kind), *counters, overtaken, mark, egress,
+                                     (to_router, to_port), path_id, trail))
 
 
 class Capture(Decoder):

@@ -4,10 +4,10 @@ A doctor takes a copy of the patient and changes it. Names before a colon are th
 """
 import copy
 import gc
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import cache
 
-from decode import IP_PACKET, Advert, Answer, Delivered, Hop, Opened, Sent, Status
+from decode import IP_PACKET, Advert, Answer, Delivered, Hop, Opened, Refusal, Sent, Status
 from merge import Merged
 from record import decode_life, read_record
 from report import claims, judge
@@ -15,14 +15,21 @@ from truth import Timeline
 from verdicts import SPREADING_S
 
 
+def packets_sent_on_twice(hops):
+    copies = Counter((hop.packet, len(hop.trail)) for hop in hops)
+    return {packet for (packet, _), count in copies.items() if count > 1}
+
+
 class Patient:
-    """To be quick it keeps one flow in 32, one probe in 7, and every packet of the last second."""
+    """To be quick it keeps one flow in 32, one probe in 7, every packet of the last second, and those that
+    were handed over."""
 
     def __init__(self, records):
         merged = Merged(records)
         self.timeline, (self.counters, self.tallies) = merged.timeline, claims(records)
         kept = {sent.packet for sent in merged.seen[Sent]
                 if sent.flow % 32 == 0 or sent.time > self.timeline.duration - 1}
+        kept |= packets_sent_on_twice(merged.seen[Hop])
         probes = {answer.packet for answer in merged.seen[Answer][::7]}
         self.seen = defaultdict(list, {kind: [
             seen for seen in sightings
@@ -77,8 +84,8 @@ def repeating_one(kind):
 def with_events(change):
     def doctor(patient):
         old = patient.timeline
-        patient.timeline = Timeline(old.network, list(filter(None, map(change, old.events))), old.duration,
-                                    old.recorded)
+        patient.timeline = Timeline(old.network, [*filter(None, map(change, old.events)), *old.stalls],
+                                    old.duration, old.recorded, old.doubt)
     return doctor
 
 
@@ -131,6 +138,35 @@ def costs_told_wrongly(event):
     return event | {"cost": 21 - event["cost"]} if event["do"] == "cost" else event
 
 
+def refusing_what_was_accepted(only_at_egress):
+    def doctor(patient):
+        hops = [hop for hop in patient.seen[Hop] if (hop.receiver == hop.egress) == only_at_egress]
+        patient.seen[Refusal] = [Refusal(hop.time, hop.stream, hop.counter, hop.counter)
+                                 for hop in hops[-50:]]
+    return doctor
+
+
+def accepting_a_repair_twice(patient):
+    last = next(hop for hop in reversed(patient.seen[Hop]) if len(hop.trail) > 3)
+    again = last._replace(counter=last.last_counter + 1, last_counter=last.last_counter + 1)
+    patient.seen[Hop] = [*patient.seen[Hop], again]
+
+
+# For a record of the links ordeal, which has hand-overs enough.
+HAND_OVER_DOCTORS = {
+    "handed_over_only_with_proof: none": altering(Refusal, last=lambda seen: 0),
+    "handed_over_only_with_proof: too late": altering(Refusal, time=lambda seen: seen.time + 0.5),
+    "handed_over_only_with_proof: another lane's": altering(
+        Refusal, stream=lambda seen: (*seen.stream[:2], seen.stream[2] ^ 1)),
+    "handed_over_only_with_proof: another session's": altering(
+        Refusal, stream=lambda seen: (0, *seen.stream[1:])),
+    "handed_over_only_with_proof: a repair accepted twice": accepting_a_repair_twice,
+    "no_revisit: with no proof": altering(Refusal, last=lambda seen: 0),
+    "refused_is_never_accepted: sent on": refusing_what_was_accepted(False),
+    "refused_is_never_accepted: delivered": refusing_what_was_accepted(True),
+    "failed_links_unused: data blocked": without("data_unblock"),
+    "planned_changes_lose_nothing: in stalls": losing_one_in_a_hundred,
+}
 UNMOVED = without("disown")  # for a record of the restarts ordeal
 DOCTORS = {
     "no_revisit": altering(Hop, lambda hop: hop.packet % 500 == 0, receiver=lambda hop: hop.trail[0]),

@@ -6,6 +6,7 @@ from functools import cached_property
 from itertools import combinations
 
 from decode import IP_PACKET, Advert, Delivered, Hop, Sent
+from judge_links import LinkJudge
 from path_ids import read_trail
 from verdicts import IN_FLIGHT_S, RECOVERY_S, SPREADING_S, TOO_LATE_S, Judge
 
@@ -17,9 +18,10 @@ PLANNED = ("cost", "keys", "drain", "undrain", "bad_file", "add_prefixes", "own"
 
 @dataclass(repr=False)
 class Journey:
-    """`sent` is None for a probe, and where the ingress's record is lost. Hops are in the order of their
-    trails' lengths, which needs no clock."""
+    """`sent` is None for a probe, and where the ingress's record is lost. Sightings are in the order of their
+    trails' lengths, which needs no clock. `hops` are those that no fence refused."""
     sent: Sent = None
+    sightings: list = field(default_factory=list)
     hops: list = field(default_factory=list)
     deliveries: list = field(default_factory=list)
 
@@ -34,7 +36,8 @@ class Journey:
 
     def __repr__(self):
         hops = " ".join(f"{hop.end[0]}:{hop.end[1]}>{hop.receiver}@{hop.time:.3f}"
-                        + f"!{hop.mark}" * bool(hop.mark) for hop in self.hops)
+                        + f"!{hop.mark}" * bool(hop.mark) + "(refused)" * (hop not in self.hops)
+                        for hop in self.sightings)
         sent = self.sent and f"{self.sent.router} to {self.sent.destination} at {self.sent.time:.3f}"
         return f"{sent or 'unknown'} by [{hops}], {len(self.deliveries)} delivered"
 
@@ -42,6 +45,8 @@ class Journey:
 class PacketJudge(Judge):
     def judge(self):
         """Returns every journey, by packet."""
+        self.links = LinkJudge(self.timeline, self.seen, self.verdicts, self.counts)
+        self.links.judge_repairs()
         journeys = self._follow_packets()
         self.genuine = [journey for journey in journeys.values() if self._admissible(journey)]
         self.counts.update(sent=len(self.genuine), delivered=sum(journey.arrived for journey in self.genuine))
@@ -49,11 +54,11 @@ class PacketJudge(Judge):
             self._delivery(journey)
             if journey.hops:
                 self._no_revisit(journey)
-                self._links_used(journey)
+            self._links_used(journey)
         self._recovery()
         stable = [(state, journey) for journey in self.genuine if journey.hops
                   and (state := self._judged_state(journey.sent, SPREADING_S))]
-        self._stable_routes(stable)
+        self._stable_routes([each for each in stable if not self.timeline.follows_a_stall(each[1].sent.time)])
         self._steady_flows(stable)
         self._forgetting(stable)
         self._spreading(stable)
@@ -65,14 +70,15 @@ class PacketJudge(Judge):
         journeys = defaultdict(Journey, {sent.packet: Journey(sent) for sent in self.seen[Sent]})
         assert len(journeys) == len(self.seen[Sent]), "the clients sent the same packet twice"
         for hop in self.seen[Hop]:
-            journeys[hop.packet].hops.append(hop)
+            journeys[hop.packet].sightings.append(hop)
             if hop.kind == IP_PACKET:
                 self._was_sent(journeys[hop.packet], hop, read_trail(hop.trail)[0][0])
         for delivered in self.seen[Delivered]:
             journeys[delivered.packet].deliveries.append(delivered)
             self._was_sent(journeys[delivered.packet], delivered, delivered.source)
         for journey in journeys.values():
-            journey.hops.sort(key=lambda hop: len(hop.trail))
+            journey.sightings.sort(key=lambda hop: len(hop.trail))
+            self.links.set_refused_hops_aside(journey)
             if journey.sent and journey.sent.destination < 0:
                 journey.sent = journey.sent._replace(destination=self._owner_of_service(journey))
         return journeys
@@ -84,7 +90,8 @@ class PacketJudge(Judge):
         due = state and state.egresses(sent.router, service)
         self.counts["due at a shared or moving prefix"] += bool(due)
         allowed = due or self.timeline.possible_egresses(service)
-        chosen = [*(hop.egress for hop in journey.hops), *(seen.router for seen in journey.deliveries)]
+        chosen = [*(hop.egress for hop in journey.sightings),
+                  *(seen.router for seen in journey.deliveries)]
         return chosen[0] if chosen and chosen[0] in allowed else min(allowed)
 
     def _was_sent(self, journey, seen, ingress):
@@ -96,7 +103,7 @@ class PacketJudge(Judge):
 
     def _admissible(self, journey):
         if journey.sent and journey.sent.source != journey.sent.router:
-            refused = not journey.hops and not journey.deliveries
+            refused = not journey.sightings and not journey.deliveries
             self.verdicts["foreign_sources_refused"].expect(refused, journey)
         return journey.sent and journey.sent.source == journey.sent.router
 
@@ -122,7 +129,7 @@ class PacketJudge(Judge):
                 self.verdicts["ttl_lowered_by_one"].expect(first.ttl == sent.ttl - 1, journey)
 
     def _links_used(self, journey):
-        for hop in journey.hops:
+        for hop in journey.sightings:
             if state := self.timeline.quiet_state(hop.time, RECOVERY_S, 0):
                 self.verdicts["failed_links_unused"].expect(hop.end in state.working, hop.end, journey)
                 if hop.kind == IP_PACKET and state.drained \
@@ -203,7 +210,7 @@ class PacketJudge(Judge):
                 self.counts["uncarriable"] += 1
 
     def _order(self):
-        """At any time, a flow's packets on one path stay in order, unless the underlay reordered them."""
+        """At any time, a flow's packets on one path stay in order, unless a link reordered or lost one."""
         last_on_path = {}
         for journey in self.genuine:
             if journey.deliveries and len(journey.hops) == len(journey.path) and all(
@@ -211,6 +218,9 @@ class PacketJudge(Judge):
                     for hop in journey.hops):
                 if any(hop.overtaken for hop in journey.hops):
                     self.counts["reordered by the underlay"] += 1
+                    continue
+                if any(map(self.links.was_repaired, journey.hops)) or journey.hops != journey.sightings:
+                    self.counts["repaired or handed over on the way"] += 1
                     continue
                 if earlier := last_on_path.get(key := (journey.sent.flow, journey.path)):
                     in_order = earlier.deliveries[0].time <= journey.deliveries[0].time

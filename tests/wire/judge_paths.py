@@ -27,8 +27,9 @@ class PathJudge(Judge):
         self._wirings = list({id(state.far_end): state.far_end for state in self.timeline.states}.values())
         self._downgrades = Counter()
         for journey in journeys.values():
-            if any(hop.path_id for hop in journey.hops):
+            if any(hop.path_id for hop in journey.sightings):
                 self._exact_path(journey)
+            if any(hop.path_id for hop in journey.hops):
                 self._downgrade(journey)
         for answer in self.seen[Answer]:
             self._answer(answer, journeys.get(answer.packet))
@@ -46,13 +47,17 @@ class PathJudge(Judge):
     def _surely_upgraded(self, router, time):
         return all(router in state.upgraded for state in self.timeline.states_between(time, time))
 
+    def _calm_state(self, time):
+        if not self.timeline.follows_a_stall(time):
+            return self.timeline.quiet_state(time, SPREADING_S, IN_FLIGHT_S)
+
     def _exact_path(self, journey):
-        first = journey.hops[0]
+        first = journey.sightings[0]
         egress = journey.sent.destination if journey.sent else first.egress
         ports, mark = first.path_id and read_ports(first.path_id) or (), 0
-        ingress = journey.path[0][0]
+        ingress = read_trail(first.trail)[0][0]
         held = first.kind != IP_PACKET or ports and self._spells_a_path(ingress, first.path_id, egress)
-        for hop in journey.hops:
+        for hop in journey.sightings:
             taken = ports_of(read_trail(hop.trail))
             strayed = taken != ports[:len(taken)]
             hidden = strayed and not hop.mark and self._surely_upgraded(hop.end[0], hop.time)
@@ -74,7 +79,7 @@ class PathJudge(Judge):
             self.counts[f"{kind} left for the egress to mark {MARKS[mark]}"] += 1
             self._downgrades[last.egress, mark] += 1
         for hop in marked:
-            state = self.timeline.quiet_state(hop.time, SPREADING_S, IN_FLIGHT_S)
+            state = self._calm_state(hop.time)
             if state and state.connects(hop.end[0], hop.egress):
                 default = state.default_route(hop.end[0], hop.egress)[0]
                 if state.far_end[default][0] not in dict(read_trail(hop.trail)):  # else rule P2 applies
@@ -96,7 +101,7 @@ class PathJudge(Judge):
 
     def _answer(self, answer, journey):
         """The egress's own mark shows only here."""
-        last = journey.hops[-1] if journey else None
+        last = journey.hops[-1] if journey and journey.hops else None
         if last and last.path_id and last.egress == answer.end[0]:
             expected = last.mark or egress_mark(last)
             self.verdicts["egress_marks_what_strayed"].expect(

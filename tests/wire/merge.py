@@ -135,7 +135,7 @@ class Merged:
             events += (event for life in lives.values() for event in stalls(life[0].place, life))
         events = [event | {"at": event["at"] - self.doubt, "until": event["until"] + self.doubt}
                   for event in events]
-        return Timeline(self.network, events, plan.duration, recorded)
+        return Timeline(self.network, events, plan.duration, recorded, self.doubt)
 
     def _troubles_reaching(self, record, span, lives):
         arrived = defaultdict(set)
@@ -170,7 +170,7 @@ class Merged:
 
     @staticmethod
     def _merge_hop(hops, hop, by_sender):
-        key = hop.packet, hop.end, hop.counter, hop.trail
+        key = hop.packet, hop.stream, hop.counter, hop.trail
         if key in hops:
             other, other_by_sender = hops[key]
             if other_by_sender == by_sender:  # twice in one datagram

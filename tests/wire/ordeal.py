@@ -5,8 +5,9 @@ BUSY_PAIRS = 24
 
 
 class Ordeal:
-    """`links` get their port numbers in order. `watchers` are the routers that send probes."""
-    duration, watchers, services = 40, (), ()
+    """`links` get their port numbers in order. `watchers` are the routers that send probes. At each time in
+    `bursts`, the clients send a fifth of a second's packets at once."""
+    duration, watchers, services, bursts = 40, (), (), ()
 
     def __init__(self, seed, routers, upgraded_share):
         self.random = random.Random(seed)

@@ -9,9 +9,10 @@ import time
 from contextlib import contextmanager
 
 CLONE_NEWNET, LOOPBACK = 0x40000000, 1
-LOSS_PERCENT, TUN_PREFIX = 20, "wire-tun"
+LOSS_PERCENT, POLICED_KBYTES, TUN_PREFIX = 20, 40, "wire-tun"
 FILTERED = ("link_cut", "link_up", "partition", "heal", "link_loss", "link_clean", "link_narrow",
-            "link_wide", "link_refuse", "link_admit", "mute", "unmute")
+            "link_wide", "link_refuse", "link_admit", "mute", "unmute", "data_block", "data_unblock",
+            "data_loss", "data_clean", "burst_loss", "burst_clean", "link_police", "link_free", "fence_loss")
 
 
 def enter_own_namespace():
@@ -41,25 +42,43 @@ def capturing(path, which, buffer_mib=256):
 def filter_links(state):
     """Drops on arrival, after the capture: so the capture shows what is sent into a failed link.
     What a router delivers to a TUN device goes no further, even on a host that forwards."""
-    def arriving(router, channels):
+    def arriving(router, channels, first=0):
         host, port = state.network.listen[router]
         family = "ip" if len(host) == 4 else "ip6"
-        return f"{family} daddr {ipaddress.ip_address(host)} udp dport {port}-{port + channels - 1}"
+        ports = ", ".join(str(port + channel) for channel in range(first, channels))
+        return f"{family} daddr {ipaddress.ip_address(host)} udp dport {{ {ports} }}"
 
-    def sent_from(end):
+    def sent_from(end, first=0):
         router, port = state.far_end[end]
-        return f"{arriving(router, 3)} @th,88,8 {port}"  # the envelope's fourth byte names the link
+        return f"{arriving(router, 3, first)} @th,88,8 {port}"  # the envelope's fourth byte names the link
 
+    def data_from(end):
+        return sent_from(end, first=2)
+
+    expedited = [f"{arriving(router, 3, 2)} @th,72,4 5 numgen random mod 100 >= {100 - state.fence_loss}"
+                 for router in state.network.listen if state.fence_loss]  # kinds 80 to 95
     rules = [*map(sent_from, state.cut | state.partitioned),
              *(f"{arriving(muted, 2)} @th,72,8 2" for muted in state.muted),  # kind 2 is control
              *(f"{sent_from(end)} numgen random mod 100 < {LOSS_PERCENT}" for end in state.lossy),
-             *(f"{sent_from(end)} udp length > 1200" for end in state.narrow)]
+             *(f"{sent_from(end)} udp length > 1200" for end in state.narrow),
+             *map(data_from, state.data_blocked), *expedited,
+             *(f"{data_from(end)} numgen random mod 100 < {LOSS_PERCENT}" for end in state.data_lossy),
+             *(f"{data_from(end)} numgen inc mod 200 < 10" for end in state.bursty),
+             *(f"{sent_from(end)} limit rate over {POLICED_KBYTES} kbytes/second" for end in state.policed),
+             "udp dport @stalled", "udp sport @stalled"]
     drops = "".join([*(f"{rule} drop\n" for rule in rules),
                      *(f"{sent_from(end)} reject\n" for end in state.refusing)])
     subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table inet wire_check
 flush table inet wire_check
-table inet wire_check {{ chain arrivals {{ type filter hook input priority 0;\n{drops} }};
+table inet wire_check {{ set stalled {{ type inet_service; flags timeout; }};
+chain arrivals {{ type filter hook input priority 0;\n{drops} }};
 chain delivered {{ type filter hook prerouting priority 0; iifname "{TUN_PREFIX}*" drop; }}; }}""")
+
+
+def lose_datagrams_of(listen_port, seconds):
+    """The kernel ends it, so a busy host cannot make it longer. Returns nft's process."""
+    ports = ", ".join(f"{listen_port + channel} timeout {round(seconds * 1000)}ms" for channel in range(3))
+    return subprocess.Popen(["nft", f"add element inet wire_check stalled {{ {ports} }}"])
 
 
 def stop_filtering():

@@ -9,6 +9,7 @@ from pathlib import Path
 from by_hand import FIRST_PORT, PORTS_OF_A_ROUTER, design, run_by_hand
 from clients import SINK
 from decode import BALLAST_ID, Capture
+from link_trouble import LinkTrouble
 from obstacle import Obstacle
 from ordeal import Mixed, Stale, Waves
 from outside import capturing
@@ -17,7 +18,7 @@ from restarts import Restarts
 from truth import Network
 
 ORDEALS = {"mixed": Mixed, "stale": Stale, "restarts": Restarts, "waves": Waves, "obstacle": Obstacle,
-           "relapse": Relapse, "obstacle_relapse": ObstacleRelapse}
+           "relapse": Relapse, "obstacle_relapse": ObstacleRelapse, "links": LinkTrouble}
 
 
 @dataclass

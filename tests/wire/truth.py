@@ -4,10 +4,11 @@ import ipaddress
 import tomllib
 from bisect import bisect_right
 from dataclasses import dataclass, replace
-from functools import cache, cached_property
+from functools import cache, cached_property, reduce
 from itertools import accumulate
 
 DRAINED_COST, LOSSY_COST = 1 << 40, 1 << 50  # rule T2
+AHEAD_OF_STALL_S, ROUTES_RETURN_S = 0.15, 1
 SERVICES, COVER = bytes((198, 18)), 0  # service n is 198.18.n.0/24, and the /16 covers them all
 
 
@@ -77,9 +78,11 @@ class Network:
 
 # Events that put something into one of a state's sets, and those that take it out again.
 LINK_EVENTS = {"link_cut": "cut", "link_loss": "lossy", "link_narrow": "narrow", "drain": "drained",
-               "link_refuse": "refusing"}
+               "link_refuse": "refusing", "data_block": "data_blocked", "data_loss": "data_lossy",
+               "burst_loss": "bursty", "link_pace": "paced", "link_police": "policed", "lower_mtu": "lowered"}
 LINK_CURES = {"link_up": "cut", "link_clean": "lossy", "link_wide": "narrow", "undrain": "drained",
-              "link_admit": "refusing"}
+              "link_admit": "refusing", "data_unblock": "data_blocked", "data_clean": "data_lossy",
+              "burst_clean": "bursty", "link_unpace": "paced", "link_free": "policed"}
 ROUTER_EVENTS = {"crash": "stopped", "stop": "stopped", "pause": "stopped", "mute": "muted",
                  "drain": "drained_routers", "add_prefixes": "with_more_prefixes"}
 ROUTER_CURES = {"resume": "stopped", "unmute": "muted", "undrain": "drained_routers"}
@@ -99,6 +102,13 @@ class State:
     partitioned: frozenset = frozenset()
     lossy: frozenset = frozenset()
     narrow: frozenset = frozenset()  # links that drop only long datagrams
+    data_blocked: frozenset = frozenset()  # these three pass all control
+    data_lossy: frozenset = frozenset()
+    bursty: frozenset = frozenset()
+    paced: frozenset = frozenset()  # links with too small a configured capacity,
+    policed: frozenset = frozenset()  # and those with too small an unknown one
+    lowered: frozenset = frozenset()  # links whose MTU has been set to the least
+    fence_loss: int = 0  # the percentage lost, on every link, of the class that reports take by another way
     drained: frozenset = frozenset()
     stopped: frozenset = frozenset()
     muted: frozenset = frozenset()  # routers that get beats and data, but no flooding
@@ -114,6 +124,11 @@ class State:
         kind, network = event["do"], self.network
         if "host" in event:
             return self._toggled(kind, {event["host"]}, HOST_EVENTS, HOST_CURES)
+        if "links" in event:
+            rest = {name: value for name, value in event.items() if name != "links"}
+            return reduce(State.after, (rest | {"link": link} for link in event["links"]), self)
+        if kind == "fence_loss":
+            return replace(self, fence_loss=event["percent"])
         if "link" in event:
             end = network.end_of(event["link"])
             ends = {end} if event.get("one_way") else {end, self.far_end[end]}
@@ -130,7 +145,7 @@ class State:
             return replace(self, partitioned=frozenset())
         if kind == "keys":
             return replace(self, keys=tuple(event["ids"]))
-        if kind == "bad_file":
+        if kind in ("bad_file", "stall"):
             return replace(self)
         router = {network.ids[event["router"]]}
         if "service" in event:
@@ -175,14 +190,15 @@ class State:
     @cached_property
     def working(self):
         """Ends of the links that work both ways, between running routers."""
-        failed = self._touching(self.cut | self.refusing | self.partitioned, self.severed)
+        failed = self._touching(self.cut | self.refusing | self.partitioned | self.data_blocked, self.severed)
         out = self.down | self.locked_out
         return {end for end, far in self.far_end.items()
                 if end not in failed and out.isdisjoint((end[0], far[0]))}
 
     @cached_property
     def impaired(self):
-        return self._touching(self.lossy | self.narrow, self.shaky)
+        return self._touching(self.lossy | self.narrow | self.data_lossy | self.bursty | self.paced
+                              | self.policed, self.shaky)
 
     @cached_property
     def clean(self):
@@ -262,11 +278,14 @@ class State:
 
 class Timeline:
     """Each event happened somewhere between its `at` and its `until`, in seconds since time 0.
-    `recorded` gives, for each host, the spans of time that its captures cover."""
+    `recorded` gives, for each host, the spans of time that its captures cover, and `doubt` is how far two
+    hosts' times may be out. A stall is no event."""
 
-    def __init__(self, network, events, duration, recorded):
-        self.network, self.recorded, self.duration = network, recorded, duration
-        self.events = sorted(events, key=lambda event: event["at"])
+    def __init__(self, network, events, duration, recorded, doubt):
+        self.network, self.recorded, self.duration, self.doubt = network, recorded, duration, doubt
+        self.events = sorted((event for event in events if event["do"] != "stall"),
+                             key=lambda event: event["at"])
+        self.stalls = [event for event in events if event["do"] == "stall"]
         self.states = list(accumulate(self.events, State.after, initial=network.initial_state()))
         self._ends = [*(event["at"] for event in self.events), float("inf")]
         self._starts = list(accumulate((event["until"] for event in self.events), max, initial=0))
@@ -296,6 +315,11 @@ class Timeline:
         window = bisect_right(self._ends, time)
         quiet = self._starts[window] + settling <= time <= min(self._ends[window], self.duration) - margin
         return self.states[window] if quiet and not self.states[window].muted else None
+
+    def follows_a_stall(self, time):
+        """Routes rightly go round a stalled router, and return in order. That excuses no loss."""
+        return any(-AHEAD_OF_STALL_S < time - stall["at"] < stall["seconds"] + ROUTES_RETURN_S
+                   for stall in self.stalls)
 
     def quiet_windows(self, settling):
         """(state, the moment at which it has settled, its end), for each that lasts long enough."""
