@@ -8,6 +8,7 @@ const Reassembler::Partial* Reassembler::add(std::uint64_t first, std::size_t of
                                              bool is_congested) {
   if (first != newest_name_) {
     if (newest_name_ != 0) older_.emplace(newest_name_, std::move(newest_));
+    if (older_.size() > kMostPartials) older_.erase(older_.begin());
     newest_name_ = first;
     if (auto waiting = older_.empty() ? decltype(older_)::node_type{} : older_.extract(first)) {
       newest_ = std::move(waiting.mapped());

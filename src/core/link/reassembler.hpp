@@ -7,12 +7,16 @@
 #include <map>
 #include <memory>
 
+#include "core/link/arrivals.hpp"
 #include "core/wire/data_record.hpp"
 
 namespace plantain {
 
 class Reassembler {
  public:
+  // Only a neighbour that never finishes its records comes to this.
+  static constexpr std::size_t kMostPartials = 2 * Arrivals::kMostGaps + kMostDatagramsBack;
+
   struct Partial {
     std::uint16_t received = 0;
     std::uint16_t size = 0;  // 0 until the header has come.

@@ -24,7 +24,7 @@ void append_acknowledgement(Bytes& out, const Acknowledgement& ack) {
 std::optional<Acknowledgement> read_acknowledgement(ByteReader& item) {
   Acknowledgement ack{item.read<std::uint64_t>(), item.read<std::uint32_t>(), item.read<ArrivalTime>(),
                       item.read<std::uint64_t>()};
-  if (ack.undescribed > ack.highest) return std::nullopt;
+  if (ack.undescribed > 0 && ack.undescribed >= ack.highest) return std::nullopt;
   for (std::uint64_t furthest = ack.highest; !item.at_end();) {
     const auto first_back = item.read<std::uint32_t>();
     const auto last_back = item.read<std::uint32_t>();

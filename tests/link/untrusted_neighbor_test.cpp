@@ -1,0 +1,33 @@
+// What a neighbour that holds the key can claim.
+#include <gtest/gtest.h>
+
+#include "core/link/reassembler.hpp"
+#include "core/wire/link_report.hpp"
+
+namespace plantain {
+namespace {
+
+TEST(UntrustedNeighbor, CannotLeaveMoreUndescribedThanThereAreCounters) {
+  const auto is_taken = [](std::uint64_t highest, std::uint32_t undescribed) {
+    LinkReport report;
+    report[0].acknowledgement = Acknowledgement{highest, undescribed};
+    Bytes body;
+    append_link_report(body, report);
+    return decode_link_report(body).has_value();
+  };
+  EXPECT_TRUE(is_taken(0, 0));
+  EXPECT_TRUE(is_taken(5, 4));
+  EXPECT_FALSE(is_taken(5, 5));
+}
+
+TEST(UntrustedNeighbor, CannotFillMemoryWithRecordsThatItNeverFinishes) {
+  Bytes start;
+  append(start, RecordHeader{.size = 100});
+  Reassembler pieces;
+  for (std::uint64_t counter = 1; counter < 2 * Reassembler::kMostPartials; ++counter)
+    pieces.add(counter, 0, start, false);
+  EXPECT_EQ(pieces.give_up(UINT32_MAX, 0), Reassembler::kMostPartials);
+}
+
+}  // namespace
+}  // namespace plantain
