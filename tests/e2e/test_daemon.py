@@ -162,17 +162,35 @@ def test_the_control_socket_may_lie_in_a_deep_folder(network):
     assert a.json("show", "status")["name"] == "a"
 
 
-def test_a_crashed_neighbor_is_found_by_icmp_and_spoils_no_other_link(network):
+def test_a_crashed_neighbor_spoils_no_other_link(network):
+    """Its host answers with ICMP errors, which reach the sockets that all links share."""
     a, b, c, d = network.build("ab ac ad")
-    for router in network.routers:
-        router.config["timers"].update(suspect_ms=60_000, dead_ms=60_000)
     network.start()
     with lossless_traffic(b, d) as stream:
         c.kill()
-        a.wait_for_log("port 2 to router 3: up -> suspect (unreachable_hint)")
+        a.wait_for_log("port 2 to router 3: up -> suspect (silence)")
         stream.let_pass(500)
     assert [a.port(number)["counters"]["times_costed_out"] for number in (1, 3)] == [0, 0]
     assert a.counter("control", "send_failures") == 0
+
+
+@pytest.mark.parametrize("option, priority, policy", [
+    ("--idle", 0, os.SCHED_IDLE), ("--batch", 0, os.SCHED_BATCH),
+    ("--fifo", 7, os.SCHED_FIFO), ("--rr", 7, os.SCHED_RR)])
+def test_an_operators_scheduling_policy_holds_in_every_thread(network, option, priority, policy):
+    wrapper = ["chrt", option, str(priority)]
+    if subprocess.run([*wrapper, "true"]).returncode != 0:
+        pytest.skip("this host allows no real-time policy")
+    a, b = network.build("ab")
+    a.config.update(workers=2, metrics=f"{a.host}:{PORT + 20}")
+    a.start(wrapper=wrapper)
+    network.start()
+    a.run("ping", "b", "-c", 1, "-W", 5000)
+    a.reload()
+    threads = [int(thread) for thread in os.listdir(f"/proc/{a.process.pid}/task")]
+    assert len(threads) >= 4
+    assert {(os.sched_getscheduler(thread), os.sched_getparam(thread).sched_priority)
+            for thread in threads} == {(policy, priority)}
 
 
 def test_a_neighbor_at_the_wrong_udp_port_is_pointed_out(network):
@@ -222,7 +240,7 @@ def test_routers_link_over_ipv6(network):
     network.converge()
     a.run("ping", "b", "-c", 1, "-W", 5000)
     b.kill()
-    a.wait_for_log("unreachable_hint")
+    a.wait_for_log("up -> suspect (silence)")
 
 
 def test_100_000_prefixes_are_flooded_shown_and_withdrawn_with_no_loss(network):

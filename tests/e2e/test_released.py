@@ -12,8 +12,6 @@ from pathlib import Path
 
 import pytest
 
-from customers import lossless_traffic
-
 RELEASED = Path(__file__).parent / "released"
 
 
@@ -69,34 +67,3 @@ def test_its_run_folders_get_the_same_verdicts_and_counts(plantain, tmp_path, ki
     assert set(then) <= set(now)
     for key in ("verdict", "flows", "changes", "packets", "promises", "outage_ms", "router_pss_mb_max"):
         assert set(leaves(then[key])) <= set(leaves(now[key])), key
-
-
-@pytest.mark.skipif("PLANTAIN_OLD_BIN" not in os.environ, reason="PLANTAIN_OLD_BIN names no older build")
-def test_a_rolling_upgrade_and_a_rollback_lose_no_transit_packet(network):
-    new, old = network.bin_dir, Path(os.environ["PLANTAIN_OLD_BIN"]).resolve()
-    routers = network.build("ab bc cf ad de ef be", legacy="cd")
-    for router in routers:
-        del router.config["timers"]
-    a, b, c, d, e, f = routers
-    network.bin_dir = old
-    network.start()
-
-    def restart_each(transit, build):
-        for router in transit:
-            router.stop()
-            network.bin_dir = build
-            network.start()
-            assert Path(f"/proc/{router.process.pid}/exe").resolve().parent == build
-            assert router.counter("control", "state_failures") == 0
-            a.run("ping", "f")
-            for asked in routers:
-                assert "a " in asked.run("show", "routes").stdout
-
-    for build in (new, old):
-        with lossless_traffic(a, f):
-            restart_each([b, c, d, e], build)
-        network.dismiss_customers()
-        with lossless_traffic(b, e):
-            restart_each([a, f], build)
-        network.dismiss_customers()
-    assert not any("refused a datagram" in router.log() for router in routers)

@@ -1,0 +1,108 @@
+"""The changelog's upgrade across a change of the wire: a second network runs beside the first, and routes move.
+
+PLANTAIN_OLD_BIN names the folder of the older programs. Without it both networks run the present ones.
+
+    h - a - b - c      h is a customer of a's, and talks to c's host.
+"""
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from routers import PORT, Network, wait_for
+from wired_hosts import Host
+
+OLD_BIN = os.environ.get("PLANTAIN_OLD_BIN")
+
+# Sends numbers over 16 flows until SIGTERM. Then it prints how many, and those not answered exactly once.
+NUMBERED_QUESTIONS = """
+import collections, select, signal, socket, sys, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+flows = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(16)]
+answers, sent = collections.Counter(), 0
+def listen(seconds):
+    for flow in select.select(flows, [], [], seconds)[0]:
+        answers[int(flow.recv(2000))] += 1
+print(flush=True)
+while not signal.sigtimedwait([signal.SIGTERM], 0.001):
+    if sent - len(answers) < 50:  # Or a stall would overflow the echo's socket.
+        flows[sent % 16].sendto(b"%1000d" % sent, (sys.argv[1], 9000))
+        sent += 1
+    listen(0)
+deadline = time.monotonic() + 5
+while len(answers) < sent and time.monotonic() < deadline:
+    listen(0.1)
+print(sent, *(number for number in range(sent) if answers[number] != 1))
+"""
+
+
+@pytest.fixture
+def old_network(tmp_path, bin_dir, plantain):
+    (tmp_path / "old").mkdir()
+    old = Network(tmp_path / "old", Path(OLD_BIN).resolve() if OLD_BIN else bin_dir, plantain)
+    yield old
+    old.close()
+
+
+def start_line(network, hosts, port, device):
+    routers = [network.add(name, listen=f"0.0.0.0:{port}", access={"tun": device}) for name in "abc"]
+    for n in range(2):
+        for settings, far in zip(network.link(*routers[n:n + 2]), (2 * n + 1, 2 * n)):
+            settings["neighbor"] = f"192.0.2.{far}:{port}"
+    for router in routers:
+        router.start(wrapper=hosts[router.name].wrapper)
+        hosts[router.name].sh(f"ip address add 10.{router.number}.0.1/32 dev {device}")
+    network.converge()
+    return routers
+
+
+def let_pass(router, packets=100):
+    target = router.counter("data", "delivered") + packets
+    wait_for(lambda: router.counter("data", "delivered") >= target, f"{router.name} to deliver")
+
+
+@pytest.mark.root
+def test_routes_move_to_the_new_release_and_back_with_no_loss(network, old_network):
+    hosts = {name: Host(network) for name in "abch"}
+    for n, (one, other) in enumerate(["ab", "bc"]):
+        hosts[one].wire(hosts[other], f"core{n}", f"192.0.2.{2 * n}/31", f"192.0.2.{2 * n + 1}/31")
+    hosts["a"].wire(hosts["h"], "lan", "10.1.7.1/24", "10.1.7.2/24")
+    hosts["h"].sh("ip route add default via 10.1.7.1")
+    old = start_line(old_network, hosts, PORT, "pl0")
+    for name in "abc":
+        hosts[name].sh("sysctl -qw net.ipv4.conf.all.rp_filter=2; ip route add 10.0.0.0/8 dev pl0")
+    hosts["c"].echo("10.3.0.1")
+    customer = hosts["h"].serve(sys.executable, "-c", NUMBERED_QUESTIONS, "10.3.0.1")
+    let_pass(old[0])
+
+    new = start_line(network, hosts, PORT + 100, "pl1")
+    for device, (a, _, c) in ("pl1", new), ("pl0", old), ("pl1", new):
+        for name, far_end in ("a", c), ("b", c), ("c", a):
+            hosts[name].sh(f"ip route replace 10.0.0.0/8 dev {device}")
+            let_pass(far_end)
+    for router in old:
+        router.stop()
+    let_pass(new[0])
+
+    customer.terminate()
+    sent, *unanswered = customer.stdout.readline().split()
+    assert int(sent) >= 1000 and not unanswered
+    assert not any("refused" in router.log() for router in old + new)
+
+
+@pytest.mark.skipif(not OLD_BIN, reason="PLANTAIN_OLD_BIN names no older build")
+def test_routers_of_two_wire_versions_refuse_each_other_and_say_why(network):
+    old_bin = Path(OLD_BIN).resolve()
+    if " 0.6." not in subprocess.check_output([old_bin / "plantaind", "--version"], text=True):
+        pytest.skip("the older build speaks the same version")
+    new, old = network.build("ab")
+    new.start()
+    network.bin_dir = old_bin
+    old.start()
+    new.wait_for_log("it has wire version 1, and this router speaks version 2")
+    old.wait_for_log("it has wire version 2, and this router speaks version 1")
+    time.sleep(0.5)
+    assert [router.port(1)["status"] for router in (new, old)] == ["down", "down"]
