@@ -189,14 +189,6 @@ TEST_F(Triangle, RareLossIsTolerated) {
   EXPECT_EQ(net.run_until([&] { return net[0].route_to(1) != 1; }, 120s), 120s);
 }
 
-TEST_F(Triangle, LinkThatDropsOnlyLargeDatagramsIsCostedOutButKeptAsLastResort) {
-  lose_from_0_to_1([](const Flight& flight) { return flight.bytes.size() > 1200; });
-  net.carries_data = false;
-  EXPECT_LT(until_route_is(2), 2s);
-  net[0].plane->set_carrier(PortNumber{2}, false, net.now());
-  EXPECT_EQ(until_route_is(1), 1ms);
-}
-
 TEST_F(Triangle, FlappingLinkIsDamped) {
   for (int flap = 0; flap < 10; ++flap) {
     for (const bool present : {false, true}) {

@@ -85,9 +85,24 @@ TEST(Repair, SurvivesKeyRollsAndALoweredMtuWithoutReusingANonce) {
   expect_each_accounted_for(pair);
 }
 
-TEST(Repair, GivesUpInTimeAndFreesItsMemory) {
+TEST(Repair, WhatIsTooLargeForTheUnderlayIsTakenBackAndCutSmallerUntilThatEnds) {
   TwoEnds pair;
   pair.ends[0].fibre.largest = 1000;
+  pair.offer(20, 200ms);
+  pair.offer(20, 2s);
+  pair.ends[0].fibre.largest = SIZE_MAX;
+  pair.run_for(1s);
+  EXPECT_EQ(pair.delivered_share(), 1);
+  const std::uint64_t before = pair.ends[0].count(LinkEvent::kDatagramsSent);
+  pair.send(1400);
+  pair.run_for(10ms);
+  EXPECT_EQ(pair.ends[0].count(LinkEvent::kDatagramsSent), before + 1);
+}
+
+TEST(Repair, GivesUpInTimeAndFreesItsMemory) {
+  TwoEnds pair;
+  pair.is_only_way = false;
+  pair.ends[0].fibre.largest = 300;
   pair.offer(50, 200ms);
   const std::uint64_t busy = pair.ends[0].gauge(LinkGauge::kBufferBytes);
   pair.run_for(4s);
@@ -104,6 +119,7 @@ TEST(HandOver, TakesBackExactlyWhatACutSwallowed) {
   for (const int cut_end : {0, 1, 2}) {
     TwoEnds pair;
     pair.detour = 5ms;
+    pair.is_only_way = false;
     pair.offer(50, 200ms);
     for (int end = 0; end < 2; ++end) pair.ends[end].fibre.is_cut = cut_end == end || cut_end == 2;
     pair.offer(50, 30ms);
@@ -116,6 +132,7 @@ TEST(HandOver, TakesBackExactlyWhatACutSwallowed) {
 
 TEST(HandOver, WithNoAnswerTakesBackOnlyWhatNeverLeft) {
   TwoEnds pair;
+  pair.is_only_way = false;
   pair.offer(50, 200ms);
   pair.ends[1].fibre.is_cut = true;
   pair.offer(50, 30ms);
@@ -131,6 +148,7 @@ TEST(HandOver, NeverDuplicatesWhateverHappens) {
   int taken_back = 0;
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     TwoEnds pair(seed);
+    pair.is_only_way = false;
     Random& random = pair.random;
     pair.ends[0].link().limit_datagram_size(512 + random.below(1000));
     for (int phase = 0; phase < 30; ++phase) {

@@ -73,12 +73,18 @@ TwoEnds::Packet& TwoEnds::packet_in(ByteView bytes) {
 }
 
 void TwoEnds::send(std::size_t size, std::uint8_t tos) {
-  Bytes payload(size, static_cast<std::uint8_t>(packets.size()));
-  store<std::uint32_t>(payload.data(), packets.size());
+  packets.push_back({now, tos});
+  queue(packets.size() - 1, size);
+}
+
+void TwoEnds::queue(std::uint32_t number, std::size_t size) {
+  const std::uint8_t tos = packets[number].tos;
+  Bytes payload(size, static_cast<std::uint8_t>(number));
+  store(payload.data(), number);
   Record record{{.size = static_cast<std::uint16_t>(sizeof(RecordHeader) + size)}, {}, payload};
   ends[0].links.set_time(now);
   ClassQueue* queue = ends[0].link().queue_for(record, tos);
-  packets.push_back({now, tos, queue == nullptr});
+  packets[number].was_refused = queue == nullptr;
   if (queue != nullptr) ends[0].link().send(*queue, record, {RouterId{1}, kPort}, tos);
   ends[0].due = now;
 }
@@ -103,6 +109,10 @@ void TwoEnds::step() {
     end.due = end.links.advance();
     for (const ReturnedRecord& returned : end.links.take_returned()) {
       Packet& packet = packet_in(returned.bytes);
+      if (returned.is_undelivered && is_only_way) {
+        queue(&packet - packets.data(), returned.bytes.size() - sizeof(RecordHeader) - kTrailHopSize);
+        continue;
+      }
       ++(returned.is_undelivered ? packet.taken_back : packet.given_up);
     }
     for (DetouredReport& report : end.links.take_detoured()) {

@@ -88,6 +88,8 @@ class TwoEnds {
   Random random;
   std::array<End, 2> ends{End(*this, 0), End(*this, 1)};
   std::vector<Packet> packets;
+  // What is taken back has no other way, and is sent again.
+  bool is_only_way = true;
   // How long a report takes by another way. Without it there is none.
   std::optional<Duration> detour;
   // Under each (end, key, kind, counter), what was sent. Two different datagrams there would share a nonce.
@@ -103,6 +105,7 @@ class TwoEnds {
   };
 
   void step();
+  void queue(std::uint32_t number, std::size_t size);
   void carry(int from, ByteView datagram, std::uint8_t tos);
   Packet& packet_in(ByteView bytes);
 

@@ -96,16 +96,6 @@ TEST(Quality, SlightLossIsOnlyRepaired) {
   EXPECT_FALSE(pair.was_ever_costed_out());
 }
 
-TEST(Quality, ALinkThatDropsOnlyLargeDatagramsStaysOut) {
-  TwoEnds pair;
-  pair.ends[0].fibre.largest = 1400;
-  pair.run_for(2s);
-  for (int look = 0; look < 100; ++look) {
-    pair.run_for(100ms);
-    ASSERT_GT(pair.ends[0].verdict().loss_grade, 0U);
-  }
-}
-
 TEST(Quality, PollsTakeLittleOfASlowLink) {
   TwoEnds pair;
   pair.set_both({.loss = 0.05, .mbps = 1, .queue = 100ms});

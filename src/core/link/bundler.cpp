@@ -33,7 +33,7 @@ bool Bundler::add_spanning(const Record& record, Address hop, std::uint8_t ecn, 
 bool Bundler::add_by_parts(const Record& record, Address hop, std::uint8_t ecn, Instant now) {
   bool filled_block = false;
   if (!is_open()) {
-    size_ = size_limit_;
+    size_ = is_small_ ? kSmallestDatagram : size_limit_;
     open({}, ecn, now);
   } else if (room() < sizeof(RecordHeader)) {  // A header is never split.
     cursor_ = std::fill_n(cursor_, room(), 0);

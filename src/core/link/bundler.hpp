@@ -16,6 +16,8 @@ class Bundler {
 
   // Of the datagrams that are begun after the next close().
   void limit_size(std::size_t size) { size_limit_ = size; }
+  void keep_small(bool is_small) { is_small_ = is_small; }
+  bool is_kept_small() const { return is_small_; }
 
   // Appends the record with `hop` added to its trail. The result must be within kMaxRecordSize.
   // Returns whether that filled a block, which is as much as one burst can carry.
@@ -80,6 +82,7 @@ class Bundler {
   SendBuffer& buffer_;
   std::size_t size_ = 0;
   std::size_t size_limit_;
+  bool is_small_ = false;
   std::uint64_t bytes_closed_ = 0;
 };
 

@@ -15,8 +15,7 @@ constexpr Duration kLossyPollGap = 20ms;
 // Polls take at most this part of a link whose rate is known.
 constexpr double kPollPart = 20;
 constexpr double kPollBytes = 128;
-// Every so many reviews an idle link's poll is full size, or one that drops only large datagrams would look
-// well.
+// While datagrams are kept small, a full-size poll tries whether that is still needed.
 constexpr unsigned kReviewsPerFullSizePoll = 3;
 constexpr unsigned kReviewsPerTrim = 10;
 
@@ -157,6 +156,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   monitor_.note_progress(queue.traffic_class, progress, ack.arrival.held_microseconds * 1us, now);
   if (const auto outcome = report.answer ? queue.stream.note_answer(*report.answer, ack) : std::nullopt) {
     monitor_.note_poll(*outcome, now);
+    if (outcome->sent == full_size_poll_at_) queue.stream.bundler().keep_small(false);
   }
   owes_limits_ |= !ack.gaps.empty() && queue.stream.limits().has_value();
 }
@@ -176,8 +176,8 @@ Instant DataLink::advance() {
   queues_.for_each(
       [&](ClassQueue& queue) { next(poll_if_overdue(queue, unanswered[raw(queue.traffic_class)])); });
   if (now >= next_idle_poll_) {
-    const bool is_idle = now - monitor_.last_answer() >= poll_time() / 2 && !monitor_.is_quiet(now);
-    if (is_idle) poll(queues_.of(TrafficClass::kDefault), std::exchange(owes_full_size_poll_, false));
+    const bool is_idle = now - std::max(monitor_.last_answer(), full_size_poll_at_) >= poll_time() / 2 && !monitor_.is_quiet(now);
+    if (is_idle) poll(queues_.of(TrafficClass::kDefault));
     next_idle_poll_ = poll_time() < kReviewInterval ? now + poll_time() : next_review_;
   }
   for (const auto& lane : lanes_) next(send_due_reports(*lane));
@@ -198,6 +198,13 @@ Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
   const OutboundStream::Review review = queue.stream.review(monitor_.loss_wait(), lifetime, context_.now);
   monitor_.note_losses(review.lost, context_.now);
   unanswered = review.unanswered;
+  // Rule L2. Some underlays drop what is too large without a word. Its records are cut again, smaller.
+  if (review.is_too_large) {
+    figures_.events[LinkEvent::kSizeReductions].add(!queue.stream.bundler().is_kept_small());
+    queue.stream.bundler().keep_small(true);
+    queue.stream.fence();
+    queue.stream.take_back_queued(context_.now);
+  }
   return review.next;
 }
 
@@ -341,7 +348,7 @@ void DataLink::review() {
   const Instant now = context_.now;
   const Duration phase = kReviewInterval * (raw(context_.self) * 37 % 101) / 101;
   next_review_ = now + kReviewInterval - (now.time_since_epoch() + phase) % kReviewInterval;
-  owes_full_size_poll_ |= ++reviews_ % kReviewsPerFullSizePoll == 0;
+  ++reviews_;
   monitor_.loss.review();
   for (const auto& lane : lanes_) {
     for (const auto& stream : lane->streams) incomplete_ += stream ? stream->drop_hopeless_pieces() : 0;
@@ -352,6 +359,10 @@ void DataLink::review() {
   std::size_t kept = 0;
   queues_.for_each([&](ClassQueue& queue) {
     if (reviews_ % kReviewsPerTrim == 0) queue.stream.buffer().trim();
+    if (reviews_ % kReviewsPerFullSizePoll == 0 && queue.stream.bundler().is_kept_small() && !monitor_.is_quiet(now)) {
+      full_size_poll_at_ = now;
+      poll(queue, true);
+    }
     delay = std::max(delay, queue.stream.queue_delay(now));
     queued += queue.stream.queued_bytes();
     kept += queue.stream.buffer().bytes();

@@ -94,6 +94,7 @@ class DataLink {
   Instant next_review_{};
   Instant next_idle_poll_{};
   Instant next_fence_{};
+  Instant full_size_poll_at_{};
   Instant finished_at_ = kNever;
   unsigned reviews_ = 0;
   std::uint64_t bytes_at_review_ = 0;
@@ -104,7 +105,6 @@ class DataLink {
   bool is_avoided_ = false;
   bool has_new_routes_ = false;
   bool owes_limits_ = false;
-  bool owes_full_size_poll_ = false;
 };
 
 }  // namespace plantain

@@ -26,6 +26,7 @@ enum class LinkEvent : std::uint8_t {
   kQueueDrops,
   kQueueMarks,
   kQuietSpells,
+  kSizeReductions,  // Times that the underlay seemed to drop large datagrams.
   kCount
 };
 

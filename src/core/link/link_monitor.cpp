@@ -27,10 +27,8 @@ void LinkMonitor::note_poll(const OutboundStream::PollOutcome& outcome, Instant 
 
 // What a stall or an outage swallowed says nothing of the link's quality or rate.
 void LinkMonitor::note_answer(Instant sent, Instant now) {
-  if (now >= silence.suspect_at()) {
-    losses_count_from_ = now + 2 * loss_wait();
-    rate.start_afresh(now);
-  }
+  if (now >= silence.stalled_at()) losses_count_from_ = now + 2 * loss_wait();
+  if (now >= silence.suspect_at()) rate.start_afresh(now);
   silence.note_answer(sent, now);
   is_proven_ = true;
   last_answer_ = now;

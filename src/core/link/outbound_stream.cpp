@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kMostDatagramsInBurst = 64;  // The kernel's limit for UDP_SEGMENT.
 // Enough for 99.99% on a link that loses half, and the most that repair can multiply the load by.
 constexpr int kMostAttempts = 16;
+constexpr int kAttemptsToBlameSize = 4;
 
 StreamPlace place_of(const KeptDatagram& datagram) {
   return load<StreamPlace>(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place));
@@ -120,6 +121,7 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
     datagram.state = State::kAccepted;
     progress.delivery.bytes += datagram.size;
     ++progress.delivery.arrived;
+    accepted_by_size_[datagram.size / size_step_] = now;
     progress.answered = std::max(progress.answered.value_or(Instant{}), datagram.sent);
     return true;
   };
@@ -173,6 +175,7 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration lifetime, 
     } else if (++review.lost; datagram.attempts < kMostAttempts) {
       datagram.state = State::kLost;
       lost_.push_back(counter);
+      review.is_too_large |= is_too_large(datagram);
     } else {
       withdraw(counter, false, now);
     }
@@ -181,6 +184,11 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration lifetime, 
   if (examined_ + 1 < next_queued_)
     review.unanswered = std::min(review.unanswered, buffer_[examined_ + 1].sent);
   return review;
+}
+
+bool OutboundStream::is_too_large(const KeptDatagram& datagram) const {
+  return datagram.attempts >= kAttemptsToBlameSize && datagram.size > kSmallestDatagram &&
+         std::ranges::max(std::span(accepted_by_size_).subspan(datagram.size / size_step_)) < datagram.begun;
 }
 
 void OutboundStream::take_back_queued(Instant now) {

@@ -25,7 +25,7 @@ struct ReturnedRecord {
 class OutboundStream {
  public:
   OutboundStream(std::size_t datagram_size, std::size_t block_bytes, std::vector<ReturnedRecord>& returned)
-      : buffer_(block_bytes), bundler_(buffer_, datagram_size), returned_(returned) {}
+      : buffer_(block_bytes), bundler_(buffer_, datagram_size), returned_(returned), size_step_(datagram_size / 32 + 1) {}
 
   Bundler& bundler() { return bundler_; }
 
@@ -64,6 +64,7 @@ class OutboundStream {
 
   struct Review {
     std::size_t lost = 0;
+    bool is_too_large = false;  // A datagram keeps being lost, and none of its size gets through.
     Instant next = kNever;        // When to call again,
     Instant unanswered = kNever;  // and since when something has had no answer at all.
   };
@@ -88,6 +89,7 @@ class OutboundStream {
   bool is_unresolved(std::uint64_t counter) const {
     return counter >= unresolved_ && !buffer_[counter].is_resolved();
   }
+  bool is_too_large(const KeptDatagram& datagram) const;
   void withdraw(std::uint64_t counter, bool is_undelivered, Instant now);
   void return_spanning(std::uint64_t first, bool is_undelivered, Instant now);
   void drop_resolved();
@@ -103,6 +105,10 @@ class OutboundStream {
   std::vector<std::uint64_t> missing_;  // Those that it had not, in order.
   std::deque<std::uint64_t> lost_;
   Instant answered_{};  // When the latest datagram or poll that is known to have arrived was sent.
+
+  // When a datagram of each size was last accepted, in steps of a 32nd of the full size.
+  std::size_t size_step_;
+  std::array<Instant, 32> accepted_by_size_{};
 
   std::uint64_t fence_ = 0;
   std::uint64_t neighbor_settled_ = 0;

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kWitnessSpacing = 1ms;
 constexpr Duration kSilenceMemory = 3s;
 constexpr Duration kMargin = 2ms;
+constexpr Duration kLongestQuietTime = 16ms;
 
 }  // namespace
 
@@ -35,8 +36,9 @@ void SilenceWatch::note_round_trip(Duration sample) {
       *std::min_element(samples_.begin(), samples_.begin() + std::min(samples_taken_, samples_.size()));
 }
 
+// A lost answer makes a silence of this length, so without the limit it would feed itself.
 Duration SilenceWatch::quiet_time() const {
-  return std::max(longest_silence_, kAcknowledgementDelay) + kMargin;
+  return std::min(std::max(longest_silence_, kAcknowledgementDelay) + kMargin, kLongestQuietTime);
 }
 
 Duration SilenceWatch::suspect_time() const {

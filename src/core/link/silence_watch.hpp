@@ -33,6 +33,8 @@ class SilenceWatch {
   Instant suspect_at() const {
     return std::max(after_silence(kWitnesses - 1, suspect_time()), data_heard_ + suspect_time());
   }
+  // However patient the watch has become.
+  Instant stalled_at() const { return after_silence(kWitnesses - 1, limits_.suspect / 2); }
   Instant dead_at() const { return after_silence(kWitnesses - 1, limits_.dead); }
 
  private:
