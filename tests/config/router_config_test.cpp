@@ -126,7 +126,7 @@ TEST_F(RouterConfigTest, EachMistakeIsNamedWithItsLine) {
       {"[[port]]\nnumber = 1\nneighbor = \"[::1]:1\"\nneighbor_port = 1\n",
        ":5: port.neighbor: must be of the same"},
       {"[timers]\nbeat = 5\n", ":4: timers: unknown key \"beat\"; did you mean \"beat_ms\"?"},
-      {"[timers]\nbeat_ms = 40\n", ":3: timers: suspect_ms: must be at least twice beat_ms"},
+      {"[timers]\nsuspect_ms = 900\n", ":3: timers: dead_ms: must be at least suspect_ms"},
       {"[access]\nlisten = \"0.0.0.0:9\"\n", ":4: access.listen: the access port has no authentication"},
       {"[lab]\ntrail_rule = false\n", ":4: lab.trail_rule: can be off only in a legacy router"},
       {key_section(), ":7: key.id: is already used"}};

@@ -84,7 +84,7 @@ TEST(ScenarioFile, AMistakeIsNamedWithItsLine) {
       {"traffic = { demands = [[0, 1, 5]], pairs = [['b', 'a']] }", "no pair any traffic"},
       {"traffic = { weights = [1, 1, 1, 1], demands = 'x' }", "not both"},
       {"capacity = { load = 0.5 }", "scaled to the traffic"},
-      {"timers = { beat_ms = 500 }", "at least twice beat_ms"}};
+      {"timers = { suspect_ms = 900 }", "at least suspect_ms"}};
   for (const auto& mistake : cases) {
     EXPECT_THAT(refusal_of([&] { load_on_square(mistake.first); }),
                 AllOf(HasSubstr("s.toml:3"), HasSubstr(mistake.second)));
