@@ -1,5 +1,5 @@
-// Cuts one stream's records into equal datagrams. It fills in their prefix's place in the stream; the header, the
-// acknowledgement and the tag are written when a datagram first leaves.
+// Cuts one stream's records into equal datagrams. It fills in their prefix's place in the stream; the header,
+// the acknowledgement and the tag are written when a datagram first leaves.
 #pragma once
 
 #include "core/link/send_buffer.hpp"

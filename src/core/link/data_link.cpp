@@ -176,7 +176,8 @@ Instant DataLink::advance() {
   queues_.for_each(
       [&](ClassQueue& queue) { next(poll_if_overdue(queue, unanswered[raw(queue.traffic_class)])); });
   if (now >= next_idle_poll_) {
-    const bool is_idle = now - std::max(monitor_.last_answer(), full_size_poll_at_) >= poll_time() / 2 && !monitor_.is_quiet(now);
+    const bool is_idle = now - std::max(monitor_.last_answer(), full_size_poll_at_) >= poll_time() / 2 &&
+                         !monitor_.is_quiet(now);
     if (is_idle) poll(queues_.of(TrafficClass::kDefault));
     next_idle_poll_ = poll_time() < kReviewInterval ? now + poll_time() : next_review_;
   }
@@ -271,7 +272,7 @@ Instant DataLink::poll_if_overdue(ClassQueue& queue, Instant unanswered) {
   const Duration affordable =
       std::chrono::duration_cast<Duration>(1.0s * kPollPart * kPollBytes / queues_.rate());
   const Duration gap =
-      waited > kLifetime ? kReviewInterval : std::clamp(waited / 4, kShortestPollGap, kLongestPollGap);
+      waited > kLifetime ? kReviewInterval : std::clamp(waited / 20, kShortestPollGap, kLongestPollGap);
   if (now >= queue.stream.last_poll() + std::max(gap, affordable)) poll(queue);
   return queue.stream.last_poll() + std::max(gap, affordable);
 }
@@ -359,7 +360,8 @@ void DataLink::review() {
   std::size_t kept = 0;
   queues_.for_each([&](ClassQueue& queue) {
     if (reviews_ % kReviewsPerTrim == 0) queue.stream.buffer().trim();
-    if (reviews_ % kReviewsPerFullSizePoll == 0 && queue.stream.bundler().is_kept_small() && !monitor_.is_quiet(now)) {
+    if (reviews_ % kReviewsPerFullSizePoll == 0 && queue.stream.bundler().is_kept_small() &&
+        !monitor_.is_quiet(now)) {
       full_size_poll_at_ = now;
       poll(queue, true);
     }

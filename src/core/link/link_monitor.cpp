@@ -1,15 +1,22 @@
 #include "core/link/link_monitor.hpp"
 
+#include <cmath>
+#include <utility>
+
 namespace plantain {
 namespace {
 
 constexpr Duration kReorderingAllowed = 4ms;
+// A link that falls silent more often than about this is not stalling, but losing in bursts.
+constexpr double kMostRecentStalls = 3.5;
+constexpr std::chrono::duration<double> kStallMemory = 2s;
 
 }  // namespace
 
 void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream::Progress& progress,
                                 Duration held, Instant now) {
-  if (progress.answered) note_answer(*progress.answered, now);
+  if (progress.answered)
+    note_answer(*progress.answered, progress.delivery.missing <= progress.delivery.arrived, now);
   loss.add(progress.delivery.arrived, 0);
   rate.note_delivery(progress.delivery);
   if (!progress.transit) return;
@@ -20,16 +27,19 @@ void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream
 void LinkMonitor::note_poll(const OutboundStream::PollOutcome& outcome, Instant now) {
   const bool was_proven = is_proven_;
   silence.note_round_trip(now - outcome.sent);
-  note_answer(outcome.sent, now);
+  note_answer(outcome.sent, outcome.lost <= outcome.arrived, now);
   loss.add(outcome.arrived, 0);
   if (was_proven) note_losses(outcome.lost, now);
 }
 
 // What a stall or an outage swallowed says nothing of the link's quality or rate.
-void LinkMonitor::note_answer(Instant sent, Instant now) {
-  if (now >= silence.stalled_at()) losses_count_from_ = now + 2 * loss_wait();
+void LinkMonitor::note_answer(Instant sent, bool was_mostly_delivered, Instant now) {
+  if (now >= silence.stalled_at()) {
+    recent_stalls_ = recent_stalls_ * std::exp((std::exchange(last_stall_, now) - now) / kStallMemory) + 1;
+    if (recent_stalls_ < kMostRecentStalls) losses_count_from_ = now + 2 * loss_wait();
+  }
   if (now >= silence.suspect_at()) rate.start_afresh(now);
-  silence.note_answer(sent, now);
+  silence.note_answer(sent, was_mostly_delivered, now);
   is_proven_ = true;
   last_answer_ = now;
 }

@@ -30,11 +30,13 @@ class LinkMonitor {
   RateFinder rate;
 
  private:
-  void note_answer(Instant sent, Instant now);
+  void note_answer(Instant sent, bool was_mostly_delivered, Instant now);
 
   bool is_proven_ = false;
   Instant last_answer_{};
   Instant losses_count_from_{};
+  double recent_stalls_ = 0;
+  Instant last_stall_{};
 };
 
 }  // namespace plantain

@@ -25,7 +25,10 @@ struct ReturnedRecord {
 class OutboundStream {
  public:
   OutboundStream(std::size_t datagram_size, std::size_t block_bytes, std::vector<ReturnedRecord>& returned)
-      : buffer_(block_bytes), bundler_(buffer_, datagram_size), returned_(returned), size_step_(datagram_size / 32 + 1) {}
+      : buffer_(block_bytes),
+        bundler_(buffer_, datagram_size),
+        returned_(returned),
+        size_step_(datagram_size / 32 + 1) {}
 
   Bundler& bundler() { return bundler_; }
 
@@ -64,7 +67,7 @@ class OutboundStream {
 
   struct Review {
     std::size_t lost = 0;
-    bool is_too_large = false;  // A datagram keeps being lost, and none of its size gets through.
+    bool is_too_large = false;    // A datagram keeps being lost, and none of its size gets through.
     Instant next = kNever;        // When to call again,
     Instant unanswered = kNever;  // and since when something has had no answer at all.
   };

@@ -14,8 +14,9 @@ class SilenceWatch {
 
   // Something left that the neighbour must answer.
   void note_sent(Instant now);
-  // The neighbour has answered what left at `sent`.
-  void note_answer(Instant sent, Instant now);
+  // The neighbour has answered what left at `sent`. Only a silence that was lateness, and not loss, teaches
+  // patience.
+  void note_answer(Instant sent, bool was_lateness, Instant now);
   void note_round_trip(Duration sample);
   // This thread was not running, so the silence so far says nothing of the link.
   void excuse(Instant now) { heard_ = std::max(heard_, now); }
