@@ -108,15 +108,15 @@ class Operator:
             if kind == "restart":
                 self._restart(router, event, state)
             elif kind == "stall":
-                self._stall(router, event)
+                self._stall(router, event, router not in state.stopped)
             elif router in self.processes:
                 self._change(router, kind, state)
             elif kind == "resume":  # its host booted while it was to be paused
                 self._start(router, state)
 
-    def _stall(self, router, event):
+    def _stall(self, router, event, is_running):
         nft = event["loses"] and lose_datagrams_of(self.network.listen[router][1], event["seconds"])
-        if event["stops"]:
+        if event["stops"] and is_running:
             self.processes[router].send_signal(signal.SIGSTOP)
             time.sleep(event["seconds"])
             self.processes[router].send_signal(signal.SIGCONT)

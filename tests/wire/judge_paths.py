@@ -31,7 +31,8 @@ class PathJudge(Judge):
                 self._exact_path(journey)
             if any(hop.path_id for hop in journey.hops):
                 self._downgrade(journey)
-        for answer in self.seen[Answer]:
+        # An answer that is handed over leaves twice.
+        for answer in {answer.packet: answer for answer in self.seen[Answer]}.values():
             self._answer(answer, journeys.get(answer.packet))
         self._counters(counters)
 
@@ -87,7 +88,7 @@ class PathJudge(Judge):
 
     def _reason_fits(self, hop):
         before, ports = read_trail(hop.trail)[:-1], read_ports(hop.path_id)
-        state = self.timeline.quiet_state(hop.time, SPREADING_S, IN_FLIGHT_S)
+        state = self._calm_state(hop.time)
         if MARKS[hop.mark] == "stretch_blocked":
             return not (state and hop.end[0] in state.upgraded and state.clean >= state.far_end.keys())
         if not ports:

@@ -16,14 +16,9 @@ class LinkTrouble(Ordeal):
         starts = list(accumulate((max(event["at"] for event in episode) + QUIET_S for episode in episodes),
                                  initial=2 + STALLS * STALL_GAP_S))
         self.duration = round(starts[-1] + 4)
-        return [*(self._stall(1 + turn * STALL_GAP_S, turn) for turn in range(STALLS)),
+        return [*(self._stall(1 + turn * STALL_GAP_S, turn / (STALLS - 1), turn) for turn in range(STALLS)),
                 *(event | {"at": round(start + event["at"], 3)}
                   for start, episode in zip(starts, episodes) for event in episode)]
-
-    def _stall(self, at, turn):
-        """In turn: the process stops; its datagrams are lost; both."""
-        return {"at": at, "do": "stall", "router": self.random.choice(self.names),
-                "seconds": 0.02 + 0.18 * turn / (STALLS - 1), "stops": turn % 3 != 1, "loses": turn % 3 != 0}
 
     def _links(self, count):
         return self.random.sample(self._link_names, count)

@@ -46,6 +46,16 @@ class Ordeal:
                 "disk": self.random.choice(("kept", "empty", "old")),
                 "clock_offset_s": self.random.choice((-86400, -3600, 0, 86400))}
 
+    def _stall(self, at, severity, turn):
+        """Of 20 to 200 ms. In turn: the process stops; its datagrams are lost; both."""
+        return {"at": at, "do": "stall", "router": self.random.choice(self.names),
+                "seconds": 0.02 + 0.18 * severity, "stops": turn % 3 != 1, "loses": turn % 3 != 0}
+
+    def add_stalls(self, per_second):
+        stalls = [self._stall(turn / per_second, self.random.random(), turn)
+                  for turn in range(1, int(per_second * (self.duration - 1)))]
+        self.events = sorted(self.events + stalls, key=lambda event: event["at"])
+
     def _churn(self, start, end, of_each_kind):
         """Changes of five kinds, each undone within 2.5 s."""
         events = []

@@ -47,12 +47,15 @@ def add_ordeal_options(parser, default):
     parser.add_argument("--routers", type=int, choices=range(12, 1001), default=30, metavar="12..1000")
     parser.add_argument("--upgraded", type=float, default=0.5)
     parser.add_argument("--pps", type=int, default=5000, help="in the whole network")
+    parser.add_argument("--stalling", type=float, default=0, metavar="PER_SECOND", help="stalls, throughout")
     parser.add_argument("--ballast", type=int, default=0, metavar="PPS", help="more, which is not followed")
 
 
 def draw_ordeal(options):
     arguments = options.seed, options.routers, options.upgraded
-    return ORDEALS[options.ordeal](*arguments, *[options.waves] * (options.ordeal == "waves"))
+    ordeal = ORDEALS[options.ordeal](*arguments, *[options.waves] * (options.ordeal == "waves"))
+    ordeal.add_stalls(options.stalling)
+    return ordeal
 
 
 def save_plan(folder, ordeal, network, witness):

@@ -29,8 +29,8 @@ def parse_options():
     options = parser.parse_args()
     if options.lab and options.ordeal != "mixed":
         parser.error("the lab can play only the mixed ordeal")
-    if options.lab and (options.ipv6 or options.tun or options.pinned or options.older):
-        parser.error("--ipv6, --tun, --pinned and --older do not go with --lab")
+    if options.lab and (options.ipv6 or options.tun or options.pinned or options.older or options.stalling):
+        parser.error("--ipv6, --tun, --pinned, --older and --stalling do not go with --lab")
     if options.ballast and (options.lab or options.tun):
         parser.error("--ballast needs the routers' own access ports, so neither --lab nor --tun")
     options.folder, options.state = options.folder.resolve(), None
