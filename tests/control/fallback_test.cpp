@@ -56,7 +56,7 @@ class Listener {
     const auto graph = std::make_shared<const Graph>(heard_);
     const std::vector<EdgeIndex> repriced = views.learn(graph, now);
     failures_.follow(*graph, repriced);
-    routes_.learn(graph, repriced, now);
+    routes_.learn(graph, repriced, {}, now);
     advance(now);
   }
 

@@ -19,7 +19,8 @@ RouteWatch watch_of(Mode mode) {
     links.push_back({{kSelf, PortNumber(port)}, {kEgress, PortNumber(port)}});
   Graph graph{std::make_shared<GraphShape>(std::vector{kSelf, kEgress}, links),
               EdgeCosts(std::vector<Cost>{1, 2, 3, 4, 5, 1, 2, 3, 4, 5})};
-  RouteWatch watch;
+  static const std::set<Address> no_trouble;
+  RouteWatch watch(no_trouble);
   const auto install = [&](PortNumber port, Duration at) {
     const RouteTable routes{{}, {}, {.port = port}, {.port = PortNumber{4}}};
     const auto costs = std::make_shared<RecentCosts>(RecentCosts{std::make_shared<Graph>(graph)});

@@ -156,7 +156,7 @@ void ControlPlane::advance(Instant now) {
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
     const std::vector<EdgeIndex> repriced = parts.views.learn(graph, now);
     parts.failures.follow(*graph, repriced);
-    parts.routes.learn(graph, repriced, now);
+    parts.routes.learn(graph, repriced, parts.builder.take_missed_alarms(), now);
   }
   parts.routes.follow(parts.views, parts.views.advance(settings().timers, now), now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });

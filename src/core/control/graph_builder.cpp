@@ -85,12 +85,20 @@ void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now) {
     drained_[node] = advert.is_drained();
   }
   const AdvertLinks links = advert.links();
+  const ByteView counts = advert.item(AdvertItem::kAlarmCounts);
   for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
     const PortNumber port = shape.edges()[edge].port;
     if (part_of(port) != key.part) continue;
     const std::optional<AdvertLink> link = links.find(port);
     const bool listed = link && link->far_end == shape.far_end(edge);
-    const Listing next = listed ? Listing{link->cost, link->condition} : Listing{};
+    const std::size_t place = raw(port) % kPortsPerPart;
+    const std::uint8_t alarms = place < counts.size() ? counts[place] : 0;
+    const Listing next = listed ? Listing{link->cost, link->condition, alarms} : Listing{};
+    if (listed && listings_[edge].cost != 0 && listings_[edge].alarms != alarms &&
+        next.condition != LinkCondition::kSuspect) {
+      missed_alarms_.insert(missed_alarms_.end(), {edge, shape.edges()[edge].reverse});
+      changed_ = true;
+    }
     watch_alarm(edge, next, now);
     listings_[edge] = next;
   }
@@ -171,6 +179,7 @@ void GraphBuilder::reshape(Instant now) {
   graph_.costs = EdgeCosts(costs);
   changed_ = true;
   needs_reshape_ = false;
+  missed_alarms_.clear();
 }
 
 // A late router does not build on a database that is still pouring in: it would only get later (rule O5).

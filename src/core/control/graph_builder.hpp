@@ -23,6 +23,9 @@ class GraphBuilder {
   // Null if nothing has changed since the last call. `slowness` is 1 unless this router has been late.
   GraphPtr take_graph(Instant now, double slowness = 1, Pace pace = Pace::kSpaced);
 
+  // The edges whose alarm came and went between two graphs (rule R10). Call it after take_graph().
+  std::vector<EdgeIndex> take_missed_alarms() { return std::exchange(missed_alarms_, {}); }
+
   AlarmWatch& alarms() { return alarms_; }
   bool is_idle() const { return !needs_reshape_; }
 
@@ -31,6 +34,7 @@ class GraphBuilder {
   struct Listing {
     std::uint32_t cost = 0;  // Zero: not listed.
     LinkCondition condition{};
+    std::uint8_t alarms = 0;
   };
 
   void list(NodeIndex node, const Advert& advert, Instant now);
@@ -46,6 +50,7 @@ class GraphBuilder {
   std::vector<Listing> listings_;  // By edge.
   std::vector<bool> drained_;      // By node.
   AlarmWatch alarms_;
+  std::vector<EdgeIndex> missed_alarms_;
   bool changed_ = false;
   bool needs_reshape_ = false;
   Spacer reshapes_;

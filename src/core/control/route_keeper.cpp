@@ -27,12 +27,17 @@ std::shared_ptr<const RouteTable> table_of(const GraphShape& shape, const RouteT
 }  // namespace
 
 // New wiring numbers the edges anew, and is rare enough to start afresh.
-void RouteKeeper::learn(GraphPtr latest, std::span<const EdgeIndex> repriced, Instant now) {
+void RouteKeeper::learn(GraphPtr latest, std::span<const EdgeIndex> repriced,
+                        std::span<const EdgeIndex> alarmed, Instant now) {
   std::vector<FormerCost> former;
   if (recent_ && recent_->latest->shape == latest->shape) {
     std::ranges::copy_if(recent_->former, std::back_inserter(former),
                          [now](const FormerCost& old) { return now < old.replaced + kCostMemory; });
     for (const EdgeIndex edge : repriced) former.push_back({edge, recent_->latest->costs[edge], now});
+    for (const EdgeIndex edge : alarmed) {
+      if (latest->costs[edge] < kSuspectPenalty)
+        former.push_back({edge, latest->costs[edge] + kSuspectPenalty, now});
+    }
   }
   recent_ = std::make_shared<RecentCosts>(RecentCosts{std::move(latest), std::move(former)});
 }
@@ -46,7 +51,7 @@ void RouteKeeper::follow(const OrderedViews& views, OrderedViews::Moves moves, I
     steady_ = table_of(shape, *views.steady_tree());
   }
   if (recent_ && !recent_->former.empty() && now >= recent_->former.front().replaced + kLongestMemory)
-    learn(recent_->latest, {}, now);
+    learn(recent_->latest, {}, {}, now);
 }
 
 bool RouteKeeper::is_in(const ForwardingTable& table) const {

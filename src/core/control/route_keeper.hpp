@@ -12,8 +12,10 @@ namespace plantain {
 
 class RouteKeeper {
  public:
-  // `repriced` are the edges whose cost has changed since the last call.
-  void learn(GraphPtr latest, std::span<const EdgeIndex> repriced, Instant now);
+  // `repriced` are the edges whose cost has changed since the last call, and `alarmed` those that were
+  // suspect in between.
+  void learn(GraphPtr latest, std::span<const EdgeIndex> repriced, std::span<const EdgeIndex> alarmed,
+             Instant now);
   void follow(const OrderedViews& views, OrderedViews::Moves moves, Instant now);
 
   const std::shared_ptr<const RouteTable>& table() const { return present_; }

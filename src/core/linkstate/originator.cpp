@@ -33,6 +33,22 @@ bool is_bad_news(std::span<const AdvertLink> before, std::span<const AdvertLink>
   });
 }
 
+// A router that was stalled may never see the version that told of an alarm, but it sees that the count has
+// grown.
+Bytes count_alarms(const AdvertContent& before, std::span<const AdvertLink> links) {
+  const auto item = std::ranges::find(before.items, AdvertItem::kAlarmCounts, &AdvertItem::type);
+  Bytes counts = item != before.items.end() ? item->value : Bytes{};
+  for (const AdvertLink& link : links) {
+    if (link.condition != LinkCondition::kSuspect) continue;
+    const auto old = std::ranges::find(before.links, link.port, &AdvertLink::port);
+    if (old != before.links.end() && old->condition == LinkCondition::kSuspect) continue;
+    const std::size_t place = raw(link.port) % kPortsPerPart;
+    counts.resize(std::max(counts.size(), place + 1));
+    ++counts[place];
+  }
+  return counts;
+}
+
 }  // namespace
 
 Originator::Originator(RouterId self, SequenceHints hints, const Database& database, LinkStateShell& shell)
@@ -65,6 +81,8 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
                  .withholding = withholding_};
     std::copy_if(links.begin(), links.end(), std::back_inserter(content.links),
                  [&](const AdvertLink& link) { return part_of(link.port) == part; });
+    if (Bytes counts = count_alarms(content_of(part), content.links); !counts.empty())
+      content.items.push_back({.type = AdvertItem::kAlarmCounts, .value = std::move(counts)});
     describe(part, std::move(content));
   }
 }

@@ -151,6 +151,14 @@ AdvertLinks Advert::links() const {
   return AdvertLinks(key().holds_links() ? bytes().subspan(list_at()) : ByteView{});
 }
 
+ByteView Advert::item(std::uint8_t type) const {
+  ByteView found;
+  ByteReader items(bytes().subspan(items_at()));
+  read_items(items,
+             [&](std::uint8_t each, PortNumber, ByteView value) { found = each == type ? value : found; });
+  return found;
+}
+
 bool Advert::says_the_same_as(const Advert& other) const {
   return std::equal(bytes_.begin() + kContentAt, bytes_.end(), other.bytes_.begin() + kContentAt,
                     other.bytes_.end());

@@ -74,8 +74,11 @@ struct AdvertLink {
   bool operator==(const AdvertLink&) const = default;
 };
 
-// What a later release says of a router or a link. Any part may hold some, and they are flooded with it.
+// What else is said of a router or a link. Any part may hold some, and they are flooded with it.
 struct AdvertItem {
+  // By port within the part: how often its link has become suspect, modulo 256 (rule R10).
+  static constexpr std::uint8_t kAlarmCounts = 1;
+
   std::uint8_t type = 0;
   PortNumber port{};  // kNone: it is about the router.
   Bytes value;
@@ -148,6 +151,8 @@ class Advert {
   bool is_retired() const;
   bool is_withholding() const;
   AdvertLinks links() const;
+  // The value of the item of this type. Empty if there is none.
+  ByteView item(std::uint8_t type) const;
   bool says_the_same_as(const Advert& other) const;
 
  private:

@@ -41,6 +41,7 @@ Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log
                     customers_,
                     nonces_,
                     hops_off_default_routes_,
+                    troubled_ports_,
                     diary_,
                     [this](RouterIndex router) { return settings_of(router); },
                     scenario.trail_rule} {

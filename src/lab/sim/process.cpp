@@ -115,6 +115,9 @@ void Process::fill_random(MutableByteView bytes) {
 void Process::report(const LinkStateEvent& event) {
   storage_.control_logs.back().record(event, fabric_.now());
   surroundings_.diary.note(fabric_.now(), router_, event);
+  if (const auto* change = std::get_if<LinkChanged>(&event);
+      change != nullptr && change->from >= LinkStatus::kUp)
+    surroundings_.troubled_ports.insert({router_id(router_), change->port});
 }
 
 void Process::publish(std::shared_ptr<const ForwardingTable> table) {

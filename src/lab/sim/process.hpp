@@ -20,6 +20,7 @@ struct Surroundings {
   Customers& customers;
   NonceWatch& nonces;
   std::uint64_t& hops_off_default_routes;
+  std::set<Address>& troubled_ports;
   const Diary& diary;
   // What the router's configuration file says now.
   std::function<RouterSettings(RouterIndex)> settings_of;
@@ -76,7 +77,7 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   Fabric& fabric_;
   Storage& storage_;
   SenderNonces nonces_;
-  RouteWatch routes_;
+  RouteWatch routes_{surroundings_.troubled_ports};
   Duration clock_lead_;  // Of this machine's monotonic clock over the simulator's.
   Instant busy_until_;   // The control thread's work so far ends then.
 

@@ -30,7 +30,7 @@ void RouteWatch::note_installed(std::shared_ptr<const ForwardingTable> table, In
 // If a route by this port is the shortest in any mixture of recent costs, then at the lowest costs it is no
 // longer than the shortest at the highest.
 bool RouteWatch::could_be_shortest(RouterId router, PortNumber port) const {
-  if (past_.empty()) return false;
+  if (!latest_) return false;
   Graph lowest = *latest_;
   Graph highest = *latest_;
   for (const PastGraph& past : past_) {
@@ -41,6 +41,11 @@ bool RouteWatch::could_be_shortest(RouterId router, PortNumber port) const {
     }
   }
   const GraphShape& shape = *latest_->shape;
+  for (const FormerCost& claim : table_->recent_costs->former) {
+    const bool is_true =
+        troubled_->contains(shape.near_end(claim.edge)) || troubled_->contains(shape.far_end(claim.edge));
+    if (is_true && claim.cost > highest.costs[claim.edge]) highest.costs.set(claim.edge, claim.cost);
+  }
   const EdgeIndex first = shape.edge_at({table_->self, port});
   const std::optional<NodeIndex> end = shape.node_of(router);
   if (first == kNoEdge || !end) return false;

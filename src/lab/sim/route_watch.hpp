@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "core/forward/forwarder.hpp"
 #include "core/routing/graph.hpp"
@@ -14,6 +15,10 @@ namespace plantain::sim {
 // search.
 class RouteWatch {
  public:
+  // `troubled` are the ports, of any router, whose link has ever been costed out or lost. A router may count
+  // on such a link's alarm without having seen it (rule R10).
+  explicit RouteWatch(const std::set<Address>& troubled) : troubled_(&troubled) {}
+
   void note_installed(std::shared_ptr<const ForwardingTable> table, Instant now);
   bool allows(const PacketEvent& event) const;
 
@@ -25,6 +30,7 @@ class RouteWatch {
 
   bool could_be_shortest(RouterId router, PortNumber port) const;
 
+  const std::set<Address>* troubled_;
   std::shared_ptr<const ForwardingTable> table_;
   GraphPtr latest_;
   std::deque<PastGraph> past_;  // Of the latest's shape.
