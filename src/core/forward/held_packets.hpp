@@ -9,9 +9,8 @@
 
 namespace plantain {
 
-// Longer than a control thread is late on a crowded host, and far below the second after which a packet is
-// of no use.
-inline constexpr Duration kLongestHold = 100ms;
+// The news may have to wait out a stall of 200 ms, and then be sent again.
+inline constexpr Duration kLongestHold = 300ms;
 
 class HeldPackets {
  public:
