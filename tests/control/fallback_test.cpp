@@ -1,4 +1,5 @@
-// Rules P2, T4 and O6, on the real views and tables of routers that hear the same news in different orders.
+// Rules P2, P4, T4 and O6, on the real views and tables of routers that hear the same news in different
+// orders.
 #include <gmock/gmock.h>
 
 #include <numeric>
