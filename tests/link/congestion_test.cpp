@@ -64,6 +64,54 @@ INSTANTIATE_TEST_SUITE_P(Link, FullLink,
                          testing::Combine(testing::Values(1, 10, 100), testing::Values(1, 20, 200),
                                           testing::Values(0, 20), testing::Bool()));
 
+// The share that is lost (-1: 30 in a row of every 3,000), Mbit/s, and the workers' longest pause in ms.
+class LinkWithRoom : public testing::TestWithParam<std::tuple<double, double, int>> {};
+
+TEST_P(LinkWithRoom, IsNeverFoundFullAndLosesNothing) {
+  const auto [loss, mbps, pause_ms] = GetParam();
+  TwoEnds pair;
+  for (TwoEnds::End& end : pair.ends) end.longest_pause = pause_ms * 1ms;
+  pair.ends[0].fibre.loss = std::max(loss, 0.0);
+  if (loss < 0) pair.ends[0].fibre.drops = [count = 0]() mutable { return ++count % 3000 < 30; };
+  for (const double load : {1, 1, 3, 1, 3}) {
+    pair.offer(load * mbps, 1s);
+    EXPECT_EQ(pair.ends[0].gauge(LinkGauge::kLearntBytesPerSecond), 0U);
+  }
+  pair.run_for(1s);
+  EXPECT_EQ(pair.delivered_share(), 1);
+  EXPECT_LT(pair.delay_quantile(0.5), 5ms + 2 * pause_ms * 1ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Link, LinkWithRoom,
+                         testing::Combine(testing::Values(-1, 0, 0.01, 0.1, 0.3), testing::Values(1, 5, 30),
+                                          testing::Values(0, 8)));
+
+TEST(Congestion, AFullLinkIsFoundOnACrowdedHost) {
+  TwoEnds pair;
+  pair.set_both({.mbps = 50, .queue = 200ms});
+  for (TwoEnds::End& end : pair.ends) end.longest_pause = 8ms;
+  pair.offer(80, 3s);
+  const Instant steady = pair.now;
+  pair.offer(80, 3s);
+  EXPECT_NEAR(static_cast<double>(pair.ends[0].gauge(LinkGauge::kLearntBytesPerSecond)) * 8e-6, 50, 10);
+  pair.run_for(1s);
+  EXPECT_LT(pair.delay_quantile(0.5, steady), 100ms);
+  EXPECT_FALSE(pair.was_ever_costed_out());
+}
+
+TEST(Congestion, RandomLossDoesNotWearDownAFullLinksPace) {
+  for (const double loss : {0.003, 0.02, 0.1}) {
+    TwoEnds pair;
+    pair.set_both({.delay = 20ms, .mbps = 10, .queue = 40ms});
+    pair.offer(15, 3s);
+    pair.ends[0].fibre.loss = loss;
+    const Instant lossy = pair.now;
+    pair.offer(15, 8s);
+    pair.run_for(1s);
+    EXPECT_GE(pair.delivered_share(lossy) * 15, 0.9 * 10 * kPayloadShare * (1 - loss)) << loss;
+  }
+}
+
 TEST(Congestion, VoicePassesAFullLinksQueue) {
   for (const bool is_configured : {false, true}) {
     TwoEnds pair;

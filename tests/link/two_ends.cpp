@@ -73,11 +73,16 @@ TwoEnds::Packet& TwoEnds::packet_in(ByteView bytes) {
 }
 
 void TwoEnds::send(std::size_t size, std::uint8_t tos) {
-  packets.push_back({now, tos});
-  queue(packets.size() - 1, size);
+  packets.push_back({now, tos, size});
+  if (now >= ends[0].paused_until) enqueue_packets();
 }
 
-void TwoEnds::queue(std::uint32_t number, std::size_t size) {
+void TwoEnds::enqueue_packets() {
+  while (packets_enqueued_ < packets.size()) queue(packets_enqueued_++);
+}
+
+void TwoEnds::queue(std::uint32_t number) {
+  const std::size_t size = packets[number].size;
   const std::uint8_t tos = packets[number].tos;
   Bytes payload(size, static_cast<std::uint8_t>(number));
   store(payload.data(), number);
@@ -89,35 +94,44 @@ void TwoEnds::queue(std::uint32_t number, std::size_t size) {
   ends[0].due = now;
 }
 
+void TwoEnds::receive(const Flight& flight) {
+  End& end = ends[flight.to];
+  end.due = now;
+  if (flight.is_detoured) return end.links.receive_report(flight.bytes, true);
+  if (ends[1 - flight.to].fibre.is_cut) return;
+  end.links.receive(flight.bytes, flight.tos, [&](ByteView record, const Crossing& /*crossing*/) {
+    Packet& packet = packet_in(record);
+    ++packet.arrivals;
+    packet.delay = now - packet.sent;
+  });
+}
+
+void TwoEnds::serve(int index) {
+  End& end = ends[index];
+  for (const Flight& flight : std::exchange(unread_[index], {})) receive(flight);
+  if (index == 0) enqueue_packets();
+  if (now < end.due) return;
+  end.due = end.links.advance();
+  if (end.longest_pause > 0ns) end.paused_until = now + random.between(0ms, end.longest_pause);
+  for (const ReturnedRecord& returned : end.links.take_returned()) {
+    Packet& packet = packet_in(returned.bytes);
+    if (returned.is_undelivered && is_only_way) {
+      queue(&packet - packets.data());
+      continue;
+    }
+    ++(returned.is_undelivered ? packet.taken_back : packet.given_up);
+  }
+  for (DetouredReport& report : end.links.take_detoured()) {
+    if (detour) in_flight_.push(now + *detour, {1 - index, std::move(report.datagram), 0, true});
+  }
+}
+
 void TwoEnds::step() {
   now += kStep;
   for (End& end : ends) end.links.set_time(now);
-  in_flight_.release(now, [&](const Flight& flight) {
-    End& end = ends[flight.to];
-    end.due = now;
-    if (flight.is_detoured) return end.links.receive_report(flight.bytes, true);
-    if (ends[1 - flight.to].fibre.is_cut) return;
-    end.links.receive(flight.bytes, flight.tos, [&](ByteView record, const Crossing& /*crossing*/) {
-      Packet& packet = packet_in(record);
-      ++packet.arrivals;
-      packet.delay = now - packet.sent;
-    });
-  });
+  in_flight_.release(now, [&](const Flight& flight) { unread_[flight.to].push_back(flight); });
   for (int index = 0; index < 2; ++index) {
-    End& end = ends[index];
-    if (now < end.due) continue;
-    end.due = end.links.advance();
-    for (const ReturnedRecord& returned : end.links.take_returned()) {
-      Packet& packet = packet_in(returned.bytes);
-      if (returned.is_undelivered && is_only_way) {
-        queue(&packet - packets.data(), returned.bytes.size() - sizeof(RecordHeader) - kTrailHopSize);
-        continue;
-      }
-      ++(returned.is_undelivered ? packet.taken_back : packet.given_up);
-    }
-    for (DetouredReport& report : end.links.take_detoured()) {
-      if (detour) in_flight_.push(now + *detour, {1 - index, std::move(report.datagram), 0, true});
-    }
+    if (now >= ends[index].paused_until) serve(index);
   }
 }
 

@@ -33,6 +33,7 @@ class TwoEnds {
   struct Packet {
     Instant sent;
     std::uint8_t tos = 0;
+    std::size_t size = 0;
     bool was_refused = false;
     bool was_marked = false;
     int arrivals = 0;
@@ -52,6 +53,8 @@ class TwoEnds {
     LinkTerms terms;
     Fibre fibre;  // Leaving this end.
     Instant due{};
+    Duration longest_pause{};  // On a crowded host, a worker sleeps for up to this long after each round.
+    Instant paused_until{};
     std::vector<std::pair<Instant, LinkVerdict>> verdicts;
 
     void install() { links.install(RouterId(index_ + 1), {{}, terms}); }
@@ -105,11 +108,16 @@ class TwoEnds {
   };
 
   void step();
-  void queue(std::uint32_t number, std::size_t size);
+  void serve(int index);
+  void receive(const Flight& flight);
+  void enqueue_packets();
+  void queue(std::uint32_t number);
   void carry(int from, ByteView datagram, std::uint8_t tos);
   Packet& packet_in(ByteView bytes);
 
   DelayLine<Flight> in_flight_;
+  std::array<std::vector<Flight>, 2> unread_;
+  std::size_t packets_enqueued_ = 0;
 };
 
 }  // namespace plantain

@@ -16,12 +16,13 @@ constexpr std::chrono::duration<double> kStallMemory = 2s;
 void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream::Progress& progress,
                                 Duration held, Instant now) {
   if (progress.answered)
-    note_answer(*progress.answered, progress.delivery.missing <= progress.delivery.arrived, now);
-  loss.add(progress.delivery.arrived, 0);
+    note_answer(*progress.answered, progress.delivery.missing <= progress.arrived, now);
+  loss.add(progress.arrived, 0);
   rate.note_delivery(progress.delivery);
   if (!progress.transit) return;
   silence.note_round_trip(now - progress.transit->sent - held);
   rate.note_transit(traffic_class, *progress.transit, now);
+  if (rate.found_full() == now) loss.forgive();
 }
 
 void LinkMonitor::note_poll(const OutboundStream::PollOutcome& outcome, Instant now) {
@@ -29,6 +30,7 @@ void LinkMonitor::note_poll(const OutboundStream::PollOutcome& outcome, Instant 
   silence.note_round_trip(now - outcome.sent);
   note_answer(outcome.sent, outcome.lost <= outcome.arrived, now);
   loss.add(outcome.arrived, 0);
+  rate.note_delivery(outcome.delivery);
   if (was_proven) note_losses(outcome.lost, now);
 }
 

@@ -82,8 +82,6 @@ void LinkQueues::guard(bool is_silent) {
   });
 }
 
-double LinkQueues::rate() const {
-  return std::min(capacity_, finder_.rate() > 0 ? finder_.rate() : kUnpaced);
-}
+double LinkQueues::rate() const { return std::min(capacity_, finder_.pace()); }
 
 }  // namespace plantain

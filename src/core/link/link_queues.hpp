@@ -50,7 +50,7 @@ class LinkQueues {
   void charge(std::size_t wire_bytes);
   // Decides which queues must drop or mark. What gathers while the link is silent is no sign that it is full.
   void guard(bool is_silent);
-  // Infinite unless it is configured or has been learnt.
+  // Infinite unless it is configured or the link seems full.
   double rate() const;
 
  private:

@@ -13,13 +13,20 @@ constexpr std::size_t kLossyPeriods = 3;
 
 }  // namespace
 
+void LossMeter::forgive() {
+  if (grade_ > 0) return;
+  for (Period& period : periods_) period.lost = 0;
+}
+
 void LossMeter::review() {
   Period total;
   std::size_t lossy_periods = 0;
+  std::uint64_t worst = 0;
   for (const Period& period : periods_) {
     total.arrived += period.arrived;
     total.lost += period.lost;
     lossy_periods += period.lost > 0;
+    worst = std::max(worst, period.lost);
   }
   present_ = (present_ + 1) % kPeriods;
   periods_[present_] = {};
@@ -28,8 +35,11 @@ void LossMeter::review() {
       total.lost == 0 ? 0 : static_cast<double>(total.lost) / static_cast<double>(total.lost + total.arrived);
   const unsigned measured =
       loss_ < kLossyShare ? 0 : std::min<unsigned>(std::log2(loss_ / kLossyShare) + 1, kWorstLossGrade);
+  const bool is_pattern =
+      lossy_periods >= kLossyPeriods &&
+      static_cast<double>(total.lost - worst) > static_cast<double>(total.arrived) * kLossyShare / 2;
   // Each change is flooded, so a grade falls only by two, or when the loss has all but ended.
-  if (measured > grade_ && lossy_periods >= kLossyPeriods) grade_ = measured;
+  if (measured > grade_ && is_pattern) grade_ = measured;
   if (measured > 0 && measured + 2 <= grade_) grade_ = measured;
   if (loss_ < kLossyShare / 4) grade_ = 0;
 }

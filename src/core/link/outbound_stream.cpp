@@ -120,7 +120,8 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
     KeptDatagram& datagram = buffer_[counter];
     datagram.state = State::kAccepted;
     progress.delivery.bytes += datagram.size;
-    ++progress.delivery.arrived;
+    ++progress.arrived;
+    progress.delivery.in_time += counter >= examined_ && datagram.attempts == 1;
     accepted_by_size_[datagram.size / size_step_] = now;
     progress.answered = std::max(progress.answered.value_or(Instant{}), datagram.sent);
     return true;
@@ -128,14 +129,17 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
   std::erase_if(missing_, resolve);
   for (const std::uint64_t last = ack.undescribed > 0 ? described : std::max(ack.highest, ack.fence);
        examined_ < last;) {
-    if (resolve(++examined_)) continue;
-    missing_.push_back(examined_);
-    ++progress.delivery.missing;
-    progress.delivery.last_missing = buffer_[examined_].sent;
+    if (!resolve(++examined_)) miss(examined_, progress.delivery);
   }
   if (ack.undescribed > 0) resolve(ack.highest);
   drop_resolved();
   return progress;
+}
+
+void OutboundStream::miss(std::uint64_t counter, RateFinder::Delivery& delivery) {
+  missing_.push_back(counter);
+  ++delivery.missing;
+  delivery.last_missing = buffer_[counter].sent;
 }
 
 Poll OutboundStream::poll(Instant now) {
@@ -153,10 +157,11 @@ std::optional<OutboundStream::PollOutcome> OutboundStream::note_answer(const Pol
   last_answer_ = answer;
   unanswered_poll_ = sent < last_poll_ ? last_poll_ : kNever;
   answered_ = std::max(answered_, sent);
+  PollOutcome outcome{sent, arrived, polls - arrived};
   while (ack.undescribed == 0 && examined_ + 1 < next_queued_ && buffer_[examined_ + 1].sent <= sent) {
-    missing_.push_back(++examined_);
+    miss(++examined_, outcome.delivery);
   }
-  return PollOutcome{sent, arrived, polls - arrived};
+  return outcome;
 }
 
 OutboundStream::Review OutboundStream::review(Duration wait, Duration lifetime, Instant now) {

@@ -46,6 +46,7 @@ class OutboundStream {
                    absl::FunctionRef<void(std::uint64_t counter, const KeptDatagram&)> seal);
 
   struct Progress {
+    std::size_t arrived = 0;
     RateFinder::Delivery delivery;
     std::optional<Instant> answered;  // When the latest of what is newly accepted was sent.
     std::optional<RateFinder::Transit> transit;
@@ -60,6 +61,7 @@ class OutboundStream {
     Instant sent;
     std::uint32_t arrived;
     std::uint32_t lost;
+    RateFinder::Delivery delivery;  // The data that it shows to be missing.
   };
   // After the acknowledgement that came with it. Null unless it is the newest.
   std::optional<PollOutcome> note_answer(const PollAnswer& answer, const Acknowledgement& ack);
@@ -93,6 +95,7 @@ class OutboundStream {
     return counter >= unresolved_ && !buffer_[counter].is_resolved();
   }
   bool is_too_large(const KeptDatagram& datagram) const;
+  void miss(std::uint64_t counter, RateFinder::Delivery& delivery);
   void withdraw(std::uint64_t counter, bool is_undelivered, Instant now);
   void return_spanning(std::uint64_t first, bool is_undelivered, Instant now);
   void drop_resolved();

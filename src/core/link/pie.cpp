@@ -42,10 +42,9 @@ void Pie::update(std::size_t queued_bytes, double rate, Instant now) {
 
   if (probability_ == 0 && std::max(delay, last_delay) < target / 2) {
     burst_allowance_ = kLongestBurst;
-  } else if (burst_allowance_ > 0ns) {
+  } else if (delay >= last_delay) {
     // Unlike the RFC: a backlog that is draining, as after a stall, is traffic that the link has room for.
-    burst_allowance_ =
-        std::min(burst_allowance_ + (delay < last_delay ? 1 : -1) * kUpdateInterval, kLongestBurst);
+    burst_allowance_ -= kUpdateInterval;
   }
   if (burst_allowance_ > 0ns) return;
   const double change = (kAlpha * (delay - target) + kBeta * (delay - last_delay)) * scale_for(probability_);

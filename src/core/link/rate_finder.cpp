@@ -1,5 +1,6 @@
 #include "core/link/rate_finder.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -9,41 +10,58 @@ namespace plantain {
 namespace {
 
 constexpr Duration kShortestRound = 20ms;
-constexpr std::size_t kFewestInRound = 8;
+constexpr double kFewestInRound = 8;
 // Half of the slowest link that is supported. Nothing is paced below it.
 constexpr double kSlowestPace = 500e3 / 8;
 // With the jitter, what a queue in the underlay may add to every class.
 constexpr Duration kStandingDelay = 1500us;
 constexpr int kClockDriftPart = 5000;
-// A trial drains the queue in about this long.
-constexpr Duration kDrainTime = 100ms;
-// A trial must expect so many losses before their absence tells anything.
-constexpr double kLossesToJudge = 6;
-constexpr Duration kLongestTrial = 600ms;
-// Less than this above the usual loss would take too long to try.
-constexpr double kUnusualLoss = 0.02;
+// A trial sends this part of what was delivered, or less, so as to drain the queue in about so many rounds.
+constexpr double kTrialPace = 0.9;
+constexpr double kDrainRounds = 4;
+// Evidence about loss, as the logarithm of its odds.
+constexpr double kConvincing = 4;
+constexpr Duration kLongestTrial = 200ms;
+constexpr Duration kSuspicionLasts = 300ms;
+// Less than this above the tolerated loss would take too long to try.
+constexpr double kUnusualLoss = 0.01;
+// So would this on a slow link, where even a short queue shows as delay.
+constexpr double kStrayLossesPerSecond = 20;
+constexpr double kLossMemory = 500;  // In datagrams.
 // Two findings agree, and a pace is still the link's rate, within this factor.
 constexpr double kSameRate = 1.25;
-constexpr double kSmallestStep = 0.004;
+constexpr double kOverrunLoss = 0.15;   // Of a pace that is that much too high, less a margin.
+constexpr double kSlowestGrowth = 0.1;  // Of a proven pace, in a second.
+constexpr double kLargestProvenStep = 0.03;
 constexpr Duration kFindingMemory = 10s;
 
-double share(std::size_t missing, std::size_t arrived) {
-  return static_cast<double>(missing) / static_cast<double>(std::max<std::size_t>(missing + arrived, 1));
-}
+bool is_same_rate(double a, double b) { return a < b * kSameRate && b < a * kSameRate; }
 
 }  // namespace
 
+void RateFinder::Tally::add(const Tally& other) {
+  bytes += other.bytes;
+  seconds += other.seconds;
+  in_time += other.in_time;
+  missing += other.missing;
+}
+
 void RateFinder::note_delivery(const Delivery& delivery) {
   if (!round_.first) return;
-  round_.bytes += delivery.bytes;
-  round_.arrived += delivery.arrived;
-  if (delivery.last_missing >= round_.begins) round_.missing += delivery.missing;
+  round_.bytes += static_cast<double>(delivery.bytes);
+  round_.in_time += static_cast<double>(delivery.in_time);
+  if (delivery.last_missing >= round_.begins) round_.missing += static_cast<double>(delivery.missing);
 }
 
 void RateFinder::start_afresh(Instant now) {
   round_ = {.begins = now};
   symptoms_in_a_row_ = 0;
-  lossy_spell_ = {};
+  end_spell();
+}
+
+void RateFinder::end_spell() {
+  spell_ = {};
+  excess_ = 0;
 }
 
 Duration RateFinder::delay_of(const Transit& transit) {
@@ -60,103 +78,147 @@ void RateFinder::note_transit(TrafficClass traffic_class, const Transit& transit
   if (!round_.first) round_.first = transit;
   std::optional<Duration>& least = round_.least_delay[raw(traffic_class)];
   least = std::min(least.value_or(delay), delay);
-  if (transit.sent < round_.first->sent + kShortestRound ||
-      round_.arrived + round_.missing < kFewestInRound) {
+  round_.greatest_delay = std::max(round_.greatest_delay, delay);
+  if (transit.sent < round_.first->sent + std::max(kShortestRound, 10 * jitter_) ||
+      round_.count() < kFewestInRound) {
     return;
   }
-
-  const Round round = std::exchange(round_, {.begins = round_.begins, .first = transit});
-  const Outcome outcome = outcome_of(round, transit);
-  *least_transit_ += std::min<Duration>(outcome.length, 1h) / kClockDriftPart / 1us;
-  if (trial_ ? judge_trial(round, outcome, now) : watch(round, outcome, now)) start_afresh(now);
+  const Round round = end_round(transit, now);
+  trial_ ? judge_trial(round, now) : watch(round, now);
 }
 
-RateFinder::Outcome RateFinder::outcome_of(const Round& round, const Transit& last) {
+RateFinder::Round RateFinder::end_round(const Transit& last, Instant now) {
+  Round round = std::exchange(round_, {.begins = round_.begins, .first = last});
   const Duration length = last.sent - round.first->sent;
   const Duration arriving =
       static_cast<std::int32_t>(last.arrival_microseconds - round.first->arrival_microseconds) * 1us;
-  const double rate = static_cast<double>(round.bytes) / (std::max(arriving, length / 2) / 1.0s);
+  round.seconds = std::max(arriving, length / 2) / 1.0s;
+  round.round_trips = (length / 1.0s) / (std::max(now - last.sent, length) / 1.0s);
+  // Bursts wait for the pace even when there is room. Then the rate delivered says nothing of the link's.
+  round.was_limited &= round.bytes * kSameRate > pace_ * (length / 1.0s) * (1 - round.loss());
   // An underlay may let one class pass the queue that the others stand in.
-  const Duration standing = **std::max_element(round.least_delay.begin(), round.least_delay.end());
-  lossy_spell_.arrived += round.arrived;
-  lossy_spell_.missing += round.missing;
-  const auto count = static_cast<double>(lossy_spell_.arrived + lossy_spell_.missing);
-  const double excess = static_cast<double>(lossy_spell_.missing) - count * (usual_loss_ + kUnusualLoss);
-  if (excess <= 0) lossy_spell_ = {};
-  return {
-      .rate = rate,
-      .loss = share(lossy_spell_.missing, lossy_spell_.arrived),
-      .standing_delay = standing,
-      .length = length,
-      .is_queueing = standing > kStandingDelay + 3 * jitter_ && rate * (standing / 1.0s) > 2 * kUsualDatagram,
-      .is_dropping = round.missing > 0 && excess > 1.5 + 3 * std::sqrt(count * usual_loss_)};
+  const Duration delay = **std::max_element(round.least_delay.begin(), round.least_delay.end());
+  if (delay > kStandingDelay + 2 * jitter_ && round.rate() * (delay / 1.0s) > 2 * kUsualDatagram)
+    round.standing_delay = delay;
+  *least_transit_ += std::min<Duration>(length, 1h) / kClockDriftPart / 1us;
+  return round;
 }
 
-bool RateFinder::watch(const Round& round, const Outcome& outcome, Instant now) {
-  if (!(outcome.is_queueing || outcome.is_dropping) || outcome.rate < kSlowestPace) {
+void RateFinder::watch(const Round& round, Instant now) {
+  const bool is_pressing = is_pace_proven() && round.was_limited;
+  const bool is_queueing = round.standing_delay > 0ns;
+  const bool met_a_queue = round.rate() * ((round.greatest_delay - 2 * jitter_) / 1.0s) > kUsualDatagram;
+  spell_.add(round);
+  excess_ += round.missing - round.count() * (tolerated_loss_ + kUnusualLoss) -
+             (met_a_queue ? 0 : kStrayLossesPerSecond * round.seconds);
+  const double chance = (met_a_queue && is_pressing && pace_ > ceiling_ / kTrialPace ? 0.5 : 2.5) +
+                        2 * std::sqrt(spell_.count() * tolerated_loss_);
+  const bool is_dropping = round.missing > 0 && excess_ > chance;
+  const bool can_slow_down = round.rate() >= kSlowestPace;
+  const bool is_unexplained = tolerated_loss_ < kUnusualLoss && (excess_ > 0 || pace_ != kUnpaced);
+  if (can_slow_down && (is_pressing || is_queueing || is_unexplained))
+    suspicious_until_ = now + kSuspicionLasts;
+  if (!(is_queueing || is_dropping) || !can_slow_down) {
     symptoms_in_a_row_ = 0;
-    if (round.missing == 0) usual_loss_ *= std::pow(1 - usual_loss_ / 8, round.arrived);
-    speed_up(round, outcome, now);
-    return false;
+    if (excess_ <= 0) end_spell();
+    recent_loss_ += (round.loss() - recent_loss_) * std::min(round.count() / kLossMemory, 1.0);
+    tolerated_loss_ = std::min(tolerated_loss_, 4 * recent_loss_);
+    return speed_up(round, now);
   }
-  if (++symptoms_in_a_row_ < 2 && !(is_pace_proven() && round.was_limited)) return false;
-  trial_ = Trial{.symptom = outcome, .earlier_pace = pace_, .began = now};
-  const double drain = outcome.standing_delay / std::chrono::duration<double>(kDrainTime);
-  pace_ = std::max(std::min(outcome.rate, pace_) * std::clamp(1 - drain, 0.5, 0.9), kSlowestPace);
-  return true;
+  if (++symptoms_in_a_row_ < 2 && !is_pressing) return;
+
+  // A second queue at the same rate, behind a higher pace, is proof that need not wait for the trial.
+  is_confirmed_ |= is_queueing && round.was_limited && is_same_rate(spell_.rate(), ceiling_);
+  trial_ = Trial{.symptom = spell_,
+                 .is_for_loss = is_dropping,
+                 .was_overrun = round.was_limited && round.loss() > own_loss() + kOverrunLoss,
+                 .may_go_slower = is_queueing || is_confirmed_,
+                 .earlier_pace = pace_,
+                 .began = now};
+  const double drain = (round.standing_delay / 1.0s) / (kDrainRounds * round.seconds / round.round_trips);
+  set_pace(std::min(spell_.rate() / (1 - own_loss()), pace_) * std::clamp(1 - drain, 0.5, kTrialPace), now);
 }
 
-bool RateFinder::judge_trial(const Round& round, const Outcome& outcome, Instant now) {
+// The pace rises while it is in use, in ever larger steps, and is lifted once the finding is stale.
+void RateFinder::speed_up(const Round& round, Instant now) {
+  if (round.rate() > ceiling_ * kSameRate * kSameRate) is_confirmed_ = false;
+  if (!round.was_limited && now < found_ + kFindingMemory) return;
+  pace_ *= std::pow(1 + step_, round.round_trips);
+  step_ = std::min(step_ * std::pow(1.3, round.round_trips), is_pace_proven() ? kLargestProvenStep : 1);
+  if (pace_ > 3 * ceiling_ && !round.was_limited) pace_ = kUnpaced;
+}
+
+void RateFinder::set_pace(double pace, Instant now) {
+  pace_ = std::max(pace, kSlowestPace);
+  start_afresh(now);
+}
+
+void RateFinder::judge_trial(const Round& round, Instant now) {
   Trial& trial = *trial_;
-  trial.arrived += round.arrived;
-  trial.missing += round.missing;
-  const double loss = share(trial.missing, trial.arrived);
-  bool is_cured = true;
-  if (trial.symptom.is_dropping) {
-    const double expected = static_cast<double>(trial.arrived + trial.missing) * trial.symptom.loss;
-    if (expected < kLossesToJudge && now < trial.began + kLongestTrial) return false;
-    is_cured = loss - usual_loss_ <= (trial.symptom.loss - usual_loss_) / 3;
+  trial.result.add(round);
+  // While the queue stands, the link works as fast as it can.
+  if (round.standing_delay > 0ns) trial.symptom.add({round.bytes, round.seconds});
+  const Outcome of_loss = trial.is_for_loss ? loss_outcome(now) : Outcome::kCured;
+  const Outcome outcome = of_loss == Outcome::kCured ? delay_outcome(round) : of_loss;
+  if (outcome == Outcome::kOpen) return;
+  // The rate may have been overestimated, or others may have taken the room.
+  if (outcome == Outcome::kPersists && std::exchange(trial.may_go_slower, false)) {
+    trial.began = now;
+    trial.result = {};
+    trial.least_delay.reset();
+    return set_pace(pace_ * 0.6, now);
   }
-  if (is_cured && outcome.is_queueing) {
-    const std::optional<Duration> last = std::exchange(trial.last_delay, outcome.standing_delay);
-    if (!last || outcome.standing_delay < *last - outcome.length / 50) return false;
-    *least_transit_ += outcome.standing_delay / 1us;
-    is_cured = false;
+  if (of_loss == Outcome::kPersists) {
+    trial.result.add(trial.symptom);
+    tolerate(trial.result.loss());
   }
-  usual_loss_ = std::min(loss, 0.9);
-  if (is_cured) {
-    const double found = std::min(trial.symptom.rate / (1 - usual_loss_), trial.earlier_pace);
-    is_confirmed_ = found < ceiling_ * kSameRate && ceiling_ < found * kSameRate;
-    step_ = is_confirmed_ ? kSmallestStep : kSameRate - 1;
-    pace_ = ceiling_ = found;
-    found_ = now;
+  if (outcome == Outcome::kCured) {
+    note_full(round, now);
   } else {
-    pace_ = trial.earlier_pace;
+    *least_transit_ += round.standing_delay / 1us;
+    suspicious_until_ = {};
+    set_pace(is_confirmed_ ? trial.earlier_pace : kUnpaced, now);
   }
   trial_.reset();
-  return true;
 }
 
-// A proven pace creeps up only while it is in use, in ever larger steps. Any other is soon lifted altogether.
-void RateFinder::speed_up(const Round& round, const Outcome& outcome, Instant now) {
-  if (outcome.rate > ceiling_ * kSameRate * kSameRate) is_confirmed_ = false;
-  if (round.was_limited || !is_pace_proven() || now > found_ + kFindingMemory) {
-    pace_ *= 1 + step_;
-    step_ = std::min(step_ * 1.3, kSameRate - 1);
-  }
-  if (pace_ < 3 * ceiling_) return;
-  pace_ = kUnpaced;
-  if (!is_confirmed_) ceiling_ = 0;
+// Wald's sequential test: has the loss stayed, or is seven eighths of its rise gone?
+RateFinder::Outcome RateFinder::loss_outcome(Instant now) const {
+  const double stayed = std::min(trial_->symptom.loss(), 0.9);
+  const double gone = own_loss() + (stayed - own_loss()) / 8;
+  const double evidence = trial_->result.missing * std::log(stayed / gone) +
+                          trial_->result.in_time * std::log((1 - stayed) / (1 - gone));
+  if (std::abs(evidence) < kConvincing && now < trial_->began + kLongestTrial) return Outcome::kOpen;
+  return evidence < -kConvincing / 2 || trial_->result.missing == 0 ? Outcome::kCured : Outcome::kPersists;
 }
 
-bool RateFinder::suspects_congestion(Instant now) const {
-  return symptoms_in_a_row_ > 0 || trial_ || (ceiling_ > 0 && now < found_ + kLongestTrial) ||
-         (is_pace_proven() && round_.was_limited);
+RateFinder::Outcome RateFinder::delay_outcome(const Round& round) {
+  if (round.standing_delay == 0ns) return Outcome::kCured;
+  const std::optional<Duration> before = std::exchange(trial_->least_delay, round.standing_delay);
+  const bool is_draining = !before || (*before - round.standing_delay) / 1.0s > round.seconds / 50;
+  return is_draining ? Outcome::kOpen : Outcome::kPersists;
+}
+
+void RateFinder::note_full(const Round& round, Instant now) {
+  const double found = std::min(trial_->symptom.rate() / (1 - own_loss()), trial_->earlier_pace);
+  // The first proof is that a much higher pace delivered no more.
+  is_confirmed_ = (is_confirmed_ || trial_->was_overrun) && is_same_rate(found, ceiling_);
+  step_ = is_confirmed_ ? kSlowestGrowth * round.seconds : kSameRate - 1;
+  ceiling_ = found;
+  found_ = now;
+  suspicious_until_ = now + kSuspicionLasts;
+  set_pace(found, now);
+}
+
+// A wide margin is safe: on a full link repairs add to the load, so the loss soon outgrows it.
+void RateFinder::tolerate(double loss) {
+  recent_loss_ = std::min(std::max(loss, own_loss()), 0.8);
+  tolerated_loss_ = std::max(tolerated_loss_, std::min(2 * recent_loss_, (1 + 2 * recent_loss_) / 3));
 }
 
 bool RateFinder::is_pace_proven() const {
   return is_confirmed_ &&
-         (trial_ ? trial_->symptom.rate * kSameRate > ceiling_ : pace_ < ceiling_ * kSameRate);
+         (trial_ ? trial_->symptom.rate() * kSameRate > ceiling_ : pace_ < ceiling_ * kSameRate);
 }
 
 }  // namespace plantain

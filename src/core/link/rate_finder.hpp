@@ -1,7 +1,7 @@
 // Finds the rate of a link that is full (rule L6). A standing queue or a rise in loss is only a symptom,
 // which a longer route or a bad fibre gives too. So the sender slows down for a trial: if the symptom ends,
 // the link was full at the rate that it delivered; if not, the symptom is the link's own and becomes the
-// baseline.
+// baseline. See journal/congestion.md.
 #pragma once
 
 #include <array>
@@ -17,7 +17,8 @@ class RateFinder {
   // What one acknowledgement told.
   struct Delivery {
     std::size_t bytes = 0;
-    std::size_t arrived = 0;
+    // Of first attempts only, whose fate is known at once either way.
+    std::size_t in_time = 0;
     std::size_t missing = 0;
     Instant last_missing{};  // When the latest of those was sent.
   };
@@ -40,48 +41,71 @@ class RateFinder {
   // Whether what waits behind the pace is more than the link can carry, and not the cost of a false alarm.
   bool is_pace_proven() const;
   // Whether present losses may be the sender's own doing.
-  bool suspects_congestion(Instant now) const;
+  bool suspects_congestion(Instant now) const { return trial_ || now < suspicious_until_; }
+  // When the link was last found full.
+  Instant found_full() const { return found_; }
   Duration jitter() const { return jitter_; }
 
  private:
-  struct Round : Delivery {
+  // Of one round or several.
+  struct Tally {
+    double bytes = 0;
+    double seconds = 0;  // That those took to arrive.
+    double in_time = 0;
+    double missing = 0;
+
+    void add(const Tally& other);
+    double count() const { return in_time + missing; }
+    double loss() const { return missing / std::max(count(), 1.0); }
+    double rate() const { return bytes / seconds; }
+  };
+  struct Round : Tally {
     Instant begins{};  // Datagrams sent earlier do not count.
     std::optional<Transit> first;
     std::array<std::optional<Duration>, kTrafficClasses> least_delay;
+    Duration greatest_delay{};
     bool was_limited = false;
-  };
-  struct Outcome {
-    double rate;
-    double loss;
-    Duration standing_delay;
-    Duration length;
-    bool is_queueing;
-    bool is_dropping;
+    // Once it has ended:
+    Duration standing_delay{};  // Zero unless it is more than noise.
+    double round_trips = 0;     // Its length, up to 1.
   };
   struct Trial {
-    Outcome symptom;
+    Tally symptom;
+    bool is_for_loss;
+    bool was_overrun;  // The pace was in use, and the link clearly fell short of it.
+    bool may_go_slower;
     double earlier_pace;
     Instant began;
-    std::size_t arrived = 0;
-    std::size_t missing = 0;
-    std::optional<Duration> last_delay;
+    Tally result;
+    std::optional<Duration> least_delay;
   };
+  enum class Outcome : std::uint8_t { kOpen, kCured, kPersists };
 
   Duration delay_of(const Transit& transit);
-  Outcome outcome_of(const Round& round, const Transit& last);
-  // Each returns whether it has lowered or restored the pace.
-  bool watch(const Round& round, const Outcome& outcome, Instant now);
-  bool judge_trial(const Round& round, const Outcome& outcome, Instant now);
-  void speed_up(const Round& round, const Outcome& outcome, Instant now);
+  Round end_round(const Transit& last, Instant now);
+  void watch(const Round& round, Instant now);
+  void end_spell();
+  void speed_up(const Round& round, Instant now);
+  void set_pace(double pace, Instant now);
+
+  void judge_trial(const Round& round, Instant now);
+  Outcome loss_outcome(Instant now) const;
+  Outcome delay_outcome(const Round& round);
+  void note_full(const Round& round, Instant now);
+  void tolerate(double loss);
+  double own_loss() const { return std::min(recent_loss_, tolerated_loss_); }
 
   Round round_;
   std::optional<std::uint32_t> least_transit_;  // In microseconds, and with the two clocks' difference.
   std::array<Duration, kTrafficClasses> last_delay_{};
   Duration jitter_{};
-  double usual_loss_ = 0;  // Only a trial can raise it.
-  Delivery lossy_spell_;   // Since the loss was last about usual.
+  double recent_loss_ = 0;
+  double tolerated_loss_ = 0;  // Only a trial can raise it.
 
+  Tally spell_;        // Since the last round that showed neither a queue nor more loss than is tolerated.
+  double excess_ = 0;  // Of its losses.
   int symptoms_in_a_row_ = 0;
+  Instant suspicious_until_{};
   std::optional<Trial> trial_;
 
   double pace_ = kUnpaced;
