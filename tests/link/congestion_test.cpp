@@ -10,6 +10,15 @@ constexpr std::uint8_t kVoice = 46 << 2;
 // What is left of a link for packets of 1,200 bytes.
 constexpr double kPayloadShare = 0.935;
 
+double delivered_mbps(const TwoEnds& pair, Instant from, Duration time) {
+  double bits = 0;
+  for (const TwoEnds::Packet& packet : pair.packets) {
+    const Instant arrived = packet.sent + packet.delay;
+    if (arrived >= from && arrived < from + time) bits += 8.0 * packet.size * packet.arrivals;
+  }
+  return bits / static_cast<double>(time / 1us);
+}
+
 // Mbit/s, the underlay's queue and one-way delay in ms, and whether the capacity is configured.
 class FullLink : public testing::TestWithParam<std::tuple<double, int, int, bool>> {
  protected:
@@ -38,7 +47,7 @@ TEST_P(FullLink, StaysUpCarriesItsRateAndLosesInOurQueue) {
   EXPECT_NEAR(static_cast<double>(pair.ends[0].gauge(LinkGauge::kSentBytesPerSecond)) * 8e-6 * kPayloadShare,
               capacity, capacity / 2);
   pair.run_for(1s);
-  EXPECT_GE(pair.delivered_share(steady) * 1.5, 0.9);
+  EXPECT_GE(delivered_mbps(pair, steady, 5s), 0.9 * capacity);
   EXPECT_LE(pair.ends[0].count(LinkEvent::kRepairs) - repairs,
             (pair.ends[0].count(LinkEvent::kDatagramsSent) - sent) / 30);
   EXPECT_FALSE(pair.was_ever_costed_out());
@@ -108,7 +117,7 @@ TEST(Congestion, RandomLossDoesNotWearDownAFullLinksPace) {
     const Instant lossy = pair.now;
     pair.offer(15, 8s);
     pair.run_for(1s);
-    EXPECT_GE(pair.delivered_share(lossy) * 15, 0.9 * 10 * kPayloadShare * (1 - loss)) << loss;
+    EXPECT_GE(delivered_mbps(pair, lossy, 8s), 0.9 * 10 * kPayloadShare * (1 - loss)) << loss;
   }
 }
 
