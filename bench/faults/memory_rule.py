@@ -1,15 +1,17 @@
-"""Judges a soak's memory. A router's live bytes are those of its heap and its link buffers together.
+"""Judges a soak's memory. A router's live bytes are those of its heap, link buffers included.
 
 - They must not grow. Each router's least in the last of the scenario's traffic.rests is compared with its
   least in the first. A rest may free what has grown, so its median in the last quarter of the load between
   the two is also compared with that in the first quarter. Memory has grown if, by either, the mean legacy or
   upgraded router gained over 8 bytes for each change in between, or at rest any one router gained over 15.
-- In every sample a router is within 7 MiB resident, its link buffers apart, and those are within their limit.
+- In every sample a router is within 7 MiB resident, its link buffers apart, and those are within the limit
+  that docs/limits.md gives for what it has lately sent.
 
 A restart would reset what a router has leaked, so only processes that live through the whole run are judged
 for growth, and they must be 95% of the routers.
 """
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from statistics import mean, median
 from typing import Any
@@ -25,9 +27,12 @@ FEWEST_SAMPLES = 3
 FEWEST_CHANGES = 1000
 ROWS = 10
 
-
-def link_buffer_limit(ports: int) -> int:
-    return ports * MIB
+CLASSES = 4
+IDLE_STREAM_BYTES = 132 << 10  # Two blocks and their index.
+BYTES_AROUND_A_PACKET = 256
+PACKING = 1.25
+# A datagram is kept for a second and two round trips, and its block for up to two seconds more.
+BUFFER_MEMORY_S = 4
 
 
 @dataclass(frozen=True)
@@ -39,10 +44,12 @@ class Reading:
     heap: int
     link_buffers: int
     resident: int
+    packets_sent: int  # On links, since it started.
+    bytes_sent: int
 
     @property
-    def live(self) -> int:
-        return self.heap + self.link_buffers
+    def buffered_ever(self) -> int:
+        return round(PACKING * self.bytes_sent) + BYTES_AROUND_A_PACKET * self.packets_sent
 
 
 @dataclass(frozen=True)
@@ -58,7 +65,7 @@ def during(surveys: list[Survey], start: float, end: float) -> list[Survey]:
 def gains(before: list[Survey], after: list[Survey], routers: set[int],
           of: Callable[[list[int]], float]) -> dict[int, float]:
     def live(surveys: list[Survey], router: int) -> float:
-        return of([survey.routers[router].live for survey in surveys])
+        return of([survey.routers[router].heap for survey in surveys])
 
     return {router: live(after, router) - live(before, router) for router in routers}
 
@@ -76,17 +83,35 @@ def has_grown(how: str, gained: dict[int, float], who: dict[int, Reading], chang
     return grew
 
 
+def link_buffer_limit(now: Reading, earlier: Reading | None) -> int:
+    """For one worker. `earlier` is from at least BUFFER_MEMORY_S before, if the process is that old."""
+    return now.ports * CLASSES * IDLE_STREAM_BYTES + now.buffered_ever - (earlier.buffered_ever if earlier else 0)
+
+
+def with_limits(surveys: list[Survey]) -> Iterator[tuple[Reading, int]]:
+    earlier: dict[int, Reading] = {}
+    waiting = deque(surveys)
+    for survey in surveys:
+        while waiting[0].at <= survey.at - BUFFER_MEMORY_S:
+            earlier |= waiting.popleft().routers
+        for pid, reading in survey.routers.items():
+            yield reading, link_buffer_limit(reading, earlier.get(pid))
+
+
+def link_buffers_are_too_large(surveys: list[Survey]) -> bool:
+    fullest, limit = max(with_limits(surveys), key=lambda each: each[0].link_buffers / max(each[1], 1))
+    print(f"link buffers are {'OVER' if fullest.link_buffers > limit else 'within'} their limit: "
+          f"at the nearest {fullest.link_buffers / MIB:.2f} of {limit / MIB:.2f} MiB ({fullest.name})")
+    return fullest.link_buffers > limit
+
+
 def is_too_large(surveys: list[Survey]) -> bool:
     readings = [reading for survey in surveys for reading in survey.routers.values()]
     largest = max(readings, key=lambda reading: reading.resident - reading.link_buffers)
     resident = largest.resident - largest.link_buffers
     print(f"resident size is {'OVER' if resident > MOST_RESIDENT_BYTES else 'within'} its limit: "
           f"at most {resident / MIB:.2f} MiB ({largest.name})")
-    fullest = max(readings, key=lambda reading: reading.link_buffers - link_buffer_limit(reading.ports))
-    limit = link_buffer_limit(fullest.ports)
-    print(f"link buffers are {'OVER' if fullest.link_buffers > limit else 'within'} their limit: "
-          f"at the nearest {fullest.link_buffers / MIB:.2f} of {limit / MIB:.2f} MiB ({fullest.name})")
-    return resident > MOST_RESIDENT_BYTES or fullest.link_buffers > limit
+    return link_buffers_are_too_large(surveys) or resident > MOST_RESIDENT_BYTES
 
 
 def print_course(surveys: list[Survey], routers: set[int], duration: float) -> None:
@@ -94,7 +119,7 @@ def print_course(surveys: list[Survey], routers: set[int], duration: float) -> N
     for row in range(ROWS):
         start, end = duration * row / ROWS, duration * (row + 1) / ROWS
         if readings := [survey.routers[pid] for survey in during(surveys, start, end) for pid in routers]:
-            print(f"{end:8.0f} {mean(reading.live for reading in readings) / 1024:16.1f} "
+            print(f"{end:8.0f} {mean(reading.heap for reading in readings) / 1024:16.1f} "
                   f"{mean(reading.resident for reading in readings) / 1024:20.1f}")
 
 

@@ -10,12 +10,15 @@ import os
 import subprocess
 import sys
 import tomllib
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
 from fleet import REPOSITORY, Lab, Sample
+from memory_rule import MIB, Survey, link_buffers_are_too_large
+from soak import read_router
 
 LEAST_OVERLOAD = 2
 MOST_MIB = 7
@@ -46,15 +49,26 @@ def slowed(pid: int, forwarding_thread: int) -> Iterator[None]:
             rival.kill()
 
 
-def largest_router_mib(lab: Lab, slow_hub: bool) -> float:
-    largest = 0
+def watch(lab: Lab, slow_hub: bool) -> list[Survey]:
+    surveys = []
     with ExitStack() as stack:
         for sample in lab.samples(0.25):
-            largest = max(largest, *sample.kib.values())
+            readings = {pid: read_router(pid, kib, 0) for pid, kib in sample.kib.items()}
+            surveys.append(Survey(sample.at, {pid: reading for pid, reading in readings.items() if reading}))
             if slow_hub and (hub := forwarding_thread_of_hub(sample)):
                 stack.enter_context(slowed(*hub))
                 slow_hub = False
-    return largest / 1024
+    return surveys
+
+
+def largest_router_mib(surveys: list[Survey]) -> float:
+    """Link buffers apart. Their peak counts, since the pages of freed ones may stay."""
+    courses = defaultdict(list)
+    for survey in surveys:
+        for pid, reading in survey.routers.items():
+            courses[pid].append(reading)
+    return max(max(each.resident for each in course) - max(each.link_buffers for each in course)
+               for course in courses.values()) / MIB
 
 
 def rate(report: dict[str, Any], what: str, start: float, end: float) -> float:
@@ -85,12 +99,14 @@ def main() -> int:
     arguments = parser.parse_args()
 
     lab = Lab(arguments.build, arguments.scenario, arguments.out)
-    mib = largest_router_mib(lab, arguments.slow_hub)
+    surveys = watch(lab, arguments.slow_hub)
     if lab.process.returncode != 0:
         return lab.process.returncode
+    mib = largest_router_mib(surveys)
+    overfull = link_buffers_are_too_large(surveys)
     found = figures(lab.report(), arguments.scenario) | {"largest_router_mib": round(mib, 2)}
     print(json.dumps(found))
-    return int(found["overload"] < LEAST_OVERLOAD or found["false_link_downs"] > 0 or mib > MOST_MIB)
+    return int(found["overload"] < LEAST_OVERLOAD or found["false_link_downs"] > 0 or mib > MOST_MIB or overfull)
 
 
 if __name__ == "__main__":

@@ -44,17 +44,19 @@ def ask(pid: int, command: str) -> Any:
         os.close(folder)
 
 
-def read_router(pid: int, resident_kib: int) -> Reading | None:
+def read_router(pid: int, resident_kib: int, cache_bytes: int = FULL_THREAD_CACHE_BYTES) -> Reading | None:
     """None if it is starting, stopping or paused."""
     try:
         threads = len(os.listdir(f"/proc/{pid}/task"))
-        counters, status = ask(pid, "counters"), ask(pid, "status")
+        counters, status, ports = (ask(pid, command) for command in ("counters", "status", "neighbors"))
     except (OSError, LookupError, ValueError):
         return None
-    memory = counters | counters["memory"]
+    memory = counters["memory"]
     return Reading(status["name"], status["mode"], status["ports"], heap=memory["live_heap_bytes"],
-                   link_buffers=memory.get("link_buffer_bytes", 0),
-                   resident=resident_kib * 1024 + threads * FULL_THREAD_CACHE_BYTES)
+                   link_buffers=memory["link_buffer_bytes"],
+                   resident=resident_kib * 1024 + threads * cache_bytes,
+                   packets_sent=sum(port["counters"]["packets_out"] for port in ports),
+                   bytes_sent=sum(port["counters"]["bytes_out"] for port in ports))
 
 
 def traffic_has_started(lab: Lab) -> bool:

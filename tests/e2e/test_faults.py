@@ -14,7 +14,7 @@ SCENARIOS = sorted((Path(__file__).resolve().parents[2] / "scenarios" / "faults"
 
 # As in src/lab/trace/records.hpp.
 ControlRecord = namedtuple("ControlRecord", "time sequence hash origin part kind port was now")
-LINK_CHANGED, ADVERT_STORED, DOWN, SYNCING = 1, 2, 0, 1
+LINK_CHANGED, ADVERT_STORED, DOWN, SYNCING, LOSSY = 1, 2, 0, 1, 3
 
 
 @pytest.fixture(scope="module")
@@ -43,8 +43,10 @@ def test_every_promise_is_judged_and_holds(runs, scenario):
 
 def test_a_lossy_link_is_used_when_it_is_the_only_way(runs):
     report = report_of(runs, "lossy-last-resort")
-    assert report["drops"]["impaired_link"]["stable"] > 0
-    assert not any(report["drops"].get(reason, {}).get("stable") for reason in ("no_prefix", "no_route"))
+    assert report["packets"]["unreachable"] == 0
+    assert {reason: count["stable"] for reason, count in report["drops"].items() if count["stable"]} == {}
+    assert any(record.kind == LINK_CHANGED and record.now == LOSSY
+               for record in lives_of(runs, "lossy-last-resort", 4)[0])
 
 
 def test_a_router_offered_twice_what_it_can_carry_drops_only_data(repository, bin_dir, tmp_path):

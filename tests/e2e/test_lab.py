@@ -59,7 +59,7 @@ def test_two_labs_at_once_judge_every_promise(bin_dir, repository, tmp_path):
         assert_all_judged_and_held(report)
         assert (report["routers"], report["upgraded"], report["flows"]) == (12, 6, 20000)
         assert report["packets"]["traced"] == report["packets"]["sent"]
-        assert report["outage_ms"]["link_cut"]["max"] > 0
+        assert report["disruption_ms"]["link_cut"]["max"] > 0
 
 
 def test_every_other_event_reaches_the_routers(plantain, repository, tmp_path):

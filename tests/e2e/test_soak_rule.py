@@ -39,10 +39,12 @@ def verdict(load):
     rule = load("memory_rule")
 
     def judge(heap=lambda router, at: HEAP, buffers=lambda router, at: 0, resident=lambda router, at: 3 * MIB,
-              pid=lambda router, at: router, until=SOAK["duration_s"], scenario=SOAK, changes_at=CHANGES_AT):
+              pid=lambda router, at: router, until=SOAK["duration_s"], scenario=SOAK, changes_at=CHANGES_AT,
+              sent=lambda at: 0):
         return rule.judge([rule.Survey(at, {
             pid(router, at): rule.Reading(str(router), "legacy" if router % 5 else "multipath", 4,
-                                          heap(router, at), buffers(router, at), resident(router, at))
+                                          heap(router, at) + buffers(router, at), buffers(router, at),
+                                          resident(router, at), packets_sent=0, bytes_sent=sent(at))
             for router in range(40)}) for at in range(0, until, 7)], scenario, changes_at)
     return judge
 
@@ -80,16 +82,27 @@ def test_link_buffers_count_as_growth(verdict):
     assert verdict(buffers=lambda router, at: 16 * changes(at)) == FAILED
 
 
-def test_one_sample_over_7_mib_fails_unless_link_buffers_within_their_limit_explain_it(verdict, load):
+def test_one_sample_over_7_mib_fails_unless_link_buffers_within_their_limit_explain_it(verdict):
     def once(size):
         return lambda router, at: size * (router == 3 and at == 700)
 
-    limit = load("memory_rule").link_buffer_limit(4)
+    limit = 4 * 4 * 132 * KIB
     assert verdict(resident=once(7 * MIB)) == FLAT
     assert verdict(resident=once(7 * MIB + 1)) == FAILED
     assert verdict(resident=once(7 * MIB + limit), buffers=once(limit)) == FLAT
     assert verdict(resident=once(7 * MIB + limit + 1), buffers=once(limit)) == FAILED
     assert verdict(resident=once(7 * MIB + limit + 1), buffers=once(limit + 1)) == FAILED
+
+
+@pytest.mark.parametrize("sent_at, expected", [(699, FLAT), (690, FAILED)])
+def test_only_recent_traffic_explains_large_link_buffers(verdict, sent_at, expected):
+    assert verdict(buffers=lambda router, at: 20 * MIB * (at == 700),
+                   sent=lambda at: 20 * MIB * (at > sent_at)) == expected
+
+
+def test_link_buffers_that_shrink_hide_no_more_than_their_own_size(verdict):
+    assert verdict(lambda router, at: HEAP + 32 * changes(at),
+                   buffers=lambda router, at: 16 * (changes(SOAK["duration_s"]) - changes(at))) == FAILED
 
 
 @pytest.mark.parametrize("restarted, expected", [(2, FAILED), (3, NOT_JUDGED)])
@@ -113,4 +126,4 @@ def test_the_soak_reads_every_router_of_a_lab(load, bin_dir, tmp_path):
         lab.process.wait(30)
     assert len({reading.name for reading in readings}) == 12
     assert {reading.mode for reading in readings} == {"legacy", "multipath"}
-    assert all(20 * KIB < reading.heap < reading.resident for reading in readings)
+    assert all(20 * KIB < reading.heap - reading.link_buffers < reading.resident for reading in readings)
