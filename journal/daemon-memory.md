@@ -13,8 +13,8 @@ Spares still expire by the count of changes, and lists still shrink, because tho
 | | |
 | --- | --- |
 | Heap | `memory.live_heap_bytes` of the counters: `uordblks + hblkhd` of `mallinfo2`, so all threads' heaps and malloc's own mappings, with block headers |
-| Link buffers | `link_buffer_bytes`, at the top of the counters or under `memory`; 0 if it is absent |
-| Live | Their sum. A link buffer on the heap counts twice, which only makes the rule stricter |
+| Link buffers | `memory.link_buffer_bytes` |
+| Live | The heap, which holds the link buffers. Adding them again was thought to be stricter, but a fall in them then hid a leak of twice its size |
 | Resident | PSS, plus 235 KiB for each thread |
 | Changes | The events in the lab's report, by their times. A change and its repair are two |
 
@@ -29,7 +29,7 @@ Counting in `operator new` would need no such setting, but would miss what C lib
 | Growth at rest | Each router's least live bytes in the last rest and in the first | 8 bytes for each change between them, in the mean legacy router or the mean upgraded one; 15 in any one router |
 | Growth under load | Its median in the last and first quarters of the load between those rests | 8 bytes for each change between the quarters' middles, in either mean |
 | Resident size | Every sample of every router, less its link buffers | 7 MiB |
-| Link buffers | Every sample | `link_buffer_limit(ports)` |
+| Link buffers | Every sample | 132 KiB for each port and class, plus 1.25 times the bytes and 256 for each packet that the router sent since a sample at least 4 s before |
 
 Growth is not judged with under 3 samples in one of those four spans, under 1,000 changes between the quarters, or under 95% of the routers in all of the spans' samples as the same process.
 
@@ -51,6 +51,9 @@ trace it. On a host that stalls more, they could fail the small scenario; the fu
 
 Corvel ran once, for 250 s at 10 changes and 100,000 packets a second, on the same starved machine. The largest router was at 6.74 MiB with the caches' bound added (the lab read 4.8 MiB of PSS), and the mean at 3.5. Growth was
 not judged, since asking 420 routers in turn left two samples in the first rest; they are now asked 32 at a time. Between the rests the mean legacy heap went from 392 to 396 KiB, and the upgraded from 790 to 798. The full soak has not run under this rule.
+
+With acknowledged links the small soak ran once, at a load of up to 360, and failed twice over. One router stayed at 12.1 MiB resident from a stall on, with 4 KiB of link buffers at rest: its live bytes
+came back, but glibc kept the pages. Another held 247 KiB more at the last rest than at the first, which was not traced. Link buffers reached 2.4 MiB of a limit of 10.4.
 
 In CI, `test_soak_rule.py` puts made-up samples through the rule and reads a real lab once. `test_memory.py` takes the least gain of real routers over four rounds, since a leak gains in every round and a queue only in some.
 Its first draft passed with the planted leak: a hundred quick cost changes were flooded as a few. It now waits for each, and failed with the leak at 7 to 8 bytes for each one-sided change, against a limit of 4.

@@ -126,4 +126,6 @@ def test_the_soak_reads_every_router_of_a_lab(load, bin_dir, tmp_path):
         lab.process.wait(30)
     assert len({reading.name for reading in readings}) == 12
     assert {reading.mode for reading in readings} == {"legacy", "multipath"}
-    assert all(20 * KIB < reading.heap - reading.link_buffers < reading.resident for reading in readings)
+    # The heap includes room for the sockets' batches, most of which never becomes resident.
+    assert all(reading.link_buffers + 20 * KIB < reading.heap < 64 * MIB for reading in readings)
+    assert all(MIB < reading.resident < 64 * MIB for reading in readings)
