@@ -46,7 +46,7 @@ enum class Downgrade : std::uint8_t {
 enum class PacketTotal : std::uint8_t {
   kNone,
   kAdmitted,
-  kStamped,
+  kStamped,  // Of those admitted.
   kDelivered,
   kDeliveredMarked,
   kHeld,
@@ -54,6 +54,8 @@ enum class PacketTotal : std::uint8_t {
   kIcmpSuppressed,
   kTakenBack,  // From a link that had failed, to be routed anew.
   kRerouted,
+  kStampedInTransit,
+  kCompleted,
   kCount
 };
 

@@ -7,6 +7,7 @@
 #include "core/forward/next_hop.hpp"
 #include "core/forward/path_following.hpp"
 #include "core/forward/prefix_table.hpp"
+#include "core/forward/stamping.hpp"
 #include "core/link/links.hpp"
 
 namespace plantain {
@@ -72,8 +73,7 @@ class Forwarder::Engine {
       if (record.header.kind != RecordKind::kLinkReport) count_in(crossing.port, record.payload);
       if (crossing.is_congested) record.header.flags |= RecordHeader::kCongested;
       if (crossing.repair_delay > 0ns) record.header.add_wait(crossing.repair_delay);
-      if (table_.paths && record.path_id.empty() && record.header.kind == RecordKind::kIpPacket)
-        steerable_bytes_.add(record.header.egress, record.payload.size());
+      if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
       forward(record, {crossing.port, Downgrade{record.header.mark}});
     });
   }
@@ -85,8 +85,10 @@ class Forwarder::Engine {
   void send_probe(const Probe& probe) {
     const ProbeBody body{probe.token, probe.hop_limit};
     Record record{{.kind = RecordKind::kProbe, .egress = probe.egress}, {}, bytes_of(body)};
-    if (table_.mode == Mode::kMultipath) record.path_id = probe.path_id;
-    if (record.path_id.size() < kCustomerMtu) originate(record);
+    if (probe.path_id.size() > kMaxPathIdSize) return;
+    begin(record);
+    if (table_.mode == Mode::kMultipath) set_stamp(record, probe.path_id);
+    forward(record, {});
   }
 
   Links& links() { return links_; }
@@ -103,17 +105,35 @@ class Forwarder::Engine {
 
   void originate_packet(ByteView packet, RouterId egress) {
     Record record{{.egress = egress}, {}, packet};
-    if (table_.paths) steerable_bytes_.add(egress, packet.size());
-    if (table_.paths) record.path_id = path_for(packet, egress, *table_.paths);
-    counters_.packets[PacketTotal::kStamped].add(!record.path_id.empty());
-    originate(record);
+    begin(record);
+    if (is_steerable(record)) steer(record, PacketTotal::kStamped);
+    forward(record, {});
   }
 
   void originate(Record& record) {
-    record.header.size = sizeof(RecordHeader) + record.path_id.size() + record.payload.size();
-    record.header.path_id_size = record.path_id.size();
-    record.address_to({record.header.egress});
+    begin(record);
     forward(record, {});
+  }
+
+  static void begin(Record& record) {
+    record.header.size = sizeof(RecordHeader) + record.payload.size();
+    record.address_to({record.header.egress});
+  }
+
+  bool is_steerable(const Record& record) const {
+    return table_.paths && may_be_stamped(record, table_.self);
+  }
+
+  void steer(Record& record, PacketTotal total) {
+    steerable_bytes_.add(record.header.egress, record.payload.size());
+    if (stamp(record)) counters_.packets[total].add();
+  }
+
+  bool stamp(Record& record) {
+    const RouterId egress = record.header.egress;
+    if (table_.paths->group(egress) == nullptr) return false;
+    set_stamp(record, stamp_for(record.payload, record.trail, table_.self, egress, *table_.paths));
+    return !record.path_id.empty();
   }
 
   // What the links have handed back (rule L8). False if there was nothing.
@@ -138,7 +158,18 @@ class Forwarder::Engine {
     record.trail = {record.trail.bytes().data(), record.header.hops};
     record.header.add_wait(returned.kept);
     counters_.packets[PacketTotal::kTakenBack].add();
+    if (table_.mode == Mode::kMultipath) undo_own_steering(record);
+    if (is_steerable(record)) stamp(record);
     forward(record, {port, Downgrade{record.header.mark}, true});
+  }
+
+  // No other router has accepted what this one wrote, so an ID that was written here may be chosen anew.
+  static void undo_own_steering(Record& record) {
+    if (is_completed_here(record)) record.header.flags &= ~RecordHeader::kCompleted;
+    if (!record.is_stamped_here() || record.header.kind != RecordKind::kIpPacket) return;
+    set_stamp(record, {});
+    record.header.mark = 0;
+    record.address_to({record.header.egress});
   }
 
   void forward(Record& record, Arrival arrival) {
@@ -193,7 +224,11 @@ class Forwarder::Engine {
   void observe(const Record& record, Arrival arrival, Decision decision) {
     PacketEvent event{record.payload, record.header.egress, arrival.port, decision.port, decision.drop};
     event.to = {record.header.to_router, record.header.to_port};
-    if (table_.mode == Mode::kMultipath) event.path_id = record.path_id;
+    if (table_.mode == Mode::kMultipath) {
+      event.path_id = record.path_id;
+      event.is_stamped_here = record.is_stamped_here();
+      event.is_completed_here = is_completed_here(record);
+    }
     event.mark_in = arrival.mark;
     event.mark_out = Downgrade{record.header.mark};
     event.is_taken_back = arrival.is_taken_back;

@@ -29,6 +29,8 @@ struct PacketEvent {
   // The router had sent it by `in_port`, which is proved not to have delivered it. This is no second visit.
   bool is_taken_back = false;
   bool is_rerouted = false;
+  bool is_stamped_here = false;
+  bool is_completed_here = false;  // `out_port` is the last of its open ID.
 };
 
 class PacketObserver {

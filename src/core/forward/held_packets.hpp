@@ -2,6 +2,8 @@
 // behind its neighbour's (rule P2).
 #pragma once
 
+#include <algorithm>
+
 #include "common/base/pages.hpp"
 #include "common/base/time.hpp"
 #include "core/forward/counters.hpp"
@@ -29,8 +31,8 @@ class HeldPackets {
     std::uint8_t* const at = memory_.data() + used_;
     store(at, Label{kNever, arrival});
     store(at + sizeof(Label), record.header);
-    std::memcpy(at + sizeof(Label) + sizeof(RecordHeader), record.path_id.data(),
-                record.header.size - sizeof(RecordHeader));
+    std::ranges::copy(record.rest(),
+                      std::ranges::copy(record.lead(), at + sizeof(Label) + sizeof(RecordHeader)).out);
     used_ += size;
     return true;
   }

@@ -32,7 +32,7 @@ class NextHop {
     const RecordHeader& header = record.header;
     if (table_.mode == Mode::kLegacy) {
       if (legacy_routing_ != nullptr) return legacy_routing_(header, table_, next_routers_);
-    } else if (!record.path_id.empty() && header.mark == 0) {
+    } else if (is_on_path(record)) {
       const PortNumber port = follow_stamp(record);
       if (port != PortNumber::kNone) return {port};
     }
@@ -48,14 +48,19 @@ class NextHop {
   // kNone if the path ends here, or is given up: the record is then addressed to its egress.
   PortNumber follow_stamp(Record& record) {
     const FailedLinks& failed = *table_.failed_links;
-    const PathStep step = follow_path(record.path_id, record.trail, table_.self,
-                                      record.header.egress == table_.self, next_routers_);
+    const PathStep step = follow_path(record, table_.self, next_routers_);
     if (step.port == PortNumber::kNone) return head_for_egress(record, step.downgrade);
     const bool port_failed = failed.contains({table_.self, step.port});
     if ((port_failed || failed.contains(step.to)) && has_way_round(record.header.egress, record.trail))
       return head_for_egress(record, port_failed ? Downgrade::kPortDown : Downgrade::kStretchBlocked);
-    record.address_to(step.to);
+    step.to.router != RouterId::kNone ? record.address_to(step.to) : complete(record);
     return step.port;
+  }
+
+  void complete(Record& record) {
+    counters_.packets[PacketTotal::kCompleted].add();
+    record.header.flags |= RecordHeader::kCompleted;
+    record.address_to({record.header.egress});
   }
 
   // The same for a record that is addressed to a link.

@@ -1,4 +1,4 @@
-// What only an upgraded router does: stamp a path ID, and hold a stamped packet to exactly that path.
+// What only an upgraded router does: hold a stamped packet to exactly its path.
 #pragma once
 
 #include "core/forward/default_routing.hpp"
@@ -6,11 +6,9 @@
 
 namespace plantain {
 
-// The ID that the ingress stamps on this packet; empty if it has no path to the egress.
-ByteView path_for(ByteView ip_packet, RouterId egress, const PathTable& paths);
-
-// With a port: send by it, addressed to `to`, the link into the path's next upgraded router. Without: address
-// the packet to the egress, marked unless this is the egress and the whole trail was right.
+// With a port: send by it, addressed to `to`, the link into the path's next upgraded router; or to the
+// egress, if `to` is empty because this port completes an open ID. Without: address the packet to the egress,
+// marked unless this is the egress and the whole trail was right.
 struct alignas(8) PathStep {
   Address to;
   PortNumber port{};
@@ -46,20 +44,37 @@ inline Address link_into_next_upgraded(const PathIdView& id, std::size_t hop, Ro
 
 }  // namespace detail
 
-// For a stamped, unmarked packet.
-inline PathStep follow_path(ByteView path_id, TrailView trail, RouterId self, bool is_egress,
-                            const NextRouters& next_routers) {
-  const PathIdView id(path_id);
-  if (!id.is_readable()) return {.downgrade = Downgrade::kMalformedId};
-  const std::size_t hop = trail.hops();
-  if (is_egress ? hop != id.hops() : hop >= id.hops()) return {.downgrade = Downgrade::kOffPath};
-  if (!detail::has_same_ports(id, trail)) return {.downgrade = Downgrade::kOffPath};
-  if (is_egress)
-    return {.downgrade = path_hash(trail, self) == id.hash() ? Downgrade::kNone : Downgrade::kWrongHash};
+// Whether the record is still to be held to its ID.
+inline bool is_on_path(const Record& record) {
+  return !record.path_id.empty() && record.header.mark == 0 &&
+         (record.header.flags & RecordHeader::kCompleted) == 0;
+}
 
-  const Decision exit = leave_by(id[hop].port, next_routers, trail);
+// Whether it is this router that set the record's completed bit.
+inline bool is_completed_here(const Record& record) {
+  return (record.header.flags & RecordHeader::kCompleted) != 0 && !record.path_id.empty() &&
+         record.header.stamp.hop + PathIdView(record.path_id).hops() == record.header.hops + 1U;
+}
+
+// For a record that is_on_path().
+inline PathStep follow_path(const Record& record, RouterId self, const NextRouters& next_routers) {
+  const PathIdView id(record.path_id);
+  if (!id.is_readable() || record.header.stamp.hop > record.trail.hops())
+    return {.downgrade = Downgrade::kMalformedId};
+  const TrailView trail = record.trail.from(record.header.stamp.hop);
+  const std::size_t hop = trail.hops();
+  const bool is_egress = record.header.egress == self;
+  if (is_egress ? hop != id.hops() || id.is_open() : hop >= id.hops())
+    return {.downgrade = Downgrade::kOffPath};
+  if (!detail::has_same_ports(id, trail)) return {.downgrade = Downgrade::kOffPath};
+  const bool is_checker = hop == id.checking_hop();
+  if (is_checker && path_hash(trail, self) != id.hash()) return {.downgrade = Downgrade::kWrongHash};
+  if (is_egress) return {};
+
+  const Decision exit = leave_by(id[hop].port, next_routers, record.trail);
   if (exit.drop == PacketDrop::kPortDown) return {.downgrade = Downgrade::kPortDown};
   if (exit.drop == PacketDrop::kTrail) return {.downgrade = Downgrade::kRevisit};
+  if (is_checker) return {.port = exit.port};
   const Address to = detail::link_into_next_upgraded(id, hop, self);
   if (to.router == RouterId::kNone || to.port == PortNumber::kNone)
     return {.downgrade = Downgrade::kMalformedId};

@@ -14,13 +14,13 @@ constexpr std::size_t kOverhead = kHeaderSize + sizeof(DataPrefix) + kTagSize;
 bool Bundler::add_spanning(const Record& record, Address hop, std::uint8_t ecn, Instant now) {
   const std::size_t here = room();
   const std::size_t there = record.header.size + kTrailHopSize - here;
-  const std::size_t lead_end = sizeof(RecordHeader) + lead_of(record).size();
+  const std::size_t lead_end = sizeof(RecordHeader) + record.lead().size();
   if (here < lead_end || there < kTrailHopSize || there > size_ - kOverhead) {
     return add_by_parts(record, hop, ecn, now);
   }
-  const ByteView rest = rest_of(record);
+  const ByteView rest = record.rest();
   store_next_header(cursor_, record.header);
-  copy_body(lead_of(record), rest.first(here - lead_end), cursor_ + sizeof(RecordHeader));
+  copy_body(record.lead(), rest.first(here - lead_end), cursor_ + sizeof(RecordHeader));
   cursor_ = body_end_;
   ecn_ &= ecn;
   const bool filled_block = open({std::uint16_t(there), std::uint16_t(here), 1}, ecn, now);
@@ -47,7 +47,7 @@ bool Bundler::add_by_parts(const Record& record, Address hop, std::uint8_t ecn, 
   store_trail_hop(own_hop.data(), hop);
   std::size_t written = sizeof(RecordHeader);
   unsigned back = 0;
-  for (ByteView part : {lead_of(record), rest_of(record), ByteView(own_hop)}) {
+  for (ByteView part : {record.lead(), record.rest(), ByteView(own_hop)}) {
     while (!part.empty()) {
       if (room() == 0) {
         const std::size_t continued =

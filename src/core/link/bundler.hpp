@@ -28,7 +28,7 @@ class Bundler {
     cursor_ += size;
     ecn_ &= ecn;
     store_next_header(to, record.header);
-    copy_body(lead_of(record), rest_of(record), to + sizeof(RecordHeader));
+    copy_body(record.lead(), record.rest(), to + sizeof(RecordHeader));
     store_trail_hop(to + size - kTrailHopSize, hop);
     return false;
   }
@@ -40,15 +40,6 @@ class Bundler {
   std::uint64_t bytes_closed() const { return bytes_closed_; }
 
  private:
-  // A record that came from a link lies in one piece. One that starts here has no trail yet.
-  static ByteView lead_of(const Record& record) {
-    return record.trail.hops() == 0 ? record.path_id : ByteView{};
-  }
-  static ByteView rest_of(const Record& record) {
-    if (record.trail.hops() == 0) return record.payload;
-    return {record.path_id.data(), record.header.size - sizeof(RecordHeader)};
-  }
-
   // A field at a time: loading a header whole, just after some of its fields changed, stalls the processor.
   static void store_next_header(std::uint8_t* to, const RecordHeader& header) {
     store<std::uint16_t>(to + offsetof(RecordHeader, size), header.size + kTrailHopSize);
@@ -58,7 +49,7 @@ class Bundler {
     store(to + offsetof(RecordHeader, to_router), header.to_router);
     store(to + offsetof(RecordHeader, to_port), header.to_port);
     store<std::uint8_t>(to + offsetof(RecordHeader, hops), header.hops + 1);
-    store(to + offsetof(RecordHeader, path_id_size), header.path_id_size);
+    store(to + offsetof(RecordHeader, stamp), header.stamp);
     store(to + offsetof(RecordHeader, flags), header.flags);
     store(to + offsetof(RecordHeader, waited), header.waited);
   }

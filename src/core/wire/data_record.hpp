@@ -31,11 +31,20 @@ inline constexpr std::size_t kMaxRecordSize = 3072;
 // A router passes on a kind that it does not know, and the egress drops it.
 enum class RecordKind : std::uint8_t { kIpPacket, kProbe, kProbeAnswer, kLinkReport };
 
+struct StampPlace {
+  static constexpr std::size_t kLongestId = 1023;
+  static constexpr std::size_t kLastHop = 63;
+
+  std::uint16_t id_size : 10 = 0;  // 0: unstamped.
+  std::uint16_t hop : 6 = 0;       // How long the trail was when the ID was written.
+};
+
 // Followed by the path ID, the payload and the trail. With the trail last, forwarding copies all three
 // at once and adds its own hop.
 struct RecordHeader {
   static constexpr std::uint8_t kCongested = 1;  // The egress sets the packet's ECN field to CE.
   static constexpr std::uint8_t kRerouted = 2;   // It has left the default routes (rule P4).
+  static constexpr std::uint8_t kCompleted = 4;  // It has been held to every port of its open ID (rule M5).
   static constexpr Duration kWaitedUnit = 4ms;
   static constexpr std::uint8_t kWaitedTooLong = UINT8_MAX;
 
@@ -46,7 +55,7 @@ struct RecordHeader {
   RouterId to_router{};
   PortNumber to_port{};
   std::uint8_t hops = 0;
-  std::uint16_t path_id_size = 0;
+  StampPlace stamp;
   std::uint8_t flags = 0;   // Unknown ones are passed on.
   std::uint8_t waited = 0;  // For repairs, on all its links together.
 
@@ -67,15 +76,24 @@ struct Record {
     header.to_router = to.router;
     header.to_port = to.port;
   }
+
+  bool is_stamped_here() const { return header.stamp.hop == header.hops && !path_id.empty(); }
+
+  // All that follows the header is lead(), then rest(). Only an ID that is written here lies apart.
+  ByteView lead() const { return is_stamped_here() ? path_id : ByteView{}; }
+  ByteView rest() const {
+    const std::size_t before_payload = is_stamped_here() ? 0 : path_id.size();
+    return {payload.data() - before_payload, before_payload + payload.size() + trail.bytes().size()};
+  }
 };
 
 // `bytes` is one record, of at least a header's size. False if its parts do not fit in it.
 inline bool parse_record(ByteView bytes, Record& record) {
   record.header = load<RecordHeader>(bytes.data());
-  const std::size_t payload_at = sizeof(RecordHeader) + record.header.path_id_size;
+  const std::size_t payload_at = sizeof(RecordHeader) + record.header.stamp.id_size;
   const std::size_t trail_size = record.header.hops * kTrailHopSize;
   if (record.header.hops == 0 || payload_at + trail_size > bytes.size()) return false;
-  record.path_id = bytes.subspan(sizeof(RecordHeader), record.header.path_id_size);
+  record.path_id = bytes.subspan(sizeof(RecordHeader), record.header.stamp.id_size);
   record.payload = bytes.subspan(payload_at, bytes.size() - payload_at - trail_size);
   record.trail = {bytes.last(trail_size).data(), record.header.hops};
   return true;

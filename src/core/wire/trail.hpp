@@ -20,6 +20,7 @@ class TrailView {
 
   std::size_t hops() const { return hops_; }
   ByteView bytes() const { return {bytes_, hops_ * kTrailHopSize}; }
+  TrailView from(std::size_t hop) const { return {bytes_ + hop * kTrailHopSize, hops_ - hop}; }
 
   Address operator[](std::size_t hop) const {
     const std::uint8_t* at = bytes_ + hop * kTrailHopSize;

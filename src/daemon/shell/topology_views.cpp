@@ -7,6 +7,7 @@
 #include "common/input/input_error.hpp"
 #include "core/forward/edge_policy.hpp"
 #include "core/forward/prefix_table.hpp"
+#include "core/forward/stamping.hpp"
 #include "daemon/admin/refusal.hpp"
 #include "daemon/admin/router_label.hpp"
 #include "daemon/config/words.hpp"
@@ -158,9 +159,8 @@ json TopologyViews::flow(const Flow& flow) const {
                  {"path", default_route(egress)}};
   const PathGroup* group = snapshot_.table->paths ? snapshot_.table->paths->group(egress) : nullptr;
   if (group == nullptr) return result;
-  const std::size_t chosen = group->path_for(flow_hash(flow));
-  if (!group->id(chosen).empty())
-    result["path"] = explicit_path(snapshot_.table->paths->paths(egress).at(chosen));
+  if (const auto chosen = path_for(flow_hash(flow), {}, self(), egress, *snapshot_.table->paths))
+    result["path"] = explicit_path(snapshot_.table->paths->paths(egress).at(*chosen));
   return result;
 }
 

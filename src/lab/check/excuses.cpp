@@ -12,7 +12,8 @@ std::vector<RouterIndex> waypoints(const Topology& topology, const Packet& packe
   std::vector<RouterIndex> routers{packet.plan.destination};
   std::vector<PortNumber> ports;
   read_stamped_ports(packet.journey.path_id, ports);
-  RouterIndex at = packet.plan.source;
+  if (ports.empty()) return routers;
+  RouterIndex at = packet.journey.hops[packet.journey.stamped_at].router;
   for (const PortNumber port : ports) {
     const std::optional<LinkIndex> link = topology.link_at(at, port);
     if (!link) break;

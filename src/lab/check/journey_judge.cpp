@@ -22,7 +22,9 @@ JourneyJudge::JourneyJudge(const Evidence& evidence)
 void JourneyJudge::see(const Packet& packet) {
   const bool revisited = !packet.journey.hops.empty() && judge_revisits(packet);
   if (packet.duplicated && !revisited) count_second_delivery(packet);
-  if (packet.journey.joined > 0 && packet.journey.hops.front().visit.stamps()) judge_path(packet);
+  const Journey& journey = packet.journey;
+  if (journey.stamped_at < journey.joined && journey.hops[journey.stamped_at].visit.stamps())
+    judge_path(packet);
   if (!revisited && !broken_journey_ && lacks_records(packet)) broken_journey_ = packet.plan.id;
 }
 
@@ -51,27 +53,34 @@ bool JourneyJudge::was_upgraded(const Hop& hop) const {
          evidence_.timeline.router_at(hop.router, hop.time - kTimeToKill).mode == Mode::kMultipath;
 }
 
+// The completed bit is not consulted: it excuses nothing.
 void JourneyJudge::judge_path(const Packet& packet) {
   ++exact_path_.checked;
-  read_stamped_ports(packet.journey.path_id, stamped_ports_);
+  const Journey& journey = packet.journey;
+  const auto blame = [&](const Hop& hop, std::string_view deed) {
+    add_violation(exact_path_, evidence_.options, [&] {
+      return fmt::format("{} {}\n{}", router_text(evidence_.topology, hop.router), deed,
+                         journey_text(evidence_, packet));
+    });
+  };
+  read_stamped_ports(journey.path_id, stamped_ports_);
+  const bool is_open = !stamped_ports_.empty() && is_open_id(journey.path_id);
+  const auto hops = std::span(journey.hops).first(journey.joined).subspan(journey.stamped_at);
   bool left_path = false;
-  for (std::size_t number = 0; number < packet.journey.joined; ++number) {
-    const Hop& hop = packet.journey.hops[number];
+  for (std::size_t number = 0; number < hops.size(); ++number) {
+    const Hop& hop = hops[number];
+    if (number > 0 && hop.visit.stamps()) return blame(hop, "stamped a packet that had been stamped before");
     if (hop.visit.drop != 0) return;
     left_path |=
-        hop.visit.out != (number < stamped_ports_.size() ? stamped_ports_[number] : PortNumber::kNone);
+        number < stamped_ports_.size() ? hop.visit.out != stamped_ports_[number] : hop.forwards() && !is_open;
     if (!left_path || hop.visit.marked_out) continue;
 
-    // A legacy router does not read the mark, so it passes on whatever the last upgraded one left.
-    const auto before = std::span(packet.journey.hops).first(number);
+    // A legacy router cannot know, and older traces do not show the mark that it passes on.
     const auto is_marked = [](const Hop& earlier) { return earlier.visit.marked_out; };
-    if (!was_upgraded(hop) && (hop.forwards() || std::any_of(before.begin(), before.end(), is_marked)))
+    if (!was_upgraded(hop) && (hop.forwards() || std::ranges::any_of(hops.first(number), is_marked)))
       continue;
-    return add_violation(exact_path_, evidence_.options, [&] {
-      return fmt::format("{} {} a packet that had left its stamped path, unmarked\n{}",
-                         router_text(evidence_.topology, hop.router),
-                         hop.forwards() ? "sent on" : "delivered", journey_text(evidence_, packet));
-    });
+    return blame(hop, hop.forwards() ? "sent on a packet that had left its stamped path, unmarked"
+                                     : "delivered a packet that had left its stamped path, unmarked");
   }
 }
 

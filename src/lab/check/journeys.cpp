@@ -26,6 +26,10 @@ void merge_taken_back(Journey& journey) {
     first->visit.out = again->visit.out;
     first->visit.drop = again->visit.drop;
     first->visit.marked_out = again->visit.marked_out;
+    if (!again->visit.stamped_in) {  // Any stamp that the router had written was taken back too.
+      first->visit.stamped_out = again->visit.stamped_out;
+      first->path_id = again->path_id;
+    }
     if (again->visit.downgrade != 0) first->visit.downgrade = again->visit.downgrade;
     again = hops.erase(again);
   }
@@ -108,10 +112,25 @@ JourneyStore::JourneyStore(const Run& run, const PacketIndex& index, unsigned th
     std::copy_n(bytes_of(visit).begin() + sizeof visit.packet, 8, stored.rest_of_visit.begin());
     stored.router = static_cast<std::uint16_t>(router);
     stored.host = static_cast<std::uint16_t>(host);
-    if (!path_id.empty())
-      std::atomic_ref(path_ids_[recorded_.number_of(packet)])
-          .store(path_id.data(), std::memory_order_relaxed);
+    if (!path_id.empty()) keep_stamp(recorded_.number_of(packet), path_id);
   });
+}
+
+void JourneyStore::keep_stamp(std::size_t position, ByteView path_id) {
+  const std::uint8_t* none = nullptr;
+  if (std::atomic_ref(path_ids_[position]).compare_exchange_strong(none, path_id.data())) return;
+  const std::scoped_lock lock(further_mutex_);
+  further_path_ids_.emplace(position, path_id.data());
+}
+
+ByteView JourneyStore::stamp_of(std::size_t position, const Stored& visit) const {
+  const auto length_of = [](const std::uint8_t* id) { return id - sizeof(std::uint16_t); };
+  const std::uint8_t* id = path_ids_[position];
+  for (auto [other, end] = further_path_ids_.equal_range(position); other != end; ++other) {
+    const std::uint8_t* its_visit = length_of(other->second) - visit.rest_of_visit.size();
+    if (std::equal(visit.rest_of_visit.begin(), visit.rest_of_visit.end(), its_visit)) id = other->second;
+  }
+  return id != nullptr ? ByteView{id, load<std::uint16_t>(length_of(id))} : ByteView{};
 }
 
 void JourneyStore::read(std::uint64_t packet, Duration due, std::span<const Duration> clock_errors,
@@ -120,6 +139,7 @@ void JourneyStore::read(std::uint64_t packet, Duration due, std::span<const Dura
   journey.withdrawn.clear();
   journey.joined = 0;
   journey.path_id = {};
+  journey.stamped_at = 0;
   if (!has(packet)) return;
   const std::size_t position = recorded_.number_of(index_[packet]);
   for (std::size_t slot = ends_[position]; slot < ends_[position + 1]; ++slot) {
@@ -129,14 +149,17 @@ void JourneyStore::read(std::uint64_t packet, Duration due, std::span<const Dura
     Hop hop{std::bit_cast<Visit>(bytes), stored.router, stored.host};
     hop.time = widen(hop.visit.time, run_.hosts[hop.host].zero, due) - clock_errors[hop.host];
     if (hop.forwards()) hop.link = run_.scenario.topology.links_of(hop.router)[raw(hop.visit.out) - 1];
+    if (hop.visit.stamps()) hop.path_id = stamp_of(position, stored);
     const auto later = std::find_if(journey.hops.begin(), journey.hops.end(),
                                     [&](const Hop& other) { return other.time > hop.time; });
     journey.hops.insert(later, hop);
   }
-  const std::uint8_t* path_id = path_ids_[position];
-  if (path_id) journey.path_id = {path_id, load<std::uint16_t>(path_id - 2)};
   merge_taken_back(journey);
   join(journey);
+  const auto stamper = std::ranges::find_if(journey.hops, [](const Hop& hop) { return hop.visit.stamps(); });
+  if (stamper == journey.hops.end()) return;
+  journey.path_id = stamper->path_id;
+  journey.stamped_at = stamper - journey.hops.begin();
 }
 
 void JourneyStore::join(Journey& journey) const {

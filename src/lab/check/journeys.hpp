@@ -3,7 +3,9 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <span>
+#include <unordered_map>
 
 #include "lab/check/connectivity.hpp"
 #include "lab/check/packet_index.hpp"
@@ -21,6 +23,7 @@ struct Hop {
   std::size_t host = 0;  // In Run::hosts.
   Duration time{};
   LinkIndex link = kNoLink;  // By which it left.
+  ByteView path_id;          // If it was stamped here.
 
   bool forwards() const { return visit.out != PortNumber::kNone; }
   bool delivers() const { return !forwards() && visit.drop == 0; }
@@ -30,7 +33,8 @@ struct Journey {
   std::vector<Hop> hops;
   std::vector<Hop> withdrawn;  // Ways out that a router chose first, and took the packet back from.
   std::size_t joined = 0;      // This many hops lead on from the ingress with no record missing.
-  ByteView path_id;            // As stamped at the ingress.
+  ByteView path_id;            // As first stamped,
+  std::size_t stamped_at = 0;  // by this one of the hops.
 
   bool is_unbroken() const { return joined == hops.size(); }
   bool ends_in_delivery() const { return is_unbroken() && !hops.empty() && hops.back().delivers(); }
@@ -38,6 +42,8 @@ struct Journey {
 
 // Reads the ports out of a path ID, as docs/wire-data.md lays it out. Empty if it is malformed.
 void read_stamped_ports(ByteView path_id, std::vector<PortNumber>& ports);
+// Whether default routes are to finish the path, after the ID's last port.
+inline bool is_open_id(ByteView path_id) { return path_id.size() > 1 && (path_id[1] & 8U) != 0; }
 
 // Any thread may read it. The run's logs must outlive it.
 class JourneyStore {
@@ -61,6 +67,8 @@ class JourneyStore {
 
   template <typename Action>
   void for_each_stored_visit(unsigned threads, Action action);
+  void keep_stamp(std::size_t position, ByteView path_id);
+  ByteView stamp_of(std::size_t position, const Stored& visit) const;
   void join(Journey& journey) const;
 
   const Run& run_;
@@ -68,7 +76,10 @@ class JourneyStore {
   PacketSubset recorded_;
   std::vector<std::uint32_t> ends_;  // Recorded packet p's visits are from ends_[p] to ends_[p + 1].
   std::unique_ptr<Stored[]> visits_;
-  std::vector<const std::uint8_t*> path_ids_;  // Into the logs, where the length comes just before.
+  // Into the logs, where the visit and the length come just before. Few packets have more than one.
+  std::vector<const std::uint8_t*> path_ids_;
+  std::unordered_multimap<std::size_t, const std::uint8_t*> further_path_ids_;
+  std::mutex further_mutex_;
   std::atomic<bool> well_formed_ = true;
 };
 

@@ -85,8 +85,12 @@ std::string journey_text(const Evidence& evidence, const Packet& packet) {
   if (!journey.path_id.empty()) {
     std::vector<PortNumber> ports;
     read_stamped_ports(journey.path_id, ports);
-    text += ", stamped with ports";
+    text += ", stamped";
+    if (journey.stamped_at > 0)
+      text += " by " + router_text(evidence.topology, journey.hops[journey.stamped_at].router);
+    text += " with ports";
     for (const PortNumber port : ports) text += fmt::format(" {}", raw(port));
+    if (is_open_id(journey.path_id)) text += " and then default routes";
   }
   if (journey.hops.empty()) text += packet.plan.traced ? "; no router recorded it" : "; not traced";
   for (std::size_t hop = 0; hop < journey.hops.size(); ++hop) {

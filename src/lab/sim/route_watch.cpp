@@ -57,6 +57,7 @@ bool RouteWatch::could_be_shortest(RouterId router, PortNumber port) const {
 bool RouteWatch::allows(const PacketEvent& event) const {
   const PortNumber port = event.out_port;
   if (port == PortNumber::kNone || (table_->fast_reroute && event.is_rerouted)) return true;
+  if (event.is_completed_here) return true;
   if (event.to.port == PortNumber::kNone || event.mark_out != Downgrade::kNone)
     return leaves_by(table_->routes, event.egress, port) || could_be_shortest(event.egress, port);
   if (table_->mode == Mode::kMultipath) return true;

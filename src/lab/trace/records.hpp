@@ -52,7 +52,7 @@ struct Visit {
   std::uint8_t downgrade : 4 = 0;  // A DowngradeReason, if this router set the mark.
 
   // Such a record is followed by a 16-bit length and the path ID.
-  bool stamps() const { return in == PortNumber::kNone && stamped_out; }
+  bool stamps() const { return stamped_out && !stamped_in; }
 };
 static_assert(sizeof(Visit) == 16);
 

@@ -19,7 +19,7 @@ void record_visit(VisitWriter& writer, const PacketEvent& event, Clock now) {
                  .out = event.out_port,
                  .drop = raw(event.drop),
                  .is_taken_back = event.is_taken_back,
-                 .stamped_in = !event.path_id.empty() && event.in_port != PortNumber::kNone,
+                 .stamped_in = !event.path_id.empty() && !event.is_stamped_here,
                  .marked_in = marked_in,
                  .stamped_out = !event.path_id.empty(),
                  .marked_out = event.mark_out != Downgrade::kNone,

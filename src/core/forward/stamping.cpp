@@ -1,0 +1,52 @@
+#include "core/forward/stamping.hpp"
+
+#include <algorithm>
+
+#include "core/forward/ip_packet.hpp"
+
+namespace plantain {
+namespace {
+
+static_assert(kMaxPathIdSize <= StampPlace::kLongestId);
+static_assert(sizeof(RecordHeader) + kMaxPathIdSize + kCustomerMtu + kMaxHops * kTrailHopSize <=
+              kMaxRecordSize);
+
+// A flow whose path is barred draws again, so the clear paths keep their proportions.
+constexpr unsigned kMostDraws = 8;
+
+// Each router draws for itself. Otherwise the flows that one leaves on the default route would all fall into
+// the same buckets at the next. The mixing is SplitMix64's.
+std::uint64_t draw(std::uint64_t flow_hash, RouterId self, unsigned round) {
+  std::uint64_t bits = flow_hash + (std::uint64_t{raw(self)} * kMostDraws + round) * 0x9E37'79B9'7F4A'7C15;
+  bits = (bits ^ bits >> 30) * 0xBF58'476D'1CE4'E5B9;
+  return (bits ^ bits >> 27) * 0x94D0'49BB'1331'11EB;
+}
+
+bool is_clear(const PathInfo& path, TrailView trail) {
+  return std::ranges::none_of(path.hops, [&](const PathHop& hop) { return trail.contains(hop.router); });
+}
+
+}  // namespace
+
+std::optional<std::size_t> path_for(std::uint64_t flow_hash, TrailView trail, RouterId self, RouterId egress,
+                                    const PathTable& paths) {
+  const PathGroup* group = paths.group(egress);
+  if (group == nullptr) return std::nullopt;
+  unsigned barred = 0;
+  for (unsigned round = 0; round < kMostDraws; ++round) {
+    const std::size_t path = group->path_for(draw(flow_hash, self, round));
+    if (group->id(path).empty()) break;
+    if ((barred >> path & 1U) != 0) continue;
+    if (trail.hops() == 0 || is_clear(paths.paths(egress)[path], trail)) return path;
+    barred |= 1U << path;
+  }
+  return std::nullopt;
+}
+
+ByteView stamp_for(ByteView ip_packet, TrailView trail, RouterId self, RouterId egress,
+                   const PathTable& paths) {
+  const std::optional<std::size_t> path = path_for(flow_hash(ip_packet), trail, self, egress, paths);
+  return path ? paths.group(egress)->id(*path) : ByteView{};
+}
+
+}  // namespace plantain

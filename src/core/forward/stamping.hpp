@@ -1,0 +1,33 @@
+// Rule M1: which path an upgraded router stamps on a packet that has none, at the ingress or in transit.
+#pragma once
+
+#include "core/forward/path_table.hpp"
+#include "core/wire/data_record.hpp"
+
+namespace plantain {
+
+inline bool may_be_stamped(const Record& record, RouterId self) {
+  const RecordHeader& header = record.header;
+  return record.path_id.empty() && header.kind == RecordKind::kIpPacket && header.mark == 0 &&
+         (header.flags & RecordHeader::kRerouted) == 0 && header.hops <= StampPlace::kLastHop &&
+         header.egress != self;
+}
+
+// An index into the paths to `egress`, for a flow that reaches `self` with this trail. Null for the default
+// route.
+std::optional<std::size_t> path_for(std::uint64_t flow_hash, TrailView trail, RouterId self, RouterId egress,
+                                    const PathTable& paths);
+
+// The ID of that path; empty for the default route.
+ByteView stamp_for(ByteView ip_packet, TrailView trail, RouterId self, RouterId egress,
+                   const PathTable& paths);
+
+// An empty ID takes a stamp off again.
+inline void set_stamp(Record& record, ByteView path_id) {
+  record.header.size += path_id.size() - record.path_id.size();
+  record.header.stamp = {std::uint16_t(path_id.size()),
+                         std::uint16_t(path_id.empty() ? 0 : record.header.hops)};
+  record.path_id = path_id;
+}
+
+}  // namespace plantain
