@@ -30,7 +30,8 @@ Delivered = namedtuple("Delivered", "time router packet ttl source")
 Hop = namedtuple("Hop", "time end receiver packet kind stream counter last_counter overtaken mark egress to "
                         "path_id trail")
 Repair = namedtuple("Repair", "time end stream counter")  # a data datagram that is sent again
-Refusal = namedtuple("Refusal", "time stream first last")  # counters, as a report to their sender had them
+# Counters that a report refuses. It `has_arrived` if it was seen on the last link to their sender.
+Refusal = namedtuple("Refusal", "time stream first last has_arrived")
 Answer = namedtuple("Answer", "time end packet mark trail")
 FLOODED, FIRST_SUMMARY, LATER_SUMMARY = 0, 1, 2  # an Advert's `in_summary`; rule F5 makes later ones
 Advert = namedtuple("Advert", "time end far session key version in_summary")
@@ -206,23 +207,22 @@ class Decoder:
         self._flaw("nonce used twice", known[counter] != digest)
         return True
 
-    def _report(self, time, direction, kind, body):
+    def _report(self, time, direction, kind, body, has_arrived=True):
         for traffic_class, *counters in refusals(body):
             stream = direction.session, direction.far, DATA + traffic_class * LANES + kind % LANES
-            if (refusal := (stream, *counters)) not in direction.refusals:
+            if (refusal := (stream, *counters, has_arrived)) not in direction.refusals:
                 direction.refusals.add(refusal)
                 self.observations.append(Refusal(time, *refusal))
 
     def _detoured_report(self, time, egress, has_arrived, datagram):
-        """Only the hosts at its link's ends know its session. It proves nothing until it has arrived."""
+        """Only the hosts at its link's ends know its session."""
         kind, port, counter = struct.unpack_from("<xBxB4xQ", datagram)
         direction = self.direction_of((egress, port), datagram)
         if not direction:
             return self._flaw("tag fits no session", len(self.network.hosts) == 1)
         self._is_repeated(direction, kind, counter, datagram[ENVELOPE:-TAG])
-        if has_arrived:
-            self.counts["reports that came by another way"] += 1
-            self._report(time, direction, kind, datagram[ENVELOPE:-TAG])
+        self.counts["reports that came by another way"] += has_arrived
+        self._report(time, direction, kind, datagram[ENVELOPE:-TAG], has_arrived)
 
     def _hello(self, far_end, secret, datagram):
         if blake2b(secret, datagram[:-TAG]) != datagram[-TAG:]:

@@ -141,7 +141,7 @@ def costs_told_wrongly(event):
 def refusing_what_was_accepted(only_at_egress):
     def doctor(patient):
         hops = [hop for hop in patient.seen[Hop] if (hop.receiver == hop.egress) == only_at_egress]
-        patient.seen[Refusal] = [Refusal(hop.time, hop.stream, hop.counter, hop.counter)
+        patient.seen[Refusal] = [Refusal(hop.time, hop.stream, hop.counter, hop.counter, True)
                                  for hop in hops[-50:]]
     return doctor
 
@@ -155,6 +155,7 @@ def accepting_a_repair_twice(patient):
 # For a record of the links ordeal, which has hand-overs enough.
 HAND_OVER_DOCTORS = {
     "handed_over_only_with_proof: none": altering(Refusal, last=lambda seen: 0),
+    "handed_over_only_with_proof: lost on its way": altering(Refusal, has_arrived=lambda seen: False),
     "handed_over_only_with_proof: too late": altering(Refusal, time=lambda seen: seen.time + 0.5),
     "handed_over_only_with_proof: another lane's": altering(
         Refusal, stream=lambda seen: (*seen.stream[:2], seen.stream[2] ^ 1)),

@@ -4,9 +4,7 @@ from functools import cached_property
 from itertools import groupby, pairwise
 
 from decode import Refusal, Repair
-from verdicts import RECOVERY_S, TOO_LATE_S, Judge
-
-NEVER = float("inf")
+from verdicts import RECOVERY_S, Judge
 
 
 class LinkJudge(Judge):
@@ -21,10 +19,16 @@ class LinkJudge(Judge):
     def _repaired(self):
         return {(repair.stream, repair.counter) for repair in self.seen[Repair]}
 
-    def _proved_refused_at(self, hop):
+    def _refusals_of(self, hop):
         """One piece is enough, since the record can then never be whole."""
-        return min((refusal.time for refusal in self._refusals.get(hop.stream, ())
-                    if refusal.first <= hop.last_counter and hop.counter <= refusal.last), default=NEVER)
+        return [refusal for refusal in self._refusals.get(hop.stream, ())
+                if refusal.first <= hop.last_counter and hop.counter <= refusal.last]
+
+    def _knew_of_refusal(self, earlier, later):
+        """Where the sender's record is lost, so may be the report's last link."""
+        is_seen = self.timeline.sees(later.end[0], max(0, later.time - RECOVERY_S), later.time)
+        return any((refusal.has_arrived or not is_seen) and refusal.time <= later.time + self.timeline.doubt
+                   for refusal in self._refusals_of(earlier))
 
     def was_repaired(self, hop):
         return any((hop.stream, counter) in self._repaired
@@ -32,15 +36,12 @@ class LinkJudge(Judge):
 
     def set_refused_hops_aside(self, journey):
         """They are no visits. Every other hop counts as accepted."""
-        refused = {hop for hop in journey.sightings if self._proved_refused_at(hop) < NEVER}
+        refused = {hop for hop in journey.sightings if self._refusals_of(hop)}
         for _, copies in groupby(journey.sightings, lambda hop: len(hop.trail)):
             for earlier, later in pairwise(copies):
-                if self.timeline.sees(later.end[0], later.time - RECOVERY_S, later.time + TOO_LATE_S):
-                    self.verdicts["handed_over_only_with_proof"].expect(
-                        self._proved_refused_at(earlier) <= later.time + self.timeline.doubt, journey)
-                    self.counts["handed over"] += 1
-                else:
-                    refused.add(earlier)
+                self.verdicts["handed_over_only_with_proof"].expect(self._knew_of_refusal(earlier, later),
+                                                                    journey)
+                self.counts["handed over"] += 1
         journey.hops = [hop for hop in journey.sightings if hop not in refused]
         for hop in refused:
             self._stays_refused(hop, journey)
