@@ -6,6 +6,7 @@
 #include <random>
 
 #include "support/refusal.hpp"
+#include "tools/topology/forest.hpp"
 #include "tools/topology/meshes.hpp"
 #include "tools/topology/summary.hpp"
 
@@ -151,6 +152,28 @@ TEST(TopologySummary, TheDiameterOfChainsAndRingsAgreesWithBruteForce) {
       add_chain(topology, from, to, (from == to ? 1 : 0) + random() % 20);
     }
     ASSERT_EQ(summarize(topology).diameter_hops, diameter_by_brute_force(topology)) << to_json(topology);
+  }
+}
+
+// Links are short, so the network is thin and is measured region by region.
+TEST(TopologySummary, TheDiameterOfThinRingsAgreesWithASearchFromEveryRouter) {
+  std::mt19937 random(4);
+  for (int round = 0; round < 40; ++round) {
+    const std::size_t count = 300 + random() % 900;
+    Topology topology = with_routers(count);
+    for (RouterIndex router = 0; router < count; ++router) {
+      for (std::size_t links = 1 + random() % 2; links > 0; --links)
+        topology.add_link({router, (router + 1 + random() % (1 + round % 4)) % count});
+    }
+    for (int chain = 0; chain < round % 5; ++chain)
+      add_chain(topology, random() % count, random() % count, 1 + random() % 300);
+    std::size_t diameter = 0;
+    for (RouterIndex root = 0; root < topology.routers().size(); ++root) {
+      Forest tree(topology.routers().size());
+      tree.grow(topology, root);
+      diameter = std::max<std::size_t>(diameter, tree.depth[tree.order.back()]);
+    }
+    ASSERT_EQ(summarize(topology).diameter_hops, diameter) << round;
   }
 }
 

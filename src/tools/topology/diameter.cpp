@@ -1,8 +1,8 @@
 #include "tools/topology/diameter.hpp"
 
 #include <algorithm>
-#include <array>
 #include <atomic>
+#include <functional>
 #include <utility>
 
 #include "common/base/parallel.hpp"
@@ -64,62 +64,107 @@ std::size_t farthest_from(const GraphShape& shape, std::span<const RouterIndex> 
   }
 }
 
-// A run of routers that have two links each, and the two just beyond it, which may be one and the same.
-struct Chain {
-  std::vector<RouterIndex> inner;
-  std::array<RouterIndex, 2> ends{};
+// Routers that hang together. Every way between one of them and the rest passes a gate.
+struct Region {
+  std::vector<RouterIndex> members;
+  std::vector<RouterIndex> gates;  // The members with a link to the rest.
 };
 
-// Shorter ones are cheaper to search along with other routers.
-constexpr std::size_t kShortestChain = 8;
+// A region costs a search for each gate, and the square of its size. The root of kMaxRouters balances the
+// two.
+constexpr std::size_t kRegionSize = 256;
+// With more gates, its members are cheaper to search along with other routers.
+constexpr std::size_t kMembersPerGate = 8;
 
-std::vector<Chain> long_chains(const Topology& topology) {
-  std::vector<Chain> chains;
-  std::vector<bool> seen(topology.routers().size());
-  const auto claim = [&](RouterIndex router) {
-    if (seen[router] || topology.links_of(router).size() != 2) return false;
-    seen[router] = true;
-    return true;
-  };
-  for (RouterIndex start = 0; start < seen.size(); ++start) {
-    if (!claim(start)) continue;
-    Chain chain;
-    for (const std::size_t side : {0, 1}) {
-      LinkIndex link = topology.links_of(start)[side];
-      RouterIndex router = topology.links()[link].other(start);
-      for (; claim(router); router = topology.links()[link].other(router)) {
-        chain.inner.push_back(router);
-        link = topology.links_of(router)[topology.links_of(router)[0] == link ? 1 : 0];
-      }
-      chain.ends[side] = router;
+// The hops from `root` to each of the `count` nodes that `place` numbers, by way of those alone.
+template <typename Place>
+std::vector<std::uint32_t> hops_among(const GraphShape& shape, NodeIndex root, std::size_t count,
+                                      Place place) {
+  std::vector<std::uint32_t> hops(count, kUnreached);
+  hops[place(root)] = 0;
+  std::vector<NodeIndex> order{root};
+  for (std::size_t next = 0; next < order.size(); ++next) {
+    const NodeIndex node = order[next];
+    for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
+      const NodeIndex to = shape.edges()[edge].to;
+      if (place(to) >= count || hops[place(to)] != kUnreached) continue;
+      hops[place(to)] = hops[place(node)] + 1;
+      order.push_back(to);
     }
-    if (chain.ends[0] == start) {
-      chain.ends[1] = start;  // A bare ring.
-    } else {
-      chain.inner.push_back(start);
-    }
-    if (chain.inner.size() >= kShortestChain) chains.push_back(std::move(chain));
   }
-  return chains;
+  return hops;
 }
 
-// Two searches do for the whole chain. From a router outside, its farthest point is halfway round the loop
-// that enters by one end and leaves by the other. No two inside are farther apart than that is from an end.
-std::size_t farthest_from(const Topology& topology, const Chain& chain) {
-  Forest first(topology.routers().size());
-  Forest second(topology.routers().size());
-  first.grow(topology, chain.ends[0]);
-  second.grow(topology, chain.ends[1]);
-  for (const RouterIndex router : chain.inner) first.depth[router] = second.depth[router] = 0;
-  std::uint32_t outside = 0;
-  for (const RouterIndex router : first.order)
-    outside = std::max(outside, first.depth[router] + second.depth[router]);
-  return (chain.inner.size() + 1 + outside) / 2;
+std::vector<Region> regions_of(const Topology& topology, std::span<const RouterIndex> order) {
+  std::vector<Region> regions;
+  std::vector<std::optional<std::size_t>> region_of(order.size());
+  for (const RouterIndex start : order) {
+    if (region_of[start]) continue;
+    const std::size_t own = region_of[start].emplace(regions.size());
+    Region& region = regions.emplace_back(Region{{start}});
+    for (std::size_t next = 0; next < region.members.size(); ++next) {
+      const RouterIndex router = region.members[next];
+      bool is_gate = false;
+      for (const LinkIndex link : topology.links_of(router)) {
+        const RouterIndex neighbour = topology.links()[link].other(router);
+        if (!region_of[neighbour] && region.members.size() < kRegionSize) {
+          region_of[neighbour] = own;
+          region.members.push_back(neighbour);
+        }
+        is_gate |= region_of[neighbour] != own;
+      }
+      if (is_gate) region.gates.push_back(router);
+    }
+  }
+  return regions;
+}
+
+// The longest distance from any member, if that is more than `known`. Searches from the gates do for all.
+std::size_t farthest_from(const GraphShape& shape, const Region& region, std::size_t known) {
+  struct Gate {
+    std::vector<std::uint32_t> hops;   // By node.
+    std::vector<RouterIndex> members;  // The farthest first.
+  };
+  std::vector<Gate> gates;
+  for (const RouterIndex router : region.gates) {
+    Gate& gate = gates.emplace_back(
+        Gate{hops_among(shape, router, shape.node_count(), std::identity()), region.members});
+    std::sort(gate.members.begin(), gate.members.end(),
+              [&](RouterIndex a, RouterIndex b) { return gate.hops[a] > gate.hops[b]; });
+  }
+  const auto by_way_of = [](const Gate& gate, RouterIndex a, RouterIndex b) {
+    return std::size_t{gate.hops[a]} + gate.hops[b];
+  };
+  const auto note_pair = [&](RouterIndex a, RouterIndex b, std::size_t hops) {
+    for (auto gate = gates.begin(); gate != gates.end() && hops > known; ++gate)
+      hops = std::min(hops, by_way_of(*gate, a, b));
+    known = std::max(known, hops);
+  };
+  const std::size_t size = region.members.size();
+  std::vector<std::uint16_t> place(shape.node_count(), size);
+  for (std::size_t member = 0; member < size; ++member) place[region.members[member]] = member;
+  for (std::size_t member = 0; member < size && known < size; ++member) {
+    const auto within =
+        hops_among(shape, region.members[member], size, [&](NodeIndex node) { return place[node]; });
+    for (std::size_t other = 0; other < member; ++other)
+      note_pair(region.members[member], region.members[other], within[other]);
+  }
+  for (RouterIndex router = 0; router < place.size() && !gates.empty(); ++router) {
+    if (place[router] < size || gates[0].hops[router] == kUnreached) continue;
+    const Gate& best = *std::min_element(gates.begin(), gates.end(), [&](const Gate& a, const Gate& b) {
+      return by_way_of(a, router, a.members[0]) < by_way_of(b, router, b.members[0]);
+    });
+    for (const RouterIndex member : best.members) {
+      if (by_way_of(best, router, member) <= known) break;
+      note_pair(router, member, kUnreached);
+    }
+  }
+  return known;
 }
 
 struct Search {
   std::span<const RouterIndex> roots;  // The deepest first.
-  const Chain* chain = nullptr;        // If they are its inner routers.
+  const Region* region = nullptr;      // If they are its members.
 };
 
 }  // namespace
@@ -131,15 +176,16 @@ std::size_t diameter_hops(const Topology& topology, Forest forest) {
   const auto is_deeper = [&](RouterIndex a, RouterIndex b) { return forest.depth[a] > forest.depth[b]; };
 
   std::vector<Search> searches;
-  std::vector<Chain> chains = long_chains(topology);
-  std::vector<bool> chained(forest.order.size());
-  for (Chain& chain : chains) {
-    std::sort(chain.inner.begin(), chain.inner.end(), is_deeper);
-    for (const RouterIndex router : chain.inner) chained[router] = true;
-    searches.push_back({chain.inner, &chain});
+  std::vector<RouterIndex> others;
+  std::vector<Region> regions = regions_of(topology, forest.order);
+  for (Region& region : regions) {
+    if (region.members.size() < kMembersPerGate * std::max<std::size_t>(region.gates.size(), 1)) {
+      others.insert(others.end(), region.members.begin(), region.members.end());
+    } else {
+      std::sort(region.members.begin(), region.members.end(), is_deeper);
+      searches.push_back({region.members, &region});
+    }
   }
-  std::vector<RouterIndex>& others = forest.order;
-  std::erase_if(others, [&](RouterIndex router) { return chained[router]; });
   std::stable_sort(others.begin(), others.end(), is_deeper);
   for (std::size_t first = 0; first < others.size(); first += kRootsAtOnce)
     searches.push_back({std::span(others).subspan(first, std::min(kRootsAtOnce, others.size() - first))});
@@ -149,10 +195,10 @@ std::size_t diameter_hops(const Topology& topology, Forest forest) {
   const Graph graph = to_graph(topology);
   std::atomic<std::size_t> longest = 0;
   in_parallel(usable_cores(), searches.size(), [&](unsigned, std::size_t index) {
-    const auto& [roots, chain] = searches[index];
+    const auto& [roots, region] = searches[index];
     if (std::size_t{2} * forest.depth[roots[0]] <= longest) return;
-    const std::size_t found =
-        chain != nullptr ? farthest_from(topology, *chain) : farthest_from(*graph.shape, roots);
+    const std::size_t found = region != nullptr ? farthest_from(*graph.shape, *region, longest)
+                                                : farthest_from(*graph.shape, roots);
     for (std::size_t known = longest; known < found && !longest.compare_exchange_weak(known, found);) {
     }
   });
