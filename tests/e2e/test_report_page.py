@@ -8,6 +8,7 @@ from selenium import webdriver
 from selenium.webdriver import ActionChains
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
 HOSTILE = "</script><img src=x onerror=alert(1)>é"
@@ -98,6 +99,40 @@ def test_a_router_without_coordinates_is_drawn_between_its_neighbours(plantain, 
     a, b, c, d = (dot.rect for dot in browser.find_elements(By.CSS_SELECTOR, "#map [data-router]"))
     assert (a["y"], b["x"]) == pytest.approx((b["y"], c["x"]), abs=1)
     assert (d["x"], d["y"]) == pytest.approx(((a["x"] + c["x"]) / 2, (a["y"] + c["y"]) / 2), abs=1)
+
+
+def test_a_run_without_capacities_shows_no_fullness(page):
+    assert not page("#load")[0].is_displayed()
+
+
+def test_it_shows_which_direction_was_full_and_when(plantain, browser, tmp_path):
+    """The traffic moves to the wider way round when the direct link is cut."""
+    (tmp_path / "net.json").write_text(json.dumps({
+        "routers": [{"name": name} for name in "abc"],
+        "links": [{"a": a, "b": b, "capacity_mbps": mbps}
+                  for a, b, mbps in [("a", "b", 100), ("b", "c", 150), ("c", "a", 400)]]}))
+    (tmp_path / "net.toml").write_text("""
+        topology = "net.json"
+        upgraded = 0.0
+        duration_s = 8
+        capacity.load = 0.88
+        events = [{ at = 4, do = "link_cut", link = ["a", "b"] }]
+        traffic = { flows = 100, pps = 5000, pairs = [["b", "a"]], sweep_pps = 10 }""")
+    plantain("sim", tmp_path / "net.toml", "--html", tmp_path / "page.html", "--report", tmp_path / "r.json")
+    browser.get((tmp_path / "page.html").as_uri())
+
+    def fullest():
+        name, _, share = texts(browser.find_elements(By.CSS_SELECTOR, "#fullest tr:nth-child(2) td"))
+        line = browser.find_elements(By.CSS_SELECTOR, "#load-map .direction")[-1]
+        assert line.get_attribute("textContent") == f"{name}: {share}"
+        return name, int(share.rstrip("%")) / 100, line.get_attribute("class")
+
+    worst = json.loads((tmp_path / "r.json").read_text())["capacity"]["fullest_link"]
+    assert fullest() == ("b → a", pytest.approx(worst, abs=0.02), "direction busy")
+    browser.find_element(By.ID, "moment").send_keys(Keys.END)
+    assert browser.find_element(By.ID, "when").text == "From 7 to 8 s"
+    assert fullest() == ("b → c", pytest.approx(worst / 1.5, abs=0.03), "direction used")
+    assert browser.get_log("browser") == []
 
 
 def test_names_stay_text_and_nothing_is_fetched(page, browser):

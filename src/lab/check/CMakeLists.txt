@@ -3,7 +3,7 @@ plantain_library(check plantain_trace plantain_traffic plantain_scenario plantai
                  nlohmann_json::nlohmann_json PkgConfig::xxhash PkgConfig::zstd Threads::Threads)
 
 # The HTML page's files become one string in the program.
-foreach(part report.html report.css charts.js map.js report.js)
+foreach(part report.html report.css charts.js map.js load.js report.js)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/${part})
   string(MAKE_C_IDENTIFIER ${part} variable)
   file(READ page/${part} ${variable})

@@ -156,6 +156,7 @@ Report check(const Run& run, const CheckOptions& options) {
   report[Promise::kRestart] = judge_restarts(evidence);
   count_false_alarms(evidence, report);
   report.capacity.fullest_link = evidence.link_loads.fullest_share(capacity_counts_from(run.scenario));
+  report.fullness = evidence.link_loads.fullness();
   if (report.packets.sent == 0) report.problems.emplace_back("no packet was sent");
   return report;
 }

@@ -1,6 +1,7 @@
 #include "lab/check/link_loads.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "lab/check/timeline.hpp"
 
@@ -9,6 +10,8 @@ namespace {
 
 // A router that paces a link fills it without overflowing its queue.
 constexpr double kFullShare = 0.95;
+// Keeps the page of a long run small.
+constexpr std::int64_t kMostSteps = 120;
 
 double busy_share(const LinkUse& use) { return use.busy_us * 1.0us / (use.to - use.from); }
 
@@ -54,7 +57,7 @@ bool LinkLoads::was_full(const Hop& hop, Duration from, Duration to) const {
   return spans != full_.end() && spans->second.overlaps(from, to);
 }
 
-std::optional<double> LinkLoads::fullest_share(Duration from) const {
+std::map<std::pair<LinkEnd, std::int64_t>, double> LinkLoads::shares_by_second(Duration from) const {
   std::map<std::pair<LinkEnd, std::int64_t>, double> by_second;
   for (const LinkUse& use : uses_) {
     const Duration end = std::min(use.to, scenario_.duration);
@@ -65,9 +68,26 @@ std::optional<double> LinkLoads::fullest_share(Duration from) const {
       at = until;
     }
   }
+  return by_second;
+}
+
+std::optional<double> LinkLoads::fullest_share(Duration from) const {
   std::optional<double> fullest;
-  for (const auto& [second, share] : by_second) fullest = std::max(fullest.value_or(0), share);
+  for (const auto& [second, share] : shares_by_second(from)) fullest = std::max(fullest.value_or(0), share);
   return fullest;
+}
+
+LinkFullness LinkLoads::fullness() const {
+  const std::int64_t seconds = std::chrono::ceil<std::chrono::seconds>(scenario_.duration).count();
+  const std::int64_t step = 1 + (seconds - 1) / kMostSteps;
+  LinkFullness fullness{step * 1s};
+  for (const auto& [when, share] : shares_by_second(0s)) {
+    std::vector<std::uint8_t>& steps = fullness.percent[when.first];
+    steps.resize(1 + (seconds - 1) / step);
+    std::uint8_t& worst = steps[when.second / step];
+    worst = std::max(worst, static_cast<std::uint8_t>(std::lround(100 * std::min(share, 1.0))));
+  }
+  return fullness;
 }
 
 }  // namespace plantain

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "lab/check/journeys.hpp"
+#include "lab/check/report.hpp"
 
 namespace plantain {
 
@@ -21,6 +22,7 @@ class LinkLoads {
   bool any_was_full(Duration from, Duration to) const { return any_full_.overlaps(from, to); }
   // Of any link's capacity, in its worst second from `from` on. None if no link with a capacity was used.
   std::optional<double> fullest_share(Duration from) const;
+  LinkFullness fullness() const;
 
  private:
   struct Spans {
@@ -29,6 +31,8 @@ class LinkLoads {
     void add_latest(Duration from, Duration to);
     bool overlaps(Duration from, Duration to) const;
   };
+
+  std::map<std::pair<LinkEnd, std::int64_t>, double> shares_by_second(Duration from) const;
 
   const Scenario& scenario_;
   std::vector<LinkUse> uses_;  // In order of time.

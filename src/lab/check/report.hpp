@@ -127,6 +127,12 @@ struct CapacityUse {
   }
 };
 
+// How much of its capacity each direction used in the worst second of each step of the run.
+struct LinkFullness {
+  Duration step{};
+  std::map<LinkEnd, std::vector<std::uint8_t>> percent;  // By the end that sends, if the link has a capacity.
+};
+
 struct CpuPerChange {
   double ms = 0;
   double doubt_ms = 0;
@@ -162,6 +168,7 @@ struct Report {
   std::vector<DeliveryBin> delivery;  // By time of sending.
 
   CapacityUse capacity;
+  LinkFullness fullness;
   ReasonCounts drops;
   ReasonCounts downgrades;
   std::uint64_t false_link_downs = 0;

@@ -31,7 +31,10 @@ Json network_json(const Report& report, const Topology& topology) {
     for (const UsedPath& path : pair.paths) paths.push_back(Json::array({path.packets, path.links}));
     pairs.push_back({pair.pair.source, pair.pair.destination, paths});
   }
-  return {{"routers", routers}, {"links", links}, {"pairs", pairs}};
+  Json directions = Json::array();
+  for (const auto& [end, steps] : report.fullness.percent) directions.push_back({end.link, end.side, steps});
+  const Json fullness = {{"step_s", to_seconds(report.fullness.step)}, {"directions", directions}};
+  return {{"routers", routers}, {"links", links}, {"pairs", pairs}, {"fullness", fullness}};
 }
 
 }  // namespace

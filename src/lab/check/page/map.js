@@ -67,9 +67,9 @@ function placeRouters(network, width, height) {
 }
 
 class NetworkMap {
-  constructor(network) {
+  constructor(canvas, network) {
     this.network = network;
-    this.canvas = byId("map");
+    this.canvas = canvas;
     const { width, height } = this.canvas.getBoundingClientRect();
     Object.assign(this, placeRouters(network, width, height));
     this.view = { x: 0, y: 0, zoom: 1 };
@@ -186,7 +186,7 @@ function firstPair(network, map) {
 }
 
 function drawExplorer(network) {
-  const map = new NetworkMap(network);
+  const map = new NetworkMap(byId("map"), network);
   if (network.pairs.length === 0) return map.show([]), byId("picker").replaceChildren("No traced packet was delivered.");
   const [source, destination] = [byId("source"), byId("destination")];
   const option = (router, note = "") => html("option", { value: router }, network.routers[router].name + note);

@@ -64,3 +64,4 @@ function drawFigures(report) {
 const data = JSON.parse(byId("data").textContent);
 for (const draw of [drawVerdicts, drawFindings, drawDelivery, drawDisruptions, drawOutages, drawFigures]) draw(data.report);
 drawExplorer(data.network);
+drawLoad(data.network);
