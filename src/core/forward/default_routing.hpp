@@ -23,16 +23,25 @@ inline Decision leave_by(PortNumber port, const NextRouters& next_routers, Trail
   return {port};
 }
 
+// Whether any router of the route beyond its first is in the trail.
+[[gnu::noinline]] inline bool runs_into(TrailView visited, RouterId router, const RouteTable& routes) {
+  for (RouterId via; (via = routes[raw(router)].via) != RouterId::kNone; router = via) {
+    if (visited.contains(router)) return true;
+  }
+  return false;
+}
+
 // `router` is another router. The whole route must be clear, so that the next router has a way on too.
 inline Decision route_to(RouterId router, TrailView visited, const RouteTable& routes,
                          const NextRouters& next_routers) {
   if (raw(router) >= routes.size()) return {.drop = PacketDrop::kNoRoute};
   const PortNumber port = routes[raw(router)].port;
   if (port == PortNumber::kNone) return {.drop = PacketDrop::kNoRoute};
-  // leave_by() looks for the route's first router.
-  for (RouterId via; (via = routes[raw(router)].via) != RouterId::kNone; router = via) {
-    if (visited.contains(router)) return {.drop = PacketDrop::kTrail};
-  }
+  // A route's routers all lie out of its port. The trail's hardly ever do, so few routes need be walked.
+  bool is_trail_ahead = false;
+  for (std::size_t hop = 0; hop < visited.hops(); ++hop)
+    is_trail_ahead |= routes[std::min<std::size_t>(raw(visited[hop].router), routes.size() - 1)].port == port;
+  if (is_trail_ahead && runs_into(visited, router, routes)) return {.drop = PacketDrop::kTrail};
   return leave_by(port, next_routers, visited);
 }
 
