@@ -85,7 +85,8 @@ def has_grown(how: str, gained: dict[int, float], who: dict[int, Reading], chang
 
 def link_buffer_limit(now: Reading, earlier: Reading | None) -> int:
     """For one worker. `earlier` is from at least BUFFER_MEMORY_S before, if the process is that old."""
-    return now.ports * CLASSES * IDLE_STREAM_BYTES + now.buffered_ever - (earlier.buffered_ever if earlier else 0)
+    buffered_lately = now.buffered_ever - (earlier.buffered_ever if earlier else 0)
+    return now.ports * CLASSES * IDLE_STREAM_BYTES + buffered_lately
 
 
 def with_limits(surveys: list[Survey]) -> Iterator[tuple[Reading, int]]:

@@ -106,7 +106,8 @@ def main() -> int:
     overfull = link_buffers_are_too_large(surveys)
     found = figures(lab.report(), arguments.scenario) | {"largest_router_mib": round(mib, 2)}
     print(json.dumps(found))
-    return int(found["overload"] < LEAST_OVERLOAD or found["false_link_downs"] > 0 or mib > MOST_MIB or overfull)
+    is_too_large = mib > MOST_MIB or overfull
+    return int(found["overload"] < LEAST_OVERLOAD or found["false_link_downs"] > 0 or is_too_large)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""The changelog's upgrade across a change of the wire: a second network runs beside the first, and routes move.
+"""An upgrade across a change of the wire: a second network runs beside the first, and routes move.
 
 PLANTAIN_OLD_BIN names the folder of the older programs. Without it both networks run the present ones.
 

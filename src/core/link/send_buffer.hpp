@@ -40,30 +40,43 @@ class SendBuffer {
 
   // Counters run from 1. Those in [first(), end()) are kept.
   std::uint64_t first() const { return first_; }
-  std::uint64_t end() const { return first_ + datagrams_.size(); }
-  KeptDatagram& operator[](std::uint64_t counter) { return datagrams_[counter - first_]; }
-  const KeptDatagram& operator[](std::uint64_t counter) const { return datagrams_[counter - first_]; }
+  std::uint64_t end() const { return end_; }
+  KeptDatagram& operator[](std::uint64_t counter) { return ring_[counter & mask_]; }
+  const KeptDatagram& operator[](std::uint64_t counter) const { return ring_[counter & mask_]; }
 
   // Adds a datagram with room for `most_bytes`. Its size must be set before the next is added.
-  KeptDatagram& add(std::size_t most_bytes, Instant now);
+  KeptDatagram& add(std::size_t most_bytes, Instant now) {
+    if (end_ - first_ > mask_) resize_ring(2 * ring_.size());
+    const KeptDatagram& last = (*this)[end_ - 1];
+    const bool fits =
+        end_ > first_ && last.size + most_bytes <= static_cast<std::size_t>(block_end_ - last.bytes);
+    return (*this)[end_++] = {
+               .bytes = fits ? last.bytes + last.size : start_block(), .begun = now, .starts_block = !fits};
+  }
   void drop_before(std::uint64_t counter);
 
   // Frees what has lain unused since the last call.
   void trim();
   std::size_t bytes() const {
-    return (blocks_.size() + spare_.size()) * block_bytes_ + datagrams_.capacity() * sizeof(KeptDatagram);
+    return (blocks_.size() + spare_.size()) * block_bytes_ + ring_.size() * sizeof(KeptDatagram);
   }
 
  private:
   using Block = std::unique_ptr<std::uint8_t[]>;
 
+  static constexpr std::size_t kSmallestRing = 16;
+
   std::uint8_t* start_block();
+  void resize_ring(std::size_t size);
 
   std::size_t block_bytes_;
   std::uint64_t first_ = 1;
-  boost::circular_buffer<KeptDatagram> datagrams_;
+  std::uint64_t end_ = 1;
+  std::vector<KeptDatagram> ring_{kSmallestRing};  // By the counter's low bits.
+  std::uint64_t mask_ = kSmallestRing - 1;
   boost::circular_buffer<Block> blocks_;
-  std::vector<Block> spare_;  // A stack, so that the block that is used next is still in the cache.
+  std::uint8_t* block_end_ = nullptr;  // Of the newest.
+  std::vector<Block> spare_;           // A stack, so that the block that is used next is still in the cache.
   std::size_t fewest_spare_ = 0;
   std::size_t most_kept_ = 0;
 };
