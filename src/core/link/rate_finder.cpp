@@ -204,10 +204,11 @@ void RateFinder::note_full(const Round& round, Instant now) {
   // The first proof is that a much higher pace delivered no more.
   is_confirmed_ = (is_confirmed_ || trial_->was_overrun) && is_same_rate(found, ceiling_);
   step_ = is_confirmed_ ? kSlowestGrowth * round.seconds : kSameRate - 1;
-  ceiling_ = found;
+  // A pause of either host makes the rate seem lower, and nothing makes it seem higher.
+  ceiling_ = is_confirmed_ ? std::max(found, ceiling_ / (1 + kLargestProvenStep)) : found;
   found_ = now;
   suspicious_until_ = now + kSuspicionLasts;
-  set_pace(found, now);
+  set_pace(ceiling_, now);
 }
 
 // A wide margin is safe: on a full link repairs add to the load, so the loss soon outgrows it.
