@@ -98,6 +98,57 @@ TEST(ExactPath, AllowsALegacyDetourThatIsMarkedOrDroppedByTheNextUpgradedRouter)
             Verdict::kHeld);
 }
 
+// a - b - c - d, and e beside them all but a. Only b and c are upgraded.
+Report between_legacy_ends(const Script& odd) {
+  ScriptedRun run;
+  run.scenario.topology = topology_of("ab bc cd be ce de");
+  run.scenario.modes = {Mode::kLegacy, Mode::kMultipath, Mode::kMultipath, Mode::kLegacy, Mode::kLegacy};
+  run.script = [&](const PacketPlan& plan, Duration) {
+    return number_of(plan.id) == 10 ? odd : Script{"abcd"};
+  };
+  return run.check();
+}
+
+std::vector<std::string> path_offences(const Script& odd) {
+  return between_legacy_ends(odd)[Promise::kExactPath].offences;
+}
+
+TEST(ExactPath, CountsPortsFromTheStampingRouterAndLeavesTheRestOfAnOpenIdToDefaultRoutes) {
+  for (const Script& script :
+       {Script{"abecd", "becd"}, Script{"abced", "bced"}, Script{"abced", "ced"}, Script{"abecd", "bed"}}) {
+    const Report report = between_legacy_ends(script);
+    EXPECT_EQ(report.verdict(), Verdict::kHeld) << script.stamped;
+    EXPECT_EQ(report[Promise::kExactPath].checked, 1);
+    EXPECT_EQ(report.packets.downgraded, 0);
+  }
+}
+
+TEST(ExactPath, HoldsAPacketToEveryPortOfAnOpenId) {
+  EXPECT_THAT(path_offences({"abcd", "bed"}), ElementsAre(HasSubstr("b sent on a packet that had left")));
+  EXPECT_THAT(path_offences({"abcd", "bced"}),
+              ElementsAre(AllOf(HasSubstr("c sent on a packet that had left"),
+                                HasSubstr("stamped by b with ports 2 3 and then default routes"))));
+  EXPECT_THAT(path_offences({"abed", "becd"}), ElementsAre(HasSubstr("d delivered a packet that had left")));
+  EXPECT_THAT(path_offences({.route = "abcd", .stamped = "bced", .marked_by = 'c'}), ElementsAre());
+}
+
+TEST(ExactPath, CatchesASecondStamp) {
+  EXPECT_THAT(path_offences({.route = "abcd", .stamped = "bcd", .restamped_by = 'c'}),
+              ElementsAre(HasSubstr("c stamped a packet that had been stamped before")));
+}
+
+TEST(ExactPath, HoldsAPacketThatWasTakenBackToTheStampThatItLeftWith) {
+  for (const char* stamped : {"", "bcd", "cd"}) {
+    const Report report = between_legacy_ends({.route = "abcd", .stamped = stamped, .withdrawn = "bed"});
+    EXPECT_EQ(report.verdict(), Verdict::kHeld) << stamped;
+    EXPECT_EQ(report.packets.stamped, *stamped != 0);
+  }
+  EXPECT_THAT(path_offences({.route = "abcd", .stamped = "bced", .withdrawn = "bed"}),
+              ElementsAre(HasSubstr("c sent on")));
+  EXPECT_THAT(path_offences({.route = "abcd", .stamped = "bed", .withdrawn = "bed"}),
+              ElementsAre(HasSubstr("b sent on")));
+}
+
 TEST(Checker, CannotJudgeWhenARecordIsMissingFromAJourney) {
   for (const char router : {'a', 'b', 'd'}) {
     const Report report = with_one_packet({.route = "abd", .unrecorded_by = router});

@@ -79,7 +79,7 @@ Bytes ScriptedRun::path_id_of(const std::string& path) const {
     hops.push_back({router_id(index_of(path[hop])), port(path[hop], path[hop + 1]),
                     scenario.modes[index_of(path[hop])]});
   }
-  return encode_path_id(hops, router_id(index_of(path.back())));
+  return encode_path_id(hops, router_id(index_of(path.back())), scenario.modes[index_of(path.back())]);
 }
 
 void ScriptedRun::record_packet(const PacketPlan& plan, Duration due) {
@@ -87,24 +87,32 @@ void ScriptedRun::record_packet(const PacketPlan& plan, Duration due) {
   const Script fate = script(plan, sent);
   logs_[plan.source]->sent.sent(plan.id);
   const std::string& route = fate.route;
+  const std::size_t stamper = fate.stamped.empty() ? route.size() : route.find(fate.stamped[0]);
   bool marked = false;
   for (std::size_t hop = 0; plan.traced && hop + fate.vanishes < route.size(); ++hop) {
     const RouterIndex router = index_of(route[hop]);
-    const bool reads_header = scenario.modes[router] == Mode::kMultipath && !fate.stamped.empty();
+    const bool reads_header = scenario.modes[router] == Mode::kMultipath && hop >= stamper;
     const bool is_last = hop + 1 == route.size();
     const bool marked_in =
         std::exchange(marked, (marked || route[hop] == fate.marked_by) && route[hop] != fate.cleared_by);
-    const Visit visit{
+    Visit visit{
         .packet = plan.id,
         .time = short_time(clock_at(sent + hop * kHopTime + (is_last ? fate.held : 0s) + error_of(router))),
         .in = hop == 0 ? PortNumber::kNone : port(route[hop], route[hop - 1]),
         .out = is_last ? PortNumber::kNone : port(route[hop], route[hop + 1]),
         .drop = raw(is_last ? fate.drop : PacketDrop::kNone),
-        .stamped_in = reads_header && hop > 0,
+        .stamped_in = reads_header && hop > stamper && route[hop] != fate.restamped_by,
         .marked_in = reads_header && marked_in,
         .stamped_out = reads_header,
         .marked_out = reads_header && marked,
         .downgrade = raw(marked && !marked_in ? Downgrade::kOffPath : Downgrade::kNone)};
+    if (fate.withdrawn.starts_with(route[hop])) {
+      Visit first = visit;
+      first.stamped_out = true;
+      first.out = visit.in = port(route[hop], fate.withdrawn[1]);
+      visit.is_taken_back = true;
+      logs_[router]->visits.record(first, path_id_of(fate.withdrawn));
+    }
     if (route[hop] != fate.unrecorded_by) logs_[router]->visits.record(visit, path_id_of(fate.stamped));
   }
   if (route.empty() || fate.vanishes || fate.drop != PacketDrop::kNone) return;

@@ -15,8 +15,10 @@ namespace plantain {
 Topology topology_of(std::string_view links);
 
 struct Script {
-  std::string route;    // "abd"
-  std::string stamped;  // The path in its ID, if it has one.
+  std::string route;      // "abd"
+  std::string stamped;    // The path in its ID, if it has one, from the router that stamps it.
+  std::string withdrawn;  // A path that its first router stamped first, and took the packet back from.
+  char restamped_by = 0;
   char marked_by = 0;
   char cleared_by = 0;
   char unrecorded_by = 0;

@@ -15,7 +15,7 @@ Json to_json(const DecodedPathId& id) {
                     {"port", raw(hop.port)},
                     {"legacy", hop.mode == Mode::kLegacy}});
   }
-  return {{"hops", hops}, {"hash", fmt::format("{:08x}", id.hash)}};
+  return {{"hops", hops}, {"hash", fmt::format("{:08x}", id.hash)}, {"open", id.is_open}};
 }
 
 std::string to_text(const Json& id) {
@@ -28,6 +28,7 @@ std::string to_text(const Json& id) {
                             ? ""
                             : "; its stretch ends here, at router " + router_name(hop.at("router")));
   }
+  if (id.at("open").get<bool>()) text += "then default routes lead to a legacy egress\n";
   return text + fmt::format("hash: {}\n", cell(id.at("hash")));
 }
 
