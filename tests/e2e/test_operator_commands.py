@@ -286,3 +286,14 @@ def test_a_request_outlasts_a_pause(network):
         client.sendall(b'{"command": "status"}\n')
         a.process.send_signal(signal.SIGCONT)
         assert json.loads(client.makefile().readline())["result"]["name"] == "a"
+
+
+def test_show_flow_follows_a_flow_from_a_legacy_ingress(ring):
+    a, b, _, d, _ = ring
+    flow = ["show", "flow", "udp", "10.4.0.1:1", "10.2.0.1:2"]
+    assert "a may stamp it on the way" in d.run(*flow).stdout
+    answer = a.json(*flow, "--from", "d")
+    assert answer["admitted"] and names(answer["path"]) == "a"
+    result = a.run(*flow, "--from", "c", check=False)
+    assert result.returncode == 1 and "from c to b does not pass this router" in result.stderr
+    assert "unknown router" in b.run(*flow, "--from", "nowhere", check=False).stderr

@@ -56,6 +56,11 @@ Flow flow_in(const json& request) {
   return flow;
 }
 
+json flow_answer(const json& request, const TopologyViews& views) {
+  return views.flow(flow_in(request),
+                    request.contains("from") ? views.resolve(text_of(request, "from")) : views.self());
+}
+
 }  // namespace
 
 Requests::Requests(Router& router, std::filesystem::path config_file, RouterConfig loaded)
@@ -69,7 +74,7 @@ json Requests::answer(const json& request) {
   if (command == "database") return list(request, &TopologyViews::advertised, max_prefixes_in(request));
   if (command == "routes") return list(request, &TopologyViews::route, max_prefixes_in(request));
   if (command == "paths") return list(request, &TopologyViews::paths, 0);
-  if (command == "flow") return topology().flow(flow_in(request));
+  if (command == "flow") return flow_answer(request, topology());
   if (command == "probe") return probe(request);
   if (command == "cost") return set_cost(request);
   if (command == "drain" || command == "undrain") return set_drained(request, command == "drain");

@@ -152,15 +152,34 @@ json TopologyViews::paths(RouterId id) const {
           {"default_route", default_route(id)}};
 }
 
-json TopologyViews::flow(const Flow& flow) const {
+Bytes TopologyViews::trail_from(RouterId ingress, RouterId egress) const {
+  Bytes trail;
+  if (ingress == self()) return trail;
+  const GraphShape& shape = *snapshot_.graph.shape;
+  const std::optional<NodeIndex> from = shape.node_of(ingress);
+  const std::optional<NodeIndex> to = shape.node_of(egress);
+  if (from && to) {
+    for (const EdgeIndex edge : RouteTree(snapshot_.graph, *from).route_to(shape, *to)) {
+      trail.resize(trail.size() + kTrailHopSize);
+      store_trail_hop(&trail[trail.size() - kTrailHopSize], shape.near_end(edge));
+      if (shape.far_end(edge).router == self()) return trail;
+    }
+  }
+  throw NoRoute(fmt::format("the default route from {} to {} does not pass this router",
+                            router_name(directory_.label(ingress)), router_name(directory_.label(egress))));
+}
+
+json TopologyViews::flow(const Flow& flow, RouterId ingress) const {
+  const ForwardingTable& table = *snapshot_.table;
   const RouterId egress = egress_for(flow.destination);
+  const Bytes trail_bytes = trail_from(ingress, egress);
+  const TrailView trail(trail_bytes.data(), trail_bytes.size() / kTrailHopSize);
   json result = {{"destination", directory_.label(egress)},
-                 {"admitted", admits_source(*snapshot_.table, flow.source)},
+                 {"admitted", ingress != self() || admits_source(table, flow.source)},
                  {"path", default_route(egress)}};
-  const PathGroup* group = snapshot_.table->paths ? snapshot_.table->paths->group(egress) : nullptr;
-  if (group == nullptr) return result;
-  if (const auto chosen = path_for(flow_hash(flow), {}, self(), egress, *snapshot_.table->paths))
-    result["path"] = explicit_path(snapshot_.table->paths->paths(egress).at(*chosen));
+  if (!table.paths || trail.hops() > StampPlace::kLastHop) return result;
+  if (const auto chosen = path_for(flow_hash(flow), trail, self(), egress, *table.paths))
+    result["path"] = explicit_path(table.paths->paths(egress).at(*chosen));
   return result;
 }
 

@@ -15,6 +15,7 @@ class TopologyViews {
   // An entry lists at most `max_prefixes` of its router's.
   TopologyViews(TopologySnapshot snapshot, std::size_t max_prefixes);
 
+  RouterId self() const { return snapshot_.table->self; }
   const Directory& directory() const { return directory_; }
   // By name, by id, or by an address that it owns. Throws InputError.
   RouterId resolve(std::string_view text) const;
@@ -24,12 +25,13 @@ class TopologyViews {
   nlohmann::json route(RouterId id) const;
   nlohmann::json paths(RouterId id) const;
 
-  nlohmann::json flow(const Flow& flow) const;
+  // For a flow that enters the network at `ingress`, and comes here unstamped by its default route.
+  nlohmann::json flow(const Flow& flow, RouterId ingress) const;
 
  private:
-  RouterId self() const { return snapshot_.table->self; }
   RouterId egress_for(const IpAddress& address) const;
   void add_prefixes(RouterId id, nlohmann::json& entry) const;
+  Bytes trail_from(RouterId ingress, RouterId egress) const;
   // Null if the router is unreachable.
   nlohmann::json default_route(RouterId id) const;
   nlohmann::json hops(std::span<const PathHop> hops) const;

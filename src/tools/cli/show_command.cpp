@@ -64,6 +64,7 @@ void define_listing(CLI::App& show, const std::string& name, const std::string& 
 struct FlowOptions {
   std::string source;
   std::string destination;
+  std::optional<std::string> from;
   unsigned protocol = IPPROTO_TCP;
 };
 
@@ -85,7 +86,7 @@ void add_flow_end(Json& request, const std::string& key, const std::string& text
 }
 
 void define_flow(CLI::App& show) {
-  CLI::App& command = *show.add_subcommand("flow", "The path that a flow takes if it enters at this router");
+  CLI::App& command = *show.add_subcommand("flow", "The path that a flow takes from this router on");
   auto flow = std::make_shared<FlowOptions>();
   const std::map<std::string, unsigned> protocols = {{"tcp", IPPROTO_TCP},
                                                      {"udp", IPPROTO_UDP},
@@ -102,8 +103,11 @@ void define_flow(CLI::App& show) {
   command.add_option("destination", flow->destination, "Such as [2001:db8::1]:443")
       ->required()
       ->type_name("ADDRESS[:PORT]");
+  command.add_option("--from", flow->from, "It enters the network there, and comes here unstamped")
+      ->type_name("ROUTER");
   on_run(command, [flow, client = RouterClient::add_to(command)] {
     Json request = {{"command", "flow"}, {"protocol", flow->protocol}};
+    if (flow->from) request["from"] = *flow->from;
     add_flow_end(request, "source", flow->source, flow->protocol);
     add_flow_end(request, "destination", flow->destination, flow->protocol);
     const Json answer = client->ask(request);

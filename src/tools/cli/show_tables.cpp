@@ -87,13 +87,22 @@ std::string counters_table(const Json& groups, bool with_zeros) {
   return table.to_string();
 }
 
+std::string later_stamp_line(const Json& route) {
+  if (route.is_null() || route.at("hops").empty()) return {};
+  const Json& hops = route.at("hops");
+  const auto next =
+      std::find_if(hops.begin() + 1, hops.end(), [](const Json& hop) { return hop.at("legacy") == false; });
+  if (next == hops.end()) return {};
+  return fmt::format("{} may stamp it on the way: ask there, with --from\n", router_name(next->at("router")));
+}
+
 std::string flow_text(const Json& flow) {
   const Json& path = flow.at("path");
   std::string text =
       path.contains("path_id")
           ? fmt::format("path {}: {} (cost {})\n", cell(path.at("path_id")),
                         hop_list(path.at("hops"), router_name(flow.at("destination"))), cell(path.at("cost")))
-          : route_line(path, flow.at("destination"));
+          : route_line(path, flow.at("destination")) + later_stamp_line(path);
   if (!flow.at("admitted").get<bool>())
     text += "but this router would drop it: the source is not in its prefixes\n";
   return text;
