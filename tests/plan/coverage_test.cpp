@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 
+#include "common/base/parallel.hpp"
 #include "lab/check/carriable.hpp"
 #include "tools/plan/census.hpp"
 
@@ -14,7 +15,15 @@ void expect_no_pair_missed(const Topology& topology, double share) {
   Graph graph = to_graph(topology);
   graph.modes = scenario.modes;
   const std::vector<NodeIndex> upgraded = upgraded_routers(graph);
-  const Census census = take_census(graph, upgraded, TrafficMatrix(graph.modes.size(), {}));
+  // One source at a time and as one mesh, so that each searches the whole map as a router does.
+  const std::vector<RouterIndex> mesh(graph.modes.size());
+  const TrafficMatrix traffic(graph.modes.size(), {});
+  std::vector<Census> parts(upgraded.size());
+  in_parallel(usable_cores(), parts.size(), [&](unsigned, std::size_t index) {
+    parts[index] = take_census(graph, {&upgraded[index], 1}, mesh, traffic);
+  });
+  Census census;
+  for (const Census& part : parts) census += part;
 
   const Snapshot network = Timeline(scenario, {}).snapshot_at(0s);
   const Groups groups = twice_connected_groups(network);

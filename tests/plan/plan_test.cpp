@@ -2,8 +2,10 @@
 #include <gtest/gtest.h>
 
 #include "common/input/input_error.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "paths/brute_force.hpp"
 #include "tools/plan/rollout_plan.hpp"
+#include "tools/topology/meshes.hpp"
 
 namespace plantain::testing {
 namespace {
@@ -47,6 +49,41 @@ TEST(Plan, EveryCureWorksAndEveryStuckPairHasOne) {
     cured += claimed;
   }
   EXPECT_GT(cured, 50U);
+}
+
+TEST(Plan, TheCensusOfTwinsAndStubsAgreesWithBruteForce) {
+  Random random(1);
+  std::size_t stuck = 0;
+  for (int round = 0; round < 1000; ++round) {
+    Topology topology = ring(8);
+    const RouterIndex hub = random.below(8);
+    const RouterIndex other_hub = random.below(8);
+    for (int edge_router = 0; edge_router < 5; ++edge_router) {
+      const RouterIndex added = topology.add_router({"e" + std::to_string(edge_router)});
+      topology.add_link({added, random.chance(0.8) ? hub : random.below(added), 9, 9});
+      if (random.chance(0.7)) topology.add_link({added, other_hub, 9, 1 + std::uint32_t(random.below(9))});
+    }
+    Graph graph = to_graph(topology);
+    graph.modes = draw_modes(13, 0.35, round);
+    const BruteForce model(graph);
+    std::map<PairStatus, std::size_t> counts;
+    std::vector<RouterPair> expected;
+    for (const NodeIndex from : upgraded_routers(graph)) {
+      for (const NodeIndex to : upgraded_routers(graph)) {
+        if (from == to) continue;
+        ++counts[model.status(from, to)];
+        if (model.status(from, to) == PairStatus::kImpossible) expected.push_back({from, to});
+      }
+    }
+    const Census census = take_census(graph, upgraded_routers(graph), label_meshes(topology), {13, {}});
+    std::vector<RouterPair> found;
+    for (const StuckPair& pair : census.stuck) found.push_back({pair.from, pair.to});
+    ASSERT_EQ(found, expected) << round;
+    ASSERT_EQ(census.spreading.pairs, counts[PairStatus::kFound]) << round;
+    ASSERT_EQ(census.no_disjoint_paths.pairs, counts[PairStatus::kNoDisjointPaths]) << round;
+    stuck += found.size();
+  }
+  EXPECT_GT(stuck, 50U);
 }
 
 TEST(Plan, NeighboursOnALongLegacyRingNeedOneUpgrade) {

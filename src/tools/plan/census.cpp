@@ -1,18 +1,58 @@
 #include "tools/plan/census.hpp"
 
+#include <algorithm>
+#include <map>
+#include <set>
+
 #include "common/base/parallel.hpp"
 #include "core/paths/path_planner.hpp"
 
 namespace plantain {
 namespace {
 
-Census census_from(const Graph& graph, NodeIndex source, const TrafficMatrix& traffic) {
-  Census census;
+// No path between two routers of one mesh leaves it, and searches are quicker where they cannot.
+Graph without_bridges(Graph graph, std::span<const RouterIndex> mesh) {
+  for (EdgeIndex edge = 0; edge < graph.costs.size(); ++edge) {
+    const Edge& ends = graph.shape->edges()[edge];
+    if (mesh[ends.from] != mesh[ends.to]) graph.costs.set(edge, kUnusable);
+  }
+  return graph;
+}
+
+// Places in `sources`, grouped by their routers' neighbours. No stretch holds an upgraded router, so
+// exchanging two of a group in a carriable path gives a carriable path.
+std::vector<std::vector<std::size_t>> twins_among(const GraphShape& shape,
+                                                  std::span<const NodeIndex> sources) {
+  std::map<std::multiset<NodeIndex>, std::vector<std::size_t>> by_neighbours;
+  for (std::size_t place = 0; place < sources.size(); ++place) {
+    std::multiset<NodeIndex> neighbours;
+    for (EdgeIndex edge = shape.first_edge(sources[place]); edge < shape.end_edge(sources[place]); ++edge)
+      neighbours.insert(shape.edges()[edge].to);
+    by_neighbours[neighbours].push_back(place);
+  }
+  std::vector<std::vector<std::size_t>> groups;
+  for (auto& [neighbours, places] : by_neighbours) groups.push_back(std::move(places));
+  return groups;
+}
+
+// By node.
+std::vector<PairStatus> search_from(const Graph& graph, NodeIndex source,
+                                    std::span<const NodeIndex> egresses) {
+  std::vector<PairStatus> statuses(graph.modes.size(), PairStatus::kFound);
   PathPlanner planner(graph, source, {.max_paths = 2});
-  for (const NodeIndex egress : upgraded_routers(graph)) {
+  for (const NodeIndex egress : egresses) {
+    if (egress != source) statuses[egress] = planner.plan(egress, kMostEffort).status;
+  }
+  return statuses;
+}
+
+Census count_from(NodeIndex source, std::span<const NodeIndex> egresses, std::span<const PairStatus> statuses,
+                  const TrafficMatrix& traffic) {
+  Census census;
+  for (const NodeIndex egress : egresses) {
     if (egress == source) continue;
     const Tally pair{1, traffic.share(source, egress)};
-    const PairStatus status = planner.plan(egress, kMostEffort).status;
+    const PairStatus status = statuses[egress];
     if (status == PairStatus::kFound) {
       census.spreading += pair;
     } else if (status == PairStatus::kNoDisjointPaths) {
@@ -26,6 +66,15 @@ Census census_from(const Graph& graph, NodeIndex source, const TrafficMatrix& tr
 }
 
 }  // namespace
+
+Census& Census::operator+=(const Census& other) {
+  spreading += other.spreading;
+  no_disjoint_paths += other.no_disjoint_paths;
+  impossible += other.impossible;
+  undecided += other.undecided;
+  stuck.insert(stuck.end(), other.stuck.begin(), other.stuck.end());
+  return *this;
+}
 
 Tally Census::upgraded() const {
   Tally all;
@@ -41,20 +90,29 @@ std::vector<NodeIndex> upgraded_routers(const Graph& graph) {
   return routers;
 }
 
-Census take_census(const Graph& graph, std::span<const NodeIndex> sources, const TrafficMatrix& traffic) {
+Census take_census(const Graph& graph, std::span<const NodeIndex> sources, std::span<const RouterIndex> mesh,
+                   const TrafficMatrix& traffic) {
+  const Graph meshed = without_bridges(graph, mesh);
+  const std::vector<NodeIndex> egresses = upgraded_routers(graph);
+  const auto twins = twins_among(*graph.shape, sources);
   std::vector<Census> parts(sources.size());
-  in_parallel(usable_cores(), sources.size(), [&](unsigned, std::size_t index) {
-    parts[index] = census_from(graph, sources[index], traffic);
+  in_parallel(usable_cores(), twins.size(), [&](unsigned, std::size_t group) {
+    std::vector<PairStatus> statuses;
+    NodeIndex last = 0;
+    for (const std::size_t place : twins[group]) {
+      const NodeIndex source = sources[place];
+      // Where one search ran out, a twin's may not.
+      if (statuses.empty() || std::ranges::count(statuses, PairStatus::kUndecided) > 0) {
+        statuses = search_from(meshed, source, egresses);
+      } else {
+        std::swap(statuses[last], statuses[source]);
+      }
+      parts[place] = count_from(last = source, egresses, statuses, traffic);
+    }
   });
 
   Census census;
-  for (const Census& part : parts) {
-    census.spreading += part.spreading;
-    census.no_disjoint_paths += part.no_disjoint_paths;
-    census.impossible += part.impossible;
-    census.undecided += part.undecided;
-    census.stuck.insert(census.stuck.end(), part.stuck.begin(), part.stuck.end());
-  }
+  for (const Census& part : parts) census += part;
   return census;
 }
 

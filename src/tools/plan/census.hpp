@@ -34,12 +34,15 @@ struct Census {
   Tally undecided;
   std::vector<StuckPair> stuck;  // In order of source, then of destination.
 
+  Census& operator+=(const Census& other);
   Tally upgraded() const;
 };
 
 std::vector<NodeIndex> upgraded_routers(const Graph& graph);
 
-// Counts the pairs from `sources`, which are upgraded, to every other upgraded router.
-Census take_census(const Graph& graph, std::span<const NodeIndex> sources, const TrafficMatrix& traffic);
+// Counts the pairs from `sources`, which are upgraded, to every other upgraded router. `mesh` is from
+// label_meshes().
+Census take_census(const Graph& graph, std::span<const NodeIndex> sources, std::span<const RouterIndex> mesh,
+                   const TrafficMatrix& traffic);
 
 }  // namespace plantain

@@ -38,11 +38,11 @@ RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& questi
   check_size(topology, graph);
   const TrafficMatrix traffic(graph.modes.size(), question.demands);
   const std::vector<NodeIndex> upgraded = upgraded_routers(graph);
+  const std::vector<RouterIndex> mesh = label_meshes(topology);
 
-  RolloutPlan plan{upgraded.size(), take_census(graph, upgraded, traffic)};
+  RolloutPlan plan{upgraded.size(), take_census(graph, upgraded, mesh, traffic)};
   plan.cures = find_cures(graph, plan.census.stuck);
   if (question.wants_order) {
-    const std::vector<RouterIndex> mesh = label_meshes(topology);
     plan.order = propose_order(graph, mesh, traffic);
     plan.stages = compare_with_random(graph, plan.order, mesh, traffic, question.seed);
   }

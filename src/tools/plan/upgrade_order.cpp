@@ -52,7 +52,7 @@ Spread spread_after(Graph graph, std::span<const NodeIndex> upgrades, std::span<
   const std::size_t all = sources.size();
   Random(0).shuffle(sources);
   sources.resize(std::min(all, std::max(kMinSources, kMaxPairsPerStage / upgraded.size())));
-  const Census census = take_census(graph, sources, traffic);
+  const Census census = take_census(graph, sources, mesh, traffic);
   const double counted = census.upgraded().traffic - census.no_disjoint_paths.traffic;
   return {counted > 0 ? meshed * census.spreading.traffic / counted : 0, sources.size() < all};
 }
