@@ -1,7 +1,10 @@
 #include "runtime/underlay_sender.hpp"
 
+#include <system_error>
+
 #include "core/link/link_context.hpp"
 #include "core/wire/datagram.hpp"
+#include "runtime/settings.hpp"
 
 namespace plantain {
 namespace {
@@ -23,12 +26,28 @@ void UnderlaySender::send(const Burst& burst) {
     counters_[IoEvent::kSegmentationRefused].add();
     return send_singly(burst);
   }
-  const int error = socket_.send(burst.to, burst.datagrams, burst.segment_size);
+  const int error = send_part(burst, burst.datagrams, burst.segment_size);
   if (count > 1 && refuses_segmentation(error)) {
     handle_refusal(burst);
   } else if (error != 0) {
     counters_[IoEvent::kSendFailed].add(count);
   }
+}
+
+// What waits in a device's queue, or for a neighbour's address, counts against its socket. So a link that
+// finds the shared socket full moves to one of its own, where no other link can crowd it out.
+int UnderlaySender::send_part(const Burst& burst, ByteView bytes, std::size_t segment_size) {
+  std::unique_ptr<SocketGroup>& own = own_sockets_[raw(burst.port)];
+  if (!own) {
+    if (const int error = socket_.send(burst.to, bytes, segment_size); error != EAGAIN) return error;
+    try {
+      own = std::make_unique<SocketGroup>(Endpoint{socket_.local_endpoint().address, 0},
+                                          GroupOptions{kSocketBufferBytes});
+    } catch (const std::system_error& error) {
+      return error.code().value();
+    }
+  }
+  return own->send(burst.to, bytes, segment_size);
 }
 
 void UnderlaySender::handle_refusal(const Burst& burst) {
@@ -47,7 +66,7 @@ void UnderlaySender::handle_refusal(const Burst& burst) {
 
 void UnderlaySender::send_singly(const Burst& burst) {
   for_each_segment(burst.datagrams, burst.segment_size, [&](ByteView datagram) {
-    if (socket_.send(burst.to, datagram) != 0) counters_[IoEvent::kSendFailed].add();
+    if (send_part(burst, datagram, 0) != 0) counters_[IoEvent::kSendFailed].add();
   });
 }
 

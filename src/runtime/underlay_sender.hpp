@@ -4,6 +4,7 @@
 
 #include <array>
 #include <functional>
+#include <memory>
 
 #include "runtime/io_counters.hpp"
 #include "runtime/socket_group.hpp"
@@ -22,12 +23,14 @@ class UnderlaySender {
   void send(const Burst& burst);
 
  private:
+  int send_part(const Burst& burst, ByteView bytes, std::size_t segment_size);
   void handle_refusal(const Burst& burst);
   void send_singly(const Burst& burst);
 
   SocketGroup& socket_;
   IoCounters& counters_;
   SizeListener on_smaller_size_;
+  std::array<std::unique_ptr<SocketGroup>, kPortSlots> own_sockets_;
   std::array<std::uint8_t, kPortSlots> bursts_to_send_singly_{};
 };
 
