@@ -121,6 +121,13 @@ TEST(Congestion, RandomLossDoesNotWearDownAFullLinksPace) {
   }
 }
 
+TEST(Congestion, AFloodPutsLittleIntoABottomlessQueue) {
+  TwoEnds pair;
+  pair.set_both({.mbps = 10, .queue = 1h});
+  pair.offer(200, 1s);
+  EXPECT_LT(pair.ends[0].fibre.bytes_offered, 200e6 / 8 / 4);
+}
+
 TEST(Congestion, VoicePassesAFullLinksQueue) {
   for (const bool is_configured : {false, true}) {
     TwoEnds pair;

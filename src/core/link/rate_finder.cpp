@@ -35,6 +35,10 @@ constexpr double kSlowestGrowth = 0.1;  // Of a proven pace, in a second.
 constexpr double kLargestProvenStep = 0.03;
 constexpr Duration kFindingMemory = 10s;
 
+Duration arriving(const RateFinder::Transit& first, const RateFinder::Transit& last) {
+  return static_cast<std::int32_t>(last.arrival_microseconds - first.arrival_microseconds) * 1us;
+}
+
 bool is_same_rate(double a, double b) { return a < b * kSameRate && b < a * kSameRate; }
 
 }  // namespace
@@ -79,10 +83,9 @@ void RateFinder::note_transit(TrafficClass traffic_class, const Transit& transit
   std::optional<Duration>& least = round_.least_delay[raw(traffic_class)];
   least = std::min(least.value_or(delay), delay);
   round_.greatest_delay = std::max(round_.greatest_delay, delay);
-  if (transit.sent < round_.first->sent + std::max(kShortestRound, 10 * jitter_) ||
-      round_.count() < kFewestInRound) {
-    return;
-  }
+  // Behind a deep queue, what was sent in a moment takes long to arrive.
+  const Duration length = std::max(transit.sent - round_.first->sent, arriving(*round_.first, transit));
+  if (length < std::max(kShortestRound, 10 * jitter_) || round_.count() < kFewestInRound) return;
   const Round round = end_round(transit, now);
   trial_ ? judge_trial(round, now) : watch(round, now);
 }
@@ -90,10 +93,8 @@ void RateFinder::note_transit(TrafficClass traffic_class, const Transit& transit
 RateFinder::Round RateFinder::end_round(const Transit& last, Instant now) {
   Round round = std::exchange(round_, {.begins = round_.begins, .first = last});
   const Duration length = last.sent - round.first->sent;
-  const Duration arriving =
-      static_cast<std::int32_t>(last.arrival_microseconds - round.first->arrival_microseconds) * 1us;
-  round.seconds = std::max(arriving, length / 2) / 1.0s;
-  round.round_trips = (length / 1.0s) / (std::max(now - last.sent, length) / 1.0s);
+  round.seconds = std::max(arriving(*round.first, last), length / 2) / 1.0s;
+  round.round_trips = round.seconds / std::max<double>((now - last.sent) / 1.0s, round.seconds);
   // Bursts wait for the pace even when there is room. Then the rate delivered says nothing of the link's.
   round.was_limited &= round.bytes * kSameRate > pace_ * (length / 1.0s) * (1 - round.loss());
   // An underlay may let one class pass the queue that the others stand in.
@@ -135,8 +136,12 @@ void RateFinder::watch(const Round& round, Instant now) {
                  .may_go_slower = is_queueing || is_confirmed_,
                  .earlier_pace = pace_,
                  .began = now};
+  set_pace(std::min(spell_.rate() / (1 - own_loss()), pace_) * trial_share(round), now);
+}
+
+double RateFinder::trial_share(const Round& round) {
   const double drain = (round.standing_delay / 1.0s) / (kDrainRounds * round.seconds / round.round_trips);
-  set_pace(std::min(spell_.rate() / (1 - own_loss()), pace_) * std::clamp(1 - drain, 0.5, kTrialPace), now);
+  return std::min(1 - drain, kTrialPace);
 }
 
 // The pace rises while it is in use, in ever larger steps, and is lifted once the finding is stale.
@@ -157,7 +162,10 @@ void RateFinder::judge_trial(const Round& round, Instant now) {
   Trial& trial = *trial_;
   trial.result.add(round);
   // While the queue stands, the link works as fast as it can.
-  if (round.standing_delay > 0ns) trial.symptom.add({round.bytes, round.seconds});
+  if (round.standing_delay > 0ns) {
+    trial.symptom.add({round.bytes, round.seconds});
+    pace_ = std::clamp(trial.symptom.rate() / (1 - own_loss()) * trial_share(round), kSlowestPace, pace_);
+  }
   const Outcome of_loss = trial.is_for_loss ? loss_outcome(now) : Outcome::kCured;
   const Outcome outcome = of_loss == Outcome::kCured ? delay_outcome(round) : of_loss;
   if (outcome == Outcome::kOpen) return;

@@ -88,6 +88,7 @@ class RateFinder {
   void speed_up(const Round& round, Instant now);
   void set_pace(double pace, Instant now);
 
+  static double trial_share(const Round& round);
   void judge_trial(const Round& round, Instant now);
   Outcome loss_outcome(Instant now) const;
   Outcome delay_outcome(const Round& round);
