@@ -77,14 +77,14 @@ struct Listeners {
   Listener& at(int id) { return all[*graph.shape->node_of(RouterId(id))]; }
 
   // The routers that a packet visits.
-  std::vector<int> carry(int from, int egress, Address link = {}) {
-    Record record{{.egress = RouterId(egress)}};
+  std::vector<int> carry(int from, int egress, Address link = {}, ByteView path_id = {}) {
+    Record record{{.egress = RouterId(egress)}, path_id};
     record.address_to(link.port != PortNumber::kNone ? link : Address{record.header.egress});
     Bytes trail;
     std::vector<int> visits;
     for (int id = from; id != 0; id = raw(at(id).forward(record, trail))) {
       visits.push_back(id);
-      if (record.header.to_port != PortNumber::kNone && record.trail.contains(link.router))
+      if (link.port != PortNumber::kNone && record.trail.contains(link.router))
         record.address_to({record.header.egress});
     }
     mark = Downgrade{record.header.mark};
@@ -184,6 +184,18 @@ TEST_F(Stretch, IsGivenUpVisiblyWhereThereIsAWayRound) {
   EXPECT_EQ(net.mark, Downgrade::kNone);
   tell({1, 2, 3, 4, 6}, 3, 4, kSuspect);
   EXPECT_THAT(net.carry(2, 5, kLastLink), ElementsAre(2, 6, 4, 5));
+  EXPECT_EQ(net.mark, Downgrade::kStretchBlocked);
+}
+
+TEST_F(Stretch, AnUpgradedRouterLeavesAPathThatHasFailedFurtherOn) {
+  std::vector<PathHop> hops;
+  for (int id = 1; id < 5; ++id) hops.push_back({RouterId(id), PortNumber(id + 1)});
+  const Bytes path = encode_path_id(hops, RouterId{5});
+  for (Listener& router : net.all) router.table.mode = Mode::kMultipath;
+  EXPECT_THAT(net.carry(1, 5, {}, path), ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_EQ(net.mark, Downgrade::kNone);
+  tell({2, 3, 4, 6}, 3, 4, kSuspect);
+  EXPECT_THAT(net.carry(1, 5, {}, path), ElementsAre(1, 2, 6, 4, 5));
   EXPECT_EQ(net.mark, Downgrade::kStretchBlocked);
 }
 

@@ -44,24 +44,25 @@ void RouteKeeper::learn(GraphPtr latest, std::span<const EdgeIndex> repriced,
 
 void RouteKeeper::follow(const OrderedViews& views, OrderedViews::Moves moves, Instant now) {
   const GraphShape& shape = *views.latest()->shape;
-  if (moves.installed) present_ = table_of(shape, views.tree());
   if (views.steady_tree() == nullptr) {
-    steady_ = present_;
+    steady_ = nullptr;
   } else if (moves.steady) {
     steady_ = table_of(shape, *views.steady_tree());
+  } else if (!steady_) {
+    steady_ = present_;
   }
+  if (moves.installed) present_ = table_of(shape, views.tree());
   if (recent_ && !recent_->former.empty() && now >= recent_->former.front().replaced + kLongestMemory)
     learn(recent_->latest, {}, {}, now);
 }
 
 bool RouteKeeper::is_in(const ForwardingTable& table) const {
-  return table.routes == present_ && table.steady_routes == distinct_steady() &&
-         table.recent_costs == recent_;
+  return table.routes == present_ && table.steady_routes == steady_ && table.recent_costs == recent_;
 }
 
 void RouteKeeper::put_in(ForwardingTable& table) const {
   table.routes = present_;
-  table.steady_routes = distinct_steady();
+  table.steady_routes = steady_;
   table.recent_costs = recent_;
 }
 

@@ -23,12 +23,8 @@ class RouteKeeper {
   void put_in(ForwardingTable& table) const;
 
  private:
-  std::shared_ptr<const RouteTable> distinct_steady() const {
-    return steady_ != present_ ? steady_ : nullptr;
-  }
-
   std::shared_ptr<const RouteTable> present_ = std::make_shared<RouteTable>();
-  std::shared_ptr<const RouteTable> steady_ = present_;
+  std::shared_ptr<const RouteTable> steady_;
   std::shared_ptr<const RecentCosts> recent_;
 };
 

@@ -34,7 +34,7 @@ struct ForwardingTable {
   std::shared_ptr<const PathTable> paths;  // Null in a legacy router.
   std::shared_ptr<const FailedLinks> failed_links;
   std::shared_ptr<const EdgePolicy> edge;  // Null where there is no host to tell, or to hand a packet back.
-  // Without the failures that may yet prove false alarms (rule O6). Null if the routes are the same.
+  // Without the failures that may yet prove false alarms (rule O6). Null while there is none.
   std::shared_ptr<const RouteTable> steady_routes;
   std::shared_ptr<const RecentCosts> recent_costs;  // Null before any link is known.
   bool fast_reroute = false;

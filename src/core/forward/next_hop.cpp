@@ -2,6 +2,22 @@
 
 namespace plantain {
 
+// The sooner a packet leaves its path, the more ways round are still clear of its trail.
+bool NextHop::path_meets_failure(ByteView path_id, std::size_t hop) {
+  const Graph& graph = *table_.recent_costs->latest;
+  const GraphShape& shape = *graph.shape;
+  if (own_node_ >= shape.node_count() || shape.id_of(own_node_) != table_.self)
+    own_node_ = shape.node_of(table_.self).value_or(0);
+  const PathIdView id(path_id);
+  for (NodeIndex node = own_node_; hop < id.hops(); ++hop) {
+    const EdgeIndex edge = shape.edge_at(node, id[hop].port);
+    if (edge == kNoEdge) return false;
+    if (graph.costs[edge] >= kSuspectPenalty) return true;
+    node = shape.edges()[edge].to;
+  }
+  return false;
+}
+
 // Without one a packet keeps to its plan: a suspect link still delivers, if it has only stalled.
 bool NextHop::has_way_round(RouterId egress, TrailView visited) {
   const RouteTable& routes = *table_.routes;

@@ -47,11 +47,13 @@ class NextHop {
 
   // kNone if the path ends here, or is given up: the record is then addressed to its egress.
   PortNumber follow_stamp(Record& record) {
-    const FailedLinks& failed = *table_.failed_links;
     const PathStep step = follow_path(record, table_.self, next_routers_);
     if (step.port == PortNumber::kNone) return head_for_egress(record, step.downgrade);
-    const bool port_failed = failed.contains({table_.self, step.port});
-    if ((port_failed || failed.contains(step.to)) && has_way_round(record.header.egress, record.trail))
+    const bool port_failed = table_.failed_links->contains({table_.self, step.port});
+    // Only a young failure can lie further on, since sources stop using a path as soon as they hear.
+    const bool is_blocked =
+        port_failed || (table_.steady_routes && path_meets_failure(record.path_id, step.hop));
+    if (is_blocked && has_way_round(record.header.egress, record.trail))
       return head_for_egress(record, port_failed ? Downgrade::kPortDown : Downgrade::kStretchBlocked);
     step.to.router != RouterId::kNone ? record.address_to(step.to) : complete(record);
     return step.port;
@@ -81,6 +83,7 @@ class NextHop {
     return PortNumber::kNone;
   }
 
+  bool path_meets_failure(ByteView path_id, std::size_t hop);
   bool has_way_round(RouterId egress, TrailView visited);
   Decision fall_back(RecordHeader& header, TrailView visited, Decision present);
 
@@ -88,6 +91,7 @@ class NextHop {
   const NextRouters& next_routers_;
   ForwardCounters& counters_;
   ForeignRouting legacy_routing_;
+  NodeIndex own_node_ = 0;  // As last looked up.
   WaySearch search_{table_, next_routers_};
 };
 

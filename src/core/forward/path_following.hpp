@@ -13,6 +13,7 @@ struct alignas(8) PathStep {
   Address to;
   PortNumber port{};
   Downgrade downgrade{};
+  std::uint8_t hop = 0;  // The port's place in the ID.
 };
 
 namespace detail {
@@ -78,7 +79,7 @@ inline PathStep follow_path(const Record& record, RouterId self, const NextRoute
   const Address to = detail::link_into_next_upgraded(id, hop, self);
   if (to.router == RouterId::kNone || to.port == PortNumber::kNone)
     return {.downgrade = Downgrade::kMalformedId};
-  return {to, exit.port};
+  return {.to = to, .port = exit.port, .hop = static_cast<std::uint8_t>(hop)};
 }
 
 }  // namespace plantain
