@@ -104,7 +104,10 @@ number("record.egress", 2, "Egress")
 number("record.to_router", 2, "Addressed to router")
 number("record.to_port", 1, "Addressed to its port")
 number("record.hops", 1, "Hops so far")
-number("record.path_id_size", 2, "Path ID size")
+fields["record.path_id_size"] = ProtoField.uint16("plantain.record.path_id_size", "Path ID size", base.DEC, nil, 0x3FF)
+fields["record.stamped_at"] = ProtoField.uint16("plantain.record.stamped_at", "Stamped at hop", base.DEC, nil, 0xFC00)
+flag("record.completed", 4, "Completed")
+flag("path.open", 8, "Open")
 flag("record.congested", 1, "Congested")
 flag("record.rerouted", 2, "Rerouted")
 number("record.waited", 1, "Waited (4 ms)")
@@ -259,6 +262,7 @@ local function bits(value, lowest, width) return math.floor(value / 2 ^ lowest) 
 
 local function dissect_path_id(range, tree)
   local branch = tree:add(fields.path_id, range)
+  branch:add(fields["path.open"], range(1, 1))
   local hops, widths = range(0, 1):uint(), range(1, 1):uint()
   local port_bits, router_bits, at = bits(widths, 0, 3) + 1, bits(widths, 4, 4) + 1, 16
   local function next_field(width)
@@ -290,9 +294,13 @@ local dissect_datagram
 
 local function dissect_record(range, pinfo, tree)
   local branch, record = tree:add(range, "Record"), reader_of(range)
-  local _, kind, mark, egress, _, _, hops, path_id_size = record:add(branch, "record.size", "record.kind",
-    "record.mark", "record.egress", "record.to_router", "record.to_port", "record.hops", "record.path_id_size")
-  record:add_flags(branch, "record.congested", "record.rerouted")
+  local _, kind, mark, egress, _, _, hops = record:add(branch, "record.size", "record.kind",
+    "record.mark", "record.egress", "record.to_router", "record.to_port", "record.hops")
+  local stamp = record:take(2)
+  branch:add_le(fields["record.path_id_size"], stamp)
+  branch:add_le(fields["record.stamped_at"], stamp)
+  local path_id_size = bits(stamp:le_uint(), 0, 10)
+  record:add_flags(branch, "record.congested", "record.rerouted", "record.completed")
   record:add(branch, "record.waited")
   local route = mark ~= 0 and "downgraded" or path_id_size > 0 and "stamped" or "default route"
   branch:append_text(string.format(": %s for router %d, %s", record_kinds[kind] or "?", egress, route))

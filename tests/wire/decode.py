@@ -18,6 +18,7 @@ VERSION, ADVERT = 2, 1
 HELLO, CONTROL, BEAT, REPORT, DATA, LANES = 1, 2, 3, 32, 64, 16
 IP_PACKET, PROBE, ANSWER, DETOURED_REPORT = range(4)
 ENVELOPE, TAG, STATUS, DIGEST_AT, PREFIX, RECORD_HEADER = 16, 16, 26, 18, 14, 14
+RECORD_FIELDS, COMPLETED = struct.Struct("<HBBHHBBHB"), 4
 IP_AND_UDP = {4: struct.Struct("!8xB3x4s4sHH4x"), 6: struct.Struct("!7xB16s16sHH4x")}  # by IP version
 BALLAST_ID = bytes.fromhex("ba11")  # see ballast.py
 MEDDLED_TTL = 7  # tells the copies that bad_input.py sends from the routers' own datagrams
@@ -28,7 +29,7 @@ Delivered = namedtuple("Delivered", "time router packet ttl source")
 # `end` sent it, to `receiver`. `overtaken`: the underlay let a later datagram pass its own.
 # It lay in the datagrams of `stream` from `counter` to `last_counter`.
 Hop = namedtuple("Hop", "time end receiver packet kind stream counter last_counter overtaken mark egress to "
-                        "path_id trail")
+                        "path_id stamped_at is_completed trail")
 Repair = namedtuple("Repair", "time end stream counter")  # a data datagram that is sent again
 # Counters that a report refuses. It `has_arrived` if it was seen on the last link to their sender.
 Refusal = namedtuple("Refusal", "time stream first last has_arrived")
@@ -284,7 +285,8 @@ class Decoder:
 
     def _record(self, sighting, datagram_kind, counters, record):
         time, direction, _, overtaken = sighting
-        _, kind, mark, egress, to_router, to_port, hops, id_size = struct.unpack_from("<HBBHHBBH", record)
+        _, kind, mark, egress, to_router, to_port, hops, stamp, flags = RECORD_FIELDS.unpack_from(record)
+        stamped_at, id_size = divmod(stamp, 1 << 10)
         payload, trail = record[RECORD_HEADER + id_size:-3 * hops], record[-3 * hops:]
         if kind == DETOURED_REPORT:
             return self._detoured_report(time, egress, direction.far[0] == egress, payload)
@@ -300,7 +302,8 @@ class Decoder:
         path_id = record[RECORD_HEADER:RECORD_HEADER + id_size]
         self.observations.append(Hop(time, direction.end, direction.far[0], packet, kind,
                                      direction.stream(datagram_kind), *counters, overtaken, mark, egress,
-                                     (to_router, to_port), path_id, trail))
+                                     (to_router, to_port), path_id, stamped_at, bool(flags & COMPLETED),
+                                     trail))
 
 
 class Capture(Decoder):

@@ -7,7 +7,7 @@ from itertools import combinations
 
 from decode import IP_PACKET, Advert, Delivered, Hop, Sent
 from judge_links import LinkJudge
-from path_ids import read_trail
+from path_ids import read_ports, read_trail
 from verdicts import IN_FLIGHT_S, RECOVERY_S, SPREADING_S, TOO_LATE_S, Judge
 
 FLOWS_TO_SPREAD = 64
@@ -89,6 +89,8 @@ class PacketJudge(Judge):
         state = self.timeline.quiet_state(sent.time, RECOVERY_S, IN_FLIGHT_S)
         due = state and state.egresses(sent.router, service)
         self.counts["due at a shared or moving prefix"] += bool(due)
+        if due and self.timeline.follows_a_stall(sent.time):  # another owner may seem nearer
+            due = due | {owner for owned, owner in state.services if owned == service}
         allowed = due or self.timeline.possible_egresses(service)
         chosen = [*(hop.egress for hop in journey.sightings),
                   *(seen.router for seen in journey.deliveries)]
@@ -157,9 +159,14 @@ class PacketJudge(Judge):
         for state, journey in stable:
             sent, last = journey.sent, journey.hops[-1]
             self.verdicts["no_downgrade_when_stable"].expect(not last.mark, journey)
-            if not last.path_id:
-                route = state.default_route(sent.router, sent.destination)
-                self.verdicts["default_route_is_cheapest"].expect(journey.path == route, journey, route)
+            unsteered = journey.path[:last.stamped_at] if last.path_id else journey.path
+            route = state.default_route(sent.router, sent.destination)
+            if unsteered:
+                whole = route[:len(unsteered)] if last.path_id else route
+                self.verdicts["default_route_is_cheapest"].expect(unsteered == whole, journey, route)
+            if last.is_completed and (rest := journey.path[last.stamped_at + len(read_ports(last.path_id)):]):
+                route = state.default_route(rest[0][0], sent.destination)
+                self.verdicts["default_route_is_cheapest"].expect(rest == route, journey, route)
 
     @cached_property
     def _news(self):

@@ -3,7 +3,7 @@ from collections import Counter
 from functools import cache
 
 from decode import IP_PACKET, Answer
-from path_ids import path_hash, read_ports, read_trail
+from path_ids import has_hash_of, is_open, read_ports, read_trail
 from verdicts import IN_FLIGHT_S, SPREADING_S, Judge
 
 MARKS = (None, "off_path", "port_down", "revisit", "wrong_hash", "malformed_id", "stretch_blocked")
@@ -14,12 +14,26 @@ def ports_of(path):
     return tuple(port for _, port in path)
 
 
+def since_stamping(hop):
+    return read_trail(hop.trail)[hop.stamped_at:]
+
+
 def egress_mark(hop):
     """The mark that the egress must give an unmarked packet that came by this hop."""
-    path, ports = read_trail(hop.trail), read_ports(hop.path_id)
-    if ports != ports_of(path):
+    path, ports = since_stamping(hop), read_ports(hop.path_id)
+    if hop.is_completed:
+        return 0
+    if ports != ports_of(path) or is_open(hop.path_id):
         return OFF_PATH if ports else MALFORMED_ID
-    return WRONG_HASH if path_hash(path, hop.egress) != hop.path_id[-4:] else 0
+    return 0 if has_hash_of(hop.path_id, path, hop.egress) else WRONG_HASH
+
+
+def keeps_what_was_written(before, hop):
+    """Only a packet with neither ID nor mark may be stamped."""
+    if not before.path_id:
+        return not hop.path_id or not before.mark and hop.stamped_at >= len(read_trail(before.trail))
+    return (hop.path_id, hop.stamped_at) == (before.path_id, before.stamped_at) \
+        and before.mark in (0, hop.mark) and hop.is_completed >= before.is_completed
 
 
 class PathJudge(Judge):
@@ -43,7 +57,8 @@ class PathJudge(Judge):
         for port in read_ports(path_id) or ():
             paths = {((*path, (router, port)), wiring[router, port][0]) for path, router in paths
                      for wiring in self._wirings if (router, port) in wiring}
-        return any(last == egress and path_hash(path, egress) == path_id[-4:] for path, last in paths)
+        return any((last == egress or is_open(path_id)) and has_hash_of(path_id, path, egress)
+                   for path, last in paths)
 
     def _surely_upgraded(self, router, time):
         return all(router in state.upgraded for state in self.timeline.states_between(time, time))
@@ -53,20 +68,32 @@ class PathJudge(Judge):
             return self.timeline.quiet_state(time, SPREADING_S, IN_FLIGHT_S)
 
     def _exact_path(self, journey):
+        """A refused hop is judged too, but the next need not keep what was written for it."""
         first = journey.sightings[0]
         egress = journey.sent.destination if journey.sent else first.egress
-        ports, mark = first.path_id and read_ports(first.path_id) or (), 0
-        ingress = read_trail(first.trail)[0][0]
-        held = first.kind != IP_PACKET or ports and self._spells_a_path(ingress, first.path_id, egress)
+        held, before = True, None
         for hop in journey.sightings:
-            taken = ports_of(read_trail(hop.trail))
-            strayed = taken != ports[:len(taken)]
-            hidden = strayed and not hop.mark and self._surely_upgraded(hop.end[0], hop.time)
-            rewritten = mark and hop.mark != mark or (hop.path_id, hop.egress) != (first.path_id, egress)
-            held = held and not hidden and not rewritten and (not hop.mark or hop.to == (egress, 0))
-            mark = hop.mark
-        self.verdicts["exact_path"].expect(held, journey, ports)
+            held = held and hop.egress == egress and (not hop.path_id or self._keeps_to_its_id(hop)) \
+                and (not before or keeps_what_was_written(before, hop))
+            before = hop if hop in journey.hops else before
+        self.verdicts["exact_path"].expect(held, journey)
         self.counts["stamped"] += first.kind == IP_PACKET
+        self.counts["stamped in transit"] += any(hop.stamped_at for hop in journey.hops)
+        self.counts["completed"] += any(hop.is_completed for hop in journey.hops)
+
+    def _keeps_to_its_id(self, hop):
+        path, ports = since_stamping(hop), read_ports(hop.path_id) or ()
+        if hop.kind == IP_PACKET and not (
+                path and ports and self._spells_a_path(path[0][0], hop.path_id, hop.egress)):
+            return False
+        if hop.is_completed:
+            whole = path[:len(ports)]
+            return is_open(hop.path_id) and ports_of(whole) == ports and hop.to == (hop.egress, 0) \
+                and has_hash_of(hop.path_id, whole, hop.egress)
+        if hop.mark:
+            return hop.to == (hop.egress, 0)
+        strayed = ports_of(path) != ports[:len(path)]
+        return hop.to[1] != 0 and not (strayed and self._surely_upgraded(hop.end[0], hop.time))
 
     def _downgrade(self, journey):
         marked, last = [hop for hop in journey.hops if hop.mark], journey.hops[-1]
@@ -75,7 +102,7 @@ class PathJudge(Judge):
             self.verdicts["mark_gives_the_reason"].expect(self._reason_fits(marked[0]), journey)
             self.counts[f"{kind} marked {MARKS[marked[0].mark]}"] += 1
             self._downgrades[marked[0].end[0], marked[0].mark] += 1
-        elif not marked and journey.deliveries and last.receiver == last.egress \
+        elif not marked and last.path_id and journey.deliveries and last.receiver == last.egress \
                 and (mark := egress_mark(last)):
             self.counts[f"{kind} left for the egress to mark {MARKS[mark]}"] += 1
             self._downgrades[last.egress, mark] += 1
@@ -87,7 +114,7 @@ class PathJudge(Judge):
                     self.verdicts["downgraded_take_the_default_route"].expect(hop.end == default, journey)
 
     def _reason_fits(self, hop):
-        before, ports = read_trail(hop.trail)[:-1], read_ports(hop.path_id)
+        before, ports = since_stamping(hop)[:-1], read_ports(hop.path_id)
         state = self._calm_state(hop.time)
         if MARKS[hop.mark] == "stretch_blocked":
             return not (state and hop.end[0] in state.upgraded and state.clean >= state.far_end.keys())
@@ -96,8 +123,12 @@ class PathJudge(Judge):
         if ports_of(before) != ports[:len(before)] or len(before) == len(ports):
             return hop.mark == OFF_PATH
         end = hop.end[0], ports[len(before)]
+        if is_open(hop.path_id) and len(before) + 1 == len(ports) \
+                and not has_hash_of(hop.path_id, (*before, end), hop.egress):
+            return hop.mark == WRONG_HASH
         if hop.mark == REVISIT:
-            return any(wiring[end][0] in dict(before) for wiring in self._wirings if end in wiring)
+            visited = dict(read_trail(hop.trail)[:-1])
+            return any(wiring[end][0] in visited for wiring in self._wirings if end in wiring)
         return hop.mark == PORT_DOWN and not (state and end in state.clean)
 
     def _answer(self, answer, journey):

@@ -18,6 +18,16 @@ def path_hash(path, egress):
     return xxhash.xxh32_intdigest(trail_bytes(path), egress).to_bytes(4, "little")
 
 
+def is_open(path_id):
+    return len(path_id) > 1 and bool(path_id[1] & 8)
+
+
+def has_hash_of(path_id, path, egress):
+    """An open ID's is checked by the router of its last hop, before that hop is taken."""
+    checked = (path[:-1], path[-1][0]) if is_open(path_id) else (path, egress)
+    return path_hash(*checked) == path_id[-4:]
+
+
 def stretch_ends(legacy):
     return [hop for hop, flag in enumerate(legacy) if flag and not any(legacy[hop + 1:hop + 2])]
 
