@@ -61,6 +61,7 @@ class Router : public ControlShell {
       verdict_ = {.port = session->port, .epoch = session->epoch, .liveness = Liveness::kAlive};
   }
   void start_job(std::unique_ptr<PlanJob> job) override { job_ = std::move(job); }
+  LinkFigures link_figures(PortNumber /*port*/) const override { return {}; }
 
   Instant now_{1h};
   std::unique_ptr<PlanJob> job_;

@@ -47,6 +47,14 @@ DataPlaneCounters DataPlane::counters() const {
   return total;
 }
 
+LinkFigures DataPlane::link_figures(PortNumber port) const {
+  LinkFigures total;
+  for (const auto& worker : parts_->workers) {
+    if (const LinkFigures* figures = worker->link_figures(port)) total.add(*figures);
+  }
+  return total;
+}
+
 void DataPlane::send_probe(Probe probe) {
   parts_->mail.tasks.front().put(
       [probe = std::move(probe)](Forwarder& forwarder) { forwarder.send_probe(probe); });

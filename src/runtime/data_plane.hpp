@@ -49,6 +49,7 @@ class DataPlane {
   std::vector<LinkVerdict> take_verdicts();
 
   DataPlaneCounters counters() const;
+  LinkFigures link_figures(PortNumber port) const;
 
   void send_probe(Probe probe);
   // Polls as readable while answers wait.

@@ -33,6 +33,7 @@ class Worker final : ForwarderShell {
   void guard_underlay(const std::vector<Endpoint>& routers) { access_.guard_underlay(routers); }
 
   void add_counters_to(DataPlaneCounters& total) const;
+  const LinkFigures* link_figures(PortNumber port) const { return forwarder_.link_figures(port); }
 
  private:
   enum Source { kLinks, kAccessPort, kTun, kTasks, kSources };

@@ -36,6 +36,7 @@ class FakeNetwork {
     void flush_sends() override {}
     void publish(std::shared_ptr<const ForwardingTable> /*table*/) override {}
     void start_job(std::unique_ptr<PlanJob> next) override { job = std::move(next); }
+    LinkFigures link_figures(PortNumber /*port*/) const override { return {}; }
 
     void run_links();
     LinkStatus status(int port) const { return plane->ports().at(port - 1).status; }

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "core/balance/load_reporter.hpp"
 #include "core/control/failure_list.hpp"
 #include "core/control/graph_builder.hpp"
 #include "core/control/ordered_views.hpp"
+#include "core/control/own_paths.hpp"
 #include "core/control/prefix_keeper.hpp"
 #include "core/control/route_keeper.hpp"
 #include "core/linkstate/link_state.hpp"
@@ -44,28 +46,32 @@ struct ControlPlane::Parts {
                                                                 .ports = std::make_shared<PortTable>(),
                                                                 .routes = routes.table(),
                                                                 .prefixes = prefixes.table()})) {
-    start_keeper(paths);
+    if (table->mode == Mode::kMultipath) own_paths.emplace(table->self, paths);
   }
 
-  void start_keeper(PathSettings paths) {
-    path_settings = paths;
-    if (table->mode == Mode::kMultipath) keeper = std::make_unique<PathKeeper>(table->self, paths);
-    keeper_target = {};
+  void price_links(Instant now) {
+    const auto figures_of = [this](PortNumber port) { return shell.link_figures(port); };
+    if (const auto report = load.advance(link_state.settings().ports, figures_of, now))
+      link_state.report_load(*report);
   }
 
-  void retarget_keeper(Instant now) {
-    if (!job_is_out && wanted_path_settings && *wanted_path_settings != path_settings) {
-      start_keeper(*wanted_path_settings);
+  void read(AdvertKey key, Instant now) {
+    if (key.holds_links()) builder.read(key, now);
+    if (key.part != kLoadPart) {
+      prefixes.read(key);
+    } else if (own_paths) {
+      own_paths->hear(key.origin, decode_load_report(link_state.database().find(key)->content()));
     }
-    std::pair target(views.latest(), views.settled());
-    if (!keeper || target == keeper_target) return;
-    keeper->retarget(target.first, target.second, now);
-    keeper_target = std::move(target);
+  }
+
+  void keep_paths(bool may_plan, Instant now) {
+    own_paths->advance({views.latest(), views.settled()}, now);
+    if (std::unique_ptr<PlanJob> job = own_paths->take_job(may_plan, now)) shell.start_job(std::move(job));
   }
 
   void publish(bool ports_changed) {
     const bool fast_reroute = link_state.settings().fast_reroute;
-    auto paths = keeper ? keeper->table() : nullptr;
+    auto paths = own_paths ? own_paths->table() : nullptr;
     if (!ports_changed && routes.is_in(*table) && paths == table->paths &&
         prefixes.table() == table->prefixes && failures.table() == table->failed_links &&
         fast_reroute == table->fast_reroute) {
@@ -82,13 +88,6 @@ struct ControlPlane::Parts {
     shell.publish(table);
   }
 
-  void start_job(Instant now) {
-    if (job_is_out || !keeper) return;
-    std::unique_ptr<PlanJob> job = keeper->take_job(now);
-    job_is_out = job != nullptr;
-    if (job) shell.start_job(std::move(job));
-  }
-
   ControlShell& shell;
   LinkState link_state;
   GraphBuilder builder;
@@ -97,12 +96,8 @@ struct ControlPlane::Parts {
   FailureList failures;
   PrefixKeeper prefixes;
   std::shared_ptr<const ForwardingTable> table;
-
-  std::unique_ptr<PathKeeper> keeper;  // Null in a legacy router.
-  std::pair<GraphPtr, GraphPtr> keeper_target;
-  PathSettings path_settings;
-  std::optional<PathSettings> wanted_path_settings;  // Waits until the old keeper's job is back.
-  bool job_is_out = false;
+  LoadReporter load;
+  std::optional<OwnPaths> own_paths;  // A legacy router has none.
 };
 
 ControlPlane::ControlPlane(RouterSettings settings, PathSettings paths, SequenceHints hints,
@@ -125,13 +120,10 @@ void ControlPlane::hear_verdict(const LinkVerdict& verdict, Instant now) {
 
 void ControlPlane::reconfigure(RouterSettings settings, PathSettings paths, Instant now) {
   parts_->link_state.reconfigure(std::move(settings), now);
-  parts_->wanted_path_settings = paths;
+  if (parts_->own_paths) parts_->own_paths->reconfigure(paths);
 }
 
-void ControlPlane::finish_job(std::unique_ptr<PlanJob> job) {
-  parts_->job_is_out = false;
-  parts_->keeper->finish_job(std::move(job));
-}
+void ControlPlane::finish_job(std::unique_ptr<PlanJob> job) { parts_->own_paths->finish_job(std::move(job)); }
 
 void ControlPlane::learn_prefixes(PrefixDelta delta) { parts_->link_state.learn_prefixes(std::move(delta)); }
 
@@ -144,13 +136,11 @@ void ControlPlane::leave(Instant now) { parts_->link_state.leave(now); }
 void ControlPlane::advance(Instant now) {
   Parts& parts = *parts_;
   parts.link_state.hesitate(parts.builder.alarms().hesitation(now));
+  parts.price_links(now);
   const LinkState::News news = parts.link_state.advance(now);
   parts.shell.flush_sends();
 
-  for (const AdvertKey key : news.adverts) {
-    if (key.holds_links()) parts.builder.read(key, now);
-    parts.prefixes.read(key);
-  }
+  for (const AdvertKey key : news.adverts) parts.read(key, now);
   parts.prefixes.advance(now);
   const Pace pace = pace_of(parts.link_state, now);
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
@@ -160,15 +150,14 @@ void ControlPlane::advance(Instant now) {
   }
   parts.routes.follow(parts.views, parts.views.advance(settings().timers, now), now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
-  parts.retarget_keeper(now);
-  if (pace != Pace::kLater) parts.start_job(now);
+  if (parts.own_paths) parts.keep_paths(pace != Pace::kLater, now);
   parts.publish(news.ports);
 }
 
 // Whatever else is timed can wait for the next beat.
 Instant ControlPlane::next_wake() const {
-  return std::min(
-      {parts_->link_state.next_wake(), parts_->views.next_install(), parts_->prefixes.next_wake()});
+  return std::min({parts_->link_state.next_wake(), parts_->views.next_install(), parts_->prefixes.next_wake(),
+                   parts_->load.next_wake(), parts_->own_paths ? parts_->own_paths->next_wake() : kNever});
 }
 
 Instant ControlPlane::next_beat() const { return parts_->link_state.next_beat(); }
@@ -190,8 +179,7 @@ std::uint64_t ControlPlane::database_digest() const { return parts_->link_state.
 bool ControlPlane::is_idle() const {
   const Parts& parts = *parts_;
   return parts.link_state.is_idle() && parts.builder.is_idle() && parts.views.is_idle() &&
-         parts.prefixes.next_wake() == kNever && !parts.job_is_out &&
-         (!parts.keeper || parts.keeper->next_job() == kNever);
+         parts.prefixes.next_wake() == kNever && (!parts.own_paths || parts.own_paths->is_idle());
 }
 
 bool ControlPlane::has_duplicate_id(Instant now) const { return parts_->link_state.has_duplicate_id(now); }

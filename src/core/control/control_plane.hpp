@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/forward/forwarding_table.hpp"
+#include "core/link/link_figures.hpp"
 #include "core/link/link_verdict.hpp"
 #include "core/linkstate/port_report.hpp"
 #include "core/linkstate/prefix_set.hpp"
@@ -24,6 +25,8 @@ class ControlShell : public LinkStateShell {
   virtual void publish(std::shared_ptr<const ForwardingTable> table) = 0;
   // Run it in the background, then hand it to ControlPlane::finish_job().
   virtual void start_job(std::unique_ptr<PlanJob> job) = 0;
+  // Of all workers together. Empty if the port never had a session.
+  virtual LinkFigures link_figures(PortNumber port) const = 0;
 };
 
 class ControlPlane {

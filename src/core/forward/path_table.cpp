@@ -23,12 +23,23 @@ PathGroup::PathGroup(PairStatus status, std::span<const Member> members, const B
   for (const Member& member : members) ids_.insert(ids_.end(), member.id.begin(), member.id.end());
 }
 
+PathGroup::PathGroup(PairStatus status, std::span<const Member> members, FlowSteering steering)
+    : PathGroup(status, members, Buckets{}) {
+  steering_ = std::make_unique<const FlowSteering>(std::move(steering));
+}
+
 std::vector<PathInfo> PathGroup::paths_without_hops() const {
   std::vector<PathInfo> paths;
   for (std::size_t path = 0; path < kMaxPaths && !id(path).empty(); ++path) {
+    const auto share_in = [path](const auto& buckets) {
+      return static_cast<double>(std::ranges::count(buckets, path)) / static_cast<double>(buckets.size());
+    };
     paths.push_back({
         .cost = costs_[path],
-        .share = static_cast<double>(std::count(buckets_.begin(), buckets_.end(), path)) / kFlowBuckets,
+        .share = steering_ ? share_in(steering_->own) : share_in(buckets_),
+        .planned_share = steering_ ? steering_->planned_shares[path] : share_in(buckets_),
+        .transit_share = moves_transit() ? share_in(steering_->transit) : 0,
+        .price = steering_ ? steering_->prices[path] : 0,
         .in_pair = (pair_mask_ >> path & 1U) != 0,
         .id = {id(path).begin(), id(path).end()},
     });
@@ -60,7 +71,12 @@ std::vector<PathInfo> PathTable::paths(RouterId egress) const {
   const PathGroup* found = group(egress);
   if (found == nullptr) return {};
   std::vector<PathInfo> paths = found->paths_without_hops();
-  for (PathInfo& path : paths) {
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    PathInfo& path = paths[index];
+    if (found->is_steered()) {
+      path.hops.assign(found->hops(index).begin(), found->hops(index).end());
+      continue;
+    }
     path.hops = decode_path_id(path.id).value().hops;
     RouterId router = source_;
     for (PathHop& hop : path.hops) {

@@ -34,9 +34,29 @@ std::string_view name_of(PairStatus status);
 struct PathInfo {
   std::vector<PathHop> hops;  // From the source; the egress is not among them.
   std::uint64_t cost = 0;
-  double share = 0;      // Of the flows.
-  bool in_pair = false;  // One of the two that share no link.
+  double share = 0;          // Of the flows that enter the network here.
+  double planned_share = 0;  // The same, while no link is near full.
+  double transit_share = 0;  // Of those that come unstamped from another router.
+  double price = 0;          // The sum of its links'.
+  bool in_pair = false;      // One of the two that share no link.
   Bytes id;
+};
+
+// How prices have divided an egress's flows, in finer buckets than a plan needs.
+struct FlowSteering {
+  static constexpr std::size_t kBuckets = 256;
+  using Buckets = std::array<std::uint8_t, kBuckets>;  // Indexes into the paths.
+
+  static std::size_t bucket_of(std::uint64_t flow_hash) { return flow_hash / (UINT64_MAX / kBuckets + 1); }
+
+  Buckets own{};
+  Buckets transit{};
+  bool moves_transit = false;  // If not, such flows stay unstamped.
+  std::array<float, kMaxPaths> prices{};
+  std::array<float, kMaxPaths> planned_shares{};
+  // Each whole path in turn. An ID does not name its routers, and an open one stops short of the egress.
+  std::vector<PathHop> hops;
+  std::array<std::uint16_t, kMaxPaths + 1> first_hop{};
 };
 
 // The paths to one egress.
@@ -51,26 +71,40 @@ class PathGroup {
   };
 
   PathGroup(PairStatus status, std::span<const Member> members, const Buckets& buckets);
+  PathGroup(PairStatus status, std::span<const Member> members, FlowSteering steering);
 
   PairStatus status() const { return status_; }
 
   // An index into PathTable::paths(), if there are any. Uses the top bits of the hash.
   std::size_t path_for(std::uint64_t flow_hash) const {
-    return buckets_[flow_hash / (UINT64_MAX / kFlowBuckets + 1)];
+    const std::size_t bucket = FlowSteering::bucket_of(flow_hash);
+    return steering_ ? steering_->own[bucket] : buckets_[bucket / (FlowSteering::kBuckets / kFlowBuckets)];
   }
+  // Whether flows that come unstamped from another router should be stamped. Only load calls for that.
+  bool moves_transit() const { return steering_ && steering_->moves_transit; }
+  // Needs moves_transit().
+  std::size_t transit_path_for(std::uint64_t flow_hash) const {
+    return steering_->transit[FlowSteering::bucket_of(flow_hash)];
+  }
+  bool is_steered() const { return steering_ != nullptr; }
+  // Needs is_steered().
+  std::span<const PathHop> hops(std::size_t path) const {
+    return {&steering_->hops[steering_->first_hop[path]],
+            steering_->hops.data() + steering_->first_hop[path + 1]};
+  }
+  const Buckets& planned_buckets() const { return buckets_; }
   // Empty if there is no such path.
   ByteView id(std::size_t path) const {
     return {ids_.data() + id_start_[path], ids_.data() + id_start_[path + 1]};
   }
 
- private:
-  friend class PathTable;
-
   std::vector<PathInfo> paths_without_hops() const;
 
+ private:
   Buckets buckets_{};
   std::array<std::uint16_t, kMaxPaths + 1> id_start_{};
   Bytes ids_;
+  std::unique_ptr<const FlowSteering> steering_;
   std::array<std::uint64_t, kMaxPaths> costs_{};
   std::uint8_t pair_mask_ = 0;
   PairStatus status_;
@@ -85,7 +119,7 @@ class PathTable {
   PathTable(const PathTable& base, std::span<const Change> changes,
             std::shared_ptr<const GraphShape> shape = {}, RouterId source = {});
 
-  // Null for a legacy or unknown egress.
+  // Null for an unknown egress, and for a legacy one unless load has moved some of its flows.
   const PathGroup* group(RouterId egress) const {
     const std::size_t page = raw(egress) / kPageSize;
     return page < pages_.size() && pages_[page] ? (*pages_[page])[raw(egress) % kPageSize].get() : nullptr;

@@ -11,9 +11,6 @@ static_assert(kMaxPathIdSize <= StampPlace::kLongestId);
 static_assert(sizeof(RecordHeader) + kMaxPathIdSize + kCustomerMtu + kMaxHops * kTrailHopSize <=
               kMaxRecordSize);
 
-// A flow whose path is barred draws again, so the clear paths keep their proportions.
-constexpr unsigned kMostDraws = 8;
-
 // Each router draws for itself. Otherwise the flows that one leaves on the default route would all fall into
 // the same buckets at the next. The mixing is SplitMix64's.
 std::uint64_t draw(std::uint64_t flow_hash, RouterId self, unsigned round) {
@@ -22,8 +19,8 @@ std::uint64_t draw(std::uint64_t flow_hash, RouterId self, unsigned round) {
   return (bits ^ bits >> 27) * 0x94D0'49BB'1331'11EB;
 }
 
-bool is_clear(const PathInfo& path, TrailView trail) {
-  return std::ranges::none_of(path.hops, [&](const PathHop& hop) { return trail.contains(hop.router); });
+bool is_clear(std::span<const PathHop> path, TrailView trail) {
+  return std::ranges::none_of(path, [&](const PathHop& hop) { return trail.contains(hop.router); });
 }
 
 }  // namespace
@@ -32,12 +29,15 @@ std::optional<std::size_t> path_for(std::uint64_t flow_hash, TrailView trail, Ro
                                     const PathTable& paths) {
   const PathGroup* group = paths.group(egress);
   if (group == nullptr) return std::nullopt;
+  if (trail.hops() == 0) {
+    const std::size_t path = group->path_for(draw(flow_hash, self, 0));
+    return group->id(path).empty() ? std::nullopt : std::optional(path);
+  }
   unsigned barred = 0;
-  for (unsigned round = 0; round < kMostDraws; ++round) {
-    const std::size_t path = group->path_for(draw(flow_hash, self, round));
-    if (group->id(path).empty()) break;
+  for (unsigned round = 0; round < kMostDraws && group->moves_transit(); ++round) {
+    const std::size_t path = group->transit_path_for(draw(flow_hash, self, round));
     if ((barred >> path & 1U) != 0) continue;
-    if (trail.hops() == 0 || is_clear(paths.paths(egress)[path], trail)) return path;
+    if (is_clear(group->hops(path), trail)) return path;
     barred |= 1U << path;
   }
   return std::nullopt;
@@ -45,8 +45,10 @@ std::optional<std::size_t> path_for(std::uint64_t flow_hash, TrailView trail, Ro
 
 ByteView stamp_for(ByteView ip_packet, TrailView trail, RouterId self, RouterId egress,
                    const PathTable& paths) {
+  const PathGroup* group = paths.group(egress);
+  if (group == nullptr || (trail.hops() != 0 && !group->moves_transit())) return {};
   const std::optional<std::size_t> path = path_for(flow_hash(ip_packet), trail, self, egress, paths);
-  return path ? paths.group(egress)->id(*path) : ByteView{};
+  return path ? group->id(*path) : ByteView{};
 }
 
 }  // namespace plantain

@@ -6,6 +6,9 @@
 
 namespace plantain {
 
+// A flow whose path is barred draws again, so the clear paths keep their proportions.
+inline constexpr unsigned kMostDraws = 8;
+
 inline bool may_be_stamped(const Record& record, RouterId self) {
   const RecordHeader& header = record.header;
   return record.path_id.empty() && header.kind == RecordKind::kIpPacket && header.mark == 0 &&

@@ -92,6 +92,8 @@ bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
   if (verdict == QueueVerdict::kMark) record.header.flags |= RecordHeader::kCongested;
   figures_.events[LinkEvent::kQueueMarks].add(verdict == QueueVerdict::kMark);
   figures_.events[LinkEvent::kQueueDrops].add(verdict == QueueVerdict::kDrop);
+  const bool is_refused = verdict == QueueVerdict::kMark || verdict == QueueVerdict::kDrop;
+  figures_.events[LinkEvent::kBytesRefused].add(is_refused ? record.header.size : 0);
   due_ = {};
   return verdict != QueueVerdict::kDrop;
 }

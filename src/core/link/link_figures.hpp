@@ -27,6 +27,7 @@ enum class LinkEvent : std::uint8_t {
   kQueueMarks,
   kQuietSpells,
   kSizeReductions,  // Times that the underlay seemed to drop large datagrams.
+  kBytesRefused,    // Of the packets that a queue dropped or marked.
   kCount
 };
 

@@ -207,7 +207,7 @@ LinkState::News LinkState::advance(Instant now) {
 
 void LinkState::schedule_beat(bool on_beat, Instant now) {
   const auto is_resting = [&](const auto& entry) { return entry.second->is_resting(now); };
-  if (!stored_.empty()) last_activity_ = now;
+  if (std::ranges::any_of(stored_, [](AdvertKey key) { return key.part != kLoadPart; })) last_activity_ = now;
   const bool rests =
       now - last_activity_ >= kActivityMemory && std::all_of(ports_.begin(), ports_.end(), is_resting);
   const Instant next = now + (rests ? settings().timers.quiet_beat() : settings().timers.beat);

@@ -87,6 +87,12 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
   }
 }
 
+// Prices pace themselves, and sources are too late if one waits for a beat.
+void Originator::describe_load(const LoadReport& report) {
+  describe(kLoadPart, encode_load_report(report));
+  urgent_ = urgent_ || changed_.contains(kLoadPart);
+}
+
 void Originator::lay_out_some_prefixes() {
   for (const auto& [part, edits] : layout_.take_slice()) {
     AdvertContent content = content_of(part);

@@ -19,7 +19,7 @@ Cost clean_cost(const Graph& graph, EdgeSpan path);
 
 bool share_link(const GraphShape& shape, EdgeSpan a, EdgeSpan b);
 
-// Calls `visit` with the edges of each unbroken run of two or more legacy routers.
+// Calls `visit` with the edges of each unbroken run of two or more legacy routers, the egress included.
 template <typename Visit>
 void for_each_stretch(const Graph& graph, EdgeSpan path, const Visit& visit) {
   std::size_t first = 1;
@@ -29,6 +29,7 @@ void for_each_stretch(const Graph& graph, EdgeSpan path, const Visit& visit) {
     if (hop > first) visit(path.subspan(first, hop - first));
     first = hop + 1;
   }
+  if (path.size() > first) visit(path.subspan(first));
 }
 
 }  // namespace plantain

@@ -4,6 +4,13 @@
 
 namespace plantain {
 
+std::vector<EdgeIndex> changes_that_matter(const Graph& before, const Graph& after) {
+  std::vector<EdgeIndex> edges = edges_with_other_cost(before, after);
+  std::erase_if(edges,
+                [&](EdgeIndex edge) { return !is_clean(std::min(before.costs[edge], after.costs[edge])); });
+  return edges;
+}
+
 Renumbering::Renumbering(const GraphShape& before, const GraphShape& after)
     : edges_(before.edges().size(), kNoEdge) {
   for (EdgeIndex edge = 0; edge < edges_.size(); ++edge) {

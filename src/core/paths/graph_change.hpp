@@ -9,6 +9,9 @@
 
 namespace plantain {
 
+// Paths use only clean edges, and only clean routes can beat their stretches.
+std::vector<EdgeIndex> changes_that_matter(const Graph& before, const Graph& after);
+
 // Carries edges from one shape to another.
 class Renumbering {
  public:

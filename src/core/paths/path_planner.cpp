@@ -112,10 +112,8 @@ std::optional<EdgePair> PathPlanner::pair_with(const EdgePath& first, NodeIndex 
     guide.tree.emplace(tree_).update(without, {first.data(), 1});
   }
   const std::uint64_t work_before = work();
-  search_.penalize_links(first, kUnusable);
-  std::optional<EdgePath> second =
-      search_.find({.egress = egress, .guide = guide.tree ? *guide.tree : tree_, .max_work = max_work});
-  search_.clear_penalties();
+  std::optional<EdgePath> second = search_.find_beside(
+      first, {.egress = egress, .guide = guide.tree ? *guide.tree : tree_, .max_work = max_work});
   guide.work_without += work() - work_before;
   if (!second || std::max(first.size(), second->size()) > kMaxHops) return std::nullopt;
   return EdgePair{first, *std::move(second)};

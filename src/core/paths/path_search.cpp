@@ -26,16 +26,20 @@ void PathSearch::penalize(EdgeIndex edge, Cost penalty) {
   penalties_[edge] = add_costs(penalties_[edge], penalty);
 }
 
-void PathSearch::penalize_links(EdgeSpan path, Cost penalty) {
-  for (const EdgeIndex edge : path) {
-    penalize(edge, penalty);
-    penalize(edges_[edge].reverse, penalty);
-  }
-}
-
 void PathSearch::clear_penalties() {
   for (const EdgeIndex edge : penalized_) penalties_[edge] = 0;
   penalized_.clear();
+}
+
+std::optional<EdgePath> PathSearch::find_beside(EdgeSpan other, const Query& query) {
+  absl::InlinedVector<std::pair<EdgeIndex, Cost>, 32> before;
+  for (const EdgeIndex edge : other) {
+    for (const EdgeIndex way : {edge, edges_[edge].reverse})
+      before.emplace_back(way, std::exchange(penalties_[way], kUnusable));
+  }
+  std::optional<EdgePath> path = find(query);
+  for (const auto& [edge, penalty] : before) penalties_[edge] = penalty;
+  return path;
 }
 
 std::optional<EdgePath> PathSearch::run(const Query& query, Style style) {
@@ -44,7 +48,7 @@ std::optional<EdgePath> PathSearch::run(const Query& query, Style style) {
   ball_limit_ = style == Style::kQuick ? query.max_work : kNoLimit;
   queue_.clear();
   banned_labels_.clear();
-  labels_.assign(1, {.node = query.egress});
+  labels_.assign(1, {.node = query.egress, .stretch_end = query.egress});
   expand(0, query, style);
   while (!queue_.empty() && work() - work_before < query.max_work) {
     std::pop_heap(queue_.begin(), queue_.end());
@@ -153,7 +157,8 @@ void PathSearch::expand(LabelIndex index, const Query& query, Style style) {
       continue;
     }
     labels_.push_back(extended(index, in));
-    const Cost estimate = labels_.back().penalized_cost + ahead + (query.hasty ? ahead / 2 : 0);
+    const Cost rest = query.penalized_guide != nullptr ? (*query.penalized_guide)[before].distance : ahead;
+    const Cost estimate = labels_.back().penalized_cost + rest + (query.hasty ? rest / 2 : 0);
     queue_.push_back({estimate, static_cast<LabelIndex>(labels_.size() - 1)});
     std::push_heap(queue_.begin(), queue_.end());
   }

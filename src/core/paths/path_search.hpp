@@ -23,6 +23,8 @@ class PathSearch {
     // Counts the way still to go as half as dear again. Far quicker, but may not find the cheapest.
     bool hasty = false;
     std::uint64_t max_work = kNoLimit;
+    // Like `guide`, with penalties added to the costs. Worth having where many searches share large ones.
+    const RouteTree* penalized_guide = nullptr;
   };
 
   PathSearch(const Graph& graph, NodeIndex source);
@@ -36,8 +38,9 @@ class PathSearch {
 
   // These hold until clear_penalties().
   void penalize(EdgeIndex edge, Cost penalty);
-  void penalize_links(EdgeSpan path, Cost penalty);
   void clear_penalties();
+  // Finds one that shares no link with `other`, and leaves the penalties as they were.
+  std::optional<EdgePath> find_beside(EdgeSpan other, const Query& query);
 
   // Routers looked at so far: a measure of time that is the same on every machine.
   std::uint64_t work() const { return work_ + routes_.work(); }

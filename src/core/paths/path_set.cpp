@@ -2,51 +2,7 @@
 
 #include <algorithm>
 
-#include "core/wire/path_id.hpp"
-
 namespace plantain {
-namespace {
-
-Bytes id_of(const Graph& graph, EdgeSpan path) {
-  const GraphShape& shape = *graph.shape;
-  absl::InlinedVector<PathHop, 32> hops;
-  for (const EdgeIndex index : path) {
-    const Edge& edge = shape.edges()[index];
-    hops.push_back(
-        {shape.id_of(edge.from), edge.port, hops.empty() ? Mode::kMultipath : graph.modes[edge.from]});
-  }
-  return encode_path_id(hops, shape.id_of(shape.edges()[path.back()].to));
-}
-
-template <typename Held>
-void split_and_encode(Held& path, PathContext& context) {
-  const Graph& graph = *context.views[kLatest];
-  const auto old_stretches = path.stretches;
-  path.stretches.clear();
-  for_each_stretch(graph, path.edges,
-                   [&](EdgeSpan edges) { path.stretches.push_back(context.stretches.acquire(edges)); });
-  for (const StretchBook::Id id : old_stretches) context.stretches.release(id);
-  const Bytes id = id_of(graph, path.edges);
-  path.id.assign(id.begin(), id.end());
-}
-
-// kUnusable unless the path is carriable in the view.
-template <typename Held>
-Cost carriable_cost(const Held& path, View view, const PathContext& context) {
-  const Graph& graph = *context.views[view];
-  for (const StretchBook::Id id : path.stretches) {
-    if (!context.stretches.is_carried(id, view)) return kUnusable;
-  }
-  if (context.modes_differ) {
-    for (const EdgeIndex edge : path.edges) {
-      const NodeIndex node = graph.shape->edges()[edge].to;
-      if (graph.modes[node] != context.views[kLatest]->modes[node]) return kUnusable;
-    }
-  }
-  return clean_cost(graph, path.edges);
-}
-
-}  // namespace
 
 PathSet::Held& PathSet::hold(const EdgePath& path, PathContext& context) {
   needs_choice_ = true;
@@ -54,7 +10,7 @@ PathSet::Held& PathSet::hold(const EdgePath& path, PathContext& context) {
     if (held.edges == path) return held;
   }
   held_.emplace_back().edges = path;
-  split_and_encode(held_.back(), context);
+  held_.back().split_and_encode(context);
   return held_.back();
 }
 
@@ -62,7 +18,7 @@ template <typename Predicate>
 void PathSet::drop_if(StretchBook& stretches, const Predicate& unwanted) {
   std::erase_if(held_, [&](const Held& path) {
     if (!unwanted(path)) return false;
-    for (const StretchBook::Id id : path.stretches) stretches.release(id);
+    path.release(stretches);
     edited_ |= path.slot != kNoPath;
     needs_choice_ = true;
     return true;
@@ -101,7 +57,7 @@ bool PathSet::has_spares() const {
 }
 
 void PathSet::split_again(PathContext& context) {
-  for (Held& path : held_) split_and_encode(path, context);
+  for (Held& path : held_) path.split_and_encode(context);
   edited_ = needs_choice_ = true;
 }
 
@@ -127,10 +83,10 @@ bool PathSet::choose(const PathContext& context) {
   bool is_news = std::exchange(needs_choice_, false);
   for (std::size_t index = 0; index < held_.size(); ++index) {
     Held& path = held_[index];
-    const Cost cost = carriable_cost(path, kLatest, context);
+    const Cost cost = path.carriable_cost(kLatest, context);
     costs_changed |= path.slot != kNoPath && cost != path.cost && cost != kUnusable;
     const bool is_usable =
-        cost != kUnusable && (is_settled || carriable_cost(path, kSettled, context) != kUnusable);
+        cost != kUnusable && (is_settled || path.carriable_cost(kSettled, context) != kUnusable);
     is_news |= std::exchange(path.cost, cost) != cost;
     is_news |= std::exchange(path.is_usable, is_usable) != is_usable;
     if (cost != kUnusable) expected.push_back(index);

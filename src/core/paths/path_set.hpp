@@ -7,17 +7,9 @@
 
 #include "core/paths/edge_users.hpp"
 #include "core/paths/flow_shares.hpp"
-#include "core/paths/stretch_book.hpp"
+#include "core/paths/held_path.hpp"
 
 namespace plantain {
-
-// What paths are judged against.
-struct PathContext {
-  PathSettings settings;
-  Views views;
-  bool modes_differ = false;  // Between the views.
-  StretchBook stretches;
-};
 
 class PathSet {
  public:
@@ -55,10 +47,7 @@ class PathSet {
   static constexpr std::size_t kMaxHeld = kMaxPaths + 4;
   using Indexes = absl::InlinedVector<std::uint8_t, kMaxHeld>;
 
-  struct Held {
-    EdgePath edges;
-    absl::InlinedVector<StretchBook::Id, 4> stretches;
-    absl::InlinedVector<std::uint8_t, 16> id;
+  struct Held : HeldPath {
     Cost cost = kUnusable;   // In the latest view; kUnusable unless it is carriable there.
     bool is_usable = false;  // Carriable in both views.
     bool is_spare = true;

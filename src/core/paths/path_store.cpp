@@ -8,14 +8,6 @@ namespace {
 // A spare outlives at least this many changes of either view, so a link that flaps is searched round once.
 constexpr std::size_t kSpareLifetime = 256;
 
-// Paths use only clean edges, and only clean routes can beat their stretches.
-std::vector<EdgeIndex> changes_that_matter(const Graph& before, const Graph& after) {
-  std::vector<EdgeIndex> edges = edges_with_other_cost(before, after);
-  std::erase_if(edges,
-                [&](EdgeIndex edge) { return !is_clean(std::min(before.costs[edge], after.costs[edge])); });
-  return edges;
-}
-
 // For each router, the cost of the cheapest walk from `source` that takes one of `edges`.
 std::vector<Cost> costs_by_way_of(const Graph& graph, NodeIndex source, EdgeSpan edges) {
   const GraphShape& shape = *graph.shape;

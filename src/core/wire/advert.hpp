@@ -14,8 +14,10 @@
 
 namespace plantain {
 
-// Each part fits the smallest datagram. The first kLinkParts hold ports, the rest prefixes.
+// Each part fits the smallest datagram. The first kLinkParts hold ports, the last their load, and the rest
+// prefixes.
 inline constexpr std::uint16_t kLinkParts = 3;
+inline constexpr std::uint16_t kLoadPart = UINT16_MAX;
 inline constexpr std::size_t kPortsPerPart = 96;
 inline constexpr std::size_t kPrefixesPerPart = 56;
 

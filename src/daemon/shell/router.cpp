@@ -294,7 +294,8 @@ void Router::fill_random(MutableByteView bytes) { randombytes_buf(bytes.data(), 
 void Router::reserve_sequence(Sequence limit) { state_.store_reservation(limit); }
 
 void Router::report(const LinkStateEvent& event) {
-  if (std::holds_alternative<AdvertStored>(event)) convergence_.heard_change(now_);
+  const auto* stored = std::get_if<AdvertStored>(&event);
+  if (stored != nullptr && stored->key.part != kLoadPart) convergence_.heard_change(now_);
   refused_ |= std::holds_alternative<DatagramRejected>(event);
   if (on_event_) on_event_(event);
   events_.record(event, now_);

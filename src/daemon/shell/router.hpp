@@ -54,6 +54,7 @@ class Router final : private ControlShell {
   void flush_sends() override { sockets_.flush(); }
   void publish(std::shared_ptr<const ForwardingTable> table) override;
   void start_job(std::unique_ptr<PlanJob> job) override;
+  LinkFigures link_figures(PortNumber port) const override { return data_.link_figures(port); }
 
   void take_turn(const std::function<void()>& on_hangup);
   void read_datagrams(Poller::Sources ready, bool at_beat);

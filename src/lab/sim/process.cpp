@@ -145,6 +145,11 @@ void Process::start_job(std::unique_ptr<PlanJob> job) {
   job_done_ = busy_until_ + fabric_.draw(late ? kLateJob : fabric_.hosts().plan_job);
 }
 
+LinkFigures Process::link_figures(PortNumber port) const {
+  const LinkFigures* figures = forwarder_.link_figures(port);
+  return figures != nullptr ? *figures : LinkFigures{};
+}
+
 void Process::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
                    std::uint8_t /*tos*/) {
   for_each_segment(datagrams, segment_size, [&](ByteView datagram) {

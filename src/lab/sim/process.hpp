@@ -66,6 +66,7 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   void flush_sends() override {}
   void publish(std::shared_ptr<const ForwardingTable> table) override;
   void start_job(std::unique_ptr<PlanJob> job) override;
+  LinkFigures link_figures(PortNumber port) const override;
 
   void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) override;
   void judge(const LinkVerdict& verdict) override;

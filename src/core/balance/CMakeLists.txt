@@ -1,0 +1,1 @@
+plantain_library(balance plantain_paths)

@@ -1,0 +1,62 @@
+// Lays links' prices over an upgraded router's planned paths. While no link has a price it holds nothing, and
+// its table is the plan itself. It belongs to the control thread; only PlanJob::run() may be called
+// elsewhere.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "core/balance/steered_set.hpp"
+#include "core/paths/path_keeper.hpp"
+#include "core/wire/load_report.hpp"
+
+namespace plantain {
+
+class Balancer {
+ public:
+  Balancer(RouterId self, PathSettings settings);
+
+  void change_settings(PathSettings settings);
+  // In place of that router's last.
+  void hear(RouterId origin, LoadReport report);
+  // `planned` is true to `views`, as PathKeeper makes it. Strikes out broken detours at once.
+  void advance(const Views& views, std::shared_ptr<const PathTable> planned, Instant now);
+  Instant next_wake() const { return has_new_prices_ ? next_repricing_ : kNever; }
+
+  // As PathKeeper's. Call advance() after finish_job().
+  Instant next_job() const;
+  std::unique_ptr<PlanJob> take_job(Instant now);
+  void finish_job(std::unique_ptr<PlanJob> job);
+
+  // The same pointer until the paths or their shares change.
+  const std::shared_ptr<const PathTable>& table() const { return table_; }
+
+ private:
+  struct Job;
+
+  void start_afresh(const Views& views);
+  void follow_views(const Views& views, Instant now);
+  void follow_plan(const PathTable& before);
+  void reprice(Instant now);
+  void adopt(const Job& job);
+  void publish(bool has_new_plan);
+
+  RouterId self_;
+  absl::btree_map<RouterId, LoadReport> reports_;  // None is empty.
+  bool has_new_prices_ = false;
+  Instant next_repricing_{};
+
+  SteeringContext context_;
+  absl::btree_map<RouterId, SteeredSet> steered_;
+  bool needs_sharing_ = false;
+  std::shared_ptr<const PathTable> planned_ = std::make_shared<const PathTable>();
+  std::shared_ptr<const PathTable> table_;
+
+  std::shared_ptr<const EdgePrices> searched_prices_;  // At the last search for every egress.
+  Instant search_all_at_ = kNever;
+  absl::btree_set<RouterId> damaged_;  // They have lost a path since their last search.
+  Instant next_search_{};
+  bool job_is_out_ = false;
+};
+
+}  // namespace plantain

@@ -1,0 +1,83 @@
+#include "core/balance/detour_search.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace plantain {
+namespace {
+
+// A detour as long as the way to the farthest router needs this much more price than one that adds nothing.
+constexpr double kPriceOfFarthest = 2;
+// Costs are whole numbers, and on a map of small ones a low price would round to nothing.
+Cost penalty_for(double price, double cost_per_price) {
+  return static_cast<Cost>(std::ceil(price * cost_per_price));
+}
+
+}  // namespace
+
+double price_of(const EdgePrices& prices, EdgeSpan path) {
+  double sum = 0;
+  for (const EdgeIndex edge : path) sum += prices[edge];
+  return sum;
+}
+
+EdgePath edges_of(ByteView path_id, const GraphShape& shape, NodeIndex source) {
+  const PathIdView id(path_id);
+  EdgePath path;
+  for (std::size_t hop = 0; hop < id.hops(); ++hop) {
+    path.push_back(shape.edge_at(source, id[hop].port));
+    source = shape.edges()[path.back()].to;
+  }
+  return path;
+}
+
+DetourSearch::DetourSearch(const Graph& graph, NodeIndex source, const EdgePrices& prices,
+                           const PathSettings& settings)
+    : graph_(graph), source_(source), prices_(prices), tree_(graph, source), search_(graph, source) {
+  Cost farthest = 1;
+  for (std::size_t node = 0; node < graph.shape->node_count(); ++node) {
+    if (is_clean(tree_[node].distance)) farthest = std::max(farthest, tree_[node].distance);
+  }
+  cost_per_price_ = static_cast<double>(farthest) / kPriceOfFarthest;
+  most_added_ = static_cast<Cost>(static_cast<double>(farthest) * settings.max_detour);
+
+  std::vector<Cost> costs(prices.size());
+  for (EdgeIndex edge = 0; edge < prices.size(); ++edge) {
+    const Cost penalty = penalty_for(prices[edge], cost_per_price_);
+    costs[edge] = is_clean(graph.costs[edge]) ? graph.costs[edge] + penalty : kUnusable;
+    if (penalty != 0) search_.penalize(edge, penalty);
+  }
+  priced_tree_ = RouteTree(Graph{graph.shape, EdgeCosts(costs)}, source);
+}
+
+bool DetourSearch::meets_price(const PathGroup& planned) const {
+  for (std::size_t path = 0; path < kMaxPaths && !planned.id(path).empty(); ++path) {
+    if (price_of(prices_, edges_of(planned.id(path), *graph_.shape, source_)) > 0) return true;
+  }
+  return false;
+}
+
+std::optional<Detours> DetourSearch::find(NodeIndex egress, const PathGroup* planned) {
+  if (egress == source_ || !is_clean(tree_[egress].distance) || tree_[egress].hops > kMaxHops)
+    return std::nullopt;
+  const std::vector<EdgeIndex> route = tree_.route_to(*graph_.shape, egress);
+  const bool route_is_free = price_of(prices_, route) == 0;
+  if (route_is_free && (planned == nullptr || !meets_price(*planned))) return std::nullopt;
+
+  const PathSearch::Query query{.egress = egress,
+                                .guide = tree_,
+                                .max_cost = tree_[egress].distance + most_added_,
+                                .max_work = search_.brief_work(),
+                                .penalized_guide = &priced_tree_};
+  const auto if_short_enough = [](std::optional<EdgePath> path) {
+    return path && path->size() <= kMaxHops ? *std::move(path) : EdgePath{};
+  };
+  Detours found{.default_route = {route.begin(), route.end()}};
+  if (!route_is_free) found.best = if_short_enough(search_.find(query));
+  if (found.best.empty()) found.best = found.default_route;
+  if (planned != nullptr && planned->status() == PairStatus::kFound)
+    found.partner = if_short_enough(search_.find_beside(found.best, query));
+  return found;
+}
+
+}  // namespace plantain

@@ -1,0 +1,48 @@
+// Finds carriable paths round dear links (rule B3), on snapshots. One thread at a time, any thread.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/forward/path_table.hpp"
+#include "core/paths/path_search.hpp"
+#include "core/paths/path_settings.hpp"
+
+namespace plantain {
+
+using EdgePrices = std::vector<float>;  // By edge.
+
+double price_of(const EdgePrices& prices, EdgeSpan path);
+// The edges of a path to an upgraded router.
+EdgePath edges_of(ByteView path_id, const GraphShape& shape, NodeIndex source);
+
+struct Detours {
+  EdgePath default_route;
+  EdgePath best;     // By cost and price together. It may be the default route.
+  EdgePath partner;  // The best that shares no link with that, or empty. Only where a pair is planned.
+};
+
+class DetourSearch {
+ public:
+  // `graph` and `prices` outlive the search.
+  DetourSearch(const Graph& graph, NodeIndex source, const EdgePrices& prices, const PathSettings& settings);
+
+  // The added cost that weighs as much as one unit of price.
+  double cost_per_price() const { return cost_per_price_; }
+  // Null if no price touches the default route or the `planned` paths, which may be null.
+  std::optional<Detours> find(NodeIndex egress, const PathGroup* planned);
+
+ private:
+  bool meets_price(const PathGroup& planned) const;
+
+  const Graph& graph_;
+  NodeIndex source_;
+  const EdgePrices& prices_;
+  RouteTree tree_;
+  RouteTree priced_tree_;
+  PathSearch search_;
+  double cost_per_price_ = 0;
+  Cost most_added_ = 0;
+};
+
+}  // namespace plantain

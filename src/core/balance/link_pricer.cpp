@@ -1,0 +1,111 @@
+#include "core/balance/link_pricer.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/balance/price_scale.hpp"
+#include "core/link/link_constants.hpp"
+
+namespace plantain {
+namespace {
+
+// For a price to reach the sources, and their packets the link.
+constexpr Duration kAnswerTime = 150ms;
+constexpr std::size_t kMostSamples = 30;
+// The price stays as it is while the load is within these of its aim.
+constexpr double kBandAbove = 0.015;
+constexpr double kBandBelow = 0.03;
+constexpr double kDeviationsOfDoubt = 2.5;
+constexpr std::size_t kSamplesToFall = 4;
+
+// A gain of 1 would be exact if all of the load could move, and no other link on its way had a price. It
+// grows while steps achieve little.
+constexpr double kFirstGain = 1;
+constexpr double kLeastGain = 0.5;
+constexpr double kMostGain = 32;
+constexpr double kGainGrowth = 2;
+constexpr double kGainCut = 3;
+constexpr double kLargestStep = 1;
+// A price that is too high costs a little delay, and one that is too low loses packets. So it falls gingerly.
+constexpr double kFirstFall = 0.1;
+constexpr double kFallGrowth = 1.5;
+// Steps further apart than this have different causes.
+constexpr Duration kStepMemory = 4s;
+constexpr Duration kLeastPatience = 500ms;
+constexpr Duration kMostPatience = 30s;
+
+}  // namespace
+
+bool LinkPricer::note(const LinkReading& reading, Instant now) {
+  if (now < last_step_ + kAnswerTime) return false;
+  if (samples_.size() > kMostSamples) samples_.pop_front();
+  samples_.push_back({now, reading.offered_bytes});
+  std::optional<double> load = load_if_too_high(reading.rate);
+  if (!load) load = load_if_too_low(reading.rate, now);
+  return load && step(*load, now);
+}
+
+// Packets are taken to arrive at random, and to be as large as they can be.
+LinkPricer::Load LinkPricer::load_between(std::size_t first, std::size_t last, double rate) const {
+  const double room = rate * ((samples_[last].at - samples_[first].at) / 1.0s);
+  return {(samples_[last].offered_bytes - samples_[first].offered_bytes) / room,
+          kDeviationsOfDoubt * std::sqrt(kUsualDatagram / room)};
+}
+
+// A large excess shows in one sample, and a small one in many. Both halves of the time must show it, or the
+// burst that follows a stall would.
+std::optional<double> LinkPricer::load_if_too_high(double rate) const {
+  const double limit = load_aimed_at(price()) + kBandAbove;
+  const std::size_t last = samples_.size() - 1;
+  const bool expects_excess = last == 1 && last_error_ > 0 && has_price();
+  for (std::size_t count = expects_excess ? 1 : 2; count <= last; ++count) {
+    const Load load = load_between(last - count, last, rate);
+    if (load.share - load.doubt <= limit) continue;
+    if (count == 1) return load.share;
+    const std::size_t middle = last - count / 2;
+    if (load_between(last - count, middle, rate).share > limit &&
+        load_between(middle, last, rate).share > limit)
+      return load.share;
+  }
+  return std::nullopt;
+}
+
+std::optional<double> LinkPricer::load_if_too_low(double rate, Instant now) const {
+  // A price that says that the link is full thins disjoint pairs, so it may not linger.
+  if (!has_price() || (price() <= kPriceWhenFull && now < last_step_ + patience_)) return std::nullopt;
+  const std::size_t last = samples_.size() - 1;
+  for (std::size_t count = kSamplesToFall; count <= last; ++count) {
+    const Load load = load_between(last - count, last, rate);
+    if (load.share + load.doubt < load_aimed_at(price()) - kBandBelow) return load.share;
+  }
+  return std::nullopt;
+}
+
+bool LinkPricer::step(double load, Instant now) {
+  const double error = std::log(std::max(load, 0.01) / load_aimed_at(price()));
+  if (error > 0 && price() >= kHighestPrice) return false;
+  const bool is_related = now < last_step_ + kStepMemory + patience_;
+  const bool turns = error * last_error_ < 0;
+  if (!is_related) {
+    gain_ = kFirstGain;
+  } else if (turns) {
+    gain_ = std::max(gain_ / kGainCut, kLeastGain);
+  } else if (error / last_error_ > 0.5) {
+    gain_ = std::min(gain_ * kGainGrowth, kMostGain);
+  }
+  largest_fall_ =
+      is_related && !turns && error < 0 ? std::min(largest_fall_ * kFallGrowth, kLargestStep) : kFirstFall;
+  // A fall that had to be undone may have let one large flow back, and so may the next.
+  if (is_related && turns && error > 0) patience_ = std::clamp(2 * patience_, kLeastPatience, kMostPatience);
+  if (!turns && error < 0) patience_ /= 2;
+
+  const double wanted = price() + std::clamp(gain_ * error, -largest_fall_, kLargestStep);
+  steps_ = std::lround(std::clamp(wanted, 0.0, kHighestPrice) * LinkPrice::kStepsPerUnit);
+  fullness_percent_ = std::lround(std::clamp(100 * load, 0.0, 255.0));
+  last_error_ = error;
+  last_step_ = now;
+  samples_.clear();
+  return true;
+}
+
+}  // namespace plantain

@@ -1,0 +1,55 @@
+// Sets the price of one direction of a link from what it is offered (rules B1 and B2). This is the only
+// controller: sources merely follow prices, so it makes no difference whether one or a thousand use the link.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "common/base/time.hpp"
+#include "core/wire/load_report.hpp"
+
+namespace plantain {
+
+struct LinkReading {
+  double offered_bytes = 0;  // Since any time: sent, queued or refused.
+  double rate = 0;           // In bytes a second.
+};
+
+class LinkPricer {
+ public:
+  static constexpr Duration kInterval = 100ms;
+
+  // Call it about every kInterval. Returns whether the price has changed.
+  bool note(const LinkReading& reading, Instant now);
+
+  bool has_price() const { return steps_ != 0; }
+  LinkPrice price_for(PortNumber port) const { return {port, fullness_percent_, steps_}; }
+
+ private:
+  struct Sample {
+    Instant at;
+    double offered_bytes;
+  };
+  struct Load {
+    double share;  // Of the link's rate.
+    double doubt;  // What chance alone could add or take away.
+  };
+
+  double price() const { return steps_ / LinkPrice::kStepsPerUnit; }
+  Load load_between(std::size_t first, std::size_t last, double rate) const;
+  std::optional<double> load_if_too_high(double rate) const;
+  std::optional<double> load_if_too_low(double rate, Instant now) const;
+  bool step(double load, Instant now);
+
+  std::deque<Sample> samples_;  // Since sources have answered the last step.
+  std::uint16_t steps_ = 0;
+  std::uint8_t fullness_percent_ = 0;
+
+  Instant last_step_ = Instant::min();
+  double last_error_ = 0;
+  double gain_ = 0;
+  double largest_fall_ = 0;
+  Duration patience_{};  // After a step, before the price may fall.
+};
+
+}  // namespace plantain

@@ -1,0 +1,14 @@
+// What a link's price says of its load (rule B2). The dearer a link is, the fuller it lets itself be, so
+// links that share a load end up about equally full, and prices come to rest even where there is no room.
+#pragma once
+
+namespace plantain {
+
+inline constexpr double kHighestPrice = 16;
+// A link that stays dearer than this is full.
+inline constexpr double kPriceWhenFull = 11.5;
+
+// As a share of the link's rate.
+constexpr double load_aimed_at(double price) { return 0.82 + 0.013 * price; }
+
+}  // namespace plantain

@@ -1,0 +1,215 @@
+#include "core/balance/steered_set.hpp"
+
+#include <algorithm>
+#include <limits>
+
+namespace plantain {
+namespace {
+
+// In units of price. A path that is barely better would take flows from its equals for nothing.
+constexpr double kWorthHaving = 0.05;
+constexpr double kNoWay = std::numeric_limits<double>::infinity();
+
+// Cost and price together, in units of price.
+double burden(EdgeSpan path, Cost cost, const SteeringContext& context) {
+  if (path.empty() || cost == kUnusable) return kNoWay;
+  return price_of(*context.prices, path) + static_cast<double>(cost) / context.cost_per_price;
+}
+
+}  // namespace
+
+std::size_t SteeredSet::hold(const EdgePath& path, SteeringContext& context) {
+  const auto known = std::ranges::find(held_, path, &Candidate::edges);
+  if (known != held_.end()) return known - held_.begin();
+  if (held_.size() == kMostOffers) drop_worst(context);
+  Candidate added;
+  added.edges = path;
+  added.split_and_encode(context);
+  added.cost = clean_cost(*context.views[kLatest], path);
+  for (std::size_t other = 0; other < held_.size(); ++other) {
+    if (share_link(*context.views[kLatest]->shape, path, held_[other].edges)) continue;
+    added.disjoint_from |= 1U << other;
+    held_[other].disjoint_from |= 1U << held_.size();
+  }
+  held_.push_back(std::move(added));
+  is_edited_ = true;
+  return held_.size() - 1;
+}
+
+void SteeredSet::drop_worst(SteeringContext& context) {
+  const auto worst = std::ranges::max_element(held_, {}, [&](const Candidate& path) {
+    return path.planned_share > 0 || path.was_default ? 0 : burden(path.edges, path.cost, context);
+  });
+  const std::size_t index = worst - held_.begin();
+  worst->release(context.stretches);
+  held_.erase(worst);
+  const unsigned earlier = (1U << index) - 1;
+  for (Candidate& path : held_)
+    path.disjoint_from = (path.disjoint_from & earlier) | (path.disjoint_from >> 1U & ~earlier);
+  for (std::uint8_t& path : planned_buckets_) path -= path != kNoPath && path > index ? 1 : 0;
+  own_.remove_path(index);
+  transit_.remove_path(index);
+}
+
+void SteeredSet::clear(StretchBook& stretches) {
+  for (const Candidate& path : std::exchange(held_, {})) path.release(stretches);
+}
+
+void SteeredSet::follow_plan(const PathGroup* planned, SteeringContext& context) {
+  is_edited_ = true;
+  planned_buckets_.fill(kNoPath);
+  for (Candidate& path : held_) path.planned_share = path.in_planned_pair = false;
+  if (planned == nullptr) return;
+  status_ = planned->status();
+  const std::vector<PathInfo> paths = planned->paths_without_hops();
+  for (std::size_t slot = 0; slot < paths.size(); ++slot) {
+    const std::size_t index =
+        hold(edges_of(paths[slot].id, *context.views[kLatest]->shape, context.source), context);
+    held_[index].planned_share = paths[slot].share;
+    held_[index].in_planned_pair = paths[slot].in_pair;
+    for (std::size_t bucket = 0; bucket < kFlowBuckets; ++bucket) {
+      if (planned->planned_buckets()[bucket] == slot) planned_buckets_[bucket] = index;
+    }
+  }
+}
+
+void SteeredSet::consider(const Detours& found, SteeringContext& context) {
+  const std::size_t route = hold(found.default_route, context);
+  is_edited_ |= !held_[route].was_default;
+  for (std::size_t index = 0; index < held_.size(); ++index) held_[index].was_default = index == route;
+
+  Shares burdens;
+  double best_pair = kNoWay;
+  for (const Candidate& path : held_) {
+    const double own = burden(path.edges, path.cost, context);
+    for (std::size_t other = 0; other < burdens.size(); ++other) {
+      if ((path.disjoint_from >> other & 1U) != 0) best_pair = std::min(best_pair, own + burdens[other]);
+    }
+    burdens.push_back(own);
+  }
+  const auto burden_of = [&](const EdgePath& path) {
+    return burden(path, clean_cost(*context.views[kLatest], path), context);
+  };
+  const bool has_better_pair = burden_of(found.best) + burden_of(found.partner) + kWorthHaving < best_pair;
+  if (has_better_pair) hold(found.partner, context);
+  if (has_better_pair || burden_of(found.best) + kWorthHaving < std::ranges::min(burdens))
+    hold(found.best, context);
+}
+
+bool SteeredSet::recheck(const SteeringContext& context) {
+  bool changed = false;
+  for (Candidate& path : held_) {
+    Cost cost = path.carriable_cost(kLatest, context);
+    if (context.views[kSettled] != context.views[kLatest] &&
+        path.carriable_cost(kSettled, context) == kUnusable)
+      cost = kUnusable;
+    changed |= std::exchange(path.cost, cost) != cost;
+  }
+  is_edited_ |= changed;
+  return changed;
+}
+
+SteeredSet::Indexes SteeredSet::usable() const {
+  Indexes indexes;
+  for (std::size_t index = 0; index < held_.size(); ++index) {
+    if (held_[index].cost != kUnusable) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+SteeredSet::Division SteeredSet::divide(Indexes carriers, const SteeringContext& context) const {
+  std::ranges::iter_swap(carriers.begin(), std::ranges::min_element(carriers, {}, [this](std::uint8_t index) {
+                           return std::pair(held_[index].cost, !held_[index].was_default);
+                         }));
+  absl::InlinedVector<Offer, kMostOffers> offers;
+  for (const std::uint8_t index : carriers) {
+    const Candidate& path = held_[index];
+    Offer offer{.price = path.price,
+                .length = static_cast<double>(path.cost - held_[carriers[0]].cost) / context.cost_per_price,
+                .planned_share = path.planned_share,
+                .in_planned_pair = path.in_planned_pair,
+                .is_default = offers.empty()};
+    for (const EdgeIndex edge : path.edges)
+      offer.dearest_link = std::max<double>(offer.dearest_link, (*context.prices)[edge]);
+    for (std::size_t other = 0; other < carriers.size(); ++other)
+      offer.disjoint_from |= (path.disjoint_from >> carriers[other] & 1U) << other;
+    offers.push_back(offer);
+  }
+  return {std::move(carriers), own_shares(offers), transit_shares(offers)};
+}
+
+// Leaves out those that would carry least, and last of all the default route. The planned pair stays.
+SteeredSet::Division SteeredSet::divide_among_few(Indexes carriers, const SteeringContext& context) const {
+  Division division = divide(std::move(carriers), context);
+  const std::size_t most = std::clamp<std::size_t>(context.settings.max_paths, 2, kMaxPaths);
+  if (division.carriers.size() <= most) return division;
+  absl::InlinedVector<std::pair<double, std::uint8_t>, kMostOffers> ranked;
+  for (std::size_t place = 0; place < division.carriers.size(); ++place) {
+    const std::uint8_t index = division.carriers[place];
+    const double standing = held_[index].in_planned_pair ? 8 : place == 0 ? 4 : 0;
+    ranked.emplace_back(-standing - division.own[place] - division.transit[place], index);
+  }
+  std::ranges::sort(ranked);
+  Indexes kept;
+  for (std::size_t place = 0; place < most; ++place) kept.push_back(ranked[place].second);
+  return divide(std::move(kept), context);
+}
+
+bool SteeredSet::share(const SteeringContext& context) {
+  bool is_news = std::exchange(is_edited_, false);
+  meets_price_ = false;
+  for (Candidate& path : held_) {
+    const double price = price_of(*context.prices, path.edges);
+    is_news |= std::exchange(path.price, price) != price;
+    meets_price_ |= price > 0 && (path.planned_share > 0 || path.was_default);
+  }
+  if (!is_news) return false;
+  const Indexes carriers = usable();
+  if (!meets_price_ || carriers.size() < 2) return std::exchange(group_, nullptr) != nullptr;
+
+  const Division division = divide_among_few(carriers, context);
+  const auto deal = [&](BucketDealer& dealer, const Shares& shares, const FlowSteering::Buckets& home) {
+    Shares by_index(held_.size());
+    for (std::size_t place = 0; place < shares.size(); ++place)
+      by_index[division.carriers[place]] = shares[place];
+    if (!group_) dealer.start_from(home);
+    dealer.deal(by_index, home);
+  };
+  FlowSteering::Buckets home;
+  home.fill(division.carriers[0]);
+  deal(transit_, division.transit, home);
+  for (std::size_t bucket = 0; bucket < home.size() && planned_buckets_[0] != kNoPath; ++bucket)
+    home[bucket] = planned_buckets_[bucket / (FlowSteering::kBuckets / kFlowBuckets)];
+  deal(own_, division.own, home);
+
+  const bool moves_nothing = planned_buckets_[0] == kNoPath && division.transit[0] == 1;
+  const bool had_group =
+      std::exchange(group_, moves_nothing ? nullptr : make_group(division, *context.views[kLatest])) !=
+      nullptr;
+  return had_group || group_ != nullptr;
+}
+
+std::shared_ptr<const PathGroup> SteeredSet::make_group(const Division& division, const Graph& graph) const {
+  FlowSteering steering{.moves_transit = division.transit[0] < 1};
+  absl::InlinedVector<PathGroup::Member, kMaxPaths> members;
+  std::array<std::uint8_t, kMostOffers> slots{};
+  for (std::size_t place = 0; place < division.carriers.size(); ++place) {
+    const Candidate& path = held_[division.carriers[place]];
+    if (division.own[place] + division.transit[place] == 0) continue;
+    slots[division.carriers[place]] = members.size();
+    steering.prices[members.size()] = static_cast<float>(path.price);
+    steering.planned_shares[members.size()] =
+        static_cast<float>(planned_buckets_[0] != kNoPath ? path.planned_share : place == 0);
+    members.push_back({path.id, path.cost, path.in_planned_pair});
+    const PathHops hops = hops_of(graph, path.edges);
+    steering.hops.insert(steering.hops.end(), hops.begin(), hops.end());
+    steering.first_hop[members.size()] = steering.hops.size();
+  }
+  for (std::size_t bucket = 0; bucket < FlowSteering::kBuckets; ++bucket) {
+    steering.own[bucket] = slots[own_.buckets()[bucket]];
+    steering.transit[bucket] = slots[transit_.buckets()[bucket]];
+  }
+  return std::make_shared<const PathGroup>(status_, members, std::move(steering));
+}
+
+}  // namespace plantain

@@ -1,0 +1,71 @@
+// The paths to one egress whose flows meet a price: the planned ones, the default route and detours.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/balance/bucket_dealer.hpp"
+#include "core/balance/detour_search.hpp"
+#include "core/paths/held_path.hpp"
+
+namespace plantain {
+
+struct SteeringContext : PathContext {
+  NodeIndex source = 0;
+  std::shared_ptr<const EdgePrices> prices;
+  double cost_per_price = 1;
+};
+
+// After follow_plan() or consider(), judge the context's new stretches and call recheck().
+class SteeredSet {
+ public:
+  explicit SteeredSet(std::uint64_t seed) : own_(seed), transit_(seed >> 16U) {}
+
+  // `planned` is null for a legacy egress.
+  void follow_plan(const PathGroup* planned, SteeringContext& context);
+  // Takes those that are better than what it has.
+  void consider(const Detours& found, SteeringContext& context);
+  // Strikes out what is not carriable. Returns whether any path has come or gone.
+  bool recheck(const SteeringContext& context);
+  // Divides the flows anew, if paths or prices have changed. Returns whether group() has.
+  bool share(const SteeringContext& context);
+  void clear(StretchBook& stretches);
+
+  // Null while the plan serves as it is.
+  const std::shared_ptr<const PathGroup>& group() const { return group_; }
+  bool meets_price() const { return meets_price_; }
+
+ private:
+  struct Candidate : HeldPath {
+    Cost cost = kUnusable;  // Unless it is carriable in both views.
+    double price = 0;
+    double planned_share = 0;
+    bool in_planned_pair = false;
+    bool was_default = false;         // At the last search.
+    std::uint16_t disjoint_from = 0;  // A bit for each candidate.
+  };
+  using Indexes = absl::InlinedVector<std::uint8_t, kMostOffers>;
+  struct Division {
+    Indexes carriers;  // The default route first.
+    Shares own;
+    Shares transit;
+  };
+
+  std::size_t hold(const EdgePath& path, SteeringContext& context);
+  void drop_worst(SteeringContext& context);
+  Indexes usable() const;
+  Division divide(Indexes carriers, const SteeringContext& context) const;
+  Division divide_among_few(Indexes carriers, const SteeringContext& context) const;
+  std::shared_ptr<const PathGroup> make_group(const Division& division, const Graph& graph) const;
+
+  std::vector<Candidate> held_;
+  PairStatus status_ = PairStatus::kLegacyEgress;
+  PathGroup::Buckets planned_buckets_{};  // Indexes into held_, or kNoPath if there is no plan.
+  BucketDealer own_;
+  BucketDealer transit_;
+  std::shared_ptr<const PathGroup> group_;
+  bool is_edited_ = true;
+  bool meets_price_ = true;
+};
+
+}  // namespace plantain
