@@ -50,8 +50,14 @@ class SendBuffer {
     const KeptDatagram& last = (*this)[end_ - 1];
     const bool fits =
         end_ > first_ && last.size + most_bytes <= static_cast<std::size_t>(block_end_ - last.bytes);
-    return (*this)[end_++] = {
-               .bytes = fits ? last.bytes + last.size : start_block(), .begun = now, .starts_block = !fits};
+    std::uint8_t* const bytes = fits ? last.bytes + last.size : start_block();
+    warm_up(bytes + most_bytes, most_bytes);
+    // A field at a time. Copying it whole would wait for all earlier stores, and those miss the cache.
+    KeptDatagram& datagram = *new (&(*this)[end_++]) KeptDatagram;
+    datagram.bytes = bytes;
+    datagram.begun = now;
+    datagram.starts_block = !fits;
+    return datagram;
   }
   void drop_before(std::uint64_t counter);
 
@@ -66,6 +72,14 @@ class SendBuffer {
 
   static constexpr std::size_t kSmallestRing = 16;
 
+  // A block has left the cache by the time that it is acknowledged, so the next datagram's room is fetched
+  // early.
+  void warm_up(const std::uint8_t* from, std::size_t size) const {
+    constexpr std::size_t kCacheLine = 64;
+    if (static_cast<std::size_t>(block_end_ - from) < size) return;
+#pragma GCC unroll 4
+    for (std::size_t at = 0; at < size; at += kCacheLine) __builtin_prefetch(from + at, 1);
+  }
   std::uint8_t* start_block();
   void resize_ring(std::size_t size);
 

@@ -2,6 +2,8 @@
 // docs/wire-data.md has the layout.
 #pragma once
 
+#include <utility>
+
 #include "common/base/bytes.hpp"
 #include "common/base/ids.hpp"
 #include "common/base/time.hpp"
@@ -87,9 +89,19 @@ struct Record {
   }
 };
 
+// A field at a time: copied whole, its 14 bytes move in overlapping words, and reading those stalls.
+inline void load_header(const std::uint8_t* from, RecordHeader& header) {
+  const auto field = [&]<typename Field>(Field& to) {
+    to = load<Field>(std::exchange(from, from + sizeof to));
+  };
+  const auto fields = [&](auto&... each) { (field(each), ...); };
+  auto& [size, kind, mark, egress, to_router, to_port, hops, path_id_size, flags, waited] = header;
+  fields(size, kind, mark, egress, to_router, to_port, hops, path_id_size, flags, waited);
+}
+
 // `bytes` is one record, of at least a header's size. False if its parts do not fit in it.
 inline bool parse_record(ByteView bytes, Record& record) {
-  record.header = load<RecordHeader>(bytes.data());
+  load_header(bytes.data(), record.header);
   const std::size_t payload_at = sizeof(RecordHeader) + record.header.stamp.id_size;
   const std::size_t trail_size = record.header.hops * kTrailHopSize;
   if (record.header.hops == 0 || payload_at + trail_size > bytes.size()) return false;
