@@ -156,6 +156,20 @@ TEST(Congestion, NoClassStarvesAnother) {
   EXPECT_EQ(pair.delivered_share(), 1);
 }
 
+TEST(Congestion, AQueueThatGetsLittleOfTheLinkIsKeptShortToo) {
+  TwoEnds pair;
+  pair.ends[0].terms.capacity = 50e6 / 8;
+  pair.ends[0].install();
+  const auto add_bulk = [&, step = 0]() mutable {
+    if (++step % 10 == 0) pair.send(1000);
+  };
+  pair.offer(100, 3s, 1200, kVoice, add_bulk);
+  const Instant steady = pair.now;
+  pair.offer(100, 2s, 1200, kVoice, add_bulk);
+  pair.run_for(1s);
+  EXPECT_LT(pair.delay_quantile(0.5, steady), 100ms);
+}
+
 TEST(Congestion, EcnCapablePacketsAreMarkedAndNotDropped) {
   TwoEnds pair;
   pair.ends[0].terms.capacity = 50e6 / 8;

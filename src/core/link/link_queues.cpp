@@ -75,9 +75,14 @@ void LinkQueues::guard(bool is_silent) {
   const double drain_rate =
       is_silent ? kUnpaced : std::min(capacity_, finder_.is_pace_proven() ? finder_.rate() : kUnpaced);
   for_each([&](ClassQueue& queue) {
-    queue.pie.update(queue.stream.queued_bytes(), drain_rate, context_.now);
-    queue.is_overfull = queue.stream.queue_delay(context_.now) >= kLongestQueue ||
-                        queue.stream.datagrams_kept() >= kMostDatagramsKept;
+    const std::size_t bytes = queue.stream.queued_bytes();
+    const Duration delay = queue.stream.queue_delay(context_.now);
+    // Other classes and other workers may leave this queue only a part of the link.
+    const bool gets_less =
+        drain_rate != kUnpaced && bytes > 0 && drain_rate * (delay / 1.0s) > static_cast<double>(bytes);
+    queue.pie.update(bytes, gets_less ? static_cast<double>(bytes) / (delay / 1.0s) : drain_rate,
+                     context_.now);
+    queue.is_overfull = delay >= kLongestQueue || queue.stream.datagrams_kept() >= kMostDatagramsKept;
     queue.is_guarded = queue.is_overfull || queue.pie.is_active();
   });
 }
