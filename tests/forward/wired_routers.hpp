@@ -38,12 +38,16 @@ class WiredRouters {
     }
   }
 
-  Bytes id_of(const std::vector<int>& path) {
+  std::vector<PathHop> hops_of(const std::vector<int>& path) {
     std::vector<PathHop> hops;
     for (std::size_t i = 0; i + 1 < path.size(); ++i) {
       hops.push_back({RouterId(path[i]), PortNumber(path[i + 1]), routers[path[i]].mode});
     }
-    return encode_path_id(hops, RouterId(path.back()));
+    return hops;
+  }
+
+  Bytes id_of(const std::vector<int>& path, Mode egress_mode = Mode::kMultipath) {
+    return encode_path_id(hops_of(path), RouterId(path.back()), egress_mode);
   }
 
   void use_path(const std::vector<int>& path) { routers[path.front()].use_path(id_of(path), path.back()); }

@@ -75,7 +75,7 @@ inline PathStep follow_path(const Record& record, RouterId self, const NextRoute
   const Decision exit = leave_by(id[hop].port, next_routers, record.trail);
   if (exit.drop == PacketDrop::kPortDown) return {.downgrade = Downgrade::kPortDown};
   if (exit.drop == PacketDrop::kTrail) return {.downgrade = Downgrade::kRevisit};
-  if (is_checker) return {.port = exit.port};
+  if (is_checker) return {.port = exit.port, .hop = static_cast<std::uint8_t>(hop)};
   const Address to = detail::link_into_next_upgraded(id, hop, self);
   if (to.router == RouterId::kNone || to.port == PortNumber::kNone)
     return {.downgrade = Downgrade::kMalformedId};
