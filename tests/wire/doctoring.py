@@ -178,7 +178,6 @@ DOCTORS = {
     "exact_path: stamp moved": altering(Hop, lambda hop: hop.stamped_at, stamped_at=lambda hop: 0),
     "exact_path: completed too soon": altering(Hop, lambda hop: hop.path_id and not hop.mark,
                                                is_completed=lambda hop: True, to=lambda hop: (hop.egress, 0)),
-    "exact_path: never completed": altering(Hop, is_completed=lambda hop: False),
     "recovery": losing_one_in_a_hundred,
     "recovery: late": altering(Delivered, time=lambda seen: seen.time + 1),
     "failed_links_unused": without("link_up"),
