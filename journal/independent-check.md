@@ -5,7 +5,62 @@ recorded another would pass. So `tests/wire` was written without reading the rou
 promises and the manual, and takes a packet capture as its record of what clients sent and got back.
 [tests/wire/README.md](../tests/wire/README.md) has the method.
 
-## Result
+## The acknowledged links
+
+A packet may now leave one router twice, so the checker had to learn which copy counts. It believes only the far end's own signed report:
+a hop is no visit if a captured acknowledgement refuses one of its datagrams, and the second copy must leave after that report reached the sender.
+Every other hop counts as accepted. The simpler rule, to keep the last copy, would pass a router that duplicates.
+
+| Promised | Checked by |
+| --- | --- |
+| 1, with repair and hand-over | `no_revisit`, `handed_over_only_with_proof`, `refused_is_never_accepted`, `delivered_once_to_the_owner` |
+| A counter has one body, across key rolls, restarts and MTUs | the decoder, on every datagram; seven forged second copies show that it tells |
+| 2, with stamps in transit | `exact_path`. No run had an open ID, so the rules for those have met only a doctored record. |
+| 3 and 4, with stalls that excuse nothing, and links that drop only data | `recovery`, `failed_links_unused`, `spreading`; `planned_changes_lose_nothing` through the first twelve stalls |
+| 5 | `restart`, as before |
+
+Every run is below. The machine's 32 cores were shared with builds and other networks; *load* is its one-minute average at the start and the end.
+**No run broke promise 1 or 5, or reused a nonce.** The reports of `exact_path` that were read were of packets for a shared prefix that went to another owner than the nearest.
+
+| Commit | Run | Load | Packets | Handed over | Result |
+| --- | --- | --- | --- | --- | --- |
+| adb0389 | `mixed` | 47, 32 | 229,695 | 105 | passed |
+| | `links`, 16 routers | | 200,088 | 726 | promises held; route checks failed round the stalls (a) |
+| afdb533 | CI's `mixed`, `restarts` | 21, 25 | 340,692 | 749 | passed |
+| | CI's `stale`, `lab` | | 453,933 | 2,228 | promises held; 1 and 5 pairs out of order (4); one answer counted twice (b) |
+| | CI's `links` | | 149,616 | 1,608 | promises held; (a) |
+| | CI's five hosts, `--reorder 10` | | 149,209 | 31 | **3: 1,124 of 61,416 lost. 4: 28 of 42 pairs** (1) |
+| a716456 | five hosts, `--reorder 10` | 195, 654 | 150,124 | 40 | **3: 174 of 60,324 lost. 4: 24 of 42** (1); (c) |
+| | five hosts, no reordering | 195, 654 | 149,719 | 45 | passed but for (c) |
+| | the same again | 618, 268 | 149,951 | 58 | passed |
+| | `mixed` 2, `--stalling 3` | 195, 708 | 229,921 | 1,036 | promises held; 1 pair out of order (4) |
+| | `stale` | 618, 174 | 133,210 delivered | 608 | passed |
+| | `links` 3, 24 routers, 20%, `--stalling 3` | 618, 200 | 205,283 | 2,360 | **3: 10 of 65,696 lost** to the trail rule, in two stalls that overlapped |
+| | `links` 2, 40 routers, 80%, `--ballast 30000` | 618, 86 | 210,449 | 1,004 | **3: 63 of 78,672 lost**, at routers with queue drops and no limit on their links |
+| f1bba2c | five hosts, `--reorder 10` | 195, 141 | 150,948 | 34 | none lost. **4: 24 of 42** (1) |
+| | `links` 3 as above | 195, 133 | 211,143 | 2,004 | none lost; 3 pairs out of order (4); a route stayed off a link after a stall (3) |
+| | `links` 2 as above; `links`, 16 routers | 195, 141 | 381,161 | 1,855 | passed |
+| | `restarts` 4, 60 routers, `--stalling 2` | 195, 108 | 189,000 | 559 | 2 packets went to a prefix's other owner during stalls (a) |
+| 50172fa | CI's seven networks | 29, 300 | | | **All failed**, all but one on promise 3. Other work starved the machine: the clients managed as few as 54% of their packets, and single hops took a second. |
+
+Once, by hand, on afdb533: two routers, 20% loss of data, and the kernel's MTU lowered to 1,300 and restored five times. All 4,500 packets came once, after 1,281 repairs, and no counter had two bodies.
+
+What was found in the router:
+
+1. **Reordering is taken for loss.** With 10% of frames 10 ms late and none lost, links between hosts turn `lossy` about a hundred times in a run, and flows stop spreading.
+   A datagram counts as lost 4 ms after a round trip, plus jitter, and nothing takes that back when the first copy arrives. The load is not the cause: without reordering
+   the same run passed beside it. The losses ended when the rate finder's trials were made short.
+2. **A router's own stall revives a failed link.** `SilenceWatch::excuse` restarts the silence even of a link that is already suspect. In a triangle with default timers,
+   block one link's data port and stop both its ends for 30 ms five times a second: it went `suspect -> up` 26, 21, 3, 13 and 8 times in 6 s. In the most starved of those five runs,
+   76 datagrams entered it after the 2 s and 11 of 773 packets were lost. With one end stalling it is withdrawn in time.
+3. **One stall that loses datagrams can grade a link as lossy**, and it then stayed out for 2.5 s.
+4. **A packet that waited in a router is passed by later ones of its flow**, on the same path, at a change: up to 5 pairs in 200,000. Held and taken-back packets
+   come back after the new routes are in use. The brief does not promise order, and the check is left as it was.
+
+And in the checker: (a) routes rightly avoid a stalled router, so the checks of routes, marks and nearest owners now rest for 1 s after a stall of its own making, and no check of loss does;
+(b) a probe's answer can be handed over too; (c) where a host's record is lost, so is the last link of a report to it, so a refusal now counts wherever it was seen.
+
+## Result on 0.6.0
 
 The router of commit a5ccd8b (0.6.0): 27 runs, all listed here, and **all passed every check**. The machine was 12 threads of a Zen 5 whose other threads
 ran other work. Up to four small networks ran at a time, or two larger ones while others were being judged.
