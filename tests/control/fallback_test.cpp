@@ -167,7 +167,7 @@ TEST_F(Stretch, APacketGoesOnAsBeforeRatherThanTurnBack) {
 
 TEST_F(Stretch, OldCostsAreForgottenBeforeRecoveryIsDue) {
   tell({3}, 3, 4, kSuspect);
-  advance(kStart + 1500ms);
+  advance(kStart + 1800ms);
   EXPECT_THAT(net.carry(1, 5), ElementsAre(1, 2, 3));
 }
 

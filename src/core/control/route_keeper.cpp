@@ -6,9 +6,9 @@ namespace plantain {
 namespace {
 
 // Covers the last router's turn to install a change, and then a packet that waits out a stall or two.
-constexpr Duration kCostMemory = 1s;
+constexpr Duration kCostMemory = 1400ms;
 // Under churn the next change comes sooner, so forgetting costs no table of its own.
-constexpr Duration kLongestMemory = 1500ms;
+constexpr Duration kLongestMemory = 1800ms;
 
 std::shared_ptr<const RouteTable> table_of(const GraphShape& shape, const RouteTree& tree) {
   auto routes = std::make_shared<RouteTable>(raw(shape.id_of(shape.node_count() - 1)) + 1);
