@@ -24,19 +24,21 @@ bool NextHop::has_way_round(RouterId egress, TrailView visited) {
   if (route_to(egress, visited, routes, next_routers_).port != PortNumber::kNone)
     return routes[raw(egress)].distance < static_cast<float>(kSuspectPenalty);
   return table_.fast_reroute &&
-         search_.cheapest_clear(egress, visited, WaySearch::Links::kWorking) != PortNumber::kNone;
+         young_search_.cheapest_clear(egress, visited, WaySearch::Links::kWorking) != PortNumber::kNone;
 }
 
 Decision NextHop::fall_back(RecordHeader& header, TrailView visited, Decision present) {
   if (present.drop == PacketDrop::kNoRoute) return present;
-  for (const WaySearch::Links links : {WaySearch::Links::kWorking, WaySearch::Links::kAny}) {
-    PortNumber port = search_.recent_default(header.to_router, visited, links);
-    if (port != PortNumber::kNone) return {port};
-    if (table_.fast_reroute) port = search_.cheapest_clear(header.to_router, visited, links);
-    if (port == PortNumber::kNone) continue;
-    counters_.packets[PacketTotal::kRerouted].add((header.flags & RecordHeader::kRerouted) == 0);
-    header.flags |= RecordHeader::kRerouted;
-    return {port};
+  for (WaySearch* search : {&young_search_, &full_search_}) {
+    for (const WaySearch::Links links : {WaySearch::Links::kWorking, WaySearch::Links::kAny}) {
+      PortNumber port = search->recent_default(header.to_router, visited, links);
+      if (port != PortNumber::kNone) return {port};
+      if (table_.fast_reroute) port = young_search_.cheapest_clear(header.to_router, visited, links);
+      if (port == PortNumber::kNone) continue;
+      counters_.packets[PacketTotal::kRerouted].add((header.flags & RecordHeader::kRerouted) == 0);
+      header.flags |= RecordHeader::kRerouted;
+      return {port};
+    }
   }
   return present;
 }

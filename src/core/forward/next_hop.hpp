@@ -92,7 +92,9 @@ class NextHop {
   ForwardCounters& counters_;
   ForeignRouting legacy_routing_;
   NodeIndex own_node_ = 0;  // As last looked up.
-  WaySearch search_{table_, next_routers_};
+  // Young costs first, because the next router may forget an old one before the packet gets there.
+  WaySearch young_search_{table_, next_routers_, 600ms};
+  WaySearch full_search_{table_, next_routers_, Duration::max()};
 };
 
 }  // namespace plantain

@@ -22,12 +22,15 @@ std::optional<NodeIndex> WaySearch::find(RouterId egress) {
   const Graph& latest = *table_.recent_costs->latest;
   if (costs_ != table_.recent_costs) {
     costs_ = table_.recent_costs;
+    former_ = costs_->former;
+    while (!former_.empty() && former_.back().replaced - former_.front().replaced > reach_)
+      former_ = former_.subspan(1);
     views_.clear();
     lowest_ = {};
     latest_ = nullptr;
     self_ = latest.shape->node_of(table_.self).value_or(0);
     highest_ = latest.costs;
-    for (const FormerCost& former : costs_->former) {
+    for (const FormerCost& former : former_) {
       if (former.cost > highest_[former.edge]) highest_.set(former.edge, former.cost);
     }
   }
@@ -43,7 +46,7 @@ WaySearch::View& WaySearch::lowest_view(Links links) {
   View*& view = lowest_[raw(links)];
   if (view != nullptr) return *view;
   Graph graph = *costs_->latest;
-  for (const FormerCost& former : costs_->former) {
+  for (const FormerCost& former : former_) {
     const Cost cost = graph.costs[former.edge];
     if (former.cost < cost && (links == Links::kAny || cost < kSuspectPenalty))
       graph.costs.set(former.edge, former.cost);
@@ -97,7 +100,7 @@ PortNumber WaySearch::search(View& view, Quest& quest) {
 
 PortNumber WaySearch::recent_default(RouterId egress, TrailView visited, Links links) {
   const std::optional<NodeIndex> node = find(egress);
-  if (!node || costs_->former.empty()) return PortNumber::kNone;
+  if (!node || former_.empty()) return PortNumber::kNone;
   Quest quest{*node, visited, links, kViewsPerPacket};
   return search(lowest_view(links), quest);
 }

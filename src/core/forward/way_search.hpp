@@ -21,8 +21,9 @@ class WaySearch {
  public:
   enum class Links : std::uint8_t { kWorking, kAny };
 
-  WaySearch(const ForwardingTable& table, const NextRouters& next_routers)
-      : table_(table), next_routers_(next_routers) {}
+  // It ignores costs that were replaced over `reach` before the latest news.
+  WaySearch(const ForwardingTable& table, const NextRouters& next_routers, Duration reach)
+      : table_(table), next_routers_(next_routers), reach_(reach) {}
 
   // The first port of such a route to `egress`, which is another router. kNone if there is none.
   PortNumber recent_default(RouterId egress, TrailView visited, Links links);
@@ -54,7 +55,9 @@ class WaySearch {
 
   const ForwardingTable& table_;
   const NextRouters& next_routers_;
+  Duration reach_;
   std::shared_ptr<const RecentCosts> costs_;
+  std::span<const FormerCost> former_;  // Those within reach.
   NodeIndex self_ = 0;
   EdgeCosts highest_;
   std::deque<View> views_;
