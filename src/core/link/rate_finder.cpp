@@ -15,6 +15,8 @@ constexpr double kFewestInRound = 8;
 constexpr double kSlowestPace = 500e3 / 8;
 // With the jitter, what a queue in the underlay may add to every class.
 constexpr Duration kStandingDelay = 1500us;
+// Until a link is known to fill, a shorter delay is put down to busy hosts. A shorter queue overflows.
+constexpr Duration kFirstStandingDelay = 25ms;
 constexpr int kClockDriftPart = 5000;
 // A trial sends this part of what was delivered, or less, so as to drain the queue in about so many rounds.
 constexpr double kTrialPace = 0.9;
@@ -107,7 +109,8 @@ RateFinder::Round RateFinder::end_round(const Transit& last, Instant now) {
 
 void RateFinder::watch(const Round& round, Instant now) {
   const bool is_pressing = is_pace_proven() && round.was_limited;
-  const bool is_queueing = round.standing_delay > 0ns;
+  const bool is_queueing =
+      round.standing_delay > (is_confirmed_ || round.missing > 0 ? 0ns : kFirstStandingDelay + 2 * jitter_);
   const bool met_a_queue = round.rate() * ((round.greatest_delay - 2 * jitter_) / 1.0s) > kUsualDatagram;
   spell_.add(round);
   excess_ += round.missing - round.count() * (tolerated_loss_ + kUnusualLoss) -
@@ -148,6 +151,8 @@ double RateFinder::trial_share(const Round& round) {
 void RateFinder::speed_up(const Round& round, Instant now) {
   if (round.rate() > ceiling_ * kSameRate * kSameRate) is_confirmed_ = false;
   if (!round.was_limited && now < found_ + kFindingMemory) return;
+  // If this delay is a queue, the present pace will show it.
+  if (round.standing_delay > 0ns && round.was_limited && round.rate() < pace_ * kTrialPace) return;
   pace_ *= std::pow(1 + step_, round.round_trips);
   step_ = std::min(step_ * std::pow(1.3, round.round_trips), is_pace_proven() ? kLargestProvenStep : 1);
   if (pace_ > 3 * ceiling_ && !round.was_limited) pace_ = kUnpaced;
