@@ -9,6 +9,8 @@
 namespace plantain {
 namespace {
 
+constexpr Duration kLookInterval = 1s;
+
 // `describe` is called only if the line will be written.
 template <typename Describe>
 void log_within(LogBudget& budget, Instant now, spdlog::level::level_enum level, Describe describe) {
@@ -16,6 +18,18 @@ void log_within(LogBudget& budget, Instant now, spdlog::level::level_enum level,
   const std::uint64_t refused = budget.take_refused();
   spdlog::log(level, "{}{}", describe(),
               refused == 0 ? "" : fmt::format(" [{} such lines left out]", refused));
+}
+
+std::string summarize(const LinkFigures& figures) {
+  const auto gauge = [&](LinkGauge name) { return static_cast<double>(figures.gauges(name)); };
+  return fmt::format(
+      "sending {:.1f} Mbit/s, round trip {:.1f} ms, queue {:.1f} ms, loss {:.1f}%; so far {} repairs, {} "
+      "queue "
+      "drops, {} marks",
+      gauge(LinkGauge::kSentBytesPerSecond) * 8 / 1e6, gauge(LinkGauge::kRoundTripMicroseconds) / 1e3,
+      gauge(LinkGauge::kQueueMicroseconds) / 1e3, gauge(LinkGauge::kLossPerMillion) / 1e4,
+      figures.events(LinkEvent::kRepairs), figures.events(LinkEvent::kQueueDrops),
+      figures.events(LinkEvent::kQueueMarks));
 }
 
 std::string explain(const DatagramRejected& rejection) {
@@ -55,6 +69,19 @@ bool LogBudget::allows(Instant now) {
 
 std::uint64_t LogBudget::take_refused() { return std::exchange(refused_, 0); }
 
+void EventLog::look_for_full_links(Instant now) {
+  if (now < next_look_) return;
+  next_look_ = now + kLookInterval;
+  for (const auto& link : read_figures_()) {
+    const CounterSet<LinkEvent>& events = link.second.events;
+    const std::uint64_t signalled = events(LinkEvent::kQueueDrops) + events(LinkEvent::kQueueMarks);
+    FullLink& full = full_links_[link.first];
+    if (std::exchange(full.signalled, signalled) == signalled) continue;
+    log_within(full.budget, now, spdlog::level::warn,
+               [&] { return fmt::format("port {} is full: {}", raw(link.first), summarize(link.second)); });
+  }
+}
+
 void EventLog::record(const LinkStateEvent& event, Instant now) {
   std::visit([&](const auto& specific) { note(specific, now); }, event);
 }
@@ -64,9 +91,10 @@ void EventLog::note(const LinkChanged& change, Instant now) {
   const bool good = change.to == LinkStatus::kUp || change.to == LinkStatus::kSyncing ||
                     change.cause == LinkCause::kReconfigured || change.cause == LinkCause::kStopping;
   log_within(link_changes_, now, good ? spdlog::level::info : spdlog::level::warn, [&] {
-    return fmt::format("port {} to router {}: {} -> {}{}", raw(change.port), raw(change.neighbor),
+    return fmt::format("port {} to router {}: {} -> {}{}{}", raw(change.port), raw(change.neighbor),
                        to_string(change.from), to_string(change.to),
-                       change.cause == LinkCause::kNone ? "" : fmt::format(" ({})", to_string(change.cause)));
+                       change.cause == LinkCause::kNone ? "" : fmt::format(" ({})", to_string(change.cause)),
+                       change.to == LinkStatus::kLossy ? ": " + summarize(read_figures_()[change.port]) : "");
   });
 }
 

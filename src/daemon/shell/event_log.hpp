@@ -3,9 +3,12 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <vector>
 
 #include "common/base/time.hpp"
+#include "core/link/link_figures.hpp"
 #include "core/linkstate/events.hpp"
 
 namespace plantain {
@@ -35,6 +38,12 @@ struct EventCounts {
 
 class EventLog {
  public:
+  using ReadFigures = std::function<std::map<PortNumber, LinkFigures>()>;
+
+  explicit EventLog(ReadFigures read_figures) : read_figures_(std::move(read_figures)) {}
+
+  // A full link stays up, so no event tells of it. Cheap enough to call at every turn.
+  void look_for_full_links(Instant now);
   void record(const LinkStateEvent& event, Instant now);
   const EventCounts& counts() const { return counts_; }
 
@@ -47,6 +56,14 @@ class EventLog {
   void note(const DataBlocked& blocked, Instant now);
   void note(const PortRewired& rewired, Instant now);
 
+  struct FullLink {
+    std::uint64_t signalled = 0;  // Packets dropped or marked, at the last look.
+    LogBudget budget{1, 60s};
+  };
+
+  ReadFigures read_figures_;
+  Instant next_look_{};
+  std::map<PortNumber, FullLink> full_links_;
   EventCounts counts_;
   // A budget for each kind, so that a flood of one cannot hide the first line of another.
   LogBudget link_changes_{1000, 100ms};

@@ -136,6 +136,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   if (ready & kInbox) inbox_->run_waiting();
   plane_.advance(now_);
   sockets_.flush();
+  events_.look_for_full_links(now_);
   if (convergence_.is_unsettled()) convergence_.end_turn(plane_.is_idle(), now_);
 }
 

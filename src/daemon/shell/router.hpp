@@ -87,7 +87,7 @@ class Router final : private ControlShell {
   DataPlane data_;
   Prober prober_{data_};
   StateFolder state_;
-  EventLog events_;
+  EventLog events_{[this] { return data_.counters().links; }};
   Convergence convergence_;
   Histogram beat_lateness_;
   std::function<void(const LinkStateEvent&)> on_event_;
