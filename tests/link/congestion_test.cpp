@@ -145,6 +145,23 @@ TEST(Congestion, VoicePassesAFullLinksQueue) {
   }
 }
 
+TEST(Congestion, AnIdleWorkerWaitsBehindAnothersQueueButNotOnceItIsOvertaken) {
+  LinkSession::Shared shared;
+  SilenceWatch busy;
+  SilenceWatch idle;
+  const Instant start(1h);
+  for (const Duration sent : {10ms, 13ms, 16ms}) idle.note_sent(start + sent);
+  const auto is_suspect_after_answer = [&](Duration sent, Duration now) {
+    busy.note_answer(start + sent, true, start + now);
+    busy.note_passed(start + sent);
+    busy.compare_notes(shared);
+    idle.compare_notes(shared);
+    return idle.suspect_at() <= start + now;
+  };
+  EXPECT_FALSE(is_suspect_after_answer(5ms, 100ms));
+  EXPECT_TRUE(is_suspect_after_answer(20ms, 130ms));
+}
+
 TEST(Congestion, NoClassStarvesAnother) {
   TwoEnds pair;
   pair.ends[0].terms.capacity = 50e6 / 8;

@@ -156,8 +156,11 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   const OutboundStream::Progress progress = queue.stream.acknowledge(ack, now);
   if (is_detoured) return;
   monitor_.note_progress(queue.traffic_class, progress, ack.arrival.held_microseconds * 1us, now);
+  const bool is_default = queue.traffic_class == TrafficClass::kDefault;
+  if (is_default && progress.answered) monitor_.silence.note_passed(*progress.answered);
   if (const auto outcome = report.answer ? queue.stream.note_answer(*report.answer, ack) : std::nullopt) {
     monitor_.note_poll(*outcome, now);
+    if (is_default) monitor_.silence.note_passed(outcome->sent);
     if (outcome->sent == full_size_poll_at_) queue.stream.bundler().keep_small(false);
   }
   owes_limits_ |= !ack.gaps.empty() && queue.stream.limits().has_value();
@@ -170,6 +173,7 @@ Instant DataLink::advance() {
   due_ = finished_at_;
   const auto next = [this](Instant at) { due_ = std::min(due_, at); };
 
+  if (context_.settings.workers > 1) monitor_.silence.compare_notes(*session_->shared);
   queues_.for_each([&](ClassQueue& queue) { next(repair(queue, unanswered[raw(queue.traffic_class)])); });
   next(hand_over());
   if (is_retired()) return due_;

@@ -1,12 +1,16 @@
 #include "core/link/link_queues.hpp"
 
+#include "core/link/link_constants.hpp"
+
 namespace plantain {
 namespace {
 
 // Weights and not priorities, so that no customer's marking can starve the rest.
 constexpr std::array<double, kTrafficClasses> kWeights{8, 128, 32, 1};
-// The rest is for control, and for the difference between two clocks.
-constexpr double kPacedShare = 0.99;
+// The rest is for control, and for the Ethernet header that a shaper counts.
+constexpr double kPacedShare = 0.98;
+// A trickle of voice does not wait for a turn, which another worker's bulk could take.
+constexpr Duration kVoiceHeadStart = 5ms;
 // Longer than a stall, and short enough for a packet to be of use.
 constexpr Duration kLongestQueue = 500ms;
 constexpr std::size_t kMostDatagramsKept = 1 << 17;
@@ -17,7 +21,7 @@ LinkQueues::LinkQueues(LinkContext& context, const LinkSession& session, RateFin
     : context_(context),
       finder_(finder),
       datagram_size_(session.datagram_capacity),
-      line_free_at_(session.line_free_at) {}
+      line_free_at_(session.shared, &session.shared->line_free_at) {}
 
 ClassQueue& LinkQueues::make(TrafficClass traffic_class) {
   const std::size_t block_bytes = std::max(context_.settings.burst_bytes, datagram_size_);
@@ -50,7 +54,12 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
   const Instant now = context_.now;
   const double line_rate = capacity_ * kPacedShare;
   const double own_allowance = own_.allowance(finder_.pace(), now);
-  const double allowance = std::min(line_.allowance(line_rate, now), own_allowance);
+  double allowance = std::min(line_.allowance(line_rate, now), own_allowance);
+  if (queue->traffic_class == TrafficClass::kExpedited && queue->stream.queued_bytes() < kUsualDatagram &&
+      line_.allowance(line_rate, now + kVoiceHeadStart) > 0 &&
+      own_.allowance(finder_.pace(), now + kVoiceHeadStart) > 0) {
+    allowance = std::max(allowance, 1.0);
+  }
   std::size_t sent = 0;
   for (; queue != nullptr && static_cast<double>(sent) < allowance; queue = next_in_turn(closed_only)) {
     const std::size_t before = sent;

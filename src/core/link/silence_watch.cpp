@@ -30,6 +30,13 @@ void SilenceWatch::note_answer(Instant sent, bool was_lateness, Instant now) {
   while (!unanswered_.empty() && unanswered_.front() <= sent) unanswered_.pop_front();
 }
 
+void SilenceWatch::compare_notes(LinkSession::Shared& others) {
+  if (const Instant heard = std::max(heard_, data_heard_); heard > others.heard.load()) others.heard = heard;
+  if (answered_ > others.answered.load()) others.answered = answered_;
+  if (unanswered_.size() >= kWitnesses && others.answered.load() < unanswered_[kWitnesses - 1])
+    data_heard_ = others.heard;
+}
+
 void SilenceWatch::note_round_trip(Duration sample) {
   samples_[samples_taken_++ % samples_.size()] = std::max(sample, Duration{});
   round_trip_ =

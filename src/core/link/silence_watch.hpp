@@ -24,6 +24,12 @@ class SilenceWatch {
   // A neighbour sends data only while it hears from us, so its answers may just be queued behind that data.
   void note_data(Instant now) { data_heard_ = now; }
 
+  // While other workers hear from the neighbour, but of nothing that was sent later, the link is only
+  // queueing.
+  void compare_notes(LinkSession::Shared& others);
+  // What left at `sent` has been answered, and was of no class that an underlay lets overtake.
+  void note_passed(Instant sent) { answered_ = std::max(answered_, sent); }
+
   // The shortest of the last few.
   Duration round_trip() const { return round_trip_; }
   // When an answer to what left at `sent` is overdue.
@@ -50,6 +56,7 @@ class SilenceWatch {
   boost::circular_buffer<Instant> unanswered_{16};
   Instant heard_{};
   Instant data_heard_{};
+  Instant answered_{};
   Duration longest_silence_{};  // Recently.
   std::array<Duration, 8> samples_{};
   std::size_t samples_taken_ = 0;

@@ -36,8 +36,13 @@ struct LinkSession {
   NumberedKey send_key;
   std::vector<NumberedKey> receive_keys;
 
-  // The workers share the link's capacity by this; see Pacer.
-  std::shared_ptr<std::atomic<Instant>> line_free_at = std::make_shared<std::atomic<Instant>>();
+  // What the workers tell each other of the link.
+  struct Shared {
+    std::atomic<Instant> line_free_at;  // See Pacer,
+    std::atomic<Instant> heard;         // and SilenceWatch.
+    std::atomic<Instant> answered;
+  };
+  std::shared_ptr<Shared> shared = std::make_shared<Shared>();
 
   Destination destination(Channel channel, std::uint8_t tos) const {
     return {endpoint_of(neighbor_address, channel), outlet, tos};
