@@ -25,6 +25,8 @@ TEST(Campaign, AFixedSetOfSchedulesTestsEveryPromiseAndBreaksNone) {
   const CampaignTotals totals = run_campaign({.schedules = 200, .jobs = 4}, expect_held);
   EXPECT_EQ(totals.schedules, 200);
   EXPECT_GT(totals.nonces, 0);
+  EXPECT_GT(totals.stamped_in_transit, 0);
+  EXPECT_GT(totals.stamped_for_legacy, 0);
   for (const Promise promise : kPromises) {
     EXPECT_GT(totals.promises[raw(promise)].checked, 0) << to_string(promise);
   }

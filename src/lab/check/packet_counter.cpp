@@ -48,6 +48,9 @@ void PacketCounter::see(const Packet& packet) {
 
 void PacketCounter::count_journey(const Packet& packet) {
   counts_.stamped += !packet.journey.path_id.empty();
+  counts_.stamped_in_transit += !packet.journey.path_id.empty() &&
+                                packet.journey.hops[packet.journey.stamped_at].visit.in != PortNumber::kNone;
+  counts_.stamped_for_legacy += is_open_id(packet.journey.path_id);
   path_id_bytes_ += packet.journey.path_id.size();
   for (const Hop& hop : packet.journey.hops) {
     if (!hop.visit.marked_out || hop.visit.marked_in) continue;
@@ -82,7 +85,8 @@ void PacketCounter::count_reason(std::map<std::string_view, ReasonCount>& counts
 void PacketCounter::add_to(Report& report) const {
   for (const auto field :
        {&PacketCounts::sent, &PacketCounts::delivered, &PacketCounts::traced, &PacketCounts::stamped,
-        &PacketCounts::downgraded, &PacketCounts::unreachable, &PacketCounts::late, &PacketCounts::duplicated,
+        &PacketCounts::stamped_in_transit, &PacketCounts::stamped_for_legacy, &PacketCounts::downgraded,
+        &PacketCounts::unreachable, &PacketCounts::late, &PacketCounts::duplicated,
         &PacketCounts::misdelivered, &PacketCounts::unobserved}) {
     report.packets.*field += counts_.*field;
   }

@@ -32,6 +32,8 @@ struct PacketCounts {
   std::uint64_t delivered = 0;
   std::uint64_t traced = 0;
   std::uint64_t stamped = 0;
+  std::uint64_t stamped_in_transit = 0;
+  std::uint64_t stamped_for_legacy = 0;
   std::uint64_t downgraded = 0;
   std::uint64_t unreachable = 0;  // Lost while nothing connected their pair.
   std::uint64_t late = 0;

@@ -27,6 +27,8 @@ Json packets_json(const PacketCounts& packets) {
           {"delivered", packets.delivered},
           {"traced", packets.traced},
           {"stamped", packets.stamped},
+          {"stamped_in_transit", packets.stamped_in_transit},
+          {"stamped_for_legacy", packets.stamped_for_legacy},
           {"downgraded", packets.downgraded},
           {"unreachable", packets.unreachable},
           {"late", packets.late},

@@ -17,6 +17,8 @@ void add(CampaignTotals& totals, const Scenario& scenario, const Outcome& outcom
   if (outcome.verdict() == Verdict::kNotJudged) ++totals.not_judged;
   totals.events += scenario.events.size();
   totals.packets += report.packets.sent;
+  totals.stamped_in_transit += report.packets.stamped_in_transit;
+  totals.stamped_for_legacy += report.packets.stamped_for_legacy;
   totals.nonces += outcome.nonces_checked;
   totals.uncarriable += report.uncarriable;
   totals.false_link_downs += report.false_link_downs;
@@ -88,6 +90,8 @@ std::string summary_text(const CampaignTotals& totals) {
                         result.violations);
   }
   text += fmt::format("  {:<11}{:>12} checked\n", "nonces", totals.nonces);
+  text += fmt::format("{} stamped in transit, {} for a legacy egress\n", totals.stamped_in_transit,
+                      totals.stamped_for_legacy);
   text += fmt::format("{} uncarriable pairs, {} healthy links withdrawn\nfingerprint {:016x}\n",
                       totals.uncarriable, totals.false_link_downs, totals.fingerprint);
   return text;

@@ -22,6 +22,8 @@ struct CampaignTotals {
   std::uint64_t not_judged = 0;
   std::uint64_t events = 0;
   std::uint64_t packets = 0;
+  std::uint64_t stamped_in_transit = 0;
+  std::uint64_t stamped_for_legacy = 0;
   std::uint64_t nonces = 0;
   std::uint64_t uncarriable = 0;
   std::uint64_t false_link_downs = 0;

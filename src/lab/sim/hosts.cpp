@@ -23,6 +23,7 @@ Hosts draw_rough_hosts(const Scenario& scenario) {
       .replay_share = one_of(random, {0.0, 0.002, 0.02}),
       .socket_bytes = one_of(random, {kStockSocketBytes, Hosts{}.socket_bytes}),
       .roll_keys = random.chance(0.2),
+      .crowded_ports = scenario.capacity ? 0 : one_of(random, {0U, 0U, 3U, 10U}),
   };
 }
 

@@ -22,6 +22,8 @@ struct Hosts {
   double replay_share = 0;  // Of datagrams: the underlay delivers a second copy up to seconds later.
   std::size_t socket_bytes = std::size_t{4} << 20;  // Of each socket, bookkeeping included.
   bool roll_keys = false;
+  // One port in this many counts other traffic that nearly fills it, so that routers steer round it. 0: none.
+  unsigned crowded_ports = 0;
 };
 
 // Shorter than a neighbour's patience. A longer one would be a pause, which ends a quiet window.

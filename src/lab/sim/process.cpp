@@ -11,6 +11,16 @@ namespace {
 
 constexpr Duration kLateJob = 300ms;
 
+// The link seems so fast that the simulated packets add nothing to its load, and none is lost for want of
+// room.
+LinkFigures crowded_by_others(LinkFigures figures, double load, Duration age) {
+  constexpr std::uint64_t kBytesPerSecond = 10'000'000'000;
+  figures.gauges[LinkGauge::kLearntBytesPerSecond].set(kBytesPerSecond);
+  figures.events[LinkEvent::kBytesSent].add(
+      static_cast<std::uint64_t>(load * kBytesPerSecond * to_seconds(age)));
+  return figures;
+}
+
 }  // namespace
 
 Process::Process(RouterIndex router, const Surroundings& surroundings, Storage& storage,
@@ -147,7 +157,11 @@ void Process::start_job(std::unique_ptr<PlanJob> job) {
 
 LinkFigures Process::link_figures(PortNumber port) const {
   const LinkFigures* figures = forwarder_.link_figures(port);
-  return figures != nullptr ? *figures : LinkFigures{};
+  if (figures == nullptr) return {};
+  const unsigned crowded = fabric_.hosts().crowded_ports;
+  const std::size_t place = 7 * router_ + raw(port);
+  if (crowded == 0 || place % crowded != 0) return *figures;
+  return crowded_by_others(*figures, 0.85 + 0.01 * static_cast<double>(place % 7), fabric_.now() - started_);
 }
 
 void Process::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,

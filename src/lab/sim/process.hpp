@@ -80,7 +80,8 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   SenderNonces nonces_;
   RouteWatch routes_{surroundings_.troubled_ports};
   Duration clock_lead_;  // Of this machine's monotonic clock over the simulator's.
-  Instant busy_until_;   // The control thread's work so far ends then.
+  const Instant started_ = fabric_.now();
+  Instant busy_until_;  // The control thread's work so far ends then.
 
   bool carrier_signalled_ = true;
   bool reload_signalled_ = false;
