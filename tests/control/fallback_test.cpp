@@ -131,6 +131,7 @@ Graph graph_of(int routers, const std::vector<std::array<int, 3>>& links) {
   std::vector<RouterId> ids;
   for (int id = 1; id <= routers; ++id) ids.push_back(RouterId(id));
   std::vector<Link> wires;
+  wires.reserve(links.size());
   for (const auto [a, b, cost] : links)
     wires.push_back({{RouterId(a), PortNumber(b)}, {RouterId(b), PortNumber(a)}});
   Graph graph{std::make_shared<GraphShape>(ids, wires), EdgeCosts(std::vector<Cost>(2 * links.size())),
