@@ -1,6 +1,8 @@
 #include "lab/traffic/default_load.hpp"
 
 #include <algorithm>
+#include <map>
+#include <utility>
 
 #include "core/routing/route_tree.hpp"
 #include "core/wire/data_record.hpp"
@@ -10,7 +12,6 @@
 namespace plantain {
 namespace {
 
-constexpr double kCapacitySamples = 1e6;
 constexpr double kEnvelope = kUnderlayHeaders + kHeaderSize + kTagSize;
 
 // Each packet is counted as a record in a datagram of its own, and a long one's second datagram is not.
@@ -23,27 +24,36 @@ double wire_mbps(const DirectionLoad& load, const Scenario& scenario) {
 
 }  // namespace
 
-std::vector<std::array<DirectionLoad, 2>> default_loads(const Scenario& scenario, double samples) {
-  const Graph graph = to_graph(scenario.topology);
+std::vector<PairDemand> sampled_rates(const Scenario& scenario, double samples) {
   const TrafficModel model(scenario);
   double total = 0;
   for (const Stream& stream : model.streams()) total += stream.pps;
   const double step = total / samples;
 
-  std::vector<DirectionLoad> by_edge(graph.costs.size());
+  std::map<RouterPair, double> by_pair;
   double owed = 0;
-  for (std::size_t index = 0; index < model.streams().size(); ++index) {
+  for (std::size_t index = 0; index < model.streams().size() && step > 0; ++index) {
     const Stream& stream = model.streams()[index];
     owed += stream.pps;
-    if (owed < step) continue;
-    const RouteTree tree(graph, stream.source);
-    for (std::uint64_t number = 0; owed >= step; owed -= step, ++number) {
-      const RouterIndex destination = model.describe(packet_id(index, number)).destination;
-      double hops = 0;
-      for (const EdgeIndex edge : tree.route_to(*graph.shape, destination)) {
-        by_edge[edge].pps += step;
-        by_edge[edge].trail_hops += step * ++hops;
-      }
+    for (std::uint64_t number = 0; owed >= step; owed -= step, ++number)
+      by_pair[{stream.source, model.describe(packet_id(index, number)).destination}] += step;
+  }
+  std::vector<PairDemand> rates;
+  for (const auto& [pair, pps] : by_pair) rates.push_back({pair, pps});
+  return rates;
+}
+
+std::vector<std::array<DirectionLoad, 2>> default_loads(const Scenario& scenario, double samples) {
+  const Graph graph = to_graph(scenario.topology);
+  std::vector<DirectionLoad> by_edge(graph.costs.size());
+  std::optional<RouterIndex> root;
+  RouteTree tree;
+  for (const auto& [pair, pps] : sampled_rates(scenario, samples)) {
+    if (std::exchange(root, pair.source) != pair.source) tree = RouteTree(graph, pair.source);
+    double hops = 0;
+    for (const EdgeIndex edge : tree.route_to(*graph.shape, pair.destination)) {
+      by_edge[edge].pps += pps;
+      by_edge[edge].trail_hops += pps * ++hops;
     }
   }
   std::vector<std::array<DirectionLoad, 2>> loads;

@@ -13,7 +13,12 @@ struct DirectionLoad {
   double trail_hops = 0;  // In a second's packets.
 };
 
-// By link and sending side, from about `samples` packets taken evenly over the streams' summed rates.
+inline constexpr double kCapacitySamples = 1e6;
+
+// Packets a second, in order of pair, from about `samples` packets taken evenly over the streams' summed
+// rates.
+std::vector<PairDemand> sampled_rates(const Scenario& scenario, double samples);
+// By link and sending side, from the same.
 std::vector<std::array<DirectionLoad, 2>> default_loads(const Scenario& scenario, double samples);
 
 // The factor on the map's capacities at which an all-legacy network would just fill its fullest link, for

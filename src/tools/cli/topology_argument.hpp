@@ -14,6 +14,8 @@ class TopologyArgument {
   void add_to(CLI::App& command);
   // Prints the notices on standard error.
   Topology load() const;
+  const std::string& file() const { return file_; }
+  bool has_options() const { return unit_costs_ || !delay_unit_.empty(); }
 
  private:
   std::string file_;
