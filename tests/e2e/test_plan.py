@@ -65,3 +65,36 @@ def test_a_list_of_no_routers_is_refused(plantain, ring, tmp_path, text):
     listed.write_text(text, encoding="utf-8")
     result = plantain("plan", ring, "--routers-from", listed, check=False)
     assert result.returncode == 2 and "upgraded.txt: names no router" in result.stderr
+
+
+def test_weights_demands_and_a_scenario_give_one_capacity(plantain, ring, tmp_path):
+    """Two routers face each other across the ring, so their traffic can go both ways round."""
+    (tmp_path / "weights.csv").write_bytes("\ufeffZürich, 3\r\n\r\nr4\t0.5\r\nr1 0\r\n".encode())
+    (tmp_path / "a.demands").write_text("DEMANDS 2\nlabel src dest bw\nd0 0 6 10\nd1 6 0 10\n")
+    (tmp_path / "run.toml").write_text("""
+        topology = "ring.json"
+        duration_s = 12
+        upgraded = ["Zürich", "r4"]
+        traffic = { flows = 99, pps = 9000, sweep_pps = 1, pairs = [["Zürich", "r4"], ["r4", "Zürich"]] }""")
+    both = ["--router", "Zürich", "--router", "r4"]
+    for args in ([ring, *both, "--weights", tmp_path / "weights.csv"],
+                 [ring, *both, "--demands", tmp_path / "a.demands"], [tmp_path / "run.toml"]):
+        capacity = plan(plantain, *args)["capacity"]
+        assert (capacity["rollout"], capacity["ecmp"]) == pytest.approx((2, 2), rel=0.03)
+    assert plan(plantain, tmp_path / "run.toml", "--upgraded", 0)["capacity"]["rollout"] == 1
+
+
+@pytest.mark.parametrize("text, cause", [
+    ("r1 1\nr2\n", "weights.txt:2: write a router's name and its weight"),
+    ("r1 1\nr2 -1\n", 'weights.txt:2: "weight" must'), ("r1 1\nr2 much\n", 'weights.txt:2: "weight" must'),
+    ("r1 1\nBern 2\n", "Bern"), ("r1 1\nr1 2\n", "has a weight already"), ("r1 1\nr2 0\n", "at least two")])
+def test_bad_weights_are_refused_with_their_cause(plantain, ring, tmp_path, text, cause):
+    (tmp_path / "weights.txt").write_text(text)
+    result = plantain("plan", ring, "--weights", tmp_path / "weights.txt", check=False)
+    assert result.returncode == 2 and cause in result.stderr
+
+
+def test_an_order_by_capacity_beats_chance(plantain, repository):
+    scenario = repository / "scenarios" / "capacity-small.toml"
+    stage = plan(plantain, scenario, "--upgraded", 0, "--order-by", "capacity")["stages"][1]["capacity"]
+    assert stage["proposed"] > 1.5 * stage["random"]

@@ -5,39 +5,73 @@
 
 #include "common/input/input_error.hpp"
 #include "common/input/text_file.hpp"
-#include "lab/scenario/scenario.hpp"
+#include "lab/traffic/default_load.hpp"
 #include "tools/cli/notices.hpp"
 #include "tools/cli/topology_argument.hpp"
 #include "tools/plan/rollout_plan.hpp"
+#include "tools/topology/formats.hpp"
 
 namespace plantain {
 namespace {
 
+constexpr double kMaxWeight = 1e15;
+
 struct PlanOptions {
   TopologyArgument topology;
-  double share = 0;
+  std::optional<double> share;
   std::vector<std::string> routers;
   std::string routers_file;
   std::string demands;
+  std::string weights;
+  std::string order_by = "spreading";
   std::int64_t seed = 1;
   bool no_order = false;
   bool json = false;
 };
 
-void upgrade_listed(const std::string& file, const Topology& topology, std::vector<Mode>& modes) {
+// Calls `take` with each line that is not blank, and says where an InputError came from.
+template <typename Take>
+void read_lines(const std::string& file, std::string_view if_none, const Take& take) {
   const std::string text = read_text_file(file, 16 * kMebibyte);
-  if (text.find_first_not_of(" \t\r\n") == std::string::npos)
-    throw InputError(file, "names no router; write one name on each line, or leave out --routers-from");
+  if (text.find_first_not_of(" \t\r\n") == std::string::npos) throw InputError(file, std::string(if_none));
   std::istringstream lines(text);
   std::string line;
   for (std::size_t number = 1; std::getline(lines, line); ++number) {
-    const std::string name = CLI::detail::trim_copy(line, " \t\r");
     try {
-      if (!name.empty()) modes[topology.router_named(name)] = Mode::kMultipath;
+      if (!CLI::detail::trim(line, " \t\r").empty()) take(line);
     } catch (const InputError& error) {
       throw InputError(file, number, error.what());
     }
   }
+}
+
+void upgrade_listed(const std::string& file, const Topology& topology, std::vector<Mode>& modes) {
+  read_lines(file, "names no router; write one name on each line, or leave out --routers-from",
+             [&](const std::string& name) { modes[topology.router_named(name)] = Mode::kMultipath; });
+}
+
+void notice_routers_left_out(const std::string& file, std::size_t with_traffic, const Topology& topology) {
+  if (with_traffic < topology.routers().size())
+    print_notice(
+        file, fmt::format("only {} of the {} routers have traffic", with_traffic, topology.routers().size()));
+}
+
+std::vector<double> read_weights(const std::string& file, const Topology& topology) {
+  const std::string form = "write a router's name and its weight on each line";
+  std::vector<double> weights(topology.routers().size());
+  std::set<RouterIndex> named;
+  read_lines(file, "names no router; " + form, [&](const std::string& line) {
+    const std::size_t gap = line.find_last_of(" \t,");
+    if (gap == std::string::npos) throw InputError(form);
+    const std::string name = CLI::detail::trim_copy(line.substr(0, gap), " \t,");
+    const RouterIndex router = topology.router_named(name);
+    if (!named.insert(router).second) throw InputError(in_quotes(name) + " has a weight already");
+    weights[router] = number_within("weight", parse_number(line.substr(gap + 1)), 0, kMaxWeight);
+  });
+  const std::size_t with_traffic = weights.size() - std::ranges::count(weights, 0.0);
+  if (with_traffic < 2) throw InputError(file, "at least two routers need a weight above zero");
+  notice_routers_left_out(file, with_traffic, topology);
+  return weights;
 }
 
 // The file names routers only by number, so one made for a smaller map would fit unnoticed.
@@ -46,22 +80,42 @@ std::vector<Demand> read_demands(const std::string& file, const Topology& topolo
   if (demands.empty()) throw InputError(file, "no demand is above zero");
   std::set<RouterIndex> named;
   for (const Demand& demand : demands) named.insert({demand.from, demand.to});
-  if (named.size() < topology.routers().size())
-    print_notice(
-        file, fmt::format("only {} of the {} routers have traffic", named.size(), topology.routers().size()));
+  notice_routers_left_out(file, named.size(), topology);
   return demands;
 }
 
+// A bare map is a scenario with no upgrade and no traffic.
+Scenario load_network(const TopologyArgument& argument) {
+  if (lower_case(std::filesystem::path(argument.file()).extension().string()) != ".toml") {
+    Topology topology = argument.load();
+    std::vector<Mode> modes(topology.routers().size(), Mode::kLegacy);
+    return {.topology = std::move(topology), .modes = std::move(modes), .traffic = {.sweep_pps = 0}};
+  }
+  if (argument.has_options()) throw InputError(argument.file(), "a scenario says itself how its map is read");
+  return load_scenario_with_notices(argument.file());
+}
+
 ExitCode run(const PlanOptions& options) {
-  if (!(options.share >= 0 && options.share <= 1)) throw InputError("--upgraded is a share, from 0 to 1");
-  const Topology topology = options.topology.load();
-  RolloutQuestion question{.modes = draw_modes(topology.routers().size(), options.share, options.seed),
-                           .seed = static_cast<std::uint64_t>(options.seed),
-                           .wants_order = !options.no_order};
+  const double share = options.share.value_or(0);
+  if (!(share >= 0 && share <= 1)) throw InputError("--upgraded is a share, from 0 to 1");
+  const Scenario scenario = load_network(options.topology);
+  const Topology& topology = scenario.topology;
+  RolloutQuestion question{
+      .modes = options.share ? draw_modes(topology.routers().size(), share, options.seed) : scenario.modes,
+      .seed = static_cast<std::uint64_t>(options.seed),
+      .order_by = options.order_by == "capacity" ? OrderBy::kCapacity : OrderBy::kSpreading};
+  if (options.no_order) question.order_by = OrderBy::kNothing;
   for (const std::string& name : options.routers)
     question.modes[topology.router_named(name)] = Mode::kMultipath;
   if (!options.routers_file.empty()) upgrade_listed(options.routers_file, topology, question.modes);
-  if (!options.demands.empty()) question.demands = read_demands(options.demands, topology);
+  if (!options.demands.empty()) {
+    question.demands = read_demands(options.demands, topology);
+  } else if (!options.weights.empty()) {
+    question.weights = read_weights(options.weights, topology);
+  } else {
+    for (const auto& [pair, pps] : sampled_rates(scenario, kCapacitySamples))
+      question.demands.push_back({pair.source, pair.destination, pps});
+  }
   const RolloutPlan plan = plan_rollout(topology, question);
   fmt::print("{}", options.json ? to_json(plan, topology) : to_text(plan, topology));
   return ExitCode::kOk;
@@ -69,9 +123,11 @@ ExitCode run(const PlanOptions& options) {
 
 void define(CLI::App& plantain) {
   CLI::App& command =
-      *plantain.add_subcommand("plan", "Show which pairs can spread, and what to upgrade next");
+      *plantain.add_subcommand("plan", "Show what a rollout carries, and what to upgrade next");
   const auto options = std::make_shared<PlanOptions>();
   options->topology.add_to(command);
+  command.get_option("topology")
+      ->description("A .json, .graphml, .gml or REPETITA .graph file, or a .toml scenario");
   command.add_option("--upgraded", options->share, "Take this share of the routers, 0 to 1, as upgraded")
       ->type_name("SHARE");
   command.add_option("--router", options->routers, "Take this router as upgraded; may be repeated")
@@ -82,10 +138,19 @@ void define(CLI::App& plantain) {
       ->type_name("FILE");
   command.add_option("--demands", options->demands, "A REPETITA .demands file. Default: even traffic")
       ->type_name("FILE");
+  command
+      .add_option("--weights", options->weights,
+                  "A name and a weight on each line; a pair's traffic is their product")
+      ->type_name("FILE")
+      ->excludes("--demands");
   command.add_option("--seed", options->seed, "Draws --upgraded as a scenario does, and the random orders")
       ->check(CLI::Range(std::int64_t{0}, kLargestSeed).description(""))
       ->capture_default_str();
   command.add_flag("--no-order", options->no_order, "Do not propose an order of upgrades; quicker");
+  command.add_option("--order-by", options->order_by, "What the proposed order should raise soonest")
+      ->check(CLI::IsMember({"spreading", "capacity"}))
+      ->capture_default_str()
+      ->excludes("--no-order");
   command.add_flag("--json", options->json, "Print JSON, with every list in full");
   on_run(command, [options] { return run(*options); });
 }

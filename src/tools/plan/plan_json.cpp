@@ -32,7 +32,15 @@ std::string to_json(const RolloutPlan& plan, const Topology& topology) {
             {"stuck", Json::array()},
             {"cures", Json::array()},
             {"order", names_of(plan.order, topology)},
-            {"stages", Json::array()}};
+            {"stages", Json::array()},
+            {"capacity",
+             {{"rollout", plan.capacity.rollout},
+              {"ecmp", plan.capacity.ecmp},
+              {"steerable", plan.capacity.steerable},
+              {"full_links", Json::array()}}}};
+  for (const FullLink& link : plan.capacity.fullest)
+    json["capacity"]["full_links"].push_back(
+        {{"from", name(link.from)}, {"to", name(link.to)}, {"fullness", link.fullness}});
   for (std::size_t index = 0; index < plan.census.stuck.size(); ++index) {
     const StuckPair& pair = plan.census.stuck[index];
     json["stuck"].push_back({{"from", name(pair.from)},
@@ -48,6 +56,9 @@ std::string to_json(const RolloutPlan& plan, const Topology& topology) {
                               {"proposed", stage.proposed},
                               {"random", stage.random},
                               {"sampled", stage.sampled}});
+    if (stage.proposed_capacity && stage.random_capacity)
+      json["stages"].back()["capacity"] = {{"proposed", *stage.proposed_capacity},
+                                           {"random", *stage.random_capacity}};
   }
   return json.dump(2) + "\n";
 }

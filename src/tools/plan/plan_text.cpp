@@ -38,6 +38,33 @@ std::string census_text(const Census& census) {
   return "\n" + table.to_string();
 }
 
+std::string times(double factor) { return fmt::format("{:.2f}", factor); }
+
+std::string capacity_text(const Capacity& capacity, const Topology& topology) {
+  if (capacity.fullest.empty()) return "";
+  TextTable carried;
+  carried.add_row({"this rollout", times(capacity.rollout),
+                   fmt::format("can steer {:.0f}% of it", 100 * capacity.steerable)});
+  carried.add_row({"ECMP in every router", times(capacity.ecmp), ""});
+  TextTable links({"From", "To", "Offered"});
+  for (const FullLink& link : std::span(capacity.fullest).first(std::min(capacity.fullest.size(), kShown))) {
+    links.add_row({topology.routers()[link.from].name, topology.routers()[link.to].name,
+                   fmt::format("{:.0f}%", 100 * link.fullness)});
+  }
+  return "\nTraffic carried, where all-legacy routing carries 1:\n" + carried.to_string() +
+         "\nLinks that are then full:\n" + links.to_string() + note_on_rest(capacity.fullest.size());
+}
+
+std::string capacity_stages_text(const std::vector<RolloutStage>& stages) {
+  TextTable table({"Routers upgraded", "Proposed order", "Random order"});
+  for (const RolloutStage& stage : stages) {
+    if (!stage.proposed_capacity || !stage.random_capacity) return "";
+    table.add_row(
+        {std::to_string(stage.upgraded), times(*stage.proposed_capacity), times(*stage.random_capacity)});
+  }
+  return "\nTraffic carried:\n" + table.to_string();
+}
+
 std::string stuck_text(const RolloutPlan& plan, const Topology& topology) {
   const std::vector<StuckPair>& stuck = plan.census.stuck;
   if (stuck.empty()) return "";
@@ -70,7 +97,8 @@ std::string order_text(const RolloutPlan& plan, const Topology& topology) {
     table.add_row({std::to_string(stage.upgraded), percent(stage.proposed), percent(stage.random),
                    stage.sampled ? "from a sample" : ""});
   }
-  return text + "\nShare of all traffic that can spread:\n" + table.to_string();
+  return text + "\nShare of all traffic that can spread:\n" + table.to_string() +
+         capacity_stages_text(plan.stages);
 }
 
 }  // namespace
@@ -78,7 +106,7 @@ std::string order_text(const RolloutPlan& plan, const Topology& topology) {
 std::string to_text(const RolloutPlan& plan, const Topology& topology) {
   return fmt::format("{} of {} routers upgraded\n", plan.upgraded, topology.routers().size()) +
          census_text(plan.census) + stuck_text(plan, topology) + cures_text(plan.cures.steps, topology) +
-         order_text(plan, topology);
+         capacity_text(plan.capacity, topology) + order_text(plan, topology);
 }
 
 }  // namespace plantain

@@ -4,6 +4,7 @@
 
 #include "common/input/input_error.hpp"
 #include "core/routing/route_tree.hpp"
+#include "tools/plan/capacity_order.hpp"
 #include "tools/topology/meshes.hpp"
 
 namespace plantain {
@@ -36,16 +37,22 @@ RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& questi
   Graph graph = to_graph(topology);
   graph.modes = question.modes;
   check_size(topology, graph);
-  const TrafficMatrix traffic(graph.modes.size(), question.demands);
+  const TrafficMatrix traffic(graph.modes.size(), question.demands, question.weights);
   const std::vector<NodeIndex> upgraded = upgraded_routers(graph);
   const std::vector<RouterIndex> mesh = label_meshes(topology);
 
   RolloutPlan plan{upgraded.size(), take_census(graph, upgraded, mesh, traffic)};
   plan.cures = find_cures(graph, plan.census.stuck);
-  if (question.wants_order) {
-    plan.order = propose_order(graph, mesh, traffic);
-    plan.stages = compare_with_random(graph, plan.order, mesh, traffic, question.seed);
-  }
+  const CapacityModel model(topology, graph, traffic, kFineSample);
+  plan.capacity = model.estimate(graph);
+  if (question.order_by == OrderBy::kNothing) return plan;
+
+  const bool by_capacity = question.order_by == OrderBy::kCapacity;
+  plan.order = propose_order(graph, mesh, traffic);
+  if (by_capacity)
+    plan.order = order_by_capacity(graph, {topology, graph, traffic, kRoughSample}, std::move(plan.order));
+  plan.stages =
+      compare_with_random(graph, plan.order, mesh, traffic, by_capacity ? &model : nullptr, question.seed);
   return plan;
 }
 

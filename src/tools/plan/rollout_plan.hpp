@@ -16,15 +16,19 @@ struct RolloutPlan {
   std::size_t upgraded = 0;
   Census census;
   Cures cures;
+  Capacity capacity;
   std::vector<NodeIndex> order;
   std::vector<RolloutStage> stages;
 };
 
+enum class OrderBy : std::uint8_t { kNothing, kSpreading, kCapacity };
+
 struct RolloutQuestion {
   std::vector<Mode> modes;      // By router.
-  std::vector<Demand> demands;  // Empty: even traffic.
+  std::vector<Demand> demands;  // These, or
+  std::vector<double> weights;  // these by router, or even traffic.
   std::uint64_t seed = 1;       // For the random orders.
-  bool wants_order = true;
+  OrderBy order_by = OrderBy::kSpreading;
 };
 
 // Throws InputError if the topology is too large, or too long for a packet to cross.

@@ -35,11 +35,14 @@ struct Spread {
   bool sampled = false;
 };
 
+Graph after(Graph graph, std::span<const NodeIndex> upgrades) {
+  for (const NodeIndex router : upgrades) graph.modes[router] = Mode::kMultipath;
+  return graph;
+}
+
 // The traffic of pairs that have two disjoint paths is summed exactly. Only the share of it that legacy
 // routers will carry, which is nearly all, comes from a sample.
-Spread spread_after(Graph graph, std::span<const NodeIndex> upgrades, std::span<const RouterIndex> mesh,
-                    const TrafficMatrix& traffic) {
-  for (const NodeIndex router : upgrades) graph.modes[router] = Mode::kMultipath;
+Spread spread_in(const Graph& graph, std::span<const RouterIndex> mesh, const TrafficMatrix& traffic) {
   const std::vector<NodeIndex> upgraded = upgraded_routers(graph);
   std::vector<NodeIndex> sources;
   double meshed = 0;
@@ -96,7 +99,7 @@ std::vector<NodeIndex> propose_order(const Graph& graph, std::span<const RouterI
 
 std::vector<RolloutStage> compare_with_random(const Graph& graph, std::span<const NodeIndex> order,
                                               std::span<const RouterIndex> mesh, const TrafficMatrix& traffic,
-                                              std::uint64_t seed) {
+                                              const CapacityModel* model, std::uint64_t seed) {
   std::vector<std::vector<NodeIndex>> random_orders(kRandomOrders, {order.begin(), order.end()});
   Random random(seed);
   for (std::vector<NodeIndex>& random_order : random_orders) random.shuffle(random_order);
@@ -106,12 +109,18 @@ std::vector<RolloutStage> compare_with_random(const Graph& graph, std::span<cons
   for (std::size_t fifths = 1; fifths < kStages; ++fifths) {
     const std::size_t upgraded = (graph.modes.size() * fifths + kStages / 2) / kStages;
     if (upgraded <= (stages.empty() ? already : stages.back().upgraded)) continue;
-    const Spread proposed = spread_after(graph, order.first(upgraded - already), mesh, traffic);
+    const Graph as_proposed = after(graph, order.first(upgraded - already));
+    const Spread proposed = spread_in(as_proposed, mesh, traffic);
     RolloutStage stage{upgraded, proposed.traffic, 0, proposed.sampled};
+    if (model != nullptr) stage.proposed_capacity = model->estimate(as_proposed).rollout;
     for (const std::span<const NodeIndex> random_order : random_orders) {
-      const Spread by_chance = spread_after(graph, random_order.first(upgraded - already), mesh, traffic);
+      const Graph as_drawn = after(graph, random_order.first(upgraded - already));
+      const Spread by_chance = spread_in(as_drawn, mesh, traffic);
       stage.random += by_chance.traffic / kRandomOrders;
       stage.sampled |= by_chance.sampled;
+      if (model != nullptr)
+        stage.random_capacity =
+            stage.random_capacity.value_or(0) + model->estimate(as_drawn).rollout / kRandomOrders;
     }
     stages.push_back(stage);
   }

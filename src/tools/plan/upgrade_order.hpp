@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "tools/plan/capacity.hpp"
 #include "tools/plan/census.hpp"
 
 namespace plantain {
@@ -19,11 +20,14 @@ struct RolloutStage {
   double proposed = 0;
   double random = 0;     // The mean of kRandomOrders orders.
   bool sampled = false;  // Estimated from some of the sources, as there are too many pairs.
+  // Capacity::rollout, likewise.
+  std::optional<double> proposed_capacity;
+  std::optional<double> random_capacity;
 };
 
-// At each fifth of the network that is still to come.
+// At each fifth of the network that is still to come. Capacities need a `model`.
 std::vector<RolloutStage> compare_with_random(const Graph& graph, std::span<const NodeIndex> order,
                                               std::span<const RouterIndex> mesh, const TrafficMatrix& traffic,
-                                              std::uint64_t seed);
+                                              const CapacityModel* model, std::uint64_t seed);
 
 }  // namespace plantain

@@ -1,0 +1,43 @@
+#include "tools/plan/capacity.hpp"
+
+#include <algorithm>
+
+#include "core/balance/price_scale.hpp"
+#include "tools/plan/load_model.hpp"
+
+namespace plantain {
+
+CapacityModel::CapacityModel(const Topology& topology, const Graph& graph, const TrafficMatrix& traffic,
+                             std::size_t samples)
+    : capacities_(edge_capacities(topology, *graph.shape)),
+      plain_(plain_loads(graph, traffic)),
+      pairs_(sample_pairs(graph, traffic, plain_.by_default, capacities_, samples)) {}
+
+Equilibrium CapacityModel::equilibrium(const Graph& graph) const {
+  return find_equilibrium(graph, capacities_, plain_.by_default, pairs_);
+}
+
+Capacity CapacityModel::estimate(const Graph& graph) const {
+  const double all_legacy = most_traffic(plain_.by_default, capacities_);
+  if (all_legacy == 0) return {};
+  const Equilibrium rest = equilibrium(graph);
+  Capacity capacity{rest.traffic / all_legacy, most_traffic(plain_.by_ecmp, capacities_) / all_legacy};
+
+  const std::vector<Edge>& edges = graph.shape->edges();
+  double sampled = 0;
+  for (const SampledPair& pair : pairs_) {
+    sampled += pair.share;
+    const auto can_stamp = [&](EdgeIndex edge) { return graph.modes[edges[edge].from] == Mode::kMultipath; };
+    if (std::ranges::any_of(pair.route, can_stamp)) capacity.steerable += pair.share;
+  }
+  capacity.steerable /= sampled;
+  for (EdgeIndex edge = 0; edge < edges.size(); ++edge) {
+    const double fullness = rest.loads[edge] * rest.traffic / capacities_[edge];
+    if (fullness > load_aimed_at(kPriceWhenFull))
+      capacity.fullest.push_back({edges[edge].from, edges[edge].to, fullness});
+  }
+  std::ranges::stable_sort(capacity.fullest, std::greater(), &FullLink::fullness);
+  return capacity;
+}
+
+}  // namespace plantain

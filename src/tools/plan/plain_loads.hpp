@@ -1,0 +1,33 @@
+// What a traffic matrix puts on the links while no router steers it.
+#pragma once
+
+#include <vector>
+
+#include "core/paths/edge_path.hpp"
+#include "tools/plan/traffic_matrix.hpp"
+
+namespace plantain {
+
+using EdgeLoads = std::vector<double>;  // By edge, as shares of all traffic.
+
+struct PlainLoads {
+  EdgeLoads by_default;
+  EdgeLoads by_ecmp;  // Every router splits evenly among its next hops of equal cost.
+};
+
+PlainLoads plain_loads(const Graph& graph, const TrafficMatrix& traffic);
+
+struct SampledPair {
+  NodeIndex from = 0;
+  NodeIndex to = 0;
+  double share = 0;  // Its own, and that of the pairs that it stands for.
+  EdgePath route;    // The default one.
+};
+
+// About `count` connected pairs, or all if there are no more. Half are drawn by their traffic, and half by
+// how much they add to the fullest links. `capacities` is by edge.
+std::vector<SampledPair> sample_pairs(const Graph& graph, const TrafficMatrix& traffic,
+                                      const EdgeLoads& by_default, std::span<const double> capacities,
+                                      std::size_t count);
+
+}  // namespace plantain

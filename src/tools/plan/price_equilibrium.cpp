@@ -1,0 +1,254 @@
+// Rounds alternate. Stamping routers search for detours at the present prices; then each pair in turn moves
+// traffic to its best way until the two cost the same. After each pass the traffic grows to what now fits.
+#include "tools/plan/price_equilibrium.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/base/parallel.hpp"
+#include "core/balance/price_scale.hpp"
+#include "core/paths/held_path.hpp"
+#include "core/paths/path_planner.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr double kTolerableLoss = 0.001;
+constexpr double kFloorShare = 0.055;
+constexpr double kPricePerFullness = 1 / (load_aimed_at(1) - load_aimed_at(0));
+
+constexpr std::size_t kMostRounds = 40;
+// It ends once this many rounds have gained so little.
+constexpr std::size_t kRoundsAtRest = 3;
+constexpr double kGainAtRest = 1.005;
+// A few large pairs need more passes than many small ones.
+constexpr std::size_t kMovesPerRound = 100'000;
+constexpr std::size_t kFewestPasses = 4;
+constexpr std::size_t kMostPasses = 200;
+
+// From the ingress. Between upgraded routers, a floor's worth of the traffic takes a disjoint partner.
+struct Way {
+  EdgePath path;
+  EdgePath partner;
+  double length = 0;  // In units of price.
+  double amount = 0;
+
+  template <typename Visit>
+  void for_each_edge(const Visit& visit) const {
+    for (const EdgeIndex edge : path) visit(edge, partner.empty() ? 1 : 1 - kFloorShare);
+    for (const EdgeIndex edge : partner) visit(edge, kFloorShare);
+  }
+};
+
+struct Choices {
+  absl::InlinedVector<Way, 1> ways;    // The first is how it goes while no link has a price.
+  std::unique_ptr<PathGroup> planned;  // Its disjoint pair, if it has one.
+  std::size_t stamp_hop = 0;           // Of its route: where it looks for a detour next.
+};
+
+class Market {
+ public:
+  Market(const Graph& graph, std::span<const double> capacities, EdgeLoads loads,
+         std::span<const SampledPair> pairs)
+      : graph_(graph),
+        capacities_(capacities),
+        pairs_(pairs),
+        loads_(std::move(loads)),
+        choices_(pairs.size()),
+        shifts_(loads_.size()) {
+    for (std::size_t pair = 0; pair < pairs.size(); ++pair) {
+      choices_[pair].ways.push_back({.path = pairs[pair].route, .amount = pairs[pair].share});
+      choices_[pair].stamp_hop = next_upgraded_hop(pair, 0);
+    }
+    for_each_stamper([this](NodeIndex source, std::span<const std::size_t> own) { plan_pairs(source, own); });
+    for (const Choices& choices : choices_) {
+      const Way& way = choices.ways[0];
+      add_load({way.path}, -way.amount);
+      add_load(way, way.amount);
+    }
+    traffic_ = most_traffic(loads_, capacities_);
+  }
+
+  Equilibrium settle() {
+    const std::size_t passes = std::clamp(kMovesPerRound / (pairs_.size() + 1), kFewestPasses, kMostPasses);
+    std::vector<double> carried{traffic_};
+    while (carried.size() <= kMostRounds &&
+           (carried.size() <= kRoundsAtRest || traffic_ > kGainAtRest * carried.rbegin()[kRoundsAtRest])) {
+      const EdgePrices now = prices();
+      for_each_stamper([&](NodeIndex stamper, std::span<const std::size_t> own) {
+        DetourSearch search(graph_, stamper, now, settings_);
+        for (const std::size_t pair : own) add_detour(pair, search);
+      });
+      for (std::size_t pass = 0; pass < passes; ++pass) {
+        for (Choices& choices : choices_) move_to_best(choices.ways);
+        traffic_ = most_traffic(loads_, capacities_);
+      }
+      carried.push_back(traffic_);
+    }
+    Equilibrium rest{traffic_, loads_, prices()};
+    for (const Choices& choices : choices_) {
+      double& paid = rest.paid.emplace_back(0);
+      for (const Way& way : choices.ways)
+        paid = std::max(paid, way.amount > 0 ? price_of(rest.prices, way.path) : 0);
+    }
+    return rest;
+  }
+
+ private:
+  NodeIndex start_of(EdgeIndex edge) const { return graph_.shape->edges()[edge].from; }
+
+  // The route's length if there is none.
+  std::size_t next_upgraded_hop(std::size_t pair, std::size_t hop) const {
+    const EdgePath& route = pairs_[pair].route;
+    while (hop < route.size() && graph_.modes[start_of(route[hop])] == Mode::kLegacy) ++hop;
+    return hop;
+  }
+
+  template <typename Work>
+  void for_each_stamper(const Work& work) {
+    std::vector<std::vector<std::size_t>> by_router(graph_.modes.size());
+    for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
+      const std::size_t hop = choices_[pair].stamp_hop;
+      if (hop < pairs_[pair].route.size()) by_router[start_of(pairs_[pair].route[hop])].push_back(pair);
+    }
+    in_parallel(usable_cores(), by_router.size(), [&](unsigned, std::size_t router) {
+      if (!by_router[router].empty()) work(router, by_router[router]);
+    });
+  }
+
+  void plan_pairs(NodeIndex source, std::span<const std::size_t> stamped) {
+    std::optional<PathPlanner> planner;
+    for (const std::size_t pair : stamped) {
+      const NodeIndex egress = pairs_[pair].to;
+      if (pairs_[pair].from != source || graph_.modes[egress] == Mode::kLegacy) continue;
+      if (!planner) planner.emplace(graph_, source, PathSettings{.max_paths = 2});
+      const PathPlan plan = planner->plan(egress, kFirstEffort);
+      if (plan.status != PairStatus::kFound) continue;
+      const auto id_of = [&](const EdgePath& path) {
+        return encode_path_id(hops_of(graph_, path), graph_.shape->id_of(egress));
+      };
+      const std::array ids{id_of(plan.paths[0]), id_of(plan.paths[1])};
+      choices_[pair].planned = std::make_unique<PathGroup>(
+          plan.status, std::array<PathGroup::Member, 2>{{{ids[0]}, {ids[1]}}}, PathGroup::Buckets{});
+      Way& way = choices_[pair].ways[0];
+      way.partner = plan.paths[share_link(*graph_.shape, way.path, plan.paths[1]) ? 0 : 1];
+    }
+  }
+
+  // A router searches without regard to trails. Traffic that its detour would take back goes on to the next.
+  void add_detour(std::size_t pair, DetourSearch& search) {
+    Choices& choices = choices_[pair];
+    const EdgeSpan trail = EdgeSpan(pairs_[pair].route).first(choices.stamp_hop);
+    const std::optional<Detours> found = search.find(pairs_[pair].to, choices.planned.get());
+    const bool is_barred =
+        found && std::ranges::find_first_of(
+                     found->best, trail, {}, [this](EdgeIndex edge) { return start_of(edge); },
+                     [this](EdgeIndex edge) { return start_of(edge); }) != found->best.end();
+    choices.stamp_hop = next_upgraded_hop(pair, is_barred ? trail.size() + 1 : 0);
+    if (choices.stamp_hop == pairs_[pair].route.size()) choices.stamp_hop = next_upgraded_hop(pair, 0);
+    if (!found || is_barred) return;
+
+    Way way{.path = {trail.begin(), trail.end()},
+            .partner = found->partner.empty() ? choices.ways[0].partner : found->partner};
+    way.path.insert(way.path.end(), found->best.begin(), found->best.end());
+    way.length =
+        static_cast<double>(clean_cost(graph_, found->best) - clean_cost(graph_, found->default_route)) /
+        search.cost_per_price();
+    const auto is_known = [&](const Way& other) {
+      return other.path == way.path && other.partner == way.partner;
+    };
+    if (std::ranges::any_of(choices.ways, is_known)) return;
+    if (choices.ways.size() == settings_.max_paths) {
+      const auto unused = std::ranges::find(choices.ways.begin() + 1, choices.ways.end(), 0.0, &Way::amount);
+      if (unused == choices.ways.end()) return;
+      choices.ways.erase(unused);
+    }
+    choices.ways.push_back(std::move(way));
+  }
+
+  double price(EdgeIndex edge) const {
+    return std::max(loads_[edge] * traffic_ / capacities_[edge] - load_aimed_at(0), 0.0) * kPricePerFullness;
+  }
+
+  EdgePrices prices() const {
+    EdgePrices all;
+    for (EdgeIndex edge = 0; edge < loads_.size(); ++edge)
+      all.push_back(static_cast<float>(std::min(price(edge), kHighestPrice)));
+    return all;
+  }
+
+  double burden(const Way& way) const {
+    double sum = way.length;
+    way.for_each_edge([&](EdgeIndex edge, double part) { sum += part * price(edge); });
+    return sum;
+  }
+
+  void add_load(const Way& way, double amount) {
+    way.for_each_edge([&](EdgeIndex edge, double part) { loads_[edge] += part * amount; });
+  }
+
+  // How fast the two burdens can draw together as traffic moves from one way to the other.
+  double stiffness(const Way& from, const Way& to) {
+    from.for_each_edge([&](EdgeIndex edge, double part) { shifts_[edge] -= part; });
+    to.for_each_edge([&](EdgeIndex edge, double part) { shifts_[edge] += part; });
+    double sum = 0;
+    for (const Way* way : {&from, &to}) {
+      way->for_each_edge([&](EdgeIndex edge, double) {
+        const double shift = std::exchange(shifts_[edge], 0);
+        sum += shift * shift / capacities_[edge];
+      });
+    }
+    return sum * traffic_ * kPricePerFullness;
+  }
+
+  void move_to_best(std::span<Way> ways) {
+    if (ways.size() < 2) return;
+    absl::InlinedVector<double, kMaxPaths> burdens;
+    for (const Way& way : ways) burdens.push_back(burden(way));
+    Way& best = ways[std::ranges::min_element(burdens) - burdens.begin()];
+    for (Way& way : ways) {
+      const double saving = way.amount > 0 && &way != &best ? burden(way) - burden(best) : 0;
+      if (saving <= 0) continue;
+      const double moved = std::min(way.amount, saving / stiffness(way, best));
+      add_load(way, -moved);
+      add_load(best, moved);
+      way.amount -= moved;
+      best.amount += moved;
+    }
+  }
+
+  const Graph& graph_;
+  const PathSettings settings_;
+  std::span<const double> capacities_;
+  std::span<const SampledPair> pairs_;
+  EdgeLoads loads_;
+  std::vector<Choices> choices_;  // By pair.
+  std::vector<double> shifts_;    // By edge; 0 outside stiffness().
+  double traffic_ = 0;
+};
+
+}  // namespace
+
+// Links fill one after another as the traffic grows, and from then on each drops all that is added to it.
+double most_traffic(const EdgeLoads& loads, std::span<const double> capacities) {
+  std::vector<std::pair<double, EdgeIndex>> full_at;
+  for (EdgeIndex edge = 0; edge < loads.size(); ++edge) {
+    if (loads[edge] > 0) full_at.emplace_back(capacities[edge] / loads[edge], edge);
+  }
+  std::ranges::sort(full_at);
+  double load = 0;
+  double capacity = 0;
+  for (const auto& [traffic, edge] : full_at) {
+    if (load * traffic - capacity > kTolerableLoss * traffic) break;
+    load += loads[edge];
+    capacity += capacities[edge];
+  }
+  return load > kTolerableLoss ? capacity / (load - kTolerableLoss) : 0;
+}
+
+Equilibrium find_equilibrium(const Graph& graph, std::span<const double> capacities, EdgeLoads loads,
+                             std::span<const SampledPair> pairs) {
+  return Market(graph, capacities, std::move(loads), pairs).settle();
+}
+
+}  // namespace plantain

@@ -1,0 +1,26 @@
+// Where links' prices and sources' shares come to rest under the most traffic that the network carries. It is
+// worked out directly, with the routers' own search for detours and their scale of prices, and not run in
+// time.
+#pragma once
+
+#include "core/balance/detour_search.hpp"
+#include "tools/plan/plain_loads.hpp"
+
+namespace plantain {
+
+struct Equilibrium {
+  double traffic = 0;  // As most_traffic() gives it.
+  EdgeLoads loads;
+  EdgePrices prices;
+  std::vector<double> paid;  // By sampled pair: the price of the dearest path that it uses.
+};
+
+// The traffic at which links with these `loads` drop 0.1% of it, in the unit of `capacities`. 0 with no load.
+double most_traffic(const EdgeLoads& loads, std::span<const double> capacities);
+
+// `loads` are those of all traffic on default routes. Only that of `pairs` is moved, so that a sample's error
+// touches no link that nothing can leave.
+Equilibrium find_equilibrium(const Graph& graph, std::span<const double> capacities, EdgeLoads loads,
+                             std::span<const SampledPair> pairs);
+
+}  // namespace plantain
