@@ -162,6 +162,17 @@ TEST(Congestion, AnIdleWorkerWaitsBehindAnothersQueueButNotOnceItIsOvertaken) {
   EXPECT_TRUE(is_suspect_after_answer(20ms, 130ms));
 }
 
+TEST(Congestion, ALateWorkerDoesNotReviveASilentLink) {
+  TwoEnds pair;
+  pair.offer(20, 200ms);
+  pair.ends[0].fibre.is_cut = true;
+  pair.offer(20, 100ms);
+  pair.ends[0].verdicts.clear();
+  pair.ends[0].paused_until = pair.now + 50ms;
+  pair.offer(20, 200ms);
+  EXPECT_TRUE(pair.ends[0].verdicts.empty());
+}
+
 TEST(Congestion, NoClassStarvesAnother) {
   TwoEnds pair;
   pair.ends[0].terms.capacity = 50e6 / 8;

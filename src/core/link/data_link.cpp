@@ -47,7 +47,8 @@ InboundStream& DataLink::Lane::of(TrafficClass traffic_class) {
 DataLink::DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures)
     : context_(context),
       figures_(figures),
-      queues_(context, *terms.session, monitor_.rate),
+      monitor_(*terms.session),
+      queues_(context, *terms.session),
       bytes_at_review_(figures.events(LinkEvent::kBytesSent)),
       last_review_(context.now),
       verdict_{terms.session->port, terms.session->epoch, context.settings.worker, context.settings.workers} {
@@ -385,7 +386,7 @@ void DataLink::review() {
   gauges[LinkGauge::kBufferBytes].set(kept);
   gauges[LinkGauge::kSentBytesPerSecond].set(
       std::llround((bytes - std::exchange(bytes_at_review_, bytes)) / seconds));
-  gauges[LinkGauge::kLearntBytesPerSecond].set(std::llround(monitor_.rate.rate()));
+  gauges[LinkGauge::kLearntBytesPerSecond].set(std::llround(monitor_.rate->rate()));
 }
 
 }  // namespace plantain

@@ -48,8 +48,10 @@ class DataLink {
 
   // Sends what is due and judges. Returns when to call again; it does nothing before then.
   Instant advance();
-  // This thread has not run for a while.
-  void excuse_silence() { monitor_.silence.excuse(context_.now); }
+  // This thread has not run for a while, which is no news of a link that was silent before.
+  void excuse_silence() {
+    if (verdict_.liveness < Liveness::kSilent) monitor_.silence.excuse(context_.now);
+  }
   std::size_t take_incomplete() { return std::exchange(incomplete_, 0); }
 
   const LinkSession& session() const { return *session_; }

@@ -37,11 +37,11 @@ enum class LinkGauge : std::uint8_t {
   kRoundTripMicroseconds,
   kQueueMicroseconds,
   kLossPerMillion,
+  kLearntBytesPerSecond,  // 0 if the link was never found full.
   // and these add up.
   kQueuedBytes,
   kBufferBytes,
   kSentBytesPerSecond,
-  kLearntBytesPerSecond,  // 0 if the link was never found full.
   kCount
 };
 

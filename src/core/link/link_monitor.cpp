@@ -15,14 +15,13 @@ constexpr std::chrono::duration<double> kStallMemory = 2s;
 
 void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream::Progress& progress,
                                 Duration held, Instant now) {
-  if (progress.answered)
-    note_answer(*progress.answered, progress.delivery.missing <= progress.arrived, now);
+  if (progress.answered) note_answer(*progress.answered, progress.delivery.missing <= progress.arrived, now);
   loss.add(progress.arrived, 0);
-  rate.note_delivery(progress.delivery);
+  rate->note_delivery(progress.delivery);
   if (!progress.transit) return;
   silence.note_round_trip(now - progress.transit->sent - held);
-  rate.note_transit(traffic_class, *progress.transit, now);
-  if (rate.found_full() == now) loss.forgive();
+  rate->note_transit(traffic_class, *progress.transit, now);
+  if (const Instant found = rate->found_full(); std::exchange(found_full_, found) != found) loss.forgive();
 }
 
 void LinkMonitor::note_poll(const OutboundStream::PollOutcome& outcome, Instant now) {
@@ -30,7 +29,7 @@ void LinkMonitor::note_poll(const OutboundStream::PollOutcome& outcome, Instant 
   silence.note_round_trip(now - outcome.sent);
   note_answer(outcome.sent, outcome.lost <= outcome.arrived, now);
   loss.add(outcome.arrived, 0);
-  rate.note_delivery(outcome.delivery);
+  rate->note_delivery(outcome.delivery);
   if (was_proven) note_losses(outcome.lost, now);
 }
 
@@ -40,14 +39,14 @@ void LinkMonitor::note_answer(Instant sent, bool was_mostly_delivered, Instant n
     recent_stalls_ = recent_stalls_ * std::exp((std::exchange(last_stall_, now) - now) / kStallMemory) + 1;
     if (recent_stalls_ < kMostRecentStalls) losses_count_from_ = now + 2 * loss_wait();
   }
-  if (now >= silence.suspect_at()) rate.start_afresh(now);
+  if (now >= silence.suspect_at()) rate->start_afresh(now);
   silence.note_answer(sent, was_mostly_delivered, now);
   is_proven_ = true;
   last_answer_ = now;
 }
 
 void LinkMonitor::note_losses(std::size_t datagrams, Instant now) {
-  if (rate.suspects_congestion(now)) losses_count_from_ = now + 2 * loss_wait();
+  if (rate->suspects_congestion(now)) losses_count_from_ = now + 2 * loss_wait();
   if (now >= losses_count_from_) loss.add(0, datagrams);
 }
 
@@ -66,7 +65,7 @@ Instant LinkMonitor::next_change(Instant now) const {
 }
 
 Duration LinkMonitor::loss_wait() const {
-  return silence.round_trip() + kReorderingAllowed + 2 * rate.jitter();
+  return silence.round_trip() + kReorderingAllowed + 2 * rate->jitter();
 }
 
 }  // namespace plantain

@@ -5,13 +5,15 @@
 #include "core/link/link_verdict.hpp"
 #include "core/link/loss_meter.hpp"
 #include "core/link/outbound_stream.hpp"
-#include "core/link/rate_finder.hpp"
+#include "core/link/shared_rate_finder.hpp"
 #include "core/link/silence_watch.hpp"
 
 namespace plantain {
 
 class LinkMonitor {
  public:
+  explicit LinkMonitor(const LinkSession& session) : rate(session) {}
+
   void note_progress(TrafficClass traffic_class, const OutboundStream::Progress& progress, Duration held,
                      Instant now);
   void note_poll(const OutboundStream::PollOutcome& outcome, Instant now);
@@ -27,13 +29,14 @@ class LinkMonitor {
 
   SilenceWatch silence;
   LossMeter loss;
-  RateFinder rate;
+  SharedRateFinder rate;
 
  private:
   void note_answer(Instant sent, bool was_mostly_delivered, Instant now);
 
   bool is_proven_ = false;
   Instant last_answer_{};
+  Instant found_full_{};
   Instant losses_count_from_{};
   double recent_stalls_ = 0;
   Instant last_stall_{};

@@ -17,9 +17,9 @@ constexpr std::size_t kMostDatagramsKept = 1 << 17;
 
 }  // namespace
 
-LinkQueues::LinkQueues(LinkContext& context, const LinkSession& session, RateFinder& finder)
+LinkQueues::LinkQueues(LinkContext& context, const LinkSession& session)
     : context_(context),
-      finder_(finder),
+      finder_(session),
       datagram_size_(session.datagram_capacity),
       line_free_at_(session.shared, &session.shared->line_free_at) {}
 
@@ -52,12 +52,11 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
   ClassQueue* queue = next_in_turn(closed_only);
   if (queue == nullptr) return kNever;
   const Instant now = context_.now;
-  const double line_rate = capacity_ * kPacedShare;
-  const double own_allowance = own_.allowance(finder_.pace(), now);
-  double allowance = std::min(line_.allowance(line_rate, now), own_allowance);
+  const double pace = finder_->pace();
+  const double line_rate = std::min(capacity_ * kPacedShare, pace);
+  double allowance = line_.allowance(line_rate, now);
   if (queue->traffic_class == TrafficClass::kExpedited && queue->stream.queued_bytes() < kUsualDatagram &&
-      line_.allowance(line_rate, now + kVoiceHeadStart) > 0 &&
-      own_.allowance(finder_.pace(), now + kVoiceHeadStart) > 0) {
+      line_.allowance(line_rate, now + kVoiceHeadStart) > 0) {
     allowance = std::max(allowance, 1.0);
   }
   std::size_t sent = 0;
@@ -68,12 +67,10 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
     queue->served += static_cast<double>(sent - before) / kWeights[raw(queue->traffic_class)];
   }
   line_.spend(sent, line_rate, now);
-  own_.spend(sent, finder_.pace(), now);
   line_.note_backlog(queue != nullptr);
-  own_.note_backlog(queue != nullptr);
   if (queue == nullptr) return kNever;
-  if (static_cast<double>(sent) >= own_allowance) finder_.note_limited();
-  return std::max(line_.next_turn(line_rate), own_.next_turn(finder_.pace()));
+  if (line_rate == pace) finder_->note_limited();
+  return line_.next_turn(line_rate);
 }
 
 void LinkQueues::charge(std::size_t wire_bytes) {
@@ -81,8 +78,7 @@ void LinkQueues::charge(std::size_t wire_bytes) {
 }
 
 void LinkQueues::guard(bool is_silent) {
-  const double drain_rate =
-      is_silent ? kUnpaced : std::min(capacity_, finder_.is_pace_proven() ? finder_.rate() : kUnpaced);
+  const double drain_rate = is_silent ? kUnpaced : std::min(capacity_, finder_->proven_rate());
   for_each([&](ClassQueue& queue) {
     const std::size_t bytes = queue.stream.queued_bytes();
     const Duration delay = queue.stream.queue_delay(context_.now);
@@ -96,6 +92,6 @@ void LinkQueues::guard(bool is_silent) {
   });
 }
 
-double LinkQueues::rate() const { return std::min(capacity_, finder_.pace()); }
+double LinkQueues::rate() const { return std::min(capacity_, finder_->pace()); }
 
 }  // namespace plantain

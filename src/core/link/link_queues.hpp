@@ -8,6 +8,7 @@
 #include "core/link/link_context.hpp"
 #include "core/link/pacer.hpp"
 #include "core/link/pie.hpp"
+#include "core/link/shared_rate_finder.hpp"
 
 namespace plantain {
 
@@ -25,7 +26,7 @@ class LinkQueues {
   using Send =
       absl::FunctionRef<void(ClassQueue&, double most_bytes, bool closed_only, std::size_t& wire_bytes)>;
 
-  LinkQueues(LinkContext& context, const LinkSession& session, RateFinder& finder);
+  LinkQueues(LinkContext& context, const LinkSession& session);
 
   void set_capacity(double capacity) { capacity_ = capacity; }
   void limit_datagram_size(std::size_t size);
@@ -58,16 +59,14 @@ class LinkQueues {
   ClassQueue* next_in_turn(bool closed_only);
 
   LinkContext& context_;
-  RateFinder& finder_;
+  SharedRateFinder finder_;
   std::size_t datagram_size_;
   std::array<std::unique_ptr<ClassQueue>, kTrafficClasses> queues_;
   double virtual_time_ = 0;
 
   double capacity_ = kUnpaced;
   std::shared_ptr<std::atomic<Instant>> line_free_at_;  // Shared with the other workers.
-  std::atomic<Instant> own_free_at_{};
   Pacer line_{*line_free_at_};
-  Pacer own_{own_free_at_};
 };
 
 }  // namespace plantain

@@ -38,8 +38,8 @@ class RateFinder {
   double pace() const { return pace_; }
   // 0 until the link has been found full at the same rate twice.
   double rate() const { return is_confirmed_ ? ceiling_ : 0; }
-  // Whether what waits behind the pace is more than the link can carry, and not the cost of a false alarm.
-  bool is_pace_proven() const;
+  // Infinite unless what waits behind the pace is more than the link can carry, and not a false alarm's cost.
+  double proven_rate() const { return is_pace_proven() ? ceiling_ : kUnpaced; }
   // Whether present losses may be the sender's own doing.
   bool suspects_congestion(Instant now) const { return trial_ || now < suspicious_until_; }
   // When the link was last found full.
@@ -81,6 +81,7 @@ class RateFinder {
   };
   enum class Outcome : std::uint8_t { kOpen, kCured, kPersists };
 
+  bool is_pace_proven() const;
   Duration delay_of(const Transit& transit);
   Round end_round(const Transit& last, Instant now);
   void watch(const Round& round, Instant now);

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "common/base/ids.hpp"
@@ -13,6 +14,8 @@
 #include "core/wire/datagram.hpp"
 
 namespace plantain {
+
+class RateFinder;
 
 struct NumberedKey {
   KeyId id{};
@@ -41,6 +44,8 @@ struct LinkSession {
     std::atomic<Instant> line_free_at;  // See Pacer,
     std::atomic<Instant> heard;         // and SilenceWatch.
     std::atomic<Instant> answered;
+    std::mutex mutex;
+    std::shared_ptr<RateFinder> finder;  // See SharedRateFinder.
   };
   std::shared_ptr<Shared> shared = std::make_shared<Shared>();
 
