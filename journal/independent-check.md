@@ -15,7 +15,7 @@ Every other hop counts as accepted. The simpler rule, to keep the last copy, wou
 | --- | --- |
 | 1, with repair and hand-over | `no_revisit`, `handed_over_only_with_proof`, `refused_is_never_accepted`, `delivered_once_to_the_owner` |
 | A counter has one body, across key rolls, restarts and MTUs | the decoder, on every datagram; seven forged second copies show that it tells |
-| 2, with stamps in transit | `exact_path`. No run had an open ID, so the rules for those have met only a doctored record. |
+| 2, with stamps in transit | `exact_path`. Only the last `links` run had open IDs: 141 packets. |
 | 3 and 4, with stalls that excuse nothing, and links that drop only data | `recovery`, `failed_links_unused`, `spreading`; `planned_changes_lose_nothing` through the first twelve stalls |
 | 5 | `restart`, as before |
 
@@ -42,6 +42,9 @@ Every run is below. The machine's 32 cores were shared with builds and other net
 | | `links` 2 as above; `links`, 16 routers | 195, 141 | 381,161 | 1,855 | passed |
 | | `restarts` 4, 60 routers, `--stalling 2` | 195, 108 | 189,000 | 559 | 2 packets went to a prefix's other owner during stalls (a) |
 | 50172fa | CI's seven networks | 29, 300 | | | **All failed**, all but one on promise 3. Other work starved the machine: the clients managed as few as 54% of their packets, and single hops took a second. |
+| a491dff | CI's `stale`, `restarts` | 782, 37 | 264,675 | 355 | passed |
+| | CI's `mixed`, `lab`, `links` | | 725,133 | 1,878 | promises held; 1, 5 and 2 pairs out of order (4) |
+| | CI's five hosts, `--reorder 10` | | 148,534 | 21 | none lost. **4: 27 of 42** (1) |
 
 Once, by hand, on afdb533: two routers, 20% loss of data, and the kernel's MTU lowered to 1,300 and restored five times. All 4,500 packets came once, after 1,281 repairs, and no counter had two bodies.
 
@@ -54,7 +57,7 @@ What was found in the router:
    block one link's data port and stop both its ends for 30 ms five times a second: it went `suspect -> up` 26, 21, 3, 13 and 8 times in 6 s. In the most starved of those five runs,
    76 datagrams entered it after the 2 s and 11 of 773 packets were lost. With one end stalling it is withdrawn in time.
 3. **One stall that loses datagrams can grade a link as lossy**, and it then stayed out for 2.5 s.
-4. **A packet that waited in a router is passed by later ones of its flow**, on the same path, at a change: up to 5 pairs in 200,000. Held and taken-back packets
+4. **A packet that waited in a router is passed by later ones of its flow**, on the same path, at a change: up to 5 pairs in a run. Held and taken-back packets
    come back after the new routes are in use. The brief does not promise order, and the check is left as it was.
 
 And in the checker: (a) routes rightly avoid a stalled router, so the checks of routes, marks and nearest owners now rest for 1 s after a stall of its own making, and no check of loss does;
