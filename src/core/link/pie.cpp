@@ -32,7 +32,8 @@ double scale_for(double probability) {
 
 void Pie::update(std::size_t queued_bytes, double rate, Instant now) {
   if (now < updated_ + kUpdateInterval) return;
-  if (now > updated_ + kLongestBurst || std::isinf(rate)) *this = {};
+  // Unlike the RFC: a flood's drop probability would otherwise hit bursts for seconds after it.
+  if (now > last_long_ + kLongestBurst || std::isinf(rate)) *this = {};
   updated_ = now;
   if (std::isinf(rate)) return;
   const double target = std::clamp(kTargetBytes / rate, kShortestTarget, kLongestTarget);
@@ -40,7 +41,9 @@ void Pie::update(std::size_t queued_bytes, double rate, Instant now) {
   const double last_delay = std::exchange(last_delay_, delay);
   target_bytes_ = target * rate;
 
-  if (probability_ == 0 && std::max(delay, last_delay) < target / 2) {
+  const bool is_long = std::max(delay, last_delay) >= target / 2;
+  if (is_long) last_long_ = now;
+  if (probability_ == 0 && !is_long) {
     burst_allowance_ = kLongestBurst;
   } else if (delay >= last_delay) {
     // Unlike the RFC: a backlog that is draining, as after a stall, is traffic that the link has room for.

@@ -21,6 +21,7 @@ class Pie {
   static constexpr Duration kLongestBurst = 150ms;
 
   Instant updated_{};
+  Instant last_long_{};  // When the queue was last at half its target or more.
   Duration burst_allowance_ = kLongestBurst;
   double last_delay_ = 0;  // In seconds.
   double target_bytes_ = 0;
