@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""usage (as root): measure.py BIN DELAY_MS LOSS. One lossy 100 Mbit/s link: a TCP flow, then pings beside UDP."""
+"""usage (as root): measure.py BIN DELAY_MS LOSS. TCP, then pings beside UDP, over one lossy link."""
 import json
 import re
 import subprocess
@@ -50,7 +50,7 @@ def main(programs: str, delay_ms: str, loss: str) -> None:
         lab("up", f"{folder}/map.json", "--host", "a", "--host", "b")
         try:
             lab("event", "impair", "a", "b", "--set", f"loss={loss}", "--set", "rate_mbps=100")
-            print(programs, delay_ms, loss, measure(json.loads(Path(folder, "lab/lab.json").read_text())["hosts"]))
+            print(measure(json.loads(Path(folder, "lab/lab.json").read_text())["hosts"]))
         finally:
             lab("down")
 
