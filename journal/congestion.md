@@ -37,17 +37,23 @@ Counting losses behind any delay over 15 ms as congestion was dropped, since a c
 In namespaces behind `tbf` or `htb`, on a host with a load of 70 to 400 on 32 cores, which only lowers these figures.
 
 - 16 CUBIC flows on two 50 Mbit/s paths, rate unknown: 89.4 Mbit/s, and 83.9 while ten other runs shared the host; kernel ECMP 95.6. Headers cap us near 90.
-  32 flows with `capacity_mbps`: 87.2. No link was costed out.
+  32 flows with `capacity_mbps`: 87.2 and 87.8; with four workers and no capacity, 88.6. No link was costed out.
 - A link that is full or has no address fills the send buffer of the socket that it shares, and at stock sizes other links then lost
   packets. A link that finds the shared socket full now moves to its own. Giving each its own from the start would change every link's source port.
 - With four workers, three things showed that the model cannot. PIE divided a worker's queue by the whole link's rate, and let it reach 312 ms: it now uses
   the rate at which that queue drains. An idle worker's polls met the others' sudden queue, and it called the link silent in five runs of five: workers now compare
   notes, and one is overdue only once something sent later has been answered. Voice lost the race for the shared pacer: a trickle of it now has a head start.
+- With a finder for each worker, each learnt only its own share. Shares moved, proof never came, queues reached 974 ms and voice's p99 was 51 to 57 ms.
+  One finder and one pacer for the link gave 9 to 13 ms, against 4 to 6 on the idle link, and replaced the second pacer.
+- Voice beside 16 TCP or UDP flows on a full 50 Mbit/s link, FIFO or DSCP-aware, lost nothing in any run. At nice -15 the last seven runs added under 1 ms at the median
+  and 1 to 8 ms at p99. At normal priority and a load of 150, where workers pause, earlier runs added 3 to 25 ms at the median.
+- After a flood, PIE's probability outlived it and dropped from bursts at half load. It is now forgotten once the queue has been short for 150 ms.
 
 ## What remains
 
-- Workers that pause for 8 ms cannot fill a link whose queue holds 1 to 3 ms: the model carries 17% of 100 Mbit/s and half of 10. With deep queues it carries 83% or more.
-- Each worker finds its own share of an unknown rate. Shares move, so proof is slower and queues longer than with one worker or with `capacity_mbps`.
+- Workers that pause for 8 ms cannot fill a link whose queue holds 1 to 3 ms: the model carries 17% of 100 Mbit/s and half of 10. With deep queues it carries 77% or more.
 - A report describes 100 gaps. At 50% loss, 40 to 120 Mbit/s and a 40 ms round trip, repair falls behind and about a third is lost, with the finder or without.
   At 50% and a few Mbit/s, one long trial can still lose some tens of packets.
 - At 1 to 3 Mbit/s behind a queue of three datagrams, some seeds still grade a full link lossy for a moment, or repair 5%.
+- Once in 19 real runs at 50% loss, the pace stayed low for 2 s and the queue overflowed. The model has not reproduced it. One guess: with more gaps than a report
+  describes, each report counts its highest datagram as in time and nothing as missing, which looks like a cure.

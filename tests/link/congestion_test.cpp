@@ -95,6 +95,19 @@ INSTANTIATE_TEST_SUITE_P(Link, LinkWithRoom,
                          testing::Combine(testing::Values(-1, 0, 0.01, 0.1, 0.3), testing::Values(1, 5, 30),
                                           testing::Values(0, 8)));
 
+// The pause leaves more gaps than a report can describe.
+TEST(Congestion, ALossyLinkIsNotFoundFullAfterAPause) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    TwoEnds pair(seed);
+    pair.ends[0].fibre.loss = 0.5;
+    pair.offer(20, seed * 10ms);
+    pair.ends[0].paused_until = pair.now + 300ms;
+    pair.offer(20, 2s);
+    pair.run_for(1s);
+    EXPECT_GE(pair.delivered_share(), 0.999) << seed;
+  }
+}
+
 TEST(Congestion, AFullLinkIsFoundOnACrowdedHost) {
   TwoEnds pair;
   pair.set_both({.mbps = 50, .queue = 200ms});
