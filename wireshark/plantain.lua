@@ -16,7 +16,7 @@ for lane = 0, LANES - 1 do
   for class, name in pairs(classes) do kinds[DATA + class * LANES + lane] = "Data, lane " .. lane .. ", " .. name end
 end
 local link_statuses = { [0] = "down", "syncing", "up", "lossy", "suspect" }
-local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits" }
+local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits", "Duplicates" }
 local stages = { "offer", "answer", "confirm" }
 local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary" }
 local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect" }
@@ -95,6 +95,7 @@ number("poll.stamp", 8, "Poll stamp")
 number("poll.heard", 4, "Polls heard")
 number("limits.floor", 8, "Forget up to")
 number("limits.fence", 8, "Refuse up to")
+number("duplicates", 4, "Datagrams that came twice")
 number("segment.acknowledged", 4, "Acknowledged")
 number("segment.continued", 2, "Bytes that continue a record")
 number("record.size", 2, "Size")
@@ -238,6 +239,7 @@ local report_fields = {
   { "poll.number", "poll.stamp" },
   { "poll.number", "poll.stamp", "poll.heard" },
   { "limits.floor", "limits.fence" },
+  { "duplicates" },
 }
 
 local function dissect_report(body, tree)

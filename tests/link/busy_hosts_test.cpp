@@ -20,5 +20,33 @@ TEST(BusyHosts, LatenessThatComesAndGoesIsNoQueue) {
   }
 }
 
+TEST(BusyHosts, WhatIsOvertakenIsNotLost) {
+  for (const double mbps : {0.0, 0.5, 5.0, 100.0}) {
+    for (const Duration delay : {0ms, 10ms}) {
+      TwoEnds pair;
+      pair.set_both({.delay = delay, .reorder = 0.1, .reordered_by = 10ms});
+      pair.offer(mbps, 6s);
+      pair.run_for(1s);
+      EXPECT_FALSE(pair.was_ever_costed_out()) << mbps << " Mbit/s, " << delay / 1ms << " ms";
+      for (const TwoEnds::Packet& packet : pair.packets) ASSERT_EQ(packet.arrivals, 1) << mbps;
+    }
+  }
+}
+
+TEST(BusyHosts, AWorkerThatIsAlwaysLateFindsACutAndKeepsToIt) {
+  TwoEnds pair;
+  pair.offer(5, 1s);
+  TwoEnds::End& end = pair.ends[0];
+  end.fibre.is_cut = true;
+  end.verdicts.clear();
+  for (int turn = 0; turn < 40; ++turn) {
+    end.paused_until = pair.now + 30ms;
+    pair.offer(5, 31ms);
+  }
+  ASSERT_EQ(end.verdicts.size(), 2U);
+  EXPECT_EQ(end.verdicts[0].second.liveness, Liveness::kSilent);
+  EXPECT_EQ(end.verdicts[1].second.liveness, Liveness::kDead);
+}
+
 }  // namespace
 }  // namespace plantain

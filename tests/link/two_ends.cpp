@@ -58,7 +58,9 @@ void TwoEnds::carry(int from, ByteView datagram, std::uint8_t tos) {
     fibre.free_at = leaves;
   }
   for (int copies = 1 + random.chance(fibre.duplicate); copies > 0; --copies) {
-    const Duration held = random.chance(fibre.reorder) ? random.between(0ms, 3ms) : 0ms;
+    const Duration held = !random.chance(fibre.reorder) ? 0ms
+                          : fibre.reordered_by > 0ns    ? fibre.reordered_by
+                                                        : random.between(0ms, 3ms);
     in_flight_.push(leaves + fibre.delay + held, {1 - from, {datagram.begin(), datagram.end()}, tos});
   }
 }

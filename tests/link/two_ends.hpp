@@ -17,7 +17,8 @@ struct Fibre {
   double loss = 0;
   double reorder = 0;
   double duplicate = 0;
-  double mbps = 0;  // 0: unlimited.
+  Duration reordered_by{};  // Otherwise up to 3 ms.
+  double mbps = 0;          // 0: unlimited.
   Duration queue = 20ms;
   std::size_t largest = SIZE_MAX;
   bool is_cut = false;

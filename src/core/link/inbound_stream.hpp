@@ -24,7 +24,9 @@ class InboundStream {
     // The sender needs news of a gap at once, and so does one that repeats what has come.
     const bool is_urgent = !is_next || ++unacknowledged_ >= kMostUnacknowledged;
     report_due_ = std::min(report_due_, is_urgent ? now : now + kAcknowledgementDelay);
-    return arrivals_.accept(counter, now);
+    const std::optional<Duration> delay = arrivals_.accept(counter, now);
+    duplicates_ += !delay;
+    return delay;
   }
 
   // For an accepted datagram whose place is sound. Calls handle(bytes, crossing) for each record that it
@@ -66,8 +68,9 @@ class InboundStream {
   }
   ClassReport take_report(std::size_t most_gaps, Instant now) {
     note_acknowledged();
-    return {describe(most_gaps, now),
-            std::exchange(is_polled_, false) ? std::optional(answer_) : std::nullopt};
+    return {.acknowledgement = describe(most_gaps, now),
+            .answer = std::exchange(is_polled_, false) ? std::optional(answer_) : std::nullopt,
+            .duplicates = duplicates_};
   }
   // For returning data. It cannot tell of gaps, so a report is still due while there are any.
   void acknowledge_in(DataPrefix& prefix, Instant now) {
@@ -90,6 +93,7 @@ class InboundStream {
   Reassembler pieces_;
   Instant report_due_ = kNever;
   unsigned unacknowledged_ = 0;
+  std::uint32_t duplicates_ = 0;
   PollAnswer answer_;
   bool is_polled_ = false;
 };

@@ -13,6 +13,15 @@ constexpr std::size_t kLossyPeriods = 3;
 
 }  // namespace
 
+void LossMeter::find(std::uint64_t late) {
+  for (std::size_t age = 0; age < kPeriods && late > 0; ++age) {
+    std::uint64_t& lost = periods_[(present_ + kPeriods - age) % kPeriods].lost;
+    const std::uint64_t found = std::min(lost, late);
+    lost -= found;
+    late -= found;
+  }
+}
+
 void LossMeter::forgive() {
   if (grade_ > 0) return;
   for (Period& period : periods_) period.lost = 0;

@@ -17,6 +17,8 @@ class LossMeter {
     periods_[present_].arrived += arrived;
     periods_[present_].lost += lost;
   }
+  // So many that were counted as lost have come after all.
+  void find(std::uint64_t late);
   // The link was full, which explains what it lost before that was noticed. A grade stands.
   void forgive();
   // Once every kReviewInterval.

@@ -153,15 +153,21 @@ std::optional<OutboundStream::PollOutcome> OutboundStream::note_answer(const Pol
   const Instant sent{Duration(answer.poll.stamp)};
   if (sent <= Instant(Duration(last_answer_.poll.stamp)) || sent > last_poll_) return std::nullopt;
   const std::uint32_t polls = answer.poll.number - last_answer_.poll.number;
-  const std::uint32_t arrived = std::min(answer.polls_heard - last_answer_.polls_heard, polls);
+  const std::uint32_t heard = answer.polls_heard - last_answer_.polls_heard;
+  const std::uint32_t arrived = std::min(heard, polls);
   last_answer_ = answer;
   unanswered_poll_ = sent < last_poll_ ? last_poll_ : kNever;
   answered_ = std::max(answered_, sent);
-  PollOutcome outcome{sent, arrived, polls - arrived};
+  PollOutcome outcome{sent, arrived, polls - arrived, heard - arrived};
   while (ack.undescribed == 0 && examined_ + 1 < next_queued_ && buffer_[examined_ + 1].sent <= sent) {
     miss(++examined_, outcome.delivery);
   }
   return outcome;
+}
+
+std::uint32_t OutboundStream::note_duplicates(std::uint32_t in_all) {
+  if (in_all == 0 || static_cast<std::int32_t>(in_all - duplicates_) <= 0) return 0;
+  return in_all - std::exchange(duplicates_, in_all);
 }
 
 OutboundStream::Review OutboundStream::review(Duration wait, Duration lifetime, Instant now) {

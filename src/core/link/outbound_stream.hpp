@@ -61,10 +61,13 @@ class OutboundStream {
     Instant sent;
     std::uint32_t arrived;
     std::uint32_t lost;
+    std::uint32_t late;             // Counted as lost before.
     RateFinder::Delivery delivery;  // The data that it shows to be missing.
   };
   // After the acknowledgement that came with it. Null unless it is the newest.
   std::optional<PollOutcome> note_answer(const PollAnswer& answer, const Acknowledgement& ack);
+  // Returns how many more datagrams were only late when they were sent again.
+  std::uint32_t note_duplicates(std::uint32_t in_all);
   Instant last_poll() const { return last_poll_; }
 
   struct Review {
@@ -120,6 +123,7 @@ class OutboundStream {
   std::uint64_t neighbor_settled_ = 0;
   std::uint64_t bytes_dequeued_ = 0;
 
+  std::uint32_t duplicates_ = 0;
   std::uint32_t polls_sent_ = 0;
   PollAnswer last_answer_;
   Instant last_poll_{};

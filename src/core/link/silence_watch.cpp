@@ -37,6 +37,11 @@ void SilenceWatch::compare_notes(LinkSession::Shared& others) {
     data_heard_ = others.heard;
 }
 
+// A thread that is always late must still find a failure.
+void SilenceWatch::excuse(Instant now) {
+  if (!unanswered_.empty() && heard_ < unanswered_.front() + limits_.dead / 4) heard_ = now;
+}
+
 void SilenceWatch::note_round_trip(Duration sample) {
   samples_[samples_taken_++ % samples_.size()] = std::max(sample, Duration{});
   round_trip_ =

@@ -19,7 +19,7 @@ class SilenceWatch {
   void note_answer(Instant sent, bool was_lateness, Instant now);
   void note_round_trip(Duration sample);
   // This thread was not running, so the silence so far says nothing of the link.
-  void excuse(Instant now) { heard_ = std::max(heard_, now); }
+  void excuse(Instant now);
 
   // A neighbour sends data only while it hears from us, so its answers may just be queued behind that data.
   void note_data(Instant now) { data_heard_ = now; }

@@ -3,7 +3,7 @@
 namespace plantain {
 namespace {
 
-enum class ItemType : std::uint8_t { kEnd, kAcknowledgement, kPoll, kPollAnswer, kLimits };
+enum class ItemType : std::uint8_t { kEnd, kAcknowledgement, kPoll, kPollAnswer, kLimits, kDuplicates };
 
 template <typename WriteBody>
 void append_item(Bytes& out, ItemType type, std::size_t traffic_class, WriteBody write_body) {
@@ -52,6 +52,9 @@ bool read_item(ItemType type, ByteReader item, ClassReport& report) {
     case ItemType::kLimits:
       report.limits = {item.read<std::uint64_t>(), item.read<std::uint64_t>()};
       break;
+    case ItemType::kDuplicates:
+      report.duplicates = item.read<std::uint32_t>();
+      break;
     default:
       break;
   }
@@ -76,6 +79,8 @@ void append_link_report(Bytes& out, const LinkReport& report) {
     if (const auto& limits = part.limits) {
       append_item(out, ItemType::kLimits, index, [&] { append(out, limits->floor, limits->fence); });
     }
+    if (part.duplicates > 0)
+      append_item(out, ItemType::kDuplicates, index, [&] { append(out, part.duplicates); });
   }
 }
 

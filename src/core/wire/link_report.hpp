@@ -61,6 +61,7 @@ struct ClassReport {
   std::optional<PollAnswer> answer;
   std::optional<Poll> poll;
   std::optional<Limits> limits;
+  std::uint32_t duplicates = 0;  // How many datagrams have come twice, if any.
 };
 
 using LinkReport = std::array<ClassReport, kTrafficClasses>;
