@@ -47,6 +47,7 @@ class Forwarder::Engine {
         return table_.failed_links->contains({table_.self, port});
       });
     }
+    route_returned();
     held_.sift([this](Record& record, Arrival arrival, Instant /*deadline*/) {
       const Decision decision = next_hop_.decide(record);
       if (decision.drop != PacketDrop::kTrail) conclude(record, arrival, decision);

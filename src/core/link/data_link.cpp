@@ -10,6 +10,7 @@ constexpr Duration kLifetime = 1s;
 // Between polls while answers are overdue; it grows with the silence.
 constexpr Duration kShortestPollGap = 3ms;
 constexpr Duration kLongestPollGap = 15ms;
+constexpr Duration kIdlePollGap = 150ms;
 // A link that has lost lately is polled this often, so that it is graded without traffic too.
 constexpr Duration kLossyPollGap = 20ms;
 // Polls take at most this part of a link whose rate is known.
@@ -44,6 +45,14 @@ InboundStream& DataLink::Lane::of(TrafficClass traffic_class) {
   return *stream;
 }
 
+Instant DataLink::Lane::report_due() const {
+  Instant due = kNever;
+  for (const auto& stream : streams) {
+    if (stream) due = std::min(due, stream->report_due());
+  }
+  return due;
+}
+
 DataLink::DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures)
     : context_(context),
       figures_(figures),
@@ -71,7 +80,9 @@ void DataLink::retire() {
 
 void DataLink::note_new_routes(bool avoid_this_link) {
   is_avoided_ = has_new_routes_ = avoid_this_link;
-  if (avoid_this_link) due_ = {};
+  if (!avoid_this_link) return;
+  hand_over();  // At once, or later packets would pass those that never left.
+  due_ = {};
 }
 
 void DataLink::check() {
@@ -157,6 +168,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   const OutboundStream::Progress progress = queue.stream.acknowledge(ack, now);
   if (is_detoured) return;
   monitor_.note_progress(queue.traffic_class, progress, ack.arrival.held_microseconds * 1us, now);
+  monitor_.loss.find(queue.stream.note_duplicates(report.duplicates));
   const bool is_default = queue.traffic_class == TrafficClass::kDefault;
   if (is_default && progress.answered) monitor_.silence.note_passed(*progress.answered);
   if (const auto outcome = report.answer ? queue.stream.note_answer(*report.answer, ack) : std::nullopt) {
@@ -182,12 +194,7 @@ Instant DataLink::advance() {
   next(transmit(false));
   queues_.for_each(
       [&](ClassQueue& queue) { next(poll_if_overdue(queue, unanswered[raw(queue.traffic_class)])); });
-  if (now >= next_idle_poll_) {
-    const bool is_idle = now - std::max(monitor_.last_answer(), full_size_poll_at_) >= poll_time() / 2 &&
-                         !monitor_.is_quiet(now);
-    if (is_idle) poll(queues_.of(TrafficClass::kDefault));
-    next_idle_poll_ = poll_time() < kReviewInterval ? now + poll_time() : next_review_;
-  }
+  next(poll_if_idle());
   for (const auto& lane : lanes_) next(send_due_reports(*lane));
 
   const bool is_quiet = monitor_.is_quiet(now);
@@ -197,7 +204,7 @@ Instant DataLink::advance() {
   verdict.liveness = monitor_.liveness(now);
   verdict.loss_grade = monitor_.loss.grade();
   if (std::exchange(verdict_, verdict) != verdict) context_.shell.judge(verdict);
-  next(std::min({monitor_.next_change(now), next_review_, next_idle_poll_}));
+  next(std::min({monitor_.next_change(now), next_review_}));
   return due_;
 }
 
@@ -284,7 +291,19 @@ Instant DataLink::poll_if_overdue(ClassQueue& queue, Instant unanswered) {
   return queue.stream.last_poll() + std::max(gap, affordable);
 }
 
-Duration DataLink::poll_time() const { return monitor_.loss.loss() > 0 ? kLossyPollGap : kReviewInterval; }
+// Waking is most of what an idle link costs. So a poll goes with a review, or early with a report.
+Instant DataLink::poll_if_idle() {
+  const Instant now = context_.now;
+  if (monitor_.is_quiet(now)) return kNever;
+  const bool is_lossy = monitor_.loss.loss() > 0;
+  const Duration gap = is_lossy ? kLossyPollGap : kIdlePollGap;
+  const bool owes_report = lanes_[0]->report_due() <= now;
+  const Instant due = std::max(monitor_.last_answer(), last_idle_poll_) + (owes_report ? gap / 2 : gap);
+  if (now < due) return is_lossy ? due : kNever;
+  last_idle_poll_ = now;
+  poll(queues_.of(TrafficClass::kDefault));
+  return is_lossy ? now + gap : kNever;
+}
 
 // It travels as its class does, so that it neither overtakes the data nor finds a way that the data lacks.
 void DataLink::poll(ClassQueue& queue, bool full_size) {
@@ -296,10 +315,7 @@ void DataLink::poll(ClassQueue& queue, bool full_size) {
 }
 
 Instant DataLink::send_due_reports(Lane& lane) {
-  Instant due = kNever;
-  for (const auto& stream : lane.streams) {
-    if (stream) due = std::min(due, stream->report_due());
-  }
+  const Instant due = lane.report_due();
   const bool sends_limits = &lane == lanes_[0].get() && std::exchange(owes_limits_, false);
   // Leaving a little early saves waking for it.
   if (!sends_limits && due > context_.now + kAcknowledgementDelay / 2) return due;
@@ -322,6 +338,7 @@ void DataLink::send_report(Lane& lane, LinkReport report, std::uint8_t tos, bool
     room_for_gaps -= owed.acknowledgement->gaps.size();
     report[index].acknowledgement = std::move(owed.acknowledgement);
     report[index].answer = owed.answer;
+    report[index].duplicates = owed.duplicates;
   }
   const ByteView datagram = seal_report(lane, report, full_size);
   figures_.events[LinkEvent::kReportsSent].add();

@@ -59,6 +59,7 @@ class DataLink {
  private:
   struct Lane {
     InboundStream& of(TrafficClass traffic_class);
+    Instant report_due() const;
 
     unsigned number = 0;
     std::array<std::unique_ptr<InboundStream>, kTrafficClasses> streams;
@@ -75,6 +76,7 @@ class DataLink {
   Instant repair(ClassQueue& queue, Instant& unanswered);
   Instant hand_over();
   Instant poll_if_overdue(ClassQueue& queue, Instant unanswered);
+  Instant poll_if_idle();
   void poll(ClassQueue& queue, bool full_size = false);
   Instant send_due_reports(Lane& lane);
   void send_report(Lane& lane, LinkReport report, std::uint8_t tos, bool full_size = false);
@@ -82,7 +84,6 @@ class DataLink {
   MutableByteView seal_report(Lane& lane, const LinkReport& report, bool full_size);
   std::size_t emit(ByteView datagrams, std::size_t count, std::size_t segment_size, std::uint8_t tos);
   void review();
-  Duration poll_time() const;
 
   LinkContext& context_;
   LinkFigures& figures_;
@@ -94,7 +95,7 @@ class DataLink {
 
   Instant due_{};
   Instant next_review_{};
-  Instant next_idle_poll_{};
+  Instant last_idle_poll_{};
   Instant next_fence_{};
   Instant full_size_poll_at_{};
   Instant finished_at_ = kNever;

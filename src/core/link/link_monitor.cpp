@@ -29,6 +29,7 @@ void LinkMonitor::note_poll(const OutboundStream::PollOutcome& outcome, Instant 
   silence.note_round_trip(now - outcome.sent);
   note_answer(outcome.sent, outcome.lost <= outcome.arrived, now);
   loss.add(outcome.arrived, 0);
+  loss.find(outcome.late);
   rate->note_delivery(outcome.delivery);
   if (was_proven) note_losses(outcome.lost, now);
 }
