@@ -56,4 +56,4 @@ In namespaces behind `tbf` or `htb`, on a host with a load of 70 to 400 on 32 co
   At 50% and a few Mbit/s, one long trial can still lose some tens of packets.
 - At 1 to 3 Mbit/s behind a queue of three datagrams, some seeds still grade a full link lossy for a moment, or repair 5%.
 - Once in 19 real runs at 50% loss, the pace stayed low for 2 s and the queue overflowed. The model has not reproduced it. One guess: with more gaps than a report
-  describes, each report counts its highest datagram as in time and nothing as missing, which looks like a cure.
+  describes, each report counted its highest datagram as in time and nothing as missing, which looks like a cure. That count is mended, but is not proved to be the cause.

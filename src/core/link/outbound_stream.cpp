@@ -121,7 +121,6 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
     datagram.state = State::kAccepted;
     progress.delivery.bytes += datagram.size;
     ++progress.arrived;
-    progress.delivery.in_time += counter >= examined_ && datagram.attempts == 1;
     accepted_by_size_[datagram.size / size_step_] = now;
     progress.answered = std::max(progress.answered.value_or(Instant{}), datagram.sent);
     return true;
@@ -129,7 +128,11 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
   std::erase_if(missing_, resolve);
   for (const std::uint64_t last = ack.undescribed > 0 ? described : std::max(ack.highest, ack.fence);
        examined_ < last;) {
-    if (!resolve(++examined_)) miss(examined_, progress.delivery);
+    if (resolve(++examined_)) {
+      ++progress.delivery.in_time;
+    } else {
+      miss(examined_, progress.delivery);
+    }
   }
   if (ack.undescribed > 0) resolve(ack.highest);
   drop_resolved();

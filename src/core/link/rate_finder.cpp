@@ -55,8 +55,9 @@ void RateFinder::Tally::add(const Tally& other) {
 void RateFinder::note_delivery(const Delivery& delivery) {
   if (!round_.first) return;
   round_.bytes += static_cast<double>(delivery.bytes);
+  if (delivery.missing > 0 && delivery.last_missing < round_.begins) return;
   round_.in_time += static_cast<double>(delivery.in_time);
-  if (delivery.last_missing >= round_.begins) round_.missing += static_cast<double>(delivery.missing);
+  round_.missing += static_cast<double>(delivery.missing);
 }
 
 void RateFinder::start_afresh(Instant now) {
