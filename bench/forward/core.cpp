@@ -33,6 +33,7 @@ struct Options {
   double loss = 0;
   double reorder = 0;
   bool default_routes = false;
+  int stamped_by = 1;
 };
 
 // Pieces of bytes, kept back to back.
@@ -111,7 +112,13 @@ std::deque<Node> make_line(const Options& options, const std::vector<OwnedPrefix
     session.datagram_capacity = options.mtu - kUnderlayHeaders;
     routers[id].connect(session);
   }
-  routers[1].use_path(encode_path_id(hops, RouterId{kRouters}), kRouters);
+  for (int id = std::max(options.stamped_by, 1); id < kRouters; ++id) {
+    const std::span path = std::span(hops).subspan(id - 1);
+    if (id > 1 || options.stamped_by == 1)
+      routers[id].use_path(encode_path_id(path, RouterId{kRouters}), kRouters);
+    if (id > 1 && id == options.stamped_by)
+      routers[id].steer({{path.begin(), path.end()}}, kRouters, Mode::kMultipath);
+  }
   std::deque<Node> nodes(kRouters);
   for (auto& [id, router] : routers) {
     router.prefixes = prefixes;
@@ -199,6 +206,8 @@ int main(int count, char** arguments) try {
   app.add_option("--loss", options.loss, "Share of one link's datagrams");
   app.add_option("--reorder", options.reorder, "Share of one link's datagrams");
   app.add_flag("--default-routes", options.default_routes, "So that the egress must remember every delivery");
+  app.add_option("--stamped-by", options.stamped_by, "That router; 0 for none")
+      ->check(CLI::IsMember({0, 1, 2}));
   CLI11_PARSE(app, count, arguments);
   plantain::run(options);
 } catch (const std::exception& error) {

@@ -39,7 +39,7 @@ def steered(network):
 
 def test_flows_between_legacy_ends_go_round_a_full_link(steered, plantain):
     a, b, c, d, e = steered
-    assert a.counter("data", "stamped") == b.counter("packets", "stamped") == 0
+    assert a.counter("data", "stamped") == b.counter("data", "stamped") == 0
     assert b.counter("data", "stamped_in_transit") > 200
     wait_for(lambda: e.port(2)["counters"]["packets_out"] > 200, "the packets to pass e")
     assert d.counter("data", "delivered_marked") == 0

@@ -24,23 +24,10 @@ struct LegacyEnds : testing::Test {
     network.routers[4].route(7, 7);
   }
 
-  // Equal shares, for the first router's own flows and for those in transit.
   void steer(const std::vector<Path>& paths) {
-    std::vector<Bytes> ids;
-    FlowSteering steering{.moves_transit = true};
-    for (const Path& path : paths) {
-      ids.push_back(network.id_of(path, Mode::kLegacy));
-      std::ranges::copy(network.hops_of(path), std::back_inserter(steering.hops));
-      steering.first_hop[ids.size()] = steering.hops.size();
-    }
-    for (std::size_t bucket = 0; bucket < FlowSteering::kBuckets; ++bucket)
-      steering.own[bucket] = steering.transit[bucket] = bucket * paths.size() / FlowSteering::kBuckets;
-    std::vector<PathGroup::Member> members(ids.size());
-    for (std::size_t path = 0; path < ids.size(); ++path) members[path].id = ids[path];
-    const std::array<PathTable::Change, 1> changes{
-        {{RouterId(paths[0].back()),
-          std::make_shared<PathGroup>(PairStatus::kLegacyEgress, members, steering)}}};
-    network.routers[paths[0].front()].paths = PathTable({}, changes);
+    std::vector<std::vector<PathHop>> hops(paths.size());
+    std::ranges::transform(paths, hops.begin(), [&](const Path& path) { return network.hops_of(path); });
+    network.routers[paths[0].front()].steer(hops, paths[0].back(), Mode::kLegacy);
   }
 
   std::uint64_t count(int router, PacketTotal total) { return network.at(router).counters().packets(total); }

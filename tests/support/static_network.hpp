@@ -58,6 +58,23 @@ struct StaticRouter {
     paths = PathTable(paths, changes);
   }
 
+  // In equal shares, for its own flows and for those in transit.
+  void steer(const std::vector<std::vector<PathHop>>& ways, int egress, Mode egress_mode) {
+    std::vector<Bytes> ids(ways.size());
+    std::vector<PathGroup::Member> members(ways.size());
+    FlowSteering steering{.moves_transit = true};
+    for (std::size_t way = 0; way < ways.size(); ++way) {
+      members[way].id = ids[way] = encode_path_id(ways[way], RouterId(egress), egress_mode);
+      steering.hops.insert(steering.hops.end(), ways[way].begin(), ways[way].end());
+      steering.first_hop[way + 1] = steering.hops.size();
+    }
+    for (std::size_t bucket = 0; bucket < FlowSteering::kBuckets; ++bucket)
+      steering.own[bucket] = steering.transit[bucket] = bucket * ways.size() / FlowSteering::kBuckets;
+    const std::array<PathTable::Change, 1> changes{
+        {{RouterId(egress), std::make_shared<PathGroup>(PairStatus::kFound, members, steering)}}};
+    paths = PathTable(paths, changes);
+  }
+
   std::shared_ptr<const ForwardingTable> table() const {
     return std::make_shared<ForwardingTable>(ForwardingTable{
         RouterId(id), mode, std::make_shared<PortTable>(ports), std::make_shared<RouteTable>(routes),

@@ -132,7 +132,7 @@ class Forwarder::Engine {
 
   bool stamp(Record& record) {
     const RouterId egress = record.header.egress;
-    if (table_.paths->group(egress) == nullptr) return false;
+    if (!has_stamps_for(table_.paths->group(egress), record.trail)) return false;
     set_stamp(record, stamp_for(record.payload, record.trail, table_.self, egress, *table_.paths));
     return !record.path_id.empty();
   }

@@ -28,13 +28,13 @@ bool is_clear(std::span<const PathHop> path, TrailView trail) {
 std::optional<std::size_t> path_for(std::uint64_t flow_hash, TrailView trail, RouterId self, RouterId egress,
                                     const PathTable& paths) {
   const PathGroup* group = paths.group(egress);
-  if (group == nullptr) return std::nullopt;
+  if (!has_stamps_for(group, trail)) return std::nullopt;
   if (trail.hops() == 0) {
     const std::size_t path = group->path_for(draw(flow_hash, self, 0));
     return group->id(path).empty() ? std::nullopt : std::optional(path);
   }
   unsigned barred = 0;
-  for (unsigned round = 0; round < kMostDraws && group->moves_transit(); ++round) {
+  for (unsigned round = 0; round < kMostDraws; ++round) {
     const std::size_t path = group->transit_path_for(draw(flow_hash, self, round));
     if ((barred >> path & 1U) != 0) continue;
     if (is_clear(group->hops(path), trail)) return path;
@@ -45,10 +45,8 @@ std::optional<std::size_t> path_for(std::uint64_t flow_hash, TrailView trail, Ro
 
 ByteView stamp_for(ByteView ip_packet, TrailView trail, RouterId self, RouterId egress,
                    const PathTable& paths) {
-  const PathGroup* group = paths.group(egress);
-  if (group == nullptr || (trail.hops() != 0 && !group->moves_transit())) return {};
   const std::optional<std::size_t> path = path_for(flow_hash(ip_packet), trail, self, egress, paths);
-  return path ? group->id(*path) : ByteView{};
+  return path ? paths.group(egress)->id(*path) : ByteView{};
 }
 
 }  // namespace plantain

@@ -16,6 +16,11 @@ inline bool may_be_stamped(const Record& record, RouterId self) {
          header.egress != self;
 }
 
+// False for nearly every packet in transit, which is then spared the flow hash.
+inline bool has_stamps_for(const PathGroup* group, TrailView trail) {
+  return group != nullptr && (trail.hops() == 0 || group->moves_transit());
+}
+
 // An index into the paths to `egress`, for a flow that reaches `self` with this trail. Null for the default
 // route.
 std::optional<std::size_t> path_for(std::uint64_t flow_hash, TrailView trail, RouterId self, RouterId egress,
