@@ -77,7 +77,7 @@ def test_packets_are_downgraded_for_every_reason(runs):
     counts = json.loads((runs["stale"].folder / "report.json").read_text())["packets"]
     for kind in ("packets marked off_path", "packets marked port_down", "packets marked revisit",
                  "packets left for the egress to mark wrong_hash", "probes marked by the egress wrong_hash",
-                 "probes marked malformed_id"):
+                 "probes marked malformed_id", "probes marked wrong_hash", "completed"):
         assert counts.get(kind, 0) > 50, counts
 
 

@@ -95,7 +95,7 @@ def send_probes(ordeal, network, router, clock, socket_file):
     clock.sleep_until(0)
     while clock.now() < ordeal.duration:
         path, egress = [], router
-        while egress == router or egress not in upgraded or draw.random() < 0.5:
+        while egress == router or draw.random() < 0.5:
             path = path[:12 * (len(path) < 12)]
             path.append(draw.choice(network.ends[egress if path else router]))
             egress = network.far_end[path[-1]][0]

@@ -108,6 +108,11 @@ def another_path_of_the_pair(patient):
              path_id=lambda hop: ids.setdefault((hop.trail[:2], hop.egress), hop.path_id))(patient)
 
 
+def with_another_last_port(hop):
+    at = 3 * (hop.stamped_at + hop.path_id[0]) - 1
+    return hop.trail[:at] + bytes([hop.trail[at] + 1]) + hop.trail[at + 1:]
+
+
 def one_flow_for_each_pair(patient):
     altering(Sent, flow=lambda sent: (sent.router, sent.destination))(patient)
 
@@ -177,6 +182,9 @@ DOCTORS = {
     "exact_path: not readdressed": altering(Hop, lambda hop: hop.mark, to=lambda hop: hop.end),
     "exact_path: stamp moved": altering(Hop, lambda hop: hop.path_id and len(hop.trail) > 6,
                                         stamped_at=lambda hop: hop.stamped_at + 1),
+    "exact_path: let go uncompleted": altering(Hop, is_completed=lambda hop: False),
+    "exact_path: completed by another port": altering(Hop, lambda hop: hop.is_completed,
+                                                      trail=with_another_last_port),
     "exact_path: completed too soon": altering(Hop, lambda hop: hop.path_id and not hop.mark,
                                                is_completed=lambda hop: True, to=lambda hop: (hop.egress, 0)),
     "recovery": losing_one_in_a_hundred,

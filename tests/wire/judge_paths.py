@@ -7,7 +7,7 @@ from path_ids import has_hash_of, is_open, read_ports, read_trail
 from verdicts import IN_FLIGHT_S, SPREADING_S, Judge
 
 MARKS = (None, "off_path", "port_down", "revisit", "wrong_hash", "malformed_id", "stretch_blocked")
-OFF_PATH, PORT_DOWN, REVISIT, WRONG_HASH, MALFORMED_ID = range(1, 6)
+OFF_PATH, PORT_DOWN, REVISIT, WRONG_HASH, MALFORMED_ID, STRETCH_BLOCKED = range(1, 7)
 
 
 def ports_of(path):
@@ -21,9 +21,9 @@ def since_stamping(hop):
 def egress_mark(hop):
     """The mark that the egress must give an unmarked packet that came by this hop."""
     path, ports = since_stamping(hop), read_ports(hop.path_id)
-    if hop.is_completed:
-        return 0
-    if ports != ports_of(path) or is_open(hop.path_id):
+    if ports and is_open(hop.path_id):
+        return 0 if hop.is_completed else STRETCH_BLOCKED
+    if ports != ports_of(path):
         return OFF_PATH if ports else MALFORMED_ID
     return 0 if has_hash_of(hop.path_id, path, hop.egress) else WRONG_HASH
 
@@ -116,7 +116,7 @@ class PathJudge(Judge):
     def _reason_fits(self, hop):
         before, ports = since_stamping(hop)[:-1], read_ports(hop.path_id)
         state = self._calm_state(hop.time)
-        if MARKS[hop.mark] == "stretch_blocked":
+        if hop.mark == STRETCH_BLOCKED:
             return not (state and hop.end[0] in state.upgraded and state.clean >= state.far_end.keys())
         if not ports:
             return hop.mark == MALFORMED_ID

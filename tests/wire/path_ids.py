@@ -22,10 +22,13 @@ def is_open(path_id):
     return len(path_id) > 1 and bool(path_id[1] & 8)
 
 
-def has_hash_of(path_id, path, egress):
+def hash_for(path_id, path, egress):
     """An open ID's is checked by the router of its last hop, before that hop is taken."""
-    checked = (path[:-1], path[-1][0]) if is_open(path_id) else (path, egress)
-    return path_hash(*checked) == path_id[-4:]
+    return path_hash(path[:-1], path[-1][0]) if is_open(path_id) else path_hash(path, egress)
+
+
+def has_hash_of(path_id, path, egress):
+    return hash_for(path_id, path, egress) == path_id[-4:]
 
 
 def stretch_ends(legacy):
@@ -33,14 +36,17 @@ def stretch_ends(legacy):
 
 
 def make_path_id(path, egress, upgraded):
-    """With 8 bits a port and 16 a router."""
+    """With 8 bits a port and 16 a router. It is open if the egress is legacy."""
+    while egress not in upgraded and path[-1][0] not in upgraded:
+        path = path[:-1]
     legacy = [router not in upgraded for router, _ in path]
     fields = [(port << 1 | flag, 9) for (_, port), flag in zip(path, legacy)]
     fields += [(path[hop][0], 16) for hop in stretch_ends(legacy)]
     bits = size = 0
     for value, width in fields:
         bits, size = bits | value << size, size + width
-    return bytes((len(path), 0xF7)) + bits.to_bytes((size + 7) // 8, "little") + path_hash(path, egress)
+    preamble = bytes((len(path), 0xF7 if egress in upgraded else 0xFF))
+    return preamble + bits.to_bytes((size + 7) // 8, "little") + hash_for(preamble, path, egress)
 
 
 @cache
