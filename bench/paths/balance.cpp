@@ -44,6 +44,7 @@ std::vector<Demand> demands_of(const Scenario& scenario, std::uint64_t seed) {
 void watch(LoadModel& model, int ticks, bool is_verbose) {
   int last_loss = 0;
   std::size_t reports = 0;
+  double lost_ms = 0;
   LoadTick late;
   for (int tick = 1; tick <= ticks; ++tick) {
     const LoadTick now = model.tick();
@@ -53,6 +54,7 @@ void watch(LoadModel& model, int ticks, bool is_verbose) {
                  now.priced_links, now.reports);
     }
     if (now.lost_share > 0.001) last_loss = tick;
+    lost_ms += 100 * now.lost_share;
     reports += now.reports;
     if (2 * tick <= ticks) continue;
     late = {std::max(late.lost_share, now.lost_share),
@@ -64,10 +66,11 @@ void watch(LoadModel& model, int ticks, bool is_verbose) {
   }
   const double late_seconds = ticks / 20.0;
   fmt::print(
-      "99.9% from {:.1f} s, {} reports; later: lost {:.3f}%, fullest {:.3f}, {:.3f}% moved and {:.1f} "
+      "99.9% from {:.1f} s, {:.1f} ms of traffic lost, {} reports; later: lost {:.3f}%, fullest {:.3f}, "
+      "{:.3f}% moved and {:.1f} "
       "reports a "
       "second, {} links priced, cost {:.3f}\n",
-      last_loss / 10.0, reports, 100 * late.lost_share, late.fullest_link,
+      last_loss / 10.0, lost_ms, reports, 100 * late.lost_share, late.fullest_link,
       100 * late.moved_share / late_seconds, static_cast<double>(late.reports) / late_seconds,
       late.priced_links, late.mean_cost);
 }

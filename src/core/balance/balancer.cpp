@@ -13,13 +13,9 @@ constexpr Duration kRepricingInterval = 40ms;
 constexpr Duration kSearchInterval = 200ms;
 // A change that breaks none of the paths may still offer better ones.
 constexpr Duration kSearchAfterChange = 2s;
-// Paths are searched for again once a link gets a price, or its price has moved by this much.
-constexpr float kPriceWorthSearching = 0.4F;
 
-bool is_worth_searching(const EdgePrices& before, const EdgePrices& after) {
-  return !std::ranges::equal(before, after, [](float was, float is) {
-    return std::abs(is - was) < kPriceWorthSearching && (was > 0 || is == 0);
-  });
+bool prices_more_links(const EdgePrices& before, const EdgePrices& after) {
+  return !std::ranges::equal(before, after, [](float was, float is) { return was > 0 || is == 0; });
 }
 
 }  // namespace
@@ -28,19 +24,25 @@ struct Balancer::Job final : PlanJob {
   void run() override {
     DetourSearch search(*graph, source, *prices, settings);
     cost_per_price = search.cost_per_price();
-    for (const NodeIndex egress : egresses) {
+    for (const auto& [egress, wants_detours] : tasks) {
       const RouterId id = graph->shape->id_of(egress);
-      if (std::optional<Detours> detours = search.find(egress, planned->group(id)))
-        found.emplace_back(id, *std::move(detours));
+      std::optional<Detours> detours =
+          wants_detours ? search.find(egress, planned->group(id)) : search.default_route_to(egress);
+      if (detours) found.emplace_back(id, *std::move(detours));
     }
   }
+
+  struct Task {
+    NodeIndex egress;
+    bool wants_detours;
+  };
 
   GraphPtr graph;
   NodeIndex source = 0;
   std::shared_ptr<const EdgePrices> prices;
   std::shared_ptr<const PathTable> planned;
   PathSettings settings;
-  std::vector<NodeIndex> egresses;
+  std::vector<Task> tasks;
 
   double cost_per_price = 0;
   std::vector<std::pair<RouterId, Detours>> found;
@@ -85,9 +87,8 @@ void Balancer::advance(const Views& views, std::shared_ptr<const PathTable> plan
 // A new link or an upgrade is rare, and one search brings the detours back.
 void Balancer::start_afresh(const Views& views) {
   steered_.clear();
-  damaged_.clear();
+  some_want_search_ = false;
   context_ = {{.settings = context_.settings, .views = views}};
-  searched_prices_ = nullptr;
   search_all_at_ = kNever;
   if (!views[kLatest]) return;
   context_.modes_differ = views[kLatest]->modes != views[kSettled]->modes;
@@ -103,7 +104,7 @@ void Balancer::reprice(Instant now) {
       if (edge != kNoEdge) (*prices)[edge] = static_cast<float>(std::min(link.price(), kHighestPrice));
     }
   }
-  if (!searched_prices_ || is_worth_searching(*searched_prices_, *prices)) search_all_at_ = now;
+  if (!context_.prices || prices_more_links(*context_.prices, *prices)) search_all_at_ = now;
   context_.prices = std::move(prices);
   has_new_prices_ = false;
   needs_sharing_ = true;
@@ -116,11 +117,7 @@ void Balancer::follow_views(const Views& views, Instant now) {
   for (const View view : kViews) changed[view] = changes_that_matter(*before[view], *views[view]);
   context_.modes_differ = views[kLatest]->modes != views[kSettled]->modes;
   context_.stretches.follow(before, views, changed);
-  for (auto& [egress, paths] : steered_) {
-    if (!paths.recheck(context_)) continue;
-    damaged_.insert(egress);
-    needs_sharing_ = true;
-  }
+  for (auto& [egress, paths] : steered_) needs_sharing_ |= paths.recheck(context_);
   search_all_at_ = std::min(search_all_at_, now + kSearchAfterChange);
 }
 
@@ -136,11 +133,13 @@ void Balancer::follow_plan(const PathTable& before) {
 }
 
 void Balancer::publish(bool has_new_plan) {
-  bool changed = has_new_plan;
+  bool changed = std::exchange(has_dropped_paths_, false) || has_new_plan;
+  some_want_search_ = false;
   std::vector<PathTable::Change> changes;
   for (auto entry = steered_.begin(); entry != steered_.end();) {
     auto& [egress, paths] = *entry;
     changed |= paths.share(context_);
+    some_want_search_ |= paths.wants_search() && paths.meets_price();
     if (paths.group()) changes.emplace_back(egress, paths.group());
     if (!paths.meets_price()) paths.clear(context_.stretches);
     entry = paths.meets_price() ? std::next(entry) : steered_.erase(entry);
@@ -151,7 +150,7 @@ void Balancer::publish(bool has_new_plan) {
 
 Instant Balancer::next_job() const {
   if (job_is_out_) return kNever;
-  return std::max(next_search_, damaged_.empty() ? search_all_at_ : Instant{});
+  return std::max(next_search_, some_want_search_ ? Instant{} : search_all_at_);
 }
 
 std::unique_ptr<PlanJob> Balancer::take_job(Instant now) {
@@ -165,13 +164,11 @@ std::unique_ptr<PlanJob> Balancer::take_job(Instant now) {
   const bool takes_all = now >= search_all_at_;
   const GraphShape& shape = *job->graph->shape;
   for (std::size_t node = 0; node < shape.node_count(); ++node) {
-    if (takes_all || damaged_.contains(shape.id_of(node))) job->egresses.push_back(node);
+    const auto steered = steered_.find(shape.id_of(node));
+    const bool wants_detours = steered != steered_.end() ? steered->second.wants_search() : takes_all;
+    if (takes_all || wants_detours) job->tasks.push_back({static_cast<NodeIndex>(node), wants_detours});
   }
-  if (takes_all) {
-    searched_prices_ = context_.prices;
-    search_all_at_ = kNever;
-  }
-  damaged_.clear();
+  if (takes_all) search_all_at_ = kNever;
   next_search_ = now + kSearchInterval;
   job_is_out_ = true;
   return job;
@@ -186,6 +183,17 @@ void Balancer::finish_job(std::unique_ptr<PlanJob> finished) {
 
 void Balancer::adopt(const Job& job) {
   context_.cost_per_price = job.cost_per_price;
+  // The others meet no price any more, or cannot be reached.
+  auto next_found = job.found.begin();
+  for (const Job::Task& task : job.tasks) {
+    const RouterId egress = job.graph->shape->id_of(task.egress);
+    if (next_found != job.found.end() && next_found->first == egress) {
+      ++next_found;
+    } else if (auto entry = steered_.extract(egress)) {
+      entry.mapped().clear(context_.stretches);
+      has_dropped_paths_ = true;
+    }
+  }
   for (const auto& [egress, detours] : job.found) {
     const std::uint64_t seed = (std::uint64_t{raw(self_)} << 16U | raw(egress)) * 0x9E3779B97F4A7C15 >> 32U;
     const auto [entry, is_new] = steered_.try_emplace(egress, seed);

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include "core/balance/steered_set.hpp"
 #include "core/paths/path_keeper.hpp"
@@ -49,12 +48,12 @@ class Balancer {
   SteeringContext context_;
   absl::btree_map<RouterId, SteeredSet> steered_;
   bool needs_sharing_ = false;
+  bool has_dropped_paths_ = false;
   std::shared_ptr<const PathTable> planned_ = std::make_shared<const PathTable>();
   std::shared_ptr<const PathTable> table_;
 
-  std::shared_ptr<const EdgePrices> searched_prices_;  // At the last search for every egress.
-  Instant search_all_at_ = kNever;
-  absl::btree_set<RouterId> damaged_;  // They have lost a path since their last search.
+  Instant search_all_at_ = kNever;  // For egresses that have come to meet a price, and new default routes.
+  bool some_want_search_ = false;
   Instant next_search_{};
   bool job_is_out_ = false;
 };

@@ -57,11 +57,19 @@ bool DetourSearch::meets_price(const PathGroup& planned) const {
   return false;
 }
 
-std::optional<Detours> DetourSearch::find(NodeIndex egress, const PathGroup* planned) {
+std::optional<Detours> DetourSearch::default_route_to(NodeIndex egress) const {
   if (egress == source_ || !is_clean(tree_[egress].distance) || tree_[egress].hops > kMaxHops)
     return std::nullopt;
   const std::vector<EdgeIndex> route = tree_.route_to(*graph_.shape, egress);
-  const bool route_is_free = price_of(prices_, route) == 0;
+  std::optional<Detours> found(std::in_place);
+  found->default_route.assign(route.begin(), route.end());
+  return found;
+}
+
+std::optional<Detours> DetourSearch::find(NodeIndex egress, const PathGroup* planned) {
+  std::optional<Detours> found = default_route_to(egress);
+  if (!found) return found;
+  const bool route_is_free = price_of(prices_, found->default_route) == 0;
   if (route_is_free && (planned == nullptr || !meets_price(*planned))) return std::nullopt;
 
   const PathSearch::Query query{.egress = egress,
@@ -72,11 +80,10 @@ std::optional<Detours> DetourSearch::find(NodeIndex egress, const PathGroup* pla
   const auto if_short_enough = [](std::optional<EdgePath> path) {
     return path && path->size() <= kMaxHops ? *std::move(path) : EdgePath{};
   };
-  Detours found{.default_route = {route.begin(), route.end()}};
-  if (!route_is_free) found.best = if_short_enough(search_.find(query));
-  if (found.best.empty()) found.best = found.default_route;
+  if (!route_is_free) found->best = if_short_enough(search_.find(query));
+  if (found->best.empty()) found->best = found->default_route;
   if (planned != nullptr && planned->status() == PairStatus::kFound)
-    found.partner = if_short_enough(search_.find_beside(found.best, query));
+    found->partner = if_short_enough(search_.find_beside(found->best, query));
   return found;
 }
 

@@ -31,6 +31,8 @@ class DetourSearch {
   double cost_per_price() const { return cost_per_price_; }
   // Null if no price touches the default route or the `planned` paths, which may be null.
   std::optional<Detours> find(NodeIndex egress, const PathGroup* planned);
+  // With no search, and so no `best`.
+  std::optional<Detours> default_route_to(NodeIndex egress) const;
 
  private:
   bool meets_price(const PathGroup& planned) const;

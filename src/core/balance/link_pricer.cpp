@@ -18,17 +18,24 @@ constexpr double kBandBelow = 0.03;
 constexpr double kDeviationsOfDoubt = 2.5;
 constexpr std::size_t kSamplesToFall = 4;
 
-// A gain of 1 would be exact if all of the load could move, and no other link on its way had a price. It
-// grows while steps achieve little.
+// A step is a gain times the logarithm of the load over its aim. A gain of 1 would be exact if all of the
+// load could move, and no other link on its way had a price. Later steps go by what the last one achieved,
+// and aim to remove only a part of the error, since other links are moving the same flows.
 constexpr double kFirstGain = 1;
 constexpr double kLeastGain = 0.5;
 constexpr double kMostGain = 32;
 constexpr double kGainGrowth = 2;
 constexpr double kGainCut = 3;
-constexpr double kLargestStep = 1;
+constexpr double kPartToRemove = 0.6;
+constexpr double kLargestRise = 1;
+// A link that still drops nothing is in no hurry, and what it sheds at once may overwhelm a smaller one.
+constexpr double kUrgentLoad = 0.98;
+constexpr double kLargestCalmRise = 0.25;
 // A price that is too high costs a little delay, and one that is too low loses packets. So it falls gingerly.
 constexpr double kFirstFall = 0.1;
 constexpr double kFallGrowth = 1.5;
+constexpr double kLargestFall = 0.25;
+constexpr double kLargestFallPerPrice = 0.1;
 // Steps further apart than this have different causes.
 constexpr Duration kStepMemory = 4s;
 constexpr Duration kLeastPatience = 500ms;
@@ -39,7 +46,7 @@ constexpr Duration kMostPatience = 30s;
 bool LinkPricer::note(const LinkReading& reading, Instant now) {
   if (now < last_step_ + kAnswerTime) return false;
   if (samples_.size() > kMostSamples) samples_.pop_front();
-  samples_.push_back({now, reading.offered_bytes});
+  samples_.push_back({now, reading.offered_bytes, reading.refused_bytes});
   std::optional<double> load = load_if_too_high(reading.rate);
   if (!load) load = load_if_too_low(reading.rate, now);
   return load && step(*load, now);
@@ -81,26 +88,35 @@ std::optional<double> LinkPricer::load_if_too_low(double rate, Instant now) cons
   return std::nullopt;
 }
 
+void LinkPricer::adapt(double error, Instant now) {
+  const bool is_related = now < last_step_ + kStepMemory + patience_;
+  const bool falls_again = error < 0 && last_error_ < 0;
+  if (is_related) {
+    const double answer = std::max((last_error_ - error) / last_change_, 1 / kMostGain * kPartToRemove);
+    gain_ = std::max(std::clamp(kPartToRemove / answer, gain_ / kGainCut, gain_ * kGainGrowth), kLeastGain);
+  } else {
+    gain_ = kFirstGain;
+  }
+  const double fall_limit = kLargestFall + kLargestFallPerPrice * price();
+  largest_fall_ = is_related && falls_again ? std::min(largest_fall_ * kFallGrowth, fall_limit) : kFirstFall;
+  if (price() > kPriceWhenFull) largest_fall_ = fall_limit;
+  // A fall that had to be undone may have let one large flow back, and so may the next.
+  if (is_related && last_error_ < 0 && error > 0)
+    patience_ = std::clamp(2 * patience_, kLeastPatience, kMostPatience);
+  if (falls_again) patience_ /= 2;
+}
+
 bool LinkPricer::step(double load, Instant now) {
   const double error = std::log(std::max(load, 0.01) / load_aimed_at(price()));
-  if (error > 0 && price() >= kHighestPrice) return false;
-  const bool is_related = now < last_step_ + kStepMemory + patience_;
-  const bool turns = error * last_error_ < 0;
-  if (!is_related) {
-    gain_ = kFirstGain;
-  } else if (turns) {
-    gain_ = std::max(gain_ / kGainCut, kLeastGain);
-  } else if (error / last_error_ > 0.5) {
-    gain_ = std::min(gain_ * kGainGrowth, kMostGain);
-  }
-  largest_fall_ =
-      is_related && !turns && error < 0 ? std::min(largest_fall_ * kFallGrowth, kLargestStep) : kFirstFall;
-  // A fall that had to be undone may have let one large flow back, and so may the next.
-  if (is_related && turns && error > 0) patience_ = std::clamp(2 * patience_, kLeastPatience, kMostPatience);
-  if (!turns && error < 0) patience_ /= 2;
-
-  const double wanted = price() + std::clamp(gain_ * error, -largest_fall_, kLargestStep);
-  steps_ = std::lround(std::clamp(wanted, 0.0, kHighestPrice) * LinkPrice::kStepsPerUnit);
+  // The rate may be wrong, and only real loss may thin a disjoint pair.
+  const double highest = samples_.back().refused_bytes > samples_.front().refused_bytes
+                             ? kHighestPrice
+                             : std::max(kPriceWhenFull, price());
+  if (error > 0 && price() >= highest) return false;
+  adapt(error, now);
+  last_change_ =
+      std::clamp(gain_ * error, -largest_fall_, load > kUrgentLoad ? kLargestRise : kLargestCalmRise);
+  steps_ = std::lround(std::clamp(price() + last_change_, 0.0, highest) * LinkPrice::kStepsPerUnit);
   fullness_percent_ = std::lround(std::clamp(100 * load, 0.0, 255.0));
   last_error_ = error;
   last_step_ = now;

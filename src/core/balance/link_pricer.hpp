@@ -12,7 +12,8 @@ namespace plantain {
 
 struct LinkReading {
   double offered_bytes = 0;  // Since any time: sent, queued or refused.
-  double rate = 0;           // In bytes a second.
+  double refused_bytes = 0;
+  double rate = 0;  // In bytes a second.
 };
 
 class LinkPricer {
@@ -29,6 +30,7 @@ class LinkPricer {
   struct Sample {
     Instant at;
     double offered_bytes;
+    double refused_bytes;
   };
   struct Load {
     double share;  // Of the link's rate.
@@ -39,6 +41,7 @@ class LinkPricer {
   Load load_between(std::size_t first, std::size_t last, double rate) const;
   std::optional<double> load_if_too_high(double rate) const;
   std::optional<double> load_if_too_low(double rate, Instant now) const;
+  void adapt(double error, Instant now);
   bool step(double load, Instant now);
 
   std::deque<Sample> samples_;  // Since sources have answered the last step.
@@ -47,6 +50,7 @@ class LinkPricer {
 
   Instant last_step_ = Instant::min();
   double last_error_ = 0;
+  double last_change_ = 0;
   double gain_ = 0;
   double largest_fall_ = 0;
   Duration patience_{};  // After a step, before the price may fall.

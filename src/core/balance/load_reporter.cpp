@@ -14,6 +14,7 @@ LinkReading reading_of(const PortSettings& port, const LinkFigures& figures) {
   return {
       static_cast<double>(figures.events(LinkEvent::kBytesSent) + figures.events(LinkEvent::kBytesRefused) +
                           figures.gauges(LinkGauge::kQueuedBytes)),
+      static_cast<double>(figures.events(LinkEvent::kBytesRefused)),
       configured > 0 && learnt > 0 ? std::min(configured, learnt) : std::max(configured, learnt)};
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "core/balance/price_scale.hpp"
 #include "core/paths/flow_shares.hpp"
@@ -15,38 +16,49 @@ constexpr double kLeastPairShare = 0.055;
 
 // A path, or a pair of them.
 struct Choice {
-  double usual_share = 0;  // In any unit.
+  double usual_share = 0;
   double price = 0;
   double length = 0;
+  double avoided_price = 0;  // Of the usual choices' links that it does not take, in the mean.
 };
 using Choices = absl::InlinedVector<Choice, kMostOffers>;
 
-// The usual choices keep exp(-price) of their weight. Another gets weight as far as it is cheaper than they
-// are together. Those others have the weight of the best of them, so that finding one more moves little.
+// Every choice keeps exp(-price) of its weight, so a link's load answers its price about alike wherever it
+// is. One that is not usual has weight as far as it avoids a price. Together those have the weight of the
+// best of them, so that finding one more moves little.
 Shares split(const Choices& choices) {
-  double usual_total = 0;
-  double cheapest = choices.front().price;
-  for (const Choice& choice : choices) {
-    usual_total += choice.usual_share;
-    cheapest = std::min(cheapest, choice.price);
-  }
+  const double cheapest = std::ranges::min(choices, {}, &Choice::price).price;
   Shares shares;
   double usual = 0;
-  for (const Choice& choice : choices)
-    usual += shares.emplace_back(choice.usual_share / usual_total * std::exp(cheapest - choice.price));
-
-  Shares gains;
-  double total_gain = 0;
+  double others = 0;
+  double best_other = 0;
   for (const Choice& choice : choices) {
-    const double gain = choice.usual_share > 0 ? 0 : std::max(std::exp(cheapest - choice.price) - usual, 0.0);
-    total_gain += gains.emplace_back(gain * std::exp(-choice.length));
+    if (choice.usual_share > 0) {
+      usual += shares.emplace_back(choice.usual_share * std::exp(cheapest - choice.price));
+    } else {
+      const double appeal = -std::expm1(-std::max(choice.avoided_price, 0.0));
+      others += shares.emplace_back(appeal * std::exp(cheapest - choice.price - choice.length));
+      best_other = std::max(best_other, shares.back());
+    }
   }
-  const double best_gain = *std::max_element(gains.begin(), gains.end());
   for (std::size_t index = 0; index < shares.size(); ++index) {
-    if (total_gain > 0) shares[index] += best_gain * gains[index] / total_gain;
-    shares[index] /= usual + best_gain;
+    if (choices[index].usual_share == 0 && others > 0) shares[index] *= best_other / others;
+    shares[index] /= usual + best_other;
   }
   return shares;
+}
+
+// `usual` is in any unit.
+Shares split_among_paths(std::span<const Offer> offers, const Shares& usual) {
+  const double total = std::accumulate(usual.begin(), usual.end(), 0.0);
+  Choices choices;
+  for (std::size_t path = 0; path < offers.size(); ++path) {
+    Choice& choice =
+        choices.emplace_back(Choice{usual[path] / total, offers[path].price, offers[path].length});
+    for (std::size_t other = 0; other < offers.size(); ++other)
+      choice.avoided_price += usual[other] / total * (offers[other].price - offers[other].common_price[path]);
+  }
+  return split(choices);
 }
 
 double floor_of(const Offer& offer) {
@@ -58,20 +70,25 @@ double floor_of(const Offer& offer) {
 Shares pair_floors(std::span<const Offer> offers) {
   Choices pairs;
   absl::InlinedVector<std::pair<std::size_t, std::size_t>, kMostOffers> members;
-  double planned_length = 0;
-  for (const Offer& offer : offers) planned_length += offer.in_planned_pair ? offer.length : 0;
+  absl::InlinedVector<const Offer*, 2> planned;
+  for (const Offer& offer : offers) {
+    if (offer.in_planned_pair) planned.push_back(&offer);
+  }
+  Shares floors(offers.size());
+  if (planned.size() != 2) return floors;
   for (std::size_t a = 0; a < offers.size(); ++a) {
     for (std::size_t b = a + 1; b < offers.size(); ++b) {
       if ((offers[a].disjoint_from >> b & 1U) == 0) continue;
-      pairs.push_back({offers[a].in_planned_pair && offers[b].in_planned_pair ? 1.0 : 0.0,
-                       offers[a].price + offers[b].price,
-                       std::max(offers[a].length + offers[b].length - planned_length, 0.0)});
+      Choice pair{
+          offers[a].in_planned_pair && offers[b].in_planned_pair ? 1.0 : 0.0,
+          offers[a].price + offers[b].price,
+          std::max(offers[a].length + offers[b].length - planned[0]->length - planned[1]->length, 0.0)};
+      for (const Offer* path : planned)
+        pair.avoided_price += path->price - path->common_price[a] - path->common_price[b];
+      pairs.push_back(pair);
       members.emplace_back(a, b);
     }
   }
-  Shares floors(offers.size());
-  if (std::none_of(pairs.begin(), pairs.end(), [](const Choice& pair) { return pair.usual_share > 0; }))
-    return floors;
   const Shares shares = split(pairs);
   for (std::size_t pair = 0; pair < pairs.size(); ++pair) {
     for (const std::size_t path : {members[pair].first, members[pair].second})
@@ -83,24 +100,20 @@ Shares pair_floors(std::span<const Offer> offers) {
 }  // namespace
 
 Shares transit_shares(std::span<const Offer> offers) {
-  Choices choices;
-  for (const Offer& offer : offers)
-    choices.push_back({offer.is_default ? 1.0 : 0.0, offer.price, offer.length});
-  return split(choices);
+  Shares usual(offers.size());
+  usual[0] = 1;
+  return split_among_paths(offers, usual);
 }
 
 Shares own_shares(std::span<const Offer> offers) {
-  Choices choices;
-  bool is_planned = false;
-  for (const Offer& offer : offers) {
-    const double above_floor = offer.planned_share - (offer.in_planned_pair ? kPairShare : 0);
-    choices.push_back({std::max(above_floor, 0.0), offer.price, offer.length});
-    is_planned |= above_floor > 0;
-  }
+  Shares above_floor;
+  for (const Offer& offer : offers)
+    above_floor.push_back(std::max(offer.planned_share - (offer.in_planned_pair ? kPairShare : 0), 0.0));
+  const bool is_planned = std::ranges::any_of(above_floor, [](double share) { return share > 0; });
   Shares shares = pair_floors(offers);
   double left = 1;
   for (const double floor : shares) left -= floor;
-  const Shares free_shares = is_planned ? split(choices) : transit_shares(offers);
+  const Shares free_shares = is_planned ? split_among_paths(offers, above_floor) : transit_shares(offers);
   for (std::size_t path = 0; path < shares.size(); ++path) shares[path] += left * free_shares[path];
   return shares;
 }

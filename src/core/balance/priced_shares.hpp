@@ -18,13 +18,13 @@ struct Offer {
   double length = 0;         // What it costs more than the default route, in units of price.
   double planned_share = 0;  // Of this router's own flows, at no price.
   bool in_planned_pair = false;
-  bool is_default = false;
-  std::uint16_t disjoint_from = 0;  // A bit for each offer.
+  std::uint16_t disjoint_from = 0;                 // A bit for each offer.
+  std::array<double, kMostOffers> common_price{};  // By offer: of the links that both take.
 };
 
 using Shares = absl::InlinedVector<double, kMostOffers>;
 
-// For flows that entered the network at another router. Exactly one offer is the default route.
+// For flows that entered the network at another router. The first offer is the default route.
 Shares transit_shares(std::span<const Offer> offers);
 // If a pair is planned, every set of paths that leaves no two disjoint ones has at least a quarter of the
 // flows, or a twentieth where a link is full.

@@ -1,5 +1,7 @@
 #include "core/balance/steered_set.hpp"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -8,6 +10,7 @@ namespace {
 
 // In units of price. A path that is barely better would take flows from its equals for nothing.
 constexpr double kWorthHaving = 0.05;
+constexpr double kRiseWorthSearching = 0.2;
 constexpr double kNoWay = std::numeric_limits<double>::infinity();
 
 // Cost and price together, in units of price.
@@ -77,23 +80,42 @@ void SteeredSet::consider(const Detours& found, SteeringContext& context) {
   const std::size_t route = hold(found.default_route, context);
   is_edited_ |= !held_[route].was_default;
   for (std::size_t index = 0; index < held_.size(); ++index) held_[index].was_default = index == route;
+  if (found.best.empty()) return;
 
-  Shares burdens;
-  double best_pair = kNoWay;
-  for (const Candidate& path : held_) {
-    const double own = burden(path.edges, path.cost, context);
-    for (std::size_t other = 0; other < burdens.size(); ++other) {
-      if ((path.disjoint_from >> other & 1U) != 0) best_pair = std::min(best_pair, own + burdens[other]);
-    }
-    burdens.push_back(own);
-  }
+  const Burdens held = burdens(context);
   const auto burden_of = [&](const EdgePath& path) {
     return burden(path, clean_cost(*context.views[kLatest], path), context);
   };
-  const bool has_better_pair = burden_of(found.best) + burden_of(found.partner) + kWorthHaving < best_pair;
+  const bool has_better_pair =
+      burden_of(found.best) + burden_of(found.partner) + kWorthHaving < held.best_pair;
   if (has_better_pair) hold(found.partner, context);
-  if (has_better_pair || burden_of(found.best) + kWorthHaving < std::ranges::min(burdens))
-    hold(found.best, context);
+  if (has_better_pair || burden_of(found.best) + kWorthHaving < held.best_path) hold(found.best, context);
+  least_burdens_ = {};
+  wants_search_ = false;
+  is_edited_ = true;
+}
+
+SteeredSet::Burdens SteeredSet::burdens(const SteeringContext& context) const {
+  Burdens best;
+  Shares each;
+  for (const Candidate& path : held_) {
+    const double own = burden(path.edges, path.cost, context);
+    best.best_path = std::min(best.best_path, own);
+    for (std::size_t other = 0; other < each.size() && status_ == PairStatus::kFound; ++other) {
+      if ((path.disjoint_from >> other & 1U) != 0)
+        best.best_pair = std::min(best.best_pair, own + each[other]);
+    }
+    each.push_back(own);
+  }
+  return best;
+}
+
+void SteeredSet::note_burdens(const SteeringContext& context) {
+  const Burdens now = burdens(context);
+  for (const auto part : {&Burdens::best_path, &Burdens::best_pair}) {
+    wants_search_ |= now.*part > least_burdens_.*part + kRiseWorthSearching;
+    least_burdens_.*part = std::min(least_burdens_.*part, now.*part);
+  }
 }
 
 bool SteeredSet::recheck(const SteeringContext& context) {
@@ -103,6 +125,7 @@ bool SteeredSet::recheck(const SteeringContext& context) {
     if (context.views[kSettled] != context.views[kLatest] &&
         path.carriable_cost(kSettled, context) == kUnusable)
       cost = kUnusable;
+    wants_search_ |= path.was_default && cost > path.cost;
     changed |= std::exchange(path.cost, cost) != cost;
   }
   is_edited_ |= changed;
@@ -127,10 +150,13 @@ SteeredSet::Division SteeredSet::divide(Indexes carriers, const SteeringContext&
     Offer offer{.price = path.price,
                 .length = static_cast<double>(path.cost - held_[carriers[0]].cost) / context.cost_per_price,
                 .planned_share = path.planned_share,
-                .in_planned_pair = path.in_planned_pair,
-                .is_default = offers.empty()};
-    for (const EdgeIndex edge : path.edges)
-      offer.dearest_link = std::max<double>(offer.dearest_link, (*context.prices)[edge]);
+                .in_planned_pair = path.in_planned_pair};
+    for (const EdgeIndex edge : path.edges) {
+      const double price = (*context.prices)[edge];
+      offer.dearest_link = std::max(offer.dearest_link, price);
+      for (std::size_t other = 0; other < carriers.size() && price > 0; ++other)
+        offer.common_price[other] += absl::c_linear_search(held_[carriers[other]].edges, edge) ? price : 0;
+    }
     for (std::size_t other = 0; other < carriers.size(); ++other)
       offer.disjoint_from |= (path.disjoint_from >> carriers[other] & 1U) << other;
     offers.push_back(offer);
@@ -164,6 +190,7 @@ bool SteeredSet::share(const SteeringContext& context) {
     meets_price_ |= price > 0 && (path.planned_share > 0 || path.was_default);
   }
   if (!is_news) return false;
+  note_burdens(context);
   const Indexes carriers = usable();
   if (!meets_price_ || carriers.size() < 2) return std::exchange(group_, nullptr) != nullptr;
 

@@ -1,6 +1,7 @@
 // The paths to one egress whose flows meet a price: the planned ones, the default route and detours.
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <vector>
 
@@ -25,7 +26,7 @@ class SteeredSet {
   void follow_plan(const PathGroup* planned, SteeringContext& context);
   // Takes those that are better than what it has.
   void consider(const Detours& found, SteeringContext& context);
-  // Strikes out what is not carriable. Returns whether any path has come or gone.
+  // Strikes out what is not carriable. Returns whether any path has come, gone or changed its cost.
   bool recheck(const SteeringContext& context);
   // Divides the flows anew, if paths or prices have changed. Returns whether group() has.
   bool share(const SteeringContext& context);
@@ -34,6 +35,9 @@ class SteeredSet {
   // Null while the plan serves as it is.
   const std::shared_ptr<const PathGroup>& group() const { return group_; }
   bool meets_price() const { return meets_price_; }
+  // Whether its best paths have become dearer since the last search, or the default route has gone. Any other
+  // search would move flows that are well where they are.
+  bool wants_search() const { return wants_search_; }
 
  private:
   struct Candidate : HeldPath {
@@ -51,6 +55,14 @@ class SteeredSet {
     Shares transit;
   };
 
+  // Cost and price together, in units of price.
+  struct Burdens {
+    double best_path = std::numeric_limits<double>::infinity();
+    double best_pair = std::numeric_limits<double>::infinity();
+  };
+
+  Burdens burdens(const SteeringContext& context) const;
+  void note_burdens(const SteeringContext& context);
   std::size_t hold(const EdgePath& path, SteeringContext& context);
   void drop_worst(SteeringContext& context);
   Indexes usable() const;
@@ -66,6 +78,8 @@ class SteeredSet {
   std::shared_ptr<const PathGroup> group_;
   bool is_edited_ = true;
   bool meets_price_ = true;
+  Burdens least_burdens_;  // Since the last search.
+  bool wants_search_ = false;
 };
 
 }  // namespace plantain

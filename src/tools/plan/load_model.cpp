@@ -190,8 +190,11 @@ struct LoadModel::State {
       LoadReport report;
       for (EdgeIndex edge = graph->shape->first_edge(node); edge < graph->shape->end_edge(node); ++edge) {
         const double bytes = loads[edge] * settings.bytes_per_second * kTickSeconds;
-        offered_bytes[edge] += bytes + chance(random) * std::sqrt(bytes * kBytesOfVariance);
-        changed |= pricers[edge].note({offered_bytes[edge], room_on(edge) * settings.bytes_per_second}, now);
+        LinkReading& reading = readings[edge];
+        reading.rate = room_on(edge) * settings.bytes_per_second;
+        reading.offered_bytes += bytes + chance(random) * std::sqrt(bytes * kBytesOfVariance);
+        reading.refused_bytes += std::max(bytes - kPacedShare * reading.rate * kTickSeconds, 0.0);
+        changed |= pricers[edge].note(reading, now);
         if (pricers[edge].has_price())
           report.push_back(pricers[edge].price_for(graph->shape->edges()[edge].port));
       }
@@ -213,7 +216,7 @@ struct LoadModel::State {
   double default_cost = 0;
   double load = 1;
   std::vector<double> loads;
-  std::vector<double> offered_bytes;
+  std::vector<LinkReading> readings;
   std::vector<LinkPricer> pricers;
   std::deque<std::vector<std::pair<RouterId, LoadReport>>> reports_on_their_way;
   std::mt19937_64 random{1};
@@ -236,7 +239,7 @@ LoadModel::LoadModel(GraphPtr graph, std::vector<double> capacities, const Traff
   state.default_cost = state.total_cost();
   for (EdgeIndex edge = 0; edge < state.loads.size(); ++edge)
     state.full_scale = std::max(state.full_scale, state.loads[edge] / state.capacities[edge]);
-  state.offered_bytes.resize(state.loads.size());
+  state.readings.resize(state.loads.size());
   state.pricers.resize(state.loads.size());
   state.reports_on_their_way.resize(settings.report_ticks);
 
