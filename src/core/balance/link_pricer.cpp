@@ -29,7 +29,7 @@ constexpr double kGainCut = 3;
 constexpr double kPartToRemove = 0.6;
 constexpr double kLargestRise = 1;
 // A link that still drops nothing is in no hurry, and what it sheds at once may overwhelm a smaller one.
-constexpr double kUrgentLoad = 0.98;
+constexpr double kUrgentLoad = 0.95;
 constexpr double kLargestCalmRise = 0.25;
 // A price that is too high costs a little delay, and one that is too low loses packets. So it falls gingerly.
 constexpr double kFirstFall = 0.1;

@@ -1,7 +1,5 @@
 #include "core/balance/load_reporter.hpp"
 
-#include <algorithm>
-
 namespace plantain {
 namespace {
 
@@ -9,20 +7,16 @@ namespace {
 constexpr Duration kShortestInterval = LinkPricer::kInterval * 9 / 10;
 
 LinkReading reading_of(const PortSettings& port, const LinkFigures& figures) {
-  const double configured = port.capacity_mbps * 1e6 / 8;
-  const auto learnt = static_cast<double>(figures.gauges(LinkGauge::kLearntBytesPerSecond));
-  return {
-      static_cast<double>(figures.events(LinkEvent::kBytesSent) + figures.events(LinkEvent::kBytesRefused) +
-                          figures.gauges(LinkGauge::kQueuedBytes)),
-      static_cast<double>(figures.events(LinkEvent::kBytesRefused)),
-      configured > 0 && learnt > 0 ? std::min(configured, learnt) : std::max(configured, learnt)};
+  const std::uint64_t refused = figures.events(LinkEvent::kBytesRefused);
+  const std::uint64_t taken = figures.events(LinkEvent::kBytesSent) + figures.gauges(LinkGauge::kQueuedBytes);
+  return {static_cast<double>(taken + refused), static_cast<double>(refused),
+          figures.rate(port.capacity_mbps)};
 }
 
 }  // namespace
 
-std::optional<LoadReport> LoadReporter::advance(std::span<const PortSettings> ports, Figures figures_of,
-                                                Instant now) {
-  if (now < next_reading_) return std::nullopt;
+bool LoadReporter::advance(std::span<const PortSettings> ports, Figures figures_of, Instant now) {
+  if (now < next_reading_) return false;
   next_reading_ = now + kShortestInterval;
   bool changed = false;
   absl::btree_map<PortNumber, LinkPricer> gone = std::exchange(pricers_, {});
@@ -33,13 +27,12 @@ std::optional<LoadReport> LoadReporter::advance(std::span<const PortSettings> po
     changed |= pricers_[port.number].note(reading, now);
   }
   for (const auto& [port, pricer] : gone) changed |= pricer.has_price();
-  if (!changed) return std::nullopt;
-  LoadReport report;
+  if (!changed) return false;
+  report_.clear();
   for (const auto& [port, pricer] : pricers_) {
-    if (pricer.has_price()) report.push_back(pricer.price_for(port));
+    if (pricer.has_price()) report_.push_back(pricer.price_for(port));
   }
-  has_prices_ = !report.empty();
-  return report;
+  return true;
 }
 
 }  // namespace plantain

@@ -14,15 +14,16 @@ class LoadReporter {
  public:
   using Figures = absl::FunctionRef<LinkFigures(PortNumber)>;
 
-  // Call it at least every LinkPricer::kInterval. Returns the report, if it has changed.
-  std::optional<LoadReport> advance(std::span<const PortSettings> ports, Figures figures_of, Instant now);
+  // Call it at least every LinkPricer::kInterval. Returns whether the report has changed.
+  bool advance(std::span<const PortSettings> ports, Figures figures_of, Instant now);
+  const LoadReport& report() const { return report_; }
   // Only a link that has a price is worth waking for.
-  Instant next_wake() const { return has_prices_ ? next_reading_ : kNever; }
+  Instant next_wake() const { return report_.empty() ? kNever : next_reading_; }
 
  private:
   absl::btree_map<PortNumber, LinkPricer> pricers_;  // For the ports whose rate is known.
   Instant next_reading_{};
-  bool has_prices_ = false;
+  LoadReport report_;
 };
 
 }  // namespace plantain

@@ -9,6 +9,6 @@ inline constexpr double kHighestPrice = 16;
 inline constexpr double kPriceWhenFull = 11.5;
 
 // As a share of the link's rate.
-constexpr double load_aimed_at(double price) { return 0.82 + 0.013 * price; }
+constexpr double load_aimed_at(double price) { return 0.8 + 0.0125 * price; }
 
 }  // namespace plantain

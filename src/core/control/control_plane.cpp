@@ -51,8 +51,7 @@ struct ControlPlane::Parts {
 
   void price_links(Instant now) {
     const auto figures_of = [this](PortNumber port) { return shell.link_figures(port); };
-    if (const auto report = load.advance(link_state.settings().ports, figures_of, now))
-      link_state.report_load(*report);
+    if (load.advance(link_state.settings().ports, figures_of, now)) link_state.report_load(load.report());
   }
 
   void read(AdvertKey key, Instant now) {
@@ -173,6 +172,8 @@ std::vector<PortReport> ControlPlane::ports() const {
 void ControlPlane::for_each_advert(const std::function<void(const Advert&)>& visit) const {
   for (const auto& [key, advert] : parts_->link_state.database().adverts()) visit(advert);
 }
+
+LoadReport ControlPlane::load_report() const { return parts_->load.report(); }
 
 std::uint64_t ControlPlane::database_digest() const { return parts_->link_state.database().digest(); }
 

@@ -15,6 +15,7 @@
 #include "core/linkstate/shell.hpp"
 #include "core/paths/path_keeper.hpp"
 #include "core/routing/route_tree.hpp"
+#include "core/wire/load_report.hpp"
 
 namespace plantain {
 
@@ -62,6 +63,8 @@ class ControlPlane {
   const RouterSettings& settings() const;
   std::vector<PortReport> ports() const;
   void for_each_advert(const std::function<void(const Advert&)>& visit) const;
+  // The prices of this router's links.
+  LoadReport load_report() const;
   // Equal in two routers when their databases are.
   std::uint64_t database_digest() const;
   // True when no link is syncing, no change waits to be installed and no path search is due.

@@ -14,6 +14,12 @@ std::string_view to_string(LinkEvent event) {
                  "queue_marks", "quiet_spells", "size_reductions", "bytes_refused");
 }
 
+double LinkFigures::rate(double configured_mbps) const {
+  const double configured = configured_mbps * 1e6 / 8;
+  const auto learnt = static_cast<double>(gauges(LinkGauge::kLearntBytesPerSecond));
+  return configured > 0 && learnt > 0 ? std::min(configured, learnt) : std::max(configured, learnt);
+}
+
 void LinkFigures::add(const LinkFigures& other) {
   events.add(other.events);
   for (auto gauge = LinkGauge::kNone; gauge < LinkGauge::kCount; gauge = LinkGauge(raw(gauge) + 1)) {

@@ -55,6 +55,8 @@ struct LinkFigures {
 
   // Another worker's, of the same port.
   void add(const LinkFigures& other);
+  // In bytes a second: `configured_mbps`, or the learnt rate if that is less. 0 if neither is known.
+  double rate(double configured_mbps) const;
 };
 
 }  // namespace plantain

@@ -135,10 +135,11 @@ void read_ports(const TomlTable& top, RouterConfig& config) {
 }
 
 PathSettings read_paths(const TomlValue& value) {
-  const TomlTable table = value.table({"max_paths", "max_stretch"});
+  const TomlTable table = value.table({"max_paths", "max_stretch", "max_detour"});
   PathSettings paths;
   paths.max_paths = table.integer_or("max_paths", paths.max_paths, 2, 8);
   paths.max_stretch = table.number_or("max_stretch", paths.max_stretch, 1, 100);
+  paths.max_detour = table.number_or("max_detour", paths.max_detour, 0, 100);
   return paths;
 }
 

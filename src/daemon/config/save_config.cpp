@@ -99,6 +99,7 @@ void write_paths(TomlWriter& out, const PathSettings& paths) {
   out.section("[paths]");
   out.value("max_paths", paths.max_paths);
   out.value("max_stretch", paths.max_stretch);
+  out.value("max_detour", paths.max_detour);
 }
 
 void write_lab(TomlWriter& out, const LabConfig& lab) {

@@ -27,6 +27,7 @@ Directory::Directory(std::span<const Advert> adverts, const ForwardingTable& tab
       whole.name = part.name;
       whole.withholding = part.withholding;
     }
+    if (advert.key().part == kLoadPart) entry.prices = decode_load_report(part);
     whole.links.insert(whole.links.end(), part.links.begin(), part.links.end());
     if (!whole.withholding)
       whole.prefixes.insert(whole.prefixes.end(), part.prefixes.begin(), part.prefixes.end());

@@ -8,6 +8,7 @@
 
 #include "core/forward/forwarding_table.hpp"
 #include "core/wire/advert.hpp"
+#include "core/wire/load_report.hpp"
 
 namespace plantain {
 
@@ -16,6 +17,7 @@ class Directory {
   struct Entry {
     Sequence sequence{};  // The highest among the parts.
     AdvertContent content;
+    LoadReport prices;
     bool reachable = false;
   };
 

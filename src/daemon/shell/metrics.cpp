@@ -92,6 +92,8 @@ void write_topology(Exposition& out, const HealthSnapshot& health) {
   out.family("destinations", "Reachable routers, by the result of the search for two link-disjoint paths.");
   for (const auto& [status, count] : health.disjoint_pairs())
     out.sample(count, label("disjoint_pair", status));
+  out.family("steered_destinations", "Those whose paths' shares follow the price of a nearly full link.")
+      .sample(health.steered_destinations());
   out.family("adverts_stored_total", "New advertisements, received or made.")
       .sample(health.events.adverts_stored);
   out.family("converged", "1 when no link is syncing and no route or path is still to change.")
@@ -139,6 +141,8 @@ void write_ports(Exposition& out, const HealthSnapshot& health) {
             [&](Port p) { return health.rate_of(p); });
   each_port("link_fullness_ratio", "The share of that rate in use.",
             [&](Port p) { return health.fullness_of(p); });
+  each_port("link_price", "Above 0 while the link is nearly full and asks sources to go round it.",
+            [&](Port p) { return health.price_of(p); });
   out.family("link_events_total", "What the data path has sent, repaired, dropped and marked.");
   for (Port port : health.ports) {
     health.figures_of(port).events.for_each([&](std::string_view event, std::uint64_t count) {

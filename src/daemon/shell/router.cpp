@@ -262,6 +262,7 @@ HealthSnapshot Router::health() {
           .database_digest = plane_.database_digest(),
           .routers = plane_.installed_graph().shape->node_count(),
           .ports = plane_.ports(),
+          .prices = plane_.load_report(),
           .missing_interfaces = interfaces_.missing(),
           .table = plane_.table(),
           .events = events_.counts(),
@@ -281,7 +282,8 @@ TopologySnapshot Router::topology(bool with_prefixes) const {
                             .tree = plane_.route_tree(),
                             .table = customers_.with_policy(*plane_.table())};
   plane_.for_each_advert([&](const Advert& advert) {
-    if (with_prefixes || advert.key().part < kLinkParts) snapshot.adverts.push_back(advert);
+    if (with_prefixes || advert.key().holds_links() || advert.key().part == kLoadPart)
+      snapshot.adverts.push_back(advert);
   });
   return snapshot;
 }

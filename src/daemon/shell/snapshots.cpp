@@ -11,14 +11,24 @@ const LinkFigures& HealthSnapshot::figures_of(const PortReport& port) const {
 }
 
 double HealthSnapshot::rate_of(const PortReport& port) const {
-  const double configured = port.settings.capacity_mbps * 1e6 / 8;
-  const auto learnt = static_cast<double>(figures_of(port).gauges(LinkGauge::kLearntBytesPerSecond));
-  return configured > 0 && learnt > 0 ? std::min(configured, learnt) : std::max(configured, learnt);
+  return figures_of(port).rate(port.settings.capacity_mbps);
 }
 
 double HealthSnapshot::fullness_of(const PortReport& port) const {
   const double rate = rate_of(port);
   return rate > 0 ? static_cast<double>(figures_of(port).gauges(LinkGauge::kSentBytesPerSecond)) / rate : 0;
+}
+
+double HealthSnapshot::price_of(const PortReport& port) const {
+  const auto found = std::ranges::find(prices, port.settings.number, &LinkPrice::port);
+  return found != prices.end() ? found->price() : 0;
+}
+
+std::size_t HealthSnapshot::steered_destinations() const {
+  return std::ranges::count_if(reachable_routers(), [this](RouterId id) {
+    const PathGroup* group = table->paths ? table->paths->group(id) : nullptr;
+    return group != nullptr && group->is_steered();
+  });
 }
 
 std::uint64_t HealthSnapshot::link_buffer_bytes() const {

@@ -9,6 +9,7 @@
 
 #include "core/linkstate/port_report.hpp"
 #include "core/routing/route_tree.hpp"
+#include "core/wire/load_report.hpp"
 #include "daemon/shell/convergence.hpp"
 #include "daemon/shell/event_log.hpp"
 #include "runtime/data_plane.hpp"
@@ -25,6 +26,7 @@ struct HealthSnapshot {
   std::uint64_t database_digest = 0;
   std::size_t routers = 0;
   std::vector<PortReport> ports;
+  LoadReport prices;
   std::set<PortNumber> missing_interfaces;
   std::shared_ptr<const ForwardingTable> table;
 
@@ -44,11 +46,14 @@ struct HealthSnapshot {
   double rate_of(const PortReport& port) const;
   // The share of that rate that is in use, or 0.
   double fullness_of(const PortReport& port) const;
+  double price_of(const PortReport& port) const;
   std::uint64_t link_buffer_bytes() const;
   // With this router.
   std::vector<RouterId> reachable_routers() const;
   // How many reachable routers have each PairStatus. Empty in a legacy router.
   std::map<std::string, std::size_t> disjoint_pairs() const;
+  // Those whose shares follow some link's price.
+  std::size_t steered_destinations() const;
 };
 
 struct TopologySnapshot {

@@ -35,7 +35,7 @@ std::string_view explain(PairStatus status) {
     case PairStatus::kUndecided:
       return "the search for two link-disjoint paths has not finished";
     case PairStatus::kLegacyEgress:
-      return "it is a legacy router, so packets take the default route";
+      return "it is a legacy router, so packets take the default route unless that is nearly full";
   }
   return {};
 }
@@ -122,10 +122,30 @@ json TopologyViews::hops(std::span<const PathHop> hops) const {
   return result;
 }
 
+json TopologyViews::priced_links(std::span<const PathHop> hops) const {
+  json links = json::array();
+  for (const PathHop& hop : hops) {
+    const auto entry = directory_.entries().find(hop.router);
+    if (entry == directory_.entries().end()) continue;
+    for (const LinkPrice& link : entry->second.prices) {
+      if (link.port != hop.port) continue;
+      links.push_back({{"router", directory_.label(hop.router)},
+                       {"port", raw(link.port)},
+                       {"price", link.price()},
+                       {"offered", link.fullness_percent / 100.0}});
+    }
+  }
+  return links;
+}
+
 json TopologyViews::explicit_path(const PathInfo& path) const {
   return {{"hops", hops(path.hops)},
           {"cost", path.cost},
           {"share", path.share},
+          {"planned_share", path.planned_share},
+          {"transit_share", path.transit_share},
+          {"price", path.price},
+          {"priced_links", priced_links(path.hops)},
           {"disjoint", path.in_pair},
           {"path_id", fmt::format("{:02x}", fmt::join(path.id, ""))}};
 }

@@ -35,6 +35,7 @@ class TopologyViews {
   // Null if the router is unreachable.
   nlohmann::json default_route(RouterId id) const;
   nlohmann::json hops(std::span<const PathHop> hops) const;
+  nlohmann::json priced_links(std::span<const PathHop> hops) const;
   nlohmann::json explicit_path(const PathInfo& path) const;
   std::pair<std::string_view, std::string_view> pair_status(RouterId id) const;
 

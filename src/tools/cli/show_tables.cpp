@@ -29,6 +29,29 @@ std::string route_line(const Json& route, const Json& destination) {
                      route.at("last_resort").get<bool>() ? ", over a drained or unhealthy link" : "");
 }
 
+// Empty unless some link on the paths is nearly full.
+std::string price_lines(const Json& paths) {
+  TextTable table({"PATH", "PLANNED (%)", "NOW (%)", "OF TRANSIT (%)", "PRICE",
+                   "NEARLY FULL (router:port, offered when priced)"});
+  bool has_price = false;
+  for (std::size_t i = 0; i < paths.size(); ++i) {
+    const Json& path = paths[i];
+    const auto share = [&](const char* key) { return fmt::format("{:.1f}", 100 * path.value(key, 0.0)); };
+    std::vector<std::string> links;
+    for (const Json& link : path.value("priced_links", Json::array())) {
+      links.push_back(fmt::format("{}:{} {:.0f}%", router_name(link.at("router")), cell(link.at("port")),
+                                  100 * link.at("offered").get<double>()));
+    }
+    has_price |= !links.empty();
+    table.add_row({cell(i + 1), share("planned_share"), share("share"), share("transit_share"),
+                   fmt::format("{:.2f}", path.value("price", 0.0)),
+                   links.empty() ? "-" : fmt::to_string(fmt::join(links, ", "))});
+  }
+  return has_price
+             ? "shares follow load: each unit of price divides a path's weight by 2.7\n" + table.to_string()
+             : "";
+}
+
 std::string next_router(const Json& route) {
   const Json& hops = route.at("default_route").at("hops");
   return router_name(hops.size() > 1 ? hops[1].at("router") : route.at("destination"));
@@ -170,9 +193,10 @@ std::string paths_details(const Json& destination) {
                    cell(path.at("cost")), cell(path.at("disjoint")), cell(path.at("path_id")),
                    hop_list(path.at("hops"), name)});
   }
-  return fmt::format("{} explicit {} to {}: {}\n{}{}", paths.size(), paths.size() == 1 ? "path" : "paths",
+  return fmt::format("{} explicit {} to {}: {}\n{}{}{}", paths.size(), paths.size() == 1 ? "path" : "paths",
                      name, cell(destination.at("reason")), paths.empty() ? "" : table.to_string(),
-                     route_line(destination.at("default_route"), destination.at("destination")));
+                     route_line(destination.at("default_route"), destination.at("destination")),
+                     price_lines(paths));
 }
 
 }  // namespace plantain
