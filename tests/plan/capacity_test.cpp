@@ -36,7 +36,7 @@ RolloutPlan plan_for(const Topology& topology, const std::vector<RouterIndex>& u
 
 double gain(const Topology& topology, const std::vector<RouterIndex>& upgraded, RouterIndex from,
             RouterIndex to) {
-  return plan_for(topology, upgraded, {{from, to, 1}}).capacity.rollout;
+  return plan_for(topology, upgraded, {{from, to, 1}}).capacity.value().rollout;
 }
 
 auto about(double value) { return ::testing::DoubleNear(value, 0.03 * value); }
@@ -57,7 +57,7 @@ TEST(Capacity, UnequalLinksCarryTheirSumWhereEcmpCarriesTwiceTheLesser) {
   const Topology topology = map_of({{0, 1, 1, 100}, {0, 1, 1, 400}});
   EXPECT_EQ(gain(topology, {}, 0, 1), 1);
   EXPECT_EQ(gain(topology, {1}, 0, 1), 1);
-  const Capacity capacity = plan_for(topology, {0}, {{0, 1, 1}}).capacity;
+  const Capacity capacity = plan_for(topology, {0}, {{0, 1, 1}}).capacity.value();
   EXPECT_THAT(capacity.rollout, about(5));
   EXPECT_THAT(capacity.ecmp, about(2));
   EXPECT_EQ(capacity.steerable, 1);

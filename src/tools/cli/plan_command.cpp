@@ -25,6 +25,7 @@ struct PlanOptions {
   std::string weights;
   std::string order_by = "spreading";
   std::int64_t seed = 1;
+  bool capacity = false;
   bool no_order = false;
   bool json = false;
 };
@@ -116,6 +117,7 @@ ExitCode run(const PlanOptions& options) {
     for (const auto& [pair, pps] : sampled_rates(scenario, kCapacitySamples))
       question.demands.push_back({pair.source, pair.destination, pps});
   }
+  question.wants_capacity = options.capacity || !question.demands.empty() || !question.weights.empty();
   const RolloutPlan plan = plan_rollout(topology, question);
   fmt::print("{}", options.json ? to_json(plan, topology) : to_text(plan, topology));
   return ExitCode::kOk;
@@ -143,6 +145,8 @@ void define(CLI::App& plantain) {
                   "A name and a weight on each line; a pair's traffic is their product")
       ->type_name("FILE")
       ->excludes("--demands");
+  command.add_flag("--capacity", options->capacity,
+                   "Say how much the rollout carries, even with no traffic given");
   command.add_option("--seed", options->seed, "Draws --upgraded as a scenario does, and the random orders")
       ->check(CLI::Range(std::int64_t{0}, kLargestSeed).description(""))
       ->capture_default_str();

@@ -17,6 +17,19 @@ Json names_of(std::span<const NodeIndex> routers, const Topology& topology) {
   return names;
 }
 
+Json json_of(const Capacity& capacity, const Topology& topology) {
+  Json links = Json::array();
+  for (const FullLink& link : capacity.fullest) {
+    links.push_back({{"from", topology.routers()[link.from].name},
+                     {"to", topology.routers()[link.to].name},
+                     {"fullness", link.fullness}});
+  }
+  return {{"rollout", capacity.rollout},
+          {"ecmp", capacity.ecmp},
+          {"steerable", capacity.steerable},
+          {"full_links", links}};
+}
+
 }  // namespace
 
 std::string to_json(const RolloutPlan& plan, const Topology& topology) {
@@ -32,15 +45,8 @@ std::string to_json(const RolloutPlan& plan, const Topology& topology) {
             {"stuck", Json::array()},
             {"cures", Json::array()},
             {"order", names_of(plan.order, topology)},
-            {"stages", Json::array()},
-            {"capacity",
-             {{"rollout", plan.capacity.rollout},
-              {"ecmp", plan.capacity.ecmp},
-              {"steerable", plan.capacity.steerable},
-              {"full_links", Json::array()}}}};
-  for (const FullLink& link : plan.capacity.fullest)
-    json["capacity"]["full_links"].push_back(
-        {{"from", name(link.from)}, {"to", name(link.to)}, {"fullness", link.fullness}});
+            {"stages", Json::array()}};
+  if (plan.capacity) json["capacity"] = json_of(*plan.capacity, topology);
   for (std::size_t index = 0; index < plan.census.stuck.size(); ++index) {
     const StuckPair& pair = plan.census.stuck[index];
     json["stuck"].push_back({{"from", name(pair.from)},

@@ -10,6 +10,8 @@ namespace plantain {
 namespace {
 
 constexpr std::size_t kShown = 10;
+constexpr std::string_view kCapacityHint =
+    "\nTo see how much traffic it carries, give --demands, --weights or --capacity.\n";
 
 std::string percent(double share) { return fmt::format("{:.2f}%", 100 * share); }
 
@@ -106,7 +108,8 @@ std::string order_text(const RolloutPlan& plan, const Topology& topology) {
 std::string to_text(const RolloutPlan& plan, const Topology& topology) {
   return fmt::format("{} of {} routers upgraded\n", plan.upgraded, topology.routers().size()) +
          census_text(plan.census) + stuck_text(plan, topology) + cures_text(plan.cures.steps, topology) +
-         capacity_text(plan.capacity, topology) + order_text(plan, topology);
+         (plan.capacity ? capacity_text(*plan.capacity, topology) : std::string(kCapacityHint)) +
+         order_text(plan, topology);
 }
 
 }  // namespace plantain

@@ -43,16 +43,17 @@ RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& questi
 
   RolloutPlan plan{upgraded.size(), take_census(graph, upgraded, mesh, traffic)};
   plan.cures = find_cures(graph, plan.census.stuck);
-  const CapacityModel model(topology, graph, traffic, kFineSample);
-  plan.capacity = model.estimate(graph);
+  const bool by_capacity = question.order_by == OrderBy::kCapacity;
+  std::optional<CapacityModel> model;
+  if (question.wants_capacity || by_capacity)
+    plan.capacity = model.emplace(topology, graph, traffic, kFineSample).estimate(graph);
   if (question.order_by == OrderBy::kNothing) return plan;
 
-  const bool by_capacity = question.order_by == OrderBy::kCapacity;
   plan.order = propose_order(graph, mesh, traffic);
   if (by_capacity)
     plan.order = order_by_capacity(graph, {topology, graph, traffic, kRoughSample}, std::move(plan.order));
   plan.stages =
-      compare_with_random(graph, plan.order, mesh, traffic, by_capacity ? &model : nullptr, question.seed);
+      compare_with_random(graph, plan.order, mesh, traffic, by_capacity ? &*model : nullptr, question.seed);
   return plan;
 }
 

@@ -16,7 +16,7 @@ struct RolloutPlan {
   std::size_t upgraded = 0;
   Census census;
   Cures cures;
-  Capacity capacity;
+  std::optional<Capacity> capacity;
   std::vector<NodeIndex> order;
   std::vector<RolloutStage> stages;
 };
@@ -28,6 +28,7 @@ struct RolloutQuestion {
   std::vector<Demand> demands;  // These, or
   std::vector<double> weights;  // these by router, or even traffic.
   std::uint64_t seed = 1;       // For the random orders.
+  bool wants_capacity = false;  // Ordering by it gives it too.
   OrderBy order_by = OrderBy::kSpreading;
 };
 
