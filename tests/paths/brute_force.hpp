@@ -33,7 +33,7 @@ class BruteForce {
       }
       at = edges_[edge].to;
     }
-    return at == to && stretch.empty();
+    return at == to && (stretch.empty() || forwarding_.route(edges_[stretch.front()].from, to) == stretch);
   }
 
   bool are_disjoint(const Route& a, const Route& b) const { return (links_of(a) & links_of(b)).none(); }

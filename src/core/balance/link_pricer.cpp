@@ -28,6 +28,7 @@ constexpr double kGainGrowth = 2;
 constexpr double kGainCut = 3;
 constexpr double kPartToRemove = 0.6;
 constexpr double kLargestRise = 1;
+constexpr double kLargestRisePerPrice = 0.4;
 // A link that still drops nothing is in no hurry, and what it sheds at once may overwhelm a smaller one.
 constexpr double kUrgentLoad = 0.95;
 constexpr double kLargestCalmRise = 0.25;
@@ -115,7 +116,8 @@ bool LinkPricer::step(double load, Instant now) {
   if (error > 0 && price() >= highest) return false;
   adapt(error, now);
   last_change_ =
-      std::clamp(gain_ * error, -largest_fall_, load > kUrgentLoad ? kLargestRise : kLargestCalmRise);
+      std::clamp(gain_ * error, -largest_fall_,
+                 load > kUrgentLoad ? kLargestRise + kLargestRisePerPrice * price() : kLargestCalmRise);
   steps_ = std::lround(std::clamp(price() + last_change_, 0.0, highest) * LinkPrice::kStepsPerUnit);
   fullness_percent_ = std::lround(std::clamp(100 * load, 0.0, 255.0));
   last_error_ = error;

@@ -21,8 +21,13 @@ bool LoadReporter::advance(std::span<const PortSettings> ports, Figures figures_
   bool changed = false;
   absl::btree_map<PortNumber, LinkPricer> gone = std::exchange(pricers_, {});
   for (const PortSettings& port : ports) {
-    const LinkReading reading = reading_of(port, figures_of(port.number));
-    if (reading.rate == 0) continue;
+    LinkReading reading = reading_of(port, figures_of(port.number));
+    if (reading.rate == 0) {
+      const auto known = gone.find(port.number);
+      if (known == gone.end() || !known->second.has_price()) continue;
+      // A learnt rate is forgotten for a moment when it changes, and all flows must not rush back then.
+      reading.rate = kUnpaced;
+    }
     pricers_.insert(gone.extract(port.number));
     changed |= pricers_[port.number].note(reading, now);
   }

@@ -21,7 +21,7 @@ class LoadReporter {
   Instant next_wake() const { return report_.empty() ? kNever : next_reading_; }
 
  private:
-  absl::btree_map<PortNumber, LinkPricer> pricers_;  // For the ports whose rate is known.
+  absl::btree_map<PortNumber, LinkPricer> pricers_;  // For the ports that have a rate or a price.
   Instant next_reading_{};
   LoadReport report_;
 };

@@ -5,10 +5,13 @@
 namespace plantain {
 
 inline constexpr double kHighestPrice = 16;
-// A link that stays dearer than this is full.
-inline constexpr double kPriceWhenFull = 11.5;
+// A link that stays dearer than this is full. Few steps lead here, since only then may a pair's floor give
+// way.
+inline constexpr double kPriceWhenFull = 5;
 
 // As a share of the link's rate.
-constexpr double load_aimed_at(double price) { return 0.8 + 0.0125 * price; }
+constexpr double load_aimed_at(double price) {
+  return price < kPriceWhenFull ? 0.8 + 0.028 * price : 0.94 + 0.005 * (price - kPriceWhenFull);
+}
 
 }  // namespace plantain

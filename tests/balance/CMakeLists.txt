@@ -1,0 +1,1 @@
+plantain_tests(balance plantain_balance)

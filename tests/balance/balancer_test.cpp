@@ -1,0 +1,213 @@
+// Seeded small networks under random prices and changes, judged by brute force.
+#include "core/balance/balancer.hpp"
+
+#include <gmock/gmock.h>
+
+#include "core/balance/price_scale.hpp"
+#include "paths/brute_force.hpp"
+
+namespace plantain {
+namespace {
+
+using testing::BruteForce;
+using testing::Route;
+using testing::SmallGraphs;
+
+class Source {
+ public:
+  Source(const Graph& graph, PathSettings settings)
+      : id_(graph.shape->id_of(0)), keeper_(id_, settings), balancer_(id_, settings) {}
+
+  void retarget(const Graph& latest, const Graph& settled) {
+    views_ = {std::make_shared<Graph>(latest), std::make_shared<Graph>(settled)};
+    keeper_.retarget(views_[kLatest], views_[kSettled], now_);
+    advance();
+  }
+  void hear(Address link, double price) {
+    LoadReport report;
+    if (price > 0)
+      report.push_back({link.port, 90, static_cast<std::uint16_t>(price * LinkPrice::kStepsPerUnit)});
+    balancer_.hear(link.router, report);
+    prices[link.router] = {link.port, price};
+    now_ += 50ms;
+    advance();
+  }
+  // The job stays out until finish_search(), whatever changes meanwhile.
+  void start_search() {
+    if (!job_) job_ = balancer_.take_job(now_ += 3s);
+  }
+  void finish_search() {
+    if (!job_) return;
+    job_->run();
+    balancer_.finish_job(std::move(job_));
+    advance();
+  }
+  void plan() {
+    while (keeper_.next_job() != kNever) {
+      now_ = std::max(now_, keeper_.next_job());
+      std::unique_ptr<PlanJob> job = keeper_.take_job(now_);
+      if (!job) continue;
+      job->run();
+      keeper_.finish_job(std::move(job));
+      advance();
+    }
+  }
+  void search() {
+    start_search();
+    finish_search();
+  }
+
+  RouterId id() const { return id_; }
+  const PathTable& table() const { return *balancer_.table(); }
+  bool is_as_planned() const { return balancer_.table() == keeper_.table(); }
+
+  std::map<RouterId, std::pair<PortNumber, double>> prices;
+
+ private:
+  void advance() { balancer_.advance(views_, keeper_.table(), now_); }
+
+  RouterId id_;
+  PathKeeper keeper_;
+  Balancer balancer_;
+  Views views_;
+  Instant now_{};
+  std::unique_ptr<PlanJob> job_;
+};
+
+Route route_of(const PathInfo& path, const Graph& graph) {
+  Route route;
+  for (const PathHop& hop : path.hops) route.push_back(graph.shape->edge_at({hop.router, hop.port}));
+  return route;
+}
+
+// The least share of flows whose absence would leave no two disjoint paths in use.
+double least_share_that_spreads(const std::vector<PathInfo>& paths, const Graph& graph) {
+  const BruteForce judge(graph);
+  double least = 1;
+  for (unsigned missing = 0; missing < 1U << paths.size(); ++missing) {
+    double share = 0;
+    bool has_pair = false;
+    for (std::size_t a = 0; a < paths.size(); ++a) {
+      share += (missing >> a & 1U) != 0 ? paths[a].share : 0;
+      for (std::size_t b = 0; b < a && (missing >> a & 1U) == 0; ++b)
+        has_pair |= (missing >> b & 1U) == 0 &&
+                    judge.are_disjoint(route_of(paths[a], graph), route_of(paths[b], graph));
+    }
+    if (!has_pair) least = std::min(least, share);
+  }
+  return least;
+}
+
+// Returns how many egresses are steered.
+int check(const Source& source, const Graph& latest, const Graph& settled, const PathSettings& settings) {
+  const NodeIndex from = *latest.shape->node_of(source.id());
+  const bool has_full_link = std::ranges::any_of(
+      source.prices, [](const auto& link) { return link.second.second > kPriceWhenFull; });
+  int steered = 0;
+  for (std::size_t to = 0; to < latest.modes.size(); ++to) {
+    const RouterId egress = latest.shape->id_of(to);
+    const PathGroup* group = source.table().group(egress);
+    if (group == nullptr || !group->is_steered()) continue;
+    ++steered;
+    const std::vector<PathInfo> paths = source.table().paths(egress);
+    EXPECT_LE(paths.size(), settings.max_paths);
+    double own = 0;
+    double transit = 0;
+    for (const PathInfo& path : paths) {
+      EXPECT_TRUE(BruteForce(latest).is_carriable(route_of(path, latest), from, to));
+      EXPECT_TRUE(BruteForce(settled).is_carriable(route_of(path, latest), from, to));
+      EXPECT_EQ(path.id, encode_path_id(path.hops, egress, latest.modes[to]));
+      own += path.share;
+      transit += path.transit_share;
+    }
+    EXPECT_EQ(own, 1);
+    EXPECT_EQ(transit, group->moves_transit() ? 1 : 0);
+    if (group->status() == PairStatus::kFound) {
+      EXPECT_GE(least_share_that_spreads(paths, latest), has_full_link ? 0.05 : 0.235);
+    }
+  }
+  return steered;
+}
+
+TEST(Balancer, WhateverChangesEveryPathIsCarriableAndPairsKeepTheirFloors) {
+  int steered = 0;
+  for (unsigned seed = 0; seed < 600 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    SmallGraphs draws(seed);
+    Graph latest = draws.draw(10);
+    latest.modes[0] = Mode::kMultipath;
+    Graph settled = latest;
+    const PathSettings settings{.max_paths = seed % 4 == 0 ? 2 + draws.below(3) : 8, .max_detour = 3};
+    Source source(latest, settings);
+    source.retarget(latest, settled);
+    for (int step = 0; step < 80; ++step) {
+      const unsigned kind = draws.below(40);
+      const NodeIndex node = draws.below(latest.modes.size());
+      if (kind < 14) {
+        const double price = std::array{
+            0.0, 0.1, 0.5, 2.0, 4.0, seed % 2 == 0 ? kHighestPrice : kPriceWhenFull}[draws.below(6)];
+        source.hear(latest.shape->near_end(draws.below(latest.costs.size())), price);
+      } else if (kind < 20) {
+        source.start_search();
+      } else if (kind < 28) {
+        source.finish_search();
+      } else if (kind < 31) {
+        source.plan();
+      } else {
+        if (kind < 35) draws.change_link(latest);
+        if (kind == 35 && latest.shape->id_of(node) != source.id()) latest.modes[node] = Mode(draws.below(2));
+        if (kind == 36) draws.rewire(latest);
+        if (kind >= 36) settled = latest;
+        source.retarget(latest, settled);
+      }
+      steered += check(source, latest, settled, settings);
+    }
+    for (const auto& [router, link] : std::map(source.prices)) source.hear({router, link.first}, 0);
+    EXPECT_TRUE(source.is_as_planned());
+  }
+  EXPECT_GT(steered, 10'000);
+}
+
+// Routers 1 and 2 are joined by two links, of cost 10 and `second_cost`.
+Graph two_links(Cost second_cost, Mode far_end) {
+  const auto link = [](int port) {
+    return Link{{RouterId{1}, PortNumber(port)}, {RouterId{2}, PortNumber(port)}};
+  };
+  return {std::make_shared<GraphShape>(std::vector{RouterId{1}, RouterId{2}}, std::array{link(1), link(2)}),
+          EdgeCosts(std::array<Cost, 4>{10, second_cost, 10, second_cost}),
+          {Mode::kMultipath, far_end}};
+}
+
+std::vector<PathInfo> paths_when_first_link_costs(double price, const Graph& graph,
+                                                  PathSettings settings = {}) {
+  Source source(graph, settings);
+  source.retarget(graph, graph);
+  source.plan();
+  source.hear({RouterId{1}, PortNumber{1}}, price);
+  source.search();
+  return source.table().paths(RouterId{2});
+}
+
+TEST(Balancer, ALegacyEgressGetsPathsOnlyForAPriceAndKeepsTheShareThatItSays) {
+  const Graph graph = two_links(10, Mode::kLegacy);
+  EXPECT_THAT(paths_when_first_link_costs(0, graph), ::testing::IsEmpty());
+  for (const double price : {0.125, 1.0, 3.0})
+    EXPECT_NEAR(paths_when_first_link_costs(price, graph).at(0).share, std::exp(-price), 0.005);
+}
+
+TEST(Balancer, NoPriceBuysADetourPastTheBound) {
+  EXPECT_EQ(paths_when_first_link_costs(16, two_links(20, Mode::kLegacy)).size(), 2);
+  EXPECT_EQ(paths_when_first_link_costs(16, two_links(21, Mode::kLegacy)).size(), 0);
+  EXPECT_EQ(paths_when_first_link_costs(16, two_links(21, Mode::kLegacy), {.max_detour = 2}).size(), 2);
+}
+
+TEST(Balancer, APairKeepsAQuarterUntilItsLinkIsFullAndThenATwentieth) {
+  const Graph graph = two_links(10, Mode::kMultipath);
+  EXPECT_NEAR(paths_when_first_link_costs(kPriceWhenFull, graph).at(0).share, 0.25, 0.005);
+  const PathInfo full = paths_when_first_link_costs(kHighestPrice, graph).at(0);
+  EXPECT_NEAR(full.share, 0.055, 0.005);
+  EXPECT_EQ(full.transit_share, 0);
+}
+
+}  // namespace
+}  // namespace plantain
