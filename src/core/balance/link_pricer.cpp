@@ -100,7 +100,7 @@ void LinkPricer::adapt(double error, Instant now) {
   }
   const double fall_limit = kLargestFall + kLargestFallPerPrice * price();
   largest_fall_ = is_related && falls_again ? std::min(largest_fall_ * kFallGrowth, fall_limit) : kFirstFall;
-  if (price() > kPriceWhenFull) largest_fall_ = fall_limit;
+  if (price() > kPriceWhenFull) largest_fall_ = std::max(fall_limit, price() - kPriceOfLeastFloor);
   // A fall that had to be undone may have let one large flow back, and so may the next.
   if (is_related && last_error_ < 0 && error > 0)
     patience_ = std::clamp(2 * patience_, kLeastPatience, kMostPatience);

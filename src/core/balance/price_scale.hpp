@@ -4,14 +4,16 @@
 
 namespace plantain {
 
-inline constexpr double kHighestPrice = 16;
+inline constexpr double kHighestPrice = 12;
 // A link that stays dearer than this is full. Few steps lead here, since only then may a pair's floor give
 // way.
 inline constexpr double kPriceWhenFull = 5;
+// By this price the floor has given all that it will.
+inline constexpr double kPriceOfLeastFloor = kPriceWhenFull + 1.5;
 
 // As a share of the link's rate.
 constexpr double load_aimed_at(double price) {
-  return price < kPriceWhenFull ? 0.8 + 0.028 * price : 0.94 + 0.005 * (price - kPriceWhenFull);
+  return price < kPriceWhenFull ? 0.8 + 0.028 * price : 0.94 + 0.008 * (price - kPriceWhenFull);
 }
 
 }  // namespace plantain

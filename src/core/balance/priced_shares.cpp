@@ -11,8 +11,6 @@ namespace plantain {
 namespace {
 
 constexpr double kPairShare = static_cast<double>(kPairBuckets) / kFlowBuckets;
-// A twentieth, after rounding to buckets.
-constexpr double kLeastPairShare = 0.055;
 
 // A path, or a pair of them.
 struct Choice {
@@ -61,8 +59,10 @@ Shares split_among_paths(std::span<const Offer> offers, const Shares& usual) {
   return split(choices);
 }
 
+// From a quarter down to 5.6%, which is still a twentieth after rounding to buckets.
 double floor_of(const Offer& offer) {
-  return std::max(kLeastPairShare, kPairShare * std::exp(std::min(kPriceWhenFull - offer.dearest_link, 0.0)));
+  return kPairShare *
+         std::exp(kPriceWhenFull - std::clamp(offer.dearest_link, kPriceWhenFull, kPriceOfLeastFloor));
 }
 
 // Any mixture of disjoint pairs spreads flows as surely as one pair does, so the floors can leave a dear pair
