@@ -56,8 +56,9 @@ def delivers(options: argparse.Namespace, scenario: Table, load: float, folder: 
     file = save(scenario | {"capacity": scenario.get("capacity", {}) | {"load": load}}, folder)
     report = folder / "report.json"
     report.unlink(missing_ok=True)
-    command = ["lab", "run", file, "--out", tempfile.mkdtemp(dir=folder)] if options.real else ["sim", file]
-    result = subprocess.run([options.plantain, *command, "--report", report], capture_output=True, text=True)
+    command = ["lab", "run", "--out", tempfile.mkdtemp(dir=folder)] if options.real else ["sim"]
+    result = subprocess.run([options.plantain, *command, file, "--report", report],
+                            capture_output=True, text=True)
     # A broken promise is to be expected at too high a load, but a run that cannot be judged shows nothing.
     if result.returncode not in (0, 1):
         sys.exit(result.stdout + result.stderr)
