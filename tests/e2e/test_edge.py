@@ -284,7 +284,7 @@ def test_what_cannot_be_carried_draws_icmp_or_is_fragmented(site):
         lines = site.sh("h", f"traceroute -n -q1 -N1 {hops[-1]}").splitlines()[1:]
         assert [line.split()[1] for line in lines] == hops
     assert "1 received" in site.ping("-Mdont -s4000 10.2.0.1")
-    for options, answer in [("10.77.0.1", "Net Unreachable"), ("fd00:77::1", "No route"),
+    for options, answer in [("10.88.0.1", "Net Unreachable"), ("fd00:77::1", "No route"),
                             ("-Mdo -s2000 10.2.0.1", "mtu = 1500"), ("-Mdo -s2000 fd00:2::1", "mtu=1500")]:
         assert answer in site.ping(options)
 
@@ -295,7 +295,7 @@ def test_errors_are_limited_and_local_addresses_are_not_forwarded(network):
     a.config["prefixes"].append("169.254.0.0/16")
     network.start()
     sender, receiver = Customer(a), Customer(b)
-    sender.send_raw(ip_packet(sender.address, "10.77.0.1", b"") * 1000)
+    sender.send_raw(ip_packet(sender.address, "10.88.0.1", b"") * 1000)
     for source, destination in [("fd00:1::1", "ff02::1"), ("fd00:1::1", "fe80::1"),
                                 ("169.254.0.1", "10.2.0.1"), ("10.1.0.1", "224.0.0.5"),
                                 ("10.1.0.1", "255.255.255.255")]:

@@ -206,7 +206,7 @@ def test_a_customer_cannot_send_from_anothers_prefix(network):
     b.config["prefixes"].append("10.0.0.0/8")
     network.start()
     sender, receiver = Customer(a), Customer(b)
-    for source in ["10.2.0.9", "10.77.0.1", "192.0.2.1"]:
+    for source in ["10.2.0.9", "10.88.0.1", "192.0.2.1"]:
         sender.send(receiver.address, b"forged", source=source)
     sender.send("fd00:2::1", b"forged", source="fd00:2::9")
     sender.send(receiver.address, b"honest")
