@@ -58,7 +58,7 @@ What was found in the router:
    76 datagrams entered it after the 2 s and 11 of 773 packets were lost. With one end stalling it is withdrawn in time.
 3. **One stall that loses datagrams can grade a link as lossy**, and it then stayed out for 2.5 s.
 4. **A packet that waited in a router is passed by later ones of its flow**, on the same path, at a change: up to 5 pairs in a run. Held and taken-back packets
-   come back after the new routes are in use. The brief does not promise order, and the check is left as it was.
+   come back after the new routes are in use. Order was not a requirement, and the check is left as it was.
 
 And in the checker: (a) routes rightly avoid a stalled router, so the checks of routes, marks and nearest owners now rest for 1 s after a stall of its own making, and no check of loss does;
 (b) a probe's answer can be handed over too; (c) where a host's record is lost, so is the last link of a report to it, so a refusal now counts wherever it was seen.
@@ -239,7 +239,7 @@ They included 300,000 packets a second of ballast, releases 0.1.0 and 0.2.0, and
 
 ### What is promised, and what this check covers
 
-| Promised by the brief or the manual | From the wire |
+| Required, or promised by the manual | From the wire |
 | --- | --- |
 | The five promises, while routers crash, pause, restart or are partitioned, at 20 to 80% upgraded | Yes |
 | Drains, shutdowns, reloads, bad files and key rolls lose nothing | Yes |
@@ -286,7 +286,7 @@ For each of the 12, the default route from there to its egress was clear. Rule T
 | `rehearse.py --stalls 60 --seed 301 --routers 36 --waves 6` | 3 of 482,873 | 0 of 485,690 |
 
 These are single runs, and the machines' stalls fall differently each time, so they do not prove a cure. The three packets in the second row were of another kind: the router that they
-were addressed to was not in their trail. [Such losses remain](false-alarms.md), and [the promise](../docs/promises.md) counts a stall of 45 ms as a change. The brief does not say so.
+were addressed to was not in their trail. [Such losses remain](false-alarms.md), and [the promise](../docs/promises.md) counts a stall of 45 ms as a change. The requirements do not say so.
 
 ## A route stayed just moved
 
