@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Measures the outage per topology change, by kind, on real routers under peak load.
+"""Measures the disruption (lost or late) and outage (lost) per topology change, by kind, under peak load.
 
 A series is played as several lab runs, each with its own seed, and their events are pooled.
-The last line of the output is JSON.
+Series with the same `events` checksum played the same events. The last line of the output is JSON.
 """
 
 import argparse
@@ -12,6 +12,8 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import zlib
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -46,6 +48,8 @@ SERIES = {
     "router_churn": Series(ROUTER_KINDS, 5, False, 4, 102),
     "restarts_in_churn": Series(("stop",), 3, True, 2, 104, link_changes_per_second=5),
     "failures_in_churn": Series(("crash", "pause"), 3, True, 4, 104, link_changes_per_second=5),
+    # Only what loses packets, for the simulator, where time is dear.
+    "failures": Series(("link_down", "link_cut", "crash", "pause"), 3, True, 4, 68),
     # Shorter runs leave its CPU in doubt by a third.
     "upgraded80": Series(LINK_KINDS, 5, False, 3, 50, probed_only=False, upgraded=0.8),
     "routers80": Series(ROUTER_KINDS, 5, False, 3, upgraded=0.8),
@@ -59,10 +63,13 @@ FIGURES = ("until_delivering_ms", "until_spreading_ms", "control_cpu_ms_per_chan
            "cold_start_s_max", "idle_cores", "router_pss_mb_max",
            "untouched_flows_moved_per_change", "flows_moved_per_change",
            "host_busy_share_max", "host_stolen_share_max")
-OUTAGES = ("outage_ms", "outage_ms_legacy", "outage_ms_upgraded", "outage_ms_connected")
-COUNTS = ("false_link_downs", "false_cost_outs")
+SUBSETS = ("outage_ms_legacy", "outage_ms_upgraded", "outage_ms_connected")
+# An alarm is a healthy link that was costed out.
+COUNTS = {"alarms": "false_cost_outs", "false_link_downs": "false_link_downs",
+          "losses_without_event": "losses_without_event", "late_without_event": "late_without_event"}
 PLANNED_KINDS = ("cost", "link_up", "stop")
-MOST_LOSSES_SHOWN = 6
+MOST_LOSSES_SHOWN = 2
+LONGEST_REMARK = 110
 # Routers that have just started together were late, and so are slower to suspect a link for about 2 s.
 LEAD_IN_S = 3
 QUIET_TAIL_S = 6.5  # Long enough for every promise to be judged.
@@ -90,7 +97,7 @@ def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str
         flows = 2000000
         pps = {options.pps}
         traced = 0.05
-        probes = {{ pairs = 100, pps = 1000, traced = 1.0 }}
+        probes = {{ pairs = {options.pairs}, pps = {options.pair_pps}, traced = 1.0 }}
         [[churn]]
         from = {LEAD_IN_S}
         to = {LEAD_IN_S + series.seconds}
@@ -101,39 +108,68 @@ def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str
     """ + (link_changes if series.link_changes_per_second else "")
 
 
-def run_once(name: str, series: Series, options: argparse.Namespace) -> None:
-    seed = options.seed + len(list(options.reports.glob(f"{name}-*.json")))
+def commands_for(scenario: Path, report: Path, traces: Path,
+                 options: argparse.Namespace) -> list[list[str | Path]]:
+    play = [options.bin / "plantain", *(["sim"] if options.simulate else ["lab", "run"]), scenario,
+            *(["--fast-reroute"] if options.fast_reroute else [])]
+    if options.judge:
+        return [[*play, "--out", traces], [options.judge / "plantain", "check", traces, "--report", report]]
+    return [[*play, "--report", report]]
+
+
+def run_once(name: str, series: Series, seed: int, options: argparse.Namespace) -> None:
     report = options.reports / f"{name}-{seed}.json"
     scenario = report.with_suffix(".toml")
     scenario.write_text(scenario_text(series, seed, options))
     if series.only_start:
         report.write_bytes(subprocess.check_output([options.bin / "cold_start_bench", scenario]))
         return
-    run = subprocess.run([options.bin / "plantain", "lab", "run", scenario, "--report", report],
-                         stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    with tempfile.TemporaryDirectory() as scratch:
+        runs = [subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+                for command in commands_for(scenario, report, Path(scratch) / "run", options)]
     if not report.exists():
-        sys.exit(run.stdout)
+        sys.exit("".join(run.stdout for run in runs))
     found = json.loads(report.read_text())
     offences = [f"{promise}: {texts[0].splitlines()[0]}" for promise, texts in found["offences"].items()]
-    print(f"{name}, seed {seed}: exit {run.returncode}", *found["problems"][:1], *offences,
-          *found["false_alarms"][:1], flush=True)
+    remark = "; ".join(found["problems"][:1] + offences)[:LONGEST_REMARK]
+    print(f"{name}, seed {seed}: exit {runs[-1].returncode} {remark}", flush=True)
+
+
+def run_series(name: str, series: Series, options: argparse.Namespace) -> list[Report]:
+    """Plays the seeds that follow those already in the folder of reports, and returns all."""
+    first = options.seed + len(list(options.reports.glob(f"{name}-*.json")))
+    with ThreadPoolExecutor(options.jobs) as pool:
+        list(pool.map(lambda seed: run_once(name, series, seed, options), range(first, first + series.runs)))
+    return [json.loads(path.read_text()) for path in sorted(options.reports.glob(f"{name}-*.json"))]
 
 
 def percentile(values: list[float], share: float) -> float:
     return sorted(values)[math.ceil(share * len(values)) - 1] if values else math.nan
 
 
+def values_of(records: list[Report], key: str) -> list[float]:
+    return [record[key] for record in records if record.get(key) is not None]
+
+
+def spread_text(values: list[float]) -> str:
+    return "/".join(f"{percentile(values, share):.0f}" for share in (0.5, 0.99, 1)) if values else "-"
+
+
 def print_outages(reports: list[Report]) -> dict[str, float]:
     events = [event for report in reports for event in report["events"] if event["outage_ms"] is not None]
-    print("kind events lossy p50 p99 max p99-legacy p99-upgraded p99-connected")
-    p99 = {}
+    print("kind events disruption(p50/p99/worst) outage lost/event lossless p99(legacy/upgraded/connected)")
+    results = {}
     for kind in sorted({event["do"] for event in events}):
         of_kind = [event for event in events if event["do"] == kind]
-        every, *subsets = ([event[key] for event in of_kind if event.get(key) is not None] for key in OUTAGES)
-        p99[kind] = percentile(every, 0.99)
-        cells = (percentile(every, 0.5), p99[kind], max(every), *(percentile(s, 0.99) for s in subsets))
-        print(kind, len(every), sum(outage > 0 for outage in every), *(f"{cell:.0f}" for cell in cells))
-    return p99
+        disruptions, outages = values_of(of_kind, "disruption_ms"), values_of(of_kind, "outage_ms")
+        lost = values_of(of_kind, "lost")
+        print(kind, len(of_kind), spread_text(disruptions), spread_text(outages),
+              f"{statistics.mean(lost):.1f} {lost.count(0) / len(lost):.0%}",
+              "/".join(f"{percentile(values_of(of_kind, key), 0.99):.0f}" for key in SUBSETS))
+        results[f"{kind}_p99_ms"] = round(percentile(outages, 0.99), 1)
+        if disruptions:
+            results[f"{kind}_disruption_p99_ms"] = round(percentile(disruptions, 0.99), 1)
+    return results
 
 
 def print_slowest(reports: list[Report]) -> None:
@@ -165,21 +201,36 @@ def print_planned_losses(reports: list[Report]) -> None:
         print(f"  {line}")
 
 
+def print_side_effects(reports: list[Report]) -> None:
+    print(*(f"{label} {sum(values)}" for label, key in COUNTS.items() if (values := values_of(reports, key))))
+    sent, delivered, traced, downgraded = (sum(report["packets"][key] for report in reports)
+                                           for key in ("sent", "delivered", "traced", "downgraded"))
+    when_stable = sum(count["stable"] for report in reports for count in report["downgrades"].values())
+    reordered = values_of(reports, "reordered_share")
+    print(f"undelivered {1 - delivered / sent:.4%} downgraded {downgraded / traced:.4%}",
+          f"({when_stable} when stable)",
+          *([f"reordered {statistics.mean(reordered):.4%}"] if reordered else []))
+
+
+def events_checksum(reports: list[Report]) -> int:
+    """Without the times, which on real routers are those at which the events really happened."""
+    played = [sorted((event["do"], event["subject"]) for event in report["events"]) for report in reports]
+    return zlib.crc32(json.dumps(played).encode())
+
+
 def print_summary(name: str, reports: list[Report]) -> dict[str, float]:
     verdicts = [report["verdict"] for report in reports]
     print(f"\n{name}: {verdicts.count('held')} of {len(reports)} runs held every promise, "
-          f"{verdicts.count('broken')} broke one")
-    p99 = print_outages(reports)
+          f"{verdicts.count('broken')} broke one; events {events_checksum(reports):08x}")
+    results = print_outages(reports)
     print_slowest(reports)
     print_planned_losses(reports)
     for figure in FIGURES:
-        if values := [report[figure] for report in reports if report.get(figure) is not None]:
+        if values := values_of(reports, figure):
             print(f"{figure} {statistics.median(values):.3g} ({min(values):.3g}-{max(values):.3g})",
                   *([f"in {len(values)} runs"] if len(values) < len(reports) else []))
-    print(*(f"{count} {sum(report[count] for report in reports)}" for count in COUNTS))
-    sent, delivered = (sum(report["packets"][key] for report in reports) for key in ("sent", "delivered"))
-    print(f"undelivered {1 - delivered / sent:.4%}")
-    return {f"{name}_{kind}_p99_ms": value for kind, value in p99.items()}
+    print_side_effects(reports)
+    return {f"{name}_{key}": value for key, value in results.items()}
 
 
 def print_starts(name: str, reports: list[Report]) -> dict[str, float]:
@@ -198,10 +249,23 @@ def parse_options(scratch: Path) -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="of the first run")
     parser.add_argument("--topology", type=Path, default=ROOT / "topologies/corvel.json", help="the network")
     parser.add_argument("--pps", type=int, default=400_000, help="background traffic")
+    parser.add_argument("--pairs", type=int, default=100, help="watched pairs")
+    parser.add_argument("--pair-pps", type=int, default=1000, help="sent by each; it sets the resolution")
+    parser.add_argument("--upgraded", type=float, help="share of the routers, in place of the series' own")
+    parser.add_argument("--fast-reroute", action="store_true", help="turn it on in every router")
     parser.add_argument("--timer", action="append", default=[], help="such as suspect_ms=200")
     parser.add_argument("--bin", type=Path, default=ROOT / "build/bin", help="where the programs are")
     parser.add_argument("--reports", type=Path, default=scratch, help="keep and pool the reports here")
-    return parser.parse_args()
+    mode = parser.add_mutually_exclusive_group()
+    mode.add_argument("--judge", type=Path, metavar="BIN_DIR", help="judge the runs with these programs")
+    mode.add_argument("--simulate", action="store_true", help="play in the simulator")
+    parser.add_argument("--jobs", type=int, default=1, help="simulations side by side")
+    options = parser.parse_args()
+    if options.jobs > 1 and not options.simulate:
+        parser.error("--jobs needs --simulate: real runs would disturb each other")
+    if options.simulate:
+        options.series = [name for name in options.series if not SERIES[name].only_start]
+    return options
 
 
 def main() -> None:
@@ -212,10 +276,9 @@ def main() -> None:
         for name in options.series:
             series = SERIES[name]
             series = replace(series, runs=series.runs if options.runs is None else options.runs,
-                             seconds=options.seconds or series.seconds)
-            for _ in range(series.runs):
-                run_once(name, series, options)
-            reports = [json.loads(path.read_text()) for path in options.reports.glob(f"{name}-*.json")]
+                             seconds=options.seconds or series.seconds,
+                             upgraded=series.upgraded if options.upgraded is None else options.upgraded)
+            reports = run_series(name, series, options)
             results |= (print_starts if series.only_start else print_summary)(name, reports)
         print(json.dumps(results))
 
