@@ -18,10 +18,6 @@ constexpr double kBatchShare = 0.15;
 // Of what the network carries when every router is upgraded. Beyond it, the choice would follow chance.
 constexpr double kAllToGain = 0.99;
 
-Graph all_upgraded(const Graph& graph) {
-  return {graph.shape, graph.costs, std::vector(graph.modes.size(), Mode::kMultipath)};
-}
-
 // Some router must stamp the packet before it would leave its default route.
 void add_need_to_stamp(const Graph& graph, const Detours& found, Wish& wish) {
   const auto turn = std::ranges::mismatch(found.best, found.default_route).in1;

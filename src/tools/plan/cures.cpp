@@ -2,36 +2,44 @@
 #include "tools/plan/cures.hpp"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 
+#include "common/base/parallel.hpp"
 #include "core/paths/path_planner.hpp"
 #include "tools/plan/obstacles.hpp"
 
 namespace plantain {
 namespace {
 
-std::vector<Wish> wishes_of(const Graph& graph, std::span<const StuckPair> stuck) {
-  Graph all_upgraded = graph;
-  std::fill(all_upgraded.modes.begin(), all_upgraded.modes.end(), Mode::kMultipath);
-  std::vector<Wish> found(stuck.size());
-  std::optional<PathPlanner> planner;
-  Ball ball;
-  for (std::size_t pair = 0; pair < stuck.size(); ++pair) {
-    if (!planner || stuck[pair].from != stuck[pair - 1].from) {
-      planner.emplace(all_upgraded, stuck[pair].from, PathSettings{.max_paths = 2});
-    }
-    const PathPlan plan = planner->plan(stuck[pair].to, kMostEffort);
-    if (plan.status != PairStatus::kFound) continue;
-    for (const EdgePath& path : plan.paths) found[pair].add_obstacles_on(graph, path, ball);
-  }
-  return found;
+// Pairs with one source that have had the same upgrades. One planner serves them all, and what it proves of
+// one often settles the rest.
+using Batches = std::map<std::pair<NodeIndex, std::vector<NodeIndex>>, std::vector<std::size_t>>;
+
+// Calls visit(planner, pair) for every pair of every batch, on all cores.
+template <typename Visit>
+void plan_batches(const Graph& graph, const Batches& batches, const Visit& visit) {
+  const std::vector<Batches::value_type> listed(batches.begin(), batches.end());
+  in_parallel(usable_cores(), listed.size(), [&](unsigned, std::size_t index) {
+    const auto& [source, upgrades] = listed[index].first;
+    Graph upgraded = graph;
+    for (const NodeIndex router : upgrades) upgraded.modes[router] = Mode::kMultipath;
+    PathPlanner planner(upgraded, source, {.max_paths = 2});
+    for (const std::size_t pair : listed[index].second) visit(planner, pair);
+  });
 }
 
-// An upgrade often opens other paths than the two whose obstacles are counted.
-bool can_spread(Graph graph, const StuckPair& pair, std::span<const NodeIndex> upgrades) {
-  for (const NodeIndex router : upgrades) graph.modes[router] = Mode::kMultipath;
-  return PathPlanner(graph, pair.from, {.max_paths = 2}).plan(pair.to, kFirstEffort).status ==
-         PairStatus::kFound;
+std::vector<Wish> wishes_of(const Graph& graph, std::span<const StuckPair> stuck) {
+  Batches by_source;
+  for (std::size_t pair = 0; pair < stuck.size(); ++pair) by_source[{stuck[pair].from, {}}].push_back(pair);
+  std::vector<Wish> wishes(stuck.size());
+  plan_batches(all_upgraded(graph), by_source, [&](PathPlanner& planner, std::size_t pair) {
+    const PathPlan plan = planner.plan(stuck[pair].to, kMostEffort);
+    if (plan.status != PairStatus::kFound) return;
+    Ball ball;
+    for (const EdgePath& path : plan.paths) wishes[pair].add_obstacles_on(graph, path, ball);
+  });
+  return wishes;
 }
 
 }  // namespace
@@ -40,15 +48,22 @@ Cures find_cures(const Graph& graph, std::span<const StuckPair> stuck) {
   std::vector<Wish> remaining = wishes_of(graph, stuck);
   Cures cures{.by_pair = std::vector<std::vector<NodeIndex>>(stuck.size())};
   while (const std::optional<NodeIndex> router = most_helpful(graph.modes.size(), remaining)) {
-    CureStep& step = cures.steps.emplace_back(CureStep{*router});
+    std::vector<std::size_t> helped;
+    Batches still_obstructed;
     for (std::size_t pair = 0; pair < stuck.size(); ++pair) {
-      if (!remaining[pair].note_upgrade(step.router)) continue;
-      cures.by_pair[pair].push_back(step.router);
-      if (!remaining[pair].obstacles.empty() && !can_spread(graph, stuck[pair], cures.by_pair[pair]))
-        continue;
-      remaining[pair].obstacles.clear();
-      ++step.pairs;
+      if (!remaining[pair].note_upgrade(*router)) continue;
+      helped.push_back(pair);
+      cures.by_pair[pair].push_back(*router);
+      if (!remaining[pair].obstacles.empty())
+        still_obstructed[{stuck[pair].from, cures.by_pair[pair]}].push_back(pair);
     }
+    // An upgrade often opens other paths than the two whose obstacles are counted.
+    plan_batches(graph, still_obstructed, [&](PathPlanner& planner, std::size_t pair) {
+      if (planner.plan(stuck[pair].to, kFirstEffort).status == PairStatus::kFound)
+        remaining[pair].obstacles.clear();
+    });
+    const auto is_cured = [&](std::size_t pair) { return remaining[pair].obstacles.empty(); };
+    cures.steps.push_back({*router, static_cast<std::size_t>(std::ranges::count_if(helped, is_cured))});
   }
   return cures;
 }

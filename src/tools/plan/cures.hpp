@@ -19,7 +19,7 @@ struct Cures {
   std::vector<std::vector<NodeIndex>> by_pair;
 };
 
-// The cures are certain, and few, but may not be the fewest. `stuck` is in order of source.
+// The cures are certain, and few, but may not be the fewest.
 Cures find_cures(const Graph& graph, std::span<const StuckPair> stuck);
 
 }  // namespace plantain

@@ -24,6 +24,10 @@ void add_obstacles(const Graph& graph, EdgeSpan stretch, Ball& ball, std::vector
 
 }  // namespace
 
+Graph all_upgraded(const Graph& graph) {
+  return {graph.shape, graph.costs, std::vector(graph.modes.size(), Mode::kMultipath)};
+}
+
 void Wish::add_obstacles_on(const Graph& graph, EdgeSpan path, Ball& ball) {
   for_each_stretch(graph, path, [&](EdgeSpan stretch) { add_obstacles(graph, stretch, ball, obstacles); });
 }

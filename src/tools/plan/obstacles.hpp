@@ -10,6 +10,8 @@
 
 namespace plantain {
 
+Graph all_upgraded(const Graph& graph);
+
 using Obstacle = std::vector<NodeIndex>;
 
 struct Wish {

@@ -14,6 +14,7 @@ namespace plantain {
 namespace {
 
 constexpr double kTolerableLoss = 0.001;
+// The least that own_shares() leaves on either path of a disjoint pair.
 constexpr double kFloorShare = 0.055;
 constexpr double kPricePerFullness = 1 / (load_aimed_at(1) - load_aimed_at(0));
 
