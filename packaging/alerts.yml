@@ -70,7 +70,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is so late with its beats that neighbors may cost its links out"
+          summary: "{{ $labels.instance }} is short of CPU, so it floods and installs changes late"
 
       - alert: PlantainStateFolderFailing
         expr: plantain_state_failures_total > 0

@@ -56,7 +56,7 @@ class Restarts(Ordeal):
                (*self._all(1.5 * turn, "stop", [router]), self._restart(1.5 * turn + 0.8, router))]
 
     def _dead_owners(self):
-        """Pauses, since they bring no ICMP error. The covering prefix and the other owner must take over."""
+        """The owners pause. The covering prefix and the other owner must take over."""
         owners = self._tail[-1], self._owners[1]
         yield self._all(0, "pause", owners)
         yield self._all(0, "resume", owners)

@@ -26,7 +26,7 @@ struct Hosts {
   unsigned crowded_ports = 0;
 };
 
-// Shorter than a neighbour's patience. A longer one would be a pause, which ends a quiet window.
+// Of an ordinary wake-up. Longer stalls are events of the scenario.
 inline constexpr Duration kLongestStall = 20ms;
 
 // Slow, stalling machines on an underlay that replays datagrams.
