@@ -82,7 +82,7 @@ TEST(RandomScenario, CoversEveryKindOfEventAndTheHardShapes) {
       most.*figure = std::max(most.*figure, summary.*figure);
     }
   }
-  kinds.insert({EventKind::kStall, EventKind::kShrink});  // Only scenario files have these.
+  kinds.insert(EventKind::kShrink);  // Only scenario files have capacities.
   EXPECT_EQ(kinds.size(), kEventKindCount);
   EXPECT_GT(most.parallel_links, 0);
   EXPECT_GT(most.bridges, 0);

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "lab/scenario/churn.hpp"
 #include "lab/scenario/network_state.hpp"
 #include "lab/sim/draws.hpp"
+#include "lab/sim/hosts.hpp"
 #include "lab/sim/random_faults.hpp"
 #include "lab/sim/random_network.hpp"
 
@@ -43,6 +45,15 @@ bool makes_sense(const Event& event, const NetworkState& state) {
   return state.router(*event.router).run == RunState::kRunning;
 }
 
+// They go on through the quiet windows, where they are judged. A rough host's own lateness comes on top.
+void add_stalls(Random& random, Scenario& scenario) {
+  add_churn(scenario, {.to = scenario.duration,
+                       .per_second = one_of(random, {0.5, 2.0}),
+                       .kinds = {EventKind::kStall},
+                       .longest_stall = kLongestScenarioStall - kLongestStall,
+                       .stall_loss = one_of(random, {0.F, 0.3F, 1.F})});
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers) {
@@ -64,6 +75,7 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers) {
     scenario.duration += bursts_left > 1 ? kQuietForRecovery : kQuietForSpreading;
   }
   scenario.fast_reroute = random.chance(0.25);
+  if (random.chance(0.4)) add_stalls(random, scenario);
   return scenario;
 }
 
