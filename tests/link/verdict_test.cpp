@@ -26,7 +26,7 @@ TEST(Liveness, AnIdleLinkIsPolled) {
   TwoEnds pair;
   pair.run_for(1s);
   pair.ends[0].fibre.is_cut = true;
-  EXPECT_LE(time_until(pair, Liveness::kSilent, 0), 280ms);
+  EXPECT_LE(time_until(pair, Liveness::kSilent, 0), 150ms);
   pair.ends[0].fibre.is_cut = false;
   EXPECT_LE(time_until(pair, Liveness::kAlive, 0), 20ms);
 }

@@ -10,7 +10,7 @@ constexpr Duration kLifetime = 1s;
 // Between polls while answers are overdue; it grows with the silence.
 constexpr Duration kShortestPollGap = 3ms;
 constexpr Duration kLongestPollGap = 15ms;
-constexpr Duration kIdlePollGap = 150ms;
+constexpr Duration kIdlePollGap = 100ms;
 // A link that has lost lately is polled this often, so that it is graded without traffic too.
 constexpr Duration kLossyPollGap = 20ms;
 // Polls take at most this part of a link whose rate is known.
@@ -291,18 +291,17 @@ Instant DataLink::poll_if_overdue(ClassQueue& queue, Instant unanswered) {
   return queue.stream.last_poll() + std::max(gap, affordable);
 }
 
-// Waking is most of what an idle link costs. So a poll goes with a review, or early with a report.
+// Waking is most of what an idle link costs. So a poll leaves a little early if the worker is awake, and much
+// earlier if a report is due anyway.
 Instant DataLink::poll_if_idle() {
   const Instant now = context_.now;
   if (monitor_.is_quiet(now)) return kNever;
-  const bool is_lossy = monitor_.loss.loss() > 0;
-  const Duration gap = is_lossy ? kLossyPollGap : kIdlePollGap;
-  const bool owes_report = lanes_[0]->report_due() <= now;
-  const Instant due = std::max(monitor_.last_answer(), last_idle_poll_) + (owes_report ? gap / 2 : gap);
-  if (now < due) return is_lossy ? due : kNever;
+  const Duration gap = monitor_.loss.loss() > 0 ? kLossyPollGap : kIdlePollGap;
+  const Instant due = std::max(monitor_.last_answer() - monitor_.silence.round_trip(), last_idle_poll_) + gap;
+  if (now < due - (lanes_[0]->report_due() <= now ? gap / 2 : gap / 8)) return due;
   last_idle_poll_ = now;
   poll(queues_.of(TrafficClass::kDefault));
-  return is_lossy ? now + gap : kNever;
+  return now + gap;
 }
 
 // It travels as its class does, so that it neither overtakes the data nor finds a way that the data lacks.

@@ -9,7 +9,7 @@ namespace plantain {
 
 // How long an acknowledgement waits for returning data to carry it; see journal/acknowledged-links.md.
 inline constexpr Duration kAcknowledgementDelay = 4ms;
-// A link looks after itself this often: it polls if it has been idle, and reviews its loss.
+// A link looks after itself this often: it reviews its loss and frees spare memory.
 inline constexpr Duration kReviewInterval = 100ms;
 // What a queue is measured in where a link is too slow for time alone to do.
 inline constexpr std::size_t kUsualDatagram = 1500;
