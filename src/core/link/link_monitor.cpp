@@ -40,7 +40,7 @@ void LinkMonitor::note_answer(Instant sent, bool was_mostly_delivered, Instant n
     recent_stalls_ = recent_stalls_ * std::exp((std::exchange(last_stall_, now) - now) / kStallMemory) + 1;
     if (recent_stalls_ < kMostRecentStalls) losses_count_from_ = now + 2 * loss_wait();
   }
-  if (now >= silence.suspect_at()) rate->start_afresh(now);
+  if (now >= silence.interrupted_at()) rate->start_afresh(now);
   silence.note_answer(sent, was_mostly_delivered, now);
   is_proven_ = true;
   last_answer_ = now;

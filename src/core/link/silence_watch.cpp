@@ -21,6 +21,7 @@ void SilenceWatch::note_sent(Instant now) {
 
 void SilenceWatch::note_answer(Instant sent, bool was_lateness, Instant now) {
   const Duration silence = unanswered_.empty() || !was_lateness ? 0ns : now - after_silence(0, 0ns);
+  usual_silence_ += (std::clamp(silence, 0ns, 2 * usual_silence_ + limits_.suspect) - usual_silence_) / 16;
   const double forgotten = std::min(1.0, (now - heard_) / std::chrono::duration<double>(kSilenceMemory));
   // One stall buys little patience, so that a failure just after it is still found soon.
   const Duration learnt = std::min(silence, suspect_time() * 3 / 4);

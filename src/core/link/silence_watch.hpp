@@ -42,6 +42,8 @@ class SilenceWatch {
   }
   // However patient the watch has become.
   Instant stalled_at() const { return after_silence(kWitnesses - 1, limits_.suspect / 2); }
+  // Not a queue: a slow link's answers are far apart, but evenly so.
+  Instant interrupted_at() const { return after_silence(0, limits_.suspect + 4 * usual_silence_); }
   Instant dead_at() const { return after_silence(kWitnesses - 1, limits_.dead); }
 
  private:
@@ -57,6 +59,7 @@ class SilenceWatch {
   Instant heard_{};
   Instant data_heard_{};
   Instant answered_{};
+  Duration usual_silence_{};
   Duration longest_silence_{};  // Recently.
   std::array<Duration, 8> samples_{};
   std::size_t samples_taken_ = 0;

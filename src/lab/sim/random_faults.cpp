@@ -184,7 +184,7 @@ class Episode {
     event.impairment.reorder = one_of(random_, {0.F, 0.05F, 0.5F});
     if (random_.chance(0.25)) event.impairment = {.max_datagram = one_of(random_, {600U, 1200U})};
     if (event.impairment.loss > 0) event.impairment.burst = one_of(random_, {1U, 1U, 4U, 30U});
-    if (random_.chance(0.2)) event.impairment.rate_mbps = one_of(random_, {0.25F, 1.F, 10.F});
+    if (random_.chance(0.2)) event.impairment.rate_mbps = one_of(random_, {1.F, 2.F, 10.F});
     event.impairment.data_only = random_.chance(0.3);
     if (event.impairment.data_only && random_.chance(0.5)) event.impairment.loss = 1;
     if (random_.chance(0.2)) event.extra_delay = any_scale_between(random_, 1ms, 60ms);

@@ -45,6 +45,15 @@ bool makes_sense(const Event& event, const NetworkState& state) {
   return state.router(*event.router).run == RunState::kRunning;
 }
 
+// No promise covers traffic that the network has no room for, nor links under 1 Mbit/s.
+void leave_room(Impairment& impairment, const TrafficSettings& traffic) {
+  constexpr double kSmallBytes = 150;  // A sweep's or a probe's packet, and what each record adds.
+  const double small_pps =
+      traffic.sweep_pps.value_or(0) + traffic.probe_pps * static_cast<double>(traffic.probes.size());
+  const double bytes = traffic.pps * (traffic.size.value_or(kMinMtu) + kSmallBytes) + small_pps * kSmallBytes;
+  if (impairment.rate_mbps > 0) impairment.rate_mbps *= static_cast<float>(std::max(1.0, 2 * bytes * 8e-6));
+}
+
 // They go on through the quiet windows, where they are judged. A rough host's own lateness comes on top.
 void add_stalls(Random& random, Scenario& scenario) {
   add_churn(scenario, {.to = scenario.duration,
@@ -66,8 +75,9 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers) {
 
   NetworkState state(scenario);
   for (int bursts_left = random.chance(0.5) ? 2 : 1; bursts_left > 0; --bursts_left) {
-    for (const Event& event : draw_burst(random, scenario.topology, scenario.duration)) {
+    for (Event event : draw_burst(random, scenario.topology, scenario.duration)) {
       if (!makes_sense(event, state)) continue;
+      leave_room(event.impairment, scenario.traffic);
       state.apply(event);
       scenario.events.push_back(event);
       scenario.duration = event.at;
