@@ -87,11 +87,12 @@ TEST(SimulatedLinks, ARateLimitFillsTheQueueAndThenDrops) {
   EXPECT_GT(seen.longest_transit, 20ms);
 }
 
+// Too short for traffic to be moved to a longer way.
 TEST(SimulatedLinks, AStallDelaysTrafficByItsLength) {
   EXPECT_LT(run_until(2s, "").longest_transit, 3ms);
   for (const std::string target : {"link = ['a', 'b']", "router = 'a'", "router = 'b'"}) {
-    const Seen seen = run_until(2s, "events = [{ at = 1, do = 'stall', ms = 25, " + target + " }]");
-    EXPECT_NEAR(seen.longest_transit / 1.0ms, 26, 2) << target;
+    const Seen seen = run_until(2s, "events = [{ at = 1, do = 'stall', ms = 15, " + target + " }]");
+    EXPECT_NEAR(seen.longest_transit / 1.0ms, 16, 2) << target;
   }
 }
 

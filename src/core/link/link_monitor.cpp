@@ -1,15 +1,11 @@
 #include "core/link/link_monitor.hpp"
 
-#include <cmath>
 #include <utility>
 
 namespace plantain {
 namespace {
 
 constexpr Duration kReorderingAllowed = 4ms;
-// A link that falls silent more often than about this is not stalling, but losing in bursts.
-constexpr double kMostRecentStalls = 3.5;
-constexpr std::chrono::duration<double> kStallMemory = 2s;
 
 }  // namespace
 
@@ -36,10 +32,7 @@ void LinkMonitor::note_poll(const OutboundStream::PollOutcome& outcome, Instant 
 
 // What a stall or an outage swallowed says nothing of the link's quality or rate.
 void LinkMonitor::note_answer(Instant sent, bool was_mostly_delivered, Instant now) {
-  if (now >= silence.stalled_at()) {
-    recent_stalls_ = recent_stalls_ * std::exp((std::exchange(last_stall_, now) - now) / kStallMemory) + 1;
-    if (recent_stalls_ < kMostRecentStalls) losses_count_from_ = now + 2 * loss_wait();
-  }
+  if (now >= silence.stalled_at()) excused_until_ = now + 2 * loss_wait();
   if (now >= silence.interrupted_at()) rate->start_afresh(now);
   silence.note_answer(sent, was_mostly_delivered, now);
   is_proven_ = true;
@@ -47,8 +40,8 @@ void LinkMonitor::note_answer(Instant sent, bool was_mostly_delivered, Instant n
 }
 
 void LinkMonitor::note_losses(std::size_t datagrams, Instant now) {
-  if (rate->suspects_congestion(now)) losses_count_from_ = now + 2 * loss_wait();
-  if (now >= losses_count_from_) loss.add(0, datagrams);
+  if (rate->suspects_congestion(now)) excused_until_ = now + 2 * loss_wait();
+  now < excused_until_ ? loss.add_excused(datagrams) : loss.add(0, datagrams);
 }
 
 Liveness LinkMonitor::liveness(Instant now) const {

@@ -37,9 +37,7 @@ class LinkMonitor {
   bool is_proven_ = false;
   Instant last_answer_{};
   Instant found_full_{};
-  Instant losses_count_from_{};
-  double recent_stalls_ = 0;
-  Instant last_stall_{};
+  Instant excused_until_{};
 };
 
 }  // namespace plantain

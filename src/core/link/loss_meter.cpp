@@ -10,32 +10,39 @@ namespace {
 constexpr double kLossyShare = 0.01;
 // One burst is no pattern, even if it falls across two periods.
 constexpr std::size_t kLossyPeriods = 3;
+constexpr int kMostExcusedPeriods = 9;
 
 }  // namespace
 
 void LossMeter::find(std::uint64_t late) {
   for (std::size_t age = 0; age < kPeriods && late > 0; ++age) {
-    std::uint64_t& lost = periods_[(present_ + kPeriods - age) % kPeriods].lost;
-    const std::uint64_t found = std::min(lost, late);
-    lost -= found;
-    late -= found;
+    Period& period = periods_[(present_ + kPeriods - age) % kPeriods];
+    for (std::uint64_t* lost : {&period.excused, &period.lost}) {
+      const std::uint64_t found = std::min(*lost, late);
+      *lost -= found;
+      late -= found;
+    }
   }
 }
 
 void LossMeter::forgive() {
   if (grade_ > 0) return;
-  for (Period& period : periods_) period.lost = 0;
+  for (Period& period : periods_) period.lost = period.excused = 0;
 }
 
 void LossMeter::review() {
+  const bool excuses_hold = std::ranges::count_if(periods_, [](const Period& period) {
+                              return period.lost + period.excused > 0;
+                            }) <= kMostExcusedPeriods;
   Period total;
   std::size_t lossy_periods = 0;
   std::uint64_t worst = 0;
   for (const Period& period : periods_) {
+    const std::uint64_t lost = period.lost + (excuses_hold ? 0 : period.excused);
     total.arrived += period.arrived;
-    total.lost += period.lost;
-    lossy_periods += period.lost > 0;
-    worst = std::max(worst, period.lost);
+    total.lost += lost;
+    lossy_periods += lost > 0;
+    worst = std::max(worst, lost);
   }
   present_ = (present_ + 1) % kPeriods;
   periods_[present_] = {};

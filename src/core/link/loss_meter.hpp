@@ -17,6 +17,8 @@ class LossMeter {
     periods_[present_].arrived += arrived;
     periods_[present_].lost += lost;
   }
+  // A stall or a full link may explain these, unless such losses go on and on.
+  void add_excused(std::uint64_t lost) { periods_[present_].excused += lost; }
   // So many that were counted as lost have come after all.
   void find(std::uint64_t late);
   // The link was full, which explains what it lost before that was noticed. A grade stands.
@@ -34,6 +36,7 @@ class LossMeter {
   struct Period {
     std::uint64_t arrived = 0;
     std::uint64_t lost = 0;
+    std::uint64_t excused = 0;
   };
 
   std::array<Period, kPeriods> periods_{};
