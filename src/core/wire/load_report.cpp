@@ -3,7 +3,7 @@
 namespace plantain {
 namespace {
 
-constexpr std::uint8_t kLoadItem = 1;
+constexpr std::uint8_t kLoadItem = 2;
 
 }  // namespace
 
