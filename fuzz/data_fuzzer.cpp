@@ -8,8 +8,13 @@ namespace {
 Bytes record_of(RecordKind kind, RouterId egress, ByteView path_id, ByteView payload) {
   const auto size =
       static_cast<std::uint16_t>(sizeof(RecordHeader) + path_id.size() + payload.size() + kTrailHopSize);
-  RecordHeader header{
-      size, kind, 0, egress, egress, PortNumber::kNone, 1, static_cast<std::uint16_t>(path_id.size())};
+  RecordHeader header{.size = size,
+                      .kind = kind,
+                      .egress = egress,
+                      .to_router = egress,
+                      .to_port = PortNumber::kNone,
+                      .hops = 1,
+                      .stamp = {.id_size = static_cast<std::uint16_t>(path_id.size())}};
   Bytes record;
   append(record, header);
   append_bytes(record, path_id);
