@@ -86,7 +86,7 @@ class Journey {
              hops[last + 1].mode == Mode::kLegacy)
         ++last;
       if (last == hop) continue;
-      ball.fill(graph, router_index(hops[last].router), Ball::Direction::kToCentre, kUnusable - 1, node);
+      ball.fill(graph, router_index(hops[last].router), Ball::Direction::kToCentre, kUnusable - 1);
       if (ball.next_hop(graph, node) != edge) return false;
     }
     return true;
