@@ -9,8 +9,13 @@
 namespace plantain {
 namespace {
 
-// For a price to reach the sources, and their packets the link.
+// For a price to reach the sources, and their packets the link. Rises that together went much too far were
+// probably made before the first had been answered, so the wait then grows.
 constexpr Duration kAnswerTime = 150ms;
+constexpr Duration kAnswerTimeGrowth = 200ms;
+constexpr Duration kMostAnswerTime = 1s;
+constexpr Duration kAnswerTimeMemory = 60s;
+constexpr double kOvershoot = 0.15;
 constexpr std::size_t kMostSamples = 30;
 // The price stays as it is while the load is within these of its aim.
 constexpr double kBandAbove = 0.015;
@@ -22,21 +27,24 @@ constexpr std::size_t kSamplesToFall = 4;
 // load could move, and no other link on its way had a price. Later steps go by what the last one achieved,
 // and aim to remove only a part of the error, since other links are moving the same flows.
 constexpr double kFirstGain = 1;
+constexpr double kFirstGainWhenFull = 3;  // Little that can move is left by then.
 constexpr double kLeastGain = 0.5;
-constexpr double kMostGain = 32;
+constexpr double kMostGain = 16;
 constexpr double kGainGrowth = 2;
 constexpr double kGainCut = 3;
 constexpr double kPartToRemove = 0.6;
 constexpr double kLargestRise = 1;
-constexpr double kLargestRisePerPrice = 0.4;
+constexpr double kLargestRisePerPrice =
+    0.4;  // While it drops packets, which a pair's floor may be the cause of.
 // A link that still drops nothing is in no hurry, and what it sheds at once may overwhelm a smaller one.
 constexpr double kUrgentLoad = 0.95;
+constexpr double kCalmGainGrowth = 1.3;
 constexpr double kLargestCalmRise = 0.25;
 // A price that is too high costs a little delay, and one that is too low loses packets. So it falls gingerly.
 constexpr double kFirstFall = 0.1;
 constexpr double kFallGrowth = 1.5;
-constexpr double kLargestFall = 0.25;
-constexpr double kLargestFallPerPrice = 0.1;
+constexpr double kLargestFall = 0.3;
+constexpr double kLargestFallWhenFull = 0.6;
 // Steps further apart than this have different causes.
 constexpr Duration kStepMemory = 4s;
 constexpr Duration kLeastPatience = 500ms;
@@ -45,7 +53,7 @@ constexpr Duration kMostPatience = 30s;
 }  // namespace
 
 bool LinkPricer::note(const LinkReading& reading, Instant now) {
-  if (now < last_step_ + kAnswerTime) return false;
+  if (now < last_step_ + kAnswerTime + extra_wait_) return false;
   if (samples_.size() > kMostSamples) samples_.pop_front();
   samples_.push_back({now, reading.offered_bytes, reading.refused_bytes});
   std::optional<double> load = load_if_too_high(reading.rate);
@@ -94,30 +102,34 @@ void LinkPricer::adapt(double error, Instant now) {
   const bool falls_again = error < 0 && last_error_ < 0;
   if (is_related) {
     const double answer = std::max((last_error_ - error) / last_change_, 1 / kMostGain * kPartToRemove);
-    gain_ = std::max(std::clamp(kPartToRemove / answer, gain_ / kGainCut, gain_ * kGainGrowth), kLeastGain);
+    const double growth = has_refused() || price() > kPriceWhenFull ? kGainGrowth : kCalmGainGrowth;
+    gain_ = std::max(std::clamp(kPartToRemove / answer, gain_ / kGainCut, gain_ * growth), kLeastGain);
   } else {
-    gain_ = kFirstGain;
+    gain_ = price() > kPriceOfLeastFloor ? kFirstGainWhenFull : kFirstGain;
   }
-  const double fall_limit = kLargestFall + kLargestFallPerPrice * price();
-  largest_fall_ = is_related && falls_again ? std::min(largest_fall_ * kFallGrowth, fall_limit) : kFirstFall;
-  if (price() > kPriceWhenFull) largest_fall_ = std::max(fall_limit, price() - kPriceOfLeastFloor);
+  largest_fall_ =
+      is_related && falls_again ? std::min(largest_fall_ * kFallGrowth, kLargestFall) : kFirstFall;
+  if (price() > kPriceWhenFull) largest_fall_ = std::max(kLargestFallWhenFull, price() - kPriceOfLeastFloor);
   // A fall that had to be undone may have let one large flow back, and so may the next.
   if (is_related && last_error_ < 0 && error > 0)
     patience_ = std::clamp(2 * patience_, kLeastPatience, kMostPatience);
   if (falls_again) patience_ /= 2;
+
+  if (now > last_step_ + kAnswerTimeMemory) extra_wait_ = {};
+  if (is_related && rises_in_a_row_ > 1 && error < -kOvershoot)
+    extra_wait_ = std::min(extra_wait_ + kAnswerTimeGrowth, kMostAnswerTime - kAnswerTime);
+  rises_in_a_row_ = error < 0 ? 0 : is_related ? std::min(rises_in_a_row_ + 1, 2) : 1;
 }
 
 bool LinkPricer::step(double load, Instant now) {
   const double error = std::log(std::max(load, 0.01) / load_aimed_at(price()));
   // The rate may be wrong, and only real loss may thin a disjoint pair.
-  const double highest = samples_.back().refused_bytes > samples_.front().refused_bytes
-                             ? kHighestPrice
-                             : std::max(kPriceWhenFull, price());
+  const double highest = has_refused() ? kHighestPrice : std::max(kPriceWhenFull, price());
   if (error > 0 && price() >= highest) return false;
   adapt(error, now);
+  const double urgent_rise = kLargestRise + (has_refused() ? kLargestRisePerPrice * price() : 0);
   last_change_ =
-      std::clamp(gain_ * error, -largest_fall_,
-                 load > kUrgentLoad ? kLargestRise + kLargestRisePerPrice * price() : kLargestCalmRise);
+      std::clamp(gain_ * error, -largest_fall_, load > kUrgentLoad ? urgent_rise : kLargestCalmRise);
   steps_ = std::lround(std::clamp(price() + last_change_, 0.0, highest) * LinkPrice::kStepsPerUnit);
   fullness_percent_ = std::lround(std::clamp(100 * load, 0.0, 255.0));
   last_error_ = error;

@@ -38,6 +38,7 @@ class LinkPricer {
   };
 
   double price() const { return steps_ / LinkPrice::kStepsPerUnit; }
+  bool has_refused() const { return samples_.back().refused_bytes > samples_.front().refused_bytes; }
   Load load_between(std::size_t first, std::size_t last, double rate) const;
   std::optional<double> load_if_too_high(double rate) const;
   std::optional<double> load_if_too_low(double rate, Instant now) const;
@@ -53,7 +54,9 @@ class LinkPricer {
   double last_change_ = 0;
   double gain_ = 0;
   double largest_fall_ = 0;
-  Duration patience_{};  // After a step, before the price may fall.
+  int rises_in_a_row_ = 0;
+  Duration extra_wait_{};  // For an answer.
+  Duration patience_{};    // After a step, before the price may fall.
 };
 
 }  // namespace plantain

@@ -11,6 +11,8 @@ namespace {
 // In units of price. A path that is barely better would take flows from its equals for nothing.
 constexpr double kWorthHaving = 0.05;
 constexpr double kRiseWorthSearching = 0.2;
+// Where there are more paths than places, two that are about as good must not take turns.
+constexpr double kNewcomersWeight = 0.3;
 constexpr double kNoWay = std::numeric_limits<double>::infinity();
 
 // Cost and price together, in units of price.
@@ -173,7 +175,9 @@ SteeredSet::Division SteeredSet::divide_among_few(Indexes carriers, const Steeri
   for (std::size_t place = 0; place < division.carriers.size(); ++place) {
     const std::uint8_t index = division.carriers[place];
     const double standing = held_[index].in_planned_pair ? 8 : place == 0 ? 4 : 0;
-    ranked.emplace_back(-standing - division.own[place] - division.transit[place], index);
+    ranked.emplace_back(-standing - (division.own[place] + division.transit[place]) *
+                                        (held_[index].is_carrier ? 1 : kNewcomersWeight),
+                        index);
   }
   std::ranges::sort(ranked);
   Indexes kept;
@@ -195,6 +199,8 @@ bool SteeredSet::share(const SteeringContext& context) {
   if (!meets_price_ || carriers.size() < 2) return std::exchange(group_, nullptr) != nullptr;
 
   const Division division = divide_among_few(carriers, context);
+  for (std::size_t index = 0; index < held_.size(); ++index)
+    held_[index].is_carrier = absl::c_linear_search(division.carriers, index);
   const auto deal = [&](BucketDealer& dealer, const Shares& shares, const FlowSteering::Buckets& home) {
     Shares by_index(held_.size());
     for (std::size_t place = 0; place < shares.size(); ++place)

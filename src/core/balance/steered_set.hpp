@@ -45,6 +45,7 @@ class SteeredSet {
     double price = 0;
     double planned_share = 0;
     bool in_planned_pair = false;
+    bool is_carrier = false;
     bool was_default = false;         // At the last search.
     std::uint16_t disjoint_from = 0;  // A bit for each candidate.
   };
