@@ -39,6 +39,7 @@ std::vector<PairDemand> sampled_rates(const Scenario& scenario, double samples) 
       by_pair[{stream.source, model.describe(packet_id(index, number)).destination}] += step;
   }
   std::vector<PairDemand> rates;
+  rates.reserve(by_pair.size());
   for (const auto& [pair, pps] : by_pair) rates.push_back({pair, pps});
   return rates;
 }

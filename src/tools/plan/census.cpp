@@ -31,6 +31,7 @@ std::vector<std::vector<std::size_t>> twins_among(const GraphShape& shape,
     by_neighbours[neighbours].push_back(place);
   }
   std::vector<std::vector<std::size_t>> groups;
+  groups.reserve(by_neighbours.size());
   for (auto& [neighbours, places] : by_neighbours) groups.push_back(std::move(places));
   return groups;
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <ranges>
 
 #include "common/base/parallel.hpp"
 #include "core/paths/ball.hpp"
@@ -39,8 +38,9 @@ void add_loads(const Graph& graph, const TrafficMatrix& traffic, NodeIndex egres
   const GraphShape& shape = *graph.shape;
   std::vector<double> by_default(shape.node_count());
   std::vector<double> by_ecmp(shape.node_count());
-  const std::vector<NodeIndex> order = outwards(ball);
-  for (const NodeIndex node : std::views::reverse(order)) {
+  std::vector<NodeIndex> inwards = outwards(ball);
+  std::ranges::reverse(inwards);
+  for (const NodeIndex node : inwards) {
     EdgePath next_hops;
     for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
       if (add_costs(graph.costs[edge], ball.distance(shape.edges()[edge].to)) == ball.distance(node))
