@@ -1,26 +1,32 @@
 #include "core/link/send_buffer.hpp"
 
 #include <bit>
+#include <memory>
 #include <utility>
 
 namespace plantain {
 
+ScratchBuffer SendBuffer::make_ring(std::size_t size) {
+  ScratchBuffer ring(size * sizeof(KeptDatagram));
+  std::uninitialized_default_construct_n(reinterpret_cast<KeptDatagram*>(ring.data()), size);
+  return ring;
+}
+
 std::uint8_t* SendBuffer::start_block() {
-  if (spare_.empty()) spare_.emplace_back(new std::uint8_t[block_bytes_]);
+  if (spare_.empty()) spare_.emplace_back(block_bytes_);
   if (blocks_.full()) blocks_.set_capacity(2 * blocks_.capacity() + 1);
   blocks_.push_back(std::move(spare_.back()));
   spare_.pop_back();
   fewest_spare_ = std::min(fewest_spare_, spare_.size());
-  block_end_ = blocks_.back().get() + block_bytes_;
-  return blocks_.back().get();
+  block_end_ = blocks_.back().data() + block_bytes_;
+  return blocks_.back().data();
 }
 
 void SendBuffer::resize_ring(std::size_t size) {
-  std::vector<KeptDatagram> ring(size);
-  for (std::uint64_t counter = first_; counter < end_; ++counter)
-    ring[counter & (size - 1)] = (*this)[counter];
-  ring_ = std::move(ring);
-  mask_ = size - 1;
+  const KeptDatagram* const old = ring();
+  const ScratchBuffer old_memory = std::exchange(ring_, make_ring(size));
+  const std::uint64_t old_mask = std::exchange(mask_, size - 1);
+  for (std::uint64_t counter = first_; counter < end_; ++counter) (*this)[counter] = old[counter & old_mask];
 }
 
 void SendBuffer::drop_before(std::uint64_t counter) {
@@ -37,7 +43,10 @@ void SendBuffer::trim() {
   fewest_spare_ = spare_.size();
   const std::size_t needed =
       std::max<std::size_t>({std::exchange(most_kept_, 0), end_ - first_, kSmallestRing});
-  if (ring_.size() >= 4 * needed) resize_ring(std::bit_ceil(needed));
+  if (mask_ + 1 < 4 * needed) return;
+  resize_ring(std::bit_ceil(needed));
+  spare_.shrink_to_fit();
+  blocks_.set_capacity(blocks_.size());
 }
 
 }  // namespace plantain

@@ -1,13 +1,13 @@
 // One stream's datagrams, from when they are begun until nobody needs them: the link's queue, and what may
 // have to be sent again. They are written in place, back to back in blocks, so that a burst leaves without a
-// copy.
+// copy. Blocks and a large index are mappings, since the heap would keep the pages of the longest queue.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
-#include <memory>
 #include <vector>
 
 #include "common/base/bytes.hpp"
+#include "common/base/pages.hpp"
 #include "common/base/time.hpp"
 
 namespace plantain {
@@ -41,12 +41,12 @@ class SendBuffer {
   // Counters run from 1. Those in [first(), end()) are kept.
   std::uint64_t first() const { return first_; }
   std::uint64_t end() const { return end_; }
-  KeptDatagram& operator[](std::uint64_t counter) { return ring_[counter & mask_]; }
-  const KeptDatagram& operator[](std::uint64_t counter) const { return ring_[counter & mask_]; }
+  KeptDatagram& operator[](std::uint64_t counter) { return ring()[counter & mask_]; }
+  const KeptDatagram& operator[](std::uint64_t counter) const { return ring()[counter & mask_]; }
 
   // Adds a datagram with room for `most_bytes`. Its size must be set before the next is added.
   KeptDatagram& add(std::size_t most_bytes, Instant now) {
-    if (end_ - first_ > mask_) resize_ring(2 * ring_.size());
+    if (end_ - first_ > mask_) resize_ring(2 * (mask_ + 1));
     const KeptDatagram& last = (*this)[end_ - 1];
     const bool fits =
         end_ > first_ && last.size + most_bytes <= static_cast<std::size_t>(block_end_ - last.bytes);
@@ -63,12 +63,10 @@ class SendBuffer {
 
   // Frees what has lain unused since the last call.
   void trim();
-  std::size_t bytes() const {
-    return (blocks_.size() + spare_.size()) * block_bytes_ + ring_.size() * sizeof(KeptDatagram);
-  }
+  std::size_t bytes() const { return (blocks_.size() + spare_.size()) * block_bytes_ + ring_.size(); }
 
  private:
-  using Block = std::unique_ptr<std::uint8_t[]>;
+  using Block = ScratchBuffer;
 
   static constexpr std::size_t kSmallestRing = 16;
 
@@ -80,13 +78,15 @@ class SendBuffer {
 #pragma GCC unroll 4
     for (std::size_t at = 0; at < size; at += kCacheLine) __builtin_prefetch(from + at, 1);
   }
+  static ScratchBuffer make_ring(std::size_t size);
+  KeptDatagram* ring() const { return reinterpret_cast<KeptDatagram*>(ring_.data()); }
   std::uint8_t* start_block();
   void resize_ring(std::size_t size);
 
   std::size_t block_bytes_;
   std::uint64_t first_ = 1;
   std::uint64_t end_ = 1;
-  std::vector<KeptDatagram> ring_{kSmallestRing};  // By the counter's low bits.
+  ScratchBuffer ring_ = make_ring(kSmallestRing);  // By the counter's low bits.
   std::uint64_t mask_ = kSmallestRing - 1;
   boost::circular_buffer<Block> blocks_;
   std::uint8_t* block_end_ = nullptr;  // Of the newest.

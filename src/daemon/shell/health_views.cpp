@@ -110,19 +110,19 @@ json counters_view(const HealthSnapshot& health) {
     rejected[to_string(static_cast<Rejection>(i))] = health.events.rejected[i];
   }
   const ForwardCounters& forwarding = health.data.forwarding;
-  return {
-      {"control", control_totals(health)},
-      {"rejected", rejected},
-      {"data", by_name(forwarding.packets)},
-      {"data_rejected", by_name(forwarding.datagram_drops)},
-      {"drops", by_name(forwarding.packet_drops)},
-      {"downgrades", by_name(forwarding.downgrades)},
-      {"io", by_name(health.data.io)},
-      {"memory", {{"live_heap_bytes", live_heap_bytes()}, {"link_buffer_bytes", health.link_buffer_bytes()}}},
-      {"cpu_ns",
-       {{"control", health.control_cpu.count()},
-        {"planner", health.planner_cpu.count()},
-        {"process", health.process_cpu.count()}}}};
+  return {{"control", control_totals(health)},
+          {"rejected", rejected},
+          {"data", by_name(forwarding.packets)},
+          {"data_rejected", by_name(forwarding.datagram_drops)},
+          {"drops", by_name(forwarding.packet_drops)},
+          {"downgrades", by_name(forwarding.downgrades)},
+          {"io", by_name(health.data.io)},
+          {"memory",
+           {{"live_heap_bytes", live_heap_bytes(health)}, {"link_buffer_bytes", health.link_buffer_bytes()}}},
+          {"cpu_ns",
+           {{"control", health.control_cpu.count()},
+            {"planner", health.planner_cpu.count()},
+            {"process", health.process_cpu.count()}}}};
 }
 
 }  // namespace plantain

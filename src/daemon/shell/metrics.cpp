@@ -80,7 +80,7 @@ void write_router(Exposition& out, const HealthSnapshot& health) {
   out.histogram("beat_lateness_seconds", "How late the control thread was for each beat.",
                 health.beat_lateness);
   out.family("process_cpu_seconds_total", "CPU time of the whole process.").sample(health.process_cpu / 1.0s);
-  out.family("live_heap_bytes", "Allocated and not yet freed.").sample(live_heap_bytes());
+  out.family("live_heap_bytes", "Allocated and not yet freed.").sample(live_heap_bytes(health));
   out.family("link_buffer_bytes", "Of that, what holds datagrams that are queued or unacknowledged.")
       .sample(health.link_buffer_bytes());
 }

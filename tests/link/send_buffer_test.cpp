@@ -1,0 +1,42 @@
+#include "core/link/send_buffer.hpp"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace plantain {
+namespace {
+
+std::size_t resident_bytes() {
+  std::size_t mapped = 0;
+  std::size_t resident = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident;
+  return resident * ::getpagesize();
+}
+
+TEST(SendBuffer, ALongQueuesPagesGoBackToTheKernel) {
+#ifdef PLANTAIN_SANITIZED
+  GTEST_SKIP() << "a sanitizer keeps what is freed";
+#endif
+  constexpr std::size_t kDatagrams = 100'000;
+  constexpr std::size_t kSize = 400;
+  SendBuffer buffer(65'507);
+  std::vector<Bytes> allocated_meanwhile;
+  const std::size_t before = resident_bytes();
+  for (std::size_t count = 0; count < kDatagrams; ++count) {
+    KeptDatagram& datagram = buffer.add(kSize, {});
+    datagram.size = kSize;
+    std::ranges::fill(datagram.view(), 1);
+    if (count % 10'000 == 9'999) allocated_meanwhile.emplace_back(4096);
+  }
+  EXPECT_GT(resident_bytes(), before + kDatagrams * kSize);
+  buffer.drop_before(buffer.end());
+  buffer.trim();
+  buffer.trim();
+  EXPECT_LT(buffer.bytes(), 1024);
+  EXPECT_LT(resident_bytes(), before + (1 << 20));
+}
+
+}  // namespace
+}  // namespace plantain
