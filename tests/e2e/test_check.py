@@ -120,12 +120,13 @@ def simulate(plantain, repository, folder, settings):
     return result, json.loads((folder / "r.json").read_text())
 
 
-@pytest.mark.parametrize("duration, spreads", [(11, False), (18, True)])
+@pytest.mark.parametrize("duration, spreads", [(22, False), (29, True)])
 def test_routers_that_are_set_to_spread_late_fail(plantain, repository, tmp_path, duration, spreads):
+    """The link returns after its failure has settled. Before then, paths may still count on it."""
     result, report = simulate(plantain, repository, tmp_path, f"""
         duration_s = {duration}
         events = [{{ at = 0.5, do = "link_down", link = ["east-e1", "east-c1"] }},
-                  {{ at = 2.0, do = "link_up", link = ["east-e1", "east-c1"] }}]
+                  {{ at = 13.0, do = "link_up", link = ["east-e1", "east-c1"] }}]
         timers.ordering_ms = 9000
         traffic.probes = {{ pairs = 60, pps = 50 }}""")
     assert result.returncode == 1 and report["promises"]["spreading"]["violations"] > 0
