@@ -115,6 +115,20 @@ TEST(Repair, GivesUpInTimeAndFreesItsMemory) {
   EXPECT_EQ(pair.delivered_share(mended), 1);
 }
 
+TEST(Repair, WhatAnEndedSessionHoldsIsCountedUntilItIsFreed) {
+  TwoEnds pair;
+  pair.is_only_way = false;
+  TwoEnds::End& end = pair.ends[0];
+  end.fibre.is_cut = true;
+  pair.offer(50, 200ms);
+  end.terms = {};
+  end.install();
+  pair.run_for(500ms);
+  EXPECT_GT(end.gauge(LinkGauge::kBufferBytes), 1'000'000);
+  pair.run_for(1s);
+  EXPECT_EQ(end.gauge(LinkGauge::kBufferBytes), 0);
+}
+
 TEST(HandOver, TakesBackExactlyWhatACutSwallowed) {
   for (const int cut_end : {0, 1, 2}) {
     TwoEnds pair;

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <cstdlib>
 #include <new>
 
 namespace plantain {
@@ -17,7 +18,10 @@ constexpr bool is_mapped([[maybe_unused]] std::size_t size) {
 }
 
 std::uint8_t* allocate(std::size_t size) {
-  if (!is_mapped(size)) return new std::uint8_t[size];
+  if (!is_mapped(size)) {
+    if (void* const start = std::calloc(size, 1)) return static_cast<std::uint8_t*>(start);
+    throw std::bad_alloc();
+  }
   void* const start = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (start == MAP_FAILED) throw std::bad_alloc();
   // Adjacent buffers may span a huge page, all of which one byte would make resident.
@@ -33,7 +37,7 @@ void ScratchBuffer::Free::operator()(std::uint8_t* bytes) const {
   if (is_mapped(size)) {
     ::munmap(bytes, size);
   } else {
-    delete[] bytes;
+    std::free(bytes);
   }
 }
 

@@ -5,7 +5,8 @@
 
 namespace plantain {
 
-// A large buffer that is seldom full. Only the pages that have been written take memory.
+// A large buffer that is seldom full. It starts as zeros, and only the pages that have been written take
+// memory.
 class ScratchBuffer {
  public:
   explicit ScratchBuffer(std::size_t size);

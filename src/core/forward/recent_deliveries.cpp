@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <memory>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -19,14 +20,12 @@ void raise_to(std::atomic<std::uint32_t>& latest, std::uint32_t tick) {
 }  // namespace
 
 RecentDeliveries::RecentDeliveries(std::uint64_t seed, std::size_t buckets)
-    : seed_(seed), buckets_(std::bit_ceil(buckets)), memory_(nullptr, &std::free) {
-  constexpr std::size_t kLine = kBucketSize * sizeof(Entry);
-  const std::size_t size = buckets_ * (kBucketSize + kSpillsPerBucket) * sizeof(Entry);
-  std::size_t room = size + kLine;
-  memory_.reset(std::calloc(room, 1));
-  void* start = memory_.get();
-  if (start == nullptr) throw std::bad_alloc();
-  words_ = static_cast<std::uint64_t*>(std::align(kLine, size, start, room));
+    : seed_(seed),
+      buckets_(std::bit_ceil(buckets)),
+      memory_(buckets_ * (kBucketSize + kSpillsPerBucket) * sizeof(Entry) + kLine) {
+  void* start = memory_.data();
+  std::size_t room = memory_.size();
+  words_ = static_cast<std::uint64_t*>(std::align(kLine, room - kLine, start, room));
 }
 
 std::uint64_t RecentDeliveries::hash(ByteView bytes) const {

@@ -6,11 +6,10 @@
 #pragma once
 
 #include <atomic>
-#include <cstdlib>
-#include <memory>
 #include <span>
 
 #include "common/base/bytes.hpp"
+#include "common/base/pages.hpp"
 #include "common/base/time.hpp"
 
 namespace plantain {
@@ -47,6 +46,7 @@ class RecentDeliveries {
   static constexpr std::uint32_t kTickMask = (1U << 24) - 1;
   static constexpr std::size_t kBucketSize = 8;
   static constexpr std::size_t kSpillsPerBucket = 4;
+  static constexpr std::size_t kLine = kBucketSize * sizeof(Entry);
 
   bool is_recent(std::uint32_t tick) const {
     return tick != 0 && ((tick_.load(std::memory_order_relaxed) - tick) & kTickMask) <= kTicksKept;
@@ -59,7 +59,7 @@ class RecentDeliveries {
 
   std::uint64_t seed_;
   std::size_t buckets_;
-  std::unique_ptr<void, decltype(&std::free)> memory_;
+  ScratchBuffer memory_;
   // The buckets, a cache line each, and then an entry for each group of destinations, which stands for all
   // that found no room.
   std::uint64_t* words_ = nullptr;

@@ -74,7 +74,9 @@ void DataLink::set_terms(const LinkTerms& terms) {
 
 void DataLink::retire() {
   finished_at_ = context_.now + kLifetime;
+  const std::uint64_t buffer_bytes = figures_.gauges(LinkGauge::kBufferBytes);
   figures_.gauges = {};
+  figures_.gauges[LinkGauge::kBufferBytes].set(buffer_bytes);
   note_new_routes(true);
 }
 
@@ -189,8 +191,11 @@ Instant DataLink::advance() {
   if (context_.settings.workers > 1) monitor_.silence.compare_notes(*session_->shared);
   queues_.for_each([&](ClassQueue& queue) { next(repair(queue, unanswered[raw(queue.traffic_class)])); });
   next(hand_over());
+  if (!is_retired() && now >= next_review_) review();
+  std::size_t buffer_bytes = 0;
+  queues_.for_each([&](ClassQueue& queue) { buffer_bytes += queue.stream.buffer().bytes(); });
+  report_buffers(buffer_bytes);
   if (is_retired()) return due_;
-  if (now >= next_review_) review();
   next(transmit(false));
   queues_.for_each(
       [&](ClassQueue& queue) { next(poll_if_overdue(queue, unanswered[raw(queue.traffic_class)])); });
@@ -367,6 +372,12 @@ std::size_t DataLink::emit(ByteView datagrams, std::size_t count, std::size_t se
   return wire_bytes;
 }
 
+// The port's figure includes what its retired sessions still hold.
+void DataLink::report_buffers(std::size_t bytes) {
+  Counter& gauge = figures_.gauges[LinkGauge::kBufferBytes];
+  gauge.set(figures_.gauges(LinkGauge::kBufferBytes) + bytes - std::exchange(buffer_bytes_, bytes));
+}
+
 // All of a worker's links are reviewed together, which costs one wake-up, and routers take turns.
 void DataLink::review() {
   const Instant now = context_.now;
@@ -380,7 +391,6 @@ void DataLink::review() {
 
   Duration delay{};
   std::size_t queued = 0;
-  std::size_t kept = 0;
   queues_.for_each([&](ClassQueue& queue) {
     if (reviews_ % kReviewsPerTrim == 0) queue.stream.buffer().trim();
     if (reviews_ % kReviewsPerFullSizePoll == 0 && queue.stream.bundler().is_kept_small() &&
@@ -390,7 +400,6 @@ void DataLink::review() {
     }
     delay = std::max(delay, queue.stream.queue_delay(now));
     queued += queue.stream.queued_bytes();
-    kept += queue.stream.buffer().bytes();
   });
   const std::uint64_t bytes = figures_.events(LinkEvent::kBytesSent);
   const double seconds = std::max(now - std::exchange(last_review_, now), kReviewInterval / 2) / 1.0s;
@@ -399,7 +408,6 @@ void DataLink::review() {
   gauges[LinkGauge::kQueueMicroseconds].set(delay / 1us);
   gauges[LinkGauge::kLossPerMillion].set(std::llround(monitor_.loss.loss() * 1e6));
   gauges[LinkGauge::kQueuedBytes].set(queued);
-  gauges[LinkGauge::kBufferBytes].set(kept);
   gauges[LinkGauge::kSentBytesPerSecond].set(
       std::llround((bytes - std::exchange(bytes_at_review_, bytes)) / seconds));
   gauges[LinkGauge::kLearntBytesPerSecond].set(std::llround(monitor_.rate->rate()));

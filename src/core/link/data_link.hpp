@@ -15,6 +15,7 @@ class DataLink {
  public:
   // `terms` has a session. `figures` is the port's, and outlives this.
   DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures);
+  ~DataLink() { report_buffers(0); }
 
   // The session must keep its epoch.
   void set_terms(const LinkTerms& terms);
@@ -84,6 +85,7 @@ class DataLink {
   MutableByteView seal_report(Lane& lane, const LinkReport& report, bool full_size);
   std::size_t emit(ByteView datagrams, std::size_t count, std::size_t segment_size, std::uint8_t tos);
   void review();
+  void report_buffers(std::size_t bytes);
 
   LinkContext& context_;
   LinkFigures& figures_;
@@ -103,6 +105,7 @@ class DataLink {
   std::uint64_t bytes_at_review_ = 0;
   Instant last_review_{};
   std::size_t incomplete_ = 0;
+  std::size_t buffer_bytes_ = 0;  // As reported.
   LinkVerdict verdict_;
   bool was_quiet_ = false;
   bool is_avoided_ = false;

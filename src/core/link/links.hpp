@@ -55,6 +55,7 @@ class Links {
   Counter& incomplete_;
   Counter& malformed_;
 
+  std::deque<LinkFigures> figures_store_;  // Outlives the links.
   NextRouters next_routers_{};
   std::vector<DataLink*> by_port_;
   std::vector<std::uint64_t>
@@ -62,7 +63,6 @@ class Links {
   std::vector<std::unique_ptr<DataLink>> links_;  // The retired ones too.
   Instant due_ = kNever;
 
-  std::deque<LinkFigures> figures_store_;
   std::array<std::atomic<LinkFigures*>, kPortSlots> figures_{};
 };
 

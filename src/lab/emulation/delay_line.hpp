@@ -30,9 +30,12 @@ class DelayLine {
       waiting_.pop_back();
       send(std::move(item));
     }
+    if (waiting_.empty() && waiting_.capacity() > kRoomKept) waiting_.shrink_to_fit();
   }
 
  private:
+  static constexpr std::size_t kRoomKept = 64;
+
   struct Entry {
     Instant due;
     std::uint64_t order;
