@@ -80,7 +80,7 @@ def test_weights_demands_and_a_scenario_give_one_capacity(plantain, ring, tmp_pa
     for args in ([ring, *both, "--weights", tmp_path / "weights.csv"],
                  [ring, *both, "--demands", tmp_path / "a.demands"], [tmp_path / "run.toml"]):
         capacity = plan(plantain, *args)["capacity"]
-        assert (capacity["rollout"], capacity["ecmp"]) == pytest.approx((2, 2), rel=0.03)
+        assert (capacity["rollout"], capacity["ecmp"]) == pytest.approx((1 + 1 / 1.1, 2), rel=0.03)
     assert plan(plantain, tmp_path / "run.toml", "--upgraded", 0)["capacity"]["rollout"] == 1
 
 

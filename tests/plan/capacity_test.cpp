@@ -42,7 +42,7 @@ double gain(const Topology& topology, const std::vector<RouterIndex>& upgraded, 
 auto about(double value) { return ::testing::DoubleNear(value, 0.03 * value); }
 
 // The prices of a longer way's links add up, so each stays less full than a direct link does.
-auto nearly_twice() { return ::testing::DoubleNear(1.9, 0.1); }
+auto nearly_twice() { return ::testing::DoubleNear(1.8, 0.1); }
 
 Topology corvel() { return load_topology(PLANTAIN_SOURCE_DIR "/topologies/corvel-uneven.json"); }
 
@@ -58,7 +58,7 @@ TEST(Capacity, UnequalLinksCarryTheirSumWhereEcmpCarriesTwiceTheLesser) {
   EXPECT_EQ(gain(topology, {}, 0, 1), 1);
   EXPECT_EQ(gain(topology, {1}, 0, 1), 1);
   const Capacity capacity = plan_for(topology, {0}, {{0, 1, 1}}).capacity.value();
-  EXPECT_THAT(capacity.rollout, about(5));
+  EXPECT_THAT(capacity.rollout, about(1 + 4 / 1.1));
   EXPECT_THAT(capacity.ecmp, about(2));
   EXPECT_EQ(capacity.steerable, 1);
   EXPECT_EQ(capacity.fullest.size(), 2U);
@@ -78,7 +78,7 @@ TEST(Capacity, ADetourMustBeCarriable) {
 }
 
 TEST(Capacity, ADetourMayAddOnlySoMuch) {
-  EXPECT_THAT(gain(map_of({{0, 1, 10}, {0, 1, 15}}), {0}, 0, 1), about(2));
+  EXPECT_THAT(gain(map_of({{0, 1, 10}, {0, 1, 15}}), {0}, 0, 1), about(1 + 1 / 1.1));
   EXPECT_THAT(gain(map_of({{0, 1, 10}, {0, 1, 500}}), {0}, 0, 1), about(1));
 }
 
@@ -87,7 +87,7 @@ TEST(Capacity, ARouterInTransitSteersButNotBackOverTheTrail) {
   const Topology topology = map_of({{0, 2, 1, 900}, {2, 3}, {0, 3, 3, 900}, {1, 2, 1, 900}, {2, 4, 9}});
   EXPECT_THAT(gain(topology, {2}, 0, 3), about(1));
   EXPECT_THAT(gain(map_of({{1, 2, 1, 900}, {2, 3}, {2, 0}, {0, 3}}), {2}, 1, 3), nearly_twice());
-  EXPECT_THAT(gain(topology, {0, 2}, 0, 3), about(10));
+  EXPECT_THAT(gain(topology, {0, 2}, 0, 3), about(1 + 9 / 1.1));
 }
 
 TEST(Capacity, TheOrderBeginsWithTwoUpgradesThatHelpOnlyTogether) {

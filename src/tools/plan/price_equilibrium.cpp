@@ -16,6 +16,9 @@ namespace {
 constexpr double kTolerableLoss = 0.001;
 // The least that own_shares() leaves on either path of a disjoint pair.
 constexpr double kFloorShare = 0.055;
+// Traffic on a detour needs more room than it takes: its headers are longer, and shares never quite settle.
+// This is the one figure fitted to measurements; see journal/plan-capacity.md.
+constexpr double kRoomOnDetour = 1.1;
 constexpr double kPricePerFullness = 1 / (load_aimed_at(1) - load_aimed_at(0));
 
 constexpr std::size_t kMostRounds = 40;
@@ -32,6 +35,7 @@ struct Way {
   EdgePath path;
   EdgePath partner;
   double length = 0;  // In units of price.
+  double room = 1;    // That a unit of its traffic needs.
   double amount = 0;
 
   template <typename Visit>
@@ -155,6 +159,7 @@ class Market {
     way.length =
         static_cast<double>(clean_cost(graph_, found->best) - clean_cost(graph_, found->default_route)) /
         search.cost_per_price();
+    if (found->best != found->default_route) way.room = kRoomOnDetour;
     const auto is_known = [&](const Way& other) {
       return other.path == way.path && other.partner == way.partner;
     };
@@ -185,7 +190,7 @@ class Market {
   }
 
   void add_load(const Way& way, double amount) {
-    way.for_each_edge([&](EdgeIndex edge, double part) { loads_[edge] += part * amount; });
+    way.for_each_edge([&](EdgeIndex edge, double part) { loads_[edge] += part * amount * way.room; });
   }
 
   // How fast the two burdens can draw together as traffic moves from one way to the other.
