@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plays lab scenarios on FRR or BIRD and prints one JSON summary. Needs root; see docs/benchmarks.md."""
+"""Plays lab scenarios on FRR, BIRD or Plantain in namespaces, and prints one JSON summary. Needs root."""
 import argparse
 import json
 import resource
@@ -8,17 +8,17 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
 
-from instruments import CORES, LOST, NOT_SENT, Relay, probing, sleep_until
+from instruments import CORES, NOT_SENT, Relay, probing, sleep_until
 from model import LINK_EVENTS, Event, Scenario, State, Topology
 from network import Network
-from outage import attribute, recovery_ms
+from outage import attribute, disruptions_ms, lost_counts, pauses_ms, recovery_ms
 from stacks import STACKS, Router, Settings
 
 FLOWS_PER_PAIR = 64
@@ -27,6 +27,13 @@ COLD_START_SAMPLE, SAMPLE_INTERVAL_S = 2000, 0.25
 COLD_START_LIMIT_S = 90
 IDLE_S = 5
 Summary = dict[str, Any]
+
+
+def by_kind(figures: Iterable[tuple[Event, float]]) -> dict[str, list[int]]:
+    kinds: dict[str, list[int]] = defaultdict(list)
+    for event, figure in figures:
+        kinds[event.kind].append(round(figure))
+    return kinds
 
 
 class Testbed:
@@ -70,7 +77,7 @@ class Testbed:
             start, cpu = time.monotonic(), self._cpu_seconds()
             sleep_until(probes.start + IDLE_S + 0.2)
             return {"cores": round((self._cpu_seconds() - cpu) / (time.monotonic() - start), 2),
-                    "lost": int((probes.fates == LOST).sum()), "pss_mib": self.pss_mib()}
+                    "lost": int(probes.lost().sum()), "pss_mib": self.pss_mib()}
 
     def pss_mib(self) -> float:
         return round(sum(router.pss_kib() for router in self.routers) / 1024 / len(self.routers), 1)
@@ -86,13 +93,16 @@ class Testbed:
             cpu = self._cpu_seconds() - cpu - idle_cores * (time.monotonic() - start)
         while self._commands:
             self._commands.pop().result()
-        losses = attribute(probes.fates == LOST, scenario.interval, scenario.pairs, events, initial)
-        spans: dict[str, list[int]] = defaultdict(list)
+        losses = attribute(probes.lost(), scenario.interval, scenario.pairs, events, initial)
         lost_time: dict[str, int] = defaultdict(int)
         for outage in losses.outages:
-            spans[outage.event.kind].append(round(outage.span_ms))
             lost_time[outage.event.kind] = max(lost_time[outage.event.kind], round(outage.lost_ms))
-        return {"outage_ms": spans, "most_lost_ms": lost_time, "changes": len(events),
+        by_event = {"outage_ms": by_kind((outage.event, outage.span_ms) for outage in losses.outages)}
+        if scenario.has_one_fault_at_a_time():
+            played = (scenario.interval, scenario.pairs, events, initial)
+            by_event["disruption_ms"] = by_kind(disruptions_ms(probes.delays_ms(), FLOWS_PER_PAIR, *played))
+            by_event["lost_by_event"] = by_kind(lost_counts(probes.lost(), *played))
+        return {**by_event, "most_lost_ms": lost_time, "changes": len(events),
                 "probes": probes.fates.size, "not_sent": int((probes.fates == NOT_SENT).sum()),
                 "lost": int(losses.counted.sum()), "unexplained": losses.unexplained,
                 **(self.network.loop_counts() - loops),
@@ -100,6 +110,14 @@ class Testbed:
                 "cpu_ms_per_change": round(cpu * 1e3 / len(events)),
                 "recovery_ms": round(recovery_ms(losses, scenario.interval, events[-1].at)),
                 "relay": self.relay.take_tally()}
+
+    def play_under_tcp(self, scenario: Scenario) -> dict[str, list[int]]:
+        initial = self.state
+        with probing(self.tools, self.network, scenario.pairs, 1, scenario.interval, scenario.duration,
+                     tcp=True) as probes:
+            events = [self._play_event(event, probes.start) for event in scenario.events]
+            sleep_until(probes.start + scenario.duration + 1)
+        return by_kind(pauses_ms(probes.delays_ms(), scenario.interval, scenario.pairs, events, initial))
 
     def _play_event(self, event: Event, start: float) -> Event:
         """Returns the event with the time at which it really began."""
@@ -142,11 +160,12 @@ class Testbed:
         return sum(router.adjacencies_lost() for router in self.routers)
 
 
-def measure(testbed: Testbed, scenarios: list[Scenario]) -> Summary:
+def measure(testbed: Testbed, scenarios: list[Scenario], tcp: bool) -> Summary:
     summary: Summary = {"cold_start_s": testbed.cold_start(), "idle": testbed.idle(scenarios[0])}
     for scenario in scenarios:
         print(f"playing {scenario.name}", file=sys.stderr)
-        summary[scenario.name] = testbed.play(scenario, summary["idle"]["cores"])
+        summary[scenario.name] = ({"tcp_pause_ms": testbed.play_under_tcp(scenario)} if tcp
+                                  else testbed.play(scenario, summary["idle"]["cores"]))
     return summary | {"pss_mib": testbed.pss_mib()}
 
 
@@ -155,21 +174,28 @@ def main() -> None:
     parser.add_argument("stack", choices=STACKS)
     parser.add_argument("scenarios", type=Path, nargs="+", help="played in turn, on one running network")
     parser.add_argument("--tools", type=Path, default=Path("build/peers"), help="the built 'peers' target")
-    parser.add_argument("--bfd-ms", type=int, default=50, help="BFD interval; three misses fail a link")
+    parser.add_argument("--bfd-ms", type=int, default=50, help="BFD interval")
+    parser.add_argument("--bfd-misses", type=int, default=3, help="so many in a row fail a link")
+    parser.add_argument("--bin", type=Path, default=Path("build/bin"), help="where Plantain's programs are")
+    parser.add_argument("--fast-reroute", action="store_true", help="turn it on in every Plantain router")
+    parser.add_argument("--tcp", action="store_true", help="time the pauses of a TCP stream for each pair")
+    parser.add_argument("--label", help="in place of the stack's name in the summary")
     parser.add_argument("--spf-throttle", default="0 50 1000", help="FRR's 'timers throttle spf'")
     options = parser.parse_args()
     scenarios = [Scenario(path) for path in options.scenarios]
     if len({scenario.topology.path for scenario in scenarios}) > 1:
         parser.error("the scenarios must share one topology")
-    settings = Settings(options.tools.resolve(), options.bfd_ms, options.spf_throttle)
+    settings = Settings(options.tools.resolve(), options.bfd_ms, options.bfd_misses, options.spf_throttle,
+                        options.bin.resolve(), options.fast_reroute)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="peers-") as folder:
         Path(folder).chmod(0o755)  # FRR drops root
         testbed = Testbed(scenarios[0].topology, STACKS[options.stack], Path(folder), settings)
         try:
-            summary = {"stack": options.stack, "cores": CORES, "bfd_ms": options.bfd_ms}
-            print(json.dumps(summary | measure(testbed, scenarios), separators=(",", ":")), flush=True)
+            summary = {"stack": options.label or options.stack, "cores": CORES, "bfd_ms": options.bfd_ms,
+                       "bfd_misses": options.bfd_misses} | measure(testbed, scenarios, options.tcp)
+            print(json.dumps(summary, separators=(",", ":")), flush=True)
         finally:
             testbed.close()
 

@@ -10,6 +10,9 @@ from model import ROUTER_EVENTS, Event, State, Topology
 from network import RELAYED_FROM_MS
 
 PAIRS, PROBE_PPS = 100, 500
+SINGLE_PAIRS, SINGLE_PROBE_PPS = 50, 1000
+# IS-IS takes up to 2 s to bring a link back, and then wants a second before its next advertisement.
+SINGLE_HOLD_S, SINGLE_PERIOD_S = 1.0, 4.0
 FIRST_EVENT_S, ISOLATED_GAP_S, CHANGES_PER_SECOND = 1.0, 2.0, 5
 REPAIRS = {"link_down": "link_up", "link_cut": "link_up", "cost": "cost", "crash": "restart",
            "pause": "resume"}
@@ -19,10 +22,10 @@ LINK_FAULTS = ("link_down", "link_cut", "cost")
 class Author:
     """Draws faults on long-haul links, and their routers, that carry probes."""
 
-    def __init__(self, topology: Topology, seed: int) -> None:
+    def __init__(self, topology: Topology, seed: int, pairs: int) -> None:
         self.topology, self.random, self.whole = topology, random.Random(seed), State(topology)
         every = topology.all_pairs()
-        self.pairs = every[sorted(self.random.sample(range(len(every)), PAIRS))]
+        self.pairs = every[sorted(self.random.sample(range(len(every)), pairs))]
         self.links = [number for number, link in enumerate(topology.links) if link.delay_ms >= RELAYED_FROM_MS
                       and self.whole.routes_over(Event(0, "cost", number), self.pairs).any()]
 
@@ -44,6 +47,16 @@ class Author:
                 recent.append(self.random.choice(free))
                 at = FIRST_EVENT_S + slot * ISOLATED_GAP_S
                 events += self.fault(kind, at, at + 4 * ISOLATED_GAP_S, recent[-1])
+        return events
+
+    def single(self, seconds: float) -> list[Event]:
+        """One failed link at a time, told and silent by turns. The links take turns too."""
+        links = self.random.sample(self.links, len(self.links))
+        events: list[Event] = []
+        for number in range(int(seconds / SINGLE_PERIOD_S)):
+            at = FIRST_EVENT_S + number * SINGLE_PERIOD_S + self.random.uniform(0, 0.1)
+            kind = ("link_down", "link_cut")[number % 2]
+            events += self.fault(kind, at, at + SINGLE_HOLD_S, links[number % len(links)])
         return events
 
     def churn(self, seconds: float) -> list[Event]:
@@ -69,13 +82,15 @@ class Author:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("topology", type=Path)
-    parser.add_argument("style", choices=("isolated", "churn"))
+    parser.add_argument("style", choices=("single", "isolated", "churn"))
     parser.add_argument("seconds", type=float)
     parser.add_argument("seed", type=int)
     parser.add_argument("output", type=Path)
     options = parser.parse_args()
-    author = Author(Topology(options.topology), options.seed)
-    draw, quiet_tail = (author.churn, 8) if options.style == "churn" else (author.isolated, 4)
+    pair_count, pps = (SINGLE_PAIRS, SINGLE_PROBE_PPS) if options.style == "single" else (PAIRS, PROBE_PPS)
+    author = Author(Topology(options.topology), options.seed, pair_count)
+    draw, quiet_tail = {"single": (author.single, 4), "isolated": (author.isolated, 4),
+                        "churn": (author.churn, 8)}[options.style]
     events = sorted(draw(options.seconds), key=lambda event: event.at)
     pairs = [json.dumps([author.topology.names[end] for end in pair]) for pair in author.pairs]
     rows = "".join(f"  {', '.join(pairs[first:first + 5])},\n" for first in range(0, len(pairs), 5))
@@ -95,7 +110,7 @@ sizes = "imix"
 zipf = 1.0
 
 [traffic.probes]
-pps = {PROBE_PPS}
+pps = {pps}
 pairs = [
 {rows}]
 """)

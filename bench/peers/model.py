@@ -126,6 +126,9 @@ class Scenario:
         self.pairs: Pairs = np.array([[self.topology.index[end] for end in pair] for pair in probes["pairs"]])
         self.events = sorted(map(self._event, content["events"]), key=lambda event: event.at)
 
+    def has_one_fault_at_a_time(self) -> bool:
+        return all(event.kind in ("link_up", "restart", "resume") for event in self.events[1::2])
+
     def _event(self, event: dict[str, Any]) -> Event:
         kind = event["do"]
         if kind not in LINK_EVENTS + ROUTER_EVENTS or event.keys() - {"at", "do", "link", "router", "cost"}:

@@ -2,6 +2,7 @@
 
 A link is two veth pairs that meet in the middle. There nftables passes frames across, or hands them to the
 relay if the link has delay. So both routers can lose carrier, or traffic, without being reconfigured.
+IS-IS's own frames are not IP, and cross without delay.
 """
 import ctypes
 import ipaddress
@@ -113,7 +114,8 @@ class Network:
                                f"netns {self.spaces[router].path}")
                 verdict = "accept" if link.delay_ms >= RELAYED_FROM_MS else f"fwd to m{port ^ 1}"
                 chains.append(f"chain m{port} {{ type filter hook ingress device m{port} priority 0; "
-                              f"policy drop; meta protocol ip iifgroup 0 {verdict}; }}\n")
+                              f"policy drop; meta protocol ip iifgroup 0 {verdict}; "
+                              f"iifgroup 0 fwd to m{port ^ 1}; }}\n")
         command("ip -batch -", "\n".join(devices))
         for first in range(0, len(chains), 100):
             command("nft -f -", f"table netdev fibre {{\n{''.join(chains[first:first + 100])}}}\n")
@@ -123,7 +125,7 @@ class Network:
         lines = ["link set lo up", f"address add {loopback(router)}/32 dev lo"]
         for link, end in ports:
             lines += [f"address add {port_address(router, link, end)} dev e{link}",
-                      f"link set e{link} arp off up"]
+                      f"link set e{link} arp off gso_max_segs 1 up"]  # the relay takes single frames
         command("ip -batch -", "\n".join(lines))
         command("nft -f -", TURN_BACK_COUNTER.format(ports=", ".join(f"e{n} . e{n}" for n, _ in ports)))
 

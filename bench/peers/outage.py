@@ -1,13 +1,18 @@
-"""Turns the probes' fates into an outage per event, by the lab's definition."""
+"""Turns the probes' fates into an outage and a disruption per event, by the lab's definition."""
+import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import accumulate
 
 import numpy as np
 from numpy.typing import NDArray
 
-from model import Event, Pairs, State
+from model import Event, Mask, Pairs, State
 
 IN_FLIGHT_S = 0.03  # an event can catch a packet that was sent this long before it
+LATE_BY_MS = 10
+RUN_GAP_S = 0.1
+USUAL_S = 0.3  # a flow's usual delays are taken over so long before an event, and before the next
 HORIZON_S = 8.0  # a later loss is blamed on no event; OSPF's slowest timer here is 5 s
 
 
@@ -25,6 +30,11 @@ class Losses:
     unexplained: int
 
 
+def touched_by(event: Event, pairs: Pairs, before: State, after: State) -> Mask:
+    on_its_way = before.routes_over(event, pairs) | after.routes_over(event, pairs)
+    return on_its_way & before.connects(pairs) & after.connects(pairs)
+
+
 def attribute(lost: NDArray[np.bool_], interval: float, pairs: Pairs, events: list[Event],
               initial: State) -> Losses:
     """Gives each loss to the latest event that touched the pair's old or new shortest paths."""
@@ -39,15 +49,64 @@ def attribute(lost: NDArray[np.bool_], interval: float, pairs: Pairs, events: li
         counted[rounds(event, length), ~state.connects(pairs)] = False
     unclaimed, outages = counted.copy(), []
     for event, before, after in reversed(list(zip(events, states, states[1:]))):
-        touched = before.routes_over(event, pairs) | after.routes_over(event, pairs)
-        touched &= before.connects(pairs) & after.connects(pairs)
-        if touched.any():
+        if (touched := touched_by(event, pairs, before, after)).any():
             window = rounds(event, HORIZON_S)
             losses = [found for column in unclaimed[window, touched].T if len(found := column.nonzero()[0])]
             outages.append(Outage(event, max((x[-1] - x[0] + 1 for x in losses), default=0) * interval * 1e3,
                                   max(map(len, losses), default=0) * interval * 1e3))
             unclaimed[window, touched] = False
     return Losses(outages[::-1], counted, int(unclaimed.sum()))
+
+
+def _aftermaths(rounds: int, interval: float, pairs: Pairs, events: list[Event],
+                initial: State) -> Iterator[tuple[Event, slice, Mask]]:
+    """Each event that touched a pair, the rounds until the next, and the pairs that stay connected.
+
+    All of those count, since Plantain's flows take more than the shortest paths. So events must come singly.
+    """
+    states = list(accumulate(events, State.after, initial=initial))
+    starts = [int((event.at - IN_FLIGHT_S) / interval) for event in events] + [rounds]
+    for event, start, stop, before, after in zip(events, starts, starts[1:], states, states[1:]):
+        if touched_by(event, pairs, before, after).any():
+            yield event, slice(start, stop), before.connects(pairs) & after.connects(pairs)
+
+
+def _runs_ms(harmed: NDArray[np.bool_], interval: float) -> float:
+    gaps = np.diff(harmed.nonzero()[0], prepend=-np.inf)
+    return float(np.where(gaps * interval < RUN_GAP_S, gaps, 1).sum() * interval * 1e3)
+
+
+def disruptions_ms(delays_ms: NDArray[np.float64], flows: int, interval: float, pairs: Pairs,
+                   events: list[Event], initial: State) -> Iterator[tuple[Event, float]]:
+    """The worst pair's time of lost or late probes."""
+    usual_rounds = math.ceil(USUAL_S / interval / flows) * flows
+
+    def usual(end: int, rounds: slice) -> NDArray[np.float64]:
+        first = max(0, end - usual_rounds)
+        sample = np.nan_to_num(delays_ms[first:first + usual_rounds])
+        by_flow = np.median(sample.reshape(-1, flows, len(pairs)), axis=0)
+        return np.asarray(by_flow[(np.arange(rounds.start, rounds.stop) - first) % flows])
+
+    for event, rounds, connected in _aftermaths(len(delays_ms), interval, pairs, events, initial):
+        slower = np.maximum(usual(rounds.start, rounds), usual(rounds.stop, rounds))
+        harmed = ~(delays_ms[rounds] <= slower + LATE_BY_MS)
+        yield event, max(_runs_ms(column, interval) for column in harmed.T[connected])
+
+
+def lost_counts(lost: NDArray[np.bool_], interval: float, pairs: Pairs, events: list[Event],
+                initial: State) -> Iterator[tuple[Event, float]]:
+    for event, rounds, connected in _aftermaths(len(lost), interval, pairs, events, initial):
+        yield event, int(lost[rounds, connected].sum())
+
+
+def pauses_ms(delays_ms: NDArray[np.float64], interval: float, pairs: Pairs, events: list[Event],
+              initial: State) -> Iterator[tuple[Event, float]]:
+    """The longest wait between two records of one stream, with a stream for each pair."""
+    if np.isnan(delays_ms).any():
+        raise RuntimeError("a stream lost records: it stalled for seconds, or the probe fell behind")
+    waits = np.diff(delays_ms, axis=0, prepend=delays_ms[:1]) + interval * 1e3
+    for event, rounds, connected in _aftermaths(len(delays_ms), interval, pairs, events, initial):
+        yield event, float(waits[rounds, connected].max())
 
 
 def recovery_ms(losses: Losses, interval: float, last_change: float) -> float:

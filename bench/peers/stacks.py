@@ -1,6 +1,7 @@
-"""How BIRD and FRR are configured, started and told of a new cost. journal/peers.md explains the settings."""
+"""How each stack is configured, started and told of a new cost. journal/peers.md explains the settings."""
 import ipaddress
 import os
+import secrets
 import shutil
 import socket
 import subprocess
@@ -13,12 +14,17 @@ from pathlib import Path
 from model import State
 from network import Network, command, loopback
 
+PLANTAIN_SECRET = secrets.token_hex(32)
+
 
 @dataclass(frozen=True)
 class Settings:
     tools: Path
     bfd_ms: int
+    bfd_misses: int
     spf_throttle: str
+    programs: Path  # Plantain's
+    fast_reroute: bool
 
 
 def wait_for(path: Path) -> None:
@@ -29,21 +35,27 @@ def wait_for(path: Path) -> None:
         time.sleep(0.005)
 
 
+def link_address(link: int, end: int) -> str:
+    return str(ipaddress.IPv4Address("10.128.0.0") + 2 * link + end)
+
+
 class Router(ABC):
     """One router's daemons. Callers on different threads hold `lock`."""
     ADJACENCY_LOST: str
+    LOG = "log"
 
     def __init__(self, number: int, network: Network, folder: Path, settings: Settings) -> None:
         self.number, self.folder, self.settings = number, folder, settings
         self.space, self.ports = network.spaces[number], network.topology.ports[number]
+        self.topology = network.topology
         self.lock = threading.Lock()
         self.daemons: list[subprocess.Popen[bytes]] = []
         self._cpu_of_the_dead = 0.0
         folder.mkdir()
 
     @staticmethod
-    @abstractmethod
-    def port_address(router: int, link: int, end: int) -> str: ...
+    def port_address(router: int, link: int, end: int) -> str:
+        return f"{link_address(link, end)}/31"
 
     @abstractmethod
     def start(self, state: State) -> None: ...
@@ -88,7 +100,7 @@ class Router(ABC):
         return sum(int(rollup.split("Pss:")[1].split()[0]) for rollup in rollups)
 
     def adjacencies_lost(self) -> int:
-        return (self.folder / "log").read_text().count(self.ADJACENCY_LOST)
+        return (self.folder / self.LOG).read_text().count(self.ADJACENCY_LOST)
 
     def _spawn(self, line: str, environment: dict[str, str]) -> None:
         with self.space.entered(), open(self.folder / "output", "a") as output:
@@ -108,8 +120,7 @@ class Bird(Router):
     @staticmethod
     def port_address(router: int, link: int, end: int) -> str:
         """Peer addresses, for which BIRD advertises no prefix."""
-        first = ipaddress.IPv4Address("10.128.0.0") + 2 * link
-        return f"{first + end} peer {first + 1 - end}/32"
+        return f"{link_address(link, end)} peer {link_address(link, 1 - end)}/32"
 
     def _write_config(self, state: State) -> None:
         interfaces = "".join(f'interface "e{link}" {{ type ptp; cost {state.cost(link, end)}; hello 1; '
@@ -119,7 +130,8 @@ class Bird(Router):
 log "{self.folder}/log" all;
 protocol device {{}}
 protocol kernel {{ ipv4 {{ export all; }}; }}
-protocol bfd {{ debug {{ events }}; interface "e*" {{ interval {self.settings.bfd_ms} ms; multiplier 3; }}; }}
+protocol bfd {{ debug {{ events }};
+interface "e*" {{ interval {self.settings.bfd_ms} ms; multiplier {self.settings.bfd_misses}; }}; }}
 protocol ospf v2 {{ tick 1; ecmp yes; ipv4 {{ import all; }};
 area 0 {{ stubnet {loopback(self.number)}/32;\n{interfaces}}}; }}
 """)
@@ -148,12 +160,11 @@ area 0 {{ stubnet {loopback(self.number)}/32;\n{interfaces}}}; }}
 
 
 class Frr(Router):
-    ADJACENCY_LOST = "Full -> "
+    PROTOCOL_DAEMON: str
+    COST_COMMAND: str
 
-    @staticmethod
-    def port_address(router: int, link: int, end: int) -> str:
-        """Unnumbered."""
-        return f"{loopback(router)}/32"
+    @abstractmethod
+    def _protocol_config(self, state: State) -> str: ...
 
     def start(self, state: State) -> None:
         shutil.chown(self.folder, "frr", "frr")
@@ -163,10 +174,51 @@ class Frr(Router):
         self._start_daemon("bfdd", f"--bfdctl {self.folder}/bfdctl",
                            {"LD_PRELOAD": str(self.settings.tools / "libpeers_no_spin.so")},
                            f"bfd\n profile fast\n  receive-interval {interval}\n"
-                           f"  transmit-interval {interval}\n  detect-multiplier 3\n")
-        self._start_daemon("ospfd", "", {}, self._ospf_config(state))
+                           f"  transmit-interval {interval}\n"
+                           f"  detect-multiplier {self.settings.bfd_misses}\n")
+        self._start_daemon(self.PROTOCOL_DAEMON, "", {}, self._protocol_config(state))
 
-    def _ospf_config(self, state: State) -> str:
+    def _start_daemon(self, name: str, options: str, environment: dict[str, str], config: str) -> None:
+        stem = self.folder / name
+        stem.with_suffix(".conf").write_text(config)
+        self._spawn(f"/usr/lib/frr/{name} -f {stem}.conf -i {stem}.pid -z {self.folder}/zserv "
+                    f"--vty_socket {self.folder} -P 0 --limit-fds 1024 {options}", environment)
+        wait_for(stem.with_suffix(".vty"))
+
+    def kill(self) -> None:
+        crash_folders = [f"/var/tmp/frr/{name}.{daemon.pid}"
+                         for name, daemon in zip(("zebra", "bfdd", self.PROTOCOL_DAEMON), self.daemons)]
+        super().kill()
+        for folder in crash_folders:
+            shutil.rmtree(folder, ignore_errors=True)
+
+    def bfd_threads(self) -> list[int]:
+        return [self.daemons[1].pid]
+
+    def set_cost(self, link: int, end: int, state: State) -> None:
+        with self._connect(f"{self.PROTOCOL_DAEMON}.vty") as connection:
+            for line in ("enable", "configure terminal", f"interface e{link}",
+                         f"{self.COST_COMMAND} {state.cost(link, end)}", "end"):
+                connection.sendall(line.encode() + b"\0")
+                reply = b""
+                while reply[-4:-1] != bytes(3):  # three zeros and a status end each reply
+                    if not (part := connection.recv(4096)):
+                        raise ConnectionError("FRR closed its terminal")
+                    reply += part
+                if reply[-1] != 0:
+                    raise RuntimeError(f"FRR refused '{line}': {reply!r}")
+
+
+class FrrOspf(Frr):
+    ADJACENCY_LOST = "Full -> "
+    PROTOCOL_DAEMON, COST_COMMAND = "ospfd", "ip ospf cost"
+
+    @staticmethod
+    def port_address(router: int, link: int, end: int) -> str:
+        """Unnumbered."""
+        return f"{loopback(router)}/32"
+
+    def _protocol_config(self, state: State) -> str:
         return f"""log file {self.folder}/log
 interface lo
  ip ospf area 0
@@ -188,35 +240,75 @@ router ospf
  ip ospf bfd profile fast
 """ for link, end in self.ports)
 
-    def _start_daemon(self, name: str, options: str, environment: dict[str, str], config: str) -> None:
-        stem = self.folder / name
-        stem.with_suffix(".conf").write_text(config)
-        self._spawn(f"/usr/lib/frr/{name} -f {stem}.conf -i {stem}.pid -z {self.folder}/zserv "
-                    f"--vty_socket {self.folder} -P 0 --limit-fds 1024 {options}", environment)
-        wait_for(stem.with_suffix(".vty"))
 
-    def kill(self) -> None:
-        crash_folders = [f"/var/tmp/frr/{name}.{daemon.pid}"
-                         for name, daemon in zip(("zebra", "bfdd", "ospfd"), self.daemons)]
-        super().kill()
-        for folder in crash_folders:
-            shutil.rmtree(folder, ignore_errors=True)
+class FrrIsis(Frr):
+    """With loop-free alternates. Remote ones and TI-LFA need a kernel that forwards MPLS."""
+    ADJACENCY_LOST = "from Up to"
+    PROTOCOL_DAEMON, COST_COMMAND = "isisd", "isis metric"
+
+    def _protocol_config(self, state: State) -> str:
+        return f"""log file {self.folder}/log
+router isis core
+ is-type level-2-only
+ lsp-gen-interval 1
+ spf-interval 1
+ spf-delay-ietf init-delay 0 short-delay 0 long-delay 0 holddown 0 time-to-learn 0
+ log-adjacency-changes
+ net 49.0001.0000.0000.{self.number + 1:04}.00
+interface lo
+ ip router isis core
+ isis passive
+""" + "".join(f"""interface e{link}
+ ip router isis core
+ isis network point-to-point
+ isis metric {state.cost(link, end)}
+ isis hello-interval 1
+ isis fast-reroute lfa
+ isis bfd
+ isis bfd profile fast
+""" for link, end in self.ports)
+
+
+class Plantain(Router):
+    """With default timers, behind a TUN device. Every other router is upgraded."""
+    ADJACENCY_LOST = "up -> "
+    LOG = "output"
+
+    def _write_config(self, state: State) -> None:
+        ports = ""
+        for number, (link, end) in enumerate(self.ports, start=1):
+            far_ports = self.topology.ports[self.topology.links[link].ends[1 - end]]
+            ports += (f'{{ number = {number}, interface = "e{link}", cost = {state.cost(link, end)}, '
+                      f'neighbor = "{link_address(link, 1 - end)}:7000", '
+                      f'neighbor_port = {far_ports.index((link, 1 - end)) + 1} }},\n')
+        (self.folder / "router.toml").touch(0o600)
+        (self.folder / "router.toml").write_text(f"""id = {self.number + 1}
+listen = "0.0.0.0:7000"
+mode = "{'legacy' if self.number % 2 else 'multipath'}"
+{'fast_reroute = true' if self.settings.fast_reroute else ''}
+prefixes = ["{loopback(self.number)}/32"]
+key = [{{ id = 1, secret = "{PLANTAIN_SECRET}" }}]
+access.tun = "pl0"
+port = [\n{ports}]
+""")
+
+    def start(self, state: State) -> None:
+        self._write_config(state)
+        self._spawn(f"{self.settings.programs}/plantaind {self.folder}/router.toml", {})
+        wait_for(self.folder / "router.sock")
+        self._ask("show routes")  # answered only once the device is up
+        with self.space.entered():
+            command("ip route add 10.0.0.0/16 dev pl0")
 
     def bfd_threads(self) -> list[int]:
-        return [self.daemons[1].pid]
+        return []
 
     def set_cost(self, link: int, end: int, state: State) -> None:
-        with self._connect("ospfd.vty") as connection:
-            for line in ("enable", "configure terminal", f"interface e{link}",
-                         f"ip ospf cost {state.cost(link, end)}", "end"):
-                connection.sendall(line.encode() + b"\0")
-                reply = b""
-                while reply[-4:-1] != bytes(3):  # three zeros and a status end each reply
-                    if not (part := connection.recv(4096)):
-                        raise ConnectionError("ospfd closed its terminal")
-                    reply += part
-                if reply[-1] != 0:
-                    raise RuntimeError(f"ospfd refused '{line}': {reply!r}")
+        self._write_config(state)
+        self._ask("reload")
+
+    def _ask(self, request: str) -> None:
+        command(f"{self.settings.programs}/plantain {request} -s {self.folder}/router.sock")
 
 
-STACKS: dict[str, type[Router]] = {"bird": Bird, "frr": Frr}
+STACKS: dict[str, type[Router]] = {"bird": Bird, "frr": FrrOspf, "frr-isis": FrrIsis, "plantain": Plantain}
