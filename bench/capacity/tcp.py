@@ -16,7 +16,8 @@ def write_scenario(folder: Path, upgraded: str) -> Path:
     """The first way is the default route."""
     links = [{"a": a, "b": b, "cost": cost, "delay_ms": 2.5}
              for way, cost in zip(WAYS, (10, 11)) for a, b in zip(way, way[1:])]
-    (folder / "map.json").write_text(json.dumps({"routers": [{"name": name} for name in "apqz"], "links": links}))
+    routers = [{"name": name} for name in "apqz"]
+    (folder / "map.json").write_text(json.dumps({"routers": routers, "links": links}))
     scenario = folder / "scenario.toml"
     scenario.write_text(f'topology = "map.json"\nupgraded = {json.dumps(list(upgraded))}\nduration_s = 1\n')
     return scenario
@@ -29,8 +30,9 @@ def goodput_mbps(hosts: dict[str, dict[str, str]], flows: int, seconds: int) -> 
     with subprocess.Popen([*on("z"), "iperf3", "--server", "--one-off"], stdout=subprocess.DEVNULL) as server:
         try:
             time.sleep(0.5)
-            report = subprocess.check_output([*on("a"), "iperf3", "--client", hosts["z"]["ipv4"], "--json",
-                                              f"--parallel={flows}", f"--omit={WARM_UP_S}", f"--time={seconds}"])
+            report = subprocess.check_output([
+                *on("a"), "iperf3", "--client", hosts["z"]["ipv4"], "--json", f"--parallel={flows}",
+                f"--omit={WARM_UP_S}", f"--time={seconds}"])
         finally:
             server.terminate()
     return float(json.loads(report)["end"]["sum_received"]["bits_per_second"]) / 1e6
@@ -39,7 +41,8 @@ def goodput_mbps(hosts: dict[str, dict[str, str]], flows: int, seconds: int) -> 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--plantain", default="build/bin/plantain")
-    parser.add_argument("--rates", type=float, nargs=2, default=[120, 20], help="Mbit/s; the default route's first")
+    parser.add_argument("--rates", type=float, nargs=2, default=[120, 20],
+                        help="Mbit/s; the default route's first")
     parser.add_argument("--upgraded", default="az", help="of the routers a, p, q and z")
     parser.add_argument("--flows", type=int, default=48)
     parser.add_argument("--seconds", type=int, default=12)

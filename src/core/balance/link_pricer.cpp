@@ -34,8 +34,8 @@ constexpr double kGainGrowth = 2;
 constexpr double kGainCut = 3;
 constexpr double kPartToRemove = 0.6;
 constexpr double kLargestRise = 1;
-constexpr double kLargestRisePerPrice =
-    0.4;  // While it drops packets, which a pair's floor may be the cause of.
+// More while it drops packets, since a pair's floor gives way only at a high price.
+constexpr double kLargestRisePerPrice = 0.4;
 // A link that still drops nothing is in no hurry, and what it sheds at once may overwhelm a smaller one.
 constexpr double kUrgentLoad = 0.95;
 constexpr double kCalmGainGrowth = 1.3;
