@@ -66,8 +66,6 @@ TEST_F(LegacyEnds, ARouterInTransitStampsAndTheLastUpgradedOneCompletes) {
   EXPECT_EQ(count(2, PacketTotal::kStampedInTransit), 1);
   EXPECT_EQ(count(2, PacketTotal::kStamped), 0);
   EXPECT_EQ(count(4, PacketTotal::kCompleted), 1);
-  EXPECT_EQ(network.at(2).steerable_bytes()(RouterId{7}), 100);
-  EXPECT_EQ(network.at(4).steerable_bytes()(RouterId{7}), 0);
 }
 
 TEST_F(LegacyEnds, PacketsOfEverySizeArriveIntact) {

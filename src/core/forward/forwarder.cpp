@@ -94,7 +94,6 @@ class Forwarder::Engine {
 
   Links& links() { return links_; }
   const ForwardCounters& counters() const { return counters_; }
-  const EgressBytes& steerable_bytes() const { return steerable_bytes_; }
 
  private:
   using Arrival = HeldPackets::Arrival;
@@ -126,7 +125,6 @@ class Forwarder::Engine {
   }
 
   void steer(Record& record, PacketTotal total) {
-    steerable_bytes_.add(record.header.egress, record.payload.size());
     if (stamp(record)) counters_.packets[total].add();
   }
 
@@ -302,7 +300,6 @@ class Forwarder::Engine {
   ForwarderShell& shell_;
   ForwardingTable table_;
   ForwardCounters counters_;
-  EgressBytes steerable_bytes_;
   Links links_;
   NextHop next_hop_{table_, links_.next_routers(), counters_, settings_.legacy_routing};
   HeldPackets held_;
@@ -332,7 +329,6 @@ void Forwarder::limit_segment_size(PortNumber port, std::size_t size) {
 }
 
 const ForwardCounters& Forwarder::counters() const { return engine_->counters(); }
-const EgressBytes& Forwarder::steerable_bytes() const { return engine_->steerable_bytes(); }
 const LinkFigures* Forwarder::link_figures(PortNumber port) const { return engine_->links().figures(port); }
 
 }  // namespace plantain

@@ -8,7 +8,6 @@
 #include "common/base/bytes.hpp"
 #include "common/base/time.hpp"
 #include "core/forward/counters.hpp"
-#include "core/forward/egress_bytes.hpp"
 #include "core/forward/forwarding_table.hpp"
 #include "core/forward/next_hop.hpp"
 #include "core/link/link_context.hpp"
@@ -96,8 +95,6 @@ class Forwarder {
   void limit_segment_size(PortNumber port, std::size_t size);
 
   const ForwardCounters& counters() const;
-  // What an upgraded router was free to stamp: its own customers' packets, and those that came unstamped.
-  const EgressBytes& steerable_bytes() const;
   // Null if the port never had a session.
   const LinkFigures* link_figures(PortNumber port) const;
 
