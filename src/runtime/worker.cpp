@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include "common/base/thread_priority.hpp"
+#include "core/link/link_constants.hpp"
 #include "core/wire/datagram.hpp"
 #include "runtime/catch_up.hpp"
 #include "runtime/idle_policy.hpp"
@@ -16,6 +17,8 @@ constexpr std::size_t kCoalescedBatch = 4;
 constexpr std::size_t kPlainBatch = 32;
 // While queues stay full, bundles are sent after this much has been read, full or not.
 constexpr std::size_t kLongestRound = 2 << 20;
+// Or after this long: a worker that is short of a core must still answer, or its links seem to have failed.
+constexpr Duration kLongestReading = kAcknowledgementDelay;
 constexpr int kFullRound = 512 << 10;
 // Roughly what a message costs its socket's buffer, beyond its own bytes.
 constexpr std::size_t kMessageOverhead = 512;
@@ -80,12 +83,17 @@ void Worker::run() {
   while (!stopping_) {
     wait_for_work(wake, ready);
     round_bytes_ = 0;
-    while (ready != Sources{} && round_bytes_ < kLongestRound) serve(ready);
+    const Instant last_read = Instant::clock::now() + kLongestReading;
+    bool is_in_time = true;
+    while (ready != Sources{} && round_bytes_ < kLongestRound && is_in_time) {
+      serve(ready);
+      is_in_time = ready == Sources{} || Instant::clock::now() < last_read;
+    }
     catch_up_forwarder();
     const Instant next_look = forwarder_.advance();
     access_.flush();
     const Instant now = Instant::clock::now();
-    catch_up.note_round(now, round_bytes_ >= kBacklog && pacer.is_short_of_a_core(),
+    catch_up.note_round(now, (round_bytes_ >= kBacklog || !is_in_time) && pacer.is_short_of_a_core(),
                         pacer.bytes_per_second());
     pacer.note_round(now, round_bytes_);
     const bool goes_on = idle.stays_awake(now, round_bytes_ > 0) || ready != Sources{};

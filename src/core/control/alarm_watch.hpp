@@ -2,6 +2,7 @@
 // link learns patience by itself, while every router pays for every alarm.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <map>
 
@@ -21,13 +22,22 @@ class AlarmWatch {
     counted_ = now;
   }
 
-  // How much longer a silence must last before it is flooded. The more alarms, the fewer follow.
-  Duration hesitation(Instant now) const {
-    return std::min(std::chrono::duration_cast<Duration>(kWaitPerAlarm * recent(now)), kLongestFalseAlarm);
+  // How much longer a silence must last before it is flooded. The more alarms, the fewer follow. A large
+  // network begins with some, since its first burst of alarms can make enough hosts late to raise the next.
+  Duration hesitation(std::size_t routers, Instant now) const {
+    const double alarms = recent(now);
+    const double for_size =
+        std::clamp((static_cast<double>(routers) - kSmallNetwork) / kRoutersPerStep, 0.0, kMostForSize);
+    const double steps = alarms * std::max(1.0, alarms / kStorm) + for_size;
+    return std::min(std::chrono::duration_cast<Duration>(kStep * steps), kLongestFalseAlarm);
   }
 
  private:
-  static constexpr Duration kWaitPerAlarm = 1ms;
+  static constexpr Duration kStep = 1ms;
+  static constexpr double kStorm = 10;
+  static constexpr double kSmallNetwork = 500;
+  static constexpr double kRoutersPerStep = 20;
+  static constexpr double kMostForSize = 80;
   static constexpr std::chrono::duration<double> kMemory = 1s;
 
   double recent(Instant now) const { return recent_ * std::exp((counted_ - now) / kMemory); }

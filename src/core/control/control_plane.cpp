@@ -134,7 +134,7 @@ void ControlPlane::leave(Instant now) { parts_->link_state.leave(now); }
 
 void ControlPlane::advance(Instant now) {
   Parts& parts = *parts_;
-  parts.link_state.hesitate(parts.builder.alarms().hesitation(now));
+  parts.link_state.hesitate(parts.builder.alarms().hesitation(installed_graph().modes.size(), now));
   parts.price_links(now);
   const LinkState::News news = parts.link_state.advance(now);
   parts.shell.flush_sends();

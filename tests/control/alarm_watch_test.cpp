@@ -1,0 +1,33 @@
+// Rule L4.
+#include "core/control/alarm_watch.hpp"
+
+#include <gtest/gtest.h>
+
+namespace plantain {
+namespace {
+
+const Instant kNow(1h);
+
+Duration hesitation_after(unsigned false_alarms, std::size_t routers) {
+  AlarmWatch watch;
+  for (unsigned alarm = 1; alarm <= false_alarms; ++alarm) {
+    watch.raised({RouterId(alarm), PortNumber{1}}, kNow);
+    watch.cleared({RouterId(alarm), PortNumber{1}}, kNow);
+  }
+  return watch.hesitation(routers, kNow);
+}
+
+TEST(AlarmWatch, AStormIsDampedHarderThanAFewAlarms) {
+  EXPECT_EQ(hesitation_after(0, 420), 0ms);
+  EXPECT_EQ(hesitation_after(5, 420), 5ms);
+  EXPECT_EQ(hesitation_after(40, 420), 160ms);
+  EXPECT_EQ(hesitation_after(1000, 420), kLongestFalseAlarm);
+}
+
+TEST(AlarmWatch, ALargeNetworkHesitatesFromTheStart) {
+  EXPECT_EQ(hesitation_after(0, 1260), 38ms);
+  EXPECT_EQ(hesitation_after(0, 4200), 80ms);
+}
+
+}  // namespace
+}  // namespace plantain
