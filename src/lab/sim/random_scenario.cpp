@@ -47,10 +47,10 @@ bool makes_sense(const Event& event, const NetworkState& state) {
 
 // No promise covers traffic that the network has no room for, nor links under 1 Mbit/s.
 void leave_room(Impairment& impairment, const TrafficSettings& traffic) {
-  constexpr double kSmallBytes = 150;  // A sweep's or a probe's packet, and what each record adds.
-  const double small_pps =
-      traffic.sweep_pps.value_or(0) + traffic.probe_pps * static_cast<double>(traffic.probes.size());
-  const double bytes = traffic.pps * (traffic.size.value_or(kMinMtu) + kSmallBytes) + small_pps * kSmallBytes;
+  constexpr double kOverhead = 150;
+  const double pps = traffic.pps + traffic.sweep_pps.value_or(0) +
+                     traffic.probe_pps * static_cast<double>(traffic.probes.size());
+  const double bytes = pps * (traffic.size.value_or(kMinMtu) + kOverhead);
   if (impairment.rate_mbps > 0) impairment.rate_mbps *= static_cast<float>(std::max(1.0, 2 * bytes * 8e-6));
 }
 
