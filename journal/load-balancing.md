@@ -83,6 +83,35 @@ legacy router's forwarding, and a way back to a stamping router that the egress 
 
 So eight paths and a `max_detour` of 1 stay. These figures are generous: a load counts once a single tick delivers 99.9%.
 
+## With packets
+
+The simulator ran the scenarios at 60,000 packets a second for 13 to 25 s, once for each load. **Its `load` is lenient:** a link with a queue puts more packets in each
+datagram, so an all-legacy network carries more than 1. The last column is the fair gain. On Corvel no higher load was tried.
+
+| | Passed at | Failed at | Reordered, at the highest | Over all-legacy |
+| --- | --- | --- | --- | --- |
+| Corvel, all legacy | 1.05, 1.1 | 1.15 | 0 | |
+| `capacity-20` | 1.34, 1.48 | | 0 | 1.35 |
+| `capacity-50` | 2.1, 2.35 | | 0.0009% | 2.1 |
+| `capacity-80` | 2.5, 3.3, 4 | | 0.0045% | 3.6 |
+| AS1755, all legacy | 1.15 | 1.2 | 0 | |
+| `capacity-as1755` | 1.65, 1.8, 1.9 | 2 | 0.0037% | 1.65 |
+
+AS1755 at 1.1 under five changes a second also passed. In the model, with no room at all (AS1755 at 2.5), 0.16% of traffic still moved each second.
+
+Real routers shared their host with other work throughout.
+
+| Run | Result |
+| --- | --- |
+| `capacity-as1755`, host half idle | Passed: 100.00% delivered, 0.0025% reordered |
+| The same, host saturated; and at 1.65 | 90% and 14% delivered |
+| `capacity-50` at a fifth of its rate | 99.96% delivered, but recovery broken, with the host out of CPU |
+| `capacity-50`, three times | 2% delivered, with the host out of CPU. All legacy at a load of 0.5 delivered 65%. |
+| 48 TCP flows over 120 and 20 Mbit/s, host half idle | 119 to 121 Mbit/s, or 85 to 86%, whichever is the default route and with a legacy far end too |
+| The same, host saturated | 64 to 82%, when the larger way alone gave 91 to 98 Mbit/s |
+
+So the three Corvel scenarios are not yet shown on real routers.
+
 ## What it costs
 
 A report is an advertisement of 26 bytes, and 4 more for each further link. With its datagram it is about 130 bytes on each link. On Corvel a cold jump to `capacity-50`'s load took
