@@ -57,7 +57,7 @@ a `load` read as a gain flatters the routers by a sixth.
 | AttMpls, 50% | 1.16 | 1.01 | 1.01 | 1.01 | 0% |
 | Interoute, 80%, Zipf pairs and flows | 2.37 | 2.05 | 2.44 | 2.33 | **+14%** |
 | Corvel, the first 42 of the order | 4.57 | 3.95 | 4.19 | 3.96 | 0% |
-| AS1755, the first 9 of the order (first balancer) | 1.96 | 1.70 | 1.70 | 1.62 | -5% |
+| AS1755, the first 9 of the order | 1.89 | 1.64 | 1.68 | 1.62 | -1% |
 | *Run after the fit:* AS3967, 20% | 2.02 | 1.75 | | 1.70 | -3% |
 | AS1755, 80% | 1.97 | 1.70 | | 1.80 | +6% |
 | Deltacom, 50% | 1.53 | 1.32 | | 1.36 | +3% |
