@@ -14,7 +14,7 @@ rate twice, which "confirmed" it, and the link's own queue dropped what the link
 | Option | Result |
 | --- | --- |
 | 25 ms everywhere until a rate is confirmed | No false finding, but the pace outran the offered load, so a true one was never confirmed: voice waited 93 ms |
-| **25 ms only to begin a trial, and the pace holds while a delay builds** | 0 lost in four runs; every full-link test passes |
+| **25 ms only to begin a trial, and the pace holds while a delay builds** | 0 lost in 15 runs; every full-link test passes |
 | Kernel arrival stamps | Not built: they remove the receiver's lateness, but not the sender's |
 
 Frequent stalls did the same by another way. Rounds were dropped only after a silence of the *learnt* suspect time, which had grown past the
@@ -35,7 +35,7 @@ We blamed the acknowledgements, and then the rate finder. In calm runs of 10 s:
 | 0.6.0 | 0 | 2 |
 
 Both guesses were wrong: the new routers made fewer sends than the old. The alarms gathered on one machine with 49 routers, on links inside it.
-A worker read up to 2 MiB before it answered anything, which takes a starved hub some 300 ms. Each alarm then cost all 1,260 routers two changes,
+A worker read up to 2 MiB before it answered anything, which by our estimate takes a starved hub 300 ms. Each alarm then cost all 1,260 routers two changes,
 and made other hosts late. In calm runs of 7 s:
 
 | Change | Lost | False alarms |
