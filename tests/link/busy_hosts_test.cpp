@@ -20,6 +20,21 @@ TEST(BusyHosts, LatenessThatComesAndGoesIsNoQueue) {
   }
 }
 
+TEST(BusyHosts, ANeighborThatRunsInTurnsIsNoFullLink) {
+  for (const Duration pause : {60ms, 100ms, 150ms}) {
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+      TwoEnds pair(seed);
+      pair.set_both({.delay = 100us});
+      pair.offer(3, 1s, 1500);
+      pair.ends[1].longest_pause = pause;
+      pair.offer(3, 8s, 1500);
+      pair.run_for(1s);
+      EXPECT_EQ(pair.delivered_share(), 1) << pause / 1ms << " ms, seed " << seed;
+      EXPECT_LT(pair.delay_quantile(0.99), 2 * pause) << pause / 1ms << " ms, seed " << seed;
+    }
+  }
+}
+
 TEST(BusyHosts, WhatIsOvertakenIsNotLost) {
   for (const double mbps : {0.0, 0.5, 5.0, 100.0}) {
     for (const Duration delay : {0ms, 10ms}) {

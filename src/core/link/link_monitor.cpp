@@ -2,15 +2,20 @@
 
 #include <utility>
 
+#include "core/link/link_constants.hpp"
+
 namespace plantain {
 namespace {
 
 constexpr Duration kReorderingAllowed = 4ms;
+constexpr std::size_t kMostArrivingTogether = 2 * kUsualDatagram;
 
 }  // namespace
 
 void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream::Progress& progress,
                                 Duration held, Instant now) {
+  // No rate makes a link deliver nothing for so long, and then several datagrams at once.
+  if (progress.delivery.bytes > kMostArrivingTogether && now >= silence.paused_at()) rate->note_pause(now);
   if (progress.answered) note_answer(*progress.answered, progress.delivery.missing <= progress.arrived, now);
   loss.add(progress.arrived, 0);
   rate->note_delivery(progress.delivery);

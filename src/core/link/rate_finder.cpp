@@ -66,6 +66,13 @@ void RateFinder::start_afresh(Instant now) {
   end_spell();
 }
 
+void RateFinder::note_pause(Instant now) {
+  start_afresh(now);
+  if (is_confirmed_) return;
+  trial_.reset();
+  pace_ = kUnpaced;
+}
+
 void RateFinder::end_spell() {
   spell_ = {};
   excess_ = 0;

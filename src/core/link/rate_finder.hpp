@@ -34,6 +34,8 @@ class RateFinder {
   void note_limited() { round_.was_limited = true; }
   // What was sent until now says nothing about the rate.
   void start_afresh(Instant now);
+  // Nor does a finding that is not yet confirmed: a host was not running.
+  void note_pause(Instant now);
 
   double pace() const { return pace_; }
   // 0 until the link has been found full at the same rate twice.

@@ -42,6 +42,7 @@ class SilenceWatch {
   }
   // However patient the watch has become.
   Instant stalled_at() const { return after_silence(kWitnesses - 1, limits_.suspect / 2); }
+  Instant paused_at() const { return after_silence(0, limits_.suspect); }
   // Not a queue: a slow link's answers are far apart, but evenly so.
   Instant interrupted_at() const { return after_silence(0, limits_.suspect + 4 * usual_silence_); }
   Instant dead_at() const { return after_silence(kWitnesses - 1, limits_.dead); }
