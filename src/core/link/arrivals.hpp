@@ -24,6 +24,7 @@ class Arrivals {
   }
 
   void apply(const Limits& limits);
+  void trim() { gaps_.shrink_to_fit(); }
 
   // Nothing up to this is missed.
   std::uint64_t settled() const { return gaps_.empty() ? highest_ : gaps_.front().first - 1; }

@@ -386,13 +386,17 @@ void DataLink::review() {
   ++reviews_;
   monitor_.loss.review();
   for (const auto& lane : lanes_) {
-    for (const auto& stream : lane->streams) incomplete_ += stream ? stream->drop_hopeless_pieces() : 0;
+    for (const auto& stream : lane->streams) {
+      if (!stream) continue;
+      incomplete_ += stream->drop_hopeless_pieces();
+      if (reviews_ % kReviewsPerTrim == 0) stream->trim();
+    }
   }
 
   Duration delay{};
   std::size_t queued = 0;
   queues_.for_each([&](ClassQueue& queue) {
-    if (reviews_ % kReviewsPerTrim == 0) queue.stream.buffer().trim();
+    if (reviews_ % kReviewsPerTrim == 0) queue.stream.trim();
     if (reviews_ % kReviewsPerFullSizePoll == 0 && queue.stream.bundler().is_kept_small() &&
         !monitor_.is_quiet(now)) {
       full_size_poll_at_ = now;

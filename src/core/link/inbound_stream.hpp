@@ -61,6 +61,7 @@ class InboundStream {
   }
   // Returns how many records were given up.
   std::size_t drop_hopeless_pieces() { return pieces_.give_up(arrivals_.settled(), arrivals_.fence()); }
+  void trim() { arrivals_.trim(); }
 
   Instant report_due() const { return report_due_; }
   Acknowledgement describe(std::size_t most_gaps, Instant now) const {

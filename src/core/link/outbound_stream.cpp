@@ -163,7 +163,7 @@ std::optional<OutboundStream::PollOutcome> OutboundStream::note_answer(const Pol
   answered_ = std::max(answered_, sent);
   PollOutcome outcome{sent, arrived, polls - arrived, heard - arrived};
   while (ack.undescribed == 0 && examined_ + 1 < next_queued_ && buffer_[examined_ + 1].sent <= sent) {
-    miss(++examined_, outcome.delivery);
+    if (is_unresolved(++examined_)) miss(examined_, outcome.delivery);
   }
   return outcome;
 }
@@ -213,6 +213,11 @@ void OutboundStream::take_back_queued(Instant now) {
 std::optional<Limits> OutboundStream::limits() const {
   if (!awaits_fence() && unresolved_ - 1 <= neighbor_settled_) return std::nullopt;
   return Limits{unresolved_ - 1, fence_};
+}
+
+void OutboundStream::trim() {
+  buffer_.trim();
+  missing_.shrink_to_fit();
 }
 
 Duration OutboundStream::queue_delay(Instant now) const {

@@ -90,6 +90,8 @@ class OutboundStream {
   Duration queue_delay(Instant now) const;
   std::size_t datagrams_kept() const { return buffer_.end() - buffer_.first(); }
   SendBuffer& buffer() { return buffer_; }
+  // Frees what has lain unused since the last call.
+  void trim();
 
  private:
   using State = KeptDatagram::State;
