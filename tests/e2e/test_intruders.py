@@ -77,6 +77,10 @@ def test_a_replay_changes_nothing_and_is_counted(tapped):
     b = receiver.router
     before = network_as_seen_by(b)
     recorded = list(relay.from_a)
+    # What came before b knew the session was never accepted, so its second coming is no replay.
+    early = b.counter("data_rejected", "unknown_session")
+    for datagram in [each for each in recorded if each[0] == DATA][:early]:
+        recorded.remove(datagram)
     repairs_refused = b.counter("data_rejected", "replayed")
     send_and_see_refused(b, relay.send_as_a, recorded)
     assert b.counter("rejected", "replay") > 0
