@@ -296,3 +296,14 @@ What remains is the heap's extent, which the largest failure so far sets. A regi
 
 `tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
 0.2.0 stays 112 KiB larger.
+
+## After links began to keep what they send
+
+The small soak failed twice over: a router stayed at 12 MiB with 4 KiB of link buffers, and another kept 247 KiB more at rest.
+
+| Cause | Fix |
+| --- | --- |
+| Freed blocks lay in the heap, below something small | Blocks and large indexes are mappings. `live_heap_bytes` adds them |
+| `link_buffer_bytes` left out retired sessions and lagged by 100 ms, so a router seemed to hold 10.8 MiB besides | It counts them, in every round. The most was then 4.4 MiB |
+| The lab's delay line and the lists of missing datagrams kept their longest length | They shrink |
+| The untouched table of recent deliveries counted as 24 MiB of live heap | It is a mapping |

@@ -1,0 +1,23 @@
+# A neighbour that is short of CPU
+
+**The problem.** `bench/faults/overload.py --slow-hub` gives a hub's worker 4% of a core, so it runs for 2 to 4 ms in every 60 to 100. With acknowledged links the test failed in every
+run. Sampling the worker's `schedstat` and its socket showed three things.
+
+1. Spokes found their link full at 2.6 Mbit/s before any overload. A link goes quiet 16 ms after the hub's turn, so every datagram that is timed has waited a whole pause, which looks like a standing queue.
+2. At each answer a spoke sends its whole queue, up to 500 ms of traffic. The hub's socket overflows, polls are lost with the data, and healthy links are withdrawn.
+3. What the hub does forward has waited so long that most is dropped as too late, and its send buffers cost it 5 us of page faults for each 4 KiB.
+
+**The first is fixed.** No rate makes a link deliver nothing for 20 ms and then several datagrams at once, so that ends a pace that is not yet confirmed. In virtual time, 3 Mbit/s to a neighbour that pauses
+for up to 150 ms went from 48 to 100% delivered, by seed, to all of it. Counting datagrams and not bytes was tried first; one large datagram and two small ones on a slow link meet that.
+
+**The second and third are open.** We built [a credit](../experiments/backlog-credit/README.md): after a silence each byte answered lets out two, or a half while the neighbour is behind, and PIE gets the rate that results.
+
+| | Before | The fix alone | With the credit |
+| --- | --- | --- | --- |
+| Datagrams that a slow neighbour's small socket dropped, of 52,000 packets in virtual time | 606,622 | | 6,041 |
+| Packets lost in 40 simulated seeds of `impairments-small.toml` | 121,015 | 124,657 | 141,128 |
+| Seeds of those that broke recovery | 2 | 2 | 1 |
+
+It loses more on a slow link. Engaging it only after a host's pause gave 137,793, and left a link delivering nothing 2 s after an overload in one seed of five. Real runs told little, since real-time threads of
+other work took the hub's core, but none passed. A sender also still grades a link as lossy when the neighbour's socket is what drops. The receiver knows both that it is behind and what it dropped, so the next thing to try is
+that it says so in its reports.
