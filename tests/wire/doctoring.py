@@ -139,6 +139,12 @@ def an_old_one_behind_a_false_summary(patient):
     patient.seen[Advert].append(last._replace(key=known, version=(1, 0), in_summary=False))
 
 
+def blaming_clear_stretches(patient):
+    states = patient.timeline.states
+    altering(Hop, lambda hop: hop.path_id and hop.kind == IP_PACKET and not hop.mark
+             and not any(hop.end[0] in state.upgraded for state in states), mark=lambda hop: 6)(patient)
+
+
 def costs_told_wrongly(event):
     return event | {"cost": 21 - event["cost"]} if event["do"] == "cost" else event
 
@@ -198,6 +204,7 @@ DOCTORS = {
     "restart: behind a summary that hides it": an_old_one_behind_a_false_summary,
     "databases_agree": altering(Status, lambda status: status.end[0] == 1, digest=lambda status: b""),
     "mark_gives_the_reason": altering(Hop, lambda hop: hop.mark == 1, mark=lambda hop: 2),
+    "mark_gives_the_reason: a clear stretch": blaming_clear_stretches,
     "egress_marks_what_strayed": altering(Answer, lambda answer: answer.mark == 4, mark=lambda answer: 0),
     "downgraded_take_the_default_route": with_events(costs_told_wrongly),
     "downgrades_are_counted": lambda patient: vars(patient).update(

@@ -217,22 +217,22 @@ class PacketJudge(Judge):
                 self.counts["uncarriable"] += 1
 
     def _order(self):
-        """At any time, a flow's packets on one path stay in order, unless a link reordered or lost one."""
+        """A flow's packets on one path stay in order. One that a link reordered or lost may fall behind later
+        ones, but may not pass an earlier one."""
         last_on_path = {}
         for journey in self.genuine:
             if journey.deliveries and len(journey.hops) == len(journey.path) and all(
                     self.timeline.sees(hop.receiver, hop.time, hop.time + TOO_LATE_S)
                     for hop in journey.hops):
-                if any(hop.overtaken for hop in journey.hops):
-                    self.counts["reordered by the underlay"] += 1
-                    continue
-                if any(map(self.links.was_repaired, journey.hops)) or journey.hops != journey.sightings:
-                    self.counts["repaired or handed over on the way"] += 1
-                    continue
                 if earlier := last_on_path.get(key := (journey.sent.flow, journey.path)):
                     in_order = earlier.deliveries[0].time <= journey.deliveries[0].time
                     self.verdicts["flow_stays_in_order"].expect(in_order, earlier, journey)
-                last_on_path[key] = journey
+                if any(hop.overtaken for hop in journey.hops):
+                    self.counts["reordered by the underlay"] += 1
+                elif any(map(self.links.was_repaired, journey.hops)) or journey.hops != journey.sightings:
+                    self.counts["repaired or handed over on the way"] += 1
+                else:
+                    last_on_path[key] = journey
 
     def _planned_changes(self):
         """Until the first failure, only packets from or to a router that is shut down may be lost."""

@@ -99,7 +99,7 @@ class PathJudge(Judge):
         marked, last = [hop for hop in journey.hops if hop.mark], journey.hops[-1]
         kind = "packets" if last.kind == IP_PACKET else "probes"
         if marked and len(journey.hops) == len(journey.path):
-            self.verdicts["mark_gives_the_reason"].expect(self._reason_fits(marked[0]), journey)
+            self.verdicts["mark_gives_the_reason"].expect(self._reason_fits(marked[0], journey), journey)
             self.counts[f"{kind} marked {MARKS[marked[0].mark]}"] += 1
             self._downgrades[marked[0].end[0], marked[0].mark] += 1
         elif not marked and last.path_id and journey.deliveries and last.receiver == last.egress \
@@ -113,11 +113,26 @@ class PathJudge(Judge):
                 if state.far_end[default][0] not in dict(read_trail(hop.trail)):  # else rule P2 applies
                     self.verdicts["downgraded_take_the_default_route"].expect(hop.end == default, journey)
 
-    def _reason_fits(self, hop):
+    def _was_blocked(self, hop, journey, state):
+        """The way that the packet was to take from here has a link that is not clean, or meets its trail."""
+        router, ports = hop.end[0], read_ports(hop.path_id) or ()
+        if router in state.upgraded:
+            for port in ports[len(since_stamping(hop)) - 1:]:
+                if (router, port) not in state.clean:
+                    return True
+                router = state.far_end[router, port][0]
+            return False
+        link = journey.hops[journey.hops.index(hop) - 1].to
+        if link not in state.clean or not state.connects_cleanly(router, link[0]):
+            return True
+        way = [end[0] for end in state.default_route(router, link[0])] + [link[0], state.far_end[link][0]]
+        return not dict(read_trail(hop.trail)[:-1]).keys().isdisjoint(way)
+
+    def _reason_fits(self, hop, journey):
         before, ports = since_stamping(hop)[:-1], read_ports(hop.path_id)
         state = self._calm_state(hop.time)
         if hop.mark == STRETCH_BLOCKED:
-            return not (state and hop.end[0] in state.upgraded and state.clean >= state.far_end.keys())
+            return not state or self._was_blocked(hop, journey, state)
         if not ports:
             return hop.mark == MALFORMED_ID
         if ports_of(before) != ports[:len(before)] or len(before) == len(ports):
