@@ -87,13 +87,21 @@ TEST(SimulatedLinks, ARateLimitFillsTheQueueAndThenDrops) {
   EXPECT_GT(seen.longest_transit, 20ms);
 }
 
-// Too short for traffic to be moved to a longer way.
+double longest_transit_ms(int stall_ms, const std::string& target) {
+  const std::string stall = "{ at = 1, do = 'stall', ms = " + std::to_string(stall_ms) + ", " + target + " }";
+  return run_until(2s, "events = [" + stall + "]").longest_transit / 1.0ms;
+}
+
 TEST(SimulatedLinks, AStallDelaysTrafficByItsLength) {
   EXPECT_LT(run_until(2s, "").longest_transit, 3ms);
-  for (const std::string target : {"link = ['a', 'b']", "router = 'a'", "router = 'b'"}) {
-    const Seen seen = run_until(2s, "events = [{ at = 1, do = 'stall', ms = 15, " + target + " }]");
-    EXPECT_NEAR(seen.longest_transit / 1.0ms, 16, 2) << target;
+  const std::string link = "link = ['a', 'b']";
+  for (const std::string router : {"router = 'a'", "router = 'b'"}) {
+    EXPECT_NEAR(longest_transit_ms(15, router), 16, 2) << router;
+    EXPECT_NEAR(longest_transit_ms(25, router), 26, 2) << router;
   }
+  EXPECT_NEAR(longest_transit_ms(15, link), 16, 2);
+  // The link is costed out, and what it held may go round the ring instead.
+  EXPECT_NEAR(longest_transit_ms(25, link), 28, 2);
 }
 
 }  // namespace
