@@ -49,26 +49,27 @@ def slowed(pid: int, forwarding_thread: int) -> Iterator[None]:
             rival.kill()
 
 
-def watch(lab: Lab, slow_hub: bool) -> list[Survey]:
-    surveys = []
+def watch(lab: Lab, slow_hub: bool) -> tuple[list[Sample], list[Survey]]:
+    samples, surveys = [], []
     with ExitStack() as stack:
         for sample in lab.samples(0.25):
+            samples.append(sample)
             readings = {pid: read_router(pid, kib, 0) for pid, kib in sample.kib.items()}
             surveys.append(Survey(sample.at, {pid: reading for pid, reading in readings.items() if reading}))
             if slow_hub and (hub := forwarding_thread_of_hub(sample)):
                 stack.enter_context(slowed(*hub))
                 slow_hub = False
-    return surveys
+    return samples, surveys
 
 
-def largest_router_mib(surveys: list[Survey]) -> float:
-    """Link buffers apart. Their peak counts, since the pages of freed ones may stay."""
-    courses = defaultdict(list)
+def largest_router_mib(samples: list[Sample], surveys: list[Survey]) -> float:
+    """Link buffers apart. Their peak counts, since the pages of freed ones may stay. A router that is too
+    busy to answer is weighed too."""
+    buffers: defaultdict[int, int] = defaultdict(int)
     for survey in surveys:
         for pid, reading in survey.routers.items():
-            courses[pid].append(reading)
-    return max(max(each.resident for each in course) - max(each.link_buffers for each in course)
-               for course in courses.values()) / MIB
+            buffers[pid] = max(buffers[pid], reading.link_buffers)
+    return max(kib * 1024 - buffers[pid] for sample in samples for pid, kib in sample.kib.items()) / MIB
 
 
 def rate(report: dict[str, Any], what: str, start: float, end: float) -> float:
@@ -99,10 +100,10 @@ def main() -> int:
     arguments = parser.parse_args()
 
     lab = Lab(arguments.build, arguments.scenario, arguments.out)
-    surveys = watch(lab, arguments.slow_hub)
+    samples, surveys = watch(lab, arguments.slow_hub)
     if lab.process.returncode != 0:
         return lab.process.returncode
-    mib = largest_router_mib(surveys)
+    mib = largest_router_mib(samples, surveys)
     overfull = link_buffers_are_too_large(surveys)
     found = figures(lab.report(), arguments.scenario) | {"largest_router_mib": round(mib, 2)}
     print(json.dumps(found))
