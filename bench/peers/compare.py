@@ -22,6 +22,7 @@ from outage import attribute, disruptions_ms, lost_counts, pauses_ms, recovery_m
 from stacks import STACKS, Router, Settings
 
 FLOWS_PER_PAIR = 64
+PAIRS_PER_STREAM = 4  # with a TCP stream for every pair, the relay falls behind
 SWEEP_PPS = 60_000
 COLD_START_SAMPLE, SAMPLE_INTERVAL_S = 2000, 0.25
 COLD_START_LIMIT_S = 90
@@ -111,13 +112,15 @@ class Testbed:
                 "recovery_ms": round(recovery_ms(losses, scenario.interval, events[-1].at)),
                 "relay": self.relay.take_tally()}
 
-    def play_under_tcp(self, scenario: Scenario) -> dict[str, list[int]]:
-        initial = self.state
-        with probing(self.tools, self.network, scenario.pairs, 1, scenario.interval, scenario.duration,
+    def play_under_tcp(self, scenario: Scenario) -> Summary:
+        initial, pairs = self.state, scenario.pairs[::PAIRS_PER_STREAM]
+        self.relay.take_tally()
+        with probing(self.tools, self.network, pairs, 1, scenario.interval, scenario.duration,
                      tcp=True) as probes:
             events = [self._play_event(event, probes.start) for event in scenario.events]
             sleep_until(probes.start + scenario.duration + 1)
-        return by_kind(pauses_ms(probes.delays_ms(), scenario.interval, scenario.pairs, events, initial))
+        pauses = pauses_ms(probes.delays_ms(), scenario.interval, pairs, events, initial)
+        return {"tcp_pause_ms": by_kind(pauses), "relay": self.relay.take_tally()}
 
     def _play_event(self, event: Event, start: float) -> Event:
         """Returns the event with the time at which it really began."""
@@ -164,7 +167,7 @@ def measure(testbed: Testbed, scenarios: list[Scenario], tcp: bool) -> Summary:
     summary: Summary = {"cold_start_s": testbed.cold_start(), "idle": testbed.idle(scenarios[0])}
     for scenario in scenarios:
         print(f"playing {scenario.name}", file=sys.stderr)
-        summary[scenario.name] = ({"tcp_pause_ms": testbed.play_under_tcp(scenario)} if tcp
+        summary[scenario.name] = (testbed.play_under_tcp(scenario) if tcp
                                   else testbed.play(scenario, summary["idle"]["cores"]))
     return summary | {"pss_mib": testbed.pss_mib()}
 
@@ -178,7 +181,7 @@ def main() -> None:
     parser.add_argument("--bfd-misses", type=int, default=3, help="so many in a row fail a link")
     parser.add_argument("--bin", type=Path, default=Path("build/bin"), help="where Plantain's programs are")
     parser.add_argument("--fast-reroute", action="store_true", help="turn it on in every Plantain router")
-    parser.add_argument("--tcp", action="store_true", help="time the pauses of a TCP stream for each pair")
+    parser.add_argument("--tcp", action="store_true", help="time the pauses of TCP streams instead")
     parser.add_argument("--label", help="in place of the stack's name in the summary")
     parser.add_argument("--spf-throttle", default="0 50 1000", help="FRR's 'timers throttle spf'")
     options = parser.parse_args()
