@@ -60,5 +60,22 @@ TEST(RouteWatch, HoldsAnUpgradedRouterToThemUnlessItFollowsAPath) {
   EXPECT_EQ(allowed_ports(Mode::kMultipath, {kStretchEnd}, Downgrade::kOffPath), (std::vector{2, 3}));
 }
 
+TEST(RouteWatch, AllowsNoOtherLinkOfEqualCostWhileNothingChanges) {
+  const std::vector<Link> links{{{kSelf, PortNumber{1}}, {kEgress, PortNumber{1}}},
+                                {{kSelf, PortNumber{2}}, {kEgress, PortNumber{2}}}};
+  const Graph graph{std::make_shared<GraphShape>(std::vector{kSelf, kEgress}, links),
+                    EdgeCosts(std::vector<Cost>(4, 1))};
+  const std::set<Address> no_trouble;
+  RouteWatch watch(no_trouble);
+  watch.note_installed(
+      std::make_shared<ForwardingTable>(ForwardingTable{
+          .self = kSelf,
+          .routes = std::make_shared<RouteTable>(RouteTable{{}, {}, {.port = PortNumber{1}}}),
+          .recent_costs = std::make_shared<RecentCosts>(RecentCosts{std::make_shared<Graph>(graph)})}),
+      Instant(0s));
+  EXPECT_TRUE(watch.allows({.egress = kEgress, .out_port = PortNumber{1}, .to = {kEgress}}));
+  EXPECT_FALSE(watch.allows({.egress = kEgress, .out_port = PortNumber{2}, .to = {kEgress}}));
+}
+
 }  // namespace
 }  // namespace plantain::sim

@@ -46,6 +46,8 @@ bool RouteWatch::could_be_shortest(RouterId router, PortNumber port) const {
         troubled_->contains(shape.near_end(claim.edge)) || troubled_->contains(shape.far_end(claim.edge));
     if (is_true && claim.cost > highest.costs[claim.edge]) highest.costs.set(claim.edge, claim.cost);
   }
+  // With only one view, ties too are broken only one way (rule T3).
+  if (edges_with_other_cost(lowest, highest).empty()) return false;
   const EdgeIndex first = shape.edge_at({table_->self, port});
   const std::optional<NodeIndex> end = shape.node_of(router);
   if (first == kNoEdge || !end) return false;
