@@ -63,6 +63,31 @@ What was found in the router:
 And in the checker: (a) routes rightly avoid a stalled router, so the checks of routes, marks and nearest owners now rest for 1 s after a stall of its own making, and no check of loss does;
 (b) a probe's answer can be handed over too; (c) where a host's record is lost, so is the last link of a report to it, so a refusal now counts wherever it was seen.
 
+### A second look
+
+Every run is below again. The kernel shares the cores between login sessions first, so nice alone protects nothing. *Raised* runs had a scheduling group of their own, at nice -10.
+A network takes 2 to 3 cores, and CI's seven start together.
+
+| Commit | Run | Load | Packets | Result |
+| --- | --- | --- | --- | --- |
+| 1508fae | CI's seven networks | 60, 205 | 1,222,264 | **13 of 78 tests failed.** 3: 43,303 of 228,781 lost in the six with the trail rule; 4: 1 of 111 pairs; 32 pairs out of order. All stalled at once, for a second a hop. |
+| 807b2ec | five hosts, `--reorder 10`, raised | 79, 72 | 149,744 | promises held; the checks of routes and marks failed round hops of up to 0.3 s |
+| bb6c19f | CI's seven, raised together | 58, 131 | 1,429,189 | **11 of 79 tests failed.** 3: 3,914 of 323,396 lost; 4: 1 of 198; 15 pairs out of order; 7 reports of `exact_path`, of which the three read went to a shared prefix's other owner. Hops took up to 2 s. |
+| | five hosts, `--reorder 10`; `mixed`; each raised alone | 57, 302 | 379,312 | passed |
+| | `stale`; `links`; `restarts`; the same | 172, 112 | 433,943 | passed |
+| 9ff376c | `lab`, the same | 108, 75 | 325,607 | passed |
+
+The same programs fail together and pass apart, so the failures are put down to the cores. No run broke promise 1 or 5, and reordering no longer stops flows from spreading.
+
+- **Order.** In each of 14 swaps that were decoded, the earlier packet left one router late, and had been on no other link. It most likely waited in a quiet link's queue
+  while its route moved for another reason: a queue is taken back only when its own link fails. None of the 293,596 pairs of the passing runs was swapped.
+- **Three checks were tightened.** A repaired packet may fall behind, but no longer pass an earlier one. In a stable network `stretch_blocked` needs a troubled link or the trail on that very stretch;
+  any legacy router could claim it. And the simulator allows no other link of equal cost while nothing changes.
+- **The rest after a stall is needed.** Without it one `links` capture fails 61 of 5,723 routes, and with 0.25 s none. It stays at 1 s, since a return may take 400 ms.
+- **The campaign's rate limits leave room**, twice the whole network's traffic, so they hardly ever fill a link. Without that, 2 of 1,000 seeds broke promise 3, on default routes over a full link that had a way round.
+- **The campaign on de0f14c failed 4 of 2,500 seeds** (1000 to 1999, 5000 to 6499). In 1735 and 6017 a link with no limit was paced to 0.6 Mbit/s after stalls, which broke promise 3. In 5276 and 6001 stalls kept a pair from spreading.
+- **The soak's rule is looser in the mean than 0.6.0's**, and tighter for one router. It passes 2 KiB a minute in every router, and steps that a rest gives back, at 440 s or 2,000 s. The old rule caught those.
+
 ## Result on 0.6.0
 
 The router of commit a5ccd8b (0.6.0): 27 runs, all listed here, and **all passed every check**. The machine was 12 threads of a Zen 5 whose other threads
