@@ -83,6 +83,7 @@ void Worker::run() {
   while (!stopping_) {
     wait_for_work(wake, ready);
     round_bytes_ = 0;
+    round_had_data_ = false;
     const Instant last_read = Instant::clock::now() + kLongestReading;
     bool is_in_time = true;
     while (ready != Sources{} && round_bytes_ < kLongestRound && is_in_time) {
@@ -96,7 +97,7 @@ void Worker::run() {
     catch_up.note_round(now, (round_bytes_ >= kBacklog || !is_in_time) && pacer.is_short_of_a_core(),
                         pacer.bytes_per_second());
     pacer.note_round(now, round_bytes_);
-    const bool goes_on = idle.stays_awake(now, round_bytes_ > 0) || ready != Sources{};
+    const bool goes_on = idle.stays_awake(now, round_had_data_) || ready != Sources{};
     const Duration pause = goes_on ? 0ns : pacer.pause();
     const RoundEnd round{pacer.bytes_per_second(), pause};
     access_.end_round(round);
@@ -138,6 +139,8 @@ bool Worker::read_links() {
   catch_up_forwarder();
   for (const ReceivedMessage& message : received.messages) {
     round_bytes_ += message.bytes.size() + kMessageOverhead;
+    round_had_data_ |= message.bytes.size() >= sizeof(DatagramHeader) &&
+                       is_data(load<DatagramHeader>(message.bytes.data()).kind);
     for_each_segment(message.bytes, message.segment_size,
                      [&](ByteView datagram) { forwarder_.receive(datagram, message.tos); });
   }
@@ -151,6 +154,7 @@ bool Worker::read_access(Access::Way way) {
     forwarder_.inject(packets);
   });
   round_bytes_ += read.messages * kMessageOverhead;
+  round_had_data_ |= read.messages > 0;
   return read.has_more;
 }
 

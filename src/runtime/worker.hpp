@@ -60,6 +60,7 @@ class Worker final : ForwarderShell {
   Forwarder forwarder_;
   ReceiveBatch batch_;
   std::size_t round_bytes_ = 0;  // Read since the last flush.
+  bool round_had_data_ = false;  // Reports do not count, since an idle link has them too.
 
   LatestBox<std::shared_ptr<const ForwardingTable>> tables_;
   WorkerMail& mail_;
