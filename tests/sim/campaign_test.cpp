@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "common/base/parallel.hpp"
 #include "common/input/text_file.hpp"
 #include "lab/scenario/scenario_file.hpp"
 #include "lab/sim/random_scenario.hpp"
@@ -22,7 +23,7 @@ void expect_held(const Scenario& scenario, const Outcome& outcome, const Campaig
 }
 
 TEST(Campaign, AFixedSetOfSchedulesTestsEveryPromiseAndBreaksNone) {
-  const CampaignTotals totals = run_campaign({.schedules = 200, .jobs = 4}, expect_held);
+  const CampaignTotals totals = run_campaign({.schedules = 200, .jobs = usable_cores()}, expect_held);
   EXPECT_EQ(totals.schedules, 200);
   EXPECT_GT(totals.nonces, 0);
   EXPECT_GT(totals.stamped_in_transit, 0);
