@@ -91,11 +91,12 @@ void Worker::run() {
       is_in_time = ready == Sources{} || Instant::clock::now() < last_read;
     }
     catch_up_forwarder();
+    const bool is_behind = round_bytes_ >= kBacklog || !is_in_time;
+    if (is_behind) look_for_overflow();
     const Instant next_look = forwarder_.advance();
     access_.flush();
     const Instant now = Instant::clock::now();
-    catch_up.note_round(now, (round_bytes_ >= kBacklog || !is_in_time) && pacer.is_short_of_a_core(),
-                        pacer.bytes_per_second());
+    catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
     pacer.note_round(now, round_bytes_);
     const bool goes_on = idle.stays_awake(now, round_had_data_) || ready != Sources{};
     const Duration pause = goes_on ? 0ns : pacer.pause();
@@ -156,6 +157,11 @@ bool Worker::read_access(Access::Way way) {
   round_bytes_ += read.messages * kMessageOverhead;
   round_had_data_ |= read.messages > 0;
   return read.has_more;
+}
+
+void Worker::look_for_overflow() {
+  const std::uint64_t drops = wiring_.underlay->drops();
+  if (std::exchange(socket_drops_, drops) != drops) forwarder_.note_overflow();
 }
 
 void Worker::catch_up_forwarder() {

@@ -45,6 +45,7 @@ class Worker final : ForwarderShell {
   void serve(Sources& ready);
   bool read_links();
   bool read_access(Access::Way way);
+  void look_for_overflow();
   void catch_up_forwarder();
 
   void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) override;
@@ -59,6 +60,7 @@ class Worker final : ForwarderShell {
   Access access_;
   Forwarder forwarder_;
   ReceiveBatch batch_;
+  std::uint64_t socket_drops_ = 0;
   std::size_t round_bytes_ = 0;  // Read since the last flush.
   bool round_had_data_ = false;  // Reports do not count, since an idle link has them too.
 

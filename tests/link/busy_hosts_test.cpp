@@ -63,5 +63,21 @@ TEST(BusyHosts, AWorkerThatIsAlwaysLateFindsACutAndKeepsToIt) {
   EXPECT_EQ(end.verdicts[1].second.liveness, Liveness::kDead);
 }
 
+TEST(BusyHosts, NeitherEndBlamesTheLinkForAFullSocket) {
+  TwoEnds pair;
+  pair.offer(5, 1s);
+  pair.ends[0].fibre.drops = [count = 0]() mutable { return ++count % 400 != 0; };
+  for (int turn = 0; turn < 40; ++turn) {
+    pair.ends[1].links.note_overflow();
+    if (turn == 0) pair.ends[1].link().check();
+    pair.offer(5, 100ms);
+  }
+  EXPECT_FALSE(pair.was_ever_costed_out());
+
+  pair.ends[0].fibre.is_cut = true;
+  pair.offer(5, 1900ms);
+  EXPECT_EQ(pair.ends[0].verdict().liveness, Liveness::kDead);
+}
+
 }  // namespace
 }  // namespace plantain

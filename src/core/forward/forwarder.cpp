@@ -320,6 +320,8 @@ void Forwarder::inject(MutableByteView ip_packets) { engine_->inject(ip_packets)
 void Forwarder::send_probe(const Probe& probe) { engine_->send_probe(probe); }
 Instant Forwarder::advance() { return engine_->advance(); }
 
+void Forwarder::note_overflow() { engine_->links().note_overflow(); }
+
 void Forwarder::check_link(PortNumber port) {
   if (DataLink* link = engine_->links().at(port)) link->check();
 }

@@ -93,6 +93,8 @@ class Forwarder {
 
   // The underlay to this neighbour takes smaller datagrams than the session agreed. Lasts for the session.
   void limit_segment_size(PortNumber port, std::size_t size);
+  // The socket that the links share has dropped datagrams.
+  void note_overflow();
 
   const ForwardCounters& counters() const;
   // Null if the port never had a session.

@@ -149,6 +149,7 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     const ClassReport& part = (*report)[index];
     const auto traffic_class = static_cast<TrafficClass>(index);
+    if (part.is_overloaded && !is_detoured) excuse_overload(context_.now + kOverloadLasts);
     if (part.limits) lane.of(traffic_class).apply(*part.limits);
     if (part.limits && is_detoured) {
       LinkReport answer;
@@ -161,6 +162,11 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
       take_answers(*queue, part, is_detoured);
   }
   return DatagramDrop::kNone;
+}
+
+void DataLink::excuse_overload(Instant until) {
+  monitor_.silence.postpone(until, verdict_.liveness);
+  monitor_.loss.forgive();
 }
 
 // What came by another way says nothing of this link.
@@ -188,6 +194,7 @@ Instant DataLink::advance() {
   due_ = finished_at_;
   const auto next = [this](Instant at) { due_ = std::min(due_, at); };
 
+  if (now < context_.overloaded_until) excuse_overload(context_.overloaded_until);
   if (context_.settings.workers > 1) monitor_.silence.compare_notes(*session_->shared);
   queues_.for_each([&](ClassQueue& queue) { next(repair(queue, unanswered[raw(queue.traffic_class)])); });
   next(hand_over());
@@ -344,6 +351,7 @@ void DataLink::send_report(Lane& lane, LinkReport report, std::uint8_t tos, bool
     report[index].answer = owed.answer;
     report[index].duplicates = owed.duplicates;
   }
+  report[0].is_overloaded = context_.now < context_.overloaded_until;
   const ByteView datagram = seal_report(lane, report, full_size);
   figures_.events[LinkEvent::kReportsSent].add();
   queues_.charge(emit(datagram, 1, datagram.size(), tos));

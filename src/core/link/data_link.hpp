@@ -71,6 +71,7 @@ class DataLink {
   Lane& lane_of(unsigned number);
   bool is_retired() const { return finished_at_ != kNever; }
   [[gnu::noinline]] bool may_join(ClassQueue& queue, Record& record, std::uint8_t tos);
+  void excuse_overload(Instant until);
   void take_answers(ClassQueue& queue, const ClassReport& report, bool is_detoured);
 
   [[gnu::noinline]] Instant transmit(bool closed_only);

@@ -11,6 +11,8 @@ namespace plantain {
 inline constexpr Duration kAcknowledgementDelay = 4ms;
 // A link looks after itself this often: it reviews its loss and frees spare memory.
 inline constexpr Duration kReviewInterval = 100ms;
+// After a worker's socket has overflowed, its links are not judged for this long.
+inline constexpr Duration kOverloadLasts = 500ms;
 // What a queue is measured in where a link is too slow for time alone to do.
 inline constexpr std::size_t kUsualDatagram = 1500;
 

@@ -54,6 +54,7 @@ struct LinkContext {
   LinkShell& shell;
   RouterId self{};
   Instant now{};
+  Instant overloaded_until{};
 
   // Waiting for the forwarder, which empties both.
   std::vector<ReturnedRecord> returned;

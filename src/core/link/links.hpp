@@ -16,6 +16,8 @@ class Links {
   // All other calls take place at this time.
   void set_time(Instant now) { context_.now = now; }
   Instant now() const { return context_.now; }
+  // This worker's socket has dropped datagrams, which says nothing of any link.
+  void note_overflow() { context_.overloaded_until = context_.now + kOverloadLasts; }
 
   void install(RouterId self, const PortTable& ports);
   const NextRouters& next_routers() const { return next_routers_; }

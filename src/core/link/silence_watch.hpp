@@ -5,6 +5,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "core/link/link_terms.hpp"
+#include "core/link/link_verdict.hpp"
 
 namespace plantain {
 
@@ -20,6 +21,12 @@ class SilenceWatch {
   void note_round_trip(Duration sample);
   // This thread was not running, so the silence so far says nothing of the link.
   void excuse(Instant now);
+
+  // One end has no time to read all that comes. That postpones a verdict, but takes none back.
+  void postpone(Instant until, Liveness present) {
+    if (present < Liveness::kSilent) earliest_suspect_ = std::max(earliest_suspect_, until);
+    if (present < Liveness::kDead) earliest_dead_ = std::max(earliest_dead_, until);
+  }
 
   // A neighbour sends data only while it hears from us, so its answers may just be queued behind that data.
   void note_data(Instant now) { data_heard_ = now; }
@@ -38,14 +45,15 @@ class SilenceWatch {
   // Each is kNever while too little is unanswered.
   Instant quiet_at() const { return after_silence(0, quiet_time()); }
   Instant suspect_at() const {
-    return std::max(after_silence(kWitnesses - 1, suspect_time()), data_heard_ + suspect_time());
+    return std::max(
+        {after_silence(kWitnesses - 1, suspect_time()), data_heard_ + suspect_time(), earliest_suspect_});
   }
   // However patient the watch has become.
   Instant stalled_at() const { return after_silence(kWitnesses - 1, limits_.suspect / 2); }
   Instant paused_at() const { return after_silence(0, limits_.suspect); }
   // Not a queue: a slow link's answers are far apart, but evenly so.
   Instant interrupted_at() const { return after_silence(0, limits_.suspect + 4 * usual_silence_); }
-  Instant dead_at() const { return after_silence(kWitnesses - 1, limits_.dead); }
+  Instant dead_at() const { return std::max(after_silence(kWitnesses - 1, limits_.dead), earliest_dead_); }
 
  private:
   // One lost datagram must not cost a link out, however long its round trip.
@@ -59,6 +67,8 @@ class SilenceWatch {
   boost::circular_buffer<Instant> unanswered_{16};
   Instant heard_{};
   Instant data_heard_{};
+  Instant earliest_suspect_{};
+  Instant earliest_dead_{};
   Instant answered_{};
   Duration usual_silence_{};
   Duration longest_silence_{};  // Recently.

@@ -3,7 +3,15 @@
 namespace plantain {
 namespace {
 
-enum class ItemType : std::uint8_t { kEnd, kAcknowledgement, kPoll, kPollAnswer, kLimits, kDuplicates };
+enum class ItemType : std::uint8_t {
+  kEnd,
+  kAcknowledgement,
+  kPoll,
+  kPollAnswer,
+  kLimits,
+  kDuplicates,
+  kOverloaded
+};
 
 template <typename WriteBody>
 void append_item(Bytes& out, ItemType type, std::size_t traffic_class, WriteBody write_body) {
@@ -55,6 +63,9 @@ bool read_item(ItemType type, ByteReader item, ClassReport& report) {
     case ItemType::kDuplicates:
       report.duplicates = item.read<std::uint32_t>();
       break;
+    case ItemType::kOverloaded:
+      report.is_overloaded = true;
+      break;
     default:
       break;
   }
@@ -79,6 +90,7 @@ void append_link_report(Bytes& out, const LinkReport& report) {
     if (const auto& limits = part.limits) {
       append_item(out, ItemType::kLimits, index, [&] { append(out, limits->floor, limits->fence); });
     }
+    if (part.is_overloaded) append_item(out, ItemType::kOverloaded, index, [] {});
     if (part.duplicates > 0)
       append_item(out, ItemType::kDuplicates, index, [&] { append(out, part.duplicates); });
   }

@@ -62,6 +62,7 @@ struct ClassReport {
   std::optional<Poll> poll;
   std::optional<Limits> limits;
   std::uint32_t duplicates = 0;  // How many datagrams have come twice, if any.
+  bool is_overloaded = false;    // The reporter's socket has lately overflowed.
 };
 
 using LinkReport = std::array<ClassReport, kTrafficClasses>;
