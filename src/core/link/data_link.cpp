@@ -149,7 +149,7 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     const ClassReport& part = (*report)[index];
     const auto traffic_class = static_cast<TrafficClass>(index);
-    if (part.is_overloaded && !is_detoured) excuse_overload(context_.now + kOverloadLasts);
+    if (part.is_overloaded && !is_detoured) note_neighbor_overloaded();
     if (part.limits) lane.of(traffic_class).apply(*part.limits);
     if (part.limits && is_detoured) {
       LinkReport answer;
@@ -162,6 +162,18 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
       take_answers(*queue, part, is_detoured);
   }
   return DatagramDrop::kNone;
+}
+
+void DataLink::note_neighbor_overloaded() {
+  const Instant now = context_.now;
+  if (now > std::exchange(neighbor_overloaded_, now) + kOverloadLasts) overload_began_ = now;
+  excuse_overload(now + kOverloadLasts);
+}
+
+// One overflow, as after a stall, is repaired. If they go on, repairs and long queues only add to the excess.
+bool DataLink::is_neighbor_swamped() const {
+  return neighbor_overloaded_ > overload_began_ + kOverloadLasts * 5 / 4 &&
+         context_.now < neighbor_overloaded_ + kOverloadLasts / 2;
 }
 
 void DataLink::excuse_overload(Instant until) {
@@ -222,7 +234,8 @@ Instant DataLink::advance() {
 
 Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
   const Duration lifetime = is_finished() ? 0ns : kLifetime + 2 * monitor_.silence.round_trip();
-  const OutboundStream::Review review = queue.stream.review(monitor_.loss_wait(), lifetime, context_.now);
+  const OutboundStream::Review review =
+      queue.stream.review(monitor_.loss_wait(), lifetime, !is_neighbor_swamped(), context_.now);
   monitor_.note_losses(review.lost, context_.now);
   unanswered = review.unanswered;
   // Rule L2. Some underlays drop what is too large without a word. Its records are cut again, smaller.
@@ -282,7 +295,7 @@ Instant DataLink::transmit(bool closed_only) {
         emit(burst.datagrams, burst.count, burst.segment_size, outer_tos(queue.traffic_class) | burst.ecn);
   };
   const Instant next = monitor_.is_quiet(now) ? kNever : queues_.drain(closed_only, send);
-  queues_.guard(now >= monitor_.silence.suspect_at());
+  queues_.guard(now >= monitor_.silence.suspect_at(), is_neighbor_swamped());
   return next;
 }
 

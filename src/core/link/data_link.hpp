@@ -71,6 +71,8 @@ class DataLink {
   Lane& lane_of(unsigned number);
   bool is_retired() const { return finished_at_ != kNever; }
   [[gnu::noinline]] bool may_join(ClassQueue& queue, Record& record, std::uint8_t tos);
+  void note_neighbor_overloaded();
+  bool is_neighbor_swamped() const;
   void excuse_overload(Instant until);
   void take_answers(ClassQueue& queue, const ClassReport& report, bool is_detoured);
 
@@ -100,6 +102,8 @@ class DataLink {
   Instant next_review_{};
   Instant last_idle_poll_{};
   Instant next_fence_{};
+  Instant overload_began_{};
+  Instant neighbor_overloaded_{};  // When it last said so.
   Instant full_size_poll_at_{};
   Instant finished_at_ = kNever;
   unsigned reviews_ = 0;

@@ -77,7 +77,7 @@ void LinkQueues::charge(std::size_t wire_bytes) {
   line_.spend(wire_bytes, capacity_ * kPacedShare, context_.now);
 }
 
-void LinkQueues::guard(bool is_silent) {
+void LinkQueues::guard(bool is_silent, bool is_swamped) {
   const double drain_rate = is_silent ? kUnpaced : std::min(capacity_, finder_->proven_rate());
   for_each([&](ClassQueue& queue) {
     const std::size_t bytes = queue.stream.queued_bytes();
@@ -87,7 +87,8 @@ void LinkQueues::guard(bool is_silent) {
         drain_rate != kUnpaced && bytes > 0 && drain_rate * (delay / 1.0s) > static_cast<double>(bytes);
     queue.pie.update(bytes, gets_less ? static_cast<double>(bytes) / (delay / 1.0s) : drain_rate,
                      context_.now);
-    queue.is_overfull = delay >= kLongestQueue || queue.stream.datagrams_kept() >= kMostDatagramsKept;
+    queue.is_overfull = delay >= (is_swamped ? kLongestQueue / 5 : kLongestQueue) ||
+                        queue.stream.datagrams_kept() >= kMostDatagramsKept;
     queue.is_guarded = queue.is_overfull || queue.pie.is_active();
   });
 }

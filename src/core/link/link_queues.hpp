@@ -50,7 +50,7 @@ class LinkQueues {
   // For bytes that left without waiting.
   void charge(std::size_t wire_bytes);
   // Decides which queues must drop or mark. What gathers while the link is silent is no sign that it is full.
-  void guard(bool is_silent);
+  void guard(bool is_silent, bool is_swamped);
   // Infinite unless it is configured or the link seems full.
   double rate() const;
 

@@ -173,7 +173,7 @@ std::uint32_t OutboundStream::note_duplicates(std::uint32_t in_all) {
   return in_all - std::exchange(duplicates_, in_all);
 }
 
-OutboundStream::Review OutboundStream::review(Duration wait, Duration lifetime, Instant now) {
+OutboundStream::Review OutboundStream::review(Duration wait, Duration lifetime, bool repairs, Instant now) {
   Review review{.unanswered = unanswered_poll_};
   while (unresolved_ < buffer_.end() && now >= buffer_[unresolved_].begun + lifetime) {
     withdraw(unresolved_, false, now);
@@ -186,7 +186,7 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration lifetime, 
       review.unanswered = std::min(review.unanswered, datagram.sent);
     } else if (now < datagram.sent + wait) {
       review.next = std::min(review.next, datagram.sent + wait);
-    } else if (++review.lost; datagram.attempts < kMostAttempts) {
+    } else if (++review.lost; repairs && datagram.attempts < kMostAttempts) {
       datagram.state = State::kLost;
       lost_.push_back(counter);
       review.is_too_large |= is_too_large(datagram);

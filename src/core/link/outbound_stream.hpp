@@ -77,7 +77,7 @@ class OutboundStream {
     Instant unanswered = kNever;  // and since when something has had no answer at all.
   };
   // A datagram is lost `wait` after it was sent, if something sent later has been answered.
-  Review review(Duration wait, Duration lifetime, Instant now);
+  Review review(Duration wait, Duration lifetime, bool repairs, Instant now);
 
   void take_back_queued(Instant now);
   // Nothing that has left so far is sent again. The neighbour's answer decides what is taken back.
