@@ -97,6 +97,11 @@ class BusyLink : LinkShell {
   }
 
   void check(const ReturnedRecord& returned) {
+    if (!returned.is_undelivered) {
+      const ByteView start = ByteView(returned.bytes).subspan(sizeof(RecordHeader));
+      return require(under_way_.erase(ByteReader(start).read<std::uint32_t>()) == 1,
+                     "a record is given up once");
+    }
     Record record;
     require(parse_record(returned.bytes, record), "what comes back is a record");
     const auto original = under_way_.extract(ByteReader(record.payload).read<std::uint32_t>());

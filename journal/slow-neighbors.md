@@ -21,3 +21,16 @@ for up to 150 ms went from 48 to 100% delivered, by seed, to all of it. Counting
 It loses more on a slow link. Engaging it only after a host's pause gave 137,793, and left a link delivering nothing 2 s after an overload in one seed of five. Real runs told little, since real-time threads of
 other work took the hub's core, but none passed. A sender also still grades a link as lossy when the neighbour's socket is what drops. The receiver knows both that it is behind and what it dropped, so the next thing to try is
 that it says so in its reports.
+
+## What held
+
+The hub knows what its neighbours cannot: that its own socket overflowed. `overload-small.toml` with a slowed hub, on idle 8-core machines:
+
+| Step | Runs | Healthy links withdrawn | Recovery | Carried, packets/s | Largest router beyond its link buffers |
+| --- | --- | --- | --- | --- | --- |
+| Reports say so, and both ends postpone their verdicts | 6 | 0 | 1.0-2.5 s; **broken once** | 4,100-17,000 | 7-13 MiB |
+| No repairs, and a short queue, while that goes on | 12 | 0 | 0.3-1.3 s | 6,400-29,000 | 12-22 MiB |
+| **What is given up is no longer copied** | 12 | 0 | held | 9,700-27,000 | 1.9-5.7 MiB, and **once 8.5**, over the limit of 7 |
+
+Links are still costed out 17 to 58 times a run. Taking a queue back copies it, which may explain the one miss.
+The price: next to an overloaded router, a cut waits for the control channel's 800 ms, and a link that drops only data is not found until the overload ends.

@@ -116,7 +116,9 @@ void TwoEnds::serve(int index) {
   end.due = end.links.advance();
   if (end.longest_pause > 0ns) end.paused_until = now + random.between(0ms, end.longest_pause);
   for (const ReturnedRecord& returned : end.links.take_returned()) {
-    Packet& packet = packet_in(returned.bytes);
+    Packet& packet = returned.is_undelivered
+                         ? packet_in(returned.bytes)
+                         : packets.at(load<std::uint32_t>(&returned.bytes.at(sizeof(RecordHeader))));
     if (returned.is_undelivered && is_only_way) {
       queue(&packet - packets.data());
       continue;

@@ -148,10 +148,10 @@ class Forwarder::Engine {
   }
 
   void take_back(const ReturnedRecord& returned) {
+    if (load<RecordHeader>(returned.bytes.data()).kind == RecordKind::kLinkReport) return;
+    if (!returned.is_undelivered) return counters_.packet_drops[PacketDrop::kUnacknowledged].add();
     Record record;
     parse_record(returned.bytes, record);
-    if (record.header.kind == RecordKind::kLinkReport) return;
-    if (!returned.is_undelivered) return counters_.packet_drops[PacketDrop::kUnacknowledged].add();
     const PortNumber port = record.trail[--record.header.hops].port;
     record.header.size -= kTrailHopSize;
     record.trail = {record.trail.bytes().data(), record.header.hops};

@@ -230,9 +230,8 @@ void OutboundStream::withdraw(std::uint64_t counter, bool is_undelivered, Instan
   if (const StreamPlace place = place_of(datagram); place.continued > 0) {
     return_spanning(counter - place.back, is_undelivered, now);
   }
-  const ByteView goes_on = for_each_whole_record(datagram, [&](ByteView record) {
-    returned_.push_back({{record.begin(), record.end()}, now - datagram.begun, is_undelivered});
-  });
+  const ByteView goes_on = for_each_whole_record(
+      datagram, [&](ByteView record) { hand_back(record, now - datagram.begun, is_undelivered); });
   if (!goes_on.empty()) return_spanning(counter, is_undelivered, now);
   if (std::exchange(datagram.state, State::kWithdrawn) != State::kQueued) return;
   ++next_queued_;
@@ -249,7 +248,12 @@ void OutboundStream::return_spanning(std::uint64_t first, bool is_undelivered, I
     if (buffer_[next].state == State::kWithdrawn) return;
     append_bytes(record, stream_of(buffer_[next]).first(place_of(buffer_[next]).continued));
   }
-  returned_.push_back({std::move(record), now - buffer_[first].begun, is_undelivered});
+  hand_back(record, now - buffer_[first].begun, is_undelivered);
+}
+
+void OutboundStream::hand_back(ByteView record, Duration kept, bool is_undelivered) {
+  if (!is_undelivered) record = record.first(std::min(record.size(), ReturnedRecord::kStartBytes));
+  returned_.push_back({{record.begin(), record.end()}, kept, is_undelivered});
 }
 
 // The earlier pieces of a record stay for as long as a later one may be withdrawn.

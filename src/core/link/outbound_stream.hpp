@@ -16,6 +16,9 @@ namespace plantain {
 
 // A record as it was queued, with this router's hop in its trail.
 struct ReturnedRecord {
+  // Only so much is left of one that is given up, since an overload gives up thousands at once.
+  static constexpr std::size_t kStartBytes = sizeof(RecordHeader) + 4;
+
   Bytes bytes;
   Duration kept{};
   bool is_undelivered =
@@ -102,6 +105,7 @@ class OutboundStream {
   bool is_too_large(const KeptDatagram& datagram) const;
   void miss(std::uint64_t counter, RateFinder::Delivery& delivery);
   void withdraw(std::uint64_t counter, bool is_undelivered, Instant now);
+  void hand_back(ByteView record, Duration kept, bool is_undelivered);
   void return_spanning(std::uint64_t first, bool is_undelivered, Instant now);
   void drop_resolved();
 
