@@ -38,7 +38,7 @@ void LinkMonitor::note_poll(const OutboundStream::PollOutcome& outcome, Instant 
 // What a stall or an outage swallowed says nothing of the link's quality or rate.
 void LinkMonitor::note_answer(Instant sent, bool was_mostly_delivered, Instant now) {
   if (now >= silence.stalled_at()) excused_until_ = now + 2 * loss_wait();
-  if (now >= silence.interrupted_at()) rate->start_afresh(now);
+  if (now >= silence.interrupted_at()) rate->note_pause(now);
   silence.note_answer(sent, was_mostly_delivered, now);
   is_proven_ = true;
   last_answer_ = now;
