@@ -53,5 +53,6 @@ frequent and dearer in a large network. A silent link keeps its packets meanwhil
 | 0.6.0 | 2,949 | 2 | 122 ms | Held |
 | The bound alone | 493 | 559 | 106 ms | Spreading broken for 1 of 23 pairs |
 | **With hesitation** | 466 | 0 | 123 ms | Held |
+| Again, on other machines | 541 | 3 | 103 ms | Held |
 
 The price: at that size a cut is found no sooner than in 0.6.0, even on quiet hosts. Control CPU per change was 1,125 ms against 647, which we did not profile.

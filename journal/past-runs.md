@@ -811,3 +811,77 @@ five hosts as namespaces, and nine networks mixed with 0.3.0, 0.4.0 or 0.5.0. Ev
 | 3 | 3,300,464 packets due in settled windows | 0 lost |
 | 4 | 1,851 pairs | 0 |
 | 5 | 129,512 advertisements | 0 |
+
+## 0.6.0's last figures
+
+Outages count lost packets only, in ms, median / p99 / worst, over 300 events of each kind.
+
+| Event | Isolated | Among 5 link changes a second | Limit for p99 |
+| --- | --- | --- | --- |
+| Link fails, ends told | 3 / 23 / 30 | 3 / 23 / 34 | 50 |
+| Silent cut | 54 / 80 / 92 | 54 / 80 / 94 | 200 |
+| Crash | 22 / 48 / 60 | 22 / 54 / 62 | 200 |
+| Pause | 59 / 84 / 104 | 59 / 84 / 716 | 200 |
+| Cost change, repair | 0 / 0 / 0 | 0 / 0 / 42 | 15 |
+| Drained stop | 0 / 0 / 0 | 0 / 5 / 25 | 15 |
+| Restart, counting the pairs that it reconnects | 0 / **60** / 72 | 0 / **60** / 68 | 15, missed |
+
+A silent failure spends 45 to 60 ms in detection. At 200 changes a second the promises hold, and p99 is 135 ms for a told failure and
+213 for a cut. Among 5 router failures a second, a drained stop's p99 is 21 to 34 ms, over its limit.
+
+| Cost | Measured | Limit |
+| --- | --- | --- |
+| Last link change to all pairs spreading, worst | 437 ms | 2,000 |
+| Network's CPU for a link's change, 80% upgraded | 136 ms (121-156) | 300 |
+| The same for a router's change, 50% upgraded | **535 ms** (534-564) | 300, missed |
+| Cold start to all pairs delivering (`cold_start_bench`) | 1.5 s (1.2-1.7) | 5 |
+| Idle cores, whole network | 0.67-0.92 on Zen 3; 1.4-**2.05** on Zen 5 | 2 |
+| Largest router, proportional set size | 2.7 MiB | 7, resident |
+
+Forwarding, in millions of packets a second a core:
+
+| Row | | Zen 5 | Zen 3 |
+| --- | --- | --- | --- |
+| `kernel` | Linux forwarding between veths, IMIX | 0.56 (0.55-0.66) | 0.98 (0.93-1.00) |
+| `imix` | Transit, one core | 4.2 (4.0-4.3) | 2.5 (2.2-2.6) |
+| `no-gro` | The same without `UDP_GRO` | 1.28 (1.21-1.61) | 1.16 (1.07-1.20) |
+| `small` | Transit, 64 bytes | 12.2 (11.2-12.4) | 9.5 (9.5-9.6) |
+| `ingress` | Lookup in 100,000 prefixes, and stamp | 2.45 (2.39-2.51) | 2.67 (2.52-2.72) |
+| `four-cores` | Four workers, in all | 16.1 (11.7-17.2) | 9.4 (9.1-9.5) |
+| `tcp` | One stream by TUN over six routers, Gbit/s | 7.6 (6.6-8.4) | 6.0 (5.6-6.2) |
+| `delay` | One hop at 1,000 packets/s, p99, µs | 66 (54-103) | 31 (26-44) |
+| `sleeping-delay` | The same for a worker that sleeps | 156 (105-1,047) | 252 (108-261) |
+
+Loopback passes a burst whole, like a card with offloads; without one, `no-gro` is the nearer guide. No real card was measured. Between two
+machines joined by a tunnel (`bench/forward/two_machines.py`), the rate was 0.4 to 0.9.
+
+All of Corvel on one machine (`bench/forward/corvel.py 4`, as root) delivers 4 million a second on Zen 5, losing 0 to 0.2% outside outages,
+against a goal of 0.01%. Offered 4.6 million, it has delivered as few as 3.1. Zen 3 delivers 3 million, losing 0.15 to 3%.
+
+On many machines:
+
+| Routers | Machines | Load | Result |
+| --- | --- | --- | --- |
+| 420 | 420 | `outage.toml` | Held; worst told failure 30 ms, and cut 80 |
+| 420 | 60 | `replacement.toml`, with faults from outside | **Recovery broken** in 1 of 3,500 checks, by a stalled machine |
+| 1,260 | | `x3-lighter.toml`, 58% of the full rate | Held |
+| 1,260 | | `x3.toml`, the full rate | **Recovery broken** by a full link |
+| 4,200 | 420 | `x10.toml`, a fifth of the full rate | Held; worst told failure 238 ms, and cut 297 |
+| 4,200 | 120 | The same | **Recovery broken** by 11 packets in 24 million, when two healthy links were costed out |
+
+## 0.7.0 against 0.6.0
+
+`churn`, three alternating runs of 50 s on the same events, Zen 3, 83-93% busy; in the first pair the hypervisor took up to 25%. 0.7.0 is `1508fae`.
+
+| | 0.6.0 | 0.7.0 |
+| --- | --- | --- |
+| Cut, 113 events: disruption; outage | 67 / 125 / 145; 54 / 83 / 88 | 46 / 90 / 94; 0 / 33 / 37 |
+| Told, 129 events | 11 / 74 / 82; 4 / 24 / 24 | 21 / 80 / 81; 0 / 16 / 17 |
+| Packets lost per cut; per told failure | 108; 8.7 | 4.6; 0.7 |
+| False alarms | 0, 0, 0 | 27, 6, 7 |
+| Idle cores | 0.96, 0.78, 0.80 | 2.38, 2.02, 2.04 |
+| CPU per change, ms | 172, 151, 158 | 477, 448, 517 |
+| `imix` | 2.55, 3.00, 3.12 | 2.53, 2.32, 2.80 |
+
+Most of the disruption in both is hubs waiting for a core: a harmless `link_up` reads 1.4-1.6 s at p99. In a profile of changes without traffic, the
+control threads took a fifth of 0.6.0's CPU and the workers eleven times as much, the total being about equal. So the rise per change may be the workers', which we did not trace.
