@@ -56,3 +56,8 @@ frequent and dearer in a large network. A silent link keeps its packets meanwhil
 | Again, on other machines | 541 | 3 | 103 ms | Held |
 
 The price: at that size a cut is found no sooner than in 0.6.0, even on quiet hosts. Control CPU per change was 1,125 ms against 647, which we did not profile.
+
+## Two more ways to find a rate that is not there
+
+The independent check's campaign found both, in 2 of 2,500 schedules. A trial whose rounds kept being interrupted never ended, so any interruption now drops
+an unconfirmed pace. And a route that grew by 37 ms under 0.8 Mbit/s was "cured": a delay counts as a queue only if two datagrams fit in it, and at the trial's pace they no longer did.

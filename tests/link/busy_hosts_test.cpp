@@ -79,5 +79,17 @@ TEST(BusyHosts, NeitherEndBlamesTheLinkForAFullSocket) {
   EXPECT_EQ(pair.ends[0].verdict().liveness, Liveness::kDead);
 }
 
+TEST(BusyHosts, ALongerRouteIsNoQueueHoweverLightTheTraffic) {
+  for (const double mbps : {0.7, 0.8, 0.9, 1.0, 1.2}) {
+    TwoEnds pair;
+    pair.offer(mbps, 1s);
+    pair.ends[0].fibre.delay += 37ms;
+    pair.offer(mbps, 5s);
+    EXPECT_EQ(pair.ends[0].gauge(LinkGauge::kLearntBytesPerSecond), 0U) << mbps;
+    pair.run_for(1s);
+    EXPECT_EQ(pair.delivered_share(), 1) << mbps;
+  }
+}
+
 }  // namespace
 }  // namespace plantain

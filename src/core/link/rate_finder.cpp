@@ -109,7 +109,11 @@ RateFinder::Round RateFinder::end_round(const Transit& last, Instant now) {
   round.was_limited &= round.bytes * kSameRate > pace_ * (length / 1.0s) * (1 - round.loss());
   // An underlay may let one class pass the queue that the others stand in.
   const Duration delay = **std::max_element(round.least_delay.begin(), round.least_delay.end());
-  if (delay > kStandingDelay + 2 * jitter_ && round.rate() * (delay / 1.0s) > 2 * kUsualDatagram)
+  // A few datagrams are no queue. But a trial cannot cure a delay just by sending fewer within it.
+  const bool is_unchanged =
+      trial_ && trial_->first_delay > kFirstStandingDelay && delay > trial_->first_delay * 9 / 10;
+  if (delay > kStandingDelay + 2 * jitter_ &&
+      (round.rate() * (delay / 1.0s) > 2 * kUsualDatagram || is_unchanged))
     round.standing_delay = delay;
   *least_transit_ += std::min<Duration>(length, 1h) / kClockDriftPart / 1us;
   return round;
@@ -146,7 +150,8 @@ void RateFinder::watch(const Round& round, Instant now) {
                  .was_overrun = round.was_limited && round.loss() > own_loss() + kOverrunLoss,
                  .may_go_slower = is_queueing || is_confirmed_,
                  .earlier_pace = pace_,
-                 .began = now};
+                 .began = now,
+                 .first_delay = round.standing_delay};
   set_pace(std::min(spell_.rate() / (1 - own_loss()), pace_) * trial_share(round), now);
 }
 

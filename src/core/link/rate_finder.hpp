@@ -78,6 +78,7 @@ class RateFinder {
     bool may_go_slower;
     double earlier_pace;
     Instant began;
+    Duration first_delay;
     Tally result;
     std::optional<Duration> least_delay;
   };
