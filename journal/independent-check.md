@@ -76,11 +76,12 @@ A network takes 2 to 3 cores, and CI's seven start together.
 | | five hosts, `--reorder 10`; `mixed`; each raised alone | 57, 302 | 379,312 | passed |
 | | `stale`; `links`; `restarts`; the same | 172, 112 | 433,943 | passed |
 | 9ff376c | `lab`, the same | 108, 75 | 325,607 | passed |
+| 5076d88 | CI's seven, raised together to -18, on a quiet machine | 3, 29 | 1,465,311 | **all 79 tests passed**; none of 363,717 due packets lost |
 
 The same programs fail together and pass apart, so the failures are put down to the cores. No run broke promise 1 or 5, and reordering no longer stops flows from spreading.
 
 - **Order.** In each of 14 swaps that were decoded, the earlier packet left one router late, and had been on no other link. It most likely waited in a quiet link's queue
-  while its route moved for another reason: a queue is taken back only when its own link fails. None of the 293,596 pairs of the passing runs was swapped.
+  while its route moved for another reason: a queue is taken back only when its own link fails. No pair of a passing run was swapped.
 - **Three checks were tightened.** A repaired packet may fall behind, but no longer pass an earlier one. In a stable network `stretch_blocked` needs a troubled link or the trail on that very stretch;
   any legacy router could claim it. And the simulator allows no other link of equal cost while nothing changes.
 - **The rest after a stall is needed.** Without it one `links` capture fails 61 of 5,723 routes, and with 0.25 s none. It stays at 1 s, since a return may take 400 ms.
