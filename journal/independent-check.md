@@ -77,6 +77,7 @@ A network takes 2 to 3 cores, and CI's seven start together.
 | | `stale`; `links`; `restarts`; the same | 172, 112 | 433,943 | passed |
 | 9ff376c | `lab`, the same | 108, 75 | 325,607 | passed |
 | 5076d88 | CI's seven, raised together to -18, on a quiet machine | 3, 29 | 1,465,311 | **all 79 tests passed**; none of 363,717 due packets lost |
+| c87d798 | The same, without the doctored records | 16, 59 | 1,463,728 | promises held, and none of 362,210 lost; on five hosts 44 routes and marks **failed**, and those that were read came as router 1 stalled for 75 ms |
 
 The same programs fail together and pass apart, so the failures are put down to the cores. No run broke promise 1 or 5, and reordering no longer stops flows from spreading.
 
@@ -86,7 +87,7 @@ The same programs fail together and pass apart, so the failures are put down to 
   any legacy router could claim it. And the simulator allows no other link of equal cost while nothing changes.
 - **The rest after a stall is needed.** Without it one `links` capture fails 61 of 5,723 routes, and with 0.25 s none. It stays at 1 s, since a return may take 400 ms.
 - **The campaign's rate limits leave room**, twice the whole network's traffic, so they hardly ever fill a link. Without that, 2 of 1,000 seeds broke promise 3, on default routes over a full link that had a way round.
-- **The campaign on de0f14c failed 4 of 2,500 seeds** (1000 to 1999, 5000 to 6499). In 1735 and 6017 a link with no limit was paced to 0.6 Mbit/s after stalls, which broke promise 3. In 5276 and 6001 stalls kept a pair from spreading.
+- **The campaign on de0f14c failed 4 of 2,500 seeds** (1000 to 1999, 5000 to 6499). In 1735 and 6017 a link with no limit was paced to 0.6 Mbit/s after stalls, which broke promise 3; both pass on c87d798. In 5276 and 6001 stalls kept a pair from spreading.
 - **The soak's rule is looser in the mean than 0.6.0's**, and tighter for one router. It passes 2 KiB a minute in every router, and steps that a rest gives back, at 440 s or 2,000 s. The old rule caught those.
 
 ## Result on 0.6.0
