@@ -177,10 +177,11 @@ struct StockHost : testing::TestWithParam<std::tuple<int, bool>>, Line {};
 INSTANTIATE_TEST_SUITE_P(IngressAndTransit, StockHost,
                          testing::Combine(testing::Values(1, 2), testing::Bool()));
 
-// One stock socket holds under 200 of these packets.
+// One stock socket holds under 200 of these packets. On a busy host, batching or yielding for each would
+// stretch the stall past the second for which a link keeps them.
 TEST_P(StockHost, AStalledRouterLosesNothingAndKeepsTheOrder) {
   const auto [stalled, udp_gro] = GetParam();
-  start({.socket_buffer_bytes = kStockLimit, .udp_gro = udp_gro}, true);
+  start({.socket_buffer_bytes = kStockLimit, .udp_gro = udp_gro, .batching = Batching::kNeverWait}, true);
   await_arrival_stamps();
   expect_a_bundle_to_cross();
   SocketGroup sink = take_over_customer();
@@ -193,7 +194,7 @@ TEST_P(StockHost, AStalledRouterLosesNothingAndKeepsTheOrder) {
       source.send(access[1], packet);
       expected.push_back(one_hop_later(packet));
       while (stalled > 1 && planes[1]->counters().forwarding.packets(PacketTotal::kAdmitted) <= 40 + i)
-        std::this_thread::yield();
+        std::this_thread::sleep_for(10us);
     }
   }
   std::vector<Bytes> arrived;
