@@ -181,13 +181,15 @@ INSTANTIATE_TEST_SUITE_P(IngressAndTransit, StockHost,
 // stretch the stall past the second for which a link keeps them.
 TEST_P(StockHost, AStalledRouterLosesNothingAndKeepsTheOrder) {
   const auto [stalled, udp_gro] = GetParam();
-  start({.socket_buffer_bytes = kStockLimit, .udp_gro = udp_gro, .batching = Batching::kNeverWait}, true);
+  const Batching batching = stalled > 1 ? Batching::kNeverWait : Batching::kAdaptive;
+  start({.socket_buffer_bytes = kStockLimit, .udp_gro = udp_gro, .batching = batching}, true);
   await_arrival_stamps();
   expect_a_bundle_to_cross();
   SocketGroup sink = take_over_customer();
   std::vector<Bytes> expected;
   {
     const Stall stall(worker_threads().at(stalled - 1));
+    const Instant earliest_end = Instant::clock::now() + 200ms;
     UdpSocket source(any_loopback_port());
     for (std::uint32_t i = 0; i < 400; ++i) {
       const Bytes packet = ip_packet(flow_between(1, 3), 1400, i);
@@ -196,6 +198,7 @@ TEST_P(StockHost, AStalledRouterLosesNothingAndKeepsTheOrder) {
       while (stalled > 1 && planes[1]->counters().forwarding.packets(PacketTotal::kAdmitted) <= 40 + i)
         std::this_thread::sleep_for(10us);
     }
+    std::this_thread::sleep_until(earliest_end);
   }
   std::vector<Bytes> arrived;
   ReceiveBatch batch(4, kLongestMessage);
