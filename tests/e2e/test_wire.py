@@ -14,7 +14,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "wire"))
 import doctoring  # noqa: E402
 import second_copies  # noqa: E402
 from by_hand import design  # noqa: E402
-from decode import Advert, Decoder, Direction, Repair, on_steady_clock  # noqa: E402
+from decode import FLOODED, Advert, Decoder, Direction, Repair, on_steady_clock  # noqa: E402
 from judge_control import ControlJudge  # noqa: E402
 from merge import gaps_told, troubles  # noqa: E402
 from obstacle import Obstacle  # noqa: E402
@@ -124,6 +124,23 @@ def test_only_the_first_summary_says_what_was_held_when_a_link_came_up(first_sum
     judge = ControlJudge(timeline, {Advert: decoder.observations})
     judge._restart()
     assert (judge.verdicts["restart"].checked, judge.verdicts["restart"].violations) == (1, violations)
+
+
+@pytest.mark.parametrize("sent, violations", [
+    ([(2, "new", 10), (2.01, "new", 9)], 0), ([(2, "new", 10), (2.01, "old", 9)], 0),
+    ([(0.9, "old", 10), (2, "new", 9)], 1), ([(1.01, "old", 10), (2, "new", 9)], 1)],
+    ids=["a_late_copy", "late_from_the_old_process", "older_since_the_restart", "behind_a_dying_word"])
+def test_a_restarted_routers_newest_advertisement_is_not_the_last_one_seen(sent, violations):
+    """Router 1 restarts at 1 s, and router 2 ends up with its sequence 10."""
+    adverts = [Advert(time, (1, 1), (2, 1), session, (1, 0), (sequence, 0), FLOODED)
+               for time, session, sequence in [(0.5, "old", 8), *sent]]
+    adverts.append(Advert(3, (2, 2), (3, 1), "other", (1, 0), (10, 0), FLOODED))
+    timeline = SimpleNamespace(network=SimpleNamespace(sending_lag_s=0), quiet_windows=lambda _: [],
+                               process_ends=[({"at": 1, "until": 1, "do": "restart"}, 1)], duration=30,
+                               states=[SimpleNamespace(connects=lambda *_: True)], sees=lambda *_: True)
+    judge = ControlJudge(timeline, {Advert: adverts})
+    judge._restart()
+    assert judge.verdicts["restart"].violations == violations
 
 
 def test_a_host_whose_record_is_lost_has_told_the_others_what_it_missed():

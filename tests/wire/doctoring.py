@@ -113,7 +113,9 @@ def with_another_last_port(hop):
     return hop.trail[:at] + bytes([hop.trail[at] + 1]) + hop.trail[at + 1:]
 
 
-def one_flow_for_each_pair(patient):
+def one_flow_for_each_pair_and_no_news(patient):
+    """News excuses a move, and a link's late return or a false alarm can bring some into every window."""
+    patient.seen[Advert] = []
     altering(Sent, flow=lambda sent: (sent.router, sent.destination))(patient)
 
 
@@ -220,8 +222,8 @@ DOCTORS = {
     "foreign_sources_refused": altering(Sent, source=lambda sent: sent.destination),
     "trail_is_true": altering(Hop, lambda hop: len(hop.trail) > 6,
                               trail=lambda hop: hop.trail[:3] + hop.trail[6:]),
-    "flow_keeps_its_path": one_flow_for_each_pair,
-    "forgetting_moves_no_flow": one_flow_for_each_pair,
+    "flow_keeps_its_path": one_flow_for_each_pair_and_no_news,
+    "forgetting_moves_no_flow": one_flow_for_each_pair_and_no_news,
     "flow_stays_in_order": altering(Delivered, lambda seen: seen.packet % 9 == 0,
                                     time=lambda seen: seen.time + 0.01),
     "sessions_end_only_for_cause": a_session_in_quiet,

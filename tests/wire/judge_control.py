@@ -1,6 +1,6 @@
 """Judges promise 5, and what the manual says of sessions and keys."""
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from operator import attrgetter
 
 from decode import FIRST_SUMMARY, FLOODED, Advert, Opened, Status
@@ -24,12 +24,14 @@ class ControlJudge(Judge):
         held, at_link_up, listed = defaultdict(dict), {}, defaultdict(dict)
         history = defaultdict(lambda: defaultdict(list))  # (time, version), by router and key
         ended, restarted, sent_by_restarted, last_sent = {}, set(), [], {}
+        lives, life_of = Counter(), {}  # a router's processes so far, and the one that has each session
         for advert in self.seen[Advert]:
             while settled and settled[0][1] <= advert.time:
                 self._own_advertisements_prevail(*settled.pop(0)[:2], restarted, held, last_sent)
             while ends and ends[0][0]["at"] <= advert.time:
                 event, router = ends.pop(0)
                 held[router], history[router], ended[router] = {}, defaultdict(list), event["until"]
+                lives[router] += 1
                 restarted |= {router} if event["do"] in ("restart", "host_up") and event["at"] > 0 else set()
             sender = advert.end[0]
             at_link_up.setdefault((advert.session, advert.end),
@@ -38,8 +40,9 @@ class ControlJudge(Judge):
                 listed[advert.session, advert.end].setdefault(advert.key, advert.version)
             elif advert.in_summary == FLOODED and sender in restarted:
                 sent_by_restarted.append(advert)
-            if sender == advert.key[0]:
-                last_sent[advert.key] = advert
+            life = life_of.setdefault((advert.session, advert.end), lives[sender])
+            if sender == advert.key[0]:  # A slower link can show an older copy after a newer one.
+                last_sent[advert.key] = max(last_sent.get(advert.key, ()), (life, advert.version))
             if advert.time > ended.get(sender, float("-inf")) + DYING_S \
                     and advert.version > held[sender].get(advert.key, ()):
                 held[sender][advert.key] = advert.version
@@ -53,13 +56,13 @@ class ControlJudge(Judge):
             self.verdicts["restart"].expect(advert.version >= floor, advert, floor)
 
     def _own_advertisements_prevail(self, state, time, restarted, held, last_sent):
-        """Once settled, nobody within reach holds a newer one than the restarted router itself last sent."""
+        """Once settled, nobody within reach holds a newer one than the router has sent since it started."""
         for holder, versions in held.items():
             for key, version in versions.items():
                 if key[0] in restarted and key[0] != holder and state.connects(holder, key[0]) \
                         and self.timeline.sees(key[0], time - RECOVERY_S, time):
-                    own = last_sent.get(key)
-                    self.verdicts["restart"].expect(own and version <= own.version, time, holder, own)
+                    _, own = last_sent.get(key, (0, ()))
+                    self.verdicts["restart"].expect(version <= own, time, holder, key, version, own)
 
     def _sessions(self):
         """Neither a reload, nor a key roll, nor a replayed or forged datagram may end a session."""

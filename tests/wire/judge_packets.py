@@ -175,9 +175,10 @@ class PacketJudge(Judge):
 
     def _expect_one_path(self, check, earlier, later):
         """News rightly moves flows, even if it is a false alarm."""
+        verdict = self.verdicts[check]  # listed even if news leaves it nothing to check
         if earlier and bisect_left(self._news, earlier.sent.time - RECOVERY_S) \
                 == bisect_left(self._news, later.sent.time + IN_FLIGHT_S):
-            self.verdicts[check].expect(earlier.path == later.path, earlier, later)
+            verdict.expect(earlier.path == later.path, earlier, later)
 
     def _steady_flows(self, stable):
         last_of_flow = {}
