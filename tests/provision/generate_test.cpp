@@ -391,6 +391,88 @@ TEST_F(Generate, FilesThatTheNumberingDoesNotExplainAreNotOverwritten) {
   EXPECT_THAT(refusal_of([&] { generate({{"b", "a"}}); }), HasSubstr("restore that file"));
 }
 
+TEST_F(Generate, ALinkKeepsItsPortsWhenAnEarlierParallelOneIsRemoved) {
+  generate({{"a", "b"}, {"a", "b"}}, kTwoWires);
+  const PortSettings second = config("a").router.ports.at(1);
+  const std::string b_with_both = contents()[folder / "b.toml"];
+  const char* one_wire = R"(link = [{ name = ["b", "a"], addresses = ["192.0.2.3", "192.0.2.2"] }])";
+  generate({{"a", "b"}}, one_wire);
+  EXPECT_THAT(config("a").router.ports, testing::ElementsAre(second));
+  const auto edited = contents();
+  generate({{"a", "b"}});
+  EXPECT_EQ(contents(), edited);
+
+  // As if the run had been cut short between the two files.
+  write_text_file(folder / "b.toml", b_with_both);
+  write_text_file(folder / "network.unlisted", "a.toml\nb.toml\n");
+  generate({{"a", "b"}}, one_wire);
+  EXPECT_EQ(contents(), edited);
+}
+
+TEST_F(Generate, ParallelLinksAreKnownByTheirCostsWhenTheirNumberChanges) {
+  const auto ports_by_cost = [&](const std::vector<std::uint32_t>& costs) {
+    Topology topology;
+    for (const char* name : {"a", "b"}) topology.add_router({name});
+    for (const std::uint32_t cost : costs) topology.add_link({0, 1, cost, cost});
+    generate_configs(topology, {folder}, [](const std::vector<GeneratedFile>& /*files*/) {});
+    std::map<int, int> ports;
+    for (const PortSettings& port : config("a").router.ports)
+      ports[static_cast<int>(port.cost)] = raw(port.number);
+    return ports;
+  };
+  using Ports = std::map<int, int>;
+  EXPECT_EQ(ports_by_cost({10, 20}), (Ports{{10, 1}, {20, 2}}));
+  EXPECT_EQ(ports_by_cost({5, 10, 20}), (Ports{{10, 1}, {20, 2}, {5, 3}}));
+  EXPECT_EQ(ports_by_cost({5, 10, 20}), (Ports{{10, 1}, {20, 2}, {5, 3}}));
+  EXPECT_EQ(ports_by_cost({5, 11, 20}), (Ports{{11, 1}, {20, 2}, {5, 3}}));
+  EXPECT_EQ(ports_by_cost({5, 20}), (Ports{{20, 2}, {5, 3}}));
+}
+
+TEST_F(Generate, RemovingOneOfTwoLinksThatTheInputsDoNotTellApartIsRefused) {
+  generate({{"a", "b"}, {"a", "b"}}, kTwoWires);
+  const auto before = contents();
+  EXPECT_THAT(refusal_of([&] {
+                generate({{"a", "b"}});
+              }),
+              HasSubstr(R"(which of the links between "a" and "b" was removed)"));
+  EXPECT_EQ(contents(), before);
+}
+
+TEST_F(Generate, APortAddedByHandUnderTheNumberOfALinkThatIsGoneIsNotDeleted) {
+  generate({{"a", "b"}, {"a", "c"}, {"b", "c"}, {"a", "d"}});
+  const Pairs links{{"a", "b"}, {"b", "c"}};
+  generate(links);
+  const std::string generated = contents()[folder / "a.toml"];
+  for (const int number : {2, 3}) {
+    for (const int far : {1, 7}) {
+      write_text_file(
+          folder / "a.toml",
+          generated + fmt::format("[[port]]\nnumber = {}\nneighbor = '127.1.0.99:7000'\nneighbor_port = {}\n",
+                                  number, far));
+      EXPECT_THAT(refusal_of([&] { generate(links); }), HasSubstr("was added by hand"));
+    }
+  }
+}
+
+TEST_F(Generate, APrefixGetsASecondOwnerOnlyIfTheInventorySaysSo) {
+  const auto owning = [&](const std::string& at_a) {
+    generate({{"a", "b"}},
+             "router = [{ name = 'a'" + at_a + " }, { name = 'b', prefixes = ['10.1.0.0/16'] }]");
+  };
+  generate({{"a", "b"}}, "router = [{ name = 'a', prefixes = ['10.1.0.0/16'] }]");
+  EXPECT_THAT(refusal_of([&] { owning(""); }),
+              HasSubstr(R"(a.toml: it has 10.1.0.0/16, which the inventory now gives to "b")"));
+  owning(", prefixes = ['10.1.0.0/16']");
+  owning("");
+  EXPECT_EQ(config("a").router.prefixes, config("b").router.prefixes);
+}
+
+TEST_F(Generate, TheDraftOfARunThatWasKilledBlocksNoLaterOne) {
+  fs::create_directories(folder);
+  write_text_file(folder / fmt::format(".plantain-draft-{}", gettid()), "id =");
+  EXPECT_EQ(generate({{"a", "b"}}).size(), 2);
+}
+
 TEST_F(Generate, AnyNameGetsAFileOfItsOwnInsideTheFolder) {
   const auto files =
       generate({{"../up", "-rf"}, {"a b", "a_b"}, {"東京", "大阪"}, {"network.keys", "$(x)\""}});

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <random>
 
 #include "common/base/file_descriptor.hpp"
 #include "common/input/input_error.hpp"
@@ -62,25 +63,38 @@ std::string read_text_file(const fs::path& file, std::size_t max_bytes) {
   return text;
 }
 
-void write_text_file(const fs::path& file, std::string_view text, Readers readers) {
+void write_text_file(const fs::path& file, std::string_view text, Readers readers, Outlasts outlasts) {
   const std::string context = "cannot write " + printable(file.native());
   if (fs::is_other(file)) {
     write_all(FileDescriptor(checked(::open(file.c_str(), O_WRONLY | O_CLOEXEC), context)), text, context);
     return;
   }
   const fs::path target = fs::weakly_canonical(file);  // A symbolic link keeps pointing at the new text.
-  const fs::path draft = target.parent_path() / fmt::format(".plantain-draft-{}", ::gettid());
+  // Not named after the process: one that was killed leaves its draft, and in a container ids repeat.
+  std::random_device random;
+  const fs::path draft =
+      target.parent_path() / fmt::format(".plantain-draft-{:08x}{:08x}", random(), random());
   const mode_t mode = readers == Readers::kEveryone ? 0666 : 0600;
   const FileDescriptor descriptor(
       checked(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode), context));
   try {
     if (readers == Readers::kAsBefore) copy_access(target, descriptor, context);
     write_all(descriptor, text, context);
+    if (outlasts == Outlasts::kPowerCut) checked(::fsync(descriptor.get()), context);
     checked(::rename(draft.c_str(), target.c_str()), context);
   } catch (const std::system_error&) {
     ::unlink(draft.c_str());
     throw;
   }
+  if (outlasts == Outlasts::kPowerCut) sync_folder(fs::absolute(target).parent_path());
+}
+
+void sync_folder(const fs::path& folder) {
+  const std::string context = "cannot store " + printable(folder.native());
+  const FileDescriptor descriptor(
+      checked(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), context));
+  // Some file systems cannot sync a folder, and say so with EINVAL.
+  if (::fsync(descriptor.get()) != 0 && errno != EINVAL) checked(-1, context);
 }
 
 }  // namespace plantain

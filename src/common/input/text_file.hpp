@@ -15,10 +15,14 @@ inline constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 std::string read_text_file(const std::filesystem::path& file, std::size_t max_bytes);
 
 enum class Readers { kEveryone, kOwnerOnly, kAsBefore };
+// With kPowerCut, a write returns only once the file and its name are on the disk.
+enum class Outlasts : bool { kCrash, kPowerCut };
 
 // Replaces `file` by renaming a finished copy over it. A device or a pipe is written to directly.
 // With kAsBefore the file must exist, and keeps its mode and, where the caller may set it, its owner.
 void write_text_file(const std::filesystem::path& file, std::string_view text,
-                     Readers readers = Readers::kEveryone);
+                     Readers readers = Readers::kEveryone, Outlasts outlasts = Outlasts::kCrash);
+// Returns once the names in `folder` are on the disk.
+void sync_folder(const std::filesystem::path& folder);
 
 }  // namespace plantain

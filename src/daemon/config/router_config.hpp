@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/input/text_file.hpp"
 #include "core/forward/edge_policy.hpp"
 #include "core/linkstate/settings.hpp"
 #include "core/paths/path_keeper.hpp"
@@ -59,7 +60,8 @@ std::vector<SharedKey> load_keys(const std::filesystem::path& file);
 
 // Both replace the file in one step and leave it readable by its owner only. save_config() writes the
 // keys inline when key_file is empty; otherwise write them with save_keys().
-void save_config(const RouterConfig& config, const std::filesystem::path& file);
+void save_config(const RouterConfig& config, const std::filesystem::path& file,
+                 Outlasts outlasts = Outlasts::kCrash);
 void save_keys(const std::vector<SharedKey>& keys, const std::filesystem::path& file);
 
 SharedKey random_key(KeyId id);

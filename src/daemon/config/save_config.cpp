@@ -113,7 +113,7 @@ void write_lab(TomlWriter& out, const LabConfig& lab) {
 
 }  // namespace
 
-void save_config(const RouterConfig& config, const std::filesystem::path& file) {
+void save_config(const RouterConfig& config, const std::filesystem::path& file, Outlasts outlasts) {
   TomlWriter out;
   write_top(out, config);
   if (config.key_file.empty()) write_keys(out, config.router.keys);
@@ -127,13 +127,14 @@ void save_config(const RouterConfig& config, const std::filesystem::path& file) 
   if (config.router.timers != Timers{}) write_timers(out, config.router.timers);
   if (config.paths != PathSettings{}) write_paths(out, config.paths);
   if (config.lab != LabConfig{}) write_lab(out, config.lab);
-  write_text_file(file, out.result(), Readers::kOwnerOnly);
+  write_text_file(file, out.result(), Readers::kOwnerOnly, outlasts);
 }
 
 void save_keys(const std::vector<SharedKey>& keys, const std::filesystem::path& file) {
   TomlWriter out;
   write_keys(out, keys);
-  write_text_file(file, "# The first key signs. All are accepted.\n" + out.result(), Readers::kOwnerOnly);
+  write_text_file(file, "# The first key signs. All are accepted.\n" + out.result(), Readers::kOwnerOnly,
+                  Outlasts::kPowerCut);
 }
 
 SharedKey random_key(KeyId id) {

@@ -6,6 +6,7 @@
 
 #include "common/input/toml_editor.hpp"
 #include "daemon/config/words.hpp"
+#include "tools/provision/present_files.hpp"
 
 namespace plantain {
 namespace {
@@ -33,13 +34,6 @@ Settings port_settings(const RouterConfig& config, const PortSettings& port) {
           {"capacity_mbps", port.capacity_mbps > 0 ? fmt::to_string(port.capacity_mbps) : kUnset},
           {"local_address", port.outlet.address ? toml_string(to_string(*port.outlet.address)) : kUnset},
           {"interface", interface != config.interfaces.end() ? toml_string(interface->second) : kUnset}};
-}
-
-const PortSettings* find_port(const RouterConfig& config, PortNumber number) {
-  const std::vector<PortSettings>& ports = config.router.ports;
-  const auto found = std::find_if(ports.begin(), ports.end(),
-                                  [&](const PortSettings& port) { return port.number == number; });
-  return found == ports.end() ? nullptr : &*found;
 }
 
 class Updater {

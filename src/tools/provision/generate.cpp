@@ -13,6 +13,7 @@
 #include "daemon/config/value_readers.hpp"
 #include "tools/provision/config_update.hpp"
 #include "tools/provision/numbering.hpp"
+#include "tools/provision/parallel_links.hpp"
 #include "tools/provision/port_wiring.hpp"
 #include "tools/provision/unlisted_files.hpp"
 
@@ -87,12 +88,6 @@ void require_generated(const fs::path& file, const RouterConfig& config, const s
         file, fmt::format("{} does not give this router the id {}; restore that file, or move this one away",
                           kNumberingFile, raw(config.router.id)));
   }
-  for (const PortSettings& port : config.router.ports) {
-    if (earlier.has_given({config.router.id, port.number})) continue;
-    throw InputError(file,
-                     fmt::format("port {} was added by hand; remove it here and add its link to the topology",
-                                 raw(port.number)));
-  }
 }
 
 Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, const Numbering& earlier,
@@ -115,9 +110,9 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
   return draft;
 }
 
-std::optional<RouterId> id_in(const fs::path& file) {
+std::optional<RouterConfig> config_in(const fs::path& file) {
   try {
-    return load_config(file).router.id;
+    return load_config(file);
   } catch (const InputError&) {
     return std::nullopt;  // An inventory, perhaps.
   }
@@ -137,11 +132,34 @@ void require_no_file_left_behind(const fs::path& folder, const std::vector<Draft
   for (const fs::path& file : fs::directory_iterator(folder)) {
     if ((file.extension() != ".toml" && file.extension() != kRetiredEnding) || in_use.contains(file))
       continue;
-    const auto renamed = missing.find(id_in(file).value_or(RouterId::kNone));
+    const std::optional<RouterConfig> config = config_in(file);
+    const auto renamed = config ? missing.find(config->router.id) : missing.end();
     if (renamed != missing.end())
       throw InputError(
           file, "this router has a new name; rename its file to " + renamed->second.filename().native());
   }
+}
+
+// Of the routers that the topology no longer has.
+std::vector<RouterConfig> configs_of_departed(const fs::path& folder, const Topology& topology,
+                                              const Numbering& earlier) {
+  std::vector<RouterConfig> configs;
+  for (const auto& [name, id] : earlier.routers()) {
+    if (topology.find_router(name)) continue;
+    const fs::path file = folder / file_name(name, id);
+    if (auto config = config_in(fs::exists(file) ? file : retired(file)))
+      configs.push_back(std::move(*config));
+  }
+  return configs;
+}
+
+PresentFiles present_files(const std::vector<Draft>& drafts, const std::vector<RouterConfig>& departed) {
+  PresentFiles files;
+  for (const Draft& draft : drafts) {
+    if (draft.before) files.emplace(draft.before->router.id, &*draft.before);
+  }
+  for (const RouterConfig& config : departed) files.emplace(config.router.id, &config);
+  return files;
 }
 
 std::set<Endpoint> addresses_of(const RouterConfig& config) {
@@ -150,6 +168,61 @@ std::set<Endpoint> addresses_of(const RouterConfig& config) {
   std::erase_if(addresses,
                 [](const Endpoint& own) { return is_wildcard(own.address) || needs_interface(own.address); });
   return addresses;
+}
+
+// Whether `port` is one end of the link that the numbering gave its number to. The number of a link that is
+// gone looks free in the file, so an operator may have taken it.
+bool is_generated(const Draft& draft, const PortSettings& port, const Numbering& earlier,
+                  const PresentFiles& files, const UnlistedFiles& unlisted) {
+  const std::optional<Address> far = earlier.far_end({draft.config.router.id, port.number});
+  if (!far) return false;
+  const PortSettings* mirror = find_port(files, *far);
+  if (mirror != nullptr && find_port(draft.config, port.number) != nullptr) return true;
+  if (port.neighbor_port != far->port) return false;
+  if (!files.contains(far->router) || unlisted.left_by_earlier_run(draft.file)) return true;
+  const RouterConfig& neighbor = *files.at(far->router);
+  const Endpoint there = mirror != nullptr ? own_endpoint(neighbor, *mirror) : neighbor.listen;
+  return there == port.neighbor_address || (mirror != nullptr && is_wildcard(there.address));
+}
+
+void require_no_port_added_by_hand(const std::vector<Draft>& drafts, const Numbering& earlier,
+                                   const PresentFiles& files, const UnlistedFiles& unlisted) {
+  for (const Draft& draft : drafts) {
+    if (!draft.before) continue;
+    for (const PortSettings& port : draft.before->router.ports) {
+      if (is_generated(draft, port, earlier, files, unlisted)) continue;
+      throw InputError(
+          draft.was_retired ? retired(draft.file) : draft.file,
+          fmt::format("port {} was added by hand, or leads elsewhere than {} says; remove it here "
+                      "and have its link in the topology",
+                      raw(port.number), kNumberingFile));
+    }
+  }
+}
+
+// A router with no `prefixes` in the inventory keeps those in its file, so it may keep one that was meant to
+// move. Two owners may be meant too.
+void require_no_prefix_left_behind(const std::vector<Draft>& drafts, const Inventory& inventory) {
+  const auto is_listed = [&](RouterIndex router) {
+    return inventory.routers.contains(router) && inventory.routers.at(router).prefixes.has_value();
+  };
+  std::map<IpPrefix, const std::string*> gained;
+  for (const Draft& draft : drafts) {
+    for (const IpPrefix& prefix : draft.config.router.prefixes.sorted()) {
+      if (!draft.before || !std::ranges::binary_search(draft.before->router.prefixes.sorted(), prefix))
+        gained.emplace(prefix, &draft.config.router.name);
+    }
+  }
+  for (RouterIndex router = 0; router < drafts.size(); ++router) {
+    if (is_listed(router)) continue;
+    for (const IpPrefix& prefix : drafts[router].config.router.prefixes.sorted()) {
+      if (!gained.contains(prefix)) continue;
+      throw InputError(drafts[router].file,
+                       fmt::format("it has {}, which the inventory now gives to {}; list this router's "
+                                   "`prefixes` there too, without that one if it has moved",
+                                   to_string(prefix), in_quotes(*gained.at(prefix))));
+    }
+  }
 }
 
 void require_distinct_addresses(const std::vector<Draft>& drafts) {
@@ -215,11 +288,12 @@ GeneratedFile save(const Draft& draft, const UnlistedFiles& unlisted) {
   if (draft.was_retired) fs::rename(retired(draft.file), draft.file);
   GeneratedFile saved{draft.config.router.name, draft.file, FileOutcome::kUnchanged, draft.update.changes};
   if (!draft.before) {
-    save_config(draft.config, draft.file);
+    save_config(draft.config, draft.file, Outlasts::kPowerCut);
     saved.outcome = FileOutcome::kCreated;
   } else if (!saved.changes.empty()) {
-    write_text_file(draft.file.native() + kPreviousEnding, draft.text, Readers::kOwnerOnly);
-    write_text_file(draft.file, draft.update.text, Readers::kAsBefore);
+    write_text_file(draft.file.native() + kPreviousEnding, draft.text, Readers::kOwnerOnly,
+                    Outlasts::kPowerCut);
+    write_text_file(draft.file, draft.update.text, Readers::kAsBefore, Outlasts::kPowerCut);
     saved.outcome = FileOutcome::kChanged;
   } else if (draft.was_retired || unlisted.left_by_earlier_run(draft.file)) {
     saved.changes = {draft.was_retired ? "no longer retired" : "by an earlier run that was cut short"};
@@ -244,22 +318,27 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   const Numbering earlier =
       fs::exists(folder / kNumberingFile) ? Numbering::load(folder / kNumberingFile) : Numbering{};
   Numbering numbering = earlier;
-  const NumberedTopology numbered = numbering.assign(topology);
+  const std::vector<RouterId> ids = numbering.assign_ids(topology);
 
   std::vector<Draft> drafts;
-  drafts.reserve(numbered.ids.size());
-  for (RouterIndex router = 0; router < numbered.ids.size(); ++router) {
-    drafts.push_back(start_draft(topology, router, numbered.ids[router], earlier, options));
+  drafts.reserve(ids.size());
+  for (RouterIndex router = 0; router < ids.size(); ++router) {
+    drafts.push_back(start_draft(topology, router, ids[router], earlier, options));
   }
   require_no_file_left_behind(folder, drafts, earlier);
+  require_no_prefix_left_behind(drafts, options.inventory);
+  const std::vector<RouterConfig> departed = configs_of_departed(folder, topology, earlier);
+  const PresentFiles present = present_files(drafts, departed);
+  const NumberedTopology numbered =
+      numbering.assign(topology, recognise_links(topology, options.inventory, ids, earlier, present));
   wire(topology, numbered, options.inventory, drafts);
-  require_distinct_addresses(drafts);
-
-  for (Draft& draft : drafts) prepare_update(draft);
   const UnlistedFiles unlisted(folder);
+  require_no_port_added_by_hand(drafts, earlier, present, unlisted);
+  require_distinct_addresses(drafts);
+  for (Draft& draft : drafts) prepare_update(draft);
 
   // The numbering goes first: a run that is cut short can then be repeated.
-  fs::create_directories(folder);
+  if (fs::create_directories(folder)) sync_folder(folder / "..");
   numbering.save(folder / kNumberingFile);
   provide_keys(folder, drafts);
   unlisted.note(files_to_write(drafts));
@@ -272,6 +351,7 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
     if (fs::exists(file)) fs::rename(file, retired(file));
     if (fs::exists(retired(file))) files.push_back({name, retired(file), FileOutcome::kRetired});
   }
+  sync_folder(folder);
   list(files);
   unlisted.forget_all();
   return shared_wires(drafts);

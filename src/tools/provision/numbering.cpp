@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/input/input_error.hpp"
 #include "common/input/text_file.hpp"
@@ -39,7 +40,7 @@ Numbering Numbering::load(const std::filesystem::path& file) {
     const TomlTable link = value.table({"a", "a_port", "b", "b_port"});
     const auto end = [&](std::string_view router, std::string_view port) {
       const auto id = static_cast<RouterId>(link.required(router).integer(1, kMaxRouters));
-      if (!numbering.given_ports_.contains(id)) value.fail(fmt::format("no router has the id {}", raw(id)));
+      if (!numbering.given_ids_.contains(id)) value.fail(fmt::format("no router has the id {}", raw(id)));
       return Address{id, static_cast<PortNumber>(link.required(port).integer(1, kMaxPortsPerRouter))};
     };
     if (!numbering.record_link({end("a", "a_port"), end("b", "b_port")})) value.fail("repeats a port");
@@ -47,7 +48,8 @@ Numbering Numbering::load(const std::filesystem::path& file) {
   return numbering;
 }
 
-// Numbers are only ever added, so the file is only added to, and keeps an operator's notes.
+// The file is edited, so that it keeps an operator's notes. Parallel links whose order has changed are listed
+// anew.
 void Numbering::save(const std::filesystem::path& file) const {
   const bool exists = std::filesystem::exists(file);
   const Numbering saved = exists ? load(file) : Numbering{};
@@ -56,10 +58,15 @@ void Numbering::save(const std::filesystem::path& file) const {
     if (!saved.ids_.contains(name)) routers.push_back({{"id", digits(id)}, {"name", toml_string(name)}});
   }
   std::vector<TomlEditor::Settings> links;
+  std::set<RouterIds> reordered;
   for (const auto& [ends, parallel] : between_) {
     const auto [a, b] = ends;
+    const auto listed = saved.between_.find(ends);
+    if (listed != saved.between_.end() &&
+        std::ranges::mismatch(listed->second, parallel).in1 != listed->second.end())
+      reordered.insert(ends);
     for (const auto& [a_port, b_port] : parallel) {
-      if (saved.given_ports_.contains(a) && saved.has_given({a, a_port})) continue;
+      if (saved.has_given({a, a_port}) && !reordered.contains(ends)) continue;
       links.push_back(
           {{"a", digits(a)}, {"a_port", digits(a_port)}, {"b", digits(b)}, {"b_port", digits(b_port)}});
     }
@@ -69,47 +76,86 @@ void Numbering::save(const std::filesystem::path& file) const {
                            : fmt::format("{}version = {}\nrouters = []\nlinks = []\n", kPreamble, kVersion),
                     file);
   editor.change_tables("routers", {}, routers);
-  editor.change_tables("links", {}, links);
-  write_text_file(file, editor.result(), exists ? Readers::kAsBefore : Readers::kEveryone);
+  std::vector<TomlValue> outdated = editor.document().member("links").value().array();
+  std::erase_if(outdated, [&](const TomlValue& link) {
+    const auto id = [&](const char* end) {
+      return static_cast<RouterId>(link.member(end).value().integer(1, kMaxRouters));
+    };
+    return !reordered.contains(std::minmax({id("a"), id("b")}));
+  });
+  editor.change_tables("links", outdated, links);
+  write_text_file(file, editor.result(), exists ? Readers::kAsBefore : Readers::kEveryone,
+                  Outlasts::kPowerCut);
 }
 
-NumberedTopology Numbering::assign(const Topology& topology) {
-  NumberedTopology numbered;
-  for (const TopologyRouter& router : topology.routers()) numbered.ids.push_back(assign_router(router.name));
-  for (LinkIndex index = 0; index < topology.links().size(); ++index) {
-    const TopologyLink& link = topology.links()[index];
+std::vector<RouterId> Numbering::assign_ids(const Topology& topology) {
+  std::vector<RouterId> ids;
+  ids.reserve(topology.routers().size());
+  for (const TopologyRouter& router : topology.routers()) ids.push_back(assign_router(router.name));
+  return ids;
+}
+
+NumberedTopology Numbering::assign(const Topology& topology, const std::map<LinkIndex, Link>& recognised) {
+  NumberedTopology numbered{.ids = assign_ids(topology)};
+  std::set<Address> taken;
+  for (const auto& [index, link] : recognised) taken.insert({link.a, link.b});
+  const auto spare_or_new = [&](const TopologyLink& link) {
     const RouterId a = numbered.ids[link.a];
     const RouterId b = numbered.ids[link.b];
-    const std::pair<RouterId, RouterId> routers = std::minmax(a, b);
-    const std::size_t nth = topology.ordinal_of(index);
-    if (nth == between_[routers].size()) {
-      record_link({{a, unused_port(topology.routers()[link.a].name)},
-                   {b, unused_port(topology.routers()[link.b].name)}});
+    for (const Link& recorded : links_between(a, b)) {
+      if (!taken.contains(recorded.a)) return recorded;
     }
-    const PortPair ports = between_[routers][nth];
-    const Link recorded{{routers.first, ports.first}, {routers.second, ports.second}};
-    numbered.links.push_back(a < b ? recorded : reversed(recorded));
+    const Link added{{a, unused_port(topology.routers()[link.a].name)},
+                     {b, unused_port(topology.routers()[link.b].name)}};
+    record_link(added);
+    return added;
+  };
+  for (LinkIndex index = 0; index < topology.links().size(); ++index) {
+    const TopologyLink& link = topology.links()[index];
+    const Link ends = recognised.contains(index) ? recognised.at(index) : spare_or_new(link);
+    taken.insert({ends.a, ends.b});
+    numbered.links.push_back(ends.a.router == numbered.ids[link.a] ? ends : reversed(ends));
   }
+  for (auto link = numbered.links.rbegin(); link != numbered.links.rend(); ++link) list_first(*link);
   return numbered;
 }
 
-bool Numbering::has_given(Address port) const { return given_ports_.at(port.router).test(raw(port.port)); }
+std::vector<Link> Numbering::links_between(RouterId a, RouterId b) const {
+  std::vector<Link> links;
+  const auto found = between_.find(std::minmax(a, b));
+  if (found == between_.end()) return links;
+  for (const auto& [lower, higher] : found->second)
+    links.push_back(a < b ? Link{{a, lower}, {b, higher}} : Link{{a, higher}, {b, lower}});
+  return links;
+}
+
+std::optional<Address> Numbering::far_end(Address port) const {
+  const auto found = far_ends_.find(port);
+  return found == far_ends_.end() ? std::nullopt : std::optional(found->second);
+}
 
 bool Numbering::record_router(const std::string& name, RouterId id) {
-  return ids_.emplace(name, id).second && given_ports_.try_emplace(id).second;
+  return ids_.emplace(name, id).second && given_ids_.insert(id).second;
 }
 
 bool Numbering::record_link(Link link) {
   if (has_given(link.a) || has_given(link.b)) return false;
   if (link.b.router < link.a.router) link = reversed(link);
-  for (const Address end : {link.a, link.b}) given_ports_.at(end.router).set(raw(end.port));
+  far_ends_.insert({{link.a, link.b}, {link.b, link.a}});
   between_[{link.a.router, link.b.router}].emplace_back(link.a.port, link.b.port);
   return true;
 }
 
+void Numbering::list_first(Link link) {
+  if (link.b.router < link.a.router) link = reversed(link);
+  std::vector<PortPair>& parallel = between_.at({link.a.router, link.b.router});
+  const auto place = std::ranges::find(parallel, PortPair(link.a.port, link.b.port));
+  std::rotate(parallel.begin(), place, place + 1);
+}
+
 RouterId Numbering::assign_router(const std::string& name) {
   if (const auto known = ids_.find(name); known != ids_.end()) return known->second;
-  const std::size_t highest = given_ports_.empty() ? 0 : raw(given_ports_.rbegin()->first);
+  const std::size_t highest = given_ids_.empty() ? 0 : raw(*given_ids_.rbegin());
   if (highest == kMaxRouters) throw InputError(fmt::format("no router id is left for {}", in_quotes(name)));
   const auto id = static_cast<RouterId>(highest + 1);
   record_router(name, id);

@@ -22,7 +22,8 @@ void UnlistedFiles::note(const std::vector<std::filesystem::path>& files) const 
   if (files.empty()) return;
   std::set<std::string> names = earlier_;
   for (const std::filesystem::path& file : files) names.insert(file.filename());
-  write_text_file(record_, fmt::format("{}\n", fmt::join(names, "\n")));
+  write_text_file(record_, fmt::format("{}\n", fmt::join(names, "\n")), Readers::kEveryone,
+                  Outlasts::kPowerCut);
 }
 
 void UnlistedFiles::forget_all() const {

@@ -1,0 +1,25 @@
+// What the routers' files say before a run edits them.
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "daemon/config/router_config.hpp"
+
+namespace plantain {
+
+// Only routers that have a file.
+using PresentFiles = std::map<RouterId, const RouterConfig*>;
+
+inline const PortSettings* find_port(const RouterConfig& config, PortNumber number) {
+  const std::vector<PortSettings>& ports = config.router.ports;
+  const auto found = std::ranges::find(ports, number, &PortSettings::number);
+  return found == ports.end() ? nullptr : &*found;
+}
+
+inline const PortSettings* find_port(const PresentFiles& files, Address port) {
+  const auto file = files.find(port.router);
+  return file == files.end() ? nullptr : find_port(*file->second, port.port);
+}
+
+}  // namespace plantain
