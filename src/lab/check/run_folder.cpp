@@ -148,8 +148,16 @@ void refuse_repeated_hosts(std::vector<HostRun>& hosts) {
 
 }  // namespace
 
+void refuse_replacing(const fs::path& file) {
+  if (fs::exists(fs::symlink_status(file)))
+    throw InputError(file, "no lab made it, and this one would write over it; choose another folder");
+}
+
 fs::path create_run_folder(const fs::path& folder, const Scenario& scenario, std::size_t host) {
   if (fs::exists(folder / kRunFile)) throw InputError(folder, "it already holds a run");
+  for (const char* name : kRunFiles) refuse_replacing(folder / name);
+  if (fs::exists(folder / kLogsFolder) && !fs::is_empty(folder / kLogsFolder))
+    refuse_replacing(folder / kLogsFolder);
   fs::create_directories(folder / kLogsFolder);
   const std::string topology_text = to_json(scenario.topology);
   const std::string scenario_text = to_toml(scenario, kTopologyFile);

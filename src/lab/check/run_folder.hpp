@@ -8,7 +8,11 @@
 
 namespace plantain {
 
-// Makes the folder, which must hold no earlier run, and returns where in it the logs go.
+// For a name that a lab needs and has not made: throws InputError if something has it.
+void refuse_replacing(const std::filesystem::path& file);
+
+// Makes the folder, which must hold no earlier run and no file with a run's names, and returns where in it
+// the logs go.
 std::filesystem::path create_run_folder(const std::filesystem::path& folder, const Scenario& scenario,
                                         std::size_t host);
 

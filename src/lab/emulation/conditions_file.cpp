@@ -1,6 +1,7 @@
 #include "lab/emulation/conditions_file.hpp"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 
 #include "common/base/file_descriptor.hpp"
@@ -27,8 +28,11 @@ ConditionsFile::ConditionsFile(int descriptor) {
 
 ConditionsFile ConditionsFile::create(const std::filesystem::path& path) {
   const std::string what = "cannot create " + path.string();
-  const FileDescriptor file(
-      checked(::open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), what));
+  const FileDescriptor file(checked(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), what));
+  // The mapping keeps the file open, and so locked, for as long as it lasts.
+  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+    throw std::runtime_error(path.string() + " is in use by another lab; choose another folder");
+  checked(ftruncate(file.get(), 0), what);
   checked(ftruncate(file.get(), sizeof(Layout)), what);
   ConditionsFile conditions(file.get());
   conditions.layout_->format = kFormat;

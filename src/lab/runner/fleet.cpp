@@ -7,14 +7,13 @@
 #include <thread>
 
 #include "common/input/input_error.hpp"
+#include "lab/runner/router_folder.hpp"
 #include "lab/traffic/default_load.hpp"
 
 namespace plantain {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::size_t kLongestStem = 40;
 
 fs::path find_daemon() {
   fs::path daemon = fs::read_symlink("/proc/self/exe").parent_path() / "plantaind-lab";
@@ -49,22 +48,15 @@ Fleet::~Fleet() {
   }
 }
 
-std::string Fleet::stem(RouterIndex router) const {
-  const std::string& name = scenario_.topology.routers()[router].name;
-  const bool plain = std::all_of(name.begin(), name.end(), [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || letter == '-' || letter == '_';
-  });
-  if (plain && name.size() <= kLongestStem && !name.starts_with('-')) return name;
-  return fmt::format("router.{}", raw(router_id(router)));
-}
-
 fs::path Fleet::file(RouterIndex router, std::string_view extension) const {
-  return options_.folder / stem(router).append(extension);
+  return options_.folder / file_stem(scenario_.topology, router).append(extension);
 }
 
 void Fleet::start(Start start, const Interruption& interruption) {
   for (auto& [router, member] : members_) {
     member.restarted = start == Start::kAgain;
+    // An earlier lab's drains are no part of this one's scenario.
+    if (start == Start::kFirst) restore_disk(router, Disk::kEmpty);
     for (const LinkIndex link : scenario_.topology.links_of(router)) {
       write_conditions(end_at(scenario_.topology, link, router));
     }

@@ -56,8 +56,6 @@ class Fleet {
   // Not the paused ones.
   std::vector<RunningRouter> running() const;
   const NetworkState& state() const { return state_; }
-  // The name of a router's files: its own, where that is safe.
-  std::string stem(RouterIndex router) const;
   std::filesystem::path file(RouterIndex router, std::string_view extension) const;
 
  private:

@@ -9,6 +9,7 @@
 #include "lab/runner/cold_start.hpp"
 #include "lab/runner/cost_survey.hpp"
 #include "lab/runner/host_load.hpp"
+#include "lab/runner/router_folder.hpp"
 #include "lab/runner/traffic_crew.hpp"
 
 namespace plantain {
@@ -60,7 +61,7 @@ class HostSession {
         options_(options),
         record_{.host = options.shared ? options.shared->own_index : 0},
         placement_(scenario, options.shared ? options.shared->hosts : std::vector<LabHost>{}, record_.host),
-        logs_(create_run_folder(options.run_folder, scenario, record_.host)),
+        logs_(claim_folders()),
         traffic_(scenario, placement_, logs_, options.fitting),
         fleet_(scenario, placement_, fleet_options(scenario, options, logs_)),
         played_(logs_, LogKind::kPlayed),
@@ -91,6 +92,12 @@ class HostSession {
   }
 
  private:
+  // Returns where the logs go.
+  std::filesystem::path claim_folders() const {
+    refuse_foreign_files(options_.router_folder, scenario_.topology, placement_.local_routers());
+    return create_run_folder(options_.run_folder, scenario_, record_.host);
+  }
+
   Duration elapsed() const { return now() - record_.zero; }
 
   void start_cold() {

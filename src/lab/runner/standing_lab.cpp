@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "common/input/input_error.hpp"
 #include "common/input/json.hpp"
@@ -13,8 +14,10 @@
 #include "daemon/admin/client.hpp"
 #include "daemon/shell/control_socket.hpp"
 #include "daemon/shell/inbox.hpp"
+#include "lab/check/run_folder.hpp"
 #include "lab/runner/cold_start.hpp"
 #include "lab/runner/customer_host.hpp"
+#include "lab/runner/router_folder.hpp"
 #include "lab/scenario/event_reader.hpp"
 
 namespace plantain {
@@ -28,6 +31,7 @@ constexpr const char* kLock = "lab.lock";
 constexpr const char* kLog = "lab.output";
 constexpr const char* kSummary = "lab.json";
 constexpr Duration kRouterStart = 5s;
+constexpr Duration kLongestLeaving = 60s;
 
 // The keeper holds it for as long as it lives.
 FileDescriptor open_lock(const fs::path& folder) {
@@ -40,8 +44,23 @@ FileDescriptor open_lock(const fs::path& folder) {
 void clear_remains(const fs::path& folder) {
   if (!fs::exists(folder / kSummary)) return;
   const json summary = parse_json(read_text_file(folder / kSummary, 64 * kMebibyte));
+  if (!summary.contains("pid") || !summary.contains("hosts")) refuse_replacing(folder / kSummary);
   for (const json& host : summary.at("hosts")) remove_namespace(host.at("namespace"), folder / kLog);
   fs::remove(folder / kSummary);
+}
+
+// The summary may be stale, or from another namespace of process ids, so that process must have the lock
+// open.
+void ask_keeper_by_signal(const fs::path& folder) {
+  try {
+    const int keeper = parse_json(read_text_file(folder / kSummary, 64 * kMebibyte)).at("pid");
+    for (const fs::path& opened : fs::directory_iterator(fmt::format("/proc/{}/fd", keeper))) {
+      std::error_code closed;
+      if (keeper != getpid() && fs::equivalent(opened, folder / kLock, closed)) kill(keeper, SIGTERM);
+    }
+  } catch (const std::exception&) {
+    // It has not written its summary yet, or has gone. The lock tells which.
+  }
 }
 
 bool delivers(const fs::path& socket) {
@@ -63,8 +82,8 @@ class Keeper {
                   if (hosts_.contains(router)) config.access.tun = device_of(router);
                 }}) {
     for (const RouterIndex router : hosts) {
-      hosts_.try_emplace(router, fmt::format("plantain{}-{}", getpid(), fleet_.stem(router)), router,
-                         folder_ / kLog);
+      hosts_.try_emplace(router, fmt::format("plantain{}-{}", getpid(), file_stem(scenario.topology, router)),
+                         router, folder_ / kLog);
     }
     write_summary();
     fleet_.start(Fleet::Start::kFirst, interruption_);
@@ -203,6 +222,9 @@ void detach_output(const fs::path& log) {
 }  // namespace
 
 bool bring_lab_up(const Scenario& scenario, const std::vector<RouterIndex>& hosts, const fs::path& folder) {
+  std::vector<RouterIndex> routers(scenario.modes.size());
+  std::iota(routers.begin(), routers.end(), 0);
+  refuse_foreign_files(folder, scenario.topology, routers);
   fs::create_directories(folder);
   const FileDescriptor lock = open_lock(folder);
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) throw InputError(folder, "a lab is already up here");
@@ -226,11 +248,15 @@ void play_in_lab(const fs::path& folder, const std::string& event) {
 void take_lab_down(const fs::path& folder) {
   if (!fs::exists(folder / kLock)) throw InputError(folder, "no lab has been up here");
   const FileDescriptor lock = open_lock(folder);
+  const Instant give_up = now() + kLongestLeaving;
   while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (now() > give_up)
+      throw InputError(folder, fmt::format("the lab does not stop; its process is in {}", kSummary));
     try {
       ask_router(folder / kSocket, {{"command", "down"}});
     } catch (const std::runtime_error&) {
-      // The keeper is still starting or already leaving. The lock tells when it has gone.
+      // The keeper is still starting, or already leaving, or its socket was deleted.
+      ask_keeper_by_signal(folder);
     }
     std::this_thread::sleep_for(20ms);
   }

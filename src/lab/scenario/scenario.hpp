@@ -86,6 +86,8 @@ struct Scenario {
   bool fast_reroute = false;
   bool trail_rule = true;  // In legacy routers. Upgraded ones always keep it.
   std::uint16_t mtu = 1500;
+
+  std::vector<std::filesystem::path> files;  // All that it was read from.
 };
 
 // Each kind of draw has its own random stream, so that changing one leaves the others alone.

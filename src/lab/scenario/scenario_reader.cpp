@@ -106,6 +106,7 @@ void read_matrix(const TomlTable& table, const fs::path& folder, Scenario& scena
   if (weights && demands) table.fail("give weights or demands, not both");
   if (weights) traffic.weights = read_weights(*weights, scenario.topology);
   if (demands) traffic.demands = read_demands(*demands, folder, scenario.topology);
+  if (demands && !demands->is_array()) scenario.files.push_back(folder / demands->string());
   if ((weights || demands) && PairShares(traffic, scenario.topology.routers().size()).total() <= 0) {
     table.fail(fmt::format("the {} give no pair any traffic", weights ? "weights" : "demands"));
   }
@@ -202,6 +203,7 @@ Scenario load_scenario(const std::filesystem::path& path, std::optional<std::uin
                         load_topology(path.parent_path() / root.required("topology").string(), {}, notices)};
   if (scenario.topology.routers().size() < 2)
     root.required("topology").fail("a lab needs two routers or more");
+  scenario.files = {path, scenario.topology.file()};
   scenario.seed = seed.value_or(root.integer_or("seed", 1, 0, kLargestSeed));
   scenario.modes = read_modes(root.optional("upgraded"), scenario);
   scenario.duration = from_seconds(root.required("duration_s").number(0.1, kLongestScenarioSeconds));

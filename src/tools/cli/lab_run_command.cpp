@@ -4,9 +4,11 @@
 #include "common/base/parallel.hpp"
 #include "common/input/input_error.hpp"
 #include "daemon/config/router_config.hpp"
+#include "lab/check/run_files.hpp"
 #include "lab/check/run_folder.hpp"
 #include "lab/runner/fit.hpp"
 #include "lab/runner/host_run.hpp"
+#include "lab/runner/interruption.hpp"
 #include "lab/runner/placement.hpp"
 #include "lab/runner/work_folder.hpp"
 #include "tools/cli/lab_group.hpp"
@@ -72,23 +74,28 @@ ExitCode run_share(const Scenario& scenario, const RunArguments& arguments) {
 }
 
 ExitCode run_whole(Scenario scenario, const RunArguments& arguments) {
-  const Paths inputs{arguments.scenario, scenario.topology.file()};
-  arguments.report.check_files(inputs);
-  if (!arguments.out.empty()) refuse_run_over(arguments.out, inputs);
+  arguments.report.check_files(scenario.files);
   WorkFolder folder(arguments.out);
   HostOptions options{
       .run_folder = folder.path(),
       .router_folder = arguments.state.empty() ? folder.path() / "routers" : fs::path(arguments.state)};
   if (arguments.fit) fmt::print(stderr, "{}\n", fit_to_machine(scenario, options.fitting, usable_cores()));
-  run_on_this_host(scenario, options);
-
-  fmt::print(stderr, "Judging the traces\n");
-  const ExitCode code = arguments.report.conclude(SavedRun({folder.path()}).run());
-  if (code != ExitCode::kOk) {
+  const auto keep_traces = [&] {
     folder.keep();
     fmt::print("Traces and logs are in {}\n", printable(folder.path().string()));
+  };
+  try {
+    run_on_this_host(scenario, options);
+    fmt::print(stderr, "Judging the traces\n");
+    const ExitCode code = arguments.report.conclude(SavedRun({folder.path()}).run());
+    if (code != ExitCode::kOk) keep_traces();
+    return code;
+  } catch (const Interrupted&) {
+    throw;
+  } catch (const std::exception&) {
+    if (fs::exists(folder.path() / kRunFile)) keep_traces();
+    throw;
   }
-  return code;
 }
 
 void define_sharing(CLI::App& command, RunArguments& arguments) {
@@ -128,8 +135,6 @@ void define(CLI::App& plantain) {
   on_run(command, [arguments] {
     Scenario scenario = load_scenario_with_notices(arguments->scenario, arguments->seed);
     scenario.fast_reroute |= arguments->fast_reroute;
-    if (!arguments->state.empty())
-      refuse_configs_over(arguments->state, scenario.topology, {arguments->scenario, arguments->keys});
     return arguments->hosts.empty() ? run_whole(std::move(scenario), *arguments)
                                     : run_share(scenario, *arguments);
   });

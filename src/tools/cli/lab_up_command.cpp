@@ -6,7 +6,6 @@
 #include "lab/runner/standing_lab.hpp"
 #include "tools/cli/lab_group.hpp"
 #include "tools/cli/notices.hpp"
-#include "tools/cli/output_files.hpp"
 
 namespace plantain {
 namespace {
@@ -37,7 +36,6 @@ ExitCode bring_up(const UpArguments& arguments, const std::string& folder) {
     scenario.modes =
         draw_modes(scenario.topology.routers().size(), arguments.upgraded.value_or(1), scenario.seed);
   }
-  refuse_configs_over(folder, scenario.topology, {arguments.network});
   std::vector<RouterIndex> hosts;
   hosts.reserve(arguments.hosts.size());
   for (const std::string& name : arguments.hosts) hosts.push_back(scenario.topology.router_named(name));

@@ -27,13 +27,4 @@ void refuse_overwriting_run(const fs::path& output) {
     throw InputError(output, "it is part of a saved run; choose another name");
 }
 
-void refuse_run_over(const fs::path& folder, const Paths& inputs) {
-  for (const char* name : kRunFiles) refuse_overwriting(folder / name, inputs);
-}
-
-void refuse_configs_over(const fs::path& folder, const Topology& topology, const Paths& inputs) {
-  for (const TopologyRouter& router : topology.routers())
-    refuse_overwriting(folder / (router.name + ".toml"), inputs);
-}
-
 }  // namespace plantain

@@ -29,11 +29,21 @@ void ReportOptions::check_files(const Paths& inputs) const {
 
 ExitCode ReportOptions::publish(const Report& report, const Topology& topology) const {
   fmt::print("{}{}", offences_text(report), summary_text(report));
-  // Again, since `lab run` has saved its run meanwhile.
-  for (const std::string& file : {report_, html_}) refuse_overwriting_run(file);
-  if (!report_.empty()) write_text_file(report_, to_json(report, topology));
-  if (!html_.empty()) write_text_file(html_, to_html(report, topology));
-  return static_cast<ExitCode>(report.verdict());
+  bool is_written = true;
+  const auto write = [&](const std::string& file, std::string (*format)(const Report&, const Topology&)) {
+    try {
+      refuse_overwriting_run(file);  // Again, since `lab run` has saved its run meanwhile.
+      if (!file.empty()) write_text_file(file, format(report, topology));
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "plantain: {}\n", error.what());
+      is_written = false;
+    }
+  };
+  write(report_, to_json);
+  write(html_, to_html);
+  // A report that was not written must not hide a broken promise.
+  const Verdict verdict = report.verdict();
+  return is_written || verdict == Verdict::kBroken ? static_cast<ExitCode>(verdict) : ExitCode::kCouldNotRun;
 }
 
 }  // namespace plantain

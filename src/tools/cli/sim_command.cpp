@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <iostream>
 
 #include "common/base/parallel.hpp"
@@ -35,7 +36,7 @@ ExitCode run_scenario(const SimOptions& options) {
   Scenario scenario = load_scenario_with_notices(options.scenario, options.seed);
   scenario.fast_reroute |= options.fast_reroute;
   thin_traffic(scenario.traffic, options.thin);
-  options.report.check_files({options.scenario, scenario.topology.file()});
+  options.report.check_files(scenario.files);
   const sim::Hosts hosts = options.rough ? sim::draw_rough_hosts(scenario) : sim::Hosts{};
   const bool is_watched = isatty(STDERR_FILENO) != 0 && !options.log;
   const auto show_progress = [&](std::string_view text) {
@@ -53,11 +54,25 @@ ExitCode run_scenario(const SimOptions& options) {
   return options.report.publish(outcome.report, scenario.topology);
 }
 
+bool holds_other_than(const std::filesystem::path& file, const std::string& text) {
+  std::ifstream stream(file, std::ios::binary);
+  return exists(file) && std::string(std::istreambuf_iterator<char>(stream), {}) != text;
+}
+
+// A schedule that was saved earlier may since have been edited, or been drawn by another release.
 std::filesystem::path save(const std::filesystem::path& folder, const Scenario& scenario) {
-  const std::string name = fmt::format("seed-{}", scenario.seed);
-  write_text_file(folder / (name + ".json"), to_json(scenario.topology));
-  write_text_file(folder / (name + ".toml"), to_toml(scenario, name + ".json"));
-  return folder / (name + ".toml");
+  for (int copy = 1;; ++copy) {
+    const std::string name =
+        fmt::format("seed-{}{}", scenario.seed, copy == 1 ? "" : fmt::format(".{}", copy));
+    const std::string map = to_json(scenario.topology);
+    const std::string schedule = to_toml(scenario, name + ".json");
+    if (holds_other_than(folder / (name + ".json"), map) ||
+        holds_other_than(folder / (name + ".toml"), schedule))
+      continue;
+    write_text_file(folder / (name + ".json"), map);
+    write_text_file(folder / (name + ".toml"), schedule);
+    return folder / (name + ".toml");
+  }
 }
 
 void print_failure(const SimOptions& options, const Scenario& scenario, const sim::Outcome& outcome) {

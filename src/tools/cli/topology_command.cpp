@@ -54,6 +54,7 @@ ExitCode convert(const ConvertOptions& options) {
     fmt::print("{}", json);
   } else {
     refuse_overwriting(options.output, {topology.file()});
+    refuse_overwriting_run(options.output);
     if (!is_named_as_json(options.output))
       throw InputError(options.output, "only JSON is written, so the name must end in .json");
     write_text_file(options.output, json);
