@@ -30,9 +30,9 @@ TEST(Reload, AnEditOfTheFileWins) {
   EXPECT_EQ(after_reload(one_port(10, true), one_port(50, true), one_port(20, false)), one_port(20, false));
 }
 
-TEST(Reload, ARewiredPortStartsFromTheFile) {
-  const RouterSettings rewired = one_port(10, false, 8000);
-  EXPECT_EQ(after_reload(one_port(10, false), one_port(50, true), rewired).ports, rewired.ports);
+TEST(Reload, APortWhoseNeighborHasMovedKeepsItsDrainAndItsCost) {
+  EXPECT_EQ(after_reload(one_port(10, false), one_port(50, true), one_port(10, false, 8000)),
+            one_port(50, true, 8000));
 }
 
 TEST(Reload, NamesTheSettingThatNeedsARestart) {

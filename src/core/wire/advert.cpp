@@ -151,6 +151,14 @@ AdvertLinks Advert::links() const {
   return AdvertLinks(key().holds_links() ? bytes().subspan(list_at()) : ByteView{});
 }
 
+std::size_t Advert::prefix_count() const {
+  if (key().holds_links()) return 0;
+  std::size_t count = 0;
+  for (std::size_t at = list_at(); at < bytes_.size(); ++count)
+    at += 2 + significant_bytes({.length = bytes_[at + 1]});
+  return count;
+}
+
 ByteView Advert::item(std::uint8_t type) const {
   ByteView found;
   ByteReader items(bytes().subspan(items_at()));

@@ -153,6 +153,7 @@ class Advert {
   bool is_retired() const;
   bool is_withholding() const;
   AdvertLinks links() const;
+  std::size_t prefix_count() const;
   // The value of the item of this type. Empty if there is none.
   ByteView item(std::uint8_t type) const;
   bool says_the_same_as(const Advert& other) const;

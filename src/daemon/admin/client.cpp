@@ -68,6 +68,7 @@ nlohmann::json ask_router(const std::filesystem::path& control_socket, const nlo
         sent && changes_something(request) ? "; the command was sent and may still apply" : ""));
   }
   if (reply.value("code", "") == NoRoute::kCode) throw NoRoute(reply.at("error").get<std::string>());
+  if (reply.value("code", "") == Unfinished::kCode) throw Unfinished(reply.at("error").get<std::string>());
   if (reply.contains("error")) throw RequestRefused(reply["error"].get<std::string>());
   return std::move(reply.at("result"));
 }

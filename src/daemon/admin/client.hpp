@@ -11,7 +11,7 @@
 //   {"command": "drain"} and {"command": "undrain"}, for the router or, with "port", for a link
 //   {"command": "reload"}
 //
-// Costs and drains last until the process ends. docs/operations.md lists the other requests.
+// docs/operations.md lists the other requests.
 #pragma once
 
 #include <filesystem>
@@ -29,7 +29,7 @@ class RouterUnreachable : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// Throws RouterUnreachable or RequestRefused.
+// Throws RouterUnreachable, RequestRefused or Unfinished.
 nlohmann::json ask_router(const std::filesystem::path& control_socket, const nlohmann::json& request,
                           Duration timeout = 10s);
 

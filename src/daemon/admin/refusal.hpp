@@ -5,6 +5,8 @@
 
 namespace plantain {
 
+inline constexpr const char* kRouterIsStopping = "the router is stopping";
+
 class RequestRefused : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
@@ -16,6 +18,14 @@ class NoRoute : public RequestRefused {
   static constexpr const char* kCode = "no_route";
 
   using RequestRefused::RequestRefused;
+};
+
+// The request was taken, but the router's disk has kept it from being finished. The router goes on trying.
+class Unfinished : public std::runtime_error {
+ public:
+  static constexpr const char* kCode = "unfinished";
+
+  using std::runtime_error::runtime_error;
 };
 
 }  // namespace plantain

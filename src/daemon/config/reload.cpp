@@ -30,12 +30,8 @@ void keep_operator_changes(const RouterSettings& loaded, const RouterSettings& r
                            RouterSettings& edited) {
   if (edited.drained == loaded.drained) edited.drained = running.drained;
   for (PortSettings& port : edited.ports) {
-    const auto same_link = [&](const PortSettings& other) {
-      return other.number == port.number && other.neighbor_address == port.neighbor_address &&
-             other.neighbor_port == port.neighbor_port;
-    };
-    const auto before = std::find_if(loaded.ports.begin(), loaded.ports.end(), same_link);
-    const auto in_force = std::find_if(running.ports.begin(), running.ports.end(), same_link);
+    const auto before = std::ranges::find(loaded.ports, port.number, &PortSettings::number);
+    const auto in_force = std::ranges::find(running.ports, port.number, &PortSettings::number);
     if (before == loaded.ports.end() || in_force == running.ports.end()) continue;
     if (port.cost == before->cost) port.cost = in_force->cost;
     if (port.drained == before->drained) port.drained = in_force->drained;

@@ -8,7 +8,7 @@ namespace plantain {
 void require_reloadable(const RouterConfig& loaded, const RouterConfig& edited);
 
 // A cost or a drain that an operator set by command outlasts a reload, unless the file's own value for it
-// was edited too or the port has a new neighbour.
+// was edited too. A port is known by its number alone, as it is in the state folder.
 void keep_operator_changes(const RouterSettings& loaded, const RouterSettings& running,
                            RouterSettings& edited);
 

@@ -6,8 +6,17 @@
 
 namespace plantain {
 
+BackgroundThread::BackgroundThread(std::function<void()> prepare)
+    : thread_([inbox = inbox_, prepare = std::move(prepare)] {
+        prepare();
+        pollfd tasks{.fd = inbox->descriptor(), .events = POLLIN};
+        while (!inbox->is_closed()) {
+          ::poll(&tasks, 1, -1);
+          inbox->run_waiting();
+        }
+      }) {}
+
 BackgroundThread::~BackgroundThread() {
-  if (!thread_.joinable()) return;
   const auto finished = std::make_shared<std::promise<void>>();
   const std::future<void> done = finished->get_future();
   inbox_->post([inbox = inbox_.get(), finished] {
@@ -19,19 +28,6 @@ BackgroundThread::~BackgroundThread() {
   } else {
     thread_.detach();
   }
-}
-
-void BackgroundThread::post(std::function<void()> task) {
-  inbox_->post(std::move(task));
-  if (thread_.joinable()) return;
-  thread_ = std::thread([inbox = inbox_, prepare = prepare_] {
-    prepare();
-    pollfd tasks{.fd = inbox->descriptor(), .events = POLLIN};
-    while (!inbox->is_closed()) {
-      ::poll(&tasks, 1, -1);
-      inbox->run_waiting();
-    }
-  });
 }
 
 }  // namespace plantain

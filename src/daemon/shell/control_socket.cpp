@@ -10,9 +10,12 @@
 #include "common/input/json.hpp"
 #include "daemon/admin/refusal.hpp"
 #include "daemon/admin/unix_address.hpp"
+#include "daemon/shell/memory.hpp"
 
 namespace plantain {
 namespace {
+
+constexpr std::size_t kLongReplyBytes = 1 << 20;
 
 FileDescriptor bind_privately(const std::filesystem::path& path) {
   const std::string context = "cannot make the control socket " + printable(path.native());
@@ -53,6 +56,13 @@ ControlSocket::ControlSocket(std::filesystem::path path, Answer answer)
 ControlSocket::~ControlSocket() { ::unlink(path_.c_str()); }
 
 std::string ControlSocket::reply_to(const StreamRequest& request) const {
+  std::string reply = answer_to(request).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  if (reply.size() > kLongReplyBytes) return_free_memory();
+  reply += '\n';
+  return reply;
+}
+
+nlohmann::json ControlSocket::answer_to(const StreamRequest& request) const {
   nlohmann::json reply;
   try {
     require_owner(request.socket);
@@ -60,13 +70,15 @@ std::string ControlSocket::reply_to(const StreamRequest& request) const {
     nlohmann::json result = answer_(parse_json(request.text));
     reply["result"] = std::move(result);
   } catch (const std::future_error&) {
-    reply["error"] = "the router is stopping";
+    reply["error"] = kRouterIsStopping;
   } catch (const NoRoute& error) {
     reply = {{"error", error.what()}, {"code", NoRoute::kCode}};
+  } catch (const Unfinished& error) {
+    reply = {{"error", error.what()}, {"code", Unfinished::kCode}};
   } catch (const std::exception& error) {
     reply["error"] = error.what();
   }
-  return reply.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+  return reply;
 }
 
 }  // namespace plantain

@@ -20,6 +20,7 @@ class ControlSocket {
 
  private:
   std::string reply_to(const StreamRequest& request) const;
+  nlohmann::json answer_to(const StreamRequest& request) const;
 
   std::filesystem::path path_;
   Answer answer_;

@@ -8,14 +8,15 @@
 #include <CLI/Formatter.hpp>
 #include <nlohmann/json.hpp>
 
-#include "common/base/thread_priority.hpp"
 #include "common/input/input_error.hpp"
 #include "daemon/config/network_check.hpp"
 #include "daemon/config/words.hpp"
 #include "daemon/shell/control_socket.hpp"
+#include "daemon/shell/exit_deadline.hpp"
 #include "daemon/shell/logging.hpp"
 #include "daemon/shell/memory.hpp"
 #include "daemon/shell/metrics_server.hpp"
+#include "daemon/shell/reloader.hpp"
 #include "daemon/shell/requests.hpp"
 #include "daemon/shell/router.hpp"
 #include "daemon/shell/service_manager.hpp"
@@ -25,13 +26,20 @@ namespace {
 
 constexpr int kFailed = 1;
 constexpr int kBadInput = 2;
+// For what is still at work once the router has left the network: a reload, a long answer, the disk or the
+// log.
+constexpr std::chrono::milliseconds kWindingUp = 500ms;
 
-void reload_on_hangup(Requests& requests) {
+void run_until_stopped(Router& router, Reloader& reloader) {
   try {
-    requests.reload();
-  } catch (const std::exception&) {
-    // A bad file has been logged. Otherwise the router is stopping.
+    router.run([&] { reloader.request(); });
+  } catch (const std::exception& error) {
+    spdlog::error("cannot go on: {}", error.what());
+    set_exit_deadline(kWindingUp, kFailed);
+    throw;
   }
+  spdlog::info("stopped");
+  set_exit_deadline(kWindingUp, 0);
 }
 
 void serve(const DaemonProgram& program, const std::filesystem::path& config_file, Signals& signals) {
@@ -43,19 +51,19 @@ void serve(const DaemonProgram& program, const std::filesystem::path& config_fil
   const std::string summary =
       fmt::format("router {} ({}), {}, on {}", raw(config.router.id), printable(config.router.name),
                   kModeWords[raw(config.router.mode)], to_string(config.listen));
-  Requests requests(router, config_file, std::move(config));
+  Reloader reloader(router, config_file, std::move(config));
+  Requests requests(router, reloader);
   const ControlSocket control_socket(socket_path,
                                      [&](const auto& request) { return requests.answer(request); });
   const auto metrics = metrics_address ? serve_metrics(*metrics_address, requests) : nullptr;
-  BackgroundThread housekeeper([] { set_up_thread("housekeeper"); });
   spdlog::info("{} {} started: {}", program.name, PLANTAIN_VERSION, summary);
   return_free_memory();
   report_ready();
-  router.run([&] { housekeeper.post([&] { reload_on_hangup(requests); }); });
-  spdlog::info("stopped");
+  run_until_stopped(router, reloader);
 }
 
 int run(const DaemonProgram& program, int argc, char** argv) {
+  limit_kept_memory();
   Signals signals;
   std::string config_file;
   std::string log_level = "info";
@@ -77,6 +85,8 @@ int run(const DaemonProgram& program, int argc, char** argv) {
   if (sodium_init() < 0) throw std::runtime_error("cannot start libsodium");
   start_logging(log_level);
   serve(program, std::filesystem::absolute(config_file), signals);
+  spdlog::shutdown();  // Waits for the last lines.
+  cancel_exit_deadline();
   return 0;
 }
 

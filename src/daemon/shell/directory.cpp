@@ -9,15 +9,16 @@
 
 namespace plantain {
 
-Directory::Directory(std::span<const Advert> adverts, const ForwardingTable& table) {
+Directory::Directory(const TopologySnapshot& snapshot) {
+  const ForwardingTable& table = *snapshot.table;
   RouterId retired = RouterId::kNone;
-  for (const Advert& advert : adverts) {
+  for (const Advert& advert : snapshot.adverts) {
     if (advert.is_retired()) retired = advert.key().origin;
     if (advert.key().origin == retired) continue;
     Entry& entry = entries_[advert.key().origin];
     const AdvertContent part = advert.content();
     AdvertContent& whole = entry.content;
-    entry.sequence = std::max(entry.sequence, advert.version().sequence);
+    entry.sequence = snapshot.sequences.at(advert.key().origin);
     const std::size_t id = raw(advert.key().origin);
     entry.reachable =
         id == raw(table.self) || (id < table.routes->size() && (*table.routes)[id].port != PortNumber::kNone);
@@ -29,8 +30,9 @@ Directory::Directory(std::span<const Advert> adverts, const ForwardingTable& tab
     }
     if (advert.key().part == kLoadPart) entry.prices = decode_load_report(part);
     whole.links.insert(whole.links.end(), part.links.begin(), part.links.end());
-    if (!whole.withholding)
-      whole.prefixes.insert(whole.prefixes.end(), part.prefixes.begin(), part.prefixes.end());
+    if (whole.withholding) continue;
+    entry.prefix_count = snapshot.prefix_counts.at(advert.key().origin);
+    whole.prefixes.insert(whole.prefixes.end(), part.prefixes.begin(), part.prefixes.end());
   }
 }
 

@@ -3,25 +3,26 @@
 
 #include <map>
 #include <nlohmann/json_fwd.hpp>
-#include <span>
 #include <string_view>
 
 #include "core/forward/forwarding_table.hpp"
 #include "core/wire/advert.hpp"
 #include "core/wire/load_report.hpp"
+#include "daemon/shell/snapshots.hpp"
 
 namespace plantain {
 
 class Directory {
  public:
   struct Entry {
-    Sequence sequence{};  // The highest among the parts.
-    AdvertContent content;
+    Sequence sequence{};    // The highest among the parts.
+    AdvertContent content;  // It may have only the first of the prefixes.
+    std::size_t prefix_count = 0;
     LoadReport prices;
     bool reachable = false;
   };
 
-  Directory(std::span<const Advert> adverts, const ForwardingTable& table);
+  explicit Directory(const TopologySnapshot& snapshot);
 
   const std::map<RouterId, Entry>& entries() const { return entries_; }
   // By name or, failing that, by id. Throws InputError unless exactly one router fits. A router that

@@ -23,6 +23,8 @@ class Prober {
   // Chooses the token. The result never comes if the probe or its answer is lost.
   std::future<ProbeResult> send(Probe probe);
   void take_answers();
+  // Breaks every promise, so that nobody goes on waiting.
+  void give_up() { waiting_.clear(); }
 
  private:
   struct Waiting {

@@ -7,9 +7,9 @@
 #include "common/input/input_error.hpp"
 #include "core/wire/path_id.hpp"
 #include "daemon/admin/hex.hpp"
-#include "daemon/config/reload.hpp"
+#include "daemon/admin/refusal.hpp"
 #include "daemon/shell/health_views.hpp"
-#include "daemon/shell/memory.hpp"
+#include "daemon/shell/reloader.hpp"
 #include "daemon/shell/router.hpp"
 #include "daemon/shell/topology_views.hpp"
 
@@ -18,7 +18,45 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::size_t kManyPrefixes = 1000;
+// Less than the 30 s that `plantain` waits for an answer.
+constexpr Duration kDiskPatience = 25s;
+// Any more give up soon, so that a disk which does not answer cannot hold all of the socket's handlers.
+constexpr std::size_t kMostPatientClients = 16;
+constexpr Duration kShortDiskPatience = 1s;
+
+// A member that was ignored could turn the drain of one link into that of the whole router.
+void require_known_members(const json& request, const std::string& command) {
+  using Names = std::vector<std::string_view>;
+  const Names listing{"router", "max_prefixes"};
+  const std::map<std::string_view, Names> members{
+      {"status", {}},
+      {"counters", {}},
+      {"neighbors", {}},
+      {"reload", {}},
+      {"database", listing},
+      {"routes", listing},
+      {"paths", listing},
+      {"flow", {"source", "destination", "protocol", "source_port", "destination_port", "from"}},
+      {"probe", {"router_id", "path_id", "hop_limit", "timeout_ms"}},
+      {"cost", {"cost", "port", "neighbor"}},
+      {"drain", {"port", "neighbor"}},
+      {"undrain", {"port", "neighbor"}},
+      {"retire", {"router"}}};
+  const auto known = members.find(command);
+  if (known == members.end()) throw InputError(unknown_name("command", command, {}));
+  for (const auto& member : request.items()) {
+    if (member.key() != "command" && std::ranges::count(known->second, member.key()) == 0)
+      throw InputError(unknown_name("member", member.key(), known->second));
+  }
+  if (request.contains("port") && request.contains("neighbor"))
+    throw InputError("give a port or a neighbor, not both");
+}
+
+PortSettings& port_in(RouterSettings& settings, PortNumber number) {
+  const auto port = std::ranges::find(settings.ports, number, &PortSettings::number);
+  if (port == settings.ports.end()) throw InputError(fmt::format("this router has no port {}", raw(number)));
+  return *port;
+}
 
 std::int64_t integer_of(const json& request, const char* key, std::int64_t least, std::int64_t most) {
   const json value = request.value(key, json());
@@ -63,11 +101,9 @@ json flow_answer(const json& request, const TopologyViews& views) {
 
 }  // namespace
 
-Requests::Requests(Router& router, std::filesystem::path config_file, RouterConfig loaded)
-    : router_(router), config_file_(std::move(config_file)), loaded_(std::move(loaded)) {}
-
 json Requests::answer(const json& request) {
   const std::string command = text_of(request, "command");
+  require_known_members(request, command);
   if (command == "status") return status_view(health());
   if (command == "counters") return counters_view(health());
   if (command == "neighbors") return neighbors_view(health(), topology().directory());
@@ -79,28 +115,28 @@ json Requests::answer(const json& request) {
   if (command == "cost") return set_cost(request);
   if (command == "drain" || command == "undrain") return set_drained(request, command == "drain");
   if (command == "retire") return retire(request);
-  if (command != "reload") throw InputError(unknown_name("command", command, {}));
-  reload();
-  return {{"file", config_file_.string()}};
+  return reload();
 }
 
 HealthSnapshot Requests::health() {
   return router_.inbox().call([&] { return router_.health(); });
 }
 
-TopologyViews Requests::topology(std::size_t max_prefixes) {
-  return TopologyViews(router_.inbox().call([&] { return router_.topology(max_prefixes > 0); }),
-                       max_prefixes);
+TopologyViews Requests::topology() { return topology({}); }
+
+TopologyViews Requests::topology(const WantedPrefixes& wanted) {
+  return TopologyViews(router_.inbox().call([&] { return router_.topology(wanted); }), wanted.most);
 }
 
 json Requests::list(const json& request, View view, std::size_t max_prefixes) {
-  const TopologyViews views = topology(max_prefixes);
+  WantedPrefixes wanted{max_prefixes};
+  if (request.contains("router")) wanted.router = topology().resolve(text_of(request, "router"));
+  const TopologyViews views = topology(wanted);
   json result = json::array();
-  if (request.contains("router")) {
-    result.push_back((views.*view)(views.resolve(text_of(request, "router"))));
-  } else {
-    for (const auto& [id, entry] : views.directory().entries()) result.push_back((views.*view)(id));
+  for (const auto& [id, entry] : views.directory().entries()) {
+    if (wanted.router.value_or(id) == id) result.push_back((views.*view)(id));
   }
+  if (result.empty()) throw InputError("that router has just been retired");
   return result;
 }
 
@@ -130,23 +166,35 @@ json Requests::probe(const json& request) {
 json Requests::set_cost(const json& request) {
   const std::uint32_t cost = integer_of(request, "cost", 1, kMaxLinkCost);
   const PortNumber port = chosen_port(request);
-  json result = change_port(port, [&](PortSettings& settings) { settings.cost = cost; });
+  json result = router_.inbox().call([&] {
+    return change_settings(port, [&](RouterSettings& settings) { port_in(settings, port).cost = cost; });
+  });
   spdlog::info("operator: port {} now costs {}", raw(port), cost);
   return result;
 }
 
 json Requests::set_drained(const json& request, bool drained) {
+  const bool is_whole = !request.contains("port") && !request.contains("neighbor");
+  const PortNumber port = is_whole ? PortNumber::kNone : chosen_port(request);
+  StateFolder::Outcome stored;
+  // In one call, so that the router and its disk see rival commands in the same order.
+  json result = router_.inbox().call([&] {
+    json answer = change_settings(port, [&](RouterSettings& settings) {
+      (is_whole ? settings.drained : port_in(settings, port).drained) = drained;
+    });
+    stored = router_.remember_drain(port, drained);
+    return answer;
+  });
+  const std::string subject = is_whole ? "router" : fmt::format("port {}", raw(port));
   const std::string_view done = drained ? "drained" : "undrained";
-  if (!request.contains("port") && !request.contains("neighbor")) {
-    json result = change_settings([&](RouterSettings& settings) { settings.drained = drained; });
-    router_.inbox().call([&] { router_.remember_drain(PortNumber::kNone, drained); });
-    spdlog::info("operator: router {}", done);
-    return result;
+  spdlog::info("operator: {} {}", subject, done);
+  const std::optional<std::string> failure =
+      wait_for_disk(stored) ? stored.get() : "the disk does not answer";
+  if (failure) {
+    throw Unfinished(
+        fmt::format("{} {}, but a restart would undo that: {}; the router keeps trying to store it", subject,
+                    done, *failure));
   }
-  const PortNumber port = chosen_port(request);
-  json result = change_port(port, [&](PortSettings& settings) { settings.drained = drained; });
-  router_.inbox().call([&] { router_.remember_drain(port, drained); });
-  spdlog::info("operator: port {} {}", raw(port), done);
   return result;
 }
 
@@ -179,48 +227,28 @@ PortNumber Requests::chosen_port(const json& request) {
   return PortNumber{ports.front()};
 }
 
-json Requests::change_port(PortNumber port, const std::function<void(PortSettings&)>& change) {
-  json result = change_settings([&](RouterSettings& settings) {
-    for (PortSettings& candidate : settings.ports) {
-      if (candidate.number == port) return change(candidate);
-    }
-    throw InputError(fmt::format("this router has no port {}", raw(port)));
-  });
-  result["port"] = raw(port);
+json Requests::change_settings(PortNumber port, const std::function<void(RouterSettings&)>& change) {
+  RouterSettings settings = router_.settings();
+  change(settings);
+  router_.change_settings(std::move(settings));
+  json result = {{"settling_ms", router_.settings().timers.settling() / 1ms}};
+  if (port != PortNumber::kNone) result["port"] = raw(port);
   return result;
 }
 
-json Requests::change_settings(const std::function<void(RouterSettings&)>& change) {
-  const Duration settling = router_.inbox().call([&] {
-    RouterSettings settings = router_.settings();
-    change(settings);
-    router_.change_settings(std::move(settings));
-    return router_.settings().timers.settling();
-  });
-  return {{"settling_ms", settling / 1ms}};
+json Requests::reload() {
+  const Reloader::Outcome outcome = reloader_.request();
+  if (!wait_for_disk(outcome))
+    throw Unfinished("the router is still reading its files, and will reload when the disk has answered");
+  if (const std::optional<std::string>& refusal = outcome.get()) throw RequestRefused(*refusal);
+  return {{"file", reloader_.file().string()}};
 }
 
-void Requests::reload() {
-  const std::lock_guard lock(reloading_);
-  bool was_large = false;
-  try {
-    RouterConfig edited = load_config(config_file_);
-    was_large = edited.router.prefixes.sorted().size() > kManyPrefixes;
-    require_reloadable(loaded_, edited);
-    const PrefixSet old_prefixes = loaded_.router.prefixes;  // Freed here, as there may be a million.
-    if (edited.router.prefixes == old_prefixes) edited.router.prefixes = old_prefixes;
-    router_.inbox().call([&] {
-      RouterConfig running = edited;
-      keep_operator_changes(loaded_.router, router_.settings(), running.router);
-      router_.reconfigure(std::move(running));
-      loaded_ = edited;
-    });
-  } catch (const InputError& error) {
-    spdlog::error("not reloaded, so the running configuration stays: {}", error.what());
-    throw;
-  }
-  if (was_large) return_free_memory();
-  spdlog::info("reloaded {}", printable(config_file_.native()));
+bool Requests::wait_for_disk(const std::shared_future<std::optional<std::string>>& outcome) {
+  const Duration patience = ++waiting_for_disk_ <= kMostPatientClients ? kDiskPatience : kShortDiskPatience;
+  const bool is_done = outcome.wait_for(patience) == std::future_status::ready;
+  --waiting_for_disk_;
+  return is_done;
 }
 
 }  // namespace plantain

@@ -50,6 +50,12 @@ std::unique_ptr<ControlUnderlay> open_underlay(const Endpoint& listen, const Wir
   return underlay;
 }
 
+std::optional<BackgroundThread> planner_for(Mode mode) {
+  if (mode == Mode::kLegacy) return std::nullopt;
+  // Against a busy data worker at nice 5, nice 10 still gets a quarter of the core.
+  return std::make_optional<BackgroundThread>([] { set_up_thread("planner", {.nice = 10, .batch = true}); });
+}
+
 std::chrono::microseconds wall_clock() {
   return std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now().time_since_epoch());
 }
@@ -87,8 +93,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
       data_(data_plane_settings(config, customers_), wiring.rewire_worker),
       state_(config.state_dir),
       on_event_(wiring.on_event),
-      // Against a busy data worker at nice 5, nice 10 still gets a quarter of the core.
-      planner_([] { set_up_thread("planner", {.nice = 10, .batch = true}); }),
+      planner_(planner_for(config.router.mode)),
       plane_(with_drains(config.router, state_.drains()), config.paths,
              {state_.reservation_at_start(), wall_clock() + wiring.wall_clock_offset}, *this, now_) {
   poller_.watch_input(underlay_.descriptor(Channel::kControl), kControlSocket);
@@ -134,6 +139,10 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
     for (const LinkVerdict& verdict : data_.take_verdicts()) plane_.hear_verdict(verdict, now_);
   }
   if (ready & kInbox) inbox_->run_waiting();
+  if (const std::set<PortNumber> drains = state_.advance(now_); !drains.empty()) {
+    change_settings(with_drains(settings(), drains));
+    forget_lifted_drains();
+  }
   plane_.advance(now_);
   sockets_.flush();
   events_.look_for_full_links(now_);
@@ -211,6 +220,7 @@ void Router::begin_stopping() {
 
 void Router::leave() {
   inbox_->close();
+  prober_.give_up();
   plane_.leave(now_);  // With no advance(), so that forwarding keeps its sessions while it lingers.
   sockets_.flush();
   const Instant end = now_ + kLinger;
@@ -245,7 +255,7 @@ void Router::reconfigure(RouterConfig config) {
 
 void Router::forget_lifted_drains() {
   RouterSettings running = settings();
-  for (const PortNumber port : std::set(state_.drains())) {
+  for (const PortNumber port : state_.drains()) {
     const bool* drained = drain_flag(running, port);
     if (drained == nullptr || !*drained) state_.store_drain(port, false);
   }
@@ -277,14 +287,11 @@ HealthSnapshot Router::health() {
           .process_cpu = cpu_time(CLOCK_PROCESS_CPUTIME_ID)};
 }
 
-TopologySnapshot Router::topology(bool with_prefixes) const {
+TopologySnapshot Router::topology(const WantedPrefixes& wanted) const {
   TopologySnapshot snapshot{.graph = plane_.installed_graph(),
                             .tree = plane_.route_tree(),
                             .table = customers_.with_policy(*plane_.table())};
-  plane_.for_each_advert([&](const Advert& advert) {
-    if (with_prefixes || advert.key().holds_links() || advert.key().part == kLoadPart)
-      snapshot.adverts.push_back(advert);
-  });
+  plane_.for_each_advert([&](const Advert& advert) { snapshot.take_in(advert, wanted); });
   return snapshot;
 }
 
@@ -312,7 +319,7 @@ void Router::publish(std::shared_ptr<const ForwardingTable> table) {
 
 void Router::start_job(std::unique_ptr<PlanJob> job) {
   // std::function must be able to copy what it holds.
-  planner_.post([this, inbox = inbox_, held = std::make_shared<std::unique_ptr<PlanJob>>(std::move(job))] {
+  planner_->post([this, inbox = inbox_, held = std::make_shared<std::unique_ptr<PlanJob>>(std::move(job))] {
     (*held)->run();
     inbox->post([this, held, cpu = cpu_time(CLOCK_THREAD_CPUTIME_ID)] {
       planner_cpu_ = cpu;

@@ -2,7 +2,7 @@
 // it and is the only caller, except that any thread may use inbox() to have something done there.
 //
 // Threads: control (this), the data plane's workers, planner (path searches), state (the disk),
-// host (its TUN device and routes), log, and admin (one for each listener and client).
+// host (its TUN device and routes), reloader, log, and admin (one for each listener and client).
 #pragma once
 
 #include <functional>
@@ -37,12 +37,14 @@ class Router final : private ControlShell {
   void change_settings(RouterSettings settings);
   void retire(RouterId router) { plane_.retire(router); }
   // Keeps an operator's drain across restarts. PortNumber::kNone stands for the whole router.
-  void remember_drain(PortNumber port, bool drained) { state_.store_drain(port, drained); }
+  StateFolder::Outcome remember_drain(PortNumber port, bool drained) {
+    return state_.store_drain(port, drained);
+  }
   // Takes what can change while the router runs, and ignores the rest.
   void reconfigure(RouterConfig config);
 
   HealthSnapshot health();
-  TopologySnapshot topology(bool with_prefixes) const;
+  TopologySnapshot topology(const WantedPrefixes& wanted) const;
   Prober& prober() { return prober_; }
 
  private:
@@ -95,7 +97,7 @@ class Router final : private ControlShell {
 
   // Shared with the planner, which a starved machine can keep running after the router has gone.
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
-  BackgroundThread planner_;
+  std::optional<BackgroundThread> planner_;  // A legacy router has none.
   Duration planner_cpu_{};
 
   ControlPlane plane_;  // Last, because it may call the shell from the start.

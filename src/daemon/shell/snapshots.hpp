@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -56,8 +57,18 @@ struct HealthSnapshot {
   std::size_t steered_destinations() const;
 };
 
+struct WantedPrefixes {
+  std::size_t most = 0;            // Of each router. With none, they are not counted either.
+  std::optional<RouterId> router;  // Of all, if empty.
+};
+
 struct TopologySnapshot {
-  std::vector<Advert> adverts;
+  // In the database's order.
+  void take_in(const Advert& advert, const WantedPrefixes& wanted);
+
+  std::vector<Advert> adverts;  // Of those with prefixes, only enough for what is wanted.
+  std::map<RouterId, std::size_t> prefix_counts;
+  std::map<RouterId, Sequence> sequences;  // The highest among each router's parts.
   Graph graph;
   RouteTree tree;
   std::shared_ptr<const ForwardingTable> table;

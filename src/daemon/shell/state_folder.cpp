@@ -14,6 +14,7 @@ namespace plantain {
 namespace {
 
 constexpr std::string_view kFormat = "plantain sequence 1\n";
+constexpr Duration kRetryInterval = 200ms;
 
 // Always the same length, so it is rewritten in place, which a full disk still allows.
 std::string encode(Sequence limit) { return fmt::format("{}{:020}\n", kFormat, raw(limit)); }
@@ -75,24 +76,45 @@ struct StateFolder::Disk {
     return drains;
   }
 
-  void write_drain(PortNumber port, bool drained) {
+  std::optional<std::string> write_drain(PortNumber port, bool drained) const {
     const std::filesystem::path marker = drain_file(port);
     try {
-      if (drained) {
+      if (std::filesystem::exists(marker) != drained) {
         std::filesystem::create_directories(marker.parent_path());
-        const FileDescriptor made(
-            checked(::open(marker.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "open"));
-      } else {
-        std::filesystem::remove(marker);
+        if (drained) {
+          const FileDescriptor made(
+              checked(::open(marker.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "open"));
+        } else {
+          std::filesystem::remove(marker);
+        }
       }
+      if (!std::filesystem::is_directory(marker.parent_path())) return std::nullopt;
       const FileDescriptor folder(
           checked(::open(marker.parent_path().c_str(), O_RDONLY | O_CLOEXEC), "open"));
       checked(::fsync(folder.get()), "sync");
+      return std::nullopt;
     } catch (const std::runtime_error& error) {
-      ++failures;
-      spdlog::warn("cannot change {} ({}); a restart will undo this {}", printable(marker.native()),
-                   printable(error.what()), drained ? "drain" : "undrain");
+      return fmt::format("cannot change {} ({})", printable(marker.native()), printable(error.what()));
     }
+  }
+
+  std::optional<std::string> store_drain(PortNumber port, bool drained) {
+    unstored.erase(port);
+    std::optional<std::string> failure = write_drain(port, drained);
+    if (failure) {
+      ++failures;
+      unstored.emplace(port, drained);
+      needs_retry = true;
+      spdlog::warn("{}; a restart will undo this {}, until the disk takes it", *failure,
+                   drained ? "drain" : "undrain");
+    }
+    return failure;
+  }
+
+  void retry_drains() {
+    const auto is_stored = [this](const auto& entry) { return !write_drain(entry.first, entry.second); };
+    if (std::erase_if(unstored, is_stored) > 0 && unstored.empty()) spdlog::info("all drains are stored now");
+    needs_retry = !unstored.empty();
   }
 
   void complain(std::string_view action, std::string_view cause) {
@@ -104,24 +126,59 @@ struct StateFolder::Disk {
   std::filesystem::path file;
   std::atomic<Sequence> wanted{};  // Zero while no write is queued.
   std::atomic<std::uint64_t> failures = 0;
+  std::map<PortNumber, bool> unstored;  // For the disk's thread alone.
+  std::atomic<bool> needs_retry = false;
 };
 
 StateFolder::StateFolder(const std::filesystem::path& folder)
     : disk_(std::make_shared<Disk>()), thread_([] { set_up_thread("state"); }) {
   disk_->file = folder / "sequence";
-  auto answer = std::make_shared<std::promise<std::pair<Sequence, std::set<PortNumber>>>>();
-  auto stored = answer->get_future();
+  auto answer = std::make_shared<std::promise<Contents>>();
+  unread_ = answer->get_future();
   thread_.post([disk = disk_, answer] { answer->set_value({disk->read(), disk->read_drains()}); });
-  if (stored.wait_for(1s) == std::future_status::ready) {
-    std::tie(reservation_at_start_, drains_) = stored.get();
+  if (unread_.wait_for(1s) == std::future_status::ready) {
+    const Contents contents = unread_.get();
+    reservation_at_start_ = contents.reservation;
+    adopt(contents.drains);
   } else {
     disk_->complain("read", "the disk does not answer");
   }
 }
 
-void StateFolder::store_drain(PortNumber port, bool drained) {
-  const bool changed = drained ? drains_.insert(port).second : drains_.erase(port) != 0;
-  if (changed) thread_.post([disk = disk_, port, drained] { disk->write_drain(port, drained); });
+StateFolder::~StateFolder() { retry_drains(); }
+
+std::set<PortNumber> StateFolder::adopt(std::set<PortNumber> drains) {
+  std::erase_if(drains, [this](PortNumber port) { return !is_drained_.emplace(port, true).second; });
+  return drains;
+}
+
+std::set<PortNumber> StateFolder::drains() const {
+  std::set<PortNumber> ports;
+  for (const auto& [port, drained] : is_drained_) {
+    if (drained) ports.insert(port);
+  }
+  return ports;
+}
+
+StateFolder::Outcome StateFolder::store_drain(PortNumber port, bool drained) {
+  is_drained_[port] = drained;
+  auto answer = std::make_shared<std::promise<std::optional<std::string>>>();
+  Outcome outcome = answer->get_future();
+  thread_.post(
+      [disk = disk_, port, drained, answer] { answer->set_value(disk->store_drain(port, drained)); });
+  return outcome;
+}
+
+void StateFolder::retry_drains() {
+  if (disk_->needs_retry.exchange(false)) thread_.post([disk = disk_] { disk->retry_drains(); });
+}
+
+std::set<PortNumber> StateFolder::advance(Instant now) {
+  if (now < next_retry_) return {};
+  next_retry_ = now + kRetryInterval;
+  retry_drains();
+  if (!unread_.valid() || unread_.wait_for(0s) != std::future_status::ready) return {};
+  return adopt(unread_.get().drains);
 }
 
 void StateFolder::store_reservation(Sequence limit) {

@@ -1,39 +1,60 @@
 // What a router keeps on disk: how far its sequence numbers may have gone, and what an operator has drained.
-// The control thread calls this; all file access happens on a thread of its own, and a failure is only
-// logged.
+// The control thread calls this; all file access happens on a thread of its own, so a failure stops
+// nothing.
 #pragma once
 
 #include <atomic>
 #include <filesystem>
+#include <future>
+#include <map>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "common/base/ids.hpp"
+#include "common/base/time.hpp"
 #include "daemon/shell/background_thread.hpp"
 
 namespace plantain {
 
 class StateFolder {
  public:
-  // Reads the folder, but takes it as empty if the disk does not answer within a second.
+  // Why it could not be stored, if so.
+  using Outcome = std::shared_future<std::optional<std::string>>;
+
+  // Reads the folder, but waits only a second for the disk.
   explicit StateFolder(const std::filesystem::path& folder);
+  ~StateFolder();
 
   Sequence reservation_at_start() const { return reservation_at_start_; }
   void store_reservation(Sequence limit);
 
   // By port. PortNumber::kNone stands for the whole router.
-  const std::set<PortNumber>& drains() const { return drains_; }
-  void store_drain(PortNumber port, bool drained);
+  std::set<PortNumber> drains() const;
+  // If it fails, advance() tries again until it is stored.
+  Outcome store_drain(PortNumber port, bool drained);
+  // Returns the drains that a slow disk has only now told of. Cheap enough to call at every turn.
+  std::set<PortNumber> advance(Instant now);
 
   std::uint64_t failures() const;
 
  private:
   struct Disk;
+  struct Contents {
+    Sequence reservation;
+    std::set<PortNumber> drains;
+  };
+
+  // Returns those that nobody has changed since the start.
+  std::set<PortNumber> adopt(std::set<PortNumber> drains);
+  void retry_drains();
 
   std::shared_ptr<Disk> disk_;  // Shared, since a stuck thread may outlive this object.
   BackgroundThread thread_;
   Sequence reservation_at_start_{};
-  std::set<PortNumber> drains_;
+  std::future<Contents> unread_;
+  std::map<PortNumber, bool> is_drained_;
+  Instant next_retry_{};
 };
 
 }  // namespace plantain

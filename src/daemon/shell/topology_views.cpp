@@ -43,9 +43,7 @@ std::string_view explain(PairStatus status) {
 }  // namespace
 
 TopologyViews::TopologyViews(TopologySnapshot snapshot, std::size_t max_prefixes)
-    : snapshot_(std::move(snapshot)),
-      directory_(snapshot_.adverts, *snapshot_.table),
-      max_prefixes_(max_prefixes) {}
+    : snapshot_(std::move(snapshot)), directory_(snapshot_), max_prefixes_(max_prefixes) {}
 
 RouterId TopologyViews::resolve(std::string_view text) const {
   try {
@@ -96,7 +94,7 @@ void TopologyViews::add_prefixes(RouterId id, json& entry) const {
   json& listed = entry["prefixes"] = json::array();
   for (const IpPrefix& prefix : all.first(std::min(all.size(), max_prefixes_)))
     listed.push_back(to_string(prefix));
-  entry["prefix_count"] = all.size();
+  entry["prefix_count"] = directory_.entries().at(id).prefix_count;
 }
 
 json TopologyViews::default_route(RouterId id) const {
