@@ -33,11 +33,11 @@ struct Surroundings::Border final : LinkStateShell {
   }
 
   // Returns the port that it came by.
-  Adjacency* receive(ByteView datagram, const Endpoint& sender, Instant now) {
+  Adjacency* receive(ByteView datagram, Instant now) {
     const DatagramHeader header = read_header(datagram).value();
     Adjacency& port = ports.at(header.to_port);
     if (header.kind == DatagramKind::kHello) {
-      port.receive_hello(decode_hello(datagram).value(), sender, now);
+      port.receive_hello(decode_hello(datagram).value(), now);
     } else {
       port.receive_sealed(header, datagram, now);
     }
@@ -113,8 +113,8 @@ void Surroundings::take_turn() {
   for (const auto& entry : borders_) {
     Border& border = *entry.second;
     for (const Channel channel : {Channel::kControl, Channel::kBeat}) {
-      border.sockets.read(channel, [&](ByteView datagram, const Endpoint& sender) {
-        const Adjacency* source = border.receive(datagram, sender, now);
+      border.sockets.read(channel, [&](ByteView datagram, const Endpoint& /*sender*/) {
+        const Adjacency* source = border.receive(datagram, now);
         for (const Advert& advert : std::exchange(border.context.received_adverts, {})) store(advert, source);
       });
     }

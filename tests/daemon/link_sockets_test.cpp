@@ -20,5 +20,16 @@ TEST_F(LinkSocketsTest, ADeadNeighborCostsALiveOneNoBeat) {
   EXPECT_EQ(arrivals(Channel::kBeat, sent.size()), sent);
 }
 
+TEST_F(LinkSocketsTest, AStrangerWhoOverflowsItsQueueCostsANeighborNothing) {
+  UdpSocket stranger({{IpFamily::kV4, {127, 0, 0, 1}}, 0});
+  const Bytes junk(60'000);
+  for (int i = 0; i < 300; ++i) stranger.send({own_loopback(6910)}, junk);
+  const Bytes news(60'000, 1);
+  near.send(kPort, Channel::kControl, news);
+  near.flush();
+  EXPECT_TRUE(arrivals(Channel::kControl, 1) == std::vector<Bytes>{news});
+  EXPECT_GT(far.drops(), 0U);
+}
+
 }  // namespace
 }  // namespace plantain

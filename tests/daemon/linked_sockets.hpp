@@ -22,7 +22,7 @@ inline Endpoint own_loopback(std::uint16_t port) {
 }
 
 inline bool becomes_ready(LinkSockets& sockets, Channel channel, short events) {
-  pollfd wanted{.fd = sockets.underlay().descriptor(channel), .events = events};
+  pollfd wanted{.fd = sockets.underlay().descriptor(channel, Origin::kNeighbor), .events = events};
   return ::poll(&wanted, 1, 10'000) == 1;
 }
 
@@ -44,7 +44,7 @@ class LinkedSockets : public testing::Test {
   }
 
   const std::vector<PortSettings> near_ports{{kPort, own_loopback(6910)}, {kDeadPort, own_loopback(6920)}};
-  LinkSockets far{std::make_unique<UdpControlUnderlay>(own_loopback(6910)), {}};
+  LinkSockets far{std::make_unique<UdpControlUnderlay>(own_loopback(6910)), {{kPort, own_loopback(6900)}}};
 };
 
 }  // namespace plantain

@@ -74,6 +74,13 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
     if (edge != kNoEdge && shape.far_end(edge) == link.far_end) continue;
     needs_reshape_ = needs_reshape_ || database_.listed_back(key.origin, link);
   }
+  // The links of a router that was retired may have come before the part that takes it back.
+  for (std::uint16_t part = 1; !node && key.part == 0 && !advert.is_retired() && part < kLinkParts; ++part) {
+    const Advert* other = database_.find({key.origin, part});
+    if (other == nullptr) continue;
+    for (const AdvertLink link : other->links())
+      needs_reshape_ = needs_reshape_ || database_.listed_back(key.origin, link);
+  }
 }
 
 void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now) {

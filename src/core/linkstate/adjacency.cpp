@@ -18,10 +18,21 @@ constexpr std::size_t kMostLinksForQuietNews = 32;
 Adjacency::Adjacency(PortContext& context, const PortSettings& settings, Instant now)
     : context_(context), report_{.settings = settings, .since = now} {}
 
-std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endpoint& sender, Instant now) {
+std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, Instant now) {
+  // A neighbour back from a pause answers the offers that waited for it, oldest first (rule S7).
+  if (session_ && hello.sender.nonce == session_->channel.remote().nonce &&
+      hello.echoed_nonce == session_->channel.local().nonce) {
+    const Duration round_trip = Handshake::round_trip_of(hello, now);
+    session_->round_trip = std::min(session_->round_trip, round_trip);
+    session_->flooder.on_handshake(round_trip);
+  }
   const Handshake::Outcome outcome =
-      handshake_.receive(hello, sender, session_ ? &session_->channel.remote() : nullptr, carrier_, now);
+      handshake_.receive(hello, session_ ? &session_->channel.remote() : nullptr, carrier_, now);
   if (outcome.reply && hello.stage != HelloStage::kConfirm) send_hello(*outcome.reply);
+  if (outcome.is_from_twin) {
+    context_.twin_heard = now;
+    context_.shell.report(DuplicateId{});
+  }
   if (!outcome.rejection) open_session(hello, outcome, now);
   return outcome.rejection;
 }
@@ -83,6 +94,9 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   }
   session.confirm.reset();
   message->status.synced = message->status.synced || session.neighbor.synced;
+  const bool is_bare = message->summaries.empty() && message->adverts.empty();
+  session.owes_control_beat |= channel == Channel::kControl && is_bare && message->status.waiting &&
+                               message->status.acknowledged == session.neighbor.acknowledged;
   session.neighbor = message->status;
   session.owes_beat |= message->status.waiting;
   session.heard = now;
@@ -95,7 +109,7 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
                  std::back_inserter(context_.own_in_summaries),
                  [&](const SummaryEntry& entry) { return entry.key.origin == context_.settings.id; });
   }
-  if (channel == Channel::kControl && (!message->summaries.empty() || !message->adverts.empty())) {
+  if (channel == Channel::kControl && !is_bare) {
     note_load(header.counter, datagram.size(), now);
   }
   context_.received_adverts = std::move(message->adverts);
@@ -240,6 +254,7 @@ void Adjacency::send_control(Instant now) {
   Flooder& flooder = session_->flooder;
   const bool quietly = flooder.can_send() && flooder.can_send_quietly() &&
                        context_.neighborhood.link_count(report_.neighbor) <= kMostLinksForQuietNews;
+  const Channel port = quietly || flooder.avoids_control_port(now) ? Channel::kBeat : Channel::kControl;
   while (flooder.can_send()) {
     Bytes& datagram = begin_datagram(now);
     const std::size_t limit =
@@ -249,7 +264,7 @@ void Adjacency::send_control(Instant now) {
       context_.shell.report(AdvertSent{settings().number, key, context_.database.find(key)->version()});
     }
     const std::uint64_t counter = session_->channel.seal(Channel::kControl, datagram);
-    send(quietly ? Channel::kBeat : Channel::kControl, datagram);
+    send(port, datagram);
     flooder.sent(std::move(load), counter, datagram.size(), now);
   }
   if (session_->status_due) seal_and_send(Channel::kControl, begin_datagram(now));
@@ -257,8 +272,21 @@ void Adjacency::send_control(Instant now) {
 
 // For acknowledgements, or for any word from a neighbour whose beats have stopped.
 bool Adjacency::is_waiting(Instant now) const {
-  return session_->flooder.awaits_acknowledgement() ||
-         now >= session_->heard + context_.settings.timers.quiet_beat() * 5 / 2;
+  return session_->flooder.awaits_acknowledgement() || misses_beats(now);
+}
+
+bool Adjacency::misses_beats(Instant now) const {
+  return now >= session_->heard + context_.settings.timers.quiet_beat() * 5 / 2;
+}
+
+// Rule F8. The beat port may be all that is blocked, in either direction.
+void Adjacency::beat_by_control_port(Instant now) {
+  Session& session = *session_;
+  if (!session.owes_control_beat && !(misses_beats(now) && standing_.liveness() == Liveness::kAlive)) return;
+  if (now < session.last_control_beat + context_.settings.timers.quiet_beat()) return;
+  session.last_control_beat = now;
+  session.owes_control_beat = false;
+  seal_and_send(Channel::kControl, begin_datagram(now));
 }
 
 // A beat that would say nothing new is sent only to keep the session (rule F7).
@@ -267,6 +295,7 @@ void Adjacency::send_beat(Instant now) {
   Session& session = *session_;
   const Timers& timers = context_.settings.timers;
   if (session.confirm) send_hello(*session.confirm);
+  beat_by_control_port(now);
   Status status = own_status(now);
   const bool is_wanted = std::exchange(status.waiting, session.last_sent.waiting) || session.owes_beat;
   if (!is_wanted && status == session.last_sent &&
@@ -308,6 +337,10 @@ void Adjacency::send(Channel channel, ByteView datagram) {
   ++report_.counters.datagrams_sent;
   report_.counters.bytes_sent += datagram.size();
   context_.shell.send(settings().number, channel, datagram);
+}
+
+bool Adjacency::is_out_of_step() const {
+  return session_ && session_->synced && session_->flooder.is_out_of_step(session_->heard);
 }
 
 bool Adjacency::is_back_up() const {

@@ -28,7 +28,8 @@ struct PortContext {
   bool ports_changed = true;
 
   std::uint64_t last_epoch = 0;
-  Duration hesitation{};  // Before a silent link is costed out (rule L4).
+  Duration hesitation{};                // Before a silent link is costed out (rule L4).
+  Instant twin_heard = Instant::min();  // When a neighbour last had this router's id (rule S6).
   Bytes scratch;
 };
 
@@ -36,7 +37,7 @@ class Adjacency {
  public:
   Adjacency(PortContext& context, const PortSettings& settings, Instant now);
 
-  std::optional<Rejection> receive_hello(const Hello& hello, const Endpoint& sender, Instant now);
+  std::optional<Rejection> receive_hello(const Hello& hello, Instant now);
   std::optional<Rejection> receive_sealed(const DatagramHeader& header, ByteView datagram, Instant now);
   // `source` sent it, and is null for the router's own.
   void on_stored(AdvertKey key, AdvertVersion version, const Adjacency* source, Urgency urgency);
@@ -64,6 +65,8 @@ class Adjacency {
   LinkStatus status() const { return report_.status; }
   Instant since() const { return report_.since; }
   RouterId neighbor() const { return report_.neighbor; }
+  // The neighbour is heard, and yet the two databases stay different.
+  bool is_out_of_step() const;
   // Up, between two routers that it has joined before.
   bool is_back_up() const;
   // The neighbour has had a session with this router, but not with this process.
@@ -85,10 +88,12 @@ class Adjacency {
     Status neighbor;
     Status last_sent;
     Instant last_beat{};
+    Instant last_control_beat{};
     bool same_wiring = false;
     bool synced = false;
     bool status_due = false;
     bool owes_beat = false;
+    bool owes_control_beat = false;
     std::size_t unacknowledged_bytes = 0;
     ReplayWindow loads_received;  // Only datagrams with items, or others would push them out of a status.
   };
@@ -101,6 +106,8 @@ class Adjacency {
   void set_status(LinkStatus status, LinkCause cause, Instant now);
 
   bool is_waiting(Instant now) const;
+  bool misses_beats(Instant now) const;
+  void beat_by_control_port(Instant now);
   Status own_status(Instant now) const;
   Bytes& begin_datagram(Instant now, bool leaving = false);
   void seal_and_send(Channel channel, Bytes& datagram);

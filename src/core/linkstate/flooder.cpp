@@ -14,7 +14,10 @@ constexpr std::size_t kFloodBytesPerMillisecond = 12'000;
 // A long link has no time to grow one: a restart behind it must be over within two seconds.
 constexpr std::size_t kFirstBytesPerMillisecond = 400;
 constexpr std::size_t kLargestWindowBytes = 300'000;
+// The round trip of the longest link that is supported. A handshake that took longer has waited somewhere.
+constexpr Duration kLongestLink = 600ms;
 constexpr int kMaxBackoff = 8;
+constexpr std::size_t kMostGivenUp = 256;
 // A router beats after reading, so its second beat tells of all that it has had. One that does not beat is
 // probably late, and sending it more would make it later.
 constexpr int kChancesToAcknowledge = 2;
@@ -22,6 +25,7 @@ constexpr Duration kLongestWaitForBeats = 1s;
 // What was lost may have been lost for its size, and the link may be the only way.
 constexpr std::size_t kSmallDatagram = 548;
 constexpr Duration kSmallDatagramTime = 2s;
+constexpr Duration kBeatPortTime = 2s;
 constexpr Duration kDigestPatience = 1s;
 // Long enough, as a rule, for the neighbour's digest to show that it needs no backup.
 constexpr int kBackupBeats = 3;
@@ -30,9 +34,18 @@ constexpr std::size_t kMostQuietAdverts = 12;
 }  // namespace
 
 Flooder::Flooder(Duration beat, Duration round_trip)
-    : window_growth_(kFirstBytesPerMillisecond * (round_trip / 1ms)),
-      smoothed_round_trip_(round_trip + 3 * beat),
-      shortest_round_trip_(round_trip) {}
+    : window_growth_(kFirstBytesPerMillisecond * (kLongestLink / 1ms)),
+      smoothed_round_trip_(kLongestLink + 3 * beat),
+      shortest_round_trip_(kLongestLink) {
+  on_handshake(round_trip);
+}
+
+void Flooder::on_handshake(Duration round_trip) {
+  if (round_trip >= shortest_round_trip_) return;
+  smoothed_round_trip_ -= std::min(shortest_round_trip_, smoothed_round_trip_) - round_trip;
+  shortest_round_trip_ = round_trip;
+  window_growth_ = std::min<std::size_t>(window_growth_, kFirstBytesPerMillisecond * (round_trip / 1ms));
+}
 
 void Flooder::on_summary(const Summary& summary, const Database& database) {
   auto theirs = summary.entries.begin();
@@ -100,15 +113,35 @@ void Flooder::on_status(const Status& status, const Database& database, Instant 
     backoff_ = 1;
     return true;
   });
+  learn_from_late_answers(status, now);
+}
+
+// If the round trip grows past the longest timeout, no other answer comes that could tell of it.
+void Flooder::learn_from_late_answers(const Status& status, Instant now) {
+  const auto answered = std::find_if(given_up_.rbegin(), given_up_.rend(), [&](const auto& datagram) {
+    return status.acknowledges(datagram.first);
+  });
+  if (answered == given_up_.rend()) return;
+  const Duration round_trip = std::min(now - answered->second, kLongestLink);
+  smoothed_round_trip_ = std::max(smoothed_round_trip_, (smoothed_round_trip_ + round_trip) / 2);
+  given_up_.erase(given_up_.begin(), answered.base());
 }
 
 std::size_t Flooder::expire(Duration beat, Instant now) {
   // An acknowledgement may wait for the neighbour's next beat, and then for ours to be read.
   const Duration timeout = (smoothed_round_trip_ * 3 / 2 + 3 * beat) * backoff_;
+  bool was_ignored = false;
   const std::size_t expired = requeue([&](const InFlight& datagram) {
     const Duration wait = datagram.chances < kChancesToAcknowledge ? kLongestWaitForBeats : Duration{};
-    return now - datagram.sent >= timeout + wait;
+    const bool is_lost = now - datagram.sent >= timeout + wait;
+    if (is_lost) given_up_.emplace_back(datagram.counter, datagram.sent);
+    was_ignored |= is_lost && datagram.chances >= kChancesToAcknowledge;
+    return is_lost;
   });
+  if (given_up_.size() > kMostGivenUp) given_up_.erase(given_up_.begin(), given_up_.end() - kMostGivenUp);
+  // Twice in a row, and from a neighbour that is awake.
+  if (was_ignored && backoff_ > 1)
+    avoids_control_port_until_ = avoids_control_port(now) ? now : now + kBeatPortTime;
   if (expired > 0) {
     backoff_ = std::min(2 * backoff_, kMaxBackoff);
     small_until_ = now + kSmallDatagramTime;
@@ -135,13 +168,19 @@ std::size_t Flooder::requeue(const std::function<bool(const InFlight&)>& is_lost
 }
 
 void Flooder::compare_digests(std::uint64_t ours, std::uint64_t theirs, Instant now) {
-  if (ours == theirs || digests_ != std::pair(ours, theirs) || !in_flight_.empty()) {
-    digests_ = {ours, theirs};
-    digests_since_ = now;
-  } else if (now - digests_since_ >= kDigestPatience) {
+  const bool is_new = ours == theirs || digests_ != std::pair(ours, theirs);
+  digests_ = {ours, theirs};
+  if (is_new) digests_since_ = now;
+  if (is_new || !in_flight_.empty()) {
+    next_summary_ = now + kDigestPatience;
+  } else if (now >= next_summary_) {
     summary_due_ = {KeyRange{}};
-    digests_since_ = now;
+    next_summary_ = now + kDigestPatience;
   }
+}
+
+bool Flooder::is_out_of_step(Instant heard) const {
+  return digests_.first != digests_.second && heard >= digests_since_ + kDigestPatience;
 }
 
 std::size_t Flooder::window() const {

@@ -27,6 +27,8 @@ class Flooder {
   // `round_trip` is the handshake's.
   Flooder(Duration beat, Duration round_trip);
 
+  // Another of the handshake's hellos has come, which may have waited less.
+  void on_handshake(Duration round_trip);
   void on_summary(const Summary& summary, const Database& database);
   // Our database took this version, from anywhere.
   void on_stored(AdvertKey key, AdvertVersion version, Urgency urgency);
@@ -44,12 +46,16 @@ class Flooder {
   bool can_send() const;
   // Whether what there is to send is so little, and so far from urgent, that it need not wake the neighbour.
   bool can_send_quietly() const;
+  // Whether the beat port is being tried, since the control port seems to be blocked (rule F8).
+  bool avoids_control_port(Instant now) const { return now < avoids_control_port_until_; }
   std::size_t datagram_size(std::size_t capacity, Instant now) const;
   // Appends one item, and more until `datagram` would exceed `limit`. Follow with sent().
   Load fill(Bytes& datagram, std::size_t limit, const Database& database);
   void sent(Load load, std::uint64_t counter, std::size_t bytes, Instant now);
 
   bool has_caught_up() const { return has_summary() && awaited_.empty(); }
+  // `heard` is when the neighbour last told its digest.
+  bool is_out_of_step(Instant heard) const;
   bool awaits_acknowledgement() const { return !in_flight_.empty(); }
 
  private:
@@ -67,6 +73,7 @@ class Flooder {
   };
 
   void queue(AdvertKey key, Urgency urgency = Urgency::kAtOnce);
+  void learn_from_late_answers(const Status& status, Instant now);
   std::size_t window() const;
   bool has_summary() const { return unsummarized_.empty(); }
   void strike_summarized(KeyRange range);
@@ -81,6 +88,8 @@ class Flooder {
   bool is_urgent_ = false;
 
   std::vector<InFlight> in_flight_;
+  std::vector<std::pair<std::uint64_t, Instant>>
+      given_up_;  // Counters of the last few, and when they were sent.
   std::size_t bytes_in_flight_ = 0;
   std::size_t window_growth_;  // What was acknowledged while more waited, since the last timeout.
   Duration smoothed_round_trip_;
@@ -88,9 +97,11 @@ class Flooder {
   int backoff_ = 1;
   bool heard_beat_ = false;  // Since our last.
   Instant small_until_{};
+  Instant avoids_control_port_until_{};
 
   std::pair<std::uint64_t, std::uint64_t> digests_;
   Instant digests_since_{};
+  Instant next_summary_{};
 };
 
 }  // namespace plantain

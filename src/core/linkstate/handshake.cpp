@@ -32,11 +32,8 @@ Hello Handshake::make(HelloStage stage, const Hello& echoed, Instant now) const 
 }
 
 // Only the echo of a nonce that no session has used changes anything, and any other hello is counted.
-Handshake::Outcome Handshake::receive(const Hello& hello, const Endpoint& sender, const SessionEnd* present,
-                                      bool has_carrier, Instant now) {
-  if (sender != port_.neighbor_address || hello.sender.port != port_.neighbor_port) {
-    return {Rejection::kUnknownSender};
-  }
+Handshake::Outcome Handshake::receive(const Hello& hello, const SessionEnd* present, bool has_carrier,
+                                      Instant now) {
   if (hello.sender.nonce == unused_nonce_) return {Rejection::kReplay};  // Our own, reflected.
   if (present != nullptr && hello.sender.nonce == present->nonce) return {Rejection::kReplay};
   if (hello.stage == HelloStage::kOffer) {
@@ -44,15 +41,15 @@ Handshake::Outcome Handshake::receive(const Hello& hello, const Endpoint& sender
             has_carrier ? std::optional(make(HelloStage::kAnswer, hello, now)) : std::nullopt};
   }
   if (!has_carrier || hello.echoed_nonce != unused_nonce_) return {Rejection::kStaleSession};
-  if (hello.sender.router == router_.id) {
-    shell_.report(DuplicateId{});
-    return {Rejection::kUnknownSender};
-  }
+  if (hello.sender.router == router_.id)
+    return {.rejection = Rejection::kUnknownSender, .is_from_twin = true};
   const Hello confirm = make(HelloStage::kConfirm, hello, now);
   draw_nonce();
-  return {.reply = confirm,
-          .local = confirm.sender,
-          .round_trip = std::min<Duration>((stamp_of(now) - hello.echoed_stamp) * 1ms, kLongestRoundTrip)};
+  return {.reply = confirm, .local = confirm.sender, .round_trip = round_trip_of(hello, now)};
+}
+
+Duration Handshake::round_trip_of(const Hello& hello, Instant now) {
+  return std::min<Duration>((stamp_of(now) - hello.echoed_stamp) * 1ms, kLongestRoundTrip);
 }
 
 }  // namespace plantain

@@ -16,14 +16,17 @@ class Handshake {
     std::optional<Hello> reply;
     SessionEnd local;
     Duration round_trip{};
+    bool is_from_twin = false;
   };
 
   // All outlive it.
   Handshake(const RouterSettings& router, const PortSettings& port, LinkStateShell& shell);
 
-  // `present` is the far end of the present session, if there is one.
-  Outcome receive(const Hello& hello, const Endpoint& sender, const SessionEnd* present, bool has_carrier,
-                  Instant now);
+  // The hello is the neighbour's, by rule S1. `present` is the far end of the present session, if there is
+  // one.
+  Outcome receive(const Hello& hello, const SessionEnd* present, bool has_carrier, Instant now);
+  // From the stamp that it echoes. Too long if either hello waited for a router that was paused.
+  static Duration round_trip_of(const Hello& hello, Instant now);
   Hello offer(Instant now) const { return make(HelloStage::kOffer, {}, now); }
 
  private:

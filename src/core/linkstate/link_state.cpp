@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kActivityMemory = 1s;
 // Leaves the control thread idle between slices of a large change of prefixes.
 constexpr Duration kSliceInterval = 5ms;
+constexpr Duration kTwinMemory = 3s;
 
 }  // namespace
 
@@ -54,13 +55,16 @@ std::optional<Rejection> LinkState::dispatch_hello(const DatagramHeader& header,
                                                    const Endpoint& sender, Instant now) {
   const auto hello = decode_hello(datagram);
   if (!hello) return Rejection::kMalformed;
+  // Before the tag, which costs most.
+  Adjacency* port = find_port(header.to_port);
+  if (port == nullptr || sender != port->settings().neighbor_address) return Rejection::kUnknownSender;
   const auto& keys = settings().keys;
   const auto key =
       std::find_if(keys.begin(), keys.end(), [&](const SharedKey& k) { return k.id == header.key; });
   if (key == keys.end()) return Rejection::kUnknownKey;
   if (!verify_hello(datagram, *key)) return Rejection::kBadTag;
-  Adjacency* port = find_port(header.to_port);
-  return port != nullptr ? port->receive_hello(*hello, sender, now) : Rejection::kUnknownSender;
+  if (hello->sender.port != port->settings().neighbor_port) return Rejection::kUnknownSender;
+  return port->receive_hello(*hello, now);
 }
 
 void LinkState::take_received(Adjacency& from) {
@@ -249,8 +253,13 @@ bool LinkState::is_returning(Instant now) const {
 
 bool LinkState::is_idle() const {
   return originator_.is_idle() && !has_slices() &&
-         std::none_of(ports_.begin(), ports_.end(),
-                      [](const auto& entry) { return entry.second->is_coming_up(); });
+         std::none_of(ports_.begin(), ports_.end(), [](const auto& entry) {
+           return entry.second->is_coming_up() || entry.second->is_out_of_step();
+         });
+}
+
+bool LinkState::has_duplicate_id(Instant now) const {
+  return now < context_.twin_heard + kTwinMemory || originator_.has_duplicate_id(now);
 }
 
 }  // namespace plantain

@@ -55,7 +55,7 @@ class LinkState {
   // It has restarted in a running network, and its first link has just come up.
   bool is_returning(Instant now) const;
   double slowness(Instant now) const { return lateness_.factor(now); }
-  bool has_duplicate_id(Instant now) const { return originator_.has_duplicate_id(now); }
+  bool has_duplicate_id(Instant now) const;
 
  private:
   std::optional<Rejection> dispatch(ByteView datagram, const Endpoint& sender, Instant now);

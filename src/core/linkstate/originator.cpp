@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/linkstate/tombstones.hpp"
+
 namespace plantain {
 namespace {
 
@@ -23,6 +25,12 @@ constexpr Duration kReconnectionInterval = 2ms;
 std::uint64_t first_sequence(const SequenceHints& hints) {
   const std::uint64_t clock = std::clamp<std::int64_t>(hints.since_unix_epoch.count(), 0, kMaxClockHint);
   return std::max(clock, raw(hints.reserved) <= kMaxReservedHint ? raw(hints.reserved) : 0);
+}
+
+// A summary shows only the sequence. Twins stay within a leap or two of each other.
+bool is_a_tombstones(Sequence ahead, Sequence own) {
+  const std::uint64_t lead = raw(ahead) - raw(own);
+  return lead > kTombstoneLead / 2 && lead <= kTombstoneLead;
 }
 
 bool is_bad_news(std::span<const AdvertLink> before, std::span<const AdvertLink> after) {
@@ -119,8 +127,10 @@ bool Originator::has_duplicate_id(Instant now) const {
 }
 
 void Originator::answer_challenges(Instant now) {
-  const auto is_ahead = [&](const auto& entry) { return compare_sequences(entry.second, sequence_) > 0; };
-  if (std::any_of(challenged_.begin(), challenged_.end(), is_ahead)) {
+  const auto may_be_a_twins = [&](const auto& entry) {
+    return compare_sequences(entry.second, sequence_) > 0 && !is_a_tombstones(entry.second, sequence_);
+  };
+  if (std::any_of(challenged_.begin(), challenged_.end(), may_be_a_twins)) {
     if (has_duplicate_id(now) && now < last_leap_ + kTwinLeapInterval) return;
     leaps_in_a_row_ = now < last_leap_ + kLeapMemory ? std::min(leaps_in_a_row_ + 1, kLeapsThatMeanATwin) : 1;
     last_leap_ = now;

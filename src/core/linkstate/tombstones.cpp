@@ -5,8 +5,6 @@
 namespace plantain {
 namespace {
 
-// A year on the router's clock, to pass what it went on to say in a part of the network that is cut off now.
-constexpr std::uint64_t kLead = std::uint64_t{1} << 45;
 constexpr std::size_t kPartsPerSlice = 256;
 
 bool is_older(const Advert& part, const Advert& tombstone) {
@@ -18,7 +16,7 @@ bool is_older(const Advert& part, const Advert& tombstone) {
 Advert Tombstones::make_for(RouterId router) const {
   const Advert* held = database_.find({router, 0});
   const Sequence last = held != nullptr ? held->version().sequence : Sequence{};
-  return {{router, 0}, advanced(last, kLead), {.retired = true}};
+  return {{router, 0}, advanced(last, kTombstoneLead), {.retired = true}};
 }
 
 const Advert* Tombstones::find(RouterId router) const {

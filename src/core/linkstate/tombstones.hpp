@@ -10,6 +10,9 @@
 
 namespace plantain {
 
+// A year on the router's clock, to pass what it went on to say in a part of the network that is cut off now.
+inline constexpr std::uint64_t kTombstoneLead = std::uint64_t{1} << 45;
+
 class Tombstones {
  public:
   explicit Tombstones(const Database& database) : database_(database) {}

@@ -23,7 +23,7 @@ bool changes_nothing(const Advert& advert, const Database& database) {
   if (held == nullptr) return false;
   if (!key.holds_links()) return held->says_the_same_as(advert);
   if (held->mode() != advert.mode() || held->is_drained() != advert.is_drained() ||
-      held->is_withholding() != advert.is_withholding())
+      held->is_withholding() != advert.is_withholding() || held->is_retired() != advert.is_retired())
     return false;
   for (const AdvertLinks links : {held->links(), advert.links()}) {
     for (const AdvertLink link : links) {

@@ -11,6 +11,9 @@ namespace {
 
 // Later releases may add fields, which the tag covers and this one skips.
 constexpr std::size_t kLeastHelloSize = kHeaderSize + 38 + kTagSize;
+// A hello comes before the ends know each other's MTU, so it fits the least. A longer one is not worth
+// hashing.
+constexpr std::size_t kLargestHelloSize = kMinMtu;
 
 // Hellos come before any session, so their tag must need no nonce.
 std::array<std::uint8_t, kTagSize> keyed_hash(ByteView message, const SharedKey& key) {
@@ -38,7 +41,7 @@ bool verify_hello(ByteView datagram, const SharedKey& key) {
 }
 
 std::optional<Hello> decode_hello(ByteView datagram) {
-  if (datagram.size() < kLeastHelloSize) return std::nullopt;
+  if (datagram.size() < kLeastHelloSize || datagram.size() > kLargestHelloSize) return std::nullopt;
   ByteReader reader(datagram);
   Hello hello;
   hello.to_port = reader.read<DatagramHeader>().to_port;

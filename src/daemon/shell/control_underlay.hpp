@@ -12,12 +12,16 @@ struct ControlDatagram {
   Bytes bytes;
 };
 
+// By a datagram's source address. Each has a queue of its own.
+enum class Origin : std::uint8_t { kNeighbor, kStranger };
+
 class ControlUnderlay {
  public:
   virtual ~ControlUnderlay() = default;
 
-  virtual int descriptor(Channel channel) const = 0;
-  virtual std::span<const ReceivedMessage> receive(Channel channel, ReceiveBatch& batch) = 0;
+  virtual void set_neighbors(std::span<const IpAddress> addresses) = 0;
+  virtual int descriptor(Channel channel, Origin origin) const = 0;
+  virtual std::span<const ReceivedMessage> receive(Channel channel, Origin origin, ReceiveBatch& batch) = 0;
   // Called for each channel at the end of every turn, even with nothing to send. It may move from them.
   virtual void send(Channel channel, std::span<ControlDatagram> datagrams) = 0;
 

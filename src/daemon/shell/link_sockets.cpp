@@ -21,6 +21,11 @@ void LinkSockets::set_ports(const std::vector<PortSettings>& ports) {
     const auto was = old.find(port.number);
     if (was == old.end() || was->second != to) unanswered_.expect_answer(port.number);
   }
+  if (neighbors_ == old && !old.empty()) return;
+  std::vector<IpAddress> addresses;
+  addresses.reserve(ports.size());
+  for (const PortSettings& port : ports) addresses.push_back(port.neighbor_address.address);
+  underlay_->set_neighbors(addresses);
 }
 
 void LinkSockets::send(PortNumber port, Channel channel, ByteView datagram) {

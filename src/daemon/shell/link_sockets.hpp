@@ -20,9 +20,10 @@ class LinkSockets {
 
   // Calls receive(datagram, sender) for what waits, but stops in time for a flood not to delay the beats.
   template <typename Receive>
-  void read(Channel channel, Receive receive) {
-    for (std::size_t count = 0; count < kMostPerTurn; count += batch_.capacity()) {
-      const std::span<const ReceivedMessage> messages = underlay_->receive(channel, batch_);
+  void read(Channel channel, Receive receive, Origin origin = Origin::kNeighbor) {
+    const std::size_t most = origin == Origin::kNeighbor ? kMostPerTurn : kMostFromStrangers;
+    for (std::size_t count = 0; count < most; count += batch_.capacity()) {
+      const std::span<const ReceivedMessage> messages = underlay_->receive(channel, origin, batch_);
       for (const ReceivedMessage& message : messages) receive(message.bytes, message.sender);
       if (messages.size() < batch_.capacity()) return;
     }
@@ -36,6 +37,7 @@ class LinkSockets {
 
  private:
   static constexpr std::size_t kMostPerTurn = 4096;
+  static constexpr std::size_t kMostFromStrangers = 64;
 
   std::unique_ptr<ControlUnderlay> underlay_;
   std::array<std::vector<ControlDatagram>, 2> ready_;  // By channel.

@@ -20,6 +20,7 @@ enum Source : Poller::Sources {
   kInterfaces = 1 << 4,
   kProbeAnswers = 1 << 5,
   kVerdicts = 1 << 6,
+  kStrangers = 1 << 7,
 };
 
 // A turn that begins later than this may have been held up after polling, so the poll is out of date.
@@ -32,6 +33,7 @@ constexpr Duration kLinger = 50ms;
 constexpr std::size_t kMuchJunk = 64 << 10;
 constexpr std::size_t kSocketBytesPerDatagram = 768;
 constexpr Duration kJunkMemory = 10s;
+constexpr Duration kStrangersInterval = 10ms;
 
 DataPlaneSettings data_plane_settings(const RouterConfig& config, const CustomerSide& customers) {
   DataPlaneSettings settings{.listen = config.listen,
@@ -96,8 +98,10 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
       planner_(planner_for(config.router.mode)),
       plane_(with_drains(config.router, state_.drains()), config.paths,
              {state_.reservation_at_start(), wall_clock() + wiring.wall_clock_offset}, *this, now_) {
-  poller_.watch_input(underlay_.descriptor(Channel::kControl), kControlSocket);
-  poller_.watch_errors(underlay_.descriptor(Channel::kBeat), kBeatSocket);
+  poller_.watch_input(underlay_.descriptor(Channel::kControl, Origin::kNeighbor), kControlSocket);
+  poller_.watch_errors(underlay_.descriptor(Channel::kBeat, Origin::kNeighbor), kBeatSocket);
+  for (const Channel channel : {Channel::kControl, Channel::kBeat})
+    poller_.watch_input(underlay_.descriptor(channel, Origin::kStranger), kStrangers);
   poller_.watch_input(signals_.descriptor(), kSignals);
   poller_.watch_input(inbox_->descriptor(), kInbox);
   poller_.watch_input(data_.probe_answer_descriptor(), kProbeAnswers);
@@ -126,7 +130,7 @@ void Router::run(const std::function<void()>& on_hangup) {
 // An idle turn makes three system calls: the wait, one read of the beats and one send.
 void Router::take_turn(const std::function<void()>& on_hangup) {
   const Poller::Sources ready =
-      poller_.wait_until(std::min({plane_.next_wake(), underlay_.next_due(), stop_at_}));
+      poller_.wait_until(std::min({plane_.next_wake(), underlay_.next_due(), hear_strangers_at_, stop_at_}));
   now_ = std::chrono::steady_clock::now();
   const bool at_beat = now_ >= plane_.next_beat();
   if (at_beat) beat_lateness_.add(now_ - plane_.next_beat());
@@ -157,6 +161,19 @@ void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
     sockets_.read(Channel::kControl, receive);
   }
   if (at_beat || (ready & kBeatSocket)) read_beats(at_beat);
+  if (ready & kStrangers) {
+    for (const Channel channel : {Channel::kControl, Channel::kBeat})
+      sockets_.read(channel, receive, Origin::kStranger);
+  }
+  pace_strangers(ready & kStrangers);
+}
+
+// Strangers get one short read every so often, so that a flood of theirs takes little of this thread's time.
+void Router::pace_strangers(bool were_read) {
+  if (!were_read && now_ < hear_strangers_at_) return;
+  hear_strangers_at_ = were_read ? now_ + kStrangersInterval : kNever;
+  for (const Channel channel : {Channel::kControl, Channel::kBeat})
+    poller_.wake_on_input(underlay_.descriptor(channel, Origin::kStranger), kStrangers, !were_read);
 }
 
 // Beats can wait for the next beat, but junk that waited with them would fill the socket and shut them out.
@@ -169,7 +186,7 @@ void Router::read_beats(bool at_beat) {
   if (!at_beat) return;
   if (std::exchange(junk_bytes_, 0) >= kMuchJunk) junk_until_ = now_ + kJunkMemory;
   if (const bool junk = now_ < junk_until_; std::exchange(wakes_for_beats_, junk) != junk) {
-    poller_.wake_on_input(underlay_.descriptor(Channel::kBeat), kBeatSocket, junk);
+    poller_.wake_on_input(underlay_.descriptor(Channel::kBeat, Origin::kNeighbor), kBeatSocket, junk);
   }
 }
 

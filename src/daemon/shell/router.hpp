@@ -60,6 +60,7 @@ class Router final : private ControlShell {
 
   void take_turn(const std::function<void()>& on_hangup);
   void read_datagrams(Poller::Sources ready, bool at_beat);
+  void pace_strangers(bool were_read);
   void read_beats(bool at_beat);
   void handle_signals(const std::function<void()>& on_hangup);
   void forget_lifted_drains();
@@ -80,6 +81,7 @@ class Router final : private ControlShell {
   std::size_t junk_bytes_ = 0;
   Instant junk_until_{};
   bool wakes_for_beats_ = false;
+  Instant hear_strangers_at_ = kNever;  // Again. Never, while they are being listened to.
 
   Poller poller_;
   LinkSockets sockets_;

@@ -1,5 +1,9 @@
 #include "daemon/shell/udp_control_underlay.hpp"
 
+#include <algorithm>
+#include <functional>
+
+#include "core/wire/hello.hpp"
 #include "runtime/outgoing_message.hpp"
 
 namespace plantain {
@@ -7,15 +11,48 @@ namespace {
 
 constexpr std::size_t kSendBatch = 32;
 
+bool is_offer(const ControlDatagram& datagram) {
+  const auto header = read_header(datagram.bytes);
+  const auto hello =
+      header && header->kind == DatagramKind::kHello ? decode_hello(datagram.bytes) : std::nullopt;
+  return hello && hello->stage == HelloStage::kOffer;
+}
+
 }  // namespace
 
 UdpControlUnderlay::UdpControlUnderlay(const Endpoint& listen)
-    : sockets_{UdpSocket(listen), UdpSocket(endpoint_of(listen, Channel::kBeat))} {}
+    : ports_{ControlPort(listen), ControlPort(endpoint_of(listen, Channel::kBeat))} {}
 
+void UdpControlUnderlay::set_neighbors(std::span<const IpAddress> addresses) {
+  for (ControlPort& port : ports_) port.set_neighbors(addresses);
+}
+
+int UdpControlUnderlay::descriptor(Channel channel, Origin origin) const {
+  const ControlPort& port = ports_[raw(channel)];
+  return (origin == Origin::kNeighbor ? port.for_neighbors : port.for_strangers).descriptor();
+}
+
+std::span<const ReceivedMessage> UdpControlUnderlay::receive(Channel channel, Origin origin,
+                                                             ReceiveBatch& batch) {
+  ControlPort& port = ports_[raw(channel)];
+  return (origin == Origin::kNeighbor ? port.for_neighbors : port.for_strangers).receive(batch);
+}
+
+std::uint64_t UdpControlUnderlay::drops(Channel channel) const {
+  return ports_[raw(channel)].for_neighbors.drops() + ports_[raw(channel)].for_strangers.drops();
+}
+
+// An offer to a neighbour that is switched off waits for its address, and counts against its socket
+// meanwhile. So offers leave by the socket that nothing else needs.
 void UdpControlUnderlay::send(Channel channel, std::span<ControlDatagram> datagrams) {
-  for (std::span<ControlDatagram> left = datagrams; !left.empty();) {
-    left = left.subspan(send_some(sockets_[raw(channel)], left.first(std::min(left.size(), kSendBatch))));
-  }
+  const auto offers = std::stable_partition(datagrams.begin(), datagrams.end(), std::not_fn(is_offer));
+  send_all(ports_[raw(channel)].for_neighbors, {datagrams.begin(), offers});
+  send_all(ports_[raw(channel)].for_strangers, {offers, datagrams.end()});
+}
+
+void UdpControlUnderlay::send_all(UdpSocket& socket, std::span<ControlDatagram> datagrams) {
+  while (!datagrams.empty())
+    datagrams = datagrams.subspan(send_some(socket, datagrams.first(std::min(datagrams.size(), kSendBatch))));
 }
 
 std::size_t UdpControlUnderlay::send_some(UdpSocket& socket, std::span<ControlDatagram> datagrams) {

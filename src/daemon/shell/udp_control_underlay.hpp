@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "daemon/shell/control_port.hpp"
 #include "daemon/shell/control_underlay.hpp"
 
 namespace plantain {
@@ -11,19 +12,19 @@ class UdpControlUnderlay final : public ControlUnderlay {
  public:
   explicit UdpControlUnderlay(const Endpoint& listen);
 
-  int descriptor(Channel channel) const override { return sockets_[raw(channel)].descriptor(); }
-  std::span<const ReceivedMessage> receive(Channel channel, ReceiveBatch& batch) override {
-    return sockets_[raw(channel)].receive(batch);
-  }
+  void set_neighbors(std::span<const IpAddress> addresses) override;
+  int descriptor(Channel channel, Origin origin) const override;
+  std::span<const ReceivedMessage> receive(Channel channel, Origin origin, ReceiveBatch& batch) override;
   void send(Channel channel, std::span<ControlDatagram> datagrams) override;
-  std::uint64_t drops(Channel channel) const override { return sockets_[raw(channel)].drops(); }
+  std::uint64_t drops(Channel channel) const override;
   std::uint64_t send_failures() const override { return send_failures_; }
 
  private:
+  void send_all(UdpSocket& socket, std::span<ControlDatagram> datagrams);
   // Returns how many were sent or given up on: at least one.
   std::size_t send_some(UdpSocket& socket, std::span<ControlDatagram> datagrams);
 
-  std::array<UdpSocket, 2> sockets_;  // By channel.
+  std::array<ControlPort, 2> ports_;  // By channel.
   std::uint64_t send_failures_ = 0;
 };
 

@@ -12,9 +12,10 @@ class EmulatedControlUnderlay final : public ControlUnderlay {
   EmulatedControlUnderlay(std::unique_ptr<ControlUnderlay> real, const std::filesystem::path& conditions_file,
                           std::uint64_t seed);
 
-  int descriptor(Channel channel) const override { return real_->descriptor(channel); }
-  std::span<const ReceivedMessage> receive(Channel channel, ReceiveBatch& batch) override {
-    return real_->receive(channel, batch);
+  void set_neighbors(std::span<const IpAddress> addresses) override { real_->set_neighbors(addresses); }
+  int descriptor(Channel channel, Origin origin) const override { return real_->descriptor(channel, origin); }
+  std::span<const ReceivedMessage> receive(Channel channel, Origin origin, ReceiveBatch& batch) override {
+    return real_->receive(channel, origin, batch);
   }
   void send(Channel channel, std::span<ControlDatagram> datagrams) override;
   // Delayed beats wait for the next beat, which saves a wake-up for each and keeps their spacing even.

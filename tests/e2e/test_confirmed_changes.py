@@ -1,0 +1,70 @@
+"""What an operator was told is done stays done, and nothing else is."""
+import os
+
+import pytest
+
+from routers import wait_for
+
+
+def test_a_drain_and_a_cost_outlast_a_new_address_for_the_link(network):
+    a, _ = network.build("ab")
+    a.start()
+    a.run("drain", "--port", 1, "--no-wait")
+    a.run("cost", "--port", 1, 7, "--no-wait")
+    a.config["port"][0]["neighbor"] = f"{network.subnet}.22:7000"
+    a.reload()
+    assert a.port(1)["drained"] and a.port(1)["cost"] == 7
+    a.stop()
+    a.start()
+    assert a.port(1)["drained"]
+
+
+def test_a_drain_that_the_disk_refuses_is_not_confirmed_and_is_stored_later(network):
+    a = network.add("a")
+    a.state.touch()  # No folder can be made there.
+    a.start()
+    result = a.run("drain", check=False)
+    assert result.returncode == 2 and "a restart would undo" in result.stderr
+    assert a.ask("status")["drained"]
+    a.state.unlink()
+    wait_for((a.state / "drained").exists, "the drain to be stored")
+
+
+def test_an_undrain_that_the_disk_refuses_is_not_confirmed_and_can_be_repeated(network):
+    a = network.add("a")
+    (a.state / "drained" / "obstacle").mkdir(parents=True)
+    a.start()
+    assert a.run("undrain", check=False).returncode == 2
+    (a.state / "drained" / "obstacle").rmdir()
+    a.run("undrain", "--no-wait")
+    a.kill()
+    a.start()
+    assert not a.ask("status")["drained"]
+
+
+def test_a_drain_comes_back_from_a_disk_that_was_slow_at_the_start(network):
+    a = network.add("a")
+    a.state.mkdir()
+    (a.state / "drained").touch()
+    os.mkfifo(a.state / "sequence")
+    a.start()
+    a.wait_for_log("the disk does not answer")
+    (a.state / "sequence").open("w").close()
+    wait_for(lambda: a.ask("status")["drained"], "the drain")
+
+
+@pytest.mark.parametrize("line", [b'{"command": "drain", "ports": [1]}',
+                                  b'{"command": "drain", "port": 2, "neighbor": "b"}'])
+def test_a_request_that_is_not_fully_understood_changes_nothing(network, line):
+    a, *_ = network.build("ab ac")
+    network.start()
+    assert "error" in a.send_line(line)
+    assert not any(each["drained"] for each in (a.ask("status"), *a.ask("neighbors")))
+
+
+def test_a_reload_warns_of_keys_that_all_can_read(network):
+    a = network.add("a")
+    a.start()
+    a.file.chmod(0o644)
+    a.run("reload")
+    a.wait_for_log("every user can read it")
