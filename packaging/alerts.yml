@@ -44,7 +44,7 @@ groups:
 
       - alert: PlantainPacketsDropped
         expr: >
-          sum without (reason) (rate(plantain_packets_dropped_total{reason=~"trail|no_route|port_down|hop_limit"}[5m]))
+          sum without (reason) (rate(plantain_packets_dropped_total{reason=~"trail|no_route|no_prefix|port_down|hop_limit"}[5m]))
           > 0.001 * sum without (port) (rate(plantain_link_sent_packets_total[5m]))
         for: 5m
         labels: {severity: warning}

@@ -12,7 +12,8 @@ CLIENTS = 8
 
 
 def mebibytes(router, field):
-    return int(re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{router.process.pid}/status").read_text())[1]) / 1024
+    status = Path(f"/proc/{router.process.pid}/status").read_text()
+    return int(re.search(rf"{field}:\s+(\d+)", status)[1]) / 1024
 
 
 @pytest.fixture

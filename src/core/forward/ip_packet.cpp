@@ -16,11 +16,6 @@ constexpr std::size_t kExtensionUnit = 8;
 constexpr std::uint8_t kGreHasChecksum = 0x80;
 constexpr std::uint8_t kGreHasKey = 0x20;
 
-bool has_ports(std::uint8_t protocol) {
-  return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP || protocol == IPPROTO_DCCP ||
-         protocol == IPPROTO_SCTP || protocol == IPPROTO_UDPLITE;
-}
-
 // ESP's SPI or GRE's key.
 std::uint32_t tunnel_key(const Transport& transport) {
   const ByteView header = transport.bytes;
@@ -102,6 +97,11 @@ Transport transport_of(ByteView packet) {
     next = {header[0], header.subspan(std::min(kExtensionUnit * (header[1] + 1), header.size()))};
   }
   return next;
+}
+
+bool has_ports(std::uint8_t protocol) {
+  return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP || protocol == IPPROTO_DCCP ||
+         protocol == IPPROTO_SCTP || protocol == IPPROTO_UDPLITE;
 }
 
 Flow flow_of(ByteView packet) {

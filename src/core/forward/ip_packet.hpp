@@ -87,6 +87,7 @@ struct Flow {
   std::uint64_t tunnel = 0;
 };
 
+bool has_ports(std::uint8_t protocol);
 Flow flow_of(ByteView packet);
 std::uint64_t flow_hash(const Flow& flow);
 // The same as flow_hash(flow_of(packet)).

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/input/input_error.hpp"
 
@@ -79,6 +80,40 @@ std::string link_fault(const RouterConfig& near, const PortSettings& port, const
   return {};
 }
 
+// Whether a link-local address may stand for one router. By custom, these two serve on every link.
+bool may_name_a_router(const IpAddress& address) {
+  return address != IpAddress::parse("fe80::1") && address != IpAddress::parse("fe80::2");
+}
+
+// Other links may have the same link-local addresses, and the true neighbour's file may be missing. So the
+// far end must have this link's addresses the other way round, and either its ports too or addresses that are
+// used nowhere else.
+const ConfigFile* link_local_neighbor(const ConfigFile& near, const PortSettings& port,
+                                      std::span<const ConfigFile> files) {
+  const Endpoint own = own_endpoint(near.config, port);
+  std::set<const ConfigFile*> by_address;
+  std::set<const ConfigFile*> by_port;
+  bool is_unique = may_name_a_router(port.neighbor_address.address);
+  std::ptrdiff_t ends_apart = 0;
+  for (const ConfigFile& file : files) {
+    for (const PortSettings& end : file.config.router.ports) {
+      const Endpoint its_own = own_endpoint(file.config, end);
+      if (&file == &near) {
+        is_unique &= its_own != port.neighbor_address;
+        ends_apart += its_own == own && end.neighbor_address == port.neighbor_address;
+      } else if (its_own == port.neighbor_address && end.neighbor_address == own) {
+        by_address.insert(&file);
+        --ends_apart;
+        if (end.number == port.neighbor_port && end.neighbor_port == port.number) by_port.insert(&file);
+      } else if (its_own == own) {
+        is_unique = false;
+      }
+    }
+  }
+  if (by_port.size() == 1) return *by_port.begin();
+  return is_unique && by_address.size() == 1 && ends_apart == 0 ? *by_address.begin() : nullptr;
+}
+
 }  // namespace
 
 Endpoint own_endpoint(const RouterConfig& config, const PortSettings& port) {
@@ -105,6 +140,8 @@ std::vector<std::string> find_disagreements(std::span<const ConfigFile> files) {
   for (const ConfigFile& file : files) {
     for (const PortSettings& port : file.config.router.ports) {
       const ConfigFile* far = book.neighbor_on(port);
+      if (far == nullptr && needs_interface(port.neighbor_address.address))
+        far = link_local_neighbor(file, port, files);
       const std::string fault = far == nullptr ? "" : link_fault(file.config, port, *far);
       if (!fault.empty())
         problems.push_back(fmt::format("{}: port {}: {}", name_of(file), raw(port.number), fault));

@@ -85,12 +85,13 @@ std::size_t max_prefixes_in(const json& request) {
 }
 
 Flow flow_in(const json& request) {
-  const Flow flow{address_of(request, "source"), address_of(request, "destination"),
-                  static_cast<std::uint8_t>(integer_of(request, "protocol", 0, 255)),
-                  static_cast<std::uint16_t>(integer_of(request, "source_port", 0, 65535)),
-                  static_cast<std::uint16_t>(integer_of(request, "destination_port", 0, 65535))};
+  Flow flow{address_of(request, "source"), address_of(request, "destination"),
+            static_cast<std::uint8_t>(integer_of(request, "protocol", 0, 255)),
+            static_cast<std::uint16_t>(integer_of(request, "source_port", 0, 65535)),
+            static_cast<std::uint16_t>(integer_of(request, "destination_port", 0, 65535))};
   if (flow.source.family != flow.destination.family)
     throw InputError("the addresses are of different IP versions");
+  if (!has_ports(flow.protocol)) flow.source_port = flow.destination_port = 0;
   return flow;
 }
 

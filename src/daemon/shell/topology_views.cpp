@@ -1,6 +1,7 @@
 #include "daemon/shell/topology_views.hpp"
 
 #include <fmt/format.h>
+#include <netinet/in.h>
 
 #include <nlohmann/json.hpp>
 
@@ -38,6 +39,15 @@ std::string_view explain(PairStatus status) {
       return "it is a legacy router, so packets take the default route unless that is nearly full";
   }
   return {};
+}
+
+// What goes into Flow::tunnel, which a request cannot give.
+const char* unseen_in(const Flow& flow) {
+  const bool has_label =
+      flow.source.family == IpFamily::kV6 && !has_ports(flow.protocol) && flow.protocol != IPPROTO_ICMPV6;
+  if (flow.protocol == IPPROTO_ESP) return has_label ? "SPI and flow label" : "SPI";
+  if (flow.protocol == IPPROTO_GRE) return has_label ? "GRE key and flow label" : "GRE key";
+  return has_label ? "flow label" : nullptr;
 }
 
 }  // namespace
@@ -192,10 +202,14 @@ json TopologyViews::flow(const Flow& flow, RouterId ingress) const {
   const RouterId egress = egress_for(flow.destination);
   const Bytes trail_bytes = trail_from(ingress, egress);
   const TrailView trail(trail_bytes.data(), trail_bytes.size() / kTrailHopSize);
+  const bool routable = is_routable(flow.source) && is_routable(flow.destination);
   json result = {{"destination", directory_.label(egress)},
-                 {"admitted", ingress != self() || admits_source(table, flow.source)},
+                 {"routable", routable},
+                 {"admitted", routable && (ingress != self() || admits_source(table, flow.source))},
                  {"path", default_route(egress)}};
   if (!table.paths || trail.hops() > StampPlace::kLastHop) return result;
+  if (const char* unseen = unseen_in(flow); unseen != nullptr && table.paths->paths(egress).size() > 1)
+    result["depends_on"] = unseen;
   if (const auto chosen = path_for(flow_hash(flow), trail, self(), egress, *table.paths))
     result["path"] = explicit_path(table.paths->paths(egress).at(*chosen));
   return result;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cstdlib>
+
 #include "common/input/input_error.hpp"
 #include "daemon/admin/client.hpp"
 
@@ -9,20 +11,24 @@ namespace plantain {
 namespace {
 
 constexpr Duration kAnswerWait = 30s;
+constexpr const char* kSocketVariable = "PLANTAIN_SOCKET";
 
 }  // namespace
 
 std::shared_ptr<const RouterClient> RouterClient::add_to(CLI::App& command) {
   auto client = std::make_shared<RouterClient>();
-  command.add_option("-s,--socket", client->socket_, "The router's control socket")
-      ->envname("PLANTAIN_SOCKET")
-      ->type_name("FILE")
-      ->capture_default_str();
+  client->socket_option_ = command.add_option("-s,--socket", client->socket_, "The router's control socket")
+                               ->envname(kSocketVariable)
+                               ->type_name("FILE")
+                               ->capture_default_str();
   command.add_flag("--json", client->json_, "Print JSON");
   return client;
 }
 
 Json RouterClient::ask(const Json& request) const {
+  // CLI11 skips an empty variable, and the request would go to the default router.
+  if (socket_option_->empty() && ::secure_getenv(kSocketVariable) != nullptr)
+    throw InputError(fmt::format("{} must not be empty", kSocketVariable));
   try {
     return ask_router(socket_, request, kAnswerWait);
   } catch (const NoRoute& refusal) {

@@ -25,6 +25,7 @@ class RouterClient {
 
  private:
   std::string socket_ = "/run/plantain/plantaind.sock";
+  const CLI::Option* socket_option_ = nullptr;
   bool json_ = false;
 };
 

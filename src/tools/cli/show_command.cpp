@@ -4,6 +4,7 @@
 
 #include "common/base/ip.hpp"
 #include "common/input/input_error.hpp"
+#include "core/forward/ip_packet.hpp"
 #include "tools/cli/show_tables.hpp"
 
 namespace plantain {
@@ -67,12 +68,6 @@ struct FlowOptions {
   std::optional<std::string> from;
   unsigned protocol = IPPROTO_TCP;
 };
-
-// Only these protocols' ports are hashed.
-bool has_ports(unsigned protocol) {
-  return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP || protocol == IPPROTO_DCCP ||
-         protocol == IPPROTO_SCTP || protocol == IPPROTO_UDPLITE;
-}
 
 void add_flow_end(Json& request, const std::string& key, const std::string& text, unsigned protocol) {
   std::optional<Endpoint> end = Endpoint::parse(text);

@@ -74,6 +74,7 @@ std::string status_table(const Json& status) {
   table.add_row({"database digest", field("database_digest")});
   table.add_row({"converged", field("idle")});
   table.add_row({"drained", field("drained")});
+  if (status.value("prefixes_withheld", false)) table.add_row({"prefixes", "withheld"});
   if (status.at("duplicate_id").get<bool>()) table.add_row({"ALARM", "another router uses this router's id"});
   return table.to_string();
 }
@@ -86,15 +87,19 @@ std::string neighbors_table(const Json& ports) {
   TextTable table({"PORT", "NEIGHBOR", "ADDRESS", "ITS PORT", "STATUS", "ITS STATUS", "FOR (s)", "COST",
                    "RTT (ms)", "LOSS", "REPAIRS", "QUEUE (ms)", "FULL", "PACKETS IN", "PACKETS OUT"});
   for (const Json& port : ports) {
-    const auto field = [&](const char* key) { return cell(port.at(key)); };
+    // During an upgrade, the router may be of a release that lacks some.
+    const auto member = [&](const char* key) {
+      return port.value(Json::json_pointer(std::string("/") + key), Json());
+    };
+    const auto field = [&](const char* key) { return cell(member(key)); };
     std::string status = field("status");
     if (status != "up" && field("cause") != "none") status += fmt::format(" ({})", field("cause"));
     if (port.at("neighbor").is_null()) status += " (no answer yet)";
     if (port.at("drained").get<bool>()) status += ", drained";
     table.add_row({field("port"), router_name(port.at("neighbor")), field("address"), field("neighbor_port"),
                    status, field("neighbor_status"), field("since_s"), field("cost"), field("round_trip_ms"),
-                   percent(port.at("loss")), cell(port.at("link").at("repairs")), field("queue_ms"),
-                   percent(port.at("fullness")), cell(port.at("counters").at("packets_in")),
+                   percent(member("loss")), field("link/repairs"), field("queue_ms"),
+                   percent(member("fullness")), cell(port.at("counters").at("packets_in")),
                    cell(port.at("counters").at("packets_out"))});
   }
   return table.to_string();
@@ -126,8 +131,15 @@ std::string flow_text(const Json& flow) {
           ? fmt::format("path {}: {} (cost {})\n", cell(path.at("path_id")),
                         hop_list(path.at("hops"), router_name(flow.at("destination"))), cell(path.at("cost")))
           : route_line(path, flow.at("destination")) + later_stamp_line(path);
-  if (!flow.at("admitted").get<bool>())
-    text += "but this router would drop it: the source is not in its prefixes\n";
+  if (flow.contains("depends_on")) {
+    text += fmt::format("but only if its {} is 0 or absent: any other may pick another path\n",
+                        cell(flow.at("depends_on")));
+  }
+  if (!flow.at("admitted").get<bool>()) {
+    text += flow.value("routable", true)
+                ? "but this router would drop it: the source is not in its prefixes\n"
+                : "but it would be dropped as it enters: no router forwards from or to such an address\n";
+  }
   return text;
 }
 

@@ -1,0 +1,79 @@
+"""`config check` and the `show` commands say what the router does."""
+import json
+import os
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from routers import PORT, wait_for
+
+
+def add_link_local(network, name, own, far, neighbor_port=1, **settings):
+    port = {"number": 1, "local_address": own, "neighbor": f"[{far}]:{PORT}", "neighbor_port": neighbor_port,
+            "interface": "eth1"}
+    router = network.add(name, listen=f"[::]:{PORT}", port=[port], **settings)
+    router.write()
+    return router.file
+
+
+def check(network, *files):
+    return network.plantain("config", "check", *files, check=False)
+
+
+@pytest.mark.parametrize("fault, message", [
+    ({}, ""), ({"neighbor_port": 5}, "has no port 5"),
+    ({"key": [{"id": 9, "secret": "7718" * 16}]}, "lacks this router's first key")])
+def test_config_check_judges_link_local_links(network, fault, message):
+    result = check(network, add_link_local(network, "a", "fe80::a", "fe80::b"),
+                   add_link_local(network, "b", "fe80::b", "fe80::a", **fault))
+    assert result.returncode == bool(fault) and message in result.stderr
+
+
+def test_config_check_takes_no_routers_for_neighbors_that_only_have_the_customary_addresses(network):
+    result = check(network, add_link_local(network, "a", "fe80::1", "fe80::2", neighbor_port=3),
+                   add_link_local(network, "d", "fe80::2", "fe80::1", neighbor_port=5))
+    assert result.returncode == 0, result.stderr
+
+
+def test_show_flow_refuses_what_the_router_refuses(network):
+    a, b = network.build("ab")
+    b.config["prefixes"].append("0.0.0.0/0")
+    network.start()
+    for destination, code in [("198.51.100.1", 0), ("224.0.0.5", 1), ("169.254.1.1", 1), ("127.0.0.1", 1)]:
+        assert a.run("show", "flow", "udp", "10.1.0.1:1", f"{destination}:2", check=False).returncode == code
+
+
+def test_show_flow_says_what_else_picks_a_tunnels_path(network):
+    a, *_ = network.build("ab ac bd cd")
+    network.start()
+    wait_for(lambda: len(a.ask("paths", router="d")[0]["paths"]) == 2, "two paths")
+    assert "SPI" in a.run("show", "flow", 50, "10.1.0.1", "10.4.0.1").stdout
+    assert a.json("show", "flow", 47, "10.1.0.1", "10.4.0.1")["depends_on"] == "GRE key"
+    assert a.json("show", "flow", 4, "fd00:1::1", "fd00:4::1")["depends_on"] == "flow label"
+    assert "depends_on" not in a.json("show", "flow", "icmp", "10.1.0.1", "10.4.0.1")
+
+
+def test_show_neighbors_takes_the_answer_of_the_release_before(network):
+    port = {"port": 1, "neighbor": {"id": 2, "name": "b"}, "address": "192.0.2.2:7000", "neighbor_port": 1,
+            "status": "up", "cause": "none", "since_s": 1.0, "cost": 10, "drained": True,
+            "counters": {"packets_in": 0, "packets_out": 0}}
+    server = network.own(socket.socket(socket.AF_UNIX))
+    server.settimeout(30)
+    server.bind(str(network.folder / "old.sock"))
+    server.listen()
+    with ThreadPoolExecutor() as pool:
+        shown = pool.submit(network.plantain, "show", "neighbors", "-s", network.folder / "old.sock")
+        with server.accept()[0] as client:
+            client.recv(4096)
+            client.sendall(json.dumps({"result": [port]}).encode() + b"\n")
+        assert "up, drained" in shown.result().stdout
+
+
+def test_an_empty_socket_variable_is_an_error_unless_a_socket_is_given(network):
+    a = network.add("a")
+    a.start()
+    environment = {**os.environ, "PLANTAIN_SOCKET": ""}
+    result = network.plantain("show", "status", check=False, env=environment)
+    assert result.returncode == 2 and "PLANTAIN_SOCKET must not be empty" in result.stderr
+    a.run("show", "status", env=environment)
