@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/balance/load_reporter.hpp"
+#include "core/control/doubt_list.hpp"
 #include "core/control/failure_list.hpp"
 #include "core/control/graph_builder.hpp"
 #include "core/control/ordered_views.hpp"
@@ -64,7 +65,7 @@ struct ControlPlane::Parts {
   }
 
   void keep_paths(bool may_plan, Instant now) {
-    own_paths->advance({views.latest(), views.settled()}, now);
+    own_paths->advance({views.latest(), views.settled()}, doubts.table(), now);
     if (std::unique_ptr<PlanJob> job = own_paths->take_job(may_plan, now)) shell.start_job(std::move(job));
   }
 
@@ -73,7 +74,7 @@ struct ControlPlane::Parts {
     auto paths = own_paths ? own_paths->table() : nullptr;
     if (!ports_changed && routes.is_in(*table) && paths == table->paths &&
         prefixes.table() == table->prefixes && failures.table() == table->failed_links &&
-        fast_reroute == table->fast_reroute) {
+        doubts.table() == table->doubted_links && fast_reroute == table->fast_reroute) {
       return;
     }
     auto next = std::make_shared<ForwardingTable>(*table);
@@ -82,6 +83,7 @@ struct ControlPlane::Parts {
     next->paths = std::move(paths);
     next->prefixes = prefixes.table();
     next->failed_links = failures.table();
+    next->doubted_links = doubts.table();
     next->fast_reroute = fast_reroute;
     table = std::move(next);
     shell.publish(table);
@@ -93,6 +95,7 @@ struct ControlPlane::Parts {
   OrderedViews views;
   RouteKeeper routes;
   FailureList failures;
+  DoubtList doubts;
   PrefixKeeper prefixes;
   std::shared_ptr<const ForwardingTable> table;
   LoadReporter load;
@@ -145,8 +148,10 @@ void ControlPlane::advance(Instant now) {
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
     const std::vector<EdgeIndex> repriced = parts.views.learn(graph, now);
     parts.failures.follow(*graph, repriced);
+    parts.doubts.learn(graph, repriced, now);
     parts.routes.learn(graph, repriced, parts.builder.take_missed_alarms(), now);
   }
+  parts.doubts.advance(now);
   parts.routes.follow(parts.views, parts.views.advance(settings().timers, now), now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
   if (parts.own_paths) parts.keep_paths(pace != Pace::kLater, now);
@@ -156,7 +161,8 @@ void ControlPlane::advance(Instant now) {
 // Whatever else is timed can wait for the next beat.
 Instant ControlPlane::next_wake() const {
   return std::min({parts_->link_state.next_wake(), parts_->views.next_install(), parts_->prefixes.next_wake(),
-                   parts_->load.next_wake(), parts_->own_paths ? parts_->own_paths->next_wake() : kNever});
+                   parts_->load.next_wake(), parts_->doubts.next_wake(),
+                   parts_->own_paths ? parts_->own_paths->next_wake() : kNever});
 }
 
 Instant ControlPlane::next_beat() const { return parts_->link_state.next_beat(); }

@@ -7,9 +7,10 @@ OwnPaths::OwnPaths(RouterId self, PathSettings settings)
       settings_(settings),
       wanted_settings_(settings),
       keeper_(std::make_unique<PathKeeper>(self, settings)),
-      balancer_(self, settings) {}
+      balancer_(self, settings),
+      guard_(self) {}
 
-void OwnPaths::advance(const Views& views, Instant now) {
+void OwnPaths::advance(const Views& views, std::shared_ptr<const FailedLinks> doubted, Instant now) {
   if (job_out_ == JobOf::kNobody && wanted_settings_ != settings_) {
     settings_ = wanted_settings_;
     keeper_ = std::make_unique<PathKeeper>(self_, settings_);
@@ -21,6 +22,7 @@ void OwnPaths::advance(const Views& views, Instant now) {
     keeper_target_ = views;
   }
   balancer_.advance(views, keeper_->table(), now);
+  guard_.advance(views, balancer_.table(), std::move(doubted));
 }
 
 // A full link drops packets now, while a missing pair has seconds. The balancer spaces its jobs out.

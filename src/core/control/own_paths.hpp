@@ -1,8 +1,9 @@
 // An upgraded router's explicit paths: the keeper plans them, the balancer lays links' prices over the plan,
-// and the two share the one background job.
+// and the two share the one background job. The guard carries pairs through false alarms.
 #pragma once
 
 #include "core/balance/balancer.hpp"
+#include "core/control/pair_guard.hpp"
 
 namespace plantain {
 
@@ -13,7 +14,8 @@ class OwnPaths {
   // Takes effect once no job is out.
   void reconfigure(PathSettings settings) { wanted_settings_ = settings; }
   void hear(RouterId origin, LoadReport report) { balancer_.hear(origin, std::move(report)); }
-  void advance(const Views& views, Instant now);
+  // `doubted` is null if no link is in doubt.
+  void advance(const Views& views, std::shared_ptr<const FailedLinks> doubted, Instant now);
   // Null if there is nothing to search for, or a job is out.
   std::unique_ptr<PlanJob> take_job(bool may_plan, Instant now);
   void finish_job(std::unique_ptr<PlanJob> job);
@@ -22,7 +24,7 @@ class OwnPaths {
   Instant next_wake() const;
   // Whether the plan is complete. Prices may still be moving shares.
   bool is_idle() const { return keeper_->next_job() == kNever && job_out_ != JobOf::kKeeper; }
-  const std::shared_ptr<const PathTable>& table() const { return balancer_.table(); }
+  const std::shared_ptr<const PathTable>& table() const { return guard_.table(); }
 
  private:
   enum class JobOf : std::uint8_t { kNobody, kKeeper, kBalancer };
@@ -33,6 +35,7 @@ class OwnPaths {
   std::unique_ptr<PathKeeper> keeper_;
   Views keeper_target_;
   Balancer balancer_;
+  PairGuard guard_;
   JobOf job_out_ = JobOf::kNobody;
 };
 

@@ -53,14 +53,14 @@ inline Decision route_to_link(Address link, TrailView visited, const ForwardingT
                   next_routers);
 }
 
-// Whether `link` has failed, or any on the way to it. There is such a way.
-inline bool meets_failure(Address link, const ForwardingTable& table) {
-  if (table.failed_links->contains(link)) return true;
+// Whether `link` is among `failed`, or any on the way to it. There is such a way.
+inline bool meets_failure(Address link, const FailedLinks& failed, const ForwardingTable& table) {
+  if (failed.contains(link)) return true;
   if (!table.steady_routes || table.steady_routes == table.routes) return false;
   while (link.router != table.self) {
     const DefaultRoute& route = (*table.steady_routes)[raw(link.router)];
     link = {route.via != RouterId::kNone ? route.via : table.self, route.via_port};
-    if (table.failed_links->contains(link)) return true;
+    if (failed.contains(link)) return true;
   }
   return false;
 }

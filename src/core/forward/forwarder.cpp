@@ -15,6 +15,8 @@ namespace {
 
 // Nothing wakes a forwarder for a new table, so it looks for one while it holds packets.
 constexpr Duration kLookInterval = 1ms;
+constexpr std::size_t kMostHeldBytes = 256 << 10;
+constexpr std::size_t kMostWaitingBytes = 1 << 20;
 
 // Until the first table, and for any part that a table lacks, nothing is known.
 ForwardingTable completed(ForwardingTable table) {
@@ -47,6 +49,7 @@ class Forwarder::Engine {
         return table_.failed_links->contains({table_.self, port});
       });
     }
+    review_waiting(links_.now());
     route_returned();
     held_.sift([this](Record& record, Arrival arrival, Instant /*deadline*/) {
       const Decision decision = next_hop_.decide(record);
@@ -62,9 +65,10 @@ class Forwarder::Engine {
       if (now >= deadline) conclude(record, arrival, {.drop = PacketDrop::kTrail});
       return now < deadline;
     });
+    if (now >= waiting_due_) review_waiting(now);
     Instant due = links_.advance();
     while (route_returned()) due = links_.advance();
-    return std::min({due, held_.empty() ? kNever : now + kLookInterval, edge_.age(now)});
+    return std::min({due, held_.empty() && waiting_.empty() ? kNever : now + kLookInterval, edge_.age(now)});
   }
 
   [[gnu::flatten]] void receive(ByteView datagram, std::uint8_t tos) {
@@ -88,7 +92,7 @@ class Forwarder::Engine {
     Record record{{.kind = RecordKind::kProbe, .egress = probe.egress}, {}, bytes_of(body)};
     if (probe.path_id.size() > kMaxPathIdSize) return;
     begin(record);
-    if (table_.mode == Mode::kMultipath) set_stamp(record, probe.path_id);
+    if (table_.mode == Mode::kMultipath) set_stamp(record, {probe.path_id});
     forward(record, {});
   }
 
@@ -172,6 +176,41 @@ class Forwarder::Engine {
   }
 
   void forward(Record& record, Arrival arrival) {
+    if (must_wait(record)) {
+      if (wait(record, arrival)) return;
+      record.header.flags &= ~RecordHeader::kPatient;
+    }
+    route(record, arrival);
+  }
+
+  bool must_wait(const Record& record) {
+    return table_.doubted_links && (record.header.flags & RecordHeader::kPatient) != 0 &&
+           record.header.kind == RecordKind::kIpPacket && next_hop_.meets_doubt(record);
+  }
+
+  // Rule M7. If there is no room, all that wait go on, so that this one passes none of them.
+  [[gnu::noinline]] bool wait(Record record, Arrival arrival) {
+    const Instant deadline = links_.now() + kLongestHold;
+    if (!waiting_.add(record, arrival, deadline)) return review_waiting(kNever), false;
+    counters_.packets[PacketTotal::kHeld].add();
+    waiting_due_ = std::min(waiting_due_, deadline);
+    return true;
+  }
+
+  // A packet that was stamped here goes as the present table would send it.
+  void review_waiting(Instant now) {
+    waiting_due_ = kNever;
+    waiting_.sift([&](Record& record, Arrival arrival, Instant deadline) {
+      if (table_.mode == Mode::kMultipath && record.is_stamped_here()) undo_own_steering(record);
+      if (is_steerable(record)) stamp(record);
+      if (now >= deadline) record.header.flags &= ~RecordHeader::kPatient;
+      if (!must_wait(record)) return route(record, arrival), false;
+      waiting_due_ = std::min(waiting_due_, std::max(deadline, now + kLookInterval));
+      return true;
+    });
+  }
+
+  void route(Record& record, Arrival arrival) {
     Decision decision = next_hop_.decide(record);
     if (record.header.kind != RecordKind::kIpPacket) {
       const std::optional<Decision> onward = handle_own_kinds(record, decision);
@@ -302,7 +341,9 @@ class Forwarder::Engine {
   ForwardCounters counters_;
   Links links_;
   NextHop next_hop_{table_, links_.next_routers(), counters_, settings_.legacy_routing};
-  HeldPackets held_;
+  HeldPackets held_{kMostHeldBytes};
+  HeldPackets waiting_{kMostWaitingBytes};
+  Instant waiting_due_ = kNever;
   CustomerEdge edge_{table_, shell_, counters_, settings_.observer};
 };
 

@@ -38,6 +38,8 @@ struct ForwardingTable {
   std::shared_ptr<const RouteTable> steady_routes;
   std::shared_ptr<const RecentCosts> recent_costs;  // Null before any link is known.
   bool fast_reroute = false;
+  // The failed links that packets may wait for (rule M7). Null while there is none.
+  std::shared_ptr<const FailedLinks> doubted_links;
 };
 
 }  // namespace plantain

@@ -1,5 +1,5 @@
-// Packets that the trail rule stops, kept in order of arrival in case this router's routes are merely
-// behind its neighbour's (rule P2).
+// Packets that a newer table may let through, kept in order of arrival: those that the trail rule stops, in
+// case this router's routes are merely behind its neighbour's (rule P2), and those that wait for a link (M7).
 #pragma once
 
 #include <algorithm>
@@ -22,14 +22,16 @@ class HeldPackets {
     bool is_taken_back = false;
   };
 
+  explicit HeldPackets(std::size_t most_bytes) : memory_(most_bytes) {}
+
   bool empty() const { return used_ == 0; }
 
-  // The record came from a link. False if there is no room.
-  bool add(const Record& record, Arrival arrival) {
+  // False if there is no room.
+  bool add(const Record& record, Arrival arrival, Instant deadline = kNever) {
     const std::size_t size = sizeof(Label) + record.header.size;
     if (size > memory_.size() - used_) return false;
     std::uint8_t* const at = memory_.data() + used_;
-    store(at, Label{kNever, arrival});
+    store(at, Label{deadline, arrival});
     store(at + sizeof(Label), record.header);
     std::ranges::copy(record.rest(),
                       std::ranges::copy(record.lead(), at + sizeof(Label) + sizeof(RecordHeader)).out);
@@ -37,8 +39,7 @@ class HeldPackets {
     return true;
   }
 
-  // Keeps those for which stays(record, arrival, deadline) is true. It may set the deadline, which begins
-  // as kNever.
+  // Keeps those for which stays(record, arrival, deadline) is true. It may set the deadline.
   template <typename Stays>
   void sift(Stays stays) {
     std::size_t kept = 0;
@@ -49,7 +50,7 @@ class HeldPackets {
       const std::size_t size = sizeof label + bytes.size();
       from += size;
       Record record;
-      parse_record(bytes, record);
+      split_record(bytes, record);
       if (!stays(record, label.arrival, label.deadline)) continue;
       store(at, label);
       if (at != memory_.data() + kept) std::memmove(memory_.data() + kept, at, size);
@@ -64,7 +65,7 @@ class HeldPackets {
     Arrival arrival;
   };
 
-  ScratchBuffer memory_{256 << 10};
+  ScratchBuffer memory_;
   std::size_t used_ = 0;
 };
 

@@ -2,17 +2,29 @@
 
 namespace plantain {
 
+bool NextHop::meets_doubt(Record record) {
+  if (table_.mode == Mode::kLegacy) {
+    const Address link{record.header.to_router, record.header.to_port};
+    return legacy_routing_ == nullptr && link.port != PortNumber::kNone &&
+           route_to_link(link, record.trail, table_, next_routers_).port != PortNumber::kNone &&
+           meets_failure(link, *table_.doubted_links, table_);
+  }
+  if (!is_on_path(record)) return false;
+  const PathStep step = follow_path(record, table_.self, next_routers_);
+  return step.port != PortNumber::kNone &&
+         path_meets_failure(record.path_id, step.hop, *table_.doubted_links);
+}
+
 // The sooner a packet leaves its path, the more ways round are still clear of its trail.
-bool NextHop::path_meets_failure(ByteView path_id, std::size_t hop) {
-  const Graph& graph = *table_.recent_costs->latest;
-  const GraphShape& shape = *graph.shape;
+bool NextHop::path_meets_failure(ByteView path_id, std::size_t hop, const FailedLinks& failed) {
+  const GraphShape& shape = *table_.recent_costs->latest->shape;
   if (own_node_ >= shape.node_count() || shape.id_of(own_node_) != table_.self)
     own_node_ = shape.node_of(table_.self).value_or(0);
   const PathIdView id(path_id);
   for (NodeIndex node = own_node_; hop < id.hops(); ++hop) {
     const EdgeIndex edge = shape.edge_at(node, id[hop].port);
     if (edge == kNoEdge) return false;
-    if (graph.costs[edge] >= kSuspectPenalty) return true;
+    if (failed.contains({shape.id_of(node), id[hop].port})) return true;
     node = shape.edges()[edge].to;
   }
   return false;

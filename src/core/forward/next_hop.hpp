@@ -27,6 +27,10 @@ class NextHop {
                                                           : decision;
   }
 
+  // Whether the record's plan leads over a link in doubt, as far as this router can tell. Some link is in
+  // doubt.
+  bool meets_doubt(Record record);
+
  private:
   Decision choose(Record& record) {
     const RecordHeader& header = record.header;
@@ -52,7 +56,8 @@ class NextHop {
     const bool port_failed = table_.failed_links->contains({table_.self, step.port});
     // Only a young failure can lie further on, since sources stop using a path as soon as they hear.
     const bool is_blocked =
-        port_failed || (table_.steady_routes && path_meets_failure(record.path_id, step.hop));
+        port_failed ||
+        (table_.steady_routes && path_meets_failure(record.path_id, step.hop, *table_.failed_links));
     if (is_blocked && has_way_round(record.header.egress, record.trail))
       return head_for_egress(record, port_failed ? Downgrade::kPortDown : Downgrade::kStretchBlocked);
     step.to.router != RouterId::kNone ? record.address_to(step.to) : complete(record);
@@ -69,7 +74,7 @@ class NextHop {
   PortNumber follow_stretch(Record& record) {
     const Address link{record.header.to_router, record.header.to_port};
     const PortNumber port = route_to_link(link, record.trail, table_, next_routers_).port;
-    const bool is_blocked = port == PortNumber::kNone || (meets_failure(link, table_) &&
+    const bool is_blocked = port == PortNumber::kNone || (meets_failure(link, *table_.failed_links, table_) &&
                                                           has_way_round(record.header.egress, record.trail));
     return is_blocked ? head_for_egress(record, Downgrade::kStretchBlocked) : port;
   }
@@ -83,7 +88,7 @@ class NextHop {
     return PortNumber::kNone;
   }
 
-  bool path_meets_failure(ByteView path_id, std::size_t hop);
+  bool path_meets_failure(ByteView path_id, std::size_t hop, const FailedLinks& failed);
   bool has_way_round(RouterId egress, TrailView visited);
   Decision fall_back(RecordHeader& header, TrailView visited, Decision present);
 

@@ -40,7 +40,7 @@ std::vector<PathInfo> PathGroup::paths_without_hops() const {
         .planned_share = steering_ ? steering_->planned_shares[path] : share_in(buckets_),
         .transit_share = moves_transit() ? share_in(steering_->transit) : 0,
         .price = steering_ ? steering_->prices[path] : 0,
-        .in_pair = (pair_mask_ >> path & 1U) != 0,
+        .in_pair = is_in_pair(path),
         .id = {id(path).begin(), id(path).end()},
     });
   }

@@ -43,10 +43,11 @@ std::optional<std::size_t> path_for(std::uint64_t flow_hash, TrailView trail, Ro
   return std::nullopt;
 }
 
-ByteView stamp_for(ByteView ip_packet, TrailView trail, RouterId self, RouterId egress,
-                   const PathTable& paths) {
+Stamp stamp_for(ByteView ip_packet, TrailView trail, RouterId self, RouterId egress, const PathTable& paths) {
   const std::optional<std::size_t> path = path_for(flow_hash(ip_packet), trail, self, egress, paths);
-  return path ? paths.group(egress)->id(*path) : ByteView{};
+  if (!path) return {};
+  const PathGroup& group = *paths.group(egress);
+  return {group.id(*path), trail.hops() == 0 && group.is_in_pair(*path)};
 }
 
 }  // namespace plantain

@@ -26,12 +26,19 @@ inline bool has_stamps_for(const PathGroup* group, TrailView trail) {
 std::optional<std::size_t> path_for(std::uint64_t flow_hash, TrailView trail, RouterId self, RouterId egress,
                                     const PathTable& paths);
 
-// The ID of that path; empty for the default route.
-ByteView stamp_for(ByteView ip_packet, TrailView trail, RouterId self, RouterId egress,
-                   const PathTable& paths);
+struct Stamp {
+  ByteView path_id;  // Empty for the default route.
+  bool is_patient = false;
+};
+
+// For that path. A pair's own flows must spread, so they wait out a false alarm (rule M7).
+Stamp stamp_for(ByteView ip_packet, TrailView trail, RouterId self, RouterId egress, const PathTable& paths);
 
 // An empty ID takes a stamp off again.
-inline void set_stamp(Record& record, ByteView path_id) {
+inline void set_stamp(Record& record, Stamp stamp) {
+  const ByteView path_id = stamp.path_id;
+  record.header.flags &= ~RecordHeader::kPatient;
+  if (stamp.is_patient) record.header.flags |= RecordHeader::kPatient;
   record.header.size += path_id.size() - record.path_id.size();
   record.header.stamp = {std::uint16_t(path_id.size()),
                          std::uint16_t(path_id.empty() ? 0 : record.header.hops)};

@@ -47,6 +47,7 @@ struct RecordHeader {
   static constexpr std::uint8_t kCongested = 1;  // The egress sets the packet's ECN field to CE.
   static constexpr std::uint8_t kRerouted = 2;   // It has left the default routes (rule P4).
   static constexpr std::uint8_t kCompleted = 4;  // It has been held to every port of its open ID (rule M5).
+  static constexpr std::uint8_t kPatient = 8;    // It waits for a link in doubt on its path (rule M7).
   static constexpr Duration kWaitedUnit = 4ms;
   static constexpr std::uint8_t kWaitedTooLong = UINT8_MAX;
 
@@ -100,15 +101,20 @@ inline void load_header(const std::uint8_t* from, RecordHeader& header) {
 }
 
 // `bytes` is one record, of at least a header's size. False if its parts do not fit in it.
-inline bool parse_record(ByteView bytes, Record& record) {
+inline bool split_record(ByteView bytes, Record& record) {
   load_header(bytes.data(), record.header);
   const std::size_t payload_at = sizeof(RecordHeader) + record.header.stamp.id_size;
   const std::size_t trail_size = record.header.hops * kTrailHopSize;
-  if (record.header.hops == 0 || payload_at + trail_size > bytes.size()) return false;
+  if (payload_at + trail_size > bytes.size()) return false;
   record.path_id = bytes.subspan(sizeof(RecordHeader), record.header.stamp.id_size);
   record.payload = bytes.subspan(payload_at, bytes.size() - payload_at - trail_size);
   record.trail = {bytes.last(trail_size).data(), record.header.hops};
   return true;
+}
+
+// The same for one that came by a link, and so has a trail.
+inline bool parse_record(ByteView bytes, Record& record) {
+  return split_record(bytes, record) && record.header.hops != 0;
 }
 
 // The payload of a probe, and the start of its answer's, which goes on with the probe's trail.

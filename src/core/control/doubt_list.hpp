@@ -1,0 +1,33 @@
+// Keeps the list of links in doubt: those that became suspect so lately that it may be a false alarm (rule
+// M7).
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "common/base/time.hpp"
+#include "core/forward/failed_links.hpp"
+#include "core/routing/graph.hpp"
+
+namespace plantain {
+
+class DoubtList {
+ public:
+  // `repriced` are the edges whose cost has changed since the last call.
+  void learn(GraphPtr latest, std::span<const EdgeIndex> repriced, Instant now);
+  void advance(Instant now);
+  Instant next_wake() const { return next_end_; }
+  // Null if there are none. The same pointer until the list changes.
+  const std::shared_ptr<const FailedLinks>& table() const { return table_; }
+
+ private:
+  void publish();
+
+  GraphPtr latest_;
+  absl::btree_map<EdgeIndex, Instant> ends_;
+  Instant next_end_ = kNever;
+  std::shared_ptr<const FailedLinks> table_;
+};
+
+}  // namespace plantain
