@@ -23,10 +23,10 @@ IpAddress draw_address(std::mt19937& random) {
 }
 
 RouterId slow_egress(const std::vector<OwnedPrefix>& covering, const RouteTable& routes) {
-  std::tuple<int, float, RouterId> best{1, 0, RouterId::kNone};
+  std::tuple<int, Cost, RouterId> best{1, 0, RouterId::kNone};
   for (const auto& [prefix, owner] : covering) {
     if (owner != kSelf && routes[raw(owner)].port == PortNumber::kNone) continue;
-    best = std::min(best, {-prefix.length, owner == kSelf ? -1 : routes[raw(owner)].distance, owner});
+    best = std::min(best, {-prefix.length, owner == kSelf ? 0 : routes[raw(owner)].distance + 1, owner});
   }
   return std::get<RouterId>(best);
 }
@@ -83,8 +83,7 @@ struct Model {
 
   void expect_agreement(std::mt19937& random) const {
     RouteTable routes(8);
-    for (DefaultRoute& route : routes)
-      route = {.port = PortNumber(random() % 3), .distance = float(random() % 3)};
+    for (DefaultRoute& route : routes) route = {.port = PortNumber(random() % 3), .distance = random() % 3};
     std::vector<Bytes> packets;
     for (int lookup = 0; lookup < 100; ++lookup) {
       const bool at_edge = !prefixes.empty() && lookup % 2 == 0;

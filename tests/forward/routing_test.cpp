@@ -230,7 +230,7 @@ TEST_F(RingOfFive, ASuspectPortDowngradesOnlyIfTheDefaultRouteGoesAnotherWay) {
   network.use_path({1, 2, 3, 4, 5});
   network.connect(2, 4);
   network.routers[2].failed_links = FailedLinks({{RouterId{2}, PortNumber{3}}});
-  network.routers[2].routes[5] = {.port = PortNumber{3}, .distance = static_cast<float>(kSuspectPenalty)};
+  network.routers[2].routes[5] = {.port = PortNumber{3}, .distance = kSuspectPenalty};
   network.carry(1, 5);
   EXPECT_THAT(network.visits, ElementsAre(1, 2, 3, 4, 5));
   EXPECT_EQ(network.at(2).counters().downgrades(Downgrade::kPortDown), 0);

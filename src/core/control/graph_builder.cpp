@@ -139,9 +139,14 @@ Cost GraphBuilder::price(EdgeIndex index) const {
   const Edge& edge = graph_.shape->edges()[index];
   const Listing& near = listings_[index];
   const Listing& far = listings_[edge.reverse];
-  const bool drained = drained_[edge.from] || std::max(near.cost, far.cost) == kMaxLinkCost;
-  const LinkCondition least = drained ? LinkCondition::kDrained : LinkCondition::kClean;
-  const Cost penalty = penalty_of(std::max({near.condition, far.condition, least}));
+  const bool is_dearest = std::max(near.cost, far.cost) == kMaxLinkCost;
+  const LinkCondition least = is_dearest ? LinkCondition::kDrained : LinkCondition::kClean;
+  Cost penalty = penalty_of(std::max({near.condition, far.condition, least}));
+  // A drained router must still tell its drained links from the rest. Others need not: it sends nothing back
+  // to a router that counts one drain there, since its way to that router has one too.
+  const bool is_own = graph_.shape->id_of(edge.from) == self_;
+  if (drained_[edge.from] && (penalty == 0 || (is_own && penalty == kDrainedPenalty)))
+    penalty += kDrainedPenalty;
   return near.cost != 0 && far.cost != 0 ? near.cost + penalty : kUnusable;
 }
 

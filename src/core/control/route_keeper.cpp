@@ -19,7 +19,7 @@ std::shared_ptr<const RouteTable> table_of(const GraphShape& shape, const RouteT
     (*routes)[raw(shape.id_of(node))] = {.port = route.first_port,
                                          .via_port = last.port,
                                          .via = route.hops > 1 ? last.router : RouterId::kNone,
-                                         .distance = static_cast<float>(route.distance)};
+                                         .distance = route.distance};
   }
   return routes;
 }

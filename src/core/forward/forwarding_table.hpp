@@ -7,6 +7,7 @@
 #include "common/base/ids.hpp"
 #include "core/forward/failed_links.hpp"
 #include "core/link/link_terms.hpp"
+#include "core/routing/edge_costs.hpp"
 
 namespace plantain {
 
@@ -20,7 +21,7 @@ struct DefaultRoute {
   // The route's last link. Each route names the one before, so the table spells out whole routes.
   PortNumber via_port{};
   RouterId via{};  // kNone: this router.
-  float distance = 0;
+  Cost distance = 0;
 };
 
 using RouteTable = std::vector<DefaultRoute>;  // By router id, up to the highest known.

@@ -34,7 +34,7 @@ bool NextHop::path_meets_failure(ByteView path_id, std::size_t hop, const Failed
 bool NextHop::has_way_round(RouterId egress, TrailView visited) {
   const RouteTable& routes = *table_.routes;
   if (route_to(egress, visited, routes, next_routers_).port != PortNumber::kNone)
-    return routes[raw(egress)].distance < static_cast<float>(kSuspectPenalty);
+    return routes[raw(egress)].distance < kSuspectPenalty;
   return table_.fast_reroute &&
          young_search_.cheapest_clear(egress, visited, WaySearch::Links::kWorking) != PortNumber::kNone;
 }
