@@ -197,17 +197,23 @@ class Forwarder::Engine {
     return true;
   }
 
-  // A packet that was stamped here goes as the present table would send it.
   void review_waiting(Instant now) {
     waiting_due_ = kNever;
     waiting_.sift([&](Record& record, Arrival arrival, Instant deadline) {
-      if (table_.mode == Mode::kMultipath && record.is_stamped_here()) undo_own_steering(record);
+      if (has_stale_stamp(record)) undo_own_steering(record);
       if (is_steerable(record)) stamp(record);
       if (now >= deadline) record.header.flags &= ~RecordHeader::kPatient;
       if (!must_wait(record)) return route(record, arrival), false;
       waiting_due_ = std::min(waiting_due_, std::max(deadline, now + kLookInterval));
       return true;
     });
+  }
+
+  // One whose path is still in use keeps it, though its flow may have moved: that path's share is owed it.
+  bool has_stale_stamp(const Record& record) const {
+    if (!table_.paths || !record.is_stamped_here()) return false;
+    const PathGroup* group = table_.paths->group(record.header.egress);
+    return group == nullptr || !group->has_path(record.path_id);
   }
 
   void route(Record& record, Arrival arrival) {

@@ -28,6 +28,13 @@ PathGroup::PathGroup(PairStatus status, std::span<const Member> members, FlowSte
   steering_ = std::make_unique<const FlowSteering>(std::move(steering));
 }
 
+bool PathGroup::has_path(ByteView path_id) const {
+  for (std::size_t path = 0; path < kMaxPaths; ++path) {
+    if (std::ranges::equal(id(path), path_id)) return true;
+  }
+  return false;
+}
+
 std::vector<PathInfo> PathGroup::paths_without_hops() const {
   std::vector<PathInfo> paths;
   for (std::size_t path = 0; path < kMaxPaths && !id(path).empty(); ++path) {

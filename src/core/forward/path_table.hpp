@@ -86,6 +86,7 @@ class PathGroup {
   std::size_t transit_path_for(std::uint64_t flow_hash) const {
     return steering_->transit[FlowSteering::bucket_of(flow_hash)];
   }
+  bool has_path(ByteView path_id) const;
   bool is_in_pair(std::size_t path) const { return (pair_mask_ >> path & 1U) != 0; }
   bool is_steered() const { return steering_ != nullptr; }
   // Needs is_steered().

@@ -1,0 +1,52 @@
+"""What routers do while a link is suspect or a router is drained."""
+import signal
+import time
+
+from customers import Customer
+from routers import wait_for
+
+
+def test_flows_spread_while_the_second_path_is_suspect(network):
+    a, b, c = network.build("ab ac cb")
+    a.config["timers"]["suspect_ms"] = 100
+    network.start()
+    sender, receiver = Customer(a), Customer(b)
+
+    def flows_by_second_path_in_a_stall():
+        wait_for(lambda: a.ask("paths", router="2")[0]["status"] == "found", "a pair")
+        network.converge()
+        before, received = b.port(2)["counters"]["packets_in"], len(receiver.received)
+        c.process.send_signal(signal.SIGSTOP)
+        try:
+            wait_for(lambda: a.port(2)["status"] != "up", "the alarm")
+            time.sleep(0.02)
+            for flow in range(64):
+                sender.send(receiver.address, b"flow", source_port=flow + 1)
+            time.sleep(0.02)
+        finally:
+            c.process.send_signal(signal.SIGCONT)
+        wait_for(lambda: len(receiver.received) == received + 64, "every packet")
+        return b.port(2)["counters"]["packets_in"] - before
+
+    # A busy host can stretch a stall past 300 ms, and then it is rightly taken for a failure.
+    assert any(flows_by_second_path_in_a_stall() > 0 for _ in range(5))
+
+
+def test_a_drained_router_keeps_to_the_nearest_owner_and_off_its_drained_link(network):
+    """The far owner has the lower id, and the drained link is the shortest way to the near one."""
+    a, far, near, round_about = (network.add(name, mode="legacy") for name in "abcd")
+    for ends, cost in ((a, near), 10), ((a, far), 500), ((a, round_about), 10), ((round_about, near), 10):
+        network.link(*ends, cost=cost)
+    for owner in far, near:
+        owner.config["prefixes"].append("10.200.0.0/16")
+    a.config["port"][0]["drained"] = True
+    network.start()
+    a.run("drain")
+    wait_for(lambda: a.ask("routes", router="3")[0]["default_route"]["last_resort"], "the drain")
+    network.converge()
+    sender, *owners = Customer(a), Customer(far), Customer(near)
+
+    sender.send("10.200.0.1", b"shared")
+    wait_for(lambda: any(owner.received for owner in owners), "the packet")
+    assert [owner.received for owner in owners] == [[], [b"shared"]]
+    assert a.route_to(near) == ["a", "d"]
