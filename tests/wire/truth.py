@@ -209,6 +209,14 @@ class State:
         extra = 0 if end in self.clean else LOSSY_COST if end in self.impaired else DRAINED_COST
         return self.costs[end] + extra
 
+    def _best_way(self, source, destination):
+        """(cost, end) as the source itself reckons: its own drain hides no link's."""
+        distance = self.distances_to(destination)
+        twice_drained = self.drained - self.impaired if source in self.drained_routers else ()
+        weights = {end: self._weight(end) + DRAINED_COST * (end in twice_drained)
+                   for end in self.network.ends[source] if end in self.working}
+        return min((weight + distance[self.far_end[end][0]], end) for end, weight in weights.items())
+
     @cache
     def distances_to(self, destination, without=None):
         distance, queue = {}, [] if destination in self.down else [(0, destination)]
@@ -233,7 +241,8 @@ class State:
     def egresses(self, source, service):
         """The nearest reachable owners of the longest prefix that has any (rule T5)."""
         for prefix in (service, COVER):
-            distances = {owner: self.distances_to(owner)[source] for owned, owner in self.services
+            distances = {owner: 0 if owner == source else self._best_way(source, owner)[0]
+                         for owned, owner in self.services
                          if owned == prefix and source in self.distances_to(owner)}
             if distances:
                 return {owner for owner, cost in distances.items() if cost == min(distances.values())}
@@ -244,9 +253,7 @@ class State:
         """The cheapest; among equals, each router's lowest port."""
         if source == destination:
             return ()
-        distance = self.distances_to(destination)
-        end = next(end for end in self.network.ends[source] if end in self.working
-                   and self._weight(end) + distance[self.far_end[end][0]] == distance[source])
+        _, end = self._best_way(source, destination)
         return (end, *self.default_route(self.far_end[end][0], destination))
 
     def has_disjoint_paths(self, source, destination):
