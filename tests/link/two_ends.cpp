@@ -11,17 +11,42 @@ constexpr Duration kStep = 100us;
 
 SessionKey key_of(int sender, std::uint8_t id) { return {static_cast<std::uint8_t>(sender), id}; }
 
+constexpr std::size_t kUdpOverhead = 28;
+constexpr Duration kPolicersBucket = 50ms;
+
+Duration time_for(std::size_t bytes, double mbps) {
+  return std::chrono::duration_cast<Duration>(8us * static_cast<double>(bytes) / mbps);
+}
+
 }  // namespace
 
-TwoEnds::End::End(TwoEnds& pair, int index) : pair_(pair), index_(index) {
+TwoEnds::End::End(TwoEnds& pair, int index, unsigned worker_count)
+    : links(make_workers(worker_count)), due(worker_count), pair_(pair), index_(index) {
   terms = {std::make_shared<LinkSession>(LinkSession{.epoch = 1,
                                                      .port = kPort,
                                                      .neighbor = RouterId(2 - index),
                                                      .neighbor_port = kPort,
                                                      .datagram_capacity = 1472}),
            true};
-  links.set_time(pair.now);
+  for (Links& worker : workers) worker.set_time(pair.now);
   use_key(1);
+}
+
+Links& TwoEnds::End::make_workers(unsigned count) {
+  LinkShell& shell = *this;
+  for (unsigned worker = 0; worker < count; ++worker)
+    workers.emplace_back(LinkSettings{worker, count}, shell, drops, incomplete, malformed);
+  return workers.front();
+}
+
+void TwoEnds::End::install() {
+  for (Links& worker : workers) worker.install(RouterId(index_ + 1), {{}, terms});
+}
+
+LinkFigures TwoEnds::End::figures() const {
+  LinkFigures total;
+  for (const Links& worker : workers) total.add(*worker.figures(kPort));
+  return total;
 }
 
 void TwoEnds::End::use_key(std::uint8_t id) {
@@ -34,34 +59,54 @@ void TwoEnds::End::use_key(std::uint8_t id) {
 
 void TwoEnds::End::send(const LinkSession& /*link*/, ByteView datagrams, std::size_t segment_size,
                         std::uint8_t tos) {
-  for_each_segment(datagrams, segment_size, [&](ByteView datagram) { pair_.carry(index_, datagram, tos); });
+  pair_.carry(index_, datagrams, segment_size, tos);
 }
 
-TwoEnds::TwoEnds(std::uint64_t seed) : random(seed) { run_for(50ms); }
+TwoEnds::TwoEnds(std::uint64_t seed, std::array<unsigned, 2> workers)
+    : random(seed), ends{End(*this, 0, workers[0]), End(*this, 1, workers[1])} {
+  run_for(50ms);
+}
 
-void TwoEnds::carry(int from, ByteView datagram, std::uint8_t tos) {
-  const auto header = load<DatagramHeader>(datagram.data());
-  const auto tag = load<std::uint64_t>(datagram.last(kTagSize).data());
-  reused_a_nonce |=
-      tags.try_emplace({from, header.key, header.kind, header.counter}, tag).first->second != tag;
-
-  Fibre& fibre = ends[from].fibre;
-  fibre.bytes_offered += datagram.size() + 28;
-  if (fibre.is_cut || datagram.size() > fibre.largest || random.chance(fibre.loss)) return;
-  if (fibre.drops && fibre.drops()) return;
-  Instant leaves = std::max(now, fibre.stalled_until);
-  if (fibre.mbps > 0) {
-    if (fibre.free_at > leaves + fibre.queue) return;
-    leaves =
-        std::max(leaves, fibre.free_at) +
-        std::chrono::duration_cast<Duration>(8us * static_cast<double>(datagram.size() + 28) / fibre.mbps);
-    fibre.free_at = leaves;
+std::optional<Instant> TwoEnds::pass(Fibre& fibre, ByteView datagram, std::uint8_t tos) {
+  const std::size_t bytes = datagram.size() + kUdpOverhead;
+  fibre.bytes_offered += bytes;
+  if (is_report(load<DatagramHeader>(datagram.data()).kind)) fibre.report_bytes += bytes;
+  if (fibre.is_cut || datagram.size() > fibre.largest || random.chance(fibre.loss)) return std::nullopt;
+  if (fibre.drops && fibre.drops()) return std::nullopt;
+  if (const double mbps = fibre.class_mbps[raw(class_of(tos))]; mbps > 0 && tos != kControlTos) {
+    Instant& free_at = fibre.class_free_at[raw(class_of(tos))];
+    if (free_at > now + kPolicersBucket) return std::nullopt;
+    free_at = std::max(now, free_at) + time_for(bytes, mbps);
   }
-  for (int copies = 1 + random.chance(fibre.duplicate); copies > 0; --copies) {
-    const Duration held = !random.chance(fibre.reorder) ? 0ms
-                          : fibre.reordered_by > 0ns    ? fibre.reordered_by
-                                                        : random.between(0ms, 3ms);
-    in_flight_.push(leaves + fibre.delay + held, {1 - from, {datagram.begin(), datagram.end()}, tos});
+  const Instant ready = std::max(now, fibre.stalled_until);
+  if (fibre.mbps == 0) return ready;
+  if (fibre.free_at > ready + fibre.queue) return std::nullopt;
+  fibre.free_at =
+      std::max(ready - time_for(fibre.bucket_bytes, fibre.mbps), fibre.free_at) + time_for(bytes, fibre.mbps);
+  return std::max(ready, fibre.free_at);
+}
+
+void TwoEnds::carry(int from, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) {
+  Fibre& fibre = ends[from].fibre;
+  std::vector<std::pair<Instant, ByteView>> passed;
+  for_each_segment(datagrams, segment_size, [&](ByteView datagram) {
+    const auto header = load<DatagramHeader>(datagram.data());
+    const auto tag = load<std::uint64_t>(datagram.last(kTagSize).data());
+    reused_a_nonce |=
+        tags.try_emplace({from, header.key, header.kind, header.counter}, tag).first->second != tag;
+    const std::optional<Instant> leaves = pass(fibre, datagram, tos);
+    if (!leaves) return;
+    for (int copies = 1 + random.chance(fibre.duplicate); copies > 0; --copies) {
+      const Duration held = !random.chance(fibre.reorder) ? 0ms
+                            : fibre.reordered_by > 0ns    ? fibre.reordered_by
+                                                          : random.between(0ms, 3ms);
+      passed.emplace_back(*leaves + held, datagram);
+    }
+  });
+  const Duration delay = fibre.delay + fibre.class_delay[raw(class_of(tos))];
+  for (const auto& [leaves, datagram] : passed) {
+    in_flight_.push((fibre.keeps_bursts ? passed.back().first : leaves) + delay,
+                    {1 - from, {datagram.begin(), datagram.end()}, tos});
   }
 }
 
@@ -74,13 +119,20 @@ TwoEnds::Packet& TwoEnds::packet_in(ByteView bytes) {
   return packets.at(number);
 }
 
-void TwoEnds::send(std::size_t size, std::uint8_t tos) {
-  packets.push_back({now, tos, size});
-  if (now >= ends[0].paused_until) enqueue_packets();
+void TwoEnds::send(std::size_t size, std::uint8_t tos, int from) {
+  const std::size_t workers = ends[from].workers.size();
+  send_by(workers == 1 ? 0 : random.below(workers), size, tos, from);
 }
 
-void TwoEnds::enqueue_packets() {
-  while (packets_enqueued_ < packets.size()) queue(packets_enqueued_++);
+void TwoEnds::send_by(unsigned worker, std::size_t size, std::uint8_t tos, int from) {
+  unqueued_[from].push_back(packets.size());
+  packets.push_back({.sent = now, .tos = tos, .size = size, .from = from, .worker = worker});
+  if (now >= ends[from].paused_until) enqueue_packets(from);
+}
+
+void TwoEnds::enqueue_packets(int index) {
+  for (const std::uint32_t number : unqueued_[index]) queue(number);
+  unqueued_[index].clear();
 }
 
 void TwoEnds::queue(std::uint32_t number) {
@@ -89,19 +141,23 @@ void TwoEnds::queue(std::uint32_t number) {
   Bytes payload(size, static_cast<std::uint8_t>(number));
   store(payload.data(), number);
   Record record{{.size = static_cast<std::uint16_t>(sizeof(RecordHeader) + size)}, {}, payload};
-  ends[0].links.set_time(now);
-  ClassQueue* queue = ends[0].link().queue_for(record, tos);
+  End& end = ends[packets[number].from];
+  Links& worker = end.workers[packets[number].worker];
+  worker.set_time(now);
+  ClassQueue* queue = worker.at(kPort)->queue_for(record, tos);
   packets[number].was_refused = queue == nullptr;
-  if (queue != nullptr) ends[0].link().send(*queue, record, {RouterId{1}, kPort}, tos);
-  ends[0].due = now;
+  if (queue != nullptr) worker.at(kPort)->send(*queue, record, {RouterId{1}, kPort}, tos);
+  end.due[packets[number].worker] = now;
 }
 
 void TwoEnds::receive(const Flight& flight) {
   End& end = ends[flight.to];
-  end.due = now;
-  if (flight.is_detoured) return end.links.receive_report(flight.bytes, true);
+  const std::size_t owner = lane_in(load<DatagramHeader>(flight.bytes.data()).kind) % end.workers.size();
+  Links& worker = end.workers[owner];
+  end.due[owner] = now;
+  if (flight.is_detoured) return worker.receive_report(flight.bytes, true);
   if (ends[1 - flight.to].fibre.is_cut) return;
-  end.links.receive(flight.bytes, flight.tos, [&](ByteView record, const Crossing& /*crossing*/) {
+  worker.receive(flight.bytes, flight.tos, [&](ByteView record, const Crossing& /*crossing*/) {
     Packet& packet = packet_in(record);
     ++packet.arrivals;
     packet.delay = now - packet.sent;
@@ -111,11 +167,21 @@ void TwoEnds::receive(const Flight& flight) {
 void TwoEnds::serve(int index) {
   End& end = ends[index];
   for (const Flight& flight : std::exchange(unread_[index], {})) receive(flight);
-  if (index == 0) enqueue_packets();
-  if (now < end.due) return;
-  end.due = end.links.advance();
-  if (end.longest_pause > 0ns) end.paused_until = now + random.between(0ms, end.longest_pause);
-  for (const ReturnedRecord& returned : end.links.take_returned()) {
+  enqueue_packets(index);
+  for (std::size_t number = 0; number < end.workers.size(); ++number) {
+    if (now < end.due[number]) continue;
+    Links& worker = end.workers[number];
+    end.due[number] = worker.advance();
+    if (end.longest_pause > 0ns) end.paused_until = now + random.between(0ms, end.longest_pause);
+    take_returned(worker);
+    for (DetouredReport& report : worker.take_detoured()) {
+      if (detour) in_flight_.push(now + *detour, {1 - index, std::move(report.datagram), 0, true});
+    }
+  }
+}
+
+void TwoEnds::take_returned(Links& worker) {
+  for (const ReturnedRecord& returned : worker.take_returned()) {
     Packet& packet = returned.is_undelivered
                          ? packet_in(returned.bytes)
                          : packets.at(load<std::uint32_t>(&returned.bytes.at(sizeof(RecordHeader))));
@@ -125,14 +191,13 @@ void TwoEnds::serve(int index) {
     }
     ++(returned.is_undelivered ? packet.taken_back : packet.given_up);
   }
-  for (DetouredReport& report : end.links.take_detoured()) {
-    if (detour) in_flight_.push(now + *detour, {1 - index, std::move(report.datagram), 0, true});
-  }
 }
 
 void TwoEnds::step() {
   now += kStep;
-  for (End& end : ends) end.links.set_time(now);
+  for (End& end : ends) {
+    for (Links& worker : end.workers) worker.set_time(now);
+  }
   in_flight_.release(now, [&](const Flight& flight) { unread_[flight.to].push_back(flight); });
   for (int index = 0; index < 2; ++index) {
     if (now >= ends[index].paused_until) serve(index);

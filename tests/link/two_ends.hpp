@@ -1,6 +1,7 @@
-// Both ends of one link, in virtual time, over a fibre that a test may spoil. End 0 sends numbered packets.
+// Both ends of one link, in virtual time, over a fibre that a test may spoil. They send numbered packets.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -24,9 +25,15 @@ struct Fibre {
   bool is_cut = false;
   Instant stalled_until{};
   std::function<bool()> drops;
+  std::size_t bucket_bytes = 0;  // So many pass at once after a rest, as through a shaper.
+  bool keeps_bursts = false;     // What was sent in one call arrives together, as with segmentation offload.
+  std::array<Duration, kTrafficClasses> class_delay{};
+  std::array<double, kTrafficClasses> class_mbps{};  // A policer drops the rest. 0: there is none.
 
   Instant free_at{};
+  std::array<Instant, kTrafficClasses> class_free_at{};
   std::size_t bytes_offered = 0;
+  std::size_t report_bytes = 0;  // Of those, in reports and polls.
 };
 
 class TwoEnds {
@@ -41,31 +48,36 @@ class TwoEnds {
     int taken_back = 0;
     int given_up = 0;
     Duration delay{};
+    int from = 0;
+    unsigned worker = 0;
   };
 
   class End final : LinkShell {
    public:
-    End(TwoEnds& pair, int index);
+    End(TwoEnds& pair, int index, unsigned worker_count);
 
     CounterSet<DatagramDrop> drops;
     Counter incomplete;
     Counter malformed;
-    Links links{{}, *this, drops, incomplete, malformed};
+    std::deque<Links> workers;
+    Links& links;  // The first worker's.
     LinkTerms terms;
     Fibre fibre;  // Leaving this end.
-    Instant due{};
+    std::vector<Instant> due;  // By worker.
     Duration longest_pause{};  // On a crowded host, a worker sleeps for up to this long after each round.
     Instant paused_until{};
     std::vector<std::pair<Instant, LinkVerdict>> verdicts;
 
-    void install() { links.install(RouterId(index_ + 1), {{}, terms}); }
+    void install();
     void use_key(std::uint8_t id);
     DataLink& link() { return *links.at(kPort); }
     const LinkVerdict& verdict() const { return verdicts.back().second; }
-    std::uint64_t count(LinkEvent event) const { return links.figures(kPort)->events(event); }
-    std::uint64_t gauge(LinkGauge gauge) const { return links.figures(kPort)->gauges(gauge); }
+    std::uint64_t count(LinkEvent event) const { return figures().events(event); }
+    std::uint64_t gauge(LinkGauge gauge) const { return figures().gauges(gauge); }
 
    private:
+    Links& make_workers(unsigned count);
+    LinkFigures figures() const;
     void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
               std::uint8_t tos) override;
     void judge(const LinkVerdict& verdict) override { verdicts.emplace_back(pair_.now, verdict); }
@@ -74,9 +86,11 @@ class TwoEnds {
     int index_;
   };
 
-  explicit TwoEnds(std::uint64_t seed = 1);
+  explicit TwoEnds(std::uint64_t seed = 1, std::array<unsigned, 2> workers = {1, 1});
 
-  void send(std::size_t size, std::uint8_t tos = 0);
+  // By any of that end's workers.
+  void send(std::size_t size, std::uint8_t tos = 0, int from = 0);
+  void send_by(unsigned worker, std::size_t size, std::uint8_t tos, int from = 0);
   void run_for(Duration time);
   // Poisson traffic from end 0. `each_step` may add more.
   void offer(double mbps, Duration time, std::size_t size = 1200, std::uint8_t tos = 0,
@@ -90,7 +104,7 @@ class TwoEnds {
 
   Instant now = Instant(1h);
   Random random;
-  std::array<End, 2> ends{End(*this, 0), End(*this, 1)};
+  std::array<End, 2> ends;
   std::vector<Packet> packets;
   // What is taken back has no other way, and is sent again.
   bool is_only_way = true;
@@ -111,14 +125,17 @@ class TwoEnds {
   void step();
   void serve(int index);
   void receive(const Flight& flight);
-  void enqueue_packets();
+  void enqueue_packets(int index);
+  void take_returned(Links& worker);
   void queue(std::uint32_t number);
-  void carry(int from, ByteView datagram, std::uint8_t tos);
+  void carry(int from, ByteView datagrams, std::size_t segment_size, std::uint8_t tos);
+  // When it leaves the fibre's queue, unless it is lost.
+  std::optional<Instant> pass(Fibre& fibre, ByteView datagram, std::uint8_t tos);
   Packet& packet_in(ByteView bytes);
 
   DelayLine<Flight> in_flight_;
   std::array<std::vector<Flight>, 2> unread_;
-  std::size_t packets_enqueued_ = 0;
+  std::array<std::vector<std::uint32_t>, 2> unqueued_;
 };
 
 }  // namespace plantain
