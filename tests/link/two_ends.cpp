@@ -59,6 +59,7 @@ void TwoEnds::End::use_key(std::uint8_t id) {
 
 void TwoEnds::End::send(const LinkSession& /*link*/, ByteView datagrams, std::size_t segment_size,
                         std::uint8_t tos) {
+  last_sent.assign(datagrams.begin(), datagrams.end());
   pair_.carry(index_, datagrams, segment_size, tos);
 }
 

@@ -62,11 +62,12 @@ class TwoEnds {
     std::deque<Links> workers;
     Links& links;  // The first worker's.
     LinkTerms terms;
-    Fibre fibre;  // Leaving this end.
+    Fibre fibre;               // Leaving this end.
     std::vector<Instant> due;  // By worker.
     Duration longest_pause{};  // On a crowded host, a worker sleeps for up to this long after each round.
     Instant paused_until{};
     std::vector<std::pair<Instant, LinkVerdict>> verdicts;
+    Bytes last_sent;
 
     void install();
     void use_key(std::uint8_t id);

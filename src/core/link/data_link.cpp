@@ -13,9 +13,6 @@ constexpr Duration kLongestPollGap = 15ms;
 constexpr Duration kIdlePollGap = 100ms;
 // A link that has lost lately is polled this often, so that it is graded without traffic too.
 constexpr Duration kLossyPollGap = 20ms;
-// Polls take at most this part of a link whose rate is known.
-constexpr double kPollPart = 20;
-constexpr double kPollBytes = 128;
 // While datagrams are kept small, a full-size poll tries whether that is still needed.
 constexpr unsigned kReviewsPerFullSizePoll = 3;
 constexpr unsigned kReviewsPerTrim = 10;
@@ -58,6 +55,7 @@ DataLink::DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& fi
       figures_(figures),
       monitor_(*terms.session),
       queues_(context, *terms.session),
+      budget_(*terms.session, context.settings.workers, context.now),
       bytes_at_review_(figures.events(LinkEvent::kBytesSent)),
       last_review_(context.now),
       verdict_{terms.session->port, terms.session->epoch, context.settings.worker, context.settings.workers} {
@@ -68,6 +66,7 @@ DataLink::DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& fi
 void DataLink::set_terms(const LinkTerms& terms) {
   if (std::exchange(session_, terms.session) != session_) keys_.use(*session_);
   queues_.set_capacity(terms.capacity);
+  budget_.set_capacity(terms.capacity);
   monitor_.silence.set_limits(terms.silence);
   due_ = {};
 }
@@ -88,7 +87,8 @@ void DataLink::note_new_routes(bool avoid_this_link) {
 }
 
 void DataLink::check() {
-  if (!monitor_.is_quiet(context_.now)) poll(queues_.of(TrafficClass::kDefault));
+  if (!monitor_.is_quiet(context_.now) && budget_.has_room_for_poll(context_.now))
+    poll(queues_.of(TrafficClass::kDefault));
   due_ = {};
 }
 
@@ -100,9 +100,10 @@ DataLink::Lane& DataLink::lane_of(unsigned number) {
 }
 
 bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
-  const QueueVerdict verdict = queue.is_overfull
-                                   ? QueueVerdict::kDrop
-                                   : queue.pie.judge(queue.stream.queued_bytes(), (tos & kEcnBits) != 0);
+  const QueueVerdict verdict =
+      queue.is_overfull
+          ? QueueVerdict::kDrop
+          : queue.pie.judge(queue.stream.queued_bytes() + queue.bytes_elsewhere, (tos & kEcnBits) != 0);
   if (verdict == QueueVerdict::kMark) record.header.flags |= RecordHeader::kCongested;
   figures_.events[LinkEvent::kQueueMarks].add(verdict == QueueVerdict::kMark);
   figures_.events[LinkEvent::kQueueDrops].add(verdict == QueueVerdict::kDrop);
@@ -121,6 +122,7 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   const std::optional<Duration> delay = stream.accept(header.counter, context_.now);
   due_ = {};
   if (!delay) return {DatagramDrop::kReplayed};
+  budget_.note_received(datagram.size());
 
   if (&lane != lanes_[0].get()) return {.stream = &stream, .repair_delay = *delay};
   monitor_.silence.note_data(context_.now);
@@ -145,6 +147,7 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
   const std::optional<LinkReport> report = decode_link_report(body_of(datagram));
   if (!report) return DatagramDrop::kMalformed;
   due_ = {};
+  allow_for_held_answers();
 
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     const ClassReport& part = (*report)[index];
@@ -160,8 +163,15 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
     ClassQueue* queue = queues_.find(traffic_class);
     if (part.acknowledgement && queue != nullptr && &lane == lanes_[0].get())
       take_answers(*queue, part, is_detoured);
+    if (part.acknowledgement && !is_detoured)
+      budget_.note_answer(datagram.size() + udp_overhead(session_->neighbor_address.address.family),
+                          context_.now);
   }
   return DatagramDrop::kNone;
+}
+
+void DataLink::allow_for_held_answers() {
+  monitor_.silence.expect_answers_from(budget_.answers_resume(), budget_.longest_wait_for_answer());
 }
 
 void DataLink::note_neighbor_overloaded() {
@@ -187,6 +197,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   const Acknowledgement& ack = *report.acknowledgement;
   const OutboundStream::Progress progress = queue.stream.acknowledge(ack, now);
   if (is_detoured) return;
+  budget_.note_delivered(progress.delivery.bytes);
   monitor_.note_progress(queue.traffic_class, progress, ack.arrival.held_microseconds * 1us, now);
   monitor_.loss.find(queue.stream.note_duplicates(report.duplicates));
   const bool is_default = queue.traffic_class == TrafficClass::kDefault;
@@ -207,6 +218,7 @@ Instant DataLink::advance() {
   const auto next = [this](Instant at) { due_ = std::min(due_, at); };
 
   if (now < context_.overloaded_until) excuse_overload(context_.overloaded_until);
+  allow_for_held_answers();
   if (context_.settings.workers > 1) monitor_.silence.compare_notes(*session_->shared);
   queues_.for_each([&](ClassQueue& queue) { next(repair(queue, unanswered[raw(queue.traffic_class)])); });
   next(hand_over());
@@ -234,8 +246,8 @@ Instant DataLink::advance() {
 
 Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
   const Duration lifetime = is_finished() ? 0ns : kLifetime + 2 * monitor_.silence.round_trip();
-  const OutboundStream::Review review =
-      queue.stream.review(monitor_.loss_wait(), lifetime, !is_neighbor_swamped(), context_.now);
+  const OutboundStream::Review review = queue.stream.review(
+      monitor_.loss_wait(), budget_.between_own_answers(), lifetime, !is_neighbor_swamped(), context_.now);
   monitor_.note_losses(review.lost, context_.now);
   unanswered = review.unanswered;
   // Rule L2. Some underlays drop what is too large without a word. Its records are cut again, smaller.
@@ -308,12 +320,12 @@ Instant DataLink::poll_if_overdue(ClassQueue& queue, Instant unanswered) {
                                    unanswered == kNever ? kNever : monitor_.silence.overdue_at(unanswered));
   if (now < overdue) return overdue;
   const Duration waited = now - std::min(overdue, monitor_.silence.quiet_at());
-  const Duration affordable =
-      std::chrono::duration_cast<Duration>(1.0s * kPollPart * kPollBytes / queues_.rate());
   const Duration gap =
       waited > kLifetime ? kReviewInterval : std::clamp(waited / 20, kShortestPollGap, kLongestPollGap);
-  if (now >= queue.stream.last_poll() + std::max(gap, affordable)) poll(queue);
-  return queue.stream.last_poll() + std::max(gap, affordable);
+  if (now < queue.stream.last_poll() + gap) return queue.stream.last_poll() + gap;
+  if (const Instant turn = budget_.book_poll(queue.poll_turn, now); now < turn) return turn;
+  poll(queue);
+  return now + gap;
 }
 
 // Waking is most of what an idle link costs. So a poll leaves a little early if the worker is awake, and much
@@ -321,7 +333,8 @@ Instant DataLink::poll_if_overdue(ClassQueue& queue, Instant unanswered) {
 Instant DataLink::poll_if_idle() {
   const Instant now = context_.now;
   if (monitor_.is_quiet(now)) return kNever;
-  const Duration gap = monitor_.loss.loss() > 0 ? kLossyPollGap : kIdlePollGap;
+  const Duration gap =
+      std::max(monitor_.loss.loss() > 0 ? kLossyPollGap : kIdlePollGap, budget_.shortest_idle_gap());
   const Instant due = std::max(monitor_.last_answer() - monitor_.silence.round_trip(), last_idle_poll_) + gap;
   if (now < due - (lanes_[0]->report_due() <= now ? gap / 2 : gap / 8)) return due;
   last_idle_poll_ = now;
@@ -335,39 +348,54 @@ void DataLink::poll(ClassQueue& queue, bool full_size) {
   report[raw(queue.traffic_class)] = {.poll = queue.stream.poll(context_.now),
                                       .limits = queue.stream.limits()};
   monitor_.silence.note_sent(context_.now);
-  send_report(*lanes_[0], report, outer_tos(queue.traffic_class), full_size);
+  Lane& lane = *lanes_[0];
+  // The link may not carry a full-size poll, so no answer depends on one.
+  const bool answers = !full_size && lane.report_due() != kNever && budget_.has_room_for_report(context_.now);
+  if (answers) add_answers(lane, report, context_.now);
+  const std::size_t bytes = send_report(lane, report, outer_tos(queue.traffic_class), full_size);
+  budget_.spend_on_poll(queue.poll_turn, answers ? ReportBudget::kPollBytes : bytes, context_.now);
+  if (answers) budget_.spend_on_report(lane.turn, bytes - ReportBudget::kPollBytes, context_.now);
 }
 
 Instant DataLink::send_due_reports(Lane& lane) {
   const Instant due = lane.report_due();
-  const bool sends_limits = &lane == lanes_[0].get() && std::exchange(owes_limits_, false);
+  const bool sends_limits = &lane == lanes_[0].get() && owes_limits_;
   // Leaving a little early saves waking for it.
   if (!sends_limits && due > context_.now + kAcknowledgementDelay / 2) return due;
+  if (const Instant turn = budget_.book_report(lane.turn, context_.now); context_.now < turn) return turn;
   LinkReport report;
   if (sends_limits) {
+    owes_limits_ = false;
     queues_.for_each(
         [&](ClassQueue& queue) { report[raw(queue.traffic_class)].limits = queue.stream.limits(); });
   }
-  send_report(lane, report, kControlTos);
+  add_answers(lane, report, context_.now);
+  budget_.spend_on_report(lane.turn, send_report(lane, report, kControlTos), context_.now);
   return kNever;
 }
 
-// Adds the acknowledgements that the lane owes, unless it is a full-size poll, which the link may not carry.
-void DataLink::send_report(Lane& lane, LinkReport report, std::uint8_t tos, bool full_size) {
+// Those that the lane owes.
+void DataLink::add_answers(Lane& lane, LinkReport& report, Instant now) {
   std::size_t room_for_gaps = kMostGapsInReport;
-  for (std::size_t index = 0; index < kTrafficClasses && !full_size; ++index) {
+  for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     InboundStream* stream = lane.streams[index].get();
     if (stream == nullptr || stream->report_due() == kNever) continue;
-    ClassReport owed = stream->take_report(room_for_gaps, context_.now);
+    ClassReport owed = stream->take_report(room_for_gaps, now);
     room_for_gaps -= owed.acknowledgement->gaps.size();
     report[index].acknowledgement = std::move(owed.acknowledgement);
     report[index].answer = owed.answer;
     report[index].duplicates = owed.duplicates;
   }
+}
+
+// Returns its bytes on the wire.
+std::size_t DataLink::send_report(Lane& lane, LinkReport& report, std::uint8_t tos, bool full_size) {
   report[0].is_overloaded = context_.now < context_.overloaded_until;
   const ByteView datagram = seal_report(lane, report, full_size);
   figures_.events[LinkEvent::kReportsSent].add();
-  queues_.charge(emit(datagram, 1, datagram.size(), tos));
+  const std::size_t wire_bytes = emit(datagram, 1, datagram.size(), tos);
+  queues_.charge(wire_bytes);
+  return wire_bytes;
 }
 
 void DataLink::send_detoured(Lane& lane, const LinkReport& report) {
@@ -406,6 +434,8 @@ void DataLink::review() {
   next_review_ = now + kReviewInterval - (now.time_since_epoch() + phase) % kReviewInterval;
   ++reviews_;
   monitor_.loss.review();
+  const double learnt_rate = monitor_.rate->rate();
+  budget_.review(monitor_.rate->pace(), learnt_rate > 0, now);
   for (const auto& lane : lanes_) {
     for (const auto& stream : lane->streams) {
       if (!stream) continue;
@@ -419,7 +449,7 @@ void DataLink::review() {
   queues_.for_each([&](ClassQueue& queue) {
     if (reviews_ % kReviewsPerTrim == 0) queue.stream.trim();
     if (reviews_ % kReviewsPerFullSizePoll == 0 && queue.stream.bundler().is_kept_small() &&
-        !monitor_.is_quiet(now)) {
+        !monitor_.is_quiet(now) && budget_.has_room_for_poll(now)) {
       full_size_poll_at_ = now;
       poll(queue, true);
     }
@@ -435,7 +465,7 @@ void DataLink::review() {
   gauges[LinkGauge::kQueuedBytes].set(queued);
   gauges[LinkGauge::kSentBytesPerSecond].set(
       std::llround((bytes - std::exchange(bytes_at_review_, bytes)) / seconds));
-  gauges[LinkGauge::kLearntBytesPerSecond].set(std::llround(monitor_.rate->rate()));
+  gauges[LinkGauge::kLearntBytesPerSecond].set(std::llround(learnt_rate));
 }
 
 }  // namespace plantain

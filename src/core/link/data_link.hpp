@@ -66,11 +66,13 @@ class DataLink {
     std::array<std::unique_ptr<InboundStream>, kTrafficClasses> streams;
     ReplayWindow reports_received;
     std::uint64_t reports_sent = 0;
+    Turn turn;
   };
 
   Lane& lane_of(unsigned number);
   bool is_retired() const { return finished_at_ != kNever; }
   [[gnu::noinline]] bool may_join(ClassQueue& queue, Record& record, std::uint8_t tos);
+  void allow_for_held_answers();
   void note_neighbor_overloaded();
   bool is_neighbor_swamped() const;
   void excuse_overload(Instant until);
@@ -83,7 +85,8 @@ class DataLink {
   Instant poll_if_idle();
   void poll(ClassQueue& queue, bool full_size = false);
   Instant send_due_reports(Lane& lane);
-  void send_report(Lane& lane, LinkReport report, std::uint8_t tos, bool full_size = false);
+  static void add_answers(Lane& lane, LinkReport& report, Instant now);
+  std::size_t send_report(Lane& lane, LinkReport& report, std::uint8_t tos, bool full_size = false);
   void send_detoured(Lane& lane, const LinkReport& report);
   MutableByteView seal_report(Lane& lane, const LinkReport& report, bool full_size);
   std::size_t emit(ByteView datagrams, std::size_t count, std::size_t segment_size, std::uint8_t tos);
@@ -96,6 +99,7 @@ class DataLink {
   LinkKeys keys_;
   LinkMonitor monitor_;
   LinkQueues queues_;
+  ReportBudget budget_;
   std::vector<std::unique_ptr<Lane>> lanes_;  // This worker's own comes first.
 
   Instant due_{};

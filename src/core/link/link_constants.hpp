@@ -15,5 +15,11 @@ inline constexpr Duration kReviewInterval = 100ms;
 inline constexpr Duration kOverloadLasts = 500ms;
 // What a queue is measured in where a link is too slow for time alone to do.
 inline constexpr std::size_t kUsualDatagram = 1500;
+// That is supported, in bytes a second.
+inline constexpr double kSlowestLink = 1e6 / 8;
+
+inline Duration time_to_send(double bytes, double rate) {
+  return std::chrono::duration_cast<Duration>(1.0s * bytes / rate);
+}
 
 }  // namespace plantain

@@ -5,14 +5,15 @@
 namespace plantain {
 namespace {
 
-// Weights and not priorities, so that no customer's marking can starve the rest.
-constexpr std::array<double, kTrafficClasses> kWeights{8, 128, 32, 1};
 // The rest is for control, and for the Ethernet header that a shaper counts.
 constexpr double kPacedShare = 0.98;
-// A trickle of voice does not wait for a turn, which another worker's bulk could take.
+// A trickle of voice does not wait for a turn.
 constexpr Duration kVoiceHeadStart = 5ms;
-// Longer than a stall, and short enough for a packet to be of use.
-constexpr Duration kLongestQueue = 500ms;
+// The line is kept this long for the worker whose turn it is. The pacer makes up for it.
+constexpr Duration kTurnKept = 5ms;
+constexpr Duration kLookAgain = 1ms;
+// A light class waits for the others' backlog as well as its own. This is still within a packet's lifetime.
+constexpr Duration kLongestWaitAtKnownRate = 950ms;
 constexpr std::size_t kMostDatagramsKept = 1 << 17;
 
 }  // namespace
@@ -20,6 +21,7 @@ constexpr std::size_t kMostDatagramsKept = 1 << 17;
 LinkQueues::LinkQueues(LinkContext& context, const LinkSession& session)
     : context_(context),
       finder_(session),
+      backlog_(session),
       datagram_size_(session.datagram_capacity),
       line_free_at_(session.shared, &session.shared->line_free_at) {}
 
@@ -35,64 +37,86 @@ void LinkQueues::limit_datagram_size(std::size_t size) {
   for_each([&](ClassQueue& queue) { queue.stream.bundler().limit_size(datagram_size_); });
 }
 
+bool LinkQueues::must_yield(ClassQueue& queue) const {
+  return turns_.do_others_wait() && turns_.is_others_turn(queue.traffic_class, queue.stream.waits_since());
+}
+
 ClassQueue* LinkQueues::next_in_turn(bool closed_only) {
   ClassQueue* next = nullptr;
   for_each([&](ClassQueue& queue) {
     if (!queue.stream.has_work(closed_only)) return;
-    queue.served = std::max(queue.served, virtual_time_);
-    if (next == nullptr || queue.served < next->served ||
-        (queue.served == next->served && queue.traffic_class == TrafficClass::kExpedited)) {
-      next = &queue;
-    }
+    if (next == nullptr || turns_.is_before(queue.traffic_class, next->traffic_class)) next = &queue;
   });
   return next;
 }
 
 Instant LinkQueues::drain(bool closed_only, Send send) {
-  ClassQueue* queue = next_in_turn(closed_only);
-  if (queue == nullptr) return kNever;
+  if (next_in_turn(closed_only) == nullptr) return kNever;
   const Instant now = context_.now;
+  const unsigned worker = context_.settings.worker;
   const double pace = finder_->pace();
   const double line_rate = std::min(capacity_ * kPacedShare, pace);
-  double allowance = line_.allowance(line_rate, now);
-  if (queue->traffic_class == TrafficClass::kExpedited && queue->stream.queued_bytes() < kUsualDatagram &&
-      line_.allowance(line_rate, now + kVoiceHeadStart) > 0) {
-    allowance = std::max(allowance, 1.0);
-  }
+  const bool is_paced = line_rate != kUnpaced;
+  if (is_paced) turns_ = backlog_->turns_for(worker);
+  if (turns_.do_others_wait()) line_.note_backlog(true);
+  line_.limit_debt(line_rate, now);
+  const double in_turn = line_.allowance(line_rate, now);
+  const double out_of_turn = line_.allowance(line_rate, now - kTurnKept);
   std::size_t sent = 0;
-  for (; queue != nullptr && static_cast<double>(sent) < allowance; queue = next_in_turn(closed_only)) {
+  ClassQueue* queue = next_in_turn(closed_only);
+  for (; queue != nullptr; queue = next_in_turn(closed_only)) {
+    double allowance = (must_yield(*queue) ? out_of_turn : in_turn) - static_cast<double>(sent);
+    if (sent == 0 && queue->traffic_class == TrafficClass::kExpedited &&
+        queue->stream.queued_bytes() < kUsualDatagram &&
+        line_.allowance(line_rate, now + kVoiceHeadStart) > 0) {
+      allowance = std::max(allowance, 1.0);
+    }
+    if (allowance <= 0) break;
     const std::size_t before = sent;
-    send(*queue, allowance - static_cast<double>(sent), closed_only, sent);
-    virtual_time_ = queue->served;
-    queue->served += static_cast<double>(sent - before) / kWeights[raw(queue->traffic_class)];
+    send(*queue, allowance, closed_only, sent);
+    turns_.note_served(queue->traffic_class, sent - before);
+    if (is_paced) backlog_->note_served(worker, queue->traffic_class, sent - before, line_rate);
   }
-  line_.spend(sent, line_rate, now);
+  if (sent > 0) line_.spend(sent, line_rate, now);
   line_.note_backlog(queue != nullptr);
   if (queue == nullptr) return kNever;
   if (line_rate == pace) finder_->note_limited();
-  return line_.next_turn(line_rate);
+  const Instant turn = line_.next_turn(line_rate);
+  return turn > now || !must_yield(*queue) ? turn : now + kLookAgain;
 }
 
 void LinkQueues::charge(std::size_t wire_bytes) {
   line_.spend(wire_bytes, capacity_ * kPacedShare, context_.now);
 }
 
-void LinkQueues::guard(bool is_silent, bool is_swamped) {
-  const double drain_rate = is_silent ? kUnpaced : std::min(capacity_, finder_->proven_rate());
+LinkBacklog::Total LinkQueues::share_backlog(double rate) {
+  LinkBacklog::ByClass waiting;
+  bool waits = false;
   for_each([&](ClassQueue& queue) {
-    const std::size_t bytes = queue.stream.queued_bytes();
-    const Duration delay = queue.stream.queue_delay(context_.now);
-    // Other classes and other workers may leave this queue only a part of the link.
-    const bool gets_less =
-        drain_rate != kUnpaced && bytes > 0 && drain_rate * (delay / 1.0s) > static_cast<double>(bytes);
-    queue.pie.update(bytes, gets_less ? static_cast<double>(bytes) / (delay / 1.0s) : drain_rate,
-                     context_.now);
-    queue.is_overfull = delay >= (is_swamped ? kLongestQueue / 5 : kLongestQueue) ||
-                        queue.stream.datagrams_kept() >= kMostDatagramsKept;
+    waiting[raw(queue.traffic_class)] = {queue.stream.queued_bytes(), queue.stream.waits_since()};
+    waits |= queue.stream.has_work(false);
+  });
+  if (!std::exchange(is_in_backlog_, waits) && !waits && rate == kUnpaced) return {};
+  return backlog_->note_waiting(context_.settings.worker, waiting, rate, context_.now);
+}
+
+void LinkQueues::guard(bool is_silent, bool is_swamped) {
+  const double link_rate = is_silent ? kUnpaced : std::min(capacity_, finder_->proven_rate());
+  const LinkBacklog::Total total = share_backlog(link_rate);
+  const Duration longest_wait = is_swamped              ? kLongestQueue / 5
+                                : link_rate == kUnpaced ? kLongestQueue
+                                                        : kLongestWaitAtKnownRate;
+  for_each([&](ClassQueue& queue) {
+    const std::size_t bytes = total.bytes[raw(queue.traffic_class)];
+    const double rate = total.rates[raw(queue.traffic_class)];
+    queue.bytes_elsewhere = bytes - queue.stream.queued_bytes();
+    queue.pie.update(bytes, rate, context_.now);
+    queue.is_overfull =
+        queue.stream.queue_delay(context_.now) >= longest_wait ||
+        time_to_send(static_cast<double>(bytes), std::min(rate, link_rate)) >= kLongestQueue ||
+        queue.stream.datagrams_kept() >= kMostDatagramsKept;
     queue.is_guarded = queue.is_overfull || queue.pie.is_active();
   });
 }
-
-double LinkQueues::rate() const { return std::min(capacity_, finder_->pace()); }
 
 }  // namespace plantain

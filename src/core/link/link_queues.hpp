@@ -5,9 +5,11 @@
 #include <array>
 #include <memory>
 
+#include "core/link/link_backlog.hpp"
 #include "core/link/link_context.hpp"
 #include "core/link/pacer.hpp"
 #include "core/link/pie.hpp"
+#include "core/link/report_budget.hpp"
 #include "core/link/shared_rate_finder.hpp"
 
 namespace plantain {
@@ -17,8 +19,9 @@ struct ClassQueue {
   TrafficClass traffic_class;
   bool is_guarded = false;  // A packet must be judged before it joins.
   bool is_overfull = false;
-  Pie pie;
-  double served = 0;  // Bytes over its weight, as in start-time fair queueing.
+  Pie pie;                          // Of this class in all workers,
+  std::size_t bytes_elsewhere = 0;  // so it counts the others' queues too.
+  Turn poll_turn;
 };
 
 class LinkQueues {
@@ -51,18 +54,20 @@ class LinkQueues {
   void charge(std::size_t wire_bytes);
   // Decides which queues must drop or mark. What gathers while the link is silent is no sign that it is full.
   void guard(bool is_silent, bool is_swamped);
-  // Infinite unless it is configured or the link seems full.
-  double rate() const;
 
  private:
   ClassQueue& make(TrafficClass traffic_class);
+  bool must_yield(ClassQueue& queue) const;
   ClassQueue* next_in_turn(bool closed_only);
+  LinkBacklog::Total share_backlog(double rate);
 
   LinkContext& context_;
   SharedRateFinder finder_;
+  SharedBacklog backlog_;
   std::size_t datagram_size_;
   std::array<std::unique_ptr<ClassQueue>, kTrafficClasses> queues_;
-  double virtual_time_ = 0;
+  ClassTurns turns_;
+  bool is_in_backlog_ = false;  // It knows of something that waits here.
 
   double capacity_ = kUnpaced;
   std::shared_ptr<std::atomic<Instant>> line_free_at_;  // Shared with the other workers.

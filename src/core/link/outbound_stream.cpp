@@ -58,6 +58,11 @@ bool OutboundStream::has_work(bool closed_only) {
   return !lost_.empty() || next_queued_ + (closed_only && bundler_.is_open()) < buffer_.end();
 }
 
+Instant OutboundStream::waits_since() {
+  if (!has_work(false)) return kNever;
+  return buffer_[lost_.empty() ? next_queued_ : lost_.front()].begun;
+}
+
 OutboundStream::Burst OutboundStream::take_burst(
     double most_bytes, bool closed_only, Instant now,
     absl::FunctionRef<void(std::uint64_t counter, const KeptDatagram&)> seal) {
@@ -102,6 +107,7 @@ std::uint64_t OutboundStream::widen(std::uint32_t low_bits) const {
 OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack, Instant now) {
   Progress progress;
   if (ack.highest >= next_queued_ || ack.fence > fence_) return progress;
+  reported_ = now;
   const std::uint64_t described = ack.highest - ack.undescribed - (ack.undescribed > 0);
   neighbor_settled_ = std::max(neighbor_settled_, ack.gaps.empty() ? described : ack.gaps.front().first - 1);
 
@@ -173,7 +179,8 @@ std::uint32_t OutboundStream::note_duplicates(std::uint32_t in_all) {
   return in_all - std::exchange(duplicates_, in_all);
 }
 
-OutboundStream::Review OutboundStream::review(Duration wait, Duration lifetime, bool repairs, Instant now) {
+OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Duration lifetime, bool repairs,
+                                              Instant now) {
   Review review{.unanswered = unanswered_poll_};
   while (unresolved_ < buffer_.end() && now >= buffer_[unresolved_].begun + lifetime) {
     withdraw(unresolved_, false, now);
@@ -184,8 +191,8 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration lifetime, 
     KeptDatagram& datagram = buffer_[counter];
     if (datagram.sent > answered_) {
       review.unanswered = std::min(review.unanswered, datagram.sent);
-    } else if (now < datagram.sent + wait) {
-      review.next = std::min(review.next, datagram.sent + wait);
+    } else if (reported_ < datagram.sent + wait && now < datagram.sent + wait + hold) {
+      review.next = std::min(review.next, datagram.sent + wait + hold);
     } else if (++review.lost; repairs && datagram.attempts < kMostAttempts) {
       datagram.state = State::kLost;
       lost_.push_back(counter);

@@ -44,6 +44,8 @@ class OutboundStream {
   };
   // With `closed_only`, a datagram that is still being filled does not count.
   bool has_work(bool closed_only);
+  // Since when its work has waited, if it has any.
+  Instant waits_since();
   // Lost datagrams first. Takes one, and more up to `most_bytes`. `seal` finishes each where it lies.
   Burst take_burst(double most_bytes, bool closed_only, Instant now,
                    absl::FunctionRef<void(std::uint64_t counter, const KeptDatagram&)> seal);
@@ -79,8 +81,9 @@ class OutboundStream {
     Instant next = kNever;        // When to call again,
     Instant unanswered = kNever;  // and since when something has had no answer at all.
   };
-  // A datagram is lost `wait` after it was sent, if something sent later has been answered.
-  Review review(Duration wait, Duration lifetime, bool repairs, Instant now);
+  // A datagram is lost `wait` after it was sent, if something sent later has been answered. Unless a
+  // report has come since then, the one that tells of its arrival may be held for `hold` more.
+  Review review(Duration wait, Duration hold, Duration lifetime, bool repairs, Instant now);
 
   void take_back_queued(Instant now);
   // Nothing that has left so far is sent again. The neighbour's answer decides what is taken back.
@@ -120,6 +123,7 @@ class OutboundStream {
   std::vector<std::uint64_t> missing_;  // Those that it had not, in order.
   std::deque<std::uint64_t> lost_;
   Instant answered_{};  // When the latest datagram or poll that is known to have arrived was sent.
+  Instant reported_{};
 
   // When a datagram of each size was last accepted, in steps of a 32nd of the full size.
   std::size_t size_step_;

@@ -3,7 +3,8 @@
 
 #include <atomic>
 
-#include "core/link/rate_finder.hpp"
+#include "core/link/link_constants.hpp"
+#include "core/link/link_terms.hpp"
 
 namespace plantain {
 
@@ -16,10 +17,16 @@ class Pacer {
     return rate == kUnpaced ? kUnpaced : rate * ((now + kLead - start(free_at_->load(), now)) / 1.0s);
   }
 
+  // What was spent at a much lower rate, or beyond the allowance, is owed only so far.
+  void limit_debt(double rate, Instant now) {
+    const Instant latest = now + kLongestDebt + time_to_send(kLargestDatagram, rate);
+    if (free_at_->load() > latest) free_at_->store(latest);
+  }
+
   void note_backlog(bool has_backlog) { was_backlogged_ = has_backlog; }
   void spend(std::size_t bytes, double rate, Instant now) {
     if (rate == kUnpaced) return;
-    const auto time = std::chrono::duration_cast<Duration>(1.0s * static_cast<double>(bytes) / rate);
+    const Duration time = time_to_send(static_cast<double>(bytes), rate);
     Instant free_at = free_at_->load();
     while (!free_at_->compare_exchange_weak(free_at, start(free_at, now) + time)) continue;
   }
@@ -31,6 +38,9 @@ class Pacer {
   static constexpr Duration kLead = 500us;
   // A backlog makes up for a worker that woke late, or a crowded host would lose a part of each link.
   static constexpr Duration kLongestCatchUp = 10ms;
+  // Beyond the time of one datagram.
+  static constexpr Duration kLongestDebt = 50ms;
+  static constexpr double kLargestDatagram = 65'535;
 
   Instant start(Instant free_at, Instant now) const {
     return std::max(free_at, was_backlogged_ ? now - kLongestCatchUp : now);

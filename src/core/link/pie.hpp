@@ -9,24 +9,28 @@ namespace plantain {
 
 enum class QueueVerdict : std::uint8_t { kQueue, kMark, kDrop };
 
+// No burst that is shorter than this is taken for an overload.
+inline constexpr Duration kLongestBurst = 150ms;
+
 class Pie {
  public:
-  // `rate` is the link's, or infinite while it is not known to be full.
+  // For a queue that drains at this rate.
+  static Duration target_for(double rate);
+
+  // `rate` is the queue's, or infinite while the link has room (see LinkBacklog).
   void update(std::size_t queued_bytes, double rate, Instant now);
-  bool is_active() const { return probability_ > 0 && burst_allowance_ <= 0ns; }
+  bool is_active() const { return probability_ > 0; }
   // While it is active.
   QueueVerdict judge(std::size_t queued_bytes, bool is_ecn_capable);
 
  private:
-  static constexpr Duration kLongestBurst = 150ms;
-
   Instant updated_{};
-  Instant last_long_{};  // When the queue was last at half its target or more.
-  Duration burst_allowance_ = kLongestBurst;
+  Instant last_long_{};    // When the queue was last at half its target or more.
   double last_delay_ = 0;  // In seconds.
   double target_bytes_ = 0;
   double probability_ = 0;
   double accumulated_ = 0;
+  bool has_marked_ = false;
 };
 
 }  // namespace plantain

@@ -61,7 +61,7 @@ Duration SilenceWatch::suspect_time() const {
 // While answers come, a link is not silent, however far behind they are.
 Instant SilenceWatch::after_silence(std::size_t unanswered, Duration silence) const {
   if (unanswered >= unanswered_.size()) return kNever;
-  return std::max(unanswered_[unanswered] + round_trip_, heard_) + silence;
+  return after_hold(std::max(unanswered_[unanswered] + round_trip_, heard_)) + silence;
 }
 
 }  // namespace plantain

@@ -1,6 +1,7 @@
 // Tells from one link's answers whether it delivers (rule L3). Its times follow the link's own recent delays.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/circular_buffer.hpp>
 
@@ -37,10 +38,16 @@ class SilenceWatch {
   // What left at `sent` has been answered, and was of no class that an underlay lets overtake.
   void note_passed(Instant sent) { answered_ = std::max(answered_, sent); }
 
+  // The neighbour may be holding its answer back until then, but for no longer than `longest`.
+  void expect_answers_from(Instant resume, Duration longest) {
+    answers_resume_ = resume;
+    longest_hold_ = longest;
+  }
+
   // The shortest of the last few.
   Duration round_trip() const { return round_trip_; }
   // When an answer to what left at `sent` is overdue.
-  Instant overdue_at(Instant sent) const { return sent + round_trip_ + quiet_time(); }
+  Instant overdue_at(Instant sent) const { return after_hold(sent + round_trip_) + quiet_time(); }
 
   // Each is kNever while too little is unanswered.
   Instant quiet_at() const { return after_silence(0, quiet_time()); }
@@ -59,6 +66,7 @@ class SilenceWatch {
   // One lost datagram must not cost a link out, however long its round trip.
   static constexpr std::size_t kWitnesses = 3;
 
+  Instant after_hold(Instant due) const { return std::clamp(answers_resume_, due, due + longest_hold_); }
   Duration quiet_time() const;
   Duration suspect_time() const;
   Instant after_silence(std::size_t unanswered, Duration silence) const;
@@ -70,6 +78,8 @@ class SilenceWatch {
   Instant earliest_suspect_{};
   Instant earliest_dead_{};
   Instant answered_{};
+  Instant answers_resume_{};
+  Duration longest_hold_{};
   Duration usual_silence_{};
   Duration longest_silence_{};  // Recently.
   std::array<Duration, 8> samples_{};

@@ -15,6 +15,7 @@
 
 namespace plantain {
 
+class LinkBacklog;
 class RateFinder;
 
 struct NumberedKey {
@@ -44,8 +45,14 @@ struct LinkSession {
     std::atomic<Instant> line_free_at;  // See Pacer,
     std::atomic<Instant> heard;         // and SilenceWatch.
     std::atomic<Instant> answered;
+    std::atomic<Instant> reports_free_at;  // These five are ReportBudget's.
+    std::atomic<Instant> polls_free_at;
+    std::atomic<std::uint64_t> bytes_shown;
+    std::atomic<Instant> answers_resume;
+    std::atomic<Duration> answer_spacing;
     std::mutex mutex;
-    std::shared_ptr<RateFinder> finder;  // See SharedRateFinder.
+    std::shared_ptr<RateFinder> finder;  // See SharedPart.
+    std::shared_ptr<LinkBacklog> backlog;
   };
   std::shared_ptr<Shared> shared = std::make_shared<Shared>();
 
