@@ -12,6 +12,8 @@ namespace {
 
 // A link with this part of its rate to spare has room.
 constexpr int kLeastRoomPart = 50;
+// Chance may take a draining backlog above what is spared, but not for this long.
+constexpr Duration kLongestExcess = 30ms;
 // A backlog that stays at its limit is not draining.
 constexpr Duration kMostSpared = kLongestQueue * 9 / 10;
 constexpr double kPartMemorySeconds = 0.05;
@@ -65,7 +67,7 @@ void LinkBacklog::judge(std::size_t bytes, bool is_empty, double rate, Instant n
   const bool is_burst = now < long_since_ + kLongestBurst;
   spared_ = is_burst ? std::clamp(delay, spared_, kMostSpared) : spared_ - passed / kLeastRoomPart;
   if (is_burst || delay < spared_) last_spared_ = now;
-  is_standing_ |= now >= last_spared_ + kLongestBurst;
+  is_standing_ |= now >= last_spared_ + kLongestExcess;
 }
 
 ClassTurns LinkBacklog::turns_for(unsigned worker) const {
