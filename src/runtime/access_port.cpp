@@ -14,10 +14,17 @@ const Endpoint& permitted_listen(const AccessSettings& settings) {
   return settings.listen;
 }
 
+GroupOptions dropping_stale(GroupOptions options, IoCounters& counters) {
+  options.stale = &counters[IoEvent::kStale];
+  return options;
+}
+
 }  // namespace
 
 AccessPort::AccessPort(const AccessSettings& settings, const GroupOptions& options, IoCounters& counters)
-    : settings_(settings), socket_(permitted_listen(settings), options), counters_(counters) {}
+    : settings_(settings),
+      socket_(permitted_listen(settings), dropping_stale(options, counters)),
+      counters_(counters) {}
 
 void AccessPort::deliver(ByteView packet) {
   if (bundle_bytes_ + packet.size() > kMaxUdpPayload) flush();

@@ -19,13 +19,14 @@ enum class IoEvent : std::uint8_t {
   kTunCoalescingRefused,  // Coalesced writes that had to be repeated a packet at a time.
   kUnderlayRefused,       // Links' own datagrams that were routed into the TUN device, or would leave by it.
   kBatchWaits,            // Pauses to let a batch fill.
+  kStale,                 // Messages that had waited too long in the data socket or access port to be of use.
   kCount
 };
 
 inline std::string_view to_string(IoEvent event) {
   return name_of(event, "socket_overflow", "access_overflow", "small_socket_buffer", "send_failed",
                  "segmentation_refused", "mtu_lowered", "delivery_failed", "tun_malformed",
-                 "tun_checksum_filled", "tun_coalescing_refused", "underlay_refused", "batch_waits");
+                 "tun_checksum_filled", "tun_coalescing_refused", "underlay_refused", "batch_waits", "stale");
 }
 
 using IoCounters = CounterSet<IoEvent>;

@@ -10,6 +10,8 @@ namespace {
 
 // The kernel grants twice what is asked for, and so holds traffic for nearly twice this long.
 constexpr Duration kBufferedTime = 100ms;
+// By then its sender has given a datagram up, and a customer has sent a packet again.
+constexpr Duration kLongestWait = 1500ms;
 constexpr int kLargestBuffer = 32 << 20;
 // From this size, a system call for each message costs less than filling memory that is not in the cache.
 constexpr std::size_t kLongMessage = 4 << 10;
@@ -49,11 +51,13 @@ void steer(const UdpSocket& socket, const GroupOptions& options, std::uint32_t s
 
 }  // namespace
 
-SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options) : asked_bytes_(options.buffer_bytes) {
+SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options)
+    : asked_bytes_(options.buffer_bytes), stale_(options.stale) {
   UdpOptions each{.buffer_bytes = options.buffer_bytes,
                   .coalesce = options.coalesce,
                   .read_tos = options.steering == Steering::kByLane,
-                  .share_port = options.worker > 0};
+                  .share_port = options.worker > 0,
+                  .stamp_arrivals = true};
   // The port's first socket shares with nobody, and so finds out if another program has it.
   sockets_.emplace_back(local, each);
   const std::size_t count = socket_count_for(receive_buffer_bytes());
@@ -62,13 +66,26 @@ SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options) : asked_by
   local = local_endpoint();
   sockets_.clear();
   each.share_port = true;
-  each.stamp_arrivals = count > 1;
   while (sockets_.size() < count) sockets_.emplace_back(local, each);
   if (count > 1) merger_.emplace(sockets_);
   steer(sockets_.front(), options, count);
 }
 
 Received SocketGroup::receive(ReceiveBatch& batch) {
+  Received received = read(batch);
+  if (received.messages.empty() || stale_ == nullptr) return received;
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  least_wait_ = std::clamp(now - received.messages.back().arrival, Duration{}, least_wait_);
+  const auto wait_of = [&](const ReceivedMessage& message) { return now - message.arrival - least_wait_; };
+  received.waited = wait_of(received.messages.back());
+  while (!received.messages.empty() && wait_of(received.messages.front()) > kLongestWait) {
+    received.messages = received.messages.subspan(1);
+    stale_->add();
+  }
+  return received;
+}
+
+Received SocketGroup::read(ReceiveBatch& batch) {
   if (merger_) return merger_->receive();
   const std::size_t most = reads_singly_ ? 1 : batch.capacity();
   const std::span<const ReceivedMessage> messages = sockets_.front().receive(batch, most);

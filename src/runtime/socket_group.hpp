@@ -3,6 +3,8 @@
 // while the worker is stalled, and they are read back in order. Any thread may call drops().
 #pragma once
 
+#include "common/base/counter.hpp"
+#include "common/base/time.hpp"
 #include "runtime/arrival_merger.hpp"
 
 namespace plantain {
@@ -16,6 +18,8 @@ struct GroupOptions {
   unsigned worker = 0;  // The groups of one port must be made in this order.
   unsigned workers = 1;
   Steering steering = Steering::kBySender;
+  Counter* stale =
+      nullptr;  // If given, messages that are too late to be of use are counted there, and dropped.
 };
 
 class SocketGroup {
@@ -38,10 +42,15 @@ class SocketGroup {
   int receive_buffer_bytes() const;  // Of all together.
 
  private:
+  Received read(ReceiveBatch& batch);
+
   std::vector<UdpSocket> sockets_;
   std::optional<ArrivalMerger> merger_;
   std::size_t sending_ = 0;
   int asked_bytes_;
+  Counter* stale_;
+  // Counts as no wait, in case this process sees another wall clock than the kernel.
+  Duration least_wait_ = Duration::max();
   bool reads_singly_ = false;
 };
 

@@ -38,6 +38,7 @@ struct ReceivedMessage {
 struct Received {
   std::span<const ReceivedMessage> messages;  // Valid until the next read.
   bool has_more = false;                      // Read again, without waiting for the descriptor.
+  std::chrono::nanoseconds waited{};          // By the last of them, if a SocketGroup read it.
 };
 
 // Naming the sender costs a few percent of receiving a datagram.

@@ -17,7 +17,8 @@ std::optional<SocketGroup> source_port_for(unsigned worker, const DataPlaneSetti
 UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoCounters& counters,
                          UnderlaySender::SizeListener on_smaller_size)
     : socket_(endpoint_of(settings.listen, Channel::kData),
-              {settings.socket_buffer_bytes, settings.udp_gro, worker, settings.workers, Steering::kByLane}),
+              {settings.socket_buffer_bytes, settings.udp_gro, worker, settings.workers, Steering::kByLane,
+               &counters[IoEvent::kStale]}),
       own_source_port_(source_port_for(worker, settings)),
       sender_(own_source_port_ ? *own_source_port_ : socket_, counters, std::move(on_smaller_size)) {
   if (socket_.receive_buffer_bytes() < kSocketBufferBytes) counters[IoEvent::kSmallSocketBuffer].add();

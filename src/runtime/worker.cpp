@@ -137,7 +137,8 @@ void Worker::serve(Sources& ready) {
 // The table is taken after the read, so it is at least as new as any session that the datagrams name.
 bool Worker::read_links() {
   const Received received = wiring_.underlay->receive(batch_);
-  catch_up_forwarder();
+  const Instant now = catch_up_forwarder();
+  if (backlog_.note_read(received.waited, received.has_more, now)) forwarder_.note_behind();
   for (const ReceivedMessage& message : received.messages) {
     round_bytes_ += message.bytes.size() + kMessageOverhead;
     round_had_data_ |= message.bytes.size() >= sizeof(DatagramHeader) &&
@@ -161,12 +162,16 @@ bool Worker::read_access(Access::Way way) {
 
 void Worker::look_for_overflow() {
   const std::uint64_t drops = wiring_.underlay->drops();
-  if (std::exchange(socket_drops_, drops) != drops) forwarder_.note_overflow();
+  if (std::exchange(socket_drops_, drops) == drops) return;
+  forwarder_.note_overflow();
+  backlog_.note_overflow();
 }
 
-void Worker::catch_up_forwarder() {
-  forwarder_.set_time(Instant::clock::now());
+Instant Worker::catch_up_forwarder() {
+  const Instant now = Instant::clock::now();
+  forwarder_.set_time(now);
   if (const auto table = tables_.take()) forwarder_.install(*table);
+  return now;
 }
 
 void Worker::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) {

@@ -6,6 +6,7 @@
 
 #include "core/forward/forwarder.hpp"
 #include "runtime/access.hpp"
+#include "runtime/backlog_watch.hpp"
 #include "runtime/batch_pacer.hpp"
 #include "runtime/data_plane.hpp"
 #include "runtime/mailbox.hpp"
@@ -46,7 +47,7 @@ class Worker final : ForwarderShell {
   bool read_links();
   bool read_access(Access::Way way);
   void look_for_overflow();
-  void catch_up_forwarder();
+  Instant catch_up_forwarder();
 
   void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) override;
   void judge(const LinkVerdict& verdict) override { mail_.verdicts.put(verdict); }
@@ -60,6 +61,7 @@ class Worker final : ForwarderShell {
   Access access_;
   Forwarder forwarder_;
   ReceiveBatch batch_;
+  BacklogWatch backlog_;
   std::uint64_t socket_drops_ = 0;
   std::size_t round_bytes_ = 0;  // Read since the last flush.
   bool round_had_data_ = false;  // Reports do not count, since an idle link has them too.

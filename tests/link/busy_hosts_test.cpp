@@ -66,7 +66,8 @@ TEST(BusyHosts, AWorkerThatIsAlwaysLateFindsACutAndKeepsToIt) {
 TEST(BusyHosts, NeitherEndBlamesTheLinkForAFullSocket) {
   TwoEnds pair;
   pair.offer(5, 1s);
-  pair.ends[0].fibre.drops = [count = 0]() mutable { return ++count % 400 != 0; };
+  // Nothing is read for 700 ms at a time. A longer silence is a failure, whatever overflows.
+  pair.ends[0].fibre.drops = [&, start = pair.now] { return (pair.now - start) % 720ms < 700ms; };
   for (int turn = 0; turn < 40; ++turn) {
     pair.ends[1].links.note_overflow();
     if (turn == 0) pair.ends[1].link().check();

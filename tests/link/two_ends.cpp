@@ -11,6 +11,10 @@ constexpr Duration kStep = 100us;
 
 SessionKey key_of(int sender, std::uint8_t id) { return {static_cast<std::uint8_t>(sender), id}; }
 
+bool is_links_own(ByteView record) {
+  return load<RecordHeader>(record.data()).kind == RecordKind::kLinkReport;
+}
+
 constexpr std::size_t kUdpOverhead = 28;
 constexpr Duration kPolicersBucket = 50ms;
 
@@ -74,6 +78,7 @@ std::optional<Instant> TwoEnds::pass(Fibre& fibre, ByteView datagram, std::uint8
   if (is_report(load<DatagramHeader>(datagram.data()).kind)) fibre.report_bytes += bytes;
   if (fibre.is_cut || datagram.size() > fibre.largest || random.chance(fibre.loss)) return std::nullopt;
   if (fibre.drops && fibre.drops()) return std::nullopt;
+  if (fibre.filters_out && fibre.filters_out(datagram, tos)) return std::nullopt;
   if (const double mbps = fibre.class_mbps[raw(class_of(tos))]; mbps > 0 && tos != kControlTos) {
     Instant& free_at = fibre.class_free_at[raw(class_of(tos))];
     if (free_at > now + kPolicersBucket) return std::nullopt;
@@ -159,6 +164,7 @@ void TwoEnds::receive(const Flight& flight) {
   if (flight.is_detoured) return worker.receive_report(flight.bytes, true);
   if (ends[1 - flight.to].fibre.is_cut) return;
   worker.receive(flight.bytes, flight.tos, [&](ByteView record, const Crossing& /*crossing*/) {
+    if (is_links_own(record)) return;
     Packet& packet = packet_in(record);
     ++packet.arrivals;
     packet.delay = now - packet.sent;
@@ -183,6 +189,7 @@ void TwoEnds::serve(int index) {
 
 void TwoEnds::take_returned(Links& worker) {
   for (const ReturnedRecord& returned : worker.take_returned()) {
+    if (is_links_own(returned.bytes)) continue;
     Packet& packet = returned.is_undelivered
                          ? packet_in(returned.bytes)
                          : packets.at(load<std::uint32_t>(&returned.bytes.at(sizeof(RecordHeader))));

@@ -25,6 +25,7 @@ struct Fibre {
   bool is_cut = false;
   Instant stalled_until{};
   std::function<bool()> drops;
+  std::function<bool(ByteView datagram, std::uint8_t tos)> filters_out;
   std::size_t bucket_bytes = 0;  // So many pass at once after a rest, as through a shaper.
   bool keeps_bursts = false;     // What was sent in one call arrives together, as with segmentation offload.
   std::array<Duration, kTrafficClasses> class_delay{};

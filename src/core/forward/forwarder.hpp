@@ -95,6 +95,7 @@ class Forwarder {
   void limit_segment_size(PortNumber port, std::size_t size);
   // The socket that the links share has dropped datagrams.
   void note_overflow();
+  void note_behind();
 
   const ForwardCounters& counters() const;
   // Null if the port never had a session.

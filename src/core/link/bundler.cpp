@@ -10,6 +10,8 @@ constexpr std::size_t kOverhead = kHeaderSize + sizeof(DataPrefix) + kTagSize;
 
 }  // namespace
 
+std::size_t Bundler::room_in_a_datagram() const { return size_ - kOverhead; }
+
 // Nearly every datagram ends inside a record, and nearly always between its header and its new hop.
 bool Bundler::add_spanning(const Record& record, Address hop, std::uint8_t ecn, Instant now) {
   const std::size_t here = room();
@@ -33,7 +35,6 @@ bool Bundler::add_spanning(const Record& record, Address hop, std::uint8_t ecn, 
 bool Bundler::add_by_parts(const Record& record, Address hop, std::uint8_t ecn, Instant now) {
   bool filled_block = false;
   if (!is_open()) {
-    size_ = is_small_ ? kSmallestDatagram : size_limit_;
     open({}, ecn, now);
   } else if (room() < sizeof(RecordHeader)) {  // A header is never split.
     cursor_ = std::fill_n(cursor_, room(), 0);

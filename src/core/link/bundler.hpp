@@ -12,12 +12,20 @@ inline constexpr std::size_t kSmallestDatagram = 512;  // Keeps StreamPlace::bac
 
 class Bundler {
  public:
-  Bundler(SendBuffer& buffer, std::size_t datagram_size) : buffer_(buffer), size_limit_(datagram_size) {}
+  Bundler(SendBuffer& buffer, std::size_t datagram_size)
+      : buffer_(buffer), size_(datagram_size), size_limit_(datagram_size) {}
 
-  // Of the datagrams that are begun after the next close().
-  void limit_size(std::size_t size) { size_limit_ = size; }
-  void keep_small(bool is_small) { is_small_ = is_small; }
+  // Both hold from the next datagram that is begun.
+  void limit_size(std::size_t size) {
+    size_limit_ = size;
+    keep_small(is_small_);
+  }
+  void keep_small(bool is_small) {
+    is_small_ = is_small;
+    size_ = is_small ? kSmallestDatagram : size_limit_;
+  }
   bool is_kept_small() const { return is_small_; }
+  std::size_t room_in_a_datagram() const;
 
   // Appends the record with `hop` added to its trail. The result must be within kMaxRecordSize.
   // Returns whether that filled a block, which is as much as one burst can carry.
@@ -71,7 +79,7 @@ class Bundler {
   std::uint8_t ecn_ = 0;
 
   SendBuffer& buffer_;
-  std::size_t size_ = 0;
+  std::size_t size_;
   std::size_t size_limit_;
   bool is_small_ = false;
   std::uint64_t bytes_closed_ = 0;

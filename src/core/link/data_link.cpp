@@ -13,8 +13,10 @@ constexpr Duration kLongestPollGap = 15ms;
 constexpr Duration kIdlePollGap = 100ms;
 // A link that has lost lately is polled this often, so that it is graded without traffic too.
 constexpr Duration kLossyPollGap = 20ms;
-// While datagrams are kept small, a full-size poll tries whether that is still needed.
-constexpr unsigned kReviewsPerFullSizePoll = 3;
+// How often a link that has lost large datagrams, or only data, is tried with the like.
+constexpr unsigned kReviewsPerTrial = 3;
+// On a link as long as this, polls go among the data, since a lost datagram is found only by a later arrival.
+constexpr Duration kLongRoundTrip = 50ms;
 constexpr unsigned kReviewsPerTrim = 10;
 
 // Both ends begin at the same lane, so that acknowledgements can ride on returning data, and a hub's
@@ -101,7 +103,7 @@ DataLink::Lane& DataLink::lane_of(unsigned number) {
 
 bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
   const QueueVerdict verdict =
-      queue.is_overfull
+      queue.is_overfull || is_shed(record)
           ? QueueVerdict::kDrop
           : queue.pie.judge(queue.stream.queued_bytes() + queue.bytes_elsewhere, (tos & kEcnBits) != 0);
   if (verdict == QueueVerdict::kMark) record.header.flags |= RecordHeader::kCongested;
@@ -152,7 +154,7 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     const ClassReport& part = (*report)[index];
     const auto traffic_class = static_cast<TrafficClass>(index);
-    if (part.is_overloaded && !is_detoured) note_neighbor_overloaded();
+    if (part.is_overloaded && !is_detoured) note_neighbor_overloaded(part.is_behind);
     if (part.limits) lane.of(traffic_class).apply(*part.limits);
     if (part.limits && is_detoured) {
       LinkReport answer;
@@ -174,21 +176,21 @@ void DataLink::allow_for_held_answers() {
   monitor_.silence.expect_answers_from(budget_.answers_resume(), budget_.longest_wait_for_answer());
 }
 
-void DataLink::note_neighbor_overloaded() {
-  const Instant now = context_.now;
-  if (now > std::exchange(neighbor_overloaded_, now) + kOverloadLasts) overload_began_ = now;
-  excuse_overload(now + kOverloadLasts);
+void DataLink::note_neighbor_overloaded(bool is_behind) {
+  overload_.note_overloaded(is_behind, context_.now);
+  monitor_.excuse_overload(context_.now + kOverloadLasts, verdict_.liveness);
 }
 
-// One overflow, as after a stall, is repaired. If they go on, repairs and long queues only add to the excess.
-bool DataLink::is_neighbor_swamped() const {
-  return neighbor_overloaded_ > overload_began_ + kOverloadLasts * 5 / 4 &&
-         context_.now < neighbor_overloaded_ + kOverloadLasts / 2;
-}
-
-void DataLink::excuse_overload(Instant until) {
-  monitor_.silence.postpone(until, verdict_.liveness);
-  monitor_.loss.forgive();
+void DataLink::shed_overload() {
+  Instant oldest = context_.now;
+  std::size_t bytes = 0;
+  if (overload_.may_shed(context_.now)) {
+    queues_.for_each([&](ClassQueue& queue) {
+      oldest = std::min(oldest, queue.stream.oldest_unresolved());
+      bytes += queue.stream.datagrams_kept() * queues_.datagram_size();
+    });
+  }
+  sheds_ = overload_.sheds(oldest, bytes, context_.now);
 }
 
 // What came by another way says nothing of this link.
@@ -203,9 +205,8 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   const bool is_default = queue.traffic_class == TrafficClass::kDefault;
   if (is_default && progress.answered) monitor_.silence.note_passed(*progress.answered);
   if (const auto outcome = report.answer ? queue.stream.note_answer(*report.answer, ack) : std::nullopt) {
-    monitor_.note_poll(*outcome, now);
+    monitor_.note_poll(queue.traffic_class, *outcome, now);
     if (is_default) monitor_.silence.note_passed(outcome->sent);
-    if (outcome->sent == full_size_poll_at_) queue.stream.bundler().keep_small(false);
   }
   owes_limits_ |= !ack.gaps.empty() && queue.stream.limits().has_value();
 }
@@ -217,7 +218,7 @@ Instant DataLink::advance() {
   due_ = finished_at_;
   const auto next = [this](Instant at) { due_ = std::min(due_, at); };
 
-  if (now < context_.overloaded_until) excuse_overload(context_.overloaded_until);
+  if (now < context_.overloaded_until) monitor_.excuse_overload(context_.overloaded_until, verdict_.liveness);
   allow_for_held_answers();
   if (context_.settings.workers > 1) monitor_.silence.compare_notes(*session_->shared);
   queues_.for_each([&](ClassQueue& queue) { next(repair(queue, unanswered[raw(queue.traffic_class)])); });
@@ -238,7 +239,7 @@ Instant DataLink::advance() {
   was_quiet_ = is_quiet;
   LinkVerdict verdict = verdict_;
   verdict.liveness = monitor_.liveness(now);
-  verdict.loss_grade = monitor_.loss.grade();
+  verdict.loss_grade = monitor_.loss_grade();
   if (std::exchange(verdict_, verdict) != verdict) context_.shell.judge(verdict);
   next(std::min({monitor_.next_change(now), next_review_}));
   return due_;
@@ -246,9 +247,11 @@ Instant DataLink::advance() {
 
 Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
   const Duration lifetime = is_finished() ? 0ns : kLifetime + 2 * monitor_.silence.round_trip();
-  const OutboundStream::Review review = queue.stream.review(
-      monitor_.loss_wait(), budget_.between_own_answers(), lifetime, !is_neighbor_swamped(), context_.now);
+  const OutboundStream::Review review =
+      queue.stream.review(monitor_.loss_wait(), budget_.between_own_answers(), lifetime,
+                          !overload_.is_swamped(context_.now), context_.now);
   monitor_.note_losses(review.lost, context_.now);
+  if (review.has_lost_again) monitor_.loss.note_lost_again();
   unanswered = review.unanswered;
   // Rule L2. Some underlays drop what is too large without a word. Its records are cut again, smaller.
   if (review.is_too_large) {
@@ -256,6 +259,7 @@ Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
     queue.stream.bundler().keep_small(true);
     queue.stream.fence();
     queue.stream.take_back_queued(context_.now);
+    monitor_.rate->note_pause(context_.now);  // Those losses said nothing of the rate.
   }
   return review.next;
 }
@@ -302,12 +306,13 @@ Instant DataLink::transmit(bool closed_only) {
     const OutboundStream::Burst burst = queue.stream.take_burst(most_bytes, only_closed, now, seal);
     figures_.events[LinkEvent::kDatagramsSent].add(burst.count);
     figures_.events[LinkEvent::kRepairs].add(burst.is_repair ? burst.count : 0);
-    monitor_.silence.note_sent(now);
+    monitor_.note_sent(queue.traffic_class, now);
     wire_bytes +=
         emit(burst.datagrams, burst.count, burst.segment_size, outer_tos(queue.traffic_class) | burst.ecn);
   };
   const Instant next = monitor_.is_quiet(now) ? kNever : queues_.drain(closed_only, send);
-  queues_.guard(now >= monitor_.silence.suspect_at(), is_neighbor_swamped());
+  queues_.guard(now >= monitor_.silence.suspect_at(), overload_.is_swamped(context_.now));
+  shed_overload();
   return next;
 }
 
@@ -342,12 +347,54 @@ Instant DataLink::poll_if_idle() {
   return now + gap;
 }
 
+// A verdict ends on the evidence of the traffic that suffered, and plain polls are not that.
+void DataLink::try_again(ClassQueue& queue) {
+  OutboundStream& stream = queue.stream;
+  const bool is_due = reviews_ % kReviewsPerTrial == 0;
+  const bool may_poll = budget_.has_room_for_poll(context_.now);
+  if (may_poll && is_due && stream.bundler().is_kept_small()) {
+    poll(queue, true);
+    poll(queue);  // Its answer tells of the first.
+  } else if (may_poll && stream.has_unresolved() && monitor_.silence.round_trip() > kLongRoundTrip &&
+             context_.now >= stream.last_poll() + kReviewInterval / 2) {
+    poll(queue);
+  }
+  if (monitor_.loss.grade() == 0) {
+    if (monitor_.loss.loss() == 0) stream.specimen() = Bytes();
+  } else if (!stream.specimen().empty() && stream.datagrams_kept() == 0) {
+    send_specimen(queue);
+  }
+}
+
+// It is data like any other: one record that holds an empty report, padded with the bytes that were lost.
+void DataLink::send_specimen(ClassQueue& queue) {
+  std::atomic<Instant>& next = session_->shared->next_specimen;
+  if (context_.now < next.load()) return;
+  next = context_.now + kReviewInterval * kReviewsPerTrial - kReviewInterval / 2;
+  constexpr std::size_t kAround = sizeof(RecordHeader) + kTrailHopSize;
+  Bytes lost = queue.stream.specimen();
+  const std::size_t most = std::min(kMaxRecordSize, queue.stream.bundler().room_in_a_datagram());
+  lost.resize(std::clamp(lost.size(), kAround + kHeaderSize + 1 + kTagSize, most));
+  const MutableByteView report = MutableByteView(lost).subspan(sizeof(RecordHeader), lost.size() - kAround);
+  report[kHeaderSize] = 0;  // Ends the items.
+  Lane& lane = *lanes_[0];
+  keys_.seal(report_kind(lane.number), ++lane.reports_sent, report);
+  Record record{{.size = static_cast<std::uint16_t>(sizeof(RecordHeader) + report.size()),
+                 .kind = RecordKind::kLinkReport,
+                 .egress = session_->neighbor},
+                {},
+                report};
+  record.address_to({session_->neighbor});
+  queue.stream.buffer().expect_only_one();
+  send(queue, record, {context_.self, session_->port}, 0);
+}
+
 // It travels as its class does, so that it neither overtakes the data nor finds a way that the data lacks.
 void DataLink::poll(ClassQueue& queue, bool full_size) {
   LinkReport report;
-  report[raw(queue.traffic_class)] = {.poll = queue.stream.poll(context_.now),
+  report[raw(queue.traffic_class)] = {.poll = queue.stream.poll(context_.now, full_size),
                                       .limits = queue.stream.limits()};
-  monitor_.silence.note_sent(context_.now);
+  monitor_.note_sent(queue.traffic_class, context_.now);
   Lane& lane = *lanes_[0];
   // The link may not carry a full-size poll, so no answer depends on one.
   const bool answers = !full_size && lane.report_due() != kNever && budget_.has_room_for_report(context_.now);
@@ -391,6 +438,7 @@ void DataLink::add_answers(Lane& lane, LinkReport& report, Instant now) {
 // Returns its bytes on the wire.
 std::size_t DataLink::send_report(Lane& lane, LinkReport& report, std::uint8_t tos, bool full_size) {
   report[0].is_overloaded = context_.now < context_.overloaded_until;
+  report[0].is_behind = context_.now < context_.behind_until;
   const ByteView datagram = seal_report(lane, report, full_size);
   figures_.events[LinkEvent::kReportsSent].add();
   const std::size_t wire_bytes = emit(datagram, 1, datagram.size(), tos);
@@ -436,6 +484,7 @@ void DataLink::review() {
   monitor_.loss.review();
   const double learnt_rate = monitor_.rate->rate();
   budget_.review(monitor_.rate->pace(), learnt_rate > 0, now);
+  if (verdict_.liveness == Liveness::kAlive) overload_.note_round_trip(monitor_.silence.round_trip(), now);
   for (const auto& lane : lanes_) {
     for (const auto& stream : lane->streams) {
       if (!stream) continue;
@@ -448,11 +497,7 @@ void DataLink::review() {
   std::size_t queued = 0;
   queues_.for_each([&](ClassQueue& queue) {
     if (reviews_ % kReviewsPerTrim == 0) queue.stream.trim();
-    if (reviews_ % kReviewsPerFullSizePoll == 0 && queue.stream.bundler().is_kept_small() &&
-        !monitor_.is_quiet(now) && budget_.has_room_for_poll(now)) {
-      full_size_poll_at_ = now;
-      poll(queue, true);
-    }
+    if (!monitor_.is_quiet(now)) try_again(queue);
     delay = std::max(delay, queue.stream.queue_delay(now));
     queued += queue.stream.queued_bytes();
   });
@@ -461,7 +506,7 @@ void DataLink::review() {
   CounterSet<LinkGauge>& gauges = figures_.gauges;
   gauges[LinkGauge::kRoundTripMicroseconds].set(monitor_.silence.round_trip() / 1us);
   gauges[LinkGauge::kQueueMicroseconds].set(delay / 1us);
-  gauges[LinkGauge::kLossPerMillion].set(std::llround(monitor_.loss.loss() * 1e6));
+  gauges[LinkGauge::kLossPerMillion].set(std::llround(monitor_.loss_share() * 1e6));
   gauges[LinkGauge::kQueuedBytes].set(queued);
   gauges[LinkGauge::kSentBytesPerSecond].set(
       std::llround((bytes - std::exchange(bytes_at_review_, bytes)) / seconds));

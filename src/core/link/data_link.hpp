@@ -7,6 +7,7 @@
 #include "core/link/link_keys.hpp"
 #include "core/link/link_monitor.hpp"
 #include "core/link/link_queues.hpp"
+#include "core/link/overload_watch.hpp"
 #include "core/wire/replay_window.hpp"
 
 namespace plantain {
@@ -31,7 +32,7 @@ class DataLink {
   // Null if the queue has no room for the record. It may mark the record instead.
   ClassQueue* queue_for(Record& record, std::uint8_t tos) {
     ClassQueue& queue = queues_.of(class_of(tos));
-    return queue.is_guarded && !may_join(queue, record, tos) ? nullptr : &queue;
+    return (queue.is_guarded || is_shed(record)) && !may_join(queue, record, tos) ? nullptr : &queue;
   }
   void send(ClassQueue& queue, const Record& record, Address hop, std::uint8_t tos) {
     due_ = {};
@@ -73,9 +74,11 @@ class DataLink {
   bool is_retired() const { return finished_at_ != kNever; }
   [[gnu::noinline]] bool may_join(ClassQueue& queue, Record& record, std::uint8_t tos);
   void allow_for_held_answers();
-  void note_neighbor_overloaded();
-  bool is_neighbor_swamped() const;
-  void excuse_overload(Instant until);
+  void note_neighbor_overloaded(bool is_behind);
+  void shed_overload();
+  bool is_shed(const Record& record) const {
+    return sheds_ && record.header.hops == 0 && record.header.kind == RecordKind::kIpPacket;
+  }
   void take_answers(ClassQueue& queue, const ClassReport& report, bool is_detoured);
 
   [[gnu::noinline]] Instant transmit(bool closed_only);
@@ -83,6 +86,8 @@ class DataLink {
   Instant hand_over();
   Instant poll_if_overdue(ClassQueue& queue, Instant unanswered);
   Instant poll_if_idle();
+  void try_again(ClassQueue& queue);
+  void send_specimen(ClassQueue& queue);
   void poll(ClassQueue& queue, bool full_size = false);
   Instant send_due_reports(Lane& lane);
   static void add_answers(Lane& lane, LinkReport& report, Instant now);
@@ -98,6 +103,7 @@ class DataLink {
   std::shared_ptr<const LinkSession> session_;
   LinkKeys keys_;
   LinkMonitor monitor_;
+  OverloadWatch overload_;
   LinkQueues queues_;
   ReportBudget budget_;
   std::vector<std::unique_ptr<Lane>> lanes_;  // This worker's own comes first.
@@ -106,9 +112,6 @@ class DataLink {
   Instant next_review_{};
   Instant last_idle_poll_{};
   Instant next_fence_{};
-  Instant overload_began_{};
-  Instant neighbor_overloaded_{};  // When it last said so.
-  Instant full_size_poll_at_{};
   Instant finished_at_ = kNever;
   unsigned reviews_ = 0;
   std::uint64_t bytes_at_review_ = 0;
@@ -120,6 +123,7 @@ class DataLink {
   bool is_avoided_ = false;
   bool has_new_routes_ = false;
   bool owes_limits_ = false;
+  bool sheds_ = false;
 };
 
 }  // namespace plantain

@@ -25,7 +25,7 @@ class InboundStream {
     const bool is_urgent = !is_next || ++unacknowledged_ >= kMostUnacknowledged;
     report_due_ = std::min(report_due_, is_urgent ? now : now + kAcknowledgementDelay);
     const std::optional<Duration> delay = arrivals_.accept(counter, now);
-    duplicates_ += !delay;
+    if (!delay) duplicates_ = {duplicates_.count + 1, counter};
     return delay;
   }
 
@@ -94,7 +94,7 @@ class InboundStream {
   Reassembler pieces_;
   Instant report_due_ = kNever;
   unsigned unacknowledged_ = 0;
-  std::uint32_t duplicates_ = 0;
+  Duplicates duplicates_;
   PollAnswer answer_;
   bool is_polled_ = false;
 };

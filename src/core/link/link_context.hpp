@@ -55,6 +55,7 @@ struct LinkContext {
   RouterId self{};
   Instant now{};
   Instant overloaded_until{};
+  Instant behind_until{};
 
   // Waiting for the forwarder, which empties both.
   std::vector<ReturnedRecord> returned;

@@ -12,12 +12,18 @@ constexpr std::size_t kMostArrivingTogether = 2 * kUsualDatagram;
 
 }  // namespace
 
+void LinkMonitor::note_sent(TrafficClass traffic_class, Instant now) {
+  silence.note_sent(now);
+  classes_.note_sent(traffic_class, now);
+}
+
 void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream::Progress& progress,
                                 Duration held, Instant now) {
   // No rate makes a link deliver nothing for so long, and then several datagrams at once.
   if (progress.delivery.bytes > kMostArrivingTogether && now >= silence.paused_at()) rate->note_pause(now);
-  if (progress.answered) note_answer(*progress.answered, progress.delivery.missing <= progress.arrived, now);
-  loss.add(progress.arrived, 0);
+  if (progress.answered)
+    note_answer(traffic_class, *progress.answered, progress.delivery.missing <= progress.arrived, now);
+  loss.add_data(progress.arrived);
   rate->note_delivery(progress.delivery);
   if (!progress.transit) return;
   silence.note_round_trip(now - progress.transit->sent - held);
@@ -25,10 +31,11 @@ void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream
   if (const Instant found = rate->found_full(); std::exchange(found_full_, found) != found) loss.forgive();
 }
 
-void LinkMonitor::note_poll(const OutboundStream::PollOutcome& outcome, Instant now) {
+void LinkMonitor::note_poll(TrafficClass traffic_class, const OutboundStream::PollOutcome& outcome,
+                            Instant now) {
   const bool was_proven = is_proven_;
   silence.note_round_trip(now - outcome.sent);
-  note_answer(outcome.sent, outcome.lost <= outcome.arrived, now);
+  note_answer(traffic_class, outcome.sent, outcome.lost <= outcome.arrived, now);
   loss.add(outcome.arrived, 0);
   loss.find(outcome.late);
   rate->note_delivery(outcome.delivery);
@@ -36,10 +43,12 @@ void LinkMonitor::note_poll(const OutboundStream::PollOutcome& outcome, Instant 
 }
 
 // What a stall or an outage swallowed says nothing of the link's quality or rate.
-void LinkMonitor::note_answer(Instant sent, bool was_mostly_delivered, Instant now) {
+void LinkMonitor::note_answer(TrafficClass traffic_class, Instant sent, bool was_mostly_delivered,
+                              Instant now) {
   if (now >= silence.stalled_at()) excused_until_ = now + 2 * loss_wait();
   if (now >= silence.interrupted_at()) rate->note_pause(now);
   silence.note_answer(sent, was_mostly_delivered, now);
+  classes_.note_answer(traffic_class, sent, now < overloaded_until_);
   is_proven_ = true;
   last_answer_ = now;
 }
@@ -47,6 +56,12 @@ void LinkMonitor::note_answer(Instant sent, bool was_mostly_delivered, Instant n
 void LinkMonitor::note_losses(std::size_t datagrams, Instant now) {
   if (rate->suspects_congestion(now)) excused_until_ = now + 2 * loss_wait();
   now < excused_until_ ? loss.add_excused(datagrams) : loss.add(0, datagrams);
+}
+
+void LinkMonitor::excuse_overload(Instant until, Liveness present) {
+  overloaded_until_ = std::max(overloaded_until_, until);
+  silence.postpone(until, present);
+  loss.forgive();
 }
 
 Liveness LinkMonitor::liveness(Instant now) const {

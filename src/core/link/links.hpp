@@ -18,6 +18,11 @@ class Links {
   Instant now() const { return context_.now; }
   // This worker's socket has dropped datagrams, which says nothing of any link.
   void note_overflow() { context_.overloaded_until = context_.now + kOverloadLasts; }
+  // It is falling ever further behind what comes, so its neighbours must admit less.
+  void note_behind() {
+    note_overflow();
+    context_.behind_until = context_.now + kReviewInterval;
+  }
 
   void install(RouterId self, const PortTable& ports);
   const NextRouters& next_routers() const { return next_routers_; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace plantain {
 namespace {
@@ -11,6 +12,11 @@ constexpr double kLossyShare = 0.01;
 // One burst is no pattern, even if it falls across two periods.
 constexpr std::size_t kLossyPeriods = 3;
 constexpr int kMostExcusedPeriods = 9;
+// A link that loses again so soon after its return loses only under traffic, as behind a policer. It stays
+// out for longer each time; the first hold still lets flows spread within five seconds of a mend.
+constexpr std::uint64_t kRelapseWithin = 2s / kReviewInterval;
+constexpr std::array<std::uint64_t, 4> kHolds{0, 1s / kReviewInterval, 8s / kReviewInterval,
+                                              30s / kReviewInterval};
 
 }  // namespace
 
@@ -41,11 +47,13 @@ void LossMeter::review() {
     const std::uint64_t lost = period.lost + (excuses_hold ? 0 : period.excused);
     total.arrived += period.arrived;
     total.lost += lost;
+    total.data += period.data;
     lossy_periods += lost > 0;
     worst = std::max(worst, lost);
   }
   present_ = (present_ + 1) % kPeriods;
   periods_[present_] = {};
+  ++reviews_;
 
   loss_ =
       total.lost == 0 ? 0 : static_cast<double>(total.lost) / static_cast<double>(total.lost + total.arrived);
@@ -55,9 +63,29 @@ void LossMeter::review() {
       lossy_periods >= kLossyPeriods &&
       static_cast<double>(total.lost - worst) > static_cast<double>(total.arrived) * kLossyShare / 2;
   // Each change is flooded, so a grade falls only by two, or when the loss has all but ended.
-  if (measured > grade_ && is_pattern) grade_ = measured;
+  if (measured > grade_ && is_pattern && std::exchange(grade_, measured) == 0) begin_grade(total.data);
   if (measured > 0 && measured + 2 <= grade_) grade_ = measured;
-  if (loss_ < kLossyShare / 4) grade_ = 0;
+  if (grade_ > 0 && may_end_grade(total.data)) {
+    grade_ = 0;
+    ended_ = reviews_;
+  }
+}
+
+void LossMeter::begin_grade(std::uint64_t data) {
+  const bool is_relapse = reviews_ - ended_ <= kRelapseWithin;
+  relapses_ = is_relapse ? std::min<unsigned>(relapses_ + 1, kHolds.size() - 1) : 0;
+  data_at_grading_ = data;
+  clean_since_ = reviews_;
+}
+
+// A link that is the only way goes on carrying its traffic, and proves itself by that.
+bool LossMeter::may_end_grade(std::uint64_t data) {
+  const bool carries_its_traffic = data > std::max(data_at_grading_ / 2, std::uint64_t{2 * kPeriods});
+  if (loss_ >= kLossyShare / 4 || (reviews_ < lost_again_ + kPeriods && !carries_its_traffic)) {
+    clean_since_ = reviews_;
+    return false;
+  }
+  return carries_its_traffic || reviews_ > clean_since_ + kHolds[relapses_];
 }
 
 }  // namespace plantain

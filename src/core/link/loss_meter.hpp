@@ -17,6 +17,12 @@ class LossMeter {
     periods_[present_].arrived += arrived;
     periods_[present_].lost += lost;
   }
+  void add_data(std::uint64_t arrived) {
+    add(arrived, 0);
+    periods_[present_].data += arrived;
+  }
+  // A datagram was lost once more, which nothing excuses. A grade does not end soon after.
+  void note_lost_again() { lost_again_ = reviews_; }
   // A stall or a full link may explain these, unless such losses go on and on.
   void add_excused(std::uint64_t lost) { periods_[present_].excused += lost; }
   // So many that were counted as lost have come after all.
@@ -37,12 +43,24 @@ class LossMeter {
     std::uint64_t arrived = 0;
     std::uint64_t lost = 0;
     std::uint64_t excused = 0;
+    std::uint64_t data = 0;  // Of those that arrived.
   };
+
+  void begin_grade(std::uint64_t data);
+  bool may_end_grade(std::uint64_t data);
 
   std::array<Period, kPeriods> periods_{};
   std::size_t present_ = 0;
   unsigned grade_ = 0;
   double loss_ = 0;
+
+  // Times are counted in reviews.
+  std::uint64_t reviews_ = kPeriods;
+  std::uint64_t lost_again_ = 0;
+  std::uint64_t clean_since_ = 0;
+  std::uint64_t ended_ = 0;
+  unsigned relapses_ = 0;
+  std::uint64_t data_at_grading_ = 0;
 };
 
 }  // namespace plantain

@@ -9,7 +9,6 @@ namespace {
 constexpr std::size_t kMostDatagramsInBurst = 64;  // The kernel's limit for UDP_SEGMENT.
 // Enough for 99.99% on a link that loses half, and the most that repair can multiply the load by.
 constexpr int kMostAttempts = 16;
-constexpr int kAttemptsToBlameSize = 4;
 
 StreamPlace place_of(const KeptDatagram& datagram) {
   return load<StreamPlace>(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place));
@@ -82,6 +81,7 @@ OutboundStream::Burst OutboundStream::take_burst(
     ++datagram.attempts;
     if (burst.is_repair) {
       lost_.pop_front();
+      repairs_.note_repair(counter);
     } else {
       ++next_queued_;
       bytes_dequeued_ += datagram.size;
@@ -127,7 +127,7 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
     datagram.state = State::kAccepted;
     progress.delivery.bytes += datagram.size;
     ++progress.arrived;
-    accepted_by_size_[datagram.size / size_step_] = now;
+    sizes_.note_accepted(datagram.size);
     progress.answered = std::max(progress.answered.value_or(Instant{}), datagram.sent);
     return true;
   };
@@ -151,10 +151,13 @@ void OutboundStream::miss(std::uint64_t counter, RateFinder::Delivery& delivery)
   delivery.last_missing = buffer_[counter].sent;
 }
 
-Poll OutboundStream::poll(Instant now) {
-  last_poll_ = now;
+// The neighbour answers the poll with the highest stamp, so no two may share one.
+Poll OutboundStream::poll(Instant now, bool is_full_size) {
+  last_poll_ = std::max(now, last_poll_ + 1ns);
   unanswered_poll_ = std::min(unanswered_poll_, now);
-  return {++polls_sent_, static_cast<std::uint64_t>(now.time_since_epoch().count())};
+  ++polls_sent_;
+  if (is_full_size) full_size_polls_.push_back(polls_sent_);
+  return {polls_sent_, static_cast<std::uint64_t>(last_poll_.time_since_epoch().count())};
 }
 
 std::optional<OutboundStream::PollOutcome> OutboundStream::note_answer(const PollAnswer& answer,
@@ -164,19 +167,18 @@ std::optional<OutboundStream::PollOutcome> OutboundStream::note_answer(const Pol
   const std::uint32_t polls = answer.poll.number - last_answer_.poll.number;
   const std::uint32_t heard = answer.polls_heard - last_answer_.polls_heard;
   const std::uint32_t arrived = std::min(heard, polls);
+  // A full-size poll is expected to be lost, and so is no loss.
+  const std::uint32_t full_size = std::erase_if(
+      full_size_polls_, [&](std::uint32_t number) { return number - last_answer_.poll.number <= polls; });
+  if (full_size > polls - arrived) bundler_.keep_small(false);
   last_answer_ = answer;
   unanswered_poll_ = sent < last_poll_ ? last_poll_ : kNever;
   answered_ = std::max(answered_, sent);
-  PollOutcome outcome{sent, arrived, polls - arrived, heard - arrived};
+  PollOutcome outcome{sent, arrived, polls - std::min(polls, arrived + full_size), heard - arrived};
   while (ack.undescribed == 0 && examined_ + 1 < next_queued_ && buffer_[examined_ + 1].sent <= sent) {
     if (is_unresolved(++examined_)) miss(examined_, outcome.delivery);
   }
   return outcome;
-}
-
-std::uint32_t OutboundStream::note_duplicates(std::uint32_t in_all) {
-  if (in_all == 0 || static_cast<std::int32_t>(in_all - duplicates_) <= 0) return 0;
-  return in_all - std::exchange(duplicates_, in_all);
 }
 
 OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Duration lifetime, bool repairs,
@@ -193,10 +195,9 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Dura
       review.unanswered = std::min(review.unanswered, datagram.sent);
     } else if (reported_ < datagram.sent + wait && now < datagram.sent + wait + hold) {
       review.next = std::min(review.next, datagram.sent + wait + hold);
-    } else if (++review.lost; repairs && datagram.attempts < kMostAttempts) {
+    } else if (note_lost(datagram, review); repairs && datagram.attempts < kMostAttempts) {
       datagram.state = State::kLost;
       lost_.push_back(counter);
-      review.is_too_large |= is_too_large(datagram);
     } else {
       withdraw(counter, false, now);
     }
@@ -207,9 +208,16 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Dura
   return review;
 }
 
-bool OutboundStream::is_too_large(const KeptDatagram& datagram) const {
-  return datagram.attempts >= kAttemptsToBlameSize && datagram.size > kSmallestDatagram &&
-         std::ranges::max(std::span(accepted_by_size_).subspan(datagram.size / size_step_)) < datagram.begun;
+void OutboundStream::note_lost(const KeptDatagram& datagram, Review& review) {
+  ++review.lost;
+  if (datagram.size > kSmallestDatagram)
+    review.is_too_large |= sizes_.note_lost(datagram.size, datagram.sent, answered_);
+  if (datagram.attempts < 2) return;
+  review.has_lost_again = true;
+  if (!specimen_.empty() && datagram.attempts <= specimen_attempts_) return;
+  specimen_attempts_ = datagram.attempts;
+  const ByteView stream = stream_of(datagram);
+  specimen_.assign(stream.begin(), stream.end());
 }
 
 void OutboundStream::take_back_queued(Instant now) {

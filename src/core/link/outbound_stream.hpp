@@ -10,6 +10,8 @@
 
 #include "core/link/bundler.hpp"
 #include "core/link/rate_finder.hpp"
+#include "core/link/repair_log.hpp"
+#include "core/link/size_watch.hpp"
 #include "core/wire/link_report.hpp"
 
 namespace plantain {
@@ -28,10 +30,7 @@ struct ReturnedRecord {
 class OutboundStream {
  public:
   OutboundStream(std::size_t datagram_size, std::size_t block_bytes, std::vector<ReturnedRecord>& returned)
-      : buffer_(block_bytes),
-        bundler_(buffer_, datagram_size),
-        returned_(returned),
-        size_step_(datagram_size / 32 + 1) {}
+      : buffer_(block_bytes), bundler_(buffer_, datagram_size), returned_(returned) {}
 
   Bundler& bundler() { return bundler_; }
 
@@ -61,7 +60,8 @@ class OutboundStream {
   std::uint64_t widen(std::uint32_t low_bits) const;
   bool is_news(std::uint64_t settled) const { return settled >= unresolved_; }
 
-  Poll poll(Instant now);
+  // The answer to a full-size one, or to a later one, says whether datagrams must still be kept small.
+  Poll poll(Instant now, bool is_full_size);
   struct PollOutcome {
     Instant sent;
     std::uint32_t arrived;
@@ -72,18 +72,26 @@ class OutboundStream {
   // After the acknowledgement that came with it. Null unless it is the newest.
   std::optional<PollOutcome> note_answer(const PollAnswer& answer, const Acknowledgement& ack);
   // Returns how many more datagrams were only late when they were sent again.
-  std::uint32_t note_duplicates(std::uint32_t in_all);
+  std::size_t note_duplicates(const Duplicates& duplicates) { return repairs_.note_duplicates(duplicates); }
   Instant last_poll() const { return last_poll_; }
 
   struct Review {
     std::size_t lost = 0;
-    bool is_too_large = false;    // A datagram keeps being lost, and none of its size gets through.
+    bool is_too_large = false;    // Datagrams keep being lost, and none of their size gets through.
+    bool has_lost_again = false;  // A repair was lost too.
     Instant next = kNever;        // When to call again,
     Instant unanswered = kNever;  // and since when something has had no answer at all.
   };
   // A datagram is lost `wait` after it was sent, if something sent later has been answered. Unless a
   // report has come since then, the one that tells of its arrival may be held for `hold` more.
   Review review(Duration wait, Duration hold, Duration lifetime, bool repairs, Instant now);
+
+  // The stream bytes of the datagram that was lost most often, if any was lost twice.
+  Bytes& specimen() { return specimen_; }
+  Instant oldest_unresolved() const {
+    return unresolved_ < buffer_.end() ? buffer_[unresolved_].begun : kNever;
+  }
+  bool has_unresolved() const { return unresolved_ < next_queued_; }
 
   void take_back_queued(Instant now);
   // Nothing that has left so far is sent again. The neighbour's answer decides what is taken back.
@@ -105,7 +113,7 @@ class OutboundStream {
   bool is_unresolved(std::uint64_t counter) const {
     return counter >= unresolved_ && !buffer_[counter].is_resolved();
   }
-  bool is_too_large(const KeptDatagram& datagram) const;
+  void note_lost(const KeptDatagram& datagram, Review& review);
   void miss(std::uint64_t counter, RateFinder::Delivery& delivery);
   void withdraw(std::uint64_t counter, bool is_undelivered, Instant now);
   void hand_back(ByteView record, Duration kept, bool is_undelivered);
@@ -125,15 +133,16 @@ class OutboundStream {
   Instant answered_{};  // When the latest datagram or poll that is known to have arrived was sent.
   Instant reported_{};
 
-  // When a datagram of each size was last accepted, in steps of a 32nd of the full size.
-  std::size_t size_step_;
-  std::array<Instant, 32> accepted_by_size_{};
+  SizeWatch sizes_;
+  RepairLog repairs_;
+  Bytes specimen_;
+  int specimen_attempts_ = 0;
 
   std::uint64_t fence_ = 0;
   std::uint64_t neighbor_settled_ = 0;
   std::uint64_t bytes_dequeued_ = 0;
 
-  std::uint32_t duplicates_ = 0;
+  std::vector<std::uint32_t> full_size_polls_;  // The numbers of those whose fate is not known.
   std::uint32_t polls_sent_ = 0;
   PollAnswer last_answer_;
   Instant last_poll_{};

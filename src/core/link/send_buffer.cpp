@@ -12,13 +12,15 @@ ScratchBuffer SendBuffer::make_ring(std::size_t size) {
   return ring;
 }
 
-std::uint8_t* SendBuffer::start_block() {
+std::uint8_t* SendBuffer::start_block(std::size_t datagram_bytes) {
+  if (std::exchange(expects_only_one_, false)) spare_.emplace_back(datagram_bytes);
   if (spare_.empty()) spare_.emplace_back(block_bytes_);
   if (blocks_.full()) blocks_.set_capacity(2 * blocks_.capacity() + 1);
   blocks_.push_back(std::move(spare_.back()));
   spare_.pop_back();
   fewest_spare_ = std::min(fewest_spare_, spare_.size());
-  block_end_ = blocks_.back().data() + block_bytes_;
+  bytes_in_blocks_ += blocks_.back().size();
+  block_end_ = blocks_.back().data() + blocks_.back().size();
   return blocks_.back().data();
 }
 
@@ -33,7 +35,8 @@ void SendBuffer::drop_before(std::uint64_t counter) {
   most_kept_ = std::max<std::size_t>(most_kept_, end_ - first_);
   while (first_ < counter) {
     if (++first_ < end_ && !(*this)[first_].starts_block) continue;
-    spare_.push_back(std::move(blocks_.front()));
+    bytes_in_blocks_ -= blocks_.front().size();
+    if (blocks_.front().size() == block_bytes_) spare_.push_back(std::move(blocks_.front()));
     blocks_.pop_front();
   }
 }

@@ -50,7 +50,7 @@ class SendBuffer {
     const KeptDatagram& last = (*this)[end_ - 1];
     const bool fits =
         end_ > first_ && last.size + most_bytes <= static_cast<std::size_t>(block_end_ - last.bytes);
-    std::uint8_t* const bytes = fits ? last.bytes + last.size : start_block();
+    std::uint8_t* const bytes = fits ? last.bytes + last.size : start_block(most_bytes);
     warm_up(bytes + most_bytes, most_bytes);
     // A field at a time. Copying it whole would wait for all earlier stores, and those miss the cache.
     KeptDatagram& datagram = *new (&(*this)[end_++]) KeptDatagram;
@@ -59,11 +59,13 @@ class SendBuffer {
     datagram.starts_block = !fits;
     return datagram;
   }
+  // The next block holds one datagram, and is not kept afterwards.
+  void expect_only_one() { expects_only_one_ = true; }
   void drop_before(std::uint64_t counter);
 
   // Frees what has lain unused since the last call.
   void trim();
-  std::size_t bytes() const { return (blocks_.size() + spare_.size()) * block_bytes_ + ring_.size(); }
+  std::size_t bytes() const { return bytes_in_blocks_ + spare_.size() * block_bytes_ + ring_.size(); }
 
  private:
   using Block = ScratchBuffer;
@@ -80,10 +82,12 @@ class SendBuffer {
   }
   static ScratchBuffer make_ring(std::size_t size);
   KeptDatagram* ring() const { return reinterpret_cast<KeptDatagram*>(ring_.data()); }
-  std::uint8_t* start_block();
+  std::uint8_t* start_block(std::size_t datagram_bytes);
   void resize_ring(std::size_t size);
 
   std::size_t block_bytes_;
+  bool expects_only_one_ = false;
+  std::size_t bytes_in_blocks_ = 0;
   std::uint64_t first_ = 1;
   std::uint64_t end_ = 1;
   ScratchBuffer ring_ = make_ring(kSmallestRing);  // By the counter's low bits.

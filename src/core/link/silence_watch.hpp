@@ -23,7 +23,7 @@ class SilenceWatch {
   // This thread was not running, so the silence so far says nothing of the link.
   void excuse(Instant now);
 
-  // One end has no time to read all that comes. That postpones a verdict, but takes none back.
+  // One end has no time to read all that comes. That postpones a verdict, within limits, and takes none back.
   void postpone(Instant until, Liveness present) {
     if (present < Liveness::kSilent) earliest_suspect_ = std::max(earliest_suspect_, until);
     if (present < Liveness::kDead) earliest_dead_ = std::max(earliest_dead_, until);
@@ -52,15 +52,18 @@ class SilenceWatch {
   // Each is kNever while too little is unanswered.
   Instant quiet_at() const { return after_silence(0, quiet_time()); }
   Instant suspect_at() const {
-    return std::max(
-        {after_silence(kWitnesses - 1, suspect_time()), data_heard_ + suspect_time(), earliest_suspect_});
+    return std::max({after_silence(kWitnesses - 1, suspect_time()), data_heard_ + suspect_time(),
+                     std::min(earliest_suspect_, after_silence(kWitnesses - 1, limits_.dead))});
   }
   // However patient the watch has become.
   Instant stalled_at() const { return after_silence(kWitnesses - 1, limits_.suspect / 2); }
   Instant paused_at() const { return after_silence(0, limits_.suspect); }
   // Not a queue: a slow link's answers are far apart, but evenly so.
   Instant interrupted_at() const { return after_silence(0, limits_.suspect + 4 * usual_silence_); }
-  Instant dead_at() const { return std::max(after_silence(kWitnesses - 1, limits_.dead), earliest_dead_); }
+  Instant dead_at() const {
+    return std::clamp(earliest_dead_, after_silence(kWitnesses - 1, limits_.dead),
+                      after_silence(kWitnesses - 1, 4 * limits_.dead));
+  }
 
  private:
   // One lost datagram must not cost a link out, however long its round trip.

@@ -61,10 +61,12 @@ bool read_item(ItemType type, ByteReader item, ClassReport& report) {
       report.limits = {item.read<std::uint64_t>(), item.read<std::uint64_t>()};
       break;
     case ItemType::kDuplicates:
-      report.duplicates = item.read<std::uint32_t>();
+      report.duplicates.count = item.read<std::uint32_t>();
+      if (!item.at_end()) report.duplicates.latest = item.read<std::uint64_t>();
       break;
     case ItemType::kOverloaded:
       report.is_overloaded = true;
+      report.is_behind = !item.at_end() && (item.read<std::uint8_t>() & 1) != 0;
       break;
     default:
       break;
@@ -90,9 +92,11 @@ void append_link_report(Bytes& out, const LinkReport& report) {
     if (const auto& limits = part.limits) {
       append_item(out, ItemType::kLimits, index, [&] { append(out, limits->floor, limits->fence); });
     }
-    if (part.is_overloaded) append_item(out, ItemType::kOverloaded, index, [] {});
-    if (part.duplicates > 0)
-      append_item(out, ItemType::kDuplicates, index, [&] { append(out, part.duplicates); });
+    if (part.is_overloaded)
+      append_item(out, ItemType::kOverloaded, index, [&] { append(out, std::uint8_t{part.is_behind}); });
+    if (const Duplicates& twice = part.duplicates; twice.count > 0) {
+      append_item(out, ItemType::kDuplicates, index, [&] { append(out, twice.count, twice.latest); });
+    }
   }
 }
 

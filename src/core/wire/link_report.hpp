@@ -56,13 +56,20 @@ struct Limits {
   std::uint64_t fence = 0;  // Refuse all up to this, and say which had been accepted.
 };
 
+// Datagrams that have come twice, or were refused.
+struct Duplicates {
+  std::uint32_t count = 0;
+  std::uint64_t latest = 0;  // Its counter, or 0 if the reporter does not say.
+};
+
 struct ClassReport {
   std::optional<Acknowledgement> acknowledgement;
   std::optional<PollAnswer> answer;
   std::optional<Poll> poll;
   std::optional<Limits> limits;
-  std::uint32_t duplicates = 0;  // How many datagrams have come twice, if any.
-  bool is_overloaded = false;    // The reporter's socket has lately overflowed.
+  Duplicates duplicates;
+  bool is_overloaded = false;  // The reporter's socket has lately overflowed.
+  bool is_behind = false;      // And it cannot keep up.
 };
 
 using LinkReport = std::array<ClassReport, kTrafficClasses>;

@@ -50,6 +50,7 @@ struct LinkSession {
     std::atomic<std::uint64_t> bytes_shown;
     std::atomic<Instant> answers_resume;
     std::atomic<Duration> answer_spacing;
+    std::atomic<Instant> next_specimen;  // When one of them may next send one.
     std::mutex mutex;
     std::shared_ptr<RateFinder> finder;  // See SharedPart.
     std::shared_ptr<LinkBacklog> backlog;

@@ -1,0 +1,30 @@
+// Whether a link's neighbour is short of CPU, and what is then shed (rule L9).
+#pragma once
+
+#include "core/link/link_constants.hpp"
+
+namespace plantain {
+
+class OverloadWatch {
+ public:
+  // The neighbour says that its socket has lately overflowed, or that it is falling ever further behind.
+  void note_overloaded(bool is_behind, Instant now);
+  void note_round_trip(Duration round_trip, Instant now);
+
+  // One overflow, as after a stall, is repaired. If they go on, repairs and long queues only add to the
+  // excess.
+  bool is_swamped(Instant now) const;
+  bool may_shed(Instant now) const { return now < sheds_until_; }
+  // Whether to refuse the packets that enter the network here, on which nothing has been spent yet. The
+  // neighbour has yet to answer for `bytes`, of which the first were queued at `oldest`.
+  bool sheds(Instant oldest, std::size_t bytes, Instant now) const;
+
+ private:
+  Instant began_{};
+  Instant said_{};
+  Instant sheds_until_{};
+  Duration calm_round_trip_ = Duration::max();
+  Instant calm_measured_{};
+};
+
+}  // namespace plantain

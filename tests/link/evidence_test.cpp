@@ -1,0 +1,179 @@
+// Rules L2, L3 and L5: a verdict rests on the traffic that suffers, whatever else passes.
+#include <gtest/gtest.h>
+
+#include "link/two_ends.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr std::uint8_t kVoice = 46 << 2;
+
+unsigned grade(const TwoEnds& pair) { return pair.ends[0].verdict().loss_grade; }
+
+bool carries_data(ByteView datagram) { return is_data(load<DatagramHeader>(datagram.data()).kind); }
+
+// Traffic is offered only while the link is clean, as if there were a way round. Returns how often it came
+// back.
+int returns_within(TwoEnds& pair, Duration time) {
+  int returns = 0;
+  for (const Instant end = pair.now + time; pair.now < end;) {
+    const bool was_out = grade(pair) > 0;
+    pair.offer(was_out ? 0 : 4, 50ms);
+    returns += was_out && grade(pair) == 0;
+  }
+  return returns;
+}
+
+void offer_two_classes(TwoEnds& pair, Duration time) {
+  pair.offer(4, time, 1200, 0, [&] {
+    if (pair.random.chance(0.005)) pair.send(200, kVoice);
+  });
+}
+
+TEST(ShutOutClass, CostsTheLinkOutUntilItPassesAgain) {
+  for (const Duration delay : {2ms, 100ms, 300ms}) {
+    for (const std::uint8_t dropped : {std::uint8_t{0}, kVoice}) {
+      SCOPED_TRACE(testing::Message() << delay / 1ms << " ms, TOS " << int{dropped});
+      TwoEnds pair;
+      pair.set_both({.delay = delay});
+      offer_two_classes(pair, 2s);
+      pair.ends[0].fibre.filters_out = [=](ByteView, std::uint8_t tos) {
+        return (tos & ~kEcnBits) == dropped;
+      };
+      offer_two_classes(pair, 1s + 2 * delay);
+      // Where little else passes, the link may be found silent first.
+      if (dropped != kVoice && pair.ends[0].verdict().liveness >= Liveness::kSilent) continue;
+      EXPECT_EQ(grade(pair), kWorstLossGrade);
+      EXPECT_EQ(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 1'000'000);
+      if (dropped != kVoice) continue;
+      EXPECT_EQ(returns_within(pair, 5s), 0);
+      pair.ends[0].fibre.filters_out = {};
+      pair.run_for(3s + 2 * delay);
+      EXPECT_EQ(grade(pair), 0U);
+    }
+  }
+}
+
+TEST(ShutOutClass, IsNeitherAnOutageNorAQueueThatAllShare) {
+  TwoEnds pair;
+  offer_two_classes(pair, 1s);
+  pair.ends[0].fibre.is_cut = true;
+  offer_two_classes(pair, 750ms);
+  pair.ends[0].fibre.is_cut = false;
+  for (int step = 0; step < 30; ++step) {
+    offer_two_classes(pair, 100ms);
+    pair.ends[0].fibre.delay += 25ms;
+  }
+  for (const auto& [time, verdict] : pair.ends[0].verdicts) EXPECT_LT(verdict.loss_grade, kWorstLossGrade);
+}
+
+TEST(LostData, KeepsTheLinkOutThoughPollsPass) {
+  const std::function<bool(ByteView, std::uint8_t)> by_kind = [](ByteView datagram, std::uint8_t) {
+    return carries_data(datagram);
+  };
+  const auto by_content = [](ByteView datagram, std::uint8_t) {
+    return datagram.size() > 300 && datagram[300] % 2 == 1;
+  };
+  for (const auto& filter : {by_kind, decltype(by_kind)(by_content)}) {
+    for (const Duration delay : {2ms, 40ms}) {
+      TwoEnds pair;
+      pair.set_both({.delay = delay});
+      pair.offer(4, 1s);
+      pair.ends[0].fibre.filters_out = filter;
+      EXPECT_EQ(returns_within(pair, 12s), 0) << delay / 1ms << " ms";
+      EXPECT_GT(grade(pair), 0U);
+      pair.ends[0].fibre.filters_out = {};
+      EXPECT_EQ(returns_within(pair, 3s), 1) << delay / 1ms << " ms";
+    }
+  }
+}
+
+TEST(LostData, ALinkThatLosesOnlyUnderTrafficStaysOutLongerEachTime) {
+  TwoEnds pair;
+  pair.ends[0].fibre.filters_out = [&](ByteView datagram, std::uint8_t) {
+    return carries_data(datagram) && pair.now < pair.packets.back().sent + 20ms && pair.random.chance(0.2);
+  };
+  EXPECT_LE(returns_within(pair, 40s), 3);
+
+  // As the only way it is tried by its traffic.
+  pair.ends[0].fibre.filters_out = {};
+  pair.offer(4, 3s);
+  EXPECT_EQ(grade(pair), 0U);
+}
+
+TEST(Duplicates, HideNoLoss) {
+  for (const double duplicate : {0.04, 0.2, 0.5}) {
+    TwoEnds pair;
+    pair.ends[0].fibre.loss = 0.05;
+    pair.ends[0].fibre.duplicate = duplicate;
+    pair.offer(10, 4s);
+    EXPECT_GT(grade(pair), 0U) << duplicate;
+    EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 0.04e6 * (1 - duplicate)) << duplicate;
+  }
+}
+
+TEST(Duplicates, ARecordedDatagramHidesNoLoss) {
+  TwoEnds pair;
+  Bytes recorded;
+  pair.ends[0].fibre.filters_out = [&](ByteView datagram, std::uint8_t) {
+    if (recorded.empty() && carries_data(datagram)) recorded.assign(datagram.begin(), datagram.end());
+    return false;
+  };
+  pair.offer(4, 1s);
+  pair.ends[0].fibre.loss = 0.3;
+  pair.offer(4, 3s, 1200, 0, [&] {
+    if (pair.random.chance(0.05))
+      pair.ends[1].links.receive(recorded, 0, [](ByteView, const Crossing&) { FAIL(); });
+  });
+  EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 200'000);
+}
+
+TEST(Overflow, DelaysAVerdictOnlySoLong) {
+  for (const int overflowing : {0, 1}) {
+    TwoEnds pair;
+    const auto offer_in_overflow = [&](Duration time) {
+      pair.offer(5, time, 1200, 0, [&] { pair.ends[overflowing].links.note_overflow(); });
+    };
+    offer_in_overflow(1s);
+    pair.ends[0].fibre.is_cut = true;
+    offer_in_overflow(900ms);
+    EXPECT_EQ(pair.ends[0].verdict().liveness, Liveness::kSilent);
+    offer_in_overflow(2500ms);
+    EXPECT_EQ(pair.ends[0].verdict().liveness, Liveness::kDead);
+  }
+}
+
+TEST(SmallDatagrams, BeginInTimeAndLastWhileLargeOnesAreLost) {
+  for (const Duration delay : {2ms, 50ms, 150ms, 300ms}) {
+    for (const std::size_t largest : {1200, 1464}) {
+      SCOPED_TRACE(testing::Message() << delay / 1ms << " ms, " << largest << " bytes");
+      TwoEnds pair;
+      pair.set_both({.delay = delay});
+      pair.offer(6, 2s, 1500);
+      pair.ends[0].fibre.largest = largest;
+      pair.offer(6, 2s, 1500);
+      const Instant owed = pair.now;
+      pair.offer(6, 4s, 1500);
+      pair.run_for(4s);
+      EXPECT_EQ(pair.delivered_share(owed), 1);
+      EXPECT_EQ(pair.ends[0].count(LinkEvent::kSizeReductions), 1U);
+      EXPECT_EQ(grade(pair), 0U);
+    }
+  }
+}
+
+TEST(SmallDatagrams, EndOnALinkThatIsNeverIdle) {
+  TwoEnds pair;
+  pair.ends[0].terms.capacity = 20e6 / 8;
+  pair.ends[0].install();
+  pair.ends[0].fibre.largest = 1400;
+  pair.offer(20, 1s, 1500);
+  pair.ends[0].fibre.largest = SIZE_MAX;
+  pair.offer(20, 1s, 1500);
+  const std::uint64_t before = pair.ends[0].count(LinkEvent::kDatagramsSent);
+  pair.offer(20, 1s, 1500);
+  EXPECT_LT(pair.ends[0].count(LinkEvent::kDatagramsSent) - before, 20e6 / 8 / 1400);
+}
+
+}  // namespace
+}  // namespace plantain
