@@ -177,7 +177,7 @@ void DataLink::allow_for_held_answers() {
 }
 
 void DataLink::note_neighbor_overloaded(bool is_behind) {
-  overload_.note_overloaded(is_behind, context_.now);
+  if (is_behind) overload_.note_behind(context_.now);
   monitor_.excuse_overload(context_.now + kOverloadLasts, verdict_.liveness);
 }
 

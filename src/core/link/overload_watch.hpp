@@ -7,22 +7,22 @@ namespace plantain {
 
 class OverloadWatch {
  public:
-  // The neighbour says that its socket has lately overflowed, or that it is falling ever further behind.
-  void note_overloaded(bool is_behind, Instant now);
+  // The neighbour says that it is falling ever further behind.
+  void note_behind(Instant now) { behind_ = now; }
   void note_round_trip(Duration round_trip, Instant now);
 
-  // One overflow, as after a stall, is repaired. If they go on, repairs and long queues only add to the
+  // One overflow, as after a stall, is repaired. But now repairs and long queues would only add to the
   // excess.
-  bool is_swamped(Instant now) const;
-  bool may_shed(Instant now) const { return now < sheds_until_; }
+  bool is_swamped(Instant now) const { return now < behind_ + kOverloadLasts / 2; }
+  // Shedding ends the neighbour's complaint, so it outlasts that, but not the two seconds in which delivery
+  // must return.
+  bool may_shed(Instant now) const { return now < behind_ + 1s; }
   // Whether to refuse the packets that enter the network here, on which nothing has been spent yet. The
   // neighbour has yet to answer for `bytes`, of which the first were queued at `oldest`.
   bool sheds(Instant oldest, std::size_t bytes, Instant now) const;
 
  private:
-  Instant began_{};
-  Instant said_{};
-  Instant sheds_until_{};
+  Instant behind_ = Instant::min();
   Duration calm_round_trip_ = Duration::max();
   Instant calm_measured_{};
 };

@@ -17,6 +17,7 @@ class RepairLog {
  private:
   boost::circular_buffer_space_optimized<std::uint64_t> repairs_{1024};
   std::uint32_t duplicates_ = 0;
+  double needless_share_ = 1;
 };
 
 }  // namespace plantain
