@@ -23,6 +23,7 @@ struct Surroundings::Border final : LinkStateShell {
   void reserve_sequence(Sequence /*limit*/) override {}
   void report(const LinkStateEvent& /*event*/) override {}
   void check_link(PortNumber port) override { data.check_link(port); }
+  LinkFigures link_figures(PortNumber port) const override { return data.link_figures(port); }
 
   // The worker needs no routes to answer polls.
   void publish_ports() {

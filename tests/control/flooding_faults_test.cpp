@@ -82,6 +82,18 @@ TEST(FloodingFaults, ALinkWhoseDelayGrowsGoesOnFlooding) {
   EXPECT_LT(until_agreed(net), 8s);
 }
 
+TEST(FloodingFaults, TimersThatChangeAtOneEndDropNoLink) {
+  for (const Timers& timers : {Timers{.dead = 100ms}, Timers{.beat = 1s, .dead = 4s}}) {
+    FakeNetwork net(2, {{0, 1}});
+    net.start_all();
+    net.run(1090ms);
+    net[0].settings.timers = timers;
+    net.apply_settings(0);
+    net.run(4s);
+    EXPECT_EQ(net[0].plane->ports()[0].counters.times_down, 0U);
+  }
+}
+
 TEST(Retirement, AReturningRouterIsTakenBackThoughItsLinksComeBeforeItsFirstPart) {
   Database database;
   GraphBuilder builder(RouterId{1}, database, Instant{1h});

@@ -1,5 +1,7 @@
 """What an operator was told is done stays done, and nothing else is."""
+import json
 import os
+import signal
 
 import pytest
 
@@ -53,6 +55,22 @@ def test_a_drain_comes_back_from_a_disk_that_was_slow_at_the_start(network):
     wait_for(lambda: a.ask("status")["drained"], "the drain")
 
 
+def test_commands_that_waited_for_a_paused_router_apply_in_their_order(network):
+    a, _ = network.build("ab")
+    network.start()
+    for cost in range(20, 25):
+        a.process.send_signal(signal.SIGSTOP)
+        clients = []
+        for request in [{"command": "undrain", "neighbor": "b"},
+                        {"command": "cost", "neighbor": "b", "cost": 5},
+                        {"command": "drain", "port": 1}, {"command": "cost", "port": 1, "cost": cost}]:
+            clients.append(network.own(a.connect()))
+            clients[-1].sendall(json.dumps(request).encode() + b"\n")
+        a.process.send_signal(signal.SIGCONT)
+        assert all(b"result" in client.recv(4096) for client in clients)
+        assert a.port(1)["drained"] and a.port(1)["cost"] == cost and (a.state / "drained-port-1").exists()
+
+
 @pytest.mark.parametrize("line", [b'{"command": "drain", "ports": [1]}',
                                   b'{"command": "drain", "port": 2, "neighbor": "b"}'])
 def test_a_request_that_is_not_fully_understood_changes_nothing(network, line):
@@ -60,6 +78,15 @@ def test_a_request_that_is_not_fully_understood_changes_nothing(network, line):
     network.start()
     assert "error" in a.send_line(line)
     assert not any(each["drained"] for each in (a.ask("status"), *a.ask("neighbors")))
+
+
+def test_a_neighbor_names_no_link_if_a_parallel_one_is_down(network):
+    a, b = network.build("ab ab")
+    b.config["port"].pop()
+    network.start(converge=False)
+    wait_for(lambda: a.port(1)["status"] == "up" and len(a.ask("database")) == 2, "the first link")
+    result = a.run("drain", "--neighbor", "b", check=False)
+    assert result.returncode == 2 and "ports 1, 2 all lead to" in result.stderr
 
 
 def test_a_reload_warns_of_keys_that_all_can_read(network):

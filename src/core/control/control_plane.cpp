@@ -143,7 +143,7 @@ void ControlPlane::advance(Instant now) {
   parts.shell.flush_sends();
 
   for (const AdvertKey key : news.adverts) parts.read(key, now);
-  parts.prefixes.advance(now);
+  parts.prefixes.advance(parts.link_state.has_joined(), now);
   const Pace pace = pace_of(parts.link_state, now);
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
     const std::vector<EdgeIndex> repriced = parts.views.learn(graph, now);

@@ -26,8 +26,6 @@ class ControlShell : public LinkStateShell {
   virtual void publish(std::shared_ptr<const ForwardingTable> table) = 0;
   // Run it in the background, then hand it to ControlPlane::finish_job().
   virtual void start_job(std::unique_ptr<PlanJob> job) = 0;
-  // Of all workers together. Empty if the port never had a session.
-  virtual LinkFigures link_figures(PortNumber port) const = 0;
 };
 
 class ControlPlane {

@@ -9,6 +9,8 @@ namespace {
 // A millisecond or two of work, and a million prefixes in under a second.
 constexpr int kPartsPerSlice = 128;
 constexpr Duration kSliceInterval = 4ms;
+// Customers have no service until the first table is whole.
+constexpr Duration kFirstSliceInterval = 1ms;
 
 std::vector<IpPrefix> sorted_prefixes(const Advert& advert) {
   std::vector<IpPrefix> prefixes = advert.content().prefixes;
@@ -26,31 +28,33 @@ void append_difference(const std::vector<IpPrefix>& these, const std::vector<IpP
 }  // namespace
 
 PrefixKeeper::PrefixKeeper(RouterId self, const Database& database)
-    : database_(database), table_(std::make_shared<PrefixTable>(std::vector<OwnedPrefix>{}, self)) {}
+    : self_(self),
+      database_(database),
+      table_(std::make_shared<PrefixTable>(std::vector<OwnedPrefix>{}, self)) {}
 
 void PrefixKeeper::read(AdvertKey key) {
-  if (!key.holds_links()) waiting_.insert(key);
+  if (key.holds_prefixes()) waiting_.push(key, database_.find(key)->version().sequence);
   if (key.part != 0) return;
   const bool withholds = database_.find(key)->is_withholding();
   if (withholds == table_->is_withholding(key.origin)) return;
   table_ = std::make_shared<PrefixTable>(table_->with_withholding(key.origin, withholds));
+  if (own_only_)
+    own_only_ = std::make_shared<PrefixTable>(own_only_->with_withholding(key.origin, withholds));
 }
 
-// Routers take turns, so that one's million prefixes do not hold up another's one.
-AdvertKey PrefixKeeper::take_turn() {
-  const auto next = waiting_.upper_bound({last_served_, UINT16_MAX});
-  const AdvertKey key = waiting_.extract(next != waiting_.end() ? next : waiting_.begin()).value();
-  last_served_ = key.origin;
-  return key;
+void PrefixKeeper::advance(bool has_all, Instant now) {
+  if (now >= next_wake()) {
+    next_slice_ = now + (is_loading() ? kFirstSliceInterval : kSliceInterval);
+    apply_slice();
+  }
+  if (has_all && waiting_.empty()) own_only_ = nullptr;
 }
 
-void PrefixKeeper::advance(Instant now) {
-  if (now < next_wake()) return;
-  next_slice_ = now + kSliceInterval;
+void PrefixKeeper::apply_slice() {
   std::vector<OwnedPrefix> added;
   std::vector<OwnedPrefix> removed;
-  for (int parts = 0; parts < kPartsPerSlice && !waiting_.empty(); ++parts) {
-    const AdvertKey key = take_turn();
+  for (int parts = 0; parts < kPartsPerSlice && !waiting_.empty(); ++parts, waiting_.pop()) {
+    const AdvertKey key = waiting_.front();
     const Advert& advert = *database_.find(key);
     const auto old = applied_.extract(key);
     const std::vector<IpPrefix> before = old ? sorted_prefixes(old.mapped()) : std::vector<IpPrefix>{};
@@ -61,6 +65,12 @@ void PrefixKeeper::advance(Instant now) {
   }
   if (!added.empty() || !removed.empty())
     table_ = std::make_shared<PrefixTable>(table_->changed(added, removed));
+  if (!own_only_) return;
+  const auto is_foreign = [this](const OwnedPrefix& each) { return each.owner != self_; };
+  std::erase_if(added, is_foreign);
+  std::erase_if(removed, is_foreign);
+  if (!added.empty() || !removed.empty())
+    own_only_ = std::make_shared<PrefixTable>(own_only_->changed(added, removed));
 }
 
 }  // namespace plantain

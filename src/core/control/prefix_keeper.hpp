@@ -3,13 +3,13 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <memory>
 
 #include "common/base/time.hpp"
 #include "core/forward/prefix_table.hpp"
 #include "core/linkstate/database.hpp"
+#include "core/linkstate/part_queue.hpp"
 
 namespace plantain {
 
@@ -19,19 +19,24 @@ class PrefixKeeper {
 
   // The database stored this part.
   void read(AdvertKey key);
-  void advance(Instant now);
+  // `has_all`: the database holds what the network does. Until that has been so once, and all of it has been
+  // read, table() has only this router's own prefixes: part of a table would give packets to the owners of
+  // shorter ones.
+  void advance(bool has_all, Instant now);
   Instant next_wake() const { return waiting_.empty() ? kNever : next_slice_; }
 
-  const std::shared_ptr<const PrefixTable>& table() const { return table_; }
+  const std::shared_ptr<const PrefixTable>& table() const { return own_only_ ? own_only_ : table_; }
+  bool is_loading() const { return own_only_ != nullptr; }
 
  private:
-  AdvertKey take_turn();
+  void apply_slice();
 
+  RouterId self_;
   const Database& database_;
   std::shared_ptr<const PrefixTable> table_;
-  absl::btree_map<AdvertKey, Advert> applied_;  // What the table holds.
-  absl::btree_set<AdvertKey> waiting_;
-  RouterId last_served_{};
+  std::shared_ptr<const PrefixTable> own_only_ = table_;  // Null once the first table is whole.
+  absl::btree_map<AdvertKey, Advert> applied_;            // What the table holds.
+  PartQueue waiting_;
   Instant next_slice_{};
 };
 

@@ -12,6 +12,11 @@ constexpr std::size_t kAcknowledgeAtOnceBytes = 2500;
 constexpr std::uint64_t kAcknowledgeEvery = 32;
 // The beat socket of a router with more links has no room to spare for advertisements.
 constexpr std::size_t kMostLinksForQuietNews = 32;
+// Shares of a link's rate.
+constexpr double kFullestWithPrefixes = 0.85;
+constexpr double kLeastShareForPrefixes = 0.1;
+// Even if the rate is absurd, and then corrected.
+constexpr Duration kLongestGap = 200ms;
 
 }  // namespace
 
@@ -95,8 +100,9 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   session.confirm.reset();
   message->status.synced = message->status.synced || session.neighbor.synced;
   const bool is_bare = message->summaries.empty() && message->adverts.empty();
-  session.owes_control_beat |= channel == Channel::kControl && is_bare && message->status.waiting &&
-                               message->status.acknowledged == session.neighbor.acknowledged;
+  const bool asks_for_beat = channel == Channel::kControl && is_bare && message->status.waiting &&
+                             message->status.acknowledged == session.neighbor.acknowledged;
+  session.owes_control_beat |= asks_for_beat;
   session.neighbor = message->status;
   session.owes_beat |= message->status.waiting;
   session.heard = now;
@@ -165,6 +171,10 @@ void Adjacency::reconfigure(const PortSettings& next, Instant now) {
   report_.settings = next;
 }
 
+void Adjacency::restart_timers(Instant now) {
+  if (session_) session_->heard = now;
+}
+
 void Adjacency::roll_keys() {
   if (session_) session_->channel.roll_keys(context_.settings.keys);
 }
@@ -197,25 +207,36 @@ bool Adjacency::is_resting(Instant now) const {
   return !session_ || !(is_coming_up() || is_waiting(now) || session_->owes_beat);
 }
 
+// Rule S8. Transit, and packets for this router, need no prefixes, so a router that has just started does not
+// wait long for them. Meanwhile it gives no neighbour a way through it that would take part of them for all.
+bool Adjacency::knows_enough(Instant now) const {
+  if (session_->synced) return context_.has_joined || !context_.is_up_ahead_of_prefixes;
+  return !context_.has_joined && session_->flooder.knows_all_links() &&
+         now >= since() + context_.settings.timers.settling();
+}
+
 // Rule S5. Until the neighbour is synced too, T1 keeps the link unused, unless its earlier life listed it.
 bool Adjacency::may_come_up(Instant now) {
-  Session& session = *session_;
-  if (!session.synced && session.flooder.has_caught_up()) session.synced = session.status_due = true;
-  if (!session.synced || standing_.liveness() == Liveness::kUnproven || now < held_until_) return false;
+  const Session& session = *session_;
+  if (!knows_enough(now) || standing_.liveness() == Liveness::kUnproven || now < held_until_) return false;
   if (now < held_unless_known_until_ && !session.neighbor.same_wiring) return false;
   const AdvertLink link{settings().number, {report_.neighbor, settings().neighbor_port}};
-  return session.neighbor.synced || !context_.database.listed_back(context_.settings.id, link);
+  return session.neighbor.synced || session.neighbor.link_status >= raw(LinkStatus::kUp) ||
+         !context_.database.listed_back(context_.settings.id, link);
 }
 
 void Adjacency::update_status(Instant now) {
   if (!session_) return;
+  if (!session_->synced && session_->flooder.has_caught_up()) session_->synced = session_->status_due = true;
   if (status() == LinkStatus::kSyncing) {
     if (!may_come_up(now)) return;
     standing_.note_return(now);
+    session_->status_due |= !session_->synced;
   }
   context_.ports_changed |=
       std::exchange(report_.loss_grade, standing_.loss_grade()) != standing_.loss_grade();
-  if (standing_.liveness() == Liveness::kSilent && (status() == LinkStatus::kSuspect || now >= next_wake())) {
+  if (standing_.liveness() == Liveness::kSilent &&
+      (status() == LinkStatus::kSuspect || now >= end_of_hesitation())) {
     set_status(LinkStatus::kSuspect, LinkCause::kSilence, now);
   } else if (standing_.loss_grade() > 0) {
     set_status(LinkStatus::kLossy, LinkCause::kLoss, now);
@@ -227,6 +248,10 @@ void Adjacency::update_status(Instant now) {
 }
 
 Instant Adjacency::next_wake() const {
+  return std::min(end_of_hesitation(), session_ ? session_->end_of_gap : kNever);
+}
+
+Instant Adjacency::end_of_hesitation() const {
   const bool hesitates = (status() == LinkStatus::kUp || status() == LinkStatus::kLossy) &&
                          standing_.liveness() == Liveness::kSilent;
   return hesitates ? standing_.silent_since() + context_.hesitation : kNever;
@@ -252,22 +277,37 @@ void Adjacency::send_control(Instant now) {
     return send_hello(handshake_.offer(now));
   }
   Flooder& flooder = session_->flooder;
-  const bool quietly = flooder.can_send() && flooder.can_send_quietly() &&
+  const bool quietly = flooder.can_send(now) && flooder.can_send_quietly() &&
                        context_.neighborhood.link_count(report_.neighbor) <= kMostLinksForQuietNews;
   const Channel port = quietly || flooder.avoids_control_port(now) ? Channel::kBeat : Channel::kControl;
-  while (flooder.can_send()) {
+  while (flooder.can_send(now)) {
     Bytes& datagram = begin_datagram(now);
     const std::size_t limit =
         flooder.datagram_size(session_->channel.session()->datagram_capacity, now) - kTagSize;
-    Flooder::Load load = flooder.fill(datagram, limit, context_.database);
+    Flooder::Load load = flooder.fill(datagram, limit, context_.database, now);
     for (const AdvertKey key : load.adverts) {
       context_.shell.report(AdvertSent{settings().number, key, context_.database.find(key)->version()});
     }
     const std::uint64_t counter = session_->channel.seal(Channel::kControl, datagram);
     send(port, datagram);
+    if (std::ranges::any_of(load.adverts, &AdvertKey::holds_prefixes))
+      flooder.pace_prefixes(time_to_spare(datagram.size()), now);
     flooder.sent(std::move(load), counter, datagram.size(), now);
   }
-  if (session_->status_due) seal_and_send(Channel::kControl, begin_datagram(now));
+  session_->end_of_gap = flooder.end_of_gap(now);
+  if (session_->status_due || session_->owes_control_beat)
+    seal_and_send(Channel::kControl, begin_datagram(now));
+}
+
+// Rule F9. How long the link takes to carry a datagram of this size in the room that its data leaves.
+Duration Adjacency::time_to_spare(std::size_t bytes) const {
+  const LinkFigures figures = context_.shell.link_figures(settings().number);
+  const double rate = figures.rate(settings().capacity_mbps);
+  if (rate <= 0 || status() < LinkStatus::kUp) return {};
+  const auto used = static_cast<double>(figures.gauges(LinkGauge::kSentBytesPerSecond));
+  const double room = std::max(kFullestWithPrefixes * rate - used, kLeastShareForPrefixes * rate);
+  const auto on_wire = static_cast<double>(bytes + udp_overhead(settings().neighbor_address.address.family));
+  return std::min(std::chrono::duration_cast<Duration>(1s * on_wire / room), kLongestGap);
 }
 
 // For acknowledgements, or for any word from a neighbour whose beats have stopped.
@@ -279,13 +319,13 @@ bool Adjacency::misses_beats(Instant now) const {
   return now >= session_->heard + context_.settings.timers.quiet_beat() * 5 / 2;
 }
 
-// Rule F8. The beat port may be all that is blocked, in either direction.
-void Adjacency::beat_by_control_port(Instant now) {
+// Rule F8. The beat port may be all that is blocked, or the neighbour's timers may be slower than ours.
+void Adjacency::ask_by_control_port(Instant now) {
   Session& session = *session_;
-  if (!session.owes_control_beat && !(misses_beats(now) && standing_.liveness() == Liveness::kAlive)) return;
-  if (now < session.last_control_beat + context_.settings.timers.quiet_beat()) return;
-  session.last_control_beat = now;
-  session.owes_control_beat = false;
+  if (!misses_beats(now) || standing_.liveness() != Liveness::kAlive ||
+      now < session.last_asked + context_.settings.timers.quiet_beat())
+    return;
+  session.last_asked = now;
   seal_and_send(Channel::kControl, begin_datagram(now));
 }
 
@@ -295,7 +335,7 @@ void Adjacency::send_beat(Instant now) {
   Session& session = *session_;
   const Timers& timers = context_.settings.timers;
   if (session.confirm) send_hello(*session.confirm);
-  beat_by_control_port(now);
+  ask_by_control_port(now);
   Status status = own_status(now);
   const bool is_wanted = std::exchange(status.waiting, session.last_sent.waiting) || session.owes_beat;
   if (!is_wanted && status == session.last_sent &&
@@ -321,6 +361,8 @@ Bytes& Adjacency::begin_datagram(Instant now, bool leaving) {
   Session& session = *session_;
   session.last_sent = own_status(now);
   session.last_sent.leaving = leaving;
+  if (std::exchange(session.owes_control_beat, false))
+    session.last_sent.waiting = false;  // Or it would ask back.
   session.status_due = false;
   session.unacknowledged_bytes = 0;
   context_.scratch.resize(kHeaderSize);

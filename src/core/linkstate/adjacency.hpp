@@ -26,6 +26,8 @@ struct PortContext {
   std::vector<Advert> received_adverts;  // Waiting for LinkState, which empties both.
   std::vector<SummaryEntry> own_in_summaries;
   bool ports_changed = true;
+  bool has_joined = false;
+  bool is_up_ahead_of_prefixes = false;  // Some link is (rule S8).
 
   std::uint64_t last_epoch = 0;
   Duration hesitation{};                // Before a silent link is costed out (rule L4).
@@ -45,6 +47,8 @@ class Adjacency {
   void hear_verdict(const LinkVerdict& verdict, Instant now);
   void set_carrier(bool present, Instant now);
   void reconfigure(const PortSettings& settings, Instant now);
+  // Silence so far was by other timers.
+  void restart_timers(Instant now);
   void roll_keys();
   void leave(Instant now, LinkCause cause = LinkCause::kReconfigured);
 
@@ -54,7 +58,7 @@ class Adjacency {
   void send_control(Instant now);
   // Once a beat, last.
   void send_beat(Instant now);
-  // When update_status() must be called, if before the next beat.
+  // When update_status() and send_control() must be called, if before the next beat.
   Instant next_wake() const;
 
   // Whether the router's timers may run at the slow rate, as far as this port goes.
@@ -65,6 +69,7 @@ class Adjacency {
   LinkStatus status() const { return report_.status; }
   Instant since() const { return report_.since; }
   RouterId neighbor() const { return report_.neighbor; }
+  bool is_up_ahead_of_prefixes() const { return status() >= LinkStatus::kUp && !session_->synced; }
   // The neighbour is heard, and yet the two databases stay different.
   bool is_out_of_step() const;
   // Up, between two routers that it has joined before.
@@ -88,7 +93,8 @@ class Adjacency {
     Status neighbor;
     Status last_sent;
     Instant last_beat{};
-    Instant last_control_beat{};
+    Instant last_asked{};
+    Instant end_of_gap = kNever;
     bool same_wiring = false;
     bool synced = false;
     bool status_due = false;
@@ -102,12 +108,15 @@ class Adjacency {
   void close_session(LinkCause cause, Instant now);
   void note_load(std::uint64_t counter, std::size_t bytes, Instant now);
   bool has_news_from(RouterId source);
+  bool knows_enough(Instant now) const;
   bool may_come_up(Instant now);
   void set_status(LinkStatus status, LinkCause cause, Instant now);
 
   bool is_waiting(Instant now) const;
+  Instant end_of_hesitation() const;
+  Duration time_to_spare(std::size_t bytes) const;
   bool misses_beats(Instant now) const;
-  void beat_by_control_port(Instant now);
+  void ask_by_control_port(Instant now);
   Status own_status(Instant now) const;
   Bytes& begin_datagram(Instant now, bool leaving = false);
   void seal_and_send(Channel channel, Bytes& datagram);

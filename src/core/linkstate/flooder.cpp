@@ -17,6 +17,8 @@ constexpr std::size_t kLargestWindowBytes = 300'000;
 // The round trip of the longest link that is supported. A handshake that took longer has waited somewhere.
 constexpr Duration kLongestLink = 600ms;
 constexpr int kMaxBackoff = 8;
+// A neighbour that beats is not late, and one that is far tells so by its late answers. The link just loses.
+constexpr int kMaxBackoffIfHeard = 2;
 constexpr std::size_t kMostGivenUp = 256;
 // A router beats after reading, so its second beat tells of all that it has had. One that does not beat is
 // probably late, and sending it more would make it later.
@@ -25,6 +27,7 @@ constexpr Duration kLongestWaitForBeats = 1s;
 // What was lost may have been lost for its size, and the link may be the only way.
 constexpr std::size_t kSmallDatagram = 548;
 constexpr Duration kSmallDatagramTime = 2s;
+constexpr Duration kLongestBurst = 2ms;
 constexpr Duration kBeatPortTime = 2s;
 constexpr Duration kDigestPatience = 1s;
 // Long enough, as a rule, for the neighbour's digest to show that it needs no backup.
@@ -57,11 +60,14 @@ void Flooder::on_summary(const Summary& summary, const Database& database) {
     if (theirs != summary.entries.end() && theirs->key == key && theirs->version >= advert.version()) {
       due_.erase(key);
     } else if (!awaited_.contains(key)) {
-      queue(key);
+      queue(key, advert.version().sequence);
     }
   }
   for (const auto& [key, version] : summary.entries) {
-    if (database.is_news(key, version)) awaited_[key] = std::max(awaited_[key], version);
+    if (!database.is_news(key, version)) continue;
+    const auto [awaited, is_new] = awaited_.emplace(key, version);
+    awaited->second = std::max(awaited->second, version);
+    awaited_links_ += is_new && key.holds_links();
   }
   strike_summarized(summary.range);
 }
@@ -78,19 +84,22 @@ void Flooder::strike_summarized(KeyRange range) {
 void Flooder::on_stored(AdvertKey key, AdvertVersion version, Urgency urgency) {
   if (const auto awaited = awaited_.find(key); awaited != awaited_.end()) {
     const AdvertVersion theirs = awaited->second;
-    if (version >= theirs) awaited_.erase(awaited);
+    if (version >= theirs) {
+      awaited_.erase(awaited);
+      awaited_links_ -= key.holds_links();
+    }
     if (version <= theirs) return;
   }
-  queue(key, urgency);
+  queue(key, version.sequence, urgency);
 }
 
 // What can wait leaves with the first thing that cannot, so urgent news never arrives without its past.
-void Flooder::queue(AdvertKey key, Urgency urgency) {
+void Flooder::queue(AdvertKey key, Sequence sequence, Urgency urgency) {
   if (due_.empty()) {
     beats_to_wait_ = kBackupBeats;
     is_urgent_ = false;
   }
-  due_.insert(key);
+  due_.push(key, sequence);
   is_urgent_ = is_urgent_ || urgency == Urgency::kAtOnce;
   if (urgency != Urgency::kAsBackup) beats_to_wait_ = std::min(beats_to_wait_, is_urgent_ ? 0 : 1);
 }
@@ -143,7 +152,7 @@ std::size_t Flooder::expire(Duration beat, Instant now) {
   if (was_ignored && backoff_ > 1)
     avoids_control_port_until_ = avoids_control_port(now) ? now : now + kBeatPortTime;
   if (expired > 0) {
-    backoff_ = std::min(2 * backoff_, kMaxBackoff);
+    backoff_ = std::min(2 * backoff_, was_ignored ? kMaxBackoffIfHeard : kMaxBackoff);
     small_until_ = now + kSmallDatagramTime;
     window_growth_ = 0;
   }
@@ -160,7 +169,7 @@ std::size_t Flooder::requeue(const std::function<bool(const InFlight&)>& is_lost
     if (!is_lost(datagram)) return false;
     if (datagram.load.summary) summary_due_.push_back(*datagram.load.summary);
     for (const AdvertKey key : datagram.load.adverts) {
-      if (!awaited_.contains(key)) queue(key);
+      if (!awaited_.contains(key)) queue(key, Sequence{});  // Ahead of what has yet to be sent.
     }
     bytes_in_flight_ -= datagram.bytes;
     return true;
@@ -189,8 +198,20 @@ std::size_t Flooder::window() const {
                     kLargestWindowBytes);
 }
 
-bool Flooder::can_send() const {
-  return (!summary_due_.empty() || (has_summary() && !due_.empty() && beats_to_wait_ == 0)) &&
+void Flooder::pace_prefixes(Duration gap, Instant now) {
+  next_prefixes_ = std::max(next_prefixes_, now - kLongestBurst) + gap;
+}
+
+Instant Flooder::end_of_gap(Instant now) const {
+  return now < next_prefixes_ && can_send(next_prefixes_) ? next_prefixes_ : kNever;
+}
+
+bool Flooder::has_advert_due(Instant now) const {
+  return !due_.empty() && (!due_.has_only_prefixes() || now >= next_prefixes_);
+}
+
+bool Flooder::can_send(Instant now) const {
+  return (!summary_due_.empty() || (has_summary() && has_advert_due(now) && beats_to_wait_ == 0)) &&
          in_flight_.size() < window() / kBytesPerDatagramInFlight && bytes_in_flight_ < window();
 }
 
@@ -202,17 +223,15 @@ std::size_t Flooder::datagram_size(std::size_t capacity, Instant now) const {
   return now < small_until_ ? kSmallDatagram : capacity;
 }
 
-Flooder::Load Flooder::fill(Bytes& datagram, std::size_t limit, const Database& database) {
+Flooder::Load Flooder::fill(Bytes& datagram, std::size_t limit, const Database& database, Instant now) {
   if (!summary_due_.empty()) return {.summary = fill_summary(datagram, limit, database)};
   Load load;
-  auto key = due_.begin();
-  for (; key != due_.end(); ++key) {
-    const Advert& advert = *database.find(*key);
+  for (; has_advert_due(now); due_.pop()) {
+    const Advert& advert = *database.find(due_.front());
     if (!load.adverts.empty() && datagram.size() + kItemOverhead + advert.bytes().size() > limit) break;
     append_advert(datagram, advert);
-    load.adverts.push_back(*key);
+    load.adverts.push_back(advert.key());
   }
-  due_.erase(due_.begin(), key);
   return load;
 }
 

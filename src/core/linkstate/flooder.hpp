@@ -2,15 +2,14 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <functional>
 #include <optional>
-#include <tuple>
 #include <vector>
 
 #include "common/base/time.hpp"
 #include "core/linkstate/database.hpp"
+#include "core/linkstate/part_queue.hpp"
 #include "core/linkstate/urgency.hpp"
 #include "core/wire/control_message.hpp"
 
@@ -43,19 +42,25 @@ class Flooder {
   void resend_unacknowledged();
   void compare_digests(std::uint64_t ours, std::uint64_t theirs, Instant now);
 
-  bool can_send() const;
+  bool can_send(Instant now) const;
+  // Prefixes wait for this long after what has just been sent (rule F9).
+  void pace_prefixes(Duration gap, Instant now);
+  // When they may go on, if only that keeps them waiting.
+  Instant end_of_gap(Instant now) const;
   // Whether what there is to send is so little, and so far from urgent, that it need not wake the neighbour.
   bool can_send_quietly() const;
   // Whether the beat port is being tried, since the control port seems to be blocked (rule F8).
   bool avoids_control_port(Instant now) const { return now < avoids_control_port_until_; }
   std::size_t datagram_size(std::size_t capacity, Instant now) const;
   // Appends one item, and more until `datagram` would exceed `limit`. Follow with sent().
-  Load fill(Bytes& datagram, std::size_t limit, const Database& database);
+  Load fill(Bytes& datagram, std::size_t limit, const Database& database, Instant now);
   void sent(Load load, std::uint64_t counter, std::size_t bytes, Instant now);
 
   bool has_caught_up() const { return has_summary() && awaited_.empty(); }
   // `heard` is when the neighbour last told its digest.
   bool is_out_of_step(Instant heard) const;
+  // Prefixes are all that is still to come.
+  bool knows_all_links() const { return has_summary() && awaited_links_ == 0; }
   bool awaits_acknowledgement() const { return !in_flight_.empty(); }
 
  private:
@@ -66,14 +71,10 @@ class Flooder {
     Instant sent;
     int chances = 0;  // Our beats since then that followed a beat of the neighbour's.
   };
-  struct LinksFirst {
-    bool operator()(AdvertKey a, AdvertKey b) const {
-      return std::tie(a.part, a.origin) < std::tie(b.part, b.origin);
-    }
-  };
 
-  void queue(AdvertKey key, Urgency urgency = Urgency::kAtOnce);
+  void queue(AdvertKey key, Sequence sequence, Urgency urgency = Urgency::kAtOnce);
   void learn_from_late_answers(const Status& status, Instant now);
+  bool has_advert_due(Instant now) const;
   std::size_t window() const;
   bool has_summary() const { return unsummarized_.empty(); }
   void strike_summarized(KeyRange range);
@@ -83,7 +84,8 @@ class Flooder {
   std::vector<KeyRange> summary_due_{KeyRange{}};
   std::vector<KeyRange> unsummarized_{KeyRange{}};     // Where the neighbour's holdings are still unknown.
   absl::btree_map<AdvertKey, AdvertVersion> awaited_;  // The neighbour holds these, newer than ours.
-  absl::btree_set<AdvertKey, LinksFirst> due_;         // Never a key in awaited_.
+  std::size_t awaited_links_ = 0;                      // Of those.
+  PartQueue due_;                                      // Never a key in awaited_.
   int beats_to_wait_ = 0;                              // Before all of due_ is sent.
   bool is_urgent_ = false;
 
@@ -96,6 +98,7 @@ class Flooder {
   Duration shortest_round_trip_{};
   int backoff_ = 1;
   bool heard_beat_ = false;  // Since our last.
+  Instant next_prefixes_{};
   Instant small_until_{};
   Instant avoids_control_port_until_{};
 

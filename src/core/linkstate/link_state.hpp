@@ -52,6 +52,8 @@ class LinkState {
   bool is_idle() const;
   // No link is up yet, and the database has just begun to arrive.
   bool is_joining(Instant now) const;
+  // A link has been up with all that its neighbour held, at some time since the start.
+  bool has_joined() const { return context_.has_joined; }
   // It has restarted in a running network, and its first link has just come up.
   bool is_returning(Instant now) const;
   double slowness(Instant now) const { return lateness_.factor(now); }
@@ -65,6 +67,7 @@ class LinkState {
   void note_no_news(AdvertKey key, AdvertVersion version, Adjacency& from) const;
   void store(const Advert& advert, const Adjacency* from);
   void check_on_accused(const Advert& advert, const Adjacency& from);
+  void note_joining();
   void schedule_beat(bool on_beat, Instant now);
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
   void describe_links();

@@ -109,8 +109,10 @@ void Originator::lay_out_some_prefixes() {
       const auto place = std::ranges::lower_bound(listed, prefix);
       if (place != listed.end() && *place == prefix) {
         listed.erase(place);
+        losing_.insert(part);
       } else {
         listed.insert(place, prefix);
+        gaining_.insert(part);
       }
     }
     describe(part, std::move(content));
@@ -169,9 +171,18 @@ std::vector<Advert> Originator::take_due(Instant now) {
   const Duration interval = hurried_ ? kReconnectionInterval : kGoodNewsInterval;
   if (changed_.empty() || (!urgent_ && now < last_good_news_ + interval)) return {};
   std::vector<Advert> due;
-  for (const auto& [part, content] : changed_)
-    due.emplace_back(AdvertKey{self_, part}, next_sequence(part), content);
+  // Every router follows the order of the sequences, so what replaces a prefix comes before its withdrawal.
+  const auto turn_of = [this](std::uint16_t part) {
+    return losing_.contains(part) ? 2 - gaining_.count(part) : 0;
+  };
+  for (std::size_t turn = 0; turn <= 2; ++turn) {
+    for (const auto& [part, content] : changed_) {
+      if (turn_of(part) == turn) due.emplace_back(AdvertKey{self_, part}, next_sequence(part), content);
+    }
+  }
   changed_.clear();
+  gaining_.clear();
+  losing_.clear();
   if (!std::exchange(urgent_, false)) last_good_news_ = now;
   return due;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <span>
 #include <vector>
@@ -54,6 +55,8 @@ class Originator {
   Sequence sequence_;
   std::uint64_t reserved_ = 0;
   absl::btree_map<std::uint16_t, AdvertContent> changed_;
+  absl::btree_set<std::uint16_t> gaining_;  // Of those, the ones that gain a prefix,
+  absl::btree_set<std::uint16_t> losing_;   // and that lose one.
   PrefixLayout layout_;
   bool withholding_ = false;
   bool urgent_ = false;

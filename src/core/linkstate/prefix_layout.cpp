@@ -11,8 +11,10 @@ constexpr std::size_t kPartsPerSlice = 128;
 constexpr std::size_t kChangesPerSlice = kPartsPerSlice * kPrefixesPerPart;
 constexpr std::ptrdiff_t kUnchangedPerSlice = 250'000;
 
+// With more than this placed and to be learnt, a delta's removals cannot wait for its additions.
+constexpr std::size_t kCrowded = kMaxPrefixesPerRouter * 3 / 2;
 // Both ends of a sweep, and those learnt.
-static_assert(3 * kMaxPrefixesPerRouter < (UINT16_MAX - kLinkParts) * kPrefixesPerPart);
+static_assert(2 * kMaxPrefixesPerRouter + kCrowded < (UINT16_MAX - kLinkParts) * kPrefixesPerPart);
 
 }  // namespace
 
@@ -24,6 +26,7 @@ PrefixLayout::Edits PrefixLayout::take_slice() {
   if (!is_sweeping()) {
     target_ = next_;
     before_at_ = target_at_ = 0;
+    cover_.reset();
   }
   Edits edits;
   apply_deltas(edits);
@@ -41,37 +44,58 @@ void PrefixLayout::sweep(Edits& edits) {
     const IpPrefix* old = before_at_ < before.size() ? &before[before_at_] : nullptr;
     const IpPrefix* wanted = target_at_ < target.size() ? &target[target_at_] : nullptr;
     if (old == nullptr && wanted == nullptr) {
-      before_ = target_;
-      return;
-    }
-    if (old != nullptr && wanted != nullptr && *old == *wanted) {
-      ++before_at_, ++target_at_, ++unchanged;
+      if (replaced_.empty()) {
+        replaced_.shrink_to_fit();
+        before_ = target_;
+        return;
+      }
+      displace_unless_wanted(replaced_.back(), edits);
+      replaced_.pop_back();
+      ++changes;
     } else if (wanted == nullptr || (old != nullptr && *old < *wanted)) {
-      if (!learnt_.contains(*old)) displace(*old, edits);
+      // In sorted order, what covers a prefix comes before it, and what it covers comes next.
+      if ((cover_ && cover_->contains(old->address)) ||
+          (wanted != nullptr && old->contains(wanted->address))) {
+        replaced_.push_back(*old);
+      } else if (!learnt_.contains(*old)) {
+        displace(*old, edits);
+      }
       ++before_at_, ++changes;
+    } else if (old != nullptr && *old == *wanted) {
+      ++before_at_, ++target_at_, ++unchanged;
     } else {
+      if (!cover_ || !cover_->contains(wanted->address)) cover_ = *wanted;
       place(*wanted, edits);
       ++target_at_, ++changes;
     }
   }
 }
 
+// A delta's removals are forgotten first, but leave their parts last.
 void PrefixLayout::apply_deltas(Edits& edits) {
   for (std::size_t changes = 0;
        !deltas_.empty() && changes < kChangesPerSlice && edits.size() < kPartsPerSlice; ++changes) {
     const auto& [added, removed] = deltas_.front();
+    const std::size_t end_of_added = removed.size() + added.size();
     if (delta_at_ < removed.size()) {
-      const IpPrefix& prefix = removed[delta_at_];
-      if (learnt_.erase(prefix) != 0 && !std::ranges::binary_search(target_.sorted(), prefix))
-        displace(prefix, edits);
+      learnt_.erase(removed[delta_at_]);
+      if (added.empty() || part_of_.size() + added.size() > kCrowded)
+        displace_unless_wanted(removed[delta_at_], edits);
+    } else if (delta_at_ >= end_of_added) {
+      displace_unless_wanted(removed[delta_at_ - end_of_added], edits);
     } else if (learnt_.size() < kMaxPrefixesPerRouter) {
       place(*learnt_.insert(added[delta_at_ - removed.size()]).first, edits);
     }
-    if (++delta_at_ == removed.size() + added.size()) {
+    if (++delta_at_ == end_of_added + (added.empty() ? 0 : removed.size())) {
       deltas_.pop_front();
       delta_at_ = 0;
     }
   }
+}
+
+void PrefixLayout::displace_unless_wanted(const IpPrefix& prefix, Edits& edits) {
+  if (!learnt_.contains(prefix) && !std::ranges::binary_search(target_.sorted(), prefix))
+    displace(prefix, edits);
 }
 
 void PrefixLayout::place(const IpPrefix& prefix, Edits& edits) {

@@ -1,11 +1,13 @@
 // Decides which advertised part holds each of a router's prefixes, a slice of the work at a time. A prefix
-// stays in its part for as long as it is wanted, so that no router ever misses it in between.
+// stays in its part for as long as it is wanted, so that no router ever misses it in between. For the same
+// reason it stays until what replaces it has been placed.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "core/linkstate/prefix_set.hpp"
@@ -28,6 +30,7 @@ class PrefixLayout {
   bool is_sweeping() const { return !before_.shares_with(target_); }
   void sweep(Edits& edits);
   void apply_deltas(Edits& edits);
+  void displace_unless_wanted(const IpPrefix& prefix, Edits& edits);
   void place(const IpPrefix& prefix, Edits& edits);
   void displace(const IpPrefix& prefix, Edits& edits);
 
@@ -38,6 +41,8 @@ class PrefixLayout {
   PrefixSet next_;
   std::size_t before_at_ = 0;
   std::size_t target_at_ = 0;
+  std::optional<IpPrefix> cover_;   // The last that this sweep has placed, of those inside no other.
+  std::vector<IpPrefix> replaced_;  // They go at its end.
 
   std::deque<PrefixDelta> deltas_;
   std::size_t delta_at_ = 0;

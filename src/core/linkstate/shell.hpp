@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "common/base/bytes.hpp"
+#include "core/link/link_figures.hpp"
 #include "core/linkstate/events.hpp"
 #include "core/wire/datagram.hpp"
 
@@ -21,6 +22,8 @@ class LinkStateShell {
   virtual void report(const LinkStateEvent& event) = 0;
   // The workers should find out at once whether the neighbour still answers.
   virtual void check_link(PortNumber port) = 0;
+  // Of all workers together. Empty if the port never had a session.
+  virtual LinkFigures link_figures(PortNumber port) const = 0;
 };
 
 // Where a starting router's sequence numbers begin. Either may be missing, old or absurd.

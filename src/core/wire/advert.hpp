@@ -31,6 +31,7 @@ struct AdvertKey {
   std::uint16_t part = 0;
 
   bool holds_links() const { return part < kLinkParts; }
+  bool holds_prefixes() const { return !holds_links() && part != kLoadPart; }
   auto operator<=>(const AdvertKey&) const = default;
 };
 

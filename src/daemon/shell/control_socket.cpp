@@ -67,7 +67,7 @@ nlohmann::json ControlSocket::answer_to(const StreamRequest& request) const {
   try {
     require_owner(request.socket);
     if (!request.fault.empty()) throw InputError(std::string(request.fault));
-    nlohmann::json result = answer_(parse_json(request.text));
+    nlohmann::json result = answer_(parse_json(request.text), request.number);
     reply["result"] = std::move(result);
   } catch (const std::future_error&) {
     reply["error"] = kRouterIsStopping;

@@ -12,7 +12,8 @@ namespace plantain {
 class ControlSocket {
  public:
   // Runs on a thread of its own. The message of any exception becomes the reply's "error".
-  using Answer = std::function<nlohmann::json(const nlohmann::json& request)>;
+  // `number` is the request's place in the order of arrival.
+  using Answer = std::function<nlohmann::json(const nlohmann::json& request, std::uint64_t number)>;
 
   // Takes over the socket of a router that has died. Throws if one still answers there.
   ControlSocket(std::filesystem::path path, Answer answer);

@@ -53,8 +53,7 @@ void serve(const DaemonProgram& program, const std::filesystem::path& config_fil
                   kModeWords[raw(config.router.mode)], to_string(config.listen));
   Reloader reloader(router, config_file, std::move(config));
   Requests requests(router, reloader);
-  const ControlSocket control_socket(socket_path,
-                                     [&](const auto& request) { return requests.answer(request); });
+  const ControlSocket control_socket(socket_path, std::bind_front(&Requests::answer, &requests));
   const auto metrics = metrics_address ? serve_metrics(*metrics_address, requests) : nullptr;
   spdlog::info("{} {} started: {}", program.name, PLANTAIN_VERSION, summary);
   return_free_memory();

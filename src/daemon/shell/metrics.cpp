@@ -86,7 +86,8 @@ void write_router(Exposition& out, const HealthSnapshot& health) {
 }
 
 void write_topology(Exposition& out, const HealthSnapshot& health) {
-  out.family("routers_known", "Routers in the link-state database.").sample(health.routers);
+  out.family("routers_known", "Routers that a link joins, or once joined, to another, and this one.")
+      .sample(health.routers);
   out.family("routers_reachable", "Routers with a route, and this one.")
       .sample(health.reachable_routers().size());
   out.family("destinations", "Reachable routers, by the result of the search for two link-disjoint paths.");

@@ -52,6 +52,13 @@ void require_known_members(const json& request, const std::string& command) {
     throw InputError("give a port or a neighbor, not both");
 }
 
+// Commands that waited for a paused router all begin at once. One that is overtaken counts as done, and then
+// undone by the later one.
+bool take_turn(std::uint64_t& last, std::uint64_t number) {
+  last = std::max(last, number);
+  return last == number;
+}
+
 PortSettings& port_in(RouterSettings& settings, PortNumber number) {
   const auto port = std::ranges::find(settings.ports, number, &PortSettings::number);
   if (port == settings.ports.end()) throw InputError(fmt::format("this router has no port {}", raw(number)));
@@ -102,7 +109,7 @@ json flow_answer(const json& request, const TopologyViews& views) {
 
 }  // namespace
 
-json Requests::answer(const json& request) {
+json Requests::answer(const json& request, std::uint64_t number) {
   const std::string command = text_of(request, "command");
   require_known_members(request, command);
   if (command == "status") return status_view(health());
@@ -113,8 +120,8 @@ json Requests::answer(const json& request) {
   if (command == "paths") return list(request, &TopologyViews::paths, 0);
   if (command == "flow") return flow_answer(request, topology());
   if (command == "probe") return probe(request);
-  if (command == "cost") return set_cost(request);
-  if (command == "drain" || command == "undrain") return set_drained(request, command == "drain");
+  if (command == "cost") return set_cost(request, number);
+  if (command == "drain" || command == "undrain") return set_drained(request, number, command == "drain");
   if (command == "retire") return retire(request);
   return reload();
 }
@@ -164,26 +171,32 @@ json Requests::probe(const json& request) {
       {"trail", trail}};
 }
 
-json Requests::set_cost(const json& request) {
+json Requests::set_cost(const json& request, std::uint64_t number) {
   const std::uint32_t cost = integer_of(request, "cost", 1, kMaxLinkCost);
   const PortNumber port = chosen_port(request);
   json result = router_.inbox().call([&] {
-    return change_settings(port, [&](RouterSettings& settings) { port_in(settings, port).cost = cost; });
+    return change_settings(port, [&](RouterSettings& settings) {
+      PortSettings& link = port_in(settings, port);
+      if (take_turn(last_costs_[port], number)) link.cost = cost;
+    });
   });
   spdlog::info("operator: port {} now costs {}", raw(port), cost);
   return result;
 }
 
-json Requests::set_drained(const json& request, bool drained) {
+json Requests::set_drained(const json& request, std::uint64_t number, bool drained) {
   const bool is_whole = !request.contains("port") && !request.contains("neighbor");
   const PortNumber port = is_whole ? PortNumber::kNone : chosen_port(request);
   StateFolder::Outcome stored;
   // In one call, so that the router and its disk see rival commands in the same order.
   json result = router_.inbox().call([&] {
     json answer = change_settings(port, [&](RouterSettings& settings) {
-      (is_whole ? settings.drained : port_in(settings, port).drained) = drained;
+      bool& flag = is_whole ? settings.drained : port_in(settings, port).drained;
+      if (!take_turn(last_drains_[port], number)) return;
+      flag = drained;
+      stored_drains_[port] = router_.remember_drain(port, drained);
     });
-    stored = router_.remember_drain(port, drained);
+    stored = stored_drains_.at(port);
     return answer;
   });
   const std::string subject = is_whole ? "router" : fmt::format("port {}", raw(port));
@@ -217,8 +230,17 @@ PortNumber Requests::chosen_port(const json& request) {
   const std::string name = text_of(request, "neighbor");
   const RouterId neighbor = topology().directory().resolve(name);
   std::vector<std::uint8_t> ports;
-  for (const PortReport& port : health().ports) {
-    if (port.neighbor == neighbor) ports.push_back(raw(port.settings.number));
+  const std::vector<PortReport> reports = health().ports;
+  for (const PortReport& port : reports) {
+    // A parallel link that has not been up since the start shows only by its address.
+    const auto tells = [&](const PortReport& other) {
+      return other.neighbor == neighbor &&
+             other.settings.neighbor_address == port.settings.neighbor_address &&
+             !needs_interface(port.settings.neighbor_address.address);
+    };
+    if (port.neighbor == neighbor ||
+        (port.neighbor == RouterId::kNone && std::ranges::any_of(reports, tells)))
+      ports.push_back(raw(port.settings.number));
   }
   if (ports.empty()) throw InputError(fmt::format("no port leads to {}", in_quotes(name)));
   if (ports.size() > 1) {
@@ -232,7 +254,7 @@ json Requests::change_settings(PortNumber port, const std::function<void(RouterS
   RouterSettings settings = router_.settings();
   change(settings);
   router_.change_settings(std::move(settings));
-  json result = {{"settling_ms", router_.settings().timers.settling() / 1ms}};
+  json result = {{"settling_ms", router_.settling_time() / 1ms}};
   if (port != PortNumber::kNone) result["port"] = raw(port);
   return result;
 }

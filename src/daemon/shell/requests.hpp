@@ -5,6 +5,7 @@
 #include <atomic>
 #include <functional>
 #include <future>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
@@ -22,18 +23,20 @@ class Requests {
  public:
   Requests(Router& router, Reloader& reloader) : router_(router), reloader_(reloader) {}
 
-  nlohmann::json answer(const nlohmann::json& request);
+  // Of two changes to one setting, that with the higher `number` stands, whichever is carried out first.
+  nlohmann::json answer(const nlohmann::json& request, std::uint64_t number);
   HealthSnapshot health();
 
  private:
+  using LastChanges = std::map<PortNumber, std::uint64_t>;  // Requests' numbers. kNone is the whole router.
   using View = nlohmann::json (TopologyViews::*)(RouterId) const;
 
   TopologyViews topology();
   TopologyViews topology(const WantedPrefixes& wanted);
   nlohmann::json list(const nlohmann::json& request, View view, std::size_t max_prefixes);
   nlohmann::json probe(const nlohmann::json& request);
-  nlohmann::json set_cost(const nlohmann::json& request);
-  nlohmann::json set_drained(const nlohmann::json& request, bool drained);
+  nlohmann::json set_cost(const nlohmann::json& request, std::uint64_t number);
+  nlohmann::json set_drained(const nlohmann::json& request, std::uint64_t number, bool drained);
   nlohmann::json retire(const nlohmann::json& request);
   PortNumber chosen_port(const nlohmann::json& request);
   nlohmann::json reload();
@@ -44,6 +47,10 @@ class Requests {
 
   Router& router_;
   Reloader& reloader_;
+  // These three belong to the control thread.
+  LastChanges last_costs_;
+  LastChanges last_drains_;
+  std::map<PortNumber, std::shared_future<std::optional<std::string>>> stored_drains_;
   std::atomic<std::size_t> waiting_for_disk_ = 0;
 };
 

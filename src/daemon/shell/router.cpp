@@ -259,6 +259,13 @@ void Router::change_settings(RouterSettings settings) {
   guard_underlay();
 }
 
+Duration Router::settling_time() const {
+  std::uint64_t longest = 0;
+  for (const PortSettings& port : settings().ports)
+    longest = std::max(longest, link_figures(port.number).gauges(LinkGauge::kRoundTripMicroseconds));
+  return settings().timers.settling() + std::chrono::microseconds(longest);
+}
+
 void Router::reconfigure(RouterConfig config) {
   path_settings_ = config.paths;
   customers_.reconfigure(config);

@@ -35,6 +35,8 @@ class Router final : private ControlShell {
 
   const RouterSettings& settings() const { return plane_.settings(); }
   void change_settings(RouterSettings settings);
+  // For the neighbours to follow a change, and for what they sent before to arrive.
+  Duration settling_time() const;
   void retire(RouterId router) { plane_.retire(router); }
   // Keeps an operator's drain across restarts. PortNumber::kNone stands for the whole router.
   StateFolder::Outcome remember_drain(PortNumber port, bool drained) {

@@ -59,12 +59,11 @@ std::map<std::string, std::size_t> HealthSnapshot::disjoint_pairs() const {
 
 void TopologySnapshot::take_in(const Advert& advert, const WantedPrefixes& wanted) {
   const AdvertKey key = advert.key();
-  const bool holds_prefixes = !key.holds_links() && key.part != kLoadPart;
-  if (holds_prefixes && (wanted.most == 0 || wanted.router.value_or(key.origin) != key.origin)) return;
+  if (key.holds_prefixes() && (wanted.most == 0 || wanted.router.value_or(key.origin) != key.origin)) return;
   sequences[key.origin] = std::max(sequences[key.origin], advert.version().sequence);
   const std::size_t count = advert.prefix_count();
   std::size_t& so_far = prefix_counts[key.origin];
-  if (!holds_prefixes || (count > 0 && so_far < wanted.most)) adverts.push_back(advert);
+  if (!key.holds_prefixes() || (count > 0 && so_far < wanted.most)) adverts.push_back(advert);
   so_far += count;
 }
 

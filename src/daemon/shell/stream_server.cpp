@@ -106,6 +106,7 @@ class StreamServer::Loop {
 
   void start_handler(const ClientPtr& client) {
     stop_awaiting(client);
+    client->request.number = ++requests_;
     try {
       client->handler = std::thread([this, client = client, running = asio::make_work_guard(io_)]() mutable {
         try {
@@ -157,6 +158,7 @@ class StreamServer::Loop {
   asio::steady_timer pause_{io_};
   std::list<ClientPtr> awaited_;  // Oldest first.
   std::size_t handlers_ = 0;
+  std::uint64_t requests_ = 0;
   std::jthread thread_;  // Last, so that it has ended before the rest goes.
 };
 

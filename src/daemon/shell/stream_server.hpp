@@ -2,6 +2,7 @@
 // bytes, so a client that is silent or does not read costs only a descriptor, and gives way to newer ones.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <string>
@@ -12,9 +13,10 @@
 namespace plantain {
 
 struct StreamRequest {
-  std::string text;        // Up to and including its ending.
-  std::string_view fault;  // Why there is no text, in words for the client.
-  int socket = -1;         // Only to ask who the client is.
+  std::string text;          // Up to and including its ending.
+  std::string_view fault;    // Why there is no text, in words for the client.
+  std::uint64_t number = 0;  // In order of arrival, from 1. Handlers keep no order.
+  int socket = -1;           // Only to ask who the client is.
 };
 
 class StreamServer {

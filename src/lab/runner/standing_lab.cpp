@@ -112,8 +112,9 @@ class Keeper {
   // Calls `on_listening` once requests are taken.
   void serve(const std::function<void()>& on_listening) {
     Inbox inbox;
-    const ControlSocket socket(
-        folder_ / kSocket, [&](const json& request) { return inbox.call([&] { return answer(request); }); });
+    const ControlSocket socket(folder_ / kSocket, [&](const json& request, std::uint64_t /*number*/) {
+      return inbox.call([&] { return answer(request); });
+    });
     on_listening();
     try {
       while (!stopping_) {

@@ -1,0 +1,43 @@
+#include "core/linkstate/part_queue.hpp"
+
+namespace plantain {
+
+void PartQueue::push(AdvertKey key, Sequence sequence) {
+  if (!key.holds_prefixes()) {
+    urgent_.emplace(key.part, key.origin);
+    return;
+  }
+  const auto [place, is_new] = places_.emplace(key, sequence);
+  if (!is_new) prefixes_.erase({key.origin, place->second, key.part});
+  place->second = std::max(place->second, sequence);
+  prefixes_.emplace(key.origin, place->second, key.part);
+}
+
+void PartQueue::erase(AdvertKey key) {
+  if (!key.holds_prefixes()) {
+    urgent_.erase({key.part, key.origin});
+  } else if (const auto place = places_.extract(key)) {
+    prefixes_.erase({key.origin, place.mapped(), key.part});
+  }
+}
+
+void PartQueue::clear() {
+  urgent_.clear();
+  prefixes_.clear();
+  places_.clear();
+}
+
+AdvertKey PartQueue::front() const {
+  if (!urgent_.empty()) return {urgent_.begin()->second, urgent_.begin()->first};
+  const auto next = prefixes_.upper_bound({last_served_, Sequence{UINT64_MAX}, UINT16_MAX});
+  const auto& [origin, sequence, part] = next != prefixes_.end() ? *next : *prefixes_.begin();
+  return {origin, part};
+}
+
+void PartQueue::pop() {
+  const AdvertKey key = front();
+  if (key.holds_prefixes()) last_served_ = key.origin;
+  erase(key);
+}
+
+}  // namespace plantain

@@ -1,0 +1,104 @@
+// A prefix's packets never go to a shorter prefix's owner, and prefixes keep out of the way of data.
+#include <gtest/gtest.h>
+
+#include "control/numbered_prefixes.hpp"
+#include "core/wire/control_message.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr std::uint32_t kMany = 40'000;
+constexpr RouterId kOwner{3};
+constexpr RouterId kGateway{2};
+
+PrefixSet only(std::string_view prefix) { return {IpPrefix::parse(prefix).value()}; }
+
+// Router 0 looks on, router 1 has the default route, and router 2 owns the addresses.
+class BehindAGateway : public testing::Test {
+ protected:
+  BehindAGateway() { net[1].settings.prefixes = only("0.0.0.0/0"); }
+
+  bool misdelivers() {
+    return owner_seen_by(net[0], 0) == kGateway || owner_seen_by(net[0], kMany - 1) == kGateway;
+  }
+  void expect_no_misdelivery() {
+    EXPECT_EQ(net.run_until([&] { return misdelivers(); }, 1500ms), 1500ms);
+    EXPECT_TRUE(net.databases_agree());
+    EXPECT_EQ(owner_seen_by(net[0], kMany - 1), kOwner);
+  }
+
+  FakeNetwork net{3, {{0, 1}, {1, 2}}};
+};
+
+TEST_F(BehindAGateway, AReloadMaySplitAPrefixAndMergeItAgain) {
+  net[2].settings.prefixes = only("10.0.0.0/8");
+  net.start_all();
+  for (const PrefixSet& next : {numbered_prefixes(0, kMany), only("10.0.0.0/8")}) {
+    net[2].settings.prefixes = next;
+    net.apply_settings(2);
+    expect_no_misdelivery();
+  }
+}
+
+TEST_F(BehindAGateway, SoMayTheKernelsTable) {
+  const std::vector<IpPrefix> whole = only("10.0.0.0/8").sorted();
+  const std::vector<IpPrefix> parts = numbered_prefixes(0, kMany).sorted();
+  net.start_all();
+  net[2].plane->learn_prefixes({.added = whole});
+  net.run(200ms);
+  for (const PrefixDelta& delta : {PrefixDelta{parts, whole}, PrefixDelta{whole, parts}}) {
+    net[2].plane->learn_prefixes(delta);
+    expect_no_misdelivery();
+  }
+}
+
+TEST_F(BehindAGateway, ARestartedRouterUsesNoTableThatIsHalfLoaded) {
+  net[2].settings.prefixes = numbered_prefixes(0, 10 * kMany);
+  net.start_all();
+  net.delay = 0ms;
+  net.start(0);
+  const auto last_owner = [&] { return owner_seen_by(net[0], 10 * kMany - 1); };
+  net.run_until([&] { return last_owner() != RouterId::kNone; }, 2s);
+  EXPECT_EQ(last_owner(), kOwner);
+}
+
+TEST_F(BehindAGateway, ARestartedRouterIsReachedWhileItsPrefixesAreOnTheirWay) {
+  net[2].settings.prefixes = numbered_prefixes(0, kMany);
+  net.start_all();
+  net.lose = [](const Flight& flight) {
+    if (flight.to != 0 || read_header(flight.bytes)->kind != DatagramKind::kControl) return false;
+    const std::vector<Advert> adverts = decode_control_message(body_of(flight.bytes)).value().adverts;
+    return !adverts.empty() && adverts.front().key().origin == kOwner && adverts.front().key().part > 100;
+  };
+  net.start(0);
+  net.run(700ms);
+  EXPECT_EQ(net[2].route_to(0), 1);
+  EXPECT_EQ(net[0].route_to(2), 1);
+  EXPECT_EQ(owner_seen_by(net[0], kMany - 1), RouterId::kNone);
+  EXPECT_FALSE(net[0].plane->is_idle());
+  net.lose = [](const Flight&) { return false; };
+  net.run(1s);
+  expect_no_misdelivery();
+}
+
+TEST(Flooding, PrefixesKeepWithinALinksRateAndHoldUpNoOtherNews) {
+  FakeNetwork net(2, {{0, 1}});
+  net[0].settings.ports[0].capacity_mbps = 2;
+  net.start_all();
+  net[0].settings.prefixes = numbered_prefixes(0, kMany);
+  net.apply_settings(0);
+  const auto bytes_sent = [&] { return net[0].plane->ports()[0].counters.bytes_sent; };
+  for (int period = 0; period < 5; ++period) {
+    const std::uint64_t before = bytes_sent();
+    net.run(100ms);
+    EXPECT_LT(bytes_sent() - before, 25'000U);
+  }
+  net[0].settings.ports[0].cost = 20;
+  net.apply_settings(0);
+  net.run(70ms);
+  EXPECT_EQ(net[1].version_of(0), net[0].version_of(0));
+  EXPECT_LT(net.run_until([&] { return net.databases_agree(); }, 5s), 1500ms);
+}
+
+}  // namespace
+}  // namespace plantain
