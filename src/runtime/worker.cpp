@@ -7,6 +7,7 @@
 #include "core/link/link_constants.hpp"
 #include "core/wire/datagram.hpp"
 #include "runtime/catch_up.hpp"
+#include "runtime/heap_trimmer.hpp"
 #include "runtime/idle_policy.hpp"
 #include "runtime/udp_underlay.hpp"
 
@@ -78,6 +79,7 @@ void Worker::run() {
   ::prctl(PR_SET_TIMERSLACK, Duration(10us).count());
   BatchPacer pacer(settings_.batching, std::min(kFullRound, wiring_.underlay->receive_buffer_bytes() / 2));
   IdlePolicy idle(settings_.batching, settings_.workers);
+  HeapTrimmer heap;
   Instant wake = kNever;
   Sources ready{};
   while (!stopping_) {
@@ -98,6 +100,7 @@ void Worker::run() {
     const Instant now = Instant::clock::now();
     catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
     pacer.note_round(now, round_bytes_);
+    heap.note_round(forwarder_.counters(), now);
     const bool goes_on = idle.stays_awake(now, round_had_data_) || ready != Sources{};
     const Duration pause = goes_on ? 0ns : pacer.pause();
     const RoundEnd round{pacer.bytes_per_second(), pause};

@@ -177,8 +177,8 @@ struct StockHost : testing::TestWithParam<std::tuple<int, bool>>, Line {};
 INSTANTIATE_TEST_SUITE_P(IngressAndTransit, StockHost,
                          testing::Combine(testing::Values(1, 2), testing::Bool()));
 
-// One stock socket holds under 200 of these packets. On a busy host, batching or yielding for each would
-// stretch the stall past the second for which a link keeps them.
+// One stock socket holds under 200 of these packets. They leave by the clock: waiting for the router to take
+// each would, on a busy host, stretch the stall past the time for which a link queues.
 TEST_P(StockHost, AStalledRouterLosesNothingAndKeepsTheOrder) {
   const auto [stalled, udp_gro] = GetParam();
   const Batching batching = stalled > 1 ? Batching::kNeverWait : Batching::kAdaptive;
@@ -186,19 +186,21 @@ TEST_P(StockHost, AStalledRouterLosesNothingAndKeepsTheOrder) {
   await_arrival_stamps();
   expect_a_bundle_to_cross();
   SocketGroup sink = take_over_customer();
+  std::vector<Bytes> packets;
   std::vector<Bytes> expected;
+  for (std::uint32_t i = 0; i < 400; ++i) {
+    packets.push_back(ip_packet(flow_between(1, 3), 1400, i));
+    expected.push_back(one_hop_later(packets.back()));
+  }
   {
     const Stall stall(worker_threads().at(stalled - 1));
-    const Instant earliest_end = Instant::clock::now() + 200ms;
+    const Instant start = Instant::clock::now();
     UdpSocket source(any_loopback_port());
-    for (std::uint32_t i = 0; i < 400; ++i) {
-      const Bytes packet = ip_packet(flow_between(1, 3), 1400, i);
-      source.send(access[1], packet);
-      expected.push_back(one_hop_later(packet));
-      while (stalled > 1 && planes[1]->counters().forwarding.packets(PacketTotal::kAdmitted) <= 40 + i)
-        std::this_thread::sleep_for(10us);
+    for (std::size_t i = 0; i < packets.size(); ++i) {
+      std::this_thread::sleep_until(start + i * 100us);
+      source.send(access[1], packets[i]);
     }
-    std::this_thread::sleep_until(earliest_end);
+    std::this_thread::sleep_until(start + 200ms);
   }
   std::vector<Bytes> arrived;
   ReceiveBatch batch(4, kLongestMessage);

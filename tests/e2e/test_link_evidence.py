@@ -1,0 +1,94 @@
+"""A link is judged by the traffic that suffers, whatever else passes or overflows."""
+import contextlib
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+
+from customers import Customer
+from routers import wait_for
+from test_link_faults import VOICE, Stream, build, wire
+from wired_hosts import wait_for_port
+
+# Until its input ends, holds a router up three times a second and overflows its data socket.
+OVERFLOW = """
+import os, select, signal, socket, sys
+router, junk = int(sys.argv[1]), socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+while not select.select([sys.stdin], [], [], 0.3)[0]:
+    os.kill(router, signal.SIGSTOP)
+    for _ in range(400):
+        junk.sendto(bytes(60000), ("127.0.0.1", 7002))
+    os.kill(router, signal.SIGCONT)
+"""
+
+
+@pytest.mark.root
+def test_traffic_leaves_a_link_that_drops_one_class(network):
+    a, b, c = build(network, "ab ac bc")
+    Stream(a, b, 2).run_for(50)
+    b.drop_data(a, "ip dscp ef")
+    Stream(a, b, 0.2, size=160, tos=VOICE)
+    wait_for(lambda: (port := a.port(b))["status"] == "lossy" and port["loss"] == 1, "the loss to be shown")
+    wait_for(lambda: a.router.route_to(b.router) == ["a", "c"], "the way round")
+    Stream(a, b, 0.2, size=160, tos=VOICE).run_for(100).expect_delivered()
+    b.mend()
+    wait_for_port(a.router, 1, "up")
+
+
+@pytest.mark.root
+def test_polls_do_not_clear_a_link_that_loses_data(network):
+    a, b, c = build(network, "ab ac bc")
+    b.drop_data(a, "@th,72,8 '>=' 64")  # The datagram's kind.
+    Stream(a, b, 2)
+    wait_for_port(a.router, 1, "lossy")
+    wait_for(lambda: a.router.route_to(b.router) == ["a", "c"], "the way round")
+    Stream(a, b, 1).run_for(600).expect_delivered()
+    assert "lossy -> up" not in a.router.log()
+    b.mend()
+    wait_for_port(a.router, 1, "up")
+
+
+@pytest.mark.root
+def test_duplicates_hide_no_loss(network):
+    a, b = build(network, "ab")
+    a.sh(f"ip link set {wire(a, b)} gso_max_segs 1")
+    a.sh("nft 'add chain ip t output { type filter hook output priority 0; };"
+         "add rule ip t output udp dport 7002 numgen random mod 100 < 30 dup to 192.0.2.1'")
+    b.drop_data(a, "numgen random mod 100 '<' 10")
+    Stream(a, b, 10).run_for(3000)
+    assert b.router.counter("data_rejected", "replayed") > 300
+    assert (port := a.port(b))["status"] == "lossy" and port["loss"] > 0.02
+
+
+@pytest.mark.root
+def test_overflows_hide_no_failure(network):
+    a, b, c = build(network, "ab ac bc", timers={})
+    Stream(a, b, 2).run_for(50)
+    with contextlib.ExitStack() as strangers:
+        for site in a, b:
+            command = [*site.wrapper, sys.executable, "-c", OVERFLOW, str(site.router.process.pid)]
+            strangers.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE))
+            wait_for(lambda: site.router.counter("io", "socket_overflow"), "an overflow")
+        b.drop_data(a)
+        wait_for(lambda: a.router.route_to(b.router) == ["a", "c"], "the way round", timeout=15)
+
+
+def test_a_resumed_router_drops_what_has_waited_for_seconds(network):
+    a, b = network.build("ab")
+    network.start()
+    sender, receiver = Customer(a), Customer(b)
+    sender.send(receiver.address, b"before")
+    receiver.wait_for(b"before")
+    a.process.send_signal(signal.SIGSTOP)
+    wait_for(lambda: open(f"/proc/{a.process.pid}/stat").read().split()[2] == "T", "the router to stop")
+    time.sleep(0.2)
+    for _ in range(10):
+        sender.send(sender.address, b"old")
+    time.sleep(2)
+    a.process.send_signal(signal.SIGCONT)
+    sender.send(sender.address, b"new")
+    sender.wait_for(b"new")
+    assert sender.received == [b"new"]
+    assert a.counter("io", "stale") >= 10

@@ -1,0 +1,56 @@
+// Rule L9: what a neighbour has no time for is refused where it enters the network, and only while that
+// lasts.
+#include <gtest/gtest.h>
+
+#include "link/two_ends.hpp"
+
+namespace plantain {
+namespace {
+
+// End 1 reads what came 200 ms ago, as from a long backlog.
+struct LateNeighbor : testing::Test {
+  LateNeighbor() {
+    pair.offer(20, 1s);
+    pair.ends[0].fibre.delay = 200ms;
+  }
+
+  // Of the packets that enter the network at end 0, and of those in transit there.
+  std::pair<int, int> refusals_within(Duration time, bool says_it_is_behind) {
+    std::pair<int, int> refusals;
+    const auto refuses = [&](std::uint8_t hops) {
+      Record record{{.hops = hops}};
+      return pair.ends[0].link().queue_for(record, 0) == nullptr;
+    };
+    pair.offer(20, time, 1200, 0, [&] {
+      says_it_is_behind ? pair.ends[1].links.note_behind() : pair.ends[1].links.note_overflow();
+      refusals.first += refuses(0);
+      refusals.second += refuses(1);
+    });
+    return refusals;
+  }
+
+  TwoEnds pair;
+};
+
+TEST_F(LateNeighbor, ThatIsBehindGetsOnlyWhatIsAlreadyOnItsWay) {
+  pair.ends[1].links.note_behind();
+  pair.ends[1].link().check();
+  const auto [entering, in_transit] = refusals_within(400ms, true);
+  EXPECT_GT(entering, in_transit + 1000);
+
+  pair.ends[0].fibre.delay = 2ms;
+  pair.offer(20, 2s);
+  const Instant owed = pair.now;
+  pair.ends[1].fibre.stalled_until = pair.now + 200ms;
+  pair.offer(20, 1s);
+  pair.run_for(1s);
+  EXPECT_EQ(pair.delivered_share(owed), 1);
+}
+
+TEST_F(LateNeighbor, ThatOnlyOverflowsIsSparedNothing) {
+  const auto [entering, in_transit] = refusals_within(1s, false);
+  EXPECT_EQ(entering, in_transit);
+}
+
+}  // namespace
+}  // namespace plantain
