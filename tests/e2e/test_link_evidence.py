@@ -12,13 +12,13 @@ from routers import wait_for
 from test_link_faults import VOICE, Stream, build, wire
 from wired_hosts import wait_for_port
 
-# Until its input ends, holds a router up three times a second and overflows its data socket.
+# Until its input ends, holds a router up ten times a second and overflows its data socket.
 OVERFLOW = """
 import os, select, signal, socket, sys
 router, junk = int(sys.argv[1]), socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-while not select.select([sys.stdin], [], [], 0.3)[0]:
+while not select.select([sys.stdin], [], [], 0.1)[0]:
     os.kill(router, signal.SIGSTOP)
-    for _ in range(400):
+    for _ in range(200):
         junk.sendto(bytes(60000), ("127.0.0.1", 7002))
     os.kill(router, signal.SIGCONT)
 """
@@ -72,7 +72,7 @@ def test_overflows_hide_no_failure(network):
             strangers.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE))
             wait_for(lambda: site.router.counter("io", "socket_overflow"), "an overflow")
         b.drop_data(a)
-        wait_for(lambda: a.router.route_to(b.router) == ["a", "c"], "the way round", timeout=15)
+        wait_for(lambda: a.port(b)["status"] in ("down", "syncing"), "the link to be withdrawn", timeout=15)
 
 
 def test_a_resumed_router_drops_what_has_waited_for_seconds(network):
