@@ -1,7 +1,6 @@
 """Whatever is queued or stuck, a router answers, and stops when it is told to."""
 import errno
 import os
-import signal
 import time
 
 import pytest
@@ -66,11 +65,10 @@ def test_reloads_that_pile_up_are_served_by_one(network):
 
 
 def test_a_probe_that_waits_for_its_answer_is_told_of_the_stop(network):
-    a, b = network.build("ab")
-    network.start()
-    b.process.send_signal(signal.SIGSTOP)
+    a = network.add("a")
+    a.start()
     client = ask_without_waiting(
-        a, b'{"command": "probe", "router_id": 2, "path_id": "", "hop_limit": 9, "timeout_ms": 5000}')
+        a, b'{"command": "probe", "router_id": 99, "path_id": "", "hop_limit": 9, "timeout_ms": 5000}')
     a.ask("status")
     started = time.monotonic()
     a.stop()
