@@ -12,13 +12,13 @@ from routers import wait_for
 from test_link_faults import VOICE, Stream, build, wire
 from wired_hosts import wait_for_port
 
-# Until its input ends, holds a router up ten times a second and overflows its data socket.
+# Until its input ends, holds a router up again and again and overflows its data socket.
 OVERFLOW = """
 import os, select, signal, socket, sys
 router, junk = int(sys.argv[1]), socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-while not select.select([sys.stdin], [], [], 0.1)[0]:
+while not select.select([sys.stdin], [], [], 0.2)[0]:
     os.kill(router, signal.SIGSTOP)
-    for _ in range(200):
+    for _ in range(1200):
         junk.sendto(bytes(60000), ("127.0.0.1", 7002))
     os.kill(router, signal.SIGCONT)
 """
