@@ -1,0 +1,25 @@
+# Routers short of CPU collapsed
+
+- **Found by** runs at scale, and shown by independent model-run tests of stress and of the clients' record.
+- **It showed** with twelve routers of a ring on one core. They delivered 95,000 packets a second when offered 100,000, and 12,000 to 19,000 when offered 400,000. Sound links were withdrawn,
+  loss went on for up to 9 s afterwards, and each router kept up to 69 MiB. A resumed router delivered packets that were 8 s old.
+- **Cause.** Packets were admitted as fast as they came and dropped hops later, after the work was spent. Backlogs outgrew a datagram's lifetime, so answers came too late.
+  glibc kept the pages of the packets that were given up.
+- **Fix.** A worker reads from the kernel's stamps how long its datagrams waited. If that keeps growing it says that it is *behind*, and for the next second its neighbours refuse
+  packets that enter the network there while they are over 50 ms ahead of it. What waited 1.5 s in a socket is dropped unread, and counted as `stale`. The heap is trimmed when an overload ends.
+- **Tests.** `LateNeighbor.*`, `BacklogWatch.*`, and `test_a_resumed_router_drops_what_has_waited_for_seconds`.
+- **Cost.** A time stamp for each message. Next to an overloaded router, transit goes before the customers' own packets.
+- **Left.** A TUN device gives no stamps, so a resumed ingress still forwards what waited there.
+
+Options, delivered of 400,000 a second, one run each:
+
+| | |
+| --- | --- |
+| 0.6.0, which acknowledges nothing | 103,000 |
+| 0.7.0 | 12,000 |
+| Links read before customers | 4,000 |
+| Shedding once overflows have lasted | 4,000 to 12,000: too late |
+| Shedding at any backlog of 40 ms | 83,000 to 88,000, but a stall would then lose packets |
+| Shedding when the neighbour says that it is behind (kept) | 72,000 |
+
+A wrong guess: refusing a packet seemed to cost 2 µs. In truth the trial sent transit packets through an inactive PIE, which dropped them.
