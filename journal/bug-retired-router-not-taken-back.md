@@ -1,0 +1,14 @@
+# A retired router that returned was left out of graphs
+
+**Found by.** An independent model-run test of routing.
+
+**How it showed.** With ports from 96 up, 8 to 16 of 56 pairs got nothing 8 s after its return.
+
+**Cause.** The part that took it back counted as no news, so its links overtook it, and that part had no link of its own to ask for a new
+graph.
+
+**Fix.** The retired flag counts as news, and part 0 of a router that is not in the graph brings in the links of its other parts.
+
+**Test.** `tests/control/flooding_faults_test.cpp`.
+
+**Cost.** None measured.
