@@ -1,107 +1,322 @@
 #include "runtime/kernel_table.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace plantain {
 namespace {
 
-constexpr int kUnnamed = 0;
+// Whatever has been missed is mended by a check. The factors bound the share of a core that checks take.
+constexpr Duration kCheckInterval = 60s;
+constexpr int kCheckRestFactor = 50;
+// Lifetimes change without notice, so they are checked more often, and still more as one nears its end.
+constexpr Duration kLifetimeCheckInterval = 1s;
+constexpr int kLifetimeRestFactor = 20;
+constexpr Duration kLastCheckInterval = 250ms;
+// Lets a check find a renewal that came at the last moment.
+constexpr Duration kExpiryGrace = 2 * kLastCheckInterval;
+
+const DumpPosition kFirst = DumpPosition::start_of(IpFamily::kV4);
+const DumpPosition kLast = DumpPosition::end_of(IpFamily::kV6);
+
+template <typename Condition>
+void remove_routes(KernelRoutes& routes, Condition condition) {
+  routes.erase(std::remove_if(routes.begin(), routes.end(), condition), routes.end());
+}
 
 }  // namespace
 
-void KernelTable::read_again(int interface) {
-  if (interface == kAll) {
-    notices_.discard();
-    interfaces_.clear();
-    for (const KernelInterface& found : kernel_interfaces()) interfaces_[found.index] = found;
-    used_interfaces_.clear();
-  }
-  // A notice can go out before the routes that it dooms have gone. This waits for the lock that covers both.
-  kernel_interface("lo");
-  absl::erase_if(ways_, [&](const Way& way) {
-    if (interface != kAll && way.next_hop.interface != interface) return false;
-    touched_.push_back(way.prefix);
-    return true;
-  });
-  for_each_kernel_route(table_, interface, [this](const KernelRoute& route) {
-    note({RouteNotice::Change::kAdded, route});
-  });
-  std::erase_if(in_doubt_, [&](int other) { return interface == kAll || other == interface; });
+void KernelTable::set_own_device(int index) {
+  if (index == own_device_) return;
+  touch_users_of(std::exchange(own_device_, index));
+  touch_users_of(index);
+  are_objects_stale_ = true;
 }
 
-void KernelTable::note(const RouteNotice& notice) {
-  const KernelRoute& route = notice.route;
-  const bool is_local =
-      route.prefix.address != IpAddress{route.prefix.address.family} && !is_routable(route.prefix.address);
-  if (route.table != table_ || is_local) return;
-  touched_.push_back(route.prefix);
-  if (notice.change == RouteNotice::Change::kReplaced) {
-    auto way = ways_.lower_bound({route.prefix, route.metric});
-    while (way != ways_.end() && way->prefix == route.prefix && way->metric == route.metric)
-      way = ways_.erase(way);
+bool KernelTable::is_reading() const {
+  return std::ranges::any_of(readers_, [this](const TableReader& reader) { return reader.is_due(now_); });
+}
+
+void KernelTable::poll_carriers() {
+  for (auto& [index, known] : interfaces_) {
+    if (known.is_reported_promptly || !known.is_up || !(is_used(index) || has_object_on(index))) continue;
+    const std::optional<KernelInterface> found = kernel_interface(known.name);
+    if (found && found->index == index) set_carrier(known, found->has_carrier);
   }
-  for (const KernelRoute::NextHop& next_hop : route.next_hops) {
-    const Way way{route.prefix, route.metric, route.is_unicast, next_hop};
-    if (notice.change == RouteNotice::Change::kRemoved) {
-      ways_.erase(way);
-    } else {
-      ways_.insert(way);
-      if (route.is_unicast) used_interfaces_.insert(next_hop.interface);
+}
+
+KernelTable::Changes KernelTable::update() {
+  if (std::exchange(has_all_notices_, false)) {
+    for (TableReader& reader : readers_) read_routes(reader);
+  }
+  has_all_notices_ = notices_.read(
+      [this](const KernelNotice& notice) { std::visit([this](const auto& one) { note(one); }, notice); });
+  if (are_interfaces_stale_ && has_all_notices_) read_interfaces();
+  if (are_objects_stale_ && !users_.empty() && users_.begin()->first < 0) read_objects();
+  touch_expired();
+  return take_changes();
+}
+
+void KernelTable::note(const RouteMessage& notice) {
+  if (notice.table != table_) return;
+  reader_for(notice.prefix.address.family).note(notice);
+  edit(DumpPosition::of(notice.prefix), [&](KernelRoutes& routes) { apply_notice(notice, routes); });
+}
+
+void KernelTable::note(const InterfaceNotice& notice) {
+  const KernelInterface& now = notice.interface;
+  KernelInterface& known = interfaces_[now.index];
+  const KernelInterface before = std::exchange(known, now);
+  known.has_carrier = before.has_carrier;
+  set_carrier(known, now.has_carrier);
+  if (notice.is_gone || (before.is_up && !now.is_up)) lose_interface(now.index, notice.is_gone);
+  if (notice.is_gone) interfaces_.erase(now.index);
+}
+
+// IPv4 routes go with the address that they prefer, and next hops with their interface's last. IPv6 routes go
+// with all addresses when IPv6 is turned off on an interface.
+void KernelTable::note(const AddressNotice& notice) {
+  const auto known = interfaces_.find(notice.interface);
+  const bool is_in_use = known != interfaces_.end() && known->second.is_up && is_used(notice.interface);
+  if (notice.family == IpFamily::kV4 || (notice.is_removed && is_in_use)) reader_for(notice.family).doubt();
+}
+
+void KernelTable::note(ObjectNotice notice) {
+  are_objects_stale_ = true;
+  if (notice.is_removed) lose_object(notice.id);
+}
+
+void KernelTable::note(LostNotices /*notice*/) {
+  are_interfaces_stale_ = are_objects_stale_ = true;
+  for (TableReader& reader : readers_) reader.doubt();
+}
+
+// A route outlasts an interface that is shut down if it, or a sibling, has another that is up.
+void KernelTable::lose_interface(int index, bool is_gone) {
+  const auto is_up = [this](const KernelRoute::NextHop& hop) {
+    const auto known = interfaces_.find(hop.interface);
+    return known == interfaces_.end() || known->second.is_up;
+  };
+  for (const DumpPosition& position : users_of(index)) {
+    reader_for(position.address.family).doubt();
+    edit(position, [&](KernelRoutes& routes) {
+      const KernelRoutes all = routes;
+      remove_routes(routes, [&](const KernelRoute& route) {
+        const auto keeps_it = [&](const KernelRoute& other) {
+          return (other.is_same_as(route) || other.is_sibling_of(route)) &&
+                 std::ranges::any_of(other.next_hops, is_up);
+        };
+        if (route.object != 0) return false;
+        return (is_gone &&
+                std::ranges::count(route.next_hops, index, &KernelRoute::NextHop::interface) != 0) ||
+               (!route.next_hops.empty() && std::ranges::none_of(all, keeps_it));
+      });
+    });
+  }
+  // A batch that is on its way may hold routes of the interface that the copy lacks.
+  for (TableReader& reader : readers_) {
+    if (reader.is_in_doubt()) reader.doubt();
+  }
+}
+
+void KernelTable::set_carrier(KernelInterface& interface, bool has_carrier) {
+  if (std::exchange(interface.has_carrier, has_carrier) == has_carrier) return;
+  are_objects_stale_ = true;
+  touch_users_of(interface.index);
+  if (!has_carrier) {
+    if (!has_object_on(interface.index)) return;
+    for (TableReader& reader : readers_) reader.doubt();  // Its objects go, and their routes with them.
+    return;
+  }
+  // An IPv4 next hop that was listed as dead may have lacked only its carrier.
+  TableReader& reader = reader_for(IpFamily::kV4);
+  if (reader.is_in_doubt()) reader.doubt();
+  const KernelRoute::NextHop dead{interface.index, true};
+  for (const DumpPosition& position : users_of(interface.index)) {
+    for (KernelRoute& route : routes_.at(position)) {
+      if (std::ranges::count(route.next_hops, dead) == 0) continue;
+      std::ranges::replace(route.next_hops, dead, KernelRoute::NextHop{interface.index});
+      reader.doubt();
     }
   }
 }
 
-// The kernel removes or revives some of an interface's routes without notice.
-void KernelTable::note(const InterfaceNotice& notice) {
-  const KernelInterface& now = notice.interface;
-  const KernelInterface before = std::exchange(interfaces_[now.index], now);
-  if (before.is_up == now.is_up && before.has_carrier == now.has_carrier) return;
-  // Without it go whole routes of several next hops, and those that do not say which they have.
-  const bool reaches_others =
-      (!now.is_up && used_interfaces_.contains(now.index)) || used_interfaces_.contains(kUnnamed);
-  in_doubt_.insert(reaches_others ? kAll : now.index);
-  // What comes back may have lost its routes meanwhile, so it waits for the table to be read.
-  if (now.has_carrier || !used_interfaces_.contains(now.index)) return;
-  for (const Way& way : ways_) {
-    if (way.next_hop.interface == now.index) touched_.push_back(way.prefix);
+void KernelTable::lose_object(std::uint32_t id) {
+  for (const DumpPosition& position : users_of(-Via{id})) {
+    reader_for(position.address.family).doubt();
+    edit(position, [&](KernelRoutes& routes) {
+      remove_routes(routes, [&](const KernelRoute& route) { return route.object == id; });
+    });
   }
 }
 
-void KernelTable::poll_carriers() {
-  for (const int index : used_interfaces_) {
-    const auto known = interfaces_.find(index);
-    if (known == interfaces_.end() || known->second.is_reported_promptly) continue;
-    if (const auto interface = kernel_interface(known->second.name)) note(InterfaceNotice{*interface});
+void KernelTable::read_interfaces() {
+  std::map<int, KernelInterface> missing = interfaces_;
+  for (const KernelInterface& found : kernel_interfaces()) {
+    missing.erase(found.index);
+    note(InterfaceNotice{found});
+  }
+  for (const auto& [index, interface] : missing) note(InterfaceNotice{{.index = index}, true});
+  are_interfaces_stale_ = false;
+}
+
+void KernelTable::read_objects() {
+  await_kernel_changes();
+  for (const auto& [id, object] : std::exchange(objects_, kernel_next_hop_objects())) {
+    if (!objects_.contains(id)) lose_object(id);
+  }
+  are_objects_stale_ = false;
+  judge_objects();
+}
+
+void KernelTable::read_routes(TableReader& reader) {
+  if (!reader.is_in_doubt() && now_ >= next_check(reader)) {
+    reader.doubt();
+    if (&reader == &reader_for(IpFamily::kV6)) saw_lifetime_ = false;
+  }
+  if (!reader.is_due(now_)) return;
+  TableReader::Findings findings = reader.read();
+  for (auto known = routes_.lower_bound(findings.stretch.from);
+       known != routes_.end() && known->first < findings.stretch.until; ++known) {
+    if (!findings.unsure.contains(known->first)) findings.found.try_emplace(known->first);
+  }
+  for (auto& [position, routes] : findings.unsure) {
+    if (!routes_.contains(position)) findings.found[position] = std::move(routes);
+  }
+  for (auto& [position, found] : findings.found) {
+    if (const auto known = routes_.find(position); known != routes_.end()) {
+      complete_dumped(found, known->second);
+      if (found == known->second) continue;
+    }
+    edit(position, [&dumped = found](KernelRoutes& routes) { routes = std::move(dumped); });
   }
 }
 
-bool KernelTable::leads_out(int interface) const {
-  if (interface == kUnnamed) return true;  // The kernel removes a next hop object that loses its carrier.
+// A route that is listed in its last 10 ms seems to have no lifetime, so one more check follows the last.
+Instant KernelTable::next_check(const TableReader& reader) const {
+  const Instant last = reader.last_read();
+  if (&reader == &readers_.front() || (endings_.empty() && !saw_lifetime_))
+    return last + std::max(kCheckInterval, kCheckRestFactor * reader.effort());
+  const Instant usual = last + std::max(kLifetimeCheckInterval, kLifetimeRestFactor * reader.effort());
+  const auto ending = endings_.upper_bound({last, kLast});
+  if (ending == endings_.end()) return usual;
+  return std::min(usual, last + std::max(kLastCheckInterval, (ending->first - last) / 2));
+}
+
+void KernelTable::edit(const DumpPosition& position, const std::function<void(KernelRoutes&)>& change) {
+  const auto entry = routes_.try_emplace(position).first;
+  index(position, entry->second, false);
+  change(entry->second);
+  index(position, entry->second, true);
+  if (entry->second.empty()) routes_.erase(entry);
+  touched_.push_back(position);
+}
+
+void KernelTable::index(const DumpPosition& position, const KernelRoutes& routes, bool is_present) {
+  const auto enter = [&](auto& set, auto key) {
+    is_present ? void(set.insert({key, position})) : void(set.erase({key, position}));
+  };
+  for (const KernelRoute& route : routes) {
+    for (const KernelRoute::NextHop& hop : route.next_hops) enter(users_, Via{hop.interface});
+    if (route.object != 0) enter(users_, -Via{route.object});
+    if (route.expires == kNever) continue;
+    enter(endings_, route.expires + kExpiryGrace);
+    saw_lifetime_ = true;
+  }
+}
+
+std::vector<DumpPosition> KernelTable::users_of(Via via) const {
+  std::vector<DumpPosition> positions;
+  for (auto user = users_.lower_bound({via, kFirst}); user != users_.end() && user->first == via; ++user)
+    positions.push_back(user->second);
+  return positions;
+}
+
+bool KernelTable::is_used(Via via) const {
+  const auto user = users_.lower_bound({via, kFirst});
+  return user != users_.end() && user->first == via;
+}
+
+bool KernelTable::has_object_on(int interface) const {
+  return std::ranges::any_of(objects_,
+                             [&](const auto& object) { return object.second.interface == interface; });
+}
+
+void KernelTable::touch_users_of(Via via) { std::ranges::copy(users_of(via), std::back_inserter(touched_)); }
+
+void KernelTable::touch_expired() {
+  const Instant before = std::exchange(now_, Instant::clock::now());
+  for (auto ending = endings_.upper_bound({before, kLast}); ending != endings_.end() && ending->first <= now_;
+       ++ending) {
+    touched_.push_back(ending->second);
+  }
+}
+
+KernelTable::Outcome KernelTable::outcome_of(int interface) const {
   const auto known = interfaces_.find(interface);
-  return known != interfaces_.end() && known->second.has_carrier && known->second.name != own_device_;
+  if (known == interfaces_.end() || !known->second.has_carrier) return Outcome::kPassedOver;
+  return interface == own_device_ ? Outcome::kLost : Outcome::kDelivered;
 }
 
-// A black hole with a better metric hides the routes after it.
-bool KernelTable::can_deliver(const IpPrefix& prefix) const {
-  for (auto way = ways_.lower_bound({prefix}); way != ways_.end() && way->prefix == prefix && way->is_unicast;
-       ++way) {
-    if (leads_out(way->next_hop.interface)) return true;
+KernelTable::Outcome KernelTable::outcome_of(const NextHopObject& object) const {
+  if (object.is_black_hole) return Outcome::kLost;
+  Outcome outcome = outcome_of(object.interface);
+  for (const std::uint32_t id : object.members) {
+    if (const auto member = objects_.find(id); member != objects_.end() && member->second.members.empty())
+      outcome = std::max(outcome, outcome_of(member->second));
+  }
+  return outcome;
+}
+
+KernelTable::Outcome KernelTable::outcome_of(const KernelRoute& route) const {
+  if (route.expires <= now_ - kExpiryGrace) return Outcome::kPassedOver;
+  if (!route.is_unicast) return Outcome::kLost;
+  const auto object = object_outcomes_.find(route.object);
+  Outcome outcome = object != object_outcomes_.end() ? object->second : Outcome::kPassedOver;
+  for (const KernelRoute::NextHop& hop : route.next_hops) {
+    if (!hop.is_dead) outcome = std::max(outcome, outcome_of(hop.interface));
+  }
+  return outcome;
+}
+
+void KernelTable::judge_objects() {
+  const auto before = std::exchange(object_outcomes_, {});
+  for (const auto& [id, object] : objects_) {
+    const Outcome outcome = object_outcomes_[id] = outcome_of(object);
+    if (const auto old = before.find(id); old == before.end() || old->second != outcome)
+      touch_users_of(-Via{id});
+  }
+}
+
+// The first route that is not passed over hides all others but its siblings.
+bool KernelTable::can_deliver(const DumpPosition& position) const {
+  const auto entry = routes_.find(position);
+  if (entry == routes_.end()) return false;
+  const KernelRoute* first = nullptr;
+  for (const KernelRoute& route : entry->second) {
+    if (first != nullptr && !route.is_sibling_of(*first)) continue;
+    const Outcome outcome = outcome_of(route);
+    if (outcome == Outcome::kDelivered) return true;
+    if (outcome == Outcome::kLost) first = &route;
   }
   return false;
 }
 
-KernelTable::Changes KernelTable::update() {
-  if (is_in_doubt() && touched_.empty()) read_again(*in_doubt_.begin());
-  notices_.read(
-      [this](const KernelNotice& notice) { std::visit([this](const auto& one) { note(one); }, notice); });
+KernelTable::Changes KernelTable::take_changes() {
   Changes changes;
-  for (const IpPrefix& prefix : std::exchange(touched_, {})) {
-    if (can_deliver(prefix)) {
-      if (deliverable_.insert(prefix).second) changes.added.push_back(prefix);
-    } else if (deliverable_.erase(prefix) != 0) {
-      changes.removed.push_back(prefix);
+  for (const DumpPosition& position : std::exchange(touched_, {})) {
+    if (can_deliver(position)) {
+      if (!reported_.contains(position)) waiting_.insert(position);
+    } else if (waiting_.erase(position) == 0 && reported_.erase(position) != 0) {
+      changes.removed.push_back(position.prefix());
     }
   }
+  auto next = waiting_.begin();
+  for (; next != waiting_.end() && reported_.size() < limit_; ++next) {
+    reported_.insert(*next);
+    changes.added.push_back(next->prefix());
+  }
+  waiting_.erase(waiting_.begin(), next);
   return changes;
 }
 

@@ -1,12 +1,13 @@
 // Follows one of the kernel's routing tables, and says which of its prefixes the host can deliver to.
+//
+// It keeps a copy, which notices change. Where the kernel changes routes without notice, the copy follows at
+// once as far as the outcome is known, and a reading checks it. Nothing waits for a reading to end.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include <map>
-#include <set>
-
-#include "runtime/netlink.hpp"
+#include "runtime/table_reader.hpp"
 
 namespace plantain {
 
@@ -17,47 +18,80 @@ class KernelTable {
     std::vector<IpPrefix> removed;
   };
 
-  // Routes into `own_device` lead back to this router, and do not count.
-  KernelTable(std::uint32_t table, std::string own_device)
-      : table_(table), own_device_(std::move(own_device)) {}
+  // Prefixes beyond the first `limit` wait for room.
+  KernelTable(std::uint32_t table, std::size_t limit) : table_(table), limit_(limit) {}
 
-  // Readable when update() has something to do.
+  // Routes into this interface lead back to the router, and do not count.
+  void set_own_device(int index);
+
+  // Readable when update() has something to do. It also needs calling every few tens of milliseconds.
   int descriptor() const { return notices_.descriptor(); }
-  // Then update() should be called again at once: it reports what is known before it reads routes again.
-  bool is_in_doubt() const { return !in_doubt_.empty(); }
+  // Then update() should be called again at once.
+  bool is_reading() const;
+  bool is_over_limit() const { return !waiting_.empty(); }
   // Asks about the carriers whose notices may come late.
   void poll_carriers();
   // Since the last call.
   Changes update();
 
  private:
-  static constexpr int kAll = 0;
+  // An interface's index, or a next hop object's id with a minus sign.
+  using Via = std::int64_t;
+  // What a next hop does with a packet. A route does the last of these that any of its next hops does.
+  enum class Outcome : std::uint8_t { kPassedOver, kLost, kDelivered };
 
-  struct Way {
-    IpPrefix prefix;
-    std::uint32_t metric = 0;
-    bool is_unicast = false;
-    KernelRoute::NextHop next_hop;
-
-    auto operator<=>(const Way&) const = default;
-  };
-
-  void read_again(int interface);
-  void note(const RouteNotice& notice);
+  void note(const RouteMessage& notice);
   void note(const InterfaceNotice& notice);
-  void note(DoubtNotice /*notice*/) { in_doubt_.insert(kAll); }
-  bool leads_out(int interface) const;
-  bool can_deliver(const IpPrefix& prefix) const;
+  void note(const AddressNotice& notice);
+  void note(ObjectNotice notice);
+  void note(LostNotices notice);
+  void lose_interface(int index, bool is_gone);
+  void set_carrier(KernelInterface& interface, bool has_carrier);
+  void lose_object(std::uint32_t id);
+
+  void read_interfaces();
+  void read_objects();
+  void read_routes(TableReader& reader);
+  Instant next_check(const TableReader& reader) const;
+  TableReader& reader_for(IpFamily family) { return readers_[family == IpFamily::kV6]; }
+
+  void edit(const DumpPosition& position, const std::function<void(KernelRoutes&)>& change);
+  void index(const DumpPosition& position, const KernelRoutes& routes, bool is_present);
+  std::vector<DumpPosition> users_of(Via via) const;
+  bool is_used(Via via) const;
+  bool has_object_on(int interface) const;
+  void touch_users_of(Via via);
+  void touch_expired();
+
+  Outcome outcome_of(int interface) const;
+  Outcome outcome_of(const NextHopObject& object) const;
+  Outcome outcome_of(const KernelRoute& route) const;
+  void judge_objects();
+  bool can_deliver(const DumpPosition& position) const;
+  Changes take_changes();
 
   std::uint32_t table_;
-  std::string own_device_;
+  std::size_t limit_;
+  int own_device_ = 0;
   KernelNotices notices_{KernelNotices::Topics::kInterfacesAndRoutes};
+  bool has_all_notices_ = false;
+  std::array<TableReader, 2> readers_{{{table_, IpFamily::kV4}, {table_, IpFamily::kV6}}};
+  Instant now_{};
+
   std::map<int, KernelInterface> interfaces_;
-  std::set<int> used_interfaces_;
-  absl::btree_set<Way> ways_;
-  absl::btree_set<IpPrefix> deliverable_;  // As last reported.
-  std::vector<IpPrefix> touched_;
-  std::set<int> in_doubt_{kAll};  // Interfaces whose routes must be read again.
+  bool are_interfaces_stale_ = true;
+  std::map<std::uint32_t, NextHopObject> objects_;
+  std::map<std::uint32_t, Outcome> object_outcomes_;
+  bool are_objects_stale_ = true;
+
+  absl::btree_map<DumpPosition, KernelRoutes> routes_;
+  absl::btree_set<std::pair<Via, DumpPosition>> users_;
+  absl::btree_set<std::pair<Instant, DumpPosition>> endings_;
+  bool saw_lifetime_ = false;  // Since the last check.
+
+  std::vector<DumpPosition> touched_;
+  absl::btree_set<DumpPosition> reported_;
+  absl::btree_set<DumpPosition> waiting_;
 };
 
 }  // namespace plantain

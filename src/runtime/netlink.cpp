@@ -2,6 +2,7 @@
 
 #include <linux/if.h>
 #include <linux/if_tun.h>
+#include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
@@ -11,20 +12,27 @@
 #include <cstring>
 #include <stdexcept>
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "common/base/file_descriptor.hpp"
+
 namespace plantain {
 namespace {
 
 constexpr std::size_t kLongestDatagram = 32 << 10;
 constexpr int kNoticeBufferBytes = 4 << 20;
 constexpr int kNoticesPerRead = 4096;
+// A batch with this much room left did not end for lack of it.
+constexpr std::size_t kAmpleRoom = 4096;
+constexpr const char* kFailure = "cannot ask the kernel about its interfaces and routes";
 
 using Visit = std::function<void(const nlmsghdr&)>;
 
 // For libnl's results.
 void require(int result) {
   if (result >= 0) return;
-  throw std::runtime_error(std::string("cannot ask the kernel about its interfaces and routes: ") +
-                           nl_geterror(result));
+  throw std::runtime_error(std::string(kFailure) + ": " + nl_geterror(result));
 }
 
 class Attributes {
@@ -45,11 +53,14 @@ class Attributes {
   std::string text(unsigned type) const {
     return found_[type] != nullptr ? nla_get_string(found_[type]) : "";
   }
-  IpAddress address(unsigned type, IpFamily family, std::size_t offset = 0) const {
+  ByteView bytes(unsigned type) const {
+    if (found_[type] == nullptr) return {};
+    return {static_cast<const std::uint8_t*>(nla_data(found_[type])), std::size_t(nla_len(found_[type]))};
+  }
+  IpAddress address(unsigned type, IpFamily family) const {
     IpAddress address{family};
-    if (found_[type] == nullptr) return address;
-    std::memcpy(address.bytes.data(), static_cast<const char*>(nla_data(found_[type])) + offset,
-                std::min(nla_len(found_[type]) - offset, address.bytes.size()));
+    std::copy_n(bytes(type).begin(), std::min(bytes(type).size(), address.bytes.size()),
+                address.bytes.begin());
     return address;
   }
 
@@ -79,48 +90,110 @@ KernelInterface parse_interface(const nlmsghdr& message) {
           .is_multi_queue = is_tun_or_tap && details.byte(IFLA_TUN_MULTI_QUEUE) != 0};
 }
 
-void add_next_hop(KernelRoute& route, int interface, unsigned flags, const Attributes& attributes) {
-  if ((flags & RTNH_F_DEAD) != 0) return;
-  route.next_hops.push_back({interface, attributes[RTA_VIA] != nullptr
-                                            ? attributes.address(RTA_VIA, IpFamily::kV6, sizeof(rtvia))
-                                            : attributes.address(RTA_GATEWAY, route.prefix.address.family)});
+void add_to_identity(KernelRoute& route, ByteView bytes) {
+  route.identity = XXH3_64bits_withSeed(bytes.data(), bytes.size(), route.identity);
 }
 
-std::optional<KernelRoute> parse_route(const nlmsghdr& message) {
-  const auto& header = header_of<rtmsg>(message);
-  if (header.rtm_family != AF_INET && header.rtm_family != AF_INET6) return std::nullopt;
-  if (header.rtm_src_len != 0 || header.rtm_tos != 0 || (header.rtm_flags & RTM_F_CLONED) != 0)
-    return std::nullopt;
-  const Attributes attributes(message, sizeof header);
-  const IpFamily family = header.rtm_family == AF_INET ? IpFamily::kV4 : IpFamily::kV6;
-  KernelRoute route{.table = attributes.word(RTA_TABLE),
-                    .prefix = {attributes.address(RTA_DST, family), header.rtm_dst_len},
-                    .metric = attributes.word(RTA_PRIORITY),
-                    .is_unicast = header.rtm_type == RTN_UNICAST};
-  const nlattr* const multipath = attributes[RTA_MULTIPATH];
-  if (multipath == nullptr) {
-    add_next_hop(route, attributes.word(RTA_OIF), header.rtm_flags, attributes);
+// `route` has all that its next hops share. Only a dump's word on a dead IPv4 hop is taken: an IPv6 hop lives
+// with its interface, and a notice may be older than what is known of the carrier.
+void add_next_hop(RouteMessage& message, const KernelRoute& route, const rtnexthop& hop,
+                  const Attributes& attributes, bool is_dumped) {
+  const bool v4 = message.prefix.address.family == IpFamily::kV4;
+  if (!v4 || message.routes.empty()) message.routes.push_back(route);
+  KernelRoute& owner = message.routes.back();
+  add_to_identity(owner, bytes_of(hop.rtnh_ifindex));
+  for (const unsigned type : {RTA_GATEWAY, RTA_VIA, RTA_ENCAP, RTA_FLOW})
+    add_to_identity(owner, attributes.bytes(type));
+  if (v4) add_to_identity(owner, bytes_of(hop.rtnh_hops << 8 | (hop.rtnh_flags & RTNH_F_ONLINK)));
+  owner.shares_load &= attributes[RTA_GATEWAY] != nullptr;
+  if (hop.rtnh_ifindex != 0)
+    owner.next_hops.push_back({hop.rtnh_ifindex, v4 && is_dumped && (hop.rtnh_flags & RTNH_F_DEAD) != 0});
+}
+
+// But for its next hops.
+KernelRoute parse_route(const rtmsg& header, const Attributes& attributes) {
+  KernelRoute route{.metric = attributes.word(RTA_PRIORITY), .object = attributes.word(RTA_NH_ID)};
+  // A route is listed as a black hole while its object is one.
+  const bool is_by_object = route.object != 0 && header.rtm_type == RTN_BLACKHOLE;
+  const std::uint8_t type = is_by_object ? std::uint8_t{RTN_UNICAST} : header.rtm_type;
+  route.is_unicast = type == RTN_UNICAST;
+  route.identity = route.object;
+  if (header.rtm_family == AF_INET) {
+    add_to_identity(route, std::array{header.rtm_protocol, header.rtm_scope, type});
+    for (const unsigned part : {RTA_PREFSRC, RTA_METRICS}) add_to_identity(route, attributes.bytes(part));
     return route;
   }
-  const void* const end = static_cast<const char*>(nla_data(multipath)) + nla_len(multipath);
-  for (auto* hop = static_cast<rtnexthop*>(nla_data(multipath)); hop < end; hop = RTNH_NEXT(hop)) {
-    add_next_hop(route, hop->rtnh_ifindex, hop->rtnh_flags,
-                 {RTNH_DATA(hop), int(hop->rtnh_len - sizeof *hop)});
+  route.shares_load =
+      route.object == 0 && (header.rtm_protocol != RTPROT_RA || attributes[RTA_MULTIPATH] != nullptr);
+  if (const ByteView info = attributes.bytes(RTA_CACHEINFO); info.size() >= sizeof(rta_cacheinfo)) {
+    const std::int32_t ticks = load<rta_cacheinfo>(info.data()).rta_expires;
+    if (ticks != 0) route.expires = Instant::clock::now() + Duration(1s) / ::sysconf(_SC_CLK_TCK) * ticks;
   }
   return route;
 }
 
-std::optional<KernelNotice> parse_notice(const nlmsghdr& message) {
-  using enum RouteNotice::Change;
-  if (message.nlmsg_type == RTM_NEWLINK || message.nlmsg_type == RTM_DELLINK) {
-    if (header_of<ifinfomsg>(message).ifi_family != AF_UNSPEC) return std::nullopt;  // About a bridge's port.
-    return InterfaceNotice{parse_interface(message)};
+RouteMessage::Change change_in(const nlmsghdr& message, IpFamily family) {
+  using enum RouteMessage::Change;
+  if (message.nlmsg_type == RTM_DELROUTE) return kRemoved;
+  if ((message.nlmsg_flags & NLM_F_REPLACE) != 0) return kReplaced;
+  return family == IpFamily::kV6 || (message.nlmsg_flags & NLM_F_APPEND) != 0 ? kAppended : kPrepended;
+}
+
+std::optional<IpFamily> family_of(std::uint8_t number) {
+  if (number != AF_INET && number != AF_INET6) return std::nullopt;
+  return number == AF_INET ? IpFamily::kV4 : IpFamily::kV6;
+}
+
+std::optional<RouteMessage> parse_route_message(const nlmsghdr& message) {
+  const auto& header = header_of<rtmsg>(message);
+  const std::optional<IpFamily> family = family_of(header.rtm_family);
+  if (!family || (header.rtm_flags & RTM_F_CLONED) != 0) return std::nullopt;
+  const Attributes attributes(message, sizeof header);
+  const IpAddress address = attributes.address(RTA_DST, *family);
+  RouteMessage parsed{change_in(message, *family), attributes.word(RTA_TABLE), {address, header.rtm_dst_len}};
+  if (header.rtm_src_len != 0 || header.rtm_tos != 0 || (!is_wildcard(address) && !is_routable(address)))
+    return parsed;
+
+  const KernelRoute route = parse_route(header, attributes);
+  const bool is_dumped = (message.nlmsg_flags & NLM_F_MULTI) != 0;
+  if (route.object != 0) {
+    parsed.routes = {route};
+  } else if (const nlattr* const multipath = attributes[RTA_MULTIPATH]) {
+    const void* const end = static_cast<const char*>(nla_data(multipath)) + nla_len(multipath);
+    for (auto* hop = static_cast<rtnexthop*>(nla_data(multipath)); hop < end; hop = RTNH_NEXT(hop))
+      add_next_hop(parsed, route, *hop, {RTNH_DATA(hop), int(hop->rtnh_len - sizeof *hop)}, is_dumped);
+  } else {
+    const rtnexthop hop{.rtnh_flags = std::uint8_t(header.rtm_flags),
+                        .rtnh_ifindex = int(attributes.word(RTA_OIF))};
+    add_next_hop(parsed, route, hop, attributes, is_dumped);
   }
-  if (message.nlmsg_type != RTM_NEWROUTE && message.nlmsg_type != RTM_DELROUTE) return DoubtNotice{};
-  std::optional<KernelRoute> route = parse_route(message);
-  if (!route) return std::nullopt;
-  if (message.nlmsg_type == RTM_DELROUTE) return RouteNotice{kRemoved, std::move(*route)};
-  return RouteNotice{(message.nlmsg_flags & NLM_F_REPLACE) != 0 ? kReplaced : kAdded, std::move(*route)};
+  return parsed;
+}
+
+std::optional<KernelNotice> parse_notice(const nlmsghdr& message) {
+  switch (message.nlmsg_type) {
+    case RTM_NEWLINK:
+    case RTM_DELLINK:
+      if (header_of<ifinfomsg>(message).ifi_family != AF_UNSPEC)
+        return std::nullopt;  // About a bridge's port.
+      return InterfaceNotice{parse_interface(message), message.nlmsg_type == RTM_DELLINK};
+    case RTM_NEWADDR:
+    case RTM_DELADDR: {
+      const auto& header = header_of<ifaddrmsg>(message);
+      const std::optional<IpFamily> family = family_of(header.ifa_family);
+      if (!family) return std::nullopt;
+      return AddressNotice{*family, int(header.ifa_index), message.nlmsg_type == RTM_DELADDR};
+    }
+    case RTM_NEWNEXTHOP:
+    case RTM_DELNEXTHOP:
+      return ObjectNotice{Attributes(message, sizeof(nhmsg)).word(NHA_ID),
+                          message.nlmsg_type == RTM_DELNEXTHOP};
+    case RTM_NEWROUTE:
+    case RTM_DELROUTE:
+      return parse_route_message(message);
+    default:
+      return std::nullopt;
+  }
 }
 
 std::shared_ptr<nl_sock> open_socket() {
@@ -130,6 +203,8 @@ std::shared_ptr<nl_sock> open_socket() {
   nl_socket_disable_auto_ack(socket.get());
   nl_socket_set_msg_buf_size(socket.get(), kLongestDatagram);
   require(nl_connect(socket.get(), NETLINK_ROUTE));
+  const int on = 1;  // Or a dump ignores its filter.
+  ::setsockopt(nl_socket_get_fd(socket.get()), SOL_NETLINK, NETLINK_GET_STRICT_CHK, &on, sizeof on);
   return socket;
 }
 
@@ -157,8 +232,6 @@ class Request {
   // an empty answer.
   void run(const Visit& visit) {
     const auto socket = open_socket();
-    const int on = 1;  // Or a dump ignores its filter.
-    ::setsockopt(nl_socket_get_fd(socket.get()), SOL_NETLINK, NETLINK_GET_STRICT_CHK, &on, sizeof on);
     int result = 0;
     do {
       require(nl_send_auto(socket.get(), message()));
@@ -190,14 +263,64 @@ std::optional<KernelInterface> kernel_interface(const std::string& name) {
   return interface;
 }
 
-void for_each_kernel_route(std::uint32_t table, int interface,
-                           const std::function<void(const KernelRoute&)>& visit) {
-  Request request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{});
-  require(nla_put_u32(request.message(), RTA_TABLE, table));
-  if (interface != 0) require(nla_put_u32(request.message(), RTA_OIF, interface));
-  request.run([&](const nlmsghdr& message) {
-    if (const auto route = parse_route(message)) visit(*route);
+std::map<std::uint32_t, NextHopObject> kernel_next_hop_objects() {
+  std::map<std::uint32_t, NextHopObject> objects;
+  Request(RTM_GETNEXTHOP, NLM_F_DUMP, nhmsg{}).run([&](const nlmsghdr& message) {
+    const Attributes attributes(message, sizeof(nhmsg));
+    NextHopObject object{int(attributes.word(NHA_OIF)), attributes[NHA_BLACKHOLE] != nullptr};
+    const ByteView group = attributes.bytes(NHA_GROUP);
+    for (std::size_t at = 0; at + sizeof(nexthop_grp) <= group.size(); at += sizeof(nexthop_grp))
+      object.members.push_back(load<nexthop_grp>(&group[at]).id);
+    objects[attributes.word(NHA_ID)] = std::move(object);
   });
+  return objects;
+}
+
+bool has_kernel_route_by(int interface) {
+  Request request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{});
+  require(nla_put_u32(request.message(), RTA_OIF, interface));
+  bool is_found = false;
+  request.run([&](const nlmsghdr& message) {
+    const std::optional<RouteMessage> entry = parse_route_message(message);
+    is_found |= entry && !entry->routes.empty();
+  });
+  return is_found;
+}
+
+void await_kernel_changes() { kernel_interface("lo"); }
+
+// A batch is as long as the longest read that its socket has seen, so an acknowledgement is read first.
+RouteDump::RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_bytes)
+    : family_(family), socket_(open_socket()), buffer_(batch_bytes) {
+  require(nl_send_simple(socket_.get(), NLMSG_NOOP, NLM_F_ACK, nullptr, 0));
+  receive();
+  Request request(RTM_GETROUTE, NLM_F_DUMP,
+                  rtmsg{.rtm_family = std::uint8_t(family == IpFamily::kV4 ? AF_INET : AF_INET6)});
+  require(nla_put_u32(request.message(), RTA_TABLE, table));
+  require(nl_send_auto(socket_.get(), request.message()));
+}
+
+std::size_t RouteDump::receive() {
+  return checked(
+      TEMP_FAILURE_RETRY(::recv(nl_socket_get_fd(socket_.get()), buffer_.data(), buffer_.size(), 0)),
+      kFailure);
+}
+
+RouteDump::Batch RouteDump::next() {
+  int left = receive();
+  Batch batch{.is_full = left + kAmpleRoom > buffer_.size()};
+  for (auto* message = reinterpret_cast<nlmsghdr*>(buffer_.data()); nlmsg_ok(message, left) != 0;
+       message = nlmsg_next(message, &left)) {
+    if (message->nlmsg_type == NLMSG_DONE || message->nlmsg_type == NLMSG_ERROR) {
+      const int error = -header_of<int>(*message);  // ENOENT if the table has never had a route.
+      if (error > 0 && error != ENOENT) throw std::system_error(error, std::generic_category(), kFailure);
+      batch.is_last = true;
+    } else if (std::optional<RouteMessage> entry = parse_route_message(*message)) {
+      if (entry->prefix.address.family == family_ && !entry->routes.empty())
+        batch.entries.push_back(std::move(*entry));
+    }
+  }
+  return batch;
 }
 
 KernelNotices::KernelNotices(Topics topics) : socket_(open_socket()) {
@@ -206,20 +329,21 @@ KernelNotices::KernelNotices(Topics topics) : socket_(open_socket()) {
   if (topics == Topics::kInterfaces) return;
   require(nl_socket_set_buffer_size(socket_.get(), kNoticeBufferBytes, 0));
   require(nl_socket_add_memberships(socket_.get(), RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV6_ROUTE,
-                                    RTNLGRP_IPV4_IFADDR, RTNLGRP_NEXTHOP, 0));
+                                    RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV6_IFADDR, RTNLGRP_NEXTHOP, 0));
 }
 
 int KernelNotices::descriptor() const { return nl_socket_get_fd(socket_.get()); }
 
-void KernelNotices::read(const std::function<void(const KernelNotice&)>& visit) {
+bool KernelNotices::read(const std::function<void(const KernelNotice&)>& visit) {
   const auto parse = [&](const nlmsghdr& message) {
     if (const auto notice = parse_notice(message)) visit(*notice);
   };
   for (int count = 0; count < kNoticesPerRead; ++count) {
     const int result = receive(*socket_, parse);
-    if (result == -NLE_AGAIN) return;
-    if (result < 0) visit(DoubtNotice{});
+    if (result == -NLE_AGAIN) return true;
+    if (result < 0) visit(LostNotices{});
   }
+  return false;
 }
 
 void KernelNotices::discard() {

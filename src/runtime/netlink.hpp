@@ -2,13 +2,15 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <variant>
 #include <vector>
 
-#include "common/base/ip.hpp"
+#include "common/base/bytes.hpp"
+#include "runtime/kernel_route.hpp"
 
 struct nl_sock;
 
@@ -26,39 +28,57 @@ struct KernelInterface {
   bool is_multi_queue = false;
 };
 
-struct KernelRoute {
-  struct NextHop {
-    int interface = 0;  // 0 if the route has none, or names only a next hop object.
-    IpAddress gateway;
-
-    auto operator<=>(const NextHop&) const = default;
-  };
-
-  std::uint32_t table = 0;
-  IpPrefix prefix;
-  std::uint32_t metric = 0;
-  bool is_unicast = false;
-  std::vector<NextHop> next_hops;  // But for those that the kernel holds dead.
+struct NextHopObject {
+  int interface = 0;
+  bool is_black_hole = false;
+  std::vector<std::uint32_t> members;  // Of a group.
 };
 
 std::vector<KernelInterface> kernel_interfaces();
 std::optional<KernelInterface> kernel_interface(const std::string& name);
-// Routes that select by source or type of service are left out, here and in notices. `interface` may be 0 for
-// any.
-void for_each_kernel_route(std::uint32_t table, int interface,
-                           const std::function<void(const KernelRoute&)>& visit);
+std::map<std::uint32_t, NextHopObject> kernel_next_hop_objects();  // By id.
+// In any table, and other than those that the kernel makes for every interface. An address brings one.
+bool has_kernel_route_by(int interface);
+// A notice can go out before the routes that it dooms have gone. This waits for the lock that covers both.
+void await_kernel_changes();
 
-struct RouteNotice {
-  enum class Change : std::uint8_t { kAdded, kReplaced, kRemoved };
-  Change change;
-  KernelRoute route;
+class RouteDump {
+ public:
+  static constexpr std::size_t kLongestBatch = 32'000;
+
+  struct Batch {
+    std::vector<RouteMessage> entries;
+    bool is_full = false;
+    bool is_last = false;
+  };
+
+  RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_bytes);
+  Batch next();
+
+ private:
+  std::size_t receive();
+
+  IpFamily family_;
+  std::shared_ptr<nl_sock> socket_;
+  Bytes buffer_;
 };
+
 struct InterfaceNotice {
   KernelInterface interface;  // Down, if it has gone.
+  bool is_gone = false;
 };
-// Notices were lost, or an address or a next hop object changed, which alters routes without notice.
-struct DoubtNotice {};
-using KernelNotice = std::variant<RouteNotice, InterfaceNotice, DoubtNotice>;
+struct AddressNotice {
+  IpFamily family{};
+  int interface = 0;
+  bool is_removed = false;
+};
+struct ObjectNotice {
+  std::uint32_t id = 0;
+  bool is_removed = false;
+};
+// Those that wait behind this one may be older than those that were lost.
+struct LostNotices {};
+using KernelNotice = std::variant<RouteMessage, InterfaceNotice, AddressNotice, ObjectNotice, LostNotices>;
 
 class KernelNotices {
  public:
@@ -68,8 +88,8 @@ class KernelNotices {
 
   // Readable while notices wait.
   int descriptor() const;
-  // Passes on those that wait, in order, up to a few thousand.
-  void read(const std::function<void(const KernelNotice&)>& visit);
+  // Passes on those that wait, in order, up to a few thousand. True if none is left.
+  bool read(const std::function<void(const KernelNotice&)>& visit);
   void discard();
 
  private:

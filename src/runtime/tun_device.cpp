@@ -73,9 +73,15 @@ TunDevice::TunDevice(std::string name, unsigned queues) : name_(std::move(name))
 void TunDevice::open() {
   std::vector<FileDescriptor> queues;
   while (queues.size() < handed_over_.size()) queues.push_back(open_queue(name_, handed_over_.size() > 1));
+  index_ = ::if_nametoindex(name_.c_str());
   first_queue_ =
       FileDescriptor(checked(::fcntl(queues.front().get(), F_DUPFD_CLOEXEC, 0), "cannot watch " + name_));
   for (std::size_t i = 0; i < queues.size(); ++i) handed_over_[i].put(std::move(queues[i]));
+}
+
+bool TunDevice::is_set_up() const {
+  std::array<char, IF_NAMESIZE> name{};
+  return ::if_indextoname(index_, name.data()) == nullptr ? errno == ENXIO : has_kernel_route_by(index_);
 }
 
 // A queue is writable exactly while its device is up.

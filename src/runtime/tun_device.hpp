@@ -22,12 +22,18 @@ class TunDevice {
   // Wherever the device is: it keeps working if it is renamed or moved to another network namespace.
   State state() const;
   const std::string& name() const { return name_; }
+  // The kernel's index, which outlasts a change of name.
+  int index() const { return index_; }
+  // Whether the host has given it an address or a route. True where that cannot be seen: in another
+  // namespace.
+  bool is_set_up() const;
 
   // For the worker of that number.
   Mailbox<FileDescriptor>& queues_for(unsigned worker) { return handed_over_.at(worker); }
 
  private:
   std::string name_;
+  int index_ = 0;
   std::deque<Mailbox<FileDescriptor>> handed_over_;
   FileDescriptor first_queue_;
 };

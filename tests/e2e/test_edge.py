@@ -141,8 +141,12 @@ def test_prefixes_are_withdrawn_while_the_device_is_down_or_deleted(site, worker
     site.b.wait_for_log("that interface is not a TUN device")
     assert "1 received" in site.ping("10.9.0.1")
     site.sh("b", "ip link del pl0")
-    site.wait_for_egress("10.9.0.1", "b")
+    site.b.wait_for_log("opened the TUN device pl0 again")
+    for _ in range(3):  # With no route into the device, b could not answer.
+        time.sleep(0.2)
+        assert site.egress("10.9.0.1") == "c"
     site.sh("b", "ip route add 10.0.0.0/8 dev pl0")
+    site.wait_for_egress("10.9.0.1", "b")
     site.hosts["b"].echo("10.9.0.1")
     assert site.hosts["h"].answers_from("10.9.0.1", 50) == 50
     assert "pl0 is down" in site.b.log() and "pl0 was deleted" in site.b.log()

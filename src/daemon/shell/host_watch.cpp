@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/thread_priority.hpp"
+#include "core/linkstate/settings.hpp"
 
 namespace plantain {
 namespace {
@@ -12,12 +13,14 @@ namespace {
 constexpr auto kPollInterval = 40ms;
 // Whoever deleted the device may be about to make it again.
 constexpr Duration kReopenDelay = 1s;
+// To say whether a device has a route, the kernel walks all of its tables.
+constexpr int kSetUpRestFactor = 10;
 
 }  // namespace
 
 HostWatch::HostWatch(std::shared_ptr<TunDevice> device, std::optional<std::uint32_t> table, Listener listener)
     : device_(std::move(device)), listener_(std::move(listener)) {
-  if (table) table_.emplace(*table, device_ ? device_->name() : "");
+  if (table) table_.emplace(*table, kMaxPrefixesPerRouter);
   thread_ = std::thread([this] { run(); });
 }
 
@@ -30,41 +33,60 @@ void HostWatch::run() {
   set_up_thread("host");
   std::array<pollfd, 2> sources{{{stop_.descriptor(), POLLIN}, {table_ ? table_->descriptor() : -1, POLLIN}}};
   while (sources[0].revents == 0) {
-    try {
-      look();
-    } catch (const std::runtime_error& error) {
-      complain(error);
-      std::this_thread::sleep_for(kPollInterval);
+    // Each has its turn, whatever becomes of the other.
+    for (const auto look : {&HostWatch::look_at_device, &HostWatch::look_at_table}) {
+      try {
+        (this->*look)();
+      } catch (const std::runtime_error& error) {
+        complain(error);
+        std::this_thread::sleep_for(kPollInterval);
+      }
     }
-    ::poll(sources.data(), sources.size(), table_ && table_->is_in_doubt() ? 0 : kPollInterval.count());
+    ::poll(sources.data(), sources.size(), table_ && table_->is_reading() ? 0 : kPollInterval.count());
   }
 }
 
-void HostWatch::look() {
-  if (device_) look_at_device();
+void HostWatch::look_at_table() {
   if (!table_) return;
+  if (device_) table_->set_own_device(device_->index());
   if (const Instant now = Instant::clock::now(); now >= poll_at_) {
     poll_at_ = now + kPollInterval / 2;
     table_->poll_carriers();
   }
+  const bool was_over_limit = table_->is_over_limit();
   KernelTable::Changes changes = table_->update();
   if (!changes.added.empty() || !changes.removed.empty()) listener_.routes_changed(std::move(changes));
+  if (was_over_limit == table_->is_over_limit()) return;
+  if (was_over_limit) return spdlog::info("all prefixes of the kernel's table are advertised again");
+  spdlog::error(
+      "the kernel's table has over {} prefixes; further ones are not advertised until there is room",
+      kMaxPrefixesPerRouter);
 }
 
 void HostWatch::look_at_device() {
   using enum TunDevice::State;
+  if (!device_) return;
   const Instant now = Instant::clock::now();
-  if (state_ == kGone && now >= reopen_at_) {
-    reopen_at_ = now + kReopenDelay;
+  if (state_ == kGone && !is_bare_ && now >= look_again_at_) {
+    look_again_at_ = now + kReopenDelay;
     device_->open();
+    is_bare_ = true;
+    look_again_at_ = now;
     last_complaint_.clear();
-    spdlog::warn("opened the TUN device {} again; its addresses and routes went with the old one",
-                 device_->name());
+    spdlog::warn(
+        "opened the TUN device {} again; its prefixes stay withdrawn until it has an address or a route",
+        device_->name());
   }
+  if (is_bare_ && now < look_again_at_) return;
+  const bool is_usable = !is_bare_ || device_->is_set_up();
   const TunDevice::State state = device_->state();
-  if (std::exchange(state_, state) == state) return;
+  if (is_bare_) {
+    is_bare_ = !is_usable && state != kGone;
+    look_again_at_ = now + (is_bare_ ? kSetUpRestFactor * (Instant::clock::now() - now) : kReopenDelay);
+  }
+  if (is_bare_ || std::exchange(state_, state) == state) return;
   listener_.device_changed(state == kUp);
-  reopen_at_ = now + kReopenDelay;
+  look_again_at_ = now + kReopenDelay;
   if (state == kUp)
     return spdlog::info("the TUN device {} is up, so its prefixes are advertised", device_->name());
   spdlog::warn("the TUN device {} {}, so its prefixes are withdrawn", device_->name(),

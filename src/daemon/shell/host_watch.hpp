@@ -27,7 +27,7 @@ class HostWatch {
 
  private:
   void run();
-  void look();
+  void look_at_table();
   void look_at_device();
   void complain(const std::exception& error);
 
@@ -35,7 +35,8 @@ class HostWatch {
   std::optional<KernelTable> table_;
   Listener listener_;
   TunDevice::State state_ = TunDevice::State::kUp;
-  Instant reopen_at_ = kNever;
+  bool is_bare_ = false;  // Opened again, but with no address or route yet. It still counts as gone.
+  Instant look_again_at_ = kNever;
   Instant poll_at_{};
   std::string last_complaint_;
   Mailbox<bool> stop_;

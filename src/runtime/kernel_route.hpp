@@ -1,0 +1,57 @@
+// The routes that Linux keeps for one prefix, and what its notices do to them.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "common/base/ip.hpp"
+#include "common/base/time.hpp"
+
+namespace plantain {
+
+// An IPv6 route has one next hop, as in the kernel: what is listed as one with several is a route for each.
+struct KernelRoute {
+  struct NextHop {
+    int interface = 0;
+    bool is_dead = false;
+
+    bool operator==(const NextHop&) const = default;
+  };
+
+  std::uint64_t identity = 0;  // A hash of what tells it from others of its prefix and metric.
+  Instant expires = kNever;
+  std::uint32_t metric = 0;
+  std::uint32_t object = 0;  // The id of a next hop object, which then stands for `next_hops`.
+  bool is_unicast = false;
+  bool shares_load = false;  // IPv6 only: with its siblings, which are the others of its metric that do.
+  absl::InlinedVector<NextHop, 2> next_hops;
+
+  bool is_same_as(const KernelRoute& other) const {
+    return metric == other.metric && identity == other.identity;
+  }
+  bool is_sibling_of(const KernelRoute& other) const {
+    return metric == other.metric && shares_load && other.shares_load;
+  }
+  bool operator==(const KernelRoute&) const = default;
+};
+
+// In the order in which the kernel tries them.
+using KernelRoutes = absl::InlinedVector<KernelRoute, 1>;
+
+// A notice, or an entry of a dump.
+struct RouteMessage {
+  enum class Change : std::uint8_t { kPrepended, kAppended, kReplaced, kRemoved };
+
+  Change change = Change::kAppended;
+  std::uint32_t table = 0;
+  IpPrefix prefix;
+  // Empty for what no customer's packet takes as a rule: a route that selects by source or type of service,
+  // or one to local or group addresses.
+  KernelRoutes routes;
+};
+
+// Does no harm if `routes` already shows the change.
+void apply_notice(const RouteMessage& notice, KernelRoutes& routes);
+// Adds what is `known` of a prefix but cannot be seen in a dump.
+void complete_dumped(KernelRoutes& dumped, const KernelRoutes& known);
+
+}  // namespace plantain

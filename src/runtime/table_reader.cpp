@@ -1,0 +1,155 @@
+#include "runtime/table_reader.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace plantain {
+namespace {
+
+// Two or three passes nearly always leave no gap. If more do, or one fails, the kernel gets a rest between
+// them.
+constexpr unsigned kPassesWithoutRest = 4;
+constexpr Duration kRest = 1s;
+
+// A prime step, so that no two passes in a row break off at the same places.
+std::size_t batch_bytes(unsigned pass) { return RouteDump::kLongestBatch - pass * 1237 % 8000; }
+
+IpAddress last_address_of(const IpPrefix& prefix) {
+  IpAddress last = prefix.address;
+  for (unsigned byte = prefix.length / 8; byte < last.bits() / 8; ++byte)
+    last.bytes[byte] |= byte == prefix.length / 8 ? 0xff >> prefix.length % 8 : 0xff;
+  return last;
+}
+
+}  // namespace
+
+// At one address the longer prefix comes first.
+DumpPosition DumpPosition::of(const IpPrefix& prefix) {
+  return {prefix.address.family == IpFamily::kV4 ? prefix.address : last_address_of(prefix),
+          std::int16_t(-prefix.length)};
+}
+
+DumpPosition DumpPosition::start_of(IpFamily family) { return {{family}, INT16_MIN}; }
+DumpPosition DumpPosition::end_of(IpFamily family) { return {last_address_of({{family}}), INT16_MAX}; }
+IpPrefix DumpPosition::prefix() const { return {address.masked(-rank), std::uint8_t(-rank)}; }
+
+void TableReader::doubt() {
+  gaps_ = {{DumpPosition::start_of(family_), DumpPosition::end_of(family_)}};
+  is_doubt_new_ = true;
+  passes_for_doubt_ = 0;
+  effort_ = {};
+}
+
+void TableReader::note(const RouteMessage& notice) {
+  if (!pass_) return;
+  pass_->is_disturbed = true;
+  pass_->notices.back().push_back(notice);
+}
+
+TableReader::Findings TableReader::read() {
+  const Instant began = Instant::clock::now();
+  Findings findings;
+  try {
+    if (is_doubt_new_) await_kernel_changes();
+    if (pass_) {
+      findings = take_batch(*pass_);
+    } else {
+      begin_pass();
+    }
+  } catch (const std::runtime_error&) {
+    pass_.reset();
+    rest_until_ = began + kRest;
+    throw;
+  }
+  is_doubt_new_ = false;
+  last_read_ = Instant::clock::now();
+  effort_ += last_read_ - began;
+  if (!pass_ && is_in_doubt() && passes_for_doubt_ >= kPassesWithoutRest) rest_until_ = last_read_ + kRest;
+  return findings;
+}
+
+void TableReader::begin_pass() {
+  ++passes_for_doubt_;
+  pass_ = Pass{RouteDump(table_, family_, batch_bytes(passes_++)), DumpPosition::start_of(family_)};
+}
+
+// The kernel makes each batch as the one before it is taken.
+TableReader::Findings TableReader::take_batch(Pass& pass) {
+  const RouteDump::Batch batch = pass.dump.next();
+  const bool only_ends = batch.is_last && batch.entries.empty() && !pass.was_full;
+  pass.was_full = batch.is_full;
+  Findings findings{.found = std::exchange(pass.held, {})};
+  if (is_doubt_new_) {  // The batch is older than the doubt.
+    pass = {.dump = std::move(pass.dump), .is_disturbed = true};
+    if (batch.is_last) pass_.reset();
+    return {};
+  }
+  const bool is_first = pass.reached == DumpPosition::start_of(family_);
+  if (pass.is_disturbed && !is_first && !only_ends) {
+    findings.unsure = std::exchange(findings.found, {});
+    pass.reached.reset();
+  }
+  for (const RouteMessage& entry : batch.entries) {
+    KernelRoutes& routes = findings.found[DumpPosition::of(entry.prefix)];
+    routes.insert(routes.end(), entry.routes.begin(), entry.routes.end());
+  }
+  if (!pass.reached && !findings.found.empty()) {
+    pass.reached = findings.found.begin()->first.next();
+    findings.unsure.insert(findings.found.extract(findings.found.begin()));
+  }
+  if (pass.reached) {
+    findings.stretch = {*pass.reached, *pass.reached};
+    if (batch.is_last) {
+      findings.stretch.until = DumpPosition::end_of(family_);
+    } else if (!findings.found.empty()) {
+      findings.stretch.until = findings.found.rbegin()->first;
+      pass.held.insert(findings.found.extract(findings.stretch.until));
+    }
+    pass.reached = findings.stretch.until;
+  }
+  catch_up(pass, findings);
+  std::rotate(pass.notices.begin(), pass.notices.begin() + 1, pass.notices.end());
+  pass.notices.back().clear();
+
+  Stretch sure = findings.stretch;
+  for (const auto& [position, routes] : findings.unsure) {
+    if (sure.contains(position)) settle({std::exchange(sure.from, position.next()), position});
+  }
+  settle(sure);
+  if (batch.is_last || gaps_.empty() || (pass.reached && gaps_.back().until <= *pass.reached)) pass_.reset();
+  return findings;
+}
+
+// It is not known which of the notices the batch already shows. That matters only where replacements mix with
+// other changes, since what a replacement removes depends on what is there.
+void TableReader::catch_up(const Pass& pass, Findings& findings) const {
+  std::map<DumpPosition, bool> is_replaced;
+  for (const auto& notices : pass.notices) {
+    for (const RouteMessage& notice : notices) {
+      const DumpPosition position = DumpPosition::of(notice.prefix);
+      if (const auto unsure = findings.unsure.find(position); unsure != findings.unsure.end()) {
+        unsure->second.clear();
+      } else if (findings.stretch.contains(position) && !notice.routes.empty()) {
+        const bool replaces = notice.change == RouteMessage::Change::kReplaced;
+        if (is_replaced.emplace(position, replaces).first->second == replaces) {
+          apply_notice(notice, findings.found[position]);
+        } else {
+          findings.found.erase(position);
+          findings.unsure[position] = {};
+        }
+      }
+    }
+  }
+}
+
+void TableReader::settle(const Stretch& stretch) {
+  if (stretch.until <= stretch.from) return;
+  std::vector<Stretch> rest;
+  for (const Stretch& gap : gaps_) {
+    if (gap.from < stretch.from) rest.push_back({gap.from, std::min(gap.until, stretch.from)});
+    if (gap.until > stretch.until) rest.push_back({std::max(gap.from, stretch.until), gap.until});
+  }
+  gaps_ = std::move(rest);
+}
+
+}  // namespace plantain
