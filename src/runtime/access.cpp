@@ -15,7 +15,7 @@ Access::Access(const DataPlaneSettings& settings, unsigned worker, IoCounters& c
     tun_.emplace(FileDescriptor{}, counters);
     new_queues_ = &settings.tun->device->queues_for(worker);
     take_new_queue();
-    tun_prefixes_ = settings.tun->prefixes;
+    tun_prefixes_ = PrefixCover(settings.tun->prefixes);
   }
 }
 
@@ -53,10 +53,7 @@ void Access::deliver(ByteView ip_packet) {
 }
 
 bool Access::leaves_by_tun(ByteView ip_packet) const {
-  const auto holds_destination = [&](const IpPrefix& prefix) {
-    return prefix.contains(destination_of(ip_packet));
-  };
-  return tun_prefixes_.empty() || std::any_of(tun_prefixes_.begin(), tun_prefixes_.end(), holds_destination);
+  return tun_prefixes_.empty() || tun_prefixes_.contains(destination_of(ip_packet));
 }
 
 void Access::flush() {

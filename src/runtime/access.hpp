@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 
+#include "core/forward/prefix_cover.hpp"
 #include "runtime/access_port.hpp"
 #include "runtime/tun_device.hpp"
 #include "runtime/tun_queue.hpp"
@@ -50,7 +51,7 @@ class Access {
   std::optional<AccessPort> port_;
   std::optional<TunQueue> tun_;
   Mailbox<FileDescriptor>* new_queues_ = nullptr;
-  std::vector<IpPrefix> tun_prefixes_;
+  PrefixCover tun_prefixes_;
 };
 
 }  // namespace plantain

@@ -19,13 +19,13 @@ def udp_socket(host, port):
     return result
 
 
-def ip_packet(source, destination, payload, source_port=1000, destination_port=80):
+def ip_packet(source, destination, payload, source_port=1000, destination_port=80, ttl=64):
     """UDP, in IPv4 or IPv6."""
     addresses = ipaddress.ip_address(source).packed + ipaddress.ip_address(destination).packed
     udp = struct.pack("!4H", source_port, destination_port, 8 + len(payload), 0) + payload
     if ":" in source:
-        return struct.pack("!IHBB", 6 << 28, len(udp), UDP, 64) + addresses + udp
-    start = struct.pack("!BBHIBB", 0x45, 0, 20 + len(udp), 0, 64, UDP)
+        return struct.pack("!IHBB", 6 << 28, len(udp), UDP, ttl) + addresses + udp
+    start = struct.pack("!BBHIBB", 0x45, 0, 20 + len(udp), 0, ttl, UDP)
     checksum = -sum(struct.unpack("!9H", start + addresses)) % 0xFFFF
     return start + struct.pack("!H", checksum) + addresses + udp
 

@@ -4,6 +4,7 @@
 
 #include "core/forward/checksum.hpp"
 #include "core/forward/edge_policy.hpp"
+#include "core/forward/fragments.hpp"
 #include "core/forward/icmp.hpp"
 #include "forward/wired_routers.hpp"
 
@@ -130,19 +131,120 @@ TEST_F(Edge, LocalTrafficGoesOnWhileWhatComesBackIsRefused) {
   EXPECT_EQ(network.drops(1, PacketDrop::kHandedBack), 3);
 }
 
-TEST(RecentDeliveries, AFloodOfSourcesIsAllRememberedAndSparesOtherDestinations) {
-  RecentDeliveries deliveries(1, 256);
+TEST(RecentDeliveries, AFloodOfSourcesIsAllRememberedAndSparesOtherPackets) {
+  RecentDeliveries deliveries(1);
   const auto packet_from = [](std::uint32_t number, int to) {
     Flow flow = flow_between(1, to);
     store(flow.source.bytes.data(), number);
     return ip_packet(flow, 64);
   };
-  for (std::uint32_t i = 0; i < 20'000; ++i)
-    deliveries.add(packet_from(i, 2), RecentDeliveries::Key::kAddresses);
+  for (std::uint32_t i = 0; i < 20'000; ++i) deliveries.add(packet_from(i, 2), true);
   for (std::uint32_t i = 0; i < 20'000; ++i) {
-    ASSERT_TRUE(deliveries.holds(packet_from(i, 2)));
-    ASSERT_FALSE(deliveries.holds(packet_from(i, 3)));
+    ASSERT_TRUE(deliveries.is_handed_back(packet_from(i, 2)));
+    ASSERT_FALSE(deliveries.is_handed_back(packet_from(i, 3)));
+    ASSERT_FALSE(deliveries.is_handed_back(packet_from(20'000 + i, 2)));
   }
+}
+
+TEST(RecentDeliveries, WhenFullItForgetsTheOldestAndRefusesNothingFresh) {
+  RecentDeliveries deliveries(1, 1);
+  const auto numbered = [](std::uint32_t number) {
+    Bytes packet = ip_packet(flow_between(1, 2), 64);
+    store(&packet[60], number);
+    return packet;
+  };
+  for (std::uint32_t i = 0; i < 5000; ++i) deliveries.add(numbered(i), true);
+  deliveries.age(Instant{} + 1s);
+  for (std::uint32_t i = 5000; i < 5100; ++i) deliveries.add(numbered(i), true);
+  for (std::uint32_t i = 5000; i < 10'000; ++i) ASSERT_EQ(deliveries.is_handed_back(numbered(i)), i < 5100);
+}
+
+TEST_F(Edge, ASendersExactRepeatsAllArrive) {
+  advertise(3, "10.1.0.0/16");
+  for (const int ingress : {1, 1, 3, 3, 1, 3})
+    EXPECT_THAT(offer(ingress, packet_between("10.1.0.1", "10.3.0.1")), ElementsAre(3));
+}
+
+TEST_F(Edge, FreshPacketsEnterWhateverTheTtlOfTheirPairsOthers) {
+  advertise(3, "10.1.0.0/16");
+  Bytes packet = packet_between("10.1.0.1", "10.3.0.1");
+  for (const int ttl : {255, 64, 128, 10, 9}) {
+    for (const int ingress : {1, 3}) {
+      ++packet.back();
+      EXPECT_THAT(offer(ingress, with_ttl(packet, ttl)), ElementsAre(3));
+    }
+  }
+  EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), 0);
+}
+
+TEST(RecentDeliveries, AHighTtlIsForgottenThoughThePacketIsRepeatedWithALowOne) {
+  RecentDeliveries deliveries(1);
+  const Bytes packet = packet_between("10.1.0.1", "10.3.0.1");
+  deliveries.add(with_ttl(packet, 254), true);
+  for (unsigned tick = 0; tick <= RecentDeliveries::kTicksKept; ++tick) {
+    EXPECT_TRUE(deliveries.is_handed_back(with_ttl(packet, 64)));
+    deliveries.add(with_ttl(packet, 63), true);
+    deliveries.age(Instant{} + tick * RecentDeliveries::kTick);
+  }
+  EXPECT_FALSE(deliveries.is_handed_back(with_ttl(packet, 64)));
+  EXPECT_TRUE(deliveries.is_handed_back(with_ttl(packet, 63)));
+}
+
+TEST(RecentDeliveries, KnowsADatagramWholeAndInFragments) {
+  for (const std::uint8_t protocol : {IPPROTO_UDP, IPPROTO_TCP, IPPROTO_GRE}) {
+    const Bytes whole = ip_packet({address("10.1.0.1"), address("10.3.0.1"), protocol, 1000, 80}, 4000);
+    std::vector<Bytes> pieces;
+    for_each_fragment(whole, [&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+    RecentDeliveries of_whole(1);
+    RecentDeliveries of_pieces(1);
+    of_whole.add(whole, true);
+    for (Bytes& piece : pieces) {
+      of_pieces.add(piece, true);
+      EXPECT_TRUE(of_whole.is_handed_back(piece));
+      EXPECT_TRUE(of_pieces.is_handed_back(piece));
+      ++piece[5];  // Of another datagram.
+      EXPECT_EQ(of_whole.is_handed_back(piece), protocol == IPPROTO_TCP && !is_later_fragment(piece));
+    }
+    EXPECT_TRUE(of_pieces.is_handed_back(whole));
+  }
+}
+
+TEST(RecentDeliveries, KnowsTcpSegmentsThatWereJoined) {
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    Flow flow = flow_between(1, 3, family);
+    flow.protocol = IPPROTO_TCP;
+    const auto segment = [&](std::size_t size, std::uint8_t sequence) {
+      Bytes packet = ip_packet(flow, size);
+      const auto tcp = std::span(packet).subspan(ip_header_size(packet));
+      std::fill_n(&tcp[4], 16, 0);
+      tcp[7] = sequence;
+      tcp[12] = 5 << 4;
+      tcp[16] = size;  // The checksum.
+      return packet;
+    };
+    RecentDeliveries deliveries(1);
+    deliveries.add(segment(200, 1), true);
+    EXPECT_TRUE(deliveries.is_handed_back(segment(3000, 1)));
+    EXPECT_FALSE(deliveries.is_handed_back(segment(200, 2)));
+  }
+}
+
+TEST_F(Edge, APacketThatIsHandedInAtAnotherRouterIsNotDeliveredAgain) {
+  advertise(2, "0.0.0.0/0");
+  ASSERT_THAT(offer(1, packet_between("10.1.0.1", "10.3.0.1")), ElementsAre(3));
+  EXPECT_THAT(offer(2, delivered()), IsEmpty());
+  EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), 1);
+}
+
+TEST(PrefixCover, LeavesOutWhatItHoldsWholeOrInParts) {
+  const PrefixCover cover({prefix("10.1.128.0/18"), prefix("10.1.0.0/17"), prefix("10.1.192.0/18"),
+                           prefix("10.2.1.0/24"), prefix("10.2.2.0/24"), prefix("fd00::/8"),
+                           prefix("fd00::/16")});
+  EXPECT_THAT(
+      cover.not_covered({prefix("10.0.0.0/8"), prefix("10.1.0.0/16"), prefix("10.1.5.0/24"),
+                         prefix("10.2.0.0/22"), prefix("10.2.2.0/24"), prefix("10.2.3.0/24"),
+                         prefix("fc00::/7"), prefix("fd77::/32")}),
+      ElementsAre(prefix("10.0.0.0/8"), prefix("10.2.0.0/22"), prefix("10.2.3.0/24"), prefix("fc00::/7")));
 }
 
 TEST_F(Edge, ErrorsAreLimitedByKindAndNeverAboutErrorsOrLaterFragments) {

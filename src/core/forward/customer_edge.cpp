@@ -75,7 +75,7 @@ void CustomerEdge::tell_sender(ByteView packet, IcmpError error, const Send& ori
   counters_.packets[PacketTotal::kIcmpSent].add();
   IcmpBuffer buffer;
   const ByteView message = write_icmp_error(error, packet, table_.edge->icmp_source_for(packet), buffer);
-  egress == table_.self ? shell_.deliver(message) : originate(message, egress);
+  egress == table_.self ? deliver(message) : originate(message, egress);
 }
 
 Instant CustomerEdge::age(Instant now) {

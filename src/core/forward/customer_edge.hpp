@@ -37,17 +37,14 @@ class CustomerEdge {
   PacketDrop check_delivery(ByteView packet) const {
     if (packet.empty() || ip_packet_size(packet) != packet.size()) return PacketDrop::kMalformedIp;
     if (packet.size() > kCustomerMtu) return PacketDrop::kTooBig;
-    const bool is_ours = table_.prefixes->owns(destination_of(packet));
-    return is_ours ? PacketDrop::kNone : PacketDrop::kForeignDestination;
+    if (!table_.prefixes->owns(destination_of(packet))) return PacketDrop::kForeignDestination;
+    const bool is_repeat = table_.edge && table_.edge->deliveries().has_gone_round(packet);
+    return is_repeat ? PacketDrop::kHandedBack : PacketDrop::kNone;
   }
 
-  // The source check stops most packets from coming back. Only the rest need remembering.
-  void deliver(const Record& record) {
-    if (table_.edge && passes_source_check(record.payload)) {
-      using enum RecentDeliveries::Key;
-      table_.edge->deliveries().add(record.payload, record.trail.hops() == 0 ? kFlow : kAddresses);
-    }
-    shell_.deliver(record.payload);
+  void deliver(ByteView packet) {
+    if (table_.edge) table_.edge->deliveries().add(packet, passes_source_check(packet));
+    shell_.deliver(packet);
   }
 
   // Returns when to call again, if ever.
@@ -91,7 +88,7 @@ class CustomerEdge {
   }
 
   bool has_come_back(ByteView packet) const {
-    return table_.edge && !table_.edge->deliveries().empty() && table_.edge->deliveries().holds(packet);
+    return table_.edge && table_.edge->deliveries().is_handed_back(packet);
   }
 
   bool passes_source_check(ByteView packet) const;

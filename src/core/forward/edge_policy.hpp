@@ -6,6 +6,7 @@
 
 #include "core/forward/forwarding_table.hpp"
 #include "core/forward/ip_packet.hpp"
+#include "core/forward/prefix_cover.hpp"
 #include "core/forward/recent_deliveries.hpp"
 
 namespace plantain {
@@ -21,13 +22,14 @@ class EdgePolicy {
 
   EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries);
 
-  bool is_extra_source(const IpAddress& source) const;
+  bool is_extra_source(const IpAddress& source) const { return extra_sources_.contains(source); }
   // The packet's own destination if no address is known, since the way back accepts that one.
   IpAddress icmp_source_for(ByteView packet) const;
   RecentDeliveries& deliveries() const { return *deliveries_; }
 
  private:
-  Settings settings_;  // With extra_sources sorted, and none of them inside another.
+  PrefixCover extra_sources_;
+  std::vector<IpAddress> icmp_sources_;
   std::shared_ptr<RecentDeliveries> deliveries_;
 };
 

@@ -283,14 +283,13 @@ class Forwarder::Engine {
   void deliver(const Record& record) {
     counters_.packets[PacketTotal::kDelivered].add();
     counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0);
-    is_congested(record) ? deliver_congested(record) : edge_.deliver(record);
+    is_congested(record) ? deliver_congested(record) : edge_.deliver(record.payload);
   }
 
   [[gnu::noinline]] void deliver_congested(Record record) {
     Bytes packet(record.payload.begin(), record.payload.end());
     mark_congested(packet);
-    record.payload = packet;
-    edge_.deliver(record);
+    edge_.deliver(packet);
   }
 
   // Null if the record's way ends here. By value, so that the caller's can stay in registers.

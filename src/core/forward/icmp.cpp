@@ -61,8 +61,7 @@ bool is_icmp_error(ByteView packet) {
 }
 
 bool may_draw_icmp_error(ByteView packet) {
-  const Transport transport = transport_of(packet);
-  if (transport.is_fragment && transport.bytes.empty()) return false;
+  if (is_later_fragment(packet)) return false;
   const ByteView message = icmp_message(packet);
   if (message.empty()) return true;
   const bool is_advice = is_ipv4(packet) ? message[0] == ICMP_REDIRECT || message[0] == ICMP_SOURCE_QUENCH

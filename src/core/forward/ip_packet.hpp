@@ -73,6 +73,10 @@ struct Transport {
 };
 
 Transport transport_of(ByteView packet);
+inline bool is_later_fragment(ByteView packet) {
+  const Transport transport = transport_of(packet);
+  return transport.is_fragment && transport.bytes.empty();
+}
 
 // What picks a packet's path. Ports are 0 for fragments, so that all of a datagram's take one path,
 // and for protocols other than TCP, UDP, DCCP, SCTP and UDP-Lite.

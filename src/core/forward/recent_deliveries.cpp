@@ -2,91 +2,102 @@
 
 #include <algorithm>
 #include <bit>
-#include <memory>
-
-#define XXH_INLINE_ALL
-#include <xxhash.h>
 
 #include "core/forward/ip_packet.hpp"
+#include "core/forward/packet_print.hpp"
 
 namespace plantain {
 namespace {
 
+constexpr std::size_t buckets_in(unsigned table) { return std::size_t{64} << 2 * table; }
+constexpr std::size_t buckets_before(unsigned table) { return (buckets_in(table) - buckets_in(0)) / 3; }
+constexpr std::uint64_t key_of(std::uint64_t print) { return print >> 24; }
+
 // Does not take the cache line from other workers for nothing.
-void raise_to(std::atomic<std::uint32_t>& latest, std::uint32_t tick) {
+void raise_to(std::atomic<std::uint16_t>& latest, std::uint16_t tick) {
   if (latest.load() != tick) latest.store(tick);
 }
 
 }  // namespace
 
-RecentDeliveries::RecentDeliveries(std::uint64_t seed, std::size_t buckets)
+RecentDeliveries::RecentDeliveries(std::uint64_t seed, unsigned tables)
     : seed_(seed),
-      buckets_(std::bit_ceil(buckets)),
-      memory_(buckets_ * (kBucketSize + kSpillsPerBucket) * sizeof(Entry) + kLine) {
-  void* start = memory_.data();
-  std::size_t room = memory_.size();
-  words_ = static_cast<std::uint64_t*>(std::align(kLine, room - kLine, start, room));
+      tables_(std::clamp(tables, 1U, kMostTables)),
+      memory_(buckets_before(tables_) * kBucketSize * sizeof(Entry)) {}
+
+std::span<std::uint64_t, RecentDeliveries::kBucketSize> RecentDeliveries::bucket(unsigned table,
+                                                                                 std::uint64_t print) const {
+  const std::size_t index = buckets_before(table) + (print & (buckets_in(table) - 1));
+  return std::span<std::uint64_t, kBucketSize>(
+      reinterpret_cast<std::uint64_t*>(memory_.data()) + index * kBucketSize, kBucketSize);
 }
 
-std::uint64_t RecentDeliveries::hash(ByteView bytes) const {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed_);
-}
-
-RecentDeliveries::Place RecentDeliveries::place_of(ByteView packet, Key key) const {
-  const std::uint64_t mixed =
-      key == Key::kFlow ? hash(bytes_of(flow_hash(packet))) : hash(addresses_of(packet));
-  return {{words_ + (mixed & (buckets_ - 1)) * kBucketSize, kBucketSize}, std::uint32_t(mixed >> 32)};
-}
-
-RecentDeliveries::Place RecentDeliveries::spill_of(ByteView packet) const {
-  const ByteView addresses = addresses_of(packet);
-  const std::size_t group = hash(addresses.last(addresses.size() / 2)) & (buckets_ * kSpillsPerBucket - 1);
-  return {{words_ + buckets_ * kBucketSize + group, 1}, 0};
-}
-
-// A key may come to have two entries, which does no harm.
-bool RecentDeliveries::put(Place place, std::uint8_t ttl, std::uint32_t tick) {
-  for (std::uint64_t& word : place.entries) {
+// A lower TTL gets an entry of its own, so that it does not keep a higher one alive.
+bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, Entry entry) {
+  raise_to(newest_in_[table], entry.tick);
+  const auto wanted = std::bit_cast<std::uint64_t>(entry);
+  for (std::uint64_t& word : bucket(table, print)) {
     const std::atomic_ref slot(word);
     for (std::uint64_t seen = slot.load();;) {
       const auto old = std::bit_cast<Entry>(seen);
-      const bool is_taken = is_recent(old.tick);
-      if (is_taken && old.key != place.key) break;
-      const auto wanted = std::bit_cast<std::uint64_t>(
-          Entry{place.key, is_taken ? std::max<std::uint8_t>(old.ttl, ttl) : ttl, tick});
+      if (is_recent(old.tick) && (old.key != entry.key || old.ttl > entry.ttl)) break;
       if (wanted == seen || slot.compare_exchange_weak(seen, wanted)) return true;
     }
   }
   return false;
 }
 
-bool RecentDeliveries::has(Place place, std::uint8_t ttl) const {
-  return std::ranges::any_of(place.entries, [&](std::uint64_t& word) {
+// When there is no more room the oldest is forgotten, since refusing more than is known would lose fresh
+// packets.
+void RecentDeliveries::put(std::uint64_t print, std::uint8_t ttl) {
+  const Entry entry{key_of(print), ttl, tick_};
+  for (unsigned table = table_in_use_; table < tables_; ++table) {
+    if (put_in(table, print, entry)) return;
+    if (table + 1 < tables_) table_in_use_ = table + 1;
+  }
+  const auto age_of = [&](std::uint64_t& word) {
+    return std::int16_t(entry.tick - std::bit_cast<Entry>(std::atomic_ref(word).load()).tick);
+  };
+  const auto full = bucket(tables_ - 1, print);
+  std::atomic_ref(*std::ranges::max_element(full, {}, age_of)).store(std::bit_cast<std::uint64_t>(entry));
+}
+
+bool RecentDeliveries::has(std::uint64_t print, unsigned least_ttl) const {
+  const auto matches = [&](std::uint64_t& word) {
     const auto entry = std::bit_cast<Entry>(std::atomic_ref(word).load());
-    return entry.key == place.key && ttl <= entry.ttl && is_recent(entry.tick);
-  });
+    return entry.key == key_of(print) && entry.ttl >= least_ttl && is_recent(entry.tick);
+  };
+  for (unsigned table = 0; table < tables_; ++table) {
+    if (is_recent(newest_in_[table]) && std::ranges::any_of(bucket(table, print), matches)) return true;
+  }
+  return false;
 }
 
-void RecentDeliveries::add(ByteView packet, Key key) {
+void RecentDeliveries::add(ByteView packet, bool may_enter_here) {
   const std::uint8_t ttl = packet[ttl_offset(packet)];
-  const std::uint32_t tick = tick_;
-  raise_to(newest_, tick);
-  if (key == Key::kFlow) raise_to(newest_flow_, tick);
-  if (put(place_of(packet, key), ttl, tick)) return;
-  put(spill_of(packet), ttl, tick);
-  raise_to(newest_spill_, tick);
+  raise_to(newest_, tick_);
+  put(packet_print(packet, seed_), ttl);
+  if (!may_enter_here) return;
+  raise_to(newest_admissible_, tick_);
+  if (const auto print = datagram_print(packet, seed_)) put(*print, ttl);
 }
 
-bool RecentDeliveries::holds(ByteView packet) const {
+bool RecentDeliveries::has_left_here(ByteView packet) const {
   const std::uint8_t ttl = packet[ttl_offset(packet)];
-  return has(place_of(packet, Key::kAddresses), ttl) ||
-         (is_recent(newest_flow_) && has(place_of(packet, Key::kFlow), ttl)) ||
-         (is_recent(newest_spill_) && has(spill_of(packet), ttl));
+  const auto datagram = is_later_fragment(packet) ? datagram_print(packet, seed_) : std::nullopt;
+  return has(datagram ? *datagram : packet_print(packet, seed_), ttl);
+}
+
+// The router by which it entered again has lowered its TTL.
+bool RecentDeliveries::has_gone_round(ByteView packet) const {
+  return has(packet_print(packet, seed_), packet[ttl_offset(packet)] + 1);
 }
 
 void RecentDeliveries::age(Instant now) {
   Instant due = next_tick_;
-  if (now >= due && next_tick_.compare_exchange_strong(due, now + kTick)) tick_ = tick_ % kTickMask + 1;
+  if (now < due || !next_tick_.compare_exchange_strong(due, now + kTick)) return;
+  tick_ = tick_ % UINT16_MAX + 1;
+  if (empty()) table_in_use_ = 0;
 }
 
 }  // namespace plantain

@@ -1,10 +1,11 @@
-// What a router has just delivered, so that it is known if it is handed back (rule P3). All of the router's
-// forwarders share one, since a packet may come back to any of them.
+// The packets that a router has just delivered, so that one is known if it comes back (rule P3). All of the
+// router's forwarders share one, since a packet may come back to any of them.
 //
-// It keeps no single packets, since a host may cut or join them and they are too many. With each key goes the
-// highest TTL delivered, which a packet that comes back cannot exceed. It errs only by holding too much.
+// With each packet's print goes its TTL. That tells a packet that has come back, whose TTL can only have
+// fallen, from its sender's exact repeat.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <span>
 
@@ -16,57 +17,52 @@ namespace plantain {
 
 class RecentDeliveries {
  public:
-  enum class Key : std::uint8_t {
-    kAddresses,
-    kFlow,  // For packets that entered here, whose like go on entering, and with other TTLs in other flows.
-  };
-
   static constexpr Duration kTick = 100ms;
   static constexpr std::uint32_t kTicksKept = 10;
+  static constexpr unsigned kMostTables = 7;  // The last has room for four million packets.
 
-  // `seed` keeps strangers from choosing addresses that collide. Only the pages in use take memory.
-  explicit RecentDeliveries(std::uint64_t seed, std::size_t buckets = 1 << 18);
+  // `seed` keeps strangers from choosing packets that collide. Only the tables in use take memory.
+  explicit RecentDeliveries(std::uint64_t seed, unsigned tables = kMostTables);
 
-  bool empty() const { return !is_recent(newest_.load(std::memory_order_relaxed)); }
-  void add(ByteView packet, Key key);
-  bool holds(ByteView packet) const;
+  bool empty() const { return !is_recent(newest_); }
+  // `may_enter_here` if its source would be admitted. Otherwise it can return only by way of another router.
+  void add(ByteView packet, bool may_enter_here);
+  // For a packet that a customer hands in.
+  bool is_handed_back(ByteView packet) const {
+    return is_recent(newest_admissible_) && has_left_here(packet);
+  }
+  // For one that is about to be delivered.
+  bool has_gone_round(ByteView packet) const;
   // A stall counts as one tick, so what came back during it is still known afterwards.
   void age(Instant now);
 
  private:
   struct Entry {
-    std::uint64_t key : 32;
+    std::uint64_t key : 40;
     std::uint64_t ttl : 8;
-    std::uint64_t tick : 24;
+    std::uint64_t tick : 16;
   };
-  struct Place {
-    std::span<std::uint64_t> entries;
-    std::uint32_t key;
-  };
-  static constexpr std::uint32_t kTickMask = (1U << 24) - 1;
-  static constexpr std::size_t kBucketSize = 8;
-  static constexpr std::size_t kSpillsPerBucket = 4;
-  static constexpr std::size_t kLine = kBucketSize * sizeof(Entry);
+  using Tick = std::atomic<std::uint16_t>;  // Never 0, which stands for never.
+  static constexpr std::size_t kBucketSize = 16;
 
-  bool is_recent(std::uint32_t tick) const {
-    return tick != 0 && ((tick_.load(std::memory_order_relaxed) - tick) & kTickMask) <= kTicksKept;
+  bool is_recent(std::uint16_t tick) const {
+    return tick != 0 && std::uint16_t(tick_.load(std::memory_order_relaxed) - tick) <= kTicksKept;
   }
-  std::uint64_t hash(ByteView bytes) const;
-  Place place_of(ByteView packet, Key key) const;
-  Place spill_of(ByteView packet) const;
-  bool put(Place place, std::uint8_t ttl, std::uint32_t tick);
-  bool has(Place place, std::uint8_t ttl) const;
+  bool has_left_here(ByteView packet) const;
+  std::span<std::uint64_t, kBucketSize> bucket(unsigned table, std::uint64_t print) const;
+  void put(std::uint64_t print, std::uint8_t ttl);
+  bool put_in(unsigned table, std::uint64_t print, Entry entry);
+  bool has(std::uint64_t print, unsigned least_ttl) const;
 
   std::uint64_t seed_;
-  std::size_t buckets_;
+  // Each table is four times the one before. A full bucket moves all that follows on to the next table.
+  unsigned tables_;
   ScratchBuffer memory_;
-  // The buckets, a cache line each, and then an entry for each group of destinations, which stands for all
-  // that found no room.
-  std::uint64_t* words_ = nullptr;
-  std::atomic<std::uint32_t> tick_ = 1;  // Never 0, which stands for never.
-  std::atomic<std::uint32_t> newest_ = 0;
-  std::atomic<std::uint32_t> newest_flow_ = 0;
-  std::atomic<std::uint32_t> newest_spill_ = 0;
+  std::atomic<unsigned> table_in_use_ = 0;
+  std::array<Tick, kMostTables> newest_in_{};
+  Tick tick_ = 1;
+  Tick newest_ = 0;
+  Tick newest_admissible_ = 0;
   std::atomic<Instant> next_tick_{};
 };
 

@@ -15,7 +15,7 @@ class PrefixSet {
   PrefixSet() = default;
   PrefixSet(std::initializer_list<IpPrefix> prefixes) : PrefixSet(std::vector(prefixes)) {}
   explicit PrefixSet(std::vector<IpPrefix> prefixes) {
-    std::sort(prefixes.begin(), prefixes.end());
+    if (!std::is_sorted(prefixes.begin(), prefixes.end())) std::sort(prefixes.begin(), prefixes.end());
     prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
     sorted_ = std::make_shared<std::vector<IpPrefix>>(std::move(prefixes));
   }

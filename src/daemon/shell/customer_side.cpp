@@ -1,7 +1,6 @@
 #include "daemon/shell/customer_side.hpp"
 
 #include <sodium.h>
-#include <spdlog/spdlog.h>
 
 namespace plantain {
 namespace {
@@ -44,37 +43,25 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
       device_prefixes_.empty() ? plane.withhold_prefixes(!is_up) : prefixes_changed();
     });
   };
-  const auto routes_changed = [=, this, &plane](KernelTable::Changes changes) {
-    inbox->post([this, &plane, held = std::move(changes)]() mutable { learn(plane, std::move(held)); });
+  const auto routes_changed = [=, &plane](KernelTable::Changes changes) {
+    inbox->post([&plane, held = std::move(changes)]() mutable {
+      plane.learn_prefixes({std::move(held.added), std::move(held.removed)});
+    });
   };
   watch_.emplace(device_, table_, HostWatch::Listener{device_changed, routes_changed});
 }
 
-void CustomerSide::learn(ControlPlane& plane, KernelTable::Changes changes) {
-  const std::size_t before = std::exchange(learnt_, learnt_ + changes.added.size() - changes.removed.size());
-  if (before <= kMaxPrefixesPerRouter && learnt_ > kMaxPrefixesPerRouter) {
-    spdlog::error("the kernel's table {} has over {} prefixes; further ones are not advertised",
-                  table_.value_or(0), kMaxPrefixesPerRouter);
-  }
-  plane.learn_prefixes({std::move(changes.added), std::move(changes.removed)});
-}
-
 void CustomerSide::reconfigure(const RouterConfig& config) {
   configured_ = config.router.prefixes;
+  if (!device_prefixes_.empty())
+    without_device_ = PrefixSet(device_prefixes_.not_covered(configured_.sorted()));
   EdgePolicy::Settings settings = config.edge;
   add_icmp_sources(configured_, settings.icmp_sources);
   policy_ = std::make_shared<EdgePolicy>(std::move(settings), deliveries_);
 }
 
 PrefixSet CustomerSide::prefixes() const {
-  if (is_device_up_ || device_prefixes_.empty()) return configured_;
-  std::vector<IpPrefix> rest = configured_.sorted();
-  for (const IpPrefix& lost : device_prefixes_) {
-    std::erase_if(rest, [&](const IpPrefix& prefix) {
-      return prefix.length >= lost.length && lost.contains(prefix.address);
-    });
-  }
-  return PrefixSet(std::move(rest));
+  return is_device_up_ || device_prefixes_.empty() ? configured_ : without_device_;
 }
 
 std::shared_ptr<const ForwardingTable> CustomerSide::with_policy(ForwardingTable table) const {

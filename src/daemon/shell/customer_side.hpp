@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/control/control_plane.hpp"
+#include "core/forward/prefix_cover.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/shell/host_watch.hpp"
 #include "daemon/shell/inbox.hpp"
@@ -25,16 +26,14 @@ class CustomerSide {
   std::shared_ptr<const ForwardingTable> with_policy(ForwardingTable table) const;
 
  private:
-  void learn(ControlPlane& plane, KernelTable::Changes changes);
-
   const std::shared_ptr<TunDevice> device_;
-  const std::vector<IpPrefix> device_prefixes_;
+  const PrefixCover device_prefixes_;
   const std::optional<std::uint32_t> table_;
   const std::shared_ptr<RecentDeliveries> deliveries_;
   PrefixSet configured_;
+  PrefixSet without_device_;
   std::shared_ptr<const EdgePolicy> policy_;
   bool is_device_up_ = true;
-  std::size_t learnt_ = 0;
   std::optional<HostWatch> watch_;
 };
 

@@ -1,0 +1,59 @@
+#include "core/forward/packet_print.hpp"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <algorithm>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "core/forward/ip_packet.hpp"
+
+namespace plantain {
+namespace {
+
+// Enough to reach the headers inside a tunnel, and less than a first fragment holds.
+constexpr std::size_t kBytesPrinted = 240;
+constexpr std::size_t kTcpHeaderSize = 20;
+constexpr std::size_t kTcpNumbersSize = 12;  // The ports, and the sequence and acknowledgement numbers.
+constexpr std::size_t kTcpFlagsOffset = 13;
+
+std::uint64_t hash(ByteView bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), std::min(bytes.size(), kBytesPrinted), seed);
+}
+
+// IPv6's is left out, since a host that joins fragments and cuts them again gives them a new one.
+std::uint64_t identification_of(ByteView packet) { return is_ipv4(packet) ? load_be16(&packet[4]) : 0; }
+
+}  // namespace
+
+std::uint64_t packet_print(ByteView packet, std::uint64_t seed) {
+  const Transport transport = transport_of(packet);
+  const ByteView bytes = transport.bytes;
+  const std::uint64_t ends = hash(addresses_of(packet), seed) ^ transport.protocol;
+  const std::uint64_t datagram = ends ^ identification_of(packet) << 8;
+  if (bytes.empty()) {
+    const std::uint64_t place =
+        is_ipv4(packet) ? load_be16(&packet[kIpv4FragmentOffset]) & kFragmentPosition : 0;
+    return hash(packet.subspan(std::min(ip_header_size(packet), packet.size())), datagram ^ place << 24);
+  }
+  if (transport.protocol != IPPROTO_TCP || bytes.size() < kTcpHeaderSize) return hash(bytes, datagram);
+
+  const std::size_t header_size = std::clamp<std::size_t>((bytes[12] >> 4) * 4, kTcpHeaderSize, bytes.size());
+  const ByteView numbers = bytes.first(kTcpNumbersSize);
+  if ((bytes[kTcpFlagsOffset] & TH_SYN) != 0)
+    return hash(numbers, datagram);  // Routers lower its MSS option.
+  if (header_size == bytes.size()) return hash(bytes, datagram);
+  // Joining and cutting change the identification, the flags and the checksum.
+  return hash(numbers, hash(bytes.first(header_size).subspan(kTcpHeaderSize), ends));
+}
+
+std::optional<std::uint64_t> datagram_print(ByteView packet, std::uint64_t seed) {
+  if (!is_ipv4(packet)) return std::nullopt;
+  const std::uint16_t word = load_be16(&packet[kIpv4FragmentOffset]);
+  if (word == kDontFragment || (word == 0 && packet.size() <= kBytesPrinted)) return std::nullopt;
+  return hash(addresses_of(packet), ~seed ^ packet[9] ^ identification_of(packet) << 8);
+}
+
+}  // namespace plantain

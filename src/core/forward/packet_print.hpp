@@ -1,0 +1,18 @@
+// What a customer's packet is known by when it comes back. A host may have cut it or joined it to others, and
+// changed its TTL, its traffic class and whatever else a router may, so none of that counts.
+#pragma once
+
+#include <optional>
+
+#include "common/base/bytes.hpp"
+
+namespace plantain {
+
+// Both need a packet for which ip_packet_size() is not 0.
+
+// A whole datagram shares it with its first fragment, and a run of TCP segments with the first of them.
+std::uint64_t packet_print(ByteView packet, std::uint64_t seed);
+// All that an IPv4 datagram shares with its later fragments. Null for a packet that cannot have any.
+std::optional<std::uint64_t> datagram_print(ByteView packet, std::uint64_t seed);
+
+}  // namespace plantain

@@ -1,0 +1,28 @@
+"""A packet that comes back to the network is not delivered again, and a fresh one is never taken for one."""
+from customers import Customer, ip_packet
+from routers import wait_for
+
+
+def test_a_packet_that_enters_again_at_another_router_is_not_delivered_again(network):
+    a, border, c = network.build("ab bc ac")
+    border.config["prefixes"].append("0.0.0.0/0")
+    network.start()
+    sender, upstream, receiver = Customer(a), Customer(border), Customer(c)
+    # Only the last second's deliveries are known, so the two copies are sent together.
+    copies = [ip_packet(sender.address, receiver.address, b"looped", ttl=ttl) for ttl in (64, 62)]
+    upstream.send_raw(b"".join(copies))
+    upstream.send(receiver.address, b"last", source=sender.address)
+    receiver.wait_for(b"last")
+    assert receiver.received == [b"looped", b"last"]
+    assert c.counter("drops", "handed_back") == 1
+
+
+def test_a_dual_homed_senders_packets_all_arrive_whatever_their_ttls(network):
+    a, b = network.build("ab")
+    b.config["prefixes"].append("10.1.0.0/16")
+    network.start()
+    far, near = Customer(a), Customer(b)
+    far.send_raw(ip_packet(far.address, near.address, b"high", ttl=255))
+    near.wait_for(b"high")
+    near.send_raw(ip_packet(far.address, near.address, b"repeated", ttl=64) * 5)
+    wait_for(lambda: near.received.count(b"repeated") == 5, "the fresh packets")
