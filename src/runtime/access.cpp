@@ -15,6 +15,7 @@ Access::Access(const DataPlaneSettings& settings, unsigned worker, IoCounters& c
     tun_.emplace(FileDescriptor{}, counters);
     new_queues_ = &settings.tun->device->queues_for(worker);
     take_new_queue();
+    if (worker == 0) counted_device_ = settings.tun->device.get();
     tun_prefixes_ = PrefixCover(settings.tun->prefixes);
   }
 }
@@ -26,10 +27,11 @@ int Access::descriptor(Way way) const {
 }
 
 void Access::take_new_queue() {
-  for (FileDescriptor& queue : new_queues_->take_all()) tun_->replace(std::move(queue));
+  for (TunQueue::Ends& queue : new_queues_->take_all()) tun_->replace(std::move(queue));
 }
 
 Access::Read Access::read(Way way, ReceiveBatch& batch, const Accept& accept) {
+  last_read_ = way;
   if (way == Way::kTun) {
     if (tun_->descriptor() < 0) take_new_queue();
     const auto admit = [&](MutableByteView packet) {
@@ -45,7 +47,16 @@ Access::Read Access::read(Way way, ReceiveBatch& batch, const Accept& accept) {
 }
 
 void Access::deliver(ByteView ip_packet) {
-  if (tun_ && leaves_by_tun(ip_packet)) {
+  deliver_by(tun_ && leaves_by_tun(ip_packet) ? Way::kTun : Way::kPort, ip_packet);
+}
+
+void Access::answer(ByteView ip_packet) {
+  const bool is_one_way = last_read_ == Way::kPort && !(port_ && port_->has_peer());
+  is_one_way ? deliver(ip_packet) : deliver_by(last_read_, ip_packet);
+}
+
+void Access::deliver_by(Way way, ByteView ip_packet) {
+  if (way == Way::kTun) {
     if (!guard_.refuses(ip_packet)) tun_->deliver(ip_packet);
     return;
   }
@@ -54,6 +65,10 @@ void Access::deliver(ByteView ip_packet) {
 
 bool Access::leaves_by_tun(ByteView ip_packet) const {
   return tun_prefixes_.empty() || tun_prefixes_.contains(destination_of(ip_packet));
+}
+
+std::uint64_t Access::drops() const {
+  return (port_ ? port_->socket().drops() : 0) + (counted_device_ != nullptr ? counted_device_->drops() : 0);
 }
 
 void Access::flush() {

@@ -34,23 +34,28 @@ class Access {
   Read read(Way way, ReceiveBatch& batch, const Accept& accept);
   // The packet may wait for others until flush().
   void deliver(ByteView ip_packet);
+  // The same, but by the way that is being read.
+  void answer(ByteView ip_packet);
   void flush();
   void end_round(const RoundEnd& round);
 
   void guard_underlay(const std::vector<Endpoint>& routers) { guard_.set_routers(routers); }
 
-  // Messages that the access port had no room for.
-  std::uint64_t drops() const { return port_ ? port_->socket().drops() : 0; }
+  // Messages that the access port or the device had no room for.
+  std::uint64_t drops() const;
 
  private:
   void take_new_queue();
+  void deliver_by(Way way, ByteView ip_packet);
   bool leaves_by_tun(ByteView ip_packet) const;
 
   IoCounters& counters_;
   UnderlayGuard guard_{counters_};
   std::optional<AccessPort> port_;
   std::optional<TunQueue> tun_;
-  Mailbox<FileDescriptor>* new_queues_ = nullptr;
+  Mailbox<TunQueue::Ends>* new_queues_ = nullptr;
+  const TunDevice* counted_device_ = nullptr;  // By the first worker alone.
+  Way last_read_ = Way::kPort;
   PrefixCover tun_prefixes_;
 };
 

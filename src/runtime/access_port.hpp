@@ -15,6 +15,7 @@ class AccessPort {
   SocketGroup& socket() { return socket_; }
   const SocketGroup& socket() const { return socket_; }
 
+  bool has_peer() const { return settings_.deliver_to.has_value(); }
   void deliver(ByteView packet);
   void flush();
 

@@ -8,7 +8,7 @@ namespace plantain {
 enum class IoEvent : std::uint8_t {
   kNone,
   kSocketOverflow,        // Messages that the data socket had no room for.
-  kAccessOverflow,        // The same at the access port.
+  kAccessOverflow,        // The same at the access port or the TUN device.
   kSmallSocketBuffer,     // Sockets that were granted less buffer than they asked for.
   kSendFailed,            // Datagrams lost because the kernel refused them.
   kSegmentationRefused,   // Segmented sends that had to be repeated a datagram at a time.

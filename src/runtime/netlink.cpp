@@ -65,12 +65,21 @@ class Attributes {
   }
 
  private:
-  std::array<nlattr*, 32> found_{};
+  std::array<nlattr*, 40> found_{};
 };
 
 template <typename Header>
 const Header& header_of(const nlmsghdr& message) {
   return *static_cast<const Header*>(nlmsg_data(&message));
+}
+
+std::optional<Destination> parse_vxlan(const Attributes& details) {
+  const bool v4 = details[IFLA_VXLAN_GROUP] != nullptr;
+  const IpFamily family = v4 ? IpFamily::kV4 : IpFamily::kV6;
+  const IpAddress remote = details.address(v4 ? IFLA_VXLAN_GROUP : IFLA_VXLAN_GROUP6, family);
+  if (!is_routable(remote)) return std::nullopt;
+  return Destination({remote}, {details.address(v4 ? IFLA_VXLAN_LOCAL : IFLA_VXLAN_LOCAL6, family),
+                                details.word(IFLA_VXLAN_LINK)});
 }
 
 KernelInterface parse_interface(const nlmsghdr& message) {
@@ -79,6 +88,10 @@ KernelInterface parse_interface(const nlmsghdr& message) {
   const Attributes info = attributes.nested(IFLA_LINKINFO);
   const bool is_tun_or_tap = info.text(IFLA_INFO_KIND) == "tun";
   const Attributes details = info.nested(IFLA_INFO_DATA);
+  const bool is_vxlan_here = info.text(IFLA_INFO_KIND) == "vxlan" && attributes[IFLA_LINK_NETNSID] == nullptr;
+  rtnl_link_stats64 stats{};
+  const ByteView counts = attributes.bytes(IFLA_STATS64);
+  std::copy_n(counts.begin(), std::min(counts.size(), sizeof stats), reinterpret_cast<std::uint8_t*>(&stats));
   const unsigned flags = message.nlmsg_type == RTM_DELLINK ? 0 : header.ifi_flags;
   return {.index = header.ifi_index,
           .name = attributes.text(IFLA_IFNAME),
@@ -87,7 +100,9 @@ KernelInterface parse_interface(const nlmsghdr& message) {
           .is_reported_promptly =
               attributes[IFLA_LINK] != nullptr && int(attributes.word(IFLA_LINK)) != header.ifi_index,
           .is_tun = is_tun_or_tap && details.byte(IFLA_TUN_TYPE) == IFF_TUN,
-          .is_multi_queue = is_tun_or_tap && details.byte(IFLA_TUN_MULTI_QUEUE) != 0};
+          .is_multi_queue = is_tun_or_tap && details.byte(IFLA_TUN_MULTI_QUEUE) != 0,
+          .dropped_sends = stats.tx_dropped,
+          .tunnel = is_vxlan_here ? parse_vxlan(details) : std::nullopt};
 }
 
 void add_to_identity(KernelRoute& route, ByteView bytes) {
@@ -138,6 +153,8 @@ RouteMessage::Change change_in(const nlmsghdr& message, IpFamily family) {
   if ((message.nlmsg_flags & NLM_F_REPLACE) != 0) return kReplaced;
   return family == IpFamily::kV6 || (message.nlmsg_flags & NLM_F_APPEND) != 0 ? kAppended : kPrepended;
 }
+
+std::uint8_t number_of(IpFamily family) { return family == IpFamily::kV4 ? AF_INET : AF_INET6; }
 
 std::optional<IpFamily> family_of(std::uint8_t number) {
   if (number != AF_INET && number != AF_INET6) return std::nullopt;
@@ -228,21 +245,45 @@ class Request {
 
   nl_msg* message() { return message_.get(); }
 
-  // Begins again if a change interrupts the answer, so `visit` may see a thing twice. What does not exist has
-  // an empty answer.
-  void run(const Visit& visit) {
+  void put(unsigned type, const IpAddress& address) {
+    require(nla_put(message(), type, address.bits() / 8, address.bytes.data()));
+  }
+
+  // Begins again if a change interrupts the answer, so `visit` may see a thing twice. Returns libnl's result.
+  int try_to_run(const Visit& visit) {
     const auto socket = open_socket();
     int result = 0;
     do {
       require(nl_send_auto(socket.get(), message()));
       result = receive(*socket, visit);
     } while (result == -NLE_DUMP_INTR);
+    return result;
+  }
+
+  // What does not exist has an empty answer.
+  void run(const Visit& visit) {
+    const int result = try_to_run(visit);
     if (result != -NLE_NODEV && result != -NLE_OBJ_NOTFOUND) require(result);
   }
 
  private:
   std::unique_ptr<nl_msg, decltype(&nlmsg_free)> message_;
 };
+
+std::optional<KernelInterface> ask_for_interface(Request request) {
+  std::optional<KernelInterface> interface;
+  request.run([&](const nlmsghdr& message) { interface = parse_interface(message); });
+  return interface;
+}
+
+Request route_request(const IpAddress& destination, const std::optional<IpAddress>& source) {
+  const std::uint8_t bits = destination.bits();
+  Request request(RTM_GETROUTE, 0,
+                  rtmsg{number_of(destination.family), bits, source ? bits : std::uint8_t{0}});
+  request.put(RTA_DST, destination);
+  if (source) request.put(RTA_SRC, *source);
+  return request;
+}
 
 }  // namespace
 
@@ -258,9 +299,30 @@ std::optional<KernelInterface> kernel_interface(const std::string& name) {
   if (name.empty() || name.size() >= IFNAMSIZ) return std::nullopt;
   Request request(RTM_GETLINK, 0, ifinfomsg{});
   require(nla_put_string(request.message(), IFLA_IFNAME, name.c_str()));
-  std::optional<KernelInterface> interface;
-  request.run([&](const nlmsghdr& message) { interface = parse_interface(message); });
+  return ask_for_interface(std::move(request));
+}
+
+std::optional<KernelInterface> kernel_interface(int index) {
+  if (index <= 0) return std::nullopt;
+  return ask_for_interface({RTM_GETLINK, 0, ifinfomsg{.ifi_index = index}});
+}
+
+int kernel_way_to(const Destination& destination) {
+  Request request = route_request(destination.endpoint.address, destination.outlet.address);
+  if (destination.outlet.interface != 0)
+    require(nla_put_u32(request.message(), RTA_OIF, destination.outlet.interface));
+  int interface = 0;
+  request.try_to_run(
+      [&](const nlmsghdr& message) { interface = Attributes(message, sizeof(rtmsg)).word(RTA_OIF); });
   return interface;
+}
+
+// A broadcast has its source checked as any packet has, and needs no route.
+bool kernel_accepts_source(const IpAddress& source, int interface) {
+  Request request = route_request({IpFamily::kV4, {255, 255, 255, 255}}, source);
+  require(nla_put_u32(request.message(), RTA_IIF, interface));
+  const int result = request.try_to_run([](const nlmsghdr& /*message*/) {});
+  return result >= 0 || result == -NLE_NODEV;
 }
 
 std::map<std::uint32_t, NextHopObject> kernel_next_hop_objects() {
@@ -294,8 +356,7 @@ RouteDump::RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_byt
     : family_(family), socket_(open_socket()), buffer_(batch_bytes) {
   require(nl_send_simple(socket_.get(), NLMSG_NOOP, NLM_F_ACK, nullptr, 0));
   receive();
-  Request request(RTM_GETROUTE, NLM_F_DUMP,
-                  rtmsg{.rtm_family = std::uint8_t(family == IpFamily::kV4 ? AF_INET : AF_INET6)});
+  Request request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = number_of(family)});
   require(nla_put_u32(request.message(), RTA_TABLE, table));
   require(nl_send_auto(socket_.get(), request.message()));
 }

@@ -26,6 +26,8 @@ struct KernelInterface {
   bool is_reported_promptly = false;
   bool is_tun = false;  // And not TAP.
   bool is_multi_queue = false;
+  std::uint64_t dropped_sends = 0;
+  std::optional<Destination> tunnel;  // Where a VXLAN sends what it carries.
 };
 
 struct NextHopObject {
@@ -36,6 +38,12 @@ struct NextHopObject {
 
 std::vector<KernelInterface> kernel_interfaces();
 std::optional<KernelInterface> kernel_interface(const std::string& name);
+std::optional<KernelInterface> kernel_interface(int index);
+// The interface by which the host would send there, or 0.
+int kernel_way_to(const Destination& destination);
+// Whether the host would take an IPv4 packet from `source` that arrives on that interface. It takes none from
+// an address of its own, or against its reverse path filter. True too if there is no such interface.
+bool kernel_accepts_source(const IpAddress& source, int interface);
 std::map<std::uint32_t, NextHopObject> kernel_next_hop_objects();  // By id.
 // In any table, and other than those that the kernel makes for every interface. An address brings one.
 bool has_kernel_route_by(int interface);

@@ -64,6 +64,20 @@ FileDescriptor open_queue(const std::string& name, bool is_one_of_several) {
   return queue;
 }
 
+// Linux moves a flow to the queue that last wrote its answers, which would reorder it. It learns nothing from
+// a queue that is detached, so a worker writes by one of those.
+TunQueue::Ends open_ends(const std::string& name, bool is_one_of_several) {
+  TunQueue::Ends ends;
+  if (is_one_of_several) {
+    ends.writing = open_queue(name, true);
+    ifreq request{};
+    request.ifr_flags = IFF_DETACH_QUEUE;
+    checked(::ioctl(ends.writing.get(), TUNSETQUEUE, &request), "cannot detach a queue of " + name);
+  }
+  ends.reading = open_queue(name, is_one_of_several);
+  return ends;
+}
+
 }  // namespace
 
 TunDevice::TunDevice(std::string name, unsigned queues) : name_(std::move(name)), handed_over_(queues) {
@@ -71,17 +85,22 @@ TunDevice::TunDevice(std::string name, unsigned queues) : name_(std::move(name))
 }
 
 void TunDevice::open() {
-  std::vector<FileDescriptor> queues;
-  while (queues.size() < handed_over_.size()) queues.push_back(open_queue(name_, handed_over_.size() > 1));
-  index_ = ::if_nametoindex(name_.c_str());
-  first_queue_ =
-      FileDescriptor(checked(::fcntl(queues.front().get(), F_DUPFD_CLOEXEC, 0), "cannot watch " + name_));
+  std::vector<TunQueue::Ends> queues;
+  while (queues.size() < handed_over_.size()) queues.push_back(open_ends(name_, handed_over_.size() > 1));
+  const KernelInterface found = kernel_interface(name_).value_or(KernelInterface{});
+  index_ = found.index;
+  dropped_sends_ = found.dropped_sends;
+  first_queue_ = FileDescriptor(
+      checked(::fcntl(queues.front().reading.get(), F_DUPFD_CLOEXEC, 0), "cannot watch " + name_));
   for (std::size_t i = 0; i < queues.size(); ++i) handed_over_[i].put(std::move(queues[i]));
 }
 
-bool TunDevice::is_set_up() const {
-  std::array<char, IF_NAMESIZE> name{};
-  return ::if_indextoname(index_, name.data()) == nullptr ? errno == ENXIO : has_kernel_route_by(index_);
+bool TunDevice::is_set_up() const { return !kernel_interface(index_) || has_kernel_route_by(index_); }
+
+void TunDevice::count_drops() {
+  const std::optional<KernelInterface> found = kernel_interface(index_);
+  if (found && found->is_tun && found->dropped_sends > dropped_sends_)
+    drops_ += found->dropped_sends - std::exchange(dropped_sends_, found->dropped_sends);
 }
 
 // A queue is writable exactly while its device is up.

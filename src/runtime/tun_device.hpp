@@ -2,10 +2,12 @@
 // again; the workers then find their new queues waiting.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <string>
 
 #include "runtime/mailbox.hpp"
+#include "runtime/tun_queue.hpp"
 
 namespace plantain {
 
@@ -27,14 +29,20 @@ class TunDevice {
   // Whether the host has given it an address or a route. True where that cannot be seen: in another
   // namespace.
   bool is_set_up() const;
+  // Brings drops() up to date, unless the device is in another namespace.
+  void count_drops();
+  // Packets that its queues had no room for. Any thread may ask.
+  std::uint64_t drops() const { return drops_; }
 
   // For the worker of that number.
-  Mailbox<FileDescriptor>& queues_for(unsigned worker) { return handed_over_.at(worker); }
+  Mailbox<TunQueue::Ends>& queues_for(unsigned worker) { return handed_over_.at(worker); }
 
  private:
   std::string name_;
   int index_ = 0;
-  std::deque<Mailbox<FileDescriptor>> handed_over_;
+  std::uint64_t dropped_sends_ = 0;  // The kernel's count, as last seen.
+  std::atomic<std::uint64_t> drops_ = 0;
+  std::deque<Mailbox<TunQueue::Ends>> handed_over_;
   FileDescriptor first_queue_;
 };
 

@@ -8,7 +8,7 @@ namespace plantain {
 
 bool TunQueue::read(const std::function<void(MutableByteView)>& accept) {
   const ssize_t size = ::read(descriptor(), read_buffer_.get(), kReadSize);
-  if (size < 0 && errno == EBADFD) descriptor_ = {};
+  if (size < 0 && errno == EBADFD) ends_ = {};
   if (size < static_cast<ssize_t>(sizeof(OffloadHeader))) return false;
   const auto header = load<OffloadHeader>(read_buffer_.get());
   const MutableByteView frame(read_buffer_.get(), std::min<std::size_t>(size, kReadSize));
@@ -39,7 +39,7 @@ void TunQueue::flush() {
 bool TunQueue::write(const OffloadHeader& header, ByteView packet) {
   const std::array<iovec, 2> parts{{{const_cast<OffloadHeader*>(&header), sizeof header},
                                     {const_cast<std::uint8_t*>(packet.data()), packet.size()}}};
-  return ::writev(descriptor(), parts.data(), parts.size()) >= 0;
+  return ::writev(ends_.writing ? ends_.writing.get() : descriptor(), parts.data(), parts.size()) >= 0;
 }
 
 void TunQueue::write_plain(ByteView packet) {

@@ -10,14 +10,19 @@ namespace plantain {
 
 class TunQueue {
  public:
-  // `descriptor` is non-blocking, and carries an OffloadHeader before each packet.
+  // Both are non-blocking, and carry an OffloadHeader before each packet.
+  struct Ends {
+    FileDescriptor reading;
+    FileDescriptor writing;  // Without it, `reading` serves for both.
+  };
+
   TunQueue(FileDescriptor descriptor, IoCounters& counters)
-      : descriptor_(std::move(descriptor)), counters_(counters) {}
+      : ends_{std::move(descriptor)}, counters_(counters) {}
 
   // -1 once the device has been deleted.
-  int descriptor() const { return descriptor_.get(); }
+  int descriptor() const { return ends_.reading.get(); }
 
-  void replace(FileDescriptor descriptor) { descriptor_ = std::move(descriptor); }
+  void replace(Ends ends) { ends_ = std::move(ends); }
 
   // One read, which may stand for many packets. False if nothing was waiting.
   bool read(const std::function<void(MutableByteView)>& accept);
@@ -30,7 +35,7 @@ class TunQueue {
   bool write(const OffloadHeader& header, ByteView packet);
   void write_plain(ByteView packet);
 
-  FileDescriptor descriptor_;
+  Ends ends_;
   IoCounters& counters_;
   std::unique_ptr<std::uint8_t[]> read_buffer_{new std::uint8_t[kReadSize]};
   TcpRun run_;

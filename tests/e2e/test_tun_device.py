@@ -1,12 +1,48 @@
 """The TUN device on a real host."""
+import json
+import signal
+import sys
 import time
 
 import pytest
 
 from routers import wait_for
-from wired_hosts import Host
+from wired_hosts import Host, endpoint, wait_for_port
 
 pytestmark = pytest.mark.root
+
+FLOOD = """
+import socket
+client = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+for _ in range(10_000):
+    client.sendto(bytes(100), ("10.77.0.1", 9))
+"""
+# Each of 24 flows is answered three times.
+TALK = """
+import socket
+for flow in range(24):
+    client = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    client.bind(("", 20000 + flow))
+    client.settimeout(10)
+    for _ in range(3):
+        client.sendto(b"<flow %d>" % flow, ("10.2.0.1", 9000))
+        client.recv(100)
+"""
+# Prints the lanes, one for each of the sender's workers, by which each of those flows arrived.
+LANES = """
+import json, re, socket
+tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x800))
+tap.setsockopt(socket.SOL_SOCKET, 33, 1 << 24)  # SO_RCVBUFFORCE
+tap.bind(("wire", 0x800))
+tap.settimeout(20)
+print(flush=True)
+lanes = {}
+while len(lanes.get("23", [])) < 3:
+    packet = tap.recv(70000)
+    for flow in re.findall(rb"<flow (\\d+)>", packet):
+        lanes.setdefault(flow.decode(), []).append(packet[29] % 16)
+print(json.dumps({flow: sorted(set(used)) for flow, used in lanes.items()}), flush=True)
+"""
 
 
 def test_a_long_list_of_its_prefixes_is_withdrawn_without_holding_up_the_router(network):
@@ -19,3 +55,83 @@ def test_a_long_list_of_its_prefixes_is_withdrawn_without_holding_up_the_router(
     start = time.monotonic()
     wait_for(lambda: router.ask("database", router="1")[0]["prefix_count"] == 75_000, "the withdrawal")
     assert time.monotonic() - start < 20
+
+
+@pytest.mark.parametrize("change, source", [
+    ("ip address add 10.1.0.0/32 dev lo", "10.77.0.1"),
+    ("sysctl -qw net.ipv4.conf.all.rp_filter=2; ip route add blackhole 10.1.0.0/24", "10.77.0.1"),
+    ("sysctl -qw net.ipv4.conf.all.rp_filter=1", "10.1.0.0")])
+def test_errors_come_from_an_address_that_the_host_accepts(network, change, source):
+    host, customer = Host(network), Host(network)
+    host.wire(customer, "lan", "10.1.7.1/24", "10.1.7.2/24")
+    customer.sh("ip route add default via 10.1.7.1")
+    host.start(network.add("a", access={"tun": "pl0"}))
+    host.sh(change)
+    wait_for(lambda: f"From {source} " in customer.sh("ping -n -c1 -W0.3 10.77.0.1 || true"), "an error")
+
+
+def test_an_error_goes_back_the_way_that_its_packet_came(network):
+    host = Host(network)
+    host.start(network.add("a", access={
+        "tun": "pl0", "tun_prefixes": ["10.1.0.0/16"], "extra_sources": ["10.9.0.0/16"],
+        "listen": "127.0.0.1:7010", "peer": "127.0.0.1:7011"}))
+    host.sh("ip address add 10.9.0.1/32 dev pl0")
+    assert "Net Unreachable" in host.sh("ping -n -c1 -W10 -I 10.9.0.1 10.77.0.1 || true")
+
+
+def test_what_overflows_its_queue_is_counted(network):
+    host, router = Host(network), network.add("a", access={"tun": "pl0"})
+    host.start(router)
+    router.process.send_signal(signal.SIGSTOP)
+    try:
+        host.run(sys.executable, "-c", FLOOD)
+    finally:
+        router.process.send_signal(signal.SIGCONT)
+    wait_for(lambda: router.counter("io", "access_overflow") + router.counter("drops", "no_prefix") >= 10_000,
+             "every packet to be counted")
+    assert router.counter("io", "access_overflow") > 5000
+
+
+def two_hosts(network):
+    """Routers a and b and their hosts, with one link."""
+    routers = [network.add(name, listen="0.0.0.0:7000", access={"tun": "pl0"}) for name in "ab"]
+    hosts = Host(network), Host(network)
+    hosts[0].wire(hosts[1], "wire", "192.0.2.0/31", "192.0.2.1/31")
+    for port, far in zip(network.link(*routers), ("192.0.2.1", "192.0.2.0")):
+        port["neighbor"] = endpoint(far)
+    return hosts, routers
+
+
+def test_a_flow_keeps_its_worker_when_it_is_answered(network):
+    hosts, (a, b) = two_hosts(network)
+    a.config["workers"] = 4
+    for host, router in zip(hosts, (a, b)):
+        host.start(router)
+    network.converge()
+    hosts[1].echo("10.2.0.1")
+    tap = hosts[1].serve(sys.executable, "-c", LANES)
+    hosts[0].run(sys.executable, "-c", TALK)
+    lanes = json.loads(tap.stdout.readline())
+    assert [len(used) for used in lanes.values()] == [1] * 24
+    assert len({used[0] for used in lanes.values()}) > 1
+
+
+def test_a_tunnelled_link_is_down_while_its_tunnel_would_enter_the_network(network):
+    hosts, (a, b) = two_hosts(network)
+    for port, far in zip(network.link(a, b), ("192.0.2.5", "192.0.2.4")):
+        port["neighbor"] = endpoint(far)
+    hosts[0].wire(hosts[1], "under", "192.0.2.2/31", "192.0.2.3/31")
+    for n, (host, router) in enumerate(zip(hosts, (a, b))):
+        own, far = f"10.{1 + n}.255.1", f"10.{2 - n}.255.1"
+        host.sh(f"ip address add {own}/32 dev lo; ip route add {far} via 192.0.2.{3 - n};"
+                f"ip link add vx0 up type vxlan id 1 local {own} remote {far} dstport 4789;"
+                f"ip address add 192.0.2.{4 + n}/31 dev vx0")
+        host.start(router)
+    wait_for_port(a, 2, "up")
+    for n, host in enumerate(hosts):
+        host.sh(f"ip route del 10.{2 - n}.255.1")
+    a.wait_for_log("port 2: the host routes its tunnel into the TUN device")
+    wait_for_port(a, 2, "down")
+    for n, host in enumerate(hosts):
+        host.sh(f"ip route add 10.{2 - n}.255.1 via 192.0.2.{3 - n}")
+    wait_for_port(a, 2, "up")

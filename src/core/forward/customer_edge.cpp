@@ -75,7 +75,9 @@ void CustomerEdge::tell_sender(ByteView packet, IcmpError error, const Send& ori
   counters_.packets[PacketTotal::kIcmpSent].add();
   IcmpBuffer buffer;
   const ByteView message = write_icmp_error(error, packet, table_.edge->icmp_source_for(packet), buffer);
-  egress == table_.self ? deliver(message) : originate(message, egress);
+  if (egress != table_.self) return originate(message, egress);
+  remember(message);
+  error == IcmpError::kNoHost ? shell_.deliver(message) : shell_.answer(message);
 }
 
 Instant CustomerEdge::age(Instant now) {

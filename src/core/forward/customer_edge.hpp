@@ -43,7 +43,7 @@ class CustomerEdge {
   }
 
   void deliver(ByteView packet) {
-    if (table_.edge) table_.edge->deliveries().add(packet, passes_source_check(packet));
+    remember(packet);
     shell_.deliver(packet);
   }
 
@@ -85,6 +85,10 @@ class CustomerEdge {
     }();
     const std::size_t v6 = packet[0] >> 5 & 1;
     return ((kDoubts[packet[12 - 4 * v6]] | kDoubts[packet[16 + 8 * v6]]) >> v6 & 1) != 0;
+  }
+
+  void remember(ByteView packet) {
+    if (table_.edge) table_.edge->deliveries().add(packet, passes_source_check(packet));
   }
 
   bool has_come_back(ByteView packet) const {

@@ -11,10 +11,15 @@ EdgePolicy::EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deli
       icmp_sources_(std::move(settings.icmp_sources)),
       deliveries_(std::move(deliveries)) {}
 
+std::optional<IpAddress> EdgePolicy::icmp_source(IpFamily family) const {
+  const auto found = std::ranges::find(icmp_sources_, family, &IpAddress::family);
+  return found != icmp_sources_.end() ? std::optional(*found) : std::nullopt;
+}
+
 IpAddress EdgePolicy::icmp_source_for(ByteView packet) const {
   const IpAddress destination = destination_of(packet);
-  const auto found = std::ranges::find(icmp_sources_, destination.family, &IpAddress::family);
-  return found != icmp_sources_.end() ? *found : destination;
+  if (is_ipv4(packet) && is_icmp_source_refused_) return destination;
+  return icmp_source(destination.family).value_or(destination);
 }
 
 bool admits_source(const ForwardingTable& table, const IpAddress& source) {

@@ -1,7 +1,9 @@
 // What the customers' side of a router is told, beyond the prefixes that it advertises.
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "core/forward/forwarding_table.hpp"
@@ -23,13 +25,17 @@ class EdgePolicy {
   EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries);
 
   bool is_extra_source(const IpAddress& source) const { return extra_sources_.contains(source); }
-  // The packet's own destination if no address is known, since the way back accepts that one.
+  std::optional<IpAddress> icmp_source(IpFamily family) const;
+  // Any thread may say whether the host discards what comes from the IPv4 one. Returns what was last said.
+  bool set_icmp_source_refused(bool is_refused) const { return is_icmp_source_refused_.exchange(is_refused); }
+  // The packet's own destination if no address will do, since the way back accepts that one.
   IpAddress icmp_source_for(ByteView packet) const;
   RecentDeliveries& deliveries() const { return *deliveries_; }
 
  private:
   PrefixCover extra_sources_;
   std::vector<IpAddress> icmp_sources_;
+  mutable std::atomic<bool> is_icmp_source_refused_ = false;
   std::shared_ptr<RecentDeliveries> deliveries_;
 };
 

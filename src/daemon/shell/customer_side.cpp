@@ -11,8 +11,7 @@ std::uint64_t random_seed() {
   return seed;
 }
 
-// A network's first address is no host's, says which router speaks, and passes the host's reverse path
-// filter.
+// A network's first address is seldom a host's, and says which router speaks.
 void add_icmp_sources(const PrefixSet& prefixes, std::vector<IpAddress>& sources) {
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
     const auto found = std::ranges::find_if(prefixes.sorted(), [&](const IpPrefix& prefix) {
@@ -35,7 +34,8 @@ CustomerSide::CustomerSide(const RouterConfig& config)
 }
 
 void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plane,
-                         const std::function<void()>& prefixes_changed) {
+                         const std::function<void()>& prefixes_changed,
+                         const std::function<void()>& tunnels_changed) {
   if (!device_ && !table_) return;
   const auto device_changed = [=, this, &plane](bool is_up) {
     inbox->post([=, this, &plane] {
@@ -48,7 +48,24 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
       plane.learn_prefixes({std::move(held.added), std::move(held.removed)});
     });
   };
-  watch_.emplace(device_, table_, HostWatch::Listener{device_changed, routes_changed});
+  const auto take_tunnels = [=, this](const std::set<PortNumber>& ports) {
+    inbox->post([=, this] {
+      tunnelled_ = ports;
+      tunnels_changed();
+    });
+  };
+  watch_.emplace(device_, table_, HostWatch::Listener{device_changed, routes_changed, take_tunnels});
+  watch_->set_icmp_source({policy_, has_icmp_source_});
+}
+
+void CustomerSide::watch_links(const std::vector<PortSettings>& ports) {
+  if (!watch_) return;
+  std::map<PortNumber, Destination> links;
+  for (const PortSettings& port : ports) {
+    if (!is_loopback(port.neighbor_address.address))
+      links[port.number] = {port.neighbor_address, port.outlet};
+  }
+  watch_->set_links(std::move(links));
 }
 
 void CustomerSide::reconfigure(const RouterConfig& config) {
@@ -56,8 +73,10 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   if (!device_prefixes_.empty())
     without_device_ = PrefixSet(device_prefixes_.not_covered(configured_.sorted()));
   EdgePolicy::Settings settings = config.edge;
+  has_icmp_source_ = std::ranges::count(settings.icmp_sources, IpFamily::kV4, &IpAddress::family) != 0;
   add_icmp_sources(configured_, settings.icmp_sources);
   policy_ = std::make_shared<EdgePolicy>(std::move(settings), deliveries_);
+  if (watch_) watch_->set_icmp_source({policy_, has_icmp_source_});
 }
 
 PrefixSet CustomerSide::prefixes() const {

@@ -16,9 +16,12 @@ class CustomerSide {
   explicit CustomerSide(const RouterConfig& config);
 
   const std::shared_ptr<TunDevice>& device() const { return device_; }
-  // From now on, has the owner of `inbox` tell `plane` what can be delivered, or call `prefixes_changed`.
+  // From now on, has the owner of `inbox` tell `plane` what can be delivered, or call one of the two.
   void watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plane,
-             const std::function<void()>& prefixes_changed);
+             const std::function<void()>& prefixes_changed, const std::function<void()>& tunnels_changed);
+  void watch_links(const std::vector<PortSettings>& ports);
+  // Whether the port's link is a tunnel that would run through the network itself.
+  bool swallows(PortNumber port) const { return tunnelled_.contains(port); }
   void reconfigure(const RouterConfig& config);
 
   // The configured ones, but for any that a device shared with the access port cannot deliver.
@@ -33,6 +36,8 @@ class CustomerSide {
   PrefixSet configured_;
   PrefixSet without_device_;
   std::shared_ptr<const EdgePolicy> policy_;
+  bool has_icmp_source_ = false;  // Configured, for IPv4.
+  std::set<PortNumber> tunnelled_;
   bool is_device_up_ = true;
   std::optional<HostWatch> watch_;
 };

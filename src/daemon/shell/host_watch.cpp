@@ -15,6 +15,7 @@ constexpr auto kPollInterval = 40ms;
 constexpr Duration kReopenDelay = 1s;
 // To say whether a device has a route, the kernel walks all of its tables.
 constexpr int kSetUpRestFactor = 10;
+constexpr Duration kCheckInterval = 200ms;
 
 }  // namespace
 
@@ -34,7 +35,8 @@ void HostWatch::run() {
   std::array<pollfd, 2> sources{{{stop_.descriptor(), POLLIN}, {table_ ? table_->descriptor() : -1, POLLIN}}};
   while (sources[0].revents == 0) {
     // Each has its turn, whatever becomes of the other.
-    for (const auto look : {&HostWatch::look_at_device, &HostWatch::look_at_table}) {
+    for (const auto look :
+         {&HostWatch::look_at_device, &HostWatch::look_at_table, &HostWatch::check_device}) {
       try {
         (this->*look)();
       } catch (const std::runtime_error& error) {
@@ -91,6 +93,28 @@ void HostWatch::look_at_device() {
     return spdlog::info("the TUN device {} is up, so its prefixes are advertised", device_->name());
   spdlog::warn("the TUN device {} {}, so its prefixes are withdrawn", device_->name(),
                state == kGone ? "was deleted" : "is down");
+}
+
+void HostWatch::check_device() {
+  const Instant now = Instant::clock::now();
+  if (const auto news = new_icmp_source_.take()) {
+    icmp_source_ = std::move(*news);
+    check_at_ = now;
+  }
+  if (const auto news = new_links_.take()) links_ = std::move(*news);
+  if (!device_ || now < check_at_) return;
+  check_at_ = now + kCheckInterval;
+  device_->count_drops();
+  if (state_ == TunDevice::State::kUp) icmp_source_.run(*device_);
+  const std::set<PortNumber> before = std::exchange(tunnelled_, tunnelled_through(*device_, links_));
+  if (tunnelled_ == before) return;
+  listener_.tunnels_changed(tunnelled_);
+  for (const PortNumber port : tunnelled_) {
+    if (before.contains(port)) continue;
+    spdlog::warn(
+        "port {}: the host routes its tunnel into the TUN device, so it is down until there is another route",
+        raw(port));
+  }
 }
 
 void HostWatch::complain(const std::exception& error) {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/base/time.hpp"
+#include "daemon/shell/device_checks.hpp"
 #include "runtime/kernel_table.hpp"
 #include "runtime/tun_device.hpp"
 
@@ -19,16 +20,21 @@ class HostWatch {
   struct Listener {
     std::function<void(bool is_up)> device_changed;  // It counts as up until then.
     std::function<void(KernelTable::Changes)> routes_changed;
+    std::function<void(std::set<PortNumber>)> tunnels_changed;  // See tunnelled_through().
   };
 
   // Either may be missing.
   HostWatch(std::shared_ptr<TunDevice> device, std::optional<std::uint32_t> table, Listener listener);
   ~HostWatch();
 
+  void set_icmp_source(IcmpSourceCheck check) { new_icmp_source_.put(std::move(check)); }
+  void set_links(std::map<PortNumber, Destination> links) { new_links_.put(std::move(links)); }
+
  private:
   void run();
   void look_at_table();
   void look_at_device();
+  void check_device();
   void complain(const std::exception& error);
 
   std::shared_ptr<TunDevice> device_;
@@ -38,6 +44,12 @@ class HostWatch {
   bool is_bare_ = false;  // Opened again, but with no address or route yet. It still counts as gone.
   Instant look_again_at_ = kNever;
   Instant poll_at_{};
+  Instant check_at_{};
+  LatestBox<IcmpSourceCheck> new_icmp_source_;
+  IcmpSourceCheck icmp_source_;
+  LatestBox<std::map<PortNumber, Destination>> new_links_;
+  std::map<PortNumber, Destination> links_;
+  std::set<PortNumber> tunnelled_;
   std::string last_complaint_;
   Mailbox<bool> stop_;
   std::thread thread_;

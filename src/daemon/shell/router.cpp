@@ -106,8 +106,9 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
   poller_.watch_input(inbox_->descriptor(), kInbox);
   poller_.watch_input(data_.probe_answer_descriptor(), kProbeAnswers);
   poller_.watch_input(data_.verdict_descriptor(), kVerdicts);
+  customers_.watch(
+      inbox_, plane_, [this] { change_settings(settings()); }, [this] { update_carrier(); });
   guard_underlay();
-  customers_.watch(inbox_, plane_, [this] { change_settings(settings()); });
   forget_lifted_drains();
   update_carrier();
   now_ = std::chrono::steady_clock::now();
@@ -211,7 +212,8 @@ void Router::update_carrier() {
   for (const PortSettings& port : settings().ports) {
     const std::string* interface = interfaces_.name_of(port.number);
     const bool real = interface == nullptr || carrier_watch_->has_carrier(*interface);
-    plane_.set_carrier(port.number, real && underlay_.has_carrier(port.number), now_);
+    plane_.set_carrier(port.number,
+                       real && underlay_.has_carrier(port.number) && !customers_.swallows(port.number), now_);
   }
 }
 
@@ -222,6 +224,7 @@ void Router::guard_underlay() {
     if (port.outlet.address) routers.push_back({*port.outlet.address, listen_.port});
   }
   data_.guard_underlay(routers);
+  customers_.watch_links(settings().ports);
 }
 
 void Router::begin_stopping() {
