@@ -11,8 +11,6 @@ namespace {
 // These bound the time that a storm of reports can take.
 constexpr Duration kRepricingInterval = 40ms;
 constexpr Duration kSearchInterval = 200ms;
-// A change that breaks none of the paths may still offer better ones.
-constexpr Duration kSearchAfterChange = 2s;
 
 bool prices_more_links(const EdgePrices& before, const EdgePrices& after) {
   return !std::ranges::equal(before, after, [](float was, float is) { return was > 0 || is == 0; });
@@ -24,17 +22,17 @@ struct Balancer::Job final : PlanJob {
   void run() override {
     DetourSearch search(*graph, source, *prices, settings);
     cost_per_price = search.cost_per_price();
-    for (const auto& [egress, wants_detours] : tasks) {
-      const RouterId id = graph->shape->id_of(egress);
-      std::optional<Detours> detours =
-          wants_detours ? search.find(egress, planned->group(id)) : search.default_route_to(egress);
-      if (detours) found.emplace_back(id, *std::move(detours));
+    for (auto& [egress, is_steered, wants_detours, found] : tasks) {
+      if (wants_detours) found = search.find(egress, planned->group(graph->shape->id_of(egress)));
+      if (!found && is_steered) found = search.default_route_to(egress);
     }
   }
 
   struct Task {
     NodeIndex egress;
+    bool is_steered;
     bool wants_detours;
+    std::optional<Detours> found;  // Null if it cannot be reached, or is not steered and meets no price.
   };
 
   GraphPtr graph;
@@ -45,14 +43,13 @@ struct Balancer::Job final : PlanJob {
   std::vector<Task> tasks;
 
   double cost_per_price = 0;
-  std::vector<std::pair<RouterId, Detours>> found;
 };
 
 Balancer::Balancer(RouterId self, PathSettings settings) : self_(self) { context_.settings = settings; }
 
 void Balancer::change_settings(PathSettings settings) {
-  context_.settings = settings;
-  start_afresh({});
+  if (settings.max_detour < std::exchange(context_.settings, settings).max_detour) start_afresh({});
+  has_new_settings_ = true;
 }
 
 void Balancer::hear(RouterId origin, LoadReport report) {
@@ -73,18 +70,18 @@ void Balancer::advance(const Views& views, std::shared_ptr<const PathTable> plan
     return;
   }
   const GraphPtr& known = context_.views[kLatest];
-  if (!known || (known != views[kLatest] &&
-                 (known->shape != views[kLatest]->shape || known->modes != views[kLatest]->modes))) {
-    start_afresh(views);
+  if (std::exchange(has_new_settings_, false) || !known ||
+      (known != views[kLatest] &&
+       (known->shape != views[kLatest]->shape || known->modes != views[kLatest]->modes))) {
+    carry_over(views, now);
     table_ = planned_;
   }
-  if (!context_.prices || now >= next_wake()) reprice(now);
+  if (now >= next_wake()) reprice(now);
   if (views != context_.views) follow_views(views, now);
   if (planned_ != before) follow_plan(*before);
   if (std::exchange(needs_sharing_, false) || planned_ != before) publish(planned_ != before);
 }
 
-// A new link or an upgrade is rare, and one search brings the detours back.
 void Balancer::start_afresh(const Views& views) {
   steered_.clear();
   some_want_search_ = false;
@@ -93,6 +90,31 @@ void Balancer::start_afresh(const Views& views) {
   if (!views[kLatest]) return;
   context_.modes_differ = views[kLatest]->modes != views[kSettled]->modes;
   context_.source = *views[kLatest]->shape->node_of(self_);
+}
+
+// A new link, an upgrade or a reload is rare, so all is built anew from the paths that were held.
+void Balancer::carry_over(const Views& views, Instant now) {
+  const GraphPtr before = context_.views[kLatest];
+  const double cost_per_price = context_.cost_per_price;
+  const auto old = std::exchange(steered_, {});
+  start_afresh(views);
+  reprice(now);
+  if (old.empty()) return;
+  context_.cost_per_price = cost_per_price;
+  const GraphShape& shape = *views[kLatest]->shape;
+  const Renumbering renumber(*before->shape, shape);
+  for (const auto& [egress, paths] : old) {
+    if (shape.node_of(egress)) steer(egress).inherit(paths, renumber, context_);
+  }
+  context_.stretches.judge_new(views, nullptr);
+  for (auto& [egress, paths] : steered_) paths.recheck(context_);
+}
+
+SteeredSet& Balancer::steer(RouterId egress) {
+  const std::uint64_t seed = (std::uint64_t{raw(self_)} << 16U | raw(egress)) * 0x9E3779B97F4A7C15 >> 32U;
+  const auto [entry, is_new] = steered_.try_emplace(egress, seed);
+  if (is_new) entry->second.follow_plan(planned_->group(egress), context_);
+  return entry->second;
 }
 
 void Balancer::reprice(Instant now) {
@@ -117,32 +139,49 @@ void Balancer::follow_views(const Views& views, Instant now) {
   for (const View view : kViews) changed[view] = changes_that_matter(*before[view], *views[view]);
   context_.modes_differ = views[kLatest]->modes != views[kSettled]->modes;
   context_.stretches.follow(before, views, changed);
-  for (auto& [egress, paths] : steered_) needs_sharing_ |= paths.recheck(context_);
-  search_all_at_ = std::min(search_all_at_, now + kSearchAfterChange);
+  const bool has_good_news = std::ranges::any_of(changed[kLatest], [&](EdgeIndex edge) {
+    return views[kLatest]->costs[edge] < before[kLatest]->costs[edge];
+  });
+  for (auto& [egress, paths] : steered_) {
+    needs_sharing_ |= paths.recheck(context_);
+    if (has_good_news) paths.note_good_news();
+  }
+  // Any default route may now cross a priced link.
+  if (!changed[kLatest].empty()) search_all_at_ = now;
 }
 
 void Balancer::follow_plan(const PathTable& before) {
-  std::vector<SteeredSet*> edited;
-  for (auto& [egress, paths] : steered_) {
-    if (planned_->group(egress) == before.group(egress)) continue;
-    paths.follow_plan(planned_->group(egress), context_);
-    edited.push_back(&paths);
+  const GraphShape& shape = *context_.views[kLatest]->shape;
+  std::vector<RouterId> edited;
+  for (std::size_t node = 0; node < shape.node_count(); ++node) {
+    const RouterId egress = shape.id_of(node);
+    const PathGroup* plan = planned_->group(egress);
+    if (plan == before.group(egress)) continue;
+    if (const auto entry = steered_.find(egress); entry != steered_.end()) {
+      entry->second.follow_plan(plan, context_);
+    } else if (plan != nullptr && meets_price(*plan, *context_.prices, shape, context_.source)) {
+      steer(egress);
+    } else {
+      continue;
+    }
+    edited.push_back(egress);
   }
   context_.stretches.judge_new(context_.views, context_.views[kLatest].get());
-  for (SteeredSet* paths : edited) paths->recheck(context_);
+  for (const RouterId egress : edited) steered_.at(egress).recheck(context_);
 }
 
 void Balancer::publish(bool has_new_plan) {
-  bool changed = std::exchange(has_dropped_paths_, false) || has_new_plan;
+  bool changed = has_new_plan;
   some_want_search_ = false;
   std::vector<PathTable::Change> changes;
   for (auto entry = steered_.begin(); entry != steered_.end();) {
     auto& [egress, paths] = *entry;
     changed |= paths.share(context_);
-    some_want_search_ |= paths.wants_search() && paths.meets_price();
+    some_want_search_ |= paths.wants_search();
     if (paths.group()) changes.emplace_back(egress, paths.group());
-    if (!paths.meets_price()) paths.clear(context_.stretches);
-    entry = paths.meets_price() ? std::next(entry) : steered_.erase(entry);
+    const bool is_kept = paths.has_priced_path();
+    if (!is_kept) paths.clear(context_.stretches);
+    entry = is_kept ? std::next(entry) : steered_.erase(entry);
   }
   if (changed)
     table_ = std::make_shared<const PathTable>(*planned_, changes, context_.views[kLatest]->shape, self_);
@@ -165,8 +204,10 @@ std::unique_ptr<PlanJob> Balancer::take_job(Instant now) {
   const GraphShape& shape = *job->graph->shape;
   for (std::size_t node = 0; node < shape.node_count(); ++node) {
     const auto steered = steered_.find(shape.id_of(node));
-    const bool wants_detours = steered != steered_.end() ? steered->second.wants_search() : takes_all;
-    if (takes_all || wants_detours) job->tasks.push_back({static_cast<NodeIndex>(node), wants_detours});
+    const bool is_steered = steered != steered_.end();
+    const bool wants_detours = is_steered ? steered->second.wants_search() : takes_all;
+    if (takes_all || wants_detours)
+      job->tasks.push_back({static_cast<NodeIndex>(node), is_steered, wants_detours});
   }
   if (takes_all) search_all_at_ = kNever;
   next_search_ = now + kSearchInterval;
@@ -183,26 +224,22 @@ void Balancer::finish_job(std::unique_ptr<PlanJob> finished) {
 
 void Balancer::adopt(const Job& job) {
   context_.cost_per_price = job.cost_per_price;
-  // The others meet no price any more, or cannot be reached.
-  auto next_found = job.found.begin();
+  const GraphShape& shape = *job.graph->shape;
   for (const Job::Task& task : job.tasks) {
-    const RouterId egress = job.graph->shape->id_of(task.egress);
-    if (next_found != job.found.end() && next_found->first == egress) {
-      ++next_found;
-    } else if (auto entry = steered_.extract(egress)) {
-      entry.mapped().clear(context_.stretches);
-      has_dropped_paths_ = true;
-    }
-  }
-  for (const auto& [egress, detours] : job.found) {
-    const std::uint64_t seed = (std::uint64_t{raw(self_)} << 16U | raw(egress)) * 0x9E3779B97F4A7C15 >> 32U;
-    const auto [entry, is_new] = steered_.try_emplace(egress, seed);
-    if (is_new) entry->second.follow_plan(planned_->group(egress), context_);
+    if (task.found && !task.found->best.empty()) steer(shape.id_of(task.egress));
   }
   context_.stretches.judge_new(context_.views, context_.views[kLatest].get());
-  for (const auto& [egress, detours] : job.found) steered_.at(egress).consider(detours, context_);
+  for (const Job::Task& task : job.tasks) {
+    const auto entry = steered_.find(shape.id_of(task.egress));
+    if (entry == steered_.end()) continue;
+    if (task.found) entry->second.consider(*task.found, context_);
+    if (task.wants_detours) entry->second.note_search();
+  }
   context_.stretches.judge_new(context_.views, job.graph.get());
-  for (const auto& [egress, detours] : job.found) steered_.at(egress).recheck(context_);
+  for (const Job::Task& task : job.tasks) {
+    const auto entry = steered_.find(shape.id_of(task.egress));
+    if (entry != steered_.end()) entry->second.recheck(context_);
+  }
   needs_sharing_ = true;
 }
 

@@ -34,6 +34,8 @@ class Balancer {
   struct Job;
 
   void start_afresh(const Views& views);
+  void carry_over(const Views& views, Instant now);
+  SteeredSet& steer(RouterId egress);
   void follow_views(const Views& views, Instant now);
   void follow_plan(const PathTable& before);
   void reprice(Instant now);
@@ -48,7 +50,7 @@ class Balancer {
   SteeringContext context_;
   absl::btree_map<RouterId, SteeredSet> steered_;
   bool needs_sharing_ = false;
-  bool has_dropped_paths_ = false;
+  bool has_new_settings_ = false;
   std::shared_ptr<const PathTable> planned_ = std::make_shared<const PathTable>();
   std::shared_ptr<const PathTable> table_;
 

@@ -31,6 +31,14 @@ EdgePath edges_of(ByteView path_id, const GraphShape& shape, NodeIndex source) {
   return path;
 }
 
+bool meets_price(const PathGroup& planned, const EdgePrices& prices, const GraphShape& shape,
+                 NodeIndex source) {
+  for (std::size_t path = 0; path < kMaxPaths && !planned.id(path).empty(); ++path) {
+    if (price_of(prices, edges_of(planned.id(path), shape, source)) > 0) return true;
+  }
+  return false;
+}
+
 DetourSearch::DetourSearch(const Graph& graph, NodeIndex source, const EdgePrices& prices,
                            const PathSettings& settings)
     : graph_(graph), source_(source), prices_(prices), tree_(graph, source), search_(graph, source) {
@@ -50,13 +58,6 @@ DetourSearch::DetourSearch(const Graph& graph, NodeIndex source, const EdgePrice
   priced_tree_ = RouteTree(Graph{graph.shape, EdgeCosts(costs)}, source);
 }
 
-bool DetourSearch::meets_price(const PathGroup& planned) const {
-  for (std::size_t path = 0; path < kMaxPaths && !planned.id(path).empty(); ++path) {
-    if (price_of(prices_, edges_of(planned.id(path), *graph_.shape, source_)) > 0) return true;
-  }
-  return false;
-}
-
 std::optional<Detours> DetourSearch::default_route_to(NodeIndex egress) const {
   if (egress == source_ || !is_clean(tree_[egress].distance) || tree_[egress].hops > kMaxHops)
     return std::nullopt;
@@ -70,7 +71,8 @@ std::optional<Detours> DetourSearch::find(NodeIndex egress, const PathGroup* pla
   std::optional<Detours> found = default_route_to(egress);
   if (!found) return found;
   const bool route_is_free = price_of(prices_, found->default_route) == 0;
-  if (route_is_free && (planned == nullptr || !meets_price(*planned))) return std::nullopt;
+  if (route_is_free && (planned == nullptr || !meets_price(*planned, prices_, *graph_.shape, source_)))
+    return std::nullopt;
 
   const PathSearch::Query query{.egress = egress,
                                 .guide = tree_,

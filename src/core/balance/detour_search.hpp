@@ -16,6 +16,9 @@ double price_of(const EdgePrices& prices, EdgeSpan path);
 // The edges of a path to an upgraded router.
 EdgePath edges_of(ByteView path_id, const GraphShape& shape, NodeIndex source);
 
+bool meets_price(const PathGroup& planned, const EdgePrices& prices, const GraphShape& shape,
+                 NodeIndex source);
+
 struct Detours {
   EdgePath default_route;
   EdgePath best;     // By cost and price together. It may be the default route.
@@ -35,8 +38,6 @@ class DetourSearch {
   std::optional<Detours> default_route_to(NodeIndex egress) const;
 
  private:
-  bool meets_price(const PathGroup& planned) const;
-
   const Graph& graph_;
   NodeIndex source_;
   const EdgePrices& prices_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "core/balance/price_scale.hpp"
+
 namespace plantain {
 namespace {
 
@@ -81,6 +83,7 @@ void SteeredSet::follow_plan(const PathGroup* planned, SteeringContext& context)
 void SteeredSet::consider(const Detours& found, SteeringContext& context) {
   const std::size_t route = hold(found.default_route, context);
   is_edited_ |= !held_[route].was_default;
+  wants_search_ |= !held_[route].was_default && found.best.empty();
   for (std::size_t index = 0; index < held_.size(); ++index) held_[index].was_default = index == route;
   if (found.best.empty()) return;
 
@@ -93,8 +96,27 @@ void SteeredSet::consider(const Detours& found, SteeringContext& context) {
   if (has_better_pair) hold(found.partner, context);
   if (has_better_pair || burden_of(found.best) + kWorthHaving < held.best_path) hold(found.best, context);
   least_burdens_ = {};
-  wants_search_ = false;
   is_edited_ = true;
+}
+
+void SteeredSet::inherit(const SteeredSet& old, const Renumbering& renumber, SteeringContext& context) {
+  for (const Candidate& path : old.held_) {
+    if (!renumber.keeps(path.edges)) continue;
+    EdgePath edges = path.edges;
+    renumber.apply(edges);
+    held_[hold(edges, context)].was_default = path.was_default;
+  }
+}
+
+// A link that is still too full raises its price, and that starts a search. But a full one may have no higher
+// to go.
+void SteeredSet::note_good_news() {
+  wants_search_ |=
+      std::ranges::any_of(held_, [](const Candidate& path) { return path.price >= kPriceWhenFull; });
+}
+
+bool SteeredSet::has_priced_path() const {
+  return std::ranges::any_of(held_, [](const Candidate& path) { return path.price > 0; });
 }
 
 SteeredSet::Burdens SteeredSet::burdens(const SteeringContext& context) const {
@@ -142,10 +164,22 @@ SteeredSet::Indexes SteeredSet::usable() const {
   return indexes;
 }
 
+// It stands for the default route, which may have changed since the last search.
+SteeredSet::Indexes::const_iterator SteeredSet::shortest(const Indexes& indexes) const {
+  return std::ranges::min_element(indexes, {}, [this](std::uint8_t index) {
+    return std::pair(held_[index].cost, !held_[index].was_default);
+  });
+}
+
+bool SteeredSet::would_meet_price(const Indexes& usable) const {
+  if (!usable.empty() && held_[*shortest(usable)].price > 0) return true;
+  return std::ranges::any_of(held_, [](const Candidate& path) {
+    return path.price > 0 && (path.planned_share > 0 || path.was_default);
+  });
+}
+
 SteeredSet::Division SteeredSet::divide(Indexes carriers, const SteeringContext& context) const {
-  std::ranges::iter_swap(carriers.begin(), std::ranges::min_element(carriers, {}, [this](std::uint8_t index) {
-                           return std::pair(held_[index].cost, !held_[index].was_default);
-                         }));
+  std::swap(carriers.front(), carriers[shortest(carriers) - carriers.cbegin()]);
   absl::InlinedVector<Offer, kMostOffers> offers;
   for (const std::uint8_t index : carriers) {
     const Candidate& path = held_[index];
@@ -187,15 +221,14 @@ SteeredSet::Division SteeredSet::divide_among_few(Indexes carriers, const Steeri
 
 bool SteeredSet::share(const SteeringContext& context) {
   bool is_news = std::exchange(is_edited_, false);
-  meets_price_ = false;
   for (Candidate& path : held_) {
     const double price = price_of(*context.prices, path.edges);
     is_news |= std::exchange(path.price, price) != price;
-    meets_price_ |= price > 0 && (path.planned_share > 0 || path.was_default);
   }
   if (!is_news) return false;
   note_burdens(context);
   const Indexes carriers = usable();
+  wants_search_ |= !std::exchange(meets_price_, would_meet_price(carriers));
   if (!meets_price_ || carriers.size() < 2) return std::exchange(group_, nullptr) != nullptr;
 
   const Division division = divide_among_few(carriers, context);

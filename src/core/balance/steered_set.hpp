@@ -1,4 +1,5 @@
-// The paths to one egress whose flows meet a price: the planned ones, the default route and detours.
+// The paths to one egress, of which some have a price: the planned ones, the default route and detours. One
+// that a change breaks lies dormant, so the shares come back with it.
 #pragma once
 
 #include <limits>
@@ -17,7 +18,7 @@ struct SteeringContext : PathContext {
   double cost_per_price = 1;
 };
 
-// After follow_plan() or consider(), judge the context's new stretches and call recheck().
+// After follow_plan(), consider() or inherit(), judge the context's new stretches and call recheck().
 class SteeredSet {
  public:
   explicit SteeredSet(std::uint64_t seed) : own_(seed), transit_(seed >> 16U) {}
@@ -26,6 +27,12 @@ class SteeredSet {
   void follow_plan(const PathGroup* planned, SteeringContext& context);
   // Takes those that are better than what it has.
   void consider(const Detours& found, SteeringContext& context);
+  // Takes the paths that `old` held in another shape.
+  void inherit(const SteeredSet& old, const Renumbering& renumber, SteeringContext& context);
+  // Call it after consider(), whether or not the search found anything.
+  void note_search() { wants_search_ = false; }
+  // A link has come back or got cheaper.
+  void note_good_news();
   // Strikes out what is not carriable. Returns whether any path has come, gone or changed its cost.
   bool recheck(const SteeringContext& context);
   // Divides the flows anew, if paths or prices have changed. Returns whether group() has.
@@ -34,10 +41,11 @@ class SteeredSet {
 
   // Null while the plan serves as it is.
   const std::shared_ptr<const PathGroup>& group() const { return group_; }
-  bool meets_price() const { return meets_price_; }
-  // Whether its best paths have become dearer since the last search, or the default route has gone. Any other
-  // search would move flows that are well where they are.
-  bool wants_search() const { return wants_search_; }
+  // If not, there is nothing worth keeping.
+  bool has_priced_path() const;
+  // Whether its flows have come to meet a price since the last search, its best paths have become dearer, or
+  // the default route has changed. Any other search would move flows that are well where they are.
+  bool wants_search() const { return wants_search_ && meets_price_; }
 
  private:
   struct Candidate : HeldPath {
@@ -67,6 +75,8 @@ class SteeredSet {
   std::size_t hold(const EdgePath& path, SteeringContext& context);
   void drop_worst(SteeringContext& context);
   Indexes usable() const;
+  bool would_meet_price(const Indexes& usable) const;
+  Indexes::const_iterator shortest(const Indexes& indexes) const;
   Division divide(Indexes carriers, const SteeringContext& context) const;
   Division divide_among_few(Indexes carriers, const SteeringContext& context) const;
   std::shared_ptr<const PathGroup> make_group(const Division& division, const Graph& graph) const;
@@ -80,7 +90,7 @@ class SteeredSet {
   bool is_edited_ = true;
   bool meets_price_ = true;
   Burdens least_burdens_;  // Since the last search.
-  bool wants_search_ = false;
+  bool wants_search_ = true;
 };
 
 }  // namespace plantain

@@ -23,16 +23,15 @@ class OwnPaths {
   // Planning needs no wake-up: it follows news, and so do quick beats.
   Instant next_wake() const;
   // Whether the plan is complete. Prices may still be moving shares.
-  bool is_idle() const { return keeper_->next_job() == kNever && job_out_ != JobOf::kKeeper; }
+  bool is_idle() const { return keeper_.next_job() == kNever && job_out_ != JobOf::kKeeper; }
   const std::shared_ptr<const PathTable>& table() const { return guard_.table(); }
 
  private:
   enum class JobOf : std::uint8_t { kNobody, kKeeper, kBalancer };
 
-  RouterId self_;
   PathSettings settings_;
   PathSettings wanted_settings_;
-  std::unique_ptr<PathKeeper> keeper_;
+  PathKeeper keeper_;
   Views keeper_target_;
   Balancer balancer_;
   PairGuard guard_;

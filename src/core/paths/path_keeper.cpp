@@ -173,6 +173,15 @@ PathKeeper::PathKeeper(RouterId self, PathSettings settings)
 
 PathKeeper::~PathKeeper() = default;
 
+void PathKeeper::change_settings(PathSettings settings, Instant now) {
+  State& state = *state_;
+  state.settings = within_limits(settings);
+  state.store.change_settings(state.settings);
+  state.review_tasks.clear();
+  state.reviewed = nullptr;
+  state.quiet_at = std::min(state.quiet_at, now);
+}
+
 void PathKeeper::retarget(GraphPtr latest, GraphPtr settled, Instant now) {
   State& state = *state_;
   state.clock = now;

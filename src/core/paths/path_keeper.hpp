@@ -24,6 +24,8 @@ class PathKeeper {
   PathKeeper(RouterId self, PathSettings settings);
   ~PathKeeper();
 
+  // The paths stay in use, as far as the settings allow, until all are planned again. No job is out.
+  void change_settings(PathSettings settings, Instant now);
   // Strikes out, at once, each path that is not carriable in both graphs, which share one shape.
   // `latest` is all that is known. `settled` lacks the changes that routers are still installing in order.
   void retarget(GraphPtr latest, GraphPtr settled, Instant now);

@@ -139,7 +139,7 @@ bool PathSet::seat(const Indexes& carriers, bool costs_changed, const PathSettin
   new_slots.fill(kNoPath);
   absl::InlinedVector<Carrier, kMaxPaths> seated;
   bool changed = std::exchange(edited_, false) || costs_changed;
-  bool rebalance = costs_changed;
+  bool rebalance = std::exchange(has_new_settings_, false) || costs_changed;
   for (const std::uint8_t index : carriers) {
     const Held& path = held_[index];
     rebalance |= path.slot == kNoPath;

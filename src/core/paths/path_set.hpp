@@ -25,6 +25,7 @@ class PathSet {
   bool has_spares() const;
   // Follows a change of some router's mode.
   void split_again(PathContext& context);
+  void follow_settings() { needs_choice_ = edited_ = has_new_settings_ = true; }
   // Drops the paths over links that the new shape lacks; the others can then be renumbered.
   // Returns whether there were any.
   bool drop_lost(const Renumbering& renumber, StretchBook& stretches);
@@ -70,7 +71,8 @@ class PathSet {
   bool expects_pair_ = false;
   bool uses_pair_ = false;
   bool needs_choice_ = true;  // The paths held have changed since choose().
-  bool edited_ = false;       // A path that carried flows was dropped or got another ID.
+  bool has_new_settings_ = false;
+  bool edited_ = false;  // A path that carried flows was dropped or got another ID.
 };
 
 }  // namespace plantain

@@ -40,6 +40,15 @@ PathStore::PathStore(RouterId self, PathSettings settings)
   context_.views.fill(std::make_shared<const Graph>(Graph{no_routers}));
 }
 
+void PathStore::change_settings(PathSettings settings) {
+  context_.settings = settings;
+  for (std::size_t index = 0; index < egresses_.size(); ++index) {
+    if (egresses_[index])
+      edit_paths(static_cast<RouterId>(index), [](PathSet& paths) { paths.follow_settings(); });
+  }
+  publish();
+}
+
 void PathStore::retarget(const Views& views) {
   if (latest()->shape != views[kLatest]->shape) renumber(views);
   const Views before = std::exchange(context_.views, views);

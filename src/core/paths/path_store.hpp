@@ -22,6 +22,7 @@ class PathStore {
  public:
   PathStore(RouterId self, PathSettings settings);
 
+  void change_settings(PathSettings settings);
   // The graphs share one shape.
   void retarget(const Views& views);
   // `planned_on` may be any older graph, of any shape.
