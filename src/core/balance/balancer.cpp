@@ -22,6 +22,7 @@ struct Balancer::Job final : PlanJob {
   void run() override {
     DetourSearch search(*graph, source, *prices, settings);
     cost_per_price = search.cost_per_price();
+    routers_reached = search.routers_reached();
     for (auto& [egress, is_steered, wants_detours, found] : tasks) {
       if (wants_detours) found = search.find(egress, planned->group(graph->shape->id_of(egress)));
       if (!found && is_steered) found = search.default_route_to(egress);
@@ -43,6 +44,7 @@ struct Balancer::Job final : PlanJob {
   std::vector<Task> tasks;
 
   double cost_per_price = 0;
+  std::size_t routers_reached = 0;
 };
 
 Balancer::Balancer(RouterId self, PathSettings settings) : self_(self) { context_.settings = settings; }
@@ -84,6 +86,7 @@ void Balancer::advance(const Views& views, std::shared_ptr<const PathTable> plan
 
 void Balancer::start_afresh(const Views& views) {
   steered_.clear();
+  routers_reached_ = 0;
   some_want_search_ = false;
   context_ = {{.settings = context_.settings, .views = views}};
   search_all_at_ = kNever;
@@ -96,12 +99,14 @@ void Balancer::start_afresh(const Views& views) {
 void Balancer::carry_over(const Views& views, Instant now) {
   const GraphPtr before = context_.views[kLatest];
   const double cost_per_price = context_.cost_per_price;
+  const std::size_t routers_reached = routers_reached_;
   const auto old = std::exchange(steered_, {});
   start_afresh(views);
   reprice(now);
   if (old.empty()) return;
   context_.cost_per_price = cost_per_price;
   const GraphShape& shape = *views[kLatest]->shape;
+  routers_reached_ = std::min(routers_reached, shape.node_count());
   const Renumbering renumber(*before->shape, shape);
   for (const auto& [egress, paths] : old) {
     if (shape.node_of(egress)) steer(egress).inherit(paths, renumber, context_);
@@ -223,7 +228,11 @@ void Balancer::finish_job(std::unique_ptr<PlanJob> finished) {
 }
 
 void Balancer::adopt(const Job& job) {
-  context_.cost_per_price = job.cost_per_price;
+  // To a router that is cut off for a moment, all that it reaches is near and every detour endless.
+  if (job.routers_reached >= routers_reached_) {
+    routers_reached_ = job.routers_reached;
+    context_.cost_per_price = job.cost_per_price;
+  }
   const GraphShape& shape = *job.graph->shape;
   for (const Job::Task& task : job.tasks) {
     if (task.found && !task.found->best.empty()) steer(shape.id_of(task.egress));

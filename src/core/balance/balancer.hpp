@@ -49,6 +49,7 @@ class Balancer {
 
   SteeringContext context_;
   absl::btree_map<RouterId, SteeredSet> steered_;
+  std::size_t routers_reached_ = 0;  // By the search that gave the context its cost per price.
   bool needs_sharing_ = false;
   bool has_new_settings_ = false;
   std::shared_ptr<const PathTable> planned_ = std::make_shared<const PathTable>();

@@ -44,7 +44,9 @@ DetourSearch::DetourSearch(const Graph& graph, NodeIndex source, const EdgePrice
     : graph_(graph), source_(source), prices_(prices), tree_(graph, source), search_(graph, source) {
   Cost farthest = 1;
   for (std::size_t node = 0; node < graph.shape->node_count(); ++node) {
-    if (is_clean(tree_[node].distance)) farthest = std::max(farthest, tree_[node].distance);
+    if (!is_clean(tree_[node].distance)) continue;
+    farthest = std::max(farthest, tree_[node].distance);
+    ++routers_reached_;
   }
   cost_per_price_ = static_cast<double>(farthest) / kPriceOfFarthest;
   most_added_ = static_cast<Cost>(static_cast<double>(farthest) * settings.max_detour);

@@ -32,6 +32,8 @@ class DetourSearch {
 
   // The added cost that weighs as much as one unit of price.
   double cost_per_price() const { return cost_per_price_; }
+  // Over clean links.
+  std::size_t routers_reached() const { return routers_reached_; }
   // Null if no price touches the default route or the `planned` paths, which may be null.
   std::optional<Detours> find(NodeIndex egress, const PathGroup* planned);
   // With no search, and so no `best`.
@@ -46,6 +48,7 @@ class DetourSearch {
   PathSearch search_;
   double cost_per_price_ = 0;
   Cost most_added_ = 0;
+  std::size_t routers_reached_ = 0;
 };
 
 }  // namespace plantain
