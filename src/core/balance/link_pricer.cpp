@@ -22,6 +22,13 @@ constexpr double kBandAbove = 0.015;
 constexpr double kBandBelow = 0.03;
 constexpr double kDeviationsOfDoubt = 2.5;
 constexpr std::size_t kSamplesToFall = 4;
+// A slow link would need many seconds to count its way past the doubt, but its queue tells the truth at once.
+constexpr double kLongQueueBytes = 2 * kUsualDatagram;
+constexpr Duration kLongQueueTime = 20ms;
+constexpr Duration kRefusalMemory = 2s;
+// Links in series add their prices up, and would take many seconds to give up what a better way has ended.
+constexpr Duration kNewWaysTime = 1s;
+constexpr double kLoadWithoutCause = 0.5;
 
 // A step is a gain times the logarithm of the load over its aim. A gain of 1 would be exact if all of the
 // load could move, and no other link on its way had a price. Later steps go by what the last one achieved,
@@ -34,17 +41,24 @@ constexpr double kGainGrowth = 2;
 constexpr double kGainCut = 3;
 constexpr double kPartToRemove = 0.6;
 constexpr double kLargestRise = 1;
-// More while it drops packets, since a pair's floor gives way only at a high price.
-constexpr double kLargestRisePerPrice = 0.4;
-// A link that still drops nothing is in no hurry, and what it sheds at once may overwhelm a smaller one.
-constexpr double kUrgentLoad = 0.95;
+// Rises that leave a link as overloaded as it was have met a pair's floor, which gives way only at a high
+// price. They grow fast, as far as the price at which that floor should leave this load.
+constexpr double kUrgentLoad = 1.1;
+constexpr double kBenefitOfDoubt = 0.25;
+constexpr double kLeastUrgentRise = 0.6;
+constexpr double kUrgentGrowth = 2.5;
+constexpr double kLoadLeftByFloor = 0.9;
+// A link that keeps up is in no hurry, and what it sheds at once may overwhelm one that is as full.
 constexpr double kCalmGainGrowth = 1.3;
-constexpr double kLargestCalmRise = 0.25;
+constexpr double kLargestCalmRise = 0.1;
 // A price that is too high costs a little delay, and one that is too low loses packets. So it falls gingerly.
 constexpr double kFirstFall = 0.1;
 constexpr double kFallGrowth = 1.5;
 constexpr double kLargestFall = 0.3;
 constexpr double kLargestFallWhenFull = 0.6;
+// No fall may overload the link even if all of its load answers, unless it is so empty that none would.
+constexpr double kFullLoad = 0.98;
+constexpr double kEmptyLoad = 0.7;
 // Steps further apart than this have different causes.
 constexpr Duration kStepMemory = 4s;
 constexpr Duration kLeastPatience = 500ms;
@@ -56,42 +70,72 @@ bool LinkPricer::note(const LinkReading& reading, Instant now) {
   if (now < last_step_ + kAnswerTime + extra_wait_) return false;
   if (samples_.size() > kMostSamples) samples_.pop_front();
   samples_.push_back({now, reading.offered_bytes, reading.refused_bytes});
-  std::optional<double> load = load_if_too_high(reading.rate);
-  if (!load) load = load_if_too_low(reading.rate, now);
+  if (samples_.size() < 2) return false;
+  rate_ = reading.rate;
+  const bool refuses = reading.refused_bytes > samples_[samples_.size() - 2].refused_bytes;
+  if (refuses) last_refusal_ = now;
+  is_pressed_ = refuses || reading.queued_bytes > std::max(kLongQueueBytes, rate_ * (kLongQueueTime / 1.0s));
+  stays_pressed_ &= is_pressed_;
+  if (has_lost_its_cause(now)) {
+    *this = {};
+    return true;
+  }
+  std::optional<double> load = load_if_too_high();
+  if (!load) load = load_if_too_low(now);
   return load && step(*load, now);
 }
 
+void LinkPricer::note_new_ways(Instant now) { new_ways_until_ = now + kNewWaysTime; }
+
 // Packets are taken to arrive at random, and to be as large as they can be.
-LinkPricer::Load LinkPricer::load_between(std::size_t first, std::size_t last, double rate) const {
-  const double room = rate * ((samples_[last].at - samples_[first].at) / 1.0s);
+LinkPricer::Load LinkPricer::load_between(std::size_t first, std::size_t last) const {
+  const double room = rate_ * ((samples_[last].at - samples_[first].at) / 1.0s);
   return {(samples_[last].offered_bytes - samples_[first].offered_bytes) / room,
           kDeviationsOfDoubt * std::sqrt(kUsualDatagram / room)};
 }
 
+bool LinkPricer::has_lost_its_cause(Instant now) const {
+  if (now >= new_ways_until_ || !has_price()) return false;
+  const std::size_t last = samples_.size() - 1;
+  for (std::size_t count = 2; count <= last; ++count) {
+    const Load load = load_between(last - count, last);
+    if (load.share < kLoadWithoutCause && load.share + load.doubt < load_aimed_at(0)) return true;
+  }
+  return false;
+}
+
+// If so, the last step did its work, and an excess since is some other link's doing.
+bool LinkPricer::has_had_relief() const {
+  for (std::size_t count = 2; count + 1 < samples_.size(); ++count) {
+    const Load load = load_between(0, count);
+    if (load.share + kBenefitOfDoubt * load.doubt < load_aimed_at(price()) + kBandAbove) return true;
+  }
+  return false;
+}
+
 // A large excess shows in one sample, and a small one in many. Both halves of the time must show it, or the
 // burst that follows a stall would.
-std::optional<double> LinkPricer::load_if_too_high(double rate) const {
+std::optional<double> LinkPricer::load_if_too_high() const {
   const double limit = load_aimed_at(price()) + kBandAbove;
   const std::size_t last = samples_.size() - 1;
   const bool expects_excess = last == 1 && last_error_ > 0 && has_price();
   for (std::size_t count = expects_excess ? 1 : 2; count <= last; ++count) {
-    const Load load = load_between(last - count, last, rate);
-    if (load.share - load.doubt <= limit) continue;
+    const Load load = load_between(last - count, last);
+    if (load.share - (is_pressed_ ? 0 : load.doubt) <= limit) continue;
     if (count == 1) return load.share;
     const std::size_t middle = last - count / 2;
-    if (load_between(last - count, middle, rate).share > limit &&
-        load_between(middle, last, rate).share > limit)
+    if (load_between(last - count, middle).share > limit && load_between(middle, last).share > limit)
       return load.share;
   }
   return std::nullopt;
 }
 
-std::optional<double> LinkPricer::load_if_too_low(double rate, Instant now) const {
+std::optional<double> LinkPricer::load_if_too_low(Instant now) const {
   // A price that says that the link is full thins disjoint pairs, so it may not linger.
   if (!has_price() || (price() <= kPriceWhenFull && now < last_step_ + patience_)) return std::nullopt;
   const std::size_t last = samples_.size() - 1;
   for (std::size_t count = kSamplesToFall; count <= last; ++count) {
-    const Load load = load_between(last - count, last, rate);
+    const Load load = load_between(last - count, last);
     if (load.share + load.doubt < load_aimed_at(price()) - kBandBelow) return load.share;
   }
   return std::nullopt;
@@ -104,6 +148,7 @@ void LinkPricer::adapt(double error, Instant now) {
     const double answer = std::max((last_error_ - error) / last_change_, 1 / kMostGain * kPartToRemove);
     const double growth = has_refused() || price() > kPriceWhenFull ? kGainGrowth : kCalmGainGrowth;
     gain_ = std::max(std::clamp(kPartToRemove / answer, gain_ / kGainCut, gain_ * growth), kLeastGain);
+    if (error > 0 && has_had_relief()) gain_ = std::min(gain_, kFirstGain);
   } else {
     gain_ = price() > kPriceOfLeastFloor ? kFirstGainWhenFull : kFirstGain;
   }
@@ -121,15 +166,38 @@ void LinkPricer::adapt(double error, Instant now) {
   rises_in_a_row_ = error < 0 ? 0 : is_related ? std::min(rises_in_a_row_ + 1, 2) : 1;
 }
 
+double LinkPricer::rise_for(double load, double error) const {
+  double rise = gain_ * error;
+  if (!is_pressed_) return std::min(rise, load > kUrgentLoad ? kLargestRise : kLargestCalmRise);
+  if (price() < kPriceWhenFull) {
+    const double doubt = load_between(0, samples_.size() - 1).doubt;
+    if (stays_pressed_ && rises_in_a_row_ > 1 && !has_had_relief() &&
+        load + kBenefitOfDoubt * doubt > kUrgentLoad)
+      rise = std::max({rise, kUrgentGrowth * last_change_, kLeastUrgentRise});
+    rise = std::min(rise, kPriceWhenFull - price() + std::max(std::log(load / kLoadLeftByFloor), 0.0));
+  }
+  return std::min(rise, kLargestRise + price());
+}
+
+double LinkPricer::fall_for(double load, double error) const {
+  const double fall = std::min(-gain_ * error, largest_fall_);
+  if (load < kEmptyLoad && price() > kPriceOfLeastFloor) return fall;
+  return std::min(fall, std::log(kFullLoad / load));
+}
+
 bool LinkPricer::step(double load, Instant now) {
-  const double error = std::log(std::max(load, 0.01) / load_aimed_at(price()));
+  load = std::max(load, 0.01);
+  const double error = std::log(load / load_aimed_at(price()));
   // The rate may be wrong, and only real loss may thin a disjoint pair.
-  const double highest = has_refused() ? kHighestPrice : std::max(kPriceWhenFull, price());
+  const double highest =
+      now < last_refusal_ + kRefusalMemory ? kHighestPrice : std::max(kPriceWhenFull, price());
   if (error > 0 && price() >= highest) return false;
   adapt(error, now);
-  const double urgent_rise = kLargestRise + (has_refused() ? kLargestRisePerPrice * price() : 0);
-  last_change_ =
-      std::clamp(gain_ * error, -largest_fall_, load > kUrgentLoad ? urgent_rise : kLargestCalmRise);
+  last_change_ = error > 0 ? rise_for(load, error) : -fall_for(load, error);
+  // The gain has grown on a load that did not answer. From here on all of it does.
+  if (price() < kPriceWhenFull && price() + last_change_ >= kPriceWhenFull) gain_ = kLeastGain;
+  if (error > 0) new_ways_until_ = Instant::min();
+  stays_pressed_ = is_pressed_;
   steps_ = std::lround(std::clamp(price() + last_change_, 0.0, highest) * LinkPrice::kStepsPerUnit);
   fullness_percent_ = std::lround(std::clamp(100 * load, 0.0, 255.0));
   last_error_ = error;

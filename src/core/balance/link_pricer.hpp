@@ -14,6 +14,7 @@ struct LinkReading {
   double offered_bytes = 0;  // Since any time: sent, queued or refused.
   double refused_bytes = 0;
   double rate = 0;  // In bytes a second.
+  double queued_bytes = 0;
 };
 
 class LinkPricer {
@@ -22,6 +23,8 @@ class LinkPricer {
 
   // Call it about every kInterval. Returns whether the price has changed.
   bool note(const LinkReading& reading, Instant now);
+  // Sources have just begun to use a link that came back or got cheaper.
+  void note_new_ways(Instant now);
 
   bool has_price() const { return steps_ != 0; }
   LinkPrice price_for(PortNumber port) const { return {port, fullness_percent_, steps_}; }
@@ -39,13 +42,22 @@ class LinkPricer {
 
   double price() const { return steps_ / LinkPrice::kStepsPerUnit; }
   bool has_refused() const { return samples_.back().refused_bytes > samples_.front().refused_bytes; }
-  Load load_between(std::size_t first, std::size_t last, double rate) const;
-  std::optional<double> load_if_too_high(double rate) const;
-  std::optional<double> load_if_too_low(double rate, Instant now) const;
+  Load load_between(std::size_t first, std::size_t last) const;
+  bool has_lost_its_cause(Instant now) const;
+  bool has_had_relief() const;
+  std::optional<double> load_if_too_high() const;
+  std::optional<double> load_if_too_low(Instant now) const;
   void adapt(double error, Instant now);
+  double rise_for(double load, double error) const;
+  double fall_for(double load, double error) const;
   bool step(double load, Instant now);
 
   std::deque<Sample> samples_;  // Since sources have answered the last step.
+  double rate_ = 0;
+  bool is_pressed_ = false;     // It has a long queue, or has just refused packets.
+  bool stays_pressed_ = false;  // At the last step, and ever since.
+  Instant last_refusal_ = Instant::min();
+  Instant new_ways_until_ = Instant::min();
   std::uint16_t steps_ = 0;
   std::uint8_t fullness_percent_ = 0;
 

@@ -8,12 +8,17 @@ constexpr Duration kShortestInterval = LinkPricer::kInterval * 9 / 10;
 
 LinkReading reading_of(const PortSettings& port, const LinkFigures& figures) {
   const std::uint64_t refused = figures.events(LinkEvent::kBytesRefused);
-  const std::uint64_t taken = figures.events(LinkEvent::kBytesSent) + figures.gauges(LinkGauge::kQueuedBytes);
+  const std::uint64_t queued = figures.gauges(LinkGauge::kQueuedBytes);
+  const std::uint64_t taken = figures.events(LinkEvent::kBytesSent) + queued;
   return {static_cast<double>(taken + refused), static_cast<double>(refused),
-          figures.rate(port.capacity_mbps)};
+          figures.rate(port.capacity_mbps), static_cast<double>(queued)};
 }
 
 }  // namespace
+
+void LoadReporter::note_new_ways(Instant now) {
+  for (auto& [port, pricer] : pricers_) pricer.note_new_ways(now);
+}
 
 bool LoadReporter::advance(std::span<const PortSettings> ports, Figures figures_of, Instant now) {
   if (now < next_reading_) return false;

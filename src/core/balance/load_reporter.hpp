@@ -16,6 +16,7 @@ class LoadReporter {
 
   // Call it at least every LinkPricer::kInterval. Returns whether the report has changed.
   bool advance(std::span<const PortSettings> ports, Figures figures_of, Instant now);
+  void note_new_ways(Instant now);
   const LoadReport& report() const { return report_; }
   // Only a link that has a price is worth waking for.
   Instant next_wake() const { return report_.empty() ? kNever : next_reading_; }

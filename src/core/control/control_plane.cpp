@@ -152,7 +152,9 @@ void ControlPlane::advance(Instant now) {
     parts.routes.learn(graph, repriced, parts.builder.take_missed_alarms(), now);
   }
   parts.doubts.advance(now);
-  parts.routes.follow(parts.views, parts.views.advance(settings().timers, now), now);
+  const OrderedViews::Moves moves = parts.views.advance(settings().timers, now);
+  parts.routes.follow(parts.views, moves, now);
+  if (moves.opens_ways) parts.load.note_new_ways(now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
   if (parts.own_paths) parts.keep_paths(pace != Pace::kLater, now);
   parts.publish(news.ports);

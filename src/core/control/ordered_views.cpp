@@ -121,6 +121,8 @@ OrderedViews::Due OrderedViews::take_due(const Timers& timers, Instant now) {
     schedule(change, settles, timers, now, due);
     if (settles) {
       settled.push_back(change.edge);
+      const Cost cost = latest_->costs[change.edge];
+      due.opens_ways |= is_clean(cost) && cost < settled_->costs[change.edge];
     } else {
       next_settling_ = std::min(next_settling_, settling);
     }
@@ -146,6 +148,7 @@ OrderedViews::Moves OrderedViews::advance(const Timers& timers, Instant now) {
     const Due due = take_due(timers, now);
     has_moved = installed_.take(*latest_, due.installed);
     moves.installed |= has_moved;
+    moves.opens_ways |= due.opens_ways;
     if (steady_ && steady_->take(*latest_, due.steady)) moves.steady = has_moved = true;
   }
   if (steady_ && steady_->graph.costs == installed_.graph.costs) steady_.reset();

@@ -19,6 +19,7 @@ class OrderedViews {
   struct Moves {
     bool installed = false;
     bool steady = false;
+    bool opens_ways = false;  // Good news has settled, so sources may now use it.
   };
 
   OrderedViews(RouterId self, const GraphPtr& first);
@@ -60,6 +61,7 @@ class OrderedViews {
   struct Due {
     std::vector<EdgeIndex> installed;
     std::vector<EdgeIndex> steady;
+    bool opens_ways = false;
   };
 
   void adopt_shape(const Graph& next);
