@@ -195,6 +195,38 @@ TEST(Balancer, ALegacyEgressGetsPathsOnlyForAPriceAndKeepsTheShareThatItSays) {
     EXPECT_NEAR(paths_when_first_link_costs(price, graph).at(0).share, std::exp(-price), 0.005);
 }
 
+TEST(Balancer, APathThatIsPlannedOverAPricedLinkHasItsPriceAtOnce) {
+  const Graph drained = two_links(10 + kDrainedPenalty, Mode::kMultipath);
+  Graph both = drained;
+  both.costs = two_links(10, Mode::kMultipath).costs;
+  Source source(drained, {});
+  source.retarget(drained, drained);
+  source.plan();
+  source.hear({RouterId{1}, PortNumber{2}}, 3);
+  source.search();
+  source.retarget(both, both);
+  source.plan();
+  const std::vector<PathInfo> paths = source.table().paths(RouterId{2});
+  EXPECT_NEAR(paths.at(0).price + paths.at(1).price, 3, 0.01);
+}
+
+TEST(Balancer, DetoursOutlastAFailureAndANewShapeWithNoSearch) {
+  const Graph graph = two_links(15, Mode::kLegacy);
+  Graph cut_off = graph;
+  cut_off.costs = EdgeCosts(std::vector<Cost>(4, kUnusable));
+  Source source(graph, {});
+  source.retarget(graph, graph);
+  source.hear({RouterId{1}, PortNumber{1}}, 1);
+  source.search();
+  const double share = source.table().paths(RouterId{2}).at(1).share;
+  source.retarget(cut_off, graph);
+  source.search();
+  for (const Graph& next : {graph, two_links(15, Mode::kLegacy)}) {
+    source.retarget(next, next);
+    EXPECT_EQ(source.table().paths(RouterId{2}).at(1).share, share);
+  }
+}
+
 TEST(Balancer, NoPriceBuysADetourPastTheBound) {
   EXPECT_EQ(paths_when_first_link_costs(16, two_links(20, Mode::kLegacy)).size(), 2);
   EXPECT_EQ(paths_when_first_link_costs(16, two_links(21, Mode::kLegacy)).size(), 0);

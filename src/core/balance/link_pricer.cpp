@@ -74,13 +74,14 @@ bool LinkPricer::note(const LinkReading& reading, Instant now) {
   rate_ = reading.rate;
   const bool refuses = reading.refused_bytes > samples_[samples_.size() - 2].refused_bytes;
   if (refuses) last_refusal_ = now;
-  is_pressed_ = refuses || reading.queued_bytes > std::max(kLongQueueBytes, rate_ * (kLongQueueTime / 1.0s));
+  is_pressed_ =
+      refuses || reading.queued_bytes > std::max<double>(kLongQueueBytes, rate_ * (kLongQueueTime / 1.0s));
   stays_pressed_ &= is_pressed_;
   if (has_lost_its_cause(now)) {
     *this = {};
     return true;
   }
-  std::optional<double> load = load_if_too_high();
+  std::optional<Load> load = load_if_too_high();
   if (!load) load = load_if_too_low(now);
   return load && step(*load, now);
 }
@@ -115,28 +116,28 @@ bool LinkPricer::has_had_relief() const {
 
 // A large excess shows in one sample, and a small one in many. Both halves of the time must show it, or the
 // burst that follows a stall would.
-std::optional<double> LinkPricer::load_if_too_high() const {
+std::optional<LinkPricer::Load> LinkPricer::load_if_too_high() const {
   const double limit = load_aimed_at(price()) + kBandAbove;
   const std::size_t last = samples_.size() - 1;
   const bool expects_excess = last == 1 && last_error_ > 0 && has_price();
   for (std::size_t count = expects_excess ? 1 : 2; count <= last; ++count) {
     const Load load = load_between(last - count, last);
     if (load.share - (is_pressed_ ? 0 : load.doubt) <= limit) continue;
-    if (count == 1) return load.share;
+    if (count == 1) return load;
     const std::size_t middle = last - count / 2;
     if (load_between(last - count, middle).share > limit && load_between(middle, last).share > limit)
-      return load.share;
+      return load;
   }
   return std::nullopt;
 }
 
-std::optional<double> LinkPricer::load_if_too_low(Instant now) const {
+std::optional<LinkPricer::Load> LinkPricer::load_if_too_low(Instant now) const {
   // A price that says that the link is full thins disjoint pairs, so it may not linger.
   if (!has_price() || (price() <= kPriceWhenFull && now < last_step_ + patience_)) return std::nullopt;
   const std::size_t last = samples_.size() - 1;
   for (std::size_t count = kSamplesToFall; count <= last; ++count) {
     const Load load = load_between(last - count, last);
-    if (load.share + load.doubt < load_aimed_at(price()) - kBandBelow) return load.share;
+    if (load.share + load.doubt < load_aimed_at(price()) - kBandBelow) return load;
   }
   return std::nullopt;
 }
@@ -179,27 +180,26 @@ double LinkPricer::rise_for(double load, double error) const {
   return std::min(rise, kLargestRise + price());
 }
 
-double LinkPricer::fall_for(double load, double error) const {
+double LinkPricer::fall_for(Load load, double error) const {
   const double fall = std::min(-gain_ * error, largest_fall_);
-  if (load < kEmptyLoad && price() > kPriceOfLeastFloor) return fall;
-  return std::min(fall, std::log(kFullLoad / load));
+  if (load.share < kEmptyLoad && price() > kPriceOfLeastFloor) return fall;
+  return std::min(fall, std::log(kFullLoad / (load.share + load.doubt / 2)));
 }
 
-bool LinkPricer::step(double load, Instant now) {
-  load = std::max(load, 0.01);
-  const double error = std::log(load / load_aimed_at(price()));
+bool LinkPricer::step(Load load, Instant now) {
+  const double error = std::log(std::max(load.share, 0.01) / load_aimed_at(price()));
   // The rate may be wrong, and only real loss may thin a disjoint pair.
   const double highest =
       now < last_refusal_ + kRefusalMemory ? kHighestPrice : std::max(kPriceWhenFull, price());
   if (error > 0 && price() >= highest) return false;
   adapt(error, now);
-  last_change_ = error > 0 ? rise_for(load, error) : -fall_for(load, error);
+  last_change_ = error > 0 ? rise_for(load.share, error) : -fall_for(load, error);
   // The gain has grown on a load that did not answer. From here on all of it does.
   if (price() < kPriceWhenFull && price() + last_change_ >= kPriceWhenFull) gain_ = kLeastGain;
   if (error > 0) new_ways_until_ = Instant::min();
   stays_pressed_ = is_pressed_;
   steps_ = std::lround(std::clamp(price() + last_change_, 0.0, highest) * LinkPrice::kStepsPerUnit);
-  fullness_percent_ = std::lround(std::clamp(100 * load, 0.0, 255.0));
+  fullness_percent_ = std::lround(std::clamp(100 * load.share, 0.0, 255.0));
   last_error_ = error;
   last_step_ = now;
   samples_.clear();

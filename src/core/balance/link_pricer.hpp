@@ -45,12 +45,12 @@ class LinkPricer {
   Load load_between(std::size_t first, std::size_t last) const;
   bool has_lost_its_cause(Instant now) const;
   bool has_had_relief() const;
-  std::optional<double> load_if_too_high() const;
-  std::optional<double> load_if_too_low(Instant now) const;
+  std::optional<Load> load_if_too_high() const;
+  std::optional<Load> load_if_too_low(Instant now) const;
   void adapt(double error, Instant now);
   double rise_for(double load, double error) const;
-  double fall_for(double load, double error) const;
-  bool step(double load, Instant now);
+  double fall_for(Load load, double error) const;
+  bool step(Load load, Instant now);
 
   std::deque<Sample> samples_;  // Since sources have answered the last step.
   double rate_ = 0;
