@@ -216,14 +216,16 @@ TEST(Balancer, DetoursOutlastAFailureAndANewShapeWithNoSearch) {
   cut_off.costs = EdgeCosts(std::vector<Cost>(4, kUnusable));
   Source source(graph, {});
   source.retarget(graph, graph);
-  source.hear({RouterId{1}, PortNumber{1}}, 1);
+  source.hear({RouterId{1}, PortNumber{1}}, 2);
   source.search();
   const double share = source.table().paths(RouterId{2}).at(1).share;
   source.retarget(cut_off, graph);
   source.search();
   for (const Graph& next : {graph, two_links(15, Mode::kLegacy)}) {
     source.retarget(next, next);
-    EXPECT_EQ(source.table().paths(RouterId{2}).at(1).share, share);
+    const std::vector<PathInfo> paths = source.table().paths(RouterId{2});
+    ASSERT_EQ(paths.size(), 2) << (next.shape == graph.shape ? "mended" : "reshaped");
+    EXPECT_EQ(paths[1].share, share);
   }
 }
 

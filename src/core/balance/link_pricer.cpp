@@ -182,7 +182,8 @@ double LinkPricer::rise_for(double load, double error) const {
 
 double LinkPricer::fall_for(Load load, double error) const {
   const double fall = std::min(-gain_ * error, largest_fall_);
-  if (load.share < kEmptyLoad && price() > kPriceOfLeastFloor) return fall;
+  if (load.share < kEmptyLoad && price() > kPriceOfLeastFloor)
+    return std::max(fall, (price() - kPriceOfLeastFloor) / 2);
   return std::min(fall, std::log(kFullLoad / (load.share + load.doubt / 2)));
 }
 
