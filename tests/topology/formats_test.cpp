@@ -236,6 +236,44 @@ TEST_F(TopologyFile, AttributesAreReadInAnyCase) {
   EXPECT_EQ(load_edited(kGraphMl, "LinkSpeedRaw([^]*)2.5e9", "Weight$017").links()[0].cost_ab, 7);
 }
 
+TEST_F(TopologyFile, OneFileMayMixCases) {
+  for (const auto& [usual, other] : {std::pair{R"(9 label)", R"(9 Label)"},
+                                     {R"(edge (\[ source 7 target 9))", "Edge $1"},
+                                     {"Latitude 47", "latitude 47"},
+                                     {"graph ", "Graph "}})
+    EXPECT_EQ(to_json(load_edited(kGml, usual, other)), to_json(load(kGml))) << other;
+  const Topology mixed =
+      load_edited(kGraphMl, "(<graph [^]*9.><data key=).n.", "<key attr.name='LABEL' id='m'/>$1'm'");
+  EXPECT_EQ(to_json(mixed), to_json(load(kGraphMl)));
+  load_edited(kGml, "target 9", "target 9 cost 3 Cost 9");
+  EXPECT_THAT(notices, testing::Contains(HasSubstr(R"("Cost" is ignored beside "cost", first in line 6)")));
+}
+
+TEST_F(TopologyFile, AGraphMlKeyWithNoNameIsKnownByItsId) {
+  const char* costly = R"(<edge source="7" target="9"><data key="cost">50</data></edge>)";
+  EXPECT_EQ(load_edited(kGraphMl, R"(<edge source="7" target="9"/>)", costly).links().back().cost_ab, 50);
+  EXPECT_THAT(notices, testing::Contains(HasSubstr(R"(no <key> declares "cost")")));
+  const Topology nameless =
+      load_edited(kGraphMl, "(<graph [^]*key=).s.>2.5e9", "<key id='cost' for='edge'/>$1'cost'>50");
+  EXPECT_EQ(nameless.links()[0].cost_ab, 50);
+}
+
+TEST_F(TopologyFile, WhatWouldBePassedOverIsRefusedWithItsLine) {
+  for (const auto& [pattern, slip, cause] : std::vector<std::array<const char*, 3>>{
+           {R"(\n\]$)", "\n] edge [ source 4 target 9 ]", "line 7: this edge is not directly inside"},
+           {"target 9", "target 9 edge [ source 4 target 9 ]", "line 6: this edge is not directly inside"},
+           {R"(edge (\[ source 7 target 9))", "egde $1", R"(line 6: "egde" has a source and a target)"},
+           {R"(\n\]$)", "\n] graph [ ]", "line 7: a file holds one graph"},
+           {R"(graph \[)", "graph [ Directed 1", "line 1: the graph is directed"},
+           {R"(graph \[)", R"(graph [ directed "1")", "line 1: the graph is directed"}})
+    EXPECT_THAT(refusal(kGml, pattern, slip), HasSubstr(cause));
+  for (const auto& [slip, cause] :
+       {std::pair{R"(</graph><edge source="4" target="9"/>)", "line 12: this <edge> is not"},
+        {R"(<Edge source="4" target="9"/></graph>)", "line 12: write <edge>"},
+        {"<hyperedge/></graph>", "line 12: a link has two ends"}})
+    EXPECT_THAT(refusal(kGraphMl, "</graph>", slip), HasSubstr(cause));
+}
+
 TEST_F(TopologyFile, ACostUnderAnotherNameGetsANotice) {
   for (const Sample& sample : {kGraphMl, kGml}) {
     notices.clear();

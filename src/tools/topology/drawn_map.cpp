@@ -135,18 +135,17 @@ void notice_unread_costs(const DrawnMap& map, Notices& notices) {
 
 }  // namespace
 
-std::string spelling_of(std::string_view name, const std::vector<std::string>& declared) {
-  std::string spelling(name);
-  for (const std::string& candidate : declared) {
-    if (candidate == name) return candidate;
-    if (lower_case(candidate) == lower_case(name)) spelling = candidate;
-  }
-  return spelling;
+void notice_other_spelling(std::string_view text, std::size_t at, std::string_view ignored,
+                           std::string_view read, Notices& notices) {
+  const std::string cause = fmt::format("{} is ignored beside {}", in_quotes(ignored), in_quotes(read));
+  if (std::ranges::any_of(notices, [&](const std::string& notice) { return notice.starts_with(cause); }))
+    return;
+  notices.push_back(
+      fmt::format("{}, first in line {}", cause, 1 + std::ranges::count(text.substr(0, at), '\n')));
 }
 
 Topology to_topology(const DrawnMap& map, Notices& notices) {
-  if (map.directed)
-    throw InputError("the graph is directed; save it as undirected, with one edge for each link");
+  if (map.directed) throw InputError(std::string(kDirectedMap));
   Places places(map.nodes.size());
   std::transform(map.nodes.begin(), map.nodes.end(), places.begin(), place_of);
   Topology topology;

@@ -6,6 +6,9 @@
 
 namespace plantain {
 
+inline constexpr std::string_view kDirectedMap =
+    "the graph is directed; save it as undirected, with one edge for each link";
+
 struct DrawnMap {
   struct Node {
     std::string id;
@@ -26,8 +29,9 @@ struct DrawnMap {
   std::vector<std::string> edge_attributes;  // Their names, read or not.
 };
 
-// How a file that declares these attributes spells `name`: exactly, or failing that in another case.
-std::string spelling_of(std::string_view name, const std::vector<std::string>& declared);
+// A node or an edge has one attribute in two spellings, at that place in the text. Each pair is noticed once.
+void notice_other_spelling(std::string_view text, std::size_t at, std::string_view ignored,
+                           std::string_view read, Notices& notices);
 
 // A link's cost is its own if it has one, and otherwise its length in km; its delay is that of light in so
 // much fibre.

@@ -4,10 +4,10 @@
 #include <cmath>
 #include <cstdio>
 #include <pugixml.hpp>
-#include <set>
 
 #include "common/input/input_error.hpp"
 #include "tools/topology/drawn_map.hpp"
+#include "tools/topology/gml_proofreader.hpp"
 
 namespace plantain {
 namespace {
@@ -53,7 +53,7 @@ class GmlGraph {
     if (!stream) throw std::bad_alloc();
     if (igraph_read_graph_gml(&graph_, stream.get()) != IGRAPH_SUCCESS)
       throw InputError(printable(first_error()));
-    list_attributes();
+    list_edge_attributes();
   }
   GmlGraph(const GmlGraph&) = delete;
   GmlGraph& operator=(const GmlGraph&) = delete;
@@ -61,22 +61,16 @@ class GmlGraph {
 
   DrawnMap to_map() const {
     DrawnMap map{.directed = igraph_is_directed(&graph_), .edge_attributes = edge_attributes_};
-    const std::string label = spelling_of("label", node_attributes_);
-    const std::string latitude = spelling_of("Latitude", node_attributes_);
-    const std::string longitude = spelling_of("Longitude", node_attributes_);
-    const std::string cost = spelling_of("cost", edge_attributes_);
-    const std::string weight = spelling_of("weight", edge_attributes_);
-    const std::string speed = spelling_of("LinkSpeedRaw", edge_attributes_);
     for (igraph_integer_t i = 0; i < igraph_vcount(&graph_); ++i) {
-      map.nodes.push_back({text(kNode, "id", i), text(kNode, label, i), number(kNode, latitude, i),
-                           number(kNode, longitude, i)});
+      map.nodes.push_back({text(kNode, "id", i), text(kNode, "label", i), number(kNode, "Latitude", i),
+                           number(kNode, "Longitude", i)});
     }
     for (igraph_integer_t i = 0; i < igraph_ecount(&graph_); ++i) {
-      const auto own_cost = number(kEdge, cost, i);
+      const auto own_cost = number(kEdge, "cost", i);
       // igraph keeps the ends of an undirected edge in falling order.
-      map.edges.push_back({static_cast<std::size_t>(IGRAPH_TO(&graph_, i)),
-                           static_cast<std::size_t>(IGRAPH_FROM(&graph_, i)),
-                           own_cost ? own_cost : number(kEdge, weight, i), number(kEdge, speed, i)});
+      map.edges.push_back(
+          {static_cast<std::size_t>(IGRAPH_TO(&graph_, i)), static_cast<std::size_t>(IGRAPH_FROM(&graph_, i)),
+           own_cost ? own_cost : number(kEdge, "weight", i), number(kEdge, "LinkSpeedRaw", i)});
     }
     return map;
   }
@@ -85,17 +79,13 @@ class GmlGraph {
   static constexpr auto kNode = IGRAPH_ATTRIBUTE_VERTEX;
   static constexpr auto kEdge = IGRAPH_ATTRIBUTE_EDGE;
 
-  void list_attributes() {
-    for (std::vector<std::string>* names : {&node_attributes_, &edge_attributes_}) {
-      igraph_strvector_t list;
-      igraph_strvector_init(&list, 0);
-      const bool of_nodes = names == &node_attributes_;
-      igraph_cattribute_list(&graph_, nullptr, nullptr, of_nodes ? &list : nullptr, nullptr,
-                             of_nodes ? nullptr : &list, nullptr);
-      for (igraph_integer_t i = 0; i < igraph_strvector_size(&list); ++i)
-        names->emplace_back(igraph_strvector_get(&list, i));
-      igraph_strvector_destroy(&list);
-    }
+  void list_edge_attributes() {
+    igraph_strvector_t list;
+    igraph_strvector_init(&list, 0);
+    igraph_cattribute_list(&graph_, nullptr, nullptr, nullptr, nullptr, &list, nullptr);
+    for (igraph_integer_t i = 0; i < igraph_strvector_size(&list); ++i)
+      edge_attributes_.emplace_back(igraph_strvector_get(&list, i));
+    igraph_strvector_destroy(&list);
   }
 
   // One quoted value makes igraph store the whole attribute as strings, so both kinds are read as text.
@@ -118,43 +108,14 @@ class GmlGraph {
   }
 
   igraph_t graph_{};
-  std::vector<std::string> node_attributes_;
   std::vector<std::string> edge_attributes_;
 };
-
-// igraph lets the last of two values win, and frees nested lists by recursion.
-void refuse_repeats_and_endless_lists(std::string_view text) {
-  constexpr std::size_t kMaxDepth = 100;
-  constexpr std::size_t kDepthOfNodesAndEdges = 2;
-  constexpr std::string_view kBlanks = " \t\r\n";
-  const std::set<std::string_view> keys_in_use{"id",     "label", "latitude", "longitude",   "source",
-                                               "target", "cost",  "weight",   "linkspeedraw"};
-  std::vector<std::set<std::string_view>> open_lists;
-  for (std::size_t at = 0, end = 0; (at = text.find_first_not_of(kBlanks, end)) != text.npos;) {
-    end = at + 1;
-    if (text[at] == '"' || text[at] == '#') {
-      end = std::min(text.find(text[at] == '"' ? '"' : '\n', end), text.size()) + 1;
-    } else if (text[at] == '[') {
-      if (open_lists.size() == kMaxDepth)
-        fail_at(text, at, fmt::format("nested more than {} deep", kMaxDepth));
-      open_lists.emplace_back();
-    } else if (text[at] == ']') {
-      if (!open_lists.empty()) open_lists.pop_back();
-    } else {
-      end = text.find_first_of(" \t\r\n[]\"#", at);
-      const std::string_view word = text.substr(at, end - at);
-      if (open_lists.size() == kDepthOfNodesAndEdges && keys_in_use.contains(lower_case(word)) &&
-          !open_lists.back().insert(word).second)
-        fail_at(text, at, in_quotes(word) + " is given twice");
-    }
-  }
-}
 
 }  // namespace
 
 Topology parse_gml(std::string_view text, Notices& notices) {
-  refuse_repeats_and_endless_lists(text);
-  return to_topology(GmlGraph(with_ampersands_escaped(text) + '\n').to_map(), notices);
+  return to_topology(GmlGraph(with_ampersands_escaped(proofread_gml(text, notices)) + '\n').to_map(),
+                     notices);
 }
 
 }  // namespace plantain
