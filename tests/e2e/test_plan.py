@@ -98,3 +98,49 @@ def test_an_order_by_capacity_beats_chance(plantain, repository):
     scenario = repository / "scenarios" / "capacity-small.toml"
     stage = plan(plantain, scenario, "--upgraded", 0, "--order-by", "capacity")["stages"][1]["capacity"]
     assert stage["proposed"] > 1.5 * stage["random"]
+
+
+def write_map(folder, links, first=()):
+    names = dict.fromkeys([*first, *(link[end] for link in links for end in "ab")])
+    (folder / "map.json").write_text(json.dumps({"routers": [{"name": n} for n in names], "links": links}))
+    return folder / "map.json"
+
+
+def chain(names):
+    return [{"a": a, "b": b} for a, b in zip(names, names[1:])]
+
+
+@pytest.mark.parametrize("costs, spreading", [
+    ({"cost": 16777214}, 12), ({"cost": 16777215}, 0), ({"cost": 1, "cost_ba": 16777215}, 0)])
+def test_the_largest_cost_drains_a_link_both_ways(plantain, tmp_path, costs, spreading):
+    ring = write_map(tmp_path, [*chain("abcd"), {"a": "d", "b": "a", **costs}])
+    assert plan(plantain, ring, "--upgraded", 1, "--capacity")["spreading"]["pairs"] == spreading
+
+
+def test_a_drained_link_that_is_the_only_way_still_carries_traffic(plantain, tmp_path):
+    network = write_map(tmp_path, [*chain("abca"), {"a": "c", "b": "d", "cost": 16777215}])
+    capacity = plan(plantain, network, "--upgraded", 1, "--capacity")["capacity"]
+    assert {(link["from"], link["to"]) for link in capacity["full_links"]} == {("c", "d"), ("d", "c")}
+
+
+def test_a_second_path_that_is_too_long_for_a_packet_needs_another_link(plantain, tmp_path):
+    ring = write_map(tmp_path, chain([f"r{number % 300}" for number in range(301)]))
+    result = plan(plantain, ring, "--router", "r0", "--router", "r1", "--no-order")
+    assert (result["no_disjoint_paths"]["pairs"], result["stuck"]) == (2, [])
+
+
+def test_a_line_that_is_too_long_is_refused_whichever_router_comes_first(plantain, tmp_path):
+    line = write_map(tmp_path, chain([f"r{number}" for number in range(400)]), first=["r200"])
+    assert "a packet can make 255" in plantain("plan", line, "--upgraded", 0, check=False).stderr
+
+
+@pytest.mark.parametrize("folder", [".", "configs"])
+def test_ties_are_broken_by_the_port_numbers_that_the_routers_were_given(plantain, tmp_path, folder):
+    """The link from a to c is written among a's others, but has its highest port."""
+    def stuck(links):
+        network = write_map(tmp_path, [dict(zip("ab", link)) for link in links], first="abcdefg")
+        plantain("config", "generate", network, "-o", tmp_path / folder)
+        return plan(plantain, network, "--router", "f", "--router", "g")["stuck"]
+
+    ring = "ab ag bc cd de ef fg".split()
+    assert stuck([*ring, "ac"]) == stuck(sorted([*ring, "ac"])) != []

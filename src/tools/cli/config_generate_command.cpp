@@ -7,13 +7,14 @@
 #include "common/input/text_table.hpp"
 #include "tools/cli/topology_argument.hpp"
 #include "tools/provision/generate.hpp"
+#include "tools/provision/numbering.hpp"
 
 namespace plantain {
 namespace {
 
 struct Options {
   TopologyArgument topology;
-  std::string folder = "configs";
+  std::string folder = kDefaultConfigsFolder;
   std::string inventory;
   GenerateOptions generate;
   bool json = false;

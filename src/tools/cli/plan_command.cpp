@@ -9,6 +9,7 @@
 #include "tools/cli/notices.hpp"
 #include "tools/cli/topology_argument.hpp"
 #include "tools/plan/rollout_plan.hpp"
+#include "tools/provision/deployed_order.hpp"
 #include "tools/topology/formats.hpp"
 
 namespace plantain {
@@ -89,6 +90,10 @@ std::vector<Demand> read_demands(const std::string& file, const Topology& topolo
 Scenario load_network(const TopologyArgument& argument) {
   if (lower_case(std::filesystem::path(argument.file()).extension().string()) != ".toml") {
     Topology topology = argument.load();
+    if (const auto numbering = find_numbering(topology)) {
+      topology = in_deployed_order(topology, *numbering);
+      print_notice(argument.file(), "ports are numbered as in " + printable(numbering->string()));
+    }
     std::vector<Mode> modes(topology.routers().size(), Mode::kLegacy);
     return {.topology = std::move(topology), .modes = std::move(modes), .traffic = {.sweep_pps = 0}};
   }

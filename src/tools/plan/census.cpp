@@ -6,6 +6,7 @@
 
 #include "common/base/parallel.hpp"
 #include "core/paths/path_planner.hpp"
+#include "tools/plan/obstacles.hpp"
 
 namespace plantain {
 namespace {
@@ -19,15 +20,16 @@ Graph without_bridges(Graph graph, std::span<const RouterIndex> mesh) {
   return graph;
 }
 
-// Places in `sources`, grouped by their routers' neighbours. No stretch holds an upgraded router, so
-// exchanging two of a group in a carriable path gives a carriable path.
-std::vector<std::vector<std::size_t>> twins_among(const GraphShape& shape,
-                                                  std::span<const NodeIndex> sources) {
+// Places in `sources`, grouped by their routers' neighbours over clean links. No stretch holds an upgraded
+// router, so exchanging two of a group in a carriable path gives a carriable path.
+std::vector<std::vector<std::size_t>> twins_among(const Graph& graph, std::span<const NodeIndex> sources) {
+  const GraphShape& shape = *graph.shape;
   std::map<std::multiset<NodeIndex>, std::vector<std::size_t>> by_neighbours;
   for (std::size_t place = 0; place < sources.size(); ++place) {
     std::multiset<NodeIndex> neighbours;
-    for (EdgeIndex edge = shape.first_edge(sources[place]); edge < shape.end_edge(sources[place]); ++edge)
-      neighbours.insert(shape.edges()[edge].to);
+    for (EdgeIndex edge = shape.first_edge(sources[place]); edge < shape.end_edge(sources[place]); ++edge) {
+      if (is_clean(graph.costs[edge])) neighbours.insert(shape.edges()[edge].to);
+    }
     by_neighbours[neighbours].push_back(place);
   }
   std::vector<std::vector<std::size_t>> groups;
@@ -43,6 +45,16 @@ std::vector<PairStatus> search_from(const Graph& graph, NodeIndex source,
   PathPlanner planner(graph, source, {.max_paths = 2});
   for (const NodeIndex egress : egresses) {
     if (egress != source) statuses[egress] = planner.plan(egress, kMostEffort).status;
+  }
+  if (statuses.size() <= kMaxHops) return statuses;
+  // A second path that is too long for a packet needs another link. No upgrade shortens it.
+  const Graph upgraded = all_upgraded(graph);
+  std::optional<PathPlanner> unhindered;
+  for (const NodeIndex egress : egresses) {
+    if (statuses[egress] == PairStatus::kFound || statuses[egress] == PairStatus::kNoDisjointPaths) continue;
+    if (!unhindered) unhindered.emplace(upgraded, source, PathSettings{.max_paths = 2});
+    if (unhindered->plan(egress, kMostEffort).status != PairStatus::kFound)
+      statuses[egress] = PairStatus::kNoDisjointPaths;
   }
   return statuses;
 }
@@ -95,7 +107,7 @@ Census take_census(const Graph& graph, std::span<const NodeIndex> sources, std::
                    const TrafficMatrix& traffic) {
   const Graph meshed = without_bridges(graph, mesh);
   const std::vector<NodeIndex> egresses = upgraded_routers(graph);
-  const auto twins = twins_among(*graph.shape, sources);
+  const auto twins = twins_among(graph, sources);
   std::vector<Census> parts(sources.size());
   in_parallel(usable_cores(), twins.size(), [&](unsigned, std::size_t group) {
     std::vector<PairStatus> statuses;

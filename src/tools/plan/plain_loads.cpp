@@ -19,7 +19,7 @@ void for_each_egress(const Graph& graph, const Visit& visit) {
   in_parallel(usable_cores(), kParts, [&](unsigned, std::size_t part) {
     Ball ball;
     for (std::size_t egress = part; egress < graph.modes.size(); egress += kParts) {
-      ball.fill(graph, egress, Ball::Direction::kToCentre, kDrainedPenalty);
+      ball.fill(graph, egress, Ball::Direction::kToCentre, kLossyPenalty);
       visit(part, egress, ball);
     }
   });

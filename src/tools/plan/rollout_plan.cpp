@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
+
+#include "common/base/parallel.hpp"
 #include "common/input/input_error.hpp"
 #include "core/routing/route_tree.hpp"
 #include "tools/plan/capacity_order.hpp"
@@ -16,19 +19,28 @@ void check_size(const Topology& topology, const Graph& graph) {
     throw InputError(
         fmt::format("the topology has {} routers; a plan can have {}", routers, kMaxPlannedRouters));
   }
-  // One tree for each connected part is enough to refuse what would take hours.
-  std::vector<bool> reached(routers);
-  for (std::size_t root = 0; root < routers; ++root) {
-    if (reached[root]) continue;
+  if (routers <= kMaxHops) return;
+  const auto farthest = [&](const RouteTree& tree) {
+    std::size_t found = 0;
+    for (std::size_t node = 0; node < routers; ++node)
+      found = tree[node].hops > tree[found].hops ? node : found;
+    return found;
+  };
+  std::atomic<std::size_t> first_too_far = routers;
+  in_parallel(usable_cores(), routers, [&](unsigned, std::size_t root) {
+    if (root > first_too_far) return;
     const RouteTree tree(graph, root);
-    for (std::size_t node = 0; node < routers; ++node) {
-      if (tree[node].distance != kUnusable) reached[node] = true;
-      if (tree[node].hops <= kMaxHops) continue;
-      throw InputError(fmt::format("the route from {} to {} has {} hops; a packet can make {}",
-                                   in_quotes(topology.routers()[root].name),
-                                   in_quotes(topology.routers()[node].name), tree[node].hops, kMaxHops));
+    if (tree[farthest(tree)].hops <= kMaxHops) return;
+    for (std::size_t known = first_too_far;
+         root < known && !first_too_far.compare_exchange_weak(known, root);) {
     }
-  }
+  });
+  if (first_too_far == routers) return;
+  const RouteTree tree(graph, first_too_far);
+  throw InputError(fmt::format("the route from {} to {} has {} hops; a packet can make {}",
+                               in_quotes(topology.routers()[first_too_far].name),
+                               in_quotes(topology.routers()[farthest(tree)].name), tree[farthest(tree)].hops,
+                               kMaxHops));
 }
 
 }  // namespace

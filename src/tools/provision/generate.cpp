@@ -22,8 +22,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Neither ends in .toml, so no router's name can collide with them.
-constexpr const char* kNumberingFile = "network.numbering";
+// Like the numbering's, this name does not end in .toml, so no router's can collide with it.
 constexpr const char* kKeyFile = "network.keys";
 constexpr const char* kPreviousEnding = ".previous";
 constexpr const char* kRetiredEnding = ".retired";

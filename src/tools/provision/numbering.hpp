@@ -13,6 +13,9 @@
 
 namespace plantain {
 
+inline constexpr const char* kNumberingFile = "network.numbering";
+inline constexpr const char* kDefaultConfigsFolder = "configs";
+
 struct NumberedTopology {
   std::vector<RouterId> ids;  // By router.
   std::vector<Link> links;    // By link.

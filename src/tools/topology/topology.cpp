@@ -119,7 +119,7 @@ Graph to_graph(const Topology& topology, Mode mode) {
   std::vector<Cost> costs;
   for (const Edge& edge : graph.shape->edges()) {
     const LinkIndex link = topology.links_of(edge.from)[raw(edge.port) - 1];
-    costs.push_back(topology.links()[link].cost_from(edge.from));
+    costs.push_back(topology.links()[link].routed_cost_from(edge.from));
   }
   graph.costs = EdgeCosts(costs);
   return graph;

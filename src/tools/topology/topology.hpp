@@ -1,6 +1,7 @@
 // A network as a file describes it: named routers and the links between them.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -56,6 +57,10 @@ struct TopologyLink {
   RouterIndex other(RouterIndex end) const { return end == a ? b : a; }
   PortNumber port_at(RouterIndex end) const { return end == a ? port_a : port_b; }
   std::uint32_t cost_from(RouterIndex end) const { return end == a ? cost_ab : cost_ba; }
+  // As routers count it: the largest cost, either way, drains a link both ways.
+  Cost routed_cost_from(RouterIndex end) const {
+    return cost_from(end) + (std::max(cost_ab, cost_ba) == kMaxLinkCost ? kDrainedPenalty : 0);
+  }
   bool operator==(const TopologyLink&) const = default;
 };
 
