@@ -10,7 +10,10 @@ import pytest
 
 from routers import wait_for
 
-CHURN = '[[churn]]\nfrom = 0.2\nto = 6\nper_second = 20\nkinds = ["link_down", "cost"]\n'
+# The fast churn mostly leaves the ring in pieces, where few packets can turn back. So first, one link of
+# the whole ring fails.
+CHURN = """churn = [{ from = 0.2, to = 6, per_second = 20, kinds = ["link_down", "cost"] },
+                    { from = 0.07, to = 0.19, per_second = 10, kinds = ["link_down"], isolated = true }]"""
 
 
 def run_lab(plantain, folder, settings, churn=""):
