@@ -96,6 +96,8 @@ number("poll.heard", 4, "Polls heard")
 number("limits.floor", 8, "Forget up to")
 number("limits.fence", 8, "Refuse up to")
 number("duplicates", 4, "Datagrams that came twice")
+number("duplicates_latest", 8, "Counter of the latest")
+number("overloaded.behind", 1, "Cannot keep up")
 number("segment.acknowledged", 4, "Acknowledged")
 number("segment.continued", 2, "Bytes that continue a record")
 number("record.size", 2, "Size")
@@ -242,6 +244,8 @@ local report_fields = {
   { "limits.floor", "limits.fence" },
   { "duplicates" },
 }
+-- Routers of 0.7.0 leave these out.
+local trailing_report_fields = { [5] = "duplicates_latest", [6] = "overloaded.behind" }
 
 local function dissect_report(body, tree)
   local names = {}
@@ -253,6 +257,7 @@ local function dissect_report(body, tree)
     body:add(branch, "report.class")
     local item = reader_of(body:take(body:take(2):le_uint()))
     item:add(branch, table.unpack(report_fields[type] or {}))
+    if trailing_report_fields[type] and item:left() > 0 then item:add(branch, trailing_report_fields[type]) end
     while type == ACKNOWLEDGEMENT and item:left() > 0 do item:add(branch, "ack.gap_first", "ack.gap_last") end
     names[#names + 1] = report_items[type] or "?"
   end
