@@ -36,6 +36,25 @@ TEST_F(Capacity, WithoutRoomItExcusesOnlyThePacketsThatCrossedItWhileItWasFull) 
   EXPECT_EQ(violations(), 0);
 }
 
+TEST_F(Capacity, AFullLinkThatAPacketGotAcrossDoesNotExcuseItsLossOnAnother) {
+  scenario.capacity->room = false;
+  load_link("ab", 4s, 5s, 1, 5);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(Capacity, UntracedPacketsAreLeftOutOnlyForAFullLinkThatTheyCanHaveCrossed) {
+  scenario.capacity->room = false;
+  scenario.traffic.probes_traced = 0;
+  load_link("db", 4s, 5s, 1, 5);
+  EXPECT_EQ(violations(), 1);
+  load_link("cd", 4s, 5s, 1, 5);
+  EXPECT_EQ(violations(), 0);
+  scenario.modes.assign(4, Mode::kLegacy);
+  EXPECT_EQ(violations(), 1);
+  load_link("bd", 4s, 5s, 1, 5);
+  EXPECT_EQ(violations(), 0);
+}
+
 TEST_F(Capacity, ASlowLinkExcusesWhatItHadNoRoomForOnlyIfItIsTheOnlyWay) {
   add_event(1s, EventKind::kImpair, "bd").impairment.rate_mbps = 1;
   load_link("bd", 4s, 5s, 1, 5);

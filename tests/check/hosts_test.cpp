@@ -1,6 +1,8 @@
 // Runs on several hosts: skewed clocks, lost hosts, outside faults, and folders on disk.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "lab/check/outside_faults.hpp"
 #include "lab/check/run_folder.hpp"
 #include "scripted_run.hpp"
@@ -114,6 +116,39 @@ TEST_F(Hosts, SavedAndPackedFoldersGiveTheSameReportAsMemory) {
   EXPECT_EQ(saved_report(), to_json(report, scenario.topology));
   for (const HostRun& host : run.hosts) pack_run_folder(folder_of(host.host), scenario);
   EXPECT_EQ(saved_report(), to_json(report, scenario.topology));
+}
+
+TEST_F(Hosts, ADeclaredCrashExplainsOnlyADeathAtItsTime) {
+  outside_events = {{.at = 1s, .kind = EventKind::kCrash, .router = 1}};
+  plantain::Run run = record();
+  run.hosts[1].figures = HostFigures{.deaths = {{1, "killed", 900ms, 1150ms}, {1, "crashed", 7s, 7250ms}}};
+  save(run);
+  SavedRun saved({scratch.path()});
+  saved.run().outside_events = outside_events;
+  EXPECT_THAT(plantain::check(saved.run()).deaths, testing::ElementsAre("crashed"));
+}
+
+TEST_F(Hosts, AFolderThatHasLostATraceIsNotJudged) {
+  const plantain::Run run = record();
+  save(run);
+  save_host_run(folder_of(3), run.hosts[3]);
+  for (const fs::path& log : std::set<fs::path>(fs::directory_iterator(folder_of(3) / "logs"), {})) {
+    if (log.filename().native().starts_with("arrivals")) fs::remove(log);
+  }
+  const Report report = plantain::check(SavedRun({scratch.path()}).run());
+  EXPECT_EQ(report.verdict(), Verdict::kNotJudged);
+  EXPECT_THAT(report.problems, Contains(HasSubstr("1 of host 3's traces are gone")));
+}
+
+TEST_F(Hosts, AFolderWhoseScenarioWasEditedIsRefused) {
+  save(record());
+  scratch.write("0/scenario.toml", "topology = 'topology.json'\nduration_s = 8\n");
+  EXPECT_THAT(loading(), ThrowsMessage<std::runtime_error>(HasSubstr("was changed after the run")));
+}
+
+TEST_F(Hosts, ClocksThatCouldNotBeComparedAreNoted) {
+  scenario.traffic.probes.pop_back();
+  EXPECT_THAT(check().notes, Contains(HasSubstr("their clocks were taken to agree")));
 }
 
 TEST_F(Hosts, ADamagedPackIsRefused) {

@@ -230,5 +230,17 @@ TEST(StampedPorts, AgreeWithTheRoutersEncoderOnRandomPaths) {
   }
 }
 
+TEST(Checker, AStallExplainsDetoursOnlyUntilItsRoutesHaveReturned) {
+  ScriptedRun run;
+  run.add_event(3s, EventKind::kStall, "b").stall = 200ms;
+  for (const auto& [from, unexplained] : {std::pair(3s, 0), {6s, 10}}) {
+    run.script = [from = from](const PacketPlan& plan, Duration sent) {
+      return sent >= from && sent < from + 50ms ? Script{.route = "acd", .stamped = "abd", .marked_by = 'a'}
+                                                : ScriptedRun::spread(plan);
+    };
+    EXPECT_EQ(run.check().detours_at_rest, unexplained);
+  }
+}
+
 }  // namespace
 }  // namespace plantain

@@ -73,6 +73,15 @@ TEST_F(Outage, DisruptionAlsoCountsPacketsThatWereHeldOverTenMilliseconds) {
   EXPECT_EQ(longest_ms(check(), &EventOutcome::disruption), 0);
 }
 
+TEST_F(Outage, OfAPacketThatIsDroppedAfterALongWaitBelongsToWhatHeldIt) {
+  add_event(1s, EventKind::kLinkCut, "ab");
+  add_event(1500ms, EventKind::kLinkUp, "ab");
+  during({{1s, 1050ms}}, {.route = "ab", .drop = PacketDrop::kTrail, .held = 900ms});
+  const Report report = check();
+  EXPECT_EQ(report.events[0].lost, 10);
+  EXPECT_EQ(report.events[1].lost, 0);
+}
+
 TEST_F(Outage, OfAHeldPacketBelongsToWhatHeldItAndNotToWhatReleasedIt) {
   add_event(1s, EventKind::kPause, "b");
   add_event(1500ms, EventKind::kResume, "b");

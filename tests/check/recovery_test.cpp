@@ -153,6 +153,43 @@ TEST_F(Recovery, TakesOverloadAsAChangeUntilItEnds) {
   EXPECT_EQ(violations(), 1);
 }
 
+TEST_F(Recovery, AnOverloadExcusesNoMoreThanItAddsAndNoUseOfAFailedLink) {
+  add_event(3s, EventKind::kOverload, "").factor = 1.1;
+  between(6s, 6250ms, kIntoBd);
+  EXPECT_EQ(violations(), 0);
+  between(6s, 6350ms, kIntoBd);
+  EXPECT_THAT(check()[Promise::kRecovery].offences,
+              ElementsAre(HasSubstr("an overload of 1.1 does not explain")));
+  scenario.events[0].factor = 50;
+  add_event(3s, EventKind::kLinkCut, "bd");
+  EXPECT_THAT(check()[Promise::kRecovery].offences, ElementsAre(HasSubstr("on the failed link b - d")));
+}
+
+TEST_F(Recovery, ExcusesAPacketWhoseStampedPathTheNextEventBrokeAheadOfIt) {
+  scenario.topology = topology_of("ab ac bd9 cd bc");
+  add_event(4s, EventKind::kLinkDown, "bd");
+  Script dropped{.route = "ab", .stamped = "abd", .drop = PacketDrop::kNoRoute, .held = 100ms};
+  between(3950ms, 4s, dropped);
+  EXPECT_EQ(violations(), 0);
+  dropped.stamped = "abcd";
+  between(3950ms, 4s, dropped);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(Recovery, ExcusesAnUntracedPacketForAsLongAsItsOwnPathTakes) {
+  scenario.traffic.probes_traced = 0;
+  for (const char* link : {"bd", "cd"}) add_event(1s, EventKind::kImpair, link).extra_delay = 200ms;
+  add_event(6s, EventKind::kLinkCut, "bd");
+  between(5600ms, 6s, kIntoBd);
+  EXPECT_EQ(violations(), 0);
+  between(5500ms, 6s, kIntoBd);
+  EXPECT_EQ(violations(), 1);
+  scenario.events.pop_back();
+  add_event(6s, EventKind::kLinkCut, "bc");
+  between(5600ms, 6s, kIntoBd);
+  EXPECT_EQ(violations(), 1);
+}
+
 TEST_F(Recovery, GivesAnImpairedLinkTwoSecondsAndNoMore) {
   add_event(1s, EventKind::kImpair, "bd").impairment.loss = 0.01F;
   between(1s, 3s, kIntoBd);
@@ -175,19 +212,43 @@ class OnlyImpairedLinks : public Recovery {
   }
 };
 
-TEST_F(OnlyImpairedLinks, MustDeliverWhatTheLeastLossyPathDoesButForChance) {
+TEST_F(OnlyImpairedLinks, MustDeliverWhatRepairsCan) {
+  lose(0, kIntoBd);
+  EXPECT_EQ(violations(), 0);
+  lose(1, kIntoBd);
+  EXPECT_THAT(check()[Promise::kRecovery].offences, ElementsAre(HasSubstr("with repairs, may lose 0.1%")));
+}
+
+// Its round trip leaves it one try.
+TEST_F(OnlyImpairedLinks, ThatAreTooLongToRepairMustDeliverWhatTheLeastLossyPathDoesButForChance) {
+  for (Event& event : scenario.events) event.extra_delay = 300ms;
   lose(11, kIntoBd);
   EXPECT_EQ(violations(), 0);
   lose(12, kIntoBd);
-  EXPECT_THAT(check()[Promise::kRecovery].offences, ElementsAre(HasSubstr("its least lossy path loses 10%")));
+  EXPECT_EQ(violations(), 1);
 }
 
 TEST_F(OnlyImpairedLinks, GetNoAllowanceForChanceWhereARouterDroppedThePackets) {
+  for (Event& event : scenario.events) event.extra_delay = 300ms;
   const Script dropped{.route = "a", .drop = PacketDrop::kNoRoute};
   lose(10, dropped);
   EXPECT_EQ(violations(), 0);
   lose(11, dropped);
   EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(OnlyImpairedLinks, GetNoAllowanceForAnotherLinksBursts) {
+  scenario.events[1].impairment.burst = 1000;
+  lose(1, kIntoBd);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(OnlyImpairedLinks, ThatLimitTheSizeMustDeliverEverythingOrAreNotJudged) {
+  for (Event& event : scenario.events) event.impairment = {.max_datagram = 512};
+  lose(1, kIntoBd);
+  EXPECT_EQ(violations(), 1);
+  for (Event& event : scenario.events) event.impairment = {.max_datagram = 400};
+  EXPECT_THAT(check().problems, testing::Contains(HasSubstr("no datagram of 512 bytes")));
 }
 
 TEST_F(OnlyImpairedLinks, ThatLoseNothingExcuseNothing) {

@@ -73,6 +73,18 @@ TEST_F(Spreading, JudgesOnlyUpgradedPairsWithEnoughFlows) {
   EXPECT_EQ(result().checked, 0);
 }
 
+TEST_F(Spreading, APairThatIsShortOfFlowsAndStaysOnOnePathIsNotJudged) {
+  for (const std::uint32_t flows : {20, 63}) {
+    scenario.traffic.probe_flows = flows;
+    take("acd", "acd");
+    EXPECT_EQ(check().verdict(), Verdict::kNotJudged);
+    take("abd", "acd");
+    const Report report = check();
+    EXPECT_EQ(report.verdict(), Verdict::kHeld);
+    EXPECT_EQ(report.thin_pairs.all, 1);
+  }
+}
+
 TEST_F(Spreading, CountsOnlyCleanUndrainedLinksAsASecondPath) {
   take("acd", "acd");
   for (const auto& [kind, subject] :

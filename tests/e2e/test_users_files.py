@@ -81,3 +81,13 @@ def test_a_lab_whose_socket_was_deleted_can_be_taken_down(run, tmp_path):
         os.kill(keeper, signal.SIGTERM)
         raise
     assert len(routers) == 3 and not any(Path(f"/proc/{router}").exists() for router in routers)
+
+
+def test_an_event_takes_effect_whatever_an_operator_did_before(run):
+    assert run("lab up map.json --dir mine").returncode == 0
+    for command, drained in [("drain -s mine/a.sock", True), ("lab event undrain a --dir mine", False)]:
+        assert run(command).returncode == 0
+        assert json.loads(run("show status --json -s mine/a.sock").stdout)["drained"] == drained
+    assert run("cost --port 1 7 -s mine/a.sock").returncode == 0
+    assert run("lab event cost a b --set cost=1 --dir mine").returncode == 0
+    assert json.loads(run("show neighbors --json -s mine/a.sock").stdout)[0]["cost"] == 1

@@ -25,6 +25,11 @@ TEST(Placement, SaysWhichStatedCapacityIsTooSmall) {
   EXPECT_THAT(excesses("192.0.2.1\n192.0.2.2"), testing::IsEmpty());
   EXPECT_THAT(excesses("192.0.2.1 mbit=1000 cores=2\n192.0.2.2 cores=2 mbit=1"),
               testing::ElementsAre(testing::MatchesRegex("host 1 is expected to need .* Mbit/s, and has 1")));
+  EXPECT_THAT(excesses("192.0.2.1:65530"), testing::ElementsAre(testing::HasSubstr("too few ports")));
+  EXPECT_THAT(excesses("192.0.2.1\n192.0.2.1:7002"), testing::ElementsAre(testing::HasSubstr("run into")));
+  scenario.events = {{.kind = EventKind::kOverload, .factor = 2e6 / scenario.traffic.pps}};
+  EXPECT_THAT(excesses("192.0.2.1 cores=1"), testing::ElementsAre(testing::HasSubstr("cores, and has 1")));
+  scenario.events.clear();
   scenario.traffic.pps = 2e6;
   EXPECT_THAT(excesses("192.0.2.1 cores=1"), testing::ElementsAre(testing::HasSubstr("cores, and has 1")));
 }

@@ -86,6 +86,17 @@ TEST(NetworkState, AStallMeetsWhatIsSentToItAndChangesNothing) {
   EXPECT_EQ(state.router(2).run, RunState::kRunning);
 }
 
+TEST(Churn, LeavesALastingChangeAloneThoughAnotherKindIsRepaired) {
+  const Scenario scenario = load_on_square(R"(
+      events = [{ at = 0, do = "cost", link = ["b", "c"], cost = 200 }, { at = 0, do = "drain", router = "c" },
+                { at = 1, do = "link_down", link = ["b", "c"] }, { at = 2, do = "link_up", link = ["b", "c"] },
+                { at = 2, do = "restart", router = "c" }]
+      churn = [{ from = 3, per_second = 5, kinds = ["cost", "crash"] }])");
+  ASSERT_GT(scenario.events.size(), 100);
+  for (const Event& event : scenario.events)
+    EXPECT_TRUE(event.at < 3s || (event.link != LinkEnd{1} && event.router != RouterIndex{2}));
+}
+
 TEST(Churn, IsolatedChangesOnProbedLinksNeverOverlap) {
   const Scenario scenario = load_on_square(R"(
       traffic = { probes = { pairs = [["a", "c"]] } }

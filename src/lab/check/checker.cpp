@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/input/input_error.hpp"
 #include "lab/check/false_alarms.hpp"
 #include "lab/check/packet_pass.hpp"
 #include "lab/check/restart_judge.hpp"
@@ -12,6 +13,9 @@
 
 namespace plantain {
 namespace {
+
+// How far a declared crash may be from the death that it caused.
+constexpr Duration kTimeToDie = 1s;
 
 void refuse_foreign_routers(const Run& run) {
   const auto require_known = [&](RouterIndex router) {
@@ -53,8 +57,19 @@ bool was_crashed_from_outside(const Run& run, RouterIndex router) {
   });
 }
 
-void add_host_figures(const Run& run, Report& report) {
-  for (const HostRun& host : run.hosts) {
+bool is_declared(const Evidence& evidence, std::size_t host, const Death& death) {
+  const Duration error = evidence.clocks.errors[host];
+  return std::ranges::any_of(evidence.run.outside_events, [&](const Event& event) {
+    return event.kind == EventKind::kCrash && event.router == death.router &&
+           event.at + error - kTimeToDie <= death.latest &&
+           death.earliest <= event.latest() + error + kTimeToDie;
+  });
+}
+
+void add_host_figures(const Evidence& evidence, Report& report) {
+  const Run& run = evidence.run;
+  for (std::size_t index = 0; index < run.hosts.size(); ++index) {
+    const HostRun& host = run.hosts[index];
     report.hosts = std::max(report.hosts, host.host + 1);
     if (!host.figures) continue;
     const HostFigures& figures = *host.figures;
@@ -65,7 +80,7 @@ void add_host_figures(const Run& run, Report& report) {
       total = key.ends_with("_max") ? std::max(total, value) : total + value;
     }
     for (const Death& death : figures.deaths) {
-      if (!was_crashed_from_outside(run, death.router)) report.deaths.push_back(death.how);
+      if (!is_declared(evidence, index, death)) report.deaths.push_back(death.how);
     }
     report.doubts.losses |= !figures.problems.empty();
     report.doubts.records |= figures.started_unconverged;
@@ -107,6 +122,13 @@ void look_for_missing_records(const Evidence& evidence, Report& report) {
     for (const LogView& log : host.logs) complete &= log.complete;
   }
   if (!complete) report.problems.emplace_back("a trace is damaged or incomplete; was the disk full?");
+  for (const HostRun& host : run.hosts) {
+    if (host.missing_logs.empty()) continue;
+    complete = false;
+    report.problems.push_back(fmt::format("{} of host {}'s traces are gone, such as {}",
+                                          host.missing_logs.size(), host.host,
+                                          printable(host.missing_logs.front())));
+  }
 
   std::vector<RouterIndex> unexplained;
   std::size_t lost = 0;
@@ -127,9 +149,13 @@ void look_for_missing_records(const Evidence& evidence, Report& report) {
 }
 
 void note_clock_errors(const Evidence& evidence, Report& report) {
-  if (evidence.clock_errors.size() < 2) return;
-  const auto [least, most] = std::minmax_element(evidence.clock_errors.begin(), evidence.clock_errors.end());
+  if (evidence.clocks.errors.size() < 2) return;
+  const auto [least, most] =
+      std::minmax_element(evidence.clocks.errors.begin(), evidence.clocks.errors.end());
   report.more["clock_skew_ms"] = (*most - *least) / 1.0ms;
+  if (evidence.clocks.groups == 1) return;
+  report.notes.emplace_back(
+      "no traced packets went both ways between some hosts, so their clocks were taken to agree");
 }
 
 void note_doubtful_times(const Run& run, Report& report) {
@@ -147,7 +173,7 @@ Report check(const Run& run, const CheckOptions& options) {
   refuse_foreign_routers(run);
   const Evidence evidence(run, options);
   Report report = outline(evidence);
-  add_host_figures(run, report);
+  add_host_figures(evidence, report);
   report.control_cpu = cpu_per_change(run, report.changes);
   look_for_missing_records(evidence, report);
   note_clock_errors(evidence, report);

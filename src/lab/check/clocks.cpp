@@ -53,10 +53,10 @@ void spread_from(std::size_t root, const Crossings& fastest, std::vector<std::op
 
 }  // namespace
 
-std::vector<Duration> estimate_clock_errors(const Run& run, const TrafficModel& model,
-                                            const PacketIndex& index, const JourneyStore& journeys) {
+Clocks compare_clocks(const Run& run, const TrafficModel& model, const PacketIndex& index,
+                      const JourneyStore& journeys) {
   std::vector<Duration> errors(run.hosts.size());
-  if (run.hosts.size() < 2) return errors;
+  if (run.hosts.size() < 2) return {errors};
 
   Crossings fastest(run.hosts.size());
   Journey journey;
@@ -74,11 +74,14 @@ std::vector<Duration> estimate_clock_errors(const Run& run, const TrafficModel& 
   }
 
   std::vector<std::optional<Duration>> found(errors.size());
+  std::size_t groups = 0;
   for (std::size_t host = 0; host < found.size(); ++host) {
-    if (!found[host]) spread_from(host, fastest, found);
+    if (found[host]) continue;
+    spread_from(host, fastest, found);
+    ++groups;
   }
   std::transform(found.begin(), found.end(), errors.begin(), [](auto error) { return error.value_or(0s); });
-  return errors;
+  return {errors, groups};
 }
 
 }  // namespace plantain

@@ -5,8 +5,13 @@
 
 namespace plantain {
 
-// By position in Run::hosts: how much that host's times read too high, against the median host.
-std::vector<Duration> estimate_clock_errors(const Run& run, const TrafficModel& model,
-                                            const PacketIndex& index, const JourneyStore& journeys);
+struct Clocks {
+  // By position in Run::hosts: how much that host's times read too high, against the median host.
+  std::vector<Duration> errors;
+  std::size_t groups = 1;  // Of hosts whose clocks could be compared.
+};
+
+Clocks compare_clocks(const Run& run, const TrafficModel& model, const PacketIndex& index,
+                      const JourneyStore& journeys);
 
 }  // namespace plantain

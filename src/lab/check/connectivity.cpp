@@ -126,18 +126,33 @@ bool share_no_link(const LinkPath& a, const LinkPath& b) {
   return std::find_first_of(a.begin(), a.end(), b.begin(), b.end()) == a.end();
 }
 
-std::vector<double> best_delivery_from(const Snapshot& network, RouterIndex source) {
-  std::vector<double> best(network.routers.size());
+std::vector<bool> reached_without(const Snapshot& network, RouterIndex start, RouterIndex avoided) {
+  const Groups groups = flood_groups(network, [&](LinkIndex link) {
+    const TopologyLink& ends = network.topology.links()[link];
+    return !network.links[link].failed && ends.a != avoided && ends.b != avoided;
+  });
+  std::vector<bool> reached(network.routers.size());
+  for (RouterIndex router = 0; router < reached.size(); ++router)
+    reached[router] = groups.joins({start, router});
+  return reached;
+}
+
+std::vector<PathDelivery> best_delivery_from(const Snapshot& network, RouterIndex source) {
+  std::vector<PathDelivery> best(network.routers.size());
   std::priority_queue<std::pair<double, RouterIndex>> pending;
-  pending.emplace(best[source] = 1, source);
+  pending.emplace(best[source].share = 1, source);
   while (!pending.empty()) {
     const auto [so_far, router] = pending.top();
     pending.pop();
-    if (so_far < best[router]) continue;
+    if (so_far < best[router].share) continue;
     for (const LinkIndex link : network.topology.links_of(router)) {
       const RouterIndex next = network.topology.links()[link].other(router);
-      const double share = so_far * network.links[link].delivery;
-      if (!network.links[link].failed && share > best[next]) pending.emplace(best[next] = share, next);
+      const LinkTruth& truth = network.links[link];
+      const double share = so_far * truth.delivery;
+      if (truth.failed || share <= best[next].share) continue;
+      best[next] = {share, best[router].unrepaired * truth.unrepaired,
+                    std::max(best[router].burst, truth.lossy ? truth.burst : 1)};
+      pending.emplace(share, next);
     }
   }
   return best;

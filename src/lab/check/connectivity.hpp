@@ -21,8 +21,17 @@ Groups twice_connected_groups(const Snapshot& network);
 
 bool share_no_link(const LinkPath& a, const LinkPath& b);
 
-// By destination: the share of datagrams that the least lossy path from `source` delivers.
-std::vector<double> best_delivery_from(const Snapshot& network, RouterIndex source);
+// By router: whether links that have not failed lead there from `start` without passing `avoided`.
+std::vector<bool> reached_without(const Snapshot& network, RouterIndex start, RouterIndex avoided);
+
+struct PathDelivery {
+  double share = 0;
+  double unrepaired = 1;
+  std::uint32_t burst = 1;  // The longest of its lossy links.
+};
+
+// By destination: what the least lossy path from `source` must deliver.
+std::vector<PathDelivery> best_delivery_from(const Snapshot& network, RouterIndex source);
 
 // Where routers that all know `network` send packets that start at one of them.
 class DefaultRoutes {

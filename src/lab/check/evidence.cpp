@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "common/base/parallel.hpp"
-#include "lab/check/clocks.hpp"
 
 namespace plantain {
 namespace {
@@ -35,9 +34,9 @@ Evidence::Evidence(const Run& checked_run, const CheckOptions& given_options)
       model(run.scenario),
       index(model, run.scenario.duration),
       journeys(run, index, options.threads),
-      clock_errors(estimate_clock_errors(run, model, index, journeys)),
+      clocks(compare_clocks(run, model, index, journeys)),
       timeline(run.scenario, events_as_played()),
-      link_loads(run, clock_errors),
+      link_loads(run, clocks.errors),
       watches_(topology.routers().size()),
       facts_(index.size()) {
   find_watches();
@@ -51,7 +50,7 @@ std::vector<Event> Evidence::events_as_played() const {
   for_each_log(LogKind::kPlayed, [&](std::size_t host, const LogView& log) {
     log.for_each<PlayedEvent>([&](const PlayedEvent& played) {
       if (played.index >= events.size()) throw std::runtime_error("the traces are of another scenario");
-      const Duration at = played.time - clock_errors[host];
+      const Duration at = played.time - clocks.errors[host];
       if (!noted[played.index] || at < events[played.index].at) events[played.index].at = at;
       noted[played.index] = true;
     });
@@ -96,7 +95,7 @@ void Evidence::note_arrival(std::size_t host, const Arrival& arrival) {
   if (!packet) return;
   const PacketPlan plan = model.describe(arrival.packet);
   const Watch* sender = run.hosts.size() > 1 ? watch_of(plan.source, model.due(plan.id)) : nullptr;
-  const Duration skew = sender ? clock_errors[host] - clock_errors[sender->host] : 0s;
+  const Duration skew = sender ? clocks.errors[host] - clocks.errors[sender->host] : 0s;
   const Fact fact = arrival.router != router_id(plan.destination)       ? kArrivedElsewhere
                     : arrival.transit_us * 1us - skew > kLongestTransit ? kArrivedLate
                                                                         : kArrived;
@@ -154,11 +153,11 @@ void Evidence::read(std::uint64_t id, Packet& packet) const {
   const std::uint8_t facts = facts_[index[id]];
   packet.plan = model.describe(id);
   packet.sent = model.due(id);
-  journeys.read(id, packet.sent, clock_errors, packet.journey);
+  journeys.read(id, packet.sent, clocks.errors, packet.journey);
   packet.outcome = outcome_of(packet, facts);
   packet.duplicated = facts & kArrivedTwice;
   if (const Watch* sender = watch_of(packet.plan.source, packet.sent))
-    packet.sent -= clock_errors[sender->host];
+    packet.sent -= clocks.errors[sender->host];
   if (facts & kSentLate) {
     const auto after = std::upper_bound(sent_late_.begin(), sent_late_.end(), SentSpan{id}, by_first_packet);
     packet.sent += after[-1].late_us * 1us;

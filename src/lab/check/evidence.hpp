@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/check/checker.hpp"
+#include "lab/check/clocks.hpp"
 #include "lab/check/journeys.hpp"
 #include "lab/check/link_loads.hpp"
 #include "lab/check/timeline.hpp"
@@ -34,7 +35,7 @@ class Evidence {
   bool observes(RouterIndex router, Duration time) const;
   // A time on a host's monotonic clock, as a time from time 0.
   Duration common_time(std::size_t host, Instant time) const {
-    return time - run.hosts[host].zero - clock_errors[host];
+    return time - run.hosts[host].zero - clocks.errors[host];
   }
 
   // Calls action(host, log) for each log of one kind.
@@ -53,7 +54,7 @@ class Evidence {
   const TrafficModel model;
   const PacketIndex index;
   const JourneyStore journeys;
-  const std::vector<Duration> clock_errors;
+  const Clocks clocks;
   const Timeline timeline;
   const LinkLoads link_loads;
 

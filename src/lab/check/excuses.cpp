@@ -7,28 +7,63 @@ namespace {
 
 constexpr std::size_t kMostRoutesKept = 1000;
 
-// The routers on the packet's stamped path, and its destination.
-std::vector<RouterIndex> waypoints(const Topology& topology, const Packet& packet) {
-  std::vector<RouterIndex> routers{packet.plan.destination};
+struct StampedPath {
+  LinkPath links;
+  std::vector<RouterIndex> waypoints;  // Its routers, and the packet's destination.
+};
+
+StampedPath stamped_path(const Topology& topology, const Packet& packet) {
+  StampedPath path{.waypoints = {packet.plan.destination}};
   std::vector<PortNumber> ports;
   read_stamped_ports(packet.journey.path_id, ports);
-  if (ports.empty()) return routers;
+  if (ports.empty()) return path;
   RouterIndex at = packet.journey.hops[packet.journey.stamped_at].router;
   for (const PortNumber port : ports) {
     const std::optional<LinkIndex> link = topology.link_at(at, port);
     if (!link) break;
-    routers.push_back(at = topology.links()[*link].other(at));
+    path.links.push_back(*link);
+    path.waypoints.push_back(at = topology.links()[*link].other(at));
   }
-  return routers;
+  return path;
+}
+
+// Whether a router on the route, other than its last, can send a packet another way.
+bool can_be_left(const Timeline& timeline, const Topology& topology, const Packet& packet,
+                 const LinkPath& route) {
+  RouterIndex at = packet.plan.source;
+  return std::ranges::any_of(route, [&](LinkIndex link) {
+    return timeline.router_at(std::exchange(at, topology.links()[link].other(at)), packet.sent).mode ==
+           Mode::kMultipath;
+  });
 }
 
 }  // namespace
 
-bool Excuses::cannot_be_judged(const Packet& packet, const QuietWindow& window) const {
+bool Excuses::cannot_be_judged(const Packet& packet, const QuietWindow& window) {
   if (packet.plan.traced) return false;
   const Duration landed = packet.sent + kUntracedFlight;
   return (window.ends_with_event && landed >= window.to) ||
-         (evidence_.link_loads.any_was_full(packet.sent, landed) && lacks_room(packet));
+         (lacks_room(packet) && evidence_.link_loads.any_was_full(packet.sent, landed, [&](LinkEnd end) {
+           return may_cross(packet, end);
+         }));
+}
+
+bool Excuses::may_cross(const Packet& packet, LinkEnd end) {
+  const Timeline& timeline = evidence_.timeline;
+  const RouterIndex from = router_at(evidence_.topology, end);
+  const RouterIndex to = router_at(evidence_.topology, end.far());
+  const DefaultRoutes& routes = routes_from(packet.plan.source, packet.sent);
+  const LinkPath route = routes.route_to(packet.plan.destination);
+  if (!can_be_left(timeline, evidence_.topology, packet, route))
+    return routes.last_link(to) == end.link && std::ranges::find(route, end.link) != route.end();
+
+  if (sides_.size() == kMostRoutesKept) sides_.clear();
+  const auto [sides, is_new] = sides_.try_emplace({timeline.epoch_at(packet.sent), end});
+  if (is_new) {
+    const Snapshot network = timeline.snapshot_at(packet.sent);
+    sides->second = {reached_without(network, from, to), reached_without(network, to, from)};
+  }
+  return sides->second[0][packet.plan.source] && sides->second[1][packet.plan.destination];
 }
 
 // The scenario says so, or the pair has no way but over an impaired link, whose rate may be what limits it.
@@ -40,13 +75,38 @@ bool Excuses::lacks_room(const Packet& packet, const Hop* at) const {
          (!at || timeline.link_at(at->link, at->time).impaired);
 }
 
+// A full link that the packet got across can have made it late, but not have lost it on another link.
+bool Excuses::was_lost_to_a_full_link(const Packet& packet, const Loss& loss) const {
+  const auto was_full = [&](const Hop& hop) {
+    return (loss.link == kNoLink || loss.link == hop.link) &&
+           evidence_.link_loads.was_full(hop, hop.time - kClockDoubt, hop.time + kClockDoubt) &&
+           lacks_room(packet, &hop);
+  };
+  return std::ranges::any_of(packet.journey.hops, was_full);
+}
+
+// kUntracedFlight leaves out the fibre's own delay, on the default route or the second path beside it.
+bool Excuses::may_have_been_on_a_long_path(const Packet& packet, const QuietWindow& window) {
+  if (!window.ends_with_event || packet.sent + kLongestTransit < window.to) return false;
+  const Timeline& timeline = evidence_.timeline;
+  const auto is_caught_on = [&](const LinkPath& path) {
+    Duration landed = packet.sent + kUntracedFlight;
+    return std::ranges::any_of(path, [&](LinkIndex link) {
+      landed += evidence_.topology.links()[link].delay + timeline.link_at(link, packet.sent).extra_delay;
+      return timeline.last_change_of(link, landed) != timeline.last_change_of(link, packet.sent);
+    });
+  };
+  const LinkPath route = routes_from(packet.plan.source, packet.sent).route_to(packet.plan.destination);
+  if (is_caught_on(route)) return true;
+  if (!can_be_left(timeline, evidence_.topology, packet, route)) return false;
+  Snapshot rest = timeline.snapshot_at(packet.sent);
+  for (const LinkIndex link : route) rest.links[link].failed = true;
+  return is_caught_on(DefaultRoutes(rest, packet.plan.source).route_to(packet.plan.destination));
+}
+
 bool Excuses::covers(const Packet& packet, const Loss& loss, const QuietWindow& window) {
-  if (!packet.plan.traced) return false;
-  for (const Hop& hop : packet.journey.hops) {
-    if (evidence_.link_loads.was_full(hop, hop.time - kClockDoubt, hop.time + kClockDoubt) &&
-        lacks_room(packet, &hop))
-      return true;
-  }
+  if (!packet.plan.traced) return may_have_been_on_a_long_path(packet, window);
+  if (was_lost_to_a_full_link(packet, loss)) return true;
   const Timeline& timeline = evidence_.timeline;
   const std::size_t end = timeline.epoch_at(loss.at + kClockDoubt);
   for (std::size_t change = timeline.epoch_at(window.from); change < end; ++change) {
@@ -55,7 +115,8 @@ bool Excuses::covers(const Packet& packet, const Loss& loss, const QuietWindow& 
   return false;
 }
 
-// The change touched the links that the packet took, or an old or new route onward from a router that had it.
+// The change touched the links that the packet took or was to take, or an old or new route onward from a
+// router that had it.
 bool Excuses::was_in_the_way(const Change& change, const Packet& packet) {
   if (change.links.empty())
     return change.event.kind == EventKind::kOverload || change.event.router == packet.plan.source;
@@ -65,14 +126,15 @@ bool Excuses::was_in_the_way(const Change& change, const Packet& packet) {
     visited.push_back(hop.router);
     if (hop.forwards()) taken.push_back(hop.link);
   }
-  if (!share_no_link(taken, change.links)) return true;
+  for (const Hop& hop : packet.journey.withdrawn) taken.push_back(hop.link);
+  const StampedPath stamped = stamped_path(evidence_.topology, packet);
+  if (!share_no_link(taken, change.links) || !share_no_link(stamped.links, change.links)) return true;
 
-  const std::vector<RouterIndex> targets = waypoints(evidence_.topology, packet);
   for (const Duration time : {change.event.at - 1ns, change.event.at}) {
     for (const RouterIndex from : visited) {
       const DefaultRoutes& routes = routes_from(from, time);
       const auto crosses = [&](RouterIndex to) { return !share_no_link(routes.route_to(to), change.links); };
-      if (std::any_of(targets.begin(), targets.end(), crosses)) return true;
+      if (std::ranges::any_of(stamped.waypoints, crosses)) return true;
     }
   }
   return false;

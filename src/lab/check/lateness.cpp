@@ -79,18 +79,16 @@ std::unordered_map<std::uint64_t, std::vector<Stay>> find_stays(const WatchedPai
 
 }  // namespace
 
-Duration start_of_longest_wait(const Topology& topology, const Packet& packet) {
+Wait longest_wait_of(const Evidence& evidence, const Packet& packet) {
   Duration due = packet.sent;
-  Duration start = due;
-  Duration longest{};
+  Wait longest{due};
   for (const Hop& hop : packet.journey.hops) {
-    if (hop.time - due > longest) {
-      longest = hop.time - due;
-      start = due;
-    }
-    if (hop.forwards()) due = hop.time + topology.links()[hop.link].delay;
+    if (hop.time - due > longest.length) longest = {due, hop.time - due};
+    if (!hop.forwards()) continue;
+    due = hop.time + evidence.topology.links()[hop.link].delay +
+          evidence.timeline.link_at(hop.link, hop.time).extra_delay;
   }
-  return start;
+  return longest;
 }
 
 std::vector<bool> find_late_packets(const Evidence& evidence, const WatchedPair& watched) {

@@ -6,8 +6,8 @@
 
 namespace plantain {
 
-// When the packet was due at the router before which it waited longest.
-Duration start_of_longest_wait(const Topology& topology, const Packet& packet);
+// From when the packet was due at the router before which it waited longest.
+Wait longest_wait_of(const Evidence& evidence, const Packet& packet);
 
 // By position in WatchedPair::packets.
 std::vector<bool> find_late_packets(const Evidence& evidence, const WatchedPair& watched);

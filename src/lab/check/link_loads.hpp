@@ -1,6 +1,7 @@
 // How full each direction of each link was, by the lab's own queues.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "lab/check/journeys.hpp"
@@ -19,7 +20,13 @@ class LinkLoads {
 
   // Whether the link by which the packet left `hop` was full at some time from `from` to `to`.
   bool was_full(const Hop& hop, Duration from, Duration to) const;
-  bool any_was_full(Duration from, Duration to) const { return any_full_.overlaps(from, to); }
+  // Whether `test` holds for the sending end of some link that was full then.
+  template <typename Test>
+  bool any_was_full(Duration from, Duration to, Test test) const {
+    return any_full_.overlaps(from, to) && std::ranges::any_of(full_, [&](const auto& end) {
+             return end.second.overlaps(from, to) && test(end.first);
+           });
+  }
   // Of any link's capacity, in its worst second from `from` on. None if no link with a capacity was used.
   std::optional<double> fullest_share(Duration from) const;
   LinkFullness fullness() const;

@@ -9,6 +9,7 @@ namespace plantain {
 namespace {
 
 constexpr Duration kGapBetweenRuns = 100ms;
+constexpr Duration kLongWait = 250ms;  // Longer than any stall.
 // A repair draws traffic within this time, or not at all.
 constexpr Duration kTimeToAttract = 1s;
 // The paths that a pair took this close to an untraced packet are taken as the packet's own.
@@ -25,6 +26,12 @@ std::vector<std::optional<PathNumber>> neighbouring_paths(Iterator first, Iterat
     if (first->shows_whole_path()) seen = first->path;
   }
   return found;
+}
+
+// A packet that was held for long, and then dropped, was lost to what held it and not to what came meanwhile.
+Duration time_of_harm(const WatchedPacket& packet) {
+  if (!packet.loss) return packet.wait.from;
+  return packet.wait.length > kLongWait ? std::min(packet.loss->at, packet.wait.from) : packet.loss->at;
 }
 
 // When each path was taken, in order.
@@ -119,7 +126,7 @@ void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
   for (std::size_t i = 0; i < packets.size(); ++i) {
     const WatchedPacket& packet = packets[i];
     if (!packet.loss && !late[i]) continue;
-    const Duration harmed = packet.loss ? packet.loss->at : packet.held_from;
+    const Duration harmed = time_of_harm(packet);
     if (!timeline.reach_at(packet.sent).any->joins(watched.pair) ||
         !timeline.reach_at(harmed).any->joins(watched.pair))
       continue;

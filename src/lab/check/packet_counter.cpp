@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/forward/counters.hpp"
 #include "lab/check/loss.hpp"
 #include "lab/check/wording.hpp"
 
@@ -10,6 +11,22 @@ namespace {
 
 // At most 2,000 bins cover a run.
 Duration delivery_bin_width(Duration duration) { return (duration / 100s + 1) * 50ms; }
+
+// A stalled or impaired link is costed out and in without any change. After a stall it returns at once, and
+// after an impairment once its loss is forgotten and any hold-down is over (L4, L5).
+constexpr Duration kReturnAfterStall = 1s;
+constexpr Duration kReturnAfterImpairment = 5s;
+
+bool links_are_steady(const Evidence& evidence, Duration from, Duration to) {
+  const Timeline& timeline = evidence.timeline;
+  return std::ranges::none_of(timeline.events().all(), [&](const Change& change) {
+    const Event& event = change.event;
+    if (event.at > to + kClockDoubt) return false;
+    if (event.kind == EventKind::kStall) return from < event.at + event.stall + kReturnAfterStall;
+    return event.kind == EventKind::kImpair && event.link &&
+           timeline.link_at(event.link->link, std::max(event.at, from - kReturnAfterImpairment)).impaired;
+  });
+}
 
 void add_reasons(ReasonCounts& total, const std::map<std::string_view, ReasonCount>& part) {
   for (const auto& [reason, count] : part) {
@@ -55,7 +72,9 @@ void PacketCounter::count_journey(const Packet& packet) {
   for (const Hop& hop : packet.journey.hops) {
     if (!hop.visit.marked_out || hop.visit.marked_in) continue;
     ++counts_.downgraded;
-    return count_reason(downgrades_, downgrade_text(hop.visit.downgrade), packet, hop.time);
+    const bool is_stable = count_reason(downgrades_, downgrade_text(hop.visit.downgrade), packet, hop.time);
+    detours_at_rest_ += is_stable && links_are_steady(evidence_, packet.sent, hop.time);
+    return;
   }
 }
 
@@ -66,20 +85,25 @@ void PacketCounter::count_loss(const Packet& packet, DeliveryBin& bin) {
   const Timeline& timeline = evidence_.timeline;
   if (timeline.reach_at(packet.sent).any->joins(packet.pair()) &&
       timeline.reach_at(loss.at).any->joins(packet.pair())) {
-    return count_reason(drops_, loss.cause, packet, loss.at);
+    const bool is_stable = count_reason(drops_, loss.cause, packet, loss.at);
+    detours_at_rest_ += is_stable && loss.cause == to_string(PacketDrop::kTrail) &&
+                        links_are_steady(evidence_, packet.sent, loss.at);
+    return;
   }
   ++counts_.unreachable;
   ++bin.unreachable;
 }
 
-void PacketCounter::count_reason(std::map<std::string_view, ReasonCount>& counts, std::string_view reason,
+bool PacketCounter::count_reason(std::map<std::string_view, ReasonCount>& counts, std::string_view reason,
                                  const Packet& packet, Duration at) const {
   ReasonCount& count = counts[reason];
   ++count.total;
   const Timeline& timeline = evidence_.timeline;
   const std::optional<std::size_t> window = timeline.window_at(packet.sent);
-  if (!window || timeline.epoch_at(at + kClockDoubt) != timeline.epoch_at(packet.sent)) return;
-  count.stable += packet.sent >= timeline.windows()[*window].from + kRecoveryTime;
+  if (!window || timeline.epoch_at(at + kClockDoubt) != timeline.epoch_at(packet.sent)) return false;
+  const bool is_stable = packet.sent >= timeline.windows()[*window].from + kRecoveryTime;
+  count.stable += is_stable;
+  return is_stable;
 }
 
 void PacketCounter::add_to(Report& report) const {
@@ -90,6 +114,7 @@ void PacketCounter::add_to(Report& report) const {
         &PacketCounts::misdelivered, &PacketCounts::unobserved}) {
     report.packets.*field += counts_.*field;
   }
+  report.detours_at_rest += detours_at_rest_;
   report.capacity.sent += capacity_.sent;
   report.capacity.delivered += capacity_.delivered;
   report.bin_width = bin_width_;

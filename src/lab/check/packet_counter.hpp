@@ -17,7 +17,8 @@ class PacketCounter {
  private:
   void count_journey(const Packet& packet);
   void count_loss(const Packet& packet, DeliveryBin& bin);
-  void count_reason(std::map<std::string_view, ReasonCount>& counts, std::string_view reason,
+  // Returns whether the network was stable.
+  bool count_reason(std::map<std::string_view, ReasonCount>& counts, std::string_view reason,
                     const Packet& packet, Duration at) const;
 
   const Evidence& evidence_;
@@ -25,6 +26,7 @@ class PacketCounter {
   PacketCounts counts_;
   CapacityUse capacity_;
   std::uint64_t path_id_bytes_ = 0;
+  std::uint64_t detours_at_rest_ = 0;
   std::vector<DeliveryBin> bins_;
   std::map<std::string_view, ReasonCount> drops_;
   std::map<std::string_view, ReasonCount> downgrades_;

@@ -53,7 +53,7 @@ WatchedPacket watched_packet(const Evidence& evidence, const Packet& packet, Pat
   if (packet.is_lost() ? journey.joined > 0 : journey.ends_in_delivery())
     watched.path = paths.number_of(journey);
   if (!journey.hops.empty()) watched.delivered = journey.hops.back().time;
-  watched.held_from = start_of_longest_wait(evidence.topology, packet);
+  watched.wait = longest_wait_of(evidence, packet);
   if (!packet.is_lost()) return watched;
   watched.loss = explain_loss(evidence, packet);
   if (!journey.hops.empty() && journey.hops.back().visit.drop != 0)
@@ -152,6 +152,7 @@ void gather(std::deque<Panel>& panels, Report& report) {
     if (&panel != &panels.front()) panels.front().recovery.absorb(panel.recovery);
   }
   panels.front().recovery.add_to(report);
+  conclude_spreading(report);
   report.path_id_bytes_mean = ratio(path_id_bytes, report.packets.stamped);
   report.reordered_share = ratio(reordered, of_known_order);
   report.flows_moved_per_change = ratio(moves.moves, moves.flows * report.changes);

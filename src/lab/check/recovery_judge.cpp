@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/link/bundler.hpp"
 #include "lab/check/wording.hpp"
 
 namespace plantain {
@@ -66,7 +67,8 @@ void RecoveryJudge::Tallies::add(const Tallies& other) {
   early.add(other.early);
 }
 
-RecoveryJudge::RecoveryJudge(const Evidence& evidence) : evidence_(evidence), excuses_(evidence) {
+RecoveryJudge::RecoveryJudge(const Evidence& evidence)
+    : evidence_(evidence), excuses_(evidence), overloads_(evidence.timeline.overloads().size()) {
   for (const QuietWindow& window : evidence.timeline.windows()) {
     windows_.push_back({std::vector<Tallies>(evidence.topology.routers().size()),
                         std::vector<Tally>((window.to - window.from) / kTimeStep + 1)});
@@ -77,47 +79,65 @@ void RecoveryJudge::see(const Packet& packet) {
   look_for_failed_links(packet);
   const Timeline& timeline = evidence_.timeline;
   const std::optional<std::size_t> window = timeline.window_at(packet.sent);
-  if (!window || !packet.counts()) return;
-  const QuietWindow& quiet = timeline.windows()[*window];
-  const Reach& reach = timeline.reach_at(packet.sent);
-  if (!reach.any->joins(packet.pair()) || excuses_.cannot_be_judged(packet, quiet)) return;
+  const std::optional<std::size_t> overload = timeline.overload_at(packet.sent);
+  if ((!window && !overload) || !packet.counts()) return;
+  const QuietWindow& quiet = window ? timeline.windows()[*window] : timeline.overloads()[overload.value()];
   const auto loss = packet.is_lost() ? std::optional(explain_loss(evidence_, packet)) : std::nullopt;
-  if (loss && excuses_.covers(packet, *loss, quiet)) return;
+  if (!is_due(packet, loss, quiet)) return;
+  if (window) return count(packet, loss, *window);
+  if (packet.sent >= quiet.from + kRecoveryTime &&
+      timeline.reach_at(packet.sent).healthy->joins(packet.pair()))
+    overloads_[overload.value()].packets.count(packet, packet.is_lost());
+}
 
-  const Duration into_window = packet.sent - quiet.from;
-  WindowTallies& tallies = windows_[*window];
-  const double expected = reach.healthy->joins(packet.pair()) ? 0 : expected_loss(packet.pair(), *window);
-  if (expected == 0) {
+bool RecoveryJudge::is_due(const Packet& packet, const std::optional<Loss>& loss, const QuietWindow& window) {
+  return evidence_.timeline.reach_at(packet.sent).any->joins(packet.pair()) &&
+         !excuses_.cannot_be_judged(packet, window) && !(loss && excuses_.covers(packet, *loss, window));
+}
+
+void RecoveryJudge::count(const Packet& packet, const std::optional<Loss>& loss, std::size_t window) {
+  const Timeline& timeline = evidence_.timeline;
+  const Duration into_window = packet.sent - timeline.windows()[window].from;
+  WindowTallies& tallies = windows_[window];
+  const PathDelivery owed = timeline.reach_at(packet.sent).healthy->joins(packet.pair())
+                                ? PathDelivery{1}
+                                : owed_to(packet.pair(), window);
+  if (owed.share == 1) {
     tallies.by_time[into_window / kTimeStep].count(packet, packet.is_lost());
     tallies.by_destination[packet.plan.destination].count(packet, packet.is_lost(), into_window);
-  } else if (expected + kAllowedLoss < 1) {
+  } else if (owed.share > kAllowedLoss) {
     LossyPair& pair = tallies.lossy_pairs[packet.pair()];
-    pair.expected_loss = expected;
+    pair.owed = owed;
     pair.all.count(packet, packet.is_lost(), into_window);
     const bool elsewhere = loss && packet.plan.traced &&
                            (loss->link == kNoLink || !timeline.link_at(loss->link, packet.sent).lossy);
     pair.elsewhere.count(packet, elsewhere, into_window);
+  } else {
+    tallies.owed_nothing += into_window >= kRecoveryTime;
   }
 }
 
-double RecoveryJudge::expected_loss(RouterPair pair, std::size_t window) {
+PathDelivery RecoveryJudge::owed_to(RouterPair pair, std::size_t window) {
   const std::pair wanted(window, pair.source);
   if (std::exchange(best_delivery_of_, wanted) != wanted) {
     const Timeline& timeline = evidence_.timeline;
     best_delivery_ = best_delivery_from(timeline.snapshot_at(timeline.windows()[window].from), pair.source);
   }
-  return 1 - best_delivery_[pair.destination];
+  return best_delivery_[pair.destination];
 }
 
 void RecoveryJudge::look_for_failed_links(const Packet& packet) {
   const Timeline& timeline = evidence_.timeline;
   const auto judge = [&](const Hop& hop) {
     if (!hop.forwards() || !timeline.link_at(hop.link, hop.time).failed) return;
-    const std::optional<std::size_t> window = timeline.window_at(hop.time);
-    if (!window) return;
-    const QuietWindow& quiet = timeline.windows()[*window];
-    if (hop.time < quiet.from + kRecoveryTime || hop.time + kClockDoubt >= quiet.to) return;
-    windows_[*window].on_failed_links[hop.link].count(packet, true);
+    const auto count_in = [&](const QuietWindow& quiet, FailedLinkUses& uses) {
+      if (hop.time >= quiet.from + kRecoveryTime && hop.time + kClockDoubt < quiet.to)
+        uses[hop.link].count(packet, true);
+    };
+    if (const auto window = timeline.window_at(hop.time))
+      count_in(timeline.windows()[*window], windows_[*window].on_failed_links);
+    if (const auto overload = timeline.overload_at(hop.time))
+      count_in(timeline.overloads()[*overload], overloads_[*overload].on_failed_links);
   };
   std::ranges::for_each(packet.journey.hops, judge);
   std::ranges::for_each(packet.journey.withdrawn, judge);
@@ -133,6 +153,12 @@ void RecoveryJudge::absorb(const RecoveryJudge& other) {
     // One judge sees all of a source's packets.
     ours.lossy_pairs.insert(theirs.lossy_pairs.begin(), theirs.lossy_pairs.end());
     for (const auto& [link, tally] : theirs.on_failed_links) ours.on_failed_links[link].add(tally);
+    ours.owed_nothing += theirs.owed_nothing;
+  }
+  for (std::size_t i = 0; i < overloads_.size(); ++i) {
+    overloads_[i].packets.add(other.overloads_[i].packets);
+    for (const auto& [link, tally] : other.overloads_[i].on_failed_links)
+      overloads_[i].on_failed_links[link].add(tally);
   }
 }
 
@@ -154,20 +180,22 @@ void RecoveryJudge::judge_destinations(std::size_t window, Report& report) const
 }
 
 void RecoveryJudge::judge_lossy_pairs(std::size_t window, Report& report) const {
-  if (windows_[window].lossy_pairs.empty()) return;
   const QuietWindow& quiet = evidence_.timeline.windows()[window];
-  double burst = 1;
-  for (const LinkTruth& link : evidence_.timeline.snapshot_at(quiet.from).links)
-    burst = std::max<double>(burst, link.burst);
-
+  if (windows_[window].owed_nothing > 0) {
+    report.problems.push_back(fmt::format(
+        "{} packets {} could not be judged: their only ways pass next to nothing, or no datagram of {} bytes",
+        windows_[window].owed_nothing, window_text(quiet), kSmallestDatagram));
+  }
   for (const auto& entry : windows_[window].lossy_pairs) {
     const LossyPair& pair = entry.second;
     const auto falls_short = [&](const Tally& all, const Tally& elsewhere) {
       const auto packets = static_cast<double>(all.packets);
       const auto lost = static_cast<double>(all.bad);
-      const double allowed = pair.expected_loss + kAllowedLoss;
-      return lost > allowed * packets &&
-             (elsewhere.falls_short() || is_beyond_chance(lost / packets, allowed, packets / burst));
+      const double allowed = 1 - pair.owed.share + kAllowedLoss;
+      // Advertisements cross those links too, so a router can lack a route by chance, but only for so long.
+      return (lost > allowed * packets &&
+              is_beyond_chance(lost / packets, allowed, packets / pair.owed.burst)) ||
+             (lost > (1 - pair.owed.unrepaired + kAllowedLoss) * packets && elsewhere.falls_short());
     };
     report.windows[window].packets_judged += pair.all.whole.packets;
     report[Promise::kRecovery].checked += pair.all.whole.packets > 0;
@@ -176,9 +204,10 @@ void RecoveryJudge::judge_lossy_pairs(std::size_t window, Report& report) const 
     const Tally& tally = early ? pair.all.early : pair.all.whole;
     add_violation(report[Promise::kRecovery], evidence_.options, [&] {
       return fmt::format(
-          "{} lost {} of {} packets {}, where its least lossy path loses {:.3g}%; the last:\n{}",
+          "{} lost {} of {} packets {}, where its least lossy path, with repairs, may lose {:.3g}%; the "
+          "last:\n{}",
           pair_text(evidence_.topology, entry.first), tally.bad, tally.packets, window_text(quiet, early),
-          pair.expected_loss * 100, journey_text(evidence_, tally.last_bad_packet));
+          (1 - pair.owed.share + kAllowedLoss) * 100, journey_text(evidence_, tally.last_bad_packet));
     });
   }
 }
@@ -192,8 +221,26 @@ void RecoveryJudge::judge_failed_links(std::size_t window, Report& report) const
   } else if (is_long_enough(quiet) && has_a_working_link(network)) {
     report.problems.push_back("no packet could be judged " + window_text(quiet));
   }
-  report.failed_links_used += windows_[window].on_failed_links.size();
-  for (const auto& use : windows_[window].on_failed_links) {
+  blame(windows_[window].on_failed_links, quiet, report);
+}
+
+// Where the surplus is dropped cannot be known, so the whole network is one unit.
+void RecoveryJudge::judge_overload(std::size_t overload, Report& report) const {
+  const QuietWindow& quiet = evidence_.timeline.overloads()[overload];
+  blame(overloads_[overload].on_failed_links, quiet, report);
+  const Tally& tally = overloads_[overload].packets;
+  const double allowed = quiet.load_factor - 1 + kAllowedLoss;
+  if (static_cast<double>(tally.bad) <= allowed * static_cast<double>(tally.packets)) return;
+  add_violation(report[Promise::kRecovery], evidence_.options, [&] {
+    return fmt::format(
+        "{} of {} packets were lost {}, which an overload of {:g} does not explain; the last:\n{}", tally.bad,
+        tally.packets, window_text(quiet), quiet.load_factor, journey_text(evidence_, tally.last_bad_packet));
+  });
+}
+
+void RecoveryJudge::blame(const FailedLinkUses& uses, const QuietWindow& quiet, Report& report) const {
+  report.failed_links_used += uses.size();
+  for (const auto& use : uses) {
     add_violation(report[Promise::kRecovery], evidence_.options, [&] {
       return fmt::format("{} packets were sent on the failed link {} {}; the last:\n{}", use.second.bad,
                          link_text(evidence_.topology, use.first), window_text(quiet),
@@ -212,6 +259,7 @@ void RecoveryJudge::add_to(Report& report) const {
       if (step.falls_short()) outcome.until_delivering = step.last_bad - outcome.from;
     }
   }
+  for (std::size_t overload = 0; overload < overloads_.size(); ++overload) judge_overload(overload, report);
   const std::vector<QuietWindow>& windows = evidence_.timeline.windows();
   if (report[Promise::kRecovery].checked == 0 &&
       std::none_of(windows.begin(), windows.end(), is_long_enough)) {

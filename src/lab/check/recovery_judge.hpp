@@ -41,29 +41,42 @@ class RecoveryJudge {
 
   // A pair that only lossy links join.
   struct LossyPair {
-    double expected_loss = 0;  // On its least lossy path.
+    PathDelivery owed;  // By its least lossy path.
     Tallies all;
     Tallies elsewhere;  // Only packets that are known to be lost other than on a lossy link are bad.
   };
+
+  using FailedLinkUses = std::map<LinkIndex, Tally>;
 
   struct WindowTallies {
     std::vector<Tallies> by_destination;
     std::vector<Tally> by_time;
     std::map<RouterPair, LossyPair> lossy_pairs;
-    std::map<LinkIndex, Tally> on_failed_links;
+    std::uint64_t owed_nothing = 0;  // Packets whose every way is too narrow for a link's smallest datagram.
+    FailedLinkUses on_failed_links;
   };
 
-  double expected_loss(RouterPair pair, std::size_t window);
+  struct OverloadTallies {
+    Tally packets;
+    FailedLinkUses on_failed_links;
+  };
+
+  bool is_due(const Packet& packet, const std::optional<Loss>& loss, const QuietWindow& window);
+  void count(const Packet& packet, const std::optional<Loss>& loss, std::size_t window);
+  PathDelivery owed_to(RouterPair pair, std::size_t window);
   void judge_lossy_pairs(std::size_t window, Report& report) const;
   void look_for_failed_links(const Packet& packet);
   void judge_destinations(std::size_t window, Report& report) const;
   void judge_failed_links(std::size_t window, Report& report) const;
+  void judge_overload(std::size_t overload, Report& report) const;
+  void blame(const FailedLinkUses& uses, const QuietWindow& quiet, Report& report) const;
 
   const Evidence& evidence_;
   Excuses excuses_;
   std::optional<std::pair<std::size_t, RouterIndex>> best_delivery_of_;  // A window and a source.
-  std::vector<double> best_delivery_;
+  std::vector<PathDelivery> best_delivery_;
   std::vector<WindowTallies> windows_;
+  std::vector<OverloadTallies> overloads_;
 };
 
 }  // namespace plantain

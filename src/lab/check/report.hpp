@@ -43,6 +43,14 @@ struct PacketCounts {
   std::uint64_t unobserved = 0;  // Sent towards a host whose records are gone; not part of `sent`.
 };
 
+// Pairs that had to spread in a window, and had too few flows in it to be judged.
+struct ThinPairs {
+  std::uint64_t all = 0;
+  std::uint64_t spread = 0;
+  std::uint64_t doubtful = 0;  // Did not, with a quarter of the flows needed,
+  std::uint64_t suspect = 0;   // or with three quarters.
+};
+
 struct ReasonCount {
   std::uint64_t total = 0;
   std::uint64_t stable = 0;  // From 2 s into a quiet window.
@@ -155,6 +163,7 @@ struct Report {
   std::uint64_t uncarriable = 0;
   std::uint64_t undecided = 0;  // Among the violations of spreading.
   std::vector<RouterPair> uncarriable_pairs;
+  ThinPairs thin_pairs;
   std::vector<std::string> deaths;    // Of routers that nobody had asked to stop.
   std::vector<std::string> problems;  // Why the run cannot be judged.
   Doubts doubts;
@@ -173,6 +182,8 @@ struct Report {
   LinkFullness fullness;
   ReasonCounts drops;
   ReasonCounts downgrades;
+  std::uint64_t detours_at_rest =
+      0;  // Stable downgrades and trail drops that no stall or impairment explains.
   std::uint64_t false_link_downs = 0;
   std::uint64_t false_cost_outs = 0;
   std::vector<std::string> false_alarms;  // Some of both.

@@ -176,6 +176,7 @@ Json report_document(const Report& report, const Topology& topology) {
   json["downgrades"] = reasons_json(report.downgrades);
   json["deaths"] = report.deaths;
   json["problems"] = report.problems;
+  json["pairs_with_too_few_flows"] = report.thin_pairs.all;
   json["notes"] = report.notes;
   json["offences"] = offences_json(report);
   json["false_alarms"] = report.false_alarms;

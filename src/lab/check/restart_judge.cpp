@@ -125,6 +125,16 @@ class RestartJudge {
         position = i;
       }
     }
+    // The two hosts' clocks may not have been compared, but the session is the same at both ends.
+    for (const Life& life : lives_of(neighbor)) {
+      for (std::size_t i = 0; !chosen && session != 0 && i < life.entries.size(); ++i) {
+        if (!life.entries[i].moves(port, LinkStatus::kSyncing) ||
+            life.entries[i].record.content_hash != session)
+          continue;
+        chosen = &life;
+        position = i;
+      }
+    }
     if (!chosen) {
       chosen = life_at(neighbor, to);
       position = chosen ? chosen->entries_until(to) : 0;

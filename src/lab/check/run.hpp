@@ -21,6 +21,9 @@ struct ControlCpu {
 struct Death {
   RouterIndex router = 0;
   std::string how;
+  // It happened between these two, from its host's time 0. Older runs do not say.
+  Duration earliest = Duration::min();
+  Duration latest = Duration::max();
 };
 
 // What one host's lab measured by itself. The report adds these up, or takes the largest of a "max".
@@ -47,6 +50,7 @@ struct HostRun {
   // Of its routers, generators and sinks, and a kPlayed log. An event that no host noted there is taken
   // to have happened on time.
   std::vector<LogView> logs;
+  std::vector<std::string> missing_logs;  // That its lab had written, and its folder no longer holds.
 };
 
 struct Run {

@@ -22,6 +22,7 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr int kFolderVersion = 1;
+constexpr std::size_t kLargestInput = 1024 * kMebibyte;
 
 json parse_file(const fs::path& file) {
   const std::string text = read_text_file(file, 16 * kMebibyte);
@@ -67,9 +68,31 @@ HostRun host_from(const json& saved) {
   host.figures = {control_cpu_from(figures),     figures.at("router_pss_mb_max"),
                   figures.at("damaged_packets"), figures.at("more"),
                   figures.at("problems"),        figures.value("started_unconverged", false)};
-  for (const json& death : figures.value("deaths", json::array()))
-    host.figures->deaths.push_back({death.at("router"), death.at("how")});
+  for (const json& saved_death : figures.value("deaths", json::array())) {
+    Death& death = host.figures->deaths.emplace_back(Death{saved_death.at("router"), saved_death.at("how")});
+    death.earliest = Duration(saved_death.value("earliest_ns", death.earliest / 1ns));
+    death.latest = Duration(saved_death.value("latest_ns", death.latest / 1ns));
+  }
   return host;
+}
+
+std::set<fs::path> logs_in(const fs::path& folder) {
+  std::set<fs::path> logs(fs::directory_iterator(folder), {});
+  std::erase_if(logs, [](const fs::path& file) { return file.extension() != kLogExtension; });
+  return logs;
+}
+
+// Older runs have no list.
+std::vector<std::string> missing_logs_in(const fs::path& folder) {
+  auto names = read_json(folder / kHostFile,
+                         [](const json& saved) { return saved.value("logs", std::vector<std::string>{}); });
+  std::erase_if(names, [&](const std::string& name) { return fs::exists(folder / kLogsFolder / name); });
+  return names;
+}
+
+std::string digest_of(const std::string& topology_text, const std::string& scenario_text) {
+  const std::string both = topology_text + scenario_text;
+  return fmt::format("{:016x}", XXH3_64bits(both.data(), both.size()));
 }
 
 // Owns what a HostRun's views point into.
@@ -77,8 +100,12 @@ class LogStore {
  public:
   HostRun load(const fs::path& folder) {
     HostRun host = read_json(folder / kHostFile, host_from);
-    host.logs =
-        fs::exists(folder / kPackedFile) ? unpack(folder / kPackedFile) : map_all(folder / kLogsFolder);
+    if (fs::exists(folder / kPackedFile)) {
+      host.logs = unpack(folder / kPackedFile);
+    } else {
+      host.logs = map_all(folder / kLogsFolder);
+      host.missing_logs = missing_logs_in(folder);
+    }
     return host;
   }
 
@@ -95,9 +122,7 @@ class LogStore {
 
   std::vector<LogView> map_all(const fs::path& folder) {
     std::vector<LogView> logs;
-    for (const fs::path& file : std::set<fs::path>(fs::directory_iterator(folder), {})) {
-      if (file.extension() == kLogExtension) logs.push_back(files_.emplace_back(file).view());
-    }
+    for (const fs::path& file : logs_in(folder)) logs.push_back(files_.emplace_back(file).view());
     return logs;
   }
 
@@ -129,7 +154,12 @@ Scenario common_scenario(const std::set<fs::path>& folders) {
                      "it is of another scenario or seed than " + printable(folders.begin()->string()));
   }
   for (const fs::path& folder : folders) {
-    if (fs::exists(folder / kScenarioFile)) return load_scenario(folder / kScenarioFile);
+    if (!fs::exists(folder / kScenarioFile)) continue;
+    if (digest_of(read_text_file(folder / kTopologyFile, kLargestInput),
+                  read_text_file(folder / kScenarioFile, kLargestInput)) != digest)
+      throw InputError(folder,
+                       fmt::format("its {} or {} was changed after the run", kScenarioFile, kTopologyFile));
+    return load_scenario(folder / kScenarioFile);
   }
   throw InputError("no folder holds the scenario; hosts 0, 1, 2, 4, 8 and so on keep a copy");
 }
@@ -166,9 +196,7 @@ fs::path create_run_folder(const fs::path& folder, const Scenario& scenario, std
     write_text_file(folder / kTopologyFile, topology_text);
     write_text_file(folder / kScenarioFile, scenario_text);
   }
-  const std::string both = topology_text + scenario_text;
-  const json run = {{"version", kFolderVersion},
-                    {"scenario", fmt::format("{:016x}", XXH3_64bits(both.data(), both.size()))}};
+  const json run = {{"version", kFolderVersion}, {"scenario", digest_of(topology_text, scenario_text)}};
   write_text_file(folder / kRunFile, run.dump() + '\n');
   return folder / kLogsFolder;
 }
@@ -184,8 +212,13 @@ void save_host_run(const fs::path& folder, const HostRun& host) {
                         {"more", figures->more},
                         {"problems", figures->problems},
                         {"started_unconverged", figures->started_unconverged}};
-    for (const Death& death : figures->deaths)
-      saved["figures"]["deaths"].push_back({{"router", death.router}, {"how", death.how}});
+    for (const Death& death : figures->deaths) {
+      saved["figures"]["deaths"].push_back({{"router", death.router},
+                                            {"how", death.how},
+                                            {"earliest_ns", death.earliest / 1ns},
+                                            {"latest_ns", death.latest / 1ns}});
+    }
+    for (const fs::path& log : logs_in(folder / kLogsFolder)) saved["logs"].push_back(log.filename());
     if (const auto& cpu = figures->control_cpu) {
       saved["figures"].update(
           {{"control_cpu_ns", cpu->above_quiet / 1ns}, {"control_cpu_doubt_ns", cpu->doubt / 1ns}});

@@ -63,8 +63,8 @@ void SpreadingJudge::finish_source(RouterIndex source, const PathBook& paths) {
 }
 
 void SpreadingJudge::judge(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths) {
-  const std::size_t count = use.met_full_link ? kFlowsToSpreadPastFullLink : kFlowsToSpread;
-  if (use.flows.size() < count) return;
+  const std::size_t count = use.flows_needed();
+  if (use.flows.size() < count) return note_too_few(window, pair, use, paths);
   ++result_.checked;
   FlowsByPath taken = paths_at_one_end(use, count, false);
   const bool began_well = paths.has_disjoint_pair(taken);
@@ -89,7 +89,33 @@ void SpreadingJudge::judge(std::size_t window, RouterPair pair, const Use& use, 
   });
 }
 
+// Chance keeps a sound pair on one path once in a million times with three quarters of the flows needed, and
+// once in a hundred with a quarter.
+void SpreadingJudge::note_too_few(std::size_t window, RouterPair pair, const Use& use,
+                                  const PathBook& paths) {
+  const std::size_t flows = use.flows.size();
+  if (flows == 0) return;
+  ++thin_.all;
+  if (paths.has_disjoint_pair(paths_at_one_end(use, flows, false)) ||
+      paths.has_disjoint_pair(paths_at_one_end(use, flows, true))) {
+    ++thin_.spread;
+  } else if (4 * flows >= use.flows_needed() && duties_[window]->search(pair) != Carriable::kImpossible) {
+    ++(4 * flows >= 3 * use.flows_needed() ? thin_.suspect : thin_.doubtful);
+  }
+}
+
+void conclude_spreading(Report& report) {
+  const ThinPairs& thin = report.thin_pairs;
+  const bool is_shown_nowhere = report[Promise::kSpreading].checked == 0 && thin.spread == 0;
+  if (thin.suspect == 0 && !(is_shown_nowhere && thin.doubtful > 0)) return;
+  report.problems.push_back(fmt::format(
+      "{} pairs did not spread, but had too few flows to judge; give each {}, or {} past a full link",
+      thin.suspect + thin.doubtful, kFlowsToSpread, kFlowsToSpreadPastFullLink));
+}
+
 void SpreadingJudge::add_to(Report& report) const {
+  for (const auto count : {&ThinPairs::all, &ThinPairs::spread, &ThinPairs::doubtful, &ThinPairs::suspect})
+    report.thin_pairs.*count += thin_.*count;
   add_result(report[Promise::kSpreading], result_, evidence_.options);
   report.undecided += undecided_;
   report.uncarriable += uncarriable_.size();

@@ -34,6 +34,9 @@ class SpreadingDuty {
 using SpreadingDuties = std::vector<std::unique_ptr<const SpreadingDuty>>;
 SpreadingDuties find_spreading_duties(const Timeline& timeline);
 
+// Once all pairs are in the report: says if too few flows leave the promise in doubt.
+void conclude_spreading(Report& report);
+
 class SpreadingJudge {
  public:
   SpreadingJudge(const Evidence& evidence, const SpreadingDuties& duties)
@@ -57,17 +60,21 @@ class SpreadingJudge {
   struct Use {
     std::unordered_map<std::uint64_t, Flow> flows;
     bool met_full_link = false;
+
+    std::size_t flows_needed() const { return met_full_link ? kFlowsToSpreadPastFullLink : kFlowsToSpread; }
   };
   using FlowsByPath = std::map<PathNumber, std::size_t>;
 
   static FlowsByPath paths_at_one_end(const Use& use, std::size_t count, bool last);
   void judge(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths);
+  void note_too_few(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths);
 
   const Evidence& evidence_;
   const SpreadingDuties& duties_;
   std::map<std::pair<std::size_t, RouterIndex>, Use> uses_;  // By window and destination.
   PromiseResult result_;
   std::uint64_t undecided_ = 0;
+  ThinPairs thin_;
   std::vector<RouterPair> uncarriable_;
 };
 

@@ -1,12 +1,25 @@
 #include "lab/check/timeline.hpp"
 
 #include <algorithm>
+#include <cmath>
 
+#include "core/link/bundler.hpp"
 #include "lab/check/connectivity.hpp"
 #include "lab/scenario/network_state.hpp"
 
 namespace plantain {
 namespace {
+
+// A link repairs for 1 s (L2). It is held to as many tries as fit in half that, each a round trip and the
+// wait for a poll apart.
+constexpr Duration kTimeToRepair = 500ms;
+constexpr Duration kTimeToNotice = 50ms;
+
+double owed_delivery(const Impairment& impairment, Duration delay) {
+  if (impairment.max_datagram != 0 && impairment.max_datagram < kSmallestDatagram) return 0;
+  const std::int64_t tries = 1 + kTimeToRepair / (2 * delay + kTimeToNotice);
+  return 1 - std::pow(double{impairment.loss}, tries);
+}
 
 RouterTruth router_truth(const NetworkState& state, RouterIndex router) {
   const RouterState& now = state.router(router);
@@ -22,7 +35,8 @@ LinkTruth link_truth(const Topology& topology, const NetworkState& state, LinkIn
   LinkTruth truth{.failed = link.down || link.partitioned || link.cut[0] || link.cut[1] || drops_all_data,
                   .impaired = impairment != Impairment{} || link.extra_delay != 0s,
                   .lossy = impairment.loss > 0 || limits_size,
-                  .delivery = limits_size ? 0 : 1 - double{impairment.loss},
+                  .delivery = owed_delivery(impairment, topology.links()[index].delay + link.extra_delay),
+                  .unrepaired = 1 - double{impairment.loss},
                   .burst = impairment.burst,
                   .extra_delay = link.extra_delay,
                   .cost = link.cost};
@@ -116,24 +130,25 @@ Reach Timeline::present_reach() const {
 
 void Timeline::find_windows(Duration duration) {
   Duration from{};
-  bool overloaded = false;
+  double factor = 1;
   const auto close_at = [&](Duration end, bool with_event) {
     const Duration to = std::min(end, duration);
-    if (!overloaded && to - from > kRecoveryTime) windows_.push_back({from, to, with_event});
+    if (to - from > kRecoveryTime)
+      (factor > 1 ? overloads_ : windows_).push_back({from, to, with_event, factor});
   };
   for (const Change& change : changes()) {
     close_at(change.event.at, true);
     from = change.certain_by;
-    if (change.event.kind == EventKind::kOverload) overloaded = change.event.factor > 1;
+    if (change.event.kind == EventKind::kOverload) factor = change.event.factor;
   }
   close_at(duration, false);
 }
 
-std::optional<std::size_t> Timeline::window_at(Duration time) const {
-  const auto window = std::partition_point(windows_.begin(), windows_.end(),
+std::optional<std::size_t> Timeline::position_of(const std::vector<QuietWindow>& windows, Duration time) {
+  const auto window = std::partition_point(windows.begin(), windows.end(),
                                            [&](const QuietWindow& each) { return each.to <= time; });
-  if (window == windows_.end() || time < window->from) return std::nullopt;
-  return window - windows_.begin();
+  if (window == windows.end() || time < window->from) return std::nullopt;
+  return window - windows.begin();
 }
 
 const Reach& Timeline::reach_at(Duration time) const {

@@ -22,7 +22,8 @@ struct LinkTruth {
   bool failed = false;  // Even one way, or only for data, or because a router at one end is not running.
   bool impaired = false;
   bool lossy = false;
-  double delivery = 1;      // The share of datagrams that it is sure to carry, whatever their size.
+  double delivery = 1;      // The share of packets that it must carry, with repairs, whatever their size.
+  double unrepaired = 1;    // The share that crosses it at the first try.
   std::uint32_t burst = 1;  // Its losses come this many in a row.
   Duration extra_delay{};
   std::array<bool, 2> drained{};  // By sending side, like `cost`. A drained router drains what it sends.
@@ -96,11 +97,12 @@ class EventList {
   std::vector<std::vector<std::size_t>> of_link_;
 };
 
-// From one change to the next, with no overload, and long enough to judge recovery.
+// From one change to the next, and long enough to judge recovery.
 struct QuietWindow {
   Duration from{};
   Duration to{};
   bool ends_with_event = false;
+  double load_factor = 1;  // Of the overload that lasts through it.
 
   bool judges_spreading() const { return to - from > kSpreadingTime; }
 };
@@ -120,9 +122,13 @@ class Timeline {
     return changes_.last_of(link, time);
   }
 
+  // Those with no overload.
   const std::vector<QuietWindow>& windows() const { return windows_; }
   // The position in windows() of the one that holds `time`.
-  std::optional<std::size_t> window_at(Duration time) const;
+  std::optional<std::size_t> window_at(Duration time) const { return position_of(windows_, time); }
+  // Likewise, those with one.
+  const std::vector<QuietWindow>& overloads() const { return overloads_; }
+  std::optional<std::size_t> overload_at(Duration time) const { return position_of(overloads_, time); }
 
   const Reach& reach_at(Duration time) const;
   const LinkTruth& link_at(LinkIndex link, Duration time) const { return value_at(links_[link], time); }
@@ -156,6 +162,8 @@ class Timeline {
   static std::optional<Duration> first_moment(const History<Value>& history, Duration from, Duration to,
                                               Test test);
 
+  static std::optional<std::size_t> position_of(const std::vector<QuietWindow>& windows, Duration time);
+
   void play(NetworkState& state, const Event& event);
   std::vector<LinkIndex> note_event(NetworkState& state, const Event& event);
   Reach present_reach() const;
@@ -168,6 +176,7 @@ class Timeline {
   EventList events_;
   EventList changes_;
   std::vector<QuietWindow> windows_;
+  std::vector<QuietWindow> overloads_;
 };
 
 }  // namespace plantain

@@ -6,6 +6,11 @@
 
 namespace plantain {
 
+struct Wait {
+  Duration from{};
+  Duration length{};
+};
+
 struct WatchedPacket {
   std::uint64_t id = 0;
   std::uint64_t flow = 0;
@@ -15,7 +20,7 @@ struct WatchedPacket {
   std::optional<RouterIndex> dropped_by;
   // If it shows its whole path:
   Duration delivered{};  // By its last router.
-  Duration held_from{};  // When its longest wait began.
+  Wait wait;             // Its longest.
 
   bool shows_whole_path() const { return path && !loss; }
 };

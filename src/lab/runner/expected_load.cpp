@@ -37,7 +37,9 @@ double data_datagrams(double pps) { return std::min(pps, kUnbundledPps + pps / k
 
 ExpectedLoad expected_load(const Scenario& scenario) {
   const Topology& topology = scenario.topology;
-  const auto loads = default_loads(scenario, kDemandSamples);
+  Scenario at_peak = scenario;
+  at_peak.traffic.pps *= peak_overload(scenario);
+  const auto loads = default_loads(at_peak, kDemandSamples);
   const double changes = changes_per_second(scenario.events);
   const double control_datagrams = 2 * (1 / to_seconds(scenario.timers.beat) + changes);
   const double per_change = kPerChange + kPerChangeAndRouter * static_cast<double>(topology.routers().size());

@@ -105,6 +105,8 @@ void Fleet::connect(LinkMeter& meter) const {
 }
 
 void Fleet::launch(RouterIndex router) {
+  members_.at(router).asked_endings.clear();
+  members_.at(router).seen_alive = now();
   members_.at(router).process =
       ChildProcess::execute({daemon_, file(router, ".toml")}, file(router, ".log"),
                             options_.nice_by.empty() ? 0 : options_.nice_by[router]);
@@ -158,10 +160,14 @@ void Fleet::play(const Event& event) {
 
 void Fleet::play_on_router(const Event& event, RouterIndex router) {
   Member& member = members_.at(router);
+  look_for_death(router);
   switch (event.kind) {
     case EventKind::kCrash:
+      member.asked_endings.insert("died of SIGKILL");
       return member.process.signal(SIGKILL);
     case EventKind::kStop:
+      // One that has only just been started does not handle the signal yet.
+      member.asked_endings.insert({"", "died of SIGTERM"});
       member.process.signal(SIGTERM);
       return member.process.signal(SIGCONT);
     case EventKind::kPause:
@@ -199,18 +205,26 @@ void Fleet::resume_if_due(RouterIndex router) {
   member.process.signal(SIGCONT);
 }
 
-std::vector<Death> Fleet::take_failures() {
+void Fleet::look_for_death(RouterIndex router) {
+  Member& member = members_.at(router);
+  const Instant seen_alive = std::exchange(member.seen_alive, now());
+  const auto ending = member.process.reap(ChildProcess::Wait::kNo);
+  if (!ending || member.asked_endings.contains(*ending)) return;
+  failures_.push_back(
+      {router,
+       fmt::format("router {} {}; its log ends: {}", in_quotes(scenario_.topology.routers()[router].name),
+                   ending->empty() ? "exited" : *ending, last_line(file(router, ".log"))),
+       seen_alive.time_since_epoch(), now().time_since_epoch()});
+}
+
+std::vector<Death> Fleet::take_failures(Instant zero) {
   const std::scoped_lock lock(mutex_);
-  std::vector<Death> failures;
-  for (auto& [router, member] : members_) {
-    const auto ending = member.process.reap(ChildProcess::Wait::kNo);
-    if (!ending || state_.router(router).run == RunState::kStopped) continue;
-    failures.push_back(
-        {router,
-         fmt::format("router {} {}; its log ends: {}", in_quotes(scenario_.topology.routers()[router].name),
-                     ending->empty() ? "exited" : *ending, last_line(file(router, ".log")))});
+  for (const auto& [router, member] : members_) look_for_death(router);
+  for (Death& death : failures_) {
+    death.earliest -= zero.time_since_epoch();
+    death.latest -= zero.time_since_epoch();
   }
-  return failures;
+  return std::exchange(failures_, {});
 }
 
 std::vector<RunningRouter> Fleet::running() const {

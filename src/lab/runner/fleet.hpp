@@ -5,6 +5,7 @@
 #include <future>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "daemon/config/router_config.hpp"
 #include "lab/check/run.hpp"
@@ -51,8 +52,9 @@ class Fleet {
   // Has the meter watch all that this host's routers send on.
   void connect(LinkMeter& meter) const;
 
-  // Describes each router that has ended unasked since the last call.
-  std::vector<Death> take_failures();
+  // Describes each router that has ended unasked, or not as it was asked to, since the last call. Times are
+  // from `zero`.
+  std::vector<Death> take_failures(Instant zero = {});
   // Not the paused ones.
   std::vector<RunningRouter> running() const;
   const NetworkState& state() const { return state_; }
@@ -64,6 +66,8 @@ class Fleet {
     ChildProcess process;
     bool restarted = false;
     Instant stalled_until{};
+    Instant seen_alive{};
+    std::set<std::string> asked_endings;  // Of this process, as ChildProcess::reap() words them.
   };
 
   void write_config(RouterIndex router) const;
@@ -72,6 +76,7 @@ class Fleet {
   void write_conditions(LinkEnd end);
   void stall(RouterIndex router, Instant until);
   void resume_if_due(RouterIndex router);
+  void look_for_death(RouterIndex router);
   void launch(RouterIndex router);
   void play_on_router(const Event& event, RouterIndex router);
   void restore_disk(RouterIndex router, Disk disk) const;
@@ -83,6 +88,7 @@ class Fleet {
   mutable std::mutex mutex_;  // Held to change the two below, and by running().
   NetworkState state_;
   std::map<RouterIndex, Member> members_;
+  std::vector<Death> failures_;  // Their times are from the clock's own zero.
   // Each ends one stall on time, whatever the main thread is doing.
   std::vector<std::future<void>> stall_ends_;
 };

@@ -66,6 +66,7 @@ class Generator {
     }
     for (auto& [router, source] : sources_) send_due(source);
     job_.tally.sent += sent_;
+    report_skip();
     log_.flush();
   }
 
@@ -92,11 +93,18 @@ class Generator {
       if (job_.tally.longest_lag.compare_exchange_weak(longest, lag)) break;
     }
     if (lag <= job_.fitting.longest_lag) return;
+    // One for all the streams that a single standstill held up.
+    if (cursor.due >= skip_.to) report_skip();
+    skip_ = {skip_.to == 0s ? cursor.due : std::min(skip_.from, cursor.due), time};
     const std::size_t stream = stream_of(cursor.next_id);
     const std::uint64_t resume = packet_id(stream, job_.model.count_due(stream, time));
     job_.tally.skipped += resume - cursor.next_id;
     cursor.next_id = resume;
     cursor.due = job_.model.due(resume);
+  }
+
+  void report_skip() {
+    if (skip_.to > 0s) job_.tally.note_skip(std::exchange(skip_, {}));
   }
 
   void add_packet(const Source& source, const Cursor& cursor, Duration time) {
@@ -124,6 +132,7 @@ class Generator {
   Bytes bundle_ = Bytes(kLargestBundle);
   std::size_t used_ = 0;
   std::uint64_t sent_ = 0;
+  Standstill skip_;
 };
 
 }  // namespace

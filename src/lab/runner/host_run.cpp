@@ -174,6 +174,7 @@ class HostSession {
           std::min({time, elapsed() + kTick / 5, std::max(link_meter_.next_reading(), elapsed())});
       interruption_.sleep_until(record_.zero + wake);
       longest_stall_ = std::max(longest_stall_, elapsed() - wake);
+      if (options_.shared && elapsed() - wake > kHostStall) stalls_.push_back({wake, elapsed()});
       if (elapsed() >= link_meter_.next_reading()) link_meter_.read(now(), record_.zero);
       if (elapsed() < next_tick_ || time - elapsed() < kTick / 10) continue;
       next_tick_ = elapsed() + kTick;
@@ -184,7 +185,7 @@ class HostSession {
   }
 
   void collect_failures() {
-    for (Death& death : fleet_.take_failures()) {
+    for (Death& death : fleet_.take_failures(record_.zero)) {
       fmt::print(stderr, "{}\n", death.how);
       figures_.deaths.push_back(std::move(death));
     }
@@ -203,7 +204,7 @@ class HostSession {
     for (std::string& problem : traffic_.finish()) figures_.problems.push_back(std::move(problem));
     const TrafficTally& tally = traffic_.tally();
     // A host that is frozen from outside freezes its customers too. That is a fault to judge, not the lab's.
-    if (tally.skipped > 0 && !(options_.shared && longest_stall_ > kHostStall)) {
+    if (tally.skipped > 0 && !stalls_explain(tally, stalls_, options_.fitting.longest_lag)) {
       figures_.problems.push_back(
           fmt::format("the generators fell {} ms behind and skipped {} packets; lower the load",
                       tally.longest_lag.load() / 1ms, tally.skipped.load()));
@@ -238,6 +239,7 @@ class HostSession {
   Duration next_progress_ = kProgressInterval;
   Duration latest_event_{};
   Duration longest_stall_{};
+  std::vector<Standstill> stalls_;
 };
 
 }  // namespace

@@ -87,6 +87,14 @@ HostPlan plan_hosts(const Scenario& scenario, const std::vector<LabHost>& hosts)
     };
     compare(plan.demands[host].cores(), hosts[host].cores, "cores");
     compare(plan.demands[host].mbit(), hosts[host].mbit, "Mbit/s");
+    const std::size_t end = hosts[host].first.port + kPortsPerRouter * plan.demands[host].routers;
+    if (end > UINT16_MAX)
+      plan.excesses.push_back(fmt::format("host {} has too few ports for its routers", host));
+    for (std::size_t other = 0; other < hosts.size(); ++other) {
+      const Endpoint& next = hosts[other].first;
+      if (next.address == hosts[host].first.address && hosts[host].first.port < next.port && next.port < end)
+        plan.excesses.push_back(fmt::format("host {}'s ports run into those of host {}", host, other));
+    }
   }
   return plan;
 }

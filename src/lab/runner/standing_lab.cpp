@@ -146,8 +146,36 @@ class Keeper {
   void play(const Event& event) {
     if (event.kind == EventKind::kOverload) throw InputError("this lab has no traffic of its own to raise");
     fleet_.play(event);
+    repeat_as_command(event);
     if (event.kind != EventKind::kRestart || !event.router || !hosts_.contains(*event.router)) return;
     attach(*event.router);
+  }
+
+  // A reload acts only on what has changed in the file, and an operator's command may have changed the
+  // router.
+  void repeat_as_command(const Event& event) const {
+    if (event.kind != EventKind::kDrain && event.kind != EventKind::kUndrain &&
+        event.kind != EventKind::kCost)
+      return;
+    const json command = {{"command", to_string(event.kind)}};
+    if (event.router) tell(*event.router, command);
+    if (!event.link) return;
+    for (const LinkEnd end : {*event.link, event.link->far()}) {
+      json of_port = command;
+      of_port["port"] = raw(port_at(scenario_.topology, end));
+      if (event.kind == EventKind::kCost) of_port["cost"] = fleet_.state().link(end.link).cost[end.side];
+      tell(router_at(scenario_.topology, end), of_port);
+      if (event.one_way) return;
+    }
+  }
+
+  void tell(RouterIndex router, const json& command) const {
+    try {
+      if (fleet_.state().router(router).run == RunState::kRunning)
+        ask_router(fleet_.file(router, ".sock"), command);
+    } catch (const RouterUnreachable&) {
+      // It is still starting, and reads its file.
+    }
   }
 
   // A router has set its device up by the time that it answers, and the move takes it down for a moment.

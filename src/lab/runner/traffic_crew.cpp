@@ -29,8 +29,7 @@ std::shared_ptr<TrafficTally> map_shared_tally() {
 
 // The cores that sending each router's traffic takes, at the height of any overload.
 std::vector<double> estimate_work(const Scenario& scenario, const TrafficModel& model, Duration bundle_wait) {
-  double overload = 1;
-  for (const Event& event : scenario.events) overload = std::max(overload, event.factor);
+  const double overload = peak_overload(scenario);
   const double packet_seconds = std::max(kPacketSeconds, scenario.traffic.size.value_or(0) * kByteSeconds);
   std::vector<double> work(scenario.topology.routers().size());
   for (const Stream& stream : model.streams()) {

@@ -6,6 +6,8 @@
 #include <queue>
 #include <set>
 
+#include "lab/scenario/network_state.hpp"
+
 namespace plantain {
 namespace {
 
@@ -39,7 +41,7 @@ std::vector<std::uint64_t> distances_to(const Topology& topology, RouterIndex de
     distances[router] = distance;
     for (const LinkIndex index : topology.links_of(router)) {
       const TopologyLink& link = topology.links()[index];
-      queue.push({distance + link.cost_from(link.other(router)), link.other(router)});
+      queue.push({distance + link.routed_cost_from(link.other(router)), link.other(router)});
     }
   }
   return distances;
@@ -56,7 +58,7 @@ Targets on_shortest_paths(const Topology& topology, const std::vector<RouterPair
       const auto ports = topology.links_of(at);
       const LinkIndex next = *std::find_if(ports.begin(), ports.end(), [&](LinkIndex index) {
         const TopologyLink& link = topology.links()[index];
-        return link.cost_from(at) + distances[link.other(at)] == distances[at];
+        return link.routed_cost_from(at) + distances[link.other(at)] == distances[at];
       });
       links.insert(next);
       at = topology.links()[next].other(at);
@@ -68,8 +70,10 @@ Targets on_shortest_paths(const Topology& topology, const std::vector<RouterPair
 // When each link and router is out of its ordinary state.
 class Holds {
  public:
-  explicit Holds(const Topology& topology)
-      : topology_(&topology), spans_(topology.links().size() + topology.routers().size()) {}
+  explicit Holds(const Scenario& scenario)
+      : scenario_(&scenario),
+        state_(scenario),
+        spans_(scenario.topology.links().size() + scenario.topology.routers().size()) {}
 
   // Events come in order of time.
   void add(const Event& event) {
@@ -78,7 +82,8 @@ class Holds {
     if (spans.empty() || spans.back().to != Duration::max()) {
       spans.push_back({event.at, is_change(event.kind) ? Duration::max() : event.at + event.stall});
     }
-    if (is_repair(event)) spans.back().to = event.at;
+    state_.apply(event);
+    if (is_change(event.kind) && is_ordinary(event)) spans.back().to = event.at;
   }
 
   bool is_free(const Event& change, Duration until) const {
@@ -96,18 +101,23 @@ class Holds {
   };
 
   std::size_t slot_of(const Event& event) const {
-    return event.link ? event.link->link : topology_->links().size() + event.router.value_or(0);
+    return event.link ? event.link->link : scenario_->topology.links().size() + event.router.value_or(0);
   }
 
-  bool is_repair(const Event& event) const {
-    if (event.kind == EventKind::kCost && event.link) {
-      return event.cost == topology_->links()[event.link->link].cost_from(router_at(*topology_, *event.link));
+  // A repair of one kind leaves a change of another standing.
+  bool is_ordinary(const Event& event) const {
+    if (!event.link) {
+      const RouterState& router = state_.router(event.router.value_or(0));
+      return router.run == RunState::kRunning && !router.drained;
     }
-    return event.kind == EventKind::kLinkUp || event.kind == EventKind::kRestart ||
-           event.kind == EventKind::kResume || event.kind == EventKind::kUndrain;
+    const TopologyLink& drawn = scenario_->topology.links()[event.link->link];
+    const LinkSituation& link = state_.link(event.link->link);
+    return !link.down && !link.cut[0] && !link.cut[1] && link.impairment == Impairment{} &&
+           link.extra_delay == 0s && !link.drained && link.cost == std::array{drawn.cost_ab, drawn.cost_ba};
   }
 
-  const Topology* topology_;
+  const Scenario* scenario_;
+  NetworkState state_;
   std::vector<std::vector<Span>> spans_;
 };
 
@@ -143,7 +153,7 @@ class ChurnDraw {
         random_(random_for(scenario.seed + scramble(scenario.events.size()), Draw::kChurn)),
         targets_(churn.probed_only ? on_shortest_paths(scenario.topology, scenario.traffic.probes)
                                    : everything(scenario.topology)),
-        holds_(scenario.topology) {
+        holds_(scenario) {
     for (const Event& event : scenario.events) holds_.add(event);
   }
 

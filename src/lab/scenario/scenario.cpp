@@ -15,6 +15,12 @@ void thin_traffic(TrafficSettings& traffic, double divisor) {
   if (traffic.sweep_pps) *traffic.sweep_pps /= divisor;
 }
 
+double peak_overload(const Scenario& scenario) {
+  double peak = 1;
+  for (const Event& event : scenario.events) peak = std::max(peak, event.factor);
+  return peak;
+}
+
 std::vector<double> capacities_of(const Topology& topology) {
   std::optional<double> largest;
   for (const TopologyLink& link : topology.links()) largest = std::max(largest, link.capacity_mbps);

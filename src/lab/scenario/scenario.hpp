@@ -97,6 +97,9 @@ inline Random random_for(std::uint64_t seed, Draw draw) { return Random(seed, ra
 // Divides the flows and the rates by `divisor`, but keeps enough probes to judge spreading.
 void thin_traffic(TrafficSettings& traffic, double divisor);
 
+// The largest factor of any overload, or 1.
+double peak_overload(const Scenario& scenario);
+
 // By link, before scaling. A link that states none counts as the largest that does.
 std::vector<double> capacities_of(const Topology& topology);
 // Sets `capacity`, and adds the events by which it shrinks.

@@ -57,7 +57,7 @@ class Network {
   Customers customers_;
   NonceWatch nonces_;
   std::uint64_t hops_off_default_routes_ = 0;
-  std::set<Address> troubled_ports_;
+  TroubledPorts troubled_ports_;
   Diary diary_;
   LinkMeter link_meter_{{}};
   Surroundings surroundings_;

@@ -125,9 +125,8 @@ void Process::fill_random(MutableByteView bytes) {
 void Process::report(const LinkStateEvent& event) {
   storage_.control_logs.back().record(event, fabric_.now());
   surroundings_.diary.note(fabric_.now(), router_, event);
-  if (const auto* change = std::get_if<LinkChanged>(&event);
-      change != nullptr && change->from >= LinkStatus::kUp)
-    surroundings_.troubled_ports.insert({router_id(router_), change->port});
+  if (const auto* change = std::get_if<LinkChanged>(&event))
+    surroundings_.troubled_ports.note({router_id(router_), change->port}, *change, fabric_.now());
 }
 
 void Process::publish(std::shared_ptr<const ForwardingTable> table) {
@@ -173,6 +172,7 @@ void Process::send(const LinkSession& link, ByteView datagrams, std::size_t segm
 }
 
 void Process::observe(const PacketEvent& event) {
+  surroundings_.troubled_ports.forget_old(fabric_.now());
   surroundings_.hops_off_default_routes += !routes_.allows(event);
   record_visit(storage_.visits, event, [this] { return fabric_.now(); });
 }

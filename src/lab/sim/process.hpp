@@ -10,6 +10,7 @@
 #include "lab/sim/diary.hpp"
 #include "lab/sim/nonce_watch.hpp"
 #include "lab/sim/route_watch.hpp"
+#include "lab/sim/troubled_ports.hpp"
 #include "lab/trace/router_trace.hpp"
 
 namespace plantain::sim {
@@ -20,7 +21,7 @@ struct Surroundings {
   Customers& customers;
   NonceWatch& nonces;
   std::uint64_t& hops_off_default_routes;
-  std::set<Address>& troubled_ports;
+  TroubledPorts& troubled_ports;
   const Diary& diary;
   // What the router's configuration file says now.
   std::function<RouterSettings(RouterIndex)> settings_of;
@@ -78,7 +79,7 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   Fabric& fabric_;
   Storage& storage_;
   SenderNonces nonces_;
-  RouteWatch routes_{surroundings_.troubled_ports};
+  RouteWatch routes_{surroundings_.troubled_ports.ports()};
   Duration clock_lead_;  // Of this machine's monotonic clock over the simulator's.
   const Instant started_ = fabric_.now();
   Instant busy_until_;  // The control thread's work so far ends then.

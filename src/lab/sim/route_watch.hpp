@@ -15,8 +15,8 @@ namespace plantain::sim {
 // search.
 class RouteWatch {
  public:
-  // `troubled` are the ports, of any router, whose link has ever been costed out or lost. A router may count
-  // on such a link's alarm without having seen it (rule R10).
+  // `troubled` are the ports, of any router, whose link has lately been costed out or lost. A router may
+  // count on such a link's alarm without having seen it (rule R10).
   explicit RouteWatch(const std::set<Address>& troubled) : troubled_(&troubled) {}
 
   void note_installed(std::shared_ptr<const ForwardingTable> table, Instant now);

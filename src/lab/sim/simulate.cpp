@@ -44,16 +44,8 @@ void play_scenario(Network& network, const Progress& progress) {
   network.run_until(zero + duration + kLongestTransit);
 }
 
-// An impaired or stalled link is costed in and out without any change, so a network with one is never stable.
-void find_detours_at_rest(const Scenario& scenario, Outcome& outcome) {
-  const auto impairs = [](const Event& event) {
-    return event.kind == EventKind::kImpair || event.kind == EventKind::kStall;
-  };
-  if (std::any_of(scenario.events.begin(), scenario.events.end(), impairs)) return;
-  std::uint64_t detours = 0;
-  for (const auto& [reason, count] : outcome.report.downgrades) detours += count.stable;
-  const auto trail = outcome.report.drops.find(std::string(to_string(PacketDrop::kTrail)));
-  if (trail != outcome.report.drops.end()) detours += trail->second.stable;
+void find_detours_at_rest(Outcome& outcome) {
+  const std::uint64_t detours = outcome.report.detours_at_rest;
   if (detours == 0) return;
   outcome.defects.push_back(
       fmt::format("{} packets were downgraded or dropped by the trail rule in a stable network", detours));
@@ -103,7 +95,7 @@ Outcome simulate(const Scenario& scenario, const Hosts& hosts, const CheckOption
                            {"control_bytes_per_link_per_s", link_seconds > 0 ? bytes / link_seconds : 0}};
   progress("judging");
   outcome.report = check({scenario, {std::move(records)}}, options);
-  find_detours_at_rest(scenario, outcome);
+  find_detours_at_rest(outcome);
   judge_default_routes(network, outcome.report[Promise::kExactPath]);
 
   if (const auto unrest = run_until_at_rest(network)) outcome.defects.push_back("at the end, " + *unrest);

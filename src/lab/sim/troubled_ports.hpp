@@ -1,0 +1,39 @@
+// The ports, of any router, whose link is costed out or lost, or was just now.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "common/base/time.hpp"
+#include "core/linkstate/events.hpp"
+
+namespace plantain::sim {
+
+class TroubledPorts {
+ public:
+  void note(Address port, const LinkChanged& change, Instant now) {
+    if (change.from >= LinkStatus::kUp) ports_.insert(port);
+    mended_.erase(port);
+    if (change.to == LinkStatus::kUp) mended_.emplace(port, now);
+  }
+
+  void forget_old(Instant now) {
+    if (now < next_look_) return;
+    next_look_ = now + kBetweenLooks;
+    std::erase_if(ports_,
+                  [&](Address port) { return mended_.contains(port) && now >= mended_.at(port) + kKept; });
+  }
+
+  const std::set<Address>& ports() const { return ports_; }
+
+ private:
+  // What the third promise allows for recovery.
+  static constexpr Duration kKept = 2s;
+  static constexpr Duration kBetweenLooks = 100ms;
+
+  std::set<Address> ports_;
+  std::map<Address, Instant> mended_;
+  Instant next_look_{};
+};
+
+}  // namespace plantain::sim

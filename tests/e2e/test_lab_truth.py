@@ -1,0 +1,53 @@
+"""What the lab says of real routers is what happened to them."""
+import json
+import os
+import resource
+import signal
+import subprocess
+from contextlib import suppress
+
+import pytest
+
+from routers import wait_for
+from test_lab import children_of, is_stopped
+
+
+def start(bin_dir, folder, text):
+    links = [{"a": "a", "b": "b"}, {"a": "b", "b": "c"}]
+    (folder / "map.json").write_text(json.dumps({"routers": [{"name": n} for n in "abc"], "links": links}))
+    (folder / "s.toml").write_text('topology = "map.json"\n' + text)
+    return subprocess.Popen([bin_dir / "plantain", "lab", "run", "s.toml", "--out", "out", "--report", "r.json"],
+                            cwd=folder, stdout=subprocess.DEVNULL)
+
+
+def report_of(lab, folder):
+    lab.wait(120)
+    return json.loads((folder / "r.json").read_text())
+
+
+def paused_child(lab):
+    with suppress(OSError):  # another may have just ended
+        return next(filter(is_stopped, children_of(lab.pid)), None)
+
+
+def test_a_router_that_dies_while_it_stops_breaks_the_run(bin_dir, tmp_path):
+    """The signal waits in the paused router, and ends it when the `stop` lets it run again."""
+    lab = start(bin_dir, tmp_path, """duration_s = 5
+        events = [{ at = 0, do = "pause", router = "b" }, { at = 0, do = "stop", router = "c" },
+                  { at = 4, do = "stop", router = "b" }]""")
+    wait_for((tmp_path / "out/host.json").exists, "time 0")
+    b = wait_for(lambda: paused_child(lab), "b to pause")
+    resource.prlimit(b, resource.RLIMIT_CORE, (0, 0))
+    os.kill(b, signal.SIGABRT)
+    report = report_of(lab, tmp_path)
+    assert report["verdict"] == "broken"
+    assert [death.split(";")[0] for death in report["deaths"]] == ['router "b" died of SIGABRT']
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`load` counts a datagram for each packet")
+def test_load_is_the_fullest_links_share_with_small_packets_too(bin_dir, tmp_path):
+    lab = start(bin_dir, tmp_path, """duration_s = 4
+        upgraded = 0
+        capacity.load = 0.8
+        traffic = { flows = 1000, pps = 20000, sizes = 64, weights = [1, 0, 1] }""")
+    assert report_of(lab, tmp_path)["capacity"]["fullest_link"] == pytest.approx(0.8, abs=0.08)
