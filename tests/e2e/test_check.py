@@ -10,19 +10,19 @@ import pytest
 
 from routers import wait_for
 
-# The fast churn mostly leaves the ring in pieces, where few packets can turn back. So first, one link of
-# the whole ring fails.
-CHURN = """churn = [{ from = 0.2, to = 6, per_second = 20, kinds = ["link_down", "cost"] },
-                    { from = 0.07, to = 0.19, per_second = 10, kinds = ["link_down"], isolated = true }]"""
+CHURN = '[[churn]]\nfrom = 0.2\nto = 6\nper_second = 20\nkinds = ["link_down", "cost"]\n'
+# That churn leaves the ring in pieces, where few packets turn back. This fails one link of the whole ring.
+ONE_FAILURE = '[[churn]]\nfrom = 9.1\nto = 10.7\nper_second = 0.7\nkinds = ["link_down"]\nisolated = true\n'
 
 
-def run_lab(plantain, folder, settings, churn=""):
+def run_lab(plantain, folder, settings, churn="", duration=None):
     """Runs a ring of ten routers with long links, on which news of a change is slow to go round."""
     names = [f"r{number}" for number in range(10)]
     (folder / "ring.json").write_text(json.dumps({
         "routers": [{"name": name} for name in names],
         "links": [{"a": a, "b": b, "cost": 10, "delay_ms": 5} for a, b in zip(names, names[1:] + names)]}))
-    (folder / "ring.toml").write_text(f'topology = "ring.json"\nduration_s = {9 if churn else 6}\n'
+    (folder / "ring.toml").write_text(f'topology = "ring.json"\n'
+                                      f"duration_s = {duration or (9 if churn else 6)}\n"
                                       f"{settings}\n"
                                       f"traffic = {{ flows = 5000, pps = 10000, zipf = 0 }}\n{churn}")
     result = plantain("lab", "run", folder / "ring.toml", "--out", folder / "run",
@@ -50,7 +50,7 @@ def test_stock_routers_loop_under_churn_and_check_prints_the_journeys(plantain, 
 
 
 def test_the_trail_rule_drops_those_packets_instead(plantain, tmp_path):
-    result, report = run_lab(plantain, tmp_path, "upgraded = 0", CHURN)
+    result, report = run_lab(plantain, tmp_path, "upgraded = 0", CHURN + ONE_FAILURE, duration=13.5)
     assert result.returncode == 0
     assert report["drops"]["trail"]["total"] > 0
 

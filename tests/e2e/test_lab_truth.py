@@ -16,8 +16,8 @@ def start(bin_dir, folder, text):
     links = [{"a": "a", "b": "b"}, {"a": "b", "b": "c"}]
     (folder / "map.json").write_text(json.dumps({"routers": [{"name": n} for n in "abc"], "links": links}))
     (folder / "s.toml").write_text('topology = "map.json"\n' + text)
-    return subprocess.Popen([bin_dir / "plantain", "lab", "run", "s.toml", "--out", "out", "--report", "r.json"],
-                            cwd=folder, stdout=subprocess.DEVNULL)
+    command = [bin_dir / "plantain", "lab", "run", "s.toml", "--out", "out", "--report", "r.json"]
+    return subprocess.Popen(command, cwd=folder, stdout=subprocess.DEVNULL)
 
 
 def report_of(lab, folder):
