@@ -8,7 +8,7 @@
 | 99% lost behind `max_datagram = 1400`. | Such a link was owed nothing. | From 512 bytes up it is owed everything. Below that, its pairs make the run `not_judged`. |
 | An unnoticed cut lost 1,500 untraced packets. | Any full link, anywhere, left them out. | Only one on the default route, or, if an upgraded router is on that, on some loop-free way. A traced packet that got across a full link is not excused for vanishing on another. |
 | `overload = 1.0001` hid a cut. | An overload suspended the promise. | Failed links are judged in it, and no larger share may be lost than it adds. |
-| A pair with 63 flows on one path passed. | It was skipped in silence. | Such pairs are counted. One that did not spread with three quarters of the flows, or with a quarter if no pair was seen to spread, makes the run `not_judged`. |
+| A pair with 63 flows on one path passed. | It was skipped in silence. | Such pairs are counted. One that did not spread with seven eighths of the flows, or with a quarter if no pair was seen to spread, makes the run `not_judged`. |
 | A 200 ms stall forgave 2,419 packets skipped later; a declared crash forgave a SIGSEGV 7 s later. | Neither excuse had a time. | Both have. |
 | SIGSEGV during a `stop` passed, as did a death just before a `restart`. | Any ending of a stopped router was accepted. | Only the endings that were asked for are, and each event first looks for a death. |
 | With the neighbours' traces deleted, 13 checks of a restart became 0. | Nothing listed the traces. | `host.json` does. |

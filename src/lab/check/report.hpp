@@ -48,7 +48,7 @@ struct ThinPairs {
   std::uint64_t all = 0;
   std::uint64_t spread = 0;
   std::uint64_t doubtful = 0;  // Did not, with a quarter of the flows needed,
-  std::uint64_t suspect = 0;   // or with three quarters.
+  std::uint64_t suspect = 0;   // or with seven eighths.
 };
 
 struct ReasonCount {

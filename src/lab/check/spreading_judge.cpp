@@ -89,8 +89,8 @@ void SpreadingJudge::judge(std::size_t window, RouterPair pair, const Use& use, 
   });
 }
 
-// Chance keeps a sound pair on one path once in a million times with three quarters of the flows needed, and
-// once in a hundred with a quarter.
+// Chance keeps a sound pair on one path once in five million times with seven eighths of the flows needed,
+// which suits a run with thousands of such pairs, and once in fifty with a quarter.
 void SpreadingJudge::note_too_few(std::size_t window, RouterPair pair, const Use& use,
                                   const PathBook& paths) {
   const std::size_t flows = use.flows.size();
@@ -100,7 +100,7 @@ void SpreadingJudge::note_too_few(std::size_t window, RouterPair pair, const Use
       paths.has_disjoint_pair(paths_at_one_end(use, flows, true))) {
     ++thin_.spread;
   } else if (4 * flows >= use.flows_needed() && duties_[window]->search(pair) != Carriable::kImpossible) {
-    ++(4 * flows >= 3 * use.flows_needed() ? thin_.suspect : thin_.doubtful);
+    ++(8 * flows >= 7 * use.flows_needed() ? thin_.suspect : thin_.doubtful);
   }
 }
 
