@@ -197,7 +197,8 @@ bool LinkPricer::step(Load load, Instant now) {
   last_change_ = error > 0 ? rise_for(load.share, error) : -fall_for(load, error);
   // The gain has grown on a load that did not answer. From here on all of it does.
   if (price() < kPriceWhenFull && price() + last_change_ >= kPriceWhenFull) gain_ = kLeastGain;
-  if (error > 0) new_ways_until_ = Instant::min();
+  // A link that is too full even with the new ways needs its price.
+  if (error > 0 && samples_.front().at + kNewWaysTime >= new_ways_until_) new_ways_until_ = Instant::min();
   stays_pressed_ = is_pressed_;
   steps_ = std::lround(std::clamp(price() + last_change_, 0.0, highest) * LinkPrice::kStepsPerUnit);
   fullness_percent_ = std::lround(std::clamp(100 * load.share, 0.0, 255.0));
