@@ -39,7 +39,9 @@ bool KernelTable::is_reading() const {
 
 void KernelTable::poll_carriers() {
   for (auto& [index, known] : interfaces_) {
-    if (known.is_reported_promptly || !known.is_up || !(is_used(index) || has_object_on(index))) continue;
+    if (known.is_reported_promptly || !known.is_up ||
+        !(is_used(index) || interfaces_of_objects_.contains(index)))
+      continue;
     const std::optional<KernelInterface> found = kernel_interface(known.name);
     if (found && found->index == index) set_carrier(known, found->has_carrier);
   }
@@ -53,6 +55,7 @@ KernelTable::Changes KernelTable::update() {
       [this](const KernelNotice& notice) { std::visit([this](const auto& one) { note(one); }, notice); });
   if (are_interfaces_stale_ && has_all_notices_) read_interfaces();
   if (are_objects_stale_ && !users_.empty() && users_.begin()->first < 0) read_objects();
+  if (has_all_notices_) ask_about_interfaces();
   touch_expired();
   return take_changes();
 }
@@ -113,10 +116,7 @@ void KernelTable::lose_interface(int index, bool is_gone) {
       });
     });
   }
-  // A batch that is on its way may hold routes of the interface that the copy lacks.
-  for (TableReader& reader : readers_) {
-    if (reader.is_in_doubt()) reader.doubt();
-  }
+  for (TableReader& reader : readers_) reader.note_change_of(index);
 }
 
 void KernelTable::set_carrier(KernelInterface& interface, bool has_carrier) {
@@ -124,13 +124,13 @@ void KernelTable::set_carrier(KernelInterface& interface, bool has_carrier) {
   are_objects_stale_ = true;
   touch_users_of(interface.index);
   if (!has_carrier) {
-    if (!has_object_on(interface.index)) return;
+    if (!interfaces_of_objects_.contains(interface.index)) return;
     for (TableReader& reader : readers_) reader.doubt();  // Its objects go, and their routes with them.
     return;
   }
   // An IPv4 next hop that was listed as dead may have lacked only its carrier.
   TableReader& reader = reader_for(IpFamily::kV4);
-  if (reader.is_in_doubt()) reader.doubt();
+  reader.note_change_of(interface.index);
   const KernelRoute::NextHop dead{interface.index, true};
   for (const DumpPosition& position : users_of(interface.index)) {
     for (KernelRoute& route : routes_.at(position)) {
@@ -142,6 +142,7 @@ void KernelTable::set_carrier(KernelInterface& interface, bool has_carrier) {
 }
 
 void KernelTable::lose_object(std::uint32_t id) {
+  objects_.erase(id);
   for (const DumpPosition& position : users_of(-Via{id})) {
     reader_for(position.address.family).doubt();
     edit(position, [&](KernelRoutes& routes) {
@@ -151,21 +152,37 @@ void KernelTable::lose_object(std::uint32_t id) {
 }
 
 void KernelTable::read_interfaces() {
-  std::map<int, KernelInterface> missing = interfaces_;
+  for (const auto& [index, interface] : interfaces_) unlisted_interfaces_.insert(index);
   for (const KernelInterface& found : kernel_interfaces()) {
-    missing.erase(found.index);
     note(InterfaceNotice{found});
+    unlisted_interfaces_.erase(found.index);
   }
-  for (const auto& [index, interface] : missing) note(InterfaceNotice{{.index = index}, true});
   are_interfaces_stale_ = false;
+}
+
+void KernelTable::ask_about_interfaces() {
+  while (!unlisted_interfaces_.empty()) {
+    const int index = *unlisted_interfaces_.begin();
+    const std::optional<KernelInterface> found = kernel_interface(index);
+    note(InterfaceNotice{found.value_or(KernelInterface{index}), !found});
+    unlisted_interfaces_.erase(index);
+  }
 }
 
 void KernelTable::read_objects() {
   await_kernel_changes();
-  for (const auto& [id, object] : std::exchange(objects_, kernel_next_hop_objects())) {
+  NextHopObjects found = kernel_next_hop_objects();
+  are_objects_stale_ = !found.is_whole;
+  if (!found.is_whole) found.by_id.merge(objects_);
+  for (const auto& [id, object] : std::exchange(objects_, std::move(found.by_id))) {
     if (!objects_.contains(id)) lose_object(id);
   }
-  are_objects_stale_ = false;
+  interfaces_of_objects_.clear();
+  for (const auto& [id, object] : objects_) {
+    if (object.interface == 0) continue;
+    interfaces_of_objects_.insert(object.interface);
+    if (!interfaces_.contains(object.interface)) unlisted_interfaces_.insert(object.interface);
+  }
   judge_objects();
 }
 
@@ -217,7 +234,10 @@ void KernelTable::index(const DumpPosition& position, const KernelRoutes& routes
     is_present ? void(set.insert({key, position})) : void(set.erase({key, position}));
   };
   for (const KernelRoute& route : routes) {
-    for (const KernelRoute::NextHop& hop : route.next_hops) enter(users_, Via{hop.interface});
+    for (const KernelRoute::NextHop& hop : route.next_hops) {
+      enter(users_, Via{hop.interface});
+      if (is_present && !interfaces_.contains(hop.interface)) unlisted_interfaces_.insert(hop.interface);
+    }
     if (route.object != 0) enter(users_, -Via{route.object});
     if (route.expires == kNever) continue;
     enter(endings_, route.expires + kExpiryGrace);
@@ -235,11 +255,6 @@ std::vector<DumpPosition> KernelTable::users_of(Via via) const {
 bool KernelTable::is_used(Via via) const {
   const auto user = users_.lower_bound({via, kFirst});
   return user != users_.end() && user->first == via;
-}
-
-bool KernelTable::has_object_on(int interface) const {
-  return std::ranges::any_of(objects_,
-                             [&](const auto& object) { return object.second.interface == interface; });
 }
 
 void KernelTable::touch_users_of(Via via) { std::ranges::copy(users_of(via), std::back_inserter(touched_)); }

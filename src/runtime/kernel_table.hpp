@@ -7,6 +7,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <set>
+
 #include "runtime/table_reader.hpp"
 
 namespace plantain {
@@ -50,6 +52,7 @@ class KernelTable {
   void lose_object(std::uint32_t id);
 
   void read_interfaces();
+  void ask_about_interfaces();
   void read_objects();
   void read_routes(TableReader& reader);
   Instant next_check(const TableReader& reader) const;
@@ -59,7 +62,6 @@ class KernelTable {
   void index(const DumpPosition& position, const KernelRoutes& routes, bool is_present);
   std::vector<DumpPosition> users_of(Via via) const;
   bool is_used(Via via) const;
-  bool has_object_on(int interface) const;
   void touch_users_of(Via via);
   void touch_expired();
 
@@ -80,8 +82,10 @@ class KernelTable {
 
   std::map<int, KernelInterface> interfaces_;
   bool are_interfaces_stale_ = true;
+  std::set<int> unlisted_interfaces_;
   std::map<std::uint32_t, NextHopObject> objects_;
   std::map<std::uint32_t, Outcome> object_outcomes_;
+  std::set<int> interfaces_of_objects_;
   bool are_objects_stale_ = true;
 
   absl::btree_map<DumpPosition, KernelRoutes> routes_;

@@ -249,21 +249,18 @@ class Request {
     require(nla_put(message(), type, address.bits() / 8, address.bytes.data()));
   }
 
-  // Begins again if a change interrupts the answer, so `visit` may see a thing twice. Returns libnl's result.
+  // Returns libnl's result.
   int try_to_run(const Visit& visit) {
     const auto socket = open_socket();
-    int result = 0;
-    do {
-      require(nl_send_auto(socket.get(), message()));
-      result = receive(*socket, visit);
-    } while (result == -NLE_DUMP_INTR);
-    return result;
+    require(nl_send_auto(socket.get(), message()));
+    return receive(*socket, visit);
   }
 
-  // What does not exist has an empty answer.
-  void run(const Visit& visit) {
+  // What does not exist has an empty answer. False if a change interrupted it, so that it may lack something.
+  bool run(const Visit& visit) {
     const int result = try_to_run(visit);
-    if (result != -NLE_NODEV && result != -NLE_OBJ_NOTFOUND) require(result);
+    if (result != -NLE_NODEV && result != -NLE_OBJ_NOTFOUND && result != -NLE_DUMP_INTR) require(result);
+    return result != -NLE_DUMP_INTR;
   }
 
  private:
@@ -325,15 +322,15 @@ bool kernel_accepts_source(const IpAddress& source, int interface) {
   return result >= 0 || result == -NLE_NODEV;
 }
 
-std::map<std::uint32_t, NextHopObject> kernel_next_hop_objects() {
-  std::map<std::uint32_t, NextHopObject> objects;
-  Request(RTM_GETNEXTHOP, NLM_F_DUMP, nhmsg{}).run([&](const nlmsghdr& message) {
+NextHopObjects kernel_next_hop_objects() {
+  NextHopObjects objects;
+  objects.is_whole = Request(RTM_GETNEXTHOP, NLM_F_DUMP, nhmsg{}).run([&](const nlmsghdr& message) {
     const Attributes attributes(message, sizeof(nhmsg));
     NextHopObject object{int(attributes.word(NHA_OIF)), attributes[NHA_BLACKHOLE] != nullptr};
     const ByteView group = attributes.bytes(NHA_GROUP);
     for (std::size_t at = 0; at + sizeof(nexthop_grp) <= group.size(); at += sizeof(nexthop_grp))
       object.members.push_back(load<nexthop_grp>(&group[at]).id);
-    objects[attributes.word(NHA_ID)] = std::move(object);
+    objects.by_id[attributes.word(NHA_ID)] = std::move(object);
   });
   return objects;
 }

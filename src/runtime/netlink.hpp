@@ -36,6 +36,12 @@ struct NextHopObject {
   std::vector<std::uint32_t> members;  // Of a group.
 };
 
+struct NextHopObjects {
+  std::map<std::uint32_t, NextHopObject> by_id;
+  bool is_whole = false;
+};
+
+// While interfaces come and go it may miss others, and to begin again might never end.
 std::vector<KernelInterface> kernel_interfaces();
 std::optional<KernelInterface> kernel_interface(const std::string& name);
 std::optional<KernelInterface> kernel_interface(int index);
@@ -44,7 +50,7 @@ int kernel_way_to(const Destination& destination);
 // Whether the host would take an IPv4 packet from `source` that arrives on that interface. It takes none from
 // an address of its own, or against its reverse path filter. True too if there is no such interface.
 bool kernel_accepts_source(const IpAddress& source, int interface);
-std::map<std::uint32_t, NextHopObject> kernel_next_hop_objects();  // By id.
+NextHopObjects kernel_next_hop_objects();
 // In any table, and other than those that the kernel makes for every interface. An address brings one.
 bool has_kernel_route_by(int interface);
 // A notice can go out before the routes that it dooms have gone. This waits for the lock that covers both.

@@ -46,11 +46,17 @@ void TableReader::note(const RouteMessage& notice) {
   pass_->notices.back().push_back(notice);
 }
 
+void TableReader::note_change_of(int interface) {
+  if (!is_in_doubt()) return;
+  changed_interfaces_.insert(interface);
+  if (pass_) pass_->is_disturbed = true;
+}
+
 TableReader::Findings TableReader::read() {
   const Instant began = Instant::clock::now();
   Findings findings;
   try {
-    if (is_doubt_new_) await_kernel_changes();
+    if (is_doubt_new_ || !changed_interfaces_.empty()) await_kernel_changes();
     if (pass_) {
       findings = take_batch(*pass_);
     } else {
@@ -62,6 +68,7 @@ TableReader::Findings TableReader::read() {
     throw;
   }
   is_doubt_new_ = false;
+  changed_interfaces_.clear();
   last_read_ = Instant::clock::now();
   effort_ += last_read_ - began;
   if (!pass_ && is_in_doubt() && passes_for_doubt_ >= kPassesWithoutRest) rest_until_ = last_read_ + kRest;
@@ -78,12 +85,12 @@ TableReader::Findings TableReader::take_batch(Pass& pass) {
   const RouteDump::Batch batch = pass.dump.next();
   const bool only_ends = batch.is_last && batch.entries.empty() && !pass.was_full;
   pass.was_full = batch.is_full;
-  Findings findings{.found = std::exchange(pass.held, {})};
-  if (is_doubt_new_) {  // The batch is older than the doubt.
+  if (is_outdated(batch, pass)) {
     pass = {.dump = std::move(pass.dump), .is_disturbed = true};
     if (batch.is_last) pass_.reset();
     return {};
   }
+  Findings findings{.found = std::exchange(pass.held, {})};
   const bool is_first = pass.reached == DumpPosition::start_of(family_);
   if (pass.is_disturbed && !is_first && !only_ends) {
     findings.unsure = std::exchange(findings.found, {});
@@ -118,6 +125,18 @@ TableReader::Findings TableReader::take_batch(Pass& pass) {
   settle(sure);
   if (batch.is_last || gaps_.empty() || (pass.reached && gaps_.back().until <= *pass.reached)) pass_.reset();
   return findings;
+}
+
+bool TableReader::is_outdated(const RouteDump::Batch& batch, const Pass& pass) const {
+  const auto has_changed = [this](const KernelRoute& route) {
+    return std::ranges::any_of(
+        route.next_hops, [this](const auto& hop) { return changed_interfaces_.contains(hop.interface); });
+  };
+  const auto any_has_changed = [&](const KernelRoutes& routes) {
+    return std::ranges::any_of(routes, has_changed);
+  };
+  return is_doubt_new_ || std::ranges::any_of(batch.entries, any_has_changed, &RouteMessage::routes) ||
+         (!pass.held.empty() && any_has_changed(pass.held.begin()->second));
 }
 
 // It is not known which of the notices the batch already shows. That matters only where replacements mix with

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 
 #include "runtime/netlink.hpp"
 
@@ -46,6 +47,8 @@ class TableReader {
   // Routes may have changed without notice.
   void doubt();
   void note(const RouteMessage& notice);
+  // What is on its way about that interface's routes is out of date.
+  void note_change_of(int interface);
   bool is_in_doubt() const { return !gaps_.empty(); }
   bool is_due(Instant now) const { return is_in_doubt() && now >= rest_until_; }
   // One step. Every notice that was sent before the last step ended must have been noted.
@@ -68,6 +71,7 @@ class TableReader {
 
   void begin_pass();
   Findings take_batch(Pass& pass);
+  bool is_outdated(const RouteDump::Batch& batch, const Pass& pass) const;
   void catch_up(const Pass& pass, Findings& findings) const;
   void settle(const Stretch& stretch);
 
@@ -75,7 +79,9 @@ class TableReader {
   IpFamily family_;
   std::vector<Stretch> gaps_;
   std::optional<Pass> pass_;
+  // Since the last step.
   bool is_doubt_new_ = false;
+  std::set<int> changed_interfaces_;
   unsigned passes_ = 0;
   unsigned passes_for_doubt_ = 0;
   Instant rest_until_{};
