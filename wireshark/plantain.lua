@@ -16,7 +16,8 @@ for lane = 0, LANES - 1 do
   for class, name in pairs(classes) do kinds[DATA + class * LANES + lane] = "Data, lane " .. lane .. ", " .. name end
 end
 local link_statuses = { [0] = "down", "syncing", "up", "lossy", "suspect" }
-local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits", "Duplicates", "Overloaded" }
+local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits", "Duplicates", "Overloaded",
+                       "More gaps" }
 local stages = { "offer", "answer", "confirm" }
 local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary" }
 local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect" }

@@ -32,6 +32,20 @@ INSTANTIATE_TEST_SUITE_P(Link, RandomLoss,
                          testing::Combine(testing::Values(0.01, 0.2, 0.5), testing::Values(0.2, 5, 50),
                                           testing::Values(0, 5)));
 
+// More datagrams are missing at a time than a report can list.
+TEST(Repair, KeepsUpWithHeavyLossOnALongFastLink) {
+  TwoEnds pair;
+  pair.set_both({.delay = 20ms});
+  pair.run_for(500ms);
+  pair.ends[0].fibre.loss = 0.5;
+  pair.offer(60, 2s, 1000);
+  const Instant steady = pair.now;
+  pair.offer(60, 2s, 1000);
+  pair.run_for(2s);
+  EXPECT_GE(pair.delivered_share(steady), 0.999);
+  expect_each_accounted_for(pair);
+}
+
 TEST(Repair, BurstsOfLossAreRepaired) {
   for (const double mbps : {2, 20, 100}) {
     TwoEnds pair;

@@ -149,7 +149,7 @@ void TwoEnds::queue(std::uint32_t number) {
   Record record{{.size = static_cast<std::uint16_t>(sizeof(RecordHeader) + size)}, {}, payload};
   End& end = ends[packets[number].from];
   Links& worker = end.workers[packets[number].worker];
-  worker.set_time(now);
+  worker.set_time(now + end.clock_lead);
   ClassQueue* queue = worker.at(kPort)->queue_for(record, tos);
   packets[number].was_refused = queue == nullptr;
   if (queue != nullptr) worker.at(kPort)->send(*queue, record, {RouterId{1}, kPort}, tos);
@@ -178,7 +178,7 @@ void TwoEnds::serve(int index) {
   for (std::size_t number = 0; number < end.workers.size(); ++number) {
     if (now < end.due[number]) continue;
     Links& worker = end.workers[number];
-    end.due[number] = worker.advance();
+    end.due[number] = worker.advance() - end.clock_lead;
     if (end.longest_pause > 0ns) end.paused_until = now + random.between(0ms, end.longest_pause);
     take_returned(worker);
     for (DetouredReport& report : worker.take_detoured()) {
@@ -204,7 +204,7 @@ void TwoEnds::take_returned(Links& worker) {
 void TwoEnds::step() {
   now += kStep;
   for (End& end : ends) {
-    for (Links& worker : end.workers) worker.set_time(now);
+    for (Links& worker : end.workers) worker.set_time(now + end.clock_lead);
   }
   in_flight_.release(now, [&](const Flight& flight) { unread_[flight.to].push_back(flight); });
   for (int index = 0; index < 2; ++index) {

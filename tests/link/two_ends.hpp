@@ -67,6 +67,7 @@ class TwoEnds {
     std::vector<Instant> due;  // By worker.
     Duration longest_pause{};  // On a crowded host, a worker sleeps for up to this long after each round.
     Instant paused_until{};
+    Duration clock_lead{};  // Its clock is this far ahead.
     std::vector<std::pair<Instant, LinkVerdict>> verdicts;
     Bytes last_sent;
 

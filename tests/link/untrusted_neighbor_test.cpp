@@ -20,6 +20,28 @@ TEST(UntrustedNeighbor, CannotLeaveMoreUndescribedThanThereAreCounters) {
   EXPECT_FALSE(is_taken(5, 5));
 }
 
+TEST(UntrustedNeighbor, CannotMapAGapThatItLeavesUndescribed) {
+  const auto read_back = [](std::uint32_t undescribed) {
+    LinkReport report;
+    report[0].acknowledgement = {.highest = 40,
+                                 .undescribed = undescribed,
+                                 .gaps = {{2, 3}, {6, 15}, {17, 17}, {29, 30}},
+                                 .mapped = 3};
+    Bytes body;
+    append_link_report(body, report);
+    const std::optional<LinkReport> read = decode_link_report(body);
+    if (read) {
+      EXPECT_EQ((*read)[0].acknowledgement->gaps, report[0].acknowledgement->gaps);
+      EXPECT_EQ((*read)[0].acknowledgement->undescribed, undescribed);
+    }
+    return read.has_value();
+  };
+  EXPECT_TRUE(read_back(0));
+  EXPECT_TRUE(read_back(9));
+  EXPECT_FALSE(read_back(10));
+  EXPECT_FALSE(read_back(35));
+}
+
 TEST(UntrustedNeighbor, CannotFillMemoryWithRecordsThatItNeverFinishes) {
   Bytes start;
   append(start, RecordHeader{.size = 100});

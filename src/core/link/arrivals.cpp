@@ -49,9 +49,18 @@ ArrivalTime Arrivals::arrival(Instant now) const {
           static_cast<std::uint16_t>(held)};
 }
 
-Acknowledgement Arrivals::describe(std::size_t most_gaps, Instant now) const {
+Acknowledgement Arrivals::describe(RoomForGaps& room, Instant now) const {
   Acknowledgement ack{.highest = highest_, .arrival = arrival(now), .fence = fence_};
-  const std::size_t count = std::min(gaps_.size(), most_gaps);
+  const std::size_t listed = std::min(gaps_.size(), room.listed);
+  std::size_t count = listed;
+  // What a fence refuses is always listed, so that any reader can check a hand-over.
+  while (count < gaps_.size() && gaps_[listed].first > fence_ &&
+         gaps_[count].last - gaps_[listed].first < room.counters_mapped) {
+    ++count;
+  }
+  ack.mapped = count - listed;
+  room.listed -= listed;
+  if (ack.mapped > 0) room.counters_mapped -= gaps_[count - 1].last - gaps_[listed].first + 1;
   ack.gaps.assign(gaps_.begin(), gaps_.begin() + static_cast<std::ptrdiff_t>(count));
   if (count < gaps_.size()) ack.undescribed = highest_ - gaps_[count].first;
   return ack;

@@ -10,6 +10,12 @@
 
 namespace plantain {
 
+// What is left of one report.
+struct RoomForGaps {
+  std::size_t listed = kMostGapsInReport;
+  std::size_t counters_mapped = kMostCountersMapped;
+};
+
 class Arrivals {
  public:
   // A datagram that would open one more is treated as lost.
@@ -32,7 +38,8 @@ class Arrivals {
   std::uint64_t highest() const { return highest_; }
   std::uint64_t fence() const { return fence_; }
   ArrivalTime arrival(Instant now) const;
-  Acknowledgement describe(std::size_t most_gaps, Instant now) const;
+  // It takes the room that it uses.
+  Acknowledgement describe(RoomForGaps& room, Instant now) const;
 
  private:
   struct Gap : CounterRange {

@@ -158,7 +158,7 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
     if (part.limits) lane.of(traffic_class).apply(*part.limits);
     if (part.limits && is_detoured) {
       LinkReport answer;
-      answer[index].acknowledgement = lane.of(traffic_class).describe(kMostGapsInReport, context_.now);
+      answer[index].acknowledgement = lane.of(traffic_class).describe(context_.now);
       send_detoured(lane, answer);
     }
     if (part.poll && !is_detoured) lane.of(traffic_class).note_poll(*part.poll, context_.now);
@@ -206,6 +206,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   if (is_default && progress.answered) monitor_.silence.note_passed(*progress.answered);
   if (const auto outcome = report.answer ? queue.stream.note_answer(*report.answer, ack) : std::nullopt) {
     monitor_.note_poll(queue.traffic_class, *outcome, now);
+    monitor_.rate->note_poll(queue.traffic_class, now - outcome->sent, now);
     if (is_default) monitor_.silence.note_passed(outcome->sent);
   }
   owes_limits_ |= !ack.gaps.empty() && queue.stream.limits().has_value();
@@ -423,12 +424,11 @@ Instant DataLink::send_due_reports(Lane& lane) {
 
 // Those that the lane owes.
 void DataLink::add_answers(Lane& lane, LinkReport& report, Instant now) {
-  std::size_t room_for_gaps = kMostGapsInReport;
+  RoomForGaps room_for_gaps;
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     InboundStream* stream = lane.streams[index].get();
     if (stream == nullptr || stream->report_due() == kNever) continue;
     ClassReport owed = stream->take_report(room_for_gaps, now);
-    room_for_gaps -= owed.acknowledgement->gaps.size();
     report[index].acknowledgement = std::move(owed.acknowledgement);
     report[index].answer = owed.answer;
     report[index].duplicates = owed.duplicates;
@@ -482,6 +482,7 @@ void DataLink::review() {
   next_review_ = now + kReviewInterval - (now.time_since_epoch() + phase) % kReviewInterval;
   ++reviews_;
   monitor_.loss.review();
+  monitor_.rate->review(context_.settings.workers, now);
   const double learnt_rate = monitor_.rate->rate();
   budget_.review(monitor_.rate->pace(), learnt_rate > 0, now);
   if (verdict_.liveness == Liveness::kAlive) overload_.note_round_trip(monitor_.silence.round_trip(), now);

@@ -64,12 +64,13 @@ class InboundStream {
   void trim() { arrivals_.trim(); }
 
   Instant report_due() const { return report_due_; }
-  Acknowledgement describe(std::size_t most_gaps, Instant now) const {
-    return arrivals_.describe(most_gaps, now);
+  Acknowledgement describe(Instant now) const {
+    RoomForGaps room;
+    return arrivals_.describe(room, now);
   }
-  ClassReport take_report(std::size_t most_gaps, Instant now) {
+  ClassReport take_report(RoomForGaps& room, Instant now) {
     note_acknowledged();
-    return {.acknowledgement = describe(most_gaps, now),
+    return {.acknowledgement = arrivals_.describe(room, now),
             .answer = std::exchange(is_polled_, false) ? std::optional(answer_) : std::nullopt,
             .duplicates = duplicates_};
   }

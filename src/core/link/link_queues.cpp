@@ -12,8 +12,9 @@ constexpr Duration kVoiceHeadStart = 5ms;
 // The line is kept this long for the worker whose turn it is. The pacer makes up for it.
 constexpr Duration kTurnKept = 5ms;
 constexpr Duration kLookAgain = 1ms;
-// A light class waits for the others' backlog as well as its own. This is still within a packet's lifetime.
-constexpr Duration kLongestWaitAtKnownRate = 950ms;
+// A light class waits for the others' backlog as well as its own. What left later than this would be given up
+// before its answer came, so that the link would seem silent.
+constexpr Duration kLongestWait = 750ms;
 constexpr std::size_t kMostDatagramsKept = 1 << 17;
 
 }  // namespace
@@ -57,7 +58,10 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
   const double pace = finder_->pace();
   const double line_rate = std::min(capacity_ * kPacedShare, pace);
   const bool is_paced = line_rate != kUnpaced;
-  if (is_paced) turns_ = backlog_->turns_for(worker);
+  if (is_paced) {
+    for_each([&](ClassQueue& queue) { queue.stream.give_up_queued(kLongestWait, now); });
+    turns_ = backlog_->turns_for(worker);
+  }
   if (turns_.do_others_wait()) line_.note_backlog(true);
   line_.limit_debt(line_rate, now);
   const double in_turn = line_.allowance(line_rate, now);
@@ -80,7 +84,7 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
   if (sent > 0) line_.spend(sent, line_rate, now);
   line_.note_backlog(queue != nullptr);
   if (queue == nullptr) return kNever;
-  if (line_rate == pace) finder_->note_limited();
+  if (line_rate == pace) finder_->note_limited(queue->stream.queue_delay(now), now);
   const Instant turn = line_.next_turn(line_rate);
   return turn > now || !must_yield(*queue) ? turn : now + kLookAgain;
 }
@@ -101,11 +105,11 @@ LinkBacklog::Total LinkQueues::share_backlog(double rate) {
 }
 
 void LinkQueues::guard(bool is_silent, bool is_swamped) {
-  const double link_rate = is_silent ? kUnpaced : std::min(capacity_, finder_->proven_rate());
+  const double link_rate = is_silent ? kUnpaced : finder_->proven_rate(capacity_);
   const LinkBacklog::Total total = share_backlog(link_rate);
   const Duration longest_wait = is_swamped              ? kLongestQueue / 5
                                 : link_rate == kUnpaced ? kLongestQueue
-                                                        : kLongestWaitAtKnownRate;
+                                                        : kLongestWait;
   for_each([&](ClassQueue& queue) {
     const std::size_t bytes = total.bytes[raw(queue.traffic_class)];
     const double rate = total.rates[raw(queue.traffic_class)];

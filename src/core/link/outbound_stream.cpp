@@ -108,6 +108,7 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
   Progress progress;
   if (ack.highest >= next_queued_ || ack.fence > fence_) return progress;
   reported_ = now;
+  progress.delivery.is_blurred = std::exchange(was_undescribed_, ack.undescribed > 0) || was_undescribed_;
   const std::uint64_t described = ack.highest - ack.undescribed - (ack.undescribed > 0);
   neighbor_settled_ = std::max(neighbor_settled_, ack.gaps.empty() ? described : ack.gaps.front().first - 1);
 
@@ -115,7 +116,8 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
   if (is_unresolved(ack.highest) && buffer_[ack.highest].attempts == 1) {
     const Instant sent = buffer_[ack.highest].sent;
     answered_ = std::max(answered_, sent);
-    if (ack.arrival.is_known()) progress.transit = {sent, ack.arrival.microseconds};
+    if (ack.arrival.is_known())
+      progress.transit = {sent, ack.arrival.microseconds, ack.arrival.held_microseconds * 1us};
   }
   Verdicts verdicts(ack);
   const auto resolve = [&](std::uint64_t counter) {
@@ -222,6 +224,12 @@ void OutboundStream::note_lost(const KeptDatagram& datagram, Review& review) {
 
 void OutboundStream::take_back_queued(Instant now) {
   while (next_queued_ < buffer_.end()) withdraw(next_queued_, true, now);
+  drop_resolved();
+}
+
+void OutboundStream::give_up_queued(Duration longest_wait, Instant now) {
+  if (queue_delay(now) < longest_wait) return;
+  while (queue_delay(now) >= longest_wait) withdraw(next_queued_, false, now);
   drop_resolved();
 }
 

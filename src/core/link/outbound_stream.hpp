@@ -53,7 +53,7 @@ class OutboundStream {
     std::size_t arrived = 0;
     RateFinder::Delivery delivery;
     std::optional<Instant> answered;  // When the latest of what is newly accepted was sent.
-    std::optional<RateFinder::Transit> transit;
+    std::optional<Transit> transit;
   };
   Progress acknowledge(const Acknowledgement& ack, Instant now);
   // The counter that ends in these bits, among those that may be acknowledged.
@@ -94,6 +94,7 @@ class OutboundStream {
   bool has_unresolved() const { return unresolved_ < next_queued_; }
 
   void take_back_queued(Instant now);
+  void give_up_queued(Duration longest_wait, Instant now);
   // Nothing that has left so far is sent again. The neighbour's answer decides what is taken back.
   void fence() { fence_ = next_queued_ - 1; }
   bool awaits_fence() const { return unresolved_ <= fence_; }
@@ -132,6 +133,7 @@ class OutboundStream {
   std::deque<std::uint64_t> lost_;
   Instant answered_{};  // When the latest datagram or poll that is known to have arrived was sent.
   Instant reported_{};
+  bool was_undescribed_ = false;
 
   SizeWatch sizes_;
   RepairLog repairs_;

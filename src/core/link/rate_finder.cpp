@@ -17,10 +17,14 @@ constexpr double kSlowestPace = 500e3 / 8;
 constexpr Duration kStandingDelay = 1500us;
 // Until a link is known to fill, a shorter delay is put down to busy hosts. A shorter queue overflows.
 constexpr Duration kFirstStandingDelay = 25ms;
-constexpr int kClockDriftPart = 5000;
+// A route's own delay changes by no more than this in a second, or keeps below the second figure.
+constexpr double kMildGrowth = 0.45;
+constexpr Duration kMildDelay = 100ms;
+constexpr Duration kMostToleratedDelay = 400ms;
 // A trial sends this part of what was delivered, or less, so as to drain the queue in about so many rounds.
 constexpr double kTrialPace = 0.9;
 constexpr double kDrainRounds = 4;
+constexpr double kDeepTrialPace = 0.5;  // Behind more delay than any route has.
 // Evidence about loss, as the logarithm of its odds.
 constexpr double kConvincing = 4;
 constexpr Duration kLongestTrial = 200ms;
@@ -35,11 +39,21 @@ constexpr double kSameRate = 1.25;
 constexpr double kOverrunLoss = 0.15;   // Of a pace that is that much too high, less a margin.
 constexpr double kSlowestGrowth = 0.1;  // Of a proven pace, in a second.
 constexpr double kLargestProvenStep = 0.03;
+// The pace takes a step each round trip, but a long link must not wait for so few.
+constexpr double kLongestStepSeconds = 0.05;
+constexpr double kMostStepsInRoundTrip = 6;
+// What a retest may send, in ceilings, and once it has succeeded, in what the link has delivered.
+constexpr double kMostRetested = 1.45;
+constexpr double kMostAhead = 4;
+// A link has grown once it has carried more than so many ceilings, by more than a shaper lets pass.
+constexpr double kGrown = 1.15;
+constexpr double kBucketBytes = 8 << 10;
+constexpr double kBucketSeconds = 0.02;
+// A pace that has held nothing back for this long is stale.
+constexpr Duration kPaceMemory = 1s;
+constexpr Duration kLongestStaleWait = 100ms;
+constexpr Duration kPauseAnswered = 60ms;
 constexpr Duration kFindingMemory = 10s;
-
-Duration arriving(const RateFinder::Transit& first, const RateFinder::Transit& last) {
-  return static_cast<std::int32_t>(last.arrival_microseconds - first.arrival_microseconds) * 1us;
-}
 
 bool is_same_rate(double a, double b) { return a < b * kSameRate && b < a * kSameRate; }
 
@@ -54,6 +68,7 @@ void RateFinder::Tally::add(const Tally& other) {
 
 void RateFinder::note_delivery(const Delivery& delivery) {
   if (!round_.first) return;
+  round_.is_blurred |= delivery.is_blurred;
   round_.bytes += static_cast<double>(delivery.bytes);
   if (delivery.missing > 0 && delivery.last_missing < round_.begins) return;
   round_.in_time += static_cast<double>(delivery.in_time);
@@ -66,11 +81,49 @@ void RateFinder::start_afresh(Instant now) {
   end_spell();
 }
 
+// Behind a queue, too, bursts arrive whole and far apart. Then a poll decides: a host that was late has
+// caught up when it answers.
 void RateFinder::note_pause(Instant now) {
-  start_afresh(now);
-  if (is_confirmed_) return;
+  const auto is_queueing = [](const DelayGauge& gauge) { return gauge.lasting() > kFirstStandingDelay; };
+  if (is_confirmed_) {
+    start_afresh(now);
+  } else if (std::ranges::any_of(delays_, is_queueing)) {
+    doubtful_pause_ = now;
+  } else {
+    drop_guess(now);
+  }
+}
+
+void RateFinder::note_poll(TrafficClass traffic_class, Duration round_trip, Instant now) {
+  const DelayGauge& gauge = delays_[raw(traffic_class)];
+  if (!is_confirmed_ && now < doubtful_pause_ + kPauseAnswered && gauge.lasting() > kFirstStandingDelay &&
+      gauge.beyond_least(round_trip) < kFirstStandingDelay) {
+    drop_guess(now);
+  }
+}
+
+void RateFinder::drop_guess(Instant now) {
   trial_.reset();
-  pace_ = kUnpaced;
+  set_pace(kUnpaced, now);
+  start_afresh(now);
+}
+
+// A stale pace still smooths bursts, but what it would hold back for long tests the link anew.
+void RateFinder::note_limited(Duration waited, Instant now) {
+  round_.was_limited = true;
+  if (waited <= kLongestStaleWait) return;
+  last_needed_ = now;
+  if (is_stale_) drop_guess(now);
+}
+
+void RateFinder::review(unsigned workers, Instant now) {
+  // The workers may be answered in turn, and a round must hear from all.
+  between_answers_ = workers * kAcknowledgementDelay;
+  if (now > delay_last_seen_ + kFindingMemory) tolerated_delay_ = {};
+  if (now > last_near_ceiling_ + kFindingMemory) is_confirmed_ = false;
+  if (pace_ == kUnpaced || now < last_needed_ + kPaceMemory) return;
+  is_stale_ = true;
+  if (trial_ || (!is_confirmed_ && now > last_needed_ + kFindingMemory)) drop_guess(now);
 }
 
 void RateFinder::end_spell() {
@@ -78,53 +131,68 @@ void RateFinder::end_spell() {
   excess_ = 0;
 }
 
-Duration RateFinder::delay_of(const Transit& transit) {
-  const std::uint32_t taken = transit.arrival_microseconds - transit.sent.time_since_epoch() / 1us;
-  if (!least_transit_ || static_cast<std::int32_t>(taken - *least_transit_) < 0) least_transit_ = taken;
-  return (taken - *least_transit_) * 1us;
-}
-
 void RateFinder::note_transit(TrafficClass traffic_class, const Transit& transit, Instant now) {
-  const Duration delay = delay_of(transit);
-  const Duration change = std::chrono::abs(delay - std::exchange(last_delay_[raw(traffic_class)], delay));
-  jitter_ += (std::min<Duration>(change, kShortestRound) - jitter_) / 16;
-  if (transit.sent < round_.begins) return;
-  if (!round_.first) round_.first = transit;
+  DelayGauge& gauge = delays_[raw(traffic_class)];
+  const Sample sample{traffic_class, transit.sent, gauge.measure(transit, now)};
+  jitter_ += (std::min<Duration>(gauge.change(), kShortestRound) - jitter_) / 16;
+  if (trial_) trial_->greatest_delay = std::max(trial_->greatest_delay, gauge.lasting());
+  if (sample.sent < round_.begins) {
+    last_needed_ = now;
+    return;
+  }
+  if (!round_.first) round_.first = sample;
   std::optional<Duration>& least = round_.least_delay[raw(traffic_class)];
-  least = std::min(least.value_or(delay), delay);
-  round_.greatest_delay = std::max(round_.greatest_delay, delay);
+  least = std::min(least.value_or(sample.delay), sample.delay);
+  round_.greatest_delay = std::max(round_.greatest_delay, sample.delay);
   // Behind a deep queue, what was sent in a moment takes long to arrive.
-  const Duration length = std::max(transit.sent - round_.first->sent, arriving(*round_.first, transit));
-  if (length < std::max(kShortestRound, 10 * jitter_) || round_.count() < kFewestInRound) return;
-  const Round round = end_round(transit, now);
+  const Duration length =
+      sample.sent - round_.first->sent + std::max(sample.delay - round_.first->delay, 0ns);
+  // It ends in the class in which it began, if it can: another's delay would count as the time that it took.
+  const int patience = traffic_class == round_.first->traffic_class ? 1 : 3;
+  if (length < patience * std::max({kShortestRound, 10 * jitter_, between_answers_}) ||
+      round_.count() < patience * kFewestInRound)
+    return;
+  const Round round = end_round(sample, now);
   trial_ ? judge_trial(round, now) : watch(round, now);
 }
 
-RateFinder::Round RateFinder::end_round(const Transit& last, Instant now) {
+RateFinder::Round RateFinder::end_round(const Sample& last, Instant now) {
   Round round = std::exchange(round_, {.begins = round_.begins, .first = last});
   const Duration length = last.sent - round.first->sent;
-  round.seconds = std::max(arriving(*round.first, last), length / 2) / 1.0s;
-  round.round_trips = round.seconds / std::max<double>((now - last.sent) / 1.0s, round.seconds);
+  round.sending_seconds = length / 1.0s;
+  round.seconds = std::max(length + last.delay - round.first->delay, length / 2) / 1.0s;
+  round.round_trip = std::max<double>((now - last.sent) / 1.0s, round.seconds);
   // Bursts wait for the pace even when there is room. Then the rate delivered says nothing of the link's.
-  round.was_limited &= round.bytes * kSameRate > pace_ * (length / 1.0s) * (1 - round.loss());
+  round.was_limited &=
+      round.bytes * kSameRate > pace_at(round.first->sent) * round.sending_seconds * (1 - round.loss());
   // An underlay may let one class pass the queue that the others stand in.
-  const Duration delay = **std::max_element(round.least_delay.begin(), round.least_delay.end());
+  round.delay = **std::max_element(round.least_delay.begin(), round.least_delay.end());
+  round.growth = (round.delay - std::exchange(last_round_delay_, round.delay)) / 1.0s / round.seconds;
   // A few datagrams are no queue. But a trial cannot cure a delay just by sending fewer within it.
+  const Duration delay = round.delay - tolerated_delay_;
   const bool is_unchanged =
       trial_ && trial_->first_delay > kFirstStandingDelay && delay > trial_->first_delay * 9 / 10;
-  if (delay > kStandingDelay + 2 * jitter_ &&
-      (round.rate() * (delay / 1.0s) > 2 * kUsualDatagram || is_unchanged))
+  // Evenly paced datagrams above a known rate show a queue sooner: it grows.
+  const bool is_filling =
+      !trial_ && is_pace_proven() && round.was_limited && round.growth > kLargestProvenStep;
+  const double datagrams = round.rate() * (delay / 1.0s) / kUsualDatagram;
+  if (delay > kStandingDelay + 2 * jitter_ && (datagrams > (is_filling ? 0.75 : 2) || is_unchanged))
     round.standing_delay = delay;
-  *least_transit_ += std::min<Duration>(length, 1h) / kClockDriftPart / 1us;
+
+  if (round.was_limited || (trial_ && round.standing_delay > 0ns)) last_needed_ = now;
+  if (round.rate() > ceiling_ / 2) last_near_ceiling_ = now;
+  if (round.delay > tolerated_delay_ / 2) delay_last_seen_ = now;
   return round;
 }
 
 void RateFinder::watch(const Round& round, Instant now) {
   const bool is_pressing = is_pace_proven() && round.was_limited;
-  const bool is_queueing =
-      round.standing_delay > (is_confirmed_ || round.missing > 0 ? 0ns : kFirstStandingDelay + 2 * jitter_);
+  const bool is_queueing = round.standing_delay > 0ns && (is_confirmed_ || round.missing > 0 ||
+                                                          round.delay > kFirstStandingDelay + 2 * jitter_);
   const bool met_a_queue = round.rate() * ((round.greatest_delay - 2 * jitter_) / 1.0s) > kUsualDatagram;
-  spell_.add(round);
+  Tally counted = round;
+  if (round.is_blurred && spell_.seconds > 0) counted.bytes = counted.seconds = 0;
+  spell_.add(counted);
   excess_ += round.missing - round.count() * (tolerated_loss_ + kUnusualLoss) -
              (met_a_queue ? 0 : kStrayLossesPerSecond * round.seconds);
   const double chance = (met_a_queue && is_pressing && pace_ > ceiling_ / kTrialPace ? 0.5 : 2.5) +
@@ -145,44 +213,83 @@ void RateFinder::watch(const Round& round, Instant now) {
 
   // A second queue at the same rate, behind a higher pace, is proof that need not wait for the trial.
   is_confirmed_ |= is_queueing && round.was_limited && is_same_rate(spell_.rate(), ceiling_);
+  const bool is_mild = !is_dropping && !is_confirmed_ && round.growth < kMildGrowth * (1 - round.growth);
+  is_stale_ = false;
   trial_ = Trial{.symptom = spell_,
                  .is_for_loss = is_dropping,
-                 .was_overrun = round.was_limited && round.loss() > own_loss() + kOverrunLoss,
-                 .may_go_slower = is_queueing || is_confirmed_,
+                 .was_overrun = round.was_limited &&
+                                std::min(round.loss(), 1.25 * spell_.loss()) > own_loss() + kOverrunLoss,
+                 .is_mild = is_mild,
+                 .may_go_slower = (is_queueing || is_confirmed_) && !is_mild,
                  .earlier_pace = pace_,
                  .began = now,
-                 .first_delay = round.standing_delay};
-  set_pace(std::min(spell_.rate() / (1 - own_loss()), pace_) * trial_share(round), now);
+                 .first_delay = round.standing_delay,
+                 .greatest_delay = round.delay};
+  // The step to a longer route is no measure of the rate.
+  if (is_mild && round.rate() > spell_.rate() * kSameRate) trial_->symptom = round;
+  set_pace(std::min(trial_->symptom.rate() / (1 - own_loss()), pace_) * trial_share(round), now);
+  start_afresh(now);
 }
 
 double RateFinder::trial_share(const Round& round) {
-  const double drain = (round.standing_delay / 1.0s) / (kDrainRounds * round.seconds / round.round_trips);
-  return std::min(1 - drain, kTrialPace);
+  const double drain = (round.standing_delay / 1.0s) / (kDrainRounds * round.round_trip);
+  return round.delay > kMostToleratedDelay ? kDeepTrialPace : std::min(1 - drain, kTrialPace);
 }
 
-// The pace rises while it is in use, in ever larger steps, and is lifted once the finding is stale.
+// While it is in use the pace rises in ever larger steps, which tests the finding again and again.
 void RateFinder::speed_up(const Round& round, Instant now) {
-  if (round.rate() > ceiling_ * kSameRate * kSameRate) is_confirmed_ = false;
-  if (!round.was_limited && now < found_ + kFindingMemory) return;
+  const double carried = round.bytes / (1 - own_loss());
+  const double seconds = std::max(round.seconds, round.sending_seconds);
+  surplus_ = std::max(surplus_ + carried - ceiling_ * kGrown * seconds, 0.0);
+  if (surplus_ > std::max(kBucketBytes, ceiling_ * kBucketSeconds)) {
+    is_outgrown_ = true;
+    is_confirmed_ = false;
+    step_ = std::max(step_, kSameRate - 1);
+  }
+  if (!round.was_limited) return;
   // If this delay is a queue, the present pace will show it.
-  if (round.standing_delay > 0ns && round.was_limited && round.rate() < pace_ * kTrialPace) return;
-  pace_ *= std::pow(1 + step_, round.round_trips);
-  step_ = std::min(step_ * std::pow(1.3, round.round_trips), is_pace_proven() ? kLargestProvenStep : 1);
-  if (pace_ > 3 * ceiling_ && !round.was_limited) pace_ = kUnpaced;
+  if (round.standing_delay > 0ns && round.rate() < pace_ * kTrialPace) return;
+  const double step_seconds =
+      std::min(round.round_trip, std::max(kLongestStepSeconds, round.round_trip / kMostStepsInRoundTrip));
+  const double steps = std::min(round.seconds / step_seconds, 1.6);
+  const double most = is_outgrown_ ? kMostAhead * carried / seconds : kMostRetested * ceiling_;
+  set_pace(std::max(std::min(pace_ * std::pow(1 + step_, steps), most), pace_), now);
+  const bool is_in_doubt = surplus_ > 0 || !is_pace_proven();
+  step_ = std::min(step_ * std::pow(is_in_doubt ? 2 : 1.3, steps), is_in_doubt ? 1 : kLargestProvenStep);
 }
 
 void RateFinder::set_pace(double pace, Instant now) {
-  pace_ = std::max(pace, kSlowestPace);
-  start_afresh(now);
+  if (pace == pace_) return;
+  earlier_paces_.emplace_back(now, std::exchange(pace_, std::max(pace, kSlowestPace)));
+  last_needed_ = now;
+}
+
+// It is asked in rising order.
+double RateFinder::pace_at(Instant sent) {
+  while (!earlier_paces_.empty() && earlier_paces_.front().first <= sent) earlier_paces_.pop_front();
+  return earlier_paces_.empty() ? pace_ : earlier_paces_.front().second;
 }
 
 void RateFinder::judge_trial(const Round& round, Instant now) {
   Trial& trial = *trial_;
   trial.result.add(round);
+  // No queue of ours grows at this pace, so the rate is no longer what explains the delay.
+  trial.slowed_delay = trial.slowed_delay.value_or(round.delay);
+  if (!trial.is_for_loss && round.delay > *trial.slowed_delay + kFirstStandingDelay / 2 + 2 * jitter_) {
+    is_confirmed_ = false;
+    trial.is_mild = true;
+  }
+  // Nor does a route's own delay go on rising so far.
+  if (trial.is_mild && round.standing_delay > trial.first_delay + kMildDelay) {
+    trial.is_mild = false;
+    trial.may_go_slower = true;
+    trial.first_delay = round.standing_delay;
+  }
   // While the queue stands, the link works as fast as it can.
-  if (round.standing_delay > 0ns) {
+  if (round.standing_delay > 0ns && !round.is_blurred) {
     trial.symptom.add({round.bytes, round.seconds});
-    pace_ = std::clamp(trial.symptom.rate() / (1 - own_loss()) * trial_share(round), kSlowestPace, pace_);
+    const double pace = trial.symptom.rate() / (1 - own_loss()) * trial_share(round);
+    if (!trial.is_mild) set_pace(std::min(pace, pace_), now);
   }
   const Outcome of_loss = trial.is_for_loss ? loss_outcome(now) : Outcome::kCured;
   const Outcome outcome = of_loss == Outcome::kCured ? delay_outcome(round) : of_loss;
@@ -192,7 +299,8 @@ void RateFinder::judge_trial(const Round& round, Instant now) {
     trial.began = now;
     trial.result = {};
     trial.least_delay.reset();
-    return set_pace(pace_ * 0.6, now);
+    set_pace(pace_ * 0.6, now);
+    return start_afresh(now);
   }
   if (of_loss == Outcome::kPersists) {
     trial.result.add(trial.symptom);
@@ -201,9 +309,18 @@ void RateFinder::judge_trial(const Round& round, Instant now) {
   if (outcome == Outcome::kCured) {
     note_full(round, now);
   } else {
-    *least_transit_ += round.standing_delay / 1us;
+    if (round.standing_delay > 0ns) delays_ = {};
     suspicious_until_ = {};
     set_pace(is_confirmed_ ? trial.earlier_pace : kUnpaced, now);
+    is_confirmed_ &= trial.is_for_loss;
+    start_afresh(now);
+  }
+  // A delay that comes and goes of itself passes for cured. A queue can be made longer than it ever was.
+  const bool may_be_the_routes = trial.is_mild || (!trial.is_for_loss && trial.greatest_delay < kMildDelay);
+  if (is_confirmed_) {
+    tolerated_delay_ = {};
+  } else if (may_be_the_routes && outcome == Outcome::kCured) {
+    tolerate(trial.greatest_delay, now);
   }
   trial_.reset();
 }
@@ -220,8 +337,12 @@ RateFinder::Outcome RateFinder::loss_outcome(Instant now) const {
 
 RateFinder::Outcome RateFinder::delay_outcome(const Round& round) {
   if (round.standing_delay == 0ns) return Outcome::kCured;
+  // One round is too little to tell whether a long queue drains.
+  spell_.add(round);
+  if (trial_->least_delay && spell_.seconds < round.standing_delay / 2.0s) return Outcome::kOpen;
   const std::optional<Duration> before = std::exchange(trial_->least_delay, round.standing_delay);
-  const bool is_draining = !before || (*before - round.standing_delay) / 1.0s > round.seconds / 50;
+  const bool is_draining = !before || (*before - round.standing_delay) / 1.0s > spell_.seconds / 50;
+  end_spell();
   return is_draining ? Outcome::kOpen : Outcome::kPersists;
 }
 
@@ -232,9 +353,13 @@ void RateFinder::note_full(const Round& round, Instant now) {
   step_ = is_confirmed_ ? kSlowestGrowth * round.seconds : kSameRate - 1;
   // A pause of either host makes the rate seem lower, and nothing makes it seem higher.
   ceiling_ = is_confirmed_ ? std::max(found, ceiling_ / (1 + kLargestProvenStep)) : found;
-  found_ = now;
+  found_ = last_near_ceiling_ = now;
+  surplus_ = 0;
+  is_outgrown_ = false;
   suspicious_until_ = now + kSuspicionLasts;
   set_pace(ceiling_, now);
+  symptoms_in_a_row_ = 0;
+  end_spell();
 }
 
 // A wide margin is safe: on a full link repairs add to the load, so the loss soon outgrows it.
@@ -243,8 +368,18 @@ void RateFinder::tolerate(double loss) {
   tolerated_loss_ = std::max(tolerated_loss_, std::min(2 * recent_loss_, (1 + 2 * recent_loss_) / 3));
 }
 
+void RateFinder::tolerate(Duration delay, Instant now) {
+  tolerated_delay_ = std::min(delay * 5 / 4, kMostToleratedDelay);
+  delay_last_seen_ = now;
+}
+
+double RateFinder::proven_rate(double capacity) const {
+  if (is_pace_proven()) return std::min(ceiling_, capacity);
+  return pace_ < capacity ? kUnpaced : capacity;
+}
+
 bool RateFinder::is_pace_proven() const {
-  return is_confirmed_ &&
+  return is_confirmed_ && !is_stale_ &&
          (trial_ ? trial_->symptom.rate() * kSameRate > ceiling_ : pace_ < ceiling_ * kSameRate);
 }
 

@@ -5,8 +5,10 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 
+#include "core/link/delay_gauge.hpp"
 #include "core/link/link_terms.hpp"
 #include "core/wire/traffic_class.hpp"
 
@@ -21,27 +23,26 @@ class RateFinder {
     std::size_t in_time = 0;
     std::size_t missing = 0;
     Instant last_missing{};  // When the latest of those was sent.
-  };
-  // Of one datagram that was sent only once.
-  struct Transit {
-    Instant sent;
-    std::uint32_t arrival_microseconds = 0;  // By the neighbour's clock.
+    // Too many gaps left some datagrams undescribed, so their bytes come later, and all at once.
+    bool is_blurred = false;
   };
 
   void note_delivery(const Delivery& delivery);
   void note_transit(TrafficClass traffic_class, const Transit& transit, Instant now);
-  // The pace has kept datagrams waiting.
-  void note_limited() { round_.was_limited = true; }
-  // What was sent until now says nothing about the rate.
-  void start_afresh(Instant now);
-  // Nor does a finding that is not yet confirmed: a host was not running.
+  void note_poll(TrafficClass traffic_class, Duration round_trip, Instant now);
+  // The pace has kept a datagram waiting for so long.
+  void note_limited(Duration waited, Instant now);
+  // A host was not running. What was sent until now says nothing about the rate, and nor does a finding that
+  // is not yet confirmed.
   void note_pause(Instant now);
+  // Often, with traffic or without. It ends what the link no longer bears out.
+  void review(unsigned workers, Instant now);
 
   double pace() const { return pace_; }
   // 0 until the link has been found full at the same rate twice.
   double rate() const { return is_confirmed_ ? ceiling_ : 0; }
   // Infinite unless what waits behind the pace is more than the link can carry, and not a false alarm's cost.
-  double proven_rate() const { return is_pace_proven() ? ceiling_ : kUnpaced; }
+  double proven_rate(double capacity) const;
   // Whether present losses may be the sender's own doing.
   bool suspects_congestion(Instant now) const { return trial_ || now < suspicious_until_; }
   // When the link was last found full.
@@ -61,36 +62,50 @@ class RateFinder {
     double loss() const { return missing / std::max(count(), 1.0); }
     double rate() const { return bytes / seconds; }
   };
+  struct Sample {
+    TrafficClass traffic_class;
+    Instant sent;
+    Duration delay;
+  };
   struct Round : Tally {
     Instant begins{};  // Datagrams sent earlier do not count.
-    std::optional<Transit> first;
+    std::optional<Sample> first;
     std::array<std::optional<Duration>, kTrafficClasses> least_delay;
     Duration greatest_delay{};
     bool was_limited = false;
+    bool is_blurred = false;
     // Once it has ended:
     Duration standing_delay{};  // Zero unless it is more than noise.
-    double round_trips = 0;     // Its length, up to 1.
+    Duration delay{};           // Of the slowest class, throughout.
+    double growth = 0;          // Of that, in seconds a second.
+    double sending_seconds = 0;
+    double round_trip = 0;  // In seconds, and no less than its own length.
   };
   struct Trial {
     Tally symptom;
     bool is_for_loss;
     bool was_overrun;  // The pace was in use, and the link clearly fell short of it.
+    bool is_mild;      // A delay alone, such as a route may have of itself.
     bool may_go_slower;
     double earlier_pace;
     Instant began;
     Duration first_delay;
+    Duration greatest_delay;
     Tally result;
     std::optional<Duration> least_delay;
+    std::optional<Duration> slowed_delay;  // The first that was met at the trial's pace.
   };
   enum class Outcome : std::uint8_t { kOpen, kCured, kPersists };
 
   bool is_pace_proven() const;
-  Duration delay_of(const Transit& transit);
-  Round end_round(const Transit& last, Instant now);
+  void start_afresh(Instant now);
+  void drop_guess(Instant now);
+  Round end_round(const Sample& last, Instant now);
   void watch(const Round& round, Instant now);
   void end_spell();
   void speed_up(const Round& round, Instant now);
   void set_pace(double pace, Instant now);
+  double pace_at(Instant sent);
 
   static double trial_share(const Round& round);
   void judge_trial(const Round& round, Instant now);
@@ -98,14 +113,18 @@ class RateFinder {
   Outcome delay_outcome(const Round& round);
   void note_full(const Round& round, Instant now);
   void tolerate(double loss);
+  void tolerate(Duration delay, Instant now);
   double own_loss() const { return std::min(recent_loss_, tolerated_loss_); }
 
   Round round_;
-  std::optional<std::uint32_t> least_transit_;  // In microseconds, and with the two clocks' difference.
-  std::array<Duration, kTrafficClasses> last_delay_{};
+  Duration between_answers_{};
+  std::array<DelayGauge, kTrafficClasses> delays_;
+  Duration last_round_delay_{};
   Duration jitter_{};
   double recent_loss_ = 0;
-  double tolerated_loss_ = 0;  // Only a trial can raise it.
+  double tolerated_loss_ = 0;   // Only a trial can raise it.
+  Duration tolerated_delay_{};  // Likewise.
+  Instant delay_last_seen_{};
 
   Tally spell_;        // Since the last round that showed neither a queue nor more loss than is tolerated.
   double excess_ = 0;  // Of its losses.
@@ -114,10 +133,17 @@ class RateFinder {
   std::optional<Trial> trial_;
 
   double pace_ = kUnpaced;
+  std::deque<std::pair<Instant, double>> earlier_paces_;  // Each held until then.
+  Instant last_needed_{};
+  bool is_stale_ = false;
+  Instant doubtful_pause_{};
   double step_ = 0;
   double ceiling_ = 0;
   bool is_confirmed_ = false;
   Instant found_{};
+  Instant last_near_ceiling_{};
+  double surplus_ = 0;  // Bytes that the link has lately carried well above the ceiling.
+  bool is_outgrown_ = false;
 };
 
 }  // namespace plantain

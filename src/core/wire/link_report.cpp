@@ -1,5 +1,8 @@
 #include "core/wire/link_report.hpp"
 
+#include <bitset>
+#include <span>
+
 namespace plantain {
 namespace {
 
@@ -10,7 +13,8 @@ enum class ItemType : std::uint8_t {
   kPollAnswer,
   kLimits,
   kDuplicates,
-  kOverloaded
+  kOverloaded,
+  kMoreGaps
 };
 
 template <typename WriteBody>
@@ -22,8 +26,11 @@ void append_item(Bytes& out, ItemType type, std::size_t traffic_class, WriteBody
 }
 
 void append_acknowledgement(Bytes& out, const Acknowledgement& ack) {
-  append(out, ack.highest, ack.undescribed, ack.arrival, ack.fence);
-  for (const CounterRange& gap : ack.gaps) {
+  const std::span listed = std::span(ack.gaps).first(ack.gaps.size() - ack.mapped);
+  const std::uint32_t unlisted =
+      ack.mapped == 0 ? ack.undescribed : ack.highest - ack.gaps[listed.size()].first;
+  append(out, ack.highest, unlisted, ack.arrival, ack.fence);
+  for (const CounterRange& gap : listed) {
     append(out, static_cast<std::uint32_t>(ack.highest - gap.first),
            static_cast<std::uint32_t>(ack.highest - gap.last));
   }
@@ -43,6 +50,39 @@ std::optional<Acknowledgement> read_acknowledgement(ByteReader& item) {
   return ack;
 }
 
+// A bit for each counter from the first that the list leaves out, set if it is missing.
+void append_more_gaps(Bytes& out, const Acknowledgement& ack) {
+  append(out, ack.undescribed);
+  const std::span mapped = std::span(ack.gaps).last(ack.mapped);
+  const std::uint64_t start = mapped.front().first;
+  const std::size_t bitmap = out.size();
+  out.resize(bitmap + (mapped.back().last - start) / 8 + 1);
+  for (const CounterRange& gap : mapped) {
+    for (std::uint64_t bit = gap.first - start; bit <= gap.last - start; ++bit)
+      out[bitmap + bit / 8] |= 1U << bit % 8;
+  }
+}
+
+bool read_more_gaps(ByteReader& item, Acknowledgement& ack) {
+  const auto undescribed = item.read<std::uint32_t>();
+  std::uint64_t counter = ack.highest - ack.undescribed;
+  if (undescribed >= ack.undescribed || (!ack.gaps.empty() && ack.gaps.back().last >= counter)) return false;
+  ack.undescribed = undescribed;
+  while (!item.at_end()) {
+    const std::bitset<8> bits = item.read<std::uint8_t>();
+    for (std::size_t bit = 0; bit < bits.size(); ++bit, ++counter) {
+      if (!bits[bit]) continue;
+      if (counter >= ack.highest - undescribed) return false;
+      if (ack.mapped == 0 || ack.gaps.back().last + 1 < counter) {
+        ack.gaps.push_back({counter, counter});
+        ++ack.mapped;
+      }
+      ack.gaps.back().last = counter;
+    }
+  }
+  return true;
+}
+
 Poll read_poll(ByteReader& item) { return {item.read<std::uint32_t>(), item.read<std::uint64_t>()}; }
 
 // Other types are skipped, and so are bytes after the fixed fields, so that a later version may add some.
@@ -51,6 +91,8 @@ bool read_item(ItemType type, ByteReader item, ClassReport& report) {
     case ItemType::kAcknowledgement:
       report.acknowledgement = read_acknowledgement(item);
       return report.acknowledgement && item.ok();
+    case ItemType::kMoreGaps:
+      return report.acknowledgement && read_more_gaps(item, *report.acknowledgement) && item.ok();
     case ItemType::kPoll:
       report.poll = read_poll(item);
       break;
@@ -81,6 +123,7 @@ void append_link_report(Bytes& out, const LinkReport& report) {
     const ClassReport& part = report[index];
     if (const auto& ack = part.acknowledgement) {
       append_item(out, ItemType::kAcknowledgement, index, [&] { append_acknowledgement(out, *ack); });
+      if (ack->mapped > 0) append_item(out, ItemType::kMoreGaps, index, [&] { append_more_gaps(out, *ack); });
     }
     if (const auto& poll = part.poll) {
       append_item(out, ItemType::kPoll, index, [&] { append(out, poll->number, poll->stamp); });

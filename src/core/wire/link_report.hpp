@@ -37,6 +37,7 @@ struct Acknowledgement {
   ArrivalTime arrival;
   std::uint64_t fence = 0;         // No counter up to this will be accepted any more.
   std::vector<CounterRange> gaps;  // In order. All else up to `highest` needs no sending.
+  std::size_t mapped = 0;          // So many of the last gaps travel as a bitmap, which a reader may skip.
 };
 
 // Asks for a report at once.
@@ -76,6 +77,7 @@ using LinkReport = std::array<ClassReport, kTrafficClasses>;
 
 // So that a report on every class fits the smallest MTU.
 inline constexpr std::size_t kMostGapsInReport = 100;
+inline constexpr std::size_t kMostCountersMapped = 1536;
 
 void append_link_report(Bytes& out, const LinkReport& report);
 // Zeros may follow the items, as padding.

@@ -1,0 +1,21 @@
+#include "core/link/delay_gauge.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace plantain {
+
+Duration DelayGauge::measure(const Transit& transit, Instant now) {
+  const std::uint32_t one_way = transit.arrival_microseconds - transit.sent.time_since_epoch() / 1us;
+  const Duration round_trip = now - transit.sent - transit.held;
+  if (!least_) least_ = {one_way, round_trip};
+  least_->round_trip = std::min(least_->round_trip, round_trip);
+  // What does not lengthen the round trip is no delay, but one clock running faster than the other.
+  const Duration delay = std::clamp<Duration>(static_cast<std::int32_t>(one_way - least_->one_way) * 1us, 0ns,
+                                              round_trip - least_->round_trip);
+  least_->one_way = one_way - delay / 1us;
+  before_last_ = std::exchange(last_, delay);
+  return delay;
+}
+
+}  // namespace plantain

@@ -1,0 +1,171 @@
+// Rule L6: a guess about a link's rate costs no packet, and a true rate is kept.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numbers>
+
+#include "link/flows.hpp"
+
+namespace plantain {
+namespace {
+
+double learnt_mbps(const TwoEnds& pair, int end = 0) {
+  return static_cast<double>(pair.ends[end].gauge(LinkGauge::kLearntBytesPerSecond)) * 8e-6;
+}
+
+// One-way delay in ms, and the seed.
+class Guess : public testing::TestWithParam<std::tuple<int, int>> {
+ protected:
+  Guess() {
+    pair.set_both({.delay = delay, .queue = 50ms});
+    settle(pair);
+  }
+
+  const Duration delay = std::get<0>(GetParam()) * 1ms;
+  TwoEnds pair{static_cast<std::uint64_t>(std::get<1>(GetParam()))};
+  Fibre& fibre = pair.ends[0].fibre;
+};
+
+TEST_P(Guess, AClassThatOvertakesIsNoQueue) {
+  fibre.class_delay[raw(TrafficClass::kDefault)] = 40ms;
+  play(pair, {{20}, {0.08, 200, kVoiceTos}}, 5s);
+  EXPECT_EQ(lost_since(pair, {}), 0);
+  EXPECT_EQ(learnt_mbps(pair), 0);
+}
+
+TEST_P(Guess, AWaveringDelayIsNoQueue) {
+  for (const auto& [swing, period] : {std::pair{60ms, 500ms}, {60ms, 1100ms}, {140ms, 1500ms}}) {
+    const Instant start = pair.now;
+    play(pair, {{10}}, 6s, [&, swing = swing, period = period] {
+      const double phase = 2 * std::numbers::pi * ((pair.now - start) / 1.0s) / (period / 1.0s);
+      fibre.delay = delay + std::chrono::duration_cast<Duration>(swing / 2.0 * (1 - std::cos(phase)));
+    });
+    EXPECT_EQ(lost_since(pair, start + 2s), 0) << swing / 1ms << " ms every " << period / 1ms;
+  }
+}
+
+TEST_P(Guess, AMuchLongerRouteIsNoQueue) {
+  play(pair, {{2.7, 1400}}, 1s);
+  for (TwoEnds::End& end : pair.ends) end.fibre.delay = 295ms;
+  play(pair, {{2.7, 1400}}, 5s);
+  EXPECT_EQ(lost_since(pair, {}), 0);
+}
+
+TEST_P(Guess, AClockThatIsBeingSlewedIsNoQueue) {
+  play(pair, {{12}}, 5s, [&] { pair.ends[1].clock_lead += 8us; });
+  EXPECT_EQ(lost_since(pair, {}), 0);
+  EXPECT_LT(pair.delay_quantile(0.99), delay + 5ms);
+}
+
+TEST_P(Guess, ABlipLeavesNoPaceBehind) {
+  fibre.loss = 0.3;
+  play(pair, {{2}}, 300ms);
+  fibre.loss = 0;
+  play(pair, {{2}}, 2s);
+  play(pair, {{40}}, 1500ms);
+  EXPECT_EQ(lost_since(pair, {}), 0);
+}
+
+TEST_P(Guess, EndsWithinTwoSecondsOfAMend) {
+  for (const double dip : {2, 5, 1}) {
+    fibre.mbps = dip;
+    play(pair, {{4 * dip + 8}}, 3s + pair.random.between(0s, 1s));
+    fibre.mbps = 0;
+    const Instant mended = pair.now;
+    play(pair, {{4 * dip + 8}}, 4s);
+    EXPECT_EQ(learnt_mbps(pair), 0);
+    EXPECT_EQ(lost_since(pair, mended + 2s), 0) << dip;
+  }
+}
+
+TEST_P(Guess, EndsWhileTheLinkRests) {
+  fibre.mbps = 5;
+  play(pair, {{8}}, 5s);
+  ASSERT_NEAR(learnt_mbps(pair), 5, 1);
+  fibre.mbps = 0;
+  pair.run_for(2s);
+  const Instant rested = pair.now;
+  play(pair, {{50}}, 1s);
+  EXPECT_EQ(lost_since(pair, rested), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Link, Guess, testing::Combine(testing::Values(5, 50, 100), testing::Values(1, 2)));
+
+TEST(Rate, IsForgottenOnceTheLinkHasLongBeenFarFromIt) {
+  TwoEnds pair;
+  pair.set_both({.mbps = 5});
+  play(pair, {{8}}, 3s);
+  play(pair, {{4}}, 12s);
+  EXPECT_NEAR(learnt_mbps(pair), 5, 1);
+  pair.run_for(12s);
+  EXPECT_EQ(learnt_mbps(pair), 0);
+}
+
+// A known issue. The pace needs five round trips or more to come back.
+TEST(Rate, StillOutlastsAMendOnTheLongestLinks) {
+  TwoEnds pair;
+  pair.set_both({.delay = 300ms, .queue = 50ms});
+  settle(pair);
+  pair.ends[0].fibre.mbps = 2;
+  play(pair, {{30}}, 8s);
+  pair.ends[0].fibre.mbps = 0;
+  const Instant mended = pair.now;
+  play(pair, {{30}}, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_since(pair, mended + 2s), 0), "lost_since");
+}
+
+struct Bottleneck {
+  const char* name;
+  Fibre fibre;
+  double overload = 2;
+  unsigned workers = 1;
+  bool is_full_both_ways = false;
+};
+
+std::ostream& operator<<(std::ostream& out, const Bottleneck& link) { return out << link.name; }
+
+class TrueRate : public testing::TestWithParam<Bottleneck> {};
+
+TEST_P(TrueRate, IsKeptUnderOverload) {
+  const Bottleneck& link = GetParam();
+  TwoEnds pair(1, {link.workers, link.workers});
+  pair.set_both(link.fibre);
+  settle(pair);
+  std::vector<Flow> flows{{link.overload * link.fibre.mbps}};
+  if (link.is_full_both_ways) flows.push_back({.mbps = flows[0].mbps, .from = 1});
+  play(pair, flows, 5s);
+  const Instant steady = pair.now;
+  const std::size_t offered = pair.ends[0].fibre.bytes_offered;
+  constexpr int kSeconds = 15;
+  play(pair, flows, kSeconds * 1s);
+  EXPECT_NEAR(learnt_mbps(pair), link.fibre.mbps, link.fibre.mbps / 4);
+  EXPECT_LT(static_cast<double>(pair.ends[0].fibre.bytes_offered - offered) * 8e-6 / kSeconds,
+            1.1 * link.fibre.mbps);
+  pair.run_for(1s);
+  const auto in_time = std::ranges::count_if(pair.packets, [&](const TwoEnds::Packet& packet) {
+    return packet.from == 0 && packet.sent >= steady && packet.arrivals > 0 && packet.delay < 1s;
+  });
+  EXPECT_GT(static_cast<double>(in_time) * 8e-3 / kSeconds, 0.7 * link.fibre.mbps);
+  for (const auto& [time, verdict] : pair.ends[0].verdicts) {
+    EXPECT_NE(verdict.liveness, Liveness::kDead);
+    EXPECT_EQ(verdict.loss_grade, 0U);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Link, TrueRate,
+    testing::Values(
+        Bottleneck{"DeepQueue", {.delay = 25ms, .mbps = 10, .queue = 1200ms, .keeps_bursts = true}, 4},
+        Bottleneck{"SlowShaper", {.delay = 0ms, .mbps = 1, .queue = 115ms, .bucket_bytes = 8192}},
+        Bottleneck{"SlowShaperFlooded", {.delay = 0ms, .mbps = 1, .queue = 115ms, .bucket_bytes = 8192}, 14},
+        Bottleneck{"Policer", {.delay = 10ms, .mbps = 5, .queue = 0ms, .bucket_bytes = 64'000}},
+        Bottleneck{"LongAndShallow", {.delay = 100ms, .mbps = 5, .queue = 10ms}},
+        Bottleneck{"Flooded", {.delay = 50ms, .mbps = 5, .queue = 50ms}, 5},
+        Bottleneck{"ManyWorkers", {.delay = 5ms, .mbps = 10, .queue = 50ms}, 2, 16},
+        Bottleneck{"BothWays", {.delay = 5ms, .mbps = 5, .queue = 100ms}, 2, 1, true},
+        Bottleneck{"BothWaysSlowAndDeep", {.delay = 20ms, .mbps = 2, .queue = 500ms}, 2, 4, true}),
+    [](const auto& each) { return each.param.name; });
+
+}  // namespace
+}  // namespace plantain
