@@ -1,5 +1,6 @@
 """A link that has room loses nothing to its own reports, to its queue, or to a rate that it once had."""
 import sys
+import time
 
 import pytest
 
@@ -8,6 +9,7 @@ from test_link_faults import Stream, build, set_capacity, wait_until_full
 
 pytestmark = pytest.mark.root
 
+RECOVERY_S = 2
 # Sends 30 bursts of 60 packets. A late one delays the rest, so they never run together.
 BURSTS = """
 import socket, sys, time
@@ -44,6 +46,9 @@ def test_a_learnt_rate_ends_while_the_link_rests(network):
     flood = Stream(a, b, 4)
     wait_until_full(a, b)
     flood.stop()
+    wait_for(lambda: a.port(b)["queue_bytes"] == 0, "the queue to drain")
+    drained = time.monotonic()
     a.sh("tc qdisc del dev wire-ab root")
     wait_for(lambda: not a.port(b)["rate_mbps"], "the rate to be forgotten", timeout=30)
+    time.sleep(max(0, drained + RECOVERY_S - time.monotonic()))
     Stream(a, b, 20).run_for(2000).expect_delivered()
