@@ -6,12 +6,12 @@
 - **Cause.** Packets were admitted as fast as they came and dropped hops later, after the work was spent. Backlogs outgrew a datagram's lifetime, so answers came too late.
   glibc kept the pages of the packets that were given up.
 - **Fix.** A worker reads from the kernel's stamps how long its datagrams waited. If that keeps growing it says that it is *behind*, and for the next second its neighbours refuse
-  packets that enter the network there while they are over 50 ms ahead of it. What waited 1.5 s in a socket is dropped unread, and counted as `stale`. The heap is trimmed when an overload ends.
+  packets that enter the network there while they are over 50 ms ahead of it, and for up to 10 s while they must refuse much. A late worker's socket shrinks to the rate that it serves. What waited 1.5 s in a socket is dropped unread, and counted as `stale`. The heap is trimmed when an overload ends.
 - **Tests.** `LateNeighbor.*`, `BacklogWatch.*`, and `test_a_resumed_router_drops_what_has_waited_for_seconds`.
 - **Cost.** A time stamp for each message. Next to an overloaded router, transit goes before the customers' own packets.
-- **Left.** A TUN device gives no stamps, so a resumed ingress still forwards what waited there.
+- **Left.** At the onset of a two- to fourfold overload a sound link was still withdrawn in 3 of 6 runs. A TUN device gives no stamps, so a resumed ingress still forwards what waited there.
 
-Options, delivered of 400,000 a second, one run each:
+Options, delivered of 400,000 a second, in one run unless more are named:
 
 | | |
 | --- | --- |
@@ -20,6 +20,9 @@ Options, delivered of 400,000 a second, one run each:
 | Links read before customers | 4,000 |
 | Shedding once overflows have lasted | 4,000 to 12,000: too late |
 | Shedding at any backlog of 40 ms | 83,000 to 88,000, but a stall would then lose packets |
-| Shedding when the neighbour says that it is behind (kept) | 72,000 |
+| Shedding for 1 s after the neighbour says that it is behind | 19,000 to 91,000 in five runs |
+| The same, without raised priorities | 12,000 to 71,000 in six |
+| With sockets that shrink | 28,000 to 77,000 in six, but once 6,000 of 200,000 |
+| And shedding that lasts while it is needed (kept) | 38,000 to 73,000 in six |
 
 A wrong guess: refusing a packet seemed to cost 2 µs. In truth the trial sent transit packets through an inactive PIE, which dropped them.

@@ -52,7 +52,7 @@ void steer(const UdpSocket& socket, const GroupOptions& options, std::uint32_t s
 }  // namespace
 
 SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options)
-    : asked_bytes_(options.buffer_bytes), stale_(options.stale) {
+    : least_bytes_(options.buffer_bytes), asked_bytes_(options.buffer_bytes), stale_(options.stale) {
   UdpOptions each{.buffer_bytes = options.buffer_bytes,
                   .coalesce = options.coalesce,
                   .read_tos = options.steering == Steering::kByLane,
@@ -78,6 +78,7 @@ Received SocketGroup::receive(ReceiveBatch& batch) {
   least_wait_ = std::clamp(now - received.messages.back().arrival, Duration{}, least_wait_);
   const auto wait_of = [&](const ReceivedMessage& message) { return now - message.arrival - least_wait_; };
   received.waited = wait_of(received.messages.back());
+  is_late_ = received.waited > kLateWait;
   while (!received.messages.empty() && wait_of(received.messages.front()) > kLongestWait) {
     received.messages = received.messages.subspan(1);
     stale_->add();
@@ -103,8 +104,10 @@ int SocketGroup::send(const Destination& to, ByteView bytes, std::size_t segment
 
 void SocketGroup::make_room_for(double bytes_per_second) {
   const double wanted = std::min<double>(bytes_per_second * (kBufferedTime / 1.0s), kLargestBuffer);
-  if (merger_ || wanted <= asked_bytes_) return;
-  asked_bytes_ = static_cast<int>(wanted);
+  // A burst's rate is forgotten, or a worker that is later starved would have seconds of backlog.
+  const int bytes = std::max(static_cast<int>(wanted), least_bytes_);
+  if (merger_ || (bytes <= asked_bytes_ && !(is_late_ && bytes < asked_bytes_ / 2))) return;
+  asked_bytes_ = bytes;
   sockets_.front().ask_for_receive_buffer(asked_bytes_);
 }
 

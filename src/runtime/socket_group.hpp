@@ -9,6 +9,9 @@
 
 namespace plantain {
 
+// A worker whose messages wait longer than this is overloaded, or was stalled for longer than is usual.
+inline constexpr Duration kLateWait = 300ms;
+
 // What decides which worker gets a datagram.
 enum class Steering : std::uint8_t { kByLane, kBySender };
 
@@ -35,7 +38,7 @@ class SocketGroup {
   // As UdpSocket::send(). When one socket's buffer is full, the next takes over.
   int send(const Destination& to, ByteView bytes, std::size_t segment_size = 0);
   // Enlarges a lone socket's buffer, as far as the host allows, so that at this rate it outlasts a stall.
-  // Given the rate that is served, it does not lengthen the queue of a worker that is merely starved.
+  // Given the rate that is served, it shortens the queue of a worker that is starved.
   void make_room_for(double bytes_per_second);
 
   std::uint64_t drops() const;
@@ -47,7 +50,9 @@ class SocketGroup {
   std::vector<UdpSocket> sockets_;
   std::optional<ArrivalMerger> merger_;
   std::size_t sending_ = 0;
+  int least_bytes_;
   int asked_bytes_;
+  bool is_late_ = false;
   Counter* stale_;
   // Counts as no wait, in case this process sees another wall clock than the kernel.
   Duration least_wait_ = Duration::max();

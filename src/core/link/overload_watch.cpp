@@ -1,10 +1,15 @@
 #include "core/link/overload_watch.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace plantain {
 namespace {
 
+// Well within the two seconds in which delivery must return.
+constexpr Duration kSheddingLasts = 1s;
+constexpr double kOverloadedShare = 0.25;
+constexpr Duration kLongestWithoutComplaint = 10s;
 // A few turns of a crowded core.
 constexpr Duration kAllowedBacklog = 50ms;
 // A link that adds less than this to a backlog is not its cause.
@@ -13,6 +18,11 @@ constexpr Duration kRoundTripMemory = 30s;
 
 }  // namespace
 
+void OverloadWatch::note_behind(Instant now) {
+  behind_ = now;
+  sheds_until_ = now + kSheddingLasts;
+}
+
 void OverloadWatch::note_round_trip(Duration round_trip, Instant now) {
   const bool is_forgotten = now > std::max(calm_measured_, behind_) + kRoundTripMemory;
   if (round_trip > calm_round_trip_ && !is_forgotten) return;
@@ -20,8 +30,15 @@ void OverloadWatch::note_round_trip(Duration round_trip, Instant now) {
   calm_measured_ = now;
 }
 
-bool OverloadWatch::sheds(Instant oldest, std::size_t bytes, Instant now) const {
-  return may_shed(now) && bytes > kHarmlessBytes && now - oldest - kAllowedBacklog > calm_round_trip_;
+bool OverloadWatch::sheds(Instant oldest, std::size_t bytes, Instant now) {
+  if (!may_shed(now)) return was_shedding_ = false;
+  const double weight = std::min(1.0, (now - std::exchange(last_look_, now)) / (kSheddingLasts / 2.0));
+  shedding_share_ += (static_cast<double>(was_shedding_) - shedding_share_) * weight;
+  // Shedding ends the neighbour's complaint, so it goes on while much is shed. That could also be a link
+  // whose delay has grown, hence the limit.
+  if (shedding_share_ > kOverloadedShare && now < behind_ + kLongestWithoutComplaint)
+    sheds_until_ = now + kSheddingLasts;
+  return was_shedding_ = bytes > kHarmlessBytes && now - oldest - kAllowedBacklog > calm_round_trip_;
 }
 
 }  // namespace plantain

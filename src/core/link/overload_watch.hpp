@@ -8,21 +8,23 @@ namespace plantain {
 class OverloadWatch {
  public:
   // The neighbour says that it is falling ever further behind.
-  void note_behind(Instant now) { behind_ = now; }
+  void note_behind(Instant now);
   void note_round_trip(Duration round_trip, Instant now);
 
   // One overflow, as after a stall, is repaired. But now repairs and long queues would only add to the
   // excess.
   bool is_swamped(Instant now) const { return now < behind_ + kOverloadLasts / 2; }
-  // Shedding ends the neighbour's complaint, so it outlasts that, but not the two seconds in which delivery
-  // must return.
-  bool may_shed(Instant now) const { return now < behind_ + 1s; }
+  bool may_shed(Instant now) const { return now < sheds_until_; }
   // Whether to refuse the packets that enter the network here, on which nothing has been spent yet. The
   // neighbour has yet to answer for `bytes`, of which the first were queued at `oldest`.
-  bool sheds(Instant oldest, std::size_t bytes, Instant now) const;
+  bool sheds(Instant oldest, std::size_t bytes, Instant now);
 
  private:
   Instant behind_ = Instant::min();
+  Instant sheds_until_{};
+  Instant last_look_{};
+  bool was_shedding_ = false;
+  double shedding_share_ = 0;  // Of the time, lately.
   Duration calm_round_trip_ = Duration::max();
   Instant calm_measured_{};
 };
