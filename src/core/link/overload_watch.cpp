@@ -13,7 +13,7 @@ constexpr Duration kLongestWithoutComplaint = 10s;
 // A few turns of a crowded core.
 constexpr Duration kAllowedBacklog = 50ms;
 // A link that adds less than this to a backlog is not its cause.
-constexpr std::size_t kHarmlessBytes = 64 << 10;
+constexpr std::size_t kHarmlessBytes = 256 << 10;
 constexpr Duration kRoundTripMemory = 30s;
 
 }  // namespace
