@@ -2,11 +2,13 @@
 import json
 import os
 import socket
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from routers import PORT, wait_for
+from test_metrics import samples
 
 
 def add_link_local(network, name, own, far, neighbor_port=1, **settings):
@@ -77,3 +79,17 @@ def test_an_empty_socket_variable_is_an_error_unless_a_socket_is_given(network):
     result = network.plantain("show", "status", check=False, env=environment)
     assert result.returncode == 2 and "PLANTAIN_SOCKET must not be empty" in result.stderr
     a.run("show", "status", env=environment)
+
+
+@pytest.mark.root
+def test_a_host_without_proc_is_told_so(network, bin_dir):
+    result = subprocess.run(["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /proc && exec "$@"', "-",
+                             bin_dir / "plantain", "show", "status", "-s", network.folder / "1.sock"],
+                            capture_output=True, text=True)
+    assert result.returncode == 2 and "needs /proc" in result.stderr
+
+
+def test_failures_to_send_link_state_have_a_metric(network):
+    a = network.add("a")
+    a.start()
+    assert samples(a)["plantain_control_send_failures_total"] == a.counter("control", "send_failures")

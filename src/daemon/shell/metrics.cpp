@@ -186,6 +186,8 @@ void write_packets(Exposition& out, const HealthSnapshot& health) {
   }
   out.family("control_overflows_total", "Datagrams that the control and beat sockets had no room for.")
       .sample(health.socket_drops);
+  out.family("control_send_failures_total", "Datagrams that the control and beat sockets could not send.")
+      .sample(health.send_failures);
 }
 
 }  // namespace
