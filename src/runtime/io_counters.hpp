@@ -19,7 +19,7 @@ enum class IoEvent : std::uint8_t {
   kTunCoalescingRefused,  // Coalesced writes that had to be repeated a packet at a time.
   kUnderlayRefused,       // Links' own datagrams that were routed into the TUN device, or would leave by it.
   kBatchWaits,            // Pauses to let a batch fill.
-  kStale,                 // Messages that had waited too long in the data socket or access port to be of use.
+  kStale,  // Messages that had waited too long in the data socket, access port or TUN device to be of use.
   kCount
 };
 

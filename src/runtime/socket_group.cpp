@@ -10,8 +10,6 @@ namespace {
 
 // The kernel grants twice what is asked for, and so holds traffic for nearly twice this long.
 constexpr Duration kBufferedTime = 100ms;
-// By then its sender has given a datagram up, and a customer has sent a packet again.
-constexpr Duration kLongestWait = 1500ms;
 constexpr int kLargestBuffer = 32 << 20;
 // From this size, a system call for each message costs less than filling memory that is not in the cache.
 constexpr std::size_t kLongMessage = 4 << 10;

@@ -11,6 +11,8 @@ namespace plantain {
 
 // A worker whose messages wait longer than this is overloaded, or was stalled for longer than is usual.
 inline constexpr Duration kLateWait = 300ms;
+// By then its sender has given a datagram up, and a customer has sent a packet again.
+inline constexpr Duration kLongestWait = 1500ms;
 
 // What decides which worker gets a datagram.
 enum class Steering : std::uint8_t { kByLane, kBySender };

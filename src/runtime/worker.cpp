@@ -81,12 +81,17 @@ void Worker::run() {
   IdlePolicy idle(settings_.batching, settings_.workers);
   HeapTrimmer heap;
   Instant wake = kNever;
+  Instant last_began{};
+  Duration sleep = Duration::max();  // As meant, since then.
   Sources ready{};
   while (!stopping_) {
     wait_for_work(wake, ready);
     round_bytes_ = 0;
     round_had_data_ = false;
-    const Instant last_read = Instant::clock::now() + kLongestReading;
+    const Instant began = Instant::clock::now();
+    if (ready[kTun] && began - last_began - kLongestWait > sleep) ready[kTun] = drop_what_waits_in_tun();
+    last_began = began;
+    const Instant last_read = began + kLongestReading;
     bool is_in_time = true;
     while (ready != Sources{} && round_bytes_ < kLongestRound && is_in_time) {
       serve(ready);
@@ -107,6 +112,7 @@ void Worker::run() {
     access_.end_round(round);
     const Instant next_send = wiring_.underlay->end_round(round);
     wake = goes_on ? now : std::min(next_look, next_send);
+    sleep = std::max(wake - now, Duration{});
     if (pause > 0ns) {
       counters_[IoEvent::kBatchWaits].add();
       std::this_thread::sleep_for(pause);
@@ -147,8 +153,10 @@ bool Worker::read_links() {
     round_bytes_ += message.bytes.size() + kMessageOverhead;
     round_had_data_ |= message.bytes.size() >= sizeof(DatagramHeader) &&
                        is_data(load<DatagramHeader>(message.bytes.data()).kind);
+    const Duration waited =
+        std::max(received.waited + (received.messages.back().arrival - message.arrival), Duration{});
     for_each_segment(message.bytes, message.segment_size,
-                     [&](ByteView datagram) { forwarder_.receive(datagram, message.tos); });
+                     [&](ByteView datagram) { forwarder_.receive(datagram, message.tos, waited); });
   }
   return received.has_more;
 }
@@ -162,6 +170,16 @@ bool Worker::read_access(Access::Way way) {
   round_bytes_ += read.messages * kMessageOverhead;
   round_had_data_ |= read.messages > 0;
   return read.has_more;
+}
+
+// After a long pause. The device stamps no packet, so the few that came at its end go too. Returns whether
+// more wait.
+bool Worker::drop_what_waits_in_tun() {
+  const auto drop = [this](MutableByteView /*packet*/) { counters_[IoEvent::kStale].add(); };
+  for (const Instant end = Instant::clock::now() + kLateWait; Instant::clock::now() < end;) {
+    if (!access_.read(Access::Way::kTun, batch_, drop).has_more) return false;
+  }
+  return true;
 }
 
 void Worker::look_for_overflow() {

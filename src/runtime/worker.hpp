@@ -46,6 +46,7 @@ class Worker final : ForwarderShell {
   void serve(Sources& ready);
   bool read_links();
   bool read_access(Access::Way way);
+  bool drop_what_waits_in_tun();
   void look_for_overflow();
   Instant catch_up_forwarder();
 

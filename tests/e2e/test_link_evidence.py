@@ -92,3 +92,18 @@ def test_a_resumed_router_drops_what_has_waited_for_seconds(network):
     sender.wait_for(b"new")
     assert sender.received == [b"new"]
     assert a.counter("io", "stale") >= 10
+
+
+@pytest.mark.root
+def test_a_resumed_router_drops_what_has_waited_in_its_device(network):
+    a, b = build(network, "ab")
+    old = Stream(a, b, 1).run_for(10)
+    a.router.process.send_signal(signal.SIGSTOP)
+    time.sleep(0.5)
+    sent = old.stop()
+    time.sleep(2)
+    before = old.received()
+    a.router.process.send_signal(signal.SIGCONT)
+    wait_for(lambda: a.router.counter("io", "stale"), "the old packets to be dropped")
+    Stream(a, b, 1).run_for(10)
+    assert old.received() - before < (sent - before) / 2

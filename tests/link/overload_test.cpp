@@ -52,5 +52,30 @@ TEST_F(LateNeighbor, ThatOnlyOverflowsIsSparedNothing) {
   EXPECT_EQ(entering, in_transit);
 }
 
+TEST(WaitInTheSocket, IsReportedAsHeldAndNotAsTheLinksDelay) {
+  TwoEnds pair;
+  Bytes datagram;
+  pair.ends[0].fibre.filters_out = [&](ByteView bytes, std::uint8_t) {
+    if (datagram.empty() && is_data(load<DatagramHeader>(bytes.data()).kind))
+      datagram.assign(bytes.begin(), bytes.end());
+    return true;
+  };
+  std::optional<ArrivalTime> arrival;
+  pair.ends[1].fibre.filters_out = [&](ByteView bytes, std::uint8_t) {
+    const LinkReport report = decode_link_report(body_of(bytes)).value_or(LinkReport{});
+    if (report[0].acknowledgement && !arrival) arrival = report[0].acknowledgement->arrival;
+    return false;
+  };
+  pair.send(100);
+  pair.run_for(50ms);
+  arrival.reset();
+  pair.ends[1].links.receive(
+      datagram, 0, [](ByteView, const Crossing&) {}, 40ms);
+  pair.ends[1].due.assign(1, pair.now);
+  pair.run_for(10ms);
+  ASSERT_TRUE(arrival.has_value());
+  EXPECT_NEAR(arrival->held_microseconds, 42'000, 2'500);
+}
+
 }  // namespace
 }  // namespace plantain

@@ -46,7 +46,7 @@ class Forwarder::Engine {
     if (!same_ports) links_.install(table_.self, *table_.ports);
     if (!same_routes) {
       links_.note_new_routes([&](PortNumber port) {
-        return table_.failed_links->contains({table_.self, port});
+        return table_.failed_links->contains({table_.self, port}) && !is_only_way(port);
       });
     }
     review_waiting(links_.now());
@@ -71,8 +71,8 @@ class Forwarder::Engine {
     return std::min({due, held_.empty() && waiting_.empty() ? kNever : now + kLookInterval, edge_.age(now)});
   }
 
-  [[gnu::flatten]] void receive(ByteView datagram, std::uint8_t tos) {
-    links_.receive(datagram, tos, [this](ByteView bytes, const Crossing& crossing) {
+  [[gnu::flatten]] void receive(ByteView datagram, std::uint8_t tos, Duration waited) {
+    const auto handle = [this](ByteView bytes, const Crossing& crossing) {
       Record record;
       if (!parse_record(bytes, record)) return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
       if (record.header.kind != RecordKind::kLinkReport) count_in(crossing.port, record.payload);
@@ -80,7 +80,8 @@ class Forwarder::Engine {
       if (crossing.repair_delay > 0ns) record.header.add_wait(crossing.repair_delay);
       if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
       forward(record, {crossing.port, Downgrade{record.header.mark}});
-    });
+    };
+    links_.receive(datagram, tos, handle, waited);
   }
 
   [[gnu::flatten]] void inject(MutableByteView packets) {
@@ -101,6 +102,12 @@ class Forwarder::Engine {
 
  private:
   using Arrival = HeldPackets::Arrival;
+
+  // Then what the link holds would only be copied back into it.
+  bool is_only_way(PortNumber port) const {
+    const std::size_t neighbor = raw(links_.next_routers()[raw(port)]);
+    return neighbor < table_.routes->size() && (*table_.routes)[neighbor].port == port;
+  }
 
   void count_in(PortNumber port, ByteView packet) {
     counters_.ports[raw(port)].packets_in.add();
@@ -358,7 +365,9 @@ Forwarder::~Forwarder() = default;
 
 void Forwarder::set_time(Instant now) { engine_->links().set_time(now); }
 void Forwarder::install(const std::shared_ptr<const ForwardingTable>& table) { engine_->install(*table); }
-void Forwarder::receive(ByteView datagram, std::uint8_t tos) { engine_->receive(datagram, tos); }
+void Forwarder::receive(ByteView datagram, std::uint8_t tos, Duration waited) {
+  engine_->receive(datagram, tos, waited);
+}
 void Forwarder::receive_report(ByteView report, bool is_detoured) {
   engine_->links().receive_report(report, is_detoured);
 }

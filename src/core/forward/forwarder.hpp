@@ -79,8 +79,8 @@ class Forwarder {
   void set_time(Instant now);
   void install(const std::shared_ptr<const ForwardingTable>& table);
 
-  // One datagram from the data channel, with its outer TOS byte.
-  void receive(ByteView datagram, std::uint8_t tos = 0);
+  // One datagram from the data channel, with its outer TOS byte and how long it lay in the socket.
+  void receive(ByteView datagram, std::uint8_t tos = 0, Duration waited = {});
   // One that another worker has passed on.
   void receive_report(ByteView report, bool is_detoured);
   // A customer's IP packet, or several back to back. Their TTLs are lowered in place.

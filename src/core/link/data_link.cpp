@@ -121,7 +121,7 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
     return {drop};
   Lane& lane = lane_of(lane_in(header.kind));
   InboundStream& stream = lane.of(class_in(header.kind));
-  const std::optional<Duration> delay = stream.accept(header.counter, context_.now);
+  const std::optional<Duration> delay = stream.accept(header.counter, context_.arrived, context_.now);
   due_ = {};
   if (!delay) return {DatagramDrop::kReplayed};
   budget_.note_received(datagram.size());

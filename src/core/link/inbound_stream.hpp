@@ -19,12 +19,12 @@ struct Crossing {
 class InboundStream {
  public:
   // Null if the datagram is refused.
-  std::optional<Duration> accept(std::uint64_t counter, Instant now) {
+  std::optional<Duration> accept(std::uint64_t counter, Instant arrived, Instant now) {
     const bool is_next = counter == arrivals_.highest() + 1;
     // The sender needs news of a gap at once, and so does one that repeats what has come.
     const bool is_urgent = !is_next || ++unacknowledged_ >= kMostUnacknowledged;
     report_due_ = std::min(report_due_, is_urgent ? now : now + kAcknowledgementDelay);
-    const std::optional<Duration> delay = arrivals_.accept(counter, now);
+    const std::optional<Duration> delay = arrivals_.accept(counter, arrived);
     if (!delay) duplicates_ = {duplicates_.count + 1, counter};
     return delay;
   }

@@ -54,6 +54,7 @@ struct LinkContext {
   LinkShell& shell;
   RouterId self{};
   Instant now{};
+  Instant arrived{};  // The datagram that is being received.
   Instant overloaded_until{};
   Instant behind_until{};
 

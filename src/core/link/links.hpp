@@ -30,9 +30,11 @@ class Links {
   DataLink* at(PortNumber port) const { return raw(port) < by_port_.size() ? by_port_[raw(port)] : nullptr; }
   void note_new_routes(absl::FunctionRef<bool(PortNumber)> is_avoided);
 
-  // Calls handle(bytes, crossing) for each record that this datagram completes.
+  // Calls handle(bytes, crossing) for each record that this datagram completes. How long it `waited` in this
+  // host is no delay of the link's.
   template <typename Handle>
-  void receive(ByteView datagram, std::uint8_t tos, Handle handle) {
+  void receive(ByteView datagram, std::uint8_t tos, Handle handle, Duration waited = {}) {
+    context_.arrived = context_.now - waited;
     const DataLink::Admission admission = admit(datagram, false, true);
     if (admission.stream == nullptr) return;
     const auto header = load<DatagramHeader>(datagram.data());
