@@ -6,10 +6,11 @@
 - **Cause.** Packets were admitted as fast as they came and dropped hops later, after the work was spent. Backlogs outgrew a datagram's lifetime, so answers came too late.
   glibc kept the pages of the packets that were given up.
 - **Fix.** A worker reads from the kernel's stamps how long its datagrams waited. If that keeps growing it says that it is *behind*, and for the next second its neighbours refuse
-  packets that enter the network there while they are over 50 ms ahead of it, and for up to 10 s while they must refuse much. A late worker's socket shrinks to the rate that it serves. What waited 1.5 s in a socket is dropped unread, and counted as `stale`. The heap is trimmed when an overload ends.
+  packets that enter the network there while they are over 50 ms ahead of it, and for up to 10 s while they must refuse much. A late worker's socket shrinks to the rate that it serves. What waited 1.5 s in a socket is dropped unread, and counted as `stale`; so is all that a TUN device holds after a pause as long.
+  Arrival times are the kernel's, so a wait in a socket is not taken for a full link. A link that is the only way to its neighbour keeps its queue when suspect, which was copied out and in again. The heap is trimmed when an overload ends.
 - **Tests.** `LateNeighbor.*`, `BacklogWatch.*`, and `test_a_resumed_router_drops_what_has_waited_for_seconds`.
 - **Cost.** A time stamp for each message. Next to an overloaded router, transit goes before the customers' own packets.
-- **Left.** At the onset of a two- to fourfold overload a sound link was still withdrawn in 3 of 6 runs. A TUN device gives no stamps, so a resumed ingress still forwards what waited there.
+- **Left.** At the onset of a two- to fourfold overload a sound link was still withdrawn in 3 of 6 runs.
 
 Options, delivered of 400,000 a second, in one run unless more are named:
 

@@ -173,6 +173,21 @@ TEST(SmallDatagrams, BeginInTimeAndLastWhileLargeOnesAreLost) {
   }
 }
 
+TEST(SmallDatagrams, LeaveSingly) {
+  TwoEnds pair;
+  pair.ends[0].fibre.largest = 1200;
+  pair.offer(5, 1s, 1500);
+  pair.run_for(1s);
+  pair.ends[0].fibre.filters_out = [&](ByteView datagram, std::uint8_t) {
+    EXPECT_EQ(pair.ends[0].last_sent.size(), datagram.size());
+    return false;
+  };
+  const Instant from = pair.now;
+  pair.send(1500);
+  pair.run_for(20ms);
+  EXPECT_EQ(pair.delivered_share(from), 1);
+}
+
 TEST(SmallDatagrams, EndOnALinkThatIsNeverIdle) {
   TwoEnds pair;
   pair.ends[0].terms.capacity = 20e6 / 8;

@@ -89,7 +89,8 @@ OutboundStream::Burst OutboundStream::take_burst(
     burst.datagrams = {burst.datagrams.data(), burst.datagrams.size() + datagram.size};
     burst.ecn &= datagram.ecn;
 
-    const bool goes_on = has_work(closed_only) &&
+    // A filter on a virtual link sees a burst as one large datagram.
+    const bool goes_on = !bundler_.is_kept_small() && has_work(closed_only) &&
                          (burst.is_repair ? !lost_.empty() && lost_.front() == counter + 1 : true) &&
                          !buffer_[counter + 1].starts_block && datagram.size == burst.segment_size;
     if (++burst.count == kMostDatagramsInBurst || !goes_on ||
