@@ -8,11 +8,12 @@
 
 namespace plantain {
 
-// Both need a packet for which ip_packet_size() is not 0.
+// All need a packet for which ip_packet_size() is not 0.
 
 // A whole datagram shares it with its first fragment, and a run of TCP segments with the first of them.
 std::uint64_t packet_print(ByteView packet, std::uint64_t seed);
 // All that an IPv4 datagram shares with its later fragments. Null for a packet that cannot have any.
 std::optional<std::uint64_t> datagram_print(ByteView packet, std::uint64_t seed);
+std::uint64_t destination_print(ByteView packet, std::uint64_t seed);
 
 }  // namespace plantain

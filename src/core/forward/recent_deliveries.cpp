@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t buckets_in(unsigned table) { return std::size_t{64} << 2 * table; }
 constexpr std::size_t buckets_before(unsigned table) { return (buckets_in(table) - buckets_in(0)) / 3; }
+constexpr std::size_t spills_after(unsigned tables) { return buckets_in(tables); }
 constexpr std::uint64_t key_of(std::uint64_t print) { return print >> 24; }
 
 // Does not take the cache line from other workers for nothing.
@@ -23,7 +24,7 @@ void raise_to(std::atomic<std::uint16_t>& latest, std::uint16_t tick) {
 RecentDeliveries::RecentDeliveries(std::uint64_t seed, unsigned tables)
     : seed_(seed),
       tables_(std::clamp(tables, 1U, kMostTables)),
-      memory_(buckets_before(tables_) * kBucketSize * sizeof(Entry)) {}
+      memory_((buckets_before(tables_) * kBucketSize + spills_after(tables_)) * sizeof(Entry)) {}
 
 std::span<std::uint64_t, RecentDeliveries::kBucketSize> RecentDeliveries::bucket(unsigned table,
                                                                                  std::uint64_t print) const {
@@ -47,19 +48,28 @@ bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, Entry entry) 
   return false;
 }
 
-// When there is no more room the oldest is forgotten, since refusing more than is known would lose fresh
-// packets.
-void RecentDeliveries::put(std::uint64_t print, std::uint8_t ttl) {
+bool RecentDeliveries::put(std::uint64_t print, std::uint8_t ttl) {
   const Entry entry{key_of(print), ttl, tick_};
   for (unsigned table = table_in_use_; table < tables_; ++table) {
-    if (put_in(table, print, entry)) return;
+    if (put_in(table, print, entry)) return true;
     if (table + 1 < tables_) table_in_use_ = table + 1;
   }
-  const auto age_of = [&](std::uint64_t& word) {
-    return std::int16_t(entry.tick - std::bit_cast<Entry>(std::atomic_ref(word).load()).tick);
-  };
-  const auto full = bucket(tables_ - 1, print);
-  std::atomic_ref(*std::ranges::max_element(full, {}, age_of)).store(std::bit_cast<std::uint64_t>(entry));
+  return tables_ > 1 && put_in(tables_ - 2, print, entry);  // The last table's overflow.
+}
+
+std::uint64_t& RecentDeliveries::spill_of(ByteView packet) const {
+  const std::size_t group = destination_print(packet, seed_) & (spills_after(tables_) - 1);
+  return reinterpret_cast<std::uint64_t*>(memory_.data())[buckets_before(tables_) * kBucketSize + group];
+}
+
+void RecentDeliveries::spill(ByteView packet, std::uint8_t ttl) {
+  raise_to(newest_spill_, tick_);
+  const std::atomic_ref slot(spill_of(packet));
+  for (std::uint64_t seen = slot.load();;) {
+    const auto old = std::bit_cast<Entry>(seen);
+    const Entry wanted{0, is_recent(old.tick) ? std::max<std::uint8_t>(old.ttl, ttl) : ttl, tick_};
+    if (slot.compare_exchange_weak(seen, std::bit_cast<std::uint64_t>(wanted))) return;
+  }
 }
 
 bool RecentDeliveries::has(std::uint64_t print, unsigned least_ttl) const {
@@ -76,14 +86,19 @@ bool RecentDeliveries::has(std::uint64_t print, unsigned least_ttl) const {
 void RecentDeliveries::add(ByteView packet, bool may_enter_here) {
   const std::uint8_t ttl = packet[ttl_offset(packet)];
   raise_to(newest_, tick_);
-  put(packet_print(packet, seed_), ttl);
+  const bool has_room = put(packet_print(packet, seed_), ttl);
   if (!may_enter_here) return;
   raise_to(newest_admissible_, tick_);
-  if (const auto print = datagram_print(packet, seed_)) put(*print, ttl);
+  const std::optional<std::uint64_t> datagram = datagram_print(packet, seed_);
+  if (!has_room || (datagram && !put(*datagram, ttl))) spill(packet, ttl);
 }
 
 bool RecentDeliveries::has_left_here(ByteView packet) const {
   const std::uint8_t ttl = packet[ttl_offset(packet)];
+  if (is_recent(newest_spill_)) {
+    const auto spilt = std::bit_cast<Entry>(std::atomic_ref(spill_of(packet)).load());
+    if (is_recent(spilt.tick) && ttl <= spilt.ttl) return true;
+  }
   const auto datagram = is_later_fragment(packet) ? datagram_print(packet, seed_) : std::nullopt;
   return has(datagram ? *datagram : packet_print(packet, seed_), ttl);
 }

@@ -2,7 +2,8 @@
 // router's forwarders share one, since a packet may come back to any of them.
 //
 // With each packet's print goes its TTL. That tells a packet that has come back, whose TTL can only have
-// fallen, from its sender's exact repeat.
+// fallen, from its sender's exact repeat. When it is full it errs by refusing too much, never by letting one
+// back in.
 #pragma once
 
 #include <array>
@@ -50,19 +51,23 @@ class RecentDeliveries {
   }
   bool has_left_here(ByteView packet) const;
   std::span<std::uint64_t, kBucketSize> bucket(unsigned table, std::uint64_t print) const;
-  void put(std::uint64_t print, std::uint8_t ttl);
+  bool put(std::uint64_t print, std::uint8_t ttl);
+  std::uint64_t& spill_of(ByteView packet) const;
+  void spill(ByteView packet, std::uint8_t ttl);
   bool put_in(unsigned table, std::uint64_t print, Entry entry);
   bool has(std::uint64_t print, unsigned least_ttl) const;
 
   std::uint64_t seed_;
   // Each table is four times the one before. A full bucket moves all that follows on to the next table.
   unsigned tables_;
+  // The tables, and then an entry for each group of destinations, which stands for all that found no room.
   ScratchBuffer memory_;
   std::atomic<unsigned> table_in_use_ = 0;
   std::array<Tick, kMostTables> newest_in_{};
   Tick tick_ = 1;
   Tick newest_ = 0;
   Tick newest_admissible_ = 0;
+  Tick newest_spill_ = 0;
   std::atomic<Instant> next_tick_{};
 };
 
