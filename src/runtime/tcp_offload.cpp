@@ -54,16 +54,28 @@ bool fill_checksum(const OffloadHeader& header, MutableByteView packet) {
   return true;
 }
 
+// 0 if the packet is not TCP.
+std::size_t find_tcp_start(ByteView packet) {
+  if (ip_packet_size(packet) == 0) return 0;
+  const Transport transport = transport_of(packet);
+  return transport.protocol == IPPROTO_TCP && !transport.is_fragment ? packet.size() - transport.bytes.size()
+                                                                     : 0;
+}
+
 // Each segment's headers overwrite the end of the one before, so no payload is copied.
 bool split_tcp(const OffloadHeader& header, MutableByteView packet,
                const std::function<void(MutableByteView)>& emit) {
-  const std::size_t tcp_start = header.checksum_start;
+  // A packet that a network card has joined and checked comes with no sum begun.
+  const bool is_sum_begun = (header.flags & OffloadHeader::kNeedsChecksum) != 0;
+  const std::size_t tcp_start = is_sum_begun ? header.checksum_start : find_tcp_start(packet);
   const std::size_t headers = packet.size() < kIpv6HeaderSize ? 0 : headers_size(packet, tcp_start);
   if (headers == 0 || header.segment_payload == 0) return false;
   const absl::InlinedVector<std::uint8_t, 128> original(packet.begin(), packet.begin() + headers);
   // The kernel's own sum names the last destination of a routing header, which the IPv6 header does not.
   const std::uint16_t minus_length = ~htons(packet.size() - tcp_start);
-  const std::uint64_t sum_but_length = load<std::uint16_t>(&packet[tcp_start + kTcpChecksum]) + minus_length;
+  const std::uint64_t sum_but_length =
+      is_sum_begun ? load<std::uint16_t>(&packet[tcp_start + kTcpChecksum]) + minus_length
+                   : pseudo_header_sum(packet, IPPROTO_TCP, 0);
 
   const std::size_t payload = packet.size() - headers;
   for (std::size_t index = 0, done = 0; done < payload; ++index, done += header.segment_payload) {

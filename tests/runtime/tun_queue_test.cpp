@@ -87,6 +87,16 @@ TEST_P(Tun, ConsecutiveSegmentsAreJoinedAndCutBackIntoTheSameOnes) {
   EXPECT_TRUE(read(frames) == segments);
 }
 
+TEST_P(Tun, AJoinedPacketWhoseChecksumIsNotLeftToTheDeviceIsCutToo) {
+  const std::vector<Bytes> segments{segment(0), segment(1), segment(2, 333)};
+  Bytes frame = deliver(segments).at(0);
+  auto header = load<OffloadHeader>(frame.data());
+  frame[sizeof header + header.checksum_start + header.checksum_offset] ^= 1;
+  header.flags = header.checksum_start = header.checksum_offset = 0;
+  store(frame.data(), header);
+  EXPECT_TRUE(read({frame}) == segments);
+}
+
 using Ipv6Tun = Tun;
 INSTANTIATE_TEST_SUITE_P(Families, Ipv6Tun, testing::Values(IpFamily::kV6));
 
