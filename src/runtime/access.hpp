@@ -39,7 +39,10 @@ class Access {
   void flush();
   void end_round(const RoundEnd& round);
 
-  void guard_underlay(const std::vector<Endpoint>& routers) { guard_.set_routers(routers); }
+  void guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys) {
+    guard_.set_routers(routers, keys);
+  }
+  void install(const ForwardingTable& table) { guard_.set_routes(table.routes); }
 
   // Messages that the access port or the device had no room for.
   std::uint64_t drops() const;

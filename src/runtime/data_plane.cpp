@@ -29,8 +29,8 @@ void DataPlane::publish(const std::shared_ptr<const ForwardingTable>& table) {
   for (auto& tasks : parts_->mail.tasks) tasks.ring();
 }
 
-void DataPlane::guard_underlay(const std::vector<Endpoint>& routers) {
-  for (const auto& worker : parts_->workers) worker->guard_underlay(routers);
+void DataPlane::guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys) {
+  for (const auto& worker : parts_->workers) worker->guard_underlay(routers, keys);
 }
 
 void DataPlane::check_link(PortNumber port) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/forward/forwarder.hpp"
+#include "core/wire/hello.hpp"
 #include "runtime/io_counters.hpp"
 #include "runtime/settings.hpp"
 #include "runtime/underlay.hpp"
@@ -40,8 +41,8 @@ class DataPlane {
   // Wakes the workers only if the ports have changed: each takes the newest table before its next batch.
   void publish(const std::shared_ptr<const ForwardingTable>& table);
 
-  // Where this router and its neighbours listen; see UnderlayGuard.
-  void guard_underlay(const std::vector<Endpoint>& routers);
+  // Where this router and its neighbours listen, and the network's keys; see UnderlayGuard.
+  void guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys);
 
   void check_link(PortNumber port);
   // Polls as readable while verdicts wait.

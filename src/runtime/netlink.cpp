@@ -101,6 +101,7 @@ KernelInterface parse_interface(const nlmsghdr& message) {
               attributes[IFLA_LINK] != nullptr && int(attributes.word(IFLA_LINK)) != header.ifi_index,
           .is_tun = is_tun_or_tap && details.byte(IFLA_TUN_TYPE) == IFF_TUN,
           .is_multi_queue = is_tun_or_tap && details.byte(IFLA_TUN_MULTI_QUEUE) != 0,
+          .has_open_queues = is_tun_or_tap && details.word(IFLA_TUN_NUM_QUEUES) != 0,
           .dropped_sends = stats.tx_dropped,
           .tunnel = is_vxlan_here ? parse_vxlan(details) : std::nullopt};
 }

@@ -26,6 +26,7 @@ struct KernelInterface {
   bool is_reported_promptly = false;
   bool is_tun = false;  // And not TAP.
   bool is_multi_queue = false;
+  bool has_open_queues = false;  // Known only if it is multi-queue.
   std::uint64_t dropped_sends = 0;
   std::optional<Destination> tunnel;  // Where a VXLAN sends what it carries.
 };

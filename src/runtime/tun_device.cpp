@@ -85,6 +85,11 @@ TunDevice::TunDevice(std::string name, unsigned queues) : name_(std::move(name))
 }
 
 void TunDevice::open() {
+  // The kernel would let a second program in, and deal it a share of the flows.
+  if (const auto known = kernel_interface(name_); known && known->is_tun && known->has_open_queues) {
+    throw std::system_error(EBUSY, std::generic_category(),
+                            "cannot open the TUN device " + name_ + ": another program has it open");
+  }
   std::vector<TunQueue::Ends> queues;
   while (queues.size() < handed_over_.size()) queues.push_back(open_ends(name_, handed_over_.size() > 1));
   const KernelInterface found = kernel_interface(name_).value_or(KernelInterface{});

@@ -38,7 +38,7 @@ bool by_port(const Endpoint& a, const Endpoint& b) {
 
 }  // namespace
 
-void UnderlayGuard::set_routers(const std::vector<Endpoint>& routers) {
+void UnderlayGuard::set_routers(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys) {
   std::vector<Endpoint> guarded;
   for (const Endpoint& router : routers) {
     for (unsigned port = router.port; port <= endpoint_of(router, Channel::kData).port; ++port)
@@ -46,22 +46,35 @@ void UnderlayGuard::set_routers(const std::vector<Endpoint>& routers) {
   }
   std::sort(guarded.begin(), guarded.end(), by_port);
   guarded.erase(std::unique(guarded.begin(), guarded.end()), guarded.end());
-  news_.put(std::move(guarded));
+  news_.put({std::move(guarded), keys});
 }
 
 bool UnderlayGuard::is_guarded(const Endpoint& endpoint) const {
-  return !guarded_.empty() && endpoint.port >= guarded_.front().port &&
-         endpoint.port <= guarded_.back().port &&
-         std::binary_search(guarded_.begin(), guarded_.end(), endpoint, by_port);
+  const std::vector<Endpoint>& ports = known_.ports;
+  return !ports.empty() && endpoint.port >= ports.front().port && endpoint.port <= ports.back().port &&
+         std::binary_search(ports.begin(), ports.end(), endpoint, by_port);
+}
+
+// Of a stranger's link only the hellos can be told from those of a customer who runs a network of its own.
+bool UnderlayGuard::is_our_hello(ByteView datagram) const {
+  const std::optional<DatagramHeader> header = read_header(datagram);
+  if (!header || header->version != kWireVersion || header->kind != DatagramKind::kHello) return false;
+  const std::optional<Hello> hello = decode_hello(datagram);
+  if (!hello || !routes_) return false;
+  const std::size_t sender = raw(hello->sender.router);
+  if (sender >= routes_->size() || (*routes_)[sender].port == PortNumber::kNone) return false;
+  const auto key = std::ranges::find(known_.keys, header->key, &SharedKey::id);
+  return key != known_.keys.end() && verify_hello(datagram, *key);
 }
 
 bool UnderlayGuard::refuses(ByteView ip_packet) {
   const std::uint8_t* udp = udp_header_of(ip_packet);
   if (udp == nullptr) return false;
-  if (const auto news = news_.take()) guarded_ = std::move(*news);
+  if (const auto news = news_.take()) known_ = std::move(*news);
   const Endpoint from{source_of(ip_packet), load_be16(udp)};
   const Endpoint to{destination_of(ip_packet), load_be16(udp + 2)};
-  if (!is_guarded(from) && !is_guarded(to)) return false;
+  const ByteView payload = ip_packet.subspan(udp - ip_packet.data() + kUdpHeaderSize);
+  if (!is_guarded(from) && !is_guarded(to) && !is_our_hello(payload)) return false;
 
   counters_[IoEvent::kUnderlayRefused].add();
   if (const Instant now = Instant::clock::now(); now >= next_warning_) {

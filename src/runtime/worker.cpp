@@ -192,7 +192,10 @@ void Worker::look_for_overflow() {
 Instant Worker::catch_up_forwarder() {
   const Instant now = Instant::clock::now();
   forwarder_.set_time(now);
-  if (const auto table = tables_.take()) forwarder_.install(*table);
+  if (const auto table = tables_.take()) {
+    forwarder_.install(*table);
+    access_.install(**table);
+  }
   return now;
 }
 

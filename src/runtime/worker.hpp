@@ -31,7 +31,9 @@ class Worker final : ForwarderShell {
   ~Worker() override;
 
   void publish(std::shared_ptr<const ForwardingTable> table) { tables_.put(std::move(table)); }
-  void guard_underlay(const std::vector<Endpoint>& routers) { access_.guard_underlay(routers); }
+  void guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys) {
+    access_.guard_underlay(routers, keys);
+  }
 
   void add_counters_to(DataPlaneCounters& total) const;
   const LinkFigures* link_figures(PortNumber port) const { return forwarder_.link_figures(port); }

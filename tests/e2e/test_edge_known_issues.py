@@ -1,8 +1,11 @@
 """What customers are owed at the edge and do not get. Each is in the README's known issues."""
+import time
+
 import pytest
 
 from customers import Customer, ip_packet
-from wired_hosts import Host, endpoint, wait_for_port
+from routers import PATIENT_TIMERS
+from test_tun_device import far_link
 
 
 def known_issue(reason):
@@ -39,23 +42,31 @@ def test_a_packet_that_one_router_delivered_is_not_delivered_by_another(network)
         pytest.fail("it was delivered twice")
 
 
+@known_issue("it looks the same as a packet that was delivered and has entered again at another router")
+def test_an_exact_repeat_arrives_though_it_took_a_longer_way(network):
+    a, b = network.build("ab")
+    network.start()
+    sender, receiver = Customer(a), Customer(b)
+    repeats = [ip_packet(sender.address, receiver.address, b"again", ttl=ttl) for ttl in (64, 60)]
+    sender.send_raw(b"".join(repeats))
+    sender.send(receiver.address, b"last")
+    receiver.wait_for(b"last")
+    if receiver.received.count(b"again") != 2:
+        pytest.fail("the repeat was dropped")
+
+
 @pytest.mark.root
-@known_issue("a router knows only its own and its neighbours' link addresses")
-def test_a_link_does_not_come_up_through_the_devices_of_other_routers(network):
-    """a - p - c - d - q - b, and a link a - b whose only way is into c's device and out of d's."""
-    hosts = [Host(network) for _ in "apcdqb"]
-    routers = [network.add(name, listen="0.0.0.0:7000", access={"tun": "pl0"}) for name in "apcdqb"]
-    for n in range(5):
-        addresses = [f"192.0.2.{2 * n + end}" for end in (0, 1)]
-        hosts[n].wire(hosts[n + 1], f"core{n}", *(f"{own}/31" for own in addresses))
-        for port, far in zip(network.link(routers[n], routers[n + 1]), reversed(addresses)):
-            port["neighbor"] = endpoint(far)
-    for end, stranger, own, far in (0, 2, "10.3.9", "10.4.9"), (5, 3, "10.4.9", "10.3.9"):
-        hosts[end].wire(hosts[stranger], "far", f"{own}.1/31", f"{own}.0/31")
-        hosts[end].sh(f"ip route add {far}.1 via {own}.0")
-    for port, far in zip(network.link(routers[0], routers[5], cost=1000), ("10.4.9.1", "10.3.9.1")):
-        port["neighbor"] = endpoint(far)
+@known_issue("of a stranger's link a router can tell only the hellos")
+def test_a_link_that_is_up_does_not_carry_on_through_the_devices_of_other_routers(network):
+    hosts, routers = far_link(network)
+    hosts[2].wire(hosts[3], "mid", "198.51.100.0/31", "198.51.100.1/31")
+    hosts[2].sh("ip route add 10.4.9.1 via 198.51.100.1")
+    hosts[3].sh("ip route add 10.3.9.1 via 198.51.100.0")
     for host, router in zip(hosts, routers):
         host.start(router)
-    with pytest.raises(AssertionError, match="gave up waiting"):
-        wait_for_port(routers[0], 2, "up")
+    network.converge()
+    hosts[2].sh("ip route del 10.4.9.1")
+    hosts[3].sh("ip route del 10.3.9.1")
+    time.sleep(PATIENT_TIMERS["dead_ms"] / 1000 + 1)
+    if routers[0].port(2)["status"] != "down":
+        pytest.fail("the link runs through the network")

@@ -92,6 +92,15 @@ def test_what_overflows_its_queue_is_counted(network):
     assert router.counter("io", "access_overflow") > 5000
 
 
+def test_a_second_router_cannot_share_a_device_with_several_queues(network):
+    host = Host(network)
+    first, second = (network.add(name, access={"tun": "pl0"}, workers=2) for name in "ab")
+    host.start(first)
+    second.launch(wrapper=host.wrapper)
+    assert second.process.wait(30) == 1 and "another program has it open" in second.log()
+    second.process = None
+
+
 def two_hosts(network):
     """Routers a and b and their hosts, with one link."""
     routers = [network.add(name, listen="0.0.0.0:7000", access={"tun": "pl0"}) for name in "ab"]
@@ -135,3 +144,31 @@ def test_a_tunnelled_link_is_down_while_its_tunnel_would_enter_the_network(netwo
     for n, host in enumerate(hosts):
         host.sh(f"ip route add 10.{2 - n}.255.1 via 192.0.2.{3 - n}")
     wait_for_port(a, 2, "up")
+
+
+def far_link(network):
+    """a - p - c - d - q - b, and a's port 2 to b, by way of the hosts of c and d, not yet wired for it."""
+    hosts = [Host(network) for _ in "apcdqb"]
+    routers = [network.add(name, listen="0.0.0.0:7000", access={"tun": "pl0"}) for name in "apcdqb"]
+    for n in range(5):
+        addresses = [f"192.0.2.{2 * n + end}" for end in (0, 1)]
+        hosts[n].wire(hosts[n + 1], f"core{n}", *(f"{own}/31" for own in addresses))
+        for port, far in zip(network.link(routers[n], routers[n + 1]), reversed(addresses)):
+            port["neighbor"] = endpoint(far)
+    for end, stranger, own, far in (0, 2, "10.3.9", "10.4.9"), (5, 3, "10.4.9", "10.3.9"):
+        hosts[end].wire(hosts[stranger], "far", f"{own}.1/31", f"{own}.0/31")
+        hosts[end].sh(f"ip route add {far}.1 via {own}.0")
+    for port, far in zip(network.link(routers[0], routers[5], cost=1000), ("10.4.9.1", "10.3.9.1")):
+        port["neighbor"] = endpoint(far)
+    return hosts, routers
+
+
+def test_a_link_does_not_come_up_through_the_devices_of_other_routers(network):
+    hosts, routers = far_link(network)
+    for host, router in zip(hosts, routers):
+        host.start(router)
+    a, c = routers[0], routers[2]
+    wait_for(lambda: "1 received" in hosts[0].sh("ping -c1 -W0.2 -I 10.1.0.1 10.6.0.1 || true"), "the line")
+    refused = c.counter("io", "underlay_refused")
+    wait_for(lambda: c.counter("io", "underlay_refused") > refused + 1, "more hellos to be refused")
+    assert a.port(2)["status"] == "down"

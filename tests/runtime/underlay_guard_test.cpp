@@ -63,6 +63,28 @@ TEST_F(UnderlayGuardTest, PassesEverythingElse) {
     EXPECT_FALSE(guard.refuses(ByteView(whole).first(size)));
 }
 
+TEST_F(UnderlayGuardTest, RefusesAHelloOnlyFromARouterOfTheNetworkAndOutsideATunnel) {
+  const SharedKey ours{KeyId{1}, {1}};
+  guard.set_routers({}, {{KeyId{2}, {2}}, ours});
+  RouteTable routes(10);
+  routes[9].port = PortNumber{1};
+  guard.set_routes(std::make_shared<RouteTable>(routes));
+  const auto carrying = [](const Bytes& payload) {
+    Bytes bytes = packet("10.0.0.1:7000", "10.0.0.2:7000");
+    bytes.insert(bytes.end(), payload.begin(), payload.end());
+    set_ip_length(bytes);
+    return bytes;
+  };
+  Hello hello{.stage = HelloStage::kOffer, .sender = {RouterId{9}}, .mtu = kMinMtu};
+  EXPECT_TRUE(guard.refuses(carrying(encode_hello(hello, ours))));
+  EXPECT_FALSE(guard.refuses(carrying(encode_hello(hello, {KeyId{1}, {3}}))));
+  EXPECT_FALSE(guard.refuses(carrying(carrying(encode_hello(hello, ours)))));
+  for (const int outsider : {8, 10}) {
+    hello.sender.router = RouterId(outsider);
+    EXPECT_FALSE(guard.refuses(carrying(encode_hello(hello, ours))));
+  }
+}
+
 TEST_F(UnderlayGuardTest, ForgetsAFormerNeighbour) {
   guard.set_routers({});
   EXPECT_FALSE(guard.refuses(packet("10.0.0.1:40000", "192.0.2.1:7000")));

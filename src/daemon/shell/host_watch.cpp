@@ -16,6 +16,9 @@ constexpr Duration kReopenDelay = 1s;
 // To say whether a device has a route, the kernel walks all of its tables.
 constexpr int kSetUpRestFactor = 10;
 constexpr Duration kCheckInterval = 200ms;
+// A check asks about every port, so a router with hundreds takes longer between them.
+constexpr int kCheckRestFactor = 50;
+constexpr Duration kLongestCheckInterval = 1s;
 
 }  // namespace
 
@@ -107,6 +110,8 @@ void HostWatch::check_device() {
   device_->count_drops();
   if (state_ == TunDevice::State::kUp) icmp_source_.run(*device_);
   const std::set<PortNumber> before = std::exchange(tunnelled_, tunnelled_through(*device_, links_));
+  check_at_ = now + std::clamp(kCheckRestFactor * (Instant::clock::now() - now), kCheckInterval,
+                               kLongestCheckInterval);
   if (tunnelled_ == before) return;
   listener_.tunnels_changed(tunnelled_);
   for (const PortNumber port : tunnelled_) {

@@ -223,7 +223,7 @@ void Router::guard_underlay() {
     routers.push_back(port.neighbor_address);
     if (port.outlet.address) routers.push_back({*port.outlet.address, listen_.port});
   }
-  data_.guard_underlay(routers);
+  data_.guard_underlay(routers, settings().keys);
   customers_.watch_links(settings().ports);
 }
 
