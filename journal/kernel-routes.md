@@ -25,6 +25,8 @@ cache was not used, since it too must be told when the kernel removes routes in 
 
 ## Following a table
 
+This is the first design. [Its readings lost routes](bug-ipv6-routes-lost-at-a-reading.md), and it was replaced.
+
 Notices alone are not enough. The kernel removes IPv4 routes without one when an interface goes down, an address goes, or a next hop object
 loses its carrier, and it may hold back a carrier's notice for a second. So the router keeps a copy of the table and applies route notices to it.
 It withdraws from the copy as soon as a carrier is lost, asks every 40 ms about the carriers that may be reported late, and reads routes again

@@ -23,7 +23,7 @@ A customer can forge the source of an ICMP error, though only about its own addr
 
 ## Keeping a delivered packet out
 
-Only the last row was built; the rest were given up on paper.
+Only the last row was built; the rest were given up on paper. It has since given way to [a memory of single packets](bug-packets-refused-or-delivered-again.md).
 
 | Option | Why not |
 | --- | --- |

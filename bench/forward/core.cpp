@@ -205,7 +205,7 @@ int main(int count, char** arguments) try {
   app.add_option("--rounds", options.rounds)->check(CLI::PositiveNumber);
   app.add_option("--loss", options.loss, "Share of one link's datagrams");
   app.add_option("--reorder", options.reorder, "Share of one link's datagrams");
-  app.add_flag("--default-routes", options.default_routes, "So that the egress must remember every delivery");
+  app.add_flag("--default-routes", options.default_routes, "So that every router admits every source");
   app.add_option("--stamped-by", options.stamped_by, "That router; 0 for none")
       ->check(CLI::IsMember({0, 1, 2}));
   CLI11_PARSE(app, count, arguments);

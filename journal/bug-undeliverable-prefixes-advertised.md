@@ -1,0 +1,19 @@
+# A router advertised what its host could not deliver
+
+- **Found by** independent model-run tests of the edge and of a carrier's set-up, and by a reading of the journal.
+- **It showed** as 500 of 500 packets lost beside a second owner of the prefix, in each of these cases.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| An interface that was down, or whose hop was dead, is deleted | "Gone" and "down" were alike, and dead hops were not kept | The copy keeps every hop, and loses routes as Linux does |
+| An IPv6 route expires | Linux gives notice up to 30 s later | Lifetimes are kept. They are renewed without notice, so they are read every second, and more often near their end |
+| A next hop object leads into the TUN device | With `nexthop_compat_mode=0` a route names no interface | Objects and groups are followed |
+| The device is renamed | It was known by name | By index |
+| The device is made again | It counted as soon as it was up | It counts once it has an address or a route |
+| `tun_prefixes` cover a prefix in halves | Each entry was tried alone | `PrefixCover` joins them |
+
+- **Tests.** `test_kernel_table.py`, which judges random changes by `ip route get` (46 further seeds agreed too),
+  `test_prefixes_are_withdrawn_while_the_device_is_down_or_deleted` and `PrefixCover.*`.
+- **Cost.** An expired route stays for half a second. A device that was made again and is never given an address or route stays withdrawn.
+  A route into the device now hides those behind it, as it does for the host.
+- **A trap.** A route in its last 10 ms is listed with a lifetime of 0, which otherwise means none. So one more reading follows the last lifetime.
