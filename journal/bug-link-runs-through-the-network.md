@@ -10,7 +10,7 @@
 - **Cost.** Two or three netlink requests for each port, five times a second, on a router with a device.
 - **Given up on paper.** Looking inside tunnels for a link's datagrams would also refuse a customer's mirror of them, and miss encrypted ones.
 - **Through strangers.** A router that is neither an end of a link nor a neighbour of one does not know its addresses. It now refuses a reachable router's hellos that verify under
-  the network's keys, so no link comes up that way (`test_a_link_does_not_come_up_through_the_devices_of_other_routers`). The cost is that a second network
+  the network's keys, so no link comes up that way once the network knows either end (`test_a_link_does_not_come_up_through_the_devices_of_other_routers`). The cost is that a second network
   with the same keys and ids can no longer be carried. The key alone would not do: the customer in `test_a_customers_own_plantain_runs_over_the_network` shares it.
 - **What is left.** Other kinds of tunnel: the kernel at hand had no GRE, IPIP or Geneve to test with. And a session that is up when its way falls back on
   strangers' devices (`test_a_link_that_is_up_does_not_carry_on_through_the_devices_of_other_routers`), since only its ends have its keys.

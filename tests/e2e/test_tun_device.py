@@ -165,9 +165,12 @@ def far_link(network):
 
 def test_a_link_does_not_come_up_through_the_devices_of_other_routers(network):
     hosts, routers = far_link(network)
-    for host, router in zip(hosts, routers):
+    for host, router in zip(hosts[:-1], routers):
         host.start(router)
     a, c = routers[0], routers[2]
+    ping = "ping -c1 -W0.2 -I 10.3.0.1 10.1.0.1 || true"
+    wait_for(lambda: "1 received" in hosts[2].sh(ping), "c to know a")
+    hosts[-1].start(routers[-1])
     wait_for(lambda: "1 received" in hosts[0].sh("ping -c1 -W0.2 -I 10.1.0.1 10.6.0.1 || true"), "the line")
     refused = c.counter("io", "underlay_refused")
     wait_for(lambda: c.counter("io", "underlay_refused") > refused + 1, "more hellos to be refused")
