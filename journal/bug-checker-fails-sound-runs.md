@@ -10,4 +10,4 @@
 | A saved run whose map, seed or sink's trace was changed or lost. | Nothing was compared with `run.json`'s hash, and traces were not listed. | The first two are refused, and the third is `not_judged`. Older runs have the hash, but no list. |
 
 **Tests.** `Recovery.ExcusesAPacketWhoseStampedPath…` and `ExcusesAnUntracedPacket…`, each with a case that must still fail, and `Hosts.AFolder…`
-and `ClocksThatCouldNotBeCompared…`. The match by session was tried only on real routers. **Cost.** None.
+and `ClocksThatCouldNotBeCompared…`. `Restart.FindsTheNeighborsEnd…` has a case that must fail too. **Cost.** None.

@@ -85,6 +85,18 @@ TEST_F(Restart, AllowsWhatTheNeighborReplacedOnlyAfterTheLinkCameUp) {
   EXPECT_THAT(offences(), IsEmpty());
 }
 
+// By its own clock, d's end came up before c had started.
+TEST_F(Restart, FindsTheNeighborsEndByItsSessionWhereClocksDisagree) {
+  c.record(LinkChanged{.port = port('c', 'd'), .to = LinkStatus::kSyncing, .session = 7}, clock_at(1100ms));
+  d.record(LinkChanged{.port = port('d', 'c'), .to = LinkStatus::kSyncing, .session = 7}, clock_at(900ms));
+  store(d, kOfA, 22, 950ms);
+  advertise(11, 1110ms);
+  send(kOfA, 21, 1120ms);
+  EXPECT_THAT(offences(), IsEmpty());
+  send(kOfA, 19, 1130ms);
+  EXPECT_EQ(offences().size(), 1);
+}
+
 TEST_F(Restart, ComparesWithTheNeighborsPresentLifeWhenItsEndComesUpSecond) {
   link_up(1100ms);
   advertise(11, 1110ms);

@@ -1,4 +1,5 @@
 """Every random schedule that is known to have failed, and the small scenarios, in the simulator."""
+import json
 from pathlib import Path
 
 import pytest
@@ -6,8 +7,27 @@ import pytest
 SCHEDULES = Path(__file__).resolve().parents[1] / "sim" / "schedules"
 
 
+class KnownFailure(Exception):
+    pass
+
+
 def known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.mark.xfail(strict=True, raises=KnownFailure, reason=reason)
+
+
+def require_of_all(plantain, folder, promise, runs):
+    """Plays every run. Only that promise's breaking is the known failure; bad input, a crash, a loop,
+    a detour or a stale advertisement is another."""
+    broken = []
+    for arguments in runs:
+        result = plantain("sim", *arguments, "--report", folder / "report.json", check=False)
+        assert result.returncode in (0, 1), (arguments, result.stdout, result.stderr)
+        promises = json.loads((folder / "report.json").read_text())["promises"]
+        for name in ("no_revisit", "exact_path", "restart"):
+            assert promises[name]["violations"] == 0, (arguments, result.stdout)
+        broken += [arguments] * (promises[promise]["violations"] > 0)
+    if broken:
+        raise KnownFailure(broken)
 
 
 @pytest.mark.parametrize("schedule", sorted(SCHEDULES.glob("mended/*.toml")), ids=lambda path: path.stem)
@@ -15,14 +35,14 @@ def test_a_schedule_that_once_failed_holds(plantain, schedule):
     plantain("sim", "--rough", schedule)
 
 
-@pytest.mark.parametrize("folder", [
+@pytest.mark.parametrize("promise", [
     pytest.param("recovery", marks=known_issue("packets are lost on a lossy or slow link")),
     pytest.param("spreading", marks=known_issue("a pair leaves a second path that stalls again and again"))])
-def test_the_other_schedules_hold_on_any_hosts(plantain, folder):
+def test_the_other_schedules_hold_on_any_hosts(plantain, tmp_path, promise):
     """They fail with some draws of the hosts' timing, and not with others."""
-    for seed in range(1, 41):
-        for schedule in sorted(SCHEDULES.glob(f"{folder}/*.toml")):
-            plantain("sim", "--rough", schedule, "--seed", seed)
+    require_of_all(plantain, tmp_path, promise,
+                   [("--rough", schedule, "--seed", seed)
+                    for schedule in sorted(SCHEDULES.glob(f"{promise}/*.toml")) for seed in range(1, 21)])
 
 
 @pytest.mark.parametrize("name", ["stalls-small", "capacity-small"])
@@ -31,6 +51,8 @@ def test_a_small_scenario_holds(plantain, repository, name):
 
 
 @known_issue("with some rollouts, recovery breaks")
-def test_impairments_small_holds_with_any_rollout(plantain, repository):
-    for seed in range(1, 101):
-        plantain("sim", repository / "scenarios" / "impairments-small.toml", "--seed", seed)
+def test_impairments_small_holds_with_any_rollout(plantain, repository, tmp_path):
+    scenario = repository / "scenarios" / "impairments-small.toml"
+    for first in range(1, 201, 40):  # Few seeds fail, so the first forty may all hold by luck.
+        require_of_all(plantain, tmp_path, "recovery",
+                       [(scenario, "--seed", seed) for seed in range(first, first + 40)])

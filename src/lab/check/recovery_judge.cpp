@@ -224,7 +224,8 @@ void RecoveryJudge::judge_failed_links(std::size_t window, Report& report) const
   blame(windows_[window].on_failed_links, quiet, report);
 }
 
-// Where the surplus is dropped cannot be known, so the whole network is one unit.
+// Where the surplus is dropped cannot be known, so the whole network is one unit. From a factor of 2 any loss
+// passes: what a host that is so overloaded still carries depends on its CPU.
 void RecoveryJudge::judge_overload(std::size_t overload, Report& report) const {
   const QuietWindow& quiet = evidence_.timeline.overloads()[overload];
   blame(overloads_[overload].on_failed_links, quiet, report);
