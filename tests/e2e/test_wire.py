@@ -14,9 +14,10 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "wire"))
 import doctoring  # noqa: E402
 import second_copies  # noqa: E402
 from by_hand import design  # noqa: E402
-from decode import FLOODED, Advert, Decoder, Direction, Repair, on_steady_clock  # noqa: E402
+from decode import FLOODED, Advert, Alarm, Decoder, Direction, Repair, Silence  # noqa: E402
+from decode import on_steady_clock  # noqa: E402
 from judge_control import ControlJudge  # noqa: E402
-from merge import gaps_told, troubles  # noqa: E402
+from merge import gaps_told, troubles, unplanned_stalls  # noqa: E402
 from obstacle import Obstacle  # noqa: E402
 from witness import LAYOUT, WITNESS_PORT, Witness  # noqa: E402
 
@@ -141,6 +142,16 @@ def test_a_restarted_routers_newest_advertisement_is_not_the_last_one_seen(sent,
     judge = ControlJudge(timeline, {Advert: adverts})
     judge._restart()
     assert judge.verdicts["restart"].violations == violations
+
+
+@pytest.mark.parametrize("alarm, impaired, stalls", [
+    (Alarm(5.025, (1, 1)), set(), 1), (Alarm(5.025, (1, 2)), set(), 0), (Alarm(4.9, (1, 1)), set(), 0),
+    (Alarm(5.5, (1, 1)), set(), 0), (Alarm(5.025, (1, 1)), {(1, 1)}, 0)],
+    ids=["both", "on_another_link", "before_it", "long_after_it", "on_a_lossy_link"])
+def test_an_alarm_shows_a_stall_only_if_the_capture_shows_the_silence(alarm, impaired, stalls):
+    state = SimpleNamespace(working={(1, 1), (1, 2)}, impaired=impaired)
+    timeline = SimpleNamespace(states_between=lambda *_: [state])
+    assert len(list(unplanned_stalls(timeline, [alarm], [Silence(5, (1, 1), 0.03)]))) == stalls
 
 
 def test_a_host_whose_record_is_lost_has_told_the_others_what_it_missed():

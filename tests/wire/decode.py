@@ -10,7 +10,7 @@ import xxhash
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from link_reports import refusals
+from link_reports import has_poll, refusals
 from truth import endpoint
 from witness import LAYOUT, WITNESS_PORT, Witness
 
@@ -21,6 +21,8 @@ ENVELOPE, TAG, STATUS, DIGEST_AT, PREFIX, RECORD_HEADER = 16, 16, 26, 18, 14, 14
 RECORD_FIELDS, COMPLETED = struct.Struct("<HBBHHBBHB"), 4
 IP_AND_UDP = {4: struct.Struct("!8xB3x4s4sHH4x"), 6: struct.Struct("!7xB16s16sHH4x")}  # by IP version
 BALLAST_ID = bytes.fromhex("ba11")  # see ballast.py
+LINK_PARTS, SUSPECT = 3, 192
+LONG_SILENCE_S = 0.012  # an answer is due within 4 ms (rule L1), and missed after 20 more (L3)
 MEDDLED_TTL = 7  # tells the copies that bad_input.py sends from the routers' own datagrams
 
 # `packet` identifies an IP packet by all its bytes but the TTL and the header checksum.
@@ -38,6 +40,8 @@ FLOODED, FIRST_SUMMARY, LATER_SUMMARY = 0, 1, 2  # an Advert's `in_summary`; rul
 Advert = namedtuple("Advert", "time end far session key version in_summary")
 Opened = namedtuple("Opened", "time end far")  # the first datagram of a session
 Status = namedtuple("Status", "time end key_id digest")  # a beat that differs from the last on its link
+Alarm = namedtuple("Alarm", "time end")  # its router advertises that end of a link as suspect
+Silence = namedtuple("Silence", "time end seconds")  # data or a poll that `end` sent was not answered so long
 Heard = namedtuple("Heard", "time witness")
 
 
@@ -58,6 +62,16 @@ def udp_packets(path):
             yield (seconds + microseconds / 1e6, ttl, (source, from_port), (destination, to_port),
                    data[at + 36 + headers.size:at + 16 + size])
             at += 16 + size
+
+
+def suspect_ends(advert):
+    origin, part = struct.unpack_from("<HH", advert)
+    content = advert[16:]
+    if part >= LINK_PARTS or not content:
+        return []
+    content = content[2 + content[1]:] if part == 0 else content
+    links = content[2 + int.from_bytes(content[:2], "little"):]
+    return [(origin, link[0]) for link in struct.iter_unpack("8B", links) if link[-1] >= SUSPECT]
 
 
 def on_steady_clock(packets, life):
@@ -157,6 +171,7 @@ class Decoder:
         self.network, self.observations, self.flaws, self.counts = network, [], Counter(), Counter()
         self._headers = IP_AND_UDP[network.ip_version].size
         self._directions = defaultdict(dict)  # by receiving end and session field; a nonce can have suitors
+        self._unanswered = {}  # since when, by sending end
 
     def sessions_in_use(self):
         """((the receiving end, its session field), direction), the latest for each end."""
@@ -182,6 +197,8 @@ class Decoder:
         if own and not direction.bodies:
             self.observations.append(Opened(time, direction.end, far))
         body = datagram[ENVELOPE:-TAG]
+        if kind >= REPORT:
+            self._time_answers(time, direction, kind >= DATA or has_poll(body))
         if self._is_repeated(direction, kind, counter, body):
             if kind >= DATA:
                 return self.observations.append(Repair(time, direction.end, direction.stream(kind), counter))
@@ -198,6 +215,13 @@ class Decoder:
         elif own and direction.status != (status := (key_id, body[DIGEST_AT:STATUS])):
             direction.status = status
             self.observations.append(Status(time, direction.end, *status))
+
+    def _time_answers(self, time, direction, wants_answer):
+        asked = self._unanswered.pop(direction.far, time)
+        if time - asked > LONG_SILENCE_S:
+            self.observations.append(Silence(asked, direction.far, time - asked))
+        if wants_answer:
+            self._unanswered.setdefault(direction.end, time)
 
     def _is_repeated(self, direction, kind, counter, body):
         """A counter has one body, even under another key. A session that recurred would be caught too."""
@@ -255,6 +279,9 @@ class Decoder:
             item, items = items[3:3 + size], items[3 + size:]
             if kind == 1 and xxhash.xxh32_intdigest(item[16:]) != int.from_bytes(item[12:16], "little"):
                 self._flaw("advertisement with a wrong hash", True)
+            if kind == ADVERT:
+                self.observations += (Alarm(time, end) for end in suspect_ends(item)
+                                      if end[0] == direction.end[0])
             headers = {1: item[:16], 2: item[8:]}.get(kind, b"")
             for fields in struct.iter_unpack("<HHQI", headers):
                 in_summary = direction.summary_of(*fields[:2]) if kind == 2 else FLOODED

@@ -89,7 +89,7 @@ class PacketJudge(Judge):
         state = self.timeline.quiet_state(sent.time, RECOVERY_S, IN_FLIGHT_S)
         due = state and state.egresses(sent.router, service)
         self.counts["due at a shared or moving prefix"] += bool(due)
-        if due and self.timeline.follows_a_stall(sent.time):  # another owner may seem nearer
+        if due and self.timeline.follows_a_stall(sent.time, planned=True):  # another owner may seem nearer
             due = due | {owner for owned, owner in state.services if owned == service}
         allowed = due or self.timeline.possible_egresses(service)
         chosen = [*(hop.egress for hop in journey.sightings),

@@ -8,6 +8,7 @@ from verdicts import IN_FLIGHT_S, SPREADING_S, Judge
 
 MARKS = (None, "off_path", "port_down", "revisit", "wrong_hash", "malformed_id", "stretch_blocked")
 OFF_PATH, PORT_DOWN, REVISIT, WRONG_HASH, MALFORMED_ID, STRETCH_BLOCKED = range(1, 7)
+RECENT_COSTS_S = 2
 
 
 def ports_of(path):
@@ -109,9 +110,11 @@ class PathJudge(Judge):
         for hop in marked:
             state = self._calm_state(hop.time)
             if state and state.connects(hop.end[0], hop.egress):
-                default = state.default_route(hop.end[0], hop.egress)[0]
-                if state.far_end[default][0] not in dict(read_trail(hop.trail)):  # else rule P2 applies
-                    self.verdicts["downgraded_take_the_default_route"].expect(hop.end == default, journey)
+                route = state.default_route(hop.end[0], hop.egress)
+                # Rule P2 avoids the trail: at the next hop, and further on while it has recent costs to try.
+                ahead = route if self.timeline.follows_a_stall(hop.time, RECENT_COSTS_S) else route[:1]
+                if dict(read_trail(hop.trail)).keys().isdisjoint(state.far_end[end][0] for end in ahead):
+                    self.verdicts["downgraded_take_the_default_route"].expect(hop.end == route[0], journey)
 
     def _was_blocked(self, hop, journey, state):
         """The way that the packet was to take from here has a link that is not clean, or meets its trail."""

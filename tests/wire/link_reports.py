@@ -1,7 +1,7 @@
-"""Reads from a report which datagrams a fence has refused. Written from docs/wire-data.md alone."""
+"""Reads polls from a report, and what a fence has refused. Written from docs/wire-data.md alone."""
 import struct
 
-ACKNOWLEDGEMENT, ACKNOWLEDGEMENT_HEAD, CLASSES = 1, struct.Struct("<QI6xQ"), 4
+ACKNOWLEDGEMENT, POLL, ACKNOWLEDGEMENT_HEAD, CLASSES = 1, 2, struct.Struct("<QI6xQ"), 4
 
 
 def items(body):
@@ -10,6 +10,10 @@ def items(body):
         kind, traffic_class, size = struct.unpack_from("<BBH", body)
         yield kind, traffic_class, body[4:4 + size]
         body = body[4 + size:]
+
+
+def has_poll(body):
+    return any(kind == POLL for kind, _, _ in items(body))
 
 
 def refusals(body):

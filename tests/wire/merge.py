@@ -3,11 +3,12 @@ from collections import Counter, defaultdict
 from itertools import groupby
 from operator import attrgetter
 
-from decode import Advert, Answer, Heard, Hop
+from decode import Advert, Alarm, Answer, Heard, Hop, Silence
 from truth import State, Timeline
 from witness import BOOTING, MOST_OVERTAKEN, PERIOD_S, SILENCE_S
 
 CALM_S = 1  # losses closer together than this are one spell
+ALARM_LAG_S = 0.1  # from a verdict to its advertisement, on a busy machine
 DRIFT = 50e-6  # allowed between two hosts' clocks
 
 
@@ -97,6 +98,19 @@ def troubles(way, gaps):
         yield from (happening("shaky", way, start, start), happening("steady", way, end, end))
 
 
+def unplanned_stalls(timeline, alarms, silences):
+    """A busy machine stalls routers too. That takes both an alarm on a sound link and the capture's own
+    word that the neighbour had not answered, so a router cannot excuse itself."""
+    raised = defaultdict(list)
+    for alarm in alarms:
+        raised[alarm.end].append(alarm.time)
+    for time, end, seconds in silences:
+        if any(time < at < time + seconds + ALARM_LAG_S for at in raised[end]) and all(
+                end in state.working - state.impaired
+                for state in timeline.states_between(time, time + seconds)):
+            yield {"do": "stall", "at": time, "seconds": seconds, "unplanned": True}
+
+
 class Merged:
     """`seen` holds the observations by type, in order of time. What two hosts saw is in it once."""
 
@@ -109,6 +123,9 @@ class Merged:
         self.counts = sum((record.counts for record in records), Counter())
         self.timeline = self._make_timeline()
         self.seen = self._merge_observations()
+        unplanned = list(unplanned_stalls(self.timeline, self.seen[Alarm], self.seen[Silence]))
+        self.timeline.stalls += unplanned
+        self.counts["silences of sound links that raised an alarm"] += len(unplanned)
 
     def _make_timeline(self):
         plan, witnessed, recorded, events = self.records[0], defaultdict(dict), defaultdict(list), []

@@ -323,10 +323,10 @@ class Timeline:
         quiet = self._starts[window] + settling <= time <= min(self._ends[window], self.duration) - margin
         return self.states[window] if quiet and not self.states[window].muted else None
 
-    def follows_a_stall(self, time):
+    def follows_a_stall(self, time, within=ROUTES_RETURN_S, planned=False):
         """Routes rightly go round a stalled router, and return in order. That excuses no loss."""
-        return any(-AHEAD_OF_STALL_S < time - stall["at"] < stall["seconds"] + ROUTES_RETURN_S
-                   for stall in self.stalls)
+        return any(-AHEAD_OF_STALL_S < time - stall["at"] < stall["seconds"] + within
+                   for stall in self.stalls if not (planned and "unplanned" in stall))
 
     def quiet_windows(self, settling):
         """(state, the moment at which it has settled, its end), for each that lasts long enough."""
