@@ -62,7 +62,7 @@ std::vector<EdgeIndex> OrderedViews::learn(GraphPtr latest, Instant now) {
     if (older != pending_.end() && older->edge == edge) ++older;
     const bool is_failure = cost > before[edge] && cost >= kLossyPenalty;
     if (is_failure && !steady_) steady_ = installed_;
-    merged.push_back({edge, now, is_failure});
+    merged.push_back({edge, now, is_failure, note_return(edge, before[edge], now)});
   }
   merged.insert(merged.end(), older, pending_.end());
   pending_ = std::move(merged);
@@ -73,6 +73,17 @@ std::vector<EdgeIndex> OrderedViews::learn(GraphPtr latest, Instant now) {
   latest_ = std::move(latest);
   has_news_ = true;
   return changed;
+}
+
+Instant OrderedViews::note_return(EdgeIndex edge, Cost before, Instant now) {
+  Instant returned = Instant::min();
+  if (before != kUnusable) return returned;
+  for (const Address end : {latest_->shape->near_end(edge), latest_->shape->far_end(edge)}) {
+    if (is_cut_off(end.router)) returns_[end.router] = now;
+    if (const auto known = returns_.find(end.router); known != returns_.end())
+      returned = std::max(returned, known->second);
+  }
+  return returned;
 }
 
 bool OrderedViews::is_cut_off(RouterId router) const {
@@ -95,17 +106,28 @@ Instant OrderedViews::turn_of(const Pending& change, const Timers& timers) const
          std::chrono::duration_cast<Duration>(timers.ordering * (good_news ? outwards : 1 - outwards));
 }
 
-void OrderedViews::schedule(const Pending& change, bool settles, const Timers& timers, Instant now,
-                            Due& due) {
-  const auto install = [&](const RoutedView& view, Instant turn, std::vector<EdgeIndex>& edges) {
+// A router that returns cannot know how old a change is, and installs them all. So no route may pass through
+// it until this router has too, or it might hand packets back.
+Instant OrderedViews::turn_after_others(const Timers& timers) const {
+  Instant turn = Instant::min();
+  for (const Pending& change : pending_) {
+    if (!change.urgent && !change.follows_return(timers) &&
+        installed_.graph.costs[change.edge] != latest_->costs[change.edge])
+      turn = std::max(turn, turn_of(change, timers));
+  }
+  return turn;
+}
+
+void OrderedViews::schedule(const Pending& change, Instant turn, bool settles, const Timers& timers,
+                            Instant now, Due& due) {
+  const auto install = [&](const RoutedView& view, Instant at, std::vector<EdgeIndex>& edges) {
     if (view.graph.costs[change.edge] == latest_->costs[change.edge]) return;
-    if (settles || now >= turn) {
+    if (settles || now >= at) {
       edges.push_back(change.edge);
     } else if (view.is_moved_by(*latest_, change.edge)) {
-      next_install_ = std::min(next_install_, turn);
+      next_install_ = std::min(next_install_, at);
     }
   };
-  const Instant turn = change.urgent ? now : turn_of(change, timers);
   install(installed_, turn, due.installed);
   const Instant last_turn = change.learned + timers.ordering_lead() + timers.ordering;
   if (steady_) install(*steady_, change.urgent ? last_turn : turn, due.steady);
@@ -115,10 +137,13 @@ OrderedViews::Due OrderedViews::take_due(const Timers& timers, Instant now) {
   Due due;
   std::vector<EdgeIndex> settled;
   next_install_ = next_settling_ = kNever;
+  const Instant after_others = turn_after_others(timers);
   std::erase_if(pending_, [&](const Pending& change) {
     const Instant settling = change.learned + timers.settling();
     const bool settles = now >= settling || (!change.urgent && leads_to_cut_off(change));
-    schedule(change, settles, timers, now, due);
+    Instant turn = change.urgent ? now : turn_of(change, timers);
+    if (!change.urgent && change.follows_return(timers)) turn = std::max(turn, after_others);
+    schedule(change, turn, settles, timers, now, due);
     if (settles) {
       settled.push_back(change.edge);
       const Cost cost = latest_->costs[change.edge];

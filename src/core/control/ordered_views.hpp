@@ -5,6 +5,7 @@
 // has the changes that every router has had time to take into its steady view.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -46,6 +47,9 @@ class OrderedViews {
     EdgeIndex edge;
     Instant learned;
     bool urgent;
+    Instant returned;  // When a router at either end last came back.
+
+    bool follows_return(const Timers& timers) const { return learned < returned + timers.settling(); }
   };
 
   struct RoutedView {
@@ -65,9 +69,12 @@ class OrderedViews {
   };
 
   void adopt_shape(const Graph& next);
+  Instant note_return(EdgeIndex edge, Cost before, Instant now);
+  Instant turn_after_others(const Timers& timers) const;
   bool leads_to_cut_off(const Pending& change) const;
   Instant turn_of(const Pending& change, const Timers& timers) const;
-  void schedule(const Pending& change, bool settles, const Timers& timers, Instant now, Due& due);
+  void schedule(const Pending& change, Instant turn, bool settles, const Timers& timers, Instant now,
+                Due& due);
   Due take_due(const Timers& timers, Instant now);
 
   RouterId self_;
@@ -76,6 +83,7 @@ class OrderedViews {
   RoutedView installed_;
   std::optional<RoutedView> steady_;
   std::vector<Pending> pending_;  // In order of edge, one for each that has not settled.
+  std::map<RouterId, Instant> returns_;
   bool reshaped_ = true;
   Instant next_install_ = kNever;
   Instant next_settling_ = kNever;
