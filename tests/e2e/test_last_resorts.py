@@ -50,3 +50,37 @@ def test_a_drained_router_keeps_to_the_nearest_owner_and_off_its_drained_link(ne
     wait_for(lambda: any(owner.received for owner in owners), "the packet")
     assert [owner.received for owner in owners] == [[], [b"shared"]]
     assert a.route_to(near) == ["a", "d"]
+
+
+def test_a_shared_prefixs_packets_wait_for_a_stalled_owner_but_not_for_a_dead_one(network):
+    a, near, far = (network.add(name, mode="legacy") for name in "abc")
+    network.link(a, near)
+    network.link(a, far, cost=50)
+    for owner in near, far:
+        owner.config["prefixes"].append("10.200.0.0/16")
+    a.config["timers"]["suspect_ms"] = 100
+    network.start()
+    sender, *owners = Customer(a), Customer(near), Customer(far)
+
+    def send_once_it_is_suspect():
+        network.converge()
+        for owner in owners:
+            owner.received.clear()
+        near.process.send_signal(signal.SIGSTOP)
+        wait_for(lambda: a.port(1)["status"] != "up", "the alarm")
+        time.sleep(0.02)
+        sender.send("10.200.0.1", b"shared")
+        time.sleep(0.02)
+
+    def reaches_the_near_owner_in_a_stall():
+        send_once_it_is_suspect()
+        near.process.send_signal(signal.SIGCONT)
+        wait_for(lambda: any(owner.received for owner in owners), "the packet")
+        return owners[0].received
+
+    assert any(reaches_the_near_owner_in_a_stall() for _ in range(5))
+    send_once_it_is_suspect()
+    try:
+        owners[1].wait_for(b"shared")
+    finally:
+        near.process.send_signal(signal.SIGCONT)

@@ -56,14 +56,32 @@ void RouteKeeper::follow(const OrderedViews& views, OrderedViews::Moves moves, I
     learn(recent_->latest, {}, {}, now);
 }
 
+// A router that only suspect links lead to keeps its distance just while packets can wait for it.
+void RouteKeeper::hope(bool has_doubts) {
+  if (hoped_on_ == std::tie(present_, steady_, has_doubts)) return;
+  hoped_on_ = {present_, steady_, has_doubts};
+  hopeful_ = nullptr;
+  if (!steady_ || steady_ == present_ || steady_->size() != present_->size()) return;
+  auto routes = std::make_shared<RouteTable>(*present_);
+  for (std::size_t router = 0; router < routes->size(); ++router) {
+    Cost& distance = (*routes)[router].distance;
+    const DefaultRoute& steady = (*steady_)[router];
+    const bool has_hope = distance < kLossyPenalty || (has_doubts && distance >= kSuspectPenalty);
+    if (has_hope && steady.port != PortNumber::kNone) distance = std::min(distance, steady.distance);
+  }
+  hopeful_ = std::move(routes);
+}
+
 bool RouteKeeper::is_in(const ForwardingTable& table) const {
-  return table.routes == present_ && table.steady_routes == steady_ && table.recent_costs == recent_;
+  return table.routes == present_ && table.steady_routes == steady_ && table.recent_costs == recent_ &&
+         table.hopeful_routes == hopeful_;
 }
 
 void RouteKeeper::put_in(ForwardingTable& table) const {
   table.routes = present_;
   table.steady_routes = steady_;
   table.recent_costs = recent_;
+  table.hopeful_routes = hopeful_;
 }
 
 }  // namespace plantain

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <tuple>
 
 #include "core/control/ordered_views.hpp"
 #include "core/forward/forwarding_table.hpp"
@@ -17,6 +18,8 @@ class RouteKeeper {
   void learn(GraphPtr latest, std::span<const EdgeIndex> repriced, std::span<const EdgeIndex> alarmed,
              Instant now);
   void follow(const OrderedViews& views, OrderedViews::Moves moves, Instant now);
+  // Call it after follow(). `has_doubts` says whether any link is in doubt (rule M7).
+  void hope(bool has_doubts);
 
   const std::shared_ptr<const RouteTable>& table() const { return present_; }
   bool is_in(const ForwardingTable& table) const;
@@ -26,6 +29,8 @@ class RouteKeeper {
   std::shared_ptr<const RouteTable> present_ = std::make_shared<RouteTable>();
   std::shared_ptr<const RouteTable> steady_;
   std::shared_ptr<const RecentCosts> recent_;
+  std::shared_ptr<const RouteTable> hopeful_;
+  std::tuple<std::shared_ptr<const RouteTable>, std::shared_ptr<const RouteTable>, bool> hoped_on_;
 };
 
 }  // namespace plantain

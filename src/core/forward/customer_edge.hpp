@@ -57,7 +57,7 @@ class CustomerEdge {
   [[gnu::noinline, gnu::flatten]] void admit_all(std::span<const MutableByteView> packets,
                                                  Originate originate) {
     std::array<PrefixTable::Admission, kLookupBatch> found;
-    table_.prefixes->look_up(packets, *table_.routes, found.data());
+    table_.prefixes->look_up(packets, table_.routes_to_owners(), found.data());
     for (std::size_t i = 0; i < packets.size(); ++i) {
       const MutableByteView packet = packets[i];
       const RouterId egress = found[i].egress;

@@ -183,16 +183,38 @@ class Forwarder::Engine {
   }
 
   void forward(Record& record, Arrival arrival) {
-    if (must_wait(record)) {
+    if (must_wait(record, arrival)) {
       if (wait(record, arrival)) return;
       record.header.flags &= ~RecordHeader::kPatient;
+      if (has_never_left(record, arrival)) choose_egress_anew(record, *table_.routes);
     }
     route(record, arrival);
   }
 
-  bool must_wait(const Record& record) {
-    return table_.doubted_links && (record.header.flags & RecordHeader::kPatient) != 0 &&
-           record.header.kind == RecordKind::kIpPacket && next_hop_.meets_doubt(record);
+  bool must_wait(const Record& record, Arrival arrival) {
+    if (!table_.doubted_links || record.header.kind != RecordKind::kIpPacket) return false;
+    if ((record.header.flags & RecordHeader::kPatient) != 0 && next_hop_.meets_doubt(record)) return true;
+    return has_never_left(record, arrival) && has_owner_in_doubt(record);
+  }
+
+  static bool has_never_left(const Record& record, Arrival arrival) {
+    return record.header.hops == 0 && !arrival.is_taken_back;
+  }
+
+  // Only suspect links lead to its egress, and another owner would take it if they have failed (rule T5).
+  bool has_owner_in_doubt(const Record& record) const {
+    const RouterId egress = record.header.egress;
+    const RouteTable& routes = *table_.routes;
+    return raw(egress) < routes.size() && routes[raw(egress)].distance >= kSuspectPenalty &&
+           table_.prefixes->egress_for(destination_of(record.payload), routes) != egress;
+  }
+
+  void choose_egress_anew(Record& record, const RouteTable& routes) {
+    const RouterId egress = table_.prefixes->egress_for(destination_of(record.payload), routes);
+    if (egress == RouterId::kNone || egress == record.header.egress) return;
+    record.header.egress = egress;
+    set_stamp(record, {});
+    record.address_to({egress});
   }
 
   // Rule M7. If there is no room, all that wait go on, so that this one passes none of them.
@@ -207,10 +229,13 @@ class Forwarder::Engine {
   void review_waiting(Instant now) {
     waiting_due_ = kNever;
     waiting_.sift([&](Record& record, Arrival arrival, Instant deadline) {
+      const bool may_stay = now < deadline;
+      if (has_never_left(record, arrival))
+        choose_egress_anew(record, may_stay ? table_.routes_to_owners() : *table_.routes);
       if (has_stale_stamp(record)) undo_own_steering(record);
       if (is_steerable(record)) stamp(record);
-      if (now >= deadline) record.header.flags &= ~RecordHeader::kPatient;
-      if (!must_wait(record)) return route(record, arrival), false;
+      if (!may_stay) record.header.flags &= ~RecordHeader::kPatient;
+      if (!may_stay || !must_wait(record, arrival)) return route(record, arrival), false;
       waiting_due_ = std::min(waiting_due_, std::max(deadline, now + kLookInterval));
       return true;
     });

@@ -41,6 +41,11 @@ struct ForwardingTable {
   bool fast_reroute = false;
   // The failed links that packets may wait for (rule M7). Null while there is none.
   std::shared_ptr<const FailedLinks> doubted_links;
+  // The routes, but at the distances that they have if the young failures are false alarms. Null if the same.
+  std::shared_ptr<const RouteTable> hopeful_routes;
+
+  // By which the nearest owner of a prefix is chosen (rule T5).
+  const RouteTable& routes_to_owners() const { return hopeful_routes ? *hopeful_routes : *routes; }
 };
 
 }  // namespace plantain

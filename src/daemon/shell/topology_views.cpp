@@ -66,7 +66,7 @@ RouterId TopologyViews::resolve(std::string_view text) const {
 }
 
 RouterId TopologyViews::egress_for(const IpAddress& address) const {
-  const RouterId egress = snapshot_.table->prefixes->egress_for(address, *snapshot_.table->routes);
+  const RouterId egress = snapshot_.table->prefixes->egress_for(address, snapshot_.table->routes_to_owners());
   if (egress != RouterId::kNone) return egress;
   const std::string refusal = "no reachable router owns " + to_string(address);
   const RouterId owner = snapshot_.table->prefixes->owner_of(address);
