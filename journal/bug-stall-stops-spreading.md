@@ -1,0 +1,25 @@
+# A stall or a false alarm stopped a pair from spreading
+
+**Found by** the simulator's campaign (seeds 5276 and 6001), and by the main job on real routers, where a suspicion of 44 ms broke promise 4 for 1 of 77 pairs.
+
+**Cause.** A suspect link struck out its paths at once, and routers on the way downgraded what was under way. A pair with no other pair then used one path for as long as the alarm lasted.
+
+**Fix** (rule M7). A link is *in doubt* for the first 300 ms of a suspicion. `PairGuard` keeps a quarter of the flows on each path of a pair that has lost nothing else and has no other.
+A pair's packets carry a *patient* flag, and wait at the first router that knows of the doubt. If the alarm is false they go on by their path. If it is true they are stamped anew at the source, and downgraded elsewhere.
+
+They wait there, and not in the suspect link's queue, because of the trail rule: a packet that has gone down a ring to a real cut has no way back. So a cut loses no more than it did.
+
+**Tests.** `Doubt.*` in the simulator, and `test_flows_spread_while_the_second_path_is_suspect`.
+
+**Cost.** A cut makes some packets later. Over 80 cuts on the compass map in the simulator, the time for which a pair's packets were lost or late rose from 14 to 24 ms at the median, and from 26 to 124 ms at p90; it can reach 300 ms more than before.
+325 packets were lost, against 350. Each worker may hold 1 MiB more. Beyond that, which a quarter of 110 Mbit/s reaches in 300 ms, packets go on at once and downgraded.
+A router of 0.7.0 passes the flag on but does not wait, so it still downgrades what has reached it before the source hears.
+
+**What went wrong first.** Packets that had waited were stamped anew when the alarm ended. The restored shares give the second path other buckets, so in a third of the runs none of them took it. They now keep a path that is still in use.
+
+**What is left.** Stalls that lose packets can get a link graded lossy for a second or more, and the pair then does not spread: 2 of 1,000 fresh schedules.
+
+## Why a busy host raises false alarms, where 0.6.0 raised none
+
+From reading both; it was not measured. 0.6.0 waited 45 ms, took any datagram from either thread as a sign of life, and tripled its limit for up to 10 s after one late neighbour.
+Since 0.7.0 the limit is 20 ms, only the forwarding worker's answers count, and one stall buys little patience. So a worker that is kept off its core for 20 to 45 ms is now suspected. That is the price of finding cuts sooner, and was left.
