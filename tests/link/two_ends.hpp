@@ -55,7 +55,7 @@ class TwoEnds {
 
   class End final : LinkShell {
    public:
-    End(TwoEnds& pair, int index, unsigned worker_count);
+    End(TwoEnds& pair, int index, unsigned worker_count, std::uint64_t capabilities);
 
     CounterSet<DatagramDrop> drops;
     Counter incomplete;
@@ -89,7 +89,8 @@ class TwoEnds {
     int index_;
   };
 
-  explicit TwoEnds(std::uint64_t seed = 1, std::array<unsigned, 2> workers = {1, 1});
+  explicit TwoEnds(std::uint64_t seed = 1, std::array<unsigned, 2> workers = {1, 1},
+                   std::uint64_t capabilities = kCapabilities);
 
   // By any of that end's workers.
   void send(std::size_t size, std::uint8_t tos = 0, int from = 0);

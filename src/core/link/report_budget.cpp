@@ -20,8 +20,14 @@ constexpr int kTurnsAwaited = 3;
 
 }  // namespace
 
+// A neighbour that would take a held answer for a silence gets each lane's in time, unless the link is known
+// to be too slow for that.
 ReportBudget::ReportBudget(const LinkSession& session, unsigned workers, Instant now)
-    : shared_(session.shared), workers_(workers), shown_at_review_(shared_->bytes_shown), last_review_(now) {}
+    : shared_(session.shared),
+      workers_(workers),
+      least_assumed_rate_(kSlowestLink * ((session.capabilities & kAwaitsHeldAnswers) != 0 ? 1 : kLanes)),
+      shown_at_review_(shared_->bytes_shown),
+      last_review_(now) {}
 
 void ReportBudget::set_capacity(double capacity) { capacity_ = capacity; }
 
@@ -35,7 +41,8 @@ void ReportBudget::review(double pace, bool is_rate_learnt, Instant now) {
 }
 
 double ReportBudget::rate() const {
-  return std::max(std::min(capacity_ == kUnpaced ? shown_rate_ : capacity_, pace_), kSlowestLink);
+  const double assumed = capacity_ == kUnpaced ? std::max(shown_rate_, least_assumed_rate_) : capacity_;
+  return std::max(std::min(assumed, pace_), kSlowestLink);
 }
 
 Instant ReportBudget::book(std::atomic<Instant>& free_at, double share, double bytes, Instant now) const {

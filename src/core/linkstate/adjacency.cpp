@@ -67,7 +67,8 @@ void Adjacency::open_session(const Hello& hello, const Handshake::Outcome& outco
       .neighbor_port = hello.sender.port,
       .neighbor_address = address,
       .outlet = settings().outlet,
-      .datagram_capacity = datagram_capacity(std::min(settings().mtu, hello.mtu), address.address.family)};
+      .datagram_capacity = datagram_capacity(std::min(settings().mtu, hello.mtu), address.address.family),
+      .capabilities = shared_capabilities(outcome.local, hello.sender)};
   session_ = std::make_unique<Session>(
       Session{SecureChannel(std::move(link), outcome.local, hello.sender, context_.settings.keys),
               Flooder(timers.beat, outcome.round_trip), outcome.round_trip, now, outcome.reply});

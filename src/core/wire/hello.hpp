@@ -8,6 +8,7 @@
 #include "common/base/bytes.hpp"
 #include "common/base/ids.hpp"
 #include "core/wire/authenticator.hpp"
+#include "core/wire/capabilities.hpp"
 
 namespace plantain {
 
@@ -19,9 +20,6 @@ struct SharedKey {
 };
 
 enum class HelloStage : std::uint8_t { kOffer = 1, kAnswer = 2, kConfirm = 3 };
-
-// A bit for each optional feature of a link that this release has. There are none yet.
-inline constexpr std::uint64_t kCapabilities = 0;
 
 // One end of one session. The nonce is random and serves a single session.
 struct SessionEnd {

@@ -11,6 +11,7 @@
 #include "common/base/ip.hpp"
 #include "common/base/time.hpp"
 #include "core/wire/authenticator.hpp"
+#include "core/wire/capabilities.hpp"
 #include "core/wire/datagram.hpp"
 
 namespace plantain {
@@ -34,6 +35,7 @@ struct LinkSession {
   Endpoint neighbor_address;  // Its control channel; see endpoint_of().
   Outlet outlet;
   std::size_t datagram_capacity = 0;  // From the smaller of the two ends' MTUs.
+  std::uint64_t capabilities = kCapabilities;
 
   std::uint32_t local_session = 0;   // Arriving datagrams must name this,
   std::uint32_t remote_session = 0;  // and leaving ones this.

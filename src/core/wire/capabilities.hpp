@@ -1,0 +1,14 @@
+// A bit for each optional feature of a link. A session uses those that both its ends have.
+#pragma once
+
+#include <cstdint>
+
+namespace plantain {
+
+// The router allows for answers that wait for their turn (rule L1).
+inline constexpr std::uint64_t kAwaitsHeldAnswers = 1;
+
+// Of this release.
+inline constexpr std::uint64_t kCapabilities = kAwaitsHeldAnswers;
+
+}  // namespace plantain
