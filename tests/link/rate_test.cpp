@@ -90,6 +90,32 @@ TEST_P(Guess, EndsWhileTheLinkRests) {
   EXPECT_EQ(lost_since(pair, rested), 0);
 }
 
+TEST_P(Guess, ALimitOnVoiceHoldsBackNoOtherClass) {
+  fibre.class_mbps[raw(TrafficClass::kExpedited)] = 1;
+  play(pair, {{10}, {.mbps = 4, .tos = kVoiceTos}}, 8s);
+  EXPECT_EQ(lost_since(pair, {}, 0), 0);
+  EXPECT_EQ(learnt_mbps(pair), 0);
+}
+
+TEST_P(Guess, ALimitThatVoiceAloneHasMetHoldsBackNoClassThatComesLater) {
+  fibre.class_mbps[raw(TrafficClass::kExpedited)] = 1;
+  const Flow voice{.mbps = 4, .tos = kVoiceTos};
+  play(pair, {voice}, 5s);
+  const Instant joined = pair.now;
+  play(pair, {{10}, voice}, 6s);
+  EXPECT_EQ(lost_since(pair, joined + 2s, 0), 0);
+}
+
+TEST_P(Guess, AClassesOwnPaceEndsWithItsLimit) {
+  fibre.class_mbps[raw(TrafficClass::kExpedited)] = 2;
+  const std::vector<Flow> flows{{10}, {.mbps = 6, .tos = kVoiceTos}};
+  play(pair, flows, 5s);
+  fibre.class_mbps = {};
+  const Instant mended = pair.now;
+  play(pair, flows, 4s);
+  EXPECT_EQ(lost_since(pair, mended + 2s), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Link, Guess, testing::Combine(testing::Values(5, 50, 100), testing::Values(1, 2)));
 
 TEST(Rate, IsForgottenOnceTheLinkHasLongBeenFarFromIt) {

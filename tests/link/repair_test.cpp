@@ -1,4 +1,5 @@
 // Rules L1, L2 and L8: each packet arrives once, is taken back once or is given up, and never two of those.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/two_ends.hpp"
@@ -44,6 +45,16 @@ TEST(Repair, KeepsUpWithHeavyLossOnALongFastLink) {
   pair.run_for(2s);
   EXPECT_GE(pair.delivered_share(steady), 0.999);
   expect_each_accounted_for(pair);
+}
+
+// A known issue. Only polls go into a burst, so one of 150 datagrams outlasts what the queue may hold.
+TEST(Repair, StillLosesPacketsToLongBurstsOnASlowLink) {
+  TwoEnds pair;
+  pair.set_both({.delay = 5ms, .mbps = 1, .queue = 100ms});
+  pair.ends[0].fibre.drops = [count = 0]() mutable { return ++count % 750 >= 600; };
+  pair.offer(0.65, 30s, 1000);
+  pair.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(pair.delivered_share(), 0.999), "delivered_share");
 }
 
 TEST(Repair, BurstsOfLossAreRepaired) {

@@ -24,7 +24,7 @@ void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream
   if (progress.answered)
     note_answer(traffic_class, *progress.answered, progress.delivery.missing <= progress.arrived, now);
   loss.add_data(progress.arrived);
-  rate->note_delivery(progress.delivery);
+  rate->note_delivery(traffic_class, progress.delivery, now);
   if (!progress.transit) return;
   silence.note_round_trip(now - progress.transit->sent - held);
   rate->note_transit(traffic_class, *progress.transit, now);
@@ -38,7 +38,7 @@ void LinkMonitor::note_poll(TrafficClass traffic_class, const OutboundStream::Po
   note_answer(traffic_class, outcome.sent, outcome.lost <= outcome.arrived, now);
   loss.add(outcome.arrived, 0);
   loss.find(outcome.late);
-  rate->note_delivery(outcome.delivery);
+  rate->note_delivery(traffic_class, outcome.delivery, now);
   if (was_proven) note_losses(outcome.lost, now);
 }
 

@@ -3,10 +3,10 @@
 #pragma once
 
 #include "core/link/class_watch.hpp"
+#include "core/link/link_rates.hpp"
 #include "core/link/link_verdict.hpp"
 #include "core/link/loss_meter.hpp"
 #include "core/link/outbound_stream.hpp"
-#include "core/link/shared_rate_finder.hpp"
 #include "core/link/silence_watch.hpp"
 
 namespace plantain {
@@ -36,7 +36,7 @@ class LinkMonitor {
 
   SilenceWatch silence;
   LossMeter loss;
-  SharedRateFinder rate;
+  SharedRates rate;
 
  private:
   void note_answer(TrafficClass traffic_class, Instant sent, bool was_mostly_delivered, Instant now);

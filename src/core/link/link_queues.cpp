@@ -21,21 +21,41 @@ constexpr std::size_t kMostDatagramsKept = 1 << 17;
 
 LinkQueues::LinkQueues(LinkContext& context, const LinkSession& session)
     : context_(context),
-      finder_(session),
+      rates_(session),
       backlog_(session),
       datagram_size_(session.datagram_capacity),
-      line_free_at_(session.shared, &session.shared->line_free_at) {}
+      shared_(session.shared) {}
 
 ClassQueue& LinkQueues::make(TrafficClass traffic_class) {
   const std::size_t block_bytes = std::max(context_.settings.burst_bytes, datagram_size_);
   std::unique_ptr<ClassQueue>& queue = queues_[raw(traffic_class)];
-  queue.reset(new ClassQueue{{datagram_size_, block_bytes, context_.returned}, traffic_class});
+  queue.reset(new ClassQueue{{datagram_size_, block_bytes, context_.returned},
+                             traffic_class,
+                             Pacer(shared_->class_free_at[raw(traffic_class)])});
   return *queue;
 }
 
 void LinkQueues::limit_datagram_size(std::size_t size) {
   datagram_size_ = std::clamp(size, kSmallestDatagram, datagram_size_);
   for_each([&](ClassQueue& queue) { queue.stream.bundler().limit_size(datagram_size_); });
+}
+
+double LinkQueues::own_allowance(const ClassQueue& queue) const {
+  return queue.own_line.allowance(queue.own_pace, context_.now);
+}
+
+// Of the classes that wait for their own pace.
+Instant LinkQueues::next_own_turn() {
+  Instant turn = kNever;
+  for_each([&](ClassQueue& queue) {
+    const bool waits = own_allowance(queue) <= 0 && queue.stream.has_work(false);
+    queue.own_line.note_backlog(waits);
+    if (!waits) return;
+    rates_->note_limited_by_own_pace(queue.traffic_class, queue.stream.queue_delay(context_.now),
+                                     context_.now);
+    turn = std::min(turn, queue.own_line.next_turn(queue.own_pace));
+  });
+  return turn;
 }
 
 bool LinkQueues::must_yield(ClassQueue& queue) const {
@@ -45,23 +65,26 @@ bool LinkQueues::must_yield(ClassQueue& queue) const {
 ClassQueue* LinkQueues::next_in_turn(bool closed_only) {
   ClassQueue* next = nullptr;
   for_each([&](ClassQueue& queue) {
-    if (!queue.stream.has_work(closed_only)) return;
+    if (!queue.stream.has_work(closed_only) || own_allowance(queue) <= 0) return;
     if (next == nullptr || turns_.is_before(queue.traffic_class, next->traffic_class)) next = &queue;
   });
   return next;
 }
 
 Instant LinkQueues::drain(bool closed_only, Send send) {
-  if (next_in_turn(closed_only) == nullptr) return kNever;
+  bool has_work = false;
+  for_each([&](ClassQueue& queue) { has_work |= queue.stream.has_work(closed_only); });
+  if (!has_work) return kNever;
   const Instant now = context_.now;
   const unsigned worker = context_.settings.worker;
-  const double pace = finder_->pace();
-  const double line_rate = std::min(capacity_ * kPacedShare, pace);
+  const LinkRates::Paces paces = rates_->paces();
+  const double line_rate = std::min(capacity_ * kPacedShare, paces.link);
   const bool is_paced = line_rate != kUnpaced;
-  if (is_paced) {
-    for_each([&](ClassQueue& queue) { queue.stream.give_up_queued(kLongestWait, now); });
-    turns_ = backlog_->turns_for(worker);
-  }
+  for_each([&](ClassQueue& queue) {
+    queue.own_pace = paces.own[raw(queue.traffic_class)];
+    if (is_paced || queue.own_pace != kUnpaced) queue.stream.give_up_queued(kLongestWait, now);
+  });
+  if (is_paced) turns_ = backlog_->turns_for(worker);
   if (turns_.do_others_wait()) line_.note_backlog(true);
   line_.limit_debt(line_rate, now);
   const double in_turn = line_.allowance(line_rate, now);
@@ -77,16 +100,22 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
     }
     if (allowance <= 0) break;
     const std::size_t before = sent;
-    send(*queue, allowance, closed_only, sent);
+    send(*queue, std::min(allowance, own_allowance(*queue)), closed_only, sent);
+    queue->own_line.spend(sent - before, queue->own_pace, now);
     turns_.note_served(queue->traffic_class, sent - before);
     if (is_paced) backlog_->note_served(worker, queue->traffic_class, sent - before, line_rate);
   }
   if (sent > 0) line_.spend(sent, line_rate, now);
   line_.note_backlog(queue != nullptr);
-  if (queue == nullptr) return kNever;
-  if (line_rate == pace) finder_->note_limited(queue->stream.queue_delay(now), now);
+  const Instant own_turn = next_own_turn();
+  if (queue == nullptr) return own_turn;
+  if (line_rate == paces.link) {
+    const ClassQueue* usual = find(TrafficClass::kDefault);
+    rates_->note_limited(queue->stream.queue_delay(now),
+                         usual != nullptr ? usual->stream.queue_delay(now) : 0ns, now);
+  }
   const Instant turn = line_.next_turn(line_rate);
-  return turn > now || !must_yield(*queue) ? turn : now + kLookAgain;
+  return std::min(own_turn, turn > now || !must_yield(*queue) ? turn : now + kLookAgain);
 }
 
 void LinkQueues::charge(std::size_t wire_bytes) {
@@ -97,6 +126,7 @@ LinkBacklog::Total LinkQueues::share_backlog(double rate) {
   LinkBacklog::ByClass waiting;
   bool waits = false;
   for_each([&](ClassQueue& queue) {
+    if (queue.own_pace != kUnpaced) return;  // What it holds is no sign that the link is full.
     waiting[raw(queue.traffic_class)] = {queue.stream.queued_bytes(), queue.stream.waits_since()};
     waits |= queue.stream.has_work(false);
   });
@@ -105,13 +135,13 @@ LinkBacklog::Total LinkQueues::share_backlog(double rate) {
 }
 
 void LinkQueues::guard(bool is_silent, bool is_swamped) {
-  const double link_rate = is_silent ? kUnpaced : finder_->proven_rate(capacity_);
+  const double link_rate = is_silent ? kUnpaced : rates_->proven_rate(capacity_);
   const LinkBacklog::Total total = share_backlog(link_rate);
   const Duration longest_wait = is_swamped              ? kLongestQueue / 5
                                 : link_rate == kUnpaced ? kLongestQueue
                                                         : kLongestWait;
   for_each([&](ClassQueue& queue) {
-    const std::size_t bytes = total.bytes[raw(queue.traffic_class)];
+    const std::size_t bytes = std::max(total.bytes[raw(queue.traffic_class)], queue.stream.queued_bytes());
     const double rate = total.rates[raw(queue.traffic_class)];
     queue.bytes_elsewhere = bytes - queue.stream.queued_bytes();
     queue.pie.update(bytes, rate, context_.now);

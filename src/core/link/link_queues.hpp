@@ -7,16 +7,18 @@
 
 #include "core/link/link_backlog.hpp"
 #include "core/link/link_context.hpp"
+#include "core/link/link_rates.hpp"
 #include "core/link/pacer.hpp"
 #include "core/link/pie.hpp"
 #include "core/link/report_budget.hpp"
-#include "core/link/shared_rate_finder.hpp"
 
 namespace plantain {
 
 struct ClassQueue {
   OutboundStream stream;
   TrafficClass traffic_class;
+  Pacer own_line;  // For a class that the underlay limits apart.
+  double own_pace = kUnpaced;
   bool is_guarded = false;  // A packet must be judged before it joins.
   bool is_overfull = false;
   Pie pie;                          // Of this class in all workers,
@@ -57,12 +59,14 @@ class LinkQueues {
 
  private:
   ClassQueue& make(TrafficClass traffic_class);
+  double own_allowance(const ClassQueue& queue) const;
+  Instant next_own_turn();
   bool must_yield(ClassQueue& queue) const;
   ClassQueue* next_in_turn(bool closed_only);
   LinkBacklog::Total share_backlog(double rate);
 
   LinkContext& context_;
-  SharedRateFinder finder_;
+  SharedRates rates_;
   SharedBacklog backlog_;
   std::size_t datagram_size_;
   std::array<std::unique_ptr<ClassQueue>, kTrafficClasses> queues_;
@@ -70,8 +74,8 @@ class LinkQueues {
   bool is_in_backlog_ = false;  // It knows of something that waits here.
 
   double capacity_ = kUnpaced;
-  std::shared_ptr<std::atomic<Instant>> line_free_at_;  // Shared with the other workers.
-  Pacer line_{*line_free_at_};
+  std::shared_ptr<LinkSession::Shared> shared_;
+  Pacer line_{shared_->line_free_at};
 };
 
 }  // namespace plantain

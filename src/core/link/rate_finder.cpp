@@ -42,6 +42,7 @@ constexpr double kLargestProvenStep = 0.03;
 // The pace takes a step each round trip, but a long link must not wait for so few.
 constexpr double kLongestStepSeconds = 0.05;
 constexpr double kMostStepsInRoundTrip = 6;
+constexpr double kMostStepsInRound = 1.6;  // A slow link's rounds are long.
 // What a retest may send, in ceilings, and once it has succeeded, in what the link has delivered.
 constexpr double kMostRetested = 1.45;
 constexpr double kMostAhead = 4;
@@ -218,7 +219,7 @@ void RateFinder::watch(const Round& round, Instant now) {
   trial_ = Trial{.symptom = spell_,
                  .is_for_loss = is_dropping,
                  .was_overrun = round.was_limited &&
-                                std::min(round.loss(), 1.25 * spell_.loss()) > own_loss() + kOverrunLoss,
+                                std::min(round.loss(), kSameRate * spell_.loss()) > own_loss() + kOverrunLoss,
                  .is_mild = is_mild,
                  .may_go_slower = (is_queueing || is_confirmed_) && !is_mild,
                  .earlier_pace = pace_,
@@ -251,7 +252,7 @@ void RateFinder::speed_up(const Round& round, Instant now) {
   if (round.standing_delay > 0ns && round.rate() < pace_ * kTrialPace) return;
   const double step_seconds =
       std::min(round.round_trip, std::max(kLongestStepSeconds, round.round_trip / kMostStepsInRoundTrip));
-  const double steps = std::min(round.seconds / step_seconds, 1.6);
+  const double steps = std::min(round.seconds / step_seconds, kMostStepsInRound);
   const double most = is_outgrown_ ? kMostAhead * carried / seconds : kMostRetested * ceiling_;
   set_pace(std::max(std::min(pace_ * std::pow(1 + step_, steps), most), pace_), now);
   const bool is_in_doubt = surplus_ > 0 || !is_pace_proven();

@@ -1,6 +1,7 @@
 // What two neighbours agreed in their handshake. Immutable, so forwarding threads may share it.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -13,11 +14,12 @@
 #include "core/wire/authenticator.hpp"
 #include "core/wire/capabilities.hpp"
 #include "core/wire/datagram.hpp"
+#include "core/wire/traffic_class.hpp"
 
 namespace plantain {
 
 class LinkBacklog;
-class RateFinder;
+class LinkRates;
 
 struct NumberedKey {
   KeyId id{};
@@ -45,7 +47,8 @@ struct LinkSession {
   // What the workers tell each other of the link.
   struct Shared {
     std::atomic<Instant> line_free_at;  // See Pacer,
-    std::atomic<Instant> heard;         // and SilenceWatch.
+    std::array<std::atomic<Instant>, kTrafficClasses> class_free_at;
+    std::atomic<Instant> heard;  // and SilenceWatch.
     std::atomic<Instant> answered;
     std::atomic<Instant> reports_free_at;  // These five are ReportBudget's.
     std::atomic<Instant> polls_free_at;
@@ -54,7 +57,7 @@ struct LinkSession {
     std::atomic<Duration> answer_spacing;
     std::atomic<Instant> next_specimen;  // When one of them may next send one.
     std::mutex mutex;
-    std::shared_ptr<RateFinder> finder;  // See SharedPart.
+    std::shared_ptr<LinkRates> rates;  // See SharedPart.
     std::shared_ptr<LinkBacklog> backlog;
   };
   std::shared_ptr<Shared> shared = std::make_shared<Shared>();

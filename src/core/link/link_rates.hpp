@@ -1,0 +1,68 @@
+// A link has one rate, so all its workers and classes feed one finder. But an underlay may limit one class,
+// and the link's pace would then hold back the lighter classes first. Such a class gets a finder, and so a
+// pace, of its own (rule L6).
+#pragma once
+
+#include <memory>
+
+#include "core/link/rate_finder.hpp"
+#include "core/link/shared_part.hpp"
+
+namespace plantain {
+
+class LinkRates {
+ public:
+  // As in RateFinder.
+  void note_delivery(TrafficClass traffic_class, const RateFinder::Delivery& delivery, Instant now);
+  void note_transit(TrafficClass traffic_class, const Transit& transit, Instant now) {
+    finder_of(traffic_class).note_transit(traffic_class, transit, now);
+  }
+  void note_poll(TrafficClass traffic_class, Duration round_trip, Instant now) {
+    finder_of(traffic_class).note_poll(traffic_class, round_trip, now);
+  }
+  // By the link's pace, which has also kept the default class waiting for `default_waited`.
+  void note_limited(Duration waited, Duration default_waited, Instant now);
+  void note_limited_by_own_pace(TrafficClass traffic_class, Duration waited, Instant now) {
+    finder_of(traffic_class).note_limited(waited, now);
+  }
+  void note_pause(Instant now);
+  void review(unsigned workers, Instant now);
+
+  struct Paces {
+    double link;
+    std::array<double, kTrafficClasses> own;
+  };
+  Paces paces() const;
+
+  // The link's.
+  double pace() const { return link_.pace(); }
+  double rate() const { return link_.rate(); }
+  double proven_rate(double capacity) const { return link_.proven_rate(capacity); }
+  bool suspects_congestion(Instant now) const { return link_.suspects_congestion(now); }
+  Instant found_full() const { return link_.found_full(); }
+  Duration jitter() const { return link_.jitter(); }
+
+ private:
+  struct Class {
+    // Of its first attempts, lately.
+    double sent = 0;
+    double missing = 0;
+    Instant last_missed{};
+    std::unique_ptr<RateFinder> own_finder;
+  };
+
+  RateFinder& finder_of(TrafficClass traffic_class) {
+    const std::unique_ptr<RateFinder>& own = classes_[raw(traffic_class)].own_finder;
+    return own ? *own : link_;
+  }
+  bool loses_alone(std::size_t index) const;
+
+  RateFinder link_;
+  std::array<Class, kTrafficClasses> classes_;
+  Instant reviewed_{};
+  bool has_tried_default_ = false;  // It was among the traffic when the link's pace was set.
+};
+
+using SharedRates = SharedPart<LinkRates, &LinkSession::Shared::rates>;
+
+}  // namespace plantain
