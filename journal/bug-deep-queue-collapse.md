@@ -1,0 +1,17 @@
+# A full link with a deep queue collapsed
+
+**Found by** an independent model-run test of the links.
+
+**How it showed.** 40 Mbit/s into 10, behind 1,000 packets of queue and with no `capacity_mbps`: 1 to 2 Mbit/s arrived in time, and the link went down.
+
+**Cause.** Behind a queue, bursts arrive whole and far apart. That passed for a late host, which ends an unconfirmed pace, so the backlog flooded the queue again.
+The model then showed two more. After a flood, datagrams left so late that they expired before their answers came, which also looked like a pause.
+And one noisy round could decide that a queue of a second was not draining.
+
+**Fix.** While a delay stands, a gap is a late host only if a poll is then answered promptly. Behind a pace, a datagram that has waited 750 ms is given up.
+Whether a queue drains is judged over half its length. The same run now delivers 9.1 Mbit/s in time, and the link is never suspect.
+
+**Wrong guess.** That a late host's newest datagram shows a short delay. The sender holds data back in a silence, so it does not; only polls do.
+
+**Tests.** `TrueRate.IsKeptUnderOverload`, with deep, shallow, shaped and policed links, and ones that are full both ways.
+**Cost.** A packet waits for the pace for 750 ms at most, and not a second.
