@@ -118,6 +118,22 @@ TEST_P(Guess, AClassesOwnPaceEndsWithItsLimit) {
 
 INSTANTIATE_TEST_SUITE_P(Link, Guess, testing::Combine(testing::Values(5, 50, 100), testing::Values(1, 2)));
 
+// It never says that it is behind, like 0.7.0.
+TEST(Rate, ABacklogInTheSocketOfANeighborThatRunsInTurnsIsNoQueue) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TwoEnds pair(seed);
+    pair.set_both({.delay = 100us});
+    pair.ends[1].longest_pause = 150ms;
+    pair.ends[1].most_read = 200;
+    play(pair, {{3.5, 1400}}, 1s);
+    play(pair, {{60, 1400}}, 1s);
+    const Instant calm = pair.now;
+    play(pair, {{3.5, 1400}}, 6s);
+    EXPECT_EQ(lost_since(pair, calm + 2s), 0) << seed;
+    EXPECT_EQ(learnt_mbps(pair), 0) << seed;
+  }
+}
+
 TEST(Rate, IsForgottenOnceTheLinkHasLongBeenFarFromIt) {
   TwoEnds pair;
   pair.set_both({.mbps = 5});

@@ -174,7 +174,9 @@ void TwoEnds::receive(const Flight& flight) {
 
 void TwoEnds::serve(int index) {
   End& end = ends[index];
-  for (const Flight& flight : std::exchange(unread_[index], {})) receive(flight);
+  std::deque<Flight>& unread = unread_[index];
+  for (std::size_t count = 0; count < end.most_read && !unread.empty(); ++count, unread.pop_front())
+    receive(unread.front());
   enqueue_packets(index);
   for (std::size_t number = 0; number < end.workers.size(); ++number) {
     if (now < end.due[number]) continue;
@@ -207,7 +209,9 @@ void TwoEnds::step() {
   for (End& end : ends) {
     for (Links& worker : end.workers) worker.set_time(now + end.clock_lead);
   }
-  in_flight_.release(now, [&](const Flight& flight) { unread_[flight.to].push_back(flight); });
+  in_flight_.release(now, [&](const Flight& flight) {
+    if (unread_[flight.to].size() / 10 < ends[flight.to].most_read) unread_[flight.to].push_back(flight);
+  });
   for (int index = 0; index < 2; ++index) {
     if (now >= ends[index].paused_until) serve(index);
   }

@@ -67,7 +67,8 @@ class TwoEnds {
     std::vector<Instant> due;  // By worker.
     Duration longest_pause{};  // On a crowded host, a worker sleeps for up to this long after each round.
     Instant paused_until{};
-    Duration clock_lead{};  // Its clock is this far ahead.
+    std::size_t most_read = SIZE_MAX;  // Datagrams in one round. Its socket holds ten times as many.
+    Duration clock_lead{};             // Its clock is this far ahead.
     std::vector<std::pair<Instant, LinkVerdict>> verdicts;
     Bytes last_sent;
 
@@ -138,7 +139,7 @@ class TwoEnds {
   Packet& packet_in(ByteView bytes);
 
   DelayLine<Flight> in_flight_;
-  std::array<std::vector<Flight>, 2> unread_;
+  std::array<std::deque<Flight>, 2> unread_;
   std::array<std::vector<std::uint32_t>, 2> unqueued_;
 };
 

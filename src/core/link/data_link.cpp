@@ -178,6 +178,7 @@ void DataLink::allow_for_held_answers() {
 
 void DataLink::note_neighbor_overloaded(bool is_behind) {
   if (is_behind) overload_.note_behind(context_.now);
+  monitor_.rate->note_busy_host(context_.now);
   monitor_.excuse_overload(context_.now + kOverloadLasts, verdict_.liveness);
 }
 
@@ -199,6 +200,8 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   const Acknowledgement& ack = *report.acknowledgement;
   const OutboundStream::Progress progress = queue.stream.acknowledge(ack, now);
   if (is_detoured) return;
+  // What a neighbour that is short of CPU delays or loses is no measure of the link.
+  if (overload_.may_shed(now)) monitor_.rate->note_busy_host(now);
   budget_.note_delivered(progress.delivery.bytes);
   monitor_.note_progress(queue.traffic_class, progress, ack.arrival.held_microseconds * 1us, now);
   monitor_.loss.find(queue.stream.note_duplicates(report.duplicates));

@@ -47,6 +47,7 @@ void LinkMonitor::note_answer(TrafficClass traffic_class, Instant sent, bool was
                               Instant now) {
   if (now >= silence.stalled_at()) excused_until_ = now + 2 * loss_wait();
   if (now >= silence.interrupted_at()) rate->note_pause(now);
+  if (now >= silence.paused_at()) rate->note_gap(now - silence.paused_at(), now);
   silence.note_answer(sent, was_mostly_delivered, now);
   classes_.note_answer(traffic_class, sent, now < overloaded_until_);
   is_proven_ = true;

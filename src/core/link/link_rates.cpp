@@ -38,10 +38,11 @@ void LinkRates::note_limited(Duration waited, Duration default_waited, Instant n
 }
 
 void LinkRates::note_pause(Instant now) {
-  link_.note_pause(now);
-  for (const Class& each : classes_) {
-    if (each.own_finder) each.own_finder->note_pause(now);
-  }
+  for_each_finder([&](RateFinder& finder) { finder.note_pause(now); });
+}
+
+void LinkRates::note_busy_host(Instant now) {
+  for_each_finder([&](RateFinder& finder) { finder.note_busy_host(now); });
 }
 
 bool LinkRates::loses_alone(std::size_t index) const {

@@ -26,6 +26,8 @@ class LinkRates {
     finder_of(traffic_class).note_limited(waited, now);
   }
   void note_pause(Instant now);
+  void note_busy_host(Instant now);
+  void note_gap(Duration gap, Instant now) { link_.note_gap(gap, now); }
   void review(unsigned workers, Instant now);
 
   struct Paces {
@@ -54,6 +56,13 @@ class LinkRates {
   RateFinder& finder_of(TrafficClass traffic_class) {
     const std::unique_ptr<RateFinder>& own = classes_[raw(traffic_class)].own_finder;
     return own ? *own : link_;
+  }
+  template <typename Visit>
+  void for_each_finder(Visit visit) {
+    visit(link_);
+    for (const Class& each : classes_) {
+      if (each.own_finder) visit(*each.own_finder);
+    }
   }
   bool loses_alone(std::size_t index) const;
 

@@ -82,17 +82,21 @@ void RateFinder::start_afresh(Instant now) {
   end_spell();
 }
 
-// Behind a queue, too, bursts arrive whole and far apart. Then a poll decides: a host that was late has
-// caught up when it answers.
+// Behind a queue, too, unpaced bursts arrive whole and far apart. Then a poll decides: a host that was late
+// has caught up when it answers.
 void RateFinder::note_pause(Instant now) {
   const auto is_queueing = [](const DelayGauge& gauge) { return gauge.lasting() > kFirstStandingDelay; };
-  if (is_confirmed_) {
-    start_afresh(now);
-  } else if (std::ranges::any_of(delays_, is_queueing)) {
+  if (!is_confirmed_ && !are_answers_paced() && std::ranges::any_of(delays_, is_queueing)) {
     doubtful_pause_ = now;
   } else {
-    drop_guess(now);
+    note_busy_host(now);
   }
+}
+
+void RateFinder::note_busy_host(Instant now) { is_confirmed_ ? start_afresh(now) : drop_guess(now); }
+
+void RateFinder::note_gap(Duration gap, Instant now) {
+  if (!is_confirmed_ && are_answers_paced() && gap > time_to_send(2 * kUsualDatagram, pace_)) drop_guess(now);
 }
 
 void RateFinder::note_poll(TrafficClass traffic_class, Duration round_trip, Instant now) {
@@ -136,6 +140,7 @@ void RateFinder::note_transit(TrafficClass traffic_class, const Transit& transit
   DelayGauge& gauge = delays_[raw(traffic_class)];
   const Sample sample{traffic_class, transit.sent, gauge.measure(transit, now)};
   jitter_ += (std::min<Duration>(gauge.change(), kShortestRound) - jitter_) / 16;
+  latest_answered_ = sample.sent;
   if (trial_) trial_->greatest_delay = std::max(trial_->greatest_delay, gauge.lasting());
   if (sample.sent < round_.begins) {
     last_needed_ = now;
@@ -261,6 +266,7 @@ void RateFinder::speed_up(const Round& round, Instant now) {
 
 void RateFinder::set_pace(double pace, Instant now) {
   if (pace == pace_) return;
+  paced_since_ = pace == kUnpaced ? kNever : std::min(paced_since_, now);
   earlier_paces_.emplace_back(now, std::exchange(pace_, std::max(pace, kSlowestPace)));
   last_needed_ = now;
 }

@@ -35,6 +35,10 @@ class RateFinder {
   // A host was not running. What was sent until now says nothing about the rate, and nor does a finding that
   // is not yet confirmed.
   void note_pause(Instant now);
+  // The same, and not a guess from a gap in the answers.
+  void note_busy_host(Instant now);
+  // No answer came for this much longer than a pause takes. A slow link's may be far apart.
+  void note_gap(Duration gap, Instant now);
   // Often, with traffic or without. It ends what the link no longer bears out.
   void review(unsigned workers, Instant now);
 
@@ -100,6 +104,7 @@ class RateFinder {
   bool is_pace_proven() const;
   void start_afresh(Instant now);
   void drop_guess(Instant now);
+  bool are_answers_paced() const { return latest_answered_ >= paced_since_; }
   Round end_round(const Sample& last, Instant now);
   void watch(const Round& round, Instant now);
   void end_spell();
@@ -137,6 +142,8 @@ class RateFinder {
   Instant last_needed_{};
   bool is_stale_ = false;
   Instant doubtful_pause_{};
+  Instant paced_since_ = kNever;
+  Instant latest_answered_{};  // When it was sent.
   double step_ = 0;
   double ceiling_ = 0;
   bool is_confirmed_ = false;
