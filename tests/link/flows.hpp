@@ -52,11 +52,12 @@ inline void settle(TwoEnds& pair) {
   for (TwoEnds::End& end : pair.ends) end.verdicts.clear();
 }
 
-// Of the packets sent from `from` on, once they have had time to arrive.
+// Of the packets sent from `from` on, once they have had time to arrive. One that took over a second is lost.
 inline std::ptrdiff_t lost_since(TwoEnds& pair, Instant from, std::optional<std::uint8_t> tos = {}) {
   pair.run_for(1s + 3 * pair.ends[0].fibre.delay);
   return std::ranges::count_if(pair.packets, [&](const TwoEnds::Packet& packet) {
-    return packet.sent >= from && packet.tos == tos.value_or(packet.tos) && packet.arrivals == 0;
+    return packet.sent >= from && packet.tos == tos.value_or(packet.tos) &&
+           (packet.arrivals == 0 || packet.delay > 1s);
   });
 }
 
