@@ -33,6 +33,17 @@ INSTANTIATE_TEST_SUITE_P(Link, RandomLoss,
                          testing::Combine(testing::Values(0.01, 0.2, 0.5), testing::Values(0.2, 5, 50),
                                           testing::Values(0, 5)));
 
+TEST(Repair, WorksInASessionWithNoCapabilities) {
+  for (const unsigned workers : {1, 4}) {
+    TwoEnds pair(1, {workers, workers}, 0);
+    pair.set_both({.delay = 5ms, .loss = 0.3});
+    pair.offer(20, 3s, 600);
+    pair.run_for(2s);
+    EXPECT_GE(pair.delivered_share(), 0.999) << workers;
+    expect_each_accounted_for(pair);
+  }
+}
+
 // More datagrams are missing at a time than a report can list.
 TEST(Repair, KeepsUpWithHeavyLossOnALongFastLink) {
   TwoEnds pair;
