@@ -45,7 +45,7 @@ constexpr double kMostStepsInRoundTrip = 6;
 constexpr double kMostStepsInRound = 1.6;  // A slow link's rounds are long.
 // What a retest may send, in ceilings, and once it has succeeded, in what the link has delivered.
 constexpr double kMostRetested = 1.45;
-constexpr double kMostAhead = 4;
+constexpr double kMostAhead = 8;
 // A link has grown once it has carried more than so many ceilings, by more than a shaper lets pass.
 constexpr double kGrown = 1.15;
 constexpr double kBucketBytes = 8 << 10;
