@@ -7,7 +7,7 @@
 **Cause.** The pace grew by 0.2 to 3% a round trip, and only while a round had used the *present* pace, which on a long link it cannot have. A finding aged only with traffic.
 
 **Fix.** The pace takes a step every 50 ms, or six in a round trip, and a round is compared with the pace at which it was sent. A retest goes to 1.45 times the rate at most.
-Once the link has carried 15% more than its rate, by more than a shaper's bucket, the rate is void and the pace may run four times ahead of what is delivered.
+Once the link has carried 15% more than its rate, by more than a shaper's bucket, the rate is void and the pace may run eight times ahead of what is delivered.
 A pace unused for 1 s is stale: it drops nothing, and ends once it holds a datagram for 100 ms. A rate is forgotten after 10 s below half of it.
 The busy link now stops losing 0.7 to 1.2 s after the mend, and the rested one loses nothing.
 
