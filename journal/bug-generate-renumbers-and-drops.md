@@ -13,6 +13,9 @@
 **Wrong guess.** Recognising links once is not enough. After a link was put in front of two others, the next run, with no edit, matched
 by order again and renumbered all three. The numbering now lists parallel links in the topology's order, which is also how 0.7.0 reads it.
 
+**A regression**, found by an independent model-run test of these fixes: a retired router with link addresses was refused on its return, since its neighbours'
+files no longer said which addresses its links had. `ARetiredRouterWithLinkAddresses…` shows it.
+
 **Tests.** `Generate.ALinkKeepsItsPorts…`, `ParallelLinksAreKnownByTheirCosts…`, `RemovingOneOfTwoLinks…`, `APortAddedByHand…`,
 `APrefixGetsASecondOwner…` and `TheDraftOfARun…`. No test cuts the power.
 

@@ -454,6 +454,21 @@ TEST_F(Generate, APortAddedByHandUnderTheNumberOfALinkThatIsGoneIsNotDeleted) {
   }
 }
 
+TEST_F(Generate, ARetiredRouterWithLinkAddressesReturnsWithAllItsLinksOrFewer) {
+  const std::string ab = "[[link]]\nname = ['a', 'b']\naddresses = ['192.0.2.0', '192.0.2.1']\n";
+  const std::string bc = "[[link]]\nname = ['b', 'c']\naddresses = ['192.0.2.2', '192.0.2.3']\n";
+  const std::string ca = "[[link]]\nname = ['c', 'a']\naddresses = ['192.0.2.4', '192.0.2.5']\n";
+  const Pairs ring{{"a", "b"}, {"b", "c"}, {"c", "a"}};
+  generate(ring, ab + bc + ca);
+  const RouterConfig c = config("c");
+  generate({{"a", "b"}}, ab);
+  generate(ring, ab + bc + ca);
+  EXPECT_EQ(config("c"), c);
+  generate({{"a", "b"}}, ab);
+  generate({{"a", "b"}, {"b", "c"}}, ab + bc);
+  EXPECT_THAT(config("c").router.ports, testing::ElementsAre(c.router.ports.at(0)));
+}
+
 TEST_F(Generate, APrefixGetsASecondOwnerOnlyIfTheInventorySaysSo) {
   const auto owning = [&](const std::string& at_a) {
     generate({{"a", "b"}},

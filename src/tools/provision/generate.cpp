@@ -176,9 +176,13 @@ bool is_generated(const Draft& draft, const PortSettings& port, const Numbering&
   const std::optional<Address> far = earlier.far_end({draft.config.router.id, port.number});
   if (!far) return false;
   const PortSettings* mirror = find_port(files, *far);
-  if (mirror != nullptr && find_port(draft.config, port.number) != nullptr) return true;
+  const PortSettings* wanted = find_port(draft.config, port.number);
+  if (wanted != nullptr && (mirror != nullptr || wanted->neighbor_address == port.neighbor_address))
+    return true;
   if (port.neighbor_port != far->port) return false;
-  if (!files.contains(far->router) || unlisted.left_by_earlier_run(draft.file)) return true;
+  // In these cases the neighbour's file no longer says which address the link had.
+  if (draft.was_retired || !files.contains(far->router) || unlisted.left_by_earlier_run(draft.file))
+    return true;
   const RouterConfig& neighbor = *files.at(far->router);
   const Endpoint there = mirror != nullptr ? own_endpoint(neighbor, *mirror) : neighbor.listen;
   return there == port.neighbor_address || (mirror != nullptr && is_wildcard(there.address));
