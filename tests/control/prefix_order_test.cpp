@@ -27,6 +27,14 @@ class BehindAGateway : public testing::Test {
     EXPECT_EQ(owner_seen_by(net[0], kMany - 1), kOwner);
   }
 
+  void hold_up_prefixes_to(std::size_t router) {
+    net.lose = [router](const Flight& flight) {
+      if (flight.to != router || read_header(flight.bytes)->kind != DatagramKind::kControl) return false;
+      const std::vector<Advert> adverts = decode_control_message(body_of(flight.bytes)).value().adverts;
+      return !adverts.empty() && adverts.front().key().origin == kOwner && adverts.front().key().part > 100;
+    };
+  }
+
   FakeNetwork net{3, {{0, 1}, {1, 2}}};
 };
 
@@ -65,11 +73,7 @@ TEST_F(BehindAGateway, ARestartedRouterUsesNoTableThatIsHalfLoaded) {
 TEST_F(BehindAGateway, ARestartedRouterIsReachedWhileItsPrefixesAreOnTheirWay) {
   net[2].settings.prefixes = numbered_prefixes(0, kMany);
   net.start_all();
-  net.lose = [](const Flight& flight) {
-    if (flight.to != 0 || read_header(flight.bytes)->kind != DatagramKind::kControl) return false;
-    const std::vector<Advert> adverts = decode_control_message(body_of(flight.bytes)).value().adverts;
-    return !adverts.empty() && adverts.front().key().origin == kOwner && adverts.front().key().part > 100;
-  };
+  hold_up_prefixes_to(0);
   net.start(0);
   net.run(700ms);
   EXPECT_EQ(net[2].route_to(0), 1);
@@ -79,6 +83,31 @@ TEST_F(BehindAGateway, ARestartedRouterIsReachedWhileItsPrefixesAreOnTheirWay) {
   net.lose = [](const Flight&) { return false; };
   net.run(1s);
   expect_no_misdelivery();
+}
+
+TEST_F(BehindAGateway, OneNeighborsSlowPrefixesKeepNoOtherLinkDown) {
+  net[2].settings.prefixes = numbered_prefixes(0, kMany);
+  hold_up_prefixes_to(1);
+  net.start(1);
+  net.start(2);
+  net.run(1s);
+  net.start(0);
+  net.run(500ms);
+  EXPECT_EQ(net[0].route_to(1), 1);
+}
+
+TEST_F(BehindAGateway, TheFirstTableOfARestartedRouterDoesNotGiveWayToData) {
+  net[2].settings.prefixes = numbered_prefixes(0, kMany);
+  net.start_all();
+  net[1].settings.ports[0].capacity_mbps = 0.5;
+  net.apply_settings(1);
+  hold_up_prefixes_to(0);
+  net.start(0);
+  net.run(700ms);
+  ASSERT_EQ(net[1].status(1), LinkStatus::kUp);
+  net.lose = [](const Flight&) { return false; };
+  net.run(1s);
+  EXPECT_EQ(owner_seen_by(net[0], kMany - 1), kOwner);
 }
 
 TEST(Flooding, PrefixesKeepWithinALinksRateAndHoldUpNoOtherNews) {

@@ -208,12 +208,12 @@ bool Adjacency::is_resting(Instant now) const {
   return !session_ || !(is_coming_up() || is_waiting(now) || session_->owes_beat);
 }
 
-// Rule S8. Transit, and packets for this router, need no prefixes, so a router that has just started does not
-// wait long for them. Meanwhile it gives no neighbour a way through it that would take part of them for all.
+// Rule S8. Packets for this router need no prefixes, so one that has just started does not wait long for
+// them. With a second port it does, or another neighbour would take part of them for all.
 bool Adjacency::knows_enough(Instant now) const {
-  if (session_->synced) return context_.has_joined || !context_.is_up_ahead_of_prefixes;
-  return !context_.has_joined && session_->flooder.knows_all_links() &&
-         now >= since() + context_.settings.timers.settling();
+  return session_->synced ||
+         (!context_.has_joined && context_.settings.ports.size() == 1 &&
+          session_->flooder.knows_all_links() && now >= since() + context_.settings.timers.settling());
 }
 
 // Rule S5. Until the neighbour is synced too, T1 keeps the link unused, unless its earlier life listed it.
@@ -300,11 +300,12 @@ void Adjacency::send_control(Instant now) {
     seal_and_send(Channel::kControl, begin_datagram(now));
 }
 
-// Rule F9. How long the link takes to carry a datagram of this size in the room that its data leaves.
+// Rule F9. How long the link takes to carry a datagram of this size in the room that its data leaves. A
+// neighbour that is not synced serves no customer, so its prefixes do not give way.
 Duration Adjacency::time_to_spare(std::size_t bytes) const {
   const LinkFigures figures = context_.shell.link_figures(settings().number);
   const double rate = figures.rate(settings().capacity_mbps);
-  if (rate <= 0 || status() < LinkStatus::kUp) return {};
+  if (rate <= 0 || status() < LinkStatus::kUp || !session_->neighbor.synced) return {};
   const auto used = static_cast<double>(figures.gauges(LinkGauge::kSentBytesPerSecond));
   const double room = std::max(kFullestWithPrefixes * rate - used, kLeastShareForPrefixes * rate);
   const auto on_wire = static_cast<double>(bytes + udp_overhead(settings().neighbor_address.address.family));

@@ -27,7 +27,6 @@ struct PortContext {
   std::vector<SummaryEntry> own_in_summaries;
   bool ports_changed = true;
   bool has_joined = false;
-  bool is_up_ahead_of_prefixes = false;  // Some link is (rule S8).
 
   std::uint64_t last_epoch = 0;
   Duration hesitation{};                // Before a silent link is costed out (rule L4).

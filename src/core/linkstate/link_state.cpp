@@ -194,8 +194,8 @@ LinkState::News LinkState::advance(Instant now) {
   for (const auto& [number, port] : ports_) {
     if (on_beat) port->run_timers(now - next_beat_, now);
     port->update_status(now);
+    context_.has_joined |= port->status() >= LinkStatus::kUp && !port->is_up_ahead_of_prefixes();
   }
-  if (!context_.has_joined) note_joining();
   context_.database.advance(now);
   if (context_.ports_changed) describe_links();
   if (now >= next_slice_ && has_slices()) {
@@ -211,16 +211,6 @@ LinkState::News LinkState::advance(Instant now) {
     for (const auto& [number, port] : ports_) port->send_beat(now);
   }
   return {std::exchange(stored_, {}), std::exchange(context_.ports_changed, false)};
-}
-
-void LinkState::note_joining() {
-  bool is_up = false;
-  context_.is_up_ahead_of_prefixes = false;
-  for (const auto& [number, port] : ports_) {
-    is_up |= port->status() >= LinkStatus::kUp;
-    context_.is_up_ahead_of_prefixes |= port->is_up_ahead_of_prefixes();
-  }
-  context_.has_joined = is_up && !context_.is_up_ahead_of_prefixes;
 }
 
 void LinkState::schedule_beat(bool on_beat, Instant now) {
@@ -266,9 +256,10 @@ bool LinkState::is_returning(Instant now) const {
 }
 
 bool LinkState::is_idle() const {
-  return originator_.is_idle() && !context_.is_up_ahead_of_prefixes && !has_slices() &&
+  return originator_.is_idle() && !has_slices() &&
          std::none_of(ports_.begin(), ports_.end(), [](const auto& entry) {
-           return entry.second->is_coming_up() || entry.second->is_out_of_step();
+           return entry.second->is_coming_up() || entry.second->is_up_ahead_of_prefixes() ||
+                  entry.second->is_out_of_step();
          });
 }
 

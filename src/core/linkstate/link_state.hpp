@@ -67,7 +67,6 @@ class LinkState {
   void note_no_news(AdvertKey key, AdvertVersion version, Adjacency& from) const;
   void store(const Advert& advert, const Adjacency* from);
   void check_on_accused(const Advert& advert, const Adjacency& from);
-  void note_joining();
   void schedule_beat(bool on_beat, Instant now);
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
   void describe_links();
