@@ -14,6 +14,8 @@
   by the finders' scripts alone: 0 of 500 and 0 of 6,501 packets lost from 2 s on, and 300 of 300 circuits back at 2.2 s.
 - **Cost.** Under churn a reading takes several passes, and the kernel's quadratic walk remains. A notice can wait for one batch.
   The table is checked every minute, within 2% of a core.
+- **A start** beside 220,000 IPv6 routes with 100 changes a second, one run each: two thirds were advertised after 5 s, all but 153 after 16 s, and all
+  after about 32 s, in 96 MB. Before: none until after 15 s, and 234 never, in 61 MB.
 - **Given up on paper.** Asking about a missing route singly: `RTM_GETROUTE` follows the rules and cannot name a table. Withdrawing after
   two misses: that gives no evidence, and never finds what the first reading skipped.
 - **Wrong guess.** The first test of this ended with an address change after the churn, so the old code mended itself and passed.

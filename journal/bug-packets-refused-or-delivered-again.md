@@ -19,4 +19,5 @@
 - **What is left.** A packet that is handed in at another router crosses the network again, and an egress other than its first delivers it.
   That router has never seen it, and it is the same, byte for byte, as a packet that a multihomed customer sent by an upstream. Only a mark
   in the packet, or news of every delivery at every border, could tell them apart. Likewise a sender's exact repeat that takes a longer
-  way within the second is taken for a returned packet. TCP data that a host cuts at new places gets in once more, but for its first piece.
+  way within the second is taken for a returned packet: a later model-run test lost 21 of 40 identical IPv6 datagrams whose hop limit fell by one,
+  where 0.7.0 lost none. That is kept, since the other choice delivers a looping packet again and again. TCP data that a host cuts at new places gets in once more, but for its first piece.
