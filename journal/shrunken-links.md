@@ -8,3 +8,5 @@ A default route stays on a link that has shrunk below its traffic, and only upgr
 
 The last needs links that measure their rate with padding. Until then the cure is to drain the link, or to upgrade a router ahead of it.
 `test_legacy_routers_leave_a_link_that_has_shrunk_below_their_traffic` is the expected failure.
+
+The campaign still gives its slow links room (`leave_room`). Without that, 1 of seeds 1 to 1,000 breaks promise 3: seed 50, a ladder of 129 routers with one link of 2 Mbit/s. Whether that network had room was not worked out.
