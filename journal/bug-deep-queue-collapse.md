@@ -8,10 +8,11 @@
 The model then showed two more. After a flood, datagrams left so late that they expired before their answers came, which also looked like a pause.
 And one noisy round could decide that a queue of a second was not draining.
 
-**Fix.** While a delay stands, a gap is a late host only if a poll is then answered promptly. Behind a pace, a datagram that has waited 750 ms is given up.
+**Fix.** While a delay stands, a gap is a late host only if a poll is then answered promptly. Unless the link has room at its `capacity_mbps`, a datagram that has waited 750 ms for the pace is given up.
 Whether a queue drains is judged over half its length. The same run now delivers 9.1 Mbit/s in time, and the link is never suspect.
 
 **Wrong guess.** That a late host's newest datagram shows a short delay. The sender holds data back in a silence, so it does not; only polls do.
 
 **Tests.** `TrueRate.IsKeptUnderOverload`, with deep, shallow, shaped and policed links, and ones that are full both ways.
-**Cost.** A packet waits for the pace for 750 ms at most, and not a second.
+**Cost.** At a learnt rate a packet waits 750 ms at most, and not a second. At first that held for every rate, and an independent model-run test lost a fifth of
+a light class's bursts to it on a link with room: `Queues.LetALightClassesBurstWaitOutItsLifetime`.

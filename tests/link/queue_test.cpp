@@ -62,6 +62,14 @@ TEST_P(Queues, SpareTheLightestClassWhileTheOthersDrain) {
   EXPECT_EQ(lost_since(pair, {}), 0);
 }
 
+TEST_P(Queues, LetALightClassesBurstWaitOutItsLifetime) {
+  play(pair, {{14}}, 500ms);
+  for (int packet = 0; packet < 480; ++packet) pair.send(1000, outer_tos(TrafficClass::kLowerEffort));
+  play(pair, {{14}}, 1500ms);
+  EXPECT_EQ(lost_since(pair, {}), 0);
+  EXPECT_GT(pair.delay_quantile(1, {}, outer_tos(TrafficClass::kLowerEffort)), 800ms);
+}
+
 TEST_P(Queues, AreShortUnderOverloadAndLetOneWorkersVoicePass) {
   const std::vector<Flow> flows{{40}, {.mbps = 8, .tos = kVoiceTos, .worker = GetParam() - 1}};
   play(pair, flows, 1500ms);

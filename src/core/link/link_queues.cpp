@@ -12,9 +12,11 @@ constexpr Duration kVoiceHeadStart = 5ms;
 // The line is kept this long for the worker whose turn it is. The pacer makes up for it.
 constexpr Duration kTurnKept = 5ms;
 constexpr Duration kLookAgain = 1ms;
-// A light class waits for the others' backlog as well as its own. What left later than this would be given up
-// before its answer came, so that the link would seem silent.
-constexpr Duration kLongestWait = 750ms;
+// A light class waits for the others' backlog as well as its own. This is still within a packet's lifetime.
+constexpr Duration kLongestWaitWithRoom = 950ms;
+// Without room, all would leave at the end of their lifetime and be given up before their answers came, so
+// that the link would seem silent.
+constexpr Duration kLongestWaitWithoutRoom = 750ms;
 constexpr std::size_t kMostDatagramsKept = 1 << 17;
 
 }  // namespace
@@ -82,7 +84,8 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
   const bool is_paced = line_rate != kUnpaced;
   for_each([&](ClassQueue& queue) {
     queue.own_pace = paces.own[raw(queue.traffic_class)];
-    if (is_paced || queue.own_pace != kUnpaced) queue.stream.give_up_queued(kLongestWait, now);
+    if ((is_paced && !has_room_) || queue.own_pace != kUnpaced)
+      queue.stream.give_up_queued(kLongestWaitWithoutRoom, now);
   });
   if (is_paced) turns_ = backlog_->turns_for(worker);
   if (turns_.do_others_wait()) line_.note_backlog(true);
@@ -137,9 +140,11 @@ LinkBacklog::Total LinkQueues::share_backlog(double rate) {
 void LinkQueues::guard(bool is_silent, bool is_swamped) {
   const double link_rate = is_silent ? kUnpaced : rates_->proven_rate(capacity_);
   const LinkBacklog::Total total = share_backlog(link_rate);
+  has_room_ = link_rate != kUnpaced && link_rate == capacity_ && !total.is_standing;
   const Duration longest_wait = is_swamped              ? kLongestQueue / 5
                                 : link_rate == kUnpaced ? kLongestQueue
-                                                        : kLongestWait;
+                                : has_room_             ? kLongestWaitWithRoom
+                                                        : kLongestWaitWithoutRoom;
   for_each([&](ClassQueue& queue) {
     const std::size_t bytes = std::max(total.bytes[raw(queue.traffic_class)], queue.stream.queued_bytes());
     const double rate = total.rates[raw(queue.traffic_class)];

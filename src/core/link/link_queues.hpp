@@ -71,6 +71,7 @@ class LinkQueues {
   std::size_t datagram_size_;
   std::array<std::unique_ptr<ClassQueue>, kTrafficClasses> queues_;
   ClassTurns turns_;
+  bool has_room_ = false;       // At its capacity.
   bool is_in_backlog_ = false;  // It knows of something that waits here.
 
   double capacity_ = kUnpaced;
