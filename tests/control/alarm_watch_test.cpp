@@ -18,14 +18,15 @@ Duration hesitation_after(unsigned false_alarms, std::size_t routers) {
 }
 
 TEST(AlarmWatch, AStormIsDampedHarderThanAFewAlarms) {
-  EXPECT_EQ(hesitation_after(0, 420), 0ms);
-  EXPECT_EQ(hesitation_after(5, 420), 5ms);
-  EXPECT_EQ(hesitation_after(40, 420), 160ms);
+  EXPECT_EQ(hesitation_after(0, 60), 0ms);
+  EXPECT_EQ(hesitation_after(5, 60), 5ms);
+  EXPECT_EQ(hesitation_after(40, 60), 160ms);
   EXPECT_EQ(hesitation_after(1000, 420), kLongestFalseAlarm);
 }
 
 TEST(AlarmWatch, ALargeNetworkHesitatesFromTheStart) {
-  EXPECT_EQ(hesitation_after(0, 1260), 38ms);
+  EXPECT_EQ(hesitation_after(0, 420), 18ms);
+  EXPECT_EQ(hesitation_after(0, 1260), 60ms);
   EXPECT_EQ(hesitation_after(0, 4200), 80ms);
 }
 

@@ -35,7 +35,7 @@ class AlarmWatch {
  private:
   static constexpr Duration kStep = 1ms;
   static constexpr double kStorm = 10;
-  static constexpr double kSmallNetwork = 500;
+  static constexpr double kSmallNetwork = 60;
   static constexpr double kRoutersPerStep = 20;
   static constexpr double kMostForSize = 80;
   static constexpr std::chrono::duration<double> kMemory = 1s;
