@@ -77,9 +77,10 @@ std::optional<Destination> parse_vxlan(const Attributes& details) {
   const bool v4 = details[IFLA_VXLAN_GROUP] != nullptr;
   const IpFamily family = v4 ? IpFamily::kV4 : IpFamily::kV6;
   const IpAddress remote = details.address(v4 ? IFLA_VXLAN_GROUP : IFLA_VXLAN_GROUP6, family);
-  if (!is_routable(remote)) return std::nullopt;
-  return Destination({remote}, {details.address(v4 ? IFLA_VXLAN_LOCAL : IFLA_VXLAN_LOCAL6, family),
-                                details.word(IFLA_VXLAN_LINK)});
+  if (!is_routable(remote) || details[IFLA_VXLAN_PORT] == nullptr) return std::nullopt;
+  return Destination(
+      {remote, ntohs(load<std::uint16_t>(details.bytes(IFLA_VXLAN_PORT).data()))},
+      {details.address(v4 ? IFLA_VXLAN_LOCAL : IFLA_VXLAN_LOCAL6, family), details.word(IFLA_VXLAN_LINK)});
 }
 
 KernelInterface parse_interface(const nlmsghdr& message) {
@@ -309,6 +310,9 @@ int kernel_way_to(const Destination& destination) {
   Request request = route_request(destination.endpoint.address, destination.outlet.address);
   if (destination.outlet.interface != 0)
     require(nla_put_u32(request.message(), RTA_OIF, destination.outlet.interface));
+  // Rules may route by protocol and port.
+  require(nla_put_u8(request.message(), RTA_IP_PROTO, IPPROTO_UDP));
+  require(nla_put_u16(request.message(), RTA_DPORT, htons(destination.endpoint.port)));
   int interface = 0;
   request.try_to_run(
       [&](const nlmsghdr& message) { interface = Attributes(message, sizeof(rtmsg)).word(RTA_OIF); });
