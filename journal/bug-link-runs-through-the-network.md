@@ -16,3 +16,6 @@
   strangers' devices (`test_a_link_that_is_up_does_not_carry_on_through_the_devices_of_other_routers`), since only its ends have its keys.
   Dropping its datagrams when they pass its own ends would make it flap, as it recovers once it is costed out. A keyed mark in the session number would
   take bits from the nonce. Flooding every link's addresses would do it, and needs a new part in advertisements. None of these was built.
+
+An independent model-run test of this fix found that it took down a working tunnel which a rule routed by its port. The route is now asked for with protocol and port, and no tunnel is judged on a
+host that has a rule for firewall marks (`test_a_tunnel_that_a_rule_routes_stays_up`).

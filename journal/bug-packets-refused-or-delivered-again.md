@@ -21,3 +21,6 @@
   in the packet, or news of every delivery at every border, could tell them apart. Likewise a sender's exact repeat that takes a longer
   way within the second is taken for a returned packet: a later model-run test lost 21 of 40 identical IPv6 datagrams whose hop limit fell by one,
   where 0.7.0 lost none. That is kept, since the other choice delivers a looping packet again and again. TCP data that a host cuts at new places gets in once more, but for its first piece.
+
+An independent model-run review found that an overflow of the memory seemed recent again whenever its 16-bit ticks came round, every 109 minutes. Its mark is now cleared
+(`RecentDeliveries.AFloodIsNotRememberedAnewWhenTheTicksComeRound`). While the memory is full, a packet that enters again at another router can be delivered again.

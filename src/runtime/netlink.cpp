@@ -1,5 +1,6 @@
 #include "runtime/netlink.hpp"
 
+#include <linux/fib_rules.h>
 #include <linux/if.h>
 #include <linux/if_tun.h>
 #include <linux/nexthop.h>
@@ -317,6 +318,14 @@ int kernel_way_to(const Destination& destination) {
   request.try_to_run(
       [&](const nlmsghdr& message) { interface = Attributes(message, sizeof(rtmsg)).word(RTA_OIF); });
   return interface;
+}
+
+bool kernel_routes_by_marks() {
+  bool is_found = false;
+  Request(RTM_GETRULE, NLM_F_DUMP, fib_rule_hdr{}).run([&](const nlmsghdr& message) {
+    is_found |= Attributes(message, sizeof(fib_rule_hdr))[FRA_FWMASK] != nullptr;
+  });
+  return is_found;
 }
 
 // A broadcast has its source checked as any packet has, and needs no route.

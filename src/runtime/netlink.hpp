@@ -48,6 +48,8 @@ std::optional<KernelInterface> kernel_interface(const std::string& name);
 std::optional<KernelInterface> kernel_interface(int index);
 // The interface by which the host would send there, or 0.
 int kernel_way_to(const Destination& destination);
+// Whether a rule routes by firewall marks, of which kernel_way_to() knows nothing.
+bool kernel_routes_by_marks();
 // Whether the host would take an IPv4 packet from `source` that arrives on that interface. It takes none from
 // an address of its own, or against its reverse path filter. True too if there is no such interface.
 bool kernel_accepts_source(const IpAddress& source, int interface);

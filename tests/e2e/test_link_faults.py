@@ -153,9 +153,10 @@ def test_traffic_leaves_a_link_that_drops_only_data_and_stays_off(network):
 def test_a_lossy_link_is_repaired(network, which):
     a, b = build(network, "ab")
     a.sh(f"ip link set {wire(a, b)} gso_max_segs 1")
-    stream = Stream(a, b, 20).run_for(100)  # On an idle link, polls would use up a burst of loss.
+    # On an idle link, polls would use up a burst of loss.
+    flowing = Stream(a, b, 20).run_for(100) if "inc" in which else None
     b.drop_data(a, which)
-    stream.run_for(4000).expect_delivered(0.999)
+    (flowing or Stream(a, b, 20)).run_for(4000).expect_delivered(0.999)
     assert a.port(b)["link"]["repairs"] >= 15
 
 

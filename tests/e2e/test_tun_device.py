@@ -125,7 +125,8 @@ def test_a_flow_keeps_its_worker_when_it_is_answered(network):
     assert len({used[0] for used in lanes.values()}) > 1
 
 
-def test_a_tunnelled_link_is_down_while_its_tunnel_would_enter_the_network(network):
+def tunnelled_link(network):
+    """Port 2 of two routers, whose tunnel has a route of its own."""
     hosts, (a, b) = two_hosts(network)
     for port, far in zip(network.link(a, b), ("192.0.2.5", "192.0.2.4")):
         port["neighbor"] = endpoint(far)
@@ -137,6 +138,24 @@ def test_a_tunnelled_link_is_down_while_its_tunnel_would_enter_the_network(netwo
                 f"ip address add 192.0.2.{4 + n}/31 dev vx0")
         host.start(router)
     wait_for_port(a, 2, "up")
+    return hosts, a
+
+
+@pytest.mark.parametrize("rule", ["ipproto udp dport 4789", "fwmark 7"])
+def test_a_tunnel_that_a_rule_routes_stays_up(network, rule):
+    hosts, a = tunnelled_link(network)
+    for n, host in enumerate(hosts):
+        far = f"10.{2 - n}.255.1"
+        host.sh("nft 'add table ip t; add chain ip t out { type route hook output priority 0; };"
+                "add rule ip t out udp dport 4789 meta mark set 7';"
+                f"ip route add {far} via 192.0.2.{3 - n} table 7; ip rule add {rule} lookup 7;"
+                f"ip route del {far}")
+    time.sleep(2)
+    assert a.port(2)["status"] == "up" and "routes its tunnel" not in a.log()
+
+
+def test_a_tunnelled_link_is_down_while_its_tunnel_would_enter_the_network(network):
+    hosts, a = tunnelled_link(network)
     for n, host in enumerate(hosts):
         host.sh(f"ip route del 10.{2 - n}.255.1")
     a.wait_for_log("port 2: the host routes its tunnel into the TUN device")

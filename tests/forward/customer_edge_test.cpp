@@ -157,6 +157,17 @@ TEST(RecentDeliveries, AFloodOfSourcesIsAllRememberedAndSparesOtherDestinations)
   }
 }
 
+TEST(RecentDeliveries, AFloodIsNotRememberedAnewWhenTheTicksComeRound) {
+  RecentDeliveries deliveries(1, 2);
+  for (std::uint32_t i = 0; i < 20'000; ++i) deliveries.add(packet_from(i, 2), true);
+  for (std::uint32_t tick = 1; tick < 70'000; ++tick) {
+    deliveries.age(Instant(1h) + tick * RecentDeliveries::kTick);
+    if (tick <= 2 * RecentDeliveries::kTicksKept) continue;
+    deliveries.add(packet_from(0, 3), true);
+    ASSERT_FALSE(deliveries.is_handed_back(packet_from(20'000, 2))) << tick;
+  }
+}
+
 // A known issue: what finds no room is remembered by its destination alone.
 TEST(RecentDeliveries, WhenFullItShouldStillAdmitFreshPackets) {
   RecentDeliveries deliveries(1, 2);

@@ -113,6 +113,7 @@ void RecentDeliveries::age(Instant now) {
   if (now < due || !next_tick_.compare_exchange_strong(due, now + kTick)) return;
   tick_ = tick_ % UINT16_MAX + 1;
   if (empty()) table_in_use_ = 0;
+  if (!is_recent(newest_spill_)) newest_spill_ = 0;  // Or it would seem recent when the ticks come round.
 }
 
 }  // namespace plantain

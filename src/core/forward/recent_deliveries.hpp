@@ -2,8 +2,8 @@
 // router's forwarders share one, since a packet may come back to any of them.
 //
 // With each packet's print goes its TTL. That tells a packet that has come back, whose TTL can only have
-// fallen, from its sender's exact repeat. When it is full it errs by refusing too much, never by letting one
-// back in.
+// fallen, from its sender's exact repeat. When it is full it refuses too much of what is handed in here, and
+// may miss what enters elsewhere.
 #pragma once
 
 #include <array>

@@ -26,6 +26,7 @@ std::set<PortNumber> tunnelled_through(const TunDevice& device,
     const std::optional<KernelInterface> way = kernel_interface(kernel_way_to(neighbor));
     if (way && way->tunnel && kernel_way_to(*way->tunnel) == device.index()) ports.insert(port);
   }
+  if (!ports.empty() && kernel_routes_by_marks()) ports.clear();
   return ports;
 }
 
