@@ -153,6 +153,16 @@ TEST_F(Recovery, TakesOverloadAsAChangeUntilItEnds) {
   EXPECT_EQ(violations(), 1);
 }
 
+TEST_F(Recovery, AnOverloadExcusesOnlyPacketsThatCanStillHaveBeenOnALink) {
+  add_event(4s, EventKind::kOverload, "").factor = 50;
+  between(3900ms, 3990ms, kIntoBd);
+  EXPECT_EQ(violations(), 0);
+  between(3700ms, 3740ms, kIntoBd);
+  EXPECT_EQ(violations(), 1);
+  between(3900ms, 3990ms, {.route = "ab", .drop = PacketDrop::kNoRoute});
+  EXPECT_EQ(violations(), 1);
+}
+
 TEST_F(Recovery, AnOverloadExcusesNoMoreThanItAddsAndNoUseOfAFailedLink) {
   add_event(3s, EventKind::kOverload, "").factor = 1.1;
   between(6s, 6250ms, kIntoBd);

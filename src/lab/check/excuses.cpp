@@ -37,6 +37,16 @@ bool can_be_left(const Timeline& timeline, const Topology& topology, const Packe
   });
 }
 
+// A packet that went into a link was last seen then, but it can have waited there for the next router.
+bool was_overtaken_by_overload(const Timeline& timeline, const Loss& loss) {
+  const std::size_t first = timeline.epoch_at(loss.at);
+  const auto soon_after =
+      std::span(timeline.changes()).subspan(first, timeline.epoch_at(loss.at + kUntracedFlight) - first);
+  return loss.link != kNoLink && std::ranges::any_of(soon_after, [](const Change& change) {
+           return change.event.kind == EventKind::kOverload && change.event.factor > 1;
+         });
+}
+
 }  // namespace
 
 bool Excuses::cannot_be_judged(const Packet& packet, const QuietWindow& window) {
@@ -106,7 +116,8 @@ bool Excuses::may_have_been_on_a_long_path(const Packet& packet, const QuietWind
 
 bool Excuses::covers(const Packet& packet, const Loss& loss, const QuietWindow& window) {
   if (!packet.plan.traced) return may_have_been_on_a_long_path(packet, window);
-  if (was_lost_to_a_full_link(packet, loss)) return true;
+  if (was_lost_to_a_full_link(packet, loss) || was_overtaken_by_overload(evidence_.timeline, loss))
+    return true;
   const Timeline& timeline = evidence_.timeline;
   const std::size_t end = timeline.epoch_at(loss.at + kClockDoubt);
   for (std::size_t change = timeline.epoch_at(window.from); change < end; ++change) {
