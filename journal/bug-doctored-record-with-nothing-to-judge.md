@@ -14,4 +14,4 @@ compared, whatever the run's timing. A check is listed even if it compared nothi
 
 **Rejected.** A longer quiet end for the ordeal makes the failure rarer, but one false alarm still empties the window.
 
-**Tests.** That test, and `test_news_does_not_silence_a_check_in_every_true_record`, which asks of five runs what used to be asked of one. **Cost.** None.
+**Tests.** That test, and `test_news_and_stalls_do_not_silence_a_check_in_every_true_record`, which asks of five runs what used to be asked of one. **Cost.** None.

@@ -177,8 +177,10 @@ def test_each_check_catches_a_doctored_record(stale, check):
     assert stale.violations(check.split(":")[0], doctoring.DOCTORS[check]) > 0
 
 
-@pytest.mark.parametrize("check", ["flow_keeps_its_path", "forgetting_moves_no_flow"])
-def test_news_does_not_silence_a_check_in_every_true_record(runs, check):
+@pytest.mark.parametrize("check", [
+    "flow_keeps_its_path", "forgetting_moves_no_flow", "default_route_is_cheapest",
+    "no_downgrade_when_stable", "downgraded_take_the_default_route", "mark_gives_the_reason"])
+def test_news_and_stalls_do_not_silence_a_check_in_every_true_record(runs, check):
     records = [json.loads((runs[name].folder / "report.json").read_text())
                for name in ("mixed", "stale", "lab", "restarts", "links")]
     assert sum(record["promises"].get(check, {}).get("checked", 0) for record in records) > 0
