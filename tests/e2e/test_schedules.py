@@ -1,5 +1,6 @@
 """Every random schedule that is known to have failed, and the small scenarios, in the simulator."""
 import json
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -18,14 +19,18 @@ def known_issue(reason):
 def require_of_all(plantain, folder, promise, runs):
     """Plays every run. Only that promise's breaking is the known failure; bad input, a crash, a loop,
     a detour or a stale advertisement is another."""
-    broken = []
-    for arguments in runs:
-        result = plantain("sim", *arguments, "--report", folder / "report.json", check=False)
+    def breaks_it(number, arguments):
+        report = folder / f"{number}.json"
+        result = plantain("sim", *arguments, "--report", report, check=False)
         assert result.returncode in (0, 1), (arguments, result.stdout, result.stderr)
-        promises = json.loads((folder / "report.json").read_text())["promises"]
+        promises = json.loads(report.read_text())["promises"]
         for name in ("no_revisit", "exact_path", "restart"):
             assert promises[name]["violations"] == 0, (arguments, result.stdout)
-        broken += [arguments] * (promises[promise]["violations"] > 0)
+        return promises[promise]["violations"] > 0
+
+    with ThreadPoolExecutor(8) as pool:
+        outcomes = list(pool.map(breaks_it, range(len(runs)), runs))
+    broken = [arguments for arguments, is_broken in zip(runs, outcomes) if is_broken]
     if broken:
         raise KnownFailure(broken)
 
