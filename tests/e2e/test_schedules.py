@@ -17,14 +17,13 @@ def known_issue(reason):
 
 
 def require_of_all(plantain, folder, promise, runs):
-    """Plays every run. Only that promise's breaking is the known failure; bad input, a crash, a loop,
-    a detour or a stale advertisement is another."""
+    """Plays every run. Bad input, a crash or another broken promise is not the known failure."""
     def breaks_it(number, arguments):
         report = folder / f"{number}.json"
         result = plantain("sim", *arguments, "--report", report, check=False)
         assert result.returncode in (0, 1), (arguments, result.stdout, result.stderr)
         promises = json.loads(report.read_text())["promises"]
-        for name in ("no_revisit", "exact_path", "restart"):
+        for name in promises.keys() - {promise}:
             assert promises[name]["violations"] == 0, (arguments, result.stdout)
         return promises[promise]["violations"] > 0
 
