@@ -35,7 +35,7 @@ struct LateNeighbor : testing::Test {
 TEST_F(LateNeighbor, ThatIsBehindGetsOnlyWhatIsAlreadyOnItsWay) {
   pair.ends[1].links.note_behind();
   pair.ends[1].link().check();
-  const auto [entering, in_transit] = refusals_within(400ms, true);
+  const auto [entering, in_transit] = refusals_within(1500ms, true);
   EXPECT_GT(entering, in_transit + 1000);
 
   pair.ends[0].fibre.delay = 2ms;
@@ -45,6 +45,11 @@ TEST_F(LateNeighbor, ThatIsBehindGetsOnlyWhatIsAlreadyOnItsWay) {
   pair.offer(20, 1s);
   pair.run_for(1s);
   EXPECT_EQ(pair.delivered_share(owed), 1);
+}
+
+TEST_F(LateNeighbor, ThatIsBehindOnlyForAMomentIsSparedNothing) {
+  const auto [entering, in_transit] = refusals_within(600ms, true);
+  EXPECT_EQ(entering, in_transit);
 }
 
 TEST_F(LateNeighbor, ThatOnlyOverflowsIsSparedNothing) {

@@ -10,7 +10,10 @@ namespace {
 constexpr Duration kSheddingLasts = 1s;
 constexpr double kOverloadedShare = 0.25;
 constexpr Duration kLongestWithoutComplaint = 10s;
-// A few turns of a crowded core.
+// A host that is slow only for a moment catches up, and its packets are merely late.
+constexpr Duration kLongestHiccup = 700ms;
+constexpr Duration kBacklogOfAHiccup = 600ms;
+// Otherwise, a few turns of a crowded core.
 constexpr Duration kAllowedBacklog = 50ms;
 // A link that adds less than this to a backlog is not its cause.
 constexpr std::size_t kHarmlessBytes = 256 << 10;
@@ -19,6 +22,8 @@ constexpr Duration kRoundTripMemory = 30s;
 }  // namespace
 
 void OverloadWatch::note_behind(Instant now) {
+  if (now > sheds_until_ + kSheddingLasts) began_ = now;
+  is_lasting_ = now > began_ + kLongestHiccup;
   behind_ = now;
   sheds_until_ = now + kSheddingLasts;
 }
@@ -36,9 +41,12 @@ bool OverloadWatch::sheds(Instant oldest, std::size_t bytes, Instant now) {
   shedding_share_ += (static_cast<double>(was_shedding_) - shedding_share_) * weight;
   // Shedding ends the neighbour's complaint, so it goes on while much is shed. That could also be a link
   // whose delay has grown, hence the limit.
-  if (shedding_share_ > kOverloadedShare && now < behind_ + kLongestWithoutComplaint)
+  if (shedding_share_ > kOverloadedShare && now < behind_ + kLongestWithoutComplaint) {
     sheds_until_ = now + kSheddingLasts;
-  return was_shedding_ = bytes > kHarmlessBytes && now - oldest - kAllowedBacklog > calm_round_trip_;
+    is_lasting_ = now > began_ + kLongestHiccup;
+  }
+  const Duration allowed = is_lasting_ ? kAllowedBacklog : kBacklogOfAHiccup;
+  return was_shedding_ = bytes > kHarmlessBytes && now - oldest - allowed > calm_round_trip_;
 }
 
 }  // namespace plantain

@@ -13,7 +13,7 @@ class OverloadWatch {
 
   // One overflow, as after a stall, is repaired. But now repairs and long queues would only add to the
   // excess.
-  bool is_swamped(Instant now) const { return now < behind_ + kOverloadLasts / 2; }
+  bool is_swamped(Instant now) const { return is_lasting_ && now < behind_ + kOverloadLasts / 2; }
   bool may_shed(Instant now) const { return now < sheds_until_; }
   // Whether to refuse the packets that enter the network here, on which nothing has been spent yet. The
   // neighbour has yet to answer for `bytes`, of which the first were queued at `oldest`.
@@ -21,6 +21,8 @@ class OverloadWatch {
 
  private:
   Instant behind_ = Instant::min();
+  Instant began_{};
+  bool is_lasting_ = false;
   Instant sheds_until_{};
   Instant last_look_{};
   bool was_shedding_ = false;
