@@ -10,7 +10,7 @@
   Arrival times are the kernel's, so a wait in a socket is not taken for a full link. A link that is the only way to its neighbour keeps its queue when suspect, which was copied out and in again. The heap is trimmed when an overload ends.
 - **Tests.** `LateNeighbor.*`, `BacklogWatch.*`, and `test_a_resumed_router_drops_what_has_waited_for_seconds`.
 - **Cost.** A time stamp for each message. Next to an overloaded router, transit goes before the customers' own packets.
-- **Left.** At the onset of a two- to fourfold overload a sound link was still withdrawn in 3 of 6 runs.
+- **Left.** Before the grace below, at the onset of a two- to fourfold overload a sound link was still withdrawn in 3 of 6 runs.
 
 Options, delivered of 400,000 a second, in one run unless more are named:
 
@@ -25,5 +25,7 @@ Options, delivered of 400,000 a second, in one run unless more are named:
 | The same, without raised priorities | 12,000 to 71,000 in six |
 | With sockets that shrink | 28,000 to 77,000 in six, but once 6,000 of 200,000 |
 | And shedding that lasts while it is needed (kept) | 38,000 to 73,000 in six |
+
+A failed attempt: shedding at once lost 1,100 packets of the main job when its host was slow for under a second. In the first 700 ms of a complaint, only a backlog of 600 ms is now shed.
 
 A wrong guess: refusing a packet seemed to cost 2 µs. In truth the trial sent transit packets through an inactive PIE, which dropped them.

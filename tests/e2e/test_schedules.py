@@ -46,7 +46,7 @@ def test_the_other_schedules_hold_on_any_hosts(plantain, tmp_path, promise):
     """They fail with some draws of the hosts' timing, and not with others."""
     require_of_all(plantain, tmp_path, promise,
                    [("--rough", schedule, "--seed", seed)
-                    for schedule in sorted(SCHEDULES.glob(f"{promise}/*.toml")) for seed in range(1, 21)])
+                    for schedule in sorted(SCHEDULES.glob(f"{promise}/*.toml")) for seed in range(1, 41)])
 
 
 @pytest.mark.parametrize("name", ["stalls-small", "capacity-small"])
