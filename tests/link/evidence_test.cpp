@@ -129,6 +129,25 @@ TEST(Duplicates, ARecordedDatagramHidesNoLoss) {
   EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 200'000);
 }
 
+TEST(Duplicates, RecordedDatagramsMakeNoLossOfWhatWasOvertaken) {
+  TwoEnds pair;
+  std::vector<Bytes> recorded;
+  pair.set_both({.delay = 200us, .reorder = 0.1, .reordered_by = 10ms});
+  pair.ends[0].fibre.filters_out = [&](ByteView datagram, std::uint8_t) {
+    if (recorded.size() < 100 && carries_data(datagram))
+      recorded.emplace_back(datagram.begin(), datagram.end());
+    return false;
+  };
+  pair.offer(4, 1s);
+  pair.offer(4, 10s, 1200, 0, [&] {
+    if (!pair.random.chance(0.02)) return;
+    pair.ends[1].links.receive(recorded[pair.random.below(100)], 0,
+                               [](ByteView, const Crossing&) { FAIL(); });
+  });
+  EXPECT_FALSE(pair.was_ever_costed_out());
+  EXPECT_LT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 3'000);
+}
+
 TEST(Overflow, DelaysAVerdictOnlySoLong) {
   for (const int overflowing : {0, 1}) {
     TwoEnds pair;

@@ -25,7 +25,7 @@ class InboundStream {
     const bool is_urgent = !is_next || ++unacknowledged_ >= kMostUnacknowledged;
     report_due_ = std::min(report_due_, is_urgent ? now : now + kAcknowledgementDelay);
     const std::optional<Duration> delay = arrivals_.accept(counter, arrived);
-    if (!delay) duplicates_ = {duplicates_.count + 1, counter};
+    if (!delay) duplicates_.add(counter);
     return delay;
   }
 

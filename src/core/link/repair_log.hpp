@@ -10,12 +10,12 @@ namespace plantain {
 
 class RepairLog {
  public:
-  void note_repair(std::uint64_t counter) { repairs_.push_back(counter); }
+  void note_repair(std::uint64_t counter) { repairs_.push_back(static_cast<std::uint16_t>(counter)); }
   // Returns how many more repairs were needless.
   std::size_t note_duplicates(const Duplicates& duplicates);
 
  private:
-  boost::circular_buffer_space_optimized<std::uint64_t> repairs_{1024};
+  boost::circular_buffer_space_optimized<std::uint16_t> repairs_{1024};
   std::uint32_t duplicates_ = 0;
   double needless_share_ = 1;
 };

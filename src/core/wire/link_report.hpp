@@ -59,8 +59,16 @@ struct Limits {
 
 // Datagrams that have come twice, or were refused.
 struct Duplicates {
+  static constexpr std::size_t kNamed = 4;
+
+  void add(std::uint64_t counter) {
+    ++count;
+    latest = latest << 16 | (counter & UINT16_MAX);
+  }
+
   std::uint32_t count = 0;
-  std::uint64_t latest = 0;  // Its counter, or 0 if the reporter does not say.
+  // The low 16 bits of their counters, the newest lowest. 0 if the reporter does not say.
+  std::uint64_t latest = 0;
 };
 
 struct ClassReport {
