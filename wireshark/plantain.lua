@@ -97,7 +97,6 @@ number("poll.heard", 4, "Polls heard")
 number("limits.floor", 8, "Forget up to")
 number("limits.fence", 8, "Refuse up to")
 number("duplicates", 4, "Datagrams that came twice")
-number("duplicates_latest", 8, "Latest four counters, 16 bits each")
 number("overloaded.behind", 1, "Cannot keep up")
 number("segment.acknowledged", 4, "Acknowledged")
 number("segment.continued", 2, "Bytes that continue a record")
@@ -246,7 +245,7 @@ local report_fields = {
   { "duplicates" },
 }
 -- Routers of 0.7.0 leave these out.
-local trailing_report_fields = { [5] = "duplicates_latest", [6] = "overloaded.behind" }
+local trailing_report_fields = { [6] = "overloaded.behind" }
 
 local function dissect_report(body, tree)
   local names = {}

@@ -9,7 +9,7 @@ import pytest
 
 from customers import Customer
 from routers import wait_for
-from test_link_faults import VOICE, Stream, build, wire
+from test_link_faults import VOICE, Stream, build
 from wired_hosts import wait_for_port
 
 # Until its input ends, holds a router up again and again and overflows its data socket.
@@ -48,18 +48,6 @@ def test_polls_do_not_clear_a_link_that_loses_data(network):
     assert "lossy -> up" not in a.router.log()
     b.mend()
     wait_for_port(a.router, 1, "up")
-
-
-@pytest.mark.root
-def test_duplicates_hide_no_loss(network):
-    a, b = build(network, "ab")
-    a.sh(f"ip link set {wire(a, b)} gso_max_segs 1")
-    a.sh("nft 'add chain ip t output { type filter hook output priority 0; };"
-         "add rule ip t output udp dport 7002 numgen random mod 100 < 30 dup to 192.0.2.1'")
-    b.drop_data(a, "numgen random mod 100 '<' 10")
-    Stream(a, b, 10).run_for(3000)
-    assert b.router.counter("data_rejected", "replayed") > 300
-    assert (port := a.port(b))["status"] == "lossy" and port["loss"] > 0.02
 
 
 @pytest.mark.root

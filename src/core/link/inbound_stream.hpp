@@ -25,7 +25,7 @@ class InboundStream {
     const bool is_urgent = !is_next || ++unacknowledged_ >= kMostUnacknowledged;
     report_due_ = std::min(report_due_, is_urgent ? now : now + kAcknowledgementDelay);
     const std::optional<Duration> delay = arrivals_.accept(counter, arrived);
-    if (!delay) duplicates_.add(counter);
+    duplicates_ += !delay;
     return delay;
   }
 
@@ -95,7 +95,7 @@ class InboundStream {
   Reassembler pieces_;
   Instant report_due_ = kNever;
   unsigned unacknowledged_ = 0;
-  Duplicates duplicates_;
+  std::uint32_t duplicates_ = 0;
   PollAnswer answer_;
   bool is_polled_ = false;
 };

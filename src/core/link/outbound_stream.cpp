@@ -81,7 +81,6 @@ OutboundStream::Burst OutboundStream::take_burst(
     ++datagram.attempts;
     if (burst.is_repair) {
       lost_.pop_front();
-      repairs_.note_repair(counter);
     } else {
       ++next_queued_;
       bytes_dequeued_ += datagram.size;
@@ -182,6 +181,11 @@ std::optional<OutboundStream::PollOutcome> OutboundStream::note_answer(const Pol
     if (is_unresolved(++examined_)) miss(examined_, outcome.delivery);
   }
   return outcome;
+}
+
+std::uint32_t OutboundStream::note_duplicates(std::uint32_t in_all) {
+  if (in_all == 0 || static_cast<std::int32_t>(in_all - duplicates_) <= 0) return 0;
+  return in_all - std::exchange(duplicates_, in_all);
 }
 
 OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Duration lifetime, bool repairs,

@@ -10,7 +10,6 @@
 
 #include "core/link/bundler.hpp"
 #include "core/link/rate_finder.hpp"
-#include "core/link/repair_log.hpp"
 #include "core/link/size_watch.hpp"
 #include "core/wire/link_report.hpp"
 
@@ -72,7 +71,7 @@ class OutboundStream {
   // After the acknowledgement that came with it. Null unless it is the newest.
   std::optional<PollOutcome> note_answer(const PollAnswer& answer, const Acknowledgement& ack);
   // Returns how many more datagrams were only late when they were sent again.
-  std::size_t note_duplicates(const Duplicates& duplicates) { return repairs_.note_duplicates(duplicates); }
+  std::uint32_t note_duplicates(std::uint32_t in_all);
   Instant last_poll() const { return last_poll_; }
 
   struct Review {
@@ -136,7 +135,7 @@ class OutboundStream {
   bool was_undescribed_ = false;
 
   SizeWatch sizes_;
-  RepairLog repairs_;
+  std::uint32_t duplicates_ = 0;
   Bytes specimen_;
   int specimen_attempts_ = 0;
 

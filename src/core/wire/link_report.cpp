@@ -103,8 +103,7 @@ bool read_item(ItemType type, ByteReader item, ClassReport& report) {
       report.limits = {item.read<std::uint64_t>(), item.read<std::uint64_t>()};
       break;
     case ItemType::kDuplicates:
-      report.duplicates.count = item.read<std::uint32_t>();
-      if (!item.at_end()) report.duplicates.latest = item.read<std::uint64_t>();
+      report.duplicates = item.read<std::uint32_t>();
       break;
     case ItemType::kOverloaded:
       report.is_overloaded = true;
@@ -137,9 +136,8 @@ void append_link_report(Bytes& out, const LinkReport& report) {
     }
     if (part.is_overloaded)
       append_item(out, ItemType::kOverloaded, index, [&] { append(out, std::uint8_t{part.is_behind}); });
-    if (const Duplicates& twice = part.duplicates; twice.count > 0) {
-      append_item(out, ItemType::kDuplicates, index, [&] { append(out, twice.count, twice.latest); });
-    }
+    if (part.duplicates > 0)
+      append_item(out, ItemType::kDuplicates, index, [&] { append(out, part.duplicates); });
   }
 }
 

@@ -57,28 +57,14 @@ struct Limits {
   std::uint64_t fence = 0;  // Refuse all up to this, and say which had been accepted.
 };
 
-// Datagrams that have come twice, or were refused.
-struct Duplicates {
-  static constexpr std::size_t kNamed = 4;
-
-  void add(std::uint64_t counter) {
-    ++count;
-    latest = latest << 16 | (counter & UINT16_MAX);
-  }
-
-  std::uint32_t count = 0;
-  // The low 16 bits of their counters, the newest lowest. 0 if the reporter does not say.
-  std::uint64_t latest = 0;
-};
-
 struct ClassReport {
   std::optional<Acknowledgement> acknowledgement;
   std::optional<PollAnswer> answer;
   std::optional<Poll> poll;
   std::optional<Limits> limits;
-  Duplicates duplicates;
-  bool is_overloaded = false;  // The reporter's socket has lately overflowed.
-  bool is_behind = false;      // And it cannot keep up.
+  std::uint32_t duplicates = 0;  // How many datagrams have come twice, if any.
+  bool is_overloaded = false;    // The reporter's socket has lately overflowed.
+  bool is_behind = false;        // And it cannot keep up.
 };
 
 using LinkReport = std::array<ClassReport, kTrafficClasses>;
