@@ -13,6 +13,11 @@ constexpr RouterId kGateway{2};
 
 PrefixSet only(std::string_view prefix) { return {IpPrefix::parse(prefix).value()}; }
 
+std::vector<Advert> adverts_in(const Flight& flight) {
+  if (read_header(flight.bytes)->kind != DatagramKind::kControl) return {};
+  return decode_control_message(body_of(flight.bytes)).value().adverts;
+}
+
 // Router 0 looks on, router 1 has the default route, and router 2 owns the addresses.
 class BehindAGateway : public testing::Test {
  protected:
@@ -29,9 +34,16 @@ class BehindAGateway : public testing::Test {
 
   void hold_up_prefixes_to(std::size_t router) {
     net.lose = [router](const Flight& flight) {
-      if (flight.to != router || read_header(flight.bytes)->kind != DatagramKind::kControl) return false;
-      const std::vector<Advert> adverts = decode_control_message(body_of(flight.bytes)).value().adverts;
-      return !adverts.empty() && adverts.front().key().origin == kOwner && adverts.front().key().part > 100;
+      const std::vector<Advert> adverts = adverts_in(flight);
+      return flight.to == router && !adverts.empty() && adverts.front().key().origin == kOwner &&
+             adverts.front().key().part > 100;
+    };
+  }
+  void lose_the_last_prefix_for(Duration span) {
+    net.lose = [this, end = net.now() + span](const Flight& flight) {
+      return net.now() < end && std::ranges::any_of(adverts_in(flight), [](const Advert& advert) {
+               return std::ranges::count(advert.content().prefixes, numbered_prefix(kMany - 1)) > 0;
+             });
     };
   }
 
@@ -57,6 +69,64 @@ TEST_F(BehindAGateway, SoMayTheKernelsTable) {
   for (const PrefixDelta& delta : {PrefixDelta{parts, whole}, PrefixDelta{whole, parts}}) {
     net[2].plane->learn_prefixes(delta);
     expect_no_misdelivery();
+  }
+}
+
+TEST_F(BehindAGateway, ADatagramMayBeLostWhileAPrefixIsSplit) {
+  net[2].settings.prefixes = only("10.0.0.0/8");
+  net.start_all();
+  lose_the_last_prefix_for(400ms);
+  net[2].settings.prefixes = numbered_prefixes(kMany - 559, kMany);
+  net.apply_settings(2);
+  const auto misses_it = [&] { return owner_seen_by(net[0], kMany - 1) != kOwner; };
+  EXPECT_EQ(net.run_until(misses_it, 800ms), 800ms);
+  EXPECT_EQ(owner_seen_by(net[0], kMany), kGateway);
+}
+
+TEST_F(BehindAGateway, AnOwnerMayRestartWithItsPrefixesInOtherParts) {
+  net[2].settings.prefixes = numbered_prefixes(kMany / 2, kMany);
+  net.start_all();
+  net[2].settings.prefixes = numbered_prefixes(0, kMany);
+  net.apply_settings(2);
+  net.run(1s);
+  net.start(2, {.reserved = net[2].reserved});
+  net.run_until([&] { return net[0].route_to(2) == 0; }, 1s);
+  const auto bypasses_it = [&] { return net[0].route_to(2) != 0 && misdelivers(); };
+  // Its neighbour has all its parts before the link is up, and router 0 does not.
+  hold_up_prefixes_to(0);
+  EXPECT_EQ(net.run_until(bypasses_it, 300ms), 300ms);
+  net.lose = [](const Flight&) { return false; };
+  expect_no_misdelivery();
+}
+
+TEST_F(BehindAGateway, APartThatNeverComesHoldsUpAWithdrawalForOnlyASecond) {
+  net[2].settings.prefixes = only("10.0.0.0/8");
+  net.start_all();
+  lose_the_last_prefix_for(1h);
+  net[2].settings.prefixes = numbered_prefixes(kMany - 559, kMany);
+  net.apply_settings(2);
+  EXPECT_LT(net.run_until([&] { return owner_seen_by(net[0], kMany) == kGateway; }, 2s), 1300ms);
+}
+
+// Routers 0 and 3 have each other at once. The gateway and the owner lie beyond router 3.
+TEST(StartingTogether, RoutersThatJoinEachOtherFirstGiveTheGatewayNoneOfAnOwnersPackets) {
+  for (const std::uint32_t first : {kMany - 1, 0U}) {
+    FakeNetwork net(4, {{0, 3}, {3, 1}, {1, 2}});
+    net[1].settings.prefixes = only("0.0.0.0/0");
+    net[2].settings.prefixes = numbered_prefixes(first, kMany);
+    net.lose = [](const Flight& flight) { return flight.from + flight.to == 4; };
+    net.start_all();
+    net.lose = [&, end = net.now() + 300ms](const Flight& flight) {
+      return flight.to == 0 && net.now() < end &&
+             std::ranges::any_of(adverts_in(flight), [](const Advert& advert) {
+               return advert.key().origin == kOwner && advert.key().part >= 3 &&
+                      advert.prefix_count() < kPrefixesPerPart;
+             });
+    };
+    const auto owner = [&] { return owner_seen_by(net[0], kMany - 1); };
+    EXPECT_LT(net.run_until([&] { return owner() != RouterId::kNone; }, 2s), 700ms);
+    EXPECT_EQ(owner(), kOwner);
+    EXPECT_EQ(owner_seen_by(net[0], kMany), kGateway);
   }
 }
 

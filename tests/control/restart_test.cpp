@@ -83,6 +83,64 @@ TEST(Restart, PrefixesOfAnEarlierLifeAreWithdrawn) {
   EXPECT_EQ(owner_seen_by(net[1], 499), RouterId::kNone);
 }
 
+// Of a thousand parts, each of which takes 16 bytes in a summary and 21 when it is sent.
+TEST(Restart, PrefixesThatWereWithdrawnInAnyOrderCostNextToNothing) {
+  FakeNetwork net(3, {{0, 1}, {1, 2}});
+  net.start_all();
+  std::vector<IpPrefix> leaked = numbered_prefixes(0, 56'000).sorted();
+  net[2].plane->learn_prefixes({.added = leaked});
+  net.run(1s);
+  const IpPrefix kept = numbered_prefix(30'000);
+  std::erase(leaked, kept);
+  std::ranges::shuffle(leaked, std::mt19937(1));
+  while (!leaked.empty()) {
+    const auto last = std::span(leaked).last(std::min<std::size_t>(leaked.size(), 1000));
+    net[2].plane->learn_prefixes({.removed = {last.begin(), last.end()}});
+    leaked.resize(leaked.size() - last.size());
+    net.run(60ms);
+  }
+  net.run(1500ms);
+  const auto bytes_sent = [&] { return net[1].plane->ports()[0].counters.bytes_sent; };
+  const auto expect_a_cheap_restart = [&](RouterId owner) {
+    const std::uint64_t before = bytes_sent();
+    net.start(0);
+    net.run(300ms);
+    EXPECT_LT(bytes_sent() - before, 5000U);
+    EXPECT_EQ(net[0].plane->database_digest(), net[1].plane->database_digest());
+    EXPECT_EQ(owner_seen_by(net[0], 30'000), owner);
+  };
+  expect_a_cheap_restart(RouterId{3});
+
+  net[2].settings.prefixes = {kept};
+  net.start(2);
+  net.run(2s);
+  expect_a_cheap_restart(RouterId{3});
+
+  net[2].plane.reset();
+  net[1].plane->retire(RouterId{3});
+  net.run(1s);
+  expect_a_cheap_restart(RouterId::kNone);
+}
+
+// Router 0 is cut off while they are withdrawn, and router 1 hears from it first.
+TEST(Restart, PassesOnNoPrefixesThatItsNeighborKnowsToBeWithdrawn) {
+  FakeNetwork net(4, {{0, 1}, {1, 2}, {2, 3}});
+  net[3].settings.prefixes = numbered_prefixes(0, 30'000);
+  net.start_all();
+  net[1].plane.reset();
+  net[3].settings.prefixes = {};
+  net.apply_settings(3);
+  net.run(2s);
+  net.lose = [](const Flight& flight) { return flight.from == 2 && flight.to == 1; };
+  net.start(1);
+  net.run(500ms);
+  ASSERT_LT(net[1].version_of(3, 300), net[2].version_of(3, 300));
+  net.lose = [&](const Flight&) { return net.chance(0.2); };
+  EXPECT_LT(net.run_until([&] { return net.databases_agree(); }, 5s), 5s);
+  for (const AdvertSent& sent : net[1].seen<AdvertSent>())
+    EXPECT_FALSE(sent.port == PortNumber{2} && sent.key.holds_prefixes());
+}
+
 TEST(Restart, TwinsRaiseAnAlarmButNoStorm) {
   FakeNetwork net(3, {{0, 1}, {1, 2}});
   net[2].settings.id = net[0].settings.id;

@@ -82,6 +82,35 @@ TEST(ControlMessage, SummaryOutOfOrderIsRefused) {
   EXPECT_FALSE(decodes(2, 1));
 }
 
+TEST(ControlMessage, ARunStaysAmongThePartsForPrefixesAndWithinItsSummary) {
+  const auto parts_in = [](std::uint16_t part, std::initializer_list<std::size_t> runs,
+                           std::optional<KeyRange> range) {
+    const AdvertKey key{RouterId{1}, part};
+    Bytes body;
+    append_status(body, {});
+    for (const std::size_t run : runs) {
+      range ? append_summary(body, {*range, {{key, {}}}}) : append_advert(body, {key, Sequence{1}, {}});
+      append_run(body, run);
+    }
+    const auto message = decode_control_message(body);
+    if (!message) return std::size_t{0};
+    return range ? message->summaries.at(0).entries.size() : message->adverts.size();
+  };
+  for (const std::optional<KeyRange> range : {std::optional(KeyRange{}), std::optional<KeyRange>()}) {
+    EXPECT_EQ(parts_in(3, {256}, range), 257U);
+    EXPECT_EQ(parts_in(65'533, {1}, range), 2U);
+    EXPECT_EQ(parts_in(65'533, {2}, range), 0U);
+    EXPECT_EQ(parts_in(2, {1}, range), 0U);
+    EXPECT_EQ(parts_in(3, {200, 57}, range), 0U);
+  }
+  EXPECT_EQ(parts_in(3, {2}, KeyRange{.last = KeyRange::number_of({RouterId{1}, 4})}), 0U);
+
+  Bytes alone;
+  append_status(alone, {});
+  append_run(alone, 1);
+  EXPECT_FALSE(decode_control_message(alone));
+}
+
 TEST(ReplayWindow, AgreesWithASetAndAcknowledgesExactlyWhatItAccepted) {
   std::mt19937_64 random(1);
   ReplayWindow window;

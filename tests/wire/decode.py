@@ -274,6 +274,7 @@ class Decoder:
                 continue
 
     def _items(self, time, direction, items):
+        listed, listed_in = [], None
         while items:
             kind, size = struct.unpack_from("<BH", items)
             item, items = items[3:3 + size], items[3 + size:]
@@ -282,9 +283,14 @@ class Decoder:
             if kind == ADVERT:
                 self.observations += (Alarm(time, end) for end in suspect_ends(item)
                                       if end[0] == direction.end[0])
-            headers = {1: item[:16], 2: item[8:]}.get(kind, b"")
-            for fields in struct.iter_unpack("<HHQI", headers):
-                in_summary = direction.summary_of(*fields[:2]) if kind == 2 else FLOODED
+            if kind == 3:
+                origin, part, *version = listed[-1]
+                listed = [(origin, part + 1 + n, *version) for n in range(int.from_bytes(item[:2], "little"))]
+            else:
+                headers = {1: item[:16], 2: item[8:]}.get(kind, b"")
+                listed, listed_in = list(struct.iter_unpack("<HHQI", headers)), kind
+            for fields in listed:
+                in_summary = direction.summary_of(*fields[:2]) if listed_in == 2 else FLOODED
                 self.observations.append(Advert(time, direction.end, direction.far, direction.session,
                                                 fields[:2], fields[2:], in_summary))
             if kind == 2:

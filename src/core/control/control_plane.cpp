@@ -155,6 +155,7 @@ void ControlPlane::advance(Instant now) {
   const OrderedViews::Moves moves = parts.views.advance(settings().timers, now);
   parts.routes.follow(parts.views, moves, now);
   parts.routes.hope(parts.doubts.table() != nullptr);
+  parts.prefixes.follow(parts.routes.table(), now);
   if (moves.opens_ways) parts.load.note_new_ways(now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
   if (parts.own_paths) parts.keep_paths(pace != Pace::kLater, now);

@@ -18,11 +18,10 @@ std::vector<IpPrefix> sorted_prefixes(const Advert& advert) {
   return prefixes;
 }
 
-void append_difference(const std::vector<IpPrefix>& these, const std::vector<IpPrefix>& without,
-                       RouterId owner, std::vector<OwnedPrefix>& out) {
+std::vector<IpPrefix> difference(const std::vector<IpPrefix>& these, const std::vector<IpPrefix>& without) {
   std::vector<IpPrefix> rest;
   std::ranges::set_difference(these, without, std::back_inserter(rest));
-  for (const IpPrefix& prefix : rest) out.push_back({prefix, owner});
+  return rest;
 }
 
 }  // namespace
@@ -35,34 +34,50 @@ PrefixKeeper::PrefixKeeper(RouterId self, const Database& database)
 void PrefixKeeper::read(AdvertKey key) {
   if (key.holds_prefixes()) waiting_.push(key, database_.find(key)->version().sequence);
   if (key.part != 0) return;
-  const bool withholds = database_.find(key)->is_withholding();
-  if (withholds == table_->is_withholding(key.origin)) return;
-  table_ = std::make_shared<PrefixTable>(table_->with_withholding(key.origin, withholds));
-  if (own_only_)
-    own_only_ = std::make_shared<PrefixTable>(own_only_->with_withholding(key.origin, withholds));
+  if (key.origin != self_) newcomers_.hear_of(key.origin);
+  update_withholding(key.origin);
+}
+
+void PrefixKeeper::update_withholding(RouterId owner) {
+  const bool withholds = database_.find({owner, 0})->is_withholding() || newcomers_.is_waiting(owner);
+  if (withholds == table_->is_withholding(owner)) return;
+  table_ = std::make_shared<PrefixTable>(table_->with_withholding(owner, withholds));
+  if (own_only_) own_only_ = std::make_shared<PrefixTable>(own_only_->with_withholding(owner, withholds));
+}
+
+Instant PrefixKeeper::next_slice() const {
+  return waiting_.empty() ? std::max(next_slice_, withdrawals_.next_due()) : next_slice_;
 }
 
 void PrefixKeeper::advance(bool has_all, Instant now) {
-  if (now >= next_wake()) {
-    next_slice_ = now + (is_loading() ? kFirstSliceInterval : kSliceInterval);
-    apply_slice();
+  if (now >= next_slice()) {
+    next_slice_ = now + (is_loading() || newcomers_.are_any_waiting() ? kFirstSliceInterval : kSliceInterval);
+    apply_slice(now);
   }
   if (has_all && waiting_.empty()) own_only_ = nullptr;
 }
 
-void PrefixKeeper::apply_slice() {
+void PrefixKeeper::follow(const std::shared_ptr<const RouteTable>& routes, Instant now) {
+  const auto lacks_prefixes = [this](RouterId owner) {
+    return database_.find({owner, 0})->origin_has_prefixes() && !withdrawals_.is_whole(owner);
+  };
+  for (const RouterId owner : newcomers_.follow(routes, lacks_prefixes, now)) update_withholding(owner);
+}
+
+void PrefixKeeper::apply_slice(Instant now) {
   std::vector<OwnedPrefix> added;
-  std::vector<OwnedPrefix> removed;
   for (int parts = 0; parts < kPartsPerSlice && !waiting_.empty(); ++parts, waiting_.pop()) {
     const AdvertKey key = waiting_.front();
     const Advert& advert = *database_.find(key);
     const auto old = applied_.extract(key);
     const std::vector<IpPrefix> before = old ? sorted_prefixes(old.mapped()) : std::vector<IpPrefix>{};
     const std::vector<IpPrefix> after = sorted_prefixes(advert);
-    append_difference(after, before, key.origin, added);
-    append_difference(before, after, key.origin, removed);
+    const std::vector<IpPrefix> gained = difference(after, before);
+    for (const IpPrefix& prefix : gained) added.push_back({prefix, key.origin});
+    withdrawals_.note(advert, gained, difference(before, after), now);
     if (!after.empty()) applied_.emplace(key, advert);
   }
+  std::vector<OwnedPrefix> removed = withdrawals_.take_due(kPartsPerSlice * kPrefixesPerPart, now);
   if (!added.empty() || !removed.empty())
     table_ = std::make_shared<PrefixTable>(table_->changed(added, removed));
   if (!own_only_) return;

@@ -7,6 +7,8 @@
 #include <memory>
 
 #include "common/base/time.hpp"
+#include "core/control/newcomers.hpp"
+#include "core/control/withdrawals.hpp"
 #include "core/forward/prefix_table.hpp"
 #include "core/linkstate/database.hpp"
 #include "core/linkstate/part_queue.hpp"
@@ -23,20 +25,26 @@ class PrefixKeeper {
   // read, table() has only this router's own prefixes: part of a table would give packets to the owners of
   // shorter ones.
   void advance(bool has_all, Instant now);
-  Instant next_wake() const { return waiting_.empty() ? kNever : next_slice_; }
+  // Call it after advance(), and before `routes` are used with table().
+  void follow(const std::shared_ptr<const RouteTable>& routes, Instant now);
+  Instant next_wake() const { return std::min(next_slice(), newcomers_.next_wake()); }
 
   const std::shared_ptr<const PrefixTable>& table() const { return own_only_ ? own_only_ : table_; }
   bool is_loading() const { return own_only_ != nullptr; }
 
  private:
-  void apply_slice();
+  Instant next_slice() const;
+  void apply_slice(Instant now);
+  void update_withholding(RouterId owner);
 
   RouterId self_;
   const Database& database_;
   std::shared_ptr<const PrefixTable> table_;
   std::shared_ptr<const PrefixTable> own_only_ = table_;  // Null once the first table is whole.
-  absl::btree_map<AdvertKey, Advert> applied_;            // What the table holds.
+  absl::btree_map<AdvertKey, Advert> applied_;            // What has been read.
   PartQueue waiting_;
+  Withdrawals withdrawals_;
+  Newcomers newcomers_;
   Instant next_slice_{};
 };
 

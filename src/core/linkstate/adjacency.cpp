@@ -60,6 +60,7 @@ void Adjacency::open_session(const Hello& hello, const Handshake::Outcome& outco
   report_.neighbor = hello.sender.router;
 
   const Endpoint& address = settings().neighbor_address;
+  const std::uint64_t capabilities = shared_capabilities(outcome.local, hello.sender);
   LinkSession link{
       .epoch = ++context_.last_epoch,
       .port = settings().number,
@@ -68,10 +69,10 @@ void Adjacency::open_session(const Hello& hello, const Handshake::Outcome& outco
       .neighbor_address = address,
       .outlet = settings().outlet,
       .datagram_capacity = datagram_capacity(std::min(settings().mtu, hello.mtu), address.address.family),
-      .capabilities = shared_capabilities(outcome.local, hello.sender)};
-  session_ = std::make_unique<Session>(
-      Session{SecureChannel(std::move(link), outcome.local, hello.sender, context_.settings.keys),
-              Flooder(timers.beat, outcome.round_trip), outcome.round_trip, now, outcome.reply});
+      .capabilities = capabilities};
+  session_ = std::make_unique<Session>(Session{
+      SecureChannel(std::move(link), outcome.local, hello.sender, context_.settings.keys),
+      Flooder(timers.beat, outcome.round_trip, capabilities), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
   standing_.begin_session();
   set_status(LinkStatus::kSyncing, LinkCause::kNone, now);

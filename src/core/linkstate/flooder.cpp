@@ -1,7 +1,11 @@
 #include "core/linkstate/flooder.hpp"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <utility>
+
+#include "core/wire/capabilities.hpp"
 
 namespace plantain {
 namespace {
@@ -34,10 +38,23 @@ constexpr Duration kDigestPatience = 1s;
 constexpr int kBackupBeats = 3;
 constexpr std::size_t kMostQuietAdverts = 12;
 
+// How many parts continue the run of `first`, of those that are wanted.
+std::size_t run_after(const Advert& first, const Database& database, std::size_t most,
+                      absl::FunctionRef<bool(AdvertKey)> is_wanted) {
+  std::size_t parts = 0;
+  for (const Advert* last = &first; parts < most && last->lists_nothing(); ++parts) {
+    const Advert* next = database.find(last->key().next());
+    if (next == nullptr || !next->continues_run_of(*last) || !is_wanted(next->key())) break;
+    last = next;
+  }
+  return parts;
+}
+
 }  // namespace
 
-Flooder::Flooder(Duration beat, Duration round_trip)
-    : window_growth_(kFirstBytesPerMillisecond * (kLongestLink / 1ms)),
+Flooder::Flooder(Duration beat, Duration round_trip, std::uint64_t capabilities)
+    : most_parts_in_runs_((capabilities & kReadsRuns) != 0 ? kMostPartsInRuns : 0),
+      window_growth_(kFirstBytesPerMillisecond * (kLongestLink / 1ms)),
       smoothed_round_trip_(kLongestLink + 3 * beat),
       shortest_round_trip_(kLongestLink) {
   on_handshake(round_trip);
@@ -226,30 +243,51 @@ std::size_t Flooder::datagram_size(std::size_t capacity, Instant now) const {
 Flooder::Load Flooder::fill(Bytes& datagram, std::size_t limit, const Database& database, Instant now) {
   if (!summary_due_.empty()) return {.summary = fill_summary(datagram, limit, database)};
   Load load;
-  for (; has_advert_due(now); due_.pop()) {
+  std::size_t parts_left = most_parts_in_runs_;
+  while (has_advert_due(now)) {
     const Advert& advert = *database.find(due_.front());
     if (!load.adverts.empty() && datagram.size() + kItemOverhead + advert.bytes().size() > limit) break;
     append_advert(datagram, advert);
     load.adverts.push_back(advert.key());
+    due_.pop();
+    if (most_parts_in_runs_ == 0) continue;
+    if (datagram.size() + kRunSize > limit) break;
+    const std::size_t run =
+        run_after(advert, database, parts_left, [this](AdvertKey key) { return due_.has_prefix_part(key); });
+    append_run(datagram, run);
+    for (std::size_t i = 0; i < run; ++i) due_.erase(load.adverts.emplace_back(load.adverts.back().next()));
+    parts_left -= run;
+    if (parts_left == 0) break;
   }
   return load;
 }
 
 KeyRange Flooder::fill_summary(Bytes& datagram, std::size_t limit, const Database& database) {
-  Summary summary{.range = summary_due_.back()};
+  const KeyRange due = summary_due_.back();
   summary_due_.pop_back();
-  const std::size_t room = (limit - datagram.size() - kSummaryOverhead) / kSummaryEntrySize;
-  const auto end = database.adverts().upper_bound(KeyRange::key_of(summary.range.last));
-  auto next = database.adverts().lower_bound(KeyRange::key_of(summary.range.first));
-  for (; next != end && summary.entries.size() < room; ++next) {
-    summary.entries.push_back({next->first, next->second.version()});
-  }
-  if (next != end) {
-    summary_due_.push_back({KeyRange::number_of(next->first), summary.range.last});
-    summary.range.last = summary_due_.back().first - 1;
-  }
-  append_summary(datagram, summary);
-  return summary.range;
+  const auto is_due = [&](AdvertKey key) { return KeyRange::number_of(key) <= due.last; };
+  const auto end = database.adverts().upper_bound(KeyRange::key_of(due.last));
+  auto next = database.adverts().lower_bound(KeyRange::key_of(due.first));
+  std::size_t parts_left = most_parts_in_runs_;
+  KeyRange rest = due;
+  // A run ends its piece.
+  do {
+    Summary piece{.range = rest};
+    const std::size_t room = (limit - datagram.size() - kSummaryOverhead) / kSummaryEntrySize;
+    std::size_t run = 0;
+    for (; next != end && piece.entries.size() < room && run == 0; std::advance(next, 1 + run)) {
+      piece.entries.push_back({next->first, next->second.version()});
+      if (piece.entries.size() < room) run = run_after(next->second, database, parts_left, is_due);
+    }
+    if (next != end) piece.range.last = KeyRange::number_of(next->first) - 1;
+    append_summary(datagram, piece);
+    append_run(datagram, run);
+    if (next == end) return due;
+    rest.first = piece.range.last + 1;
+    parts_left -= run;
+  } while (parts_left > 0 && datagram.size() + kSummaryOverhead + kSummaryEntrySize <= limit);
+  summary_due_.push_back(rest);
+  return {due.first, rest.first - 1};
 }
 
 void Flooder::sent(Load load, std::uint64_t counter, std::size_t bytes, Instant now) {

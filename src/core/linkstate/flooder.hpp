@@ -23,8 +23,8 @@ class Flooder {
     std::vector<AdvertKey> adverts;
   };
 
-  // `round_trip` is the handshake's.
-  Flooder(Duration beat, Duration round_trip);
+  // `round_trip` is the handshake's, and `capabilities` are the session's.
+  Flooder(Duration beat, Duration round_trip, std::uint64_t capabilities);
 
   // Another of the handshake's hellos has come, which may have waited less.
   void on_handshake(Duration round_trip);
@@ -81,6 +81,7 @@ class Flooder {
   KeyRange fill_summary(Bytes& datagram, std::size_t limit, const Database& database);
   std::size_t requeue(const std::function<bool(const InFlight&)>& is_lost);
 
+  std::size_t most_parts_in_runs_;  // Of a datagram.
   std::vector<KeyRange> summary_due_{KeyRange{}};
   std::vector<KeyRange> unsummarized_{KeyRange{}};     // Where the neighbour's holdings are still unknown.
   absl::btree_map<AdvertKey, AdvertVersion> awaited_;  // The neighbour holds these, newer than ours.

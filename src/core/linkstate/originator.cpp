@@ -21,6 +21,14 @@ constexpr Duration kTwinLeapInterval = 1s;
 constexpr Duration kGoodNewsInterval = 50ms;
 // A link to a router that is cut off waits only long enough for the links beside it to come up too.
 constexpr Duration kReconnectionInterval = 2ms;
+// Joining runs makes every router store all their parts again, so it waits until it saves enough.
+constexpr Duration kJoinRunsInterval = 1s;
+constexpr std::size_t kFewSeams = 16;
+constexpr std::size_t kPartsWorthASeam = 128;
+
+bool is_emptied(std::uint16_t part, const AdvertContent& content) {
+  return AdvertKey{.part = part}.holds_prefixes() && content.prefixes.empty();
+}
 
 std::uint64_t first_sequence(const SequenceHints& hints) {
   const std::uint64_t clock = std::clamp<std::int64_t>(hints.since_unix_epoch.count(), 0, kMaxClockHint);
@@ -65,7 +73,10 @@ Originator::Originator(RouterId self, SequenceHints hints, const Database& datab
 AdvertContent Originator::content_of(std::uint16_t part) const {
   if (const auto changed = changed_.find(part); changed != changed_.end()) return changed->second;
   const Advert* advert = database_.find({self_, part});
-  return advert != nullptr ? advert->content() : AdvertContent{};
+  if (advert == nullptr) return {};
+  AdvertContent content = advert->content();
+  if (advert->key().holds_prefixes()) content.items.clear();  // The checksum is added last.
+  return content;
 }
 
 void Originator::describe(std::uint16_t part, AdvertContent content) {
@@ -86,7 +97,8 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
       content = {.mode = settings.mode,
                  .drained = settings.drained,
                  .name = settings.name,
-                 .withholding = withholding_};
+                 .withholding = withholding_,
+                 .has_prefixes = checksum_ != 0};
     std::copy_if(links.begin(), links.end(), std::back_inserter(content.links),
                  [&](const AdvertLink& link) { return part_of(link.port) == part; });
     if (Bytes counts = count_alarms(content_of(part), content.links); !counts.empty())
@@ -110,13 +122,17 @@ void Originator::lay_out_some_prefixes() {
       if (place != listed.end() && *place == prefix) {
         listed.erase(place);
         losing_.insert(part);
+        checksum_ -= checksum_of(prefix);
       } else {
         listed.insert(place, prefix);
         gaining_.insert(part);
+        checksum_ += checksum_of(prefix);
       }
     }
     describe(part, std::move(content));
   }
+  AdvertContent first = content_of(0);
+  if (std::exchange(first.has_prefixes, checksum_ != 0) != (checksum_ != 0)) describe(0, std::move(first));
 }
 
 void Originator::challenge(AdvertKey key, Sequence sequence) {
@@ -166,19 +182,60 @@ Instant Originator::next_wake() const {
   return hurried_ && !changed_.empty() ? last_good_news_ + kReconnectionInterval : kNever;
 }
 
+// Rule R12. A seam is where two emptied parts lie side by side, and yet are no run.
+void Originator::join_runs() {
+  join_runs_at_ = kNever;
+  std::vector<const Advert*> emptied;
+  std::size_t seams = 0;
+  const auto end = database_.adverts().lower_bound({self_, kLoadPart});
+  for (auto entry = database_.adverts().lower_bound({self_, kLinkParts}); entry != end; ++entry) {
+    const auto& [key, advert] = *entry;
+    if (!advert.lists_nothing()) continue;
+    seams +=
+        !emptied.empty() && emptied.back()->key().next() == key && !advert.continues_run_of(*emptied.back());
+    emptied.push_back(&advert);
+  }
+  if (seams <= std::max(kFewSeams, emptied.size() / kPartsWorthASeam)) return;
+  for (const Advert* advert : emptied) changed_.try_emplace(advert->key().part);
+}
+
+// Every router follows the order of the sequences, so what replaces a prefix comes before its withdrawal.
+// Emptied parts come last, and share a sequence, which makes runs of them.
+std::vector<std::pair<std::uint16_t, Sequence>> Originator::number_changed_parts() {
+  constexpr std::size_t kLastTurn = 3;
+  const auto turn_of = [&](std::uint16_t part, const AdvertContent& content) {
+    if (is_emptied(part, content)) return kLastTurn;
+    return losing_.contains(part) ? 2 - gaining_.count(part) : 0;
+  };
+  std::vector<std::pair<std::uint16_t, Sequence>> numbered;
+  for (std::size_t turn = 0; turn <= kLastTurn; ++turn) {
+    for (const auto& [part, content] : changed_) {
+      if (turn_of(part, content) == turn) numbered.emplace_back(part, next_sequence(part));
+    }
+  }
+  for (auto& [part, sequence] : numbered) {
+    if (is_emptied(part, changed_.at(part)) && !is_on_circle(sequence_)) sequence = sequence_;
+  }
+  return numbered;
+}
+
 std::vector<Advert> Originator::take_due(Instant now) {
+  if (now >= join_runs_at_) join_runs();
   if (!challenged_.empty()) answer_challenges(now);
   const Duration interval = hurried_ ? kReconnectionInterval : kGoodNewsInterval;
   if (changed_.empty() || (!urgent_ && now < last_good_news_ + interval)) return {};
   std::vector<Advert> due;
-  // Every router follows the order of the sequences, so what replaces a prefix comes before its withdrawal.
-  const auto turn_of = [this](std::uint16_t part) {
-    return losing_.contains(part) ? 2 - gaining_.count(part) : 0;
-  };
-  for (std::size_t turn = 0; turn <= 2; ++turn) {
-    for (const auto& [part, content] : changed_) {
-      if (turn_of(part) == turn) due.emplace_back(AdvertKey{self_, part}, next_sequence(part), content);
+  const auto second = changed_.upper_bound(kLinkParts);
+  has_several_prefix_parts_ |= second != changed_.end() && second->first != kLoadPart;
+  for (const auto& [part, sequence] : number_changed_parts()) {
+    const AdvertKey key{self_, part};
+    AdvertContent& content = changed_.at(part);
+    if (key.holds_prefixes() && has_several_prefix_parts_) {
+      content.items = {{.type = AdvertItem::kPrefixChecksum}};
+      append(content.items.back().value, checksum_);
     }
+    if (is_emptied(part, content)) join_runs_at_ = std::min(join_runs_at_, now + kJoinRunsInterval);
+    due.emplace_back(key, sequence, content);
   }
   changed_.clear();
   gaining_.clear();

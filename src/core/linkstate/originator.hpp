@@ -1,4 +1,5 @@
-// Writes this router's own advertisements and chooses their sequence numbers (rules R2, R3, R5 and R8).
+// Writes this router's own advertisements and chooses their sequence numbers (rules R2, R3, R5, R8, R11,
+// R12).
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -47,6 +48,8 @@ class Originator {
   void answer_challenges(Instant now);
   void leap_over(Sequence other);
   Sequence next_sequence(std::uint16_t part);
+  void join_runs();
+  std::vector<std::pair<std::uint16_t, Sequence>> number_changed_parts();
 
   RouterId self_;
   const Database& database_;
@@ -58,6 +61,9 @@ class Originator {
   absl::btree_set<std::uint16_t> gaining_;  // Of those, the ones that gain a prefix,
   absl::btree_set<std::uint16_t> losing_;   // and that lose one.
   PrefixLayout layout_;
+  std::uint64_t checksum_ = 0;  // Of the prefixes that have been laid out.
+  bool has_several_prefix_parts_ = false;
+  Instant join_runs_at_ = kNever;
   bool withholding_ = false;
   bool urgent_ = false;
   bool hurried_ = false;

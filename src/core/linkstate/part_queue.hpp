@@ -22,6 +22,7 @@ class PartQueue {
   AdvertKey front() const;
   void pop();
 
+  bool has_prefix_part(AdvertKey key) const { return places_.contains(key); }
   bool empty() const { return size() == 0; }
   std::size_t size() const { return urgent_.size() + prefixes_.size(); }
   bool has_only_prefixes() const { return urgent_.empty(); }

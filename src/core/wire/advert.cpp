@@ -7,6 +7,7 @@
 namespace plantain {
 namespace {
 
+constexpr std::size_t kPartAt = 2;
 constexpr std::size_t kSequenceAt = 4;
 constexpr std::size_t kHashAt = 12;
 constexpr std::size_t kContentAt = 16;
@@ -16,6 +17,7 @@ constexpr std::uint8_t kMultipathFlag = 1;
 constexpr std::uint8_t kDrainedFlag = 2;
 constexpr std::uint8_t kRetiredFlag = 4;
 constexpr std::uint8_t kWithholdingFlag = 8;
+constexpr std::uint8_t kHasPrefixesFlag = 16;
 
 std::uint32_t hash_content(ByteView advert) {
   return XXH32(advert.data() + kContentAt, advert.size() - kContentAt, 0);
@@ -75,6 +77,11 @@ void append_items(Bytes& out, const std::vector<AdvertItem>& items) {
 
 }  // namespace
 
+std::uint64_t checksum_of(const IpPrefix& prefix) {
+  return XXH64(prefix.address.bytes.data(), significant_bytes(prefix),
+               raw(prefix.address.family) << 8 | prefix.length);
+}
+
 std::optional<AdvertLink> AdvertLinks::find(PortNumber port) const {
   for (const AdvertLink link : *this) {
     if (link.port == port) return link;
@@ -87,7 +94,8 @@ Advert::Advert(AdvertKey key, Sequence sequence, const AdvertContent& content) {
   if (key.part == 0) {
     const std::uint8_t flags = (content.mode == Mode::kMultipath ? kMultipathFlag : 0) |
                                (content.drained ? kDrainedFlag : 0) | (content.retired ? kRetiredFlag : 0) |
-                               (content.withholding ? kWithholdingFlag : 0);
+                               (content.withholding ? kWithholdingFlag : 0) |
+                               (content.has_prefixes ? kHasPrefixesFlag : 0);
     append(bytes_, flags, static_cast<std::uint8_t>(content.name.size()));
     bytes_.insert(bytes_.end(), content.name.begin(), content.name.end());
   }
@@ -115,7 +123,7 @@ std::optional<Advert> Advert::decode(ByteView bytes) {
 }
 
 AdvertKey Advert::key() const {
-  return {load<RouterId>(bytes_.data()), load<std::uint16_t>(bytes_.data() + 2)};
+  return {load<RouterId>(bytes_.data()), load<std::uint16_t>(bytes_.data() + kPartAt)};
 }
 
 AdvertVersion Advert::version() const {
@@ -131,6 +139,8 @@ bool Advert::is_drained() const { return (flags() & kDrainedFlag) != 0; }
 bool Advert::is_retired() const { return (flags() & kRetiredFlag) != 0; }
 
 bool Advert::is_withholding() const { return (flags() & kWithholdingFlag) != 0; }
+
+bool Advert::origin_has_prefixes() const { return (flags() & kHasPrefixesFlag) != 0; }
 
 std::size_t Advert::items_at() const { return key().part == 0 ? kNameAt + bytes_[kNameSizeAt] : kContentAt; }
 
@@ -172,12 +182,24 @@ bool Advert::says_the_same_as(const Advert& other) const {
                     other.bytes_.end());
 }
 
+bool Advert::continues_run_of(const Advert& previous) const {
+  return previous.key().holds_prefixes() && key().holds_prefixes() && key() == previous.key().next() &&
+         version() == previous.version() && says_the_same_as(previous);
+}
+
+Advert Advert::renumbered(std::uint16_t part) const {
+  Advert copy = *this;
+  store(copy.bytes_.data() + kPartAt, part);
+  return copy;
+}
+
 AdvertContent Advert::content() const {
   AdvertContent content;
   if (key().part == 0) {
     content = {mode(), is_drained(), std::string(bytes_.data() + kNameAt, bytes_.data() + items_at())};
     content.retired = is_retired();
     content.withholding = is_withholding();
+    content.has_prefixes = origin_has_prefixes();
   }
   ByteReader items(bytes().subspan(items_at()));
   read_items(items, [&](std::uint8_t type, PortNumber port, ByteView value) {

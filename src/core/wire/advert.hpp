@@ -32,6 +32,7 @@ struct AdvertKey {
 
   bool holds_links() const { return part < kLinkParts; }
   bool holds_prefixes() const { return !holds_links() && part != kLoadPart; }
+  AdvertKey next() const { return {origin, static_cast<std::uint16_t>(part + 1)}; }
   auto operator<=>(const AdvertKey&) const = default;
 };
 
@@ -81,6 +82,8 @@ struct AdvertLink {
 struct AdvertItem {
   // By port within the part: how often its link has become suspect, modulo 256 (rule R10).
   static constexpr std::uint8_t kAlarmCounts = 1;
+  // The sum of checksum_of() over all the prefixes that the router had when it made the part (rule R11).
+  static constexpr std::uint8_t kPrefixChecksum = 3;
 
   std::uint8_t type = 0;
   PortNumber port{};  // kNone: it is about the router.
@@ -88,6 +91,8 @@ struct AdvertItem {
 
   bool operator==(const AdvertItem&) const = default;
 };
+
+std::uint64_t checksum_of(const IpPrefix& prefix);
 
 struct AdvertContent {
   // Part 0 only.
@@ -102,6 +107,7 @@ struct AdvertContent {
   // Part 0 only.
   bool retired = false;      // It is a tombstone (rule R9).
   bool withholding = false;  // None of the router's prefixes counts for now.
+  bool has_prefixes = false;
 
   bool operator==(const AdvertContent&) const = default;
 };
@@ -153,11 +159,18 @@ class Advert {
   bool is_drained() const;
   bool is_retired() const;
   bool is_withholding() const;
+  bool origin_has_prefixes() const;
+  bool lists_nothing() const { return list_at() == bytes_.size(); }
   AdvertLinks links() const;
   std::size_t prefix_count() const;
   // The value of the item of this type. Empty if there is none.
   ByteView item(std::uint8_t type) const;
   bool says_the_same_as(const Advert& other) const;
+
+  // A run is of consecutive parts for prefixes that differ only in their number (rule F10).
+  bool continues_run_of(const Advert& previous) const;
+  // The same in another part for prefixes.
+  Advert renumbered(std::uint16_t part) const;
 
  private:
   explicit Advert(ByteView bytes) : bytes_(bytes.begin(), bytes.end()) {}

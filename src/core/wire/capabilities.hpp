@@ -7,8 +7,10 @@ namespace plantain {
 
 // The router allows for answers that wait for their turn (rule L1).
 inline constexpr std::uint64_t kAwaitsHeldAnswers = 1;
+// It reads the item that stands for a run of parts (rule F10).
+inline constexpr std::uint64_t kReadsRuns = 1 << 8;
 
 // Of this release.
-inline constexpr std::uint64_t kCapabilities = kAwaitsHeldAnswers;
+inline constexpr std::uint64_t kCapabilities = kAwaitsHeldAnswers | kReadsRuns;
 
 }  // namespace plantain

@@ -3,7 +3,7 @@
 namespace plantain {
 namespace {
 
-enum class ItemType : std::uint8_t { kAdvert = 1, kSummary = 2 };
+enum class ItemType : std::uint8_t { kAdvert = 1, kSummary = 2, kRun = 3 };
 
 void begin_item(Bytes& out, ItemType type, std::size_t size) {
   append(out, type, static_cast<std::uint16_t>(size));
@@ -43,6 +43,30 @@ bool keep(std::optional<Item> item, std::vector<Item>& items) {
   return item.has_value();
 }
 
+bool is_run(AdvertKey first, std::size_t more) {
+  return first.holds_prefixes() && first.part + more < kLoadPart;
+}
+
+bool extend(std::vector<Advert>& adverts, std::size_t parts) {
+  if (!is_run(adverts.back().key(), parts)) return false;
+  for (; parts > 0; --parts) adverts.push_back(adverts.back().renumbered(adverts.back().key().next().part));
+  return true;
+}
+
+bool extend(Summary& summary, std::size_t parts) {
+  std::vector<SummaryEntry>& entries = summary.entries;
+  if (entries.empty() || !is_run(entries.back().key, parts) ||
+      KeyRange::number_of(entries.back().key) + parts > summary.range.last)
+    return false;
+  for (; parts > 0; --parts) entries.push_back({entries.back().key.next(), entries.back().version});
+  return true;
+}
+
+bool extend(ControlMessage& message, ItemType last, std::size_t parts) {
+  return last == ItemType::kAdvert ? extend(message.adverts, parts)
+                                   : last == ItemType::kSummary && extend(message.summaries.back(), parts);
+}
+
 }  // namespace
 
 void append_status(Bytes& out, const Status& status) {
@@ -66,15 +90,30 @@ void append_advert(Bytes& out, const Advert& advert) {
   append_bytes(out, advert.bytes());
 }
 
+void append_run(Bytes& out, std::size_t parts) {
+  if (parts == 0) return;
+  begin_item(out, ItemType::kRun, kRunSize - kItemOverhead);
+  append(out, static_cast<std::uint16_t>(parts));
+}
+
 std::optional<ControlMessage> decode_control_message(ByteView body) {
   ByteReader reader(body);
   ControlMessage message{.status = read_status(reader)};
+  ItemType last{};
+  std::size_t parts_in_runs = 0;
   while (!reader.at_end()) {
     const auto type = reader.read<ItemType>();
     const ByteView item = reader.take(reader.read<std::uint16_t>());
     // Other types are skipped, so that a later version may add some.
     if (type == ItemType::kAdvert && !keep(Advert::decode(item), message.adverts)) return std::nullopt;
     if (type == ItemType::kSummary && !keep(decode_summary(item), message.summaries)) return std::nullopt;
+    if (type == ItemType::kRun) {
+      const std::size_t parts = ByteReader(item).read<std::uint16_t>();
+      parts_in_runs += parts;
+      if (parts == 0 || parts_in_runs > kMostPartsInRuns || !extend(message, last, parts))
+        return std::nullopt;
+    }
+    last = type;
   }
   if (!reader.ok()) return std::nullopt;
   return message;

@@ -60,10 +60,15 @@ struct ControlMessage {
 inline constexpr std::size_t kItemOverhead = 3;
 inline constexpr std::size_t kSummaryOverhead = kItemOverhead + 8;
 inline constexpr std::size_t kSummaryEntrySize = 16;
+inline constexpr std::size_t kRunSize = kItemOverhead + 2;
+// Over all the runs of a datagram, which bounds the work that one can cause.
+inline constexpr std::size_t kMostPartsInRuns = 256;
 
 void append_status(Bytes& out, const Status& status);
 void append_summary(Bytes& out, const Summary& summary);
 void append_advert(Bytes& out, const Advert& advert);
+// The advertisement just appended, or the summary's last entry, holds for this many more parts (rule F10).
+void append_run(Bytes& out, std::size_t parts);
 
 std::optional<ControlMessage> decode_control_message(ByteView body);
 
