@@ -37,8 +37,9 @@ TEST(UnansweredPorts, WarnsOnceForEachAddressAndNeverOfAPortThatHadASession) {
   }
   ports.expect_answer(kPort);
   EXPECT_EQ(warnings_in(1s), 0);
-  ports.note_session(kPort);
-  EXPECT_EQ(warnings_in(1h), 0);
+  now += 1h;  // With no carrier.
+  EXPECT_EQ(warnings_in(UnansweredPorts::kPatience), 0);
+  EXPECT_EQ(warnings_in(1h), 1);
 }
 
 TEST(Convergence, TimesABurstFromItsFirstChangeUntilIdle) {

@@ -198,7 +198,8 @@ def test_a_neighbor_at_the_wrong_udp_port_is_pointed_out(network):
     wrong = a.config["port"][0]["neighbor"] = f"{b.host}:{PORT + 100}"
     network.start(converge=False)
     wait_for(lambda: a.port(2)["status"] == "up", "the good link")
-    c.stop()  # The loss of a link that was up has a line of its own.
+    c.stop()
+    a.wait_for_log(f"port 2: no answer from {c.address}")
     a.wait_for_log(f"port 1: no answer from {wrong}")
     b.wait_for_log(f"port 1: no answer from {a.address}")
     assert [" down (no answer yet) " in line for line in a.run("show", "neighbors").stdout.splitlines()] == [
@@ -207,7 +208,7 @@ def test_a_neighbor_at_the_wrong_udp_port_is_pointed_out(network):
     a.reload()
     network.converge()
     assert "no answer" not in a.run("show", "neighbors").stdout
-    assert [router.log().count("no answer") for router in (a, b, c)] == [1, 1, 0]
+    assert [router.log().count("no answer") for router in (a, b, c)] == [2, 1, 0]
 
 
 @pytest.mark.root

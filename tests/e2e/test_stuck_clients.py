@@ -1,5 +1,6 @@
 """However many clients are stuck, the operator and the metrics' scraper get their answers."""
 import json
+import resource
 import socket
 import time
 from pathlib import Path
@@ -61,6 +62,13 @@ def test_metrics_are_served_past_stuck_clients(network, router, sent):
     started = time.monotonic()
     assert "plantain_router_info" in get(router.address, "/metrics")[1]
     assert time.monotonic() - started < PROMPTLY_S
+
+
+def test_stuck_scrapers_do_not_use_up_a_low_limit_on_descriptors(network, router):
+    resource.prlimit(router.process.pid, resource.RLIMIT_NOFILE, (64, 64))
+    scrapers = [network.own(socket.create_connection((router.host, PORT), PROMPTLY_S)) for _ in range(60)]
+    assert scrapers[40].recv(1) == b""
+    router.reload()
 
 
 def test_a_crowd_of_working_clients_is_answered_to_the_last(network, router):

@@ -93,3 +93,13 @@ def test_failures_to_send_link_state_have_a_metric(network):
     a = network.add("a")
     a.start()
     assert samples(a)["plantain_control_send_failures_total"] == a.counter("control", "send_failures")
+
+
+def test_a_port_that_is_pointed_elsewhere_no_longer_goes_by_its_old_neighbors_name(network):
+    a, _ = network.build("ab")
+    network.start()
+    a.config["port"][0]["neighbor"] = f"{network.subnet}.99:7000"
+    a.reload()
+    assert a.port(1)["neighbor"] is None
+    assert "error" in a.send_line(b'{"command": "drain", "neighbor": "b"}')
+    assert not a.port(1)["drained"]

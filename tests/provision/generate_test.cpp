@@ -73,6 +73,28 @@ TEST_F(Generate, EachNetworkGetsAKeyOfItsOwn) {
   EXPECT_NE(config("a").router.keys, first);
 }
 
+TEST_F(Generate, ANewRouterGetsTheKeyFileThatTheOthersHaveMovedTo) {
+  generate({{"a", "b"}});
+  save_keys({random_key(KeyId{2})}, folder / "next.keys");
+  for (const char* file : {"a.toml", "b.toml"}) {
+    write_text_file(folder / file,
+                    std::regex_replace(contents()[folder / file], std::regex("network.keys"), "next.keys"));
+  }
+  generate({{"a", "b"}, {"b", "c"}});
+  EXPECT_EQ(config("c").router.keys, config("b").router.keys);
+}
+
+TEST_F(Generate, AnOlderNumberingDoesNotGiveARetiredRoutersIdAway) {
+  generate({{"a", "b"}});
+  const std::string older = contents()[folder / kNumberingFile];
+  generate({{"a", "b"}, {"b", "c"}});
+  generate({{"a", "b"}});
+  write_text_file(folder / kNumberingFile, older);
+  const auto before = contents();
+  EXPECT_THAT(refusal_of([&] { generate({{"a", "b"}, {"b", "d"}}); }), HasSubstr("this router's id 3"));
+  EXPECT_EQ(contents(), before);
+}
+
 TEST_F(Generate, ReorderingTheTopologyTouchesNoFile) {
   generate({{"a", "b"}, {"b", "c"}, {"b", "c"}});
   write_text_file(folder / "b.toml", "# The operator's note.\n" + contents()[folder / "b.toml"]);

@@ -58,6 +58,7 @@ void Adjacency::open_session(const Hello& hello, const Handshake::Outcome& outco
     context_.shell.report(PortRewired{settings().number, report_.neighbor, hello.sender.router});
   }
   report_.neighbor = hello.sender.router;
+  may_lead_elsewhere_ = false;
 
   const Endpoint& address = settings().neighbor_address;
   const std::uint64_t capabilities = shared_capabilities(outcome.local, hello.sender);
@@ -166,10 +167,10 @@ void Adjacency::hear_verdict(const LinkVerdict& verdict, Instant now) {
 }
 
 void Adjacency::reconfigure(const PortSettings& next, Instant now) {
-  if (next.neighbor_address != settings().neighbor_address || next.outlet != settings().outlet ||
-      next.neighbor_port != settings().neighbor_port || next.mtu != settings().mtu) {
-    leave(now);
-  }
+  const bool has_new_far_end =
+      next.neighbor_address != settings().neighbor_address || next.neighbor_port != settings().neighbor_port;
+  if (has_new_far_end || next.outlet != settings().outlet || next.mtu != settings().mtu) leave(now);
+  may_lead_elsewhere_ |= has_new_far_end;
   report_.settings = next;
 }
 
@@ -412,6 +413,7 @@ std::optional<AdvertLink> Adjacency::advertised() const {
 
 PortReport Adjacency::report() const {
   PortReport report = report_;
+  if (may_lead_elsewhere_) report.neighbor = RouterId::kNone;
   if (session_)
     report.neighbor_status = LinkStatus{std::min(session_->neighbor.link_status, raw(LinkStatus::kSuspect))};
   return report;

@@ -126,6 +126,7 @@ class Adjacency {
   PortReport report_;
   Handshake handshake_{context_.settings, report_.settings, context_.shell};
   bool carrier_ = true;
+  bool may_lead_elsewhere_ = false;  // The far end has been edited since the last session.
   Instant next_offer_{};
   // Not advertised before these (rule S5).
   Instant held_until_{};

@@ -32,7 +32,7 @@ void LinkSockets::send(PortNumber port, Channel channel, ByteView datagram) {
   const auto neighbor = neighbors_.find(port);
   if (neighbor == neighbors_.end()) return;
   if (const auto header = read_header(datagram); header && channel == Channel::kBeat) {
-    unanswered_.note_session(port);
+    unanswered_.expect_answer(port);
   } else if (header && header->kind == DatagramKind::kHello) {
     unanswered_.note_hello(port, neighbor->second.endpoint, std::chrono::steady_clock::now());
   }

@@ -1,7 +1,9 @@
 #include "daemon/shell/stream_server.hpp"
 
 #include <fcntl.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <boost/asio/basic_socket_acceptor.hpp>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/generic/stream_protocol.hpp>
@@ -40,6 +42,9 @@ struct Client {
   std::thread handler;
 };
 using ClientPtr = std::shared_ptr<Client>;
+
+// Under a low limit on descriptors, idle clients must leave some for the other server and for reloads.
+std::size_t most_awaited() { return std::clamp<std::size_t>(::sysconf(_SC_OPEN_MAX) / 8, 1, kMostAwaited); }
 
 Protocol protocol_of(const FileDescriptor& socket) {
   Protocol::endpoint address;
@@ -132,7 +137,7 @@ class StreamServer::Loop {
   }
 
   void await(const ClientPtr& client) {
-    if (awaited_.size() == kMostAwaited) hang_up(awaited_.front());
+    if (awaited_.size() >= most_awaited()) hang_up(awaited_.front());
     awaited_.push_back(client);
     client->patience.expires_after(kPatience);
     client->patience.async_wait([this, client](error_code) {

@@ -2,16 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 namespace plantain {
 
 bool UnansweredPorts::note_hello(PortNumber port, const Endpoint& to, Instant now) {
-  const auto first = first_hellos_.find(port);
-  if (first == first_hellos_.end()) return false;
-  first->second = std::min(first->second, now);
-  if (now - first->second < kPatience) return false;
-  first_hellos_.erase(first);
+  const auto entry = hellos_.find(port);
+  if (entry == hellos_.end()) return false;
+  auto& [first, last] = entry->second;
+  if (now > last + kPatience / 2) first = now;  // The port had no carrier, or this router was paused.
+  last = now;
+  if (now - first < kPatience) return false;
+  hellos_.erase(entry);
   spdlog::warn(
       "port {}: no answer from {} in {} s; check that a router runs there, that each end's `neighbor` is the "
       "other's `listen` or `local_address`, UDP port included, that each host has that address, and that no "

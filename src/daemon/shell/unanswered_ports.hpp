@@ -1,4 +1,4 @@
-// Warns once of each port whose link has never come up. A wrong address causes no event that could be logged.
+// Warns of a port whose hellos go unanswered, once each time. That is no event, so nothing else logs it.
 #pragma once
 
 #include <map>
@@ -14,14 +14,18 @@ class UnansweredPorts {
   // Longer than routers that are started together take to find each other.
   static constexpr Duration kPatience = 10s;
 
-  // The port is new, or has a new address.
-  void expect_answer(PortNumber port) { first_hellos_[port] = kNever; }
+  // The port is new, has a new address, or has a session that may end.
+  void expect_answer(PortNumber port) { hellos_[port] = {}; }
   // Returns whether it warned.
   bool note_hello(PortNumber port, const Endpoint& to, Instant now);
-  void note_session(PortNumber port) { first_hellos_.erase(port); }
 
  private:
-  std::map<PortNumber, Instant> first_hellos_;  // Of the ports that may yet need a warning.
+  struct Hellos {
+    Instant first;
+    Instant last = Instant::min();
+  };
+
+  std::map<PortNumber, Hellos> hellos_;  // Of the ports that may yet need a warning.
 };
 
 }  // namespace plantain

@@ -117,25 +117,30 @@ std::optional<RouterConfig> config_in(const fs::path& file) {
   }
 }
 
-// A router that was renamed in the numbering would start afresh, without the settings in its old file.
+// A router that was renamed in the numbering would start afresh, without the settings in its old file. And
+// a numbering that is older than the files would give one's id to a new router.
 void require_no_file_left_behind(const fs::path& folder, const std::vector<Draft>& drafts,
                                  const Numbering& earlier) {
-  std::map<RouterId, fs::path> missing;
+  std::map<RouterId, const Draft*> missing;
   std::set<fs::path> in_use;
   for (const Draft& draft : drafts) {
     in_use.insert(draft.file);
-    if (!draft.before && earlier.routers().contains(draft.config.router.name))
-      missing[draft.config.router.id] = draft.file;
+    if (!draft.before) missing[draft.config.router.id] = &draft;
   }
-  if (missing.empty()) return;
+  if (missing.empty() || earlier.routers().empty()) return;
   for (const fs::path& file : fs::directory_iterator(folder)) {
     if ((file.extension() != ".toml" && file.extension() != kRetiredEnding) || in_use.contains(file))
       continue;
     const std::optional<RouterConfig> config = config_in(file);
-    const auto renamed = config ? missing.find(config->router.id) : missing.end();
-    if (renamed != missing.end())
-      throw InputError(
-          file, "this router has a new name; rename its file to " + renamed->second.filename().native());
+    if (!config || !missing.contains(config->router.id)) continue;
+    const Draft& heir = *missing.at(config->router.id);
+    if (earlier.routers().contains(heir.config.router.name))
+      throw InputError(file,
+                       "this router has a new name; rename its file to " + heir.file.filename().native());
+    throw InputError(file,
+                     fmt::format("{} would give this router's id {} to {}; restore that file's newest "
+                                 "version, or move this one away",
+                                 kNumberingFile, raw(config->router.id), in_quotes(heir.config.router.name)));
   }
 }
 
@@ -264,6 +269,30 @@ std::vector<std::string> shared_wires(const std::vector<Draft>& drafts) {
   return find_shared_wires(files);
 }
 
+// The keys may have been rolled in another file than the one that was generated.
+void give_new_routers_the_keys_in_use(const fs::path& folder, std::vector<Draft>& drafts) {
+  const auto is_deployed = [](const Draft& draft) { return draft.before && !draft.was_retired; };
+  const auto is_new = [](const Draft& draft) { return !draft.before; };
+  const auto deployed = std::ranges::find_if(drafts, is_deployed);
+  if (deployed == drafts.end() || std::ranges::none_of(drafts, is_new) || !fs::exists(folder / kKeyFile))
+    return;
+  const std::vector<SharedKey> generated = load_keys(folder / kKeyFile);
+  const auto uses_them = [&](const Draft& draft) {
+    return is_deployed(draft) && draft.config.router.keys == generated;
+  };
+  if (std::ranges::any_of(drafts, uses_them)) return;
+  const fs::path key_file = deployed->config.key_file;
+  if (key_file.empty()) {
+    throw InputError(
+        folder / kKeyFile,
+        fmt::format("no router has these keys any more; move the file away, and new routers get those of {}",
+                    deployed->file.filename().native()));
+  }
+  for (Draft& draft : drafts) {
+    if (is_new(draft)) draft.config.key_file = key_file;
+  }
+}
+
 // A new key beside files that use another would give routers that cannot talk to each other.
 void provide_keys(const fs::path& folder, const std::vector<Draft>& drafts) {
   if (fs::exists(folder / kKeyFile)) return;
@@ -338,6 +367,7 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   const UnlistedFiles unlisted(folder);
   require_no_port_added_by_hand(drafts, earlier, present, unlisted);
   require_distinct_addresses(drafts);
+  give_new_routers_the_keys_in_use(folder, drafts);
   for (Draft& draft : drafts) prepare_update(draft);
 
   // The numbering goes first: a run that is cut short can then be repeated.
