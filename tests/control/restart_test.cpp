@@ -59,6 +59,26 @@ TEST(Restart, AReturningRouterUsesEachOfItsLinksAsSoonAsItIsUp) {
   }
 }
 
+TEST(Restart, BehindALongLinkThatLosesAFifthIsOverWithinTwoSeconds) {
+  for (const Duration delay : {60ms, 150ms, 280ms}) {
+    FakeNetwork net(2, {{0, 1}});
+    net.delay = delay;
+    net.start_all();
+    net.lose = [&](const Flight&) { return net.chance(0.2); };
+    int late = 0;
+    for (int restart = 0; restart < 100; ++restart) {
+      net.run(2s);
+      const AdvertVersion before = net[1].version_of(0);
+      net.start(0, {.reserved = net[0].reserved});
+      const auto is_back = [&] {
+        return net[1].version_of(0) > before && net[1].route_to(0) != 0 && net[0].route_to(1) != 0;
+      };
+      late += net.run_until(is_back, 2s) == 2s;
+    }
+    EXPECT_LE(late, 1) << delay / 1ms;
+  }
+}
+
 TEST(Restart, AbsurdHintsDoNotExhaustTheSequence) {
   FakeNetwork net(2, {{0, 1}});
   net.start(1);

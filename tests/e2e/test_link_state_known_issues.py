@@ -1,9 +1,14 @@
 """What users are owed, and link state does not give yet. The README's known issues describe each."""
+import contextlib
+import queue
 import time
 
 import pytest
 
-from customers import Relay
+from customers import Background, Customer, Relay
+from routers import wait_for
+
+DATA = 2
 
 
 class Owed(Exception):
@@ -21,3 +26,39 @@ def test_whoever_takes_the_addresses_of_two_absent_routers_cannot_join_their_nei
         if a.port(1)["status"] == "up":
             raise Owed("a and d have a link")
         time.sleep(0.02)
+
+
+class LongWay(Background):
+    """Delays the data that the relay's first router sends."""
+
+    def __init__(self, relay, delay):
+        self.waiting, self.send = queue.Queue(), relay.send_as_a
+        relay.send_as_a = lambda channel, datagram: (
+            self.waiting.put((time.monotonic() + delay, datagram)) if channel == DATA
+            else self.send(channel, datagram))
+        super().__init__()
+
+    def step(self):
+        with contextlib.suppress(queue.Empty):
+            due, datagram = self.waiting.get(timeout=0.05)
+            time.sleep(max(0, due - time.monotonic()))
+            self.send(DATA, datagram)
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="no router knows how long a route takes")
+def test_a_flow_stays_in_order_when_it_moves_to_a_quicker_route(network):
+    a, b, c = network.build("ac bc", legacy="abc")
+    network.own(LongWay(Relay(a, b), 0.2))
+    a.config["port"][0]["cost"] = 100
+    network.start()
+    sender, receiver, sent = Customer(a), Customer(c), 0
+    for cost in (10, 100) * 5:
+        a.config["port"][0]["cost"] = cost
+        a.write()
+        a.hang_up()
+        for sent in range(sent + 1, sent + 101):
+            sender.send(receiver.address, b"%05d" % sent)
+            time.sleep(0.01)
+        wait_for(lambda: len(receiver.received) == sent, "the packets")
+        if receiver.received != sorted(receiver.received):
+            raise Owed("later packets overtook earlier ones")

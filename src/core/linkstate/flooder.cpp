@@ -37,6 +37,10 @@ constexpr Duration kDigestPatience = 1s;
 // Long enough, as a rule, for the neighbour's digest to show that it needs no backup.
 constexpr int kBackupBeats = 3;
 constexpr std::size_t kMostQuietAdverts = 12;
+// Bringing a link up takes several exchanges in a row. On a long one, recovery leaves no time for timeouts.
+constexpr Duration kLongLink = 100ms;
+constexpr Duration kSparesTime = 1500ms;
+constexpr int kSpares = 6;
 
 // How many parts continue the run of `first`, of those that are wanted.
 std::size_t run_after(const Advert& first, const Database& database, std::size_t most,
@@ -112,6 +116,7 @@ void Flooder::on_stored(AdvertKey key, AdvertVersion version, Urgency urgency) {
 
 // What can wait leaves with the first thing that cannot, so urgent news never arrives without its past.
 void Flooder::queue(AdvertKey key, Sequence sequence, Urgency urgency) {
+  are_only_spares_due_ = false;
   if (due_.empty()) {
     beats_to_wait_ = kBackupBeats;
     is_urgent_ = false;
@@ -121,7 +126,26 @@ void Flooder::queue(AdvertKey key, Sequence sequence, Urgency urgency) {
   if (urgency != Urgency::kAsBackup) beats_to_wait_ = std::min(beats_to_wait_, is_urgent_ ? 0 : 1);
 }
 
+void Flooder::queue_again(const Load& load) {
+  are_only_spares_due_ = false;
+  if (load.summary) summary_due_.push_back(*load.summary);
+  for (const AdvertKey key : load.adverts) {
+    if (!awaited_.contains(key)) queue(key, Sequence{});  // Ahead of what has yet to be sent.
+  }
+}
+
+// Rule F11.
+void Flooder::queue_spares() {
+  if (!due_.empty() || !summary_due_.empty()) return;
+  const auto next = std::ranges::max_element(in_flight_, {}, &InFlight::spares);
+  if (next == in_flight_.end() || next->spares == 0) return;
+  --next->spares;
+  queue_again(next->load);
+  are_only_spares_due_ = true;
+}
+
 void Flooder::on_beat() {
+  queue_spares();
   beats_to_wait_ = std::max(beats_to_wait_ - 1, 0);
   if (!std::exchange(heard_beat_, false)) return;
   for (InFlight& datagram : in_flight_) ++datagram.chances;
@@ -184,10 +208,7 @@ void Flooder::resend_unacknowledged() {
 std::size_t Flooder::requeue(const std::function<bool(const InFlight&)>& is_lost) {
   return std::erase_if(in_flight_, [&](const InFlight& datagram) {
     if (!is_lost(datagram)) return false;
-    if (datagram.load.summary) summary_due_.push_back(*datagram.load.summary);
-    for (const AdvertKey key : datagram.load.adverts) {
-      if (!awaited_.contains(key)) queue(key, Sequence{});  // Ahead of what has yet to be sent.
-    }
+    queue_again(datagram.load);
     bytes_in_flight_ -= datagram.bytes;
     return true;
   });
@@ -291,7 +312,14 @@ KeyRange Flooder::fill_summary(Bytes& datagram, std::size_t limit, const Databas
 }
 
 void Flooder::sent(Load load, std::uint64_t counter, std::size_t bytes, Instant now) {
-  in_flight_.push_back({std::move(load), counter, bytes, now});
+  if (std::exchange(are_only_spares_due_, false)) return;  // Its original is still awaited.
+  first_sent_ = std::min(first_sent_, now);
+  const bool needs_spares = shortest_round_trip_ >= kLongLink && now < first_sent_ + kSparesTime;
+  in_flight_.push_back({.load = std::move(load),
+                        .counter = counter,
+                        .bytes = bytes,
+                        .sent = now,
+                        .spares = needs_spares ? kSpares : 0});
   bytes_in_flight_ += bytes;
 }
 

@@ -70,9 +70,12 @@ class Flooder {
     std::size_t bytes;
     Instant sent;
     int chances = 0;  // Our beats since then that followed a beat of the neighbour's.
+    int spares = 0;   // How often its load is yet to be sent again unasked.
   };
 
   void queue(AdvertKey key, Sequence sequence, Urgency urgency = Urgency::kAtOnce);
+  void queue_again(const Load& load);
+  void queue_spares();
   void learn_from_late_answers(const Status& status, Instant now);
   bool has_advert_due(Instant now) const;
   std::size_t window() const;
@@ -89,6 +92,8 @@ class Flooder {
   PartQueue due_;                                      // Never a key in awaited_.
   int beats_to_wait_ = 0;                              // Before all of due_ is sent.
   bool is_urgent_ = false;
+  bool are_only_spares_due_ = false;
+  Instant first_sent_ = kNever;
 
   std::vector<InFlight> in_flight_;
   std::vector<std::pair<std::uint64_t, Instant>>
