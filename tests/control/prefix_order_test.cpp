@@ -130,6 +130,29 @@ TEST(StartingTogether, RoutersThatJoinEachOtherFirstGiveTheGatewayNoneOfAnOwners
   }
 }
 
+TEST_F(BehindAGateway, ARestartedGatewayKeepsNoneOfAnOwnersPackets) {
+  net[2].settings.prefixes = numbered_prefixes(0, kMany);
+  net.start_all();
+  for (const Duration delay : {1ms, 250ms}) {
+    net.delay = delay;
+    net.start(1, {.reserved = net[1].reserved});
+    const auto owner = [&] { return owner_seen_by(net[1], kMany - 1); };
+    net.run_until([&] { return owner() != RouterId::kNone; }, 5s);
+    EXPECT_EQ(owner(), kOwner);
+    net.run(100ms + 4 * delay);
+    EXPECT_EQ(owner_seen_by(net[1], kMany), kGateway);
+  }
+}
+
+TEST_F(BehindAGateway, AGatewayWhoseNeighborsAreAbsentServesItselfAfterASecond) {
+  const auto serves_itself = [&] { return owner_seen_by(net[1], 0) == kGateway; };
+  net.start(1);
+  EXPECT_LT(net.run_until(serves_itself, 2s), 1200ms);
+  net.start(0);
+  net.start(1);
+  EXPECT_LT(net.run_until(serves_itself, 2s), 1200ms);
+}
+
 TEST_F(BehindAGateway, ARestartedRouterUsesNoTableThatIsHalfLoaded) {
   net[2].settings.prefixes = numbered_prefixes(0, 10 * kMany);
   net.start_all();

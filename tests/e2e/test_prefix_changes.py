@@ -6,10 +6,15 @@ from customers import Customer, Relay
 from routers import wait_for
 
 CONTROL = 2
+ADDRESS = "172.16.1.44"
 
 
 def hosts(count):
     return [f"172.16.{n >> 8}.{n & 255}/32" for n in range(count)]
+
+
+def advertises(datagram, address):
+    return datagram[1] == CONTROL and b"\x04\x20" + socket.inet_aton(address) in datagram
 
 
 def test_prefixes_that_were_withdrawn_cost_a_restart_nothing(network):
@@ -35,10 +40,9 @@ def test_a_split_prefix_stays_with_its_owner_though_a_datagram_is_lost(network):
     owner.config["prefixes"] = ["172.16.0.0/16"]
     network.start()
     sender, receiver, lost = Customer(ingress), Customer(owner), []
-    address = "172.16.1.44"
 
     def lose_it_once(datagram):
-        if lost or datagram[1] != CONTROL or b"\x04\x20" + socket.inet_aton(address) not in datagram:
+        if lost or not advertises(datagram, ADDRESS):
             return datagram
         lost.append(datagram)
 
@@ -48,7 +52,28 @@ def test_a_split_prefix_stays_with_its_owner_though_a_datagram_is_lost(network):
     owner.hang_up()
     wait_for(lambda: lost, "the datagram to be lost")
     for _ in range(100):
-        sender.send(address, b"meanwhile")
+        sender.send(ADDRESS, b"meanwhile")
         time.sleep(0.002)
     wait_for(lambda: len(sender.received + receiver.received) == 100, "the packets")
     assert not sender.received
+
+
+def test_a_restarted_gateway_keeps_none_of_an_owners_packets(network):
+    owner, gateway = network.add("a"), network.add("b", prefixes=["0.0.0.0/0"])
+    relay = Relay(owner, gateway)
+    owner.config["prefixes"] = hosts(1000)
+    network.start()
+    gateway.kill()
+    relay.alter = lambda datagram: None if advertises(datagram, ADDRESS) else datagram
+    gateway.start()
+    wait_for(lambda: gateway.port(1)["status"] == "up", "the link to come up ahead of the prefixes")
+    sender, receiver = Customer(gateway), Customer(owner)
+    sender.send(ADDRESS, b"early")
+    wait_for(lambda: sender.received or gateway.counter("drops", "no_prefix"), "the packet's end")
+    relay.alter = lambda datagram: datagram
+    network.converge()
+    sender.send(ADDRESS, b"later")
+    receiver.wait_for(b"later")
+    sender.send("192.0.2.1", b"its own")
+    sender.wait_for(b"its own")
+    assert b"early" not in sender.received

@@ -10,6 +10,7 @@
 #include "core/control/own_paths.hpp"
 #include "core/control/prefix_keeper.hpp"
 #include "core/control/route_keeper.hpp"
+#include "core/control/start_watch.hpp"
 #include "core/linkstate/link_state.hpp"
 
 namespace plantain {
@@ -97,6 +98,7 @@ struct ControlPlane::Parts {
   FailureList failures;
   DoubtList doubts;
   PrefixKeeper prefixes;
+  StartWatch start;
   std::shared_ptr<const ForwardingTable> table;
   LoadReporter load;
   std::optional<OwnPaths> own_paths;  // A legacy router has none.
@@ -156,6 +158,8 @@ void ControlPlane::advance(Instant now) {
   parts.routes.follow(parts.views, moves, now);
   parts.routes.hope(parts.doubts.table() != nullptr);
   parts.prefixes.follow(parts.routes.table(), now);
+  parts.prefixes.allow_self_as_egress(parts.start.may_serve_itself(
+      parts.link_state.ports(), *parts.routes.table(), parts.prefixes.has_table(), now));
   if (moves.opens_ways) parts.load.note_new_ways(now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
   if (parts.own_paths) parts.keep_paths(pace != Pace::kLater, now);

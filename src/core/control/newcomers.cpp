@@ -14,10 +14,6 @@ void Newcomers::hear_of(RouterId router) {
   never_reached_.push_back(router);
 }
 
-bool Newcomers::is_reachable(RouterId router) const {
-  return raw(router) < routes_->size() && (*routes_)[raw(router)].port != PortNumber::kNone;
-}
-
 std::vector<RouterId> Newcomers::take_newly_reached() {
   const auto first = std::partition(never_reached_.begin(), never_reached_.end(),
                                     [this](RouterId router) { return !is_reachable(router); });

@@ -34,7 +34,7 @@ class Newcomers {
   };
 
   std::vector<RouterId> take_newly_reached();
-  bool is_reachable(RouterId router) const;
+  bool is_reachable(RouterId router) const { return reaches(*routes_, router); }
 
   std::shared_ptr<const RouteTable> routes_;
   std::vector<Stage> stages_;  // By router id.

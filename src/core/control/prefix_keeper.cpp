@@ -45,13 +45,19 @@ void PrefixKeeper::update_withholding(RouterId owner) {
   if (own_only_) own_only_ = std::make_shared<PrefixTable>(own_only_->with_withholding(owner, withholds));
 }
 
+void PrefixKeeper::allow_self_as_egress(bool allowed) {
+  if (allowed == table_->has_self_as_egress()) return;
+  table_ = std::make_shared<PrefixTable>(table_->with_self_as_egress(allowed));
+  if (own_only_) own_only_ = std::make_shared<PrefixTable>(own_only_->with_self_as_egress(allowed));
+}
+
 Instant PrefixKeeper::next_slice() const {
   return waiting_.empty() ? std::max(next_slice_, withdrawals_.next_due()) : next_slice_;
 }
 
 void PrefixKeeper::advance(bool has_all, Instant now) {
   if (now >= next_slice()) {
-    next_slice_ = now + (is_loading() || newcomers_.are_any_waiting() ? kFirstSliceInterval : kSliceInterval);
+    next_slice_ = now + (has_table() ? kSliceInterval : kFirstSliceInterval);
     apply_slice(now);
   }
   if (has_all && waiting_.empty()) own_only_ = nullptr;

@@ -27,10 +27,12 @@ class PrefixKeeper {
   void advance(bool has_all, Instant now);
   // Call it after advance(), and before `routes` are used with table().
   void follow(const std::shared_ptr<const RouteTable>& routes, Instant now);
+  void allow_self_as_egress(bool allowed);
   Instant next_wake() const { return std::min(next_slice(), newcomers_.next_wake()); }
 
   const std::shared_ptr<const PrefixTable>& table() const { return own_only_ ? own_only_ : table_; }
   bool is_loading() const { return own_only_ != nullptr; }
+  bool has_table() const { return !is_loading() && !newcomers_.are_any_waiting(); }
 
  private:
   Instant next_slice() const;

@@ -26,6 +26,10 @@ struct DefaultRoute {
 
 using RouteTable = std::vector<DefaultRoute>;  // By router id, up to the highest known.
 
+inline bool reaches(const RouteTable& routes, RouterId router) {
+  return raw(router) < routes.size() && routes[raw(router)].port != PortNumber::kNone;
+}
+
 struct ForwardingTable {
   RouterId self{};
   Mode mode = Mode::kLegacy;

@@ -75,6 +75,12 @@ PrefixTable PrefixTable::with_withholding(RouterId owner, bool withholds) const 
   return next;
 }
 
+PrefixTable PrefixTable::with_self_as_egress(bool allowed) const {
+  PrefixTable next = *this;
+  next.own_egress_ = allowed ? self_ : RouterId::kNone;
+  return next;
+}
+
 // From the last claim on a prefix back through its owners, and then through those of each shorter one.
 template <typename Key>
 [[gnu::always_inline]] inline RouterId PrefixTable::nearest_owner(
@@ -84,9 +90,8 @@ template <typename Key>
   while (claim != nullptr) {
     const RouterId owner = claim->owner;
     if (!is_withholding(owner)) {
-      if (owner == self_) return self_;
-      const bool reachable = raw(owner) < routes.size() && routes[raw(owner)].port != PortNumber::kNone;
-      if (reachable &&
+      if (owner == self_) return own_egress_;
+      if (reaches(routes, owner) &&
           (nearest == RouterId::kNone || routes[raw(owner)].distance <= routes[raw(nearest)].distance))
         nearest = owner;
     }

@@ -29,6 +29,9 @@ class PrefixTable {
   PrefixTable changed(std::span<const OwnedPrefix> added, std::span<const OwnedPrefix> removed) const;
   // While a router withholds its prefixes, it owns none.
   PrefixTable with_withholding(RouterId owner, bool withholds) const;
+  // Without it, an address whose egress would be this router has none.
+  PrefixTable with_self_as_egress(bool allowed) const;
+  bool has_self_as_egress() const { return own_egress_ == self_; }
   bool is_withholding(RouterId owner) const {
     return raw(owner) < withholding_.size() && withholding_[raw(owner)] != 0;
   }
@@ -69,6 +72,7 @@ class PrefixTable {
   auto in_family_of(const IpAddress& address, const Visit& visit) const;
 
   RouterId self_;
+  RouterId own_egress_ = self_;
   Family<std::uint32_t> v4_;
   Family<Ipv6Key> v6_;
   std::vector<std::uint8_t> withholding_;  // By router id.
