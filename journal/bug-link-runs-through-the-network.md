@@ -8,14 +8,31 @@
   address is routed. If into the device, the port has no carrier. The same run loses none and admits 4,000.
 - **Test.** `test_a_tunnelled_link_is_down_while_its_tunnel_would_enter_the_network`.
 - **Cost.** Two or three netlink requests for each port, five times a second, on a router with a device.
-- **Given up on paper.** Looking inside tunnels for a link's datagrams would also refuse a customer's mirror of them, and miss encrypted ones.
 - **Through strangers.** A router that is neither an end of a link nor a neighbour of one does not know its addresses. It now refuses a reachable router's hellos that verify under
   the network's keys, so no link comes up that way once the network knows either end (`test_a_link_does_not_come_up_through_the_devices_of_other_routers`). The cost is that a second network
   with the same keys and ids can no longer be carried. The key alone would not do: the customer in `test_a_customers_own_plantain_runs_over_the_network` shares it.
-- **What is left.** Other kinds of tunnel: the kernel at hand had no GRE, IPIP or Geneve to test with. And a session that is up when its way falls back on
-  strangers' devices (`test_a_link_that_is_up_does_not_carry_on_through_the_devices_of_other_routers`), since only its ends have its keys.
-  Dropping its datagrams when they pass its own ends would make it flap, as it recovers once it is costed out. A keyed mark in the session number would
-  take bits from the nonce. Flooding every link's addresses would do it, and needs a new part in advertisements. None of these was built.
 
 An independent model-run test of this fix found that it took down a working tunnel which a rule routed by its port. The route is now asked for with protocol and port, and no tunnel is judged on a
 host that has a rule for firewall marks (`test_a_tunnel_that_a_rule_routes_stays_up`).
+
+## Other tunnels, marks, and links that are up
+
+That left three cases, each shown on real routers: any tunnel but VXLAN, any tunnel on a host with a rule for marks, and a session that is up when its way
+falls back on strangers' devices. The first two came of predicting the host's routing. The guard now also goes by what reaches the device.
+
+- **Tunnels.** It looks inside those that do not encrypt, up to four deep. There it goes by session numbers and signed hellos, never by addresses, which may be a customer's
+  private ones. Searching every offset would find more kinds, but would refuse sFlow and ERSPAN too. The question to the kernel stays, as it does not need to read a VXLAN that IPsec wraps.
+- **Strangers.** Every beat already tells its sender's database digest, 64 bits that only this network has. A router keeps its last 128 digests, and
+  refuses a session from the first beat that shows one. Nothing on the wire changes, so links between 0.7.0's routers are known too.
+
+  | Given up on paper | Why |
+  | --- | --- |
+  | Drop a link's datagrams only where they pass its own ends | It recovers once it is costed out, and flaps |
+  | A keyed mark in the session number | Takes bits from the nonce |
+  | Flood every link's addresses or sessions | Needs a new part in advertisements |
+  | Send hellos on links that are up | The neighbour counts each as refused |
+
+- **Tests.** `test_links_through_the_network.py`, `UnderlayGuardTest.*` and `GuardWithASession.*`. The kernel at hand has only VXLAN, so a program plays GRE and IPIP, and Geneve is tested on made-up packets alone.
+- **Cost.** A mirror of a link in plain GRE or VXLAN is the same bytes as a tunnel, and is refused.
+- **What is left.** Tunnels that encrypt, or of another form, such as L2TP (`test_a_link_in_an_encrypted_tunnel_does_not_carry_on_through_the_network`). An encrypted packet is like any customer's,
+  and only the tunnel's own program knows its remote address. WireGuard would tell, but the kernel at hand has none to test with.

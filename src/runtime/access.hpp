@@ -1,5 +1,5 @@
 // One worker's way to the customers: its share of the UDP access port and of the TUN device, whichever the
-// router has. Only the worker calls it, but any thread may call drops() and guard_underlay().
+// router has. Only the worker calls it, except for drops(), guard_underlay() and note_digest().
 #pragma once
 
 #include <functional>
@@ -42,7 +42,8 @@ class Access {
   void guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys) {
     guard_.set_routers(routers, keys);
   }
-  void install(const ForwardingTable& table) { guard_.set_routes(table.routes); }
+  void note_digest(std::uint64_t digest) { guard_.note_digest(digest); }
+  void install(std::shared_ptr<const ForwardingTable> table) { guard_.install(std::move(table)); }
 
   // Messages that the access port or the device had no room for.
   std::uint64_t drops() const;

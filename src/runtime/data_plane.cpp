@@ -7,6 +7,7 @@ namespace plantain {
 struct DataPlane::Parts {
   DataPlaneSettings settings;
   std::shared_ptr<const PortTable> ports;
+  std::uint64_t digest = 0;
   WorkerMail mail{settings.workers};
   std::vector<std::unique_ptr<Worker>> workers;
 };
@@ -31,6 +32,11 @@ void DataPlane::publish(const std::shared_ptr<const ForwardingTable>& table) {
 
 void DataPlane::guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys) {
   for (const auto& worker : parts_->workers) worker->guard_underlay(routers, keys);
+}
+
+void DataPlane::note_digest(std::uint64_t digest) {
+  if (std::exchange(parts_->digest, digest) == digest) return;
+  for (const auto& worker : parts_->workers) worker->note_digest(digest);
 }
 
 void DataPlane::check_link(PortNumber port) {

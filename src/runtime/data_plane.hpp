@@ -43,6 +43,8 @@ class DataPlane {
 
   // Where this router and its neighbours listen, and the network's keys; see UnderlayGuard.
   void guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys);
+  // That of the router's database, by which the guard knows other routers' links.
+  void note_digest(std::uint64_t digest);
 
   void check_link(PortNumber port);
   // Polls as readable while verdicts wait.

@@ -6,31 +6,16 @@
 #include <algorithm>
 #include <tuple>
 
-#include "core/forward/ip_packet.hpp"
+#include "core/forward/tunnels.hpp"
+#include "core/wire/control_message.hpp"
 #include "core/wire/datagram.hpp"
 
 namespace plantain {
 namespace {
 
 constexpr Duration kWarningInterval = 60s;
-constexpr std::size_t kUdpHeaderSize = 8;
-constexpr std::size_t kFragmentHeaderSize = 8;
-
-// Null unless the packet is UDP as a host sends it for a router: whole, or the first fragment. Later
-// fragments are of no use without that, and shrink each time round.
-const std::uint8_t* udp_header_of(ByteView packet) {
-  if (ip_packet_size(packet) == 0) return nullptr;
-  std::size_t offset = ip_header_size(packet);
-  std::uint8_t protocol = packet[is_ipv4(packet) ? 9 : 6];
-  bool is_first = !is_ipv4(packet) || (load_be16(&packet[6]) & 0x1fff) == 0;
-  if (!is_ipv4(packet) && protocol == IPPROTO_FRAGMENT && offset + kFragmentHeaderSize <= packet.size()) {
-    protocol = packet[offset];
-    is_first = load_be16(&packet[offset + 2]) >> 3 == 0;
-    offset += kFragmentHeaderSize;
-  }
-  return protocol == IPPROTO_UDP && is_first && offset + kUdpHeaderSize <= packet.size() ? &packet[offset]
-                                                                                         : nullptr;
-}
+constexpr unsigned kMostNestedTunnels = 4;
+constexpr std::size_t kMostSessionsOfOthers = 512;
 
 bool by_port(const Endpoint& a, const Endpoint& b) {
   return std::tie(a.port, a.address) < std::tie(b.port, b.address);
@@ -55,36 +40,79 @@ bool UnderlayGuard::is_guarded(const Endpoint& endpoint) const {
          std::binary_search(ports.begin(), ports.end(), endpoint, by_port);
 }
 
-// Of a stranger's link only the hellos can be told from those of a customer who runs a network of its own.
-bool UnderlayGuard::is_our_hello(ByteView datagram) const {
-  const std::optional<DatagramHeader> header = read_header(datagram);
-  if (!header || header->version != kWireVersion || header->kind != DatagramKind::kHello) return false;
+bool UnderlayGuard::is_our_hello(ByteView datagram, KeyId key_id) const {
   const std::optional<Hello> hello = decode_hello(datagram);
-  if (!hello || !routes_) return false;
+  if (!hello || !table_->routes) return false;
+  const RouteTable& routes = *table_->routes;
   const std::size_t sender = raw(hello->sender.router);
-  if (sender >= routes_->size() || (*routes_)[sender].port == PortNumber::kNone) return false;
-  const auto key = std::ranges::find(known_.keys, header->key, &SharedKey::id);
+  const bool is_reachable = sender < routes.size() && routes[sender].port != PortNumber::kNone;
+  if (!is_reachable && hello->sender.router != table_->self) return false;
+  const auto key = std::ranges::find(known_.keys, key_id, &SharedKey::id);
   return key != known_.keys.end() && verify_hello(datagram, *key);
 }
 
-bool UnderlayGuard::refuses(ByteView ip_packet) {
-  const std::uint8_t* udp = udp_header_of(ip_packet);
-  if (udp == nullptr) return false;
-  if (const auto news = news_.take()) known_ = std::move(*news);
-  const Endpoint from{source_of(ip_packet), load_be16(udp)};
-  const Endpoint to{destination_of(ip_packet), load_be16(udp + 2)};
-  const ByteView payload = ip_packet.subspan(udp - ip_packet.data() + kUdpHeaderSize);
-  if (!is_guarded(from) && !is_guarded(to) && !is_our_hello(payload)) return false;
+bool UnderlayGuard::is_own_session(const DatagramHeader& header) const {
+  const auto is_named = [&](const LinkTerms& link) {
+    const LinkSession* const session = link.session.get();
+    return session != nullptr &&
+           ((header.to_port == session->port && header.to_session == session->local_session) ||
+            (header.to_port == session->neighbor_port && header.to_session == session->remote_session));
+  };
+  return table_->ports && std::ranges::any_of(*table_->ports, is_named);
+}
 
-  counters_[IoEvent::kUnderlayRefused].add();
-  if (const Instant now = Instant::clock::now(); now >= next_warning_) {
-    next_warning_ = now + kWarningInterval;
-    spdlog::warn(
-        "refused a link's datagram from {} to {} at the TUN device; its sender has no route to that address "
-        "outside this network",
-        to_string(from), to_string(to));
-  }
+bool UnderlayGuard::has_our_digest(ByteView datagram) const {
+  const std::optional<ControlMessage> message = decode_control_message(body_of(datagram));
+  const std::uint64_t digest = message ? message->status.database_digest : 0;
+  return digest != 0 && std::ranges::any_of(digests_, [&](const auto& own) { return own.load() == digest; });
+}
+
+// Only its ends have a session's keys. But its beats tell their sender's digest, which sets them apart from
+// those of a customer who runs a network of its own.
+bool UnderlayGuard::is_of_our_link(ByteView datagram, const IpAddress& receiver) {
+  const std::optional<DatagramHeader> header = read_header(datagram);
+  if (!header || header->version != kWireVersion) return false;
+  if (header->kind == DatagramKind::kHello) return is_our_hello(datagram, header->key);
+  const Session session{receiver, header->to_session};
+  if (is_own_session(*header) || std::ranges::count(sessions_of_others_, session) != 0) return true;
+  const bool has_status = header->kind == DatagramKind::kBeat || header->kind == DatagramKind::kControl;
+  if (!has_status || !has_our_digest(datagram)) return false;
+  if (sessions_of_others_.size() == kMostSessionsOfOthers)
+    sessions_of_others_.erase(sessions_of_others_.begin());
+  sessions_of_others_.push_back(session);
   return true;
+}
+
+bool UnderlayGuard::refuses(ByteView ip_packet) {
+  if (ip_packet_size(ip_packet) == 0) return false;
+  ByteView packet = ip_packet;
+  for (unsigned depth = 0; depth <= kMostNestedTunnels && !packet.empty(); ++depth) {
+    const Transport transport = transport_of(packet);
+    if (transport.protocol == IPPROTO_UDP && transport.bytes.size() >= kUdpHeaderSize) {
+      if (const auto news = news_.take()) known_ = std::move(*news);
+      const Endpoint from{source_of(packet), load_be16(transport.bytes.data())};
+      const Endpoint to{destination_of(packet), load_be16(&transport.bytes[2])};
+      // Inside a tunnel, the same addresses may be a customer's private ones.
+      const bool has_guarded_end = depth == 0 && (is_guarded(from) || is_guarded(to));
+      if (has_guarded_end || is_of_our_link(transport.bytes.subspan(kUdpHeaderSize), to.address)) {
+        note_refusal(from, to, depth > 0);
+        return true;
+      }
+    }
+    packet = packet_inside(transport);
+  }
+  return false;
+}
+
+void UnderlayGuard::note_refusal(const Endpoint& from, const Endpoint& to, bool is_tunnelled) {
+  counters_[IoEvent::kUnderlayRefused].add();
+  const Instant now = Instant::clock::now();
+  if (now < next_warning_) return;
+  next_warning_ = now + kWarningInterval;
+  spdlog::warn(
+      "refused a link's datagram from {} to {} at the TUN device; its sender has no route to {} outside this "
+      "network",
+      to_string(from), to_string(to), is_tunnelled ? "the end of its tunnel" : "that address");
 }
 
 }  // namespace plantain

@@ -3,6 +3,8 @@
 // datagrams would be wrapped in another without end.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <vector>
 
 #include "common/base/bytes.hpp"
@@ -21,10 +23,12 @@ class UnderlayGuard {
 
   // Where this router and its neighbours listen, and the network's keys. Any thread may call it.
   void set_routers(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys = {});
-  // They say which routers are in the network.
-  void set_routes(std::shared_ptr<const RouteTable> routes) { routes_ = std::move(routes); }
-  // True, and counted, for UDP from or to one of them, and for any link's hello. For what enters by the
-  // device and what would leave by it.
+  // The router's database has a new digest. One other thread may call it.
+  void note_digest(std::uint64_t digest) { digests_[digests_noted_++ % digests_.size()] = digest; }
+  // It says which routers are in the network, and which sessions this one has.
+  void install(std::shared_ptr<const ForwardingTable> table) { table_ = std::move(table); }
+  // True, and counted, for UDP from or to one of those routers, and for a datagram of any of the network's
+  // links, in tunnels too. For what enters by the device and what would leave by it.
   bool refuses(ByteView ip_packet);
 
  private:
@@ -33,13 +37,28 @@ class UnderlayGuard {
     std::vector<SharedKey> keys;
   };
 
+  // One direction of a link.
+  struct Session {
+    IpAddress receiver;
+    std::uint32_t number = 0;
+
+    bool operator==(const Session&) const = default;
+  };
+
   bool is_guarded(const Endpoint& endpoint) const;
-  bool is_our_hello(ByteView datagram) const;
+  bool is_of_our_link(ByteView datagram, const IpAddress& receiver);
+  bool is_our_hello(ByteView datagram, KeyId key_id) const;
+  bool is_own_session(const DatagramHeader& header) const;
+  bool has_our_digest(ByteView datagram) const;
+  void note_refusal(const Endpoint& from, const Endpoint& to, bool is_tunnelled);
 
   IoCounters& counters_;
   LatestBox<Known> news_;
   Known known_;
-  std::shared_ptr<const RouteTable> routes_;
+  std::shared_ptr<const ForwardingTable> table_ = std::make_shared<ForwardingTable>();
+  std::array<std::atomic<std::uint64_t>, 128> digests_{};  // The latest, since other routers may lag.
+  std::size_t digests_noted_ = 0;
+  std::vector<Session> sessions_of_others_;  // Those that were seen with one of them, oldest first.
   Instant next_warning_{};
 };
 

@@ -194,7 +194,7 @@ Instant Worker::catch_up_forwarder() {
   forwarder_.set_time(now);
   if (const auto table = tables_.take()) {
     forwarder_.install(*table);
-    access_.install(**table);
+    access_.install(*table);
   }
   return now;
 }

@@ -34,6 +34,7 @@ class Worker final : ForwarderShell {
   void guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys) {
     access_.guard_underlay(routers, keys);
   }
+  void note_digest(std::uint64_t digest) { access_.note_digest(digest); }
 
   void add_counters_to(DataPlaneCounters& total) const;
   const LinkFigures* link_figures(PortNumber port) const { return forwarder_.link_figures(port); }

@@ -5,7 +5,7 @@ import pytest
 
 from customers import Customer, ip_packet
 from routers import PATIENT_TIMERS
-from test_tun_device import far_link
+from test_links_through_the_network import tunnelled_link
 
 
 def known_issue(reason):
@@ -56,17 +56,12 @@ def test_an_exact_repeat_arrives_though_it_took_a_longer_way(network):
 
 
 @pytest.mark.root
-@known_issue("of a stranger's link a router can tell only the hellos")
-def test_a_link_that_is_up_does_not_carry_on_through_the_devices_of_other_routers(network):
-    hosts, routers = far_link(network)
-    hosts[2].wire(hosts[3], "mid", "198.51.100.0/31", "198.51.100.1/31")
-    hosts[2].sh("ip route add 10.4.9.1 via 198.51.100.1")
-    hosts[3].sh("ip route add 10.3.9.1 via 198.51.100.0")
-    for host, router in zip(hosts, routers):
-        host.start(router)
+@known_issue("its packets look the same as those of a customer's tunnel")
+def test_a_link_in_an_encrypted_tunnel_does_not_carry_on_through_the_network(network):
+    hosts, a = tunnelled_link(network, "encrypted", cost=1000)
     network.converge()
-    hosts[2].sh("ip route del 10.4.9.1")
-    hosts[3].sh("ip route del 10.3.9.1")
+    for n, host in enumerate(hosts):
+        host.sh(f"ip route del 10.{2 - n}.255.1")
     time.sleep(PATIENT_TIMERS["dead_ms"] / 1000 + 1)
-    if routers[0].port(2)["status"] != "down":
+    if a.port(2)["status"] != "down":
         pytest.fail("the link runs through the network")

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 
 #include "core/forward/ip_packet.hpp"
+#include "core/wire/control_message.hpp"
 
 namespace plantain {
 namespace {
@@ -33,11 +34,47 @@ Bytes packet(const char* source, const char* destination, Part part = Part::kWho
   return bytes;
 }
 
+Bytes joined(Bytes front, const Bytes& back) {
+  std::ranges::copy(back, std::back_inserter(front));
+  return front;
+}
+
+Bytes carrying(const Bytes& payload, std::uint8_t protocol = IPPROTO_UDP, const char* to = "10.0.0.2:7000") {
+  Bytes bytes = packet(to, to, Part::kWhole, protocol);
+  if (protocol != IPPROTO_UDP) bytes.resize(ip_header_size(bytes));
+  bytes = joined(bytes, payload);
+  set_ip_length(bytes);
+  return bytes;
+}
+
+Bytes in_frame(const Bytes& ipv4, const Bytes& tags = {}) {
+  return joined(joined(Bytes(12, 2), tags), joined({8, 0}, ipv4));
+}
+
+std::vector<Bytes> in_each_tunnel(const Bytes& ipv4, const char* to = "10.0.0.2:7000") {
+  return {carrying(ipv4, IPPROTO_IPIP, to),
+          carrying(carrying(ipv4, IPPROTO_IPIP, "[fd00::2]:1"), IPPROTO_IPV6, to),
+          carrying(joined({0, 0, 8, 0}, ipv4), IPPROTO_GRE, to),
+          carrying(joined({0x30, 0, 0x65, 0x58, 0, 0, 0, 7, 0, 0, 0, 1}, in_frame(ipv4)), IPPROTO_GRE, to),
+          carrying(ipv4, IPPROTO_UDP, to),
+          carrying(joined({8, 0, 0, 0, 0, 0, 1, 0}, in_frame(ipv4, {0x81, 0, 0, 5})), IPPROTO_UDP, to),
+          carrying(joined({1, 0, 0x65, 0x58, 0, 0, 1, 0, 1, 2, 3, 0}, in_frame(ipv4)), IPPROTO_UDP, to)};
+}
+
+Bytes datagram(DatagramKind kind, std::uint32_t session, std::uint64_t digest = 0) {
+  Bytes bytes(kHeaderSize);
+  store(bytes.data(), DatagramHeader{.kind = kind, .to_port = PortNumber{3}, .to_session = session});
+  append_status(bytes, {.database_digest = digest});
+  return joined(bytes, Bytes(kTagSize));
+}
+
 class UnderlayGuardTest : public testing::Test {
  protected:
   UnderlayGuardTest() {
     guard.set_routers({*Endpoint::parse("192.0.2.1:7000"), *Endpoint::parse("[2001:db8::1]:65533")});
   }
+
+  void install(const ForwardingTable& table) { guard.install(std::make_shared<ForwardingTable>(table)); }
 
   IoCounters counters;
   UnderlayGuard guard{counters};
@@ -63,26 +100,68 @@ TEST_F(UnderlayGuardTest, PassesEverythingElse) {
     EXPECT_FALSE(guard.refuses(ByteView(whole).first(size)));
 }
 
-TEST_F(UnderlayGuardTest, RefusesAHelloOnlyFromARouterOfTheNetworkAndOutsideATunnel) {
+TEST_F(UnderlayGuardTest, RefusesAHelloOnlyFromARouterOfTheNetwork) {
   const SharedKey ours{KeyId{1}, {1}};
   guard.set_routers({}, {{KeyId{2}, {2}}, ours});
   RouteTable routes(10);
   routes[9].port = PortNumber{1};
-  guard.set_routes(std::make_shared<RouteTable>(routes));
-  const auto carrying = [](const Bytes& payload) {
-    Bytes bytes = packet("10.0.0.1:7000", "10.0.0.2:7000");
-    bytes.insert(bytes.end(), payload.begin(), payload.end());
-    set_ip_length(bytes);
-    return bytes;
-  };
+  install({.self = RouterId{7}, .routes = std::make_shared<RouteTable>(routes)});
   Hello hello{.stage = HelloStage::kOffer, .sender = {RouterId{9}}, .mtu = kMinMtu};
   EXPECT_TRUE(guard.refuses(carrying(encode_hello(hello, ours))));
   EXPECT_FALSE(guard.refuses(carrying(encode_hello(hello, {KeyId{1}, {3}}))));
-  EXPECT_FALSE(guard.refuses(carrying(carrying(encode_hello(hello, ours)))));
+  hello.sender.router = RouterId{7};
+  EXPECT_TRUE(guard.refuses(carrying(carrying(encode_hello(hello, ours)))));
   for (const int outsider : {8, 10}) {
     hello.sender.router = RouterId(outsider);
     EXPECT_FALSE(guard.refuses(carrying(encode_hello(hello, ours))));
   }
+}
+
+TEST_F(UnderlayGuardTest, KnowsAnotherRoutersSessionByTheDigestInItsBeat) {
+  guard.note_digest(111);
+  guard.note_digest(222);
+  for (const std::uint64_t foreign : {0, 333})
+    EXPECT_FALSE(guard.refuses(carrying(datagram(DatagramKind::kBeat, 5, foreign))));
+  EXPECT_FALSE(guard.refuses(carrying(datagram(DatagramKind::kData, 5, 111))));
+  EXPECT_TRUE(guard.refuses(carrying(datagram(DatagramKind::kBeat, 5, 111))));
+  EXPECT_TRUE(guard.refuses(carrying(datagram(DatagramKind::kData, 5))));
+  EXPECT_FALSE(guard.refuses(carrying(datagram(DatagramKind::kData, 6))));
+  EXPECT_FALSE(guard.refuses(carrying(datagram(DatagramKind::kData, 5), IPPROTO_UDP, "10.0.0.3:7000")));
+}
+
+class GuardWithASession : public UnderlayGuardTest {
+ protected:
+  GuardWithASession() {
+    const LinkSession session{.neighbor_port = PortNumber{3}, .remote_session = 5};
+    install({.ports = std::make_shared<PortTable>(PortTable{{}, {std::make_shared<LinkSession>(session)}})});
+  }
+
+  const Bytes own = carrying(datagram(DatagramKind::kData, 5));
+};
+
+TEST_F(GuardWithASession, RefusesItsDatagramsInTunnelsNestedOrNot) {
+  for (const Bytes& once : in_each_tunnel(own)) {
+    EXPECT_TRUE(guard.refuses(once));
+    for (const Bytes& twice : in_each_tunnel(once, "[fd00::2]:9")) EXPECT_TRUE(guard.refuses(twice));
+  }
+}
+
+TEST_F(GuardWithASession, NeedsOnlyTheStartOfATunnelledDatagram) {
+  const std::size_t spare = body_of(datagram(DatagramKind::kData, 5)).size();
+  for (const Bytes& whole : in_each_tunnel(own)) {
+    for (std::size_t size = kIpv4HeaderSize; size < whole.size(); ++size) {
+      Bytes start(whole.begin(), whole.begin() + size);
+      set_ip_length(start);
+      EXPECT_EQ(guard.refuses(start), size + spare >= whole.size());
+    }
+  }
+}
+
+TEST_F(GuardWithASession, PassesACustomersTunnelsAndAMirrorOfItsLink) {
+  const Bytes customers = carrying(datagram(DatagramKind::kData, 6), IPPROTO_UDP, "192.0.2.1:7000");
+  for (const Bytes& tunnelled : in_each_tunnel(customers)) EXPECT_FALSE(guard.refuses(tunnelled));
+  const Bytes erspan{0x10, 0, 0x88, 0xbe, 0, 0, 0, 1, 0x10, 0, 0, 1, 0, 0, 0, 0};
+  EXPECT_FALSE(guard.refuses(carrying(joined(erspan, in_frame(own)), IPPROTO_GRE)));
 }
 
 TEST_F(UnderlayGuardTest, ForgetsAFormerNeighbour) {

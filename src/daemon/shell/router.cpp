@@ -149,6 +149,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
     forget_lifted_drains();
   }
   plane_.advance(now_);
+  data_.note_digest(plane_.database_digest());
   sockets_.flush();
   events_.look_for_full_links(now_);
   if (convergence_.is_unsettled()) convergence_.end_turn(plane_.is_idle(), now_);
