@@ -47,7 +47,7 @@ Access::Read Access::read(Way way, ReceiveBatch& batch, const Accept& accept) {
 }
 
 void Access::deliver(ByteView ip_packet) {
-  deliver_by(tun_ && leaves_by_tun(ip_packet) ? Way::kTun : Way::kPort, ip_packet);
+  deliver_by(leaves_by_tun(ip_packet) ? Way::kTun : Way::kPort, ip_packet);
 }
 
 void Access::answer(ByteView ip_packet) {
@@ -64,7 +64,7 @@ void Access::deliver_by(Way way, ByteView ip_packet) {
 }
 
 bool Access::leaves_by_tun(ByteView ip_packet) const {
-  return tun_prefixes_.empty() || tun_prefixes_.contains(destination_of(ip_packet));
+  return tun_ && (tun_prefixes_.empty() || tun_prefixes_.contains(destination_of(ip_packet)));
 }
 
 std::uint64_t Access::drops() const {

@@ -36,6 +36,7 @@ class Access {
   void deliver(ByteView ip_packet);
   // The same, but by the way that is being read.
   void answer(ByteView ip_packet);
+  bool leaves_by_tun(ByteView ip_packet) const;
   void flush();
   void end_round(const RoundEnd& round);
 
@@ -51,7 +52,6 @@ class Access {
  private:
   void take_new_queue();
   void deliver_by(Way way, ByteView ip_packet);
-  bool leaves_by_tun(ByteView ip_packet) const;
 
   IoCounters& counters_;
   UnderlayGuard guard_{counters_};

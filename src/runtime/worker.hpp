@@ -57,6 +57,7 @@ class Worker final : ForwarderShell {
   void judge(const LinkVerdict& verdict) override { mail_.verdicts.put(verdict); }
   void pass_on(ByteView report, bool is_detoured) override;
   void deliver(ByteView ip_packet) override { access_.deliver(ip_packet); }
+  bool is_routed_by_host(ByteView ip_packet) const override { return access_.leaves_by_tun(ip_packet); }
   void answer(ByteView ip_packet) override { access_.answer(ip_packet); }
   void probe_answered(const ProbeAnswer& answer) override { mail_.answers.put(answer); }
 

@@ -1,6 +1,21 @@
 """A packet that comes back to the network is not delivered again, and a fresh one is never taken for one."""
+import sys
+
+import pytest
+
 from customers import Customer, ip_packet
 from routers import wait_for
+from test_tun_device import two_hosts
+
+# The same datagram, with each of these TTLs. Linux numbers none that may not be cut and has no connection.
+REPEAT = """
+import socket, sys
+client = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+client.setsockopt(socket.IPPROTO_IP, 10, 2)  # IP_MTU_DISCOVER: IP_PMTUDISC_DO
+for ttl in sys.argv[1:]:
+    client.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, int(ttl))
+    client.sendto(b"again", ("10.2.0.7", 9))
+"""
 
 
 def test_a_packet_that_enters_again_at_another_router_is_not_delivered_again(network):
@@ -26,3 +41,15 @@ def test_a_dual_homed_senders_packets_all_arrive_whatever_their_ttls(network):
     near.wait_for(b"high")
     near.send_raw(ip_packet(far.address, near.address, b"repeated", ttl=64) * 5)
     wait_for(lambda: near.received.count(b"repeated") == 5, "the fresh packets")
+
+
+@pytest.mark.root
+def test_a_repeat_arrives_if_its_ttl_fell_by_less_than_a_return_would_cost(network):
+    hosts, (a, b) = two_hosts(network)
+    for host, router in zip(hosts, (a, b)):
+        host.start(router)
+    hosts[1].sh("ip route add blackhole 10.2.0.7")
+    network.converge()
+    hosts[0].run(sys.executable, "-c", REPEAT, "64", "63", "63", "62")
+    wait_for(lambda: b.counter("data", "delivered") + b.counter("drops", "handed_back") == 4, "all four")
+    assert b.counter("data", "delivered") == 3

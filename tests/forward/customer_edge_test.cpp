@@ -1,7 +1,8 @@
 // Rule P3, and the duties of a router to its customers.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
+
+#include <thread>
 
 #include "core/forward/checksum.hpp"
 #include "core/forward/edge_policy.hpp"
@@ -148,31 +149,26 @@ TEST(RecentDeliveries, ItGrowsToHoldAFloodAndSparesAllOtherPackets) {
   }
 }
 
-TEST(RecentDeliveries, AFloodOfSourcesIsAllRememberedAndSparesOtherDestinations) {
-  RecentDeliveries deliveries(1, 2);  // With room for 5,120.
-  for (std::uint32_t i = 0; i < 20'000; ++i) deliveries.add(packet_from(i, 2), true);
-  for (std::uint32_t i = 0; i < 20'000; ++i) {
-    ASSERT_TRUE(deliveries.is_handed_back(packet_from(i, 2)));
-    ASSERT_FALSE(deliveries.is_handed_back(packet_from(i, 3)));
+TEST(RecentDeliveries, MillionsFromSeveralWorkersAreAllKnownAndNoFreshPacketIsRefused) {
+  constexpr std::uint32_t kWorkers = 3;
+  constexpr std::uint32_t kPackets = 4'500'000;
+  RecentDeliveries deliveries(1);
+  const auto deliver_share = [&](std::uint32_t worker) {
+    Bytes packet = packet_from(0, 2);
+    for (std::uint32_t i = worker; i < kPackets; i += kWorkers) {
+      store(&packet[kIpv4SourceOffset], i);
+      deliveries.add(packet, true);
+    }
+  };
+  {
+    std::array<std::jthread, kWorkers> workers;
+    for (std::uint32_t i = 0; i < kWorkers; ++i) workers[i] = std::jthread(deliver_share, i);
   }
-}
-
-TEST(RecentDeliveries, AFloodIsNotRememberedAnewWhenTheTicksComeRound) {
-  RecentDeliveries deliveries(1, 2);
-  for (std::uint32_t i = 0; i < 20'000; ++i) deliveries.add(packet_from(i, 2), true);
-  for (std::uint32_t tick = 1; tick < 70'000; ++tick) {
-    deliveries.age(Instant(1h) + tick * RecentDeliveries::kTick);
-    if (tick <= 2 * RecentDeliveries::kTicksKept) continue;
-    deliveries.add(packet_from(0, 3), true);
-    ASSERT_FALSE(deliveries.is_handed_back(packet_from(20'000, 2))) << tick;
+  Bytes packet = packet_from(0, 2);
+  for (std::uint32_t i = 0; i < 2 * kPackets; i += 101) {
+    store(&packet[kIpv4SourceOffset], i);
+    ASSERT_EQ(deliveries.is_handed_back(packet), i < kPackets) << i;
   }
-}
-
-// A known issue: what finds no room is remembered by its destination alone.
-TEST(RecentDeliveries, WhenFullItShouldStillAdmitFreshPackets) {
-  RecentDeliveries deliveries(1, 2);
-  for (std::uint32_t i = 0; i < 20'000; ++i) deliveries.add(packet_from(i, 2), true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(deliveries.is_handed_back(packet_from(20'000, 2))), "is_handed_back");
 }
 
 TEST_F(Edge, ASendersExactRepeatsAllArrive) {

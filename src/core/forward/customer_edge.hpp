@@ -38,8 +38,7 @@ class CustomerEdge {
     if (packet.empty() || ip_packet_size(packet) != packet.size()) return PacketDrop::kMalformedIp;
     if (packet.size() > kCustomerMtu) return PacketDrop::kTooBig;
     if (!table_.prefixes->owns(destination_of(packet))) return PacketDrop::kForeignDestination;
-    const bool is_repeat = table_.edge && table_.edge->deliveries().has_gone_round(packet);
-    return is_repeat ? PacketDrop::kHandedBack : PacketDrop::kNone;
+    return has_gone_round(packet) ? PacketDrop::kHandedBack : PacketDrop::kNone;
   }
 
   void deliver(ByteView packet) {
@@ -93,6 +92,13 @@ class CustomerEdge {
 
   bool has_come_back(ByteView packet) const {
     return table_.edge && table_.edge->deliveries().is_handed_back(packet);
+  }
+
+  // The router by which it entered again has lowered its TTL, and so has the host, if that routed it. After a
+  // smaller fall it can only be its sender's repeat.
+  bool has_gone_round(ByteView packet) const {
+    const unsigned fall = table_.edge ? table_.edge->deliveries().fall_in_ttl(packet) : 0;
+    return fall > 1 || (fall == 1 && !shell_.is_routed_by_host(packet));
   }
 
   bool passes_source_check(ByteView packet) const;

@@ -59,6 +59,8 @@ struct ProbeAnswer {
 class ForwarderShell : public LinkShell {
  public:
   virtual void deliver(ByteView ip_packet) = 0;
+  // Whether deliver() would leave it to the host's own IP routing.
+  virtual bool is_routed_by_host(ByteView /*ip_packet*/) const { return false; }
   // An error about a packet that is being injected, which goes back the way that it came.
   virtual void answer(ByteView ip_packet) { deliver(ip_packet); }
   virtual void probe_answered(const ProbeAnswer& /*answer*/) {}

@@ -2,12 +2,13 @@
 // router's forwarders share one, since a packet may come back to any of them.
 //
 // With each packet's print goes its TTL. That tells a packet that has come back, whose TTL can only have
-// fallen, from its sender's exact repeat. When it is full it refuses too much of what is handed in here, and
-// may miss what enters elsewhere.
+// fallen, from its sender's exact repeat. It grows with the rate, so nothing is forgotten early.
 #pragma once
 
 #include <array>
 #include <atomic>
+#include <memory>
+#include <mutex>
 #include <span>
 
 #include "common/base/bytes.hpp"
@@ -20,10 +21,9 @@ class RecentDeliveries {
  public:
   static constexpr Duration kTick = 100ms;
   static constexpr std::uint32_t kTicksKept = 10;
-  static constexpr unsigned kMostTables = 7;  // The last has room for four million packets.
 
-  // `seed` keeps strangers from choosing packets that collide. Only the tables in use take memory.
-  explicit RecentDeliveries(std::uint64_t seed, unsigned tables = kMostTables);
+  // `seed` keeps strangers from choosing packets that collide.
+  explicit RecentDeliveries(std::uint64_t seed) : seed_(seed) {}
 
   bool empty() const { return !is_recent(newest_); }
   // `may_enter_here` if its source would be admitted. Otherwise it can return only by way of another router.
@@ -32,8 +32,8 @@ class RecentDeliveries {
   bool is_handed_back(ByteView packet) const {
     return is_recent(newest_admissible_) && has_left_here(packet);
   }
-  // For one that is about to be delivered.
-  bool has_gone_round(ByteView packet) const;
+  // For one that is about to be delivered: by how much its TTL is lower than when it last was, if at all.
+  unsigned fall_in_ttl(ByteView packet) const;
   // A stall counts as one tick, so what came back during it is still known afterwards.
   void age(Instant now);
 
@@ -44,30 +44,32 @@ class RecentDeliveries {
     std::uint64_t tick : 16;
   };
   using Tick = std::atomic<std::uint16_t>;  // Never 0, which stands for never.
+  struct Table {
+    std::once_flag is_made;
+    std::unique_ptr<ScratchBuffer> memory;  // There before `newest` is first set.
+    Tick newest = 0;
+  };
   static constexpr std::size_t kBucketSize = 16;
+  static constexpr unsigned kTables = 12;  // The last has room for four billion, which no router delivers.
 
   bool is_recent(std::uint16_t tick) const {
     return tick != 0 && std::uint16_t(tick_.load(std::memory_order_relaxed) - tick) <= kTicksKept;
   }
   bool has_left_here(ByteView packet) const;
   std::span<std::uint64_t, kBucketSize> bucket(unsigned table, std::uint64_t print) const;
-  bool put(std::uint64_t print, std::uint8_t ttl);
-  std::uint64_t& spill_of(ByteView packet) const;
-  void spill(ByteView packet, std::uint8_t ttl);
+  void note_now_in(Tick& latest) const;
+  void put(std::uint64_t print, std::uint8_t ttl);
   bool put_in(unsigned table, std::uint64_t print, Entry entry);
-  bool has(std::uint64_t print, unsigned least_ttl) const;
+  // -1 if it is not known.
+  int highest_ttl(std::uint64_t print) const;
 
   std::uint64_t seed_;
-  // Each table is four times the one before. A full bucket moves all that follows on to the next table.
-  unsigned tables_;
-  // The tables, and then an entry for each group of destinations, which stands for all that found no room.
-  ScratchBuffer memory_;
+  // Each is four times the one before, which takes its overflow. When both are full, the next comes into use.
+  std::array<Table, kTables> tables_;
   std::atomic<unsigned> table_in_use_ = 0;
-  std::array<Tick, kMostTables> newest_in_{};
   Tick tick_ = 1;
   Tick newest_ = 0;
   Tick newest_admissible_ = 0;
-  Tick newest_spill_ = 0;
   std::atomic<Instant> next_tick_{};
 };
 
