@@ -13,6 +13,7 @@ struct KernelRoute {
   struct NextHop {
     int interface = 0;
     bool is_dead = false;
+    bool has_ipv6_gateway = false;  // Though the route is IPv4.
 
     bool operator==(const NextHop&) const = default;
   };

@@ -15,6 +15,9 @@ constexpr int kLifetimeRestFactor = 20;
 constexpr Duration kLastCheckInterval = 250ms;
 // Lets a check find a renewal that came at the last moment.
 constexpr Duration kExpiryGrace = 2 * kLastCheckInterval;
+// No notice tells that IPv6 was turned off or on, unless an address goes or comes with it.
+constexpr Duration kIpv6PollInterval = 500ms;
+constexpr Duration kIpv6PollShare = 2ms;  // For each interface, so that thousands take little of a core.
 
 const DumpPosition kFirst = DumpPosition::start_of(IpFamily::kV4);
 const DumpPosition kLast = DumpPosition::end_of(IpFamily::kV6);
@@ -55,7 +58,7 @@ KernelTable::Changes KernelTable::update() {
       [this](const KernelNotice& notice) { std::visit([this](const auto& one) { note(one); }, notice); });
   if (are_interfaces_stale_ && has_all_notices_) read_interfaces();
   if (are_objects_stale_ && !users_.empty() && users_.begin()->first < 0) read_objects();
-  if (has_all_notices_) ask_about_interfaces();
+  if (has_all_notices_) now_ >= poll_ipv6_at_ ? poll_ipv6() : ask_about_interfaces();
   touch_expired();
   return take_changes();
 }
@@ -73,7 +76,13 @@ void KernelTable::note(const InterfaceNotice& notice) {
   known.has_carrier = before.has_carrier;
   set_carrier(known, now.has_carrier);
   if (notice.is_gone || (before.is_up && !now.is_up)) lose_interface(now.index, notice.is_gone);
-  if (notice.is_gone) interfaces_.erase(now.index);
+  if (before.has_ipv6 != now.has_ipv6 && interfaces_needing_ipv6_.contains(now.index)) {
+    are_objects_stale_ = true;
+    touch_users_of(now.index);
+  }
+  if (!notice.is_gone) return;
+  interfaces_.erase(now.index);
+  interfaces_needing_ipv6_.erase(now.index);
 }
 
 // IPv4 routes go with the address that they prefer, and next hops with their interface's last. IPv6 routes go
@@ -82,6 +91,7 @@ void KernelTable::note(const AddressNotice& notice) {
   const auto known = interfaces_.find(notice.interface);
   const bool is_in_use = known != interfaces_.end() && known->second.is_up && is_used(notice.interface);
   if (notice.family == IpFamily::kV4 || (notice.is_removed && is_in_use)) reader_for(notice.family).doubt();
+  if (interfaces_needing_ipv6_.contains(notice.interface)) doubted_interfaces_.insert(notice.interface);
 }
 
 void KernelTable::note(ObjectNotice notice) {
@@ -131,12 +141,11 @@ void KernelTable::set_carrier(KernelInterface& interface, bool has_carrier) {
   // An IPv4 next hop that was listed as dead may have lacked only its carrier.
   TableReader& reader = reader_for(IpFamily::kV4);
   reader.note_change_of(interface.index);
-  const KernelRoute::NextHop dead{interface.index, true};
   for (const DumpPosition& position : users_of(interface.index)) {
     for (KernelRoute& route : routes_.at(position)) {
-      if (std::ranges::count(route.next_hops, dead) == 0) continue;
-      std::ranges::replace(route.next_hops, dead, KernelRoute::NextHop{interface.index});
-      reader.doubt();
+      for (KernelRoute::NextHop& hop : route.next_hops) {
+        if (hop.interface == interface.index && std::exchange(hop.is_dead, false)) reader.doubt();
+      }
     }
   }
 }
@@ -152,21 +161,32 @@ void KernelTable::lose_object(std::uint32_t id) {
 }
 
 void KernelTable::read_interfaces() {
-  for (const auto& [index, interface] : interfaces_) unlisted_interfaces_.insert(index);
+  for (const auto& [index, interface] : interfaces_) doubted_interfaces_.insert(index);
   for (const KernelInterface& found : kernel_interfaces()) {
     note(InterfaceNotice{found});
-    unlisted_interfaces_.erase(found.index);
+    doubted_interfaces_.erase(found.index);
   }
   are_interfaces_stale_ = false;
 }
 
 void KernelTable::ask_about_interfaces() {
-  while (!unlisted_interfaces_.empty()) {
-    const int index = *unlisted_interfaces_.begin();
+  while (!doubted_interfaces_.empty()) {
+    const int index = *doubted_interfaces_.begin();
     const std::optional<KernelInterface> found = kernel_interface(index);
     note(InterfaceNotice{found.value_or(KernelInterface{index}), !found});
-    unlisted_interfaces_.erase(index);
+    doubted_interfaces_.erase(index);
   }
+}
+
+void KernelTable::watch_ipv6_of(int interface) {
+  if (interfaces_needing_ipv6_.insert(interface).second) doubted_interfaces_.insert(interface);
+}
+
+void KernelTable::poll_ipv6() {
+  doubted_interfaces_.insert(interfaces_needing_ipv6_.begin(), interfaces_needing_ipv6_.end());
+  ask_about_interfaces();
+  poll_ipv6_at_ =
+      now_ + std::max<Duration>(kIpv6PollInterval, kIpv6PollShare * std::ssize(interfaces_needing_ipv6_));
 }
 
 void KernelTable::read_objects() {
@@ -181,7 +201,8 @@ void KernelTable::read_objects() {
   for (const auto& [id, object] : objects_) {
     if (object.interface == 0) continue;
     interfaces_of_objects_.insert(object.interface);
-    if (!interfaces_.contains(object.interface)) unlisted_interfaces_.insert(object.interface);
+    if (object.is_ipv6) watch_ipv6_of(object.interface);
+    if (!interfaces_.contains(object.interface)) doubted_interfaces_.insert(object.interface);
   }
   judge_objects();
 }
@@ -236,7 +257,8 @@ void KernelTable::index(const DumpPosition& position, const KernelRoutes& routes
   for (const KernelRoute& route : routes) {
     for (const KernelRoute::NextHop& hop : route.next_hops) {
       enter(users_, Via{hop.interface});
-      if (is_present && !interfaces_.contains(hop.interface)) unlisted_interfaces_.insert(hop.interface);
+      if (is_present && !interfaces_.contains(hop.interface)) doubted_interfaces_.insert(hop.interface);
+      if (is_present && hop.has_ipv6_gateway) watch_ipv6_of(hop.interface);
     }
     if (route.object != 0) enter(users_, -Via{route.object});
     if (route.expires == kNever) continue;
@@ -267,15 +289,16 @@ void KernelTable::touch_expired() {
   }
 }
 
-KernelTable::Outcome KernelTable::outcome_of(int interface) const {
+KernelTable::Outcome KernelTable::outcome_of(int interface, bool needs_ipv6) const {
   const auto known = interfaces_.find(interface);
   if (known == interfaces_.end() || !known->second.has_carrier) return Outcome::kPassedOver;
+  if (needs_ipv6 && !known->second.has_ipv6) return Outcome::kLost;
   return interface == own_device_ ? Outcome::kLost : Outcome::kDelivered;
 }
 
 KernelTable::Outcome KernelTable::outcome_of(const NextHopObject& object) const {
   if (object.is_black_hole) return Outcome::kLost;
-  Outcome outcome = outcome_of(object.interface);
+  Outcome outcome = outcome_of(object.interface, object.is_ipv6);
   for (const std::uint32_t id : object.members) {
     if (const auto member = objects_.find(id); member != objects_.end() && member->second.members.empty())
       outcome = std::max(outcome, outcome_of(member->second));
@@ -289,7 +312,7 @@ KernelTable::Outcome KernelTable::outcome_of(const KernelRoute& route) const {
   const auto object = object_outcomes_.find(route.object);
   Outcome outcome = object != object_outcomes_.end() ? object->second : Outcome::kPassedOver;
   for (const KernelRoute::NextHop& hop : route.next_hops) {
-    if (!hop.is_dead) outcome = std::max(outcome, outcome_of(hop.interface));
+    if (!hop.is_dead) outcome = std::max(outcome, outcome_of(hop.interface, hop.has_ipv6_gateway));
   }
   return outcome;
 }

@@ -53,6 +53,8 @@ class KernelTable {
 
   void read_interfaces();
   void ask_about_interfaces();
+  void watch_ipv6_of(int interface);
+  void poll_ipv6();
   void read_objects();
   void read_routes(TableReader& reader);
   Instant next_check(const TableReader& reader) const;
@@ -65,7 +67,7 @@ class KernelTable {
   void touch_users_of(Via via);
   void touch_expired();
 
-  Outcome outcome_of(int interface) const;
+  Outcome outcome_of(int interface, bool needs_ipv6) const;
   Outcome outcome_of(const NextHopObject& object) const;
   Outcome outcome_of(const KernelRoute& route) const;
   void judge_objects();
@@ -82,7 +84,10 @@ class KernelTable {
 
   std::map<int, KernelInterface> interfaces_;
   bool are_interfaces_stale_ = true;
-  std::set<int> unlisted_interfaces_;
+  std::set<int> doubted_interfaces_;
+  // Those that have had an IPv6 next hop of a kind that Linux keeps when IPv6 is turned off.
+  std::set<int> interfaces_needing_ipv6_;
+  Instant poll_ipv6_at_{};
   std::map<std::uint32_t, NextHopObject> objects_;
   std::map<std::uint32_t, Outcome> object_outcomes_;
   std::set<int> interfaces_of_objects_;

@@ -3,6 +3,7 @@
 #include <linux/fib_rules.h>
 #include <linux/if.h>
 #include <linux/if_tun.h>
+#include <linux/ipv6.h>
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 #include <netlink/attr.h>
@@ -84,6 +85,12 @@ std::optional<Destination> parse_vxlan(const Attributes& details) {
       {details.address(v4 ? IFLA_VXLAN_LOCAL : IFLA_VXLAN_LOCAL6, family), details.word(IFLA_VXLAN_LINK)});
 }
 
+bool has_ipv6(const Attributes& interface) {
+  const ByteView settings = interface.nested(IFLA_AF_SPEC).nested(AF_INET6).bytes(IFLA_INET6_CONF);
+  const std::size_t offset = DEVCONF_DISABLE_IPV6 * sizeof(std::int32_t);
+  return offset < settings.size() && load<std::int32_t>(&settings[offset]) == 0;
+}
+
 KernelInterface parse_interface(const nlmsghdr& message) {
   const auto& header = header_of<ifinfomsg>(message);
   const Attributes attributes(message, sizeof header);
@@ -99,6 +106,7 @@ KernelInterface parse_interface(const nlmsghdr& message) {
           .name = attributes.text(IFLA_IFNAME),
           .is_up = (flags & IFF_UP) != 0,
           .has_carrier = (flags & IFF_RUNNING) != 0 && (flags & IFF_LOWER_UP) != 0,
+          .has_ipv6 = has_ipv6(attributes),
           .is_reported_promptly =
               attributes[IFLA_LINK] != nullptr && int(attributes.word(IFLA_LINK)) != header.ifi_index,
           .is_tun = is_tun_or_tap && details.byte(IFLA_TUN_TYPE) == IFF_TUN,
@@ -124,8 +132,10 @@ void add_next_hop(RouteMessage& message, const KernelRoute& route, const rtnexth
     add_to_identity(owner, attributes.bytes(type));
   if (v4) add_to_identity(owner, bytes_of(hop.rtnh_hops << 8 | (hop.rtnh_flags & RTNH_F_ONLINK)));
   owner.shares_load &= attributes[RTA_GATEWAY] != nullptr;
-  if (hop.rtnh_ifindex != 0)
-    owner.next_hops.push_back({hop.rtnh_ifindex, v4 && is_dumped && (hop.rtnh_flags & RTNH_F_DEAD) != 0});
+  if (hop.rtnh_ifindex == 0) return;
+  owner.next_hops.push_back({.interface = hop.rtnh_ifindex,
+                             .is_dead = v4 && is_dumped && (hop.rtnh_flags & RTNH_F_DEAD) != 0,
+                             .has_ipv6_gateway = attributes[RTA_VIA] != nullptr});
 }
 
 // But for its next hops.
@@ -340,7 +350,8 @@ NextHopObjects kernel_next_hop_objects() {
   NextHopObjects objects;
   objects.is_whole = Request(RTM_GETNEXTHOP, NLM_F_DUMP, nhmsg{}).run([&](const nlmsghdr& message) {
     const Attributes attributes(message, sizeof(nhmsg));
-    NextHopObject object{int(attributes.word(NHA_OIF)), attributes[NHA_BLACKHOLE] != nullptr};
+    NextHopObject object{int(attributes.word(NHA_OIF)), attributes[NHA_BLACKHOLE] != nullptr,
+                         header_of<nhmsg>(message).nh_family == AF_INET6};
     const ByteView group = attributes.bytes(NHA_GROUP);
     for (std::size_t at = 0; at + sizeof(nexthop_grp) <= group.size(); at += sizeof(nexthop_grp))
       object.members.push_back(load<nexthop_grp>(&group[at]).id);

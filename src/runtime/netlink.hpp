@@ -21,6 +21,7 @@ struct KernelInterface {
   std::string name;
   bool is_up = false;
   bool has_carrier = false;
+  bool has_ipv6 = false;  // Not with disable_ipv6, nor with an MTU under 1,280.
   // The kernel reports a change of carrier at once only for one that rests on another, such as a VLAN.
   // For the rest it may take a second.
   bool is_reported_promptly = false;
@@ -34,6 +35,7 @@ struct KernelInterface {
 struct NextHopObject {
   int interface = 0;
   bool is_black_hole = false;
+  bool is_ipv6 = false;
   std::vector<std::uint32_t> members;  // Of a group.
 };
 

@@ -141,6 +141,22 @@ def test_routes_into_the_device_do_not_count_under_any_name(box):
     box.wait_for_prefixes("10.9.2.0/24")
 
 
+@pytest.mark.parametrize("has_address", [True, False])
+def test_routes_by_ipv6_next_hops_count_only_while_their_interface_has_ipv6(box, has_address):
+    box.ip([*([] if has_address else ["address del fd77::1/64 dev c0"]),
+            "nexthop add id 1 via fe80::2 dev c0", "nexthop add id 2 group 1",
+            "nexthop add id 3 via 198.51.0.2 dev c0"])
+    ways = {"fd09:1::/32": "nhid 1", "fd09:2::/32": "nhid 2", "10.9.0.0/24": "nhid 1",
+            "10.9.1.0/24": "via inet6 fe80::2 dev c0", "10.9.2.0/24": "nhid 3"}
+    box.ip(f"route add {prefix} {way} table 100" for prefix, way in ways.items())
+    box.start()
+    box.wait_for_prefixes(*ways)
+    box.host.sh("sysctl -qw net.ipv6.conf.c0.disable_ipv6=1")
+    box.wait_for_prefixes("10.9.2.0/24", timeout=10)
+    box.host.sh("sysctl -qw net.ipv6.conf.c0.disable_ipv6=0")
+    box.wait_for_prefixes(*ways)
+
+
 def test_a_route_ends_with_its_lifetime_unless_that_is_renewed_in_silence(box):
     box.host.sh("sysctl -qw net.ipv6.route.gc_interval=300")
     box.start()
