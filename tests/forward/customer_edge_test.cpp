@@ -221,6 +221,46 @@ TEST(RecentDeliveries, KnowsADatagramWholeAndInFragments) {
   }
 }
 
+std::array<Bytes, 2> cut_in_two(const Bytes& whole, std::uint16_t place, std::uint8_t ipv6_id) {
+  const auto piece = [&](std::uint16_t from, std::size_t size) {
+    const std::size_t header = ip_header_size(whole);
+    Bytes bytes(whole.begin(), whole.begin() + header);
+    if (is_ipv4(whole)) {
+      store_be16(&bytes[kIpv4FragmentOffset], from == 0 ? kMoreFragments : from / 8);
+    } else {
+      bytes.resize(header + 8, ipv6_id);
+      bytes[header] = std::exchange(bytes[6], IPPROTO_FRAGMENT);
+      store_be16(&bytes[header + 2], from == 0 ? 1 : from);
+    }
+    std::copy_n(whole.begin() + header + from, size, std::back_inserter(bytes));
+    set_ip_length(bytes);
+    return bytes;
+  };
+  return {piece(0, place), piece(place, whole.size() - ip_header_size(whole) - place)};
+}
+
+TEST_F(Edge, NoFragmentComesBackThoughItsDatagramWasCutAnew) {
+  for (const int border : {2, 3}) {
+    for (const auto* all : {"0.0.0.0/0", "::/0"}) advertise(border, all);
+    for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+      network.run_for(5s);
+      const Bytes whole = ip_packet(flow_between(1, 3, family), 2000);
+      for (const Bytes& piece : cut_in_two(whole, 1400, 1)) EXPECT_THAT(offer(1, piece), ElementsAre(3));
+      for (const Bytes& piece : cut_in_two(with_ttl(whole, 10), 1200, 2))
+        EXPECT_THAT(offer(border, piece), testing::Not(testing::Contains(3)));
+    }
+  }
+}
+
+TEST_F(Edge, AFreshDatagramArrivesThoughItEndsAsADeliveredOneDid) {
+  Bytes whole = ip_packet(flow_between(1, 3, IpFamily::kV6), 2000);
+  for (const int ttl : {64, 10}) {
+    ++whole[kIpv6HeaderSize];
+    for (const Bytes& piece : cut_in_two(with_ttl(whole, ttl), 1400, ttl))
+      EXPECT_THAT(offer(1, piece), ElementsAre(3));
+  }
+}
+
 TEST(RecentDeliveries, KnowsTcpSegmentsThatWereJoined) {
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
     Flow flow = flow_between(1, 3, family);

@@ -81,14 +81,14 @@ Transport transport_of(ByteView packet) {
     const std::uint16_t fragment = load_be16(&packet[kIpv4FragmentOffset]);
     const ByteView bytes = packet.subspan(std::min(ip_header_size(packet), packet.size()));
     return {packet[9], (fragment & kFragmentPosition) == 0 ? bytes : ByteView{},
-            (fragment & (kMoreFragments | kFragmentPosition)) != 0};
+            (fragment & (kMoreFragments | kFragmentPosition)) != 0, load_be16(&packet[4])};
   }
   Transport next{packet[6], packet.subspan(kIpv6HeaderSize)};
   while (next.bytes.size() >= kExtensionUnit) {
     const ByteView header = next.bytes;
     if (next.protocol == IPPROTO_FRAGMENT) {
       return {header[0], load_be16(&header[2]) < kExtensionUnit ? header.subspan(kExtensionUnit) : ByteView{},
-              true};
+              true, ntohl(load<std::uint32_t>(&header[4]))};
     }
     if (next.protocol != IPPROTO_HOPOPTS && next.protocol != IPPROTO_ROUTING &&
         next.protocol != IPPROTO_DSTOPTS) {

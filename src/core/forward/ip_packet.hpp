@@ -70,6 +70,7 @@ struct Transport {
   std::uint8_t protocol = 0;
   ByteView bytes;  // Empty in any fragment but the first.
   bool is_fragment = false;
+  std::uint32_t fragment_id = 0;
 };
 
 Transport transport_of(ByteView packet);

@@ -56,9 +56,9 @@ std::optional<std::uint64_t> datagram_print(ByteView packet, std::uint64_t seed)
   return hash(addresses_of(packet), ~seed ^ packet[9] ^ identification_of(packet) << 8);
 }
 
-std::uint64_t destination_print(ByteView packet, std::uint64_t seed) {
-  const ByteView addresses = addresses_of(packet);
-  return hash(addresses.last(addresses.size() / 2), seed);
+std::uint64_t siblings_print(ByteView fragment, std::uint64_t seed) {
+  const Transport transport = transport_of(fragment);
+  return hash(bytes_of(transport.fragment_id), hash(addresses_of(fragment), ~seed) ^ transport.protocol);
 }
 
 }  // namespace plantain

@@ -52,6 +52,7 @@ bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, Entry entry) 
 }
 
 void RecentDeliveries::put(std::uint64_t print, std::uint8_t ttl) {
+  note_now_in(newest_);
   const Entry entry{key_of(print), ttl, tick_};
   for (unsigned table = table_in_use_; !put_in(table, print, entry);) {
     if ((table > 0 && put_in(table - 1, print, entry)) || table + 1 == kTables) return;
@@ -74,20 +75,28 @@ int RecentDeliveries::highest_ttl(std::uint64_t print) const {
 
 void RecentDeliveries::add(ByteView packet, bool may_enter_here) {
   const std::uint8_t ttl = packet[ttl_offset(packet)];
-  note_now_in(newest_);
   put(packet_print(packet, seed_), ttl);
   if (!may_enter_here) return;
   note_now_in(newest_admissible_);
   if (const std::optional<std::uint64_t> datagram = datagram_print(packet, seed_)) put(*datagram, ttl);
 }
 
-bool RecentDeliveries::has_left_here(ByteView packet) const {
-  const auto datagram = is_later_fragment(packet) ? datagram_print(packet, seed_) : std::nullopt;
-  return highest_ttl(datagram ? *datagram : packet_print(packet, seed_)) >= packet[ttl_offset(packet)];
+// The TTL with which it was delivered. A host may have cut it anew, with a new identification, so a first
+// fragment that is known makes its siblings known too.
+int RecentDeliveries::recognise(ByteView packet) {
+  const int ttl = highest_ttl(packet_print(packet, seed_));
+  if (is_later_fragment(packet)) return std::max(ttl, highest_ttl(siblings_print(packet, seed_)));
+  if (ttl >= 0 && transport_of(packet).is_fragment) put(siblings_print(packet, seed_), ttl);
+  return ttl;
 }
 
-unsigned RecentDeliveries::fall_in_ttl(ByteView packet) const {
-  return std::max(highest_ttl(packet_print(packet, seed_)) - packet[ttl_offset(packet)], 0);
+bool RecentDeliveries::has_left_here(ByteView packet) {
+  const auto datagram = is_later_fragment(packet) ? datagram_print(packet, seed_) : std::nullopt;
+  return (datagram ? highest_ttl(*datagram) : recognise(packet)) >= packet[ttl_offset(packet)];
+}
+
+unsigned RecentDeliveries::fall_in_ttl(ByteView packet) {
+  return std::max(recognise(packet) - packet[ttl_offset(packet)], 0);
 }
 
 void RecentDeliveries::age(Instant now) {

@@ -29,11 +29,9 @@ class RecentDeliveries {
   // `may_enter_here` if its source would be admitted. Otherwise it can return only by way of another router.
   void add(ByteView packet, bool may_enter_here);
   // For a packet that a customer hands in.
-  bool is_handed_back(ByteView packet) const {
-    return is_recent(newest_admissible_) && has_left_here(packet);
-  }
+  bool is_handed_back(ByteView packet) { return is_recent(newest_admissible_) && has_left_here(packet); }
   // For one that is about to be delivered: by how much its TTL is lower than when it last was, if at all.
-  unsigned fall_in_ttl(ByteView packet) const;
+  unsigned fall_in_ttl(ByteView packet);
   // A stall counts as one tick, so what came back during it is still known afterwards.
   void age(Instant now);
 
@@ -55,12 +53,13 @@ class RecentDeliveries {
   bool is_recent(std::uint16_t tick) const {
     return tick != 0 && std::uint16_t(tick_.load(std::memory_order_relaxed) - tick) <= kTicksKept;
   }
-  bool has_left_here(ByteView packet) const;
+  bool has_left_here(ByteView packet);
   std::span<std::uint64_t, kBucketSize> bucket(unsigned table, std::uint64_t print) const;
   void note_now_in(Tick& latest) const;
   void put(std::uint64_t print, std::uint8_t ttl);
   bool put_in(unsigned table, std::uint64_t print, Entry entry);
-  // -1 if it is not known.
+  // These give -1 for what is not known.
+  int recognise(ByteView packet);
   int highest_ttl(std::uint64_t print) const;
 
   std::uint64_t seed_;
