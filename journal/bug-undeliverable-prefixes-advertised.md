@@ -17,3 +17,9 @@
 - **Cost.** An expired route stays for half a second. A device that was made again and is never given an address or route stays withdrawn.
   A route into the device now hides those behind it, as it does for the host.
 - **A trap.** A route in its last 10 ms is listed with a lifetime of 0, which otherwise means none. So one more reading follows the last lifetime.
+
+## IPv6 turned off on a next hop's interface
+
+With `disable_ipv6`, Linux removes an interface's ordinary IPv6 routes, but keeps its next hop objects and all routes by them, which stayed advertised. Looking for the same mistake found IPv4 routes by an IPv6 gateway.
+Such a next hop now counts only while its interface has IPv6. No notice tells of that setting, so those interfaces are asked when an address comes or goes, and every 500 ms, or 2 ms for each if there are over 250.
+`test_routes_by_ipv6_next_hops_count_only_while_their_interface_has_ipv6` shows it.

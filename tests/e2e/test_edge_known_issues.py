@@ -6,6 +6,7 @@ import pytest
 from customers import Customer, ip_packet
 from routers import PATIENT_TIMERS
 from test_links_through_the_network import tunnelled_link
+from test_tun_device import flood_a_paused_router
 
 
 def known_issue(reason):
@@ -65,3 +66,10 @@ def test_a_link_in_an_encrypted_tunnel_does_not_carry_on_through_the_network(net
     time.sleep(PATIENT_TIMERS["dead_ms"] / 1000 + 1)
     if a.port(2)["status"] != "down":
         pytest.fail("the link runs through the network")
+
+
+@pytest.mark.root
+@known_issue("a queue that held a long stall would stand full in an overload")
+def test_a_stalled_ingress_loses_nothing(network):
+    if lost := flood_a_paused_router(network).counter("io", "access_overflow"):
+        pytest.fail(f"{lost} packets found no room")

@@ -79,7 +79,7 @@ def test_an_error_goes_back_the_way_that_its_packet_came(network):
     assert "Net Unreachable" in host.sh("ping -n -c1 -W10 -I 10.9.0.1 10.77.0.1 || true")
 
 
-def test_what_overflows_its_queue_is_counted(network):
+def flood_a_paused_router(network):
     host, router = Host(network), network.add("a", access={"tun": "pl0"})
     host.start(router)
     router.process.send_signal(signal.SIGSTOP)
@@ -89,7 +89,11 @@ def test_what_overflows_its_queue_is_counted(network):
         router.process.send_signal(signal.SIGCONT)
     wait_for(lambda: router.counter("io", "access_overflow") + router.counter("drops", "no_prefix") >= 10_000,
              "every packet to be counted")
-    assert router.counter("io", "access_overflow") > 5000
+    return router
+
+
+def test_what_overflows_its_queue_is_counted(network):
+    assert flood_a_paused_router(network).counter("io", "access_overflow") > 5000
 
 
 def test_a_second_router_cannot_share_a_device_with_several_queues(network):
