@@ -22,6 +22,7 @@ At first it had 51 MB, and was full at three million packets a second. Forgettin
 model-run reviews found that its mark came round with the 16-bit ticks, and that clearing the mark raced with setting it.
 The fallback is gone: tables are made as they are needed, and the next only when two are full. A worker that is held up can no longer set a table's age back either.
 `RecentDeliveries.MillionsFromSeveralWorkersAreAllKnownAndNoFreshPacketIsRefused` holds 4.5 million. The cost is that only the router's peak rate bounds the memory.
+In alternating runs, `forward-core`'s egress took 1,024 to 1,242 ns a packet, against 1,252 to 1,485 with the fallback.
 
 ## Later fragments
 

@@ -151,7 +151,11 @@ TEST(RecentDeliveries, ItGrowsToHoldAFloodAndSparesAllOtherPackets) {
 
 TEST(RecentDeliveries, MillionsFromSeveralWorkersAreAllKnownAndNoFreshPacketIsRefused) {
   constexpr std::uint32_t kWorkers = 3;
+#ifdef PLANTAIN_SANITIZED
+  constexpr std::uint32_t kPackets = 100'000;  // ThreadSanitizer keeps a clock for each entry.
+#else
   constexpr std::uint32_t kPackets = 4'500'000;
+#endif
   RecentDeliveries deliveries(1);
   const auto deliver_share = [&](std::uint32_t worker) {
     Bytes packet = packet_from(0, 2);
