@@ -147,9 +147,33 @@ TEST_F(Recovery, ExcusesPacketsStillOnASlowLinkWhenItIsCut) {
 TEST_F(Recovery, TakesOverloadAsAChangeUntilItEnds) {
   add_event(1s, EventKind::kOverload, "").factor = 2;
   add_event(5s, EventKind::kOverload, "").factor = 1;
-  between(1s, 6900ms, kIntoBd);
+  between(1s, 2990ms, kIntoBd);
   EXPECT_EQ(violations(), 0);
-  between(1s, 7100ms, kIntoBd);
+  between(5s, 6900ms, kIntoBd);
+  EXPECT_EQ(violations(), 0);
+  between(5s, 7100ms, kIntoBd);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(Recovery, AnOverloadedNetworkMustCarryAsMuchAsBefore) {
+  Event& overload = add_event(3s, EventKind::kOverload, "");
+  for (const int factor : {2, 10, 50}) {
+    overload.factor = factor;
+    between(5s + 3000ms / factor + 10ms, 8s, kIntoBd);
+    EXPECT_EQ(violations(), 0) << factor;
+    between(5s + 3000ms / factor - 10ms, 8s, kIntoBd);
+    EXPECT_EQ(violations(), 1) << factor;
+  }
+}
+
+TEST_F(Recovery, InAnOverloadEachFullLinkOfARouteMayTakeItsShare) {
+  add_event(3s, EventKind::kOverload, "").factor = 2;
+  for (const char* link : {"ab", "db", "bc"}) load_link(link, 3s, 8s, 1);
+  between(5800ms, 8s, kIntoBd);
+  EXPECT_EQ(violations(), 1);
+  load_link("bd", 3s, 8s, 1);
+  EXPECT_EQ(violations(), 0);
+  between(5700ms, 8s, kIntoBd);
   EXPECT_EQ(violations(), 1);
 }
 

@@ -6,8 +6,6 @@
 namespace plantain {
 namespace {
 
-constexpr std::uint64_t kFar = std::numeric_limits<std::uint64_t>::max();
-
 template <typename CanUse>
 Groups flood_groups(const Snapshot& network, CanUse can_use) {
   std::vector<std::uint16_t> group(network.routers.size(), Groups::kNoGroup);
@@ -82,33 +80,33 @@ std::vector<bool> clean_bridges(const Snapshot& network) {
 }
 
 // Routers use a drained link only if there is no other way, and a lossy one only after that.
-std::uint64_t cost_from(const Snapshot& network, LinkIndex link, RouterIndex router) {
-  const LinkTruth& truth = network.links[link];
-  const unsigned side = network.topology.links()[link].a == router ? 0 : 1;
-  const std::uint64_t last_resort = truth.lossy ? 1ULL << 42 : truth.drained[side] ? 1ULL << 33 : 0;
-  return truth.cost[side] + last_resort;
+std::uint64_t cost_from(const Snapshot& network, LinkEnd end) {
+  const LinkTruth& truth = network.links[end.link];
+  if (truth.failed) return kFar;
+  const std::uint64_t last_resort = truth.lossy ? 1ULL << 42 : truth.drained[end.side] ? kCostOfADrain : 0;
+  return truth.cost[end.side] + last_resort;
 }
 
-std::vector<std::uint64_t> distances_from(const Snapshot& network, RouterIndex source) {
+}  // namespace
+
+std::vector<std::uint64_t> distances_from(const Topology& topology, RouterIndex source,
+                                          const std::function<std::uint64_t(LinkEnd)>& cost) {
   using Entry = std::pair<std::uint64_t, RouterIndex>;
-  std::vector<std::uint64_t> distance(network.routers.size(), kFar);
+  std::vector<std::uint64_t> distance(topology.routers().size(), kFar);
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> pending;
   pending.emplace(distance[source] = 0, source);
   while (!pending.empty()) {
     const auto [so_far, router] = pending.top();
     pending.pop();
     if (so_far > distance[router]) continue;
-    for (const LinkIndex link : network.topology.links_of(router)) {
-      const RouterIndex next = network.topology.links()[link].other(router);
-      const std::uint64_t total = so_far + cost_from(network, link, router);
-      if (!network.links[link].failed && total < distance[next])
-        pending.emplace(distance[next] = total, next);
+    for (const LinkIndex link : topology.links_of(router)) {
+      const RouterIndex next = topology.links()[link].other(router);
+      const std::uint64_t total = so_far + cost(end_at(topology, link, router));
+      if (total < distance[next]) pending.emplace(distance[next] = total, next);
     }
   }
   return distance;
 }
-
-}  // namespace
 
 Groups connected_groups(const Snapshot& network, Usable usable) {
   return flood_groups(network, [&](LinkIndex link) {
@@ -162,10 +160,11 @@ std::vector<PathDelivery> best_delivery_from(const Snapshot& network, RouterInde
 // first in dictionary order. A depth-first walk over shortest paths meets that one first.
 DefaultRoutes::DefaultRoutes(const Snapshot& network, RouterIndex source)
     : topology_(network.topology), last_link_(network.routers.size(), kNoLink) {
-  const std::vector<std::uint64_t> distance = distances_from(network, source);
+  const auto cost = [&](LinkEnd end) { return cost_from(network, end); };
+  const std::vector<std::uint64_t> distance = distances_from(topology_, source, cost);
   const auto enter = [&](RouterIndex from, LinkIndex link, RouterIndex to) {
     if (network.links[link].failed || last_link_[to] != kNoLink) return false;
-    if (distance[from] + cost_from(network, link, from) != distance[to]) return false;
+    if (distance[from] + cost(end_at(topology_, link, from)) != distance[to]) return false;
     last_link_[to] = link;
     return true;
   };
@@ -180,6 +179,11 @@ LinkPath DefaultRoutes::route_to(RouterIndex destination) const {
   }
   std::reverse(route.begin(), route.end());
   return route;
+}
+
+bool DefaultRoutes::leaves_by(RouterIndex destination, LinkEnd end) const {
+  return last_link_[router_at(topology_, end.far())] == end.link &&
+         !share_no_link(route_to(destination), {end.link});
 }
 
 }  // namespace plantain

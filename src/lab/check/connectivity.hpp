@@ -1,6 +1,7 @@
 // The checker's own graph searches, written apart from the router's.
 #pragma once
 
+#include <functional>
 #include <limits>
 
 #include "lab/check/timeline.hpp"
@@ -10,6 +11,14 @@ namespace plantain {
 using LinkPath = std::vector<LinkIndex>;
 
 inline constexpr LinkIndex kNoLink = std::numeric_limits<LinkIndex>::max();
+
+// The cost of what cannot be used or reached. Two can be added.
+inline constexpr std::uint64_t kFar = 1ULL << 62;
+inline constexpr std::uint64_t kCostOfADrain = 1ULL << 33;
+
+// By router. `cost` is that of leaving by one end of a link.
+std::vector<std::uint64_t> distances_from(const Topology& topology, RouterIndex source,
+                                          const std::function<std::uint64_t(LinkEnd)>& cost);
 
 enum class Usable : std::uint8_t { kNotFailed, kHealthy };
 
@@ -41,6 +50,7 @@ class DefaultRoutes {
   // kNoLink for the source and for a router that it cannot reach.
   LinkIndex last_link(RouterIndex destination) const { return last_link_[destination]; }
   LinkPath route_to(RouterIndex destination) const;
+  bool leaves_by(RouterIndex destination, LinkEnd end) const;
 
  private:
   const Topology& topology_;

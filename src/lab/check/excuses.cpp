@@ -1,6 +1,7 @@
 #include "lab/check/excuses.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace plantain {
 namespace {
@@ -52,10 +53,21 @@ bool was_overtaken_by_overload(const Timeline& timeline, const Loss& loss) {
 bool Excuses::cannot_be_judged(const Packet& packet, const QuietWindow& window) {
   if (packet.plan.traced) return false;
   const Duration landed = packet.sent + kUntracedFlight;
+  const auto is_in_reach = [&](LinkEnd end) { return may_cross(packet, end); };
   return (window.ends_with_event && landed >= window.to) ||
-         (lacks_room(packet) && evidence_.link_loads.any_was_full(packet.sent, landed, [&](LinkEnd end) {
-           return may_cross(packet, end);
-         }));
+         (lacks_room(packet) && evidence_.link_loads.count_full(packet.sent, landed, is_in_reach) > 0);
+}
+
+// A router or link that had room before passes one packet in `factor`. Full links in a row each take their
+// share.
+double Excuses::share_due_in_overload(const Packet& packet, double factor) {
+  const auto is_on_its_way = [&](LinkEnd end) {
+    const DefaultRoutes& routes = routes_from(packet.plan.source, packet.sent);
+    return routes.leaves_by(packet.plan.destination, end);
+  };
+  const auto full =
+      evidence_.link_loads.count_full(packet.sent, packet.sent + kUntracedFlight, is_on_its_way);
+  return 1 / std::pow(factor, std::max<std::size_t>(full, 1));
 }
 
 bool Excuses::may_cross(const Packet& packet, LinkEnd end) {
@@ -65,7 +77,7 @@ bool Excuses::may_cross(const Packet& packet, LinkEnd end) {
   const DefaultRoutes& routes = routes_from(packet.plan.source, packet.sent);
   const LinkPath route = routes.route_to(packet.plan.destination);
   if (!can_be_left(timeline, evidence_.topology, packet, route))
-    return routes.last_link(to) == end.link && std::ranges::find(route, end.link) != route.end();
+    return routes.leaves_by(packet.plan.destination, end);
 
   if (sides_.size() == kMostRoutesKept) sides_.clear();
   const auto [sides, is_new] = sides_.try_emplace({timeline.epoch_at(packet.sent), end});

@@ -17,6 +17,7 @@ class Excuses {
   // not it arrived.
   bool cannot_be_judged(const Packet& packet, const QuietWindow& window);
   bool covers(const Packet& packet, const Loss& loss, const QuietWindow& window);
+  double share_due_in_overload(const Packet& packet, double factor);
 
  private:
   bool lacks_room(const Packet& packet, const Hop* at = nullptr) const;

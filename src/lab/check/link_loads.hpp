@@ -20,12 +20,12 @@ class LinkLoads {
 
   // Whether the link by which the packet left `hop` was full at some time from `from` to `to`.
   bool was_full(const Hop& hop, Duration from, Duration to) const;
-  // Whether `test` holds for the sending end of some link that was full then.
+  // The sending ends that were full then, and for which `test` holds.
   template <typename Test>
-  bool any_was_full(Duration from, Duration to, Test test) const {
-    return any_full_.overlaps(from, to) && std::ranges::any_of(full_, [&](const auto& end) {
-             return end.second.overlaps(from, to) && test(end.first);
-           });
+  std::size_t count_full(Duration from, Duration to, Test test) const {
+    if (!any_full_.overlaps(from, to)) return 0;
+    return std::ranges::count_if(
+        full_, [&](const auto& end) { return end.second.overlaps(from, to) && test(end.first); });
   }
   // Of any link's capacity, in its worst second from `from` on. None if no link with a capacity was used.
   std::optional<double> fullest_share(Duration from) const;

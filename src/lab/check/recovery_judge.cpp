@@ -85,9 +85,12 @@ void RecoveryJudge::see(const Packet& packet) {
   const auto loss = packet.is_lost() ? std::optional(explain_loss(evidence_, packet)) : std::nullopt;
   if (!is_due(packet, loss, quiet)) return;
   if (window) return count(packet, loss, *window);
-  if (packet.sent >= quiet.from + kRecoveryTime &&
-      timeline.reach_at(packet.sent).healthy->joins(packet.pair()))
-    overloads_[overload.value()].packets.count(packet, packet.is_lost());
+  if (packet.sent < quiet.from + kRecoveryTime ||
+      !timeline.reach_at(packet.sent).healthy->joins(packet.pair()))
+    return;
+  OverloadTallies& tallies = overloads_[overload.value()];
+  tallies.packets.count(packet, packet.is_lost());
+  tallies.due += excuses_.share_due_in_overload(packet, quiet.load_factor);
 }
 
 bool RecoveryJudge::is_due(const Packet& packet, const std::optional<Loss>& loss, const QuietWindow& window) {
@@ -157,6 +160,7 @@ void RecoveryJudge::absorb(const RecoveryJudge& other) {
   }
   for (std::size_t i = 0; i < overloads_.size(); ++i) {
     overloads_[i].packets.add(other.overloads_[i].packets);
+    overloads_[i].due += other.overloads_[i].due;
     for (const auto& [link, tally] : other.overloads_[i].on_failed_links)
       overloads_[i].on_failed_links[link].add(tally);
   }
@@ -224,14 +228,12 @@ void RecoveryJudge::judge_failed_links(std::size_t window, Report& report) const
   blame(windows_[window].on_failed_links, quiet, report);
 }
 
-// Where the surplus is dropped cannot be known, so the whole network is one unit. From a factor of 2 any loss
-// passes: what a host that is so overloaded still carries depends on its CPU.
+// Where the surplus is dropped cannot be known, so the whole network is one unit.
 void RecoveryJudge::judge_overload(std::size_t overload, Report& report) const {
   const QuietWindow& quiet = evidence_.timeline.overloads()[overload];
   blame(overloads_[overload].on_failed_links, quiet, report);
   const Tally& tally = overloads_[overload].packets;
-  const double allowed = quiet.load_factor - 1 + kAllowedLoss;
-  if (static_cast<double>(tally.bad) <= allowed * static_cast<double>(tally.packets)) return;
+  if (static_cast<double>(tally.packets - tally.bad) >= (1 - kAllowedLoss) * overloads_[overload].due) return;
   add_violation(report[Promise::kRecovery], evidence_.options, [&] {
     return fmt::format(
         "{} of {} packets were lost {}, which an overload of {:g} does not explain; the last:\n{}", tally.bad,

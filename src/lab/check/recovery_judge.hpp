@@ -58,6 +58,7 @@ class RecoveryJudge {
 
   struct OverloadTallies {
     Tally packets;
+    double due = 0;  // How many of them there is room for.
     FailedLinkUses on_failed_links;
   };
 
