@@ -177,6 +177,13 @@ TEST_F(Recovery, InAnOverloadEachFullLinkOfARouteMayTakeItsShare) {
   EXPECT_EQ(violations(), 1);
 }
 
+TEST_F(Recovery, AnOverloadExcusesNothingThatAFaultLostJustBeforeIt) {
+  add_event(1s, EventKind::kImpair, "bd").impairment.loss = 0.5F;
+  add_event(4s, EventKind::kOverload, "").factor = 50;
+  between(3900ms, 3990ms, kIntoBd);
+  EXPECT_EQ(violations(), 1);
+}
+
 TEST_F(Recovery, AnOverloadExcusesOnlyPacketsThatCanStillHaveBeenOnALink) {
   add_event(4s, EventKind::kOverload, "").factor = 50;
   between(3900ms, 3990ms, kIntoBd);

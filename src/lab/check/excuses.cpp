@@ -38,12 +38,12 @@ bool can_be_left(const Timeline& timeline, const Topology& topology, const Packe
   });
 }
 
-// A packet that went into a link was last seen then, but it can have waited there for the next router.
+// A packet that went into a sound link was last seen then, but it can have waited there for the next router.
 bool was_overtaken_by_overload(const Timeline& timeline, const Loss& loss) {
   const std::size_t first = timeline.epoch_at(loss.at);
   const auto soon_after =
       std::span(timeline.changes()).subspan(first, timeline.epoch_at(loss.at + kUntracedFlight) - first);
-  return loss.link != kNoLink && std::ranges::any_of(soon_after, [](const Change& change) {
+  return loss.cause == kLostOnHealthyLink && std::ranges::any_of(soon_after, [](const Change& change) {
            return change.event.kind == EventKind::kOverload && change.event.factor > 1;
          });
 }

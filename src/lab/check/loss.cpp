@@ -44,7 +44,7 @@ Loss lost_on_link(const Evidence& evidence, const Hop& last) {
     return {last.time, "full_link", last.link};
   if (const auto at = timeline.first_trouble(last.link, last.time, until))
     return {*at, "impaired_link", last.link};
-  return {last.time + delay, "healthy_link", last.link};
+  return {last.time + delay, kLostOnHealthyLink, last.link};
 }
 
 }  // namespace

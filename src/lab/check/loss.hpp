@@ -8,6 +8,8 @@ namespace plantain {
 // Nothing says where an untraced packet was lost, so it may have been this much after it was sent.
 inline constexpr Duration kUntracedFlight = 250ms;
 
+inline constexpr std::string_view kLostOnHealthyLink = "healthy_link";
+
 struct Loss {
   Duration at{};
   std::string_view cause;    // A router's drop reason, or where the packet was last seen.
