@@ -37,6 +37,17 @@ TEST_F(Spreading, MustHoldForTheFirstFlowsAndForTheLast) {
   EXPECT_THAT(result().offences, testing::ElementsAre(testing::HasSubstr("the last 64 flows")));
 }
 
+TEST_F(Spreading, MayLapseBetweenThemForNoMoreThanASecond) {
+  const auto lapse_until = [&](Duration end) {
+    script = [end](const PacketPlan& plan, Duration sent) {
+      return sent > 5500ms && sent < end ? along("acd") : spread(plan);
+    };
+    return result().offences;
+  };
+  EXPECT_THAT(lapse_until(6400ms), testing::IsEmpty());
+  EXPECT_THAT(lapse_until(7200ms), testing::ElementsAre(testing::HasSubstr("each 64 flows")));
+}
+
 TEST_F(Spreading, TakesAnUnknownTimeIfOnePairNeverSpreads) {
   add_event(1s, EventKind::kLinkUp, "bc");
   scenario.traffic.probes.push_back({3, 0});

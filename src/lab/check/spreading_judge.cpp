@@ -7,6 +7,13 @@
 #include "lab/check/wording.hpp"
 
 namespace plantain {
+namespace {
+
+// A late host makes a false alarm, which moves flows for 300 ms, and their paths return 400 ms later (L4,
+// O4).
+constexpr Duration kLongestLapse = 1s;
+
+}  // namespace
 
 bool SpreadingDuty::binds(RouterPair pair) const {
   return network_.routers[pair.source].mode == Mode::kMultipath &&
@@ -41,48 +48,77 @@ void SpreadingJudge::see(const Packet& packet, PathBook& paths) {
       packet.sent < quiet.from + kSpreadingTime)
     return;
 
-  const Sighting now{packet.sent, paths.number_of(packet.journey)};
-  Flow& flow = use.flows.try_emplace(packet.plan.flow, Flow{now, now}).first->second;
-  flow = {std::min(flow.first, now), std::max(flow.last, now)};
+  use.sightings.push_back({packet.sent, paths.number_of(packet.journey), packet.plan.flow});
 }
 
-SpreadingJudge::FlowsByPath SpreadingJudge::paths_at_one_end(const Use& use, std::size_t count, bool last) {
-  std::vector<Sighting> sightings;
-  sightings.reserve(use.flows.size());
-  for (const auto& [number, flow] : use.flows) sightings.push_back(last ? flow.last : flow.first);
-  std::sort(sightings.begin(), sightings.end());
-  FlowsByPath taken;
-  const std::span all(sightings);
-  for (const Sighting& sighting : last ? all.last(count) : all.first(count)) ++taken[sighting.path];
-  return taken;
+void SpreadingJudge::Stretch::add(const Sighting& sighting) {
+  if (flows.insert(sighting.flow).second) ++flows_by_path[sighting.path];
+}
+
+// As many flows as are needed, or all.
+SpreadingJudge::Stretch SpreadingJudge::at_one_end(const Use& use, bool last) {
+  const std::vector<Sighting>& all = use.sightings;
+  Stretch stretch;
+  for (std::size_t i = 0; i < all.size() && stretch.flows.size() < use.flows_needed(); ++i)
+    stretch.add(all[last ? all.size() - 1 - i : i]);
+  return stretch;
+}
+
+// The packets are cut into stretches of the flows needed. A long run has so many that one can miss a path by
+// chance, so a lapse takes at least two in a row.
+std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_long_lapse(const Use& use, const PathBook& paths) {
+  Stretch stretch;
+  std::size_t in_a_row = 0;
+  Duration since{};
+  for (const Sighting& sighting : use.sightings) {
+    if (in_a_row == 0 && stretch.flows.empty()) since = sighting.sent;
+    stretch.add(sighting);
+    if (stretch.flows.size() < use.flows_needed()) continue;
+    in_a_row = paths.has_disjoint_pair(stretch.flows_by_path) ? 0 : in_a_row + 1;
+    if (in_a_row >= 2 && sighting.sent - since > kLongestLapse)
+      return Lapse{"each", since, sighting.sent, std::move(stretch)};
+    stretch = {};
+  }
+  return std::nullopt;
+}
+
+std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse(const QuietWindow& quiet, const Use& use,
+                                                                const PathBook& paths) {
+  for (const bool last : {false, true}) {
+    Stretch stretch = at_one_end(use, last);
+    if (!paths.has_disjoint_pair(stretch.flows_by_path))
+      return Lapse{last ? "the last" : "the first", quiet.from + kSpreadingTime, quiet.to,
+                   std::move(stretch)};
+  }
+  return find_long_lapse(use, paths);
 }
 
 void SpreadingJudge::finish_source(RouterIndex source, const PathBook& paths) {
-  for (const auto& [key, use] : uses_) judge(key.first, {source, key.second}, use, paths);
+  for (auto& [key, use] : uses_) {
+    std::ranges::sort(use.sightings);
+    judge(key.first, {source, key.second}, use, paths);
+  }
   uses_.clear();
 }
 
 void SpreadingJudge::judge(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths) {
-  const std::size_t count = use.flows_needed();
-  if (use.flows.size() < count) return note_too_few(window, pair, use, paths);
+  if (at_one_end(use, false).flows.size() < use.flows_needed()) return note_too_few(window, pair, use, paths);
   ++result_.checked;
-  FlowsByPath taken = paths_at_one_end(use, count, false);
-  const bool began_well = paths.has_disjoint_pair(taken);
-  if (began_well) taken = paths_at_one_end(use, count, true);
-  if (paths.has_disjoint_pair(taken)) return;
+  const std::optional<Lapse> found = find_lapse(evidence_.timeline.windows()[window], use, paths);
+  if (!found) return;
+  const Lapse& lapse = *found;
   const Carriable carriable = duties_[window]->search(pair);
   if (carriable == Carriable::kImpossible) return uncarriable_.push_back(pair);
 
   undecided_ += carriable == Carriable::kUndecided;
   add_violation(result_, evidence_.options, [&] {
-    const QuietWindow& quiet = evidence_.timeline.windows()[window];
     std::string text =
-        fmt::format("the {} {} flows of {} from {} to {} took no two link-disjoint paths, and {}",
-                    began_well ? "last" : "first", count, pair_text(evidence_.topology, pair),
-                    seconds_text(quiet.from + kSpreadingTime), seconds_text(quiet.to),
+        fmt::format("{} {} flows of {} from {} to {} took no two link-disjoint paths, and {}", lapse.which,
+                    use.flows_needed(), pair_text(evidence_.topology, pair), seconds_text(lapse.from),
+                    seconds_text(lapse.to),
                     carriable == Carriable::kFound ? "two carriable ones exist"
                                                    : "the search could not prove that none are carriable");
-    for (const auto& [path, flows] : taken) {
+    for (const auto& [path, flows] : lapse.stretch.flows_by_path) {
       text += fmt::format("\n  {} flows: {}", flows, path_text(evidence_.topology, pair.source, paths[path]));
     }
     return text;
@@ -93,11 +129,12 @@ void SpreadingJudge::judge(std::size_t window, RouterPair pair, const Use& use, 
 // which suits a run with thousands of such pairs, and once in fifty with a quarter.
 void SpreadingJudge::note_too_few(std::size_t window, RouterPair pair, const Use& use,
                                   const PathBook& paths) {
-  const std::size_t flows = use.flows.size();
+  const Stretch first = at_one_end(use, false);
+  const std::size_t flows = first.flows.size();
   if (flows == 0) return;
   ++thin_.all;
-  if (paths.has_disjoint_pair(paths_at_one_end(use, flows, false)) ||
-      paths.has_disjoint_pair(paths_at_one_end(use, flows, true))) {
+  if (paths.has_disjoint_pair(first.flows_by_path) ||
+      paths.has_disjoint_pair(at_one_end(use, true).flows_by_path)) {
     ++thin_.spread;
   } else if (4 * flows >= use.flows_needed() && duties_[window]->search(pair) != Carriable::kImpossible) {
     ++(8 * flows >= 7 * use.flows_needed() ? thin_.suspect : thin_.doubtful);

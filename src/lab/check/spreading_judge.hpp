@@ -1,8 +1,10 @@
 // The spreading promise: from 5 s into a quiet window, the flows of an upgraded pair that has two
-// link-disjoint paths take two paths that share no link. Both its first flows and its last must.
+// link-disjoint paths take two paths that share no link. Its first flows and its last must, and between
+// them it may lapse only briefly.
 #pragma once
 
 #include <mutex>
+#include <unordered_set>
 
 #include "lab/check/carriable.hpp"
 #include "lab/check/judge.hpp"
@@ -50,22 +52,33 @@ class SpreadingJudge {
   struct Sighting {
     Duration sent{};
     PathNumber path = 0;
+    std::uint64_t flow = 0;
 
     auto operator<=>(const Sighting&) const = default;
   };
-  struct Flow {
-    Sighting first;
-    Sighting last;
-  };
   struct Use {
-    std::unordered_map<std::uint64_t, Flow> flows;
+    std::vector<Sighting> sightings;  // In order of time, once the source is finished.
     bool met_full_link = false;
 
     std::size_t flows_needed() const { return met_full_link ? kFlowsToSpreadPastFullLink : kFlowsToSpread; }
   };
-  using FlowsByPath = std::map<PathNumber, std::size_t>;
+  // Packets that were sent one after another.
+  struct Stretch {
+    std::unordered_set<std::uint64_t> flows;
+    std::map<PathNumber, std::size_t> flows_by_path;  // Each flow counts where it was first seen.
 
-  static FlowsByPath paths_at_one_end(const Use& use, std::size_t count, bool last);
+    void add(const Sighting& sighting);
+  };
+  struct Lapse {
+    std::string_view which;
+    Duration from{};
+    Duration to{};
+    Stretch stretch;
+  };
+
+  static Stretch at_one_end(const Use& use, bool last);
+  static std::optional<Lapse> find_long_lapse(const Use& use, const PathBook& paths);
+  static std::optional<Lapse> find_lapse(const QuietWindow& quiet, const Use& use, const PathBook& paths);
   void judge(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths);
   void note_too_few(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths);
 
