@@ -16,8 +16,10 @@ constexpr std::string_view kRecordsLost = "trace records were lost, as in this j
 
 }  // namespace
 
-JourneyJudge::JourneyJudge(const Evidence& evidence)
-    : evidence_(evidence), last_visitor_(evidence.topology.routers().size()) {}
+JourneyJudge::JourneyJudge(const Evidence& evidence, const PossibleViews& views)
+    : evidence_(evidence),
+      default_routes_(evidence.topology, views),
+      last_visitor_(evidence.topology.routers().size()) {}
 
 void JourneyJudge::see(const Packet& packet) {
   const bool revisited = !packet.journey.hops.empty() && judge_revisits(packet);
@@ -71,6 +73,9 @@ void JourneyJudge::judge_path(const Packet& packet) {
     const Hop& hop = hops[number];
     if (number > 0 && hop.visit.stamps()) return blame(hop, "stamped a packet that had been stamped before");
     if (hop.visit.drop != 0) return;
+    if (hop.visit.marked_out && hop.forwards() && !evidence_.run.scenario.fast_reroute &&
+        !default_routes_.allows(hop, packet.plan.destination))
+      return blame(hop, "sent a downgraded packet by no default route, present or recent");
     left_path |=
         number < stamped_ports_.size() ? hop.visit.out != stamped_ports_[number] : hop.forwards() && !is_open;
     if (!left_path || hop.visit.marked_out) continue;

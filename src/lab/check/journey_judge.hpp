@@ -2,12 +2,13 @@
 #pragma once
 
 #include "lab/check/judge.hpp"
+#include "lab/check/possible_routes.hpp"
 
 namespace plantain {
 
 class JourneyJudge {
  public:
-  explicit JourneyJudge(const Evidence& evidence);
+  JourneyJudge(const Evidence& evidence, const PossibleViews& views);
 
   void see(const Packet& packet);
   void add_to(Report& report) const;
@@ -20,6 +21,7 @@ class JourneyJudge {
   bool lacks_records(const Packet& packet) const;
 
   const Evidence& evidence_;
+  PossibleRoutes default_routes_;
   PromiseResult no_revisit_;
   PromiseResult exact_path_;
   std::optional<std::uint64_t> broken_journey_;

@@ -63,9 +63,9 @@ WatchedPacket watched_packet(const Evidence& evidence, const Packet& packet, Pat
 
 // One thread's judges.
 struct Panel {
-  Panel(const Evidence& of, const SpreadingDuties& duties)
+  Panel(const Evidence& of, const SpreadingDuties& duties, const PossibleViews& views)
       : evidence(of),
-        journeys(of),
+        journeys(of, views),
         counter(of),
         recovery(of),
         spreading(of, duties),
@@ -168,10 +168,11 @@ void gather(std::deque<Panel>& panels, Report& report) {
 
 void judge_packets(const Evidence& evidence, Report& report) {
   const SpreadingDuties duties = find_spreading_duties(evidence.timeline);
+  const PossibleViews views(evidence);
   const std::vector<Source> sources = sources_of(evidence);
 
   std::deque<Panel> panels;
-  while (panels.size() < evidence.options.threads) panels.emplace_back(evidence, duties);
+  while (panels.size() < evidence.options.threads) panels.emplace_back(evidence, duties, views);
   in_parallel(evidence.options.threads, sources.size(),
               [&](unsigned worker, std::size_t source) { panels[worker].judge_source(sources[source]); });
   gather(panels, report);

@@ -165,6 +165,11 @@ Snapshot Timeline::snapshot_at(Duration time) const {
   return snapshot;
 }
 
+std::span<const std::pair<Duration, LinkTruth>> Timeline::link_during(LinkIndex link, Duration from,
+                                                                      Duration to) const {
+  return {entry_at(links_[link], from), entry_at(links_[link], to) + 1};
+}
+
 template <typename Value, typename Test>
 std::optional<Duration> Timeline::first_moment(const History<Value>& history, Duration from, Duration to,
                                                Test test) {

@@ -7,6 +7,7 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "lab/scenario/scenario.hpp"
@@ -147,6 +148,10 @@ class Timeline {
 
   template <typename Value>
   using History = std::vector<std::pair<Duration, Value>>;
+
+  // What was true of the link at some time from `from` to `to`, and since when.
+  std::span<const std::pair<Duration, LinkTruth>> link_during(LinkIndex link, Duration from,
+                                                              Duration to) const;
 
  private:
   template <typename Value>
