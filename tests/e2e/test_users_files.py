@@ -83,6 +83,16 @@ def test_a_lab_whose_socket_was_deleted_can_be_taken_down(run, tmp_path):
     assert len(routers) == 3 and not any(Path(f"/proc/{router}").exists() for router in routers)
 
 
+@pytest.mark.parametrize("away, back", [("crash", "restart"), ("pause", "resume")])
+def test_an_undrain_reaches_a_router_that_was_away(run, away, back):
+    assert run("lab up map.json --dir mine").returncode == 0
+    assert run("drain -s mine/a.sock").returncode == 0
+    for event in ("drain a b", f"{away} a", "undrain a", "undrain a b", f"{back} a"):
+        assert run(f"lab event {event} --dir mine").returncode == 0
+    assert not json.loads(run("show status --json -s mine/a.sock").stdout)["drained"]
+    assert not json.loads(run("show neighbors --json -s mine/a.sock").stdout)[0]["drained"]
+
+
 def test_an_event_takes_effect_whatever_an_operator_did_before(run):
     assert run("lab up map.json --dir mine").returncode == 0
     for command, drained in [("drain -s mine/a.sock", True), ("lab event undrain a --dir mine", False)]:

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/prctl.h>
 
+#include <deque>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
@@ -147,13 +148,15 @@ class Keeper {
     if (event.kind == EventKind::kOverload) throw InputError("this lab has no traffic of its own to raise");
     fleet_.play(event);
     repeat_as_command(event);
+    if (event.router && (event.kind == EventKind::kRestart || event.kind == EventKind::kResume))
+      send_untold(*event.router);
     if (event.kind != EventKind::kRestart || !event.router || !hosts_.contains(*event.router)) return;
     attach(*event.router);
   }
 
   // A reload acts only on what has changed in the file, and an operator's command may have changed the
   // router.
-  void repeat_as_command(const Event& event) const {
+  void repeat_as_command(const Event& event) {
     if (event.kind != EventKind::kDrain && event.kind != EventKind::kUndrain &&
         event.kind != EventKind::kCost)
       return;
@@ -169,12 +172,26 @@ class Keeper {
     }
   }
 
-  void tell(RouterIndex router, const json& command) const {
-    try {
-      if (fleet_.state().router(router).run == RunState::kRunning)
-        ask_router(fleet_.file(router, ".sock"), command);
-    } catch (const RouterUnreachable&) {
-      // It is still starting, and reads its file.
+  void tell(RouterIndex router, const json& command) {
+    untold_[router].push_back(command);
+    send_untold(router);
+  }
+
+  // Commands wait for a router that is away, since a drain that it has stored outlasts its restart.
+  void send_untold(RouterIndex router) {
+    if (fleet_.state().router(router).run != RunState::kRunning) return;
+    std::deque<json>& commands = untold_[router];
+    for (const Instant end = now() + kRouterStart; !commands.empty();) {
+      try {
+        ask_router(fleet_.file(router, ".sock"), commands.front());
+        commands.pop_front();
+      } catch (const RouterUnreachable&) {
+        if (now() >= end) return;
+        interruption_.sleep_until(now() + 10ms);
+      } catch (const std::exception&) {
+        commands.pop_front();
+        throw;
+      }
     }
   }
 
@@ -216,6 +233,7 @@ class Keeper {
   Placement placement_;
   std::map<RouterIndex, CustomerHost> hosts_;
   Fleet fleet_;
+  std::map<RouterIndex, std::deque<json>> untold_;
   bool stopping_ = false;
 };
 
