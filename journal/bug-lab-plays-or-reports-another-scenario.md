@@ -12,6 +12,3 @@
 | The documented Wireshark filter hid up to three quarters of downgrades. | In Wireshark 4, `!=` means that all of a frame's values differ. | `> 0`. | None; tried on a capture of 806. |
 
 **Cost.** Random schedules draw their stalls as churn, so some seeds now get other stalls, and none on a link that was left at another cost or drained after a flap.
-
-**Not fixed.** `load = 0.8` fills a real link to 0.43 with 64-byte packets, and a simulated one to 0.80. The scale counts a datagram for each packet, and
-how many share one depends on the host's speed, so no one scale fits both. `test_load_is_the_fullest_links_share…` is expected to fail.

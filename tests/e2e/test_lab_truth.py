@@ -44,10 +44,12 @@ def test_a_router_that_dies_while_it_stops_breaks_the_run(bin_dir, tmp_path):
     assert [death.split(";")[0] for death in report["deaths"]] == ['router "b" died of SIGABRT']
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`load` counts a datagram for each packet")
-def test_load_is_the_fullest_links_share_with_small_packets_too(bin_dir, tmp_path):
-    lab = start(bin_dir, tmp_path, """duration_s = 4
+@pytest.mark.big  # Routers that wait for a core bundle packets.
+@pytest.mark.parametrize("pps", [2000, pytest.param(400_000, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="packets that come faster than a router wakes are bundled"))])
+def test_load_is_the_fullest_links_share_with_small_packets_too(bin_dir, tmp_path, pps):
+    lab = start(bin_dir, tmp_path, f"""duration_s = 4
         upgraded = 0
         capacity.load = 0.8
-        traffic = { flows = 1000, pps = 20000, sizes = 64, weights = [1, 0, 1] }""")
+        traffic = {{ flows = 1000, pps = {pps}, sizes = 64, weights = [1, 0, 1] }}""")
     assert report_of(lab, tmp_path)["capacity"]["fullest_link"] == pytest.approx(0.8, abs=0.08)

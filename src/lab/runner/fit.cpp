@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "lab/traffic/default_load.hpp"
+
 namespace plantain {
 namespace {
 
@@ -19,6 +21,8 @@ constexpr Duration kFittedLag = 1s;
 constexpr int kLargestRateCut = 10;
 constexpr double kWeightPerNiceStep = 1.25;
 constexpr int kLargestNiceStep = 9;
+// Of a scenario's `load`. Reports and second datagrams, which that leaves out, make up for much of it.
+constexpr double kMostSavedByBundles = 0.2;
 
 // When cores run short, equal shares starve the hubs that carry most packets. So a router's share follows
 // its number of links, as its hardware would.
@@ -39,6 +43,13 @@ std::vector<int> nice_by_size(const Topology& topology) {
 
 }  // namespace
 
+// Capacities count a datagram for each packet, and packets that reach a router together leave it in one.
+Fitting usual_fitting(const Scenario& scenario) {
+  const bool must_space =
+      scenario.capacity && share_spent_on_datagrams(scenario.traffic) > kMostSavedByBundles;
+  return {.bundle_wait = must_space ? 0s : kBundleWait};
+}
+
 std::string fit_to_machine(Scenario& scenario, Fitting& fitting, unsigned cores) {
   const auto crowding =
       static_cast<int>(std::ceil(static_cast<double>(scenario.modes.size()) / cores / kRoutersPerCore));
@@ -49,7 +60,7 @@ std::string fit_to_machine(Scenario& scenario, Fitting& fitting, unsigned cores)
   timers.beat = std::max(timers.beat, std::min(timers.beat * crowding, timers.suspect / 4));
   timers.dead = std::max(timers.dead, kLongestDead);
   const int rate_cut = std::min(crowding * crowding, kLargestRateCut);
-  fitting = {fitting.bundle_wait * 2 * rate_cut, kFittedLag, nice_by_size(scenario.topology)};
+  fitting = {kBundleWait * 2 * rate_cut, kFittedLag, nice_by_size(scenario.topology)};
 
   TrafficSettings& traffic = scenario.traffic;
   const double packets_for_every_flow = std::min(static_cast<double>(traffic.flows) * kPacketsPerFlow,

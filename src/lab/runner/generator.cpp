@@ -1,5 +1,7 @@
 #include "lab/runner/generator.hpp"
 
+#include <sys/prctl.h>
+
 #include <algorithm>
 #include <map>
 #include <thread>
@@ -50,6 +52,8 @@ class Generator {
 
   void run() {
     const Duration end = job_.scenario.duration;
+    // The usual slack of 50 us would bring packets together again.
+    if (job_.fitting.bundle_wait == 0s) ::prctl(PR_SET_TIMERSLACK, Duration(1us).count());
     Duration next_flush{};
     for (Duration round = elapsed(); round < end; round = elapsed()) {
       Duration next = end;
@@ -62,7 +66,8 @@ class Generator {
         log_.flush();
         next_flush = round + kFlushInterval;
       }
-      std::this_thread::sleep_until(zero_ + std::max(next, round + kShortestSleep));
+      std::this_thread::sleep_until(
+          zero_ + std::max(next, round + std::min(kShortestSleep, job_.fitting.bundle_wait)));
     }
     for (auto& [router, source] : sources_) send_due(source);
     job_.tally.sent += sent_;

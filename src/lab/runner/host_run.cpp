@@ -42,9 +42,11 @@ std::set<RouterIndex> near_restarts(const Scenario& scenario) {
 FleetOptions fleet_options(const Scenario& scenario, const HostOptions& options,
                            const std::filesystem::path& logs) {
   const bool trace_all = scenario.modes.size() <= kMostRoutersFullyTraced;
-  const auto adjust = [logs = std::filesystem::absolute(logs), trace_all, near = near_restarts(scenario)](
-                          RouterIndex router, bool restarted, RouterConfig& config) {
+  const auto adjust = [logs = std::filesystem::absolute(logs), trace_all, near = near_restarts(scenario),
+                       bundles = options.fitting.bundle_wait > 0s](RouterIndex router, bool restarted,
+                                                                   RouterConfig& config) {
     config.access.bundle = true;
+    if (!bundles) config.batching = Batching::kNeverWait;
     config.lab.trace_dir = logs;
     config.lab.trace_adverts =
         trace_all || near.contains(router) ? AdvertTracing::kStored : AdvertTracing::kNone;

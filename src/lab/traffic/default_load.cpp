@@ -13,13 +13,16 @@ namespace plantain {
 namespace {
 
 constexpr double kEnvelope = kUnderlayHeaders + kHeaderSize + kTagSize;
+constexpr double kForEachDatagram = kEnvelope + sizeof(DataPrefix);
 
 // Each packet is counted as a record in a datagram of its own, and a long one's second datagram is not.
+double wire_size(const TrafficSettings& traffic) {
+  return kForEachDatagram + sizeof(RecordHeader) + mean_packet_size(traffic);
+}
+
 double wire_mbps(const DirectionLoad& load, const Scenario& scenario) {
-  const double packet =
-      kEnvelope + sizeof(DataPrefix) + sizeof(RecordHeader) + mean_packet_size(scenario.traffic);
   const double beats = kEnvelope / to_seconds(scenario.timers.beat);
-  return (load.pps * packet + load.trail_hops * kTrailHopSize + beats) * 8e-6;
+  return (load.pps * wire_size(scenario.traffic) + load.trail_hops * kTrailHopSize + beats) * 8e-6;
 }
 
 }  // namespace
@@ -63,6 +66,10 @@ std::vector<std::array<DirectionLoad, 2>> default_loads(const Scenario& scenario
                      by_edge[graph.shape->edge_at(link.b, link.port_b)]});
   }
   return loads;
+}
+
+double share_spent_on_datagrams(const TrafficSettings& traffic) {
+  return kForEachDatagram / wire_size(traffic);
 }
 
 double full_load_scale(const Scenario& scenario) {

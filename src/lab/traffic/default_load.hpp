@@ -21,6 +21,9 @@ std::vector<PairDemand> sampled_rates(const Scenario& scenario, double samples);
 // By link and sending side, from the same.
 std::vector<std::array<DirectionLoad, 2>> default_loads(const Scenario& scenario, double samples);
 
+// Of a packet's bytes on a link, if it has a datagram to itself: those that a bundle needs only once.
+double share_spent_on_datagrams(const TrafficSettings& traffic);
+
 // The factor on the map's capacities at which an all-legacy network would just fill its fullest link, for
 // NetworkState. 0 without [capacity].
 double full_load_scale(const Scenario& scenario);
