@@ -7,10 +7,11 @@
 | 12 of 12 pairs could spread on a ring with a link at the largest cost; the routers spread none. | The map's costs were copied. | `routed_cost_from` drains the link both ways, for the plan, the lab's loads and its churn. |
 | Neighbours on a ring of 300 needed an upgrade, and none cured them. | The second path has over 255 hops. | A pair that fails with every router upgraded needs another link. |
 | A line of 400 was planned if its middle router came first. | Hops were measured from one router. | From all, above 255 routers. |
+| It seemed to hang at 4,200 routers. | Its capacity takes 15 minutes of CPU, and it said nothing. | It names each step and round (`Capacity.SaysHowFar…`), as `sim` now does off a terminal too. It is no faster. |
 | No pair was stuck, but one was on the routers, after a link was inserted in the map. | Ties go to the lowest port, and generated ports are numbered by history. | `plan` reads `network.numbering` beside the map, or in `configs/` there, and says so. |
 
 **Wrong guess.** Adding the penalty was not enough: the load model's searches stopped at it, and lost the traffic behind a drained bridge.
 
 **Tests.** The last five in `tests/e2e/test_plan.py`. **Cost.** One route tree for each router, above 255 routers.
 
-**Not attempted.** The capacity can be overstated by 14 to 18%, and takes 900 s at 4,200 routers ([plan-capacity.md](plan-capacity.md)).
+**Not attempted.** The capacity can be overstated by 14 to 18% ([plan-capacity.md](plan-capacity.md)).

@@ -34,6 +34,15 @@ RolloutPlan plan_for(const Topology& topology, const std::vector<RouterIndex>& u
   return plan_rollout(topology, question);
 }
 
+TEST(Capacity, SaysHowFarItHasComeInEachRound) {
+  std::vector<std::string> told;
+  plan_rollout(map_of({{0, 1}, {1, 2}, {2, 0}}),
+               {.modes = std::vector(3, Mode::kMultipath), .wants_capacity = true},
+               [&](std::string_view text) { told.emplace_back(text); });
+  EXPECT_THAT(told, testing::IsSupersetOf({"capacity with 3 upgraded: round 1 of at most 40",
+                                           "capacity with 3 upgraded: round 2 of at most 40"}));
+}
+
 double gain(const Topology& topology, const std::vector<RouterIndex>& upgraded, RouterIndex from,
             RouterIndex to) {
   return plan_for(topology, upgraded, {{from, to, 1}}).capacity.value().rollout;

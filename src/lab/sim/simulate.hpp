@@ -2,12 +2,11 @@
 // same run, bit for bit. Runs share nothing, so any number of threads may each make their own.
 #pragma once
 
-#include <functional>
 #include <iosfwd>
 #include <string>
-#include <string_view>
 #include <vector>
 
+#include "common/base/progress.hpp"
 #include "lab/check/checker.hpp"
 #include "lab/sim/hosts.hpp"
 
@@ -23,12 +22,8 @@ struct Outcome {
   Verdict verdict() const { return defects.empty() ? report.verdict() : Verdict::kBroken; }
 };
 
-// Told what the run is at, whenever it has come a little further.
-using Progress = std::function<void(std::string_view)>;
-
 // `log` gets a line for each event, link change and advertisement.
-Outcome simulate(
-    const Scenario& scenario, const Hosts& hosts, const CheckOptions& options, std::ostream* log = nullptr,
-    const Progress& progress = [](std::string_view /*text*/) {});
+Outcome simulate(const Scenario& scenario, const Hosts& hosts, const CheckOptions& options,
+                 std::ostream* log = nullptr, const Progress& progress = ignore_progress);
 
 }  // namespace plantain::sim

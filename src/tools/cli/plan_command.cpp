@@ -7,6 +7,7 @@
 #include "common/input/text_file.hpp"
 #include "lab/traffic/default_load.hpp"
 #include "tools/cli/notices.hpp"
+#include "tools/cli/progress_line.hpp"
 #include "tools/cli/topology_argument.hpp"
 #include "tools/plan/rollout_plan.hpp"
 #include "tools/provision/deployed_order.hpp"
@@ -123,7 +124,9 @@ ExitCode run(const PlanOptions& options) {
       question.demands.push_back({pair.source, pair.destination, pps});
   }
   question.wants_capacity = options.capacity || !question.demands.empty() || !question.weights.empty();
-  const RolloutPlan plan = plan_rollout(topology, question);
+  ProgressLine progress;
+  const RolloutPlan plan = plan_rollout(topology, question, std::ref(progress));
+  progress.wipe();
   fmt::print("{}", options.json ? to_json(plan, topology) : to_text(plan, topology));
   return ExitCode::kOk;
 }

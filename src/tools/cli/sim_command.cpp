@@ -11,6 +11,7 @@
 #include "lab/sim/campaign.hpp"
 #include "lab/sim/random_network.hpp"
 #include "tools/cli/notices.hpp"
+#include "tools/cli/progress_line.hpp"
 #include "tools/cli/report_options.hpp"
 
 namespace plantain {
@@ -38,13 +39,11 @@ ExitCode run_scenario(const SimOptions& options) {
   thin_traffic(scenario.traffic, options.thin);
   options.report.check_files(scenario.files);
   const sim::Hosts hosts = options.rough ? sim::draw_rough_hosts(scenario) : sim::Hosts{};
-  const bool is_watched = isatty(STDERR_FILENO) != 0 && !options.log;
-  const auto show_progress = [&](std::string_view text) {
-    if (is_watched) fmt::print(stderr, "\r{:<40}\r", text);
-  };
+  ProgressLine line;
+  const Progress show_progress = options.log ? Progress(ignore_progress) : std::ref(line);
   sim::Outcome outcome = sim::simulate(scenario, hosts, options.report.check_options(),
                                        options.log ? &std::cout : nullptr, show_progress);
-  show_progress("");
+  line.wipe();
   if (options.thin > 1)
     outcome.report.notes.push_back(fmt::format("the traffic was thinned {} times", options.thin));
   for (const std::string& defect : outcome.defects) outcome.report.notes.push_back("defect: " + defect);

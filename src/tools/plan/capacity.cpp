@@ -8,13 +8,14 @@
 namespace plantain {
 
 CapacityModel::CapacityModel(const Topology& topology, const Graph& graph, const TrafficMatrix& traffic,
-                             std::size_t samples)
+                             std::size_t samples, Progress progress)
     : capacities_(edge_capacities(topology, *graph.shape)),
       plain_(plain_loads(graph, traffic)),
-      pairs_(sample_pairs(graph, traffic, plain_.by_default, capacities_, samples)) {}
+      pairs_(sample_pairs(graph, traffic, plain_.by_default, capacities_, samples)),
+      progress_(std::move(progress)) {}
 
 Equilibrium CapacityModel::equilibrium(const Graph& graph) const {
-  return find_equilibrium(graph, capacities_, plain_.by_default, pairs_);
+  return find_equilibrium(graph, capacities_, plain_.by_default, pairs_, progress_);
 }
 
 Capacity CapacityModel::estimate(const Graph& graph) const {

@@ -27,7 +27,7 @@ class CapacityModel {
  public:
   // `graph` is that of `topology`.
   CapacityModel(const Topology& topology, const Graph& graph, const TrafficMatrix& traffic,
-                std::size_t samples);
+                std::size_t samples, Progress progress = ignore_progress);
 
   // A `graph` below differs from the first only in its modes.
   Capacity estimate(const Graph& graph) const;
@@ -38,6 +38,7 @@ class CapacityModel {
   std::vector<double> capacities_;
   PlainLoads plain_;
   std::vector<SampledPair> pairs_;
+  Progress progress_;
 };
 
 }  // namespace plantain

@@ -2,6 +2,8 @@
 // traffic to its best way until the two cost the same. After each pass the traffic grows to what now fits.
 #include "tools/plan/price_equilibrium.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -74,11 +76,13 @@ class Market {
     traffic_ = most_traffic(loads_, capacities_);
   }
 
-  Equilibrium settle() {
+  Equilibrium settle(const Progress& progress) {
     const std::size_t passes = std::clamp(kMovesPerRound / (pairs_.size() + 1), kFewestPasses, kMostPasses);
     std::vector<double> carried{traffic_};
     while (carried.size() <= kMostRounds &&
            (carried.size() <= kRoundsAtRest || traffic_ > kGainAtRest * carried.rbegin()[kRoundsAtRest])) {
+      progress(fmt::format("capacity with {} upgraded: round {} of at most {}",
+                           std::ranges::count(graph_.modes, Mode::kMultipath), carried.size(), kMostRounds));
       const EdgePrices now = prices();
       for_each_stamper([&](NodeIndex stamper, std::span<const std::size_t> own) {
         DetourSearch search(graph_, stamper, now, settings_);
@@ -253,8 +257,8 @@ double most_traffic(const EdgeLoads& loads, std::span<const double> capacities) 
 }
 
 Equilibrium find_equilibrium(const Graph& graph, std::span<const double> capacities, EdgeLoads loads,
-                             std::span<const SampledPair> pairs) {
-  return Market(graph, capacities, std::move(loads), pairs).settle();
+                             std::span<const SampledPair> pairs, const Progress& progress) {
+  return Market(graph, capacities, std::move(loads), pairs).settle(progress);
 }
 
 }  // namespace plantain

@@ -3,6 +3,7 @@
 // time.
 #pragma once
 
+#include "common/base/progress.hpp"
 #include "core/balance/detour_search.hpp"
 #include "tools/plan/plain_loads.hpp"
 
@@ -21,6 +22,6 @@ double most_traffic(const EdgeLoads& loads, std::span<const double> capacities);
 // `loads` are those of all traffic on default routes. Only that of `pairs` is moved, so that a sample's error
 // touches no link that nothing can leave.
 Equilibrium find_equilibrium(const Graph& graph, std::span<const double> capacities, EdgeLoads loads,
-                             std::span<const SampledPair> pairs);
+                             std::span<const SampledPair> pairs, const Progress& progress = ignore_progress);
 
 }  // namespace plantain

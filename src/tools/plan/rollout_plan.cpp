@@ -45,7 +45,8 @@ void check_size(const Topology& topology, const Graph& graph) {
 
 }  // namespace
 
-RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& question) {
+RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& question,
+                         const Progress& progress) {
   Graph graph = to_graph(topology);
   graph.modes = question.modes;
   check_size(topology, graph);
@@ -53,17 +54,22 @@ RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& questi
   const std::vector<NodeIndex> upgraded = upgraded_routers(graph);
   const std::vector<RouterIndex> mesh = label_meshes(topology);
 
+  progress(fmt::format("searching for paths between {} upgraded routers", upgraded.size()));
   RolloutPlan plan{upgraded.size(), take_census(graph, upgraded, mesh, traffic)};
+  progress(fmt::format("finding cures for {} pairs", plan.census.stuck.size()));
   plan.cures = find_cures(graph, plan.census.stuck);
   const bool by_capacity = question.order_by == OrderBy::kCapacity;
   std::optional<CapacityModel> model;
   if (question.wants_capacity || by_capacity)
-    plan.capacity = model.emplace(topology, graph, traffic, kFineSample).estimate(graph);
+    plan.capacity = model.emplace(topology, graph, traffic, kFineSample, progress).estimate(graph);
   if (question.order_by == OrderBy::kNothing) return plan;
 
+  progress("ordering the upgrades");
   plan.order = propose_order(graph, mesh, traffic);
   if (by_capacity)
-    plan.order = order_by_capacity(graph, {topology, graph, traffic, kRoughSample}, std::move(plan.order));
+    plan.order =
+        order_by_capacity(graph, {topology, graph, traffic, kRoughSample, progress}, std::move(plan.order));
+  progress("comparing with random orders");
   plan.stages =
       compare_with_random(graph, plan.order, mesh, traffic, by_capacity ? &*model : nullptr, question.seed);
   return plan;

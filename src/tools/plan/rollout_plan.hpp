@@ -33,7 +33,8 @@ struct RolloutQuestion {
 };
 
 // Throws InputError if the topology is too large, or too long for a packet to cross.
-RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& question);
+RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& question,
+                         const Progress& progress = ignore_progress);
 
 // Shows only the first few entries of each long list.
 std::string to_text(const RolloutPlan& plan, const Topology& topology);
