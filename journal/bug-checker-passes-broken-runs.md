@@ -7,7 +7,7 @@
 | 65% lost behind a link of 20% loss in bursts, and 11% behind one of 10%. | A lossy path was allowed its raw loss, with a margin from the longest burst anywhere. | A link is owed one try, and as many more as fit in 500 ms, each a round trip and 50 ms apart. The margin for chance uses the path's own burst. |
 | 99% lost behind `max_datagram = 1400`. | Such a link was owed nothing. | From 512 bytes up it is owed everything. Below that, its pairs make the run `not_judged`. |
 | An unnoticed cut lost 1,500 untraced packets. | Any full link, anywhere, left them out. | Only one on the default route, or, if an upgraded router is on that, on some loop-free way. A traced packet that got across a full link is not excused for vanishing on another. |
-| `overload = 1.0001` hid a cut. | An overload suspended the promise. | Failed links are judged in it, and the share lost may be at most the factor less 1. |
+| `overload = 1.0001` hid a cut. | An overload suspended the promise. | Failed links are judged in it, and so is the share lost ([since narrowed](bug-checker-left-three-gaps.md)). |
 | A pair with 63 flows on one path passed. | It was skipped in silence. | Such pairs are counted. One that did not spread with seven eighths of the flows, or with a quarter if no pair was seen to spread, makes the run `not_judged`. |
 | A 200 ms stall forgave 2,419 packets skipped later; a declared crash forgave a SIGSEGV 7 s later. | Neither excuse had a time. | Both have. |
 | SIGSEGV during a `stop` passed, as did a death just before a `restart`. | Any ending of a stopped router was accepted. | Only the endings that were asked for are, and each event first looks for a death. |
@@ -21,9 +21,8 @@ such drops fail a pair beyond chance, or, as before, beyond the raw loss. That s
 
 **What it showed.** With 0.7.0's routers, one more schedule of 4,500 failed: seed 2115, where a packet waited 1.1 s beside a size-limited link.
 
-**Left as they were.** From a factor of 2, an overload excuses any loss, as an older test requires. Demanding the base rate would be truer, but would time the host:
-`overload-small.toml` carried about 2.4 times that on four crowded cores. Spreading is still judged on a window's first and last flows, by one flow on the second path, and over unimpaired links.
-A marked packet's route is judged only by the simulator and on the wire. A restart is compared with what each neighbour held at link-up, since
+**Left as they were.** Spreading is judged by one flow on the second path, which is all that the promise asks, and over unimpaired links.
+A restart is compared with what each neighbour held at link-up, since
 later an older advertisement can rightly cross a newer one. Uncarriable pairs pass, and loops show only in traced packets.
 
 **Tests.** New cases in `tests/check/`, `TrafficTally.*`, `TroubledPorts.*` and `tests/e2e/test_lab_truth.py`. Two tests of `OnlyImpairedLinks`

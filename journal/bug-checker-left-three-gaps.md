@@ -1,0 +1,36 @@
+# The checker passed any loss in an overload, a lapse of spreading, and any route of a downgraded packet
+
+**Found by** a model-run reading of the project's history, and a model-run review of the [first fixes](bug-checker-passes-broken-runs.md). Doctored runs showed each.
+
+## Overloads
+
+**Cause.** The share lost could be the factor less 1, which is everything from a factor of 2. And the 250 ms before an overload excused what any link lost, a lossy one too.
+
+**Fix.** The network must deliver 1/factor of the packets, which is what it had to carry before. Each further full link on a packet's default route divides that again,
+since queues in a row each drop their share whatever routers do. The earlier loss is excused only on a healthy link.
+The fear that this would time the host was too great: the slowed hub of `overload-small.toml` carried 2.7, 2.9 and 3.8 times what it owes.
+
+**Tests.** `Recovery.AnOverloadedNetworkMustCarry…`, `InAnOverloadEachFullLink…` and `AnOverloadExcusesNothing…`. `TakesOverloadAsAChange…` had asserted that total loss passes, and now asserts it only of the 2 s after each end.
+
+## Spreading
+
+**Cause.** Only a flow's first and last packets were kept.
+
+| Rule for the rest of the window | |
+| --- | --- |
+| Any 64 flows in a row, or each block of 64 | Not built. A block fails by chance up to once in 50 million, and a soak has up to a million blocks. |
+| Any two blocks in a row | Not chosen. A probe fills them in 128 ms, and a late host's false alarm rightly moves flows for up to 700. |
+| Two or more in a row, for over 1 s | Chosen. Shorter lapses still pass. |
+
+**Test.** `Spreading.MayLapseBetweenThem…`. **Cost.** 24 bytes for each packet of the source that a thread is judging.
+
+## Downgraded packets
+
+**Cause.** Traces do not say what a router had heard, so only the simulator judged these routes. True shortest paths in quiet windows would judge next to nothing,
+since packets are downgraded during changes.
+
+**Fix.** Each link gets the lowest and highest cost that anyone can have held in the last 4 s: from the scenario, and unusable if either end recorded it as not up.
+A hop passes if, at the lowest costs, it is no longer than the best way at the highest. That needs no new record, so older saved runs are judged too.
+It does not judge ties, routers that were lately cut off or restarted, or runs with `fast_reroute`.
+
+**Tests.** `DowngradedRoute.*`.
