@@ -37,4 +37,5 @@ def test_a_stalled_router_stands_still_and_carries_on_and_that_is_no_change(bin_
     wait_for(lambda: any(is_stopped(pid) for pid in children_of(lab.pid)))
     report = report_of(lab, tmp_path)
     assert report["changes"] == 0
-    assert report["packets"]["delivered"] > 1500
+    assert report["verdict"] == "held"
+    assert report["packets"]["delivered"] == report["packets"]["sent"] == 3000

@@ -181,8 +181,7 @@ INSTANTIATE_TEST_SUITE_P(IngressAndTransit, StockHost,
 // each would, on a busy host, stretch the stall past the time for which a link queues.
 TEST_P(StockHost, AStalledRouterLosesNothingAndKeepsTheOrder) {
   const auto [stalled, udp_gro] = GetParam();
-  const Batching batching = stalled > 1 ? Batching::kNeverWait : Batching::kAdaptive;
-  start({.socket_buffer_bytes = kStockLimit, .udp_gro = udp_gro, .batching = batching}, true);
+  start({.socket_buffer_bytes = kStockLimit, .udp_gro = udp_gro}, true);
   await_arrival_stamps();
   expect_a_bundle_to_cross();
   SocketGroup sink = take_over_customer();
