@@ -95,6 +95,7 @@ number("ack.gap_first", 4, "A gap begins, this far back")
 number("ack.gap_last", 4, "and ends, this far back")
 number("poll.number", 4, "Poll number")
 number("poll.stamp", 8, "Poll stamp")
+number("poll.last_sent", 4, "Highest counter sent")
 number("poll.heard", 4, "Polls heard")
 number("limits.floor", 8, "Forget up to")
 number("limits.fence", 8, "Refuse up to")
@@ -250,7 +251,7 @@ local report_fields = {
   { "duplicates" },
 }
 -- Routers of 0.7.0 leave these out.
-local trailing_report_fields = { [6] = "overloaded.behind" }
+local trailing_report_fields = { [2] = "poll.last_sent", [6] = "overloaded.behind" }
 
 local function dissect_report(body, tree)
   local names = {}

@@ -102,13 +102,12 @@ TEST(LostData, ALinkThatLosesOnlyUnderTrafficStaysOutLongerEachTime) {
   EXPECT_EQ(grade(pair), 0U);
 }
 
-// This and the next are a known issue: every duplicate is taken for a needless repair.
 TEST(Duplicates, HideNoLoss) {
   TwoEnds pair;
   pair.ends[0].fibre.loss = 0.05;
   pair.ends[0].fibre.duplicate = 0.2;
   pair.offer(10, 4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 30'000), "gauge");
+  EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 30'000);
 }
 
 TEST(Duplicates, ARecordedDatagramHidesNoLoss) {
@@ -124,7 +123,7 @@ TEST(Duplicates, ARecordedDatagramHidesNoLoss) {
     if (pair.random.chance(0.05))
       pair.ends[1].links.receive(recorded, 0, [](ByteView, const Crossing&) { FAIL(); });
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 200'000), "gauge");
+  EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 200'000);
 }
 
 TEST(Duplicates, RecordedDatagramsMakeNoLossOfWhatWasOvertaken) {
@@ -144,6 +143,26 @@ TEST(Duplicates, RecordedDatagramsMakeNoLossOfWhatWasOvertaken) {
   });
   EXPECT_FALSE(pair.was_ever_costed_out());
   EXPECT_LT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 3'000);
+}
+
+// A lone packet is overtaken only by a poll, and a burst comes twice all at once.
+TEST(Duplicates, NeedlessRepairsAreNoLossAtAnyRate) {
+  for (const Duration delay : {200us, 40'000us}) {
+    for (const int burst : {1, 40, 400}) {
+      SCOPED_TRACE(testing::Message() << delay / 1us << " us, bursts of " << burst);
+      TwoEnds pair;
+      pair.set_both({.delay = delay});
+      pair.offer(1, 1s);
+      pair.ends[0].fibre.reorder = 0.2;
+      pair.ends[0].fibre.reordered_by = 30ms;
+      for (int round = 0; round < 80; ++round) {
+        for (int packet = 0; packet < burst; ++packet) pair.send(1200);
+        pair.run_for(50ms);
+      }
+      EXPECT_GT(pair.ends[0].count(LinkEvent::kRepairs), 0U);
+      for (const auto& [time, verdict] : pair.ends[0].verdicts) EXPECT_EQ(verdict.loss_grade, 0U);
+    }
+  }
 }
 
 TEST(Overflow, DelaysAVerdictOnlySoLong) {

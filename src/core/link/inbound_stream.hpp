@@ -5,6 +5,7 @@
 
 #include "core/link/arrivals.hpp"
 #include "core/link/link_constants.hpp"
+#include "core/link/needless_repairs.hpp"
 #include "core/link/reassembler.hpp"
 
 namespace plantain {
@@ -24,8 +25,9 @@ class InboundStream {
     // The sender needs news of a gap at once, and so does one that repeats what has come.
     const bool is_urgent = !is_next || ++unacknowledged_ >= kMostUnacknowledged;
     report_due_ = std::min(report_due_, is_urgent ? now : now + kAcknowledgementDelay);
+    if (counter > arrivals_.highest() + 1) needless_.note_missing({arrivals_.highest() + 1, counter - 1});
     const std::optional<Duration> delay = arrivals_.accept(counter, arrived);
-    duplicates_ += !delay;
+    if (!delay) needless_.note_refused(counter);
     return delay;
   }
 
@@ -54,6 +56,10 @@ class InboundStream {
 
   void apply(const Limits& limits) { arrivals_.apply(limits); }
   void note_poll(const Poll& poll, Instant now) {
+    const std::uint64_t highest = arrivals_.highest();
+    const auto overtaken =
+        poll.last_sent ? static_cast<std::int32_t>(*poll.last_sent - highest) : kOvertakenIfUntold;
+    if (overtaken > 0) needless_.note_missing({highest + 1, highest + overtaken});
     ++answer_.polls_heard;
     if (poll.stamp > answer_.poll.stamp) answer_.poll = poll;
     is_polled_ = true;
@@ -61,7 +67,10 @@ class InboundStream {
   }
   // Returns how many records were given up.
   std::size_t drop_hopeless_pieces() { return pieces_.give_up(arrivals_.settled(), arrivals_.fence()); }
-  void trim() { arrivals_.trim(); }
+  void trim() {
+    arrivals_.trim();
+    needless_.forget_old();
+  }
 
   Instant report_due() const { return report_due_; }
   Acknowledgement describe(Instant now) const {
@@ -72,7 +81,7 @@ class InboundStream {
     note_acknowledged();
     return {.acknowledgement = arrivals_.describe(room, now),
             .answer = std::exchange(is_polled_, false) ? std::optional(answer_) : std::nullopt,
-            .duplicates = duplicates_};
+            .duplicates = needless_.count()};
   }
   // For returning data. It cannot tell of gaps, so a report is still due while there are any.
   void acknowledge_in(DataPrefix& prefix, Instant now) {
@@ -85,6 +94,7 @@ class InboundStream {
  private:
   // Keeps what a fast sender must hold within its cache.
   static constexpr unsigned kMostUnacknowledged = 192;
+  static constexpr std::int32_t kOvertakenIfUntold = 256;
 
   void note_acknowledged() {
     report_due_ = kNever;
@@ -95,7 +105,7 @@ class InboundStream {
   Reassembler pieces_;
   Instant report_due_ = kNever;
   unsigned unacknowledged_ = 0;
-  std::uint32_t duplicates_ = 0;
+  NeedlessRepairs needless_;
   PollAnswer answer_;
   bool is_polled_ = false;
 };

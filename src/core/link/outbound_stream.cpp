@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/link/link_constants.hpp"
+
 namespace plantain {
 namespace {
 
 constexpr std::size_t kMostDatagramsInBurst = 64;  // The kernel's limit for UDP_SEGMENT.
-// Enough for 99.99% on a link that loses half, and the most that repair can multiply the load by.
-constexpr int kMostAttempts = 16;
 
 StreamPlace place_of(const KeptDatagram& datagram) {
   return load<StreamPlace>(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place));
@@ -159,7 +159,8 @@ Poll OutboundStream::poll(Instant now, bool is_full_size) {
   unanswered_poll_ = std::min(unanswered_poll_, now);
   ++polls_sent_;
   if (is_full_size) full_size_polls_.push_back(polls_sent_);
-  return {polls_sent_, static_cast<std::uint64_t>(last_poll_.time_since_epoch().count())};
+  return {polls_sent_, static_cast<std::uint64_t>(last_poll_.time_since_epoch().count()),
+          static_cast<std::uint32_t>(next_queued_ - 1)};
 }
 
 std::optional<OutboundStream::PollOutcome> OutboundStream::note_answer(const PollAnswer& answer,

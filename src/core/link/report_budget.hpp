@@ -18,7 +18,7 @@ struct Turn {
 class ReportBudget {
  public:
   // On the wire.
-  static constexpr std::size_t kPollBytes = 76;
+  static constexpr std::size_t kPollBytes = 80;
 
   ReportBudget(const LinkSession& session, unsigned workers, Instant now);
 

@@ -85,6 +85,11 @@ bool read_more_gaps(ByteReader& item, Acknowledgement& ack) {
 
 Poll read_poll(ByteReader& item) { return {item.read<std::uint32_t>(), item.read<std::uint64_t>()}; }
 
+std::optional<std::uint32_t> read_trailing_number(ByteReader rest) {
+  const auto number = rest.read<std::uint32_t>();
+  return rest.ok() ? std::optional(number) : std::nullopt;
+}
+
 // Other types are skipped, and so are bytes after the fixed fields, so that a later version may add some.
 bool read_item(ItemType type, ByteReader item, ClassReport& report) {
   switch (type) {
@@ -95,6 +100,7 @@ bool read_item(ItemType type, ByteReader item, ClassReport& report) {
       return report.acknowledgement && read_more_gaps(item, *report.acknowledgement) && item.ok();
     case ItemType::kPoll:
       report.poll = read_poll(item);
+      report.poll->last_sent = read_trailing_number(item);
       break;
     case ItemType::kPollAnswer:
       report.answer = {read_poll(item), item.read<std::uint32_t>()};
@@ -125,7 +131,10 @@ void append_link_report(Bytes& out, const LinkReport& report) {
       if (ack->mapped > 0) append_item(out, ItemType::kMoreGaps, index, [&] { append_more_gaps(out, *ack); });
     }
     if (const auto& poll = part.poll) {
-      append_item(out, ItemType::kPoll, index, [&] { append(out, poll->number, poll->stamp); });
+      append_item(out, ItemType::kPoll, index, [&] {
+        append(out, poll->number, poll->stamp);
+        if (poll->last_sent) append(out, *poll->last_sent);
+      });
     }
     if (const auto& answer = part.answer) {
       append_item(out, ItemType::kPollAnswer, index,

@@ -42,8 +42,9 @@ struct Acknowledgement {
 
 // Asks for a report at once.
 struct Poll {
-  std::uint32_t number = 0;  // From 1.
-  std::uint64_t stamp = 0;   // The sender's own, to be echoed.
+  std::uint32_t number = 0;                // From 1.
+  std::uint64_t stamp = 0;                 // The sender's own, to be echoed.
+  std::optional<std::uint32_t> last_sent;  // The low bits of the stream's highest counter. It is not echoed.
 };
 
 struct PollAnswer {
@@ -62,7 +63,7 @@ struct ClassReport {
   std::optional<PollAnswer> answer;
   std::optional<Poll> poll;
   std::optional<Limits> limits;
-  std::uint32_t duplicates = 0;  // How many datagrams have come twice, if any.
+  std::uint32_t duplicates = 0;  // How many datagrams were missed and then came twice, if any.
   bool is_overloaded = false;    // The reporter's socket has lately overflowed.
   bool is_behind = false;        // And it cannot keep up.
 };
