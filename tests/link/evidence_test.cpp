@@ -102,6 +102,19 @@ TEST(LostData, ALinkThatLosesOnlyUnderTrafficStaysOutLongerEachTime) {
   EXPECT_EQ(grade(pair), 0U);
 }
 
+TEST(LostData, AGradeDoesNotEndBecauseItsLossesAreExcusedAgain) {
+  LossMeter meter;
+  for (int period = 0; period < 10; ++period) {
+    meter.add_data(100);
+    meter.add_excused(5);
+    meter.review();
+  }
+  ASSERT_GT(meter.grade(), 0U);
+  meter.find(5);
+  meter.review();
+  EXPECT_GT(meter.grade(), 0U);
+}
+
 TEST(Duplicates, HideNoLoss) {
   TwoEnds pair;
   pair.ends[0].fibre.loss = 0.05;
@@ -182,11 +195,22 @@ TEST(Overflow, DelaysAVerdictOnlySoLong) {
   }
 }
 
+TEST(Overflow, AtTheSenderHidesNoLossyLinkAndInventsNone) {
+  TwoEnds pair;
+  const auto overflow = [&] { pair.ends[0].links.note_overflow(); };
+  pair.ends[1].fibre.loss = 0.5;  // The socket's.
+  pair.offer(5, 5s, 1200, 0, overflow);
+  EXPECT_EQ(grade(pair), 0U);
+  pair.ends[0].fibre.loss = 0.1;
+  pair.offer(5, 3s, 1200, 0, overflow);
+  EXPECT_GT(grade(pair), 0U);
+}
+
 // A known issue: the link's losses cannot be told from the socket's.
-TEST(Overflow, HidesNoLossyLink) {
+TEST(Overflow, AtTheNeighborHidesNoLossyLink) {
   TwoEnds pair;
   pair.ends[0].fibre.loss = 0.1;
-  pair.offer(5, 5s, 1200, 0, [&] { pair.ends[0].links.note_overflow(); });
+  pair.offer(5, 5s, 1200, 0, [&] { pair.ends[1].links.note_overflow(); });
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(grade(pair), 0U), "grade");
 }
 
@@ -207,6 +231,18 @@ TEST(SmallDatagrams, BeginInTimeAndLastWhileLargeOnesAreLost) {
       EXPECT_EQ(grade(pair), 0U);
     }
   }
+}
+
+TEST(SmallDatagrams, BeginForEveryClassOnceOneHasFoundTheLimit) {
+  TwoEnds pair;
+  pair.set_both({.delay = 150ms});
+  pair.ends[0].fibre.largest = 1200;
+  pair.offer(2, 3s, 1500);
+  const Instant owed = pair.now;
+  pair.send(1400, kVoice);
+  pair.run_for(4s);
+  EXPECT_EQ(pair.delivered_share(owed, kVoice), 1);
+  EXPECT_LT(pair.packets.back().delay, 160ms);
 }
 
 TEST(SmallDatagrams, LeaveSingly) {

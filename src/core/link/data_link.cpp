@@ -180,6 +180,7 @@ void DataLink::note_neighbor_overloaded(bool is_behind) {
   if (is_behind) overload_.note_behind(context_.now);
   monitor_.rate->note_busy_host(context_.now);
   monitor_.excuse_overload(context_.now + kOverloadLasts, verdict_.liveness);
+  monitor_.loss.forgive();  // This end's socket, by contrast, drops none of what the meter counts.
 }
 
 void DataLink::shed_overload() {
@@ -187,8 +188,8 @@ void DataLink::shed_overload() {
   std::size_t bytes = 0;
   if (overload_.may_shed(context_.now)) {
     queues_.for_each([&](ClassQueue& queue) {
-      oldest = std::min(oldest, queue.stream.oldest_unresolved());
-      bytes += queue.stream.datagrams_kept() * queues_.datagram_size();
+      oldest = std::min(oldest, queue.stream.oldest_unread());
+      bytes += queue.stream.datagrams_unread() * queues_.datagram_size();
     });
   }
   sheds_ = overload_.sheds(oldest, bytes, context_.now);
@@ -198,7 +199,7 @@ void DataLink::shed_overload() {
 void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool is_detoured) {
   const Instant now = context_.now;
   const Acknowledgement& ack = *report.acknowledgement;
-  const OutboundStream::Progress progress = queue.stream.acknowledge(ack, now);
+  const OutboundStream::Progress progress = queue.stream.acknowledge(ack, monitor_.silence.round_trip(), now);
   if (is_detoured) return;
   // What a neighbour that is short of CPU delays or loses is no measure of the link.
   if (overload_.may_shed(now)) monitor_.rate->note_busy_host(now);
@@ -260,11 +261,12 @@ Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
   // Rule L2. Some underlays drop what is too large without a word. Its records are cut again, smaller.
   if (review.is_too_large) {
     figures_.events[LinkEvent::kSizeReductions].add(!queue.stream.bundler().is_kept_small());
-    queue.stream.bundler().keep_small(true);
+    ++session_->shared->size_findings;
     queue.stream.fence();
     queue.stream.take_back_queued(context_.now);
     monitor_.rate->note_pause(context_.now);  // Those losses said nothing of the rate.
   }
+  heed_size_findings(queue);
   return review.next;
 }
 

@@ -36,6 +36,7 @@ class DataLink {
   }
   void send(ClassQueue& queue, const Record& record, Address hop, std::uint8_t tos) {
     due_ = {};
+    heed_size_findings(queue);
     if (queue.stream.bundler().add(record, hop, tos & kEcnBits, context_.now)) transmit(true);
   }
 
@@ -78,6 +79,13 @@ class DataLink {
   void shed_overload();
   bool is_shed(const Record& record) const {
     return sheds_ && record.header.hops == 0 && record.header.kind == RecordKind::kIpPacket;
+  }
+  // Finding a limit costs a packet, so one stream's finding serves all. Each ends it by its own poll.
+  void heed_size_findings(ClassQueue& queue) {
+    const std::uint32_t findings = session_->shared->size_findings.load(std::memory_order_relaxed);
+    if (std::exchange(queue.size_findings, findings) == findings) return;
+    queue.stream.bundler().close();
+    queue.stream.bundler().keep_small(true);
   }
   void take_answers(ClassQueue& queue, const ClassReport& report, bool is_detoured);
 

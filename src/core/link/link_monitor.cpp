@@ -24,6 +24,7 @@ void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream
   if (progress.answered)
     note_answer(traffic_class, *progress.answered, progress.delivery.missing <= progress.arrived, now);
   loss.add_data(progress.arrived);
+  loss.find(progress.late);
   rate->note_delivery(traffic_class, progress.delivery, now);
   if (!progress.transit) return;
   silence.note_round_trip(now - progress.transit->sent - held);
@@ -62,7 +63,6 @@ void LinkMonitor::note_losses(std::size_t datagrams, Instant now) {
 void LinkMonitor::excuse_overload(Instant until, Liveness present) {
   overloaded_until_ = std::max(overloaded_until_, until);
   silence.postpone(until, present);
-  loss.forgive();
 }
 
 Liveness LinkMonitor::liveness(Instant now) const {

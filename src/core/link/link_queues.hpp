@@ -24,6 +24,7 @@ struct ClassQueue {
   Pie pie;                          // Of this class in all workers,
   std::size_t bytes_elsewhere = 0;  // so it counts the others' queues too.
   Turn poll_turn;
+  std::uint32_t size_findings = 0;  // Those of the link that it has heeded.
 };
 
 class LinkQueues {

@@ -36,15 +36,18 @@ void LossMeter::forgive() {
   for (Period& period : periods_) period.lost = period.excused = 0;
 }
 
+bool LossMeter::excuses_hold() const {
+  const auto has_lost = [](const Period& period) { return period.lost + period.excused > 0; };
+  return std::ranges::count_if(periods_, has_lost) <= kMostExcusedPeriods;
+}
+
 void LossMeter::review() {
-  const bool excuses_hold = std::ranges::count_if(periods_, [](const Period& period) {
-                              return period.lost + period.excused > 0;
-                            }) <= kMostExcusedPeriods;
+  const bool is_excused = excuses_hold();
   Period total;
   std::size_t lossy_periods = 0;
   std::uint64_t worst = 0;
   for (const Period& period : periods_) {
-    const std::uint64_t lost = period.lost + (excuses_hold ? 0 : period.excused);
+    const std::uint64_t lost = period.lost + (is_excused ? 0 : period.excused);
     total.arrived += period.arrived;
     total.lost += lost;
     total.data += period.data;
@@ -64,6 +67,10 @@ void LossMeter::review() {
       static_cast<double>(total.lost - worst) > static_cast<double>(total.arrived) * kLossyShare / 2;
   // Each change is flooded, so a grade falls only by two, or when the loss has all but ended.
   if (measured > grade_ && is_pattern && std::exchange(grade_, measured) == 0) begin_grade(total.data);
+  // Or a grade would end as soon as the excuses held again, and each return would count as a relapse.
+  if (grade_ > 0 && !is_excused) {
+    for (Period& period : periods_) period.lost += std::exchange(period.excused, 0);
+  }
   if (measured > 0 && measured + 2 <= grade_) grade_ = measured;
   if (grade_ > 0 && may_end_grade(total.data)) {
     grade_ = 0;

@@ -46,6 +46,7 @@ class LossMeter {
     std::uint64_t data = 0;  // Of those that arrived.
   };
 
+  bool excuses_hold() const;
   void begin_grade(std::uint64_t data);
   bool may_end_grade(std::uint64_t data);
 

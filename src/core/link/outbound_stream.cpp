@@ -104,7 +104,8 @@ std::uint64_t OutboundStream::widen(std::uint32_t low_bits) const {
   return last - std::min<std::uint64_t>(static_cast<std::uint32_t>(last - low_bits), last);
 }
 
-OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack, Instant now) {
+OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack, Duration round_trip,
+                                                     Instant now) {
   Progress progress;
   if (ack.highest >= next_queued_ || ack.fence > fence_) return progress;
   reported_ = now;
@@ -129,6 +130,10 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
     datagram.state = State::kAccepted;
     progress.delivery.bytes += datagram.size;
     ++progress.arrived;
+    if (datagram.attempts > 1 && now - datagram.sent < round_trip / 2) {
+      ++progress.late;
+      ++duplicates_foreseen_;
+    }
     sizes_.note_accepted(datagram.size);
     progress.answered = std::max(progress.answered.value_or(Instant{}), datagram.sent);
     return true;
@@ -186,7 +191,10 @@ std::optional<OutboundStream::PollOutcome> OutboundStream::note_answer(const Pol
 
 std::uint32_t OutboundStream::note_duplicates(std::uint32_t in_all) {
   if (in_all == 0 || static_cast<std::int32_t>(in_all - duplicates_) <= 0) return 0;
-  return in_all - std::exchange(duplicates_, in_all);
+  const std::uint32_t more = in_all - std::exchange(duplicates_, in_all);
+  const std::uint32_t foreseen = std::min(more, duplicates_foreseen_);
+  duplicates_foreseen_ -= foreseen;
+  return more - foreseen;
 }
 
 OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Duration lifetime, bool repairs,

@@ -50,11 +50,12 @@ class OutboundStream {
 
   struct Progress {
     std::size_t arrived = 0;
+    std::size_t late = 0;  // Of those, accepted before their repair can have come.
     RateFinder::Delivery delivery;
     std::optional<Instant> answered;  // When the latest of what is newly accepted was sent.
     std::optional<Transit> transit;
   };
-  Progress acknowledge(const Acknowledgement& ack, Instant now);
+  Progress acknowledge(const Acknowledgement& ack, Duration round_trip, Instant now);
   // The counter that ends in these bits, among those that may be acknowledged.
   std::uint64_t widen(std::uint32_t low_bits) const;
   bool is_news(std::uint64_t settled) const { return settled >= unresolved_; }
@@ -87,9 +88,9 @@ class OutboundStream {
 
   // The stream bytes of the datagram that was lost most often, if any was lost twice.
   Bytes& specimen() { return specimen_; }
-  Instant oldest_unresolved() const {
-    return unresolved_ < buffer_.end() ? buffer_[unresolved_].begun : kNever;
-  }
+  // These two are of what the neighbour has yet to reach. What awaits repair it has already passed.
+  Instant oldest_unread() const { return datagrams_unread() > 0 ? buffer_[examined_ + 1].begun : kNever; }
+  std::size_t datagrams_unread() const { return buffer_.end() - examined_ - 1; }
   bool has_unresolved() const { return unresolved_ < next_queued_; }
 
   void take_back_queued(Instant now);
@@ -136,6 +137,7 @@ class OutboundStream {
 
   SizeWatch sizes_;
   std::uint32_t duplicates_ = 0;
+  std::uint32_t duplicates_foreseen_ = 0;  // Already taken for late, and yet to be reported.
   Bytes specimen_;
   int specimen_attempts_ = 0;
 

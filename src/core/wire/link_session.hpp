@@ -55,7 +55,8 @@ struct LinkSession {
     std::atomic<std::uint64_t> bytes_shown;
     std::atomic<Instant> answers_resume;
     std::atomic<Duration> answer_spacing;
-    std::atomic<Instant> next_specimen;  // When one of them may next send one.
+    std::atomic<Instant> next_specimen;        // When one of them may next send one.
+    std::atomic<std::uint32_t> size_findings;  // How often any stream has found large datagrams lost.
     std::mutex mutex;
     std::shared_ptr<LinkRates> rates;  // See SharedPart.
     std::shared_ptr<LinkBacklog> backlog;
