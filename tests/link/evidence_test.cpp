@@ -178,6 +178,27 @@ TEST(Duplicates, NeedlessRepairsAreNoLossAtAnyRate) {
   }
 }
 
+TEST(Reordering, IsWaitedForWhileItLasts) {
+  TwoEnds pair;
+  pair.ends[0].terms.capacity = 25e6 / 8;
+  pair.ends[0].install();
+  pair.offer(18, 1s);
+  pair.ends[0].fibre.reorder = 0.5;
+  pair.ends[0].fibre.reordered_by = 25ms;
+  pair.offer(18, 2s);
+  const Instant owed = pair.now;
+  pair.offer(18, 5s);
+  pair.ends[0].fibre.reorder = 0;
+  pair.run_for(12s);
+  EXPECT_EQ(pair.delivered_share(owed), 1);
+
+  const Instant lossy = pair.now;
+  pair.ends[0].fibre.loss = 0.02;
+  pair.offer(10, 1s);
+  pair.run_for(1s);
+  EXPECT_LT(pair.delay_quantile(0.995, lossy), 25ms);
+}
+
 TEST(Overflow, DelaysAVerdictOnlySoLong) {
   for (const int overflowing : {0, 1}) {
     TwoEnds pair;

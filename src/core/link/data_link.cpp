@@ -205,7 +205,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   if (overload_.may_shed(now)) monitor_.rate->note_busy_host(now);
   budget_.note_delivered(progress.delivery.bytes);
   monitor_.note_progress(queue.traffic_class, progress, ack.arrival.held_microseconds * 1us, now);
-  monitor_.loss.find(queue.stream.note_duplicates(report.duplicates));
+  monitor_.note_late(queue.stream.note_duplicates(report.duplicates));
   const bool is_default = queue.traffic_class == TrafficClass::kDefault;
   if (is_default && progress.answered) monitor_.silence.note_passed(*progress.answered);
   if (const auto outcome = report.answer ? queue.stream.note_answer(*report.answer, ack) : std::nullopt) {
@@ -256,6 +256,7 @@ Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
       queue.stream.review(monitor_.loss_wait(), budget_.between_own_answers(), lifetime,
                           !overload_.is_swamped(context_.now), context_.now);
   monitor_.note_losses(review.lost, context_.now);
+  monitor_.reordering.note_lost(review.lost);
   if (review.has_lost_again) monitor_.loss.note_lost_again();
   unanswered = review.unanswered;
   // Rule L2. Some underlays drop what is too large without a word. Its records are cut again, smaller.
@@ -487,6 +488,7 @@ void DataLink::review() {
   next_review_ = now + kReviewInterval - (now.time_since_epoch() + phase) % kReviewInterval;
   ++reviews_;
   monitor_.loss.review();
+  monitor_.reordering.review();
   monitor_.rate->review(context_.settings.workers, now);
   const double learnt_rate = monitor_.rate->rate();
   budget_.review(monitor_.rate->pace(), learnt_rate > 0, now);

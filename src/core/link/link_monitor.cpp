@@ -7,7 +7,6 @@
 namespace plantain {
 namespace {
 
-constexpr Duration kReorderingAllowed = 4ms;
 constexpr std::size_t kMostArrivingTogether = 2 * kUsualDatagram;
 
 }  // namespace
@@ -24,7 +23,8 @@ void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream
   if (progress.answered)
     note_answer(traffic_class, *progress.answered, progress.delivery.missing <= progress.arrived, now);
   loss.add_data(progress.arrived);
-  loss.find(progress.late);
+  reordering.note_arrived(progress.arrived);
+  note_late(progress.late);
   rate->note_delivery(traffic_class, progress.delivery, now);
   if (!progress.transit) return;
   silence.note_round_trip(now - progress.transit->sent - held);
@@ -60,6 +60,11 @@ void LinkMonitor::note_losses(std::size_t datagrams, Instant now) {
   now < excused_until_ ? loss.add_excused(datagrams) : loss.add(0, datagrams);
 }
 
+void LinkMonitor::note_late(std::size_t datagrams) {
+  loss.find(datagrams);
+  reordering.note_late(datagrams);
+}
+
 void LinkMonitor::excuse_overload(Instant until, Liveness present) {
   overloaded_until_ = std::max(overloaded_until_, until);
   silence.postpone(until, present);
@@ -80,7 +85,7 @@ Instant LinkMonitor::next_change(Instant now) const {
 }
 
 Duration LinkMonitor::loss_wait() const {
-  return silence.round_trip() + kReorderingAllowed + 2 * rate->jitter();
+  return silence.round_trip() + reordering.wait() + 2 * rate->jitter();
 }
 
 }  // namespace plantain

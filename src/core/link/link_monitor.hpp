@@ -7,6 +7,7 @@
 #include "core/link/link_verdict.hpp"
 #include "core/link/loss_meter.hpp"
 #include "core/link/outbound_stream.hpp"
+#include "core/link/reordering_watch.hpp"
 #include "core/link/silence_watch.hpp"
 
 namespace plantain {
@@ -20,6 +21,8 @@ class LinkMonitor {
                      Instant now);
   void note_poll(TrafficClass traffic_class, const OutboundStream::PollOutcome& outcome, Instant now);
   void note_losses(std::size_t datagrams, Instant now);
+  // So many that were repaired had not been lost.
+  void note_late(std::size_t datagrams);
   // Until then, one end has no time to read all that comes.
   void excuse_overload(Instant until, Liveness present);
 
@@ -36,6 +39,7 @@ class LinkMonitor {
 
   SilenceWatch silence;
   LossMeter loss;
+  ReorderingWatch reordering;
   SharedRates rate;
 
  private:
