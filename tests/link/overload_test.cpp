@@ -57,11 +57,11 @@ TEST_F(LateNeighbor, ThatOnlyOverflowsIsSparedNothing) {
   EXPECT_EQ(entering, in_transit);
 }
 
-TEST(Shedding, TakesNoRepairForABacklog) {
+TEST(Shedding, TakesNeitherARepairNorAGrownDelayForABacklog) {
   TwoEnds pair;
   pair.set_both({.delay = 40ms});
   pair.ends[0].fibre.loss = 0.005;
-  pair.offer(60, 2s);
+  pair.offer(60, 5s);
   pair.offer(60, 1500ms, 1200, 0, [&] { pair.ends[1].links.note_behind(); });
   pair.offer(60, 2s);
   const Instant owed = pair.now;

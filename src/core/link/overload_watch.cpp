@@ -17,7 +17,9 @@ constexpr Duration kBacklogOfAHiccup = 600ms;
 constexpr Duration kAllowedBacklog = 50ms;
 // A link that adds less than this to a backlog is not its cause.
 constexpr std::size_t kHarmlessBytes = 256 << 10;
-constexpr Duration kRoundTripMemory = 30s;
+// Longer than a backlog grows before the neighbour complains.
+constexpr Duration kRoundTripMemory = 2s;
+constexpr Duration kCalmAfter = 30s;
 
 }  // namespace
 
@@ -29,10 +31,12 @@ void OverloadWatch::note_behind(Instant now) {
 }
 
 void OverloadWatch::note_round_trip(Duration round_trip, Instant now) {
-  const bool is_forgotten = now > std::max(calm_measured_, behind_) + kRoundTripMemory;
-  if (round_trip > calm_round_trip_ && !is_forgotten) return;
-  calm_round_trip_ = round_trip;
-  calm_measured_ = now;
+  calm_round_trip_ = std::min(calm_round_trip_, round_trip);
+  recent_round_trip_ = std::min(recent_round_trip_, round_trip);
+  if (now < recent_since_ + kRoundTripMemory) return;
+  if (now > behind_ + kCalmAfter) calm_round_trip_ = recent_round_trip_;
+  recent_round_trip_ = round_trip;
+  recent_since_ = now;
 }
 
 bool OverloadWatch::sheds(Instant oldest, std::size_t bytes, Instant now) {

@@ -28,7 +28,8 @@ class OverloadWatch {
   bool was_shedding_ = false;
   double shedding_share_ = 0;  // Of the time, lately.
   Duration calm_round_trip_ = Duration::max();
-  Instant calm_measured_{};
+  Duration recent_round_trip_ = Duration::max();
+  Instant recent_since_{};
 };
 
 }  // namespace plantain
