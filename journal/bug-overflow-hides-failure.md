@@ -7,5 +7,6 @@
   behind ([overload](bug-overload-collapse.md)).
 - **Tests.** `Overflow.DelaysAVerdictOnlySoLong`, and `test_overflows_hide_no_failure`. `BusyHosts.NeitherEndBlamesTheLinkForAFullSocket` asserted the fault: that seconds with no
   answer are no failure. Its neighbour now reads nothing for 700 ms at a time.
-- **Left.** While overflows last, a link that loses only a part is repaired but not graded, since its losses cannot be told from the socket's.
+- **The same mistake elsewhere.** The sender's own overflow forgave the link's losses too, though its socket drops none of them: `Overflow.AtTheSenderHidesNoLossyLinkAndInventsNone`.
+- **Left.** While the neighbour's overflows last, a link that loses only a part is repaired but not graded. The kernel says how many messages a socket dropped, but not whose, nor how many datagrams each held.
 - **Failed attempt.** With the bound alone the traffic left the link, and 11% was then lost on the way round, whose repairs the same junk had stopped.

@@ -123,6 +123,15 @@ TEST(Duplicates, HideNoLoss) {
   EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 30'000);
 }
 
+// A known issue: a repair's duplicate cannot be told from a first attempt that came late.
+TEST(Duplicates, OfEveryDatagramHideNoLoss) {
+  TwoEnds pair;
+  pair.ends[0].fibre.loss = 0.05;
+  pair.ends[0].fibre.duplicate = 1;
+  pair.offer(10, 4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 30'000), "gauge");
+}
+
 TEST(Duplicates, ARecordedDatagramHidesNoLoss) {
   TwoEnds pair;
   Bytes recorded;

@@ -1,0 +1,8 @@
+# Each worker and class lost a packet to find the same size limit
+
+- **Found by** an independent model-run test of the clients' record.
+- **It showed** between two routers of four workers, 80 ms apart, with few large packets: 9 of 20 were lost, from 2 to 10 s after the link began to drop large datagrams.
+- **Cause.** Each stream fell back to small datagrams on its own evidence, which takes longer than a packet may wait.
+- **Fix.** One stream's finding makes all of the link's streams fall back. Each ends that by its own full-size poll, so a limit on one class cannot be lifted by another. None of the 20 is now lost.
+- **Test.** `SmallDatagrams.BeginForEveryClassOnceOneHasFoundTheLimit`.
+- **Cost.** A stream that had no need sends small datagrams for up to 300 ms and a round trip.
