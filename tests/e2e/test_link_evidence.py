@@ -1,5 +1,6 @@
 """A link is judged by the traffic that suffers, whatever else passes or overflows."""
 import contextlib
+import itertools
 import signal
 import subprocess
 import sys
@@ -7,8 +8,9 @@ import time
 
 import pytest
 
-from customers import Customer
+from customers import Customer, Relay
 from routers import wait_for
+from test_intruders import DATA, FIRST_DATA_KIND
 from test_link_faults import VOICE, Stream, build
 from wired_hosts import wait_for_port
 
@@ -61,6 +63,30 @@ def test_overflows_hide_no_failure(network):
             wait_for(lambda: site.router.counter("io", "socket_overflow"), "an overflow")
         b.drop_data(a)
         wait_for(lambda: a.port(b)["status"] in ("down", "syncing"), "the link to be withdrawn", timeout=15)
+
+
+def test_duplicates_hide_no_loss(network):
+    a, b = network.add("a"), network.add("b")
+    relay, turns = Relay(a, b), itertools.count()
+    network.start()
+
+    def lose_one_in_ten_and_repeat_three(datagram):
+        if datagram[1] < FIRST_DATA_KIND:
+            return datagram
+        turn = next(turns) % 10
+        if turn in (4, 6, 8):
+            relay.send_as_a(DATA, datagram)
+        return datagram if turn else None
+
+    def is_lossy_under_traffic():
+        for _ in range(10):
+            sender.send(receiver.address, bytes(1000))
+            time.sleep(0.005)
+        return a.port(1)["status"] == "lossy"
+
+    relay.alter = lose_one_in_ten_and_repeat_three
+    sender, receiver = Customer(a), Customer(b)
+    wait_for(is_lossy_under_traffic, "the loss to be graded")
 
 
 def test_a_resumed_router_drops_what_has_waited_for_seconds(network):

@@ -102,6 +102,18 @@ TEST(LostData, ALinkThatLosesOnlyUnderTrafficStaysOutLongerEachTime) {
   EXPECT_EQ(grade(pair), 0U);
 }
 
+TEST(LostData, ALinkThatLosesLittleIsNotClearedByLuck) {
+  TwoEnds pair;
+  for (TwoEnds::End& end : pair.ends) {
+    end.terms.capacity = 10e6 / 8;
+    end.install();
+  }
+  pair.ends[0].fibre.loss = 0.02;
+  EXPECT_EQ(returns_within(pair, 60s), 0);
+  pair.ends[0].fibre.loss = 0;
+  EXPECT_EQ(returns_within(pair, 3s), 1);
+}
+
 TEST(LostData, AGradeDoesNotEndBecauseItsLossesAreExcusedAgain) {
   LossMeter meter;
   for (int period = 0; period < 10; ++period) {

@@ -10,9 +10,6 @@ constexpr Duration kLifetime = 1s;
 // Between polls while answers are overdue; it grows with the silence.
 constexpr Duration kShortestPollGap = 3ms;
 constexpr Duration kLongestPollGap = 15ms;
-constexpr Duration kIdlePollGap = 100ms;
-// A link that has lost lately is polled this often, so that it is graded without traffic too.
-constexpr Duration kLossyPollGap = 20ms;
 // How often a link that has lost large datagrams, or only data, is tried with the like.
 constexpr unsigned kReviewsPerTrial = 3;
 // On a link as long as this, polls go among the data, since a lost datagram is found only by a later arrival.
@@ -345,8 +342,7 @@ Instant DataLink::poll_if_overdue(ClassQueue& queue, Instant unanswered) {
 Instant DataLink::poll_if_idle() {
   const Instant now = context_.now;
   if (monitor_.is_quiet(now)) return kNever;
-  const Duration gap =
-      std::max(monitor_.loss.loss() > 0 ? kLossyPollGap : kIdlePollGap, budget_.shortest_idle_gap());
+  const Duration gap = std::max(monitor_.loss.idle_poll_gap(), budget_.shortest_idle_gap());
   const Instant due = std::max(monitor_.last_answer() - monitor_.silence.round_trip(), last_idle_poll_) + gap;
   if (now < due - (lanes_[0]->report_due() <= now ? gap / 2 : gap / 8)) return due;
   last_idle_poll_ = now;

@@ -12,6 +12,7 @@ constexpr double kLossyShare = 0.01;
 // One burst is no pattern, even if it falls across two periods.
 constexpr std::size_t kLossyPeriods = 3;
 constexpr int kMostExcusedPeriods = 9;
+constexpr unsigned kWorstSlightGrade = 3;
 // A link that loses again so soon after its return loses only under traffic, as behind a policer. It stays
 // out for longer each time; the first hold still lets flows spread within five seconds of a mend.
 constexpr std::uint64_t kRelapseWithin = 2s / kReviewInterval;
@@ -76,6 +77,12 @@ void LossMeter::review() {
     grade_ = 0;
     ended_ = reviews_;
   }
+}
+
+Duration LossMeter::idle_poll_gap() const {
+  if (loss_ == 0) return 100ms;
+  // The less a link loses, the more polls it could pass by luck.
+  return grade_ > 0 && grade_ <= kWorstSlightGrade ? 5ms : 20ms;
 }
 
 void LossMeter::begin_grade(std::uint64_t data) {

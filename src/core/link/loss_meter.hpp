@@ -34,6 +34,8 @@ class LossMeter {
 
   unsigned grade() const { return grade_; }
   double loss() const { return loss_; }
+  // Without traffic, polls are all the evidence.
+  Duration idle_poll_gap() const;
 
  private:
   // Short enough for a mended link to be back within the five seconds that spreading may take.
