@@ -12,6 +12,15 @@
 
 **Wrong guess.** Adding the penalty was not enough: the load model's searches stopped at it, and lost the traffic behind a drained bridge.
 
-**Tests.** The last five in `tests/e2e/test_plan.py`. **Cost.** One route tree for each router, above 255 routers.
+**Tests.** Five in `tests/e2e/test_plan.py`. **Cost.** One route tree for each router, above 255 routers.
 
-**Not attempted.** The capacity can be overstated by 14 to 18% ([plan-capacity.md](plan-capacity.md)).
+## Large flows
+
+**How it showed.** The capacity was 14% too high on Interoute ([plan-capacity.md](plan-capacity.md)). With 80% upgraded and 100,000 flows, the simulator now measured
++9% with Zipf traffic and 0% with even traffic. One flow over two links was said to gain 1.91, where it can gain nothing.
+
+**Fix.** A scenario's large flows are entries of their own, which move whole, and only if that leaves them better off. One flow then gains 1, and three 1.5
+(`test_no_flow_is_divided…`). Rounding the usual step failed: that step assumes that the empty link has a price, and never reached half a flow.
+
+**Not fixed.** Interoute's figure stayed at 2.13, against 1.95, since small flows make room for large ones. Routers probably lose the rest by moving large flows
+blindly: with two flows on two links they deliver 98.5 to 98.9% (`test_routers_carry_the_planned_traffic…`, expected to fail). The 18% on Corvel at 80% is only a bound, and was not measured again.

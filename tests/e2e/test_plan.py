@@ -144,3 +144,27 @@ def test_ties_are_broken_by_the_port_numbers_that_the_routers_were_given(plantai
 
     ring = "ab ag bc cd de ef fg".split()
     assert stuck([*ring, "ac"]) == stuck(sorted([*ring, "ac"])) != []
+
+
+def over_parallel_links(folder, links, flows, load=1):
+    (folder / "map.json").write_text(json.dumps({"routers": [{"name": name} for name in "ab"],
+                                                 "links": [{"a": "a", "b": "b"}] * links}))
+    (folder / "run.toml").write_text(f"""topology = "map.json"
+        duration_s = 20
+        capacity.load = {load}
+        traffic = {{ flows = {flows}, pps = 5000, sizes = 1000, zipf = 0, pairs = [["a", "b"]] }}""")
+    return folder / "run.toml"
+
+
+@pytest.mark.parametrize("flows, carried", [(1, 1), (3, 1.5), (10_000, 1.9)])
+def test_no_flow_is_divided_between_two_ways(plantain, tmp_path, flows, carried):
+    scenario = over_parallel_links(tmp_path, 2, flows)
+    assert plan(plantain, scenario)["capacity"]["rollout"] == pytest.approx(carried, rel=0.02)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="routers do not know a flow's size")
+def test_routers_carry_the_planned_traffic_in_a_few_large_flows(plantain, tmp_path):
+    planned = plan(plantain, over_parallel_links(tmp_path, 2, 2))["capacity"]["rollout"]
+    plantain("sim", over_parallel_links(tmp_path, 2, 2, planned), "--report", tmp_path / "r", check=False)
+    if (share := json.loads((tmp_path / "r").read_text())["capacity"]["delivered_share"]) < 0.999:
+        pytest.fail(f"{share:.1%} of {planned:.2f} was delivered")

@@ -25,22 +25,45 @@ double wire_mbps(const DirectionLoad& load, const Scenario& scenario) {
   return (load.pps * wire_size(scenario.traffic) + load.trail_hops * kTrailHopSize + beats) * 8e-6;
 }
 
-}  // namespace
-
-std::vector<PairDemand> sampled_rates(const Scenario& scenario, double samples) {
+// Calls take(packet, pps) for about `samples` packets, each of which stands for that rate.
+template <typename Take>
+void sample_packets(const Scenario& scenario, double samples, const Take& take) {
   const TrafficModel model(scenario);
   double total = 0;
   for (const Stream& stream : model.streams()) total += stream.pps;
   const double step = total / samples;
 
-  std::map<RouterPair, double> by_pair;
   double owed = 0;
   for (std::size_t index = 0; index < model.streams().size() && step > 0; ++index) {
-    const Stream& stream = model.streams()[index];
-    owed += stream.pps;
+    owed += model.streams()[index].pps;
     for (std::uint64_t number = 0; owed >= step; owed -= step, ++number)
-      by_pair[{stream.source, model.describe(packet_id(index, number)).destination}] += step;
+      take(model.describe(packet_id(index, number)), step);
   }
+}
+
+}  // namespace
+
+std::vector<PairDemand> sampled_large_flows(const Scenario& scenario, double samples, double least_share) {
+  std::vector<std::pair<RouterPair, std::uint64_t>> flows;
+  sample_packets(scenario, samples, [&](const PacketPlan& packet, double /*pps*/) {
+    flows.push_back({{packet.source, packet.destination}, packet.flow});
+  });
+  std::ranges::sort(flows);
+  std::vector<PairDemand> large;
+  for (auto flow = flows.begin(); flow != flows.end();) {
+    const auto next = std::upper_bound(flow, flows.end(), *flow);
+    const double share = static_cast<double>(next - flow) / static_cast<double>(flows.size());
+    if (share >= least_share) large.push_back({flow->first, share});
+    flow = next;
+  }
+  return large;
+}
+
+std::vector<PairDemand> sampled_rates(const Scenario& scenario, double samples) {
+  std::map<RouterPair, double> by_pair;
+  sample_packets(scenario, samples, [&](const PacketPlan& packet, double pps) {
+    by_pair[{packet.source, packet.destination}] += pps;
+  });
   std::vector<PairDemand> rates;
   rates.reserve(by_pair.size());
   for (const auto& [pair, pps] : by_pair) rates.push_back({pair, pps});

@@ -18,6 +18,8 @@ inline constexpr double kCapacitySamples = 1e6;
 // Packets a second, in order of pair, from about `samples` packets taken evenly over the streams' summed
 // rates.
 std::vector<PairDemand> sampled_rates(const Scenario& scenario, double samples);
+// From the same, each flow that has at least `least_share` of all packets, with its share.
+std::vector<PairDemand> sampled_large_flows(const Scenario& scenario, double samples, double least_share);
 // By link and sending side, from the same.
 std::vector<std::array<DirectionLoad, 2>> default_loads(const Scenario& scenario, double samples);
 

@@ -122,6 +122,9 @@ ExitCode run(const PlanOptions& options) {
   } else {
     for (const auto& [pair, pps] : sampled_rates(scenario, kCapacitySamples))
       question.demands.push_back({pair.source, pair.destination, pps});
+    for (const auto& [pair, part] : sampled_large_flows(scenario, kCapacitySamples, kShareOfLargeFlow))
+      question.large_flows.push_back(
+          {static_cast<NodeIndex>(pair.source), static_cast<NodeIndex>(pair.destination), part});
   }
   question.wants_capacity = options.capacity || !question.demands.empty() || !question.weights.empty();
   ProgressLine progress;

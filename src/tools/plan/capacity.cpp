@@ -8,11 +8,13 @@
 namespace plantain {
 
 CapacityModel::CapacityModel(const Topology& topology, const Graph& graph, const TrafficMatrix& traffic,
-                             std::size_t samples, Progress progress)
+                             std::size_t samples, std::span<const LargeFlow> flows, Progress progress)
     : capacities_(edge_capacities(topology, *graph.shape)),
       plain_(plain_loads(graph, traffic)),
       pairs_(sample_pairs(graph, traffic, plain_.by_default, capacities_, samples)),
-      progress_(std::move(progress)) {}
+      progress_(std::move(progress)) {
+  set_apart(flows, pairs_);
+}
 
 Equilibrium CapacityModel::equilibrium(const Graph& graph) const {
   return find_equilibrium(graph, capacities_, plain_.by_default, pairs_, progress_);

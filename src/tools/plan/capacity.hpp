@@ -27,7 +27,8 @@ class CapacityModel {
  public:
   // `graph` is that of `topology`.
   CapacityModel(const Topology& topology, const Graph& graph, const TrafficMatrix& traffic,
-                std::size_t samples, Progress progress = ignore_progress);
+                std::size_t samples, std::span<const LargeFlow> flows = {},
+                Progress progress = ignore_progress);
 
   // A `graph` below differs from the first only in its modes.
   Capacity estimate(const Graph& graph) const;

@@ -83,6 +83,17 @@ PlainLoads plain_loads(const Graph& graph, const TrafficMatrix& traffic) {
   return loads;
 }
 
+void set_apart(std::span<const LargeFlow> flows, std::vector<SampledPair>& pairs) {
+  for (const LargeFlow& flow : flows) {
+    const auto pair = std::ranges::find_if(
+        pairs, [&](const SampledPair& each) { return each.from == flow.from && each.to == flow.to; });
+    if (pair == pairs.end()) continue;
+    const double share = std::min(flow.share, pair->share);
+    pair->share -= share;
+    pairs.push_back({flow.from, flow.to, share, pair->route, true});
+  }
+}
+
 std::vector<SampledPair> sample_pairs(const Graph& graph, const TrafficMatrix& traffic,
                                       const EdgeLoads& by_default, std::span<const double> capacities,
                                       std::size_t count) {

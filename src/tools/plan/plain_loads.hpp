@@ -22,7 +22,20 @@ struct SampledPair {
   NodeIndex to = 0;
   double share = 0;  // Its own, and that of the pairs that it stands for.
   EdgePath route;    // The default one.
+  bool is_one_flow = false;
 };
+
+// Of all traffic. Smaller flows are taken to be finely divisible.
+inline constexpr double kShareOfLargeFlow = 0.001;
+
+struct LargeFlow {
+  NodeIndex from = 0;
+  NodeIndex to = 0;
+  double share = 0;
+};
+
+// Makes each flow an entry of its own, and takes it out of its pair's.
+void set_apart(std::span<const LargeFlow> flows, std::vector<SampledPair>& pairs);
 
 // About `count` connected pairs, or all if there are no more. Half are drawn by their traffic, and half by
 // how much they add to the fullest links. `capacities` is by edge.

@@ -70,6 +70,7 @@ class Market {
     for_each_stamper([this](NodeIndex source, std::span<const std::size_t> own) { plan_pairs(source, own); });
     for (const Choices& choices : choices_) {
       const Way& way = choices.ways[0];
+      if (way.partner.empty()) continue;
       add_load({way.path}, -way.amount);
       add_load(way, way.amount);
     }
@@ -89,7 +90,8 @@ class Market {
         for (const std::size_t pair : own) add_detour(pair, search);
       });
       for (std::size_t pass = 0; pass < passes; ++pass) {
-        for (Choices& choices : choices_) move_to_best(choices.ways);
+        for (std::size_t pair = 0; pair < pairs_.size(); ++pair)
+          move_to_best(choices_[pair].ways, pairs_[pair].is_one_flow);
         traffic_ = most_traffic(loads_, capacities_);
       }
       carried.push_back(traffic_);
@@ -129,7 +131,8 @@ class Market {
     std::optional<PathPlanner> planner;
     for (const std::size_t pair : stamped) {
       const NodeIndex egress = pairs_[pair].to;
-      if (pairs_[pair].from != source || graph_.modes[egress] == Mode::kLegacy) continue;
+      if (pairs_[pair].from != source || pairs_[pair].is_one_flow || graph_.modes[egress] == Mode::kLegacy)
+        continue;
       if (!planner) planner.emplace(graph_, source, PathSettings{.max_paths = 2});
       const PathPlan plan = planner->plan(egress, kFirstEffort);
       if (plan.status != PairStatus::kFound) continue;
@@ -211,19 +214,26 @@ class Market {
     return sum * traffic_ * kPricePerFullness;
   }
 
-  void move_to_best(std::span<Way> ways) {
+  void shift(Way& from, Way& to, double amount) {
+    add_load(from, -amount);
+    add_load(to, amount);
+    from.amount -= amount;
+    to.amount += amount;
+  }
+
+  void move_to_best(std::span<Way> ways, bool is_one_flow) {
     if (ways.size() < 2) return;
     absl::InlinedVector<double, kMaxPaths> burdens;
     for (const Way& way : ways) burdens.push_back(burden(way));
     Way& best = ways[std::ranges::min_element(burdens) - burdens.begin()];
     for (Way& way : ways) {
-      const double saving = way.amount > 0 && &way != &best ? burden(way) - burden(best) : 0;
+      if (way.amount <= 0 || &way == &best) continue;
+      const double before = burden(way);
+      const double saving = before - burden(best);
       if (saving <= 0) continue;
-      const double moved = std::min(way.amount, saving / stiffness(way, best));
-      add_load(way, -moved);
-      add_load(best, moved);
-      way.amount -= moved;
-      best.amount += moved;
+      const double moved = is_one_flow ? way.amount : std::min(way.amount, saving / stiffness(way, best));
+      shift(way, best, moved);
+      if (is_one_flow && burden(best) >= before) shift(way, best, -moved);
     }
   }
 

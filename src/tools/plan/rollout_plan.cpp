@@ -61,14 +61,16 @@ RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& questi
   const bool by_capacity = question.order_by == OrderBy::kCapacity;
   std::optional<CapacityModel> model;
   if (question.wants_capacity || by_capacity)
-    plan.capacity = model.emplace(topology, graph, traffic, kFineSample, progress).estimate(graph);
+    plan.capacity =
+        model.emplace(topology, graph, traffic, kFineSample, question.large_flows, progress).estimate(graph);
   if (question.order_by == OrderBy::kNothing) return plan;
 
   progress("ordering the upgrades");
   plan.order = propose_order(graph, mesh, traffic);
   if (by_capacity)
     plan.order =
-        order_by_capacity(graph, {topology, graph, traffic, kRoughSample, progress}, std::move(plan.order));
+        order_by_capacity(graph, {topology, graph, traffic, kRoughSample, question.large_flows, progress},
+                          std::move(plan.order));
   progress("comparing with random orders");
   plan.stages =
       compare_with_random(graph, plan.order, mesh, traffic, by_capacity ? &*model : nullptr, question.seed);

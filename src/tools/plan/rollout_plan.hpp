@@ -30,6 +30,7 @@ struct RolloutQuestion {
   std::uint64_t seed = 1;       // For the random orders.
   bool wants_capacity = false;  // Ordering by it gives it too.
   OrderBy order_by = OrderBy::kSpreading;
+  std::vector<LargeFlow> large_flows;  // Within the demands, if they are known.
 };
 
 // Throws InputError if the topology is too large, or too long for a packet to cross.
