@@ -33,6 +33,8 @@ def run_main_job(bin_dir, scenario, folder):
     report = json.loads((folder / "report.json").read_text())
     promises = report["promises"]
     assert (report["routers"], report["flows"]) == (420, 2_000_000)
+    if len(os.sched_getaffinity(0)) >= 15:  # With fewer, --fit lowers the rate.
+        assert report["packets"]["sent"] >= 400_000 * 35
     assert report["packets"]["traced"] == report["packets"]["sent"]
     assert all(promises[name]["checked"] for name in ("no_revisit", "exact_path", "recovery", "spreading"))
     assert not any(promise["violations"] for promise in promises.values())
