@@ -23,4 +23,4 @@
 (`test_no_flow_is_divided…`). Rounding the usual step failed: that step assumes that the empty link has a price, and never reached half a flow.
 
 **Not fixed.** Interoute's figure stayed at 2.13, against 1.95, since small flows make room for large ones. Routers probably lose the rest by moving large flows
-blindly: with two flows on two links they deliver 98.5 to 98.9% (`test_routers_carry_the_planned_traffic…`, expected to fail). The 18% on Corvel at 80% is only a bound, and was not measured again.
+blindly: with two flows on two links they deliver 98.5 to 98.9% at 97% of the figure (`test_routers_carry_the_planned_traffic…`, expected to fail). The 18% on Corvel at 80% is only a bound, and was not measured again.

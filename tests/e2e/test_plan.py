@@ -1,5 +1,6 @@
 """`plantain plan`, as an operator runs it."""
 import json
+from itertools import product
 
 import pytest
 
@@ -164,7 +165,9 @@ def test_no_flow_is_divided_between_two_ways(plantain, tmp_path, flows, carried)
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="routers do not know a flow's size")
 def test_routers_carry_the_planned_traffic_in_a_few_large_flows(plantain, tmp_path):
-    planned = plan(plantain, over_parallel_links(tmp_path, 2, 2))["capacity"]["rollout"]
-    plantain("sim", over_parallel_links(tmp_path, 2, 2, planned), "--report", tmp_path / "r", check=False)
-    if (share := json.loads((tmp_path / "r").read_text())["capacity"]["delivered_share"]) < 0.999:
-        pytest.fail(f"{share:.1%} of {planned:.2f} was delivered")
+    for (links, flows), part, seed in product([(2, 2), (3, 6)], [0.97, 1], range(1, 5)):
+        load = part * plan(plantain, over_parallel_links(tmp_path, links, flows))["capacity"]["rollout"]
+        scenario = over_parallel_links(tmp_path, links, flows, load)
+        plantain("sim", scenario, "--seed", seed, "--report", tmp_path / "r", check=False)
+        if (share := json.loads((tmp_path / "r").read_text())["capacity"]["delivered_share"]) < 0.999:
+            pytest.fail(f"{share:.1%} of {load:.2f} was delivered in {flows} flows, with seed {seed}")
