@@ -33,4 +33,5 @@ since packets are downgraded during changes.
 A hop passes if, at the lowest costs, it is no longer than the best way at the highest. That needs no new record, so older saved runs are judged too.
 It does not judge ties, routers that were lately cut off or restarted, or runs with `fast_reroute`.
 
-**Tests.** `DowngradedRoute.*`.
+**Tests.** `DowngradedRoute.*`. With the planted bug `reroute-though-off` in 40 real routers, it failed 3 of 338 downgraded packets, in a run that the earlier checker passes.
+It failed none of 1,000 drawn schedules, nor any of `scenarios/faults/` on real routers. **Cost.** With all three rules that check took 1.43 s of CPU against 1.27, in one run each.

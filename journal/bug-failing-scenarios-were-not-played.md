@@ -15,5 +15,4 @@
 `impairments-small.toml` failed with 3 of 40 seeds, and is expected to fail: twice on its link of 0.5 Mbit/s, and once with a router that never came to rest.
 Seeds 1735 and 6017 are as 0.7.0 draws them, which may differ from what once failed. A schedule that fails in few draws is not tested alone, since any change of timing can flip it.
 
-**Not restored.** The campaign's slow links, the limits of the detection and pricing tests, the wire checker's rest after stalls, and the real routers' stall test.
-The memory rules, `--fit` and the count of idle wake-ups time the allocator or the CPU, and stay. **Cost.** About 70 s of one core.
+[bug-eased-tests.md](bug-eased-tests.md) has the tests whose limits were eased. **Cost.** About 70 s of one core.
