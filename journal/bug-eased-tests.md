@@ -27,7 +27,7 @@ The earlier limits were tried again, where a figure is given.
 | Test | Earlier | Measured | |
 | --- | --- | --- | --- |
 | `FlappingLinkIsDamped` | Back in 1,700 ms | 3,007 ms | `test_traffic_that_needs_a_flapping_link…` asserts what is owed. |
-| `…LossIsCostedOutUntilItEnds` | Back in 1,700 ms | 2,450 ms | Beside a full way round, packets were lost for 2.14 s after the mend (`test_traffic_that_needs_a_mended_lossy_link…`). |
+| `…LossIsCostedOutUntilItEnds` | Back in 1,700 ms | 2,450 ms | Beside a full way round, packets were lost for 2.1 to 2.6 s after the mend (`test_traffic_that_needs_a_mended_lossy_link…`). |
 | The campaign's slow links | No room left for the traffic | 1 of 1,000 fails | [shrunken-links.md](shrunken-links.md). Without room a drawn network can be one that nothing could carry. |
 | The soak | 1% of resident size | | It timed the allocator, and stays replaced. But `soak-small.toml` fails the present rule too: at rest one router gained 104 live bytes a change, against 15. |
 
