@@ -23,3 +23,9 @@
 With `disable_ipv6`, Linux removes an interface's ordinary IPv6 routes, but keeps its next hop objects and all routes by them, which stayed advertised. Looking for the same mistake found IPv4 routes by an IPv6 gateway.
 Such a next hop now counts only while its interface has IPv6. No notice tells of that setting, so those interfaces are asked when an address comes or goes, and every 500 ms, or 2 ms for each if there are over 250.
 `test_routes_by_ipv6_next_hops_count_only_while_their_interface_has_ipv6` shows it.
+
+## A backup route that the host does not use
+
+An independent model-run test of the edge lost 500 of 500 IPv6 packets when a primary route lost carrier. The router went on advertising the prefix for its backup route, but Linux by default keeps to the primary,
+and the guide changed that for IPv4 alone. The router now follows `ignore_routes_with_linkdown` for each interface and IP version, and the guide sets both.
+`test_a_route_without_carrier_hides_its_backup_unless_the_host_passes_it_over` shows it. Without that setting, a route that shares its load still counts while any next hop has carrier, and the host loses the others' share.

@@ -57,6 +57,7 @@ KernelTable::Changes KernelTable::update() {
   has_all_notices_ = notices_.read(
       [this](const KernelNotice& notice) { std::visit([this](const auto& one) { note(one); }, notice); });
   if (are_interfaces_stale_ && has_all_notices_) read_interfaces();
+  if (are_settings_stale_) read_settings();
   if (are_objects_stale_ && !users_.empty() && users_.begin()->first < 0) read_objects();
   if (has_all_notices_) now_ >= poll_ipv6_at_ ? poll_ipv6() : ask_about_interfaces();
   touch_expired();
@@ -100,7 +101,7 @@ void KernelTable::note(ObjectNotice notice) {
 }
 
 void KernelTable::note(LostNotices /*notice*/) {
-  are_interfaces_stale_ = are_objects_stale_ = true;
+  are_interfaces_stale_ = are_objects_stale_ = are_settings_stale_ = true;
   for (TableReader& reader : readers_) reader.doubt();
 }
 
@@ -187,6 +188,22 @@ void KernelTable::poll_ipv6() {
   ask_about_interfaces();
   poll_ipv6_at_ =
       now_ + std::max<Duration>(kIpv6PollInterval, kIpv6PollShare * std::ssize(interfaces_needing_ipv6_));
+}
+
+void KernelTable::read_settings() {
+  LinkdownSettings found = kernel_linkdown_settings();
+  are_settings_stale_ = !found.is_whole;
+  if (!found.is_whole)
+    found.passing_over.insert(linkdown_.passing_over.begin(), linkdown_.passing_over.end());
+  const LinkdownSettings before = std::exchange(linkdown_, std::move(found));
+  for (const auto& [index, interface] : interfaces_) {
+    if (interface.has_carrier || !is_used(index)) continue;
+    for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+      if (before.passes_over(family, index) == linkdown_.passes_over(family, index)) continue;
+      touch_users_of(index);
+      if (family == IpFamily::kV4) reader_for(family).doubt();  // It lists such next hops as dead.
+    }
+  }
 }
 
 void KernelTable::read_objects() {
@@ -306,14 +323,21 @@ KernelTable::Outcome KernelTable::outcome_of(const NextHopObject& object) const 
   return outcome;
 }
 
-KernelTable::Outcome KernelTable::outcome_of(const KernelRoute& route) const {
+// Unless it is told otherwise, the host keeps using a route that has no carrier.
+KernelTable::Outcome KernelTable::outcome_of(const KernelRoute::NextHop& hop, IpFamily family) const {
+  const auto known = interfaces_.find(hop.interface);
+  if (hop.is_dead || known == interfaces_.end() || !known->second.is_up) return Outcome::kPassedOver;
+  if (!known->second.has_carrier && !linkdown_.passes_over(family, hop.interface)) return Outcome::kLost;
+  return outcome_of(hop.interface, hop.has_ipv6_gateway);
+}
+
+KernelTable::Outcome KernelTable::outcome_of(const KernelRoute& route, IpFamily family) const {
   if (route.expires <= now_ - kExpiryGrace) return Outcome::kPassedOver;
   if (!route.is_unicast) return Outcome::kLost;
   const auto object = object_outcomes_.find(route.object);
   Outcome outcome = object != object_outcomes_.end() ? object->second : Outcome::kPassedOver;
-  for (const KernelRoute::NextHop& hop : route.next_hops) {
-    if (!hop.is_dead) outcome = std::max(outcome, outcome_of(hop.interface, hop.has_ipv6_gateway));
-  }
+  for (const KernelRoute::NextHop& hop : route.next_hops)
+    outcome = std::max(outcome, outcome_of(hop, family));
   return outcome;
 }
 
@@ -333,7 +357,7 @@ bool KernelTable::can_deliver(const DumpPosition& position) const {
   const KernelRoute* first = nullptr;
   for (const KernelRoute& route : entry->second) {
     if (first != nullptr && !route.is_sibling_of(*first)) continue;
-    const Outcome outcome = outcome_of(route);
+    const Outcome outcome = outcome_of(route, position.address.family);
     if (outcome == Outcome::kDelivered) return true;
     if (outcome == Outcome::kLost) first = &route;
   }

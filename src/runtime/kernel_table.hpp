@@ -46,6 +46,7 @@ class KernelTable {
   void note(const InterfaceNotice& notice);
   void note(const AddressNotice& notice);
   void note(ObjectNotice notice);
+  void note(SettingsNotice /*notice*/) { are_settings_stale_ = true; }
   void note(LostNotices notice);
   void lose_interface(int index, bool is_gone);
   void set_carrier(KernelInterface& interface, bool has_carrier);
@@ -55,6 +56,7 @@ class KernelTable {
   void ask_about_interfaces();
   void watch_ipv6_of(int interface);
   void poll_ipv6();
+  void read_settings();
   void read_objects();
   void read_routes(TableReader& reader);
   Instant next_check(const TableReader& reader) const;
@@ -69,7 +71,8 @@ class KernelTable {
 
   Outcome outcome_of(int interface, bool needs_ipv6) const;
   Outcome outcome_of(const NextHopObject& object) const;
-  Outcome outcome_of(const KernelRoute& route) const;
+  Outcome outcome_of(const KernelRoute::NextHop& hop, IpFamily family) const;
+  Outcome outcome_of(const KernelRoute& route, IpFamily family) const;
   void judge_objects();
   bool can_deliver(const DumpPosition& position) const;
   Changes take_changes();
@@ -88,6 +91,8 @@ class KernelTable {
   // Those that have had an IPv6 next hop of a kind that Linux keeps when IPv6 is turned off.
   std::set<int> interfaces_needing_ipv6_;
   Instant poll_ipv6_at_{};
+  LinkdownSettings linkdown_;
+  bool are_settings_stale_ = true;
   std::map<std::uint32_t, NextHopObject> objects_;
   std::map<std::uint32_t, Outcome> object_outcomes_;
   std::set<int> interfaces_of_objects_;

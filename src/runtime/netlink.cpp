@@ -4,6 +4,7 @@
 #include <linux/if.h>
 #include <linux/if_tun.h>
 #include <linux/ipv6.h>
+#include <linux/netconf.h>
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 #include <netlink/attr.h>
@@ -218,6 +219,8 @@ std::optional<KernelNotice> parse_notice(const nlmsghdr& message) {
     case RTM_DELNEXTHOP:
       return ObjectNotice{Attributes(message, sizeof(nhmsg)).word(NHA_ID),
                           message.nlmsg_type == RTM_DELNEXTHOP};
+    case RTM_NEWNETCONF:
+      return SettingsNotice{};
     case RTM_NEWROUTE:
     case RTM_DELROUTE:
       return parse_route_message(message);
@@ -360,6 +363,18 @@ NextHopObjects kernel_next_hop_objects() {
   return objects;
 }
 
+LinkdownSettings kernel_linkdown_settings() {
+  static_assert(LinkdownSettings::kAll == NETCONFA_IFINDEX_ALL);
+  LinkdownSettings settings;
+  settings.is_whole = Request(RTM_GETNETCONF, NLM_F_DUMP, netconfmsg{}).run([&](const nlmsghdr& message) {
+    const std::optional<IpFamily> family = family_of(header_of<netconfmsg>(message).ncm_family);
+    const Attributes attributes(message, sizeof(netconfmsg));
+    if (family && attributes.word(NETCONFA_IGNORE_ROUTES_WITH_LINKDOWN) != 0)
+      settings.passing_over.emplace(*family, int(attributes.word(NETCONFA_IFINDEX)));
+  });
+  return settings;
+}
+
 bool has_kernel_route_by(int interface) {
   Request request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{});
   require(nla_put_u32(request.message(), RTA_OIF, interface));
@@ -412,7 +427,8 @@ KernelNotices::KernelNotices(Topics topics) : socket_(open_socket()) {
   if (topics == Topics::kInterfaces) return;
   require(nl_socket_set_buffer_size(socket_.get(), kNoticeBufferBytes, 0));
   require(nl_socket_add_memberships(socket_.get(), RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV6_ROUTE,
-                                    RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV6_IFADDR, RTNLGRP_NEXTHOP, 0));
+                                    RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV6_IFADDR, RTNLGRP_NEXTHOP,
+                                    RTNLGRP_IPV4_NETCONF, RTNLGRP_IPV6_NETCONF, 0));
 }
 
 int KernelNotices::descriptor() const { return nl_socket_get_fd(socket_.get()); }

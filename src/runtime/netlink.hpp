@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -44,6 +45,20 @@ struct NextHopObjects {
   bool is_whole = false;
 };
 
+// The interfaces on which the host passes over a route that has no carrier (ignore_routes_with_linkdown).
+struct LinkdownSettings {
+  static constexpr int kAll = -1;
+
+  std::set<std::pair<IpFamily, int>> passing_over;
+  bool is_whole = false;
+
+  // IPv6 copies the setting for all to each.
+  bool passes_over(IpFamily family, int interface) const {
+    return passing_over.contains({family, interface}) ||
+           (family == IpFamily::kV4 && passing_over.contains({family, kAll}));
+  }
+};
+
 // While interfaces come and go it may miss others, and to begin again might never end.
 std::vector<KernelInterface> kernel_interfaces();
 std::optional<KernelInterface> kernel_interface(const std::string& name);
@@ -56,6 +71,7 @@ bool kernel_routes_by_marks();
 // an address of its own, or against its reverse path filter. True too if there is no such interface.
 bool kernel_accepts_source(const IpAddress& source, int interface);
 NextHopObjects kernel_next_hop_objects();
+LinkdownSettings kernel_linkdown_settings();
 // In any table, and other than those that the kernel makes for every interface. An address brings one.
 bool has_kernel_route_by(int interface);
 // A notice can go out before the routes that it dooms have gone. This waits for the lock that covers both.
@@ -95,9 +111,12 @@ struct ObjectNotice {
   std::uint32_t id = 0;
   bool is_removed = false;
 };
+// An interface's IP settings have changed.
+struct SettingsNotice {};
 // Those that wait behind this one may be older than those that were lost.
 struct LostNotices {};
-using KernelNotice = std::variant<RouteMessage, InterfaceNotice, AddressNotice, ObjectNotice, LostNotices>;
+using KernelNotice =
+    std::variant<RouteMessage, InterfaceNotice, AddressNotice, ObjectNotice, SettingsNotice, LostNotices>;
 
 class KernelNotices {
  public:

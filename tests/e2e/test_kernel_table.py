@@ -157,6 +157,24 @@ def test_routes_by_ipv6_next_hops_count_only_while_their_interface_has_ipv6(box,
     box.wait_for_prefixes(*ways)
 
 
+def test_a_route_without_carrier_hides_its_backup_unless_the_host_passes_it_over(box):
+    def pass_over(interface, value):
+        box.host.sh("for ip in ipv4 ipv6; do "
+                    f"sysctl -qw net.$ip.conf.{interface}.ignore_routes_with_linkdown={value}; done")
+
+    both = {"10.9.0.0/24", "fd09:1::/32"}
+    pass_over("all", 0)
+    box.ip(f"route add {way} metric {10 + n} table 100" for n in (0, 1)
+           for way in (f"10.9.0.0/24 via 198.51.{n}.2", f"fd09:1::/32 via fd77:{n}::2"))
+    box.start()
+    box.wait_for_prefixes(*both)
+    box.ip(["link set far0 down"])
+    box.wait_for_prefixes(timeout=10)
+    for interface, value in ("all", 1), ("all", 0), ("c0", 1), ("c0", 0):
+        pass_over(interface, value)
+        box.wait_for_prefixes(*(both if value else ()))
+
+
 def test_a_route_ends_with_its_lifetime_unless_that_is_renewed_in_silence(box):
     box.host.sh("sysctl -qw net.ipv6.route.gc_interval=300")
     box.start()
