@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/base/thread_priority.hpp"
+
 namespace plantain {
 namespace {
 
@@ -54,6 +56,7 @@ void TableReader::note_change_of(int interface) {
 
 TableReader::Findings TableReader::read() {
   const Instant began = Instant::clock::now();
+  const Duration cpu_before = cpu_time(CLOCK_THREAD_CPUTIME_ID);
   Findings findings;
   try {
     if (is_doubt_new_ || !changed_interfaces_.empty()) await_kernel_changes();
@@ -70,7 +73,7 @@ TableReader::Findings TableReader::read() {
   is_doubt_new_ = false;
   changed_interfaces_.clear();
   last_read_ = Instant::clock::now();
-  effort_ += last_read_ - began;
+  effort_ += cpu_time(CLOCK_THREAD_CPUTIME_ID) - cpu_before;
   if (!pass_ && is_in_doubt() && passes_for_doubt_ >= kPassesWithoutRest) rest_until_ = last_read_ + kRest;
   return findings;
 }

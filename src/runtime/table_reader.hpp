@@ -55,7 +55,7 @@ class TableReader {
   Findings read();
 
   Instant last_read() const { return last_read_; }
-  // The time spent on the last doubt.
+  // The CPU time spent on the last doubt.
   Duration effort() const { return effort_; }
 
  private:

@@ -1,5 +1,6 @@
 """The TUN device on a real host."""
 import json
+import os
 import signal
 import sys
 import time
@@ -94,6 +95,36 @@ def flood_a_paused_router(network):
 
 def test_what_overflows_its_queue_is_counted(network):
     assert flood_a_paused_router(network).counter("io", "access_overflow") > 5000
+
+
+def pause_in_a_request(router):
+    """Each request to the kernel has a socket of its own."""
+    fewest = sys.maxsize
+    for _ in range(1000):
+        router.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, router.process.pid, os.WSTOPPED)
+        descriptors = len(os.listdir(f"/proc/{router.process.pid}/fd"))
+        if descriptors > fewest:
+            return
+        fewest = descriptors
+        router.process.send_signal(signal.SIGCONT)
+        time.sleep(0.005)
+    pytest.fail("it made no request")
+
+
+def test_a_pause_during_a_look_at_a_remade_device_is_not_multiplied(network):
+    host, router = Host(network), network.add("a", access={"tun": "pl0"})
+    host.sh("printf 'route add blackhole 20.%s.X.0/24 table 7\\n' $(seq 0 255) |"  # So that a look is long.
+            "awk -FX '{ for (n = 0; n < 256; n++) print $1 n $2 }' | ip -batch -")
+    host.start(router)
+    host.sh("ip link del pl0")
+    router.wait_for_log("opened the TUN device pl0 again")
+    pause_in_a_request(router)
+    time.sleep(1.5)
+    router.process.send_signal(signal.SIGCONT)
+    time.sleep(0.2)
+    host.sh("ip address add 10.1.0.1/16 dev pl0")
+    wait_for(lambda: "is up, so its prefixes are advertised" in router.log(), "its prefixes", timeout=10)
 
 
 def test_a_second_router_cannot_share_a_device_with_several_queues(network):

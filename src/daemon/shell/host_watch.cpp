@@ -13,12 +13,15 @@ namespace {
 constexpr auto kPollInterval = 40ms;
 // Whoever deleted the device may be about to make it again.
 constexpr Duration kReopenDelay = 1s;
-// To say whether a device has a route, the kernel walks all of its tables.
+// To say whether a device has a route, the kernel walks all of its tables. Rests go by the CPU time that
+// was spent, or they would multiply a stall.
 constexpr int kSetUpRestFactor = 10;
 constexpr Duration kCheckInterval = 200ms;
 // A check asks about every port, so a router with hundreds takes longer between them.
 constexpr int kCheckRestFactor = 50;
 constexpr Duration kLongestCheckInterval = 1s;
+
+Duration cpu_spent() { return cpu_time(CLOCK_THREAD_CPUTIME_ID); }
 
 }  // namespace
 
@@ -83,11 +86,12 @@ void HostWatch::look_at_device() {
         device_->name());
   }
   if (is_bare_ && now < look_again_at_) return;
+  const Duration spent = cpu_spent();
   const bool is_usable = !is_bare_ || device_->is_set_up();
   const TunDevice::State state = device_->state();
   if (is_bare_) {
     is_bare_ = !is_usable && state != kGone;
-    look_again_at_ = now + (is_bare_ ? kSetUpRestFactor * (Instant::clock::now() - now) : kReopenDelay);
+    look_again_at_ = now + (is_bare_ ? kSetUpRestFactor * (cpu_spent() - spent) : kReopenDelay);
   }
   if (is_bare_ || std::exchange(state_, state) == state) return;
   listener_.device_changed(state == kUp);
@@ -107,11 +111,12 @@ void HostWatch::check_device() {
   if (const auto news = new_links_.take()) links_ = std::move(*news);
   if (!device_ || now < check_at_) return;
   check_at_ = now + kCheckInterval;
+  const Duration spent = cpu_spent();
   device_->count_drops();
   if (state_ == TunDevice::State::kUp) icmp_source_.run(*device_);
   const std::set<PortNumber> before = std::exchange(tunnelled_, tunnelled_through(*device_, links_));
-  check_at_ = now + std::clamp(kCheckRestFactor * (Instant::clock::now() - now), kCheckInterval,
-                               kLongestCheckInterval);
+  check_at_ =
+      now + std::clamp(kCheckRestFactor * (cpu_spent() - spent), kCheckInterval, kLongestCheckInterval);
   if (tunnelled_ == before) return;
   listener_.tunnels_changed(tunnelled_);
   for (const PortNumber port : tunnelled_) {
