@@ -68,6 +68,22 @@ TEST_F(LegacyEnds, ARouterInTransitStampsAndTheLastUpgradedOneCompletes) {
   EXPECT_EQ(count(4, PacketTotal::kCompleted), 1);
 }
 
+// All links to a paused router are suspect, so the route to that router itself stays.
+TEST_F(LegacyEnds, WhatWaitsForAPausedNeighborLeavesWithItsRoute) {
+  network.routers[2].route(6, 6);
+  network.is_cut = [](int from, int to) { return from == 6 || to == 6; };
+  network.install();
+  for (int packet = 0; packet < 2; ++packet) {
+    network.inject(1, ip_packet(flow_between(1, 7), 100));
+    network.run_for(15ms);
+  }
+  network.routers[2].failed_links = FailedLinks({{RouterId{2}, PortNumber{6}}});
+  network.routers[2].route(7, 3);
+  network.install();
+  network.run_for(5ms);
+  EXPECT_EQ(count(7, PacketTotal::kDelivered), 1);
+}
+
 TEST_F(LegacyEnds, PacketsOfEverySizeArriveIntact) {
   steer({{2, 3, 4, 5, 6, 7}});
   network.install();

@@ -42,11 +42,12 @@ class Forwarder::Engine {
   void install(const ForwardingTable& table) {
     const bool same_ports = table.ports == table_.ports;
     const bool same_routes = table.routes == table_.routes && table.failed_links == table_.failed_links;
+    const auto old_routes = table_.routes;
     table_ = completed(table);
     if (!same_ports) links_.install(table_.self, *table_.ports);
     if (!same_routes) {
       links_.note_new_routes([&](PortNumber port) {
-        return table_.failed_links->contains({table_.self, port}) && !is_only_way(port);
+        return table_.failed_links->contains({table_.self, port}) && !is_only_way(port, *old_routes);
       });
     }
     review_waiting(links_.now());
@@ -104,9 +105,15 @@ class Forwarder::Engine {
   using Arrival = HeldPackets::Arrival;
 
   // Then what the link holds would only be copied back into it.
-  bool is_only_way(PortNumber port) const {
+  bool is_only_way(PortNumber port, const RouteTable& old_routes) const {
+    const RouteTable& routes = *table_.routes;
     const std::size_t neighbor = raw(links_.next_routers()[raw(port)]);
-    return neighbor < table_.routes->size() && (*table_.routes)[neighbor].port == port;
+    if (neighbor >= routes.size() || routes[neighbor].port != port) return false;
+    for (std::size_t router = 0; router < std::min(routes.size(), old_routes.size()); ++router) {
+      const PortNumber present = routes[router].port;
+      if (old_routes[router].port == port && present != port && present != PortNumber::kNone) return false;
+    }
+    return true;
   }
 
   void count_in(PortNumber port, ByteView packet) {
