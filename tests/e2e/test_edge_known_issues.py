@@ -4,9 +4,9 @@ import time
 import pytest
 
 from customers import Customer, ip_packet
-from routers import PATIENT_TIMERS
+from routers import PATIENT_TIMERS, wait_for
 from test_links_through_the_network import tunnelled_link
-from test_tun_device import flood_a_paused_router
+from test_tun_device import flood_a_paused_router, two_hosts
 
 
 def known_issue(reason):
@@ -73,3 +73,26 @@ def test_a_link_in_an_encrypted_tunnel_does_not_carry_on_through_the_network(net
 def test_a_stalled_ingress_loses_nothing(network):
     if lost := flood_a_paused_router(network).counter("io", "access_overflow"):
         pytest.fail(f"{lost} packets found no room")
+
+
+@pytest.mark.root
+@known_issue("each prefix is withdrawn by itself")
+def test_a_circuit_with_a_large_table_is_withdrawn_within_two_seconds(network):
+    hosts, (a, b) = two_hosts(network)
+    b.config["kernel"] = {"advertise_table": 100}
+    for n in 0, 1:
+        hosts[1].sh(f"ip link add c{n} up type veth peer name far{n}; ip link set far{n} up;"
+                    f"seq 50000 | xargs printf 'route add fd20:%x::{n}/128 dev c{n} table 100\\n' |"
+                    "ip -batch -")
+    for host, router in zip(hosts, (a, b)):
+        host.start(router)
+
+    def known_at_a():
+        return a.ask("database", router="2")[0]["prefix_count"]
+
+    network.converge()
+    wait_for(lambda: known_at_a() > 100_000, "the table")
+    hosts[1].sh("tc qdisc add dev wire root tbf rate 1mbit burst 3000 latency 50ms; ip link set far0 down")
+    time.sleep(2)
+    if known_at_a() > 50_000 + len(b.config["prefixes"]):
+        pytest.fail("the circuit's prefixes still attract packets")
