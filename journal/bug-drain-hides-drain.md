@@ -4,11 +4,15 @@
 
 **Cause.** A link was as bad as the worst that was said of it, so all links of a drained router looked alike.
 
-**Fix.** A drained router counts the drain twice on its own drained links. Other routers count it once, as 0.7.0 does. If all counted it twice, an old and a new router could each prefer the way through the other.
-The drained router cannot disagree with them so, since its way to any neighbour has a drain too.
+The same penalty left it no clean link, and so no explicit path. A later model-run test of the operator's tools found that its own customers' 15 Mbit/s then took one of three ways of 10, and lost 38%.
 
-**Test.** `test_a_drained_router_keeps_to_the_nearest_owner_and_off_its_drained_link`. The wire checker's model follows the same rule.
+**Fix.** A drained router counts its own drain on the links that lead to it. Ways through it cost as much as in the others' view, and its own ways out are as without a drain.
+Other routers count as 0.7.0 does. If all counted a drained router's drained link twice, an old and a new router could each prefer the way through the other.
+
+An advertisement has one condition for a link, so among equally lossy links a drained one was not told from the rest either. Its router now advertises it one degree worse.
+
+**Tests.** `test_a_drained_router_keeps_to_the_nearest_owner_and_off_its_drained_link`, `Repricing.ADrainedRouterStillBalancesItsOwnTraffic` and `Triangle.ADrainCountsAmongLinksThatAreCostedOutAlike`.
 
 **Cost.** Another router's `show routes` may name the drained link for a last resort through a drained router, which takes the other.
 
-**What is left.** An advertisement has one condition for a link, so among equally lossy links a drained one is not told from the rest.
+**What is left.** If only one end drains a link and only the other finds it lossy, the drain is still hidden.

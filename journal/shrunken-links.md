@@ -1,12 +1,38 @@
-# Why a link that has shrunk is not costed out
+# Default routes stayed on a link that had shrunk
 
-A default route stays on a link that has shrunk below its traffic, and only upgraded routers steer round it. Costing such a link out was thought through, and not built.
+**Found by** the simulator's campaign, and by independent model-run tests of routing and of a recorded run. A legacy triangle whose direct link fell from 8 to 4 Mbit/s lost 2,693 of 5,000 packets from 2 s on.
 
-- A link that was always slow looks the same, unless `capacity_mbps` is set or it once carried more. Legacy routers that are offered more than a sound link carries have no remedy: all of a destination's traffic takes one shortest path, and moving it moves all of it.
-- Nothing tells whether the way round has room. If it has less, costing out loses more.
-- A link that is costed out carries nothing, so nothing shows that it is mended. Trying it with customers' packets loses some at each try, which breaks promise 3, and trying rarely breaks promise 4.
+**Cause.** Only prices answered load, and only upgraded routers follow prices.
 
-The last needs links that measure their rate with padding. Until then the cure is to drain the link, or to upgrade a router ahead of it.
-`test_legacy_routers_leave_a_link_that_has_shrunk_below_their_traffic` is the expected failure.
+**Fix** (rules B6 and B7). `ShrinkWatch` costs the link out. That raises three questions:
 
-The campaign still gives its slow links room (`leave_room`). Without that, 1 of seeds 1 to 1,000 breaks promise 3: seed 50, a ladder of 129 routers with one link of 2 Mbit/s. Whether that network had room was not worked out.
+| Question | Answer |
+| --- | --- |
+| Is it faulty, or busy? | Faulty only if it delivers clearly less than its `capacity_mbps`, or than it has before. A burst on a sound link changes no cost, so it cannot latch multipath off, as in 0.6.0. |
+| Has the way round room? | Nobody can know beforehand. But every router floods its prices, so one that fills is seen, and the link returns. |
+| Is it mended? | It is padded, which keeps its rate finder at work. No customer's packet is risked, and 0.7.0 takes the padding for an empty report. |
+
+The second answer also ends the hold-down of a flapping link whose way round is full, which lost packets for 3 s.
+
+In the simulator, three seeds each, in seconds:
+
+| Traffic, and new rate, in Mbit/s | Costed out after | Back after its mend |
+| --- | --- | --- |
+| 3 to 2; 8.6 to 6, 4 or 1; 40 to 10 or 2 | 0.6 to 1.2 | 0.6 to 1.6 |
+| 2 to 1 | 1.5 to 1.9 | 0.9 to 1.4 |
+| 8.6 to 4, at 40 ms one way | 1.1 to 1.3 | 1.4 to 1.5 |
+| The same at 150 ms | 2.1 to 2.2 | 1.6 to 2.3 |
+
+The triangle of real routers now loses none of its 5,000.
+
+**What went wrong first.** The verdict waited for a confirmed rate. That took 2.7 to 4.3 s after a deep fall, and once 5.3 s on rough hosts, where a rate comes and goes. It now goes by acknowledged bytes, and waits for the rate only above 40%.
+
+**Tests.** `WatchedLink.*` and `tests/e2e/test_shrunken_links.py`.
+
+**Cost.** The link is kept full of padding for up to 10 minutes, and is left in both directions. Where the way round is smaller still, more is lost than before, for the 1.6 s until the link returns, and again at each ever rarer retry.
+
+**What is left.**
+
+- A link that never carried more and has no `capacity_mbps`, or that keeps over 80%, is taken for sound. Legacy routers have no remedy for a sound link that is too small: all of a destination's traffic takes one shortest path, so a cost moves all of it or none.
+- One that falls to 0.5 Mbit/s is not paced and has no queue. It is graded lossy instead, and returns too soon.
+- So the campaign leaves room only on links that become slow in a schedule's first 500 ms. Seed 50 has one, and breaks promise 3 without that.

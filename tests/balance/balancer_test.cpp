@@ -229,6 +229,27 @@ TEST(Balancer, DetoursOutlastAFailureAndANewShapeWithNoSearch) {
   }
 }
 
+TEST(Balancer, TransitFromTheBestDetoursFirstRouterHasAWayRoundAFullLinkToo) {
+  const auto link = [](int a, int b) {
+    return Link{{RouterId(a), PortNumber(b)}, {RouterId(b), PortNumber(a)}};
+  };
+  const auto shape =
+      std::make_shared<GraphShape>(std::vector{RouterId{1}, RouterId{2}, RouterId{3}, RouterId{4}},
+                                   std::array{link(1, 2), link(1, 3), link(1, 4), link(2, 3), link(2, 4)});
+  const Graph graph{shape,
+                    EdgeCosts(std::array<Cost, 10>{10, 1, 5, 10, 12, 14, 1, 12, 5, 14}),
+                    {Mode::kMultipath, Mode::kLegacy, Mode::kMultipath, Mode::kLegacy}};
+  Source source(graph, {});
+  source.retarget(graph, graph);
+  for (const double price : {2, 8}) {
+    source.hear({RouterId{1}, PortNumber{2}}, price);
+    source.search();
+  }
+  EXPECT_TRUE(std::ranges::any_of(source.table().paths(RouterId{2}), [](const PathInfo& path) {
+    return path.hops[0].port == PortNumber{4} && path.transit_share > 0.1;
+  }));
+}
+
 TEST(Balancer, NoPriceBuysADetourPastTheBound) {
   EXPECT_EQ(paths_when_first_link_costs(16, two_links(20, Mode::kLegacy)).size(), 2);
   EXPECT_EQ(paths_when_first_link_costs(16, two_links(21, Mode::kLegacy)).size(), 0);

@@ -78,7 +78,7 @@ TEST(LinkPricer, WhereNothingCanMoveThePriceComesToRestAndGoesWithTheLoad) {
   EXPECT_EQ(link.run(60s, 1.5), 0);
   link.run(4s, 0.6);
   EXPECT_LE(link.price(), kPriceWhenFull) << "pairs must have their quarters back within 5 s";
-  link.run(20s, 0.6);
+  link.run(15s, 0.6);
   EXPECT_EQ(link.price(), 0);
 }
 

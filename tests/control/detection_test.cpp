@@ -138,6 +138,19 @@ TEST_F(Triangle, ALinkThatKeepsFailingIsHeldDownForLongerEachTimeButStaysTheLast
   EXPECT_EQ(until_route_is(1), 1ms);
 }
 
+TEST_F(Triangle, ADrainCountsAmongLinksThatAreCostedOutAlike) {
+  net[0].settings.ports[0].drained = true;
+  net[0].plane->reconfigure(net[0].settings, {}, net.now());
+  for (int failure = 0; failure < 4; ++failure) {
+    net.lose = [](const Flight& flight) { return flight.from == 0; };
+    net.run(500ms);
+    repair();
+    net.run(1s);
+  }
+  for (const PortReport& port : net[0].plane->ports()) EXPECT_EQ(port.status, LinkStatus::kLossy);
+  EXPECT_EQ(until_route_is(2), 0ms);
+}
+
 TEST_F(Triangle, TheLessLossyOfTwoLinksWins) {
   net.lose = [&](const Flight& flight) {
     return flight.from == 0 && net.chance(flight.to == 1 ? 0.3 : 0.03);

@@ -1,4 +1,5 @@
 """Fixtures for tests that drive the built programs. PLANTAIN_BIN names the folder that holds them."""
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -45,3 +46,17 @@ def network(tmp_path, bin_dir, plantain):
     network = Network(tmp_path, bin_dir, plantain)
     yield network
     network.close()
+
+
+@pytest.fixture
+def simulate(plantain, tmp_path):
+    def run(links, scenario, seed=1):
+        names = sorted({link[end] for link in links for end in "ab"})
+        routers = [{"name": name} for name in names]
+        (tmp_path / "map.json").write_text(json.dumps({"routers": routers, "links": links}))
+        (tmp_path / "run.toml").write_text(f"topology = 'map.json'\n{scenario}")
+        plantain("sim", tmp_path / "run.toml", "--seed", str(seed), "--report", tmp_path / "report.json",
+                 check=False)
+        return json.loads((tmp_path / "report.json").read_text())
+
+    return run

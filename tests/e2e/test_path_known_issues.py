@@ -1,43 +1,18 @@
 """What users are owed, and routing and balancing do not give yet. The README's known issues describe each."""
-import json
-
 import pytest
+
+from simulated import loss_from, traffic
 
 
 class Owed(Exception):
     """So that no other failure passes for the known one."""
 
 
-@pytest.fixture
-def simulate(plantain, tmp_path):
-    def run(links, scenario, seed=1):
-        names = sorted({link[end] for link in links for end in "ab"})
-        routers = [{"name": name} for name in names]
-        (tmp_path / "map.json").write_text(json.dumps({"routers": routers, "links": links}))
-        (tmp_path / "run.toml").write_text(f"topology = 'map.json'\n{scenario}")
-        plantain("sim", tmp_path / "run.toml", "--seed", str(seed), "--report", tmp_path / "report.json",
-                 check=False)
-        return json.loads((tmp_path / "report.json").read_text())
-
-    return run
-
-
-def traffic(pps):
-    return (f"[traffic]\nflows = 4096\npps = {pps}\nsizes = 1028\nzipf = 0\npairs = [['a', 'z']]\n"
-            "sweep_pps = 0\nprobes = { pairs = 0 }\n")
-
-
-def loss_from(second, report):
-    bins = report["delivery"]
-    first = int(second * 1000 / bins["bin_ms"])
-    return 1 - sum(bins["delivered"][first:]) / sum(bins["sent"][first:])
-
-
-@pytest.mark.xfail(strict=True, raises=Owed, reason="load never changes a default route")
-def test_legacy_routers_leave_a_link_that_has_shrunk_below_their_traffic(simulate):
+@pytest.mark.xfail(strict=True, raises=Owed, reason="it looks like a sound link, whose load changes no route")
+def test_legacy_routers_leave_a_link_that_shrank_before_it_ever_carried_more(simulate):
     links = [{"a": a, "b": b} for a, b in ("az", "ab", "bz")]
     report = simulate(links, "duration_s = 8\nupgraded = []\n"
-                      "events = [{ at = 1, do = 'impair', link = ['a', 'z'], rate_mbps = 2 }]\n"
+                      "events = [{ at = 0.01, do = 'impair', link = ['a', 'z'], rate_mbps = 2 }]\n"
                       + traffic(350))
     if (loss := loss_from(3, report)) > 0.001:
         raise Owed(f"{loss:.1%} was lost beside a free way round")

@@ -19,6 +19,18 @@ constexpr std::string_view kThreeWays = R"({
 constexpr std::string_view kLargeAndSmall = R"({
   "routers": [{"name": "a"}, {"name": "z"}],
   "links": [{"a": "a", "b": "z", "capacity_mbps": 24}, {"a": "a", "b": "z", "cost": 5, "capacity_mbps": 2}]})";
+constexpr std::string_view kFourEqualWays = R"({
+  "routers": [{"name": "a"}, {"name": "p"}, {"name": "q"}, {"name": "r"}, {"name": "s"}, {"name": "z"}],
+  "links": [{"a": "a", "b": "p", "capacity_mbps": 1000}, {"a": "p", "b": "z", "capacity_mbps": 10},
+            {"a": "a", "b": "q"}, {"a": "q", "b": "z", "capacity_mbps": 10},
+            {"a": "a", "b": "r"}, {"a": "r", "b": "z", "capacity_mbps": 10},
+            {"a": "a", "b": "s"}, {"a": "s", "b": "z", "capacity_mbps": 10}]})";
+constexpr std::string_view kSmallestFirst = R"({
+  "routers": [{"name": "a"}, {"name": "p"}, {"name": "q"}, {"name": "r"}, {"name": "s"}, {"name": "z"}],
+  "links": [{"a": "a", "b": "p", "capacity_mbps": 1000}, {"a": "p", "b": "z", "capacity_mbps": 6},
+            {"a": "a", "b": "q"}, {"a": "q", "b": "z", "capacity_mbps": 12},
+            {"a": "a", "b": "r"}, {"a": "r", "b": "z", "capacity_mbps": 8},
+            {"a": "a", "b": "s", "cost": 2}, {"a": "s", "b": "z", "capacity_mbps": 12}]})";
 constexpr std::string_view kRing = R"({
   "routers": [{"name": "a"}, {"name": "b"}, {"name": "c"}, {"name": "d"}, {"name": "e"}, {"name": "f"}, {"name": "z"}],
   "links": [{"a": "a", "b": "z", "cost": 5, "capacity_mbps": 10}, {"a": "a", "b": "b"}, {"a": "b", "b": "c"},
@@ -31,17 +43,21 @@ struct Play {
   std::string_view events;
   int from_s = 0;  // Traffic begins at 9 s, when the lab's links have their capacities.
   int to_s = 0;
+  std::string_view upgraded = "1.0";
+  bool are_capacities_known = true;
 };
 
 // The share of the packets sent between those times that was lost.
-double loss_in(const Play& play) {
+double loss_in(const Play& play, int seed = 1) {
   const ScratchFolder folder;
   folder.write("map.json", play.map);
   const std::string text = fmt::format(
-      "topology = 'map.json'\nduration_s = {}\nupgraded = 1.0\ncapacity = {{ load = {} }}\nevents = [{}]\n"
+      "topology = 'map.json'\nduration_s = {}\nseed = {}\nupgraded = {}\n"
+      "capacity = {{ load = {}, known = {} }}\nevents = [{}]\n"
       "[traffic]\nflows = 4096\npps = {}\nsizes = 1028\nzipf = 0\ntraced = 0\npairs = [['a', 'z']]\n"
       "sweep_pps = 0\nprobes = {{ pairs = 0 }}\nrests = [{{ from = 0.1, to = 9 }}]",
-      play.to_s, play.load, play.events, static_cast<int>(play.mbps * 1e6 / 8 / 1080));
+      play.to_s, seed, play.upgraded, play.load, play.are_capacities_known, play.events,
+      static_cast<int>(play.mbps * 1e6 / 8 / 1080));
   const Report report = simulate(load_scenario(folder.write("s.toml", text)), {}, {.threads = 1}).report;
   DeliveryBin total;
   for (const DeliveryBin& bin : std::span(report.delivery).subspan(1s * play.from_s / report.bin_width)) {
@@ -49,6 +65,13 @@ double loss_in(const Play& play) {
     total.delivered += bin.delivered;
   }
   return 1 - static_cast<double>(total.delivered) / static_cast<double>(total.sent);
+}
+
+double mean_loss_in(const Play& play) {
+  constexpr int kSeeds = 10;
+  double sum = 0;
+  for (int seed = 1; seed <= kSeeds; ++seed) sum += loss_in(play, seed);
+  return sum / kSeeds;
 }
 
 TEST(Repricing, DetoursOutlastAStall) {
@@ -67,6 +90,24 @@ TEST(Repricing, PricesInSeriesEndWhenTheFailureDoes) {
   constexpr std::string_view kFailure =
       "{ at = 10, do = 'link_cut', link = ['a', 'z'] }, { at = 16, do = 'link_up', link = ['a', 'z'] }";
   EXPECT_LT(loss_in({kRing, 14, 1.4, kFailure, 18, 21}), 0.001);
+}
+
+TEST(Repricing, ADrainedRouterStillBalancesItsOwnTraffic) {
+  EXPECT_LT(loss_in({kThreeWays, 20, 2, "{ at = 13, do = 'drain', router = 'a' }", 13, 17}), 0.001);
+}
+
+TEST(Repricing, APriceThatIsStillNeededOutlastsGoodNews) {
+  constexpr std::string_view kDrain =
+      "{ at = 11, do = 'drain', router = 'q' }, { at = 16, do = 'undrain', router = 'q' }";
+  EXPECT_LT(mean_loss_in({kSmallestFirst, 18, 3, kDrain, 16, 19, "['a']"}), 0.001);
+}
+
+TEST(Repricing, NearlyFullWaysDoNotPushTheirLoadBackAndForth) {
+  EXPECT_LT(mean_loss_in({kFourEqualWays, 37.2, 3.72, "", 11, 14}), 0.001);
+}
+
+TEST(Repricing, LinksWithNoStatedCapacityArePricedBeforeTheirRateIsProven) {
+  EXPECT_LT(mean_loss_in({kThreeWays, 6.6, 2.2, "", 11, 14, "1.0", false}), 0.005);
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/balance/price_scale.hpp"
+
 namespace plantain {
 namespace {
 
@@ -86,6 +88,8 @@ std::optional<Detours> DetourSearch::find(NodeIndex egress, const PathGroup* pla
   };
   if (!route_is_free) found->best = if_short_enough(search_.find(query));
   if (found->best.empty()) found->best = found->default_route;
+  if (price_of(prices_, found->default_route) >= kPriceWhenFull && found->best[0] != found->default_route[0])
+    found->other_exit = if_short_enough(search_.find_beside(EdgeSpan(found->best).first(1), query));
   if (planned != nullptr && planned->status() == PairStatus::kFound)
     found->partner = if_short_enough(search_.find_beside(found->best, query));
   return found;

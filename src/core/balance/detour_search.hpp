@@ -23,6 +23,9 @@ struct Detours {
   EdgePath default_route;
   EdgePath best;     // By cost and price together. It may be the default route.
   EdgePath partner;  // The best that shares no link with that, or empty. Only where a pair is planned.
+  // The best that leaves by another link, for transit traffic that the first would take back to where it has
+  // been. Only where the default route is full.
+  EdgePath other_exit;
 };
 
 class DetourSearch {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "core/balance/price_scale.hpp"
 #include "core/link/link_constants.hpp"
@@ -27,40 +28,52 @@ constexpr double kLongQueueBytes = 2 * kUsualDatagram;
 constexpr Duration kLongQueueTime = 20ms;
 constexpr Duration kRefusalMemory = 2s;
 // Links in series add their prices up, and would take many seconds to give up what a better way has ended.
+// A full link's price says only that there was no other way, and ends. A lower one may still be needed, and
+// falls fast.
 constexpr Duration kNewWaysTime = 1s;
 constexpr double kLoadWithoutCause = 0.5;
 
 // A step is a gain times the logarithm of the load over its aim. A gain of 1 would be exact if all of the
 // load could move, and no other link on its way had a price. Later steps go by what the last one achieved,
 // and aim to remove only a part of the error, since other links are moving the same flows.
-constexpr double kFirstGain = 1;
+constexpr double kFirstGain = 1.2;
 constexpr double kFirstGainWhenFull = 3;  // Little that can move is left by then.
 constexpr double kLeastGain = 0.5;
 constexpr double kMostGain = 16;
 constexpr double kGainGrowth = 2;
 constexpr double kGainCut = 3;
 constexpr double kPartToRemove = 0.6;
-constexpr double kLargestRise = 1;
-// Rises that leave a link as overloaded as it was have met a pair's floor, which gives way only at a high
-// price. They grow fast, as far as the price at which that floor should leave this load.
+constexpr double kLargestRise = 2;
+// With a standing queue, whatever the count of the load says.
+constexpr double kLeastPressedRise = 0.08;
+// Rises that leave a link as overloaded as it was, though no other link has undone them, have met a pair's
+// floor, which gives way only at a high price. They grow fast, as far as the price at which that floor should
+// leave this load.
 constexpr double kUrgentLoad = 1.1;
-constexpr double kBenefitOfDoubt = 0.25;
+constexpr double kBenefitOfDoubt = 0.3;
 constexpr double kLeastUrgentRise = 0.6;
-constexpr double kUrgentGrowth = 2.5;
-constexpr double kLoadLeftByFloor = 0.9;
+constexpr double kUrgentGrowth = 4;
+constexpr double kLoadLeftByFloor = 0.7;
+// Load that another link sends back has nowhere better to go. Each time, the aim goes a part of the way to
+// this.
+constexpr double kMostToleratedLoad = 0.95;
+constexpr double kPartTolerated = 0.4;
 // A link that keeps up is in no hurry, and what it sheds at once may overwhelm one that is as full.
 constexpr double kCalmGainGrowth = 1.3;
-constexpr double kLargestCalmRise = 0.1;
+constexpr double kLargestCalmRise = 0.15;
 // A price that is too high costs a little delay, and one that is too low loses packets. So it falls gingerly.
 constexpr double kFirstFall = 0.1;
 constexpr double kFallGrowth = 1.5;
 constexpr double kLargestFall = 0.3;
 constexpr double kLargestFallWhenFull = 0.6;
-// No fall may overload the link even if all of its load answers, unless it is so empty that none would.
-constexpr double kFullLoad = 0.98;
+// No fall may take the link past this load or its aim even if all of its load answers, unless it is so empty
+// that none would.
+constexpr double kFullLoad = 0.9;
 constexpr double kEmptyLoad = 0.7;
 // Steps further apart than this have different causes.
 constexpr Duration kStepMemory = 4s;
+// For load that was shed, from links that are raising their prices too.
+constexpr Duration kTimeToComeBack = 1500ms;
 constexpr Duration kLeastPatience = 500ms;
 constexpr Duration kMostPatience = 30s;
 
@@ -88,6 +101,8 @@ bool LinkPricer::note(const LinkReading& reading, Instant now) {
 
 void LinkPricer::note_new_ways(Instant now) { new_ways_until_ = now + kNewWaysTime; }
 
+double LinkPricer::highest_aim() const { return std::max(load_aimed_at(price()), tolerated_load_); }
+
 // Packets are taken to arrive at random, and to be as large as they can be.
 LinkPricer::Load LinkPricer::load_between(std::size_t first, std::size_t last) const {
   const double room = rate_ * ((samples_[last].at - samples_[first].at) / 1.0s);
@@ -96,7 +111,7 @@ LinkPricer::Load LinkPricer::load_between(std::size_t first, std::size_t last) c
 }
 
 bool LinkPricer::has_lost_its_cause(Instant now) const {
-  if (now >= new_ways_until_ || !has_price()) return false;
+  if (now >= new_ways_until_ || price() < kPriceWhenFull) return false;
   const std::size_t last = samples_.size() - 1;
   for (std::size_t count = 2; count <= last; ++count) {
     const Load load = load_between(last - count, last);
@@ -109,7 +124,7 @@ bool LinkPricer::has_lost_its_cause(Instant now) const {
 bool LinkPricer::has_had_relief() const {
   for (std::size_t count = 2; count + 1 < samples_.size(); ++count) {
     const Load load = load_between(0, count);
-    if (load.share + kBenefitOfDoubt * load.doubt < load_aimed_at(price()) + kBandAbove) return true;
+    if (load.share + kBenefitOfDoubt * load.doubt < highest_aim() + kBandAbove) return true;
   }
   return false;
 }
@@ -117,7 +132,7 @@ bool LinkPricer::has_had_relief() const {
 // A large excess shows in one sample, and a small one in many. Both halves of the time must show it, or the
 // burst that follows a stall would.
 std::optional<LinkPricer::Load> LinkPricer::load_if_too_high() const {
-  const double limit = load_aimed_at(price()) + kBandAbove;
+  const double limit = (is_pressed_ ? load_aimed_at(price()) : highest_aim()) + kBandAbove;
   const std::size_t last = samples_.size() - 1;
   const bool expects_excess = last == 1 && last_error_ > 0 && has_price();
   for (std::size_t count = expects_excess ? 1 : 2; count <= last; ++count) {
@@ -132,14 +147,27 @@ std::optional<LinkPricer::Load> LinkPricer::load_if_too_high() const {
 }
 
 std::optional<LinkPricer::Load> LinkPricer::load_if_too_low(Instant now) const {
+  const Duration wait = is_contested_ && last_error_ > 0 ? std::max(patience_, kTimeToComeBack) : patience_;
   // A price that says that the link is full thins disjoint pairs, so it may not linger.
-  if (!has_price() || (price() <= kPriceWhenFull && now < last_step_ + patience_)) return std::nullopt;
+  if (!has_price() || (price() <= kPriceWhenFull && now < last_step_ + wait && now >= new_ways_until_))
+    return std::nullopt;
   const std::size_t last = samples_.size() - 1;
   for (std::size_t count = kSamplesToFall; count <= last; ++count) {
     const Load load = load_between(last - count, last);
     if (load.share + load.doubt < load_aimed_at(price()) - kBandBelow) return load;
   }
   return std::nullopt;
+}
+
+void LinkPricer::note_answer(bool rises, Instant now) {
+  const bool was_contested = std::exchange(is_contested_, false) && now < last_step_ + kStepMemory;
+  unanswered_rises_ =
+      rises && last_error_ > 0 && stays_pressed_ && !was_contested ? unanswered_rises_ + 1 : 0;
+  if (!rises) {
+    tolerated_load_ = 0;
+  } else if (was_contested && !stays_pressed_) {
+    tolerated_load_ = std::lerp(highest_aim(), kMostToleratedLoad, kPartTolerated);
+  }
 }
 
 void LinkPricer::adapt(double error, Instant now) {
@@ -170,10 +198,10 @@ void LinkPricer::adapt(double error, Instant now) {
 double LinkPricer::rise_for(double load, double error) const {
   double rise = gain_ * error;
   if (!is_pressed_) return std::min(rise, load > kUrgentLoad ? kLargestRise : kLargestCalmRise);
-  if (price() < kPriceWhenFull) {
+  rise = std::max(rise, kLeastPressedRise);
+  if (price() <= kPriceWhenFull) {
     const double doubt = load_between(0, samples_.size() - 1).doubt;
-    if (stays_pressed_ && rises_in_a_row_ > 1 && !has_had_relief() &&
-        load + kBenefitOfDoubt * doubt > kUrgentLoad)
+    if (unanswered_rises_ > 1 && load + kBenefitOfDoubt * doubt > kUrgentLoad)
       rise = std::max({rise, kUrgentGrowth * last_change_, kLeastUrgentRise});
     rise = std::min(rise, kPriceWhenFull - price() + std::max(std::log(load / kLoadLeftByFloor), 0.0));
   }
@@ -184,17 +212,25 @@ double LinkPricer::fall_for(Load load, double error) const {
   const double fall = std::min(-gain_ * error, largest_fall_);
   if (load.share < kEmptyLoad && price() > kPriceOfLeastFloor)
     return std::max(fall, (price() - kPriceOfLeastFloor) / 2);
-  return std::min(fall, std::log(kFullLoad / (load.share + load.doubt / 2)));
+  return std::min(fall,
+                  std::log(std::max(kFullLoad, load_aimed_at(price())) / (load.share + load.doubt / 2)));
 }
 
 bool LinkPricer::step(Load load, Instant now) {
-  const double error = std::log(std::max(load.share, 0.01) / load_aimed_at(price()));
+  const bool rises = load.share > load_aimed_at(price());
   // The rate may be wrong, and only real loss may thin a disjoint pair.
   const double highest =
       now < last_refusal_ + kRefusalMemory ? kHighestPrice : std::max(kPriceWhenFull, price());
-  if (error > 0 && price() >= highest) return false;
+  if (rises && price() >= highest) return false;
+  note_answer(rises, now);
+  const double error = rises ? std::max(std::log(load.share / highest_aim()), kBandAbove)
+                             : std::log(std::max(load.share, 0.01) / load_aimed_at(price()));
   adapt(error, now);
   last_change_ = error > 0 ? rise_for(load.share, error) : -fall_for(load, error);
+  if (now < new_ways_until_ && load.share < kLoadWithoutCause) {
+    last_change_ = std::min(last_change_, error / 2);
+    note_new_ways(now);
+  }
   // The gain has grown on a load that did not answer. From here on all of it does.
   if (price() < kPriceWhenFull && price() + last_change_ >= kPriceWhenFull) gain_ = kLeastGain;
   // A link that is too full even with the new ways needs its price.

@@ -5,17 +5,10 @@
 #include <deque>
 #include <optional>
 
-#include "common/base/time.hpp"
+#include "core/balance/link_reading.hpp"
 #include "core/wire/load_report.hpp"
 
 namespace plantain {
-
-struct LinkReading {
-  double offered_bytes = 0;  // Since any time: sent, queued or refused.
-  double refused_bytes = 0;
-  double rate = 0;  // In bytes a second.
-  double queued_bytes = 0;
-};
 
 class LinkPricer {
  public:
@@ -25,6 +18,7 @@ class LinkPricer {
   bool note(const LinkReading& reading, Instant now);
   // Sources have just begun to use a link that came back or got cheaper.
   void note_new_ways(Instant now);
+  void note_rise_elsewhere() { is_contested_ = true; }
 
   bool has_price() const { return steps_ != 0; }
   LinkPrice price_for(PortNumber port) const { return {port, fullness_percent_, steps_}; }
@@ -42,11 +36,13 @@ class LinkPricer {
 
   double price() const { return steps_ / LinkPrice::kStepsPerUnit; }
   bool has_refused() const { return samples_.back().refused_bytes > samples_.front().refused_bytes; }
+  double highest_aim() const;
   Load load_between(std::size_t first, std::size_t last) const;
   bool has_lost_its_cause(Instant now) const;
   bool has_had_relief() const;
   std::optional<Load> load_if_too_high() const;
   std::optional<Load> load_if_too_low(Instant now) const;
+  void note_answer(bool rises, Instant now);
   void adapt(double error, Instant now);
   double rise_for(double load, double error) const;
   double fall_for(Load load, double error) const;
@@ -67,6 +63,9 @@ class LinkPricer {
   double gain_ = 0;
   double largest_fall_ = 0;
   int rises_in_a_row_ = 0;
+  int unanswered_rises_ = 0;
+  bool is_contested_ = false;  // Another link's price has risen since the last step.
+  double tolerated_load_ = 0;
   Duration extra_wait_{};  // For an answer.
   Duration patience_{};    // After a step, before the price may fall.
 };

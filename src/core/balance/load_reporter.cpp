@@ -1,32 +1,27 @@
 #include "core/balance/load_reporter.hpp"
 
 namespace plantain {
-namespace {
-
-// Beats come about as often, and a reading should not miss one by a hair.
-constexpr Duration kShortestInterval = LinkPricer::kInterval * 9 / 10;
-
-LinkReading reading_of(const PortSettings& port, const LinkFigures& figures) {
-  const std::uint64_t refused = figures.events(LinkEvent::kBytesRefused);
-  const std::uint64_t queued = figures.gauges(LinkGauge::kQueuedBytes);
-  const std::uint64_t taken = figures.events(LinkEvent::kBytesSent) + queued;
-  return {static_cast<double>(taken + refused), static_cast<double>(refused),
-          figures.rate(port.capacity_mbps), static_cast<double>(queued)};
-}
-
-}  // namespace
 
 void LoadReporter::note_new_ways(Instant now) {
   for (auto& [port, pricer] : pricers_) pricer.note_new_ways(now);
 }
 
+void LoadReporter::note_rise(PortNumber own_port) {
+  for (auto& [port, pricer] : pricers_) {
+    if (port != own_port) pricer.note_rise_elsewhere();
+  }
+}
+
 bool LoadReporter::advance(std::span<const PortSettings> ports, Figures figures_of, Instant now) {
   if (now < next_reading_) return false;
-  next_reading_ = now + kShortestInterval;
+  next_reading_ = now + kShortestReadingInterval;
   bool changed = false;
   absl::btree_map<PortNumber, LinkPricer> gone = std::exchange(pricers_, {});
   for (const PortSettings& port : ports) {
-    LinkReading reading = reading_of(port, figures_of(port.number));
+    const std::optional<LinkFigures> figures = figures_of(port.number);
+    if (!figures) continue;
+    LinkReading reading = reading_of(*figures, port.capacity_mbps);
+    reading.rate = guesses_[port.number].rate_for(reading, now);
     if (reading.rate == 0) {
       const auto known = gone.find(port.number);
       if (known == gone.end() || !known->second.has_price()) continue;

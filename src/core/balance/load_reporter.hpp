@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "core/balance/link_pricer.hpp"
+#include "core/balance/rate_guess.hpp"
 #include "core/link/link_figures.hpp"
 #include "core/linkstate/settings.hpp"
 
@@ -12,17 +13,21 @@ namespace plantain {
 
 class LoadReporter {
  public:
-  using Figures = absl::FunctionRef<LinkFigures(PortNumber)>;
+  // Null for a link that is to have no price.
+  using Figures = absl::FunctionRef<std::optional<LinkFigures>(PortNumber)>;
 
   // Call it at least every LinkPricer::kInterval. Returns whether the report has changed.
   bool advance(std::span<const PortSettings> ports, Figures figures_of, Instant now);
   void note_new_ways(Instant now);
+  // A price has risen: that of this port, or with none, another router's.
+  void note_rise(PortNumber own_port);
   const LoadReport& report() const { return report_; }
   // Only a link that has a price is worth waking for.
   Instant next_wake() const { return report_.empty() ? kNever : next_reading_; }
 
  private:
   absl::btree_map<PortNumber, LinkPricer> pricers_;  // For the ports that have a rate or a price.
+  absl::btree_map<PortNumber, RateGuess> guesses_;
   Instant next_reading_{};
   LoadReport report_;
 };

@@ -95,6 +95,12 @@ void SteeredSet::consider(const Detours& found, SteeringContext& context) {
       burden_of(found.best) + burden_of(found.partner) + kWorthHaving < held.best_pair;
   if (has_better_pair) hold(found.partner, context);
   if (has_better_pair || burden_of(found.best) + kWorthHaving < held.best_path) hold(found.best, context);
+  const auto serves_as_well = [&](const Candidate& path) {
+    return path.edges[0] != found.best[0] &&
+           burden(path.edges, path.cost, context) < burden_of(found.other_exit) + kWorthHaving;
+  };
+  if (!found.other_exit.empty() && std::ranges::none_of(held_, serves_as_well))
+    hold(found.other_exit, context);
   least_burdens_ = {};
   is_edited_ = true;
 }
@@ -223,6 +229,7 @@ bool SteeredSet::share(const SteeringContext& context) {
   bool is_news = std::exchange(is_edited_, false);
   for (Candidate& path : held_) {
     const double price = price_of(*context.prices, path.edges);
+    wants_search_ |= path.was_default && path.price < kPriceWhenFull && price >= kPriceWhenFull;
     is_news |= std::exchange(path.price, price) != price;
   }
   if (!is_news) return false;

@@ -6,6 +6,7 @@
 #include "core/control/doubt_list.hpp"
 #include "core/control/failure_list.hpp"
 #include "core/control/graph_builder.hpp"
+#include "core/control/link_advisor.hpp"
 #include "core/control/ordered_views.hpp"
 #include "core/control/own_paths.hpp"
 #include "core/control/prefix_keeper.hpp"
@@ -52,7 +53,10 @@ struct ControlPlane::Parts {
   }
 
   void price_links(Instant now) {
-    const auto figures_of = [this](PortNumber port) { return shell.link_figures(port); };
+    advisor.advance(link_state, shell, *views.latest(), now);
+    const auto figures_of = [this](PortNumber port) {
+      return advisor.has_shrunk(port) ? std::nullopt : std::optional(shell.link_figures(port));
+    };
     if (load.advance(link_state.settings().ports, figures_of, now)) link_state.report_load(load.report());
   }
 
@@ -60,8 +64,11 @@ struct ControlPlane::Parts {
     if (key.holds_links()) builder.read(key, now);
     if (key.part != kLoadPart) {
       prefixes.read(key);
-    } else if (own_paths) {
-      own_paths->hear(key.origin, decode_load_report(link_state.database().find(key)->content()));
+    } else {
+      LoadReport report = decode_load_report(link_state.database().find(key)->content());
+      for (const PortNumber port : ways_round.hear(key.origin, report, now))
+        load.note_rise(key.origin == table->self ? port : PortNumber::kNone);
+      if (own_paths) own_paths->hear(key.origin, std::move(report));
     }
   }
 
@@ -101,6 +108,8 @@ struct ControlPlane::Parts {
   StartWatch start;
   std::shared_ptr<const ForwardingTable> table;
   LoadReporter load;
+  WaysRound ways_round;
+  LinkAdvisor advisor{ways_round};
   std::optional<OwnPaths> own_paths;  // A legacy router has none.
 };
 

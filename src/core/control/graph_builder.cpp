@@ -142,11 +142,10 @@ Cost GraphBuilder::price(EdgeIndex index) const {
   const bool is_dearest = std::max(near.cost, far.cost) == kMaxLinkCost;
   const LinkCondition least = is_dearest ? LinkCondition::kDrained : LinkCondition::kClean;
   Cost penalty = penalty_of(std::max({near.condition, far.condition, least}));
-  // A drained router must still tell its drained links from the rest. Others need not: it sends nothing back
-  // to a router that counts one drain there, since its way to that router has one too.
-  const bool is_own = graph_.shape->id_of(edge.from) == self_;
-  if (drained_[edge.from] && (penalty == 0 || (is_own && penalty == kDrainedPenalty)))
-    penalty += kDrainedPenalty;
+  // A drained router counts its drain on the links that lead to it, and so tells its own ways apart as ever.
+  const GraphShape& shape = *graph_.shape;
+  if (drained_[edge.from] && penalty == 0 && shape.id_of(edge.from) != self_) penalty = kDrainedPenalty;
+  if (drained_[edge.to] && shape.id_of(edge.to) == self_) penalty += kDrainedPenalty;
   return near.cost != 0 && far.cost != 0 ? near.cost + penalty : kUnusable;
 }
 

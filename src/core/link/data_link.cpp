@@ -15,6 +15,9 @@ constexpr unsigned kReviewsPerTrial = 3;
 // On a link as long as this, polls go among the data, since a lost datagram is found only by a later arrival.
 constexpr Duration kLongRoundTrip = 50ms;
 constexpr unsigned kReviewsPerTrim = 10;
+// Padding is made for so long at a time, and only while the link is no more than this behind with it.
+constexpr Duration kPaddingBatch = 10ms;
+constexpr Duration kMostPaddingAhead = 100ms;
 
 // Both ends begin at the same lane, so that acknowledgements can ride on returning data, and a hub's
 // neighbours begin at different ones, so that they spread over its workers.
@@ -67,6 +70,7 @@ void DataLink::set_terms(const LinkTerms& terms) {
   queues_.set_capacity(terms.capacity);
   budget_.set_capacity(terms.capacity);
   monitor_.silence.set_limits(terms.silence);
+  padding_ = terms.padding / context_.settings.workers;
   due_ = {};
 }
 
@@ -201,6 +205,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   // What a neighbour that is short of CPU delays or loses is no measure of the link.
   if (overload_.may_shed(now)) monitor_.rate->note_busy_host(now);
   budget_.note_delivered(progress.delivery.bytes);
+  figures_.gauges[LinkGauge::kDeliveredBytes].add(progress.delivery.bytes);
   monitor_.note_progress(queue.traffic_class, progress, ack.arrival.held_microseconds * 1us, now);
   monitor_.note_late(queue.stream.note_duplicates(report.duplicates));
   const bool is_default = queue.traffic_class == TrafficClass::kDefault;
@@ -230,6 +235,7 @@ Instant DataLink::advance() {
   queues_.for_each([&](ClassQueue& queue) { buffer_bytes += queue.stream.buffer().bytes(); });
   report_buffers(buffer_bytes);
   if (is_retired()) return due_;
+  next(pad());
   next(transmit(false));
   queues_.for_each(
       [&](ClassQueue& queue) { next(poll_if_overdue(queue, unanswered[raw(queue.traffic_class)])); });
@@ -369,16 +375,36 @@ void DataLink::try_again(ClassQueue& queue) {
   }
 }
 
-// It is data like any other: one record that holds an empty report, padded with the bytes that were lost.
 void DataLink::send_specimen(ClassQueue& queue) {
   std::atomic<Instant>& next = session_->shared->next_specimen;
   if (context_.now < next.load()) return;
   next = context_.now + kReviewInterval * kReviewsPerTrial - kReviewInterval / 2;
+  queue.stream.buffer().expect_only_one();
+  send_filler(queue, queue.stream.specimen());
+}
+
+// Rule B6. It keeps the pace in use, and so rising, but builds no long queue here or in the underlay.
+Instant DataLink::pad() {
+  const Instant now = context_.now;
+  if (padding_ == 0 || monitor_.is_quiet(now)) return kNever;
+  ClassQueue& queue = queues_.of(TrafficClass::kDefault);
+  if (queue.stream.queue_delay(now) > kPaddingBatch ||
+      queue.stream.oldest_unread() < now - 2 * monitor_.silence.round_trip() - kMostPaddingAhead) {
+    return now + kPaddingBatch;
+  }
+  const double rate = std::min(padding_, 2 * monitor_.rate->pace() / context_.settings.workers);
+  for (padded_until_ = std::max(padded_until_, now - kPaddingBatch); padded_until_ <= now;)
+    padded_until_ += time_to_send(static_cast<double>(send_filler(queue, Bytes(kUsualDatagram))), rate);
+  return std::max(padded_until_, now + 1ms);
+}
+
+// It is data like any other: one record that holds an empty report, padded with `filling`. Returns its size.
+std::size_t DataLink::send_filler(ClassQueue& queue, Bytes filling) {
   constexpr std::size_t kAround = sizeof(RecordHeader) + kTrailHopSize;
-  Bytes lost = queue.stream.specimen();
   const std::size_t most = std::min(kMaxRecordSize, queue.stream.bundler().room_in_a_datagram());
-  lost.resize(std::clamp(lost.size(), kAround + kHeaderSize + 1 + kTagSize, most));
-  const MutableByteView report = MutableByteView(lost).subspan(sizeof(RecordHeader), lost.size() - kAround);
+  filling.resize(std::clamp(filling.size(), kAround + kHeaderSize + 1 + kTagSize, most));
+  const MutableByteView report =
+      MutableByteView(filling).subspan(sizeof(RecordHeader), filling.size() - kAround);
   report[kHeaderSize] = 0;  // Ends the items.
   Lane& lane = *lanes_[0];
   keys_.seal(report_kind(lane.number), ++lane.reports_sent, report);
@@ -388,8 +414,8 @@ void DataLink::send_specimen(ClassQueue& queue) {
                 {},
                 report};
   record.address_to({session_->neighbor});
-  queue.stream.buffer().expect_only_one();
   send(queue, record, {context_.self, session_->port}, 0);
+  return filling.size();
 }
 
 // It travels as its class does, so that it neither overtakes the data nor finds a way that the data lacks.

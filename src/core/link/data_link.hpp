@@ -96,6 +96,8 @@ class DataLink {
   Instant poll_if_idle();
   void try_again(ClassQueue& queue);
   void send_specimen(ClassQueue& queue);
+  Instant pad();
+  std::size_t send_filler(ClassQueue& queue, Bytes filling);
   void poll(ClassQueue& queue, bool full_size = false);
   Instant send_due_reports(Lane& lane);
   static void add_answers(Lane& lane, LinkReport& report, Instant now);
@@ -115,6 +117,9 @@ class DataLink {
   LinkQueues queues_;
   ReportBudget budget_;
   std::vector<std::unique_ptr<Lane>> lanes_;  // This worker's own comes first.
+
+  double padding_ = 0;
+  Instant padded_until_{};
 
   Instant due_{};
   Instant next_review_{};

@@ -42,6 +42,7 @@ enum class LinkGauge : std::uint8_t {
   kQueuedBytes,
   kBufferBytes,
   kSentBytesPerSecond,
+  kDeliveredBytes,  // In this session.
   kCount
 };
 

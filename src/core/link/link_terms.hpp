@@ -22,6 +22,7 @@ struct LinkTerms {
   bool can_send = false;                       // and sent only once the link is up.
   double capacity = kUnpaced;                  // In bytes a second.
   SilenceLimits silence;
+  double padding = 0;  // In bytes a second, to find out whether a link that has shrunk is mended.
 };
 
 using PortTable = std::vector<LinkTerms>;  // By port number, up to the highest in use.

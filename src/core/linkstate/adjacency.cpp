@@ -243,6 +243,8 @@ void Adjacency::update_status(Instant now) {
     set_status(LinkStatus::kSuspect, LinkCause::kSilence, now);
   } else if (standing_.loss_grade() > 0) {
     set_status(LinkStatus::kLossy, LinkCause::kLoss, now);
+  } else if (standing_.has_shrunk()) {
+    set_status(LinkStatus::kLossy, LinkCause::kShrunk, now);
   } else if (standing_.is_held_down(now)) {
     set_status(LinkStatus::kLossy, LinkCause::kHeldDown, now);
   } else {
@@ -399,13 +401,17 @@ LinkTerms Adjacency::terms() const {
   return {.session = session_ ? session_->channel.session() : nullptr,
           .can_send = status() >= LinkStatus::kUp,
           .capacity = settings().capacity_mbps > 0 ? settings().capacity_mbps * 1e6 / 8 : kUnpaced,
-          .silence = {timers.suspect, timers.dead}};
+          .silence = {timers.suspect, timers.dead},
+          .padding = standing_.padding()};
 }
 
 std::optional<AdvertLink> Adjacency::advertised() const {
   if (status() < LinkStatus::kUp) return std::nullopt;
   LinkCondition condition = settings().drained ? LinkCondition::kDrained : LinkCondition::kClean;
-  if (status() == LinkStatus::kLossy) condition = lossy_condition(report_.loss_grade);
+  // There is one condition for a link, so its drain shows as one more degree of loss.
+  if (status() == LinkStatus::kLossy)
+    condition =
+        lossy_condition(std::min(report_.loss_grade + (settings().drained ? 1 : 0), kLossDegrees - 1));
   if (status() == LinkStatus::kSuspect) condition = LinkCondition::kSuspect;
   return AdvertLink{
       settings().number, {report_.neighbor, settings().neighbor_port}, settings().cost, condition};

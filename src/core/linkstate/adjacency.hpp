@@ -44,6 +44,7 @@ class Adjacency {
   void on_stored(AdvertKey key, AdvertVersion version, const Adjacency* source, Urgency urgency);
 
   void hear_verdict(const LinkVerdict& verdict, Instant now);
+  void advise(LinkAdvice advice) { context_.ports_changed |= standing_.advise(advice); }
   void set_carrier(bool present, Instant now);
   void reconfigure(const PortSettings& settings, Instant now);
   // Silence so far was by other timers.
@@ -68,6 +69,7 @@ class Adjacency {
   LinkStatus status() const { return report_.status; }
   Instant since() const { return report_.since; }
   RouterId neighbor() const { return report_.neighbor; }
+  bool is_held_down(Instant now) const { return standing_.is_held_down(now); }
   bool is_up_ahead_of_prefixes() const { return status() >= LinkStatus::kUp && !session_->synced; }
   // The neighbour is heard, and yet the two databases stay different.
   bool is_out_of_step() const;

@@ -10,9 +10,9 @@ std::string_view to_string(LinkStatus status) {
 }
 
 std::string_view to_string(LinkCause cause) {
-  constexpr std::array kNames{"none",          "carrier_lost", "silence",     "neighbor_restarted",
-                              "neighbor_left", "reconfigured", "loss",        "unreachable_hint",
-                              "stopping",      "held_down",    "data_blocked"};
+  constexpr std::array kNames{"none",          "carrier_lost", "silence",      "neighbor_restarted",
+                              "neighbor_left", "reconfigured", "loss",         "unreachable_hint",
+                              "stopping",      "held_down",    "data_blocked", "shrunk"};
   return kNames.at(raw(cause));
 }
 

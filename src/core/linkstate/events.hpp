@@ -25,6 +25,7 @@ enum class LinkCause : std::uint8_t {
   kStopping,
   kHeldDown,
   kDataBlocked,
+  kShrunk,
 };
 
 enum class Rejection : std::uint8_t {

@@ -50,4 +50,9 @@ void LinkStanding::note_return(Instant now) {
     held_until_ = now + kFirstHold * (1 << std::min(failures_ - 2, kMostDoublings));
 }
 
+bool LinkStanding::advise(LinkAdvice advice) {
+  if (advice.is_needed) held_until_ = {};
+  return std::exchange(padding_, advice.padding) != advice.padding;
+}
+
 }  // namespace plantain

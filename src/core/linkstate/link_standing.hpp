@@ -9,6 +9,12 @@
 
 namespace plantain {
 
+// What load says of a link (rules B6 and B7).
+struct LinkAdvice {
+  double padding = 0;      // In bytes a second. Only a link that has shrunk has any.
+  bool is_needed = false;  // Its way round is full.
+};
+
 class LinkStanding {
  public:
   void begin_session();
@@ -18,6 +24,8 @@ class LinkStanding {
   void note_failure(Instant now);
   // The link is about to be advertised for the first time in this session.
   void note_return(Instant now);
+  // Returns whether padding() has changed.
+  bool advise(LinkAdvice advice);
 
   // Both are the worst that any worker says.
   Liveness liveness() const { return liveness_; }
@@ -25,6 +33,8 @@ class LinkStanding {
   // kNever while the link is not silent.
   Instant silent_since() const { return silent_since_; }
   bool is_held_down(Instant now) const { return now < held_until_; }
+  bool has_shrunk() const { return padding_ > 0; }
+  double padding() const { return padding_; }
 
  private:
   std::vector<LinkVerdict> verdicts_;  // By worker.
@@ -36,6 +46,7 @@ class LinkStanding {
   Instant last_failure_ = Instant::min();
   bool owes_hold_ = false;
   Instant held_until_{};
+  double padding_ = 0;
 };
 
 }  // namespace plantain

@@ -117,7 +117,12 @@ json TopologyViews::default_route(RouterId id) const {
     route.push_back({shape.id_of(edge.from), edge.port, snapshot_.graph.modes[edge.from]});
   }
   const Cost distance = snapshot_.tree[*node].distance;
-  return {{"hops", hops(route)}, {"cost", distance % kDrainedPenalty}, {"last_resort", !is_clean(distance)}};
+  const auto self = directory_.entries().find(snapshot_.table->self);
+  const bool is_drained =
+      !route.empty() && self != directory_.entries().end() && self->second.content.drained;
+  return {{"hops", hops(route)},
+          {"cost", distance % kDrainedPenalty},
+          {"last_resort", is_drained || !is_clean(distance)}};
 }
 
 json TopologyViews::hops(std::span<const PathHop> hops) const {

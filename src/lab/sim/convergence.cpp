@@ -100,19 +100,22 @@ class Inspection {
         const LinkEnd end = end_at(topology_, link, owner);
         const EdgeIndex edge = graph.shape->edge_at({router_id(owner), port_at(topology_, end)});
         const Cost cost = edge == kNoEdge ? kUnusable : graph.costs[edge];
-        if (is_true_cost(end, cost)) continue;
+        if (is_true_cost(viewer, end, cost)) continue;
         return fmt::format("{} routes as if {} cost {}", name(viewer), name(end), cost);
       }
     }
     return std::nullopt;
   }
 
-  bool is_true_cost(LinkEnd end, Cost cost) const {
+  bool is_true_cost(RouterIndex viewer, LinkEnd end, Cost cost) const {
     if (!is_alive(end.link)) return cost == kUnusable;
     if (is_impaired(end.link)) return true;
     const LinkSituation& link = network_.state().link(end.link);
-    if (link.drained || std::ranges::max(link.cost) == kMaxLinkCost ||
-        network_.state().router(router_at(topology_, end)).drained) {
+    const RouterIndex sender = router_at(topology_, end);
+    const bool counts_drain =
+        (sender != viewer && network_.state().router(sender).drained) ||
+        (router_at(topology_, end.far()) == viewer && network_.state().router(viewer).drained);
+    if (link.drained || std::ranges::max(link.cost) == kMaxLinkCost || counts_drain) {
       return !is_clean(cost) && cost < kLossyPenalty;
     }
     return cost == link.cost[end.side];

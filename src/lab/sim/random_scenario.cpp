@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kQuietForRecovery = 2600ms;
 constexpr Duration kQuietForSpreading = 5800ms;
+constexpr Duration kTimeToProveRate = 500ms;
 // All 64 flows of a probed pair fit into the part of the last window that judges spreading.
 constexpr double kProbePps = 90;
 
@@ -45,7 +46,7 @@ bool makes_sense(const Event& event, const NetworkState& state) {
   return state.router(*event.router).run == RunState::kRunning;
 }
 
-// No promise covers traffic that the network has no room for, nor links under 1 Mbit/s.
+// A link that is slow before it has carried its traffic looks sound, and default routes stay on it.
 void leave_room(Impairment& impairment, const TrafficSettings& traffic) {
   constexpr double kOverhead = 150;
   const double pps = traffic.pps + traffic.sweep_pps.value_or(0) +
@@ -77,7 +78,7 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers) {
   for (int bursts_left = random.chance(0.5) ? 2 : 1; bursts_left > 0; --bursts_left) {
     for (Event event : draw_burst(random, scenario.topology, scenario.duration)) {
       if (!makes_sense(event, state)) continue;
-      leave_room(event.impairment, scenario.traffic);
+      if (event.at < kTimeToProveRate) leave_room(event.impairment, scenario.traffic);
       state.apply(event);
       scenario.events.push_back(event);
       scenario.duration = event.at;

@@ -185,6 +185,7 @@ struct LoadModel::State {
   // Returns the reports that are new.
   std::vector<std::pair<RouterId, LoadReport>> price_links() {
     std::vector<std::pair<RouterId, LoadReport>> reports;
+    const std::vector<EdgeIndex> last_risen = std::exchange(risen, {});
     for (std::size_t node = 0; node < routers(); ++node) {
       bool changed = false;
       LoadReport report;
@@ -194,7 +195,11 @@ struct LoadModel::State {
         reading.rate = room_on(edge) * settings.bytes_per_second;
         reading.offered_bytes += bytes + chance(random) * std::sqrt(bytes * kBytesOfVariance);
         reading.refused_bytes += std::max(bytes - kPacedShare * reading.rate * kTickSeconds, 0.0);
+        const std::uint16_t before = pricers[edge].price_for({}).steps;
+        if (last_risen.size() > (std::ranges::binary_search(last_risen, edge) ? 1U : 0U))
+          pricers[edge].note_rise_elsewhere();
         changed |= pricers[edge].note(reading, now);
+        if (pricers[edge].price_for({}).steps > before) risen.push_back(edge);
         if (pricers[edge].has_price())
           report.push_back(pricers[edge].price_for(graph->shape->edges()[edge].port));
       }
@@ -209,6 +214,7 @@ struct LoadModel::State {
   std::vector<std::vector<double>> demands;       // By egress, then by source.
   std::vector<std::vector<EdgeIndex>> next_hops;  // Likewise.
   std::vector<std::unique_ptr<Source>> sources;   // Null for a legacy router.
+  std::vector<EdgeIndex> risen;                   // The edges whose price rose in the last tick, in order.
   bool is_changed = true;
   Instant now{};
 

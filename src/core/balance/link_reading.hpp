@@ -1,0 +1,32 @@
+// What the control plane reads of one direction of a link. Rates are in bytes a second, and 0 if unknown.
+#pragma once
+
+#include "common/base/time.hpp"
+#include "core/link/link_figures.hpp"
+
+namespace plantain {
+
+// Beats come about every 100 ms, and a reading should not miss one by a hair.
+inline constexpr Duration kShortestReadingInterval = 90ms;
+
+struct LinkReading {
+  double offered_bytes = 0;  // Since any time: sent, queued or refused.
+  double refused_bytes = 0;
+  double rate = 0;
+  double queued_bytes = 0;
+  double delivered_bytes = 0;  // In this session.
+  double stated_rate = 0;
+};
+
+inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) {
+  const auto refused = static_cast<double>(figures.events(LinkEvent::kBytesRefused));
+  const auto queued = static_cast<double>(figures.gauges(LinkGauge::kQueuedBytes));
+  return {.offered_bytes = static_cast<double>(figures.events(LinkEvent::kBytesSent)) + queued + refused,
+          .refused_bytes = refused,
+          .rate = figures.rate(capacity_mbps),
+          .queued_bytes = queued,
+          .delivered_bytes = static_cast<double>(figures.gauges(LinkGauge::kDeliveredBytes)),
+          .stated_rate = capacity_mbps * 1e6 / 8};
+}
+
+}  // namespace plantain

@@ -1,0 +1,33 @@
+#include "core/balance/rate_guess.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/link/link_constants.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr double kLeastQueue = 4 * kUsualDatagram;
+constexpr Duration kLeastTimeQueued = 2 * kShortestReadingInterval;
+constexpr Duration kGuessLasts = 10s;
+
+}  // namespace
+
+double RateGuess::rate_for(const LinkReading& reading, Instant now) {
+  const bool delivers = reading.delivered_bytes > std::exchange(delivered_bytes_, reading.delivered_bytes);
+  if (now >= lasts_until_) guess_ = 0;
+  if (!delivers || reading.queued_bytes < kLeastQueue) {
+    queued_since_ = kNever;
+  } else if (queued_since_ == kNever) {
+    queued_since_ = now;
+    delivered_by_then_ = delivered_bytes_;
+  } else if (now >= queued_since_ + kLeastTimeQueued) {
+    const double seconds = (now - queued_since_) / 1.0s;
+    guess_ = std::max({guess_, kSlowestLink, (delivered_bytes_ - delivered_by_then_) / seconds});
+    lasts_until_ = now + kGuessLasts;
+  }
+  return reading.rate > 0 ? reading.rate : guess_;
+}
+
+}  // namespace plantain

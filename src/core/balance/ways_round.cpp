@@ -1,0 +1,70 @@
+#include "core/balance/ways_round.hpp"
+
+#include <algorithm>
+
+#include "core/balance/price_scale.hpp"
+#include "core/routing/route_tree.hpp"
+
+namespace plantain {
+namespace {
+
+// For a link to learn its rate, and raise its price.
+constexpr Duration kTimeToFill = 4s;
+// A link that is still overloaded at such a price has traffic that nobody steers.
+constexpr double kUnansweredPrice = 2;
+constexpr int kOverloadedPercent = 110;
+
+bool is_full(const LinkPrice& link) {
+  return link.price() > (link.fullness_percent > kOverloadedPercent ? kUnansweredPrice : kPriceWhenFull);
+}
+
+}  // namespace
+
+std::vector<PortNumber> WaysRound::hear(RouterId origin, const LoadReport& report, Instant now) {
+  std::vector<PortNumber> risen;
+  std::vector<std::pair<Address, Priced>> links;
+  for (const LinkPrice& link : report) {
+    const Address address{origin, link.port};
+    const Priced before = priced_[address];
+    if (link.steps > before.steps) risen.push_back(link.port);
+    links.emplace_back(address,
+                       Priced{link.steps, is_full(link) ? std::min(before.full_since, now) : kNever});
+  }
+  priced_.erase(priced_.lower_bound({origin, PortNumber::kNone}),
+                priced_.upper_bound({origin, PortNumber{UINT8_MAX}}));
+  priced_.insert(links.begin(), links.end());
+  return risen;
+}
+
+bool WaysRound::is_any_link_full() const {
+  return std::ranges::any_of(priced_, [](const auto& link) { return link.second.full_since != kNever; });
+}
+
+WayRound WaysRound::round(Address link, const Graph& graph, Instant out_since) const {
+  const GraphShape& shape = *graph.shape;
+  const EdgeIndex index = shape.edge_at(link);
+  if (index == kNoEdge) return WayRound::kNone;
+  const Edge& edge = shape.edges()[index];
+  Graph without = graph;
+  without.costs.set(index, kUnusable);
+  const RouteTree tree(without, edge.from);
+  if (!is_clean(tree[edge.to].distance)) return WayRound::kNone;
+
+  // Routers further back may have taken other ways than this one would.
+  for (const auto& [other, priced] : priced_) {
+    const Instant since = priced.full_since;
+    if (since != kNever && other != link && since >= out_since && since - out_since < kTimeToFill)
+      return WayRound::kFull;
+  }
+  WayRound worst = WayRound::kFree;
+  for (const EdgeIndex hop : tree.route_to(shape, edge.to)) {
+    // A link is costed out both ways.
+    for (const Address end : {shape.near_end(hop), shape.far_end(hop)}) {
+      if (const auto priced = priced_.find(end); priced != priced_.end())
+        worst = std::max(worst, priced->second.full_since == kNever ? WayRound::kBusy : WayRound::kFull);
+    }
+  }
+  return worst;
+}
+
+}  // namespace plantain

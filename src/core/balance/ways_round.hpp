@@ -1,0 +1,32 @@
+// Whether the network can do without one of this router's links, by the prices that all routers flood (rule
+// B7).
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "common/base/time.hpp"
+#include "core/routing/graph.hpp"
+#include "core/wire/load_report.hpp"
+
+namespace plantain {
+
+enum class WayRound : std::uint8_t { kFree, kBusy, kFull, kNone };
+
+class WaysRound {
+ public:
+  // In place of that router's last. Returns the ports whose price has risen.
+  std::vector<PortNumber> hear(RouterId origin, const LoadReport& report, Instant now);
+  bool is_any_link_full() const;
+  // `out_since` is when the link's traffic left it, or kNever.
+  WayRound round(Address link, const Graph& graph, Instant out_since) const;
+
+ private:
+  struct Priced {
+    std::uint16_t steps = 0;
+    Instant full_since = kNever;
+  };
+
+  absl::btree_map<Address, Priced> priced_;
+};
+
+}  // namespace plantain

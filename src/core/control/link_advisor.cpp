@@ -1,0 +1,34 @@
+#include "core/control/link_advisor.hpp"
+
+namespace plantain {
+
+void LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Graph& graph, Instant now) {
+  if (now < next_reading_) return;
+  next_reading_ = now + kShortestReadingInterval;
+  absl::erase_if(ports_, [&](const auto& entry) { return !link_state.ports().contains(entry.first); });
+  for (const auto& [number, adjacency] : link_state.ports()) {
+    Port& port = ports_[number];
+    if (port.neighbor != adjacency->neighbor()) port = {adjacency->neighbor()};
+    port.out_since = adjacency->status() == LinkStatus::kUp ? kNever : std::min(port.out_since, now);
+    const Address link{link_state.settings().id, number};
+    const auto way_round = [&] { return ways_.round(link, graph, port.out_since); };
+    if (adjacency->status() < LinkStatus::kUp) {
+      port.watch.note_down();
+    } else if (adjacency->status() == LinkStatus::kSuspect) {
+      port.watch.note_silence();
+    } else {
+      port.watch.note(reading_of(shell.link_figures(number), adjacency->settings().capacity_mbps), way_round,
+                      now);
+    }
+    const bool is_needed =
+        adjacency->is_held_down(now) && ways_.is_any_link_full() && way_round() == WayRound::kFull;
+    adjacency->advise({port.watch.padding(), is_needed});
+  }
+}
+
+bool LinkAdvisor::has_shrunk(PortNumber port) const {
+  const auto found = ports_.find(port);
+  return found != ports_.end() && found->second.watch.has_shrunk();
+}
+
+}  // namespace plantain

@@ -1,0 +1,102 @@
+#include "core/balance/shrink_watch.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace plantain {
+namespace {
+
+// Rates are in megabytes a second. It is offered its traffic while it is in use, and otherwise its padding.
+class WatchedLink : public ::testing::Test {
+ protected:
+  // Returns how often it was costed out.
+  int run(Duration time, double traffic, double rate) {
+    int verdicts = 0;
+    for (const Instant end = now_ + time; now_ < end;) {
+      const bool was_out = watch.has_shrunk();
+      const double offered = was_out ? watch.padding() : traffic * 1e6;
+      const double carried = was_out && passes_padding ? offered : std::min(offered, rate * 1e6);
+      reading.offered_bytes += offered / 10;
+      reading.refused_bytes += (offered - carried) / 10;
+      reading.delivered_bytes += carried / 10;
+      reading.queued_bytes = offered > carried && queues ? 30'000 : 0;
+      reading.rate = offered > carried ? carried : reading.stated_rate;
+      watch.note(
+          reading, [this] { return way_round; }, now_ += 100ms);
+      verdicts += !was_out && watch.has_shrunk() ? 1 : 0;
+    }
+    return verdicts;
+  }
+
+  ShrinkWatch watch;
+  LinkReading reading;
+  WayRound way_round = WayRound::kFree;
+  bool passes_padding = false;
+  bool queues = true;
+
+ private:
+  Instant now_{1h};
+};
+
+TEST_F(WatchedLink, ASoundLinkIsNeverCostedOutHoweverFull) {
+  EXPECT_EQ(run(10s, 0.5, 1) + run(60s, 5, 1) + run(60s, 5, 0.9), 0);
+}
+
+TEST_F(WatchedLink, AnswersThatComeTogetherProveNoRate) {
+  run(2s, 0.9, 1);
+  reading.delivered_bytes += 1e6;
+  EXPECT_EQ(run(10s, 2, 1), 0);
+}
+
+TEST_F(WatchedLink, WhatIsRefusedForABusyNeighbourIsNoShrinking) {
+  run(2s, 2, 10);
+  queues = false;
+  EXPECT_EQ(run(10s, 2, 0.5), 0);
+}
+
+TEST_F(WatchedLink, ItStaysOutUntilItIsMended) {
+  run(2s, 2, 10);
+  EXPECT_EQ(run(1s, 2, 1), 1);
+  EXPECT_EQ(run(5min, 2, 1), 0);
+  EXPECT_TRUE(watch.has_shrunk());
+  run(1s, 2, 10);
+  EXPECT_FALSE(watch.has_shrunk());
+}
+
+TEST_F(WatchedLink, StatingTheLowerRateEndsTheVerdict) {
+  reading.stated_rate = 10e6;
+  EXPECT_EQ(run(2s, 2, 1), 1);
+  reading.stated_rate = 1e6;
+  EXPECT_EQ(run(10s, 2, 1), 0);
+  EXPECT_FALSE(watch.has_shrunk());
+}
+
+TEST_F(WatchedLink, OnlyAFreeWayRoundWillDo) {
+  run(2s, 2, 10);
+  for (const WayRound way : {WayRound::kBusy, WayRound::kFull, WayRound::kNone}) {
+    way_round = way;
+    EXPECT_EQ(run(10s, 2, 1), 0);
+  }
+}
+
+TEST_F(WatchedLink, AWayRoundThatFilledIsNotSoonTriedAgain) {
+  run(2s, 2, 10);
+  run(2s, 2, 1);
+  way_round = WayRound::kFull;
+  run(100ms, 2, 1);
+  EXPECT_FALSE(watch.has_shrunk());
+  way_round = WayRound::kFree;
+  EXPECT_EQ(run(25s, 2, 1), 0);
+  EXPECT_EQ(run(10s, 2, 1), 1);
+}
+
+TEST_F(WatchedLink, OneThatPassesOnlyPaddingDoesNotFlap) {
+  run(2s, 2, 10);
+  passes_padding = true;
+  EXPECT_LE(run(5min, 2, 1), 5);
+}
+
+}  // namespace
+}  // namespace plantain
