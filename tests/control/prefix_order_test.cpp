@@ -203,6 +203,23 @@ TEST_F(BehindAGateway, TheFirstTableOfARestartedRouterDoesNotGiveWayToData) {
   EXPECT_EQ(owner_seen_by(net[0], kMany - 1), kOwner);
 }
 
+TEST_F(BehindAGateway, AChangeDoesNotWaitBehindWhatARestartOnlyRepeats) {
+  net[2].settings.prefixes = numbered_prefixes(0, kMany);
+  net.start_all();
+  net[1].settings.ports[0].capacity_mbps = 0.5;
+  net.apply_settings(1);
+  net[2].settings.prefixes = numbered_prefixes(0, kMany + 1);
+  net.start(2, {.reserved = net[2].reserved});
+  net.run(500ms);
+  net[2].settings.prefixes = numbered_prefixes(1, kMany + 2);
+  net.apply_settings(2);
+  net.run(200ms);
+  EXPECT_EQ(owner_seen_by(net[0], kMany + 1), kOwner);
+  EXPECT_EQ(owner_seen_by(net[0], 0), kGateway);
+  EXPECT_FALSE(net.databases_agree());
+  EXPECT_LT(net.run_until([&] { return net.databases_agree(); }, 10s), 10s);
+}
+
 TEST(Flooding, PrefixesKeepWithinALinksRateAndHoldUpNoOtherNews) {
   FakeNetwork net(2, {{0, 1}});
   net[0].settings.ports[0].capacity_mbps = 2;

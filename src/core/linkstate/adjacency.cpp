@@ -136,10 +136,11 @@ void Adjacency::note_load(std::uint64_t counter, std::size_t bytes, Instant now)
       session.status_due || !session.synced || session.unacknowledged_bytes >= kAcknowledgeAtOnceBytes;
 }
 
-void Adjacency::on_stored(AdvertKey key, AdvertVersion version, const Adjacency* source, Urgency urgency) {
+void Adjacency::on_stored(AdvertKey key, AdvertVersion version, const Adjacency* source, Urgency urgency,
+                          bool is_refresh) {
   if (!session_) return;
   if (source != nullptr && has_news_from(source->report_.neighbor)) urgency = Urgency::kAsBackup;
-  session_->flooder.on_stored(key, version, urgency);
+  session_->flooder.on_stored(key, version, urgency, is_refresh);
   if (source == this) session_->flooder.on_neighbor_has(key);
 }
 

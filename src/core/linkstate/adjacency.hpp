@@ -41,7 +41,8 @@ class Adjacency {
   std::optional<Rejection> receive_hello(const Hello& hello, Instant now);
   std::optional<Rejection> receive_sealed(const DatagramHeader& header, ByteView datagram, Instant now);
   // `source` sent it, and is null for the router's own.
-  void on_stored(AdvertKey key, AdvertVersion version, const Adjacency* source, Urgency urgency);
+  void on_stored(AdvertKey key, AdvertVersion version, const Adjacency* source, Urgency urgency,
+                 bool is_refresh = false);
 
   void hear_verdict(const LinkVerdict& verdict, Instant now);
   void advise(LinkAdvice advice) { context_.ports_changed |= standing_.advise(advice); }

@@ -102,7 +102,7 @@ void Flooder::strike_summarized(KeyRange range) {
   unsummarized_ = std::move(rest);
 }
 
-void Flooder::on_stored(AdvertKey key, AdvertVersion version, Urgency urgency) {
+void Flooder::on_stored(AdvertKey key, AdvertVersion version, Urgency urgency, bool is_refresh) {
   if (const auto awaited = awaited_.find(key); awaited != awaited_.end()) {
     const AdvertVersion theirs = awaited->second;
     if (version >= theirs) {
@@ -111,17 +111,17 @@ void Flooder::on_stored(AdvertKey key, AdvertVersion version, Urgency urgency) {
     }
     if (version <= theirs) return;
   }
-  queue(key, version.sequence, urgency);
+  queue(key, version.sequence, urgency, is_refresh);
 }
 
 // What can wait leaves with the first thing that cannot, so urgent news never arrives without its past.
-void Flooder::queue(AdvertKey key, Sequence sequence, Urgency urgency) {
+void Flooder::queue(AdvertKey key, Sequence sequence, Urgency urgency, bool is_refresh) {
   are_only_spares_due_ = false;
   if (due_.empty()) {
     beats_to_wait_ = kBackupBeats;
     is_urgent_ = false;
   }
-  due_.push(key, sequence);
+  is_refresh ? due_.push_last(key) : due_.push(key, sequence);
   is_urgent_ = is_urgent_ || urgency == Urgency::kAtOnce;
   if (urgency != Urgency::kAsBackup) beats_to_wait_ = std::min(beats_to_wait_, is_urgent_ ? 0 : 1);
 }

@@ -29,8 +29,8 @@ class Flooder {
   // Another of the handshake's hellos has come, which may have waited less.
   void on_handshake(Duration round_trip);
   void on_summary(const Summary& summary, const Database& database);
-  // Our database took this version, from anywhere.
-  void on_stored(AdvertKey key, AdvertVersion version, Urgency urgency);
+  // Our database took this version, from anywhere. A refresh only repeats the last under a new sequence.
+  void on_stored(AdvertKey key, AdvertVersion version, Urgency urgency, bool is_refresh);
   // The neighbour sent us the version that we now hold.
   void on_neighbor_has(AdvertKey key) { due_.erase(key); }
   void on_status(const Status& status, const Database& database, Instant now);
@@ -73,7 +73,7 @@ class Flooder {
     int spares = 0;   // How often its load is yet to be sent again unasked.
   };
 
-  void queue(AdvertKey key, Sequence sequence, Urgency urgency = Urgency::kAtOnce);
+  void queue(AdvertKey key, Sequence sequence, Urgency urgency = Urgency::kAtOnce, bool is_refresh = false);
   void queue_again(const Load& load);
   void queue_spares();
   void learn_from_late_answers(const Status& status, Instant now);

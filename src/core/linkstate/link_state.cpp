@@ -102,7 +102,7 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
   context_.neighborhood.forget(key);
   tombstones_.note_stored(key);
   for (const auto& [number, port] : ports_) {
-    port->on_stored(key, version, from, can_wait ? Urgency::kAtNextBeat : Urgency::kAtOnce);
+    port->on_stored(key, version, from, can_wait ? Urgency::kAtNextBeat : Urgency::kAtOnce, can_wait);
   }
   stored_.push_back(key);
   context_.shell.report(

@@ -1,6 +1,11 @@
 #include "core/linkstate/part_queue.hpp"
 
 namespace plantain {
+namespace {
+
+constexpr Sequence kLastPlace{UINT64_MAX};
+
+}  // namespace
 
 void PartQueue::push(AdvertKey key, Sequence sequence) {
   if (!key.holds_prefixes()) {
@@ -9,8 +14,12 @@ void PartQueue::push(AdvertKey key, Sequence sequence) {
   }
   const auto [place, is_new] = places_.emplace(key, sequence);
   if (!is_new) prefixes_.erase({key.origin, place->second, key.part});
-  place->second = std::max(place->second, sequence);
+  place->second = place->second == kLastPlace ? sequence : std::max(place->second, sequence);
   prefixes_.emplace(key.origin, place->second, key.part);
+}
+
+void PartQueue::push_last(AdvertKey key) {
+  if (!has_prefix_part(key)) push(key, kLastPlace);
 }
 
 void PartQueue::erase(AdvertKey key) {
@@ -29,7 +38,7 @@ void PartQueue::clear() {
 
 AdvertKey PartQueue::front() const {
   if (!urgent_.empty()) return {urgent_.begin()->second, urgent_.begin()->first};
-  const auto next = prefixes_.upper_bound({last_served_, Sequence{UINT64_MAX}, UINT16_MAX});
+  const auto next = prefixes_.upper_bound({last_served_, kLastPlace, UINT16_MAX});
   const auto& [origin, sequence, part] = next != prefixes_.end() ? *next : *prefixes_.begin();
   return {origin, part};
 }

@@ -16,6 +16,8 @@ class PartQueue {
  public:
   // A part that is queued twice has the later of the two places.
   void push(AdvertKey key, Sequence sequence);
+  // For a part whose prefixes have not changed: after its router's others, unless it is queued or is pushed.
+  void push_last(AdvertKey key);
   void erase(AdvertKey key);
   void clear();
 

@@ -21,6 +21,7 @@ bool changes_nothing(const Advert& advert, const Database& database) {
   const AdvertKey key = advert.key();
   const Advert* held = database.find(key);
   if (held == nullptr) return false;
+  if (key.holds_prefixes()) return held->lists_the_same_as(advert);
   if (!key.holds_links()) return held->says_the_same_as(advert);
   if (held->mode() != advert.mode() || held->is_drained() != advert.is_drained() ||
       held->is_withholding() != advert.is_withholding() || held->is_retired() != advert.is_retired())

@@ -182,6 +182,10 @@ bool Advert::says_the_same_as(const Advert& other) const {
                     other.bytes_.end());
 }
 
+bool Advert::lists_the_same_as(const Advert& other) const {
+  return std::ranges::equal(bytes().subspan(list_at()), other.bytes().subspan(other.list_at()));
+}
+
 bool Advert::continues_run_of(const Advert& previous) const {
   return previous.key().holds_prefixes() && key().holds_prefixes() && key() == previous.key().next() &&
          version() == previous.version() && says_the_same_as(previous);

@@ -166,6 +166,7 @@ class Advert {
   // The value of the item of this type. Empty if there is none.
   ByteView item(std::uint8_t type) const;
   bool says_the_same_as(const Advert& other) const;
+  bool lists_the_same_as(const Advert& other) const;
 
   // A run is of consecutive parts for prefixes that differ only in their number (rule F10).
   bool continues_run_of(const Advert& previous) const;
