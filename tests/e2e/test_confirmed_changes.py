@@ -2,6 +2,8 @@
 import json
 import os
 import signal
+import socket
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -95,3 +97,18 @@ def test_a_reload_warns_of_keys_that_all_can_read(network):
     a.file.chmod(0o644)
     a.run("reload")
     a.wait_for_log("every user can read it")
+
+
+@pytest.mark.parametrize("counts", [[5, 6, 7, 7], range(11)], ids=["it ends", "it has no other way"])
+def test_a_drain_waits_a_little_for_traffic_from_far_away(plantain, tmp_path, counts):
+    answers = [{"settling_ms": 1}, *([{"port": 1, "counters": {"packets_in": count}}] for count in counts)]
+    with socket.socket(socket.AF_UNIX) as router, ThreadPoolExecutor() as pool:
+        router.bind(str(tmp_path / "s"))
+        router.listen()
+        router.settimeout(10)
+        command = pool.submit(plantain, "drain", "--socket", tmp_path / "s")
+        for answer in answers:
+            with router.accept()[0] as client, client.makefile() as lines:
+                lines.readline()
+                client.sendall(json.dumps({"result": answer}).encode() + b"\n")
+        assert command.result(10).stdout == "the router is drained\n"

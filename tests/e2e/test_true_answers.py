@@ -1,12 +1,15 @@
 """`config check` and the `show` commands say what the router does."""
+import contextlib
 import json
 import os
 import socket
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from customers import Customer, Relay, Stream
 from routers import PORT, wait_for
 from test_metrics import samples
 
@@ -103,3 +106,15 @@ def test_a_port_that_is_pointed_elsewhere_no_longer_goes_by_its_old_neighbors_na
     assert a.port(1)["neighbor"] is None
     assert "error" in a.send_line(b'{"command": "drain", "neighbor": "b"}')
     assert not a.port(1)["drained"]
+
+
+def test_a_link_that_is_cut_is_not_logged_as_full(network):
+    a, b = network.add("a", timers={"suspect_ms": 100, "dead_ms": 4000}), network.add("b")
+    relay = Relay(a, b)
+    network.start()
+    relay.alter = lambda datagram: None
+    wait_for(lambda: a.port(1)["status"] != "up", "the cut to be found")
+    with contextlib.closing(Stream(Customer(a), Customer(b))):
+        wait_for(lambda: a.counter("drops", "queue_full"), "the queue to overflow")
+        time.sleep(1.5)
+    assert "is full" not in a.log()

@@ -76,7 +76,8 @@ void EventLog::look_for_full_links(Instant now) {
     const CounterSet<LinkEvent>& events = link.second.events;
     const std::uint64_t signalled = events(LinkEvent::kQueueDrops) + events(LinkEvent::kQueueMarks);
     FullLink& full = full_links_[link.first];
-    if (std::exchange(full.signalled, signalled) == signalled) continue;
+    const bool was_silent = std::exchange(full.was_silent, full.is_silent);
+    if (std::exchange(full.signalled, signalled) == signalled || was_silent) continue;
     log_within(full.budget, now, spdlog::level::warn,
                [&] { return fmt::format("port {} is full: {}", raw(link.first), summarize(link.second)); });
   }
@@ -87,6 +88,9 @@ void EventLog::record(const LinkStateEvent& event, Instant now) {
 }
 
 void EventLog::note(const LinkChanged& change, Instant now) {
+  FullLink& full = full_links_[change.port];
+  full.is_silent = change.to != LinkStatus::kUp && change.to != LinkStatus::kLossy;
+  full.was_silent |= full.is_silent && change.from >= LinkStatus::kUp;
   // An operator who stops this router or removes a port needs no warning of it.
   const bool good = change.to == LinkStatus::kUp || change.to == LinkStatus::kSyncing ||
                     change.cause == LinkCause::kReconfigured || change.cause == LinkCause::kStopping;

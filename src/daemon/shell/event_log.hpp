@@ -58,6 +58,9 @@ class EventLog {
 
   struct FullLink {
     std::uint64_t signalled = 0;  // Packets dropped or marked, at the last look.
+    // What a silent link drops is no sign that it is too small.
+    bool is_silent = false;
+    bool was_silent = false;  // At any time since the last look.
     LogBudget budget{1, 60s};
   };
 

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <thread>
+#include <utility>
 
 #include "common/base/ids.hpp"
 #include "daemon/admin/client.hpp"
@@ -30,12 +31,43 @@ std::string describe(const Json& request, const Json& answer) {
   return fmt::format("{} is {}ed\n", subject, cell(request.at("command")));
 }
 
+// So far, by the port that the answer names, or else into the router.
+std::int64_t packets_carried(const RouterClient& client, const Json& answer) {
+  std::int64_t packets = 0;
+  for (const Json& port : client.ask({{"command", "neighbors"}})) {
+    const auto count = [&](const char* name) { return port.at("counters").at(name).get<std::int64_t>(); };
+    if (!answer.contains("port"))
+      packets += count("packets_in");
+    else if (port.at("port") == answer.at("port"))
+      packets += count("packets_in") + count("packets_out");
+  }
+  return packets;
+}
+
+// The router knows only its own links' round trips, and sources may be much farther away. Traffic that has no
+// other way never ends.
+void wait_for_traffic_to_leave(const RouterClient& client, const Json& answer) try {
+  constexpr auto kQuietTime = 100ms;
+  constexpr int kMostLooks = 10;
+  std::int64_t carried = packets_carried(client, answer);
+  for (int look = 0; look < kMostLooks; ++look) {
+    std::this_thread::sleep_for(kQuietTime);
+    const std::int64_t before = std::exchange(carried, packets_carried(client, answer));
+    if (carried == before) return;
+  }
+} catch (const std::exception&) {
+  return;  // It has been stopped meanwhile, and the drain was confirmed.
+}
+
 void send_on_run(CLI::App& command, const std::shared_ptr<const Json>& request) {
   const CLI::Option* no_wait =
       command.add_flag("--no-wait")->description("Return before the other routers have followed");
   on_run(command, [request, no_wait, client = RouterClient::add_to(command)] {
     const Json answer = client->ask(*request);
-    if (no_wait->empty()) std::this_thread::sleep_for(1ms * answer.at("settling_ms").get<int>());
+    if (no_wait->empty()) {
+      std::this_thread::sleep_for(1ms * answer.at("settling_ms").get<int>());
+      if (request->at("command") == "drain") wait_for_traffic_to_leave(*client, answer);
+    }
     client->print(answer, [&](const Json&) { return describe(*request, answer); });
     return ExitCode::kOk;
   });
