@@ -17,5 +17,27 @@ neighbour holds and all of that has been read.
 **Cost.** During that first load, customers' packets are dropped as `no_prefix`, also those that part of the table would have served. The
 load takes a slice every 1 ms, not every 4.
 
-**Tried, and left.** Placing all additions before any removal would make a change of one prefix rewrite two parts. Two gaps remain: a lost
-datagram can be overtaken for one resend timeout, and routers that start together may join each other before either has heard the rest.
+**Tried, and left.** Placing all additions before any removal would make a change of one prefix rewrite two parts.
+
+## Order alone was not enough
+
+Three gaps were found by reading that fix. Independent model-run tests of the edge, the operator's tools and clients' records found the last two faults.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A datagram was lost while a prefix was split, and its packets went to the gateway until the resend. | The withdrawal overtook it. | Each part states a checksum of all its router's prefixes, and a withdrawal waits until the parts add up (R11, T7). |
+| The same when an owner restarted with its prefixes in other parts. | One part lost a prefix before another gained it. No order is safe, since the owner does not know its old layout. | The same. |
+| Two routers started together, joined each other, and then used the gateway before an owner's prefixes had come. | The first synced link ended the load. | Routers that are first reached together get their prefixes together (T8). |
+| A restarted gateway delivered 245 to 304 of another router's packets at its own edge. | Its own prefixes picked the egress while the table loaded. | It is no egress for its own customers until the table is whole (T9). |
+| After an owner of 200,000 prefixes restarted, one more took 6.5 s to cross a busy link, against 0.7 s in 0.7.0. | It queued behind parts that only repeated what was known, and those now keep to the link's rate. | Such parts go last (F4): 0.2 s. |
+
+**Tests.** `tests/control/prefix_order_test.cpp` and `tests/e2e/test_prefix_changes.py`.
+
+**Cost.** 12 bytes a part, for routers with over 56 prefixes. While a part is missing, a withdrawal or a new router's prefixes wait up to 1 s. A router
+that starts with an absent neighbour drops packets between its own customers for 1 s, and any does while its table loads.
+
+**Not built.** Holding a withdrawal at the sender until earlier parts are acknowledged becomes stop-and-wait when every part both gains and loses.
+Waiting with no limit lets one large table behind a slow link keep all others from being served, against promise 3.
+
+**Left.** So a part that is missing for over 1 s still lets a shorter prefix through, as does a router of 0.7.0, which neither states nor checks a checksum.
+`test_a_split_prefix_stays_with_its_owner_however_long_a_part_is_missing` shows it.

@@ -15,3 +15,16 @@ only once.
 2.6 s, but 10 still took over 2 s.
 
 **Cost.** More is sent again on a link that loses much.
+
+## Restarts behind a long, lossy link
+
+Coming up takes six crossings in a row, and each loss cost a timeout of three more. A long link now sends spare copies in its first 1.5 s (F11).
+Of 1,000 restarts in the model at 20% loss, this many took 2 s or more:
+
+| One way | No loss takes | No spares | Three | Six, chosen |
+| --- | --- | --- | --- | --- |
+| 60 ms | 0.36 s | 13 | 0 | 0 |
+| 150 ms | 0.90 s | 153 | 0 | 0 |
+| 280 ms | 1.68 s | 635 | 22 | 5, at most 2.07 s |
+
+`Restart.BehindALongLinkThatLosesAFifth…` is the test. The cost is at most one datagram a beat, so a large database gains less.

@@ -19,6 +19,22 @@ send, against 2.7 s. Now only a router with one port comes up early, and its fir
 **Cost.** Its own customers still send nothing until the table is whole, and that shares the link with incoming data. A router with several
 ports, all slow, waits as before.
 
-**Tried, and left.** Emptied parts stay in every database, so prefixes that were withdrawn still slow a restart: 16,000 parts make a summary
-of 257 kB, 2 s at 1 Mbit/s. Forgetting them, or leaving them out of a summary, would let a restarted router pass on an older, full version,
-against promise 5. `test_link_state_known_issues.py` shows it.
+**Left.** Live prefixes must cross the link, about 18,000 a second at 1 Mbit/s, since no database is kept on disk and part of a table misdelivers.
+Bringing several links up early would hand that part to a neighbour that has just started. `test_a_restart_is_over_in_two_seconds_behind_a_slow_link` shows it.
+
+## Prefixes that were withdrawn long ago
+
+**How it showed.** After 900,000 prefixes had come and gone, a restart behind 1 Mbit/s took 5.5 s on 0.7.0, and 4.7 s with the fix above.
+
+**Cause.** The 16,000 emptied parts were listed, and then sent, one by one. Forgetting them, or leaving them out of a summary, would let a restarted router
+pass on an older, full version, against promise 5.
+
+**Fix.** Emptied parts share a sequence (R12), and a run of them travels as one part and a count (F10). Databases, digests and rule R1 are as they were. The restart takes 0.1 s.
+
+**Test.** `Restart.PrefixesThatWereWithdrawnInAnyOrder…`, `Restart.PassesOnNoPrefixes…` and `test_prefixes_that_were_withdrawn_cost_a_restart_nothing`. The last used to count
+parts stored, and now allows the bytes of as many.
+
+**Cost.** Emptied parts still take memory. After scattered withdrawals they are advertised once more, which a neighbour of 0.7.0 is sent one by one.
+
+**Wrong guess.** The script that found this stopped reaching its end, which looked like a regression. It allowed 20 s for 5 MB of prefixes to cross a link declared to carry 1 Mbit/s,
+which only 0.7.0's disregard of that rate could meet. The figures above are with a longer wait.

@@ -7,6 +7,7 @@ import pytest
 
 from customers import Background, Customer, Relay
 from routers import wait_for
+from test_prefix_changes import ADDRESS, advertises, hosts
 
 DATA = 2
 
@@ -62,3 +63,35 @@ def test_a_flow_stays_in_order_when_it_moves_to_a_quicker_route(network):
         wait_for(lambda: len(receiver.received) == sent, "the packets")
         if receiver.received != sorted(receiver.received):
             raise Owed("later packets overtook earlier ones")
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="a withdrawal waits only 1 s for a missing part")
+def test_a_split_prefix_stays_with_its_owner_however_long_a_part_is_missing(network):
+    owner, ingress = network.add("a", prefixes=["172.16.0.0/16"]), network.add("b", prefixes=["0.0.0.0/0"])
+    Relay(owner, ingress).alter = lambda datagram: None if advertises(datagram, ADDRESS) else datagram
+    network.start()
+    sender = Customer(ingress)
+    owner.config["prefixes"] = hosts(1000)
+    owner.reload()
+    for _ in range(500):
+        sender.send(ADDRESS, b"the owner's")
+        time.sleep(0.02)
+        if sender.received:
+            raise Owed("the default route's owner got it")
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="the whole table must cross the link first")
+def test_a_restart_is_over_in_two_seconds_behind_a_slow_link(network):
+    owner, other = network.add("a", prefixes=hosts(60_000)), network.add("b")
+    relay = Relay(owner, other)
+    network.start()
+    other.kill()
+    relay.alter = lambda datagram: time.sleep(len(datagram) * 8 / 1e6) or datagram
+    sender, receiver = Customer(other), Customer(owner)
+    end = time.monotonic() + 2
+    other.launch()
+    while time.monotonic() < end and not receiver.received:
+        sender.send(ADDRESS, b"in time")
+        time.sleep(0.02)
+    if not receiver.received:
+        raise Owed("nothing arrived in 2 s behind 1 Mbit/s")
