@@ -1,6 +1,8 @@
 """What users are owed, and link state does not give yet. The README's known issues describe each."""
 import contextlib
+import json
 import queue
+import random
 import time
 
 import pytest
@@ -95,3 +97,21 @@ def test_a_restart_is_over_in_two_seconds_behind_a_slow_link(network):
         time.sleep(0.02)
     if not receiver.received:
         raise Owed("nothing arrived in 2 s behind 1 Mbit/s")
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="the trail rule drops what overlapping changes turn back")
+def test_changes_of_cost_lose_nothing_however_many_overlap(plantain, tmp_path):
+    links = [(f"r{n}", f"r{(n + span) % 14}") for span, step in ((1, 1), (5, 2)) for n in range(0, 14, step)]
+    (tmp_path / "ring.json").write_text(json.dumps({
+        "routers": [{"name": f"r{n}"} for n in range(14)],
+        "links": [{"a": a, "b": b, "cost": 10, "delay_ms": 5} for a, b in links]}))
+    draw = random.Random(4)
+    events = "".join(f'{{ at = {0.5 + n / 15}, do = "cost", link = {json.dumps(link)}, '
+                     f"cost = {draw.choice([1, 5, 10, 20, 40, 100])} }},\n"
+                     for n, link in enumerate(draw.choices(links, k=150)))
+    (tmp_path / "costs.toml").write_text('topology = "ring.json"\nupgraded = 0.5\nduration_s = 14\n'
+                                         f"events = [\n{events}]\n[traffic]\nflows = 2000\npps = 24000\n")
+    plantain("sim", tmp_path / "costs.toml", "--report", tmp_path / "report.json")
+    packets = json.loads((tmp_path / "report.json").read_text())["packets"]
+    if lost := packets["sent"] - packets["delivered"]:
+        raise Owed(f"{lost} packets were lost")
