@@ -46,6 +46,13 @@ inline void tell_capacity(TwoEnds::End& end, double mbps) {
   end.install();
 }
 
+inline void stall_hosts(TwoEnds& pair, double per_second, Duration longest) {
+  for (TwoEnds::End& end : pair.ends) {
+    end.stalls_per_second = per_second;
+    end.longest_stall = longest;
+  }
+}
+
 // Until the link is up and its round trip is known. It forgets the verdicts so far.
 inline void settle(TwoEnds& pair) {
   pair.run_for(1s + 4 * pair.ends[0].fibre.delay);

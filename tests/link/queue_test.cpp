@@ -53,6 +53,12 @@ TEST_P(Queues, SpareAStallsBacklogThatDrainsSlowly) {
   EXPECT_EQ(lost_since(pair, {}), 0);
 }
 
+TEST_P(Queues, SpareABacklogThatFurtherStallsAddTo) {
+  stall_hosts(pair, 1, 40ms);
+  for (int time = 0; time < 3; ++time) stall_receiver_thrice({{.mbps = 16, .clump = 10}});
+  EXPECT_EQ(lost_since(pair, {}), 0);
+}
+
 TEST_P(Queues, SpareTheLightestClassWhileTheOthersDrain) {
   std::vector<Flow> flows;
   flows.reserve(kTrafficClasses);

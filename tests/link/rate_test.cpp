@@ -134,6 +134,43 @@ TEST(Rate, ABacklogInTheSocketOfANeighborThatRunsInTurnsIsNoQueue) {
   }
 }
 
+TEST(Rate, RandomLossOnALongLinkIsNoFullLinkToManyWorkers) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    const unsigned workers = seed % 2 == 0 ? 8 : 16;
+    TwoEnds pair(seed, {workers, workers});
+    pair.set_both({.delay = 80ms, .loss = 0.12});
+    settle(pair);
+    play(pair, {{6}}, 2500ms);
+    EXPECT_EQ(pair.ends[0].count(LinkEvent::kQueueDrops), 0U) << seed;
+  }
+}
+
+TEST(Rate, AnOutageTooShortForASilenceIsNoFullLink) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    TwoEnds pair(seed, {4, 4});
+    pair.set_both({.delay = 12ms});
+    pair.offer(2, 1s, 200);
+    const Instant cut = pair.now;
+    pair.ends[0].fibre.is_cut = true;
+    pair.offer(2, 22ms, 200);
+    pair.ends[0].fibre.is_cut = false;
+    pair.offer(2, 1s, 200);
+    EXPECT_EQ(lost_since(pair, {}), 0) << seed;
+    EXPECT_LT(pair.delay_quantile(0.9, cut), 100ms) << seed;
+  }
+}
+
+TEST(Rate, AClassThatIsFullTellsTheBalancerWhatTheLinkCarries) {
+  TwoEnds pair;
+  tell_capacity(pair.ends[0], 100);
+  pair.ends[0].fibre.class_mbps[raw(TrafficClass::kAssured)] = 2;
+  const auto known_mbps = [&] { return pair.ends[0].links.figures(kPort)->rate(100) * 8e-6; };
+  play(pair, {{8}, {.mbps = 8, .tos = outer_tos(TrafficClass::kAssured)}}, 4s);
+  EXPECT_NEAR(known_mbps(), 11, 3);
+  play(pair, {{8}}, 3s);
+  EXPECT_DOUBLE_EQ(known_mbps(), 100);
+}
+
 TEST(Rate, IsForgottenOnceTheLinkHasLongBeenFarFromIt) {
   TwoEnds pair;
   pair.set_both({.mbps = 5});
@@ -163,17 +200,19 @@ struct Bottleneck {
   double overload = 2;
   unsigned workers = 1;
   bool is_full_both_ways = false;
+  double stalls_per_second = 0;  // Of each host.
 };
 
 std::ostream& operator<<(std::ostream& out, const Bottleneck& link) { return out << link.name; }
 
 class TrueRate : public testing::TestWithParam<Bottleneck> {};
 
-TEST_P(TrueRate, IsKeptUnderOverload) {
-  const Bottleneck& link = GetParam();
-  TwoEnds pair(1, {link.workers, link.workers});
+void expect_rate_kept(const Bottleneck& link, std::uint64_t seed) {
+  SCOPED_TRACE(testing::Message() << "seed " << seed);
+  TwoEnds pair(seed, {link.workers, link.workers});
   pair.set_both(link.fibre);
   settle(pair);
+  stall_hosts(pair, link.stalls_per_second, 60ms);
   std::vector<Flow> flows{{link.overload * link.fibre.mbps}};
   if (link.is_full_both_ways) flows.push_back({.mbps = flows[0].mbps, .from = 1});
   play(pair, flows, 5s);
@@ -195,10 +234,18 @@ TEST_P(TrueRate, IsKeptUnderOverload) {
   }
 }
 
+TEST_P(TrueRate, IsKeptUnderOverload) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) expect_rate_kept(GetParam(), seed);
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Link, TrueRate,
     testing::Values(
         Bottleneck{"DeepQueue", {.delay = 25ms, .mbps = 10, .queue = 1200ms, .keeps_bursts = true}, 4},
+        Bottleneck{.name = "DeepQueueAndStallingHosts",
+                   .fibre = {.delay = 25ms, .mbps = 10, .queue = 1200ms, .keeps_bursts = true},
+                   .overload = 4,
+                   .stalls_per_second = 2},
         Bottleneck{"SlowShaper", {.delay = 0ms, .mbps = 1, .queue = 115ms, .bucket_bytes = 8192}},
         Bottleneck{"SlowShaperFlooded", {.delay = 0ms, .mbps = 1, .queue = 115ms, .bucket_bytes = 8192}, 14},
         Bottleneck{"Policer", {.delay = 10ms, .mbps = 5, .queue = 0ms, .bucket_bytes = 64'000}},

@@ -208,6 +208,10 @@ void TwoEnds::step() {
   now += kStep;
   for (End& end : ends) {
     for (Links& worker : end.workers) worker.set_time(now + end.clock_lead);
+    if (end.stalls_per_second > 0 && now >= end.paused_until &&
+        random.chance(end.stalls_per_second * (kStep / 1.0s))) {
+      end.paused_until = now + random.between(0ns, end.longest_stall);
+    }
   }
   in_flight_.release(now, [&](const Flight& flight) {
     if (unread_[flight.to].size() / 10 < ends[flight.to].most_read) unread_[flight.to].push_back(flight);

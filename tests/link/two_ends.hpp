@@ -67,6 +67,8 @@ class TwoEnds {
     std::vector<Instant> due;  // By worker.
     Duration longest_pause{};  // On a crowded host, a worker sleeps for up to this long after each round.
     Instant paused_until{};
+    double stalls_per_second = 0;  // At random, its host stops for up to `longest_stall`.
+    Duration longest_stall{};
     std::size_t most_read = SIZE_MAX;  // Datagrams in one round. Its socket holds ten times as many.
     Duration clock_lead{};             // Its clock is this far ahead.
     std::vector<std::pair<Instant, LinkVerdict>> verdicts;

@@ -166,9 +166,7 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
     ClassQueue* queue = queues_.find(traffic_class);
     if (part.acknowledgement && queue != nullptr && &lane == lanes_[0].get())
       take_answers(*queue, part, is_detoured);
-    if (part.acknowledgement && !is_detoured)
-      budget_.note_answer(datagram.size() + udp_overhead(session_->neighbor_address.address.family),
-                          context_.now);
+    if (part.acknowledgement && !is_detoured) budget_.note_answer(datagram.size() + overhead(), context_.now);
   }
   return DatagramDrop::kNone;
 }
@@ -200,8 +198,10 @@ void DataLink::shed_overload() {
 void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool is_detoured) {
   const Instant now = context_.now;
   const Acknowledgement& ack = *report.acknowledgement;
-  const OutboundStream::Progress progress = queue.stream.acknowledge(ack, monitor_.silence.round_trip(), now);
+  OutboundStream::Progress progress = queue.stream.acknowledge(ack, monitor_.silence.round_trip(), now);
   if (is_detoured) return;
+  progress.delivery.header_bytes = progress.arrived * overhead();
+  progress.delivery.report_bytes = std::exchange(report_bytes_, 0);
   // What a neighbour that is short of CPU delays or loses is no measure of the link.
   if (overload_.may_shed(now)) monitor_.rate->note_busy_host(now);
   budget_.note_delivered(progress.delivery.bytes);
@@ -317,8 +317,10 @@ Instant DataLink::transmit(bool closed_only) {
     figures_.events[LinkEvent::kDatagramsSent].add(burst.count);
     figures_.events[LinkEvent::kRepairs].add(burst.is_repair ? burst.count : 0);
     monitor_.note_sent(queue.traffic_class, now);
-    wire_bytes +=
+    const std::size_t bytes =
         emit(burst.datagrams, burst.count, burst.segment_size, outer_tos(queue.traffic_class) | burst.ecn);
+    queue.stream.note_odometer(burst, monitor_.rate->note_sent(bytes), overhead());
+    wire_bytes += bytes;
   };
   const Instant next = monitor_.is_quiet(now) ? kNever : queues_.drain(closed_only, send);
   queues_.guard(now >= monitor_.silence.suspect_at(), overload_.is_swamped(context_.now));
@@ -471,6 +473,8 @@ std::size_t DataLink::send_report(Lane& lane, LinkReport& report, std::uint8_t t
   figures_.events[LinkEvent::kReportsSent].add();
   const std::size_t wire_bytes = emit(datagram, 1, datagram.size(), tos);
   queues_.charge(wire_bytes);
+  report_bytes_ += wire_bytes;
+  monitor_.rate->note_sent(wire_bytes);
   return wire_bytes;
 }
 
@@ -490,8 +494,7 @@ MutableByteView DataLink::seal_report(Lane& lane, const LinkReport& report, bool
 
 std::size_t DataLink::emit(ByteView datagrams, std::size_t count, std::size_t segment_size,
                            std::uint8_t tos) {
-  const std::size_t wire_bytes =
-      datagrams.size() + count * udp_overhead(session_->neighbor_address.address.family);
+  const std::size_t wire_bytes = datagrams.size() + count * overhead();
   figures_.events[LinkEvent::kBytesSent].add(wire_bytes);
   context_.shell.send(*session_, datagrams, segment_size, tos);
   return wire_bytes;
@@ -541,6 +544,7 @@ void DataLink::review() {
   gauges[LinkGauge::kSentBytesPerSecond].set(
       std::llround((bytes - std::exchange(bytes_at_review_, bytes)) / seconds));
   gauges[LinkGauge::kLearntBytesPerSecond].set(std::llround(learnt_rate));
+  gauges[LinkGauge::kMixBytesPerSecond].set(std::llround(monitor_.rate->rate_of_mix()));
 }
 
 }  // namespace plantain

@@ -72,6 +72,7 @@ class DataLink {
   };
 
   Lane& lane_of(unsigned number);
+  std::size_t overhead() const { return udp_overhead(session_->neighbor_address.address.family); }
   bool is_retired() const { return finished_at_ != kNever; }
   [[gnu::noinline]] bool may_join(ClassQueue& queue, Record& record, std::uint8_t tos);
   void allow_for_held_answers();
@@ -130,6 +131,7 @@ class DataLink {
   std::uint64_t bytes_at_review_ = 0;
   Instant last_review_{};
   std::size_t incomplete_ = 0;
+  std::size_t report_bytes_ = 0;  // Sent since the last answer.
   std::size_t buffer_bytes_ = 0;  // As reported.
   LinkVerdict verdict_;
   bool was_quiet_ = false;

@@ -14,11 +14,13 @@ struct Transit {
   Instant sent;
   std::uint32_t arrival_microseconds = 0;  // By the neighbour's clock.
   Duration held{};                         // From then until it was acknowledged.
+  std::uint32_t odometer = 0;              // All that the link had sent by then, in bytes on the wire.
 };
 
 class DelayGauge {
  public:
-  Duration measure(const Transit& transit, Instant now);
+  // A class that is new is taken to share the delay of `slowest`, as far as its round trip bears that out.
+  Duration measure(const Transit& transit, const DelayGauge& slowest, Instant now);
 
   Duration beyond_least(Duration round_trip) const { return least_ ? round_trip - least_->round_trip : 0ns; }
   // The lesser of the last two.

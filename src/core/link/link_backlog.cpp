@@ -16,6 +16,8 @@ constexpr int kLeastRoomPart = 50;
 constexpr Duration kLongestExcess = 30ms;
 // A backlog that stays at its limit is not draining.
 constexpr Duration kMostSpared = kLongestQueue * 9 / 10;
+// The pacer makes up for a shorter rest.
+constexpr Duration kLongestTurn = 5ms;
 constexpr double kPartMemorySeconds = 0.05;
 constexpr double kLeastPartMemory = 32 * kUsualDatagram;
 
@@ -51,11 +53,17 @@ double LinkBacklog::part_of(std::size_t index) const {
   return std::max(left, kClassWeights[index] / std::reduce(kClassWeights.begin(), kClassWeights.end()));
 }
 
+// Either host has stalled. What gathers while nothing is sent is no sign that the link lacks room.
+void LinkBacklog::spare_idle_time(Instant now) {
+  if (now > busy_until_) spared_ = std::min(spared_ + (now - std::exchange(busy_until_, now)), kMostSpared);
+}
+
 // What gathers in a silence, or in the first moments of a backlog, is spared for as long as it shrinks.
 void LinkBacklog::judge(std::size_t bytes, bool is_empty, double rate, Instant now) {
   const Duration passed = now - std::exchange(judged_, now);
   const Duration delay = time_to_send(static_cast<double>(bytes), rate);
   if (is_empty || rate == kUnpaced) is_standing_ = false;
+  spare_idle_time(now);
   if (delay < Pie::target_for(rate) / 2) {
     long_since_ = kNever;
     return;
@@ -82,7 +90,10 @@ ClassTurns LinkBacklog::turns_for(unsigned worker) const {
   return turns;
 }
 
-void LinkBacklog::note_served(unsigned worker, TrafficClass traffic_class, std::size_t bytes, double rate) {
+void LinkBacklog::note_served(unsigned worker, TrafficClass traffic_class, std::size_t bytes, double rate,
+                              Instant now) {
+  spare_idle_time(now);
+  busy_until_ = std::max(busy_until_, now + time_to_send(static_cast<double>(bytes), rate) + kLongestTurn);
   const double memory = std::max(rate * kPartMemorySeconds, kLeastPartMemory);
   const double kept = std::exp(-static_cast<double>(bytes) / memory);
   for (double& part : parts_) part *= kept;

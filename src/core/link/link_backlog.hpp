@@ -32,10 +32,11 @@ class LinkBacklog {
   Total note_waiting(unsigned worker, const ByClass& waiting, double rate, Instant now);
 
   ClassTurns turns_for(unsigned worker) const;
-  void note_served(unsigned worker, TrafficClass traffic_class, std::size_t bytes, double rate);
+  void note_served(unsigned worker, TrafficClass traffic_class, std::size_t bytes, double rate, Instant now);
 
  private:
   double part_of(std::size_t index) const;
+  void spare_idle_time(Instant now);
   void judge(std::size_t bytes, bool is_empty, double rate, Instant now);
 
   std::vector<ByClass> by_worker_;
@@ -43,6 +44,7 @@ class LinkBacklog {
   std::array<double, kTrafficClasses> parts_{};  // Of what was sent lately.
 
   Instant judged_{};
+  Instant busy_until_{};
   Instant long_since_ = kNever;
   Instant last_spared_{};
   Duration spared_{};  // The backlog that a burst or a stall explains.

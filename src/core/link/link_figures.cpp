@@ -15,9 +15,12 @@ std::string_view to_string(LinkEvent event) {
 }
 
 double LinkFigures::rate(double configured_mbps) const {
-  const double configured = configured_mbps * 1e6 / 8;
-  const auto learnt = static_cast<double>(gauges(LinkGauge::kLearntBytesPerSecond));
-  return configured > 0 && learnt > 0 ? std::min(configured, learnt) : std::max(configured, learnt);
+  double least = configured_mbps * 1e6 / 8;
+  for (const LinkGauge gauge : {LinkGauge::kLearntBytesPerSecond, LinkGauge::kMixBytesPerSecond}) {
+    const auto learnt = static_cast<double>(gauges(gauge));
+    if (learnt > 0 && (learnt < least || least == 0)) least = learnt;
+  }
+  return least;
 }
 
 void LinkFigures::add(const LinkFigures& other) {

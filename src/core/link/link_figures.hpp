@@ -38,6 +38,7 @@ enum class LinkGauge : std::uint8_t {
   kQueueMicroseconds,
   kLossPerMillion,
   kLearntBytesPerSecond,  // 0 if the link was never found full.
+  kMixBytesPerSecond,  // What it carries when a class that the underlay limits apart is full. 0 if none is.
   // and these add up.
   kQueuedBytes,
   kBufferBytes,
@@ -56,7 +57,7 @@ struct LinkFigures {
 
   // Another worker's, of the same port.
   void add(const LinkFigures& other);
-  // In bytes a second: `configured_mbps`, or the learnt rate if that is less. 0 if neither is known.
+  // In bytes a second: the least of `configured_mbps` and the learnt rates. 0 if none is known.
   double rate(double configured_mbps) const;
 };
 

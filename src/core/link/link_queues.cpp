@@ -106,7 +106,7 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
     send(*queue, std::min(allowance, own_allowance(*queue)), closed_only, sent);
     queue->own_line.spend(sent - before, queue->own_pace, now);
     turns_.note_served(queue->traffic_class, sent - before);
-    if (is_paced) backlog_->note_served(worker, queue->traffic_class, sent - before, line_rate);
+    if (is_paced) backlog_->note_served(worker, queue->traffic_class, sent - before, line_rate, now);
   }
   if (sent > 0) line_.spend(sent, line_rate, now);
   line_.note_backlog(queue != nullptr);
@@ -122,7 +122,7 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
 }
 
 void LinkQueues::charge(std::size_t wire_bytes) {
-  line_.spend(wire_bytes, capacity_ * kPacedShare, context_.now);
+  line_.spend(wire_bytes, std::min(capacity_ * kPacedShare, rates_->pace()), context_.now);
 }
 
 LinkBacklog::Total LinkQueues::share_backlog(double rate) {

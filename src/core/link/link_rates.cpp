@@ -4,15 +4,21 @@
 #include <utility>
 
 #include "core/link/class_turns.hpp"
+#include "core/link/link_constants.hpp"
 
 namespace plantain {
 namespace {
 
 constexpr Duration kLossMemory = 1s;
+constexpr Duration kMixMemory = 300ms;
 // The lighter classes would have lost so many datagrams if they fared alike, and have lost under this part.
 constexpr double kFewestExpected = 20;
 constexpr double kMostOfExpected = 1.0 / 8;
 constexpr double kLeastLoss = 0.05;
+// When a link fills, one class may just be the first to tell.
+constexpr int kReviewsAlone = 3;
+constexpr Duration kCountingTime = 400ms;
+constexpr std::size_t kFewestToRetest = 8;
 constexpr double kFewestToTry = 4;
 constexpr Duration kLongestUntriedWait = 100ms;
 constexpr Duration kApartLasts = 10s;
@@ -23,18 +29,20 @@ void LinkRates::note_delivery(TrafficClass traffic_class, const RateFinder::Deli
   Class& each = classes_[raw(traffic_class)];
   each.sent += static_cast<double>(delivery.in_time + delivery.missing);
   each.missing += static_cast<double>(delivery.missing);
+  each.bytes += static_cast<double>(delivery.bytes);
   if (delivery.missing > 0) each.last_missed = now;
   if (link_.pace() == kUnpaced)
     has_tried_default_ = classes_[raw(TrafficClass::kDefault)].sent >= kFewestToTry;
+  (each.own_finder ? heard_by_own_ : heard_by_link_) += delivery.in_time + delivery.missing;
   finder_of(traffic_class).note_delivery(delivery);
   // The link's pace covers it too.
-  if (each.own_finder) link_.note_delivery({.bytes = delivery.bytes});
+  if (each.own_finder) link_.note_delivery({delivery.bytes, delivery.header_bytes, delivery.report_bytes});
 }
 
 // A pace that other classes alone have met may be their limit and not the link's.
 void LinkRates::note_limited(Duration waited, Duration default_waited, Instant now) {
   link_.note_limited(waited, now);
-  if (default_waited > kLongestUntriedWait && !std::exchange(has_tried_default_, true)) link_ = {};
+  if (default_waited > kLongestUntriedWait && !std::exchange(has_tried_default_, true)) link_.forget();
 }
 
 void LinkRates::note_pause(Instant now) {
@@ -58,24 +66,48 @@ bool LinkRates::loses_alone(std::size_t index) const {
   return expected >= kFewestExpected && missing < expected * kMostOfExpected;
 }
 
+// Only the classes that have no finder of their own can raise the link's pace, which holds back all.
+void LinkRates::end_untested_pace(Instant now) {
+  if (now < counted_since_ + kCountingTime) return;
+  if (heard_by_link_ < std::min(kFewestToRetest, heard_by_own_)) link_.forget();
+  heard_by_link_ = heard_by_own_ = 0;
+  counted_since_ = now;
+}
+
 void LinkRates::review(unsigned workers, Instant now) {
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     std::unique_ptr<RateFinder>& own = classes_[index].own_finder;
-    if (!own && loses_alone(index)) {
-      own = std::make_unique<RateFinder>();
-      link_ = {};
+    int& reviews_alone = classes_[index].reviews_alone;
+    reviews_alone = loses_alone(index) ? reviews_alone + 1 : 0;
+    if (!own && reviews_alone >= kReviewsAlone) {
+      own = std::make_unique<RateFinder>(RateFinder::Scope::kOneClass);
+      link_.forget();
     }
     if (!own) continue;
     own->review(workers, now);
     if (own->pace() == kUnpaced && now > classes_[index].last_missed + kApartLasts) own.reset();
   }
+  end_untested_pace(now);
   link_.review(workers, now);
   if (now <= reviewed_) return;
-  const double kept = std::exp(-((now - std::exchange(reviewed_, now)) / 1.0s) / (kLossMemory / 1.0s));
+  const std::chrono::duration<double> passed = now - std::exchange(reviewed_, now);
+  const double kept = std::exp(-passed / kLossMemory);
   for (Class& each : classes_) {
     each.sent *= kept;
     each.missing *= kept;
+    each.bytes *= std::exp(-passed / kMixMemory);
   }
+}
+
+double LinkRates::rate_of_mix() const {
+  double bytes = 0;
+  double seconds = 0;
+  for (const Class& each : classes_) {
+    bytes += each.bytes;
+    if (each.own_finder && each.own_finder->rate() > 0 && each.bytes > kUsualDatagram)
+      seconds = std::max(seconds, each.bytes / each.own_finder->rate());
+  }
+  return seconds > 0 ? bytes / seconds : 0;
 }
 
 LinkRates::Paces LinkRates::paces() const {

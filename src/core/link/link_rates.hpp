@@ -4,6 +4,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "core/link/rate_finder.hpp"
 #include "core/link/shared_part.hpp"
@@ -12,6 +13,9 @@ namespace plantain {
 
 class LinkRates {
  public:
+  // Returns the odometer before them.
+  std::uint32_t note_sent(std::size_t wire_bytes) { return std::exchange(odometer_, odometer_ + wire_bytes); }
+
   // As in RateFinder.
   void note_delivery(TrafficClass traffic_class, const RateFinder::Delivery& delivery, Instant now);
   void note_transit(TrafficClass traffic_class, const Transit& transit, Instant now) {
@@ -36,6 +40,10 @@ class LinkRates {
   };
   Paces paces() const;
 
+  // What the link carries, of the present mix of classes, when a class reaches its own rate. 0 if none has
+  // one.
+  double rate_of_mix() const;
+
   // The link's.
   double pace() const { return link_.pace(); }
   double rate() const { return link_.rate(); }
@@ -49,7 +57,9 @@ class LinkRates {
     // Of its first attempts, lately.
     double sent = 0;
     double missing = 0;
+    double bytes = 0;  // Delivered, more lately still.
     Instant last_missed{};
+    int reviews_alone = 0;  // In a row, at which it alone was losing.
     std::unique_ptr<RateFinder> own_finder;
   };
 
@@ -65,10 +75,16 @@ class LinkRates {
     }
   }
   bool loses_alone(std::size_t index) const;
+  void end_untested_pace(Instant now);
 
-  RateFinder link_;
+  RateFinder link_{RateFinder::Scope::kLink};
   std::array<Class, kTrafficClasses> classes_;
   Instant reviewed_{};
+  // First attempts that the link's finder, and the classes' own, have heard of since `counted_since_`.
+  std::size_t heard_by_link_ = 0;
+  std::size_t heard_by_own_ = 0;
+  Instant counted_since_{};
+  std::uint32_t odometer_ = 0;
   bool has_tried_default_ = false;  // It was among the traffic when the link's pace was set.
 };
 

@@ -9,6 +9,7 @@ namespace plantain {
 namespace {
 
 constexpr std::size_t kMostDatagramsInBurst = 64;  // The kernel's limit for UDP_SEGMENT.
+constexpr std::size_t kMostRepairsInARow = 16;
 
 StreamPlace place_of(const KeptDatagram& datagram) {
   return load<StreamPlace>(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place));
@@ -65,13 +66,17 @@ Instant OutboundStream::waits_since() {
 OutboundStream::Burst OutboundStream::take_burst(
     double most_bytes, bool closed_only, Instant now,
     absl::FunctionRef<void(std::uint64_t counter, const KeptDatagram&)> seal) {
-  Burst burst{.ecn = kEcnBits, .is_repair = !lost_.empty()};
+  // Only first attempts tell of the rate, so they take turns with the repairs that a flood has left.
+  const bool yields = was_repairing_ && lost_.size() > kMostRepairsInARow && next_queued_ + 1 < buffer_.end();
+  Burst burst{.ecn = kEcnBits, .is_repair = !lost_.empty() && !yields};
+  was_repairing_ = burst.is_repair && most_bytes != kUnpaced;
   for (std::uint64_t counter = burst.is_repair ? lost_.front() : next_queued_;; ++counter) {
     if (counter + 1 == buffer_.end()) bundler_.close();
     KeptDatagram& datagram = buffer_[counter];
     if (burst.count == 0) {
       burst.datagrams = {datagram.bytes, 0};
       burst.segment_size = datagram.size;
+      burst.first = counter;
     } else if (datagram.size > burst.segment_size) {
       return burst;
     }
@@ -89,7 +94,7 @@ OutboundStream::Burst OutboundStream::take_burst(
     burst.ecn &= datagram.ecn;
 
     // A filter on a virtual link sees a burst as one large datagram.
-    const bool goes_on = !bundler_.is_kept_small() && has_work(closed_only) &&
+    const bool goes_on = !yields && !bundler_.is_kept_small() && has_work(closed_only) &&
                          (burst.is_repair ? !lost_.empty() && lost_.front() == counter + 1 : true) &&
                          !buffer_[counter + 1].starts_block && datagram.size == burst.segment_size;
     if (++burst.count == kMostDatagramsInBurst || !goes_on ||
@@ -97,6 +102,11 @@ OutboundStream::Burst OutboundStream::take_burst(
       return burst;
     }
   }
+}
+
+void OutboundStream::note_odometer(const Burst& burst, std::uint32_t before, std::size_t overhead) {
+  for (std::uint64_t counter = burst.first; counter < burst.first + burst.count; ++counter)
+    buffer_[counter].odometer = before += buffer_[counter].size + overhead;
 }
 
 std::uint64_t OutboundStream::widen(std::uint32_t low_bits) const {
@@ -118,7 +128,8 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
     const Instant sent = buffer_[ack.highest].sent;
     answered_ = std::max(answered_, sent);
     if (ack.arrival.is_known())
-      progress.transit = {sent, ack.arrival.microseconds, ack.arrival.held_microseconds * 1us};
+      progress.transit = {sent, ack.arrival.microseconds, ack.arrival.held_microseconds * 1us,
+                          buffer_[ack.highest].odometer};
   }
   Verdicts verdicts(ack);
   const auto resolve = [&](std::uint64_t counter) {
@@ -141,21 +152,22 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
   std::erase_if(missing_, resolve);
   for (const std::uint64_t last = ack.undescribed > 0 ? described : std::max(ack.highest, ack.fence);
        examined_ < last;) {
-    if (resolve(++examined_)) {
-      ++progress.delivery.in_time;
-    } else {
-      miss(examined_, progress.delivery);
-    }
+    const bool is_missing = !resolve(++examined_);
+    note_examined(is_missing, progress.delivery);
   }
   if (ack.undescribed > 0) resolve(ack.highest);
   drop_resolved();
   return progress;
 }
 
-void OutboundStream::miss(std::uint64_t counter, RateFinder::Delivery& delivery) {
-  missing_.push_back(counter);
-  ++delivery.missing;
-  delivery.last_missing = buffer_[counter].sent;
+void OutboundStream::note_examined(bool is_missing, RateFinder::Delivery& delivery) {
+  if (buffer_[examined_].attempts == 0) return;  // It was withdrawn from the queue.
+  const Instant sent = buffer_[examined_].sent;
+  delivery.first_sent = std::min(delivery.first_sent, sent);
+  ++(is_missing ? delivery.missing : delivery.in_time);
+  if (!is_missing) return;
+  missing_.push_back(examined_);
+  delivery.losses.add({sent, sent});
 }
 
 // The neighbour answers the poll with the highest stamp, so no two may share one.
@@ -184,7 +196,7 @@ std::optional<OutboundStream::PollOutcome> OutboundStream::note_answer(const Pol
   answered_ = std::max(answered_, sent);
   PollOutcome outcome{sent, arrived, polls - std::min(polls, arrived + full_size), heard - arrived};
   while (ack.undescribed == 0 && examined_ + 1 < next_queued_ && buffer_[examined_ + 1].sent <= sent) {
-    if (is_unresolved(++examined_)) miss(examined_, outcome.delivery);
+    if (is_unresolved(++examined_)) note_examined(true, outcome.delivery);
   }
   return outcome;
 }

@@ -39,6 +39,7 @@ class OutboundStream {
     std::size_t segment_size = 0;
     std::uint8_t ecn = 0;
     bool is_repair = false;
+    std::uint64_t first = 0;
   };
   // With `closed_only`, a datagram that is still being filled does not count.
   bool has_work(bool closed_only);
@@ -47,6 +48,9 @@ class OutboundStream {
   // Lost datagrams first. Takes one, and more up to `most_bytes`. `seal` finishes each where it lies.
   Burst take_burst(double most_bytes, bool closed_only, Instant now,
                    absl::FunctionRef<void(std::uint64_t counter, const KeptDatagram&)> seal);
+
+  // The link's odometer stood at `before`, and counts `overhead` more than each datagram.
+  void note_odometer(const Burst& burst, std::uint32_t before, std::size_t overhead);
 
   struct Progress {
     std::size_t arrived = 0;
@@ -115,7 +119,7 @@ class OutboundStream {
     return counter >= unresolved_ && !buffer_[counter].is_resolved();
   }
   void note_lost(const KeptDatagram& datagram, Review& review);
-  void miss(std::uint64_t counter, RateFinder::Delivery& delivery);
+  void note_examined(bool is_missing, RateFinder::Delivery& delivery);
   void withdraw(std::uint64_t counter, bool is_undelivered, Instant now);
   void hand_back(ByteView record, Duration kept, bool is_undelivered);
   void return_spanning(std::uint64_t first, bool is_undelivered, Instant now);
@@ -134,6 +138,7 @@ class OutboundStream {
   Instant answered_{};  // When the latest datagram or poll that is known to have arrived was sent.
   Instant reported_{};
   bool was_undescribed_ = false;
+  bool was_repairing_ = false;
 
   SizeWatch sizes_;
   std::uint32_t duplicates_ = 0;

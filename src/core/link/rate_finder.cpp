@@ -25,14 +25,20 @@ constexpr Duration kMostToleratedDelay = 400ms;
 constexpr double kTrialPace = 0.9;
 constexpr double kDrainRounds = 4;
 constexpr double kDeepTrialPace = 0.5;  // Behind more delay than any route has.
+// A trial that fails goes on at this part of its pace, if it is not nearly so slow yet. It does so without
+// any sign of a queue, as behind a policer, only if its rounds are quick.
+constexpr double kSlowerTrial = 0.6;
+constexpr double kNearlySlower = 0.65;
+constexpr double kQuickRoundSeconds = 0.05;
 // Evidence about loss, as the logarithm of its odds.
 constexpr double kConvincing = 4;
-constexpr Duration kLongestTrial = 200ms;
+constexpr double kLongestTrialSeconds = 0.2;  // Of answers, which begin only after a round trip.
 constexpr Duration kSuspicionLasts = 300ms;
 // Less than this above the tolerated loss would take too long to try.
 constexpr double kUnusualLoss = 0.01;
 // So would this on a slow link, where even a short queue shows as delay.
 constexpr double kStrayLossesPerSecond = 20;
+constexpr double kFloodLoss = 0.5;
 constexpr double kLossMemory = 500;  // In datagrams.
 // Two findings agree, and a pace is still the link's rate, within this factor.
 constexpr double kSameRate = 1.25;
@@ -54,6 +60,9 @@ constexpr double kBucketSeconds = 0.02;
 constexpr Duration kPaceMemory = 1s;
 constexpr Duration kLongestStaleWait = 100ms;
 constexpr Duration kPauseAnswered = 60ms;
+// A host that pauses for more of the time runs in turns, and a backlog in its socket passes for a queue.
+constexpr double kMostPausedShare = 0.3;
+constexpr std::chrono::duration<double> kPauseMemory = 1s;
 constexpr Duration kFindingMemory = 10s;
 
 bool is_same_rate(double a, double b) { return a < b * kSameRate && b < a * kSameRate; }
@@ -65,15 +74,20 @@ void RateFinder::Tally::add(const Tally& other) {
   seconds += other.seconds;
   in_time += other.in_time;
   missing += other.missing;
+  losses.add(other.losses);
 }
 
 void RateFinder::note_delivery(const Delivery& delivery) {
+  if (trial_ && delivery.first_sent < round_.begins)
+    trial_->missing_before += static_cast<double>(delivery.missing);
   if (!round_.first) return;
   round_.is_blurred |= delivery.is_blurred;
-  round_.bytes += static_cast<double>(delivery.bytes);
-  if (delivery.missing > 0 && delivery.last_missing < round_.begins) return;
+  round_.bytes += static_cast<double>(delivery.bytes + delivery.header_bytes);
+  round_.report_bytes += static_cast<double>(delivery.report_bytes);
+  if (delivery.first_sent < round_.begins) return;
   round_.in_time += static_cast<double>(delivery.in_time);
   round_.missing += static_cast<double>(delivery.missing);
+  round_.losses.add(delivery.losses);
 }
 
 void RateFinder::start_afresh(Instant now) {
@@ -89,14 +103,19 @@ void RateFinder::note_pause(Instant now) {
   if (!is_confirmed_ && !are_answers_paced() && std::ranges::any_of(delays_, is_queueing)) {
     doubtful_pause_ = now;
   } else {
-    note_busy_host(now);
+    is_confirmed_ ? start_afresh(now) : doubt_guess(now);
   }
 }
 
 void RateFinder::note_busy_host(Instant now) { is_confirmed_ ? start_afresh(now) : drop_guess(now); }
 
 void RateFinder::note_gap(Duration gap, Instant now) {
-  if (!is_confirmed_ && are_answers_paced() && gap > time_to_send(2 * kUsualDatagram, pace_)) drop_guess(now);
+  if (!are_answers_paced() || gap <= time_to_send(2 * kUsualDatagram, pace_)) return;
+  // Several workers tell of the same gap.
+  const Duration since_last = std::max(now - std::exchange(last_gap_, now), 0ns);
+  paused_share_ =
+      paused_share_ * std::exp(-since_last / kPauseMemory) + std::min(gap, since_last) / kPauseMemory;
+  if (!is_confirmed_) doubt_guess(now);
 }
 
 void RateFinder::note_poll(TrafficClass traffic_class, Duration round_trip, Instant now) {
@@ -105,6 +124,14 @@ void RateFinder::note_poll(TrafficClass traffic_class, Duration round_trip, Inst
       gauge.beyond_least(round_trip) < kFirstStandingDelay) {
     drop_guess(now);
   }
+}
+
+// A host that is late now and then builds no long queue and loses little. If the link does, what waits behind
+// the pace would flood it.
+void RateFinder::doubt_guess(Instant now) {
+  const bool is_beyond_lateness =
+      longest_queue_ >= kMildDelay || (trial_ && trial_->is_for_loss && trial_->symptom.loss() > kFloodLoss);
+  if (!is_beyond_lateness || paused_share_ > kMostPausedShare) drop_guess(now);
 }
 
 void RateFinder::drop_guess(Instant now) {
@@ -122,13 +149,18 @@ void RateFinder::note_limited(Duration waited, Instant now) {
 }
 
 void RateFinder::review(unsigned workers, Instant now) {
-  // The workers may be answered in turn, and a round must hear from all.
-  between_answers_ = workers * kAcknowledgementDelay;
+  workers_ = workers;
   if (now > delay_last_seen_ + kFindingMemory) tolerated_delay_ = {};
   if (now > last_near_ceiling_ + kFindingMemory) is_confirmed_ = false;
   if (pace_ == kUnpaced || now < last_needed_ + kPaceMemory) return;
   is_stale_ = true;
   if (trial_ || (!is_confirmed_ && now > last_needed_ + kFindingMemory)) drop_guess(now);
+}
+
+void RateFinder::forget() {
+  const auto delays = delays_;
+  *this = RateFinder(scope_);
+  delays_ = delays;
 }
 
 void RateFinder::end_spell() {
@@ -138,10 +170,14 @@ void RateFinder::end_spell() {
 
 void RateFinder::note_transit(TrafficClass traffic_class, const Transit& transit, Instant now) {
   DelayGauge& gauge = delays_[raw(traffic_class)];
-  const Sample sample{traffic_class, transit.sent, gauge.measure(transit, now)};
+  const DelayGauge slowest = std::ranges::max(delays_, {}, &DelayGauge::lasting);
+  const Sample sample{traffic_class, transit.sent, gauge.measure(transit, slowest, now), transit.odometer};
   jitter_ += (std::min<Duration>(gauge.change(), kShortestRound) - jitter_) / 16;
-  latest_answered_ = sample.sent;
-  if (trial_) trial_->greatest_delay = std::max(trial_->greatest_delay, gauge.lasting());
+  answered_.push_back(sample.sent);
+  if (trial_) {
+    trial_->greatest_delay = std::max(trial_->greatest_delay, gauge.lasting());
+    if (!trial_->is_mild) longest_queue_ = std::max(longest_queue_, trial_->greatest_delay);
+  }
   if (sample.sent < round_.begins) {
     last_needed_ = now;
     return;
@@ -155,15 +191,28 @@ void RateFinder::note_transit(TrafficClass traffic_class, const Transit& transit
       sample.sent - round_.first->sent + std::max(sample.delay - round_.first->delay, 0ns);
   // It ends in the class in which it began, if it can: another's delay would count as the time that it took.
   const int patience = traffic_class == round_.first->traffic_class ? 1 : 3;
-  if (length < patience * std::max({kShortestRound, 10 * jitter_, between_answers_}) ||
+  // The workers may be answered in turn, and a round must hear from all.
+  if (length < patience * std::max({kShortestRound, 10 * jitter_, workers_ * kAcknowledgementDelay}) ||
       round_.count() < patience * kFewestInRound)
     return;
   const Round round = end_round(sample, now);
   trial_ ? judge_trial(round, now) : watch(round, now);
 }
 
+// Workers are answered at different times, so what is acknowledged during a round is only roughly what was
+// sent in it. The odometer is exact, but for the losses.
+void RateFinder::count_bytes(Round& round, const Sample& last) const {
+  round.proven_bytes = round.bytes;
+  if (scope_ == Scope::kOneClass) return;
+  const double arrived = 1 - round.loss();
+  round.bytes = round.proven_bytes += round.report_bytes * arrived;
+  if (const auto sent = static_cast<std::int32_t>(last.odometer - round.first->odometer); sent > 0)
+    round.bytes = std::lerp(round.bytes, sent * arrived, arrived);
+}
+
 RateFinder::Round RateFinder::end_round(const Sample& last, Instant now) {
   Round round = std::exchange(round_, {.begins = round_.begins, .first = last});
+  count_bytes(round, last);
   const Duration length = last.sent - round.first->sent;
   round.sending_seconds = length / 1.0s;
   round.seconds = std::max(length + last.delay - round.first->delay, length / 2) / 1.0s;
@@ -176,13 +225,14 @@ RateFinder::Round RateFinder::end_round(const Sample& last, Instant now) {
   round.growth = (round.delay - std::exchange(last_round_delay_, round.delay)) / 1.0s / round.seconds;
   // A few datagrams are no queue. But a trial cannot cure a delay just by sending fewer within it.
   const Duration delay = round.delay - tolerated_delay_;
-  const bool is_unchanged =
-      trial_ && trial_->first_delay > kFirstStandingDelay && delay > trial_->first_delay * 9 / 10;
+  const bool is_unchanged = trial_ && trial_->first_delay > (is_confirmed_ ? 0ns : kFirstStandingDelay) &&
+                            delay > trial_->first_delay * 9 / 10;
   // Evenly paced datagrams above a known rate show a queue sooner: it grows.
   const bool is_filling =
       !trial_ && is_pace_proven() && round.was_limited && round.growth > kLargestProvenStep;
   const double datagrams = round.rate() * (delay / 1.0s) / kUsualDatagram;
-  if (delay > kStandingDelay + 2 * jitter_ && (datagrams > (is_filling ? 0.75 : 2) || is_unchanged))
+  if (scope_ == Scope::kLink && delay > kStandingDelay + 2 * jitter_ &&
+      (datagrams > (is_filling ? 0.75 : 2) || is_unchanged))
     round.standing_delay = delay;
 
   if (round.was_limited || (trial_ && round.standing_delay > 0ns)) last_needed_ = now;
@@ -203,7 +253,8 @@ void RateFinder::watch(const Round& round, Instant now) {
              (met_a_queue ? 0 : kStrayLossesPerSecond * round.seconds);
   const double chance = (met_a_queue && is_pressing && pace_ > ceiling_ / kTrialPace ? 0.5 : 2.5) +
                         2 * std::sqrt(spell_.count() * tolerated_loss_);
-  const bool is_dropping = round.missing > 0 && excess_ > chance;
+  const bool is_dropping =
+      round.missing > 0 && excess_ > chance && (is_pressing || !is_outage(spell_.losses));
   const bool can_slow_down = round.rate() >= kSlowestPace;
   const bool is_unexplained = tolerated_loss_ < kUnusualLoss && (excess_ > 0 || pace_ != kUnpaced);
   if (can_slow_down && (is_pressing || is_queueing || is_unexplained))
@@ -221,20 +272,27 @@ void RateFinder::watch(const Round& round, Instant now) {
   is_confirmed_ |= is_queueing && round.was_limited && is_same_rate(spell_.rate(), ceiling_);
   const bool is_mild = !is_dropping && !is_confirmed_ && round.growth < kMildGrowth * (1 - round.growth);
   is_stale_ = false;
-  trial_ = Trial{.symptom = spell_,
-                 .is_for_loss = is_dropping,
-                 .was_overrun = round.was_limited &&
-                                std::min(round.loss(), kSameRate * spell_.loss()) > own_loss() + kOverrunLoss,
-                 .is_mild = is_mild,
-                 .may_go_slower = (is_queueing || is_confirmed_) && !is_mild,
-                 .earlier_pace = pace_,
-                 .began = now,
-                 .first_delay = round.standing_delay,
-                 .greatest_delay = round.delay};
+  trial_ = Trial{
+      .symptom = spell_,
+      .is_for_loss = is_dropping,
+      .was_overrun =
+          round.was_limited && std::min(round.loss(), kSameRate * spell_.loss()) > own_loss() + kOverrunLoss,
+      .is_mild = is_mild,
+      .may_go_slower =
+          (is_queueing || is_confirmed_ || met_a_queue || round.round_trip < kQuickRoundSeconds) && !is_mild,
+      .earlier_pace = pace_,
+      .first_delay = round.standing_delay,
+      .greatest_delay = round.delay};
   // The step to a longer route is no measure of the rate.
   if (is_mild && round.rate() > spell_.rate() * kSameRate) trial_->symptom = round;
   set_pace(std::min(trial_->symptom.rate() / (1 - own_loss()), pace_) * trial_share(round), now);
   start_afresh(now);
+}
+
+// A full link delivers between its losses. An outage ends of itself, which would pass for a cure.
+bool RateFinder::is_outage(const Span& losses) const {
+  return std::ranges::none_of(answered_,
+                              [&](Instant sent) { return sent > losses.first && sent < losses.last; });
 }
 
 double RateFinder::trial_share(const Round& round) {
@@ -244,7 +302,7 @@ double RateFinder::trial_share(const Round& round) {
 
 // While it is in use the pace rises in ever larger steps, which tests the finding again and again.
 void RateFinder::speed_up(const Round& round, Instant now) {
-  const double carried = round.bytes / (1 - own_loss());
+  const double carried = round.proven_bytes / (1 - own_loss());
   const double seconds = std::max(round.seconds, round.sending_seconds);
   surplus_ = std::max(surplus_ + carried - ceiling_ * kGrown * seconds, 0.0);
   if (surplus_ > std::max(kBucketBytes, ceiling_ * kBucketSeconds)) {
@@ -259,6 +317,8 @@ void RateFinder::speed_up(const Round& round, Instant now) {
       std::min(round.round_trip, std::max(kLongestStepSeconds, round.round_trip / kMostStepsInRoundTrip));
   const double steps = std::min(round.seconds / step_seconds, kMostStepsInRound);
   const double most = is_outgrown_ ? kMostAhead * carried / seconds : kMostRetested * ceiling_;
+  // On a long link the steps would get there before any answer, and only waste time.
+  if (is_outgrown_ && round.round_trip > 3 * kLongestStepSeconds) set_pace(std::max(most, pace_), now);
   set_pace(std::max(std::min(pace_ * std::pow(1 + step_, steps), most), pace_), now);
   const bool is_in_doubt = surplus_ > 0 || !is_pace_proven();
   step_ = std::min(step_ * std::pow(is_in_doubt ? 2 : 1.3, steps), is_in_doubt ? 1 : kLargestProvenStep);
@@ -266,6 +326,7 @@ void RateFinder::speed_up(const Round& round, Instant now) {
 
 void RateFinder::set_pace(double pace, Instant now) {
   if (pace == pace_) return;
+  if (pace == kUnpaced) longest_queue_ = {};
   paced_since_ = pace == kUnpaced ? kNever : std::min(paced_since_, now);
   earlier_paces_.emplace_back(now, std::exchange(pace_, std::max(pace, kSlowestPace)));
   last_needed_ = now;
@@ -298,21 +359,26 @@ void RateFinder::judge_trial(const Round& round, Instant now) {
     const double pace = trial.symptom.rate() / (1 - own_loss()) * trial_share(round);
     if (!trial.is_mild) set_pace(std::min(pace, pace_), now);
   }
-  const Outcome of_loss = trial.is_for_loss ? loss_outcome(now) : Outcome::kCured;
+  const Outcome of_loss = trial.is_for_loss ? loss_outcome() : Outcome::kCured;
   const Outcome outcome = of_loss == Outcome::kCured ? delay_outcome(round) : of_loss;
   if (outcome == Outcome::kOpen) return;
   // The rate may have been overestimated, or others may have taken the room.
-  if (outcome == Outcome::kPersists && std::exchange(trial.may_go_slower, false)) {
-    trial.began = now;
+  if (outcome == Outcome::kPersists && std::exchange(trial.may_go_slower, false) &&
+      pace_ > trial.symptom.rate() * kNearlySlower) {
     trial.result = {};
     trial.least_delay.reset();
-    set_pace(pace_ * 0.6, now);
+    set_pace(pace_ * kSlowerTrial, now);
     return start_afresh(now);
   }
   if (of_loss == Outcome::kPersists) {
     trial.result.add(trial.symptom);
     tolerate(trial.result.loss());
   }
+  end_trial(outcome, round, now);
+}
+
+void RateFinder::end_trial(Outcome outcome, const Round& round, Instant now) {
+  const Trial& trial = *trial_;
   if (outcome == Outcome::kCured) {
     note_full(round, now);
   } else {
@@ -320,11 +386,14 @@ void RateFinder::judge_trial(const Round& round, Instant now) {
     suspicious_until_ = {};
     set_pace(is_confirmed_ ? trial.earlier_pace : kUnpaced, now);
     is_confirmed_ &= trial.is_for_loss;
+    if (!is_confirmed_) step_ = kSameRate - 1;
     start_afresh(now);
   }
   // A delay that comes and goes of itself passes for cured. A queue can be made longer than it ever was.
   const bool may_be_the_routes = trial.is_mild || (!trial.is_for_loss && trial.greatest_delay < kMildDelay);
-  if (is_confirmed_) {
+  const bool has_overflowed =
+      outcome == Outcome::kCured && trial.missing_before > 2 + 2 * trial.result.missing;
+  if (is_confirmed_ || has_overflowed) {
     tolerated_delay_ = {};
   } else if (may_be_the_routes && outcome == Outcome::kCured) {
     tolerate(trial.greatest_delay, now);
@@ -333,12 +402,17 @@ void RateFinder::judge_trial(const Round& round, Instant now) {
 }
 
 // Wald's sequential test: has the loss stayed, or is seven eighths of its rise gone?
-RateFinder::Outcome RateFinder::loss_outcome(Instant now) const {
-  const double stayed = std::min(trial_->symptom.loss(), 0.9);
+RateFinder::Outcome RateFinder::loss_outcome() const {
+  // A trial begins when chance has made the loss look its worst, by some two deviations.
+  const double rise = std::min(trial_->symptom.loss(), 0.9) - own_loss();
+  const double stayed = own_loss() + rise / (1 + 2 / std::sqrt(trial_->symptom.missing));
   const double gone = own_loss() + (stayed - own_loss()) / 8;
-  const double evidence = trial_->result.missing * std::log(stayed / gone) +
-                          trial_->result.in_time * std::log((1 - stayed) / (1 - gone));
-  if (std::abs(evidence) < kConvincing && now < trial_->began + kLongestTrial) return Outcome::kOpen;
+  // A loss shows only by a later arrival, so what is known of each worker always ends with an arrival.
+  const double in_time = std::max(trial_->result.in_time - workers_, 0.0);
+  const double evidence =
+      trial_->result.missing * std::log(stayed / gone) + in_time * std::log((1 - stayed) / (1 - gone));
+  if (std::abs(evidence) < kConvincing && trial_->result.seconds < kLongestTrialSeconds)
+    return Outcome::kOpen;
   return evidence < -kConvincing / 2 || trial_->result.missing == 0 ? Outcome::kCured : Outcome::kPersists;
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <boost/circular_buffer.hpp>
 #include <deque>
 #include <optional>
 
@@ -16,16 +17,31 @@ namespace plantain {
 
 class RateFinder {
  public:
+  // When the first and the last of some datagrams were sent.
+  struct Span {
+    Instant first = kNever;
+    Instant last{};
+
+    void add(const Span& other) { *this = {std::min(first, other.first), std::max(last, other.last)}; }
+  };
   // What one acknowledgement told.
   struct Delivery {
     std::size_t bytes = 0;
+    // Headers, and the reports and polls that left meanwhile. The pace covers them too.
+    std::size_t header_bytes = 0;
+    std::size_t report_bytes = 0;
     // Of first attempts only, whose fate is known at once either way.
     std::size_t in_time = 0;
     std::size_t missing = 0;
-    Instant last_missing{};  // When the latest of those was sent.
+    Instant first_sent = kNever;  // Of those.
+    Span losses;
     // Too many gaps left some datagrams undescribed, so their bytes come later, and all at once.
     bool is_blurred = false;
   };
+
+  // One class's finder heeds only loss, which is what set that class apart.
+  enum class Scope : std::uint8_t { kLink, kOneClass };
+  explicit RateFinder(Scope scope) : scope_(scope) {}
 
   void note_delivery(const Delivery& delivery);
   void note_transit(TrafficClass traffic_class, const Transit& transit, Instant now);
@@ -41,6 +57,9 @@ class RateFinder {
   void note_gap(Duration gap, Instant now);
   // Often, with traffic or without. It ends what the link no longer bears out.
   void review(unsigned workers, Instant now);
+
+  // All but the link's usual delays.
+  void forget();
 
   double pace() const { return pace_; }
   // 0 until the link has been found full at the same rate twice.
@@ -60,6 +79,7 @@ class RateFinder {
     double seconds = 0;  // That those took to arrive.
     double in_time = 0;
     double missing = 0;
+    Span losses;
 
     void add(const Tally& other);
     double count() const { return in_time + missing; }
@@ -70,15 +90,18 @@ class RateFinder {
     TrafficClass traffic_class;
     Instant sent;
     Duration delay;
+    std::uint32_t odometer;
   };
   struct Round : Tally {
     Instant begins{};  // Datagrams sent earlier do not count.
     std::optional<Sample> first;
     std::array<std::optional<Duration>, kTrafficClasses> least_delay;
     Duration greatest_delay{};
+    double report_bytes = 0;
     bool was_limited = false;
     bool is_blurred = false;
     // Once it has ended:
+    double proven_bytes = 0;
     Duration standing_delay{};  // Zero unless it is more than noise.
     Duration delay{};           // Of the slowest class, throughout.
     double growth = 0;          // Of that, in seconds a second.
@@ -92,10 +115,10 @@ class RateFinder {
     bool is_mild;      // A delay alone, such as a route may have of itself.
     bool may_go_slower;
     double earlier_pace;
-    Instant began;
     Duration first_delay;
     Duration greatest_delay;
     Tally result;
+    double missing_before = 0;  // Of what was sent before it began.
     std::optional<Duration> least_delay;
     std::optional<Duration> slowed_delay;  // The first that was met at the trial's pace.
   };
@@ -104,25 +127,30 @@ class RateFinder {
   bool is_pace_proven() const;
   void start_afresh(Instant now);
   void drop_guess(Instant now);
-  bool are_answers_paced() const { return latest_answered_ >= paced_since_; }
+  void doubt_guess(Instant now);
+  bool are_answers_paced() const { return answered_.back() >= paced_since_; }
+  void count_bytes(Round& round, const Sample& last) const;
   Round end_round(const Sample& last, Instant now);
   void watch(const Round& round, Instant now);
   void end_spell();
+  bool is_outage(const Span& losses) const;
   void speed_up(const Round& round, Instant now);
   void set_pace(double pace, Instant now);
   double pace_at(Instant sent);
 
   static double trial_share(const Round& round);
   void judge_trial(const Round& round, Instant now);
-  Outcome loss_outcome(Instant now) const;
+  void end_trial(Outcome outcome, const Round& round, Instant now);
+  Outcome loss_outcome() const;
   Outcome delay_outcome(const Round& round);
   void note_full(const Round& round, Instant now);
   void tolerate(double loss);
   void tolerate(Duration delay, Instant now);
   double own_loss() const { return std::min(recent_loss_, tolerated_loss_); }
 
+  Scope scope_;
   Round round_;
-  Duration between_answers_{};
+  unsigned workers_ = 1;
   std::array<DelayGauge, kTrafficClasses> delays_;
   Duration last_round_delay_{};
   Duration jitter_{};
@@ -142,8 +170,11 @@ class RateFinder {
   Instant last_needed_{};
   bool is_stale_ = false;
   Instant doubtful_pause_{};
+  Duration longest_queue_{};  // That the present pace's trials have met.
+  double paused_share_ = 0;   // Of the time, lately.
+  Instant last_gap_{};
   Instant paced_since_ = kNever;
-  Instant latest_answered_{};  // When it was sent.
+  boost::circular_buffer<Instant> answered_{16, Instant{}};  // When the latest arrivals were sent.
   double step_ = 0;
   double ceiling_ = 0;
   bool is_confirmed_ = false;

@@ -26,7 +26,8 @@ struct KeptDatagram {
 
   std::uint8_t* bytes = nullptr;
   Instant begun;
-  Instant sent;  // The last time.
+  Instant sent;                // The last time.
+  std::uint32_t odometer = 0;  // The link's, then.
   std::uint16_t size = 0;
   State state = State::kQueued;
   std::uint8_t attempts = 0;
