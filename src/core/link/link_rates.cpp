@@ -53,6 +53,18 @@ void LinkRates::note_busy_host(Instant now) {
   for_each_finder([&](RateFinder& finder) { finder.note_busy_host(now); });
 }
 
+bool LinkRates::suspects_congestion(Instant now) {
+  bool suspects = false;
+  for_each_finder([&](const RateFinder& finder) { suspects |= finder.suspects_congestion(now); });
+  return suspects;
+}
+
+Instant LinkRates::found_full() {
+  Instant found{};
+  for_each_finder([&](const RateFinder& finder) { found = std::max(found, finder.found_full()); });
+  return found;
+}
+
 bool LinkRates::loses_alone(std::size_t index) const {
   const Class& heavier = classes_[index];
   if (heavier.missing < kFewestExpected || heavier.missing < kLeastLoss * heavier.sent) return false;

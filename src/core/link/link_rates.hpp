@@ -44,12 +44,14 @@ class LinkRates {
   // one.
   double rate_of_mix() const;
 
+  // Of any finder.
+  bool suspects_congestion(Instant now);
+  Instant found_full();
+
   // The link's.
   double pace() const { return link_.pace(); }
   double rate() const { return link_.rate(); }
   double proven_rate(double capacity) const { return link_.proven_rate(capacity); }
-  bool suspects_congestion(Instant now) const { return link_.suspects_congestion(now); }
-  Instant found_full() const { return link_.found_full(); }
   Duration jitter() const { return link_.jitter(); }
 
  private:
