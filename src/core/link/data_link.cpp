@@ -506,10 +506,12 @@ void DataLink::report_buffers(std::size_t bytes) {
   gauge.set(figures_.gauges(LinkGauge::kBufferBytes) + bytes - std::exchange(buffer_bytes_, bytes));
 }
 
-// All of a worker's links are reviewed together, which costs one wake-up, and routers take turns.
+// All of a worker's links are reviewed together, which costs one wake-up. Routers and workers take turns, or
+// their polls would overflow a short queue together.
 void DataLink::review() {
   const Instant now = context_.now;
-  const Duration phase = kReviewInterval * (raw(context_.self) * 37 % 101) / 101;
+  const Duration phase = kReviewInterval * (raw(context_.self) * 37 % 101) / 101 +
+                         kReviewInterval * context_.settings.worker / context_.settings.workers;
   next_review_ = now + kReviewInterval - (now.time_since_epoch() + phase) % kReviewInterval;
   ++reviews_;
   monitor_.loss.review();

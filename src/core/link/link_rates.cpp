@@ -16,7 +16,7 @@ constexpr double kFewestExpected = 20;
 constexpr double kMostOfExpected = 1.0 / 8;
 constexpr double kLeastLoss = 0.05;
 // When a link fills, one class may just be the first to tell.
-constexpr int kReviewsAlone = 3;
+constexpr Duration kShortestAlone = 150ms;
 constexpr Duration kCountingTime = 400ms;
 constexpr std::size_t kFewestToRetest = 8;
 constexpr double kFewestToTry = 4;
@@ -89,9 +89,9 @@ void LinkRates::end_untested_pace(Instant now) {
 void LinkRates::review(unsigned workers, Instant now) {
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     std::unique_ptr<RateFinder>& own = classes_[index].own_finder;
-    int& reviews_alone = classes_[index].reviews_alone;
-    reviews_alone = loses_alone(index) ? reviews_alone + 1 : 0;
-    if (!own && reviews_alone >= kReviewsAlone) {
+    Instant& since = classes_[index].loses_alone_since;
+    since = loses_alone(index) ? std::min(since, now) : kNever;
+    if (!own && now - kShortestAlone >= since) {
       own = std::make_unique<RateFinder>(RateFinder::Scope::kOneClass);
       link_.forget();
     }

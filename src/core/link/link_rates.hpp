@@ -61,7 +61,7 @@ class LinkRates {
     double missing = 0;
     double bytes = 0;  // Delivered, more lately still.
     Instant last_missed{};
-    int reviews_alone = 0;  // In a row, at which it alone was losing.
+    Instant loses_alone_since = kNever;
     std::unique_ptr<RateFinder> own_finder;
   };
 

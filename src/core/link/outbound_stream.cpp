@@ -195,7 +195,8 @@ std::optional<OutboundStream::PollOutcome> OutboundStream::note_answer(const Pol
   unanswered_poll_ = sent < last_poll_ ? last_poll_ : kNever;
   answered_ = std::max(answered_, sent);
   PollOutcome outcome{sent, arrived, polls - std::min(polls, arrived + full_size), heard - arrived};
-  while (ack.undescribed == 0 && examined_ + 1 < next_queued_ && buffer_[examined_ + 1].sent <= sent) {
+  // What bears the poll's own time may have left behind it.
+  while (ack.undescribed == 0 && examined_ + 1 < next_queued_ && buffer_[examined_ + 1].sent < sent) {
     if (is_unresolved(++examined_)) note_examined(true, outcome.delivery);
   }
   return outcome;

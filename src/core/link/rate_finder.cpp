@@ -58,6 +58,7 @@ constexpr double kBucketBytes = 8 << 10;
 constexpr double kBucketSeconds = 0.02;
 // A pace that has held nothing back for this long is stale.
 constexpr Duration kPaceMemory = 1s;
+constexpr Duration kLongestSmoothing = 5ms;
 constexpr Duration kLongestStaleWait = 100ms;
 constexpr Duration kPauseAnswered = 60ms;
 // A host that pauses for more of the time runs in turns, and a backlog in its socket passes for a queue.
@@ -140,9 +141,11 @@ void RateFinder::drop_guess(Instant now) {
   start_afresh(now);
 }
 
-// A stale pace still smooths bursts, but what it would hold back for long tests the link anew.
+// A pace that is stale, or above the rate, smooths bursts and does not rise for them. What it would hold back
+// for long tests the link anew.
 void RateFinder::note_limited(Duration waited, Instant now) {
-  round_.was_limited = true;
+  const bool only_smooths = is_stale_ || (is_confirmed_ && pace_ > ceiling_ / kTrialPace);
+  round_.was_limited |= !only_smooths || waited > kLongestSmoothing;
   if (waited <= kLongestStaleWait) return;
   last_needed_ = now;
   if (is_stale_) drop_guess(now);
@@ -243,7 +246,9 @@ RateFinder::Round RateFinder::end_round(const Sample& last, Instant now) {
 
 void RateFinder::watch(const Round& round, Instant now) {
   const bool is_pressing = is_pace_proven() && round.was_limited;
-  const bool is_queueing = round.standing_delay > 0ns && (is_confirmed_ || round.missing > 0 ||
+  // A sender that was late makes up for it with a short queue, at a rate that is not the link's.
+  const bool is_near_rate = is_confirmed_ && round.rate() * kSameRate > ceiling_;
+  const bool is_queueing = round.standing_delay > 0ns && (is_near_rate || round.missing > 0 ||
                                                           round.delay > kFirstStandingDelay + 2 * jitter_);
   const bool met_a_queue = round.rate() * ((round.greatest_delay - 2 * jitter_) / 1.0s) > kUsualDatagram;
   Tally counted = round;
@@ -253,8 +258,8 @@ void RateFinder::watch(const Round& round, Instant now) {
              (met_a_queue ? 0 : kStrayLossesPerSecond * round.seconds);
   const double chance = (met_a_queue && is_pressing && pace_ > ceiling_ / kTrialPace ? 0.5 : 2.5) +
                         2 * std::sqrt(spell_.count() * tolerated_loss_);
-  const bool is_dropping =
-      round.missing > 0 && excess_ > chance && (is_pressing || !is_outage(spell_.losses));
+  const bool is_dropping = round.missing > 0 && excess_ > chance &&
+                           ((is_pressing && spell_.loss() < kOverrunLoss) || !is_outage(spell_.losses));
   const bool can_slow_down = round.rate() >= kSlowestPace;
   const bool is_unexplained = tolerated_loss_ < kUnusualLoss && (excess_ > 0 || pace_ != kUnpaced);
   if (can_slow_down && (is_pressing || is_queueing || is_unexplained))
