@@ -150,8 +150,10 @@ void LinkQueues::guard(bool is_silent, bool is_swamped) {
     const double rate = total.rates[raw(queue.traffic_class)];
     queue.bytes_elsewhere = bytes - queue.stream.queued_bytes();
     queue.pie.update(bytes, rate, context_.now);
+    // The link's room is none for a class with a pace of its own.
+    const Duration wait = queue.stream.queue_delay(context_.now);
     queue.is_overfull =
-        queue.stream.queue_delay(context_.now) >= longest_wait ||
+        wait >= longest_wait || (queue.own_pace != kUnpaced && wait >= kLongestQueue) ||
         time_to_send(static_cast<double>(bytes), std::min(rate, link_rate)) >= kLongestQueue ||
         queue.stream.datagrams_kept() >= kMostDatagramsKept;
     queue.is_guarded = queue.is_overfull || queue.pie.is_active();
