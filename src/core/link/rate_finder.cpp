@@ -437,8 +437,10 @@ void RateFinder::note_full(const Round& round, Instant now) {
   // The first proof is that a much higher pace delivered no more.
   is_confirmed_ = (is_confirmed_ || trial_->was_overrun) && is_same_rate(found, ceiling_);
   step_ = is_confirmed_ ? kSlowestGrowth * round.seconds : kSameRate - 1;
-  // A pause of either host makes the rate seem lower, and nothing makes it seem higher.
-  ceiling_ = is_confirmed_ ? std::max(found, ceiling_ / (1 + kLargestProvenStep)) : found;
+  // A pause of either host makes the rate seem lower, and nothing makes it seem higher. So it falls far only
+  // on two findings.
+  const double least = std::min(std::exchange(last_found_, found), ceiling_ / (1 + kLargestProvenStep));
+  ceiling_ = is_confirmed_ ? std::max(found, least) : found;
   found_ = last_near_ceiling_ = now;
   surplus_ = 0;
   is_outgrown_ = false;

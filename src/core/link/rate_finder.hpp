@@ -177,6 +177,7 @@ class RateFinder {
   boost::circular_buffer<Instant> answered_{16, Instant{}};  // When the latest arrivals were sent.
   double step_ = 0;
   double ceiling_ = 0;
+  double last_found_ = 0;
   bool is_confirmed_ = false;
   Instant found_{};
   Instant last_near_ceiling_{};
