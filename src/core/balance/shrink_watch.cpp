@@ -80,9 +80,11 @@ double ShrinkWatch::rate_delivered_in(std::size_t intervals, std::size_t of_last
   return rates[intervals - 1];
 }
 
-// A stall lowers the mean alone, and answers that come in bunches the median.
+// A stall lowers the mean alone, and answers that come in bunches the median. A link that carries nothing
+// is silent, which is for its timers to judge.
 bool ShrinkWatch::carries_less_than(double rate) const {
-  return std::max(rate_of(&Sample::delivered_bytes, kHistory), rate_delivered_in(kSpan + 1, kHistory)) < rate;
+  return rate_of(&Sample::delivered_bytes, kSpan) > 0 &&
+         std::max(rate_of(&Sample::delivered_bytes, kHistory), rate_delivered_in(kSpan + 1, kHistory)) < rate;
 }
 
 // What is refused for a neighbour that is short of CPU has waited in no queue.
