@@ -21,6 +21,7 @@
 
 **Fix.** A scenario's large flows are entries of their own, which move whole, and only if that leaves them better off. One flow then gains 1, and three 1.5
 (`test_no_flow_is_divided…`). Rounding the usual step failed: that step assumes that the empty link has a price, and never reached half a flow.
+A model-run review found that no large flow then kept to a second path, so a thin one vanished from a plan of 500 flows. Only a flow larger than that path's share is exempt now (`test_a_thin_second_path…`).
 
 **Not fixed.** Interoute's figure stayed at 2.13, against 1.95, since small flows make room for large ones. Routers probably lose the rest by moving large flows
 blindly: with two flows on two links they deliver 98.5 to 98.9% at 97% of the figure (`test_routers_carry_the_planned_traffic…`, expected to fail). The 18% on Corvel at 80% is only a bound, and was not measured again.

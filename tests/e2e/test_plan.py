@@ -163,6 +163,19 @@ def test_no_flow_is_divided_between_two_ways(plantain, tmp_path, flows, carried)
     assert plan(plantain, scenario)["capacity"]["rollout"] == pytest.approx(carried, rel=0.02)
 
 
+def test_a_thin_second_path_limits_hundreds_of_flows_as_it_does_thousands(plantain, tmp_path):
+    def carried(flows):
+        scenario = over_parallel_links(tmp_path, 2, flows)
+        topology = json.loads((tmp_path / "map.json").read_text())
+        for link, mbps in zip(topology["links"], (1000, 10)):
+            link["capacity_mbps"] = mbps
+        (tmp_path / "map.json").write_text(json.dumps(topology))
+        return plan(plantain, scenario)["capacity"]["rollout"]
+
+    assert carried(10_000) < 0.5
+    assert carried(500) == pytest.approx(carried(10_000), rel=0.05)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="routers do not know a flow's size")
 def test_routers_carry_the_planned_traffic_in_a_few_large_flows(plantain, tmp_path):
     for (links, flows), part, seed in product([(2, 2), (3, 6)], [0.97, 1], range(1, 5)):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include "common/base/parallel.hpp"
 #include "core/paths/ball.hpp"
@@ -84,13 +85,15 @@ PlainLoads plain_loads(const Graph& graph, const TrafficMatrix& traffic) {
 }
 
 void set_apart(std::span<const LargeFlow> flows, std::vector<SampledPair>& pairs) {
+  std::map<std::pair<NodeIndex, NodeIndex>, double> whole_shares;
   for (const LargeFlow& flow : flows) {
     const auto pair = std::ranges::find_if(
         pairs, [&](const SampledPair& each) { return each.from == flow.from && each.to == flow.to; });
     if (pair == pairs.end()) continue;
+    const double whole = whole_shares.try_emplace({flow.from, flow.to}, pair->share).first->second;
     const double share = std::min(flow.share, pair->share);
     pair->share -= share;
-    pairs.push_back({flow.from, flow.to, share, pair->route, true});
+    pairs.push_back({flow.from, flow.to, share, pair->route, true, share / whole});
   }
 }
 

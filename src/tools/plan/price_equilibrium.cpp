@@ -131,8 +131,9 @@ class Market {
     std::optional<PathPlanner> planner;
     for (const std::size_t pair : stamped) {
       const NodeIndex egress = pairs_[pair].to;
-      if (pairs_[pair].from != source || pairs_[pair].is_one_flow || graph_.modes[egress] == Mode::kLegacy)
-        continue;
+      if (pairs_[pair].from != source || graph_.modes[egress] == Mode::kLegacy) continue;
+      // Smaller flows make up the floor between them; this one would have to be divided.
+      if (pairs_[pair].part_of_pair > kFloorShare) continue;
       if (!planner) planner.emplace(graph_, source, PathSettings{.max_paths = 2});
       const PathPlan plan = planner->plan(egress, kFirstEffort);
       if (plan.status != PairStatus::kFound) continue;
