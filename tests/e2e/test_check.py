@@ -56,7 +56,9 @@ def test_the_trail_rule_drops_those_packets_instead(plantain, tmp_path):
 
 
 def test_stock_routers_do_not_loop_in_a_stable_network(plantain, tmp_path):
-    result, report = run_lab(plantain, tmp_path, "upgraded = 0\ntrail_rule = false")
+    """They rightly loop at a false alarm, so no late host may raise one."""
+    patient = "timers = { suspect_ms = 2000, dead_ms = 4000 }"
+    result, report = run_lab(plantain, tmp_path, "upgraded = 0\ntrail_rule = false\n" + patient)
     assert result.returncode == 0
     assert report["promises"]["no_revisit"]["checked"] > 50_000
 
