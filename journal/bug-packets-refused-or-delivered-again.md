@@ -24,6 +24,9 @@ The fallback is gone: tables are made as they are needed, and the next only when
 `RecentDeliveries.MillionsFromSeveralWorkersAreAllKnownAndNoFreshPacketIsRefused` holds 4.5 million. The cost is that only the router's peak rate bounds the memory.
 In alternating runs, `forward-core`'s egress took 1,024 to 1,242 ns a packet, against 1,252 to 1,485 with the fallback.
 
+An independent model-run review of that change found that 200 packets with one identification and falling TTLs filled one bucket in every table, and so brought the largest into use.
+A print now has two entries, and a third TTL renews the lower (`test_one_identification_with_every_ttl_does_not_swell_the_memory`).
+
 ## Later fragments
 
 An independent model-run test of the edge found later fragments delivered once more: 20 of 20 in IPv6 behind a firewall, which joins them and cuts them with a new identification, and 10 of 10

@@ -1,5 +1,6 @@
 """A packet that comes back to the network is not delivered again, and a fresh one is never taken for one."""
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -41,6 +42,22 @@ def test_a_dual_homed_senders_packets_all_arrive_whatever_their_ttls(network):
     near.wait_for(b"high")
     near.send_raw(ip_packet(far.address, near.address, b"repeated", ttl=64) * 5)
     wait_for(lambda: near.received.count(b"repeated") == 5, "the fresh packets")
+
+
+def test_one_identification_with_every_ttl_does_not_swell_the_memory(network):
+    a, border = network.build("ab")
+    border.config["prefixes"].append("0.0.0.0/0")
+    network.start()
+    sender, receiver = Customer(a), Customer(border)
+
+    def pages_mapped():
+        return int(Path(f"/proc/{border.process.pid}/statm").read_text().split()[0])
+
+    before = pages_mapped()
+    for ttl in range(255, 55, -1):
+        sender.send_raw(ip_packet(sender.address, receiver.address, bytes([ttl]) * 250, ttl=ttl))
+    wait_for(lambda: border.counter("data", "delivered") == 200, "all of them")
+    assert pages_mapped() - before < 250_000
 
 
 @pytest.mark.root

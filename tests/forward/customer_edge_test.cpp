@@ -206,6 +206,20 @@ TEST(RecentDeliveries, AHighTtlIsForgottenThoughThePacketIsRepeatedWithALowOne) 
   EXPECT_TRUE(deliveries.is_handed_back(with_ttl(packet, 63)));
 }
 
+TEST(RecentDeliveries, AThirdTtlIsKeptForItsSecondAndKeepsNoOtherForLong) {
+  RecentDeliveries once(1);
+  RecentDeliveries repeated(1);
+  const Bytes packet = packet_between("10.1.0.1", "10.3.0.1");
+  const std::array<std::uint8_t, 3> ttls{254, 127, 63};
+  for (unsigned tick = 0; tick < 3 * RecentDeliveries::kTicksKept; ++tick) {
+    if (tick < ttls.size()) once.add(with_ttl(packet, ttls[tick]), true);
+    repeated.add(with_ttl(packet, ttls[std::min(tick, 2U)]), true);
+    EXPECT_EQ(once.is_handed_back(with_ttl(packet, 63)), tick <= 2 + RecentDeliveries::kTicksKept);
+    for (RecentDeliveries* each : {&once, &repeated}) each->age(Instant{} + tick * RecentDeliveries::kTick);
+  }
+  EXPECT_FALSE(repeated.is_handed_back(with_ttl(packet, 64)));
+}
+
 TEST(RecentDeliveries, KnowsADatagramWholeAndInFragments) {
   for (const std::uint8_t protocol : {IPPROTO_UDP, IPPROTO_TCP, IPPROTO_GRE}) {
     const Bytes whole = ip_packet({address("10.1.0.1"), address("10.3.0.1"), protocol, 1000, 80}, 4000);

@@ -30,7 +30,19 @@ std::span<std::uint64_t, RecentDeliveries::kBucketSize> RecentDeliveries::bucket
   return std::span<std::uint64_t, kBucketSize>(words + index * kBucketSize, kBucketSize);
 }
 
-// A lower TTL gets an entry of its own, so that it does not keep a higher one alive.
+// Returns what is there instead, if that must stay.
+std::optional<RecentDeliveries::Entry> RecentDeliveries::write_over(std::uint64_t& word, Entry entry) const {
+  const std::atomic_ref slot(word);
+  const auto wanted = std::bit_cast<std::uint64_t>(entry);
+  for (std::uint64_t seen = slot.load();;) {
+    const auto old = std::bit_cast<Entry>(seen);
+    if (is_recent(old.tick) && (old.key != entry.key || old.ttl > entry.ttl)) return old;
+    if (wanted == seen || slot.compare_exchange_weak(seen, wanted)) return std::nullopt;
+  }
+}
+
+// A lower TTL gets an entry of its own, so that it does not keep a higher one alive. But no print gets a
+// third, or one alone could fill its bucket in every table.
 bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, Entry entry) {
   Table& chosen = tables_[table];
   if (chosen.newest == 0) {
@@ -39,14 +51,16 @@ bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, Entry entry) 
     });
   }
   note_now_in(chosen.newest);
-  const auto wanted = std::bit_cast<std::uint64_t>(entry);
+  std::optional<std::uint8_t> higher_ttl;
   for (std::uint64_t& word : bucket(table, print)) {
-    const std::atomic_ref slot(word);
-    for (std::uint64_t seen = slot.load();;) {
-      const auto old = std::bit_cast<Entry>(seen);
-      if (is_recent(old.tick) && (old.key != entry.key || old.ttl > entry.ttl)) break;
-      if (wanted == seen || slot.compare_exchange_weak(seen, wanted)) return true;
+    const std::optional<Entry> kept = write_over(word, entry);
+    if (!kept) return true;
+    if (kept->key != entry.key) continue;
+    if (higher_ttl) {
+      entry.ttl = std::min<std::uint8_t>(*higher_ttl, kept->ttl);
+      return put_in(table, print, entry);
     }
+    higher_ttl = std::uint8_t(kept->ttl);
   }
   return false;
 }

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 
 #include "common/base/bytes.hpp"
@@ -58,6 +59,7 @@ class RecentDeliveries {
   void note_now_in(Tick& latest) const;
   void put(std::uint64_t print, std::uint8_t ttl);
   bool put_in(unsigned table, std::uint64_t print, Entry entry);
+  std::optional<Entry> write_over(std::uint64_t& word, Entry entry) const;
   // These give -1 for what is not known.
   int recognise(ByteView packet);
   int highest_ttl(std::uint64_t print) const;
