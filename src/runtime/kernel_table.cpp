@@ -132,7 +132,7 @@ void KernelTable::lose_interface(int index, bool is_gone) {
 
 void KernelTable::set_carrier(KernelInterface& interface, bool has_carrier) {
   if (std::exchange(interface.has_carrier, has_carrier) == has_carrier) return;
-  are_objects_stale_ = true;
+  are_objects_stale_ = are_settings_stale_ = true;
   touch_users_of(interface.index);
   if (!has_carrier) {
     if (!interfaces_of_objects_.contains(interface.index)) return;
@@ -183,7 +183,11 @@ void KernelTable::watch_ipv6_of(int interface) {
   if (interfaces_needing_ipv6_.insert(interface).second) doubted_interfaces_.insert(interface);
 }
 
+// Not every kernel gives notice of one interface's ignore_routes_with_linkdown for IPv6.
 void KernelTable::poll_ipv6() {
+  are_settings_stale_ |= std::ranges::any_of(interfaces_, [this](const auto& each) {
+    return each.second.is_up && !each.second.has_carrier && is_used(each.first);
+  });
   doubted_interfaces_.insert(interfaces_needing_ipv6_.begin(), interfaces_needing_ipv6_.end());
   ask_about_interfaces();
   poll_ipv6_at_ =
