@@ -15,6 +15,9 @@ Other scenarios are played as before: `"imix"` gives 0.77 here.
 | And a timer slack of 1 µs, as now | | 0.78 | 0.77 | 0.67 to 0.74 | |
 | And a least gap between a source's packets: dropped | | | | 0.71 to 0.72 | 0.46 |
 
+**A bug of the fix.** An independent model-run test found that at 400,000 a second the single packets used up four cores, and broke 3 of 4 runs that had held, with the link no fuller.
+So only up to 50,000 a second are spaced.
+
 **Not fixed.** What comes faster than a router wakes is still bundled, and so is what waits with it for a core: beside two busy programs a core, 10,000 a second gave 0.44.
 Scaling for full datagrams instead would overload quiet hosts ([lab-capacities.md](lab-capacities.md)).
 

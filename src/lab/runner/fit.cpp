@@ -23,6 +23,8 @@ constexpr double kWeightPerNiceStep = 1.25;
 constexpr int kLargestNiceStep = 9;
 // Of a scenario's `load`. Reports and second datagrams, which that leaves out, make up for much of it.
 constexpr double kMostSavedByBundles = 0.2;
+// Closer packets are bundled by the routers anyway, so sending them singly would only use up the host.
+constexpr double kMostSpacedPps = 50'000;
 
 // When cores run short, equal shares starve the hubs that carry most packets. So a router's share follows
 // its number of links, as its hardware would.
@@ -45,8 +47,8 @@ std::vector<int> nice_by_size(const Topology& topology) {
 
 // Capacities count a datagram for each packet, and packets that reach a router together leave it in one.
 Fitting usual_fitting(const Scenario& scenario) {
-  const bool must_space =
-      scenario.capacity && share_spent_on_datagrams(scenario.traffic) > kMostSavedByBundles;
+  const bool must_space = scenario.capacity && scenario.traffic.pps <= kMostSpacedPps &&
+                          share_spent_on_datagrams(scenario.traffic) > kMostSavedByBundles;
   return {.bundle_wait = must_space ? 0s : kBundleWait};
 }
 
