@@ -22,6 +22,7 @@ falls back on strangers' devices. The first two came of predicting the host's ro
 
 - **Tunnels.** It looks inside those that do not encrypt, up to four deep. There it goes by session numbers and signed hellos, never by addresses, which may be a customer's
   private ones. Searching every offset would find more kinds, but would refuse sFlow and ERSPAN too. The question to the kernel stays, as it does not need to read a VXLAN that IPsec wraps.
+  An independent model-run test of the edge also found that this question misses a VXLAN in a bridge, or with its remote in the forwarding database. Both now go down, and lose none of 4,000 packets.
 - **Strangers.** Every beat already tells its sender's database digest, 64 bits that only this network has. A router keeps its last 128 digests, and
   refuses a session from the first beat that shows one. Nothing on the wire changes, so links between 0.7.0's routers are known too.
 
