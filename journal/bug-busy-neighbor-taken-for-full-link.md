@@ -13,8 +13,8 @@ While the neighbour says that it overflows or is behind, nothing is learnt of th
 
 **Cost.** While a neighbour's socket keeps overflowing, a full link to it is not found full, and a confirmed pace is not retested.
 
-**Left.** One stall of either host now ends an unconfirmed pace, also behind a queue that is real. After this fix the [deep queue's case](bug-deep-queue-collapse.md) was run once, on
-an overloaded machine: 4.4 of 10 Mbit/s arrived in time, and the link went down four times. It was not run again on a calm one. The model's deep queue, with no stalls, passes.
+**What it broke.** One stall of either host then ended an unconfirmed pace, also behind a real queue, and the backlog flooded it. On an overloaded machine the
+[deep queue's case](bug-deep-queue-collapse.md) delivered 4.4 of 10 Mbit/s in time, and went down four times. With stalling hosts the model delivered under 70% in 28 of 60 runs, a quarter on average.
 
-Doubling the pace at such a gap, instead of lifting it, failed: with two stalls a second the model's link was graded lossy. Probably each stall cancels the trial before the queue has drained.
-Not tried: ending the guess only when gaps take a large share of the time, which tells a host that runs in turns from one that was late once.
+Doubling the pace at such a gap, instead of lifting it, failed: the link was graded lossy. Now a pace that has met a queue of 100 ms, or is being tried against a loss of half, ends only once gaps take 30% of the time.
+That tells a host that runs in turns from one that was late. By itself it left 3 of the 60 runs, at 65%, whose hosts stood still for a third of the time. **Test.** `TrueRate.*/DeepQueueAndStallingHosts`.

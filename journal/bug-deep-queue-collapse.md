@@ -10,7 +10,7 @@ And one noisy round could decide that a queue of a second was not draining.
 
 **Fix.** While a delay stands, a gap is a late host only if a poll is then answered promptly. Unless the link has room at its `capacity_mbps`, a datagram that has waited 750 ms for the pace is given up.
 Whether a queue drains is judged over half its length. The same run then delivered 9.1 Mbit/s in time, and the link was never suspect.
-A [later fix](bug-busy-neighbor-taken-for-full-link.md) narrowed the first rule, and on busy hosts the collapse can return.
+A [later fix](bug-busy-neighbor-taken-for-full-link.md) narrowed the first rule, and deals with hosts that stall.
 
 **Wrong guess.** That a late host's newest datagram shows a short delay. The sender holds data back in a silence, so it does not; only polls do.
 

@@ -18,5 +18,7 @@ link's rate. PIE runs only once the whole stands, at the rate that the other cla
 **Tests.** `Queues.DropNoBurst…` and `Queues.Spare…`, and `test_link_room.py`. The three cases now lose nothing.
 **Cost.** A single burst of up to 500 ms is delayed and no longer cut to 75 ms. PIE begins 30 ms later. A paced link takes the workers' lock up to three more times a burst.
 
-**Left.** Run again on an overloaded machine, the two stall cases lost 7.1% and 1.3%, and bursts of a light class lost 103 packets. The pacer makes up for only 10 ms of lateness,
-so a link at 80 to 88% may then have had no room. That is a guess, and those runs were not repeated on a calm machine.
+**Hosts that keep stalling.** On an overloaded machine the two stall cases lost 7.1% and 1.3%. With stalling hosts the model did the same, in 14 of 60 runs: what a second, short stall added
+to a draining backlog passed for an overload. Now the time for which the line stands idle is spared too, and one of the 60 loses packets. **Test.** `Queues.SpareABacklogThatFurtherStallsAddTo`.
+
+**Left.** The pacer makes up for only 10 ms, so a longer stall takes its time from the link's room.

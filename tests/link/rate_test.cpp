@@ -14,6 +14,16 @@ double learnt_mbps(const TwoEnds& pair, int end = 0) {
   return static_cast<double>(pair.ends[end].gauge(LinkGauge::kLearntBytesPerSecond)) * 8e-6;
 }
 
+// What end 0 has sent since then and arrives within a second.
+double mbps_in_time(TwoEnds& pair, Instant since) {
+  const double seconds = (pair.now - since) / 1.0s;
+  pair.run_for(1s);
+  const auto in_time = std::ranges::count_if(pair.packets, [&](const TwoEnds::Packet& packet) {
+    return packet.from == 0 && packet.sent >= since && packet.arrivals > 0 && packet.delay < 1s;
+  });
+  return static_cast<double>(in_time) * 8e-3 / seconds;
+}
+
 // One-way delay in ms, and the seed.
 class Guess : public testing::TestWithParam<std::tuple<int, int>> {
  protected:
@@ -171,6 +181,70 @@ TEST(Rate, AClassThatIsFullTellsTheBalancerWhatTheLinkCarries) {
   EXPECT_DOUBLE_EQ(known_mbps(), 100);
 }
 
+TEST(Rate, AClassThatIsFullHidesNoOtherLoss) {
+  TwoEnds pair;
+  pair.ends[0].fibre.class_mbps[raw(TrafficClass::kAssured)] = 2;
+  const std::vector<Flow> flows{{8}, {.mbps = 8, .tos = outer_tos(TrafficClass::kAssured)}};
+  play(pair, flows, 6s);
+  EXPECT_EQ(pair.ends[0].verdict().loss_grade, 0U);
+  pair.ends[0].fibre.loss = 0.05;
+  play(pair, flows, 3s);
+  EXPECT_GT(pair.ends[0].verdict().loss_grade, 0U);
+}
+
+TEST(Rate, AClassKeepsItsOwnDeepQueueShort) {
+  constexpr std::uint8_t kAssured = outer_tos(TrafficClass::kAssured);
+  TwoEnds pair;
+  pair.ends[0].fibre.class_mbps[raw(TrafficClass::kAssured)] = 4;
+  pair.ends[0].fibre.class_queue = 600ms;
+  const std::vector<Flow> flows{{8}, {.mbps = 8, .tos = kAssured}};
+  play(pair, flows, 8s);
+  const Instant steady = pair.now;
+  play(pair, flows, 8s);
+  EXPECT_EQ(lost_since(pair, steady, 0), 0);
+  EXPECT_LT(pair.delay_quantile(0.9, steady, kAssured), 1s);
+}
+
+TEST(Rate, EndsThoughAHostStallsInEveryRoundTrip) {
+  TwoEnds pair;
+  pair.set_both({.delay = 100ms, .mbps = 5, .queue = 50ms});
+  settle(pair);
+  play(pair, {{10}}, 6s);
+  pair.ends[0].fibre.mbps = 0;
+  for (int stall = 0; stall < 20; ++stall) {
+    pair.ends[1].paused_until = pair.now + 40ms;
+    play(pair, {{10}}, 230ms);
+  }
+  EXPECT_EQ(learnt_mbps(pair), 0);
+  EXPECT_EQ(lost_since(pair, pair.now - 1s), 0);
+}
+
+TEST(Rate, EndsThoughOnlyAClassWithAPaceOfItsOwnIsLeft) {
+  TwoEnds pair;
+  Fibre& fibre = pair.ends[0].fibre;
+  fibre.class_mbps[raw(TrafficClass::kAssured)] = 1;
+  const Flow assured{.mbps = 8, .tos = outer_tos(TrafficClass::kAssured)};
+  play(pair, {{8}, assured}, 2s);
+  fibre.mbps = 3;
+  play(pair, {{8}, assured}, 3s);
+  fibre = {};
+  const Instant mended = pair.now;
+  play(pair, {assured}, 5s);
+  EXPECT_EQ(lost_since(pair, mended + 2s), 0);
+}
+
+TEST(Rate, EndsThoughTheMendedLinkIsALittleLonger) {
+  for (Duration more = 2ms; more < 12ms; more += 500us) {
+    TwoEnds pair;
+    pair.set_both({.delay = 10ms, .mbps = 5});
+    play(pair, {{12}}, 3s);
+    pair.ends[0].fibre = {.delay = 10ms + more};
+    const Instant mended = pair.now;
+    play(pair, {{12}}, 3s);
+    EXPECT_EQ(lost_since(pair, mended + 2s), 0) << more / 1us;
+  }
+}
+
 TEST(Rate, IsForgottenOnceTheLinkHasLongBeenFarFromIt) {
   TwoEnds pair;
   pair.set_both({.mbps = 5});
@@ -183,15 +257,34 @@ TEST(Rate, IsForgottenOnceTheLinkHasLongBeenFarFromIt) {
 
 // A known issue. The pace needs five round trips or more to come back.
 TEST(Rate, StillOutlastsAMendOnTheLongestLinks) {
-  TwoEnds pair;
-  pair.set_both({.delay = 300ms, .queue = 50ms});
-  settle(pair);
-  pair.ends[0].fibre.mbps = 2;
-  play(pair, {{30}}, 8s);
-  pair.ends[0].fibre.mbps = 0;
-  const Instant mended = pair.now;
-  play(pair, {{30}}, 5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_since(pair, mended + 2s), 0), "lost_since");
+  std::ptrdiff_t lost = 0;
+  for (Duration dip = 8s; dip < 11s; dip += 500ms) {
+    TwoEnds pair;
+    pair.set_both({.delay = 300ms, .queue = 50ms});
+    settle(pair);
+    pair.ends[0].fibre.mbps = 2;
+    play(pair, {{30}}, dip);
+    pair.ends[0].fibre.mbps = 0;
+    const Instant mended = pair.now;
+    play(pair, {{30}}, 5s);
+    lost += lost_since(pair, mended + 2s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
+}
+
+// A known issue. Each trial waits for the queue, which takes seconds to drain.
+TEST(Rate, StillIsFoundLateOnASlowLongLinkWithADeepQueue) {
+  double least_mbps = 1;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    TwoEnds pair(seed, {16, 16});
+    pair.set_both({.delay = 300ms, .mbps = 1, .queue = 1s});
+    settle(pair);
+    play(pair, {{2}}, 5s);
+    const Instant steady = pair.now;
+    play(pair, {{2}}, 10s);
+    least_mbps = std::min(least_mbps, mbps_in_time(pair, steady));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(least_mbps, 0.7), "least_mbps");
 }
 
 struct Bottleneck {
@@ -223,11 +316,7 @@ void expect_rate_kept(const Bottleneck& link, std::uint64_t seed) {
   EXPECT_NEAR(learnt_mbps(pair), link.fibre.mbps, link.fibre.mbps / 4);
   EXPECT_LT(static_cast<double>(pair.ends[0].fibre.bytes_offered - offered) * 8e-6 / kSeconds,
             1.1 * link.fibre.mbps);
-  pair.run_for(1s);
-  const auto in_time = std::ranges::count_if(pair.packets, [&](const TwoEnds::Packet& packet) {
-    return packet.from == 0 && packet.sent >= steady && packet.arrivals > 0 && packet.delay < 1s;
-  });
-  EXPECT_GT(static_cast<double>(in_time) * 8e-3 / kSeconds, 0.7 * link.fibre.mbps);
+  EXPECT_GT(mbps_in_time(pair, steady), 0.7 * link.fibre.mbps);
   for (const auto& [time, verdict] : pair.ends[0].verdicts) {
     EXPECT_NE(verdict.liveness, Liveness::kDead);
     EXPECT_EQ(verdict.loss_grade, 0U);
@@ -249,6 +338,9 @@ INSTANTIATE_TEST_SUITE_P(
         Bottleneck{"SlowShaper", {.delay = 0ms, .mbps = 1, .queue = 115ms, .bucket_bytes = 8192}},
         Bottleneck{"SlowShaperFlooded", {.delay = 0ms, .mbps = 1, .queue = 115ms, .bucket_bytes = 8192}, 14},
         Bottleneck{"Policer", {.delay = 10ms, .mbps = 5, .queue = 0ms, .bucket_bytes = 64'000}},
+        Bottleneck{"SlightlyOverAPolicer",
+                   {.delay = 100us, .mbps = 10, .queue = 600us, .bucket_bytes = 64'000},
+                   1.1},
         Bottleneck{"LongAndShallow", {.delay = 100ms, .mbps = 5, .queue = 10ms}},
         Bottleneck{"Flooded", {.delay = 50ms, .mbps = 5, .queue = 50ms}, 5},
         Bottleneck{"ManyWorkers", {.delay = 5ms, .mbps = 10, .queue = 50ms}, 2, 16},

@@ -80,17 +80,19 @@ std::optional<Instant> TwoEnds::pass(Fibre& fibre, ByteView datagram, std::uint8
   if (fibre.is_cut || datagram.size() > fibre.largest || random.chance(fibre.loss)) return std::nullopt;
   if (fibre.drops && fibre.drops()) return std::nullopt;
   if (fibre.filters_out && fibre.filters_out(datagram, tos)) return std::nullopt;
+  Duration shaped{};
   if (const double mbps = fibre.class_mbps[raw(class_of(tos))]; mbps > 0 && tos != kControlTos) {
     Instant& free_at = fibre.class_free_at[raw(class_of(tos))];
-    if (free_at > now + kPolicersBucket) return std::nullopt;
+    if (free_at > now + kPolicersBucket + fibre.class_queue) return std::nullopt;
+    shaped = std::max(free_at - now - kPolicersBucket, shaped);
     free_at = std::max(now, free_at) + time_for(bytes, mbps);
   }
   const Instant ready = std::max(now, fibre.stalled_until);
-  if (fibre.mbps == 0) return ready;
+  if (fibre.mbps == 0) return ready + shaped;
   if (fibre.free_at > ready + fibre.queue) return std::nullopt;
   fibre.free_at =
       std::max(ready - time_for(fibre.bucket_bytes, fibre.mbps), fibre.free_at) + time_for(bytes, fibre.mbps);
-  return std::max(ready, fibre.free_at);
+  return std::max(ready, fibre.free_at) + shaped;
 }
 
 void TwoEnds::carry(int from, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) {

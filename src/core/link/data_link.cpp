@@ -258,7 +258,8 @@ Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
   const OutboundStream::Review review =
       queue.stream.review(monitor_.loss_wait(), budget_.between_own_answers(), lifetime,
                           !overload_.is_swamped(context_.now), context_.now);
-  monitor_.note_losses(review.lost, context_.now);
+  if (review.lost == 0 || !monitor_.rate->is_full_apart(queue.traffic_class, context_.now))
+    monitor_.note_losses(review.lost, context_.now);
   monitor_.reordering.note_lost(review.lost);
   if (review.has_lost_again) monitor_.loss.note_lost_again();
   unanswered = review.unanswered;
@@ -337,10 +338,14 @@ Instant DataLink::poll_if_overdue(ClassQueue& queue, Instant unanswered) {
                                    unanswered == kNever ? kNever : monitor_.silence.overdue_at(unanswered));
   if (now < overdue) return overdue;
   const Duration waited = now - std::min(overdue, monitor_.silence.quiet_at());
-  const Duration gap =
-      waited > kLifetime ? kReviewInterval : std::clamp(waited / 20, kShortestPollGap, kLongestPollGap);
+  // Only polls go into a burst of loss, which may end only after a number of datagrams.
+  const bool holds_up_data =
+      monitor_.is_quiet(now) && queue.stream.has_work(false) && monitor_.loss.loss() > 0;
+  const Duration gap = waited > kLifetime
+                           ? kReviewInterval
+                           : std::clamp(holds_up_data ? 0ns : waited / 20, kShortestPollGap, kLongestPollGap);
   if (now < queue.stream.last_poll() + gap) return queue.stream.last_poll() + gap;
-  if (const Instant turn = budget_.book_poll(queue.poll_turn, now); now < turn) return turn;
+  if (const Instant turn = budget_.book_poll(queue.poll_turn, holds_up_data, now); now < turn) return turn;
   poll(queue);
   return now + gap;
 }

@@ -53,16 +53,9 @@ void LinkRates::note_busy_host(Instant now) {
   for_each_finder([&](RateFinder& finder) { finder.note_busy_host(now); });
 }
 
-bool LinkRates::suspects_congestion(Instant now) {
-  bool suspects = false;
-  for_each_finder([&](const RateFinder& finder) { suspects |= finder.suspects_congestion(now); });
-  return suspects;
-}
-
-Instant LinkRates::found_full() {
-  Instant found{};
-  for_each_finder([&](const RateFinder& finder) { found = std::max(found, finder.found_full()); });
-  return found;
+bool LinkRates::is_full_apart(TrafficClass traffic_class, Instant now) const {
+  const std::unique_ptr<RateFinder>& own = classes_[raw(traffic_class)].own_finder;
+  return own && own->suspects_congestion(now);
 }
 
 bool LinkRates::loses_alone(std::size_t index) const {
@@ -93,6 +86,7 @@ void LinkRates::review(unsigned workers, Instant now) {
     since = loses_alone(index) ? std::min(since, now) : kNever;
     if (!own && now - kShortestAlone >= since) {
       own = std::make_unique<RateFinder>(RateFinder::Scope::kOneClass);
+      set_apart_ = now;
       link_.forget();
     }
     if (!own) continue;

@@ -44,14 +44,16 @@ class LinkRates {
   // one.
   double rate_of_mix() const;
 
-  // Of any finder.
-  bool suspects_congestion(Instant now);
-  Instant found_full();
+  // Whether this class's losses may be due to a limit of its own.
+  bool is_full_apart(TrafficClass traffic_class, Instant now) const;
 
   // The link's.
   double pace() const { return link_.pace(); }
   double rate() const { return link_.rate(); }
   double proven_rate(double capacity) const { return link_.proven_rate(capacity); }
+  bool suspects_congestion(Instant now) const { return link_.suspects_congestion(now); }
+  // Or when a class was, for the first time.
+  Instant found_full() const { return std::max(link_.found_full(), set_apart_); }
   Duration jitter() const { return link_.jitter(); }
 
  private:
@@ -82,6 +84,7 @@ class LinkRates {
   RateFinder link_{RateFinder::Scope::kLink};
   std::array<Class, kTrafficClasses> classes_;
   Instant reviewed_{};
+  Instant set_apart_{};
   // First attempts that the link's finder, and the classes' own, have heard of since `counted_since_`.
   std::size_t heard_by_link_ = 0;
   std::size_t heard_by_own_ = 0;

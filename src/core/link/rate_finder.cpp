@@ -38,6 +38,7 @@ constexpr Duration kSuspicionLasts = 300ms;
 constexpr double kUnusualLoss = 0.01;
 // So would this on a slow link, where even a short queue shows as delay.
 constexpr double kStrayLossesPerSecond = 20;
+constexpr Duration kLongestUnnoticedOutage = 200ms;  // A longer one is a silence.
 constexpr double kFloodLoss = 0.5;
 constexpr double kLossMemory = 500;  // In datagrams.
 // Two findings agree, and a pace is still the link's rate, within this factor.
@@ -60,6 +61,7 @@ constexpr double kBucketSeconds = 0.02;
 constexpr Duration kPaceMemory = 1s;
 constexpr Duration kLongestSmoothing = 5ms;
 constexpr Duration kLongestStaleWait = 100ms;
+constexpr Duration kLongestVoided = 400ms;
 constexpr Duration kPauseAnswered = 60ms;
 // A host that pauses for more of the time runs in turns, and a backlog in its socket passes for a queue.
 constexpr double kMostPausedShare = 0.3;
@@ -103,8 +105,10 @@ void RateFinder::note_pause(Instant now) {
   const auto is_queueing = [](const DelayGauge& gauge) { return gauge.lasting() > kFirstStandingDelay; };
   if (!is_confirmed_ && !are_answers_paced() && std::ranges::any_of(delays_, is_queueing)) {
     doubtful_pause_ = now;
-  } else {
-    is_confirmed_ ? start_afresh(now) : doubt_guess(now);
+  } else if (!is_confirmed_) {
+    doubt_guess(now);
+  } else if (now < may_restart_until_) {
+    start_afresh(now);
   }
 }
 
@@ -217,6 +221,9 @@ RateFinder::Round RateFinder::end_round(const Sample& last, Instant now) {
   Round round = std::exchange(round_, {.begins = round_.begins, .first = last});
   count_bytes(round, last);
   const Duration length = last.sent - round.first->sent;
+  // Pauses may void only half of the time, or a pace would never be tested again on hosts that keep stalling.
+  may_restart_until_ =
+      std::clamp(may_restart_until_ + 2 * length, now - kLongestVoided, now + kLongestVoided);
   round.sending_seconds = length / 1.0s;
   round.seconds = std::max(length + last.delay - round.first->delay, length / 2) / 1.0s;
   round.round_trip = std::max<double>((now - last.sent) / 1.0s, round.seconds);
@@ -234,7 +241,7 @@ RateFinder::Round RateFinder::end_round(const Sample& last, Instant now) {
   const bool is_filling =
       !trial_ && is_pace_proven() && round.was_limited && round.growth > kLargestProvenStep;
   const double datagrams = round.rate() * (delay / 1.0s) / kUsualDatagram;
-  if (scope_ == Scope::kLink && delay > kStandingDelay + 2 * jitter_ &&
+  if ((scope_ == Scope::kLink || delay > kMildDelay) && delay > kStandingDelay + 2 * jitter_ &&
       (datagrams > (is_filling ? 0.75 : 2) || is_unchanged))
     round.standing_delay = delay;
 
@@ -260,7 +267,8 @@ void RateFinder::watch(const Round& round, Instant now) {
                         2 * std::sqrt(spell_.count() * tolerated_loss_);
   const bool is_dropping = round.missing > 0 && excess_ > chance &&
                            ((is_pressing && spell_.loss() < kOverrunLoss) || !is_outage(spell_.losses));
-  const bool can_slow_down = round.rate() >= kSlowestPace;
+  const bool can_slow_down =
+      round.rate() - round.report_bytes * (1 - round.loss()) / round.seconds >= kSlowestPace;
   const bool is_unexplained = tolerated_loss_ < kUnusualLoss && (excess_ > 0 || pace_ != kUnpaced);
   if (can_slow_down && (is_pressing || is_queueing || is_unexplained))
     suspicious_until_ = now + kSuspicionLasts;
@@ -290,13 +298,17 @@ void RateFinder::watch(const Round& round, Instant now) {
       .greatest_delay = round.delay};
   // The step to a longer route is no measure of the rate.
   if (is_mild && round.rate() > spell_.rate() * kSameRate) trial_->symptom = round;
+  // Reports do not slow down. With no queue in sight, the data must not make up for that.
+  spared_for_reports_ = met_a_queue || is_queueing ? 0 : round.report_bytes / round.seconds;
+  trial_->symptom.bytes += spared_for_reports_ * trial_->symptom.loss() * trial_->symptom.seconds;
   set_pace(std::min(trial_->symptom.rate() / (1 - own_loss()), pace_) * trial_share(round), now);
   start_afresh(now);
 }
 
 // A full link delivers between its losses. An outage ends of itself, which would pass for a cure.
 bool RateFinder::is_outage(const Span& losses) const {
-  return std::ranges::none_of(answered_,
+  return losses.last - kLongestUnnoticedOutage < losses.first &&
+         std::ranges::none_of(answered_,
                               [&](Instant sent) { return sent > losses.first && sent < losses.last; });
 }
 
@@ -333,7 +345,7 @@ void RateFinder::set_pace(double pace, Instant now) {
   if (pace == pace_) return;
   if (pace == kUnpaced) longest_queue_ = {};
   paced_since_ = pace == kUnpaced ? kNever : std::min(paced_since_, now);
-  earlier_paces_.emplace_back(now, std::exchange(pace_, std::max(pace, kSlowestPace)));
+  earlier_paces_.emplace_back(now, std::exchange(pace_, std::max(pace, kSlowestPace + spared_for_reports_)));
   last_needed_ = now;
 }
 

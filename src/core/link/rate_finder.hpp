@@ -39,7 +39,7 @@ class RateFinder {
     bool is_blurred = false;
   };
 
-  // One class's finder heeds only loss, which is what set that class apart.
+  // One class's finder heeds loss, which is what set that class apart, and only a long delay.
   enum class Scope : std::uint8_t { kLink, kOneClass };
   explicit RateFinder(Scope scope) : scope_(scope) {}
 
@@ -170,11 +170,13 @@ class RateFinder {
   Instant last_needed_{};
   bool is_stale_ = false;
   Instant doubtful_pause_{};
+  Instant may_restart_until_{};
   Duration longest_queue_{};  // That the present pace's trials have met.
   double paused_share_ = 0;   // Of the time, lately.
   Instant last_gap_{};
   Instant paced_since_ = kNever;
   boost::circular_buffer<Instant> answered_{16, Instant{}};  // When the latest arrivals were sent.
+  double spared_for_reports_ = 0;                            // Of the pace, however low it goes.
   double step_ = 0;
   double ceiling_ = 0;
   double last_found_ = 0;

@@ -66,7 +66,9 @@ Instant ReportBudget::book_report(Turn& turn, Instant now) {
   return turn.at;
 }
 
-Instant ReportBudget::book_poll(Turn& turn, Instant now) {
+Instant ReportBudget::book_poll(Turn& turn, bool holds_up_data, Instant now) {
+  if (turn.at == kNever && holds_up_data && !has_room_for_poll(now) && has_room_for_report(now))
+    turn = {book(shared_->reports_free_at, kReportShare, kPollBytes, now), kPollBytes};
   if (turn.at == kNever) turn = {book(shared_->polls_free_at, kPollShare, kPollBytes, now), kPollBytes};
   return turn.at;
 }

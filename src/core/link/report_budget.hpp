@@ -30,7 +30,8 @@ class ReportBudget {
 
   // Each books a turn unless it is booked, and returns when it comes.
   Instant book_report(Turn& turn, Instant now);
-  Instant book_poll(Turn& turn, Instant now);
+  // One whose answer data waits for may use what the reports leave of their share.
+  Instant book_poll(Turn& turn, bool holds_up_data, Instant now);
   // Whether one could leave now without passing any that wait.
   bool has_room_for_report(Instant now) const { return shared_->reports_free_at.load() <= now; }
   bool has_room_for_poll(Instant now) const { return shared_->polls_free_at.load() <= now; }

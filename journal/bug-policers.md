@@ -1,0 +1,21 @@
+# Policers were not paced, or not steered round
+
+## A policed link
+
+**Found by** an independent model-run test of the edge. Four BBR streams got 21 Mbit/s through a policer of 50 with a bucket of 256 KB, and the link was graded lossy.
+
+**Cause,** as the model showed it. The bucket makes the first rate too high, so the trial does not end the loss. With no queue to be seen it did not go slower, and the loss was tolerated from then on.
+
+**Fix.** A trial also goes slower once if its rounds take under 50 ms, which makes that cheap. One run on real routers then gave 44 Mbit/s, as with `capacity_mbps`. **Test.** `TrueRate.*/SlightlyOverAPolicer`.
+
+## A policed class
+
+**Found by** an independent model-run test against a record of packets. A class that was limited to 2 Mbit/s on one link lost 35% of all packets for good, beside a way with room.
+
+**Cause.** The class's own pace reached neither the link's rate nor its price, and its queue gave packets up without refusing any.
+
+**Fix.** The balancer is told what the link carries, of the present mix of classes, when that class is full. Its queue refuses at 500 ms. Two runs then lost nothing from 10 to 20 s after the limit, and about 650 packets before.
+
+**Failed attempts.** Without excusing the class's losses the link was graded lossy, and came back again and again. Without the refusals the price stopped at a pair's floor, and 2.5% was lost.
+
+**Test.** `Rate.AClassThatIsFullTellsTheBalancerWhatTheLinkCarries`. **Cost.** A price moves the flows of every class.
