@@ -36,6 +36,11 @@ std::vector<PortNumber> WaysRound::hear(RouterId origin, const LoadReport& repor
   return risen;
 }
 
+double WaysRound::price_of(Address link) const {
+  const auto found = priced_.find(link);
+  return found == priced_.end() ? 0 : found->second.steps / LinkPrice::kStepsPerUnit;
+}
+
 bool WaysRound::is_any_link_full() const {
   return std::ranges::any_of(priced_, [](const auto& link) { return link.second.full_since != kNever; });
 }

@@ -16,6 +16,7 @@ class WaysRound {
  public:
   // In place of that router's last. Returns the ports whose price has risen.
   std::vector<PortNumber> hear(RouterId origin, const LoadReport& report, Instant now);
+  double price_of(Address link) const;
   bool is_any_link_full() const;
   // `out_since` is when the link's traffic left it, or kNever.
   WayRound round(Address link, const Graph& graph, Instant out_since) const;

@@ -1,6 +1,14 @@
 #include "core/control/link_advisor.hpp"
 
+#include "core/balance/price_scale.hpp"
+
 namespace plantain {
+namespace {
+
+// Prices come first, since they keep what is left of a link in use. An upgraded router answers its own.
+constexpr double unanswered_price(Mode mode) { return mode == Mode::kMultipath ? kPriceWhenFull : 1.5; }
+
+}  // namespace
 
 void LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Graph& graph, Instant now) {
   if (now < next_reading_) return;
@@ -11,7 +19,11 @@ void LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     if (port.neighbor != adjacency->neighbor()) port = {adjacency->neighbor()};
     port.out_since = adjacency->status() == LinkStatus::kUp ? kNever : std::min(port.out_since, now);
     const Address link{link_state.settings().id, number};
-    const auto way_round = [&] { return ways_.round(link, graph, port.out_since); };
+    const auto way_round = [&] {
+      const bool may_be_relieved =
+          port.out_since == kNever && ways_.price_of(link) < unanswered_price(link_state.settings().mode);
+      return may_be_relieved ? WayRound::kBusy : ways_.round(link, graph, port.out_since);
+    };
     if (adjacency->status() < LinkStatus::kUp) {
       port.watch.note_down();
     } else if (adjacency->status() == LinkStatus::kSuspect) {
