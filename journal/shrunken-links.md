@@ -26,10 +26,12 @@ In the simulator, three seeds each, in seconds:
 The triangle of real routers now loses none of its 5,000.
 
 **What went wrong first.** The verdict waited for a confirmed rate. That took 2.7 to 4.3 s after a deep fall, and once 5.3 s on rough hosts, where a rate comes and goes. It now goes by acknowledged bytes, and waits for the rate only above 40%.
+It then came before prices had had their turn, and moved traffic to a way that was about to fill: 3 of 40 runs of three shrinking ways broke promise 3, and none once it waited for the link's own price.
+And under long timers a cut link was taken for shrunk, so a link must now have delivered something.
 
 **Tests.** `WatchedLink.*` and `tests/e2e/test_shrunken_links.py`.
 
-**Cost.** The link is kept full of padding for up to 10 minutes, and is left in both directions. Where the way round is smaller still, more is lost than before, for the 1.6 s until the link returns, and again at each ever rarer retry.
+**Cost.** The link is kept full of padding for up to 10 minutes, and is left in both directions. Where the way round is smaller still, more is lost than before, for the second until the link returns, and again at each ever rarer retry.
 
 **What is left.**
 

@@ -96,6 +96,20 @@ TEST(Repricing, ADrainedRouterStillBalancesItsOwnTraffic) {
   EXPECT_LT(loss_in({kThreeWays, 20, 2, "{ at = 13, do = 'drain', router = 'a' }", 13, 17}), 0.001);
 }
 
+TEST(Repricing, ALinkOrRouterThatAllWaysMustCrossEndsNoBalancing) {
+  for (const std::string_view event :
+       {"{ at = 13, do = 'impair', link = ['a', 's'], loss = 0.03 }",
+        "{ at = 13, do = 'drain', link = ['a', 's'] }", "{ at = 13, do = 'drain', router = 's' }"})
+    EXPECT_LT(loss_in({kThreeWays, 16, 1.6, event, 15, 18, "['a', 'p', 'q', 'r']"}), 0.001) << event;
+}
+
+TEST(Repricing, ALossyLinkReturnsWithItsPrice) {
+  constexpr std::string_view kLoss =
+      "{ at = 12, do = 'impair', link = ['p', 'z'], loss = 0.2 }, { at = 19, do = 'link_up', link = ['p', "
+      "'z'] }";
+  EXPECT_LT(mean_loss_in({kThreeWays, 16, 1.6, kLoss, 21, 24, "['s']"}), 0.001);
+}
+
 TEST(Repricing, APriceThatIsStillNeededOutlastsGoodNews) {
   constexpr std::string_view kDrain =
       "{ at = 11, do = 'drain', router = 'q' }, { at = 16, do = 'undrain', router = 'q' }";

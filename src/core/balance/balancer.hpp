@@ -18,8 +18,8 @@ class Balancer {
   void change_settings(PathSettings settings);
   // In place of that router's last.
   void hear(RouterId origin, LoadReport report);
-  // `planned` is true to `views`, as PathKeeper makes it. Strikes out broken detours at once.
-  void advance(const Views& views, std::shared_ptr<const PathTable> planned, Instant now);
+  // `planned` is true to `given`, as PathKeeper makes it. Strikes out broken detours at once.
+  void advance(const Views& given, std::shared_ptr<const PathTable> planned, Instant now);
   Instant next_wake() const { return has_new_prices_ ? next_repricing_ : kNever; }
 
   // As PathKeeper's. Call advance() after finish_job().
@@ -33,6 +33,7 @@ class Balancer {
  private:
   struct Job;
 
+  const Views& views_for_detours(const Views& given);
   void start_afresh(const Views& views);
   void carry_over(const Views& views, Instant now);
   SteeredSet& steer(RouterId egress);
@@ -47,6 +48,8 @@ class Balancer {
   bool has_new_prices_ = false;
   Instant next_repricing_{};
 
+  Views given_views_;
+  Views detour_views_;
   SteeringContext context_;
   absl::btree_map<RouterId, SteeredSet> steered_;
   std::size_t routers_reached_ = 0;  // By the search that gave the context its cost per price.

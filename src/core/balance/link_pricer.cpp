@@ -32,6 +32,7 @@ constexpr Duration kRefusalMemory = 2s;
 // falls fast.
 constexpr Duration kNewWaysTime = 1s;
 constexpr double kLoadWithoutCause = 0.5;
+constexpr double kAvoidedLoad = 0.3;  // Polls and reports take no more.
 
 // A step is a gain times the logarithm of the load over its aim. A gain of 1 would be exact if all of the
 // load could move, and no other link on its way had a price. Later steps go by what the last one achieved,
@@ -85,6 +86,11 @@ bool LinkPricer::note(const LinkReading& reading, Instant now) {
   samples_.push_back({now, reading.offered_bytes, reading.refused_bytes});
   if (samples_.size() < 2) return false;
   rate_ = reading.rate;
+  // Its traffic will be back, and only seconds after the mend.
+  if (reading.is_lossy && load_between(samples_.size() - 2, samples_.size() - 1).share < kAvoidedLoad) {
+    samples_ = {samples_.back()};
+    return false;
+  }
   const bool refuses = reading.refused_bytes > samples_[samples_.size() - 2].refused_bytes;
   if (refuses) last_refusal_ = now;
   is_pressed_ =

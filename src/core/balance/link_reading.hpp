@@ -16,6 +16,7 @@ struct LinkReading {
   double queued_bytes = 0;
   double delivered_bytes = 0;  // In this session.
   double stated_rate = 0;
+  bool is_lossy = false;  // Either end has costed it out.
 };
 
 inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) {

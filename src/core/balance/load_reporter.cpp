@@ -12,15 +12,15 @@ void LoadReporter::note_rise(PortNumber own_port) {
   }
 }
 
-bool LoadReporter::advance(std::span<const PortSettings> ports, Figures figures_of, Instant now) {
+bool LoadReporter::advance(std::span<const PortSettings> ports, Readings read, Instant now) {
   if (now < next_reading_) return false;
   next_reading_ = now + kShortestReadingInterval;
   bool changed = false;
   absl::btree_map<PortNumber, LinkPricer> gone = std::exchange(pricers_, {});
   for (const PortSettings& port : ports) {
-    const std::optional<LinkFigures> figures = figures_of(port.number);
-    if (!figures) continue;
-    LinkReading reading = reading_of(*figures, port.capacity_mbps);
+    std::optional<LinkReading> found = read(port);
+    if (!found) continue;
+    LinkReading& reading = *found;
     reading.rate = guesses_[port.number].rate_for(reading, now);
     if (reading.rate == 0) {
       const auto known = gone.find(port.number);

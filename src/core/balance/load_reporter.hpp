@@ -6,7 +6,6 @@
 
 #include "core/balance/link_pricer.hpp"
 #include "core/balance/rate_guess.hpp"
-#include "core/link/link_figures.hpp"
 #include "core/linkstate/settings.hpp"
 
 namespace plantain {
@@ -14,10 +13,10 @@ namespace plantain {
 class LoadReporter {
  public:
   // Null for a link that is to have no price.
-  using Figures = absl::FunctionRef<std::optional<LinkFigures>(PortNumber)>;
+  using Readings = absl::FunctionRef<std::optional<LinkReading>(const PortSettings&)>;
 
   // Call it at least every LinkPricer::kInterval. Returns whether the report has changed.
-  bool advance(std::span<const PortSettings> ports, Figures figures_of, Instant now);
+  bool advance(std::span<const PortSettings> ports, Readings read, Instant now);
   void note_new_ways(Instant now);
   // A price has risen: that of this port, or with none, another router's.
   void note_rise(PortNumber own_port);

@@ -11,13 +11,16 @@ namespace {
 constexpr double kLeastQueue = 4 * kUsualDatagram;
 constexpr Duration kLeastTimeQueued = 2 * kShortestReadingInterval;
 constexpr Duration kGuessLasts = 10s;
+constexpr double kDisproof = 1.5;
 
 }  // namespace
 
 double RateGuess::rate_for(const LinkReading& reading, Instant now) {
-  const bool delivers = reading.delivered_bytes > std::exchange(delivered_bytes_, reading.delivered_bytes);
-  if (now >= lasts_until_) guess_ = 0;
-  if (!delivers || reading.queued_bytes < kLeastQueue) {
+  const double delivered = reading.delivered_bytes - std::exchange(delivered_bytes_, reading.delivered_bytes);
+  const double interval = (now - std::exchange(last_reading_, now)) / 1.0s;
+  const bool has_queue = reading.queued_bytes >= kLeastQueue;
+  if (now >= lasts_until_ || (!has_queue && delivered > kDisproof * guess_ * interval)) guess_ = 0;
+  if (delivered <= 0 || !has_queue) {
     queued_since_ = kNever;
   } else if (queued_since_ == kNever) {
     queued_since_ = now;

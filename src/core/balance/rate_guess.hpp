@@ -12,6 +12,7 @@ class RateGuess {
   double rate_for(const LinkReading& reading, Instant now);
 
  private:
+  Instant last_reading_{};
   double delivered_bytes_ = 0;
   Instant queued_since_ = kNever;
   double delivered_by_then_ = 0;

@@ -14,14 +14,13 @@ constexpr double kShrunkShare = 0.8;
 constexpr double kCollapsedShare = 0.4;
 constexpr double kMendedShare = 0.88;
 // A link far faster than its traffic need not show all of its rate.
-constexpr double kMostMendedLoad = 2;
+constexpr double kMostMendedLoad = 1.4;
 constexpr double kPaddingMargin = 1.12;
 
 // In readings.
 constexpr std::size_t kSpan = 3;
 constexpr std::size_t kHistory = 2 * kSpan + 1;
-// Prices come first, since they keep what is left of the link in use.
-constexpr Duration kTimeForPrices = 350ms;
+constexpr Duration kLeastTimeShort = 350ms;
 constexpr double kRelief = 0.8;
 
 // A link that passes padding and fails its traffic must not flap, nor one whose way round is too small.
@@ -51,7 +50,7 @@ void ShrinkWatch::note(const LinkReading& reading, absl::FunctionRef<WayRound()>
              0) {  // On a busy host a learnt rate comes and goes.
     short_since_ = kNever;
   }
-  const double share = now - kTimeForPrices >= short_since_ ? kShrunkShare : kCollapsedShare;
+  const double share = now - kLeastTimeShort >= short_since_ ? kShrunkShare : kCollapsedShare;
   if (drops_without_relief() && carries_less_than(share * expected) && now >= needed_until_ &&
       way_round() == WayRound::kFree) {
     cost_out(expected, now);

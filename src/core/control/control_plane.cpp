@@ -52,12 +52,21 @@ struct ControlPlane::Parts {
     if (table->mode == Mode::kMultipath) own_paths.emplace(table->self, paths);
   }
 
+  std::optional<LinkReading> reading_to_price(const PortSettings& port) {
+    if (advisor.has_shrunk(port.number)) return std::nullopt;
+    LinkReading reading = reading_of(shell.link_figures(port.number), port.capacity_mbps);
+    for (const GraphPtr& graph : {views.latest(), views.settled()}) {
+      const EdgeIndex edge = graph->shape->edge_at({table->self, port.number});
+      reading.is_lossy |=
+          edge != kNoEdge && graph->costs[edge] >= kLossyPenalty && graph->costs[edge] != kUnusable;
+    }
+    return reading;
+  }
+
   void price_links(Instant now) {
     advisor.advance(link_state, shell, *views.latest(), now);
-    const auto figures_of = [this](PortNumber port) {
-      return advisor.has_shrunk(port) ? std::nullopt : std::optional(shell.link_figures(port));
-    };
-    if (load.advance(link_state.settings().ports, figures_of, now)) link_state.report_load(load.report());
+    const auto read_port = [this](const PortSettings& port) { return reading_to_price(port); };
+    if (load.advance(link_state.settings().ports, read_port, now)) link_state.report_load(load.report());
   }
 
   void read(AdvertKey key, Instant now) {

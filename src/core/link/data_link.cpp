@@ -395,7 +395,7 @@ Instant DataLink::pad() {
   const Instant now = context_.now;
   if (padding_ == 0 || monitor_.is_quiet(now)) return kNever;
   ClassQueue& queue = queues_.of(TrafficClass::kDefault);
-  if (queue.stream.queue_delay(now) > kPaddingBatch ||
+  if (now < context_.overloaded_until || sheds_ || queue.stream.queue_delay(now) > kPaddingBatch ||
       queue.stream.oldest_unread() < now - 2 * monitor_.silence.round_trip() - kMostPaddingAhead) {
     return now + kPaddingBatch;
   }
