@@ -92,6 +92,16 @@ TEST_F(WatchedLink, AWayRoundThatFilledIsNotSoonTriedAgain) {
   EXPECT_EQ(run(10s, 2, 1), 1);
 }
 
+TEST_F(WatchedLink, TheVerdictOutlastsAStallOfTheWayRoundButNotItsFailure) {
+  run(2s, 2, 10);
+  run(2s, 2, 1);
+  way_round = WayRound::kNone;
+  run(300ms, 2, 1);
+  EXPECT_TRUE(watch.has_shrunk());
+  run(1s, 2, 1);
+  EXPECT_FALSE(watch.has_shrunk());
+}
+
 TEST_F(WatchedLink, OneThatPassesOnlyPaddingDoesNotFlap) {
   run(2s, 2, 10);
   passes_padding = true;

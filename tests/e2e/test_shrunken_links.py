@@ -25,6 +25,14 @@ def test_legacy_routers_leave_a_link_that_has_shrunk_below_their_traffic(simulat
     assert loss_from(3, simulate(TRIANGLE, legacy(8, shrink(1, mbps)) + traffic(pps))) <= 0.001
 
 
+def test_links_that_shrink_together_and_both_ways_are_all_left(simulate):
+    links = [{"a": a, "b": b} for a, b in ("am", "ab", "bm", "mz", "mc", "cz", "xy", "xw", "wy", "wb")]
+    pairs = str([list(pair) for pair in ("az", "za", "xy", "yx")])
+    scenario = (legacy(7, shrink(1, 2, "am"), shrink(1, 6, "xy"))
+                + traffic(4000).replace("[['a', 'z']]", pairs))
+    assert max(loss_from(3, simulate(links, scenario, seed)) for seed in (1, 2, 3)) <= 0.001
+
+
 def test_a_link_that_has_shrunk_returns_if_its_way_round_is_smaller_still(simulate):
     report = simulate(TRIANGLE, legacy(20, shrink(0.1, 2, "bz"), shrink(1, 6)) + traffic(1000))
     assert loss_from(5, report) < 0.35  # The link alone loses 31%, and the way round 77%.

@@ -16,6 +16,10 @@ constexpr double kDisproof = 1.5;
 }  // namespace
 
 double RateGuess::rate_for(const LinkReading& reading, Instant now) {
+  if (reading.rate > 0) {
+    *this = {};
+    return reading.rate;
+  }
   const double delivered = reading.delivered_bytes - std::exchange(delivered_bytes_, reading.delivered_bytes);
   const double interval = (now - std::exchange(last_reading_, now)) / 1.0s;
   const bool has_queue = reading.queued_bytes >= kLeastQueue;
@@ -30,7 +34,7 @@ double RateGuess::rate_for(const LinkReading& reading, Instant now) {
     guess_ = std::max({guess_, kSlowestLink, (delivered_bytes_ - delivered_by_then_) / seconds});
     lasts_until_ = now + kGuessLasts;
   }
-  return reading.rate > 0 ? reading.rate : guess_;
+  return guess_;
 }
 
 }  // namespace plantain

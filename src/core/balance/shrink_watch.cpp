@@ -27,6 +27,8 @@ constexpr double kRelief = 0.8;
 constexpr Duration kRelapseWithin = 3s;
 constexpr Duration kFirstRelapse = 4s;
 constexpr Duration kFirstTimeNeeded = 30s;
+// Longer than a stall. The link is the last resort meanwhile.
+constexpr Duration kWayRoundAwaited = 1s;
 // By then the lower rate is taken to be meant.
 constexpr Duration kLongestVerdict = 10min;
 
@@ -97,12 +99,13 @@ void ShrinkWatch::cost_out(double expected_rate, Instant now) {
   mended_rate_ =
       std::min(kMendedShare * expected_rate, kMostMendedLoad * rate_of(&Sample::offered_bytes, kSpan));
   least_time_out_ = now < returned_ + kRelapseWithin ? std::max(4 * least_time_out_, kFirstRelapse) : 0s;
-  costed_out_ = now;
+  costed_out_ = last_way_round_ = now;
   short_since_ = kNever;
 }
 
 void ShrinkWatch::review(WayRound way_round, Instant now) {
-  if (way_round == WayRound::kNone) {
+  if (way_round != WayRound::kNone) last_way_round_ = now;
+  if (now > last_way_round_ + kWayRoundAwaited) {
     mended_rate_ = 0;
   } else if (way_round == WayRound::kFull) {
     time_needed_ = std::clamp(4 * time_needed_, kFirstTimeNeeded, kLongestVerdict);

@@ -48,6 +48,7 @@ class ShrinkWatch {
 
   double mended_rate_ = 0;  // What it must carry to return.
   Instant costed_out_{};
+  Instant last_way_round_{};
   Duration least_time_out_{};
   Instant returned_ = Instant::min();
   Duration time_needed_{};  // It stays in use for so long after the network could not do without it.

@@ -27,8 +27,7 @@ std::vector<PortNumber> WaysRound::hear(RouterId origin, const LoadReport& repor
     const Address address{origin, link.port};
     const Priced before = priced_[address];
     if (link.steps > before.steps) risen.push_back(link.port);
-    links.emplace_back(address,
-                       Priced{link.steps, is_full(link) ? std::min(before.full_since, now) : kNever});
+    links.emplace_back(address, Priced{link.steps, is_full(link), std::min(before.since, now)});
   }
   priced_.erase(priced_.lower_bound({origin, PortNumber::kNone}),
                 priced_.upper_bound({origin, PortNumber{UINT8_MAX}}));
@@ -42,7 +41,7 @@ double WaysRound::price_of(Address link) const {
 }
 
 bool WaysRound::is_any_link_full() const {
-  return std::ranges::any_of(priced_, [](const auto& link) { return link.second.full_since != kNever; });
+  return std::ranges::any_of(priced_, [](const auto& link) { return link.second.is_full; });
 }
 
 WayRound WaysRound::round(Address link, const Graph& graph, Instant out_since) const {
@@ -55,10 +54,11 @@ WayRound WaysRound::round(Address link, const Graph& graph, Instant out_since) c
   const RouteTree tree(without, edge.from);
   if (!is_clean(tree[edge.to].distance)) return WayRound::kNone;
 
-  // Routers further back may have taken other ways than this one would.
+  // Routers further back may have taken other ways than this one would. A link that shrank with this one, as
+  // its other direction may have, had its price sooner.
   for (const auto& [other, priced] : priced_) {
-    const Instant since = priced.full_since;
-    if (since != kNever && other != link && since >= out_since && since - out_since < kTimeToFill)
+    if (priced.is_full && other != link && other != shape.far_end(index) && priced.since >= out_since &&
+        priced.since - out_since < kTimeToFill)
       return WayRound::kFull;
   }
   WayRound worst = WayRound::kFree;
@@ -66,7 +66,7 @@ WayRound WaysRound::round(Address link, const Graph& graph, Instant out_since) c
     // A link is costed out both ways.
     for (const Address end : {shape.near_end(hop), shape.far_end(hop)}) {
       if (const auto priced = priced_.find(end); priced != priced_.end())
-        worst = std::max(worst, priced->second.full_since == kNever ? WayRound::kBusy : WayRound::kFull);
+        worst = std::max(worst, priced->second.is_full ? WayRound::kFull : WayRound::kBusy);
     }
   }
   return worst;

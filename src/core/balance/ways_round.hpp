@@ -24,7 +24,8 @@ class WaysRound {
  private:
   struct Priced {
     std::uint16_t steps = 0;
-    Instant full_since = kNever;
+    bool is_full = false;
+    Instant since = kNever;
   };
 
   absl::btree_map<Address, Priced> priced_;
