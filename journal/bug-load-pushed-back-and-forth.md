@@ -6,7 +6,6 @@
 | --- | --- | --- |
 | At 90 to 96% load, links overflowed in turn. | A link could not tell a pair's floor from neighbours that rose with it, and aimed at 80% where no link could have that. | It hears of other links' rises. Only rises that none has contested grow fast, and load that comes back lifts its aim. |
 | A surge lost again after it had spread. | A link that had shed too much lowered its price while the others were still raising theirs. | It waits 1.5 s, and no fall may fill it past 90% or its aim. |
-| Without `capacity_mbps`, a surge took up to 6 s to spread. | Each link in turn had to prove its rate twice before it had a price. | `RateGuess` prices it by what it delivers from a standing queue. |
 | An `undrain`, or good news anywhere, lost 230 to 470 packets at 47% load. | It ended a price that was still needed. | Only a full link's price ends. A lower one falls by half of what would fill the link. |
 | On AS1755, a link stayed at 108% for good. | A transit router's only detour went back through the router that sent it the traffic. | Past a price of 5 it also seeks one by another first link. |
 
@@ -16,23 +15,26 @@ Mean loss in the simulator over 16 seeds, in percent, and how many lost over 0.1
 | --- | --- | --- | --- | --- |
 | Three equal ways at 88% | 0.03 (2) | 0 | 0 | 0 |
 | At 93% | 0.26 (4) | 0.03 (2) | 0.02 | 0.01 |
-| At 96% | 3.1 (14) | 1.1 (11) | 0.52 | 0.16 |
+| At 96% | 3.1 (14) | 0.92 (11) | 0.52 | 0.14 |
 | Four at 93% | 0.34 (5) | 0 | 0.02 | 0.001 |
-| Three unequal ways at 90% | 0.54 (5) | 0.23 (4) | 0 | 0 |
-| A pair's quarter is 110% of 1 Mbit/s | 0.24 (10) | 0.12 (8) | 0.10 | 0.09 |
+| Three unequal ways at 90% | 0.54 (5) | 0.19 (4) | 0 | 0 |
+| A pair's quarter is 110% of 1 Mbit/s | 0.24 (10) | 0.12 (8) | 0.10 | 0.05 |
 | Of 2 | 0.22 (9) | 0.06 (5) | 0.05 | 0.01 |
-| It is 150% of 2 | 0.002 (0) | 0.02 (1) | 0.04 | 0.02 |
-| Eight ways with no `capacity_mbps` | 8.6 (16) | 0.97 (14) | 0.02 | 0 |
+| It is 150% of 2 | 0.002 (0) | 0.002 (0) | 0.04 | 0.02 |
+| Eight ways with no `capacity_mbps` | 8.6 (16) | 1.8 (16) | 0.02 | 0.004 |
 
-On real routers, three ways at 93% lost 1 of 119,479 packets from 3 to 40 s, against 301. The surge over eight ways lost 527 after 2 s and the last at 3.3 s, against 1,081 and 5.9 s. Each is one run.
+On real routers, three ways at 93% lost 1 of 119,479 packets from 3 to 40 s, against 301. That is one run each.
 
 **How the constants were chosen.** By a random search in a model of parallel ways with Poisson arrivals and the real pricer, shares and queues, over 14 kinds of case from 1 to 100 Mbit/s, and then rounded.
 The simulator and AS1755 took no part in it.
 
 **What went wrong first.** Jumping to a floor's price on weaker evidence tripled the model's penalty for loss and unrest. For the link at 108%, a longer search, a larger `max_detour` and a search for other pairs each changed next to nothing.
 
-**Tests.** `Repricing.NearlyFullWays…`, `Repricing.APriceThatIsStillNeeded…`, `Repricing.LinksWithNoStatedCapacity…` and `Balancer.TransitFromTheBestDetours…`.
+Without `capacity_mbps`, each link in turn must prove its rate before it has a price. Pricing it meanwhile by what it delivered while a queue stood for 180 ms cut the last row to 1%, and was undone.
+On a busy host sound links have such queues too. Hundreds got prices, sharing them out took the CPU, and the main job on real routers lost 6 to 8 million of 19 million packets in four runs of four. The simulator, which does not model CPU, had shown nothing.
+
+**Tests.** `Repricing.NearlyFullWays…`, `Repricing.APriceThatIsStillNeeded…` and `Balancer.TransitFromTheBestDetours…`.
 
 **Cost.** After a surge in a large network the fullest link rests at 94 to 96%, where it was often 88%. A mended ring whose prices were below 5 loses three to four times as much in the first 2 s.
 
-**What is left.** A link of 10 Mbit/s counts its load to within 4% in half a second, and one of 1 Mbit/s to within 13%. So 96% load, a surge to 90%, and a slow link's excess of a tenth still lose past 2 s.
+**What is left.** A link of 10 Mbit/s counts its load to within 4% in half a second, and one of 1 Mbit/s to within 13%. So a surge without `capacity_mbps`, 96% load, a surge to 90%, and a slow link's excess of a tenth still lose past 2 s.

@@ -18,23 +18,23 @@ In the simulator, three seeds each, in seconds:
 
 | Traffic, and new rate, in Mbit/s | Costed out after | Back after its mend |
 | --- | --- | --- |
-| 3 to 2; 8.6 to 6, 4 or 1; 40 to 10 or 2 | 0.6 to 1.2 | 0.6 to 1.6 |
-| 2 to 1 | 1.5 to 1.9 | 0.9 to 1.4 |
-| 8.6 to 4, at 40 ms one way | 1.1 to 1.3 | 1.4 to 1.5 |
-| The same at 150 ms | 2.1 to 2.2 | 1.6 to 2.3 |
+| 3 to 2; 8.6 to 6, 4 or 1; 40 to 10 or 2 | 0.6 to 1.3 | 0.6 to 1.4 |
+| 2 to 1 | 1.8 to 1.9 | 0.8 to 1.5 |
+| 2 to 0.5 | 0.8 to 0.9 | 2.5 to 2.6 |
+| 8.6 to 4, at 40 ms one way | 1.3 to 1.4 | 1.1 to 1.5 |
+| The same at 150 ms | 2.1 to 2.2 | 1.6 to 1.8 |
 
 The triangle of real routers now loses none of its 5,000.
 
 **What went wrong first.** The verdict waited for a confirmed rate. That took 2.7 to 4.3 s after a deep fall, and once 5.3 s on rough hosts, where a rate comes and goes. It now goes by acknowledged bytes, and waits for the rate only above 40%.
 It then came before prices had had their turn, and moved traffic to a way that was about to fill: 3 of 40 runs of three shrinking ways broke promise 3, and none once it waited for the link's own price.
-And under long timers a cut link was taken for shrunk, so a link must now have delivered something.
+And under long timers a cut link was taken for shrunk, so a link must now have delivered something. Only a queue behind the link's own pace counts, since a busy host or a policed class has others.
 
 **Tests.** `WatchedLink.*` and `tests/e2e/test_shrunken_links.py`.
 
-**Cost.** The link is kept full of padding for up to 10 minutes, and is left in both directions. Where the way round is smaller still, more is lost than before, for the second until the link returns, and again at each ever rarer retry.
+**Cost.** The link is kept full of padding for up to 10 minutes, and is left in both directions. Where the way round is smaller still, more is lost than before, for the 1.1 to 1.5 s until the link returns, and again at each ever rarer retry.
 
 **What is left.**
 
 - A link that never carried more and has no `capacity_mbps`, or that keeps over 80%, is taken for sound. Legacy routers have no remedy for a sound link that is too small: all of a destination's traffic takes one shortest path, so a cost moves all of it or none.
-- One that falls to 0.5 Mbit/s is not paced and has no queue. It is graded lossy instead, and returns too soon.
 - So the campaign leaves room only on links that become slow in a schedule's first 500 ms. Seed 50 has one, and breaks promise 3 without that.

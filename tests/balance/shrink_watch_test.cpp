@@ -21,10 +21,10 @@ class WatchedLink : public ::testing::Test {
       reading.offered_bytes += offered / 10;
       reading.refused_bytes += (offered - carried) / 10;
       reading.delivered_bytes += carried / 10;
-      reading.queued_bytes = offered > carried && queues ? 30'000 : 0;
+      reading.waits_for_pace = offered > carried && queues;
       reading.rate = offered > carried ? carried : reading.stated_rate;
       watch.note(
-          reading, [this] { return way_round; }, now_ += 100ms);
+          reading, true, [this] { return way_round; }, now_ += 100ms);
       verdicts += !was_out && watch.has_shrunk() ? 1 : 0;
     }
     return verdicts;

@@ -47,3 +47,15 @@ def test_a_link_of_1_mbps_sheds_a_small_excess_within_two_seconds(simulate):
     loss = max(loss_from(11, simulate(links, scenario, seed)) for seed in range(1, 25))
     if loss > 0.001:
         raise Owed(f"{loss:.2%} was lost from 2 to 5 s after the traffic began")
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="each link in turn must overflow to learn its rate")
+def test_a_surge_over_links_with_no_stated_capacity_spreads_within_two_seconds(simulate):
+    links = [link for number, way in enumerate("bcdefghi")
+             for link in ({"a": "a", "b": way, "cost": 10, "capacity_mbps": 1000, "delay_ms": 5},
+                          {"a": way, "b": "z", "cost": 10 + 3 * number, "capacity_mbps": 5, "delay_ms": 5})]
+    scenario = ("duration_s = 14\nupgraded = 1.0\ncapacity = { load = 5.6, known = false }\n"
+                + traffic(3240) + "traced = 0\nrests = [{ from = 0.1, to = 9 }]")
+    loss = max(loss_from(11, simulate(links, scenario, seed)) for seed in range(1, 4))
+    if loss > 0.001:
+        raise Owed(f"{loss:.2%} was lost from 2 to 5 s after the traffic began")

@@ -44,7 +44,6 @@ struct Play {
   int from_s = 0;  // Traffic begins at 9 s, when the lab's links have their capacities.
   int to_s = 0;
   std::string_view upgraded = "1.0";
-  bool are_capacities_known = true;
 };
 
 // The share of the packets sent between those times that was lost.
@@ -53,11 +52,10 @@ double loss_in(const Play& play, int seed = 1) {
   folder.write("map.json", play.map);
   const std::string text = fmt::format(
       "topology = 'map.json'\nduration_s = {}\nseed = {}\nupgraded = {}\n"
-      "capacity = {{ load = {}, known = {} }}\nevents = [{}]\n"
+      "capacity = {{ load = {} }}\nevents = [{}]\n"
       "[traffic]\nflows = 4096\npps = {}\nsizes = 1028\nzipf = 0\ntraced = 0\npairs = [['a', 'z']]\n"
       "sweep_pps = 0\nprobes = {{ pairs = 0 }}\nrests = [{{ from = 0.1, to = 9 }}]",
-      play.to_s, seed, play.upgraded, play.load, play.are_capacities_known, play.events,
-      static_cast<int>(play.mbps * 1e6 / 8 / 1080));
+      play.to_s, seed, play.upgraded, play.load, play.events, static_cast<int>(play.mbps * 1e6 / 8 / 1080));
   const Report report = simulate(load_scenario(folder.write("s.toml", text)), {}, {.threads = 1}).report;
   DeliveryBin total;
   for (const DeliveryBin& bin : std::span(report.delivery).subspan(1s * play.from_s / report.bin_width)) {
@@ -118,10 +116,6 @@ TEST(Repricing, APriceThatIsStillNeededOutlastsGoodNews) {
 
 TEST(Repricing, NearlyFullWaysDoNotPushTheirLoadBackAndForth) {
   EXPECT_LT(mean_loss_in({kFourEqualWays, 37.2, 3.72, "", 11, 14}), 0.001);
-}
-
-TEST(Repricing, LinksWithNoStatedCapacityArePricedBeforeTheirRateIsProven) {
-  EXPECT_LT(mean_loss_in({kThreeWays, 6.6, 2.2, "", 11, 14, "1.0", false}), 0.005);
 }
 
 }  // namespace

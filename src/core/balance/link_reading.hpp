@@ -16,6 +16,7 @@ struct LinkReading {
   double queued_bytes = 0;
   double delivered_bytes = 0;  // In this session.
   double stated_rate = 0;
+  bool waits_for_pace = false;
   bool is_lossy = false;  // Either end has costed it out.
 };
 
@@ -27,7 +28,8 @@ inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) 
           .rate = figures.rate(capacity_mbps),
           .queued_bytes = queued,
           .delivered_bytes = static_cast<double>(figures.gauges(LinkGauge::kDeliveredBytes)),
-          .stated_rate = capacity_mbps * 1e6 / 8};
+          .stated_rate = capacity_mbps * 1e6 / 8,
+          .waits_for_pace = figures.gauges(LinkGauge::kPacedBytes) > 0};
 }
 
 }  // namespace plantain

@@ -21,7 +21,6 @@ bool LoadReporter::advance(std::span<const PortSettings> ports, Readings read, I
     std::optional<LinkReading> found = read(port);
     if (!found) continue;
     LinkReading& reading = *found;
-    reading.rate = guesses_[port.number].rate_for(reading, now);
     if (reading.rate == 0) {
       const auto known = gone.find(port.number);
       if (known == gone.end() || !known->second.has_price()) continue;

@@ -5,7 +5,6 @@
 #include <absl/functional/function_ref.h>
 
 #include "core/balance/link_pricer.hpp"
-#include "core/balance/rate_guess.hpp"
 #include "core/linkstate/settings.hpp"
 
 namespace plantain {
@@ -26,7 +25,6 @@ class LoadReporter {
 
  private:
   absl::btree_map<PortNumber, LinkPricer> pricers_;  // For the ports that have a rate or a price.
-  absl::btree_map<PortNumber, RateGuess> guesses_;
   Instant next_reading_{};
   LoadReport report_;
 };

@@ -10,7 +10,7 @@ namespace {
 
 // Shares of the expected rate. Headers and the error of a learnt rate stay well within the first.
 constexpr double kShrunkShare = 0.8;
-// The search for the rate of a sound link may halve it. Below this, its outcome need not be awaited.
+// The search for the rate of a sound link may halve it. Below this, neither that nor a price is awaited.
 constexpr double kCollapsedShare = 0.4;
 constexpr double kMendedShare = 0.88;
 // A link far faster than its traffic need not show all of its rate.
@@ -34,13 +34,14 @@ constexpr Duration kLongestVerdict = 10min;
 
 }  // namespace
 
-void ShrinkWatch::note(const LinkReading& reading, absl::FunctionRef<WayRound()> way_round, Instant now) {
+void ShrinkWatch::note(const LinkReading& reading, bool is_price_unanswered,
+                       absl::FunctionRef<WayRound()> way_round, Instant now) {
   if (reading.stated_rate != stated_rate_) *this = {};
   stated_rate_ = reading.stated_rate;
   if (!samples_.empty() && reading.delivered_bytes < samples_.back().delivered_bytes) note_down();
   if (samples_.size() > kHistory) samples_.erase(samples_.begin());
   samples_.push_back(
-      {now, reading.offered_bytes, reading.refused_bytes, reading.delivered_bytes, reading.queued_bytes > 0});
+      {now, reading.offered_bytes, reading.refused_bytes, reading.delivered_bytes, reading.waits_for_pace});
   if (samples_.size() <= kHistory) return;
   if (has_shrunk()) return review(way_round(), now);
 
@@ -52,7 +53,8 @@ void ShrinkWatch::note(const LinkReading& reading, absl::FunctionRef<WayRound()>
              0) {  // On a busy host a learnt rate comes and goes.
     short_since_ = kNever;
   }
-  const double share = now - kLeastTimeShort >= short_since_ ? kShrunkShare : kCollapsedShare;
+  const double share =
+      is_price_unanswered && now - kLeastTimeShort >= short_since_ ? kShrunkShare : kCollapsedShare;
   if (drops_without_relief() && carries_less_than(share * expected) && now >= needed_until_ &&
       way_round() == WayRound::kFree) {
     cost_out(expected, now);

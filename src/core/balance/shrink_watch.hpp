@@ -14,7 +14,8 @@ namespace plantain {
 class ShrinkWatch {
  public:
   // Call it about every 100 ms while the link answers.
-  void note(const LinkReading& reading, absl::FunctionRef<WayRound()> way_round, Instant now);
+  void note(const LinkReading& reading, bool is_price_unanswered, absl::FunctionRef<WayRound()> way_round,
+            Instant now);
   // What gathers in a silence says nothing of the rate.
   void note_silence() { samples_.clear(); }
   // It may come back mended.

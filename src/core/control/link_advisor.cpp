@@ -19,18 +19,15 @@ void LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     if (port.neighbor != adjacency->neighbor()) port = {adjacency->neighbor()};
     port.out_since = adjacency->status() == LinkStatus::kUp ? kNever : std::min(port.out_since, now);
     const Address link{link_state.settings().id, number};
-    const auto way_round = [&] {
-      const bool may_be_relieved =
-          port.out_since == kNever && ways_.price_of(link) < unanswered_price(link_state.settings().mode);
-      return may_be_relieved ? WayRound::kBusy : ways_.round(link, graph, port.out_since);
-    };
+    const auto way_round = [&] { return ways_.round(link, graph, port.out_since); };
+    const bool is_price_unanswered = ways_.price_of(link) >= unanswered_price(link_state.settings().mode);
     if (adjacency->status() < LinkStatus::kUp) {
       port.watch.note_down();
     } else if (adjacency->status() == LinkStatus::kSuspect) {
       port.watch.note_silence();
     } else {
-      port.watch.note(reading_of(shell.link_figures(number), adjacency->settings().capacity_mbps), way_round,
-                      now);
+      port.watch.note(reading_of(shell.link_figures(number), adjacency->settings().capacity_mbps),
+                      is_price_unanswered, way_round, now);
     }
     const bool is_needed =
         adjacency->is_held_down(now) && ways_.is_any_link_full() && way_round() == WayRound::kFull;

@@ -535,11 +535,14 @@ void DataLink::review() {
 
   Duration delay{};
   std::size_t queued = 0;
+  std::size_t paced = 0;
+  const bool is_paced = monitor_.rate->pace() != kUnpaced && !monitor_.is_quiet(now);
   queues_.for_each([&](ClassQueue& queue) {
     if (reviews_ % kReviewsPerTrim == 0) queue.stream.trim();
     if (!monitor_.is_quiet(now)) try_again(queue);
     delay = std::max(delay, queue.stream.queue_delay(now));
     queued += queue.stream.queued_bytes();
+    paced += is_paced && queue.own_pace == kUnpaced ? queue.stream.queued_bytes() : 0;
   });
   const std::uint64_t bytes = figures_.events(LinkEvent::kBytesSent);
   const double seconds = std::max(now - std::exchange(last_review_, now), kReviewInterval / 2) / 1.0s;
@@ -548,6 +551,7 @@ void DataLink::review() {
   gauges[LinkGauge::kQueueMicroseconds].set(delay / 1us);
   gauges[LinkGauge::kLossPerMillion].set(std::llround(monitor_.loss_share() * 1e6));
   gauges[LinkGauge::kQueuedBytes].set(queued);
+  gauges[LinkGauge::kPacedBytes].set(paced);
   gauges[LinkGauge::kSentBytesPerSecond].set(
       std::llround((bytes - std::exchange(bytes_at_review_, bytes)) / seconds));
   gauges[LinkGauge::kLearntBytesPerSecond].set(std::llround(learnt_rate));
