@@ -29,6 +29,7 @@ The triangle of real routers now loses none of its 5,000.
 **What went wrong first.** The verdict waited for a confirmed rate. That took 2.7 to 4.3 s after a deep fall, and once 5.3 s on rough hosts, where a rate comes and goes. It now goes by acknowledged bytes, and waits for the rate only above 40%.
 It then came before prices had had their turn, and moved traffic to a way that was about to fill: 3 of 40 runs of three shrinking ways broke promise 3, and none once it waited for the link's own price.
 And under long timers a cut link was taken for shrunk, so a link must now have delivered something. Only a queue behind the link's own pace counts, since a busy host or a policed class has others.
+With traffic both ways, the link was often graded lossy first, and came back after 3 s. That grade now brings the verdict with it.
 
 **Tests.** `WatchedLink.*` and `tests/e2e/test_shrunken_links.py`.
 
@@ -37,4 +38,5 @@ And under long timers a cut link was taken for shrunk, so a link must now have d
 **What is left.**
 
 - A link that never carried more and has no `capacity_mbps`, or that keeps over 80%, is taken for sound. Legacy routers have no remedy for a sound link that is too small: all of a destination's traffic takes one shortest path, so a cost moves all of it or none.
-- So the campaign leaves room only on links that become slow in a schedule's first 500 ms. Seed 50 has one, and breaks promise 3 without that.
+- A link that is overrun both ways can die of silence while it is padded, as in one of six runs. The verdict outlasts the session for that reason.
+- The campaign leaves room only on links that become slow in a schedule's first 500 ms. Seed 50 has one, and breaks promise 3 without that.

@@ -114,8 +114,8 @@ int check(const Source& source, const Graph& latest, const Graph& settled, const
     double own = 0;
     double transit = 0;
     for (const PathInfo& path : paths) {
-      EXPECT_TRUE(BruteForce(latest).is_carriable(route_of(path, latest), from, to));
-      EXPECT_TRUE(BruteForce(settled).is_carriable(route_of(path, latest), from, to));
+      EXPECT_TRUE(BruteForce(latest).is_carriable_detour(route_of(path, latest), from, to));
+      EXPECT_TRUE(BruteForce(settled).is_carriable_detour(route_of(path, latest), from, to));
       EXPECT_EQ(path.id, encode_path_id(path.hops, egress, latest.modes[to]));
       own += path.share;
       transit += path.transit_share;

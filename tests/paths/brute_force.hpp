@@ -19,11 +19,22 @@ class BruteForce {
   Cost shortest(NodeIndex from, NodeIndex to) const { return forwarding_.distance(from, to); }
 
   bool is_carriable(const Route& route, NodeIndex from, NodeIndex to) const {
+    return is_clean(cost_of(route)) && is_followed(route, from, to);
+  }
+
+  // A detour may have as much penalty as the default route.
+  bool is_carriable_detour(const Route& route, NodeIndex from, NodeIndex to) const {
+    const Cost cost = cost_of(route);
+    return cost < kSuspectPenalty && cost / kDrainedPenalty == shortest(from, to) / kDrainedPenalty &&
+           is_followed(route, from, to);
+  }
+
+  bool is_followed(const Route& route, NodeIndex from, NodeIndex to) const {
     std::set<NodeIndex> seen{from};
     NodeIndex at = from;
     Route stretch;
     for (const EdgeIndex edge : route) {
-      if (edge == kNoEdge || edges_[edge].from != at || !is_clean(graph_.costs[edge])) return false;
+      if (edges_[edge].from != at) return false;
       if (!seen.insert(edges_[edge].to).second) return false;
       if (at != from && is_legacy(at) && is_legacy(edges_[edge].to)) {
         stretch.push_back(edge);
@@ -57,6 +68,15 @@ class BruteForce {
   using LinkSet = std::bitset<128>;
 
   bool is_legacy(NodeIndex node) const { return graph_.modes[node] == Mode::kLegacy; }
+
+  Cost cost_of(const Route& route) const {
+    Cost sum = 0;
+    for (const EdgeIndex edge : route) {
+      if (edge == kNoEdge || graph_.costs[edge] == kUnusable) return kUnusable;
+      sum += graph_.costs[edge];
+    }
+    return sum;
+  }
 
   LinkSet links_of(const Route& route) const {
     LinkSet links;

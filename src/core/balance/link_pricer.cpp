@@ -184,8 +184,8 @@ void LinkPricer::adapt(double error, Instant now) {
     const double growth = has_refused() || price() > kPriceWhenFull ? kGainGrowth : kCalmGainGrowth;
     gain_ = std::max(std::clamp(kPartToRemove / answer, gain_ / kGainCut, gain_ * growth), kLeastGain);
     if (error > 0 && has_had_relief()) gain_ = std::min(gain_, kFirstGain);
-    // No fall is large enough to have overloaded the link.
-    if (error > 0 && last_error_ < 0 && is_pressed_) gain_ = kFirstGain;
+    // Load that another link sent is no overshoot of the fall.
+    if (error > 0 && last_error_ < 0 && is_pressed_ && tolerated_load_ > 0) gain_ = kFirstGain;
   } else {
     gain_ = price() > kPriceOfLeastFloor ? kFirstGainWhenFull : kFirstGain;
   }

@@ -17,7 +17,7 @@ struct LinkReading {
   double delivered_bytes = 0;  // In this session.
   double stated_rate = 0;
   bool waits_for_pace = false;
-  bool is_lossy = false;  // Either end has costed it out.
+  bool is_lossy = false;  // And so costed out.
 };
 
 inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) {

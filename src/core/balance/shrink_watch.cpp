@@ -38,7 +38,7 @@ void ShrinkWatch::note(const LinkReading& reading, bool is_price_unanswered,
                        absl::FunctionRef<WayRound()> way_round, Instant now) {
   if (reading.stated_rate != stated_rate_) *this = {};
   stated_rate_ = reading.stated_rate;
-  if (!samples_.empty() && reading.delivered_bytes < samples_.back().delivered_bytes) note_down();
+  if (!samples_.empty() && reading.delivered_bytes < samples_.back().delivered_bytes) note_silence();
   if (samples_.size() > kHistory) samples_.erase(samples_.begin());
   samples_.push_back(
       {now, reading.offered_bytes, reading.refused_bytes, reading.delivered_bytes, reading.waits_for_pace});
@@ -55,16 +55,11 @@ void ShrinkWatch::note(const LinkReading& reading, bool is_price_unanswered,
   }
   const double share =
       is_price_unanswered && now - kLeastTimeShort >= short_since_ ? kShrunkShare : kCollapsedShare;
-  if (drops_without_relief() && carries_less_than(share * expected) && now >= needed_until_ &&
-      way_round() == WayRound::kFree) {
+  const bool falls_short = drops_behind_its_pace() && carries_less_than(share * expected);
+  // What it lost while its rate was sought may cost it out first, and that verdict ends once it is idle.
+  const bool fell_short = reading.is_lossy && was_overrun() && carries_less_than(kShrunkShare * proven_rate_);
+  if ((falls_short || fell_short) && !is_relieved() && now >= needed_until_ && way_round() == WayRound::kFree)
     cost_out(expected, now);
-  }
-}
-
-void ShrinkWatch::note_down() {
-  samples_.clear();
-  short_since_ = kNever;
-  mended_rate_ = 0;
 }
 
 double ShrinkWatch::padding() const { return kPaddingMargin * mended_rate_; }
@@ -91,10 +86,19 @@ bool ShrinkWatch::carries_less_than(double rate) const {
 }
 
 // What is refused for a neighbour that is short of CPU has waited in no queue.
-bool ShrinkWatch::drops_without_relief() const {
+bool ShrinkWatch::drops_behind_its_pace() const {
   return rate_of(&Sample::refused_bytes, 1) > 0 &&
-         std::cmp_greater(std::ranges::count_if(samples_, &Sample::has_queue), kSpan + 1) &&
-         rate_of(&Sample::offered_bytes, kSpan) > kRelief * rate_of(&Sample::offered_bytes, kSpan, kSpan);
+         std::cmp_greater(std::ranges::count_if(samples_, &Sample::has_queue), kSpan + 1);
+}
+
+bool ShrinkWatch::was_overrun() const {
+  return std::ranges::count_if(samples_, &Sample::has_queue) > 1 &&
+         rate_of(&Sample::delivered_bytes, kHistory) <
+             kCollapsedShare * rate_of(&Sample::offered_bytes, kHistory);
+}
+
+bool ShrinkWatch::is_relieved() const {
+  return rate_of(&Sample::offered_bytes, kSpan) <= kRelief * rate_of(&Sample::offered_bytes, kSpan, kSpan);
 }
 
 void ShrinkWatch::cost_out(double expected_rate, Instant now) {

@@ -18,8 +18,6 @@ class ShrinkWatch {
             Instant now);
   // What gathers in a silence says nothing of the rate.
   void note_silence() { samples_.clear(); }
-  // It may come back mended.
-  void note_down();
 
   bool has_shrunk() const { return mended_rate_ > 0; }
   // In bytes a second. A link that is costed out carries nothing else that could show its mend.
@@ -38,7 +36,9 @@ class ShrinkWatch {
   double rate_of(double Sample::*bytes, std::size_t intervals, std::size_t ago = 0) const;
   double rate_delivered_in(std::size_t intervals, std::size_t of_last) const;
   bool carries_less_than(double rate) const;
-  bool drops_without_relief() const;
+  bool drops_behind_its_pace() const;
+  bool was_overrun() const;
+  bool is_relieved() const;
   void cost_out(double expected_rate, Instant now);
   void review(WayRound way_round, Instant now);
 

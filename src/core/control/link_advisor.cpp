@@ -21,13 +21,12 @@ void LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     const Address link{link_state.settings().id, number};
     const auto way_round = [&] { return ways_.round(link, graph, port.out_since); };
     const bool is_price_unanswered = ways_.price_of(link) >= unanswered_price(link_state.settings().mode);
-    if (adjacency->status() < LinkStatus::kUp) {
-      port.watch.note_down();
-    } else if (adjacency->status() == LinkStatus::kSuspect) {
+    if (adjacency->status() < LinkStatus::kUp || adjacency->status() == LinkStatus::kSuspect) {
       port.watch.note_silence();
     } else {
-      port.watch.note(reading_of(shell.link_figures(number), adjacency->settings().capacity_mbps),
-                      is_price_unanswered, way_round, now);
+      LinkReading reading = reading_of(shell.link_figures(number), adjacency->settings().capacity_mbps);
+      reading.is_lossy = adjacency->status() == LinkStatus::kLossy;
+      port.watch.note(reading, is_price_unanswered, way_round, now);
     }
     const bool is_needed =
         adjacency->is_held_down(now) && ways_.is_any_link_full() && way_round() == WayRound::kFull;
