@@ -8,6 +8,9 @@
 
 **Fix.** A trial also goes slower once if its rounds take under 50 ms, which makes that cheap. One run on real routers then gave 44 Mbit/s, as with `capacity_mbps`. **Test.** `TrueRate.*/SlightlyOverAPolicer`.
 
+A second independent model-run test found that longer links still collapsed: 45 of 80 in the model, against 33 before. A trial now also goes slower if half is lost, which left 15,
+or if it has halved the loss; and a tolerated loss that a trial ends is tolerated no more, which left 13. **Test.** `Rate.IsFoundBehindAPolicerOnALongLink`. **Left.** `Rate.StillIsMissedBehindALargeBucketOnALongLink`.
+
 ## A policed class
 
 **Found by** an independent model-run test against a record of packets. A class that was limited to 2 Mbit/s on one link lost 35% of all packets for good, beside a way with room.
@@ -17,5 +20,6 @@
 **Fix.** The balancer is told what the link carries, of the present mix of classes, when that class is full. Its queue refuses at 500 ms. Two runs then lost nothing from 10 to 20 s after the limit, and about 650 packets before.
 
 **Failed attempts.** Without excusing the class's losses the link was graded lossy, and came back again and again. Without the refusals the price stopped at a pair's floor, and 2.5% was lost.
+Excusing every class's losses hid a lossy link, and a finder that ignored all delay kept a deep queue full. A model-run review found both.
 
-**Test.** `Rate.AClassThatIsFullTellsTheBalancerWhatTheLinkCarries`. **Cost.** A price moves the flows of every class.
+**Test.** `Rate.AClass…`. **Cost.** A price moves the flows of every class.

@@ -12,5 +12,9 @@ The same run now loses nothing. Bytes that are acknowledged late for want of roo
 **Tests.** `Repair.KeepsUpWithHeavyLossOnALongFastLink`, and `UntrustedNeighbor.CannotMapAGapThatItLeavesUndescribed`. **Cost.** Up to 200 bytes more in such a report.
 
 **Left.** The limit is higher, not gone: it returns once one worker has more than about 1,500 datagrams in a round trip at such a loss.
-And a 1 Mbit/s link that loses 20% in bursts of 30 datagrams still lost 97 of 3,440 packets, against 115 and 192 before. Only polls go into a burst, 6 to 15 ms apart, so a long one outlasts
-the 500 ms that a queue holds. Polling faster would break the polls' share: `Repair.StillLosesPacketsToLongBurstsOnASlowLink`.
+And a 1 Mbit/s link that loses 20% in bursts of 30 datagrams still lost 97 of 3,440 packets, against 115 and 192 before. A later run lost 289. There are two causes.
+
+Only polls go into a burst. A link that has lately lost, and holds up data, is now polled every 3 ms, also within the reports' unused share. At 40% loss in bursts of 30, 6 of 100 runs of the model
+lose over three packets, against 21. Doing so on any quiet link left 3, and mended `Repair.StillLosesPacketsToLongBurstsOnASlowLink`. That was not kept: it polls every stalled host up to five times as often, and could not be tried on crowded ones.
+
+And each burst ends an unconfirmed pace, so that the backlog overflows a short queue. Keeping a pace that had cured a flood lost 40% fewer packets, but in 13 of 60 runs against 14, and made a seed of the campaign fail. It was not kept.

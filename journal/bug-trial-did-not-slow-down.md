@@ -20,4 +20,7 @@ Of 160 full links, those that carried under 70% in time were 23 before the first
 **Failed attempts,** on 80 or 160 of those links. Retesting at twice the rate: 20 failed against 12. Draining a queue within 0.8 s, with retests that begin faster: 14 against 9.
 Going by the bytes sent even for the proof that a link has grown: 13 of 40 failed both ways, against 7.
 
+**What it broke.** Reports do not slow down, so beside a busy, lossy way back they crowded light traffic out of a trial: 17 of 100 runs lost packets. With no queue in sight their rate is now spared,
+and only data counts towards the least rate for a trial. None of the 100 loses any. Counting only a report's first 128 bytes instead made 49 of 60 links fail that were full both ways.
+
 **Tests.** `TrueRate.*`, now on five seeds, and `FullLink.*`. **Cost.** Each burst takes the workers' lock once more, and each report twice. Its CPU time was not measured.

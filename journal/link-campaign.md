@@ -6,10 +6,20 @@ a limit on size, a policer. When they end, the delay may step or begin to waver.
 
 CI plays 24 seeds, of which one is expected to fail. `link_tests --gtest_also_run_disabled_tests --gtest_filter='WideCampaign*'` plays 400.
 
-Of the 400, 178 fail on 0.7.0's links, and 31 do now.
+Of the 400, 178 fail on 0.7.0's links. Of 600, 60 failed before the fixes in the table, with 21,100 packets lost or late, and 44 do now, with 7,200. Any small change moves that count by five or so.
 
 It found that a class which had not sent during a trial kept its old baseline, that PIE dropped behind a trial's pace when a capacity was set, that 10% random loss
 could confirm a rate by one round of eight datagrams, and that deep queues were taken for longer routes. All four are mended.
 
-What still fails is of three kinds: a learnt rate on a link of 150 ms or more each way, a surge into a queue of a second on a slow link, and a dip that is followed at once by a longer
+It also found paces that stayed for good:
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A pause in every round trip voided every round. | Pauses void half of the time at most. Keeping what was still on its way instead lost a true rate in 34 of 40 runs. | `Rate.EndsThoughAHostStalls…` |
+| A route that had grown by a few ms was cured by every trial, as fewer datagrams then fit in it. | An unchanged delay is no cure. A new class shares the others' delay, as far as its round trip shows it. | `Rate.EndsThoughTheMended…` |
+| All traffic was of classes with their own finders, so the link's heard nothing. | The link's pace is then dropped. | `Rate.EndsThoughOnlyAClass…` |
+
+A long link that has outgrown its rate now goes to eight times as much at once. Retesting a confirmed rate sooner mended a few more, but cost full links their rate.
+
+What still fails is mostly of three kinds: a learnt rate on a link of 150 ms or more each way, a surge into a queue of a second on a slow link, and a dip that is followed at once by a longer
 or wavering delay, which then goes on passing for the same full link.

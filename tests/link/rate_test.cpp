@@ -245,6 +245,32 @@ TEST(Rate, EndsThoughTheMendedLinkIsALittleLonger) {
   }
 }
 
+double mbps_through_policer_of_5(Duration delay, Duration bucket, double offered) {
+  TwoEnds pair;
+  pair.set_both({.delay = delay, .class_bucket = bucket});
+  pair.ends[0].fibre.class_mbps[raw(TrafficClass::kDefault)] = 5;
+  settle(pair);
+  play(pair, {{offered}}, 5s);
+  const Instant steady = pair.now;
+  play(pair, {{offered}}, 10s);
+  return mbps_in_time(pair, steady);
+}
+
+TEST(Rate, IsFoundBehindAPolicerOnALongLink) {
+  for (const Duration delay : {25ms, 50ms, 100ms})
+    EXPECT_GT(mbps_through_policer_of_5(delay, 50ms, 15), 3.5) << delay / 1ms;
+}
+
+// A known issue. The bucket makes the first rate far too high, and the loss is then taken for the link's own.
+TEST(Rate, StillIsMissedBehindALargeBucketOnALongLink) {
+  double least_mbps = 5;
+  for (const Duration delay : {100ms, 250ms}) {
+    for (const double offered : {7.5, 15.0, 30.0})
+      least_mbps = std::min(least_mbps, mbps_through_policer_of_5(delay, 400ms, offered));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(least_mbps, 3.5), "least_mbps");
+}
+
 TEST(Rate, IsForgottenOnceTheLinkHasLongBeenFarFromIt) {
   TwoEnds pair;
   pair.set_both({.mbps = 5});

@@ -16,7 +16,6 @@ bool is_links_own(ByteView record) {
 }
 
 constexpr std::size_t kUdpOverhead = 28;
-constexpr Duration kPolicersBucket = 50ms;
 
 Duration time_for(std::size_t bytes, double mbps) {
   return std::chrono::duration_cast<Duration>(8us * static_cast<double>(bytes) / mbps);
@@ -83,8 +82,8 @@ std::optional<Instant> TwoEnds::pass(Fibre& fibre, ByteView datagram, std::uint8
   Duration shaped{};
   if (const double mbps = fibre.class_mbps[raw(class_of(tos))]; mbps > 0 && tos != kControlTos) {
     Instant& free_at = fibre.class_free_at[raw(class_of(tos))];
-    if (free_at > now + kPolicersBucket + fibre.class_queue) return std::nullopt;
-    shaped = std::max(free_at - now - kPolicersBucket, shaped);
+    if (free_at > now + fibre.class_bucket + fibre.class_queue) return std::nullopt;
+    shaped = std::max(free_at - now - fibre.class_bucket, shaped);
     free_at = std::max(now, free_at) + time_for(bytes, mbps);
   }
   const Instant ready = std::max(now, fibre.stalled_until);

@@ -30,7 +30,8 @@ struct Fibre {
   bool keeps_bursts = false;     // What was sent in one call arrives together, as with segmentation offload.
   std::array<Duration, kTrafficClasses> class_delay{};
   std::array<double, kTrafficClasses> class_mbps{};  // A policer drops the rest. 0: there is none.
-  Duration class_queue{};                            // Makes it a shaper.
+  Duration class_bucket = 50ms;
+  Duration class_queue{};  // Makes it a shaper.
 
   Instant free_at{};
   std::array<Instant, kTrafficClasses> class_free_at{};

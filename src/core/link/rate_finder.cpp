@@ -26,7 +26,7 @@ constexpr double kTrialPace = 0.9;
 constexpr double kDrainRounds = 4;
 constexpr double kDeepTrialPace = 0.5;  // Behind more delay than any route has.
 // A trial that fails goes on at this part of its pace, if it is not nearly so slow yet. It does so without
-// any sign of a queue, as behind a policer, only if its rounds are quick.
+// any sign of a queue, as behind a policer, only if its rounds are quick or the loss is a flood's.
 constexpr double kSlowerTrial = 0.6;
 constexpr double kNearlySlower = 0.65;
 constexpr double kQuickRoundSeconds = 0.05;
@@ -285,17 +285,17 @@ void RateFinder::watch(const Round& round, Instant now) {
   is_confirmed_ |= is_queueing && round.was_limited && is_same_rate(spell_.rate(), ceiling_);
   const bool is_mild = !is_dropping && !is_confirmed_ && round.growth < kMildGrowth * (1 - round.growth);
   is_stale_ = false;
-  trial_ = Trial{
-      .symptom = spell_,
-      .is_for_loss = is_dropping,
-      .was_overrun =
-          round.was_limited && std::min(round.loss(), kSameRate * spell_.loss()) > own_loss() + kOverrunLoss,
-      .is_mild = is_mild,
-      .may_go_slower =
-          (is_queueing || is_confirmed_ || met_a_queue || round.round_trip < kQuickRoundSeconds) && !is_mild,
-      .earlier_pace = pace_,
-      .first_delay = round.standing_delay,
-      .greatest_delay = round.delay};
+  trial_ = Trial{.symptom = spell_,
+                 .is_for_loss = is_dropping,
+                 .was_overrun = round.was_limited &&
+                                std::min(round.loss(), kSameRate * spell_.loss()) > own_loss() + kOverrunLoss,
+                 .is_mild = is_mild,
+                 .may_go_slower = (is_queueing || is_confirmed_ || met_a_queue ||
+                                   round.round_trip < kQuickRoundSeconds || round.loss() > kFloodLoss) &&
+                                  !is_mild,
+                 .earlier_pace = pace_,
+                 .first_delay = round.standing_delay,
+                 .greatest_delay = round.delay};
   // The step to a longer route is no measure of the rate.
   if (is_mild && round.rate() > spell_.rate() * kSameRate) trial_->symptom = round;
   // Reports do not slow down. With no queue in sight, the data must not make up for that.
@@ -379,6 +379,7 @@ void RateFinder::judge_trial(const Round& round, Instant now) {
   const Outcome of_loss = trial.is_for_loss ? loss_outcome() : Outcome::kCured;
   const Outcome outcome = of_loss == Outcome::kCured ? delay_outcome(round) : of_loss;
   if (outcome == Outcome::kOpen) return;
+  trial.may_go_slower |= of_loss == Outcome::kPersists && trial.result.loss() < trial.symptom.loss() / 2;
   // The rate may have been overestimated, or others may have taken the room.
   if (outcome == Outcome::kPersists && std::exchange(trial.may_go_slower, false) &&
       pace_ > trial.symptom.rate() * kNearlySlower) {
@@ -445,6 +446,9 @@ RateFinder::Outcome RateFinder::delay_outcome(const Round& round) {
 }
 
 void RateFinder::note_full(const Round& round, Instant now) {
+  // What an earlier trial took for the link's own loss has ended too.
+  if (trial_->result.missing == 0 && trial_->result.count() * own_loss() > kConvincing)
+    recent_loss_ = tolerated_loss_ = 0;
   const double found = std::min(trial_->symptom.rate() / (1 - own_loss()), trial_->earlier_pace);
   // The first proof is that a much higher pace delivered no more.
   is_confirmed_ = (is_confirmed_ || trial_->was_overrun) && is_same_rate(found, ceiling_);
