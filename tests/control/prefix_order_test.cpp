@@ -110,12 +110,14 @@ TEST_F(BehindAGateway, APartThatNeverComesHoldsUpAWithdrawalForOnlyASecond) {
 
 // Routers 0 and 3 have each other at once. The gateway and the owner lie beyond router 3.
 TEST(StartingTogether, RoutersThatJoinEachOtherFirstGiveTheGatewayNoneOfAnOwnersPackets) {
-  for (const std::uint32_t first : {kMany - 1, 0U}) {
+  for (const std::uint32_t first : {kMany - 1, kMany - 57, 0U}) {
     FakeNetwork net(4, {{0, 3}, {3, 1}, {1, 2}});
     net[1].settings.prefixes = only("0.0.0.0/0");
-    net[2].settings.prefixes = numbered_prefixes(first, kMany);
+    net[2].settings.prefixes = numbered_prefixes(first, kMany - 1);
     net.lose = [](const Flight& flight) { return flight.from + flight.to == 4; };
     net.start_all();
+    net[2].plane->learn_prefixes({.added = {numbered_prefix(kMany - 1)}});
+    net.run(100ms);
     net.lose = [&, end = net.now() + 300ms](const Flight& flight) {
       return flight.to == 0 && net.now() < end &&
              std::ranges::any_of(adverts_in(flight), [](const Advert& advert) {

@@ -65,7 +65,7 @@ void PrefixKeeper::advance(bool has_all, Instant now) {
 
 void PrefixKeeper::follow(const std::shared_ptr<const RouteTable>& routes, Instant now) {
   const auto lacks_prefixes = [this](RouterId owner) {
-    return database_.find({owner, 0})->origin_has_prefixes() && !withdrawals_.is_whole(owner);
+    return !withdrawals_.has_read_all(*database_.find({owner, 0}));
   };
   for (const RouterId owner : newcomers_.follow(routes, lacks_prefixes, now)) update_withholding(owner);
 }

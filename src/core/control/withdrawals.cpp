@@ -18,6 +18,7 @@ void Withdrawals::note(const Advert& part, std::span<const IpPrefix> added, std:
   const RouterId owner = part.key().origin;
   const std::optional<std::uint64_t> stated = checksum_stated_in(part);
   Account& account = accounts_[owner];
+  account.last_part = std::max(account.last_part, part.key().part);
   for (const IpPrefix& prefix : added) account.checksum += checksum_of(prefix);
   for (const IpPrefix& prefix : removed) account.checksum -= checksum_of(prefix);
   if (compare_sequences(part.version().sequence, account.newest) >= 0) {
@@ -39,6 +40,13 @@ bool Withdrawals::is_whole(RouterId owner) const {
   const auto found = accounts_.find(owner);
   return found != accounts_.end() &&
          (!found->second.stated || found->second.stated == found->second.checksum);
+}
+
+bool Withdrawals::has_read_all(const Advert& first_part) const {
+  if (!first_part.origin_has_prefixes()) return true;
+  const RouterId owner = first_part.key().origin;
+  const auto last_part = ByteReader(first_part.item(AdvertItem::kLastPrefixPart)).read<std::uint16_t>();
+  return is_whole(owner) && accounts_.at(owner).last_part >= last_part;
 }
 
 void Withdrawals::release(RouterId owner, Instant up_to) {

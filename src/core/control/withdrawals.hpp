@@ -23,6 +23,8 @@ class Withdrawals {
             Instant now);
   // Whether the parts that have been read add up to what the newest of them says.
   bool is_whole(RouterId owner) const;
+  // The same, and they reach as far as the owner's part 0 says.
+  bool has_read_all(const Advert& first_part) const;
 
   // About `most` at most, shared among their owners.
   std::vector<OwnedPrefix> take_due(std::size_t most, Instant now);
@@ -31,6 +33,7 @@ class Withdrawals {
  private:
   struct Account {
     std::uint64_t checksum = 0;
+    std::uint16_t last_part = 0;
     Sequence newest{};
     std::optional<std::uint64_t> stated;  // By the newest part.
   };

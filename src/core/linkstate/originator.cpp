@@ -97,12 +97,12 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
       content = {.mode = settings.mode,
                  .drained = settings.drained,
                  .name = settings.name,
-                 .withholding = withholding_,
-                 .has_prefixes = checksum_ != 0};
+                 .withholding = withholding_};
     std::copy_if(links.begin(), links.end(), std::back_inserter(content.links),
                  [&](const AdvertLink& link) { return part_of(link.port) == part; });
     if (Bytes counts = count_alarms(content_of(part), content.links); !counts.empty())
       content.items.push_back({.type = AdvertItem::kAlarmCounts, .value = std::move(counts)});
+    if (part == 0) announce_prefixes(content);
     describe(part, std::move(content));
   }
 }
@@ -132,7 +132,18 @@ void Originator::lay_out_some_prefixes() {
     describe(part, std::move(content));
   }
   AdvertContent first = content_of(0);
-  if (std::exchange(first.has_prefixes, checksum_ != 0) != (checksum_ != 0)) describe(0, std::move(first));
+  announce_prefixes(first);
+  if (first != content_of(0)) describe(0, std::move(first));
+}
+
+// The first parts alone may add up to their checksum, if the router once had no others.
+void Originator::announce_prefixes(AdvertContent& first_part) const {
+  first_part.has_prefixes = checksum_ != 0;
+  std::erase_if(first_part.items,
+                [](const AdvertItem& item) { return item.type == AdvertItem::kLastPrefixPart; });
+  if (layout_.part_count() < 2) return;
+  first_part.items.push_back({.type = AdvertItem::kLastPrefixPart});
+  append(first_part.items.back().value, static_cast<std::uint16_t>(kLinkParts + layout_.part_count() - 1));
 }
 
 void Originator::challenge(AdvertKey key, Sequence sequence) {

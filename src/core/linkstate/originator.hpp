@@ -48,6 +48,7 @@ class Originator {
   void answer_challenges(Instant now);
   void leap_over(Sequence other);
   Sequence next_sequence(std::uint16_t part);
+  void announce_prefixes(AdvertContent& first_part) const;
   void join_runs();
   std::vector<std::pair<std::uint16_t, Sequence>> number_changed_parts();
 

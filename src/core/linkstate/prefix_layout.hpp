@@ -25,6 +25,7 @@ class PrefixLayout {
 
   bool has_work() const { return !deltas_.empty() || is_sweeping() || !next_.shares_with(target_); }
   Edits take_slice();
+  std::size_t part_count() const { return sizes_.size(); }
 
  private:
   bool is_sweeping() const { return !before_.shares_with(target_); }

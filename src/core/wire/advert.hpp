@@ -84,6 +84,8 @@ struct AdvertItem {
   static constexpr std::uint8_t kAlarmCounts = 1;
   // The sum of checksum_of() over all the prefixes that the router had when it made the part (rule R11).
   static constexpr std::uint8_t kPrefixChecksum = 3;
+  // In part 0: the last part that the router has filled with prefixes, unless that is the first.
+  static constexpr std::uint8_t kLastPrefixPart = 4;
 
   std::uint8_t type = 0;
   PortNumber port{};  // kNone: it is about the router.
