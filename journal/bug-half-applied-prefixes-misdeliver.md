@@ -36,6 +36,9 @@ Three gaps were found by reading that fix. Independent model-run tests of the ed
 **Cost.** 12 bytes a part, for routers with over 56 prefixes. While a part is missing, a withdrawal or a new router's prefixes wait up to 1 s. A router
 that starts with an absent neighbour drops packets between its own customers for 1 s, and any does while its table loads.
 
+**First versions.** The wait was counted from a change's last part. An independent model-run review found that a prefix which a restart dropped then drew packets
+until the whole table had crossed the slowest link. And T8 first trusted the checksum alone, which the oldest parts of a table that has grown also meet.
+
 **Not built.** Holding a withdrawal at the sender until earlier parts are acknowledged becomes stop-and-wait when every part both gains and loses.
 Waiting with no limit lets one large table behind a slow link keep all others from being served, against promise 3.
 

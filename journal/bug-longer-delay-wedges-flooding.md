@@ -28,3 +28,4 @@ Of 1,000 restarts in the model at 20% loss, this many took 2 s or more:
 | 280 ms | 1.68 s | 635 | 22 | 5, at most 2.07 s |
 
 `Restart.BehindALongLinkThatLosesAFifth…` is the test. The cost is at most one datagram a beat, so a large database gains less.
+At first each spare summary also fetched again what was on its way, which an independent model-run review found (`Restart.SpareSummaries…`).

@@ -138,6 +138,20 @@ TEST_F(Triangle, ALinkThatKeepsFailingIsHeldDownForLongerEachTimeButStaysTheLast
   EXPECT_EQ(until_route_is(1), 1ms);
 }
 
+TEST_F(Triangle, ALinkThatLosesWhileItIsHeldDownSaysSo) {
+  for (int failure = 0; failure < 4; ++failure) {
+    lose_from_0_to_1([](const Flight&) { return true; });
+    net.run(500ms);
+    repair();
+    net.run(300ms);
+  }
+  const auto cause = [&] { return net[0].plane->ports()[0].cause; };
+  ASSERT_EQ(cause(), LinkCause::kHeldDown);
+  lose_from_0_to_1([&](const Flight&) { return net.chance(0.1); });
+  net.run(2s);
+  EXPECT_EQ(cause(), LinkCause::kLoss);
+}
+
 TEST_F(Triangle, ADrainCountsAmongLinksThatAreCostedOutAlike) {
   net[0].settings.ports[0].drained = true;
   net[0].plane->reconfigure(net[0].settings, {}, net.now());

@@ -222,6 +222,18 @@ TEST_F(BehindAGateway, AChangeDoesNotWaitBehindWhatARestartOnlyRepeats) {
   EXPECT_LT(net.run_until([&] { return net.databases_agree(); }, 10s), 10s);
 }
 
+TEST_F(BehindAGateway, APrefixThatARestartDropsGoesThoughAllOthersMoveOverASlowLink) {
+  net[2].settings.prefixes = numbered_prefixes(0, kMany);
+  net.start_all();
+  net[1].settings.ports[0].capacity_mbps = 0.5;
+  net.apply_settings(1);
+  net[2].settings.prefixes = numbered_prefixes(1, kMany);
+  net.start(2, {.reserved = net[2].reserved});
+  net.run(1500ms);
+  EXPECT_EQ(owner_seen_by(net[0], 0), kGateway);
+  EXPECT_EQ(owner_seen_by(net[0], kPrefixesPerPart), kOwner);
+}
+
 TEST(Flooding, PrefixesKeepWithinALinksRateAndHoldUpNoOtherNews) {
   FakeNetwork net(2, {{0, 1}});
   net[0].settings.ports[0].capacity_mbps = 2;

@@ -79,6 +79,17 @@ TEST(Restart, BehindALongLinkThatLosesAFifthIsOverWithinTwoSeconds) {
   }
 }
 
+TEST(Restart, SpareSummariesDoNotFetchTheTableAgain) {
+  FakeNetwork net(2, {{0, 1}});
+  net.delay = 150ms;
+  net[1].settings.prefixes = numbered_prefixes(0, 10'000);
+  net.start_all();
+  net.run(1s);
+  EXPECT_TRUE(net.databases_agree());
+  constexpr std::uint64_t kTableBytes = 66'000;
+  EXPECT_LT(net[1].plane->ports()[0].counters.bytes_sent, 2 * kTableBytes);
+}
+
 TEST(Restart, AbsurdHintsDoNotExhaustTheSequence) {
   FakeNetwork net(2, {{0, 1}});
   net.start(1);

@@ -21,7 +21,7 @@ TEST(LogBudget, AllowsABurstThenOneAnIntervalAndCountsTheRest) {
   EXPECT_EQ(budget.take_refused(), 0U);
 }
 
-TEST(UnansweredPorts, WarnsOnceForEachAddressAndNeverOfAPortThatHadASession) {
+TEST(UnansweredPorts, WarnsOnceEachTimeThatHellosGoUnanswered) {
   constexpr PortNumber kPort{1};
   UnansweredPorts ports;
   Instant now = kStart;

@@ -27,12 +27,7 @@ void Withdrawals::note(const Advert& part, std::span<const IpPrefix> added, std:
   }
 
   std::vector<Change>& changes = held_[owner];
-  if (!removed.empty() && (changes.empty() || changes.back().stated != stated)) changes.push_back({stated});
-  // The wait counts from the change's last part, since a large one takes its time over a slow link.
-  if (!changes.empty() && changes.back().stated == stated) {
-    changes.back().until = now + kLongestWaitForParts;
-    changes.back().removed.insert(changes.back().removed.end(), removed.begin(), removed.end());
-  }
+  if (!removed.empty()) changes.push_back({now + kLongestWaitForParts, {removed.begin(), removed.end()}});
   release(owner, is_whole(owner) ? kNever : now);
 }
 

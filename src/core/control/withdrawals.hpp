@@ -37,9 +37,8 @@ class Withdrawals {
     Sequence newest{};
     std::optional<std::uint64_t> stated;  // By the newest part.
   };
-  // What one change withdrew. Its parts all state one checksum.
+  // What one part withdrew.
   struct Change {
-    std::optional<std::uint64_t> stated;
     Instant until;
     std::vector<IpPrefix> removed;
   };

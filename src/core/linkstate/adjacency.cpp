@@ -264,6 +264,7 @@ Instant Adjacency::end_of_hesitation() const {
 }
 
 void Adjacency::set_status(LinkStatus next, LinkCause cause, Instant now) {
+  if (next == LinkStatus::kLossy) report_.cause = cause;  // One cause can give way to another.
   if (next == status()) return;
   if (next == LinkStatus::kDown && status() >= LinkStatus::kUp) ++report_.counters.times_down;
   if (next > LinkStatus::kUp && status() == LinkStatus::kUp) ++report_.counters.times_costed_out;

@@ -71,7 +71,19 @@ void Flooder::on_handshake(Duration round_trip) {
   window_growth_ = std::min<std::size_t>(window_growth_, kFirstBytesPerMillisecond * (round_trip / 1ms));
 }
 
+std::vector<AdvertKey> Flooder::in_flight_within(KeyRange range) const {
+  std::vector<AdvertKey> keys;
+  for (const InFlight& datagram : in_flight_) {
+    std::ranges::copy_if(datagram.load.adverts, std::back_inserter(keys), [&](AdvertKey key) {
+      return range.first <= KeyRange::number_of(key) && KeyRange::number_of(key) <= range.last;
+    });
+  }
+  std::ranges::sort(keys);
+  return keys;
+}
+
 void Flooder::on_summary(const Summary& summary, const Database& database) {
+  const std::vector<AdvertKey> on_their_way = in_flight_within(summary.range);  // It may be a spare copy.
   auto theirs = summary.entries.begin();
   const auto end = database.adverts().upper_bound(KeyRange::key_of(summary.range.last));
   for (auto ours = database.adverts().lower_bound(KeyRange::key_of(summary.range.first)); ours != end;
@@ -80,7 +92,7 @@ void Flooder::on_summary(const Summary& summary, const Database& database) {
     while (theirs != summary.entries.end() && theirs->key < key) ++theirs;
     if (theirs != summary.entries.end() && theirs->key == key && theirs->version >= advert.version()) {
       due_.erase(key);
-    } else if (!awaited_.contains(key)) {
+    } else if (!awaited_.contains(key) && !std::ranges::binary_search(on_their_way, key)) {
       queue(key, advert.version().sequence);
     }
   }

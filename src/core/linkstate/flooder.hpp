@@ -76,6 +76,7 @@ class Flooder {
   void queue(AdvertKey key, Sequence sequence, Urgency urgency = Urgency::kAtOnce, bool is_refresh = false);
   void queue_again(const Load& load);
   void queue_spares();
+  std::vector<AdvertKey> in_flight_within(KeyRange range) const;  // In order.
   void learn_from_late_answers(const Status& status, Instant now);
   bool has_advert_due(Instant now) const;
   std::size_t window() const;
