@@ -29,3 +29,4 @@ Of 1,000 restarts in the model at 20% loss, this many took 2 s or more:
 
 `Restart.BehindALongLinkThatLosesAFifth…` is the test. The cost is at most one datagram a beat, so a large database gains less.
 At first each spare summary also fetched again what was on its way, which an independent model-run review found (`Restart.SpareSummaries…`).
+Behind 150 ms and 2 Mbit/s with 25,000 prefixes, a restart now takes 1.50 s and 250 to 390 kB, against 1.46 s and 195 kB with no spares, and 2.9 s at first.

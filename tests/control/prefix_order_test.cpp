@@ -110,7 +110,7 @@ TEST_F(BehindAGateway, APartThatNeverComesHoldsUpAWithdrawalForOnlyASecond) {
 
 // Routers 0 and 3 have each other at once. The gateway and the owner lie beyond router 3.
 TEST(StartingTogether, RoutersThatJoinEachOtherFirstGiveTheGatewayNoneOfAnOwnersPackets) {
-  for (const std::uint32_t first : {kMany - 1, kMany - 57, 0U}) {
+  for (const std::uint32_t first : {kMany - 1, kMany - 561, 0U}) {
     FakeNetwork net(4, {{0, 3}, {3, 1}, {1, 2}});
     net[1].settings.prefixes = only("0.0.0.0/0");
     net[2].settings.prefixes = numbered_prefixes(first, kMany - 1);

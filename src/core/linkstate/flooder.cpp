@@ -326,7 +326,9 @@ KeyRange Flooder::fill_summary(Bytes& datagram, std::size_t limit, const Databas
 void Flooder::sent(Load load, std::uint64_t counter, std::size_t bytes, Instant now) {
   if (std::exchange(are_only_spares_due_, false)) return;  // Its original is still awaited.
   first_sent_ = std::min(first_sent_, now);
-  const bool needs_spares = shortest_round_trip_ >= kLongLink && now < first_sent_ + kSparesTime;
+  // Copies of a table would fill a slow link.
+  const bool is_table = bytes > kSmallDatagram && !load.summary && load.adverts.front().holds_prefixes();
+  const bool needs_spares = !is_table && shortest_round_trip_ >= kLongLink && now < first_sent_ + kSparesTime;
   in_flight_.push_back({.load = std::move(load),
                         .counter = counter,
                         .bytes = bytes,
