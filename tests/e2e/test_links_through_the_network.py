@@ -128,5 +128,8 @@ def test_a_link_that_is_up_does_not_carry_on_through_the_devices_of_other_router
     network.converge()
     change_routes("del")
     wait_for_port(routers[0], 2, "down")
+    for _ in range(20):
+        time.sleep(0.1)
+        assert routers[0].port(2)["status"] == "down"
     change_routes("add")
     wait_for_port(routers[0], 2, "up")
