@@ -113,11 +113,15 @@ TEST(StartingTogether, RoutersThatJoinEachOtherFirstGiveTheGatewayNoneOfAnOwners
   for (const std::uint32_t first : {kMany - 1, kMany - 561, 0U}) {
     FakeNetwork net(4, {{0, 3}, {3, 1}, {1, 2}});
     net[1].settings.prefixes = only("0.0.0.0/0");
-    net[2].settings.prefixes = numbered_prefixes(first, kMany - 1);
+    const std::uint32_t first_learnt = std::max(first, kMany - 561);
+    net[2].settings.prefixes = numbered_prefixes(first, first_learnt);
     net.lose = [](const Flight& flight) { return flight.from + flight.to == 4; };
     net.start_all();
-    net[2].plane->learn_prefixes({.added = {numbered_prefix(kMany - 1)}});
-    net.run(100ms);
+    for (std::uint32_t next = first_learnt; next < kMany; next += kPrefixesPerPart) {
+      const std::uint32_t end = std::min<std::uint32_t>(next + kPrefixesPerPart, kMany);
+      net[2].plane->learn_prefixes({.added = numbered_prefixes(next, end).sorted()});
+      net.run(100ms);
+    }
     net.lose = [&, end = net.now() + 300ms](const Flight& flight) {
       return flight.to == 0 && net.now() < end &&
              std::ranges::any_of(adverts_in(flight), [](const Advert& advert) {
