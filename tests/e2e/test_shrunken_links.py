@@ -25,6 +25,11 @@ def test_legacy_routers_leave_a_link_that_has_shrunk_below_their_traffic(simulat
     assert loss_from(3, simulate(TRIANGLE, legacy(8, shrink(1, mbps)) + traffic(pps))) <= 0.001
 
 
+def test_a_drained_way_round_is_better_than_a_link_that_has_shrunk(simulate):
+    report = simulate(TRIANGLE, legacy(7, event(0.1, "drain", "bz"), shrink(1, 4)) + traffic(1000))
+    assert loss_from(3, report) <= 0.001
+
+
 def test_a_link_that_never_reaches_its_stated_capacity_is_left(simulate):
     scenario = legacy(6, shrink(0.01, 1)) + "capacity = { load = 0.2 }\n" + traffic(1000)
     assert loss_from(2, simulate(TRIANGLE, scenario)) <= 0.001

@@ -91,7 +91,9 @@ TEST(Repricing, PricesInSeriesEndWhenTheFailureDoes) {
 }
 
 TEST(Repricing, ADrainedRouterStillBalancesItsOwnTraffic) {
-  EXPECT_LT(loss_in({kThreeWays, 20, 2, "{ at = 13, do = 'drain', router = 'a' }", 13, 17}), 0.001);
+  EXPECT_LT(
+      loss_in({kThreeWays, 20, 2, "{ at = 13, do = 'drain', router = 'a' }", 15, 18, "['a', 'p', 'q', 'r']"}),
+      0.001);
 }
 
 TEST(Repricing, ALinkOrRouterThatAllWaysMustCrossEndsNoBalancing) {

@@ -52,7 +52,7 @@ WayRound WaysRound::round(Address link, const Graph& graph, Instant out_since) c
   Graph without = graph;
   without.costs.set(index, kUnusable);
   const RouteTree tree(without, edge.from);
-  if (!is_clean(tree[edge.to].distance)) return WayRound::kNone;
+  if (tree[edge.to].distance >= kLossyPenalty) return WayRound::kNone;
 
   // Routers further back may have taken other ways than this one would. A link that shrank with this one, as
   // its other direction may have, had its price sooner.
