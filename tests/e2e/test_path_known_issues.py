@@ -59,3 +59,13 @@ def test_a_surge_over_links_with_no_stated_capacity_spreads_within_two_seconds(s
     loss = max(loss_from(11, simulate(links, scenario, seed)) for seed in range(1, 4))
     if loss > 0.001:
         raise Owed(f"{loss:.2%} was lost from 2 to 5 s after the traffic began")
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="only traffic tells whether a way round has room")
+def test_leaving_a_link_that_has_shrunk_loses_no_more_than_staying(simulate):
+    links = [{"a": a, "b": b} for a, b in ("az", "ab", "bz")]
+    report = simulate(links, "duration_s = 4\nupgraded = []\n"
+                      "events = [{ at = 0.1, do = 'impair', link = ['b', 'z'], rate_mbps = 2 },"
+                      "{ at = 1, do = 'impair', link = ['a', 'z'], rate_mbps = 6 }]\n" + traffic(1000))
+    if (loss := loss_from(2, report)) > 0.35:
+        raise Owed(f"{loss:.0%} was lost, where the link alone loses 31%")
