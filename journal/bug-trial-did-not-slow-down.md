@@ -23,4 +23,6 @@ Going by the bytes sent even for the proof that a link has grown: 13 of 40 faile
 **What it broke.** Reports do not slow down, so beside a busy, lossy way back they crowded light traffic out of a trial: 17 of 100 runs lost packets. With no queue in sight their rate is now spared,
 and only data counts towards the least rate for a trial. None of the 100 loses any. Counting only a report's first 128 bytes instead made 49 of 60 links fail that were full both ways.
 
+In a storm of repairs the bytes sent gave a link of 1 Mbit/s ten times its rate, so they are now bounded by those acknowledged.
+
 **Tests.** `TrueRate.*`, now on five seeds, and `FullLink.*`. **Cost.** Each burst takes the workers' lock once more, and each report twice. Its CPU time was not measured.

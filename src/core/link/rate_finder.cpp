@@ -213,8 +213,10 @@ void RateFinder::count_bytes(Round& round, const Sample& last) const {
   if (scope_ == Scope::kOneClass) return;
   const double arrived = 1 - round.loss();
   round.bytes = round.proven_bytes += round.report_bytes * arrived;
+  // Repairs may be lost far more often than first attempts.
+  const double most = round.proven_bytes * (workers_ > 1 ? 2 : kSameRate);
   if (const auto sent = static_cast<std::int32_t>(last.odometer - round.first->odometer); sent > 0)
-    round.bytes = std::lerp(round.bytes, sent * arrived, arrived);
+    round.bytes = std::lerp(round.bytes, std::min(sent * arrived, most), arrived);
 }
 
 RateFinder::Round RateFinder::end_round(const Sample& last, Instant now) {
