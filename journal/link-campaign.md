@@ -6,7 +6,7 @@ a limit on size, a policer. When they end, the delay may step or begin to waver.
 
 CI plays 24 seeds, of which one is expected to fail. `link_tests --gtest_also_run_disabled_tests --gtest_filter='WideCampaign*'` plays 400.
 
-Of the 400, 178 fail on 0.7.0's links. Of 600, 60 failed before the fixes in the table, with 21,100 packets lost or late, and 44 do now, with 7,200. Any small change moves that count by five or so.
+Of the 400, 178 fail on 0.7.0's links. Of 600, 60 failed before the fixes in the table, with 21,100 packets lost or late, and 39 do now, with 5,500. Any small change moves that count by five or so.
 
 It found that a class which had not sent during a trial kept its old baseline, that PIE dropped behind a trial's pace when a capacity was set, that 10% random loss
 could confirm a rate by one round of eight datagrams, and that deep queues were taken for longer routes. All four are mended.
