@@ -22,8 +22,7 @@ class ForwarderRig : public ForwarderShell, PacketObserver {
     static const ForwardingTable kTable = make_table();
     ForwardingTable table = kTable;
     table.mode = mode;
-    table.edge =
-        std::make_shared<EdgePolicy>(EdgePolicy::Settings{}, std::make_shared<RecentDeliveries>(1, 1));
+    table.edge = std::make_shared<EdgePolicy>(EdgePolicy::Settings{}, std::make_shared<RecentDeliveries>(1));
     if (mode == Mode::kMultipath) table.paths = std::make_shared<PathTable>();
     forwarder.set_time(kStart);
     forwarder.install(std::make_shared<ForwardingTable>(table));
