@@ -1,4 +1,6 @@
 """What users are owed, and routing and balancing do not give yet. The README's known issues describe each."""
+import json
+
 import pytest
 
 from simulated import loss_from, traffic
@@ -69,3 +71,41 @@ def test_leaving_a_link_that_has_shrunk_loses_no_more_than_staying(simulate):
                       "{ at = 1, do = 'impair', link = ['a', 'z'], rate_mbps = 6 }]\n" + traffic(1000))
     if (loss := loss_from(2, report)) > 0.35:
         raise Owed(f"{loss:.0%} was lost, where the link alone loses 31%")
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="a link that fills just then is taken for its way round")
+def test_a_full_link_elsewhere_brings_no_shrunken_link_back(simulate):
+    links = [{"a": a, "b": b} for a, b in ("az", "ab", "bz", "sb")]
+    report = simulate(links, "duration_s = 10\nupgraded = []\n"
+                      "events = [{ at = 1, do = 'impair', link = ['a', 'z'], rate_mbps = 3 },"
+                      "{ at = 3, do = 'impair', link = ['s', 'b'], rate_mbps = 4 },"
+                      "{ at = 6, do = 'link_up', link = ['s', 'b'] }]\n"
+                      + traffic(2000).replace("[['a', 'z']]", "[['a', 'z'], ['s', 'b']]"))
+    if (loss := loss_from(8, report)) > 0.001:
+        raise Owed(f"{loss:.0%} was lost beside a free way round")
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="a router that stops waits for a fixed time")
+def test_a_router_that_stops_loses_no_packets_of_distant_sources(simulate):
+    links = ([{"a": a, "b": b, "cost": 1, "delay_ms": 100} for a, b in ("ab", "bc", "cd", "de", "ez")]
+             + [{"a": "a", "b": "z", "cost": 6}])
+    report = simulate(links, "duration_s = 4\nupgraded = []\n"
+                      "events = [{ at = 1, do = 'stop', router = 'e' }]\n" + traffic(1000))
+    if (loss := loss_from(0, report)) > 0:
+        raise Owed(f"{loss:.1%} was lost in a planned stop")
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="the plan lets large flows avoid a pair's second path")
+def test_routers_carry_most_of_the_planned_traffic_beside_a_thin_second_path(simulate, plantain, tmp_path):
+    links = [{"a": "a", "b": "z", "cost": 10, "capacity_mbps": 1000},
+             {"a": "a", "b": "z", "cost": 12, "capacity_mbps": 10}]
+
+    def play(load, seconds, seed=1):
+        return simulate(links, f"duration_s = {seconds}\nupgraded = 1.0\ncapacity.load = {load}\n"
+                        + traffic(20_000).replace("4096", "16") + "traced = 0", seed)
+
+    play(0.1, 1)  # Writes the files.
+    planned = json.loads(plantain("plan", tmp_path / "run.toml", "--json").stdout)["capacity"]["rollout"]
+    for seed in range(1, 7):
+        if (loss := loss_from(8, play(0.8 * planned, 10, seed))) > 0.001:
+            raise Owed(f"{loss:.1%} was lost at 80% of the planned {planned:.2f}")
