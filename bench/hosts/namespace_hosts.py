@@ -1,5 +1,6 @@
 """Network namespaces on one bridge that stand in for a lab's hosts. Needs root."""
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -75,6 +76,10 @@ class Hosts:
     def cut_power(self, index: int) -> None:
         self.labs[index].kill()
         self.labs[index].wait()
+
+    def erase(self, index: int) -> None:
+        for folder in (self.folder / "out" / f"host-{index}", self.disk(index)):
+            shutil.rmtree(folder)
 
     def freeze(self, index: int, frozen: bool) -> None:
         lab = self.labs[index].pid

@@ -3,6 +3,7 @@
 
 With --faults, whole hosts also lose power, freeze, are partitioned (once one way), come back with empty
 disks and lose packets, none of which the lab is told. That suits scenarios/hosts/outside-faults.toml.
+With --replace, a host is then destroyed, logs and all, and a new one takes its place: replacement.toml.
 """
 import argparse
 import json
@@ -49,6 +50,13 @@ class Saboteur:
                 if lose_disks:
                     shutil.rmtree(self.hosts.disk(victim))
                 self.hosts.start(victim)
+
+    def replace(self, start: float, end: float, victim: int) -> None:
+        with self.host_event(start, "crash", [victim]):
+            self.hosts.cut_power(victim)
+        self.hosts.erase(victim)
+        with self.host_event(end, "restart", [victim]):
+            self.hosts.start(victim, just_booted=True)
 
     def freeze(self, start: float, end: float, victims: list[int]) -> None:
         for at, kind in ((start, "pause"), (end, "resume")):
@@ -110,6 +118,8 @@ def run(arguments: argparse.Namespace, folder: Path) -> int:
         hosts.start_all(arguments.scenario, arguments.lead)
         if arguments.faults:
             saboteur.play()
+        if arguments.replace:
+            saboteur.replace(70, 90, 5)
         hosts.wait()
     (folder / "faults.toml").write_text(saboteur.as_toml())
     report = ["--report", arguments.report] if arguments.report else []
@@ -122,6 +132,7 @@ def main() -> int:
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--hosts", type=int, default=60, choices=range(12, MOST_HOSTS + 1), metavar="N")
     parser.add_argument("--faults", action="store_true")
+    parser.add_argument("--replace", action="store_true")
     parser.add_argument("--mbit", type=int, help="the most that a host can send; the lab is not told")
     parser.add_argument("--lead", type=float, default=12, help="seconds allowed for converging")
     parser.add_argument("--plantain", type=Path, default=REPOSITORY / "build" / "bin" / "plantain")

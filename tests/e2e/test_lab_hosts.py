@@ -1,7 +1,6 @@
 """A lab on several hosts. Each is a network namespace, with its own monotonic clock, on one bridge."""
 import json
 import runpy
-import shutil
 
 import pytest
 
@@ -74,8 +73,7 @@ def test_a_host_is_replaced_by_one_that_has_none_of_its_files(hosts, plantain, r
     hosts.sleep_until(1.5)
     lost = hosts.elapsed()
     hosts.cut_power(2)
-    for folder in (tmp_path / "out" / "host-2", hosts.disk(2)):
-        shutil.rmtree(folder)
+    hosts.erase(2)
     hosts.sleep_until(4)
     back = hosts.elapsed()
     hosts.start(2, just_booted=True)
