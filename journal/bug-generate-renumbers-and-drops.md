@@ -20,3 +20,13 @@ files no longer said which addresses its links had. `ARetiredRouterWithLinkAddre
 `APrefixGetsASecondOwner…` and `TheDraftOfARun…`. No test cuts the power.
 
 **Cost.** Two syncs a file, 0.7 ms each on the test machine. Two edits that used to be guessed at are now refused.
+
+## Routers that return, and keys that are kept elsewhere
+
+**Found by** independent model-run tests of the operator's tools.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A retired router returned with a prefix that had since moved, and took its packets. | Only prefixes that moved in the same run were checked. | All of a returning router's are. | `ARetiredRouterDoesNotTakeBack…` |
+| It returned with keys that no router accepted any more. | Only new routers got the keys in use. | So does it, if no router would accept its own. Where its key file would have to give way to inline keys, the run is refused. | `ARetiredRouterReturnsWithTheKeys…` |
+| A `key_file` that only the router had stopped every run. | Reading a configuration read its keys. | They are read only if they can be. A new router names the same file, and no key is drawn. | `AKeyFileThatOnlyTheRoutersHave…` |

@@ -84,6 +84,65 @@ TEST_F(Generate, ANewRouterGetsTheKeyFileThatTheOthersHaveMovedTo) {
   EXPECT_EQ(config("c").router.keys, config("b").router.keys);
 }
 
+TEST_F(Generate, AKeyFileThatOnlyTheRoutersHaveIsNamedAndNotDrawnAgain) {
+  for (const std::string name : {"network.keys", "/nonexistent/plantain.keys"}) {
+    fs::remove_all(folder);
+    generate({{"a", "b"}});
+    fs::remove(folder / "network.keys");
+    for (const char* file : {"a.toml", "b.toml"})
+      write_text_file(folder / file,
+                      std::regex_replace(contents()[folder / file], std::regex("network.keys"), name));
+    generate({{"a", "b"}, {"b", "c"}});
+    EXPECT_THAT(contents()[folder / "c.toml"], HasSubstr(fmt::format("key_file = \"{}\"", name)));
+    EXPECT_THAT(contents()[folder / "b.toml"], HasSubstr("number = 2"));
+    EXPECT_FALSE(fs::exists(folder / "network.keys"));
+  }
+}
+
+TEST_F(Generate, ARetiredRouterReturnsWithTheKeysThatWereRolledMeanwhile) {
+  const auto give = [&](const std::string& router, const SharedKey& key, const std::string& key_file) {
+    RouterConfig edited = config(router);
+    edited.key_file = key_file;
+    edited.router.keys = {key};
+    if (!key_file.empty()) save_keys({key}, folder / key_file);
+    save_config(edited, folder / (router + ".toml"));
+  };
+  for (const auto& [from, to] :
+       Pairs{{"old.keys", "next.keys"}, {"", "next.keys"}, {"", ""}, {"old.keys", ""}}) {
+    fs::remove_all(folder);
+    generate({{"a", "b"}, {"b", "c"}});
+    give("c", random_key(KeyId{1}), from);
+    generate({{"a", "b"}});
+    const SharedKey next = random_key(KeyId{2});
+    for (const char* router : {"a", "b"}) give(router, next, to);
+    if (!from.empty() && to.empty()) {
+      const auto before = contents();
+      EXPECT_THAT(refusal_of([&] {
+                    generate({{"a", "b"}, {"b", "c"}});
+                  }),
+                  HasSubstr("old.keys: no router has"));
+      EXPECT_EQ(contents(), before);
+      save_keys({next}, folder / from);
+    }
+    generate({{"a", "b"}, {"b", "c"}});
+    EXPECT_EQ(config("c").router.keys, std::vector{next}) << from << " to " << to;
+  }
+}
+
+TEST_F(Generate, ARetiredRouterDoesNotTakeBackAPrefixThatHasMoved) {
+  const auto owned_by = [](const char* name) {
+    return fmt::format("[[router]]\nname = '{}'\nprefixes = ['10.9.0.0/16']\n", name);
+  };
+  generate({{"a", "b"}, {"b", "c"}}, owned_by("c"));
+  generate({{"a", "b"}}, owned_by("a"));
+  EXPECT_THAT(refusal_of([&] {
+                generate({{"a", "b"}, {"b", "c"}}, owned_by("a"));
+              }),
+              HasSubstr("c.toml.retired: it has 10.9.0.0/16"));
+  generate({{"a", "b"}, {"b", "c"}}, owned_by("a") + owned_by("c"));
+  EXPECT_EQ(config("c").router.prefixes, config("a").router.prefixes);
+}
+
 TEST_F(Generate, AnOlderNumberingDoesNotGiveARetiredRoutersIdAway) {
   generate({{"a", "b"}});
   const std::string older = contents()[folder / kNumberingFile];

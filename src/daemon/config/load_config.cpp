@@ -262,9 +262,12 @@ RouterConfig load_config(const fs::path& file) {
   return parse_config(read_text_file(file, kMaxTomlBytes), file);
 }
 
+RouterConfig parse_config_alone(std::string_view text, const fs::path& file) {
+  return hiding_secrets(file, [&] { return read_config(parse_toml(text, file), fs::absolute(file)); });
+}
+
 RouterConfig parse_config(std::string_view text, const fs::path& file) {
-  RouterConfig config =
-      hiding_secrets(file, [&] { return read_config(parse_toml(text, file), fs::absolute(file)); });
+  RouterConfig config = parse_config_alone(text, file);
   if (!config.key_file.empty()) config.router.keys = load_keys(config.key_file);
   return config;
 }

@@ -56,6 +56,8 @@ struct RouterConfig {
 // All throw InputError, whose message never holds a secret.
 RouterConfig load_config(const std::filesystem::path& file);
 RouterConfig parse_config(std::string_view text, const std::filesystem::path& file);
+// Leaves the keys empty unless they are inline.
+RouterConfig parse_config_alone(std::string_view text, const std::filesystem::path& file);
 std::vector<SharedKey> load_keys(const std::filesystem::path& file);
 
 // Both replace the file in one step and leave it readable by its owner only. save_config() writes the
@@ -65,5 +67,6 @@ void save_config(const RouterConfig& config, const std::filesystem::path& file,
 void save_keys(const std::vector<SharedKey>& keys, const std::filesystem::path& file);
 
 SharedKey random_key(KeyId id);
+std::string secret_text(const SharedKey& key);
 
 }  // namespace plantain

@@ -39,7 +39,7 @@ void write_keys(TomlWriter& out, const std::vector<SharedKey>& keys) {
   for (const SharedKey& key : keys) {
     out.section("[[key]]");
     out.value("id", raw(key.id));
-    out.text("secret", fmt::format("{:02x}", fmt::join(key.secret, "")));
+    out.text("secret", secret_text(key));
   }
 }
 
@@ -136,6 +136,8 @@ void save_keys(const std::vector<SharedKey>& keys, const std::filesystem::path& 
   write_text_file(file, "# The first key signs. All are accepted.\n" + out.result(), Readers::kOwnerOnly,
                   Outlasts::kPowerCut);
 }
+
+std::string secret_text(const SharedKey& key) { return fmt::format("{:02x}", fmt::join(key.secret, "")); }
 
 SharedKey random_key(KeyId id) {
   SharedKey key{.id = id};

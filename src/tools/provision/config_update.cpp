@@ -20,6 +20,7 @@ Settings top_settings(const RouterConfig& config) {
           {"mode", toml_string(kModeWords[raw(config.router.mode)])},
           {"listen", toml_string(to_string(config.listen))},
           {"metrics", toml_string(config.metrics ? to_string(*config.metrics) : "off")},
+          {"key_file", toml_string(config.key_file.native())},
           {"state_dir", toml_string(config.state_dir.native())},
           {"control_socket", toml_string(config.control_socket.native())}};
 }
@@ -45,6 +46,7 @@ class Updater {
   ConfigUpdate run() {
     update_settings(top_, "", top_settings(before_), top_settings(wanted_));
     if (before_.router.prefixes != wanted_.router.prefixes) update_prefixes();
+    if (before_.key_file.empty() && before_.router.keys != wanted_.router.keys) update_inline_keys();
     update_ports();
     if (before_.access.tun != wanted_.access.tun) update_tun();
     return {editor_.result(), std::move(changes_)};
@@ -87,6 +89,16 @@ class Updater {
       changes_.push_back(fmt::format("prefix {} added", to_string(prefix)));
     }
     return added;
+  }
+
+  void update_inline_keys() {
+    std::vector<Settings> added;
+    for (const SharedKey& key : wanted_.router.keys) {
+      if (wanted_.key_file.empty())
+        added.push_back({{"id", std::to_string(raw(key.id))}, {"secret", toml_string(secret_text(key))}});
+    }
+    editor_.change_tables("key", top_.member("key").value().array(), added);
+    changes_.emplace_back("keys replaced by those in use");
   }
 
   void update_ports() {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <fstream>
 #include <set>
 
 #include "common/input/input_error.hpp"
@@ -12,6 +13,7 @@
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/value_readers.hpp"
 #include "tools/provision/config_update.hpp"
+#include "tools/provision/key_sharing.hpp"
 #include "tools/provision/numbering.hpp"
 #include "tools/provision/parallel_links.hpp"
 #include "tools/provision/port_wiring.hpp"
@@ -39,6 +41,8 @@ struct Draft {
 
 fs::path retired(const fs::path& file) { return file.native() + kRetiredEnding; }
 
+fs::path source_of(const Draft& draft) { return draft.was_retired ? retired(draft.file) : draft.file; }
+
 // A name that is not safe in a shell is changed, and then the id keeps it unique.
 std::string file_name(const std::string& router, RouterId id) {
   std::string safe = router;
@@ -50,9 +54,14 @@ std::string file_name(const std::string& router, RouterId id) {
 
 // Undoes the loader's work on paths, so that the file still works when it is copied to its router.
 RouterConfig parse_portable(std::string_view text, const fs::path& file) {
-  RouterConfig config = parse_config(text, file);
-  if (config.state_dir == fs::path(file).replace_extension(".state")) config.state_dir.clear();
-  if (config.control_socket == fs::path(file).replace_extension(".sock")) config.control_socket.clear();
+  RouterConfig config = parse_config_alone(text, file);
+  // Only the router may have the key file.
+  if (std::ifstream(config.key_file)) config.router.keys = load_keys(config.key_file);
+  for (const fs::path& name :
+       {file, file.extension() == kRetiredEnding ? fs::path(file).replace_extension() : file}) {
+    if (config.state_dir == fs::path(name).replace_extension(".state")) config.state_dir.clear();
+    if (config.control_socket == fs::path(name).replace_extension(".sock")) config.control_socket.clear();
+  }
   const std::string folder = file.parent_path() / "";
   for (fs::path* path : {&config.key_file, &config.state_dir, &config.control_socket,
                          &config.lab.conditions_file, &config.lab.trace_dir}) {
@@ -94,7 +103,7 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
   const std::string& name = topology.routers()[router].name;
   Draft draft{.file = fs::absolute(options.folder) / file_name(name, id)};
   draft.was_retired = !fs::exists(draft.file) && fs::exists(retired(draft.file));
-  if (const fs::path source = draft.was_retired ? retired(draft.file) : draft.file; fs::exists(source)) {
+  if (const fs::path source = source_of(draft); fs::exists(source)) {
     draft.text = read_text_file(source, kMaxTomlBytes);
     draft.before = parse_portable(draft.text, source);
     require_generated(source, *draft.before, name, earlier);
@@ -111,7 +120,7 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
 
 std::optional<RouterConfig> config_in(const fs::path& file) {
   try {
-    return load_config(file);
+    return parse_config_alone(read_text_file(file, kMaxTomlBytes), file);
   } catch (const InputError&) {
     return std::nullopt;  // An inventory, perhaps.
   }
@@ -200,7 +209,7 @@ void require_no_port_added_by_hand(const std::vector<Draft>& drafts, const Numbe
     for (const PortSettings& port : draft.before->router.ports) {
       if (is_generated(draft, port, earlier, files, unlisted)) continue;
       throw InputError(
-          draft.was_retired ? retired(draft.file) : draft.file,
+          source_of(draft),
           fmt::format("port {} was added by hand, or leads elsewhere than {} says; remove it here "
                       "and have its link in the topology",
                       raw(port.number), kNumberingFile));
@@ -214,21 +223,27 @@ void require_no_prefix_left_behind(const std::vector<Draft>& drafts, const Inven
   const auto is_listed = [&](RouterIndex router) {
     return inventory.routers.contains(router) && inventory.routers.at(router).prefixes.has_value();
   };
-  std::map<IpPrefix, const std::string*> gained;
-  for (const Draft& draft : drafts) {
-    for (const IpPrefix& prefix : draft.config.router.prefixes.sorted()) {
-      if (!draft.before || !std::ranges::binary_search(draft.before->router.prefixes.sorted(), prefix))
-        gained.emplace(prefix, &draft.config.router.name);
-    }
+  std::multimap<IpPrefix, const Draft*> given;
+  for (RouterIndex router = 0; router < drafts.size(); ++router) {
+    if (!is_listed(router)) continue;
+    for (const IpPrefix& prefix : drafts[router].config.router.prefixes.sorted())
+      given.emplace(prefix, &drafts[router]);
   }
+  const auto advertises = [](const Draft& draft, const IpPrefix& prefix) {
+    return draft.before && !draft.was_retired &&
+           std::ranges::binary_search(draft.before->router.prefixes.sorted(), prefix);
+  };
   for (RouterIndex router = 0; router < drafts.size(); ++router) {
     if (is_listed(router)) continue;
-    for (const IpPrefix& prefix : drafts[router].config.router.prefixes.sorted()) {
-      if (!gained.contains(prefix)) continue;
-      throw InputError(drafts[router].file,
-                       fmt::format("it has {}, which the inventory now gives to {}; list this router's "
-                                   "`prefixes` there too, without that one if it has moved",
-                                   to_string(prefix), in_quotes(*gained.at(prefix))));
+    const Draft& keeper = drafts[router];
+    for (const IpPrefix& prefix : keeper.config.router.prefixes.sorted()) {
+      for (auto [other, end] = given.equal_range(prefix); other != end; ++other) {
+        if (advertises(keeper, prefix) && advertises(*other->second, prefix)) continue;
+        throw InputError(source_of(keeper),
+                         fmt::format("it has {}, which the inventory now gives to {}; list this router's "
+                                     "`prefixes` there too, without that one if it has moved",
+                                     to_string(prefix), in_quotes(other->second->config.router.name)));
+      }
     }
   }
 }
@@ -269,40 +284,34 @@ std::vector<std::string> shared_wires(const std::vector<Draft>& drafts) {
   return find_shared_wires(files);
 }
 
-// The keys may have been rolled in another file than the one that was generated.
-void give_new_routers_the_keys_in_use(const fs::path& folder, std::vector<Draft>& drafts) {
-  const auto is_deployed = [](const Draft& draft) { return draft.before && !draft.was_retired; };
-  const auto is_new = [](const Draft& draft) { return !draft.before; };
-  const auto deployed = std::ranges::find_if(drafts, is_deployed);
-  if (deployed == drafts.end() || std::ranges::none_of(drafts, is_new) || !fs::exists(folder / kKeyFile))
-    return;
-  const std::vector<SharedKey> generated = load_keys(folder / kKeyFile);
-  const auto uses_them = [&](const Draft& draft) {
-    return is_deployed(draft) && draft.config.router.keys == generated;
-  };
-  if (std::ranges::any_of(drafts, uses_them)) return;
-  const fs::path key_file = deployed->config.key_file;
-  if (key_file.empty()) {
-    throw InputError(
-        folder / kKeyFile,
-        fmt::format("no router has these keys any more; move the file away, and new routers get those of {}",
-                    deployed->file.filename().native()));
+// Returns the keys for kKeyFile, if that has to be written.
+std::vector<SharedKey> provide_keys(const fs::path& folder, std::vector<Draft>& drafts) {
+  std::vector<const RouterConfig*> deployed;
+  for (const Draft& draft : drafts) {
+    if (draft.before && !draft.was_retired) deployed.push_back(&draft.config);
   }
   for (Draft& draft : drafts) {
-    if (is_new(draft)) draft.config.key_file = key_file;
+    if (!draft.was_retired) continue;
+    // Keys that only the router has may have been rolled there.
+    if (!draft.config.router.keys.empty()) share_keys(deployed, draft.config, folder / draft.config.key_file);
+    deployed.push_back(&draft.config);
   }
-}
-
-// A new key beside files that use another would give routers that cannot talk to each other.
-void provide_keys(const fs::path& folder, const std::vector<Draft>& drafts) {
-  if (fs::exists(folder / kKeyFile)) return;
-  const auto keyed =
-      std::find_if(drafts.begin(), drafts.end(), [](const Draft& draft) { return draft.before.has_value(); });
-  const bool needed =
-      std::any_of(drafts.begin(), drafts.end(), [](const Draft& draft) { return !draft.before; });
-  if (needed)
-    save_keys(keyed == drafts.end() ? std::vector{random_key(KeyId{1})} : keyed->config.router.keys,
-              folder / kKeyFile);
+  const auto is_new = [](const Draft& draft) { return !draft.before; };
+  if (std::ranges::none_of(drafts, is_new)) return {};
+  RouterConfig newcomer{.key_file = kKeyFile};
+  const auto names_it = [](const RouterConfig* config) { return config->key_file == kKeyFile; };
+  if (fs::exists(folder / kKeyFile)) {
+    newcomer.router.keys = load_keys(folder / kKeyFile);
+  } else if (deployed.empty()) {
+    return {random_key(KeyId{1})};
+  } else if (!deployed.front()->router.keys.empty() && std::ranges::none_of(deployed, names_it)) {
+    return deployed.front()->router.keys;
+  }
+  share_keys(deployed, newcomer, folder / kKeyFile);
+  for (Draft& draft : drafts) {
+    if (is_new(draft)) draft.config.key_file = newcomer.key_file;
+  }
+  return {};
 }
 
 // The edited text is read back, so that a slip in editing cannot reach a router.
@@ -367,13 +376,13 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   const UnlistedFiles unlisted(folder);
   require_no_port_added_by_hand(drafts, earlier, present, unlisted);
   require_distinct_addresses(drafts);
-  give_new_routers_the_keys_in_use(folder, drafts);
+  const std::vector<SharedKey> new_keys = provide_keys(folder, drafts);
   for (Draft& draft : drafts) prepare_update(draft);
 
   // The numbering goes first: a run that is cut short can then be repeated.
   if (fs::create_directories(folder)) sync_folder(folder / "..");
   numbering.save(folder / kNumberingFile);
-  provide_keys(folder, drafts);
+  if (!new_keys.empty()) save_keys(new_keys, folder / kKeyFile);
   unlisted.note(files_to_write(drafts));
   std::vector<GeneratedFile> files;
   files.reserve(drafts.size());
