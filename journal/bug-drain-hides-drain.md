@@ -15,4 +15,5 @@ An advertisement has one condition for a link, so among equally lossy links a dr
 
 **Cost.** Another router's `show routes` may name the drained link for a last resort through a drained router, which takes the other.
 
-**What is left.** If only one end drains a link and only the other finds it lossy, the drain is still hidden.
+**The other end's drain** was still hidden if only this end found the link lossy. The status now has a flag for it, and `Detection.ADrainCountsThoughOnlyTheOtherEnd…` shows it.
+Reading the drain from the neighbour's advertisement needs no flag, but fails when that says lossy too. A link to a router of 0.7.0 is as before.

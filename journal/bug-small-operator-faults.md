@@ -1,4 +1,4 @@
-# Seven small faults that an operator could meet
+# Eight small faults that an operator could meet
 
 **Found by** independent model-run tests of the operator's tools and of stress, most as leads, and the first by the wire check.
 
@@ -11,8 +11,6 @@
 | An older `network.numbering` gave away a retired router's id. | Files were searched only for renamed routers. | Refused. | `Generate.AnOlderNumbering…` |
 | Switching a router off when `drain` returned lost 170 packets from 160 ms away. | It knows only its own links' round trips. | `drain` waits up to 1 s more while packets arrive. | `test_a_drain_waits_a_little…` |
 | A cut link was logged as full. | Its queue drops too. | Not while it is silent. | `test_a_link_that_is_cut…` |
+| A link cut one way showed as `neighbor_left` at one end. | The other end's goodbye gives no reason. | After 300 ms of silence, the silence is the cause. | `Triangle.BothEndsOfALinkThatIsCutOneWay…` |
 
 **Cost.** `drain` takes 0.1 s longer, and 1 s on a router whose own prefixes have traffic.
-
-**Left.** `SIGTERM` keeps its 0.6 s, which is too short for sources 280 ms away. A link cut one way shows as `neighbor_left` at one end, since a goodbye gives no reason.
-`config generate` stops, with the file's name, at a `key_file` that only the router has.

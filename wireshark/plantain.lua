@@ -55,6 +55,7 @@ flag("status.synced", 1, "Synced")
 flag("status.waiting", 2, "Waiting")
 flag("status.leaving", 4, "Leaving")
 flag("status.same_wiring", 8, "Same wiring")
+flag("status.drained", 16, "Drained")
 number("status.link", 1, "The sender's verdict on the link", link_statuses)
 number("status.acknowledged", 8, "Highest control counter received")
 number("status.acknowledged_bits", 8, "Received before it", nil, base.HEX)
@@ -221,7 +222,8 @@ local function dissect_summary(item, tree)
 end
 
 local function dissect_control(body, tree)
-  body:add_flags(tree, "status.synced", "status.waiting", "status.leaving", "status.same_wiring")
+  body:add_flags(tree, "status.synced", "status.waiting", "status.leaving", "status.same_wiring",
+                 "status.drained")
   body:add(tree, "status.link", "status.acknowledged", "status.acknowledged_bits", "status.digest")
   local adverts, summaries = 0, 0
   while body:left() > 0 do

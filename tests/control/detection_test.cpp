@@ -138,6 +138,23 @@ TEST_F(Triangle, ALinkThatKeepsFailingIsHeldDownForLongerEachTimeButStaysTheLast
   EXPECT_EQ(until_route_is(1), 1ms);
 }
 
+TEST_F(Triangle, TheLongestLinkIsUsableWithinFiveSecondsThoughItHasFlapped) {
+  net.delay = 300ms;
+  net.start_all();
+  net.run(4s);
+  for (int failure = 0; failure < 5; ++failure) {
+    for (const std::size_t end : {0, 1}) net[end].plane->set_carrier(PortNumber{1}, false, net.now());
+    net.run(2s);
+    for (const std::size_t end : {0, 1}) net[end].plane->set_carrier(PortNumber{1}, true, net.now());
+    const auto is_clean_from_afar = [&] {
+      const Graph& graph = net[2].plane->installed_graph();
+      return is_clean(graph.costs[graph.shape->edge_at({RouterId{1}, PortNumber{1}})]) &&
+             net[2].plane->is_idle();
+    };
+    EXPECT_LT(net.run_until(is_clean_from_afar, 10s) / 1ms, 4500);
+  }
+}
+
 TEST_F(Triangle, ALinkThatLosesWhileItIsHeldDownSaysSo) {
   for (int failure = 0; failure < 4; ++failure) {
     lose_from_0_to_1([](const Flight&) { return true; });
@@ -163,6 +180,44 @@ TEST_F(Triangle, ADrainCountsAmongLinksThatAreCostedOutAlike) {
   }
   for (const PortReport& port : net[0].plane->ports()) EXPECT_EQ(port.status, LinkStatus::kLossy);
   EXPECT_EQ(until_route_is(2), 0ms);
+}
+
+TEST_F(Triangle, BothEndsOfALinkThatIsCutOneWayBlameSilence) {
+  for (const std::size_t impatient : {0, 1}) {
+    repair();
+    for (const std::size_t router : {0, 1}) {
+      net[router].settings.timers.dead = router == impatient ? 600ms : 800ms;
+      net.apply_settings(router);
+    }
+    net.run(2s);
+    lose_from_0_to_1([](const Flight&) { return true; });
+    net.run(2s);
+  }
+  for (const std::size_t router : {0, 1}) {
+    EXPECT_EQ(net[router].plane->ports()[0].counters.times_down, 2U);
+    for (const LinkChanged& change : net[router].seen<LinkChanged>())
+      EXPECT_NE(change.cause, LinkCause::kNeighborLeft);
+  }
+}
+
+// Only router 0 loses its carrier, so only it holds the links down.
+TEST(Detection, ADrainCountsThoughOnlyTheOtherEndCostsTheLinkOut) {
+  FakeNetwork net(2, {{0, 1}, {0, 1}});
+  net.start_all();
+  for (int flap = 0; flap < 8; ++flap) {
+    for (const PortNumber port : {PortNumber{1}, PortNumber{2}})
+      net[0].plane->set_carrier(port, flap % 2 == 1, net.now());
+    net.run(flap % 2 == 1 ? 200ms : 10ms);
+  }
+  for (const bool drained : {true, false}) {
+    net[1].settings.ports[0].drained = drained;
+    net.apply_settings(1);
+    net.run(700ms);
+    ASSERT_EQ(net[0].status(1), LinkStatus::kLossy);
+    ASSERT_EQ(net[1].status(1), LinkStatus::kUp);
+    EXPECT_EQ(net[0].route_to(1), drained ? 2 : 1);
+    EXPECT_EQ(net[1].route_to(0), drained ? 2 : 1);
+  }
 }
 
 TEST_F(Triangle, TheLessLossyOfTwoLinksWins) {

@@ -80,8 +80,8 @@ void Adjacency::open_session(const Hello& hello, const Handshake::Outcome& outco
 }
 
 void Adjacency::close_session(LinkCause cause, Instant now) {
-  const bool has_failed = cause == LinkCause::kCarrierLost || cause == LinkCause::kSilence ||
-                          standing_.silent_since() < now - kLongestFalseAlarm;
+  const bool has_failed =
+      cause == LinkCause::kCarrierLost || cause == LinkCause::kSilence || standing_.has_fallen_silent(now);
   if (has_failed && status() >= LinkStatus::kUp) standing_.note_failure(now);
   session_.reset();
   set_status(LinkStatus::kDown, cause, now);
@@ -97,7 +97,8 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   if (!message) return Rejection::kMalformed;
 
   if (message->status.leaving) {
-    close_session(LinkCause::kNeighborLeft, now);
+    // Over a link that is cut one way, a neighbour that still runs says goodbye too.
+    close_session(standing_.has_fallen_silent(now) ? LinkCause::kSilence : LinkCause::kNeighborLeft, now);
     return std::nullopt;
   }
   session.confirm.reset();
@@ -106,6 +107,8 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   const bool asks_for_beat = channel == Channel::kControl && is_bare && message->status.waiting &&
                              message->status.acknowledged == session.neighbor.acknowledged;
   session.owes_control_beat |= asks_for_beat;
+  context_.ports_changed |=
+      status() == LinkStatus::kLossy && message->status.drained != session.neighbor.drained;
   session.neighbor = message->status;
   session.owes_beat |= message->status.waiting;
   session.heard = now;
@@ -234,7 +237,7 @@ void Adjacency::update_status(Instant now) {
   if (!session_->synced && session_->flooder.has_caught_up()) session_->synced = session_->status_due = true;
   if (status() == LinkStatus::kSyncing) {
     if (!may_come_up(now)) return;
-    standing_.note_return(now);
+    standing_.note_return(now, session_->round_trip);
     session_->status_due |= !session_->synced;
   }
   context_.ports_changed |=
@@ -359,6 +362,7 @@ Status Adjacency::own_status(Instant now) const {
   return {.synced = session.synced,
           .waiting = is_waiting(now),
           .same_wiring = session.same_wiring,
+          .drained = settings().drained,
           .link_status = raw(status()),
           .acknowledged = session.loads_received.highest(),
           .acknowledged_bits = session.loads_received.recent(),
@@ -410,10 +414,10 @@ LinkTerms Adjacency::terms() const {
 std::optional<AdvertLink> Adjacency::advertised() const {
   if (status() < LinkStatus::kUp) return std::nullopt;
   LinkCondition condition = settings().drained ? LinkCondition::kDrained : LinkCondition::kClean;
-  // There is one condition for a link, so its drain shows as one more degree of loss.
+  // There is one condition for a link, so either end's drain shows as one more degree of loss.
+  const bool is_drained = settings().drained || session_->neighbor.drained;
   if (status() == LinkStatus::kLossy)
-    condition =
-        lossy_condition(std::min(report_.loss_grade + (settings().drained ? 1 : 0), kLossDegrees - 1));
+    condition = lossy_condition(std::min(report_.loss_grade + (is_drained ? 1 : 0), kLossDegrees - 1));
   if (status() == LinkStatus::kSuspect) condition = LinkCondition::kSuspect;
   return AdvertLink{
       settings().number, {report_.neighbor, settings().neighbor_port}, settings().cost, condition};

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/linkstate/handshake.hpp"
 #include "core/wire/capabilities.hpp"
 
 namespace plantain {
@@ -18,8 +19,6 @@ constexpr std::size_t kFloodBytesPerMillisecond = 12'000;
 // A long link has no time to grow one: a restart behind it must be over within two seconds.
 constexpr std::size_t kFirstBytesPerMillisecond = 400;
 constexpr std::size_t kLargestWindowBytes = 300'000;
-// The round trip of the longest link that is supported. A handshake that took longer has waited somewhere.
-constexpr Duration kLongestLink = 600ms;
 constexpr int kMaxBackoff = 8;
 // A neighbour that beats is not late, and one that is far tells so by its late answers. The link just loses.
 constexpr int kMaxBackoffIfHeard = 2;

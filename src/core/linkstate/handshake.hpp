@@ -8,6 +8,9 @@
 
 namespace plantain {
 
+// The round trip of the longest link that is supported. A handshake that took longer has waited somewhere.
+inline constexpr Duration kLongestLink = 600ms;
+
 class Handshake {
  public:
   // What a hello calls for.

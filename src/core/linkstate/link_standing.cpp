@@ -1,7 +1,9 @@
 #include "core/linkstate/link_standing.hpp"
 
+#include <algorithm>
 #include <utility>
 
+#include "core/linkstate/handshake.hpp"
 #include "core/linkstate/settings.hpp"
 
 namespace plantain {
@@ -12,6 +14,9 @@ namespace {
 constexpr Duration kFirstHold = 750ms;
 // but a link must be carrying flows again within five seconds of its repair.
 constexpr unsigned kMostDoublings = 2;
+// A long link has spent part of those on coming up, and news of it travels for longer.
+constexpr int kRoundTripsToReturn = 2;
+constexpr Duration kShortLink = 100ms;
 constexpr Duration kFailureMemory = 20s;
 
 }  // namespace
@@ -36,7 +41,7 @@ void LinkStanding::hear(const LinkVerdict& verdict, Instant now) {
     silent_since_ = std::min(silent_since_, now);
   } else if (std::exchange(silent_since_, kNever) < now - kLongestFalseAlarm) {
     note_failure(now);
-    note_return(now);
+    note_return(now, {});
   }
 }
 
@@ -45,10 +50,17 @@ void LinkStanding::note_failure(Instant now) {
   owes_hold_ = failures_ > 1;
 }
 
-void LinkStanding::note_return(Instant now) {
-  if (std::exchange(owes_hold_, false))
-    held_until_ = now + kFirstHold * (1 << std::min(failures_ - 2, kMostDoublings));
+void LinkStanding::note_return(Instant now, Duration round_trip) {
+  if (!std::exchange(owes_hold_, false)) return;
+  const auto hold = [](unsigned doublings) {
+    return kFirstHold * (1 << std::min(doublings, kMostDoublings));
+  };
+  const Duration spent =
+      kRoundTripsToReturn * (std::clamp(round_trip, kShortLink, kLongestLink) - kShortLink);
+  held_until_ = now + std::min(hold(failures_ - 2), hold(kMostDoublings) - spent);
 }
+
+bool LinkStanding::has_fallen_silent(Instant now) const { return silent_since_ < now - kLongestFalseAlarm; }
 
 bool LinkStanding::advise(LinkAdvice advice) {
   if (advice.is_needed) held_until_ = {};

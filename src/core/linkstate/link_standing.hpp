@@ -23,7 +23,7 @@ class LinkStanding {
   // The link has lost its carrier, or its session to silence.
   void note_failure(Instant now);
   // The link is about to be advertised for the first time in this session.
-  void note_return(Instant now);
+  void note_return(Instant now, Duration round_trip);
   // Returns whether padding() has changed.
   bool advise(LinkAdvice advice);
 
@@ -32,6 +32,8 @@ class LinkStanding {
   unsigned loss_grade() const { return loss_grade_; }
   // kNever while the link is not silent.
   Instant silent_since() const { return silent_since_; }
+  // For longer than a false alarm lasts.
+  bool has_fallen_silent(Instant now) const;
   bool is_held_down(Instant now) const { return now < held_until_; }
   bool has_shrunk() const { return padding_ > 0; }
   double padding() const { return padding_; }

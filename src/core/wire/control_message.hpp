@@ -15,6 +15,7 @@ struct Status {
   bool waiting = false;  // It asks for a beat.
   bool leaving = false;
   bool same_wiring = false;      // This port's last session was with the same router.
+  bool drained = false;          // The sender's port is.
   std::uint8_t link_status = 0;  // The sender's LinkStatus, for operators.
 
   // Control datagrams received: bit 63 - i stands for counter `acknowledged` - i.
