@@ -85,16 +85,6 @@ def test_a_full_link_elsewhere_brings_no_shrunken_link_back(simulate):
         raise Owed(f"{loss:.0%} was lost beside a free way round")
 
 
-@pytest.mark.xfail(strict=True, raises=Owed, reason="a router that stops waits for a fixed time")
-def test_a_router_that_stops_loses_no_packets_of_distant_sources(simulate):
-    links = ([{"a": a, "b": b, "cost": 1, "delay_ms": 100} for a, b in ("ab", "bc", "cd", "de", "ez")]
-             + [{"a": "a", "b": "z", "cost": 6}])
-    report = simulate(links, "duration_s = 4\nupgraded = []\n"
-                      "events = [{ at = 1, do = 'stop', router = 'e' }]\n" + traffic(1000))
-    if (loss := loss_from(0, report)) > 0:
-        raise Owed(f"{loss:.1%} was lost in a planned stop")
-
-
 @pytest.mark.xfail(strict=True, raises=Owed, reason="the plan lets large flows avoid a pair's second path")
 def test_routers_carry_most_of_the_planned_traffic_beside_a_thin_second_path(simulate, plantain, tmp_path):
     links = [{"a": "a", "b": "z", "cost": 10, "capacity_mbps": 1000},

@@ -23,6 +23,7 @@ void ForwardCounters::add(const ForwardCounters& other) {
   datagram_drops.add(other.datagram_drops);
   packet_drops.add(other.packet_drops);
   downgrades.add(other.downgrades);
+  passed_on.add(other.passed_on.value());
   for (std::size_t port = 0; port < ports.size(); ++port) {
     for (const auto counter : {&PortTraffic::packets_in, &PortTraffic::bytes_in, &PortTraffic::packets_out,
                                &PortTraffic::bytes_out}) {

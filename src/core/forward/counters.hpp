@@ -78,6 +78,7 @@ struct ForwardCounters {
   CounterSet<PacketDrop> packet_drops;
   CounterSet<Downgrade> downgrades;
   std::array<PortTraffic, kPortSlots> ports;  // By port number; 0 is the customers' side.
+  Counter passed_on;                          // Customers' packets, from one link to another.
 
   void add(const ForwardCounters& other);
 };

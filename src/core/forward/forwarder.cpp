@@ -293,6 +293,7 @@ class Forwarder::Engine {
     counters_.ports[raw(decision.port)].packets_out.add();
     counters_.ports[raw(decision.port)].bytes_out.add(record.payload.size());
     if (queue == nullptr) return deliver(record);
+    counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
     links_.at(decision.port)->send(*queue, record, {table_.self, decision.port}, tos);
   }
 

@@ -25,8 +25,6 @@ enum Source : Poller::Sources {
 
 // A turn that begins later than this may have been held up after polling, so the poll is out of date.
 constexpr Duration kLateTurn = 2ms;
-// Beyond Timers::settling(), for routers that are slow to take their turn.
-constexpr Duration kDrainMargin = 200ms;
 // For packets that neighbours sent before they heard that this router is leaving.
 constexpr Duration kLinger = 50ms;
 // Between two beats: a sixth of a stock socket buffer, which each datagram costs more than its size.
@@ -120,7 +118,7 @@ void Router::run(const std::function<void()>& on_hangup) {
   set_up_thread("plantaind", {.slice = 100us});
   ::prctl(PR_SET_TIMERSLACK, Duration(10us).count());
   try {
-    while (now_ < stop_at_) take_turn(on_hangup);
+    while (!may_go_) take_turn(on_hangup);
   } catch (...) {
     inbox_->close();  // Or the clients' threads would wait for ever.
     throw;
@@ -130,8 +128,9 @@ void Router::run(const std::function<void()>& on_hangup) {
 
 // An idle turn makes three system calls: the wait, one read of the beats and one send.
 void Router::take_turn(const std::function<void()>& on_hangup) {
+  const Instant next_look = stop_ ? stop_->next_look() : kNever;
   const Poller::Sources ready =
-      poller_.wait_until(std::min({plane_.next_wake(), underlay_.next_due(), hear_strangers_at_, stop_at_}));
+      poller_.wait_until(std::min({plane_.next_wake(), underlay_.next_due(), hear_strangers_at_, next_look}));
   now_ = std::chrono::steady_clock::now();
   const bool at_beat = now_ >= plane_.next_beat();
   if (at_beat) beat_lateness_.add(now_ - plane_.next_beat());
@@ -153,6 +152,8 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   sockets_.flush();
   events_.look_for_full_links(now_);
   if (convergence_.is_unsettled()) convergence_.end_turn(plane_.is_idle(), now_);
+  if (stop_ && now_ >= next_look)
+    may_go_ |= stop_->may_go(plane_, data_.counters().forwarding.passed_on.value(), now_);
 }
 
 void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
@@ -229,13 +230,13 @@ void Router::guard_underlay() {
 }
 
 void Router::begin_stopping() {
-  if (stop_at_ != kNever) {
+  if (stop_) {
     spdlog::info("told again to stop, so not waiting for the drain");
-    stop_at_ = now_;
+    may_go_ = true;
     return;
   }
   spdlog::info("draining before stopping");
-  stop_at_ = now_ + settings().timers.settling() + kDrainMargin;
+  stop_.emplace(settings().timers, now_);
   change_settings(settings());
 }
 
@@ -255,7 +256,7 @@ void Router::leave() {
 }
 
 void Router::change_settings(RouterSettings settings) {
-  settings.drained |= stop_at_ != kNever;
+  settings.drained |= stop_.has_value();
   settings.prefixes = customers_.prefixes();
   interfaces_.fill_in(settings.ports);
   plane_.reconfigure(std::move(settings), path_settings_, now_);

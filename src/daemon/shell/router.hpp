@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "core/control/control_plane.hpp"
+#include "core/control/stop_watch.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/shell/carrier_watch.hpp"
 #include "daemon/shell/customer_side.hpp"
@@ -74,7 +75,8 @@ class Router final : private ControlShell {
   Signals& signals_;
   const Instant started_ = std::chrono::steady_clock::now();
   Instant now_ = started_;  // When this turn of the loop began.
-  Instant stop_at_ = kNever;
+  std::optional<StopWatch> stop_;
+  bool may_go_ = false;
   PathSettings path_settings_;
   Endpoint listen_;
   PortInterfaces interfaces_;

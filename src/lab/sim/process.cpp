@@ -60,22 +60,24 @@ void Process::run_control() {
     job_->run();
     control_->finish_job(std::move(job_));
   }
-  exited_ = exit_at_ <= fabric_.now();
+  exited_ = stop_ && fabric_.now() >= stop_->next_look() &&
+            stop_->may_go(*control_, forwarder_.counters().passed_on.value(), fabric_.now());
   if (exited_) control_->leave(now);
   control_->advance(now);
   nonces_.check_control(*ports_);
-  const Instant timer = std::min({control_->next_wake() - clock_lead_, job_done_, exit_at_});
+  const Instant timer =
+      std::min({control_->next_wake() - clock_lead_, job_done_, stop_ ? stop_->next_look() : kNever});
   fabric_.sleep(router_, Thread::kControl, timer, busy_until_);
 }
 
 void Process::handle_signals(Instant now) {
-  if (std::exchange(stop_signalled_, false) && exit_at_ == kNever) {
-    exit_at_ = fabric_.now() + control_->settings().timers.settling();
+  if (std::exchange(stop_signalled_, false) && !stop_) {
+    stop_.emplace(control_->settings().timers, fabric_.now());
     reload_signalled_ = true;
   }
   if (std::exchange(reload_signalled_, false)) {
     RouterSettings settings = surroundings_.settings_of(router_);
-    settings.drained = settings.drained || exit_at_ != kNever;
+    settings.drained = settings.drained || stop_.has_value();
     control_->reconfigure(std::move(settings), {}, now);
   }
   if (std::exchange(carrier_signalled_, false)) {

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "core/control/control_plane.hpp"
+#include "core/control/stop_watch.hpp"
 #include "lab/sim/customers.hpp"
 #include "lab/sim/diary.hpp"
 #include "lab/sim/nonce_watch.hpp"
@@ -87,7 +88,7 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   bool carrier_signalled_ = true;
   bool reload_signalled_ = false;
   bool stop_signalled_ = false;
-  Instant exit_at_ = kNever;
+  std::optional<StopWatch> stop_;
   bool exited_ = false;
 
   // On their way from one thread to the other.

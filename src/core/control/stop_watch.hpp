@@ -1,0 +1,22 @@
+// Says when a router that has drained itself in order to stop may go (rule R7).
+#pragma once
+
+#include "core/control/control_plane.hpp"
+
+namespace plantain {
+
+class StopWatch {
+ public:
+  StopWatch(const Timers& timers, Instant now);
+
+  // `passed_on` counts the router's transit packets. Call it at next_look().
+  bool may_go(const ControlPlane& plane, std::uint64_t passed_on, Instant now);
+  Instant next_look() const { return next_look_; }
+
+ private:
+  Instant next_look_;
+  Instant last_look_;
+  std::optional<std::uint64_t> passed_on_;
+};
+
+}  // namespace plantain
