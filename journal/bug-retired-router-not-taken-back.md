@@ -12,3 +12,7 @@ graph.
 **Test.** `tests/control/flooding_faults_test.cpp`.
 
 **Cost.** None measured.
+
+**A lead that showed no bug.** An independent model-run check of clients' records once reported a false advertisement after `retire` and a restart with an old clock.
+Six random runs with such faults did not. It does, when a router is retired on one side of a partition and restarts on the other: that checker takes the highest version
+on any wire, here the tombstone, for the router's own word. No neighbour held the tombstone, and after the partition healed the advertisement was true. The first record was not kept.

@@ -72,6 +72,19 @@ TEST_F(BehindAGateway, SoMayTheKernelsTable) {
   }
 }
 
+TEST_F(BehindAGateway, RoutesThatCameInAnyOrderAreWithdrawnPromptly) {
+  const std::vector<IpPrefix> sorted = numbered_prefixes(0, kMany).sorted();
+  std::vector<IpPrefix> scattered;
+  for (std::size_t i = 0; i < kMany; ++i) scattered.push_back(sorted[i * 7919 % kMany]);
+  net.start_all();
+  net[2].plane->learn_prefixes({.added = scattered});
+  net.run(1s);
+  ASSERT_EQ(owner_seen_by(net[0], kMany - 1), kOwner);
+  net[2].plane->learn_prefixes({.removed = sorted});
+  net.run(300ms);
+  for (std::uint32_t i = 0; i < kMany; ++i) ASSERT_EQ(owner_seen_by(net[0], i), kGateway);
+}
+
 TEST_F(BehindAGateway, ADatagramMayBeLostWhileAPrefixIsSplit) {
   net[2].settings.prefixes = only("10.0.0.0/8");
   net.start_all();
@@ -148,6 +161,33 @@ TEST_F(BehindAGateway, ARestartedGatewayKeepsNoneOfAnOwnersPackets) {
     net.run(100ms + 4 * delay);
     EXPECT_EQ(owner_seen_by(net[1], kMany), kGateway);
   }
+}
+
+TEST_F(BehindAGateway, ARestartedOwnerDrawsNoPacketsBeforeItHasLearntItsPrefixes) {
+  const PrefixDelta table{.added = numbered_prefixes(0, kMany).sorted()};
+  net.start_all();
+  net[2].plane->learn_prefixes(table);
+  net.run(1s);
+  net.start(2, {.reserved = net[2].reserved});
+  net[2].plane->expect_prefixes(true);
+  net.run_until([&] { return net[0].route_to(2) == 0; }, 1s);
+  const auto would_drop = [&] {
+    return owner_seen_by(net[0], kMany - 1) == kOwner &&
+           !net[2].plane->table()->prefixes->owns(numbered_prefix(kMany - 1).address);
+  };
+  EXPECT_EQ(net.run_until(would_drop, 300ms), 300ms);
+  net[2].plane->learn_prefixes(table);
+  net[2].plane->expect_prefixes(false);
+  EXPECT_EQ(net.run_until(would_drop, 300ms), 300ms);
+  EXPECT_EQ(owner_seen_by(net[0], kMany - 1), kOwner);
+}
+
+TEST_F(BehindAGateway, AKernelTableThatIsNeverReadHoldsUpOtherPrefixesForOnlyASecond) {
+  net.start_all();
+  net[2].settings.prefixes = only("10.0.0.0/8");
+  net.start(2, {.reserved = net[2].reserved});
+  net[2].plane->expect_prefixes(true);
+  EXPECT_LT(net.run_until([&] { return owner_seen_by(net[0], 0) == kOwner; }, 2s), 1200ms);
 }
 
 TEST_F(BehindAGateway, AGatewayWhoseNeighborsAreAbsentServesItselfAfterASecond) {

@@ -1,12 +1,24 @@
 """Prefixes that are withdrawn, or replaced, while link state is lost or routers restart."""
 import socket
+import sys
 import time
+
+import pytest
 
 from customers import Customer, Relay
 from routers import wait_for
+from test_tun_device import two_hosts
 
 CONTROL = 2
 ADDRESS = "172.16.1.44"
+STEADY_SENDER = """
+import socket, time
+out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+print("ready", flush=True)
+for _ in range(60_000):
+    out.sendto(b"", ("10.9.0.1", 9))
+    time.sleep(0.001)
+"""
 
 
 def hosts(count):
@@ -77,3 +89,21 @@ def test_a_restarted_gateway_keeps_none_of_an_owners_packets(network):
     sender.send("192.0.2.1", b"its own")
     sender.wait_for(b"its own")
     assert b"early" not in sender.received
+
+
+@pytest.mark.root
+def test_a_restarted_owner_draws_no_packets_before_it_has_read_the_kernels_table(network):
+    (near, far), (a, b) = two_hosts(network)
+    b.config["kernel"] = {"advertise_table": 100}
+    far.sh("ip link add c0 up type veth peer name far0; ip link set far0 up;"
+           "for n in $(seq 200); do printf \"route add 9.$n.%d.0/24 dev c0 table 100\\n\" $(seq 250); done |"
+           "ip -batch -; ip route add 10.9.0.0/16 dev c0 table 100")
+    near.start(a)
+    far.start(b)
+    network.converge()
+    near.serve(sys.executable, "-c", STEADY_SENDER)
+    for _ in range(2):
+        b.kill()
+        far.start(b)
+        wait_for(lambda: b.counter("data", "delivered"), "packets for the last route")
+        assert b.counter("drops", "foreign_destination") == 0

@@ -30,6 +30,7 @@ PrefixLayout::Edits PrefixLayout::take_slice() {
   }
   Edits edits;
   apply_deltas(edits);
+  displace_forgotten(edits);
   if (is_sweeping()) sweep(edits);
   return edits;
 }
@@ -79,10 +80,11 @@ void PrefixLayout::apply_deltas(Edits& edits) {
     const std::size_t end_of_added = removed.size() + added.size();
     if (delta_at_ < removed.size()) {
       learnt_.erase(removed[delta_at_]);
-      if (added.empty() || part_of_.size() + added.size() > kCrowded)
-        displace_unless_wanted(removed[delta_at_], edits);
+      if (added.empty() || part_of_.size() + added.size() > kCrowded) note_forgotten(removed[delta_at_]);
     } else if (delta_at_ >= end_of_added) {
-      displace_unless_wanted(removed[delta_at_ - end_of_added], edits);
+      note_forgotten(removed[delta_at_ - end_of_added]);
+    } else if (!forgotten_.empty() && part_of_.size() >= kCrowded) {
+      return;
     } else if (learnt_.size() < kMaxPrefixesPerRouter) {
       place(*learnt_.insert(added[delta_at_ - removed.size()]).first, edits);
     }
@@ -90,6 +92,21 @@ void PrefixLayout::apply_deltas(Edits& edits) {
       deltas_.pop_front();
       delta_at_ = 0;
     }
+  }
+}
+
+void PrefixLayout::note_forgotten(const IpPrefix& prefix) {
+  if (const auto placed = part_of_.find(prefix); placed != part_of_.end())
+    forgotten_[placed->second].push_back(prefix);
+}
+
+// Routes go in another order than they came. Taken in that order, each would rewrite a part.
+void PrefixLayout::displace_forgotten(Edits& edits) {
+  for (std::size_t parts = 0; parts < kPartsPerSlice && !forgotten_.empty(); ++parts) {
+    const auto next = forgotten_.upper_bound(last_cleared_);
+    const auto part = forgotten_.extract(next != forgotten_.end() ? next : forgotten_.begin());
+    last_cleared_ = part.key();
+    for (const IpPrefix& prefix : part.mapped()) displace_unless_wanted(prefix, edits);
   }
 }
 

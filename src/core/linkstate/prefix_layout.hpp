@@ -23,7 +23,9 @@ class PrefixLayout {
   void configure(PrefixSet prefixes) { next_ = std::move(prefixes); }
   void learn(PrefixDelta delta);
 
-  bool has_work() const { return !deltas_.empty() || is_sweeping() || !next_.shares_with(target_); }
+  bool has_work() const {
+    return !deltas_.empty() || !forgotten_.empty() || is_sweeping() || !next_.shares_with(target_);
+  }
   Edits take_slice();
   std::size_t part_count() const { return sizes_.size(); }
 
@@ -31,6 +33,8 @@ class PrefixLayout {
   bool is_sweeping() const { return !before_.shares_with(target_); }
   void sweep(Edits& edits);
   void apply_deltas(Edits& edits);
+  void note_forgotten(const IpPrefix& prefix);
+  void displace_forgotten(Edits& edits);
   void displace_unless_wanted(const IpPrefix& prefix, Edits& edits);
   void place(const IpPrefix& prefix, Edits& edits);
   void displace(const IpPrefix& prefix, Edits& edits);
@@ -48,6 +52,8 @@ class PrefixLayout {
   std::deque<PrefixDelta> deltas_;
   std::size_t delta_at_ = 0;
   absl::btree_set<IpPrefix> learnt_;
+  absl::btree_map<std::uint16_t, std::vector<IpPrefix>> forgotten_;  // By the part that still holds them.
+  std::uint16_t last_cleared_ = 0;                                   // Those parts take turns.
 
   absl::btree_map<IpPrefix, std::uint16_t> part_of_;
   std::vector<std::uint8_t> sizes_;  // By part, from the first that holds prefixes.
