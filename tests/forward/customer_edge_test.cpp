@@ -9,6 +9,7 @@
 #include "core/forward/fragments.hpp"
 #include "core/forward/icmp.hpp"
 #include "forward/wired_routers.hpp"
+#include "support/resident_bytes.hpp"
 
 namespace plantain {
 namespace {
@@ -172,6 +173,54 @@ TEST(RecentDeliveries, MillionsFromSeveralWorkersAreAllKnownAndNoFreshPacketIsRe
   for (std::uint32_t i = 0; i < 2 * kPackets; i += 101) {
     store(&packet[kIpv4SourceOffset], i);
     ASSERT_EQ(deliveries.is_handed_back(packet), i < kPackets) << i;
+  }
+}
+
+TEST(RecentDeliveries, TheMemoryOfABurstIsGivenBackThoughATrickleGoesOn) {
+#ifdef PLANTAIN_SANITIZED
+  GTEST_SKIP() << "under a sanitizer the tables are in the heap";
+#endif
+  for (const std::uint32_t trickle : {0, 500}) {
+    RecentDeliveries deliveries(1);
+    const std::size_t before = resident_bytes();
+    for (std::uint32_t i = 0; i < 600'000; ++i) deliveries.add(packet_from(i, 2), true);
+    ASSERT_GT(resident_bytes(), before + (4 << 20));
+    for (std::uint32_t tick = 0; tick < 30 && !deliveries.empty(); ++tick) {
+      for (std::uint32_t i = 0; i < trickle; ++i) deliveries.add(packet_from(tick * trickle + i, 3), true);
+      deliveries.age(Instant{} + tick * RecentDeliveries::kTick);
+    }
+    EXPECT_LT(resident_bytes(), before + (2 << 20)) << trickle;
+  }
+}
+
+TEST(RecentDeliveries, NothingReturnsOrGoesEarlyWhenTheTicksComeRound) {
+  RecentDeliveries deliveries(1);
+  constexpr std::uint32_t kFlood = 3000;
+  for (std::uint32_t i = 0; i < kFlood; ++i) deliveries.add(packet_from(i, 2), true);
+  int returned = 0;
+  int gone_early = 0;
+  for (std::uint32_t tick = 0; tick < UINT16_MAX + 30; ++tick) {
+    deliveries.age(Instant{} + tick * RecentDeliveries::kTick);
+    deliveries.add(packet_from(tick, 3), true);
+    if (tick < UINT16_MAX - 30) continue;
+    gone_early += !deliveries.is_handed_back(packet_from(tick - RecentDeliveries::kTicksKept, 3));
+    for (std::uint32_t i = 0; i < kFlood; ++i) returned += deliveries.is_handed_back(packet_from(i, 2));
+  }
+  EXPECT_EQ(returned, 0);
+  EXPECT_EQ(gone_early, 0);
+}
+
+TEST(RecentDeliveries, ABurstIsAllKnownThoughAnotherWorkerFreesTheLastOnesMemory) {
+  RecentDeliveries deliveries(1);
+  Instant now{};
+  const auto tick = [&] { deliveries.age(now += RecentDeliveries::kTick); };
+  constexpr std::uint32_t kBurst = 3000;
+  for (std::uint32_t first = 0; first < 40 * kBurst; first += kBurst) {
+    for (unsigned i = 0; i < RecentDeliveries::kTicksKept; ++i) tick();
+    const std::jthread other_worker(tick);
+    for (std::uint32_t i = 0; i < kBurst; ++i) deliveries.add(packet_from(first + i, 2), true);
+    for (std::uint32_t i = 0; i < kBurst; ++i)
+      ASSERT_TRUE(deliveries.is_handed_back(packet_from(first + i, 2)));
   }
 }
 

@@ -1,19 +1,11 @@
 #include "core/link/send_buffer.hpp"
 
 #include <gtest/gtest.h>
-#include <unistd.h>
 
-#include <fstream>
+#include "support/resident_bytes.hpp"
 
 namespace plantain {
 namespace {
-
-std::size_t resident_bytes() {
-  std::size_t mapped = 0;
-  std::size_t resident = 0;
-  std::ifstream("/proc/self/statm") >> mapped >> resident;
-  return resident * ::getpagesize();
-}
 
 TEST(SendBuffer, ALongQueuesPagesGoBackToTheKernel) {
 #ifdef PLANTAIN_SANITIZED

@@ -33,6 +33,10 @@ std::uint8_t* allocate(std::size_t size) {
 
 ScratchBuffer::ScratchBuffer(std::size_t size) : bytes_(allocate(size), Free{size}) {}
 
+bool ScratchBuffer::give_back() const {
+  return is_mapped(size()) && ::madvise(data(), size(), MADV_DONTNEED) == 0;
+}
+
 void ScratchBuffer::Free::operator()(std::uint8_t* bytes) const {
   if (is_mapped(size)) {
     ::munmap(bytes, size);

@@ -13,6 +13,9 @@ class ScratchBuffer {
 
   std::uint8_t* data() const { return bytes_.get(); }
   std::size_t size() const { return bytes_.get_deleter().size; }
+  // Makes it zeros that take no memory, while other threads may still read it. False if it stays as it is, as
+  // a small one does.
+  bool give_back() const;
 
  private:
   struct Free {

@@ -9,18 +9,38 @@
 namespace plantain {
 namespace {
 
+// Each bucket is swept this often, or an old entry would seem new when the ticks come round.
+constexpr std::size_t kSweepTicks = 1 << 14;
+constexpr std::size_t kSampledBuckets = 32;
+
 constexpr std::size_t buckets_in(unsigned table) { return std::size_t{64} << 2 * table; }
 constexpr std::uint64_t key_of(std::uint64_t print) { return print >> 24; }
 
 }  // namespace
 
 // The clock is read after `latest`, so a worker that was held up never sets it back. Nor does it take the
-// cache line from the others for nothing.
-void RecentDeliveries::note_now_in(Tick& latest) const {
-  for (std::uint16_t seen = latest;;) {
+// cache line from the others for nothing. False if `latest` is 0.
+bool RecentDeliveries::renew(Tick& latest) const {
+  for (std::uint16_t seen = latest; seen != 0;) {
     const std::uint16_t now = tick_;
-    if (seen == now || latest.compare_exchange_weak(seen, now)) return;
+    if (seen == now || latest.compare_exchange_weak(seen, now)) return true;
   }
+  return false;
+}
+
+void RecentDeliveries::note_now_in(Tick& latest) const {
+  for (std::uint16_t never = 0; !renew(latest); never = 0) latest.compare_exchange_strong(never, tick_);
+}
+
+void RecentDeliveries::keep_in_use(unsigned table) {
+  Table& chosen = tables_[table];
+  if (renew(chosen.newest)) return;
+  const std::scoped_lock lock(chosen.mutex);
+  if (!chosen.memory) {
+    chosen.memory = std::make_unique<ScratchBuffer>(buckets_in(table) * kBucketSize * sizeof(Entry));
+    tables_made_ = table + 1;  // They are made in order.
+  }
+  note_now_in(chosen.newest);
 }
 
 std::span<std::uint64_t, RecentDeliveries::kBucketSize> RecentDeliveries::bucket(unsigned table,
@@ -44,13 +64,7 @@ std::optional<RecentDeliveries::Entry> RecentDeliveries::write_over(std::uint64_
 // A lower TTL gets an entry of its own, so that it does not keep a higher one alive. But no print gets a
 // third, or one alone could fill its bucket in every table.
 bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, Entry entry) {
-  Table& chosen = tables_[table];
-  if (chosen.newest == 0) {
-    std::call_once(chosen.is_made, [&] {
-      chosen.memory = std::make_unique<ScratchBuffer>(buckets_in(table) * kBucketSize * sizeof(Entry));
-    });
-  }
-  note_now_in(chosen.newest);
+  keep_in_use(table);
   std::optional<std::uint8_t> higher_ttl;
   for (std::uint64_t& word : bucket(table, print)) {
     const std::optional<Entry> kept = write_over(word, entry);
@@ -66,18 +80,17 @@ bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, Entry entry) 
 }
 
 void RecentDeliveries::put(std::uint64_t print, std::uint8_t ttl) {
-  note_now_in(newest_);
   const Entry entry{key_of(print), ttl, tick_};
   for (unsigned table = table_in_use_; !put_in(table, print, entry);) {
-    if ((table > 0 && put_in(table - 1, print, entry)) || table + 1 == kTables) return;
+    if ((table > 0 && put_in(table - 1, print, entry)) || table + 1 == kTables) break;
     if (table_in_use_.compare_exchange_strong(table, table + 1)) ++table;
   }
+  note_now_in(newest_);  // Last, so that age() is called until every table is out of use.
 }
 
 int RecentDeliveries::highest_ttl(std::uint64_t print) const {
   int highest = -1;
-  // Tables are made in order.
-  for (unsigned table = 0; table < kTables && tables_[table].newest != 0; ++table) {
+  for (unsigned table = 0, made = tables_made_; table < made; ++table) {
     if (!is_recent(tables_[table].newest)) continue;
     for (std::uint64_t& word : bucket(table, print)) {
       const auto entry = std::bit_cast<Entry>(std::atomic_ref(word).load());
@@ -113,11 +126,45 @@ unsigned RecentDeliveries::fall_in_ttl(ByteView packet) {
   return std::max(recognise(packet) - packet[ttl_offset(packet)], 0);
 }
 
+// By a sample: whether what it holds would fill under a quarter of the table before it.
+bool RecentDeliveries::is_sparse(unsigned table) const {
+  if (tables_[table].newest == 0) return true;
+  std::size_t entries = 0;
+  for (std::size_t index = 0; index < kSampledBuckets; ++index) {
+    for (std::uint64_t& word : bucket(table, index))
+      entries += is_recent(std::bit_cast<Entry>(std::atomic_ref(word).load()).tick);
+  }
+  return entries * 16 < kSampledBuckets * kBucketSize;
+}
+
+void RecentDeliveries::erase_old(unsigned table, std::size_t first_bucket, std::size_t step) {
+  for (std::size_t index = first_bucket; index < buckets_in(table); index += step) {
+    for (std::uint64_t& word : bucket(table, index)) {
+      const std::atomic_ref slot(word);
+      std::uint64_t seen = slot.load();
+      if (seen != 0 && !is_recent(std::bit_cast<Entry>(seen).tick)) slot.compare_exchange_strong(seen, 0);
+    }
+  }
+}
+
+void RecentDeliveries::tidy(unsigned table) {
+  Table& chosen = tables_[table];
+  std::uint16_t newest = chosen.newest;
+  if (newest == 0) return;
+  erase_old(table, tick_ % kSweepTicks, kSweepTicks);
+  if (is_recent(newest)) return;
+  const std::scoped_lock lock(chosen.mutex);
+  if (chosen.newest.compare_exchange_strong(newest, 0) && !chosen.memory->give_back()) erase_old(table, 0, 1);
+}
+
 void RecentDeliveries::age(Instant now) {
   Instant due = next_tick_;
   if (now < due || !next_tick_.compare_exchange_strong(due, now + kTick)) return;
   tick_ = tick_ % UINT16_MAX + 1;
+  for (unsigned table = 0; table < tables_made_; ++table) tidy(table);
   if (empty()) table_in_use_ = 0;
+  if (unsigned table = table_in_use_; table > 0 && is_sparse(table))
+    table_in_use_.compare_exchange_strong(table, table - 1);
 }
 
 }  // namespace plantain
