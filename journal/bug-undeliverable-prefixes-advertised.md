@@ -29,3 +29,18 @@ Such a next hop now counts only while its interface has IPv6. No notice tells of
 An independent model-run test of the edge lost 500 of 500 IPv6 packets when a primary route lost carrier. The router went on advertising the prefix for its backup route, but Linux by default keeps to the primary,
 and the guide changed that for IPv4 alone. The router now follows `ignore_routes_with_linkdown` for each interface and IP version, and the guide sets both.
 `test_a_route_without_carrier_hides_its_backup_unless_the_host_passes_it_over` shows it. Without that setting, a route that shares its load still counts while any next hop has carrier, and the host loses the others' share.
+Withdrawing it would cut off a customer that has no other owner, and the wire cannot name a prefix as a last resort. `test_a_next_hop_without_carrier_loses_nothing_beside_another_owner` is expected to fail.
+
+## IPv6 does not take the first route
+
+An independent model-run review gave leads, and 16 cases were judged against `ip route get`. The router differed in eight:
+
+| Case | Fix |
+| --- | --- |
+| A later route has a higher `pref`. If none of the best metric is usable, that holds across all the other metrics | `can_deliver` follows `find_rr_leaf()`. It assumes `CONFIG_IPV6_ROUTER_PREF` |
+| A later route of the same metric is by a black hole object, which wins wherever it stands | The same |
+| A sibling's interface has IPv6 turned off, which leaves it listed but dead | An IPv6 next hop is passed over while its interface has no IPv6 |
+| With `skip_notify_on_dev_down`, an MTU under 1,280 ends IPv6 on an interface with no address | `RTM_DELNETCONF` counts as the loss of an address. The interface's own notice was not enough |
+
+Plain `blackhole` and `throw` routes at a shared metric were right. If `disable_ipv6` is set on an interface with no address at all, under `skip_notify_on_dev_down`, only the next check finds its routes gone.
+`test_ipv6_routes_are_chosen_as_the_host_chooses` and `test_ipv6_routes_end_when_their_interface_loses_ipv6_in_silence` show the rest.

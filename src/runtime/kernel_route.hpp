@@ -21,7 +21,8 @@ struct KernelRoute {
   std::uint64_t identity = 0;  // A hash of what tells it from others of its prefix and metric.
   Instant expires = kNever;
   std::uint32_t metric = 0;
-  std::uint32_t object = 0;  // The id of a next hop object, which then stands for `next_hops`.
+  std::uint32_t object = 0;    // The id of a next hop object, which then stands for `next_hops`.
+  std::int8_t preference = 0;  // IPv6 only: -1, 0 or 1 for low, medium or high.
   bool is_unicast = false;
   bool shares_load = false;  // IPv6 only: with its siblings, which are the others of its metric that do.
   absl::InlinedVector<NextHop, 2> next_hops;

@@ -77,6 +77,10 @@ void KernelTable::note(const InterfaceNotice& notice) {
   known.has_carrier = before.has_carrier;
   set_carrier(known, now.has_carrier);
   if (notice.is_gone || (before.is_up && !now.is_up)) lose_interface(now.index, notice.is_gone);
+  if (!now.has_ipv6 && !notice.is_gone && is_used(now.index, IpFamily::kV6)) {
+    watch_ipv6_of(now.index);
+    if (before.has_ipv6) reader_for(IpFamily::kV6).doubt();
+  }
   if (before.has_ipv6 != now.has_ipv6 && interfaces_needing_ipv6_.contains(now.index)) {
     are_objects_stale_ = true;
     touch_users_of(now.index);
@@ -92,7 +96,8 @@ void KernelTable::note(const AddressNotice& notice) {
   const auto known = interfaces_.find(notice.interface);
   const bool is_in_use = known != interfaces_.end() && known->second.is_up && is_used(notice.interface);
   if (notice.family == IpFamily::kV4 || (notice.is_removed && is_in_use)) reader_for(notice.family).doubt();
-  if (interfaces_needing_ipv6_.contains(notice.interface)) doubted_interfaces_.insert(notice.interface);
+  if (interfaces_needing_ipv6_.contains(notice.interface) || (notice.is_removed && is_in_use))
+    doubted_interfaces_.insert(notice.interface);
 }
 
 void KernelTable::note(ObjectNotice notice) {
@@ -180,7 +185,13 @@ void KernelTable::ask_about_interfaces() {
 }
 
 void KernelTable::watch_ipv6_of(int interface) {
-  if (interfaces_needing_ipv6_.insert(interface).second) doubted_interfaces_.insert(interface);
+  if (interfaces_needing_ipv6_.insert(interface).second || lacks_ipv6(interface))
+    doubted_interfaces_.insert(interface);
+}
+
+bool KernelTable::lacks_ipv6(int interface) const {
+  const auto known = interfaces_.find(interface);
+  return known != interfaces_.end() && !known->second.has_ipv6;
 }
 
 // Not every kernel gives notice of one interface's ignore_routes_with_linkdown for IPv6.
@@ -272,6 +283,7 @@ void KernelTable::edit(const DumpPosition& position, const std::function<void(Ke
 }
 
 void KernelTable::index(const DumpPosition& position, const KernelRoutes& routes, bool is_present) {
+  const bool is_ipv6 = position.address.family == IpFamily::kV6;
   const auto enter = [&](auto& set, auto key) {
     is_present ? void(set.insert({key, position})) : void(set.erase({key, position}));
   };
@@ -279,7 +291,8 @@ void KernelTable::index(const DumpPosition& position, const KernelRoutes& routes
     for (const KernelRoute::NextHop& hop : route.next_hops) {
       enter(users_, Via{hop.interface});
       if (is_present && !interfaces_.contains(hop.interface)) doubted_interfaces_.insert(hop.interface);
-      if (is_present && hop.has_ipv6_gateway) watch_ipv6_of(hop.interface);
+      if (is_present && (hop.has_ipv6_gateway || (is_ipv6 && lacks_ipv6(hop.interface))))
+        watch_ipv6_of(hop.interface);
     }
     if (route.object != 0) enter(users_, -Via{route.object});
     if (route.expires == kNever) continue;
@@ -295,8 +308,8 @@ std::vector<DumpPosition> KernelTable::users_of(Via via) const {
   return positions;
 }
 
-bool KernelTable::is_used(Via via) const {
-  const auto user = users_.lower_bound({via, kFirst});
+bool KernelTable::is_used(Via via, IpFamily from) const {
+  const auto user = users_.lower_bound({via, DumpPosition::start_of(from)});
   return user != users_.end() && user->first == via;
 }
 
@@ -318,7 +331,7 @@ KernelTable::Outcome KernelTable::outcome_of(int interface, bool needs_ipv6) con
 }
 
 KernelTable::Outcome KernelTable::outcome_of(const NextHopObject& object) const {
-  if (object.is_black_hole) return Outcome::kLost;
+  if (object.is_black_hole) return Outcome::kBlackHoleObject;
   Outcome outcome = outcome_of(object.interface, object.is_ipv6);
   for (const std::uint32_t id : object.members) {
     if (const auto member = objects_.find(id); member != objects_.end() && member->second.members.empty())
@@ -331,6 +344,7 @@ KernelTable::Outcome KernelTable::outcome_of(const NextHopObject& object) const 
 KernelTable::Outcome KernelTable::outcome_of(const KernelRoute::NextHop& hop, IpFamily family) const {
   const auto known = interfaces_.find(hop.interface);
   if (hop.is_dead || known == interfaces_.end() || !known->second.is_up) return Outcome::kPassedOver;
+  if (family == IpFamily::kV6 && !known->second.has_ipv6) return Outcome::kPassedOver;
   if (!known->second.has_carrier && !linkdown_.passes_over(family, hop.interface)) return Outcome::kLost;
   return outcome_of(hop.interface, hop.has_ipv6_gateway);
 }
@@ -354,18 +368,27 @@ void KernelTable::judge_objects() {
   }
 }
 
-// The first route that is not passed over hides all others but its siblings.
+// Of the routes that are not passed over, IPv4 takes the first. IPv6 looks at those of the best metric, or
+// else at all the others, and takes a black hole object or the first of the highest preference
+// (find_rr_leaf()). That route hides all others but its siblings.
 bool KernelTable::can_deliver(const DumpPosition& position) const {
   const auto entry = routes_.find(position);
   if (entry == routes_.end()) return false;
-  const KernelRoute* first = nullptr;
-  for (const KernelRoute& route : entry->second) {
-    if (first != nullptr && !route.is_sibling_of(*first)) continue;
-    const Outcome outcome = outcome_of(route, position.address.family);
-    if (outcome == Outcome::kDelivered) return true;
-    if (outcome == Outcome::kLost) first = &route;
+  const KernelRoutes& routes = entry->second;
+  const IpFamily family = position.address.family;
+  const KernelRoute* taken = nullptr;
+  for (const KernelRoute& route : routes) {
+    if (taken != nullptr && taken->metric == routes.front().metric && route.metric != taken->metric) break;
+    const Outcome outcome = outcome_of(route, family);
+    if (outcome == Outcome::kPassedOver) continue;
+    if (family == IpFamily::kV4 || outcome == Outcome::kBlackHoleObject)
+      return outcome == Outcome::kDelivered;
+    if (taken == nullptr || route.preference > taken->preference) taken = &route;
   }
-  return false;
+  return taken != nullptr && std::ranges::any_of(routes, [&](const KernelRoute& route) {
+           return (&route == taken || route.is_sibling_of(*taken)) &&
+                  outcome_of(route, family) == Outcome::kDelivered;
+         });
 }
 
 KernelTable::Changes KernelTable::take_changes() {

@@ -40,7 +40,7 @@ class KernelTable {
   // An interface's index, or a next hop object's id with a minus sign.
   using Via = std::int64_t;
   // What a next hop does with a packet. A route does the last of these that any of its next hops does.
-  enum class Outcome : std::uint8_t { kPassedOver, kLost, kDelivered };
+  enum class Outcome : std::uint8_t { kPassedOver, kBlackHoleObject, kLost, kDelivered };
 
   void note(const RouteMessage& notice);
   void note(const InterfaceNotice& notice);
@@ -55,6 +55,7 @@ class KernelTable {
   void read_interfaces();
   void ask_about_interfaces();
   void watch_ipv6_of(int interface);
+  bool lacks_ipv6(int interface) const;
   void poll_ipv6();
   void read_settings();
   void read_objects();
@@ -65,7 +66,8 @@ class KernelTable {
   void edit(const DumpPosition& position, const std::function<void(KernelRoutes&)>& change);
   void index(const DumpPosition& position, const KernelRoutes& routes, bool is_present);
   std::vector<DumpPosition> users_of(Via via) const;
-  bool is_used(Via via) const;
+  // IPv6 routes come after IPv4 ones.
+  bool is_used(Via via, IpFamily from = IpFamily::kV4) const;
   void touch_users_of(Via via);
   void touch_expired();
 
@@ -88,7 +90,8 @@ class KernelTable {
   std::map<int, KernelInterface> interfaces_;
   bool are_interfaces_stale_ = true;
   std::set<int> doubted_interfaces_;
-  // Those that have had an IPv6 next hop of a kind that Linux keeps when IPv6 is turned off.
+  // Those that have had an IPv6 next hop of a kind that Linux keeps when IPv6 is turned off, or any while
+  // it was off.
   std::set<int> interfaces_needing_ipv6_;
   Instant poll_ipv6_at_{};
   LinkdownSettings linkdown_;

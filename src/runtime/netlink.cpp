@@ -1,6 +1,7 @@
 #include "runtime/netlink.hpp"
 
 #include <linux/fib_rules.h>
+#include <linux/icmpv6.h>
 #include <linux/if.h>
 #include <linux/if_tun.h>
 #include <linux/ipv6.h>
@@ -154,6 +155,8 @@ KernelRoute parse_route(const rtmsg& header, const Attributes& attributes) {
   }
   route.shares_load =
       route.object == 0 && (header.rtm_protocol != RTPROT_RA || attributes[RTA_MULTIPATH] != nullptr);
+  if (attributes.byte(RTA_PREF) == ICMPV6_ROUTER_PREF_HIGH) route.preference = 1;
+  if (attributes.byte(RTA_PREF) == ICMPV6_ROUTER_PREF_LOW) route.preference = -1;
   if (const ByteView info = attributes.bytes(RTA_CACHEINFO); info.size() >= sizeof(rta_cacheinfo)) {
     const std::int32_t ticks = load<rta_cacheinfo>(info.data()).rta_expires;
     if (ticks != 0) route.expires = Instant::clock::now() + Duration(1s) / ::sysconf(_SC_CLK_TCK) * ticks;
@@ -221,6 +224,11 @@ std::optional<KernelNotice> parse_notice(const nlmsghdr& message) {
                           message.nlmsg_type == RTM_DELNEXTHOP};
     case RTM_NEWNETCONF:
       return SettingsNotice{};
+    case RTM_DELNETCONF:  // As when an MTU under 1,280 ends IPv6. The interface's own notice comes too soon
+                          // to tell.
+      if (header_of<netconfmsg>(message).ncm_family != AF_INET6) return std::nullopt;
+      return AddressNotice{IpFamily::kV6, int(Attributes(message, sizeof(netconfmsg)).word(NETCONFA_IFINDEX)),
+                           true};
     case RTM_NEWROUTE:
     case RTM_DELROUTE:
       return parse_route_message(message);

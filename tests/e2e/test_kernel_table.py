@@ -157,6 +157,35 @@ def test_routes_by_ipv6_next_hops_count_only_while_their_interface_has_ipv6(box,
     box.wait_for_prefixes(*ways)
 
 
+def test_ipv6_routes_are_chosen_as_the_host_chooses(box):
+    box.ip(["nexthop add id 1 via fd77::2 dev c0", "link set far2 down"])
+    box.host.sh("ip -6 nexthop add id 2 blackhole")
+    box.start()
+    box.ip(f"route append {route} table 100" for route in [
+        "fd09:1::/32 via fd77::2", "fd09:1::/32 dev pl0 pref high",
+        "fd09:2::/32 nhid 1", "fd09:2::/32 nhid 2",
+        "fd09:3::/32 dev pl0 pref low", "fd09:3::/32 via fd77::2", "fd09:3::/32 nhid 2 metric 2000",
+        "fd09:4::/32 dev c2 metric 1", "blackhole fd09:4::/32 metric 2", "fd09:4::/32 dev c1 pref high"])
+    wait_for(lambda: box.advertised() == box.deliverable() == {"fd09:3::/32", "fd09:4::/32"}, "the choice")
+
+
+@pytest.mark.parametrize("turning_off", ["sysctl -qw net.ipv6.conf.c0.disable_ipv6=1",
+                                         "ip address flush dev c0; sleep 0.5; ip link set c0 mtu 1200"])
+def test_ipv6_routes_end_when_their_interface_loses_ipv6_in_silence(box, turning_off):
+    box.host.sh("sysctl -qw net.ipv6.route.skip_notify_on_dev_down=1")
+    box.ip(["route add fd09:1::/32 table 100 dev c0",
+            "route add fd09:2::/32 table 100 nexthop via fd77::2 nexthop via fd77:1::2"])
+    box.start()
+    box.wait_for_prefixes("fd09:1::/32", "fd09:2::/32")
+    box.host.sh(turning_off)
+    box.wait_for_prefixes("fd09:2::/32", timeout=10)
+    box.ip(["link set far1 down"])
+    box.wait_for_prefixes(timeout=10)
+    box.host.sh("ip link set c0 mtu 1500; sysctl -qw net.ipv6.conf.c0.disable_ipv6=0;"
+                "ip route add fd09:3::/32 table 100 dev c0")
+    wait_for(lambda: "fd09:3::/32" in box.advertised(), "the interface to count again")
+
+
 def test_a_route_without_carrier_hides_its_backup_unless_the_host_passes_it_over(box):
     def pass_over(interface, value):
         box.host.sh("for ip in ipv4 ipv6; do "
