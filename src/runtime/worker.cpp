@@ -89,7 +89,9 @@ void Worker::run() {
     round_bytes_ = 0;
     round_had_data_ = false;
     const Instant began = Instant::clock::now();
-    if (ready[kTun] && began - last_began - kLongestWait > sleep) ready[kTun] = drop_what_waits_in_tun();
+    // Whatever `ready` says, since the pause may have come after the poll.
+    if (began - last_began - kLongestWait > sleep && access_.descriptor(Access::Way::kTun) >= 0)
+      ready[kTun] = drop_what_waits_in_tun();
     last_began = began;
     const Instant last_read = began + kLongestReading;
     bool is_in_time = true;

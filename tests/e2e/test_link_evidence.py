@@ -1,10 +1,13 @@
 """A link is judged by the traffic that suffers, whatever else passes or overflows."""
 import contextlib
+import ctypes
 import itertools
+import os
 import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -12,6 +15,7 @@ from customers import Customer, Relay
 from routers import wait_for
 from test_intruders import DATA, FIRST_DATA_KIND
 from test_link_faults import VOICE, Stream, build
+from test_tun_device import two_hosts
 from wired_hosts import wait_for_port
 
 # Until its input ends, holds a router up again and again and overflows its data socket.
@@ -106,6 +110,40 @@ def test_a_resumed_router_drops_what_has_waited_for_seconds(network):
     sender.wait_for(b"new")
     assert sender.received == [b"new"]
     assert a.counter("io", "stale") >= 10
+
+
+@contextlib.contextmanager
+def held_after_its_poll(router):
+    """Holds an idle worker where its next system call returns."""
+    seize, interrupt, to_system_call, detach, any_thread = 0x4206, 0x4207, 24, 17, 0x40000000
+    worker = next(int(task.name) for task in Path(f"/proc/{router.process.pid}/task").iterdir()
+                  if (task / "comm").read_text().strip() == "data")
+
+    def trace(request):
+        assert ctypes.CDLL(None).ptrace(request, worker, None, None) == 0
+
+    trace(seize)
+    try:
+        for request in interrupt, to_system_call, to_system_call:
+            trace(request)
+            os.waitpid(worker, any_thread)
+        yield
+    finally:
+        trace(detach)
+
+
+@pytest.mark.root
+def test_what_waited_in_the_device_is_dropped_though_the_last_poll_found_it_empty(network):
+    hosts, (a, b) = two_hosts(network)
+    for host, router in zip(hosts, (a, b)):
+        host.start(router)
+    network.converge()
+    with held_after_its_poll(a):
+        hosts[0].run("bash", "-c", "for n in {1..50}; do echo $n >/dev/udp/10.1.0.7/9; done")
+        time.sleep(3)
+    wait_for(lambda: a.counter("io", "stale") + a.counter("data", "admitted") >= 50, "the old packets")
+    time.sleep(0.2)
+    assert a.counter("data", "admitted") == 0
 
 
 @pytest.mark.root
