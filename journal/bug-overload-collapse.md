@@ -11,6 +11,7 @@
 - **Tests.** `LateNeighbor.*`, `BacklogWatch.*`, and `test_a_resumed_router_drops_what_has_waited_for_seconds`.
 - **Cost.** A time stamp for each message. Next to an overloaded router, transit goes before the customers' own packets.
 - **Left.** Before the grace below, at the onset of a two- to fourfold overload a sound link was still withdrawn in 3 of 6 runs.
+  `OverloadAtBothEnds.*` are expected to fail: two ends that get a core every 200 ms, and whose sockets overflow, withdraw their link, and deliver about half of what they could read.
 
 Options, delivered of 400,000 a second, in one run unless more are named:
 

@@ -1,5 +1,6 @@
 // Rule L9: what a neighbour has no time for is refused where it enters the network, and only while that
 // lasts.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/two_ends.hpp"
@@ -68,6 +69,48 @@ TEST(Shedding, TakesNeitherARepairNorAGrownDelayForABacklog) {
   pair.offer(60, 1s);
   pair.run_for(1s);
   EXPECT_EQ(pair.delivered_share(owed), 1);
+}
+
+// Both ends are offered 80 Mbit/s, get a core only every 200 ms on average, and then read `most_read`
+// datagrams.
+void overload_both(TwoEnds& pair, std::size_t most_read, Duration time) {
+  for (TwoEnds::End& end : pair.ends) {
+    end.longest_pause = 400ms;
+    end.most_read = most_read;
+  }
+  const Instant noticed = pair.now + 400ms;
+  pair.offer(80, time, 1200, 0, [&] {
+    if (pair.random.chance(0.83)) pair.send(1200, 0, 1);
+    if (pair.now < noticed) return;
+    for (TwoEnds::End& end : pair.ends) {
+      end.links.note_behind();
+      end.links.note_overflow();
+    }
+  });
+}
+
+// A known issue: a full socket can drop every answer for as long as a dead link would.
+TEST(OverloadAtBothEnds, StillWithdrawsASoundLink) {
+  int withdrawals = 0;
+  for (std::uint64_t seed = 1; seed <= 20 && withdrawals == 0; ++seed) {
+    TwoEnds pair(seed);
+    pair.offer(5, 1s);
+    overload_both(pair, 100, 5s);
+    for (const TwoEnds::End& end : pair.ends) {
+      for (const auto& [when, verdict] : end.verdicts) withdrawals += verdict.liveness == Liveness::kDead;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(withdrawals, 0), "withdrawals");
+}
+
+// A known issue. Each end could read 19 Mbit/s.
+TEST(OverloadAtBothEnds, StillDeliversLessThanBefore) {
+  TwoEnds pair;
+  pair.offer(16, 1s);
+  const Instant owed = pair.now + 2s;
+  overload_both(pair, 400, 5s);
+  pair.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(pair.delivered_share(owed), 16.0 / 80), "delivered_share");
 }
 
 TEST(WaitInTheSocket, IsReportedAsHeldAndNotAsTheLinksDelay) {
