@@ -99,19 +99,28 @@ def test_a_restart_is_over_in_two_seconds_behind_a_slow_link(network):
         raise Owed("nothing arrived in 2 s behind 1 Mbit/s")
 
 
-@pytest.mark.xfail(strict=True, raises=Owed, reason="the trail rule drops what overlapping changes turn back")
-def test_changes_of_cost_lose_nothing_however_many_overlap(plantain, tmp_path):
+def lost_to_changes_of_cost(plantain, tmp_path, changes_seed, *options):
     links = [(f"r{n}", f"r{(n + span) % 14}") for span, step in ((1, 1), (5, 2)) for n in range(0, 14, step)]
     (tmp_path / "ring.json").write_text(json.dumps({
         "routers": [{"name": f"r{n}"} for n in range(14)],
         "links": [{"a": a, "b": b, "cost": 10, "delay_ms": 5} for a, b in links]}))
-    draw = random.Random(4)
+    draw = random.Random(changes_seed)
     events = "".join(f'{{ at = {0.5 + n / 15}, do = "cost", link = {json.dumps(link)}, '
                      f"cost = {draw.choice([1, 5, 10, 20, 40, 100])} }},\n"
                      for n, link in enumerate(draw.choices(links, k=150)))
     (tmp_path / "costs.toml").write_text('topology = "ring.json"\nupgraded = 0.5\nduration_s = 14\n'
                                          f"events = [\n{events}]\n[traffic]\nflows = 2000\npps = 24000\n")
-    plantain("sim", tmp_path / "costs.toml", "--report", tmp_path / "report.json")
+    plantain("sim", tmp_path / "costs.toml", "--report", tmp_path / "report.json", *options)
     packets = json.loads((tmp_path / "report.json").read_text())["packets"]
-    if lost := packets["sent"] - packets["delivered"]:
-        raise Owed(f"{lost} packets were lost")
+    return packets["sent"] - packets["delivered"]
+
+
+def test_a_packet_waits_for_a_router_that_has_installed_one_change_of_two(plantain, tmp_path):
+    assert lost_to_changes_of_cost(plantain, tmp_path, 4) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="the trail rule drops what overlapping changes turn back")
+def test_changes_of_cost_lose_nothing_however_many_overlap(plantain, tmp_path):
+    for seed in 47, 19, 36:
+        if lost := lost_to_changes_of_cost(plantain, tmp_path, seed, "--seed", str(seed)):
+            raise Owed(f"{lost} packets were lost")

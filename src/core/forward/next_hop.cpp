@@ -39,13 +39,13 @@ bool NextHop::has_way_round(RouterId egress, TrailView visited) {
          young_search_.cheapest_clear(egress, visited, WaySearch::Links::kWorking) != PortNumber::kNone;
 }
 
-Decision NextHop::fall_back(RecordHeader& header, TrailView visited, Decision present) {
+Decision NextHop::fall_back(RouterId router, RecordHeader& header, TrailView visited, Decision present) {
   if (present.drop == PacketDrop::kNoRoute) return present;
   for (WaySearch* search : {&young_search_, &full_search_}) {
     for (const WaySearch::Links links : {WaySearch::Links::kWorking, WaySearch::Links::kAny}) {
-      PortNumber port = search->recent_default(header.to_router, visited, links);
+      PortNumber port = search->recent_default(router, visited, links);
       if (port != PortNumber::kNone) return {port};
-      if (table_.fast_reroute) port = young_search_.cheapest_clear(header.to_router, visited, links);
+      if (table_.fast_reroute) port = young_search_.cheapest_clear(router, visited, links);
       if (port == PortNumber::kNone) continue;
       counters_.packets[PacketTotal::kRerouted].add((header.flags & RecordHeader::kRerouted) == 0);
       header.flags |= RecordHeader::kRerouted;

@@ -40,13 +40,20 @@ class NextHop {
       const PortNumber port = follow_stamp(record);
       if (port != PortNumber::kNone) return {port};
     }
-    if (header.to_port != PortNumber::kNone) {
-      const PortNumber port = follow_stretch(record);
-      if (port != PortNumber::kNone) return {port};
-    }
-    if (header.to_router == table_.self) return {};
-    const Decision present = route_to(header.to_router, record.trail, *table_.routes, next_routers_);
-    return present.drop == PacketDrop::kNone ? present : fall_back(record.header, record.trail, present);
+    if (header.to_port == PortNumber::kNone) return route_by_default(header.to_router, record);
+    if (const PortNumber port = follow_stretch(record); port != PortNumber::kNone) return {port};
+    const Decision decision = route_by_default(header.egress, record);
+    // One that will be held keeps its plan. Its source checked that with all the changes under way, of which
+    // this router may have installed only some.
+    if (decision.drop != PacketDrop::kTrail) head_for_egress(record, Downgrade::kStretchBlocked);
+    return decision;
+  }
+
+  Decision route_by_default(RouterId router, Record& record) {
+    if (router == table_.self) return {};
+    const Decision present = route_to(router, record.trail, *table_.routes, next_routers_);
+    return present.drop == PacketDrop::kNone ? present
+                                             : fall_back(router, record.header, record.trail, present);
   }
 
   // kNone if the path ends here, or is given up: the record is then addressed to its egress.
@@ -70,13 +77,13 @@ class NextHop {
     record.address_to({record.header.egress});
   }
 
-  // The same for a record that is addressed to a link.
-  PortNumber follow_stretch(Record& record) {
+  // For a record that is addressed to a link. kNone if the way there is blocked.
+  PortNumber follow_stretch(const Record& record) {
     const Address link{record.header.to_router, record.header.to_port};
     const PortNumber port = route_to_link(link, record.trail, table_, next_routers_).port;
     const bool is_blocked = port == PortNumber::kNone || (meets_failure(link, *table_.failed_links, table_) &&
                                                           has_way_round(record.header.egress, record.trail));
-    return is_blocked ? head_for_egress(record, Downgrade::kStretchBlocked) : port;
+    return is_blocked ? PortNumber::kNone : port;
   }
 
   PortNumber head_for_egress(Record& record, Downgrade reason) {
@@ -90,7 +97,7 @@ class NextHop {
 
   bool path_meets_failure(ByteView path_id, std::size_t hop, const FailedLinks& failed);
   bool has_way_round(RouterId egress, TrailView visited);
-  Decision fall_back(RecordHeader& header, TrailView visited, Decision present);
+  Decision fall_back(RouterId router, RecordHeader& header, TrailView visited, Decision present);
 
   const ForwardingTable& table_;
   const NextRouters& next_routers_;
