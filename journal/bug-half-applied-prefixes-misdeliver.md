@@ -38,6 +38,7 @@ that starts with an absent neighbour drops packets between its own customers for
 
 **First versions.** The wait was counted from a change's last part. An independent model-run review found that a prefix which a restart dropped then drew packets
 until the whole table had crossed the slowest link. And T8 first trusted the checksum alone, which the oldest parts of a table that has grown also meet.
+T9 first began its wait for absent neighbours again when the table was whole. An independent model-run check of clients' records found that this made 2.2 s behind a link of 300 ms.
 
 **Not built.** Holding a withdrawal at the sender until earlier parts are acknowledged becomes stop-and-wait when every part both gains and loses.
 Waiting with no limit lets one large table behind a slow link keep all others from being served, against promise 3.

@@ -199,6 +199,15 @@ TEST_F(BehindAGateway, AGatewayWhoseNeighborsAreAbsentServesItselfAfterASecond) 
   EXPECT_LT(net.run_until(serves_itself, 2s), 1200ms);
 }
 
+TEST_F(BehindAGateway, AnAbsentNeighborIsNotAwaitedAgainWhenTheTableIsWhole) {
+  net.delay = 300ms;
+  net.start(0);
+  net.run(2s);
+  net.start(1);
+  net.run_until([&] { return net[1].route_to(0) != 0; }, 5s);
+  EXPECT_LT(net.run_until([&] { return owner_seen_by(net[1], 0) == kGateway; }, 2s), 100ms);
+}
+
 TEST_F(BehindAGateway, ARestartedRouterUsesNoTableThatIsHalfLoaded) {
   net[2].settings.prefixes = numbered_prefixes(0, 10 * kMany);
   net.start_all();

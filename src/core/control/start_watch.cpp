@@ -20,11 +20,15 @@ bool StartWatch::may_serve_itself(const LinkState::Ports& ports, const RouteTabl
   const auto brings_table = [this](const auto& entry) {
     return entry.second->status() >= LinkStatus::kUp || (entry.second->is_coming_up() && !was_alone_);
   };
-  const auto is_reached = [&](const auto& entry) { return reaches(routes, entry.second->neighbor()); };
+  // One that has answered can be reached only some time after its link is up.
+  const auto is_awaited = [&](const auto& entry) {
+    const Instant since = entry.second->status() == LinkStatus::kDown ? started_ : loaded_.value_or(started_);
+    return now < since + kWaitForNeighbors && !reaches(routes, entry.second->neighbor());
+  };
   const bool is_loading = !has_table && std::ranges::any_of(ports, brings_table);
-  if (awaits_neighbors_until_ == kNever || (has_table && !std::exchange(had_table_, true)))
-    awaits_neighbors_until_ = now + kWaitForNeighbors;
-  if (is_loading || (now < awaits_neighbors_until_ && !std::ranges::all_of(ports, is_reached))) return false;
+  started_ = std::min(started_, now);
+  if (has_table && !loaded_) loaded_ = now;
+  if (is_loading || std::ranges::any_of(ports, is_awaited)) return false;
   (has_table ? is_over_ : was_alone_) = true;
   return true;
 }

@@ -3,6 +3,8 @@
 // It also says when others may (rule T10), who still hold the prefixes of its last life.
 #pragma once
 
+#include <optional>
+
 #include "core/forward/forwarding_table.hpp"
 #include "core/linkstate/link_state.hpp"
 
@@ -17,10 +19,10 @@ class StartWatch {
   bool may_serve_others() const { return may_serve_others_; }
 
  private:
-  Instant awaits_neighbors_until_ = kNever;
+  Instant started_ = kNever;
+  std::optional<Instant> loaded_;  // When it first had its table.
   Instant awaits_own_until_ = kNever;
   bool may_serve_others_ = true;
-  bool had_table_ = false;
   bool was_alone_ = false;
   bool is_over_ = false;
 };
