@@ -1,4 +1,4 @@
-# Eight small faults that an operator could meet
+# Nine small faults that an operator could meet
 
 **Found by** independent model-run tests of the operator's tools and of stress, most as leads, and the first by the wire check.
 
@@ -12,5 +12,6 @@
 | Switching a router off when `drain` returned lost 170 packets from 160 ms away. | It knows only its own links' round trips. | `drain` waits up to 1 s more while packets arrive. | `test_a_drain_waits_a_little…` |
 | A cut link was logged as full. | Its queue drops too. | Not while it is silent. | `test_a_link_that_is_cut…` |
 | A link cut one way showed as `neighbor_left` at one end. | The other end's goodbye gives no reason. | After 300 ms of silence, the silence is the cause. | `Triangle.BothEndsOfALinkThatIsCutOneWay…` |
+| With a ready-made TUN device, the documented `ExecStartPost` lines made every restart fail. | The device keeps its address, so `ip address add` fails. | The manual says `replace`. | None in CI, which has no systemd |
 
 **Cost.** `drain` takes 0.1 s longer, and 1 s on a router whose own prefixes have traffic.
