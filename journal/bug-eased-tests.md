@@ -29,7 +29,7 @@ The earlier limits were tried again, where a figure is given.
 | `FlappingLinkIsDamped` | Back in 1,700 ms | 3,007 ms | `test_traffic_that_needs_a_flapping_link…` asserts what is owed. |
 | `…LossIsCostedOutUntilItEnds` | Back in 1,700 ms | 2,450 ms | Beside a full way round, packets were lost for 2.1 to 2.6 s after the mend (`test_traffic_that_needs_a_mended_lossy_link…`). |
 | The campaign's slow links | No room left for the traffic | 1 of 1,000 fails | [shrunken-links.md](shrunken-links.md). Without room a drawn network can be one that nothing could carry. |
-| The soak | 1% of resident size | | It timed the allocator, and stays replaced. But `soak-small.toml` fails the present rule too: at rest one router gained 104 live bytes a change, and 43 in a second run, against 15. It does not look like a leak: link buffers apart, the least heap under load is level, and some routers hold up to 300 KB more in either rest. What that is was not traced. |
+| The soak | 1% of resident size | | It timed the allocator, and stays replaced. `soak-small.toml` failed the present rule too, for [a fault of the router](bug-searches-keep-old-views.md). |
 
 ## Left
 

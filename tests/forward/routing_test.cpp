@@ -6,6 +6,7 @@
 
 #include "core/forward/held_packets.hpp"
 #include "core/routing/graph.hpp"
+#include "core/routing/recent_costs.hpp"
 #include "forward/wired_routers.hpp"
 #include "lab/daemon/stock_routing.hpp"
 
@@ -41,6 +42,26 @@ TEST(TrailRule, DropsAPacketThatTwoViewsWouldBounce) {
     EXPECT_THAT(network.visits, ElementsAre(1, 2, 3));
     EXPECT_EQ(network.drops(3, PacketDrop::kTrail), 1);
   }
+}
+
+TEST(TrailRule, ASearchForAWayOnKeepsNothingPastTheNextNews) {
+  WiredRouters network(4);
+  network.routers[3].route(4, 2);
+  const auto bring_news = [&] {
+    const auto shape =
+        std::make_shared<GraphShape>(std::vector{RouterId{3}, RouterId{4}}, std::span<const Link>{});
+    const auto table = std::make_shared<ForwardingTable>(*network.routers[3].table());
+    table->recent_costs = std::make_shared<RecentCosts>(RecentCosts{std::make_shared<Graph>(Graph{shape})});
+    network.at(3).install(table);
+    return std::weak_ptr(shape);  // Every view holds it.
+  };
+  const auto searched = bring_news();
+  network.inject(1, ip_packet(flow_between(1, 4), 100));
+  network.run();
+  network.give_up();
+  ASSERT_EQ(network.drops(3, PacketDrop::kTrail), 1);
+  bring_news();
+  EXPECT_TRUE(searched.expired());
 }
 
 TEST(TrailRule, WithoutItLegacyRoutersLoopUntilTheHopLimit) {

@@ -44,6 +44,7 @@ class Forwarder::Engine {
     const bool same_routes = table.routes == table_.routes && table.failed_links == table_.failed_links;
     const auto old_routes = table_.routes;
     table_ = completed(table);
+    next_hop_.note_new_table();
     if (!same_ports) links_.install(table_.self, *table_.ports);
     if (!same_routes) {
       links_.note_new_routes([&](PortNumber port) {

@@ -18,6 +18,11 @@ class NextHop {
           ForeignRouting legacy_routing)
       : table_(table), next_routers_(next_routers), counters_(counters), legacy_routing_(legacy_routing) {}
 
+  void note_new_table() {
+    young_search_.forget_if_outdated();
+    full_search_.forget_if_outdated();
+  }
+
   // May mark the record and address it anew.
   Decision decide(Record& record) {
     const Decision decision = choose(record);

@@ -16,18 +16,25 @@ constexpr Cost too_far(WaySearch::Links links) {
 
 }  // namespace
 
-// Starts afresh if there is news.
+void WaySearch::forget_if_outdated() {
+  if (!costs_ || costs_ == table_.recent_costs) return;
+  costs_ = nullptr;
+  former_ = {};
+  highest_ = {};
+  views_.clear();
+  lowest_ = {};
+  latest_ = nullptr;
+}
+
 std::optional<NodeIndex> WaySearch::find(RouterId egress) {
   if (!table_.recent_costs) return std::nullopt;
   const Graph& latest = *table_.recent_costs->latest;
-  if (costs_ != table_.recent_costs) {
+  forget_if_outdated();
+  if (!costs_) {
     costs_ = table_.recent_costs;
     former_ = costs_->former;
     while (!former_.empty() && former_.back().replaced - former_.front().replaced > reach_)
       former_ = former_.subspan(1);
-    views_.clear();
-    lowest_ = {};
-    latest_ = nullptr;
     self_ = latest.shape->node_of(table_.self).value_or(0);
     highest_ = latest.costs;
     for (const FormerCost& former : former_) {

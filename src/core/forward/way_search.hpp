@@ -25,6 +25,9 @@ class WaySearch {
   WaySearch(const ForwardingTable& table, const NextRouters& next_routers, Duration reach)
       : table_(table), next_routers_(next_routers), reach_(reach) {}
 
+  // Frees the views if there is news. The next blocked packet may be hours away.
+  void forget_if_outdated();
+
   // The first port of such a route to `egress`, which is another router. kNone if there is none.
   PortNumber recent_default(RouterId egress, TrailView visited, Links links);
   // The same for the cheapest way that misses the trail, which need be no default route (rule P4).
