@@ -45,8 +45,7 @@ def test_a_router_that_dies_while_it_stops_breaks_the_run(bin_dir, tmp_path):
 
 
 @pytest.mark.big  # Routers that wait for a core bundle packets.
-@pytest.mark.parametrize("pps", [2000, pytest.param(400_000, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="packets that come faster than a router wakes are bundled"))])
+@pytest.mark.parametrize("pps", [2000, 20_000, 400_000])
 def test_load_is_the_fullest_links_share_with_small_packets_too(bin_dir, tmp_path, pps):
     lab = start(bin_dir, tmp_path, f"""duration_s = 4
         upgraded = 0

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "lab/traffic/default_load.hpp"
-
 namespace plantain {
 namespace {
 
@@ -21,10 +19,6 @@ constexpr Duration kFittedLag = 1s;
 constexpr int kLargestRateCut = 10;
 constexpr double kWeightPerNiceStep = 1.25;
 constexpr int kLargestNiceStep = 9;
-// Of a scenario's `load`. Reports and second datagrams, which that leaves out, make up for much of it.
-constexpr double kMostSavedByBundles = 0.2;
-// Closer packets are bundled by the routers anyway, so sending them singly would only use up the host.
-constexpr double kMostSpacedPps = 50'000;
 
 // When cores run short, equal shares starve the hubs that carry most packets. So a router's share follows
 // its number of links, as its hardware would.
@@ -45,13 +39,6 @@ std::vector<int> nice_by_size(const Topology& topology) {
 
 }  // namespace
 
-// Capacities count a datagram for each packet, and packets that reach a router together leave it in one.
-Fitting usual_fitting(const Scenario& scenario) {
-  const bool must_space = scenario.capacity && scenario.traffic.pps <= kMostSpacedPps &&
-                          share_spent_on_datagrams(scenario.traffic) > kMostSavedByBundles;
-  return {.bundle_wait = must_space ? 0s : kBundleWait};
-}
-
 std::string fit_to_machine(Scenario& scenario, Fitting& fitting, unsigned cores) {
   const auto crowding =
       static_cast<int>(std::ceil(static_cast<double>(scenario.modes.size()) / cores / kRoutersPerCore));
@@ -62,7 +49,7 @@ std::string fit_to_machine(Scenario& scenario, Fitting& fitting, unsigned cores)
   timers.beat = std::max(timers.beat, std::min(timers.beat * crowding, timers.suspect / 4));
   timers.dead = std::max(timers.dead, kLongestDead);
   const int rate_cut = std::min(crowding * crowding, kLargestRateCut);
-  fitting = {kBundleWait * 2 * rate_cut, kFittedLag, nice_by_size(scenario.topology)};
+  fitting = {fitting.bundle_wait * 2 * rate_cut, kFittedLag, nice_by_size(scenario.topology)};
 
   TrafficSettings& traffic = scenario.traffic;
   const double packets_for_every_flow = std::min(static_cast<double>(traffic.flows) * kPacketsPerFlow,

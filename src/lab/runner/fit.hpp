@@ -7,18 +7,13 @@
 
 namespace plantain {
 
-inline constexpr Duration kBundleWait = 2ms;
-
 // How the lab itself runs a scenario.
 struct Fitting {
-  Duration bundle_wait = kBundleWait;  // Bulk packets may wait this long to share a datagram.
+  Duration bundle_wait = 2ms;  // Bulk packets may wait this long to share a datagram.
   // A generator that is later than this skips what it has missed, and the run is not judged.
   Duration longest_lag = 250ms;
   std::vector<int> nice_by;  // By router; may be empty.
 };
-
-// On a machine that is large enough.
-Fitting usual_fitting(const Scenario& scenario);
 
 // Slows the timers and lowers the packet rate, but keeps every router and event, and runs on until every
 // flow has sent. Says what it chose.

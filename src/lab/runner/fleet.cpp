@@ -33,7 +33,7 @@ Fleet::Fleet(const Scenario& scenario, const Placement& placement, FleetOptions 
       placement_(placement),
       options_(std::move(options)),
       daemon_(find_daemon()),
-      state_(scenario, full_load_scale(scenario)) {
+      state_(scenario, full_load_scale(scenario, options_.bundles_per_second)) {
   options_.folder = fs::absolute(options_.folder);
   fs::create_directories(options_.folder);
   for (const RouterIndex router : placement.local_routers()) {

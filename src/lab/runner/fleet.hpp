@@ -23,7 +23,8 @@ struct FleetOptions {
   std::vector<SharedKey> keys;
   // Adds to a router's config, each time that it is written. `restarted`: not its first process.
   std::function<void(RouterIndex router, bool restarted, RouterConfig& config)> adjust;
-  std::vector<int> nice_by;  // By router. Empty: all run at the lab's own priority.
+  std::vector<int> nice_by;                  // By router. Empty: all run at the lab's own priority.
+  std::vector<double> bundles_per_second{};  // See full_load_scale().
 };
 
 struct RunningRouter {

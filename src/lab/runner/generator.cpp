@@ -1,11 +1,10 @@
 #include "lab/runner/generator.hpp"
 
-#include <sys/prctl.h>
-
 #include <algorithm>
 #include <map>
 #include <thread>
 
+#include "lab/runner/bundles.hpp"
 #include "lab/runner/interruption.hpp"
 #include "lab/trace/traffic_trace.hpp"
 #include "lab/traffic/test_packet.hpp"
@@ -13,7 +12,6 @@
 namespace plantain {
 namespace {
 
-constexpr Duration kShortestSleep = 200us;
 // Any packet that is this late is noted, lest it be judged in a quiet window that had ended when it left.
 constexpr Duration kNotedLag = 50ms;
 constexpr Duration kFlushInterval = 1s;
@@ -23,7 +21,7 @@ constexpr std::size_t kLargestBundle = 30'000;
 struct Cursor {
   std::uint64_t next_id;
   Duration due;
-  bool watched;  // Its losses time outages, so it never waits for a bundle.
+  bool watched;
 };
 
 struct Source {
@@ -44,16 +42,12 @@ class Generator {
       const auto source = sources_.find(stream.source);
       if (source == sources_.end()) continue;
       const std::uint64_t first = packet_id(index, job.model.count_due(index, joined));
-      const bool watched =
-          stream.destination && (stream.kind == StreamKind::kProbe || traffic.probes.empty());
-      source->second.cursors.push_back({first, job.model.due(first), watched});
+      source->second.cursors.push_back({first, job.model.due(first), is_watched(stream, traffic)});
     }
   }
 
   void run() {
     const Duration end = job_.scenario.duration;
-    // The usual slack of 50 us would bring packets together again.
-    if (job_.fitting.bundle_wait == 0s) ::prctl(PR_SET_TIMERSLACK, Duration(1us).count());
     Duration next_flush{};
     for (Duration round = elapsed(); round < end; round = elapsed()) {
       Duration next = end;
@@ -66,8 +60,7 @@ class Generator {
         log_.flush();
         next_flush = round + kFlushInterval;
       }
-      std::this_thread::sleep_until(
-          zero_ + std::max(next, round + std::min(kShortestSleep, job_.fitting.bundle_wait)));
+      std::this_thread::sleep_until(zero_ + std::max(next, round + kShortestGeneratorSleep));
     }
     for (auto& [router, source] : sources_) send_due(source);
     job_.tally.sent += sent_;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "lab/check/run_folder.hpp"
+#include "lab/runner/bundles.hpp"
 #include "lab/runner/cold_start.hpp"
 #include "lab/runner/cost_survey.hpp"
 #include "lab/runner/host_load.hpp"
@@ -42,18 +43,16 @@ std::set<RouterIndex> near_restarts(const Scenario& scenario) {
 FleetOptions fleet_options(const Scenario& scenario, const HostOptions& options,
                            const std::filesystem::path& logs) {
   const bool trace_all = scenario.modes.size() <= kMostRoutersFullyTraced;
-  const auto adjust = [logs = std::filesystem::absolute(logs), trace_all, near = near_restarts(scenario),
-                       bundles = options.fitting.bundle_wait > 0s](RouterIndex router, bool restarted,
-                                                                   RouterConfig& config) {
+  const auto adjust = [logs = std::filesystem::absolute(logs), trace_all, near = near_restarts(scenario)](
+                          RouterIndex router, bool restarted, RouterConfig& config) {
     config.access.bundle = true;
-    if (!bundles) config.batching = Batching::kNeverWait;
     config.lab.trace_dir = logs;
     config.lab.trace_adverts =
         trace_all || near.contains(router) ? AdvertTracing::kStored : AdvertTracing::kNone;
     if (restarted) config.lab.trace_adverts = AdvertTracing::kStoredAndSent;
   };
   return {options.router_folder, options.shared ? options.shared->keys : std::vector{random_key(KeyId{1})},
-          adjust, options.fitting.nice_by};
+          adjust, options.fitting.nice_by, bundles_per_second(scenario, options.fitting.bundle_wait)};
 }
 
 class HostSession {

@@ -28,7 +28,7 @@ void run_sink(const TrafficJob& job) {
       }
     });
     job.tally.arrived += arrived;
-    std::this_thread::sleep_until(round + std::max(job.fitting.bundle_wait, kBundleWait));
+    std::this_thread::sleep_until(round + job.fitting.bundle_wait);
   }
   job.tally.sink_overflows += sockets.overflows();
 }

@@ -1,6 +1,7 @@
 #include "lab/traffic/default_load.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <utility>
 
@@ -22,7 +23,17 @@ double wire_size(const TrafficSettings& traffic) {
 
 double wire_mbps(const DirectionLoad& load, const Scenario& scenario) {
   const double beats = kEnvelope / to_seconds(scenario.timers.beat);
-  return (load.pps * wire_size(scenario.traffic) + load.trail_hops * kTrailHopSize + beats) * 8e-6;
+  return (load.pps * wire_size(scenario.traffic) + load.trail_hops * kTrailHopSize + beats -
+          load.bundled_pps * kForEachDatagram) *
+         8e-6;
+}
+
+// A second's datagrams on a link that takes `link_pps` of a source's `source_pps`.
+double datagrams_for(double link_pps, double source_pps, double source_bundles, const Scenario& scenario) {
+  const double elsewhere = std::max(1 - link_pps / source_pps, 0.0);
+  const double bundles = source_bundles * (1 - std::pow(elsewhere, source_pps / source_bundles));
+  const double bytes = link_pps * (wire_size(scenario.traffic) - kForEachDatagram + kTrailHopSize);
+  return std::min(link_pps, bundles * std::ceil(bytes / bundles / (scenario.mtu - kForEachDatagram)));
 }
 
 // Calls take(packet, pps) for about `samples` packets, each of which stands for that rate.
@@ -70,18 +81,28 @@ std::vector<PairDemand> sampled_rates(const Scenario& scenario, double samples) 
   return rates;
 }
 
-std::vector<std::array<DirectionLoad, 2>> default_loads(const Scenario& scenario, double samples) {
+std::vector<std::array<DirectionLoad, 2>> default_loads(const Scenario& scenario, double samples,
+                                                        std::span<const double> bundles_per_second) {
   const Graph graph = to_graph(scenario.topology);
   std::vector<DirectionLoad> by_edge(graph.costs.size());
-  std::optional<RouterIndex> root;
-  RouteTree tree;
-  for (const auto& [pair, pps] : sampled_rates(scenario, samples)) {
-    if (std::exchange(root, pair.source) != pair.source) tree = RouteTree(graph, pair.source);
-    double hops = 0;
-    for (const EdgeIndex edge : tree.route_to(*graph.shape, pair.destination)) {
-      by_edge[edge].pps += pps;
-      by_edge[edge].trail_hops += pps * ++hops;
+  const std::vector<PairDemand> rates = sampled_rates(scenario, samples);
+  for (auto rate = rates.begin(); rate != rates.end();) {
+    const RouterIndex source = rate->pair.source;
+    const RouteTree tree(graph, source);
+    double source_pps = 0;
+    std::map<EdgeIndex, double> pps_by_edge;
+    for (; rate != rates.end() && rate->pair.source == source; ++rate) {
+      const auto& [pair, pps] = *rate;
+      source_pps += pps;
+      double hops = 0;
+      for (const EdgeIndex edge : tree.route_to(*graph.shape, pair.destination)) {
+        by_edge[edge].pps += pps;
+        by_edge[edge].trail_hops += pps * ++hops;
+        if (!bundles_per_second.empty()) pps_by_edge[edge] += pps;
+      }
     }
+    for (const auto& [edge, pps] : pps_by_edge)
+      by_edge[edge].bundled_pps += pps - datagrams_for(pps, source_pps, bundles_per_second[source], scenario);
   }
   std::vector<std::array<DirectionLoad, 2>> loads;
   for (const TopologyLink& link : scenario.topology.links()) {
@@ -95,10 +116,10 @@ double share_spent_on_datagrams(const TrafficSettings& traffic) {
   return kForEachDatagram / wire_size(traffic);
 }
 
-double full_load_scale(const Scenario& scenario) {
+double full_load_scale(const Scenario& scenario, std::span<const double> bundles_per_second) {
   if (!scenario.capacity) return 0;
   const std::vector<double> capacities = capacities_of(scenario.topology);
-  const auto loads = default_loads(scenario, kCapacitySamples);
+  const auto loads = default_loads(scenario, kCapacitySamples, bundles_per_second);
   double scale = 0;
   for (LinkIndex link = 0; link < loads.size(); ++link) {
     for (const DirectionLoad& load : loads[link]) {

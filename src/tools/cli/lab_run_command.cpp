@@ -61,7 +61,6 @@ ExitCode run_share(const Scenario& scenario, const RunArguments& arguments) {
   const HostOptions options{
       .run_folder = folders.back(),
       .router_folder = arguments.state.empty() ? out / "routers" : fs::path(arguments.state),
-      .fitting = usual_fitting(scenario),
       .shared = read_shared_run(arguments)};
   if (folders.size() > 1 && options.shared->start > std::chrono::system_clock::now())
     throw InputError(out, "it already holds a run");
@@ -79,8 +78,7 @@ ExitCode run_whole(Scenario scenario, const RunArguments& arguments) {
   WorkFolder folder(arguments.out);
   HostOptions options{
       .run_folder = folder.path(),
-      .router_folder = arguments.state.empty() ? folder.path() / "routers" : fs::path(arguments.state),
-      .fitting = usual_fitting(scenario)};
+      .router_folder = arguments.state.empty() ? folder.path() / "routers" : fs::path(arguments.state)};
   if (arguments.fit) fmt::print(stderr, "{}\n", fit_to_machine(scenario, options.fitting, usable_cores()));
   const auto keep_traces = [&] {
     folder.keep();
