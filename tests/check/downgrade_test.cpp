@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scripted_run.hpp"
 
@@ -62,6 +63,16 @@ TEST_F(DowngradedRoute, AvoidsALinkThatHasLongBeenDrained) {
   EXPECT_EQ(violations(), 0);
   add_event(1s, EventKind::kDrain, "bd");
   EXPECT_EQ(violations(), 1);
+}
+
+// Both ways end on the link from c to d, so no cost of that link makes the one by b the shorter.
+TEST_F(DowngradedRoute, StillPassesADetourBeforeALinkWhoseCostChanged) {
+  odd = {.route = "abcd", .stamped = "acd", .marked_by = 'a'};
+  add_event(0s, EventKind::kCost, "bd").cost = 99;
+  ASSERT_EQ(violations(), 1);
+  add_event(5s, EventKind::kCost, "cd").cost = 9;
+  const std::uint64_t found = violations();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, 1), "found");
 }
 
 TEST_F(DowngradedRoute, IsFreeAtARouterThatHasJustStartedAndWithFastReroute) {

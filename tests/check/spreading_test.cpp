@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scripted_run.hpp"
 
@@ -11,6 +12,16 @@ class Spreading : public testing::Test, public ScriptedRun {
     script = [=](const PacketPlan& plan, Duration) { return along(plan.flow % 2 == 0 ? even : odd); };
   }
   PromiseResult result() { return check()[Promise::kSpreading]; }
+  std::vector<std::string> lapse_until(Duration end) {
+    script = [end](const PacketPlan& plan, Duration sent) {
+      return sent > 5500ms && sent < end ? along("acd") : spread(plan);
+    };
+    return result().offences;
+  }
+  void raise_alarm(char router, char neighbor, Duration at) {
+    start_router(router, -10s)
+        .record(LinkChanged{.port = port(router, neighbor), .to = LinkStatus::kSuspect}, clock_at(at));
+  }
 };
 
 TEST_F(Spreading, CatchesAPairOnOnePath) {
@@ -37,15 +48,27 @@ TEST_F(Spreading, MustHoldForTheFirstFlowsAndForTheLast) {
   EXPECT_THAT(result().offences, testing::ElementsAre(testing::HasSubstr("the last 64 flows")));
 }
 
-TEST_F(Spreading, MayLapseBetweenThemForNoMoreThanASecond) {
-  const auto lapse_until = [&](Duration end) {
-    script = [end](const PacketPlan& plan, Duration sent) {
-      return sent > 5500ms && sent < end ? along("acd") : spread(plan);
-    };
-    return result().offences;
-  };
+TEST_F(Spreading, MayNotLapseBetweenThemWithoutAnAlarm) {
+  raise_alarm('c', 'd', 3s);
+  raise_alarm('b', 'd', 7s);
+  EXPECT_THAT(lapse_until(6500ms), testing::ElementsAre(testing::HasSubstr("each 64 flows")));
+  scenario.traffic.probe_pps = 1000;
+  EXPECT_THAT(lapse_until(5700ms), testing::ElementsAre(testing::HasSubstr("each 64 flows")));
+}
+
+TEST_F(Spreading, MayLapseAfterAnAlarmForNoMoreThanASecond) {
+  raise_alarm('b', 'd', 5500ms);
   EXPECT_THAT(lapse_until(6400ms), testing::IsEmpty());
   EXPECT_THAT(lapse_until(7200ms), testing::ElementsAre(testing::HasSubstr("each 64 flows")));
+  scenario.traffic.probe_pps = 1000;
+  EXPECT_THAT(lapse_until(6400ms), testing::IsEmpty());
+}
+
+TEST_F(Spreading, StillMayLapseAfterAnAlarmThatIsNotOnItsPaths) {
+  scenario.traffic.probe_pps = 1000;
+  raise_alarm('b', 'c', 5500ms);
+  const std::size_t offences = lapse_until(6400ms).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(offences, 1), "offences");
 }
 
 TEST_F(Spreading, TakesAnUnknownTimeIfOnePairNeverSpreads) {

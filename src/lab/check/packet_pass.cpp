@@ -68,7 +68,7 @@ struct Panel {
         journeys(of, views),
         counter(of),
         recovery(of),
-        spreading(of, duties),
+        spreading(of, duties, views),
         outages(of),
         flow_meter(of, duties),
         collector(of) {}

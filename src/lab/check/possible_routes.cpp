@@ -1,6 +1,7 @@
 #include "lab/check/possible_routes.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/linkstate/events.hpp"
 
@@ -48,6 +49,13 @@ PossibleViews::Costs PossibleViews::costs_around(RouterIndex member, Duration fr
     }
   }
   return costs;
+}
+
+bool PossibleViews::any_status_changed(Duration from, Duration to) const {
+  return std::ranges::any_of(is_up_ | std::views::join, [&](const Timeline::History<bool>& history) {
+    const auto next = std::ranges::lower_bound(history, from, {}, &std::pair<Duration, bool>::first);
+    return next != history.end() && next->first <= to;
+  });
 }
 
 // Over healthy links, since news may cross no other in time.

@@ -25,6 +25,8 @@ class PossibleViews {
 
   // From `from` to `to`, among the routers that had long been joined to `member`.
   Costs costs_around(RouterIndex member, Duration from, Duration to) const;
+  // Whether any router then gave any link a new status, rightly or not.
+  bool any_status_changed(Duration from, Duration to) const;
 
  private:
   std::vector<bool> joined_throughout(RouterIndex member, Duration from, Duration to) const;

@@ -66,7 +66,8 @@ SpreadingJudge::Stretch SpreadingJudge::at_one_end(const Use& use, bool last) {
 
 // The packets are cut into stretches of the flows needed. A long run has so many that one can miss a path by
 // chance, so a lapse takes at least two in a row.
-std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_long_lapse(const Use& use, const PathBook& paths) {
+std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse_between(const Use& use,
+                                                                        const PathBook& paths) const {
   Stretch stretch;
   std::size_t in_a_row = 0;
   Duration since{};
@@ -75,7 +76,8 @@ std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_long_lapse(const Use& 
     stretch.add(sighting);
     if (stretch.flows.size() < use.flows_needed()) continue;
     in_a_row = paths.has_disjoint_pair(stretch.flows_by_path) ? 0 : in_a_row + 1;
-    if (in_a_row >= 2 && sighting.sent - since > kLongestLapse)
+    if (in_a_row >= 2 && (sighting.sent - since > kLongestLapse ||
+                          !views_.any_status_changed(since - kRecoveryTime, since + kLongestTransit)))
       return Lapse{"each", since, sighting.sent, std::move(stretch)};
     stretch = {};
   }
@@ -83,14 +85,14 @@ std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_long_lapse(const Use& 
 }
 
 std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse(const QuietWindow& quiet, const Use& use,
-                                                                const PathBook& paths) {
+                                                                const PathBook& paths) const {
   for (const bool last : {false, true}) {
     Stretch stretch = at_one_end(use, last);
     if (!paths.has_disjoint_pair(stretch.flows_by_path))
       return Lapse{last ? "the last" : "the first", quiet.from + kSpreadingTime, quiet.to,
                    std::move(stretch)};
   }
-  return find_long_lapse(use, paths);
+  return find_lapse_between(use, paths);
 }
 
 void SpreadingJudge::finish_source(RouterIndex source, const PathBook& paths) {

@@ -1,6 +1,6 @@
 // The spreading promise: from 5 s into a quiet window, the flows of an upgraded pair that has two
 // link-disjoint paths take two paths that share no link. Its first flows and its last must, and between
-// them it may lapse only briefly.
+// them it may lapse only briefly, after a router has changed its mind about a link.
 #pragma once
 
 #include <mutex>
@@ -9,6 +9,7 @@
 #include "lab/check/carriable.hpp"
 #include "lab/check/judge.hpp"
 #include "lab/check/path_book.hpp"
+#include "lab/check/possible_routes.hpp"
 
 namespace plantain {
 
@@ -41,8 +42,8 @@ void conclude_spreading(Report& report);
 
 class SpreadingJudge {
  public:
-  SpreadingJudge(const Evidence& evidence, const SpreadingDuties& duties)
-      : evidence_(evidence), duties_(duties) {}
+  SpreadingJudge(const Evidence& evidence, const SpreadingDuties& duties, const PossibleViews& views)
+      : evidence_(evidence), duties_(duties), views_(views) {}
 
   void see(const Packet& packet, PathBook& paths);
   void finish_source(RouterIndex source, const PathBook& paths);
@@ -77,13 +78,14 @@ class SpreadingJudge {
   };
 
   static Stretch at_one_end(const Use& use, bool last);
-  static std::optional<Lapse> find_long_lapse(const Use& use, const PathBook& paths);
-  static std::optional<Lapse> find_lapse(const QuietWindow& quiet, const Use& use, const PathBook& paths);
+  std::optional<Lapse> find_lapse_between(const Use& use, const PathBook& paths) const;
+  std::optional<Lapse> find_lapse(const QuietWindow& quiet, const Use& use, const PathBook& paths) const;
   void judge(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths);
   void note_too_few(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths);
 
   const Evidence& evidence_;
   const SpreadingDuties& duties_;
+  const PossibleViews& views_;
   std::map<std::pair<std::size_t, RouterIndex>, Use> uses_;  // By window and destination.
   PromiseResult result_;
   std::uint64_t undecided_ = 0;
