@@ -21,7 +21,18 @@
 
 **Fix.** A scenario's large flows are entries of their own, which move whole, and only if that leaves them better off. One flow then gains 1, and three 1.5
 (`test_no_flow_is_divided…`). Rounding the usual step failed: that step assumes that the empty link has a price, and never reached half a flow.
-A model-run review found that no large flow then kept to a second path, so a thin one vanished from a plan of 500 flows. Only a flow larger than that path's share is exempt now (`test_a_thin_second_path…`).
+A model-run review found that no large flow then kept to a second path, so a thin one vanished from a plan of 500 flows.
+Exempting only flows larger than that path's share still hid it from 16 flows, where routers lost 5% at 80% of the figure. Now every flow has its partner while prices settle.
+Then each partner link must hold its mean share plus two standard deviations, and at least its largest flow (`test_a_thin_second_path…`).
+
+| Flows over links of 1,000 and 10 Mbit/s | 1 | 4 | 16 | 100 | 500 | 10,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 1 | 1 | 1 | 0.185 | 0.185 | 0.185 |
+| Now | 0.010 | 0.035 | 0.059 | 0.100 | 0.134 | 0.185 |
+| Least delivered at that figure, of 10 simulations | 100% | 100% | 97.9% | 99.9% | 100% | 99.4% |
+
+That is cautious: one flow meets the thin link only about one time in twenty. `capacity-50` and `capacity-small` keep their figures.
 
 **Not fixed.** Interoute's figure stayed at 2.13, against 1.95, since small flows make room for large ones. Routers probably lose the rest by moving large flows
-blindly: with two flows on two links they deliver 98.5 to 98.9% at 97% of the figure (`test_routers_carry_the_planned_traffic…`, expected to fail). The 18% on Corvel at 80% is only a bound, and was not measured again.
+blindly: with two flows on two links they deliver 98.5 to 98.9% at 97% of the figure (`test_routers_carry_the_planned_traffic…`, expected to fail). No lower figure would be true either. Two flows on two links lost packets in none of 10 simulations at loads of 1.64 and 1.82, but in all at 1.09 and 1.27, up to 4.7%.
+The losses come every 10 to 20 s, as they would if a moved flow returned once its old link's price had fallen (`test_two_large_flows_stay…`, expected to fail). The 18% on Corvel at 80% is only a bound, and was not measured again.

@@ -163,7 +163,7 @@ def test_no_flow_is_divided_between_two_ways(plantain, tmp_path, flows, carried)
     assert plan(plantain, scenario)["capacity"]["rollout"] == pytest.approx(carried, rel=0.02)
 
 
-def test_a_thin_second_path_limits_hundreds_of_flows_as_it_does_thousands(plantain, tmp_path):
+def test_a_thin_second_path_limits_few_flows_more_than_thousands(plantain, tmp_path):
     def carried(flows):
         scenario = over_parallel_links(tmp_path, 2, flows)
         topology = json.loads((tmp_path / "map.json").read_text())
@@ -173,7 +173,9 @@ def test_a_thin_second_path_limits_hundreds_of_flows_as_it_does_thousands(planta
         return plan(plantain, scenario)["capacity"]["rollout"]
 
     assert carried(10_000) < 0.5
-    assert carried(500) == pytest.approx(carried(10_000), rel=0.05)
+    assert 0.7 * carried(10_000) < carried(500) < carried(10_000)
+    for flows in (4, 16):  # The thin link has a hundredth of the capacity, and must hold a whole flow.
+        assert 0 < carried(flows) / flows <= 0.01
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="routers do not know a flow's size")
@@ -184,3 +186,12 @@ def test_routers_carry_the_planned_traffic_in_a_few_large_flows(plantain, tmp_pa
         plantain("sim", scenario, "--seed", seed, "--report", tmp_path / "r", check=False)
         if (share := json.loads((tmp_path / "r").read_text())["capacity"]["delivered_share"]) < 0.999:
             pytest.fail(f"{share:.1%} of {load:.2f} was delivered in {flows} flows, with seed {seed}")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a moved flow returns as a price falls")
+def test_two_large_flows_stay_on_two_links_that_have_room_to_spare(plantain, tmp_path):
+    scenario = over_parallel_links(tmp_path, 2, 2, load=1.27)
+    for seed in range(1, 5):
+        plantain("sim", scenario, "--seed", seed, "--report", tmp_path / "r", check=False)
+        if (share := json.loads((tmp_path / "r").read_text())["capacity"]["delivered_share"]) < 0.999:
+            pytest.fail(f"{share:.1%} was delivered, with seed {seed}")

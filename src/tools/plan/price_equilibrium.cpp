@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "common/base/parallel.hpp"
@@ -18,6 +19,8 @@ namespace {
 constexpr double kTolerableLoss = 0.001;
 // The least that own_shares() leaves on either path of a disjoint pair.
 constexpr double kFloorShare = 0.055;
+// In standard deviations: about one set of flows in twenty is worse.
+constexpr double kUnluckyDraw = 2;
 // Traffic on a detour needs more room than it takes: its headers are longer, and shares never quite settle.
 // This is the one figure fitted to measurements; see journal/plan-capacity.md.
 constexpr double kRoomOnDetour = 1.1;
@@ -96,7 +99,8 @@ class Market {
       }
       carried.push_back(traffic_);
     }
-    Equilibrium rest{traffic_, loads_, prices()};
+    EdgeLoads loads = loads_of_whole_flows();
+    Equilibrium rest{most_traffic(loads, capacities_), std::move(loads), prices()};
     for (const Choices& choices : choices_) {
       double& paid = rest.paid.emplace_back(0);
       for (const Way& way : choices.ways)
@@ -107,6 +111,38 @@ class Market {
 
  private:
   NodeIndex start_of(EdgeIndex edge) const { return graph_.shape->edges()[edge].from; }
+
+  // A floor takes a large flow whole or not at all, as its hash falls. So its main path needs room for all of
+  // one that is larger than the floor, and a partner for an unlucky draw, which is at least one flow.
+  EdgeLoads loads_of_whole_flows() const {
+    struct Draw {
+      double mean = 0;
+      double variance = 0;
+      double largest = 0;
+    };
+    EdgeLoads loads = loads_;
+    std::vector<Draw> draws(loads.size());
+    for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
+      for (const Way& way : choices_[pair].ways) {
+        const double floor = kFloorShare * way.amount * way.room;
+        const double flow = pairs_[pair].is_one_flow ? way.amount : 0;
+        for (const EdgeIndex edge : way.partner) {
+          draws[edge].mean += floor;
+          draws[edge].variance += kFloorShare * (1 - kFloorShare) * flow * flow;
+          draws[edge].largest = std::max(draws[edge].largest, flow);
+        }
+        if (way.partner.empty() || pairs_[pair].part_of_pair <= kFloorShare) continue;
+        for (const EdgeIndex edge : way.partner) loads[edge] -= floor;
+        for (const EdgeIndex edge : way.path) loads[edge] += floor;
+      }
+    }
+    for (EdgeIndex edge = 0; edge < loads.size(); ++edge) {
+      const Draw& draw = draws[edge];
+      loads[edge] =
+          std::max({loads[edge], draw.largest, draw.mean + kUnluckyDraw * std::sqrt(draw.variance)});
+    }
+    return loads;
+  }
 
   // The route's length if there is none.
   std::size_t next_upgraded_hop(std::size_t pair, std::size_t hop) const {
@@ -132,8 +168,6 @@ class Market {
     for (const std::size_t pair : stamped) {
       const NodeIndex egress = pairs_[pair].to;
       if (pairs_[pair].from != source || graph_.modes[egress] == Mode::kLegacy) continue;
-      // Smaller flows make up the floor between them; this one would have to be divided.
-      if (pairs_[pair].part_of_pair > kFloorShare) continue;
       if (!planner) planner.emplace(graph_, source, PathSettings{.max_paths = 2});
       const PathPlan plan = planner->plan(egress, kFirstEffort);
       if (plan.status != PairStatus::kFound) continue;
