@@ -15,4 +15,18 @@
 `impairments-small.toml` failed with 3 of 40 seeds, and is expected to fail: twice on its link of 0.5 Mbit/s, and once with a router that never came to rest.
 Seeds 1735 and 6017 are as 0.7.0 draws them, which may differ from what once failed. A schedule that fails in few draws is not tested alone, since any change of timing can flip it.
 
-[bug-eased-tests.md](bug-eased-tests.md) has the tests whose limits were eased. **Cost.** About 70 s of one core.
+## Thirteen more
+
+A campaign of 4,000 left twelve failures unsaved, and the drawing avoids seed 50, which is saved with its link at the 2 Mbit/s first drawn. Eleven were shrunk by leaving out events.
+
+| Trigger | Seed: failures in 41 draws, when saved |
+| --- | --- |
+| The only way is a link of 1 or 2 Mbit/s, and the router drops packets while it is under 95% busy | 1300618: 41, 1302386: 41, 1301479: 40, 1200400: 28 |
+| Traffic stays on a link that has shrunk | 1301645: 34, 1200205: 12, 50: 3 of 5 |
+| A link reorders half of its datagrams | 1300799: 21, 1300273: 4, 1300262: 3 |
+| Bursts of 30 at 40% loss | 1301345: 1 of 5 |
+| Stalls that lose packets get sound links graded lossy | 1301769: 6, 1200992: 1 |
+
+One expected failure for a whole folder hid which schedules a fix had mended. Now each that fails in 10 draws has its own, and `tests/e2e/schedules.py` sorts them.
+
+[bug-eased-tests.md](bug-eased-tests.md) has the tests whose limits were eased.

@@ -1,11 +1,7 @@
 """Every random schedule that is known to have failed, and the small scenarios, in the simulator."""
-import json
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-
 import pytest
 
-SCHEDULES = Path(__file__).resolve().parents[1] / "sim" / "schedules"
+from schedules import SCHEDULES, count_failures, draws_of
 
 
 class KnownFailure(Exception):
@@ -16,22 +12,12 @@ def known_issue(reason):
     return pytest.mark.xfail(strict=True, raises=KnownFailure, reason=reason)
 
 
-def require_of_all(plantain, folder, promise, runs):
+def require_of_all(bin_dir, promise, runs):
     """Plays every run. Bad input, a crash or another broken promise is not the known failure."""
-    def breaks_it(number, arguments):
-        report = folder / f"{number}.json"
-        result = plantain("sim", *arguments, "--report", report, check=False)
-        assert result.returncode in (0, 1), (arguments, result.stdout, result.stderr)
-        promises = json.loads(report.read_text())["promises"]
-        for name in promises.keys() - {promise}:
-            assert promises[name]["violations"] == 0, (arguments, result.stdout)
-        return promises[promise]["violations"] > 0
-
-    with ThreadPoolExecutor(8) as pool:
-        outcomes = list(pool.map(breaks_it, range(len(runs)), runs))
-    broken = [arguments for arguments, is_broken in zip(runs, outcomes) if is_broken]
-    if broken:
-        raise KnownFailure(broken)
+    failures = count_failures(bin_dir / "plantain", runs)
+    assert failures.keys() <= {promise}
+    if failures:
+        raise KnownFailure(f"{promise} broke in {failures[promise]} of {len(runs)} runs")
 
 
 @pytest.mark.parametrize("schedule", sorted(SCHEDULES.glob("mended/*.toml")), ids=lambda path: path.stem)
@@ -39,14 +25,20 @@ def test_a_schedule_that_once_failed_holds(plantain, schedule):
     plantain("sim", "--rough", schedule)
 
 
-@pytest.mark.parametrize("promise", [
-    pytest.param("recovery", marks=known_issue("packets are lost on a lossy or slow link")),
-    pytest.param("spreading", marks=known_issue("a pair leaves a second path that stalls again and again"))])
-def test_the_other_schedules_hold_on_any_hosts(plantain, tmp_path, promise):
-    """They fail with some draws of the hosts' timing, and not with others."""
-    require_of_all(plantain, tmp_path, promise,
-                   [("--rough", schedule, "--seed", seed)
-                    for schedule in sorted(SCHEDULES.glob(f"{promise}/*.toml")) for seed in range(1, 41)])
+@known_issue("slow or lossy links lose packets, and stalls that lose packets stop spreading")
+@pytest.mark.parametrize("schedule", sorted(SCHEDULES.glob("*/often/*.toml")), ids=lambda path: path.stem)
+def test_a_schedule_that_often_fails_holds_on_any_hosts(bin_dir, schedule):
+    for draw in draws_of(schedule):
+        require_of_all(bin_dir, schedule.parents[1].name, [draw])
+
+
+@known_issue("the same")
+@pytest.mark.parametrize("promise",
+                         sorted({path.parent.name for path in SCHEDULES.glob("*/*.toml")} - {"mended"}))
+def test_the_other_schedules_hold_on_any_hosts(bin_dir, promise):
+    """Each fails with so few draws of the hosts' timing that any change may hide that."""
+    require_of_all(bin_dir, promise, [draw for schedule in sorted(SCHEDULES.glob(f"{promise}/*.toml"))
+                                      for draw in draws_of(schedule)])
 
 
 @pytest.mark.parametrize("name", ["stalls-small", "capacity-small"])
@@ -55,8 +47,7 @@ def test_a_small_scenario_holds(plantain, repository, name):
 
 
 @known_issue("with some rollouts, recovery breaks")
-def test_impairments_small_holds_with_any_rollout(plantain, repository, tmp_path):
+def test_impairments_small_holds_with_any_rollout(bin_dir, repository):
     scenario = repository / "scenarios" / "impairments-small.toml"
     for first in range(1, 201, 40):  # Few seeds fail, so the first forty may all hold by luck.
-        require_of_all(plantain, tmp_path, "recovery",
-                       [(scenario, "--seed", seed) for seed in range(first, first + 40)])
+        require_of_all(bin_dir, "recovery", [(scenario, "--seed", seed) for seed in range(first, first + 40)])
