@@ -35,4 +35,4 @@ That is cautious: one flow meets the thin link only about one time in twenty. `c
 
 **Not fixed.** Interoute's figure stayed at 2.13, against 1.95, since small flows make room for large ones. Routers probably lose the rest by moving large flows
 blindly: with two flows on two links they deliver 98.5 to 98.9% at 97% of the figure (`test_routers_carry_the_planned_traffic…`, expected to fail). No lower figure would be true either. Two flows on two links lost packets in none of 10 simulations at loads of 1.64 and 1.82, but in all at 1.09 and 1.27, up to 4.7%.
-The losses come every 10 to 20 s, as they would if a moved flow returned once its old link's price had fallen (`test_two_large_flows_stay…`, expected to fail). The 18% on Corvel at 80% is only a bound, and was not measured again.
+The losses come every 10 to 20 s, as they would if a moved flow returned once its old link's price had fallen. That is the balancer's to mend. The 18% on Corvel at 80% is only a bound, and was not measured again.

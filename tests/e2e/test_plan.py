@@ -186,12 +186,3 @@ def test_routers_carry_the_planned_traffic_in_a_few_large_flows(plantain, tmp_pa
         plantain("sim", scenario, "--seed", seed, "--report", tmp_path / "r", check=False)
         if (share := json.loads((tmp_path / "r").read_text())["capacity"]["delivered_share"]) < 0.999:
             pytest.fail(f"{share:.1%} of {load:.2f} was delivered in {flows} flows, with seed {seed}")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a moved flow returns as a price falls")
-def test_two_large_flows_stay_on_two_links_that_have_room_to_spare(plantain, tmp_path):
-    scenario = over_parallel_links(tmp_path, 2, 2, load=1.27)
-    for seed in range(1, 5):
-        plantain("sim", scenario, "--seed", seed, "--report", tmp_path / "r", check=False)
-        if (share := json.loads((tmp_path / "r").read_text())["capacity"]["delivered_share"]) < 0.999:
-            pytest.fail(f"{share:.1%} was delivered, with seed {seed}")

@@ -1,7 +1,6 @@
 #include "lab/check/possible_routes.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/linkstate/events.hpp"
 
@@ -52,10 +51,11 @@ PossibleViews::Costs PossibleViews::costs_around(RouterIndex member, Duration fr
 }
 
 bool PossibleViews::any_status_changed(Duration from, Duration to) const {
-  return std::ranges::any_of(is_up_ | std::views::join, [&](const Timeline::History<bool>& history) {
+  const auto changed = [&](const Timeline::History<bool>& history) {
     const auto next = std::ranges::lower_bound(history, from, {}, &std::pair<Duration, bool>::first);
     return next != history.end() && next->first <= to;
-  });
+  };
+  return std::ranges::any_of(is_up_, [&](const auto& ends) { return std::ranges::any_of(ends, changed); });
 }
 
 // Over healthy links, since news may cross no other in time.
