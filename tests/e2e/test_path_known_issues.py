@@ -85,7 +85,7 @@ def test_a_full_link_elsewhere_brings_no_shrunken_link_back(simulate):
         raise Owed(f"{loss:.0%} was lost beside a free way round")
 
 
-@pytest.mark.xfail(strict=True, raises=Owed, reason="the plan lets large flows avoid a pair's second path")
+@pytest.mark.xfail(strict=True, raises=Owed, reason="large flows return to a link as its price falls")
 def test_routers_carry_most_of_the_planned_traffic_beside_a_thin_second_path(simulate, plantain, tmp_path):
     links = [{"a": "a", "b": "z", "cost": 10, "capacity_mbps": 1000},
              {"a": "a", "b": "z", "cost": 12, "capacity_mbps": 10}]
