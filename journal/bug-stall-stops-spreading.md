@@ -17,7 +17,18 @@ A router of 0.7.0 passes the flag on but does not wait, so it still downgrades w
 
 **What went wrong first.** Packets that had waited were stamped anew when the alarm ended. The restored shares give the second path other buckets, so in a third of the runs none of them took it. They now keep a path that is still in use.
 
-**What is left.** Stalls that lose packets can get a link graded lossy for a second or more, and the pair then does not spread: 2 of 1,000 fresh schedules.
+## Stalls that lose packets got a link graded lossy
+
+**Found by** the same campaign. The pair then did not spread for seconds.
+
+**Cause.** A stall's losses were excused for two round trips after its first answer. Its last polls are found missing only by the next answer, 20 ms later on an idle link, and three such stragglers made a grade.
+
+**Fix.** The excuse lasts to that answer. **Test.** `LostData.StallsOfAnIdleLinkEarnItNoGrade`. The three kept schedules failed with 6, 15 and 84 of 200 seeds, and now with 4, 1 and 51.
+Of 2,500 drawn schedules two broke promise 4, and now none.
+
+**A wrong guess.** That the limit of ten excused periods was to blame. Lifting it changed no run.
+
+**What is left.** A stall of 20 to 30 ms swallows one to four polls and raises no alarm. That is just what a burst of loss does, and three of those in 2.5 s must make a grade.
 
 ## Why a busy host raises false alarms, where 0.6.0 raised none
 

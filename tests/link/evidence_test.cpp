@@ -127,6 +127,24 @@ TEST(LostData, AGradeDoesNotEndBecauseItsLossesAreExcusedAgain) {
   EXPECT_GT(meter.grade(), 0U);
 }
 
+TEST(LostData, StallsOfAnIdleLinkEarnItNoGrade) {
+  int graded = 0;
+  for (std::uint64_t seed = 1; seed <= 50; ++seed) {
+    TwoEnds pair(seed);
+    pair.set_both({.delay = 200us});
+    pair.run_for(1s);
+    for (int stall = 0; stall < 12; ++stall) {
+      pair.ends[0].fibre.loss = 0.3;
+      pair.ends[1].paused_until = pair.now + 120ms;
+      pair.run_for(120ms);
+      pair.ends[0].fibre.loss = 0;
+      pair.run_for(600ms);
+      graded += grade(pair) > 0 ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(graded, 0);
+}
+
 TEST(Duplicates, HideNoLoss) {
   TwoEnds pair;
   pair.ends[0].fibre.loss = 0.05;

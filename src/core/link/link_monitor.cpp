@@ -46,6 +46,8 @@ void LinkMonitor::note_poll(TrafficClass traffic_class, const OutboundStream::Po
 // What a stall or an outage swallowed says nothing of the link's quality or rate.
 void LinkMonitor::note_answer(TrafficClass traffic_class, Instant sent, bool was_mostly_delivered,
                               Instant now) {
+  // The last of its losses show only with the next answer, which on an idle link is a whole poll away.
+  if (last_answer_ < excused_until_) excused_until_ = std::max(excused_until_, now);
   if (now >= silence.stalled_at()) excused_until_ = now + 2 * loss_wait();
   if (now >= silence.interrupted_at()) rate->note_pause(now);
   if (now >= silence.paused_at()) rate->note_gap(now - silence.paused_at(), now);
@@ -57,7 +59,7 @@ void LinkMonitor::note_answer(TrafficClass traffic_class, Instant sent, bool was
 
 void LinkMonitor::note_losses(std::size_t datagrams, Instant now) {
   if (rate->suspects_congestion(now)) excused_until_ = now + 2 * loss_wait();
-  now < excused_until_ ? loss.add_excused(datagrams) : loss.add(0, datagrams);
+  now <= excused_until_ ? loss.add_excused(datagrams) : loss.add(0, datagrams);
 }
 
 void LinkMonitor::note_late(std::size_t datagrams) {
