@@ -11,4 +11,15 @@
 
 **Cost.** While some link has a price and some link is drained or lossy, each change costs an upgraded router up to two more route trees. That was not timed.
 
-**What is left.** Other links that fell idle with the lossy one still lose their prices. Such an egress has no planned paths, so its flows spread only under load.
+**What is left.** Other links that fell idle with the lossy one still lose their prices.
+
+## Such a pair spread only under load
+
+**Found by** reading, during the fix above. **Cause.** Planned paths took only clean links.
+
+**Fix.** They are planned in the same kind of view, for drained links alone. **Test.** `test_flows_spread_where_both_ways_are_drained…`. Of 2,500 drawn schedules 10 failed before, and 10 after.
+
+**Cost.** While any link is drained, each change costs an upgraded router up to two more route trees.
+
+**Tried and undone.** Planning over lossy links too. One grade covers a doubling of loss and says nothing of the round trip, so repair may hide one link's loss and not the other's.
+With 20% loss at 30 ms beside 30% at 150 ms, 6 of 30 seeds broke promise 3, against none. Delivery comes first: `test_a_pair_that_only_lossy_links_join_spreads` is expected to fail.

@@ -5,6 +5,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "core/balance/last_resorts.hpp"
 #include "core/balance/steered_set.hpp"
 #include "core/paths/path_keeper.hpp"
 #include "core/wire/load_report.hpp"
@@ -33,7 +34,6 @@ class Balancer {
  private:
   struct Job;
 
-  const Views& views_for_detours(const Views& given);
   void start_afresh(const Views& views);
   void carry_over(const Views& views, Instant now);
   SteeredSet& steer(RouterId egress);
@@ -48,8 +48,7 @@ class Balancer {
   bool has_new_prices_ = false;
   Instant next_repricing_{};
 
-  Views given_views_;
-  Views detour_views_;
+  LastResortViews detour_views_{self_, kSuspectPenalty};
   SteeringContext context_;
   absl::btree_map<RouterId, SteeredSet> steered_;
   std::size_t routers_reached_ = 0;  // By the search that gave the context its cost per price.

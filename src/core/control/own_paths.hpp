@@ -32,6 +32,8 @@ class OwnPaths {
   PathSettings settings_;
   PathSettings wanted_settings_;
   PathKeeper keeper_;
+  // Drained links alone: of two lossy ones with one grade, the second may lose far more.
+  LastResortViews keeper_views_;
   Views keeper_target_;
   Balancer balancer_;
   PairGuard guard_;
