@@ -35,6 +35,18 @@ On a busy host sound links have such queues too. Hundreds got prices, sharing th
 
 **Tests.** `Repricing.NearlyFullWays…`, `Repricing.APriceThatIsStillNeeded…` and `Balancer.TransitFromTheBestDetours…`.
 
-**Cost.** After a surge in a large network the fullest link rests at 94 to 96%, where it was often 88%. A mended ring whose prices were below 5 loses three to four times as much in the first 2 s.
+**Cost.** After a surge in a large network the fullest link rests at 94 to 96%, where it was often 88%. Prices below 5 in series also overfill a mended link for longer than when any price ended at good news.
+So their first fall now takes two samples, and not four (`Repricing.LowPricesInSeries…`). Loss in the first 2 s, in percent, over 20 or 30 seeds in the simulator:
+
+| At good news, a price below 5 | Ring at 88% | Ring at 95% | `undrain`, at 53% | At 60% |
+| --- | --- | --- | --- | --- |
+| Does nothing (0.7.0) | 5.6 | 24 | 0 | 0.3 |
+| Ends | 0.7 | 2.7 | 4.1 | 5.9 |
+| Falls by half of the error, after four samples | 4.0 | 10.7 | 0 | 0.4 |
+| **After two** | 1.4 | 7.3 | 0 | 0.3 |
+| After two, and ends if that brings nothing back | 1.6 | 6.1 | 2.8 | 4.0 |
+| Falls by all of the error, after two | 1.2 | 5.2 | 0.1 | 0.2 |
+
+The last two broke promise 3 after the lighter `undrain`, in 12 of 20 and 2 of 30 seeds. A link cannot tell whether its price is the only one on a path or one of six.
 
 **What is left.** A link of 10 Mbit/s counts its load to within 4% in half a second, and one of 1 Mbit/s to within 13%. So a surge without `capacity_mbps`, 96% load, a surge to 90%, and a slow link's excess of a tenth still lose past 2 s.

@@ -71,6 +71,19 @@ TEST(LinkPricer, AnExcessIsShedWithinTwoSecondsHoweverLoadAnswersAndThenNothingM
   }
 }
 
+TEST(LinkPricer, AFlowThatDidNotFitIsNotCalledBackUntilThereIsRoomForIt) {
+  const auto beside = [](double other) {
+    return [=](double price) { return other + (price < 1 ? 0.55 : 0); };
+  };
+  PricedLink link;
+  link.run(20s, beside(0.65));
+  EXPECT_EQ(link.run(90s, beside(0.65)), 0);
+  link.run(60s, beside(0.65));
+  EXPECT_EQ(link.run(8min, beside(0.65)), 0);
+  link.run(20s, beside(0.1));
+  EXPECT_EQ(link.price(), 0);
+}
+
 TEST(LinkPricer, WhereNothingCanMoveThePriceComesToRestAndGoesWithTheLoad) {
   PricedLink link;
   link.run(10s, 1.5);

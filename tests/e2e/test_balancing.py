@@ -1,6 +1,7 @@
-"""Shares that follow load, on running routers."""
+"""Shares that follow load."""
 from customers import Customer
 from routers import wait_for
+from simulated import loss_from, two_large_flows
 from test_any_ends import Load
 from test_metrics import samples
 
@@ -25,3 +26,7 @@ def test_show_paths_and_the_metrics_say_why_a_share_is_what_it_is(network):
     metrics = samples(a)
     assert metrics['plantain_link_price{port="1"}'] > 0 == metrics['plantain_link_price{port="2"}']
     assert metrics["plantain_steered_destinations"] == 2, "b, and c, whose second path is by b"
+
+
+def test_large_flows_come_to_rest_on_a_link_each(simulate):
+    assert max(loss_from(39, simulate(*two_large_flows(90), seed)) for seed in (1, 2, 3)) <= 0.001

@@ -35,6 +35,13 @@ constexpr std::string_view kRing = R"({
   "routers": [{"name": "a"}, {"name": "b"}, {"name": "c"}, {"name": "d"}, {"name": "e"}, {"name": "f"}, {"name": "z"}],
   "links": [{"a": "a", "b": "z", "cost": 5, "capacity_mbps": 10}, {"a": "a", "b": "b"}, {"a": "b", "b": "c"},
             {"a": "c", "b": "d"}, {"a": "d", "b": "e"}, {"a": "e", "b": "f"}, {"a": "f", "b": "z"}]})";
+constexpr std::string_view kRingWithSmallShortCut = R"({
+  "routers": [{"name": "a"}, {"name": "b"}, {"name": "c"}, {"name": "d"}, {"name": "e"}, {"name": "z"}],
+  "links": [{"a": "a", "b": "z", "cost": 4, "capacity_mbps": 4}, {"a": "a", "b": "b", "capacity_mbps": 10},
+            {"a": "b", "b": "c", "capacity_mbps": 10}, {"a": "c", "b": "d", "capacity_mbps": 10},
+            {"a": "d", "b": "e", "capacity_mbps": 10}, {"a": "e", "b": "z", "capacity_mbps": 10}]})";
+constexpr std::string_view kFailure =
+    "{ at = 10, do = 'link_cut', link = ['a', 'z'] }, { at = 16, do = 'link_up', link = ['a', 'z'] }";
 
 struct Play {
   std::string_view map;
@@ -85,9 +92,11 @@ TEST(Repricing, ASlowLinkThatDropsShedsAPairsFloor) {
 }
 
 TEST(Repricing, PricesInSeriesEndWhenTheFailureDoes) {
-  constexpr std::string_view kFailure =
-      "{ at = 10, do = 'link_cut', link = ['a', 'z'] }, { at = 16, do = 'link_up', link = ['a', 'z'] }";
   EXPECT_LT(loss_in({kRing, 14, 1.4, kFailure, 18, 21}), 0.001);
+}
+
+TEST(Repricing, LowPricesInSeriesOverfillAMendedLinkOnlyBriefly) {
+  EXPECT_LT(mean_loss_in({kRingWithSmallShortCut, 8.8, 2.2, kFailure, 16, 18}), 0.02);
 }
 
 TEST(Repricing, ADrainedRouterStillBalancesItsOwnTraffic) {

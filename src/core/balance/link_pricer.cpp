@@ -77,6 +77,11 @@ constexpr Duration kStepMemory = 4s;
 constexpr Duration kTimeToComeBack = 1500ms;
 constexpr Duration kLeastPatience = 500ms;
 constexpr Duration kMostPatience = 30s;
+// Falls cannot feel their way to a large flow: nothing answers them until all of it is back.
+constexpr double kSmallestLump = 0.2;
+constexpr Duration kFirstLumpWait = 2min;
+constexpr Duration kLaterLumpWait = 10min;
+constexpr Duration kLumpMemory = 60s;
 
 }  // namespace
 
@@ -96,12 +101,13 @@ bool LinkPricer::note(const LinkReading& reading, Instant now) {
   is_pressed_ =
       refuses || reading.queued_bytes > std::max<double>(kLongQueueBytes, rate_ * (kLongQueueTime / 1.0s));
   stays_pressed_ &= is_pressed_;
-  if (has_lost_its_cause(now)) {
+  const std::optional<Load> deserted = load_if_deserted(now);
+  if (deserted && price() >= kPriceWhenFull) {
     *this = {};
     return true;
   }
   std::optional<Load> load = load_if_too_high();
-  if (!load) load = load_if_too_low(now);
+  if (!load) load = deserted ? deserted : load_if_too_low(now);
   return load && step(*load, now);
 }
 
@@ -116,14 +122,15 @@ LinkPricer::Load LinkPricer::load_between(std::size_t first, std::size_t last) c
           kDeviationsOfDoubt * std::sqrt(kUsualDatagram / room)};
 }
 
-bool LinkPricer::has_lost_its_cause(Instant now) const {
-  if (now >= new_ways_until_ || price() < kPriceWhenFull) return false;
+// It takes fewer samples than another fall, since the new way may be dropping what this price sends it.
+std::optional<LinkPricer::Load> LinkPricer::load_if_deserted(Instant now) const {
+  if (now >= new_ways_until_ || !has_price()) return std::nullopt;
   const std::size_t last = samples_.size() - 1;
   for (std::size_t count = 2; count <= last; ++count) {
     const Load load = load_between(last - count, last);
-    if (load.share < kLoadWithoutCause && load.share + load.doubt < load_aimed_at(0)) return true;
+    if (load.share < kLoadWithoutCause && load.share + load.doubt < load_aimed_at(0)) return load;
   }
-  return false;
+  return std::nullopt;
 }
 
 // If so, the last step did its work, and an excess since is some other link's doing.
@@ -160,7 +167,8 @@ std::optional<LinkPricer::Load> LinkPricer::load_if_too_low(Instant now) const {
   const std::size_t last = samples_.size() - 1;
   for (std::size_t count = kSamplesToFall; count <= last; ++count) {
     const Load load = load_between(last - count, last);
-    if (load.share + load.doubt < load_aimed_at(price()) - kBandBelow) return load;
+    if (load.share + load.doubt < load_aimed_at(price()) - kBandBelow && !lacks_room_for_lump(load, now))
+      return load;
   }
   return std::nullopt;
 }
@@ -174,6 +182,21 @@ void LinkPricer::note_answer(bool rises, Instant now) {
   } else if (was_contested && !stays_pressed_) {
     tolerated_load_ = std::lerp(highest_aim(), kMostToleratedLoad, kPartTolerated);
   }
+}
+
+bool LinkPricer::lacks_room_for_lump(Load load, Instant now) const {
+  return now < lump_until_ && price() <= kPriceWhenFull && load.share > kAvoidedLoad &&
+         load.share + load.doubt + lump_ > 1;
+}
+
+void LinkPricer::note_lump(double load, bool rises, Instant now) {
+  const double gained = load - std::exchange(last_load_, load);
+  const bool follows_fall = last_change_ < 0 && now < last_step_ + kStepMemory + patience_ && !is_contested_;
+  const bool came_at_once = std::exchange(had_idle_fall_, follows_fall && gained < kSmallestLump / 2);
+  if (!rises && price() <= kPriceWhenFull) lump_ = 0;
+  if (!rises || !follows_fall || !came_at_once || !is_pressed_ || gained < kSmallestLump) return;
+  lump_ = gained;
+  lump_until_ = now + (now < lump_until_ + kLumpMemory ? kLaterLumpWait : kFirstLumpWait);
 }
 
 void LinkPricer::adapt(double error, Instant now) {
@@ -230,6 +253,7 @@ bool LinkPricer::step(Load load, Instant now) {
   const double highest =
       now < last_refusal_ + kRefusalMemory ? kHighestPrice : std::max(kPriceWhenFull, price());
   if (rises && price() >= highest) return false;
+  note_lump(load.share, rises, now);
   note_answer(rises, now);
   const double error = rises ? std::max(std::log(load.share / highest_aim()), kBandAbove)
                              : std::log(std::max(load.share, 0.01) / load_aimed_at(price()));

@@ -38,11 +38,13 @@ class LinkPricer {
   bool has_refused() const { return samples_.back().refused_bytes > samples_.front().refused_bytes; }
   double highest_aim() const;
   Load load_between(std::size_t first, std::size_t last) const;
-  bool has_lost_its_cause(Instant now) const;
+  std::optional<Load> load_if_deserted(Instant now) const;
   bool has_had_relief() const;
   std::optional<Load> load_if_too_high() const;
   std::optional<Load> load_if_too_low(Instant now) const;
   void note_answer(bool rises, Instant now);
+  bool lacks_room_for_lump(Load load, Instant now) const;
+  void note_lump(double load, bool rises, Instant now);
   void adapt(double error, Instant now);
   double rise_for(double load, double error) const;
   double fall_for(Load load, double error) const;
@@ -58,6 +60,7 @@ class LinkPricer {
   std::uint8_t fullness_percent_ = 0;
 
   Instant last_step_ = Instant::min();
+  double last_load_ = 0;
   double last_error_ = 0;
   double last_change_ = 0;
   double gain_ = 0;
@@ -68,6 +71,10 @@ class LinkPricer {
   double tolerated_load_ = 0;
   Duration extra_wait_{};  // For an answer.
   Duration patience_{};    // After a step, before the price may fall.
+
+  bool had_idle_fall_ = false;  // The step before the last was a fall that let nothing back.
+  double lump_ = 0;             // The load that one fall let back, and that did not fit.
+  Instant lump_until_ = Instant::min();
 };
 
 }  // namespace plantain
