@@ -23,3 +23,14 @@ or if it has halved the loss; and a tolerated loss that a trial ends is tolerate
 Excusing every class's losses hid a lossy link, and a finder that ignored all delay kept a deep queue full. A model-run review found both.
 
 **Test.** `Rate.AClass…`. **Cost.** A price moves the flows of every class.
+
+## Legacy routers stayed with a policed class
+
+**Found by** an independent model-run test of the links, and by playing it again after a first fix. 6 Mbit/s of EF met a policer of 2 between legacy routers, and lost two thirds for good. 0.7.0 loses 4 to 9%.
+
+**Cause.** The class's pace ends the loss that got the link graded, and only upgraded routers follow prices. The link had been found shrunk, but padding passes such a policer and it flapped. The first fix stopped the flapping by ignoring the class's queue, which left no remedy at all.
+
+**Fix.** A link that keeps dropping behind a class's pace has shrunk (rule B6), and stays out for 4 s at least. Its time out goes on growing if a grade comes between.
+**Tests.** `WatchedLink.OneThatDropsASmallClass…` and `test_a_link_that_polices_one_class_is_costed_out`.
+
+**Cost.** Every class leaves the link. **Left.** Each retry loses the class's excess for about a second.

@@ -28,12 +28,27 @@ The triangle of real routers now loses none of its 5,000.
 
 **What went wrong first.** The verdict waited for a confirmed rate. That took 2.7 to 4.3 s after a deep fall, and once 5.3 s on rough hosts, where a rate comes and goes. It now goes by acknowledged bytes, and waits for the rate only above 40%.
 It then came before prices had had their turn, and moved traffic to a way that was about to fill: 3 of 40 runs of three shrinking ways broke promise 3, and none once it waited for the link's own price.
-And under long timers a cut link was taken for shrunk, so a link must now have delivered something. Only a queue behind the link's own pace counts, since a busy host or a policed class has others.
+And under long timers a cut link was taken for shrunk, so a link must now have delivered something. Only a queue behind the link's own pace counts, since a busy host has others.
 With traffic both ways, the link was often graded lossy first, and came back after 3 s. That grade now brings the verdict with it.
 
 **Tests.** `WatchedLink.*` and `tests/e2e/test_shrunken_links.py`.
 
 **Cost.** The link is kept full of padding for up to 10 minutes, and is left in both directions. Where the way round is smaller still, more is lost than before, for the 1.1 to 1.5 s until the link returns, and again at each ever rarer retry.
+
+**Kept, though it can harm.** Independent model-run tests of the verdict found five faults in it. These are packets lost on real routers, one run each:
+
+| Case | 0.7.0 | Now |
+| --- | --- | --- |
+| 8 Mbit/s over a link that falls to 3, beside a free way round, while [a link elsewhere fills](bug-bystander-returns-shrunken-link.md) | 580 a second, for good | None |
+| [A policed class](bug-policers.md), in 37 s | 2,490 | About 1,400 |
+| 8 Mbit/s over a link that falls to 5 one way. Its sound direction carries 10, and has a way round of 4. Only sound traffic is counted. | None, as no route moves | 393 at the verdict, and 474 at the retry |
+
+The last is a regression, and stays: it lasts under a second each time, ever more rarely, where the old fault had no end. No rule on what routers know can avoid it.
+Until traffic has tried it, a way round with no `capacity_mbps` looks the same whether it has room or not. Costing out one direction alone would spare the other, but 0.7.0 takes
+the worse of a link's two conditions for both, so routers of the two releases would disagree on routes for as long as the verdict stood. That was not built.
+
+Another find was a link of 1 Mbit/s whose only way round is a drained router. Of 32 seeds in the simulator, 3 hold on 0.7.0, 15 just before the verdict and 15 now, with 3,730, 3,005 and about 2,200 packets lost.
+In the two failing seeds that were traced, the drain gave the link far more than it had ever carried, and it had kept about 80% of that: the first point below.
 
 **What is left.**
 

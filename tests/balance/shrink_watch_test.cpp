@@ -92,6 +92,16 @@ TEST_F(WatchedLink, AWayRoundThatFilledIsNotSoonTriedAgain) {
   EXPECT_EQ(run(10s, 2, 1), 1);
 }
 
+TEST_F(WatchedLink, AWayRoundThatHadRoomIsTakenAgainOnceItIsFree) {
+  run(2s, 2, 10);
+  run(6s, 2, 1);
+  way_round = WayRound::kFull;
+  run(2s, 2, 1);
+  EXPECT_FALSE(watch.has_shrunk());
+  way_round = WayRound::kFree;
+  EXPECT_EQ(run(1s, 2, 1), 1);
+}
+
 TEST_F(WatchedLink, TheVerdictOutlastsAStallOfTheWayRoundButNotItsFailure) {
   run(2s, 2, 10);
   run(2s, 2, 1);
@@ -100,6 +110,14 @@ TEST_F(WatchedLink, TheVerdictOutlastsAStallOfTheWayRoundButNotItsFailure) {
   EXPECT_TRUE(watch.has_shrunk());
   run(1s, 2, 1);
   EXPECT_FALSE(watch.has_shrunk());
+}
+
+TEST_F(WatchedLink, OneThatDropsASmallClassIsLeftThoughPaddingPasses) {
+  run(2s, 2, 10);
+  queues = false;
+  passes_padding = reading.waits_for_class_pace = true;
+  EXPECT_EQ(run(4s, 2, 1.9), 1);
+  EXPECT_TRUE(watch.has_shrunk());
 }
 
 TEST_F(WatchedLink, OneThatPassesOnlyPaddingDoesNotFlap) {

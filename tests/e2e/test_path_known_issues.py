@@ -3,7 +3,7 @@ import json
 
 import pytest
 
-from simulated import loss_from, traffic
+from simulated import loss_from, traffic, two_large_flows
 
 
 class Owed(Exception):
@@ -63,6 +63,12 @@ def test_a_surge_over_links_with_no_stated_capacity_spreads_within_two_seconds(s
         raise Owed(f"{loss:.2%} was lost from 2 to 5 s after the traffic began")
 
 
+@pytest.mark.xfail(strict=True, raises=Owed, reason="a link learns the size of a flow by letting it back")
+def test_large_flows_stay_apart_once_they_have_a_link_each(simulate):
+    if (loss := loss_from(12, simulate(*two_large_flows(39)))) > 0.001:
+        raise Owed(f"{loss:.1%} was lost at a load of 63%")
+
+
 @pytest.mark.xfail(strict=True, raises=Owed, reason="only traffic tells whether a way round has room")
 def test_leaving_a_link_that_has_shrunk_loses_no_more_than_staying(simulate):
     links = [{"a": a, "b": b} for a, b in ("az", "ab", "bz")]
@@ -73,16 +79,15 @@ def test_leaving_a_link_that_has_shrunk_loses_no_more_than_staying(simulate):
         raise Owed(f"{loss:.0%} was lost, where the link alone loses 31%")
 
 
-@pytest.mark.xfail(strict=True, raises=Owed, reason="a link that fills just then is taken for its way round")
-def test_a_full_link_elsewhere_brings_no_shrunken_link_back(simulate):
-    links = [{"a": a, "b": b} for a, b in ("az", "ab", "bz", "sb")]
-    report = simulate(links, "duration_s = 10\nupgraded = []\n"
-                      "events = [{ at = 1, do = 'impair', link = ['a', 'z'], rate_mbps = 3 },"
-                      "{ at = 3, do = 'impair', link = ['s', 'b'], rate_mbps = 4 },"
-                      "{ at = 6, do = 'link_up', link = ['s', 'b'] }]\n"
-                      + traffic(2000).replace("[['a', 'z']]", "[['a', 'z'], ['s', 'b']]"))
-    if (loss := loss_from(8, report)) > 0.001:
-        raise Owed(f"{loss:.0%} was lost beside a free way round")
+@pytest.mark.xfail(strict=True, raises=Owed, reason="a second lossy link may lose more than the first")
+def test_a_pair_that_only_lossy_links_join_spreads(simulate):
+    events = [f"{{ at = 0.1, do = 'impair', link = ['a', 'z', {link}], loss = 0.06 }}" for link in (0, 1)]
+    report = simulate([{"a": "a", "b": "z"}] * 2,
+                      f"duration_s = 9\nupgraded = 1.0\nevents = [{', '.join(events)}]\n"
+                      + traffic(200) + "rests = [{ from = 0, to = 6 }]")
+    assert loss_from(6, report) <= 0.001
+    if report["packets"]["stamped"] == 0:
+        raise Owed("every flow took the default route")
 
 
 @pytest.mark.xfail(strict=True, raises=Owed, reason="large flows return to a link as its price falls")

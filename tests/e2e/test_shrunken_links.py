@@ -3,7 +3,7 @@ import pytest
 
 from routers import wait_for
 from simulated import loss_from, traffic
-from test_link_faults import Stream, build, set_capacity
+from test_link_faults import VOICE, Stream, build, set_capacity
 
 TRIANGLE = [{"a": a, "b": b} for a, b in ("az", "ab", "bz")]
 
@@ -48,6 +48,13 @@ def test_a_link_that_has_shrunk_returns_if_its_way_round_is_smaller_still(simula
     assert loss_from(5, report) < 0.35  # The link alone loses 31%, and the way round 77%.
 
 
+def test_a_full_link_elsewhere_brings_no_shrunken_link_back(simulate):
+    report = simulate(TRIANGLE + [{"a": "s", "b": "b"}],
+                      legacy(10, shrink(1, 3), shrink(3, 4, "sb"), event(6, "link_up", "sb"))
+                      + traffic(2000).replace("[['a', 'z']]", "[['a', 'z'], ['s', 'b']]"))
+    assert loss_from(8, report) <= 0.001
+
+
 def test_traffic_that_needs_a_flapping_link_is_back_on_it_within_two_seconds(simulate):
     flaps = [each for at in (1, 2, 3, 4) for each in (event(at, "link_down"), event(at + 0.1, "link_up"))]
     report = simulate([link | {"cost": 10, "delay_ms": 1} for link in TRIANGLE],
@@ -69,3 +76,13 @@ def test_a_shaped_link_is_costed_out_until_it_is_mended(network, workers):
     assert a.port(b)["status"] != "up"
     a.sh("tc qdisc del dev wire-ab root")
     wait_for(lambda: a.port(b)["status"] == "up", "the link to return")
+
+
+@pytest.mark.root
+def test_a_link_that_polices_one_class_is_costed_out(network):
+    a, b, _ = build(network, "ab ac bc", mode="legacy")
+    b.drop_data(a, "ip dscp ef limit rate over 250 kbytes/second")
+    Stream(a, b, 8)
+    Stream(a, b, 6, tos=VOICE)
+    # The first time may be for what it lost before the class had a pace.
+    wait_for(lambda: a.port(b)["counters"]["times_costed_out"] > 1, "the link to be left again")

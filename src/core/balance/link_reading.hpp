@@ -17,6 +17,7 @@ struct LinkReading {
   double delivered_bytes = 0;  // In this session.
   double stated_rate = 0;
   bool waits_for_pace = false;
+  bool waits_for_class_pace = false;
   bool is_lossy = false;  // And so costed out.
 };
 
@@ -29,7 +30,8 @@ inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) 
           .queued_bytes = queued,
           .delivered_bytes = static_cast<double>(figures.gauges(LinkGauge::kDeliveredBytes)),
           .stated_rate = capacity_mbps * 1e6 / 8,
-          .waits_for_pace = figures.gauges(LinkGauge::kPacedBytes) > 0};
+          .waits_for_pace = figures.gauges(LinkGauge::kPacedBytes) > 0,
+          .waits_for_class_pace = figures.gauges(LinkGauge::kClassPacedBytes) > 0};
 }
 
 }  // namespace plantain

@@ -40,10 +40,12 @@ void ShrinkWatch::note(const LinkReading& reading, bool is_price_unanswered,
   stated_rate_ = reading.stated_rate;
   if (!samples_.empty() && reading.delivered_bytes < samples_.back().delivered_bytes) note_silence();
   if (samples_.size() > kHistory) samples_.erase(samples_.begin());
-  samples_.push_back(
-      {now, reading.offered_bytes, reading.refused_bytes, reading.delivered_bytes, reading.waits_for_pace});
+  samples_.push_back({now, reading.offered_bytes, reading.refused_bytes, reading.delivered_bytes,
+                      reading.waits_for_pace, reading.waits_for_class_pace});
   if (samples_.size() <= kHistory) return;
   if (has_shrunk()) return review(way_round(), now);
+  // A link that is graded lossy as it returns has not yet shown that it is mended.
+  if (reading.is_lossy && now < returned_ + kRelapseWithin) returned_ = now;
 
   proven_rate_ = std::max(proven_rate_, rate_delivered_in(kSpan, kSpan));
   const double expected = stated_rate_ > 0 ? stated_rate_ : proven_rate_;
@@ -55,11 +57,14 @@ void ShrinkWatch::note(const LinkReading& reading, bool is_price_unanswered,
   }
   const double share =
       is_price_unanswered && now - kLeastTimeShort >= short_since_ ? kShrunkShare : kCollapsedShare;
-  const bool falls_short = drops_behind_its_pace() && carries_less_than(share * expected);
+  const bool falls_short = drops_behind(&Sample::has_queue) && carries_less_than(share * expected);
   // What it lost while its rate was sought may cost it out first, and that verdict ends once it is idle.
   const bool fell_short = reading.is_lossy && was_overrun() && carries_less_than(kShrunkShare * proven_rate_);
-  if ((falls_short || fell_short) && !is_relieved() && now >= needed_until_ && way_round() == WayRound::kFree)
-    cost_out(expected, now);
+  // However small a part of the traffic it is. Its pace hides the loss that would cost the link out.
+  const bool fails_a_class = drops_behind(&Sample::has_class_queue);
+  if ((falls_short || fell_short || fails_a_class) && !is_relieved() && now >= needed_until_ &&
+      way_round() == WayRound::kFree)
+    cost_out(expected, fails_a_class ? kFirstRelapse : 0s, now);
 }
 
 double ShrinkWatch::padding() const { return kPaddingMargin * mended_rate_; }
@@ -86,9 +91,9 @@ bool ShrinkWatch::carries_less_than(double rate) const {
 }
 
 // What is refused for a neighbour that is short of CPU has waited in no queue.
-bool ShrinkWatch::drops_behind_its_pace() const {
+bool ShrinkWatch::drops_behind(bool Sample::*queue) const {
   return rate_of(&Sample::refused_bytes, 1) > 0 &&
-         std::cmp_greater(std::ranges::count_if(samples_, &Sample::has_queue), kSpan + 1);
+         std::cmp_greater(std::ranges::count_if(samples_, queue), kSpan + 1);
 }
 
 bool ShrinkWatch::was_overrun() const {
@@ -101,17 +106,21 @@ bool ShrinkWatch::is_relieved() const {
   return rate_of(&Sample::offered_bytes, kSpan) <= kRelief * rate_of(&Sample::offered_bytes, kSpan, kSpan);
 }
 
-void ShrinkWatch::cost_out(double expected_rate, Instant now) {
+void ShrinkWatch::cost_out(double expected_rate, Duration least_time, Instant now) {
   mended_rate_ =
       std::min(kMendedShare * expected_rate, kMostMendedLoad * rate_of(&Sample::offered_bytes, kSpan));
-  least_time_out_ = now < returned_ + kRelapseWithin ? std::max(4 * least_time_out_, kFirstRelapse) : 0s;
+  least_time_out_ =
+      now < returned_ + kRelapseWithin ? std::max(4 * least_time_out_, kFirstRelapse) : least_time;
   costed_out_ = last_way_round_ = now;
+  had_room_ = false;
   short_since_ = kNever;
 }
 
 void ShrinkWatch::review(WayRound way_round, Instant now) {
   if (way_round != WayRound::kNone) last_way_round_ = now;
-  if (now > last_way_round_ + kWayRoundAwaited) {
+  had_room_ |= way_round == WayRound::kFree && now >= costed_out_ + kTimeToFill;
+  // What fills a way round later is other traffic, and the link may leave again as soon as that has gone.
+  if (now > last_way_round_ + kWayRoundAwaited || (way_round == WayRound::kFull && had_room_)) {
     mended_rate_ = 0;
   } else if (way_round == WayRound::kFull) {
     time_needed_ = std::clamp(4 * time_needed_, kFirstTimeNeeded, kLongestVerdict);

@@ -30,16 +30,17 @@ class ShrinkWatch {
     double refused_bytes;
     double delivered_bytes;
     bool has_queue;
+    bool has_class_queue;
   };
 
   // Over so many intervals, of which the last ended `ago` intervals ago.
   double rate_of(double Sample::*bytes, std::size_t intervals, std::size_t ago = 0) const;
   double rate_delivered_in(std::size_t intervals, std::size_t of_last) const;
   bool carries_less_than(double rate) const;
-  bool drops_behind_its_pace() const;
+  bool drops_behind(bool Sample::*queue) const;
   bool was_overrun() const;
   bool is_relieved() const;
-  void cost_out(double expected_rate, Instant now);
+  void cost_out(double expected_rate, Duration least_time, Instant now);
   void review(WayRound way_round, Instant now);
 
   std::vector<Sample> samples_;
@@ -50,6 +51,7 @@ class ShrinkWatch {
   double mended_rate_ = 0;  // What it must carry to return.
   Instant costed_out_{};
   Instant last_way_round_{};
+  bool had_room_ = false;  // The way round did, for this link's traffic.
   Duration least_time_out_{};
   Instant returned_ = Instant::min();
   Duration time_needed_{};  // It stays in use for so long after the network could not do without it.

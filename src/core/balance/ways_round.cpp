@@ -1,15 +1,15 @@
 #include "core/balance/ways_round.hpp"
 
 #include <algorithm>
+#include <array>
 
+#include "core/balance/displaced_routes.hpp"
 #include "core/balance/price_scale.hpp"
 #include "core/routing/route_tree.hpp"
 
 namespace plantain {
 namespace {
 
-// For a link to learn its rate, and raise its price.
-constexpr Duration kTimeToFill = 4s;
 // A link that is still overloaded at such a price has traffic that nobody steers.
 constexpr double kUnansweredPrice = 2;
 constexpr int kOverloadedPercent = 110;
@@ -44,22 +44,30 @@ bool WaysRound::is_any_link_full() const {
   return std::ranges::any_of(priced_, [](const auto& link) { return link.second.is_full; });
 }
 
-WayRound WaysRound::round(Address link, const Graph& graph, Instant out_since) const {
+WayRound WaysRound::round(Address link, const Graph& graph, Absence& absence) const {
   const GraphShape& shape = *graph.shape;
   const EdgeIndex index = shape.edge_at(link);
   if (index == kNoEdge) return WayRound::kNone;
   const Edge& edge = shape.edges()[index];
   Graph without = graph;
-  without.costs.set(index, kUnusable);
+  const std::array both_ways{index, edge.reverse};
+  for (const EdgeIndex way : both_ways) without.costs.set(way, kUnusable);
   const RouteTree tree(without, edge.from);
   if (tree[edge.to].distance >= kLossyPenalty) return WayRound::kNone;
 
   // Routers further back may have taken other ways than this one would. A link that shrank with this one, as
   // its other direction may have, had its price sooner.
   for (const auto& [other, priced] : priced_) {
-    if (priced.is_full && other != link && other != shape.far_end(index) && priced.since >= out_since &&
-        priced.since - out_since < kTimeToFill)
-      return WayRound::kFull;
+    if (!priced.is_full || priced.since < absence.since || priced.since - absence.since >= kTimeToFill)
+      continue;
+    const EdgeIndex filled = shape.edge_at(other);
+    if (filled == kNoEdge || without.costs[filled] >= kSuspectPenalty || absence.bystanders.contains(other))
+      continue;
+    for (const EdgeIndex way : both_ways) {
+      if (may_inherit_routes(without, way, graph.costs[way] % kDrainedPenalty, filled))
+        return WayRound::kFull;
+    }
+    absence.bystanders.insert(other);
   }
   WayRound worst = WayRound::kFree;
   for (const EdgeIndex hop : tree.route_to(shape, edge.to)) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "common/base/time.hpp"
 #include "core/routing/graph.hpp"
@@ -10,7 +11,16 @@
 
 namespace plantain {
 
+// For a link to learn its rate, and raise its price.
+inline constexpr Duration kTimeToFill = 4s;
+
 enum class WayRound : std::uint8_t { kFree, kBusy, kFull, kNone };
+
+// The time for which a link is out of use.
+struct Absence {
+  Instant since = kNever;
+  absl::btree_set<Address> bystanders;  // They filled as it began, but can have none of its traffic.
+};
 
 class WaysRound {
  public:
@@ -18,8 +28,7 @@ class WaysRound {
   std::vector<PortNumber> hear(RouterId origin, const LoadReport& report, Instant now);
   double price_of(Address link) const;
   bool is_any_link_full() const;
-  // `out_since` is when the link's traffic left it, or kNever.
-  WayRound round(Address link, const Graph& graph, Instant out_since) const;
+  WayRound round(Address link, const Graph& graph, Absence& absence) const;
 
  private:
   struct Priced {

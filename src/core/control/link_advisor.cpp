@@ -17,9 +17,10 @@ void LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
   for (const auto& [number, adjacency] : link_state.ports()) {
     Port& port = ports_[number];
     if (port.neighbor != adjacency->neighbor()) port = {adjacency->neighbor()};
-    port.out_since = adjacency->status() == LinkStatus::kUp ? kNever : std::min(port.out_since, now);
+    port.absence.since = std::min(port.absence.since, now);
+    if (adjacency->status() == LinkStatus::kUp) port.absence = {};
     const Address link{link_state.settings().id, number};
-    const auto way_round = [&] { return ways_.round(link, graph, port.out_since); };
+    const auto way_round = [&] { return ways_.round(link, graph, port.absence); };
     const bool is_price_unanswered = ways_.price_of(link) >= unanswered_price(link_state.settings().mode);
     if (adjacency->status() < LinkStatus::kUp || adjacency->status() == LinkStatus::kSuspect) {
       port.watch.note_silence();

@@ -19,7 +19,7 @@ class LinkAdvisor {
   struct Port {
     RouterId neighbor{};
     ShrinkWatch watch;
-    Instant out_since = kNever;
+    Absence absence;
   };
 
   const WaysRound& ways_;

@@ -536,6 +536,7 @@ void DataLink::review() {
   Duration delay{};
   std::size_t queued = 0;
   std::size_t paced = 0;
+  std::size_t paced_apart = 0;
   const bool is_paced = monitor_.rate->pace() != kUnpaced && !monitor_.is_quiet(now);
   queues_.for_each([&](ClassQueue& queue) {
     if (reviews_ % kReviewsPerTrim == 0) queue.stream.trim();
@@ -543,6 +544,7 @@ void DataLink::review() {
     delay = std::max(delay, queue.stream.queue_delay(now));
     queued += queue.stream.queued_bytes();
     paced += is_paced && queue.own_pace == kUnpaced ? queue.stream.queued_bytes() : 0;
+    if (queue.own_pace != kUnpaced && !monitor_.is_quiet(now)) paced_apart += queue.stream.queued_bytes();
   });
   const std::uint64_t bytes = figures_.events(LinkEvent::kBytesSent);
   const double seconds = std::max(now - std::exchange(last_review_, now), kReviewInterval / 2) / 1.0s;
@@ -552,6 +554,7 @@ void DataLink::review() {
   gauges[LinkGauge::kLossPerMillion].set(std::llround(monitor_.loss_share() * 1e6));
   gauges[LinkGauge::kQueuedBytes].set(queued);
   gauges[LinkGauge::kPacedBytes].set(paced);
+  gauges[LinkGauge::kClassPacedBytes].set(paced_apart);
   gauges[LinkGauge::kSentBytesPerSecond].set(
       std::llround((bytes - std::exchange(bytes_at_review_, bytes)) / seconds));
   gauges[LinkGauge::kLearntBytesPerSecond].set(std::llround(learnt_rate));

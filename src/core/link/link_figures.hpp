@@ -41,8 +41,9 @@ enum class LinkGauge : std::uint8_t {
   kMixBytesPerSecond,  // What it carries when a class that the underlay limits apart is full. 0 if none is.
   // and these add up.
   kQueuedBytes,
-  kPacedBytes,  // Of those, what waits for a pace that the whole link has found. A busy host ends such a
-                // pace.
+  kPacedBytes,       // Of those, what waits for a pace that the whole link has found. A busy host ends such a
+                     // pace.
+  kClassPacedBytes,  // And what waits for a class's own.
   kBufferBytes,
   kSentBytesPerSecond,
   kDeliveredBytes,  // In this session.

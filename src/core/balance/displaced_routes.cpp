@@ -1,0 +1,65 @@
+#include "core/balance/displaced_routes.hpp"
+
+#include <algorithm>
+
+#include "core/paths/ball.hpp"
+
+namespace plantain {
+namespace {
+
+// Sums of differences of such distances do not overflow.
+constexpr std::int64_t kFar = std::int64_t{1} << 60;
+
+// Of the routers that can have exchanged one edge for the other: the least by which the new one is further
+// from them than each end of the old. kFar if there are none.
+struct Excess {
+  std::int64_t over_near_end = kFar;
+  std::int64_t over_far_end = kFar;
+};
+
+// kToCentre is for sources, and kFromCentre for destinations.
+Excess least_excess(const Graph& without, EdgeIndex left, Cost left_cost, EdgeIndex other,
+                    Ball::Direction direction) {
+  const std::vector<Edge>& edges = without.shape->edges();
+  const auto ball_before = [&](const Graph& graph, EdgeIndex edge) {
+    Ball ball;
+    ball.fill(graph, direction == Ball::Direction::kToCentre ? edges[edge].from : edges[edge].to, direction,
+              kFar);
+    return ball;
+  };
+  Graph with_neither = without;  // A route that took both adds nothing to the other.
+  with_neither.costs.set(other, kUnusable);
+  const Ball before_left = ball_before(without, left);
+  const Ball before_left_alone = ball_before(with_neither, left);
+  const Ball after_left = ball_before(without, edges[left].reverse);
+  const Ball before_other = ball_before(without, other);
+  const Ball after_other = ball_before(without, edges[other].reverse);
+  Excess least;
+  for (const NodeIndex router : before_left.members()) {
+    const Cost to_other = before_other.distance(router);
+    if (to_other == kUnusable || to_other + without.costs[other] != after_other.distance(router) ||
+        before_left.distance(router) + left_cost > after_left.distance(router) ||
+        before_left.distance(router) != before_left_alone.distance(router))
+      continue;
+    const auto excess_over = [&](const Ball& end) {
+      return static_cast<std::int64_t>(to_other - end.distance(router));
+    };
+    least = {std::min(least.over_near_end, excess_over(before_left)),
+             std::min(least.over_far_end, excess_over(after_left))};
+  }
+  return least;
+}
+
+}  // namespace
+
+// A default route over `other` is no longer than the way through either end of `left`.
+bool may_inherit_routes(const Graph& without, EdgeIndex left, Cost left_cost, EdgeIndex other) {
+  const Excess sources = least_excess(without, left, left_cost, other, Ball::Direction::kToCentre);
+  const Excess destinations = least_excess(without, left, left_cost, other, Ball::Direction::kFromCentre);
+  return std::max(sources.over_near_end + destinations.over_far_end,
+                  sources.over_far_end + destinations.over_near_end) +
+             static_cast<std::int64_t>(without.costs[other]) <=
+         0;
+}
+
+}  // namespace plantain
