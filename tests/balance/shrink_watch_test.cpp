@@ -1,5 +1,6 @@
 #include "core/balance/shrink_watch.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -118,6 +119,15 @@ TEST_F(WatchedLink, OneThatDropsASmallClassIsLeftThoughPaddingPasses) {
   passes_padding = reading.waits_for_class_pace = true;
   EXPECT_EQ(run(4s, 2, 1.9), 1);
   EXPECT_TRUE(watch.has_shrunk());
+}
+
+TEST_F(WatchedLink, StillDropsALimitedClassAtEachRetry) {
+  run(2s, 2, 10);
+  passes_padding = reading.waits_for_class_pace = true;
+  run(2s, 2, 1.9);
+  const double refused = reading.refused_bytes;
+  run(30s, 2, 1.9);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reading.refused_bytes, refused), "refused_bytes");
 }
 
 TEST_F(WatchedLink, OneThatPassesOnlyPaddingDoesNotFlap) {

@@ -79,6 +79,16 @@ def test_leaving_a_link_that_has_shrunk_loses_no_more_than_staying(simulate):
         raise Owed(f"{loss:.0%} was lost, where the link alone loses 31%")
 
 
+@pytest.mark.xfail(strict=True, raises=Owed, reason="its rate takes several round trips to learn")
+def test_a_long_link_that_has_shrunk_is_left_within_two_seconds(simulate):
+    links = [{"a": a, "b": b, "delay_ms": 250} for a, b in ("az", "ab", "bz")]
+    report = simulate(links, "duration_s = 8\nupgraded = []\n"
+                      "events = [{ at = 3, do = 'impair', link = ['a', 'z'], rate_mbps = 4 }]\n"
+                      + traffic(1000))
+    if (loss := loss_from(5, report)) > 0.001:
+        raise Owed(f"{loss:.1%} was lost beside a free way round")
+
+
 @pytest.mark.xfail(strict=True, raises=Owed, reason="a second lossy link may lose more than the first")
 def test_a_pair_that_only_lossy_links_join_spreads(simulate):
     events = [f"{{ at = 0.1, do = 'impair', link = ['a', 'z', {link}], loss = 0.06 }}" for link in (0, 1)]
