@@ -14,7 +14,7 @@ Mean loss in percent, over 15 seeds in the simulator:
 | 3 on 3, 60% | 1.2 | 0.13 | 2.0 | 0 |
 | 6 on 3, 72% | 0.37 | 0.15 | 0.88 | 0.21 |
 
-**Tests.** `LinkPricer.AFlowThatDidNotFit…` and `test_large_flows_come_to_rest_on_a_link_each`.
+**Tests.** `LinkPricer.AFlowThatDidNotFit…` and `test_large_flows_come_to_rest_on_a_link_each`; the case as found is `test_three_large_flows_keep_a_link_each`.
 
 **What went wrong first.** Many small flows behind three prices in series also come back fast, and were taken for one. They answer every fall, which now tells them apart.
 

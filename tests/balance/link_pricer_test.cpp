@@ -84,6 +84,28 @@ TEST(LinkPricer, AFlowThatDidNotFitIsNotCalledBackUntilThereIsRoomForIt) {
   EXPECT_EQ(link.price(), 0);
 }
 
+TEST(LinkPricer, AFlowLargerThanTheLinkIsNotCalledBackThoughTheLinkIsEmpty) {
+  const auto flow = [](double price) { return price < 1 ? 1.6 : 0; };
+  PricedLink link;
+  link.run(30s, flow);
+  EXPECT_EQ(link.run(60s, flow), 0);
+  EXPECT_EQ(link.load, 0);
+  link.run(2min, 0.0);
+  EXPECT_EQ(link.price(), 0);
+}
+
+TEST(LinkPricer, ASecondSurgeOfSmallFlowsLeavesNoPriceBehind) {
+  const auto surge = [](double price) { return 0.3 + 2.5 * std::exp(-price / 2); };
+  for (const Duration pause : {3s, 4s, 5s, 6s, 7s, 8s}) {
+    PricedLink link;
+    link.run(10s, surge);
+    link.run(pause, 0.0);
+    link.run(10s, surge);
+    link.run(30s, 0.0);
+    EXPECT_EQ(link.price(), 0);
+  }
+}
+
 TEST(LinkPricer, WhereNothingCanMoveThePriceComesToRestAndGoesWithTheLoad) {
   PricedLink link;
   link.run(10s, 1.5);

@@ -90,6 +90,7 @@ void Balancer::advance(const Views& given, std::shared_ptr<const PathTable> plan
 void Balancer::start_afresh(const Views& views) {
   steered_.clear();
   routers_reached_ = 0;
+  next_sifting_ = kNever;
   some_want_search_ = false;
   context_ = {{.settings = context_.settings, .views = views}};
   search_all_at_ = kNever;
@@ -136,6 +137,9 @@ void Balancer::reprice(Instant now) {
   }
   if (!context_.prices || prices_more_links(*context_.prices, *prices)) search_all_at_ = now;
   context_.prices = std::move(prices);
+  context_.priced_at = now;
+  next_sifting_ =
+      std::ranges::count(*context_.prices, kHighestPrice) > 0 ? now + BucketSieve::kTimeToFall : kNever;
   has_new_prices_ = false;
   needs_sharing_ = true;
   next_repricing_ = now + kRepricingInterval;

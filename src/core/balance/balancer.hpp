@@ -21,7 +21,7 @@ class Balancer {
   void hear(RouterId origin, LoadReport report);
   // `planned` is true to `given`, as PathKeeper makes it. Strikes out broken detours at once.
   void advance(const Views& given, std::shared_ptr<const PathTable> planned, Instant now);
-  Instant next_wake() const { return has_new_prices_ ? next_repricing_ : kNever; }
+  Instant next_wake() const { return has_new_prices_ ? next_repricing_ : next_sifting_; }
 
   // As PathKeeper's. Call advance() after finish_job().
   Instant next_job() const;
@@ -47,6 +47,7 @@ class Balancer {
   absl::btree_map<RouterId, LoadReport> reports_;  // None is empty.
   bool has_new_prices_ = false;
   Instant next_repricing_{};
+  Instant next_sifting_ = kNever;  // A price that stays at the highest is news too.
 
   LastResortViews detour_views_{self_, kSuspectPenalty};
   SteeringContext context_;

@@ -20,6 +20,7 @@ class BucketDealer {
   void remove_path(std::size_t path);
 
   const Buckets& buckets() const { return buckets_; }
+  Buckets& buckets() { return buckets_; }
 
  private:
   Buckets buckets_{};

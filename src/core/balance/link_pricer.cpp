@@ -82,6 +82,7 @@ constexpr double kSmallestLump = 0.2;
 constexpr Duration kFirstLumpWait = 2min;
 constexpr Duration kLaterLumpWait = 10min;
 constexpr Duration kLumpMemory = 60s;
+constexpr std::size_t kSamplesAtRest = 10;
 
 }  // namespace
 
@@ -101,6 +102,7 @@ bool LinkPricer::note(const LinkReading& reading, Instant now) {
   is_pressed_ =
       refuses || reading.queued_bytes > std::max<double>(kLongQueueBytes, rate_ * (kLongQueueTime / 1.0s));
   stays_pressed_ &= is_pressed_;
+  if (lump_ > 1 && rests_partly_full()) lump_ = 1;
   const std::optional<Load> deserted = load_if_deserted(now);
   if (deserted && price() >= kPriceWhenFull) {
     *this = {};
@@ -184,8 +186,17 @@ void LinkPricer::note_answer(bool rises, Instant now) {
   }
 }
 
+// If so, what overfilled the link all by itself was a surge of small flows.
+bool LinkPricer::rests_partly_full() const {
+  if (samples_.size() < kSamplesAtRest) return false;
+  const auto is_partial = [](Load load) { return load.share > kAvoidedLoad && load.share < 1; };
+  const std::size_t last = samples_.size() - 1;
+  return is_partial(load_between(0, last / 2)) && is_partial(load_between(last / 2, last));
+}
+
+// An empty link's price ends, unless the lump alone is too much for the link.
 bool LinkPricer::lacks_room_for_lump(Load load, Instant now) const {
-  return now < lump_until_ && price() <= kPriceWhenFull && load.share > kAvoidedLoad &&
+  return now < lump_until_ && price() <= kPriceWhenFull && (load.share > kAvoidedLoad || lump_ > 1) &&
          load.share + load.doubt + lump_ > 1;
 }
 

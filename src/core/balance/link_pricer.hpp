@@ -43,6 +43,7 @@ class LinkPricer {
   std::optional<Load> load_if_too_high() const;
   std::optional<Load> load_if_too_low(Instant now) const;
   void note_answer(bool rises, Instant now);
+  bool rests_partly_full() const;
   bool lacks_room_for_lump(Load load, Instant now) const;
   void note_lump(double load, bool rises, Instant now);
   void adapt(double error, Instant now);

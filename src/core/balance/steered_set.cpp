@@ -23,6 +23,12 @@ double burden(EdgeSpan path, Cost cost, const SteeringContext& context) {
   return price_of(*context.prices, path) + static_cast<double>(cost) / context.cost_per_price;
 }
 
+double dearest_link(EdgeSpan path, const SteeringContext& context) {
+  float dearest = 0;
+  for (const EdgeIndex edge : path) dearest = std::max(dearest, (*context.prices)[edge]);
+  return dearest;
+}
+
 }  // namespace
 
 std::size_t SteeredSet::hold(const EdgePath& path, SteeringContext& context) {
@@ -190,12 +196,12 @@ SteeredSet::Division SteeredSet::divide(Indexes carriers, const SteeringContext&
   for (const std::uint8_t index : carriers) {
     const Candidate& path = held_[index];
     Offer offer{.price = path.price,
+                .dearest_link = dearest_link(path.edges, context),
                 .length = static_cast<double>(path.cost - held_[carriers[0]].cost) / context.cost_per_price,
                 .planned_share = path.planned_share,
                 .in_planned_pair = path.in_planned_pair};
     for (const EdgeIndex edge : path.edges) {
       const double price = (*context.prices)[edge];
-      offer.dearest_link = std::max(offer.dearest_link, price);
       for (std::size_t other = 0; other < carriers.size() && price > 0; ++other)
         offer.common_price[other] += absl::c_linear_search(held_[carriers[other]].edges, edge) ? price : 0;
     }
@@ -225,6 +231,25 @@ SteeredSet::Division SteeredSet::divide_among_few(Indexes carriers, const Steeri
   return divide(std::move(kept), context);
 }
 
+bool SteeredSet::note_prices_in_sieves(const SteeringContext& context) {
+  bool has_suspects = false;
+  for (std::size_t index = 0; index < held_.size() && group_; ++index) {
+    Candidate& path = held_[index];
+    has_suspects |=
+        path.sieve.note_price(dearest_link(path.edges, context), own_.buckets(), index, context.priced_at);
+  }
+  return has_suspects;
+}
+
+// Where every path is full, an exchange would only reorder flows.
+void SteeredSet::sift(const Division& division) {
+  const std::uint8_t roomy = division.carriers[std::ranges::max_element(division.own) - division.own.begin()];
+  if (held_[roomy].price >= kPriceWhenFull) return;
+  for (const std::uint8_t index : division.carriers) {
+    if (index != roomy) held_[index].sieve.exchange(own_.buckets(), index, roomy);
+  }
+}
+
 bool SteeredSet::share(const SteeringContext& context) {
   bool is_news = std::exchange(is_edited_, false);
   for (Candidate& path : held_) {
@@ -232,6 +257,7 @@ bool SteeredSet::share(const SteeringContext& context) {
     wants_search_ |= path.was_default && path.price < kPriceWhenFull && price >= kPriceWhenFull;
     is_news |= std::exchange(path.price, price) != price;
   }
+  is_news |= note_prices_in_sieves(context);
   if (!is_news) return false;
   note_burdens(context);
   const Indexes carriers = usable();
@@ -254,6 +280,7 @@ bool SteeredSet::share(const SteeringContext& context) {
   for (std::size_t bucket = 0; bucket < home.size() && planned_buckets_[0] != kNoPath; ++bucket)
     home[bucket] = planned_buckets_[bucket / (FlowSteering::kBuckets / kFlowBuckets)];
   deal(own_, division.own, home);
+  sift(division);
 
   const bool moves_nothing = planned_buckets_[0] == kNoPath && division.transit[0] == 1;
   const bool had_group =

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/balance/bucket_dealer.hpp"
+#include "core/balance/bucket_sieve.hpp"
 #include "core/balance/detour_search.hpp"
 #include "core/paths/held_path.hpp"
 
@@ -15,6 +16,7 @@ namespace plantain {
 struct SteeringContext : PathContext {
   NodeIndex source = 0;
   std::shared_ptr<const EdgePrices> prices;
+  Instant priced_at{};
   double cost_per_price = 1;
 };
 
@@ -56,6 +58,7 @@ class SteeredSet {
     bool is_carrier = false;
     bool was_default = false;         // At the last search.
     std::uint16_t disjoint_from = 0;  // A bit for each candidate.
+    BucketSieve sieve;
   };
   using Indexes = absl::InlinedVector<std::uint8_t, kMostOffers>;
   struct Division {
@@ -74,6 +77,8 @@ class SteeredSet {
   void note_burdens(const SteeringContext& context);
   std::size_t hold(const EdgePath& path, SteeringContext& context);
   void drop_worst(SteeringContext& context);
+  bool note_prices_in_sieves(const SteeringContext& context);
+  void sift(const Division& division);
   Indexes usable() const;
   bool would_meet_price(const Indexes& usable) const;
   Indexes::const_iterator shortest(const Indexes& indexes) const;
