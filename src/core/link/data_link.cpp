@@ -15,9 +15,10 @@ constexpr unsigned kReviewsPerTrial = 3;
 // On a link as long as this, polls go among the data, since a lost datagram is found only by a later arrival.
 constexpr Duration kLongRoundTrip = 50ms;
 constexpr unsigned kReviewsPerTrim = 10;
-// Padding is made for so long at a time, and only while the link is no more than this behind with it.
-constexpr Duration kPaddingBatch = 10ms;
+// Padding is made only while the link is no more than this behind with it.
 constexpr Duration kMostPaddingAhead = 100ms;
+// A link that delivers less of its padding is clearly not mended.
+constexpr double kVainPaddingShare = 0.8;
 
 // Both ends begin at the same lane, so that acknowledgements can ride on returning data, and a hub's
 // neighbours begin at different ones, so that they spread over its workers.
@@ -395,14 +396,23 @@ Instant DataLink::pad() {
   const Instant now = context_.now;
   if (padding_ == 0 || monitor_.is_quiet(now)) return kNever;
   ClassQueue& queue = queues_.of(TrafficClass::kDefault);
-  if (now < context_.overloaded_until || sheds_ || queue.stream.queue_delay(now) > kPaddingBatch ||
+  if (now < context_.overloaded_until || sheds_ || queue.stream.queue_delay(now) > PaddingClock::kBatch ||
       queue.stream.oldest_unread() < now - 2 * monitor_.silence.round_trip() - kMostPaddingAhead) {
-    return now + kPaddingBatch;
+    return now + PaddingClock::kBatch;
   }
-  const double rate = std::min(padding_, 2 * monitor_.rate->pace() / context_.settings.workers);
-  for (padded_until_ = std::max(padded_until_, now - kPaddingBatch); padded_until_ <= now;)
-    padded_until_ += time_to_send(static_cast<double>(send_filler(queue, Bytes(kUsualDatagram))), rate);
-  return std::max(padded_until_, now + 1ms);
+  const double most_rate = 2 * monitor_.rate->pace() / context_.settings.workers;
+  while (padding_clock_.due() <= now)
+    padding_clock_.note_sent(send_filler(queue, Bytes(kUsualDatagram)), padding_, most_rate, now);
+  return std::max(padding_clock_.due(), now + 1ms);
+}
+
+bool DataLink::pads_in_vain() const {
+  return padding_ > 0 && !padding_clock_.rests(context_.now) &&
+         monitor_.rate->is_filling_below(kVainPaddingShare * padding_ * context_.settings.workers, context_.now);
+}
+
+bool DataLink::may_lack_room() const {
+  return padding_ == 0 && !is_retired() && monitor_.rate->suspects_congestion(context_.now);
 }
 
 // It is data like any other: one record that holds an empty report, padded with `filling`. Returns its size.

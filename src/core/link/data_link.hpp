@@ -8,6 +8,7 @@
 #include "core/link/link_monitor.hpp"
 #include "core/link/link_queues.hpp"
 #include "core/link/overload_watch.hpp"
+#include "core/link/padding_clock.hpp"
 #include "core/wire/replay_window.hpp"
 
 namespace plantain {
@@ -55,6 +56,10 @@ class DataLink {
   void excuse_silence() {
     if (verdict_.liveness < Liveness::kSilent) monitor_.silence.excuse(context_.now);
   }
+  // Its padding is filling something on the way, short of the rate that would show a mend.
+  bool pads_in_vain() const;
+  bool may_lack_room() const;  // For traffic.
+  void rest_padding() { padding_clock_.rest(context_.now); }
   std::size_t take_incomplete() { return std::exchange(incomplete_, 0); }
 
   const LinkSession& session() const { return *session_; }
@@ -120,7 +125,7 @@ class DataLink {
   std::vector<std::unique_ptr<Lane>> lanes_;  // This worker's own comes first.
 
   double padding_ = 0;
-  Instant padded_until_{};
+  PaddingClock padding_clock_;
 
   Instant due_{};
   Instant next_review_{};

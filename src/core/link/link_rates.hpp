@@ -52,6 +52,7 @@ class LinkRates {
   double rate() const { return link_.rate(); }
   double proven_rate(double capacity) const { return link_.proven_rate(capacity); }
   bool suspects_congestion(Instant now) const { return link_.suspects_congestion(now); }
+  bool is_filling_below(double rate, Instant now) const { return link_.is_filling_below(rate, now); }
   // Or when a class was, for the first time.
   Instant found_full() const { return std::max(link_.found_full(), set_apart_); }
   Duration jitter() const { return link_.jitter(); }

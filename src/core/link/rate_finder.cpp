@@ -265,6 +265,10 @@ void RateFinder::watch(const Round& round, Instant now) {
   spell_.add(counted);
   excess_ += round.missing - round.count() * (tolerated_loss_ + kUnusualLoss) -
              (met_a_queue ? 0 : kStrayLossesPerSecond * round.seconds);
+  if (is_queueing || excess_ > 0 || (round.standing_delay > 0ns && round.growth > kLargestProvenStep)) {
+    last_filling_ = now;
+    filling_rate_ = round.rate();
+  }
   const double chance = (met_a_queue && is_pressing && pace_ > ceiling_ / kTrialPace ? 0.5 : 2.5) +
                         2 * std::sqrt(spell_.count() * tolerated_loss_);
   const bool is_dropping = round.missing > 0 && excess_ > chance &&
@@ -482,6 +486,10 @@ void RateFinder::tolerate(Duration delay, Instant now) {
 double RateFinder::proven_rate(double capacity) const {
   if (is_pace_proven()) return std::min(ceiling_, capacity);
   return pace_ < capacity ? kUnpaced : capacity;
+}
+
+bool RateFinder::is_filling_below(double rate, Instant now) const {
+  return filling_rate_ < rate && (trial_ || now < last_filling_ + kSuspicionLasts);
 }
 
 bool RateFinder::is_pace_proven() const {

@@ -68,6 +68,8 @@ class RateFinder {
   double proven_rate(double capacity) const;
   // Whether present losses may be the sender's own doing.
   bool suspects_congestion(Instant now) const { return trial_ || now < suspicious_until_; }
+  // The first sign of a full link, well before a trial, and at less than `rate`.
+  bool is_filling_below(double rate, Instant now) const;
   // When the link was last found full.
   Instant found_full() const { return found_; }
   Duration jitter() const { return jitter_; }
@@ -163,6 +165,8 @@ class RateFinder {
   double excess_ = 0;  // Of its losses.
   int symptoms_in_a_row_ = 0;
   Instant suspicious_until_{};
+  Instant last_filling_{};
+  double filling_rate_ = 0;
   std::optional<Trial> trial_;
 
   double pace_ = kUnpaced;
