@@ -6,5 +6,6 @@
 - **Fix.** One stream's finding makes all of the link's streams fall back. Each ends that by its own full-size poll, so a limit on one class cannot be lifted by another. None of the 20 is now lost.
 - **Test.** `SmallDatagrams.BeginForEveryClassOnceOneHasFoundTheLimit`.
 - **Cost.** A stream that had no need sends small datagrams for up to 300 ms and a round trip.
-- **Left.** A false finding now costs every stream. In an independent model-run test, a light class that lost 60% cost the default class 1.7 to 1.9% at 84% load, against 0.7 to 1.1% before. That this is the cause was not confirmed.
-  A stream whose full-size datagrams are arriving could ignore the finding.
+- **A false finding then cost every stream.** In an independent model-run test, a light class that lost 60% cost the default class 1.7 to 1.9% at 84% load, against 0.7 to 1.1% before.
+  A stream now cuts no smaller than what it has just seen accepted: `SmallDatagrams.SpareAClassWhoseLargeOnesArrive`. In the model that saves up to a tenth of the datagrams.
+  The model lost under 0.3% either way, so it does not confirm that this was the cause. Ignoring the finding outright would leave a stream of middling packets to lose its rare large ones.

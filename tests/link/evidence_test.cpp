@@ -305,6 +305,20 @@ TEST(SmallDatagrams, BeginForEveryClassOnceOneHasFoundTheLimit) {
   EXPECT_LT(pair.packets.back().delay, 160ms);
 }
 
+TEST(SmallDatagrams, SpareAClassWhoseLargeOnesArrive) {
+  TwoEnds pair;
+  int cut_small = 0;
+  pair.ends[0].fibre.filters_out = [&](ByteView datagram, std::uint8_t tos) {
+    cut_small += tos == 0 && datagram.size() == kSmallestDatagram;
+    return tos == kVoice && datagram.size() > 1000;
+  };
+  pair.offer(8, 3s, 1200, 0, [&] {
+    if (pair.random.chance(0.002)) pair.send(1200, kVoice);
+  });
+  ASSERT_GT(pair.ends[0].count(LinkEvent::kSizeReductions), 0U);
+  EXPECT_LT(cut_small, 5);  // A packet's end may have that size.
+}
+
 TEST(SmallDatagrams, LeaveSingly) {
   TwoEnds pair;
   pair.ends[0].fibre.largest = 1200;

@@ -18,11 +18,11 @@ class Bundler {
   // Both hold from the next datagram that is begun.
   void limit_size(std::size_t size) {
     size_limit_ = size;
-    keep_small(is_small_);
+    keep_small(is_small_, size_);
   }
-  void keep_small(bool is_small) {
+  void keep_small(bool is_small, std::size_t size = kSmallestDatagram) {
     is_small_ = is_small;
-    size_ = is_small ? kSmallestDatagram : size_limit_;
+    size_ = is_small ? std::min({std::max(size, kSmallestDatagram), size_, size_limit_}) : size_limit_;
   }
   bool is_kept_small() const { return is_small_; }
   std::size_t room_in_a_datagram() const;

@@ -270,6 +270,7 @@ Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
     ++session_->shared->size_findings;
     queue.stream.fence();
     queue.stream.take_back_queued(context_.now);
+    queue.stream.bundler().keep_small(true);
     monitor_.rate->note_pause(context_.now);  // Those losses said nothing of the rate.
   }
   heed_size_findings(queue);
@@ -408,7 +409,8 @@ Instant DataLink::pad() {
 
 bool DataLink::pads_in_vain() const {
   return padding_ > 0 && !padding_clock_.rests(context_.now) &&
-         monitor_.rate->is_filling_below(kVainPaddingShare * padding_ * context_.settings.workers, context_.now);
+         monitor_.rate->is_filling_below(kVainPaddingShare * padding_ * context_.settings.workers,
+                                         context_.now);
 }
 
 bool DataLink::may_lack_room() const {
@@ -550,6 +552,7 @@ void DataLink::review() {
   const bool is_paced = monitor_.rate->pace() != kUnpaced && !monitor_.is_quiet(now);
   queues_.for_each([&](ClassQueue& queue) {
     if (reviews_ % kReviewsPerTrim == 0) queue.stream.trim();
+    queue.stream.sizes().review();
     if (!monitor_.is_quiet(now)) try_again(queue);
     delay = std::max(delay, queue.stream.queue_delay(now));
     queued += queue.stream.queued_bytes();

@@ -86,12 +86,13 @@ class DataLink {
   bool is_shed(const Record& record) const {
     return sheds_ && record.header.hops == 0 && record.header.kind == RecordKind::kIpPacket;
   }
-  // Finding a limit costs a packet, so one stream's finding serves all. Each ends it by its own poll.
+  // Finding a limit costs a packet, so one stream's finding serves all. It may be false, so each keeps to the
+  // size that it sees pass, and ends that by its own poll.
   void heed_size_findings(ClassQueue& queue) {
     const std::uint32_t findings = session_->shared->size_findings.load(std::memory_order_relaxed);
     if (std::exchange(queue.size_findings, findings) == findings) return;
     queue.stream.bundler().close();
-    queue.stream.bundler().keep_small(true);
+    queue.stream.bundler().keep_small(true, queue.stream.sizes().passes());
   }
   void take_answers(ClassQueue& queue, const ClassReport& report, bool is_detoured);
 

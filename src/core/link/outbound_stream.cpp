@@ -119,7 +119,7 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
   Progress progress;
   if (ack.highest >= next_queued_ || ack.fence > fence_) return progress;
   reported_ = now;
-  progress.delivery.is_blurred = std::exchange(was_undescribed_, ack.undescribed > 0) || was_undescribed_;
+  progress.delivery.is_blurred = std::exchange(is_count_blurred_, ack.undescribed > 0) || is_count_blurred_;
   const std::uint64_t described = ack.highest - ack.undescribed - (ack.undescribed > 0);
   neighbor_settled_ = std::max(neighbor_settled_, ack.gaps.empty() ? described : ack.gaps.front().first - 1);
 
@@ -214,6 +214,7 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Dura
                                               Instant now) {
   Review review{.unanswered = unanswered_poll_};
   while (unresolved_ < buffer_.end() && now >= buffer_[unresolved_].begun + lifetime) {
+    is_count_blurred_ |= unresolved_ > examined_ && has_unresolved();
     withdraw(unresolved_, false, now);
     drop_resolved();
   }

@@ -32,6 +32,7 @@ class OutboundStream {
       : buffer_(block_bytes), bundler_(buffer_, datagram_size), returned_(returned) {}
 
   Bundler& bundler() { return bundler_; }
+  SizeWatch& sizes() { return sizes_; }
 
   struct Burst {
     MutableByteView datagrams;
@@ -137,7 +138,7 @@ class OutboundStream {
   std::deque<std::uint64_t> lost_;
   Instant answered_{};  // When the latest datagram or poll that is known to have arrived was sent.
   Instant reported_{};
-  bool was_undescribed_ = false;
+  bool is_count_blurred_ = false;
   bool was_repairing_ = false;
 
   SizeWatch sizes_;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <utility>
 
 #include "common/base/time.hpp"
 
@@ -11,6 +12,7 @@ namespace plantain {
 class SizeWatch {
  public:
   void note_accepted(std::size_t size) {
+    passed_ = std::max(passed_, size);
     if (rounds_.empty()) return;
     rounds_.erase(
         std::remove_if(rounds_.begin(), rounds_.end(), [&](std::size_t lost) { return lost <= size; }),
@@ -29,11 +31,17 @@ class SizeWatch {
     return true;
   }
 
+  // The largest that was accepted since the last review but one.
+  std::size_t passes() const { return std::max(passed_, passed_before_); }
+  void review() { passed_before_ = std::exchange(passed_, 0); }
+
  private:
   // The largest loss of each round, unless one as large has arrived since. Something has arrived between any
   // two rounds, so an outage is only one.
   boost::container::static_vector<std::size_t, 5> rounds_;
   Instant proof_{};
+  std::size_t passed_ = 0;
+  std::size_t passed_before_ = 0;
 };
 
 }  // namespace plantain
