@@ -17,4 +17,4 @@ in the last round left the others to start trial after trial. Calling a delay mi
 **Tests.** `Guess.*` in the model. The first five cases lose nothing on real routers; the policer was tried only in the model.
 
 **Cost.** A link that fills slowly queues a quarter more before its rate is confirmed. A class with its own pace has no PIE, only the 500 ms limit.
-**Left.** A class that is shaped behind a queue too deep to overflow still sets the link's pace. See also [the campaign](link-campaign.md).
+See also [other limits on a class](bug-class-limits.md) and [the campaign](link-campaign.md).

@@ -11,6 +11,9 @@
 A second independent model-run test found that longer links still collapsed: 45 of 80 in the model, against 33 before. A trial now also goes slower if half is lost, which left 15,
 or if it has halved the loss; and a tolerated loss that a trial ends is tolerated no more, which left 13. **Test.** `Rate.IsFoundBehindAPolicerOnALongLink`. **Left.** `Rate.StillIsMissedBehindALargeBucketOnALongLink`.
 
+A tolerated loss of 55 to 76% also kept itself up, since every later pace made up for it. A trial that begins at a loss of over half now forgets it: 13 of 250 policed links collapse, against 25.
+Going straight to the delivered rate left 20, and tolerating only the trial's own loss 25. **Test.** `Rate.AFloodsLossIsNotToleratedForGood`.
+
 ## A policed class
 
 **Found by** an independent model-run test against a record of packets. A class that was limited to 2 Mbit/s on one link lost 35% of all packets for good, beside a way with room.

@@ -6,7 +6,7 @@ a limit on size, a policer. When they end, the delay may step or begin to waver.
 
 CI plays 24 seeds, of which one is expected to fail. `link_tests --gtest_also_run_disabled_tests --gtest_filter='WideCampaign*'` plays 400.
 
-Of the 400, 178 fail on 0.7.0's links. Of 600, 60 failed before the fixes in the table, with 21,100 packets lost or late, and 39 do now, with 5,500. Any small change moves that count by five or so.
+Of the 400, 178 fail on 0.7.0's links. Of 600, 60 failed before the fixes in the table, with 21,100 packets lost or late, and 39 after them, with 5,500. Any small change moves that count by five or so.
 
 It found that a class which had not sent during a trial kept its old baseline, that PIE dropped behind a trial's pace when a capacity was set, that 10% random loss
 could confirm a rate by one round of eight datagrams, and that deep queues were taken for longer routes. All four are mended.
@@ -20,6 +20,12 @@ It also found paces that stayed for good:
 | All traffic was of classes with their own finders, so the link's heard nothing. | The link's pace is then dropped. | `Rate.EndsThoughOnlyAClass…` |
 
 A long link that has outgrown its rate now goes to eight times as much at once. Retesting a confirmed rate sooner mended a few more, but cost full links their rate.
+
+Behind a queue, the reports for returning traffic could take nearly all of a trial's pace, so that a round took a second. The least pace now allows for half of them (`Rate.ATrialBehindAQueue…`).
+With that and the fixes for [limits on a class](bug-class-limits.md), 210 of 3,000 seeds fail, with 41,000 packets, against 226 with 66,000; of the first 600, 44 against 39.
+Allowing for all of the reports left 197, but 30 of 324 overloaded links then delivered under half of their rate, against 22.
+These changed 103 failures of 1,500 to between 100 and 115, and were dropped: retesting at twice the rate, larger steps in long rounds, lifting an outgrown pace outright,
+counting any backlog as use of the pace, and three stricter rules against a wavering delay.
 
 What still fails is mostly of three kinds: a learnt rate on a link of 150 ms or more each way, a surge into a queue of a second on a slow link, and a dip that is followed at once by a longer
 or wavering delay, which then goes on passing for the same full link.

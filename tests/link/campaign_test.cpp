@@ -173,6 +173,8 @@ TEST_P(Campaign, WhatFitsIsDeliveredFromTwoSecondsAfterTheLastChange) {
 
 INSTANTIATE_TEST_SUITE_P(Link, Campaign, testing::Range(1, 25));
 
+TEST(Rate, ATrialBehindAQueueLeavesRoomForDataBesideManyReports) { expect_recovery(665); }
+
 // Run it with --gtest_also_run_disabled_tests. See journal/link-campaign.md.
 TEST(WideCampaign, DISABLED_WhatFitsIsDelivered) {
   for (int seed = 1; seed <= 400; ++seed) expect_recovery(seed);

@@ -205,6 +205,35 @@ TEST(Rate, AClassKeepsItsOwnDeepQueueShort) {
   EXPECT_LT(pair.delay_quantile(0.9, steady, kAssured), 1s);
 }
 
+TEST(Rate, AClassIsFoundFullThoughItsQueueIsTooDeepToOverflow) {
+  constexpr std::uint8_t kAssured = outer_tos(TrafficClass::kAssured);
+  for (const double offered : {3, 8}) {
+    TwoEnds pair;
+    pair.ends[0].fibre.class_mbps[raw(TrafficClass::kAssured)] = 2;
+    pair.ends[0].fibre.class_queue = 2s;
+    settle(pair);
+    const std::vector<Flow> flows{{8}, {.mbps = offered, .tos = kAssured}};
+    play(pair, flows, 8s);
+    const Instant steady = pair.now;
+    play(pair, flows, 8s);
+    EXPECT_EQ(lost_since(pair, steady, 0), 0) << offered;
+    EXPECT_GT(offered - static_cast<double>(lost_since(pair, steady, kAssured)) / 1000, 1.2) << offered;
+  }
+}
+
+TEST(Rate, ALimitOnALighterClassHoldsBackNoHeavierOne) {
+  constexpr std::uint8_t kLowerEffort = 8 << 2;
+  for (const Duration queue : {0ms, 50ms, 300ms}) {
+    TwoEnds pair(1, {4, 4});
+    pair.set_both({.delay = 20ms, .class_queue = queue});
+    pair.ends[0].fibre.class_mbps[raw(class_of(kLowerEffort))] = 1;
+    settle(pair);
+    const Instant begun = pair.now;
+    play(pair, {{20}, {.mbps = 3, .tos = kLowerEffort}}, 6s);
+    EXPECT_EQ(lost_since(pair, begun + 2s, 0), 0) << queue / 1ms;
+  }
+}
+
 TEST(Rate, EndsThoughAHostStallsInEveryRoundTrip) {
   TwoEnds pair;
   pair.set_both({.delay = 100ms, .mbps = 5, .queue = 50ms});
@@ -245,8 +274,8 @@ TEST(Rate, EndsThoughTheMendedLinkIsALittleLonger) {
   }
 }
 
-double mbps_through_policer_of_5(Duration delay, Duration bucket, double offered) {
-  TwoEnds pair;
+double mbps_through_policer_of_5(Duration delay, Duration bucket, double offered, unsigned workers = 1) {
+  TwoEnds pair(1, {workers, workers});
   pair.set_both({.delay = delay, .class_bucket = bucket});
   pair.ends[0].fibre.class_mbps[raw(TrafficClass::kDefault)] = 5;
   settle(pair);
@@ -259,6 +288,13 @@ double mbps_through_policer_of_5(Duration delay, Duration bucket, double offered
 TEST(Rate, IsFoundBehindAPolicerOnALongLink) {
   for (const Duration delay : {25ms, 50ms, 100ms})
     EXPECT_GT(mbps_through_policer_of_5(delay, 50ms, 15), 3.5) << delay / 1ms;
+}
+
+TEST(Rate, AFloodsLossIsNotToleratedForGood) {
+  for (const Duration delay : {25ms, 50ms, 100ms}) {
+    for (const Duration bucket : {50ms, 400ms})
+      EXPECT_GT(mbps_through_policer_of_5(delay, bucket, 30, 4), 3.5) << delay / 1ms << ", " << bucket / 1ms;
+  }
 }
 
 // A known issue. The bucket makes the first rate far too high, and the loss is then taken for the link's own.
@@ -311,6 +347,17 @@ TEST(Rate, StillIsFoundLateOnASlowLongLinkWithADeepQueue) {
     least_mbps = std::min(least_mbps, mbps_in_time(pair, steady));
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(least_mbps, 0.7), "least_mbps");
+}
+
+// A known issue. The pacer makes up for only 10 ms of each stall.
+TEST(Rate, StillLeavesTooLittleRoomOnHostsThatKeepStalling) {
+  TwoEnds pair;
+  pair.set_both({.delay = 10ms, .mbps = 10, .queue = 50ms});
+  tell_capacity(pair.ends[0], 10);
+  settle(pair);
+  stall_hosts(pair, 5, 60ms);
+  play(pair, {{8.5}}, 15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_since(pair, {}), 0), "lost_since");
 }
 
 struct Bottleneck {

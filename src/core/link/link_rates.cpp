@@ -11,12 +11,13 @@ namespace {
 
 constexpr Duration kLossMemory = 1s;
 constexpr Duration kMixMemory = 300ms;
-// The lighter classes would have lost so many datagrams if they fared alike, and have lost under this part.
+// The other classes would have lost so many datagrams if they fared alike, and have lost under this part.
 constexpr double kFewestExpected = 20;
 constexpr double kMostOfExpected = 1.0 / 8;
 constexpr double kLeastLoss = 0.05;
 // When a link fills, one class may just be the first to tell.
 constexpr Duration kShortestAlone = 150ms;
+constexpr Duration kLeastQueueApart = 100ms;
 constexpr Duration kCountingTime = 400ms;
 constexpr std::size_t kFewestToRetest = 8;
 constexpr double kFewestToTry = 4;
@@ -30,7 +31,7 @@ void LinkRates::note_delivery(TrafficClass traffic_class, const RateFinder::Deli
   each.sent += static_cast<double>(delivery.in_time + delivery.missing);
   each.missing += static_cast<double>(delivery.missing);
   each.bytes += static_cast<double>(delivery.bytes);
-  if (delivery.missing > 0) each.last_missed = now;
+  if (delivery.missing > 0) each.last_troubled = now;
   if (link_.pace() == kUnpaced)
     has_tried_default_ = classes_[raw(TrafficClass::kDefault)].sent >= kFewestToTry;
   (each.own_finder ? heard_by_own_ : heard_by_link_) += delivery.in_time + delivery.missing;
@@ -58,17 +59,35 @@ bool LinkRates::is_full_apart(TrafficClass traffic_class, Instant now) const {
   return own && own->suspects_congestion(now);
 }
 
+// A full link may let a heavier class pass too, so that one counts only if it is most of the traffic.
+bool LinkRates::can_show_room(std::size_t other, std::size_t index) const {
+  return !classes_[other].own_finder &&
+         (kClassWeights[other] < kClassWeights[index] || classes_[other].bytes > 2 * classes_[index].bytes);
+}
+
 bool LinkRates::loses_alone(std::size_t index) const {
-  const Class& heavier = classes_[index];
-  if (heavier.missing < kFewestExpected || heavier.missing < kLeastLoss * heavier.sent) return false;
+  const Class& suspect = classes_[index];
+  if (suspect.missing < kFewestExpected || suspect.missing < kLeastLoss * suspect.sent) return false;
   double expected = 0;
   double missing = 0;
   for (std::size_t other = 0; other < kTrafficClasses; ++other) {
-    if (kClassWeights[other] >= kClassWeights[index] || classes_[other].own_finder) continue;
-    expected += classes_[other].sent * heavier.missing / heavier.sent;
+    if (!can_show_room(other, index)) continue;
+    expected += classes_[other].sent * suspect.missing / suspect.sent;
     missing += classes_[other].missing;
   }
   return expected >= kFewestExpected && missing < expected * kMostOfExpected;
+}
+
+// Behind a deep queue its datagrams would expire unanswered before any was lost.
+bool LinkRates::queues_alone(std::size_t index, Instant now) const {
+  if (link_.delay_of(TrafficClass(index)) < kLeastQueueApart) return false;
+  bool is_passed = false;
+  for (std::size_t other = 0; other < kTrafficClasses; ++other) {
+    if (!can_show_room(other, index) || now > classes_[other].last_timed + kReviewInterval) continue;
+    if (link_.delay_of(TrafficClass(other)) > kLeastQueueApart / 4) return false;
+    is_passed = true;
+  }
+  return is_passed;
 }
 
 // Only the classes that have no finder of their own can raise the link's pace, which holds back all.
@@ -84,14 +103,14 @@ void LinkRates::review(unsigned workers, Instant now) {
     std::unique_ptr<RateFinder>& own = classes_[index].own_finder;
     Instant& since = classes_[index].loses_alone_since;
     since = loses_alone(index) ? std::min(since, now) : kNever;
-    if (!own && now - kShortestAlone >= since) {
-      own = std::make_unique<RateFinder>(RateFinder::Scope::kOneClass);
-      set_apart_ = now;
+    if (!own && (now - kShortestAlone >= since || queues_alone(index, now))) {
+      own = std::make_unique<RateFinder>(link_.set_apart(TrafficClass(index)));
+      set_apart_ = classes_[index].last_troubled = now;
       link_.forget();
     }
     if (!own) continue;
     own->review(workers, now);
-    if (own->pace() == kUnpaced && now > classes_[index].last_missed + kApartLasts) own.reset();
+    if (own->pace() == kUnpaced && now > classes_[index].last_troubled + kApartLasts) own.reset();
   }
   end_untested_pace(now);
   link_.review(workers, now);

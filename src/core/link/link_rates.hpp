@@ -1,5 +1,5 @@
 // A link has one rate, so all its workers and classes feed one finder. But an underlay may limit one class,
-// and the link's pace would then hold back the lighter classes first. Such a class gets a finder, and so a
+// and the link's pace would then hold back the other classes too. Such a class gets a finder, and so a
 // pace, of its own (rule L6).
 #pragma once
 
@@ -19,6 +19,7 @@ class LinkRates {
   // As in RateFinder.
   void note_delivery(TrafficClass traffic_class, const RateFinder::Delivery& delivery, Instant now);
   void note_transit(TrafficClass traffic_class, const Transit& transit, Instant now) {
+    classes_[raw(traffic_class)].last_timed = now;
     finder_of(traffic_class).note_transit(traffic_class, transit, now);
   }
   void note_poll(TrafficClass traffic_class, Duration round_trip, Instant now) {
@@ -63,7 +64,8 @@ class LinkRates {
     double sent = 0;
     double missing = 0;
     double bytes = 0;  // Delivered, more lately still.
-    Instant last_missed{};
+    Instant last_troubled{};
+    Instant last_timed{};
     Instant loses_alone_since = kNever;
     std::unique_ptr<RateFinder> own_finder;
   };
@@ -79,7 +81,10 @@ class LinkRates {
       if (each.own_finder) visit(*each.own_finder);
     }
   }
+  // Whether the link has room if `other` passes while `index` does not.
+  bool can_show_room(std::size_t other, std::size_t index) const;
   bool loses_alone(std::size_t index) const;
+  bool queues_alone(std::size_t index, Instant now) const;
   void end_untested_pace(Instant now);
 
   RateFinder link_{RateFinder::Scope::kLink};

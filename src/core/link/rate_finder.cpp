@@ -170,6 +170,12 @@ void RateFinder::forget() {
   delays_ = delays;
 }
 
+RateFinder RateFinder::set_apart(TrafficClass traffic_class) {
+  RateFinder own(Scope::kOneClass);
+  std::swap(own.delays_[raw(traffic_class)], delays_[raw(traffic_class)]);
+  return own;
+}
+
 void RateFinder::end_spell() {
   spell_ = {};
   excess_ = 0;
@@ -291,6 +297,9 @@ void RateFinder::watch(const Round& round, Instant now) {
   is_confirmed_ |= is_queueing && round.was_limited && is_same_rate(spell_.rate(), ceiling_);
   const bool is_mild = !is_dropping && !is_confirmed_ && round.growth < kMildGrowth * (1 - round.growth);
   is_stale_ = false;
+  // An earlier trial may have been too fast to end a flood's loss. Making up for that would keep the flood
+  // up.
+  if (is_dropping && spell_.loss() > kFloodLoss) recent_loss_ = tolerated_loss_ = 0;
   trial_ = Trial{.symptom = spell_,
                  .is_for_loss = is_dropping,
                  .was_overrun = round.was_limited &&
@@ -304,8 +313,9 @@ void RateFinder::watch(const Round& round, Instant now) {
                  .greatest_delay = round.delay};
   // The step to a longer route is no measure of the rate.
   if (is_mild && round.rate() > spell_.rate() * kSameRate) trial_->symptom = round;
-  // Reports do not slow down. With no queue in sight, the data must not make up for that.
-  spared_for_reports_ = met_a_queue || is_queueing ? 0 : round.report_bytes / round.seconds;
+  // Reports do not slow down. With no queue in sight, the data must not make up for that. Behind one it
+  // makes up for half, or too little might leave to end a round.
+  spared_for_reports_ = (met_a_queue || is_queueing ? 0.5 : 1) * round.report_bytes / round.seconds;
   trial_->symptom.bytes += spared_for_reports_ * trial_->symptom.loss() * trial_->symptom.seconds;
   set_pace(std::min(trial_->symptom.rate() / (1 - own_loss()), pace_) * trial_share(round), now);
   start_afresh(now);

@@ -35,7 +35,8 @@ class RateFinder {
     std::size_t missing = 0;
     Instant first_sent = kNever;  // Of those.
     Span losses;
-    // Too many gaps left some datagrams undescribed, so their bytes come later, and all at once.
+    // Too many gaps left some datagrams undescribed, so their bytes come later, and all at once. Or some were
+    // given up unanswered, so theirs never come.
     bool is_blurred = false;
   };
 
@@ -60,7 +61,10 @@ class RateFinder {
 
   // All but the link's usual delays.
   void forget();
+  // A finder for that class alone, which takes over its usual delay.
+  RateFinder set_apart(TrafficClass traffic_class);
 
+  Duration delay_of(TrafficClass traffic_class) const { return delays_[raw(traffic_class)].lasting(); }
   double pace() const { return pace_; }
   // 0 until the link has been found full at the same rate twice.
   double rate() const { return is_confirmed_ ? ceiling_ : 0; }
