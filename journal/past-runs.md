@@ -885,3 +885,28 @@ On many machines:
 
 Most of the disruption in both is hubs waiting for a core: a harmless `link_up` reads 1.4-1.6 s at p99. In a profile of changes without traffic, the
 control threads took a fifth of 0.6.0's CPU and the workers eleven times as much, the total being about equal. So the rise per change may be the workers', which we did not trace.
+
+## 0.8.0 against 0.7.0
+
+The benchmarks page pools three alternating runs of `90d615e` and `f01b324`, on a Zen 3 machine that ran nothing else; its hypervisor took 2 to 7%. Run by run:
+
+| | 0.7.0 | 0.8.0 |
+| --- | --- | --- |
+| False alarms | 39, 9, 29 | 0, 0, 0 |
+| Watched packets lost with no event | 0, 0, 0 | 0, 1, 8 |
+| `imix` | 2.52, 2.62, 2.29 | 2.31, 2.34, 1.21 |
+| `forward-core`, ns at the ingress | 207, 203, 206 | 225, 213, 221 |
+| At the egress | 182, 180, 181 | 658, 742, 797 |
+
+We traced neither the 1.21 nor the nine packets. Cuts were meant to lose no more than before, and do not in the simulator's 12 routers. Among 420 they lose 4.1 against 2.1.
+As many cuts lose nothing, and the worst last 17 ms longer, which fits the 18 ms by which a network of that size now delays its suspicions. That delay is what ended the false alarms, so it stays.
+
+The page's large scenarios ran on `10e3d0f`, but `peak-50.toml` on `250aafd` and `capacity-50.toml` on `fbf9098`. So did these on `10e3d0f`, once each:
+
+| | Packets lost | Promises |
+| --- | --- | --- |
+| Cogentco's rings, 197 routers, 64 changes | 647 of 7.6 million | Held |
+| Kdl's rings, 754 routers, 64 changes | 85 of 1.8 million | Held |
+| The capacity scenario with 80% upgraded, where 0.7.0 delivered 37% | 107,397 of 13.6 million | Held, though the host ran out of CPU |
+
+0.7.0 played `x3-crowded.toml` straight after 0.8.0. It was not judged either, lost 32,541 packets against 3,515, and withdrew 8 sound links against none. Its generators skipped 108,611 packets, against 203,703.
