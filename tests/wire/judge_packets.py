@@ -225,9 +225,9 @@ class PacketJudge(Judge):
             if journey.deliveries and len(journey.hops) == len(journey.path) and all(
                     self.timeline.sees(hop.receiver, hop.time, hop.time + TOO_LATE_S)
                     for hop in journey.hops):
-                # One that was downgraded was on another path, and may have waited for it.
+                # One that was downgraded may have waited for another path, so it too may only fall behind.
                 key = journey.sent.flow, journey.path, journey.hops[-1].mark if journey.hops else 0
-                if earlier := last_on_path.get(key):
+                for earlier in filter(None, map(last_on_path.get, {key, (*key[:2], 0)})):
                     in_order = earlier.deliveries[0].time <= journey.deliveries[0].time
                     self.verdicts["flow_stays_in_order"].expect(in_order, earlier, journey)
                 if any(hop.overtaken for hop in journey.hops):
