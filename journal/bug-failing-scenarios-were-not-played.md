@@ -27,6 +27,6 @@ A campaign of 4,000 left twelve failures unsaved, and the drawing avoids seed 50
 | Bursts of 30 at 40% loss | 1301345: 1 of 5 |
 | Stalls that lose packets get sound links graded lossy | 1301769: 6, 1200992: 1 |
 
-One expected failure for a whole folder hid which schedules a fix had mended. Now each that fails in 10 draws has its own, and `tests/e2e/schedules.py` sorts them.
+One expected failure for a whole folder hid which schedules a fix had mended. Now each that fails in 15 draws has its own, and `tests/e2e/schedules.py` sorts them.
 
 [bug-eased-tests.md](bug-eased-tests.md) has the tests whose limits were eased.

@@ -13,5 +13,8 @@ So a router kept whatever its last trapped packets had needed, which was most at
 | --- | --- | --- | --- |
 | Before | +7.6 | +2.3 | +52.6 |
 | After | -0.1 | -0.3 | +2.2 |
+| Again | -0.1 | -0.1 | +2.7 |
 
 **Test.** `TrailRule.ASearchForAWayOnKeepsNothingPastTheNextNews`.
+
+**Left.** The small soak's figure under load counts link buffers, which come in blocks of 64 KiB. In those two runs it lay between -18 and -2 bytes a change, so chance may yet take it over its limit of 8.

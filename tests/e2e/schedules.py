@@ -12,7 +12,7 @@ from pathlib import Path
 SCHEDULES = Path(__file__).resolve().parents[1] / "sim" / "schedules"
 DRAWS, DRAWS_IF_LARGE, LARGE = 40, 4, 100
 # So many failures that no change of timing lets every draw pass.
-OFTEN = 10
+OFTEN = 15
 
 
 def broken_promises(program, arguments):
