@@ -29,4 +29,15 @@ A campaign of 4,000 left twelve failures unsaved, and the drawing avoids seed 50
 
 One expected failure for a whole folder hid which schedules a fix had mended. Now each that fails in 15 draws has its own, and `tests/e2e/schedules.py` sorts them.
 
+## Ten thousand fresh ones
+
+From seed 7,000,000, 23 broke recovery and one spreading. All are saved. They were sorted by playing each ten times without its rate limits, and without its losses.
+
+| It needs | Seeds, less 7,000,000 |
+| --- | --- |
+| A slow link | 914, 1338, 1643, 2067, 2128, 2673, 2676, 2730, 3643, 3738, 3989, 6211, 6282, 6675, 6928 |
+| A slow link or a lossy one | 4171 |
+| Only a lossy link | 2829, 6076, 6400, 8301, 8916, 9000, 9599. With 6076's one link that loses 40% at random, 0.7.0 lost no packet in ten draws, and this version up to a quarter. |
+| Neither: the checker is wrong | 7103. It takes a link that drops large datagrams as costed out, where routers rightly use it with small ones. So it finds a second path that legacy routers would not carry. Not mended. |
+
 [bug-eased-tests.md](bug-eased-tests.md) has the tests whose limits were eased.

@@ -25,14 +25,14 @@ def test_a_schedule_that_once_failed_holds(plantain, schedule):
     plantain("sim", "--rough", schedule)
 
 
-@known_issue("slow or lossy links lose packets, and stalls that lose packets stop spreading")
+@known_issue("slow or lossy links lose packets; the checker misjudges a link that passes only small ones")
 @pytest.mark.parametrize("schedule", sorted(SCHEDULES.glob("*/often/*.toml")), ids=lambda path: path.stem)
 def test_a_schedule_that_often_fails_holds_on_any_hosts(bin_dir, schedule):
     for draw in draws_of(schedule):
         require_of_all(bin_dir, schedule.parents[1].name, [draw])
 
 
-@known_issue("the same")
+@known_issue("slow or lossy links lose packets, and stalls that lose packets stop spreading")
 @pytest.mark.parametrize("promise",
                          sorted({path.parent.name for path in SCHEDULES.glob("*/*.toml")} - {"mended"}))
 def test_the_other_schedules_hold_on_any_hosts(bin_dir, promise):
