@@ -85,6 +85,27 @@ TEST_F(BehindAGateway, RoutesThatCameInAnyOrderAreWithdrawnPromptly) {
   for (std::uint32_t i = 0; i < kMany; ++i) ASSERT_EQ(owner_seen_by(net[0], i), kGateway);
 }
 
+TEST_F(BehindAGateway, SoArePrefixesThatCameInManyReloads) {
+  constexpr std::uint32_t kReloads = 200;
+  net.start_all();
+  std::vector<IpPrefix> prefixes;
+  for (std::uint32_t reload = 0; reload < kReloads; ++reload) {
+    prefixes.clear();
+    for (std::uint32_t i = 0; i < kMany; ++i) {
+      if (i % kReloads <= reload) prefixes.push_back(numbered_prefix(i));
+    }
+    net[2].settings.prefixes = PrefixSet(prefixes);
+    net.apply_settings(2);
+    net.run(10ms);
+  }
+  net.run(200ms);
+  ASSERT_EQ(owner_seen_by(net[0], kMany - 1), kOwner);
+  net[2].settings.prefixes = {};
+  net.apply_settings(2);
+  net.run(300ms);
+  EXPECT_EQ(owner_seen_by(net[0], kMany - 1), kGateway);
+}
+
 TEST_F(BehindAGateway, ADatagramMayBeLostWhileAPrefixIsSplit) {
   net[2].settings.prefixes = only("10.0.0.0/8");
   net.start_all();

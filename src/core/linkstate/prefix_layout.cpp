@@ -23,15 +23,15 @@ void PrefixLayout::learn(PrefixDelta delta) {
 }
 
 PrefixLayout::Edits PrefixLayout::take_slice() {
-  if (!is_sweeping()) {
+  if (!is_sweeping() && !must_make_room()) {
     target_ = next_;
     before_at_ = target_at_ = 0;
     cover_.reset();
   }
   Edits edits;
   apply_deltas(edits);
-  displace_forgotten(edits);
   if (is_sweeping()) sweep(edits);
+  displace_forgotten(edits);
   return edits;
 }
 
@@ -50,7 +50,7 @@ void PrefixLayout::sweep(Edits& edits) {
         before_ = target_;
         return;
       }
-      displace_unless_wanted(replaced_.back(), edits);
+      note_forgotten(replaced_.back());
       replaced_.pop_back();
       ++changes;
     } else if (wanted == nullptr || (old != nullptr && *old < *wanted)) {
@@ -59,7 +59,7 @@ void PrefixLayout::sweep(Edits& edits) {
           (wanted != nullptr && old->contains(wanted->address))) {
         replaced_.push_back(*old);
       } else if (!learnt_.contains(*old)) {
-        displace(*old, edits);
+        note_forgotten(*old);
       }
       ++before_at_, ++changes;
     } else if (old != nullptr && *old == *wanted) {
@@ -83,7 +83,7 @@ void PrefixLayout::apply_deltas(Edits& edits) {
       if (added.empty() || part_of_.size() + added.size() > kCrowded) note_forgotten(removed[delta_at_]);
     } else if (delta_at_ >= end_of_added) {
       note_forgotten(removed[delta_at_ - end_of_added]);
-    } else if (!forgotten_.empty() && part_of_.size() >= kCrowded) {
+    } else if (must_make_room()) {
       return;
     } else if (learnt_.size() < kMaxPrefixesPerRouter) {
       place(*learnt_.insert(added[delta_at_ - removed.size()]).first, edits);
@@ -95,12 +95,14 @@ void PrefixLayout::apply_deltas(Edits& edits) {
   }
 }
 
+bool PrefixLayout::must_make_room() const { return !forgotten_.empty() && part_of_.size() >= kCrowded; }
+
 void PrefixLayout::note_forgotten(const IpPrefix& prefix) {
   if (const auto placed = part_of_.find(prefix); placed != part_of_.end())
     forgotten_[placed->second].push_back(prefix);
 }
 
-// Routes go in another order than they came. Taken in that order, each would rewrite a part.
+// Prefixes go in another order than they came. Taken in that order, each would rewrite a part.
 void PrefixLayout::displace_forgotten(Edits& edits) {
   for (std::size_t parts = 0; parts < kPartsPerSlice && !forgotten_.empty(); ++parts) {
     const auto next = forgotten_.upper_bound(last_cleared_);

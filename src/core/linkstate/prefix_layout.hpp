@@ -31,6 +31,7 @@ class PrefixLayout {
 
  private:
   bool is_sweeping() const { return !before_.shares_with(target_); }
+  bool must_make_room() const;
   void sweep(Edits& edits);
   void apply_deltas(Edits& edits);
   void note_forgotten(const IpPrefix& prefix);
