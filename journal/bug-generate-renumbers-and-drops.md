@@ -28,5 +28,8 @@ files no longer said which addresses its links had. `ARetiredRouterWithLinkAddre
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | A retired router returned with a prefix that had since moved, and took its packets. | Only prefixes that moved in the same run were checked. | All of a returning router's are. | `ARetiredRouterDoesNotTakeBack…` |
-| It returned with keys that no router accepted any more. | Only new routers got the keys in use. | So does it, if no router would accept its own. Where its key file would have to give way to inline keys, the run is refused. | `ARetiredRouterReturnsWithTheKeys…` |
+| It returned with keys that no router accepted any more. | Only new routers got the keys in use. | So does it. Where its key file would have to give way to inline keys, the run is refused. | `ARetiredRouterReturnsWithTheKeys…` |
 | A `key_file` that only the router had stopped every run. | Reading a configuration read its keys. | They are read only if they can be. A new router names the same file, and no key is drawn. | `AKeyFileThatOnlyTheRoutersHave…` |
+
+**A first version** let a router keep any keys that the others accepted. An independent model-run review found that one added in the first step of a roll was then cut off by the second.
+`ARouterThatIsAddedDuringAKeyRoll…` shows it.

@@ -84,6 +84,16 @@ TEST_F(Generate, ANewRouterGetsTheKeyFileThatTheOthersHaveMovedTo) {
   EXPECT_EQ(config("c").router.keys, config("b").router.keys);
 }
 
+TEST_F(Generate, ARouterThatIsAddedDuringAKeyRollGetsBothKeys) {
+  generate({{"a", "b"}});
+  save_keys({config("a").router.keys.front(), random_key(KeyId{2})}, folder / "next.keys");
+  for (const char* file : {"a.toml", "b.toml"})
+    write_text_file(folder / file,
+                    std::regex_replace(contents()[folder / file], std::regex("network.keys"), "next.keys"));
+  generate({{"a", "b"}, {"b", "c"}});
+  EXPECT_EQ(config("c").router.keys, config("b").router.keys);
+}
+
 TEST_F(Generate, AKeyFileThatOnlyTheRoutersHaveIsNamedAndNotDrawnAgain) {
   for (const std::string name : {"network.keys", "/nonexistent/plantain.keys"}) {
     fs::remove_all(folder);

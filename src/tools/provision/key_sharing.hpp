@@ -9,7 +9,7 @@
 
 namespace plantain {
 
-// Leaves `joining` as it is if one of `deployed` would accept it. `source` holds its present keys, and is
+// Leaves `joining` as it is if its keys suit one of `deployed`. `source` holds its present keys, and is
 // named in the InputError if a key file would have to give way to inline keys.
 void share_keys(std::span<const RouterConfig* const> deployed, RouterConfig& joining,
                 const std::filesystem::path& source);
