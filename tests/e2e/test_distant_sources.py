@@ -1,7 +1,12 @@
 """Planned stops in a network whose news travels for hundreds of milliseconds."""
+import contextlib
+
 import pytest
 
+from customers import Customer, Relay, Stream
+from routers import wait_for
 from simulated import loss_from, traffic
+from test_prefix_changes import CONTROL
 
 
 def loss_in_a_stop(simulate, more_links=()):
@@ -21,3 +26,25 @@ def test_a_router_that_stops_loses_no_packets_of_distant_sources(simulate):
 def test_a_stop_loses_no_packets_of_distant_sources_though_it_cuts_another_router_off(simulate):
     if (loss := loss_in_a_stop(simulate, [{"a": "e", "b": "leaf"}])) > 0:
         pytest.fail(f"{loss:.1%} was lost in a planned stop")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it advertises its prefixes to the end")
+def test_a_stop_loses_no_packets_for_a_prefix_that_has_another_owner(network):
+    source, near, far = (network.add(name) for name in "abc")
+    far.config["prefixes"] += near.config["prefixes"]
+    relay = Relay(near, source)
+    network.link(source, far)[0]["cost"] = 1000
+    network.start()
+    first, second, news = Customer(near), Customer(far), []
+    with contextlib.closing(Stream(Customer(source), first)) as stream:
+        wait_for(lambda: first.received, "packets at the nearer owner")
+        relay.alter = lambda datagram: news.append(datagram) if datagram[1] == CONTROL else datagram
+        near.stop()
+        stream.let_pass(100)
+        for datagram in news:
+            relay.send_as_a(0, datagram)
+        wait_for(lambda: second.received, "packets at the other owner")
+        stream.let_pass(10)
+    second.wait_for(str(stream.sent - 1).encode())
+    if lost := stream.sent - len(first.received) - len(second.received):
+        pytest.fail(f"{lost} packets were lost while the news was on its way")
