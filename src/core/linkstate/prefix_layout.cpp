@@ -41,7 +41,8 @@ void PrefixLayout::sweep(Edits& edits) {
   const std::size_t most_parts = edits.size() + kPartsPerSlice;
   std::size_t changes = 0;
   std::ptrdiff_t unchanged = 0;
-  while (changes < kChangesPerSlice && unchanged < kUnchangedPerSlice && edits.size() < most_parts) {
+  while (changes < kChangesPerSlice && unchanged < kUnchangedPerSlice) {
+    const bool has_room = edits.size() < most_parts;
     const IpPrefix* old = before_at_ < before.size() ? &before[before_at_] : nullptr;
     const IpPrefix* wanted = target_at_ < target.size() ? &target[target_at_] : nullptr;
     if (old == nullptr && wanted == nullptr) {
@@ -59,12 +60,14 @@ void PrefixLayout::sweep(Edits& edits) {
           (wanted != nullptr && old->contains(wanted->address))) {
         replaced_.push_back(*old);
       } else if (!learnt_.contains(*old)) {
-        note_forgotten(*old);
+        // At once if it can be, so that the next prefix takes its place.
+        has_room ? displace(*old, edits) : note_forgotten(*old);
       }
       ++before_at_, ++changes;
     } else if (old != nullptr && *old == *wanted) {
       ++before_at_, ++target_at_, ++unchanged;
     } else {
+      if (!has_room) return;
       if (!cover_ || !cover_->contains(wanted->address)) cover_ = *wanted;
       place(*wanted, edits);
       ++target_at_, ++changes;
