@@ -315,12 +315,18 @@ std::vector<SharedKey> provide_keys(const fs::path& folder, std::vector<Draft>& 
 }
 
 // The edited text is read back, so that a slip in editing cannot reach a router.
+bool reads_back(const Draft& draft) try {
+  RouterConfig edited = parse_portable(draft.update.text, draft.file);
+  sort_ports(edited);
+  return edited == draft.config;
+} catch (const InputError&) {
+  return false;  // Its message would be about a text that nobody has seen.
+}
+
 void prepare_update(Draft& draft) {
   if (!draft.before || draft.before == draft.config) return;
   draft.update = update_config(draft.text, draft.file, *draft.before, draft.config);
-  RouterConfig edited = parse_portable(draft.update.text, draft.file);
-  sort_ports(edited);
-  if (edited == draft.config) return;
+  if (reads_back(draft)) return;
   throw InputError(draft.file, fmt::format("cannot be edited in place; make these changes by hand: {}",
                                            fmt::join(draft.update.changes, "; ")));
 }
