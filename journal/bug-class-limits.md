@@ -10,5 +10,6 @@
 On real routers, one run each, 4.2 of the shaped class's 5 Mbit/s now arrive in time, and the default class loses nothing. In the model, 49 of 96 links with a limit on a light class lost packets of another, and none does now.
 
 **What went wrong first.** With the first fix alone, as little as a tenth of the rate arrived. A round in which datagrams expired unanswered counted too few bytes, and lowered the rate. Such a round is now left out.
+Comparing the classes' last delays also set one apart on 20 of 384 full links with a single queue, against 5 before: a sparse class's delay was old. Another class must now have overtaken it, which leaves 6.
 
-**Tests.** `Rate.AClassIsFoundFullThough…` and `Rate.ALimitOnALighterClass…`. **Cost.** A class with its own pace lets 100 ms of queue stand in the underlay.
+**Tests.** `Rate.AClassIsFoundFullThough…`, `Rate.NoClassIsSetApart…` and `Rate.ALimitOnALighterClass…`. **Cost.** A class with its own pace lets 100 ms of queue stand in the underlay.

@@ -221,6 +221,19 @@ TEST(Rate, AClassIsFoundFullThoughItsQueueIsTooDeepToOverflow) {
   }
 }
 
+TEST(Rate, NoClassIsSetApartInAQueueThatAllShare) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TwoEnds pair(seed);
+    pair.set_both({.delay = 10ms, .mbps = 10, .queue = 500ms});
+    settle(pair);
+    const Flow sparse{.mbps = 0.1, .tos = 8 << 2};
+    play(pair, {{2}, sparse}, 1s);
+    std::uint64_t held_apart = 0;
+    play(pair, {{40}, sparse}, 2s, [&] { held_apart += pair.ends[0].gauge(LinkGauge::kClassPacedBytes); });
+    EXPECT_EQ(held_apart, 0U) << seed;
+  }
+}
+
 TEST(Rate, ALimitOnALighterClassHoldsBackNoHeavierOne) {
   constexpr std::uint8_t kLowerEffort = 8 << 2;
   for (const Duration queue : {0ms, 50ms, 300ms}) {

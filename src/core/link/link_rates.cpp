@@ -40,6 +40,13 @@ void LinkRates::note_delivery(TrafficClass traffic_class, const RateFinder::Deli
   if (each.own_finder) link_.note_delivery({delivery.bytes, delivery.header_bytes, delivery.report_bytes});
 }
 
+void LinkRates::note_transit(TrafficClass traffic_class, const Transit& transit, Instant now) {
+  finder_of(traffic_class).note_transit(traffic_class, transit, now);
+  Class& each = classes_[raw(traffic_class)];
+  each.last_timed = std::max(each.last_timed, transit.sent);
+  each.queues_alone = is_passed_in_a_queue(raw(traffic_class));
+}
+
 // A pace that other classes alone have met may be their limit and not the link's.
 void LinkRates::note_limited(Duration waited, Duration default_waited, Instant now) {
   link_.note_limited(waited, now);
@@ -79,15 +86,16 @@ bool LinkRates::loses_alone(std::size_t index) const {
 }
 
 // Behind a deep queue its datagrams would expire unanswered before any was lost.
-bool LinkRates::queues_alone(std::size_t index, Instant now) const {
+bool LinkRates::is_passed_in_a_queue(std::size_t index) const {
   if (link_.delay_of(TrafficClass(index)) < kLeastQueueApart) return false;
-  bool is_passed = false;
+  // Only what has overtaken it tells: in a queue that they share, one class is always the first to be late.
+  const Instant well_after = classes_[index].last_timed + kLeastQueueApart / 2;
   for (std::size_t other = 0; other < kTrafficClasses; ++other) {
-    if (!can_show_room(other, index) || now > classes_[other].last_timed + kReviewInterval) continue;
-    if (link_.delay_of(TrafficClass(other)) > kLeastQueueApart / 4) return false;
-    is_passed = true;
+    if (can_show_room(other, index) && classes_[other].last_timed > well_after &&
+        link_.delay_of(TrafficClass(other)) < kLeastQueueApart / 4)
+      return true;
   }
-  return is_passed;
+  return false;
 }
 
 // Only the classes that have no finder of their own can raise the link's pace, which holds back all.
@@ -103,9 +111,10 @@ void LinkRates::review(unsigned workers, Instant now) {
     std::unique_ptr<RateFinder>& own = classes_[index].own_finder;
     Instant& since = classes_[index].loses_alone_since;
     since = loses_alone(index) ? std::min(since, now) : kNever;
-    if (!own && (now - kShortestAlone >= since || queues_alone(index, now))) {
+    if (!own && (now - kShortestAlone >= since || classes_[index].queues_alone)) {
       own = std::make_unique<RateFinder>(link_.set_apart(TrafficClass(index)));
       set_apart_ = classes_[index].last_troubled = now;
+      classes_[index].queues_alone = false;
       link_.forget();
     }
     if (!own) continue;

@@ -18,10 +18,7 @@ class LinkRates {
 
   // As in RateFinder.
   void note_delivery(TrafficClass traffic_class, const RateFinder::Delivery& delivery, Instant now);
-  void note_transit(TrafficClass traffic_class, const Transit& transit, Instant now) {
-    classes_[raw(traffic_class)].last_timed = now;
-    finder_of(traffic_class).note_transit(traffic_class, transit, now);
-  }
+  void note_transit(TrafficClass traffic_class, const Transit& transit, Instant now);
   void note_poll(TrafficClass traffic_class, Duration round_trip, Instant now) {
     finder_of(traffic_class).note_poll(traffic_class, round_trip, now);
   }
@@ -65,7 +62,8 @@ class LinkRates {
     double missing = 0;
     double bytes = 0;  // Delivered, more lately still.
     Instant last_troubled{};
-    Instant last_timed{};
+    Instant last_timed{};  // When the latest that has arrived was sent.
+    bool queues_alone = false;
     Instant loses_alone_since = kNever;
     std::unique_ptr<RateFinder> own_finder;
   };
@@ -84,7 +82,7 @@ class LinkRates {
   // Whether the link has room if `other` passes while `index` does not.
   bool can_show_room(std::size_t other, std::size_t index) const;
   bool loses_alone(std::size_t index) const;
-  bool queues_alone(std::size_t index, Instant now) const;
+  bool is_passed_in_a_queue(std::size_t index) const;
   void end_untested_pace(Instant now);
 
   RateFinder link_{RateFinder::Scope::kLink};
