@@ -247,6 +247,16 @@ TEST(Rate, ALimitOnALighterClassHoldsBackNoHeavierOne) {
   }
 }
 
+TEST(Rate, ALimitOnLowerEffortIsNoFaultOfTheLink) {
+  for (const TrafficClass limited : {TrafficClass::kAssured, TrafficClass::kLowerEffort}) {
+    TwoEnds pair;
+    pair.ends[0].fibre.class_mbps[raw(limited)] = 1;
+    play(pair, {{20}, {.mbps = 3, .tos = outer_tos(limited)}}, 6s);
+    ASSERT_GT(pair.ends[0].gauge(LinkGauge::kQueuedBytes), 10'000U);
+    EXPECT_EQ(pair.ends[0].gauge(LinkGauge::kClassPacedBytes) > 0, limited == TrafficClass::kAssured);
+  }
+}
+
 TEST(Rate, EndsThoughAHostStallsInEveryRoundTrip) {
   TwoEnds pair;
   pair.set_both({.delay = 100ms, .mbps = 5, .queue = 50ms});

@@ -557,7 +557,9 @@ void DataLink::review() {
     delay = std::max(delay, queue.stream.queue_delay(now));
     queued += queue.stream.queued_bytes();
     paced += is_paced && queue.own_pace == kUnpaced ? queue.stream.queued_bytes() : 0;
-    if (queue.own_pace != kUnpaced && !monitor_.is_quiet(now)) paced_apart += queue.stream.queued_bytes();
+    if (queue.own_pace != kUnpaced && queue.traffic_class != TrafficClass::kLowerEffort &&
+        !monitor_.is_quiet(now))
+      paced_apart += queue.stream.queued_bytes();
   });
   const std::uint64_t bytes = figures_.events(LinkEvent::kBytesSent);
   const double seconds = std::max(now - std::exchange(last_review_, now), kReviewInterval / 2) / 1.0s;
