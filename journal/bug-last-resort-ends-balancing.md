@@ -13,13 +13,15 @@
 
 **What is left.** Other links that fell idle with the lossy one still lose their prices.
 
-## Such a pair spread only under load
+## Such a pair spreads only under load
 
-**Found by** reading, during the fix above. **Cause.** Planned paths took only clean links.
+**Found by** reading, during the fix above. **Cause.** Planned paths take only clean links.
 
-**Fix.** They are planned in the same kind of view, for drained links alone. **Test.** `test_flows_spread_where_both_ways_are_drained…`. Of 2,500 drawn schedules 10 failed before, and 10 after.
+**Tried and undone.** Planning them in the same view as detours. Flows then spread, and packets were lost that the default route delivers:
 
-**Cost.** While any link is drained, each change costs an upgraded router up to two more route trees.
+| Planned over | What it lost | Why |
+| --- | --- | --- |
+| Lossy links | With 20% loss at 30 ms beside 30% at 150 ms, 6 of 30 seeds broke promise 3, against none. | One grade covers a doubling of loss and says nothing of the round trip, so repair may hide one link's loss and not the other's. |
+| Drained links alone | A router that stopped beside a drained one lost 10 to 91 packets each way, over links of 40 to 100 ms, against none. An independent model-run test of routing found it. | A router that is about to stop looks like any drained one, and kept its quarter of the flows to the end. |
 
-**Tried and undone.** Planning over lossy links too. One grade covers a doubling of loss and says nothing of the round trip, so repair may hide one link's loss and not the other's.
-With 20% loss at 30 ms beside 30% at 150 ms, 6 of 30 seeds broke promise 3, against none. Delivery comes first: `test_a_pair_that_only_lossy_links_join_spreads` is expected to fail.
+Delivery comes first. `test_a_pair_that_only_last_resorts_join_spreads` is expected to fail.

@@ -20,8 +20,7 @@ class Source {
 
   void retarget(const Graph& latest, const Graph& settled) {
     views_ = {std::make_shared<Graph>(latest), std::make_shared<Graph>(settled)};
-    const Views usable = LastResortViews(id_, kLossyPenalty).of(views_);
-    keeper_.retarget(usable[kLatest], usable[kSettled], now_);
+    keeper_.retarget(views_[kLatest], views_[kSettled], now_);
     advance();
   }
   void hear(Address link, double price) {

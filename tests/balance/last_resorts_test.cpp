@@ -34,16 +34,15 @@ GraphPtr draw_graph(std::mt19937& random) {
 
 TEST(LastResorts, ADefaultRouteOfTheViewThatMissesTheSourceIsARealOne) {
   std::mt19937 random(1);
-  for (int round = 0; round < 4000; ++round) {
+  for (int round = 0; round < 2000; ++round) {
     const GraphPtr graph = draw_graph(random);
-    const Cost limit = round % 2 == 0 ? kSuspectPenalty : kLossyPenalty;
-    const GraphPtr view = with_last_resorts(graph, 0, limit);
+    const GraphPtr view = with_last_resorts(graph, 0);
     const GraphShape& shape = *graph->shape;
     for (NodeIndex from = 0; from < kRouters; ++from) {
       const RouteTree seen(*view, from);
       const RouteTree real(*graph, from);
       for (NodeIndex to = 1; to < kRouters; ++to) {
-        ASSERT_TRUE(from != 0 || is_clean(seen[to].distance) == (real[to].distance < limit));
+        ASSERT_TRUE(from != 0 || is_clean(seen[to].distance));
         const std::vector<EdgeIndex> route = seen.route_to(shape, to);
         const auto enters_source = [&](EdgeIndex edge) { return shape.edges()[edge].to == 0; };
         if (!is_clean(seen[to].distance) || std::ranges::any_of(route, enters_source)) continue;

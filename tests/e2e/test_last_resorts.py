@@ -32,28 +32,6 @@ def test_flows_spread_while_the_second_path_is_suspect(network):
     assert any(flows_by_second_path_in_a_stall() > 0 for _ in range(5))
 
 
-def test_flows_spread_where_both_ways_are_drained_and_leave_one_that_alone_is(network):
-    a, b, c, d = network.build("ab bd ac cd")
-    network.start()
-    sender, receiver = Customer(a), Customer(d)
-
-    def flows_by_each_way():
-        network.converge()
-        before = [d.port(port)["counters"]["packets_in"] for port in (1, 2)]
-        received = len(receiver.received)
-        for flow in range(64):
-            sender.send(receiver.address, b"flow", source_port=flow + 1)
-        wait_for(lambda: len(receiver.received) == received + 64, "every packet")
-        return [d.port(port)["counters"]["packets_in"] - count for port, count in zip((1, 2), before)]
-
-    b.run("drain")
-    c.run("drain")
-    wait_for(lambda: a.ask("routes", router="4")[0]["default_route"]["last_resort"], "the drains")
-    wait_for(lambda: all(flows_by_each_way()), "flows on both ways")
-    c.run("undrain")
-    wait_for(lambda: flows_by_each_way() == [0, 64], "the flows to leave the drained way")
-
-
 def test_a_drained_router_keeps_to_the_nearest_owner_and_off_its_drained_link(network):
     """The far owner has the lower id, and the drained link is the shortest way to the near one."""
     a, far, near, round_about = (network.add(name, mode="legacy") for name in "abcd")

@@ -89,9 +89,10 @@ def test_a_long_link_that_has_shrunk_is_left_within_two_seconds(simulate):
         raise Owed(f"{loss:.1%} was lost beside a free way round")
 
 
-@pytest.mark.xfail(strict=True, raises=Owed, reason="a second lossy link may lose more than the first")
-def test_a_pair_that_only_lossy_links_join_spreads(simulate):
-    events = [f"{{ at = 0.1, do = 'impair', link = ['a', 'z', {link}], loss = 0.06 }}" for link in (0, 1)]
+@pytest.mark.xfail(strict=True, raises=Owed, reason="the second may lose more, or be about to go")
+@pytest.mark.parametrize("fault", ["'impair', loss = 0.06", "'drain'"], ids=["lossy", "drained"])
+def test_a_pair_that_only_last_resorts_join_spreads(simulate, fault):
+    events = [f"{{ at = 0.1, do = {fault}, link = ['a', 'z', {link}] }}" for link in (0, 1)]
     report = simulate([{"a": "a", "b": "z"}] * 2,
                       f"duration_s = 9\nupgraded = 1.0\nevents = [{', '.join(events)}]\n"
                       + traffic(200) + "rests = [{ from = 0, to = 6 }]")

@@ -68,12 +68,12 @@ void Balancer::advance(const Views& given, std::shared_ptr<const PathTable> plan
   const std::shared_ptr<const PathTable> before = std::exchange(planned_, std::move(planned));
   if (reports_.empty() || !given[kLatest]->shape->node_of(self_)) {
     if (context_.prices) start_afresh({});
-    detour_views_ = {self_, kSuspectPenalty};
+    given_views_ = detour_views_ = {};
     has_new_prices_ = false;
     table_ = planned_;
     return;
   }
-  const Views& views = detour_views_.of(given);
+  const Views& views = views_for_detours(given);
   const GraphPtr& known = context_.views[kLatest];
   if (std::exchange(has_new_settings_, false) || !known ||
       (known != views[kLatest] &&
@@ -85,6 +85,18 @@ void Balancer::advance(const Views& given, std::shared_ptr<const PathTable> plan
   if (views != context_.views) follow_views(views, now);
   if (planned_ != before) follow_plan(*before);
   if (std::exchange(needs_sharing_, false) || planned_ != before) publish(planned_ != before);
+}
+
+const Views& Balancer::views_for_detours(const Views& given) {
+  const Views before = std::exchange(given_views_, given);
+  for (const View view : kViews) {
+    if (view == kSettled && given[kSettled] == given[kLatest]) {
+      detour_views_[kSettled] = detour_views_[kLatest];
+    } else if (given[view] != before[view]) {
+      detour_views_[view] = with_last_resorts(given[view], *given[view]->shape->node_of(self_));
+    }
+  }
+  return detour_views_;
 }
 
 void Balancer::start_afresh(const Views& views) {

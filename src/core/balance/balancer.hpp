@@ -5,7 +5,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include "core/balance/last_resorts.hpp"
 #include "core/balance/steered_set.hpp"
 #include "core/paths/path_keeper.hpp"
 #include "core/wire/load_report.hpp"
@@ -34,6 +33,7 @@ class Balancer {
  private:
   struct Job;
 
+  const Views& views_for_detours(const Views& given);
   void start_afresh(const Views& views);
   void carry_over(const Views& views, Instant now);
   SteeredSet& steer(RouterId egress);
@@ -49,7 +49,8 @@ class Balancer {
   Instant next_repricing_{};
   Instant next_sifting_ = kNever;  // A price that stays at the highest is news too.
 
-  LastResortViews detour_views_{self_, kSuspectPenalty};
+  Views given_views_;
+  Views detour_views_;
   SteeringContext context_;
   absl::btree_map<RouterId, SteeredSet> steered_;
   std::size_t routers_reached_ = 0;  // By the search that gave the context its cost per price.

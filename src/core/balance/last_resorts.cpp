@@ -1,7 +1,5 @@
 #include "core/balance/last_resorts.hpp"
 
-#include <utility>
-
 #include "core/routing/route_tree.hpp"
 
 namespace plantain {
@@ -9,17 +7,17 @@ namespace {
 
 constexpr Cost penalty_in(Cost cost) { return cost - cost % kDrainedPenalty; }
 
-bool has_last_resort(const Graph& graph, Cost limit) {
+bool has_last_resort(const Graph& graph) {
   for (EdgeIndex edge = 0; edge < graph.costs.size(); ++edge) {
-    if (!is_clean(graph.costs[edge]) && graph.costs[edge] < limit) return true;
+    if (!is_clean(graph.costs[edge]) && graph.costs[edge] < kSuspectPenalty) return true;
   }
   return false;
 }
 
 }  // namespace
 
-GraphPtr with_last_resorts(const GraphPtr& graph, NodeIndex source, Cost limit) {
-  if (!has_last_resort(*graph, limit)) return graph;
+GraphPtr with_last_resorts(const GraphPtr& graph, NodeIndex source) {
+  if (!has_last_resort(*graph)) return graph;
   const RouteTree tree(*graph, source);
   const std::vector<Edge>& edges = graph->shape->edges();
   auto view = std::make_shared<Graph>(*graph);
@@ -27,7 +25,7 @@ GraphPtr with_last_resorts(const GraphPtr& graph, NodeIndex source, Cost limit) 
   for (EdgeIndex edge = 0; edge < edges.size(); ++edge) {
     const Cost cost = graph->costs[edge];
     const Cost before = tree[edges[edge].from].distance;
-    if (cost >= limit || before >= kSuspectPenalty) continue;
+    if (cost >= kSuspectPenalty || before >= kSuspectPenalty) continue;
     if (penalty_in(before) + penalty_in(cost) == penalty_in(tree[edges[edge].to].distance)) {
       view->costs.set(edge, cost - penalty_in(cost));
       leaves_by_last_resort |= edges[edge].from == source && !is_clean(cost);
@@ -42,16 +40,6 @@ GraphPtr with_last_resorts(const GraphPtr& graph, NodeIndex source, Cost limit) 
       view->costs.set(edges[out].reverse, cost - kDrainedPenalty);
   }
   return view;
-}
-
-const Views& LastResortViews::of(const Views& given) {
-  for (const View view : kViews) {
-    if (std::exchange(given_[view], given[view]) == given[view]) continue;
-    views_[view] = view == kSettled && given[kSettled] == given[kLatest]
-                       ? views_[kLatest]
-                       : with_last_resorts(given[view], *given[view]->shape->node_of(self_), limit_);
-  }
-  return views_;
 }
 
 }  // namespace plantain

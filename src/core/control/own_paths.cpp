@@ -6,7 +6,6 @@ OwnPaths::OwnPaths(RouterId self, PathSettings settings)
     : settings_(settings),
       wanted_settings_(settings),
       keeper_(self, settings),
-      keeper_views_(self, kLossyPenalty),
       balancer_(self, settings),
       guard_(self) {}
 
@@ -17,8 +16,7 @@ void OwnPaths::advance(const Views& views, std::shared_ptr<const FailedLinks> do
     balancer_.change_settings(settings_);
   }
   if (views != keeper_target_) {
-    const Views& usable = keeper_views_.of(views);
-    keeper_.retarget(usable[kLatest], usable[kSettled], now);
+    keeper_.retarget(views[kLatest], views[kSettled], now);
     keeper_target_ = views;
   }
   balancer_.advance(views, keeper_.table(), now);

@@ -32,8 +32,6 @@ class OwnPaths {
   PathSettings settings_;
   PathSettings wanted_settings_;
   PathKeeper keeper_;
-  // Drained links alone: of two lossy ones with one grade, the second may lose far more.
-  LastResortViews keeper_views_;
   Views keeper_target_;
   Balancer balancer_;
   PairGuard guard_;
