@@ -15,6 +15,8 @@ Mean loss in percent from 2 s on, of 48 Mbit/s in the simulator, over 12 seeds (
 | 6, 5 Mbit/s | 6.2 | 2.8 | 0.15 |
 | 16, 2 Mbit/s | 9.9 | 2.2 | 0.22 |
 
+Seeds do not change the flows' buckets. Over 16 sets of addresses, the first row is 6.3 before and 0.23 now. On real routers, one of 11 tries lost packets from 10 to 15 s, 1.1%.
+
 **Tests.** `Sifting.*`, `LinkPricer.AFlowLargerThanTheLink…` and `test_flows_too_large_for_a_thin_link_leave_it_and_stay_away`.
 
 **What went wrong first.** With the exchange alone the price fell to 0, where a source forgets all and follows its plan, so the loss was back every 30 s.
@@ -22,5 +24,6 @@ The wait then took a second surge of small flows for a large one, and left a pri
 
 **Cost.** Where a twentieth of many small flows is too much, every bucket is tried in vain, which moves each flow twice in some 20 s. Such a link lost 1.1% of all traffic instead of 0.9% (8 seeds).
 If the large flow ends, the idle link keeps its price for the rest of the wait.
+Three large flows on three equal links lose 1.0% instead of 0.8% (16 sets of addresses), since the worst set loses 12% instead of 8.5%.
 
-**What is left.** The search loses packets on and off for 4 to 14 s, and may again when a wait ends: `test_large_flows_find_their_places_within_two_seconds`.
+**What is left.** The search loses packets on and off for up to 20 s, and may again when a wait ends: `test_large_flows_find_their_places_within_two_seconds`.

@@ -21,3 +21,5 @@ Mean loss in percent, over 15 seeds in the simulator:
 **Cost.** If the large flow ends, others may keep to a longer path for those minutes.
 
 **What is left.** The link learns by losing packets for about a second, and again when the wait ends: `test_large_flows_stay_apart_once_they_have_a_link_each`.
+The wait only keeps flows apart, and chance must part them first. The seeds above all give the flows the same buckets. Over 16 sets of addresses, 3 on 3 lost 1.0% from 2 to 90 s instead of 4.1%:
+14 were at rest within 30 s, and one not within 90 s, losing 12%. On real routers, two of three runs still lost 2.3 and 5.6% from 5 to 30 s: `test_three_large_flows_find_a_link_each_whatever_their_buckets`.
