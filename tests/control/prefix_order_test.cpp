@@ -184,33 +184,6 @@ TEST_F(BehindAGateway, ARestartedGatewayKeepsNoneOfAnOwnersPackets) {
   }
 }
 
-TEST_F(BehindAGateway, ARestartedOwnerDrawsNoPacketsBeforeItHasLearntItsPrefixes) {
-  const PrefixDelta table{.added = numbered_prefixes(0, kMany).sorted()};
-  net.start_all();
-  net[2].plane->learn_prefixes(table);
-  net.run(1s);
-  net.start(2, {.reserved = net[2].reserved});
-  net[2].plane->expect_prefixes(true);
-  net.run_until([&] { return net[0].route_to(2) == 0; }, 1s);
-  const auto would_drop = [&] {
-    return owner_seen_by(net[0], kMany - 1) == kOwner &&
-           !net[2].plane->table()->prefixes->owns(numbered_prefix(kMany - 1).address);
-  };
-  EXPECT_EQ(net.run_until(would_drop, 300ms), 300ms);
-  net[2].plane->learn_prefixes(table);
-  net[2].plane->expect_prefixes(false);
-  EXPECT_EQ(net.run_until(would_drop, 300ms), 300ms);
-  EXPECT_EQ(owner_seen_by(net[0], kMany - 1), kOwner);
-}
-
-TEST_F(BehindAGateway, AKernelTableThatIsNeverReadHoldsUpOtherPrefixesForOnlyASecond) {
-  net.start_all();
-  net[2].settings.prefixes = only("10.0.0.0/8");
-  net.start(2, {.reserved = net[2].reserved});
-  net[2].plane->expect_prefixes(true);
-  EXPECT_LT(net.run_until([&] { return owner_seen_by(net[0], 0) == kOwner; }, 2s), 1200ms);
-}
-
 TEST_F(BehindAGateway, AGatewayWhoseNeighborsAreAbsentServesItselfAfterASecond) {
   const auto serves_itself = [&] { return owner_seen_by(net[1], 0) == kGateway; };
   net.start(1);

@@ -92,6 +92,7 @@ def test_a_restarted_gateway_keeps_none_of_an_owners_packets(network):
 
 
 @pytest.mark.root
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="others hold its last life's prefixes")
 def test_a_restarted_owner_draws_no_packets_before_it_has_read_the_kernels_table(network):
     (near, far), (a, b) = two_hosts(network)
     b.config["kernel"] = {"advertise_table": 100}
@@ -100,10 +101,11 @@ def test_a_restarted_owner_draws_no_packets_before_it_has_read_the_kernels_table
            "ip -batch -; ip route add 10.9.0.0/16 dev c0 table 100")
     near.start(a)
     far.start(b)
-    network.converge()
     near.serve(sys.executable, "-c", STEADY_SENDER)
-    for _ in range(2):
+    for _ in range(10):
+        network.converge()
         b.kill()
         far.start(b)
         wait_for(lambda: b.counter("data", "delivered"), "packets for the last route")
-        assert b.counter("drops", "foreign_destination") == 0
+        if dropped := b.counter("drops", "foreign_destination"):
+            pytest.fail(f"it drew {dropped} packets, and dropped them")

@@ -81,17 +81,6 @@ struct ControlPlane::Parts {
     }
   }
 
-  void update_withholding() {
-    link_state.withhold_prefixes(is_told_to_withhold || !start.may_serve_others());
-  }
-
-  void watch_own_prefixes(Instant now) {
-    const bool served = start.may_serve_others();
-    start.note_own_prefixes(
-        !expects_prefixes && link_state.has_advertised_all() && prefixes.has_read_its_own(), now);
-    if (start.may_serve_others() != served) update_withholding();
-  }
-
   void keep_paths(bool may_plan, Instant now) {
     own_paths->advance({views.latest(), views.settled()}, doubts.table(), now);
     if (std::unique_ptr<PlanJob> job = own_paths->take_job(may_plan, now)) shell.start_job(std::move(job));
@@ -126,8 +115,6 @@ struct ControlPlane::Parts {
   DoubtList doubts;
   PrefixKeeper prefixes;
   StartWatch start;
-  bool expects_prefixes = false;
-  bool is_told_to_withhold = false;
   std::shared_ptr<const ForwardingTable> table;
   LoadReporter load;
   WaysRound ways_round;
@@ -162,12 +149,7 @@ void ControlPlane::finish_job(std::unique_ptr<PlanJob> job) { parts_->own_paths-
 
 void ControlPlane::learn_prefixes(PrefixDelta delta) { parts_->link_state.learn_prefixes(std::move(delta)); }
 
-void ControlPlane::expect_prefixes(bool expected) { parts_->expects_prefixes = expected; }
-
-void ControlPlane::withhold_prefixes(bool withheld) {
-  parts_->is_told_to_withhold = withheld;
-  parts_->update_withholding();
-}
+void ControlPlane::withhold_prefixes(bool withheld) { parts_->link_state.withhold_prefixes(withheld); }
 
 void ControlPlane::retire(RouterId router) { parts_->link_state.retire(router); }
 
@@ -182,7 +164,6 @@ void ControlPlane::advance(Instant now) {
 
   for (const AdvertKey key : news.adverts) parts.read(key, now);
   parts.prefixes.advance(parts.link_state.has_joined(), now);
-  parts.watch_own_prefixes(now);
   const Pace pace = pace_of(parts.link_state, now);
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
     const std::vector<EdgeIndex> repriced = parts.views.learn(graph, now);

@@ -46,9 +46,6 @@ class ControlPlane {
   // most, and further additions are ignored. A delta of any size returns at once, and deltas take effect in
   // order.
   void learn_prefixes(PrefixDelta delta);
-  // Whether the router has yet to learn prefixes that it may have had in its last life. Set it before the
-  // first advance().
-  void expect_prefixes(bool expected);
   // Withdraws all of this router's prefixes, or restores them, in one advertisement.
   void withhold_prefixes(bool withheld);
   // Another router is gone for good (rule R9).

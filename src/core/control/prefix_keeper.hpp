@@ -32,7 +32,6 @@ class PrefixKeeper {
 
   const std::shared_ptr<const PrefixTable>& table() const { return own_only_ ? own_only_ : table_; }
   bool is_loading() const { return own_only_ != nullptr; }
-  bool has_read_its_own() const { return !waiting_.has_prefixes_of(self_); }
   bool has_table() const { return !is_loading() && !newcomers_.are_any_waiting(); }
 
  private:

@@ -8,8 +8,6 @@ namespace {
 
 // Longer than a handshake over the longest link.
 constexpr Duration kWaitForNeighbors = 1s;
-// Prefixes with no other owner wait too, so this is half of the time that recovery may take.
-constexpr Duration kWaitForOwnPrefixes = 1s;
 
 }  // namespace
 
@@ -31,11 +29,6 @@ bool StartWatch::may_serve_itself(const LinkState::Ports& ports, const RouteTabl
   if (is_loading || std::ranges::any_of(ports, is_awaited)) return false;
   (has_table ? is_over_ : was_alone_) = true;
   return true;
-}
-
-void StartWatch::note_own_prefixes(bool has_own, Instant now) {
-  awaits_own_until_ = std::min(awaits_own_until_, has_own ? now : now + kWaitForOwnPrefixes);
-  may_serve_others_ = now >= awaits_own_until_;
 }
 
 }  // namespace plantain

@@ -50,7 +50,6 @@ class LinkState {
   const Database& database() const { return context_.database; }
   const Ports& ports() const { return ports_; }
   bool is_idle() const;
-  bool has_advertised_all() const { return originator_.is_idle(); }
   // No link is up yet, and the database has just begun to arrive.
   bool is_joining(Instant now) const;
   // A link has been up with all that its neighbour held, at some time since the start.

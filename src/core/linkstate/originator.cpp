@@ -134,7 +134,6 @@ void Originator::lay_out_some_prefixes() {
   AdvertContent first = content_of(0);
   announce_prefixes(first);
   if (first != content_of(0)) describe(0, std::move(first));
-  urgent_ |= withholding_ && !changed_.empty();  // The withholding may end with them (rule T10).
 }
 
 // The first parts alone may add up to their checksum, if the router once had no others.

@@ -43,11 +43,6 @@ AdvertKey PartQueue::front() const {
   return {origin, part};
 }
 
-bool PartQueue::has_prefixes_of(RouterId origin) const {
-  const auto first = places_.lower_bound({origin, 0});
-  return first != places_.end() && first->first.origin == origin;
-}
-
 void PartQueue::pop() {
   const AdvertKey key = front();
   if (key.holds_prefixes()) last_served_ = key.origin;

@@ -25,7 +25,6 @@ class PartQueue {
   void pop();
 
   bool has_prefix_part(AdvertKey key) const { return places_.contains(key); }
-  bool has_prefixes_of(RouterId origin) const;
   bool empty() const { return size() == 0; }
   std::size_t size() const { return urgent_.size() + prefixes_.size(); }
   bool has_only_prefixes() const { return urgent_.empty(); }

@@ -48,16 +48,13 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
       plane.learn_prefixes({std::move(held.added), std::move(held.removed)});
     });
   };
-  plane.expect_prefixes(table_.has_value());
-  const auto table_read = [=, &plane] { inbox->post([&plane] { plane.expect_prefixes(false); }); };
   const auto take_tunnels = [=, this](const std::set<PortNumber>& ports) {
     inbox->post([=, this] {
       tunnelled_ = ports;
       tunnels_changed();
     });
   };
-  watch_.emplace(device_, table_,
-                 HostWatch::Listener{device_changed, routes_changed, table_read, take_tunnels});
+  watch_.emplace(device_, table_, HostWatch::Listener{device_changed, routes_changed, take_tunnels});
   watch_->set_icmp_source({policy_, has_icmp_source_});
 }
 

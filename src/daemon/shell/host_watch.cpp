@@ -64,7 +64,6 @@ void HostWatch::look_at_table() {
   const bool was_over_limit = table_->is_over_limit();
   KernelTable::Changes changes = table_->update();
   if (!changes.added.empty() || !changes.removed.empty()) listener_.routes_changed(std::move(changes));
-  if (!table_->is_reading() && !std::exchange(has_read_table_, true)) listener_.table_read();
   if (was_over_limit == table_->is_over_limit()) return;
   if (was_over_limit) return spdlog::info("all prefixes of the kernel's table are advertised again");
   spdlog::error(

@@ -20,7 +20,6 @@ class HostWatch {
   struct Listener {
     std::function<void(bool is_up)> device_changed;  // It counts as up until then.
     std::function<void(KernelTable::Changes)> routes_changed;
-    std::function<void()> table_read;  // Once, after the routes that were there at the start.
     std::function<void(std::set<PortNumber>)> tunnels_changed;  // See tunnelled_through().
   };
 
@@ -40,7 +39,6 @@ class HostWatch {
 
   std::shared_ptr<TunDevice> device_;
   std::optional<KernelTable> table_;
-  bool has_read_table_ = false;
   Listener listener_;
   TunDevice::State state_ = TunDevice::State::kUp;
   bool is_bare_ = false;  // Opened again, but with no address or route yet. It still counts as gone.
