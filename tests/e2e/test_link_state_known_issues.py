@@ -9,6 +9,7 @@ import pytest
 
 from customers import Background, Customer, Relay
 from routers import wait_for
+from simulated import loss_from, traffic
 from test_prefix_changes import ADDRESS, advertises, hosts
 
 DATA = 2
@@ -124,3 +125,13 @@ def test_changes_of_cost_lose_nothing_however_many_overlap(plantain, tmp_path):
     for seed in 47, 19, 36:
         if lost := lost_to_changes_of_cost(plantain, tmp_path, seed, "--seed", str(seed)):
             raise Owed(f"{lost} packets were lost")
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="a part of an advertisement is never split")
+def test_a_hubs_links_are_flooded_over_a_link_that_drops_large_datagrams(simulate):
+    links = [{"a": "z", "b": leaf} for leaf in ("a", *(f"r{n}" for n in range(80)))]
+    report = simulate(links, "duration_s = 5\nupgraded = []\n"
+                      "events = [{ at = 0.1, do = 'impair', link = ['a', 'z'], max_datagram = 600 },\n"
+                      "  { at = 1, do = 'restart', router = 'a' }]\n" + traffic(100).replace("1028", "100"))
+    if (loss := loss_from(3, report)) > 0.001:
+        raise Owed(f"{loss:.0%} was lost")
