@@ -12,4 +12,8 @@ On real routers, one run each, 4.2 of the shaped class's 5 Mbit/s now arrive in 
 **What went wrong first.** With the first fix alone, as little as a tenth of the rate arrived. A round in which datagrams expired unanswered counted too few bytes, and lowered the rate. Such a round is now left out.
 Comparing the classes' last delays also set one apart on 20 of 384 full links with a single queue, against 5 before: a sparse class's delay was old. Another class must now have overtaken it, which leaves 6.
 
+An independent model-run test of routing then found that TCP in a shaped light class got the whole link graded lossy, and the default class lost 40 to 59% on a small way round.
+The class's lost polls still counted, and so did its data whenever its pace was stale. Neither counts now while it has a pace, and two runs lost nothing: `Rate.AClassThatKeepsMeetingItsLimit…`.
+Only the other classes can show a link's loss meanwhile.
+
 **Tests.** `Rate.AClassIsFoundFullThough…`, `Rate.NoClassIsSetApart…` and `Rate.ALimitOnALighterClass…`. **Cost.** A class with its own pace lets 100 ms of queue stand in the underlay.

@@ -40,7 +40,7 @@ void LinkMonitor::note_poll(TrafficClass traffic_class, const OutboundStream::Po
   loss.add(outcome.arrived, 0);
   loss.find(outcome.late);
   rate->note_delivery(traffic_class, outcome.delivery, now);
-  if (was_proven) note_losses(outcome.lost, now);
+  if (was_proven && !rate->is_full_apart(traffic_class, now)) note_losses(outcome.lost, now);
 }
 
 // What a stall or an outage swallowed says nothing of the link's quality or rate.
