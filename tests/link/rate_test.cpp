@@ -155,6 +155,16 @@ TEST(Rate, RandomLossOnALongLinkIsNoFullLinkToManyWorkers) {
   }
 }
 
+TEST(Rate, HeavyRandomLossOnALongerRouteIsNoFlood) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TwoEnds pair(seed);
+    pair.offer(3, 1s, 1400);
+    pair.set_both({.delay = 23ms, .loss = 0.4});
+    pair.offer(3, 6s, 1400);
+    EXPECT_EQ(pair.ends[0].count(LinkEvent::kQueueDrops), 0U) << seed;
+  }
+}
+
 TEST(Rate, AnOutageTooShortForASilenceIsNoFullLink) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     TwoEnds pair(seed, {4, 4});
@@ -190,6 +200,23 @@ TEST(Rate, AClassThatIsFullHidesNoOtherLoss) {
   pair.ends[0].fibre.loss = 0.05;
   play(pair, flows, 3s);
   EXPECT_GT(pair.ends[0].verdict().loss_grade, 0U);
+}
+
+TEST(Rate, AClassThatKeepsMeetingItsLimitGetsNoLinkGraded) {
+  constexpr std::uint8_t kLowerEffort = 8 << 2;
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    TwoEnds pair(seed);
+    pair.set_both({.delay = 5ms, .class_bucket = 0ms, .class_queue = 50ms});
+    pair.ends[0].fibre.class_mbps[raw(class_of(kLowerEffort))] = 2;
+    settle(pair);
+    play(pair, {{12}, {.mbps = 4, .tos = kLowerEffort}}, 6s);
+    pair.ends[0].verdicts.clear();
+    for (int swing = 0; swing < 10; ++swing) {
+      play(pair, {{0.5}, {.mbps = 1, .tos = kLowerEffort}}, 1200ms);
+      play(pair, {{0.5}, {.mbps = 3, .tos = kLowerEffort, .clump = 10}}, 600ms);
+    }
+    EXPECT_FALSE(pair.was_ever_costed_out()) << seed;
+  }
 }
 
 TEST(Rate, AClassKeepsItsOwnDeepQueueShort) {

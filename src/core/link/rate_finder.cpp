@@ -80,6 +80,9 @@ void RateFinder::Tally::add(const Tally& other) {
   losses.add(other.losses);
 }
 
+// By three deviations, or a lossy link would pass for flooded now and then.
+bool RateFinder::Tally::is_flood() const { return missing > kFloodLoss * count() + 1.5 * std::sqrt(count()); }
+
 void RateFinder::note_delivery(const Delivery& delivery) {
   if (trial_ && delivery.first_sent < round_.begins)
     trial_->missing_before += static_cast<double>(delivery.missing);
@@ -135,7 +138,7 @@ void RateFinder::note_poll(TrafficClass traffic_class, Duration round_trip, Inst
 // the pace would flood it.
 void RateFinder::doubt_guess(Instant now) {
   const bool is_beyond_lateness =
-      longest_queue_ >= kMildDelay || (trial_ && trial_->is_for_loss && trial_->symptom.loss() > kFloodLoss);
+      longest_queue_ >= kMildDelay || (trial_ && trial_->is_for_loss && trial_->symptom.is_flood());
   if (!is_beyond_lateness || paused_share_ > kMostPausedShare) drop_guess(now);
 }
 

@@ -88,6 +88,7 @@ class RateFinder {
     Span losses;
 
     void add(const Tally& other);
+    bool is_flood() const;
     double count() const { return in_time + missing; }
     double loss() const { return missing / std::max(count(), 1.0); }
     double rate() const { return bytes / seconds; }
