@@ -907,6 +907,6 @@ The page's large scenarios ran on `10e3d0f`, but `peak-50.toml` on `250aafd` and
 | --- | --- | --- |
 | Cogentco's rings, 197 routers, 64 changes | 647 of 7.6 million | Held |
 | Kdl's rings, 754 routers, 64 changes | 85 of 1.8 million | Held |
-| The capacity scenario with 80% upgraded, where 0.7.0 delivered 37% | 107,397 of 13.6 million | Held, though the host ran out of CPU |
+| The capacity scenario with 80% upgraded; on another host 0.7.0 delivered 37% | 107,397 of 13.6 million | Held, though the host ran out of CPU |
 
 0.7.0 played `x3-crowded.toml` straight after 0.8.0. It was not judged either, lost 32,541 packets against 3,515, and withdrew 8 sound links against none. Its generators skipped 108,611 packets, against 203,703.
