@@ -22,7 +22,7 @@ It also found paces that stayed for good:
 A long link that has outgrown its rate now goes to eight times as much at once. Retesting a confirmed rate sooner mended a few more, but cost full links their rate.
 
 Behind a queue, the reports for returning traffic could take nearly all of a trial's pace, so that a round took a second. The least pace now allows for half of them (`Rate.ATrialBehindAQueue…`).
-With that and the fixes for [limits on a class](bug-class-limits.md), 218 of 3,000 seeds fail, with 46,000 packets, against 226 with 66,000; of the first 600, 47 against 39. The counts of seeds are within what chance moves them.
+With that and the fixes for [limits on a class](bug-class-limits.md), 228 of 3,000 seeds fail, with 47,000 packets, against 226 with 66,000; of the first 600, 49 against 39. So fewer packets are lost, but no fewer seeds fail.
 Allowing for all of the reports left 197, but 30 of 324 overloaded links then delivered under half of their rate, against 22.
 These changed 103 failures of 1,500 to between 100 and 115, and were dropped: retesting at twice the rate, larger steps in long rounds, lifting an outgrown pace outright,
 counting any backlog as use of the pace, and three stricter rules against a wavering delay.

@@ -410,6 +410,21 @@ TEST(Rate, StillLeavesTooLittleRoomOnHostsThatKeepStalling) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_since(pair, {}), 0), "lost_since");
 }
 
+// A known issue. What the class loses before it has a pace can cost the link out for every class.
+TEST(Rate, StillGradesALinkOnWhichAClassBeginsToOverrunItsPolicer) {
+  int graded = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TwoEnds pair(seed);
+    pair.set_both({.delay = 5ms, .mbps = 20});
+    pair.ends[0].fibre.class_mbps[raw(TrafficClass::kExpedited)] = 1;
+    tell_capacity(pair.ends[0], 20);
+    play(pair, {{13}}, 1s);
+    play(pair, {{13}, {.mbps = 3, .tos = kVoiceTos}}, 3s);
+    graded += pair.was_ever_costed_out();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(graded, 0), "graded");
+}
+
 struct Bottleneck {
   const char* name;
   Fibre fibre;
