@@ -36,4 +36,5 @@ Excusing every class's losses hid a lossy link, and a finder that ignored all de
 **Fix.** A link that keeps dropping behind a class's pace has shrunk (rule B6), and stays out for 4 s at least. Its time out goes on growing if a grade comes between.
 **Tests.** `WatchedLink.OneThatDropsASmallClass…` and `test_a_link_that_polices_one_class_is_costed_out`.
 
-**Cost.** Every class leaves the link. So lower effort does not count: a backup that fills its intended limit must not move the rest. **Left.** Each retry loses the class's excess for about a second.
+**Cost.** Every class leaves the link. So lower effort does not count: a backup that fills its intended limit must not move the rest.
+Nor does the default class: an independent model-run test of routing showed that bursty TCP loses alone on a link that is only full, which was then left. Assured traffic beside twice as much expedited may still do that. **Left.** Each retry loses the class's excess for about a second.

@@ -557,8 +557,10 @@ void DataLink::review() {
     delay = std::max(delay, queue.stream.queue_delay(now));
     queued += queue.stream.queued_bytes();
     paced += is_paced && queue.own_pace == kUnpaced ? queue.stream.queued_bytes() : 0;
-    if (queue.own_pace != kUnpaced && queue.traffic_class != TrafficClass::kLowerEffort &&
-        !monitor_.is_quiet(now))
+    // A lighter class may be meant to be limited, or lose alone on a link that is only full.
+    const bool is_preferred =
+        kClassWeights[raw(queue.traffic_class)] > kClassWeights[raw(TrafficClass::kDefault)];
+    if (queue.own_pace != kUnpaced && is_preferred && !monitor_.is_quiet(now))
       paced_apart += queue.stream.queued_bytes();
   });
   const std::uint64_t bytes = figures_.events(LinkEvent::kBytesSent);

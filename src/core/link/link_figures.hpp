@@ -43,7 +43,7 @@ enum class LinkGauge : std::uint8_t {
   kQueuedBytes,
   kPacedBytes,       // Of those, what waits for a pace that the whole link has found. A busy host ends such a
                      // pace.
-  kClassPacedBytes,  // And what waits for a class's own. Not lower effort's, which is meant to be limited.
+  kClassPacedBytes,  // And what waits for the own pace of a class heavier than the default.
   kBufferBytes,
   kSentBytesPerSecond,
   kDeliveredBytes,  // In this session.
