@@ -37,7 +37,7 @@ From seed 7,000,000, 23 broke recovery and one spreading. All are saved. They we
 | --- | --- |
 | A slow link | 914, 1338, 1643, 2067, 2128, 2673, 2676, 2730, 3643, 3738, 3989, 6211, 6282, 6675, 6928 |
 | A slow link or a lossy one | 4171 |
-| Only a lossy link | 2829, 6076, 6400, 8301, 8916, 9000, 9599. With 6076's one link that loses 40% at random, 0.7.0 lost no packet in ten draws, and this version up to a quarter. |
+| Only a lossy link | 2829, 6076, 6400, 8301, 8916, 9000, 9599. With 6076's one link that loses 40% at random, 0.7.0 lost no packet in ten draws, and that build up to a quarter. Since chance runs of losses no longer pass for a flood, the ten lose 3 packets in all. |
 | Neither: the checker is wrong | 7103. It takes a link that drops large datagrams as costed out, where routers rightly use it with small ones. So it finds a second path that legacy routers would not carry. Not mended. |
 
 [bug-eased-tests.md](bug-eased-tests.md) has the tests whose limits were eased.
