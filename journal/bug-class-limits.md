@@ -13,7 +13,7 @@ On real routers, one run each, 4.2 of the shaped class's 5 Mbit/s now arrive in 
 Comparing the classes' last delays also set one apart on 20 of 384 full links with a single queue, against 5 before: a sparse class's delay was old. Another class must now have overtaken it, which leaves 6.
 
 An independent model-run test of routing then found that TCP in a shaped light class got the whole link graded lossy, and the default class lost 40 to 59% on a small way round.
-The class's lost polls still counted, and so did its data whenever its pace was stale. Neither counts now while it has a pace, and two runs lost nothing: `Rate.AClassThatKeepsMeetingItsLimit…`.
-Only the other classes can show a link's loss meanwhile.
+The class's lost polls still counted, and so did its data between trials. Neither counts now while its pace is in use, and two runs lost nothing: `Rate.AClassThatKeepsMeetingItsLimit…`.
+Only the other classes can show a link's loss meanwhile. Excusing a stale pace too hid a loss of 20% for 11 s, as the same test found: `Rate.AClassesStalePace…`. One run on a long link now takes 3.2 s, against 0.5 to 1.5 s before such a class was set apart.
 
 **Tests.** `Rate.AClassIsFoundFullThough…`, `Rate.NoClassIsSetApart…` and `Rate.ALimitOnALighterClass…`. **Cost.** A class with its own pace lets 100 ms of queue stand in the underlay.

@@ -219,6 +219,17 @@ TEST(Rate, AClassThatKeepsMeetingItsLimitGetsNoLinkGraded) {
   }
 }
 
+TEST(Rate, AClassesStalePaceHidesNoLoss) {
+  TwoEnds pair;
+  pair.ends[0].fibre.class_mbps[raw(TrafficClass::kDefault)] = 5;
+  play(pair, {{10}, {.mbps = 8, .tos = 8 << 2}}, 6s);
+  play(pair, {{3}}, 4s);
+  ASSERT_EQ(pair.ends[0].verdict().loss_grade, 0U);
+  pair.ends[0].fibre.loss = 0.2;
+  play(pair, {{3}}, 3s);
+  EXPECT_GT(pair.ends[0].verdict().loss_grade, 0U);
+}
+
 TEST(Rate, AClassKeepsItsOwnDeepQueueShort) {
   constexpr std::uint8_t kAssured = outer_tos(TrafficClass::kAssured);
   TwoEnds pair;

@@ -63,7 +63,7 @@ void LinkRates::note_busy_host(Instant now) {
 
 bool LinkRates::is_full_apart(TrafficClass traffic_class, Instant now) const {
   const std::unique_ptr<RateFinder>& own = classes_[raw(traffic_class)].own_finder;
-  return own && (own->pace() != kUnpaced || own->suspects_congestion(now));
+  return own && (own->is_pace_in_use() || own->suspects_congestion(now));
 }
 
 // A full link may let a heavier class pass too, so that one counts only if it is most of the traffic.

@@ -66,6 +66,7 @@ class RateFinder {
 
   Duration delay_of(TrafficClass traffic_class) const { return delays_[raw(traffic_class)].lasting(); }
   double pace() const { return pace_; }
+  bool is_pace_in_use() const { return pace_ != kUnpaced && !is_stale_; }
   // 0 until the link has been found full at the same rate twice.
   double rate() const { return is_confirmed_ ? ceiling_ : 0; }
   // Infinite unless what waits behind the pace is more than the link can carry, and not a false alarm's cost.
