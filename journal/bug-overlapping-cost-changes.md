@@ -12,7 +12,7 @@ the settled one, but with two changes under way a legacy router may have install
 
 **Fix.** Such a packet was held for a newer table, but had been downgraded first, so its path was never tried again, though the second change made it good.
 It is now downgraded only when it leaves. In 100 simulated runs of 150 changes and 117,000 packets, 42 packets were lost in 10 runs before, and 15 in 3 after.
-They arrive up to 300 ms late instead.
+They arrive up to 300 ms late instead. On real routers, with restarts too, two runs of 320,000 packets lost 8 and 0 before, 0 and 0 after, and 0 and 15 on 0.7.0.
 
 | Also tried | Result |
 | --- | --- |

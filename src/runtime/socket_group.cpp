@@ -47,10 +47,30 @@ void steer(const UdpSocket& socket, const GroupOptions& options, std::uint32_t s
           "cannot share a port between sockets");
 }
 
+// How long a message that is read at once seems to have waited.
+Duration seeming_wait() {
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, ends.data()) != 0) return Duration::max();
+  const FileDescriptor sender(ends[0]);
+  const FileDescriptor receiver(ends[1]);
+  const int on = 1;
+  ::setsockopt(ends[1], SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
+  ::send(ends[0], &on, 0, 0);
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
+  if (::recvmsg(ends[1], &message, MSG_DONTWAIT) != 0 || message.msg_controllen == 0) return Duration::max();
+  const auto stamp = load<timespec>(&control[CMSG_LEN(0)]);
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  return std::max<Duration>(now - 1s * stamp.tv_sec - 1ns * stamp.tv_nsec, {});
+}
+
 }  // namespace
 
 SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options)
-    : least_bytes_(options.buffer_bytes), asked_bytes_(options.buffer_bytes), stale_(options.stale) {
+    : least_bytes_(options.buffer_bytes),
+      asked_bytes_(options.buffer_bytes),
+      stale_(options.stale),
+      least_wait_(seeming_wait()) {
   UdpOptions each{.buffer_bytes = options.buffer_bytes,
                   .coalesce = options.coalesce,
                   .read_tos = options.steering == Steering::kByLane,

@@ -57,7 +57,7 @@ class SocketGroup {
   bool is_late_ = false;
   Counter* stale_;
   // Counts as no wait, in case this process sees another wall clock than the kernel.
-  Duration least_wait_ = Duration::max();
+  Duration least_wait_;
   bool reads_singly_ = false;
 };
 

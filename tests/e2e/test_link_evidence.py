@@ -93,12 +93,14 @@ def test_duplicates_hide_no_loss(network):
     wait_for(is_lossy_under_traffic, "the loss to be graded")
 
 
-def test_a_resumed_router_drops_what_has_waited_for_seconds(network):
+@pytest.mark.parametrize("had_traffic", [True, False])
+def test_a_resumed_router_drops_what_has_waited_for_seconds(network, had_traffic):
     a, b = network.build("ab")
     network.start()
     sender, receiver = Customer(a), Customer(b)
-    sender.send(receiver.address, b"before")
-    receiver.wait_for(b"before")
+    if had_traffic:
+        sender.send(receiver.address, b"before")
+        receiver.wait_for(b"before")
     a.process.send_signal(signal.SIGSTOP)
     wait_for(lambda: open(f"/proc/{a.process.pid}/stat").read().split()[2] == "T", "the router to stop")
     time.sleep(0.2)
