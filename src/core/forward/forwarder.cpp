@@ -240,7 +240,9 @@ class Forwarder::Engine {
       const bool may_stay = now < deadline;
       if (has_never_left(record, arrival))
         choose_egress_anew(record, may_stay ? table_.routes_to_owners() : *table_.routes);
-      if (has_stale_stamp(record)) undo_own_steering(record);
+      // It waits on only if a new packet of its flow would wait too, and so not pass it.
+      if (has_stale_stamp(record) || (may_stay && is_own_stamp(record) && must_wait(record, arrival)))
+        undo_own_steering(record);
       if (is_steerable(record)) stamp(record);
       if (!may_stay) record.header.flags &= ~RecordHeader::kPatient;
       if (!may_stay || !must_wait(record, arrival)) return route(record, arrival), false;
@@ -249,9 +251,11 @@ class Forwarder::Engine {
     });
   }
 
-  // One whose path is still in use keeps it, though its flow may have moved: that path's share is owed it.
+  bool is_own_stamp(const Record& record) const { return table_.paths && record.is_stamped_here(); }
+
+  // One that can go keeps a path that is still in use, though its flow may have moved: that share is owed it.
   bool has_stale_stamp(const Record& record) const {
-    if (!table_.paths || !record.is_stamped_here()) return false;
+    if (!is_own_stamp(record)) return false;
     const PathGroup* group = table_.paths->group(record.header.egress);
     return group == nullptr || !group->has_path(record.path_id);
   }
