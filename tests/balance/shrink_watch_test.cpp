@@ -130,6 +130,18 @@ TEST_F(WatchedLink, StillDropsALimitedClassAtEachRetry) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reading.refused_bytes, refused), "refused_bytes");
 }
 
+// A known issue. Flows are owed the link 5 s after its last mend.
+TEST_F(WatchedLink, StillStaysOutAfterItsThirdDip) {
+  run(2s, 2, 10);
+  for (int dip = 0; dip < 2; ++dip) {
+    ASSERT_EQ(run(2s, 2, 1), 1);
+    for (int step = 0; step < 50 && watch.has_shrunk(); ++step) run(100ms, 2, 10);
+  }
+  ASSERT_EQ(run(2s, 2, 1), 1);
+  run(5s, 2, 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(watch.has_shrunk()), "has_shrunk");
+}
+
 TEST_F(WatchedLink, OneThatPassesOnlyPaddingDoesNotFlap) {
   run(2s, 2, 10);
   passes_padding = true;
