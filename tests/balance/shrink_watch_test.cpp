@@ -142,6 +142,14 @@ TEST_F(WatchedLink, StillStaysOutAfterItsThirdDip) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(watch.has_shrunk()), "has_shrunk");
 }
 
+// A known issue. What a policer's bucket let through is taken for the link's rate.
+TEST_F(WatchedLink, StillTakesAnEmptiedBucketForShrinking) {
+  run(5s, 0.5, 1);
+  run(1s, 2, 2);
+  const int verdicts = run(5s, 2, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdicts, 0), "verdicts");
+}
+
 TEST_F(WatchedLink, OneThatPassesOnlyPaddingDoesNotFlap) {
   run(2s, 2, 10);
   passes_padding = true;

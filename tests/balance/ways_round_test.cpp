@@ -1,11 +1,13 @@
 #include "core/balance/ways_round.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <set>
 
 #include "core/balance/price_scale.hpp"
+#include "core/routing/route_tree.hpp"
 #include "routing/small_graphs.hpp"
 
 namespace plantain::testing {
@@ -57,6 +59,25 @@ TEST(WaysRound, EveryLinkThatGainsRoutesCountsAndFewOthersDo) {
     }
   }
   EXPECT_LT(blamed, bystanders / 20);
+}
+
+// A known issue. The direction that the link's traffic would take is empty.
+TEST(WaysRound, StillCountsLoadInTheOtherDirection) {
+  int refused = 0;
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    const Graph graph = SmallGraphs(seed).draw(14);
+    const GraphShape& shape = *graph.shape;
+    const Edge& left = shape.edges()[0];
+    Graph without = graph;
+    for (const EdgeIndex way : {EdgeIndex{0}, left.reverse}) without.costs.set(way, kUnusable);
+    Absence absence{Instant{1h}};
+    WaysRound ways;
+    if (ways.round(shape.near_end(0), graph, absence) != WayRound::kFree) continue;
+    const Address back = shape.far_end(RouteTree(without, left.from).route_to(shape, left.to).front());
+    ways.hear(back.router, {{back.port, 87, std::uint16_t(LinkPrice::kStepsPerUnit)}}, absence.since - 10s);
+    refused += ways.round(shape.near_end(0), graph, absence) == WayRound::kFree ? 0 : 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
 }  // namespace
