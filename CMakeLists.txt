@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(plantain VERSION 0.8.0 DESCRIPTION "Multipath software router for partly upgraded backbones" LANGUAGES CXX)
+project(plantain VERSION 0.9.0 DESCRIPTION "Multipath software router for partly upgraded backbones" LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -13,6 +13,13 @@ endif()
 set(PLANTAIN_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
 option(PLANTAIN_FUZZ "Build the fuzzers; needs Clang" OFF)
 option(BUILD_TESTING "Build the tests" ON)
+option(PLANTAIN_INVARIANTS "Abort when the core breaks one of its invariants; for tests only" OFF)
+
+find_program(CCACHE ccache)
+if(CCACHE)
+  # With paths relative to the tree, all clones and worktrees share what any of them has compiled.
+  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})
+endif()
 
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 # GCC 12 sees an overlap in every "text" + std::string (its bug 105651).
@@ -22,6 +29,9 @@ add_link_options(-Wl,--gc-sections,--as-needed)
 add_compile_definitions(PLANTAIN_VERSION="${PROJECT_VERSION}")
 if(PLANTAIN_FUZZ)
   set(PLANTAIN_SANITIZE address,undefined,fuzzer-no-link)
+endif()
+if(PLANTAIN_INVARIANTS OR PLANTAIN_SANITIZE)
+  add_compile_definitions(PLANTAIN_INVARIANTS)
 endif()
 if(PLANTAIN_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE -O1) # With assertions on.

@@ -19,7 +19,7 @@ SIDE_BY_SIDE = --dist loadfile --numprocesses $$(($$(nproc) / 8))
 
 build:
 	@$(INSTALL_PACKAGES) build
-	$(call configure,$(BUILD),-DBUILD_TESTING=OFF)
+	$(call configure,$(BUILD),-DBUILD_TESTING=OFF -DPLANTAIN_INVARIANTS=OFF)
 	$(call compile,$(BUILD),programs)
 
 demo: build
@@ -30,7 +30,7 @@ test: test-quick
 
 test-quick:
 	@$(INSTALL_PACKAGES) build deb test
-	$(call configure,$(BUILD),-DBUILD_TESTING=ON)
+	$(call configure,$(BUILD),-DBUILD_TESTING=ON -DPLANTAIN_INVARIANTS=ON)
 	$(call compile,$(BUILD),all)
 	$(call ctest,$(BUILD))
 	$(call pytest,$(BUILD),not big) $(SIDE_BY_SIDE)
