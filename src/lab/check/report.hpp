@@ -149,6 +149,16 @@ struct CpuPerChange {
   std::string why_unknown;  // Empty if it is known.
 };
 
+// In packets, of all its flows.
+struct TransferOutcome {
+  Transfer transfer;
+  std::uint64_t sent = 0;
+  std::uint64_t delivered = 0;
+  std::uint64_t marked = 0;
+  std::uint64_t duplicated = 0;
+  std::vector<double> mbps_by_second;  // Delivered, from time 0.
+};
+
 struct Report {
   std::size_t routers = 0;
   std::size_t upgraded = 0;
@@ -178,6 +188,7 @@ struct Report {
   Duration bin_width{};
   std::vector<DeliveryBin> delivery;  // By time of sending.
 
+  std::vector<TransferOutcome> transfers;
   CapacityUse capacity;
   LinkFullness fullness;
   ReasonCounts drops;

@@ -185,6 +185,13 @@ Json report_document(const Report& report, const Topology& topology) {
   json["windows"] = list_of(report.windows, window_json);
   json["events"] =
       list_of(report.events, [&](const EventOutcome& event) { return event_json(topology, event); });
+  json["transfers"] = list_of(report.transfers, [&](const TransferOutcome& each) {
+    return Json{{"pair", pair_json(topology, each.transfer.pair)},
+                {"sent", each.sent},
+                {"delivered", each.delivered},
+                {"marked", each.marked},
+                {"mbps_by_second", list_of(each.mbps_by_second, rounded)}};
+  });
   json["delivery"] = delivery_json(report);
   return json;
 }

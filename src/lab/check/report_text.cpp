@@ -80,6 +80,11 @@ std::string figures_text(const Report& report) {
         "Capacity: {:.2f}% of packets delivered; the fullest link at {:.1f}% in its worst second\n",
         *delivered * 100, *report.capacity.fullest_link * 100);
   }
+  for (std::size_t number = 0; const TransferOutcome& each : report.transfers) {
+    text += fmt::format("Transfer {}: {} of {} packets delivered, {} marked; Mbit/s each second: {:.1f}\n",
+                        ++number, count_text(each.delivered), count_text(each.sent), count_text(each.marked),
+                        fmt::join(each.mbps_by_second, " "));
+  }
   text += fmt::format("Packets reordered: {:.4f}%\n", report.reordered_share * 100);
   text += fmt::format("Healthy links withdrawn: {}, costed out: {}\n", report.false_link_downs,
                       report.false_cost_outs);

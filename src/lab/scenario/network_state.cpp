@@ -26,7 +26,8 @@ IpPrefix lab_prefix(RouterIndex router, IpFamily family) {
 NetworkState::NetworkState(const Scenario& scenario, double full_load_scale)
     : scenario_(&scenario), full_load_mbps_(capacities_of(scenario.topology)) {
   for (double& mbps : full_load_mbps_) mbps *= full_load_scale;
-  if (scenario.capacity) load_ = std::min(scenario.capacity->load, kHighestStartingLoad);
+  if (scenario.capacity)
+    load_ = scenario.capacity->shrinks() ? kHighestStartingLoad : scenario.capacity->load;
   for (const Mode mode : scenario.modes) routers_.push_back({.mode = mode});
   for (const TopologyLink& link : scenario.topology.links()) {
     links_.push_back({.cost = {link.cost_ab, link.cost_ba}});

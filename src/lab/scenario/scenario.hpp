@@ -38,6 +38,18 @@ struct PairDemand {
   bool operator==(const PairDemand&) const = default;
 };
 
+// Flows that respond to loss and marks as TCP does. Only the simulator plays them.
+struct Transfer {
+  RouterPair pair;
+  std::uint32_t flows = 1;
+  Duration from{};
+  Duration to{};
+  std::uint8_t dscp = 0;
+  bool ecn = false;
+
+  bool operator==(const Transfer&) const = default;
+};
+
 struct TrafficSettings {
   std::uint64_t flows = 0;
   double pps = 0;
@@ -55,6 +67,7 @@ struct TrafficSettings {
   double traced = 1;                // The share of packets that routers trace,
   double probes_traced = 1;         // and of the probes.
   std::vector<Rest> rests;          // In order, and apart.
+  std::vector<Transfer> transfers;
 
   bool operator==(const TrafficSettings&) const = default;
 };
@@ -68,8 +81,9 @@ struct CapacitySettings {
   Duration queue = 20ms;  // The default also holds for a link that only `rate_mbps` limits.
   bool known = true;      // Routers are told the final capacities.
   bool room = true;       // The network is expected to carry it all.
+  bool scaled = true;     // Otherwise links have the map's own capacities, and `load` is 1.
 
-  bool shrinks() const { return load > kHighestStartingLoad; }
+  bool shrinks() const { return scaled && load > kHighestStartingLoad; }
   bool operator==(const CapacitySettings&) const = default;
 };
 

@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 constexpr std::int64_t kMaxFlows = 1'000'000'000;
 constexpr std::int64_t kMaxProbes = 100'000;
 constexpr std::int64_t kMaxProbeFlows = 1'000'000;
+constexpr std::int64_t kMaxTransferFlows = 1000;
 constexpr double kMaxAmount = 1e15;
 constexpr double kMaxPps = 1e9;
 constexpr double kMaxChurnEvents = 200'000;
@@ -32,14 +33,19 @@ std::vector<Mode> read_modes(const std::optional<TomlValue>& upgraded, const Sce
   return modes;
 }
 
+RouterPair read_pair(const TomlValue& value, const Topology& topology) {
+  const std::vector<TomlValue> ends = value.array();
+  if (ends.size() != 2) value.fail(R"(a pair is ["source", "destination"])");
+  const RouterPair pair{read_router(ends[0], topology), read_router(ends[1], topology)};
+  if (pair.source == pair.destination) value.fail("a pair needs two different routers");
+  return pair;
+}
+
 std::vector<RouterPair> read_pairs(const std::vector<TomlValue>& values, const Topology& topology) {
   std::vector<RouterPair> pairs;
   std::set<RouterPair> seen;
   for (const TomlValue& value : values) {
-    const std::vector<TomlValue> ends = value.array();
-    if (ends.size() != 2) value.fail(R"(a pair is ["source", "destination"])");
-    const RouterPair pair{read_router(ends[0], topology), read_router(ends[1], topology)};
-    if (pair.source == pair.destination) value.fail("a pair needs two different routers");
+    const RouterPair pair = read_pair(value, topology);
     if (!seen.insert(pair).second) value.fail("this pair is listed twice");
     pairs.push_back(pair);
   }
@@ -66,6 +72,18 @@ void read_rest(const TomlValue& value, Scenario& scenario) {
   const Rest rest{from_seconds(from), from_seconds(table.required("to").number(from, end))};
   if (!rests.empty() && rest.from < rests.back().to) table.fail("this rest begins before the last has ended");
   rests.push_back(rest);
+}
+
+Transfer read_transfer(const TomlValue& value, const Scenario& scenario) {
+  const TomlTable table = value.table({"pair", "flows", "from", "to", "dscp", "ecn"});
+  const double end = to_seconds(scenario.duration);
+  const double from = table.number_or("from", 0, 0, end);
+  return {.pair = read_pair(table.required("pair"), scenario.topology),
+          .flows = static_cast<std::uint32_t>(table.integer_or("flows", 1, 1, kMaxTransferFlows)),
+          .from = from_seconds(from),
+          .to = from_seconds(table.number_or("to", end, from, end)),
+          .dscp = static_cast<std::uint8_t>(table.integer_or("dscp", 0, 0, 63)),
+          .ecn = table.boolean_or("ecn", false)};
 }
 
 std::vector<double> read_weights(const TomlValue& list, const Topology& topology) {
@@ -114,7 +132,7 @@ void read_matrix(const TomlTable& table, const fs::path& folder, Scenario& scena
 
 void read_traffic(const TomlValue& value, const fs::path& folder, Scenario& scenario) {
   const TomlTable table = value.table({"flows", "pps", "sizes", "zipf", "pairs", "weights", "demands",
-                                       "probes", "sweep_pps", "traced", "rests"});
+                                       "probes", "sweep_pps", "traced", "rests", "transfers"});
   TrafficSettings& traffic = scenario.traffic;
   traffic.flows = table.integer_or("flows", 0, 0, kMaxFlows);
   traffic.pps = table.number_or("pps", 0, 0, kMaxPps);
@@ -133,6 +151,8 @@ void read_traffic(const TomlValue& value, const fs::path& folder, Scenario& scen
   traffic.traced = table.number_or("traced", 1, 0, 1);
   if (const auto probes = table.optional("probes")) read_probes(*probes, scenario);
   for (const TomlValue& rest : table.array_or_empty("rests")) read_rest(rest, scenario);
+  for (const TomlValue& transfer : table.array_or_empty("transfers"))
+    traffic.transfers.push_back(read_transfer(transfer, scenario));
 }
 
 EventKind read_churn_kind(const TomlValue& word) {
@@ -177,12 +197,17 @@ void read_churn(const TomlValue& value, Scenario& scenario) {
 
 void read_capacity(const TomlValue& value, Scenario& scenario) {
   const TomlTable table = value.table({"load", "queue_ms", "known", "room"});
-  CapacitySettings capacity{.load = table.required("load").number(0.001, 1000),
+  CapacitySettings capacity{.load = table.number_or("load", 1, 0.001, 1000),
                             .known = table.boolean_or("known", true),
-                            .room = table.boolean_or("room", true)};
+                            .room = table.boolean_or("room", true),
+                            .scaled = table.has("load")};
   if (const auto queue = table.optional("queue_ms"))
     capacity.queue = from_seconds(queue->number(0.1, 10'000) / 1000);
-  if (scenario.traffic.pps == 0 && scenario.traffic.probes.empty()) {
+  const auto is_stated = [](const TopologyLink& link) { return link.capacity_mbps.has_value(); };
+  if (!capacity.scaled && std::ranges::none_of(scenario.topology.links(), is_stated)) {
+    table.fail("no link of the map has a capacity_mbps, so set load");
+  }
+  if (capacity.scaled && scenario.traffic.pps == 0 && scenario.traffic.probes.empty()) {
     table.fail("capacities are scaled to the traffic, so set traffic.pps or traffic.probes");
   }
   if (capacity.shrinks() && scenario.duration <= kShrunkBy) {
@@ -220,6 +245,9 @@ Scenario load_scenario(const std::filesystem::path& path, std::optional<std::uin
   sort_by_time(scenario.events);
   for (const TomlValue& churn : root.array_or_empty("churn")) read_churn(churn, scenario);
   if (const auto capacity = root.optional("capacity")) read_capacity(*capacity, scenario);
+  if (!scenario.traffic.transfers.empty() && !scenario.capacity) {
+    root.required("traffic").fail("transfers take all that they can get, so they need a [capacity] section");
+  }
   return scenario;
 }
 

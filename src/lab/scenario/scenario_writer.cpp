@@ -84,6 +84,15 @@ std::string traffic_table(const TrafficSettings& traffic, const Topology& topolo
       text += fmt::format("  {{ from = {}, to = {} }},\n", to_seconds(rest.from), to_seconds(rest.to));
     text += "]\n";
   }
+  if (!traffic.transfers.empty()) {
+    text += "transfers = [\n";
+    for (const Transfer& each : traffic.transfers) {
+      text += fmt::format("  {{ pair = [{}, {}], flows = {}, from = {}, to = {}, dscp = {}, ecn = {} }},\n",
+                          name_of(each.pair.source, topology), name_of(each.pair.destination, topology),
+                          each.flows, to_seconds(each.from), to_seconds(each.to), each.dscp, each.ecn);
+    }
+    text += "]\n";
+  }
   return text + fmt::format("probes = {{ pps = {}, flows = {}, traced = {}, pairs = {} }}\n",
                             traffic.probe_pps, traffic.probe_flows, traffic.probes_traced,
                             list_of(traffic.probes, topology));
@@ -113,7 +122,8 @@ std::string to_toml(const Scenario& scenario, const std::string& topology_path) 
   }
   text += "]\n\n" + traffic_table(scenario.traffic, topology);
   if (const auto& capacity = scenario.capacity) {
-    text += fmt::format("\n[capacity]\nload = {}\nqueue_ms = {}\nknown = {}\nroom = {}\n", capacity->load,
+    text += fmt::format("\n[capacity]\n{}queue_ms = {}\nknown = {}\nroom = {}\n",
+                        capacity->scaled ? fmt::format("load = {}\n", capacity->load) : "",
                         to_milliseconds(capacity->queue), capacity->known, capacity->room);
   }
 

@@ -12,6 +12,7 @@ struct Campaign {
   std::uint64_t first_seed = 1;
   std::uint64_t schedules = 1;
   std::optional<std::size_t> routers;
+  bool transfers = false;
   unsigned jobs = 1;
   bool stop_at_failure = false;
 };

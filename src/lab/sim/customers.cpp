@@ -9,10 +9,12 @@ Customers::Customers(const Scenario& scenario, Fabric& fabric)
       model_(scenario),
       duration_(scenario.duration),
       streams_(model_.streams().size()),
-      sent_counts_(model_.streams().size()) {}
+      sent_counts_(model_.streams().size()),
+      transfers_(scenario, fabric) {}
 
 void Customers::start(Instant zero) {
   zero_ = zero;
+  transfers_.start(zero);
   for (std::size_t stream = 0; stream < sent_counts_.size(); ++stream) schedule(stream);
 }
 
@@ -22,6 +24,7 @@ void Customers::schedule(std::size_t stream) {
 }
 
 void Customers::send_next() {
+  if (transfers_.next_send() < streams_.first().at) return transfers_.send_next();
   const std::size_t stream = streams_.first().actor;
   const PacketPlan plan = model_.describe(packet_id(stream, sent_counts_[stream]++));
   Bytes packet = fabric_.spare_buffer();
@@ -33,6 +36,7 @@ void Customers::send_next() {
 }
 
 void Customers::receive(RouterIndex router, ByteView packet) {
+  if (transfers_.receive(router, packet)) return;
   const Duration now = fabric_.now() - zero_;
   if (const auto received = read_test_packet(model_, packet, now)) {
     arrivals_.arrived(received->plan.id, router_id(router), now - received->sent);

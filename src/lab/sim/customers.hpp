@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/sim/fabric.hpp"
+#include "lab/sim/transfers.hpp"
 #include "lab/trace/traffic_trace.hpp"
 #include "lab/traffic/traffic_model.hpp"
 
@@ -12,10 +13,11 @@ class Customers {
   Customers(const Scenario& scenario, Fabric& fabric);
 
   void start(Instant zero);
-  Instant next_send() const { return streams_.first().at; }
+  Instant next_send() const { return std::min(streams_.first().at, transfers_.next_send()); }
   void send_next();
   void receive(RouterIndex router, ByteView packet);
 
+  const Transfers& transfers() const { return transfers_; }
   std::uint64_t damaged() const { return damaged_; }
   // Valid until the next packet.
   std::array<LogView, 2> finish_logs();
@@ -29,6 +31,7 @@ class Customers {
   Instant zero_{};
   Agenda streams_;
   std::vector<std::uint64_t> sent_counts_;  // By stream.
+  Transfers transfers_;
   SentWriter sent_{{}};
   ArrivalWriter arrivals_{{}};
   std::uint64_t damaged_ = 0;

@@ -26,6 +26,7 @@ class Network {
   const Scenario& scenario() const { return scenario_; }
   const NetworkState& state() const { return state_; }
   const Fabric& fabric() const { return fabric_; }
+  const Transfers& transfers() const { return customers_.transfers(); }
   const NonceWatch& nonces() const { return nonces_; }
   std::uint64_t hops_off_default_routes() const { return hops_off_default_routes_; }
   // Null unless the router runs.

@@ -46,13 +46,18 @@ bool makes_sense(const Event& event, const NetworkState& state) {
   return state.router(*event.router).run == RunState::kRunning;
 }
 
-// A link that is slow before it has carried its traffic looks sound, and default routes stay on it.
-void leave_room(Impairment& impairment, const TrafficSettings& traffic) {
+// How many Mbit/s would carry all of it twice over, and at least 1.
+double ample_mbps(const TrafficSettings& traffic) {
   constexpr double kOverhead = 150;
   const double pps = traffic.pps + traffic.sweep_pps.value_or(0) +
                      traffic.probe_pps * static_cast<double>(traffic.probes.size());
   const double bytes = pps * (traffic.size.value_or(kMinMtu) + kOverhead);
-  if (impairment.rate_mbps > 0) impairment.rate_mbps *= static_cast<float>(std::max(1.0, 2 * bytes * 8e-6));
+  return std::max(1.0, 2 * bytes * 8e-6);
+}
+
+// A link that is slow before it has carried its traffic looks sound, and default routes stay on it.
+void leave_room(Impairment& impairment, const TrafficSettings& traffic) {
+  impairment.rate_mbps *= static_cast<float>(ample_mbps(traffic));
 }
 
 // They go on through the quiet windows, where they are judged. A rough host's own lateness comes on top.
@@ -88,6 +93,30 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers) {
   scenario.fast_reroute = random.chance(0.25);
   if (random.chance(0.4)) add_stalls(random, scenario);
   return scenario;
+}
+
+void add_transfers(Scenario& scenario) {
+  Random random = random_for(scenario.seed, Stage::kTransfers);
+  Topology limited(scenario.topology.name());
+  for (const TopologyRouter& router : scenario.topology.routers()) limited.add_router(router);
+  for (TopologyLink link : scenario.topology.links()) {
+    link.capacity_mbps = std::ceil(ample_mbps(scenario.traffic)) + one_of(random, {1, 4, 10});
+    limited.add_link(link);
+  }
+  scenario.topology = std::move(limited);
+  limit_capacity(scenario, {.load = 1,
+                            .queue = one_of<Duration>(random, {10ms, 20ms, 100ms, 500ms}),
+                            .known = random.chance(0.7),
+                            .room = false,
+                            .scaled = false});
+  for (const RouterPair pair : draw_pairs(scenario.modes.size(), 1 + random.below(2), random.next())) {
+    scenario.traffic.transfers.push_back({.pair = pair,
+                                          .flows = one_of(random, {1U, 2U, 8U}),
+                                          .from = any_scale_between(random, 10ms, scenario.duration / 2),
+                                          .to = scenario.duration,
+                                          .dscp = one_of<std::uint8_t>(random, {0, 0, 0, 8, 26}),
+                                          .ecn = random.chance(0.3)});
+  }
 }
 
 }  // namespace plantain::sim

@@ -10,4 +10,7 @@ namespace plantain::sim {
 // judge recovery, and the last one to judge spreading too.
 Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers = {});
 
+// Gives every link a capacity with room for the scenario's own traffic, and transfers that fill some of them.
+void add_transfers(Scenario& scenario);
+
 }  // namespace plantain::sim

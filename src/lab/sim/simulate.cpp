@@ -51,6 +51,14 @@ void find_detours_at_rest(Outcome& outcome) {
       fmt::format("{} packets were downgraded or dropped by the trail rule in a stable network", detours));
 }
 
+void add_transfers(const Network& network, Outcome& outcome) {
+  outcome.report.transfers = network.transfers().outcomes();
+  for (const TransferOutcome& transfer : outcome.report.transfers) {
+    if (transfer.duplicated == 0) continue;
+    outcome.defects.push_back(fmt::format("{} packets of a transfer came twice", transfer.duplicated));
+  }
+}
+
 void judge_default_routes(const Network& network, PromiseResult& exact_path) {
   if (network.hops_off_default_routes() == 0) return;
   ++exact_path.violations;
@@ -96,6 +104,7 @@ Outcome simulate(const Scenario& scenario, const Hosts& hosts, const CheckOption
   progress("judging");
   outcome.report = check({scenario, {std::move(records)}}, options);
   find_detours_at_rest(outcome);
+  add_transfers(network, outcome);
   judge_default_routes(network, outcome.report[Promise::kExactPath]);
 
   if (const auto unrest = run_until_at_rest(network)) outcome.defects.push_back("at the end, " + *unrest);

@@ -118,6 +118,7 @@ double share_spent_on_datagrams(const TrafficSettings& traffic) {
 
 double full_load_scale(const Scenario& scenario, std::span<const double> bundles_per_second) {
   if (!scenario.capacity) return 0;
+  if (!scenario.capacity->scaled) return 1;
   const std::vector<double> capacities = capacities_of(scenario.topology);
   const auto loads = default_loads(scenario, kCapacitySamples, bundles_per_second);
   double scale = 0;

@@ -134,6 +134,7 @@ void define(CLI::App& plantain) {
   define_sharing(command, *arguments);
   on_run(command, [arguments] {
     Scenario scenario = load_scenario_with_notices(arguments->scenario, arguments->seed);
+    if (!scenario.traffic.transfers.empty()) throw InputError("only `plantain sim` plays traffic.transfers");
     scenario.fast_reroute |= arguments->fast_reroute;
     return arguments->hosts.empty() ? run_whole(std::move(scenario), *arguments)
                                     : run_share(scenario, *arguments);

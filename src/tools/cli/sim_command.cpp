@@ -79,8 +79,9 @@ void print_failure(const SimOptions& options, const Scenario& scenario, const si
              sim::failure_text(outcome));
   if (options.save.empty()) {
     const auto routers = options.campaign.routers;
-    fmt::print("  replay: plantain sim --random 1 --seed {}{} --save DIR\n", scenario.seed,
-               routers ? fmt::format(" --routers {}", *routers) : "");
+    fmt::print("  replay: plantain sim --random 1 --seed {}{}{} --save DIR\n", scenario.seed,
+               routers ? fmt::format(" --routers {}", *routers) : "",
+               options.campaign.transfers ? " --transfers" : "");
   } else {
     fmt::print("  replay: plantain sim --rough {}\n", save(options.save, scenario).string());
   }
@@ -121,6 +122,10 @@ void define_random(CLI::App& command, SimOptions& options, CLI::Option* scenario
   command
       .add_option("--routers", options.campaign.routers, "Routers in each drawn network (default: drawn too)")
       ->check(CLI::Range(sim::kFewestRouters, kMaxDrawnRouters))
+      ->needs(random);
+  command
+      .add_flag("--transfers", options.campaign.transfers,
+                "Give links capacities, and TCP-like flows that fill some")
       ->needs(random);
   command.add_option("--jobs", options.campaign.jobs, "Threads (default: one for each core)")
       ->check(CLI::Range(1U, kMaxJobs))
