@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 
 #include "core/link/link_constants.hpp"
 #include "link/two_ends.hpp"
@@ -38,6 +40,12 @@ inline void play(TwoEnds& pair, const std::vector<Flow>& flows, Duration time,
     }
     if (each_step) each_step();
   });
+}
+
+// What a delay that swings smoothly adds after this time.
+inline Duration waver(Duration swing, Duration period, Duration time) {
+  const double phase = 2 * std::numbers::pi * (time / 1.0s) / (period / 1.0s);
+  return std::chrono::duration_cast<Duration>(swing / 2.0 * (1 - std::cos(phase)));
 }
 
 // 0 Mbit/s: not told.

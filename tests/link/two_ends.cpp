@@ -15,6 +15,10 @@ bool is_links_own(ByteView record) {
   return load<RecordHeader>(record.data()).kind == RecordKind::kLinkReport;
 }
 
+std::size_t hash_of(ByteView bytes) {
+  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
 constexpr std::size_t kUdpOverhead = 28;
 
 Duration time_for(std::size_t bytes, double mbps) {
@@ -99,9 +103,9 @@ void TwoEnds::carry(int from, ByteView datagrams, std::size_t segment_size, std:
   std::vector<std::pair<Instant, ByteView>> passed;
   for_each_segment(datagrams, segment_size, [&](ByteView datagram) {
     const auto header = load<DatagramHeader>(datagram.data());
-    const auto tag = load<std::uint64_t>(datagram.last(kTagSize).data());
+    const std::size_t body = hash_of(body_of(datagram));
     reused_a_nonce |=
-        tags.try_emplace({from, header.key, header.kind, header.counter}, tag).first->second != tag;
+        bodies.try_emplace({from, header.key, header.kind, header.counter}, body).first->second != body;
     const std::optional<Instant> leaves = pass(fibre, datagram, tos);
     if (!leaves) return;
     for (int copies = 1 + random.chance(fibre.duplicate); copies > 0; --copies) {
@@ -113,8 +117,9 @@ void TwoEnds::carry(int from, ByteView datagrams, std::size_t segment_size, std:
   });
   const Duration delay = fibre.delay + fibre.class_delay[raw(class_of(tos))];
   for (const auto& [leaves, datagram] : passed) {
-    in_flight_.push((fibre.keeps_bursts ? passed.back().first : leaves) + delay,
-                    {1 - from, {datagram.begin(), datagram.end()}, tos});
+    in_flight_.push(
+        (fibre.keeps_bursts ? passed.back().first : leaves) + delay,
+        {1 - from, {datagram.begin(), datagram.end()}, fibre.rewrites_tos ? fibre.rewrites_tos(tos) : tos});
   }
 }
 
@@ -165,9 +170,10 @@ void TwoEnds::receive(const Flight& flight) {
   end.due[owner] = now;
   if (flight.is_detoured) return worker.receive_report(flight.bytes, true);
   if (ends[1 - flight.to].fibre.is_cut) return;
-  worker.receive(flight.bytes, flight.tos, [&](ByteView record, const Crossing& /*crossing*/) {
+  worker.receive(flight.bytes, flight.tos, [&](ByteView record, const Crossing& crossing) {
     if (is_links_own(record)) return;
     Packet& packet = packet_in(record);
+    packet.was_marked |= crossing.is_congested;
     ++packet.arrivals;
     packet.delay = now - packet.sent;
   });

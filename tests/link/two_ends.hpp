@@ -1,6 +1,8 @@
 // Both ends of one link, in virtual time, over a fibre that a test may spoil. They send numbered packets.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 #include <functional>
 #include <map>
@@ -26,6 +28,7 @@ struct Fibre {
   Instant stalled_until{};
   std::function<bool()> drops;
   std::function<bool(ByteView datagram, std::uint8_t tos)> filters_out;
+  std::function<std::uint8_t(std::uint8_t tos)> rewrites_tos;
   std::size_t bucket_bytes = 0;  // So many pass at once after a rest, as through a shaper.
   bool keeps_bursts = false;     // What was sent in one call arrives together, as with segmentation offload.
   std::array<Duration, kTrafficClasses> class_delay{};
@@ -111,7 +114,8 @@ class TwoEnds {
   Duration delay_quantile(double share, Instant from = {}, std::uint8_t tos = 0) const;
   bool was_ever_costed_out() const;
 
-  Instant now = Instant(1h);
+  static constexpr Instant kStart{1h};
+  Instant now = kStart;
   Random random;
   std::array<End, 2> ends;
   std::vector<Packet> packets;
@@ -119,8 +123,9 @@ class TwoEnds {
   bool is_only_way = true;
   // How long a report takes by another way. Without it there is none.
   std::optional<Duration> detour;
-  // Under each (end, key, kind, counter), what was sent. Two different datagrams there would share a nonce.
-  std::map<std::tuple<int, KeyId, DatagramKind, std::uint64_t>, std::uint64_t> tags;
+  // Under each (end, key, kind, counter), a hash of the body. Two different datagrams there would share a
+  // nonce.
+  absl::btree_map<std::tuple<int, KeyId, DatagramKind, std::uint64_t>, std::size_t> bodies;
   bool reused_a_nonce = false;
 
  private:
