@@ -322,7 +322,7 @@ Instant DataLink::transmit(bool closed_only) {
     monitor_.note_sent(queue.traffic_class, now);
     const std::size_t bytes =
         emit(burst.datagrams, burst.count, burst.segment_size, outer_tos(queue.traffic_class) | burst.ecn);
-    queue.stream.note_odometer(burst, monitor_.rate->note_sent(bytes), overhead());
+    queue.stream.note_odometer(burst, monitor_.rate->note_sent(bytes, queue.traffic_class), overhead());
     wire_bytes += bytes;
   };
   const Instant next = monitor_.is_quiet(now) ? kNever : queues_.drain(closed_only, send);

@@ -13,8 +13,10 @@ namespace plantain {
 
 class LinkRates {
  public:
-  // Returns the odometer before them.
-  std::uint32_t note_sent(std::size_t wire_bytes) { return std::exchange(odometer_, odometer_ + wire_bytes); }
+  // Of data in that class, or of a report. Returns the odometer before them.
+  std::uint32_t note_sent(std::size_t wire_bytes, std::optional<TrafficClass> /*traffic_class*/ = {}) {
+    return std::exchange(odometer_, odometer_ + wire_bytes);
+  }
 
   // As in RateFinder.
   void note_delivery(TrafficClass traffic_class, const RateFinder::Delivery& delivery, Instant now);
@@ -31,6 +33,10 @@ class LinkRates {
   void note_busy_host(Instant now);
   void note_gap(Duration gap, Instant now) { link_.note_gap(gap, now); }
   void review(unsigned workers, Instant now);
+  // What is sent next tests the link at once, however slow it was found before.
+  void lift_pace(Instant now) {
+    for_each_finder([&](RateFinder& finder) { finder.drop_guess(now); });
+  }
 
   struct Paces {
     double link;
@@ -53,6 +59,8 @@ class LinkRates {
   bool is_filling_below(double rate, Instant now) const { return link_.is_filling_below(rate, now); }
   // Or when a class was, for the first time.
   Instant found_full() const { return std::max(link_.found_full(), set_apart_); }
+  // The share that it still lost when the sender slowed down.
+  double own_loss() const { return link_.own_loss(); }
   Duration jitter() const { return link_.jitter(); }
 
  private:

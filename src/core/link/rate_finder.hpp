@@ -59,6 +59,8 @@ class RateFinder {
   // Often, with traffic or without. It ends what the link no longer bears out.
   void review(unsigned workers, Instant now);
 
+  void drop_guess(Instant now);
+  double own_loss() const { return std::min(recent_loss_, tolerated_loss_); }
   // All but the link's usual delays.
   void forget();
   // A finder for that class alone, which takes over its usual delay.
@@ -134,7 +136,6 @@ class RateFinder {
 
   bool is_pace_proven() const;
   void start_afresh(Instant now);
-  void drop_guess(Instant now);
   void doubt_guess(Instant now);
   bool are_answers_paced() const { return answered_.back() >= paced_since_; }
   void count_bytes(Round& round, const Sample& last) const;
@@ -154,7 +155,6 @@ class RateFinder {
   void note_full(const Round& round, Instant now);
   void tolerate(double loss);
   void tolerate(Duration delay, Instant now);
-  double own_loss() const { return std::min(recent_loss_, tolerated_loss_); }
 
   Scope scope_;
   Round round_;
