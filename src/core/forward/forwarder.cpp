@@ -414,6 +414,7 @@ void Forwarder::send_probe(const Probe& probe) { engine_->send_probe(probe); }
 Instant Forwarder::advance() { return engine_->advance(); }
 
 void Forwarder::note_overflow() { engine_->links().note_overflow(); }
+void Forwarder::note_socket_drop() { engine_->links().note_socket_drop(); }
 void Forwarder::note_behind() { engine_->links().note_behind(); }
 
 void Forwarder::check_link(PortNumber port) {

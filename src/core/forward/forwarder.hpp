@@ -99,6 +99,7 @@ class Forwarder {
   void limit_segment_size(PortNumber port, std::size_t size);
   // The socket that the links share has dropped datagrams.
   void note_overflow();
+  void note_socket_drop();
   void note_behind();
 
   const ForwardCounters& counters() const;

@@ -57,6 +57,7 @@ struct LinkContext {
   Instant arrived{};  // The datagram that is being received.
   Instant overloaded_until{};
   Instant behind_until{};
+  Instant socket_dropped = Instant::min();  // When this worker last read past a drop.
 
   // Waiting for the forwarder, which empties both.
   std::vector<ReturnedRecord> returned;

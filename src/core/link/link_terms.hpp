@@ -15,6 +15,7 @@ inline constexpr double kUnpaced = std::numeric_limits<double>::infinity();
 struct SilenceLimits {
   Duration suspect = 20ms;  // The least silence after which a link is costed out.
   Duration dead = 800ms;    // The silence after which it is withdrawn.
+  Duration lateness{};      // Of both ends' workers, as stated. Every answer is due so much later.
 };
 
 struct LinkTerms {

@@ -18,6 +18,8 @@ class Links {
   Instant now() const { return context_.now; }
   // This worker's socket has dropped datagrams, which says nothing of any link.
   void note_overflow() { context_.overloaded_until = context_.now + kOverloadLasts; }
+  // It dropped some just before the datagram that is received next.
+  void note_socket_drop() { context_.socket_dropped = context_.now; }
   // It is falling ever further behind what comes, so its neighbours must admit less.
   void note_behind() {
     note_overflow();

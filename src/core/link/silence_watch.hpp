@@ -69,7 +69,9 @@ class SilenceWatch {
   // One lost datagram must not cost a link out, however long its round trip.
   static constexpr std::size_t kWitnesses = 3;
 
-  Instant after_hold(Instant due) const { return std::clamp(answers_resume_, due, due + longest_hold_); }
+  Instant after_hold(Instant due) const {
+    return std::clamp(answers_resume_, due, due + longest_hold_) + limits_.lateness;
+  }
   Duration quiet_time() const;
   Duration suspect_time() const;
   Instant after_silence(std::size_t unanswered, Duration silence) const;

@@ -14,7 +14,9 @@ enum class ItemType : std::uint8_t {
   kLimits,
   kDuplicates,
   kOverloaded,
-  kMoreGaps
+  kMoreGaps,
+  kIntake,
+  kDroppedHere
 };
 
 template <typename WriteBody>
@@ -111,6 +113,12 @@ bool read_item(ItemType type, ByteReader item, ClassReport& report) {
     case ItemType::kDuplicates:
       report.duplicates = item.read<std::uint32_t>();
       break;
+    case ItemType::kDroppedHere:
+      report.dropped_here = item.read<std::uint32_t>();
+      break;
+    case ItemType::kIntake:
+      report.intake = {item.read<std::uint32_t>(), item.read<std::uint32_t>()};
+      break;
     case ItemType::kOverloaded:
       report.is_overloaded = true;
       report.is_behind = !item.at_end() && (item.read<std::uint8_t>() & 1) != 0;
@@ -147,6 +155,10 @@ void append_link_report(Bytes& out, const LinkReport& report) {
       append_item(out, ItemType::kOverloaded, index, [&] { append(out, std::uint8_t{part.is_behind}); });
     if (part.duplicates > 0)
       append_item(out, ItemType::kDuplicates, index, [&] { append(out, part.duplicates); });
+    if (part.dropped_here > 0)
+      append_item(out, ItemType::kDroppedHere, index, [&] { append(out, part.dropped_here); });
+    if (const auto& intake = part.intake)
+      append_item(out, ItemType::kIntake, index, [&] { append(out, intake->bytes, intake->microseconds); });
   }
 }
 
