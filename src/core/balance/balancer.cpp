@@ -56,11 +56,12 @@ void Balancer::change_settings(PathSettings settings) {
 }
 
 void Balancer::hear(RouterId origin, LoadReport report) {
+  std::erase_if(report, [](const LinkPrice& link) { return link.steps == 0; });
   if (report.empty()) {
     has_new_prices_ |= reports_.erase(origin) != 0;
   } else {
-    reports_.insert_or_assign(origin, std::move(report));
-    has_new_prices_ = true;
+    const auto price = [](const LinkPrice& link) { return std::pair(link.port, link.steps); };
+    has_new_prices_ |= !std::ranges::equal(std::exchange(reports_[origin], report), report, {}, price, price);
   }
 }
 

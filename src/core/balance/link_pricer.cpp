@@ -17,16 +17,12 @@ constexpr Duration kAnswerTimeGrowth = 200ms;
 constexpr Duration kMostAnswerTime = 1s;
 constexpr Duration kAnswerTimeMemory = 60s;
 constexpr double kOvershoot = 0.15;
-constexpr std::size_t kMostSamples = 30;
-// The price stays as it is while the load is within these of its aim.
-constexpr double kBandAbove = 0.015;
-constexpr double kBandBelow = 0.03;
-constexpr double kDeviationsOfDoubt = 2.5;
+// The price stays as it is while the load is within kLoadBand below its aim, and this above.
+constexpr double kBandAbove = kLoadBand / 2;
 constexpr std::size_t kSamplesToFall = 4;
 // A slow link would need many seconds to count its way past the doubt, but its queue tells the truth at once.
 constexpr double kLongQueueBytes = 2 * kUsualDatagram;
 constexpr Duration kLongQueueTime = 20ms;
-constexpr Duration kRefusalMemory = 2s;
 // Links in series add their prices up, and would take many seconds to give up what a better way has ended.
 // A full link's price says only that there was no other way, and ends. A lower one may still be needed, and
 // falls fast.
@@ -88,27 +84,25 @@ constexpr std::size_t kSamplesAtRest = 10;
 
 bool LinkPricer::note(const LinkReading& reading, Instant now) {
   if (now < last_step_ + kAnswerTime + extra_wait_) return false;
-  if (samples_.size() > kMostSamples) samples_.pop_front();
-  samples_.push_back({now, reading.offered_bytes, reading.refused_bytes});
-  if (samples_.size() < 2) return false;
-  rate_ = reading.rate;
+  history_.add(reading, now);
+  if (history_.intervals() == 0) return false;
   // Its traffic will be back, and only seconds after the mend.
-  if (reading.is_lossy && load_between(samples_.size() - 2, samples_.size() - 1).share < kAvoidedLoad) {
-    samples_ = {samples_.back()};
+  if (reading.is_lossy && history_.in_last(1).share < kAvoidedLoad) {
+    history_.keep_last();
     return false;
   }
-  const bool refuses = reading.refused_bytes > samples_[samples_.size() - 2].refused_bytes;
+  const bool refuses = history_.has_refused_in_last(1);
   if (refuses) last_refusal_ = now;
-  is_pressed_ =
-      refuses || reading.queued_bytes > std::max<double>(kLongQueueBytes, rate_ * (kLongQueueTime / 1.0s));
+  is_pressed_ = refuses || reading.queued_bytes >
+                               std::max<double>(kLongQueueBytes, reading.rate * (kLongQueueTime / 1.0s));
   stays_pressed_ &= is_pressed_;
   if (lump_ > 1 && rests_partly_full()) lump_ = 1;
-  const std::optional<Load> deserted = load_if_deserted(now);
+  const std::optional<LinkLoad> deserted = load_if_deserted(now);
   if (deserted && price() >= kPriceWhenFull) {
     *this = {};
     return true;
   }
-  std::optional<Load> load = load_if_too_high();
+  std::optional<LinkLoad> load = load_if_too_high();
   if (!load) load = deserted ? deserted : load_if_too_low(now);
   return load && step(*load, now);
 }
@@ -117,19 +111,12 @@ void LinkPricer::note_new_ways(Instant now) { new_ways_until_ = now + kNewWaysTi
 
 double LinkPricer::highest_aim() const { return std::max(load_aimed_at(price()), tolerated_load_); }
 
-// Packets are taken to arrive at random, and to be as large as they can be.
-LinkPricer::Load LinkPricer::load_between(std::size_t first, std::size_t last) const {
-  const double room = rate_ * ((samples_[last].at - samples_[first].at) / 1.0s);
-  return {(samples_[last].offered_bytes - samples_[first].offered_bytes) / room,
-          kDeviationsOfDoubt * std::sqrt(kUsualDatagram / room)};
-}
-
 // It takes fewer samples than another fall, since the new way may be dropping what this price sends it.
-std::optional<LinkPricer::Load> LinkPricer::load_if_deserted(Instant now) const {
+std::optional<LinkLoad> LinkPricer::load_if_deserted(Instant now) const {
   if (now >= new_ways_until_ || !has_price()) return std::nullopt;
-  const std::size_t last = samples_.size() - 1;
+  const std::size_t last = history_.intervals();
   for (std::size_t count = 2; count <= last; ++count) {
-    const Load load = load_between(last - count, last);
+    const LinkLoad load = history_.in_last(count);
     if (load.share < kLoadWithoutCause && load.share + load.doubt < load_aimed_at(0)) return load;
   }
   return std::nullopt;
@@ -137,8 +124,8 @@ std::optional<LinkPricer::Load> LinkPricer::load_if_deserted(Instant now) const 
 
 // If so, the last step did its work, and an excess since is some other link's doing.
 bool LinkPricer::has_had_relief() const {
-  for (std::size_t count = 2; count + 1 < samples_.size(); ++count) {
-    const Load load = load_between(0, count);
+  for (std::size_t count = 2; count < history_.intervals(); ++count) {
+    const LinkLoad load = history_.between(0, count);
     if (load.share + kBenefitOfDoubt * load.doubt < highest_aim() + kBandAbove) return true;
   }
   return false;
@@ -146,30 +133,30 @@ bool LinkPricer::has_had_relief() const {
 
 // A large excess shows in one sample, and a small one in many. Both halves of the time must show it, or the
 // burst that follows a stall would.
-std::optional<LinkPricer::Load> LinkPricer::load_if_too_high() const {
+std::optional<LinkLoad> LinkPricer::load_if_too_high() const {
   const double limit = (is_pressed_ ? load_aimed_at(price()) : highest_aim()) + kBandAbove;
-  const std::size_t last = samples_.size() - 1;
+  const std::size_t last = history_.intervals();
   const bool expects_excess = last == 1 && last_error_ > 0 && has_price();
   for (std::size_t count = expects_excess ? 1 : 2; count <= last; ++count) {
-    const Load load = load_between(last - count, last);
+    const LinkLoad load = history_.in_last(count);
     if (load.share - (is_pressed_ ? 0 : load.doubt) <= limit) continue;
     if (count == 1) return load;
     const std::size_t middle = last - count / 2;
-    if (load_between(last - count, middle).share > limit && load_between(middle, last).share > limit)
+    if (history_.between(last - count, middle).share > limit && history_.between(middle, last).share > limit)
       return load;
   }
   return std::nullopt;
 }
 
-std::optional<LinkPricer::Load> LinkPricer::load_if_too_low(Instant now) const {
+std::optional<LinkLoad> LinkPricer::load_if_too_low(Instant now) const {
   const Duration wait = is_contested_ && last_error_ > 0 ? std::max(patience_, kTimeToComeBack) : patience_;
   // A price that says that the link is full thins disjoint pairs, so it may not linger.
   if (!has_price() || (price() <= kPriceWhenFull && now < last_step_ + wait && now >= new_ways_until_))
     return std::nullopt;
-  const std::size_t last = samples_.size() - 1;
+  const std::size_t last = history_.intervals();
   for (std::size_t count = kSamplesToFall; count <= last; ++count) {
-    const Load load = load_between(last - count, last);
-    if (load.share + load.doubt < load_aimed_at(price()) - kBandBelow && !lacks_room_for_lump(load, now))
+    const LinkLoad load = history_.in_last(count);
+    if (load.share + load.doubt < load_aimed_at(price()) - kLoadBand && !lacks_room_for_lump(load, now))
       return load;
   }
   return std::nullopt;
@@ -188,14 +175,14 @@ void LinkPricer::note_answer(bool rises, Instant now) {
 
 // If so, what overfilled the link all by itself was a surge of small flows.
 bool LinkPricer::rests_partly_full() const {
-  if (samples_.size() < kSamplesAtRest) return false;
-  const auto is_partial = [](Load load) { return load.share > kAvoidedLoad && load.share < 1; };
-  const std::size_t last = samples_.size() - 1;
-  return is_partial(load_between(0, last / 2)) && is_partial(load_between(last / 2, last));
+  if (history_.intervals() + 1 < kSamplesAtRest) return false;
+  const auto is_partial = [](LinkLoad load) { return load.share > kAvoidedLoad && load.share < 1; };
+  const std::size_t last = history_.intervals();
+  return is_partial(history_.between(0, last / 2)) && is_partial(history_.between(last / 2, last));
 }
 
 // An empty link's price ends, unless the lump alone is too much for the link.
-bool LinkPricer::lacks_room_for_lump(Load load, Instant now) const {
+bool LinkPricer::lacks_room_for_lump(LinkLoad load, Instant now) const {
   return now < lump_until_ && price() <= kPriceWhenFull && (load.share > kAvoidedLoad || lump_ > 1) &&
          load.share + load.doubt + lump_ > 1;
 }
@@ -215,7 +202,9 @@ void LinkPricer::adapt(double error, Instant now) {
   const bool falls_again = error < 0 && last_error_ < 0;
   if (is_related) {
     const double answer = std::max((last_error_ - error) / last_change_, 1 / kMostGain * kPartToRemove);
-    const double growth = has_refused() || price() > kPriceWhenFull ? kGainGrowth : kCalmGainGrowth;
+    const double growth = history_.has_refused_in_last(history_.intervals()) || price() > kPriceWhenFull
+                              ? kGainGrowth
+                              : kCalmGainGrowth;
     gain_ = std::max(std::clamp(kPartToRemove / answer, gain_ / kGainCut, gain_ * growth), kLeastGain);
     if (error > 0 && has_had_relief()) gain_ = std::min(gain_, kFirstGain);
     // Load that another link sent is no overshoot of the fall.
@@ -242,7 +231,7 @@ double LinkPricer::rise_for(double load, double error) const {
   if (!is_pressed_) return std::min(rise, load > kUrgentLoad ? kLargestRise : kLargestCalmRise);
   rise = std::max(rise, kLeastPressedRise);
   if (price() <= kPriceWhenFull) {
-    const double doubt = load_between(0, samples_.size() - 1).doubt;
+    const double doubt = history_.in_last(history_.intervals()).doubt;
     if (unanswered_rises_ > 1 && load + kBenefitOfDoubt * doubt > kUrgentLoad)
       rise = std::max({rise, kUrgentGrowth * last_change_, kLeastUrgentRise});
     rise = std::min(rise, kPriceWhenFull - price() + std::max(std::log(load / kLoadLeftByFloor), 0.0));
@@ -250,7 +239,7 @@ double LinkPricer::rise_for(double load, double error) const {
   return std::min(rise, kLargestRise + price());
 }
 
-double LinkPricer::fall_for(Load load, double error) const {
+double LinkPricer::fall_for(LinkLoad load, double error) const {
   const double fall = std::min(-gain_ * error, largest_fall_);
   if (load.share < kEmptyLoad && price() > kPriceOfLeastFloor)
     return std::max(fall, (price() - kPriceOfLeastFloor) / 2);
@@ -258,7 +247,7 @@ double LinkPricer::fall_for(Load load, double error) const {
                   std::log(std::max(kFullLoad, load_aimed_at(price())) / (load.share + load.doubt / 2)));
 }
 
-bool LinkPricer::step(Load load, Instant now) {
+bool LinkPricer::step(LinkLoad load, Instant now) {
   const bool rises = load.share > load_aimed_at(price());
   // The rate may be wrong, and only real loss may thin a disjoint pair.
   const double highest =
@@ -277,13 +266,13 @@ bool LinkPricer::step(Load load, Instant now) {
   // The gain has grown on a load that did not answer. From here on all of it does.
   if (price() < kPriceWhenFull && price() + last_change_ >= kPriceWhenFull) gain_ = kLeastGain;
   // A link that is too full even with the new ways needs its price.
-  if (error > 0 && samples_.front().at + kNewWaysTime >= new_ways_until_) new_ways_until_ = Instant::min();
+  if (error > 0 && history_.start() + kNewWaysTime >= new_ways_until_) new_ways_until_ = Instant::min();
   stays_pressed_ = is_pressed_;
   steps_ = std::lround(std::clamp(price() + last_change_, 0.0, highest) * LinkPrice::kStepsPerUnit);
-  fullness_percent_ = std::lround(std::clamp(100 * load.share, 0.0, 255.0));
+  fullness_percent_ = percent_of(load.share);
   last_error_ = error;
   last_step_ = now;
-  samples_.clear();
+  history_.clear();
   return true;
 }
 

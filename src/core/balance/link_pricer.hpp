@@ -2,10 +2,9 @@
 // controller: sources merely follow prices, so it makes no difference whether one or a thousand use the link.
 #pragma once
 
-#include <deque>
 #include <optional>
 
-#include "core/balance/link_reading.hpp"
+#include "core/balance/load_history.hpp"
 #include "core/wire/load_report.hpp"
 
 namespace plantain {
@@ -24,35 +23,22 @@ class LinkPricer {
   LinkPrice price_for(PortNumber port) const { return {port, fullness_percent_, steps_}; }
 
  private:
-  struct Sample {
-    Instant at;
-    double offered_bytes;
-    double refused_bytes;
-  };
-  struct Load {
-    double share;  // Of the link's rate.
-    double doubt;  // What chance alone could add or take away.
-  };
-
   double price() const { return steps_ / LinkPrice::kStepsPerUnit; }
-  bool has_refused() const { return samples_.back().refused_bytes > samples_.front().refused_bytes; }
   double highest_aim() const;
-  Load load_between(std::size_t first, std::size_t last) const;
-  std::optional<Load> load_if_deserted(Instant now) const;
+  std::optional<LinkLoad> load_if_deserted(Instant now) const;
   bool has_had_relief() const;
-  std::optional<Load> load_if_too_high() const;
-  std::optional<Load> load_if_too_low(Instant now) const;
+  std::optional<LinkLoad> load_if_too_high() const;
+  std::optional<LinkLoad> load_if_too_low(Instant now) const;
   void note_answer(bool rises, Instant now);
   bool rests_partly_full() const;
-  bool lacks_room_for_lump(Load load, Instant now) const;
+  bool lacks_room_for_lump(LinkLoad load, Instant now) const;
   void note_lump(double load, bool rises, Instant now);
   void adapt(double error, Instant now);
   double rise_for(double load, double error) const;
-  double fall_for(Load load, double error) const;
-  bool step(Load load, Instant now);
+  double fall_for(LinkLoad load, double error) const;
+  bool step(LinkLoad load, Instant now);
 
-  std::deque<Sample> samples_;  // Since sources have answered the last step.
-  double rate_ = 0;
+  LoadHistory history_;         // Since sources have answered the last step.
   bool is_pressed_ = false;     // It has a long queue, or has just refused packets.
   bool stays_pressed_ = false;  // At the last step, and ever since.
   Instant last_refusal_ = Instant::min();

@@ -3,12 +3,12 @@
 namespace plantain {
 
 void LoadReporter::note_new_ways(Instant now) {
-  for (auto& [port, pricer] : pricers_) pricer.note_new_ways(now);
+  for (auto& [number, port] : ports_) port.pricer.note_new_ways(now);
 }
 
 void LoadReporter::note_rise(PortNumber own_port) {
-  for (auto& [port, pricer] : pricers_) {
-    if (port != own_port) pricer.note_rise_elsewhere();
+  for (auto& [number, port] : ports_) {
+    if (number != own_port) port.pricer.note_rise_elsewhere();
   }
 }
 
@@ -16,25 +16,28 @@ bool LoadReporter::advance(std::span<const PortSettings> ports, Readings read, I
   if (now < next_reading_) return false;
   next_reading_ = now + kShortestReadingInterval;
   bool changed = false;
-  absl::btree_map<PortNumber, LinkPricer> gone = std::exchange(pricers_, {});
-  for (const PortSettings& port : ports) {
-    std::optional<LinkReading> found = read(port);
-    if (!found) continue;
-    LinkReading& reading = *found;
-    if (reading.rate == 0) {
-      const auto known = gone.find(port.number);
-      if (known == gone.end() || !known->second.has_price()) continue;
-      // A learnt rate is forgotten for a moment when it changes, and all flows must not rush back then.
-      reading.rate = kUnpaced;
-    }
-    pricers_.insert(gone.extract(port.number));
-    changed |= pricers_[port.number].note(reading, now);
+  absl::btree_map<PortNumber, Port> gone = std::exchange(ports_, {});
+  for (const PortSettings& settings : ports) {
+    const std::optional<LinkReading> reading = read(settings);
+    if (!reading) continue;
+    const auto known = gone.find(settings.number);
+    if (reading->rate == 0 && (known == gone.end() || !known->second.is_reported())) continue;
+    ports_.insert(gone.extract(settings.number));
+    Port& port = ports_[settings.number];
+    // A learnt rate is forgotten for a moment when it changes, and all flows must not rush back then.
+    LinkReading priced = *reading;
+    if (priced.rate == 0) priced.rate = kUnpaced;
+    if (reading->rate == 0 && !port.pricer.has_price()) port.pricer = {};
+    const bool is_repriced = port.pricer.note(priced, now);
+    changed |= port.gauge.note(*reading, port.pricer.price_for(settings.number), is_repriced, now);
   }
-  for (const auto& [port, pricer] : gone) changed |= pricer.has_price();
+  for (const auto& [number, port] : gone) changed |= port.is_reported();
   if (!changed) return false;
   report_.clear();
-  for (const auto& [port, pricer] : pricers_) {
-    if (pricer.has_price()) report_.push_back(pricer.price_for(port));
+  has_price_ = false;
+  for (const auto& [number, port] : ports_) {
+    if (port.is_reported()) report_.push_back(port.gauge.told());
+    has_price_ |= port.pricer.has_price();
   }
   return true;
 }

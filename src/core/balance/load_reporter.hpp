@@ -1,10 +1,11 @@
-// Prices all of a router's links, in either mode (rule B1).
+// Gauges and prices all of a router's links, in either mode (rule B1).
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include "core/balance/link_pricer.hpp"
+#include "core/balance/load_gauge.hpp"
 #include "core/linkstate/settings.hpp"
 
 namespace plantain {
@@ -21,10 +22,18 @@ class LoadReporter {
   void note_rise(PortNumber own_port);
   const LoadReport& report() const { return report_; }
   // Only a link that has a price is worth waking for.
-  Instant next_wake() const { return report_.empty() ? kNever : next_reading_; }
+  Instant next_wake() const { return has_price_ ? next_reading_ : kNever; }
 
  private:
-  absl::btree_map<PortNumber, LinkPricer> pricers_;  // For the ports that have a rate or a price.
+  struct Port {
+    LinkPricer pricer;
+    LoadGauge gauge;
+
+    bool is_reported() const { return gauge.told().rate > 0 || pricer.has_price(); }
+  };
+
+  absl::btree_map<PortNumber, Port> ports_;  // Those that have a rate or a price.
+  bool has_price_ = false;
   Instant next_reading_{};
   LoadReport report_;
 };

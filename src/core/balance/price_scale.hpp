@@ -2,6 +2,10 @@
 // links that share a load end up about equally full, and prices come to rest even where there is no room.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+
 namespace plantain {
 
 inline constexpr double kHighestPrice = 12;
@@ -10,6 +14,11 @@ inline constexpr double kHighestPrice = 12;
 inline constexpr double kPriceWhenFull = 5;
 // By this price the floor has given all that it will.
 inline constexpr double kPriceOfLeastFloor = kPriceWhenFull + 1.5;
+
+// Loads that are closer than this share of the rate count as the same.
+inline constexpr double kLoadBand = 0.03;
+
+inline std::uint8_t percent_of(double share) { return std::lround(std::clamp(100 * share, 0.0, 255.0)); }
 
 // As a share of the link's rate.
 constexpr double load_aimed_at(double price) {

@@ -24,6 +24,7 @@ std::vector<PortNumber> WaysRound::hear(RouterId origin, const LoadReport& repor
   std::vector<PortNumber> risen;
   std::vector<std::pair<Address, Priced>> links;
   for (const LinkPrice& link : report) {
+    if (link.steps == 0) continue;
     const Address address{origin, link.port};
     const Priced before = priced_[address];
     if (link.steps > before.steps) risen.push_back(link.port);

@@ -1,27 +1,63 @@
 #include "core/wire/load_report.hpp"
 
+#include <cmath>
+#include <functional>
+
 namespace plantain {
 namespace {
 
-constexpr std::uint8_t kLoadItem = 2;
+constexpr std::uint8_t kPriceItem = 2;
+constexpr std::uint8_t kLoadItem = 8;
+constexpr std::size_t kEntrySize = 4;
+constexpr std::size_t kMostEntries = (kMaxAdvertSize - 32) / kEntrySize;  // Beside the headers.
+
+constexpr std::uint16_t kFullBit = 0x8000;
+constexpr double kCodesPerDoubling = 512;
+
+std::uint16_t rate_and_flag_of(const LinkPrice& link) {
+  const double code = std::clamp(std::log2(link.rate) * kCodesPerDoubling, 0.0, kFullBit - 1.0);
+  return std::lround(code) | (link.is_full ? kFullBit : 0);
+}
 
 }  // namespace
 
 AdvertContent encode_load_report(const LoadReport& report) {
-  if (report.empty()) return {};
-  Bytes value;
-  for (const LinkPrice& link : report) append(value, link.port, link.fullness_percent, link.steps);
-  return {.items = {{kLoadItem, PortNumber::kNone, std::move(value)}}};
+  Bytes prices;
+  LoadReport rated;
+  for (const LinkPrice& link : report) {
+    if (link.steps != 0) append(prices, link.port, link.fullness_percent, link.steps);
+    if (link.rate > 0) rated.push_back(link);
+  }
+  if (const std::size_t most = kMostEntries - prices.size() / kEntrySize; rated.size() > most) {
+    std::ranges::stable_sort(rated, std::greater(), &LinkPrice::fullness_percent);
+    rated.resize(most);
+  }
+  Bytes loads;
+  for (const LinkPrice& link : rated) append(loads, link.port, link.fullness_percent, rate_and_flag_of(link));
+
+  AdvertContent content;
+  if (!prices.empty()) content.items.push_back({kPriceItem, PortNumber::kNone, std::move(prices)});
+  if (!loads.empty()) content.items.push_back({kLoadItem, PortNumber::kNone, std::move(loads)});
+  return content;
 }
 
 LoadReport decode_load_report(const AdvertContent& content) {
   LoadReport report;
   for (const AdvertItem& item : content.items) {
-    if (item.type != kLoadItem) continue;
+    if (item.type != kPriceItem && item.type != kLoadItem) continue;
     for (ByteReader reader(item.value); !reader.at_end();) {
-      const LinkPrice link{reader.read<PortNumber>(), reader.read<std::uint8_t>(),
-                           reader.read<std::uint16_t>()};
-      if (reader.ok()) report.push_back(link);
+      const auto port = reader.read<PortNumber>();
+      const auto fullness = reader.read<std::uint8_t>();
+      const auto value = reader.read<std::uint16_t>();
+      if (!reader.ok()) break;
+      auto link = std::ranges::lower_bound(report, port, {}, &LinkPrice::port);
+      if (link == report.end() || link->port != port) link = report.insert(link, {port, fullness});
+      if (item.type == kPriceItem) {
+        link->steps = value;
+      } else {
+        link->rate = static_cast<float>(std::exp2((value & ~kFullBit) / kCodesPerDoubling));
+        link->is_full = (value & kFullBit) != 0;
+      }
     }
   }
   return report;

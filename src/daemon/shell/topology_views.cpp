@@ -141,7 +141,7 @@ json TopologyViews::priced_links(std::span<const PathHop> hops) const {
     const auto entry = directory_.entries().find(hop.router);
     if (entry == directory_.entries().end()) continue;
     for (const LinkPrice& link : entry->second.prices) {
-      if (link.port != hop.port) continue;
+      if (link.port != hop.port || link.steps == 0) continue;
       links.push_back({{"router", directory_.label(hop.router)},
                        {"port", raw(link.port)},
                        {"price", link.price()},

@@ -1,0 +1,28 @@
+// Decides what the network is told of one link's rate and load, and when (rule B1). Every report wakes every
+// router, so it tells only what could change a decision: the fuller the link, the finer.
+#pragma once
+
+#include "core/balance/load_history.hpp"
+#include "core/wire/load_report.hpp"
+
+namespace plantain {
+
+class LoadGauge {
+ public:
+  // Returns whether there is news. `price` is the link's own, and `is_repriced` says that it has just
+  // changed.
+  bool note(LinkReading reading, LinkPrice price, bool is_repriced, Instant now);
+  const LinkPrice& told() const { return told_; }
+
+ private:
+  double rate_to_tell(const LinkReading& reading, bool has_price, Instant now);
+  bool may_tell(Instant now);
+
+  LoadHistory history_;  // Since the load that was told.
+  LinkPrice told_;
+  Instant rate_known_at_ = Instant::min();
+  Instant last_refusal_ = Instant::min();
+  Instant rested_at_{};  // When it has earned back all the reports that it has made.
+};
+
+}  // namespace plantain
