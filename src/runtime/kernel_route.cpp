@@ -61,6 +61,20 @@ void apply_notice(const RouteMessage& notice, KernelRoutes& routes) {
   }
 }
 
+// IPv6 can replace one route with a copy of another, and tells that as it tells a change of the copy's
+// object.
+bool is_ambiguous(const RouteMessage& notice, const KernelRoutes& routes) {
+  if (notice.change != RouteMessage::Change::kReplaced || notice.routes.empty()) return false;
+  const KernelRoute& route = notice.routes.front();
+  return notice.prefix.address.family == IpFamily::kV6 && route.object != 0 &&
+         find_same(routes, route) != routes.end() &&
+         std::ranges::count(routes, route.metric, &KernelRoute::metric) > 1;
+}
+
+void apply_entry(const RouteMessage& entry, KernelRoutes& routes) {
+  for (const KernelRoute& route : entry.routes) append(routes, route);
+}
+
 // A dump gives the first sibling's lifetime for all, and passes over other routes that lie between siblings.
 void complete_dumped(KernelRoutes& dumped, const KernelRoutes& known) {
   for (const KernelRoute& route : known) {

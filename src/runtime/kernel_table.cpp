@@ -9,14 +9,14 @@ namespace {
 // Whatever has been missed is mended by a check. The factors bound the share of a core that checks take.
 constexpr Duration kCheckInterval = 60s;
 constexpr int kCheckRestFactor = 50;
+constexpr int kEarlyCheckRestFactor = 20;
 // Lifetimes change without notice, so they are checked more often, and still more as one nears its end.
 constexpr Duration kLifetimeCheckInterval = 1s;
-constexpr int kLifetimeRestFactor = 20;
 constexpr Duration kLastCheckInterval = 250ms;
 // Lets a check find a renewal that came at the last moment.
 constexpr Duration kExpiryGrace = 2 * kLastCheckInterval;
-// No notice tells that IPv6 was turned off or on, unless an address goes or comes with it.
-constexpr Duration kIpv6PollInterval = 500ms;
+// No notice tells that IPv6 was turned off, unless an address goes with it.
+constexpr Duration kIpv6PollInterval = 100ms;
 constexpr Duration kIpv6PollShare = 2ms;  // For each interface, so that thousands take little of a core.
 
 const DumpPosition kFirst = DumpPosition::start_of(IpFamily::kV4);
@@ -40,13 +40,25 @@ bool KernelTable::is_reading() const {
   return std::ranges::any_of(readers_, [this](const TableReader& reader) { return reader.is_due(now_); });
 }
 
+// A question makes Linux act on a change that it was holding back, and pass it up to a VLAN or a bridge. So
+// the lowest interfaces are asked about first.
 void KernelTable::poll_carriers() {
-  for (auto& [index, known] : interfaces_) {
-    if (known.is_reported_promptly || !known.is_up ||
-        !(is_used(index) || interfaces_of_objects_.contains(index)))
-      continue;
-    const std::optional<KernelInterface> found = kernel_interface(known.name);
-    if (found && found->index == index) set_carrier(known, found->has_carrier);
+  std::multimap<int, int> beneath;
+  for (const auto& [index, known] : interfaces_) {
+    if (known.lower != 0) beneath.emplace(index, known.lower);
+    if (known.master != 0) beneath.emplace(known.master, index);
+  }
+  std::set<int> seen;
+  const std::function<void(int)> poll = [&](int index) {
+    const auto known = interfaces_.find(index);
+    if (known == interfaces_.end() || !known->second.is_up || !seen.insert(index).second) return;
+    for (auto [next, end] = beneath.equal_range(index); next != end; ++next) poll(next->second);
+    if (known->second.is_reported_promptly) return;
+    if (const std::optional<KernelInterface> found = kernel_interface(index))
+      set_carrier(known->second, *found);
+  };
+  for (const auto& [index, known] : interfaces_) {
+    if (is_used(index) || interfaces_of_objects_.contains(index)) poll(index);
   }
 }
 
@@ -66,21 +78,23 @@ KernelTable::Changes KernelTable::update() {
 
 void KernelTable::note(const RouteMessage& notice) {
   if (notice.table != table_) return;
-  reader_for(notice.prefix.address.family).note(notice);
-  edit(DumpPosition::of(notice.prefix), [&](KernelRoutes& routes) { apply_notice(notice, routes); });
+  TableReader& reader = reader_for(notice.prefix.address.family);
+  reader.note(notice);
+  edit(DumpPosition::of(notice), [&](KernelRoutes& routes) {
+    if (is_ambiguous(notice, routes)) reader.doubt();
+    apply_notice(notice, routes);
+  });
 }
 
 void KernelTable::note(const InterfaceNotice& notice) {
   const KernelInterface& now = notice.interface;
   KernelInterface& known = interfaces_[now.index];
+  known.index = now.index;
+  set_carrier(known, now);
   const KernelInterface before = std::exchange(known, now);
-  known.has_carrier = before.has_carrier;
-  set_carrier(known, now.has_carrier);
   if (notice.is_gone || (before.is_up && !now.is_up)) lose_interface(now.index, notice.is_gone);
-  if (!now.has_ipv6 && !notice.is_gone && is_used(now.index, IpFamily::kV6)) {
-    watch_ipv6_of(now.index);
-    if (before.has_ipv6) reader_for(IpFamily::kV6).doubt();
-  }
+  if (before.has_ipv6 && !now.has_ipv6 && is_used(now.index, IpFamily::kV6))
+    reader_for(IpFamily::kV6).suspect();
   if (before.has_ipv6 != now.has_ipv6 && interfaces_needing_ipv6_.contains(now.index)) {
     are_objects_stale_ = true;
     touch_users_of(now.index);
@@ -88,16 +102,30 @@ void KernelTable::note(const InterfaceNotice& notice) {
   if (!notice.is_gone) return;
   interfaces_.erase(now.index);
   interfaces_needing_ipv6_.erase(now.index);
+  interfaces_of_dead_hops_.erase(now.index);
 }
 
-// IPv4 routes go with the address that they prefer, and next hops with their interface's last. IPv6 routes go
-// with all addresses when IPv6 is turned off on an interface.
+// IPv4 routes go with the address that they prefer. Next hops die with their interface's last, and a new one
+// revives them. IPv6 addresses matter only as a sign that IPv6 may have been turned off or on.
 void KernelTable::note(const AddressNotice& notice) {
-  const auto known = interfaces_.find(notice.interface);
-  const bool is_in_use = known != interfaces_.end() && known->second.is_up && is_used(notice.interface);
-  if (notice.family == IpFamily::kV4 || (notice.is_removed && is_in_use)) reader_for(notice.family).doubt();
-  if (interfaces_needing_ipv6_.contains(notice.interface) || (notice.is_removed && is_in_use))
-    doubted_interfaces_.insert(notice.interface);
+  if (notice.address.family == IpFamily::kV6) {
+    if (interfaces_needing_ipv6_.contains(notice.interface)) doubted_interfaces_.insert(notice.interface);
+    return;
+  }
+  TableReader& reader = reader_for(IpFamily::kV4);
+  const bool may_kill_hops = !notice.is_secondary && is_used(notice.interface);
+  const bool is_preferred = preferred_sources_.contains(load<std::uint32_t>(notice.address.bytes.data()));
+  if (notice.is_removed ? may_kill_hops || is_preferred : interfaces_of_dead_hops_.contains(notice.interface))
+    return reader.doubt();
+  if (reader.is_in_doubt()) reader.suspect();  // It may matter to a route that is on its way.
+}
+
+void KernelTable::note(Ipv6Notice notice) {
+  TableReader& reader = reader_for(IpFamily::kV6);
+  reader.note_change_of(notice.interface);
+  if (!interfaces_needing_ipv6_.contains(notice.interface)) return;
+  doubted_interfaces_.insert(notice.interface);
+  if (is_used(notice.interface, IpFamily::kV6)) reader.doubt();
 }
 
 void KernelTable::note(ObjectNotice notice) {
@@ -117,7 +145,7 @@ void KernelTable::lose_interface(int index, bool is_gone) {
     return known == interfaces_.end() || known->second.is_up;
   };
   for (const DumpPosition& position : users_of(index)) {
-    reader_for(position.address.family).doubt();
+    reader_for(position.address.family).suspect();
     edit(position, [&](KernelRoutes& routes) {
       const KernelRoutes all = routes;
       remove_routes(routes, [&](const KernelRoute& route) {
@@ -135,22 +163,32 @@ void KernelTable::lose_interface(int index, bool is_gone) {
   for (TableReader& reader : readers_) reader.note_change_of(index);
 }
 
-void KernelTable::set_carrier(KernelInterface& interface, bool has_carrier) {
-  if (std::exchange(interface.has_carrier, has_carrier) == has_carrier) return;
+void KernelTable::set_carrier(KernelInterface& known, const KernelInterface& now) {
+  if (known.has_carrier == now.has_carrier && known.is_dormant == now.is_dormant) return;
+  known.has_carrier = now.has_carrier;
+  known.is_dormant = now.is_dormant;
   are_objects_stale_ = are_settings_stale_ = true;
-  touch_users_of(interface.index);
-  if (!has_carrier) {
-    if (!interfaces_of_objects_.contains(interface.index)) return;
+  touch_users_of(now.index);
+  if (!now.has_carrier) {
+    if (!interfaces_of_objects_.contains(now.index)) return;
     for (TableReader& reader : readers_) reader.doubt();  // Its objects go, and their routes with them.
     return;
   }
-  // An IPv4 next hop that was listed as dead may have lacked only its carrier.
-  TableReader& reader = reader_for(IpFamily::kV4);
-  reader.note_change_of(interface.index);
-  for (const DumpPosition& position : users_of(interface.index)) {
+  for (TableReader& reader : readers_) reader.note_change_of(now.index);
+  interfaces_of_dead_hops_.erase(now.index);
+  for_each_hop_by(now.index, [&](KernelRoute::NextHop& hop, IpFamily family) {
+    // An IPv4 next hop that was listed as dead may have lacked only its carrier.
+    if (std::exchange(hop.is_dead, false)) reader_for(family).doubt();
+    hop.is_linkdown = family == IpFamily::kV6 && now.is_dormant;
+  });
+}
+
+void KernelTable::for_each_hop_by(int interface,
+                                  const std::function<void(KernelRoute::NextHop&, IpFamily)>& visit) {
+  for (const DumpPosition& position : users_of(interface)) {
     for (KernelRoute& route : routes_.at(position)) {
       for (KernelRoute::NextHop& hop : route.next_hops) {
-        if (hop.interface == interface.index && std::exchange(hop.is_dead, false)) reader.doubt();
+        if (hop.interface == interface) visit(hop, position.address.family);
       }
     }
   }
@@ -185,24 +223,17 @@ void KernelTable::ask_about_interfaces() {
 }
 
 void KernelTable::watch_ipv6_of(int interface) {
-  if (interfaces_needing_ipv6_.insert(interface).second || lacks_ipv6(interface))
-    doubted_interfaces_.insert(interface);
-}
-
-bool KernelTable::lacks_ipv6(int interface) const {
-  const auto known = interfaces_.find(interface);
-  return known != interfaces_.end() && !known->second.has_ipv6;
+  if (interfaces_needing_ipv6_.insert(interface).second) doubted_interfaces_.insert(interface);
 }
 
 // Not every kernel gives notice of one interface's ignore_routes_with_linkdown for IPv6.
 void KernelTable::poll_ipv6() {
   are_settings_stale_ |= std::ranges::any_of(interfaces_, [this](const auto& each) {
-    return each.second.is_up && !each.second.has_carrier && is_used(each.first);
+    return each.second.is_up && !each.second.is_running() && is_used(each.first);
   });
   doubted_interfaces_.insert(interfaces_needing_ipv6_.begin(), interfaces_needing_ipv6_.end());
   ask_about_interfaces();
-  poll_ipv6_at_ =
-      now_ + std::max<Duration>(kIpv6PollInterval, kIpv6PollShare * std::ssize(interfaces_needing_ipv6_));
+  poll_ipv6_at_ = now_ + kIpv6PollInterval + kIpv6PollShare * std::ssize(interfaces_needing_ipv6_);
 }
 
 void KernelTable::read_settings() {
@@ -212,7 +243,7 @@ void KernelTable::read_settings() {
     found.passing_over.insert(linkdown_.passing_over.begin(), linkdown_.passing_over.end());
   const LinkdownSettings before = std::exchange(linkdown_, std::move(found));
   for (const auto& [index, interface] : interfaces_) {
-    if (interface.has_carrier || !is_used(index)) continue;
+    if (interface.is_running() || !is_used(index)) continue;
     for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
       if (before.passes_over(family, index) == linkdown_.passes_over(family, index)) continue;
       touch_users_of(index);
@@ -265,9 +296,10 @@ void KernelTable::read_routes(TableReader& reader) {
 // A route that is listed in its last 10 ms seems to have no lifetime, so one more check follows the last.
 Instant KernelTable::next_check(const TableReader& reader) const {
   const Instant last = reader.last_read();
+  if (reader.is_suspected()) return last + kEarlyCheckRestFactor * reader.effort();
   if (&reader == &readers_.front() || (endings_.empty() && !saw_lifetime_))
     return last + std::max(kCheckInterval, kCheckRestFactor * reader.effort());
-  const Instant usual = last + std::max(kLifetimeCheckInterval, kLifetimeRestFactor * reader.effort());
+  const Instant usual = last + std::max(kLifetimeCheckInterval, kEarlyCheckRestFactor * reader.effort());
   const auto ending = endings_.upper_bound({last, kLast});
   if (ending == endings_.end()) return usual;
   return std::min(usual, last + std::max(kLastCheckInterval, (ending->first - last) / 2));
@@ -291,9 +323,12 @@ void KernelTable::index(const DumpPosition& position, const KernelRoutes& routes
     for (const KernelRoute::NextHop& hop : route.next_hops) {
       enter(users_, Via{hop.interface});
       if (is_present && !interfaces_.contains(hop.interface)) doubted_interfaces_.insert(hop.interface);
-      if (is_present && (hop.has_ipv6_gateway || (is_ipv6 && lacks_ipv6(hop.interface))))
-        watch_ipv6_of(hop.interface);
+      if (is_present && (hop.has_ipv6_gateway || is_ipv6)) watch_ipv6_of(hop.interface);
+      if (is_present && hop.is_dead) interfaces_of_dead_hops_.insert(hop.interface);
     }
+    if (route.preferred_source != 0 &&
+        (preferred_sources_[route.preferred_source] += is_present ? 1 : -1) == 0)
+      preferred_sources_.erase(route.preferred_source);
     if (route.object != 0) enter(users_, -Via{route.object});
     if (route.expires == kNever) continue;
     enter(endings_, route.expires + kExpiryGrace);
@@ -340,12 +375,15 @@ KernelTable::Outcome KernelTable::outcome_of(const NextHopObject& object) const 
   return outcome;
 }
 
-// Unless it is told otherwise, the host keeps using a route that has no carrier.
+// Unless it is told otherwise, the host keeps using a route that has no carrier. Then IPv6 also passes over
+// the routes that an interface had when it became dormant.
 KernelTable::Outcome KernelTable::outcome_of(const KernelRoute::NextHop& hop, IpFamily family) const {
   const auto known = interfaces_.find(hop.interface);
   if (hop.is_dead || known == interfaces_.end() || !known->second.is_up) return Outcome::kPassedOver;
   if (family == IpFamily::kV6 && !known->second.has_ipv6) return Outcome::kPassedOver;
   if (!known->second.has_carrier && !linkdown_.passes_over(family, hop.interface)) return Outcome::kLost;
+  if (known->second.is_dormant && hop.is_linkdown && linkdown_.passes_over(family, hop.interface))
+    return Outcome::kPassedOver;
   return outcome_of(hop.interface, hop.has_ipv6_gateway);
 }
 
@@ -368,14 +406,31 @@ void KernelTable::judge_objects() {
   }
 }
 
-// Of the routes that are not passed over, IPv4 takes the first. IPv6 looks at those of the best metric, or
-// else at all the others, and takes a black hole object or the first of the highest preference
-// (find_rr_leaf()). That route hides all others but its siblings.
+// Only the usual way of taking in every source counts: a route for each half.
+bool KernelTable::can_deliver_by_source(const KernelRoutes& routes) const {
+  const auto covers = [&](std::uint8_t half) {
+    return std::ranges::count(routes, half, &KernelRoute::source_half) != 0;
+  };
+  return covers(1) && covers(2) && std::ranges::all_of(routes, [&](const KernelRoute& route) {
+           return route.source_half == 0 || outcome_of(route, IpFamily::kV6) == Outcome::kDelivered;
+         });
+}
+
+// Any route that selects by source hides the prefix's others, unless they are default routes
+// (fib6_node_lookup()). Of the routes that are not passed over, IPv4 takes the first. IPv6 looks at those of
+// the best metric, or else at all the others, and takes a black hole object or the first of the highest
+// preference (find_rr_leaf()). That route hides all others but its siblings.
 bool KernelTable::can_deliver(const DumpPosition& position) const {
+  const IpFamily family = position.address.family;
+  if (family == IpFamily::kV6) {
+    if (const auto found = routes_.find(DumpPosition::by_source(position.prefix())); found != routes_.end()) {
+      if (can_deliver_by_source(found->second)) return true;
+      if (position.prefix().length != 0) return false;
+    }
+  }
   const auto entry = routes_.find(position);
   if (entry == routes_.end()) return false;
   const KernelRoutes& routes = entry->second;
-  const IpFamily family = position.address.family;
   const KernelRoute* taken = nullptr;
   for (const KernelRoute& route : routes) {
     if (taken != nullptr && taken->metric == routes.front().metric && route.metric != taken->metric) break;
@@ -393,7 +448,8 @@ bool KernelTable::can_deliver(const DumpPosition& position) const {
 
 KernelTable::Changes KernelTable::take_changes() {
   Changes changes;
-  for (const DumpPosition& position : std::exchange(touched_, {})) {
+  for (const DumpPosition& touched : std::exchange(touched_, {})) {
+    const DumpPosition position = touched.is_by_source() ? DumpPosition::of(touched.prefix()) : touched;
     if (can_deliver(position)) {
       if (!reported_.contains(position)) waiting_.insert(position);
     } else if (waiting_.erase(position) == 0 && reported_.erase(position) != 0) {

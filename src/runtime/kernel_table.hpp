@@ -45,17 +45,18 @@ class KernelTable {
   void note(const RouteMessage& notice);
   void note(const InterfaceNotice& notice);
   void note(const AddressNotice& notice);
+  void note(Ipv6Notice notice);
   void note(ObjectNotice notice);
   void note(SettingsNotice /*notice*/) { are_settings_stale_ = true; }
   void note(LostNotices notice);
   void lose_interface(int index, bool is_gone);
-  void set_carrier(KernelInterface& interface, bool has_carrier);
+  void set_carrier(KernelInterface& known, const KernelInterface& now);
+  void for_each_hop_by(int interface, const std::function<void(KernelRoute::NextHop&, IpFamily)>& visit);
   void lose_object(std::uint32_t id);
 
   void read_interfaces();
   void ask_about_interfaces();
   void watch_ipv6_of(int interface);
-  bool lacks_ipv6(int interface) const;
   void poll_ipv6();
   void read_settings();
   void read_objects();
@@ -76,6 +77,7 @@ class KernelTable {
   Outcome outcome_of(const KernelRoute::NextHop& hop, IpFamily family) const;
   Outcome outcome_of(const KernelRoute& route, IpFamily family) const;
   void judge_objects();
+  bool can_deliver_by_source(const KernelRoutes& routes) const;
   bool can_deliver(const DumpPosition& position) const;
   Changes take_changes();
 
@@ -90,9 +92,8 @@ class KernelTable {
   std::map<int, KernelInterface> interfaces_;
   bool are_interfaces_stale_ = true;
   std::set<int> doubted_interfaces_;
-  // Those that have had an IPv6 next hop of a kind that Linux keeps when IPv6 is turned off, or any while
-  // it was off.
-  std::set<int> interfaces_needing_ipv6_;
+  std::set<int> interfaces_needing_ipv6_;  // Those that have had an IPv6 next hop.
+  std::set<int> interfaces_of_dead_hops_;  // Since their carriers last returned.
   Instant poll_ipv6_at_{};
   LinkdownSettings linkdown_;
   bool are_settings_stale_ = true;
@@ -104,7 +105,8 @@ class KernelTable {
   absl::btree_map<DumpPosition, KernelRoutes> routes_;
   absl::btree_set<std::pair<Via, DumpPosition>> users_;
   absl::btree_set<std::pair<Instant, DumpPosition>> endings_;
-  bool saw_lifetime_ = false;  // Since the last check.
+  std::map<std::uint32_t, std::size_t> preferred_sources_;  // How many routes have each.
+  bool saw_lifetime_ = false;                               // Since the last check.
 
   std::vector<DumpPosition> touched_;
   absl::btree_set<DumpPosition> reported_;

@@ -104,13 +104,19 @@ KernelInterface parse_interface(const nlmsghdr& message) {
   const ByteView counts = attributes.bytes(IFLA_STATS64);
   std::copy_n(counts.begin(), std::min(counts.size(), sizeof stats), reinterpret_cast<std::uint8_t*>(&stats));
   const unsigned flags = message.nlmsg_type == RTM_DELLINK ? 0 : header.ifi_flags;
+  const bool has_carrier = (flags & IFF_LOWER_UP) != 0;
+  const bool rests_on_one_here =
+      attributes[IFLA_LINK_NETNSID] == nullptr && info.text(IFLA_INFO_KIND) != "veth";
   return {.index = header.ifi_index,
           .name = attributes.text(IFLA_IFNAME),
           .is_up = (flags & IFF_UP) != 0,
-          .has_carrier = (flags & IFF_RUNNING) != 0 && (flags & IFF_LOWER_UP) != 0,
+          .has_carrier = has_carrier,
+          .is_dormant = has_carrier && (flags & IFF_RUNNING) == 0,
           .has_ipv6 = has_ipv6(attributes),
           .is_reported_promptly =
               attributes[IFLA_LINK] != nullptr && int(attributes.word(IFLA_LINK)) != header.ifi_index,
+          .lower = rests_on_one_here ? int(attributes.word(IFLA_LINK)) : 0,
+          .master = int(attributes.word(IFLA_MASTER)),
           .is_tun = is_tun_or_tap && details.byte(IFLA_TUN_TYPE) == IFF_TUN,
           .is_multi_queue = is_tun_or_tap && details.byte(IFLA_TUN_MULTI_QUEUE) != 0,
           .has_open_queues = is_tun_or_tap && details.word(IFLA_TUN_NUM_QUEUES) != 0,
@@ -137,7 +143,8 @@ void add_next_hop(RouteMessage& message, const KernelRoute& route, const rtnexth
   if (hop.rtnh_ifindex == 0) return;
   owner.next_hops.push_back({.interface = hop.rtnh_ifindex,
                              .is_dead = v4 && is_dumped && (hop.rtnh_flags & RTNH_F_DEAD) != 0,
-                             .has_ipv6_gateway = attributes[RTA_VIA] != nullptr});
+                             .has_ipv6_gateway = attributes[RTA_VIA] != nullptr,
+                             .is_linkdown = !v4 && (hop.rtnh_flags & RTNH_F_LINKDOWN) != 0});
 }
 
 // But for its next hops.
@@ -151,7 +158,14 @@ KernelRoute parse_route(const rtmsg& header, const Attributes& attributes) {
   if (header.rtm_family == AF_INET) {
     add_to_identity(route, std::array{header.rtm_protocol, header.rtm_scope, type});
     for (const unsigned part : {RTA_PREFSRC, RTA_METRICS}) add_to_identity(route, attributes.bytes(part));
+    route.preferred_source = attributes.word(RTA_PREFSRC);
     return route;
+  }
+  if (header.rtm_src_len != 0) {
+    const IpAddress source = attributes.address(RTA_SRC, IpFamily::kV6);
+    route.metric = XXH3_64bits_withSeed(source.bytes.data(), source.bytes.size(),
+                                        std::uint64_t{route.metric} << 8 | header.rtm_src_len);
+    if (header.rtm_src_len == 1) route.source_half = source.bytes[0] == 0 ? 1 : 2;
   }
   route.shares_load =
       route.object == 0 && (header.rtm_protocol != RTPROT_RA || attributes[RTA_MULTIPATH] != nullptr);
@@ -184,9 +198,11 @@ std::optional<RouteMessage> parse_route_message(const nlmsghdr& message) {
   if (!family || (header.rtm_flags & RTM_F_CLONED) != 0) return std::nullopt;
   const Attributes attributes(message, sizeof header);
   const IpAddress address = attributes.address(RTA_DST, *family);
-  RouteMessage parsed{change_in(message, *family), attributes.word(RTA_TABLE), {address, header.rtm_dst_len}};
-  if (header.rtm_src_len != 0 || header.rtm_tos != 0 || (!is_wildcard(address) && !is_routable(address)))
-    return parsed;
+  RouteMessage parsed{change_in(message, *family),
+                      attributes.word(RTA_TABLE),
+                      {address, header.rtm_dst_len},
+                      header.rtm_src_len != 0};
+  if (header.rtm_tos != 0 || (!is_wildcard(address) && !is_routable(address))) return parsed;
 
   const KernelRoute route = parse_route(header, attributes);
   const bool is_dumped = (message.nlmsg_flags & NLM_F_MULTI) != 0;
@@ -208,6 +224,8 @@ std::optional<KernelNotice> parse_notice(const nlmsghdr& message) {
   switch (message.nlmsg_type) {
     case RTM_NEWLINK:
     case RTM_DELLINK:
+      if (const auto& header = header_of<ifinfomsg>(message); header.ifi_family == AF_INET6)
+        return Ipv6Notice{header.ifi_index};
       if (header_of<ifinfomsg>(message).ifi_family != AF_UNSPEC)
         return std::nullopt;  // About a bridge's port.
       return InterfaceNotice{parse_interface(message), message.nlmsg_type == RTM_DELLINK};
@@ -216,7 +234,9 @@ std::optional<KernelNotice> parse_notice(const nlmsghdr& message) {
       const auto& header = header_of<ifaddrmsg>(message);
       const std::optional<IpFamily> family = family_of(header.ifa_family);
       if (!family) return std::nullopt;
-      return AddressNotice{*family, int(header.ifa_index), message.nlmsg_type == RTM_DELADDR};
+      return AddressNotice{Attributes(message, sizeof header).address(IFA_LOCAL, *family),
+                           int(header.ifa_index), message.nlmsg_type == RTM_DELADDR,
+                           (header.ifa_flags & IFA_F_SECONDARY) != 0};
     }
     case RTM_NEWNEXTHOP:
     case RTM_DELNEXTHOP:
@@ -227,8 +247,7 @@ std::optional<KernelNotice> parse_notice(const nlmsghdr& message) {
     case RTM_DELNETCONF:  // As when an MTU under 1,280 ends IPv6. The interface's own notice comes too soon
                           // to tell.
       if (header_of<netconfmsg>(message).ncm_family != AF_INET6) return std::nullopt;
-      return AddressNotice{IpFamily::kV6, int(Attributes(message, sizeof(netconfmsg)).word(NETCONFA_IFINDEX)),
-                           true};
+      return Ipv6Notice{int(Attributes(message, sizeof(netconfmsg)).word(NETCONFA_IFINDEX))};
     case RTM_NEWROUTE:
     case RTM_DELROUTE:
       return parse_route_message(message);
@@ -436,7 +455,7 @@ KernelNotices::KernelNotices(Topics topics) : socket_(open_socket()) {
   require(nl_socket_set_buffer_size(socket_.get(), kNoticeBufferBytes, 0));
   require(nl_socket_add_memberships(socket_.get(), RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV6_ROUTE,
                                     RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV6_IFADDR, RTNLGRP_NEXTHOP,
-                                    RTNLGRP_IPV4_NETCONF, RTNLGRP_IPV6_NETCONF, 0));
+                                    RTNLGRP_IPV4_NETCONF, RTNLGRP_IPV6_NETCONF, RTNLGRP_IPV6_IFINFO, 0));
 }
 
 int KernelNotices::descriptor() const { return nl_socket_get_fd(socket_.get()); }

@@ -22,15 +22,21 @@ struct KernelInterface {
   std::string name;
   bool is_up = false;
   bool has_carrier = false;
-  bool has_ipv6 = false;  // Not with disable_ipv6, nor with an MTU under 1,280.
+  bool is_dormant = false;  // It has a carrier and sends, but is not reported as running.
+  bool has_ipv6 = false;    // Not with disable_ipv6, nor with an MTU under 1,280.
   // The kernel reports a change of carrier at once only for one that rests on another, such as a VLAN.
   // For the rest it may take a second.
   bool is_reported_promptly = false;
+  // Carriers pass up to this one from the one that it rests on, and from this one to its bridge or bond.
+  int lower = 0;
+  int master = 0;
   bool is_tun = false;  // And not TAP.
   bool is_multi_queue = false;
   bool has_open_queues = false;  // Known only if it is multi-queue.
   std::uint64_t dropped_sends = 0;
   std::optional<Destination> tunnel;  // Where a VXLAN sends what it carries.
+
+  bool is_running() const { return has_carrier && !is_dormant; }
 };
 
 struct NextHopObject {
@@ -103,9 +109,14 @@ struct InterfaceNotice {
   bool is_gone = false;
 };
 struct AddressNotice {
-  IpFamily family{};
+  IpAddress address;  // Of IPv6, only the family is told.
   int interface = 0;
   bool is_removed = false;
+  bool is_secondary = false;  // IPv4 only. Such a one is never its interface's last.
+};
+// IPv6 has begun or ended on an interface. Either way, the routes that it had have gone.
+struct Ipv6Notice {
+  int interface = 0;
 };
 struct ObjectNotice {
   std::uint32_t id = 0;
@@ -115,8 +126,8 @@ struct ObjectNotice {
 struct SettingsNotice {};
 // Those that wait behind this one may be older than those that were lost.
 struct LostNotices {};
-using KernelNotice =
-    std::variant<RouteMessage, InterfaceNotice, AddressNotice, ObjectNotice, SettingsNotice, LostNotices>;
+using KernelNotice = std::variant<RouteMessage, InterfaceNotice, AddressNotice, Ipv6Notice, ObjectNotice,
+                                  SettingsNotice, LostNotices>;
 
 class KernelNotices {
  public:

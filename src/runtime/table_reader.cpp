@@ -12,6 +12,8 @@ namespace {
 // them.
 constexpr unsigned kPassesWithoutRest = 4;
 constexpr Duration kRest = 1s;
+// Below the rank of any prefix.
+constexpr int kRankBySource = -512;
 
 // A prime step, so that no two passes in a row break off at the same places.
 std::size_t batch_bytes(unsigned pass) { return RouteDump::kLongestBatch - pass * 1237 % 8000; }
@@ -31,13 +33,27 @@ DumpPosition DumpPosition::of(const IpPrefix& prefix) {
           std::int16_t(-prefix.length)};
 }
 
+DumpPosition DumpPosition::by_source(const IpPrefix& prefix) {
+  return {prefix.address, std::int16_t(kRankBySource + prefix.length)};
+}
+
+DumpPosition DumpPosition::of(const RouteMessage& message) {
+  return message.is_by_source ? by_source(message.prefix) : of(message.prefix);
+}
+
 DumpPosition DumpPosition::start_of(IpFamily family) { return {{family}, INT16_MIN}; }
 DumpPosition DumpPosition::end_of(IpFamily family) { return {last_address_of({{family}}), INT16_MAX}; }
-IpPrefix DumpPosition::prefix() const { return {address.masked(-rank), std::uint8_t(-rank)}; }
+bool DumpPosition::is_by_source() const { return rank < -int(address.bits()); }
+
+IpPrefix DumpPosition::prefix() const {
+  const std::uint8_t length = is_by_source() ? rank - kRankBySource : -rank;
+  return {address.masked(length), length};
+}
 
 void TableReader::doubt() {
   gaps_ = {{DumpPosition::start_of(family_), DumpPosition::end_of(family_)}};
   is_doubt_new_ = true;
+  is_suspected_ = false;
   passes_for_doubt_ = 0;
   effort_ = {};
 }
@@ -99,10 +115,7 @@ TableReader::Findings TableReader::take_batch(Pass& pass) {
     findings.unsure = std::exchange(findings.found, {});
     pass.reached.reset();
   }
-  for (const RouteMessage& entry : batch.entries) {
-    KernelRoutes& routes = findings.found[DumpPosition::of(entry.prefix)];
-    routes.insert(routes.end(), entry.routes.begin(), entry.routes.end());
-  }
+  for (const RouteMessage& entry : batch.entries) apply_entry(entry, findings.found[DumpPosition::of(entry)]);
   if (!pass.reached && !findings.found.empty()) {
     pass.reached = findings.found.begin()->first.next();
     findings.unsure.insert(findings.found.extract(findings.found.begin()));
@@ -148,7 +161,7 @@ void TableReader::catch_up(const Pass& pass, Findings& findings) const {
   std::map<DumpPosition, bool> is_replaced;
   for (const auto& notices : pass.notices) {
     for (const RouteMessage& notice : notices) {
-      const DumpPosition position = DumpPosition::of(notice.prefix);
+      const DumpPosition position = DumpPosition::of(notice);
       if (const auto unsure = findings.unsure.find(position); unsure != findings.unsure.end()) {
         unsure->second.clear();
       } else if (findings.stretch.contains(position) && !notice.routes.empty()) {

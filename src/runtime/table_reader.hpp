@@ -19,8 +19,12 @@ struct DumpPosition {
   std::int16_t rank = 0;
 
   static DumpPosition of(const IpPrefix& prefix);
+  // Of an IPv6 prefix's routes that select by source. They are listed before every prefix inside it.
+  static DumpPosition by_source(const IpPrefix& prefix);
+  static DumpPosition of(const RouteMessage& message);
   static DumpPosition start_of(IpFamily family);
   static DumpPosition end_of(IpFamily family);
+  bool is_by_source() const;
   IpPrefix prefix() const;
   DumpPosition next() const { return {address, std::int16_t(rank + 1)}; }
   auto operator<=>(const DumpPosition&) const = default;
@@ -46,6 +50,9 @@ class TableReader {
 
   // Routes may have changed without notice.
   void doubt();
+  // They have, and the outcome is known. A reading should confirm it, but need not be soon.
+  void suspect() { is_suspected_ = true; }
+  bool is_suspected() const { return is_suspected_; }
   void note(const RouteMessage& notice);
   // What is on its way about that interface's routes is out of date.
   void note_change_of(int interface);
@@ -79,6 +86,7 @@ class TableReader {
   IpFamily family_;
   std::vector<Stretch> gaps_;
   std::optional<Pass> pass_;
+  bool is_suspected_ = false;
   // Since the last step.
   bool is_doubt_new_ = false;
   std::set<int> changed_interfaces_;

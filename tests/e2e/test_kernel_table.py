@@ -1,8 +1,11 @@
 """What a router advertises from a kernel table, judged by what the kernel itself would do with a packet."""
+import os
 import random
 import subprocess
+import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -14,6 +17,15 @@ pytestmark = pytest.mark.root
 CIRCUITS = 3
 PREFIXES = {**{f"10.9.{n}.0/24": f"10.9.{n}.1" for n in range(4)},
             **{f"fd09:{n + 1}::/32": f"fd09:{n + 1}::1" for n in range(4)}}
+TICKS = os.sysconf("SC_CLK_TCK")
+# A TAP device has a carrier only while it is open.
+HOLD_TAP = """
+import fcntl, signal, struct, sys
+device = open("/dev/net/tun", "rb")
+fcntl.ioctl(device, 0x400454ca, struct.pack("16sH22x", sys.argv[1].encode(), 0x1002))
+print(flush=True)
+signal.pause()
+"""
 
 
 class Box:
@@ -51,7 +63,8 @@ class Box:
         return set(self.database()["prefixes"])
 
     def deliverable(self):
-        answers = self.ip(f"route get {address}" for address in PREFIXES.values()).splitlines()
+        answers = self.ip(f"route get {address}" + " from fd66::1" * (":" in address)
+                          for address in PREFIXES.values()).splitlines()
         reached = {line.split()[0] for line in answers if " dev c" in line}
         return {prefix for prefix, address in PREFIXES.items() if address in reached}
 
@@ -93,14 +106,28 @@ def random_change(rng):
         [f"link del c{n}", *Box.making(n)]])
 
 
+def rare_change(rng):
+    if rng.random() < 0.7:
+        return random_change(rng)
+    n, prefix = rng.randrange(CIRCUITS), rng.choice([prefix for prefix in PREFIXES if ":" in prefix])
+    verb = rng.choice(["add", "append", "replace", "del", "del", "del"])
+    return rng.choice([
+        *[[f"route {verb} {prefix} from fd55:{rng.randint(1, 2)}::/32 table 100 dev c{n}"]] * 3,
+        [f"link set c{n} mode dormant", f"link set c{n} state dormant"],
+        [f"link set c{n} mode default", f"link set c{n} state up"],
+        [f"address {rng.choice(['add', 'del'])} 198.51.{n}.9/24 dev c{n}"],
+        [f"link set c{n} mtu 1200", f"link set c{n} mtu 1500", Box.raising(n)[-1]]])
+
+
+@pytest.mark.parametrize("change", [random_change, rare_change])
 @pytest.mark.parametrize("seed", range(4))
-def test_random_changes_are_followed(box, seed):
+def test_random_changes_are_followed(box, seed, change):
     box.host.sh(f"sysctl -qw net.ipv4.nexthop_compat_mode={seed % 2} "
                 f"net.ipv6.route.skip_notify_on_dev_down={seed // 2 % 2}")
     box.start()
     rng, history, seen = random.Random(seed), [], set()
     for _ in range(40):
-        lines = [line for _ in range(rng.randint(1, 12)) for line in random_change(rng)]
+        lines = [line for _ in range(rng.randint(1, 12)) for line in change(rng)]
         history += lines
         box.ip(lines)
         try:
@@ -236,3 +263,99 @@ def test_a_reading_under_churn_misses_nothing(box):
         is_over.set()
         thread.join()
     box.wait_for_count(steady)
+
+
+@pytest.mark.parametrize("is_there_at_the_start", [True, False])
+def test_a_route_that_selects_by_source_hides_its_prefix(box, is_there_at_the_start):
+    def by_source(verb, prefix, *sources):
+        box.ip(f"route {verb} {prefix} from {source} dev c0 table 100" for source in sources)
+
+    inside = [f"fd09:1:{n + 1:x}::/48" for n in range(600)]  # Linux lists these between the two kinds.
+    box.ip(f"route add {prefix} dev c0 table 100" for prefix in ["fd09:1::/32", "::/0", *inside])
+    if not is_there_at_the_start:
+        box.start()
+        box.wait_for_count(602)
+    by_source("add", "fd09:1::/32", "fd55::/32", "fd56::/32")
+    by_source("add", "::/0", "fd55::/32")
+    if is_there_at_the_start:
+        box.start()
+    box.wait_for_count(601)
+    by_source("del", "fd09:1::/32", "fd55::/32")
+    box.ip(f"route del {prefix} table 100" for prefix in inside)
+    box.wait_for_prefixes("::/0")
+    by_source("add", "fd09:1::/32", "::/1", "8000::/1")
+    box.wait_for_prefixes("::/0", "fd09:1::/32")
+    by_source("del", "fd09:1::/32", "::/1", "8000::/1")
+    box.wait_for_prefixes("::/0")
+    by_source("del", "fd09:1::/32", "fd56::/32")
+    box.wait_for_prefixes("::/0", "fd09:1::/32")
+
+
+def test_a_dormant_circuit_counts_as_it_does_for_the_host(box):
+    box.start()
+    box.ip(["route add 10.9.0.0/24 via 198.51.0.2 table 100", "route add fd09:1::/32 via fd77::2 table 100"])
+    box.wait_for_prefixes("10.9.0.0/24", "fd09:1::/32")
+    box.ip(["link set c0 mode dormant", "link set c0 state dormant"])
+    wait_for(lambda: box.advertised() == box.deliverable() == {"10.9.0.0/24"}, "IPv6 alone to go", 10)
+    box.ip(["route add fd09:2::/32 dev c0 table 100"])
+    wait_for(lambda: box.advertised() == box.deliverable() == {"10.9.0.0/24", "fd09:2::/32"}, "a new one", 10)
+
+
+@pytest.mark.parametrize("stack", [["link add c9 link low type macvlan"],
+                                   ["link add c9 type bridge", "link set low master c9"],
+                                   ["link add mid type bridge", "link set low master mid", "link set mid up",
+                                    "link add c9 link mid type macvlan"]])
+def test_a_stacked_circuit_is_withdrawn_without_waiting_for_the_kernels_notice(box, stack):
+    """Linux tells of one change a second in the carriers of such as `low`, so the first hides the second."""
+    box.host.sh("ip tuntap add low mode tap")
+    box.host.serve(sys.executable, "-c", HOLD_TAP, "low")
+    box.ip(["link set low up", *stack, "link set c9 up", "route add 10.9.0.0/24 dev c9 table 100"])
+    box.start()
+    delays = []
+    for _ in range(3):
+        box.wait_for_prefixes("10.9.0.0/24")
+        box.ip(["link set low carrier off"])
+        cut = time.monotonic()
+        box.wait_for_prefixes()
+        delays.append(time.monotonic() - cut)
+        box.ip(["link set low carrier on"])
+    assert sorted(delays)[1] < 0.4, delays
+
+
+def test_a_route_that_is_replaced_by_a_copy_of_another_has_gone(box):
+    box.ip(["nexthop add id 1 via fd77::2 dev c0", "nexthop add id 2 via fd77:1::2 dev c1"])
+    box.start()
+    box.ip(f"route {change} table 100" for change in [
+        "add fd09:1::/32 dev pl0 pref high", "append fd09:1::/32 nhid 1", "add fd09:2::/32 nhid 2"])
+    box.wait_for_prefixes("fd09:2::/32")
+    box.ip(["route replace fd09:1::/32 nhid 1 table 100"])
+    wait_for(lambda: box.advertised() == box.deliverable() == {"fd09:1::/32", "fd09:2::/32"}, "both", 10)
+
+
+@pytest.mark.parametrize("values", ["1", "1 0"])
+def test_ipv6_routes_end_when_ipv6_is_turned_off_on_an_interface_without_addresses(box, values):
+    box.host.sh("sysctl -qw net.ipv6.route.skip_notify_on_dev_down=1")
+    box.ip(["address flush dev c0", "route add fd09:1::/32 table 100 dev c0"])
+    box.start()
+    box.wait_for_prefixes("fd09:1::/32")
+    box.host.sh(f"for value in {values}; do echo $value > /proc/sys/net/ipv6/conf/c0/disable_ipv6; done")
+    box.wait_for_prefixes(timeout=10)
+
+
+def test_sessions_that_come_and_go_do_not_have_the_table_read_each_time(box):
+    def seconds_spent_watching():
+        tasks = Path(f"/proc/{box.router.process.pid}/task")
+        watch = next(task for task in tasks.iterdir() if "host" in (task / "comm").read_text())
+        return sum(map(int, (watch / "stat").read_text().rsplit(")")[-1].split()[11:13])) / TICKS
+
+    box.ip(f"route add 20.{n >> 8}.{n & 255}.0/24 via 198.51.0.2 table 100" for n in range(60_000))
+    box.start()
+    box.wait_for_count(60_000)
+    one_reading = seconds_spent_watching()
+    for n in range(20):
+        box.ip([f"address add 203.0.113.{n}/32 dev lo", "link add s up type veth peer name t",
+                "link set t up", "address add 192.0.2.1/31 dev s", "route add 10.9.0.0/24 dev s table 100"])
+        time.sleep(0.1)
+        box.ip([f"address del 203.0.113.{n}/32 dev lo", "link del s"])
+    box.wait_for_count(60_000)
+    assert seconds_spent_watching() - one_reading < 3 * one_reading + 0.1

@@ -16,6 +16,8 @@ constexpr Duration kReopenDelay = 1s;
 // To say whether a device has a route, the kernel walks all of its tables. Rests go by the CPU time that
 // was spent, or they would multiply a stall.
 constexpr int kSetUpRestFactor = 10;
+// A bridge may have hundreds of ports whose carriers must be asked about.
+constexpr int kCarrierRestFactor = 20;
 constexpr Duration kCheckInterval = 200ms;
 // A check asks about every port, so a router with hundreds takes longer between them.
 constexpr int kCheckRestFactor = 50;
@@ -58,8 +60,9 @@ void HostWatch::look_at_table() {
   if (!table_) return;
   if (device_) table_->set_own_device(device_->index());
   if (const Instant now = Instant::clock::now(); now >= poll_at_) {
-    poll_at_ = now + kPollInterval / 2;
+    const Duration spent = cpu_spent();
     table_->poll_carriers();
+    poll_at_ = now + std::max<Duration>(kPollInterval / 2, kCarrierRestFactor * (cpu_spent() - spent));
   }
   const bool was_over_limit = table_->is_over_limit();
   KernelTable::Changes changes = table_->update();
