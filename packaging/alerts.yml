@@ -36,7 +36,7 @@ groups:
           summary: "Port {{ $labels.port }} of {{ $labels.instance }} keeps failing"
 
       - alert: PlantainDatagramsRefused
-        expr: rate(plantain_control_rejected_total{reason=~"bad_tag|unknown_key|unknown_sender|wrong_version"}[5m]) > 0
+        expr: rate(plantain_control_rejected_total{reason=~"bad_tag|unknown_key|unknown_sender|wrong_neighbor|wrong_version"}[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:

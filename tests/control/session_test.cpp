@@ -91,6 +91,38 @@ TEST(Session, RewiredPortWaitsForOldPathIdsToDieOut) {
   EXPECT_EQ(net[0].seen<PortRewired>().size(), 1U);
 }
 
+TEST(Session, OpensAtNeitherEndIfOneNamesAnotherRouter) {
+  FakeNetwork net(2, {{0, 1}});
+  net[0].settings.ports[0].neighbor_id = RouterId{9};
+  net.start(0);
+  net.start(1);
+  net.run(5s);
+  EXPECT_TRUE(net[0].seen<LinkChanged>().empty());
+  EXPECT_TRUE(net[1].seen<LinkChanged>().empty());
+  ASSERT_FALSE(net[0].seen<WrongNeighbor>().empty());
+  EXPECT_EQ(net[0].seen<WrongNeighbor>().front().heard, net[1].settings.id);
+}
+
+TEST(Session, OutlastsTheNamingOfItsNeighborButNotOfAnother) {
+  FakeNetwork net(2, {{0, 1}});
+  net.start_all();
+  const auto name = [&](RouterId id) {
+    net[0].events.clear();
+    net[0].settings.ports[0].neighbor_id = id;
+    net.apply_settings(0);
+    net.run(2s);
+  };
+  for (const RouterId id : {net[1].settings.id, RouterId::kNone}) {
+    name(id);
+    EXPECT_TRUE(net[0].seen<LinkChanged>().empty());
+  }
+  name(RouterId{9});
+  ASSERT_EQ(net[0].seen<LinkChanged>().size(), 1U);
+  EXPECT_EQ(net[0].seen<LinkChanged>().front().to, LinkStatus::kDown);
+  name(net[1].settings.id);
+  EXPECT_EQ(net[0].route_to(1), 1);
+}
+
 TEST(Session, RestartedRouterIsHeldBackOnlyIfItsNeighborDoesNotKnowIt) {
   FakeNetwork net(3, {{0, 1}, {1, 2}});
   net.start_all();

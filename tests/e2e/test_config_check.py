@@ -39,6 +39,12 @@ def test_a_sound_network_passes(network):
     (lambda b: b.update(control_socket="1.sock"), "must not overlap control_socket"),
     (lambda b: b["port"][0].update(number=5), "2.toml has no port 1"),
     (lambda b: b["port"][0].update(neighbor_port=5), "does not lead back here"),
+    (lambda b: b["port"][0].update(neighbor_id=7), "1.toml, whose id is 1"),
+    (lambda b: b["port"][0].update(neighbor_id=7), "does not lead back here, but has neighbor_id 7"),
+    (lambda b: b["port"][0].update(neighbor_id=2), "neighbor_id: is this router's own id"),
+    (lambda b: b["port"][0].update(neighbor_id=0), "neighbor_id: must be a whole number"),
+    (lambda b: b["port"][0].update(neighbor="192.0.2.1:7000", neighbor_id=1, neighbor_port=5),
+     "1.toml has no port 5"),
     (lambda b: b["key"][0].update(secret="1234" * 16), "has another secret"),
     (lambda b: b.update(workers=0), "2.toml:6: workers: must be a whole number")])
 def test_each_disagreement_is_named(network, spoil, message):

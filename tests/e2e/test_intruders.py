@@ -269,3 +269,23 @@ def test_another_user_is_refused_even_if_the_socket_was_opened_up(network, bin_d
     os.close(program)
     os.close(folder)
     assert not a.ask("status")["drained"]
+
+
+@pytest.mark.parametrize("naming", ["a", "d", "ad"])
+def test_whoever_takes_the_addresses_of_two_absent_routers_cannot_join_their_neighbors(network, naming):
+    """The relay has no key. It has the address of a's neighbour, and that of d's."""
+    a, d = network.add("a"), network.add("d")
+    Relay(a, d)
+    careful = [router for router in (a, d) if router.name in naming]
+    for router in careful:
+        router.config["port"][0]["neighbor_id"] = 7
+    network.start(converge=False)
+    for router in careful:
+        wait_for(lambda: router.counter("rejected", "wrong_neighbor") >= 20, "a second of hellos")
+        router.wait_for_log(f"port 1 refused router {3 - router.number}, since its `neighbor_id` is 7")
+    assert "syncing" not in a.log() + d.log()
+
+    for router in careful:
+        router.config["port"][0]["neighbor_id"] = 3 - router.number
+        router.reload()
+    network.converge()

@@ -5,6 +5,7 @@ folder of each kind with its report, and the names in its replies and metrics.
 """
 import json
 import os
+import re
 import shutil
 import tarfile
 import urllib.request
@@ -34,10 +35,14 @@ def configs(network):
     return network.folder
 
 
-def test_its_generated_folder_needs_no_change(configs, plantain):
+def test_its_generated_folder_only_gains_the_neighbors_ids(configs, plantain):
     before = {file: file.read_bytes() for file in configs.glob("*.*") if file.is_file()}
-    assert plantain("config", "generate", RELEASED / "topology.json", "-o", configs).stdout == "4 unchanged\n"
-    assert {file: file.read_bytes() for file in before} == before
+    generate = "config", "generate", RELEASED / "topology.json", "-o", configs
+    plantain(*generate)
+    after = {file: re.subn(rb"neighbor_id = \d+\n", b"", file.read_bytes()) for file in before}
+    assert after == {file: (text, text.count(b"[[port]]")) for file, text in before.items()}
+    plantain("config", "check", *configs.glob("*.toml"))
+    assert plantain(*generate).stdout == "4 unchanged\n"
 
 
 @pytest.mark.usefixtures("configs")

@@ -185,6 +185,7 @@ TEST_F(Generate, AnUpdateKeepsKeysAndTheOperatorsSettingsAndStaysPortable) {
 
   EXPECT_EQ(generate({{"a", "d"}, {"a", "c"}}).back().outcome, FileOutcome::kRetired);
   edited.router.ports = {edited.router.ports[1], {PortNumber{3}, config("d").listen, PortNumber{1}, 10}};
+  edited.router.ports[1].neighbor_id = RouterId{4};
   edited.interfaces.erase(PortNumber{1});
   EXPECT_EQ(config("a"), edited);
   EXPECT_EQ(config("d").router.id, RouterId{4});
@@ -256,6 +257,7 @@ neighbor = "127.1.0.2:7000"
 neighbor_port = 1
 cost = 10  # raised for the roadworks
 mtu_bytes = 1500
+neighbor_id = 2
 
 # circuit 4711
 # [[port]]
@@ -266,14 +268,15 @@ mtu_bytes = 1500
 [[port]]
 number = 4
 neighbor = "127.1.0.5:7000"
+neighbor_id = 5
 neighbor_port = 1
 cost = 10
 )");
   EXPECT_THAT(files.at(0).changes,
               testing::ElementsAre(R"(mode "multipath" -> "legacy")", "prefix 10.1.0.0/16 removed",
-                                   "prefix 10.3.0.0/16 added", "port 1: cost 99 -> 10",
-                                   "port 2 to 127.1.0.3:7000 removed", "port 3 to 127.1.0.4:7000 removed",
-                                   "port 4 to 127.1.0.5:7000 added"));
+                                   "prefix 10.3.0.0/16 added", "port 1: neighbor_id none -> 2",
+                                   "port 1: cost 99 -> 10", "port 2 to 127.1.0.3:7000 removed",
+                                   "port 3 to 127.1.0.4:7000 removed", "port 4 to 127.1.0.5:7000 added"));
   EXPECT_EQ(contents()[folder / "a.toml.previous"], by_hand);
   EXPECT_EQ(fs::status(folder / "a.toml").permissions(), shared_with_group);
 }

@@ -171,8 +171,9 @@ void Adjacency::hear_verdict(const LinkVerdict& verdict, Instant now) {
 }
 
 void Adjacency::reconfigure(const PortSettings& next, Instant now) {
-  const bool has_new_far_end =
-      next.neighbor_address != settings().neighbor_address || next.neighbor_port != settings().neighbor_port;
+  const bool has_new_far_end = next.neighbor_address != settings().neighbor_address ||
+                               next.neighbor_port != settings().neighbor_port ||
+                               (next.neighbor_id != settings().neighbor_id && !next.admits(report_.neighbor));
   if (has_new_far_end || next.outlet != settings().outlet || next.mtu != settings().mtu) leave(now);
   may_lead_elsewhere_ |= has_new_far_end;
   report_.settings = next;

@@ -18,8 +18,8 @@ std::string_view to_string(LinkCause cause) {
 
 std::string_view to_string(Rejection rejection) {
   constexpr std::array<std::string_view, kRejectionCount> kNames{
-      "malformed", "wrong_version", "unknown_sender", "unknown_key",
-      "bad_tag",   "stale_session", "replay",         "unproven_offer"};
+      "malformed",     "wrong_version", "unknown_sender", "unknown_key",   "bad_tag",
+      "stale_session", "replay",        "unproven_offer", "wrong_neighbor"};
   return kNames.at(raw(rejection));
 }
 

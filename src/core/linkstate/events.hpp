@@ -37,8 +37,9 @@ enum class Rejection : std::uint8_t {
   kStaleSession,
   kReplay,
   kUnprovenOffer,  // Answered, since a new offer and a recorded one look alike.
+  kWrongNeighbor,
 };
-inline constexpr std::size_t kRejectionCount = 8;
+inline constexpr std::size_t kRejectionCount = 9;
 
 // Lower-case words joined by underscores, fit for JSON keys and metric labels.
 std::string_view to_string(LinkStatus status);
@@ -83,6 +84,13 @@ struct PortRewired {
   RouterId is;
 };
 
+// A hello with a right tag, from another router than the port names.
+struct WrongNeighbor {
+  PortNumber port;
+  RouterId named;
+  RouterId heard;
+};
+
 // The neighbour answers on its control port, and not on its data port.
 struct DataBlocked {
   PortNumber port;
@@ -91,6 +99,6 @@ struct DataBlocked {
 };
 
 using LinkStateEvent = std::variant<LinkChanged, DatagramRejected, AdvertStored, AdvertSent, DuplicateId,
-                                    PortRewired, DataBlocked>;
+                                    PortRewired, WrongNeighbor, DataBlocked>;
 
 }  // namespace plantain

@@ -36,6 +36,11 @@ Handshake::Outcome Handshake::receive(const Hello& hello, const SessionEnd* pres
                                       Instant now) {
   if (hello.sender.nonce == unused_nonce_) return {Rejection::kReplay};  // Our own, reflected.
   if (present != nullptr && hello.sender.nonce == present->nonce) return {Rejection::kReplay};
+  // Not even answered, or a far end that names nobody would open a session alone. A twin is, for rule S6.
+  if (!port_.admits(hello.sender.router) && hello.sender.router != router_.id) {
+    shell_.report(WrongNeighbor{port_.number, port_.neighbor_id, hello.sender.router});
+    return {Rejection::kWrongNeighbor};
+  }
   if (hello.stage == HelloStage::kOffer) {
     return {Rejection::kUnprovenOffer,
             has_carrier ? std::optional(make(HelloStage::kAnswer, hello, now)) : std::nullopt};

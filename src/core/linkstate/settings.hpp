@@ -30,7 +30,9 @@ struct PortSettings {
   bool drained = false;
   Outlet outlet;             // The shell fills in the interface's index.
   double capacity_mbps = 0;  // Of leaving by it, in bytes on the wire. 0: unknown.
+  RouterId neighbor_id{};    // None: any router that has a key.
 
+  bool admits(RouterId router) const { return neighbor_id == RouterId::kNone || neighbor_id == router; }
   bool operator==(const PortSettings&) const = default;
 };
 

@@ -97,6 +97,7 @@ PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
   PortSettings port;
   port.number = static_cast<PortNumber>(table.required("number").integer(1, kPortSlots - 1));
   port.neighbor_address = read_router_address(table.required("neighbor"));
+  port.neighbor_id = static_cast<RouterId>(table.integer_or("neighbor_id", 0, 1, 65535));
   port.neighbor_port = static_cast<PortNumber>(table.required("neighbor_port").integer(1, kPortSlots - 1));
   port.cost = table.integer_or("cost", port.cost, 1, kMaxLinkCost);
   port.mtu = table.integer_or("mtu_bytes", port.mtu, kMinMtu, 65535);
@@ -120,9 +121,11 @@ void read_ports(const TomlTable& top, RouterConfig& config) {
   std::set<PortNumber> numbers;
   std::set<std::tuple<Endpoint, std::string, PortNumber>> far_ends;
   for (const TomlValue& value : top.array_or_empty("port")) {
-    const TomlTable table = value.table({"number", "neighbor", "neighbor_port", "cost", "capacity_mbps",
-                                         "mtu_bytes", "drained", "interface", "local_address"});
+    const TomlTable table =
+        value.table({"number", "neighbor", "neighbor_id", "neighbor_port", "cost", "capacity_mbps",
+                     "mtu_bytes", "drained", "interface", "local_address"});
     const PortSettings port = read_port(table, config.listen);
+    if (port.neighbor_id == config.router.id) fail(table, "neighbor_id", "is this router's own id");
     if (!numbers.insert(port.number).second) fail(table, "number", "is already used by another port");
     const std::string zone =
         needs_interface(port.neighbor_address.address) ? table.string_or("interface", "") : "";

@@ -59,18 +59,29 @@ std::string why_shared(const RouterConfig& config, const PortSettings& one, cons
                      to_string(one.neighbor_address), interface_decides ? " or an interface" : "");
 }
 
-// Empty if the link can come up.
-std::string link_fault(const RouterConfig& near, const PortSettings& port, const ConfigFile& far) {
+// Empty if the link can come up. Addresses that are translated on the way cannot be compared.
+std::string link_fault(const RouterConfig& near, const PortSettings& port, const ConfigFile& far,
+                       bool compare_addresses) {
   const RouterSettings& neighbor = far.config.router;
+  if (!port.admits(neighbor.id)) {
+    return fmt::format("neighbor_id is {}, but {} is the address of {}, whose id is {}",
+                       raw(port.neighbor_id), to_string(port.neighbor_address), name_of(far),
+                       raw(neighbor.id));
+  }
   const auto end = std::find_if(neighbor.ports.begin(), neighbor.ports.end(), [&](const PortSettings& other) {
     return other.number == port.neighbor_port;
   });
   if (end == neighbor.ports.end())
     return fmt::format("{} has no port {}", name_of(far), raw(port.neighbor_port));
   const Endpoint own = own_endpoint(near, port);
-  if (end->neighbor_port != port.number || (!is_wildcard(own.address) && end->neighbor_address != own)) {
+  if (end->neighbor_port != port.number ||
+      (compare_addresses && !is_wildcard(own.address) && end->neighbor_address != own)) {
     return fmt::format("port {} of {} does not lead back here, but to port {} of {}", raw(end->number),
                        name_of(far), raw(end->neighbor_port), to_string(end->neighbor_address));
+  }
+  if (!end->admits(near.router.id)) {
+    return fmt::format("port {} of {} does not lead back here, but has neighbor_id {}", raw(end->number),
+                       name_of(far), raw(end->neighbor_id));
   }
   const SharedKey& signing = near.router.keys.front();
   if (std::find(neighbor.keys.begin(), neighbor.keys.end(), signing) == neighbor.keys.end()) {
@@ -140,9 +151,12 @@ std::vector<std::string> find_disagreements(std::span<const ConfigFile> files) {
   for (const ConfigFile& file : files) {
     for (const PortSettings& port : file.config.router.ports) {
       const ConfigFile* far = book.neighbor_on(port);
-      if (far == nullptr && needs_interface(port.neighbor_address.address))
+      const bool is_link_local = needs_interface(port.neighbor_address.address);
+      const bool compare_addresses = far != nullptr || is_link_local;
+      if (far == nullptr && by_id.contains(port.neighbor_id)) far = by_id.at(port.neighbor_id);
+      if (far == nullptr && is_link_local && port.neighbor_id == RouterId::kNone)
         far = link_local_neighbor(file, port, files);
-      const std::string fault = far == nullptr ? "" : link_fault(file.config, port, *far);
+      const std::string fault = far == nullptr ? "" : link_fault(file.config, port, *far, compare_addresses);
       if (!fault.empty())
         problems.push_back(fmt::format("{}: port {}: {}", name_of(file), raw(port.number), fault));
     }

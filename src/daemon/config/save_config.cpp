@@ -65,6 +65,7 @@ void write_ports(TomlWriter& out, const RouterConfig& config) {
     out.section("[[port]]");
     out.value("number", raw(port.number));
     out.endpoint("neighbor", port.neighbor_address);
+    if (port.neighbor_id != RouterId::kNone) out.value("neighbor_id", raw(port.neighbor_id));
     out.value("neighbor_port", raw(port.neighbor_port));
     out.value("cost", port.cost);
     if (port.capacity_mbps > 0) out.value("capacity_mbps", port.capacity_mbps);

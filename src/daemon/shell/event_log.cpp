@@ -51,6 +51,8 @@ std::string explain(const DatagramRejected& rejection) {
       return "it was seen before";
     case Rejection::kUnprovenOffer:
       return "it offers a session, and has yet to prove that it is not a recording";
+    case Rejection::kWrongNeighbor:
+      return "it is from another router than the port's `neighbor_id`";
   }
   return {};
 }
@@ -108,6 +110,7 @@ void EventLog::note(const DatagramRejected& rejection, Instant now) {
   const bool ordinary = rejection.reason == Rejection::kStaleSession ||
                         rejection.reason == Rejection::kReplay ||
                         rejection.reason == Rejection::kUnprovenOffer;
+  if (rejection.reason == Rejection::kWrongNeighbor) return;  // Its own event says more.
   log_within(
       rejections_[raw(rejection.reason)], now, ordinary ? spdlog::level::debug : spdlog::level::warn, [&] {
         return fmt::format("refused a datagram from {}: {}", to_string(rejection.sender), explain(rejection));
@@ -131,6 +134,13 @@ void EventLog::note(const DataBlocked& blocked, Instant now) {
         "check "
         "that UDP to {} is allowed, and the same the other way",
         raw(blocked.port), raw(blocked.neighbor), to_string(blocked.data_address));
+  });
+}
+
+void EventLog::note(const WrongNeighbor& wrong, Instant now) {
+  log_within(rejections_[raw(Rejection::kWrongNeighbor)], now, spdlog::level::warn, [&] {
+    return fmt::format("port {} refused router {}, since its `neighbor_id` is {}; check that and the wiring",
+                       raw(wrong.port), raw(wrong.heard), raw(wrong.named));
   });
 }
 

@@ -54,6 +54,7 @@ class EventLog {
   void note(const AdvertSent& sent, Instant now);
   void note(const DuplicateId& duplicate, Instant now);
   void note(const DataBlocked& blocked, Instant now);
+  void note(const WrongNeighbor& wrong, Instant now);
   void note(const PortRewired& rewired, Instant now);
 
   struct FullLink {

@@ -14,8 +14,8 @@ bool UnansweredPorts::note_hello(PortNumber port, const Endpoint& to, Instant no
   hellos_.erase(entry);
   spdlog::warn(
       "port {}: no answer from {} in {} s; check that a router runs there, that each end's `neighbor` is the "
-      "other's `listen` or `local_address`, UDP port included, that each host has that address, and that no "
-      "firewall is in the way",
+      "other's `listen` or `local_address`, UDP port included, that the far end's `neighbor_id` is this "
+      "router's `id`, that each host has that address, and that no firewall is in the way",
       raw(port), to_string(to), kPatience / 1s);
   return true;
 }

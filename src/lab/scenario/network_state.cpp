@@ -161,7 +161,8 @@ RouterSettings NetworkState::settings(RouterIndex index,
          .cost = links_[link].cost[end.side],
          .mtu = scenario_->mtu,
          .drained = links_[link].drained,
-         .capacity_mbps = capacity && capacity->known ? full_load_mbps_[link] / capacity->load : 0});
+         .capacity_mbps = capacity && capacity->known ? full_load_mbps_[link] / capacity->load : 0,
+         .neighbor_id = router_id(router_at(topology, end.far()))});
   }
   return settings;
 }

@@ -28,13 +28,15 @@ Settings top_settings(const RouterConfig& config) {
 // What the port lacks is given as kUnset.
 Settings port_settings(const RouterConfig& config, const PortSettings& port) {
   const auto interface = config.interfaces.find(port.number);
-  return {{"number", std::to_string(raw(port.number))},
-          {"neighbor", toml_string(to_string(port.neighbor_address))},
-          {"neighbor_port", std::to_string(raw(port.neighbor_port))},
-          {"cost", std::to_string(port.cost)},
-          {"capacity_mbps", port.capacity_mbps > 0 ? fmt::to_string(port.capacity_mbps) : kUnset},
-          {"local_address", port.outlet.address ? toml_string(to_string(*port.outlet.address)) : kUnset},
-          {"interface", interface != config.interfaces.end() ? toml_string(interface->second) : kUnset}};
+  return {
+      {"number", std::to_string(raw(port.number))},
+      {"neighbor", toml_string(to_string(port.neighbor_address))},
+      {"neighbor_id", port.neighbor_id != RouterId::kNone ? std::to_string(raw(port.neighbor_id)) : kUnset},
+      {"neighbor_port", std::to_string(raw(port.neighbor_port))},
+      {"cost", std::to_string(port.cost)},
+      {"capacity_mbps", port.capacity_mbps > 0 ? fmt::to_string(port.capacity_mbps) : kUnset},
+      {"local_address", port.outlet.address ? toml_string(to_string(*port.outlet.address)) : kUnset},
+      {"interface", interface != config.interfaces.end() ? toml_string(interface->second) : kUnset}};
 }
 
 class Updater {

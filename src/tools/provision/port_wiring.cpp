@@ -42,6 +42,7 @@ class PortWiring {
       const PortNumber number = (router == link.a ? ends.a : ends.b).port;
       PortSettings& port = config.router.ports.emplace_back(earlier[number]);
       port.number = number;
+      port.neighbor_id = (router == link.a ? ends.b : ends.a).router;
       port.neighbor_port = (router == link.a ? ends.b : ends.a).port;
       port.cost = link.cost_from(router);
       port.capacity_mbps = link.capacity_mbps.value_or(port.capacity_mbps);
