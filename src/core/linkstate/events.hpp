@@ -66,7 +66,8 @@ struct DatagramRejected {
 struct AdvertStored {
   AdvertKey key;
   AdvertVersion version;
-  PortNumber from{};  // None if this router made it.
+  PortNumber from{};             // None if this router made it.
+  const Advert* made = nullptr;  // If it did. Valid only during the call.
 };
 
 struct AdvertSent {

@@ -105,8 +105,8 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
     port->on_stored(key, version, from, can_wait ? Urgency::kAtNextBeat : Urgency::kAtOnce, can_wait);
   }
   stored_.push_back(key);
-  context_.shell.report(
-      AdvertStored{key, version, from != nullptr ? from->settings().number : PortNumber::kNone});
+  context_.shell.report(from != nullptr ? AdvertStored{key, version, from->settings().number}
+                                        : AdvertStored{key, version, {}, &advert});
 }
 
 // Rule L3. Traffic goes on entering a dead router until the last of its neighbours has noticed.

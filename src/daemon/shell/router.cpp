@@ -93,6 +93,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
       data_(data_plane_settings(config, customers_), wiring.rewire_worker),
       state_(config.state_dir),
       on_event_(wiring.on_event),
+      on_turn_end_(wiring.on_turn_end),
       planner_(planner_for(config.router.mode)),
       plane_(with_drains(config.router, state_.drains()), config.paths,
              {state_.reservation_at_start(), wall_clock() + wiring.wall_clock_offset}, *this, now_) {
@@ -150,6 +151,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   plane_.advance(now_);
   data_.note_digest(plane_.database_digest());
   sockets_.flush();
+  if (on_turn_end_) on_turn_end_();
   events_.look_for_full_links(now_);
   if (convergence_.is_unsettled()) convergence_.end_turn(plane_.is_idle(), now_);
   if (stop_ && now_ >= next_look)

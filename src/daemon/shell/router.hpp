@@ -99,6 +99,7 @@ class Router final : private ControlShell {
   Convergence convergence_;
   Histogram beat_lateness_;
   std::function<void(const LinkStateEvent&)> on_event_;
+  std::function<void()> on_turn_end_;
   std::shared_ptr<const RouteTable> published_routes_;
 
   // Shared with the planner, which a starved machine can keep running after the router has gone.

@@ -14,6 +14,7 @@ struct Wiring {
   std::function<void(std::unique_ptr<ControlUnderlay>&)> wrap_control;
   RewireWorker rewire_worker;
   std::function<void(const LinkStateEvent&)> on_event;  // On the control thread.
+  std::function<void()> on_turn_end;                    // Likewise.
   std::chrono::seconds wall_clock_offset{};
 };
 
