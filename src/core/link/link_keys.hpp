@@ -22,16 +22,18 @@ class LinkKeys {
 
   // Writes the header and the tag. Sealing the same body again gives the same bytes, unless the key has
   // changed.
-  void seal(DatagramKind kind, std::uint64_t counter, MutableByteView datagram) {
+  void seal(DatagramKind kind, std::uint64_t counter, MutableByteView datagram,
+            Transmission transmission = Transmission::kFirst) {
     envelope_.kind = kind;
     envelope_.counter = counter;
     store(datagram.data(), envelope_);
-    signer_->sign(datagram);
+    signer_->sign(datagram, transmission);
   }
 
-  DatagramDrop verify(KeyId key, ByteView datagram) {
+  DatagramDrop verify(KeyId key, ByteView datagram, Transmission transmission = Transmission::kFirst) {
     for (auto& [id, verifier] : verifiers_) {
-      if (id == key) return verifier.verify(datagram) ? DatagramDrop::kNone : DatagramDrop::kBadTag;
+      if (id == key)
+        return verifier.verify(datagram, transmission) ? DatagramDrop::kNone : DatagramDrop::kBadTag;
     }
     return DatagramDrop::kUnknownKey;
   }

@@ -20,6 +20,7 @@ namespace plantain {
 
 class LinkBacklog;
 class LinkRates;
+class LossMeter;
 
 struct NumberedKey {
   KeyId id{};
@@ -50,6 +51,7 @@ struct LinkSession {
     std::array<std::atomic<Instant>, kTrafficClasses> class_free_at;
     std::atomic<Instant> heard;  // and SilenceWatch.
     std::atomic<Instant> answered;
+    std::atomic<Instant> last_loss;
     std::atomic<Instant> reports_free_at;  // These five are ReportBudget's.
     std::atomic<Instant> polls_free_at;
     std::atomic<std::uint64_t> bytes_shown;
@@ -60,6 +62,7 @@ struct LinkSession {
     std::mutex mutex;
     std::shared_ptr<LinkRates> rates;  // See SharedPart.
     std::shared_ptr<LinkBacklog> backlog;
+    std::shared_ptr<LossMeter> losses;
   };
   std::shared_ptr<Shared> shared = std::make_shared<Shared>();
 

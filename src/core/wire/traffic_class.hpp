@@ -14,8 +14,13 @@ inline constexpr std::size_t kTrafficClasses = 4;
 
 // A TOS byte is a DSCP and two bits of ECN.
 inline constexpr std::uint8_t kEcnBits = 3;
+inline constexpr std::uint8_t kEct1 = 1;
+inline constexpr std::uint8_t kEct0 = 2;
 inline constexpr std::uint8_t kCongestionExperienced = 3;
 inline constexpr std::uint8_t kControlTos = 48 << 2;  // CS6.
+
+// Of the outer field's values, the two that an underlay may signal with (RFC 6040): CE and ECT(1).
+constexpr bool is_ecn_signal(std::uint8_t tos) { return (tos & kEct1) != 0; }
 
 inline TrafficClass class_of(std::uint8_t tos) {
   static constexpr auto kByDscp = [] {
