@@ -13,8 +13,11 @@ ctest = ctest --test-dir $(1) -j $(JOBS) --output-on-failure --no-tests=error --
 pytest = PLANTAIN_BIN=$(1)/bin /usr/bin/python3 -m pytest -m '$(2)'
 # Tests of small networks get eight cores each.
 SIDE_BY_SIDE = --dist loadfile --numprocesses $$(($$(nproc) / 8))
+FOR_TESTS = -DBUILD_TESTING=ON -DPLANTAIN_INVARIANTS=ON
+# The folders under tests/ that need no socket and no clock.
+CORE_TESTS = link routing forward linkstate paths balance control check sim
 
-.PHONY: build demo test test-quick test-asan test-tsan fuzz lint format bench-forward bench-outage deb dist clean
+.PHONY: build demo test test-quick test-core test-rates test-asan test-tsan fuzz lint format bench-forward bench-outage deb dist clean
 .NOTPARALLEL:
 
 build:
@@ -30,10 +33,23 @@ test: test-quick
 
 test-quick:
 	@$(INSTALL_PACKAGES) build deb test
-	$(call configure,$(BUILD),-DBUILD_TESTING=ON -DPLANTAIN_INVARIANTS=ON)
+	$(call configure,$(BUILD),$(FOR_TESTS))
 	$(call compile,$(BUILD),all)
 	$(call ctest,$(BUILD))
 	$(call pytest,$(BUILD),not big) $(SIDE_BY_SIDE)
+
+test-core:
+	@$(INSTALL_PACKAGES) build test
+	$(call configure,$(BUILD),$(FOR_TESTS))
+	$(call compile,$(BUILD),plantain $(CORE_TESTS:=_tests))
+	$(call ctest,$(BUILD)) -L "^($$(echo $(CORE_TESTS) | tr ' ' '|'))$$"
+	$(call pytest,$(BUILD),not big) --numprocesses $$(($$(nproc) / 4)) tests/e2e/test_schedules.py
+
+test-rates:
+	@$(INSTALL_PACKAGES) build test
+	$(call configure,$(BUILD),$(FOR_TESTS))
+	$(call compile,$(BUILD),plantain)
+	$(call pytest,$(BUILD),big) -rP tests/e2e/test_failure_rates.py
 
 test-asan: SANITIZERS = address,undefined
 test-tsan: SANITIZERS = thread

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plays saved schedules. As a program, moves each that was failing to the folder for how it fares now."""
+"""Plays saved schedules. As a program, moves to mended/ each that now holds on many hosts."""
 import argparse
 import json
 import os
@@ -10,9 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 SCHEDULES = Path(__file__).resolve().parents[1] / "sim" / "schedules"
-DRAWS, DRAWS_IF_LARGE, LARGE = 40, 4, 100
-# So many failures that no change of timing lets every draw pass.
-OFTEN = 15
+MENDED = SCHEDULES / "mended"
+LARGE = 100  # Routers. Such a schedule gets a tenth of the draws.
+
+
+def failing_schedules():
+    return sorted({*SCHEDULES.glob("*/*.toml")} - {*MENDED.glob("*.toml")})
 
 
 def broken_promises(program, arguments):
@@ -22,38 +25,35 @@ def broken_promises(program, arguments):
                                 capture_output=True, encoding="utf-8", timeout=600)
         assert result.returncode in (0, 1), (arguments, result.stdout, result.stderr)
         promises = json.loads(report.read_text())["promises"]
-    return {name for name, promise in promises.items() if promise["violations"] > 0}
+    broken = {name for name, promise in promises.items() if promise["violations"] > 0}
+    return broken or ({"defect"} if result.returncode else set())
 
 
 def count_failures(program, runs):
-    with ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         outcomes = pool.map(lambda arguments: broken_promises(program, arguments), runs)
         return Counter(promise for broken in outcomes for promise in broken)
 
 
-def draws_of(schedule):
-    """With the hosts' timing under which it first failed, and with others."""
+def draws_of(schedule, count):
+    """With the hosts' timing under which it first failed, and with `count` others."""
     routers = len(json.loads(schedule.with_suffix(".json").read_text())["routers"])
-    seeds = range(1, 1 + (DRAWS_IF_LARGE if routers > LARGE else DRAWS))
+    seeds = range(1, 1 + (count // 10 if routers > LARGE else count))
     return [("--rough", schedule), *(("--rough", schedule, "--seed", seed) for seed in seeds)]
 
 
 def refile(program, schedule):
-    draws = draws_of(schedule)
+    draws = draws_of(schedule, 200)
     failures = count_failures(program, draws)
-    folder = SCHEDULES / "mended"
-    for promise, count in failures.most_common(1):
-        folder = SCHEDULES / promise / ("often" if count >= min(OFTEN, len(draws) - 1) else "")
-    moved = f", moved from {schedule.parent.relative_to(SCHEDULES)}" if folder != schedule.parent else ""
-    print(f"{folder.relative_to(SCHEDULES)}/{schedule.stem}: {dict(failures)} of {len(draws)}{moved}")
-    folder.mkdir(parents=True, exist_ok=True)
-    for file in (schedule, schedule.with_suffix(".json")):
-        file.rename(folder / file.name)
+    print(f"{schedule.relative_to(SCHEDULES)}: {dict(failures) or 'mended, with no failure'} of {len(draws)}")
+    if not failures:
+        for file in (schedule, schedule.with_suffix(".json")):
+            file.rename(MENDED / file.name)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bin", type=Path, help="the folder that holds plantain")
     plantain = parser.parse_args().bin.resolve() / "plantain"
-    for each in sorted({*SCHEDULES.rglob("*.toml")} - {*SCHEDULES.glob("mended/*.toml")}):
+    for each in failing_schedules():
         refile(plantain, each)

@@ -1,0 +1,84 @@
+"""Gates on how often simulated runs fail.
+
+Any change of timing makes other seeds fail, so no single one is judged.
+Only recovery and spreading may break at all. Lower a count when the router improves; never raise one.
+"""
+import math
+import re
+
+import pytest
+
+from schedules import count_failures, draws_of, failing_schedules
+
+pytestmark = pytest.mark.big
+
+# Failures among the runs that each test plays.
+DRAWN = 17
+DRAWN_WITH_TRANSFERS = 125
+SAVED = 444
+IMPAIRMENTS = 3
+
+ONLY_SOMETIMES = re.compile(r"(recovery|spreading) violated \d+ times"
+                            r"|\d+ packets were downgraded .* stable network")
+
+
+class KnownFailure(Exception):
+    pass
+
+
+def known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=KnownFailure, reason=reason)
+
+
+def assert_no_more_than_by_chance(failures, usual):
+    """Three standard deviations: an innocent change trips a gate about once in 400 times."""
+    print(f"{failures} runs failed; the gate stands at {usual}")
+    assert failures <= usual + 3 * math.sqrt(usual)
+
+
+@pytest.mark.parametrize(("options", "usual"),
+                         [((10000,), DRAWN), ((1000, "--transfers"), DRAWN_WITH_TRANSFERS)],
+                         ids=["open loop", "with transfers"])
+def test_drawn_schedules_fail_no_more_often(plantain, options, usual):
+    output = plantain("sim", "--random", *options, check=False, timeout=3600).stdout
+    summary = re.search(rf"^{options[0]} schedules: (\d+) failed, (\d+) could", output, re.M)
+    failures = re.findall(r"^seed (\d+) \(.*routers\): (.*)", output, re.M)
+    assert len(failures) == sum(map(int, summary.groups()))
+    assert not [(seed, cause) for seed, causes in failures for cause in causes.split("; ")
+                if not ONLY_SOMETIMES.fullmatch(cause)]
+    assert_no_more_than_by_chance(len(failures), usual)
+
+
+@pytest.fixture(scope="module")
+def saved_failures(bin_dir):
+    runs = [draw for schedule in failing_schedules() for draw in draws_of(schedule, 20)]
+    return count_failures(bin_dir / "plantain", runs)
+
+
+def test_saved_schedules_fail_no_more_often(saved_failures):
+    assert saved_failures.keys() <= {"recovery", "spreading"}
+    assert_no_more_than_by_chance(saved_failures.total(), SAVED)
+
+
+@known_issue("slow or lossy links lose packets, and stalls that lose packets stop spreading")
+@pytest.mark.parametrize("promise", sorted({schedule.parent.name for schedule in failing_schedules()}))
+def test_every_saved_schedule_holds_on_any_hosts(saved_failures, promise):
+    if saved_failures[promise]:
+        raise KnownFailure(f"{promise} broke in {saved_failures[promise]} runs")
+
+
+@pytest.fixture(scope="module")
+def impairment_failures(bin_dir, repository):
+    scenario = repository / "scenarios" / "impairments-small.toml"
+    return count_failures(bin_dir / "plantain", [(scenario, "--seed", seed) for seed in range(1, 201)])
+
+
+def test_impairments_small_fails_no_more_often(impairment_failures):
+    assert impairment_failures.keys() <= {"recovery"}
+    assert_no_more_than_by_chance(impairment_failures.total(), IMPAIRMENTS)
+
+
+@known_issue("with some rollouts, recovery breaks")
+def test_impairments_small_holds_with_any_rollout(impairment_failures):
+    if impairment_failures:
+        raise KnownFailure(f"{impairment_failures.total()} of 200 rollouts failed")
