@@ -1,27 +1,32 @@
-// AES-128-GMAC from intel-ipsec-mb, for x86-64.
+// AES-128-GMAC from intel-ipsec-mb, for x86-64. A CPU that it cannot serve gets OpenSSL's, which is slower.
 #pragma once
 
 #include <dlfcn.h>
 #include <intel-ipsec-mb.h>
 
+#include <cstring>
 #include <map>
 #include <memory>
 #include <mutex>
-#include <stdexcept>
+#include <optional>
 
-#include "core/wire/authenticator.hpp"
+#include "core/wire/gmac_openssl.hpp"
 
 namespace plantain {
 
 class IpsecMbGmac {
  public:
-  explicit IpsecMbGmac(const SessionKey& key) { routines_.expand_key(key.data(), key_); }
-  ~IpsecMbGmac() { imb_clear_mem(key_, sizeof *key_); }
+  explicit IpsecMbGmac(const SessionKey& key) {
+    routines_.exist() ? routines_.expand_key(key.data(), key_) : void(portable_.emplace(key));
+  }
+  ~IpsecMbGmac() { ::explicit_bzero(key_, sizeof *key_); }
   IpsecMbGmac(const IpsecMbGmac&) = delete;
   IpsecMbGmac& operator=(const IpsecMbGmac&) = delete;
 
   // GMAC is GCM with everything as associated data, and that one call is quicker than the three for GMAC.
-  void compute(const std::array<std::uint8_t, 12>& nonce, ByteView message, std::uint8_t* tag) const {
+  void compute(const std::array<std::uint8_t, 12>& nonce, ByteView message, std::uint8_t* tag) {
+    if (portable_) [[unlikely]]
+      return portable_->compute(nonce, message, tag);
     gcm_context_data context;
     routines_.encrypt(key_, &context, nullptr, nullptr, 0, nonce.data(), message.data(), message.size(), tag,
                       16);
@@ -37,16 +42,21 @@ class IpsecMbGmac {
 
  private:
   struct Routines {
-    aes_gcm_pre_t expand_key;
-    aes_gcm_enc_dec_t encrypt;
+    aes_gcm_pre_t expand_key = nullptr;
+    aes_gcm_enc_dec_t encrypt = nullptr;
+
+    bool exist() const { return expand_key != nullptr && encrypt != nullptr; }
   };
 
   // The library's manager is some 200 KB of job queues. Only its choice of routines for this CPU is kept.
   static Routines choose_routines() {
+    if (!__builtin_cpu_supports("aes") || !__builtin_cpu_supports("pclmul") ||
+        !__builtin_cpu_supports("sse4.2"))
+      return {};
     const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
     if (!manager) throw std::bad_alloc();
     init_mb_mgr_auto(manager.get(), nullptr);
-    if (const int error = imb_get_errno(manager.get())) throw std::runtime_error(imb_get_strerror(error));
+    if (imb_get_errno(manager.get()) != 0) return {};
     return {manager->gcm128_pre, manager->gcm128_enc};
   }
 
@@ -64,6 +74,7 @@ class IpsecMbGmac {
   // A copy in a namespace of its own has its own. It stays loaded. If there is none, the shared one serves.
   static Routines load_copy() {
 #ifndef PLANTAIN_STATIC
+    if (!shared().exist()) return {};
     Dl_info expand_key{};
     Dl_info encrypt{};
     ::dladdr(reinterpret_cast<void*>(shared().expand_key), &expand_key);
@@ -73,7 +84,7 @@ class IpsecMbGmac {
     if (void* library = ::dlmopen(LM_ID_NEWLM, encrypt.dli_fname, RTLD_NOW)) {
       const Routines copy{reinterpret_cast<aes_gcm_pre_t>(::dlsym(library, expand_key.dli_sname)),
                           reinterpret_cast<aes_gcm_enc_dec_t>(::dlsym(library, encrypt.dli_sname))};
-      if (copy.expand_key && copy.encrypt) return copy;
+      if (copy.exist()) return copy;
     }
 #endif
     return shared();
@@ -91,6 +102,7 @@ class IpsecMbGmac {
   std::array<std::byte, sizeof(gcm_key_data) + kKeyAlignment> room_;
   gcm_key_data* key_ = place_key();
   Routines routines_ = of_this_thread();
+  std::optional<OpenSslGmac> portable_;
 };
 
 }  // namespace plantain
