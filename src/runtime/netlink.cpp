@@ -6,6 +6,9 @@
 #include <linux/if_tun.h>
 #include <linux/ipv6.h>
 #include <linux/netconf.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nf_tables_compat.h>
+#include <linux/netfilter/nfnetlink.h>
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 #include <netlink/attr.h>
@@ -14,6 +17,8 @@
 
 #include <array>
 #include <cstring>
+#include <fstream>
+#include <iterator>
 #include <stdexcept>
 
 #define XXH_INLINE_ALL
@@ -256,13 +261,13 @@ std::optional<KernelNotice> parse_notice(const nlmsghdr& message) {
   }
 }
 
-std::shared_ptr<nl_sock> open_socket() {
+std::shared_ptr<nl_sock> open_socket(int protocol = NETLINK_ROUTE) {
   std::shared_ptr<nl_sock> socket(nl_socket_alloc(), nl_socket_free);
   if (!socket) throw std::bad_alloc();
   nl_socket_disable_seq_check(socket.get());
   nl_socket_disable_auto_ack(socket.get());
   nl_socket_set_msg_buf_size(socket.get(), kLongestDatagram);
-  require(nl_connect(socket.get(), NETLINK_ROUTE));
+  require(nl_connect(socket.get(), protocol));
   const int on = 1;  // Or a dump ignores its filter.
   ::setsockopt(nl_socket_get_fd(socket.get()), SOL_NETLINK, NETLINK_GET_STRICT_CHK, &on, sizeof on);
   return socket;
@@ -293,8 +298,8 @@ class Request {
   }
 
   // Returns libnl's result.
-  int try_to_run(const Visit& visit) {
-    const auto socket = open_socket();
+  int try_to_run(const Visit& visit, int protocol = NETLINK_ROUTE) {
+    const auto socket = open_socket(protocol);
     require(nl_send_auto(socket.get(), message()));
     return receive(*socket, visit);
   }
@@ -323,6 +328,53 @@ Request route_request(const IpAddress& destination, const std::optional<IpAddres
   request.put(RTA_DST, destination);
   if (source) request.put(RTA_SRC, *source);
   return request;
+}
+
+// Of the interface or of all, whichever is higher: 0 for none, 1 for strict and 2 for loose.
+std::uint32_t reverse_path_filter(int interface) {
+  std::uint32_t mode = 0;
+  for (const int index : {interface, int{NETCONFA_IFINDEX_ALL}}) {
+    Request request(RTM_GETNETCONF, 0, netconfmsg{AF_INET});
+    require(nla_put_u32(request.message(), NETCONFA_IFINDEX, index));
+    request.try_to_run([&](const nlmsghdr& message) {
+      mode = std::max(mode, Attributes(message, sizeof(netconfmsg)).word(NETCONFA_RP_FILTER));
+    });
+  }
+  return mode;
+}
+
+bool has_ipv4_address(int interface) {
+  bool is_found = false;
+  Request(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{.ifa_family = AF_INET, .ifa_index = std::uint32_t(interface)})
+      .run([&](const nlmsghdr& /*message*/) { is_found = true; });
+  return is_found;
+}
+
+bool looks_at_routes(const nlmsghdr& rule) {
+  const nlattr* const list = Attributes(rule, sizeof(nfgenmsg))[NFTA_RULE_EXPRESSIONS];
+  if (list == nullptr) return false;
+  int left = nla_len(list);
+  for (auto* each = static_cast<nlattr*>(nla_data(list)); nla_ok(each, left) != 0;
+       each = nla_next(each, &left)) {
+    const Attributes expression(nla_data(each), nla_len(each));
+    const std::string name = expression.text(NFTA_EXPR_NAME);
+    if (name == "fib" ||
+        (name == "match" && expression.nested(NFTA_EXPR_DATA).text(NFTA_MATCH_NAME) == "rpfilter"))
+      return true;
+  }
+  return false;
+}
+
+// Its rules cannot be had by netlink, but it lists its tables and the matches that they may use.
+bool may_legacy_iptables_look_at_routes() {
+  return std::ranges::any_of(std::array{"ip", "ip6"}, [](const std::string& family) {
+    const std::string start = "/proc/thread-self/net/" + family + "_tables_";
+    std::ifstream tables(start + "names");
+    std::ifstream matches(start + "matches");
+    const std::istream_iterator<std::string> end;
+    return tables.peek() != EOF &&
+           std::find(std::istream_iterator<std::string>(matches), end, "rpfilter") != end;
+  });
 }
 
 }  // namespace
@@ -368,12 +420,46 @@ bool kernel_routes_by_marks() {
   return is_found;
 }
 
-// A broadcast has its source checked as any packet has, and needs no route.
-bool kernel_accepts_source(const IpAddress& source, int interface) {
-  Request request = route_request({IpFamily::kV4, {255, 255, 255, 255}}, source);
-  require(nla_put_u32(request.message(), RTA_IIF, interface));
-  const int result = request.try_to_run([](const nlmsghdr& /*message*/) {});
-  return result >= 0 || result == -NLE_NODEV;
+// The rules are those of __fib_validate_source(). Asked outright, the kernel would log each refusal as a
+// martian.
+bool kernel_accepts_source(const IpAddress& source, int interface, bool may_firewall_refuse) {
+  std::uint8_t type = RTN_UNREACHABLE;
+  int way_back = 0;
+  route_request(source, std::nullopt).try_to_run([&](const nlmsghdr& message) {
+    type = header_of<rtmsg>(message).rtm_type;
+    way_back = Attributes(message, sizeof(rtmsg)).word(RTA_OIF);
+  });
+  if ((type == RTN_UNICAST && way_back == interface) || !kernel_interface(interface)) return true;
+  if (may_firewall_refuse || source.family == IpFamily::kV6) return !may_firewall_refuse;
+  if (type != RTN_UNICAST && type != RTN_UNREACHABLE) return false;
+  const std::uint32_t mode = reverse_path_filter(interface);
+  return mode == 0 || (mode != 1 && type == RTN_UNICAST && has_ipv4_address(interface));
+}
+
+bool FirewallWatch::may_filter_by_route() {
+  const auto ask = [](int what, int flags, const Visit& visit) {
+    return Request(NFNL_SUBSYS_NFTABLES << 8 | what, flags, nfgenmsg{}).try_to_run(visit, NETLINK_NETFILTER);
+  };
+  try {
+    std::optional<std::uint32_t> generation;
+    const int result = ask(NFT_MSG_GETGEN, 0, [&](const nlmsghdr& message) {
+      generation = Attributes(message, sizeof(nfgenmsg)).word(NFTA_GEN_ID);
+    });
+    if (!generation) {
+      has_such_rule_ = result == -NLE_PERM;  // Otherwise the kernel has no nftables.
+    } else if (generation != generation_) {
+      bool is_found = false;
+      if (ask(NFT_MSG_GETRULE, NLM_F_DUMP, [&](const nlmsghdr& rule) { is_found |= looks_at_routes(rule); }) <
+          0)
+        return has_such_rule_;
+      has_such_rule_ = is_found;
+    }
+    generation_ = generation;
+  } catch (const std::runtime_error&) {
+    has_such_rule_ = true;
+    generation_.reset();
+  }
+  return has_such_rule_ || may_legacy_iptables_look_at_routes();
 }
 
 NextHopObjects kernel_next_hop_objects() {

@@ -18,7 +18,7 @@ std::optional<IpAddress> EdgePolicy::icmp_source(IpFamily family) const {
 
 IpAddress EdgePolicy::icmp_source_for(ByteView packet) const {
   const IpAddress destination = destination_of(packet);
-  if (is_ipv4(packet) && is_icmp_source_refused_) return destination;
+  if (is_icmp_source_refused_[destination.family == IpFamily::kV6]) return destination;
   return icmp_source(destination.family).value_or(destination);
 }
 

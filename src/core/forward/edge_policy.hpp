@@ -26,8 +26,10 @@ class EdgePolicy {
 
   bool is_extra_source(const IpAddress& source) const { return extra_sources_.contains(source); }
   std::optional<IpAddress> icmp_source(IpFamily family) const;
-  // Any thread may say whether the host discards what comes from the IPv4 one. Returns what was last said.
-  bool set_icmp_source_refused(bool is_refused) const { return is_icmp_source_refused_.exchange(is_refused); }
+  // Any thread may say whether the host discards what comes from one. Returns what was last said.
+  bool set_icmp_source_refused(IpFamily family, bool is_refused) const {
+    return is_icmp_source_refused_[family == IpFamily::kV6].exchange(is_refused);
+  }
   // The packet's own destination if no address will do, since the way back accepts that one.
   IpAddress icmp_source_for(ByteView packet) const;
   RecentDeliveries& deliveries() const { return *deliveries_; }
@@ -35,7 +37,7 @@ class EdgePolicy {
  private:
   PrefixCover extra_sources_;
   std::vector<IpAddress> icmp_sources_;
-  mutable std::atomic<bool> is_icmp_source_refused_ = false;
+  mutable std::array<std::atomic<bool>, 2> is_icmp_source_refused_{};
   std::shared_ptr<RecentDeliveries> deliveries_;
 };
 

@@ -55,7 +55,7 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
     });
   };
   watch_.emplace(device_, table_, HostWatch::Listener{device_changed, routes_changed, take_tunnels});
-  watch_->set_icmp_source({policy_, has_icmp_source_});
+  watch_->set_icmp_source({policy_, configured_icmp_sources_});
 }
 
 void CustomerSide::watch_links(const std::vector<PortSettings>& ports) {
@@ -73,10 +73,10 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   if (!device_prefixes_.empty())
     without_device_ = PrefixSet(device_prefixes_.not_covered(configured_.sorted()));
   EdgePolicy::Settings settings = config.edge;
-  has_icmp_source_ = std::ranges::count(settings.icmp_sources, IpFamily::kV4, &IpAddress::family) != 0;
+  configured_icmp_sources_ = settings.icmp_sources;
   add_icmp_sources(configured_, settings.icmp_sources);
   policy_ = std::make_shared<EdgePolicy>(std::move(settings), deliveries_);
-  if (watch_) watch_->set_icmp_source({policy_, has_icmp_source_});
+  if (watch_) watch_->set_icmp_source({policy_, configured_icmp_sources_});
 }
 
 PrefixSet CustomerSide::prefixes() const {

@@ -36,7 +36,7 @@ class CustomerSide {
   PrefixSet configured_;
   PrefixSet without_device_;
   std::shared_ptr<const EdgePolicy> policy_;
-  bool has_icmp_source_ = false;  // Configured, for IPv4.
+  std::vector<IpAddress> configured_icmp_sources_;
   std::set<PortNumber> tunnelled_;
   bool is_device_up_ = true;
   std::optional<HostWatch> watch_;

@@ -2,21 +2,26 @@
 
 #include <spdlog/spdlog.h>
 
-#include "runtime/netlink.hpp"
-
 namespace plantain {
 
-void IcmpSourceCheck::run(const TunDevice& device) const {
-  const std::optional<IpAddress> source = policy ? policy->icmp_source(IpFamily::kV4) : std::nullopt;
-  if (!source) return;
-  const bool is_refused = !kernel_accepts_source(*source, device.index());
-  if (policy->set_icmp_source_refused(is_refused) == is_refused) return;
-  if (!is_refused) return spdlog::info("ICMP errors come from {} again", to_string(*source));
-  spdlog::log(is_configured ? spdlog::level::warn : spdlog::level::info,
-              "the host would discard ICMP errors from {}, as its own address or by rp_filter, so they come "
-              "from each "
-              "packet's destination; icmp_sources can name an address that it routes into {}",
-              to_string(*source), device.name());
+void IcmpSourceCheck::run(const TunDevice& device, FirewallWatch& firewall) const {
+  if (!policy) return;
+  const bool may_firewall_refuse = firewall.may_filter_by_route();
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    const std::optional<IpAddress> source = policy->icmp_source(family);
+    if (!source) continue;
+    const bool is_refused = !kernel_accepts_source(*source, device.index(), may_firewall_refuse);
+    if (policy->set_icmp_source_refused(family, is_refused) == is_refused) continue;
+    if (!is_refused) {
+      spdlog::info("ICMP errors come from {} again", to_string(*source));
+      continue;
+    }
+    spdlog::log(
+        std::ranges::count(configured, *source) != 0 ? spdlog::level::warn : spdlog::level::info,
+        "the host would discard ICMP errors from {}, as its own address or by a reverse path filter, so "
+        "they come from each packet's destination; icmp_sources can name an address that it routes into {}",
+        to_string(*source), device.name());
+  }
 }
 
 std::set<PortNumber> tunnelled_through(const TunDevice& device,

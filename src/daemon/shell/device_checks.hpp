@@ -5,16 +5,17 @@
 #include <set>
 
 #include "core/forward/edge_policy.hpp"
+#include "runtime/netlink.hpp"
 #include "runtime/tun_device.hpp"
 
 namespace plantain {
 
 struct IcmpSourceCheck {
   std::shared_ptr<const EdgePolicy> policy;
-  bool is_configured = false;
+  std::vector<IpAddress> configured;
 
-  // Tells the policy, and the log, whether the host takes errors from its IPv4 source.
-  void run(const TunDevice& device) const;
+  // Tells the policy, and the log, whether the host takes errors from each of its sources.
+  void run(const TunDevice& device, FirewallWatch& firewall) const;
 };
 
 // The ports whose links are tunnels that the host would send into the device, and so through the network

@@ -116,7 +116,7 @@ void HostWatch::check_device() {
   check_at_ = now + kCheckInterval;
   const Duration spent = cpu_spent();
   device_->count_drops();
-  if (state_ == TunDevice::State::kUp) icmp_source_.run(*device_);
+  if (state_ == TunDevice::State::kUp) icmp_source_.run(*device_, firewall_);
   const std::set<PortNumber> before = std::exchange(tunnelled_, tunnelled_through(*device_, links_));
   check_at_ =
       now + std::clamp(kCheckRestFactor * (cpu_spent() - spent), kCheckInterval, kLongestCheckInterval);

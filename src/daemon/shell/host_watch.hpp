@@ -47,6 +47,7 @@ class HostWatch {
   Instant check_at_{};
   LatestBox<IcmpSourceCheck> new_icmp_source_;
   IcmpSourceCheck icmp_source_;
+  FirewallWatch firewall_;
   LatestBox<std::map<PortNumber, Destination>> new_links_;
   std::map<PortNumber, Destination> links_;
   std::set<PortNumber> tunnelled_;

@@ -1,0 +1,57 @@
+"""A router's ICMP errors get past its host's reverse path filters, and finding that out leaves no trace."""
+import time
+
+import pytest
+
+from routers import wait_for
+from wired_hosts import Host
+
+pytestmark = pytest.mark.root
+
+FILTER = """nft 'add table inet t; add chain inet t c { type filter hook prerouting priority 0; };
+            add rule inet t c iifname pl0 fib saddr . iif oif missing drop'"""
+# An address that no router owns, and the one that errors come from by default.
+VERSIONS = [("10.77.0.1", "10.1.0.0"), ("fd00:77::1", "fd00:1::")]
+
+
+@pytest.fixture
+def ends(network):
+    """The customers' LAN begins where the router's prefixes do."""
+    host, customer = Host(network), Host(network)
+    host.wire(customer, "lan", "10.1.0.2/24", "10.1.0.3/24")
+    host.sh("sysctl -qw net.ipv6.conf.all.forwarding=1; ip address add fd00:1::2/64 dev lan nodad")
+    customer.sh("ip address add fd00:1::3/64 dev lan nodad;"
+                "ip route add default via 10.1.0.2; ip route add default via fd00:1::2")
+    host.start(network.add("a", access={"tun": "pl0"}))
+    host.sh("ip route add fd00::/16 dev pl0")
+    return host, customer
+
+
+def wait_for_error(customer, destination, source):
+    wait_for(lambda: f"From {source} " in customer.sh(f"ping -n -c1 -W0.3 {destination} || true"),
+             f"an error from {source}", timeout=10)
+
+
+@pytest.mark.parametrize("destination, source", VERSIONS)
+def test_errors_pass_a_firewall_that_filters_by_reverse_path(ends, destination, source):
+    host, customer = ends
+    wait_for_error(customer, destination, source)
+    host.sh(FILTER)
+    wait_for_error(customer, destination, destination)
+    host.sh(f"ip route add {source} dev pl0")
+    if ":" in source:  # The host keeps a subnet's first address for itself while it forwards.
+        host.sh(f"ip -6 route flush table local {source}")
+    wait_for_error(customer, destination, source)
+
+
+def test_an_idle_router_makes_no_martians(ends):
+    def martians():
+        names, *cpus = (line.split() for line in host.sh("cat /proc/net/stat/rt_cache").splitlines())
+        return sum(int(cpu[names.index("in_martian_src")], 16) for cpu in cpus)
+
+    host, customer = ends
+    host.sh("sysctl -qw net.ipv4.conf.all.rp_filter=1")
+    wait_for_error(customer, "10.77.0.1", "10.77.0.1")
+    before = martians()
+    time.sleep(2)
+    assert martians() == before
