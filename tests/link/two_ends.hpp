@@ -24,6 +24,8 @@ struct Fibre {
   double mbps = 0;          // 0: unlimited.
   Duration queue = 20ms;
   std::size_t largest = SIZE_MAX;
+  std::size_t largest_burst = SIZE_MAX;  // A send of more bytes loses all but `burst_survivors` datagrams.
+  std::size_t burst_survivors = 0;
   bool is_cut = false;
   Instant stalled_until{};
   std::function<bool()> drops;
@@ -39,6 +41,7 @@ struct Fibre {
   Instant free_at{};
   std::array<Instant, kTrafficClasses> class_free_at{};
   std::size_t bytes_offered = 0;
+  std::size_t sends = 0;
   std::size_t report_bytes = 0;  // Of those, in reports and polls.
 };
 

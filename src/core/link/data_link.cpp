@@ -273,6 +273,7 @@ Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
     queue.stream.bundler().keep_small(true);
     monitor_.rate->note_pause(context_.now);  // Those losses said nothing of the rate.
   }
+  figures_.events[LinkEvent::kBurstReductions].add(review.drops_bursts);
   heed_size_findings(queue);
   return review.next;
 }
@@ -320,8 +321,10 @@ Instant DataLink::transmit(bool closed_only) {
     figures_.events[LinkEvent::kDatagramsSent].add(burst.count);
     figures_.events[LinkEvent::kRepairs].add(burst.is_repair ? burst.count : 0);
     monitor_.note_sent(queue.traffic_class, now);
-    const std::size_t bytes =
-        emit(burst.datagrams, burst.count, burst.segment_size, outer_tos(queue.traffic_class) | burst.ecn);
+    std::size_t bytes = 0;
+    queue.stream.for_each_part(burst, now, [&](ByteView part, std::size_t count) {
+      bytes += emit(part, count, burst.segment_size, outer_tos(queue.traffic_class) | burst.ecn);
+    });
     queue.stream.note_odometer(burst, monitor_.rate->note_sent(bytes, queue.traffic_class), overhead());
     wire_bytes += bytes;
   };

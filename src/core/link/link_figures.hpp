@@ -26,8 +26,9 @@ enum class LinkEvent : std::uint8_t {
   kQueueDrops,
   kQueueMarks,
   kQuietSpells,
-  kSizeReductions,  // Times that the underlay seemed to drop large datagrams.
-  kBytesRefused,    // Of the packets that a queue dropped or marked.
+  kSizeReductions,   // Times that the underlay seemed to drop large datagrams.
+  kBurstReductions,  // And segmented sends of a size that it had carried.
+  kBytesRefused,     // Of the packets that a queue dropped or marked.
   kCount
 };
 

@@ -104,6 +104,20 @@ OutboundStream::Burst OutboundStream::take_burst(
   }
 }
 
+// What has been lost twice goes alone, in case its company was the cause.
+void OutboundStream::for_each_part(const Burst& burst, Instant now,
+                                   absl::FunctionRef<void(ByteView, std::size_t)> send) {
+  for (std::size_t done = 0, count = 0; done < burst.count; done += count) {
+    const std::uint64_t first = burst.first + done;
+    count = buffer_[first].attempts > 2 ? 1 : bursts_.take(burst.count - done, burst.is_repair, now);
+    if (count > 1 && !burst.is_repair) buffer_[first + 1].witnesses = count;
+    for (std::uint64_t counter = first; counter < first + count; ++counter)
+      buffer_[counter].is_in_trial = bursts_.is_trial(count);
+    const ByteView rest = burst.datagrams.subspan(done * burst.segment_size);
+    send(rest.first(std::min(rest.size(), count * burst.segment_size)), count);
+  }
+}
+
 void OutboundStream::note_odometer(const Burst& burst, std::uint32_t before, std::size_t overhead) {
   for (std::uint64_t counter = burst.first; counter < burst.first + burst.count; ++counter)
     buffer_[counter].odometer = before += buffer_[counter].size + overhead;
@@ -146,6 +160,8 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
       ++duplicates_foreseen_;
     }
     sizes_.note_accepted(datagram.size);
+    if (datagram.witnesses > 0 && datagram.attempts == 1)
+      bursts_.note_accepted(datagram.witnesses, datagram.sent);
     progress.answered = std::max(progress.answered.value_or(Instant{}), datagram.sent);
     return true;
   };
@@ -162,6 +178,7 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
 
 void OutboundStream::note_examined(bool is_missing, RateFinder::Delivery& delivery) {
   if (buffer_[examined_].attempts == 0) return;  // It was withdrawn from the queue.
+  if (is_missing && buffer_[examined_].is_in_trial) return missing_.push_back(examined_);
   const Instant sent = buffer_[examined_].sent;
   delivery.first_sent = std::min(delivery.first_sent, sent);
   ++(is_missing ? delivery.missing : delivery.in_time);
@@ -225,7 +242,7 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Dura
       review.unanswered = std::min(review.unanswered, datagram.sent);
     } else if (reported_ < datagram.sent + wait && now < datagram.sent + wait + hold) {
       review.next = std::min(review.next, datagram.sent + wait + hold);
-    } else if (note_lost(datagram, review); repairs && datagram.attempts < kMostAttempts) {
+    } else if (note_lost(datagram, review, now); repairs && datagram.attempts < kMostAttempts) {
       datagram.state = State::kLost;
       lost_.push_back(counter);
     } else {
@@ -238,10 +255,13 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Dura
   return review;
 }
 
-void OutboundStream::note_lost(const KeptDatagram& datagram, Review& review) {
+void OutboundStream::note_lost(const KeptDatagram& datagram, Review& review, Instant now) {
+  if (datagram.is_in_trial) return;
   ++review.lost;
   if (datagram.size > kSmallestDatagram)
     review.is_too_large |= sizes_.note_lost(datagram.size, datagram.sent, answered_);
+  if (datagram.witnesses > 0 && datagram.attempts == 1)
+    review.drops_bursts |= bursts_.note_lost(datagram.witnesses, datagram.sent, answered_, now);
   if (datagram.attempts < 2) return;
   review.has_lost_again = true;
   if (!specimen_.empty() && datagram.attempts <= specimen_attempts_) return;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/link/bundler.hpp"
+#include "core/link/burst_watch.hpp"
 #include "core/link/rate_finder.hpp"
 #include "core/link/size_watch.hpp"
 #include "core/wire/link_report.hpp"
@@ -50,6 +51,9 @@ class OutboundStream {
   Burst take_burst(double most_bytes, bool closed_only, Instant now,
                    absl::FunctionRef<void(std::uint64_t counter, const KeptDatagram&)> seal);
 
+  // Calls send(datagrams, count) for each part of the burst that may leave in one call.
+  void for_each_part(const Burst& burst, Instant now, absl::FunctionRef<void(ByteView, std::size_t)> send);
+
   // The link's odometer stood at `before`, and counts `overhead` more than each datagram.
   void note_odometer(const Burst& burst, std::uint32_t before, std::size_t overhead);
 
@@ -83,6 +87,7 @@ class OutboundStream {
   struct Review {
     std::size_t lost = 0;
     bool is_too_large = false;    // Datagrams keep being lost, and none of their size gets through.
+    bool drops_bursts = false;    // Likewise bursts of a size that used to get through.
     bool has_lost_again = false;  // A repair was lost too.
     Instant next = kNever;        // When to call again,
     Instant unanswered = kNever;  // and since when something has had no answer at all.
@@ -119,7 +124,7 @@ class OutboundStream {
   bool is_unresolved(std::uint64_t counter) const {
     return counter >= unresolved_ && !buffer_[counter].is_resolved();
   }
-  void note_lost(const KeptDatagram& datagram, Review& review);
+  void note_lost(const KeptDatagram& datagram, Review& review, Instant now);
   void note_examined(bool is_missing, RateFinder::Delivery& delivery);
   void withdraw(std::uint64_t counter, bool is_undelivered, Instant now);
   void hand_back(ByteView record, Duration kept, bool is_undelivered);
@@ -142,6 +147,7 @@ class OutboundStream {
   bool was_repairing_ = false;
 
   SizeWatch sizes_;
+  BurstWatch bursts_;
   std::uint32_t duplicates_ = 0;
   std::uint32_t duplicates_foreseen_ = 0;  // Already taken for late, and yet to be reported.
   Bytes specimen_;
