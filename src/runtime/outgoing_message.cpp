@@ -29,7 +29,7 @@ msghdr OutgoingMessage::prepare(const Destination& to, const IpAddress& bound, B
 
   // IP_PKTINFO with no address would override the one that the socket is bound to.
   const IpAddress source = to.outlet.address.value_or(bound);
-  if (source.family == IpFamily::kV4) {
+  if (is_v4) {
     add_option(header, SOL_IP, IP_PKTINFO,
                in_pktinfo{static_cast<int>(to.outlet.interface), load<in_addr>(source.bytes.data())});
   } else {

@@ -48,6 +48,7 @@ struct DataPlaneSettings {
   std::optional<TunSettings> tun;
   int socket_buffer_bytes = kSocketBufferBytes;  // Without CAP_NET_ADMIN, at most net.core.rmem_max.
   bool udp_gro = true;
+  bool udp_gso = true;
   Batching batching = Batching::kAdaptive;
 
   bool operator==(const DataPlaneSettings&) const = default;

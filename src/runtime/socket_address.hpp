@@ -3,11 +3,11 @@
 #include <netinet/in.h>
 
 #include "common/base/bytes.hpp"
-#include "common/base/ip.hpp"
+#include "common/base/mapped_address.hpp"
 
 namespace plantain {
 
-// Pass `&any` and the size of the whole union to the kernel.
+// Pass `&any` and the size of the whole union to the kernel. An IPv6 socket on [::] takes an IPv4 one too.
 union SocketAddress {
   sockaddr any;
   sockaddr_in v4;
@@ -29,6 +29,7 @@ inline Endpoint to_endpoint(const SocketAddress& address) {
   if (address.any.sa_family == AF_INET6) {
     endpoint.address.family = IpFamily::kV6;
     store(endpoint.address.bytes.data(), address.v6.sin6_addr);
+    endpoint.address = unmapped(endpoint.address);
   } else {
     store(endpoint.address.bytes.data(), address.v4.sin_addr);
   }

@@ -86,8 +86,8 @@ UdpSocket::UdpSocket(const Endpoint& local, UdpOptions options)
   if (options.coalesce) set_option(descriptor(), SOL_UDP, UDP_GRO, 1);
   if (options.share_port) set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
   if (options.read_tos) {
-    const bool v4 = local.address.family == IpFamily::kV4;
-    set_option(descriptor(), v4 ? SOL_IP : SOL_IPV6, v4 ? IP_RECVTOS : IPV6_RECVTCLASS, 1);
+    if (serves(local.address, IpFamily::kV4)) set_option(descriptor(), SOL_IP, IP_RECVTOS, 1);
+    if (serves(local.address, IpFamily::kV6)) set_option(descriptor(), SOL_IPV6, IPV6_RECVTCLASS, 1);
   }
   const SocketAddress address = to_socket_address(local);
   const std::string failure = "cannot listen on UDP " + to_string(local);

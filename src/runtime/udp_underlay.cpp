@@ -20,7 +20,8 @@ UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoC
               {settings.socket_buffer_bytes, settings.udp_gro, worker, settings.workers, Steering::kByLane,
                &counters[IoEvent::kStale]}),
       own_source_port_(source_port_for(worker, settings)),
-      sender_(own_source_port_ ? *own_source_port_ : socket_, counters, std::move(on_smaller_size)) {
+      sender_(own_source_port_ ? *own_source_port_ : socket_, counters, std::move(on_smaller_size),
+              settings.udp_gso) {
   if (socket_.receive_buffer_bytes() < kSocketBufferBytes) counters[IoEvent::kSmallSocketBuffer].add();
 }
 

@@ -21,6 +21,7 @@ bool refuses_segmentation(int error) {
 
 void UnderlaySender::send(const Burst& burst) {
   const std::size_t count = (burst.datagrams.size() + burst.segment_size - 1) / burst.segment_size;
+  if (!may_segment_) return send_singly(burst);
   if (std::uint8_t& singly = bursts_to_send_singly_[raw(burst.port)]; count > 1 && singly > 0) {
     --singly;
     counters_[IoEvent::kSegmentationRefused].add();

@@ -17,8 +17,12 @@ class UnderlaySender {
   // Told when the route to a port's neighbour turns out to take only datagrams of this size.
   using SizeListener = std::function<void(PortNumber, std::size_t)>;
 
-  UnderlaySender(SocketGroup& socket, IoCounters& counters, SizeListener on_smaller_size)
-      : socket_(socket), counters_(counters), on_smaller_size_(std::move(on_smaller_size)) {}
+  UnderlaySender(SocketGroup& socket, IoCounters& counters, SizeListener on_smaller_size,
+                 bool may_segment = true)
+      : socket_(socket),
+        counters_(counters),
+        on_smaller_size_(std::move(on_smaller_size)),
+        may_segment_(may_segment) {}
 
   void send(const Burst& burst);
 
@@ -30,6 +34,7 @@ class UnderlaySender {
   SocketGroup& socket_;
   IoCounters& counters_;
   SizeListener on_smaller_size_;
+  bool may_segment_;
   std::array<std::unique_ptr<SocketGroup>, kPortSlots> own_sockets_;
   std::array<std::uint8_t, kPortSlots> bursts_to_send_singly_{};
 };

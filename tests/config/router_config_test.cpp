@@ -68,6 +68,7 @@ TEST_F(RouterConfigTest, EverySettingSurvivesSavingAndLoading) {
   config.edge = {{prefix}, {prefix.address}};
   config.workers = kMaxWorkers;
   config.udp_gro = false;
+  config.udp_gso = false;
   config.batching = Batching::kAlwaysWait;
   config.interfaces = {{PortNumber{255}, "eth0.7"}};
   config.lab = {"/c", "/t", AdvertTracing::kStored, false, -3600s};

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/base/mapped_address.hpp"
 #include "common/input/input_error.hpp"
 #include "common/input/text_file.hpp"
 #include "common/input/toml.hpp"
@@ -83,9 +84,11 @@ std::vector<SharedKey> read_keys(const TomlTable& parent) {
   return keys;
 }
 
+constexpr const char* kWrongVersion = "must be of the same IP version as listen, unless that is on [::]";
+
 IpAddress read_local_address(const TomlValue& value, const Endpoint& listen) {
   const IpAddress address = read_host_address(value);
-  if (address.family != listen.address.family) value.fail("must be of the same IP version as listen");
+  if (!serves(listen.address, address.family)) value.fail(kWrongVersion);
   if (!is_wildcard(listen.address) && address != listen.address) {
     value.fail(fmt::format(R"(nothing sent to it would be heard; set listen = "{}")",
                            to_string(Endpoint{address.masked(0), listen.port})));
@@ -112,8 +115,9 @@ PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
   if (port.neighbor_address == Endpoint{own, listen.port})
     fail(table, "neighbor", "is this router's own listen address");
   if (is_wildcard(host)) fail(table, "neighbor", "must be one host's address");
-  if (host.family != listen.address.family)
-    fail(table, "neighbor", "must be of the same IP version as listen");
+  if (!serves(listen.address, host.family)) fail(table, "neighbor", kWrongVersion);
+  if (port.outlet.address && own.family != host.family)
+    fail(table, "local_address", "must be of the same IP version as neighbor");
   return port;
 }
 
@@ -173,7 +177,7 @@ void read_access(const TomlValue& value, RouterConfig& config) {
          "the access port has no authentication, so it must be on loopback unless allow_remote = true");
   }
   if (!access.tun_prefixes.empty() && access.tun.empty()) fail(table, "tun_prefixes", "needs a tun");
-  if (access.peer && (!access.listen || access.listen->address.family != access.peer->address.family)) {
+  if (access.peer && (!access.listen || !serves(access.listen->address, access.peer->address.family))) {
     fail(table, "peer", "needs an access.listen of the same IP version");
   }
 }
@@ -224,10 +228,11 @@ void read_places(const TomlTable& top, const fs::path& file, RouterConfig& confi
 }
 
 RouterConfig read_config(const TomlValue& document, const fs::path& file) {
-  const TomlTable top = document.table(
-      {"id",        "name",           "mode",    "drained", "listen",   "prefixes", "key_file",
-       "state_dir", "control_socket", "workers", "udp_gro", "batching", "metrics",  "key",
-       "port",      "access",         "kernel",  "timers",  "paths",    "lab",      "fast_reroute"});
+  const TomlTable top = document.table({"id",       "name",        "mode",      "drained",        "listen",
+                                        "prefixes", "key_file",    "state_dir", "control_socket", "workers",
+                                        "udp_gro",  "udp_gso",     "batching",  "metrics",        "key",
+                                        "port",     "access",      "kernel",    "timers",         "paths",
+                                        "lab",      "fast_reroute"});
   RouterConfig config;
   read_identity(top, config.router);
   read_places(top, file, config);
@@ -239,6 +244,7 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
   config.router.prefixes = PrefixSet(read_prefixes(top, "prefixes"));
   config.workers = top.integer_or("workers", config.workers, 1, kMaxWorkers);
   config.udp_gro = top.boolean_or("udp_gro", config.udp_gro);
+  config.udp_gso = top.boolean_or("udp_gso", config.udp_gso);
   read_word(top, "batching", kBatchingWords, config.batching);
   config.metrics = read_metrics(top, config.listen);
   read_ports(top, config);

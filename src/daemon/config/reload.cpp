@@ -20,6 +20,7 @@ void require_reloadable(const RouterConfig& loaded, const RouterConfig& edited) 
   require(loaded.metrics == edited.metrics, "metrics");
   require(loaded.workers == edited.workers, "workers");
   require(loaded.udp_gro == edited.udp_gro, "udp_gro");
+  require(loaded.udp_gso == edited.udp_gso, "udp_gso");
   require(loaded.batching == edited.batching, "batching");
   require(loaded.access == edited.access, "[access]");
   require(loaded.advertise_table == edited.advertise_table, "[kernel]");

@@ -44,6 +44,7 @@ struct RouterConfig {
   std::optional<std::uint32_t> advertise_table;
   unsigned workers = 1;
   bool udp_gro = true;
+  bool udp_gso = true;
   Batching batching = Batching::kAdaptive;
   std::optional<Endpoint> metrics;               // Off when empty. A file that is silent gets loopback.
   std::map<PortNumber, std::string> interfaces;  // A port listed here follows that interface's carrier.

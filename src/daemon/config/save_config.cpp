@@ -56,6 +56,7 @@ void write_top(TomlWriter& out, const RouterConfig& config) {
   out.text("metrics", config.metrics ? to_string(*config.metrics) : "off");
   out.value("workers", config.workers);
   if (!config.udp_gro) out.value("udp_gro", false);
+  if (!config.udp_gso) out.value("udp_gso", false);
   if (config.batching != Batching::kAdaptive) out.text("batching", kBatchingWords[raw(config.batching)]);
   out.list("prefixes", config.router.prefixes.sorted());
 }

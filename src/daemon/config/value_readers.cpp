@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/base/mapped_address.hpp"
 #include "common/input/input_error.hpp"
 
 namespace plantain {
@@ -33,7 +34,7 @@ Endpoint read_endpoint(const TomlValue& value) {
     value.fail(fmt::format(R"({} is not an address and a port, as "192.0.2.1:7000" or "[2001:db8::1]:7000")",
                            in_quotes(value.string())));
   }
-  return *endpoint;
+  return {unmapped(endpoint->address), endpoint->port};
 }
 
 Endpoint read_router_address(const TomlValue& value) {
@@ -50,10 +51,10 @@ IpAddress read_host_address(const TomlValue& value) {
   const bool has_sound_length =
       slash == text.size() ||
       (address && IpPrefix::parse(to_string(address->masked(0)) + text.substr(slash)));
-  if (!address || is_wildcard(*address) || !has_sound_length)
+  if (!address || is_wildcard(unmapped(*address)) || !has_sound_length)
     value.fail(
         fmt::format(R"({} is not one host's address, as "192.0.2.1" or "2001:db8::1")", in_quotes(text)));
-  return *address;
+  return unmapped(*address);
 }
 
 std::string read_interface(const TomlValue& value) {

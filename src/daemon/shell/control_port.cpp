@@ -15,6 +15,7 @@ constexpr std::uint32_t kNeighbors = 0;
 constexpr std::uint32_t kStrangers = 1;
 constexpr std::uint32_t kIpv4SourceAt = 12;
 constexpr std::uint32_t kIpv6SourceAt = 8;
+constexpr std::uint32_t kIpv6FirstByte = 0x60;
 constexpr std::uint32_t kWord = 4;
 
 // A socket that shares with nobody finds out if another program has the port.
@@ -43,6 +44,18 @@ Program hash_source(IpFamily family, std::uint32_t factor) {
   return code;
 }
 
+// A socket on [::] hears both versions.
+Program hash_either_source(std::uint32_t factor) {
+  const Program v4 = hash_source(IpFamily::kV4, factor);
+  const Program v6 = hash_source(IpFamily::kV6, factor);
+  Program code{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, std::uint32_t(SKF_NET_OFF)),
+               BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, kIpv6FirstByte, std::uint8_t(v4.size() + 1), 0)};
+  code.insert(code.end(), v4.begin(), v4.end());
+  code.push_back(BPF_STMT(BPF_JMP | BPF_JA, std::uint32_t(v6.size())));
+  code.insert(code.end(), v6.begin(), v6.end());
+  return code;
+}
+
 }  // namespace
 
 ControlPort::ControlPort(const Endpoint& local)
@@ -51,7 +64,7 @@ ControlPort::ControlPort(const Endpoint& local)
 // If this fails, some neighbours count as strangers, whose datagrams are read too.
 void ControlPort::set_neighbors(std::span<const IpAddress> addresses) {
   const std::uint32_t factor = randombytes_random() | 1;
-  Program code = hash_source(for_neighbors.bound_address().family, factor);
+  Program code = hash_either_source(factor);
   for (const IpAddress& address : addresses) {
     code.insert(code.end(), {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, hash_of(address, factor), 0, 1),
                              BPF_STMT(BPF_RET | BPF_K, kNeighbors)});

@@ -37,6 +37,7 @@ DataPlaneSettings data_plane_settings(const RouterConfig& config, const Customer
   DataPlaneSettings settings{.listen = config.listen,
                              .workers = config.workers,
                              .udp_gro = config.udp_gro,
+                             .udp_gso = config.udp_gso,
                              .batching = config.batching};
   const AccessConfig& access = config.access;
   if (access.listen) settings.access = {*access.listen, access.peer, access.bundle, access.allow_remote};
