@@ -14,5 +14,5 @@ Sizes, and not one switch, are kept because some drivers fail only above a lengt
 
 A burst is cut into parts after it is taken from its queue, so pacing and the turns of classes do not change.
 
-**A wrong guess.** Links with 30 ms of delay were costed out in the new test, and trials' losses were blamed. The cause was the test's own jump in delay. Those losses are left out of the link's
-all the same: a failed trial of 64 datagrams would be over 1% of a light link's.
+**A wrong guess.** Links with 30 ms of delay were costed out in the new test, and trials' losses were blamed. The cause was the test's own jump in delay.
+Leaving those losses out of the link's figures was built, and removed: the tests pass without it, and it changed what a heavily lossy link concludes about its rate.

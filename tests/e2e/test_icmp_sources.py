@@ -1,4 +1,5 @@
 """A router's ICMP errors get past its host's reverse path filters, and finding that out leaves no trace."""
+import subprocess
 import time
 
 import pytest
@@ -46,12 +47,15 @@ def test_errors_pass_a_firewall_that_filters_by_reverse_path(ends, destination, 
 
 def test_an_idle_router_makes_no_martians(ends):
     def martians():
-        names, *cpus = (line.split() for line in host.sh("cat /proc/net/stat/rt_cache").splitlines())
-        return sum(int(cpu[names.index("in_martian_src")], 16) for cpu in cpus)
+        log = subprocess.run(["dmesg"], capture_output=True, text=True, errors="replace")
+        if log.returncode != 0:
+            pytest.skip("needs to read the kernel's log")
+        return {line for line in log.stdout.splitlines() if "martian source" in line and "10.1.0.0" in line}
 
     host, customer = ends
     host.sh("sysctl -qw net.ipv4.conf.all.rp_filter=1")
     wait_for_error(customer, "10.77.0.1", "10.77.0.1")
     before = martians()
+    host.sh("sysctl -qw net.ipv4.conf.all.log_martians=1")
     time.sleep(2)
-    assert martians() == before
+    assert martians() <= before

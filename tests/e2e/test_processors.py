@@ -5,8 +5,6 @@ import subprocess
 
 import pytest
 
-from customers import Customer
-
 pytestmark = pytest.mark.skipif(platform.machine() != "x86_64" or not shutil.which("qemu-x86_64"),
                                 reason="needs x86-64 and qemu-user")
 
@@ -33,7 +31,7 @@ def test_a_router_opens_its_link_on_any_cpu(network, bin_dir, tmp_path, cpu):
     subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=SHIM, text=True, check=True)
     a, b = network.build("ab")
     a.start(wrapper=["qemu-x86_64", "-E", f"LD_PRELOAD={shim}", "-cpu", cpu])
-    network.start()
-    sender, receiver = Customer(b), Customer(a)
-    sender.send(receiver.address, b"hello")
-    receiver.wait_for(b"hello")
+    b.start()
+    # Each has checked the other's tags by then. QEMU does not pass on all that a data socket needs.
+    for router in a, b:
+        router.wait_for_log("syncing -> up")

@@ -20,8 +20,6 @@ class BurstWatch {
     return std::min(waiting, 2 * proved_);
   }
 
-  bool is_trial(std::size_t count) const { return count > proved_; }
-
   void note_accepted(std::size_t count, Instant sent) {
     if (sent <= gave_up_) return;
     losses_.note_accepted(count);
@@ -33,7 +31,7 @@ class BurstWatch {
 
   // As SizeWatch::note_lost(). Returns whether bursts that used to arrive no longer do.
   bool note_lost(std::size_t count, Instant sent, Instant proof, Instant now) {
-    if (is_trial(count) || !losses_.note_lost(count, sent, proof)) return false;
+    if (count > proved_ || !losses_.note_lost(count, sent, proof)) return false;
     proved_ = 1;
     gave_up_ = now;
     return true;

@@ -111,8 +111,6 @@ void OutboundStream::for_each_part(const Burst& burst, Instant now,
     const std::uint64_t first = burst.first + done;
     count = buffer_[first].attempts > 2 ? 1 : bursts_.take(burst.count - done, burst.is_repair, now);
     if (count > 1 && !burst.is_repair) buffer_[first + 1].witnesses = count;
-    for (std::uint64_t counter = first; counter < first + count; ++counter)
-      buffer_[counter].is_in_trial = bursts_.is_trial(count);
     const ByteView rest = burst.datagrams.subspan(done * burst.segment_size);
     send(rest.first(std::min(rest.size(), count * burst.segment_size)), count);
   }
@@ -178,7 +176,6 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
 
 void OutboundStream::note_examined(bool is_missing, RateFinder::Delivery& delivery) {
   if (buffer_[examined_].attempts == 0) return;  // It was withdrawn from the queue.
-  if (is_missing && buffer_[examined_].is_in_trial) return missing_.push_back(examined_);
   const Instant sent = buffer_[examined_].sent;
   delivery.first_sent = std::min(delivery.first_sent, sent);
   ++(is_missing ? delivery.missing : delivery.in_time);
@@ -256,7 +253,6 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Dura
 }
 
 void OutboundStream::note_lost(const KeptDatagram& datagram, Review& review, Instant now) {
-  if (datagram.is_in_trial) return;
   ++review.lost;
   if (datagram.size > kSmallestDatagram)
     review.is_too_large |= sizes_.note_lost(datagram.size, datagram.sent, answered_);

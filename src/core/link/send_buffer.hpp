@@ -34,8 +34,6 @@ struct KeptDatagram {
   std::uint8_t ecn = 0;
   bool starts_block = false;
   std::uint8_t witnesses = 0;  // For a burst of this many datagrams, if any; see BurstWatch.
-  bool is_in_trial =
-      false;  // It was last sent in a burst of an untried size, so its loss says nothing of the link.
 };
 
 class SendBuffer {
