@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "scripted_run.hpp"
 
@@ -66,13 +65,27 @@ TEST_F(DowngradedRoute, AvoidsALinkThatHasLongBeenDrained) {
 }
 
 // Both ways end on the link from c to d, so no cost of that link makes the one by b the shorter.
-TEST_F(DowngradedRoute, StillPassesADetourBeforeALinkWhoseCostChanged) {
+TEST_F(DowngradedRoute, MayNotBeADetourBeforeALinkWhoseCostChanged) {
   odd = {.route = "abcd", .stamped = "acd", .marked_by = 'a'};
   add_event(0s, EventKind::kCost, "bd").cost = 99;
   ASSERT_EQ(violations(), 1);
   add_event(5s, EventKind::kCost, "cd").cost = 9;
-  const std::uint64_t found = violations();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, 1), "found");
+  EXPECT_EQ(violations(), 1);
+}
+
+// By b is the shorter only if the link from c to d is dear while those by b are cheap.
+TEST_F(DowngradedRoute, MayFollowAMixtureOfOldAndNewCosts) {
+  add_event(0s, EventKind::kCost, "cd").cost = 9;
+  add_event(5s, EventKind::kCost, "cd").cost = 1;
+  add_event(5s, EventKind::kCost, "bd").cost = 20;
+  EXPECT_EQ(violations(), 0);
+}
+
+TEST_F(DowngradedRoute, MayFollowACostThatARouterRaisedByItself) {
+  ASSERT_EQ(violations(), 1);
+  advertise_links(*logs['c'], 'c', -9s);
+  advertise_links(*logs['c'], 'c', 1s, "d9");
+  EXPECT_EQ(violations(), 0);
 }
 
 TEST_F(DowngradedRoute, IsFreeAtARouterThatHasJustStartedAndWithFastReroute) {
@@ -80,6 +93,77 @@ TEST_F(DowngradedRoute, IsFreeAtARouterThatHasJustStartedAndWithFastReroute) {
   EXPECT_EQ(violations(), 0);
   scenario.fast_reroute = false;
   add_event(5s, EventKind::kRestart, "c");
+  EXPECT_EQ(violations(), 0);
+}
+
+// The same packet, where the traces say what c had heard.
+class HeardRoute : public DowngradedRoute {
+ protected:
+  HeardRoute() {
+    for (const char router : {'a', 'b', 'c', 'd'}) hear(advertise_links(*logs[router], router, -9s), -9s);
+  }
+
+  void hear(const AdvertStored& advert, Duration at) { logs['c']->record(advert, clock_at(at)); }
+  void take_turns(Duration from, Duration to) {
+    for (Duration at = from; at < to; at += 100ms) logs['c']->end_turn(clock_at(at));
+  }
+  // From `made` on, d gives its link to c as suspect, for 50 ms.
+  void raise_alarm(Duration made, Duration heard) {
+    hear(advertise_links(*logs['d'], 'd', made, "c!"), heard);
+    hear(advertise_links(*logs['d'], 'd', made + 50ms), heard + 50ms);
+  }
+};
+
+TEST_F(HeardRoute, MayGoRoundAnAlarmThatItHeardLate) {
+  take_turns(-9s, 8s);
+  EXPECT_EQ(violations(), 1);
+  raise_alarm(-2s, 5s);
+  EXPECT_EQ(violations(), 0);
+}
+
+TEST_F(HeardRoute, MayNotGoRoundAnAlarmThatItHasYetToHear) {
+  take_turns(-9s, 8s);
+  advertise('d', 'c', LinkStatus::kSuspect, 5s);
+  raise_alarm(5s, 7s);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(HeardRoute, MayNotGoRoundAnAlarmOfThreeSecondsAgo) {
+  take_turns(-9s, 8s);
+  advertise('d', 'c', LinkStatus::kSuspect, 2900ms);
+  raise_alarm(2900ms, 2900ms);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(HeardRoute, MayGoRoundAnOldAlarmWhileItsTablesAreStalled) {
+  take_turns(-9s, 1s);
+  take_turns(6s, 8s);
+  raise_alarm(500ms, 500ms);
+  EXPECT_EQ(violations(), 0);
+}
+
+TEST_F(HeardRoute, MayGoRoundAnAlarmThatItSkipped) {
+  take_turns(-9s, 8s);
+  advertise_links(*logs['d'], 'd', 4s, "c!");
+  hear(advertise_links(*logs['d'], 'd', 5s), 5s);
+  EXPECT_EQ(violations(), 0);
+}
+
+TEST_F(HeardRoute, IsJudgedAtARouterThatWasCutOffFromTheEgress) {
+  take_turns(-9s, 8s);
+  for (const char* link : {"bd", "cd"}) {
+    add_event(4s, EventKind::kLinkCut, link);
+    add_event(4010ms, EventKind::kLinkUp, link);
+  }
+  EXPECT_EQ(violations(), 1);
+}
+
+// c's port to d is lower than its port to b.
+TEST_F(HeardRoute, BreaksATieByTheLowestPort) {
+  take_turns(-9s, 8s);
+  hear(advertise_links(*logs['c'], 'c', 0s, "d2"), 0s);
+  EXPECT_EQ(violations(), 1);
+  hear(advertise_links(*logs['c'], 'c', 1s, "d3"), 1s);
   EXPECT_EQ(violations(), 0);
 }
 

@@ -72,6 +72,27 @@ ControlWriter& ScriptedRun::start_router(char router, Duration at, AdvertTracing
   return control_.emplace_back(std::filesystem::path(), router_id(index_of(router)), tracing, clock_at(at));
 }
 
+AdvertStored ScriptedRun::advertise_links(ControlWriter& log, char router, Duration at,
+                                          std::string_view change) {
+  AdvertContent content;
+  for (const LinkIndex index : scenario.topology.links_of(index_of(router))) {
+    const TopologyLink& link = scenario.topology.links()[index];
+    const RouterIndex neighbor = link.other(index_of(router));
+    AdvertLink& listed = content.links.emplace_back(AdvertLink{link.port_at(index_of(router)),
+                                                               {router_id(neighbor), link.port_at(neighbor)},
+                                                               link.cost_from(index_of(router))});
+    if (change.empty() || index_of(change[0]) != neighbor) continue;
+    if (change[1] == '!') {
+      listed.condition = LinkCondition::kSuspect;
+    } else {
+      listed.cost = change[1] - '0';
+    }
+  }
+  const Advert advert({router_id(index_of(router)), 0}, Sequence{++last_sequence_}, content);
+  log.record(AdvertStored{advert.key(), advert.version(), {}, &advert}, clock_at(at));
+  return {advert.key(), advert.version(), PortNumber{1}};
+}
+
 Bytes ScriptedRun::path_id_of(const std::string& path) const {
   if (path.empty()) return {};
   std::vector<PathHop> hops;

@@ -57,6 +57,9 @@ class ScriptedRun {
   static Instant clock_at(Duration time) { return Instant((1LL << 32) * 1us - 3s + time); }
   ControlWriter& start_router(char router, Duration at,
                               AdvertTracing tracing = AdvertTracing::kStoredAndSent);
+  // The router advertises all its links. In `change`, "d9" gives the one to d that cost, and "d!" makes it
+  // suspect. Returns what another router notes when it stores that.
+  AdvertStored advertise_links(ControlWriter& log, char router, Duration at, std::string_view change = {});
 
   // It points into this object.
   Run record();
@@ -68,6 +71,7 @@ class ScriptedRun {
   Duration error_of(RouterIndex router) const { return clock_errors.empty() ? 0s : clock_errors[router]; }
 
   std::deque<ControlWriter> control_;
+  std::uint64_t last_sequence_ = 0;
   TraceLog link_uses_{{}, LogKind::kLinkUse};
   struct Logs;
   std::vector<std::shared_ptr<Logs>> logs_;  // By router.

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "scripted_run.hpp"
 
@@ -17,6 +16,11 @@ class Spreading : public testing::Test, public ScriptedRun {
       return sent > 5500ms && sent < end ? along("acd") : spread(plan);
     };
     return result().offences;
+  }
+  void advertise_up(char one, char other) {
+    for (const auto& [router, neighbor] : {std::pair(one, other), std::pair(other, one)})
+      start_router(router, -10s)
+          .record(LinkChanged{.port = port(router, neighbor), .to = LinkStatus::kUp}, clock_at(-9s));
   }
   void raise_alarm(char router, char neighbor, Duration at) {
     start_router(router, -10s)
@@ -64,11 +68,39 @@ TEST_F(Spreading, MayLapseAfterAnAlarmForNoMoreThanASecond) {
   EXPECT_THAT(lapse_until(6400ms), testing::IsEmpty());
 }
 
-TEST_F(Spreading, StillMayLapseAfterAnAlarmThatIsNotOnItsPaths) {
+TEST_F(Spreading, MayNotLapseAfterAnAlarmThatIsNotOnItsPaths) {
   scenario.traffic.probe_pps = 1000;
   raise_alarm('b', 'c', 5500ms);
-  const std::size_t offences = lapse_until(6400ms).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(offences, 1), "offences");
+  EXPECT_EQ(lapse_until(6400ms).size(), 1);
+}
+
+TEST_F(Spreading, MayLapseForASecondAfterARouterRaisesACostByItself) {
+  scenario.traffic.probe_pps = 1000;
+  ControlWriter& log = start_router('b', -10s);
+  advertise_links(log, 'b', -9s);
+  advertise_links(log, 'b', 5500ms, "d9");
+  EXPECT_THAT(lapse_until(6400ms), testing::IsEmpty());
+  EXPECT_EQ(lapse_until(7200ms).size(), 1);
+  EXPECT_EQ(lapse_until(8s).size(), 1);
+}
+
+TEST_F(Spreading, CountsAnImpairedLinkThatIsAdvertisedAsUp) {
+  take("acd", "acd");
+  add_event(1s, EventKind::kImpair, "ab").impairment.max_datagram = 1200;
+  advertise_up('a', 'b');
+  EXPECT_EQ(result().violations, 1);
+  raise_alarm('a', 'b', 4s);
+  EXPECT_EQ(result().checked, 0);
+}
+
+// The legacy b reaches c by its own link only while its other way, through a and d, is the dearer.
+TEST_F(Spreading, TakesDefaultRoutesFromWhatWasAdvertised) {
+  scenario.modes = {Mode::kMultipath, Mode::kLegacy, Mode::kLegacy, Mode::kMultipath};
+  scenario.topology = topology_of("ad ab bc4 cd");
+  take("ad", "ad");
+  ASSERT_EQ(result().violations, 0);
+  advertise_links(start_router('a', -10s), 'a', -9s, "d9");
+  EXPECT_EQ(result().violations, 1);
 }
 
 TEST_F(Spreading, TakesAnUnknownTimeIfOnePairNeverSpreads) {

@@ -61,8 +61,8 @@ def lives_of(runs, name, router_id):
     for path in (runs / f"{name}-1" / "logs").glob(f"control-{router_id}-*.trace"):
         log = path.read_bytes()
         flushed, total = struct.unpack_from("<QQ", log, 16)
-        assert flushed == 0
-        lives.append(list(map(ControlRecord._make, struct.iter_unpack("<qQIHHBBBB4x", log[32:32 + total]))))
+        records = log[32 * 1024:][:flushed] + log[32:][:total - flushed]
+        lives.append(list(map(ControlRecord._make, struct.iter_unpack("<qQIHHBBBB4x", records))))
     return sorted(lives)
 
 

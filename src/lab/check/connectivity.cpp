@@ -83,7 +83,7 @@ std::vector<bool> clean_bridges(const Snapshot& network) {
 std::uint64_t cost_from(const Snapshot& network, LinkEnd end) {
   const LinkTruth& truth = network.links[end.link];
   if (truth.failed) return kFar;
-  const std::uint64_t last_resort = truth.lossy ? 1ULL << 42 : truth.drained[end.side] ? kCostOfADrain : 0;
+  const std::uint64_t last_resort = truth.lossy ? kCostOfLoss : truth.drained[end.side] ? kCostOfADrain : 0;
   return truth.cost[end.side] + last_resort;
 }
 

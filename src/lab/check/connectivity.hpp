@@ -15,6 +15,8 @@ inline constexpr LinkIndex kNoLink = std::numeric_limits<LinkIndex>::max();
 // The cost of what cannot be used or reached. Two can be added.
 inline constexpr std::uint64_t kFar = 1ULL << 62;
 inline constexpr std::uint64_t kCostOfADrain = 1ULL << 33;
+inline constexpr std::uint64_t kCostOfLoss = 1ULL << 41;
+inline constexpr std::uint64_t kCostOfAnAlarm = 1ULL << 56;
 
 // By router. `cost` is that of leaving by one end of a link.
 std::vector<std::uint64_t> distances_from(const Topology& topology, RouterIndex source,

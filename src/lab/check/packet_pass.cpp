@@ -63,12 +63,13 @@ WatchedPacket watched_packet(const Evidence& evidence, const Packet& packet, Pat
 
 // One thread's judges.
 struct Panel {
-  Panel(const Evidence& of, const SpreadingDuties& duties, const PossibleViews& views)
+  Panel(const Evidence& of, const SpreadingDuties& duties, const Advertised& advertised,
+        const PossibleViews& views)
       : evidence(of),
         journeys(of, views),
         counter(of),
         recovery(of),
-        spreading(of, duties, views),
+        spreading(of, duties, advertised),
         outages(of),
         flow_meter(of, duties),
         collector(of) {}
@@ -167,12 +168,13 @@ void gather(std::deque<Panel>& panels, Report& report) {
 }  // namespace
 
 void judge_packets(const Evidence& evidence, Report& report) {
-  const SpreadingDuties duties = find_spreading_duties(evidence.timeline);
-  const PossibleViews views(evidence);
+  const Advertised advertised(evidence);
+  const SpreadingDuties duties = find_spreading_duties(evidence.timeline, advertised);
+  const PossibleViews views(evidence, advertised);
   const std::vector<Source> sources = sources_of(evidence);
 
   std::deque<Panel> panels;
-  while (panels.size() < evidence.options.threads) panels.emplace_back(evidence, duties, views);
+  while (panels.size() < evidence.options.threads) panels.emplace_back(evidence, duties, advertised, views);
   in_parallel(evidence.options.threads, sources.size(),
               [&](unsigned worker, std::size_t source) { panels[worker].judge_source(sources[source]); });
   gather(panels, report);

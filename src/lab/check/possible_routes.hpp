@@ -1,42 +1,35 @@
-// Whether a hop can have been on a default route. Traces do not say what a router had heard, so each link
-// gets the lowest and the highest cost that it can lately have had in anyone's view.
+// Whether a hop can have been on a default route. Where a router's traces do not say what it had heard, each
+// link gets the lowest and the highest cost that it can lately have had in anyone's view.
 #pragma once
 
 #include <map>
 
-#include "lab/check/evidence.hpp"
+#include "lab/check/heard_views.hpp"
 
 namespace plantain {
 
-struct CostRange {
-  std::uint64_t lowest = kFar;
-  std::uint64_t highest = 0;
-};
-
-// Immutable once built.
+// Any thread may ask.
 class PossibleViews {
  public:
   struct Costs {
-    std::vector<bool> is_informed;                  // By router. Nothing is known of the others' views.
-    std::vector<std::array<CostRange, 2>> by_link;  // And by sending side.
+    std::vector<bool> is_informed;  // By router. Nothing is known of the others' views.
+    CostRanges by_link;
   };
 
-  explicit PossibleViews(const Evidence& evidence);
+  PossibleViews(const Evidence& evidence, const Advertised& advertised)
+      : evidence_(evidence), advertised_(advertised), heard_(evidence, advertised) {}
 
+  const HeardViews& heard() const { return heard_; }
   // From `from` to `to`, among the routers that had long been joined to `member`.
   Costs costs_around(RouterIndex member, Duration from, Duration to) const;
-  // Whether any router then gave any link a new status, rightly or not.
-  bool any_status_changed(Duration from, Duration to) const;
 
  private:
   std::vector<bool> joined_throughout(RouterIndex member, Duration from, Duration to) const;
-  bool was_up_throughout(LinkEnd end, Duration from, Duration to) const;
   CostRange true_range(LinkEnd end, Duration from, Duration to) const;
 
   const Evidence& evidence_;
-  // By link and side: whether that end advertised it as up, from each time on. A false alarm moves default
-  // routes as a failure does, and only the router that raised it knows of it.
-  std::vector<std::array<Timeline::History<bool>, 2>> is_up_;
+  const Advertised& advertised_;
+  HeardViews heard_;
 };
 
 // For one thread.
@@ -47,13 +40,26 @@ class PossibleRoutes {
   bool allows(const Hop& hop, RouterIndex destination);
 
  private:
-  using NextHops = std::array<std::vector<bool>, 2>;  // By sending side and link.
+  // One router's own view, or else anyone's in a step of time.
+  struct Question {
+    std::optional<HeardViews::Period> heard;
+    std::int64_t step = 0;
+    RouterIndex destination = 0;
 
-  NextHops next_hops(RouterIndex destination, Duration from, Duration to) const;
+    auto operator<=>(const Question&) const = default;
+  };
+  struct Answers {
+    std::vector<bool> is_informed;
+    std::vector<PortNumber> at_lowest;  // By router, like the next. Most hops take one of the two.
+    std::vector<PortNumber> at_highest;
+    std::map<LinkEnd, bool> searched;
+  };
+
+  PossibleViews::Costs costs_for(const Question& question) const;
 
   const Topology& topology_;
   const PossibleViews& views_;
-  std::map<std::pair<std::int64_t, RouterIndex>, NextHops> known_;  // By step of time and destination.
+  std::map<Question, Answers> known_;
 };
 
 }  // namespace plantain

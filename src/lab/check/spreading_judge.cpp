@@ -15,26 +15,6 @@ constexpr Duration kLongestLapse = 1s;
 
 }  // namespace
 
-bool SpreadingDuty::binds(RouterPair pair) const {
-  return network_.routers[pair.source].mode == Mode::kMultipath &&
-         network_.routers[pair.destination].mode == Mode::kMultipath && twice_connected_.joins(pair);
-}
-
-Carriable SpreadingDuty::search(RouterPair pair) const {
-  std::call_once(search_built_, [&] { search_ = std::make_unique<CarriableSearch>(network_); });
-  return search_->disjoint_pair(pair);
-}
-
-SpreadingDuties find_spreading_duties(const Timeline& timeline) {
-  SpreadingDuties duties;
-  for (const QuietWindow& window : timeline.windows()) {
-    duties.push_back(window.judges_spreading()
-                         ? std::make_unique<SpreadingDuty>(timeline.snapshot_at(window.from))
-                         : nullptr);
-  }
-  return duties;
-}
-
 // A flow counts once a packet of it is delivered by a known path. Losing packets breaks another promise.
 void SpreadingJudge::see(const Packet& packet, PathBook& paths) {
   if (packet.journey.hops.empty()) return;
@@ -53,6 +33,8 @@ void SpreadingJudge::see(const Packet& packet, PathBook& paths) {
 
 void SpreadingJudge::Stretch::add(const Sighting& sighting) {
   if (flows.insert(sighting.flow).second) ++flows_by_path[sighting.path];
+  from = std::min(from, sighting.sent);
+  to = std::max(to, sighting.sent);
 }
 
 // As many flows as are needed, or all.
@@ -64,10 +46,34 @@ SpreadingJudge::Stretch SpreadingJudge::at_one_end(const Use& use, bool last) {
   return stretch;
 }
 
+// A router that gives a link another cost by itself has changed the topology.
+bool SpreadingJudge::was_repriced_before(const Stretch& stretch) const {
+  return advertised_.any_cost_changed(stretch.from - kLongestLapse, stretch.to);
+}
+
+std::set<LinkIndex> SpreadingJudge::links_of(std::size_t window, RouterIndex source, const Use& use,
+                                             const PathBook& paths) const {
+  std::set<PathNumber> taken;
+  std::set<LinkIndex> links;
+  for (const Sighting& sighting : use.sightings) {
+    if (taken.insert(sighting.path).second)
+      duties_[window]->add_links_behind(source, paths[sighting.path], links);
+  }
+  return links;
+}
+
 // The packets are cut into stretches of the flows needed. A long run has so many that one can miss a path by
 // chance, so a lapse takes at least two in a row.
-std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse_between(const Use& use,
+std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse_between(std::size_t window,
+                                                                        RouterIndex source, const Use& use,
                                                                         const PathBook& paths) const {
+  std::set<LinkIndex> own_links;
+  const auto had_alarm = [&](Duration since) {
+    if (own_links.empty()) own_links = links_of(window, source, use, paths);
+    return std::ranges::any_of(own_links, [&](LinkIndex link) {
+      return advertised_.status_changed(link, since - kRecoveryTime, since + kLongestTransit);
+    });
+  };
   Stretch stretch;
   std::size_t in_a_row = 0;
   Duration since{};
@@ -76,23 +82,25 @@ std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse_between(const Us
     stretch.add(sighting);
     if (stretch.flows.size() < use.flows_needed()) continue;
     in_a_row = paths.has_disjoint_pair(stretch.flows_by_path) ? 0 : in_a_row + 1;
-    if (in_a_row >= 2 && (sighting.sent - since > kLongestLapse ||
-                          !views_.any_status_changed(since - kRecoveryTime, since + kLongestTransit)))
+    if (in_a_row >= 2 &&
+        (sighting.sent - since > kLongestLapse || !(was_repriced_before(stretch) || had_alarm(since))))
       return Lapse{"each", since, sighting.sent, std::move(stretch)};
     stretch = {};
   }
   return std::nullopt;
 }
 
-std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse(const QuietWindow& quiet, const Use& use,
-                                                                const PathBook& paths) const {
+std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse(std::size_t window, RouterIndex source,
+                                                                const Use& use, const PathBook& paths) const {
+  const QuietWindow& quiet = evidence_.timeline.windows()[window];
   for (const bool last : {false, true}) {
     Stretch stretch = at_one_end(use, last);
-    if (!paths.has_disjoint_pair(stretch.flows_by_path))
+    if (!paths.has_disjoint_pair(stretch.flows_by_path) &&
+        (stretch.to - stretch.from > kLongestLapse || !was_repriced_before(stretch)))
       return Lapse{last ? "the last" : "the first", quiet.from + kSpreadingTime, quiet.to,
                    std::move(stretch)};
   }
-  return find_lapse_between(use, paths);
+  return find_lapse_between(window, source, use, paths);
 }
 
 void SpreadingJudge::finish_source(RouterIndex source, const PathBook& paths) {
@@ -106,7 +114,7 @@ void SpreadingJudge::finish_source(RouterIndex source, const PathBook& paths) {
 void SpreadingJudge::judge(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths) {
   if (at_one_end(use, false).flows.size() < use.flows_needed()) return note_too_few(window, pair, use, paths);
   ++result_.checked;
-  const std::optional<Lapse> found = find_lapse(evidence_.timeline.windows()[window], use, paths);
+  const std::optional<Lapse> found = find_lapse(window, pair.source, use, paths);
   if (!found) return;
   const Lapse& lapse = *found;
   const Carriable carriable = duties_[window]->search(pair);

@@ -1,15 +1,13 @@
 // The spreading promise: from 5 s into a quiet window, the flows of an upgraded pair that has two
 // link-disjoint paths take two paths that share no link. Its first flows and its last must, and between
-// them it may lapse only briefly, after a router has changed its mind about a link.
+// them it may lapse only briefly, after a router has changed its mind about a link of the pair's paths.
 #pragma once
 
-#include <mutex>
 #include <unordered_set>
 
-#include "lab/check/carriable.hpp"
 #include "lab/check/judge.hpp"
 #include "lab/check/path_book.hpp"
-#include "lab/check/possible_routes.hpp"
+#include "lab/check/spreading_duty.hpp"
 
 namespace plantain {
 
@@ -17,33 +15,13 @@ inline constexpr std::size_t kFlowsToSpread = 64;
 // A path over a full link may be given as little as 5% of the flows.
 inline constexpr std::size_t kFlowsToSpreadPastFullLink = 300;
 
-// Which pairs must spread in one window. Any thread may ask.
-class SpreadingDuty {
- public:
-  explicit SpreadingDuty(Snapshot network)
-      : network_(std::move(network)), twice_connected_(twice_connected_groups(network_)) {}
-
-  bool binds(RouterPair pair) const;
-  Carriable search(RouterPair pair) const;
-
- private:
-  Snapshot network_;
-  Groups twice_connected_;
-  mutable std::once_flag search_built_;  // Most runs never need the search.
-  mutable std::unique_ptr<CarriableSearch> search_;
-};
-
-// By window. Null for one that is too short.
-using SpreadingDuties = std::vector<std::unique_ptr<const SpreadingDuty>>;
-SpreadingDuties find_spreading_duties(const Timeline& timeline);
-
 // Once all pairs are in the report: says if too few flows leave the promise in doubt.
 void conclude_spreading(Report& report);
 
 class SpreadingJudge {
  public:
-  SpreadingJudge(const Evidence& evidence, const SpreadingDuties& duties, const PossibleViews& views)
-      : evidence_(evidence), duties_(duties), views_(views) {}
+  SpreadingJudge(const Evidence& evidence, const SpreadingDuties& duties, const Advertised& advertised)
+      : evidence_(evidence), duties_(duties), advertised_(advertised) {}
 
   void see(const Packet& packet, PathBook& paths);
   void finish_source(RouterIndex source, const PathBook& paths);
@@ -67,6 +45,8 @@ class SpreadingJudge {
   struct Stretch {
     std::unordered_set<std::uint64_t> flows;
     std::map<PathNumber, std::size_t> flows_by_path;  // Each flow counts where it was first seen.
+    Duration from = Duration::max();
+    Duration to = Duration::min();
 
     void add(const Sighting& sighting);
   };
@@ -78,14 +58,19 @@ class SpreadingJudge {
   };
 
   static Stretch at_one_end(const Use& use, bool last);
-  std::optional<Lapse> find_lapse_between(const Use& use, const PathBook& paths) const;
-  std::optional<Lapse> find_lapse(const QuietWindow& quiet, const Use& use, const PathBook& paths) const;
+  bool was_repriced_before(const Stretch& stretch) const;
+  std::set<LinkIndex> links_of(std::size_t window, RouterIndex source, const Use& use,
+                               const PathBook& paths) const;
+  std::optional<Lapse> find_lapse_between(std::size_t window, RouterIndex source, const Use& use,
+                                          const PathBook& paths) const;
+  std::optional<Lapse> find_lapse(std::size_t window, RouterIndex source, const Use& use,
+                                  const PathBook& paths) const;
   void judge(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths);
   void note_too_few(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths);
 
   const Evidence& evidence_;
   const SpreadingDuties& duties_;
-  const PossibleViews& views_;
+  const Advertised& advertised_;
   std::map<std::pair<std::size_t, RouterIndex>, Use> uses_;  // By window and destination.
   PromiseResult result_;
   std::uint64_t undecided_ = 0;

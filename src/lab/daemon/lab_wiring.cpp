@@ -41,6 +41,7 @@ Wiring wire_to_lab(RouterId router, const LabConfig& lab) {
         std::make_shared<ControlWriter>(lab.trace_dir, router, lab.trace_adverts, Instant::clock::now());
     // A turn that is held up can see what happened after it began, and no record may precede its cause.
     wiring.on_event = [trace](const LinkStateEvent& event) { trace->record(event, Instant::clock::now()); };
+    wiring.on_turn_end = [trace] { trace->end_turn(Instant::clock::now()); };
   }
   return wiring;
 }

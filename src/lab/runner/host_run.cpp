@@ -12,6 +12,7 @@
 #include "lab/runner/host_load.hpp"
 #include "lab/runner/router_folder.hpp"
 #include "lab/runner/traffic_crew.hpp"
+#include "lab/trace/router_trace.hpp"
 
 namespace plantain {
 namespace {
@@ -24,8 +25,6 @@ constexpr Duration kTick = 250ms;
 constexpr Duration kProgressInterval = 5s;
 // The lab's own thread is nearly idle, so when it is this late the whole host has stood still.
 constexpr Duration kHostStall = 125ms;
-// In a larger network, noting every stored advertisement would take more room than the packets' traces.
-constexpr std::size_t kMostRoutersFullyTraced = 1'000;
 
 // The restart promise is judged from what restarted routers sent and what their neighbours held.
 std::set<RouterIndex> near_restarts(const Scenario& scenario) {

@@ -45,7 +45,9 @@ Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log
                     diary_,
                     [this](RouterIndex router) { return settings_of(router); },
                     scenario.trail_rule} {
-  std::vector<AdvertTracing> tracing(scenario.modes.size(), AdvertTracing::kNone);
+  std::vector<AdvertTracing> tracing(scenario.modes.size(), scenario.modes.size() <= kMostRoutersFullyTraced
+                                                                ? AdvertTracing::kStored
+                                                                : AdvertTracing::kNone);
   for (const Event& event : scenario.events) {
     if (event.kind != EventKind::kRestart) continue;
     tracing[*event.router] = AdvertTracing::kStored;

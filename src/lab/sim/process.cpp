@@ -64,6 +64,7 @@ void Process::run_control() {
             stop_->may_go(*control_, forwarder_.counters().passed_on.value(), fabric_.now());
   if (exited_) control_->leave(now);
   control_->advance(now);
+  storage_.control_logs.back().end_turn(busy_until_);
   nonces_.check_control(*ports_);
   const Instant timer =
       std::min({control_->next_wake() - clock_lead_, job_done_, stop_ ? stop_->next_look() : kNever});

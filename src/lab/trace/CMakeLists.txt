@@ -1,1 +1,1 @@
-plantain_library(trace plantain_base plantain_emulation)
+plantain_library(trace plantain_base plantain_emulation plantain_wire)

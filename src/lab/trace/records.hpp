@@ -56,7 +56,15 @@ struct Visit {
 };
 static_assert(sizeof(Visit) == 16);
 
-enum class ControlKind : std::uint8_t { kStarted, kLinkChanged, kAdvertStored, kAdvertSent };
+enum class ControlKind : std::uint8_t {
+  kStarted,
+  kLinkChanged,
+  kAdvertStored,
+  kAdvertSent,
+  kLinkListed,       // One link of the next kLinksAdvertised: `content_hash` is its cost, `to` its condition.
+  kLinksAdvertised,  // The router made a part that holds links. `to` says whether it is drained.
+  kTurnEnded,        // Its tables are up to date with all earlier records. Only some turns are noted.
+};
 
 struct ControlRecord {
   Instant time{};

@@ -6,6 +6,8 @@
 namespace plantain {
 namespace {
 
+constexpr Duration kBetweenTurnsNoted = 250ms;
+
 ControlRecord advert_record(ControlKind kind, AdvertKey key, AdvertVersion version, Instant now,
                             PortNumber port) {
   return {now, version.sequence, version.content_hash, key.origin, key.part, kind, port};
@@ -39,13 +41,37 @@ void ControlWriter::record(const LinkStateEvent& event, Instant now) {
                                        .to = raw(link->to),
                                        .cause = raw(link->cause)}));
   }
-  if (const auto* stored = std::get_if<AdvertStored>(&event); stored && tracing_ != AdvertTracing::kNone) {
+  const auto* stored = std::get_if<AdvertStored>(&event);
+  if (stored != nullptr && stored->made != nullptr && stored->key.holds_links() &&
+      !stored->made->is_retired())
+    record_links(*stored->made, now);
+  if (stored != nullptr && tracing_ != AdvertTracing::kNone) {
     log_.append(
         bytes_of(advert_record(ControlKind::kAdvertStored, stored->key, stored->version, now, stored->from)));
   }
   if (const auto* sent = std::get_if<AdvertSent>(&event); sent && tracing_ == AdvertTracing::kStoredAndSent) {
     log_.append(bytes_of(advert_record(ControlKind::kAdvertSent, sent->key, sent->version, now, sent->port)));
   }
+}
+
+void ControlWriter::record_links(const Advert& advert, Instant now) {
+  for (const AdvertLink link : advert.links()) {
+    log_.append(bytes_of(ControlRecord{.time = now,
+                                       .content_hash = link.cost,
+                                       .kind = ControlKind::kLinkListed,
+                                       .port = link.port,
+                                       .to = raw(link.condition)}));
+  }
+  ControlRecord record =
+      advert_record(ControlKind::kLinksAdvertised, advert.key(), advert.version(), now, {});
+  record.to = advert.is_drained() ? 1 : 0;
+  log_.append(bytes_of(record));
+}
+
+void ControlWriter::end_turn(Instant now) {
+  if (now < next_turn_noted_ || tracing_ == AdvertTracing::kNone) return;
+  next_turn_noted_ = now + kBetweenTurnsNoted;
+  log_.append(bytes_of(ControlRecord{.time = now, .kind = ControlKind::kTurnEnded}));
 }
 
 }  // namespace plantain

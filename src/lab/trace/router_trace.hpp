@@ -42,6 +42,9 @@ bool for_each_visit(const LogView& log, Visitor visitor) {
   return true;
 }
 
+// In a larger network, only routers near a restart trace what they store: that grows with the size squared.
+inline constexpr std::size_t kMostRoutersFullyTraced = 1'000;
+
 // One for each start of a router, on its control thread.
 class ControlWriter {
  public:
@@ -49,12 +52,17 @@ class ControlWriter {
 
   // Keeps what the checker needs and ignores the rest.
   void record(const LinkStateEvent& event, Instant now);
+  // The control plane has advanced, and published its table.
+  void end_turn(Instant now);
 
   LogView view() const { return log_.view(); }
 
  private:
+  void record_links(const Advert& advert, Instant now);
+
   TraceLog log_;
   AdvertTracing tracing_;
+  Instant next_turn_noted_ = Instant::min();
 };
 
 }  // namespace plantain

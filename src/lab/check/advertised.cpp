@@ -1,0 +1,121 @@
+#include "lab/check/advertised.hpp"
+
+#include <algorithm>
+
+#include "core/linkstate/events.hpp"
+
+namespace plantain {
+namespace {
+
+bool says_up(const std::pair<Duration, bool>& status) { return status.second; }
+
+}  // namespace
+
+std::vector<std::vector<LoggedLife>> logged_lives(const Evidence& evidence) {
+  std::vector<std::vector<LoggedLife>> lives(evidence.topology.routers().size());
+  evidence.for_each_log(LogKind::kControl, [&](std::size_t host, const LogView& log) {
+    const auto first = std::ranges::find_if(
+        log.pieces, [](ByteView piece) { return piece.size() >= sizeof(ControlRecord); });
+    if (first == log.pieces.end() || router_index(log.router) >= lives.size()) return;
+    const Duration start = evidence.common_time(host, load<ControlRecord>(first->data()).time);
+    lives[router_index(log.router)].push_back({start, host, &log});
+  });
+  for (std::vector<LoggedLife>& own : lives) std::ranges::stable_sort(own, {}, &LoggedLife::start);
+  return lives;
+}
+
+const AdvertLink* Advertised::Version::find(PortNumber port) const {
+  const auto link = std::ranges::lower_bound(links, port, {}, &AdvertLink::port);
+  return link != links.end() && link->port == port ? &*link : nullptr;
+}
+
+Advertised::Advertised(const Evidence& evidence)
+    : evidence_(evidence),
+      is_up_(evidence.topology.links().size()),
+      versions_(evidence.topology.routers().size()) {
+  for (auto& ends : is_up_) ends.fill({{Duration::min(), false}});
+  for (auto& parts : versions_) parts.fill({Version{}});
+  for (const std::vector<LoggedLife>& lives : logged_lives(evidence)) {
+    for (const LoggedLife& life : lives) read(life.host, *life.log);
+  }
+  for (auto& ends : is_up_) {
+    for (Statuses& statuses : ends) std::ranges::stable_sort(statuses, {}, &Statuses::value_type::first);
+  }
+  find_changes_of_cost();
+}
+
+void Advertised::read(std::size_t host, const LogView& log) {
+  const RouterIndex router = router_index(log.router);
+  std::vector<AdvertLink> listed;
+  log.for_each<ControlRecord>([&](const ControlRecord& record) {
+    const Duration time = evidence_.common_time(host, record.time);
+    if (record.kind == ControlKind::kLinkChanged) {
+      if (const std::optional<LinkIndex> link = evidence_.topology.link_at(router, record.port)) {
+        is_up_[*link][end_at(evidence_.topology, *link, router).side].emplace_back(
+            time, record.to == raw(LinkStatus::kUp));
+      }
+    } else if (record.kind == ControlKind::kLinkListed) {
+      listed.push_back({record.port, {}, record.content_hash, LinkCondition{record.to}});
+    } else if (record.kind == ControlKind::kLinksAdvertised && record.part < kLinkParts) {
+      std::vector<Version>& versions = versions_[router][record.part];
+      positions_.try_emplace({{log.router, record.part}, {record.sequence, record.content_hash}},
+                             versions.size());
+      versions.push_back({std::max(time, versions.back().made), record.to != 0, std::exchange(listed, {})});
+    }
+  });
+}
+
+void Advertised::find_changes_of_cost() {
+  for (const auto& parts : versions_) {
+    for (const std::vector<Version>& versions : parts) {
+      for (std::size_t next = 1; next < versions.size(); ++next) {
+        const auto has_new_cost = [&](const AdvertLink& link) {
+          const AdvertLink* before = versions[next - 1].find(link.port);
+          return before != nullptr && before->cost != link.cost;
+        };
+        if (std::ranges::any_of(versions[next].links, has_new_cost))
+          changes_of_cost_.push_back(versions[next].made);
+      }
+    }
+  }
+  std::ranges::sort(changes_of_cost_);
+}
+
+std::optional<std::size_t> Advertised::position_of(AdvertKey key, AdvertVersion version) const {
+  const auto found = positions_.find({key, version});
+  return found == positions_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool Advertised::was_up_throughout(LinkIndex link, Duration from, Duration to) const {
+  return std::ranges::all_of(is_up_[link], [&](const Statuses& end) {
+    return std::ranges::all_of(in_force(end, from, to), says_up);
+  });
+}
+
+bool Advertised::may_have_been_up(LinkIndex link, Duration from, Duration to) const {
+  return std::ranges::all_of(is_up_[link], [&](const Statuses& end) {
+    return std::ranges::any_of(in_force(end, from, to), says_up);
+  });
+}
+
+bool Advertised::status_changed(LinkIndex link, Duration from, Duration to) const {
+  return std::ranges::any_of(is_up_[link],
+                             [&](const Statuses& end) { return in_force(end, from, to).size() > 1; });
+}
+
+CostRange Advertised::costs_of(LinkEnd end, Duration from, Duration to) const {
+  const PortNumber port = port_at(evidence_.topology, end);
+  CostRange range;
+  for (const Version& version :
+       in_force(versions(router_at(evidence_.topology, end), part_of(port)), from, to, &Version::made)) {
+    if (const AdvertLink* link = version.find(port)) range.include(link->cost);
+  }
+  return range;
+}
+
+bool Advertised::any_cost_changed(Duration from, Duration to) const {
+  const auto next = std::ranges::lower_bound(changes_of_cost_, from);
+  return next != changes_of_cost_.end() && *next <= to;
+}
+
+}  // namespace plantain

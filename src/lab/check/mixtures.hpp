@@ -1,0 +1,15 @@
+// Whether a hop begins a default route at some mixture of costs, in which each link has one cost.
+#pragma once
+
+#include "lab/check/heard_views.hpp"
+
+namespace plantain {
+
+// By router: its default route's port when every link has its `bound`. None if it has no route.
+std::vector<PortNumber> default_ports(const Topology& topology, const CostRanges& costs,
+                                      std::uint64_t CostRange::*bound, RouterIndex destination);
+
+// Also true if there are too many mixtures to try.
+bool begins_a_default_route(const Topology& topology, CostRanges costs, LinkEnd hop, RouterIndex destination);
+
+}  // namespace plantain

@@ -1,0 +1,35 @@
+// Which pairs must spread in one window. A healthy link counts whatever its ends say, since a false alarm is
+// no excuse. An impaired one counts if they advertise it as up. Any thread may ask.
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "lab/check/advertised.hpp"
+#include "lab/check/carriable.hpp"
+
+namespace plantain {
+
+class SpreadingDuty {
+ public:
+  SpreadingDuty(const Timeline& timeline, const Advertised& advertised, const QuietWindow& window);
+
+  bool binds(RouterPair pair) const;
+  Carriable search(RouterPair pair) const;
+  // Adds the path's links, and those of the default routes that its legacy stretches follow.
+  void add_links_behind(RouterIndex source, const LinkPath& path, std::set<LinkIndex>& links) const;
+
+ private:
+  // Routers may change their minds within the window, and default routes with them.
+  Snapshot at_best_;
+  Snapshot at_worst_;
+  Groups twice_connected_;
+  mutable std::once_flag searches_built_;  // Most runs never need them.
+  mutable std::vector<CarriableSearch> searches_;
+};
+
+// By window. Null for one that is too short.
+using SpreadingDuties = std::vector<std::unique_ptr<const SpreadingDuty>>;
+SpreadingDuties find_spreading_duties(const Timeline& timeline, const Advertised& advertised);
+
+}  // namespace plantain
