@@ -35,6 +35,13 @@ TEST_F(DowngradedRoute, MustBeADefaultOne) {
   EXPECT_EQ(violations(), 0);
 }
 
+TEST_F(DowngradedRoute, HopsThatTheSimulatorBlamesAreNotCountedAsStampedPackets) {
+  Report report = check();
+  report[Promise::kExactPath].violations += report.hops_off_default_routes = 4;
+  EXPECT_THAT(summary_text(report),
+              testing::HasSubstr(" 1 of 1,600 stamped packets; 4 hops off default routes"));
+}
+
 TEST_F(DowngradedRoute, MayFollowACostThatTheLinkHadLately) {
   add_event(500ms, EventKind::kCost, "cd").cost = 9;
   Event& undone = add_event(3s, EventKind::kCost, "cd");

@@ -64,5 +64,28 @@ TEST(GraphBuilder, OnlyTheLargestCostDrains) {
   EXPECT_EQ(price_of(kMaxLinkCost - 1, LinkCondition::kClean), 1U);
 }
 
+bool misses_an_alarm(std::uint8_t before, std::uint8_t after) {
+  Database database;
+  const auto store = [&](Sequence sequence, std::uint8_t count) {
+    database.store(Advert({RouterId{2}, 0}, sequence,
+                          {.links = {{PortNumber{1}, {RouterId{1}, PortNumber{1}}, 1}},
+                           .items = {{.type = AdvertItem::kAlarmCounts, .value = {0, count}}}}));
+  };
+  database.store(Advert({RouterId{1}, 0}, {}, {.links = {{PortNumber{1}, {RouterId{2}, PortNumber{1}}, 1}}}));
+  store(Sequence{1}, before);
+  GraphBuilder builder(RouterId{1}, database, {});
+  store(Sequence{2}, after);
+  builder.read({RouterId{2}, 0}, {});
+  return !builder.take_missed_alarms().empty();
+}
+
+TEST(GraphBuilder, TakesACountThatARestartClearedForNoAlarm) {
+  EXPECT_TRUE(misses_an_alarm(1, 2));
+  EXPECT_TRUE(misses_an_alarm(255, 0));
+  EXPECT_TRUE(misses_an_alarm(5, 1));  // One since the restart.
+  EXPECT_FALSE(misses_an_alarm(1, 0));
+  EXPECT_FALSE(misses_an_alarm(200, 0));
+}
+
 }  // namespace
 }  // namespace plantain

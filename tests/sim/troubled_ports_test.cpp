@@ -21,5 +21,13 @@ TEST(TroubledPorts, KeepsAPortUntilTwoSecondsAfterItIsMended) {
   EXPECT_FALSE(holds_at(12s));
 }
 
+TEST(TroubledPorts, ListsAPortThatStartsAgainThoughItsLossWasNeverReported) {
+  const Address port{RouterId{1}, PortNumber{1}};
+  TroubledPorts troubled;
+  troubled.note(port, {.from = LinkStatus::kSyncing, .to = LinkStatus::kUp}, Instant(0s));
+  troubled.note(port, {.from = LinkStatus::kDown, .to = LinkStatus::kSyncing}, Instant(5s));
+  EXPECT_TRUE(troubled.ports().contains(port));
+}
+
 }  // namespace
 }  // namespace plantain::sim

@@ -25,6 +25,11 @@ static_assert(kMaxHops * (kDrainedPenalty + kMaxLinkCost) < kLossyPenalty);
 static_assert(kMaxHops * (penalty_of(lossy_condition(kLossDegrees - 1)) + kMaxLinkCost) < kSuspectPenalty);
 static_assert(kSuspectPenalty + kMaxLinkCost < kUnusable / kMaxHops);
 
+// A router counts from zero again when it restarts.
+constexpr bool shows_new_alarm(std::uint8_t before, std::uint8_t count) {
+  return count != before && (count != 0 || before == UINT8_MAX);
+}
+
 // The links that both ends list, and each old one whose ports none of those has taken.
 std::vector<Link> links_of(const std::vector<Link>& listed, const GraphShape* old) {
   std::vector<Link> links;
@@ -101,7 +106,7 @@ void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now) {
     const std::size_t place = raw(port) % kPortsPerPart;
     const std::uint8_t alarms = place < counts.size() ? counts[place] : 0;
     const Listing next = listed ? Listing{link->cost, link->condition, alarms} : Listing{};
-    if (listed && listings_[edge].cost != 0 && listings_[edge].alarms != alarms &&
+    if (listed && listings_[edge].cost != 0 && shows_new_alarm(listings_[edge].alarms, alarms) &&
         next.condition != LinkCondition::kSuspect) {
       missed_alarms_.insert(missed_alarms_.end(), {edge, shape.edges()[edge].reverse});
       changed_ = true;

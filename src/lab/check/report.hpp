@@ -193,6 +193,8 @@ struct Report {
   LinkFullness fullness;
   ReasonCounts drops;
   ReasonCounts downgrades;
+  // Only the simulator finds these. They are violations of the exact path, stamped or not.
+  std::uint64_t hops_off_default_routes = 0;
   std::uint64_t detours_at_rest =
       0;  // Stable downgrades and trail drops that no stall or impairment explains.
   std::uint64_t false_link_downs = 0;

@@ -35,9 +35,11 @@ std::string promises_text(const Report& report) {
     const PromiseResult& result = report[promise];
     const char* verdict = result.violations > 0 ? "BROKEN" : result.checked > 0 ? "held" : "not tested";
     std::string detail;
-    if (result.violations > 0) detail = count_text(result.violations) + " of ";
+    const std::uint64_t hops = promise == Promise::kExactPath ? report.hops_off_default_routes : 0;
+    if (result.violations > hops) detail = count_text(result.violations - hops) + " of ";
     if (result.violations + result.checked > 0)
       detail += count_text(result.checked) + " " + kUnits.at(raw(promise));
+    if (hops > 0) detail += fmt::format("; {} hops off default routes", count_text(hops));
     if (promise == Promise::kSpreading && result.checked > 0)
       detail += fmt::format(" ({} uncarriable)", count_text(report.uncarriable));
     table.add_row({std::string(to_string(promise)), verdict, detail});

@@ -59,9 +59,11 @@ void add_transfers(const Network& network, Outcome& outcome) {
   }
 }
 
-void judge_default_routes(const Network& network, PromiseResult& exact_path) {
+void judge_default_routes(const Network& network, Report& report) {
   if (network.hops_off_default_routes() == 0) return;
-  ++exact_path.violations;
+  PromiseResult& exact_path = report[Promise::kExactPath];
+  report.hops_off_default_routes = network.hops_off_default_routes();
+  exact_path.violations += report.hops_off_default_routes;
   exact_path.offences.push_back(fmt::format(
       "{} hops of legacy routers or of downgraded packets were on no present or previous default route",
       network.hops_off_default_routes()));
@@ -105,7 +107,7 @@ Outcome simulate(const Scenario& scenario, const Hosts& hosts, const CheckOption
   outcome.report = check({scenario, {std::move(records)}}, options);
   find_detours_at_rest(outcome);
   add_transfers(network, outcome);
-  judge_default_routes(network, outcome.report[Promise::kExactPath]);
+  judge_default_routes(network, outcome.report);
 
   if (const auto unrest = run_until_at_rest(network)) outcome.defects.push_back("at the end, " + *unrest);
   if (network.nonces().repeats() > 0) {

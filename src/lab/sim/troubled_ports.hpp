@@ -12,8 +12,9 @@ namespace plantain::sim {
 class TroubledPorts {
  public:
   void note(Address port, const LinkChanged& change, Instant now) {
-    if (change.from >= LinkStatus::kUp) ports_.insert(port);
-    mended_.erase(port);
+    // A router that is killed reports no loss, and nor does a neighbour that dies with it.
+    const bool was_last_up = mended_.erase(port) != 0;
+    if (was_last_up || change.from >= LinkStatus::kUp) ports_.insert(port);
     if (change.to == LinkStatus::kUp) mended_.emplace(port, now);
   }
 
