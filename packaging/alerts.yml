@@ -51,6 +51,36 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} drops over 0.1% of its packets for want of a route"
 
+      # Any reason without an alert of its own, queue_full and handed_back among them.
+      - alert: PlantainPacketsLost
+        expr: >
+          rate(plantain_packets_dropped_total{reason!~"trail|no_route|no_prefix|port_down|hop_limit|foreign_source"}[5m])
+          > ignoring(reason) group_left 0.001 * (
+            sum without (event) (rate(plantain_packets_total{event="delivered"}[5m]))
+            + sum without (port) (rate(plantain_link_sent_packets_total[5m])))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops over 0.1% of its packets ({{ $labels.reason }})"
+
+      # A small customer's wrong prefix hides in any share of all traffic.
+      - alert: PlantainSourcesRefused
+        expr: rate(plantain_packets_dropped_total{reason="foreign_source"}[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses its customers' sources: a prefix is missing, or they are forged"
+
+      - alert: PlantainLinkFull
+        expr: >
+          sum without (event) (rate(plantain_link_events_total{event="queue_drops"}[5m]))
+          > 0.001 * rate(plantain_link_sent_packets_total[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Port {{ $labels.port }} of {{ $labels.instance }} is offered more than it carries"
+          description: "`plantain plan --demands FILE --order-by capacity` names the upgrades that steer traffic round it."
+
       - alert: PlantainOverloaded
         expr: rate(plantain_io_events_total{event=~"socket_overflow|access_overflow"}[5m]) > 0
         for: 10m
@@ -64,6 +94,7 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "{{ $labels.instance }} has one path to {{ $value }} routers that have two in the graph"
+          description: "`plantain plan --routers-from FILE` names the upgrades that cure each pair."
 
       - alert: PlantainStarvedOfCpu
         expr: histogram_quantile(0.99, rate(plantain_beat_lateness_seconds_bucket[5m])) > 0.025

@@ -66,6 +66,33 @@ def test_only_routers_on_one_host_need_places_of_their_own(network, first, secon
     assert len(json.loads(check(network, "--json").stdout)["errors"]) == clashes
 
 
+@pytest.mark.parametrize("of_a, of_b, of_c, taken", [
+    ("10.1.0.0/16", "10.1.7.0/24", "", "2.toml: prefix 10.1.7.0/24 lies inside 10.1.0.0/16 of"),
+    ("10.1.0.0/16", "10.1.0.0/17", "10.1.255.255/32", "would take its traffic, as would 1 more"),
+    ("fd00:1::/32", "10.2.0.0/16", "fd00:1:2::/48", "3.toml: prefix fd00:1:2::/48 lies inside fd00:1::/32"),
+    ("10.1.0.0/16 10.1.0.0/24", "0.0.0.0/0", "10.1.9.0/24", "10.1.9.0/24 lies inside 10.1.0.0/16"),
+    ("10.1.0.0/16 10.1.7.0/24", "10.1.7.0/24", "10.2.0.0/16", None),
+    ("10.1.0.0/16", "10.1.0.0/16 10.1.7.0/24", "", None),
+    ("0.0.0.0/0 ::/0", "10.2.0.0/16", "fd00:3::/32", None),
+    ("10.0.0.0/8", "a00::/16", "", None)])
+def test_a_prefix_that_would_take_another_routers_traffic_is_named(network, of_a, of_b, of_c, taken):
+    for router, prefixes in zip(network.build("ab bc"), (of_a, of_b, of_c)):
+        router.config["prefixes"] = prefixes.split()
+    result = check(network)
+    assert result.returncode == len(result.stderr.splitlines()) == (1 if taken else 0)
+    assert (taken or "") in result.stderr
+
+
+def test_an_aggregate_excuses_only_the_prefixes_directly_inside_it(network):
+    a, _, c = network.build("ab bc")
+    a.config["prefixes"] = ["10.0.0.0/8"]
+    assert check(network).returncode == 1
+    assert check(network, "--aggregate", "10.0.0.0/8").returncode == 0
+    assert check(network, "--aggregate", "10.0.0.1/8").returncode == 2
+    c.config["prefixes"] = ["10.2.3.0/24"]
+    assert "inside 10.2.0.0/16" in check(network, "--aggregate", "10.0.0.0/8").stderr
+
+
 def errors_with_two_links(network, listen, *ends):
     """Each end is (a's address, b's address, a's interface)."""
     a, b = (network.add(name, listen=listen) for name in "ab")

@@ -94,6 +94,36 @@ def test_the_example_alerts_are_valid_and_name_only_real_metrics(network, reposi
         assert all(f'{label}="{value}"' in text for value in values.split("|")), values
 
 
+def alerts_raised(network, repository, router, rates):
+    """After 20 minutes of the router's own series, which grow by `rates` a second."""
+    series = [line.rsplit(" ", 1)[0] for line in get(router.address, "/metrics")[1].splitlines()
+              if re.match(r"plantain_\w+_total", line)]
+    assert rates.keys() <= set(series)
+    (network.folder / "case.yml").write_text(json.dumps({
+        "rule_files": [str(repository / "packaging" / "alerts.yml")],
+        "tests": [{"interval": "1m",
+                   "input_series": [{"series": name, "values": f"0+{60 * rates.get(name, 0)}x20"}
+                                    for name in series],
+                   "promql_expr_test": [{"expr": 'ALERTS{alertstate="firing"}', "eval_time": "20m"}]}]}))
+    result = subprocess.run(["promtool", "test", "rules", network.folder / "case.yml"], text=True,
+                            stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    raised = set(re.findall(r'alertname="(\w+)"', result.stdout))
+    assert result.returncode == (1 if raised else 0), result.stdout
+    return raised
+
+
+def test_every_reason_for_a_drop_and_a_full_link_raise_an_example_alert(network, repository):
+    a, _ = network.build("ab")
+    network.start()
+    busy = {'plantain_link_sent_packets_total{port="1"}': 1000}
+    drops = re.findall(r"^plantain_packets_dropped_total\S+", get(a.address, "/metrics")[1], re.MULTILINE)
+    full = 'plantain_link_events_total{port="1",event="queue_drops"}'
+    assert len(drops) > 10
+    assert not alerts_raised(network, repository, a, busy | dict.fromkeys([*drops, full], 0.1))
+    assert [name for name in drops if not alerts_raised(network, repository, a, busy | {name: 10})] == []
+    assert alerts_raised(network, repository, a, busy | {full: 10}) == {"PlantainLinkFull"}
+
+
 def test_prometheus_scrapes_the_routers_and_raises_an_example_alert(network, repository):
     a, _, c = network.build("ab bc")
     c.config["id"] = a.config["id"]

@@ -9,7 +9,7 @@
 
 #include "common/input/input_error.hpp"
 #include "common/input/toml.hpp"
-#include "daemon/config/network_check.hpp"
+#include "daemon/config/nested_prefixes.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/value_readers.hpp"
 #include "tools/provision/config_update.hpp"
@@ -277,11 +277,13 @@ void wire(const Topology& topology, const NumberedTopology& numbered, const Inve
   }
 }
 
-std::vector<std::string> shared_wires(const std::vector<Draft>& drafts) {
+std::vector<std::string> warnings_for(const std::vector<Draft>& drafts) {
   std::vector<ConfigFile> files;
   files.reserve(drafts.size());
   for (const Draft& draft : drafts) files.push_back({draft.file.filename(), draft.config});
-  return find_shared_wires(files);
+  std::vector<std::string> warnings = find_shared_wires(files);
+  std::ranges::move(find_nested_prefixes(files), std::back_inserter(warnings));
+  return warnings;
 }
 
 // Returns the keys for kKeyFile, if that has to be written.
@@ -402,7 +404,7 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   sync_folder(folder);
   list(files);
   unlisted.forget_all();
-  return shared_wires(drafts);
+  return warnings_for(drafts);
 }
 
 }  // namespace plantain
