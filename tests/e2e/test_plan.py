@@ -124,6 +124,46 @@ def test_a_drained_link_that_is_the_only_way_still_carries_traffic(plantain, tmp
     assert {(link["from"], link["to"]) for link in capacity["full_links"]} == {("c", "d"), ("d", "c")}
 
 
+def three_ways(folder, direct_cost, mbps, capacity=10_000):
+    """From a to c: directly, by b and by d. Returns the arguments for that demand."""
+    costs = {"ab": 10, "bc": 10, "ad": 10, "dc": 11, "ac": direct_cost}
+    links = [{"a": a, "b": b, "cost": cost, "capacity_mbps": capacity} for (a, b), cost in costs.items()]
+    (folder / "a.demands").write_text(f"DEMANDS 1\nlabel src dest bw\nd0 0 2 {mbps * 1000}\n")
+    return write_map(folder, links, first="abcd"), "--demands", folder / "a.demands"
+
+
+def test_what_is_carried_is_in_mbps_whatever_is_offered(plantain, tmp_path):
+    for mbps, capacity in (5000, 10_000), (500_000, 10_000), (5000, 100):
+        arguments = three_ways(tmp_path, 10, mbps, capacity)
+        result = plan(plantain, *arguments)
+        assert (result["capacity"]["unit"], result["offered_mbps"]) == ("mbps", mbps)
+        assert result["capacity"]["carried"]["rollout"] == pytest.approx(capacity, rel=0.01)
+        assert f"{100 * mbps / result['capacity']['carried']['rollout']:.0f}% of what" in plantain(
+            "plan", *arguments).stdout
+
+
+def test_draining_a_full_link_lowers_what_is_carried(plantain, tmp_path):
+    whole, drained = (plan(plantain, *three_ways(tmp_path, cost, 5000), "--upgraded", 1)["capacity"]
+                      for cost in (10, 16777215))
+    assert 25_000 < whole["carried"]["rollout"] < 30_000 and drained["carried"]["rollout"] < 20_000
+
+
+def test_traffic_with_no_route_is_not_counted_as_carried(plantain, tmp_path):
+    capacity = plan(plantain, write_map(tmp_path, [*chain("ab"), *chain("cd")]), "--capacity")["capacity"]
+    assert (capacity["unit"], capacity["routed"]) == ("links", pytest.approx(1 / 3))
+    assert capacity["carried"]["rollout"] == pytest.approx(4, rel=0.01)
+
+
+@pytest.mark.parametrize("mbps, upgrades, said", [
+    (9000, [], "90% of what"), (15_000, ["a"], "They fit after upgrading: a\n"),
+    (40_000, None, "links must grow")])
+def test_the_upgrades_that_make_the_demands_fit_are_named(plantain, tmp_path, mbps, upgrades, said):
+    arguments = *three_ways(tmp_path, 10, mbps), "--order-by", "capacity"
+    relief = plan(plantain, *arguments)["relief"]
+    assert relief == {"is_enough": upgrades is not None, "upgrades": upgrades or []}
+    assert said in plantain("plan", *arguments).stdout
+
+
 def test_a_second_path_that_is_too_long_for_a_packet_needs_another_link(plantain, tmp_path):
     ring = write_map(tmp_path, chain([f"r{number % 300}" for number in range(301)]))
     result = plan(plantain, ring, "--router", "r0", "--router", "r1", "--no-order")

@@ -117,6 +117,7 @@ ExitCode run(const PlanOptions& options) {
   if (!options.routers_file.empty()) upgrade_listed(options.routers_file, topology, question.modes);
   if (!options.demands.empty()) {
     question.demands = read_demands(options.demands, topology);
+    question.has_demands_in_mbps = true;
   } else if (!options.weights.empty()) {
     question.weights = read_weights(options.weights, topology);
   } else {

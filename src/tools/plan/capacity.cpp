@@ -24,7 +24,8 @@ Capacity CapacityModel::estimate(const Graph& graph) const {
   const double all_legacy = most_traffic(plain_.by_default, capacities_);
   if (all_legacy == 0) return {};
   const Equilibrium rest = equilibrium(graph);
-  Capacity capacity{rest.traffic / all_legacy, most_traffic(plain_.by_ecmp, capacities_) / all_legacy};
+  Capacity capacity{all_legacy * plain_.routed, rest.traffic / all_legacy,
+                    most_traffic(plain_.by_ecmp, capacities_) / all_legacy, plain_.routed};
 
   const std::vector<Edge>& edges = graph.shape->edges();
   double sampled = 0;

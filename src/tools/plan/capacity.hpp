@@ -1,4 +1,4 @@
-// How much traffic of one pattern a rollout carries with 99.9% delivered, where all-legacy routing carries 1.
+// How much traffic of one pattern a rollout carries with 99.9% delivered.
 #pragma once
 
 #include "tools/plan/price_equilibrium.hpp"
@@ -13,10 +13,16 @@ struct FullLink {
 };
 
 struct Capacity {
+  // What all-legacy routing carries of the traffic that has a route, in the unit of the links' capacities.
+  double all_legacy = 0;
+  // As multiples of that, so they cannot be compared between maps.
   double rollout = 1;
   double ecmp = 1;
+  double routed = 0;              // The share of traffic that has a route.
   double steerable = 0;           // The share of traffic that an upgraded router forwards.
   std::vector<FullLink> fullest;  // With as much traffic as the rollout carries. The fullest first.
+
+  double carried() const { return rollout * all_legacy; }
 };
 
 // Pairs to sample, for an estimate within about 1% of that from all pairs, and within 5%.

@@ -77,4 +77,30 @@ std::vector<NodeIndex> order_by_capacity(Graph graph, const CapacityModel& model
   return order;
 }
 
+// An upgrade can lower the capacity, so a shorter beginning might be enough too. The one returned was tried.
+Relief find_relief(const Graph& graph, const CapacityModel& model, std::span<const NodeIndex> order,
+                   double traffic) {
+  const auto is_enough = [&](std::size_t count) {
+    Graph upgraded = graph;
+    for (const NodeIndex router : order.first(count)) upgraded.modes[router] = Mode::kMultipath;
+    return model.equilibrium(upgraded).traffic >= traffic;
+  };
+  std::size_t untried = 0;
+  std::size_t enough = 0;
+  while (!is_enough(enough)) {
+    if (enough == order.size()) return {};
+    untried = enough + 1;
+    enough = std::min(2 * enough + 1, order.size());
+  }
+  while (untried < enough) {
+    const std::size_t middle = (untried + enough) / 2;
+    if (is_enough(middle)) {
+      enough = middle;
+    } else {
+      untried = middle + 1;
+    }
+  }
+  return {{order.begin(), order.begin() + static_cast<std::ptrdiff_t>(enough)}, true};
+}
+
 }  // namespace plantain

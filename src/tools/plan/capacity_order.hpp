@@ -9,4 +9,13 @@ namespace plantain {
 std::vector<NodeIndex> order_by_capacity(Graph graph, const CapacityModel& model,
                                          std::vector<NodeIndex> order);
 
+struct Relief {
+  std::vector<NodeIndex> upgrades;  // A beginning of the order. Empty if none is needed, or none is enough.
+  bool is_enough = false;
+};
+
+// The upgrades after which the network carries `traffic`, in the unit of the links' capacities.
+Relief find_relief(const Graph& graph, const CapacityModel& model, std::span<const NodeIndex> order,
+                   double traffic);
+
 }  // namespace plantain

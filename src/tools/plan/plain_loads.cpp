@@ -48,6 +48,7 @@ void add_loads(const Graph& graph, const TrafficMatrix& traffic, NodeIndex egres
         next_hops.push_back(edge);
     }
     const double own = traffic.share(node, egress);
+    loads.routed += own;
     loads.by_default[next_hops[0]] += by_default[node] + own;
     by_default[shape.edges()[next_hops[0]].to] += by_default[node] + own;
     const double each = (by_ecmp[node] + own) / static_cast<double>(next_hops.size());
@@ -80,6 +81,7 @@ PlainLoads plain_loads(const Graph& graph, const TrafficMatrix& traffic) {
   for (const PlainLoads& part : parts) {
     std::ranges::transform(loads.by_default, part.by_default, loads.by_default.begin(), std::plus());
     std::ranges::transform(loads.by_ecmp, part.by_ecmp, loads.by_ecmp.begin(), std::plus());
+    loads.routed += part.routed;
   }
   return loads;
 }

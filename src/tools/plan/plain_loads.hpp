@@ -13,6 +13,7 @@ using EdgeLoads = std::vector<double>;  // By edge, as shares of all traffic.
 struct PlainLoads {
   EdgeLoads by_default;
   EdgeLoads by_ecmp;  // Every router splits evenly among its next hops of equal cost.
+  double routed = 0;  // The share of all traffic that has a route.
 };
 
 PlainLoads plain_loads(const Graph& graph, const TrafficMatrix& traffic);

@@ -17,14 +17,20 @@ Json names_of(std::span<const NodeIndex> routers, const Topology& topology) {
   return names;
 }
 
-Json json_of(const Capacity& capacity, const Topology& topology) {
+Json json_of(const Capacity& capacity, bool is_in_mbps, const Topology& topology) {
   Json links = Json::array();
   for (const FullLink& link : capacity.fullest) {
     links.push_back({{"from", topology.routers()[link.from].name},
                      {"to", topology.routers()[link.to].name},
                      {"fullness", link.fullness}});
   }
-  return {{"rollout", capacity.rollout},
+  return {{"unit", is_in_mbps ? "mbps" : "links"},
+          {"carried",
+           {{"rollout", capacity.carried()},
+            {"all_legacy", capacity.all_legacy},
+            {"ecmp", capacity.ecmp * capacity.all_legacy}}},
+          {"routed", capacity.routed},
+          {"rollout", capacity.rollout},
           {"ecmp", capacity.ecmp},
           {"steerable", capacity.steerable},
           {"full_links", links}};
@@ -46,7 +52,11 @@ std::string to_json(const RolloutPlan& plan, const Topology& topology) {
             {"cures", Json::array()},
             {"order", names_of(plan.order, topology)},
             {"stages", Json::array()}};
-  if (plan.capacity) json["capacity"] = json_of(*plan.capacity, topology);
+  if (plan.capacity) json["capacity"] = json_of(*plan.capacity, plan.is_in_mbps, topology);
+  if (plan.offered_mbps) json["offered_mbps"] = *plan.offered_mbps;
+  if (plan.relief)
+    json["relief"] = {{"is_enough", plan.relief->is_enough},
+                      {"upgrades", names_of(plan.relief->upgrades, topology)}};
   for (std::size_t index = 0; index < plan.census.stuck.size(); ++index) {
     const StuckPair& pair = plan.census.stuck[index];
     json["stuck"].push_back({{"from", name(pair.from)},
@@ -62,9 +72,10 @@ std::string to_json(const RolloutPlan& plan, const Topology& topology) {
                               {"proposed", stage.proposed},
                               {"random", stage.random},
                               {"sampled", stage.sampled}});
-    if (stage.proposed_capacity && stage.random_capacity)
-      json["stages"].back()["capacity"] = {{"proposed", *stage.proposed_capacity},
-                                           {"random", *stage.random_capacity}};
+    if (!plan.capacity || !stage.proposed_capacity || !stage.random_capacity) continue;
+    for (const auto& [key, unit] : {std::pair{"capacity", 1.0}, {"carried", plan.capacity->all_legacy}})
+      json["stages"].back()[key] = {{"proposed", *stage.proposed_capacity * unit},
+                                    {"random", *stage.random_capacity * unit}};
   }
   return json.dump(2) + "\n";
 }

@@ -42,29 +42,54 @@ std::string census_text(const Census& census) {
 
 std::string times(double factor) { return fmt::format("{:.2f}", factor); }
 
-std::string capacity_text(const Capacity& capacity, const Topology& topology) {
-  if (capacity.fullest.empty()) return "";
-  TextTable carried;
-  carried.add_row({"this rollout", times(capacity.rollout),
+std::string amount(double carried) { return fmt::format("{:.{}f}", carried, carried < 100 ? 2 : 0); }
+
+const char* unit_of(const RolloutPlan& plan) { return plan.is_in_mbps ? "Mbit/s" : "Links' worth"; }
+
+std::string offer_text(const RolloutPlan& plan, const Capacity& capacity, const Topology& topology) {
+  std::string text =
+      capacity.routed < 0.99995 ? percent(1 - capacity.routed) + " of the traffic has no route.\n" : "";
+  if (!plan.offered_mbps || capacity.all_legacy == 0) return text;
+  const double load = *plan.offered_mbps * capacity.routed / capacity.carried();
+  text += fmt::format("The demands are {} Mbit/s, {:.0f}% of what this rollout carries.\n",
+                      amount(*plan.offered_mbps), 100 * load);
+  if (load <= 1) return text;
+  if (!plan.relief) return text + "To see which upgrades make them fit, give --order-by capacity.\n";
+  if (!plan.relief->is_enough)
+    return text + "They do not fit with every router upgraded either, so links must grow.\n";
+  const std::span<const NodeIndex> upgrades = plan.relief->upgrades;
+  return text + fmt::format("They fit after upgrading: {}\n{}",
+                            names_of(upgrades.first(std::min(upgrades.size(), kShown)), topology),
+                            note_on_rest(upgrades.size()));
+}
+
+std::string capacity_text(const RolloutPlan& plan, const Capacity& capacity, const Topology& topology) {
+  if (capacity.all_legacy == 0) return "\n" + offer_text(plan, capacity, topology);
+  TextTable carried({"Traffic carried", unit_of(plan), "Gain", ""});
+  carried.add_row({"this rollout", amount(capacity.carried()), times(capacity.rollout),
                    fmt::format("can steer {:.0f}% of it", 100 * capacity.steerable)});
-  carried.add_row({"ECMP in every router", times(capacity.ecmp), ""});
+  carried.add_row({"all legacy", amount(capacity.all_legacy), times(1), ""});
+  carried.add_row(
+      {"ECMP in every router", amount(capacity.ecmp * capacity.all_legacy), times(capacity.ecmp), ""});
   TextTable links({"From", "To", "Offered"});
   for (const FullLink& link : std::span(capacity.fullest).first(std::min(capacity.fullest.size(), kShown))) {
     links.add_row({topology.routers()[link.from].name, topology.routers()[link.to].name,
                    fmt::format("{:.0f}%", 100 * link.fullness)});
   }
-  return "\nTraffic carried, where all-legacy routing carries 1:\n" + carried.to_string() +
-         "\nLinks that are then full:\n" + links.to_string() + note_on_rest(capacity.fullest.size());
+  return "\n" + carried.to_string() + offer_text(plan, capacity, topology) +
+         "\nLinks that are full at this rollout's limit:\n" + links.to_string() +
+         note_on_rest(capacity.fullest.size());
 }
 
-std::string capacity_stages_text(const std::vector<RolloutStage>& stages) {
+std::string capacity_stages_text(const RolloutPlan& plan) {
   TextTable table({"Routers upgraded", "Proposed order", "Random order"});
-  for (const RolloutStage& stage : stages) {
-    if (!stage.proposed_capacity || !stage.random_capacity) return "";
-    table.add_row(
-        {std::to_string(stage.upgraded), times(*stage.proposed_capacity), times(*stage.random_capacity)});
+  for (const RolloutStage& stage : plan.stages) {
+    if (!plan.capacity || !stage.proposed_capacity || !stage.random_capacity) return "";
+    table.add_row({std::to_string(stage.upgraded),
+                   amount(*stage.proposed_capacity * plan.capacity->all_legacy),
+                   amount(*stage.random_capacity * plan.capacity->all_legacy)});
   }
-  return "\nTraffic carried:\n" + table.to_string();
+  return fmt::format("\n{} carried:\n{}", unit_of(plan), table.to_string());
 }
 
 std::string stuck_text(const RolloutPlan& plan, const Topology& topology) {
@@ -99,8 +124,7 @@ std::string order_text(const RolloutPlan& plan, const Topology& topology) {
     table.add_row({std::to_string(stage.upgraded), percent(stage.proposed), percent(stage.random),
                    stage.sampled ? "from a sample" : ""});
   }
-  return text + "\nShare of all traffic that can spread:\n" + table.to_string() +
-         capacity_stages_text(plan.stages);
+  return text + "\nShare of all traffic that can spread:\n" + table.to_string() + capacity_stages_text(plan);
 }
 
 }  // namespace
@@ -108,7 +132,7 @@ std::string order_text(const RolloutPlan& plan, const Topology& topology) {
 std::string to_text(const RolloutPlan& plan, const Topology& topology) {
   return fmt::format("{} of {} routers upgraded\n", plan.upgraded, topology.routers().size()) +
          census_text(plan.census) + stuck_text(plan, topology) + cures_text(plan.cures.steps, topology) +
-         (plan.capacity ? capacity_text(*plan.capacity, topology) : std::string(kCapacityHint)) +
+         (plan.capacity ? capacity_text(plan, *plan.capacity, topology) : std::string(kCapacityHint)) +
          order_text(plan, topology);
 }
 

@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <atomic>
 
 #include "common/base/parallel.hpp"
 #include "common/input/input_error.hpp"
 #include "core/routing/route_tree.hpp"
-#include "tools/plan/capacity_order.hpp"
 #include "tools/topology/meshes.hpp"
 
 namespace plantain {
@@ -63,6 +63,12 @@ RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& questi
   if (question.wants_capacity || by_capacity)
     plan.capacity =
         model.emplace(topology, graph, traffic, kFineSample, question.large_flows, progress).estimate(graph);
+  plan.is_in_mbps = std::ranges::any_of(
+      topology.links(), [](const TopologyLink& link) { return link.capacity_mbps.has_value(); });
+  if (plan.is_in_mbps && question.has_demands_in_mbps) {
+    for (const Demand& demand : question.demands)
+      plan.offered_mbps = plan.offered_mbps.value_or(0) + demand.mbps;
+  }
   if (question.order_by == OrderBy::kNothing) return plan;
 
   progress("ordering the upgrades");
@@ -71,6 +77,8 @@ RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& questi
     plan.order =
         order_by_capacity(graph, {topology, graph, traffic, kRoughSample, question.large_flows, progress},
                           std::move(plan.order));
+  if (model && by_capacity && plan.offered_mbps)
+    plan.relief = find_relief(graph, *model, plan.order, *plan.offered_mbps);
   progress("comparing with random orders");
   plan.stages =
       compare_with_random(graph, plan.order, mesh, traffic, by_capacity ? &*model : nullptr, question.seed);

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "tools/plan/capacity_order.hpp"
 #include "tools/plan/cures.hpp"
 #include "tools/plan/upgrade_order.hpp"
 
@@ -19,6 +20,9 @@ struct RolloutPlan {
   std::optional<Capacity> capacity;
   std::vector<NodeIndex> order;
   std::vector<RolloutStage> stages;
+  bool is_in_mbps = false;  // Otherwise no link states a capacity, and each counts as 1.
+  std::optional<double> offered_mbps;
+  std::optional<Relief> relief;  // Of what is offered, when ordering by capacity.
 };
 
 enum class OrderBy : std::uint8_t { kNothing, kSpreading, kCapacity };
@@ -31,6 +35,7 @@ struct RolloutQuestion {
   bool wants_capacity = false;  // Ordering by it gives it too.
   OrderBy order_by = OrderBy::kSpreading;
   std::vector<LargeFlow> large_flows;  // Within the demands, if they are known.
+  bool has_demands_in_mbps = false;    // Otherwise they are only a pattern.
 };
 
 // Throws InputError if the topology is too large, or too long for a packet to cross.
