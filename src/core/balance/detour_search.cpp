@@ -15,6 +15,17 @@ Cost penalty_for(double price, double cost_per_price) {
   return static_cast<Cost>(std::ceil(price * cost_per_price));
 }
 
+// Detours are measured from the dearest path that the pair takes anyway. From the default route alone,
+// draining that route would allow ways that filling it does not.
+Cost dearest_in_use(const Graph& graph, NodeIndex source, const PathGroup* planned, Cost by_default) {
+  Cost dearest = by_default;
+  for (std::size_t path = 0; planned != nullptr && path < kMaxPaths && !planned->id(path).empty(); ++path) {
+    const Cost cost = clean_cost(graph, edges_of(planned->id(path), *graph.shape, source));
+    if (is_clean(cost)) dearest = std::max(dearest, cost);
+  }
+  return dearest;
+}
+
 }  // namespace
 
 double price_of(const EdgePrices& prices, EdgeSpan path) {
@@ -78,11 +89,12 @@ std::optional<Detours> DetourSearch::find(NodeIndex egress, const PathGroup* pla
   if (route_is_free && (planned == nullptr || !meets_price(*planned, prices_, *graph_.shape, source_)))
     return std::nullopt;
 
-  const PathSearch::Query query{.egress = egress,
-                                .guide = tree_,
-                                .max_cost = tree_[egress].distance + most_added_,
-                                .max_work = search_.brief_work(),
-                                .penalized_guide = &priced_tree_};
+  const PathSearch::Query query{
+      .egress = egress,
+      .guide = tree_,
+      .max_cost = dearest_in_use(graph_, source_, planned, tree_[egress].distance) + most_added_,
+      .max_work = search_.brief_work(),
+      .penalized_guide = &priced_tree_};
   const auto if_short_enough = [](std::optional<EdgePath> path) {
     return path && path->size() <= kMaxHops ? *std::move(path) : EdgePath{};
   };
