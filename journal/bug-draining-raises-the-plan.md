@@ -12,6 +12,8 @@ Three ways of 10 Gbit/s cost 10, 20 and 21. With every router upgraded `plan` ga
 | No bound while the link is full | Not built. The detour lowers the price, and is then barred again. |
 | Count from the dearest path that the pair takes anyway | Chosen. It needs no constant and does not depend on load. The whole map carries 25.9 Gbit/s. |
 
+**Gain.** In the simulator, at 2.3 times the direct link's capacity, three seeds delivered 77 to 85% before and everything after. The plan for `capacity-50.toml` is unchanged.
+
 **What remains.** Traffic to a legacy egress, or in transit, has no planned paths, so its bound still counts from the default route. And draining a thin link on a default route really does raise what a network carries.
 
 **Naming the upgrades.** With demands in Mbit/s, `plan` doubles and then halves its way along the order by capacity to a beginning that fits. Trying each length would take an equilibrium for every router.

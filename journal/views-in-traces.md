@@ -35,4 +35,9 @@ It runs only if the hop is the default route at neither the lowest nor the highe
 - Where advertisements changed within the window, the pair must be carriable at their best and at their worst.
 - A cost that a router changes by itself is a change of topology, and excuses one second.
 
+## Trials
+
+The new rules failed none of 1,050 drawn schedules, the three peak scenarios in the simulator with their traffic thinned 20 times, or `scenarios/faults/` on real routers.
+With the planted bug `reroute-though-off` they blamed stamped packets in 2 of 60 schedules. The simulator's own watch, which also judges unstamped ones, found it in 17.
+
 **Left as it was.** Routers trace only the packets that ask for it, so a loop shows only in those, or in a packet that arrives twice. Only the simulator judges the routes of unstamped packets.

@@ -148,6 +148,17 @@ def test_draining_a_full_link_lowers_what_is_carried(plantain, tmp_path):
     assert 25_000 < whole["carried"]["rollout"] < 30_000 and drained["carried"]["rollout"] < 20_000
 
 
+def test_routers_use_the_way_that_draining_the_full_link_would_open(plantain, tmp_path):
+    three_ways(tmp_path, 10, 1)
+    (tmp_path / "run.toml").write_text("""topology = "map.json"
+        duration_s = 12
+        upgraded = 1.0
+        capacity.load = 2.3
+        traffic = { flows = 10000, pps = 5000, sizes = 1000, zipf = 0, pairs = [["a", "c"]] }""")
+    plantain("sim", tmp_path / "run.toml", "--report", tmp_path / "report.json")
+    assert json.loads((tmp_path / "report.json").read_text())["capacity"]["delivered_share"] >= 0.999
+
+
 def test_traffic_with_no_route_is_not_counted_as_carried(plantain, tmp_path):
     capacity = plan(plantain, write_map(tmp_path, [*chain("ab"), *chain("cd")]), "--capacity")["capacity"]
     assert (capacity["unit"], capacity["routed"]) == ("links", pytest.approx(1 / 3))
