@@ -29,3 +29,7 @@ So that count measures harm to bystanders, and is not comparable with the open-l
 **ccache** needs paths relative to the tree to serve several clones. The tests' `PLANTAIN_SOURCE_DIR` is absolute, so it is now defined only for the few files that use it.
 
 **Invariants** use a macro of their own. Dropping `NDEBUG` would also turn on every library's assertions in the builds whose deadlines the labs judge.
+
+**A host that is not ours alone.** One CI run passed every unit test and small network, and then failed 16 fault tests and both peak scenarios that it reached. Their reports said that the hypervisor had taken 57 to 68% of the CPU,
+and four plain spinning shells then lost over half of theirs too. Running a failed lab again would hide real faults, and slower timers would ease it. So a large lab now waits, before it starts, for a host that keeps nine tenths of its CPU.
+That does not help against theft that begins during a run.

@@ -6,14 +6,18 @@ from pathlib import Path
 
 import pytest
 
+from calm_host import Patience
 from routers import Network
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+PATIENCE = Patience(seconds=20 * 60)
 
 
 def pytest_runtest_setup(item):
     if item.get_closest_marker("root") and os.geteuid() != 0:
         pytest.skip("needs root, for network namespaces, TUN devices or packet capture")
+    if item.get_closest_marker("big") and not item.get_closest_marker("simulated"):
+        PATIENCE.await_calm()
 
 
 @pytest.fixture(scope="session")

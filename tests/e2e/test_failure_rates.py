@@ -10,7 +10,7 @@ import pytest
 
 from schedules import count_failures, draws_of, failing_schedules
 
-pytestmark = pytest.mark.big
+pytestmark = [pytest.mark.big, pytest.mark.simulated]
 
 # Failures among the runs that each test plays.
 DRAWN = 17
