@@ -56,6 +56,7 @@ enum class PacketTotal : std::uint8_t {
   kRerouted,
   kStampedInTransit,
   kCompleted,
+  kFragmentsWithheld,  // Of those delivered: kept from the host, since the rest of their datagram never came.
   kCount
 };
 

@@ -2,8 +2,6 @@
 
 #include <netinet/in.h>
 
-#include "core/forward/fragments.hpp"
-
 namespace plantain {
 namespace {
 
@@ -59,6 +57,13 @@ void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, cons
   packet.size() <= kCustomerMtu ? enter(packet) : for_each_fragment(packet, enter);
 }
 
+void CustomerEdge::deliver_with_care(ByteView packet, Instant now) {
+  const std::optional<Fragment> piece = table_.edge ? as_fragment(packet) : std::nullopt;
+  if (!piece) return hand_over(packet);
+  counters_.packets[PacketTotal::kFragmentsWithheld].add(
+      table_.edge->fragments().pass(packet, *piece, now, [this](ByteView each) { hand_over(each); }));
+}
+
 void CustomerEdge::refuse(ByteView packet, PacketDrop reason) {
   if (observer_ != nullptr) observer_->observe({.packet = packet, .drop = reason});
   counters_.packet_drops[reason].add();
@@ -83,9 +88,14 @@ void CustomerEdge::tell_sender(ByteView packet, IcmpError error, const Send& ori
 Instant CustomerEdge::age(Instant now) {
   if (now >= refill_at_) allowance_.refill();
   refill_at_ = allowance_.is_full() ? kNever : std::min(refill_at_, now + kIcmpRefill);
-  if (!table_.edge || table_.edge->deliveries().empty()) return refill_at_;
+  if (!table_.edge) return refill_at_;
+  FragmentGate& fragments = table_.edge->fragments();
+  if (now >= fragments.next_expiry())
+    counters_.packets[PacketTotal::kFragmentsWithheld].add(fragments.expire(now));
+  const Instant due = std::min(refill_at_, fragments.next_expiry());
+  if (table_.edge->deliveries().empty()) return due;
   table_.edge->deliveries().age(now);
-  return std::min(refill_at_, now + RecentDeliveries::kTick);
+  return std::min(due, now + RecentDeliveries::kTick);
 }
 
 }  // namespace plantain

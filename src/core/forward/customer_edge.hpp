@@ -41,9 +41,8 @@ class CustomerEdge {
     return has_gone_round(packet) ? PacketDrop::kHandedBack : PacketDrop::kNone;
   }
 
-  void deliver(ByteView packet) {
-    remember(packet);
-    shell_.deliver(packet);
+  void deliver(ByteView packet, Instant now) {
+    may_be_fragment(packet) ? deliver_with_care(packet, now) : hand_over(packet);
   }
 
   // Returns when to call again, if ever.
@@ -86,6 +85,11 @@ class CustomerEdge {
     return ((kDoubts[packet[12 - 4 * v6]] | kDoubts[packet[16 + 8 * v6]]) >> v6 & 1) != 0;
   }
 
+  void hand_over(ByteView packet) {
+    remember(packet);
+    shell_.deliver(packet);
+  }
+
   void remember(ByteView packet) {
     if (table_.edge) table_.edge->deliveries().add(packet, passes_source_check(packet));
   }
@@ -104,6 +108,7 @@ class CustomerEdge {
   bool passes_source_check(ByteView packet) const;
   PacketDrop judge(ByteView packet, RouterId egress) const;
   [[gnu::noinline]] void admit_with_care(MutableByteView packet, RouterId egress, const Send& originate);
+  [[gnu::noinline]] void deliver_with_care(ByteView packet, Instant now);
   [[gnu::noinline]] void refuse(ByteView packet, PacketDrop reason);
   void tell_sender(ByteView packet, IcmpError error, const Send& originate);
 

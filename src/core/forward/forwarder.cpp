@@ -2,6 +2,7 @@
 
 #include "core/forward/customer_edge.hpp"
 #include "core/forward/ecn.hpp"
+#include "core/forward/fragment_fates.hpp"
 #include "core/forward/held_packets.hpp"
 #include "core/forward/ip_packet.hpp"
 #include "core/forward/next_hop.hpp"
@@ -285,7 +286,9 @@ class Forwarder::Engine {
     if (record.header.waited == RecordHeader::kWaitedTooLong) {
       decision = {.drop = PacketDrop::kTooLate};
     } else if (decision.port != PortNumber::kNone) {
-      queue = links_.at(decision.port)->queue_for(record, tos);
+      DataLink& link = *links_.at(decision.port);
+      queue = is_customers && may_be_fragment(record.payload) ? queue_for_fragment(link, record, tos)
+                                                              : link.queue_for(record, tos);
       if (queue == nullptr) decision.drop = PacketDrop::kQueueFull;
     } else if (is_for_this_router(decision)) {
       decision.drop = is_customers ? edge_.check_delivery(record.payload) : PacketDrop::kMalformedRecord;
@@ -300,6 +303,15 @@ class Forwarder::Engine {
     if (queue == nullptr) return deliver(record);
     counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
     links_.at(decision.port)->send(*queue, record, {table_.self, decision.port}, tos);
+  }
+
+  ClassQueue* queue_for_fragment(DataLink& link, Record& record, std::uint8_t tos) {
+    const std::optional<Fragment> piece = as_fragment(record.payload);
+    const std::optional<bool> was_queued = piece ? fates_.was_queued(*piece) : std::nullopt;
+    ClassQueue* const queue =
+        was_queued ? link.queue_as_before(record, tos, *was_queued) : link.queue_for(record, tos);
+    if (piece) fates_.note(*piece, queue != nullptr);
+    return queue;
   }
 
   static bool is_congested(const Record& record) {
@@ -328,13 +340,13 @@ class Forwarder::Engine {
   void deliver(const Record& record) {
     counters_.packets[PacketTotal::kDelivered].add();
     counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0);
-    is_congested(record) ? deliver_congested(record) : edge_.deliver(record.payload);
+    is_congested(record) ? deliver_congested(record) : edge_.deliver(record.payload, links_.now());
   }
 
   [[gnu::noinline]] void deliver_congested(Record record) {
     Bytes packet(record.payload.begin(), record.payload.end());
     mark_congested(packet);
-    edge_.deliver(packet);
+    edge_.deliver(packet, links_.now());
   }
 
   // Null if the record's way ends here. By value, so that the caller's can stay in registers.
@@ -394,6 +406,7 @@ class Forwarder::Engine {
   HeldPackets held_{kMostHeldBytes};
   HeldPackets waiting_{kMostWaitingBytes};
   Instant waiting_due_ = kNever;
+  FragmentFates fates_;
   CustomerEdge edge_{table_, shell_, counters_, settings_.observer};
 };
 

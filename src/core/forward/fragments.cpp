@@ -22,6 +22,20 @@ void blank_uncopied(MutableByteView options) {
 
 }  // namespace
 
+std::optional<Fragment> as_fragment(ByteView packet) {
+  if (ip_packet_size(packet) == 0) return std::nullopt;
+  const Transport transport = transport_of(packet);
+  if (!transport.is_fragment) return std::nullopt;
+  // Only IPv4 repeats the protocol in every piece.
+  const Flow datagram{.source = source_of(packet),
+                      .destination = destination_of(packet),
+                      .protocol = is_ipv4(packet) ? transport.protocol : std::uint8_t{0},
+                      .source_port = std::uint16_t(transport.fragment_id >> 16),
+                      .destination_port = std::uint16_t(transport.fragment_id)};
+  const std::uint32_t begin = transport.fragment_offset;
+  return Fragment{flow_hash(datagram), begin, begin + transport.fragment_size, !transport.has_more_fragments};
+}
+
 bool may_fragment(ByteView packet) {
   if (!is_ipv4(packet)) return false;
   const std::uint16_t word = load_be16(&packet[kIpv4FragmentOffset]);

@@ -1,11 +1,30 @@
-// Cutting an IPv4 packet down to the customers' MTU (RFC 791).
+// Cutting an IPv4 packet down to the customers' MTU (RFC 791), and knowing the pieces of either IP version.
 #pragma once
 
+#include <netinet/in.h>
+
 #include <functional>
+#include <optional>
 
 #include "core/forward/ip_packet.hpp"
 
 namespace plantain {
+
+struct Fragment {
+  std::uint64_t datagram = 0;  // A hash of what its pieces have in common.
+  std::uint32_t begin = 0;     // Its bytes' place in the datagram.
+  std::uint32_t end = 0;
+  bool is_last = false;
+};
+
+// Both take any bytes. The first is quick, and false for nearly all packets.
+inline bool may_be_fragment(ByteView packet) {
+  if (packet.size() < kIpv4HeaderSize) return false;
+  if (is_ipv4(packet))
+    return (load_be16(&packet[kIpv4FragmentOffset]) & (kMoreFragments | kFragmentPosition)) != 0;
+  return packet[6] != IPPROTO_TCP && packet[6] != IPPROTO_UDP;
+}
+std::optional<Fragment> as_fragment(ByteView packet);
 
 // Both need a well-formed packet.
 bool may_fragment(ByteView packet);

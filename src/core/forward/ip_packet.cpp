@@ -80,15 +80,25 @@ Transport transport_of(ByteView packet) {
   if (is_ipv4(packet)) {
     const std::uint16_t fragment = load_be16(&packet[kIpv4FragmentOffset]);
     const ByteView bytes = packet.subspan(std::min(ip_header_size(packet), packet.size()));
-    return {packet[9], (fragment & kFragmentPosition) == 0 ? bytes : ByteView{},
-            (fragment & (kMoreFragments | kFragmentPosition)) != 0, load_be16(&packet[4])};
+    return {packet[9],
+            (fragment & kFragmentPosition) == 0 ? bytes : ByteView{},
+            (fragment & (kMoreFragments | kFragmentPosition)) != 0,
+            load_be16(&packet[4]),
+            std::uint16_t((fragment & kFragmentPosition) * kExtensionUnit),
+            std::uint16_t(bytes.size()),
+            (fragment & kMoreFragments) != 0};
   }
   Transport next{packet[6], packet.subspan(kIpv6HeaderSize)};
   while (next.bytes.size() >= kExtensionUnit) {
     const ByteView header = next.bytes;
     if (next.protocol == IPPROTO_FRAGMENT) {
-      return {header[0], load_be16(&header[2]) < kExtensionUnit ? header.subspan(kExtensionUnit) : ByteView{},
-              true, ntohl(load<std::uint32_t>(&header[4]))};
+      return {header[0],
+              load_be16(&header[2]) < kExtensionUnit ? header.subspan(kExtensionUnit) : ByteView{},
+              true,
+              ntohl(load<std::uint32_t>(&header[4])),
+              std::uint16_t(load_be16(&header[2]) / kExtensionUnit * kExtensionUnit),
+              std::uint16_t(header.size() - kExtensionUnit),
+              (header[3] & 1) != 0};
     }
     if (next.protocol != IPPROTO_HOPOPTS && next.protocol != IPPROTO_ROUTING &&
         next.protocol != IPPROTO_DSTOPTS) {

@@ -71,6 +71,9 @@ struct Transport {
   ByteView bytes;  // Empty in any fragment but the first.
   bool is_fragment = false;
   std::uint32_t fragment_id = 0;
+  std::uint16_t fragment_offset = 0;  // In bytes, as is the size of its part of the datagram.
+  std::uint16_t fragment_size = 0;
+  bool has_more_fragments = false;
 };
 
 Transport transport_of(ByteView packet);

@@ -35,6 +35,13 @@ class DataLink {
     ClassQueue& queue = queues_.of(class_of(tos));
     return (queue.is_guarded || is_shed(record)) && !may_join(queue, record, tos) ? nullptr : &queue;
   }
+  // For a record that shares the fate of an earlier one, whatever room there is now.
+  ClassQueue* queue_as_before(const Record& record, std::uint8_t tos, bool was_queued) {
+    if (was_queued) return &queues_.of(class_of(tos));
+    figures_.events[LinkEvent::kQueueDrops].add();
+    figures_.events[LinkEvent::kBytesRefused].add(record.header.size);
+    return nullptr;
+  }
   void send(ClassQueue& queue, const Record& record, Address hop, std::uint8_t tos) {
     due_ = {};
     heed_size_findings(queue);
