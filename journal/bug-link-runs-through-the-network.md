@@ -36,5 +36,5 @@ falls back on strangers' devices. The first two came of predicting the host's ro
   The case that found it lost 4 of 2,000 packets before, with 102,191 admitted at the stranger. It now loses and admits none, in three runs, and in three more while two routers add prefixes every few ms.
 - **Tests.** `test_links_through_the_network.py`, `UnderlayGuardTest.*` and `GuardWithASession.*`. The kernel at hand has only VXLAN, so a program plays GRE and IPIP, and Geneve is tested on made-up packets alone.
 - **Cost.** A mirror of a link in plain GRE or VXLAN is the same bytes as a tunnel, and is refused.
-- **What is left.** Tunnels that encrypt, or of another form, such as L2TP (`test_a_link_in_an_encrypted_tunnel_does_not_carry_on_through_the_network`). An encrypted packet is like any customer's,
+- **What was left,** until [traffic was captured by rule](capture-by-rule.md). Tunnels that encrypt, or of another form, such as L2TP (`test_a_link_in_an_encrypted_tunnel_does_not_carry_on_through_the_network`). An encrypted packet is like any customer's,
   and only the tunnel's own program knows its remote address. WireGuard would tell, but the kernel at hand has none to test with.

@@ -16,3 +16,5 @@ A burst is cut into parts after it is taken from its queue, so pacing and the tu
 
 **A wrong guess.** Links with 30 ms of delay were costed out in the new test, and trials' losses were blamed. The cause was the test's own jump in delay.
 Leaving those losses out of the link's figures was built, and removed: the tests pass without it, and it changed what a heavily lossy link concludes about its rate.
+
+**What is left.** An independent model-run test dropped only every second burst. The offload then stays in use, since bursts of that size do arrive. Repair hid the loss from UDP and TCP, and the link was graded lossy, which it is.

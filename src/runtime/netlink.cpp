@@ -6,81 +6,29 @@
 #include <linux/if_tun.h>
 #include <linux/ipv6.h>
 #include <linux/netconf.h>
-#include <linux/netfilter/nf_tables.h>
-#include <linux/netfilter/nf_tables_compat.h>
-#include <linux/netfilter/nfnetlink.h>
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
-#include <netlink/attr.h>
-#include <netlink/msg.h>
-#include <netlink/netlink.h>
 
 #include <array>
 #include <cstring>
-#include <fstream>
-#include <iterator>
 #include <stdexcept>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include "common/base/file_descriptor.hpp"
+#include "runtime/capture_settings.hpp"
+#include "runtime/netlink_request.hpp"
 
 namespace plantain {
 namespace {
 
-constexpr std::size_t kLongestDatagram = 32 << 10;
+using namespace netlink;
+
 constexpr int kNoticeBufferBytes = 4 << 20;
 constexpr int kNoticesPerRead = 4096;
 // A batch with this much room left did not end for lack of it.
 constexpr std::size_t kAmpleRoom = 4096;
-constexpr const char* kFailure = "cannot ask the kernel about its interfaces and routes";
-
-using Visit = std::function<void(const nlmsghdr&)>;
-
-// For libnl's results.
-void require(int result) {
-  if (result >= 0) return;
-  throw std::runtime_error(std::string(kFailure) + ": " + nl_geterror(result));
-}
-
-class Attributes {
- public:
-  Attributes(void* start, int size) {
-    nla_parse(found_.data(), found_.size() - 1, static_cast<nlattr*>(start), size, nullptr);
-  }
-  Attributes(const nlmsghdr& message, int header_size)
-      : Attributes(nlmsg_attrdata(&message, header_size), nlmsg_attrlen(&message, header_size)) {}
-
-  const nlattr* operator[](unsigned type) const { return found_[type]; }
-  Attributes nested(unsigned type) const {
-    if (found_[type] == nullptr) return {nullptr, 0};
-    return {nla_data(found_[type]), nla_len(found_[type])};
-  }
-  std::uint8_t byte(unsigned type) const { return found_[type] != nullptr ? nla_get_u8(found_[type]) : 0; }
-  std::uint32_t word(unsigned type) const { return found_[type] != nullptr ? nla_get_u32(found_[type]) : 0; }
-  std::string text(unsigned type) const {
-    return found_[type] != nullptr ? nla_get_string(found_[type]) : "";
-  }
-  ByteView bytes(unsigned type) const {
-    if (found_[type] == nullptr) return {};
-    return {static_cast<const std::uint8_t*>(nla_data(found_[type])), std::size_t(nla_len(found_[type]))};
-  }
-  IpAddress address(unsigned type, IpFamily family) const {
-    IpAddress address{family};
-    std::copy_n(bytes(type).begin(), std::min(bytes(type).size(), address.bytes.size()),
-                address.bytes.begin());
-    return address;
-  }
-
- private:
-  std::array<nlattr*, 40> found_{};
-};
-
-template <typename Header>
-const Header& header_of(const nlmsghdr& message) {
-  return *static_cast<const Header*>(nlmsg_data(&message));
-}
 
 std::optional<Destination> parse_vxlan(const Attributes& details) {
   const bool v4 = details[IFLA_VXLAN_GROUP] != nullptr;
@@ -190,13 +138,6 @@ RouteMessage::Change change_in(const nlmsghdr& message, IpFamily family) {
   return family == IpFamily::kV6 || (message.nlmsg_flags & NLM_F_APPEND) != 0 ? kAppended : kPrepended;
 }
 
-std::uint8_t number_of(IpFamily family) { return family == IpFamily::kV4 ? AF_INET : AF_INET6; }
-
-std::optional<IpFamily> family_of(std::uint8_t number) {
-  if (number != AF_INET && number != AF_INET6) return std::nullopt;
-  return number == AF_INET ? IpFamily::kV4 : IpFamily::kV6;
-}
-
 std::optional<RouteMessage> parse_route_message(const nlmsghdr& message) {
   const auto& header = header_of<rtmsg>(message);
   const std::optional<IpFamily> family = family_of(header.rtm_family);
@@ -261,120 +202,10 @@ std::optional<KernelNotice> parse_notice(const nlmsghdr& message) {
   }
 }
 
-std::shared_ptr<nl_sock> open_socket(int protocol = NETLINK_ROUTE) {
-  std::shared_ptr<nl_sock> socket(nl_socket_alloc(), nl_socket_free);
-  if (!socket) throw std::bad_alloc();
-  nl_socket_disable_seq_check(socket.get());
-  nl_socket_disable_auto_ack(socket.get());
-  nl_socket_set_msg_buf_size(socket.get(), kLongestDatagram);
-  require(nl_connect(socket.get(), protocol));
-  const int on = 1;  // Or a dump ignores its filter.
-  ::setsockopt(nl_socket_get_fd(socket.get()), SOL_NETLINK, NETLINK_GET_STRICT_CHK, &on, sizeof on);
-  return socket;
-}
-
-// One notice, or a whole answer. Returns libnl's result.
-int receive(nl_sock& socket, Visit visit) {
-  const auto call = [](nl_msg* message, void* callee) -> int {
-    (*static_cast<Visit*>(callee))(*nlmsg_hdr(message));
-    return NL_OK;
-  };
-  nl_socket_modify_cb(&socket, NL_CB_VALID, NL_CB_CUSTOM, call, &visit);
-  return nl_recvmsgs_default(&socket);
-}
-
-class Request {
- public:
-  template <typename Header>
-  Request(int type, int flags, Header header) : message_(nlmsg_alloc_simple(type, flags), nlmsg_free) {
-    if (!message_) throw std::bad_alloc();
-    require(nlmsg_append(message(), &header, sizeof header, NLMSG_ALIGNTO));
-  }
-
-  nl_msg* message() { return message_.get(); }
-
-  void put(unsigned type, const IpAddress& address) {
-    require(nla_put(message(), type, address.bits() / 8, address.bytes.data()));
-  }
-
-  // Returns libnl's result.
-  int try_to_run(const Visit& visit, int protocol = NETLINK_ROUTE) {
-    const auto socket = open_socket(protocol);
-    require(nl_send_auto(socket.get(), message()));
-    return receive(*socket, visit);
-  }
-
-  // What does not exist has an empty answer. False if a change interrupted it, so that it may lack something.
-  bool run(const Visit& visit) {
-    const int result = try_to_run(visit);
-    if (result != -NLE_NODEV && result != -NLE_OBJ_NOTFOUND && result != -NLE_DUMP_INTR) require(result);
-    return result != -NLE_DUMP_INTR;
-  }
-
- private:
-  std::unique_ptr<nl_msg, decltype(&nlmsg_free)> message_;
-};
-
 std::optional<KernelInterface> ask_for_interface(Request request) {
   std::optional<KernelInterface> interface;
   request.run([&](const nlmsghdr& message) { interface = parse_interface(message); });
   return interface;
-}
-
-Request route_request(const IpAddress& destination, const std::optional<IpAddress>& source) {
-  const std::uint8_t bits = destination.bits();
-  Request request(RTM_GETROUTE, 0,
-                  rtmsg{number_of(destination.family), bits, source ? bits : std::uint8_t{0}});
-  request.put(RTA_DST, destination);
-  if (source) request.put(RTA_SRC, *source);
-  return request;
-}
-
-// Of the interface or of all, whichever is higher: 0 for none, 1 for strict and 2 for loose.
-std::uint32_t reverse_path_filter(int interface) {
-  std::uint32_t mode = 0;
-  for (const int index : {interface, int{NETCONFA_IFINDEX_ALL}}) {
-    Request request(RTM_GETNETCONF, 0, netconfmsg{AF_INET});
-    require(nla_put_u32(request.message(), NETCONFA_IFINDEX, index));
-    request.try_to_run([&](const nlmsghdr& message) {
-      mode = std::max(mode, Attributes(message, sizeof(netconfmsg)).word(NETCONFA_RP_FILTER));
-    });
-  }
-  return mode;
-}
-
-bool has_ipv4_address(int interface) {
-  bool is_found = false;
-  Request(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{.ifa_family = AF_INET, .ifa_index = std::uint32_t(interface)})
-      .run([&](const nlmsghdr& /*message*/) { is_found = true; });
-  return is_found;
-}
-
-bool looks_at_routes(const nlmsghdr& rule) {
-  const nlattr* const list = Attributes(rule, sizeof(nfgenmsg))[NFTA_RULE_EXPRESSIONS];
-  if (list == nullptr) return false;
-  int left = nla_len(list);
-  for (auto* each = static_cast<nlattr*>(nla_data(list)); nla_ok(each, left) != 0;
-       each = nla_next(each, &left)) {
-    const Attributes expression(nla_data(each), nla_len(each));
-    const std::string name = expression.text(NFTA_EXPR_NAME);
-    if (name == "fib" ||
-        (name == "match" && expression.nested(NFTA_EXPR_DATA).text(NFTA_MATCH_NAME) == "rpfilter"))
-      return true;
-  }
-  return false;
-}
-
-// Its rules cannot be had by netlink, but it lists its tables and the matches that they may use.
-bool may_legacy_iptables_look_at_routes() {
-  return std::ranges::any_of(std::array{"ip", "ip6"}, [](const std::string& family) {
-    const std::string start = "/proc/thread-self/net/" + family + "_tables_";
-    std::ifstream tables(start + "names");
-    std::ifstream matches(start + "matches");
-    const std::istream_iterator<std::string> end;
-    return tables.peek() != EOF &&
-           std::find(std::istream_iterator<std::string>(matches), end, "rpfilter") != end;
-  });
 }
 
 }  // namespace
@@ -399,11 +230,26 @@ std::optional<KernelInterface> kernel_interface(int index) {
   return ask_for_interface({RTM_GETLINK, 0, ifinfomsg{.ifi_index = index}});
 }
 
+std::vector<IpAddress> kernel_addresses(int interface) {
+  std::vector<IpAddress> addresses;
+  Request(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{.ifa_index = std::uint32_t(interface)})
+      .run([&](const nlmsghdr& message) {
+        const auto& header = header_of<ifaddrmsg>(message);
+        const std::optional<IpFamily> family = family_of(header.ifa_family);
+        const Attributes attributes(message, sizeof header);
+        if (family && int(header.ifa_index) == interface)
+          addresses.push_back(
+              attributes.address(attributes[IFA_LOCAL] != nullptr ? IFA_LOCAL : IFA_ADDRESS, *family));
+      });
+  return addresses;
+}
+
 int kernel_way_to(const Destination& destination) {
   Request request = route_request(destination.endpoint.address, destination.outlet.address);
   if (destination.outlet.interface != 0)
     require(nla_put_u32(request.message(), RTA_OIF, destination.outlet.interface));
-  // Rules may route by protocol and port.
+  // Rules may route by mark, protocol and port.
+  require(nla_put_u32(request.message(), RTA_MARK, kLinkMark));
   require(nla_put_u8(request.message(), RTA_IP_PROTO, IPPROTO_UDP));
   require(nla_put_u16(request.message(), RTA_DPORT, htons(destination.endpoint.port)));
   int interface = 0;
@@ -415,51 +261,10 @@ int kernel_way_to(const Destination& destination) {
 bool kernel_routes_by_marks() {
   bool is_found = false;
   Request(RTM_GETRULE, NLM_F_DUMP, fib_rule_hdr{}).run([&](const nlmsghdr& message) {
-    is_found |= Attributes(message, sizeof(fib_rule_hdr))[FRA_FWMASK] != nullptr;
+    const Attributes attributes(message, sizeof(fib_rule_hdr));
+    is_found |= attributes[FRA_FWMASK] != nullptr && attributes.byte(FRA_PROTOCOL) != kCaptureProtocol;
   });
   return is_found;
-}
-
-// The rules are those of __fib_validate_source(). Asked outright, the kernel would log each refusal as a
-// martian.
-bool kernel_accepts_source(const IpAddress& source, int interface, bool may_firewall_refuse) {
-  std::uint8_t type = RTN_UNREACHABLE;
-  int way_back = 0;
-  route_request(source, std::nullopt).try_to_run([&](const nlmsghdr& message) {
-    type = header_of<rtmsg>(message).rtm_type;
-    way_back = Attributes(message, sizeof(rtmsg)).word(RTA_OIF);
-  });
-  if ((type == RTN_UNICAST && way_back == interface) || !kernel_interface(interface)) return true;
-  if (may_firewall_refuse || source.family == IpFamily::kV6) return !may_firewall_refuse;
-  if (type != RTN_UNICAST && type != RTN_UNREACHABLE) return false;
-  const std::uint32_t mode = reverse_path_filter(interface);
-  return mode == 0 || (mode != 1 && type == RTN_UNICAST && has_ipv4_address(interface));
-}
-
-bool FirewallWatch::may_filter_by_route() {
-  const auto ask = [](int what, int flags, const Visit& visit) {
-    return Request(NFNL_SUBSYS_NFTABLES << 8 | what, flags, nfgenmsg{}).try_to_run(visit, NETLINK_NETFILTER);
-  };
-  try {
-    std::optional<std::uint32_t> generation;
-    const int result = ask(NFT_MSG_GETGEN, 0, [&](const nlmsghdr& message) {
-      generation = Attributes(message, sizeof(nfgenmsg)).word(NFTA_GEN_ID);
-    });
-    if (!generation) {
-      has_such_rule_ = result == -NLE_PERM;  // Otherwise the kernel has no nftables.
-    } else if (generation != generation_) {
-      bool is_found = false;
-      if (ask(NFT_MSG_GETRULE, NLM_F_DUMP, [&](const nlmsghdr& rule) { is_found |= looks_at_routes(rule); }) <
-          0)
-        return has_such_rule_;
-      has_such_rule_ = is_found;
-    }
-    generation_ = generation;
-  } catch (const std::runtime_error&) {
-    has_such_rule_ = true;
-    generation_.reset();
-  }
-  return has_such_rule_ || may_legacy_iptables_look_at_routes();
 }
 
 NextHopObjects kernel_next_hop_objects() {
@@ -551,7 +356,7 @@ bool KernelNotices::read(const std::function<void(const KernelNotice&)>& visit) 
     if (const auto notice = parse_notice(message)) visit(*notice);
   };
   for (int count = 0; count < kNoticesPerRead; ++count) {
-    const int result = receive(*socket_, parse);
+    const int result = netlink::receive(*socket_, parse);
     if (result == -NLE_AGAIN) return true;
     if (result < 0) visit(LostNotices{});
   }

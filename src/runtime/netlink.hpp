@@ -69,23 +69,11 @@ struct LinkdownSettings {
 std::vector<KernelInterface> kernel_interfaces();
 std::optional<KernelInterface> kernel_interface(const std::string& name);
 std::optional<KernelInterface> kernel_interface(int index);
-// The interface by which the host would send there, or 0.
+std::vector<IpAddress> kernel_addresses(int interface);
+// The interface by which the host would send a link's datagram there, or 0.
 int kernel_way_to(const Destination& destination);
-// Whether a rule routes by firewall marks, of which kernel_way_to() knows nothing.
+// Whether a rule of the operator's routes by firewall marks, of which kernel_way_to() knows nothing.
 bool kernel_routes_by_marks();
-// Whether the host would take a packet from `source` that arrives on that interface. It takes none from an
-// IPv4 address of its own, or against a reverse path filter. True too if there is no such interface.
-bool kernel_accepts_source(const IpAddress& source, int interface, bool may_firewall_refuse);
-// Whether a rule of the host's firewall looks at routes, as a reverse path filter must. True if it cannot be
-// told.
-class FirewallWatch {
- public:
-  bool may_filter_by_route();
-
- private:
-  std::optional<std::uint32_t> generation_;  // Of the rules that were last read.
-  bool has_such_rule_ = true;
-};
 NextHopObjects kernel_next_hop_objects();
 LinkdownSettings kernel_linkdown_settings();
 // In any table, and other than those that the kernel makes for every interface. An address brings one.

@@ -43,6 +43,11 @@ class SocketGroup {
   // Given the rate that is served, it shortens the queue of a worker that is starved.
   void make_room_for(double bytes_per_second);
 
+  void set_mark(std::uint32_t mark) {
+    for (UdpSocket& socket : sockets_) socket.set_mark(mark);
+  }
+  std::uint32_t mark() const { return sockets_.front().mark(); }
+
   std::uint64_t drops() const;
   int receive_buffer_bytes() const;  // Of all together.
 

@@ -138,6 +138,10 @@ void UdpSocket::ask_for_receive_buffer(int bytes) {
   ask_for_buffer(descriptor(), SO_RCVBUFFORCE, SO_RCVBUF, bytes);
 }
 
+void UdpSocket::set_mark(std::uint32_t mark) { set_option(descriptor(), SOL_SOCKET, SO_MARK, int(mark)); }
+
+std::uint32_t UdpSocket::mark() const { return get_option<std::uint32_t>(descriptor(), SOL_SOCKET, SO_MARK); }
+
 std::optional<std::size_t> path_mtu(const Destination& to) {
   const FileDescriptor socket(open_socket(to.endpoint.address.family));
   set_option(socket.get(), SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(to.outlet.interface));

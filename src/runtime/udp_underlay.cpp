@@ -1,6 +1,7 @@
 #include "runtime/udp_underlay.hpp"
 
 #include "core/wire/datagram.hpp"
+#include "runtime/capture_settings.hpp"
 
 namespace plantain {
 namespace {
@@ -23,6 +24,7 @@ UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoC
       sender_(own_source_port_ ? *own_source_port_ : socket_, counters, std::move(on_smaller_size),
               settings.udp_gso) {
   if (socket_.receive_buffer_bytes() < kSocketBufferBytes) counters[IoEvent::kSmallSocketBuffer].add();
+  if (settings.tun) (own_source_port_ ? *own_source_port_ : socket_).set_mark(kLinkMark);
 }
 
 Instant UdpUnderlay::end_round(const RoundEnd& round) {

@@ -44,6 +44,7 @@ int UnderlaySender::send_part(const Burst& burst, ByteView bytes, std::size_t se
     try {
       own = std::make_unique<SocketGroup>(Endpoint{socket_.local_endpoint().address, 0},
                                           GroupOptions{kSocketBufferBytes});
+      own->set_mark(socket_.mark());
     } catch (const std::system_error& error) {
       return error.code().value();
     }

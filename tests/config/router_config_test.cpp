@@ -66,6 +66,7 @@ TEST_F(RouterConfigTest, EverySettingSurvivesSavingAndLoading) {
   config.access = {
       Endpoint::parse("192.0.2.1:1"), Endpoint::parse("192.0.2.2:2"), "tun0", true, true, {prefix}};
   config.edge = {{prefix}, {prefix.address}};
+  config.capture = {{"eth1"}, {prefix.address}, true, {prefix}};
   config.workers = kMaxWorkers;
   config.udp_gro = false;
   config.udp_gso = false;
@@ -77,6 +78,7 @@ TEST_F(RouterConfigTest, EverySettingSurvivesSavingAndLoading) {
   EXPECT_EQ(load_config(file), config);
   EXPECT_EQ(fs::status(file).permissions(), fs::perms::owner_read | fs::perms::owner_write);
   config.access = {};
+  config.capture = {};
   config.advertise_table = UINT32_MAX;
   save_config(config, file);
   EXPECT_EQ(load_config(file), config);

@@ -4,8 +4,7 @@ import time
 import pytest
 
 from customers import Customer, ip_packet
-from routers import PATIENT_TIMERS, wait_for
-from test_links_through_the_network import tunnelled_link
+from routers import wait_for
 from test_tun_device import flood_a_paused_router, two_hosts
 
 
@@ -54,18 +53,6 @@ def test_an_exact_repeat_arrives_though_it_took_a_longer_way(network):
     receiver.wait_for(b"last")
     if receiver.received.count(b"again") != 2:
         pytest.fail("the repeat was dropped")
-
-
-@pytest.mark.root
-@known_issue("its packets look the same as those of a customer's tunnel")
-def test_a_link_in_an_encrypted_tunnel_does_not_carry_on_through_the_network(network):
-    hosts, a = tunnelled_link(network, "encrypted", cost=1000)
-    network.converge()
-    for n, host in enumerate(hosts):
-        host.sh(f"ip route del 10.{2 - n}.255.1")
-    time.sleep(PATIENT_TIMERS["dead_ms"] / 1000 + 1)
-    if a.port(2)["status"] != "down":
-        pytest.fail("the link runs through the network")
 
 
 @pytest.mark.root

@@ -392,6 +392,16 @@ TEST_F(Generate, TheInventoryGivesAddressesToARouterAndItsNeighbours) {
   EXPECT_EQ(config("a").access.tun, "tun0");
 }
 
+TEST_F(Generate, ADeviceComesWithACaptureThatTheInventoryCanChange) {
+  generate({{"a", "b"}}, R"(router = [{ name = "a", tun = "tun0" }])");
+  EXPECT_EQ(config("a").capture, (CaptureSettings{.device_addresses = true}));
+  EXPECT_FALSE(config("b").capture.is_on());
+  generate({{"a", "b"}}, R"(router = [{ name = "a", tun = "tun0", capture.circuits = ["eth1", "eth2"] },
+                                      { name = "b", tun = "tun0", capture.destinations = ["10.0.0.0/8"] }])");
+  EXPECT_EQ(config("a").capture, (CaptureSettings{.circuits = {"eth1", "eth2"}, .device_addresses = true}));
+  EXPECT_THAT(config("b").capture.destinations, testing::ElementsAre(IpPrefix::parse("10.0.0.0/8")));
+}
+
 constexpr const char* kTwoWires = R"(link = [
   { name = ["a", "b"], addresses = ["192.0.2.0/31", "192.0.2.1/31"], interfaces = ["a0", "b0"] },
   { name = ["b", "a", 1], addresses = ["192.0.2.3", "192.0.2.2"], interfaces = ["b1", "a1"] }]

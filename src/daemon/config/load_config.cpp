@@ -8,6 +8,7 @@
 #include "common/input/input_error.hpp"
 #include "common/input/text_file.hpp"
 #include "common/input/toml.hpp"
+#include "daemon/config/capture_config.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/value_readers.hpp"
 #include "daemon/config/words.hpp"
@@ -228,11 +229,11 @@ void read_places(const TomlTable& top, const fs::path& file, RouterConfig& confi
 }
 
 RouterConfig read_config(const TomlValue& document, const fs::path& file) {
-  const TomlTable top = document.table({"id",       "name",        "mode",      "drained",        "listen",
-                                        "prefixes", "key_file",    "state_dir", "control_socket", "workers",
-                                        "udp_gro",  "udp_gso",     "batching",  "metrics",        "key",
-                                        "port",     "access",      "kernel",    "timers",         "paths",
-                                        "lab",      "fast_reroute"});
+  const TomlTable top = document.table({"id",       "name",         "mode",      "drained",        "listen",
+                                        "prefixes", "key_file",     "state_dir", "control_socket", "workers",
+                                        "udp_gro",  "udp_gso",      "batching",  "metrics",        "key",
+                                        "port",     "access",       "kernel",    "timers",         "paths",
+                                        "lab",      "fast_reroute", "capture"});
   RouterConfig config;
   read_identity(top, config.router);
   read_places(top, file, config);
@@ -251,6 +252,8 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
   if (const auto value = top.optional("timers")) config.router.timers = read_timers(*value);
   if (const auto value = top.optional("paths")) config.paths = read_paths(*value);
   if (const auto value = top.optional("access")) read_access(*value, config);
+  if (const auto value = top.optional("capture")) config.capture = read_capture(*value, config.access.tun);
+  if (config.capture.is_on() && config.access.tun.empty()) fail(top, "capture", "needs an access.tun");
   if (const auto value = top.optional("kernel")) read_kernel(*value, config);
   if (const auto value = top.optional("lab")) config.lab = read_lab(*value, config.router.mode, file);
   if (config.key_file.empty()) {

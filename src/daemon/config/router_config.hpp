@@ -12,6 +12,7 @@
 #include "core/linkstate/settings.hpp"
 #include "core/paths/path_keeper.hpp"
 #include "daemon/config/lab_config.hpp"
+#include "runtime/capture_settings.hpp"
 #include "runtime/settings.hpp"
 
 namespace plantain {
@@ -41,6 +42,7 @@ struct RouterConfig {
   std::filesystem::path control_socket;
   AccessConfig access;
   EdgePolicy::Settings edge;  // The part of [access] that reloads.
+  CaptureSettings capture;
   std::optional<std::uint32_t> advertise_table;
   unsigned workers = 1;
   bool udp_gro = true;

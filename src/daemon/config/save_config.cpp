@@ -4,6 +4,7 @@
 
 #include "common/input/text_file.hpp"
 #include "common/input/toml.hpp"
+#include "daemon/config/capture_config.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/words.hpp"
 
@@ -122,6 +123,10 @@ void save_config(const RouterConfig& config, const std::filesystem::path& file, 
   write_ports(out, config);
   if (config.access != AccessConfig{} || config.edge != EdgePolicy::Settings{})
     write_access(out, config.access, config.edge);
+  if (config.capture != CaptureSettings{}) {
+    out.section("[capture]");
+    for (const auto& [key, value] : capture_as_toml(config.capture)) out.value(key, value);
+  }
   if (config.advertise_table) {
     out.section("[kernel]");
     out.value("advertise_table", *config.advertise_table);

@@ -55,7 +55,13 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
     });
   };
   watch_.emplace(device_, table_, HostWatch::Listener{device_changed, routes_changed, take_tunnels});
+  brief_watch();
+}
+
+void CustomerSide::brief_watch() {
+  if (!watch_) return;
   watch_->set_icmp_source({policy_, configured_icmp_sources_});
+  watch_->set_capture(capture_);
 }
 
 void CustomerSide::watch_links(const std::vector<PortSettings>& ports) {
@@ -76,7 +82,8 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   configured_icmp_sources_ = settings.icmp_sources;
   add_icmp_sources(configured_, settings.icmp_sources);
   policy_ = std::make_shared<EdgePolicy>(std::move(settings), deliveries_);
-  if (watch_) watch_->set_icmp_source({policy_, configured_icmp_sources_});
+  capture_ = {config.router.id, config.capture};
+  brief_watch();
 }
 
 PrefixSet CustomerSide::prefixes() const {

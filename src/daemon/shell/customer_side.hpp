@@ -29,6 +29,8 @@ class CustomerSide {
   std::shared_ptr<const ForwardingTable> with_policy(ForwardingTable table) const;
 
  private:
+  void brief_watch();
+
   const std::shared_ptr<TunDevice> device_;
   const PrefixCover device_prefixes_;
   const std::optional<std::uint32_t> table_;
@@ -37,6 +39,7 @@ class CustomerSide {
   PrefixSet without_device_;
   std::shared_ptr<const EdgePolicy> policy_;
   std::vector<IpAddress> configured_icmp_sources_;
+  Capture capture_;
   std::set<PortNumber> tunnelled_;
   bool is_device_up_ = true;
   std::optional<HostWatch> watch_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/netlink.hpp"
+
 namespace plantain {
 
 void IcmpSourceCheck::run(const TunDevice& device, FirewallWatch& firewall) const {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "core/forward/edge_policy.hpp"
-#include "runtime/netlink.hpp"
+#include "runtime/reverse_path.hpp"
 #include "runtime/tun_device.hpp"
 
 namespace plantain {

@@ -43,8 +43,8 @@ void HostWatch::run() {
   std::array<pollfd, 2> sources{{{stop_.descriptor(), POLLIN}, {table_ ? table_->descriptor() : -1, POLLIN}}};
   while (sources[0].revents == 0) {
     // Each has its turn, whatever becomes of the other.
-    for (const auto look :
-         {&HostWatch::look_at_device, &HostWatch::look_at_table, &HostWatch::check_device}) {
+    for (const auto look : {&HostWatch::look_at_device, &HostWatch::look_at_table, &HostWatch::check_device,
+                            &HostWatch::keep_capture}) {
       try {
         (this->*look)();
       } catch (const std::runtime_error& error) {
@@ -128,6 +128,19 @@ void HostWatch::check_device() {
         "port {}: the host routes its tunnel into the TUN device, so it is down until there is another route",
         raw(port));
   }
+}
+
+void HostWatch::keep_capture() {
+  const Instant now = Instant::clock::now();
+  if (const auto news = new_capture_.take()) {
+    capture_ = std::move(*news);
+    keep_capture_at_ = now;
+  }
+  if (!device_ || now < keep_capture_at_ || device_->state() != TunDevice::State::kUp) return;
+  keep_capture_at_ = now + kLongestCheckInterval;  // If it fails.
+  const Duration spent = cpu_spent();
+  capture_.keep(device_->index());
+  keep_capture_at_ = now + std::max(kCheckInterval, kCheckRestFactor * (cpu_spent() - spent));
 }
 
 void HostWatch::complain(const std::exception& error) {

@@ -9,6 +9,7 @@
 
 #include "common/base/time.hpp"
 #include "daemon/shell/device_checks.hpp"
+#include "runtime/capture.hpp"
 #include "runtime/kernel_table.hpp"
 #include "runtime/tun_device.hpp"
 
@@ -28,6 +29,7 @@ class HostWatch {
   ~HostWatch();
 
   void set_icmp_source(IcmpSourceCheck check) { new_icmp_source_.put(std::move(check)); }
+  void set_capture(Capture capture) { new_capture_.put(std::move(capture)); }
   void set_links(std::map<PortNumber, Destination> links) { new_links_.put(std::move(links)); }
 
  private:
@@ -35,6 +37,7 @@ class HostWatch {
   void look_at_table();
   void look_at_device();
   void check_device();
+  void keep_capture();
   void complain(const std::exception& error);
 
   std::shared_ptr<TunDevice> device_;
@@ -48,6 +51,9 @@ class HostWatch {
   LatestBox<IcmpSourceCheck> new_icmp_source_;
   IcmpSourceCheck icmp_source_;
   FirewallWatch firewall_;
+  LatestBox<Capture> new_capture_;
+  Capture capture_;
+  Instant keep_capture_at_{};
   LatestBox<std::map<PortNumber, Destination>> new_links_;
   std::map<PortNumber, Destination> links_;
   std::set<PortNumber> tunnelled_;

@@ -45,8 +45,9 @@ DataPlaneSettings data_plane_settings(const RouterConfig& config, const Customer
   return settings;
 }
 
-std::unique_ptr<ControlUnderlay> open_underlay(const Endpoint& listen, const Wiring& wiring) {
-  std::unique_ptr<ControlUnderlay> underlay = std::make_unique<UdpControlUnderlay>(listen);
+std::unique_ptr<ControlUnderlay> open_underlay(const RouterConfig& config, const Wiring& wiring) {
+  std::unique_ptr<ControlUnderlay> underlay =
+      std::make_unique<UdpControlUnderlay>(config.listen, config.access.tun.empty() ? 0 : kLinkMark);
   if (wiring.wrap_control) wiring.wrap_control(underlay);
   return underlay;
 }
@@ -89,7 +90,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
       path_settings_(config.paths),
       listen_(config.listen),
       interfaces_(config.interfaces),
-      sockets_(open_underlay(config.listen, wiring), config.router.ports),
+      sockets_(open_underlay(config, wiring), config.router.ports),
       customers_(config),
       data_(data_plane_settings(config, customers_), wiring.rewire_worker),
       state_(config.state_dir),

@@ -20,8 +20,13 @@ bool is_offer(const ControlDatagram& datagram) {
 
 }  // namespace
 
-UdpControlUnderlay::UdpControlUnderlay(const Endpoint& listen)
-    : ports_{ControlPort(listen), ControlPort(endpoint_of(listen, Channel::kBeat))} {}
+UdpControlUnderlay::UdpControlUnderlay(const Endpoint& listen, std::uint32_t mark)
+    : ports_{ControlPort(listen), ControlPort(endpoint_of(listen, Channel::kBeat))} {
+  for (ControlPort& port : ports_) {
+    port.for_neighbors.set_mark(mark);
+    port.for_strangers.set_mark(mark);
+  }
+}
 
 void UdpControlUnderlay::set_neighbors(std::span<const IpAddress> addresses) {
   for (ControlPort& port : ports_) port.set_neighbors(addresses);

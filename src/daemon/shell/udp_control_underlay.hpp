@@ -10,7 +10,8 @@ namespace plantain {
 
 class UdpControlUnderlay final : public ControlUnderlay {
  public:
-  explicit UdpControlUnderlay(const Endpoint& listen);
+  // `mark` is the firewall mark of all that it sends.
+  explicit UdpControlUnderlay(const Endpoint& listen, std::uint32_t mark = 0);
 
   void set_neighbors(std::span<const IpAddress> addresses) override;
   int descriptor(Channel channel, Origin origin) const override;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/input/toml_editor.hpp"
+#include "daemon/config/capture_config.hpp"
 #include "daemon/config/words.hpp"
 #include "tools/provision/present_files.hpp"
 
@@ -51,6 +52,7 @@ class Updater {
     if (before_.key_file.empty() && before_.router.keys != wanted_.router.keys) update_inline_keys();
     update_ports();
     if (before_.access.tun != wanted_.access.tun) update_tun();
+    if (before_.capture != wanted_.capture) update_capture();
     return {editor_.result(), std::move(changes_)};
   }
 
@@ -138,6 +140,14 @@ class Updater {
       return update_settings(*access, "", {{"tun", toml_string(before_.access.tun)}}, wanted);
     editor_.add_table("access", wanted);
     changes_.push_back(fmt::format("tun {} added", wanted.front().second));
+  }
+
+  void update_capture() {
+    const Settings wanted = capture_as_toml(wanted_.capture);
+    if (const std::optional<TomlValue> capture = top_.member("capture"))
+      return update_settings(*capture, "capture: ", capture_as_toml(before_.capture), wanted);
+    editor_.add_table("capture", wanted);
+    changes_.emplace_back("capture added");
   }
 
   TomlEditor editor_;

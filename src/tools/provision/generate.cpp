@@ -85,6 +85,9 @@ void apply(const InventoryEntry& entry, RouterConfig& config) {
   config.listen = entry.listen.value_or(config.listen);
   config.router.mode = entry.mode.value_or(config.router.mode);
   if (entry.prefixes) config.router.prefixes = PrefixSet(*entry.prefixes);
+  // A host that already has its device may lead traffic into it in some other way.
+  if (entry.tun && config.access.tun.empty()) config.capture.device_addresses = true;
+  config.capture = entry.capture.value_or(config.capture);
   config.access.tun = entry.tun.value_or(config.access.tun);
 }
 

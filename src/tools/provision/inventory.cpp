@@ -2,6 +2,7 @@
 
 #include "common/input/input_error.hpp"
 #include "common/input/toml.hpp"
+#include "daemon/config/capture_config.hpp"
 #include "daemon/config/value_readers.hpp"
 #include "daemon/config/words.hpp"
 
@@ -26,6 +27,11 @@ void add_router(const TomlTable& table, const Topology& topology, Inventory& inv
     entry.mode = static_cast<Mode>(mode->position_in({kModeWords.begin(), kModeWords.end()}));
   if (table.has("prefixes")) entry.prefixes = read_prefixes(table, "prefixes");
   if (const auto tun = table.optional("tun")) entry.tun = read_interface(*tun);
+  if (const auto capture = table.optional("capture")) {
+    if (!entry.tun) capture->fail("needs a tun");
+    entry.capture = read_capture(*capture, entry.tun.value_or(""));
+    if (!capture->member("device_addresses")) entry.capture->device_addresses = true;
+  }
   if (!inventory.routers.emplace(read_router(table.required("name"), topology), std::move(entry)).second)
     fail(table, "name", "this router is listed twice");
 }
@@ -81,7 +87,7 @@ Inventory load_inventory(const std::filesystem::path& file, const Topology& topo
   if (!top.has("router") && !top.has("link")) top.fail("there is no [[router]] and no [[link]]");
   Inventory inventory;
   for (const TomlValue& value : top.array_or_empty("router"))
-    add_router(value.table({"name", "listen", "mode", "prefixes", "tun"}), topology, inventory);
+    add_router(value.table({"name", "listen", "mode", "prefixes", "tun", "capture"}), topology, inventory);
   for (const TomlValue& value : top.array_or_empty("link"))
     add_link(value.table({"name", "addresses", "interfaces"}), topology, inventory);
   return inventory;

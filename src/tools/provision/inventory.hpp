@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/ip.hpp"
+#include "runtime/capture_settings.hpp"
 #include "tools/topology/topology.hpp"
 
 namespace plantain {
@@ -16,6 +17,7 @@ struct InventoryEntry {
   std::optional<Mode> mode;
   std::optional<std::vector<IpPrefix>> prefixes;
   std::optional<std::string> tun;
+  std::optional<CaptureSettings> capture;
 };
 
 struct InventoryLinkEnd {

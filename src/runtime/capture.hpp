@@ -1,0 +1,29 @@
+// Keeps the policy rules, and the routing table, that lead a host's traffic into its router's TUN device.
+//
+// A route in the main table would catch whatever has lost its own, such as the tunnel under a link. A rule
+// takes only what it names. Each comes after one that tries the main table's routes other than its default,
+// so the host's own networks are reached as before. They stay when the router ends, so a restart finds them
+// in place.
+#pragma once
+
+#include "common/base/ids.hpp"
+#include "runtime/capture_settings.hpp"
+
+namespace plantain {
+
+class Capture {
+ public:
+  Capture() = default;
+  Capture(RouterId router, CaptureSettings settings);
+
+  // Adds what the kernel lacks and removes what is no longer wanted, of this router's alone. `device` is the
+  // index of one that is up. Throws std::runtime_error.
+  void keep(int device);
+
+ private:
+  std::uint32_t table_ = 0;
+  CaptureSettings settings_;
+  bool has_work_ = false;
+};
+
+}  // namespace plantain
