@@ -22,6 +22,15 @@ The gate forgets a datagram after about 16,000 later pieces at most, well before
 
 In the case above, from 15 to 20 s, the quiet customer now loses 29 of 250 frames on a host that was short of CPU. It still shares the full queue, since all fragments between two addresses take one path.
 
+| 25 Mbit/s of 4,000-byte datagrams into a link of 20, for 6 s, one run each | Whole, IPv4 / IPv6 | Left in the far host |
+| --- | --- | --- |
+| 0.8.0 | 1,141 / 712 | 911 datagrams, all of its 4 MB |
+| Now | 3,060 / 3,236 | 1 |
+
+Shared fates alone, over two full links in virtual time: over 500 whole datagrams of five pieces and under 50 orphans, where there were 121 and 2,423.
+
+**A wrong guess.** The first test offered twice the link's rate, and passed on 0.8.0, with under 50 orphans. So deep an overload drops packets in runs, it seems. A slight one, as TCP makes, drops them one by one.
+
 ## What it costs
 
 Each packet's fragment field is read at each hop. While there is no trust left, a datagram whose pieces leave by different routers is lost.

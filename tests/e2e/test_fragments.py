@@ -8,13 +8,13 @@ from test_tun_device import two_hosts
 
 pytestmark = pytest.mark.root
 
-# About 40 Mbit/s, in datagrams that the host cuts in three.
+# About 25 Mbit/s, in datagrams that the host cuts in three.
 FLOOD = """
 import socket, sys, time
 client = socket.socket(socket.AF_INET6 if ":" in sys.argv[1] else socket.AF_INET, socket.SOCK_DGRAM)
 start, sent = time.monotonic(), 0
-while (elapsed := time.monotonic() - start) < 4:
-    while sent < 1250 * elapsed:
+while (elapsed := time.monotonic() - start) < 6:
+    while sent < 750 * elapsed:
         client.sendto(bytes(4000), (sys.argv[1], 9001))
         sent += 1
     time.sleep(0.001)
@@ -31,7 +31,7 @@ def test_a_full_link_carries_whole_datagrams_and_leaves_few_pieces(network, addr
         host.sh(f"ip address add fd00:{n}::1/16 dev pl0")
     network.converge()
     hosts[0].run(sys.executable, "-c", FLOOD, address)
-    assert routers[0].counter("drops", "queue_full") > 1000
+    assert routers[0].counter("drops", "queue_full") > 500
     assert int(re.search(r"FRAG6?: inuse (\d+)", hosts[1].sh(f"cat /proc/net/{counts}"))[1]) < 150
-    # The link has room for 2,400 in that time.
-    assert int(re.search(rf"{whole}\s+(\d+)", hosts[1].sh("nstat --ignore --zeros --noupdate"))[1]) > 1500
+    # The link has room for 3,300 in that time.
+    assert int(re.search(rf"{whole}\s+(\d+)", hosts[1].sh("nstat --ignore --zeros --noupdate"))[1]) > 2000

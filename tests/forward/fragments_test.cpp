@@ -51,7 +51,7 @@ class Fragments : public testing::TestWithParam<IpFamily> {};
 TEST_P(Fragments, AFullQueueDropsWholeDatagrams) {
   WiredRouters network(3);
   for (const int from : {1, 2}) {
-    network.routers[from].ports[from + 1].capacity = 10e6 / 8 / from;
+    network.routers[from].ports[from + 1].capacity = from == 1 ? 2.5e6 : 2e6;  // Of 3.1 MB a second.
     network.install();
   }
   for (std::uint16_t id = 0; id < 1000; ++id) {
@@ -61,9 +61,10 @@ TEST_P(Fragments, AFullQueueDropsWholeDatagrams) {
   network.run_for(2s);
   Reassembly host;
   for (const auto& delivery : network.deliveries) host.take(delivery.packet);
-  ASSERT_GT(network.drops(1, PacketDrop::kQueueFull), 500U);
+  ASSERT_GT(network.drops(1, PacketDrop::kQueueFull), 100U);
   ASSERT_GT(network.drops(2, PacketDrop::kQueueFull), 100U);
-  EXPECT_GT(host.whole(5), 180U);  // 2 s of the slower link hold about 200.
+  EXPECT_GT(host.whole(5), 500U);
+  EXPECT_LT(host.orphans(5), 50U);
 }
 
 TEST_P(Fragments, WhereverPiecesAreLostAHostGetsFewOfTheOthersAndEveryWholeDatagram) {
