@@ -12,3 +12,5 @@ A way round that had room after those 4 s, and fills later, still brings the lin
 **Tests.** `WaysRound.*`, `WatchedLink.AWayRoundThatHadRoom…` and `test_a_full_link_elsewhere_brings_no_shrunken_link_back`. The first case lost none of 7,441 packets on real routers.
 
 **What went wrong first.** A link was excused if it lay on any shortest path to the shrunken one. With ties, that missed links that did gain routes.
+
+**Since 0.9.0** this is [done another way](leaving-a-link.md).

@@ -20,3 +20,5 @@ Six runs on real routers lost nothing with the fix, but nor did six without it.
 
 **Tests.** `Padding.*`. **Cost.** Beside any full link, a mend can show up to 3.5 s later.
 **Left.** 89 of the 216 runs still lose packets, mostly on an uplink that is nearly full, or with a long link or a queue of 5 ms: `Padding.StillCostsPacketsOnANearlyFullUplink`.
+
+**Since 0.9.0** this is [done another way](leaving-a-link.md).

@@ -5,3 +5,5 @@
 - **Cause.** A link is costed out both ways, so a price in either direction makes its way round busy.
 - **Not fixed, and no fix was tried.** Ignoring that direction would move the link's returning traffic to where there is no room. Costing out one direction would disagree with 0.7.0's routes.
 - **Test.** `WaysRound.StillCountsLoadInTheOtherDirection`.
+
+**Since 0.9.0** this is [done another way](leaving-a-link.md).

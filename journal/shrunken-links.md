@@ -55,3 +55,5 @@ In the two failing seeds that were traced, the drain gave the link far more than
 - A link that never carried more and has no `capacity_mbps`, or that keeps over 80%, is taken for sound. Legacy routers have no remedy for a sound link that is too small: all of a destination's traffic takes one shortest path, so a cost moves all of it or none.
 - A link that is overrun both ways can die of silence while it is padded, as in one of six runs. The verdict outlasts the session for that reason.
 - The campaign leaves room only on links that become slow in a schedule's first 500 ms. Seed 50 has one, and breaks promise 3 without that.
+
+**Since 0.9.0** this is [done another way](leaving-a-link.md).

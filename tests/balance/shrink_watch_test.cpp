@@ -1,44 +1,65 @@
 #include "core/balance/shrink_watch.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <utility>
 
 namespace plantain {
 namespace {
 
-// Rates are in megabytes a second. It is offered its traffic while it is in use, and otherwise its padding.
+// Rates are in megabytes a second. It is offered its traffic while it is in use, and `stays` of it otherwise.
 class WatchedLink : public ::testing::Test {
  protected:
-  // Returns how often it was costed out.
+  // Returns how often it was left.
   int run(Duration time, double traffic, double rate) {
-    int verdicts = 0;
+    int departures = 0;
     for (const Instant end = now_ + time; now_ < end;) {
-      const bool was_out = watch.has_shrunk();
-      const double offered = was_out ? watch.padding() : traffic * 1e6;
-      const double carried = was_out && passes_padding ? offered : std::min(offered, rate * 1e6);
+      const bool was_out = is_out();
+      const double share = !was_out ? 1 : watch.remedy() == Remedy::kDearer ? stays : 0;
+      const double offered = share * traffic * 1e6;
+      tokens_ = std::min(tokens_ + rate * 1e5, bucket * 1e6 + rate * 1e5);
+      const double carried = std::min(offered, 10 * tokens_);
+      tokens_ -= carried / 10;
       reading.offered_bytes += offered / 10;
       reading.refused_bytes += (offered - carried) / 10;
       reading.delivered_bytes += carried / 10;
       reading.waits_for_pace = offered > carried && queues;
       reading.rate = offered > carried ? carried : reading.stated_rate;
+      play_probe(rate * 1e6 - carried);
+      log_.note(reading, now_ += 100ms);
       watch.note(
-          reading, true, [this] { return way_round; }, now_ += 100ms);
-      verdicts += !was_out && watch.has_shrunk() ? 1 : 0;
+          log_,
+          [this](const Carriage&, Remedy remedy) {
+            return remedy >= least_remedy ? way_round : WayRound::kNone;
+          },
+          now_);
+      departures += !was_out && is_out() ? 1 : 0;
     }
-    return verdicts;
+    return departures;
   }
+  bool is_out() const { return watch.remedy() != Remedy::kNone; }
 
   ShrinkWatch watch;
   LinkReading reading;
-  WayRound way_round = WayRound::kFree;
-  bool passes_padding = false;
+  WayRound way_round = WayRound::kOpen;
+  Remedy least_remedy = Remedy::kDearer;
+  double stays = 0;
+  double bucket = 0;  // In megabytes.
+  bool passes_probes = false;
   bool queues = true;
 
  private:
+  void play_probe(double room) {
+    const ProbeOrder& probe = watch.probe();
+    const bool fits = passes_probes || (probe.rate - room) * (probe.length / 1.0s) <= tokens_ * (bucket > 0);
+    probed_ = probe.rate > 0 && fits ? probed_ + 100ms : 0ms;
+    if (probed_ > probe.length) watch.note_probe_passed();
+  }
+
+  DeliveryLog log_;
   Instant now_{1h};
+  double tokens_ = 0;
+  Duration probed_{};
 };
 
 TEST_F(WatchedLink, ASoundLinkIsNeverCostedOutHoweverFull) {
@@ -61,9 +82,15 @@ TEST_F(WatchedLink, ItStaysOutUntilItIsMended) {
   run(2s, 2, 10);
   EXPECT_EQ(run(1s, 2, 1), 1);
   EXPECT_EQ(run(5min, 2, 1), 0);
-  EXPECT_TRUE(watch.has_shrunk());
+  EXPECT_EQ(watch.remedy(), Remedy::kDearer);
   run(1s, 2, 10);
-  EXPECT_FALSE(watch.has_shrunk());
+  EXPECT_FALSE(is_out());
+}
+
+TEST_F(WatchedLink, ARateThatNobodyStatedIsForgottenInTheEnd) {
+  run(2s, 2, 10);
+  EXPECT_EQ(run(11min, 2, 1), 1);
+  EXPECT_FALSE(is_out());
 }
 
 TEST_F(WatchedLink, StatingTheLowerRateEndsTheVerdict) {
@@ -71,36 +98,30 @@ TEST_F(WatchedLink, StatingTheLowerRateEndsTheVerdict) {
   EXPECT_EQ(run(2s, 2, 1), 1);
   reading.stated_rate = 1e6;
   EXPECT_EQ(run(10s, 2, 1), 0);
-  EXPECT_FALSE(watch.has_shrunk());
+  EXPECT_FALSE(is_out());
 }
 
-TEST_F(WatchedLink, OnlyAFreeWayRoundWillDo) {
+TEST_F(WatchedLink, OnlyAnOpenWayRoundWillDo) {
   run(2s, 2, 10);
-  for (const WayRound way : {WayRound::kBusy, WayRound::kFull, WayRound::kNone}) {
+  for (const WayRound way : {WayRound::kWorse, WayRound::kNone}) {
     way_round = way;
     EXPECT_EQ(run(10s, 2, 1), 0);
   }
+  way_round = WayRound::kOpen;
+  EXPECT_EQ(run(200ms, 2, 1), 1);
 }
 
-TEST_F(WatchedLink, AWayRoundThatFilledIsNotSoonTriedAgain) {
+TEST_F(WatchedLink, ItReturnsForNeedAtOnceAndTrialsThatKeepFailingGrowRare) {
   run(2s, 2, 10);
-  run(2s, 2, 1);
-  way_round = WayRound::kFull;
-  run(100ms, 2, 1);
-  EXPECT_FALSE(watch.has_shrunk());
-  way_round = WayRound::kFree;
-  EXPECT_EQ(run(25s, 2, 1), 0);
-  EXPECT_EQ(run(10s, 2, 1), 1);
-}
-
-TEST_F(WatchedLink, AWayRoundThatHadRoomIsTakenAgainOnceItIsFree) {
-  run(2s, 2, 10);
-  run(6s, 2, 1);
-  way_round = WayRound::kFull;
-  run(2s, 2, 1);
-  EXPECT_FALSE(watch.has_shrunk());
-  way_round = WayRound::kFree;
-  EXPECT_EQ(run(1s, 2, 1), 1);
+  int trials = 0;
+  for (int step = 0; step < 3000; ++step) {
+    const bool was_out = is_out();
+    way_round = was_out ? WayRound::kWorse : WayRound::kOpen;
+    trials += run(100ms, 2, 1);
+    ASSERT_FALSE(was_out && is_out());
+  }
+  EXPECT_GT(trials, 1);
+  EXPECT_LT(trials, 15);
 }
 
 TEST_F(WatchedLink, TheVerdictOutlastsAStallOfTheWayRoundButNotItsFailure) {
@@ -108,51 +129,68 @@ TEST_F(WatchedLink, TheVerdictOutlastsAStallOfTheWayRoundButNotItsFailure) {
   run(2s, 2, 1);
   way_round = WayRound::kNone;
   run(300ms, 2, 1);
-  EXPECT_TRUE(watch.has_shrunk());
+  EXPECT_TRUE(is_out());
   run(1s, 2, 1);
-  EXPECT_FALSE(watch.has_shrunk());
+  EXPECT_FALSE(is_out());
 }
 
-TEST_F(WatchedLink, OneThatDropsASmallClassIsLeftThoughPaddingPasses) {
+TEST_F(WatchedLink, ItIsALastResortOnlyIfACostCannotRelieveIt) {
+  run(2s, 2, 10);
+  stays = 0.25;
+  run(10s, 2, 1);
+  EXPECT_EQ(watch.remedy(), Remedy::kDearer);
+  run(1s, 2, 0.2);
+  EXPECT_EQ(watch.remedy(), Remedy::kLastResort);
+}
+
+TEST_F(WatchedLink, ADrainedWayRoundMakesItALastResort) {
+  run(2s, 2, 10);
+  least_remedy = Remedy::kLastResort;
+  run(1s, 2, 1);
+  EXPECT_EQ(watch.remedy(), Remedy::kLastResort);
+}
+
+TEST_F(WatchedLink, OneThatDropsASmallClassIsLeftAndProbedInThatClass) {
   run(2s, 2, 10);
   queues = false;
-  passes_padding = reading.waits_for_class_pace = true;
-  EXPECT_EQ(run(4s, 2, 1.9), 1);
-  EXPECT_TRUE(watch.has_shrunk());
+  reading.waits_for_class_pace = true;
+  run(1s, 2, 1.9);
+  EXPECT_TRUE(is_out());
+  run(1s, 2, 0);
+  EXPECT_TRUE(watch.probe().is_for_limited_class);
 }
 
-TEST_F(WatchedLink, StillDropsALimitedClassAtEachRetry) {
-  run(2s, 2, 10);
-  passes_padding = reading.waits_for_class_pace = true;
-  run(2s, 2, 1.9);
-  const double refused = reading.refused_bytes;
-  run(30s, 2, 1.9);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reading.refused_bytes, refused), "refused_bytes");
-}
-
-// A known issue. Flows are owed the link 5 s after its last mend.
-TEST_F(WatchedLink, StillStaysOutAfterItsThirdDip) {
+// Flows are owed the link 5 s after its last mend.
+TEST_F(WatchedLink, ItReturnsAfterItsThirdDip) {
   run(2s, 2, 10);
   for (int dip = 0; dip < 2; ++dip) {
     ASSERT_EQ(run(2s, 2, 1), 1);
-    for (int step = 0; step < 50 && watch.has_shrunk(); ++step) run(100ms, 2, 10);
+    for (int step = 0; step < 50 && is_out(); ++step) run(100ms, 2, 10);
   }
   ASSERT_EQ(run(2s, 2, 1), 1);
   run(5s, 2, 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(watch.has_shrunk()), "has_shrunk");
+  EXPECT_FALSE(is_out());
 }
 
-// A known issue. What a policer's bucket let through is taken for the link's rate.
-TEST_F(WatchedLink, StillTakesAnEmptiedBucketForShrinking) {
+TEST_F(WatchedLink, AnEmptiedBucketIsNoShrinking) {
+  bucket = 1;
   run(5s, 0.5, 1);
-  run(1s, 2, 2);
-  const int verdicts = run(5s, 2, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdicts, 0), "verdicts");
+  EXPECT_EQ(run(6s, 2, 1), 0);
 }
 
-TEST_F(WatchedLink, OneThatPassesOnlyPaddingDoesNotFlap) {
-  run(2s, 2, 10);
-  passes_padding = true;
+TEST_F(WatchedLink, ABucketThatItsFirstTrafficEmptiesMisleadsOnlyOnce) {
+  bucket = 1;
+  run(5s, 0, 1);
+  EXPECT_LE(run(3s, 2, 1), 1);
+  run(1s, 2, 1);
+  EXPECT_FALSE(is_out());
+  EXPECT_EQ(run(60s, 2, 1), 0);
+}
+
+TEST_F(WatchedLink, OneThatPassesOnlyProbesFlapsEverLess) {
+  run(3s, 2, 10);
+  passes_probes = true;
+  EXPECT_LE(run(1min, 2, 1), 5);
   EXPECT_LE(run(5min, 2, 1), 5);
 }
 

@@ -1,6 +1,5 @@
 #include "core/balance/ways_round.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -28,13 +27,15 @@ std::set<EdgeIndex> edges_that_gain(const Graph& before, const Graph& after) {
   return edges;
 }
 
+constexpr Instant kLeft{1h};
+
 bool is_blamed(const Graph& graph, EdgeIndex left, EdgeIndex filled) {
   const Address full = graph.shape->near_end(filled);
-  Absence absence{Instant{1h}};
+  Absence absence{graph.costs[left] % kDrainedPenalty, kLeft};
   WaysRound ways;
-  ways.hear(full.router, {{full.port, 200, std::uint16_t(kHighestPrice * LinkPrice::kStepsPerUnit)}},
-            absence.since + 1s);
-  return ways.round(graph.shape->near_end(left), graph, absence) == WayRound::kFull;
+  ways.hear(full.router, OverrunReport{{{full.port, false, 1, 9, 1}}}, kLeft + 1s);
+  return ways.round(graph.shape->near_end(left), {5, 5}, Remedy::kLastResort, graph, absence, kLeft + 1s) ==
+         WayRound::kWorse;
 }
 
 TEST(WaysRound, EveryLinkThatGainsRoutesCountsAndFewOthersDo) {
@@ -61,23 +62,110 @@ TEST(WaysRound, EveryLinkThatGainsRoutesCountsAndFewOthersDo) {
   EXPECT_LT(blamed, bystanders / 20);
 }
 
-// A known issue. The direction that the link's traffic would take is empty.
-TEST(WaysRound, StillCountsLoadInTheOtherDirection) {
-  int refused = 0;
-  for (unsigned seed = 0; seed < 20; ++seed) {
-    const Graph graph = SmallGraphs(seed).draw(14);
-    const GraphShape& shape = *graph.shape;
-    const Edge& left = shape.edges()[0];
-    Graph without = graph;
-    for (const EdgeIndex way : {EdgeIndex{0}, left.reverse}) without.costs.set(way, kUnusable);
-    Absence absence{Instant{1h}};
-    WaysRound ways;
-    if (ways.round(shape.near_end(0), graph, absence) != WayRound::kFree) continue;
-    const Address back = shape.far_end(RouteTree(without, left.from).route_to(shape, left.to).front());
-    ways.hear(back.router, {{back.port, 87, std::uint16_t(LinkPrice::kStepsPerUnit)}}, absence.since - 10s);
-    refused += ways.round(shape.near_end(0), graph, absence) == WayRound::kFree ? 0 : 1;
+// The link from 1 to 2 has shrunk, and its way round is by 3. Rates are in megabytes a second.
+class Triangle : public ::testing::Test {
+ protected:
+  static constexpr Address kShrunk{RouterId{1}, PortNumber{1}};
+  static constexpr Address kOnward{RouterId{3}, PortNumber{2}};
+  static constexpr Address kBack{RouterId{2}, PortNumber{2}};
+
+  Triangle() {
+    const std::vector<Link> links{{kShrunk, {RouterId{2}, PortNumber{1}}},
+                                  {{RouterId{1}, PortNumber{2}}, {RouterId{3}, PortNumber{1}}},
+                                  {kOnward, kBack}};
+    graph.shape = std::make_shared<GraphShape>(std::vector{RouterId{1}, RouterId{2}, RouterId{3}}, links);
+    graph.costs = EdgeCosts(std::vector<Cost>(6, 10));
+    graph.modes.resize(3);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+
+  WayRound round(double delivered, double lost, Remedy remedy = Remedy::kDearer) {
+    return ways.round(kShrunk, {delivered * 1e6, lost * 1e6}, remedy, graph, absence, now);
+  }
+  void leave(Duration ago = 500ms) { absence.since = now - ago; }
+  void load(Address link, float rate, std::uint8_t percent, double price = 0) {
+    ways.hear(link.router,
+              LoadReport{{link.port, percent, std::uint16_t(price * LinkPrice::kStepsPerUnit), rate * 1e6F}},
+              now);
+  }
+  void overrun(Address link, float delivered, float lost, float room, bool is_over = false) {
+    AdvertContent content;
+    add_overrun_report(content, {{{link.port, is_over, delivered * 1e6F, lost * 1e6F, room * 1e6F}}});
+    ways.hear(link.router, decode_overrun_report(content), now);
+  }
+
+  Graph graph;
+  WaysRound ways;
+  Absence absence{10};
+  Instant now = kLeft;
+};
+
+TEST_F(Triangle, LoadInTheOtherDirectionDoesNotCount) {
+  load(kBack, 10, 87, 1);
+  EXPECT_EQ(round(1, 4), WayRound::kOpen);
+  overrun(kBack, 10, 5, 0);
+  EXPECT_EQ(round(1, 4), WayRound::kOpen);
+  EXPECT_EQ(round(1, 4, Remedy::kLastResort), WayRound::kWorse);
+}
+
+TEST_F(Triangle, AWayWithAKnownRateNeedsRoomForMoreThanTheLinkDelivers) {
+  load(kOnward, 10, 70);
+  EXPECT_EQ(round(2, 4), WayRound::kOpen);
+  EXPECT_EQ(round(4, 2), WayRound::kWorse);
+}
+
+TEST_F(Triangle, AWayThatTcpFillsIsJudgedByWhatItDelivers) {
+  leave();
+  load(kOnward, 30, 103, kHighestPrice);
+  overrun(kOnward, 30, 1, 30);
+  EXPECT_EQ(round(0.8, 0.02), WayRound::kOpen);
+  EXPECT_EQ(round(0.8, 0.4), WayRound::kOpen);
+  overrun(kOnward, 30, 1, 0.5);
+  EXPECT_EQ(round(0.8, 0.02), WayRound::kWorse);
+}
+
+TEST_F(Triangle, LaterOnlyAGreaterLossBringsTheLinkBack) {
+  leave(1min);
+  overrun(kOnward, 30, 1, 0);
+  EXPECT_EQ(round(2, 0.1), WayRound::kOpen);
+  overrun(kOnward, 30, 5, 0);
+  EXPECT_EQ(round(6, 2), WayRound::kOpen);
+  now += 1s;
+  EXPECT_EQ(round(2, 6), WayRound::kOpen);
+  EXPECT_EQ(round(6, 2), WayRound::kWorse);
+}
+
+TEST_F(Triangle, AnOverrunThatIsOverStillKeepsTheLinkInUse) {
+  overrun(kOnward, 2, 6, 2, true);
+  EXPECT_EQ(round(6, 2), WayRound::kWorse);
+  EXPECT_EQ(absence.culprit, kOnward);
+  EXPECT_EQ(round(1, 7), WayRound::kOpen);
+}
+
+TEST_F(Triangle, TheLastReleaseIsJudgedByItsPrices) {
+  load(kOnward, 0, 90, 1);
+  EXPECT_EQ(round(1, 4), WayRound::kWorse);
+  leave();
+  EXPECT_EQ(round(1, 4), WayRound::kOpen);
+  load(kOnward, 0, 150, 3);
+  EXPECT_EQ(round(1, 4), WayRound::kWorse);
+  absence.since = kNever;
+  ways.hear(kOnward.router, LoadReport{}, now += 30s);
+  EXPECT_EQ(round(1, 4), WayRound::kWorse);
+  now += 31s;
+  EXPECT_EQ(round(1, 4), WayRound::kOpen);
+}
+
+TEST_F(Triangle, ACostCannotOutweighADrain) {
+  graph.costs.set(graph.shape->edge_at(kOnward), 10 + kDrainedPenalty);
+  EXPECT_EQ(round(1, 4), WayRound::kNone);
+  EXPECT_EQ(round(1, 4, Remedy::kLastResort), WayRound::kOpen);
+}
+
+TEST_F(Triangle, ALossyLinkIsNeededIfItsWayRoundLosesMoreInEitherDirection) {
+  leave();
+  overrun(kBack, 8, 2, 8);
+  EXPECT_TRUE(ways.is_needed(kShrunk, 0.1, graph, absence));
+  EXPECT_FALSE(ways.is_needed(kShrunk, 0.3, graph, absence));
 }
 
 }  // namespace

@@ -1,10 +1,7 @@
 """A mended link is used in time where traffic needs it, in the simulator."""
 import json
 
-import pytest
 
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loss grade lasts 2.5 s beyond the last loss")
 def test_traffic_that_needs_a_mended_lossy_link_is_back_on_it_within_two_seconds(plantain, tmp_path):
     (tmp_path / "map.json").write_text(json.dumps({
         "routers": [{"name": name} for name in "abc"],

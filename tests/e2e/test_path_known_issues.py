@@ -69,26 +69,6 @@ def test_large_flows_stay_apart_once_they_have_a_link_each(simulate):
         raise Owed(f"{loss:.1%} was lost at a load of 63%")
 
 
-@pytest.mark.xfail(strict=True, raises=Owed, reason="only traffic tells whether a way round has room")
-def test_leaving_a_link_that_has_shrunk_loses_no_more_than_staying(simulate):
-    links = [{"a": a, "b": b} for a, b in ("az", "ab", "bz")]
-    report = simulate(links, "duration_s = 4\nupgraded = []\n"
-                      "events = [{ at = 0.1, do = 'impair', link = ['b', 'z'], rate_mbps = 2 },"
-                      "{ at = 1, do = 'impair', link = ['a', 'z'], rate_mbps = 6 }]\n" + traffic(1000))
-    if (loss := loss_from(2, report)) > 0.35:
-        raise Owed(f"{loss:.0%} was lost, where the link alone loses 31%")
-
-
-@pytest.mark.xfail(strict=True, raises=Owed, reason="its rate takes several round trips to learn")
-def test_a_long_link_that_has_shrunk_is_left_within_two_seconds(simulate):
-    links = [{"a": a, "b": b, "delay_ms": 250} for a, b in ("az", "ab", "bz")]
-    report = simulate(links, "duration_s = 8\nupgraded = []\n"
-                      "events = [{ at = 3, do = 'impair', link = ['a', 'z'], rate_mbps = 4 }]\n"
-                      + traffic(1000))
-    if (loss := loss_from(5, report)) > 0.001:
-        raise Owed(f"{loss:.1%} was lost beside a free way round")
-
-
 @pytest.mark.xfail(strict=True, raises=Owed, reason="the second may lose more, or be about to go")
 @pytest.mark.parametrize("fault", ["'impair', loss = 0.06", "'drain'"], ids=["lossy", "drained"])
 def test_a_pair_that_only_last_resorts_join_spreads(simulate, fault):
@@ -101,7 +81,6 @@ def test_a_pair_that_only_last_resorts_join_spreads(simulate, fault):
         raise Owed("every flow took the default route")
 
 
-@pytest.mark.xfail(strict=True, raises=Owed, reason="large flows return to a link as its price falls")
 def test_routers_carry_most_of_the_planned_traffic_beside_a_thin_second_path(simulate, plantain, tmp_path):
     links = [{"a": "a", "b": "z", "cost": 10, "capacity_mbps": 1000},
              {"a": "a", "b": "z", "cost": 12, "capacity_mbps": 10}]

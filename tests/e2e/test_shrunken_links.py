@@ -1,4 +1,7 @@
 """A link that has shrunk or flapped is left while the network can do without it, and no longer."""
+import json
+import time
+
 import pytest
 
 from routers import wait_for
@@ -48,6 +51,60 @@ def test_a_link_that_has_shrunk_returns_if_its_way_round_is_smaller_still(simula
     assert loss_from(5, report) < 0.35  # The link alone loses 31%, and the way round 77%.
 
 
+def test_leaving_a_link_that_has_shrunk_loses_no_more_than_staying(simulate):
+    report = simulate(TRIANGLE, legacy(4, shrink(0.1, 2, "bz"), shrink(1, 6)) + traffic(1000))
+    assert loss_from(2, report) <= 0.35
+
+
+def test_a_way_round_that_proved_too_small_is_not_tried_again_until_it_is_mended(simulate):
+    report = simulate(TRIANGLE, legacy(45, shrink(0.1, 2, "bz"), shrink(1, 6), event(40, "link_up", "bz"))
+                      + traffic(1000))
+    bins = report["delivery"]
+    each = int(1000 / bins["bin_ms"])
+    for first in range(4 * each, 40 * each, each):
+        second = slice(first, first + each)
+        assert sum(bins["delivered"][second]) > 0.64 * sum(bins["sent"][second])
+    assert loss_from(43, report) <= 0.001
+
+
+def test_a_way_round_that_is_too_small_is_kept_if_it_delivers_more(simulate):
+    report = simulate(TRIANGLE, legacy(12, shrink(0.1, 6, "bz"), shrink(1, 2)) + traffic(1000))
+    assert loss_from(4, report) < 0.35
+
+
+def test_a_long_link_that_has_shrunk_is_left_within_two_seconds(simulate):
+    links = [link | {"delay_ms": 250} for link in TRIANGLE]
+    assert loss_from(5, simulate(links, legacy(8, shrink(3, 4)) + traffic(1000))) <= 0.001
+
+
+def test_a_link_that_keeps_dipping_is_left_each_time_and_returns(simulate):
+    dips = [each for at in (3, 7, 11) for each in (shrink(at, 2), event(at + 2.5, "link_up"))]
+    report = simulate(TRIANGLE, legacy(22, *dips, event(17, "link_down", "ab")) + traffic(1000))
+    assert report["verdict"] == "held"
+
+
+def with_capacities(direct, way_round):
+    return [link | {"capacity_mbps": mbps, "delay_ms": 2}
+            for link, mbps in zip(TRIANGLE, (direct, 1000, way_round))]
+
+
+def transfer_rates(simulate, links, known, *events):
+    scenario = (legacy(18, *events) + f"capacity = {{ room = false, known = {known} }}\n" + traffic(50)
+                + "transfers = [{ pair = ['a', 'z'], flows = 8 }]")
+    return simulate(links, scenario)["transfers"][0]["mbps_by_second"]
+
+
+@pytest.mark.parametrize("known", ["true", "false"])
+@pytest.mark.parametrize("way_round, shrunk, least", [(30, 2, 24), (10, 4, 8), (2, 8, 6.4)])
+def test_transfers_get_the_better_way_though_they_fill_it(simulate, known, way_round, shrunk, least):
+    assert min(transfer_rates(simulate, with_capacities(20, way_round), known, shrink(5, shrunk))[9:]) > least
+
+
+@pytest.mark.parametrize("known", ["true", "false"])
+def test_transfers_stay_on_a_sound_link_that_they_fill(simulate, known):
+    assert max(transfer_rates(simulate, with_capacities(20, 100), known)) < 20
+
+
 def test_a_full_link_elsewhere_brings_no_shrunken_link_back(simulate):
     report = simulate(TRIANGLE + [{"a": "s", "b": "b"}],
                       legacy(10, shrink(1, 3), shrink(3, 4, "sb"), event(6, "link_up", "sb"))
@@ -79,10 +136,42 @@ def test_a_shaped_link_is_costed_out_until_it_is_mended(network, workers):
 
 
 @pytest.mark.root
-def test_a_link_that_polices_one_class_is_costed_out(network):
+def test_the_sound_direction_stays_on_a_link_that_has_shrunk(network):
+    """Its way round would be too small."""
+    a, b, c = build(network, "ab ac bc", mode="legacy")
+    set_capacity(a, b, 100)
+    b.shape(c, 2)
+    back = Stream(b, a, 10)
+    a.shape(b, 4)
+    Stream(a, b, 8)
+    a.router.wait_for_log("(shrunk)")
+    back.run_for(3000).expect_delivered()
+    assert (a.router.route_to(b.router), b.router.route_to(a.router)) == (["a", "c"], ["b"])
+
+
+@pytest.mark.root
+def test_tcp_stays_on_the_way_round_that_it_fills(network):
+    a, b, c = build(network, "ab ac bc", mode="legacy")
+    for near, far, mbps in (a, b, 20), (c, b, 30):
+        set_capacity(near, far, mbps)
+        near.shape(far, mbps)
+    a.shape(b, 0.8)
+    b.serve("iperf3", "--server", "--forceflush")
+    output = a.run("iperf3", "--client", b.address, "--parallel", "8", "--congestion", "cubic", "--time", "5",
+                   "--omit", "4", "--json")
+    assert json.loads(output)["end"]["sum_received"]["bits_per_second"] > 20e6
+
+
+@pytest.mark.root
+def test_a_link_that_polices_one_class_is_left_until_it_is_mended(network):
     a, b, _ = build(network, "ab ac bc", mode="legacy")
     b.drop_data(a, "ip dscp ef limit rate over 250 kbytes/second")
     Stream(a, b, 8)
-    Stream(a, b, 6, tos=VOICE)
-    # The first time may be for what it lost before the class had a pace.
-    wait_for(lambda: a.port(b)["counters"]["times_costed_out"] > 1, "the link to be left again")
+    first = Stream(a, b, 6, tos=VOICE)
+    # It may first be graded, for what it lost before the class had a pace.
+    wait_for(lambda: a.port(b)["cause"] == "shrunk", "the link to be left")
+    time.sleep(1)
+    first.stop()
+    Stream(a, b, 6, tos=VOICE).run_for(3500).expect_delivered()
+    b.mend()
+    wait_for(lambda: a.port(b)["status"] == "up", "the link to return")

@@ -1,138 +1,146 @@
 #include "core/balance/shrink_watch.hpp"
 
 #include <algorithm>
-#include <array>
-#include <functional>
+#include <cmath>
 #include <utility>
+
+#include "common/base/invariant.hpp"
+#include "core/balance/overrun_watch.hpp"
 
 namespace plantain {
 namespace {
 
-// Shares of the expected rate. Headers and the error of a learnt rate stay well within the first.
-constexpr double kShrunkShare = 0.8;
-// The search for the rate of a sound link may halve it. Below this, neither that nor a price is awaited.
-constexpr double kCollapsedShare = 0.4;
-constexpr double kMendedShare = 0.88;
-// A link far faster than its traffic need not show all of its rate.
-constexpr double kMostMendedLoad = 1.4;
-constexpr double kPaddingMargin = 1.12;
+constexpr std::size_t kSpan = 6;  // Readings: longer than a stall.
+constexpr std::size_t kReadingsToShow = 4;
+constexpr std::size_t kReadingsToProve = 12;
+// The search for the rate of a sound link may halve it for a moment.
+constexpr double kCollapsedShare = 0.5;
 
-// In readings.
-constexpr std::size_t kSpan = 3;
-constexpr std::size_t kHistory = 2 * kSpan + 1;
-constexpr Duration kLeastTimeShort = 350ms;
-constexpr double kRelief = 0.8;
+// A probe asks for this much of the link's rate, or of its traffic if that is less.
+constexpr double kProbedShare = 0.95;
+constexpr double kProbedMargin = 1.5;
+constexpr Duration kProbeLength = 320ms;
 
-// A link that passes padding and fails its traffic must not flap, nor one whose way round is too small.
-constexpr Duration kRelapseWithin = 3s;
-constexpr Duration kFirstRelapse = 4s;
-constexpr Duration kFirstTimeNeeded = 30s;
-// Longer than a stall. The link is the last resort meanwhile.
-constexpr Duration kWayRoundAwaited = 1s;
-// By then the lower rate is taken to be meant.
-constexpr Duration kLongestVerdict = 10min;
+// For new routes to take effect, or for a stall to end.
+constexpr Duration kSettling = 900ms;
+constexpr Duration kRelapseWithin = 10s;
+constexpr Duration kLongestHold = 60s;
+
+bool waits_for_pace(const LinkReading& reading) { return reading.waits_for_pace; }
+bool waits_for_class_pace(const LinkReading& reading) { return reading.waits_for_class_pace; }
 
 }  // namespace
 
-void ShrinkWatch::note(const LinkReading& reading, bool is_price_unanswered,
-                       absl::FunctionRef<WayRound()> way_round, Instant now) {
-  if (reading.stated_rate != stated_rate_) *this = {};
-  stated_rate_ = reading.stated_rate;
-  if (!samples_.empty() && reading.delivered_bytes < samples_.back().delivered_bytes) note_silence();
-  if (samples_.size() > kHistory) samples_.erase(samples_.begin());
-  samples_.push_back({now, reading.offered_bytes, reading.refused_bytes, reading.delivered_bytes,
-                      reading.waits_for_pace, reading.waits_for_class_pace});
-  if (samples_.size() <= kHistory) return;
-  if (has_shrunk()) return review(way_round(), now);
-  // A link that is graded lossy as it returns has not yet shown that it is mended.
-  if (reading.is_lossy && now < returned_ + kRelapseWithin) returned_ = now;
+ProbeOrder probe_for(double traffic, double load, double most, double known_rate) {
+  return {std::max(std::min(kProbedMargin * traffic, kProbedShare * most - load), 0.0), known_rate,
+          kProbeLength};
+}
 
-  proven_rate_ = std::max(proven_rate_, rate_delivered_in(kSpan, kSpan));
-  const double expected = stated_rate_ > 0 ? stated_rate_ : proven_rate_;
-  if (reading.rate > 0 && reading.rate < kShrunkShare * expected) {
-    short_since_ = std::min(short_since_, now);
-  } else if (rate_of(&Sample::refused_bytes, kHistory) ==
-             0) {  // On a busy host a learnt rate comes and goes.
-    short_since_ = kNever;
+void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
+  if (log.latest().stated_rate != stated_rate_) *this = {};
+  stated_rate_ = log.latest().stated_rate;
+  if (!log.covers(kSpan)) return;
+  if (remedy_ != Remedy::kNone) {
+    review(log, ways, now);
+  } else if (log.carriage(1).offered() > 0) {
+    shown_rate_ = std::max(shown_rate_, log.usual_rate(kReadingsToShow));
+    proven_rate_ = std::max(proven_rate_, log.usual_rate(kReadingsToProve, ++readings_in_use_));
+    // However small a part of the traffic the class is. Its pace hides the loss that would cost the link out.
+    fails_a_class_ = log.is_overrun(kSpan, waits_for_class_pace);
+    if (fails_a_class_ || has_shrunk(log)) consider_leaving(log, ways, now);
   }
-  const double share =
-      is_price_unanswered && now - kLeastTimeShort >= short_since_ ? kShrunkShare : kCollapsedShare;
-  const bool falls_short = drops_behind(&Sample::has_queue) && carries_less_than(share * expected);
-  // What it lost while its rate was sought may cost it out first, and that verdict ends once it is idle.
-  const bool fell_short = reading.is_lossy && was_overrun() && carries_less_than(kShrunkShare * proven_rate_);
-  // However small a part of the traffic it is. Its pace hides the loss that would cost the link out.
-  const bool fails_a_class = drops_behind(&Sample::has_class_queue);
-  if ((falls_short || fell_short || fails_a_class) && !is_relieved() && now >= needed_until_ &&
-      way_round() == WayRound::kFree)
-    cost_out(expected, fails_a_class ? kFirstRelapse : 0s, now);
+  PLANTAIN_INVARIANT(remedy_ != Remedy::kNone || probe_.rate == 0);
 }
 
-double ShrinkWatch::padding() const { return kPaddingMargin * mended_rate_; }
-
-double ShrinkWatch::rate_of(double Sample::*bytes, std::size_t intervals, std::size_t ago) const {
-  const Sample& last = samples_[samples_.size() - 1 - ago];
-  const Sample& first = samples_[samples_.size() - 1 - ago - intervals];
-  return (last.*bytes - first.*bytes) / ((last.at - first.at) / 1.0s);
+// A policer's bucket shows a rate that the link does not have, and then passes the probe too. So a link that
+// has come back is held only to what it has carried for over a second.
+double ShrinkWatch::expected_rate() const {
+  if (stated_rate_ > 0) return stated_rate_;
+  return has_come_back_ ? proven_rate_ : shown_rate_;
 }
 
-// No mean would do: after a stall, acknowledgements come together.
-double ShrinkWatch::rate_delivered_in(std::size_t intervals, std::size_t of_last) const {
-  std::array<double, kHistory> rates{};
-  for (std::size_t ago = 0; ago < of_last; ++ago) rates[ago] = rate_of(&Sample::delivered_bytes, 1, ago);
-  std::ranges::sort(rates, std::greater{});
-  return rates[intervals - 1];
+bool ShrinkWatch::has_shrunk(const DeliveryLog& log) const {
+  const Carriage carriage = log.carriage(kSpan);
+  const double limit = kShrunkShare * expected_rate();
+  const bool has_collapsed = carriage.delivered > 0 && carriage.delivered < kCollapsedShare * expected_rate();
+  // What it lost while its rate was sought may get it graded first, and a grade ends once it is idle.
+  if (log.latest().is_lossy && has_collapsed && carriage.lost > carriage.delivered) return true;
+  if (!log.is_overrun(kSpan, waits_for_pace)) return false;
+  // A stated rate also covers headers, repairs and reports.
+  if (stated_rate_ > 0 && log.sent_rate(kSpan) >= limit) return false;
+  // Hosts that stall leave a sound link partly unused, but teach it no lower rate.
+  const double learnt = log.latest().rate == stated_rate_ ? 0 : log.latest().rate;
+  return learnt > 0 ? std::max(learnt, carriage.delivered) < limit : has_collapsed;
 }
 
-// A stall lowers the mean alone, and answers that come in bunches the median. A link that carries nothing
-// is silent, which is for its timers to judge.
-bool ShrinkWatch::carries_less_than(double rate) const {
-  return rate_of(&Sample::delivered_bytes, kSpan) > 0 &&
-         std::max(rate_of(&Sample::delivered_bytes, kHistory), rate_delivered_in(kSpan + 1, kHistory)) < rate;
-}
-
-// What is refused for a neighbour that is short of CPU has waited in no queue.
-bool ShrinkWatch::drops_behind(bool Sample::*queue) const {
-  return rate_of(&Sample::refused_bytes, 1) > 0 &&
-         std::cmp_greater(std::ranges::count_if(samples_, queue), kSpan + 1);
-}
-
-bool ShrinkWatch::was_overrun() const {
-  return std::ranges::count_if(samples_, &Sample::has_queue) > 1 &&
-         rate_of(&Sample::delivered_bytes, kHistory) <
-             kCollapsedShare * rate_of(&Sample::offered_bytes, kHistory);
-}
-
-bool ShrinkWatch::is_relieved() const {
-  return rate_of(&Sample::offered_bytes, kSpan) <= kRelief * rate_of(&Sample::offered_bytes, kSpan, kSpan);
-}
-
-void ShrinkWatch::cost_out(double expected_rate, Duration least_time, Instant now) {
-  mended_rate_ =
-      std::min(kMendedShare * expected_rate, kMostMendedLoad * rate_of(&Sample::offered_bytes, kSpan));
-  least_time_out_ =
-      now < returned_ + kRelapseWithin ? std::max(4 * least_time_out_, kFirstRelapse) : least_time;
-  costed_out_ = last_way_round_ = now;
-  had_room_ = false;
-  short_since_ = kNever;
-}
-
-void ShrinkWatch::review(WayRound way_round, Instant now) {
-  if (way_round != WayRound::kNone) last_way_round_ = now;
-  had_room_ |= way_round == WayRound::kFree && now >= costed_out_ + kTimeToFill;
-  // What fills a way round later is other traffic, and the link may leave again as soon as that has gone.
-  if (now > last_way_round_ + kWayRoundAwaited || (way_round == WayRound::kFull && had_room_)) {
-    mended_rate_ = 0;
-  } else if (way_round == WayRound::kFull) {
-    time_needed_ = std::clamp(4 * time_needed_, kFirstTimeNeeded, kLongestVerdict);
-    needed_until_ = now + time_needed_;
-    mended_rate_ = 0;
-  } else if (now >= costed_out_ + kLongestVerdict) {
-    *this = {};
-  } else if (now >= costed_out_ + least_time_out_ && rate_delivered_in(kSpan + 1, kHistory) >= mended_rate_) {
-    returned_ = now;
-    time_needed_ = {};
-    mended_rate_ = 0;
+void ShrinkWatch::consider_leaving(const DeliveryLog& log, Ways ways, Instant now) {
+  short_until_ = now + kTrialTime;
+  if (now < returned_) return;
+  const Carriage carriage = log.carriage(kSpan);
+  for (const Remedy remedy : {Remedy::kDearer, Remedy::kLastResort}) {
+    const WayRound way = ways(carriage, remedy);
+    if (way == WayRound::kWorse) return;
+    if (way == WayRound::kNone) continue;
+    remedy_ = remedy;
+    before_leaving_ = carriage;
+    // TCP offers only what it gets.
+    traffic_ = fails_a_class_ ? carriage.lost : std::max(carriage.offered(), log.usual_rate(kReadingsToShow));
+    left_ = last_way_round_ = now;
+    has_passed_ = false;
+    readings_in_use_ = 0;
+    if (now > returned_ + kRelapseWithin) departures_ = DecayingPenalty(kMemory);
+    departures_.add(departures_.value(now) > 0 ? 2 : 1, now);
+    return;
   }
+}
+
+void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
+  const WayRound way = ways(before_leaving_, remedy_);
+  if (way != WayRound::kNone) last_way_round_ = now;
+  if (way == WayRound::kWorse) {
+    short_until_ = now + kTrialTime;
+    return come_back(now + departures_.hold(kTrialTime, kLongestHold, now));
+  }
+  // By then a rate that nobody stated is taken to have been lowered on purpose.
+  if (stated_rate_ == 0 && now >= left_ + kMemory) {
+    shown_rate_ = proven_rate_ = 0;
+    return come_back(now);
+  }
+  if (now < left_ + kSettling) return;
+
+  // Explicit paths still overrun it, or all that is left of the way round is drained.
+  const bool is_overrun = log.is_overrun(DeliveryLog::kGlance, waits_for_pace) ||
+                          log.is_overrun(DeliveryLog::kGlance, waits_for_class_pace);
+  const Carriage present = log.carriage(kSpan);
+  const bool has_no_way = now > last_way_round_ + kSettling;
+  if (remedy_ == Remedy::kDearer && (has_no_way || (is_overrun && !present.is_responsive())) &&
+      ways(has_no_way ? before_leaving_ : present, Remedy::kLastResort) == WayRound::kOpen) {
+    remedy_ = Remedy::kLastResort;
+    if (!has_no_way) before_leaving_ = present;
+    last_way_round_ = now;
+    return;
+  }
+  if (has_no_way) return come_back(now);
+
+  const double load = log.carriage(DeliveryLog::kGlance).delivered;
+  ProbeOrder wanted = fails_a_class_ ? probe_for(traffic_, 0, kUnpaced, 0)
+                                     : probe_for(traffic_ - load / kProbedMargin, load, expected_rate(),
+                                                 before_leaving_.delivered);
+  has_come_back_ |= has_passed_;
+  const bool carries_enough =
+      !fails_a_class_ && load >= std::min(kShrunkShare * expected_rate(), kProbedMargin * traffic_);
+  if (has_passed_ || (carries_enough && !is_overrun)) return come_back(now);
+  if (is_overrun || now < left_ + departures_.hold(kSettling / 2, kLongestHold, now)) wanted.rate = 0;
+  wanted.is_for_limited_class = fails_a_class_;
+  // A policer's bucket can pass a short train, and it is mostly policers that limit a class.
+  wanted.length += fails_a_class_ ? 3 * kProbeLength : departures_.hold(kProbeLength, 3 * kProbeLength, now);
+  if (std::abs(wanted.rate - probe_.rate) > wanted.rate / 10) probe_ = wanted;
+}
+
+void ShrinkWatch::come_back(Instant until) {
+  returned_ = until;
+  remedy_ = Remedy::kNone;
+  probe_ = {};
 }
 
 }  // namespace plantain

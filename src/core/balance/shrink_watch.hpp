@@ -1,61 +1,68 @@
-// Tells a link that has shrunk from one that is only busy (rule B6). It has shrunk if it keeps dropping at
-// clearly less than its stated rate, or than it has carried before. See journal/shrunken-links.md.
+// Decides when default routes leave one direction of a link that has shrunk, and when they return (rule B6).
+// It has shrunk if it is overrun at clearly less than its stated rate, or than it used to carry. A link that
+// is only full is never left. See journal/shrunken-links.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
-#include <vector>
-
-#include "core/balance/link_reading.hpp"
+#include "common/base/decaying_penalty.hpp"
+#include "core/balance/delivery_log.hpp"
 #include "core/balance/ways_round.hpp"
+#include "core/link/link_terms.hpp"
+#include "core/linkstate/link_advice.hpp"
 
 namespace plantain {
 
+// Of the expected rate. Headers and the error of a learnt rate stay well within this.
+inline constexpr double kShrunkShare = 0.8;
+
+// To find out whether there is room for `traffic` on top of `load`, on a link that should carry `most`.
+ProbeOrder probe_for(double traffic, double load, double most, double known_rate);
+
 class ShrinkWatch {
  public:
-  // Call it about every 100 ms while the link answers.
-  void note(const LinkReading& reading, bool is_price_unanswered, absl::FunctionRef<WayRound()> way_round,
-            Instant now);
-  // What gathers in a silence says nothing of the rate.
-  void note_silence() { samples_.clear(); }
+  // What becomes of such traffic if the link gets that remedy.
+  using Ways = absl::FunctionRef<WayRound(const Carriage&, Remedy)>;
 
-  bool has_shrunk() const { return mended_rate_ > 0; }
-  // In bytes a second. A link that is costed out carries nothing else that could show its mend.
-  double padding() const;
+  // After each reading.
+  void note(const DeliveryLog& log, Ways ways, Instant now);
+  void note_probe_passed() { has_passed_ = true; }
+
+  Remedy remedy() const { return remedy_; }
+  // It is left, or would be if it had a better way round.
+  bool falls_short(Instant now) const { return remedy_ != Remedy::kNone || now < short_until_; }
+  const ProbeOrder& probe() const { return probe_; }
 
  private:
-  struct Sample {
-    Instant at;
-    double offered_bytes;
-    double refused_bytes;
-    double delivered_bytes;
-    bool has_queue;
-    bool has_class_queue;
-  };
+  static constexpr Duration kMemory = 10min;
 
-  // Over so many intervals, of which the last ended `ago` intervals ago.
-  double rate_of(double Sample::*bytes, std::size_t intervals, std::size_t ago = 0) const;
-  double rate_delivered_in(std::size_t intervals, std::size_t of_last) const;
-  bool carries_less_than(double rate) const;
-  bool drops_behind(bool Sample::*queue) const;
-  bool was_overrun() const;
-  bool is_relieved() const;
-  void cost_out(double expected_rate, Duration least_time, Instant now);
-  void review(WayRound way_round, Instant now);
+  double expected_rate() const;
+  bool has_shrunk(const DeliveryLog& log) const;
+  void consider_leaving(const DeliveryLog& log, Ways ways, Instant now);
+  void review(const DeliveryLog& log, Ways ways, Instant now);
+  // It stays in use until then.
+  void come_back(Instant until);
 
-  std::vector<Sample> samples_;
   double stated_rate_ = 0;
+  double shown_rate_ = 0;
   double proven_rate_ = 0;
-  Instant short_since_ = kNever;
+  std::size_t readings_in_use_ = 0;
+  bool has_come_back_ = false;  // By a probe.
+  Instant short_until_{};
 
-  double mended_rate_ = 0;  // What it must carry to return.
-  Instant costed_out_{};
+  Remedy remedy_ = Remedy::kNone;
+  Carriage before_leaving_;
+  double traffic_ = 0;  // That it must have room for, to return.
+  bool fails_a_class_ = false;
+  Instant left_{};
   Instant last_way_round_{};
-  bool had_room_ = false;  // The way round did, for this link's traffic.
-  Duration least_time_out_{};
-  Instant returned_ = Instant::min();
-  Duration time_needed_{};  // It stays in use for so long after the network could not do without it.
-  Instant needed_until_ = Instant::min();
+  ProbeOrder probe_;
+  bool has_passed_ = false;
+
+  // Of those that soon followed a return. They damp a link that passes probes and fails its traffic, and
+  // trials that keep failing.
+  DecayingPenalty departures_{kMemory};
+  Instant returned_{-1h};
 };
 
 }  // namespace plantain

@@ -1,43 +1,68 @@
-// Whether the network can do without one of this router's links, by the prices that all routers flood (rule
-// B7).
+// Holds what all routers flood of their links' loads, and says by that whether traffic is better off without
+// one of this router's links (rule B7).
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
-#include "common/base/time.hpp"
+#include "core/balance/delivery_log.hpp"
+#include "core/linkstate/link_advice.hpp"
 #include "core/routing/graph.hpp"
 #include "core/wire/load_report.hpp"
+#include "core/wire/overrun_report.hpp"
 
 namespace plantain {
 
-// For a link to learn its rate, and raise its price.
-inline constexpr Duration kTimeToFill = 4s;
+enum class WayRound : std::uint8_t {
+  kOpen,  // It has room, or nothing says that it has none.
+  kWorse,
+  kNone,
+};
 
-enum class WayRound : std::uint8_t { kFree, kBusy, kFull, kNone };
-
-// The time for which a link is out of use.
+// What is known of doing without one link. It is for WaysRound to keep up.
 struct Absence {
-  Instant since = kNever;
-  absl::btree_set<Address> bystanders;  // They filled as it began, but can have none of its traffic.
+  Cost cost = 0;           // As configured.
+  Instant since = kNever;  // While the link is out of use.
+  std::vector<Address> route;
+  absl::btree_map<Address, bool> inherits;  // Whether a link can have taken over its routes.
+  std::optional<Address> culprit;           // The link that last made the way round worse.
+  Instant next_trial{};
 };
 
 class WaysRound {
  public:
-  // In place of that router's last. Returns the ports whose price has risen.
+  // Both in place of that router's last. Returns the ports whose price has risen.
   std::vector<PortNumber> hear(RouterId origin, const LoadReport& report, Instant now);
-  double price_of(Address link) const;
-  bool is_any_link_full() const;
-  WayRound round(Address link, const Graph& graph, Absence& absence) const;
+  void hear(RouterId origin, const OverrunReport& report, Instant now);
+
+  bool is_awaited(Address link) const;
+
+  // For a link that has shrunk, and does `carriage` while it is in use.
+  WayRound round(Address link, const Carriage& carriage, Remedy remedy, const Graph& graph, Absence& absence,
+                 Instant now) const;
+  // For a link that is costed out both ways, and would lose this share of its traffic.
+  bool is_needed(Address link, double harm, const Graph& graph, Absence& absence) const;
 
  private:
-  struct Priced {
-    std::uint16_t steps = 0;
-    bool is_full = false;
+  struct DatedOverrun {
+    Overrun fact;
     Instant since = kNever;
+    Instant heavy_since = kNever;  // It has lost more than TCP would make it.
   };
+  // Is told whether the link lies against the direction of the one that is left.
+  using Test = absl::FunctionRef<bool(Address other, bool is_backwards)>;
 
-  absl::btree_map<Address, Priced> priced_;
+  WayRound search(Address link, Remedy remedy, const Graph& graph, Absence& absence, Test is_worse) const;
+  bool does_worse(Address other, const Carriage& carriage, const Absence& absence, Instant now) const;
+  bool loses_over(Address other, double share) const;
+  bool is_full_by_price(Address other) const;
+  // With no rate and no price, if none is flooded.
+  LinkPrice load_of(Address link) const;
+
+  absl::btree_map<RouterId, LoadReport> loads_;
+  absl::btree_map<Address, Instant> priced_since_;
+  absl::btree_map<Address, DatedOverrun> overruns_;
+  absl::btree_map<RouterId, std::vector<Address>> awaited_;
 };
 
 }  // namespace plantain

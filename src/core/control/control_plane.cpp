@@ -53,7 +53,7 @@ struct ControlPlane::Parts {
   }
 
   std::optional<LinkReading> reading_to_price(const PortSettings& port) {
-    if (advisor.has_shrunk(port.number)) return std::nullopt;
+    if (advisor.is_last_resort(port.number)) return std::nullopt;
     LinkReading reading = reading_of(shell.link_figures(port.number), port.capacity_mbps);
     for (const GraphPtr& graph : {views.latest(), views.settled()}) {
       const EdgeIndex edge = graph->shape->edge_at({table->self, port.number});
@@ -64,9 +64,12 @@ struct ControlPlane::Parts {
   }
 
   void price_links(Instant now) {
-    advisor.advance(link_state, shell, *views.latest(), now);
+    const bool has_news = advisor.advance(link_state, shell, *views.latest(), now);
     const auto read_port = [this](const PortSettings& port) { return reading_to_price(port); };
-    if (load.advance(link_state.settings().ports, read_port, now)) link_state.report_load(load.report());
+    if (!load.advance(link_state.settings().ports, read_port, now) && !has_news) return;
+    AdvertContent content = encode_load_report(load.report());
+    add_overrun_report(content, advisor.report());
+    link_state.report_load(std::move(content));
   }
 
   void read(AdvertKey key, Instant now) {
@@ -74,7 +77,9 @@ struct ControlPlane::Parts {
     if (key.part != kLoadPart) {
       prefixes.read(key);
     } else {
-      LoadReport report = decode_load_report(link_state.database().find(key)->content());
+      const AdvertContent content = link_state.database().find(key)->content();
+      ways_round.hear(key.origin, decode_overrun_report(content), now);
+      LoadReport report = decode_load_report(content);
       for (const PortNumber port : ways_round.hear(key.origin, report, now))
         load.note_rise(key.origin == table->self ? port : PortNumber::kNone);
       if (own_paths) own_paths->hear(key.origin, std::move(report));

@@ -1,7 +1,9 @@
-// The only way in which load reaches the links' costs: it costs out those that have shrunk, and lets back
-// those that the network cannot do without (rules B6 and B7).
+// The only way in which load reaches the links' costs. It reads each of the router's links, steers default
+// routes off those that have shrunk, lets back those that the network cannot do without, and tells other
+// routers which are overrun (rules B6 and B7).
 #pragma once
 
+#include "core/balance/overrun_watch.hpp"
 #include "core/balance/shrink_watch.hpp"
 #include "core/linkstate/link_state.hpp"
 
@@ -11,19 +13,30 @@ class LinkAdvisor {
  public:
   explicit LinkAdvisor(const WaysRound& ways) : ways_(ways) {}
 
-  // Call it at least every 100 ms.
-  void advance(LinkState& link_state, LinkStateShell& shell, const Graph& graph, Instant now);
-  bool has_shrunk(PortNumber port) const;
+  // Call it at least every 100 ms. Returns whether the report has changed.
+  bool advance(LinkState& link_state, LinkStateShell& shell, const Graph& graph, Instant now);
+  const OverrunReport& report() const { return report_; }
+  // It has shrunk, and nothing is to use it.
+  bool is_last_resort(PortNumber port) const;
 
  private:
   struct Port {
     RouterId neighbor{};
-    ShrinkWatch watch;
-    Absence absence;
+    DeliveryLog log;
+    OverrunWatch overrun;
+    ShrinkWatch shrink;
+    Absence while_shrunk;
+    Absence while_lossy;
+    std::uint64_t probes_passed = 0;
   };
+
+  void watch(Port& port, Address link, const LinkFigures& figures, const LinkReading& reading,
+             const Graph& graph, Instant now);
+  bool is_needed(Port& port, Address link, const Adjacency& adjacency, const Graph& graph, Instant now) const;
 
   const WaysRound& ways_;
   absl::btree_map<PortNumber, Port> ports_;
+  OverrunReport report_;
   Instant next_reading_{};
 };
 

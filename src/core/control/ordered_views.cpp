@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "core/linkstate/link_advice.hpp"
 #include "core/paths/graph_change.hpp"
 
 namespace plantain {
@@ -60,7 +61,8 @@ std::vector<EdgeIndex> OrderedViews::learn(GraphPtr latest, Instant now) {
     const Cost cost = latest->costs[edge];
     for (; older != pending_.end() && older->edge < edge; ++older) merged.push_back(*older);
     if (older != pending_.end() && older->edge == edge) ++older;
-    const bool is_failure = cost > before[edge] && cost >= kLossyPenalty;
+    const bool is_failure =
+        cost > before[edge] && (cost >= kLossyPenalty || cost % kDrainedPenalty == kDearerCost);
     if (is_failure && !steady_) steady_ = installed_;
     merged.push_back({edge, now, is_failure, note_return(edge, before[edge], now)});
   }

@@ -15,10 +15,8 @@ constexpr unsigned kReviewsPerTrial = 3;
 // On a link as long as this, polls go among the data, since a lost datagram is found only by a later arrival.
 constexpr Duration kLongRoundTrip = 50ms;
 constexpr unsigned kReviewsPerTrim = 10;
-// Padding is made only while the link is no more than this behind with it.
-constexpr Duration kMostPaddingAhead = 100ms;
-// A link that delivers less of its padding is clearly not mended.
-constexpr double kVainPaddingShare = 0.8;
+// So that a probe of a fast link does not hold up the worker.
+constexpr int kMostProbesAtOnce = 256;
 
 // Both ends begin at the same lane, so that acknowledgements can ride on returning data, and a hub's
 // neighbours begin at different ones, so that they spread over its workers.
@@ -71,7 +69,7 @@ void DataLink::set_terms(const LinkTerms& terms) {
   queues_.set_capacity(terms.capacity);
   budget_.set_capacity(terms.capacity);
   monitor_.silence.set_limits(terms.silence);
-  padding_ = terms.padding / context_.settings.workers;
+  order_probe(terms.probe);
   due_ = {};
 }
 
@@ -211,10 +209,15 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   monitor_.note_late(queue.stream.note_duplicates(report.duplicates));
   const bool is_default = queue.traffic_class == TrafficClass::kDefault;
   if (is_default && progress.answered) monitor_.silence.note_passed(*progress.answered);
-  if (const auto outcome = report.answer ? queue.stream.note_answer(*report.answer, ack) : std::nullopt) {
+  if (auto outcome = report.answer ? queue.stream.note_answer(*report.answer, ack) : std::nullopt) {
+    if (probe_.is_ordered()) outcome->lost = 0;  // A train may have crowded them out.
     monitor_.note_poll(queue.traffic_class, *outcome, now);
     monitor_.rate->note_poll(queue.traffic_class, now - outcome->sent, now);
     if (is_default) monitor_.silence.note_passed(outcome->sent);
+    if (queue.traffic_class == probed_class_.which && probe_.note_answer(*report.answer, now)) {
+      figures_.events[LinkEvent::kProbesPassed].add();
+      monitor_.rate->lift_pace(now);
+    }
   }
   owes_limits_ |= !ack.gaps.empty() && queue.stream.limits().has_value();
 }
@@ -236,7 +239,7 @@ Instant DataLink::advance() {
   queues_.for_each([&](ClassQueue& queue) { buffer_bytes += queue.stream.buffer().bytes(); });
   report_buffers(buffer_bytes);
   if (is_retired()) return due_;
-  next(pad());
+  next(probe());
   next(transmit(false));
   queues_.for_each(
       [&](ClassQueue& queue) { next(poll_if_overdue(queue, unanswered[raw(queue.traffic_class)])); });
@@ -395,29 +398,33 @@ void DataLink::send_specimen(ClassQueue& queue) {
   send_filler(queue, queue.stream.specimen());
 }
 
-// Rule B6. It keeps the pace in use, and so rising, but builds no long queue here or in the underlay.
-Instant DataLink::pad() {
-  const Instant now = context_.now;
-  if (padding_ == 0 || monitor_.is_quiet(now)) return kNever;
-  ClassQueue& queue = queues_.of(TrafficClass::kDefault);
-  if (now < context_.overloaded_until || sheds_ || queue.stream.queue_delay(now) > PaddingClock::kBatch ||
-      queue.stream.oldest_unread() < now - 2 * monitor_.silence.round_trip() - kMostPaddingAhead) {
-    return now + PaddingClock::kBatch;
+void DataLink::order_probe(ProbeOrder order) {
+  // The class's pace ends some time after its traffic has left.
+  if (!order.is_for_limited_class) probed_class_ = {};
+  for (const TrafficClass each : {TrafficClass::kAssured, TrafficClass::kExpedited}) {
+    const double pace = order.is_for_limited_class ? monitor_.rate->paces().own[raw(each)] : kUnpaced;
+    if (pace != kUnpaced) probed_class_ = {each, pace};
   }
-  const double most_rate = 2 * monitor_.rate->pace() / context_.settings.workers;
-  while (padding_clock_.due() <= now)
-    padding_clock_.note_sent(send_filler(queue, Bytes(kUsualDatagram)), padding_, most_rate, now);
-  return std::max(padding_clock_.due(), now + 1ms);
+  if (order.rate > 0) order.rate += probed_class_.pace;
+  probe_.order(order);
 }
 
-bool DataLink::pads_in_vain() const {
-  return padding_ > 0 && !padding_clock_.rests(context_.now) &&
-         monitor_.rate->is_filling_below(kVainPaddingShare * padding_ * context_.settings.workers,
-                                         context_.now);
-}
-
-bool DataLink::may_lack_room() const {
-  return padding_ == 0 && !is_retired() && monitor_.rate->suspects_congestion(context_.now);
+// Rule B6. It passes the pace, which is what is in question, and counts as no load.
+Instant DataLink::probe() {
+  const Instant now = context_.now;
+  if (context_.settings.worker != 0 || probe_.due() == kNever || monitor_.is_quiet(now) ||
+      now < context_.overloaded_until)
+    return kNever;
+  Lane& lane = *lanes_[0];
+  for (int count = 0; count < kMostProbesAtOnce && probe_.due() <= now; ++count) {
+    LinkReport report;
+    const Poll poll = queues_.of(probed_class_.which).stream.poll(now, true);
+    report[raw(probed_class_.which)].poll = poll;
+    const ByteView datagram = seal_report(lane, report, true);
+    context_.shell.send(*session_, datagram, datagram.size(), outer_tos(probed_class_.which));
+    probe_.note_sent(poll, datagram.size() + overhead(), now);
+  }
+  return std::max(probe_.due(), now + 1ms);
 }
 
 // It is data like any other: one record that holds an empty report, padded with `filling`. Returns its size.

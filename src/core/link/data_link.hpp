@@ -8,7 +8,7 @@
 #include "core/link/link_monitor.hpp"
 #include "core/link/link_queues.hpp"
 #include "core/link/overload_watch.hpp"
-#include "core/link/padding_clock.hpp"
+#include "core/link/rate_probe.hpp"
 #include "core/wire/replay_window.hpp"
 
 namespace plantain {
@@ -63,10 +63,6 @@ class DataLink {
   void excuse_silence() {
     if (verdict_.liveness < Liveness::kSilent) monitor_.silence.excuse(context_.now);
   }
-  // Its padding is filling something on the way, short of the rate that would show a mend.
-  bool pads_in_vain() const;
-  bool may_lack_room() const;  // For traffic.
-  void rest_padding() { padding_clock_.rest(context_.now); }
   std::size_t take_incomplete() { return std::exchange(incomplete_, 0); }
 
   const LinkSession& session() const { return *session_; }
@@ -110,7 +106,8 @@ class DataLink {
   Instant poll_if_idle();
   void try_again(ClassQueue& queue);
   void send_specimen(ClassQueue& queue);
-  Instant pad();
+  void order_probe(ProbeOrder order);
+  Instant probe();
   std::size_t send_filler(ClassQueue& queue, Bytes filling);
   void poll(ClassQueue& queue, bool full_size = false);
   Instant send_due_reports(Lane& lane);
@@ -132,8 +129,11 @@ class DataLink {
   ReportBudget budget_;
   std::vector<std::unique_ptr<Lane>> lanes_;  // This worker's own comes first.
 
-  double padding_ = 0;
-  PaddingClock padding_clock_;
+  RateProbe probe_;
+  struct {
+    TrafficClass which = TrafficClass::kDefault;
+    double pace = 0;
+  } probed_class_;
 
   Instant due_{};
   Instant next_review_{};

@@ -29,6 +29,7 @@ enum class LinkEvent : std::uint8_t {
   kSizeReductions,   // Times that the underlay seemed to drop large datagrams.
   kBurstReductions,  // And segmented sends of a size that it had carried.
   kBytesRefused,     // Of the packets that a queue dropped or marked.
+  kProbesPassed,
   kCount
 };
 

@@ -18,12 +18,23 @@ struct SilenceLimits {
   Duration lateness{};      // Of both ends' workers, as stated. Every answer is due so much later.
 };
 
+// To find out whether a link has room (rule B6).
+struct ProbeOrder {
+  double rate = 0;        // In bytes a second, on top of its traffic. 0: no probe.
+  double known_rate = 0;  // What the link delivered when it was last overrun.
+  Duration length{};
+  // It is sent in the class that the underlay limits apart, and on top of that class's pace.
+  bool is_for_limited_class = false;
+
+  bool operator==(const ProbeOrder&) const = default;
+};
+
 struct LinkTerms {
   std::shared_ptr<const LinkSession> session;  // Data is accepted whenever there is one,
   bool can_send = false;                       // and sent only once the link is up.
   double capacity = kUnpaced;                  // In bytes a second.
   SilenceLimits silence;
-  double padding = 0;  // In bytes a second, to find out whether a link that has shrunk is mended.
+  ProbeOrder probe;
 };
 
 using PortTable = std::vector<LinkTerms>;  // By port number, up to the highest in use.

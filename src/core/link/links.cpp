@@ -72,17 +72,9 @@ DataLink::Admission Links::admit(ByteView datagram, bool is_detoured, bool may_b
   return admission;
 }
 
-// Rule B6. Links that fill at the same time may share an uplink.
-void Links::let_padding_yield() {
-  for (const auto& link : links_) {
-    if (link->pads_in_vain() && std::ranges::any_of(links_, &DataLink::may_lack_room)) link->rest_padding();
-  }
-}
-
 Instant Links::advance() {
   const bool was_stalled = due_ != kNever && context_.now > due_ + kOwnStall;
   due_ = kNever;
-  let_padding_yield();
   std::erase_if(links_, [&](const std::unique_ptr<DataLink>& link) {
     if (was_stalled) link->excuse_silence();
     const Instant due = link->advance();

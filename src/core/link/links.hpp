@@ -60,7 +60,6 @@ class Links {
   DataLink::Admission admit(ByteView datagram, bool is_detoured, bool may_be_data);
   DataLink* find(const DatagramHeader& header) const;
   void install_port(std::size_t port, const LinkTerms& terms);
-  void let_padding_yield();
 
   LinkContext context_;
   CounterSet<DatagramDrop>& drops_;

@@ -409,7 +409,7 @@ LinkTerms Adjacency::terms() const {
           .can_send = status() >= LinkStatus::kUp,
           .capacity = settings().capacity_mbps > 0 ? settings().capacity_mbps * 1e6 / 8 : kUnpaced,
           .silence = {timers.suspect, timers.dead},
-          .padding = standing_.padding()};
+          .probe = standing_.advice().probe};
 }
 
 std::optional<AdvertLink> Adjacency::advertised() const {
@@ -417,11 +417,13 @@ std::optional<AdvertLink> Adjacency::advertised() const {
   LinkCondition condition = settings().drained ? LinkCondition::kDrained : LinkCondition::kClean;
   // There is one condition for a link, so either end's drain shows as one more degree of loss.
   const bool is_drained = settings().drained || session_->neighbor.drained;
-  if (status() == LinkStatus::kLossy)
+  const LinkAdvice& advice = standing_.advice();
+  const bool is_only_dearer = report_.cause == LinkCause::kShrunk && advice.remedy == Remedy::kDearer;
+  if (status() == LinkStatus::kLossy && !is_only_dearer && !advice.is_needed)
     condition = lossy_condition(std::min(report_.loss_grade + (is_drained ? 1 : 0), kLossDegrees - 1));
   if (status() == LinkStatus::kSuspect) condition = LinkCondition::kSuspect;
-  return AdvertLink{
-      settings().number, {report_.neighbor, settings().neighbor_port}, settings().cost, condition};
+  const std::uint32_t cost = std::max(settings().cost, advice.remedy == Remedy::kNone ? 0 : kDearerCost);
+  return AdvertLink{settings().number, {report_.neighbor, settings().neighbor_port}, cost, condition};
 }
 
 PortReport Adjacency::report() const {

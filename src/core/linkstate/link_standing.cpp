@@ -64,7 +64,7 @@ bool LinkStanding::has_fallen_silent(Instant now) const { return silent_since_ <
 
 bool LinkStanding::advise(LinkAdvice advice) {
   if (advice.is_needed) held_until_ = {};
-  return std::exchange(padding_, advice.padding) != advice.padding;
+  return std::exchange(advice_, advice) != advice;
 }
 
 }  // namespace plantain

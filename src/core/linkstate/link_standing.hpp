@@ -6,14 +6,9 @@
 
 #include "common/base/time.hpp"
 #include "core/link/link_verdict.hpp"
+#include "core/linkstate/link_advice.hpp"
 
 namespace plantain {
-
-// What load says of a link (rules B6 and B7).
-struct LinkAdvice {
-  double padding = 0;      // In bytes a second. Only a link that has shrunk has any.
-  bool is_needed = false;  // Its way round is full.
-};
 
 class LinkStanding {
  public:
@@ -24,7 +19,7 @@ class LinkStanding {
   void note_failure(Instant now);
   // The link is about to be advertised for the first time in this session.
   void note_return(Instant now, Duration round_trip);
-  // Returns whether padding() has changed.
+  // Returns whether it has changed.
   bool advise(LinkAdvice advice);
 
   // Both are the worst that any worker says.
@@ -35,8 +30,8 @@ class LinkStanding {
   // For longer than a false alarm lasts.
   bool has_fallen_silent(Instant now) const;
   bool is_held_down(Instant now) const { return now < held_until_; }
-  bool has_shrunk() const { return padding_ > 0; }
-  double padding() const { return padding_; }
+  bool has_shrunk() const { return advice_.remedy != Remedy::kNone; }
+  const LinkAdvice& advice() const { return advice_; }
 
  private:
   std::vector<LinkVerdict> verdicts_;  // By worker.
@@ -48,7 +43,7 @@ class LinkStanding {
   Instant last_failure_ = Instant::min();
   bool owes_hold_ = false;
   Instant held_until_{};
-  double padding_ = 0;
+  LinkAdvice advice_;
 };
 
 }  // namespace plantain

@@ -32,7 +32,7 @@ class LinkState {
   void hear_verdict(const LinkVerdict& verdict, Instant now);
   void reconfigure(RouterSettings settings, Instant now);
   void learn_prefixes(PrefixDelta delta) { originator_.prefixes().learn(std::move(delta)); }
-  void report_load(const LoadReport& report) { originator_.describe_load(report); }
+  void report_load(AdvertContent content) { originator_.describe_load(std::move(content)); }
   void withhold_prefixes(bool withheld);
   void retire(RouterId router);
   void leave(Instant now);

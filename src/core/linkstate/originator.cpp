@@ -108,8 +108,8 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
 }
 
 // Prices pace themselves, and sources are too late if one waits for a beat.
-void Originator::describe_load(const LoadReport& report) {
-  describe(kLoadPart, encode_load_report(report));
+void Originator::describe_load(AdvertContent content) {
+  describe(kLoadPart, std::move(content));
   urgent_ = urgent_ || changed_.contains(kLoadPart);
 }
 

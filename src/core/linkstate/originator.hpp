@@ -22,7 +22,7 @@ class Originator {
   Originator(RouterId self, SequenceHints hints, const Database& database, LinkStateShell& shell);
 
   void describe_links(const RouterSettings& settings, std::span<const AdvertLink> links);
-  void describe_load(const LoadReport& report);
+  void describe_load(AdvertContent content);
   // Takes effect with the next describe_links().
   void withhold_prefixes(bool withheld) { withholding_ = withheld; }
   // Changes to it take effect as lay_out_some_prefixes() is called, until is_laying_out() is false.

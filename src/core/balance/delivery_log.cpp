@@ -1,0 +1,74 @@
+#include "core/balance/delivery_log.hpp"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "common/base/invariant.hpp"
+#include "core/link/link_constants.hpp"
+
+namespace plantain {
+
+void DeliveryLog::note(const LinkReading& reading, Instant now) {
+  if (!samples_.empty() && reading.delivered_bytes < latest().delivered_bytes) samples_.clear();
+  samples_.push_back({now, reading});
+  unbroken_ = std::min(unbroken_ + 1, samples_.size());
+}
+
+double DeliveryLog::rate_of(double LinkReading::*bytes, std::size_t span, std::size_t ago) const {
+  PLANTAIN_INVARIANT(span > 0 && span + ago < samples_.size());
+  const Sample& last = sample(ago);
+  const Sample& first = sample(ago + span);
+  return (last.reading.*bytes - first.reading.*bytes) / ((last.at - first.at) / 1.0s);
+}
+
+double DeliveryLog::median_delivered(std::size_t span, double above, std::size_t least_count) const {
+  absl::InlinedVector<double, kLength> rates;
+  for (std::size_t ago = 0; ago < span; ++ago) {
+    if (const double rate = rate_of(&LinkReading::delivered_bytes, 1, ago); rate > above)
+      rates.push_back(rate);
+  }
+  const std::size_t rank = std::max(rates.size() / 2 + 1, least_count);
+  if (rates.size() < rank) return 0;
+  const auto middle = rates.end() - static_cast<std::ptrdiff_t>(rank);
+  std::ranges::nth_element(rates, middle);
+  return *middle;
+}
+
+// A stall lowers the mean alone, and answers that come in bunches the median.
+Carriage DeliveryLog::carriage(std::size_t span) const {
+  const double lost = rate_of(&LinkReading::refused_bytes, span) + rate_of(&LinkReading::queued_bytes, span);
+  return {std::max(rate_of(&LinkReading::delivered_bytes, span), median_delivered(span, -1, 0)),
+          std::max(lost, 0.0)};
+}
+
+double DeliveryLog::sent_rate(std::size_t span) const {
+  return rate_of(&LinkReading::offered_bytes, span) - rate_of(&LinkReading::refused_bytes, span) -
+         rate_of(&LinkReading::queued_bytes, span);
+}
+
+// A link that delivers nothing is silent, which is for its timers to judge. What is refused for a neighbour
+// that is short of CPU has waited in no queue.
+bool DeliveryLog::is_overrun(std::size_t span, bool (*has_queue)(const LinkReading&)) const {
+  if (!covers(span)) return false;
+  std::size_t queues = 0;
+  for (std::size_t ago = 0; ago < span; ++ago)
+    queues += has_queue(sample(ago).reading) && rate_of(&LinkReading::delivered_bytes, 1, ago) > 0 ? 1 : 0;
+  if (queues < span - span / 3) return false;
+  const bool piles_up = rate_of(&LinkReading::queued_bytes, 1) > 0 && !carriage(span).is_responsive() &&
+                        latest().queued_bytes > 2 * kUsualDatagram;
+  return piles_up || rate_of(&LinkReading::refused_bytes, 2) > 0;
+}
+
+double DeliveryLog::usual_rate(std::size_t readings, std::size_t span) const {
+  return median_delivered(std::min(span, samples_.size() - 1), kSlowestLink / 4, readings);
+}
+
+double DeliveryLog::earlier_load(Duration within) const {
+  double least = rate_of(&LinkReading::offered_bytes, kGlance);
+  for (std::size_t ago = 1; ago + kGlance < samples_.size() && sample(ago).at + within > sample(0).at; ++ago)
+    least = std::min(least, rate_of(&LinkReading::offered_bytes, kGlance, ago));
+  return least;
+}
+
+}  // namespace plantain

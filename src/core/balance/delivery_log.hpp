@@ -1,0 +1,59 @@
+// The last few seconds of one direction of a link: what it was offered, and what its neighbour says arrived.
+// Rules B6 and B7 judge by this alone. Spans are in readings, of about 100 ms, and rates in bytes a second.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "core/balance/link_reading.hpp"
+
+namespace plantain {
+
+// What a link does with its traffic.
+struct Carriage {
+  // TCP that fills a link stays below this share.
+  static constexpr double kMostResponsiveLoss = 0.1;
+
+  double delivered = 0;
+  double lost = 0;  // Dropped, marked or piling up.
+
+  double offered() const { return delivered + lost; }
+  bool is_responsive() const { return lost <= kMostResponsiveLoss * offered(); }
+};
+
+class DeliveryLog {
+ public:
+  static constexpr std::size_t kLength = 40;
+  // The shortest span that says anything.
+  static constexpr std::size_t kGlance = 3;
+
+  void note(const LinkReading& reading, Instant now);
+  // What gathers in a silence says nothing of the rate.
+  void note_silence() { unbroken_ = 0; }
+
+  bool covers(std::size_t span) const { return unbroken_ > span; }
+  const LinkReading& latest() const { return samples_.back().reading; }
+  Carriage carriage(std::size_t span) const;
+  double sent_rate(std::size_t span) const;
+  // Whether a queue stood nearly throughout, and it dropped or kept growing. Only a queue of this kind
+  // counts.
+  bool is_overrun(std::size_t span, bool (*has_queue)(const LinkReading&)) const;
+  // The most that it delivered in half of the readings in which it had traffic, and in at least so many.
+  double usual_rate(std::size_t readings, std::size_t span = kLength) const;
+  // The least that it was offered in any glance that ended so recently.
+  double earlier_load(Duration within) const;
+
+ private:
+  struct Sample {
+    Instant at;
+    LinkReading reading;
+  };
+
+  const Sample& sample(std::size_t ago) const { return samples_[samples_.size() - 1 - ago]; }
+  double rate_of(double LinkReading::*bytes, std::size_t span, std::size_t ago = 0) const;
+  double median_delivered(std::size_t span, double above, std::size_t least_count) const;
+
+  boost::circular_buffer_space_optimized<Sample> samples_{kLength + 1};
+  std::size_t unbroken_ = 0;  // Samples since the last silence.
+};
+
+}  // namespace plantain

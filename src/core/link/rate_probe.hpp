@@ -1,0 +1,52 @@
+// Finds out whether a link has room for some rate, without risking a packet on it (rule B6). The control
+// plane orders a probe, and one worker plays it: trains of full-size polls, which the neighbour counts and
+// nobody repairs. A train follows only a shorter one that passed, so a link without room is disturbed for
+// moments.
+#pragma once
+
+#include <optional>
+
+#include "core/link/link_terms.hpp"
+#include "core/wire/link_report.hpp"
+
+namespace plantain {
+
+class RateProbe {
+ public:
+  // A rate of 0 ends it. Another rate applies from the next train.
+  void order(const ProbeOrder& order) {
+    order_ = order;
+    if (is_ordered()) return;
+    train_.reset();
+    length_ = {};
+  }
+  bool is_ordered() const { return order_.rate > 0; }
+
+  Instant due() const { return is_sending() && is_ordered() ? due_ : kNever; }
+  void note_sent(const Poll& poll, std::size_t bytes, Instant now);
+  // Takes every answer in the probe's class. Returns whether the longest train has just passed.
+  bool note_answer(const PollAnswer& answer, Instant now);
+
+ private:
+  struct Train {
+    double rate;
+    std::uint32_t first_poll;
+    std::uint32_t missing_before;
+    std::uint32_t last_poll = 0;
+    Duration gap{};  // Between its polls.
+    Duration sent{};
+    Duration least_delay = Duration::max();
+    Instant behind_since = kNever;  // By when its polls were sent.
+  };
+
+  bool is_sending() const { return !train_ || train_->sent < length_; }
+
+  ProbeOrder order_;
+  Duration length_{};  // Of the present or next train. 0 before the first.
+  bool is_second_try_ = false;
+  Instant due_{};
+  std::optional<Train> train_;
+  std::uint32_t missing_ = 0;  // Of all polls so far.
+};
+
+}  // namespace plantain

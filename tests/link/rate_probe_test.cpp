@@ -1,0 +1,117 @@
+// Rule B6: a probe tells whether a link has room, and takes none that traffic needs.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "link/flows.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr PortNumber kProbedPort{2};
+constexpr double kProbeMbps = 11;
+constexpr ProbeOrder kOrder{kProbeMbps * 1e6 / 8, 1e6 / 8, 320ms};
+
+// It shares the first link's fibre.
+void add_probed_link(TwoEnds& pair) {
+  for (const int index : {0, 1}) {
+    TwoEnds::End& end = pair.ends[index];
+    const auto session = std::make_shared<LinkSession>(*end.terms.session);
+    session->port = session->neighbor_port = kProbedPort;
+    session->shared = std::make_shared<LinkSession::Shared>();
+    const LinkTerms probed{.session = session, .can_send = true, .probe = index == 0 ? kOrder : ProbeOrder{}};
+    for (Links& worker : end.workers) worker.install(RouterId(index + 1), {{}, end.terms, probed});
+  }
+}
+
+std::ptrdiff_t lost_beside_probes(const Fibre& uplink, double mbps, unsigned workers) {
+  TwoEnds pair(1, {workers, workers});
+  pair.set_both(uplink);
+  settle(pair);
+  play(pair, {{mbps}}, 1s);
+  add_probed_link(pair);
+  const Instant begun = pair.now;
+  play(pair, {{mbps}}, 10s);
+  return lost_since(pair, begun);
+}
+
+void order(TwoEnds& pair, const ProbeOrder& probe) {
+  pair.ends[0].terms.probe = probe;
+  pair.ends[0].install();
+}
+
+std::uint64_t passes(const TwoEnds& pair) { return pair.ends[0].count(LinkEvent::kProbesPassed); }
+
+TEST(RateProbe, LeavesASharedUplinkToTrafficThatFits) {
+  for (const unsigned workers : {1, 4}) {
+    for (const Duration queue : {5ms, 50ms, 500ms}) {
+      EXPECT_EQ(lost_beside_probes({.mbps = 6, .queue = queue}, 4, workers), 0) << queue / 1ms;
+      EXPECT_EQ(lost_beside_probes({.delay = 25ms, .mbps = 12, .queue = queue}, 8, workers), 0)
+          << queue / 1ms;
+    }
+    for (const Duration queue : {50ms, 500ms})
+      EXPECT_EQ(lost_beside_probes({.delay = 80ms, .mbps = 6, .queue = queue}, 5, workers), 0) << queue / 1ms;
+  }
+}
+
+// A known issue. The other link takes what a train costs it for the sign of a lower rate.
+TEST(RateProbe, StillCostsPacketsOnANearlyFullUplinkWithNoQueue) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_beside_probes({.delay = 80ms, .mbps = 6, .queue = 5ms}, 5, 4), 0),
+                          "lost_beside_probes");
+}
+
+TEST(RateProbe, FailsUntilTheLinkIsMendedAndNeverCostsItOut) {
+  for (const std::uint64_t capabilities : {kCapabilities, std::uint64_t{0}}) {
+    for (const Duration delay : {1ms, 40ms}) {
+      for (const Duration queue : {5ms, 50ms, 2000ms}) {
+        for (const double mbps : {1.0, 4.0, 8.5}) {
+          SCOPED_TRACE(::testing::Message() << delay / 1ms << " ms, " << queue / 1ms << " ms, " << mbps);
+          TwoEnds pair(1, {2, 2}, capabilities);
+          pair.set_both({.delay = delay, .mbps = mbps, .queue = queue});
+          settle(pair);
+          order(pair, kOrder);
+          pair.run_for(5s);
+          EXPECT_EQ(passes(pair), 0);
+          pair.ends[0].fibre.mbps = kProbeMbps;
+          pair.run_for(2200ms);
+          EXPECT_GT(passes(pair), 0);
+          EXPECT_FALSE(pair.was_ever_costed_out());
+        }
+      }
+    }
+  }
+}
+
+TEST(RateProbe, LeavesALinkWithoutRoomMostlyIdle) {
+  TwoEnds pair;
+  pair.set_both({.mbps = 4, .queue = 50ms});
+  settle(pair);
+  order(pair, kOrder);
+  pair.run_for(10s);
+  EXPECT_LT(static_cast<double>(pair.ends[0].fibre.bytes_offered), 0.05 * kOrder.rate * 10);
+}
+
+TEST(RateProbe, PassesOnHostsThatStall) {
+  TwoEnds pair;
+  pair.set_both({.mbps = 20, .queue = 50ms});
+  settle(pair);
+  stall_hosts(pair, 2, 30ms);
+  order(pair, kOrder);
+  pair.run_for(10s);
+  EXPECT_GT(passes(pair), 3);
+}
+
+TEST(RateProbe, MeetsTheLimitOfAClass) {
+  TwoEnds pair;
+  pair.ends[0].fibre.class_mbps[raw(TrafficClass::kExpedited)] = 2;
+  settle(pair);
+  play(pair, {{8}, {.mbps = 6, .tos = kVoiceTos}}, 4s);
+  order(pair, {6e6 / 8, 0, kOrder.length, true});
+  pair.run_for(20s);
+  EXPECT_EQ(passes(pair), 0);
+  pair.ends[0].fibre.class_mbps = {};
+  pair.run_for(2200ms);
+  EXPECT_GT(passes(pair), 0);
+}
+
+}  // namespace
+}  // namespace plantain
