@@ -62,12 +62,13 @@ class BusyLink : LinkShell {
     accepted_.clear();
   }
 
-  Bytes sealed(DatagramKind kind, std::uint64_t counter, ByteView body) const {
+  Bytes sealed(DatagramKind kind, std::uint64_t counter, ByteView body,
+               Transmission transmission = Transmission::kFirst) const {
     Bytes datagram(kHeaderSize + body.size() + kTagSize);
     std::ranges::copy(body, datagram.begin() + kHeaderSize);
     LinkKeys keys;
     keys.use(session_between(2, 1, generation_));
-    keys.seal(kind, counter, datagram);
+    keys.seal(kind, counter, datagram, transmission);
     return datagram;
   }
 
@@ -79,9 +80,10 @@ class BusyLink : LinkShell {
     append(data, DataPrefix{reader.read<std::uint32_t>(), reader.read<ArrivalTime>()},
            RecordHeader{.size = sizeof(RecordHeader)});
     const DatagramKind kind = data_kind(lane_and_class % kLanes, class_in(DatagramKind{lane_and_class}));
-    links_.receive(sealed(kind, counter, data), 0, [&](ByteView /*record*/, const Crossing& /*crossing*/) {
-      require(accepted_.emplace(kind, counter).second, "a counter is accepted once");
-    });
+    links_.receive(sealed(kind, counter, data, Transmission(lane_and_class >> 7)),
+                   lane_and_class >> 5 & kEcnBits, [&](ByteView /*record*/, const Crossing& /*crossing*/) {
+                     require(accepted_.emplace(kind, counter).second, "a counter is accepted once");
+                   });
   }
 
   void offer(std::uint8_t size, std::uint8_t tos) {
@@ -114,9 +116,10 @@ class BusyLink : LinkShell {
     require(segment_size <= link.datagram_capacity, "datagrams fit the link");
     for_each_segment(datagrams, segment_size, [&](ByteView datagram) {
       const DatagramHeader header = read_header(datagram).value();
+      const ByteView text = datagram.first(datagram.size() - kTagSize);
       const auto first =
-          sent_.try_emplace({link.epoch, header.kind, header.counter}, datagram.begin(), datagram.end());
-      require(std::ranges::equal(first.first->second, datagram), "a nonce seals one text");
+          sent_.try_emplace({link.epoch, header.kind, header.counter}, text.begin(), text.end());
+      require(std::ranges::equal(first.first->second, text), "a counter seals one text");
       require(is_data(header.kind) || decode_link_report(body_of(datagram)),
               "the link sends only what it would accept");
     });

@@ -17,7 +17,7 @@ for lane = 0, LANES - 1 do
 end
 local link_statuses = { [0] = "down", "syncing", "up", "lossy", "suspect" }
 local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits", "Duplicates", "Overloaded",
-                       "More gaps" }
+                       "More gaps", "Dropped here" }
 local stages = { "offer", "answer", "confirm" }
 local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary", [RUN] = "Run" }
 local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect" }
@@ -101,6 +101,7 @@ number("poll.heard", 4, "Polls heard")
 number("limits.floor", 8, "Forget up to")
 number("limits.fence", 8, "Refuse up to")
 number("duplicates", 4, "Datagrams that came twice")
+number("dropped_here", 4, "Went missing while its socket dropped")
 number("overloaded.behind", 1, "Cannot keep up")
 number("segment.acknowledged", 4, "Acknowledged")
 number("segment.continued", 2, "Bytes that continue a record")
@@ -118,6 +119,7 @@ flag("path.open", 8, "Open")
 flag("record.congested", 1, "Congested")
 flag("record.rerouted", 2, "Rerouted")
 flag("record.patient", 8, "Patient")
+flag("record.met_ect1", 16, "Met ECT(1)")
 number("record.waited", 1, "Waited (4 ms)")
 other("bytes", "path_id", "Path ID")
 number("path.port", 1, "Port")
@@ -251,6 +253,7 @@ local report_fields = {
   { "poll.number", "poll.stamp", "poll.heard" },
   { "limits.floor", "limits.fence" },
   { "duplicates" },
+  [8] = { "dropped_here" },
 }
 -- Routers of 0.7.0 leave these out.
 local trailing_report_fields = { [2] = "poll.last_sent", [6] = "overloaded.behind" }
@@ -316,7 +319,8 @@ local function dissect_record(range, pinfo, tree)
   branch:add_le(fields["record.path_id_size"], stamp)
   branch:add_le(fields["record.stamped_at"], stamp)
   local path_id_size = bits(stamp:le_uint(), 0, 10)
-  record:add_flags(branch, "record.congested", "record.rerouted", "record.completed", "record.patient")
+  record:add_flags(branch, "record.congested", "record.rerouted", "record.completed", "record.patient",
+    "record.met_ect1")
   record:add(branch, "record.waited")
   local route = mark ~= 0 and "downgraded" or path_id_size > 0 and "stamped" or "default route"
   branch:append_text(string.format(": %s for router %d, %s", record_kinds[kind] or "?", egress, route))

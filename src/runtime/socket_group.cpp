@@ -10,6 +10,8 @@ namespace {
 
 // The kernel grants twice what is asked for, and so holds traffic for nearly twice this long.
 constexpr Duration kBufferedTime = 100ms;
+// Counting the drops of several sockets takes a system call for each.
+constexpr Duration kBetweenLooks = 2ms;
 constexpr int kLargestBuffer = 32 << 20;
 // From this size, a system call for each message costs less than filling memory that is not in the cache.
 constexpr std::size_t kLongMessage = 4 << 10;
@@ -75,7 +77,8 @@ SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options)
                   .coalesce = options.coalesce,
                   .read_tos = options.steering == Steering::kByLane,
                   .share_port = options.worker > 0,
-                  .stamp_arrivals = true};
+                  .stamp_arrivals = true,
+                  .count_drops = options.steering == Steering::kByLane};
   // The port's first socket shares with nobody, and so finds out if another program has it.
   sockets_.emplace_back(local, each);
   const std::size_t count = socket_count_for(receive_buffer_bytes());
@@ -97,11 +100,25 @@ Received SocketGroup::receive(ReceiveBatch& batch) {
   const auto wait_of = [&](const ReceivedMessage& message) { return now - message.arrival - least_wait_; };
   received.waited = wait_of(received.messages.back());
   is_late_ = received.waited > kLateWait;
+  received.follows_drops = follows_drops(received, now);
   while (!received.messages.empty() && wait_of(received.messages.front()) > kLongestWait) {
     received.messages = received.messages.subspan(1);
     stale_->add();
+    received.follows_drops = true;
   }
   return received;
+}
+
+// A lone socket's messages say where its drops were. With several, a gap that one socket made can show in the
+// messages of another, so all that was waiting when drops were found is under suspicion.
+bool SocketGroup::follows_drops(const Received& received, Duration now) {
+  const auto is_new = [&](std::uint64_t count) { return std::exchange(drops_seen_, count) != count; };
+  if (!merger_) return is_new(received.messages.back().drops_before);
+  if (received.waited > kBetweenLooks && now > last_look_ + kBetweenLooks) {
+    last_look_ = now;
+    if (is_new(drops())) drops_found_ = now;
+  }
+  return std::exchange(last_arrival_, received.messages.back().arrival) < drops_found_;
 }
 
 Received SocketGroup::read(ReceiveBatch& batch) {

@@ -53,6 +53,7 @@ class SocketGroup {
 
  private:
   Received read(ReceiveBatch& batch);
+  bool follows_drops(const Received& received, Duration now);
 
   std::vector<UdpSocket> sockets_;
   std::optional<ArrivalMerger> merger_;
@@ -61,6 +62,10 @@ class SocketGroup {
   int asked_bytes_;
   bool is_late_ = false;
   Counter* stale_;
+  std::uint64_t drops_seen_ = 0;
+  Duration last_look_{};  // These three are by the wall clock.
+  Duration drops_found_{};
+  Duration last_arrival_{};
   // Counts as no wait, in case this process sees another wall clock than the kernel.
   Duration least_wait_;
   bool reads_singly_ = false;

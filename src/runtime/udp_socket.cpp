@@ -49,6 +49,8 @@ void read_control(msghdr& header, ReceivedMessage& message) {
     } else if (part->cmsg_level == SOL_SOCKET && part->cmsg_type == SCM_TIMESTAMPNS) {
       const auto time = load<timespec>(CMSG_DATA(part));
       message.arrival = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+    } else if (part->cmsg_level == SOL_SOCKET && part->cmsg_type == SO_RXQ_OVFL) {
+      message.drops_before = load<std::uint32_t>(CMSG_DATA(part));
     }
   }
 }
@@ -58,7 +60,7 @@ void read_control(msghdr& header, ReceivedMessage& message) {
 struct ReceiveBatch::Slot {
   iovec buffer;
   SocketAddress sender;
-  ControlBuffer<int, int, timespec> control;
+  ControlBuffer<int, int, timespec, std::uint32_t> control;
 };
 
 ReceiveBatch::ReceiveBatch(std::size_t messages, std::size_t message_bytes, Senders senders)
@@ -83,6 +85,7 @@ UdpSocket::UdpSocket(const Endpoint& local, UdpOptions options)
   ask_for_receive_buffer(options.buffer_bytes);
   ask_for_buffer(descriptor(), SO_SNDBUFFORCE, SO_SNDBUF, options.buffer_bytes);
   if (options.stamp_arrivals) set_option(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (options.count_drops) set_option(descriptor(), SOL_SOCKET, SO_RXQ_OVFL, 1);
   if (options.coalesce) set_option(descriptor(), SOL_UDP, UDP_GRO, 1);
   if (options.share_port) set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
   if (options.read_tos) {

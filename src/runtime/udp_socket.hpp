@@ -25,6 +25,7 @@ struct UdpOptions {
   bool read_tos = false;
   bool share_port = false;  // SO_REUSEPORT.
   bool stamp_arrivals = false;
+  bool count_drops = false;  // SO_RXQ_OVFL.
 };
 
 struct ReceivedMessage {
@@ -33,12 +34,14 @@ struct ReceivedMessage {
   Endpoint sender;
   std::chrono::nanoseconds arrival{};  // With stamp_arrivals: by the kernel's wall clock.
   std::uint8_t tos = 0;                // With read_tos.
+  std::uint32_t drops_before = 0;      // With count_drops: all that its socket had dropped when it came.
 };
 
 struct Received {
   std::span<const ReceivedMessage> messages;  // Valid until the next read.
   bool has_more = false;                      // Read again, without waiting for the descriptor.
   std::chrono::nanoseconds waited{};          // By the last of them, if a SocketGroup read it.
+  bool follows_drops = false;  // This host may have dropped some since those before, or among them.
 };
 
 // Naming the sender costs a few percent of receiving a datagram.

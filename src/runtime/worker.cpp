@@ -149,6 +149,7 @@ void Worker::serve(Sources& ready) {
 bool Worker::read_links() {
   const Received received = wiring_.underlay->receive(batch_);
   const Instant now = catch_up_forwarder();
+  if (received.follows_drops) forwarder_.note_socket_drop();
   if (received.waited > kLateWait) forwarder_.note_overflow();
   if (backlog_.note_read(received.waited, received.has_more, now)) forwarder_.note_behind();
   for (const ReceivedMessage& message : received.messages) {

@@ -14,7 +14,7 @@ import pytest
 from customers import Customer, Relay
 from routers import wait_for
 from test_intruders import DATA, FIRST_DATA_KIND
-from test_link_faults import VOICE, Stream, build
+from test_link_faults import ECN_CAPABLE, VOICE, Stream, build, expect_never_costed_out, wire
 from test_tun_device import two_hosts
 from wired_hosts import wait_for_port
 
@@ -37,6 +37,7 @@ def test_traffic_leaves_a_link_that_drops_one_class(network):
     b.drop_data(a, "ip dscp ef")
     Stream(a, b, 0.2, size=160, tos=VOICE)
     wait_for(lambda: (port := a.port(b))["status"] == "lossy" and port["loss"] == 1, "the loss to be shown")
+    assert a.port(b)["reason"] == "class_shut_out" and "one class gets no answer" in a.router.log()
     wait_for(lambda: a.router.route_to(b.router) == ["a", "c"], "the way round")
     Stream(a, b, 0.2, size=160, tos=VOICE).run_for(100).expect_delivered()
     b.mend()
@@ -67,6 +68,55 @@ def test_overflows_hide_no_failure(network):
             wait_for(lambda: site.router.counter("io", "socket_overflow"), "an overflow")
         b.drop_data(a)
         wait_for(lambda: a.port(b)["status"] in ("down", "syncing"), "the link to be withdrawn", timeout=15)
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("loses", [False, True])
+def test_a_neighbours_overflows_are_told_from_the_links_loss(network, loses):
+    a, b = build(network, "ab")
+    Stream(a, b, 4).run_for(50)
+    command = [*b.wrapper, sys.executable, "-c", OVERFLOW, str(b.router.process.pid)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE):
+        wait_for(lambda: b.router.counter("io", "socket_overflow"), "an overflow")
+        if loses:
+            b.drop_data(a, "numgen inc mod 10 == 0")
+            wait_for(lambda: a.port(b)["cause"] == "loss", "the loss to be graded", timeout=15)
+        else:
+            Stream(a, b, 4).run_for(1500)
+            assert "(loss)" not in a.router.log()
+
+
+@pytest.mark.root
+def test_a_link_that_marks_everything_loses_nothing(network):
+    a, b = build(network, "ab")
+    b.sh("nft add rule ip t faults udp dport 7002 ip ecn set ce")
+    marked = b.count("marked", "iifname pl0 ip ecn ce")
+    Stream(a, b, 1).run_for(10).stop()
+    for tos in 0, ECN_CAPABLE:
+        Stream(a, b, 4, tos=tos).run_for(200).expect_delivered()
+    assert marked() == 0 and b.port(a)["link"]["marks_ignored"] > 0
+    expect_never_costed_out(a, b)
+
+
+@pytest.mark.root
+def test_tcp_crosses_a_link_that_drops_what_is_ecn_capable(network):
+    a, b = build(network, "ab")
+    a.sh("sysctl -w net.ipv4.tcp_ecn=1")  # Of its own namespace.
+    b.drop_data(a, "ip ecn != not-ect")
+    capable = b.count("capable", "iifname pl0 ip ecn ect0")
+    b.serve("iperf3", "--server", "--forceflush")
+    a.run("iperf3", "--client", b.address, "--bitrate", "20M", "--bytes", "5M")
+    assert capable() > 0 and a.port(b)["link"]["ecn_failures"] > 0
+    expect_never_costed_out(a, b)
+
+
+@pytest.mark.root
+def test_tcp_that_fills_a_queue_of_a_second_takes_no_link_down(network):
+    a, b = build(network, "ab", timers={})
+    a.sh(f"tc qdisc replace dev {wire(a, b)} root tbf rate 20mbit burst 2m latency 50ms")
+    b.serve("iperf3", "--server", "--forceflush")
+    a.run("iperf3", "--client", b.address, "--parallel", "4", "--congestion", "cubic", "--bytes", "10M")
+    assert [a.port(b)["counters"]["times_down"], b.port(a)["counters"]["times_down"]] == [0, 0]
 
 
 def test_duplicates_hide_no_loss(network):

@@ -131,6 +131,32 @@ TEST(OuterHeader, ItsCongestionMarkReachesTheCustomerOrDropsAPacketThatCannotCar
   }
 }
 
+TEST(OuterHeader, ItsEct1ReplacesOnlyEct0) {
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    for (const std::uint8_t inner : {0, 1, 2, 3}) {
+      WiredRouters network(3);
+      const Bytes packet = ip_packet(flow_between(1, 3, family), 100);
+      network.inject(1, with_tos(packet, inner));
+      network.flush();
+      network.in_flight.front().tos = kEct1;
+      network.run();
+      EXPECT_THAT(delivered(network),
+                  testing::ElementsAre(one_hop_later(with_tos(packet, inner == kEct0 ? kEct1 : inner))));
+    }
+  }
+}
+
+TEST(OuterHeader, ALinkThatMarksWhatIsNotEcnCapableCostsOnlyOnePacket) {
+  WiredRouters network(3);
+  for (int packet = 0; packet < 30; ++packet) {
+    network.inject(1, ip_packet(flow_between(1, 3), 100));
+    network.flush();
+    network.in_flight.front().tos |= kCongestionExperienced;
+    network.run_for(500ms);
+  }
+  EXPECT_EQ(network.deliveries.size(), 29);
+}
+
 struct OneDatagram : testing::Test {
   OneDatagram() {
     network.inject(1, ip_packet(flow_between(1, 2), 100));

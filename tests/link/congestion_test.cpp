@@ -163,16 +163,17 @@ TEST(Congestion, AnIdleWorkerWaitsBehindAnothersQueueButNotOnceItIsOvertaken) {
   SilenceWatch busy;
   SilenceWatch idle;
   const Instant start(1h);
-  for (const Duration sent : {10ms, 13ms, 16ms}) idle.note_sent(start + sent);
+  for (Duration sent = 10ms; sent < 50ms; sent += 3ms) idle.note_sent(start + sent);
   const auto is_suspect_after_answer = [&](Duration sent, Duration now) {
     busy.note_answer(start + sent, true, start + now);
     busy.note_passed(start + sent);
-    busy.compare_notes(shared);
-    idle.compare_notes(shared);
+    busy.compare_notes(shared, start + now);
+    idle.compare_notes(shared, start + now);
     return idle.suspect_at() <= start + now;
   };
   EXPECT_FALSE(is_suspect_after_answer(5ms, 100ms));
-  EXPECT_TRUE(is_suspect_after_answer(20ms, 130ms));
+  EXPECT_FALSE(is_suspect_after_answer(20ms, 130ms));  // Its own answer may be just behind.
+  EXPECT_TRUE(is_suspect_after_answer(50ms, 150ms));
 }
 
 TEST(Congestion, ALateWorkerDoesNotReviveASilentLink) {

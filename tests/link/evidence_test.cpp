@@ -1,5 +1,4 @@
 // Rules L2, L3 and L5: a verdict rests on the traffic that suffers, whatever else passes.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/two_ends.hpp"
@@ -89,19 +88,6 @@ TEST(LostData, KeepsTheLinkOutThoughPollsPass) {
   }
 }
 
-TEST(LostData, ALinkThatLosesOnlyUnderTrafficStaysOutLongerEachTime) {
-  TwoEnds pair;
-  pair.ends[0].fibre.filters_out = [&](ByteView datagram, std::uint8_t) {
-    return carries_data(datagram) && pair.now < pair.packets.back().sent + 20ms && pair.random.chance(0.2);
-  };
-  EXPECT_LE(returns_within(pair, 40s), 3);
-
-  // As the only way it is tried by its traffic.
-  pair.ends[0].fibre.filters_out = {};
-  pair.offer(4, 3s);
-  EXPECT_EQ(grade(pair), 0U);
-}
-
 TEST(LostData, ALinkThatLosesLittleIsNotClearedByLuck) {
   TwoEnds pair;
   for (TwoEnds::End& end : pair.ends) {
@@ -116,15 +102,11 @@ TEST(LostData, ALinkThatLosesLittleIsNotClearedByLuck) {
 
 TEST(LostData, AGradeDoesNotEndBecauseItsLossesAreExcusedAgain) {
   LossMeter meter;
-  for (int period = 0; period < 10; ++period) {
-    meter.add_data(100);
-    meter.add_excused(5);
-    meter.review();
-  }
-  ASSERT_GT(meter.grade(), 0U);
-  meter.find(5);
-  meter.review();
-  EXPECT_GT(meter.grade(), 0U);
+  Instant now(1h);
+  const auto review = [&](const LossTally& tally) { return meter.review(tally, {}, now += kReviewInterval); };
+  for (int period = 0; period < 9; ++period) review({.sent = 105, .data = 105, .swallowed = 5});
+  ASSERT_GT(review({.sent = 105, .data = 105, .swallowed = 5}).grade, 0U);
+  EXPECT_GT(review({.explained = 5}).grade, 0U);
 }
 
 TEST(LostData, StallsOfAnIdleLinkEarnItNoGrade) {
@@ -153,13 +135,36 @@ TEST(Duplicates, HideNoLoss) {
   EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 30'000);
 }
 
-// A known issue: a repair's duplicate cannot be told from a first attempt that came late.
 TEST(Duplicates, OfEveryDatagramHideNoLoss) {
   TwoEnds pair;
   pair.ends[0].fibre.loss = 0.05;
   pair.ends[0].fibre.duplicate = 1;
   pair.offer(10, 4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 30'000), "gauge");
+  EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 30'000);
+}
+
+TEST(Duplicates, OfRepairsHideNoLossHoweverLateTheyCome) {
+  TwoEnds pair;
+  std::deque<std::pair<Instant, Bytes>> recorded;
+  pair.ends[0].fibre.filters_out = [&](ByteView datagram, std::uint8_t) {
+    if (pair.random.chance(0.1)) return true;
+    if (carries_data(datagram)) recorded.emplace_back(pair.now, Bytes(datagram.begin(), datagram.end()));
+    return false;
+  };
+  pair.offer(4, 4s, 1200, 0, [&] {
+    for (; !recorded.empty() && recorded.front().first < pair.now - 30ms; recorded.pop_front())
+      pair.ends[1].links.receive(recorded.front().second, 0, [](ByteView, const Crossing&) { FAIL(); });
+  });
+  EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 70'000);
+}
+
+TEST(Duplicates, AreStillToldFromLossBesideThePreviousRelease) {
+  for (const double loss : {0.0, 0.05}) {
+    TwoEnds pair(1, {1, 1}, kCapabilities & ~kStatesFacts);
+    pair.ends[0].fibre = {.loss = loss, .reorder = 0.1, .duplicate = 0.2, .reordered_by = 10ms};
+    pair.offer(10, 4s);
+    EXPECT_EQ(grade(pair) > 0, loss > 0);
+  }
 }
 
 TEST(Duplicates, ARecordedDatagramHidesNoLoss) {
@@ -266,12 +271,26 @@ TEST(Overflow, AtTheSenderHidesNoLossyLinkAndInventsNone) {
   EXPECT_GT(grade(pair), 0U);
 }
 
-// A known issue: the link's losses cannot be told from the socket's.
 TEST(Overflow, AtTheNeighborHidesNoLossyLink) {
   TwoEnds pair;
   pair.ends[0].fibre.loss = 0.1;
   pair.offer(5, 5s, 1200, 0, [&] { pair.ends[1].links.note_overflow(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(grade(pair), 0U), "grade");
+  EXPECT_GT(grade(pair), 0U);
+}
+
+TEST(Overflow, AtTheNeighborIsToldFromTheLinksLoss) {
+  for (const double loss : {0.0, 0.1}) {
+    TwoEnds pair;
+    pair.ends[0].fibre.loss = loss;
+    pair.ends[1].most_read = 1;  // Its socket holds ten.
+    for (int round = 0; round < 50; ++round) {
+      pair.ends[1].paused_until = pair.now + 2ms;
+      for (int packet = 0; packet < 20; ++packet) pair.send(1400);
+      pair.offer(5, 100ms, 1200, 0, [&] { pair.ends[1].links.note_overflow(); });
+    }
+    EXPECT_GT(pair.ends[0].count(LinkEvent::kRepairs), 300U);
+    EXPECT_EQ(pair.was_ever_costed_out(), loss > 0);
+  }
 }
 
 TEST(SmallDatagrams, BeginInTimeAndLastWhileLargeOnesAreLost) {

@@ -171,6 +171,9 @@ void TwoEnds::receive(const Flight& flight) {
   const std::size_t owner = lane_in(load<DatagramHeader>(flight.bytes.data()).kind) % end.workers.size();
   Links& worker = end.workers[owner];
   end.due[owner] = now;
+  if (flight.follows_drop) {
+    for (Links& each : end.workers) each.note_socket_drop();
+  }
   if (flight.is_detoured) return worker.receive_report(flight.bytes, true);
   if (ends[1 - flight.to].fibre.is_cut) return;
   worker.receive(flight.bytes, flight.tos, [&](ByteView record, const Crossing& crossing) {
@@ -224,7 +227,9 @@ void TwoEnds::step() {
     }
   }
   in_flight_.release(now, [&](const Flight& flight) {
-    if (unread_[flight.to].size() / 10 < ends[flight.to].most_read) unread_[flight.to].push_back(flight);
+    const bool is_full = unread_[flight.to].size() / 10 >= ends[flight.to].most_read;
+    const bool follows_drop = std::exchange(has_dropped_[flight.to], is_full);
+    if (!is_full) unread_[flight.to].emplace_back(flight).follows_drop = follows_drop;
   });
   for (int index = 0; index < 2; ++index) {
     if (now >= ends[index].paused_until) serve(index);

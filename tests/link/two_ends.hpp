@@ -137,6 +137,7 @@ class TwoEnds {
     Bytes bytes;
     std::uint8_t tos;
     bool is_detoured = false;
+    bool follows_drop = false;
   };
 
   void step();
@@ -152,6 +153,7 @@ class TwoEnds {
 
   DelayLine<Flight> in_flight_;
   std::array<std::deque<Flight>, 2> unread_;
+  std::array<bool, 2> has_dropped_{};
   std::array<std::vector<std::uint32_t>, 2> unqueued_;
 };
 

@@ -63,6 +63,38 @@ TEST(SocketGroup, CountsWhatEvenAllItsSocketsCannotHold) {
   EXPECT_EQ(received + group.drops(), 5000);
 }
 
+TEST(SocketGroup, SaysOfEachGapThatItsOwnDropsMayHaveMadeIt) {
+  for (const int buffer_bytes : {kStockLimit, 4 << 20}) {
+    Counter stale;
+    SocketGroup group(any_loopback_port(),
+                      {.buffer_bytes = buffer_bytes, .steering = Steering::kByLane, .stale = &stale});
+    await_arrival_stamps();
+    UdpSocket sender(any_loopback_port());
+    ReceiveBatch batch(4, kLongestMessage);
+    std::uint32_t sent = 0;
+    std::uint32_t next = 0;
+    // Returns whether any message followed drops.
+    const auto send_and_read = [&](int count) {
+      for (; count > 0; --count) sender.send(group.local_endpoint(), numbered(sent++));
+      std::this_thread::sleep_for(5ms);
+      bool has_told = false;
+      for (Received received{.has_more = true}; received.has_more;) {
+        received = group.receive(batch);
+        has_told |= received.follows_drops;
+        for (const ReceivedMessage& message : received.messages) {
+          const auto number = load<std::uint32_t>(message.bytes.data());
+          EXPECT_TRUE(std::exchange(next, number + 1) == number || received.follows_drops) << number;
+        }
+      }
+      return has_told;
+    };
+    EXPECT_FALSE(send_and_read(10));
+    send_and_read(10'000);
+    EXPECT_TRUE(send_and_read(10));
+    EXPECT_FALSE(send_and_read(10));
+  }
+}
+
 TEST(SocketGroup, SendsOnWhenASlowDeviceHasFilledOneSocketsBuffer) {
   std::jthread([] {
     if (!enter_network_with_mtu(1500) ||

@@ -137,8 +137,8 @@ def session_context(key_id, sender, receiver):
     return b"plantain session" + struct.pack("<BHBQHBQ", key_id, *sender, *receiver)
 
 
-def nonce_of(datagram):
-    return datagram[1:2] + bytes(3) + datagram[8:ENVELOPE]
+def nonce_of(datagram, is_repair=False):
+    return datagram[1:2] + bytes([is_repair, 0, 0]) + datagram[8:ENVELOPE]
 
 
 @dataclass
@@ -267,11 +267,13 @@ class Decoder:
         """That whose key gives the datagram's tag, if any."""
         key_id, session_field = struct.unpack_from("<2xBxI", datagram)
         for direction in reversed(self._directions[far, session_field].values()):
-            try:
-                direction.ciphers[key_id].decrypt(nonce_of(datagram), datagram[-TAG:], datagram[:-TAG])
-                return direction
-            except InvalidTag:
-                continue
+            for is_repair in range(1 + (datagram[1] >= DATA)):
+                try:
+                    nonce = nonce_of(datagram, is_repair)
+                    direction.ciphers[key_id].decrypt(nonce, datagram[-TAG:], datagram[:-TAG])
+                    return direction
+                except InvalidTag:
+                    continue
 
     def _items(self, time, direction, items):
         listed, listed_in = [], None

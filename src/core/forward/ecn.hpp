@@ -12,10 +12,11 @@ inline std::uint8_t tos_of(ByteView packet) {
   return load_be16(packet.data()) >> (is_ipv4(packet) ? 0 : 4);
 }
 
-// For a whole, ECN-capable packet.
-inline void mark_congested(MutableByteView packet) {
+// For a whole packet.
+inline void set_ecn(MutableByteView packet, std::uint8_t ecn) {
   const auto before = load<std::uint16_t>(packet.data());
-  packet[1] |= kCongestionExperienced << (is_ipv4(packet) ? 0 : 4);
+  const int shift = is_ipv4(packet) ? 0 : 4;
+  packet[1] = (packet[1] & ~(kEcnBits << shift)) | ecn << shift;
   if (!is_ipv4(packet)) return;
   // RFC 1624, equation 3.
   const std::uint16_t sum = ~load<std::uint16_t>(&packet[10]);

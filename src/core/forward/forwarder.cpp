@@ -79,7 +79,8 @@ class Forwarder::Engine {
       Record record;
       if (!parse_record(bytes, record)) return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
       if (record.header.kind != RecordKind::kLinkReport) count_in(crossing.port, record.payload);
-      if (crossing.is_congested) record.header.flags |= RecordHeader::kCongested;
+      if (crossing.has_signal)
+        record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
       if (crossing.repair_delay > 0ns) record.header.add_wait(crossing.repair_delay);
       if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
       forward(record, {crossing.port, Downgrade{record.header.mark}});
@@ -314,6 +315,16 @@ class Forwarder::Engine {
     return queue;
   }
 
+  // Rule L10. What holds a packet that is not ECN-capable left as Not-ECT, so its mark is the underlay's
+  // fault.
+  [[gnu::noinline]] std::uint8_t flags_for_signal(RecordKind kind, ByteView payload, Crossing crossing) {
+    DataLink* link = links_.at(crossing.port);
+    if (link != nullptr && (kind != RecordKind::kIpPacket || (tos_of(payload) & kEcnBits) == 0))
+      link->note_forged_mark();
+    return (crossing.is_congested ? RecordHeader::kCongested : 0) |
+           (crossing.is_ect1 ? RecordHeader::kMetEct1 : 0);
+  }
+
   static bool is_congested(const Record& record) {
     return (record.header.flags & RecordHeader::kCongested) != 0;
   }
@@ -340,12 +351,16 @@ class Forwarder::Engine {
   void deliver(const Record& record) {
     counters_.packets[PacketTotal::kDelivered].add();
     counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0);
-    is_congested(record) ? deliver_congested(record) : edge_.deliver(record.payload, links_.now());
+    const bool has_signal = (record.header.flags & (RecordHeader::kCongested | RecordHeader::kMetEct1)) != 0;
+    has_signal ? deliver_with_signal(record) : edge_.deliver(record.payload, links_.now());
   }
 
-  [[gnu::noinline]] void deliver_congested(Record record) {
+  // RFC 6040, figure 4.
+  [[gnu::noinline]] void deliver_with_signal(Record record) {
+    if (!is_congested(record) && (tos_of(record.payload) & kEcnBits) != kEct0)
+      return edge_.deliver(record.payload, links_.now());
     Bytes packet(record.payload.begin(), record.payload.end());
-    mark_congested(packet);
+    set_ecn(packet, is_congested(record) ? kCongestionExperienced : kEct1);
     edge_.deliver(packet, links_.now());
   }
 

@@ -12,7 +12,7 @@ namespace plantain {
 class ClassWatch {
  public:
   void note_sent(TrafficClass traffic_class, Instant now);
-  // What left in this class at `sent` has arrived. An overloaded end answers seldom, and gets longer.
+  // What left in this class at `sent` has arrived. An overloaded end or link answers seldom, and gets longer.
   void note_answer(TrafficClass traffic_class, Instant sent, bool is_overloaded);
 
   bool is_any_shut_out() const;

@@ -37,9 +37,9 @@ bool has_sound_place(ByteView body, std::uint64_t counter) {
 
 }  // namespace
 
-InboundStream& DataLink::Lane::of(TrafficClass traffic_class) {
-  std::unique_ptr<InboundStream>& stream = streams[raw(traffic_class)];
-  if (!stream) stream = std::make_unique<InboundStream>();
+InboundStream& DataLink::stream_of(Lane& lane, TrafficClass traffic_class) {
+  std::unique_ptr<InboundStream>& stream = lane.streams[raw(traffic_class)];
+  if (!stream) stream = std::make_unique<InboundStream>(states_facts(), context_.socket_dropped);
   return *stream;
 }
 
@@ -59,7 +59,8 @@ DataLink::DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& fi
       budget_(*terms.session, context.settings.workers, context.now),
       bytes_at_review_(figures.events(LinkEvent::kBytesSent)),
       last_review_(context.now),
-      verdict_{terms.session->port, terms.session->epoch, context.settings.worker, context.settings.workers} {
+      health_(
+          {terms.session->port, terms.session->epoch, context.settings.worker, context.settings.workers}) {
   set_terms(terms);
   lane_of(own_lane(context, session_->neighbor));
 }
@@ -117,17 +118,24 @@ bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
 
 DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView datagram) {
   if (!has_sound_place(body_of(datagram), header.counter)) return {DatagramDrop::kMalformed};
-  if (const DatagramDrop drop = keys_.verify(header.key, datagram); drop != DatagramDrop::kNone)
-    return {drop};
+  Transmission transmission = Transmission::kFirst;
+  DatagramDrop drop = keys_.verify(header.key, datagram);
+  if (drop == DatagramDrop::kBadTag && states_facts())
+    drop = keys_.verify(header.key, datagram, transmission = Transmission::kRepair);
+  if (drop != DatagramDrop::kNone) return {drop};
   Lane& lane = lane_of(lane_in(header.kind));
-  InboundStream& stream = lane.of(class_in(header.kind));
-  const std::optional<Duration> delay = stream.accept(header.counter, context_.arrived, context_.now);
+  InboundStream& stream = stream_of(lane, class_in(header.kind));
+  const std::uint64_t gap = stream.gap_before(header.counter);
+  const std::optional<Duration> delay =
+      stream.accept(header.counter, transmission, context_.arrived, context_.now);
   due_ = {};
+  // Beyond a gap it is new, even if it is refused for lack of room for that gap.
+  if (delay || gap > 0) monitor_.silence.note_data(gap, context_.now);
   if (!delay) return {DatagramDrop::kReplayed};
   budget_.note_received(datagram.size());
+  const Admission admission{.stream = &stream, .repair_delay = *delay, .ecn = heed_ecn()};
 
-  if (&lane != lanes_[0].get()) return {.stream = &stream, .repair_delay = *delay};
-  monitor_.silence.note_data(context_.now);
+  if (&lane != lanes_[0].get()) return admission;
   if (ClassQueue* queue = queues_.find(class_in(header.kind))) {
     const auto prefix = load<DataPrefix>(body_of(datagram).data());
     const std::uint64_t highest = queue->stream.widen(prefix.acknowledged);
@@ -135,7 +143,15 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
       take_answers(*queue, {Acknowledgement{.highest = highest, .arrival = prefix.arrival}}, false);
     }
   }
-  return {.stream = &stream, .repair_delay = *delay};
+  return admission;
+}
+
+std::uint8_t DataLink::heed_ecn() {
+  if (context_.ecn == 0) return 0;
+  marks_.note_data(context_.ecn, context_.now);
+  if (!is_ecn_signal(context_.ecn) || marks_.trusts_marks(context_.now)) return context_.ecn;
+  figures_.events[LinkEvent::kMarksIgnored].add();
+  return 0;
 }
 
 DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView datagram, bool is_detoured) {
@@ -150,22 +166,25 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
   if (!report) return DatagramDrop::kMalformed;
   due_ = {};
   allow_for_held_answers();
+  if (is_ecn_signal(context_.ecn)) note_forged_mark();
 
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     const ClassReport& part = (*report)[index];
     const auto traffic_class = static_cast<TrafficClass>(index);
     if (part.is_overloaded && !is_detoured) note_neighbor_overloaded(part.is_behind);
-    if (part.limits) lane.of(traffic_class).apply(*part.limits);
+    if (part.limits) stream_of(lane, traffic_class).apply(*part.limits);
     if (part.limits && is_detoured) {
       LinkReport answer;
-      answer[index].acknowledgement = lane.of(traffic_class).describe(context_.now);
+      answer[index].acknowledgement = stream_of(lane, traffic_class).describe(context_.now);
       send_detoured(lane, answer);
     }
-    if (part.poll && !is_detoured) lane.of(traffic_class).note_poll(*part.poll, context_.now);
+    if (part.poll && !is_detoured) stream_of(lane, traffic_class).note_poll(*part.poll, context_.now);
     ClassQueue* queue = queues_.find(traffic_class);
     if (part.acknowledgement && queue != nullptr && &lane == lanes_[0].get())
       take_answers(*queue, part, is_detoured);
-    if (part.acknowledgement && !is_detoured) budget_.note_answer(datagram.size() + overhead(), context_.now);
+    if (!part.acknowledgement || is_detoured) continue;
+    monitor_.silence.note_sign_of_life(context_.now);
+    budget_.note_answer(datagram.size() + overhead(), context_.now);
   }
   return DatagramDrop::kNone;
 }
@@ -177,8 +196,8 @@ void DataLink::allow_for_held_answers() {
 void DataLink::note_neighbor_overloaded(bool is_behind) {
   if (is_behind) overload_.note_behind(context_.now);
   monitor_.rate->note_busy_host(context_.now);
-  monitor_.excuse_overload(context_.now + kOverloadLasts, verdict_.liveness);
-  monitor_.loss.forgive();  // This end's socket, by contrast, drops none of what the meter counts.
+  monitor_.excuse_overload(context_.now + kOverloadLasts, liveness());
+  if (!states_facts()) monitor_.forgive_losses();  // Any of them may be its socket's.
 }
 
 void DataLink::shed_overload() {
@@ -197,7 +216,10 @@ void DataLink::shed_overload() {
 void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool is_detoured) {
   const Instant now = context_.now;
   const Acknowledgement& ack = *report.acknowledgement;
+  const bool was_sample_resolved = is_ecn_sample_resolved();
   OutboundStream::Progress progress = queue.stream.acknowledge(ack, monitor_.silence.round_trip(), now);
+  if (!was_sample_resolved && is_ecn_sample_resolved() && ecn_.sample()->first > ack.fence)
+    ecn_.note_sample_arrived();
   if (is_detoured) return;
   progress.delivery.header_bytes = progress.arrived * overhead();
   progress.delivery.report_bytes = std::exchange(report_bytes_, 0);
@@ -207,6 +229,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   figures_.gauges[LinkGauge::kDeliveredBytes].add(progress.delivery.bytes);
   monitor_.note_progress(queue.traffic_class, progress, ack.arrival.held_microseconds * 1us, now);
   monitor_.note_late(queue.stream.note_duplicates(report.duplicates));
+  monitor_.note_dropped_there(queue.traffic_class, report.dropped_here);
   const bool is_default = queue.traffic_class == TrafficClass::kDefault;
   if (is_default && progress.answered) monitor_.silence.note_passed(*progress.answered);
   if (auto outcome = report.answer ? queue.stream.note_answer(*report.answer, ack) : std::nullopt) {
@@ -229,9 +252,9 @@ Instant DataLink::advance() {
   due_ = finished_at_;
   const auto next = [this](Instant at) { due_ = std::min(due_, at); };
 
-  if (now < context_.overloaded_until) monitor_.excuse_overload(context_.overloaded_until, verdict_.liveness);
+  if (now < context_.overloaded_until) monitor_.excuse_overload(context_.overloaded_until, liveness());
   allow_for_held_answers();
-  if (context_.settings.workers > 1) monitor_.silence.compare_notes(*session_->shared);
+  monitor_.silence.compare_notes(*session_->shared, now, liveness());
   queues_.for_each([&](ClassQueue& queue) { next(repair(queue, unanswered[raw(queue.traffic_class)])); });
   next(hand_over());
   if (!is_retired() && now >= next_review_) review();
@@ -249,10 +272,7 @@ Instant DataLink::advance() {
   const bool is_quiet = monitor_.is_quiet(now);
   figures_.events[LinkEvent::kQuietSpells].add(is_quiet && !std::exchange(was_quiet_, is_quiet));
   was_quiet_ = is_quiet;
-  LinkVerdict verdict = verdict_;
-  verdict.liveness = monitor_.liveness(now);
-  verdict.loss_grade = monitor_.loss_grade();
-  if (std::exchange(verdict_, verdict) != verdict) context_.shell.judge(verdict);
+  if (health_.weigh(monitor_.evidence(now))) context_.shell.judge(health_.verdict());
   next(std::min({monitor_.next_change(now), next_review_}));
   return due_;
 }
@@ -262,10 +282,7 @@ Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
   const OutboundStream::Review review =
       queue.stream.review(monitor_.loss_wait(), budget_.between_own_answers(), lifetime,
                           !overload_.is_swamped(context_.now), context_.now);
-  if (review.lost == 0 || !monitor_.rate->is_full_apart(queue.traffic_class, context_.now))
-    monitor_.note_losses(review.lost, context_.now);
-  monitor_.reordering.note_lost(review.lost);
-  if (review.has_lost_again) monitor_.loss.note_lost_again();
+  if (review.has_lost_again) monitor_.note_lost_repair();
   unanswered = review.unanswered;
   // Rule L2. Some underlays drop what is too large without a word. Its records are cut again, smaller.
   if (review.is_too_large) {
@@ -313,20 +330,23 @@ Instant DataLink::transmit(bool closed_only) {
     DataPrefix prefix;
     InboundStream* returning = lane.streams[raw(queue.traffic_class)].get();
     const auto seal = [&](std::uint64_t counter, const KeptDatagram& datagram) {
-      // A repair is the same bytes again, or its counter would be a nonce used twice.
+      // A repair is the same body again, or its counter would be a nonce used twice.
       if (datagram.attempts == 0) {
         if (returning != nullptr) std::exchange(returning, nullptr)->acknowledge_in(prefix, now);
         std::memcpy(datagram.bytes + kHeaderSize, &prefix, offsetof(DataPrefix, place));
       }
-      keys_.seal(kind, counter, datagram.view());
+      if (datagram.attempts == 1) note_first_repair(queue.traffic_class, counter);
+      keys_.seal(kind, counter, datagram.view(),
+                 datagram.attempts > 0 && states_facts() ? Transmission::kRepair : Transmission::kFirst);
     };
     const OutboundStream::Burst burst = queue.stream.take_burst(most_bytes, only_closed, now, seal);
     figures_.events[LinkEvent::kDatagramsSent].add(burst.count);
     figures_.events[LinkEvent::kRepairs].add(burst.is_repair ? burst.count : 0);
     monitor_.note_sent(queue.traffic_class, now);
+    const std::uint8_t tos = outer_tos(queue.traffic_class) | ecn_for(queue, burst);
     std::size_t bytes = 0;
     queue.stream.for_each_part(burst, now, [&](ByteView part, std::size_t count) {
-      bytes += emit(part, count, burst.segment_size, outer_tos(queue.traffic_class) | burst.ecn);
+      bytes += emit(part, count, burst.segment_size, tos);
     });
     queue.stream.note_odometer(burst, monitor_.rate->note_sent(bytes, queue.traffic_class), overhead());
     wire_bytes += bytes;
@@ -335,6 +355,38 @@ Instant DataLink::transmit(bool closed_only) {
   queues_.guard(now >= monitor_.silence.suspect_at(), overload_.is_swamped(context_.now));
   shed_overload();
   return next;
+}
+
+// The arrival of a sample is noted at once, so any other that is resolved was given up or taken back.
+bool DataLink::is_ecn_sample_resolved() const {
+  const auto& sample = ecn_.sample();
+  if (!sample) return false;
+  const SendBuffer& kept = queues_.find(sample->traffic_class)->stream.buffer();
+  return sample->first < kept.first() || kept[sample->first].is_resolved();
+}
+
+// Rule L10. A repair is never ECN-capable, as in TCP (RFC 3168, 6.1.5).
+std::uint8_t DataLink::ecn_for(const ClassQueue& queue, const OutboundStream::Burst& burst) {
+  if (burst.ecn == 0 || burst.is_repair) return 0;
+  if (is_ecn_sample_resolved()) note_loss_to_ecn(ecn_.sample()->traffic_class, ecn_.sample()->first);
+  const EcnDropWatch::Sample whole{{burst.first, burst.first + burst.count - 1}, queue.traffic_class};
+  return ecn_.admits(whole, context_.now) ? burst.ecn : 0;
+}
+
+// A loss counts when its repair leaves, since only then can the neighbour say that it was none.
+void DataLink::note_first_repair(TrafficClass traffic_class, std::uint64_t counter) {
+  monitor_.reordering.note_lost(1);
+  if (!note_loss_to_ecn(traffic_class, counter)) monitor_.note_losses(traffic_class, 1, context_.now);
+}
+
+// Returns whether ECN is to blame.
+bool DataLink::note_loss_to_ecn(TrafficClass traffic_class, std::uint64_t counter) {
+  const EcnDropWatch::Blame blame = ecn_.note_lost(traffic_class, counter, context_.now);
+  if (blame == EcnDropWatch::Blame::kEcnFromNowOn) {
+    figures_.events[LinkEvent::kEcnFailures].add();
+    monitor_.forgive_losses();
+  }
+  return blame != EcnDropWatch::Blame::kLink;
 }
 
 // Nothing is sent again on a timeout alone: a neighbour that is merely late would get everything twice.
@@ -348,7 +400,7 @@ Instant DataLink::poll_if_overdue(ClassQueue& queue, Instant unanswered) {
   const Duration waited = now - std::min(overdue, monitor_.silence.quiet_at());
   // Only polls go into a burst of loss, which may end only after a number of datagrams.
   const bool holds_up_data =
-      monitor_.is_quiet(now) && queue.stream.has_work(false) && monitor_.loss.loss() > 0;
+      monitor_.is_quiet(now) && queue.stream.has_work(false) && monitor_.loss().has_lost;
   const Duration gap = waited > kLifetime
                            ? kReviewInterval
                            : std::clamp(holds_up_data ? 0ns : waited / 20, kShortestPollGap, kLongestPollGap);
@@ -363,7 +415,7 @@ Instant DataLink::poll_if_overdue(ClassQueue& queue, Instant unanswered) {
 Instant DataLink::poll_if_idle() {
   const Instant now = context_.now;
   if (monitor_.is_quiet(now)) return kNever;
-  const Duration gap = std::max(monitor_.loss.idle_poll_gap(), budget_.shortest_idle_gap());
+  const Duration gap = std::max(monitor_.loss().idle_poll_gap(), budget_.shortest_idle_gap());
   const Instant due = std::max(monitor_.last_answer() - monitor_.silence.round_trip(), last_idle_poll_) + gap;
   if (now < due - (lanes_[0]->report_due() <= now ? gap / 2 : gap / 8)) return due;
   last_idle_poll_ = now;
@@ -383,8 +435,8 @@ void DataLink::try_again(ClassQueue& queue) {
              context_.now >= stream.last_poll() + kReviewInterval / 2) {
     poll(queue);
   }
-  if (monitor_.loss.grade() == 0) {
-    if (monitor_.loss.loss() == 0) stream.specimen() = Bytes();
+  if (monitor_.loss().grade == 0) {
+    if (!monitor_.loss().has_lost) stream.specimen() = Bytes();
   } else if (!stream.specimen().empty() && stream.datagrams_kept() == 0) {
     send_specimen(queue);
   }
@@ -489,6 +541,7 @@ void DataLink::add_answers(Lane& lane, LinkReport& report, Instant now) {
     report[index].acknowledgement = std::move(owed.acknowledgement);
     report[index].answer = owed.answer;
     report[index].duplicates = owed.duplicates;
+    report[index].dropped_here = owed.dropped_here;
   }
 }
 
@@ -541,12 +594,10 @@ void DataLink::review() {
                          kReviewInterval * context_.settings.worker / context_.settings.workers;
   next_review_ = now + kReviewInterval - (now.time_since_epoch() + phase) % kReviewInterval;
   ++reviews_;
-  monitor_.loss.review();
-  monitor_.reordering.review();
-  monitor_.rate->review(context_.settings.workers, now);
+  monitor_.review(context_.settings.workers, now);
   const double learnt_rate = monitor_.rate->rate();
   budget_.review(monitor_.rate->pace(), learnt_rate > 0, now);
-  if (verdict_.liveness == Liveness::kAlive) overload_.note_round_trip(monitor_.silence.round_trip(), now);
+  if (liveness() == Liveness::kAlive) overload_.note_round_trip(monitor_.silence.round_trip(), now);
   for (const auto& lane : lanes_) {
     for (const auto& stream : lane->streams) {
       if (!stream) continue;

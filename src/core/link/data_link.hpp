@@ -3,6 +3,7 @@
 // the wire.
 #pragma once
 
+#include "core/link/ecn_watch.hpp"
 #include "core/link/inbound_stream.hpp"
 #include "core/link/link_keys.hpp"
 #include "core/link/link_monitor.hpp"
@@ -52,16 +53,19 @@ class DataLink {
     DatagramDrop drop{};
     InboundStream* stream = nullptr;  // With the datagram accepted, and still to be unpacked.
     Duration repair_delay{};
+    std::uint8_t ecn = 0;  // The outer field, if it is to be heeded.
   };
   // Both take a datagram of this session. Data must be on a lane that this worker owns.
   Admission admit_data(const DatagramHeader& header, ByteView datagram);
   DatagramDrop receive_report(const DatagramHeader& header, ByteView datagram, bool is_detoured);
+  // A mark has come on what left as Not-ECT.
+  void note_forged_mark() { marks_.note_forged_mark(context_.now); }
 
   // Sends what is due and judges. Returns when to call again; it does nothing before then.
   Instant advance();
   // This thread has not run for a while, which is no news of a link that was silent before.
   void excuse_silence() {
-    if (verdict_.liveness < Liveness::kSilent) monitor_.silence.excuse(context_.now);
+    if (liveness() < Liveness::kSilent) monitor_.silence.excuse(context_.now);
   }
   std::size_t take_incomplete() { return std::exchange(incomplete_, 0); }
 
@@ -69,7 +73,6 @@ class DataLink {
 
  private:
   struct Lane {
-    InboundStream& of(TrafficClass traffic_class);
     Instant report_due() const;
 
     unsigned number = 0;
@@ -80,6 +83,14 @@ class DataLink {
   };
 
   Lane& lane_of(unsigned number);
+  InboundStream& stream_of(Lane& lane, TrafficClass traffic_class);
+  bool states_facts() const { return (session_->capabilities & kStatesFacts) != 0; }
+  Liveness liveness() const { return health_.verdict().liveness; }
+  std::uint8_t heed_ecn();
+  std::uint8_t ecn_for(const ClassQueue& queue, const OutboundStream::Burst& burst);
+  bool is_ecn_sample_resolved() const;
+  bool note_loss_to_ecn(TrafficClass traffic_class, std::uint64_t counter);
+  void note_first_repair(TrafficClass traffic_class, std::uint64_t counter);
   std::size_t overhead() const { return udp_overhead(session_->neighbor_address.address.family); }
   bool is_retired() const { return finished_at_ != kNever; }
   [[gnu::noinline]] bool may_join(ClassQueue& queue, Record& record, std::uint8_t tos);
@@ -125,6 +136,8 @@ class DataLink {
   LinkKeys keys_;
   LinkMonitor monitor_;
   OverloadWatch overload_;
+  EcnDropWatch ecn_;
+  EcnMarkWatch marks_;
   LinkQueues queues_;
   ReportBudget budget_;
   std::vector<std::unique_ptr<Lane>> lanes_;  // This worker's own comes first.
@@ -146,7 +159,7 @@ class DataLink {
   std::size_t incomplete_ = 0;
   std::size_t report_bytes_ = 0;  // Sent since the last answer.
   std::size_t buffer_bytes_ = 0;  // As reported.
-  LinkVerdict verdict_;
+  LinkHealth health_;
   bool was_quiet_ = false;
   bool is_avoided_ = false;
   bool has_new_routes_ = false;

@@ -7,6 +7,7 @@
 #include "core/link/link_constants.hpp"
 #include "core/link/needless_repairs.hpp"
 #include "core/link/reassembler.hpp"
+#include "core/wire/authenticator.hpp"
 
 namespace plantain {
 
@@ -14,20 +15,33 @@ namespace plantain {
 struct Crossing {
   PortNumber port{};
   Duration repair_delay{};
-  bool is_congested = false;  // The underlay marked it.
+  // The outer ECN field was CE or ECT(1). The other two say which, unless the link's marks mean nothing.
+  bool has_signal = false;
+  bool is_congested = false;
+  bool is_ect1 = false;
 };
 
 class InboundStream {
  public:
+  // `socket_dropped` is the worker's, and outlives this: when it last read past a drop.
+  InboundStream(bool are_repairs_told, const Instant& socket_dropped)
+      : are_repairs_told_(are_repairs_told), socket_dropped_(socket_dropped) {}
+
+  // How many datagrams this one would show to be missing.
+  std::uint64_t gap_before(std::uint64_t counter) const {
+    return counter - std::min(counter, arrivals_.highest() + 1);
+  }
   // Null if the datagram is refused.
-  std::optional<Duration> accept(std::uint64_t counter, Instant arrived, Instant now) {
+  std::optional<Duration> accept(std::uint64_t counter, Transmission transmission, Instant arrived,
+                                 Instant now) {
     const bool is_next = counter == arrivals_.highest() + 1;
     // The sender needs news of a gap at once, and so does one that repeats what has come.
     const bool is_urgent = !is_next || ++unacknowledged_ >= kMostUnacknowledged;
     report_due_ = std::min(report_due_, is_urgent ? now : now + kAcknowledgementDelay);
-    if (counter > arrivals_.highest() + 1) needless_.note_missing({arrivals_.highest() + 1, counter - 1});
+    if (gap_before(counter) > 0) note_overtaken(counter - 1);
+    if (counter > arrivals_.highest()) last_advance_ = now;
     const std::optional<Duration> delay = arrivals_.accept(counter, arrived);
-    if (!delay) needless_.note_refused(counter);
+    if (!delay || transmission == Transmission::kRepair) note_copy(counter, transmission, delay.has_value());
     return delay;
   }
 
@@ -40,8 +54,9 @@ class InboundStream {
     const auto add_piece = [&](std::uint64_t first, std::size_t offset, ByteView piece) {
       const Reassembler::Partial* whole = pieces_.add(first, offset, piece, crossing.is_congested);
       if (whole == nullptr) return;
-      handle(ByteView(whole->bytes).first(whole->size),
-             Crossing{crossing.port, crossing.repair_delay, whole->is_congested});
+      Crossing joined = crossing;
+      joined.has_signal |= joined.is_congested = whole->is_congested;
+      handle(ByteView(whole->bytes).first(whole->size), joined);
     };
     if (place.continued > 0) add_piece(counter - place.back, place.offset, stream.first(place.continued));
     for (ByteView rest = stream.subspan(place.continued); rest.size() >= sizeof(RecordHeader);) {
@@ -55,21 +70,13 @@ class InboundStream {
   }
 
   void apply(const Limits& limits) { arrivals_.apply(limits); }
-  void note_poll(const Poll& poll, Instant now) {
-    const std::uint64_t highest = arrivals_.highest();
-    const auto overtaken =
-        poll.last_sent ? static_cast<std::int32_t>(*poll.last_sent - highest) : kOvertakenIfUntold;
-    if (overtaken > 0) needless_.note_missing({highest + 1, highest + overtaken});
-    ++answer_.polls_heard;
-    if (poll.stamp > answer_.poll.stamp) answer_.poll = poll;
-    is_polled_ = true;
-    report_due_ = now;
-  }
+  void note_poll(const Poll& poll, Instant now);
   // Returns how many records were given up.
   std::size_t drop_hopeless_pieces() { return pieces_.give_up(arrivals_.settled(), arrivals_.fence()); }
   void trim() {
     arrivals_.trim();
     needless_.forget_old();
+    suspected_.forget_old();
   }
 
   Instant report_due() const { return report_due_; }
@@ -81,7 +88,8 @@ class InboundStream {
     note_acknowledged();
     return {.acknowledgement = arrivals_.describe(room, now),
             .answer = std::exchange(is_polled_, false) ? std::optional(answer_) : std::nullopt,
-            .duplicates = needless_.count()};
+            .duplicates = needless_.count() + suspected_.count(),
+            .dropped_here = are_repairs_told_ ? dropped_here_ : 0};
   }
   // For returning data. It cannot tell of gaps, so a report is still due while there are any.
   void acknowledge_in(DataPrefix& prefix, Instant now) {
@@ -94,18 +102,26 @@ class InboundStream {
  private:
   // Keeps what a fast sender must hold within its cache.
   static constexpr unsigned kMostUnacknowledged = 192;
-  static constexpr std::int32_t kOvertakenIfUntold = 256;
 
+  void note_overtaken(std::uint64_t last);
+  void note_copy(std::uint64_t counter, Transmission transmission, bool is_accepted);
   void note_acknowledged() {
     report_due_ = kNever;
     unacknowledged_ = 0;
   }
 
+  bool are_repairs_told_;
+  const Instant& socket_dropped_;
   Arrivals arrivals_;
   Reassembler pieces_;
   Instant report_due_ = kNever;
   unsigned unacknowledged_ = 0;
   NeedlessRepairs needless_;
+  SuspectedRepairs suspected_;
+  std::uint64_t overtaken_ = 0;  // The highest counter that was ever missed.
+  Instant last_advance_{};       // When the stream was last known to have come so far.
+  Instant last_poll_{};
+  std::uint32_t dropped_here_ = 0;
   PollAnswer answer_;
   bool is_polled_ = false;
 };

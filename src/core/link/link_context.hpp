@@ -54,7 +54,8 @@ struct LinkContext {
   LinkShell& shell;
   RouterId self{};
   Instant now{};
-  Instant arrived{};  // The datagram that is being received.
+  Instant arrived{};     // The datagram that is being received,
+  std::uint8_t ecn = 0;  // and its outer field.
   Instant overloaded_until{};
   Instant behind_until{};
   Instant socket_dropped = Instant::min();  // When this worker last read past a drop.

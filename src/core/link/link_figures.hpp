@@ -30,6 +30,8 @@ enum class LinkEvent : std::uint8_t {
   kBurstReductions,  // And segmented sends of a size that it had carried.
   kBytesRefused,     // Of the packets that a queue dropped or marked.
   kProbesPassed,
+  kEcnFailures,   // Times that the underlay seemed to drop what is ECN-capable.
+  kMarksIgnored,  // Datagrams that came with an ECN mark while the underlay's marks meant nothing.
   kCount
 };
 

@@ -22,14 +22,22 @@ void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream
   if (progress.delivery.bytes > kMostArrivingTogether && now >= silence.paused_at()) rate->note_pause(now);
   if (progress.answered)
     note_answer(traffic_class, *progress.answered, progress.delivery.missing <= progress.arrived, now);
-  loss.add_data(progress.arrived);
+  count_data(progress.delivery);
+  silence.note_arrivals(progress.arrived);
   reordering.note_arrived(progress.arrived);
   note_late(progress.late);
   rate->note_delivery(traffic_class, progress.delivery, now);
   if (!progress.transit) return;
   silence.note_round_trip(now - progress.transit->sent - held);
   rate->note_transit(traffic_class, *progress.transit, now);
-  if (const Instant found = rate->found_full(); std::exchange(found_full_, found) != found) loss.forgive();
+  if (rate->suspects_congestion(now)) silence.note_strain(now);
+}
+
+void LinkMonitor::count_data(const RateFinder::Delivery& delivery) {
+  const auto examined = static_cast<double>(delivery.in_time + delivery.missing);
+  tally_.sent += examined;
+  tally_.data += examined;
+  tally_.missed += static_cast<double>(delivery.missing);
 }
 
 void LinkMonitor::note_poll(TrafficClass traffic_class, const OutboundStream::PollOutcome& outcome,
@@ -37,33 +45,69 @@ void LinkMonitor::note_poll(TrafficClass traffic_class, const OutboundStream::Po
   const bool was_proven = is_proven_;
   silence.note_round_trip(now - outcome.sent);
   note_answer(traffic_class, outcome.sent, outcome.lost <= outcome.arrived, now);
-  loss.add(outcome.arrived, 0);
-  loss.find(outcome.late);
+  count_data(outcome.delivery);
+  tally_.explained += outcome.late;
   rate->note_delivery(traffic_class, outcome.delivery, now);
-  if (was_proven && !rate->is_full_apart(traffic_class, now)) note_losses(outcome.lost, now);
+  tally_.sent += outcome.arrived;
+  if (!was_proven || outcome.lost == 0) return;
+  tally_.sent += outcome.lost;
+  tally_.missed += outcome.lost;
+  ++tally_.poll_incidents;
+  note_losses(traffic_class, outcome.lost, now);
 }
 
 // What a stall or an outage swallowed says nothing of the link's quality or rate.
 void LinkMonitor::note_answer(TrafficClass traffic_class, Instant sent, bool was_mostly_delivered,
                               Instant now) {
   // The last of its losses show only with the next answer, which on an idle link is a whole poll away.
-  if (last_answer_ < excused_until_) excused_until_ = std::max(excused_until_, now);
-  if (now >= silence.stalled_at()) excused_until_ = now + 2 * loss_wait();
+  if (last_answer_ < swallowed_until_) swallowed_until_ = std::max(swallowed_until_, now);
+  if (now >= silence.stalled_at()) swallowed_until_ = now + 2 * loss_wait();
   if (now >= silence.interrupted_at()) rate->note_pause(now);
   if (now >= silence.paused_at()) rate->note_gap(now - silence.paused_at(), now);
   silence.note_answer(sent, was_mostly_delivered, now);
-  classes_.note_answer(traffic_class, sent, now < overloaded_until_);
+  classes_.note_answer(traffic_class, sent, now < overloaded_until_ || silence.is_strained(now));
   is_proven_ = true;
   last_answer_ = now;
 }
 
-void LinkMonitor::note_losses(std::size_t datagrams, Instant now) {
-  if (rate->suspects_congestion(now)) excused_until_ = now + 2 * loss_wait();
-  now <= excused_until_ ? loss.add_excused(datagrams) : loss.add(0, datagrams);
+void LinkMonitor::note_losses(TrafficClass traffic_class, std::size_t datagrams, Instant now) {
+  silence.note_losses(datagrams, now);
+  if (rate->is_full_apart(traffic_class, now)) return;
+  if (rate->suspects_congestion(now)) last_suspected_ = now;
+  (now <= swallowed_until_ ? tally_.swallowed : tally_.lost) += static_cast<double>(datagrams);
+}
+
+void LinkMonitor::note_dropped_there(TrafficClass traffic_class, std::uint32_t in_all) {
+  std::uint32_t& known = dropped_there_[raw(traffic_class)];
+  if (in_all != 0 && static_cast<std::int32_t>(in_all - known) > 0)
+    tally_.explained += in_all - std::exchange(known, in_all);
+}
+
+void LinkMonitor::forgive_losses() {
+  if (loss_.grade == 0) tally_.lost = tally_.swallowed = 0;
+  meter_->forgive();
+}
+
+void LinkMonitor::review(unsigned workers, Instant now) {
+  reordering.review();
+  rate->review(workers, now);
+  Overrun overrun{.last_suspected = last_suspected_, .round_trip = silence.round_trip()};
+  if (const Instant found = rate->found_full(); found != Instant{}) overrun.last_proved = found;
+  overrun.own_loss = rate->own_loss();
+  loss_ = meter_->review(std::exchange(tally_, {}), overrun, now);
+}
+
+HealthEvidence LinkMonitor::evidence(Instant now) const {
+  return {.liveness = liveness(now),
+          .do_other_lanes_pass = silence.do_other_lanes_pass(),
+          .is_class_shut_out = classes_.is_any_shut_out(),
+          .loss_grade = loss_.grade,
+          .is_full = loss_.is_full,
+          .carries_traffic = loss_.carries_traffic};
 }
 
 void LinkMonitor::note_late(std::size_t datagrams) {
-  loss.find(datagrams);
+  tally_.explained += static_cast<double>(datagrams);
   reordering.note_late(datagrams);
 }
 

@@ -1,10 +1,10 @@
-// All that one worker knows of how a link delivers, derived from the neighbour's answers alone: whether it is
-// alive (rule L3), what it loses (L5) and how fast it is (L6).
+// Gathers one worker's evidence of how a link delivers, from the neighbour's answers alone: whether it is
+// alive (rule L3), what it loses (L5) and how fast it is (L6). LinkHealth judges by it.
 #pragma once
 
 #include "core/link/class_watch.hpp"
+#include "core/link/link_health.hpp"
 #include "core/link/link_rates.hpp"
-#include "core/link/link_verdict.hpp"
 #include "core/link/loss_meter.hpp"
 #include "core/link/outbound_stream.hpp"
 #include "core/link/reordering_watch.hpp"
@@ -14,23 +14,32 @@ namespace plantain {
 
 class LinkMonitor {
  public:
-  explicit LinkMonitor(const LinkSession& session) : rate(session) {}
+  explicit LinkMonitor(const LinkSession& session) : rate(session), meter_(session) {}
 
   void note_sent(TrafficClass traffic_class, Instant now);
   void note_progress(TrafficClass traffic_class, const OutboundStream::Progress& progress, Duration held,
                      Instant now);
   void note_poll(TrafficClass traffic_class, const OutboundStream::PollOutcome& outcome, Instant now);
-  void note_losses(std::size_t datagrams, Instant now);
+  // Of first transmissions or polls.
+  void note_losses(TrafficClass traffic_class, std::size_t datagrams, Instant now);
+  // A grade does not end soon after.
+  void note_lost_repair() { tally_.lost_a_repair = true; }
   // So many that were repaired had not been lost.
   void note_late(std::size_t datagrams);
+  // The neighbour's count of what its own socket may have dropped.
+  void note_dropped_there(TrafficClass traffic_class, std::uint32_t in_all);
+  // The losses so far were not the link's.
+  void forgive_losses();
   // Until then, one end has no time to read all that comes.
   void excuse_overload(Instant until, Liveness present);
+  // Once every kReviewInterval.
+  void review(unsigned workers, Instant now);
 
-  Liveness liveness(Instant now) const;
+  HealthEvidence evidence(Instant now) const;
+  const LossFinding& loss() const { return loss_; }
   // A class that is shut out loses all, whatever its share of the traffic.
-  unsigned loss_grade() const { return classes_.is_any_shut_out() ? kWorstLossGrade : loss.grade(); }
-  double loss_share() const { return classes_.is_any_shut_out() ? 1 : loss.loss(); }
-  // When liveness() or is_quiet() next changes, unless an answer comes.
+  double loss_share() const { return classes_.is_any_shut_out() ? 1 : loss_.share; }
+  // When the evidence or is_quiet() next changes, unless an answer or a review comes.
   Instant next_change(Instant now) const;
   bool is_quiet(Instant now) const { return now >= silence.quiet_at(); }
   Instant last_answer() const { return last_answer_; }
@@ -38,19 +47,24 @@ class LinkMonitor {
   Duration loss_wait() const;
 
   SilenceWatch silence;
-  LossMeter loss;
   ReorderingWatch reordering;
   SharedRates rate;
 
  private:
   void note_answer(TrafficClass traffic_class, Instant sent, bool was_mostly_delivered, Instant now);
+  void count_data(const RateFinder::Delivery& delivery);
+  Liveness liveness(Instant now) const;
 
+  SharedLossMeter meter_;
+  LossTally tally_;
+  LossFinding loss_;
+  Instant last_suspected_ = Instant::min();
+  std::array<std::uint32_t, kTrafficClasses> dropped_there_{};
   ClassWatch classes_;
   Instant overloaded_until_{};
   bool is_proven_ = false;
   Instant last_answer_{};
-  Instant found_full_{};
-  Instant excused_until_{};
+  Instant swallowed_until_{};
 };
 
 }  // namespace plantain

@@ -7,13 +7,47 @@
 
 namespace plantain {
 
-// From best to worst.
-enum class Liveness : std::uint8_t {
-  kAlive,
+// Of one direction of a link, from best to worst. LinkHealth has the transitions.
+enum class Health : std::uint8_t {
+  kSound,
+  kOnProbation,  // It has stopped losing, but no traffic has tried it since.
+  kLossy,
   kUnproven,  // Nothing sent in this session has been answered yet.
   kSilent,
   kDead,
 };
+
+// Why a direction has its health.
+enum class HealthReason : std::uint8_t {
+  kNone,
+  kAnswered,
+  kPollsPass,
+  kTrafficPasses,
+  kLoss,
+  kLossWhileFull,  // More than a full link explains.
+  kClassShutOut,
+  kNoAnswer,
+  kLaneShutOut,  // Other workers have their answers.
+};
+
+// Health, with loss left out.
+enum class Liveness : std::uint8_t { kAlive, kUnproven, kSilent, kDead };
+
+constexpr Liveness liveness_of(Health health) {
+  switch (health) {
+    case Health::kUnproven:
+      return Liveness::kUnproven;
+    case Health::kSilent:
+      return Liveness::kSilent;
+    case Health::kDead:
+      return Liveness::kDead;
+    default:
+      return Liveness::kAlive;
+  }
+}
+
+// Grade 0 is clean. Grade 1 loses 1% or more, and each further one twice as much.
+inline constexpr unsigned kWorstLossGrade = 7;
 
 struct LinkVerdict {
   PortNumber port{};
@@ -22,6 +56,8 @@ struct LinkVerdict {
   unsigned workers = 1;
   Liveness liveness = Liveness::kUnproven;
   unsigned loss_grade = 0;
+  Health health = Health::kUnproven;
+  HealthReason reason = HealthReason::kNone;
 
   bool operator==(const LinkVerdict&) const = default;
 };

@@ -37,14 +37,18 @@ class Links {
   template <typename Handle>
   void receive(ByteView datagram, std::uint8_t tos, Handle handle, Duration waited = {}) {
     context_.arrived = context_.now - waited;
+    context_.ecn = tos & kEcnBits;
     const DataLink::Admission admission = admit(datagram, false, true);
     if (admission.stream == nullptr) return;
     const auto header = load<DatagramHeader>(datagram.data());
-    const Crossing crossing{header.to_port, admission.repair_delay,
-                            (tos & kEcnBits) == kCongestionExperienced};
+    const Crossing crossing{header.to_port, admission.repair_delay, is_ecn_signal(tos),
+                            admission.ecn == kCongestionExperienced, admission.ecn == kEct1};
     if (!admission.stream->unpack(header.counter, body_of(datagram), crossing, handle)) malformed_.add();
   }
-  void receive_report(ByteView datagram, bool is_detoured) { admit(datagram, is_detoured, false); }
+  void receive_report(ByteView datagram, bool is_detoured) {
+    context_.ecn = 0;
+    admit(datagram, is_detoured, false);
+  }
 
   // Sends what is due. Returns when to call again.
   Instant advance();

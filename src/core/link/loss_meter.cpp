@@ -4,102 +4,181 @@
 #include <cmath>
 #include <utility>
 
+#include "common/base/invariant.hpp"
+
 namespace plantain {
 namespace {
 
 // Repair hides less than this at little cost in delay.
 constexpr double kLossyShare = 0.01;
-// One burst is no pattern, even if it falls across two periods.
-constexpr std::size_t kLossyPeriods = 3;
-constexpr int kMostExcusedPeriods = 9;
+// Of the window's periods, so many with loss are a pattern: one burst is none, even across two periods. Loss
+// that the first repair always mends does no harm yet, and may be a few short stalls.
+constexpr int kHarmfulPeriods = 3;
+constexpr int kHarmlessPeriods = 5;
+// Loss in so many goes on for too long to be excused.
+constexpr int kLastingPeriods = 10;
+// A link that is overrun loses more than this, since repairs add to the load.
+constexpr double kSlightShare = 0.2;
+// The rate controller takes so long to show what slowing down does.
+constexpr int kRoundTripsToExamine = 6;
+constexpr Duration kToExamineAFullLink = 1s;
+// A proof that the link is full counts for so long, and so does a grade that has ended.
+constexpr Duration kMemory = 10s;
+constexpr double kFewestInAStretch = 40;
+// The odds below which a lull is not taken for luck.
+constexpr double kLuck = 1e-4;
 constexpr unsigned kWorstSlightGrade = 3;
-// A link that loses again so soon after its return loses only under traffic, as behind a policer. It stays
-// out for longer each time; the first hold still lets flows spread within five seconds of a mend.
-constexpr std::uint64_t kRelapseWithin = 2s / kReviewInterval;
-constexpr std::array<std::uint64_t, 4> kHolds{0, 1s / kReviewInterval, 8s / kReviewInterval,
-                                              30s / kReviewInterval};
+
+unsigned grade_of(double share) {
+  return share < kLossyShare ? 0 : std::min<unsigned>(std::log2(share / kLossyShare) + 1, kWorstLossGrade);
+}
+
+bool has_lost(const LossTally& tally) { return tally.lost + tally.swallowed > 0; }
 
 }  // namespace
 
-void LossMeter::find(std::uint64_t late) {
-  for (std::size_t age = 0; age < kPeriods && late > 0; ++age) {
-    Period& period = periods_[(present_ + kPeriods - age) % kPeriods];
-    for (std::uint64_t* lost : {&period.excused, &period.lost}) {
-      const std::uint64_t found = std::min(*lost, late);
-      *lost -= found;
-      late -= found;
+void LossTally::add(const LossTally& other) {
+  sent += other.sent;
+  data += other.data;
+  missed += other.missed;
+  lost += other.lost;
+  swallowed += other.swallowed;
+  poll_incidents += other.poll_incidents;
+  lost_a_repair |= other.lost_a_repair;
+}
+
+Duration LossFinding::idle_poll_gap() const {
+  if (!has_lost && grade == 0) return kReviewInterval;
+  // The less a link loses, the more polls it could pass by luck.
+  return grade > 0 && grade <= kWorstSlightGrade ? 5ms : 20ms;
+}
+
+LossFinding LossMeter::review(const LossTally& tally, const Overrun& overrun, Instant now) {
+  add(tally, now);
+  charge(overrun, now);
+  if (finding_.grade > 0 && now > ended_ + kMemory && has_clearly_stopped()) periods_ = {};
+  regrade(now);
+  PLANTAIN_INVARIANT(finding_.share >= 0 && finding_.share <= 1);
+  return finding_;
+}
+
+void LossMeter::forgive() {
+  if (finding_.grade > 0) return;
+  for (Period& period : periods_) period.lost = period.swallowed = period.missed = 0;
+}
+
+void LossMeter::add(const LossTally& tally, Instant now) {
+  const std::uint64_t number = now.time_since_epoch() / kReviewInterval;
+  for (present_ = std::max(present_, number - std::min(number, kPeriods)); present_ < number;) {
+    periods_[++present_ % kPeriods] = {};
+    unspent_ = std::floor(unspent_ / 2);
+  }
+  at_age(0).add(tally);
+  unspent_ += tally.explained;
+  for (std::size_t age = 0; age < kPeriods && unspent_ > 0; ++age) {
+    Period& period = at_age(age);
+    for (double* losses : {&period.swallowed, &period.lost}) {
+      const double spent = std::min(*losses, unspent_);
+      *losses -= spent;
+      unspent_ -= spent;
     }
   }
 }
 
-void LossMeter::forgive() {
-  if (grade_ > 0) return;
-  for (Period& period : periods_) period.lost = period.excused = 0;
-}
-
-bool LossMeter::excuses_hold() const {
-  const auto has_lost = [](const Period& period) { return period.lost + period.excused > 0; };
-  return std::ranges::count_if(periods_, has_lost) <= kMostExcusedPeriods;
-}
-
-void LossMeter::review() {
-  const bool is_excused = excuses_hold();
+LossMeter::Period LossMeter::total() const {
   Period total;
-  std::size_t lossy_periods = 0;
-  std::uint64_t worst = 0;
   for (const Period& period : periods_) {
-    const std::uint64_t lost = period.lost + (is_excused ? 0 : period.excused);
-    total.arrived += period.arrived;
-    total.lost += lost;
-    total.data += period.data;
-    lossy_periods += lost > 0;
-    worst = std::max(worst, lost);
+    total.add(period);
+    total.charged += period.charged;
   }
-  present_ = (present_ + 1) % kPeriods;
-  periods_[present_] = {};
-  ++reviews_;
+  return total;
+}
 
-  loss_ =
-      total.lost == 0 ? 0 : static_cast<double>(total.lost) / static_cast<double>(total.lost + total.arrived);
-  const unsigned measured =
-      loss_ < kLossyShare ? 0 : std::min<unsigned>(std::log2(loss_ / kLossyShare) + 1, kWorstLossGrade);
-  const bool is_pattern =
-      lossy_periods >= kLossyPeriods &&
-      static_cast<double>(total.lost - worst) > static_cast<double>(total.arrived) * kLossyShare / 2;
+// Of any recent stretch. Loss that the sender causes comes and goes with its pace, and the link's own stays.
+double LossMeter::least_loss() {
+  constexpr std::size_t kRecent = 2s / kReviewInterval;
+  double least = 1;
+  for (std::size_t newest = 0; newest < kRecent; ++newest) {
+    LossTally stretch;
+    for (std::size_t age = newest; age < kRecent && stretch.sent < kFewestInAStretch; ++age)
+      stretch.add(at_age(age));
+    if (newest == 0 || stretch.sent >= kFewestInAStretch)
+      least = std::min(least, stretch.missed / std::max(stretch.sent, 1.0));
+  }
+  return least;
+}
+
+// Of the losses of a link that the sender may be overrunning. Only slowing down tells whose they are.
+double LossMeter::own_part(const Overrun& overrun, Instant now) {
+  const bool is_proved = finding_.is_full;
+  if (now <=
+      overrun_since_ + (is_proved ? kToExamineAFullLink : 0ns) + kRoundTripsToExamine * overrun.round_trip)
+    return 0;
+  LossTally troubled;
+  for (const Period& period : periods_) {
+    if (period.missed > 0) troubled.add(period);
+  }
+  // The controller does not slow down for a slight loss, so it never says whose that is.
+  if (!is_proved && std::ranges::count_if(periods_, has_lost) >= kLastingPeriods &&
+      troubled.missed < kSlightShare * troubled.sent) {
+    return 1;
+  }
+  const double own = is_proved ? std::min(overrun.own_loss, least_loss()) : overrun.own_loss;
+  const Period all = total();
+  return std::min(1.0, own * all.sent / (all.lost + all.swallowed));
+}
+
+void LossMeter::charge(const Overrun& overrun, Instant now) {
+  const Instant last = std::max(overrun.last_suspected, overrun.last_proved);
+  if (now > last_overrun_ + kWindow) overrun_since_ = last;
+  last_overrun_ = std::max(last_overrun_, last);
+  const bool may_be_overrun = now <= last_overrun_ + kWindow;
+  finding_.is_full = may_be_overrun && now <= overrun.last_proved + kMemory;
+
+  const auto lossy_periods = std::ranges::count_if(periods_, has_lost);
+  const double part = may_be_overrun && lossy_periods > 0 ? own_part(overrun, now) : 1;
+  for (Period& period : periods_) {
+    const double charged = part * (period.lost + (lossy_periods >= kLastingPeriods ? period.swallowed : 0));
+    // What a grade rests on stays charged, or it would end as soon as an excuse held again.
+    period.charged =
+        finding_.grade > 0 ? std::clamp(period.charged, charged, period.lost + period.swallowed) : charged;
+  }
+  finding_.has_lost = lossy_periods >= kLastingPeriods || total().charged > 0;
+}
+
+// Polls that were lost often, and then never, show a mend long before the window has passed.
+bool LossMeter::has_clearly_stopped() {
+  std::size_t clean = 0;
+  while (clean < kPeriods && at_age(clean).charged == 0 && !at_age(clean).lost_a_repair) ++clean;
+  double incidents = 0;
+  double span = 0;
+  for (std::size_t age = clean; age < kPeriods; ++age) {
+    incidents += at_age(age).poll_incidents;
+    if (at_age(age).poll_incidents > 0) span = static_cast<double>(age + 1);
+  }
+  return clean >= kLastingPeriods && span > 0 &&
+         std::pow(1 - static_cast<double>(clean) / span, incidents) < kLuck;
+}
+
+void LossMeter::regrade(Instant now) {
+  const Period all = total();
+  finding_.share = all.charged / std::max({all.sent, all.charged, 1.0});
+  const unsigned measured = grade_of(finding_.share);
+  const double worst = std::ranges::max(periods_, {}, &Period::charged).charged;
+  const auto periods =
+      std::ranges::count_if(periods_, [](const Period& period) { return period.charged > 0; });
+  const bool is_pattern = periods >= (all.lost_a_repair ? kHarmfulPeriods : kHarmlessPeriods) &&
+                          all.charged - worst > all.sent * kLossyShare / 2;
+  unsigned& grade = finding_.grade;
   // Each change is flooded, so a grade falls only by two, or when the loss has all but ended.
-  if (measured > grade_ && is_pattern && std::exchange(grade_, measured) == 0) begin_grade(total.data);
-  // Or a grade would end as soon as the excuses held again, and each return would count as a relapse.
-  if (grade_ > 0 && !is_excused) {
-    for (Period& period : periods_) period.lost += std::exchange(period.excused, 0);
+  if (measured > grade && is_pattern && std::exchange(grade, measured) == 0) data_at_grading_ = all.data;
+  if (measured > 0 && measured + 2 <= grade) grade = measured;
+  // A link that is the only way goes on carrying its traffic, and proves itself by that.
+  finding_.carries_traffic = all.data > std::max(data_at_grading_ / 2, 2.0 * kPeriods);
+  if (grade > 0 && finding_.share < kLossyShare / 4 && (finding_.carries_traffic || !all.lost_a_repair)) {
+    grade = 0;
+    ended_ = now;
   }
-  if (measured > 0 && measured + 2 <= grade_) grade_ = measured;
-  if (grade_ > 0 && may_end_grade(total.data)) {
-    grade_ = 0;
-    ended_ = reviews_;
-  }
-}
-
-Duration LossMeter::idle_poll_gap() const {
-  if (loss_ == 0) return 100ms;
-  // The less a link loses, the more polls it could pass by luck.
-  return grade_ > 0 && grade_ <= kWorstSlightGrade ? 5ms : 20ms;
-}
-
-void LossMeter::begin_grade(std::uint64_t data) {
-  const bool is_relapse = reviews_ - ended_ <= kRelapseWithin;
-  relapses_ = is_relapse ? std::min<unsigned>(relapses_ + 1, kHolds.size() - 1) : 0;
-  data_at_grading_ = data;
-  clean_since_ = reviews_;
-}
-
-// A link that is the only way goes on carrying its traffic, and proves itself by that.
-bool LossMeter::may_end_grade(std::uint64_t data) {
-  const bool carries_its_traffic = data > std::max(data_at_grading_ / 2, std::uint64_t{2 * kPeriods});
-  if (loss_ >= kLossyShare / 4 || (reviews_ < lost_again_ + kPeriods && !carries_its_traffic)) {
-    clean_since_ = reviews_;
-    return false;
-  }
-  return carries_its_traffic || reviews_ > clean_since_ + kHolds[relapses_];
 }
 
 }  // namespace plantain

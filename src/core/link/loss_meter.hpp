@@ -1,69 +1,84 @@
-// Grades a link by the share of its datagrams that it has lately lost (rule L5).
+// Grades a direction by the share of first transmissions and polls that the link itself has lately lost (rule
+// L5). All of a link's workers feed one meter, since a sixteenth of a slow link's traffic proves nothing.
 #pragma once
 
 #include <array>
 #include <cstdint>
 
 #include "core/link/link_constants.hpp"
+#include "core/link/link_verdict.hpp"
+#include "core/link/shared_part.hpp"
 
 namespace plantain {
 
-// Grade 0 is clean. Grade 1 loses 1% or more, and each further one twice as much.
-inline constexpr unsigned kWorstLossGrade = 7;
+// What one worker has learnt since its last review.
+struct LossTally {
+  double sent = 0;    // Whose fate is known.
+  double data = 0;    // Of those.
+  double missed = 0;  // Of those, at first sight. Some may only be late.
+  double lost = 0;
+  double swallowed = 0;       // Lost in a silence, and not counted in `lost`.
+  double explained = 0;       // Losses that the receiver disowns: they came late, or its socket dropped them.
+  double poll_incidents = 0;  // Runs of lost polls.
+  bool lost_a_repair = false;
+
+  void add(const LossTally& other);
+};
+
+// What the rate controller knows of the sender's part in the loss.
+struct Overrun {
+  Instant last_suspected = Instant::min();
+  Instant last_proved = Instant::min();  // When slowing down last ended a loss or a queue.
+  double own_loss = 0;                   // The share that slowing down did not cure.
+  Duration round_trip{};
+};
+
+struct LossFinding {
+  unsigned grade = 0;
+  double share = 0;
+  bool has_lost = false;  // By its own fault, or for long by anyone's.
+  bool is_full = false;   // Proved so.
+  bool carries_traffic = false;
+
+  // Without traffic, polls are all the evidence.
+  Duration idle_poll_gap() const;
+};
 
 class LossMeter {
  public:
-  void add(std::uint64_t arrived, std::uint64_t lost) {
-    periods_[present_].arrived += arrived;
-    periods_[present_].lost += lost;
-  }
-  void add_data(std::uint64_t arrived) {
-    add(arrived, 0);
-    periods_[present_].data += arrived;
-  }
-  // A datagram was lost once more, which nothing excuses. A grade does not end soon after.
-  void note_lost_again() { lost_again_ = reviews_; }
-  // A stall or a full link may explain these, unless such losses go on and on.
-  void add_excused(std::uint64_t lost) { periods_[present_].excused += lost; }
-  // So many that were counted as lost have come after all.
-  void find(std::uint64_t late);
-  // The link was full, which explains what it lost before that was noticed. A grade stands.
+  // Each worker calls it once every kReviewInterval.
+  LossFinding review(const LossTally& tally, const Overrun& overrun, Instant now);
+  // The losses so far had a cause that is no more, or that may not be the link. A grade stands.
   void forgive();
-  // Once every kReviewInterval.
-  void review();
-
-  unsigned grade() const { return grade_; }
-  double loss() const { return loss_; }
-  // Without traffic, polls are all the evidence.
-  Duration idle_poll_gap() const;
 
  private:
   // Short enough for a mended link to be back within the five seconds that spreading may take.
-  static constexpr std::size_t kPeriods = 2500ms / kReviewInterval;
+  static constexpr Duration kWindow = 2500ms;
+  static constexpr std::size_t kPeriods = kWindow / kReviewInterval;
 
-  struct Period {
-    std::uint64_t arrived = 0;
-    std::uint64_t lost = 0;
-    std::uint64_t excused = 0;
-    std::uint64_t data = 0;  // Of those that arrived.
+  struct Period : LossTally {
+    double charged = 0;  // Of its losses, those that are the link's own.
   };
 
-  bool excuses_hold() const;
-  void begin_grade(std::uint64_t data);
-  bool may_end_grade(std::uint64_t data);
+  Period& at_age(std::size_t age) { return periods_[(present_ + kPeriods - age) % kPeriods]; }
+  void add(const LossTally& tally, Instant now);
+  Period total() const;
+  double least_loss();
+  double own_part(const Overrun& overrun, Instant now);
+  void charge(const Overrun& overrun, Instant now);
+  bool has_clearly_stopped();
+  void regrade(Instant now);
 
   std::array<Period, kPeriods> periods_{};
-  std::size_t present_ = 0;
-  unsigned grade_ = 0;
-  double loss_ = 0;
-
-  // Times are counted in reviews.
-  std::uint64_t reviews_ = kPeriods;
-  std::uint64_t lost_again_ = 0;
-  std::uint64_t clean_since_ = 0;
-  std::uint64_t ended_ = 0;
-  unsigned relapses_ = 0;
-  std::uint64_t data_at_grading_ = 0;
+  std::uint64_t present_ = 0;  // Periods since the clock's epoch.
+  double unspent_ = 0;         // Explained, before it was known to be lost.
+  Instant overrun_since_ = kNever;
+  Instant last_overrun_ = Instant::min();
+  LossFinding finding_;
+  double data_at_grading_ = 0;
+  Instant ended_ = Instant::min();
 };
+
+using SharedLossMeter = SharedPart<LossMeter, &LinkSession::Shared::losses>;
 
 }  // namespace plantain

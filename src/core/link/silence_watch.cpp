@@ -1,5 +1,7 @@
 #include "core/link/silence_watch.hpp"
 
+#include <utility>
+
 #include "core/link/link_constants.hpp"
 
 namespace plantain {
@@ -7,6 +9,11 @@ namespace {
 
 // What leaves closer together than this is one witness: it may be lost as one.
 constexpr Duration kWitnessSpacing = 1ms;
+// While the link is heard, one lane is to blame only for so many.
+constexpr std::size_t kWitnessesOfALane = 12;
+constexpr std::size_t kArrivalsBetweenHarmlessLosses = 100;
+// In suspect times. A full link crowds several answers out in a row.
+constexpr int kPatienceUnderStrain = 3;
 constexpr Duration kSilenceMemory = 3s;
 constexpr Duration kMargin = 2ms;
 constexpr Duration kLongestQuietTime = 16ms;
@@ -31,11 +38,48 @@ void SilenceWatch::note_answer(Instant sent, bool was_lateness, Instant now) {
   while (!unanswered_.empty() && unanswered_.front() <= sent) unanswered_.pop_front();
 }
 
-void SilenceWatch::compare_notes(LinkSession::Shared& others) {
-  if (const Instant heard = std::max(heard_, data_heard_); heard > others.heard.load()) others.heard = heard;
-  if (answered_ > others.answered.load()) others.answered = answered_;
-  if (unanswered_.size() >= kWitnesses && others.answered.load() < unanswered_[kWitnesses - 1])
-    data_heard_ = others.heard;
+void SilenceWatch::note_losses(std::size_t datagrams, Instant now) {
+  if (std::exchange(arrivals_since_loss_, 0) < kArrivalsBetweenHarmlessLosses || datagrams > 1)
+    strained_ = now;
+}
+
+void SilenceWatch::compare_notes(LinkSession::Shared& others, Instant now, Liveness present) {
+  const auto share = [](std::atomic<Instant>& theirs, Instant ours) {
+    if (ours > theirs.load()) theirs = ours;
+  };
+  share(others.heard, std::max(heard_, sign_of_life_));
+  share(others.answered, answered_);
+  share(others.strained, strained_);
+  strained_ = others.strained;
+  if (std::exchange(samples_shared_, samples_taken_) != samples_taken_)
+    others.round_trip.store(samples_[(samples_taken_ - 1) % samples_.size()], std::memory_order_relaxed);
+  if (unanswered_.size() < kWitnesses || (present >= Liveness::kSilent && now >= suspect_at())) return;
+
+  link_.round_trip = others.round_trip.load(std::memory_order_relaxed);
+  link_.is_strained = is_strained(unanswered_[kWitnesses - 1]);
+  link_.has_overtaken =
+      unanswered_.size() >= kWitnessesOfALane && others.answered.load() >= unanswered_[kWitnessesOfALane - 1];
+  if (link_.is_strained || !link_.has_overtaken) link_.heard = others.heard;
+}
+
+// While the link is heard, a lane waits for longer than any queue that is of use, but not for ever: the
+// underlay may drop just its class.
+Instant SilenceWatch::suspect_at() const {
+  if (unanswered_.size() < kWitnesses) return kNever;
+  const Duration patience =
+      std::max(suspect_time(), link_.is_strained ? kPatienceUnderStrain * limits_.suspect : 0ns);
+  const Instant due_by_link = std::max(link_.heard, unanswered_[kWitnesses - 1] + link_.round_trip);
+  const Instant latest =
+      after_silence(kWitnesses - 1, link_.is_strained ? 4 * limits_.dead : limits_.dead * 3 / 2);
+  return std::max({after_silence(kWitnesses - 1, patience),
+                   std::min(after_hold(due_by_link) + patience, latest),
+                   std::min(earliest_suspect_, after_silence(kWitnesses - 1, limits_.dead))});
+}
+
+Instant SilenceWatch::dead_at() const {
+  return std::clamp(std::max(earliest_dead_, link_.heard + limits_.dead),
+                    after_silence(kWitnesses - 1, limits_.dead),
+                    after_silence(kWitnesses - 1, 4 * limits_.dead));
 }
 
 // A thread that is always late must still find a failure.

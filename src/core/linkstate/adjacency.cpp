@@ -274,7 +274,8 @@ void Adjacency::set_status(LinkStatus next, LinkCause cause, Instant now) {
   if (next > LinkStatus::kUp && status() == LinkStatus::kUp) ++report_.counters.times_costed_out;
   const LinkSession* link = session_ ? session_->channel.session().get() : nullptr;
   context_.shell.report(LinkChanged{settings().number, report_.neighbor, status(), next, cause,
-                                    link != nullptr ? link->local_session ^ link->remote_session : 0});
+                                    link != nullptr ? link->local_session ^ link->remote_session : 0,
+                                    session_ ? standing_.reason() : HealthReason::kNone});
   context_.ports_changed = true;
   report_.status = next;
   report_.cause = cause;
@@ -428,6 +429,7 @@ std::optional<AdvertLink> Adjacency::advertised() const {
 
 PortReport Adjacency::report() const {
   PortReport report = report_;
+  if (session_) report.reason = standing_.reason();
   if (may_lead_elsewhere_) report.neighbor = RouterId::kNone;
   if (session_)
     report.neighbor_status = LinkStatus{std::min(session_->neighbor.link_status, raw(LinkStatus::kSuspect))};

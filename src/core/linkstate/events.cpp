@@ -16,6 +16,13 @@ std::string_view to_string(LinkCause cause) {
   return kNames.at(raw(cause));
 }
 
+std::string_view to_string(HealthReason reason) {
+  constexpr std::array kNames{"none",           "answered",  "polls_pass",
+                              "traffic_passes", "loss",      "loss_while_full",
+                              "class_shut_out", "no_answer", "lane_shut_out"};
+  return kNames.at(raw(reason));
+}
+
 std::string_view to_string(Rejection rejection) {
   constexpr std::array<std::string_view, kRejectionCount> kNames{
       "malformed",     "wrong_version", "unknown_sender", "unknown_key",   "bad_tag",

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "common/base/ip.hpp"
+#include "core/link/link_verdict.hpp"
 #include "core/wire/advert.hpp"
 
 namespace plantain {
@@ -44,6 +45,7 @@ inline constexpr std::size_t kRejectionCount = 9;
 // Lower-case words joined by underscores, fit for JSON keys and metric labels.
 std::string_view to_string(LinkStatus status);
 std::string_view to_string(LinkCause cause);
+std::string_view to_string(HealthReason reason);
 std::string_view to_string(Rejection rejection);
 
 // A change to kSyncing is the moment when the link "comes up" for the restart promise.
@@ -54,6 +56,7 @@ struct LinkChanged {
   LinkStatus to;
   LinkCause cause;
   std::uint32_t session = 0;  // The same at both ends of one session; 0 without one.
+  HealthReason reason{};      // Of the workers' worst verdict.
 };
 
 struct DatagramRejected {

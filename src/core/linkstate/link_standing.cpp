@@ -9,15 +9,18 @@
 namespace plantain {
 namespace {
 
-// The first failure is not held against a link. The next is held for this long, and each further one twice as
-// long,
+// The hold for two points of penalty. A failure earns one.
 constexpr Duration kFirstHold = 750ms;
-// but a link must be carrying flows again within five seconds of its repair.
-constexpr unsigned kMostDoublings = 2;
+// A link must be carrying flows again within five seconds of its repair, so failures earn no more than this.
+constexpr double kMostForFailures = 4;
+constexpr Duration kLongestAfterFailure = 3s;
+// A link that loses again so soon after its return loses only under traffic, so that each return does harm.
+constexpr Duration kRelapseWithin = 2s;
+constexpr double kForRelapse = 3;
+constexpr Duration kLongestAfterRelapse = 30s;
 // A long link has spent part of those on coming up, and news of it travels for longer.
 constexpr int kRoundTripsToReturn = 2;
 constexpr Duration kShortLink = 100ms;
-constexpr Duration kFailureMemory = 20s;
 
 }  // namespace
 
@@ -25,6 +28,7 @@ void LinkStanding::begin_session() {
   verdicts_.clear();
   liveness_ = Liveness::kUnproven;
   loss_grade_ = 0;
+  reason_ = {};
   silent_since_ = kNever;
 }
 
@@ -32,11 +36,15 @@ void LinkStanding::hear(const LinkVerdict& verdict, Instant now) {
   verdicts_.resize(verdict.workers);
   verdicts_.at(verdict.worker) = verdict;
   liveness_ = Liveness::kAlive;
-  loss_grade_ = 0;
+  const bool was_lossy = std::exchange(loss_grade_, 0) > 0;
   for (const LinkVerdict& each : verdicts_) {
     liveness_ = std::max(liveness_, each.liveness);
     loss_grade_ = std::max(loss_grade_, each.loss_grade);
   }
+  reason_ = std::ranges::max(verdicts_, {}, &LinkVerdict::health).reason;
+  follow_loss(was_lossy, now);
+  if (verdict.reason == HealthReason::kTrafficPasses)
+    on_probation_until_ = std::min(on_probation_until_, now);
   if (liveness_ >= Liveness::kSilent) {
     silent_since_ = std::min(silent_since_, now);
   } else if (std::exchange(silent_since_, kNever) < now - kLongestFalseAlarm) {
@@ -45,25 +53,34 @@ void LinkStanding::hear(const LinkVerdict& verdict, Instant now) {
   }
 }
 
+// Polls cannot show that a link which loses only under traffic is mended, so it sits out its probation.
+void LinkStanding::follow_loss(bool was_lossy, Instant now) {
+  if (loss_grade_ > 0 && !was_lossy && now < std::max(on_probation_until_, last_lossy_) + kRelapseWithin) {
+    if (now >= std::max(on_probation_until_, held_until_)) penalty_.add(kForRelapse, now);
+    has_relapsed_ = true;
+  }
+  if (loss_grade_ > 0 || !was_lossy) return;
+  last_lossy_ = now;
+  if (std::exchange(has_relapsed_, false))
+    on_probation_until_ = now + penalty_.hold(kFirstHold, kLongestAfterRelapse, now);
+}
+
 void LinkStanding::note_failure(Instant now) {
-  failures_ = std::exchange(last_failure_, now) + kFailureMemory > now ? failures_ + 1 : 1;
-  owes_hold_ = failures_ > 1;
+  penalty_.add(std::clamp(kMostForFailures - penalty_.value(now), 0.0, 1.0), now);
+  owed_hold_ = penalty_.hold(kFirstHold, kLongestAfterFailure, now);
 }
 
 void LinkStanding::note_return(Instant now, Duration round_trip) {
-  if (!std::exchange(owes_hold_, false)) return;
-  const auto hold = [](unsigned doublings) {
-    return kFirstHold * (1 << std::min(doublings, kMostDoublings));
-  };
+  if (owed_hold_ == 0ns) return;
   const Duration spent =
       kRoundTripsToReturn * (std::clamp(round_trip, kShortLink, kLongestLink) - kShortLink);
-  held_until_ = now + std::min(hold(failures_ - 2), hold(kMostDoublings) - spent);
+  held_until_ = now + std::min(std::exchange(owed_hold_, {}), kLongestAfterFailure - spent);
 }
 
 bool LinkStanding::has_fallen_silent(Instant now) const { return silent_since_ < now - kLongestFalseAlarm; }
 
 bool LinkStanding::advise(LinkAdvice advice) {
-  if (advice.is_needed) held_until_ = {};
+  if (advice.is_needed) held_until_ = on_probation_until_ = {};
   return std::exchange(advice_, advice) != advice;
 }
 

@@ -1,10 +1,10 @@
 // What the workers' verdicts make of one port: whether to cost its link out, and for how long (rules L4 and
-// L5). The record of failures outlives a session.
+// L5). One penalty, for failures and relapses alike, outlives a session.
 #pragma once
 
 #include <vector>
 
-#include "common/base/time.hpp"
+#include "common/base/decaying_penalty.hpp"
 #include "core/link/link_verdict.hpp"
 #include "core/linkstate/link_advice.hpp"
 
@@ -22,27 +22,33 @@ class LinkStanding {
   // Returns whether it has changed.
   bool advise(LinkAdvice advice);
 
-  // Both are the worst that any worker says.
+  // All three are the worst that any worker says.
   Liveness liveness() const { return liveness_; }
   unsigned loss_grade() const { return loss_grade_; }
+  HealthReason reason() const { return reason_; }
   // kNever while the link is not silent.
   Instant silent_since() const { return silent_since_; }
   // For longer than a false alarm lasts.
   bool has_fallen_silent(Instant now) const;
-  bool is_held_down(Instant now) const { return now < held_until_; }
+  bool is_held_down(Instant now) const { return now < std::max(held_until_, on_probation_until_); }
   bool has_shrunk() const { return advice_.remedy != Remedy::kNone; }
   const LinkAdvice& advice() const { return advice_; }
 
  private:
+  void follow_loss(bool was_lossy, Instant now);
+
   std::vector<LinkVerdict> verdicts_;  // By worker.
   Liveness liveness_ = Liveness::kUnproven;
   unsigned loss_grade_ = 0;
+  HealthReason reason_{};
   Instant silent_since_ = kNever;
 
-  unsigned failures_ = 0;  // In a row.
-  Instant last_failure_ = Instant::min();
-  bool owes_hold_ = false;
+  DecayingPenalty penalty_{30s};
+  Duration owed_hold_{};  // For its last failure.
   Instant held_until_{};
+  Instant last_lossy_ = Instant::min();
+  bool has_relapsed_ = false;
+  Instant on_probation_until_ = Instant::min();
   LinkAdvice advice_;
 };
 

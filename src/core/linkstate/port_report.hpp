@@ -26,6 +26,7 @@ struct PortReport {
   unsigned loss_grade = 0;
   LinkStatus neighbor_status{};  // What the far end last said of the link.
   PortCounters counters;
+  HealthReason reason{};  // Of the workers' worst verdict.
 };
 
 }  // namespace plantain

@@ -7,10 +7,12 @@ namespace plantain {
 
 // The router allows for answers that wait for their turn (rule L1).
 inline constexpr std::uint64_t kAwaitsHeldAnswers = 1;
+// Its tags tell a repair from a first transmission, and it states what its own socket drops (rule L5).
+inline constexpr std::uint64_t kStatesFacts = 1 << 1;
 // It reads the item that stands for a run of parts (rule F10).
 inline constexpr std::uint64_t kReadsRuns = 1 << 8;
 
 // Of this release.
-inline constexpr std::uint64_t kCapabilities = kAwaitsHeldAnswers | kReadsRuns;
+inline constexpr std::uint64_t kCapabilities = kAwaitsHeldAnswers | kStatesFacts | kReadsRuns;
 
 }  // namespace plantain

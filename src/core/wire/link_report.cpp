@@ -15,7 +15,6 @@ enum class ItemType : std::uint8_t {
   kDuplicates,
   kOverloaded,
   kMoreGaps,
-  kIntake,
   kDroppedHere
 };
 
@@ -116,9 +115,6 @@ bool read_item(ItemType type, ByteReader item, ClassReport& report) {
     case ItemType::kDroppedHere:
       report.dropped_here = item.read<std::uint32_t>();
       break;
-    case ItemType::kIntake:
-      report.intake = {item.read<std::uint32_t>(), item.read<std::uint32_t>()};
-      break;
     case ItemType::kOverloaded:
       report.is_overloaded = true;
       report.is_behind = !item.at_end() && (item.read<std::uint8_t>() & 1) != 0;
@@ -157,8 +153,6 @@ void append_link_report(Bytes& out, const LinkReport& report) {
       append_item(out, ItemType::kDuplicates, index, [&] { append(out, part.duplicates); });
     if (part.dropped_here > 0)
       append_item(out, ItemType::kDroppedHere, index, [&] { append(out, part.dropped_here); });
-    if (const auto& intake = part.intake)
-      append_item(out, ItemType::kIntake, index, [&] { append(out, intake->bytes, intake->microseconds); });
   }
 }
 

@@ -58,14 +58,6 @@ struct Limits {
   std::uint64_t fence = 0;  // Refuse all up to this, and say which had been accepted.
 };
 
-// All that has come over the link in this session, in any lane and class. Both numbers wrap.
-struct Intake {
-  std::uint32_t bytes = 0;         // With IP and UDP headers.
-  std::uint32_t microseconds = 0;  // When the last of them came, by the receiver's clock.
-
-  bool operator==(const Intake&) const = default;
-};
-
 struct ClassReport {
   std::optional<Acknowledgement> acknowledgement;
   std::optional<PollAnswer> answer;
@@ -73,9 +65,8 @@ struct ClassReport {
   std::optional<Limits> limits;
   std::uint32_t duplicates = 0;    // How many datagrams were missed and then came twice, if any.
   std::uint32_t dropped_here = 0;  // How many went missing while the reporter's socket was dropping.
-  std::optional<Intake> intake;
-  bool is_overloaded = false;  // The reporter's socket has lately overflowed.
-  bool is_behind = false;      // And it cannot keep up.
+  bool is_overloaded = false;      // The reporter's socket has lately overflowed.
+  bool is_behind = false;          // And it cannot keep up.
 };
 
 using LinkReport = std::array<ClassReport, kTrafficClasses>;

@@ -51,7 +51,8 @@ struct LinkSession {
     std::array<std::atomic<Instant>, kTrafficClasses> class_free_at;
     std::atomic<Instant> heard;  // and SilenceWatch.
     std::atomic<Instant> answered;
-    std::atomic<Instant> last_loss;
+    std::atomic<Instant> strained;
+    std::atomic<Duration> round_trip;
     std::atomic<Instant> reports_free_at;  // These five are ReportBudget's.
     std::atomic<Instant> polls_free_at;
     std::atomic<std::uint64_t> bytes_shown;

@@ -89,6 +89,25 @@ void EventLog::record(const LinkStateEvent& event, Instant now) {
   std::visit([&](const auto& specific) { note(specific, now); }, event);
 }
 
+namespace {
+
+// What the cause leaves unsaid.
+std::string_view explain(const LinkChanged& change) {
+  if (change.cause != LinkCause::kLoss && change.cause != LinkCause::kSilence) return "";
+  switch (change.reason) {
+    case HealthReason::kLossWhileFull:
+      return "; it is full, but loses more than that explains";
+    case HealthReason::kClassShutOut:
+      return "; one class gets no answer while others do";
+    case HealthReason::kLaneShutOut:
+      return "; one worker gets no answer while others do";
+    default:
+      return "";
+  }
+}
+
+}  // namespace
+
 void EventLog::note(const LinkChanged& change, Instant now) {
   FullLink& full = full_links_[change.port];
   full.is_silent = change.to != LinkStatus::kUp && change.to != LinkStatus::kLossy;
@@ -97,10 +116,11 @@ void EventLog::note(const LinkChanged& change, Instant now) {
   const bool good = change.to == LinkStatus::kUp || change.to == LinkStatus::kSyncing ||
                     change.cause == LinkCause::kReconfigured || change.cause == LinkCause::kStopping;
   log_within(link_changes_, now, good ? spdlog::level::info : spdlog::level::warn, [&] {
-    return fmt::format("port {} to router {}: {} -> {}{}{}", raw(change.port), raw(change.neighbor),
+    return fmt::format("port {} to router {}: {} -> {}{}{}{}", raw(change.port), raw(change.neighbor),
                        to_string(change.from), to_string(change.to),
                        change.cause == LinkCause::kNone ? "" : fmt::format(" ({})", to_string(change.cause)),
-                       change.to == LinkStatus::kLossy ? ": " + summarize(read_figures_()[change.port]) : "");
+                       change.to == LinkStatus::kLossy ? ": " + summarize(read_figures_()[change.port]) : "",
+                       explain(change));
   });
 }
 

@@ -87,6 +87,7 @@ json neighbors_view(const HealthSnapshot& health, const Directory& directory) {
                       {"neighbor_port", raw(port.settings.neighbor_port)},
                       {"status", to_string(port.status)},
                       {"cause", lacks_interface ? "no_such_interface" : to_string(port.cause)},
+                      {"reason", to_string(port.reason)},
                       {"since_s", std::min(health.taken - port.since, health.uptime) / 1.0s},
                       {"cost", port.settings.cost},
                       {"drained", port.settings.drained},

@@ -1,16 +1,18 @@
 #include "lab/sim/nonce_watch.hpp"
 
+#include <string_view>
+
 namespace plantain::sim {
 
-void NonceWatch::use(Counters& counters, const DatagramHeader& header, std::uint64_t tag) {
+void NonceWatch::use(Counters& counters, const DatagramHeader& header, std::uint64_t text) {
   constexpr std::size_t kRemembered = 256;
   ++checked_;
   Uses& uses = counters[header.kind];
   if (is_data(header.kind)) {
     uses.recent.resize(kRemembered);
     auto& earlier = uses.recent[header.counter % kRemembered];
-    repeats_ += earlier.first == header.counter && earlier.second != tag;
-    earlier = std::max(earlier, std::pair(header.counter, tag));
+    repeats_ += earlier.first == header.counter && earlier.second != text;
+    earlier = std::max(earlier, std::pair(header.counter, text));
   } else {
     repeats_ += header.counter <= uses.highest;
   }
@@ -31,8 +33,9 @@ SenderNonces::KnownKey& SenderNonces::learn(const LinkSession& session) {
 }
 
 void SenderNonces::sent_data(const LinkSession& session, ByteView datagram) {
+  const std::string_view text(reinterpret_cast<const char*>(datagram.data()), datagram.size() - kTagSize);
   watch_.use(*learn(session).counters, load<DatagramHeader>(datagram.data()),
-             load<std::uint64_t>(datagram.last(kTagSize).data()));
+             std::hash<std::string_view>{}(text));
 }
 
 void SenderNonces::sent_control(PortNumber port, ByteView datagram) {

@@ -17,13 +17,13 @@ class NonceWatch {
   // What was sent under one key and of one kind.
   struct Uses {
     std::uint64_t highest = 0;
-    std::vector<std::pair<std::uint64_t, std::uint64_t>> recent;  // Data's counters and tags, by counter.
+    std::vector<std::pair<std::uint64_t, std::uint64_t>> recent;  // Data's counters and texts, by counter.
   };
   using Counters = std::map<DatagramKind, Uses>;
 
   Counters& counters_of(const SessionKey& key) { return counters_[key]; }
-  // Counters only ever rise, but for a repair, which must have the tag that it had before.
-  void use(Counters& counters, const DatagramHeader& header, std::uint64_t tag = 0);
+  // Counters only ever rise, but for a repair, which must have the text that it had before. `text` is a hash.
+  void use(Counters& counters, const DatagramHeader& header, std::uint64_t text = 0);
 
   std::uint64_t checked() const { return checked_; }
   std::uint64_t repeats() const { return repeats_; }
