@@ -1,5 +1,7 @@
 # Finding a link's rate, and telling full from broken
 
+This is the rate finder of 0.7.0 and 0.8.0. [Another controller](rate-controller.md) has replaced it.
+
 0.6.0 took a full link for a broken one: TCP got half of kernel ECMP's throughput, and one burst could switch multipath off for good.
 Now a sender that sees a standing queue or a rise in loss slows down for a *trial*. If the symptom ends, the link was full; if it stays,
 it is the link's own. Only a rate found twice lets PIE drop. The hard part is that a trial must cost a link that is not full next to nothing.

@@ -4,7 +4,7 @@
 queues of 10 ms to 1 s, a shaper's bucket, duplicates, a slower class, and bursty traffic in up to four classes. Up to three troubles come at once: a surge, loss, a dip, a stall,
 a limit on size, a policer. When they end, the delay may step or begin to waver. From 2 s later not one packet may be lost, and at the end every worker must call the link alive and clean.
 
-CI plays 24 seeds, of which one is expected to fail. `link_tests --gtest_also_run_disabled_tests --gtest_filter='WideCampaign*'` plays 400.
+CI played 24 seeds at first. It now plays 600 and gates on how many fail, with a margin that chance exceeds once in a thousand changes; `link_suites campaign` plays any. The figures below are those of the [old rate finder](congestion.md), and [the new ones](rate-controller.md) are apart.
 
 Of the 400, 178 fail on 0.7.0's links. Of 600, 60 failed before the fixes in the table, with 21,100 packets lost or late, and 39 after them, with 5,500. Any small change moves that count by five or so.
 

@@ -1,4 +1,4 @@
-// A gate on how often the link campaign fails. Any change redraws which seeds do, so no single one is pinned.
+// Gates on how often the link suites fail. Any change redraws which seeds do, so no single one is pinned.
 #include <gtest/gtest.h>
 
 #include "link/suites.hpp"
@@ -7,9 +7,9 @@ namespace plantain {
 namespace {
 
 #ifdef PLANTAIN_SANITIZED
-constexpr std::size_t kSeeds = 48;
+constexpr std::size_t kFewerSeeds = 12;
 #else
-constexpr std::size_t kSeeds = 600;
+constexpr std::size_t kFewerSeeds = 1;
 #endif
 
 // A change that leaves the true rate alone exceeds this less than once in a thousand times.
@@ -24,13 +24,26 @@ double most_by_chance(double rate, std::size_t seeds) {
   return count;
 }
 
+// `rate` is as `link_suites` measures it on other seeds, and may only be lowered.
+void expect_no_more_often(const std::vector<Outcome>& outcomes, const std::string& figure, double rate) {
+  EXPECT_LE(sum_of(outcomes, figure), most_by_chance(rate, outcomes.size()))
+      << figure << "; `link_suites SUITE --each` tells the stories";
+}
+
 TEST(Campaign, FailsNoMoreOftenThanBefore) {
-  // As `link_suites campaign` measures it on other seeds. It may only be lowered.
-  constexpr double kFailureRate = 0.075;
-  const std::vector<Outcome> outcomes = play_seeds(play_campaign, 1, kSeeds);
-  EXPECT_LE(sum_of(outcomes, "failed"), most_by_chance(kFailureRate, kSeeds))
-      << "`link_suites campaign --each` tells their stories";
+  const std::vector<Outcome> outcomes = play_seeds(play_campaign, 1, 600 / kFewerSeeds);
+  expect_no_more_often(outcomes, "failed", 0.035);
   EXPECT_EQ(sum_of(outcomes, "unsafe"), 0);
+}
+
+TEST(Campaign, FullLinksCollapseNoMoreOftenThanBefore) {
+  expect_no_more_often(play_seeds(play_full_link, 1, 120 / kFewerSeeds), "under_half", 0.02);
+}
+
+TEST(Campaign, LinksWithRoomLoseNoMoreOftenThanBefore) {
+  const std::vector<Outcome> outcomes = play_seeds(play_link_with_room, 1, 240 / kFewerSeeds);
+  expect_no_more_often(outcomes, "failed", 0.19);
+  expect_no_more_often(outcomes, "false_rate", 0.04);
 }
 
 }  // namespace

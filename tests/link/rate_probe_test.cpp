@@ -55,8 +55,13 @@ TEST(RateProbe, LeavesASharedUplinkToTrafficThatFits) {
 
 // A known issue. The other link takes what a train costs it for the sign of a lower rate.
 TEST(RateProbe, StillCostsPacketsOnANearlyFullUplinkWithNoQueue) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_beside_probes({.delay = 80ms, .mbps = 6, .queue = 5ms}, 5, 4), 0),
-                          "lost_beside_probes");
+  EXPECT_EQ(lost_beside_probes({.delay = 80ms, .mbps = 6, .queue = 5ms}, 5, 4), 0);
+  std::ptrdiff_t lost = 0;
+  for (const Duration delay : {40ms, 80ms, 150ms}) {
+    for (const unsigned workers : {1, 4})
+      lost += lost_beside_probes({.delay = delay, .mbps = 6, .queue = 5ms}, 5.2, workers);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
 }
 
 TEST(RateProbe, FailsUntilTheLinkIsMendedAndNeverCostsItOut) {

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
-#include <numbers>
 
 #include "link/flows.hpp"
 
@@ -48,8 +47,7 @@ TEST_P(Guess, AWaveringDelayIsNoQueue) {
   for (const auto& [swing, period] : {std::pair{60ms, 500ms}, {60ms, 1100ms}, {140ms, 1500ms}}) {
     const Instant start = pair.now;
     play(pair, {{10}}, 6s, [&, swing = swing, period = period] {
-      const double phase = 2 * std::numbers::pi * ((pair.now - start) / 1.0s) / (period / 1.0s);
-      fibre.delay = delay + std::chrono::duration_cast<Duration>(swing / 2.0 * (1 - std::cos(phase)));
+      fibre.delay = delay + waver(swing, period, pair.now - start);
     });
     EXPECT_EQ(lost_since(pair, start + 2s), 0) << swing / 1ms << " ms every " << period / 1ms;
   }
@@ -359,14 +357,13 @@ TEST(Rate, AFloodsLossIsNotToleratedForGood) {
   }
 }
 
-// A known issue. The bucket makes the first rate far too high, and the loss is then taken for the link's own.
-TEST(Rate, StillIsMissedBehindALargeBucketOnALongLink) {
+TEST(Rate, IsFoundBehindALargeBucketOnALongLink) {
   double least_mbps = 5;
   for (const Duration delay : {100ms, 250ms}) {
     for (const double offered : {7.5, 15.0, 30.0})
       least_mbps = std::min(least_mbps, mbps_through_policer_of_5(delay, 400ms, offered));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(least_mbps, 3.5), "least_mbps");
+  EXPECT_GT(least_mbps, 3.5);
 }
 
 TEST(Rate, IsForgottenOnceTheLinkHasLongBeenFarFromIt) {
@@ -379,8 +376,7 @@ TEST(Rate, IsForgottenOnceTheLinkHasLongBeenFarFromIt) {
   EXPECT_EQ(learnt_mbps(pair), 0);
 }
 
-// A known issue. The pace needs five round trips or more to come back.
-TEST(Rate, StillOutlastsAMendOnTheLongestLinks) {
+TEST(Rate, EndsWithinTwoSecondsOfAMendOnTheLongestLinks) {
   std::ptrdiff_t lost = 0;
   for (Duration dip = 8s; dip < 11s; dip += 500ms) {
     TwoEnds pair;
@@ -393,7 +389,7 @@ TEST(Rate, StillOutlastsAMendOnTheLongestLinks) {
     play(pair, {{30}}, 5s);
     lost += lost_since(pair, mended + 2s);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
+  EXPECT_EQ(lost, 0);
 }
 
 // A known issue. Each trial waits for the queue, which takes seconds to drain.
@@ -411,6 +407,21 @@ TEST(Rate, StillIsFoundLateOnASlowLongLinkWithADeepQueue) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(least_mbps, 0.7), "least_mbps");
 }
 
+TEST(Rate, LittleIsInFlightWhenAFullLinkShrinksBehindABottomlessQueue) {
+  for (const Duration delay : {5ms, 50ms}) {
+    TwoEnds pair;
+    pair.set_both({.delay = delay, .mbps = 20, .queue = 1h});
+    settle(pair);
+    play(pair, {{30}}, 4s);
+    Fibre& fibre = pair.ends[0].fibre;
+    fibre.mbps = 4;
+    play(pair, {{30}}, 4s);
+    Duration longest{};
+    play(pair, {{30}}, 4s, [&] { longest = std::max(longest, fibre.free_at - pair.now); });
+    EXPECT_LT(longest, 50ms) << delay / 1ms;
+  }
+}
+
 // A known issue. The pacer makes up for only 10 ms of each stall.
 TEST(Rate, StillLeavesTooLittleRoomOnHostsThatKeepStalling) {
   TwoEnds pair;
@@ -422,8 +433,7 @@ TEST(Rate, StillLeavesTooLittleRoomOnHostsThatKeepStalling) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_since(pair, {}), 0), "lost_since");
 }
 
-// A known issue. What the class loses before it has a pace can cost the link out for every class.
-TEST(Rate, StillGradesALinkOnWhichAClassBeginsToOverrunItsPolicer) {
+TEST(Rate, AClassThatBeginsToOverrunItsPolicerGetsNoLinkGraded) {
   int graded = 0;
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     TwoEnds pair(seed);
@@ -434,7 +444,7 @@ TEST(Rate, StillGradesALinkOnWhichAClassBeginsToOverrunItsPolicer) {
     play(pair, {{13}, {.mbps = 3, .tos = kVoiceTos}}, 3s);
     graded += pair.was_ever_costed_out();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(graded, 0), "graded");
+  EXPECT_EQ(graded, 0);
 }
 
 struct Bottleneck {

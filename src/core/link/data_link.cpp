@@ -227,8 +227,10 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   if (overload_.may_shed(now)) monitor_.rate->note_busy_host(now);
   budget_.note_delivered(progress.delivery.bytes);
   figures_.gauges[LinkGauge::kDeliveredBytes].add(progress.delivery.bytes);
+  const std::uint32_t only_late = queue.stream.note_duplicates(report.duplicates);
+  progress.late += only_late;
+  progress.delivery.overtaken += only_late;
   monitor_.note_progress(queue.traffic_class, progress, ack.arrival.held_microseconds * 1us, now);
-  monitor_.note_late(queue.stream.note_duplicates(report.duplicates));
   monitor_.note_dropped_there(queue.traffic_class, report.dropped_here);
   const bool is_default = queue.traffic_class == TrafficClass::kDefault;
   if (is_default && progress.answered) monitor_.silence.note_passed(*progress.answered);
@@ -239,7 +241,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
     if (is_default) monitor_.silence.note_passed(outcome->sent);
     if (queue.traffic_class == probed_class_.which && probe_.note_answer(*report.answer, now)) {
       figures_.events[LinkEvent::kProbesPassed].add();
-      monitor_.rate->lift_pace(now);
+      monitor_.rate->lift_pace();
     }
   }
   owes_limits_ |= !ack.gaps.empty() && queue.stream.limits().has_value();
@@ -291,7 +293,7 @@ Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
     queue.stream.fence();
     queue.stream.take_back_queued(context_.now);
     queue.stream.bundler().keep_small(true);
-    monitor_.rate->note_pause(context_.now);  // Those losses said nothing of the rate.
+    monitor_.rate->note_busy_host(context_.now);  // Those losses said nothing of the rate.
   }
   figures_.events[LinkEvent::kBurstReductions].add(review.drops_bursts);
   heed_size_findings(queue);

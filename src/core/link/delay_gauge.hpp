@@ -23,6 +23,7 @@ class DelayGauge {
   Duration measure(const Transit& transit, const DelayGauge& slowest, Instant now);
 
   Duration beyond_least(Duration round_trip) const { return least_ ? round_trip - least_->round_trip : 0ns; }
+  Duration round_trip() const { return least_ ? least_->round_trip : 0ns; }
   // The lesser of the last two.
   Duration lasting() const { return std::min(last_, before_last_); }
   Duration change() const { return std::chrono::abs(last_ - before_last_); }

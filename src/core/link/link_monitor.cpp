@@ -19,7 +19,7 @@ void LinkMonitor::note_sent(TrafficClass traffic_class, Instant now) {
 void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream::Progress& progress,
                                 Duration held, Instant now) {
   // No rate makes a link deliver nothing for so long, and then several datagrams at once.
-  if (progress.delivery.bytes > kMostArrivingTogether && now >= silence.paused_at()) rate->note_pause(now);
+  if (progress.delivery.bytes > kMostArrivingTogether && now >= silence.paused_at()) rate->note_pause();
   if (progress.answered)
     note_answer(traffic_class, *progress.answered, progress.delivery.missing <= progress.arrived, now);
   count_data(progress.delivery);
@@ -33,7 +33,7 @@ void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream
   if (rate->suspects_congestion(now)) silence.note_strain(now);
 }
 
-void LinkMonitor::count_data(const RateFinder::Delivery& delivery) {
+void LinkMonitor::count_data(const Delivery& delivery) {
   const auto examined = static_cast<double>(delivery.in_time + delivery.missing);
   tally_.sent += examined;
   tally_.data += examined;
@@ -62,8 +62,7 @@ void LinkMonitor::note_answer(TrafficClass traffic_class, Instant sent, bool was
   // The last of its losses show only with the next answer, which on an idle link is a whole poll away.
   if (last_answer_ < swallowed_until_) swallowed_until_ = std::max(swallowed_until_, now);
   if (now >= silence.stalled_at()) swallowed_until_ = now + 2 * loss_wait();
-  if (now >= silence.interrupted_at()) rate->note_pause(now);
-  if (now >= silence.paused_at()) rate->note_gap(now - silence.paused_at(), now);
+  if (now >= silence.interrupted_at()) rate->note_pause();
   silence.note_answer(sent, was_mostly_delivered, now);
   classes_.note_answer(traffic_class, sent, now < overloaded_until_ || silence.is_strained(now));
   is_proven_ = true;

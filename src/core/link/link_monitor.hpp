@@ -52,7 +52,7 @@ class LinkMonitor {
 
  private:
   void note_answer(TrafficClass traffic_class, Instant sent, bool was_mostly_delivered, Instant now);
-  void count_data(const RateFinder::Delivery& delivery);
+  void count_data(const Delivery& delivery);
   Liveness liveness(Instant now) const;
 
   SharedLossMeter meter_;

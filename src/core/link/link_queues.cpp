@@ -82,10 +82,14 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
   const LinkRates::Paces paces = rates_->paces();
   const double line_rate = std::min(capacity_ * kPacedShare, paces.link);
   const bool is_paced = line_rate != kUnpaced;
+  const Duration of_use = std::max(kLongestWaitWithRoom - paces.round_trip / 2, kLongestQueue);
   for_each([&](ClassQueue& queue) {
     queue.own_pace = paces.own[raw(queue.traffic_class)];
-    if ((is_paced && !has_room_) || queue.own_pace != kUnpaced)
-      queue.stream.give_up_queued(kLongestWaitWithoutRoom, now);
+    if ((!is_paced || has_room_) && queue.own_pace == kUnpaced) return;
+    queue.stream.give_up_queued(std::min(kLongestWaitWithoutRoom, of_use), now);
+    // A repair that cannot arrive in time gives way to what can.
+    if (queue.stream.queue_delay(now) > Pie::target_for(kSlowestLink))
+      queue.stream.give_up_repairs(of_use, now);
   });
   if (is_paced) turns_ = backlog_->turns_for(worker);
   if (turns_.do_others_wait()) line_.note_backlog(true);
@@ -138,13 +142,12 @@ LinkBacklog::Total LinkQueues::share_backlog(double rate) {
 }
 
 void LinkQueues::guard(bool is_silent, bool is_swamped) {
-  const double link_rate = is_silent ? kUnpaced : rates_->proven_rate(capacity_);
+  const double link_rate = is_silent ? kUnpaced : rates_->proven_rate(capacity_, context_.now);
   const LinkBacklog::Total total = share_backlog(link_rate);
   has_room_ = link_rate != kUnpaced && link_rate == capacity_ && !total.is_standing;
-  const Duration longest_wait = is_swamped              ? kLongestQueue / 5
-                                : link_rate == kUnpaced ? kLongestQueue
-                                : has_room_             ? kLongestWaitWithRoom
-                                                        : kLongestWaitWithoutRoom;
+  const Duration longest_wait = is_swamped  ? kLongestQueue / 5
+                                : has_room_ ? kLongestWaitWithRoom
+                                            : kLongestWaitWithoutRoom;
   for_each([&](ClassQueue& queue) {
     const std::size_t bytes = std::max(total.bytes[raw(queue.traffic_class)], queue.stream.queued_bytes());
     const double rate = total.rates[raw(queue.traffic_class)];

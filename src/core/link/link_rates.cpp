@@ -26,7 +26,13 @@ constexpr Duration kApartLasts = 10s;
 
 }  // namespace
 
-void LinkRates::note_delivery(TrafficClass traffic_class, const RateFinder::Delivery& delivery, Instant now) {
+std::uint32_t LinkRates::note_sent(std::size_t wire_bytes, std::optional<TrafficClass> traffic_class) {
+  const std::uint32_t odometer = link_.note_sent(wire_bytes);
+  if (!traffic_class || !classes_[raw(*traffic_class)].own_controller) return odometer;
+  return controller_of(*traffic_class).note_sent(wire_bytes);
+}
+
+void LinkRates::note_delivery(TrafficClass traffic_class, const Delivery& delivery, Instant now) {
   Class& each = classes_[raw(traffic_class)];
   each.sent += static_cast<double>(delivery.in_time + delivery.missing);
   each.missing += static_cast<double>(delivery.missing);
@@ -34,14 +40,17 @@ void LinkRates::note_delivery(TrafficClass traffic_class, const RateFinder::Deli
   if (delivery.missing > 0) each.last_troubled = now;
   if (link_.pace() == kUnpaced)
     has_tried_default_ = classes_[raw(TrafficClass::kDefault)].sent >= kFewestToTry;
-  (each.own_finder ? heard_by_own_ : heard_by_link_) += delivery.in_time + delivery.missing;
-  finder_of(traffic_class).note_delivery(delivery);
-  // The link's pace covers it too.
-  if (each.own_finder) link_.note_delivery({delivery.bytes, delivery.header_bytes, delivery.report_bytes});
+  (each.own_controller ? heard_by_own_ : heard_by_link_) += delivery.in_time + delivery.missing;
+  if (!each.own_controller) return link_.note_delivery(traffic_class, delivery);
+  // The link's pace covers the class too, and the class's covers no reports.
+  link_.note_delivery(traffic_class, {delivery.bytes, delivery.header_bytes, delivery.report_bytes});
+  Delivery own = delivery;
+  own.report_bytes = 0;
+  each.own_controller->note_delivery(traffic_class, own);
 }
 
 void LinkRates::note_transit(TrafficClass traffic_class, const Transit& transit, Instant now) {
-  finder_of(traffic_class).note_transit(traffic_class, transit, now);
+  controller_of(traffic_class).note_transit(traffic_class, transit, now);
   Class& each = classes_[raw(traffic_class)];
   each.last_timed = std::max(each.last_timed, transit.sent);
   each.queues_alone = is_passed_in_a_queue(raw(traffic_class));
@@ -50,25 +59,33 @@ void LinkRates::note_transit(TrafficClass traffic_class, const Transit& transit,
 // A pace that other classes alone have met may be their limit and not the link's.
 void LinkRates::note_limited(Duration waited, Duration default_waited, Instant now) {
   link_.note_limited(waited, now);
-  if (default_waited > kLongestUntriedWait && !std::exchange(has_tried_default_, true)) link_.forget();
+  if (default_waited > kLongestUntriedWait && !std::exchange(has_tried_default_, true)) link_.forget(now);
 }
 
-void LinkRates::note_pause(Instant now) {
-  for_each_finder([&](RateFinder& finder) { finder.note_pause(now); });
+void LinkRates::note_pause() {
+  for_each_controller([&](RateController& controller) { controller.note_pause(); });
 }
 
 void LinkRates::note_busy_host(Instant now) {
-  for_each_finder([&](RateFinder& finder) { finder.note_busy_host(now); });
+  for_each_controller([&](RateController& controller) { controller.note_busy_host(now); });
 }
 
 bool LinkRates::is_full_apart(TrafficClass traffic_class, Instant now) const {
-  const std::unique_ptr<RateFinder>& own = classes_[raw(traffic_class)].own_finder;
-  return own && (own->is_pace_in_use() || own->suspects_congestion(now));
+  const std::unique_ptr<RateController>& own = classes_[raw(traffic_class)].own_controller;
+  return own && (own->suspects_congestion(now) || own->proven_rate(kUnpaced, now) != kUnpaced);
+}
+
+// What one class loses alone is not yet known to be the link's.
+double LinkRates::own_loss() const {
+  const auto is_suspect = [](const Class& each) {
+    return !each.own_controller && each.loses_alone_since != kNever;
+  };
+  return std::ranges::any_of(classes_, is_suspect) ? 0 : link_.own_loss();
 }
 
 // A full link may let a heavier class pass too, so that one counts only if it is most of the traffic.
 bool LinkRates::can_show_room(std::size_t other, std::size_t index) const {
-  return !classes_[other].own_finder &&
+  return !classes_[other].own_controller &&
          (kClassWeights[other] < kClassWeights[index] || classes_[other].bytes > 2 * classes_[index].bytes);
 }
 
@@ -98,24 +115,26 @@ bool LinkRates::is_passed_in_a_queue(std::size_t index) const {
   return false;
 }
 
-// Only the classes that have no finder of their own can raise the link's pace, which holds back all.
+// Only the classes that have no controller of their own can raise the link's pace, which holds back all.
 void LinkRates::end_untested_pace(Instant now) {
   if (now < counted_since_ + kCountingTime) return;
-  if (heard_by_link_ < std::min(kFewestToRetest, heard_by_own_)) link_.forget();
+  if (heard_by_link_ < std::min(kFewestToRetest, heard_by_own_)) link_.forget(now);
   heard_by_link_ = heard_by_own_ = 0;
   counted_since_ = now;
 }
 
 void LinkRates::review(unsigned workers, Instant now) {
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
-    std::unique_ptr<RateFinder>& own = classes_[index].own_finder;
+    std::unique_ptr<RateController>& own = classes_[index].own_controller;
     Instant& since = classes_[index].loses_alone_since;
     since = loses_alone(index) ? std::min(since, now) : kNever;
-    if (!own && (now - kShortestAlone >= since || classes_[index].queues_alone)) {
-      own = std::make_unique<RateFinder>(link_.set_apart(TrafficClass(index)));
+    if (!own &&
+        ((now - kShortestAlone >= since && classes_[index].last_troubled - link_.round_trip() >= since) ||
+         classes_[index].queues_alone)) {
+      own = std::make_unique<RateController>(link_.set_apart(TrafficClass(index), now));
       set_apart_ = classes_[index].last_troubled = now;
       classes_[index].queues_alone = false;
-      link_.forget();
+      link_.forget(now);
     }
     if (!own) continue;
     own->review(workers, now);
@@ -138,16 +157,16 @@ double LinkRates::rate_of_mix() const {
   double seconds = 0;
   for (const Class& each : classes_) {
     bytes += each.bytes;
-    if (each.own_finder && each.own_finder->rate() > 0 && each.bytes > kUsualDatagram)
-      seconds = std::max(seconds, each.bytes / each.own_finder->rate());
+    if (each.own_controller && each.own_controller->rate() > 0 && each.bytes > kUsualDatagram)
+      seconds = std::max(seconds, each.bytes / each.own_controller->rate());
   }
   return seconds > 0 ? bytes / seconds : 0;
 }
 
 LinkRates::Paces LinkRates::paces() const {
-  Paces paces{link_.pace()};
+  Paces paces{link_.pace(), link_.round_trip()};
   for (std::size_t index = 0; index < kTrafficClasses; ++index)
-    paces.own[index] = classes_[index].own_finder ? classes_[index].own_finder->pace() : kUnpaced;
+    paces.own[index] = classes_[index].own_controller ? classes_[index].own_controller->pace() : kUnpaced;
   return paces;
 }
 

@@ -9,7 +9,6 @@ namespace plantain {
 namespace {
 
 constexpr std::size_t kMostDatagramsInBurst = 64;  // The kernel's limit for UDP_SEGMENT.
-constexpr std::size_t kMostRepairsInARow = 16;
 
 StreamPlace place_of(const KeptDatagram& datagram) {
   return load<StreamPlace>(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place));
@@ -66,8 +65,8 @@ Instant OutboundStream::waits_since() {
 OutboundStream::Burst OutboundStream::take_burst(
     double most_bytes, bool closed_only, Instant now,
     absl::FunctionRef<void(std::uint64_t counter, const KeptDatagram&)> seal) {
-  // Only first attempts tell of the rate, so they take turns with the repairs that a flood has left.
-  const bool yields = was_repairing_ && lost_.size() > kMostRepairsInARow && next_queued_ + 1 < buffer_.end();
+  // Only first attempts tell of the rate, so they take turns with repairs behind a pace.
+  const bool yields = was_repairing_ && !lost_.empty() && next_queued_ + 1 < buffer_.end();
   Burst burst{.ecn = kEcnBits, .is_repair = !lost_.empty() && !yields};
   was_repairing_ = burst.is_repair && most_bytes != kUnpaced;
   for (std::uint64_t counter = burst.is_repair ? lost_.front() : next_queued_;; ++counter) {
@@ -131,7 +130,7 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
   Progress progress;
   if (ack.highest >= next_queued_ || ack.fence > fence_) return progress;
   reported_ = now;
-  progress.delivery.is_blurred = std::exchange(is_count_blurred_, ack.undescribed > 0) || is_count_blurred_;
+  progress.delivery.is_behind = std::exchange(is_count_blurred_, ack.undescribed > 0) || is_count_blurred_;
   const std::uint64_t described = ack.highest - ack.undescribed - (ack.undescribed > 0);
   neighbor_settled_ = std::max(neighbor_settled_, ack.gaps.empty() ? described : ack.gaps.front().first - 1);
 
@@ -144,6 +143,7 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
                           buffer_[ack.highest].odometer};
   }
   Verdicts verdicts(ack);
+  const std::uint64_t examined_before = examined_;
   const auto resolve = [&](std::uint64_t counter) {
     if (!is_unresolved(counter)) return true;
     const Verdicts::Verdict verdict = verdicts.of(counter);
@@ -153,8 +153,11 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
     datagram.state = State::kAccepted;
     progress.delivery.bytes += datagram.size;
     ++progress.arrived;
+    ++progress.delivery.datagrams;
+    progress.delivery.overtaken += datagram.attempts == 1 && counter <= examined_before;
     if (datagram.attempts > 1 && now - datagram.sent < round_trip / 2) {
       ++progress.late;
+      ++progress.delivery.overtaken;
       ++duplicates_foreseen_;
     }
     sizes_.note_accepted(datagram.size);
@@ -174,14 +177,14 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
   return progress;
 }
 
-void OutboundStream::note_examined(bool is_missing, RateFinder::Delivery& delivery) {
+void OutboundStream::note_examined(bool is_missing, Delivery& delivery) {
   if (buffer_[examined_].attempts == 0) return;  // It was withdrawn from the queue.
   const Instant sent = buffer_[examined_].sent;
   delivery.first_sent = std::min(delivery.first_sent, sent);
   ++(is_missing ? delivery.missing : delivery.in_time);
   if (!is_missing) return;
   missing_.push_back(examined_);
-  delivery.losses.add({sent, sent});
+  delivery.first_lost = std::min(delivery.first_lost, sent);
 }
 
 // The neighbour answers the poll with the highest stamp, so no two may share one.
@@ -275,6 +278,13 @@ void OutboundStream::give_up_queued(Duration longest_wait, Instant now) {
   if (queue_delay(now) < longest_wait) return;
   while (queue_delay(now) >= longest_wait) withdraw(next_queued_, false, now);
   drop_resolved();
+}
+
+void OutboundStream::give_up_repairs(Duration greatest_age, Instant now) {
+  while (has_work(false) && !lost_.empty() && now >= buffer_[lost_.front()].begun + greatest_age) {
+    withdraw(lost_.front(), false, now);
+    drop_resolved();
+  }
 }
 
 std::optional<Limits> OutboundStream::limits() const {

@@ -10,7 +10,9 @@
 
 #include "core/link/bundler.hpp"
 #include "core/link/burst_watch.hpp"
-#include "core/link/rate_finder.hpp"
+#include "core/link/delay_gauge.hpp"
+#include "core/link/delivery.hpp"
+#include "core/link/link_terms.hpp"
 #include "core/link/size_watch.hpp"
 #include "core/wire/link_report.hpp"
 
@@ -60,7 +62,7 @@ class OutboundStream {
   struct Progress {
     std::size_t arrived = 0;
     std::size_t late = 0;  // Of those, accepted before their repair can have come.
-    RateFinder::Delivery delivery;
+    Delivery delivery;
     std::optional<Instant> answered;  // When the latest of what is newly accepted was sent.
     std::optional<Transit> transit;
   };
@@ -75,8 +77,8 @@ class OutboundStream {
     Instant sent;
     std::uint32_t arrived;
     std::uint32_t lost;
-    std::uint32_t late;             // Counted as lost before.
-    RateFinder::Delivery delivery;  // The data that it shows to be missing.
+    std::uint32_t late;  // Counted as lost before.
+    Delivery delivery;   // The data that it shows to be missing.
   };
   // After the acknowledgement that came with it. Null unless it is the newest.
   std::optional<PollOutcome> note_answer(const PollAnswer& answer, const Acknowledgement& ack);
@@ -105,6 +107,7 @@ class OutboundStream {
 
   void take_back_queued(Instant now);
   void give_up_queued(Duration longest_wait, Instant now);
+  void give_up_repairs(Duration greatest_age, Instant now);
   // Nothing that has left so far is sent again. The neighbour's answer decides what is taken back.
   void fence() { fence_ = next_queued_ - 1; }
   bool awaits_fence() const { return unresolved_ <= fence_; }
@@ -125,7 +128,7 @@ class OutboundStream {
     return counter >= unresolved_ && !buffer_[counter].is_resolved();
   }
   void note_lost(const KeptDatagram& datagram, Review& review, Instant now);
-  void note_examined(bool is_missing, RateFinder::Delivery& delivery);
+  void note_examined(bool is_missing, Delivery& delivery);
   void withdraw(std::uint64_t counter, bool is_undelivered, Instant now);
   void hand_back(ByteView record, Duration kept, bool is_undelivered);
   void return_spanning(std::uint64_t first, bool is_undelivered, Instant now);
