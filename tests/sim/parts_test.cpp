@@ -70,10 +70,10 @@ TEST(Socket, ACutLosesOnlyWhatItsOwnFibreStillCarries) {
 }
 
 TEST(NonceWatch, NoticesACounterThatARestartedSenderUsesAgainUnderOneKey) {
-  const auto send = [](NonceWatch& watch, std::uint8_t key, std::uint8_t tag = 0) {
+  const auto send = [](NonceWatch& watch, std::uint8_t key, std::uint8_t body = 0) {
     Bytes datagram;
     append(datagram, DatagramHeader{.kind = DatagramKind::kData, .counter = 1});
-    datagram.resize(kHeaderSize + kTagSize, tag);
+    datagram.resize(kHeaderSize + 1 + kTagSize, body);
     SenderNonces(watch).sent_data({.port = PortNumber{1}, .send_key = {.key = {key}}}, datagram);
   };
   NonceWatch watch;

@@ -25,7 +25,7 @@ void ClassWatch::note_answer(TrafficClass traffic_class, Instant sent, bool is_o
   Class& own = classes_[raw(traffic_class)];
   std::erase_if(own.witnesses, [&](Instant witness) { return witness <= sent; });
   own.strikes = 0;
-  const Duration spacing = is_overloaded ? 4 * kStrikeSpacing : kStrikeSpacing;
+  const Duration spacing = is_overloaded ? kStrikeSpacing * 5 / 2 : kStrikeSpacing;
   for (Class& other : classes_) {
     const bool is_overtaken = other.strikes < other.witnesses.size() && other.witnesses[other.strikes] < sent;
     if (!is_overtaken || sent < other.last_strike + spacing) continue;

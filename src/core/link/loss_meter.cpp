@@ -118,8 +118,9 @@ double LossMeter::own_part(const Overrun& overrun, Instant now) {
   for (const Period& period : periods_) {
     if (period.missed > 0) troubled.add(period);
   }
-  // The controller does not slow down for a slight loss, so it never says whose that is.
-  if (!is_proved && std::ranges::count_if(periods_, has_lost) >= kLastingPeriods &&
+  // The controller does not slow down for a slight loss, so it never says whose that is. Nor does a
+  // proof end a grade while such loss goes on, since a lull in it can pass for a cure.
+  if ((!is_proved || finding_.grade > 0) && std::ranges::count_if(periods_, has_lost) >= kLastingPeriods &&
       troubled.missed < kSlightShare * troubled.sent) {
     return 1;
   }
