@@ -1,4 +1,8 @@
+#include <algorithm>
+
+#include "core/wire/aggregates.hpp"
 #include "core/wire/overrun_report.hpp"
+#include "core/wire/prefix_groups.hpp"
 #include "fuzzer.hpp"
 #include "samples.hpp"
 
@@ -8,6 +12,13 @@ std::vector<Bytes> seeds() {
   std::vector<Bytes> all;
   for (const Advert& advert : sample_adverts())
     all.emplace_back(advert.bytes().begin(), advert.bytes().end());
+  Aggregates aggregates;
+  for (const char* prefix : {"10.0.0.0/8", "192.0.2.0/24", "2001:db8::/32"})
+    aggregates.add(*IpPrefix::parse(prefix));
+  AdvertContent content;
+  content.set_item(AdvertItem::kAggregates, aggregates.encode());
+  GroupStates{.last_resort = true, .withdrawn = 1 << 20}.put_in(content);
+  append_bytes(all.emplace_back(), Advert({RouterId{2}, kAggregatesPart}, Sequence{1}, content).bytes());
   AdvertContent load;
   add_overrun_report(load, {{{PortNumber{1}, true, 1e6, 2e5, 1e5}}, {{RouterId{2}, PortNumber{3}}}});
   const Advert overrun({RouterId{1}, kLoadPart}, {}, load);
@@ -23,6 +34,13 @@ bool decode(ByteView input) {
   const Advert again(advert->key(), advert->version().sequence, advert->content());
   require(again.content() == advert->content(), "content survives encoding");
   require(Advert::decode(again.bytes()).has_value(), "what is accepted can be encoded again");
+  const ByteView item = advert->item(AdvertItem::kAggregates);
+  if (const auto ranges = Aggregates::decode(item))
+    require(std::ranges::equal(ranges->encode(), item), "aggregates have one encoding");
+  AdvertContent states;
+  GroupStates::of(*advert).put_in(states);
+  require(GroupStates::of(Advert({RouterId{1}, 0}, {}, states)) == GroupStates::of(*advert),
+          "states survive encoding");
   for (const Overrun& link : decode_overrun_report(advert->content()).links)
     require(link.delivered >= 0 && link.lost >= 0 && link.room >= 0, "rates are numbers");
   return true;

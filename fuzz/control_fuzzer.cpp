@@ -92,7 +92,16 @@ void correct_content_hashes(Bytes& body) {
 
 }  // namespace
 
-std::vector<Bytes> seeds() { return {series_of(std::vector(4, sample_control_message()))}; }
+std::vector<Bytes> seeds() {
+  const Advert large({RouterId{2}, kLinkParts}, Sequence{1},
+                     {.items = {{.type = 200, .value = Bytes(kPieceSize)}}});
+  std::vector<Bytes> pieces(piece_count(large));
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
+    append_status(pieces[index], {});
+    append_piece(pieces[index], large, index);
+  }
+  return {series_of(std::vector(4, sample_control_message())), series_of(pieces)};
+}
 
 bool decode(ByteView input) {
   Router router;

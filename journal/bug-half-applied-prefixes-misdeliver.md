@@ -46,3 +46,5 @@ Waiting with no limit lets one large table behind a slow link keep all others fr
 **Left.** So a part that is missing for over 1 s still lets a shorter prefix through, as does a router of 0.7.0, which neither states nor checks a checksum.
 A gateway that is reached before the owner, as when the owner's part 0 is lost, is also used until the owner's prefixes come.
 `test_a_split_prefix_stays_with_its_owner_however_long_a_part_is_missing` shows it.
+
+**Later.** [Prefix groups](prefix-groups.md) mended what this left open.

@@ -13,3 +13,5 @@
 - **Cause.** A slice ended after 128 parts. Neighbouring prefixes lay in different parts, so it withdrew about 128 of them, and each part was rewritten up to 56 times.
 - **Fix.** Removals are collected by part, across changes, and a slice clears 128 parts of all that they are to lose. The loss lasts 0.9 s, and 7.9 s with 950,000 routes when three routers and BIRD share three cores.
 - **Test.** `BehindAGateway.RoutesThatCameInAnyOrderAreWithdrawnPromptly`. A reload had the same fault: `SoArePrefixesThatCameInManyReloads`.
+
+**Later.** [Prefix groups](prefix-groups.md) mended what this left open.

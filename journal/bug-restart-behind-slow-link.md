@@ -38,3 +38,5 @@ parts stored, and now allows the bytes of as many.
 
 **Wrong guess.** The script that found this stopped reaching its end, which looked like a regression. It allowed 20 s for 5 MB of prefixes to cross a link declared to carry 1 Mbit/s,
 which only 0.7.0's disregard of that rate could meet. The figures above are with a longer wait.
+
+**Later.** [Prefix groups](prefix-groups.md) mended what this left open.

@@ -9,3 +9,5 @@
   A wrong egress is worse than a drop. Nor did it help a border that returned with an empty table.
 - **Not built.** A flag that makes a router the last of equal owners would do, but 0.7.0 would not read it. Keeping its links down would hold up transit too. Delivering whatever arrives would be wrong for a prefix that has gone meanwhile.
 - **Test.** `test_a_restarted_owner_draws_no_packets_before_it_has_read_the_kernels_table` is expected to fail.
+
+**Later.** [Prefix groups](prefix-groups.md) mended what this left open.

@@ -10,3 +10,5 @@
   `test_a_stop_loses_no_packets_of_distant_sources_though_it_cuts_another_router_off` is expected to fail.
   Transit of under ten packets a second can go unnoticed. And a router serves its own prefixes to the end, so packets on their way to it are lost even if a prefix has a second owner:
   `test_a_stop_loses_no_packets_for_a_prefix_that_has_another_owner`. Withdrawing them first would cut off those that have none for longer, and was not tried.
+
+**Later.** [Prefix groups](prefix-groups.md) mended what this left open.

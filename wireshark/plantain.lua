@@ -6,7 +6,7 @@ local plantain = Proto("plantain", "Plantain multipath routing")
 local VERSION, HEADER_SIZE, TAG_SIZE, RECORD_HEADER_SIZE = 2, 16, 16, 14
 local HELLO, CONTROL, BEAT, REPORT, DATA, LANES = 1, 2, 3, 32, 64, 16
 local ACKNOWLEDGEMENT = 1
-local ADVERT, SUMMARY, RUN, LINK_PARTS = 1, 2, 3, 3
+local ADVERT, SUMMARY, RUN, PIECE, LINK_SUMMARY, LINK_PARTS = 1, 2, 3, 4, 5, 3
 local IP_PACKET, PROBE, PROBE_ANSWER, LINK_REPORT = 0, 1, 2, 3
 
 local kinds = { [HELLO] = "Hello", [CONTROL] = "Control", [BEAT] = "Beat" }
@@ -19,7 +19,8 @@ local link_statuses = { [0] = "down", "syncing", "up", "lossy", "suspect" }
 local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits", "Duplicates", "Overloaded",
                        "More gaps", "Dropped here" }
 local stages = { "offer", "answer", "confirm" }
-local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary", [RUN] = "Run" }
+local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary", [RUN] = "Run",
+  [PIECE] = "Piece of an advertisement", [LINK_SUMMARY] = "Summary of links" }
 local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect" }
 for degree = 0, 7 do conditions[128 + degree] = "lossy, degree " .. degree end
 local record_kinds = { [IP_PACKET] = "IP packet", "Probe", "Probe answer", "Report" }
@@ -70,11 +71,14 @@ end
 number("summary.first", 4, "First key", nil, base.HEX)
 number("summary.last", 4, "Last key", nil, base.HEX)
 number("run", 2, "Further parts")
+number("cut.index", 1, "Piece")
+number("cut.count", 1, "Pieces")
 flag("advert.multipath", 1, "Multipath")
 flag("advert.drained", 2, "Drained")
 flag("advert.retired", 4, "Retired")
 flag("advert.withholding", 8, "Withholding its prefixes")
 flag("advert.has_prefixes", 16, "Has prefixes")
+flag("advert.reads_groups", 32, "Reads groups")
 number("advert.item.type", 1, "Type")
 number("advert.item.port", 1, "Port")
 other("bytes", "advert.item.value", "Value")
@@ -200,7 +204,7 @@ local function dissect_advert(item, tree)
   tree:append_text(string.format(", router %d, part %d", origin, part))
   if part == 0 then
     item:add_flags(tree, "advert.multipath", "advert.drained", "advert.retired", "advert.withholding",
-      "advert.has_prefixes")
+      "advert.has_prefixes", "advert.reads_groups")
     tree:add_packet_field(fields["advert.name"], item:take(item:take(1):uint()), ENC_UTF_8)
   end
   local extras = reader_of(item:take(item:take(2):le_uint()))
@@ -235,11 +239,13 @@ local function dissect_control(body, tree)
     if type_range:uint() == ADVERT then
       adverts = adverts + 1
       dissect_advert(item, branch)
-    elseif type_range:uint() == SUMMARY then
+    elseif type_range:uint() == SUMMARY or type_range:uint() == LINK_SUMMARY then
       summaries = summaries + 1
       dissect_summary(item, branch)
     elseif type_range:uint() == RUN then
       item:add(branch, "run")
+    elseif type_range:uint() == PIECE then
+      item:add(branch, "advert.origin", "advert.part", "advert.sequence", "advert.hash", "cut.index", "cut.count")
     end
   end
   return adverts + summaries > 0 and string.format("advertisements: %d, summaries: %d", adverts, summaries) or nil

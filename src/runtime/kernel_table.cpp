@@ -18,6 +18,8 @@ constexpr Duration kExpiryGrace = 2 * kLastCheckInterval;
 // No notice tells that IPv6 was turned off, unless an address goes with it.
 constexpr Duration kIpv6PollInterval = 100ms;
 constexpr Duration kIpv6PollShare = 2ms;  // For each interface, so that thousands take little of a core.
+// Some tens of milliseconds, so that one circuit's million routes do not hide the failure of the next.
+constexpr std::ptrdiff_t kTouchedPerUpdate = 30'000;
 
 const DumpPosition kFirst = DumpPosition::start_of(IpFamily::kV4);
 const DumpPosition kLast = DumpPosition::end_of(IpFamily::kV6);
@@ -37,7 +39,8 @@ void KernelTable::set_own_device(int index) {
 }
 
 bool KernelTable::is_reading() const {
-  return std::ranges::any_of(readers_, [this](const TableReader& reader) { return reader.is_due(now_); });
+  return !touched_.empty() ||
+         std::ranges::any_of(readers_, [this](const TableReader& reader) { return reader.is_due(now_); });
 }
 
 // A question makes Linux act on a change that it was holding back, and pass it up to a VLAN or a bridge. So
@@ -73,6 +76,9 @@ KernelTable::Changes KernelTable::update() {
   if (are_objects_stale_ && !users_.empty() && users_.begin()->first < 0) read_objects();
   if (has_all_notices_) now_ >= poll_ipv6_at_ ? poll_ipv6() : ask_about_interfaces();
   touch_expired();
+  for (std::size_t i = 0; i < readers_.size(); ++i)
+    were_read_[i] |=
+        has_all_notices_ && std::ssize(touched_) <= kTouchedPerUpdate && !readers_[i].is_due(now_);
   return take_changes();
 }
 
@@ -140,6 +146,8 @@ void KernelTable::note(LostNotices /*notice*/) {
 
 // A route outlasts an interface that is shut down if it, or a sibling, has another that is up.
 void KernelTable::lose_interface(int index, bool is_gone) {
+  close_failed_circuits();
+  ungrouped_.erase(index);
   const auto is_up = [this](const KernelRoute::NextHop& hop) {
     const auto known = interfaces_.find(hop.interface);
     return known == interfaces_.end() || known->second.is_up;
@@ -167,6 +175,7 @@ void KernelTable::set_carrier(KernelInterface& known, const KernelInterface& now
   if (known.has_carrier == now.has_carrier && known.is_dormant == now.is_dormant) return;
   known.has_carrier = now.has_carrier;
   known.is_dormant = now.is_dormant;
+  close_failed_circuits();
   are_objects_stale_ = are_settings_stale_ = true;
   touch_users_of(now.index);
   if (!now.has_carrier) {
@@ -196,6 +205,8 @@ void KernelTable::for_each_hop_by(int interface,
 
 void KernelTable::lose_object(std::uint32_t id) {
   objects_.erase(id);
+  close_failed_circuits();
+  ungrouped_.erase(-Via{id});
   for (const DumpPosition& position : users_of(-Via{id})) {
     reader_for(position.address.family).doubt();
     edit(position, [&](KernelRoutes& routes) {
@@ -398,6 +409,7 @@ KernelTable::Outcome KernelTable::outcome_of(const KernelRoute& route, IpFamily 
 }
 
 void KernelTable::judge_objects() {
+  close_failed_circuits();
   const auto before = std::exchange(object_outcomes_, {});
   for (const auto& [id, object] : objects_) {
     const Outcome outcome = object_outcomes_[id] = outcome_of(object);
@@ -420,47 +432,126 @@ bool KernelTable::can_deliver_by_source(const KernelRoutes& routes) const {
 // (fib6_node_lookup()). Of the routes that are not passed over, IPv4 takes the first. IPv6 looks at those of
 // the best metric, or else at all the others, and takes a black hole object or the first of the highest
 // preference (find_rr_leaf()). That route hides all others but its siblings.
-bool KernelTable::can_deliver(const DumpPosition& position) const {
+KernelTable::Delivery KernelTable::delivery_of(const DumpPosition& position) const {
   const IpFamily family = position.address.family;
   if (family == IpFamily::kV6) {
     if (const auto found = routes_.find(DumpPosition::by_source(position.prefix())); found != routes_.end()) {
-      if (can_deliver_by_source(found->second)) return true;
-      if (position.prefix().length != 0) return false;
+      if (can_deliver_by_source(found->second)) return Delivery::kAll;
+      if (position.prefix().length != 0) return Delivery::kNone;
     }
   }
   const auto entry = routes_.find(position);
-  if (entry == routes_.end()) return false;
+  if (entry == routes_.end()) return Delivery::kNone;
   const KernelRoutes& routes = entry->second;
   const KernelRoute* taken = nullptr;
   for (const KernelRoute& route : routes) {
     if (taken != nullptr && taken->metric == routes.front().metric && route.metric != taken->metric) break;
     const Outcome outcome = outcome_of(route, family);
     if (outcome == Outcome::kPassedOver) continue;
-    if (family == IpFamily::kV4 || outcome == Outcome::kBlackHoleObject)
-      return outcome == Outcome::kDelivered;
+    if (outcome == Outcome::kBlackHoleObject) return Delivery::kNone;
+    if (family == IpFamily::kV4) return delivery_by(route, routes, family);
     if (taken == nullptr || route.preference > taken->preference) taken = &route;
   }
-  return taken != nullptr && std::ranges::any_of(routes, [&](const KernelRoute& route) {
-           return (&route == taken || route.is_sibling_of(*taken)) &&
-                  outcome_of(route, family) == Outcome::kDelivered;
-         });
+  return taken != nullptr ? delivery_by(*taken, routes, family) : Delivery::kNone;
+}
+
+KernelTable::Delivery KernelTable::delivery_by(const KernelRoute& taken, const KernelRoutes& routes,
+                                               IpFamily family) const {
+  bool delivers = false;
+  bool loses = false;
+  for (const KernelRoute& route : routes) {
+    if (&route != &taken && !route.is_sibling_of(taken)) continue;
+    delivers |= outcome_of(route, family) == Outcome::kDelivered;
+    for (const KernelRoute::NextHop& hop : route.next_hops)
+      loses |= outcome_of(hop, family) == Outcome::kLost;
+  }
+  if (!delivers) return Delivery::kNone;
+  return loses ? Delivery::kShare : Delivery::kAll;
+}
+
+// The one that all of a prefix's routes use, so that it is surely lost when that fails.
+std::optional<KernelTable::Via> KernelTable::circuit_of(const DumpPosition& position) const {
+  if (position.address.family == IpFamily::kV6 &&
+      routes_.contains(DumpPosition::by_source(position.prefix())))
+    return std::nullopt;
+  std::optional<Via> sole;
+  const auto is_another = [&](Via via) { return std::exchange(sole, via).value_or(via) != via; };
+  for (const KernelRoute& route : routes_.at(position)) {
+    if (!route.is_unicast) continue;
+    if (route.object != 0 && is_another(-Via{route.object})) return std::nullopt;
+    for (const KernelRoute::NextHop& hop : route.next_hops) {
+      if (is_another(hop.interface)) return std::nullopt;
+    }
+  }
+  return sole;
+}
+
+PrefixGroup KernelTable::group_for(const DumpPosition& position, Delivery delivery) {
+  if (delivery == Delivery::kShare) return PrefixGroup::kImpaired;
+  const std::optional<Via> via = circuit_of(position);
+  if (!via) return PrefixGroup::kLearnt;
+  if (const auto open = circuits_.open().find(*via); open != circuits_.open().end()) return open->second;
+  // Counting its routes takes as long as they are many, so it is done as seldom.
+  const std::size_t earlier = ungrouped_[*via]++;
+  if (earlier % (circuits_.least_size() / 4) != 0 || !has_users(*via, circuits_.least_size()))
+    return PrefixGroup::kLearnt;
+  const std::optional<PrefixGroup> group = circuits_.open(*via);
+  if (!group) return PrefixGroup::kLearnt;
+  ungrouped_.erase(*via);
+  if (earlier > 0) touch_users_of(*via);
+  return *group;
+}
+
+bool KernelTable::has_users(Via via, std::size_t count) const {
+  for (auto user = users_.lower_bound({via, kFirst}); count > 0; ++user, --count) {
+    if (user == users_.end() || user->first != via) return false;
+  }
+  return true;
+}
+
+bool KernelTable::is_working(Via via) const {
+  if (via < 0) {
+    const auto object = objects_.find(-via);
+    return object != objects_.end() && outcome_of(object->second) == Outcome::kDelivered;
+  }
+  const auto known = interfaces_.find(static_cast<int>(via));
+  return known != interfaces_.end() && known->second.is_up && known->second.has_carrier;
+}
+
+// If its routes have moved to another circuit, a flag would overtake the news of that.
+void KernelTable::close_failed_circuits() {
+  std::vector<Via> failed;
+  for (const auto& [via, group] : circuits_.open()) {
+    if (!is_working(via)) failed.push_back(via);
+  }
+  for (const Via via : failed) circuits_.close(via, has_users(via, CircuitGroups::kFewPrefixes));
+  if (!failed.empty()) withdraw_(circuits_.withdrawn());
 }
 
 KernelTable::Changes KernelTable::take_changes() {
   Changes changes;
-  for (const DumpPosition& touched : std::exchange(touched_, {})) {
+  const auto report = [&](const DumpPosition& position, Delivery delivery) {
+    const PrefixGroup group = group_for(position, delivery);
+    const auto [entry, is_new] = reported_.emplace(position, group);
+    if (!is_new && std::exchange(entry->second, group) == group) return;
+    changes.added.push_back(position.prefix());
+    changes.groups.push_back(group);
+  };
+  // The latest first, so that no route is found gone before the one that replaced it is reported.
+  const auto first = touched_.end() - std::min(std::ssize(touched_), kTouchedPerUpdate);
+  const std::vector<DumpPosition> slice(first, touched_.end());
+  touched_.erase(first, touched_.end());
+  if (touched_.empty()) touched_.shrink_to_fit();
+  for (const DumpPosition& touched : slice) {
     const DumpPosition position = touched.is_by_source() ? DumpPosition::of(touched.prefix()) : touched;
-    if (can_deliver(position)) {
-      if (!reported_.contains(position)) waiting_.insert(position);
+    if (const Delivery delivery = delivery_of(position); delivery != Delivery::kNone) {
+      reported_.contains(position) ? report(position, delivery) : void(waiting_.insert(position));
     } else if (waiting_.erase(position) == 0 && reported_.erase(position) != 0) {
       changes.removed.push_back(position.prefix());
     }
   }
   auto next = waiting_.begin();
-  for (; next != waiting_.end() && reported_.size() < limit_; ++next) {
-    reported_.insert(*next);
-    changes.added.push_back(next->prefix());
-  }
+  for (; next != waiting_.end() && reported_.size() < limit_; ++next) report(*next, delivery_of(*next));
   waiting_.erase(waiting_.begin(), next);
   return changes;
 }

@@ -9,6 +9,7 @@
 
 #include <set>
 
+#include "runtime/circuit_groups.hpp"
 #include "runtime/table_reader.hpp"
 
 namespace plantain {
@@ -18,10 +19,14 @@ class KernelTable {
   struct Changes {
     std::vector<IpPrefix> added;
     std::vector<IpPrefix> removed;
+    std::vector<PrefixGroup> groups;  // Of `added`, which also has those that change group.
   };
+  // Called as soon as a circuit has failed, long before a million of its prefixes are among the Changes.
+  using Withdraw = std::function<void(const GroupSet& groups)>;
 
   // Prefixes beyond the first `limit` wait for room.
-  KernelTable(std::uint32_t table, std::size_t limit) : table_(table), limit_(limit) {}
+  KernelTable(std::uint32_t table, std::size_t limit, Withdraw withdraw)
+      : table_(table), limit_(limit), withdraw_(std::move(withdraw)) {}
 
   // Routes into this interface lead back to the router, and do not count.
   void set_own_device(int index);
@@ -30,6 +35,8 @@ class KernelTable {
   int descriptor() const { return notices_.descriptor(); }
   // Then update() should be called again at once.
   bool is_reading() const;
+  // The changes so far amount to all its routes of that family, as far as Linux would list it.
+  bool has_been_read(IpFamily family) const { return were_read_[family == IpFamily::kV6]; }
   bool is_over_limit() const { return !waiting_.empty(); }
   // Asks about the carriers whose notices may come late.
   void poll_carriers();
@@ -41,6 +48,8 @@ class KernelTable {
   using Via = std::int64_t;
   // What a next hop does with a packet. A route does the last of these that any of its next hops does.
   enum class Outcome : std::uint8_t { kPassedOver, kBlackHoleObject, kLost, kDelivered };
+
+  enum class Delivery : std::uint8_t { kNone, kShare, kAll };
 
   void note(const RouteMessage& notice);
   void note(const InterfaceNotice& notice);
@@ -78,15 +87,23 @@ class KernelTable {
   Outcome outcome_of(const KernelRoute& route, IpFamily family) const;
   void judge_objects();
   bool can_deliver_by_source(const KernelRoutes& routes) const;
-  bool can_deliver(const DumpPosition& position) const;
+  Delivery delivery_of(const DumpPosition& position) const;
+  Delivery delivery_by(const KernelRoute& taken, const KernelRoutes& routes, IpFamily family) const;
+  std::optional<Via> circuit_of(const DumpPosition& position) const;
+  PrefixGroup group_for(const DumpPosition& position, Delivery delivery);
+  bool has_users(Via via, std::size_t count) const;
+  bool is_working(Via via) const;
+  void close_failed_circuits();
   Changes take_changes();
 
   std::uint32_t table_;
   std::size_t limit_;
+  Withdraw withdraw_;
   int own_device_ = 0;
   KernelNotices notices_{KernelNotices::Topics::kInterfacesAndRoutes};
   bool has_all_notices_ = false;
   std::array<TableReader, 2> readers_{{{table_, IpFamily::kV4}, {table_, IpFamily::kV6}}};
+  std::array<bool, 2> were_read_{};
   Instant now_{};
 
   std::map<int, KernelInterface> interfaces_;
@@ -109,7 +126,9 @@ class KernelTable {
   bool saw_lifetime_ = false;                               // Since the last check.
 
   std::vector<DumpPosition> touched_;
-  absl::btree_set<DumpPosition> reported_;
+  CircuitGroups circuits_;
+  std::map<Via, std::size_t> ungrouped_;  // How often a prefix of each has found it without a group.
+  absl::btree_map<DumpPosition, PrefixGroup> reported_;
   absl::btree_set<DumpPosition> waiting_;
 };
 

@@ -68,6 +68,21 @@ TEST(FloodingFaults, ARouterThatKnowsItselfStaleHasNotConverged) {
   EXPECT_TRUE(net[1].plane->is_idle());
 }
 
+TEST(FloodingFaults, TheLargestPartsCrossALossyLinkThatCarriesOnlySmallDatagrams) {
+  FakeNetwork net(2, {{0, 1}});
+  std::vector<IpPrefix> hosts;
+  for (std::uint8_t host = 0; host < 200; ++host) hosts.push_back({{IpFamily::kV6, {0x20, 1, host}}, 128});
+  net[0].settings.prefixes = PrefixSet(hosts);
+  net.lose = [&](const Flight& flight) {
+    return flight.bytes.size() > 512 || (flight.channel == Channel::kControl && net.chance(0.1));
+  };
+  net.start(0);
+  net.start(1);
+  EXPECT_LT(net.run_until([&] { return net[1].route_to(0) != 0 && net.databases_agree(); }, 5s), 1500ms);
+  const auto table = net[1].plane->table();
+  EXPECT_EQ(table->prefixes->egress_for(hosts.back().address, *table->routes), RouterId{1});
+}
+
 TEST(FloodingFaults, ALinkWhoseDelayGrowsGoesOnFlooding) {
   FakeNetwork net(2, {{0, 1}});
   net.start_all();

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "control/numbered_prefixes.hpp"
-#include "core/wire/control_message.hpp"
 
 namespace plantain {
 namespace {
@@ -10,13 +9,6 @@ namespace {
 constexpr std::uint32_t kMany = 40'000;
 constexpr RouterId kOwner{3};
 constexpr RouterId kGateway{2};
-
-PrefixSet only(std::string_view prefix) { return {IpPrefix::parse(prefix).value()}; }
-
-std::vector<Advert> adverts_in(const Flight& flight) {
-  if (read_header(flight.bytes)->kind != DatagramKind::kControl) return {};
-  return decode_control_message(body_of(flight.bytes)).value().adverts;
-}
 
 // Router 0 looks on, router 1 has the default route, and router 2 owns the addresses.
 class BehindAGateway : public testing::Test {
@@ -133,13 +125,14 @@ TEST_F(BehindAGateway, AnOwnerMayRestartWithItsPrefixesInOtherParts) {
   expect_no_misdelivery();
 }
 
-TEST_F(BehindAGateway, APartThatNeverComesHoldsUpAWithdrawalForOnlyASecond) {
+TEST_F(BehindAGateway, APartThatNeverComesHoldsUpAWithdrawalOnlyWithinTheAggregates) {
   net[2].settings.prefixes = only("10.0.0.0/8");
   net.start_all();
   lose_the_last_prefix_for(1h);
   net[2].settings.prefixes = numbered_prefixes(kMany - 559, kMany);
   net.apply_settings(2);
-  EXPECT_LT(net.run_until([&] { return owner_seen_by(net[0], kMany) == kGateway; }, 2s), 1300ms);
+  EXPECT_LT(net.run_until([&] { return owner_seen_by(net[0], kMany) == kGateway; }, 2s), 100ms);
+  EXPECT_EQ(net.run_until([&] { return owner_seen_by(net[0], kMany - 1) != kOwner; }, 10s), 10s);
 }
 
 // Routers 0 and 3 have each other at once. The gateway and the owner lie beyond router 3.
@@ -220,7 +213,8 @@ TEST_F(BehindAGateway, ARestartedRouterIsReachedWhileItsPrefixesAreOnTheirWay) {
   net.run(700ms);
   EXPECT_EQ(net[2].route_to(0), 1);
   EXPECT_EQ(net[0].route_to(2), 1);
-  EXPECT_EQ(owner_seen_by(net[0], kMany - 1), RouterId::kNone);
+  EXPECT_EQ(owner_seen_by(net[0], kMany - 1), kOwner);
+  EXPECT_EQ(owner_seen_by(net[0], kMany), kGateway);
   EXPECT_FALSE(net[0].plane->is_idle());
   net.lose = [](const Flight&) { return false; };
   net.run(1s);

@@ -41,7 +41,10 @@ TEST(Prefixes, ChangingOnePrefixRewritesOnePart) {
   net[0].settings.prefixes = numbered_prefixes(1, 5001);
   net.apply_settings(0);
   net.run(1s);
-  EXPECT_EQ(net[1].seen<AdvertStored>().size(), 1U);
+  const std::vector<AdvertStored> stored = net[1].seen<AdvertStored>();
+  EXPECT_EQ(std::ranges::count_if(stored, [](const auto& each) { return each.key.part != kAggregatesPart; }),
+            1);
+  EXPECT_LE(stored.size(), 2U);
   EXPECT_EQ(owner_seen_by(net[1], 5000), RouterId{1});
   EXPECT_EQ(owner_seen_by(net[1], 0), RouterId::kNone);
 }

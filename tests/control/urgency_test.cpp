@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "control/fake_network.hpp"
+#include "core/forward/prefix_table.hpp"
 
 namespace plantain {
 namespace {
@@ -92,13 +93,17 @@ TEST_F(FarFromARouter, ItsOwnLastAdvertisementWithdrawsEveryLink) {
   EXPECT_LE(net.run_until([&] { return net[5].route_to(0) == 0; }, 1s), 3ms);
 }
 
-TEST_F(FarFromARouter, ItsRestartRebuildsNoPrefixTable) {
-  const auto prefixes = net[5].plane->table()->prefixes;
+TEST_F(FarFromARouter, ItsRestartChangesThePrefixTableOnlyToExpectIt) {
+  auto prefixes = net[5].plane->table()->prefixes;
   const AdvertVersion before = net[5].version_of(0, kLinkParts);
   net.start(0, {.reserved = net[0].reserved});
-  net.run(1s);
+  const auto changes_otherwise = [&] {
+    const auto last = std::exchange(prefixes, net[5].plane->table()->prefixes);
+    return last != prefixes && last->owners().standing_of(RouterId{1}).is_expected ==
+                                   prefixes->owners().standing_of(RouterId{1}).is_expected;
+  };
+  EXPECT_EQ(net.run_until(changes_otherwise, 1s), 1s);
   EXPECT_GT(net[5].version_of(0, kLinkParts), before);
-  EXPECT_EQ(net[5].plane->table()->prefixes, prefixes);
 }
 
 }  // namespace

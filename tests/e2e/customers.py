@@ -1,6 +1,7 @@
 """Customers on routers' access ports, and a relay that sits on a link."""
 import contextlib
 import ipaddress
+import queue
 import select
 import socket
 import struct
@@ -137,3 +138,30 @@ class Relay(Background):
 
     def send_as_a(self, channel, datagram):
         self.as_a[channel].sendto(datagram, (self.b.host, PORT + channel))
+
+
+class SlowRelay(Relay):
+    """Once `is_slow` is set, all that `a` sends waits in one queue for a line of 1 Mbit/s."""
+
+    def __init__(self, a, b):
+        self.is_slow, self.waiting = False, queue.SimpleQueue()
+        super().__init__(a, b)
+        a.network.own(Line(self.waiting, super().send_as_a))
+
+    def send_as_a(self, channel, datagram):
+        if self.is_slow:
+            self.waiting.put((channel, datagram))
+        else:
+            super().send_as_a(channel, datagram)
+
+
+class Line(Background):
+    def __init__(self, waiting, send):
+        self.waiting, self.send = waiting, send
+        super().__init__()
+
+    def step(self):
+        with contextlib.suppress(queue.Empty):
+            channel, datagram = self.waiting.get(timeout=0.05)
+            time.sleep(len(datagram) * 8 / 1e6)
+            self.send(channel, datagram)

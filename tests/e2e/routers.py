@@ -87,6 +87,9 @@ class Router:
 
     def stop(self):
         self.process.terminate()
+        self.wait_for_exit()
+
+    def wait_for_exit(self):
         assert self.process.wait(30) == 0, self.log()
         self.process = None
 

@@ -9,8 +9,6 @@ import pytest
 
 from customers import Background, Customer, Relay
 from routers import wait_for
-from simulated import loss_from, traffic
-from test_prefix_changes import ADDRESS, advertises, hosts
 
 DATA = 2
 
@@ -55,38 +53,6 @@ def test_a_flow_stays_in_order_when_it_moves_to_a_quicker_route(network):
             raise Owed("later packets overtook earlier ones")
 
 
-@pytest.mark.xfail(strict=True, raises=Owed, reason="a withdrawal waits only 1 s for a missing part")
-def test_a_split_prefix_stays_with_its_owner_however_long_a_part_is_missing(network):
-    owner, ingress = network.add("a", prefixes=["172.16.0.0/16"]), network.add("b", prefixes=["0.0.0.0/0"])
-    Relay(owner, ingress).alter = lambda datagram: None if advertises(datagram, ADDRESS) else datagram
-    network.start()
-    sender = Customer(ingress)
-    owner.config["prefixes"] = hosts(1000)
-    owner.reload()
-    for _ in range(500):
-        sender.send(ADDRESS, b"the owner's")
-        time.sleep(0.02)
-        if sender.received:
-            raise Owed("the default route's owner got it")
-
-
-@pytest.mark.xfail(strict=True, raises=Owed, reason="the whole table must cross the link first")
-def test_a_restart_is_over_in_two_seconds_behind_a_slow_link(network):
-    owner, other = network.add("a", prefixes=hosts(60_000)), network.add("b")
-    relay = Relay(owner, other)
-    network.start()
-    other.kill()
-    relay.alter = lambda datagram: time.sleep(len(datagram) * 8 / 1e6) or datagram
-    sender, receiver = Customer(other), Customer(owner)
-    end = time.monotonic() + 2
-    other.launch()
-    while time.monotonic() < end and not receiver.received:
-        sender.send(ADDRESS, b"in time")
-        time.sleep(0.02)
-    if not receiver.received:
-        raise Owed("nothing arrived in 2 s behind 1 Mbit/s")
-
-
 def lost_to_changes_of_cost(plantain, tmp_path, changes_seed, *options):
     links = [(f"r{n}", f"r{(n + span) % 14}") for span, step in ((1, 1), (5, 2)) for n in range(0, 14, step)]
     (tmp_path / "ring.json").write_text(json.dumps({
@@ -112,13 +78,3 @@ def test_changes_of_cost_lose_nothing_however_many_overlap(plantain, tmp_path):
     for seed in 47, 19, 36:
         if lost := lost_to_changes_of_cost(plantain, tmp_path, seed, "--seed", str(seed)):
             raise Owed(f"{lost} packets were lost")
-
-
-@pytest.mark.xfail(strict=True, raises=Owed, reason="a part of an advertisement is never split")
-def test_a_hubs_links_are_flooded_over_a_link_that_drops_large_datagrams(simulate):
-    links = [{"a": "z", "b": leaf} for leaf in ("a", *(f"r{n}" for n in range(80)))]
-    report = simulate(links, "duration_s = 5\nupgraded = []\n"
-                      "events = [{ at = 0.1, do = 'impair', link = ['a', 'z'], max_datagram = 600 },\n"
-                      "  { at = 1, do = 'restart', router = 'a' }]\n" + traffic(100).replace("1028", "100"))
-    if (loss := loss_from(3, report)) > 0.001:
-        raise Owed(f"{loss:.0%} was lost")

@@ -5,8 +5,9 @@ import time
 
 import pytest
 
-from customers import Customer, Relay
+from customers import Customer, Relay, SlowRelay
 from routers import wait_for
+from simulated import loss_from, traffic
 from test_tun_device import two_hosts
 
 CONTROL = 2
@@ -46,6 +47,29 @@ def test_prefixes_that_were_withdrawn_cost_a_restart_nothing(network):
     assert 0 < sum(map(len, items)) < 1850
 
 
+@pytest.mark.parametrize("stays", [0, 300_000], ids=["withdrawn", "live"])
+def test_a_restart_behind_a_slow_link_is_over_in_two_seconds_after_a_leak(network, stays):
+    owner, other = network.add("a"), network.add("b")
+    relay = SlowRelay(owner, other)
+    leaked = [f"172.{16 + (n >> 16)}.{n >> 8 & 255}.{n & 255}/32" for n in range(900_000)]
+    own = owner.config["prefixes"]
+    owner.config["prefixes"] = own + leaked
+    network.start()
+    owner.config["prefixes"] = own + leaked[:stays]
+    owner.reload()
+    network.converge()
+    other.kill()
+    relay.is_slow = True
+    sender, receiver = Customer(other), Customer(owner)
+    destination = leaked[stays - 1].removesuffix("/32") if stays else receiver.address
+    end = time.monotonic() + 2
+    other.launch()
+    while time.monotonic() < end and not receiver.received:
+        sender.send(destination, b"in time")
+        time.sleep(0.02)
+    assert receiver.received
+
+
 def test_a_split_prefix_stays_with_its_owner_though_a_datagram_is_lost(network):
     owner, ingress = network.add("a"), network.add("b", prefixes=["0.0.0.0/0"])
     relay = Relay(owner, ingress)
@@ -81,7 +105,8 @@ def test_a_restarted_gateway_keeps_none_of_an_owners_packets(network):
     wait_for(lambda: gateway.port(1)["status"] == "up", "the link to come up ahead of the prefixes")
     sender, receiver = Customer(gateway), Customer(owner)
     sender.send(ADDRESS, b"early")
-    wait_for(lambda: sender.received or gateway.counter("drops", "no_prefix"), "the packet's end")
+    wait_for(lambda: sender.received or receiver.received or gateway.counter("drops", "no_prefix"),
+             "the packet's end")
     relay.alter = lambda datagram: datagram
     network.converge()
     sender.send(ADDRESS, b"later")
@@ -92,7 +117,6 @@ def test_a_restarted_gateway_keeps_none_of_an_owners_packets(network):
 
 
 @pytest.mark.root
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="others hold its last life's prefixes")
 def test_a_restarted_owner_draws_no_packets_before_it_has_read_the_kernels_table(network):
     (near, far), (a, b) = two_hosts(network)
     b.config["kernel"] = {"advertise_table": 100}
@@ -109,3 +133,42 @@ def test_a_restarted_owner_draws_no_packets_before_it_has_read_the_kernels_table
         wait_for(lambda: b.counter("data", "delivered"), "packets for the last route")
         if dropped := b.counter("drops", "foreign_destination"):
             pytest.fail(f"it drew {dropped} packets, and dropped them")
+
+
+def test_a_split_prefix_stays_with_its_owner_however_long_a_part_is_missing(network):
+    owner, ingress = network.add("a", prefixes=["172.16.0.0/16"]), network.add("b", prefixes=["0.0.0.0/0"])
+    Relay(owner, ingress).alter = lambda datagram: None if advertises(datagram, ADDRESS) else datagram
+    network.start()
+    sender = Customer(ingress)
+    owner.config["prefixes"] = hosts(1000)
+    owner.reload()
+    for _ in range(500):
+        sender.send(ADDRESS, b"the owner's")
+        time.sleep(0.02)
+        if sender.received:
+            pytest.fail("the default route's owner got it")
+
+
+def test_a_restart_is_over_in_two_seconds_behind_a_slow_link(network):
+    owner, other = network.add("a", prefixes=hosts(60_000)), network.add("b")
+    relay = SlowRelay(owner, other)
+    network.start()
+    other.kill()
+    relay.is_slow = True
+    sender, receiver = Customer(other), Customer(owner)
+    end = time.monotonic() + 2
+    other.launch()
+    while time.monotonic() < end and not receiver.received:
+        sender.send(ADDRESS, b"in time")
+        time.sleep(0.02)
+    if not receiver.received:
+        pytest.fail("nothing arrived in 2 s behind 1 Mbit/s")
+
+
+def test_a_hubs_links_are_flooded_over_a_link_that_drops_large_datagrams(simulate):
+    links = [{"a": "z", "b": leaf} for leaf in ("a", *(f"r{n}" for n in range(80)))]
+    report = simulate(links, "duration_s = 5\nupgraded = []\n"
+                      "events = [{ at = 0.1, do = 'impair', link = ['a', 'z'], max_datagram = 600 },\n"
+                      "  { at = 1, do = 'restart', router = 'a' }]\n" + traffic(100).replace("1028", "100"))
+    if (loss := loss_from(3, report)) > 0.001:
+        pytest.fail(f"{loss:.0%} was lost")

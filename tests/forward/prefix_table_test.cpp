@@ -24,7 +24,7 @@ IpAddress draw_address(std::mt19937& random) {
 
 RouterId slow_egress(const std::vector<OwnedPrefix>& covering, const RouteTable& routes) {
   std::tuple<int, Cost, RouterId> best{1, 0, RouterId::kNone};
-  for (const auto& [prefix, owner] : covering) {
+  for (const auto& [prefix, owner, group] : covering) {
     if (owner != kSelf && routes[raw(owner)].port == PortNumber::kNone) continue;
     best = std::min(best, {-prefix.length, owner == kSelf ? 0 : routes[raw(owner)].distance + 1, owner});
   }
@@ -74,9 +74,10 @@ struct Model {
     const std::size_t kept =
         random() % 3 == 0 ? random() % (held + 1) : held - std::min<std::size_t>(held, 1);
     next.withholding = RouterId(1 + random() % 16);
-    next.table = table.changed(added, std::span(next.prefixes).subspan(kept))
-                     .with_withholding(withholding, false)
-                     .with_withholding(next.withholding, true);
+    PrefixOwners owners = table.owners();
+    owners.set_standing(withholding, {});
+    owners.set_standing(next.withholding, {.groups = {.withholding = true}});
+    next.table = table.changed(added, std::span(next.prefixes).subspan(kept)).with_owners(owners);
     next.prefixes.resize(kept);
     return next;
   }

@@ -17,7 +17,7 @@ TEST(KernelTable, PrefixesOverTheLimitWaitForRoom) {
   std::jthread([] {
     if (!enter_network_with_mtu(1500) || !change_route("add 10.1.0.0/16"))
       GTEST_SKIP() << "needs a network namespace and iproute2";
-    KernelTable table(100, 2);
+    KernelTable table(100, 2, [](const GroupSet&) {});
     std::set<std::string> advertised;
     const auto comes_to = [&](const std::set<std::string>& wanted, bool is_over_limit) {
       return eventually([&] {

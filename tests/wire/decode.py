@@ -289,7 +289,7 @@ class Decoder:
                 origin, part, *version = listed[-1]
                 listed = [(origin, part + 1 + n, *version) for n in range(int.from_bytes(item[:2], "little"))]
             else:
-                headers = {1: item[:16], 2: item[8:]}.get(kind, b"")
+                headers = {1: item[:16], 2: item[8:], 4: item[:16]}.get(kind, b"")
                 listed, listed_in = list(struct.iter_unpack("<HHQI", headers)), kind
             for fields in listed:
                 in_summary = direction.summary_of(*fields[:2]) if listed_in == 2 else FLOODED

@@ -19,6 +19,9 @@ namespace {
 
 using Pace = GraphBuilder::Pace;
 
+// After this a router serves what it has read of its prefixes, or recovery would take over 2 s.
+constexpr Duration kLongestStart = 1500ms;
+
 // Tables made from part of the database would serve no packet. A router that returns must know its own links
 // as soon as its neighbours do, or their turns to use them (rule O2) come before its own.
 Pace pace_of(const LinkState& link_state, Instant now) {
@@ -48,7 +51,11 @@ struct ControlPlane::Parts {
                                                                 .mode = link_state.settings().mode,
                                                                 .ports = std::make_shared<PortTable>(),
                                                                 .routes = routes.table(),
-                                                                .prefixes = prefixes.table()})) {
+                                                                .prefixes = prefixes.table()})),
+        started(now) {
+    set_state(&GroupStates::last_resort, link_state.settings().prefixes_drained);
+    // Its own table takes several slices to fill.
+    set_state(&GroupStates::starting, link_state.settings().prefixes.sorted().size() > kPrefixesPerPart);
     if (table->mode == Mode::kMultipath) own_paths.emplace(table->self, paths);
   }
 
@@ -75,7 +82,7 @@ struct ControlPlane::Parts {
   void read(AdvertKey key, Instant now) {
     if (key.holds_links()) builder.read(key, now);
     if (key.part != kLoadPart) {
-      prefixes.read(key);
+      prefixes.read(key, now);
     } else {
       const AdvertContent content = link_state.database().find(key)->content();
       ways_round.hear(key.origin, decode_overrun_report(content), now);
@@ -84,6 +91,20 @@ struct ControlPlane::Parts {
         load.note_rise(key.origin == table->self ? port : PortNumber::kNone);
       if (own_paths) own_paths->hear(key.origin, std::move(report));
     }
+  }
+
+  template <typename Value>
+  void set_state(Value GroupStates::*member, const Value& value) {
+    GroupStates states = link_state.group_states();
+    states.*member = value;
+    link_state.set_group_states(states);
+  }
+
+  void end_start(Instant now) {
+    if (!link_state.group_states().starting) return;
+    if (prefixes.has_own_prefixes() || now >= started + kLongestStart)
+      set_state(&GroupStates::awaited, false);
+    if (prefixes.has_own_prefixes()) set_state(&GroupStates::starting, false);
   }
 
   void keep_paths(bool may_plan, Instant now) {
@@ -121,6 +142,7 @@ struct ControlPlane::Parts {
   PrefixKeeper prefixes;
   StartWatch start;
   std::shared_ptr<const ForwardingTable> table;
+  Instant started;
   LoadReporter load;
   WaysRound ways_round;
   LinkAdvisor advisor{ways_round};
@@ -146,6 +168,7 @@ void ControlPlane::hear_verdict(const LinkVerdict& verdict, Instant now) {
 }
 
 void ControlPlane::reconfigure(RouterSettings settings, PathSettings paths, Instant now) {
+  parts_->set_state(&GroupStates::last_resort, settings.prefixes_drained);
   parts_->link_state.reconfigure(std::move(settings), now);
   if (parts_->own_paths) parts_->own_paths->reconfigure(paths);
 }
@@ -154,7 +177,21 @@ void ControlPlane::finish_job(std::unique_ptr<PlanJob> job) { parts_->own_paths-
 
 void ControlPlane::learn_prefixes(PrefixDelta delta) { parts_->link_state.learn_prefixes(std::move(delta)); }
 
-void ControlPlane::withhold_prefixes(bool withheld) { parts_->link_state.withhold_prefixes(withheld); }
+void ControlPlane::begin_first_reading() {
+  parts_->link_state.open_generation();
+  parts_->set_state(&GroupStates::starting, true);
+  parts_->set_state(&GroupStates::awaited, true);
+}
+
+void ControlPlane::end_first_reading(IpFamily family) { parts_->link_state.close_generation(family); }
+
+void ControlPlane::withhold_prefixes(bool withheld) {
+  parts_->set_state(&GroupStates::withholding, withheld);
+}
+
+void ControlPlane::withdraw_groups(const GroupSet& groups) {
+  parts_->set_state(&GroupStates::withdrawn, groups);
+}
 
 void ControlPlane::retire(RouterId router) { parts_->link_state.retire(router); }
 
@@ -168,7 +205,6 @@ void ControlPlane::advance(Instant now) {
   parts.shell.flush_sends();
 
   for (const AdvertKey key : news.adverts) parts.read(key, now);
-  parts.prefixes.advance(parts.link_state.has_joined(), now);
   const Pace pace = pace_of(parts.link_state, now);
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
     const std::vector<EdgeIndex> repriced = parts.views.learn(graph, now);
@@ -180,9 +216,9 @@ void ControlPlane::advance(Instant now) {
   const OrderedViews::Moves moves = parts.views.advance(settings().timers, now);
   parts.routes.follow(parts.views, moves, now);
   parts.routes.hope(parts.doubts.table() != nullptr);
-  parts.prefixes.follow(parts.routes.table(), now);
-  parts.prefixes.allow_self_as_egress(parts.start.may_serve_itself(
-      parts.link_state.ports(), *parts.routes.table(), parts.prefixes.has_table(), now));
+  parts.prefixes.advance(parts.routes.table(),
+                         parts.start.look(parts.link_state.ports(), *parts.routes.table(), now), now);
+  parts.end_start(now);
   if (moves.opens_ways) parts.load.note_new_ways(now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
   if (parts.own_paths) parts.keep_paths(pace != Pace::kLater, now);
@@ -217,7 +253,8 @@ std::uint64_t ControlPlane::database_digest() const { return parts_->link_state.
 bool ControlPlane::is_idle() const {
   const Parts& parts = *parts_;
   return parts.link_state.is_idle() && parts.builder.is_idle() && parts.views.is_idle() &&
-         parts.prefixes.next_wake() == kNever && (!parts.own_paths || parts.own_paths->is_idle());
+         parts.prefixes.is_idle() && !parts.link_state.group_states().starting &&
+         (!parts.own_paths || parts.own_paths->is_idle());
 }
 
 bool ControlPlane::has_duplicate_id(Instant now) const { return parts_->link_state.has_duplicate_id(now); }

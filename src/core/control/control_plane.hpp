@@ -46,8 +46,13 @@ class ControlPlane {
   // most, and further additions are ignored. A delta of any size returns at once, and deltas take effect in
   // order.
   void learn_prefixes(PrefixDelta delta);
-  // Withdraws all of this router's prefixes, or restores them, in one advertisement.
+  // Before the first advance(): others keep its last life's prefixes until end_first_reading() says, for each
+  // family, that all have been passed to learn_prefixes() (rule R14).
+  void begin_first_reading();
+  void end_first_reading(IpFamily family);
+  // Each of these takes one advertisement, however many prefixes it concerns. The first concerns all.
   void withhold_prefixes(bool withheld);
+  void withdraw_groups(const GroupSet& groups);
   // Another router is gone for good (rule R9).
   void retire(RouterId router);
   // Tells the neighbours that this router is stopping, so that they need not wait for silence.

@@ -3,51 +3,53 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/control/withdrawals.hpp"
-
 namespace plantain {
+namespace {
+
+// The parts of a router that keeps changing them may never add up behind a slow link.
+constexpr Duration kLongestWaitForChanges = 1s;
+
+}  // namespace
 
 void Newcomers::hear_of(RouterId router) {
-  if (raw(router) >= stages_.size()) stages_.resize(raw(router) + 1);
+  if (raw(router) >= stages_.size()) {
+    stages_.resize(raw(router) + 1);
+    turns_.resize(raw(router) + 1);
+  }
   if (stages_[raw(router)] != Stage::kUnheardOf) return;
   stages_[raw(router)] = Stage::kKnown;
+  turns_[raw(router)] = turn_;
   never_reached_.push_back(router);
+  incomplete_.emplace(router, kNever);
 }
 
-std::vector<RouterId> Newcomers::take_newly_reached() {
+void Newcomers::share_turn(RouterId router, RouterId voucher) {
+  hear_of(router);
+  turns_[raw(router)] = turns_[raw(voucher)];
+}
+
+void Newcomers::end_turn() {
+  if (std::exchange(is_turn_used_, false) && turn_ < UINT16_MAX) ++turn_;
+}
+
+std::vector<RouterId> Newcomers::take_reached(absl::FunctionRef<bool(RouterId)> can_reach,
+                                              absl::FunctionRef<bool(RouterId)> have_one) {
   const auto first = std::partition(never_reached_.begin(), never_reached_.end(),
-                                    [this](RouterId router) { return !is_reachable(router); });
+                                    [&](RouterId router) { return !can_reach(router); });
   std::vector<RouterId> reached(first, never_reached_.end());
   never_reached_.erase(first, never_reached_.end());
+  for (const RouterId router : reached) {
+    if (!have_one(router)) turns_[raw(router)] = turn_;
+    is_turn_used_ = true;
+    stages_[raw(router)] = Stage::kReached;
+  }
   return reached;
 }
 
-std::vector<RouterId> Newcomers::follow(const std::shared_ptr<const RouteTable>& routes,
-                                        absl::FunctionRef<bool(RouterId)> lacks_prefixes, Instant now) {
-  std::vector<RouterId> changed;
-  const auto set_stage = [&](const Group& group, Stage stage) {
-    for (const RouterId router : group.members) stages_[raw(router)] = stage;
-    changed.insert(changed.end(), group.members.begin(), group.members.end());
-  };
-  const auto must_wait = [&](Group& group) {
-    std::erase_if(group.awaited,
-                  [&](RouterId router) { return !is_reachable(router) || !lacks_prefixes(router); });
-    return !group.awaited.empty() && now < group.until;
-  };
-  for (auto group = groups_.begin(); group != groups_.end();) {
-    if (must_wait(*group)) {
-      ++group;
-    } else {
-      set_stage(*group, Stage::kKnown);
-      group = groups_.erase(group);
-    }
-  }
-  if (routes == routes_) return changed;
-  routes_ = routes;
-  const std::vector<RouterId> reached = take_newly_reached();
-  if (Group group{reached, reached, now + kLongestWaitForParts}; reached.size() > 1 && must_wait(group))
-    set_stage(groups_.emplace_back(std::move(group)), Stage::kWaiting);
-  return changed;
+void Newcomers::note(RouterId router, Progress progress, Instant now) {
+  Instant& until = incomplete_.at(router);
+  until = progress == Progress::kHasEachPart ? std::min(until, now + kLongestWaitForChanges) : kNever;
+  if (progress == Progress::kWhole || now >= until) incomplete_.erase(router);
 }
 
 }  // namespace plantain

@@ -1,45 +1,50 @@
-// Routers that are first reached together get their prefixes together (rule T8). Otherwise one with a short
-// prefix would take the packets of another, whose longer ones are still on their way.
+// The routers whose prefixes this one has yet to hold whole for the first time, and the turn in which it came
+// to know each router (rule T8). Without them, one with a short prefix would take the packets of another,
+// whose longer ones are still on their way.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <memory>
 #include <vector>
 
+#include "common/base/ids.hpp"
 #include "common/base/time.hpp"
-#include "core/forward/forwarding_table.hpp"
 
 namespace plantain {
 
 class Newcomers {
  public:
-  // Another router's part 0 has been stored.
+  enum class Progress : std::uint8_t { kLacksParts, kHasEachPart, kWhole };
+
+  // A router's part 0 has been stored.
   void hear_of(RouterId router);
-  // Returns the routers that have begun or ceased to wait.
-  std::vector<RouterId> follow(const std::shared_ptr<const RouteTable>& routes,
-                               absl::FunctionRef<bool(RouterId)> lacks_prefixes, Instant now);
-  bool is_waiting(RouterId router) const {
-    return raw(router) < stages_.size() && stages_[raw(router)] == Stage::kWaiting;
+  // `voucher` lists a link that leads to a router which has never been reached.
+  void share_turn(RouterId router, RouterId voucher);
+  void end_turn();
+  // Gives the present turn to those that are now reached for the first time, unless they `have_one`, and
+  // returns them.
+  std::vector<RouterId> take_reached(absl::FunctionRef<bool(RouterId)> can_reach,
+                                     absl::FunctionRef<bool(RouterId)> have_one);
+  bool was_reached(RouterId router) const {
+    return raw(router) < stages_.size() && stages_[raw(router)] == Stage::kReached;
   }
-  bool are_any_waiting() const { return !groups_.empty(); }
-  Instant next_wake() const { return groups_.empty() ? kNever : groups_.front().until; }
+
+  bool is_incomplete(RouterId router) const { return incomplete_.contains(router); }
+  void note(RouterId router, Progress progress, Instant now);
+  // Each with when it will count as whole, if nothing else happens.
+  const absl::btree_map<RouterId, Instant>& incomplete() const { return incomplete_; }
+  const std::vector<std::uint16_t>& turns() const { return turns_; }
 
  private:
-  enum class Stage : std::uint8_t { kUnheardOf, kKnown, kWaiting };
-  struct Group {
-    std::vector<RouterId> members;
-    std::vector<RouterId> awaited;  // Those whose prefixes have not all been read.
-    Instant until;
-  };
+  enum class Stage : std::uint8_t { kUnheardOf, kKnown, kReached };
 
-  std::vector<RouterId> take_newly_reached();
-  bool is_reachable(RouterId router) const { return reaches(*routes_, router); }
-
-  std::shared_ptr<const RouteTable> routes_;
-  std::vector<Stage> stages_;  // By router id.
+  std::vector<Stage> stages_;         // By router id,
+  std::vector<std::uint16_t> turns_;  // like this.
+  std::uint16_t turn_ = 0;
+  bool is_turn_used_ = false;
   std::vector<RouterId> never_reached_;
-  std::vector<Group> groups_;  // Oldest first.
+  absl::btree_map<RouterId, Instant> incomplete_;
 };
 
 }  // namespace plantain

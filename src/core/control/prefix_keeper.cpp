@@ -1,7 +1,6 @@
 #include "core/control/prefix_keeper.hpp"
 
 #include <algorithm>
-#include <iterator>
 
 namespace plantain {
 namespace {
@@ -9,89 +8,129 @@ namespace {
 // A millisecond or two of work, and a million prefixes in under a second.
 constexpr int kPartsPerSlice = 128;
 constexpr Duration kSliceInterval = 4ms;
-// Customers have no service until the first table is whole.
-constexpr Duration kFirstSliceInterval = 1ms;
-
-std::vector<IpPrefix> sorted_prefixes(const Advert& advert) {
-  std::vector<IpPrefix> prefixes = advert.content().prefixes;
-  if (!std::ranges::is_sorted(prefixes)) std::ranges::sort(prefixes);
-  return prefixes;
-}
-
-std::vector<IpPrefix> difference(const std::vector<IpPrefix>& these, const std::vector<IpPrefix>& without) {
-  std::vector<IpPrefix> rest;
-  std::ranges::set_difference(these, without, std::back_inserter(rest));
-  return rest;
-}
+// Some packets have no egress until a newcomer's prefixes are whole.
+constexpr Duration kHurriedSliceInterval = 1ms;
 
 }  // namespace
 
 PrefixKeeper::PrefixKeeper(RouterId self, const Database& database)
     : self_(self),
       database_(database),
-      table_(std::make_shared<PrefixTable>(std::vector<OwnedPrefix>{}, self)) {}
-
-void PrefixKeeper::read(AdvertKey key) {
-  if (key.holds_prefixes()) waiting_.push(key, database_.find(key)->version().sequence);
-  if (key.part != 0) return;
-  if (key.origin != self_) newcomers_.hear_of(key.origin);
-  update_withholding(key.origin);
+      table_(std::make_shared<PrefixTable>(std::vector<OwnedPrefix>{}, self)) {
+  newcomers_.hear_of(self);
 }
 
-void PrefixKeeper::update_withholding(RouterId owner) {
-  const bool withholds = database_.find({owner, 0})->is_withholding() || newcomers_.is_waiting(owner);
-  if (withholds == table_->is_withholding(owner)) return;
-  table_ = std::make_shared<PrefixTable>(table_->with_withholding(owner, withholds));
-  if (own_only_) own_only_ = std::make_shared<PrefixTable>(own_only_->with_withholding(owner, withholds));
+void PrefixKeeper::read(AdvertKey key, Instant now) {
+  const Advert& part = *database_.find(key);
+  if (key.holds_prefixes()) return waiting_.push(key, part.version().sequence);
+  if (key.part == 0) newcomers_.hear_of(key.origin);
+  if (key.part == kAggregatesPart) generations_.read_aggregates(part);
+  absentees_.read(part, now);
+  if (absentees_.expects(key.origin)) vouchers_.push_back(key.origin);
+  to_review_.insert(key.origin);
 }
 
-void PrefixKeeper::allow_self_as_egress(bool allowed) {
-  if (allowed == table_->has_self_as_egress()) return;
-  table_ = std::make_shared<PrefixTable>(table_->with_self_as_egress(allowed));
-  if (own_only_) own_only_ = std::make_shared<PrefixTable>(own_only_->with_self_as_egress(allowed));
-}
-
-Instant PrefixKeeper::next_slice() const {
-  return waiting_.empty() ? std::max(next_slice_, withdrawals_.next_due()) : next_slice_;
-}
-
-void PrefixKeeper::advance(bool has_all, Instant now) {
+void PrefixKeeper::advance(const std::shared_ptr<const RouteTable>& routes, PrefixOwners::Start start,
+                           Instant now) {
   if (now >= next_slice()) {
-    next_slice_ = now + (has_table() ? kSliceInterval : kFirstSliceInterval);
-    apply_slice(now);
+    next_slice_ = now + (table_->owners().is_settled() ? kSliceInterval : kHurriedSliceInterval);
+    apply_slice();
   }
-  if (has_all && waiting_.empty()) own_only_ = nullptr;
+  const bool has_new_routes = routes != routes_;
+  meet_routers(routes, now);
+  if (!start.is_waiting) newcomers_.end_turn();
+  if (has_new_routes || !to_review_.empty() || start != table_->owners().start || now >= next_review_)
+    review_owners(start, now);
 }
 
-void PrefixKeeper::follow(const std::shared_ptr<const RouteTable>& routes, Instant now) {
-  const auto lacks_prefixes = [this](RouterId owner) {
-    return !withdrawals_.has_read_all(*database_.find({owner, 0}));
-  };
-  for (const RouterId owner : newcomers_.follow(routes, lacks_prefixes, now)) update_withholding(owner);
-}
-
-void PrefixKeeper::apply_slice(Instant now) {
+void PrefixKeeper::apply_slice() {
   std::vector<OwnedPrefix> added;
   for (int parts = 0; parts < kPartsPerSlice && !waiting_.empty(); ++parts, waiting_.pop()) {
-    const AdvertKey key = waiting_.front();
-    const Advert& advert = *database_.find(key);
-    const auto old = applied_.extract(key);
-    const std::vector<IpPrefix> before = old ? sorted_prefixes(old.mapped()) : std::vector<IpPrefix>{};
-    const std::vector<IpPrefix> after = sorted_prefixes(advert);
-    const std::vector<IpPrefix> gained = difference(after, before);
-    for (const IpPrefix& prefix : gained) added.push_back({prefix, key.origin});
-    withdrawals_.note(advert, gained, difference(before, after), now);
-    if (!after.empty()) applied_.emplace(key, advert);
+    generations_.read(*database_.find(waiting_.front()), added);
+    to_review_.insert(waiting_.front().origin);
   }
-  std::vector<OwnedPrefix> removed = withdrawals_.take_due(kPartsPerSlice * kPrefixesPerPart, now);
+  const std::vector<OwnedPrefix> removed = generations_.take_withdrawn(kPartsPerSlice * kPrefixesPerPart);
+  for (const OwnedPrefix& each : removed) to_review_.insert(each.owner);
   if (!added.empty() || !removed.empty())
     table_ = std::make_shared<PrefixTable>(table_->changed(added, removed));
-  if (!own_only_) return;
-  const auto is_foreign = [this](const OwnedPrefix& each) { return each.owner != self_; };
-  std::erase_if(added, is_foreign);
-  std::erase_if(removed, is_foreign);
-  if (!added.empty() || !removed.empty())
-    own_only_ = std::make_shared<PrefixTable>(own_only_->changed(added, removed));
+}
+
+// Those that a router lists when it is first reached come in the same turn, even if news of them is late.
+void PrefixKeeper::meet_routers(const std::shared_ptr<const RouteTable>& routes, Instant now) {
+  if (std::exchange(routes_, routes) != routes) {
+    const auto can_reach = [&](RouterId router) { return router == self_ || reaches(*routes, router); };
+    const auto was_expected = [this](RouterId router) { return absentees_.expects(router); };
+    std::ranges::copy(newcomers_.take_reached(can_reach, was_expected), std::back_inserter(vouchers_));
+  }
+  absentees_.follow(routes, now);
+  const auto is_new = [this](RouterId router) { return !newcomers_.was_reached(router); };
+  for (const RouterId voucher : std::exchange(vouchers_, {})) {
+    const bool is_expected = absentees_.expects(voucher);
+    if (!is_expected && !absentees_.can_reach(voucher)) continue;
+    for (const RouterId router : absentees_.expect_beyond(voucher, is_new, now))
+      newcomers_.share_turn(router, voucher);
+  }
+  for (const RouterId router : absentees_.take_changed()) to_review_.insert(router);
+}
+
+void PrefixKeeper::review_owners(PrefixOwners::Start start, Instant now) {
+  for (const auto& [owner, until] : newcomers_.incomplete()) {
+    if (until <= now) to_review_.insert(owner);
+  }
+  const PrefixOwners& before = table_->owners();
+  std::optional<PrefixOwners> after;
+  const auto edited = [&]() -> PrefixOwners& { return after ? *after : after.emplace(before); };
+  for (const RouterId owner : std::exchange(to_review_, {})) {
+    if (newcomers_.is_incomplete(owner)) newcomers_.note(owner, progress_of(owner), now);
+    const PrefixOwners::Standing standing = standing_of(owner);
+    if (standing != before.standing_of(owner)) edited().set_standing(owner, standing);
+  }
+  std::vector<PrefixOwners::Newcomer> newcomers = list_newcomers(start.is_waiting);
+  if (newcomers != before.newcomers || (!newcomers.empty() && newcomers_.turns() != before.turns)) {
+    edited().turns = newcomers.empty() ? std::vector<std::uint16_t>{} : newcomers_.turns();
+    edited().newcomers = std::move(newcomers);
+  }
+  if (start != before.start) edited().start = start;
+  if (after) table_ = std::make_shared<PrefixTable>(table_->with_owners(std::move(*after)));
+}
+
+Newcomers::Progress PrefixKeeper::progress_of(RouterId owner) const {
+  using enum Newcomers::Progress;
+  const Advert* first = database_.find({owner, 0});
+  if (first == nullptr) return kLacksParts;
+  // One that says that it is starting has parts to come, even if it has no prefixes yet.
+  if (GroupStates::of(*first).starting && !generations_.has_read_any(owner)) return kLacksParts;
+  if (first->is_retired() || generations_.has_all(*first)) return kWhole;
+  return generations_.has_each_part(*first) ? kHasEachPart : kLacksParts;
+}
+
+PrefixOwners::Standing PrefixKeeper::standing_of(RouterId owner) const {
+  const Advert* first = database_.find({owner, 0});
+  return {.groups = first != nullptr ? GroupStates::of(*first) : GroupStates{},
+          .is_expected = absentees_.expects(owner),
+          .bounds = generations_.is_changing(owner) ? generations_.aggregates_of(owner) : nullptr};
+}
+
+// Of those with no aggregates the two earliest are enough, since one of them is not the packet's egress.
+std::vector<PrefixOwners::Newcomer> PrefixKeeper::list_newcomers(bool is_starting) {
+  std::vector<PrefixOwners::Newcomer> listed;
+  std::vector<std::pair<std::uint16_t, RouterId>> unbounded;
+  next_review_ = kNever;
+  for (const auto& [owner, until] : newcomers_.incomplete()) {
+    next_review_ = std::min(next_review_, until);
+    if (!is_starting && !absentees_.can_reach(owner) && !absentees_.expects(owner)) continue;
+    if (const Advert* first = database_.find({owner, 0}); first != nullptr && first->is_withholding())
+      continue;
+    if (auto aggregates = generations_.aggregates_of(owner)) {
+      listed.push_back({owner, std::move(aggregates)});
+    } else {
+      unbounded.emplace_back(newcomers_.turns()[raw(owner)], owner);
+    }
+  }
+  const auto enough = unbounded.begin() + std::min<std::ptrdiff_t>(2, std::ssize(unbounded));
+  std::partial_sort(unbounded.begin(), enough, unbounded.end());
+  for (auto each = unbounded.begin(); each != enough; ++each) listed.push_back({each->second});
+  return listed;
 }
 
 }  // namespace plantain

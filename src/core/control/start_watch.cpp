@@ -1,7 +1,7 @@
 #include "core/control/start_watch.hpp"
 
 #include <algorithm>
-#include <utility>
+#include <functional>
 
 namespace plantain {
 namespace {
@@ -11,24 +11,25 @@ constexpr Duration kWaitForNeighbors = 1s;
 
 }  // namespace
 
-bool StartWatch::may_serve_itself(const LinkState::Ports& ports, const RouteTable& routes, bool has_table,
-                                  Instant now) {
-  if (is_over_) return true;
-  // A link that keeps failing to come up must not keep interrupting a router that is alone.
-  const auto brings_table = [this](const auto& entry) {
-    return entry.second->status() >= LinkStatus::kUp || (entry.second->is_coming_up() && !was_alone_);
+PrefixOwners::Start StartWatch::look(const LinkState::Ports& ports, const RouteTable& routes, Instant now) {
+  if (is_over_) return {};
+  const auto any_port = [&](const auto& condition) {
+    return std::ranges::any_of(ports, [&](const auto& entry) { return condition(*entry.second); });
   };
-  // One that has answered can be reached only some time after its link is up.
-  const auto is_awaited = [&](const auto& entry) {
-    const Instant since = entry.second->status() == LinkStatus::kDown ? started_ : loaded_.value_or(started_);
-    return now < since + kWaitForNeighbors && !reaches(routes, entry.second->neighbor());
-  };
-  const bool is_loading = !has_table && std::ranges::any_of(ports, brings_table);
   started_ = std::min(started_, now);
-  if (has_table && !loaded_) loaded_ = now;
-  if (is_loading || std::ranges::any_of(ports, is_awaited)) return false;
-  (has_table ? is_over_ : was_alone_) = true;
-  return true;
+  if (!joined_ && any_port([](const Adjacency& port) { return port.status() >= LinkStatus::kUp; }))
+    joined_ = now;
+  const auto is_awaited = [&](const Adjacency& port) {
+    // A link that keeps failing to come up must not keep interrupting a router that is alone.
+    if (!joined_ && !was_alone_ && port.is_coming_up()) return true;
+    // One that has answered can be reached only some time after its link is up.
+    const Instant since = port.status() == LinkStatus::kDown ? started_ : joined_.value_or(started_);
+    return now < since + kWaitForNeighbors && !reaches(routes, port.neighbor());
+  };
+  if (any_port(is_awaited))
+    return {.is_waiting = true, .is_cold = !any_port(std::mem_fn(&Adjacency::knew_an_earlier_life))};
+  (joined_ ? is_over_ : was_alone_) = true;
+  return {};
 }
 
 }  // namespace plantain

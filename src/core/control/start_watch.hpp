@@ -1,22 +1,22 @@
-// Says when a router that has started may take itself for a packet's egress (rule T9). Until it knows the
-// network, its default route or aggregate would get the packets of other routers' longer prefixes.
+// Says how long a router that has started waits for its neighbours (rule T9). Until it knows them, its
+// default route or aggregate would get the packets of their longer prefixes.
 #pragma once
 
 #include <optional>
 
 #include "core/forward/forwarding_table.hpp"
+#include "core/forward/prefix_owners.hpp"
 #include "core/linkstate/link_state.hpp"
 
 namespace plantain {
 
 class StartWatch {
  public:
-  // `has_table`: it has read, and uses, the prefixes of all routers that it reaches.
-  bool may_serve_itself(const LinkState::Ports& ports, const RouteTable& routes, bool has_table, Instant now);
+  PrefixOwners::Start look(const LinkState::Ports& ports, const RouteTable& routes, Instant now);
 
  private:
   Instant started_ = kNever;
-  std::optional<Instant> loaded_;  // When it first had its table.
+  std::optional<Instant> joined_;  // When its first link came up.
   bool was_alone_ = false;
   bool is_over_ = false;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/forward/prefix_table.hpp"
+
 namespace plantain {
 namespace {
 
@@ -12,8 +14,9 @@ constexpr Duration kDrainMargin = 200ms;
 constexpr Duration kQuietTime = 100ms;
 constexpr Duration kLongestWaitForSources = 1s;
 
-// If not, some traffic may stay however long the router waits.
-bool is_bypassed(RouterId router, Graph graph) {
+// Traffic whose only other way is drained or lossy stays however long the router waits, and then needs time
+// to recover. Traffic with no other way at all loses nothing by a wait.
+bool has_poor_bypass(RouterId router, Graph graph) {
   const GraphShape& shape = *graph.shape;
   const NodeIndex self = shape.node_of(router).value();
   std::vector<NodeIndex> neighbors;
@@ -21,12 +24,29 @@ bool is_bypassed(RouterId router, Graph graph) {
     if (graph.costs[out] != kUnusable) neighbors.push_back(shape.edges()[out].to);
     graph.costs.set(out, kUnusable);
   }
-  // Each reaches the next, all the way round. A drained router has clean links in, but none out.
-  for (std::size_t i = 0; i < neighbors.size(); ++i) {
-    const RouteTree tree(graph, neighbors[i]);
-    if (!is_clean(tree[neighbors[(i + 1) % neighbors.size()]].distance)) return false;
-  }
-  return true;
+  return std::ranges::any_of(neighbors, [&](NodeIndex from) {
+    const RouteTree tree(graph, from);
+    return std::ranges::any_of(neighbors, [&](NodeIndex to) {
+      return tree[to].distance != kUnusable && !is_clean(tree[to].distance);
+    });
+  });
+}
+
+// By a sample, if there are thousands. They are a last resort by now, so any other owner is chosen.
+bool has_other_owners(const ControlPlane& plane) {
+  constexpr std::uint16_t kSampledParts = 128;
+  const std::shared_ptr<const ForwardingTable> table = plane.table();
+  const auto has_another = [&](const IpPrefix& prefix) {
+    const RouterId egress = table->prefixes->egress_for(prefix.address, *table->routes);
+    return egress != table->self && egress != RouterId::kNone;
+  };
+  bool found = false;
+  plane.for_each_advert([&](const Advert& advert) {
+    const auto [origin, part] = advert.key();
+    if (!found && origin == table->self && (part < kSampledParts || part % kSampledParts == 0))
+      found = std::ranges::any_of(advert.content().prefixes, has_another);
+  });
+  return found;
 }
 
 }  // namespace
@@ -35,11 +55,14 @@ StopWatch::StopWatch(const Timers& timers, Instant now)
     : next_look_(now + timers.settling() + kDrainMargin - kQuietTime),
       last_look_(next_look_ + kQuietTime + kLongestWaitForSources) {}
 
-bool StopWatch::may_go(const ControlPlane& plane, std::uint64_t passed_on, Instant now) {
+bool StopWatch::may_go(const ControlPlane& plane, const ForwardCounters& counters, Instant now) {
   next_look_ = std::min(now + kQuietTime, last_look_);
-  const std::optional<std::uint64_t> before = std::exchange(passed_on_, passed_on);
-  return before && (before == passed_on || now >= last_look_ ||
-                    !is_bypassed(plane.settings().id, plane.installed_graph()));
+  if (!carried_) counts_deliveries_ = has_other_owners(plane);
+  const std::uint64_t carried =
+      counters.passed_on.value() + (counts_deliveries_ ? counters.ports[0].packets_out.value() : 0);
+  const std::optional<std::uint64_t> before = std::exchange(carried_, carried);
+  return before && (before == carried || now >= last_look_ ||
+                    has_poor_bypass(plane.settings().id, plane.installed_graph()));
 }
 
 }  // namespace plantain

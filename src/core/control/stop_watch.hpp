@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/control/control_plane.hpp"
+#include "core/forward/counters.hpp"
 
 namespace plantain {
 
@@ -9,14 +10,15 @@ class StopWatch {
  public:
   StopWatch(const Timers& timers, Instant now);
 
-  // `passed_on` counts the router's transit packets. Call it at next_look().
-  bool may_go(const ControlPlane& plane, std::uint64_t passed_on, Instant now);
+  // Call it at next_look().
+  bool may_go(const ControlPlane& plane, const ForwardCounters& counters, Instant now);
   Instant next_look() const { return next_look_; }
 
  private:
   Instant next_look_;
   Instant last_look_;
-  std::optional<std::uint64_t> passed_on_;
+  std::optional<std::uint64_t> carried_;  // Packets that could have gone elsewhere.
+  bool counts_deliveries_ = false;
 };
 
 }  // namespace plantain

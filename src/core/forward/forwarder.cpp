@@ -179,8 +179,19 @@ class Forwarder::Engine {
     record.header.add_wait(returned.kept);
     counters_.packets[PacketTotal::kTakenBack].add();
     if (table_.mode == Mode::kMultipath) undo_own_steering(record);
+    const Arrival arrival{port, Downgrade{record.header.mark}, true};
+    if (!keeps_an_egress(record)) return conclude(record, arrival, {.drop = PacketDrop::kNoPrefix});
     if (is_steerable(record)) stamp(record);
-    forward(record, {port, Downgrade{record.header.mark}, true});
+    forward(record, arrival);
+  }
+
+  // For a packet that is back at its ingress. Its egress may have restarted or stepped back meanwhile.
+  bool keeps_an_egress(Record& record) {
+    const RouterId egress = record.header.egress;
+    if (record.header.hops != 0 || record.header.kind != RecordKind::kIpPacket ||
+        table_.prefixes->owners().is_ordinary(egress))
+      return true;
+    return choose_egress_anew(record, table_.routes_to_owners()) || !reaches(*table_.routes, egress);
   }
 
   // No other router has accepted what this one wrote, so an ID that was written here may be chosen anew.
@@ -219,12 +230,14 @@ class Forwarder::Engine {
            table_.prefixes->egress_for(destination_of(record.payload), routes) != egress;
   }
 
-  void choose_egress_anew(Record& record, const RouteTable& routes) {
+  // False if there is none, and it keeps the one that it had.
+  bool choose_egress_anew(Record& record, const RouteTable& routes) {
     const RouterId egress = table_.prefixes->egress_for(destination_of(record.payload), routes);
-    if (egress == RouterId::kNone || egress == record.header.egress) return;
+    if (egress == RouterId::kNone || egress == record.header.egress) return egress != RouterId::kNone;
     record.header.egress = egress;
     set_stamp(record, {});
     record.address_to({egress});
+    return true;
   }
 
   // Rule M7. If there is no room, all that wait go on, so that this one passes none of them.

@@ -1,11 +1,16 @@
 #include "core/forward/prefix_table.hpp"
 
+#include <algorithm>
 #include <array>
 
 #include "core/forward/ip_packet.hpp"
+#include "core/routing/graph.hpp"
 
 namespace plantain {
 namespace {
+
+// Worse than any working route, and better than a suspect one.
+constexpr Cost kLastResortPenalty = kSuspectPenalty / 2;
 
 template <typename Key>
 Key key_at(const std::uint8_t* bytes) {
@@ -22,14 +27,28 @@ Key key_of(const IpAddress& address) {
   return key_at<Key>(address.bytes.data());
 }
 
+template <typename Key>
+IpAddress address_of(Key key) {
+  IpAddress address{sizeof(Key) == 4 ? IpFamily::kV4 : IpFamily::kV6};
+  std::ranges::reverse_copy(bytes_of(key), address.bytes.begin());
+  return address;
+}
+
+// From the last claim on a prefix back through its owners, and then through those of each shorter one.
+template <typename Key>
+auto claim_after(const PrefixTrie<Key>& trie, const typename PrefixTrie<Key>::Claim* claim) {
+  return claim->is_first ? trie.find(claim->key, claim->length) : claim - 1;
+}
+
 // Those of the key's family, and of `only` unless that is kNone.
 template <typename Key>
 auto claims_of(std::span<const OwnedPrefix> prefixes, RouterId only) {
   typename PrefixTrie<Key>::Claims claims;
-  for (const auto& [prefix, owner] : prefixes) {
+  for (const auto& [prefix, owner, group] : prefixes) {
     if (prefix.address.bits() != PrefixTrie<Key>::kBits || (only != RouterId::kNone && owner != only))
       continue;
-    claims.push_back({.key = key_of<Key>(prefix.address), .length = prefix.length, .owner = owner});
+    claims.push_back(
+        {.key = key_of<Key>(prefix.address), .length = prefix.length, .group = raw(group), .owner = owner});
   }
   return claims;
 }
@@ -40,6 +59,13 @@ auto claims_of(std::span<const OwnedPrefix> prefixes, RouterId only) {
 struct PrefixTable::Selection {
   std::array<std::uint8_t, kLookupBatch> indexes;
   std::size_t count = 0;
+};
+
+struct PrefixTable::Choice {
+  RouterId owner{};
+  std::uint8_t length = 0;
+  Cost cost = kUnusable;
+  bool is_awaited = false;  // There is no owner, but there will be.
 };
 
 template <typename Key>
@@ -68,55 +94,106 @@ PrefixTable PrefixTable::changed(std::span<const OwnedPrefix> added,
   return next;
 }
 
-PrefixTable PrefixTable::with_withholding(RouterId owner, bool withholds) const {
+PrefixTable PrefixTable::with_owners(PrefixOwners owners) const {
   PrefixTable next = *this;
-  if (raw(owner) >= withholding_.size()) next.withholding_.resize(raw(owner) + 1);
-  next.withholding_[raw(owner)] = withholds;
+  next.owners_ = std::make_shared<PrefixOwners>(std::move(owners));
   return next;
 }
 
-PrefixTable PrefixTable::with_self_as_egress(bool allowed) const {
-  PrefixTable next = *this;
-  next.own_egress_ = allowed ? self_ : RouterId::kNone;
-  return next;
-}
-
-// From the last claim on a prefix back through its owners, and then through those of each shorter one.
 template <typename Key>
-[[gnu::always_inline]] inline RouterId PrefixTable::nearest_owner(
-    const PrefixTrie<Key>& trie, const typename PrefixTrie<Key>::Claim* claim,
-    const RouteTable& routes) const {
-  RouterId nearest = RouterId::kNone;
-  while (claim != nullptr) {
+[[gnu::always_inline]] inline RouterId PrefixTable::egress_by(const PrefixTrie<Key>& trie, Key key,
+                                                              const typename PrefixTrie<Key>::Claim* claim,
+                                                              const RouteTable& routes) const {
+  if (claim != nullptr && claim->is_first && claim->group != raw(PrefixGroup::kImpaired) &&
+      owners_->is_ordinary(claim->owner) && owners_->is_settled() && can_reach(claim->owner, routes))
+    return claim->owner;
+  const IpAddress address = address_of(key);
+  const Choice choice = choose(trie, address, claim, routes);
+  return owners_->is_settled() ? choice.owner : allow_for_newcomers(choice, address, routes);
+}
+
+// Rule T5.
+template <typename Key>
+[[gnu::noinline]] PrefixTable::Choice PrefixTable::choose(const PrefixTrie<Key>& trie,
+                                                          const IpAddress& address,
+                                                          const typename PrefixTrie<Key>::Claim* claim,
+                                                          const RouteTable& routes) const {
+  using enum PrefixOwners::State;
+  Choice sound;
+  Choice impaired;
+  bool is_awaited = false;
+  for (; claim != nullptr; claim = claim_after(trie, claim)) {
     const RouterId owner = claim->owner;
-    if (!is_withholding(owner)) {
-      if (owner == self_) return own_egress_;
-      if (reaches(routes, owner) &&
-          (nearest == RouterId::kNone || routes[raw(owner)].distance <= routes[raw(nearest)].distance))
-        nearest = owner;
+    const auto state = owners_->state_of(owner, PrefixGroup{claim->group}, address, can_reach(owner, routes));
+    if (state <= kImpaired) {
+      const Cost distance = owner == self_ ? 0 : routes[raw(owner)].distance;
+      const Choice choice{owner, claim->length, distance + (state == kLastResort ? kLastResortPenalty : 0)};
+      Choice& best = state == kImpaired ? impaired : sound;
+      if (choice.length >= best.length && choice.cost <= best.cost) best = choice;
     }
-    if (claim->is_first && nearest != RouterId::kNone) break;
-    claim = claim->is_first ? trie.find(claim->key, claim->length) : claim - 1;
+    is_awaited |= state == kAwaited;
+    if (claim->is_first && (is_awaited || sound.owner != RouterId::kNone)) break;
   }
-  return nearest;
+  const bool is_no_better = sound.owner == RouterId::kNone || (sound.length == 0 && impaired.length > 0);
+  Choice choice = is_no_better ? impaired : sound;
+  if (choice.owner == RouterId::kNone && is_awaited) choice = {.length = claim->length, .is_awaited = true};
+  return choice;
+}
+
+// Rules T8 and T9. A newcomer takes nothing from the routers that were in use before it came. Of the others'
+// packets it gets those for which it can have no shorter prefix, and it drops any that are not its own.
+RouterId PrefixTable::allow_for_newcomers(Choice choice, const IpAddress& address,
+                                          const RouteTable& routes) const {
+  const Aggregates::Range anything{.longest = static_cast<std::uint8_t>(address.bits())};
+  const bool is_claimed = choice.owner != RouterId::kNone;
+  const Aggregates::Range* rival = nullptr;
+  RouterId egress = choice.owner;
+  std::uint8_t longest_known = choice.length;  // That its owner may have.
+  for (const auto& [owner, aggregates] : owners_->newcomers) {
+    const Aggregates::Range* range = aggregates ? aggregates->find(address) : &anything;
+    if (range != nullptr && owner == choice.owner) longest_known = std::max(longest_known, range->longest);
+    if (range == nullptr || owner == choice.owner) continue;
+    if (is_claimed &&
+        (range->longest <= choice.length || owners_->turn_of(choice.owner) < owners_->turn_of(owner)))
+      continue;
+    if (rival != nullptr || !aggregates || !can_reach(owner, routes)) return RouterId::kNone;
+    rival = range;
+    egress = owner;
+  }
+  if (rival != nullptr && longest_known >= rival->shortest && (is_claimed || choice.is_awaited))
+    return RouterId::kNone;
+  const auto [is_waiting, is_cold] = owners_->start;
+  if (is_waiting && (egress == self_ || (is_cold && rival == nullptr && choice.length == 0)))
+    return RouterId::kNone;
+  return egress;
+}
+
+template <typename Key>
+RouterId PrefixTable::first_owner(const PrefixTrie<Key>& trie,
+                                  const typename PrefixTrie<Key>::Claim* claim) const {
+  for (; claim != nullptr; claim = claim_after(trie, claim)) {
+    const GroupStates& groups = owners_->standing_of(claim->owner).groups;
+    if (!groups.withholding && !groups.withdrawn[claim->group]) return claim->owner;
+  }
+  return RouterId::kNone;
 }
 
 RouterId PrefixTable::egress_for(const IpAddress& destination, const RouteTable& routes) const {
   return in_family_of(destination, [&](const auto& family, auto key) {
-    return nearest_owner(family.all, family.all.find(key), routes);
+    return egress_by(family.all, key, family.all.find(key), routes);
   });
 }
 
 RouterId PrefixTable::owner_of(const IpAddress& address) const {
-  return in_family_of(address, [&](const auto& family, auto key) {
-    const auto* claim = family.all.find(key);
-    return claim == nullptr || is_withholding(claim->owner) ? RouterId::kNone : RouterId{claim->owner};
-  });
+  return in_family_of(
+      address, [&](const auto& family, auto key) { return first_owner(family.all, family.all.find(key)); });
 }
 
 bool PrefixTable::owns(const IpAddress& address) const {
-  return !is_withholding(self_) &&
-         in_family_of(address, [](const auto& family, auto key) { return family.own.covers(key); });
+  return in_family_of(address, [this](const auto& family, auto key) {
+    return owners_->is_ordinary(self_) ? family.own.covers(key)
+                                       : first_owner(family.own, family.own.find(key)) == self_;
+  });
 }
 
 // The destination address follows the source in both kinds of header.
@@ -140,8 +217,10 @@ void PrefixTable::look_up_family(const Family<Key>& family, std::span<const Muta
   }
   family.own.find_all({sources.data(), selection.count}, on_source.data());
   for (std::size_t i = 0; i < selection.count; ++i) {
-    results[selection.indexes[i]] = {on_source[i] != nullptr && !is_withholding(self_),
-                                     nearest_owner(family.all, on_destination[i], routes)};
+    results[selection.indexes[i]] = {
+        on_source[i] != nullptr &&
+            (owners_->is_ordinary(self_) || first_owner(family.own, on_source[i]) == self_),
+        egress_by(family.all, destinations[i], on_destination[i], routes)};
   }
 }
 

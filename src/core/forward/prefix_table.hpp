@@ -9,6 +9,7 @@
 #include "common/base/ids.hpp"
 #include "common/base/ip.hpp"
 #include "core/forward/forwarding_table.hpp"
+#include "core/forward/prefix_owners.hpp"
 #include "core/forward/prefix_trie.hpp"
 
 namespace plantain {
@@ -16,6 +17,7 @@ namespace plantain {
 struct OwnedPrefix {
   IpPrefix prefix;
   RouterId owner{};
+  PrefixGroup group{};
 
   auto operator<=>(const OwnedPrefix&) const = default;
 };
@@ -27,16 +29,12 @@ class PrefixTable {
 
   // Takes time in proportion to the change. A prefix that is added twice for one owner must be removed twice.
   PrefixTable changed(std::span<const OwnedPrefix> added, std::span<const OwnedPrefix> removed) const;
-  // While a router withholds its prefixes, it owns none.
-  PrefixTable with_withholding(RouterId owner, bool withholds) const;
-  // Without it, an address whose egress would be this router has none.
-  PrefixTable with_self_as_egress(bool allowed) const;
-  bool has_self_as_egress() const { return own_egress_ == self_; }
-  bool is_withholding(RouterId owner) const {
-    return raw(owner) < withholding_.size() && withholding_[raw(owner)] != 0;
-  }
+  PrefixTable with_owners(PrefixOwners owners) const;
+  const PrefixOwners& owners() const { return *owners_; }
+  bool is_withholding(RouterId owner) const { return owners_->standing_of(owner).groups.withholding; }
 
-  // The nearest reachable owner of the longest prefix that has one (the lowest id among equals), or kNone.
+  // The nearest reachable owner of the longest prefix that has one (the lowest id among equals), as far as
+  // owners() allow, or kNone.
   RouterId egress_for(const IpAddress& destination, const RouteTable& routes) const;
   // An owner of the longest prefix, whether or not it can be reached, or kNone.
   RouterId owner_of(const IpAddress& address) const;
@@ -57,13 +55,23 @@ class PrefixTable {
     PrefixTrie<Key> own;  // Only as large as this router's own prefixes make it.
   };
   struct Selection;
+  struct Choice;
 
   template <typename Key>
   void change_family(Family<Key>& family, std::span<const OwnedPrefix> added,
                      std::span<const OwnedPrefix> removed) const;
   template <typename Key>
-  RouterId nearest_owner(const PrefixTrie<Key>& trie, const typename PrefixTrie<Key>::Claim* claim,
-                         const RouteTable& routes) const;
+  RouterId egress_by(const PrefixTrie<Key>& trie, Key key, const typename PrefixTrie<Key>::Claim* claim,
+                     const RouteTable& routes) const;
+  template <typename Key>
+  Choice choose(const PrefixTrie<Key>& trie, const IpAddress& address,
+                const typename PrefixTrie<Key>::Claim* claim, const RouteTable& routes) const;
+  RouterId allow_for_newcomers(Choice choice, const IpAddress& address, const RouteTable& routes) const;
+  template <typename Key>
+  RouterId first_owner(const PrefixTrie<Key>& trie, const typename PrefixTrie<Key>::Claim* claim) const;
+  bool can_reach(RouterId owner, const RouteTable& routes) const {
+    return owner == self_ || reaches(routes, owner);
+  }
   template <typename Key>
   void look_up_family(const Family<Key>& family, std::span<const MutableByteView> packets,
                       const Selection& selection, const RouteTable& routes, Admission* results) const;
@@ -72,10 +80,9 @@ class PrefixTable {
   auto in_family_of(const IpAddress& address, const Visit& visit) const;
 
   RouterId self_;
-  RouterId own_egress_ = self_;
   Family<std::uint32_t> v4_;
   Family<Ipv6Key> v6_;
-  std::vector<std::uint8_t> withholding_;  // By router id.
+  std::shared_ptr<const PrefixOwners> owners_ = std::make_shared<PrefixOwners>();
 };
 
 }  // namespace plantain

@@ -32,7 +32,8 @@ constexpr auto kMasks = [] {
 }();
 
 constexpr auto kInOrder = [](const auto& a, const auto& b) {
-  return std::tuple(+a.key, +a.length, raw(a.owner)) < std::tuple(+b.key, +b.length, raw(b.owner));
+  return std::tuple(+a.key, +a.length, raw(a.owner), +a.group) <
+         std::tuple(+b.key, +b.length, raw(b.owner), +b.group);
 };
 
 template <typename Claim, typename Key>

@@ -26,11 +26,12 @@ class PrefixTrie {
  public:
   static constexpr unsigned kBits = sizeof(Key) * 8;
 
-  // They lie in order of key, length and owner, so a prefix comes before those inside it.
+  // They lie in order of key, length, owner and group, so a prefix comes before those inside it.
   struct [[gnu::packed]] Claim {
     Key key;
     std::uint8_t length;
-    bool is_first;  // Of the claims on its prefix.
+    bool is_first : 1;  // Of the claims on its prefix.
+    std::uint8_t group : 7;
     RouterId owner;
   };
   using Claims = std::vector<Claim>;

@@ -75,6 +75,7 @@ void Adjacency::open_session(const Hello& hello, const Handshake::Outcome& outco
       SecureChannel(std::move(link), outcome.local, hello.sender, context_.settings.keys),
       Flooder(timers.beat, outcome.round_trip, capabilities), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
+  if (context_.can_route_without_prefixes) session_->flooder.put_links_first();
   standing_.begin_session();
   set_status(LinkStatus::kSyncing, LinkCause::kNone, now);
 }
@@ -103,7 +104,7 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   }
   session.confirm.reset();
   message->status.synced = message->status.synced || session.neighbor.synced;
-  const bool is_bare = message->summaries.empty() && message->adverts.empty();
+  const bool is_bare = !message->has_items();
   const bool asks_for_beat = channel == Channel::kControl && is_bare && message->status.waiting &&
                              message->status.acknowledged == session.neighbor.acknowledged;
   session.owes_control_beat |= asks_for_beat;
@@ -125,6 +126,10 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
     note_load(header.counter, datagram.size(), now);
   }
   context_.received_adverts = std::move(message->adverts);
+  for (AdvertPiece& piece : message->pieces) {
+    if (auto advert = session.pieces.add(std::move(piece)))
+      context_.received_adverts.push_back(std::move(*advert));
+  }
   return std::nullopt;
 }
 
@@ -215,12 +220,14 @@ bool Adjacency::is_resting(Instant now) const {
   return !session_ || !(is_coming_up() || is_waiting(now) || session_->owes_beat);
 }
 
-// Rule S8. Packets for this router need no prefixes, so one that has just started does not wait long for
-// them. With a second port it does, or another neighbour would take part of them for all.
+// Rule S8. Where some router would take part of the prefixes for all, only one that has just started and has
+// no second neighbour to pass them to may go ahead without them.
 bool Adjacency::knows_enough(Instant now) const {
-  return session_->synced ||
-         (!context_.has_joined && context_.settings.ports.size() == 1 &&
-          session_->flooder.knows_all_links() && now >= since() + context_.settings.timers.settling());
+  const bool is_new_leaf = !context_.has_joined && context_.settings.ports.size() == 1;
+  const Timers& timers = context_.settings.timers;
+  const Duration wait = context_.can_route_without_prefixes ? timers.quiet_beat() : timers.settling();
+  return session_->synced || ((context_.can_route_without_prefixes || is_new_leaf) &&
+                              session_->flooder.knows_all_links() && now >= since() + wait);
 }
 
 // Rule S5. Until the neighbour is synced too, T1 keeps the link unused, unless its earlier life listed it.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/link/link_terms.hpp"
+#include "core/linkstate/advert_pieces.hpp"
 #include "core/linkstate/database.hpp"
 #include "core/linkstate/flooder.hpp"
 #include "core/linkstate/handshake.hpp"
@@ -27,6 +28,7 @@ struct PortContext {
   std::vector<SummaryEntry> own_in_summaries;
   bool ports_changed = true;
   bool has_joined = false;
+  bool can_route_without_prefixes = false;  // Every router can, and some has many (rule S8).
 
   std::uint64_t last_epoch = 0;
   Duration hesitation{};                // Before a silent link is costed out (rule L4).
@@ -97,6 +99,7 @@ class Adjacency {
     Instant last_beat{};
     Instant last_asked{};
     Instant end_of_gap = kNever;
+    AdvertPieces pieces;
     bool same_wiring = false;
     bool synced = false;
     bool status_due = false;

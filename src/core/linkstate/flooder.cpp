@@ -28,7 +28,7 @@ constexpr std::size_t kMostGivenUp = 256;
 constexpr int kChancesToAcknowledge = 2;
 constexpr Duration kLongestWaitForBeats = 1s;
 // What was lost may have been lost for its size, and the link may be the only way.
-constexpr std::size_t kSmallDatagram = 548;
+constexpr std::size_t kSmallDatagram = 512;
 constexpr Duration kSmallDatagramTime = 2s;
 constexpr Duration kLongestBurst = 2ms;
 constexpr Duration kBeatPortTime = 2s;
@@ -53,10 +53,28 @@ std::size_t run_after(const Advert& first, const Database& database, std::size_t
   return parts;
 }
 
+using Entry = Database::Adverts::const_iterator;
+
+// The first at or after `entry` that is in the range, or the database's end.
+Entry first_in(KeyRange range, Entry entry, const Database::Adverts& adverts) {
+  while (range.without_prefixes && entry != adverts.end() && entry->first.holds_prefixes())
+    entry = adverts.lower_bound({entry->first.origin, kLoadPart});
+  return entry != adverts.end() && KeyRange::number_of(entry->first) <= range.last ? entry : adverts.end();
+}
+
+void strike_out(KeyRange range, std::vector<KeyRange>& ranges) {
+  std::vector<KeyRange> rest;
+  for (const KeyRange& open : ranges) {
+    if (open.first < range.first) rest.push_back({open.first, std::min(open.last, range.first - 1)});
+    if (open.last > range.last) rest.push_back({std::max(open.first, range.last + 1), open.last});
+  }
+  ranges = std::move(rest);
+}
+
 }  // namespace
 
 Flooder::Flooder(Duration beat, Duration round_trip, std::uint64_t capabilities)
-    : most_parts_in_runs_((capabilities & kReadsRuns) != 0 ? kMostPartsInRuns : 0),
+    : capabilities_(capabilities),
       window_growth_(kFirstBytesPerMillisecond * (kLongestLink / 1ms)),
       smoothed_round_trip_(kLongestLink + 3 * beat),
       shortest_round_trip_(kLongestLink) {
@@ -68,6 +86,11 @@ void Flooder::on_handshake(Duration round_trip) {
   smoothed_round_trip_ -= std::min(shortest_round_trip_, smoothed_round_trip_) - round_trip;
   shortest_round_trip_ = round_trip;
   window_growth_ = std::min<std::size_t>(window_growth_, kFirstBytesPerMillisecond * (round_trip / 1ms));
+}
+
+void Flooder::put_links_first() {
+  puts_links_first_ = (capabilities_ & kReadsLinkSummaries) != 0;
+  if (puts_links_first_) summary_due_.push_back({.without_prefixes = true});
 }
 
 std::vector<AdvertKey> Flooder::in_flight_within(KeyRange range) const {
@@ -84,9 +107,9 @@ std::vector<AdvertKey> Flooder::in_flight_within(KeyRange range) const {
 void Flooder::on_summary(const Summary& summary, const Database& database) {
   const std::vector<AdvertKey> on_their_way = in_flight_within(summary.range);  // It may be a spare copy.
   auto theirs = summary.entries.begin();
-  const auto end = database.adverts().upper_bound(KeyRange::key_of(summary.range.last));
-  for (auto ours = database.adverts().lower_bound(KeyRange::key_of(summary.range.first)); ours != end;
-       ++ours) {
+  const Database::Adverts& held = database.adverts();
+  for (auto ours = first_in(summary.range, held.lower_bound(KeyRange::key_of(summary.range.first)), held);
+       ours != held.end(); ours = first_in(summary.range, std::next(ours), held)) {
     const auto& [key, advert] = *ours;
     while (theirs != summary.entries.end() && theirs->key < key) ++theirs;
     if (theirs != summary.entries.end() && theirs->key == key && theirs->version >= advert.version()) {
@@ -101,19 +124,12 @@ void Flooder::on_summary(const Summary& summary, const Database& database) {
     awaited->second = std::max(awaited->second, version);
     awaited_links_ += is_new && key.holds_links();
   }
-  strike_summarized(summary.range);
-}
-
-void Flooder::strike_summarized(KeyRange range) {
-  std::vector<KeyRange> rest;
-  for (const KeyRange& open : unsummarized_) {
-    if (open.first < range.first) rest.push_back({open.first, std::min(open.last, range.first - 1)});
-    if (open.last > range.last) rest.push_back({std::max(open.first, range.last + 1), open.last});
-  }
-  unsummarized_ = std::move(rest);
+  strike_out(summary.range, links_unsummarized_);
+  if (!summary.range.without_prefixes) strike_out(summary.range, unsummarized_);
 }
 
 void Flooder::on_stored(AdvertKey key, AdvertVersion version, Urgency urgency, bool is_refresh) {
+  if (being_cut_ && being_cut_->key() == key) being_cut_.reset();
   if (const auto awaited = awaited_.find(key); awaited != awaited_.end()) {
     const AdvertVersion theirs = awaited->second;
     if (version >= theirs) {
@@ -256,11 +272,19 @@ Instant Flooder::end_of_gap(Instant now) const {
 }
 
 bool Flooder::has_advert_due(Instant now) const {
-  return !due_.empty() && (!due_.has_only_prefixes() || now >= next_prefixes_);
+  return !due_.empty() && (!due_.has_only_prefixes() || (has_summary() && now >= next_prefixes_));
+}
+
+bool Flooder::is_summary_next() const {
+  if (summary_due_.empty()) return false;
+  const bool has_links_due =
+      being_cut_ || (has_link_summary() && !due_.has_only_prefixes() && beats_to_wait_ == 0);
+  return !puts_links_first_ || summary_due_.back().without_prefixes || !has_links_due;
 }
 
 bool Flooder::can_send(Instant now) const {
-  return (!summary_due_.empty() || (has_summary() && has_advert_due(now) && beats_to_wait_ == 0)) &&
+  return (!summary_due_.empty() || being_cut_ ||
+          (has_link_summary() && has_advert_due(now) && beats_to_wait_ == 0)) &&
          in_flight_.size() < window() / kBytesPerDatagramInFlight && bytes_in_flight_ < window();
 }
 
@@ -273,16 +297,23 @@ std::size_t Flooder::datagram_size(std::size_t capacity, Instant now) const {
 }
 
 Flooder::Load Flooder::fill(Bytes& datagram, std::size_t limit, const Database& database, Instant now) {
-  if (!summary_due_.empty()) return {.summary = fill_summary(datagram, limit, database)};
+  if (is_summary_next()) return {.summary = fill_summary(datagram, limit, database)};
+  if (being_cut_) return {.adverts = {fill_piece(datagram)}};
   Load load;
-  std::size_t parts_left = most_parts_in_runs_;
+  std::size_t parts_left = kMostPartsInRuns;
   while (has_advert_due(now)) {
     const Advert& advert = *database.find(due_.front());
-    if (!load.adverts.empty() && datagram.size() + kItemOverhead + advert.bytes().size() > limit) break;
+    const bool fits = datagram.size() + kItemOverhead + advert.bytes().size() <= limit;
+    if (!fits && !load.adverts.empty()) break;
+    if (!fits && (capabilities_ & kReadsPieces) != 0) {
+      being_cut_ = advert;
+      next_piece_ = 0;
+      due_.pop();
+      return {.adverts = {fill_piece(datagram)}};
+    }
     append_advert(datagram, advert);
     load.adverts.push_back(advert.key());
     due_.pop();
-    if (most_parts_in_runs_ == 0) continue;
     if (datagram.size() + kRunSize > limit) break;
     const std::size_t run =
         run_after(advert, database, parts_left, [this](AdvertKey key) { return due_.has_prefix_part(key); });
@@ -294,20 +325,30 @@ Flooder::Load Flooder::fill(Bytes& datagram, std::size_t limit, const Database& 
   return load;
 }
 
+// Rule F12. If any piece is lost, all are sent again, and the neighbour keeps those that it has.
+AdvertKey Flooder::fill_piece(Bytes& datagram) {
+  const AdvertKey key = being_cut_->key();
+  append_piece(datagram, *being_cut_, next_piece_);
+  if (++next_piece_ == piece_count(*being_cut_)) being_cut_.reset();
+  return key;
+}
+
 KeyRange Flooder::fill_summary(Bytes& datagram, std::size_t limit, const Database& database) {
   const KeyRange due = summary_due_.back();
   summary_due_.pop_back();
   const auto is_due = [&](AdvertKey key) { return KeyRange::number_of(key) <= due.last; };
-  const auto end = database.adverts().upper_bound(KeyRange::key_of(due.last));
-  auto next = database.adverts().lower_bound(KeyRange::key_of(due.first));
-  std::size_t parts_left = most_parts_in_runs_;
+  const Database::Adverts& held = database.adverts();
+  const auto end = held.end();
+  auto next = first_in(due, held.lower_bound(KeyRange::key_of(due.first)), held);
+  std::size_t parts_left = kMostPartsInRuns;
   KeyRange rest = due;
   // A run ends its piece.
   do {
     Summary piece{.range = rest};
     const std::size_t room = (limit - datagram.size() - kSummaryOverhead) / kSummaryEntrySize;
     std::size_t run = 0;
-    for (; next != end && piece.entries.size() < room && run == 0; std::advance(next, 1 + run)) {
+    for (; next != end && piece.entries.size() < room && run == 0;
+         next = first_in(due, std::next(next, 1 + run), held)) {
       piece.entries.push_back({next->first, next->second.version()});
       if (piece.entries.size() < room) run = run_after(next->second, database, parts_left, is_due);
     }
@@ -319,7 +360,7 @@ KeyRange Flooder::fill_summary(Bytes& datagram, std::size_t limit, const Databas
     parts_left -= run;
   } while (parts_left > 0 && datagram.size() + kSummaryOverhead + kSummaryEntrySize <= limit);
   summary_due_.push_back(rest);
-  return {due.first, rest.first - 1};
+  return {due.first, rest.first - 1, due.without_prefixes};
 }
 
 void Flooder::sent(Load load, std::uint64_t counter, std::size_t bytes, Instant now) {

@@ -1,4 +1,4 @@
-// Keeps one neighbour's database equal to ours during one session (rules F1 to F6 and R1).
+// Keeps one neighbour's database equal to ours during one session (rules F1 to F6, F12, F13 and R1).
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -28,6 +28,8 @@ class Flooder {
 
   // Another of the handshake's hellos has come, which may have waited less.
   void on_handshake(Duration round_trip);
+  // Before anything is sent. The summary of a million prefixes takes seconds on a slow link (rule F13).
+  void put_links_first();
   void on_summary(const Summary& summary, const Database& database);
   // Our database took this version, from anywhere. A refresh only repeats the last under a new sequence.
   void on_stored(AdvertKey key, AdvertVersion version, Urgency urgency, bool is_refresh);
@@ -60,7 +62,7 @@ class Flooder {
   // `heard` is when the neighbour last told its digest.
   bool is_out_of_step(Instant heard) const;
   // Prefixes are all that is still to come.
-  bool knows_all_links() const { return has_summary() && awaited_links_ == 0; }
+  bool knows_all_links() const { return has_link_summary() && awaited_links_ == 0; }
   bool awaits_acknowledgement() const { return !in_flight_.empty(); }
 
  private:
@@ -81,17 +83,23 @@ class Flooder {
   bool has_advert_due(Instant now) const;
   std::size_t window() const;
   bool has_summary() const { return unsummarized_.empty(); }
-  void strike_summarized(KeyRange range);
+  bool has_link_summary() const { return links_unsummarized_.empty(); }
+  bool is_summary_next() const;
+  AdvertKey fill_piece(Bytes& datagram);
   KeyRange fill_summary(Bytes& datagram, std::size_t limit, const Database& database);
   std::size_t requeue(const std::function<bool(const InFlight&)>& is_lost);
 
-  std::size_t most_parts_in_runs_;  // Of a datagram.
+  std::uint64_t capabilities_;
+  bool puts_links_first_ = false;
+  std::optional<Advert> being_cut_;
+  std::size_t next_piece_ = 0;
   std::vector<KeyRange> summary_due_{KeyRange{}};
-  std::vector<KeyRange> unsummarized_{KeyRange{}};     // Where the neighbour's holdings are still unknown.
-  absl::btree_map<AdvertKey, AdvertVersion> awaited_;  // The neighbour holds these, newer than ours.
-  std::size_t awaited_links_ = 0;                      // Of those.
-  PartQueue due_;                                      // Never a key in awaited_.
-  int beats_to_wait_ = 0;                              // Before all of due_ is sent.
+  std::vector<KeyRange> links_unsummarized_{KeyRange{}};  // The part of the next that matters to links.
+  std::vector<KeyRange> unsummarized_{KeyRange{}};        // Where the neighbour's holdings are still unknown.
+  absl::btree_map<AdvertKey, AdvertVersion> awaited_;     // The neighbour holds these, newer than ours.
+  std::size_t awaited_links_ = 0;                         // Of those.
+  PartQueue due_;                                         // Never a key in awaited_.
+  int beats_to_wait_ = 0;                                 // Before all of due_ is sent.
   bool is_urgent_ = false;
   bool are_only_spares_due_ = false;
   Instant first_sent_ = kNever;

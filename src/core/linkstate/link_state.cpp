@@ -101,6 +101,7 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
   context_.database.store(advert);
   context_.neighborhood.forget(key);
   tombstones_.note_stored(key);
+  if (key.part == 0) note_release(advert);
   for (const auto& [number, port] : ports_) {
     port->on_stored(key, version, from, can_wait ? Urgency::kAtNextBeat : Urgency::kAtOnce, can_wait);
   }
@@ -147,11 +148,6 @@ void LinkState::reconfigure(RouterSettings next, Instant now) {
   apply_port_settings(now);
 }
 
-void LinkState::withhold_prefixes(bool withheld) {
-  originator_.withhold_prefixes(withheld);
-  describe_links();
-}
-
 void LinkState::retire(RouterId router) {
   if (router != settings().id) store(tombstones_.make_for(router), nullptr);
 }
@@ -170,6 +166,8 @@ void LinkState::apply_port_settings(Instant now) {
 // One advertisement withdraws every link, so that the neighbours' own need wake nobody.
 void LinkState::leave(Instant now) {
   context_.settings.drained = false;  // Then the next life's first advertisement is no news either.
+  originator_.describe_groups(
+      {.withholding = group_states().withholding, .withdrawn = group_states().withdrawn});
   originator_.describe_links(settings(), {});
   for (const Advert& advert : originator_.take_due(now)) store(advert, nullptr);
   for (const auto& [number, port] : ports_) {
@@ -197,7 +195,10 @@ LinkState::News LinkState::advance(Instant now) {
     context_.has_joined |= port->status() >= LinkStatus::kUp && !port->is_up_ahead_of_prefixes();
   }
   context_.database.advance(now);
-  if (context_.ports_changed) describe_links();
+  const std::size_t unsettled = std::ranges::count_if(ports_, [](const auto& entry) {
+    return entry.second->is_up_ahead_of_prefixes() || entry.second->is_coming_up();
+  });
+  if (std::exchange(unsettled_links_, unsettled) != unsettled || context_.ports_changed) describe_links();
   if (now >= next_slice_ && has_slices()) {
     originator_.lay_out_some_prefixes();
     for (const Advert& advert : tombstones_.take_slice()) store(advert, nullptr);
@@ -230,10 +231,37 @@ Instant LinkState::next_wake() const {
 
 void LinkState::describe_links() {
   std::vector<AdvertLink> links;
+  std::vector<AdvertLink> restarting;
   for (const auto& [number, port] : ports_) {
-    if (const auto link = port->advertised()) links.push_back(*link);
+    if (std::optional<AdvertLink> link = port->advertised()) {
+      // Rule S8. The prefixes still fill it, so transit keeps to other ways.
+      if (port->is_up_ahead_of_prefixes() && context_.can_route_without_prefixes)
+        link->condition = std::max(link->condition, LinkCondition::kDrained);
+      links.push_back(*link);
+      in_service_.insert(number);
+    } else if (port->is_coming_up() && in_service_.contains(number)) {
+      restarting.push_back({number, {port->neighbor()}});
+    } else {
+      in_service_.erase(number);
+    }
   }
-  originator_.describe_links(settings(), links);
+  // Rule R15. This may overtake what its neighbours say, and would then look like a goodbye.
+  const auto is_returning_link = [](const auto& entry) {
+    return entry.second->is_coming_up() && entry.second->knew_an_earlier_life();
+  };
+  if ((!context_.has_joined && links.empty()) || std::ranges::any_of(ports_, is_returning_link))
+    restarting.push_back({.far_end = {settings().id}});
+  originator_.describe_links(settings(), links, restarting);
+}
+
+// Rule S8. A router of 0.8.0 would take part of a table for all. With only small tables there is no hurry.
+void LinkState::note_release(const Advert& first_part) {
+  const auto note = [router = first_part.key().origin](absl::btree_set<RouterId>& routers, bool is_one) {
+    is_one ? void(routers.insert(router)) : void(routers.erase(router));
+  };
+  note(without_groups_, !first_part.origin_reads_groups() && !first_part.is_retired());
+  note(with_several_parts_, !first_part.item(AdvertItem::kLastPrefixPart).empty());
+  context_.can_route_without_prefixes = without_groups_.empty() && !with_several_parts_.empty();
 }
 
 bool LinkState::is_joining(Instant now) const {

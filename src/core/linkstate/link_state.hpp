@@ -33,7 +33,10 @@ class LinkState {
   void reconfigure(RouterSettings settings, Instant now);
   void learn_prefixes(PrefixDelta delta) { originator_.prefixes().learn(std::move(delta)); }
   void report_load(AdvertContent content) { originator_.describe_load(std::move(content)); }
-  void withhold_prefixes(bool withheld);
+  void open_generation() { originator_.open_generation(); }
+  void close_generation(IpFamily family) { originator_.close_generation(family); }
+  const GroupStates& group_states() const { return originator_.group_states(); }
+  void set_group_states(const GroupStates& states) { originator_.describe_groups(states); }
   void retire(RouterId router);
   void leave(Instant now);
   // False alarms are common, so a silence must last this much longer before it is flooded.
@@ -52,8 +55,6 @@ class LinkState {
   bool is_idle() const;
   // No link is up yet, and the database has just begun to arrive.
   bool is_joining(Instant now) const;
-  // A link has been up with all that its neighbour held, at some time since the start.
-  bool has_joined() const { return context_.has_joined; }
   // It has restarted in a running network, and its first link has just come up.
   bool is_returning(Instant now) const;
   double slowness(Instant now) const { return lateness_.factor(now); }
@@ -70,6 +71,7 @@ class LinkState {
   void schedule_beat(bool on_beat, Instant now);
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
   void describe_links();
+  void note_release(const Advert& first_part);
   void apply_port_settings(Instant now);
   Adjacency* find_port(PortNumber number) const;
 
@@ -77,6 +79,10 @@ class LinkState {
   Originator originator_;
   Tombstones tombstones_{context_.database};
   Ports ports_;
+  absl::btree_set<PortNumber> in_service_;  // Advertised, or restarting since they were.
+  std::size_t unsettled_links_ = 0;         // Coming up, or up ahead of the prefixes.
+  absl::btree_set<RouterId> without_groups_;
+  absl::btree_set<RouterId> with_several_parts_;
   std::vector<AdvertKey> stored_;
   Instant next_beat_;
   Instant next_slice_{};

@@ -75,7 +75,7 @@ AdvertContent Originator::content_of(std::uint16_t part) const {
   const Advert* advert = database_.find({self_, part});
   if (advert == nullptr) return {};
   AdvertContent content = advert->content();
-  if (advert->key().holds_prefixes()) content.items.clear();  // The checksum is added last.
+  content.set_item(AdvertItem::kGeneration, {});  // It is added last.
   return content;
 }
 
@@ -83,26 +83,27 @@ void Originator::describe(std::uint16_t part, AdvertContent content) {
   changed_.erase(part);
   const AdvertContent advertised = content_of(part);
   if (content == advertised) return;
-  urgent_ = urgent_ || is_bad_news(advertised.links, content.links) ||
-            content.withholding != advertised.withholding;
+  urgent_ = urgent_ || is_bad_news(advertised.links, content.links);
   // Until its first link is known, nothing reaches this router.
   if (advertised.links.empty() && !content.links.empty()) last_good_news_ = Instant::min();
   changed_.emplace(part, std::move(content));
 }
 
-void Originator::describe_links(const RouterSettings& settings, std::span<const AdvertLink> links) {
+void Originator::describe_links(const RouterSettings& settings, std::span<const AdvertLink> links,
+                                std::span<const AdvertLink> restarting) {
   for (std::uint16_t part = 0; part < kLinkParts; ++part) {
     AdvertContent content;
-    if (part == 0)
-      content = {.mode = settings.mode,
-                 .drained = settings.drained,
-                 .name = settings.name,
-                 .withholding = withholding_};
+    if (part == 0) content = {.mode = settings.mode, .drained = settings.drained, .name = settings.name};
     std::copy_if(links.begin(), links.end(), std::back_inserter(content.links),
                  [&](const AdvertLink& link) { return part_of(link.port) == part; });
     if (Bytes counts = count_alarms(content_of(part), content.links); !counts.empty())
       content.items.push_back({.type = AdvertItem::kAlarmCounts, .value = std::move(counts)});
-    if (part == 0) announce_prefixes(content);
+    Bytes neighbors;
+    for (const AdvertLink& link : restarting) {
+      if (part_of(link.port) == part) append(neighbors, link.far_end.router);
+    }
+    content.set_item(AdvertItem::kRestarting, std::move(neighbors));
+    announce_prefixes(part, content);
     describe(part, std::move(content));
   }
 }
@@ -111,6 +112,18 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
 void Originator::describe_load(AdvertContent content) {
   describe(kLoadPart, std::move(content));
   urgent_ = urgent_ || changed_.contains(kLoadPart);
+}
+
+void Originator::describe_groups(const GroupStates& states) {
+  if (std::exchange(states_, states) == states) return;
+  announce_prefixes();
+  urgent_ = true;
+}
+
+void Originator::open_generation() {
+  open_ = {IpFamily::kV4, IpFamily::kV6};
+  has_several_prefix_parts_ = true;
+  announce_prefixes();
 }
 
 void Originator::lay_out_some_prefixes() {
@@ -129,21 +142,48 @@ void Originator::lay_out_some_prefixes() {
         checksum_ += checksum_of(prefix);
       }
     }
+    set_group(content, listed.empty() ? PrefixGroup::kConfigured : layout_.group_of(part));
     describe(part, std::move(content));
   }
-  AdvertContent first = content_of(0);
-  announce_prefixes(first);
-  if (first != content_of(0)) describe(0, std::move(first));
+  if (!closing_.empty() && !layout_.has_changes()) {
+    for (const IpFamily family : std::exchange(closing_, {})) open_.erase(family);
+    changed_.insert_or_assign(kLinkParts, content_of(kLinkParts));  // Some part must say so.
+    urgent_ = true;
+  }
+  announce_prefixes();
 }
 
-// The first parts alone may add up to their checksum, if the router once had no others.
-void Originator::announce_prefixes(AdvertContent& first_part) const {
-  first_part.has_prefixes = checksum_ != 0;
-  std::erase_if(first_part.items,
-                [](const AdvertItem& item) { return item.type == AdvertItem::kLastPrefixPart; });
-  if (layout_.part_count() < 2) return;
-  first_part.items.push_back({.type = AdvertItem::kLastPrefixPart});
-  append(first_part.items.back().value, static_cast<std::uint16_t>(kLinkParts + layout_.part_count() - 1));
+void Originator::announce_prefixes() {
+  for (const std::uint16_t part : {std::uint16_t{0}, kAggregatesPart}) {
+    AdvertContent content = content_of(part);
+    announce_prefixes(part, content);
+    if (content != content_of(part)) describe(part, std::move(content));
+  }
+}
+
+void Originator::announce_prefixes(std::uint16_t part, AdvertContent& content) const {
+  if (part == kAggregatesPart) content.set_item(AdvertItem::kAggregates, stated_aggregates());
+  if (part != 0) return;
+  content.reads_groups = true;
+  content.has_prefixes = checksum_ != 0;
+  states_.put_in(content);
+  // The first parts alone may add up to their checksum, if the router once had no others.
+  Bytes last_part;
+  if (layout_.part_count() > 1)
+    append(last_part, static_cast<std::uint16_t>(kLinkParts + layout_.part_count() - 1));
+  content.set_item(AdvertItem::kLastPrefixPart, std::move(last_part));
+}
+
+// A single part comes as soon as they would. In a family that is still being read there may be any prefix.
+Bytes Originator::stated_aggregates() const {
+  if (open_.empty() && layout_.part_count() < 2) return {};
+  Aggregates aggregates = layout_.aggregates();
+  for (const IpFamily family : open_) {
+    const IpAddress any{family};
+    aggregates.add({any, 0});
+    aggregates.add({any, static_cast<std::uint8_t>(any.bits())});
+  }
+  return aggregates.encode();
 }
 
 void Originator::challenge(AdvertKey key, Sequence sequence) {
@@ -190,7 +230,9 @@ Sequence Originator::next_sequence(std::uint16_t part) {
 }
 
 Instant Originator::next_wake() const {
-  return hurried_ && !changed_.empty() ? last_good_news_ + kReconnectionInterval : kNever;
+  if (changed_.empty()) return kNever;
+  if (urgent_) return Instant{};
+  return hurried_ ? last_good_news_ + kReconnectionInterval : kNever;
 }
 
 // Rule R12. A seam is where two emptied parts lie side by side, and yet are no run.
@@ -236,15 +278,13 @@ std::vector<Advert> Originator::take_due(Instant now) {
   const Duration interval = hurried_ ? kReconnectionInterval : kGoodNewsInterval;
   if (changed_.empty() || (!urgent_ && now < last_good_news_ + interval)) return {};
   std::vector<Advert> due;
+  const Generation generation{checksum_, tag_of_aggregates(stated_aggregates()), !open_.empty()};
   const auto second = changed_.upper_bound(kLinkParts);
   has_several_prefix_parts_ |= second != changed_.end() && second->first != kLoadPart;
   for (const auto& [part, sequence] : number_changed_parts()) {
     const AdvertKey key{self_, part};
     AdvertContent& content = changed_.at(part);
-    if (key.holds_prefixes() && has_several_prefix_parts_) {
-      content.items = {{.type = AdvertItem::kPrefixChecksum}};
-      append(content.items.back().value, checksum_);
-    }
+    if (key.holds_prefixes() && has_several_prefix_parts_) generation.put_in(content);
     if (is_emptied(part, content)) join_runs_at_ = std::min(join_runs_at_, now + kJoinRunsInterval);
     due.emplace_back(key, sequence, content);
   }

@@ -1,5 +1,5 @@
-// Writes this router's own advertisements and chooses their sequence numbers (rules R2, R3, R5, R8, R11,
-// R12).
+// Writes this router's own advertisements and chooses their sequence numbers (rules R2, R3, R5, R8, and
+// R11 to R15).
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -21,14 +21,20 @@ class Originator {
   // `database` holds what was last originated.
   Originator(RouterId self, SequenceHints hints, const Database& database, LinkStateShell& shell);
 
-  void describe_links(const RouterSettings& settings, std::span<const AdvertLink> links);
+  // `restarting` are the links that are out only until their new sessions are up.
+  void describe_links(const RouterSettings& settings, std::span<const AdvertLink> links,
+                      std::span<const AdvertLink> restarting = {});
   void describe_load(AdvertContent content);
-  // Takes effect with the next describe_links().
-  void withhold_prefixes(bool withheld) { withholding_ = withheld; }
+  const GroupStates& group_states() const { return states_; }
+  void describe_groups(const GroupStates& states);
+  // The generation stays open until all that is learnt before close_generation() has been laid out, in both
+  // families.
+  void open_generation();
+  void close_generation(IpFamily family) { closing_.insert(family); }
   // Changes to it take effect as lay_out_some_prefixes() is called, until is_laying_out() is false.
   PrefixLayout& prefixes() { return layout_; }
   void lay_out_some_prefixes();
-  bool is_laying_out() const { return layout_.has_work(); }
+  bool is_laying_out() const { return layout_.has_work() || !closing_.empty(); }
   // Someone holds a copy of our own that is newer than ours: from an earlier life, or from a twin.
   void challenge(AdvertKey key, Sequence sequence);
 
@@ -39,7 +45,9 @@ class Originator {
   void hurry(bool hurried) { hurried_ = hurried; }
   Instant next_wake() const;
 
-  bool is_idle() const { return changed_.empty() && challenged_.empty() && !is_laying_out(); }
+  bool is_idle() const {
+    return changed_.empty() && challenged_.empty() && !is_laying_out() && open_.empty();
+  }
   bool has_duplicate_id(Instant now) const;
 
  private:
@@ -48,7 +56,9 @@ class Originator {
   void answer_challenges(Instant now);
   void leap_over(Sequence other);
   Sequence next_sequence(std::uint16_t part);
-  void announce_prefixes(AdvertContent& first_part) const;
+  void announce_prefixes(std::uint16_t part, AdvertContent& content) const;
+  void announce_prefixes();
+  Bytes stated_aggregates() const;
   void join_runs();
   std::vector<std::pair<std::uint16_t, Sequence>> number_changed_parts();
 
@@ -65,7 +75,9 @@ class Originator {
   std::uint64_t checksum_ = 0;  // Of the prefixes that have been laid out.
   bool has_several_prefix_parts_ = false;
   Instant join_runs_at_ = kNever;
-  bool withholding_ = false;
+  GroupStates states_;
+  absl::btree_set<IpFamily> open_;
+  absl::btree_set<IpFamily> closing_;
   bool urgent_ = false;
   bool hurried_ = false;
   Instant last_good_news_ = Instant::min();

@@ -1,5 +1,8 @@
 #include "core/linkstate/prefix_layout.hpp"
 
+#include <utility>
+
+#include "common/base/invariant.hpp"
 #include "core/linkstate/settings.hpp"
 #include "core/wire/advert.hpp"
 
@@ -10,11 +13,15 @@ namespace {
 constexpr std::size_t kPartsPerSlice = 128;
 constexpr std::size_t kChangesPerSlice = kPartsPerSlice * kPrefixesPerPart;
 constexpr std::ptrdiff_t kUnchangedPerSlice = 250'000;
+constexpr std::size_t kSurveyedPerSlice = 50'000;
+// Bounds what surveys cost for each prefix that goes.
+constexpr std::size_t kSurveyedPerRemoval = 1000;
+constexpr std::size_t kMostParts = kLoadPart - kLinkParts;
 
 // With more than this placed and to be learnt, a delta's removals cannot wait for its additions.
 constexpr std::size_t kCrowded = kMaxPrefixesPerRouter * 3 / 2;
 // Both ends of a sweep, and those learnt.
-static_assert(2 * kMaxPrefixesPerRouter + kCrowded < (UINT16_MAX - kLinkParts) * kPrefixesPerPart);
+static_assert(2 * kMaxPrefixesPerRouter + kCrowded < kMostParts * kPrefixesPerPart);
 
 }  // namespace
 
@@ -32,6 +39,7 @@ PrefixLayout::Edits PrefixLayout::take_slice() {
   apply_deltas(edits);
   if (is_sweeping()) sweep(edits);
   displace_forgotten(edits);
+  survey();
   return edits;
 }
 
@@ -69,7 +77,7 @@ void PrefixLayout::sweep(Edits& edits) {
     } else {
       if (!has_room) return;
       if (!cover_ || !cover_->contains(wanted->address)) cover_ = *wanted;
-      place(*wanted, edits);
+      place(*wanted, PrefixGroup::kConfigured, edits);
       ++target_at_, ++changes;
     }
   }
@@ -79,7 +87,7 @@ void PrefixLayout::sweep(Edits& edits) {
 void PrefixLayout::apply_deltas(Edits& edits) {
   for (std::size_t changes = 0;
        !deltas_.empty() && changes < kChangesPerSlice && edits.size() < kPartsPerSlice; ++changes) {
-    const auto& [added, removed] = deltas_.front();
+    const auto& [added, removed, groups] = deltas_.front();
     const std::size_t end_of_added = removed.size() + added.size();
     if (delta_at_ < removed.size()) {
       learnt_.erase(removed[delta_at_]);
@@ -88,8 +96,11 @@ void PrefixLayout::apply_deltas(Edits& edits) {
       note_forgotten(removed[delta_at_ - end_of_added]);
     } else if (must_make_room()) {
       return;
-    } else if (learnt_.size() < kMaxPrefixesPerRouter) {
-      place(*learnt_.insert(added[delta_at_ - removed.size()]).first, edits);
+    } else if (const std::size_t index = delta_at_ - removed.size();
+               learnt_.size() < kMaxPrefixesPerRouter || learnt_.contains(added[index])) {
+      const PrefixGroup group = index < groups.size() ? groups[index] : PrefixGroup::kLearnt;
+      learnt_.insert(added[index]);
+      place(added[index], is_configured(added[index]) ? PrefixGroup::kConfigured : group, edits);
     }
     if (++delta_at_ == end_of_added + (added.empty() ? 0 : removed.size())) {
       deltas_.pop_front();
@@ -116,27 +127,81 @@ void PrefixLayout::displace_forgotten(Edits& edits) {
 }
 
 void PrefixLayout::displace_unless_wanted(const IpPrefix& prefix, Edits& edits) {
-  if (!learnt_.contains(prefix) && !std::ranges::binary_search(target_.sorted(), prefix))
-    displace(prefix, edits);
+  if (!learnt_.contains(prefix) && !is_configured(prefix)) displace(prefix, edits);
 }
 
-void PrefixLayout::place(const IpPrefix& prefix, Edits& edits) {
-  if (with_room_.empty()) {
-    with_room_.insert(kLinkParts + sizes_.size());
-    sizes_.push_back(0);
+bool PrefixLayout::is_configured(const IpPrefix& prefix) const {
+  return std::ranges::binary_search(target_.sorted(), prefix);
+}
+
+PrefixGroup PrefixLayout::group_of(std::uint16_t part) const { return parts_[part - kLinkParts].group; }
+
+// A prefix that changes group leaves one part and enters another in the same generation.
+void PrefixLayout::place(const IpPrefix& prefix, PrefixGroup group, Edits& edits) {
+  const auto [entry, is_new] = part_of_.try_emplace(prefix);
+  if (!is_new) {
+    if (group_of(entry->second) == group) return;
+    resize(entry->second, -1);
+    edits[entry->second].push_back(prefix);
   }
-  const std::uint16_t part = *with_room_.begin();
-  if (!part_of_.emplace(prefix, part).second) return;
-  if (++sizes_[part - kLinkParts] == kPrefixesPerPart) with_room_.erase(part);
-  edits[part].push_back(prefix);
+  entry->second = part_with_room(group);
+  resize(entry->second, 1);
+  edits[entry->second].push_back(prefix);
+  aggregates_.add(prefix);
+  if (survey_) survey_->found.add(prefix);
 }
 
 void PrefixLayout::displace(const IpPrefix& prefix, Edits& edits) {
   const auto entry = part_of_.extract(prefix);
   if (!entry) return;
-  --sizes_[entry.mapped() - kLinkParts];
-  with_room_.insert(entry.mapped());
+  resize(entry.mapped(), -1);
   edits[entry.mapped()].push_back(prefix);
+  ++gone_since_survey_;
+}
+
+std::uint16_t PrefixLayout::part_with_room(PrefixGroup group) {
+  const auto own = partly_filled_.lower_bound({group, 0});
+  if (own != partly_filled_.end() && own->first == group) return own->second;
+  if (empty_.empty() && parts_.size() < kMostParts) {
+    empty_.insert(kLinkParts + parts_.size());
+    parts_.emplace_back();
+  }
+  // Thinly filled parts of other groups have taken every number. One is shared, in a group that never fails.
+  const bool must_share = empty_.empty();
+  PLANTAIN_INVARIANT(!must_share || !partly_filled_.empty());
+  const std::uint16_t part =
+      must_share ? partly_filled_.extract(partly_filled_.begin()).value().second : *empty_.begin();
+  parts_[part - kLinkParts].group = must_share ? PrefixGroup::kLearnt : group;
+  return part;
+}
+
+void PrefixLayout::resize(std::uint16_t part, int change) {
+  auto& [size, group] = parts_[part - kLinkParts];
+  if (size == 0) empty_.erase(part);
+  size += change;
+  PLANTAIN_INVARIANT(size <= kPrefixesPerPart);
+  if (size == 0) empty_.insert(part);
+  if (size == 0 || size == kPrefixesPerPart) {
+    partly_filled_.erase({group, part});
+  } else {
+    partly_filled_.emplace(group, part);
+  }
+}
+
+void PrefixLayout::survey() {
+  if (survey_) {
+    auto entry = part_of_.lower_bound(survey_->next);
+    for (std::size_t count = 0; entry != part_of_.end() && count < kSurveyedPerSlice; ++entry, ++count)
+      survey_->found.add(entry->first);
+    if (entry != part_of_.end()) {
+      survey_->next = entry->first;
+      return;
+    }
+    aggregates_ = std::exchange(survey_, std::nullopt)->found;
+  }
+  if (gone_since_survey_ * kSurveyedPerRemoval <= part_of_.size()) return;
+  gone_since_survey_ = 0;
+  survey_.emplace();
 }
 
 }  // namespace plantain

@@ -1,6 +1,6 @@
 // Decides which advertised part holds each of a router's prefixes, a slice of the work at a time. A prefix
 // stays in its part for as long as it is wanted, so that no router ever misses it in between. For the same
-// reason it stays until what replaces it has been placed.
+// reason it stays until what replaces it has been placed. Each part holds prefixes of one group.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "core/linkstate/prefix_set.hpp"
+#include "core/wire/aggregates.hpp"
 
 namespace plantain {
 
@@ -23,13 +24,27 @@ class PrefixLayout {
   void configure(PrefixSet prefixes) { next_ = std::move(prefixes); }
   void learn(PrefixDelta delta);
 
-  bool has_work() const {
+  bool has_changes() const {
     return !deltas_.empty() || !forgotten_.empty() || is_sweeping() || !next_.shares_with(target_);
   }
+  bool has_work() const { return has_changes() || survey_; }
   Edits take_slice();
-  std::size_t part_count() const { return sizes_.size(); }
+  std::size_t part_count() const { return parts_.size(); }
+  PrefixGroup group_of(std::uint16_t part) const;
+  // They hold all that is placed, and for a while what has gone.
+  const Aggregates& aggregates() const { return aggregates_; }
 
  private:
+  struct Part {
+    std::uint8_t size = 0;
+    PrefixGroup group{};
+  };
+  // Makes the aggregates anew, since they cannot shrink.
+  struct Survey {
+    Aggregates found;
+    IpPrefix next;
+  };
+
   bool is_sweeping() const { return !before_.shares_with(target_); }
   bool must_make_room() const;
   void sweep(Edits& edits);
@@ -37,8 +52,12 @@ class PrefixLayout {
   void note_forgotten(const IpPrefix& prefix);
   void displace_forgotten(Edits& edits);
   void displace_unless_wanted(const IpPrefix& prefix, Edits& edits);
-  void place(const IpPrefix& prefix, Edits& edits);
+  bool is_configured(const IpPrefix& prefix) const;
+  void place(const IpPrefix& prefix, PrefixGroup group, Edits& edits);
   void displace(const IpPrefix& prefix, Edits& edits);
+  std::uint16_t part_with_room(PrefixGroup group);
+  void resize(std::uint16_t part, int change);
+  void survey();
 
   // A sweep goes through two configured sets side by side. It always ends before the next begins, so that
   // reloads cannot starve the last prefixes.
@@ -57,8 +76,13 @@ class PrefixLayout {
   std::uint16_t last_cleared_ = 0;                                   // Those parts take turns.
 
   absl::btree_map<IpPrefix, std::uint16_t> part_of_;
-  std::vector<std::uint8_t> sizes_;  // By part, from the first that holds prefixes.
-  absl::btree_set<std::uint16_t> with_room_;
+  std::vector<Part> parts_;  // From the first that holds prefixes.
+  absl::btree_set<std::pair<PrefixGroup, std::uint16_t>> partly_filled_;
+  absl::btree_set<std::uint16_t> empty_;
+
+  Aggregates aggregates_;
+  std::optional<Survey> survey_;
+  std::size_t gone_since_survey_ = 0;
 };
 
 }  // namespace plantain

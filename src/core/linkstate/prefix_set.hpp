@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/base/ip.hpp"
+#include "core/wire/prefix_groups.hpp"
 
 namespace plantain {
 
@@ -32,10 +33,11 @@ class PrefixSet {
   std::shared_ptr<const std::vector<IpPrefix>> sorted_;
 };
 
-// Removals count first.
+// Removals count first. A prefix that is added again moves to its new group.
 struct PrefixDelta {
   std::vector<IpPrefix> added;
   std::vector<IpPrefix> removed;
+  std::vector<PrefixGroup> groups;  // Of `added`. Any that it lacks are kLearnt.
 };
 
 }  // namespace plantain

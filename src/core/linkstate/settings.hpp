@@ -59,7 +59,8 @@ struct RouterSettings {
   bool drained = false;  // Keeps transit traffic away.
   std::vector<PortSettings> ports;
   PrefixSet prefixes;
-  std::vector<SharedKey> keys;  // The first one signs; all are accepted.
+  bool prefixes_drained = false;  // Other owners of the same prefixes go first.
+  std::vector<SharedKey> keys;    // The first one signs; all are accepted.
   Timers timers;
   // Sends a blocked packet on the cheapest way that misses its trail, which saves most of what a failure
   // still loses. It is off because that way is no default shortest path, which is all that the second promise

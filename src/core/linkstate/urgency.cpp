@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/wire/prefix_groups.hpp"
+
 namespace plantain {
 namespace {
 
@@ -15,16 +17,21 @@ std::optional<AdvertLink> as_it_counts(RouterId router, std::optional<AdvertLink
   return link;
 }
 
+bool is_open(const Advert& part) { return Generation::of(part).value_or(Generation{}).is_open; }
+
 }  // namespace
 
 bool changes_nothing(const Advert& advert, const Database& database) {
   const AdvertKey key = advert.key();
   const Advert* held = database.find(key);
   if (held == nullptr) return false;
-  if (key.holds_prefixes()) return held->lists_the_same_as(advert);
+  if (key.holds_prefixes()) {
+    return held->lists_the_same_as(advert) && group_of(*held) == group_of(advert) &&
+           (!is_open(*held) || is_open(advert));
+  }
   if (!key.holds_links()) return held->says_the_same_as(advert);
   if (held->mode() != advert.mode() || held->is_drained() != advert.is_drained() ||
-      held->is_withholding() != advert.is_withholding() || held->is_retired() != advert.is_retired())
+      GroupStates::of(*held) != GroupStates::of(advert) || held->is_retired() != advert.is_retired())
     return false;
   for (const AdvertLinks links : {held->links(), advert.links()}) {
     for (const AdvertLink link : links) {

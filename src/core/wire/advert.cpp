@@ -18,6 +18,7 @@ constexpr std::uint8_t kDrainedFlag = 2;
 constexpr std::uint8_t kRetiredFlag = 4;
 constexpr std::uint8_t kWithholdingFlag = 8;
 constexpr std::uint8_t kHasPrefixesFlag = 16;
+constexpr std::uint8_t kReadsGroupsFlag = 32;
 
 std::uint32_t hash_content(ByteView advert) {
   return XXH32(advert.data() + kContentAt, advert.size() - kContentAt, 0);
@@ -82,6 +83,13 @@ std::uint64_t checksum_of(const IpPrefix& prefix) {
                raw(prefix.address.family) << 8 | prefix.length);
 }
 
+void AdvertContent::set_item(std::uint8_t type, Bytes value) {
+  std::erase_if(items, [type](const AdvertItem& item) { return item.type == type; });
+  if (value.empty()) return;
+  const auto next = std::ranges::find_if(items, [type](const AdvertItem& item) { return item.type > type; });
+  items.insert(next, {.type = type, .value = std::move(value)});
+}
+
 std::optional<AdvertLink> AdvertLinks::find(PortNumber port) const {
   for (const AdvertLink link : *this) {
     if (link.port == port) return link;
@@ -92,10 +100,10 @@ std::optional<AdvertLink> AdvertLinks::find(PortNumber port) const {
 Advert::Advert(AdvertKey key, Sequence sequence, const AdvertContent& content) {
   append(bytes_, key.origin, key.part, sequence, std::uint32_t{0});
   if (key.part == 0) {
-    const std::uint8_t flags = (content.mode == Mode::kMultipath ? kMultipathFlag : 0) |
-                               (content.drained ? kDrainedFlag : 0) | (content.retired ? kRetiredFlag : 0) |
-                               (content.withholding ? kWithholdingFlag : 0) |
-                               (content.has_prefixes ? kHasPrefixesFlag : 0);
+    const std::uint8_t flags =
+        (content.mode == Mode::kMultipath ? kMultipathFlag : 0) | (content.drained ? kDrainedFlag : 0) |
+        (content.retired ? kRetiredFlag : 0) | (content.withholding ? kWithholdingFlag : 0) |
+        (content.has_prefixes ? kHasPrefixesFlag : 0) | (content.reads_groups ? kReadsGroupsFlag : 0);
     append(bytes_, flags, static_cast<std::uint8_t>(content.name.size()));
     bytes_.insert(bytes_.end(), content.name.begin(), content.name.end());
   }
@@ -141,6 +149,8 @@ bool Advert::is_retired() const { return (flags() & kRetiredFlag) != 0; }
 bool Advert::is_withholding() const { return (flags() & kWithholdingFlag) != 0; }
 
 bool Advert::origin_has_prefixes() const { return (flags() & kHasPrefixesFlag) != 0; }
+
+bool Advert::origin_reads_groups() const { return (flags() & kReadsGroupsFlag) != 0; }
 
 std::size_t Advert::items_at() const { return key().part == 0 ? kNameAt + bytes_[kNameSizeAt] : kContentAt; }
 
@@ -204,6 +214,7 @@ AdvertContent Advert::content() const {
     content.retired = is_retired();
     content.withholding = is_withholding();
     content.has_prefixes = origin_has_prefixes();
+    content.reads_groups = origin_reads_groups();
   }
   ByteReader items(bytes().subspan(items_at()));
   read_items(items, [&](std::uint8_t type, PortNumber port, ByteView value) {

@@ -18,6 +18,8 @@ namespace plantain {
 // prefixes.
 inline constexpr std::uint16_t kLinkParts = 3;
 inline constexpr std::uint16_t kLoadPart = UINT16_MAX;
+// The part with the fewest ports. Among links, they flood ahead of the prefixes that they stand in for.
+inline constexpr std::uint16_t kAggregatesPart = kLinkParts - 1;
 inline constexpr std::size_t kPortsPerPart = 96;
 inline constexpr std::size_t kPrefixesPerPart = 56;
 
@@ -82,10 +84,18 @@ struct AdvertLink {
 struct AdvertItem {
   // By port within the part: how often its link has become suspect, modulo 256 (rule R10).
   static constexpr std::uint8_t kAlarmCounts = 1;
-  // The sum of checksum_of() over all the prefixes that the router had when it made the part (rule R11).
-  static constexpr std::uint8_t kPrefixChecksum = 3;
+  // In a part for prefixes: see Generation.
+  static constexpr std::uint8_t kGeneration = 3;
   // In part 0: the last part that the router has filled with prefixes, unless that is the first.
   static constexpr std::uint8_t kLastPrefixPart = 4;
+  // In a part for prefixes: their group, unless they are configured.
+  static constexpr std::uint8_t kGroup = 16;
+  // In part 0: see GroupStates.
+  static constexpr std::uint8_t kGroupStates = 17;
+  // In kAggregatesPart: see Aggregates.
+  static constexpr std::uint8_t kAggregates = 18;
+  // Among links: the ids of neighbours whose links are out only until their new sessions are up (rule R15).
+  static constexpr std::uint8_t kRestarting = 19;
 
   std::uint8_t type = 0;
   PortNumber port{};  // kNone: it is about the router.
@@ -110,7 +120,10 @@ struct AdvertContent {
   bool retired = false;      // It is a tombstone (rule R9).
   bool withholding = false;  // None of the router's prefixes counts for now.
   bool has_prefixes = false;
+  bool reads_groups = false;  // It can route on part of another's prefixes (rule T7). 0.8.0 cannot.
 
+  // Replaces the item of this type, or removes it if `value` is empty. Items stay in order of type.
+  void set_item(std::uint8_t type, Bytes value);
   bool operator==(const AdvertContent&) const = default;
 };
 
@@ -162,6 +175,7 @@ class Advert {
   bool is_retired() const;
   bool is_withholding() const;
   bool origin_has_prefixes() const;
+  bool origin_reads_groups() const;
   bool lists_nothing() const { return list_at() == bytes_.size(); }
   AdvertLinks links() const;
   std::size_t prefix_count() const;

@@ -9,10 +9,15 @@ namespace plantain {
 inline constexpr std::uint64_t kAwaitsHeldAnswers = 1;
 // Its tags tell a repair from a first transmission, and it states what its own socket drops (rule L5).
 inline constexpr std::uint64_t kStatesFacts = 1 << 1;
-// It reads the item that stands for a run of parts (rule F10).
+// It reads the item that stands for a run of parts (rule F10). Only 0.8.0 asks.
 inline constexpr std::uint64_t kReadsRuns = 1 << 8;
+// It joins the pieces of an advertisement (rule F12).
+inline constexpr std::uint64_t kReadsPieces = 1 << 9;
+// It reads a summary that leaves prefixes out (rule F13).
+inline constexpr std::uint64_t kReadsLinkSummaries = 1 << 10;
 
 // Of this release.
-inline constexpr std::uint64_t kCapabilities = kAwaitsHeldAnswers | kStatesFacts | kReadsRuns;
+inline constexpr std::uint64_t kCapabilities =
+    kAwaitsHeldAnswers | kStatesFacts | kReadsRuns | kReadsPieces | kReadsLinkSummaries;
 
 }  // namespace plantain

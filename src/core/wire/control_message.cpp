@@ -1,9 +1,13 @@
 #include "core/wire/control_message.hpp"
 
+#include <algorithm>
+
 namespace plantain {
 namespace {
 
-enum class ItemType : std::uint8_t { kAdvert = 1, kSummary = 2, kRun = 3 };
+enum class ItemType : std::uint8_t { kAdvert = 1, kSummary = 2, kRun = 3, kPiece = 4, kLinkSummary = 5 };
+
+constexpr std::size_t kMostPieces = (kMaxAdvertSize + kPieceSize - 1) / kPieceSize;
 
 void begin_item(Bytes& out, ItemType type, std::size_t size) {
   append(out, type, static_cast<std::uint16_t>(size));
@@ -22,9 +26,9 @@ Status read_status(ByteReader& reader) {
           .database_digest = reader.read<std::uint64_t>()};
 }
 
-std::optional<Summary> decode_summary(ByteView item) {
+std::optional<Summary> decode_summary(ByteView item, bool without_prefixes) {
   ByteReader reader(item);
-  Summary summary{.range = {reader.read<std::uint32_t>(), reader.read<std::uint32_t>()}};
+  Summary summary{.range = {reader.read<std::uint32_t>(), reader.read<std::uint32_t>(), without_prefixes}};
   std::uint64_t lowest_next = summary.range.first;
   while (!reader.at_end()) {
     const SummaryEntry entry{{reader.read<RouterId>(), reader.read<std::uint16_t>()},
@@ -36,6 +40,19 @@ std::optional<Summary> decode_summary(ByteView item) {
   }
   if (!reader.ok() || summary.range.first > summary.range.last) return std::nullopt;
   return summary;
+}
+
+std::optional<AdvertPiece> decode_piece(ByteView item) {
+  ByteReader reader(item);
+  AdvertPiece piece{{reader.read<RouterId>(), reader.read<std::uint16_t>()},
+                    {reader.read<Sequence>(), reader.read<std::uint32_t>()},
+                    reader.read<std::uint8_t>(),
+                    reader.read<std::uint8_t>()};
+  const std::size_t size = item.size() - kSummaryEntrySize - 2;
+  if (reader.at_end() || size > kPieceSize || piece.index >= piece.count || piece.count > kMostPieces)
+    return std::nullopt;
+  append_bytes(piece.content, reader.take(size));
+  return piece;
 }
 
 template <typename Item>
@@ -78,7 +95,7 @@ void append_status(Bytes& out, const Status& status) {
 }
 
 void append_summary(Bytes& out, const Summary& summary) {
-  begin_item(out, ItemType::kSummary,
+  begin_item(out, summary.range.without_prefixes ? ItemType::kLinkSummary : ItemType::kSummary,
              kSummaryOverhead - kItemOverhead + summary.entries.size() * kSummaryEntrySize);
   append(out, summary.range.first, summary.range.last);
   for (const auto& [key, version] : summary.entries) {
@@ -97,6 +114,19 @@ void append_run(Bytes& out, std::size_t parts) {
   append(out, static_cast<std::uint16_t>(parts));
 }
 
+std::size_t piece_count(const Advert& advert) {
+  return (advert.bytes().size() - kSummaryEntrySize + kPieceSize - 1) / kPieceSize;
+}
+
+void append_piece(Bytes& out, const Advert& advert, std::size_t index) {
+  const ByteView rest = advert.bytes().subspan(kSummaryEntrySize + index * kPieceSize);
+  const ByteView content = rest.first(std::min(rest.size(), kPieceSize));
+  begin_item(out, ItemType::kPiece, kSummaryEntrySize + 2 + content.size());
+  append_bytes(out, advert.bytes().first(kSummaryEntrySize));
+  append(out, static_cast<std::uint8_t>(index), static_cast<std::uint8_t>(piece_count(advert)));
+  append_bytes(out, content);
+}
+
 std::optional<ControlMessage> decode_control_message(ByteView body) {
   ByteReader reader(body);
   ControlMessage message{.status = read_status(reader)};
@@ -107,7 +137,10 @@ std::optional<ControlMessage> decode_control_message(ByteView body) {
     const ByteView item = reader.take(reader.read<std::uint16_t>());
     // Other types are skipped, so that a later version may add some.
     if (type == ItemType::kAdvert && !keep(Advert::decode(item), message.adverts)) return std::nullopt;
-    if (type == ItemType::kSummary && !keep(decode_summary(item), message.summaries)) return std::nullopt;
+    if ((type == ItemType::kSummary || type == ItemType::kLinkSummary) &&
+        !keep(decode_summary(item, type == ItemType::kLinkSummary), message.summaries))
+      return std::nullopt;
+    if (type == ItemType::kPiece && !keep(decode_piece(item), message.pieces)) return std::nullopt;
     if (type == ItemType::kRun) {
       const std::size_t parts = ByteReader(item).read<std::uint16_t>();
       parts_in_runs += parts;

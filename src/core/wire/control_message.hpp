@@ -34,6 +34,7 @@ struct Status {
 struct KeyRange {
   std::uint32_t first = 0;
   std::uint32_t last = UINT32_MAX;
+  bool without_prefixes = false;  // It leaves out the parts for them.
 
   static std::uint32_t number_of(AdvertKey key) { return std::uint32_t{raw(key.origin)} << 16 | key.part; }
   static AdvertKey key_of(std::uint32_t number) {
@@ -52,16 +53,29 @@ struct Summary {
   std::vector<SummaryEntry> entries;
 };
 
+// Of an advertisement's content, which is cut every kPieceSize bytes.
+struct AdvertPiece {
+  AdvertKey key;
+  AdvertVersion version;
+  std::uint8_t index = 0;
+  std::uint8_t count = 0;
+  Bytes content;
+};
+
 struct ControlMessage {
   Status status;
   std::vector<Summary> summaries;
   std::vector<Advert> adverts;
+  std::vector<AdvertPiece> pieces;
+
+  bool has_items() const { return !summaries.empty() || !adverts.empty() || !pieces.empty(); }
 };
 
 inline constexpr std::size_t kItemOverhead = 3;
 inline constexpr std::size_t kSummaryOverhead = kItemOverhead + 8;
 inline constexpr std::size_t kSummaryEntrySize = 16;
 inline constexpr std::size_t kRunSize = kItemOverhead + 2;
+inline constexpr std::size_t kPieceSize = 400;
 // Over all the runs of a datagram, which bounds the work that one can cause.
 inline constexpr std::size_t kMostPartsInRuns = 256;
 
@@ -70,6 +84,8 @@ void append_summary(Bytes& out, const Summary& summary);
 void append_advert(Bytes& out, const Advert& advert);
 // The advertisement just appended, or the summary's last entry, holds for this many more parts (rule F10).
 void append_run(Bytes& out, std::size_t parts);
+std::size_t piece_count(const Advert& advert);
+void append_piece(Bytes& out, const Advert& advert, std::size_t index);
 
 std::optional<ControlMessage> decode_control_message(ByteView body);
 

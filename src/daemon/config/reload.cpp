@@ -30,6 +30,7 @@ void require_reloadable(const RouterConfig& loaded, const RouterConfig& edited) 
 void keep_operator_changes(const RouterSettings& loaded, const RouterSettings& running,
                            RouterSettings& edited) {
   if (edited.drained == loaded.drained) edited.drained = running.drained;
+  edited.prefixes_drained = running.prefixes_drained;
   for (PortSettings& port : edited.ports) {
     const auto before = std::ranges::find(loaded.ports, port.number, &PortSettings::number);
     const auto in_force = std::ranges::find(running.ports, port.number, &PortSettings::number);

@@ -45,8 +45,17 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
   };
   const auto routes_changed = [=, &plane](KernelTable::Changes changes) {
     inbox->post([&plane, held = std::move(changes)]() mutable {
-      plane.learn_prefixes({std::move(held.added), std::move(held.removed)});
+      plane.learn_prefixes({std::move(held.added), std::move(held.removed), std::move(held.groups)});
     });
+  };
+  const auto circuits_failed = [=, &plane](const GroupSet& groups) {
+    inbox->post([=, &plane] { plane.withdraw_groups(groups); });
+  };
+  const auto table_read = [=, &plane](IpFamily family) {
+    inbox->post([=, &plane] { plane.end_first_reading(family); });
+  };
+  const auto limit_crossed = [=, this](bool is_over) {
+    inbox->post([=, this] { leaves_routes_out_ = is_over; });
   };
   const auto take_tunnels = [=, this](const std::set<PortNumber>& ports) {
     inbox->post([=, this] {
@@ -54,7 +63,10 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
       tunnels_changed();
     });
   };
-  watch_.emplace(device_, table_, HostWatch::Listener{device_changed, routes_changed, take_tunnels});
+  if (table_) plane.begin_first_reading();
+  watch_.emplace(device_, table_,
+                 HostWatch::Listener{device_changed, routes_changed, circuits_failed, table_read,
+                                     limit_crossed, take_tunnels});
   brief_watch();
 }
 

@@ -22,6 +22,8 @@ class CustomerSide {
   void watch_links(const std::vector<PortSettings>& ports);
   // Whether the port's link is a tunnel that would run through the network itself.
   bool swallows(PortNumber port) const { return tunnelled_.contains(port); }
+  // The kernel's table has more prefixes than a router can advertise.
+  bool leaves_routes_out() const { return leaves_routes_out_; }
   void reconfigure(const RouterConfig& config);
 
   // The configured ones, but for any that a device shared with the access port cannot deliver.
@@ -41,6 +43,7 @@ class CustomerSide {
   std::vector<IpAddress> configured_icmp_sources_;
   Capture capture_;
   std::set<PortNumber> tunnelled_;
+  bool leaves_routes_out_ = false;
   bool is_device_up_ = true;
   std::optional<HostWatch> watch_;
 };

@@ -58,6 +58,8 @@ json status_view(const HealthSnapshot& health) {
           {"uptime_s", health.uptime / 1.0s},
           {"drained", health.drained},
           {"prefixes_withheld", health.table->prefixes->is_withholding(health.table->self)},
+          {"prefixes_drained", health.are_prefixes_drained()},
+          {"routes_left_out", health.leaves_routes_out},
           {"idle", health.idle},
           {"duplicate_id", health.duplicate_id},
           {"database_digest", fmt::format("{:016x}", health.database_digest)},

@@ -22,14 +22,18 @@ constexpr Duration kCheckInterval = 200ms;
 // A check asks about every port, so a router with hundreds takes longer between them.
 constexpr int kCheckRestFactor = 50;
 constexpr Duration kLongestCheckInterval = 1s;
+// Until it ends, other routers keep the prefixes of this one's last life. The kernel may keep refusing.
+constexpr Duration kLongestFirstReading = 10s;
 
 Duration cpu_spent() { return cpu_time(CLOCK_THREAD_CPUTIME_ID); }
 
 }  // namespace
 
 HostWatch::HostWatch(std::shared_ptr<TunDevice> device, std::optional<std::uint32_t> table, Listener listener)
-    : device_(std::move(device)), listener_(std::move(listener)) {
-  if (table) table_.emplace(*table, kMaxPrefixesPerRouter);
+    : device_(std::move(device)),
+      listener_(std::move(listener)),
+      end_of_first_reading_(Instant::clock::now() + kLongestFirstReading) {
+  if (table) table_.emplace(*table, kMaxPrefixesPerRouter, listener_.circuits_failed);
   thread_ = std::thread([this] { run(); });
 }
 
@@ -42,9 +46,11 @@ void HostWatch::run() {
   set_up_thread("host");
   std::array<pollfd, 2> sources{{{stop_.descriptor(), POLLIN}, {table_ ? table_->descriptor() : -1, POLLIN}}};
   while (sources[0].revents == 0) {
-    // Each has its turn, whatever becomes of the other.
-    for (const auto look : {&HostWatch::look_at_device, &HostWatch::look_at_table, &HostWatch::check_device,
-                            &HostWatch::keep_capture}) {
+    // Each has its turn, whatever becomes of the others. Notices come first, since any question waits while
+    // the kernel removes the routes of the circuit that they tell of.
+    for (const auto look :
+         {&HostWatch::look_at_table, &HostWatch::end_first_reading, &HostWatch::poll_carriers,
+          &HostWatch::look_at_device, &HostWatch::check_device, &HostWatch::keep_capture}) {
       try {
         (this->*look)();
       } catch (const std::runtime_error& error) {
@@ -59,19 +65,31 @@ void HostWatch::run() {
 void HostWatch::look_at_table() {
   if (!table_) return;
   if (device_) table_->set_own_device(device_->index());
-  if (const Instant now = Instant::clock::now(); now >= poll_at_) {
-    const Duration spent = cpu_spent();
-    table_->poll_carriers();
-    poll_at_ = now + std::max<Duration>(kPollInterval / 2, kCarrierRestFactor * (cpu_spent() - spent));
-  }
   const bool was_over_limit = table_->is_over_limit();
   KernelTable::Changes changes = table_->update();
   if (!changes.added.empty() || !changes.removed.empty()) listener_.routes_changed(std::move(changes));
   if (was_over_limit == table_->is_over_limit()) return;
+  listener_.limit_crossed(!was_over_limit);
   if (was_over_limit) return spdlog::info("all prefixes of the kernel's table are advertised again");
   spdlog::error(
       "the kernel's table has over {} prefixes; further ones are not advertised until there is room",
       kMaxPrefixesPerRouter);
+}
+
+void HostWatch::poll_carriers() {
+  const Instant now = Instant::clock::now();
+  if (!table_ || now < poll_at_) return;
+  const Duration spent = cpu_spent();
+  table_->poll_carriers();
+  poll_at_ = now + std::max<Duration>(kPollInterval / 2, kCarrierRestFactor * (cpu_spent() - spent));
+}
+
+void HostWatch::end_first_reading() {
+  if (!table_) return;
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    const bool is_over = table_->has_been_read(family) || Instant::clock::now() >= end_of_first_reading_;
+    if (is_over && unread_.erase(family) != 0) listener_.table_read(family);
+  }
 }
 
 void HostWatch::look_at_device() {

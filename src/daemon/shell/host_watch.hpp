@@ -21,6 +21,9 @@ class HostWatch {
   struct Listener {
     std::function<void(bool is_up)> device_changed;  // It counts as up until then.
     std::function<void(KernelTable::Changes)> routes_changed;
+    KernelTable::Withdraw circuits_failed;
+    std::function<void(IpFamily)> table_read;  // Once for each.
+    std::function<void(bool is_over)> limit_crossed;
     std::function<void(std::set<PortNumber>)> tunnels_changed;  // See tunnelled_through().
   };
 
@@ -35,6 +38,8 @@ class HostWatch {
  private:
   void run();
   void look_at_table();
+  void poll_carriers();
+  void end_first_reading();
   void look_at_device();
   void check_device();
   void keep_capture();
@@ -46,6 +51,8 @@ class HostWatch {
   TunDevice::State state_ = TunDevice::State::kUp;
   bool is_bare_ = false;  // Opened again, but with no address or route yet. It still counts as gone.
   Instant look_again_at_ = kNever;
+  Instant end_of_first_reading_;  // At the latest.
+  std::set<IpFamily> unread_{IpFamily::kV4, IpFamily::kV6};
   Instant poll_at_{};
   Instant check_at_{};
   LatestBox<IcmpSourceCheck> new_icmp_source_;

@@ -71,6 +71,10 @@ void write_router(Exposition& out, const HealthSnapshot& health) {
                              label("version", PLANTAIN_VERSION)));
   out.family("uptime_seconds", "Time since the router started.").sample(health.uptime / 1.0s);
   out.family("drained", "1 while the router keeps transit traffic away.").sample(health.drained);
+  out.family("prefixes_drained", "1 while its prefixes are a last resort.")
+      .sample(health.are_prefixes_drained());
+  out.family("routes_left_out", "1 while the kernel's table has more prefixes than can be advertised.")
+      .sample(health.leaves_routes_out);
   out.family("duplicate_id", "1 while another router uses this router's id.").sample(health.duplicate_id);
   out.family("state_failures_total", "Failed reads and writes of the state folder.")
       .sample(health.state_failures);

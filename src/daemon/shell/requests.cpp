@@ -39,8 +39,8 @@ void require_known_members(const json& request, const std::string& command) {
       {"flow", {"source", "destination", "protocol", "source_port", "destination_port", "from"}},
       {"probe", {"router_id", "path_id", "hop_limit", "timeout_ms"}},
       {"cost", {"cost", "port", "neighbor"}},
-      {"drain", {"port", "neighbor"}},
-      {"undrain", {"port", "neighbor"}},
+      {"drain", {"port", "neighbor", "prefixes"}},
+      {"undrain", {"port", "neighbor", "prefixes"}},
       {"retire", {"router"}}};
   const auto known = members.find(command);
   if (known == members.end()) throw InputError(unknown_name("command", command, {}));
@@ -187,19 +187,24 @@ json Requests::set_cost(const json& request, std::uint64_t number) {
 json Requests::set_drained(const json& request, std::uint64_t number, bool drained) {
   const bool is_whole = !request.contains("port") && !request.contains("neighbor");
   const PortNumber port = is_whole ? PortNumber::kNone : chosen_port(request);
+  const bool is_of_prefixes = request.contains("prefixes");
+  if (is_of_prefixes && request.at("prefixes") != true)
+    throw InputError("prefixes must be true, or left out");
+  if (is_of_prefixes && !is_whole) throw InputError("give a link or the prefixes, not both");
+  const Drain drain = is_of_prefixes ? Drain::kPrefixes : drain_of(port);
   StateFolder::Outcome stored;
   // In one call, so that the router and its disk see rival commands in the same order.
   json result = router_.inbox().call([&] {
     json answer = change_settings(port, [&](RouterSettings& settings) {
-      bool& flag = is_whole ? settings.drained : port_in(settings, port).drained;
-      if (!take_turn(last_drains_[port], number)) return;
+      bool& flag = is_whole ? *drain_flag(settings, drain) : port_in(settings, port).drained;
+      if (!take_turn(last_drains_[drain], number)) return;
       flag = drained;
-      stored_drains_[port] = router_.remember_drain(port, drained);
+      stored_drains_[drain] = router_.remember_drain(drain, drained);
     });
-    stored = stored_drains_.at(port);
+    stored = stored_drains_.at(drain);
     return answer;
   });
-  const std::string subject = is_whole ? "router" : fmt::format("port {}", raw(port));
+  const std::string subject = to_string(drain);
   const std::string_view done = drained ? "drained" : "undrained";
   spdlog::info("operator: {} {}", subject, done);
   const std::optional<std::string> failure =

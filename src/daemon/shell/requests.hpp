@@ -9,7 +9,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
-#include "core/linkstate/settings.hpp"
+#include "daemon/shell/drain.hpp"
 
 namespace plantain {
 
@@ -28,7 +28,6 @@ class Requests {
   HealthSnapshot health();
 
  private:
-  using LastChanges = std::map<PortNumber, std::uint64_t>;  // Requests' numbers. kNone is the whole router.
   using View = nlohmann::json (TopologyViews::*)(RouterId) const;
 
   TopologyViews topology();
@@ -48,9 +47,9 @@ class Requests {
   Router& router_;
   Reloader& reloader_;
   // These three belong to the control thread.
-  LastChanges last_costs_;
-  LastChanges last_drains_;
-  std::map<PortNumber, std::shared_future<std::optional<std::string>>> stored_drains_;
+  std::map<PortNumber, std::uint64_t> last_costs_;  // Requests' numbers,
+  std::map<Drain, std::uint64_t> last_drains_;      // like these.
+  std::map<Drain, std::shared_future<std::optional<std::string>>> stored_drains_;
   std::atomic<std::size_t> waiting_for_disk_ = 0;
 };
 

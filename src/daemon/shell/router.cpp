@@ -62,23 +62,18 @@ std::chrono::microseconds wall_clock() {
   return std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now().time_since_epoch());
 }
 
-// PortNumber::kNone stands for the whole router. Null if there is no such port.
-bool* drain_flag(RouterSettings& settings, PortNumber number) {
-  if (number == PortNumber::kNone) return &settings.drained;
-  for (PortSettings& port : settings.ports) {
-    if (port.number == number) return &port.drained;
-  }
-  return nullptr;
-}
-
 // Work on a drained router or link often includes a restart, which must not bring the traffic back.
-RouterSettings with_drains(RouterSettings settings, const std::set<PortNumber>& drains) {
-  for (const PortNumber port : drains) {
-    bool* drained = drain_flag(settings, port);
+RouterSettings with_drains(RouterSettings settings, const std::set<Drain>& drains) {
+  for (const Drain drain : drains) {
+    bool* drained = drain_flag(settings, drain);
     if (drained == nullptr) continue;
     *drained = true;
-    spdlog::warn("{} is still drained by an operator; `plantain undrain` lifts that",
-                 port == PortNumber::kNone ? "the router" : fmt::format("port {}", raw(port)));
+    if (drain == Drain::kPrefixes) {
+      spdlog::warn("the prefixes are still drained by an operator; `plantain undrain --prefixes` lifts that");
+    } else {
+      spdlog::warn("{} is still drained by an operator; `plantain undrain` lifts that",
+                   drain == Drain::kRouter ? "the router" : to_string(drain));
+    }
   }
   return settings;
 }
@@ -146,7 +141,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
     for (const LinkVerdict& verdict : data_.take_verdicts()) plane_.hear_verdict(verdict, now_);
   }
   if (ready & kInbox) inbox_->run_waiting();
-  if (const std::set<PortNumber> drains = state_.advance(now_); !drains.empty()) {
+  if (const std::set<Drain> drains = state_.advance(now_); !drains.empty()) {
     change_settings(with_drains(settings(), drains));
     forget_lifted_drains();
   }
@@ -156,8 +151,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   if (on_turn_end_) on_turn_end_();
   events_.look_for_full_links(now_);
   if (convergence_.is_unsettled()) convergence_.end_turn(plane_.is_idle(), now_);
-  if (stop_ && now_ >= next_look)
-    may_go_ |= stop_->may_go(plane_, data_.counters().forwarding.passed_on.value(), now_);
+  if (stop_ && now_ >= next_look) may_go_ |= stop_->may_go(plane_, data_.counters().forwarding, now_);
 }
 
 void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
@@ -261,6 +255,7 @@ void Router::leave() {
 
 void Router::change_settings(RouterSettings settings) {
   settings.drained |= stop_.has_value();
+  settings.prefixes_drained |= stop_.has_value();
   settings.prefixes = customers_.prefixes();
   interfaces_.fill_in(settings.ports);
   plane_.reconfigure(std::move(settings), path_settings_, now_);
@@ -288,9 +283,9 @@ void Router::reconfigure(RouterConfig config) {
 
 void Router::forget_lifted_drains() {
   RouterSettings running = settings();
-  for (const PortNumber port : state_.drains()) {
-    const bool* drained = drain_flag(running, port);
-    if (drained == nullptr || !*drained) state_.store_drain(port, false);
+  for (const Drain drain : state_.drains()) {
+    const bool* drained = drain_flag(running, drain);
+    if (drained == nullptr || !*drained) state_.store_drain(drain, false);
   }
 }
 
@@ -300,7 +295,8 @@ HealthSnapshot Router::health() {
           .uptime = now_ - started_,
           .name = settings().name,
           .drained = settings().drained,
-          .idle = plane_.is_idle(),
+          .idle = plane_.is_idle() && !customers_.leaves_routes_out(),
+          .leaves_routes_out = customers_.leaves_routes_out(),
           .duplicate_id = plane_.has_duplicate_id(now_),
           .database_digest = plane_.database_digest(),
           .routers = plane_.installed_graph().shape->node_count(),

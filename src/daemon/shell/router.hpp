@@ -39,9 +39,9 @@ class Router final : private ControlShell {
   // For the neighbours to follow a change, and for what they sent before to arrive.
   Duration settling_time() const;
   void retire(RouterId router) { plane_.retire(router); }
-  // Keeps an operator's drain across restarts. PortNumber::kNone stands for the whole router.
-  StateFolder::Outcome remember_drain(PortNumber port, bool drained) {
-    return state_.store_drain(port, drained);
+  // Keeps an operator's drain across restarts.
+  StateFolder::Outcome remember_drain(Drain drain, bool drained) {
+    return state_.store_drain(drain, drained);
   }
   // Takes what can change while the router runs, and ignores the rest.
   void reconfigure(RouterConfig config);

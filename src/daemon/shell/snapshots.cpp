@@ -1,6 +1,7 @@
 #include "daemon/shell/snapshots.hpp"
 
 #include "core/forward/path_table.hpp"
+#include "core/forward/prefix_table.hpp"
 
 namespace plantain {
 
@@ -57,11 +58,16 @@ std::map<std::string, std::size_t> HealthSnapshot::disjoint_pairs() const {
   return counts;
 }
 
+bool HealthSnapshot::are_prefixes_drained() const {
+  return table->prefixes->owners().standing_of(table->self).groups.last_resort;
+}
+
 void TopologySnapshot::take_in(const Advert& advert, const WantedPrefixes& wanted) {
   const AdvertKey key = advert.key();
   if (key.holds_prefixes() && (wanted.most == 0 || wanted.router.value_or(key.origin) != key.origin)) return;
   sequences[key.origin] = std::max(sequences[key.origin], advert.version().sequence);
-  const std::size_t count = advert.prefix_count();
+  if (key.part == 0) withdrawn[key.origin] = GroupStates::of(advert).withdrawn;
+  const std::size_t count = withdrawn[key.origin][raw(group_of(advert))] ? 0 : advert.prefix_count();
   std::size_t& so_far = prefix_counts[key.origin];
   if (!key.holds_prefixes() || (count > 0 && so_far < wanted.most)) adverts.push_back(advert);
   so_far += count;

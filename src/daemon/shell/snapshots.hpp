@@ -11,6 +11,7 @@
 #include "core/linkstate/port_report.hpp"
 #include "core/routing/route_tree.hpp"
 #include "core/wire/load_report.hpp"
+#include "core/wire/prefix_groups.hpp"
 #include "daemon/shell/convergence.hpp"
 #include "daemon/shell/event_log.hpp"
 #include "runtime/data_plane.hpp"
@@ -23,6 +24,7 @@ struct HealthSnapshot {
   std::string name;
   bool drained = false;
   bool idle = false;
+  bool leaves_routes_out = false;
   bool duplicate_id = false;
   std::uint64_t database_digest = 0;
   std::size_t routers = 0;
@@ -49,6 +51,7 @@ struct HealthSnapshot {
   double fullness_of(const PortReport& port) const;
   double price_of(const PortReport& port) const;
   std::uint64_t link_buffer_bytes() const;
+  bool are_prefixes_drained() const;
   // With this router.
   std::vector<RouterId> reachable_routers() const;
   // How many reachable routers have each PairStatus. Empty in a legacy router.
@@ -68,6 +71,7 @@ struct TopologySnapshot {
 
   std::vector<Advert> adverts;  // Of those with prefixes, only enough for what is wanted.
   std::map<RouterId, std::size_t> prefix_counts;
+  std::map<RouterId, GroupSet> withdrawn;  // Their prefixes are neither counted nor kept.
   std::map<RouterId, Sequence> sequences;  // The highest among each router's parts.
   Graph graph;
   RouteTree tree;

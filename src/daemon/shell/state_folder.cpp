@@ -61,23 +61,24 @@ struct StateFolder::Disk {
   }
 
   // A drain is an empty file, so that it needs no room on the disk and cannot be half written.
-  std::filesystem::path drain_file(PortNumber port) const {
-    return file.parent_path() /
-           (port == PortNumber::kNone ? "drained" : fmt::format("drained-port-{}", raw(port)));
+  std::filesystem::path drain_file(Drain drain) const {
+    if (drain == Drain::kRouter) return file.parent_path() / "drained";
+    if (drain == Drain::kPrefixes) return file.parent_path() / "drained-prefixes";
+    return file.parent_path() / fmt::format("drained-port-{}", raw(drain));
   }
 
-  std::set<PortNumber> read_drains() const {
-    std::set<PortNumber> drains;
+  std::set<Drain> read_drains() const {
+    std::set<Drain> drains;
     std::error_code shown_by_read;
-    for (std::size_t slot = 0; slot < kPortSlots; ++slot) {
-      const auto port = static_cast<PortNumber>(slot);
-      if (std::filesystem::exists(drain_file(port), shown_by_read)) drains.insert(port);
+    for (std::size_t slot = 0; slot <= raw(Drain::kPrefixes); ++slot) {
+      const auto drain = static_cast<Drain>(slot);
+      if (std::filesystem::exists(drain_file(drain), shown_by_read)) drains.insert(drain);
     }
     return drains;
   }
 
-  std::optional<std::string> write_drain(PortNumber port, bool drained) const {
-    const std::filesystem::path marker = drain_file(port);
+  std::optional<std::string> write_drain(Drain drain, bool drained) const {
+    const std::filesystem::path marker = drain_file(drain);
     try {
       if (std::filesystem::exists(marker) != drained) {
         std::filesystem::create_directories(marker.parent_path());
@@ -98,12 +99,12 @@ struct StateFolder::Disk {
     }
   }
 
-  std::optional<std::string> store_drain(PortNumber port, bool drained) {
-    unstored.erase(port);
-    std::optional<std::string> failure = write_drain(port, drained);
+  std::optional<std::string> store_drain(Drain drain, bool drained) {
+    unstored.erase(drain);
+    std::optional<std::string> failure = write_drain(drain, drained);
     if (failure) {
       ++failures;
-      unstored.emplace(port, drained);
+      unstored.emplace(drain, drained);
       needs_retry = true;
       spdlog::warn("{}; a restart will undo this {}, until the disk takes it", *failure,
                    drained ? "drain" : "undrain");
@@ -126,7 +127,7 @@ struct StateFolder::Disk {
   std::filesystem::path file;
   std::atomic<Sequence> wanted{};  // Zero while no write is queued.
   std::atomic<std::uint64_t> failures = 0;
-  std::map<PortNumber, bool> unstored;  // For the disk's thread alone.
+  std::map<Drain, bool> unstored;  // For the disk's thread alone.
   std::atomic<bool> needs_retry = false;
 };
 
@@ -147,25 +148,25 @@ StateFolder::StateFolder(const std::filesystem::path& folder)
 
 StateFolder::~StateFolder() { retry_drains(); }
 
-std::set<PortNumber> StateFolder::adopt(std::set<PortNumber> drains) {
-  std::erase_if(drains, [this](PortNumber port) { return !is_drained_.emplace(port, true).second; });
+std::set<Drain> StateFolder::adopt(std::set<Drain> drains) {
+  std::erase_if(drains, [this](Drain drain) { return !is_drained_.emplace(drain, true).second; });
   return drains;
 }
 
-std::set<PortNumber> StateFolder::drains() const {
-  std::set<PortNumber> ports;
-  for (const auto& [port, drained] : is_drained_) {
-    if (drained) ports.insert(port);
+std::set<Drain> StateFolder::drains() const {
+  std::set<Drain> found;
+  for (const auto& [drain, drained] : is_drained_) {
+    if (drained) found.insert(drain);
   }
-  return ports;
+  return found;
 }
 
-StateFolder::Outcome StateFolder::store_drain(PortNumber port, bool drained) {
-  is_drained_[port] = drained;
+StateFolder::Outcome StateFolder::store_drain(Drain drain, bool drained) {
+  is_drained_[drain] = drained;
   auto answer = std::make_shared<std::promise<std::optional<std::string>>>();
   Outcome outcome = answer->get_future();
   thread_.post(
-      [disk = disk_, port, drained, answer] { answer->set_value(disk->store_drain(port, drained)); });
+      [disk = disk_, drain, drained, answer] { answer->set_value(disk->store_drain(drain, drained)); });
   return outcome;
 }
 
@@ -173,7 +174,7 @@ void StateFolder::retry_drains() {
   if (disk_->needs_retry.exchange(false)) thread_.post([disk = disk_] { disk->retry_drains(); });
 }
 
-std::set<PortNumber> StateFolder::advance(Instant now) {
+std::set<Drain> StateFolder::advance(Instant now) {
   if (now < next_retry_) return {};
   next_retry_ = now + kRetryInterval;
   retry_drains();

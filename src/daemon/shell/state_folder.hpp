@@ -14,6 +14,7 @@
 #include "common/base/ids.hpp"
 #include "common/base/time.hpp"
 #include "daemon/shell/background_thread.hpp"
+#include "daemon/shell/drain.hpp"
 
 namespace plantain {
 
@@ -29,12 +30,11 @@ class StateFolder {
   Sequence reservation_at_start() const { return reservation_at_start_; }
   void store_reservation(Sequence limit);
 
-  // By port. PortNumber::kNone stands for the whole router.
-  std::set<PortNumber> drains() const;
+  std::set<Drain> drains() const;
   // If it fails, advance() tries again until it is stored.
-  Outcome store_drain(PortNumber port, bool drained);
+  Outcome store_drain(Drain drain, bool drained);
   // Returns the drains that a slow disk has only now told of. Cheap enough to call at every turn.
-  std::set<PortNumber> advance(Instant now);
+  std::set<Drain> advance(Instant now);
 
   std::uint64_t failures() const;
 
@@ -42,18 +42,18 @@ class StateFolder {
   struct Disk;
   struct Contents {
     Sequence reservation;
-    std::set<PortNumber> drains;
+    std::set<Drain> drains;
   };
 
   // Returns those that nobody has changed since the start.
-  std::set<PortNumber> adopt(std::set<PortNumber> drains);
+  std::set<Drain> adopt(std::set<Drain> drains);
   void retry_drains();
 
   std::shared_ptr<Disk> disk_;  // Shared, since a stuck thread may outlive this object.
   BackgroundThread thread_;
   Sequence reservation_at_start_{};
   std::future<Contents> unread_;
-  std::map<PortNumber, bool> is_drained_;
+  std::map<Drain, bool> is_drained_;
   Instant next_retry_{};
 };
 

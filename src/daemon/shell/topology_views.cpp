@@ -87,6 +87,7 @@ json TopologyViews::advertised(RouterId id) const {
   json result = {{"router", directory_.label(id)},
                  {"mode", kModeWords.at(raw(entry.content.mode))},
                  {"drained", entry.content.drained},
+                 {"prefixes_drained", snapshot_.table->prefixes->owners().standing_of(id).groups.last_resort},
                  {"sequence", raw(entry.sequence)},
                  {"links", links}};
   add_prefixes(id, result);

@@ -61,7 +61,7 @@ void Process::run_control() {
     control_->finish_job(std::move(job_));
   }
   exited_ = stop_ && fabric_.now() >= stop_->next_look() &&
-            stop_->may_go(*control_, forwarder_.counters().passed_on.value(), fabric_.now());
+            stop_->may_go(*control_, forwarder_.counters(), fabric_.now());
   if (exited_) control_->leave(now);
   control_->advance(now);
   storage_.control_logs.back().end_turn(busy_until_);

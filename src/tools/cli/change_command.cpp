@@ -26,6 +26,8 @@ std::shared_ptr<Json> add_link_options(CLI::App& command, int least_options) {
 }
 
 std::string describe(const Json& request, const Json& answer) {
+  if (request.contains("prefixes"))
+    return fmt::format("the prefixes are {}ed\n", cell(request.at("command")));
   const std::string subject = answer.contains("port") ? "port " + cell(answer.at("port")) : "the router";
   if (request.contains("cost")) return fmt::format("{} now costs {}\n", subject, cell(request.at("cost")));
   return fmt::format("{} is {}ed\n", subject, cell(request.at("command")));
@@ -92,7 +94,11 @@ void define_drain(CLI::App& plantain, const std::string& name, const std::string
   command.footer(
       "A drain outlasts reloads and restarts, until undrain. One that is written in the configuration\ncomes "
       "back at a restart.");
-  send_on_run(command, add_link_options(command, 0));
+  const std::shared_ptr<Json> request = add_link_options(command, 0);
+  command.add_flag_callback(
+      "--prefixes", [request] { (*request)["prefixes"] = true; },
+      "The router's prefixes instead: while they are drained, any other owner of the same goes first");
+  send_on_run(command, request);
 }
 
 void define_retire(CLI::App& plantain) {

@@ -75,6 +75,9 @@ std::string status_table(const Json& status) {
   table.add_row({"converged", field("idle")});
   table.add_row({"drained", field("drained")});
   if (status.value("prefixes_withheld", false)) table.add_row({"prefixes", "withheld"});
+  if (status.value("prefixes_drained", false)) table.add_row({"prefixes", "drained"});
+  if (status.value("routes_left_out", false))
+    table.add_row({"ALARM", "the kernel's table has more prefixes than can be advertised"});
   if (status.at("duplicate_id").get<bool>()) table.add_row({"ALARM", "another router uses this router's id"});
   return table.to_string();
 }

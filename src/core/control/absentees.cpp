@@ -1,0 +1,91 @@
+#include "core/control/absentees.hpp"
+
+#include <algorithm>
+
+namespace plantain {
+namespace {
+
+// For the other links of a router that has come back. With a dead link's 800 ms it is well within 2 s.
+constexpr Duration kGrace = 500ms;
+constexpr Duration kLookInterval = kGrace / 5;
+
+std::vector<RouterId> restarting_in(const Advert& part) {
+  std::vector<RouterId> routers;
+  for (ByteReader item(part.item(AdvertItem::kRestarting)); !item.at_end();)
+    routers.push_back(item.read<RouterId>());
+  std::erase(routers, RouterId::kNone);
+  return routers;
+}
+
+}  // namespace
+
+void Absentees::read(const Advert& part, Instant now) {
+  for (const RouterId router : restarting_in(part))
+    restarting_[router] = {part.key().origin, router, now + kGrace};
+}
+
+void Absentees::follow(const std::shared_ptr<const RouteTable>& routes, Instant now) {
+  if (routes == routes_ && now < next_wake()) return;
+  const std::shared_ptr<const RouteTable> before = std::exchange(routes_, routes);
+  absl::erase_if(restarting_, [&](const auto& entry) { return now >= entry.second.until; });
+  if (!restarting_.empty()) expect_those_cut_off(*before, now);
+  const bool looks = now >= next_look_;
+  if (looks) next_look_ = now + kLookInterval;
+  for (auto entry = expected_.begin(); entry != expected_.end();) {
+    auto& [router, word] = *entry;
+    if (looks && !can_reach(word.gate) && stands(word)) word.until = now + kGrace;
+    const bool is_over = can_reach(router) || now >= word.until;
+    if (is_over) changed_.push_back(router);
+    entry = is_over ? expected_.erase(entry) : std::next(entry);
+  }
+}
+
+void Absentees::expect_those_cut_off(const RouteTable& before, Instant now) {
+  for (std::size_t id = 0; id < before.size(); ++id) {
+    const auto router = static_cast<RouterId>(id);
+    if (!reaches(before, router) || can_reach(router)) continue;
+    for (RouterId hop = router; hop != RouterId::kNone; hop = before[raw(hop)].via) {
+      const auto gate = restarting_.find(hop);
+      if (gate == restarting_.end()) continue;
+      // If only it has said so itself, its neighbour's word is still to come.
+      const RouterId neighbor = before[raw(hop)].via != RouterId::kNone ? before[raw(hop)].via : self_;
+      expect(router, {gate->second.voucher != hop ? gate->second.voucher : neighbor, hop, now + kGrace});
+    }
+  }
+}
+
+std::vector<RouterId> Absentees::expect_beyond(RouterId voucher, absl::FunctionRef<bool(RouterId)> is_new,
+                                               Instant now) {
+  std::vector<RouterId> found;
+  for (std::size_t next = 0; next <= found.size(); ++next) {
+    const RouterId router = next == 0 ? voucher : found[next - 1];
+    for (const RouterId neighbor : neighbors_of(router)) {
+      if (!is_new(neighbor) || expects(neighbor) || can_reach(neighbor)) continue;
+      expect(neighbor, expects(router) ? Word(expected_.at(router)) : Word{router, neighbor, now + kGrace});
+      found.push_back(neighbor);
+    }
+  }
+  return found;
+}
+
+void Absentees::expect(RouterId router, const Word& word) {
+  expected_[router] = word;
+  changed_.push_back(router);
+}
+
+// Those to which it lists a link, or says that they are restarting.
+std::vector<RouterId> Absentees::neighbors_of(RouterId router) const {
+  std::vector<RouterId> neighbors;
+  const auto end = database_.adverts().lower_bound({router, kLinkParts});
+  for (auto part = database_.adverts().lower_bound({router, 0}); part != end; ++part) {
+    for (const AdvertLink link : part->second.links()) neighbors.push_back(link.far_end.router);
+    std::ranges::copy(restarting_in(part->second), std::back_inserter(neighbors));
+  }
+  return neighbors;
+}
+
+bool Absentees::stands(const Word& word) const {
+  return can_reach(word.voucher) && std::ranges::count(neighbors_of(word.voucher), word.gate) > 0;
+}
+
+}  // namespace plantain

@@ -1,0 +1,58 @@
+// Routers that cannot be reached but are about to be, since one that can says so (rule T10). Their packets
+// are not given to the owners of shorter prefixes meanwhile.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "core/forward/forwarding_table.hpp"
+#include "core/linkstate/database.hpp"
+
+namespace plantain {
+
+class Absentees {
+ public:
+  Absentees(RouterId self, const Database& database) : self_(self), database_(database) {}
+
+  // The database stored this part with links.
+  void read(const Advert& part, Instant now);
+  // Expects those that a restart has cut off, and gives up on those for which nobody vouches any more.
+  void follow(const std::shared_ptr<const RouteTable>& routes, Instant now);
+  // Expects the routers that `voucher` lists links to, and theirs in turn, as far as they are `is_new`.
+  // Returns them.
+  std::vector<RouterId> expect_beyond(RouterId voucher, absl::FunctionRef<bool(RouterId)> is_new,
+                                      Instant now);
+
+  bool expects(RouterId router) const { return expected_.contains(router); }
+  bool can_reach(RouterId router) const { return router == self_ || reaches(*routes_, router); }
+  // Those for which expects() may have changed since the last call.
+  std::vector<RouterId> take_changed() { return std::exchange(changed_, {}); }
+  Instant next_wake() const { return expected_.empty() ? kNever : next_look_; }
+
+ private:
+  // `voucher` has spoken of its neighbour `gate`, which is the router itself or leads to it.
+  struct Word {
+    RouterId voucher;
+    RouterId gate;
+    Instant until;
+  };
+
+  void expect(RouterId router, const Word& word);
+  void expect_those_cut_off(const RouteTable& before, Instant now);
+  std::vector<RouterId> neighbors_of(RouterId router) const;
+  bool stands(const Word& word) const;
+
+  RouterId self_;
+  const Database& database_;
+  std::shared_ptr<const RouteTable> routes_ = std::make_shared<RouteTable>();
+  absl::btree_map<RouterId, Word> restarting_;
+  absl::btree_map<RouterId, Word> expected_;
+  std::vector<RouterId> changed_;
+  Instant next_look_{};
+};
+
+}  // namespace plantain
