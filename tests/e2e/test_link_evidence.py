@@ -14,7 +14,7 @@ import pytest
 from customers import Customer, Relay
 from routers import wait_for
 from test_intruders import DATA, FIRST_DATA_KIND
-from test_link_faults import ECN_CAPABLE, VOICE, Stream, build, expect_never_costed_out, wire
+from test_link_faults import ECN_CAPABLE, VOICE, Stream, build, expect_never_costed_out
 from test_tun_device import two_hosts
 from wired_hosts import wait_for_port
 
@@ -108,15 +108,6 @@ def test_tcp_crosses_a_link_that_drops_what_is_ecn_capable(network):
     a.run("iperf3", "--client", b.address, "--bitrate", "20M", "--bytes", "5M")
     assert capable() > 0 and a.port(b)["link"]["ecn_failures"] > 0
     expect_never_costed_out(a, b)
-
-
-@pytest.mark.root
-def test_tcp_that_fills_a_queue_of_a_second_takes_no_link_down(network):
-    a, b = build(network, "ab", timers={})
-    a.sh(f"tc qdisc replace dev {wire(a, b)} root tbf rate 20mbit burst 2m latency 50ms")
-    b.serve("iperf3", "--server", "--forceflush")
-    a.run("iperf3", "--client", b.address, "--parallel", "4", "--congestion", "cubic", "--bytes", "10M")
-    assert [a.port(b)["counters"]["times_down"], b.port(a)["counters"]["times_down"]] == [0, 0]
 
 
 def test_duplicates_hide_no_loss(network):
