@@ -1,6 +1,8 @@
 #include <algorithm>
 
 #include "core/wire/aggregates.hpp"
+#include "core/wire/load_report.hpp"
+#include "core/wire/move_notice.hpp"
 #include "core/wire/overrun_report.hpp"
 #include "core/wire/prefix_groups.hpp"
 #include "fuzzer.hpp"
@@ -19,10 +21,11 @@ std::vector<Bytes> seeds() {
   content.set_item(AdvertItem::kAggregates, aggregates.encode());
   GroupStates{.last_resort = true, .withdrawn = 1 << 20}.put_in(content);
   append_bytes(all.emplace_back(), Advert({RouterId{2}, kAggregatesPart}, Sequence{1}, content).bytes());
-  AdvertContent load;
+  AdvertContent load = encode_load_report({{PortNumber{1}, 90, 64, 1e6, true, 80, 20}});
   add_overrun_report(load, {{{PortNumber{1}, true, 1e6, 2e5, 1e5}}, {{RouterId{2}, PortNumber{3}}}});
-  const Advert overrun({RouterId{1}, kLoadPart}, {}, load);
-  all.emplace_back(overrun.bytes().begin(), overrun.bytes().end());
+  add_move_notice(load, {1, {{{RouterId{2}, PortNumber{1}}, 50}}});
+  const Advert loads({RouterId{1}, kLoadPart}, {}, load);
+  all.emplace_back(loads.bytes().begin(), loads.bytes().end());
   return all;
 }
 
@@ -43,6 +46,9 @@ bool decode(ByteView input) {
           "states survive encoding");
   for (const Overrun& link : decode_overrun_report(advert->content()).links)
     require(link.delivered >= 0 && link.lost >= 0 && link.room >= 0, "rates are numbers");
+  AdvertContent load = encode_load_report(decode_load_report(advert->content()));
+  add_move_notice(load, decode_move_notice(advert->content()));
+  require(Advert({RouterId{1}, kLoadPart}, {}, load).bytes().size() <= kMaxAdvertSize, "loads fit a part");
   return true;
 }
 

@@ -71,29 +71,6 @@ TEST(LinkPricer, AnExcessIsShedWithinTwoSecondsHoweverLoadAnswersAndThenNothingM
   }
 }
 
-TEST(LinkPricer, AFlowThatDidNotFitIsNotCalledBackUntilThereIsRoomForIt) {
-  const auto beside = [](double other) {
-    return [=](double price) { return other + (price < 1 ? 0.55 : 0); };
-  };
-  PricedLink link;
-  link.run(20s, beside(0.65));
-  EXPECT_EQ(link.run(90s, beside(0.65)), 0);
-  link.run(60s, beside(0.65));
-  EXPECT_EQ(link.run(8min, beside(0.65)), 0);
-  link.run(20s, beside(0.1));
-  EXPECT_EQ(link.price(), 0);
-}
-
-TEST(LinkPricer, AFlowLargerThanTheLinkIsNotCalledBackThoughTheLinkIsEmpty) {
-  const auto flow = [](double price) { return price < 1 ? 1.6 : 0; };
-  PricedLink link;
-  link.run(30s, flow);
-  EXPECT_EQ(link.run(60s, flow), 0);
-  EXPECT_EQ(link.load, 0);
-  link.run(2min, 0.0);
-  EXPECT_EQ(link.price(), 0);
-}
-
 TEST(LinkPricer, ASecondSurgeOfSmallFlowsLeavesNoPriceBehind) {
   const auto surge = [](double price) { return 0.3 + 2.5 * std::exp(-price / 2); };
   for (const Duration pause : {3s, 4s, 5s, 6s, 7s, 8s}) {

@@ -20,13 +20,14 @@ struct GaugedLink {
       reading.offered_bytes += bytes;
       if (share > 1) reading.refused_bytes += (share - 1) * kRate / 10;
       const auto read = [this](const PortSettings&) { return std::optional(reading); };
-      reports += reporter.advance(ports, read, now += LinkPricer::kInterval) ? 1 : 0;
+      reports += reporter.advance(router, graph, read, now += LinkPricer::kInterval) ? 1 : 0;
     }
     return reports;
   }
   LinkPrice told() const { return decode_load_report(encode_load_report(reporter.report())).at(0); }
 
-  std::vector<PortSettings> ports{{.number = PortNumber{1}}};
+  RouterSettings router{.ports = {{.number = PortNumber{1}}}};
+  Graph graph{std::make_shared<GraphShape>(std::vector<RouterId>{}, std::span<const Link>{})};
   LinkReading reading{.rate = kRate, .stated_rate = kRate};
   LoadReporter reporter;
   Instant now{};
@@ -74,11 +75,11 @@ TEST(LoadGauge, ALearntRateIsToldOnlyFromItsFirstPriceUntilLongAfterItIsForgotte
 
 TEST(LoadReport, EveryPortsPriceFitsTheAdvertisementBesideTheFullestLinksRates) {
   LoadReport report;
-  for (int port = 1; port <= UINT8_MAX; ++port)
+  for (int port = 1; port <= 200; ++port)
     report.push_back({PortNumber(port), std::uint8_t(port), 7, 1 << 30, true});
   const Advert advert({RouterId{1}, kLoadPart}, {}, encode_load_report(report));
   const LoadReport heard = decode_load_report(Advert::decode(advert.bytes()).value().content());
-  EXPECT_EQ(std::ranges::count(heard, 7, &LinkPrice::steps), UINT8_MAX);
+  EXPECT_EQ(std::ranges::count(heard, 7, &LinkPrice::steps), 200);
   EXPECT_EQ(heard.back(), report.back());
   EXPECT_EQ(heard.front().rate, 0);
 }

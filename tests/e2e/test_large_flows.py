@@ -1,7 +1,12 @@
-"""A few steady flows, each a large part of a link, on parallel links in the simulator."""
+"""A few steady flows, each a large part of a link, on parallel links."""
+import json
+import time
+
 import pytest
 
-from simulated import loss_from, traffic
+from routers import wait_for
+from simulated import loss_from, traffic, two_large_flows
+from test_link_faults import build, set_capacity
 
 WIRE_BITS = 1080 * 8
 START_S = 9  # the lab's links have their capacities from 8 s
@@ -35,7 +40,6 @@ def test_three_large_flows_keep_a_link_each(play, seed):
     assert loss_from(START_S + 10, report) < 0.001
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="routers do not know a flow's size")
 def test_large_flows_find_their_places_within_two_seconds(play):
     for seed in range(1, 5):
         report = play([(1000, 1), (5, 10)], flows=6, mbps=48, seconds=10, seed=seed)
@@ -43,9 +47,41 @@ def test_large_flows_find_their_places_within_two_seconds(play):
             pytest.fail(f"{loss:.2%} was lost from 2 to 10 s after the traffic began")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="prices part large flows only by chance")
 def test_three_large_flows_find_a_link_each_whatever_their_buckets(play):
     for bystanders in ("bcd", "bc", "b"):
         report = play([(20, 1)] * 3, flows=3, mbps=36, seconds=40, seed=1, bystanders=bystanders)
         if (loss := loss_from(START_S + 10, report)) > 0.001:
             pytest.fail(f"{loss:.1%} was lost from 10 to 40 s, at a load of 60%")
+
+
+def test_large_flows_stay_apart_once_they_have_a_link_each(simulate):
+    assert loss_from(12, simulate(*two_large_flows(39))) <= 0.001
+
+
+def test_routers_carry_most_of_the_planned_traffic_beside_a_thin_second_path(simulate, plantain, tmp_path):
+    links = [{"a": "a", "b": "z", "cost": 10, "capacity_mbps": 1000},
+             {"a": "a", "b": "z", "cost": 12, "capacity_mbps": 10}]
+
+    def play(load, seconds, seed=1):
+        return simulate(links, f"duration_s = {seconds}\nupgraded = 1.0\ncapacity.load = {load}\n"
+                        + traffic(20_000).replace("4096", "16") + "traced = 0", seed)
+
+    play(0.1, 1)  # Writes the files.
+    planned = json.loads(plantain("plan", tmp_path / "run.toml", "--json").stdout)["capacity"]["rollout"]
+    for seed in range(1, 7):
+        if (loss := loss_from(8, play(0.8 * planned, 10, seed))) > 0.001:
+            pytest.fail(f"{loss:.1%} was lost at 80% of the planned {planned:.2f}")
+
+
+@pytest.mark.root
+def test_a_lone_tcp_flow_is_not_moved_to_a_thin_way(network):
+    a, b, c = build(network, "ab ac bc")
+    set_capacity(a, b, 20)
+    set_capacity(a, c, 2)
+    b.serve("iperf3", "--server", "--forceflush")
+    a.serve("iperf3", "--client", b.address, "--congestion", "cubic", "--time", "60", "--forceflush")
+    wait_for(lambda: a.port(b)["link"]["bytes_sent"] > 5e6, "the flow to fill the wide way")
+    wide, thin = (a.port(end)["link"]["bytes_sent"] for end in (b, c))
+    time.sleep(8)
+    assert a.port(b)["link"]["bytes_sent"] - wide > 10e6
+    assert a.port(c)["link"]["bytes_sent"] - thin < 250e3, "a second of the thin way"

@@ -1,9 +1,7 @@
 """What users are owed, and routing and balancing do not give yet. The README's known issues describe each."""
-import json
-
 import pytest
 
-from simulated import loss_from, traffic, two_large_flows
+from simulated import loss_from, traffic
 
 
 class Owed(Exception):
@@ -35,9 +33,9 @@ def test_steady_traffic_that_all_but_fills_three_ways_loses_nothing(simulate):
                                                 {"a": way, "b": "z", "capacity_mbps": 10, "delay_ms": 5})]
     scenario = ("duration_s = 30\nupgraded = 1.0\ncapacity = { load = 2.88 }\n"
                 + traffic(3333) + "traced = 0\nrests = [{ from = 0.1, to = 9 }]")
-    loss = max(loss_from(11, simulate(links, scenario, seed)) for seed in range(1, 7))
-    if loss > 0.001:
-        raise Owed(f"{loss:.2%} was lost at a load of 96%")
+    for seed in range(1, 41):
+        if (loss := loss_from(11, simulate(links, scenario, seed))) > 0.001:
+            raise Owed(f"{loss:.2%} was lost at a load of 96%")
 
 
 @pytest.mark.xfail(strict=True, raises=Owed, reason="a slow link needs seconds to tell a small excess")
@@ -63,12 +61,6 @@ def test_a_surge_over_links_with_no_stated_capacity_spreads_within_two_seconds(s
         raise Owed(f"{loss:.2%} was lost from 2 to 5 s after the traffic began")
 
 
-@pytest.mark.xfail(strict=True, raises=Owed, reason="a link learns the size of a flow by letting it back")
-def test_large_flows_stay_apart_once_they_have_a_link_each(simulate):
-    if (loss := loss_from(12, simulate(*two_large_flows(39)))) > 0.001:
-        raise Owed(f"{loss:.1%} was lost at a load of 63%")
-
-
 @pytest.mark.xfail(strict=True, raises=Owed, reason="the second may lose more, or be about to go")
 @pytest.mark.parametrize("fault", ["'impair', loss = 0.06", "'drain'"], ids=["lossy", "drained"])
 def test_a_pair_that_only_last_resorts_join_spreads(simulate, fault):
@@ -79,18 +71,3 @@ def test_a_pair_that_only_last_resorts_join_spreads(simulate, fault):
     assert loss_from(6, report) <= 0.001
     if report["packets"]["stamped"] == 0:
         raise Owed("every flow took the default route")
-
-
-def test_routers_carry_most_of_the_planned_traffic_beside_a_thin_second_path(simulate, plantain, tmp_path):
-    links = [{"a": "a", "b": "z", "cost": 10, "capacity_mbps": 1000},
-             {"a": "a", "b": "z", "cost": 12, "capacity_mbps": 10}]
-
-    def play(load, seconds, seed=1):
-        return simulate(links, f"duration_s = {seconds}\nupgraded = 1.0\ncapacity.load = {load}\n"
-                        + traffic(20_000).replace("4096", "16") + "traced = 0", seed)
-
-    play(0.1, 1)  # Writes the files.
-    planned = json.loads(plantain("plan", tmp_path / "run.toml", "--json").stdout)["capacity"]["rollout"]
-    for seed in range(1, 7):
-        if (loss := loss_from(8, play(0.8 * planned, 10, seed))) > 0.001:
-            raise Owed(f"{loss:.1%} was lost at 80% of the planned {planned:.2f}")

@@ -229,7 +229,6 @@ def test_a_thin_second_path_limits_few_flows_more_than_thousands(plantain, tmp_p
         assert 0 < carried(flows) / flows <= 0.01
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="routers do not know a flow's size")
 def test_routers_carry_the_planned_traffic_in_a_few_large_flows(plantain, tmp_path):
     for (links, flows), part, seed in product([(2, 2), (3, 6)], [0.97, 1], range(1, 5)):
         load = part * plan(plantain, over_parallel_links(tmp_path, links, flows))["capacity"]["rollout"]

@@ -40,6 +40,11 @@ constexpr std::string_view kRingWithSmallShortCut = R"({
   "links": [{"a": "a", "b": "z", "cost": 4, "capacity_mbps": 4}, {"a": "a", "b": "b", "capacity_mbps": 10},
             {"a": "b", "b": "c", "capacity_mbps": 10}, {"a": "c", "b": "d", "capacity_mbps": 10},
             {"a": "d", "b": "e", "capacity_mbps": 10}, {"a": "e", "b": "z", "capacity_mbps": 10}]})";
+constexpr std::string_view kThreeLongWays = R"({
+  "routers": [{"name": "a"}, {"name": "p"}, {"name": "q"}, {"name": "r"}, {"name": "z"}],
+  "links": [{"a": "a", "b": "p", "capacity_mbps": 1000, "delay_ms": 150}, {"a": "p", "b": "z", "capacity_mbps": 10},
+            {"a": "a", "b": "q", "delay_ms": 150}, {"a": "q", "b": "z", "capacity_mbps": 10},
+            {"a": "a", "b": "r", "delay_ms": 150}, {"a": "r", "b": "z", "capacity_mbps": 10}]})";
 constexpr std::string_view kFailure =
     "{ at = 10, do = 'link_cut', link = ['a', 'z'] }, { at = 16, do = 'link_up', link = ['a', 'z'] }";
 
@@ -81,6 +86,19 @@ double mean_loss_in(const Play& play) {
 
 TEST(Repricing, DetoursOutlastAStall) {
   EXPECT_LT(loss_in({kThreeWays, 20, 2, "{ at = 15, do = 'stall', router = 's', ms = 40 }", 15, 19}), 0.005);
+}
+
+TEST(Repricing, APriceOutlastsTheLullOfAStall) {
+  constexpr std::string_view kStall = "{ at = 17, do = 'stall', router = 'p', ms = 150 }";
+  constexpr std::string_view kThinSecondWay = R"({
+    "routers": [{"name": "a"}, {"name": "p"}, {"name": "z"}],
+    "links": [{"a": "a", "b": "z", "capacity_mbps": 60}, {"a": "a", "b": "p"},
+              {"a": "p", "b": "z", "capacity_mbps": 5}]})";
+  EXPECT_LT(mean_loss_in({kThinSecondWay, 30, 0.5, kStall, 18, 20}), 0.003);
+}
+
+TEST(Repricing, PricesWaitForDistantSourcesToAnswer) {
+  EXPECT_LT(mean_loss_in({kThreeLongWays, 25.5, 2.55, "", 13, 20}), 0.001);
 }
 
 TEST(Repricing, DetoursOutlastARestart) {

@@ -28,6 +28,10 @@ struct Balancer::Job final : PlanJob {
       if (wants_detours) found = search.find(egress, planned->group(graph->shape->id_of(egress)));
       if (!found && is_steered) found = search.default_route_to(egress);
     }
+    if (!query) return;
+    const NodeIndex egress = *graph->shape->node_of(query->egress);
+    const auto roomy = DetourSearch(*graph, source, query->lacking, settings).find(egress, nullptr);
+    if (roomy && price_of(query->lacking, roomy->best) == 0) way_with_room = roomy->best;
   }
 
   struct Task {
@@ -43,12 +47,16 @@ struct Balancer::Job final : PlanJob {
   std::shared_ptr<const PathTable> planned;
   PathSettings settings;
   std::vector<Task> tasks;
+  std::optional<RoomQuery> query;
 
+  EdgePath way_with_room;
   double cost_per_price = 0;
   std::size_t routers_reached = 0;
 };
 
-Balancer::Balancer(RouterId self, PathSettings settings) : self_(self) { context_.settings = settings; }
+Balancer::Balancer(RouterId self, PathSettings settings) : self_(self), placer_(self) {
+  context_.settings = settings;
+}
 
 void Balancer::change_settings(PathSettings settings) {
   if (settings.max_detour < std::exchange(context_.settings, settings).max_detour) start_afresh({});
@@ -56,6 +64,7 @@ void Balancer::change_settings(PathSettings settings) {
 }
 
 void Balancer::hear(RouterId origin, LoadReport report) {
+  placer_.hear(origin, report);
   std::erase_if(report, [](const LinkPrice& link) { return link.steps == 0; });
   if (report.empty()) {
     has_new_prices_ |= reports_.erase(origin) != 0;
@@ -67,7 +76,11 @@ void Balancer::hear(RouterId origin, LoadReport report) {
 
 void Balancer::advance(const Views& given, std::shared_ptr<const PathTable> planned, Instant now) {
   const std::shared_ptr<const PathTable> before = std::exchange(planned_, std::move(planned));
-  if (reports_.empty() || !given[kLatest]->shape->node_of(self_)) {
+  const bool has_new_sizes = placer_.count(now);
+  const auto has_pins = [](const auto& entry) { return entry.second.keeps_flow_off_plan(); };
+  if ((reports_.empty() && std::ranges::none_of(steered_, has_pins)) ||
+      !given[kLatest]->shape->node_of(self_)) {
+    placer_.forget();
     if (context_.prices) start_afresh({});
     given_views_ = detour_views_ = {};
     has_new_prices_ = false;
@@ -82,9 +95,10 @@ void Balancer::advance(const Views& given, std::shared_ptr<const PathTable> plan
     carry_over(views, now);
     table_ = planned_;
   }
-  if (now >= next_wake()) reprice(now);
+  if (has_new_prices_ && now >= next_repricing_) reprice(now);
   if (views != context_.views) follow_views(views, now);
   if (planned_ != before) follow_plan(*before);
+  if (has_new_sizes || needs_sharing_) needs_sharing_ |= placer_.place(steered_, *table_, context_, now);
   if (std::exchange(needs_sharing_, false) || planned_ != before) publish(planned_ != before);
 }
 
@@ -103,7 +117,6 @@ const Views& Balancer::views_for_detours(const Views& given) {
 void Balancer::start_afresh(const Views& views) {
   steered_.clear();
   routers_reached_ = 0;
-  next_sifting_ = kNever;
   some_want_search_ = false;
   context_ = {{.settings = context_.settings, .views = views}};
   search_all_at_ = kNever;
@@ -150,9 +163,6 @@ void Balancer::reprice(Instant now) {
   }
   if (!context_.prices || prices_more_links(*context_.prices, *prices)) search_all_at_ = now;
   context_.prices = std::move(prices);
-  context_.priced_at = now;
-  next_sifting_ =
-      std::ranges::count(*context_.prices, kHighestPrice) > 0 ? now + BucketSieve::kTimeToFall : kNever;
   has_new_prices_ = false;
   needs_sharing_ = true;
   next_repricing_ = now + kRepricingInterval;
@@ -204,7 +214,7 @@ void Balancer::publish(bool has_new_plan) {
     changed |= paths.share(context_);
     some_want_search_ |= paths.wants_search();
     if (paths.group()) changes.emplace_back(egress, paths.group());
-    const bool is_kept = paths.has_priced_path();
+    const bool is_kept = paths.has_priced_path() || paths.keeps_flow_off_plan();
     if (!is_kept) paths.clear(context_.stretches);
     entry = is_kept ? std::next(entry) : steered_.erase(entry);
   }
@@ -214,7 +224,7 @@ void Balancer::publish(bool has_new_plan) {
 
 Instant Balancer::next_job() const {
   if (job_is_out_) return kNever;
-  return std::max(next_search_, some_want_search_ ? Instant{} : search_all_at_);
+  return std::max(next_search_, some_want_search_ || placer_.has_query() ? Instant{} : search_all_at_);
 }
 
 std::unique_ptr<PlanJob> Balancer::take_job(Instant now) {
@@ -225,6 +235,8 @@ std::unique_ptr<PlanJob> Balancer::take_job(Instant now) {
   job->prices = context_.prices;
   job->planned = planned_;
   job->settings = context_.settings;
+  job->query = placer_.take_query();
+  if (job->query && job->query->shape != job->graph->shape) job->query.reset();
   const bool takes_all = now >= search_all_at_;
   const GraphShape& shape = *job->graph->shape;
   for (std::size_t node = 0; node < shape.node_count(); ++node) {
@@ -264,7 +276,10 @@ void Balancer::adopt(const Job& job) {
     if (task.found) entry->second.consider(*task.found, context_);
     if (task.wants_detours) entry->second.note_search();
   }
+  const auto roomier = job.way_with_room.empty() ? steered_.end() : steered_.find(job.query->egress);
+  if (roomier != steered_.end()) roomier->second.hold(job.way_with_room, context_);
   context_.stretches.judge_new(context_.views, job.graph.get());
+  if (roomier != steered_.end()) roomier->second.recheck(context_);
   for (const Job::Task& task : job.tasks) {
     const auto entry = steered_.find(shape.id_of(task.egress));
     if (entry != steered_.end()) entry->second.recheck(context_);

@@ -1,11 +1,9 @@
-// Lays links' prices over an upgraded router's planned paths. While no link has a price it holds nothing, and
-// its table is the plan itself. It belongs to the control thread; only PlanJob::run() may be called
-// elsewhere.
+// Lays links' prices over an upgraded router's planned paths, and pins its large flows. With no price and
+// no pin it holds nothing, and its table is the plan itself. It belongs to the control thread; only
+// PlanJob::run() may be called elsewhere.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include "core/balance/steered_set.hpp"
+#include "core/balance/flow_placer.hpp"
 #include "core/paths/path_keeper.hpp"
 #include "core/wire/load_report.hpp"
 
@@ -18,9 +16,12 @@ class Balancer {
   void change_settings(PathSettings settings);
   // In place of that router's last.
   void hear(RouterId origin, LoadReport report);
+  void hear(RouterId origin, const MoveNotice& notice, Instant now) { placer_.hear(origin, notice, now); }
   // `planned` is true to `given`, as PathKeeper makes it. Strikes out broken detours at once.
   void advance(const Views& given, std::shared_ptr<const PathTable> planned, Instant now);
-  Instant next_wake() const { return has_new_prices_ ? next_repricing_ : next_sifting_; }
+  Instant next_wake() const {
+    return std::min(has_new_prices_ ? next_repricing_ : kNever, placer_.next_wake());
+  }
 
   // As PathKeeper's. Call advance() after finish_job().
   Instant next_job() const;
@@ -29,6 +30,10 @@ class Balancer {
 
   // The same pointer until the paths or their shares change.
   const std::shared_ptr<const PathTable>& table() const { return table_; }
+  // To be flooded when it changes.
+  const MoveNotice& notice() const { return placer_.notice(); }
+  // For the workers to fill.
+  const std::shared_ptr<FlowSampler>& sampler() const { return placer_.sampler(); }
 
  private:
   struct Job;
@@ -47,12 +52,12 @@ class Balancer {
   absl::btree_map<RouterId, LoadReport> reports_;  // None is empty.
   bool has_new_prices_ = false;
   Instant next_repricing_{};
-  Instant next_sifting_ = kNever;  // A price that stays at the highest is news too.
 
   Views given_views_;
   Views detour_views_;
   SteeringContext context_;
-  absl::btree_map<RouterId, SteeredSet> steered_;
+  SteeredSets steered_;
+  FlowPlacer placer_;
   std::size_t routers_reached_ = 0;  // By the search that gave the context its cost per price.
   bool needs_sharing_ = false;
   bool has_new_settings_ = false;

@@ -19,6 +19,7 @@ struct LinkReading {
   bool waits_for_pace = false;
   bool waits_for_class_pace = false;
   bool is_lossy = false;  // And so costed out.
+  Duration round_trip{};
 };
 
 inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) {
@@ -31,7 +32,8 @@ inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) 
           .delivered_bytes = static_cast<double>(figures.gauges(LinkGauge::kDeliveredBytes)),
           .stated_rate = capacity_mbps * 1e6 / 8,
           .waits_for_pace = figures.gauges(LinkGauge::kPacedBytes) > 0,
-          .waits_for_class_pace = figures.gauges(LinkGauge::kClassPacedBytes) > 0};
+          .waits_for_class_pace = figures.gauges(LinkGauge::kClassPacedBytes) > 0,
+          .round_trip = 1us * figures.gauges(LinkGauge::kRoundTripMicroseconds)};
 }
 
 }  // namespace plantain

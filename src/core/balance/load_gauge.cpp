@@ -7,9 +7,7 @@
 namespace plantain {
 namespace {
 
-// However its load swings, a link makes this many reports at once, and then one in each such time.
-constexpr int kBurstOfReports = 16;
-constexpr Duration kTimePerReport = 4s;
+constexpr std::size_t kReadingsToConfirm = 3;
 // A link forgets its learnt rate once traffic has left it, and that traffic must not come back to ask again.
 constexpr Duration kRateMemory = 60s;
 
@@ -36,22 +34,25 @@ double LoadGauge::rate_to_tell(const LinkReading& reading, bool has_price, Insta
   return now < rate_known_at_ + kRateMemory && !is_disproved ? told_.rate : 0;
 }
 
-bool LoadGauge::may_tell(Instant now) {
-  if (rested_at_ > now + kBurstOfReports * kTimePerReport) return false;
-  rested_at_ = std::max(rested_at_, now) + kTimePerReport;
-  return true;
-}
-
 bool LoadGauge::note(LinkReading reading, LinkPrice price, bool is_repriced, Instant now) {
   reading.rate = rate_to_tell(reading, price.steps != 0, now);
   price.rate = static_cast<float>(reading.rate);
   bool is_news = std::abs(price.rate - told_.rate) > told_.rate * 2 * kLoadBand;
-  if (reading.rate > 0) history_.add(reading, now);
-  const bool has_count = reading.rate > 0 && history_.intervals() > 0;
+  if (reading.rate > 0) {
+    history_.add(reading, now);
+  } else {
+    history_.clear();
+  }
+  const bool has_count = history_.intervals() > 0;
   if (has_count && history_.has_refused_in_last(1)) last_refusal_ = now;
 
   std::optional<LinkLoad> load;
   if (has_count) load = news_in(history_, told_.load() / reading.rate);
+  const bool is_sudden = load && load->doubt == history_.in_last(1).doubt;
+  if (!load && has_count && was_caught_changing_ && history_.intervals() == kReadingsToConfirm) {
+    const LinkLoad since = history_.in_last(kReadingsToConfirm);
+    if (std::abs(since.share - told_.load() / reading.rate) > kLoadBand + since.doubt / 2) load = since;
+  }
   if (load) {
     price.fullness_percent = percent_of(load->share);
   } else if (!is_repriced) {
@@ -59,9 +60,10 @@ bool LoadGauge::note(LinkReading reading, LinkPrice price, bool is_repriced, Ins
   }
   price.is_full = now < last_refusal_ + kRefusalMemory && price.fullness_percent > 100 * load_aimed_at(0);
   is_news |= load || price.is_full != told_.is_full;
-  if (!is_repriced && !(is_news && may_tell(now))) return false;
+  if (!is_repriced && !(is_news && allowance_.spend(now))) return false;
   told_ = price;
-  if (load) history_.keep_last();
+  was_caught_changing_ = is_sudden || is_repriced;
+  if (has_count && (load || is_repriced)) history_.keep_last();
   return true;
 }
 

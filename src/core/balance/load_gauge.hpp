@@ -2,6 +2,7 @@
 // router, so it tells only what could change a decision: the fuller the link, the finer.
 #pragma once
 
+#include "core/balance/flood_allowance.hpp"
 #include "core/balance/load_history.hpp"
 #include "core/wire/load_report.hpp"
 
@@ -16,13 +17,13 @@ class LoadGauge {
 
  private:
   double rate_to_tell(const LinkReading& reading, bool has_price, Instant now);
-  bool may_tell(Instant now);
 
   LoadHistory history_;  // Since the load that was told.
   LinkPrice told_;
   Instant rate_known_at_ = Instant::min();
   Instant last_refusal_ = Instant::min();
-  Instant rested_at_{};  // When it has earned back all the reports that it has made.
+  bool was_caught_changing_ = false;  // The load that was told is of one reading, and may be half of a step.
+  FloodAllowance allowance_;
 };
 
 }  // namespace plantain

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cmath>
-#include <deque>
+#include <vector>
 
 #include "core/balance/link_reading.hpp"
 #include "core/link/link_constants.hpp"
@@ -21,7 +21,7 @@ struct LinkLoad {
 class LoadHistory {
  public:
   void add(const LinkReading& reading, Instant now) {
-    if (samples_.size() > kMostIntervals) samples_.pop_front();
+    if (samples_.size() > kMostIntervals) samples_.erase(samples_.begin());
     samples_.push_back({now, reading.offered_bytes, reading.refused_bytes});
     rate_ = reading.rate;
   }
@@ -30,7 +30,7 @@ class LoadHistory {
 
   // Between readings, which are numbered from 0 to this.
   std::size_t intervals() const { return samples_.empty() ? 0 : samples_.size() - 1; }
-  Instant start() const { return samples_.front().at; }
+  Instant time_of(std::size_t reading) const { return samples_[reading].at; }
 
   // Packets are taken to arrive at random, and to be as large as they can be.
   LinkLoad between(std::size_t first, std::size_t last) const {
@@ -52,7 +52,7 @@ class LoadHistory {
     double refused_bytes;
   };
 
-  std::deque<Sample> samples_;
+  std::vector<Sample> samples_;
   double rate_ = 0;
 };
 

@@ -12,31 +12,43 @@ void LoadReporter::note_rise(PortNumber own_port) {
   }
 }
 
-bool LoadReporter::advance(std::span<const PortSettings> ports, Readings read, Instant now) {
+bool LoadReporter::note(Address link, const LinkReading& reading, const Graph& graph, Instant now) {
+  Port& port = ports_[link.port];
+  port.was_read = true;
+  bool is_repriced = false;
+  if (reading.rate > 0 || port.pricer.has_price()) {
+    // A learnt rate is forgotten for a moment when it changes, and all flows must not rush back then.
+    LinkReading priced = reading;
+    if (priced.rate == 0) priced.rate = kUnpaced;
+    is_repriced = port.pricer.note(priced, now, [&] { return ways_.round(link, graph); });
+    if (is_repriced) port.pricer.expect_delay(ways_.delay_to(link.router, priced.rate, graph));
+  } else {
+    port.pricer = {};
+  }
+  const bool is_longer = port.length.note(reading, now);
+  return port.gauge.note(reading, port.pricer.price_for(link.port), is_repriced, now) || is_longer;
+}
+
+bool LoadReporter::advance(const RouterSettings& router, const Graph& graph, Readings read, Instant now) {
   if (now < next_reading_) return false;
   next_reading_ = now + kShortestReadingInterval;
   bool changed = false;
-  absl::btree_map<PortNumber, Port> gone = std::exchange(ports_, {});
-  for (const PortSettings& settings : ports) {
-    const std::optional<LinkReading> reading = read(settings);
-    if (!reading) continue;
-    const auto known = gone.find(settings.number);
-    if (reading->rate == 0 && (known == gone.end() || !known->second.is_reported())) continue;
-    ports_.insert(gone.extract(settings.number));
-    Port& port = ports_[settings.number];
-    // A learnt rate is forgotten for a moment when it changes, and all flows must not rush back then.
-    LinkReading priced = *reading;
-    if (priced.rate == 0) priced.rate = kUnpaced;
-    if (reading->rate == 0 && !port.pricer.has_price()) port.pricer = {};
-    const bool is_repriced = port.pricer.note(priced, now);
-    changed |= port.gauge.note(*reading, port.pricer.price_for(settings.number), is_repriced, now);
+  for (auto& [number, port] : ports_) port.was_read = false;
+  for (const PortSettings& settings : router.ports) {
+    if (const std::optional<LinkReading> reading = read(settings))
+      changed |= note({router.id, settings.number}, *reading, graph, now);
   }
-  for (const auto& [number, port] : gone) changed |= port.is_reported();
+  absl::erase_if(ports_, [&](const auto& entry) {
+    changed |= !entry.second.was_read && entry.second.is_reported();
+    return !entry.second.was_read;
+  });
   if (!changed) return false;
   report_.clear();
   has_price_ = false;
   for (const auto& [number, port] : ports_) {
-    if (port.is_reported()) report_.push_back(port.gauge.told());
+    if (!port.is_reported()) continue;
+    port.length.add_to(report_.emplace_back(port.gauge.told()));
+    report_.back().port = number;
     has_price_ |= port.pricer.has_price();
   }
   return true;

@@ -6,6 +6,8 @@
 
 #include "core/balance/link_pricer.hpp"
 #include "core/balance/load_gauge.hpp"
+#include "core/balance/long_link_gauge.hpp"
+#include "core/balance/way_prices.hpp"
 #include "core/linkstate/settings.hpp"
 
 namespace plantain {
@@ -16,7 +18,9 @@ class LoadReporter {
   using Readings = absl::FunctionRef<std::optional<LinkReading>(const PortSettings&)>;
 
   // Call it at least every LinkPricer::kInterval. Returns whether the report has changed.
-  bool advance(std::span<const PortSettings> ports, Readings read, Instant now);
+  bool advance(const RouterSettings& router, const Graph& graph, Readings read, Instant now);
+  // Any router's report, this one's too.
+  void hear(RouterId origin, const LoadReport& report) { ways_.hear(origin, report); }
   void note_new_ways(Instant now);
   // A price has risen: that of this port, or with none, another router's.
   void note_rise(PortNumber own_port);
@@ -28,11 +32,16 @@ class LoadReporter {
   struct Port {
     LinkPricer pricer;
     LoadGauge gauge;
+    LongLinkGauge length;
+    bool was_read = false;
 
-    bool is_reported() const { return gauge.told().rate > 0 || pricer.has_price(); }
+    bool is_reported() const { return gauge.told().rate > 0 || pricer.has_price() || length.is_told(); }
   };
 
-  absl::btree_map<PortNumber, Port> ports_;  // Those that have a rate or a price.
+  bool note(Address link, const LinkReading& reading, const Graph& graph, Instant now);
+
+  absl::btree_map<PortNumber, Port> ports_;
+  WayPrices ways_;
   bool has_price_ = false;
   Instant next_reading_{};
   LoadReport report_;

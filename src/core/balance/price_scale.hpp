@@ -15,6 +15,8 @@ inline constexpr double kPriceWhenFull = 5;
 // By this price the floor has given all that it will.
 inline constexpr double kPriceOfLeastFloor = kPriceWhenFull + 1.5;
 
+// A fuller link has little room to offer.
+inline constexpr double kFullLoad = 0.9;
 // Loads that are closer than this share of the rate count as the same.
 inline constexpr double kLoadBand = 0.03;
 

@@ -15,6 +15,8 @@ constexpr double kWorthHaving = 0.05;
 constexpr double kRiseWorthSearching = 0.2;
 // Where there are more paths than places, two that are about as good must not take turns.
 constexpr double kNewcomersWeight = 0.3;
+// Of 64 flows, the other 48 then miss one of its paths once in a million times (promise 4).
+constexpr int kMostTakenFromPair = kPairBuckets;
 constexpr double kNoWay = std::numeric_limits<double>::infinity();
 
 // Cost and price together, in units of price.
@@ -27,6 +29,10 @@ double dearest_link(EdgeSpan path, const SteeringContext& context) {
   float dearest = 0;
   for (const EdgeIndex edge : path) dearest = std::max(dearest, (*context.prices)[edge]);
   return dearest;
+}
+
+std::size_t most_carriers(const SteeringContext& context) {
+  return std::clamp<std::size_t>(context.settings.max_paths, 2, kMaxPaths);
 }
 
 }  // namespace
@@ -51,7 +57,8 @@ std::size_t SteeredSet::hold(const EdgePath& path, SteeringContext& context) {
 
 void SteeredSet::drop_worst(SteeringContext& context) {
   const auto worst = std::ranges::max_element(held_, {}, [&](const Candidate& path) {
-    return path.planned_share > 0 || path.was_default ? 0 : burden(path.edges, path.cost, context);
+    const bool is_usual = path.planned_share > 0 || path.was_default;
+    return std::tuple(!is_usual, !has_pin_on(&path - held_.data()), burden(path.edges, path.cost, context));
   });
   const std::size_t index = worst - held_.begin();
   worst->release(context.stretches);
@@ -60,6 +67,8 @@ void SteeredSet::drop_worst(SteeringContext& context) {
   for (Candidate& path : held_)
     path.disjoint_from = (path.disjoint_from & earlier) | (path.disjoint_from >> 1U & ~earlier);
   for (std::uint8_t& path : planned_buckets_) path -= path != kNoPath && path > index ? 1 : 0;
+  absl::erase_if(pins_, [&](const auto& pin) { return pin.second.way == index; });
+  for (auto& [draw, pin] : pins_) pin.way -= pin.way > index ? 1 : 0;
   own_.remove_path(index);
   transit_.remove_path(index);
 }
@@ -116,7 +125,11 @@ void SteeredSet::inherit(const SteeredSet& old, const Renumbering& renumber, Ste
     if (!renumber.keeps(path.edges)) continue;
     EdgePath edges = path.edges;
     renumber.apply(edges);
-    held_[hold(edges, context)].was_default = path.was_default;
+    const std::size_t index = hold(edges, context);
+    held_[index].was_default = path.was_default;
+    for (const auto& [draw, old_pin] : old.pins_) {
+      if (&old.held_[old_pin.way] == &path) pin(draw, old_pin.is_transit, index);
+    }
   }
 }
 
@@ -212,15 +225,16 @@ SteeredSet::Division SteeredSet::divide(Indexes carriers, const SteeringContext&
   return {std::move(carriers), own_shares(offers), transit_shares(offers)};
 }
 
-// Leaves out those that would carry least, and last of all the default route. The planned pair stays.
+// Leaves out those that would carry least, and last of all the default route. The planned pair stays, and so
+// do pinned flows' paths.
 SteeredSet::Division SteeredSet::divide_among_few(Indexes carriers, const SteeringContext& context) const {
   Division division = divide(std::move(carriers), context);
-  const std::size_t most = std::clamp<std::size_t>(context.settings.max_paths, 2, kMaxPaths);
+  const std::size_t most = most_carriers(context);
   if (division.carriers.size() <= most) return division;
   absl::InlinedVector<std::pair<double, std::uint8_t>, kMostOffers> ranked;
   for (std::size_t place = 0; place < division.carriers.size(); ++place) {
     const std::uint8_t index = division.carriers[place];
-    const double standing = held_[index].in_planned_pair ? 8 : place == 0 ? 4 : 0;
+    const double standing = held_[index].in_planned_pair ? 12 : place == 0 ? 8 : has_pin_on(index) ? 4 : 0;
     ranked.emplace_back(-standing - (division.own[place] + division.transit[place]) *
                                         (held_[index].is_carrier ? 1 : kNewcomersWeight),
                         index);
@@ -231,23 +245,65 @@ SteeredSet::Division SteeredSet::divide_among_few(Indexes carriers, const Steeri
   return divide(std::move(kept), context);
 }
 
-bool SteeredSet::note_prices_in_sieves(const SteeringContext& context) {
-  bool has_suspects = false;
-  for (std::size_t index = 0; index < held_.size() && group_; ++index) {
-    Candidate& path = held_[index];
-    has_suspects |=
-        path.sieve.note_price(dearest_link(path.edges, context), own_.buckets(), index, context.priced_at);
-  }
-  return has_suspects;
+SteeredSet::Indexes SteeredSet::ways(const SteeringContext& context) const {
+  Indexes all = usable();
+  if (all.empty()) return all;
+  std::swap(all.front(), all[shortest(all) - all.cbegin()]);
+  Indexes taken;
+  std::ranges::copy_if(all, std::back_inserter(taken), [&](std::uint8_t way) {
+    return way == all.front() || held_[way].in_planned_pair || has_pin_on(way);
+  });
+  return taken.size() < most_carriers(context) ? all : taken;
 }
 
-// Where every path is full, an exchange would only reorder flows.
-void SteeredSet::sift(const Division& division) {
-  const std::uint8_t roomy = division.carriers[std::ranges::max_element(division.own) - division.own.begin()];
-  if (held_[roomy].price >= kPriceWhenFull) return;
-  for (const std::uint8_t index : division.carriers) {
-    if (index != roomy) held_[index].sieve.exchange(own_.buckets(), index, roomy);
-  }
+std::uint8_t SteeredSet::way_with(ByteView path_id) const {
+  const auto found = std::ranges::find_if(
+      held_, [&](const Candidate& path) { return std::ranges::equal(path.id, path_id); });
+  return found != held_.end() ? found - held_.begin() : kNoPath;
+}
+
+bool SteeredSet::is_detour(std::uint8_t way) const {
+  return held_[way].planned_share == 0 && held_[way].cost > held_[*shortest(usable())].cost;
+}
+
+void SteeredSet::pin(std::uint64_t draw, bool is_transit, std::uint8_t way) {
+  pins_[draw] = {way, is_transit};
+  is_edited_ = true;
+}
+
+bool SteeredSet::unpin(std::uint64_t draw) {
+  const bool was_pinned = pins_.erase(draw) != 0;
+  is_edited_ |= was_pinned;
+  return was_pinned;
+}
+
+// kNoPath for the default route.
+std::uint8_t SteeredSet::planned_way(std::uint64_t draw, const Pin& pin) const {
+  const std::size_t bucket = FlowSteering::bucket_of(draw) / (FlowSteering::kBuckets / kFlowBuckets);
+  return pin.is_transit ? kNoPath : planned_buckets_[bucket];
+}
+
+bool SteeredSet::thins_pair(std::uint64_t draw, const Pin& pin) const {
+  const std::uint8_t planned = planned_way(draw, pin);
+  return planned != kNoPath && planned != pin.way && held_[planned].in_planned_pair;
+}
+
+bool SteeredSet::may_pin(std::uint64_t draw) const {
+  const auto others_that_thin = std::ranges::count_if(
+      pins_, [&](const auto& pin) { return pin.first != draw && thins_pair(pin.first, pin.second); });
+  const auto own = pins_.find(draw);
+  return others_that_thin < kMostTakenFromPair || (own != pins_.end() && thins_pair(draw, own->second));
+}
+
+bool SteeredSet::has_pin_on(std::size_t way) const {
+  return std::ranges::any_of(pins_, [&](const auto& pin) { return pin.second.way == way; });
+}
+
+bool SteeredSet::keeps_flow_off_plan() const {
+  return std::ranges::any_of(pins_, [&](const auto& pin) {
+    const std::uint8_t planned = planned_way(pin.first, pin.second);
+    return planned != kNoPath ? pin.second.way != planned : !held_[pin.second.way].was_default;
+  });
 }
 
 bool SteeredSet::share(const SteeringContext& context) {
@@ -257,12 +313,12 @@ bool SteeredSet::share(const SteeringContext& context) {
     wants_search_ |= path.was_default && path.price < kPriceWhenFull && price >= kPriceWhenFull;
     is_news |= std::exchange(path.price, price) != price;
   }
-  is_news |= note_prices_in_sieves(context);
   if (!is_news) return false;
   note_burdens(context);
   const Indexes carriers = usable();
   wants_search_ |= !std::exchange(meets_price_, would_meet_price(carriers));
-  if (!meets_price_ || carriers.size() < 2) return std::exchange(group_, nullptr) != nullptr;
+  const bool has_pins = keeps_flow_off_plan();
+  if ((!meets_price_ && !has_pins) || carriers.size() < 2) return std::exchange(group_, nullptr) != nullptr;
 
   const Division division = divide_among_few(carriers, context);
   for (std::size_t index = 0; index < held_.size(); ++index)
@@ -280,9 +336,8 @@ bool SteeredSet::share(const SteeringContext& context) {
   for (std::size_t bucket = 0; bucket < home.size() && planned_buckets_[0] != kNoPath; ++bucket)
     home[bucket] = planned_buckets_[bucket / (FlowSteering::kBuckets / kFlowBuckets)];
   deal(own_, division.own, home);
-  sift(division);
 
-  const bool moves_nothing = planned_buckets_[0] == kNoPath && division.transit[0] == 1;
+  const bool moves_nothing = planned_buckets_[0] == kNoPath && division.transit[0] == 1 && !has_pins;
   const bool had_group =
       std::exchange(group_, moves_nothing ? nullptr : make_group(division, *context.views[kLatest])) !=
       nullptr;
@@ -295,7 +350,7 @@ std::shared_ptr<const PathGroup> SteeredSet::make_group(const Division& division
   std::array<std::uint8_t, kMostOffers> slots{};
   for (std::size_t place = 0; place < division.carriers.size(); ++place) {
     const Candidate& path = held_[division.carriers[place]];
-    if (division.own[place] + division.transit[place] == 0) continue;
+    if (division.own[place] + division.transit[place] == 0 && !has_pin_on(division.carriers[place])) continue;
     slots[division.carriers[place]] = members.size();
     steering.prices[members.size()] = static_cast<float>(path.price);
     steering.planned_shares[members.size()] =
@@ -308,6 +363,9 @@ std::shared_ptr<const PathGroup> SteeredSet::make_group(const Division& division
   for (std::size_t bucket = 0; bucket < FlowSteering::kBuckets; ++bucket) {
     steering.own[bucket] = slots[own_.buckets()[bucket]];
     steering.transit[bucket] = slots[transit_.buckets()[bucket]];
+  }
+  for (const auto& [draw, pin] : pins_) {
+    if (held_[pin.way].is_carrier) steering.pins.add(draw, slots[pin.way], pin.is_transit);
   }
   return std::make_shared<const PathGroup>(status_, members, std::move(steering));
 }

@@ -2,12 +2,13 @@
 // that a change breaks lies dormant, so the shares come back with it.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <limits>
 #include <memory>
 #include <vector>
 
 #include "core/balance/bucket_dealer.hpp"
-#include "core/balance/bucket_sieve.hpp"
 #include "core/balance/detour_search.hpp"
 #include "core/paths/held_path.hpp"
 
@@ -16,19 +17,22 @@ namespace plantain {
 struct SteeringContext : PathContext {
   NodeIndex source = 0;
   std::shared_ptr<const EdgePrices> prices;
-  Instant priced_at{};
   double cost_per_price = 1;
 };
 
-// After follow_plan(), consider() or inherit(), judge the context's new stretches and call recheck().
+// After follow_plan(), consider(), hold() or inherit(), judge the context's new stretches and call recheck().
 class SteeredSet {
  public:
+  using Indexes = absl::InlinedVector<std::uint8_t, kMostOffers>;
+
   explicit SteeredSet(std::uint64_t seed) : own_(seed), transit_(seed >> 16U) {}
 
   // `planned` is null for a legacy egress.
   void follow_plan(const PathGroup* planned, SteeringContext& context);
   // Takes those that are better than what it has.
   void consider(const Detours& found, SteeringContext& context);
+  // Takes it whatever its price, and returns its index.
+  std::size_t hold(const EdgePath& path, SteeringContext& context);
   // Takes the paths that `old` held in another shape.
   void inherit(const SteeredSet& old, const Renumbering& renumber, SteeringContext& context);
   // Call it after consider(), whether or not the search found anything.
@@ -43,11 +47,26 @@ class SteeredSet {
 
   // Null while the plan serves as it is.
   const std::shared_ptr<const PathGroup>& group() const { return group_; }
-  // If not, there is nothing worth keeping.
+  // If neither, there is nothing worth keeping.
   bool has_priced_path() const;
+  bool keeps_flow_off_plan() const;
   // Whether its flows have come to meet a price since the last search, its best paths have become dearer, or
   // the default route has changed. Any other search would move flows that are well where they are.
   bool wants_search() const { return wants_search_ && meets_price_; }
+
+  // The paths that a large flow may be pinned to, the default route first. They last until the set is edited.
+  Indexes ways(const SteeringContext& context) const;
+  const EdgePath& edges(std::uint8_t way) const { return held_[way].edges; }
+  // kNoPath if none has this ID.
+  std::uint8_t way_with(ByteView path_id) const;
+  bool is_detour(std::uint8_t way) const;
+  // A pin outlasts prices, and lies dormant with its path. Flows are named by own_draw().
+  void pin(std::uint64_t draw, bool is_transit, std::uint8_t way);
+  // Returns whether it was pinned.
+  bool unpin(std::uint64_t draw);
+  bool is_pinned(std::uint64_t draw) const { return pins_.contains(draw); }
+  // Only so many flows may be taken off a pair's paths that the rest still spread.
+  bool may_pin(std::uint64_t draw) const;
 
  private:
   struct Candidate : HeldPath {
@@ -58,9 +77,11 @@ class SteeredSet {
     bool is_carrier = false;
     bool was_default = false;         // At the last search.
     std::uint16_t disjoint_from = 0;  // A bit for each candidate.
-    BucketSieve sieve;
   };
-  using Indexes = absl::InlinedVector<std::uint8_t, kMostOffers>;
+  struct Pin {
+    std::uint8_t way;
+    bool is_transit;
+  };
   struct Division {
     Indexes carriers;  // The default route first.
     Shares own;
@@ -75,10 +96,10 @@ class SteeredSet {
 
   Burdens burdens(const SteeringContext& context) const;
   void note_burdens(const SteeringContext& context);
-  std::size_t hold(const EdgePath& path, SteeringContext& context);
   void drop_worst(SteeringContext& context);
-  bool note_prices_in_sieves(const SteeringContext& context);
-  void sift(const Division& division);
+  std::uint8_t planned_way(std::uint64_t draw, const Pin& pin) const;
+  bool thins_pair(std::uint64_t draw, const Pin& pin) const;
+  bool has_pin_on(std::size_t way) const;
   Indexes usable() const;
   bool would_meet_price(const Indexes& usable) const;
   Indexes::const_iterator shortest(const Indexes& indexes) const;
@@ -88,7 +109,8 @@ class SteeredSet {
 
   std::vector<Candidate> held_;
   PairStatus status_ = PairStatus::kLegacyEgress;
-  PathGroup::Buckets planned_buckets_{};  // Indexes into held_, or kNoPath if there is no plan.
+  PathGroup::Buckets planned_buckets_{};      // Indexes into held_, or kNoPath if there is no plan.
+  absl::btree_map<std::uint64_t, Pin> pins_;  // By own_draw().
   BucketDealer own_;
   BucketDealer transit_;
   std::shared_ptr<const PathGroup> group_;

@@ -73,11 +73,15 @@ struct ControlPlane::Parts {
   void price_links(Instant now) {
     const bool has_news = advisor.advance(link_state, shell, *views.latest(), now);
     const auto read_port = [this](const PortSettings& port) { return reading_to_price(port); };
-    if (!load.advance(link_state.settings().ports, read_port, now) && !has_news) return;
+    const bool has_loads = load.advance(link_state.settings(), *views.latest(), read_port, now);
+    if (!has_loads && !has_news && !has_moves_to_report()) return;
     AdvertContent content = encode_load_report(load.report());
     add_overrun_report(content, advisor.report());
+    if (own_paths) add_move_notice(content, reported_moves = own_paths->move_notice());
     link_state.report_load(std::move(content));
   }
+
+  bool has_moves_to_report() const { return own_paths && own_paths->move_notice() != reported_moves; }
 
   void read(AdvertKey key, Instant now) {
     if (key.holds_links()) builder.read(key, now);
@@ -87,9 +91,11 @@ struct ControlPlane::Parts {
       const AdvertContent content = link_state.database().find(key)->content();
       ways_round.hear(key.origin, decode_overrun_report(content), now);
       LoadReport report = decode_load_report(content);
+      load.hear(key.origin, report);
       for (const PortNumber port : ways_round.hear(key.origin, report, now))
         load.note_rise(key.origin == table->self ? port : PortNumber::kNone);
       if (own_paths) own_paths->hear(key.origin, std::move(report));
+      if (own_paths) own_paths->hear(key.origin, decode_move_notice(content), now);
     }
   }
 
@@ -115,7 +121,8 @@ struct ControlPlane::Parts {
   void publish(bool ports_changed) {
     const bool fast_reroute = link_state.settings().fast_reroute;
     auto paths = own_paths ? own_paths->table() : nullptr;
-    if (!ports_changed && routes.is_in(*table) && paths == table->paths &&
+    auto sampler = own_paths ? own_paths->flow_sampler() : nullptr;
+    if (!ports_changed && routes.is_in(*table) && paths == table->paths && sampler == table->flow_sampler &&
         prefixes.table() == table->prefixes && failures.table() == table->failed_links &&
         doubts.table() == table->doubted_links && fast_reroute == table->fast_reroute) {
       return;
@@ -124,6 +131,7 @@ struct ControlPlane::Parts {
     if (ports_changed) next->ports = port_table(link_state);
     routes.put_in(*next);
     next->paths = std::move(paths);
+    next->flow_sampler = std::move(sampler);
     next->prefixes = prefixes.table();
     next->failed_links = failures.table();
     next->doubted_links = doubts.table();
@@ -144,6 +152,7 @@ struct ControlPlane::Parts {
   std::shared_ptr<const ForwardingTable> table;
   Instant started;
   LoadReporter load;
+  MoveNotice reported_moves;
   WaysRound ways_round;
   LinkAdvisor advisor{ways_round};
   std::optional<OwnPaths> own_paths;  // A legacy router has none.
@@ -227,6 +236,7 @@ void ControlPlane::advance(Instant now) {
 
 // Whatever else is timed can wait for the next beat.
 Instant ControlPlane::next_wake() const {
+  if (parts_->has_moves_to_report()) return {};
   return std::min({parts_->link_state.next_wake(), parts_->views.next_install(), parts_->prefixes.next_wake(),
                    parts_->load.next_wake(), parts_->doubts.next_wake(),
                    parts_->own_paths ? parts_->own_paths->next_wake() : kNever});

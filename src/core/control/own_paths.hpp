@@ -14,6 +14,7 @@ class OwnPaths {
   // Takes effect once no job is out.
   void reconfigure(PathSettings settings) { wanted_settings_ = settings; }
   void hear(RouterId origin, LoadReport report) { balancer_.hear(origin, std::move(report)); }
+  void hear(RouterId origin, const MoveNotice& notice, Instant now) { balancer_.hear(origin, notice, now); }
   // `doubted` is null if no link is in doubt.
   void advance(const Views& views, std::shared_ptr<const FailedLinks> doubted, Instant now);
   // Null if there is nothing to search for, or a job is out.
@@ -25,6 +26,8 @@ class OwnPaths {
   // Whether the plan is complete. Prices may still be moving shares.
   bool is_idle() const { return keeper_.next_job() == kNever && job_out_ != JobOf::kKeeper; }
   const std::shared_ptr<const PathTable>& table() const { return guard_.table(); }
+  const MoveNotice& move_notice() const { return balancer_.notice(); }
+  const std::shared_ptr<FlowSampler>& flow_sampler() const { return balancer_.sampler(); }
 
  private:
   enum class JobOf : std::uint8_t { kNobody, kKeeper, kBalancer };

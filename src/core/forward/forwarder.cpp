@@ -2,6 +2,7 @@
 
 #include "core/forward/customer_edge.hpp"
 #include "core/forward/ecn.hpp"
+#include "core/forward/flow_sampler.hpp"
 #include "core/forward/fragment_fates.hpp"
 #include "core/forward/held_packets.hpp"
 #include "core/forward/ip_packet.hpp"
@@ -146,7 +147,14 @@ class Forwarder::Engine {
   }
 
   void steer(Record& record, PacketTotal total) {
+    if (table_.flow_sampler && --packets_to_sample_ == 0) sample(record);
     if (stamp(record)) counters_.packets[total].add();
+  }
+
+  [[gnu::noinline]] void sample(Record record) {
+    const auto size = static_cast<std::uint16_t>(record.payload.size());
+    packets_to_sample_ = table_.flow_sampler->add(
+        {flow_hash(record.payload), size, record.header.egress, RecentTrail(record.trail)});
   }
 
   bool stamp(Record& record) {
@@ -433,6 +441,7 @@ class Forwarder::Engine {
   NextHop next_hop_{table_, links_.next_routers(), counters_, settings_.legacy_routing};
   HeldPackets held_{kMostHeldBytes};
   HeldPackets waiting_{kMostWaitingBytes};
+  unsigned packets_to_sample_ = 1;
   Instant waiting_due_ = kNever;
   FragmentFates fates_;
   CustomerEdge edge_{table_, shell_, counters_, settings_.observer};

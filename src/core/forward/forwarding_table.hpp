@@ -12,6 +12,7 @@
 namespace plantain {
 
 class EdgePolicy;
+class FlowSampler;
 class PathTable;
 class PrefixTable;
 struct RecentCosts;
@@ -47,6 +48,7 @@ struct ForwardingTable {
   std::shared_ptr<const FailedLinks> doubted_links;
   // The routes, but at the distances that they have if the young failures are false alarms. Null if the same.
   std::shared_ptr<const RouteTable> hopeful_routes;
+  std::shared_ptr<FlowSampler> flow_sampler;  // For the workers to fill. Null in a legacy router.
 
   // By which the nearest owner of a prefix is chosen (rule T5).
   const RouteTable& routes_to_owners() const { return hopeful_routes ? *hopeful_routes : *routes; }

@@ -2,8 +2,11 @@
 // thread makes a new table for each change, sharing what stayed the same, and any thread may read one.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <bitset>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -42,6 +45,29 @@ struct PathInfo {
   Bytes id;
 };
 
+// Large flows that have a path of their own, whatever their bucket's (rule B5).
+class FlowPins {
+ public:
+  void add(std::uint64_t flow_hash, std::uint8_t path, bool is_transit) {
+    pins_.emplace_back(flow_hash, path);
+    is_near_.set(flow_hash % is_near_.size());
+    has_transit_ |= is_transit;
+  }
+  std::optional<std::size_t> path_for(std::uint64_t flow_hash) const {
+    if (!is_near_[flow_hash % is_near_.size()]) return std::nullopt;
+    const auto pin = std::ranges::find(pins_, flow_hash, &Pin::first);
+    return pin != pins_.end() ? std::optional(pin->second) : std::nullopt;
+  }
+  bool has_transit() const { return has_transit_; }
+
+ private:
+  using Pin = std::pair<std::uint64_t, std::uint8_t>;
+
+  std::bitset<256> is_near_;  // It spares nearly every other flow the search.
+  std::vector<Pin> pins_;
+  bool has_transit_ = false;
+};
+
 // How prices have divided an egress's flows, in finer buckets than a plan needs.
 struct FlowSteering {
   static constexpr std::size_t kBuckets = 256;
@@ -52,6 +78,7 @@ struct FlowSteering {
   Buckets own{};
   Buckets transit{};
   bool moves_transit = false;  // If not, such flows stay unstamped.
+  FlowPins pins;
   std::array<float, kMaxPaths> prices{};
   std::array<float, kMaxPaths> planned_shares{};
   // Each whole path in turn. An ID does not name its routers, and an open one stops short of the egress.
@@ -78,10 +105,16 @@ class PathGroup {
   // An index into PathTable::paths(), if there are any. Uses the top bits of the hash.
   std::size_t path_for(std::uint64_t flow_hash) const {
     const std::size_t bucket = FlowSteering::bucket_of(flow_hash);
-    return steering_ ? steering_->own[bucket] : buckets_[bucket / (FlowSteering::kBuckets / kFlowBuckets)];
+    if (!steering_) return buckets_[bucket / (FlowSteering::kBuckets / kFlowBuckets)];
+    return pinned_path_for(flow_hash).value_or(steering_->own[bucket]);
   }
   // Whether flows that come unstamped from another router should be stamped. Only load calls for that.
   bool moves_transit() const { return steering_ && steering_->moves_transit; }
+  bool pins_transit() const { return steering_ && steering_->pins.has_transit(); }
+  // Needs is_steered().
+  std::optional<std::size_t> pinned_path_for(std::uint64_t flow_hash) const {
+    return steering_->pins.path_for(flow_hash);
+  }
   // Needs moves_transit().
   std::size_t transit_path_for(std::uint64_t flow_hash) const {
     return steering_->transit[FlowSteering::bucket_of(flow_hash)];

@@ -25,14 +25,19 @@ bool is_clear(std::span<const PathHop> path, TrailView trail) {
 
 }  // namespace
 
+std::uint64_t own_draw(std::uint64_t flow_hash, RouterId self) { return draw(flow_hash, self, 0); }
+
 std::optional<std::size_t> path_for(std::uint64_t flow_hash, TrailView trail, RouterId self, RouterId egress,
                                     const PathTable& paths) {
   const PathGroup* group = paths.group(egress);
   if (!has_stamps_for(group, trail)) return std::nullopt;
   if (trail.hops() == 0) {
-    const std::size_t path = group->path_for(draw(flow_hash, self, 0));
+    const std::size_t path = group->path_for(own_draw(flow_hash, self));
     return group->id(path).empty() ? std::nullopt : std::optional(path);
   }
+  const std::optional<std::size_t> pinned = group->pinned_path_for(own_draw(flow_hash, self));
+  if (pinned && is_clear(group->hops(*pinned), trail)) return pinned;
+  if (!group->moves_transit()) return std::nullopt;
   unsigned barred = 0;
   for (unsigned round = 0; round < kMostDraws; ++round) {
     const std::size_t path = group->transit_path_for(draw(flow_hash, self, round));

@@ -18,8 +18,11 @@ inline bool may_be_stamped(const Record& record, RouterId self) {
 
 // False for nearly every packet in transit, which is then spared the flow hash.
 inline bool has_stamps_for(const PathGroup* group, TrailView trail) {
-  return group != nullptr && (trail.hops() == 0 || group->moves_transit());
+  return group != nullptr && (trail.hops() == 0 || group->moves_transit() || group->pins_transit());
 }
+
+// What a flow is known by in this router's buckets and pins.
+std::uint64_t own_draw(std::uint64_t flow_hash, RouterId self);
 
 // An index into the paths to `egress`, for a flow that reaches `self` with this trail. Null for the default
 // route.

@@ -8,8 +8,9 @@ namespace {
 
 constexpr std::uint8_t kPriceItem = 2;
 constexpr std::uint8_t kLoadItem = 8;
+constexpr std::uint8_t kLongLinkItem = 12;
 constexpr std::size_t kEntrySize = 4;
-constexpr std::size_t kMostEntries = (kMaxAdvertSize - 32) / kEntrySize;  // Beside the headers.
+constexpr std::size_t kMostEntries = (kMaxAdvertSize - 192) / kEntrySize;  // Beside headers and other items.
 
 constexpr std::uint16_t kFullBit = 0x8000;
 constexpr double kCodesPerDoubling = 512;
@@ -28,32 +29,44 @@ AdvertContent encode_load_report(const LoadReport& report) {
     if (link.steps != 0) append(prices, link.port, link.fullness_percent, link.steps);
     if (link.rate > 0) rated.push_back(link);
   }
-  if (const std::size_t most = kMostEntries - prices.size() / kEntrySize; rated.size() > most) {
+  if (const std::size_t most = kMostEntries - std::min(prices.size() / kEntrySize, kMostEntries);
+      rated.size() > most) {
     std::ranges::stable_sort(rated, std::greater(), &LinkPrice::fullness_percent);
     rated.resize(most);
   }
   Bytes loads;
   for (const LinkPrice& link : rated) append(loads, link.port, link.fullness_percent, rate_and_flag_of(link));
 
+  Bytes long_links;
+  for (const LinkPrice& link : report) {
+    if (link.round_trip_ms != 0 &&
+        prices.size() + loads.size() + long_links.size() < kMostEntries * kEntrySize)
+      append(long_links, link.port, link.traffic_bits, link.round_trip_ms);
+  }
+
   AdvertContent content;
   if (!prices.empty()) content.items.push_back({kPriceItem, PortNumber::kNone, std::move(prices)});
   if (!loads.empty()) content.items.push_back({kLoadItem, PortNumber::kNone, std::move(loads)});
+  if (!long_links.empty()) content.items.push_back({kLongLinkItem, PortNumber::kNone, std::move(long_links)});
   return content;
 }
 
 LoadReport decode_load_report(const AdvertContent& content) {
   LoadReport report;
   for (const AdvertItem& item : content.items) {
-    if (item.type != kPriceItem && item.type != kLoadItem) continue;
+    if (item.type != kPriceItem && item.type != kLoadItem && item.type != kLongLinkItem) continue;
     for (ByteReader reader(item.value); !reader.at_end();) {
       const auto port = reader.read<PortNumber>();
-      const auto fullness = reader.read<std::uint8_t>();
+      const auto amount = reader.read<std::uint8_t>();
       const auto value = reader.read<std::uint16_t>();
       if (!reader.ok()) break;
       auto link = std::ranges::lower_bound(report, port, {}, &LinkPrice::port);
-      if (link == report.end() || link->port != port) link = report.insert(link, {port, fullness});
+      if (link == report.end() || link->port != port) link = report.insert(link, {port});
+      (item.type == kLongLinkItem ? link->traffic_bits : link->fullness_percent) = amount;
       if (item.type == kPriceItem) {
         link->steps = value;
+      } else if (item.type == kLongLinkItem) {
+        link->round_trip_ms = value;
       } else {
         link->rate = static_cast<float>(std::exp2((value & ~kFullBit) / kCodesPerDoubling));
         link->is_full = (value & kFullBit) != 0;

@@ -9,7 +9,7 @@
 
 namespace plantain {
 
-// One direction of a link that has a known rate, a price, or both.
+// One direction of a link that has a known rate or a price, or is long and in use.
 struct LinkPrice {
   static constexpr double kStepsPerUnit = 64;
   // A load is flooded again once it is wrong by this part of the room that is really left.
@@ -20,6 +20,9 @@ struct LinkPrice {
   std::uint16_t steps = 0;
   float rate = 0;        // In bytes a second. 0 if unknown.
   bool is_full = false;  // It drops or marks packets, as it does under TCP.
+  // Only for a long link.
+  std::uint16_t round_trip_ms = 0;
+  std::uint8_t traffic_bits = 0;  // It has carried about 2 to this power of bytes a second.
 
   // One unit asks sources to keep 1/e of the flows that they can move on the link.
   double price() const { return steps / kStepsPerUnit; }
