@@ -29,7 +29,9 @@ Simulated triangles, one seed each. Rates are in Mbit/s.
 | Back after its mend | 0.5 to 1.2 s | **0.6 to 1.8 s** |
 | Sound, overloaded links on stalling hosts that were left, of 128 | 3 | **7** |
 
-Upgraded pairs lose more in a deep fall, since their quarter stays on the link until it is made lossy too.
+Upgraded pairs lose more in a deep fall, since their quarter stays on the link until it is made lossy too. The table predates this release's rate controller and health rules; with those, 4 of the 128 were left.
+On real routers, eight CUBIC streams over a link that fell from 20 to 0.8 got 25 to 26 by a way round of 30, where 0.8.0 fell back to under 1. A way round on 0.8.0 is still given up.
+Of 4,000 drawn schedules 10 failed against 0.8.0's 13, but the checker changed meanwhile; with the same checker it was 12 to 13.
 
 ## What each step gave, and what went wrong
 
@@ -47,6 +49,8 @@ All in the simulator, on a triangle, unless a line says otherwise.
 - **TCP looks like a flood for a moment,** when it starts or its answers are freed. That brought a link back 5 s after it had left, so after the trial a heavy loss must last a second.
   TCP also fills a queue for most of a second before anything drops. With only one second of history, the way round seemed to have been full before.
 - **Making a link lossy whenever explicit paths still overran it** took 3 of 12 Mbit/s from TCP, which overruns whatever it is given. The loss must now be over 10%.
+- **A long queue hides its loss,** since what it gives up is not counted. With that, and a first look only after 0.9 s, upgraded pairs broke promise 3 in 5 of 18 deep falls, and lost 659, 2,636 and 2,839 packets against 0.8.0's 400, 1,452 and 1,882.
+  Acting on a heavy loss after 0.45 s left 3 of 18, and on a lasting backlog none: 467, 1,895 and 2,167 packets.
 
 ## A link that never carried more
 

@@ -28,6 +28,12 @@ def test_legacy_routers_leave_a_link_that_has_shrunk_below_their_traffic(simulat
     assert loss_from(3, simulate(TRIANGLE, legacy(8, shrink(1, mbps)) + traffic(pps))) <= 0.001
 
 
+@pytest.mark.parametrize("pps, mbps", [(1000, 1), (4000, 1)])
+def test_upgraded_routers_leave_a_link_that_cannot_carry_even_their_quarter(simulate, pps, mbps):
+    scenario = legacy(7, shrink(1, mbps)).replace("upgraded = []", "upgraded = 1.0") + traffic(pps)
+    assert max(loss_from(3, simulate(TRIANGLE, scenario, seed)) for seed in range(1, 7)) <= 0.001
+
+
 def test_a_drained_way_round_is_better_than_a_link_that_has_shrunk(simulate):
     report = simulate(TRIANGLE, legacy(7, event(0.1, "drain", "bz"), shrink(1, 4)) + traffic(1000))
     assert loss_from(3, report) <= 0.001

@@ -106,14 +106,21 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
     shown_rate_ = proven_rate_ = 0;
     return come_back(now);
   }
-  if (now < left_ + kSettling) return;
+  if (now < left_ + kSettling / 2) return;
 
   // Explicit paths still overrun it, or all that is left of the way round is drained.
   const bool is_overrun = log.is_overrun(DeliveryLog::kGlance, waits_for_pace) ||
                           log.is_overrun(DeliveryLog::kGlance, waits_for_class_pace);
   const Carriage present = log.carriage(kSpan);
+  // At first only a loss that no price could end in time counts.
+  const Carriage latest = log.carriage(DeliveryLog::kGlance);
+  const bool loses_much =
+      now < left_ + kSettling ? latest.lost > latest.delivered / 2 : !present.is_responsive();
+  // What was queued before it was left is gone by now. What a long queue gives up counts as no loss.
+  const bool stays_backlogged = now >= left_ + kSettling && log.latest().waits_for_pace &&
+                                log.latest().queued_bytes > present.delivered * (kSettling / 2 / 1.0s);
   const bool has_no_way = now > last_way_round_ + kSettling;
-  if (remedy_ == Remedy::kDearer && (has_no_way || (is_overrun && !present.is_responsive())) &&
+  if (remedy_ == Remedy::kDearer && (has_no_way || stays_backlogged || (is_overrun && loses_much)) &&
       ways(has_no_way ? before_leaving_ : present, Remedy::kLastResort) == WayRound::kOpen) {
     remedy_ = Remedy::kLastResort;
     if (!has_no_way) before_leaving_ = present;
@@ -121,8 +128,9 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
     return;
   }
   if (has_no_way) return come_back(now);
+  if (now < left_ + kSettling) return;
 
-  const double load = log.carriage(DeliveryLog::kGlance).delivered;
+  const double load = latest.delivered;
   ProbeOrder wanted = fails_a_class_ ? probe_for(traffic_, 0, kUnpaced, 0)
                                      : probe_for(traffic_ - load / kProbedMargin, load, expected_rate(),
                                                  before_leaving_.delivered);
