@@ -57,6 +57,7 @@ flag("status.waiting", 2, "Waiting")
 flag("status.leaving", 4, "Leaving")
 flag("status.same_wiring", 8, "Same wiring")
 flag("status.drained", 16, "Drained")
+fields["status.lateness"] = ProtoField.uint8("plantain.status.lateness", "Step of its workers' lateness", base.DEC, nil, 224)
 number("status.link", 1, "The sender's verdict on the link", link_statuses)
 number("status.acknowledged", 8, "Highest control counter received")
 number("status.acknowledged_bits", 8, "Received before it", nil, base.HEX)
@@ -229,7 +230,7 @@ end
 
 local function dissect_control(body, tree)
   body:add_flags(tree, "status.synced", "status.waiting", "status.leaving", "status.same_wiring",
-                 "status.drained")
+                 "status.drained", "status.lateness")
   body:add(tree, "status.link", "status.acknowledged", "status.acknowledged_bits", "status.digest")
   local adverts, summaries = 0, 0
   while body:left() > 0 do

@@ -43,7 +43,7 @@ Access::Read Access::read(Way way, ReceiveBatch& batch, const Accept& accept) {
   for (const ReceivedMessage& message : received.messages) {
     for_each_segment(message.bytes, message.segment_size, std::cref(accept));
   }
-  return {received.messages.size(), received.has_more};
+  return {received.messages.size(), received.has_more, received.waited};
 }
 
 void Access::deliver(ByteView ip_packet) {
@@ -76,8 +76,10 @@ void Access::flush() {
   if (tun_) tun_->flush();
 }
 
-void Access::end_round(const RoundEnd& round) {
-  if (port_) port_->socket().make_room_for(round.bytes_per_second);
+void Access::end_round(const RoundEnd& round, bool is_rationed) {
+  if (!port_) return;
+  port_->socket().keep_short(is_rationed);
+  if (!is_rationed) port_->socket().make_room_for(round.bytes_per_second);
 }
 
 }  // namespace plantain

@@ -23,6 +23,7 @@ class Access {
   struct Read {
     std::size_t messages = 0;
     bool has_more = false;  // Read again, without waiting for the descriptor.
+    Duration waited{};      // By the last of them. The device does not tell.
   };
 
   // Those of one router must be made in order of `worker`. Throws with a message for the operator.
@@ -38,7 +39,8 @@ class Access {
   void answer(ByteView ip_packet);
   bool leaves_by_tun(ByteView ip_packet) const;
   void flush();
-  void end_round(const RoundEnd& round);
+  // `is_rationed`: customers' packets are being left unread.
+  void end_round(const RoundEnd& round, bool is_rationed);
 
   void guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys) {
     guard_.set_routers(routers, keys);

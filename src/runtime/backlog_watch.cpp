@@ -1,5 +1,6 @@
 #include "runtime/backlog_watch.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace plantain {
@@ -7,20 +8,27 @@ namespace {
 
 constexpr Duration kLongWait = 100ms;
 constexpr Duration kBetweenLooks = 100ms;
-// A stall gives one rise, and a second stall in its wake another.
-constexpr unsigned kRisesToBeBehind = 3;
+constexpr Duration kHopelessWait = 600ms;
+// After a stall the wait falls from the first look on.
+constexpr unsigned kLooksToBeBehind = 3;
 
 }  // namespace
 
 bool BacklogWatch::note_read(Duration waited, bool has_more, Instant now) {
+  if (has_more && is_behind()) return true;
   if (!has_more || waited < kLongWait) {
     *this = {};
   } else if (now >= last_look_ + kBetweenLooks) {
-    const bool has_risen = std::exchange(last_wait_, waited) < waited;
-    rises_ = std::exchange(has_overflowed_, false) || has_risen ? rises_ + 1 : 0;
+    const bool stands = std::exchange(has_overflowed_, false) || waited >= least_wait_;
+    standing_looks_ = stands ? standing_looks_ + 1 : 0;
+    least_wait_ = last_look_ == Instant{} ? waited : std::min(least_wait_, waited);
     last_look_ = now;
   }
-  return rises_ >= kRisesToBeBehind;
+  return is_behind();
 }
+
+bool BacklogWatch::is_behind() const { return standing_looks_ >= kLooksToBeBehind; }
+
+bool BacklogWatch::is_hopeless(Duration waited) const { return is_behind() && waited > kHopelessWait; }
 
 }  // namespace plantain

@@ -7,15 +7,19 @@ namespace plantain {
 
 class BacklogWatch {
  public:
-  // What was just read had waited so long. Returns whether the worker is falling ever further behind.
+  // What was just read had waited so long. Returns is_behind().
   bool note_read(Duration waited, bool has_more, Instant now);
   // A full socket's backlog cannot grow.
   void note_overflow() { has_overflowed_ = true; }
+  // From when a long wait has stopped falling, until the socket is empty.
+  bool is_behind() const;
+  // What has waited so long is better dropped, or all that follows would be too late as well.
+  bool is_hopeless(Duration waited) const;
 
  private:
   Instant last_look_{};
-  Duration last_wait_{};
-  unsigned rises_ = 0;  // In a row.
+  Duration least_wait_{};
+  unsigned standing_looks_ = 0;  // In a row.
   bool has_overflowed_ = false;
 };
 

@@ -19,12 +19,25 @@ constexpr Duration kCrowded = 100us;
 // The pause grows as the square of the wait, and would equal it here. So a busy machine keeps its delay low,
 // and a full one gets large batches.
 constexpr Duration kEvenWait = 50us;
+// With a longer wait than this, the rounds themselves are what fills the host. So light workers make far
+// fewer, which leaves the cores to the hubs.
+constexpr Duration kStarved = 2ms;
+constexpr int kStarvedGain = 12;
+constexpr Duration kLongestStarvedPause = 50ms;
+// Fewer could be a mishap.
+constexpr unsigned kReviewsToBeStarved = 3;
+
+Duration mean_wait(const CoreQueueing& recent) {
+  return recent.waited / std::max<std::int64_t>(recent.turns, 1);
+}
 
 }  // namespace
 
-Duration next_pause(Duration pause, const CoreQueueing& recent) {
-  const Duration wait = std::min(recent.waited / std::max<std::int64_t>(recent.turns, 1), kLongestPause);
-  const Duration target = wait < kCrowded ? Duration{} : std::min(wait * (wait / kEvenWait), kLongestPause);
+Duration next_pause(Duration pause, const CoreQueueing& recent, bool may_be_starved) {
+  const Duration wait = std::min(mean_wait(recent), kLongestStarvedPause);
+  Duration target = wait < kCrowded ? Duration{} : std::min(wait * (wait / kEvenWait), kLongestPause);
+  if (may_be_starved && wait > kStarved)
+    target = std::min(target + kStarvedGain * (wait - kStarved), kLongestStarvedPause);
   const Duration next = pause + (target - pause) / (target > pause ? 2 : 4);
   return next < kShortestPause ? Duration{} : next;
 }
@@ -45,9 +58,12 @@ void BatchPacer::note_round(Instant now, std::size_t bytes) {
 
 Duration BatchPacer::pause() const {
   if (last_round_ >= full_round_) return {};
-  const double full_rounds = bytes_per_second_ * (pause_ / 1.0s) / static_cast<double>(full_round_);
-  return std::chrono::duration_cast<Duration>(pause_ / (1 + full_rounds));
+  const Duration pause = may_be_late_ ? pause_ : std::min(pause_, kLongestPause);
+  const double full_rounds = bytes_per_second_ * (pause / 1.0s) / static_cast<double>(full_round_);
+  return std::chrono::duration_cast<Duration>(pause / (1 + full_rounds));
 }
+
+bool BatchPacer::is_starved() const { return pause_ > kLongestPause; }
 
 bool BatchPacer::is_short_of_a_core() const {
   if (!statistics_) return false;
@@ -62,7 +78,9 @@ void BatchPacer::review(Instant now) {
   const CoreQueueing total = read_queueing();
   // A worker that stays awake has few turns, and most of its rounds did not wait at all.
   const std::uint64_t turns = std::max(total.turns - last_.turns, std::exchange(rounds_since_review_, 0));
-  pause_ = next_pause(pause_, {total.waited - last_.waited, turns});
+  const CoreQueueing recent{total.waited - last_.waited, turns};
+  starved_reviews_ = mean_wait(recent) > kStarved ? starved_reviews_ + 1 : 0;
+  pause_ = next_pause(pause_, recent, is_starved() || starved_reviews_ >= kReviewsToBeStarved);
   last_ = total;
 }
 

@@ -17,7 +17,7 @@ struct CoreQueueing {
 };
 
 // The pause that should follow `pause`, given the queueing since that was chosen.
-Duration next_pause(Duration pause, const CoreQueueing& recent);
+Duration next_pause(Duration pause, const CoreQueueing& recent, bool may_be_starved = false);
 
 // Belongs to the thread that constructs it.
 class BatchPacer {
@@ -29,6 +29,12 @@ class BatchPacer {
   void note_round(Instant now, std::size_t bytes);
   // How long to pause after the last round, if it emptied every queue.
   Duration pause() const;
+  // The host has long had too few cores for rounds as frequent as neighbours expect by themselves.
+  bool is_starved() const;
+  // Whether all links can bear a stated lateness (rule L9). Only then are rounds made rarer.
+  void allow_lateness(bool is_allowed) { may_be_late_ = is_allowed; }
+  // For how long a round may read beyond the usual, so that a starved hub's batches grow too.
+  Duration extra_reading() const { return may_be_late_ && is_starved() ? pause_ : Duration{}; }
   double bytes_per_second() const { return bytes_per_second_; }
   // Whether the thread has lately queued for a core longer than it has run. Costs a system call.
   bool is_short_of_a_core() const;
@@ -44,6 +50,8 @@ class BatchPacer {
   std::size_t last_round_ = 0;
   std::size_t bytes_since_review_ = 0;
   std::uint64_t rounds_since_review_ = 0;
+  unsigned starved_reviews_ = 0;  // In a row.
+  bool may_be_late_ = false;
   Duration pause_{};
   double bytes_per_second_ = 0;
 };

@@ -47,6 +47,18 @@ void DataPlane::check_link(PortNumber port) {
 int DataPlane::verdict_descriptor() const { return parts_->mail.verdicts.descriptor(); }
 std::vector<LinkVerdict> DataPlane::take_verdicts() { return parts_->mail.verdicts.take_all(); }
 
+Duration DataPlane::recent_lateness() const {
+  Duration worst{};
+  for (const auto& worker : parts_->workers) worst = std::max(worst, worker->lateness().recent());
+  return worst;
+}
+
+Duration DataPlane::overdue(Instant now) const {
+  Duration worst{};
+  for (const auto& worker : parts_->workers) worst = std::max(worst, worker->lateness().overdue(now));
+  return worst;
+}
+
 DataPlaneCounters DataPlane::counters() const {
   DataPlaneCounters total;
   for (const auto& worker : parts_->workers) worker->add_counters_to(total);

@@ -51,6 +51,10 @@ class DataPlane {
   int verdict_descriptor() const;
   std::vector<LinkVerdict> take_verdicts();
 
+  // Each is the worst worker's; see WorkerLateness. A rise in the first makes verdict_descriptor() readable.
+  Duration recent_lateness() const;
+  Duration overdue(Instant now) const;
+
   DataPlaneCounters counters() const;
   LinkFigures link_figures(PortNumber port) const;
 

@@ -2,6 +2,8 @@
 
 #include <linux/filter.h>
 
+#include <utility>
+
 #include "common/base/time.hpp"
 #include "core/wire/datagram.hpp"
 
@@ -13,6 +15,8 @@ constexpr Duration kBufferedTime = 100ms;
 // Counting the drops of several sockets takes a system call for each.
 constexpr Duration kBetweenLooks = 2ms;
 constexpr int kLargestBuffer = 32 << 20;
+constexpr int kShortBuffer = 256 << 10;
+constexpr Duration kShortWait = 150ms;
 // From this size, a system call for each message costs less than filling memory that is not in the cache.
 constexpr std::size_t kLongMessage = 4 << 10;
 
@@ -101,7 +105,8 @@ Received SocketGroup::receive(ReceiveBatch& batch) {
   received.waited = wait_of(received.messages.back());
   is_late_ = received.waited > kLateWait;
   received.follows_drops = follows_drops(received, now);
-  while (!received.messages.empty() && wait_of(received.messages.front()) > kLongestWait) {
+  const Duration longest = is_short_ ? kShortWait : kLongestWait;
+  while (!received.messages.empty() && wait_of(received.messages.front()) > longest) {
     received.messages = received.messages.subspan(1);
     stale_->add();
     received.follows_drops = true;
@@ -144,6 +149,12 @@ void SocketGroup::make_room_for(double bytes_per_second) {
   if (merger_ || (bytes <= asked_bytes_ && !(is_late_ && bytes < asked_bytes_ / 2))) return;
   asked_bytes_ = bytes;
   sockets_.front().ask_for_receive_buffer(asked_bytes_);
+}
+
+void SocketGroup::keep_short(bool is_short) {
+  if (std::exchange(is_short_, is_short) == is_short) return;
+  const int share = kShortBuffer / static_cast<int>(sockets_.size());
+  for (UdpSocket& socket : sockets_) socket.ask_for_receive_buffer(is_short ? share : asked_bytes_);
 }
 
 std::uint64_t SocketGroup::drops() const {

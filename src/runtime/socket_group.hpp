@@ -42,6 +42,8 @@ class SocketGroup {
   // Enlarges a lone socket's buffer, as far as the host allows, so that at this rate it outlasts a stall.
   // Given the rate that is served, it shortens the queue of a worker that is starved.
   void make_room_for(double bytes_per_second);
+  // Holds only a few messages, and not for long, so that a queue that stays full delays little.
+  void keep_short(bool is_short);
 
   void set_mark(std::uint32_t mark) {
     for (UdpSocket& socket : sockets_) socket.set_mark(mark);
@@ -61,6 +63,7 @@ class SocketGroup {
   int least_bytes_;
   int asked_bytes_;
   bool is_late_ = false;
+  bool is_short_ = false;
   Counter* stale_;
   std::uint64_t drops_seen_ = 0;
   Duration last_look_{};  // These three are by the wall clock.

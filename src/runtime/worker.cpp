@@ -25,7 +25,15 @@ constexpr int kFullRound = 512 << 10;
 constexpr std::size_t kMessageOverhead = 512;
 // A worker that finds this much waiting is behind.
 constexpr std::size_t kBacklog = 1 << 20;
+// A paced link cannot make up for a long pause.
+constexpr Duration kPacingMemory = 1s;
 constexpr int kWorkerNice = 5;
+
+bool all_allow_for_lateness(const PortTable& ports) {
+  return std::ranges::all_of(ports, [](const LinkTerms& terms) {
+    return !terms.session || (terms.session->capabilities & kAllowsForLateness) != 0;
+  });
+}
 
 }  // namespace
 
@@ -83,38 +91,44 @@ void Worker::run() {
   Instant wake = kNever;
   Instant last_began{};
   Duration sleep = Duration::max();  // As meant, since then.
+  bool is_short_of_cpu = false;
   Sources ready{};
   while (!stopping_) {
     wait_for_work(wake, ready);
     round_bytes_ = 0;
+    oldest_read_ = kNever;
     round_had_data_ = false;
     const Instant began = Instant::clock::now();
     // Whatever `ready` says, since the pause may have come after the poll.
     if (began - last_began - kLongestWait > sleep && access_.descriptor(Access::Way::kTun) >= 0)
       ready[kTun] = drop_what_waits_in_tun();
     last_began = began;
-    const Instant last_read = began + kLongestReading;
-    bool is_in_time = true;
-    while (ready != Sources{} && round_bytes_ < kLongestRound && is_in_time) {
-      serve(ready);
-      is_in_time = ready == Sources{} || Instant::clock::now() < last_read;
-    }
-    catch_up_forwarder();
+    gate_.begin_round(is_short_of_cpu, packets_handled());
+    const Instant last_read = began + kLongestReading + pacer.extra_reading();
+    Instant read_until = began;
+    while (ready != Sources{} && round_bytes_ < kLongestRound && read_until < last_read)
+      read_until = serve(ready, read_until);
+    const bool is_in_time = ready == Sources{} || read_until < last_read;
+    catch_up_forwarder(read_until);
     const bool is_behind = round_bytes_ >= kBacklog || !is_in_time;
     if (is_behind) look_for_overflow();
     const Instant next_look = forwarder_.advance();
     access_.flush();
     const Instant now = Instant::clock::now();
     catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
+    pacer.allow_lateness(may_be_late_ && now > forwarder_.last_paced() + kPacingMemory);
     pacer.note_round(now, round_bytes_);
     heap.note_round(forwarder_.counters(), now);
     const bool goes_on = idle.stays_awake(now, round_had_data_) || ready != Sources{};
     const Duration pause = goes_on ? 0ns : pacer.pause();
     const RoundEnd round{pacer.bytes_per_second(), pause};
-    access_.end_round(round);
+    access_.end_round(round, gate_.is_rationing(now));
     const Instant next_send = wiring_.underlay->end_round(round);
     wake = goes_on ? now : std::min(next_look, next_send);
     sleep = std::max(wake - now, Duration{});
+    is_short_of_cpu = pacer.is_starved() || backlog_.is_behind();
+    const Duration late = is_short_of_cpu ? std::max(now - std::min(oldest_read_, began), pause) : 0ns;
+    if (lateness_.note_round(now, late, std::max(wake, now + pause))) mail_.verdicts.ring();
     if (pause > 0ns) {
       counters_[IoEvent::kBatchWaits].add();
       std::this_thread::sleep_for(pause);
@@ -133,22 +147,29 @@ void Worker::wait_for_work(Instant due, Sources& ready) {
   for (std::size_t source = 0; source < ready.size(); ++source) ready[source] |= sources[source].revents != 0;
 }
 
-// Reads each ready source once, and clears those that are now empty.
-void Worker::serve(Sources& ready) {
-  ready[kLinks] = ready[kLinks] && read_links();
-  ready[kAccessPort] = ready[kAccessPort] && read_access(Access::Way::kPort);
-  ready[kTun] = ready[kTun] && read_access(Access::Way::kTun);
-  if (std::exchange(ready[kTasks], false)) {
+// Reads the ready source whose turn it is, and clears it if it is now empty. Returns the time afterwards.
+Instant Worker::serve(Sources& ready, Instant began) {
+  const std::size_t source = turns_.next(ready).value_or(kTasks);
+  if (source == kLinks) {
+    ready[source] = read_links();
+  } else if (source == kTasks) {
+    ready[source] = false;
     const std::vector<WorkerMail::Task> tasks = tasks_.take_all();
-    catch_up_forwarder();
+    catch_up_forwarder(began);
     for (const WorkerMail::Task& task : tasks) task(forwarder_);
+  } else {
+    ready[source] = read_access(source == kTun ? Access::Way::kTun : Access::Way::kPort, began);
   }
+  const Instant now = Instant::clock::now();
+  turns_.charge(source, now - began);
+  return now;
 }
 
 // The table is taken after the read, so it is at least as new as any session that the datagrams name.
 bool Worker::read_links() {
   const Received received = wiring_.underlay->receive(batch_);
-  const Instant now = catch_up_forwarder();
+  const Instant now = Instant::clock::now();
+  catch_up_forwarder(now);
   if (received.follows_drops) forwarder_.note_socket_drop();
   if (received.waited > kLateWait) forwarder_.note_overflow();
   if (backlog_.note_read(received.waited, received.has_more, now)) forwarder_.note_behind();
@@ -158,21 +179,36 @@ bool Worker::read_links() {
                        is_data(load<DatagramHeader>(message.bytes.data()).kind);
     const Duration waited =
         std::max(received.waited + (received.messages.back().arrival - message.arrival), Duration{});
+    oldest_read_ = std::min(oldest_read_, now - waited);
+    if (backlog_.is_hopeless(waited)) {
+      counters_[IoEvent::kStale].add();
+      forwarder_.note_socket_drop();
+      continue;
+    }
     for_each_segment(message.bytes, message.segment_size,
                      [&](ByteView datagram) { forwarder_.receive(datagram, message.tos, waited); });
   }
   return received.has_more;
 }
 
-bool Worker::read_access(Access::Way way) {
-  catch_up_forwarder();
+bool Worker::read_access(Access::Way way, Instant now) {
+  catch_up_forwarder(now);
+  const std::uint64_t shed = forwarder_.packets_shed();
   const Access::Read read = access_.read(way, batch_, [this](MutableByteView packets) {
     round_bytes_ += packets.size();
     forwarder_.inject(packets);
   });
   round_bytes_ += read.messages * kMessageOverhead;
   round_had_data_ |= read.messages > 0;
-  return read.has_more;
+  gate_.note_read(forwarder_.packets_shed() - shed, now);
+  if (way == Access::Way::kPort) gate_.note_wait(read.waited, read.has_more, now);
+  return read.has_more && !gate_.is_closed();
+}
+
+std::uint64_t Worker::packets_handled() const {
+  const ForwardCounters& counters = forwarder_.counters();
+  return counters.passed_on.value() + counters.packets(PacketTotal::kDelivered) +
+         counters.packets(PacketTotal::kAdmitted);
 }
 
 // After a long pause. The device stamps no packet, so the few that came at its end go too. Returns whether
@@ -192,14 +228,13 @@ void Worker::look_for_overflow() {
   backlog_.note_overflow();
 }
 
-Instant Worker::catch_up_forwarder() {
-  const Instant now = Instant::clock::now();
+void Worker::catch_up_forwarder(Instant now) {
   forwarder_.set_time(now);
   if (const auto table = tables_.take()) {
     forwarder_.install(*table);
     access_.install(*table);
+    may_be_late_ = (*table)->ports && all_allow_for_lateness(*(*table)->ports);
   }
-  return now;
 }
 
 void Worker::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) {

@@ -9,7 +9,10 @@
 #include "runtime/backlog_watch.hpp"
 #include "runtime/batch_pacer.hpp"
 #include "runtime/data_plane.hpp"
+#include "runtime/fair_turns.hpp"
+#include "runtime/intake_gate.hpp"
 #include "runtime/mailbox.hpp"
+#include "runtime/worker_lateness.hpp"
 
 namespace plantain {
 
@@ -38,6 +41,7 @@ class Worker final : ForwarderShell {
 
   void add_counters_to(DataPlaneCounters& total) const;
   const LinkFigures* link_figures(PortNumber port) const { return forwarder_.link_figures(port); }
+  const WorkerLateness& lateness() const { return lateness_; }
 
  private:
   enum Source { kLinks, kAccessPort, kTun, kTasks, kSources };
@@ -46,12 +50,13 @@ class Worker final : ForwarderShell {
   WorkerWiring wire(unsigned index, const RewireWorker& rewire);
   void run();
   void wait_for_work(Instant due, Sources& ready);
-  void serve(Sources& ready);
+  Instant serve(Sources& ready, Instant began);
   bool read_links();
-  bool read_access(Access::Way way);
+  bool read_access(Access::Way way, Instant now);
+  std::uint64_t packets_handled() const;
   bool drop_what_waits_in_tun();
   void look_for_overflow();
-  Instant catch_up_forwarder();
+  void catch_up_forwarder(Instant now);
 
   void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) override;
   void judge(const LinkVerdict& verdict) override { mail_.verdicts.put(verdict); }
@@ -67,7 +72,12 @@ class Worker final : ForwarderShell {
   Access access_;
   Forwarder forwarder_;
   ReceiveBatch batch_;
+  FairTurns<kSources> turns_;
   BacklogWatch backlog_;
+  IntakeGate gate_;
+  WorkerLateness lateness_;
+  Instant oldest_read_ = kNever;  // When the first of this round's datagrams arrived.
+  bool may_be_late_ = false;
   std::uint64_t socket_drops_ = 0;
   std::size_t round_bytes_ = 0;  // Read since the last flush.
   bool round_had_data_ = false;  // Reports do not count, since an idle link has them too.

@@ -37,6 +37,7 @@ class FakeNetwork {
     void publish(std::shared_ptr<const ForwardingTable> /*table*/) override {}
     void start_job(std::unique_ptr<PlanJob> next) override { job = std::move(next); }
     LinkFigures link_figures(PortNumber /*port*/) const override { return {}; }
+    Duration workers_lateness() const override { return lateness; }
 
     void run_links();
     LinkStatus status(int port) const { return plane->ports().at(port - 1).status; }
@@ -65,6 +66,7 @@ class FakeNetwork {
     CounterSet<DatagramDrop> drops;
     Counter bad_records;
     bool paused = false;
+    Duration lateness{};
   };
 
   // Router n has id n + 1, and ports from 1 in the order of `links`. Every cost is 10.

@@ -48,6 +48,24 @@ TEST_F(LateNeighbor, ThatIsBehindGetsOnlyWhatIsAlreadyOnItsWay) {
   EXPECT_EQ(pair.delivered_share(owed), 1);
 }
 
+TEST(Shedding, RefusesThePacketsWithFewestHopsBehindThemAndSparesALightLink) {
+  const auto hops_refused = [](Duration backlog, std::size_t bytes) {
+    OverloadWatch watch;
+    Instant now(1h);
+    watch.note_round_trip(10ms, now);
+    for (int report = 0; report < 10; ++report) watch.note_behind(now += 100ms);
+    watch.sheds(now - 10ms - backlog, bytes, now);
+    unsigned hops = 0;
+    while (hops < 20 && watch.refuses(hops)) ++hops;
+    return hops;
+  };
+  EXPECT_EQ(hops_refused(90ms, 1 << 20), 0);
+  EXPECT_EQ(hops_refused(120ms, 1 << 20), 1);
+  EXPECT_EQ(hops_refused(220ms, 1 << 20), 3);
+  EXPECT_EQ(hops_refused(450ms, 1 << 20), 20);
+  EXPECT_EQ(hops_refused(450ms, 3000), 0);
+}
+
 TEST_F(LateNeighbor, ThatIsBehindOnlyForAMomentIsSparedNothing) {
   const auto [entering, in_transit] = refusals_within(600ms, true);
   EXPECT_EQ(entering, in_transit);
@@ -72,7 +90,7 @@ TEST(Shedding, TakesNeitherARepairNorAGrownDelayForABacklog) {
 }
 
 // Both ends are offered 80 Mbit/s, get a core only every 200 ms on average, and then read `most_read`
-// datagrams.
+// datagrams. From the second round on, their control threads state the most lateness that there is.
 void overload_both(TwoEnds& pair, std::size_t most_read, Duration time) {
   for (TwoEnds::End& end : pair.ends) {
     end.longest_pause = 400ms;
@@ -85,12 +103,13 @@ void overload_both(TwoEnds& pair, std::size_t most_read, Duration time) {
     for (TwoEnds::End& end : pair.ends) {
       end.links.note_behind();
       end.links.note_overflow();
+      if (std::exchange(end.terms.silence.lateness, 1600ms) == 0ns) end.install();
     }
   });
 }
 
-// A known issue: a full socket can drop every answer for as long as a dead link would.
-TEST(OverloadAtBothEnds, StillWithdrawsASoundLink) {
+// A full socket can drop every answer for as long as a dead link would.
+TEST(OverloadAtBothEnds, WithdrawsNoSoundLink) {
   int withdrawals = 0;
   for (std::uint64_t seed = 1; seed <= 20 && withdrawals == 0; ++seed) {
     TwoEnds pair(seed);
@@ -100,7 +119,7 @@ TEST(OverloadAtBothEnds, StillWithdrawsASoundLink) {
       for (const auto& [when, verdict] : end.verdicts) withdrawals += verdict.liveness == Liveness::kDead;
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(withdrawals, 0), "withdrawals");
+  EXPECT_EQ(withdrawals, 0);
 }
 
 // A known issue. Each end could read 19 Mbit/s.

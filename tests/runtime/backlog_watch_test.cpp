@@ -24,5 +24,16 @@ TEST(BacklogWatch, CatchingUpAfterAStallIsNoneHoweverSlowly) {
   EXPECT_EQ(time_until_behind(500ms, -0.05), Duration::max());
 }
 
+TEST(BacklogWatch, AWaitThatWaversOnItsWayUpIsAnOverloadUntilTheSocketIsEmpty) {
+  BacklogWatch watch;
+  Instant now(1h);
+  for (const Duration waited : {120ms, 300ms, 250ms, 400ms}) watch.note_read(waited, true, now += 100ms);
+  EXPECT_TRUE(watch.is_behind());
+  EXPECT_TRUE(watch.is_hopeless(700ms));
+  EXPECT_TRUE(watch.note_read(20ms, true, now += 1s));
+  EXPECT_FALSE(watch.note_read(0ms, false, now));
+  EXPECT_FALSE(watch.is_hopeless(700ms));
+}
+
 }  // namespace
 }  // namespace plantain

@@ -25,6 +25,17 @@ TEST(BatchPacer, WaitsLongerTheMoreCrowdedTheMachineUpToALimit) {
   EXPECT_LE(settle({}, 1s), 8ms);
 }
 
+TEST(BatchPacer, MakesFarFewerRoundsOnlyOnAHostThatStaysStarved) {
+  const auto settle_starved = [](Duration wait) {
+    Duration pause{};
+    for (int review = 0; review < 30; ++review) pause = next_pause(pause, {wait * 100, 100}, true);
+    return pause;
+  };
+  EXPECT_LE(settle_starved(1500us), 8ms);
+  EXPECT_GT(settle_starved(5ms), 30ms);
+  EXPECT_LE(settle_starved(1s), 50ms);
+}
+
 TEST(BatchPacer, StopsWaitingWhenTheCrowdHasGone) { EXPECT_EQ(settle(8ms, 20us), 0ns); }
 
 // After a second of such rounds, each 1 ms.

@@ -95,6 +95,21 @@ TEST(SocketGroup, SaysOfEachGapThatItsOwnDropsMayHaveMadeIt) {
   }
 }
 
+TEST(SocketGroup, HoldsLittleOnlyWhileItIsKeptShort) {
+  SocketGroup group(any_loopback_port(), {.buffer_bytes = kStockLimit});
+  UdpSocket sender(any_loopback_port());
+  const auto held = [&](bool is_short) {
+    group.keep_short(is_short);
+    for (std::uint32_t i = 0; i < 5000; ++i) sender.send(group.local_endpoint(), numbered(i));
+    int count = 0;
+    drain(group, [&](const ReceivedMessage&) { ++count; });
+    return count;
+  };
+  const int few = held(true);
+  EXPECT_GT(few, 0);
+  EXPECT_GT(held(false), 4 * few);
+}
+
 TEST(SocketGroup, SendsOnWhenASlowDeviceHasFilledOneSocketsBuffer) {
   std::jthread([] {
     if (!enter_network_with_mtu(1500) ||

@@ -466,6 +466,8 @@ Instant Forwarder::advance() { return engine_->advance(); }
 void Forwarder::note_overflow() { engine_->links().note_overflow(); }
 void Forwarder::note_socket_drop() { engine_->links().note_socket_drop(); }
 void Forwarder::note_behind() { engine_->links().note_behind(); }
+std::uint64_t Forwarder::packets_shed() const { return engine_->links().packets_shed(); }
+Instant Forwarder::last_paced() const { return engine_->links().last_paced(); }
 
 void Forwarder::check_link(PortNumber port) {
   if (DataLink* link = engine_->links().at(port)) link->check();

@@ -101,6 +101,10 @@ class Forwarder {
   void note_overflow();
   void note_socket_drop();
   void note_behind();
+  // So far, for neighbours that were behind (rule L9).
+  std::uint64_t packets_shed() const;
+  // When a queue last waited for its link's pace.
+  Instant last_paced() const;
 
   const ForwardCounters& counters() const;
   // Null if the port never had a session.

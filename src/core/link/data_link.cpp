@@ -70,6 +70,7 @@ void DataLink::set_terms(const LinkTerms& terms) {
   queues_.set_capacity(terms.capacity);
   budget_.set_capacity(terms.capacity);
   monitor_.silence.set_limits(terms.silence);
+  lateness_ = terms.silence.lateness;
   order_probe(terms.probe);
   due_ = {};
 }
@@ -103,6 +104,7 @@ DataLink::Lane& DataLink::lane_of(unsigned number) {
 }
 
 bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
+  context_.packets_shed += is_shed(record);
   const QueueVerdict verdict =
       queue.is_overfull || is_shed(record)
           ? QueueVerdict::kDrop
@@ -224,7 +226,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   progress.delivery.header_bytes = progress.arrived * overhead();
   progress.delivery.report_bytes = std::exchange(report_bytes_, 0);
   // What a neighbour that is short of CPU delays or loses is no measure of the link.
-  if (overload_.may_shed(now)) monitor_.rate->note_busy_host(now);
+  if (overload_.may_shed(now) || lateness_ > kReviewInterval) monitor_.rate->note_busy_host(now);
   budget_.note_delivered(progress.delivery.bytes);
   figures_.gauges[LinkGauge::kDeliveredBytes].add(progress.delivery.bytes);
   const std::uint32_t only_late = queue.stream.note_duplicates(report.duplicates);
@@ -354,6 +356,7 @@ Instant DataLink::transmit(bool closed_only) {
     wire_bytes += bytes;
   };
   const Instant next = monitor_.is_quiet(now) ? kNever : queues_.drain(closed_only, send);
+  if (next != kNever) context_.last_paced = now;
   queues_.guard(now >= monitor_.silence.suspect_at(), overload_.is_swamped(context_.now));
   shed_overload();
   return next;

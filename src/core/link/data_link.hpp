@@ -98,7 +98,7 @@ class DataLink {
   void note_neighbor_overloaded(bool is_behind);
   void shed_overload();
   bool is_shed(const Record& record) const {
-    return sheds_ && record.header.hops == 0 && record.header.kind == RecordKind::kIpPacket;
+    return sheds_ && overload_.refuses(record.header.hops) && record.header.kind == RecordKind::kIpPacket;
   }
   // Finding a limit costs a packet, so one stream's finding serves all. It may be false, so each keeps to the
   // size that it sees pass, and ends that by its own poll.
@@ -148,6 +148,7 @@ class DataLink {
     double pace = 0;
   } probed_class_;
 
+  Duration lateness_{};
   Instant due_{};
   Instant next_review_{};
   Instant last_idle_poll_{};

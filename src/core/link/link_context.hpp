@@ -58,6 +58,8 @@ struct LinkContext {
   std::uint8_t ecn = 0;  // and its outer field.
   Instant overloaded_until{};
   Instant behind_until{};
+  std::uint64_t packets_shed = 0;
+  Instant last_paced = Instant::min();
   Instant socket_dropped = Instant::min();  // When this worker last read past a drop.
 
   // Waiting for the forwarder, which empties both.

@@ -25,6 +25,10 @@ class Links {
     note_overflow();
     context_.behind_until = context_.now + kReviewInterval;
   }
+  // So far, for neighbours that were behind.
+  std::uint64_t packets_shed() const { return context_.packets_shed; }
+  // When a queue last waited for its link's pace.
+  Instant last_paced() const { return context_.last_paced; }
 
   void install(RouterId self, const PortTable& ports);
   const NextRouters& next_routers() const { return next_routers_; }

@@ -1,7 +1,11 @@
 #include "core/link/overload_watch.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
+
+#include "common/base/ids.hpp"
+#include "common/base/invariant.hpp"
 
 namespace plantain {
 namespace {
@@ -14,9 +18,12 @@ constexpr Duration kLongestWithoutComplaint = 10s;
 constexpr Duration kLongestHiccup = 700ms;
 constexpr Duration kBacklogOfAHiccup = 600ms;
 // Otherwise, a few turns of a crowded core.
-constexpr Duration kAllowedBacklog = 50ms;
-// A link that adds less than this to a backlog is not its cause.
-constexpr std::size_t kHarmlessBytes = 256 << 10;
+constexpr Duration kAllowedBacklog = 100ms;
+// A link that adds less than this to a backlog is allowed a longer one, in proportion.
+constexpr double kHarmlessBytes = 16 << 10;
+// The further the backlog is past what is allowed, the more hops a packet must have behind it.
+constexpr double kHopsPerExcess = 2;
+constexpr double kMostExcess = 4;
 // Longer than a backlog grows before the neighbour complains.
 constexpr Duration kRoundTripMemory = 2s;
 constexpr Duration kCalmAfter = 30s;
@@ -49,8 +56,13 @@ bool OverloadWatch::sheds(Instant oldest, std::size_t bytes, Instant now) {
     sheds_until_ = now + kSheddingLasts;
     is_lasting_ = now > began_ + kLongestHiccup;
   }
-  const Duration allowed = is_lasting_ ? kAllowedBacklog : kBacklogOfAHiccup;
-  return was_shedding_ = bytes > kHarmlessBytes && now - oldest - allowed > calm_round_trip_;
+  const Duration backlog = std::max(now - oldest, calm_round_trip_) - calm_round_trip_;
+  const double excess = backlog /
+                        std::chrono::duration<double>(is_lasting_ ? kAllowedBacklog : kBacklogOfAHiccup) *
+                        std::min(1.0, static_cast<double>(bytes) / kHarmlessBytes);
+  hops_refused_ = excess > kMostExcess ? kMaxHops : std::ceil(std::max(excess - 1, 0.0) * kHopsPerExcess);
+  PLANTAIN_INVARIANT(hops_refused_ == 0 || backlog > kAllowedBacklog);
+  return was_shedding_ = hops_refused_ > 0;
 }
 
 }  // namespace plantain

@@ -15,11 +15,14 @@ class OverloadWatch {
   // excess.
   bool is_swamped(Instant now) const { return is_lasting_ && now < behind_ + kOverloadLasts / 2; }
   bool may_shed(Instant now) const { return now < sheds_until_; }
-  // Whether to refuse the packets that enter the network here, on which nothing has been spent yet. The
-  // neighbour has yet to answer for `bytes`, of which the first were queued at `oldest`.
+  // Whether to refuse any packets. The neighbour has yet to answer for `bytes`, of which the first were
+  // queued at `oldest`.
   bool sheds(Instant oldest, std::size_t bytes, Instant now);
+  // Those on which least has been spent go first.
+  bool refuses(unsigned hops) const { return hops < hops_refused_; }
 
  private:
+  unsigned hops_refused_ = 0;
   Instant behind_ = Instant::min();
   Instant began_{};
   bool is_lasting_ = false;

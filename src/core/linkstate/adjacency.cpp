@@ -6,10 +6,11 @@
 namespace plantain {
 namespace {
 
-// Less than this waits for the next beat to be acknowledged, which costs no datagram and no wake-up.
+// Less than this is acknowledged at the beat port, which wakes nobody.
 constexpr std::size_t kAcknowledgeAtOnceBytes = 2500;
 // A status names only the last 64 datagrams, and one read of the socket can bring more.
 constexpr std::uint64_t kAcknowledgeEvery = 32;
+constexpr int kBeatsToAcknowledge = 2;
 // The beat socket of a router with more links has no room to spare for advertisements.
 constexpr std::size_t kMostLinksForQuietNews = 32;
 // Shares of a link's rate.
@@ -110,6 +111,8 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   session.owes_control_beat |= asks_for_beat;
   context_.ports_changed |=
       status() == LinkStatus::kLossy && message->status.drained != session.neighbor.drained;
+  context_.ports_changed |= message->status.lateness != session.neighbor.lateness;
+  if (message->status.acknowledged != session.neighbor.acknowledged) session.awaited_since = now;
   session.neighbor = message->status;
   session.owes_beat |= message->status.waiting;
   session.heard = now;
@@ -168,12 +171,15 @@ void Adjacency::set_carrier(bool present, Instant now) {
 
 void Adjacency::hear_verdict(const LinkVerdict& verdict, Instant now) {
   if (!session_ || verdict.epoch != session_->channel.session()->epoch) return;
-  const bool was_silent = standing_.liveness() == Liveness::kSilent;
+  const bool was_silent = standing_.liveness() >= Liveness::kSilent;
   standing_.hear(verdict, now);
   // If only this direction is cut, the goodbye may be the neighbour's only way to learn of it.
-  if (standing_.liveness() == Liveness::kDead) return leave(now, LinkCause::kSilence);
+  if (is_dead()) return leave(now, LinkCause::kSilence);
   if (was_silent && standing_.liveness() == Liveness::kAlive) session_->flooder.resend_unacknowledged();
 }
+
+// While either end is late, only the beats can tell that.
+bool Adjacency::is_dead() const { return standing_.liveness() == Liveness::kDead && lateness() == 0ns; }
 
 void Adjacency::reconfigure(const PortSettings& next, Instant now) {
   const bool has_new_far_end = next.neighbor_address != settings().neighbor_address ||
@@ -202,7 +208,8 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   Session& session = *session_;
   const Timers& timers = context_.settings.timers;
   session.heard = std::min(session.heard + own_lateness, now);
-  if (now >= session.heard + timers.dead + session.round_trip) return leave(now, LinkCause::kSilence);
+  const Duration patience = timers.dead + session.round_trip + std::min(lateness(), timers.dead);
+  if (is_dead() || now >= session.heard + patience) return leave(now, LinkCause::kSilence);
   session.flooder.on_beat();
   report_.counters.retransmissions += session.flooder.expire(timers.beat, now);
   if (session.synced) {
@@ -217,7 +224,8 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
 }
 
 bool Adjacency::is_resting(Instant now) const {
-  return !session_ || !(is_coming_up() || is_waiting(now) || session_->owes_beat);
+  return !session_ ||
+         !(is_coming_up() || is_waiting(now) || session_->owes_beat || session_->flooder.waits_for_beats());
 }
 
 // Rule S8. Where some router would take part of the prefixes for all, only one that has just started and has
@@ -240,8 +248,22 @@ bool Adjacency::may_come_up(Instant now) {
          !context_.database.listed_back(context_.settings.id, link);
 }
 
+// Rule L9. A rise wakes the neighbour, which is about to miss an answer.
+void Adjacency::follow_workers() {
+  const std::uint8_t step = lateness_step(context_.shell.workers_lateness());
+  session_->status_due |= step > session_->lateness;
+  context_.ports_changed |= std::exchange(session_->lateness, step) != step;
+}
+
+Duration Adjacency::lateness() const {
+  if (!session_) return {};
+  const std::uint8_t step = std::max(session_->lateness, session_->neighbor.lateness);
+  return std::min(lateness_of(step), 2 * context_.settings.timers.dead);
+}
+
 void Adjacency::update_status(Instant now) {
   if (!session_) return;
+  follow_workers();
   if (!session_->synced && session_->flooder.has_caught_up()) session_->synced = session_->status_due = true;
   if (status() == LinkStatus::kSyncing) {
     if (!may_come_up(now)) return;
@@ -250,7 +272,7 @@ void Adjacency::update_status(Instant now) {
   }
   context_.ports_changed |=
       std::exchange(report_.loss_grade, standing_.loss_grade()) != standing_.loss_grade();
-  if (standing_.liveness() == Liveness::kSilent &&
+  if (standing_.liveness() >= Liveness::kSilent &&
       (status() == LinkStatus::kSuspect || now >= end_of_hesitation())) {
     set_status(LinkStatus::kSuspect, LinkCause::kSilence, now);
   } else if (standing_.loss_grade() > 0) {
@@ -270,7 +292,7 @@ Instant Adjacency::next_wake() const {
 
 Instant Adjacency::end_of_hesitation() const {
   const bool hesitates = (status() == LinkStatus::kUp || status() == LinkStatus::kLossy) &&
-                         standing_.liveness() == Liveness::kSilent;
+                         standing_.liveness() >= Liveness::kSilent;
   return hesitates ? standing_.silent_since() + context_.hesitation : kNever;
 }
 
@@ -311,11 +333,15 @@ void Adjacency::send_control(Instant now) {
     send(port, datagram);
     if (std::ranges::any_of(load.adverts, &AdvertKey::holds_prefixes))
       flooder.pace_prefixes(time_to_spare(datagram.size()), now);
+    if (!flooder.awaits_acknowledgement()) session_->awaited_since = now;
     flooder.sent(std::move(load), counter, datagram.size(), now);
   }
   session_->end_of_gap = flooder.end_of_gap(now);
-  if (session_->status_due || session_->owes_control_beat)
+  if (session_->status_due || session_->owes_control_beat) {
     seal_and_send(Channel::kControl, begin_datagram(now));
+  } else if (session_->unacknowledged_bytes > 0) {
+    seal_and_send(Channel::kBeat, begin_datagram(now));
+  }
 }
 
 // Rule F9. How long the link takes to carry a datagram of this size in the room that its data leaves. A
@@ -339,10 +365,17 @@ bool Adjacency::misses_beats(Instant now) const {
   return now >= session_->heard + context_.settings.timers.quiet_beat() * 5 / 2;
 }
 
+// News that was lost has not woken the neighbour, whose calm beats would be slow to show the loss.
+bool Adjacency::misses_acknowledgement(Instant now) const {
+  return session_->flooder.awaits_acknowledgement() && lateness() == 0ns &&
+         now >= session_->awaited_since + session_->round_trip +
+                    kBeatsToAcknowledge * context_.settings.timers.beat;
+}
+
 // Rule F8. The beat port may be all that is blocked, or the neighbour's timers may be slower than ours.
 void Adjacency::ask_by_control_port(Instant now) {
   Session& session = *session_;
-  if (!misses_beats(now) || standing_.liveness() != Liveness::kAlive ||
+  if (!(misses_beats(now) || misses_acknowledgement(now)) || standing_.liveness() != Liveness::kAlive ||
       now < session.last_asked + context_.settings.timers.quiet_beat())
     return;
   session.last_asked = now;
@@ -372,6 +405,7 @@ Status Adjacency::own_status(Instant now) const {
           .waiting = is_waiting(now),
           .same_wiring = session.same_wiring,
           .drained = settings().drained,
+          .lateness = session.lateness,
           .link_status = raw(status()),
           .acknowledged = session.loads_received.highest(),
           .acknowledged_bits = session.loads_received.recent(),
@@ -416,7 +450,7 @@ LinkTerms Adjacency::terms() const {
   return {.session = session_ ? session_->channel.session() : nullptr,
           .can_send = status() >= LinkStatus::kUp,
           .capacity = settings().capacity_mbps > 0 ? settings().capacity_mbps * 1e6 / 8 : kUnpaced,
-          .silence = {timers.suspect, timers.dead},
+          .silence = {timers.suspect, timers.dead, lateness()},
           .probe = standing_.advice().probe};
 }
 

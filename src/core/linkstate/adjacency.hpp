@@ -98,8 +98,10 @@ class Adjacency {
     Status last_sent;
     Instant last_beat{};
     Instant last_asked{};
+    Instant awaited_since{};  // The next acknowledgement.
     Instant end_of_gap = kNever;
     AdvertPieces pieces;
+    std::uint8_t lateness = 0;  // The step of this router's workers.
     bool same_wiring = false;
     bool synced = false;
     bool status_due = false;
@@ -117,10 +119,14 @@ class Adjacency {
   bool may_come_up(Instant now);
   void set_status(LinkStatus status, LinkCause cause, Instant now);
 
+  bool is_dead() const;
+  void follow_workers();
+  Duration lateness() const;  // Of the later end.
   bool is_waiting(Instant now) const;
   Instant end_of_hesitation() const;
   Duration time_to_spare(std::size_t bytes) const;
   bool misses_beats(Instant now) const;
+  bool misses_acknowledgement(Instant now) const;
   void ask_by_control_port(Instant now);
   Status own_status(Instant now) const;
   Bytes& begin_datagram(Instant now, bool leaving = false);

@@ -38,6 +38,7 @@ class Flooder {
   void on_status(const Status& status, const Database& database, Instant now);
   void on_neighbor_beat() { heard_beat_ = true; }
   void on_beat();
+  bool waits_for_beats() const { return !due_.empty() && beats_to_wait_ > 0; }
 
   // Returns how many datagrams it gave up on and queued again.
   std::size_t expire(Duration beat, Instant now);

@@ -6,8 +6,6 @@
 namespace plantain {
 namespace {
 
-// Long enough for a change to settle and its paths to be found.
-constexpr Duration kActivityMemory = 1s;
 // Leaves the control thread idle between slices of a large change of prefixes.
 constexpr Duration kSliceInterval = 5ms;
 constexpr Duration kTwinMemory = 3s;
@@ -17,8 +15,7 @@ constexpr Duration kTwinMemory = 3s;
 LinkState::LinkState(RouterSettings settings, SequenceHints hints, LinkStateShell& shell, Instant now)
     : context_{.settings = std::move(settings), .shell = shell},
       originator_(context_.settings.id, hints, context_.database, shell),
-      next_beat_(now),
-      last_activity_(now) {
+      next_beat_(now) {
   apply_port_settings(now);
   originator_.prefixes().configure(context_.settings.prefixes);
   while (originator_.is_laying_out()) originator_.lay_out_some_prefixes();
@@ -216,10 +213,11 @@ LinkState::News LinkState::advance(Instant now) {
 
 void LinkState::schedule_beat(bool on_beat, Instant now) {
   const auto is_resting = [&](const auto& entry) { return entry.second->is_resting(now); };
-  if (std::ranges::any_of(stored_, [](AdvertKey key) { return key.part != kLoadPart; })) last_activity_ = now;
-  const bool rests =
-      now - last_activity_ >= kActivityMemory && std::all_of(ports_.begin(), ports_.end(), is_resting);
-  const Instant next = now + (rests ? settings().timers.quiet_beat() : settings().timers.beat);
+  const bool rests = originator_.is_idle() && std::all_of(ports_.begin(), ports_.end(), is_resting);
+  const Timers& timers = settings().timers;
+  // A host that is short of CPU has none for beats that could only come late.
+  const Duration quick_beat = std::clamp(context_.shell.workers_lateness(), timers.beat, timers.quiet_beat());
+  const Instant next = now + (rests ? timers.quiet_beat() : quick_beat);
   next_beat_ = on_beat ? next : std::min(next_beat_, next);
 }
 

@@ -44,7 +44,7 @@ class LinkState {
   // Hurries the advertisement of a link that has come back, if no other reaches that neighbour (rule R6).
   void hurry_for_neighbors(absl::FunctionRef<bool(RouterId)> is_cut_off);
 
-  // All of its timers run on the beat, which slows down while there is no news.
+  // All of its timers run on the beat, which is quick only while something is awaited (rule F7).
   News advance(Instant now);
   Instant next_beat() const { return next_beat_; }
   Instant next_wake() const;
@@ -86,7 +86,6 @@ class LinkState {
   std::vector<AdvertKey> stored_;
   Instant next_beat_;
   Instant next_slice_{};
-  Instant last_activity_;
   Lateness lateness_;
 };
 

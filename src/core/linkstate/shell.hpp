@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "common/base/bytes.hpp"
+#include "common/base/time.hpp"
 #include "core/link/link_figures.hpp"
 #include "core/linkstate/events.hpp"
 #include "core/wire/datagram.hpp"
@@ -24,6 +25,8 @@ class LinkStateShell {
   virtual void check_link(PortNumber port) = 0;
   // Of all workers together. Empty if the port never had a session.
   virtual LinkFigures link_figures(PortNumber port) const = 0;
+  // How late the workers answer for want of CPU (rule L9).
+  virtual Duration workers_lateness() const { return {}; }
 };
 
 // Where a starting router's sequence numbers begin. Either may be missing, old or absurd.

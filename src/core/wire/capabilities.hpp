@@ -9,6 +9,8 @@ namespace plantain {
 inline constexpr std::uint64_t kAwaitsHeldAnswers = 1;
 // Its tags tell a repair from a first transmission, and it states what its own socket drops (rule L5).
 inline constexpr std::uint64_t kStatesFacts = 1 << 1;
+// It allows for the lateness that its neighbour states (rule L9).
+inline constexpr std::uint64_t kAllowsForLateness = 1 << 4;
 // It reads the item that stands for a run of parts (rule F10). Only 0.8.0 asks.
 inline constexpr std::uint64_t kReadsRuns = 1 << 8;
 // It joins the pieces of an advertisement (rule F12).
@@ -18,6 +20,6 @@ inline constexpr std::uint64_t kReadsLinkSummaries = 1 << 10;
 
 // Of this release.
 inline constexpr std::uint64_t kCapabilities =
-    kAwaitsHeldAnswers | kStatesFacts | kReadsRuns | kReadsPieces | kReadsLinkSummaries;
+    kAwaitsHeldAnswers | kStatesFacts | kAllowsForLateness | kReadsRuns | kReadsPieces | kReadsLinkSummaries;
 
 }  // namespace plantain

@@ -20,6 +20,7 @@ Status read_status(ByteReader& reader) {
           .leaving = (flags & 4) != 0,
           .same_wiring = (flags & 8) != 0,
           .drained = (flags & 16) != 0,
+          .lateness = static_cast<std::uint8_t>(flags >> 5),
           .link_status = reader.read<std::uint8_t>(),
           .acknowledged = reader.read<std::uint64_t>(),
           .acknowledged_bits = reader.read<std::uint64_t>(),
@@ -89,7 +90,7 @@ bool extend(ControlMessage& message, ItemType last, std::size_t parts) {
 
 void append_status(Bytes& out, const Status& status) {
   const std::uint8_t flags = (status.synced ? 1 : 0) | (status.waiting ? 2 : 0) | (status.leaving ? 4 : 0) |
-                             (status.same_wiring ? 8 : 0) | (status.drained ? 16 : 0);
+                             (status.same_wiring ? 8 : 0) | (status.drained ? 16 : 0) | status.lateness << 5;
   append(out, flags, status.link_status, status.acknowledged, status.acknowledged_bits,
          status.database_digest);
 }

@@ -6,9 +6,20 @@
 #include <vector>
 
 #include "common/base/bytes.hpp"
+#include "common/base/time.hpp"
 #include "core/wire/advert.hpp"
 
 namespace plantain {
+
+// Lateness is stated in steps that double, so that it seldom changes (rule L9).
+inline constexpr std::uint8_t kLastLatenessStep = 7;
+constexpr Duration lateness_of(std::uint8_t step) { return step == 0 ? 0us : 12500us * (1 << step); }
+// The lowest that covers it, or else the last.
+constexpr std::uint8_t lateness_step(Duration lateness) {
+  std::uint8_t step = 0;
+  while (step < kLastLatenessStep && lateness_of(step) < lateness) ++step;
+  return step;
+}
 
 struct Status {
   bool synced = false;   // The sender holds all that the receiver's summary listed.
@@ -16,6 +27,7 @@ struct Status {
   bool leaving = false;
   bool same_wiring = false;      // This port's last session was with the same router.
   bool drained = false;          // The sender's port is.
+  std::uint8_t lateness = 0;     // The step of its workers' lateness.
   std::uint8_t link_status = 0;  // The sender's LinkStatus, for operators.
 
   // Control datagrams received: bit 63 - i stands for counter `acknowledged` - i.

@@ -132,6 +132,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   now_ = std::chrono::steady_clock::now();
   const bool at_beat = now_ >= plane_.next_beat();
   if (at_beat) beat_lateness_.add(now_ - plane_.next_beat());
+  watch_workers();
   underlay_.begin_turn(now_, at_beat);
   read_datagrams(ready, at_beat);
   if (ready & kSignals) handle_signals(on_hangup);
@@ -152,6 +153,18 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   events_.look_for_full_links(now_);
   if (convergence_.is_unsettled()) convergence_.end_turn(plane_.is_idle(), now_);
   if (stop_ && now_ >= next_look) may_go_ |= stop_->may_go(plane_, data_.counters().forwarding, now_);
+}
+
+// Rule L9. If this thread is late too, the whole host may have stood still, and the workers get a beat to
+// show it.
+void Router::watch_workers() {
+  const Duration beat = settings().timers.beat;
+  const Duration overdue = data_.overdue(now_);
+  overdue_since_ = overdue > 0ns ? std::min(overdue_since_, now_) : kNever;
+  const bool counts = now_ < plane_.next_beat() + beat || overdue_since_ <= now_ - beat;
+  // Twice, since the far end may be as late, and this one later still before the next look.
+  const Duration late = 2 * std::max(data_.recent_lateness(), counts ? overdue : 0ns);
+  workers_lateness_ = std::max(late - SilenceLimits{}.suspect, Duration{});
 }
 
 void Router::read_datagrams(Poller::Sources ready, bool at_beat) {

@@ -60,8 +60,10 @@ class Router final : private ControlShell {
   void publish(std::shared_ptr<const ForwardingTable> table) override;
   void start_job(std::unique_ptr<PlanJob> job) override;
   LinkFigures link_figures(PortNumber port) const override { return data_.link_figures(port); }
+  Duration workers_lateness() const override { return workers_lateness_; }
 
   void take_turn(const std::function<void()>& on_hangup);
+  void watch_workers();
   void read_datagrams(Poller::Sources ready, bool at_beat);
   void pace_strangers(bool were_read);
   void read_beats(bool at_beat);
@@ -98,6 +100,8 @@ class Router final : private ControlShell {
   EventLog events_{[this] { return data_.counters().links; }};
   Convergence convergence_;
   Histogram beat_lateness_;
+  Duration workers_lateness_{};
+  Instant overdue_since_ = kNever;
   std::function<void(const LinkStateEvent&)> on_event_;
   std::function<void()> on_turn_end_;
   std::shared_ptr<const RouteTable> published_routes_;
