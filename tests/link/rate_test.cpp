@@ -126,7 +126,7 @@ TEST_P(Guess, AClassesOwnPaceEndsWithItsLimit) {
 
 INSTANTIATE_TEST_SUITE_P(Link, Guess, testing::Combine(testing::Values(5, 50, 100), testing::Values(1, 2)));
 
-// It never says that it is behind, like 0.7.0.
+// It never says that it is behind.
 TEST(Rate, ABacklogInTheSocketOfANeighborThatRunsInTurnsIsNoQueue) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     TwoEnds pair(seed);

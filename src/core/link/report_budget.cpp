@@ -20,14 +20,8 @@ constexpr int kTurnsAwaited = 3;
 
 }  // namespace
 
-// A neighbour that would take a held answer for a silence gets each lane's in time, unless the link is known
-// to be too slow for that.
 ReportBudget::ReportBudget(const LinkSession& session, unsigned workers, Instant now)
-    : shared_(session.shared),
-      workers_(workers),
-      least_assumed_rate_(kSlowestLink * ((session.capabilities & kAwaitsHeldAnswers) != 0 ? 1 : kLanes)),
-      shown_at_review_(shared_->bytes_shown),
-      last_review_(now) {}
+    : shared_(session.shared), workers_(workers), shown_at_review_(shared_->bytes_shown), last_review_(now) {}
 
 void ReportBudget::set_capacity(double capacity) { capacity_ = capacity; }
 
@@ -41,7 +35,7 @@ void ReportBudget::review(double pace, bool is_rate_learnt, Instant now) {
 }
 
 double ReportBudget::rate() const {
-  const double assumed = capacity_ == kUnpaced ? std::max(shown_rate_, least_assumed_rate_) : capacity_;
+  const double assumed = capacity_ == kUnpaced ? std::max(shown_rate_, kSlowestLink) : capacity_;
   return std::max(std::min(assumed, pace_), kSlowestLink);
 }
 

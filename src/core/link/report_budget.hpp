@@ -58,7 +58,6 @@ class ReportBudget {
 
   std::shared_ptr<LinkSession::Shared> shared_;
   unsigned workers_;
-  double least_assumed_rate_;
   double capacity_ = kUnpaced;
   double pace_ = kUnpaced;
   bool is_rate_learnt_ = false;
