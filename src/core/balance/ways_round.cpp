@@ -111,6 +111,15 @@ WayRound WaysRound::round(Address link, const Carriage& carriage, Remedy remedy,
 }
 
 bool WaysRound::is_needed(Address link, double harm, const Graph& graph, Absence& absence) const {
+  // Its own return is what relieved the culprit, so it stays while that has no room for what it carries.
+  if (absence.culprit) {
+    const LinkPrice culprit = load_of(*absence.culprit);
+    if (culprit.rate > 0 && load_of(link).load() * (1 - harm) > culprit.sure_room() &&
+        search(link, Remedy::kLastResort, graph, absence, [blamed = *absence.culprit](Address other, bool) {
+          return other == blamed;
+        }) == WayRound::kWorse)
+      return true;
+  }
   const auto is_worse = [&](Address other, bool) { return loses_over(other, harm); };
   const auto is_candidate = [&](const auto& entry) { return is_worse(entry.first, false); };
   const bool is_needed =
