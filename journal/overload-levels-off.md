@@ -66,6 +66,8 @@ The figures on a 32-core machine are in [the benchmarks](../docs/benchmarks.md#s
 - The first 2 s of a sudden overload deliver about a third of the later rate. Shedding waits to see that it is no hiccup, and by then the sockets are full.
 - Shedding goes by the age of what is unread, which says little between ends that each get a core only every 200 ms. In `OverloadAtBothEnds` they deliver 7% of what is offered,
   where they could read 24%. The next thing to try is a window in bytes, sized by what the neighbour reads in a round.
+- Joined with the new link health, rate controller, load reports and prefix groups, `crowded.toml` delivered 75,000 to 82,000, where these rules alone had given 194,000 to 292,000 on other machines.
+  Two late changes are suspects too: no long pauses while a queue is paced, and rates learnt up to 100 ms of lateness. Together they let a false pace end a hub's batching.
 - The onset still costs out some sound links for a moment, since the control thread looks at its workers only every 100 ms.
 - A router that leaves its customers' packets to the kernel cannot choose among them, by destination or class.
 - **One tick for all liveness was not built.** By count, sending idle polls on the worker's tick saves one wake-up of a link's four. Polls and answers wake the far end whenever they leave,

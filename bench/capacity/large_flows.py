@@ -111,7 +111,8 @@ def main() -> None:
         for name, case in CASES.items():
             if options.only not in name:
                 continue
-            results = list(pool.map(lambda seed: losses(options.plantain, case, seed, options.seconds), seeds))
+            results = list(
+                pool.map(lambda seed: losses(options.plantain, case, seed, options.seconds), seeds))
             failed = [seed for seed, result in zip(seeds, results) if max(result) > TOLERATED]
             mean = sum(result[1] for result in results) / len(results)
             print(f"{name:34} {len(failed):3} failed, {mean:7.3%} lost", *failed[:8], flush=True)

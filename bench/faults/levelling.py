@@ -23,8 +23,8 @@ def ring(folder: Path) -> str:
     topology = {"name": "ring", "routers": [{"name": name} for name in names], "links": links}
     (folder / "ring.json").write_text(json.dumps(topology))
     pairs = json.dumps([[names[n - RING // 2], names[n]] for n in range(RING)])
-    return ('topology = "ring.json"\nduration_s = 8\n[traffic]\nflows = 10000\npps = 0\nsizes = 1400\nzipf = 0\n'
-            f"traced = 0.001\nsweep_pps = 0\npairs = {pairs}\n")
+    return ('topology = "ring.json"\nduration_s = 8\n[traffic]\nflows = 10000\npps = 0\nsizes = 1400\n'
+            f"zipf = 0\ntraced = 0.001\nsweep_pps = 0\npairs = {pairs}\n")
 
 
 def crowded() -> str:
@@ -43,8 +43,8 @@ def play(options: argparse.Namespace, pps: int, folder: Path) -> str:
     text = ring(folder) if options.network == "ring" else crowded()
     scenario.write_text(re.sub(r"(?m)^pps = \d+", f"pps = {pps}", text))
     cores = sorted(os.sched_getaffinity(0))
-    command = ["taskset", "-c", ",".join(map(str, cores[:options.cores])), options.bin / "plantain", "lab", "run",
-               scenario, "--report", report_file, "--out", folder / "out"]
+    command = ["taskset", "-c", ",".join(map(str, cores[:options.cores])), options.bin / "plantain",
+               "lab", "run", scenario, "--report", report_file, "--out", folder / "out"]
     with open(folder / "log", "w") as log, subprocess.Popen(command, stdout=log, stderr=log) as lab:
         while lab.poll() is None:
             if cores[options.cores:]:
@@ -55,16 +55,17 @@ def play(options: argparse.Namespace, pps: int, folder: Path) -> str:
     report = json.loads(report_file.read_text())
     seconds, bins = report["duration_s"], report["delivery"]
     later = bins["delivered"][round(ONSET_S * 1000 / bins["bin_ms"]):]
-    return (f"sent {report['packets']['sent'] / seconds:.0f}, delivered {report['packets']['delivered'] / seconds:.0f}, "
+    sent, delivered = (report["packets"][name] / seconds for name in ("sent", "delivered"))
+    return (f"sent {sent:.0f}, delivered {delivered:.0f}, "
             f"after {ONSET_S} s {sum(later) / (seconds - ONSET_S):.0f}; sound links withdrawn "
             f"{report['false_link_downs']}, costed out {report['false_cost_outs']}")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("network", choices=["ring", "crowded"], help=f"{RING} routers, or scenarios/crowded.toml")
+    parser.add_argument("network", choices=["ring", "crowded"], help=f"{RING} routers, or crowded.toml")
     parser.add_argument("pps", type=int, nargs="+", help="the loads, in packets a second")
-    parser.add_argument("--cores", type=int, required=True, help="for the routers; any others run the traffic")
+    parser.add_argument("--cores", type=int, required=True, help="for the routers; others run the traffic")
     parser.add_argument("--bin", type=Path, default=ROOT / "build/bin")
     options = parser.parse_args()
     for pps in options.pps:
