@@ -46,4 +46,9 @@ Each group was switched off, and the near-full, slow-link, far and stall cases w
 ## What is left
 
 A link of 1 Mbit/s with a tenth too much still loses past 2 s in 6 of 24 runs, as before: its price must climb to 5 on counts of a dozen packets. Growing every unanswered rise changed nothing there, and cost the near-full cases.
-With no stated rates, each way in turn must overflow before it has a price.
+With no stated rates, each way in turn must overflow before it has a price. A surge over eight such ways lost 1.3% after 2 s with 0.8.0's links, and loses 6.5% with the new ones, whose first price comes a second after the surge.
+
+## A needed lossy link came and went
+
+With links that may be advertised as clean for need, a lossy link's return relieved its way round, which ended the need. It was costed out for 270 ms every 2 to 4 s, and the way round overflowed each time.
+It now stays while the way round has no sure room for its traffic. One run in 20 had lost packets after the mend, and now none of 40 does.
