@@ -9,11 +9,11 @@ Whatever was built had to be flooded by 0.8.0's routers, and leave them no worse
 
 ## What each change gains by itself
 
-Each row has a test that failed before, and depends on that change alone unless it says otherwise. Times are of single runs on four cores.
+Each row has a test that failed before, and depends on that change alone unless it says otherwise. Times are from four cores.
 
 | Change | Case | 0.8.0 | Now |
 | --- | --- | --- | --- |
-| A flag for each circuit | 990,000 routes lose carrier, behind 1 Mbit/s | 2,048 ms | 6 ms, or 182 through a next hop object |
+| A flag for each circuit | 990,000 routes lose carrier, behind 1 Mbit/s | 2.0 and 2.8 s | 6 to 51 ms. Through a next hop object 182 to 348, which misses the aim of 200. |
 | No time limit on a generation, with aggregates | A part of a split never comes | The gateway gets its packets after 1 s | None in 10 s |
 | Restarting routers are expected | An owner is killed and restarted three times | The gateway delivers several packets each time | None |
 | Open generations | An owner of 50,000 kernel routes restarts ten times | It draws packets and drops them | None |
