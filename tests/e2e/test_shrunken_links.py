@@ -57,9 +57,12 @@ def test_a_link_that_has_shrunk_returns_if_its_way_round_is_smaller_still(simula
     assert loss_from(5, report) < 0.35  # The link alone loses 31%, and the way round 77%.
 
 
-def test_leaving_a_link_that_has_shrunk_loses_no_more_than_staying(simulate):
-    report = simulate(TRIANGLE, legacy(4, shrink(0.1, 2, "bz"), shrink(1, 6)) + traffic(1000))
-    assert loss_from(2, report) <= 0.35
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_leaving_a_link_that_has_shrunk_loses_no_more_than_staying(simulate, seed):
+    leaving, staying = (simulate(TRIANGLE, legacy(4, way_round, shrink(1, 6)) + traffic(1000), seed)
+                        for way_round in (shrink(0.1, 2, "bz"), event(0.1, "link_down", "bz")))
+    for second in 1, 2:
+        assert loss_from(second, leaving) <= loss_from(second, staying)
 
 
 def test_a_way_round_that_proved_too_small_is_not_tried_again_until_it_is_mended(simulate):

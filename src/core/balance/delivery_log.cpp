@@ -42,9 +42,12 @@ Carriage DeliveryLog::carriage(std::size_t span) const {
           std::max(lost, 0.0)};
 }
 
+double DeliveryLog::admitted_rate(std::size_t span, std::size_t ago) const {
+  return rate_of(&LinkReading::offered_bytes, span, ago) - rate_of(&LinkReading::refused_bytes, span, ago);
+}
+
 double DeliveryLog::sent_rate(std::size_t span) const {
-  return rate_of(&LinkReading::offered_bytes, span) - rate_of(&LinkReading::refused_bytes, span) -
-         rate_of(&LinkReading::queued_bytes, span);
+  return admitted_rate(span) - rate_of(&LinkReading::queued_bytes, span);
 }
 
 // A link that delivers nothing is silent, which is for its timers to judge. What is refused for a neighbour

@@ -33,6 +33,8 @@ class DeliveryLog {
   bool covers(std::size_t span) const { return unbroken_ > span; }
   const LinkReading& latest() const { return samples_.back().reading; }
   Carriage carriage(std::size_t span) const;
+  bool has_refused(std::size_t span) const { return rate_of(&LinkReading::refused_bytes, span) > 0; }
+  double admitted_rate(std::size_t span, std::size_t ago = 0) const;  // Sent or queued.
   double sent_rate(std::size_t span) const;
   // Whether a queue stood nearly throughout, and it dropped or kept growing. Only a queue of this kind
   // counts.

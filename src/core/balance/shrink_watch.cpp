@@ -15,6 +15,7 @@ constexpr std::size_t kReadingsToShow = 4;
 constexpr std::size_t kReadingsToProve = 12;
 // The search for the rate of a sound link may halve it for a moment.
 constexpr double kCollapsedShare = 0.5;
+constexpr double kRuinedShare = 0.125;
 
 // A probe asks for this much of the link's rate, or of its traffic if that is less.
 constexpr double kProbedShare = 0.95;
@@ -46,7 +47,7 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
     shown_rate_ = std::max(shown_rate_, log.usual_rate(kReadingsToShow));
     proven_rate_ = std::max(proven_rate_, log.usual_rate(kReadingsToProve, ++readings_in_use_));
     // However small a part of the traffic the class is. Its pace hides the loss that would cost the link out.
-    fails_a_class_ = log.is_overrun(kSpan, waits_for_class_pace);
+    fails_a_class_ = log.is_overrun(kSpan, waits_for_class_pace) && log.has_refused(kSpan);
     if (fails_a_class_ || has_shrunk(log)) consider_leaving(log, ways, now);
   }
   PLANTAIN_INVARIANT(remedy_ != Remedy::kNone || probe_.rate == 0);
@@ -65,6 +66,12 @@ bool ShrinkWatch::has_shrunk(const DeliveryLog& log) const {
   const bool has_collapsed = carriage.delivered > 0 && carriage.delivered < kCollapsedShare * expected_rate();
   // What it lost while its rate was sought may get it graded first, and a grade ends once it is idle.
   if (log.latest().is_lossy && has_collapsed && carriage.lost > carriage.delivered) return true;
+  // After so deep a fall what arrives is too late to teach a pace. Traffic that has only just come, or come
+  // back, has had no answers yet.
+  if (has_collapsed &&
+      carriage.delivered < kRuinedShare * std::min({expected_rate(), log.admitted_rate(kSpan),
+                                                    log.admitted_rate(1, kSpan - 1)}))
+    return true;
   if (!log.is_overrun(kSpan, waits_for_pace)) return false;
   // A stated rate also covers headers, repairs and reports.
   if (stated_rate_ > 0 && log.sent_rate(kSpan) >= limit) return false;
@@ -106,6 +113,10 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
     shown_rate_ = proven_rate_ = 0;
     return come_back(now);
   }
+  // The class's limit may be the link's own, which no probe will exceed.
+  if (stated_rate_ == 0 && fails_a_class_ &&
+      now >= left_ + kRelapseWithin + departures_.hold(kTrialTime, kLongestHold, now))
+    return come_back(now);
   if (now < left_ + kSettling / 2) return;
 
   // Explicit paths still overrun it, or all that is left of the way round is drained.

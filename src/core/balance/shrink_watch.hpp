@@ -24,7 +24,7 @@ class ShrinkWatch {
   // What becomes of such traffic if the link gets that remedy.
   using Ways = absl::FunctionRef<WayRound(const Carriage&, Remedy)>;
 
-  // After each reading.
+  // After each reading. While the link is left, also between them.
   void note(const DeliveryLog& log, Ways ways, Instant now);
   void note_probe_passed() { has_passed_ = true; }
 

@@ -91,12 +91,14 @@ bool WaysRound::does_worse(Address other, const Carriage& carriage, const Absenc
   const auto& [overrun, since, heavy_since] = found->second;
   const bool was_full_before = !overrun.is_over && since <= absence.since;
   const double room = was_full_before ? 0 : overrun.room;
-  if (room >= (carriage.is_responsive() ? carriage.delivered : carriage.offered())) return false;
+  const bool is_past_trial = is_out && now > absence.since + kTrialTime;
+  if (room >= (is_past_trial && !carriage.is_responsive() ? carriage.offered() : carriage.delivered))
+    return false;
   if (overrun.delivered < carriage.delivered) return true;
   const bool loses_more = overrun.lost > carriage.lost;
   // Later, the load that a link had before it was overrun includes the traffic that came to it. And TCP
   // that starts overshoots.
-  if (is_out && now > absence.since + kTrialTime) return loses_more && now - kTrialTime / 2 >= heavy_since;
+  if (is_past_trial) return loses_more && now - kTrialTime / 2 >= heavy_since;
   return loses_more || carriage.is_responsive();
 }
 

@@ -89,7 +89,9 @@ struct ControlPlane::Parts {
       prefixes.read(key, now);
     } else {
       const AdvertContent content = link_state.database().find(key)->content();
-      ways_round.hear(key.origin, decode_overrun_report(content), now);
+      const OverrunReport overruns = decode_overrun_report(content);
+      ways_round.hear(key.origin, overruns, now);
+      if (!overruns.links.empty()) advisor.note_overrun(now);
       LoadReport report = decode_load_report(content);
       load.hear(key.origin, report);
       for (const PortNumber port : ways_round.hear(key.origin, report, now))
@@ -238,7 +240,7 @@ void ControlPlane::advance(Instant now) {
 Instant ControlPlane::next_wake() const {
   if (parts_->has_moves_to_report()) return {};
   return std::min({parts_->link_state.next_wake(), parts_->views.next_install(), parts_->prefixes.next_wake(),
-                   parts_->load.next_wake(), parts_->doubts.next_wake(),
+                   parts_->load.next_wake(), parts_->advisor.next_wake(), parts_->doubts.next_wake(),
                    parts_->own_paths ? parts_->own_paths->next_wake() : kNever});
 }
 

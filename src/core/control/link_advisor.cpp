@@ -1,6 +1,8 @@
 #include "core/control/link_advisor.hpp"
 
+#include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace plantain {
 namespace {
@@ -22,8 +24,9 @@ ProbeOrder probe_of(const ShrinkWatch& shrink, const OverrunWatch& overrun, cons
 }  // namespace
 
 bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Graph& graph, Instant now) {
-  if (now < next_reading_) return false;
-  next_reading_ = now + kShortestReadingInterval;
+  const bool reads = now >= next_reading_;
+  if (std::exchange(next_review_, kNever) == kNever && !reads) return false;
+  if (reads) next_reading_ = now + kShortestReadingInterval;
   absl::erase_if(ports_, [&](const auto& entry) { return !link_state.ports().contains(entry.first); });
   OverrunReport report;
   for (const auto& [number, adjacency] : link_state.ports()) {
@@ -31,7 +34,9 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     if (port.neighbor != adjacency->neighbor()) port = {adjacency->neighbor()};
     port.while_shrunk.cost = port.while_lossy.cost = adjacency->settings().cost;
     const Address link{link_state.settings().id, number};
-    if (adjacency->status() == LinkStatus::kUp || adjacency->status() == LinkStatus::kLossy) {
+    if (!reads) {
+      if (port.shrink.remedy() != Remedy::kNone) review(port, link, graph, now);
+    } else if (adjacency->status() == LinkStatus::kUp || adjacency->status() == LinkStatus::kLossy) {
       const LinkFigures figures = shell.link_figures(number);
       LinkReading reading = reading_of(figures, adjacency->settings().capacity_mbps);
       const EdgeIndex edge = graph.shape->edge_at(link);
@@ -63,6 +68,18 @@ void LinkAdvisor::watch(Port& port, Address link, const LinkFigures& figures, co
   }
   port.log.note(reading, now);
   port.overrun.note(port.log, ways_.is_awaited(link), now);
+  review(port, link, graph, now);
+}
+
+void LinkAdvisor::note_overrun(Instant now) {
+  const auto is_on_trial = [&](const auto& entry) {
+    const Instant since = entry.second.while_shrunk.since;
+    return since != kNever && now < since + kTrialTime;
+  };
+  if (std::ranges::any_of(ports_, is_on_trial)) next_review_ = now;
+}
+
+void LinkAdvisor::review(Port& port, Address link, const Graph& graph, Instant now) {
   Absence& absence = port.while_shrunk;
   const auto ways = [&](const Carriage& carriage, Remedy remedy) {
     return ways_.round(link, carriage, remedy, graph, absence, now);

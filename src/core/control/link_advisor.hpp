@@ -15,6 +15,9 @@ class LinkAdvisor {
 
   // Call it at least every 100 ms. Returns whether the report has changed.
   bool advance(LinkState& link_state, LinkStateShell& shell, const Graph& graph, Instant now);
+  // Traffic that is on trial may be losing, and must not wait for the next reading.
+  void note_overrun(Instant now);
+  Instant next_wake() const { return next_review_; }
   const OverrunReport& report() const { return report_; }
   // It has shrunk, and nothing is to use it.
   bool is_last_resort(PortNumber port) const;
@@ -32,12 +35,14 @@ class LinkAdvisor {
 
   void watch(Port& port, Address link, const LinkFigures& figures, const LinkReading& reading,
              const Graph& graph, Instant now);
+  void review(Port& port, Address link, const Graph& graph, Instant now);
   bool is_needed(Port& port, Address link, const Adjacency& adjacency, const Graph& graph, Instant now) const;
 
   const WaysRound& ways_;
   absl::btree_map<PortNumber, Port> ports_;
   OverrunReport report_;
   Instant next_reading_{};
+  Instant next_review_ = kNever;
 };
 
 }  // namespace plantain
