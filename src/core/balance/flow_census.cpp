@@ -1,6 +1,7 @@
 #include "core/balance/flow_census.hpp"
 
 #include <cmath>
+#include <span>
 
 #include "core/balance/load_history.hpp"
 
@@ -36,7 +37,9 @@ void FlowCensus::count(FlowSampler::Batch batch, Duration time) {
   std::ranges::sort(batch.samples, {}, key_of);
   for (auto entry = tallies_.begin(); entry != tallies_.end();) {
     Tally latest{.seconds = std::chrono::duration<double>(time).count()};
-    for (const FlowSample& sample : std::ranges::equal_range(batch.samples, entry->first, {}, key_of)) {
+    const std::span samples(std::ranges::lower_bound(batch.samples, entry->first, {}, key_of),
+                            std::ranges::upper_bound(batch.samples, entry->first, {}, key_of));
+    for (const FlowSample& sample : samples) {
       latest.bytes += (sample.size + kHeaderBytes) * batch.packets_each;
       ++latest.samples;
       latest.trail = sample.trail;

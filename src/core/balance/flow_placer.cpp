@@ -56,7 +56,7 @@ std::vector<FlowPlacer::Flow> FlowPlacer::large_flows(SteeredSets& sets, const P
       return std::ranges::any_of(flow.set->edges(way),
                                  [&](EdgeIndex edge) { return trail.contains(shape.near_end(edge).router); });
     };
-    flow.ways.erase(std::ranges::remove_if(flow.ways, is_barred).begin(), flow.ways.end());
+    flow.ways.erase(std::remove_if(flow.ways.begin(), flow.ways.end(), is_barred), flow.ways.end());
     if (!absl::c_linear_search(flow.ways, flow.way)) continue;
     for (const std::uint8_t way : flow.ways) {
       for (const EdgeIndex edge : flow.set->edges(way)) {
