@@ -220,6 +220,7 @@ bool FlowPlacer::place(SteeredSets& sets, const PathTable& table, const Steering
   std::erase_if(flows, [this](const Flow& flow) { return !habits_.contains(flow.key); });
 
   std::vector<LinkLedger::OwnFlow> own;
+  own.reserve(flows.size());
   for (const Flow& flow : flows) own.push_back({flow.path(), flow.size});
   ledger_.open(context.views[kLatest]->shape, own, now);
   for (Flow& flow : flows) {
