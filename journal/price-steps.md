@@ -52,3 +52,8 @@ With no stated rates, each way in turn must overflow before it has a price. A su
 
 With links that may be advertised as clean for need, a lossy link's return relieved its way round, which ended the need. It was costed out for 270 ms every 2 to 4 s, and the way round overflowed each time.
 It now stays while the way round has no sure room for its traffic. One run in 20 had lost packets after the mend, and now none of 40 does.
+
+## Together with the new links
+
+Before they were merged, the simulator held every promise on Corvel at 1.48 (20% upgraded) and 2.35 (50%), and on AS1755 at 1.9. Afterwards one run of AS1755 at 1.9 delivered 99.986%, but broke recovery: 170 packets were lost from 8 s on.
+That was not traced, and Corvel at 80% was not measured. On real routers, three ways at 93% lost 14 and 487 of 119,480 packets in two runs, so they still slosh at times.
