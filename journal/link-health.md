@@ -49,6 +49,24 @@ A policer at 90% of a steady load and a fibre that loses 10% look alike. Only sl
 - The lesser of both alone still gave 10%. Of those 30 false grades 22 were no loss at all but a shut-out class: a flood crowded out the voice class's answers for 600 ms.
 - No statistic of the losses alone worked. A controller that keeps testing a policer loses something in nearly every stretch, and a slow link has too few datagrams to show how unevenly.
 
+### Beside the new rate controller
+
+It probes more often, and its probes can pass for a few percent of the link's own loss. On seeds 10,001 to 10,300 the chosen row then graded 9.3% of sound, full links, and took 0.3% for silent.
+
+| Change | Sound, graded | What else |
+| --- | --- | --- |
+| On a proved link, ignore a share under 4% | 4.7%, from 8.3% on seeds 1 to 300 | Hidden rose from 8% to 32%. Dropped. |
+| A share under 5% must last 2.5 s | 5.3% | 7 of 10 full links that began to lose 10% were not graded within 3 s. Dropped. |
+| On top of that, charge all while repairs keep being lost and 40% is missed | 19%, from 7.5% on 120 seeds | |
+| The same only without a proof (kept, without the row above) | 12.5% on those; 12.7% of the 300 as kept | See below. |
+
+A link that shrank to 0.5 or 1 Mbit/s lost 60 to 95% for seconds while the controller neither proved it full nor owned the loss, so nothing was charged. 0.8.0 had graded such links by mistake, which moved their traffic.
+`impairments-small.toml` then broke recovery in 195 of 200 runs. The promise outranks the share of false grades, so the last row stays. The cure for both is a controller that finds such a rate sooner.
+
+Six strikes 400 ms apart took 2.0 to 2.3 s to find a dropped class on a full link, so they are now 250 ms apart.
+
+**Left.** Beats wait in an underlay's queue too. Behind one of 0.9 s that TCP fills at once, the far end's timer for beats still ended the session.
+
 One meter now serves all workers. With one each, a sixteenth of a slow link's datagrams decided, and the worst of sixteen counted. Its gain was not measured apart.
 
 ## Which transmission came
