@@ -29,7 +29,7 @@ Simulated triangles, one seed each. Rates are in Mbit/s.
 | Back after its mend | 0.5 to 1.2 s | **0.6 to 1.8 s** |
 | Sound, overloaded links on stalling hosts that were left, of 128 | 3 | **7** |
 
-Upgraded pairs lose more in a deep fall, since their quarter stays on the link until it is made lossy too. The table predates this release's rate controller and health rules; with those, 4 of the 128 were left.
+Upgraded pairs lose more in a deep fall, since their quarter stays on the link until it is made lossy too. The table predates this release's rate controller and health rules; with those, 3 of the 128 are left.
 On real routers, eight CUBIC streams over a link that fell from 20 to 0.8 got 25 to 26 by a way round of 30, where 0.8.0 fell back to under 1. A way round on 0.8.0 is still given up.
 Of 4,000 drawn schedules 10 failed against 0.8.0's 13, but the checker changed meanwhile; with the same checker it was 12 to 13.
 
