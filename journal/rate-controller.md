@@ -37,6 +37,24 @@ On the seeds used for tuning: 1,200 of the campaign and 300 full links. Chance m
 
 Changed alone from 3.9%, none of these helped beyond chance: a long queue of 60 ms (4.3%), faster growth (4.1%), an unsure rise of 40% (3.8%), and setting no class apart (3.6%).
 
+## On fresh seeds
+
+From seed 50,001, against 0.8.0. The new side includes the new rules for health, which account for most of the change in verdicts.
+
+| | Trials | Dips |
+| --- | --- | --- |
+| Campaign, 2,400 seeds: failures; packets lost in each | 6.6%; 17.5 | 3.5%; 6.8 |
+| 480 links with room: mean loss; a false rate | 7.6%; 9.4% | 3.3%; 4.6% |
+| 120 runs of responsive flows: use; repairs | 94.4%; 4.2% | 97.3%; 1.4% |
+| The same: voice's added delay at p90, median and mean | 3.8 and 25 ms | **6.5 and 31 ms** |
+| 300 full links: use; under half | 81%; 14% (tuning seeds) | 90%; 1.3% |
+
+Voice is the one figure that got worse, probably since a sure pace is nearly always a little above the rate. It was accepted for the rest.
+
+Two later attempts were dropped. Proving a rate as soon as a higher pace fills the queue again gave 11% of links with room a false rate.
+Pacing a flood however little of it arrives mended most of `impairments-small` by itself, but left 9 of 200 seeds failing beside the fix in the verdict on shrunken links.
+So a link below 0.5 Mbit/s is not paced.
+
 ## Wrong guesses
 
 - **That a trickle of a tenth is harmless.** On a slow link reports took all of it, no data was answered, and the cap never opened.
