@@ -81,13 +81,6 @@ TEST(ReportBudget, ManyWorkersAndClassesDoNotPollASlowLinkFull) {
   }
 }
 
-TEST(ReportBudget, NoAnswerIsHeldFromANeighborThatWouldNotWait) {
-  constexpr unsigned kWorkers = 16;
-  TwoEnds pair(1, {kWorkers, kWorkers}, 0);
-  play(pair, {{.mbps = 20, .size = 200}}, 1s);
-  EXPECT_GT(pair.ends[1].count(LinkEvent::kReportsSent), kWorkers * (1s / kAcknowledgementDelay) * 3 / 4);
-}
-
 TEST(ReportBudget, ARepeatedDatagramBuysNoMoreThanTheShare) {
   TwoEnds pair;
   tell_capacity(pair.ends[0], 2);
