@@ -15,7 +15,6 @@ constexpr std::size_t kReadingsToShow = 4;
 constexpr std::size_t kReadingsToProve = 12;
 // The search for the rate of a sound link may halve it for a moment.
 constexpr double kCollapsedShare = 0.5;
-constexpr double kRuinedShare = 0.125;
 
 // A probe asks for this much of the link's rate, or of its traffic if that is less.
 constexpr double kProbedShare = 0.95;
@@ -66,12 +65,6 @@ bool ShrinkWatch::has_shrunk(const DeliveryLog& log) const {
   const bool has_collapsed = carriage.delivered > 0 && carriage.delivered < kCollapsedShare * expected_rate();
   // What it lost while its rate was sought may get it graded first, and a grade ends once it is idle.
   if (log.latest().is_lossy && has_collapsed && carriage.lost > carriage.delivered) return true;
-  // After so deep a fall what arrives is too late to teach a pace. Traffic that has only just come, or come
-  // back, has had no answers yet.
-  if (has_collapsed &&
-      carriage.delivered < kRuinedShare * std::min({expected_rate(), log.admitted_rate(kSpan),
-                                                    log.admitted_rate(1, kSpan - 1)}))
-    return true;
   if (!log.is_overrun(kSpan, waits_for_pace)) return false;
   // A stated rate also covers headers, repairs and reports.
   if (stated_rate_ > 0 && log.sent_rate(kSpan) >= limit) return false;

@@ -137,13 +137,14 @@ void RateController::begin_dip(const Round& round, bool is_for_loss, Instant now
 // The dip drains the queue that stood when it began, and is long enough to show whether the loss goes on.
 void RateController::plan_dip(Dip& dip, const Round& round, Instant now) {
   const double passed = 1 - loss_.own();
-  arrived_ = std::max(dip.symptom.rate(), kSlowestPace);
+  arrived_ = dip.symptom.rate();
   // A slow link's rounds are rough, so the last finding counts as three of them.
   if (const double earlier = dip.earlier_ceiling * passed;
       dip.was_sure && is_within(kUnsureRise, arrived_, earlier)) {
     constexpr double kEarlierBytes = 3 * kFewestInRound * kUsualDatagram;
     arrived_ = (dip.symptom.arrived + kEarlierBytes) / (dip.symptom.seconds + kEarlierBytes / earlier);
   }
+  arrived_ = std::max(arrived_, kSlowestPace);
   dip.queue_before = round.queue;
   if (now >= dip.ends) return;
   dip.met_a_queue |= round.queue > kShortQueue + time_to_send(kUsualDatagram, arrived_);
