@@ -51,7 +51,7 @@ All in the simulator, on a triangle, unless a line says otherwise.
 - **Making a link lossy whenever explicit paths still overran it** took 3 of 12 Mbit/s from TCP, which overruns whatever it is given. The loss must now be over 10%.
 - **A long queue hides its loss,** since what it gives up is not counted. With that, and a first look only after 0.9 s, upgraded pairs broke promise 3 in 5 of 18 deep falls, and lost 659, 2,636 and 2,839 packets against 0.8.0's 400, 1,452 and 1,882.
   Acting on a heavy loss after 0.45 s left 3 of 18, and on a lasting backlog none: 467, 1,895 and 2,167 packets.
-- **With the new rate controller** a fall from 8 to 0.5 taught no pace, since all that arrived had expired, and `impairments-small.toml` failed at 195 of 200 seeds. A fall to an eighth now needs no pace.
+- **With the new rate controller** a fall from 8 to 0.5 taught no pace, since all that arrived had expired, and `impairments-small.toml` failed at 195 of 200 seeds. A verdict that needed no pace for a fall to an eighth cured that, and was taken out again: it also fired on links that were stalled, cut or merely full, which broke five tests and the gates on drawn schedules. Grading a link whose loss defeats repair (rule L5) cures the same seeds. Switching each of three late changes off in turn showed which was to blame.
   At first that also caught traffic that had only just begun on a long link: 34 of the 128 sound links were left.
 - **TCP in the assured class** can pass for a limited class on a link that is only full, and no probe then exceeds the link's own rate. Without `capacity_mbps` such a verdict ends after 10 s.
 - **A failed trial waited for the router's next reading.** Ending it when the news comes saved 10 to 80 packets of the trial.
