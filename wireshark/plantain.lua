@@ -6,7 +6,7 @@ local plantain = Proto("plantain", "Plantain multipath routing")
 local VERSION, HEADER_SIZE, TAG_SIZE, RECORD_HEADER_SIZE = 2, 16, 16, 14
 local HELLO, CONTROL, BEAT, REPORT, DATA, LANES = 1, 2, 3, 32, 64, 16
 local ACKNOWLEDGEMENT = 1
-local ADVERT, SUMMARY, RUN, LINK_PARTS = 1, 2, 3, 3
+local ADVERT, SUMMARY, RUN, PIECE, LINK_SUMMARY, LINK_PARTS = 1, 2, 3, 4, 5, 3
 local IP_PACKET, PROBE, PROBE_ANSWER, LINK_REPORT = 0, 1, 2, 3
 
 local kinds = { [HELLO] = "Hello", [CONTROL] = "Control", [BEAT] = "Beat" }
@@ -17,9 +17,10 @@ for lane = 0, LANES - 1 do
 end
 local link_statuses = { [0] = "down", "syncing", "up", "lossy", "suspect" }
 local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits", "Duplicates", "Overloaded",
-                       "More gaps" }
+                       "More gaps", "Dropped here" }
 local stages = { "offer", "answer", "confirm" }
-local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary", [RUN] = "Run" }
+local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary", [RUN] = "Run",
+  [PIECE] = "Piece of an advertisement", [LINK_SUMMARY] = "Summary of links" }
 local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect" }
 for degree = 0, 7 do conditions[128 + degree] = "lossy, degree " .. degree end
 local record_kinds = { [IP_PACKET] = "IP packet", "Probe", "Probe answer", "Report" }
@@ -56,6 +57,7 @@ flag("status.waiting", 2, "Waiting")
 flag("status.leaving", 4, "Leaving")
 flag("status.same_wiring", 8, "Same wiring")
 flag("status.drained", 16, "Drained")
+fields["status.lateness"] = ProtoField.uint8("plantain.status.lateness", "Step of its workers' lateness", base.DEC, nil, 224)
 number("status.link", 1, "The sender's verdict on the link", link_statuses)
 number("status.acknowledged", 8, "Highest control counter received")
 number("status.acknowledged_bits", 8, "Received before it", nil, base.HEX)
@@ -70,11 +72,14 @@ end
 number("summary.first", 4, "First key", nil, base.HEX)
 number("summary.last", 4, "Last key", nil, base.HEX)
 number("run", 2, "Further parts")
+number("cut.index", 1, "Piece")
+number("cut.count", 1, "Pieces")
 flag("advert.multipath", 1, "Multipath")
 flag("advert.drained", 2, "Drained")
 flag("advert.retired", 4, "Retired")
 flag("advert.withholding", 8, "Withholding its prefixes")
 flag("advert.has_prefixes", 16, "Has prefixes")
+flag("advert.reads_groups", 32, "Reads groups")
 number("advert.item.type", 1, "Type")
 number("advert.item.port", 1, "Port")
 other("bytes", "advert.item.value", "Value")
@@ -101,6 +106,7 @@ number("poll.heard", 4, "Polls heard")
 number("limits.floor", 8, "Forget up to")
 number("limits.fence", 8, "Refuse up to")
 number("duplicates", 4, "Datagrams that came twice")
+number("dropped_here", 4, "Went missing while its socket dropped")
 number("overloaded.behind", 1, "Cannot keep up")
 number("segment.acknowledged", 4, "Acknowledged")
 number("segment.continued", 2, "Bytes that continue a record")
@@ -118,6 +124,7 @@ flag("path.open", 8, "Open")
 flag("record.congested", 1, "Congested")
 flag("record.rerouted", 2, "Rerouted")
 flag("record.patient", 8, "Patient")
+flag("record.met_ect1", 16, "Met ECT(1)")
 number("record.waited", 1, "Waited (4 ms)")
 other("bytes", "path_id", "Path ID")
 number("path.port", 1, "Port")
@@ -198,7 +205,7 @@ local function dissect_advert(item, tree)
   tree:append_text(string.format(", router %d, part %d", origin, part))
   if part == 0 then
     item:add_flags(tree, "advert.multipath", "advert.drained", "advert.retired", "advert.withholding",
-      "advert.has_prefixes")
+      "advert.has_prefixes", "advert.reads_groups")
     tree:add_packet_field(fields["advert.name"], item:take(item:take(1):uint()), ENC_UTF_8)
   end
   local extras = reader_of(item:take(item:take(2):le_uint()))
@@ -223,7 +230,7 @@ end
 
 local function dissect_control(body, tree)
   body:add_flags(tree, "status.synced", "status.waiting", "status.leaving", "status.same_wiring",
-                 "status.drained")
+                 "status.drained", "status.lateness")
   body:add(tree, "status.link", "status.acknowledged", "status.acknowledged_bits", "status.digest")
   local adverts, summaries = 0, 0
   while body:left() > 0 do
@@ -233,11 +240,13 @@ local function dissect_control(body, tree)
     if type_range:uint() == ADVERT then
       adverts = adverts + 1
       dissect_advert(item, branch)
-    elseif type_range:uint() == SUMMARY then
+    elseif type_range:uint() == SUMMARY or type_range:uint() == LINK_SUMMARY then
       summaries = summaries + 1
       dissect_summary(item, branch)
     elseif type_range:uint() == RUN then
       item:add(branch, "run")
+    elseif type_range:uint() == PIECE then
+      item:add(branch, "advert.origin", "advert.part", "advert.sequence", "advert.hash", "cut.index", "cut.count")
     end
   end
   return adverts + summaries > 0 and string.format("advertisements: %d, summaries: %d", adverts, summaries) or nil
@@ -251,6 +260,7 @@ local report_fields = {
   { "poll.number", "poll.stamp", "poll.heard" },
   { "limits.floor", "limits.fence" },
   { "duplicates" },
+  [8] = { "dropped_here" },
 }
 -- Routers of 0.7.0 leave these out.
 local trailing_report_fields = { [2] = "poll.last_sent", [6] = "overloaded.behind" }
@@ -316,7 +326,8 @@ local function dissect_record(range, pinfo, tree)
   branch:add_le(fields["record.path_id_size"], stamp)
   branch:add_le(fields["record.stamped_at"], stamp)
   local path_id_size = bits(stamp:le_uint(), 0, 10)
-  record:add_flags(branch, "record.congested", "record.rerouted", "record.completed", "record.patient")
+  record:add_flags(branch, "record.congested", "record.rerouted", "record.completed", "record.patient",
+    "record.met_ect1")
   record:add(branch, "record.waited")
   local route = mark ~= 0 and "downgraded" or path_id_size > 0 and "stamped" or "default route"
   branch:append_text(string.format(": %s for router %d, %s", record_kinds[kind] or "?", egress, route))

@@ -2,6 +2,7 @@
 
 #include "core/forward/customer_edge.hpp"
 #include "core/forward/ecn.hpp"
+#include "core/forward/flow_sampler.hpp"
 #include "core/forward/fragment_fates.hpp"
 #include "core/forward/held_packets.hpp"
 #include "core/forward/ip_packet.hpp"
@@ -79,7 +80,8 @@ class Forwarder::Engine {
       Record record;
       if (!parse_record(bytes, record)) return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
       if (record.header.kind != RecordKind::kLinkReport) count_in(crossing.port, record.payload);
-      if (crossing.is_congested) record.header.flags |= RecordHeader::kCongested;
+      if (crossing.has_signal)
+        record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
       if (crossing.repair_delay > 0ns) record.header.add_wait(crossing.repair_delay);
       if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
       forward(record, {crossing.port, Downgrade{record.header.mark}});
@@ -145,7 +147,14 @@ class Forwarder::Engine {
   }
 
   void steer(Record& record, PacketTotal total) {
+    if (table_.flow_sampler && --packets_to_sample_ == 0) sample(record);
     if (stamp(record)) counters_.packets[total].add();
+  }
+
+  [[gnu::noinline]] void sample(Record record) {
+    const auto size = static_cast<std::uint16_t>(record.payload.size());
+    packets_to_sample_ = table_.flow_sampler->add(
+        {flow_hash(record.payload), size, record.header.egress, RecentTrail(record.trail)});
   }
 
   bool stamp(Record& record) {
@@ -178,8 +187,19 @@ class Forwarder::Engine {
     record.header.add_wait(returned.kept);
     counters_.packets[PacketTotal::kTakenBack].add();
     if (table_.mode == Mode::kMultipath) undo_own_steering(record);
+    const Arrival arrival{port, Downgrade{record.header.mark}, true};
+    if (!keeps_an_egress(record)) return conclude(record, arrival, {.drop = PacketDrop::kNoPrefix});
     if (is_steerable(record)) stamp(record);
-    forward(record, {port, Downgrade{record.header.mark}, true});
+    forward(record, arrival);
+  }
+
+  // For a packet that is back at its ingress. Its egress may have restarted or stepped back meanwhile.
+  bool keeps_an_egress(Record& record) {
+    const RouterId egress = record.header.egress;
+    if (record.header.hops != 0 || record.header.kind != RecordKind::kIpPacket ||
+        table_.prefixes->owners().is_ordinary(egress))
+      return true;
+    return choose_egress_anew(record, table_.routes_to_owners()) || !reaches(*table_.routes, egress);
   }
 
   // No other router has accepted what this one wrote, so an ID that was written here may be chosen anew.
@@ -218,12 +238,14 @@ class Forwarder::Engine {
            table_.prefixes->egress_for(destination_of(record.payload), routes) != egress;
   }
 
-  void choose_egress_anew(Record& record, const RouteTable& routes) {
+  // False if there is none, and it keeps the one that it had.
+  bool choose_egress_anew(Record& record, const RouteTable& routes) {
     const RouterId egress = table_.prefixes->egress_for(destination_of(record.payload), routes);
-    if (egress == RouterId::kNone || egress == record.header.egress) return;
+    if (egress == RouterId::kNone || egress == record.header.egress) return egress != RouterId::kNone;
     record.header.egress = egress;
     set_stamp(record, {});
     record.address_to({egress});
+    return true;
   }
 
   // Rule M7. If there is no room, all that wait go on, so that this one passes none of them.
@@ -314,6 +336,16 @@ class Forwarder::Engine {
     return queue;
   }
 
+  // Rule L10. What holds a packet that is not ECN-capable left as Not-ECT, so its mark is the underlay's
+  // fault.
+  [[gnu::noinline]] std::uint8_t flags_for_signal(RecordKind kind, ByteView payload, Crossing crossing) {
+    DataLink* link = links_.at(crossing.port);
+    if (link != nullptr && (kind != RecordKind::kIpPacket || (tos_of(payload) & kEcnBits) == 0))
+      link->note_forged_mark();
+    return (crossing.is_congested ? RecordHeader::kCongested : 0) |
+           (crossing.is_ect1 ? RecordHeader::kMetEct1 : 0);
+  }
+
   static bool is_congested(const Record& record) {
     return (record.header.flags & RecordHeader::kCongested) != 0;
   }
@@ -340,12 +372,16 @@ class Forwarder::Engine {
   void deliver(const Record& record) {
     counters_.packets[PacketTotal::kDelivered].add();
     counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0);
-    is_congested(record) ? deliver_congested(record) : edge_.deliver(record.payload, links_.now());
+    const bool has_signal = (record.header.flags & (RecordHeader::kCongested | RecordHeader::kMetEct1)) != 0;
+    has_signal ? deliver_with_signal(record) : edge_.deliver(record.payload, links_.now());
   }
 
-  [[gnu::noinline]] void deliver_congested(Record record) {
+  // RFC 6040, figure 4.
+  [[gnu::noinline]] void deliver_with_signal(Record record) {
+    if (!is_congested(record) && (tos_of(record.payload) & kEcnBits) != kEct0)
+      return edge_.deliver(record.payload, links_.now());
     Bytes packet(record.payload.begin(), record.payload.end());
-    mark_congested(packet);
+    set_ecn(packet, is_congested(record) ? kCongestionExperienced : kEct1);
     edge_.deliver(packet, links_.now());
   }
 
@@ -405,6 +441,7 @@ class Forwarder::Engine {
   NextHop next_hop_{table_, links_.next_routers(), counters_, settings_.legacy_routing};
   HeldPackets held_{kMostHeldBytes};
   HeldPackets waiting_{kMostWaitingBytes};
+  unsigned packets_to_sample_ = 1;
   Instant waiting_due_ = kNever;
   FragmentFates fates_;
   CustomerEdge edge_{table_, shell_, counters_, settings_.observer};
@@ -429,6 +466,8 @@ Instant Forwarder::advance() { return engine_->advance(); }
 void Forwarder::note_overflow() { engine_->links().note_overflow(); }
 void Forwarder::note_socket_drop() { engine_->links().note_socket_drop(); }
 void Forwarder::note_behind() { engine_->links().note_behind(); }
+std::uint64_t Forwarder::packets_shed() const { return engine_->links().packets_shed(); }
+Instant Forwarder::last_paced() const { return engine_->links().last_paced(); }
 
 void Forwarder::check_link(PortNumber port) {
   if (DataLink* link = engine_->links().at(port)) link->check();

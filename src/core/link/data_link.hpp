@@ -3,12 +3,13 @@
 // the wire.
 #pragma once
 
+#include "core/link/ecn_watch.hpp"
 #include "core/link/inbound_stream.hpp"
 #include "core/link/link_keys.hpp"
 #include "core/link/link_monitor.hpp"
 #include "core/link/link_queues.hpp"
 #include "core/link/overload_watch.hpp"
-#include "core/link/padding_clock.hpp"
+#include "core/link/rate_probe.hpp"
 #include "core/wire/replay_window.hpp"
 
 namespace plantain {
@@ -52,28 +53,26 @@ class DataLink {
     DatagramDrop drop{};
     InboundStream* stream = nullptr;  // With the datagram accepted, and still to be unpacked.
     Duration repair_delay{};
+    std::uint8_t ecn = 0;  // The outer field, if it is to be heeded.
   };
   // Both take a datagram of this session. Data must be on a lane that this worker owns.
   Admission admit_data(const DatagramHeader& header, ByteView datagram);
   DatagramDrop receive_report(const DatagramHeader& header, ByteView datagram, bool is_detoured);
+  // A mark has come on what left as Not-ECT.
+  void note_forged_mark() { marks_.note_forged_mark(context_.now); }
 
   // Sends what is due and judges. Returns when to call again; it does nothing before then.
   Instant advance();
   // This thread has not run for a while, which is no news of a link that was silent before.
   void excuse_silence() {
-    if (verdict_.liveness < Liveness::kSilent) monitor_.silence.excuse(context_.now);
+    if (liveness() < Liveness::kSilent) monitor_.silence.excuse(context_.now);
   }
-  // Its padding is filling something on the way, short of the rate that would show a mend.
-  bool pads_in_vain() const;
-  bool may_lack_room() const;  // For traffic.
-  void rest_padding() { padding_clock_.rest(context_.now); }
   std::size_t take_incomplete() { return std::exchange(incomplete_, 0); }
 
   const LinkSession& session() const { return *session_; }
 
  private:
   struct Lane {
-    InboundStream& of(TrafficClass traffic_class);
     Instant report_due() const;
 
     unsigned number = 0;
@@ -84,6 +83,14 @@ class DataLink {
   };
 
   Lane& lane_of(unsigned number);
+  InboundStream& stream_of(Lane& lane, TrafficClass traffic_class);
+  bool states_facts() const { return (session_->capabilities & kStatesFacts) != 0; }
+  Liveness liveness() const { return health_.verdict().liveness; }
+  std::uint8_t heed_ecn();
+  std::uint8_t ecn_for(const ClassQueue& queue, const OutboundStream::Burst& burst);
+  bool is_ecn_sample_resolved() const;
+  bool note_loss_to_ecn(TrafficClass traffic_class, std::uint64_t counter);
+  void note_first_repair(TrafficClass traffic_class, std::uint64_t counter);
   std::size_t overhead() const { return udp_overhead(session_->neighbor_address.address.family); }
   bool is_retired() const { return finished_at_ != kNever; }
   [[gnu::noinline]] bool may_join(ClassQueue& queue, Record& record, std::uint8_t tos);
@@ -91,7 +98,7 @@ class DataLink {
   void note_neighbor_overloaded(bool is_behind);
   void shed_overload();
   bool is_shed(const Record& record) const {
-    return sheds_ && record.header.hops == 0 && record.header.kind == RecordKind::kIpPacket;
+    return sheds_ && overload_.refuses(record.header.hops) && record.header.kind == RecordKind::kIpPacket;
   }
   // Finding a limit costs a packet, so one stream's finding serves all. It may be false, so each keeps to the
   // size that it sees pass, and ends that by its own poll.
@@ -110,7 +117,8 @@ class DataLink {
   Instant poll_if_idle();
   void try_again(ClassQueue& queue);
   void send_specimen(ClassQueue& queue);
-  Instant pad();
+  void order_probe(ProbeOrder order);
+  Instant probe();
   std::size_t send_filler(ClassQueue& queue, Bytes filling);
   void poll(ClassQueue& queue, bool full_size = false);
   Instant send_due_reports(Lane& lane);
@@ -128,13 +136,19 @@ class DataLink {
   LinkKeys keys_;
   LinkMonitor monitor_;
   OverloadWatch overload_;
+  EcnDropWatch ecn_;
+  EcnMarkWatch marks_;
   LinkQueues queues_;
   ReportBudget budget_;
   std::vector<std::unique_ptr<Lane>> lanes_;  // This worker's own comes first.
 
-  double padding_ = 0;
-  PaddingClock padding_clock_;
+  RateProbe probe_;
+  struct {
+    TrafficClass which = TrafficClass::kDefault;
+    double pace = 0;
+  } probed_class_;
 
+  Duration lateness_{};
   Instant due_{};
   Instant next_review_{};
   Instant last_idle_poll_{};
@@ -146,7 +160,7 @@ class DataLink {
   std::size_t incomplete_ = 0;
   std::size_t report_bytes_ = 0;  // Sent since the last answer.
   std::size_t buffer_bytes_ = 0;  // As reported.
-  LinkVerdict verdict_;
+  LinkHealth health_;
   bool was_quiet_ = false;
   bool is_avoided_ = false;
   bool has_new_routes_ = false;

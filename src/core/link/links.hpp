@@ -25,6 +25,10 @@ class Links {
     note_overflow();
     context_.behind_until = context_.now + kReviewInterval;
   }
+  // So far, for neighbours that were behind.
+  std::uint64_t packets_shed() const { return context_.packets_shed; }
+  // When a queue last waited for its link's pace.
+  Instant last_paced() const { return context_.last_paced; }
 
   void install(RouterId self, const PortTable& ports);
   const NextRouters& next_routers() const { return next_routers_; }
@@ -37,14 +41,18 @@ class Links {
   template <typename Handle>
   void receive(ByteView datagram, std::uint8_t tos, Handle handle, Duration waited = {}) {
     context_.arrived = context_.now - waited;
+    context_.ecn = tos & kEcnBits;
     const DataLink::Admission admission = admit(datagram, false, true);
     if (admission.stream == nullptr) return;
     const auto header = load<DatagramHeader>(datagram.data());
-    const Crossing crossing{header.to_port, admission.repair_delay,
-                            (tos & kEcnBits) == kCongestionExperienced};
+    const Crossing crossing{header.to_port, admission.repair_delay, is_ecn_signal(tos),
+                            admission.ecn == kCongestionExperienced, admission.ecn == kEct1};
     if (!admission.stream->unpack(header.counter, body_of(datagram), crossing, handle)) malformed_.add();
   }
-  void receive_report(ByteView datagram, bool is_detoured) { admit(datagram, is_detoured, false); }
+  void receive_report(ByteView datagram, bool is_detoured) {
+    context_.ecn = 0;
+    admit(datagram, is_detoured, false);
+  }
 
   // Sends what is due. Returns when to call again.
   Instant advance();
@@ -60,7 +68,6 @@ class Links {
   DataLink::Admission admit(ByteView datagram, bool is_detoured, bool may_be_data);
   DataLink* find(const DatagramHeader& header) const;
   void install_port(std::size_t port, const LinkTerms& terms);
-  void let_padding_yield();
 
   LinkContext context_;
   CounterSet<DatagramDrop>& drops_;

@@ -6,10 +6,11 @@
 namespace plantain {
 namespace {
 
-// Less than this waits for the next beat to be acknowledged, which costs no datagram and no wake-up.
+// Less than this is acknowledged at the beat port, which wakes nobody.
 constexpr std::size_t kAcknowledgeAtOnceBytes = 2500;
 // A status names only the last 64 datagrams, and one read of the socket can bring more.
 constexpr std::uint64_t kAcknowledgeEvery = 32;
+constexpr int kBeatsToAcknowledge = 2;
 // The beat socket of a router with more links has no room to spare for advertisements.
 constexpr std::size_t kMostLinksForQuietNews = 32;
 // Shares of a link's rate.
@@ -75,6 +76,7 @@ void Adjacency::open_session(const Hello& hello, const Handshake::Outcome& outco
       SecureChannel(std::move(link), outcome.local, hello.sender, context_.settings.keys),
       Flooder(timers.beat, outcome.round_trip, capabilities), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
+  if (context_.can_route_without_prefixes) session_->flooder.put_links_first();
   standing_.begin_session();
   set_status(LinkStatus::kSyncing, LinkCause::kNone, now);
 }
@@ -103,12 +105,14 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   }
   session.confirm.reset();
   message->status.synced = message->status.synced || session.neighbor.synced;
-  const bool is_bare = message->summaries.empty() && message->adverts.empty();
+  const bool is_bare = !message->has_items();
   const bool asks_for_beat = channel == Channel::kControl && is_bare && message->status.waiting &&
                              message->status.acknowledged == session.neighbor.acknowledged;
   session.owes_control_beat |= asks_for_beat;
   context_.ports_changed |=
       status() == LinkStatus::kLossy && message->status.drained != session.neighbor.drained;
+  context_.ports_changed |= message->status.lateness != session.neighbor.lateness;
+  if (message->status.acknowledged != session.neighbor.acknowledged) session.awaited_since = now;
   session.neighbor = message->status;
   session.owes_beat |= message->status.waiting;
   session.heard = now;
@@ -125,6 +129,10 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
     note_load(header.counter, datagram.size(), now);
   }
   context_.received_adverts = std::move(message->adverts);
+  for (AdvertPiece& piece : message->pieces) {
+    if (auto advert = session.pieces.add(std::move(piece)))
+      context_.received_adverts.push_back(std::move(*advert));
+  }
   return std::nullopt;
 }
 
@@ -163,12 +171,15 @@ void Adjacency::set_carrier(bool present, Instant now) {
 
 void Adjacency::hear_verdict(const LinkVerdict& verdict, Instant now) {
   if (!session_ || verdict.epoch != session_->channel.session()->epoch) return;
-  const bool was_silent = standing_.liveness() == Liveness::kSilent;
+  const bool was_silent = standing_.liveness() >= Liveness::kSilent;
   standing_.hear(verdict, now);
   // If only this direction is cut, the goodbye may be the neighbour's only way to learn of it.
-  if (standing_.liveness() == Liveness::kDead) return leave(now, LinkCause::kSilence);
+  if (is_dead()) return leave(now, LinkCause::kSilence);
   if (was_silent && standing_.liveness() == Liveness::kAlive) session_->flooder.resend_unacknowledged();
 }
+
+// While either end is late, only the beats can tell that.
+bool Adjacency::is_dead() const { return standing_.liveness() == Liveness::kDead && lateness() == 0ns; }
 
 void Adjacency::reconfigure(const PortSettings& next, Instant now) {
   const bool has_new_far_end = next.neighbor_address != settings().neighbor_address ||
@@ -197,7 +208,8 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   Session& session = *session_;
   const Timers& timers = context_.settings.timers;
   session.heard = std::min(session.heard + own_lateness, now);
-  if (now >= session.heard + timers.dead + session.round_trip) return leave(now, LinkCause::kSilence);
+  const Duration patience = timers.dead + session.round_trip + std::min(lateness(), timers.dead);
+  if (is_dead() || now >= session.heard + patience) return leave(now, LinkCause::kSilence);
   session.flooder.on_beat();
   report_.counters.retransmissions += session.flooder.expire(timers.beat, now);
   if (session.synced) {
@@ -212,15 +224,18 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
 }
 
 bool Adjacency::is_resting(Instant now) const {
-  return !session_ || !(is_coming_up() || is_waiting(now) || session_->owes_beat);
+  return !session_ ||
+         !(is_coming_up() || is_waiting(now) || session_->owes_beat || session_->flooder.waits_for_beats());
 }
 
-// Rule S8. Packets for this router need no prefixes, so one that has just started does not wait long for
-// them. With a second port it does, or another neighbour would take part of them for all.
+// Rule S8. Where some router would take part of the prefixes for all, only one that has just started and has
+// no second neighbour to pass them to may go ahead without them.
 bool Adjacency::knows_enough(Instant now) const {
-  return session_->synced ||
-         (!context_.has_joined && context_.settings.ports.size() == 1 &&
-          session_->flooder.knows_all_links() && now >= since() + context_.settings.timers.settling());
+  const bool is_new_leaf = !context_.has_joined && context_.settings.ports.size() == 1;
+  const Timers& timers = context_.settings.timers;
+  const Duration wait = context_.can_route_without_prefixes ? timers.quiet_beat() : timers.settling();
+  return session_->synced || ((context_.can_route_without_prefixes || is_new_leaf) &&
+                              session_->flooder.knows_all_links() && now >= since() + wait);
 }
 
 // Rule S5. Until the neighbour is synced too, T1 keeps the link unused, unless its earlier life listed it.
@@ -233,8 +248,22 @@ bool Adjacency::may_come_up(Instant now) {
          !context_.database.listed_back(context_.settings.id, link);
 }
 
+// Rule L9. A rise wakes the neighbour, which is about to miss an answer.
+void Adjacency::follow_workers() {
+  const std::uint8_t step = lateness_step(context_.shell.workers_lateness());
+  session_->status_due |= step > session_->lateness;
+  context_.ports_changed |= std::exchange(session_->lateness, step) != step;
+}
+
+Duration Adjacency::lateness() const {
+  if (!session_) return {};
+  const std::uint8_t step = std::max(session_->lateness, session_->neighbor.lateness);
+  return std::min(lateness_of(step), 2 * context_.settings.timers.dead);
+}
+
 void Adjacency::update_status(Instant now) {
   if (!session_) return;
+  follow_workers();
   if (!session_->synced && session_->flooder.has_caught_up()) session_->synced = session_->status_due = true;
   if (status() == LinkStatus::kSyncing) {
     if (!may_come_up(now)) return;
@@ -243,7 +272,7 @@ void Adjacency::update_status(Instant now) {
   }
   context_.ports_changed |=
       std::exchange(report_.loss_grade, standing_.loss_grade()) != standing_.loss_grade();
-  if (standing_.liveness() == Liveness::kSilent &&
+  if (standing_.liveness() >= Liveness::kSilent &&
       (status() == LinkStatus::kSuspect || now >= end_of_hesitation())) {
     set_status(LinkStatus::kSuspect, LinkCause::kSilence, now);
   } else if (standing_.loss_grade() > 0) {
@@ -263,7 +292,7 @@ Instant Adjacency::next_wake() const {
 
 Instant Adjacency::end_of_hesitation() const {
   const bool hesitates = (status() == LinkStatus::kUp || status() == LinkStatus::kLossy) &&
-                         standing_.liveness() == Liveness::kSilent;
+                         standing_.liveness() >= Liveness::kSilent;
   return hesitates ? standing_.silent_since() + context_.hesitation : kNever;
 }
 
@@ -274,7 +303,8 @@ void Adjacency::set_status(LinkStatus next, LinkCause cause, Instant now) {
   if (next > LinkStatus::kUp && status() == LinkStatus::kUp) ++report_.counters.times_costed_out;
   const LinkSession* link = session_ ? session_->channel.session().get() : nullptr;
   context_.shell.report(LinkChanged{settings().number, report_.neighbor, status(), next, cause,
-                                    link != nullptr ? link->local_session ^ link->remote_session : 0});
+                                    link != nullptr ? link->local_session ^ link->remote_session : 0,
+                                    session_ ? standing_.reason() : HealthReason::kNone});
   context_.ports_changed = true;
   report_.status = next;
   report_.cause = cause;
@@ -303,11 +333,15 @@ void Adjacency::send_control(Instant now) {
     send(port, datagram);
     if (std::ranges::any_of(load.adverts, &AdvertKey::holds_prefixes))
       flooder.pace_prefixes(time_to_spare(datagram.size()), now);
+    if (!flooder.awaits_acknowledgement()) session_->awaited_since = now;
     flooder.sent(std::move(load), counter, datagram.size(), now);
   }
   session_->end_of_gap = flooder.end_of_gap(now);
-  if (session_->status_due || session_->owes_control_beat)
+  if (session_->status_due || session_->owes_control_beat) {
     seal_and_send(Channel::kControl, begin_datagram(now));
+  } else if (session_->unacknowledged_bytes > 0) {
+    seal_and_send(Channel::kBeat, begin_datagram(now));
+  }
 }
 
 // Rule F9. How long the link takes to carry a datagram of this size in the room that its data leaves. A
@@ -331,10 +365,17 @@ bool Adjacency::misses_beats(Instant now) const {
   return now >= session_->heard + context_.settings.timers.quiet_beat() * 5 / 2;
 }
 
+// News that was lost has not woken the neighbour, whose calm beats would be slow to show the loss.
+bool Adjacency::misses_acknowledgement(Instant now) const {
+  return session_->flooder.awaits_acknowledgement() && lateness() == 0ns &&
+         now >= session_->awaited_since + session_->round_trip +
+                    kBeatsToAcknowledge * context_.settings.timers.beat;
+}
+
 // Rule F8. The beat port may be all that is blocked, or the neighbour's timers may be slower than ours.
 void Adjacency::ask_by_control_port(Instant now) {
   Session& session = *session_;
-  if (!misses_beats(now) || standing_.liveness() != Liveness::kAlive ||
+  if (!(misses_beats(now) || misses_acknowledgement(now)) || standing_.liveness() != Liveness::kAlive ||
       now < session.last_asked + context_.settings.timers.quiet_beat())
     return;
   session.last_asked = now;
@@ -364,6 +405,7 @@ Status Adjacency::own_status(Instant now) const {
           .waiting = is_waiting(now),
           .same_wiring = session.same_wiring,
           .drained = settings().drained,
+          .lateness = session.lateness,
           .link_status = raw(status()),
           .acknowledged = session.loads_received.highest(),
           .acknowledged_bits = session.loads_received.recent(),
@@ -408,8 +450,8 @@ LinkTerms Adjacency::terms() const {
   return {.session = session_ ? session_->channel.session() : nullptr,
           .can_send = status() >= LinkStatus::kUp,
           .capacity = settings().capacity_mbps > 0 ? settings().capacity_mbps * 1e6 / 8 : kUnpaced,
-          .silence = {timers.suspect, timers.dead},
-          .padding = standing_.padding()};
+          .silence = {timers.suspect, timers.dead, lateness()},
+          .probe = standing_.advice().probe};
 }
 
 std::optional<AdvertLink> Adjacency::advertised() const {
@@ -417,15 +459,18 @@ std::optional<AdvertLink> Adjacency::advertised() const {
   LinkCondition condition = settings().drained ? LinkCondition::kDrained : LinkCondition::kClean;
   // There is one condition for a link, so either end's drain shows as one more degree of loss.
   const bool is_drained = settings().drained || session_->neighbor.drained;
-  if (status() == LinkStatus::kLossy)
+  const LinkAdvice& advice = standing_.advice();
+  const bool is_only_dearer = report_.cause == LinkCause::kShrunk && advice.remedy == Remedy::kDearer;
+  if (status() == LinkStatus::kLossy && !is_only_dearer && !advice.is_needed)
     condition = lossy_condition(std::min(report_.loss_grade + (is_drained ? 1 : 0), kLossDegrees - 1));
   if (status() == LinkStatus::kSuspect) condition = LinkCondition::kSuspect;
-  return AdvertLink{
-      settings().number, {report_.neighbor, settings().neighbor_port}, settings().cost, condition};
+  const std::uint32_t cost = std::max(settings().cost, advice.remedy == Remedy::kNone ? 0 : kDearerCost);
+  return AdvertLink{settings().number, {report_.neighbor, settings().neighbor_port}, cost, condition};
 }
 
 PortReport Adjacency::report() const {
   PortReport report = report_;
+  if (session_) report.reason = standing_.reason();
   if (may_lead_elsewhere_) report.neighbor = RouterId::kNone;
   if (session_)
     report.neighbor_status = LinkStatus{std::min(session_->neighbor.link_status, raw(LinkStatus::kSuspect))};

@@ -6,8 +6,6 @@
 namespace plantain {
 namespace {
 
-// Long enough for a change to settle and its paths to be found.
-constexpr Duration kActivityMemory = 1s;
 // Leaves the control thread idle between slices of a large change of prefixes.
 constexpr Duration kSliceInterval = 5ms;
 constexpr Duration kTwinMemory = 3s;
@@ -17,8 +15,7 @@ constexpr Duration kTwinMemory = 3s;
 LinkState::LinkState(RouterSettings settings, SequenceHints hints, LinkStateShell& shell, Instant now)
     : context_{.settings = std::move(settings), .shell = shell},
       originator_(context_.settings.id, hints, context_.database, shell),
-      next_beat_(now),
-      last_activity_(now) {
+      next_beat_(now) {
   apply_port_settings(now);
   originator_.prefixes().configure(context_.settings.prefixes);
   while (originator_.is_laying_out()) originator_.lay_out_some_prefixes();
@@ -101,6 +98,7 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
   context_.database.store(advert);
   context_.neighborhood.forget(key);
   tombstones_.note_stored(key);
+  if (key.part == 0) note_release(advert);
   for (const auto& [number, port] : ports_) {
     port->on_stored(key, version, from, can_wait ? Urgency::kAtNextBeat : Urgency::kAtOnce, can_wait);
   }
@@ -147,11 +145,6 @@ void LinkState::reconfigure(RouterSettings next, Instant now) {
   apply_port_settings(now);
 }
 
-void LinkState::withhold_prefixes(bool withheld) {
-  originator_.withhold_prefixes(withheld);
-  describe_links();
-}
-
 void LinkState::retire(RouterId router) {
   if (router != settings().id) store(tombstones_.make_for(router), nullptr);
 }
@@ -170,6 +163,8 @@ void LinkState::apply_port_settings(Instant now) {
 // One advertisement withdraws every link, so that the neighbours' own need wake nobody.
 void LinkState::leave(Instant now) {
   context_.settings.drained = false;  // Then the next life's first advertisement is no news either.
+  originator_.describe_groups(
+      {.withholding = group_states().withholding, .withdrawn = group_states().withdrawn});
   originator_.describe_links(settings(), {});
   for (const Advert& advert : originator_.take_due(now)) store(advert, nullptr);
   for (const auto& [number, port] : ports_) {
@@ -197,7 +192,10 @@ LinkState::News LinkState::advance(Instant now) {
     context_.has_joined |= port->status() >= LinkStatus::kUp && !port->is_up_ahead_of_prefixes();
   }
   context_.database.advance(now);
-  if (context_.ports_changed) describe_links();
+  const std::size_t unsettled = std::ranges::count_if(ports_, [](const auto& entry) {
+    return entry.second->is_up_ahead_of_prefixes() || entry.second->is_coming_up();
+  });
+  if (std::exchange(unsettled_links_, unsettled) != unsettled || context_.ports_changed) describe_links();
   if (now >= next_slice_ && has_slices()) {
     originator_.lay_out_some_prefixes();
     for (const Advert& advert : tombstones_.take_slice()) store(advert, nullptr);
@@ -215,10 +213,11 @@ LinkState::News LinkState::advance(Instant now) {
 
 void LinkState::schedule_beat(bool on_beat, Instant now) {
   const auto is_resting = [&](const auto& entry) { return entry.second->is_resting(now); };
-  if (std::ranges::any_of(stored_, [](AdvertKey key) { return key.part != kLoadPart; })) last_activity_ = now;
-  const bool rests =
-      now - last_activity_ >= kActivityMemory && std::all_of(ports_.begin(), ports_.end(), is_resting);
-  const Instant next = now + (rests ? settings().timers.quiet_beat() : settings().timers.beat);
+  const bool rests = originator_.is_idle() && std::all_of(ports_.begin(), ports_.end(), is_resting);
+  const Timers& timers = settings().timers;
+  // A host that is short of CPU has none for beats that could only come late.
+  const Duration quick_beat = std::clamp(context_.shell.workers_lateness(), timers.beat, timers.quiet_beat());
+  const Instant next = now + (rests ? timers.quiet_beat() : quick_beat);
   next_beat_ = on_beat ? next : std::min(next_beat_, next);
 }
 
@@ -230,10 +229,37 @@ Instant LinkState::next_wake() const {
 
 void LinkState::describe_links() {
   std::vector<AdvertLink> links;
+  std::vector<AdvertLink> restarting;
   for (const auto& [number, port] : ports_) {
-    if (const auto link = port->advertised()) links.push_back(*link);
+    if (std::optional<AdvertLink> link = port->advertised()) {
+      // Rule S8. The prefixes still fill it, so transit keeps to other ways.
+      if (port->is_up_ahead_of_prefixes() && context_.can_route_without_prefixes)
+        link->condition = std::max(link->condition, LinkCondition::kDrained);
+      links.push_back(*link);
+      in_service_.insert(number);
+    } else if (port->is_coming_up() && in_service_.contains(number)) {
+      restarting.push_back({number, {port->neighbor()}});
+    } else {
+      in_service_.erase(number);
+    }
   }
-  originator_.describe_links(settings(), links);
+  // Rule R15. This may overtake what its neighbours say, and would then look like a goodbye.
+  const auto is_returning_link = [](const auto& entry) {
+    return entry.second->is_coming_up() && entry.second->knew_an_earlier_life();
+  };
+  if ((!context_.has_joined && links.empty()) || std::ranges::any_of(ports_, is_returning_link))
+    restarting.push_back({.far_end = {settings().id}});
+  originator_.describe_links(settings(), links, restarting);
+}
+
+// Rule S8. A router of 0.8.0 would take part of a table for all. With only small tables there is no hurry.
+void LinkState::note_release(const Advert& first_part) {
+  const auto note = [router = first_part.key().origin](absl::btree_set<RouterId>& routers, bool is_one) {
+    is_one ? void(routers.insert(router)) : void(routers.erase(router));
+  };
+  note(without_groups_, !first_part.origin_reads_groups() && !first_part.is_retired());
+  note(with_several_parts_, !first_part.item(AdvertItem::kLastPrefixPart).empty());
+  context_.can_route_without_prefixes = without_groups_.empty() && !with_several_parts_.empty();
 }
 
 bool LinkState::is_joining(Instant now) const {
