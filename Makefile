@@ -53,11 +53,15 @@ test-rates:
 
 test-asan: SANITIZERS = address,undefined
 test-tsan: SANITIZERS = thread
+# A network in virtual time has one thread. The simulator's test of several is run by name.
+test-tsan: SELECTION = -LE '^(link|paths|balance|control|sim)$$'
+test-tsan: ALSO = tests/fail-on-sanitizer-reports $(call ctest,$(BUILD)/tsan) -L sim -R Threads
 test-asan test-tsan: test-%:
 	@$(INSTALL_PACKAGES) build test
 	$(call configure,$(BUILD)/$*,-DPLANTAIN_SANITIZE=$(SANITIZERS))
 	$(call compile,$(BUILD)/$*,all)
-	tests/fail-on-sanitizer-reports $(call ctest,$(BUILD)/$*)
+	tests/fail-on-sanitizer-reports $(call ctest,$(BUILD)/$*) $(SELECTION)
+	$(ALSO)
 	tests/fail-on-sanitizer-reports env $(call pytest,$(BUILD)/$*,sanitized) $(SIDE_BY_SIDE)
 
 fuzz:
