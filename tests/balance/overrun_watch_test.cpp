@@ -22,6 +22,7 @@ class OverrunLink : public ::testing::Test {
       reading.refused_bytes += (traffic - carried) * 1e5;
       reading.delivered_bytes += carried * 1e5;
       reading.queued_bytes = traffic > carried ? 3000 : 0;
+      reading.waits_for_pace = traffic > carried && reading.stated_rate == 0 && !is_stalling;
       log_.note(reading, now_ += 100ms);
       const std::optional<Overrun> before = watch.statement();
       watch.note(log_, is_awaited, now_);
@@ -34,6 +35,7 @@ class OverrunLink : public ::testing::Test {
   OverrunWatch watch;
   LinkReading reading;
   bool is_awaited = false;
+  bool is_stalling = false;
 
  private:
   DeliveryLog log_;
@@ -67,6 +69,13 @@ TEST_F(OverrunLink, OneThatKeepsItsStatedRateIsNotRemembered) {
   run(2s, 9, 5);
   run(2500ms, 3, 5);
   EXPECT_FALSE(watch.statement());
+}
+
+TEST_F(OverrunLink, AQueueForANeighborThatStallsIsNoNews) {
+  is_stalling = true;
+  EXPECT_EQ(run(3s, 9, 5), 0);
+  reading.stated_rate = 100e6;
+  EXPECT_EQ(run(3s, 9, 5), 0);
 }
 
 TEST_F(OverrunLink, ALoadThatKeepsSwingingIsFloodedSeldom) {

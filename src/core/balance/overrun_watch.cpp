@@ -14,12 +14,23 @@ constexpr double kCoarseness = 0.1;
 constexpr Duration kLull = 1s;
 
 bool has_queue(const LinkReading& reading) { return reading.queued_bytes > 0; }
+bool waits_for_a_pace(const LinkReading& reading) {
+  return reading.waits_for_pace || reading.waits_for_class_pace;
+}
+
+// Packets also queue for a neighbour that stalls, and flooding that would make busy hosts busier.
+bool is_overrun(const DeliveryLog& log) {
+  if (!log.is_overrun(DeliveryLog::kGlance, has_queue)) return false;
+  const double stated = log.latest().stated_rate;
+  return log.is_overrun(DeliveryLog::kGlance, waits_for_a_pace) ||
+         (stated > 0 && log.sent_rate(DeliveryLog::kGlance) >= kShrunkShare * stated);
+}
 
 }  // namespace
 
 void OverrunWatch::note(const DeliveryLog& log, bool is_awaited, Instant now) {
   is_awaited_ = is_awaited;
-  if (!log.is_overrun(DeliveryLog::kGlance, has_queue)) {
+  if (!is_overrun(log)) {
     if (!statement_ || now < last_overrun_ + kLull) return;
     statement_ = worst_;
     // The room of a link that keeps its stated rate follows from its flooded load.
