@@ -26,6 +26,11 @@ constexpr int kStarvedGain = 12;
 constexpr Duration kLongestStarvedPause = 50ms;
 // Fewer could be a mishap.
 constexpr unsigned kReviewsToBeStarved = 3;
+// Shares of the time that the cores stand idle. Above the first, pausing would save what nobody wants. Below
+// the last, the host is full.
+constexpr double kSpare = 2.0 / 3;
+constexpr double kBusy = 1.0 / 3;
+constexpr double kFull = 1.0 / 16;
 
 Duration mean_wait(const CoreQueueing& recent) {
   return recent.waited / std::max<std::int64_t>(recent.turns, 1);
@@ -33,11 +38,16 @@ Duration mean_wait(const CoreQueueing& recent) {
 
 }  // namespace
 
-Duration next_pause(Duration pause, const CoreQueueing& recent, bool may_be_starved) {
+Duration longest_pause(double idle_share) {
+  const double part = idle_share < kFull ? kFull / std::max(idle_share, 1e-3)
+                                         : std::clamp((kSpare - idle_share) / (kSpare - kBusy), 0.0, 1.0);
+  return std::min(std::chrono::duration_cast<Duration>(kLongestPause * part), kLongestStarvedPause);
+}
+
+Duration next_pause(Duration pause, const CoreQueueing& recent, Duration longest) {
   const Duration wait = std::min(mean_wait(recent), kLongestStarvedPause);
   Duration target = wait < kCrowded ? Duration{} : std::min(wait * (wait / kEvenWait), kLongestPause);
-  if (may_be_starved && wait > kStarved)
-    target = std::min(target + kStarvedGain * (wait - kStarved), kLongestStarvedPause);
+  target = std::min(target + kStarvedGain * std::max(wait - kStarved, Duration{}), longest);
   const Duration next = pause + (target - pause) / (target > pause ? 2 : 4);
   return next < kShortestPause ? Duration{} : next;
 }
@@ -80,8 +90,15 @@ void BatchPacer::review(Instant now) {
   const std::uint64_t turns = std::max(total.turns - last_.turns, std::exchange(rounds_since_review_, 0));
   const CoreQueueing recent{total.waited - last_.waited, turns};
   starved_reviews_ = mean_wait(recent) > kStarved ? starved_reviews_ + 1 : 0;
-  pause_ = next_pause(pause_, recent, is_starved() || starved_reviews_ >= kReviewsToBeStarved);
+  pause_ = next_pause(pause_, recent, allowed_pause(mean_wait(recent), now));
   last_ = total;
+}
+
+// The host is not even looked at unless a pause is in question.
+Duration BatchPacer::allowed_pause(Duration wait, Instant now) {
+  if (wait < (bytes_per_second_ > 0 ? kCrowded : kStarved / 2)) return {};
+  const Duration longest = longest_pause(host_.idle_share(now).value_or(kBusy));
+  return is_starved() || starved_reviews_ >= kReviewsToBeStarved ? longest : std::min(longest, kLongestPause);
 }
 
 // The file holds three numbers: nanoseconds run, nanoseconds queued, and turns on a core.

@@ -1,10 +1,12 @@
 // Decides how long a worker pauses to let a batch fill. A wake-up and a send cost the same for one packet
 // as for a hundred, so on a crowded machine waiting saves more time than it takes. With a core to spare
-// it only adds delay. The kernel knows which holds: it counts how long each thread queued for a core.
+// it only adds delay. The kernel knows which holds: it counts how long each thread queued for a core, and
+// how long each core stood idle.
 #pragma once
 
 #include "common/base/file_descriptor.hpp"
 #include "common/base/time.hpp"
+#include "runtime/idle_meter.hpp"
 #include "runtime/settings.hpp"
 
 namespace plantain {
@@ -16,8 +18,10 @@ struct CoreQueueing {
   Duration ran{};
 };
 
+// While the cores stand idle for this share of the time.
+Duration longest_pause(double idle_share);
 // The pause that should follow `pause`, given the queueing since that was chosen.
-Duration next_pause(Duration pause, const CoreQueueing& recent, bool may_be_starved = false);
+Duration next_pause(Duration pause, const CoreQueueing& recent, Duration longest);
 
 // Belongs to the thread that constructs it.
 class BatchPacer {
@@ -41,10 +45,12 @@ class BatchPacer {
 
  private:
   void review(Instant now);
+  Duration allowed_pause(Duration wait, Instant now);
   CoreQueueing read_queueing() const;
 
   std::size_t full_round_;
   FileDescriptor statistics_;
+  IdleMeter host_;
   CoreQueueing last_;
   Instant last_review_{};
   std::size_t last_round_ = 0;

@@ -117,7 +117,7 @@ void Worker::run() {
     const Instant now = Instant::clock::now();
     catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
     pacer.allow_lateness(may_be_late_ && now > forwarder_.last_paced() + kPacingMemory);
-    pacer.note_round(now, round_bytes_);
+    pacer.note_round(now, round_had_data_ ? round_bytes_ : 0);
     heap.note_round(forwarder_.counters(), now);
     const bool goes_on = idle.stays_awake(now, round_had_data_) || ready != Sources{};
     const Duration pause = goes_on ? 0ns : pacer.pause();

@@ -7,7 +7,8 @@ namespace plantain {
 namespace {
 
 constexpr Duration kPeriod = 1s;
-constexpr Duration kUsualOverrun = 25ms;
+// Shorter ones are common on a busy host, and telling the neighbours of each would take more CPU than it has.
+constexpr Duration kUsualOverrun = 150ms;
 
 }  // namespace
 

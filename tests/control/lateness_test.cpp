@@ -61,6 +61,17 @@ TEST_P(StatedLateness, ThatIsOverDelaysNothing) {
   EXPECT_LE(until(LinkStatus::kSuspect), 30ms);
 }
 
+TEST_P(StatedLateness, ThatWaversWakesNobody) {
+  state(100ms);
+  int wakings = 0;
+  net.lose = [&](const Flight& flight) {
+    wakings += flight.channel == Channel::kControl;
+    return false;
+  };
+  for (int step = 0; step < 100; ++step) state(step % 2 == 0 ? 200ms : 100ms);
+  EXPECT_EQ(wakings, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(ByEitherEnd, StatedLateness, testing::Values(0, 1));
 
 struct CalmBeats : testing::Test {

@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <sstream>
 #include <thread>
 #include <vector>
 
@@ -12,8 +13,9 @@
 namespace plantain {
 namespace {
 
-Duration settle(Duration pause, Duration wait_for_core) {
-  for (int review = 0; review < 30; ++review) pause = next_pause(pause, {wait_for_core * 100, 100});
+Duration settle(Duration pause, Duration wait_for_core, double idle_share = 0.2) {
+  for (int review = 0; review < 30; ++review)
+    pause = next_pause(pause, {wait_for_core * 100, 100}, longest_pause(idle_share));
   return pause;
 }
 
@@ -26,14 +28,35 @@ TEST(BatchPacer, WaitsLongerTheMoreCrowdedTheMachineUpToALimit) {
 }
 
 TEST(BatchPacer, MakesFarFewerRoundsOnlyOnAHostThatStaysStarved) {
-  const auto settle_starved = [](Duration wait) {
-    Duration pause{};
-    for (int review = 0; review < 30; ++review) pause = next_pause(pause, {wait * 100, 100}, true);
-    return pause;
-  };
-  EXPECT_LE(settle_starved(1500us), 8ms);
-  EXPECT_GT(settle_starved(5ms), 30ms);
-  EXPECT_LE(settle_starved(1s), 50ms);
+  EXPECT_LE(settle({}, 1500us, 0), 8ms);
+  EXPECT_GT(settle({}, 5ms, 0), 30ms);
+  EXPECT_LE(settle({}, 1s, 0), 50ms);
+  EXPECT_LE(settle({}, 1s, 0.1), 8ms);
+}
+
+TEST(BatchPacer, NeverWaitsOnIdleCoresHoweverSlowlyTheyWake) { EXPECT_EQ(settle(8ms, 5ms, 0.7), 0ns); }
+
+TEST(IdleMeter, CountsOnlyTheCoresThatMayBeUsed) {
+  std::istringstream statistics(
+      "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 9 9 9 9 9 9 9 9 0 0\ncpu1 1 2 3 40 5 6 7 8 1 1\n"
+      "cpu12 0 0 0 100 0 0 0 0 0 0\nintr 1 9 9 9 9\n");
+  cpu_set_t cores{};
+  for (const int core : {1, 9, 12}) CPU_SET(core, &cores);
+  const CoreTicks ticks = ticks_of(cores, statistics);
+  EXPECT_EQ(ticks.idle, 145);
+  EXPECT_EQ(ticks.all, 172);
+}
+
+TEST(IdleMeter, FindsACoreFullThatItsThreadKeepsBusy) {
+  std::thread([] {
+    cpu_set_t core{};
+    CPU_SET(::sched_getcpu(), &core);
+    ASSERT_EQ(::sched_setaffinity(0, sizeof core, &core), 0);
+    IdleMeter meter;
+    std::optional<double> share;
+    while (!share) share = meter.idle_share(Instant::clock::now());
+    EXPECT_EQ(share, 0);
+  }).join();
 }
 
 TEST(BatchPacer, StopsWaitingWhenTheCrowdHasGone) { EXPECT_EQ(settle(8ms, 20us), 0ns); }

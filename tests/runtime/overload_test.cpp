@@ -78,7 +78,7 @@ TEST(WorkerLateness, ShowsAWorkerThatHasNotComeBack) {
   WorkerLateness lateness;
   EXPECT_EQ(lateness.overdue(kStart), 0ms);
   lateness.note_round(kStart, 0ms, kStart + 100ms);
-  EXPECT_EQ(lateness.overdue(kStart + 110ms), 0ms);
+  EXPECT_EQ(lateness.overdue(kStart + 200ms), 0ms);
   EXPECT_EQ(lateness.overdue(kStart + 400ms), 300ms);
 }
 

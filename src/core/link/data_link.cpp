@@ -226,7 +226,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   progress.delivery.header_bytes = progress.arrived * overhead();
   progress.delivery.report_bytes = std::exchange(report_bytes_, 0);
   // What a neighbour that is short of CPU delays or loses is no measure of the link.
-  if (overload_.may_shed(now) || lateness_ > kReviewInterval) monitor_.rate->note_busy_host(now);
+  if (overload_.may_shed(now) || lateness_ > 0ns) monitor_.rate->note_busy_host(now);
   budget_.note_delivered(progress.delivery.bytes);
   figures_.gauges[LinkGauge::kDeliveredBytes].add(progress.delivery.bytes);
   const std::uint32_t only_late = queue.stream.note_duplicates(report.duplicates);

@@ -248,10 +248,10 @@ bool Adjacency::may_come_up(Instant now) {
          !context_.database.listed_back(context_.settings.id, link);
 }
 
-// Rule L9. A rise wakes the neighbour, which is about to miss an answer.
+// Rule L9. A steep rise wakes the neighbour, which is about to miss an answer. One step is within the margin.
 void Adjacency::follow_workers() {
   const std::uint8_t step = lateness_step(context_.shell.workers_lateness());
-  session_->status_due |= step > session_->lateness;
+  session_->status_due |= step > session_->lateness + 1;
   context_.ports_changed |= std::exchange(session_->lateness, step) != step;
 }
 

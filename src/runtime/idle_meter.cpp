@@ -1,0 +1,53 @@
+#include "runtime/idle_meter.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+#include <fstream>
+#include <string>
+
+#include "runtime/idle_policy.hpp"
+
+namespace plantain {
+namespace {
+
+// The kernel counts in steps of 10 ms, and a look costs as much as two rounds.
+constexpr Duration kFirstPeriod = 100ms;
+constexpr Duration kPeriod = 400ms;
+constexpr Duration kOutOfDate = 2s;
+
+enum Column { kUser, kNice, kSystem, kIdle, kIoWait, kInterrupts, kSoftInterrupts, kStolen, kColumns };
+
+}  // namespace
+
+CoreTicks ticks_of(const cpu_set_t& cores, std::istream& statistics) {
+  CoreTicks ticks;
+  for (std::string line; std::getline(statistics, line) && line.starts_with("cpu");) {
+    char* next = &line[3];
+    if (*next == ' ') continue;  // The sum of all.
+    const std::size_t core = std::strtoul(next, &next, 10);
+    for (int column = 0; column < kColumns && CPU_ISSET(core, &cores); ++column) {
+      const std::int64_t count = std::strtoll(next, &next, 10);
+      ticks.all += count;
+      if (column == kIdle || column == kIoWait) ticks.idle += count;
+    }
+  }
+  return ticks;
+}
+
+std::optional<double> IdleMeter::idle_share(Instant now) {
+  if (!has_quota_) has_quota_ = has_cpu_quota();
+  if (*has_quota_) return 0;
+  if (now < last_look_ + (share_ ? kPeriod : kFirstPeriod)) return share_;
+  cpu_set_t cores{};
+  ::sched_getaffinity(0, sizeof cores, &cores);
+  std::ifstream statistics("/proc/stat");
+  const CoreTicks ticks = ticks_of(cores, statistics);
+  const auto passed = static_cast<double>(std::max<std::int64_t>(ticks.all - last_.all, 1));
+  share_ = std::clamp(static_cast<double>(ticks.idle - last_.idle) / passed, 0.0, 1.0);
+  if (now > last_look_ + kOutOfDate) share_.reset();
+  last_look_ = now;
+  last_ = ticks;
+  return share_;
+}
+
+}  // namespace plantain

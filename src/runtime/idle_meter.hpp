@@ -1,0 +1,38 @@
+// How much of the time the cores that a thread may use stand idle. A long wait for a core does not show that
+// they are full: waking an idle virtual core counts as waiting too, and takes milliseconds on a busy
+// hypervisor.
+#pragma once
+
+#include <sched.h>
+
+#include <cstdint>
+#include <istream>
+#include <optional>
+
+#include "common/base/time.hpp"
+
+namespace plantain {
+
+// Since the host started.
+struct CoreTicks {
+  std::int64_t idle = 0;
+  std::int64_t all = 0;
+};
+
+// From the text of /proc/stat.
+CoreTicks ticks_of(const cpu_set_t& cores, std::istream& statistics);
+
+class IdleMeter {
+ public:
+  // From 0 to 1, lately, for the calling thread. It measures only while it is asked, so at first it is null.
+  // Cores that cannot be seen, or that a quota withholds, count as full.
+  std::optional<double> idle_share(Instant now);
+
+ private:
+  Instant last_look_ = Instant::min();
+  CoreTicks last_;
+  std::optional<bool> has_quota_;
+  std::optional<double> share_;
+};
+
+}  // namespace plantain
