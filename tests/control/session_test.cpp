@@ -62,6 +62,46 @@ TEST(Session, ReplayIsCountedAtAPortWithNoSessionOrNoCarrier) {
   }
 }
 
+// Both control ports pass nothing from now on, and the data port loses that share.
+Duration session_lasts_without_beats(double data_loss) {
+  FakeNetwork net(2, {{0, 1}});
+  net.carries_data = true;
+  net.start_all();
+  net.lose = [&](const Flight& flight) { return flight.channel != Channel::kData || net.chance(data_loss); };
+  return net.run_until([&] { return net[0].status(1) == LinkStatus::kDown; }, 10s);
+}
+
+TEST(Session, OutlastsItsBeatsForAWhileIfDataCrossesALinkThatDrops) {
+  const Duration lasted = session_lasts_without_beats(0.3);
+  EXPECT_GT(lasted, 3s);
+  EXPECT_LT(lasted, 3500ms);
+}
+
+TEST(Session, EndsWithItsBeatsIfAllDataPassesOrNone) {
+  for (const double data_loss : {0, 1}) EXPECT_LT(session_lasts_without_beats(data_loss), 1s) << data_loss;
+}
+
+TEST(Session, OutlastsAQueueOfASecondThatFillsAtOnce) {
+  FakeNetwork net(2, {{0, 1}});
+  net.carries_data = true;
+  net.start_all();
+  // What leaves in 90 ms, between two beats, arrives over 1.2 s.
+  bool has_beaten = false;
+  net.lose = [&](const Flight& flight) {
+    has_beaten |= flight.from == 1 && flight.channel == Channel::kBeat;
+    return false;
+  };
+  net.run(2s);
+  has_beaten = false;
+  net.run_until([&] { return has_beaten; }, 1s);
+  for (int step = 0; step < 90; ++step) {
+    net.delay += 12ms;
+    net.run(1ms);
+  }
+  net.run(3s);
+  EXPECT_EQ(net[0].plane->ports()[0].counters.times_down, 0U);
+}
+
 TEST(Session, KeysRollWithoutOneRejectedDatagram) {
   FakeNetwork net(2, {{0, 1}});
   net.start_all();

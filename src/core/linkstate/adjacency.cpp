@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/linkstate/crowded_beats.hpp"
+
 namespace plantain {
 namespace {
 
@@ -209,7 +211,10 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   const Timers& timers = context_.settings.timers;
   session.heard = std::min(session.heard + own_lateness, now);
   const Duration patience = timers.dead + session.round_trip + std::min(lateness(), timers.dead);
-  if (is_dead() || now >= session.heard + patience) return leave(now, LinkCause::kSilence);
+  const bool have_beats_stopped =
+      now >= session.heard + patience &&
+      !may_be_crowded_out(session.heard, *session.channel.session()->shared, timers, now);
+  if (is_dead() || have_beats_stopped) return leave(now, LinkCause::kSilence);
   session.flooder.on_beat();
   report_.counters.retransmissions += session.flooder.expire(timers.beat, now);
   if (session.synced) {
