@@ -16,23 +16,17 @@ constexpr Duration kReopenDelay = 1s;
 // To say whether a device has a route, the kernel walks all of its tables. Rests go by the CPU time that
 // was spent, or they would multiply a stall.
 constexpr int kSetUpRestFactor = 10;
-// A bridge may have hundreds of ports whose carriers must be asked about.
-constexpr int kCarrierRestFactor = 20;
 constexpr Duration kCheckInterval = 200ms;
 // A check asks about every port, so a router with hundreds takes longer between them.
 constexpr int kCheckRestFactor = 50;
 constexpr Duration kLongestCheckInterval = 1s;
-// Until it ends, other routers keep the prefixes of this one's last life. The kernel may keep refusing.
-constexpr Duration kLongestFirstReading = 10s;
 
 Duration cpu_spent() { return cpu_time(CLOCK_THREAD_CPUTIME_ID); }
 
 }  // namespace
 
 HostWatch::HostWatch(std::shared_ptr<TunDevice> device, std::optional<std::uint32_t> table, Listener listener)
-    : device_(std::move(device)),
-      listener_(std::move(listener)),
-      end_of_first_reading_(Instant::clock::now() + kLongestFirstReading) {
+    : device_(std::move(device)), listener_(std::move(listener)) {
   if (table) table_.emplace(*table, kMaxPrefixesPerRouter, listener_.circuits_failed);
   thread_ = std::thread([this] { run(); });
 }
@@ -44,7 +38,8 @@ HostWatch::~HostWatch() {
 
 void HostWatch::run() {
   set_up_thread("host");
-  std::array<pollfd, 2> sources{{{stop_.descriptor(), POLLIN}, {table_ ? table_->descriptor() : -1, POLLIN}}};
+  std::array<pollfd, 2> sources{
+      {{stop_.descriptor(), POLLIN}, {table_ ? table_->copy().descriptor() : -1, POLLIN}}};
   while (sources[0].revents == 0) {
     // Each has its turn, whatever becomes of the others. Notices come first, since any question waits while
     // the kernel removes the routes of the circuit that they tell of.
@@ -58,13 +53,13 @@ void HostWatch::run() {
         std::this_thread::sleep_for(kPollInterval);
       }
     }
-    ::poll(sources.data(), sources.size(), table_ && table_->is_reading() ? 0 : kPollInterval.count());
+    ::poll(sources.data(), sources.size(), table_ && table_->copy().is_reading() ? 0 : kPollInterval.count());
   }
 }
 
 void HostWatch::look_at_table() {
   if (!table_) return;
-  if (device_) table_->set_own_device(device_->index());
+  if (device_) table_->copy().set_own_device(device_->index());
   const bool was_over_limit = table_->is_over_limit();
   KernelTable::Changes changes = table_->update();
   if (!changes.added.empty() || !changes.removed.empty()) listener_.routes_changed(std::move(changes));
@@ -77,18 +72,13 @@ void HostWatch::look_at_table() {
 }
 
 void HostWatch::poll_carriers() {
-  const Instant now = Instant::clock::now();
-  if (!table_ || now < poll_at_) return;
-  const Duration spent = cpu_spent();
-  table_->poll_carriers();
-  poll_at_ = now + std::max<Duration>(kPollInterval / 2, kCarrierRestFactor * (cpu_spent() - spent));
+  if (table_) table_->copy().poll_carriers();
 }
 
 void HostWatch::end_first_reading() {
   if (!table_) return;
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
-    const bool is_over = table_->has_been_read(family) || Instant::clock::now() >= end_of_first_reading_;
-    if (is_over && unread_.erase(family) != 0) listener_.table_read(family);
+    if (table_->copy().has_been_read(family) && unread_.erase(family) != 0) listener_.table_read(family);
   }
 }
 

@@ -51,9 +51,7 @@ class HostWatch {
   TunDevice::State state_ = TunDevice::State::kUp;
   bool is_bare_ = false;  // Opened again, but with no address or route yet. It still counts as gone.
   Instant look_again_at_ = kNever;
-  Instant end_of_first_reading_;  // At the latest.
   std::set<IpFamily> unread_{IpFamily::kV4, IpFamily::kV6};
-  Instant poll_at_{};
   Instant check_at_{};
   LatestBox<IcmpSourceCheck> new_icmp_source_;
   IcmpSourceCheck icmp_source_;
