@@ -65,6 +65,14 @@ struct Edge : testing::Test {
   WiredRouters network{3};
 };
 
+TEST_F(Edge, WithTheCheckOffAnyRoutableSourceEntersButNothingEntersTwice) {
+  for (const int id : {1, 3}) set_policy(id, {.source_check = SourceCheck::kOff});
+  EXPECT_THAT(offer(1, packet_between("127.0.0.1", "10.3.0.1")), IsEmpty());
+  EXPECT_THAT(offer(2, packet_between("203.0.113.1", "10.3.0.1")), IsEmpty());
+  ASSERT_THAT(offer(1, packet_between("203.0.113.1", "10.3.0.1")), ElementsAre(3));
+  EXPECT_THAT(offer(3, delivered()), IsEmpty());
+}
+
 TEST_F(Edge, ASourceIsFeasibleUnderAnyOwnPrefixWhoeverHasALongerOne) {
   advertise(2, "10.1.77.0/24");
   EXPECT_THAT(offer(1, packet_between("10.1.77.1", "10.3.0.1")), ElementsAre(3));

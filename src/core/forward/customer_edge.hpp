@@ -59,9 +59,9 @@ class CustomerEdge {
     for (std::size_t i = 0; i < packets.size(); ++i) {
       const MutableByteView packet = packets[i];
       const RouterId egress = found[i].egress;
-      const bool is_plain = found[i].owns_source && egress != RouterId::kNone &&
-                            packet.size() <= kCustomerMtu && !may_be_unroutable(packet) &&
-                            !has_come_back(packet);
+      const bool is_plain = (found[i].owns_source || passes_source_check(packet)) &&
+                            egress != RouterId::kNone && packet.size() <= kCustomerMtu &&
+                            !may_be_unroutable(packet) && !has_come_back(packet);
       if (is_plain && lower_ttl(packet)) {
         counters_.packets[PacketTotal::kAdmitted].add();
         originate(packet, egress);

@@ -7,7 +7,8 @@
 namespace plantain {
 
 EdgePolicy::EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries)
-    : extra_sources_(std::move(settings.extra_sources)),
+    : source_check_(settings.source_check),
+      extra_sources_(std::move(settings.extra_sources)),
       icmp_sources_(std::move(settings.icmp_sources)),
       deliveries_(std::move(deliveries)) {}
 
@@ -23,7 +24,7 @@ IpAddress EdgePolicy::icmp_source_for(ByteView packet) const {
 }
 
 bool admits_source(const ForwardingTable& table, const IpAddress& source) {
-  return table.prefixes->owns(source) || (table.edge && table.edge->is_extra_source(source));
+  return (table.edge && table.edge->is_extra_source(source)) || table.prefixes->owns(source);
 }
 
 }  // namespace plantain

@@ -14,18 +14,23 @@
 
 namespace plantain {
 
+enum class SourceCheck : std::uint8_t { kFeasible, kOff };
+
 class EdgePolicy {
  public:
   struct Settings {
     std::vector<IpPrefix> extra_sources;  // Admitted, though not advertised.
     std::vector<IpAddress> icmp_sources;  // The first of each IP version is used.
+    SourceCheck source_check = SourceCheck::kFeasible;
 
     bool operator==(const Settings&) const = default;
   };
 
   EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries);
 
-  bool is_extra_source(const IpAddress& source) const { return extra_sources_.contains(source); }
+  bool is_extra_source(const IpAddress& source) const {
+    return source_check_ == SourceCheck::kOff || extra_sources_.contains(source);
+  }
   std::optional<IpAddress> icmp_source(IpFamily family) const;
   // Any thread may say whether the host discards what comes from one. Returns what was last said.
   bool set_icmp_source_refused(IpFamily family, bool is_refused) const {
@@ -37,6 +42,7 @@ class EdgePolicy {
   FragmentGate& fragments() const { return fragments_; }
 
  private:
+  SourceCheck source_check_;
   PrefixCover extra_sources_;
   std::vector<IpAddress> icmp_sources_;
   mutable std::array<std::atomic<bool>, 2> is_icmp_source_refused_{};

@@ -153,6 +153,7 @@ PathSettings read_paths(const TomlValue& value) {
 
 EdgePolicy::Settings read_edge(const TomlTable& table) {
   EdgePolicy::Settings edge{.extra_sources = read_prefixes(table, "extra_sources")};
+  read_word(table, "source_check", kSourceCheckWords, edge.source_check);
   std::set<IpFamily> families;
   for (const TomlValue& value : table.array_or_empty("icmp_sources")) {
     const IpAddress address = edge.icmp_sources.emplace_back(read_host_address(value));
@@ -163,8 +164,8 @@ EdgePolicy::Settings read_edge(const TomlTable& table) {
 }
 
 void read_access(const TomlValue& value, RouterConfig& config) {
-  const TomlTable table = value.table(
-      {"listen", "peer", "bundle", "allow_remote", "tun", "tun_prefixes", "extra_sources", "icmp_sources"});
+  const TomlTable table = value.table({"listen", "peer", "bundle", "allow_remote", "tun", "tun_prefixes",
+                                       "extra_sources", "icmp_sources", "source_check"});
   config.edge = read_edge(table);
   AccessConfig& access = config.access;
   if (const auto listen = table.optional("listen")) access.listen = read_endpoint(*listen);

@@ -86,6 +86,8 @@ void write_access(TomlWriter& out, const AccessConfig& access, const EdgePolicy:
   if (access.allow_remote) out.value("allow_remote", true);
   out.text("tun", access.tun);
   out.list("tun_prefixes", access.tun_prefixes);
+  if (edge.source_check != SourceCheck::kFeasible)
+    out.text("source_check", kSourceCheckWords[raw(edge.source_check)]);
   out.list("extra_sources", edge.extra_sources);
   out.list("icmp_sources", edge.icmp_sources);
 }

@@ -40,6 +40,11 @@ Settings port_settings(const RouterConfig& config, const PortSettings& port) {
       {"interface", interface != config.interfaces.end() ? toml_string(interface->second) : kUnset}};
 }
 
+Settings access_settings(const RouterConfig& config) {
+  return {{"tun", config.access.tun.empty() ? kUnset : toml_string(config.access.tun)},
+          {"source_check", toml_string(kSourceCheckWords[raw(config.edge.source_check)])}};
+}
+
 class Updater {
  public:
   Updater(std::string text, const std::filesystem::path& file, const RouterConfig& before,
@@ -51,7 +56,7 @@ class Updater {
     if (before_.router.prefixes != wanted_.router.prefixes) update_prefixes();
     if (before_.key_file.empty() && before_.router.keys != wanted_.router.keys) update_inline_keys();
     update_ports();
-    if (before_.access.tun != wanted_.access.tun) update_tun();
+    update_section("access", access_settings(before_), access_settings(wanted_));
     if (before_.capture != wanted_.capture) update_capture();
     return {editor_.result(), std::move(changes_)};
   }
@@ -134,12 +139,16 @@ class Updater {
         fmt::format("port {} to {} {}", raw(port.number), to_string(port.neighbor_address), what));
   }
 
-  void update_tun() {
-    const Settings wanted{{"tun", toml_string(wanted_.access.tun)}};
-    if (const std::optional<TomlValue> access = top_.member("access"))
-      return update_settings(*access, "", {{"tun", toml_string(before_.access.tun)}}, wanted);
-    editor_.add_table("access", wanted);
-    changes_.push_back(fmt::format("tun {} added", wanted.front().second));
+  void update_section(std::string_view name, const Settings& before, const Settings& wanted) {
+    if (const std::optional<TomlValue> section = top_.member(name))
+      return update_settings(*section, "", before, wanted);
+    Settings added;
+    for (std::size_t i = 0; i < wanted.size(); ++i) {
+      if (before[i] == wanted[i]) continue;
+      added.push_back(wanted[i]);
+      changes_.push_back(fmt::format("{} {} added", wanted[i].first, wanted[i].second));
+    }
+    if (!added.empty()) editor_.add_table(name, added);
   }
 
   void update_capture() {

@@ -88,6 +88,7 @@ void apply(const InventoryEntry& entry, RouterConfig& config) {
   // A host that already has its device may lead traffic into it in some other way.
   if (entry.tun && config.access.tun.empty()) config.capture.device_addresses = true;
   config.capture = entry.capture.value_or(config.capture);
+  config.edge.source_check = entry.source_check.value_or(config.edge.source_check);
   config.access.tun = entry.tun.value_or(config.access.tun);
 }
 

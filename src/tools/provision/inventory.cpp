@@ -32,6 +32,9 @@ void add_router(const TomlTable& table, const Topology& topology, Inventory& inv
     entry.capture = read_capture(*capture, entry.tun.value_or(""));
     if (!capture->member("device_addresses")) entry.capture->device_addresses = true;
   }
+  if (const auto check = table.optional("source_check"))
+    entry.source_check =
+        static_cast<SourceCheck>(check->position_in({kSourceCheckWords.begin(), kSourceCheckWords.end()}));
   if (!inventory.routers.emplace(read_router(table.required("name"), topology), std::move(entry)).second)
     fail(table, "name", "this router is listed twice");
 }
@@ -87,7 +90,8 @@ Inventory load_inventory(const std::filesystem::path& file, const Topology& topo
   if (!top.has("router") && !top.has("link")) top.fail("there is no [[router]] and no [[link]]");
   Inventory inventory;
   for (const TomlValue& value : top.array_or_empty("router"))
-    add_router(value.table({"name", "listen", "mode", "prefixes", "tun", "capture"}), topology, inventory);
+    add_router(value.table({"name", "listen", "mode", "prefixes", "tun", "capture", "source_check"}),
+               topology, inventory);
   for (const TomlValue& value : top.array_or_empty("link"))
     add_link(value.table({"name", "addresses", "interfaces"}), topology, inventory);
   return inventory;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/ip.hpp"
+#include "core/forward/edge_policy.hpp"
 #include "runtime/capture_settings.hpp"
 #include "tools/topology/topology.hpp"
 
@@ -18,6 +19,7 @@ struct InventoryEntry {
   std::optional<std::vector<IpPrefix>> prefixes;
   std::optional<std::string> tun;
   std::optional<CaptureSettings> capture;
+  std::optional<SourceCheck> source_check;
 };
 
 struct InventoryLinkEnd {
