@@ -6,13 +6,13 @@
 
 #include "runtime/netlink.hpp"
 #include "runtime/netlink_request.hpp"
+#include "runtime/route_writer.hpp"
 
 namespace plantain {
 namespace {
 
 using namespace netlink;
 
-constexpr std::uint32_t kFirstTable = 100'000;
 // The last before the main table's, so that every rule of the operator's comes first.
 constexpr std::uint32_t kPriority = 32'765;
 constexpr const char* kFromTheHost = "lo";
@@ -172,8 +172,14 @@ std::set<IpPrefix> destinations_for(const CaptureSettings& settings, bool has_ip
 
 }  // namespace
 
-Capture::Capture(RouterId router, CaptureSettings settings)
-    : table_(kFirstTable + raw(router)), settings_(std::move(settings)), has_work_(true) {}
+Capture::Capture(RouterId router, CaptureSettings settings, KernelSettings tables)
+    : table_(capture_table_of(router)), settings_(std::move(settings)), tables_(tables), has_work_(true) {}
+
+void Capture::remove_stray_routes(int device) const {
+  remove_routers_routes(0, [&](std::uint32_t table, const KernelRoute& route) {
+    return route.next_hops.front().interface == device && table != table_ && table != tables_.install_table;
+  });
+}
 
 void Capture::keep(int device) {
   if (!has_work_) return;

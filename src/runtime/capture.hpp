@@ -8,21 +8,25 @@
 
 #include "common/base/ids.hpp"
 #include "runtime/capture_settings.hpp"
+#include "runtime/kernel_settings.hpp"
 
 namespace plantain {
 
 class Capture {
  public:
   Capture() = default;
-  Capture(RouterId router, CaptureSettings settings);
+  Capture(RouterId router, CaptureSettings settings, KernelSettings tables);
 
   // Adds what the kernel lacks and removes what is no longer wanted, of this router's alone. `device` is the
   // index of one that is up. Throws std::runtime_error.
   void keep(int device);
+  // Those that an earlier life put in tables that are no longer in the settings.
+  void remove_stray_routes(int device) const;
 
  private:
   std::uint32_t table_ = 0;
   CaptureSettings settings_;
+  KernelSettings tables_;
   bool has_work_ = false;
 };
 

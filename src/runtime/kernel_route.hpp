@@ -12,12 +12,16 @@ namespace plantain {
 struct KernelRoute {
   struct NextHop {
     int interface = 0;
+    IpAddress gateway;              // 0.0.0.0 for none.
+    std::uint8_t extra_weight = 0;  // Beyond 1.
     bool is_dead = false;
-    bool has_ipv6_gateway = false;  // Though the route is IPv4.
-    bool is_linkdown = false;       // IPv6 only. It tells something only while the interface is dormant.
+    bool is_encapsulated : 1 = false;
+    bool has_ipv6_gateway : 1 = false;  // Though the route is IPv4.
+    bool is_linkdown : 1 = false;       // IPv6 only. It tells something only while the interface is dormant.
 
     bool operator==(const NextHop&) const = default;
   };
+  using NextHops = absl::InlinedVector<NextHop, 1>;
 
   std::uint64_t identity = 0;  // A hash of what tells it from others of its prefix and metric.
   Instant expires = kNever;
@@ -27,9 +31,10 @@ struct KernelRoute {
   std::uint32_t preferred_source = 0;  // IPv4 only, in network order.
   std::uint8_t source_half = 0;        // 1 or 2 if it selects the sources in ::/1 or 8000::/1.
   std::int8_t preference = 0;          // IPv6 only: -1, 0 or 1 for low, medium or high.
-  bool is_unicast = false;
+  bool is_unicast : 1 = false;
+  bool is_written_by_router : 1 = false;
   bool shares_load = false;  // IPv6 only: with its siblings, which are the others of its metric that do.
-  absl::InlinedVector<NextHop, 2> next_hops;
+  NextHops next_hops;
 
   bool is_same_as(const KernelRoute& other) const {
     return metric == other.metric && identity == other.identity;

@@ -81,6 +81,15 @@ void add_to_identity(KernelRoute& route, ByteView bytes) {
   route.identity = XXH3_64bits_withSeed(bytes.data(), bytes.size(), route.identity);
 }
 
+IpAddress gateway_in(const Attributes& attributes, IpFamily family) {
+  if (attributes[RTA_GATEWAY] != nullptr) return attributes.address(RTA_GATEWAY, family);
+  const ByteView via = attributes.bytes(RTA_VIA);
+  IpAddress gateway{IpFamily::kV6};
+  if (via.size() != sizeof(rtvia) + gateway.bytes.size()) return {};
+  std::ranges::copy(via.subspan(sizeof(rtvia)), gateway.bytes.begin());
+  return gateway;
+}
+
 // `route` has all that its next hops share. Only a dump's word on a dead IPv4 hop is taken: an IPv6 hop lives
 // with its interface, and a notice may be older than what is known of the carrier.
 void add_next_hop(RouteMessage& message, const KernelRoute& route, const rtnexthop& hop,
@@ -95,7 +104,10 @@ void add_next_hop(RouteMessage& message, const KernelRoute& route, const rtnexth
   owner.shares_load &= attributes[RTA_GATEWAY] != nullptr;
   if (hop.rtnh_ifindex == 0) return;
   owner.next_hops.push_back({.interface = hop.rtnh_ifindex,
+                             .gateway = gateway_in(attributes, message.prefix.address.family),
+                             .extra_weight = hop.rtnh_hops,
                              .is_dead = v4 && is_dumped && (hop.rtnh_flags & RTNH_F_DEAD) != 0,
+                             .is_encapsulated = attributes[RTA_ENCAP] != nullptr,
                              .has_ipv6_gateway = attributes[RTA_VIA] != nullptr,
                              .is_linkdown = !v4 && (hop.rtnh_flags & RTNH_F_LINKDOWN) != 0});
 }
@@ -107,6 +119,7 @@ KernelRoute parse_route(const rtmsg& header, const Attributes& attributes) {
   const bool is_by_object = route.object != 0 && header.rtm_type == RTN_BLACKHOLE;
   const std::uint8_t type = is_by_object ? std::uint8_t{RTN_UNICAST} : header.rtm_type;
   route.is_unicast = type == RTN_UNICAST;
+  route.is_written_by_router = header.rtm_protocol == kCaptureProtocol;
   route.identity = route.object;
   if (header.rtm_family == AF_INET) {
     add_to_identity(route, std::array{header.rtm_protocol, header.rtm_scope, type});
@@ -307,11 +320,11 @@ bool has_kernel_route_by(int interface) {
 void await_kernel_changes() { kernel_interface("lo"); }
 
 // A batch is as long as the longest read that its socket has seen, so an acknowledgement is read first.
-RouteDump::RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_bytes)
+RouteDump::RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_bytes, std::uint8_t protocol)
     : family_(family), socket_(open_socket()), buffer_(batch_bytes) {
   require(nl_send_simple(socket_.get(), NLMSG_NOOP, NLM_F_ACK, nullptr, 0));
   receive();
-  Request request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = number_of(family)});
+  Request request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = number_of(family), .rtm_protocol = protocol});
   require(nla_put_u32(request.message(), RTA_TABLE, table));
   require(nl_send_auto(socket_.get(), request.message()));
 }

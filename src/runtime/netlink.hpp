@@ -91,7 +91,8 @@ class RouteDump {
     bool is_last = false;
   };
 
-  RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_bytes);
+  // A table or protocol of 0 stands for all.
+  RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_bytes, std::uint8_t protocol = 0);
   Batch next();
 
  private:

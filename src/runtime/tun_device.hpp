@@ -24,7 +24,7 @@ class TunDevice {
   // Wherever the device is: it keeps working if it is renamed or moved to another network namespace.
   State state() const;
   const std::string& name() const { return name_; }
-  // The kernel's index, which outlasts a change of name.
+  // The kernel's index, which outlasts a change of name. Any thread may ask.
   int index() const { return index_; }
   // Whether the host has given it an address or a route. True where that cannot be seen: in another
   // namespace.
@@ -39,7 +39,7 @@ class TunDevice {
 
  private:
   std::string name_;
-  int index_ = 0;
+  std::atomic<int> index_ = 0;
   std::uint64_t dropped_sends_ = 0;  // The kernel's count, as last seen.
   std::atomic<std::uint64_t> drops_ = 0;
   std::deque<Mailbox<TunQueue::Ends>> handed_over_;

@@ -36,6 +36,26 @@ def generate(plantain, tmp_path):
     return run
 
 
+@pytest.mark.parametrize("key", ["install_table"])
+def test_the_inventory_sets_and_changes_a_table(generate, key):
+    assert generate(tun="pl0", **{key: 7})["kernel"] == {key: 7}
+    assert generate(tun="pl0", **{key: 8})["kernel"] == {key: 8}
+    assert generate()["kernel"] == {key: 8}
+
+
+@pytest.mark.parametrize("access, kernel, cause", [
+    ({}, {"install_table": 101}, "needs a tun"),
+    ({"tun": "pl0"}, {"install_table": 255}, "the host's own addresses"),
+    ({"tun": "pl0"}, {"install_table": 100001}, "for themselves"),
+    ({"tun": "pl0"}, {"install_table": 7, "advertise_table": 7}, "must differ from advertise_table"),
+])
+def test_tables_that_cannot_work_are_refused(network, access, kernel, cause):
+    router = network.add("a", access=access, kernel=kernel)
+    router.write()
+    result = network.plantain("config", "check", router.file, check=False)
+    assert result.returncode == 1 and cause in result.stdout + result.stderr
+
+
 def test_the_inventory_sets_and_changes_the_source_check(generate):
     assert "access" not in generate()
     assert generate(tun="pl0", source_check="off")["access"] == {"tun": "pl0", "source_check": "off"}

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "core/forward/ip_packet.hpp"
+#include "core/forward/prefix_keys.hpp"
 #include "core/routing/graph.hpp"
 
 namespace plantain {
@@ -11,28 +12,6 @@ namespace {
 
 // Worse than any working route, and better than a suspect one.
 constexpr Cost kLastResortPenalty = kSuspectPenalty / 2;
-
-template <typename Key>
-Key key_at(const std::uint8_t* bytes) {
-  if constexpr (sizeof(Key) == 4) {
-    return __builtin_bswap32(load<std::uint32_t>(bytes));
-  } else {
-    return Key{__builtin_bswap64(load<std::uint64_t>(bytes))} << 64 |
-           __builtin_bswap64(load<std::uint64_t>(bytes + 8));
-  }
-}
-
-template <typename Key>
-Key key_of(const IpAddress& address) {
-  return key_at<Key>(address.bytes.data());
-}
-
-template <typename Key>
-IpAddress address_of(Key key) {
-  IpAddress address{sizeof(Key) == 4 ? IpFamily::kV4 : IpFamily::kV6};
-  std::ranges::reverse_copy(bytes_of(key), address.bytes.begin());
-  return address;
-}
 
 // From the last claim on a prefix back through its owners, and then through those of each shorter one.
 template <typename Key>
@@ -92,6 +71,24 @@ PrefixTable PrefixTable::changed(std::span<const OwnedPrefix> added,
   change_family(next.v4_, added, removed);
   change_family(next.v6_, added, removed);
   return next;
+}
+
+PrefixTable::Difference PrefixTable::since(const PrefixTable& before) const {
+  Difference difference;
+  const auto list = [](const auto& claims, std::vector<OwnedPrefix>& prefixes) {
+    for (const auto& claim : claims)
+      prefixes.push_back({prefix_of(claim), claim.owner, PrefixGroup{claim.group}});
+  };
+  const auto compare = [&]<typename Trie>(const Trie& old, const Trie& now) {
+    typename Trie::Claims added;
+    typename Trie::Claims removed;
+    now.compare(old, added, removed);
+    list(added, difference.added);
+    list(removed, difference.removed);
+  };
+  compare(before.v4_.all, v4_.all);
+  compare(before.v6_.all, v6_.all);
+  return difference;
 }
 
 PrefixTable PrefixTable::with_owners(PrefixOwners owners) const {
@@ -181,6 +178,49 @@ RouterId PrefixTable::first_owner(const PrefixTrie<Key>& trie,
 RouterId PrefixTable::egress_for(const IpAddress& destination, const RouteTable& routes) const {
   return in_family_of(destination, [&](const auto& family, auto key) {
     return egress_by(family.all, key, family.all.find(key), routes);
+  });
+}
+
+// Among the owners of the claim's prefix alone.
+template <typename Claim>
+PrefixTable::Way PrefixTable::way_by(const Claim* claim, const RouteTable& routes) const {
+  using enum PrefixOwners::State;
+  Way best;
+  for (; claim != nullptr; claim = claim->is_first ? nullptr : claim - 1) {
+    const RouterId owner = claim->owner;
+    const auto state = owners_->state_of(owner, PrefixGroup{claim->group}, address_of(+claim->key),
+                                         can_reach(owner, routes));
+    if (state > kImpaired) continue;
+    if (owner == self_) return {owner};
+    const Cost cost = routes[raw(owner)].distance + (state == kActive ? 0 : kLastResortPenalty);
+    if (best.owner == RouterId::kNone || cost <= best.cost) best = {owner, cost};
+  }
+  return best;
+}
+
+PrefixTable::Way PrefixTable::way_to(const IpPrefix& prefix, const RouteTable& routes) const {
+  return in_family_of(prefix.address, [&](const auto& family, auto key) {
+    const auto* claim = family.all.find(key, prefix.length + 1);
+    return claim != nullptr && claim->length == prefix.length ? way_by(claim, routes) : Way{};
+  });
+}
+
+std::optional<IpPrefix> PrefixTable::parent_of(const IpPrefix& prefix) const {
+  return in_family_of(prefix.address, [&](const auto& family, auto key) {
+    const auto* claim = family.all.find(key, prefix.length);
+    return claim != nullptr ? std::optional(prefix_of(*claim)) : std::nullopt;
+  });
+}
+
+std::optional<IpAddress> PrefixTable::address_standing_for(const IpPrefix& prefix) const {
+  if (!is_routable(prefix.address)) return std::nullopt;
+  return in_family_of(prefix.address, [&](const auto& family, auto key) -> std::optional<IpAddress> {
+    while (prefix.contains(address_of(key))) {
+      const auto* claim = family.all.find(key);
+      if (claim == nullptr || claim->length <= prefix.length) return address_of(key);
+      key = claim->key + (decltype(key){1} << (prefix.address.bits() - claim->length));
+    }
+    return std::nullopt;
   });
 }
 

@@ -29,6 +29,12 @@ class PrefixTable {
 
   // Takes time in proportion to the change. A prefix that is added twice for one owner must be removed twice.
   PrefixTable changed(std::span<const OwnedPrefix> added, std::span<const OwnedPrefix> removed) const;
+  struct Difference {
+    std::vector<OwnedPrefix> added;
+    std::vector<OwnedPrefix> removed;
+  };
+  // So does this, if the table was made from `before`.
+  Difference since(const PrefixTable& before) const;
   PrefixTable with_owners(PrefixOwners owners) const;
   const PrefixOwners& owners() const { return *owners_; }
   bool is_withholding(RouterId owner) const { return owners_->standing_of(owner).groups.withholding; }
@@ -40,6 +46,17 @@ class PrefixTable {
   RouterId owner_of(const IpAddress& address) const;
   // Whether this router has a prefix, of any length, that holds the address.
   bool owns(const IpAddress& address) const;
+
+  struct Way {
+    RouterId owner{};  // kNone: there is none.
+    Cost cost = 0;     // Not clean if the route or the owner is a last resort.
+  };
+  // To the best owner of exactly this prefix, which is this router if that is one of them.
+  Way way_to(const IpPrefix& prefix, const RouteTable& routes) const;
+  // The longest that is shorter and holds it.
+  std::optional<IpPrefix> parent_of(const IpPrefix& prefix) const;
+  // Its first that no longer prefix holds. A default route has none.
+  std::optional<IpAddress> address_standing_for(const IpPrefix& prefix) const;
 
   struct Admission {
     bool owns_source = false;
@@ -69,6 +86,8 @@ class PrefixTable {
   RouterId allow_for_newcomers(Choice choice, const IpAddress& address, const RouteTable& routes) const;
   template <typename Key>
   RouterId first_owner(const PrefixTrie<Key>& trie, const typename PrefixTrie<Key>::Claim* claim) const;
+  template <typename Claim>
+  Way way_by(const Claim* claim, const RouteTable& routes) const;
   bool can_reach(RouterId owner, const RouteTable& routes) const {
     return owner == self_ || reaches(routes, owner);
   }

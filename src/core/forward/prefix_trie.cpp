@@ -290,15 +290,37 @@ struct PrefixTrie<Key>::Editor {
     for (const Node& child : *node.branch().children) gather(child, all);
   }
 
+  static Claims in_order(const Node& node) {
+    Claims all;
+    gather(node, all);
+    std::sort(all.begin(), all.end(), kInOrder);
+    return all;
+  }
+
+  static void compare(const Node& before, const Node& after, Claims& added, Claims& removed) {
+    if (before == after) return;
+    if (before.is_branch() && after.is_branch()) {
+      const Branch& old = before.branch();
+      const Branch& now = after.branch();
+      if (old.base == now.base && old.shift == now.shift) {
+        compare(old.own, now.own, added, removed);
+        for (unsigned slot = 0; slot < kOutside; ++slot)
+          compare((*old.children)[slot], (*now.children)[slot], added, removed);
+        return;
+      }
+    }
+    const Claims old = in_order(before);
+    const Claims now = in_order(after);
+    std::set_difference(now.begin(), now.end(), old.begin(), old.end(), std::back_inserter(added), kInOrder);
+    std::set_difference(old.begin(), old.end(), now.begin(), now.end(), std::back_inserter(removed),
+                        kInOrder);
+  }
+
   // So that what has been withdrawn leaves nothing behind.
   static Node simplified(const Node& node) {
     const Branch& branch = node.branch();
-    if (node.size() <= (branch.kept_children ? kMostInBucket : kMostInFlatBucket)) {
-      Claims all;
-      gather(node, all);
-      std::sort(all.begin(), all.end(), kInOrder);
-      return built(all);
-    }
+    if (node.size() <= (branch.kept_children ? kMostInBucket : kMostInFlatBucket))
+      return built(in_order(node));
     if (branch.own) return node;
     const Node& child = *std::ranges::find_if(*branch.children, &Node::operator bool);
     return child.size() == node.size() ? child : node;
@@ -315,6 +337,11 @@ PrefixTrie<Key> PrefixTrie<Key>::changed(Claims added, Claims removed) const {
   PrefixTrie next;
   next.root_ = Editor::changed(root_, added, removed);
   return next;
+}
+
+template <typename Key>
+void PrefixTrie<Key>::compare(const PrefixTrie& before, Claims& added, Claims& removed) const {
+  Editor::compare(before.root_, root_, added, removed);
 }
 
 template <typename Key>

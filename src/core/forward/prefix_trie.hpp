@@ -38,6 +38,8 @@ class PrefixTrie {
 
   // In any order. A claim that is added twice must be removed twice.
   PrefixTrie changed(Claims added, Claims removed) const;
+  // What has changed since `before`, found without looking at the nodes that the two share.
+  void compare(const PrefixTrie& before, Claims& added, Claims& removed) const;
 
   // The last claim on the longest prefix that holds `key` and is shorter than `limit`, or null.
   const Claim* find(Key key, unsigned limit = kBits + 1) const;
@@ -63,6 +65,7 @@ class PrefixTrie {
     }
     ~Node();
 
+    bool operator==(const Node&) const = default;
     explicit operator bool() const { return tagged_ != nullptr; }
     bool is_branch() const { return (reinterpret_cast<std::uintptr_t>(tagged_) & 1) != 0; }
     const Branch& branch() const;

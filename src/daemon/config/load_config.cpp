@@ -9,6 +9,7 @@
 #include "common/input/text_file.hpp"
 #include "common/input/toml.hpp"
 #include "daemon/config/capture_config.hpp"
+#include "daemon/config/kernel_config.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/value_readers.hpp"
 #include "daemon/config/words.hpp"
@@ -185,10 +186,11 @@ void read_access(const TomlValue& value, RouterConfig& config) {
 }
 
 void read_kernel(const TomlValue& value, RouterConfig& config) {
-  const TomlTable table = value.table({"advertise_table"});
-  if (!table.has("advertise_table")) return;
-  config.advertise_table = table.required("advertise_table").integer(1, UINT32_MAX);
-  if (!config.access.tun_prefixes.empty())
+  const TomlTable table = value.table({"advertise_table", "install_table"});
+  if (const auto number = table.optional("advertise_table"))
+    config.advertise_table = number->integer(1, UINT32_MAX);
+  config.kernel = read_kernel_tables(table, !config.access.tun.empty(), config.advertise_table);
+  if (config.advertise_table && !config.access.tun_prefixes.empty())
     fail(table, "advertise_table", "cannot be used together with access.tun_prefixes");
 }
 

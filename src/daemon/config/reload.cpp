@@ -23,7 +23,7 @@ void require_reloadable(const RouterConfig& loaded, const RouterConfig& edited) 
   require(loaded.udp_gso == edited.udp_gso, "udp_gso");
   require(loaded.batching == edited.batching, "batching");
   require(loaded.access == edited.access, "[access]");
-  require(loaded.advertise_table == edited.advertise_table, "[kernel]");
+  require(loaded.advertise_table == edited.advertise_table, "advertise_table in [kernel]");
   require(loaded.lab == edited.lab, "[lab]");
 }
 

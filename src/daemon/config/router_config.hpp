@@ -13,6 +13,7 @@
 #include "core/paths/path_keeper.hpp"
 #include "daemon/config/lab_config.hpp"
 #include "runtime/capture_settings.hpp"
+#include "runtime/kernel_settings.hpp"
 #include "runtime/settings.hpp"
 
 namespace plantain {
@@ -44,6 +45,7 @@ struct RouterConfig {
   EdgePolicy::Settings edge;  // The part of [access] that reloads.
   CaptureSettings capture;
   std::optional<std::uint32_t> advertise_table;
+  KernelSettings kernel;  // The part of [kernel] that reloads.
   unsigned workers = 1;
   bool udp_gro = true;
   bool udp_gso = true;

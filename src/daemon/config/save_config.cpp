@@ -5,6 +5,7 @@
 #include "common/input/text_file.hpp"
 #include "common/input/toml.hpp"
 #include "daemon/config/capture_config.hpp"
+#include "daemon/config/kernel_config.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/words.hpp"
 
@@ -92,6 +93,14 @@ void write_access(TomlWriter& out, const AccessConfig& access, const EdgePolicy:
   out.list("icmp_sources", edge.icmp_sources);
 }
 
+void write_kernel(TomlWriter& out, const RouterConfig& config) {
+  out.section("[kernel]");
+  if (config.advertise_table) out.value("advertise_table", *config.advertise_table);
+  for (const auto& [name, table] : kKernelKeys) {
+    if (const auto number = config.kernel.*table) out.value(name, *number);
+  }
+}
+
 void write_timers(TomlWriter& out, const Timers& timers) {
   out.section("[timers]");
   out.value("beat_ms", timers.beat / 1.0ms);
@@ -129,10 +138,7 @@ void save_config(const RouterConfig& config, const std::filesystem::path& file, 
     out.section("[capture]");
     for (const auto& [key, value] : capture_as_toml(config.capture)) out.value(key, value);
   }
-  if (config.advertise_table) {
-    out.section("[kernel]");
-    out.value("advertise_table", *config.advertise_table);
-  }
+  if (config.advertise_table || config.kernel != KernelSettings{}) write_kernel(out, config);
   if (config.router.timers != Timers{}) write_timers(out, config.router.timers);
   if (config.paths != PathSettings{}) write_paths(out, config.paths);
   if (config.lab != LabConfig{}) write_lab(out, config.lab);

@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include "daemon/shell/table_installer.hpp"
+
 namespace plantain {
 namespace {
 
@@ -32,6 +34,8 @@ CustomerSide::CustomerSide(const RouterConfig& config)
       deliveries_(std::make_shared<RecentDeliveries>(random_seed())) {
   reconfigure(config);
 }
+
+CustomerSide::~CustomerSide() = default;
 
 void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plane,
                          const std::function<void()>& prefixes_changed,
@@ -87,6 +91,8 @@ void CustomerSide::watch_links(const std::vector<PortSettings>& ports) {
 }
 
 void CustomerSide::reconfigure(const RouterConfig& config) {
+  if (config.kernel.install_table && !installer_) installer_ = std::make_unique<TableInstaller>(device_);
+  kernel_ = config.kernel;
   configured_ = config.router.prefixes;
   if (!device_prefixes_.empty())
     without_device_ = PrefixSet(device_prefixes_.not_covered(configured_.sorted()));
@@ -94,7 +100,7 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   configured_icmp_sources_ = settings.icmp_sources;
   add_icmp_sources(configured_, settings.icmp_sources);
   policy_ = std::make_shared<EdgePolicy>(std::move(settings), deliveries_);
-  capture_ = {config.router.id, config.capture};
+  capture_ = {config.router.id, config.capture, kernel_};
   brief_watch();
 }
 
@@ -105,6 +111,19 @@ PrefixSet CustomerSide::prefixes() const {
 std::shared_ptr<const ForwardingTable> CustomerSide::with_policy(ForwardingTable table) const {
   table.edge = policy_;
   return std::make_shared<ForwardingTable>(std::move(table));
+}
+
+void CustomerSide::tell_host(const ForwardingTable& table) {
+  if (installer_) installer_->install(kernel_.install_table, table);
+}
+
+KernelStatus CustomerSide::kernel_status() const {
+  KernelStatus status{kernel_};
+  if (installer_) {
+    status.installed_routes = installer_->installed();
+    status.refused_routes = installer_->refused();
+  }
+  return status;
 }
 
 }  // namespace plantain

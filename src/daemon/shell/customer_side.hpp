@@ -7,13 +7,17 @@
 #include "daemon/config/router_config.hpp"
 #include "daemon/shell/host_watch.hpp"
 #include "daemon/shell/inbox.hpp"
+#include "daemon/shell/kernel_status.hpp"
 
 namespace plantain {
+
+class TableInstaller;
 
 class CustomerSide {
  public:
   // Opens the TUN device, if there is one.
   explicit CustomerSide(const RouterConfig& config);
+  ~CustomerSide();
 
   const std::shared_ptr<TunDevice>& device() const { return device_; }
   // From now on, has the owner of `inbox` tell `plane` what can be delivered, or call one of the two.
@@ -29,6 +33,9 @@ class CustomerSide {
   // The configured ones, but for any that a device shared with the access port cannot deliver.
   PrefixSet prefixes() const;
   std::shared_ptr<const ForwardingTable> with_policy(ForwardingTable table) const;
+  // For each table that the control plane publishes.
+  void tell_host(const ForwardingTable& table);
+  KernelStatus kernel_status() const;
 
  private:
   void brief_watch();
@@ -42,10 +49,12 @@ class CustomerSide {
   std::shared_ptr<const EdgePolicy> policy_;
   std::vector<IpAddress> configured_icmp_sources_;
   Capture capture_;
+  KernelSettings kernel_;
   std::set<PortNumber> tunnelled_;
   bool leaves_routes_out_ = false;
   bool is_device_up_ = true;
   std::optional<HostWatch> watch_;
+  std::unique_ptr<TableInstaller> installer_;  // From when it is first needed.
 };
 
 }  // namespace plantain

@@ -46,6 +46,11 @@ json control_totals(const HealthSnapshot& health) {
   return totals;
 }
 
+json install_table_view(const KernelStatus& kernel) {
+  if (!kernel.tables.install_table) return nullptr;
+  return {{"table", *kernel.tables.install_table}, {"routes", kernel.installed_routes}};
+}
+
 }  // namespace
 
 json status_view(const HealthSnapshot& health) {
@@ -60,6 +65,8 @@ json status_view(const HealthSnapshot& health) {
           {"prefixes_withheld", health.table->prefixes->is_withholding(health.table->self)},
           {"prefixes_drained", health.are_prefixes_drained()},
           {"routes_left_out", health.leaves_routes_out},
+          {"install_table", install_table_view(health.kernel)},
+          {"routes_refused", health.kernel.refused_routes},
           {"idle", health.idle},
           {"duplicate_id", health.duplicate_id},
           {"database_digest", fmt::format("{:016x}", health.database_digest)},

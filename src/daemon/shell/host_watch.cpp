@@ -144,10 +144,12 @@ void HostWatch::keep_capture() {
     capture_ = std::move(*news);
     keep_capture_at_ = now;
   }
-  if (!device_ || now < keep_capture_at_ || device_->state() != TunDevice::State::kUp) return;
+  if (!device_ || !capture_ || now < keep_capture_at_ || device_->state() != TunDevice::State::kUp) return;
   keep_capture_at_ = now + kLongestCheckInterval;  // If it fails.
+  if (may_have_stray_routes_) capture_->remove_stray_routes(device_->index());
+  may_have_stray_routes_ = false;
   const Duration spent = cpu_spent();
-  capture_.keep(device_->index());
+  capture_->keep(device_->index());
   keep_capture_at_ = now + std::max(kCheckInterval, kCheckRestFactor * (cpu_spent() - spent));
 }
 

@@ -57,7 +57,8 @@ class HostWatch {
   IcmpSourceCheck icmp_source_;
   FirewallWatch firewall_;
   LatestBox<Capture> new_capture_;
-  Capture capture_;
+  std::optional<Capture> capture_;
+  bool may_have_stray_routes_ = true;
   Instant keep_capture_at_{};
   LatestBox<std::map<PortNumber, Destination>> new_links_;
   std::map<PortNumber, Destination> links_;

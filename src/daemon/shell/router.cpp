@@ -317,6 +317,7 @@ HealthSnapshot Router::health() {
           .prices = plane_.load_report(),
           .missing_interfaces = interfaces_.missing(),
           .table = plane_.table(),
+          .kernel = customers_.kernel_status(),
           .events = events_.counts(),
           .convergence = convergence_,
           .beat_lateness = beat_lateness_,
@@ -356,6 +357,7 @@ void Router::report(const LinkStateEvent& event) {
 void Router::publish(std::shared_ptr<const ForwardingTable> table) {
   const bool new_routes = std::exchange(published_routes_, table->routes) != table->routes;
   data_.publish(customers_.with_policy(*table));
+  customers_.tell_host(*table);
   if (new_routes) convergence_.published_routes(now_, std::chrono::steady_clock::now());
 }
 

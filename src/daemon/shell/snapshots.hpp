@@ -14,6 +14,7 @@
 #include "core/wire/prefix_groups.hpp"
 #include "daemon/shell/convergence.hpp"
 #include "daemon/shell/event_log.hpp"
+#include "daemon/shell/kernel_status.hpp"
 #include "runtime/data_plane.hpp"
 
 namespace plantain {
@@ -32,6 +33,7 @@ struct HealthSnapshot {
   LoadReport prices;
   std::set<PortNumber> missing_interfaces;
   std::shared_ptr<const ForwardingTable> table;
+  KernelStatus kernel;
 
   EventCounts events;
   Convergence convergence;

@@ -76,6 +76,14 @@ std::string status_table(const Json& status) {
   table.add_row({"drained", field("drained")});
   if (status.value("prefixes_withheld", false)) table.add_row({"prefixes", "withheld"});
   if (status.value("prefixes_drained", false)) table.add_row({"prefixes", "drained"});
+  for (const char* key : {"install_table"}) {
+    if (const Json found = status.value(key, Json()); !found.is_null())
+      table.add_row(
+          {key, fmt::format("{}, with {} routes", cell(found.at("table")), cell(found.at("routes")))});
+  }
+  if (status.value("routes_refused", 0) != 0)
+    table.add_row(
+        {"ALARM", fmt::format("the kernel refuses {} routes; the log says why", field("routes_refused"))});
   if (status.value("routes_left_out", false))
     table.add_row({"ALARM", "the kernel's table has more prefixes than can be advertised"});
   if (status.at("duplicate_id").get<bool>()) table.add_row({"ALARM", "another router uses this router's id"});

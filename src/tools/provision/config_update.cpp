@@ -6,6 +6,7 @@
 
 #include "common/input/toml_editor.hpp"
 #include "daemon/config/capture_config.hpp"
+#include "daemon/config/kernel_config.hpp"
 #include "daemon/config/words.hpp"
 #include "tools/provision/present_files.hpp"
 
@@ -45,6 +46,15 @@ Settings access_settings(const RouterConfig& config) {
           {"source_check", toml_string(kSourceCheckWords[raw(config.edge.source_check)])}};
 }
 
+Settings kernel_settings(const RouterConfig& config) {
+  Settings settings;
+  for (const auto& [name, table] : kKernelKeys) {
+    const std::optional<std::uint32_t> number = config.kernel.*table;
+    settings.emplace_back(name, number ? std::to_string(*number) : kUnset);
+  }
+  return settings;
+}
+
 class Updater {
  public:
   Updater(std::string text, const std::filesystem::path& file, const RouterConfig& before,
@@ -58,6 +68,7 @@ class Updater {
     update_ports();
     update_section("access", access_settings(before_), access_settings(wanted_));
     if (before_.capture != wanted_.capture) update_capture();
+    update_section("kernel", kernel_settings(before_), kernel_settings(wanted_));
     return {editor_.result(), std::move(changes_)};
   }
 

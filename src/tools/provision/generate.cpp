@@ -89,6 +89,7 @@ void apply(const InventoryEntry& entry, RouterConfig& config) {
   if (entry.tun && config.access.tun.empty()) config.capture.device_addresses = true;
   config.capture = entry.capture.value_or(config.capture);
   config.edge.source_check = entry.source_check.value_or(config.edge.source_check);
+  if (entry.kernel.install_table) config.kernel.install_table = entry.kernel.install_table;
   config.access.tun = entry.tun.value_or(config.access.tun);
 }
 

@@ -3,6 +3,7 @@
 #include "common/input/input_error.hpp"
 #include "common/input/toml.hpp"
 #include "daemon/config/capture_config.hpp"
+#include "daemon/config/kernel_config.hpp"
 #include "daemon/config/value_readers.hpp"
 #include "daemon/config/words.hpp"
 
@@ -35,6 +36,7 @@ void add_router(const TomlTable& table, const Topology& topology, Inventory& inv
   if (const auto check = table.optional("source_check"))
     entry.source_check =
         static_cast<SourceCheck>(check->position_in({kSourceCheckWords.begin(), kSourceCheckWords.end()}));
+  entry.kernel = read_kernel_tables(table, entry.tun.has_value(), std::nullopt);
   if (!inventory.routers.emplace(read_router(table.required("name"), topology), std::move(entry)).second)
     fail(table, "name", "this router is listed twice");
 }
@@ -90,7 +92,8 @@ Inventory load_inventory(const std::filesystem::path& file, const Topology& topo
   if (!top.has("router") && !top.has("link")) top.fail("there is no [[router]] and no [[link]]");
   Inventory inventory;
   for (const TomlValue& value : top.array_or_empty("router"))
-    add_router(value.table({"name", "listen", "mode", "prefixes", "tun", "capture", "source_check"}),
+    add_router(value.table(
+                   {"name", "listen", "mode", "prefixes", "tun", "capture", "source_check", "install_table"}),
                topology, inventory);
   for (const TomlValue& value : top.array_or_empty("link"))
     add_link(value.table({"name", "addresses", "interfaces"}), topology, inventory);

@@ -9,6 +9,7 @@
 #include "common/base/ip.hpp"
 #include "core/forward/edge_policy.hpp"
 #include "runtime/capture_settings.hpp"
+#include "runtime/kernel_settings.hpp"
 #include "tools/topology/topology.hpp"
 
 namespace plantain {
@@ -20,6 +21,7 @@ struct InventoryEntry {
   std::optional<std::string> tun;
   std::optional<CaptureSettings> capture;
   std::optional<SourceCheck> source_check;
+  KernelSettings kernel;
 };
 
 struct InventoryLinkEnd {

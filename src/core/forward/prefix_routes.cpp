@@ -1,0 +1,80 @@
+#include "core/forward/prefix_routes.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/base/invariant.hpp"
+#include "core/routing/graph.hpp"
+
+namespace plantain {
+namespace {
+
+Cost distance_to(RouterId router, const ForwardingTable& table) {
+  const RouteTable& routes = table.routes_to_owners();
+  return reaches(routes, router) ? routes[raw(router)].distance : kUnusable;
+}
+
+// BIRD takes anything higher than INT32_MAX for unknown.
+std::uint32_t metric_for(Cost cost) {
+  Cost metric = cost % kDrainedPenalty;
+  if (!is_clean(cost))
+    metric += cost >= kSuspectPenalty ? PrefixRoutes::kSuspectMetric : PrefixRoutes::kLastResortMetric;
+  return std::min<Cost>(metric, INT32_MAX);
+}
+
+}  // namespace
+
+void PrefixRoutes::follow(ForwardingTable table) {
+  const ForwardingTable before = std::exchange(table_, std::move(table));
+  for (Rank& rank : ranks_) {
+    for (auto& [owner, holding] : rank.holdings) {
+      if (distance_to(owner, before) != distance_to(owner, table_) ||
+          before.prefixes->owners().standing_of(owner) != table_.prefixes->owners().standing_of(owner))
+        holding.left = holding.prefixes.size();
+    }
+  }
+  const auto [added, removed] =
+      table_.prefixes->since(before.prefixes ? *before.prefixes : PrefixTable({}, table_.self));
+  for (const OwnedPrefix& claim : added) note(claim, true);
+  for (const OwnedPrefix& claim : removed) note(claim, false);
+}
+
+void PrefixRoutes::note(const OwnedPrefix& claim, bool is_added) {
+  Rank& rank = ranks_[claim.group != PrefixGroup::kConfigured];
+  Holding& holding = rank.holdings[claim.owner];
+  if (is_added) {
+    holding.prefixes.insert(claim.prefix);
+    if (holding.left != 0) ++holding.left;
+  } else {
+    PLANTAIN_INVARIANT(holding.prefixes.contains(claim.prefix));
+    holding.prefixes.erase(holding.prefixes.find(claim.prefix));
+    if (holding.prefixes.empty()) rank.holdings.erase(claim.owner);
+  }
+  rank.changed.insert(claim.prefix);
+  if (const auto parent = table_.prefixes->parent_of(claim.prefix))
+    rank.changed.insert(*parent);  // Its gateway.
+}
+
+std::vector<IpPrefix> PrefixRoutes::take_changed(std::size_t most) {
+  std::vector<IpPrefix> taken;
+  for (auto& [holdings, changed] : ranks_) {
+    for (auto& [owner, holding] : holdings) {
+      for (; holding.left > 0 && taken.size() < most; --holding.left) {
+        const auto next = holding.prefixes.upper_bound(holding.last_taken);
+        holding.last_taken =
+            taken.emplace_back(next != holding.prefixes.end() ? *next : *holding.prefixes.begin());
+      }
+    }
+    while (!changed.empty() && taken.size() < most) taken.push_back(changed.extract(changed.begin()).value());
+  }
+  return taken;
+}
+
+std::optional<PrefixRoutes::Route> PrefixRoutes::route_for(const IpPrefix& prefix) const {
+  const PrefixTable::Way way = table_.prefixes->way_to(prefix, table_.routes_to_owners());
+  if (way.owner == RouterId::kNone || way.owner == table_.self) return std::nullopt;
+  if (!is_wildcard(prefix.address) && !is_routable(prefix.address)) return std::nullopt;
+  return Route{metric_for(way.cost), table_.prefixes->address_standing_for(prefix)};
+}
+
+}  // namespace plantain

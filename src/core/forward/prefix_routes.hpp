@@ -1,0 +1,54 @@
+// The backbone's prefixes as routes for the host, by which BGP resolves its next hops (rule T11). It finds
+// those that a new forwarding table may have changed, in time proportional to their number.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+
+#include "core/forward/prefix_table.hpp"
+
+namespace plantain {
+
+class PrefixRoutes {
+ public:
+  // Added to the cost. FRR reads only a metric's lowest 24 bits as such.
+  static constexpr std::uint32_t kLastResortMetric = 4'000'000;
+  static constexpr std::uint32_t kSuspectMetric = 8'000'000;
+
+  struct Route {
+    std::uint32_t metric = 0;
+    // BIRD and FRR copy it to the routes that they resolve by this one. With none, BIRD leaves theirs out
+    // too.
+    std::optional<IpAddress> gateway;
+
+    bool operator==(const Route&) const = default;
+  };
+
+  // It needs only `self`, `prefixes` and routes_to_owners().
+  void follow(ForwardingTable table);
+  // Up to `most` whose routes may have changed. Configured ones come first, so that no loopback's withdrawal
+  // waits behind a large table.
+  std::vector<IpPrefix> take_changed(std::size_t most);
+  // None for this router's own, and for those that cannot be reached.
+  std::optional<Route> route_for(const IpPrefix& prefix) const;
+
+ private:
+  // One router's prefixes. They are gone through in a circle, so frequent changes starve none.
+  struct Holding {
+    absl::btree_multiset<IpPrefix> prefixes;
+    IpPrefix last_taken;
+    std::size_t left = 0;
+  };
+  struct Rank {
+    std::map<RouterId, Holding> holdings;
+    absl::btree_set<IpPrefix> changed;
+  };
+
+  void note(const OwnedPrefix& claim, bool is_added);
+
+  ForwardingTable table_;
+  std::array<Rank, 2> ranks_;  // Configured, and learnt.
+};
+
+}  // namespace plantain

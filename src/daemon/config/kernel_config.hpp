@@ -1,0 +1,20 @@
+// The tables of [kernel] in which a router meets BGP, which its file and an inventory's entry share.
+#pragma once
+
+#include <array>
+
+#include "common/input/toml.hpp"
+#include "runtime/kernel_settings.hpp"
+
+namespace plantain {
+
+struct KernelKey {
+  const char* name;
+  std::optional<std::uint32_t> KernelSettings::*table;
+};
+inline constexpr std::array kKernelKeys{KernelKey{"install_table", &KernelSettings::install_table}};
+
+KernelSettings read_kernel_tables(const TomlTable& table, bool has_tun,
+                                  std::optional<std::uint32_t> advertise_table);
+
+}  // namespace plantain

@@ -1,0 +1,25 @@
+// The routing tables in which a router meets BGP, and those that are its own. See docs/bgp.md.
+#pragma once
+
+#include <optional>
+
+#include "common/base/ids.hpp"
+
+namespace plantain {
+
+inline constexpr std::uint32_t kMainTable = 254;
+inline constexpr std::uint32_t kFirstRoutersTable = 100'000;
+inline constexpr std::uint32_t kLastRoutersTable = 299'999;
+
+constexpr bool is_routers_table(std::uint32_t table) {
+  return table >= kFirstRoutersTable && table <= kLastRoutersTable;
+}
+constexpr std::uint32_t capture_table_of(RouterId router) { return kFirstRoutersTable + raw(router); }
+
+struct KernelSettings {
+  std::optional<std::uint32_t> install_table;
+
+  bool operator==(const KernelSettings&) const = default;
+};
+
+}  // namespace plantain

@@ -1,0 +1,209 @@
+#include "runtime/route_writer.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "common/base/thread_priority.hpp"
+#include "runtime/capture_settings.hpp"
+#include "runtime/netlink_request.hpp"
+
+namespace plantain {
+namespace {
+
+using namespace netlink;
+using NextHop = KernelRoute::NextHop;
+
+constexpr Duration kCheckInterval = 250ms;
+constexpr int kCheckRestFactor = 50;
+constexpr int kEntriesPerStep = 500;
+// A listing can pass over a route. After more misses, what stands in its place is somebody else's.
+constexpr std::uint32_t kMostMisses = 2;
+
+std::uint8_t flags_of(const NextHop& hop) { return is_wildcard(hop.gateway) ? 0 : RTNH_F_ONLINK; }
+
+void put_gateway(Request& request, const IpAddress& gateway, IpFamily family) {
+  if (is_wildcard(gateway)) return;
+  if (gateway.family == family) return request.put(RTA_GATEWAY, gateway);
+  const struct {
+    sa_family_t family;
+    std::array<std::uint8_t, 16> address;
+  } via{AF_INET6, gateway.bytes};
+  require(nla_put(request.message(), RTA_VIA, sizeof via, &via));
+}
+
+void put_multipath(Request& request, const KernelRoute::NextHops& hops, IpFamily family) {
+  nl_msg* const message = request.message();
+  const auto length_from = [&](const void* start) -> std::uint16_t {
+    return static_cast<const char*>(nlmsg_tail(nlmsg_hdr(message))) - static_cast<const char*>(start);
+  };
+  nlattr* const list = nla_reserve(message, RTA_MULTIPATH, 0);
+  for (const NextHop& hop : hops) {
+    auto* const header = static_cast<rtnexthop*>(nlmsg_reserve(message, sizeof(rtnexthop), RTNH_ALIGNTO));
+    if (header == nullptr) throw std::runtime_error("a route has too many next hops");
+    put_gateway(request, hop.gateway, family);
+    *header = {length_from(header), flags_of(hop), hop.extra_weight, hop.interface};
+  }
+  list->nla_len = length_from(list);
+}
+
+// Returns libnl's result. A new route must be alone at its metric, or IPv6 would join it to the other.
+int change_route(nl_sock& socket, int type, std::uint32_t table, const IpPrefix& prefix,
+                 const WrittenRoute& route) {
+  const IpFamily family = prefix.address.family;
+  const bool is_single = route.next_hops.size() == 1;
+  const NextHop& first = route.next_hops.front();
+  Request request(type, NLM_F_ACK | (type == RTM_NEWROUTE ? NLM_F_CREATE | NLM_F_EXCL : 0),
+                  rtmsg{.rtm_family = number_of(family),
+                        .rtm_dst_len = prefix.length,
+                        .rtm_protocol = kCaptureProtocol,
+                        .rtm_scope = std::uint8_t(
+                            is_single && is_wildcard(first.gateway) ? RT_SCOPE_LINK : RT_SCOPE_UNIVERSE),
+                        .rtm_type = RTN_UNICAST,
+                        .rtm_flags = is_single ? flags_of(first) : 0U});
+  request.put(RTA_DST, prefix.address);
+  require(nla_put_u32(request.message(), RTA_TABLE, table));
+  require(nla_put_u32(request.message(), RTA_PRIORITY, route.metric));
+  if (is_single) {
+    require(nla_put_u32(request.message(), RTA_OIF, first.interface));
+    put_gateway(request, first.gateway, family);
+  } else {
+    put_multipath(request, route.next_hops, family);
+  }
+  require(nl_send_auto(&socket, request.message()));
+  return receive(socket, [](const nlmsghdr& /*message*/) {});
+}
+
+bool is_part_of(const KernelRoute& found, const WrittenRoute& route) {
+  return found.metric == route.metric && std::ranges::all_of(found.next_hops, [&](const NextHop& hop) {
+           return std::ranges::any_of(route.next_hops, [&](const NextHop& other) {
+             return other.interface == hop.interface && other.gateway == hop.gateway;
+           });
+         });
+}
+
+}  // namespace
+
+RouteWriter::RouteWriter(std::uint32_t table, int device)
+    : table_(table), device_(device), socket_(open_socket()) {}
+
+RouteWriter::~RouteWriter() {
+  try {
+    for (const auto& [prefix, entry] : entries_)
+      change_route(*socket_, RTM_DELROUTE, table_, prefix, entry.route);
+  } catch (const std::exception& error) {
+    spdlog::error("routes are left in table {}: {}", table_, error.what());
+  }
+}
+
+// The new route goes in first where it can, so that BGP never sees the prefix gone.
+void RouteWriter::set(const IpPrefix& prefix, std::optional<WrittenRoute> route) {
+  std::optional<WrittenRoute> old;
+  if (const auto known = entries_.find(prefix); known != entries_.end()) {
+    if (known->second.route == route) return;
+    note_result(prefix, known->second, 0);
+    old = std::move(entries_.extract(known).mapped().route);
+  }
+  const bool is_in_the_way = old && route && old->metric == route->metric;
+  if (is_in_the_way) change_route(*socket_, RTM_DELROUTE, table_, prefix, *old);
+  if (route) {
+    Entry& entry = entries_[prefix] = {std::move(*route), checks_};
+    // What is there may be of an earlier life. The next check tells.
+    if (const int result = add(prefix, entry.route); result != -NLE_EXIST) note_result(prefix, entry, result);
+  }
+  if (old && !is_in_the_way) change_route(*socket_, RTM_DELROUTE, table_, prefix, *old);
+}
+
+// Linux refuses a gateway that is the host's own address, and before 7.0 an IPv6 one that the main table
+// routes by another interface.
+int RouteWriter::add(const IpPrefix& prefix, WrittenRoute& route) {
+  const int result = change_route(*socket_, RTM_NEWROUTE, table_, prefix, route);
+  if (result != -NLE_INVAL || device_ == 0) return result;
+  route.next_hops = {{device_}};
+  return change_route(*socket_, RTM_NEWROUTE, table_, prefix, route);
+}
+
+void RouteWriter::note_result(const IpPrefix& prefix, Entry& entry, int result) {
+  if (std::exchange(entry.is_refused, result < 0) == (result < 0)) return;
+  if (!entry.is_refused) {
+    --refused_;
+  } else if (refused_++ == 0) {
+    spdlog::error("cannot put {} in table {}: {}; trying again", to_string(prefix), table_,
+                  nl_geterror(result));
+  }
+}
+
+Instant RouteWriter::mend() {
+  const Instant now = Instant::clock::now();
+  if (now < check_at_) return check_at_;
+  const Duration spent = cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  if (const auto first = std::exchange(put_back_from_, std::nullopt)) {
+    put_back_some(*first);
+  } else {
+    if (unread_.empty()) {
+      unread_ = {IpFamily::kV6, IpFamily::kV4};
+      ++checks_;
+    }
+    std::optional<RouteDump> dump = std::exchange(dump_, std::nullopt);  // A failure begins it again.
+    read_batch(dump ? *dump
+                    : dump.emplace(table_, unread_.back(), RouteDump::kLongestBatch, kCaptureProtocol));
+  }
+  effort_ += cpu_time(CLOCK_THREAD_CPUTIME_ID) - spent;
+  if (unread_.empty() && !put_back_from_)
+    check_at_ = now + std::max(kCheckInterval, kCheckRestFactor * std::exchange(effort_, {}));
+  return check_at_;
+}
+
+void RouteWriter::read_batch(RouteDump& dump) {
+  const RouteDump::Batch batch = dump.next();
+  for (const RouteMessage& entry : batch.entries) {
+    for (const KernelRoute& route : entry.routes) check(entry.prefix, route);
+  }
+  batch.is_last ? unread_.pop_back() : void(dump_ = std::move(dump));
+  if (unread_.empty()) put_back_from_ = IpPrefix{};
+}
+
+// The batch may be older than the last change. Removing what has gone does no harm.
+void RouteWriter::check(const IpPrefix& prefix, const KernelRoute& found) {
+  if (found.next_hops.empty() || (device_ != 0 && found.next_hops.front().interface != device_)) return;
+  if (const auto known = entries_.find(prefix);
+      known != entries_.end() && is_part_of(found, known->second.route)) {
+    known->second.seen_in = checks_;
+    note_result(prefix, known->second, 0);
+  } else {
+    change_route(*socket_, RTM_DELROUTE, table_, prefix, {found.metric, found.next_hops});
+  }
+}
+
+void RouteWriter::put_back_some(const IpPrefix& first) {
+  auto next = entries_.lower_bound(first);
+  for (int count = 0; next != entries_.end() && count < kEntriesPerStep; ++next, ++count) {
+    auto& [prefix, entry] = *next;
+    if (entry.seen_in == checks_) continue;
+    const int result = add(prefix, entry.route);
+    if (result != -NLE_EXIST || checks_ - entry.seen_in > kMostMisses) note_result(prefix, entry, result);
+  }
+  if (next != entries_.end()) put_back_from_ = next->first;
+}
+
+// They are all listed first, since Linux passes over IPv6 routes if others go meanwhile.
+void remove_routers_routes(std::uint32_t from,
+                           const std::function<bool(std::uint32_t, const KernelRoute&)>& is_picked) {
+  std::vector<std::tuple<std::uint32_t, IpPrefix, WrittenRoute>> picked;
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    RouteDump dump(from, family, RouteDump::kLongestBatch, kCaptureProtocol);
+    for (RouteDump::Batch batch; !batch.is_last;) {
+      batch = dump.next();
+      for (const RouteMessage& entry : batch.entries) {
+        for (const KernelRoute& route : entry.routes) {
+          if (!route.next_hops.empty() && is_picked(entry.table, route))
+            picked.emplace_back(entry.table, entry.prefix, WrittenRoute{route.metric, route.next_hops});
+        }
+      }
+    }
+  }
+  const auto socket = open_socket();
+  for (const auto& [table, prefix, route] : picked) change_route(*socket, RTM_DELROUTE, table, prefix, route);
+}
+
+}  // namespace plantain

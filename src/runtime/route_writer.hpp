@@ -1,0 +1,69 @@
+// Keeps a set of routes in one of the kernel's tables. It only ever removes routes that have the routers'
+// protocol, and replaces none, so others' are safe.
+//
+// Linux drops routes without notice, and an earlier life may have left some. So it checks the table now and
+// then, a batch at a time.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "runtime/netlink.hpp"
+
+namespace plantain {
+
+struct WrittenRoute {
+  std::uint32_t metric = 0;
+  KernelRoute::NextHops next_hops;  // Only their interfaces, gateways and weights count.
+
+  bool operator==(const WrittenRoute&) const = default;
+};
+
+class RouteWriter {
+ public:
+  // Given a device, routes by any other interface are another router's, and a route whose gateway Linux
+  // refuses goes in without one.
+  explicit RouteWriter(std::uint32_t table, int device = 0);
+  RouteWriter(const RouteWriter&) = delete;
+  // Removes its routes.
+  ~RouteWriter();
+
+  void set(const IpPrefix& prefix, std::optional<WrittenRoute> route);
+  bool has(const IpPrefix& prefix) const { return entries_.contains(prefix); }
+  // One step of the check, if one is due. Returns when the next is. Throws std::runtime_error.
+  Instant mend();
+
+  std::size_t written() const { return entries_.size() - refused_; }
+  std::size_t refused() const { return refused_; }
+
+ private:
+  struct Entry {
+    WrittenRoute route;
+    std::uint32_t seen_in = 0;  // The number of a check.
+    bool is_refused = false;
+  };
+
+  int add(const IpPrefix& prefix, WrittenRoute& route);
+  void note_result(const IpPrefix& prefix, Entry& entry, int result);
+  void read_batch(RouteDump& dump);
+  void check(const IpPrefix& prefix, const KernelRoute& found);
+  void put_back_some(const IpPrefix& first);
+
+  const std::uint32_t table_;
+  const int device_;
+  const std::shared_ptr<nl_sock> socket_;
+  absl::btree_map<IpPrefix, Entry> entries_;
+  std::size_t refused_ = 0;
+
+  std::uint32_t checks_ = 0;
+  Instant check_at_{};
+  Duration effort_{};
+  std::vector<IpFamily> unread_;
+  std::optional<RouteDump> dump_;
+  std::optional<IpPrefix> put_back_from_;
+};
+
+// The routes with the routers' protocol that are picked, from one table or, with 0, from all.
+void remove_routers_routes(std::uint32_t from,
+                           const std::function<bool(std::uint32_t table, const KernelRoute&)>& is_picked);
+
+}  // namespace plantain

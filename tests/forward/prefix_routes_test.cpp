@@ -1,0 +1,116 @@
+// Rule T11.
+#include "core/forward/prefix_routes.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "core/routing/graph.hpp"
+
+namespace plantain {
+namespace {
+
+using Route = PrefixRoutes::Route;
+
+IpPrefix net(std::string_view text) { return IpPrefix::parse(text).value(); }
+
+struct HostRoutes : testing::Test {
+  void follow(PrefixRoutes& follower) const {
+    ForwardingTable table{.self = RouterId{1}};
+    table.routes = std::make_shared<RouteTable>(routes);
+    table.prefixes = std::make_shared<PrefixTable>(prefixes);
+    follower.follow(table);
+  }
+
+  static void apply(PrefixRoutes& follower, std::size_t most, std::map<IpPrefix, Route>& table) {
+    for (const IpPrefix& prefix : follower.take_changed(most)) {
+      const std::optional<Route> route = follower.route_for(prefix);
+      route ? void(table[prefix] = *route) : void(table.erase(prefix));
+    }
+  }
+
+  std::optional<Route> route(std::string_view text) {
+    follow(kept);
+    apply(kept, SIZE_MAX, installed);
+    return installed.contains(net(text)) ? std::optional(installed[net(text)]) : std::nullopt;
+  }
+
+  void add(std::string_view text, int owner, PrefixGroup group = {}) {
+    prefixes = prefixes.changed(std::array{OwnedPrefix{net(text), RouterId(owner), group}}, {});
+  }
+
+  void reach(int router, Cost distance) { routes[router] = {.port = PortNumber{1}, .distance = distance}; }
+
+  PrefixTable prefixes{{}, RouterId{1}};
+  RouteTable routes = RouteTable(6);
+  PrefixRoutes kept;
+  std::map<IpPrefix, Route> installed;
+};
+
+TEST_F(HostRoutes, TheMetricIsTheCostToTheBestOwner) {
+  for (const int owner : {2, 3}) add("10.0.0.9/32", owner);
+  EXPECT_EQ(route("10.0.0.9/32"), std::nullopt);
+  reach(2, kSuspectPenalty + 5);
+  EXPECT_EQ(route("10.0.0.9/32"), (Route{8'000'005, IpAddress::parse("10.0.0.9")}));
+  reach(3, kDrainedPenalty + 30);
+  EXPECT_EQ(route("10.0.0.9/32").value().metric, 4'000'030U);
+  reach(2, 50);
+  EXPECT_EQ(route("10.0.0.9/32").value().metric, 50U);
+  add("10.0.0.9/32", 1);
+  EXPECT_EQ(route("10.0.0.9/32"), std::nullopt);
+}
+
+TEST_F(HostRoutes, AGatewayLiesInNoLongerPrefix) {
+  reach(2, 1);
+  add("10.0.0.0/30", 2);
+  add("0.0.0.0/0", 2);
+  EXPECT_EQ(route("0.0.0.0/0"), Route{1});
+  EXPECT_EQ(route("10.0.0.0/30"), (Route{1, IpAddress::parse("10.0.0.0")}));
+  add("10.0.0.0/31", 3);
+  add("10.0.0.2/32", 1);
+  EXPECT_EQ(route("10.0.0.0/30"), (Route{1, IpAddress::parse("10.0.0.3")}));
+  add("10.0.0.3/32", 3);
+  EXPECT_EQ(route("10.0.0.0/30"), Route{1});
+}
+
+TEST_F(HostRoutes, ALoopbackDoesNotWaitBehindLearntRoutes) {
+  reach(2, 1);
+  add("10.9.9.9/32", 2);
+  ASSERT_TRUE(route("10.9.9.9/32"));
+  for (int i = 0; i < 200; ++i) add("10.0." + std::to_string(i) + ".0/24", 2, PrefixGroup::kLearnt);
+  routes[2] = {};
+  follow(kept);
+  EXPECT_THAT(kept.take_changed(1), testing::ElementsAre(net("10.9.9.9/32")));
+}
+
+TEST_F(HostRoutes, ChangesTakenInPiecesAmountToAFreshStart) {
+  std::mt19937 random(1);
+  std::vector<OwnedPrefix> claims;
+  for (int round = 1; round <= 3000; ++round) {
+    const int router = 1 + random() % 5;
+    if (random() % 8 == 0) random() % 3 == 0 ? void(routes[router] = {}) : reach(router, 1 + random() % 9);
+    IpAddress address{random() % 2 == 0 ? IpFamily::kV4 : IpFamily::kV6, {32}};
+    for (const int byte : {1, 2, 3}) address.bytes[byte] = random() % 6;
+    const std::uint8_t length = 12 + random() % 21;
+    claims.push_back({{address.masked(length), length}, RouterId(router), PrefixGroup(random() % 3)});
+    prefixes = prefixes.changed({&claims.back(), 1}, {});
+    if (random() % 2 == 0) {
+      std::swap(claims.back(), claims[random() % claims.size()]);
+      prefixes = prefixes.changed({}, {&claims.back(), 1});
+      claims.pop_back();
+    }
+    follow(kept);
+    apply(kept, round % 100 == 0 ? SIZE_MAX : random() % 20, installed);
+    if (round % 100 != 0) continue;
+    PrefixRoutes fresh;
+    std::map<IpPrefix, Route> expected;
+    follow(fresh);
+    for (const OwnedPrefix& claim : claims) {
+      if (const auto found = fresh.route_for(claim.prefix)) expected[claim.prefix] = *found;
+    }
+    ASSERT_EQ(installed, expected) << round;
+  }
+}
+
+}  // namespace
+}  // namespace plantain
