@@ -2,10 +2,12 @@
 
 #include <linux/fib_rules.h>
 
+#include <map>
 #include <set>
 
 #include "runtime/netlink.hpp"
 #include "runtime/netlink_request.hpp"
+#include "runtime/reverse_path.hpp"
 #include "runtime/route_writer.hpp"
 
 namespace plantain {
@@ -27,20 +29,26 @@ struct Selector {
   auto operator<=>(const Selector&) const = default;
 };
 
-struct Rule {
-  Selector selector;
-  std::uint32_t table = 0;
+struct Lookup {
+  std::uint32_t table = 0;  // 0: the packet is refused as unreachable.
+  bool skips_default = false;
+  std::uint32_t skipped_group = 0;  // Routes by its interfaces do not count.
 
-  bool operator==(const Rule&) const = default;
+  bool operator==(const Lookup&) const = default;
 };
+
+constexpr Lookup kHostsOwnNetworks{kMainTable, true};
+
+// Rules of one priority are tried in the order in which they came.
+using Rules = std::map<Selector, std::vector<Lookup>>;
 
 void carry_out(Request& request) {
   if (const int result = request.try_to_run([](const nlmsghdr& /*message*/) {}); result < 0)
     throw std::runtime_error(std::string("cannot set up [capture]: ") + nl_geterror(result));
 }
 
-std::vector<Rule> routers_rules() {
-  std::vector<Rule> rules;
+Rules routers_rules() {
+  Rules rules;
   const bool is_whole = Request(RTM_GETRULE, NLM_F_DUMP, fib_rule_hdr{}).run([&](const nlmsghdr& message) {
     const std::optional<IpFamily> family = family_of(header_of<fib_rule_hdr>(message).family);
     const Attributes attributes(message, sizeof(fib_rule_hdr));
@@ -54,24 +62,28 @@ std::vector<Rule> routers_rules() {
       const auto ports = load<fib_rule_port_range>(bytes.data());
       selector.icmp_types = {std::uint8_t(ports.start >> 8), std::uint8_t(ports.end >> 8)};
     }
-    rules.push_back({selector, attributes.word(FRA_TABLE)});
+    const bool skips_default =
+        attributes[FRA_SUPPRESS_PREFIXLEN] != nullptr && attributes.word(FRA_SUPPRESS_PREFIXLEN) == 0;
+    rules[selector].push_back(
+        {attributes.word(FRA_TABLE), skips_default, attributes.word(FRA_SUPPRESS_IFGROUP)});
   });
   if (!is_whole) throw std::runtime_error("the host's rules changed while they were read");
   return rules;
 }
 
-void change_rule(int type, const Rule& rule) {
-  const Selector& selector = rule.selector;
-  Request request(type, NLM_F_ACK | (type == RTM_NEWRULE ? NLM_F_CREATE : 0),
-                  fib_rule_hdr{.family = number_of(selector.family),
-                               .src_len = std::uint8_t(selector.source ? selector.source->bits() : 0),
-                               .action = FR_ACT_TO_TBL});
+void change_rule(int type, const Selector& selector, const Lookup& lookup) {
+  Request request(
+      type, NLM_F_ACK | (type == RTM_NEWRULE ? NLM_F_CREATE : 0),
+      fib_rule_hdr{.family = number_of(selector.family),
+                   .src_len = std::uint8_t(selector.source ? selector.source->bits() : 0),
+                   .action = std::uint8_t(lookup.table != 0 ? FR_ACT_TO_TBL : FR_ACT_UNREACHABLE)});
   nl_msg* const message = request.message();
   require(nla_put_u32(message, FRA_PRIORITY, kPriority));
   require(nla_put_u8(message, FRA_PROTOCOL, kCaptureProtocol));
-  require(nla_put_u32(message, FRA_TABLE, rule.table));
+  require(nla_put_u32(message, FRA_TABLE, lookup.table));
   require(nla_put_string(message, FRA_IIFNAME, selector.interface.c_str()));
-  if (rule.table == RT_TABLE_MAIN) require(nla_put_u32(message, FRA_SUPPRESS_PREFIXLEN, 0));
+  if (lookup.skipped_group != 0) require(nla_put_u32(message, FRA_SUPPRESS_IFGROUP, lookup.skipped_group));
+  if (lookup.skips_default) require(nla_put_u32(message, FRA_SUPPRESS_PREFIXLEN, 0));
   if (selector.source) {
     request.put(FRA_SRC, *selector.source);
     require(nla_put_u32(message, FRA_FWMARK, 0));
@@ -106,26 +118,67 @@ std::set<Selector> selectors_for(const CaptureSettings& settings, const std::set
   return selectors;
 }
 
-// Rules of one priority are tried in the order in which they came. Another router may share the first of a
-// pair.
-void keep_rules(const std::set<Selector>& wanted, std::uint32_t table) {
-  const std::vector<Rule> found = routers_rules();
-  for (const Selector& selector : wanted) {
-    const auto first = std::ranges::find(found, Rule{selector, RT_TABLE_MAIN});
-    const auto own = std::ranges::find(found, Rule{selector, table});
-    if (first < own && own != found.end()) continue;
-    if (own != found.end()) change_rule(RTM_DELRULE, *own);
-    if (first == found.end()) change_rule(RTM_NEWRULE, {selector, RT_TABLE_MAIN});
-    change_rule(RTM_NEWRULE, {selector, table});
+// BGP's default route must not take the backbone's packets. So without install_table, which says which those
+// are, the router itself sorts them.
+std::vector<Lookup> lookups_into_device(RouterId router, const KernelSettings& tables) {
+  const Lookup device{capture_table_of(router)};
+  if (!tables.follow_table) return {kHostsOwnNetworks, device};
+  const Lookup followed{*tables.follow_table};
+  if (!tables.install_table) return {kHostsOwnNetworks, device, followed};
+  if (tables.install_table == kMainTable) return {kHostsOwnNetworks, followed, device};
+  return {kHostsOwnNetworks, {*tables.install_table}, followed, device};
+}
+
+// A reverse path filter checks a circuit's sources by these same rules, and asymmetric traffic passes only if
+// they find its source. Then rule P3 is left to stop what has no exit here.
+std::vector<Lookup> lookups_from_device(RouterId router, std::uint32_t followed, bool has_filter) {
+  const std::uint32_t group = capture_table_of(router);
+  return {{kMainTable, true, group},
+          {followed, false, group},
+          {own_exits_table_of(router)},
+          {kMainTable, false, group},
+          {has_filter ? followed : 0}};
+}
+
+bool holds_in_order(const std::vector<Lookup>& found, const std::vector<Lookup>& wanted) {
+  auto next = wanted.begin();
+  for (const Lookup& lookup : found) {
+    if (next != wanted.end() && *next == lookup) ++next;
   }
-  for (const Rule& rule : found) {
-    if (rule.table != table || wanted.contains(rule.selector)) continue;
-    change_rule(RTM_DELRULE, rule);
-    const Rule first{rule.selector, RT_TABLE_MAIN};
-    if (std::ranges::count(found, rule.selector, &Rule::selector) == 2 &&
-        std::ranges::count(found, first) == 1)
-      change_rule(RTM_DELRULE, first);
+  return next == wanted.end();
+}
+
+// Another router on the host may have the same selector, and then shares all but their own tables.
+void keep_lookups(const Selector& selector, const std::vector<Lookup>& found,
+                  const std::vector<Lookup>& wanted, RouterId router) {
+  const auto is_own = [router](const Lookup& lookup) {
+    return lookup.table == capture_table_of(router) || lookup.table == own_exits_table_of(router);
+  };
+  const bool is_shared = std::ranges::any_of(
+      found, [&](const Lookup& lookup) { return is_routers_table(lookup.table) && !is_own(lookup); });
+  if (wanted.empty() ? std::ranges::none_of(found, is_own)
+                     : found == wanted || (is_shared && holds_in_order(found, wanted)))
+    return;
+  // Linux removes the first rule that matches, so the new ones can go in before the old ones go.
+  for (const Lookup& lookup : wanted) {
+    if (!is_shared || is_own(lookup) || std::ranges::count(found, lookup) == 0)
+      change_rule(RTM_NEWRULE, selector, lookup);
   }
+  for (const Lookup& lookup : found) {
+    if (!is_shared || is_own(lookup)) change_rule(RTM_DELRULE, selector, lookup);
+  }
+}
+
+void keep_rules(Rules wanted, RouterId router) {
+  Rules found = routers_rules();
+  for (const auto& [selector, lookups] : found) wanted.try_emplace(selector);
+  for (const auto& [selector, lookups] : wanted) keep_lookups(selector, found[selector], lookups, router);
+}
+
+void set_group(int device, std::uint32_t group) {
+  Request request(RTM_SETLINK, NLM_F_ACK, ifinfomsg{.ifi_index = device});
+  require(nla_put_u32(request.message(), IFLA_GROUP, group));
+  carry_out(request);
 }
 
 void change_route(int type, const IpPrefix& prefix, std::uint32_t table, int device) {
@@ -173,11 +226,13 @@ std::set<IpPrefix> destinations_for(const CaptureSettings& settings, bool has_ip
 }  // namespace
 
 Capture::Capture(RouterId router, CaptureSettings settings, KernelSettings tables)
-    : table_(capture_table_of(router)), settings_(std::move(settings)), tables_(tables), has_work_(true) {}
+    : router_(router), settings_(std::move(settings)), tables_(tables), has_work_(true) {}
 
 void Capture::remove_stray_routes(int device) const {
   remove_routers_routes(0, [&](std::uint32_t table, const KernelRoute& route) {
-    return route.next_hops.front().interface == device && table != table_ && table != tables_.install_table;
+    if (table == own_exits_table_of(router_)) return !tables_.follow_table;
+    return route.next_hops.front().interface == device && table != capture_table_of(router_) &&
+           table != tables_.install_table;
   });
 }
 
@@ -189,9 +244,20 @@ void Capture::keep(int device) {
   if (wanted.device_addresses)
     std::ranges::copy_if(kernel_addresses(device), std::back_inserter(wanted.host_addresses), is_routable);
   const std::set<IpPrefix> destinations = destinations_for(wanted, interface->has_ipv6);
-  keep_routes(destinations, table_, device);
-  keep_rules(selectors_for(wanted, destinations), table_);
-  has_work_ = settings_.is_on();  // Network managers remove rules that are not theirs.
+  keep_routes(destinations, capture_table_of(router_), device);
+  Rules rules;
+  for (const Selector& selector : selectors_for(wanted, destinations))
+    rules[selector] = lookups_into_device(router_, tables_);
+  if (const auto followed = tables_.follow_table) {
+    if (interface->group != capture_table_of(router_)) set_group(device, capture_table_of(router_));
+    rules[{IpFamily::kV4, interface->name}] =
+        lookups_from_device(router_, *followed, has_reverse_path_filter());
+    if (interface->has_ipv6)
+      rules[{IpFamily::kV6, interface->name}] = lookups_from_device(router_, *followed, false);
+  }
+  keep_rules(std::move(rules), router_);
+  // Network managers remove rules that are not theirs.
+  has_work_ = settings_.is_on() || tables_.follow_table;
 }
 
 }  // namespace plantain

@@ -4,6 +4,8 @@
 // takes only what it names. Each comes after one that tries the main table's routes other than its default,
 // so the host's own networks are reached as before. They stay when the router ends, so a restart finds them
 // in place.
+//
+// Beside BGP, other rules keep what has left the device from entering it again.
 #pragma once
 
 #include "common/base/ids.hpp"
@@ -24,7 +26,7 @@ class Capture {
   void remove_stray_routes(int device) const;
 
  private:
-  std::uint32_t table_ = 0;
+  RouterId router_{};
   CaptureSettings settings_;
   KernelSettings tables_;
   bool has_work_ = false;

@@ -32,6 +32,7 @@ struct KernelRoute {
   std::uint8_t source_half = 0;        // 1 or 2 if it selects the sources in ::/1 or 8000::/1.
   std::int8_t preference = 0;          // IPv6 only: -1, 0 or 1 for low, medium or high.
   bool is_unicast : 1 = false;
+  bool is_throw : 1 = false;
   bool is_written_by_router : 1 = false;
   bool shares_load = false;  // IPv6 only: with its siblings, which are the others of its metric that do.
   NextHops next_hops;

@@ -15,9 +15,11 @@ constexpr bool is_routers_table(std::uint32_t table) {
   return table >= kFirstRoutersTable && table <= kLastRoutersTable;
 }
 constexpr std::uint32_t capture_table_of(RouterId router) { return kFirstRoutersTable + raw(router); }
+constexpr std::uint32_t own_exits_table_of(RouterId router) { return 2 * kFirstRoutersTable + raw(router); }
 
 struct KernelSettings {
   std::optional<std::uint32_t> install_table;
+  std::optional<std::uint32_t> follow_table;
 
   bool operator==(const KernelSettings&) const = default;
 };

@@ -70,6 +70,7 @@ KernelInterface parse_interface(const nlmsghdr& message) {
               attributes[IFLA_LINK] != nullptr && int(attributes.word(IFLA_LINK)) != header.ifi_index,
           .lower = rests_on_one_here ? int(attributes.word(IFLA_LINK)) : 0,
           .master = int(attributes.word(IFLA_MASTER)),
+          .group = attributes.word(IFLA_GROUP),
           .is_tun = is_tun_or_tap && details.byte(IFLA_TUN_TYPE) == IFF_TUN,
           .is_multi_queue = is_tun_or_tap && details.byte(IFLA_TUN_MULTI_QUEUE) != 0,
           .has_open_queues = is_tun_or_tap && details.word(IFLA_TUN_NUM_QUEUES) != 0,
@@ -285,10 +286,14 @@ NextHopObjects kernel_next_hop_objects() {
   objects.is_whole = Request(RTM_GETNEXTHOP, NLM_F_DUMP, nhmsg{}).run([&](const nlmsghdr& message) {
     const Attributes attributes(message, sizeof(nhmsg));
     NextHopObject object{int(attributes.word(NHA_OIF)), attributes[NHA_BLACKHOLE] != nullptr,
-                         header_of<nhmsg>(message).nh_family == AF_INET6};
+                         header_of<nhmsg>(message).nh_family == AF_INET6, attributes[NHA_ENCAP] != nullptr};
+    if (attributes[NHA_GATEWAY] != nullptr)
+      object.gateway = attributes.address(NHA_GATEWAY, object.is_ipv6 ? IpFamily::kV6 : IpFamily::kV4);
     const ByteView group = attributes.bytes(NHA_GROUP);
-    for (std::size_t at = 0; at + sizeof(nexthop_grp) <= group.size(); at += sizeof(nexthop_grp))
-      object.members.push_back(load<nexthop_grp>(&group[at]).id);
+    for (std::size_t at = 0; at + sizeof(nexthop_grp) <= group.size(); at += sizeof(nexthop_grp)) {
+      const auto member = load<nexthop_grp>(&group[at]);
+      object.members.emplace_back(member.id, member.weight);
+    }
     objects.by_id[attributes.word(NHA_ID)] = std::move(object);
   });
   return objects;
@@ -374,6 +379,10 @@ bool KernelNotices::read(const std::function<void(const KernelNotice&)>& visit) 
     if (result < 0) visit(LostNotices{});
   }
   return false;
+}
+
+void KernelNotices::make_room(int bytes) {
+  ::setsockopt(descriptor(), SOL_SOCKET, SO_RCVBUFFORCE, &bytes, sizeof bytes);
 }
 
 void KernelNotices::discard() {

@@ -30,6 +30,7 @@ struct KernelInterface {
   // Carriers pass up to this one from the one that it rests on, and from this one to its bridge or bond.
   int lower = 0;
   int master = 0;
+  std::uint32_t group = 0;
   bool is_tun = false;  // And not TAP.
   bool is_multi_queue = false;
   bool has_open_queues = false;  // Known only if it is multi-queue.
@@ -43,7 +44,12 @@ struct NextHopObject {
   int interface = 0;
   bool is_black_hole = false;
   bool is_ipv6 = false;
-  std::vector<std::uint32_t> members;  // Of a group.
+  bool is_encapsulated = false;
+  IpAddress gateway;
+  std::vector<std::pair<std::uint32_t, std::uint8_t>>
+      members;  // Of a group: each one's id, and weight beyond 1.
+
+  bool operator==(const NextHopObject&) const = default;
 };
 
 struct NextHopObjects {
@@ -139,6 +145,8 @@ class KernelNotices {
   // Passes on those that wait, in order, up to a few thousand. True if none is left.
   bool read(const std::function<void(const KernelNotice&)>& visit);
   void discard();
+  // For more than the host would allow, if the process has CAP_NET_ADMIN.
+  void make_room(int bytes);
 
  private:
   std::shared_ptr<nl_sock> socket_;

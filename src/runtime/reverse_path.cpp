@@ -16,6 +16,8 @@ namespace {
 
 using namespace netlink;
 
+constexpr int kLoopbackIndex = 1;
+
 // Of the interface or of all, whichever is higher: 0 for none, 1 for strict and 2 for loose.
 std::uint32_t reverse_path_filter(int interface) {
   std::uint32_t mode = 0;
@@ -76,6 +78,17 @@ bool kernel_accepts_source(const IpAddress& source, int interface, bool may_fire
   if (type != RTN_UNICAST && type != RTN_UNREACHABLE) return false;
   const std::uint32_t mode = reverse_path_filter(interface);
   return mode == 0 || (mode != 1 && type == RTN_UNICAST && has_ipv4_address(interface));
+}
+
+bool has_reverse_path_filter() {
+  bool is_found = false;
+  Request(RTM_GETNETCONF, NLM_F_DUMP, netconfmsg{AF_INET}).run([&](const nlmsghdr& message) {
+    const Attributes attributes(message, sizeof(netconfmsg));
+    const int index = int(attributes.word(NETCONFA_IFINDEX));
+    is_found |= attributes.word(NETCONFA_RP_FILTER) != 0 && index != NETCONFA_IFINDEX_DEFAULT &&
+                index != kLoopbackIndex;
+  });
+  return is_found;
 }
 
 bool FirewallWatch::may_filter_by_route() {

@@ -46,7 +46,7 @@ void TableCopy::set_own_device(int index) {
 }
 
 bool TableCopy::is_reading() const {
-  return !touched_.empty() ||
+  return !touched_.empty() || !has_all_notices_ ||
          std::ranges::any_of(readers_, [this](const TableReader& reader) { return reader.is_due(now_); });
 }
 
@@ -282,8 +282,17 @@ void TableCopy::read_objects() {
   NextHopObjects found = kernel_next_hop_objects();
   are_objects_stale_ = !found.is_whole;
   if (!found.is_whole) found.by_id.merge(objects_);
-  for (const auto& [id, object] : std::exchange(objects_, std::move(found.by_id))) {
-    if (!objects_.contains(id)) lose_object(id);
+  const auto before = std::exchange(objects_, std::move(found.by_id));
+  const auto has_changed = [&](const auto& entry) {
+    const std::uint32_t id = entry.first;
+    return !before.contains(id) || !objects_.contains(id) || before.at(id) != objects_.at(id);
+  };
+  for (const auto& entry : before) {
+    if (!objects_.contains(entry.first)) {
+      lose_object(entry.first);
+    } else if (has_changed(entry) || std::ranges::any_of(entry.second.members, has_changed)) {
+      touch_users_of(-Via{entry.first});
+    }
   }
   interfaces_of_objects_.clear();
   for (const auto& [id, object] : objects_) {
@@ -393,7 +402,7 @@ TableCopy::Outcome TableCopy::outcome_of(int interface, bool needs_ipv6) const {
 TableCopy::Outcome TableCopy::outcome_of(const NextHopObject& object) const {
   if (object.is_black_hole) return Outcome::kBlackHoleObject;
   Outcome outcome = outcome_of(object.interface, object.is_ipv6);
-  for (const std::uint32_t id : object.members) {
+  for (const auto& [id, weight] : object.members) {
     if (const auto member = objects_.find(id); member != objects_.end() && member->second.members.empty())
       outcome = std::max(outcome, outcome_of(member->second));
   }
@@ -451,6 +460,25 @@ bool TableCopy::is_working(Via via) const {
 const KernelRoutes* TableCopy::routes_at(const DumpPosition& position) const {
   const auto found = routes_.find(position);
   return found != routes_.end() ? &found->second : nullptr;
+}
+
+KernelRoute::NextHops TableCopy::next_hops_of(const KernelRoute& route, IpFamily family) const {
+  KernelRoute::NextHops hops = route.next_hops;
+  const auto add = [&](const NextHopObject& object, std::uint8_t extra_weight) {
+    if (object.interface == 0) return;
+    hops.push_back({.interface = object.interface,
+                    .gateway = object.gateway,
+                    .extra_weight = extra_weight,
+                    .is_encapsulated = object.is_encapsulated,
+                    .has_ipv6_gateway = object.is_ipv6 && family == IpFamily::kV4});
+  };
+  if (const auto object = objects_.find(route.object); object != objects_.end()) {
+    add(object->second, 0);
+    for (const auto& [id, weight] : object->second.members) {
+      if (const auto member = objects_.find(id); member != objects_.end()) add(member->second, weight);
+    }
+  }
+  return hops;
 }
 
 // The latest first, so that no route is found gone before the one that replaced it is reported.

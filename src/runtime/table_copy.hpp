@@ -28,6 +28,8 @@ class TableCopy {
   // Routes into this interface lead back to the router, so they deliver nothing.
   void set_own_device(int index);
 
+  void make_room_for_notices(int bytes) { notices_.make_room(bytes); }
+
   // Readable when update() has something to do. It also needs calling every few tens of milliseconds.
   int descriptor() const { return notices_.descriptor(); }
   // Then update() should be called again at once.
@@ -44,6 +46,8 @@ class TableCopy {
   const KernelRoutes* routes_at(const DumpPosition& position) const;
   Outcome outcome_of(const KernelRoute::NextHop& hop, IpFamily family) const;
   Outcome outcome_of(const KernelRoute& route, IpFamily family) const;
+  // Its own, or its object's.
+  KernelRoute::NextHops next_hops_of(const KernelRoute& route, IpFamily family) const;
   bool has_users(Via via, std::size_t count) const;
   bool is_working(Via via) const;
 

@@ -36,7 +36,7 @@ def generate(plantain, tmp_path):
     return run
 
 
-@pytest.mark.parametrize("key", ["install_table"])
+@pytest.mark.parametrize("key", ["install_table", "follow_table"])
 def test_the_inventory_sets_and_changes_a_table(generate, key):
     assert generate(tun="pl0", **{key: 7})["kernel"] == {key: 7}
     assert generate(tun="pl0", **{key: 8})["kernel"] == {key: 8}
@@ -48,6 +48,8 @@ def test_the_inventory_sets_and_changes_a_table(generate, key):
     ({"tun": "pl0"}, {"install_table": 255}, "the host's own addresses"),
     ({"tun": "pl0"}, {"install_table": 100001}, "for themselves"),
     ({"tun": "pl0"}, {"install_table": 7, "advertise_table": 7}, "must differ from advertise_table"),
+    ({"tun": "pl0"}, {"install_table": 7, "follow_table": 7}, "must differ from install_table"),
+    ({"tun": "pl0", "tun_prefixes": ["10.1.0.0/24"]}, {"follow_table": 7}, "tun_prefixes"),
 ])
 def test_tables_that_cannot_work_are_refused(network, access, kernel, cause):
     router = network.add("a", access=access, kernel=kernel)

@@ -37,7 +37,9 @@ class CustomerEdge {
   PacketDrop check_delivery(ByteView packet) const {
     if (packet.empty() || ip_packet_size(packet) != packet.size()) return PacketDrop::kMalformedIp;
     if (packet.size() > kCustomerMtu) return PacketDrop::kTooBig;
-    if (!table_.prefixes->owns(destination_of(packet))) return PacketDrop::kForeignDestination;
+    const IpAddress destination = destination_of(packet);
+    if (!table_.prefixes->owns(destination) && !table_.prefixes->may_be_exit_for(destination, *table_.routes))
+      return PacketDrop::kForeignDestination;
     return has_gone_round(packet) ? PacketDrop::kHandedBack : PacketDrop::kNone;
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/forward/exit_table.hpp"
 #include "core/forward/prefix_table.hpp"
 
 namespace plantain {
@@ -24,7 +25,9 @@ IpAddress EdgePolicy::icmp_source_for(ByteView packet) const {
 }
 
 bool admits_source(const ForwardingTable& table, const IpAddress& source) {
-  return (table.edge && table.edge->is_extra_source(source)) || table.prefixes->owns(source);
+  const ExitTable* exits = table.prefixes->exits();
+  return (table.edge && table.edge->is_extra_source(source)) || table.prefixes->owns(source) ||
+         (exits != nullptr && exits->has_own_exit(source));
 }
 
 }  // namespace plantain

@@ -50,7 +50,7 @@ class EdgePolicy {
   mutable FragmentGate fragments_;
 };
 
-// Feasible paths (RFC 3704): any prefix of the router's own will do, whoever has a longer one.
+// Feasible paths (RFC 3704): any prefix or exit of the router's own will do, whoever has a longer one.
 bool admits_source(const ForwardingTable& table, const IpAddress& source);
 
 }  // namespace plantain

@@ -235,12 +235,12 @@ class Forwarder::Engine {
     const RouterId egress = record.header.egress;
     const RouteTable& routes = *table_.routes;
     return raw(egress) < routes.size() && routes[raw(egress)].distance >= kSuspectPenalty &&
-           table_.prefixes->egress_for(destination_of(record.payload), routes) != egress;
+           table_.prefixes->egress_for_packet(record.payload, routes) != egress;
   }
 
   // False if there is none, and it keeps the one that it had.
   bool choose_egress_anew(Record& record, const RouteTable& routes) {
-    const RouterId egress = table_.prefixes->egress_for(destination_of(record.payload), routes);
+    const RouterId egress = table_.prefixes->egress_for_packet(record.payload, routes);
     if (egress == RouterId::kNone || egress == record.header.egress) return egress != RouterId::kNone;
     record.header.egress = egress;
     set_stamp(record, {});

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "core/forward/exit_choice.hpp"
 #include "core/forward/ip_packet.hpp"
 #include "core/forward/prefix_keys.hpp"
 #include "core/routing/graph.hpp"
@@ -91,6 +92,12 @@ PrefixTable::Difference PrefixTable::since(const PrefixTable& before) const {
   return difference;
 }
 
+PrefixTable PrefixTable::with_exits(std::shared_ptr<const ExitTable> exits) const {
+  PrefixTable next = *this;
+  next.exits_ = std::move(exits);
+  return next;
+}
+
 PrefixTable PrefixTable::with_owners(PrefixOwners owners) const {
   PrefixTable next = *this;
   next.owners_ = std::make_shared<PrefixOwners>(std::move(owners));
@@ -137,6 +144,24 @@ template <typename Key>
   return choice;
 }
 
+// Rule T12.
+template <typename Key, typename Match, typename Hash>
+RouterId PrefixTable::egress_with_exits(const PrefixTrie<Key>& trie, Key key,
+                                        const typename PrefixTrie<Key>::Claim* claim, Match match,
+                                        const RouteTable& routes, const Hash& hash) const {
+  const IpAddress address = address_of(key);
+  Choice choice = choose(trie, address, claim, routes);
+  if (!exits_->is_read(address.family)) {
+    if (choice.length == 0) choice.owner = RouterId::kNone;
+  } else if (const auto exit = choose_exit(*this, routes, address, match, hash)) {
+    const bool is_claimed = choice.owner != RouterId::kNone || choice.is_awaited;
+    const bool is_sound = exit->way.owner != RouterId::kNone && exit->way.cost < kLastResortPenalty;
+    if (!is_claimed || exit->length > choice.length || (choice.length == 0 && is_sound))
+      choice = {exit->way.owner, exit->length};
+  }
+  return owners_->is_settled() ? choice.owner : allow_for_newcomers(choice, address, routes);
+}
+
 // Rules T8 and T9. A newcomer takes nothing from the routers that were in use before it came. Of the others'
 // packets it gets those for which it can have no shorter prefix, and it drops any that are not its own.
 RouterId PrefixTable::allow_for_newcomers(Choice choice, const IpAddress& address,
@@ -175,10 +200,27 @@ RouterId PrefixTable::first_owner(const PrefixTrie<Key>& trie,
   return RouterId::kNone;
 }
 
-RouterId PrefixTable::egress_for(const IpAddress& destination, const RouteTable& routes) const {
+RouterId PrefixTable::egress_for(const IpAddress& destination, const RouteTable& routes,
+                                 std::uint64_t flow) const {
   return in_family_of(destination, [&](const auto& family, auto key) {
-    return egress_by(family.all, key, family.all.find(key), routes);
+    const auto* claim = family.all.find(key);
+    if (!exits_) return egress_by(family.all, key, claim, routes);
+    return egress_with_exits(family.all, key, claim, exits_->find(destination), routes,
+                             [flow] { return flow; });
   });
+}
+
+RouterId PrefixTable::egress_for_packet(ByteView packet, const RouteTable& routes) const {
+  return egress_for(destination_of(packet), routes, exits_ ? flow_hash(packet) : 0);
+}
+
+bool PrefixTable::may_be_exit_for(const IpAddress& address, const RouteTable& routes) const {
+  if (!exits_) return false;
+  const Choice choice = in_family_of(address, [&](const auto& family, auto key) {
+    return choose(family.all, address, family.all.find(key), routes);
+  });
+  return choice.owner == RouterId::kNone || !exits_->is_read(address.family) ||
+         exits_->find(address).length >= choice.length;
 }
 
 // Among the owners of the claim's prefix alone.
@@ -193,7 +235,7 @@ PrefixTable::Way PrefixTable::way_by(const Claim* claim, const RouteTable& route
     if (state > kImpaired) continue;
     if (owner == self_) return {owner};
     const Cost cost = routes[raw(owner)].distance + (state == kActive ? 0 : kLastResortPenalty);
-    if (best.owner == RouterId::kNone || cost <= best.cost) best = {owner, cost};
+    if (best.owner == RouterId::kNone || cost <= best.cost) best = {owner, cost, state != kActive};
   }
   return best;
 }
@@ -203,6 +245,14 @@ PrefixTable::Way PrefixTable::way_to(const IpPrefix& prefix, const RouteTable& r
     const auto* claim = family.all.find(key, prefix.length + 1);
     return claim != nullptr && claim->length == prefix.length ? way_by(claim, routes) : Way{};
   });
+}
+
+PrefixTable::Way PrefixTable::way_to_next_hop(const IpAddress& address, const RouteTable& routes) const {
+  const Way way = in_family_of(address, [&](const auto& family, auto key) {
+    const auto* claim = family.all.find(key);
+    return key != 0 && claim != nullptr && claim->length > 0 ? way_by(claim, routes) : Way{};
+  });
+  return way.owner != self_ ? way : Way{};
 }
 
 std::optional<IpPrefix> PrefixTable::parent_of(const IpPrefix& prefix) const {
@@ -256,11 +306,16 @@ void PrefixTable::look_up_family(const Family<Key>& family, std::span<const Muta
     if (on_destination[i] != nullptr) __builtin_prefetch(on_destination[i]);
   }
   family.own.find_all({sources.data(), selection.count}, on_source.data());
+  std::optional<std::array<ExitTable::Match, kLookupBatch>> matches;
+  if (exits_) exits_->find_all<Key>({destinations.data(), selection.count}, matches.emplace().data());
   for (std::size_t i = 0; i < selection.count; ++i) {
+    const auto hash = [packet = &packets[selection.indexes[i]]] { return flow_hash(*packet); };
     results[selection.indexes[i]] = {
         on_source[i] != nullptr &&
             (owners_->is_ordinary(self_) || first_owner(family.own, on_source[i]) == self_),
-        egress_by(family.all, destinations[i], on_destination[i], routes)};
+        matches
+            ? egress_with_exits(family.all, destinations[i], on_destination[i], (*matches)[i], routes, hash)
+            : egress_by(family.all, destinations[i], on_destination[i], routes)};
   }
 }
 

@@ -20,6 +20,10 @@ KernelSettings read_kernel_tables(const TomlTable& table, bool has_tun,
     if (number == advertise_table) value->fail("must differ from advertise_table");
     settings.*setting = number;
   }
+  if (settings.follow_table && settings.follow_table == settings.install_table &&
+      settings.follow_table != kMainTable)
+    table.required("follow_table")
+        .fail("must differ from install_table, unless both are the main table, 254");
   return settings;
 }
 

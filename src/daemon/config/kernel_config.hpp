@@ -12,7 +12,8 @@ struct KernelKey {
   const char* name;
   std::optional<std::uint32_t> KernelSettings::*table;
 };
-inline constexpr std::array kKernelKeys{KernelKey{"install_table", &KernelSettings::install_table}};
+inline constexpr std::array kKernelKeys{KernelKey{"install_table", &KernelSettings::install_table},
+                                        KernelKey{"follow_table", &KernelSettings::follow_table}};
 
 KernelSettings read_kernel_tables(const TomlTable& table, bool has_tun,
                                   std::optional<std::uint32_t> advertise_table);

@@ -186,12 +186,14 @@ void read_access(const TomlValue& value, RouterConfig& config) {
 }
 
 void read_kernel(const TomlValue& value, RouterConfig& config) {
-  const TomlTable table = value.table({"advertise_table", "install_table"});
+  const TomlTable table = value.table({"advertise_table", "install_table", "follow_table"});
   if (const auto number = table.optional("advertise_table"))
     config.advertise_table = number->integer(1, UINT32_MAX);
   config.kernel = read_kernel_tables(table, !config.access.tun.empty(), config.advertise_table);
-  if (config.advertise_table && !config.access.tun_prefixes.empty())
-    fail(table, "advertise_table", "cannot be used together with access.tun_prefixes");
+  for (const char* key : {"advertise_table", "follow_table"}) {
+    if (table.has(key) && !config.access.tun_prefixes.empty())
+      fail(table, key, "cannot be used together with access.tun_prefixes");
+  }
 }
 
 std::optional<Endpoint> read_metrics(const TomlTable& top, const Endpoint& listen) {

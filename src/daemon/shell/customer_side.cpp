@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include "daemon/shell/table_follower.hpp"
 #include "daemon/shell/table_installer.hpp"
 
 namespace plantain {
@@ -27,11 +28,14 @@ void add_icmp_sources(const PrefixSet& prefixes, std::vector<IpAddress>& sources
 }  // namespace
 
 CustomerSide::CustomerSide(const RouterConfig& config)
-    : device_(config.access.tun.empty() ? nullptr
+    : id_(config.router.id),
+      device_(config.access.tun.empty() ? nullptr
                                         : std::make_shared<TunDevice>(config.access.tun, config.workers)),
       device_prefixes_(config.access.tun_prefixes),
       table_(config.advertise_table),
-      deliveries_(std::make_shared<RecentDeliveries>(random_seed())) {
+      deliveries_(std::make_shared<RecentDeliveries>(random_seed())),
+      kernel_(config.kernel),
+      exits_(kernel_.follow_table ? std::make_shared<ExitTable>() : nullptr) {
   reconfigure(config);
 }
 
@@ -39,7 +43,8 @@ CustomerSide::~CustomerSide() = default;
 
 void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plane,
                          const std::function<void()>& prefixes_changed,
-                         const std::function<void()>& tunnels_changed) {
+                         const std::function<void()>& tunnels_changed,
+                         const std::function<void()>& exits_changed) {
   if (!device_ && !table_) return;
   const auto device_changed = [=, this, &plane](bool is_up) {
     inbox->post([=, this, &plane] {
@@ -72,6 +77,18 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
                  HostWatch::Listener{device_changed, routes_changed, circuits_failed, table_read,
                                      limit_crossed, take_tunnels});
   brief_watch();
+  post_exits_ = [=, this](const std::shared_ptr<const ExitTable>& exits) {
+    inbox->post([=, this] {
+      exits_ = exits;
+      exits_changed();
+    });
+  };
+  if (kernel_.follow_table) brief_follower(false);
+}
+
+void CustomerSide::brief_follower(bool is_reload) {
+  if (!follower_) follower_ = std::make_unique<TableFollower>(id_, device_, post_exits_);
+  follower_->follow({kernel_.follow_table, is_reload});
 }
 
 void CustomerSide::brief_watch() {
@@ -92,7 +109,7 @@ void CustomerSide::watch_links(const std::vector<PortSettings>& ports) {
 
 void CustomerSide::reconfigure(const RouterConfig& config) {
   if (config.kernel.install_table && !installer_) installer_ = std::make_unique<TableInstaller>(device_);
-  kernel_ = config.kernel;
+  if (std::exchange(kernel_, config.kernel).follow_table != config.kernel.follow_table) brief_follower(true);
   configured_ = config.router.prefixes;
   if (!device_prefixes_.empty())
     without_device_ = PrefixSet(device_prefixes_.not_covered(configured_.sorted()));
@@ -110,6 +127,8 @@ PrefixSet CustomerSide::prefixes() const {
 
 std::shared_ptr<const ForwardingTable> CustomerSide::with_policy(ForwardingTable table) const {
   table.edge = policy_;
+  if (exits_ && table.prefixes)
+    table.prefixes = std::make_shared<PrefixTable>(table.prefixes->with_exits(exits_));
   return std::make_shared<ForwardingTable>(std::move(table));
 }
 
@@ -122,6 +141,10 @@ KernelStatus CustomerSide::kernel_status() const {
   if (installer_) {
     status.installed_routes = installer_->installed();
     status.refused_routes = installer_->refused();
+  }
+  if (exits_) {
+    status.followed_routes = exits_->size();
+    status.is_reading = !exits_->is_read();
   }
   return status;
 }

@@ -11,6 +11,8 @@
 
 namespace plantain {
 
+class ExitTable;
+class TableFollower;
 class TableInstaller;
 
 class CustomerSide {
@@ -20,9 +22,10 @@ class CustomerSide {
   ~CustomerSide();
 
   const std::shared_ptr<TunDevice>& device() const { return device_; }
-  // From now on, has the owner of `inbox` tell `plane` what can be delivered, or call one of the two.
+  // From now on, has the owner of `inbox` tell `plane` what can be delivered, or call one of the three.
   void watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plane,
-             const std::function<void()>& prefixes_changed, const std::function<void()>& tunnels_changed);
+             const std::function<void()>& prefixes_changed, const std::function<void()>& tunnels_changed,
+             const std::function<void()>& exits_changed);
   void watch_links(const std::vector<PortSettings>& ports);
   // Whether the port's link is a tunnel that would run through the network itself.
   bool swallows(PortNumber port) const { return tunnelled_.contains(port); }
@@ -39,7 +42,9 @@ class CustomerSide {
 
  private:
   void brief_watch();
+  void brief_follower(bool is_reload);
 
+  const RouterId id_;
   const std::shared_ptr<TunDevice> device_;
   const PrefixCover device_prefixes_;
   const std::optional<std::uint32_t> table_;
@@ -50,11 +55,15 @@ class CustomerSide {
   std::vector<IpAddress> configured_icmp_sources_;
   Capture capture_;
   KernelSettings kernel_;
+  std::shared_ptr<const ExitTable> exits_;
+  std::function<void(std::shared_ptr<const ExitTable>)> post_exits_;
   std::set<PortNumber> tunnelled_;
   bool leaves_routes_out_ = false;
   bool is_device_up_ = true;
   std::optional<HostWatch> watch_;
-  std::unique_ptr<TableInstaller> installer_;  // From when it is first needed.
+  // Each from when it is first needed. The installer ends first, since an exit has little time.
+  std::unique_ptr<TableFollower> follower_;
+  std::unique_ptr<TableInstaller> installer_;
 };
 
 }  // namespace plantain

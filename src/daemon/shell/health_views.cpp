@@ -46,9 +46,8 @@ json control_totals(const HealthSnapshot& health) {
   return totals;
 }
 
-json install_table_view(const KernelStatus& kernel) {
-  if (!kernel.tables.install_table) return nullptr;
-  return {{"table", *kernel.tables.install_table}, {"routes", kernel.installed_routes}};
+json table_view(std::optional<std::uint32_t> table, std::size_t routes) {
+  return table ? json{{"table", *table}, {"routes", routes}} : json();
 }
 
 }  // namespace
@@ -65,7 +64,8 @@ json status_view(const HealthSnapshot& health) {
           {"prefixes_withheld", health.table->prefixes->is_withholding(health.table->self)},
           {"prefixes_drained", health.are_prefixes_drained()},
           {"routes_left_out", health.leaves_routes_out},
-          {"install_table", install_table_view(health.kernel)},
+          {"install_table", table_view(health.kernel.tables.install_table, health.kernel.installed_routes)},
+          {"follow_table", table_view(health.kernel.tables.follow_table, health.kernel.followed_routes)},
           {"routes_refused", health.kernel.refused_routes},
           {"idle", health.idle},
           {"duplicate_id", health.duplicate_id},

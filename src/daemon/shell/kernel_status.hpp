@@ -11,6 +11,8 @@ struct KernelStatus {
   KernelSettings tables;
   std::size_t installed_routes = 0;
   std::size_t refused_routes = 0;
+  std::size_t followed_routes = 0;
+  bool is_reading = false;  // The followed table, for the first time.
 };
 
 }  // namespace plantain

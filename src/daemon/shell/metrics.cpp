@@ -77,6 +77,7 @@ void write_router(Exposition& out, const HealthSnapshot& health) {
       .sample(health.leaves_routes_out);
   out.family("routes_installed", "The backbone's prefixes that are in install_table.")
       .sample(health.kernel.installed_routes);
+  out.family("routes_followed", "The prefixes of follow_table.").sample(health.kernel.followed_routes);
   out.family("routes_refused", "Routes that the kernel would not take.").sample(health.kernel.refused_routes);
   out.family("duplicate_id", "1 while another router uses this router's id.").sample(health.duplicate_id);
   out.family("state_failures_total", "Failed reads and writes of the state folder.")

@@ -32,6 +32,7 @@ void require_known_members(const json& request, const std::string& command) {
       {"status", {}},
       {"counters", {}},
       {"neighbors", {}},
+      {"exits", {}},
       {"reload", {}},
       {"database", listing},
       {"routes", listing},
@@ -118,6 +119,7 @@ json Requests::answer(const json& request, std::uint64_t number) {
   if (command == "database") return list(request, &TopologyViews::advertised, max_prefixes_in(request));
   if (command == "routes") return list(request, &TopologyViews::route, max_prefixes_in(request));
   if (command == "paths") return list(request, &TopologyViews::paths, 0);
+  if (command == "exits") return topology().exits();
   if (command == "flow") return flow_answer(request, topology());
   if (command == "probe") return probe(request);
   if (command == "cost") return set_cost(request, number);

@@ -103,7 +103,8 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
   poller_.watch_input(data_.probe_answer_descriptor(), kProbeAnswers);
   poller_.watch_input(data_.verdict_descriptor(), kVerdicts);
   customers_.watch(
-      inbox_, plane_, [this] { change_settings(settings()); }, [this] { update_carrier(); });
+      inbox_, plane_, [this] { change_settings(settings()); }, [this] { update_carrier(); },
+      [this] { publish(plane_.table()); });
   guard_underlay();
   forget_lifted_drains();
   update_carrier();
@@ -304,30 +305,31 @@ void Router::forget_lifted_drains() {
 
 HealthSnapshot Router::health() {
   plane_.advance(now_);  // `idle` must take in what this turn has read.
-  return {.taken = now_,
-          .uptime = now_ - started_,
-          .name = settings().name,
-          .drained = settings().drained,
-          .idle = plane_.is_idle() && !customers_.leaves_routes_out(),
-          .leaves_routes_out = customers_.leaves_routes_out(),
-          .duplicate_id = plane_.has_duplicate_id(now_),
-          .database_digest = plane_.database_digest(),
-          .routers = plane_.installed_graph().shape->node_count(),
-          .ports = plane_.ports(),
-          .prices = plane_.load_report(),
-          .missing_interfaces = interfaces_.missing(),
-          .table = plane_.table(),
-          .kernel = customers_.kernel_status(),
-          .events = events_.counts(),
-          .convergence = convergence_,
-          .beat_lateness = beat_lateness_,
-          .data = data_.counters(),
-          .socket_drops = sockets_.drops(),
-          .send_failures = underlay_.send_failures(),
-          .state_failures = state_.failures(),
-          .control_cpu = cpu_time(CLOCK_THREAD_CPUTIME_ID),
-          .planner_cpu = planner_cpu_,
-          .process_cpu = cpu_time(CLOCK_PROCESS_CPUTIME_ID)};
+  return {
+      .taken = now_,
+      .uptime = now_ - started_,
+      .name = settings().name,
+      .drained = settings().drained,
+      .idle = plane_.is_idle() && !customers_.leaves_routes_out() && !customers_.kernel_status().is_reading,
+      .leaves_routes_out = customers_.leaves_routes_out(),
+      .duplicate_id = plane_.has_duplicate_id(now_),
+      .database_digest = plane_.database_digest(),
+      .routers = plane_.installed_graph().shape->node_count(),
+      .ports = plane_.ports(),
+      .prices = plane_.load_report(),
+      .missing_interfaces = interfaces_.missing(),
+      .table = plane_.table(),
+      .kernel = customers_.kernel_status(),
+      .events = events_.counts(),
+      .convergence = convergence_,
+      .beat_lateness = beat_lateness_,
+      .data = data_.counters(),
+      .socket_drops = sockets_.drops(),
+      .send_failures = underlay_.send_failures(),
+      .state_failures = state_.failures(),
+      .control_cpu = cpu_time(CLOCK_THREAD_CPUTIME_ID),
+      .planner_cpu = planner_cpu_,
+      .process_cpu = cpu_time(CLOCK_PROCESS_CPUTIME_ID)};
 }
 
 TopologySnapshot Router::topology(const WantedPrefixes& wanted) const {

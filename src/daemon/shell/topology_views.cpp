@@ -65,8 +65,9 @@ RouterId TopologyViews::resolve(std::string_view text) const {
   }
 }
 
-RouterId TopologyViews::egress_for(const IpAddress& address) const {
-  const RouterId egress = snapshot_.table->prefixes->egress_for(address, snapshot_.table->routes_to_owners());
+RouterId TopologyViews::egress_for(const IpAddress& address, std::uint64_t flow) const {
+  const RouterId egress =
+      snapshot_.table->prefixes->egress_for(address, snapshot_.table->routes_to_owners(), flow);
   if (egress != RouterId::kNone) return egress;
   const std::string refusal = "no reachable router owns " + to_string(address);
   const RouterId owner = snapshot_.table->prefixes->owner_of(address);
@@ -205,7 +206,7 @@ Bytes TopologyViews::trail_from(RouterId ingress, RouterId egress) const {
 
 json TopologyViews::flow(const Flow& flow, RouterId ingress) const {
   const ForwardingTable& table = *snapshot_.table;
-  const RouterId egress = egress_for(flow.destination);
+  const RouterId egress = egress_for(flow.destination, flow_hash(flow));
   const Bytes trail_bytes = trail_from(ingress, egress);
   const TrailView trail(trail_bytes.data(), trail_bytes.size() / kTrailHopSize);
   const bool routable = is_routable(flow.source) && is_routable(flow.destination);

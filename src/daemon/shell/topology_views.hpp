@@ -1,4 +1,4 @@
-// The answers to `show database`, `show routes`, `show paths` and `show flow`.
+// The answers to `show database`, `show routes`, `show paths`, `show exits` and `show flow`.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -25,11 +25,13 @@ class TopologyViews {
   nlohmann::json route(RouterId id) const;
   nlohmann::json paths(RouterId id) const;
 
+  nlohmann::json exits() const;
+
   // For a flow that enters the network at `ingress`, and comes here unstamped by its default route.
   nlohmann::json flow(const Flow& flow, RouterId ingress) const;
 
  private:
-  RouterId egress_for(const IpAddress& address) const;
+  RouterId egress_for(const IpAddress& address, std::uint64_t flow = 0) const;
   void add_prefixes(RouterId id, nlohmann::json& entry) const;
   Bytes trail_from(RouterId ingress, RouterId egress) const;
   // Null if the router is unreachable.

@@ -22,10 +22,10 @@ void define_status(CLI::App& show) {
   });
 }
 
-void define_neighbors(CLI::App& show) {
-  CLI::App& command = *show.add_subcommand("neighbors", "Each port, its neighbor and the state of its link");
-  on_run(command, [client = RouterClient::add_to(command)] {
-    client->print(client->ask({{"command", "neighbors"}}), neighbors_table);
+void define_table(CLI::App& show, const std::string& name, const std::string& help, Render table) {
+  CLI::App& command = *show.add_subcommand(name, help);
+  on_run(command, [=, client = RouterClient::add_to(command)] {
+    client->print(client->ask({{"command", name}}), table);
     return ExitCode::kOk;
   });
 }
@@ -114,12 +114,14 @@ void define_flow(CLI::App& show) {
 void define(CLI::App& plantain) {
   CLI::App& show = command_group(plantain, "show", "Look into a running router");
   define_status(show);
-  define_neighbors(show);
+  define_table(show, "neighbors", "Each port, its neighbor and the state of its link", neighbors_table);
   define_listing(show, "database", "What each router advertises", database_table, database_details);
   define_listing(show, "routes", "Default routes", routes_table, route_details);
   define_listing(show, "paths", "Explicit paths, with their hops, costs, shares and IDs", paths_table,
                  paths_details);
   define_flow(show);
+  define_table(show, "exits", "The next hops of follow_table, and the routers that they lead to",
+               exits_table);
   define_counters(show);
 }
 

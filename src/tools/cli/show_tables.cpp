@@ -76,7 +76,7 @@ std::string status_table(const Json& status) {
   table.add_row({"drained", field("drained")});
   if (status.value("prefixes_withheld", false)) table.add_row({"prefixes", "withheld"});
   if (status.value("prefixes_drained", false)) table.add_row({"prefixes", "drained"});
-  for (const char* key : {"install_table"}) {
+  for (const char* key : {"install_table", "follow_table"}) {
     if (const Json found = status.value(key, Json()); !found.is_null())
       table.add_row(
           {key, fmt::format("{}, with {} routes", cell(found.at("table")), cell(found.at("routes")))});
@@ -112,6 +112,15 @@ std::string neighbors_table(const Json& ports) {
                    percent(member("loss")), field("link/repairs"), field("queue_ms"),
                    percent(member("fullness")), cell(port.at("counters").at("packets_in")),
                    cell(port.at("counters").at("packets_out"))});
+  }
+  return table.to_string();
+}
+
+std::string exits_table(const Json& exits) {
+  TextTable table({"NEXT HOP", "ROUTER", "STATE", "COST", "PREFIXES"});
+  for (const Json& exit : exits) {
+    table.add_row({cell(exit.at("next_hop")), router_name(exit.at("router")), cell(exit.at("state")),
+                   cell(exit.at("cost")), cell(exit.at("prefixes"))});
   }
   return table.to_string();
 }

@@ -90,6 +90,7 @@ void apply(const InventoryEntry& entry, RouterConfig& config) {
   config.capture = entry.capture.value_or(config.capture);
   config.edge.source_check = entry.source_check.value_or(config.edge.source_check);
   if (entry.kernel.install_table) config.kernel.install_table = entry.kernel.install_table;
+  if (entry.kernel.follow_table) config.kernel.follow_table = entry.kernel.follow_table;
   config.access.tun = entry.tun.value_or(config.access.tun);
 }
 

@@ -92,8 +92,8 @@ Inventory load_inventory(const std::filesystem::path& file, const Topology& topo
   if (!top.has("router") && !top.has("link")) top.fail("there is no [[router]] and no [[link]]");
   Inventory inventory;
   for (const TomlValue& value : top.array_or_empty("router"))
-    add_router(value.table(
-                   {"name", "listen", "mode", "prefixes", "tun", "capture", "source_check", "install_table"}),
+    add_router(value.table({"name", "listen", "mode", "prefixes", "tun", "capture", "source_check",
+                            "install_table", "follow_table"}),
                topology, inventory);
   for (const TomlValue& value : top.array_or_empty("link"))
     add_link(value.table({"name", "addresses", "interfaces"}), topology, inventory);

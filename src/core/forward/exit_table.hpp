@@ -1,0 +1,108 @@
+// The routes of `follow_table`, as forwarding reads them. It names next hops, not routers: PrefixTable
+// resolves them for each packet, so when a border fails, nothing here has to change. Copies share their
+// tries.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <tuple>
+
+#include "common/base/ip.hpp"
+#include "core/forward/prefix_trie.hpp"
+
+namespace plantain {
+
+// One next hop of one route.
+struct Exit {
+  enum class Kind : std::uint8_t {
+    kBackbone,
+    kOwn,      // The host delivers.
+    kDiscard,  // A black hole, or the like.
+    kThrow,    // The table has no answer.
+  };
+
+  Kind kind{};
+  std::uint16_t rank = 0;    // Those of the lowest share the flows,
+  std::uint16_t weight = 1;  // in this proportion.
+  IpAddress next_hop;        // Only for kBackbone, and 0.0.0.0 if the route names none.
+
+  auto operator<=>(const Exit&) const = default;
+};
+
+// A prefix's, by rank.
+using Exits = absl::InlinedVector<Exit, 2>;
+
+bool has_kind(const Exits& exits, Exit::Kind kind);
+
+class ExitTable {
+ public:
+  struct Match {
+    const Exits* exits = nullptr;
+    std::uint8_t length = 0;
+  };
+  // A million prefixes share a few of these.
+  struct Group {
+    Exits exits;
+    std::size_t prefixes = 0;
+  };
+
+  // The longest prefix that holds the address and is shorter than `limit`.
+  Match find(const IpAddress& address, unsigned limit = UINT8_MAX) const;
+  // For up to kLookupBatch keys.
+  template <typename Key>
+  void find_all(std::span<const Key> keys, Match* found) const {
+    std::array<const typename PrefixTrie<Key>::Claim*, kLookupBatch> claims;
+    std::get<PrefixTrie<Key>>(tries_).find_all(keys, claims.data());
+    for (std::size_t i = 0; i < keys.size(); ++i) found[i] = match_of(claims[i]);
+  }
+  // Under a prefix of any length.
+  bool has_own_exit(const IpAddress& address) const;
+  // Whether the prefix, or any inside it, has an exit in the backbone.
+  bool leads_into_backbone(const IpPrefix& prefix) const;
+
+  // Until then a family's routes are not used, since longer ones may be missing.
+  bool is_read(IpFamily family) const { return is_read_[family == IpFamily::kV6]; }
+  bool is_read() const { return is_read_[0] && is_read_[1]; }
+  void set_read(IpFamily family) { is_read_[family == IpFamily::kV6] = true; }
+  std::size_t size() const;
+  const std::vector<Group>& groups() const { return groups_; }
+
+ private:
+  friend class ExitEditor;
+
+  // A claim's owner and group together are an index into groups_.
+  static std::uint32_t index_in(const auto& claim) { return claim.group << 16 | raw(claim.owner); }
+  Match match_of(const auto* claim) const {
+    return claim != nullptr ? Match{&groups_[index_in(*claim)].exits, claim->length} : Match{};
+  }
+
+  std::tuple<PrefixTrie<std::uint32_t>, PrefixTrie<Ipv6Key>> tries_;
+  std::vector<Group> groups_;
+  std::array<bool, 2> is_read_{};
+};
+
+// Holds what only changing a table needs.
+class ExitEditor {
+ public:
+  struct Change {
+    IpPrefix prefix;
+    Exits exits;  // None removes it.
+  };
+
+  // No prefix may come twice.
+  void apply(std::span<const Change> changes);
+  ExitTable& table() { return table_; }
+
+ private:
+  template <typename Key>
+  void apply_to(PrefixTrie<Key>& trie, std::span<const Change> changes);
+  std::uint32_t join(const Exits& exits);
+  void leave(std::uint32_t index);
+
+  ExitTable table_;
+  std::map<Exits, std::uint32_t> indexes_;
+  std::vector<std::uint32_t> unused_;
+};
+
+}  // namespace plantain
