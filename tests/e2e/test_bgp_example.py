@@ -1,0 +1,108 @@
+"""Runs docs/bgp.md with Debian's BIRD and FRR. The upstreams and the customer run BIRD."""
+import pytest
+
+from bgp_speakers import Bird, Frr
+from borders import CIRCUITS, CUSTOMER, NEAR_NORTH, NEAR_SOUTH, SPEAKERS, Borders
+from routers import wait_for
+
+pytestmark = pytest.mark.root
+
+HALVES = {"first": ["198.51.100.0/25", "3fff:1::/32"], "second": ["198.51.100.128/25", "3fff:2::/32"]}
+
+
+def neighbors_config(name, number):
+    """An upstream's path to the other's half of the Internet is longer, and so is the customer's backup."""
+    prepend = f"bgp_path.prepend({number});"
+    routes = {"203.0.113.0/24": "", "2001:db8:c::/48": ""}
+    if name != "customer":
+        routes = {prefix: "" if near == name else f"{{ {prepend} }}"
+                  for near in HALVES for prefix in HALVES[near]}
+        routes |= {"0.0.0.0/0": "", "::/0": ""}
+    text = f"router id {number}; protocol device {{}}\n"
+    for family in "ipv4", "ipv6":
+        listed = "".join(f"route {prefix} blackhole {path};" for prefix, path in routes.items()
+                         if (":" in prefix) == (family == "ipv6"))
+        text += f"protocol static {{ {family}; {listed} }}\n"
+        text += f"protocol kernel {{ {family} {{ export where source = RTS_BGP; }}; }}\n"
+    for router, _, far, net in CIRCUITS:
+        is_backup = (router, far) == ("south", "customer")
+        channel = (f"{{ preference {100 - is_backup}; import all; "
+                   f"export filter {{ if source != RTS_STATIC then reject;"
+                   f"{prepend * is_backup} accept; }}; }};")
+        if far == name:
+            text += (f"protocol bgp {{ local as {number}; neighbor 172.{net}.{SPEAKERS[router]}.1 as 64500;"
+                     "connect delay time 1; connect retry time 1; error wait time 1, 1;"
+                     f"ipv4 {channel} ipv6 {channel} }}\n")
+    return text
+
+
+@pytest.fixture(params=[(Bird, "BIRD 2", "bird.conf", 101), (Frr, "FRR 8", "frr.conf", 254)],
+                ids=["bird", "frr"])
+def borders(network, request):
+    speaker, title, file, install_table = request.param
+    made = Borders(network, install_table)
+    for name in SPEAKERS:
+        speaker(network, made.hosts[name], (made.run_from_page(name, title) / file).read_text())
+    for name, number in ("first", 64501), ("second", 64502), ("customer", 64510):
+        Bird(network, made.hosts[name], neighbors_config(name, number))
+    return made
+
+
+def wait_until_all_is_well(borders):
+    for upstream, addresses in ("first", NEAR_NORTH), ("second", NEAR_SOUTH):
+        borders.wait_for_delivery("customer", CUSTOMER, addresses, upstream)
+        borders.wait_for_delivery(upstream, NEAR_NORTH, CUSTOMER, "customer")
+
+
+def wait_until_north_draws_no_traffic(borders):
+    """No iBGP session times out as soon as this gives up."""
+    wait_for(lambda: "via" not in borders.hosts["first"].sh("ip route; ip -6 route"), "the withdrawal")
+
+
+def check_filters(borders):
+    for name, forged, far in ("customer", "198.18.0.1", NEAR_NORTH), ("first", "10.9.9.9", CUSTOMER):
+        borders.hosts[name].sh(f"ip address add {forged} dev lo")
+        assert borders.send(name, forged, far[0], patience=0.3) == {}
+
+
+def check_backup_circuit(borders):
+    """What the customer sends there crosses both of south's paths to north, and the answers come by edge."""
+    def crosses_both():
+        before = [port["counters"]["packets_in"] for port in borders.routers["north"].ask("neighbors")]
+        assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], count=200) == {"first": 200}
+        return all(port["counters"]["packets_in"] >= count + 15
+                   for port, count in zip(borders.routers["north"].ask("neighbors"), before))
+
+    wait_for(lambda: "pl0" in borders.hosts["south"].sh(f"ip route show {HALVES['first'][0]} table 102"),
+             "south to prefer north")
+    borders.hosts["customer"].sh(f"ip route add {NEAR_NORTH[0]} via 172.17.2.1")
+    borders.wait_for_delivery("customer", CUSTOMER, NEAR_NORTH, "first")
+    wait_for(crosses_both, "both paths to be used")
+    borders.transfer_by_tcp()
+    borders.hosts["customer"].sh(f"ip route del {NEAR_NORTH[0]}")
+
+
+def test_the_example_carries_traffic_through_a_failure_of_each_part(borders):
+    wait_until_all_is_well(borders)
+    assert sum(entry["prefix_count"] for entry in borders.routers["core"].ask("database")) == 6
+    check_filters(borders)
+    check_backup_circuit(borders)
+
+    borders.hosts["first"].sh("ip link set north down")
+    borders.wait_for_delivery("customer", CUSTOMER, NEAR_NORTH, "second")
+    borders.hosts["first"].sh("ip link set north up")
+    wait_until_all_is_well(borders)
+
+    borders.set_norths_links("down")
+    borders.wait_for_delivery("customer", CUSTOMER, NEAR_NORTH, "second")
+    wait_until_north_draws_no_traffic(borders)
+    borders.set_norths_links("up")
+    wait_until_all_is_well(borders)
+
+    borders.routers["north"].kill()
+    wait_until_north_draws_no_traffic(borders)
+    borders.start("north")
+    wait_until_all_is_well(borders)
+
+    borders.hosts["customer"].sh("ip link set edge down")
+    wait_until_all_is_well(borders)
