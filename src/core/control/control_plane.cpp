@@ -85,6 +85,7 @@ struct ControlPlane::Parts {
 
   void read(AdvertKey key, Instant now) {
     if (key.holds_links()) builder.read(key, now);
+    if (key.holds_prefixes()) builder.read_labels(key);
     if (key.part != kLoadPart) {
       prefixes.read(key, now);
     } else {

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/wire/features.hpp"
+#include "core/wire/port_labels.hpp"
+
 namespace plantain {
 namespace {
 
@@ -70,7 +73,9 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
   if (!node && needs_reshape_) return;
   const Advert& advert = *database_.find(key);
   if (node) {
+    const std::uint32_t features = features_[*node];
     list(*node, advert, now);
+    if (features_[*node] != features) agree_on_features();
     reprice(*node);
     needs_reshape_ |= advert.is_retired();
   }
@@ -88,6 +93,31 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
   }
 }
 
+void GraphBuilder::read_labels(AdvertKey key) {
+  StatedLabels stated = decode_labels(*database_.find(key));
+  if (stated == StatedLabels{}) {
+    needs_reshape_ |= labels_.erase(key) != 0;
+  } else if (StatedLabels& held = labels_[key]; held != stated) {
+    held = std::move(stated);
+    needs_reshape_ = true;
+  }
+}
+
+StatedLabels GraphBuilder::all_labels() const {
+  StatedLabels all;
+  for (const auto& [key, stated] : labels_) {
+    all.tags.insert(all.tags.end(), stated.tags.begin(), stated.tags.end());
+    all.risk_groups.insert(all.risk_groups.end(), stated.risk_groups.begin(), stated.risk_groups.end());
+  }
+  return all;
+}
+
+void GraphBuilder::agree_on_features() {
+  std::uint32_t common = UINT32_MAX;
+  for (const std::uint32_t each : features_) common &= each;
+  changed_ |= std::exchange(graph_.features, common) != common;
+}
+
 void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now) {
   const AdvertKey key = advert.key();
   const GraphShape& shape = *graph_.shape;
@@ -95,9 +125,11 @@ void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now) {
     changed_ = changed_ || graph_.modes[node] != advert.mode();
     graph_.modes[node] = advert.mode();
     drained_[node] = advert.is_drained();
+    features_[node] = features_of(advert);
   }
   const AdvertLinks links = advert.links();
   const ByteView counts = advert.item(AdvertItem::kAlarmCounts);
+  const ByteView standby = advert.item(AdvertItem::kStandby);
   for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
     const PortNumber port = shape.edges()[edge].port;
     if (part_of(port) != key.part) continue;
@@ -105,7 +137,8 @@ void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now) {
     const bool listed = link && link->far_end == shape.far_end(edge);
     const std::size_t place = raw(port) % kPortsPerPart;
     const std::uint8_t alarms = place < counts.size() ? counts[place] : 0;
-    const Listing next = listed ? Listing{link->cost, link->condition, alarms} : Listing{};
+    const Listing next =
+        listed ? Listing{link->cost, link->condition, alarms, is_standby(standby, port)} : Listing{};
     if (listed && listings_[edge].cost != 0 && shows_new_alarm(listings_[edge].alarms, alarms) &&
         next.condition != LinkCondition::kSuspect) {
       missed_alarms_.insert(missed_alarms_.end(), {edge, shape.edges()[edge].reverse});
@@ -182,14 +215,16 @@ void GraphBuilder::reshape(Instant now) {
     add(link.b.router);
   }
 
-  graph_.shape = std::make_shared<GraphShape>(std::move(routers), links);
+  graph_.shape = std::make_shared<GraphShape>(std::move(routers), links, all_labels());
   const std::size_t nodes = graph_.shape->node_count();
   graph_.modes.assign(nodes, Mode::kLegacy);
   listings_.assign(graph_.shape->edges().size(), {});
   drained_.assign(nodes, false);
+  features_.assign(nodes, 0);
   for (const Advert* advert : parts) {
     if (const auto node = graph_.shape->node_of(advert->key().origin)) list(*node, *advert, now);
   }
+  agree_on_features();
   std::vector<Cost> costs(listings_.size());
   for (EdgeIndex edge = 0; edge < costs.size(); ++edge) costs[edge] = price(edge);
   graph_.costs = EdgeCosts(costs);

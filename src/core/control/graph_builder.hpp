@@ -1,6 +1,8 @@
 // Turns the link-state database into a graph (rules T1 and T2).
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <vector>
 
 #include "common/base/time.hpp"
@@ -20,6 +22,8 @@ class GraphBuilder {
 
   // The database stored this part, which holds links.
   void read(AdvertKey key, Instant now);
+  // The same for a part for prefixes, which may hold notes instead.
+  void read_labels(AdvertKey key);
   // Null if nothing has changed since the last call. `slowness` is 1 unless this router has been late.
   GraphPtr take_graph(Instant now, double slowness = 1, Pace pace = Pace::kSpaced);
 
@@ -35,20 +39,25 @@ class GraphBuilder {
     std::uint32_t cost = 0;  // Zero: not listed.
     LinkCondition condition{};
     std::uint8_t alarms = 0;
+    bool standby = false;
   };
 
   void list(NodeIndex node, const Advert& advert, Instant now);
   void watch_alarm(EdgeIndex edge, const Listing& next, Instant now);
   Cost price(EdgeIndex edge) const;
   void reprice(NodeIndex node);
+  void agree_on_features();
+  StatedLabels all_labels() const;
   void reshape(Instant now);
   bool is_catching_up(Instant now, double slowness);
 
   RouterId self_;
   const Database& database_;
   Graph graph_;
-  std::vector<Listing> listings_;  // By edge.
-  std::vector<bool> drained_;      // By node.
+  std::vector<Listing> listings_;                    // By edge.
+  std::vector<bool> drained_;                        // By node.
+  std::vector<std::uint32_t> features_;              // By node.
+  absl::btree_map<AdvertKey, StatedLabels> labels_;  // Of the parts that have any.
   AlarmWatch alarms_;
   std::vector<EdgeIndex> missed_alarms_;
   bool changed_ = false;

@@ -157,6 +157,7 @@ void LinkState::apply_port_settings(Instant now) {
       ports_.emplace(port.number, std::make_unique<Adjacency>(context_, port, now));
     }
   }
+  originator_.describe_labels(settings().ports);
   context_.ports_changed = true;
 }
 

@@ -33,6 +33,9 @@ class LinkState {
   void reconfigure(RouterSettings settings, Instant now);
   void learn_prefixes(PrefixDelta delta) { originator_.prefixes().learn(std::move(delta)); }
   void report_load(AdvertContent content) { originator_.describe_load(std::move(content)); }
+  void describe_notes(std::uint8_t type, std::vector<AdvertItem> notes) {
+    originator_.describe_notes(type, std::move(notes));
+  }
   void open_generation() { originator_.open_generation(); }
   void close_generation(IpFamily family) { originator_.close_generation(family); }
   const GroupStates& group_states() const { return originator_.group_states(); }

@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/base/invariant.hpp"
 #include "core/linkstate/tombstones.hpp"
+#include "core/wire/features.hpp"
+#include "core/wire/port_labels.hpp"
 
 namespace plantain {
 namespace {
@@ -25,9 +28,23 @@ constexpr Duration kReconnectionInterval = 2ms;
 constexpr Duration kJoinRunsInterval = 1s;
 constexpr std::size_t kFewSeams = 16;
 constexpr std::size_t kPartsWorthASeam = 128;
+constexpr std::size_t kItemHeaderSize = 4;
+constexpr std::size_t kNoteBytesPerPart = kMaxAdvertSize - 64;  // Beside its header and its generation.
 
-bool is_emptied(std::uint16_t part, const AdvertContent& content) {
-  return AdvertKey{.part = part}.holds_prefixes() && content.prefixes.empty();
+std::vector<AdvertContent> pack(std::vector<AdvertItem> notes) {
+  std::vector<AdvertContent> parts;
+  std::size_t room = 0;
+  for (AdvertItem& note : notes) {
+    const std::size_t size = kItemHeaderSize + note.value.size();
+    PLANTAIN_INVARIANT(size <= kNoteBytesPerPart);
+    if (size > room) {
+      parts.emplace_back();
+      room = kNoteBytesPerPart;
+    }
+    room -= size;
+    parts.back().items.push_back(std::move(note));
+  }
+  return parts;
 }
 
 std::uint64_t first_sequence(const SequenceHints& hints) {
@@ -103,9 +120,47 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
       if (part_of(link.port) == part) append(neighbors, link.far_end.router);
     }
     content.set_item(AdvertItem::kRestarting, std::move(neighbors));
+    Bytes standby;
+    for (const PortSettings& port : settings.ports) {
+      if (port.standby && part_of(port.number) == part) set_standby(standby, port.number);
+    }
+    content.set_item(AdvertItem::kStandby, std::move(standby));
+    if (part == 0) set_features(content, kFeatures);
     announce_prefixes(part, content);
     describe(part, std::move(content));
   }
+}
+
+void Originator::describe_labels(std::span<const PortSettings> ports) {
+  const auto describe_kind = [&](std::uint8_t type, std::vector<std::string> PortSettings::*names) {
+    absl::btree_map<std::string_view, std::vector<PortNumber>> bearers;
+    for (const PortSettings& port : ports) {
+      for (const std::string& name : port.*names) bearers[name].push_back(port.number);
+    }
+    std::vector<AdvertItem> notes;
+    for (const auto& [name, numbers] : bearers) notes.push_back(encode_label(type, name, numbers));
+    describe_notes(type, std::move(notes));
+  };
+  describe_kind(AdvertItem::kTag, &PortSettings::tags);
+  describe_kind(AdvertItem::kRiskGroup, &PortSettings::risk_groups);
+}
+
+// To 0.8.0 these are parts whose prefixes have gone, which it floods and counts like any other.
+void Originator::describe_notes(std::uint8_t type, std::vector<AdvertItem> notes) {
+  std::vector<AdvertContent> contents = pack(std::move(notes));
+  std::vector<std::uint16_t>& parts = note_parts_[type];
+  for (; parts.size() > contents.size(); parts.pop_back()) {
+    changed_.insert_or_assign(parts.back(),
+                              AdvertContent{});  // Even if it never left: others count the parts.
+    layout_.take_back(parts.back());
+  }
+  while (parts.size() < contents.size() && layout_.can_lend()) parts.push_back(layout_.lend_part());
+  for (std::size_t i = 0; i < parts.size(); ++i) describe(parts[i], std::move(contents[i]));
+  if (!parts.empty()) announce_prefixes();
+}
+
+bool Originator::is_emptied(std::uint16_t part, const AdvertContent& content) const {
+  return AdvertKey{.part = part}.holds_prefixes() && content.prefixes.empty() && !layout_.is_lent(part);
 }
 
 // Prices pace themselves, and sources are too late if one waits for a beat.
@@ -243,7 +298,7 @@ void Originator::join_runs() {
   const auto end = database_.adverts().lower_bound({self_, kLoadPart});
   for (auto entry = database_.adverts().lower_bound({self_, kLinkParts}); entry != end; ++entry) {
     const auto& [key, advert] = *entry;
-    if (!advert.lists_nothing()) continue;
+    if (!advert.lists_nothing() || layout_.is_lent(key.part)) continue;
     seams +=
         !emptied.empty() && emptied.back()->key().next() == key && !advert.continues_run_of(*emptied.back());
     emptied.push_back(&advert);

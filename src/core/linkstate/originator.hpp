@@ -1,5 +1,5 @@
 // Writes this router's own advertisements and chooses their sequence numbers (rules R2, R3, R5, R8, and
-// R11 to R15).
+// R11 to R16).
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -24,6 +24,9 @@ class Originator {
   // `restarting` are the links that are out only until their new sessions are up.
   void describe_links(const RouterSettings& settings, std::span<const AdvertLink> links,
                       std::span<const AdvertLink> restarting = {});
+  void describe_labels(std::span<const PortSettings> ports);
+  // Replaces the notes of one type: items for which the links' parts have no room. Each must fit a part.
+  void describe_notes(std::uint8_t type, std::vector<AdvertItem> notes);
   void describe_load(AdvertContent content);
   const GroupStates& group_states() const { return states_; }
   void describe_groups(const GroupStates& states);
@@ -53,6 +56,7 @@ class Originator {
  private:
   AdvertContent content_of(std::uint16_t part) const;
   void describe(std::uint16_t part, AdvertContent content);
+  bool is_emptied(std::uint16_t part, const AdvertContent& content) const;
   void answer_challenges(Instant now);
   void leap_over(Sequence other);
   Sequence next_sequence(std::uint16_t part);
@@ -72,6 +76,7 @@ class Originator {
   absl::btree_set<std::uint16_t> gaining_;  // Of those, the ones that gain a prefix,
   absl::btree_set<std::uint16_t> losing_;   // and that lose one.
   PrefixLayout layout_;
+  absl::btree_map<std::uint8_t, std::vector<std::uint16_t>> note_parts_;  // By type. The layout lends them.
   std::uint64_t checksum_ = 0;  // Of the prefixes that have been laid out.
   bool has_several_prefix_parts_ = false;
   Instant join_runs_at_ = kNever;

@@ -159,13 +159,28 @@ void PrefixLayout::displace(const IpPrefix& prefix, Edits& edits) {
   ++gone_since_survey_;
 }
 
+void PrefixLayout::keep_a_part_empty() {
+  if (!empty_.empty() || parts_.size() == kMostParts) return;
+  empty_.insert(kLinkParts + parts_.size());
+  parts_.emplace_back();
+}
+
+bool PrefixLayout::can_lend() const { return !empty_.empty() || parts_.size() < kMostParts; }
+
+std::uint16_t PrefixLayout::lend_part() {
+  keep_a_part_empty();
+  return *lent_.insert(empty_.extract(empty_.begin()).value()).first;
+}
+
+void PrefixLayout::take_back(std::uint16_t part) {
+  lent_.erase(part);
+  empty_.insert(part);
+}
+
 std::uint16_t PrefixLayout::part_with_room(PrefixGroup group) {
   const auto own = partly_filled_.lower_bound({group, 0});
   if (own != partly_filled_.end() && own->first == group) return own->second;
-  if (empty_.empty() && parts_.size() < kMostParts) {
-    empty_.insert(kLinkParts + parts_.size());
-    parts_.emplace_back();
-  }
+  keep_a_part_empty();
   // Thinly filled parts of other groups have taken every number. One is shared, in a group that never fails.
   const bool must_share = empty_.empty();
   PLANTAIN_INVARIANT(!must_share || !partly_filled_.empty());

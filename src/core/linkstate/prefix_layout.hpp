@@ -34,6 +34,12 @@ class PrefixLayout {
   // They hold all that is placed, and for a while what has gone.
   const Aggregates& aggregates() const { return aggregates_; }
 
+  // A part that is lent gets no prefixes until it is taken back.
+  bool can_lend() const;
+  std::uint16_t lend_part();
+  void take_back(std::uint16_t part);
+  bool is_lent(std::uint16_t part) const { return lent_.contains(part); }
+
  private:
   struct Part {
     std::uint8_t size = 0;
@@ -55,6 +61,7 @@ class PrefixLayout {
   bool is_configured(const IpPrefix& prefix) const;
   void place(const IpPrefix& prefix, PrefixGroup group, Edits& edits);
   void displace(const IpPrefix& prefix, Edits& edits);
+  void keep_a_part_empty();
   std::uint16_t part_with_room(PrefixGroup group);
   void resize(std::uint16_t part, int change);
   void survey();
@@ -78,6 +85,7 @@ class PrefixLayout {
   absl::btree_map<IpPrefix, std::uint16_t> part_of_;
   std::vector<Part> parts_;  // From the first that holds prefixes.
   absl::btree_set<std::pair<PrefixGroup, std::uint16_t>> partly_filled_;
+  absl::btree_set<std::uint16_t> lent_;
   absl::btree_set<std::uint16_t> empty_;
 
   Aggregates aggregates_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/wire/port_labels.hpp"
 #include "core/wire/prefix_groups.hpp"
 
 namespace plantain {
@@ -26,6 +27,7 @@ bool changes_nothing(const Advert& advert, const Database& database) {
   const Advert* held = database.find(key);
   if (held == nullptr) return false;
   if (key.holds_prefixes()) {
+    if (decode_labels(*held) != decode_labels(advert)) return false;
     return held->lists_the_same_as(advert) && group_of(*held) == group_of(advert) &&
            (!is_open(*held) || is_open(advert));
   }
@@ -33,6 +35,9 @@ bool changes_nothing(const Advert& advert, const Database& database) {
   if (held->mode() != advert.mode() || held->is_drained() != advert.is_drained() ||
       GroupStates::of(*held) != GroupStates::of(advert) || held->is_retired() != advert.is_retired())
     return false;
+  for (const std::uint8_t type : {AdvertItem::kFeatures, AdvertItem::kStandby}) {
+    if (!std::ranges::equal(held->item(type), advert.item(type))) return false;
+  }
   for (const AdvertLinks links : {held->links(), advert.links()}) {
     for (const AdvertLink link : links) {
       const std::optional<AdvertLink> was = held->links().find(link.port);

@@ -5,7 +5,7 @@
 
 namespace plantain {
 
-GraphShape::GraphShape(std::vector<RouterId> routers, std::span<const Link> links)
+GraphShape::GraphShape(std::vector<RouterId> routers, std::span<const Link> links, const StatedLabels& labels)
     : ids_(std::move(routers)), first_edge_(ids_.size() + 1), edges_(2 * links.size()) {
   std::sort(ids_.begin(), ids_.end());
   std::vector<NodeIndex> nodes(ids_.empty() ? 0 : raw(ids_.back()) + 1);
@@ -30,6 +30,8 @@ GraphShape::GraphShape(std::vector<RouterId> routers, std::span<const Link> link
               [](const Edge& x, const Edge& y) { return x.port < y.port; });
   }
   for (Edge& edge : edges_) edge.reverse = edge_at(edge.to, static_cast<PortNumber>(edge.reverse));
+  tags_ = EdgeLabels(*this, labels.tags);
+  risk_groups_ = EdgeLabels(*this, labels.risk_groups);
 }
 
 std::optional<NodeIndex> GraphShape::node_of(RouterId id) const {

@@ -10,6 +10,7 @@
 
 #include "common/base/ids.hpp"
 #include "core/routing/edge_costs.hpp"
+#include "core/routing/edge_labels.hpp"
 
 namespace plantain {
 
@@ -40,12 +41,13 @@ struct Edge {
   EdgeIndex reverse = kNoEdge;
 };
 
-// Routers and wiring. A failed link keeps its edges, so the shape changes only when a router or a
-// link is first seen or a port is rewired. Nodes are in order of id, a node's edges in order of port.
+// Routers, wiring and labels. A failed link keeps its edges, so the shape changes only when a router or a
+// link is first seen or a port is rewired or relabelled. Nodes are in order of id, a node's edges in order of
+// port.
 class GraphShape {
  public:
   // Every end of `links` is in `routers`, and no port is used twice.
-  GraphShape(std::vector<RouterId> routers, std::span<const Link> links);
+  GraphShape(std::vector<RouterId> routers, std::span<const Link> links, const StatedLabels& labels = {});
 
   std::size_t node_count() const { return ids_.size(); }
   RouterId id_of(NodeIndex node) const { return ids_[node]; }
@@ -61,16 +63,23 @@ class GraphShape {
   EdgeIndex edge_at(Address link) const;
   EdgeIndex edge_at(NodeIndex node, PortNumber port) const;
 
+  const EdgeLabels& tags() const { return tags_; }
+  const EdgeLabels& risk_groups() const { return risk_groups_; }
+
  private:
   std::vector<RouterId> ids_;
   std::vector<EdgeIndex> first_edge_;
   std::vector<Edge> edges_;
+  EdgeLabels tags_;
+  EdgeLabels risk_groups_;
 };
 
 struct Graph {
   std::shared_ptr<const GraphShape> shape;
   EdgeCosts costs;          // By edge; at least 1. kUnusable unless both ends list the link.
   std::vector<Mode> modes;  // By node.
+  // Those of core/wire/features.hpp that every node advertises. Only the latest view keeps them.
+  std::uint32_t features = 0;
 };
 
 using GraphPtr = std::shared_ptr<const Graph>;

@@ -96,6 +96,13 @@ struct AdvertItem {
   static constexpr std::uint8_t kAggregates = 18;
   // Among links: the ids of neighbours whose links are out only until their new sessions are up (rule R15).
   static constexpr std::uint8_t kRestarting = 19;
+  // In part 0: see features.hpp.
+  static constexpr std::uint8_t kFeatures = 20;
+  // Among links: a bit for each port within the part that is on standby.
+  static constexpr std::uint8_t kStandby = 21;
+  // Notes, which have parts for prefixes to themselves (rule R16). Each is a name and the ports that bear it.
+  static constexpr std::uint8_t kTag = 22;
+  static constexpr std::uint8_t kRiskGroup = 23;
 
   std::uint8_t type = 0;
   PortNumber port{};  // kNone: it is about the router.

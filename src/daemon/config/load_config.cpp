@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/base/labels.hpp"
 #include "common/base/mapped_address.hpp"
 #include "common/input/input_error.hpp"
 #include "common/input/text_file.hpp"
@@ -108,6 +109,9 @@ PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
   port.mtu = table.integer_or("mtu_bytes", port.mtu, kMinMtu, 65535);
   port.capacity_mbps = table.number_or("capacity_mbps", 0, 0, 1e12);
   port.drained = table.boolean_or("drained", false);
+  if (const auto text = table.optional("description")) port.description = read_text(*text);
+  port.tags = read_labels(table, "tags", kMaxTagsPerPort);
+  port.risk_groups = read_labels(table, "risk_groups", kMaxRiskGroupsPerPort);
   if (const auto local = table.optional("local_address"))
     port.outlet.address = read_local_address(*local, listen);
   const IpAddress own = port.outlet.address.value_or(listen.address);
@@ -127,9 +131,9 @@ void read_ports(const TomlTable& top, RouterConfig& config) {
   std::set<PortNumber> numbers;
   std::set<std::tuple<Endpoint, std::string, PortNumber>> far_ends;
   for (const TomlValue& value : top.array_or_empty("port")) {
-    const TomlTable table =
-        value.table({"number", "neighbor", "neighbor_id", "neighbor_port", "cost", "capacity_mbps",
-                     "mtu_bytes", "drained", "interface", "local_address"});
+    const TomlTable table = value.table({"number", "neighbor", "neighbor_id", "neighbor_port", "cost",
+                                         "capacity_mbps", "mtu_bytes", "drained", "interface",
+                                         "local_address", "description", "tags", "risk_groups"});
     const PortSettings port = read_port(table, config.listen);
     if (port.neighbor_id == config.router.id) fail(table, "neighbor_id", "is this router's own id");
     if (!numbers.insert(port.number).second) fail(table, "number", "is already used by another port");

@@ -31,6 +31,10 @@ class TomlWriter {
     for (const Item& item : items) lines += fmt::format("  \"{}\",\n", to_string(item));
     if (!items.empty()) value(key, fmt::format("[\n{}]", lines));
   }
+  void names(std::string_view key, std::vector<std::string> items) {
+    for (std::string& item : items) item = toml_string(item);
+    if (!items.empty()) value(key, fmt::format("[{}]", fmt::join(items, ", ")));
+  }
   const std::string& result() const { return text_; }
 
  private:
@@ -67,6 +71,7 @@ void write_ports(TomlWriter& out, const RouterConfig& config) {
   for (const PortSettings& port : config.router.ports) {
     out.section("[[port]]");
     out.value("number", raw(port.number));
+    out.text("description", port.description);
     out.endpoint("neighbor", port.neighbor_address);
     if (port.neighbor_id != RouterId::kNone) out.value("neighbor_id", raw(port.neighbor_id));
     out.value("neighbor_port", raw(port.neighbor_port));
@@ -74,6 +79,9 @@ void write_ports(TomlWriter& out, const RouterConfig& config) {
     if (port.capacity_mbps > 0) out.value("capacity_mbps", port.capacity_mbps);
     if (port.mtu != PortSettings{}.mtu) out.value("mtu_bytes", port.mtu);
     if (port.drained) out.value("drained", true);
+    if (port.standby) out.value("standby", true);
+    out.names("tags", port.tags);
+    out.names("risk_groups", port.risk_groups);
     if (port.outlet.address) out.text("local_address", to_string(*port.outlet.address));
     if (config.interfaces.contains(port.number)) out.text("interface", config.interfaces.at(port.number));
   }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/base/labels.hpp"
 #include "common/base/mapped_address.hpp"
 #include "common/input/input_error.hpp"
 
@@ -25,6 +26,18 @@ std::string read_text(const TomlValue& value) {
     value.fail("must not contain control characters");
   }
   return text;
+}
+
+std::vector<std::string> read_labels(const TomlTable& table, std::string_view key, std::size_t most) {
+  std::vector<std::string> names;
+  for (const TomlValue& value : table.array_or_empty(key)) {
+    if (!is_valid_label(value.string())) value.fail(kLabelRule);
+    if (std::ranges::count(names, value.string()) != 0)
+      value.fail(fmt::format("{} is listed twice", in_quotes(value.string())));
+    if (names.size() == most) value.fail(fmt::format("there can be at most {}", most));
+    names.push_back(value.string());
+  }
+  return names;
 }
 
 Endpoint read_endpoint(const TomlValue& value) {

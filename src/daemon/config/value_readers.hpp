@@ -18,6 +18,8 @@ Endpoint read_router_address(const TomlValue& value);
 IpAddress read_host_address(const TomlValue& value);
 std::string read_interface(const TomlValue& value);
 std::vector<IpPrefix> read_prefixes(const TomlTable& table, std::string_view key);
+// Tags or risk groups.
+std::vector<std::string> read_labels(const TomlTable& table, std::string_view key, std::size_t most);
 Timers read_timers(const TomlValue& value);
 
 // Where a router serves its metrics when its file does not say.

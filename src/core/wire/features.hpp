@@ -1,0 +1,23 @@
+// A bit for each feature that needs every router. One is used only while all advertise it.
+#pragma once
+
+#include <cstdint>
+
+#include "core/wire/advert.hpp"
+
+namespace plantain {
+
+// Of this release. 0.8.0 has none.
+inline constexpr std::uint32_t kFeatures = 0;
+
+inline std::uint32_t features_of(const Advert& first_part) {
+  return ByteReader(first_part.item(AdvertItem::kFeatures)).read<std::uint32_t>();
+}
+
+inline void set_features(AdvertContent& first_part, std::uint32_t features) {
+  Bytes value;
+  if (features != 0) append(value, features);
+  first_part.set_item(AdvertItem::kFeatures, std::move(value));
+}
+
+}  // namespace plantain
