@@ -4,6 +4,7 @@
 #include "core/wire/load_report.hpp"
 #include "core/wire/move_notice.hpp"
 #include "core/wire/overrun_report.hpp"
+#include "core/wire/port_labels.hpp"
 #include "core/wire/prefix_groups.hpp"
 #include "fuzzer.hpp"
 #include "samples.hpp"
@@ -26,6 +27,9 @@ std::vector<Bytes> seeds() {
   add_move_notice(load, {1, {{{RouterId{2}, PortNumber{1}}, 50}}});
   const Advert loads({RouterId{1}, kLoadPart}, {}, load);
   all.emplace_back(loads.bytes().begin(), loads.bytes().end());
+  const AdvertContent notes{
+      .items = {encode_label(AdvertItem::kRiskGroup, "trench", std::array{PortNumber{1}})}};
+  append_bytes(all.emplace_back(), Advert({RouterId{2}, kLinkParts}, Sequence{1}, notes).bytes());
   return all;
 }
 
@@ -40,6 +44,13 @@ bool decode(ByteView input) {
   const ByteView item = advert->item(AdvertItem::kAggregates);
   if (const auto ranges = Aggregates::decode(item))
     require(std::ranges::equal(ranges->encode(), item), "aggregates have one encoding");
+  AdvertContent notes;
+  const StatedLabels labels = decode_labels(*advert);
+  for (const LabelledPorts& label : labels.tags)
+    notes.items.push_back(encode_label(AdvertItem::kTag, label.name, label.ports));
+  for (const LabelledPorts& label : labels.risk_groups)
+    notes.items.push_back(encode_label(AdvertItem::kRiskGroup, label.name, label.ports));
+  require(decode_labels(Advert(advert->key(), {}, notes)) == labels, "labels survive encoding");
   AdvertContent states;
   GroupStates::of(*advert).put_in(states);
   require(GroupStates::of(Advert({RouterId{1}, 0}, {}, states)) == GroupStates::of(*advert),

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "paths/drawn_risks.hpp"
 #include "scripted_run.hpp"
 
 namespace plantain {
@@ -107,6 +108,31 @@ TEST(CarriableSearch, AgreesWithBruteForce) {
     only_in_the_graph += in_the_graph && expected == Carriable::kImpossible;
   }
   EXPECT_GT(only_in_the_graph, 50);
+}
+
+TEST(CarriableSearch, AgreesWithBruteForceAboutRiskGroups) {
+  Random random(8, 0);
+  std::map<Carriable, int> seen;
+  for (int round = 0; round < 10'000; ++round) {
+    Scenario scenario = random_network(random);
+    scenario.topology = with_scattered_risks(scenario.topology, 16, 2, random);
+    const BruteForce brute(scenario);
+    std::vector<LinkPath> paths = brute.simple_paths(0, 1);
+    std::erase_if(paths, [&](const LinkPath& path) { return !brute.is_carriable(0, path); });
+    if (!has_disjoint_pair(paths)) continue;
+    // Each group counts as one more link of the paths that cross it.
+    for (LinkPath& path : paths) {
+      for (const LinkIndex link : LinkPath(path)) {
+        for (const std::string& group : scenario.topology.links()[link].risk_groups)
+          path.push_back(100 + std::stoi(group));
+      }
+    }
+    const Carriable expected = has_disjoint_pair(paths) ? Carriable::kFound : Carriable::kImpossible;
+    const CarriableSearch search(Timeline(scenario, {}).snapshot_at(0s), Apart::kLinksAndRiskGroups);
+    ASSERT_EQ(search.disjoint_pair({0, 1}), expected) << round;
+    ++seen[expected];
+  }
+  EXPECT_GT(std::min(seen[Carriable::kFound], seen[Carriable::kImpossible]), 500);
 }
 
 // The shortest path from a to b takes a link from each of the only two disjoint ones.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "paths/drawn_risks.hpp"
 #include "scripted_run.hpp"
 
 namespace plantain {
@@ -38,6 +39,16 @@ TEST_F(Spreading, CatchesAPairOnOnePath) {
 TEST_F(Spreading, CatchesTwoPathsThatShareALink) {
   take("acd", "abcd");
   EXPECT_EQ(result().violations, 1);
+}
+
+TEST_F(Spreading, CatchesTwoPathsInOneTrenchIfAThirdIsOutsideIt) {
+  scenario.topology = regrouped(scenario.topology, [](const TopologyLink&) { return GroupNames{"trench"}; });
+  EXPECT_EQ(result().violations, 0);
+  scenario.topology.add_link({.a = 0, .b = 3, .cost_ab = 9, .cost_ba = 9});
+  EXPECT_THAT(result().offences,
+              testing::ElementsAre(testing::HasSubstr("no two paths that share no risk group")));
+  take("abd", "ad");
+  EXPECT_EQ(result().violations, 0);
 }
 
 TEST_F(Spreading, IgnoresWhatWasSentInTheFirstFiveSeconds) {

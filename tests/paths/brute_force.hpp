@@ -64,8 +64,35 @@ class BruteForce {
     return has_pair(routes) ? PairStatus::kFound : PairStatus::kImpossible;
   }
 
+  std::size_t shared_risks(const Route& a, const Route& b) const {
+    return (risks_of(a) & risks_of(b)).count();
+  }
+
+  // Among link-disjoint carriable pairs.
+  std::size_t fewest_shared_risks(NodeIndex from, NodeIndex to) const {
+    std::size_t fewest = SIZE_MAX;
+    std::vector<std::pair<LinkSet, GroupSet>> earlier;
+    for (const Route& route : routes(from, to)) {
+      if (!is_carriable(route, from, to)) continue;
+      const auto [links, risks] = earlier.emplace_back(links_of(route), risks_of(route));
+      for (const auto& [other_links, other_risks] : earlier) {
+        if ((links & other_links).none()) fewest = std::min(fewest, (risks & other_risks).count());
+      }
+    }
+    return fewest;
+  }
+
  private:
   using LinkSet = std::bitset<128>;
+  using GroupSet = std::bitset<64>;
+
+  GroupSet risks_of(const Route& route) const {
+    GroupSet risks;
+    for (const EdgeIndex edge : route) {
+      for (const LabelIndex group : graph_.shape->risk_groups().of(edge)) risks.set(group);
+    }
+    return risks;
+  }
 
   bool is_legacy(NodeIndex node) const { return graph_.modes[node] == Mode::kLegacy; }
 

@@ -133,6 +133,39 @@ TEST(PathKeeper, UsesOnlyCarriablePathsUnderChurnAndFindsEveryPairAfterIt) {
   }
 }
 
+void expect_fewest_shared_risks(const Graph& graph, const PathTable& table) {
+  const BruteForce model(graph);
+  for (std::size_t node = 1; node < graph.modes.size(); ++node) {
+    const RouterId egress = graph.shape->id_of(node);
+    if (table.status(egress) != PairStatus::kFound) continue;
+    const std::vector<PathInfo> paths = table.paths(egress);
+    ASSERT_EQ(model.shared_risks(route_of(paths[0], graph), route_of(paths[1], graph)),
+              model.fewest_shared_risks(kSource, node))
+        << "egress " << node;
+  }
+}
+
+TEST(PathKeeper, SharesTheFewestRiskGroupsAfterLinksAndGroupsHaveChanged) {
+  for (unsigned seed = 0; seed < 500; ++seed) {
+    Bench bench(seed);
+    for (int step = 0; step < 60; ++step) {
+      SCOPED_TRACE(::testing::Message() << "seed " << seed << " step " << step);
+      if (step % 25 == 0 || bench.latest.shape->risk_groups().empty()) {
+        bench.graphs.draw_risk_groups(bench.latest);
+        bench.settle();
+      }
+      bench.take_random_step();
+      if (step % 6 == 5) {
+        bench.settle();
+        ASSERT_NO_FATAL_FAILURE(bench.finish_all());
+        ASSERT_NO_FATAL_FAILURE(expect_at_rest(bench.latest, *bench.keeper.table()));
+        ASSERT_NO_FATAL_FAILURE(expect_fewest_shared_risks(bench.latest, *bench.keeper.table()));
+      }
+      ASSERT_NO_FATAL_FAILURE(expect_true_to(bench.latest, *bench.keeper.table()));
+    }
+  }
+}
+
 TEST(PathKeeper, StillFindsEveryPairAfterIdleSparesHaveBeenDropped) {
   for (unsigned seed = 0; seed < 60; ++seed) {
     Bench bench(seed);

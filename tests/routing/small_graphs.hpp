@@ -63,6 +63,18 @@ class SmallGraphs {
     graph = next;
   }
 
+  // Replaces all risk groups, which makes a new shape. Some draws put each link in a dozen.
+  void draw_risk_groups(Graph& graph) {
+    StatedLabels labels;
+    for (unsigned group = below(below(4) == 0 ? 40 : 8); group > 0; --group) {
+      for (unsigned members = 2 + below(4); members > 0; --members) {
+        const Address end = graph.shape->near_end(below(graph.costs.size()));
+        labels.risk_groups.push_back({std::to_string(group), end.router, {end.port}});
+      }
+    }
+    graph.shape = std::make_shared<GraphShape>(routers_, links_, labels);
+  }
+
  private:
   unsigned unused_id() {
     unsigned id = 1;

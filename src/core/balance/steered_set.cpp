@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "core/balance/price_scale.hpp"
+#include "core/paths/shared_risk.hpp"
 
 namespace plantain {
 namespace {
@@ -45,14 +46,23 @@ std::size_t SteeredSet::hold(const EdgePath& path, SteeringContext& context) {
   added.edges = path;
   added.split_and_encode(context);
   added.cost = clean_cost(*context.views[kLatest], path);
-  for (std::size_t other = 0; other < held_.size(); ++other) {
-    if (share_link(*context.views[kLatest]->shape, path, held_[other].edges)) continue;
-    added.disjoint_from |= 1U << other;
-    held_[other].disjoint_from |= 1U << held_.size();
-  }
   held_.push_back(std::move(added));
+  find_partners(held_.size() - 1, *context.views[kLatest]->shape);
   is_edited_ = true;
   return held_.size() - 1;
+}
+
+// Among the earlier candidates.
+void SteeredSet::find_partners(std::size_t index, const GraphShape& shape) {
+  Candidate& path = held_[index];
+  path.disjoint_from = 0;
+  for (std::size_t other = 0; other < index; ++other) {
+    if (share_link(shape, path.edges, held_[other].edges) ||
+        shared_risks(shape, path.edges, held_[other].edges).size() > planned_risks_)
+      continue;
+    path.disjoint_from |= 1U << other;
+    held_[other].disjoint_from |= 1U << index;
+  }
 }
 
 void SteeredSet::drop_worst(SteeringContext& context) {
@@ -93,6 +103,12 @@ void SteeredSet::follow_plan(const PathGroup* planned, SteeringContext& context)
       if (planned->planned_buckets()[bucket] == slot) planned_buckets_[bucket] = index;
     }
   }
+  const GraphShape& shape = *context.views[kLatest]->shape;
+  const auto one = std::ranges::find(held_, true, &Candidate::in_planned_pair);
+  const auto other = std::ranges::find(held_.rbegin(), held_.rend(), true, &Candidate::in_planned_pair);
+  const std::size_t risks = one != held_.end() ? shared_risks(shape, one->edges, other->edges).size() : 0;
+  if (std::exchange(planned_risks_, risks) == risks) return;
+  for (std::size_t index = 0; index < held_.size(); ++index) find_partners(index, shape);
 }
 
 void SteeredSet::consider(const Detours& found, SteeringContext& context) {

@@ -96,6 +96,7 @@ class SteeredSet {
 
   Burdens burdens(const SteeringContext& context) const;
   void note_burdens(const SteeringContext& context);
+  void find_partners(std::size_t index, const GraphShape& shape);
   void drop_worst(SteeringContext& context);
   std::uint8_t planned_way(std::uint64_t draw, const Pin& pin) const;
   bool thins_pair(std::uint64_t draw, const Pin& pin) const;
@@ -109,6 +110,8 @@ class SteeredSet {
 
   std::vector<Candidate> held_;
   PairStatus status_ = PairStatus::kLegacyEgress;
+  std::size_t planned_risks_ =
+      0;  // The planned pair shares so many risk groups, and no other may share more.
   PathGroup::Buckets planned_buckets_{};      // Indexes into held_, or kNoPath if there is no plan.
   absl::btree_map<std::uint64_t, Pin> pins_;  // By own_draw().
   BucketDealer own_;

@@ -10,6 +10,7 @@
 #include "core/control/ordered_views.hpp"
 #include "core/control/own_paths.hpp"
 #include "core/control/prefix_keeper.hpp"
+#include "core/control/risk_alarm.hpp"
 #include "core/control/route_keeper.hpp"
 #include "core/control/start_watch.hpp"
 #include "core/linkstate/link_state.hpp"
@@ -220,6 +221,7 @@ void ControlPlane::advance(Instant now) {
   const Pace pace = pace_of(parts.link_state, now);
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
     const std::vector<EdgeIndex> repriced = parts.views.learn(graph, now);
+    for (const PortNumber port : ports_at_risk(*graph, settings().id, repriced)) parts.shell.check_link(port);
     parts.failures.follow(*graph, repriced);
     parts.doubts.learn(graph, repriced, now);
     parts.routes.learn(graph, repriced, parts.builder.take_missed_alarms(), now);

@@ -4,11 +4,13 @@
 // of choices small: a failure names the choices that caused it, and one that is not named is not
 // reconsidered; and the search restarts now and then, taking first the edges that have led to failures. A
 // choice does not depend on the egress, so a proof holds for every egress that all of its failed searches
-// shut out.
+// shut out. A risk group in both paths is a clash too: one path avoids all of it, or the other does, or it is
+// one of the few that they may share.
 #include "core/paths/pair_search.hpp"
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 namespace plantain {
 namespace {
@@ -21,21 +23,29 @@ struct PathEdge {
   EdgeIndex edge = kNoEdge;
 };
 
-// The edges that it bans, by side.
-using Choice = std::array<std::vector<EdgeIndex>, 2>;
-
 bool contains(const std::vector<EdgeIndex>& edges, EdgeIndex edge) {
   return std::find(edges.begin(), edges.end(), edge) != edges.end();
 }
 
+// What a choice forbids one path.
+struct Bans {
+  std::vector<EdgeIndex> edges;
+  EdgeSpan group;  // In order. There may be thousands.
+
+  bool has(EdgeIndex edge) const { return contains(edges, edge) || std::ranges::binary_search(group, edge); }
+};
+using Choice = std::array<Bans, 2>;  // By side.
+
 class Brancher {
  public:
   Brancher(const Graph& graph, PathSearch& search, const RouteTree& tree, NodeIndex egress,
-           std::uint64_t effort)
+           std::uint64_t effort, std::optional<RiskLimit> limit)
       : shape_(*graph.shape),
         search_(search),
         tree_(tree),
         egress_(egress),
+        has_limit_(limit.has_value()),
+        limit_(std::move(limit).value_or(RiskLimit{})),
         work_limit_(search.work() + effort) {}
 
   PairResult run() {
@@ -43,7 +53,8 @@ class Brancher {
       steps_left_ = steps;
       Outcome outcome = solve({}, 0);
       if (outcome.status != PairStatus::kUndecided || steps_left_ != 0)
-        return {outcome.status, answer_, std::move(outcome.impossible_for)};
+        return {outcome.status, answer_, std::move(outcome.impossible_for), std::move(outcome.dilemma),
+                work_};
     }
   }
 
@@ -52,6 +63,16 @@ class Brancher {
     PairStatus status = PairStatus::kUndecided;
     std::set<std::size_t> causes;  // If impossible: the indexes of the choices that make it so.
     std::vector<bool> impossible_for;
+    RiskSet dilemma;
+
+    // Both are impossible, and the proof needs both.
+    void join(Outcome other) {
+      causes.merge(other.causes);
+      dilemma = in_either(dilemma, other.dilemma);
+      for (std::size_t node = 0; node < impossible_for.size(); ++node) {
+        if (!other.impossible_for[node]) impossible_for[node] = false;
+      }
+    }
   };
 
   struct Record {
@@ -63,7 +84,7 @@ class Brancher {
 
   // `paths[stale]` breaks the newest choice.
   Outcome solve(EdgePair paths, std::size_t stale) {
-    if (steps_left_ == 0 || choices_.size() == kMaxChoices || search_.work() > work_limit_) return {};
+    if (steps_left_ == 0 || choices_.size() >= kMaxChoices || search_.work() + work_ > work_limit_) return {};
     --steps_left_;
     for (const std::size_t side : {stale, 1 - stale}) {
       SweepVerdict verdict = reroute(paths, side);
@@ -72,7 +93,15 @@ class Brancher {
                 std::move(verdict.blockade.shuts_out)};
       paths[side] = *std::move(verdict.path);
     }
-    if (const std::optional<PathEdge> pivot = worst_clash(paths)) return branch(paths, *pivot);
+    return mend(paths);
+  }
+
+  Outcome mend(const EdgePair& paths) {
+    const std::optional<PathEdge> pivot = worst_clash(paths);
+    const std::optional<LabelIndex> group = worst_group(paths);
+    if (group && (!pivot || group_records_[*group].failures >= records_[pivot->edge].failures))
+      return branch_on_group(paths, *group);
+    if (pivot) return branch(paths, *pivot);
     if (std::max(paths[0].size(), paths[1].size()) > kMaxHops) return {};
     answer_ = paths;
     return {PairStatus::kFound};
@@ -87,17 +116,46 @@ class Brancher {
       if (outcome.status != PairStatus::kImpossible || outcome.causes.erase(choices_.size()) == 0)
         return outcome;
       ++records_[pivot.edge].failures;
-      both.causes.merge(outcome.causes);
-      for (std::size_t node = 0; node < shape_.node_count(); ++node) {
-        if (!outcome.impossible_for[node]) both.impossible_for[node] = false;
-      }
+      both.join(std::move(outcome));
     }
     return both;
   }
 
+  Outcome branch_on_group(const EdgePair& paths, LabelIndex group) {
+    Outcome both{PairStatus::kImpossible, {}, std::vector<bool>(shape_.node_count(), true), {group}};
+    const bool are_sides_alike = choices_.size() == concessions_.size();
+    for (const std::optional<std::size_t> side : {std::optional<std::size_t>(1), {0}, {}}) {
+      if (side == 0U && are_sides_alike) continue;
+      Choice& choice = choices_.emplace_back();
+      if (side) choice[*side].group = shape_.risk_groups().edges_with(group);
+      Outcome outcome = side ? solve(paths, *side) : concede(paths, group);
+      choices_.pop_back();
+      if (outcome.status != PairStatus::kImpossible || outcome.causes.erase(choices_.size()) == 0)
+        return outcome;
+      ++group_records_[group].failures;
+      both.join(std::move(outcome));
+    }
+    return both;
+  }
+
+  // The newest choice lets both paths cross the group.
+  Outcome concede(const EdgePair& paths, LabelIndex group) {
+    concessions_.insert(choices_.size() - 1);
+    Outcome outcome;
+    if (limit_.more == 0) {
+      outcome = {PairStatus::kImpossible, concessions_, std::vector<bool>(shape_.node_count(), true)};
+    } else {
+      RiskLimit before = std::exchange(limit_, {in_either(limit_.groups, {&group, 1}), limit_.more - 1});
+      outcome = mend(paths);
+      limit_ = std::move(before);
+    }
+    concessions_.erase(choices_.size() - 1);
+    return outcome;
+  }
+
   static Choice avoiding(PathEdge pivot) {
     Choice choice;
-    choice[pivot.side] = {pivot.edge};
+    choice[pivot.side].edges = {pivot.edge};
     return choice;
   }
 
@@ -106,8 +164,8 @@ class Brancher {
   Choice taking(PathEdge pivot) const {
     const Edge& taken = shape_.edges()[pivot.edge];
     Choice choice;
-    choice[1 - pivot.side] = {pivot.edge, taken.reverse};
-    std::vector<EdgeIndex>& rivals = choice[pivot.side] = {taken.reverse};
+    choice[1 - pivot.side].edges = {pivot.edge, taken.reverse};
+    std::vector<EdgeIndex>& rivals = choice[pivot.side].edges = {taken.reverse};
     for (EdgeIndex out = shape_.first_edge(taken.from); out < shape_.end_edge(taken.from); ++out)
       rivals.push_back(out);
     for (EdgeIndex out = shape_.first_edge(taken.to); out < shape_.end_edge(taken.to); ++out)
@@ -118,7 +176,12 @@ class Brancher {
 
   SweepVerdict reroute(const EdgePair& paths, std::size_t side) {
     std::vector<EdgeIndex> bans;
-    for (const Choice& choice : choices_) bans.insert(bans.end(), choice[side].begin(), choice[side].end());
+    for (const Choice& choice : choices_) {
+      const auto& [edges, group] = choice[side];
+      bans.insert(bans.end(), edges.begin(), edges.end());
+      bans.insert(bans.end(), group.begin(), group.end());
+      work_ += group.size();
+    }
     std::vector<EdgeIndex> shunned;
     for (const EdgeIndex edge : paths[1 - side])
       shunned.insert(shunned.end(), {edge, shape_.edges()[edge].reverse});
@@ -130,7 +193,7 @@ class Brancher {
   std::set<std::size_t> choices_behind(std::size_t side, const std::vector<EdgeIndex>& bans) const {
     std::set<std::size_t> indexes;
     for (const EdgeIndex edge : bans) {
-      const auto bans_it = [&](const Choice& choice) { return contains(choice[side], edge); };
+      const auto bans_it = [&](const Choice& choice) { return choice[side].has(edge); };
       indexes.insert(std::find_if(choices_.begin(), choices_.end(), bans_it) - choices_.begin());
     }
     return indexes;
@@ -163,22 +226,39 @@ class Brancher {
                              [this](PathEdge a, PathEdge b) { return records_[a.edge] < records_[b.edge]; });
   }
 
+  std::optional<LabelIndex> worst_group(const EdgePair& paths) {
+    if (!has_limit_) return std::nullopt;
+    const RiskSet found = all_but(shared_risks(shape_, paths[0], paths[1]), limit_.groups);
+    if (found.empty()) return std::nullopt;
+    work_ += found.size();
+    for (const LabelIndex group : found) ++group_records_[group].clashes;
+    // A large group leaves the fewest ways open.
+    return std::ranges::max(found, {}, [this](LabelIndex group) {
+      return std::pair(group_records_[group], shape_.risk_groups().edges_with(group).size());
+    });
+  }
+
   const GraphShape& shape_;
   PathSearch& search_;
   const RouteTree& tree_;
   NodeIndex egress_;
+  bool has_limit_;
+  RiskLimit limit_;                    // As the choices have left it.
+  std::set<std::size_t> concessions_;  // The indexes of the choices that let a group be shared.
   std::uint64_t work_limit_;
+  std::uint64_t work_ = 0;
   std::size_t steps_left_ = 0;
   std::vector<Choice> choices_;
   std::unordered_map<EdgeIndex, Record> records_;
+  std::unordered_map<LabelIndex, Record> group_records_;
   EdgePair answer_;
 };
 
 }  // namespace
 
 PairResult search_pair(const Graph& graph, PathSearch& search, const RouteTree& tree, NodeIndex egress,
-                       std::uint64_t effort) {
-  return Brancher(graph, search, tree, egress, effort).run();
+                       std::uint64_t effort, std::optional<RiskLimit> limit) {
+  return Brancher(graph, search, tree, egress, effort, std::move(limit)).run();
 }
 
 }  // namespace plantain

@@ -64,12 +64,14 @@ struct Job final : PlanJob {
     const std::optional<NodeIndex> source = graph->shape->node_of(self);
     if (!source) return tasks.clear();
     PathPlanner& planner = lasting.on(graph, *source, settings);
+    // One egress's hard search for risk groups must not keep the next from having a pair at all.
+    const Separation separation = scope == PlanScope::kPair ? Separation::kQuick : Separation::kThorough;
     const std::uint64_t work_limit = planner.work() + kWorkPerJob;
     for (; !tasks.empty() && planner.work() < work_limit; tasks.pop_front()) {
       const Task& task = tasks.front();
       const std::optional<NodeIndex> egress = graph->shape->node_of(task.egress);
       if (!egress || graph->modes[*egress] == Mode::kLegacy) continue;
-      plans.push_back({task.egress, planner.plan(*egress, task.effort)});
+      plans.push_back({task.egress, planner.plan(*egress, task.effort, separation)});
     }
     if (tasks.empty() && !planner.has_met_obstacle()) lasting.keep_only_the_tree();
   }

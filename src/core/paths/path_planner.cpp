@@ -37,13 +37,16 @@ void PathPlanner::change_settings(PathSettings settings) {
 
 // Routers that hang off the same two neighbours at the same costs, as a site's edge routers do, are
 // twins: one's paths serve the other with the last edge changed.
-PathPlan PathPlanner::plan(NodeIndex egress, std::uint64_t effort) {
+PathPlan PathPlanner::plan(NodeIndex egress, std::uint64_t effort, Separation separation) {
   if (!is_clean(tree_[egress].distance)) return {PairStatus::kNoDisjointPaths};
   const Approaches ways_in = approaches(egress);
   if (const auto twin = twin_plans_.find(ways_in); twin != twin_plans_.end()) {
-    if (std::optional<PathPlan> plan = redirected(twin->second, egress)) return *std::move(plan);
+    std::optional<PathPlan> plan = redirected(twin->second, egress);
+    const PairSeparator* separator = separator_for(separation);
+    if (plan && (separator == nullptr || separator->excess(plan->paths[0], plan->paths[1]) == 0))
+      return *std::move(plan);
   }
-  PathPlan plan = plan_pair(egress, effort);
+  PathPlan plan = plan_pair(egress, effort, separation);
   if (settings_.max_paths > 2) add_alternatives(plan, egress);
   if (plan.status == PairStatus::kFound && ways_in.size() == 2 && ways_in[0].first != ways_in[1].first) {
     twin_plans_.emplace(ways_in, plan);
@@ -51,11 +54,18 @@ PathPlan PathPlanner::plan(NodeIndex egress, std::uint64_t effort) {
   return plan;
 }
 
-PathPlan PathPlanner::plan_pair(NodeIndex egress, std::uint64_t effort) {
+PairSeparator* PathPlanner::separator_for(Separation separation) {
+  if (separation == Separation::kNone || shape_.risk_groups().empty()) return nullptr;
+  return separator_ ? &*separator_ : &separator_.emplace(graph_, source_, search_, tree_);
+}
+
+PathPlan PathPlanner::plan_pair(NodeIndex egress, std::uint64_t effort, Separation separation) {
   // Any part of a default route is a default route, so the shortest path is carriable.
   const std::vector<EdgeIndex> route = tree_.route_to(shape_, egress);
   const EdgePath shortest(route.begin(), route.end());
-  const PairResult pair = find_pair(shortest, egress, effort);
+  PairResult pair = find_pair(shortest, egress, effort);
+  if (PairSeparator* separator = pair.status == PairStatus::kFound ? separator_for(separation) : nullptr)
+    separator->separate(pair.paths, separation);
   PathPlan plan{pair.status};
   if (pair.status == PairStatus::kFound) plan.paths.assign(pair.paths.begin(), pair.paths.end());
   const bool has_room = plan.paths.size() < settings_.max_paths && shortest.size() <= kMaxHops;

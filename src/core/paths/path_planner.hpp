@@ -8,6 +8,7 @@
 
 #include "core/forward/path_table.hpp"
 #include "core/paths/pair_search.hpp"
+#include "core/paths/pair_separator.hpp"
 #include "core/paths/pair_splicer.hpp"
 #include "core/paths/path_search.hpp"
 #include "core/paths/path_settings.hpp"
@@ -29,13 +30,17 @@ class PathPlanner {
   PathPlanner(const Graph& graph, NodeIndex source, PathSettings settings);
   // The same, given the source's tree on `graph`.
   PathPlanner(const Graph& graph, NodeIndex source, PathSettings settings, RouteTree tree);
+  PathPlanner(const PathPlanner&) = delete;
+  PathPlanner& operator=(const PathPlanner&) = delete;
 
   void change_settings(PathSettings settings);
 
   // `egress` is upgraded and is not the source.
-  PathPlan plan(NodeIndex egress, std::uint64_t effort);
+  PathPlan plan(NodeIndex egress, std::uint64_t effort, Separation separation = Separation::kQuick);
 
-  std::uint64_t work() const { return search_.work() + splicer_.work(); }
+  std::uint64_t work() const {
+    return search_.work() + splicer_.work() + (separator_ ? separator_->work() : 0);
+  }
   // Whether a new planner would have much to find out again.
   bool has_met_obstacle() const;
 
@@ -49,7 +54,9 @@ class PathPlanner {
     std::optional<RouteTree> tree;
   };
 
-  PathPlan plan_pair(NodeIndex egress, std::uint64_t effort);
+  PathPlan plan_pair(NodeIndex egress, std::uint64_t effort, Separation separation);
+  // Null if there is nothing to separate.
+  PairSeparator* separator_for(Separation separation);
   PairResult find_pair(const EdgePath& shortest, NodeIndex egress, std::uint64_t effort);
   void learn(const PairResult& result, std::uint64_t work_spent);
   PairResult search_for_pair(const EdgePath& shortest, NodeIndex egress, std::uint64_t effort);
@@ -66,6 +73,7 @@ class PathPlanner {
   RouteTree tree_;
   PathSearch search_;
   PairSplicer splicer_;
+  std::optional<PairSeparator> separator_;
   std::uint64_t long_search_work_ = 0;
   std::uint64_t undecided_work_ = 0;
   std::unordered_map<EdgeIndex, SecondGuide> second_guides_;  // By the first path's first edge.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/paths/shared_risk.hpp"
+
 namespace plantain {
 
 PathSet::Held& PathSet::hold(const EdgePath& path, PathContext& context) {
@@ -94,23 +96,37 @@ bool PathSet::choose(const PathContext& context) {
   }
   if (!is_news) return false;
   const bool changed = seat(pick_carriers(usable, context), costs_changed, context.settings);
-  expects_pair_ = uses_pair_ || !cheapest_pair(expected, *context.views[kLatest]->shape).empty();
+  expects_pair_ = uses_pair_;
+  if ((!uses_pair_ || shared_risks_ > 0) && expected != usable) {
+    const Pair pair = best_pair(expected, *context.views[kLatest]->shape);
+    expects_pair_ = !pair.paths.empty();
+    shared_risks_ = pair.shared_risks;
+  }
   appraise(context.settings);
   return changed;
 }
 
-// Empty if no two are disjoint. Among equals the pair in use stays.
-PathSet::Indexes PathSet::cheapest_pair(const Indexes& candidates, const GraphShape& shape) const {
+// The cheapest of those that share the fewest risk groups. Among equals the pair in use stays.
+PathSet::Pair PathSet::best_pair(const Indexes& candidates, const GraphShape& shape) const {
   const auto rank = [this](std::uint8_t index) {
     return 4 * held_[index].cost - (held_[index].in_pair ? 1 : 0);
   };
-  Indexes pair;
+  std::vector<RiskSet> risks(shape.risk_groups().empty() ? 0 : held_.size());
+  const auto risks_of = [&](std::uint8_t index) -> const RiskSet& {
+    if (risks[index].empty()) risks[index] = risks_on(shape, held_[index].edges);
+    return risks[index];
+  };
+  Pair pair;
   Cost best = kUnusable;
   for (const auto* a = candidates.begin(); a != candidates.end(); ++a) {
     for (const auto* b = a + 1; b != candidates.end(); ++b) {
-      if (rank(*a) + rank(*b) >= best || share_link(shape, held_[*a].edges, held_[*b].edges)) continue;
+      const bool is_cheaper = rank(*a) + rank(*b) < best;
+      if ((!is_cheaper && pair.shared_risks == 0) || share_link(shape, held_[*a].edges, held_[*b].edges))
+        continue;
+      const std::size_t shared = risks.empty() ? 0 : in_both(risks_of(*a), risks_of(*b)).size();
+      if (!pair.paths.empty() && shared >= pair.shared_risks + (is_cheaper ? 1 : 0)) continue;
       best = rank(*a) + rank(*b);
-      pair = held_[*a].cost <= held_[*b].cost ? Indexes{*a, *b} : Indexes{*b, *a};
+      pair = {held_[*a].cost <= held_[*b].cost ? Indexes{*a, *b} : Indexes{*b, *a}, shared};
     }
   }
   return pair;
@@ -118,7 +134,9 @@ PathSet::Indexes PathSet::cheapest_pair(const Indexes& candidates, const GraphSh
 
 // The pair first, if there is one.
 PathSet::Indexes PathSet::pick_carriers(const Indexes& usable, const PathContext& context) {
-  Indexes carriers = cheapest_pair(usable, *context.views[kLatest]->shape);
+  Pair pair = best_pair(usable, *context.views[kLatest]->shape);
+  shared_risks_ = pair.shared_risks;
+  Indexes carriers = std::move(pair.paths);
   uses_pair_ = !carriers.empty();
   Cost shortest = kUnusable;
   for (const std::uint8_t index : usable) shortest = std::min(shortest, held_[index].cost);

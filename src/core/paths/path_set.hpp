@@ -25,6 +25,7 @@ class PathSet {
   bool has_spares() const;
   // Follows a change of some router's mode.
   void split_again(PathContext& context);
+  void follow_risk_groups() { needs_choice_ = true; }
   void follow_settings() { needs_choice_ = edited_ = has_new_settings_ = true; }
   // Drops the paths over links that the new shape lacks; the others can then be renumbered.
   // Returns whether there were any.
@@ -39,6 +40,8 @@ class PathSet {
   // Whether two disjoint paths carry flows, or will once the latest view has settled.
   bool expects_pair() const { return expects_pair_; }
   bool uses_pair() const { return uses_pair_; }
+  // How many risk groups that pair shares, once the latest view has settled.
+  std::size_t shared_risks() const { return shared_risks_; }
   // A new path is worth having if it costs less than this. kUnusable if the plan is missing or damaged.
   Cost cost_to_beat() const { return cost_to_beat_; }
   bool uses(EdgeIndex edge) const;
@@ -57,10 +60,15 @@ class PathSet {
     std::uint8_t slot = kNoPath;  // Its place in the group, if it carries flows.
   };
 
+  struct Pair {
+    Indexes paths;  // Empty if no two are disjoint.
+    std::size_t shared_risks = 0;
+  };
+
   Held& hold(const EdgePath& path, PathContext& context);
   template <typename Predicate>
   void drop_if(StretchBook& stretches, const Predicate& unwanted);
-  Indexes cheapest_pair(const Indexes& candidates, const GraphShape& shape) const;
+  Pair best_pair(const Indexes& candidates, const GraphShape& shape) const;
   Indexes pick_carriers(const Indexes& usable, const PathContext& context);
   bool seat(const Indexes& carriers, bool costs_changed, const PathSettings& settings);
   void appraise(const PathSettings& settings);
@@ -68,6 +76,7 @@ class PathSet {
   std::vector<Held> held_;
   PathGroup::Buckets buckets_{};
   Cost cost_to_beat_ = kUnusable;
+  std::uint16_t shared_risks_ = 0;
   bool expects_pair_ = false;
   bool uses_pair_ = false;
   bool needs_choice_ = true;  // The paths held have changed since choose().

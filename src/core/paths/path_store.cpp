@@ -73,6 +73,7 @@ void PathStore::renumber(const Views& views) {
   const GraphShape& shape = *views[kLatest]->shape;
   const Renumbering renumber(*latest()->shape, shape);
   users_.reset(shape.edges().size());
+  const bool may_have_new_risks = !shape.risk_groups().empty() || !latest()->shape->risk_groups().empty();
   for (std::size_t index = 0; index < egresses_.size(); ++index) {
     const auto id = static_cast<RouterId>(index);
     Egress* egress = find(id);
@@ -80,6 +81,11 @@ void PathStore::renumber(const Views& views) {
     if (egress->paths.drop_lost(renumber, context_.stretches)) mark_stale(id);
     egress->paths.renumber(renumber);
     users_.change(egress->column, {}, egress->paths.rows_in(users_));
+    if (may_have_new_risks) {
+      egress->paths.follow_risk_groups();
+      egress->accepted_risks = 0;
+      mark_stale(id);
+    }
     if (!shape.node_of(id)) remove(id);
   }
   for (const View view : kViews) context_.views[view] = renumber.apply(*context_.views[view], *views[view]);
@@ -174,6 +180,8 @@ void PathStore::adopt(std::vector<EgressPlan> plans, PlanScope scope, const Grap
     Egress* egress = find(result.egress);
     if (egress == nullptr) continue;
     std::vector<EdgePath>& paths = result.plan.paths;
+    if (scope == PlanScope::kPair && result.plan.status == PairStatus::kFound && !renumber)
+      egress->accepted_risks = shared_risks(*planned_on.shape, paths[0], paths[1]).size();
     if (renumber) {
       std::erase_if(paths, [&](const EdgePath& path) { return !renumber->keeps(path); });
       for (EdgePath& path : paths) renumber->apply(path);
@@ -205,13 +213,22 @@ std::vector<RouterId> PathStore::improvable(const Graph* planned_on) const {
     if (comparable && graph.costs[edge] < planned_on->costs[edge]) cheaper.push_back(edge);
   }
   const std::vector<Cost> new_costs = costs_by_way_of(graph, *source, cheaper);
+  // Any change, however far away, may have opened a way round a risk group.
+  std::vector<RiskSet> unavoidable;
+  const auto may_share_less = [&](const PathSet& paths, NodeIndex node) {
+    if (paths.shared_risks() == 0) return false;
+    if (unavoidable.empty()) unavoidable = unavoidable_risks(graph, *source);
+    return paths.shared_risks() > unavoidable[node].size();
+  };
   std::vector<RouterId> ids;
   for (std::size_t node = 0; node < new_costs.size(); ++node) {
     const RouterId id = graph.shape->id_of(node);
     const Egress* egress = find(id);
     if (egress == nullptr) continue;
     const Cost to_beat = egress->paths.cost_to_beat();
-    if (touched[raw(id)] || to_beat == kUnusable || new_costs[node] < to_beat) ids.push_back(id);
+    if (touched[raw(id)] || to_beat == kUnusable || new_costs[node] < to_beat ||
+        may_share_less(egress->paths, node))
+      ids.push_back(id);
   }
   return ids;
 }
@@ -260,7 +277,12 @@ PairStatus PathStore::update_status(RouterId id, Egress& egress) {
     lacking_pair_.insert(id);
     return egress.searched;
   }
-  lacking_pair_.erase(id);
+  if (egress.paths.shared_risks() > egress.accepted_risks) {
+    lacking_pair_.insert(id);
+  } else {
+    lacking_pair_.erase(id);
+    egress.accepted_risks = egress.paths.shared_risks();
+  }
   egress.searched = PairStatus::kUndecided;
   if (!has_pair) return PairStatus::kNoDisjointPaths;
   return egress.paths.uses_pair() ? PairStatus::kFound : PairStatus::kUndecided;

@@ -30,7 +30,8 @@ class PathStore {
 
   const GraphPtr& latest() const { return context_.views[kLatest]; }
   const std::shared_ptr<const PathTable>& table() const { return table_; }
-  // The egresses that lack a pair which a search might find.
+  // The egresses that lack a pair which a search might find, or whose pair shares more risk groups than
+  // the last search's did.
   const std::set<RouterId>& lacking_pair() const { return lacking_pair_; }
   // The egresses whose paths a new plan could improve, if all were planned on `planned_on`, or never.
   std::vector<RouterId> improvable(const Graph* planned_on) const;
@@ -40,6 +41,7 @@ class PathStore {
     PathSet paths;
     PairStatus searched = PairStatus::kUndecided;  // The last search's result, if it was no pair.
     std::optional<PairStatus> published;
+    std::uint16_t accepted_risks = 0;  // A pair that shares no more groups calls for no search.
     EdgeUsers::Column column = 0;
     bool is_stale = false;
   };

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include "common/input/label_list.hpp"
 #include "common/input/text_file.hpp"
 #include "common/input/toml.hpp"
 #include "daemon/config/capture_config.hpp"
@@ -31,9 +32,8 @@ class TomlWriter {
     for (const Item& item : items) lines += fmt::format("  \"{}\",\n", to_string(item));
     if (!items.empty()) value(key, fmt::format("[\n{}]", lines));
   }
-  void names(std::string_view key, std::vector<std::string> items) {
-    for (std::string& item : items) item = toml_string(item);
-    if (!items.empty()) value(key, fmt::format("[{}]", fmt::join(items, ", ")));
+  void names(std::string_view key, const std::vector<std::string>& items) {
+    if (!items.empty()) value(key, labels_as_toml(items));
   }
   const std::string& result() const { return text_; }
 

@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
-#include "common/base/labels.hpp"
 #include "common/base/mapped_address.hpp"
 #include "common/input/input_error.hpp"
+#include "common/input/label_list.hpp"
 
 namespace plantain {
 namespace {
@@ -31,11 +31,12 @@ std::string read_text(const TomlValue& value) {
 std::vector<std::string> read_labels(const TomlTable& table, std::string_view key, std::size_t most) {
   std::vector<std::string> names;
   for (const TomlValue& value : table.array_or_empty(key)) {
-    if (!is_valid_label(value.string())) value.fail(kLabelRule);
-    if (std::ranges::count(names, value.string()) != 0)
-      value.fail(fmt::format("{} is listed twice", in_quotes(value.string())));
-    if (names.size() == most) value.fail(fmt::format("there can be at most {}", most));
-    names.push_back(value.string());
+    std::string name = value.string();
+    try {
+      add_label(names, std::move(name), most);
+    } catch (const InputError& error) {
+      value.fail(error.what());
+    }
   }
   return names;
 }

@@ -101,6 +101,8 @@ void write_topology(Exposition& out, const HealthSnapshot& health) {
   out.family("destinations", "Reachable routers, by the result of the search for two link-disjoint paths.");
   for (const auto& [status, count] : health.disjoint_pairs())
     out.sample(count, label("disjoint_pair", status));
+  out.family("destinations_sharing_risk", "Those whose two link-disjoint paths share a risk group.")
+      .sample(health.destinations_sharing_risk());
   out.family("steered_destinations", "Those whose paths' shares follow the price of a nearly full link.")
       .sample(health.steered_destinations());
   out.family("adverts_stored_total", "New advertisements, received or made.")

@@ -2,6 +2,8 @@
 
 #include "core/forward/path_table.hpp"
 #include "core/forward/prefix_table.hpp"
+#include "core/paths/shared_risk.hpp"
+#include "core/routing/recent_costs.hpp"
 
 namespace plantain {
 
@@ -23,6 +25,14 @@ double HealthSnapshot::fullness_of(const PortReport& port) const {
 double HealthSnapshot::price_of(const PortReport& port) const {
   const auto found = std::ranges::find(prices, port.settings.number, &LinkPrice::port);
   return found != prices.end() ? found->price() : 0;
+}
+
+std::size_t HealthSnapshot::destinations_sharing_risk() const {
+  if (!table->paths || !table->recent_costs) return 0;
+  const GraphShape& shape = *table->recent_costs->latest->shape;
+  return std::ranges::count_if(reachable_routers(), [&](RouterId id) {
+    return !risks_shared_by_pair(*table->paths, shape, id).empty();
+  });
 }
 
 std::size_t HealthSnapshot::steered_destinations() const {

@@ -58,6 +58,7 @@ struct HealthSnapshot {
   std::vector<RouterId> reachable_routers() const;
   // How many reachable routers have each PairStatus. Empty in a legacy router.
   std::map<std::string, std::size_t> disjoint_pairs() const;
+  std::size_t destinations_sharing_risk() const;
   // Those whose shares follow some link's price.
   std::size_t steered_destinations() const;
 };

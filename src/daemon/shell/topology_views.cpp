@@ -9,6 +9,7 @@
 #include "core/forward/edge_policy.hpp"
 #include "core/forward/prefix_table.hpp"
 #include "core/forward/stamping.hpp"
+#include "core/paths/shared_risk.hpp"
 #include "daemon/admin/refusal.hpp"
 #include "daemon/admin/router_label.hpp"
 #include "daemon/config/words.hpp"
@@ -17,6 +18,13 @@ namespace plantain {
 namespace {
 
 using nlohmann::json;
+
+json names_on(EdgeIndex edge, const EdgeLabels& labels) {
+  json names = json::array();
+  if (edge == kNoEdge) return names;
+  for (const LabelIndex label : labels.of(edge)) names.push_back(labels.name_of(label));
+  return names;
+}
 
 std::string_view word_for(LinkCondition condition) {
   if (is_lossy(condition)) return "lossy";
@@ -78,11 +86,15 @@ RouterId TopologyViews::egress_for(const IpAddress& address, std::uint64_t flow)
 json TopologyViews::advertised(RouterId id) const {
   const Directory::Entry& entry = directory_.entries().at(id);
   json links = json::array();
+  const GraphShape& shape = *snapshot_.graph.shape;
   for (const AdvertLink& link : entry.content.links) {
+    const EdgeIndex edge = shape.edge_at({id, link.port});
     links.push_back({{"port", raw(link.port)},
                      {"neighbor", directory_.label(link.far_end.router)},
                      {"neighbor_port", raw(link.far_end.port)},
                      {"cost", link.cost},
+                     {"tags", names_on(edge, shape.tags())},
+                     {"risk_groups", names_on(edge, shape.risk_groups())},
                      {"condition", word_for(link.condition)}});
   }
   json result = {{"router", directory_.label(id)},
@@ -176,7 +188,9 @@ std::pair<std::string_view, std::string_view> TopologyViews::pair_status(RouterI
 
 json TopologyViews::paths(RouterId id) const {
   json paths = json::array();
+  std::vector<std::string> shared;
   if (snapshot_.table->paths) {
+    shared = risks_shared_by_pair(*snapshot_.table->paths, *snapshot_.graph.shape, id);
     for (const PathInfo& path : snapshot_.table->paths->paths(id)) paths.push_back(explicit_path(path));
   }
   const auto [status, reason] = pair_status(id);
@@ -184,6 +198,7 @@ json TopologyViews::paths(RouterId id) const {
           {"status", status},
           {"reason", reason},
           {"paths", paths},
+          {"shared_risk_groups", shared},
           {"default_route", default_route(id)}};
 }
 

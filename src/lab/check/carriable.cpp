@@ -2,11 +2,18 @@
 
 #include <algorithm>
 #include <queue>
+#include <set>
 
 namespace plantain {
 
-CarriableSearch::CarriableSearch(const Snapshot& network)
-    : routers_(network.routers.size()), links_(network.links.size()) {
+CarriableSearch::CarriableSearch(const Snapshot& network, Apart apart)
+    : routers_(network.routers.size()), links_(network.links.size()), groups_of_(links_) {
+  if (apart == Apart::kLinksAndRiskGroups) {
+    for (const auto& [name, links] : network.topology.risk_groups()) {
+      for (const LinkIndex link : links) groups_of_[link].push_back(groups_.size());
+      groups_.push_back(links);
+    }
+  }
   for (RouterIndex router = 0; router < routers_; ++router) places_.push_back({router});
   for (RouterIndex router = 0; router < routers_; ++router) {
     if (network.routers[router].mode == Mode::kLegacy) {
@@ -69,7 +76,7 @@ class CarriableSearch::Attempt {
 
  private:
   using Walk = std::vector<Move>;
-  enum class Banned : std::uint8_t { kLink, kPlace, kOtherPlacesOfRouter };
+  enum class Banned : std::uint8_t { kLink, kGroup, kPlace, kOtherPlacesOfRouter };
   struct Ban {
     unsigned path;
     Banned what;
@@ -86,12 +93,24 @@ class CarriableSearch::Attempt {
     std::vector<bool> banned_places;
   };
 
+  std::set<std::size_t> groups_on(const Walk& walk) const {
+    std::set<std::size_t> groups;
+    for (const Move& move : walk)
+      groups.insert(graph_.groups_of_[move.link].begin(), graph_.groups_of_[move.link].end());
+    return groups;
+  }
+
   Prices prices_for(unsigned path, const Walk& other) const {
     Prices prices{std::vector<std::uint32_t>(graph_.links_, 1), std::vector<bool>(graph_.places_.size())};
+    const auto price_group = [&](std::size_t group, std::uint32_t price) {
+      for (const LinkIndex link : graph_.groups_[group]) prices.links[link] = price;
+    };
+    for (const std::size_t group : groups_on(other)) price_group(group, kSharedLinkCost);
     for (const Move& move : other) prices.links[move.link] = kSharedLinkCost;
     for (const Ban& ban : bans_) {
       if (ban.path != path) continue;
       if (ban.what == Banned::kLink) prices.links[ban.index] = kBanned;
+      if (ban.what == Banned::kGroup) price_group(ban.index, kBanned);
       if (ban.what == Banned::kPlace) prices.banned_places[ban.index] = true;
       if (ban.what != Banned::kOtherPlacesOfRouter) continue;
       for (std::size_t place = 0; place < graph_.places_.size(); ++place) {
@@ -137,6 +156,11 @@ class CarriableSearch::Attempt {
       if (std::any_of(second.begin(), second.end(), [&](const Move& its) { return its.link == move.link; })) {
         conflicts.push_back({Ban{0, Banned::kLink, move.link}, Ban{1, Banned::kLink, move.link}});
       }
+    }
+    const std::set<std::size_t> on_second = groups_on(second);
+    for (const std::size_t group : groups_on(first)) {
+      if (on_second.contains(group))
+        conflicts.push_back({Ban{0, Banned::kGroup, group}, Ban{1, Banned::kGroup, group}});
     }
     add_repeats(0, first, conflicts);
     add_repeats(1, second, conflicts);

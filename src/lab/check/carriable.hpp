@@ -9,10 +9,13 @@ namespace plantain {
 
 enum class Carriable : std::uint8_t { kFound, kImpossible, kUndecided };
 
+// What two paths must not share.
+enum class Apart : std::uint8_t { kLinks, kLinksAndRiskGroups };
+
 // Any thread may search.
 class CarriableSearch {
  public:
-  explicit CarriableSearch(const Snapshot& network);
+  explicit CarriableSearch(const Snapshot& network, Apart apart = Apart::kLinks);
 
   // `effort` bounds the steps taken; kUndecided means that they ran out.
   Carriable disjoint_pair(RouterPair pair, std::size_t effort = 200'000'000) const;
@@ -37,6 +40,8 @@ class CarriableSearch {
   std::size_t routers_;
   std::size_t links_;
   std::vector<Place> places_;
+  std::vector<std::vector<LinkIndex>> groups_;       // The links of each risk group that counts.
+  std::vector<std::vector<std::size_t>> groups_of_;  // By link.
 };
 
 }  // namespace plantain

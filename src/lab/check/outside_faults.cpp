@@ -47,7 +47,7 @@ std::vector<Event> load_outside_faults(const std::filesystem::path& file, const 
   const TomlTable root = read_toml_file(file).table({"events", "host_count", "host_events"});
   std::vector<Event> events;
   for (const TomlValue& event : root.array_or_empty("events"))
-    events.push_back(read_event(event, topology, Timing::kMaybeInterval));
+    std::ranges::move(read_events(event, topology, Timing::kMaybeInterval), std::back_inserter(events));
   if (!root.has("host_events")) return events;
 
   const std::size_t count = root.required("host_count").integer(1, kMaxRouters);

@@ -27,9 +27,14 @@ class PathBook {
   // `uses` maps path numbers to anything.
   template <typename Map>
   bool has_disjoint_pair(const Map& uses) const {
+    return has_pair(uses, [](const LinkPath& a, const LinkPath& b) { return share_no_link(a, b); });
+  }
+
+  template <typename Map, typename AreApart>
+  bool has_pair(const Map& uses, const AreApart& are_apart) const {
     for (auto one = uses.begin(); one != uses.end(); ++one) {
       for (auto other = uses.begin(); other != one; ++other) {
-        if (share_no_link((*this)[one->first], (*this)[other->first])) return true;
+        if (are_apart((*this)[one->first], (*this)[other->first])) return true;
       }
     }
     return false;

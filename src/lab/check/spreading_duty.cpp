@@ -40,13 +40,14 @@ bool SpreadingDuty::binds(RouterPair pair) const {
          at_worst_.routers[pair.destination].mode == Mode::kMultipath && twice_connected_.joins(pair);
 }
 
-Carriable SpreadingDuty::search(RouterPair pair) const {
-  std::call_once(searches_built_, [&] {
-    searches_.emplace_back(at_worst_);
-    if (at_best_.links != at_worst_.links) searches_.emplace_back(at_best_);
+Carriable SpreadingDuty::search(RouterPair pair, Apart apart) const {
+  std::vector<CarriableSearch>& searches = searches_[raw(apart)];
+  std::call_once(searches_built_[raw(apart)], [&] {
+    searches.emplace_back(at_worst_, apart);
+    if (at_best_.links != at_worst_.links) searches.emplace_back(at_best_, apart);
   });
   Carriable result = Carriable::kFound;
-  for (const CarriableSearch& search : searches_) {
+  for (const CarriableSearch& search : searches) {
     const Carriable found = search.disjoint_pair(pair);
     if (found == Carriable::kImpossible) return found;
     if (found == Carriable::kUndecided) result = found;

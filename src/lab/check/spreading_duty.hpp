@@ -15,7 +15,7 @@ class SpreadingDuty {
   SpreadingDuty(const Timeline& timeline, const Advertised& advertised, const QuietWindow& window);
 
   bool binds(RouterPair pair) const;
-  Carriable search(RouterPair pair) const;
+  Carriable search(RouterPair pair, Apart apart = Apart::kLinks) const;
   // Adds the path's links, and those of the default routes that its legacy stretches follow.
   void add_links_behind(RouterIndex source, const LinkPath& path, std::set<LinkIndex>& links) const;
 
@@ -24,8 +24,9 @@ class SpreadingDuty {
   Snapshot at_best_;
   Snapshot at_worst_;
   Groups twice_connected_;
-  mutable std::once_flag searches_built_;  // Most runs never need them.
-  mutable std::vector<CarriableSearch> searches_;
+  // Both by Apart. Most runs never need them.
+  mutable std::array<std::once_flag, 2> searches_built_;
+  mutable std::array<std::vector<CarriableSearch>, 2> searches_;
 };
 
 // By window. Null for one that is too short.

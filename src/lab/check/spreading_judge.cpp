@@ -13,6 +13,16 @@ namespace {
 // O4).
 constexpr Duration kLongestLapse = 1s;
 
+bool share_no_risk(const Topology& topology, const LinkPath& a, const LinkPath& b) {
+  std::set<std::string_view> groups;
+  for (const LinkIndex link : a)
+    groups.insert(topology.links()[link].risk_groups.begin(), topology.links()[link].risk_groups.end());
+  return std::ranges::none_of(b, [&](LinkIndex link) {
+    return std::ranges::any_of(topology.links()[link].risk_groups,
+                               [&](const std::string& group) { return groups.contains(group); });
+  });
+}
+
 }  // namespace
 
 // A flow counts once a packet of it is delivered by a known path. Losing packets breaks another promise.
@@ -62,11 +72,18 @@ std::set<LinkIndex> SpreadingJudge::links_of(std::size_t window, RouterIndex sou
   return links;
 }
 
+bool SpreadingJudge::spreads(const Stretch& stretch, const PathBook& paths, Apart apart) const {
+  return paths.has_pair(stretch.flows_by_path, [&](const LinkPath& a, const LinkPath& b) {
+    return share_no_link(a, b) && (apart == Apart::kLinks || share_no_risk(evidence_.topology, a, b));
+  });
+}
+
 // The packets are cut into stretches of the flows needed. A long run has so many that one can miss a path by
 // chance, so a lapse takes at least two in a row.
 std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse_between(std::size_t window,
                                                                         RouterIndex source, const Use& use,
-                                                                        const PathBook& paths) const {
+                                                                        const PathBook& paths,
+                                                                        Apart apart) const {
   std::set<LinkIndex> own_links;
   const auto had_alarm = [&](Duration since) {
     if (own_links.empty()) own_links = links_of(window, source, use, paths);
@@ -81,7 +98,7 @@ std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse_between(std::siz
     if (in_a_row == 0 && stretch.flows.empty()) since = sighting.sent;
     stretch.add(sighting);
     if (stretch.flows.size() < use.flows_needed()) continue;
-    in_a_row = paths.has_disjoint_pair(stretch.flows_by_path) ? 0 : in_a_row + 1;
+    in_a_row = spreads(stretch, paths, apart) ? 0 : in_a_row + 1;
     if (in_a_row >= 2 &&
         (sighting.sent - since > kLongestLapse || !(was_repriced_before(stretch) || had_alarm(since))))
       return Lapse{"each", since, sighting.sent, std::move(stretch)};
@@ -91,16 +108,17 @@ std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse_between(std::siz
 }
 
 std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse(std::size_t window, RouterIndex source,
-                                                                const Use& use, const PathBook& paths) const {
+                                                                const Use& use, const PathBook& paths,
+                                                                Apart apart) const {
   const QuietWindow& quiet = evidence_.timeline.windows()[window];
   for (const bool last : {false, true}) {
     Stretch stretch = at_one_end(use, last);
-    if (!paths.has_disjoint_pair(stretch.flows_by_path) &&
+    if (!spreads(stretch, paths, apart) &&
         (stretch.to - stretch.from > kLongestLapse || !was_repriced_before(stretch)))
       return Lapse{last ? "the last" : "the first", quiet.from + kSpreadingTime, quiet.to,
                    std::move(stretch)};
   }
-  return find_lapse_between(window, source, use, paths);
+  return find_lapse_between(window, source, use, paths, apart);
 }
 
 void SpreadingJudge::finish_source(RouterIndex source, const PathBook& paths) {
@@ -114,18 +132,26 @@ void SpreadingJudge::finish_source(RouterIndex source, const PathBook& paths) {
 void SpreadingJudge::judge(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths) {
   if (at_one_end(use, false).flows.size() < use.flows_needed()) return note_too_few(window, pair, use, paths);
   ++result_.checked;
-  const std::optional<Lapse> found = find_lapse(window, pair.source, use, paths);
+  Apart apart = Apart::kLinks;
+  std::optional<Lapse> found = find_lapse(window, pair.source, use, paths, apart);
+  if (!found && !evidence_.topology.risk_groups().empty()) {
+    apart = Apart::kLinksAndRiskGroups;
+    found = find_lapse(window, pair.source, use, paths, apart);
+  }
   if (!found) return;
   const Lapse& lapse = *found;
-  const Carriable carriable = duties_[window]->search(pair);
-  if (carriable == Carriable::kImpossible) return uncarriable_.push_back(pair);
+  const Carriable carriable = duties_[window]->search(pair, apart);
+  if (carriable == Carriable::kImpossible) {
+    if (apart == Apart::kLinks) uncarriable_.push_back(pair);
+    return;
+  }
 
   undecided_ += carriable == Carriable::kUndecided;
   add_violation(result_, evidence_.options, [&] {
     std::string text =
-        fmt::format("{} {} flows of {} from {} to {} took no two link-disjoint paths, and {}", lapse.which,
-                    use.flows_needed(), pair_text(evidence_.topology, pair), seconds_text(lapse.from),
-                    seconds_text(lapse.to),
+        fmt::format("{} {} flows of {} from {} to {} took no two {}, and {}", lapse.which, use.flows_needed(),
+                    pair_text(evidence_.topology, pair), seconds_text(lapse.from), seconds_text(lapse.to),
+                    apart == Apart::kLinks ? "link-disjoint paths" : "paths that share no risk group",
                     carriable == Carriable::kFound ? "two carriable ones exist"
                                                    : "the search could not prove that none are carriable");
     for (const auto& [path, flows] : lapse.stretch.flows_by_path) {

@@ -1,6 +1,7 @@
 // The spreading promise: from 5 s into a quiet window, the flows of an upgraded pair that has two
 // link-disjoint paths take two paths that share no link. Its first flows and its last must, and between
 // them it may lapse only briefly, after a router has changed its mind about a link of the pair's paths.
+// In the same way, its two paths share no risk group wherever two such are carriable.
 #pragma once
 
 #include <unordered_set>
@@ -62,9 +63,10 @@ class SpreadingJudge {
   std::set<LinkIndex> links_of(std::size_t window, RouterIndex source, const Use& use,
                                const PathBook& paths) const;
   std::optional<Lapse> find_lapse_between(std::size_t window, RouterIndex source, const Use& use,
-                                          const PathBook& paths) const;
+                                          const PathBook& paths, Apart apart) const;
   std::optional<Lapse> find_lapse(std::size_t window, RouterIndex source, const Use& use,
-                                  const PathBook& paths) const;
+                                  const PathBook& paths, Apart apart) const;
+  bool spreads(const Stretch& stretch, const PathBook& paths, Apart apart) const;
   void judge(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths);
   void note_too_few(std::size_t window, RouterPair pair, const Use& use, const PathBook& paths);
 

@@ -139,7 +139,8 @@ class Keeper {
     } else {
       const std::string entry =
           fmt::format("event = {{ at = 0, {} }}", request.at("event").get<std::string>());
-      play(read_event(parse_toml(entry, "event").table({"event"}).required("event"), scenario_.topology));
+      const TomlValue value = parse_toml(entry, "event").table({"event"}).required("event");
+      for (const Event& event : read_events(value, scenario_.topology)) play(event);
     }
     return true;
   }

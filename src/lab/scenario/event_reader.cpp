@@ -38,9 +38,9 @@ std::vector<std::string_view> keys_of(EventKind kind) {
   switch (kind) {
     case EventKind::kLinkDown:
     case EventKind::kLinkUp:
-      return {"at", "do", "link"};
+      return {"at", "do", "link", "risk_group"};
     case EventKind::kLinkCut:
-      return {"at", "do", "link", "one_way"};
+      return {"at", "do", "link", "risk_group", "one_way"};
     case EventKind::kCost:
       return {"at", "do", "link", "cost", "cost_back", "one_way"};
     case EventKind::kImpair:
@@ -122,6 +122,18 @@ void read_details(const TomlTable& table, Event& event) {
       table.integer_or("clock_offset_s", 0, -kLargestClockOffsetSeconds, kLargestClockOffsetSeconds));
 }
 
+std::vector<Event> on_each_link_of_group(const TomlTable& table, const Topology& topology,
+                                         const Event& event) {
+  if (table.has("link")) table.fail("name either a link or a risk_group");
+  if (table.has("one_way")) table.fail("a risk_group has no direction, so one_way needs a link");
+  const TomlValue group = table.required("risk_group");
+  const std::string name = group.string();
+  std::vector<Event> events;
+  for (const LinkIndex link : looked_up(group, [&] { return topology.risk_group_named(name); }))
+    events.emplace_back(event).link = LinkEnd{link, 0};
+  return events;
+}
+
 }  // namespace
 
 RouterIndex read_router(const TomlValue& name, const Topology& topology) {
@@ -154,15 +166,16 @@ void read_event_time(const TomlValue& at, Timing timing, Event& event) {
   event.doubt = time_in(ends[1]) - event.at;
 }
 
-Event read_event(const TomlValue& value, const Topology& topology, Timing timing) {
+std::vector<Event> read_events(const TomlValue& value, const Topology& topology, Timing timing) {
   static const std::vector<std::string_view> kAnyKey = all_event_keys();
   Event event{.kind = read_event_kind(value.table(kAnyKey).required("do"))};
   const TomlTable table = value.table(keys_of(event.kind));
   read_event_time(table.required("at"), timing, event);
+  if (table.has("risk_group")) return on_each_link_of_group(table, topology, event);
   read_target(table, topology, event);
   read_details(table, event);
   if (event.mode && event.doubt > 0s) table.fail("a change of mode needs an exact time");
-  return event;
+  return {event};
 }
 
 }  // namespace plantain

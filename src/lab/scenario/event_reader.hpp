@@ -15,6 +15,8 @@ EventKind read_event_kind(const TomlValue& word);
 // Only an event that was made from outside the lab may give `at` as [earliest, latest].
 enum class Timing : std::uint8_t { kExact, kMaybeInterval };
 void read_event_time(const TomlValue& at, Timing timing, Event& event);
-Event read_event(const TomlValue& value, const Topology& topology, Timing timing = Timing::kExact);
+// One that names a risk group stands for an event on each of its links.
+std::vector<Event> read_events(const TomlValue& value, const Topology& topology,
+                               Timing timing = Timing::kExact);
 
 }  // namespace plantain

@@ -162,7 +162,9 @@ RouterSettings NetworkState::settings(RouterIndex index,
          .mtu = scenario_->mtu,
          .drained = links_[link].drained,
          .capacity_mbps = capacity && capacity->known ? full_load_mbps_[link] / capacity->load : 0,
-         .neighbor_id = router_id(router_at(topology, end.far()))});
+         .neighbor_id = router_id(router_at(topology, end.far())),
+         .tags = topology.links()[link].tags,
+         .risk_groups = topology.links()[link].risk_groups});
   }
   return settings;
 }

@@ -239,7 +239,7 @@ Scenario load_scenario(const std::filesystem::path& path, std::optional<std::uin
   if (const auto traffic = root.optional("traffic")) read_traffic(*traffic, path.parent_path(), scenario);
 
   for (const TomlValue& value : root.array_or_empty("events")) {
-    scenario.events.push_back(read_event(value, scenario.topology));
+    std::ranges::move(read_events(value, scenario.topology), std::back_inserter(scenario.events));
     if (scenario.events.back().at > scenario.duration) value.fail("this event comes after duration_s");
   }
   sort_by_time(scenario.events);

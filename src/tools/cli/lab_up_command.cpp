@@ -61,8 +61,9 @@ std::string as_toml(const EventArguments& event) {
     if (equals == std::string::npos) throw InputError(in_quotes(setting) + " is not KEY=VALUE");
     const std::string key = setting.substr(0, equals);
     const std::string value = setting.substr(equals + 1);
-    parts.push_back(fmt::format("{} = {}", toml_string(key),
-                                key == "disk" || key == "mode" ? toml_string(value) : value));
+    parts.push_back(
+        fmt::format("{} = {}", toml_string(key),
+                    key == "disk" || key == "mode" || key == "risk_group" ? toml_string(value) : value));
   }
   return fmt::format("{}", fmt::join(parts, ", "));
 }

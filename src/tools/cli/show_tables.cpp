@@ -52,6 +52,25 @@ std::string price_lines(const Json& paths) {
              : "";
 }
 
+// Empty if there are none, or the router is of a release that has none.
+std::string names_in(const Json& entry, const char* key) {
+  std::vector<std::string> names;
+  for (const Json& name : entry.value(key, Json::array())) names.push_back(cell(name));
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+// A line for each entry that has any.
+std::string port_notes(const Json& ports, std::initializer_list<const char*> keys) {
+  std::string text;
+  for (const Json& port : ports) {
+    for (const char* key : keys) {
+      if (const std::string names = names_in(port, key); !names.empty())
+        text += fmt::format("port {} {}: {}\n", cell(port.at("port")), key, names);
+    }
+  }
+  return text;
+}
+
 std::string next_router(const Json& route) {
   const Json& hops = route.at("default_route").at("hops");
   return router_name(hops.size() > 1 ? hops[1].at("router") : route.at("destination"));
@@ -113,7 +132,7 @@ std::string neighbors_table(const Json& ports) {
                    percent(member("fullness")), cell(port.at("counters").at("packets_in")),
                    cell(port.at("counters").at("packets_out"))});
   }
-  return table.to_string();
+  return table.to_string() + port_notes(ports, {"description"});
 }
 
 std::string exits_table(const Json& exits) {
@@ -180,7 +199,7 @@ std::string database_details(const Json& router) {
                    cell(link.at("cost")), cell(link.at("condition"))});
   }
   return database_table(Json::array({router})) + '\n' + links.to_string() +
-         prefix_lines(router.at("prefixes"));
+         port_notes(router.at("links"), {"tags", "risk_groups"}) + prefix_lines(router.at("prefixes"));
 }
 
 std::string routes_table(const Json& routes) {
@@ -208,8 +227,9 @@ std::string paths_table(const Json& destinations) {
   TextTable table({"DESTINATION", "PATHS", "DISJOINT PAIR"});
   for (const Json& entry : destinations) {
     if (entry.at("status") == "local") continue;
-    table.add_row(
-        {router_name(entry.at("destination")), cell(entry.at("paths").size()), cell(entry.at("status"))});
+    const std::string shared = names_in(entry, "shared_risk_groups");
+    table.add_row({router_name(entry.at("destination")), cell(entry.at("paths").size()),
+                   cell(entry.at("status")) + (shared.empty() ? "" : ", but shares " + shared)});
   }
   return table.to_string();
 }
@@ -225,8 +245,11 @@ std::string paths_details(const Json& destination) {
                    cell(path.at("cost")), cell(path.at("disjoint")), cell(path.at("path_id")),
                    hop_list(path.at("hops"), name)});
   }
+  std::string reason = cell(destination.at("reason"));
+  if (const std::string shared = names_in(destination, "shared_risk_groups"); !shared.empty())
+    reason += ", but both cross " + shared;
   return fmt::format("{} explicit {} to {}: {}\n{}{}{}", paths.size(), paths.size() == 1 ? "path" : "paths",
-                     name, cell(destination.at("reason")), paths.empty() ? "" : table.to_string(),
+                     name, reason, paths.empty() ? "" : table.to_string(),
                      route_line(destination.at("default_route"), destination.at("destination")),
                      price_lines(paths));
 }

@@ -44,7 +44,7 @@ std::vector<PairStatus> search_from(const Graph& graph, NodeIndex source,
   std::vector<PairStatus> statuses(graph.modes.size(), PairStatus::kFound);
   PathPlanner planner(graph, source, {.max_paths = 2});
   for (const NodeIndex egress : egresses) {
-    if (egress != source) statuses[egress] = planner.plan(egress, kMostEffort).status;
+    if (egress != source) statuses[egress] = planner.plan(egress, kMostEffort, Separation::kNone).status;
   }
   if (statuses.size() <= kMaxHops) return statuses;
   // A second path that is too long for a packet needs another link. No upgrade shortens it.
@@ -53,7 +53,7 @@ std::vector<PairStatus> search_from(const Graph& graph, NodeIndex source,
   for (const NodeIndex egress : egresses) {
     if (statuses[egress] == PairStatus::kFound || statuses[egress] == PairStatus::kNoDisjointPaths) continue;
     if (!unhindered) unhindered.emplace(upgraded, source, PathSettings{.max_paths = 2});
-    if (unhindered->plan(egress, kMostEffort).status != PairStatus::kFound)
+    if (unhindered->plan(egress, kMostEffort, Separation::kNone).status != PairStatus::kFound)
       statuses[egress] = PairStatus::kNoDisjointPaths;
   }
   return statuses;

@@ -34,7 +34,7 @@ std::vector<Wish> wishes_of(const Graph& graph, std::span<const StuckPair> stuck
   for (std::size_t pair = 0; pair < stuck.size(); ++pair) by_source[{stuck[pair].from, {}}].push_back(pair);
   std::vector<Wish> wishes(stuck.size());
   plan_batches(all_upgraded(graph), by_source, [&](PathPlanner& planner, std::size_t pair) {
-    const PathPlan plan = planner.plan(stuck[pair].to, kMostEffort);
+    const PathPlan plan = planner.plan(stuck[pair].to, kMostEffort, Separation::kNone);
     if (plan.status != PairStatus::kFound) return;
     Ball ball;
     for (const EdgePath& path : plan.paths) wishes[pair].add_obstacles_on(graph, path, ball);
@@ -59,7 +59,7 @@ Cures find_cures(const Graph& graph, std::span<const StuckPair> stuck) {
     }
     // An upgrade often opens other paths than the two whose obstacles are counted.
     plan_batches(graph, still_obstructed, [&](PathPlanner& planner, std::size_t pair) {
-      if (planner.plan(stuck[pair].to, kFirstEffort).status == PairStatus::kFound)
+      if (planner.plan(stuck[pair].to, kFirstEffort, Separation::kNone).status == PairStatus::kFound)
         remaining[pair].obstacles.clear();
     });
     const auto is_cured = [&](std::size_t pair) { return remaining[pair].obstacles.empty(); };

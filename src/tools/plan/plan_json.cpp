@@ -36,6 +36,17 @@ Json json_of(const Capacity& capacity, bool is_in_mbps, const Topology& topology
           {"full_links", links}};
 }
 
+Json json_of(const RiskCut& cut, const Topology& topology) {
+  Json json{{"risk_group", cut.group}};
+  json.update(json_of(cut.lost));
+  for (const std::vector<NodeIndex>& island : cut.islands)
+    json["islands"].push_back(names_of(island, topology));
+  for (const auto& [from, to] : cut.first_pairs)
+    json["first_pairs"].push_back(
+        {{"from", topology.routers()[from].name}, {"to", topology.routers()[to].name}});
+  return json;
+}
+
 }  // namespace
 
 std::string to_json(const RolloutPlan& plan, const Topology& topology) {
@@ -53,6 +64,8 @@ std::string to_json(const RolloutPlan& plan, const Topology& topology) {
             {"order", names_of(plan.order, topology)},
             {"stages", Json::array()}};
   if (plan.capacity) json["capacity"] = json_of(*plan.capacity, plan.is_in_mbps, topology);
+  if (!topology.risk_groups().empty()) json["risk_cuts"] = Json::array();
+  for (const RiskCut& cut : plan.risk_cuts) json["risk_cuts"].push_back(json_of(cut, topology));
   if (plan.offered_mbps) json["offered_mbps"] = *plan.offered_mbps;
   if (plan.relief)
     json["relief"] = {{"is_enough", plan.relief->is_enough},

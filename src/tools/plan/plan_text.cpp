@@ -113,6 +113,28 @@ std::string cures_text(const std::vector<CureStep>& steps, const Topology& topol
   return "\nUpgrades that cure them, in order:\n" + table.to_string() + note_on_rest(steps.size());
 }
 
+std::string islands_text(const RiskCut& cut, const Topology& topology) {
+  std::vector<std::string> shown;
+  std::size_t routers = 0;
+  for (const std::span<const NodeIndex> island : cut.islands) {
+    if (routers < kShown)
+      shown.push_back(names_of(island.first(std::min(island.size(), kShown - routers)), topology));
+    routers += island.size();
+  }
+  return fmt::format("{}{}", fmt::join(shown, " | "),
+                     routers > kShown ? fmt::format(" and {} more", routers - kShown) : "");
+}
+
+std::string risk_text(const std::vector<RiskCut>& cuts, const Topology& topology) {
+  if (topology.risk_groups().empty()) return "";
+  if (cuts.empty()) return "\nNo one risk group would cut off any pair.\n";
+  TextTable table({"Risk group", "Pairs", "Of all traffic", "Between all others and"});
+  for (const RiskCut& cut : std::span(cuts).first(std::min(cuts.size(), kShown)))
+    table.add_row(
+        {cut.group, std::to_string(cut.lost.pairs), percent(cut.lost.traffic), islands_text(cut, topology)});
+  return "\nPairs that one risk group would cut off:\n" + table.to_string() + note_on_rest(cuts.size());
+}
+
 std::string order_text(const RolloutPlan& plan, const Topology& topology) {
   if (plan.order.empty()) return "";
   const std::span<const NodeIndex> first(plan.order.data(), std::min(plan.order.size(), kShown));
@@ -132,6 +154,7 @@ std::string order_text(const RolloutPlan& plan, const Topology& topology) {
 std::string to_text(const RolloutPlan& plan, const Topology& topology) {
   return fmt::format("{} of {} routers upgraded\n", plan.upgraded, topology.routers().size()) +
          census_text(plan.census) + stuck_text(plan, topology) + cures_text(plan.cures.steps, topology) +
+         risk_text(plan.risk_cuts, topology) +
          (plan.capacity ? capacity_text(plan, *plan.capacity, topology) : std::string(kCapacityHint)) +
          order_text(plan, topology);
 }

@@ -58,6 +58,7 @@ RolloutPlan plan_rollout(const Topology& topology, const RolloutQuestion& questi
   RolloutPlan plan{upgraded.size(), take_census(graph, upgraded, mesh, traffic)};
   progress(fmt::format("finding cures for {} pairs", plan.census.stuck.size()));
   plan.cures = find_cures(graph, plan.census.stuck);
+  plan.risk_cuts = find_risk_cuts(graph, traffic);
   const bool by_capacity = question.order_by == OrderBy::kCapacity;
   std::optional<CapacityModel> model;
   if (question.wants_capacity || by_capacity)

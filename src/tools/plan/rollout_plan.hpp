@@ -6,6 +6,7 @@
 
 #include "tools/plan/capacity_order.hpp"
 #include "tools/plan/cures.hpp"
+#include "tools/plan/risk_cuts.hpp"
 #include "tools/plan/upgrade_order.hpp"
 
 namespace plantain {
@@ -17,6 +18,7 @@ struct RolloutPlan {
   std::size_t upgraded = 0;
   Census census;
   Cures cures;
+  std::vector<RiskCut> risk_cuts;
   std::optional<Capacity> capacity;
   std::vector<NodeIndex> order;
   std::vector<RolloutStage> stages;

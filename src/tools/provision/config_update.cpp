@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/input/label_list.hpp"
 #include "common/input/toml_editor.hpp"
 #include "daemon/config/capture_config.hpp"
 #include "daemon/config/kernel_config.hpp"
@@ -37,6 +38,8 @@ Settings port_settings(const RouterConfig& config, const PortSettings& port) {
       {"neighbor_port", std::to_string(raw(port.neighbor_port))},
       {"cost", std::to_string(port.cost)},
       {"capacity_mbps", port.capacity_mbps > 0 ? fmt::to_string(port.capacity_mbps) : kUnset},
+      {"tags", labels_as_toml(port.tags)},
+      {"risk_groups", labels_as_toml(port.risk_groups)},
       {"local_address", port.outlet.address ? toml_string(to_string(*port.outlet.address)) : kUnset},
       {"interface", interface != config.interfaces.end() ? toml_string(interface->second) : kUnset}};
 }
@@ -139,7 +142,8 @@ class Updater {
     for (const PortSettings& port : wanted_.router.ports) {
       if (find_port(before_, port.number) != nullptr) continue;
       added.push_back(port_settings(wanted_, port));
-      std::erase_if(added.back(), [](const auto& setting) { return setting.second == kUnset; });
+      std::erase_if(added.back(),
+                    [](const auto& setting) { return setting.second == kUnset || setting.second == "[]"; });
       note_port(port, "added");
     }
     editor_.change_tables("port", removed, added);

@@ -46,6 +46,9 @@ class PortWiring {
       port.neighbor_port = (router == link.a ? ends.b : ends.a).port;
       port.cost = link.cost_from(router);
       port.capacity_mbps = link.capacity_mbps.value_or(port.capacity_mbps);
+      // A map that has none at all leaves them to the files.
+      if (has_tags_) port.tags = link.tags;
+      if (!topology_.risk_groups().empty()) port.risk_groups = link.risk_groups;
       if (interfaces.contains(number)) config.interfaces[number] = interfaces.at(number);
       const InventoryLinkEnd given = given_end(index, router);
       if (given.interface) config.interfaces[number] = *given.interface;
@@ -112,6 +115,8 @@ class PortWiring {
   const NumberedTopology& numbered_;
   const Inventory& inventory_;
   const std::vector<RouterConfig*>& configs_;
+  bool has_tags_ =
+      std::ranges::any_of(topology_.links(), [](const TopologyLink& link) { return !link.tags.empty(); });
 };
 
 }  // namespace

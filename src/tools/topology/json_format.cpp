@@ -6,6 +6,7 @@
 
 #include "common/input/input_error.hpp"
 #include "common/input/json.hpp"
+#include "common/input/label_list.hpp"
 #include "tools/topology/formats.hpp"
 
 namespace plantain {
@@ -53,6 +54,16 @@ class Fields {
     }
   }
 
+  std::vector<std::string> labels(const char* key, std::size_t most) const {
+    std::vector<std::string> names;
+    if (!has(key)) return names;
+    for_each(key, [&](const Json& item) {
+      if (!item.is_string()) throw InputError("must be a string");
+      add_label(names, item.get<std::string>(), most);
+    });
+    return names;
+  }
+
  private:
   double as_number(const char* key) const {
     if (required(key).is_string())
@@ -79,7 +90,8 @@ TopologyRouter read_router(const Json& object) {
 }
 
 TopologyLink read_link(const Json& object, const Topology& topology) {
-  const Fields fields(object, {"a", "b", "cost", "cost_ba", "delay_ms", "capacity_mbps"});
+  const Fields fields(object,
+                      {"a", "b", "cost", "cost_ba", "delay_ms", "capacity_mbps", "tags", "risk_groups"});
   TopologyLink link{.a = topology.router_named(fields.text("a")),
                     .b = topology.router_named(fields.text("b"))};
   link.cost_ab = fields.cost_or("cost", 1);
@@ -87,6 +99,8 @@ TopologyLink read_link(const Json& object, const Topology& topology) {
   if (fields.has("delay_ms")) link.delay = from_milliseconds(fields.number("delay_ms", 0, kMaxDelayMs));
   if (fields.has("capacity_mbps"))
     link.capacity_mbps = fields.number("capacity_mbps", kMinCapacityMbps, kMaxCapacityMbps);
+  link.tags = fields.labels("tags", kMaxTagsPerPort);
+  link.risk_groups = fields.labels("risk_groups", kMaxRiskGroupsPerPort);
   return link;
 }
 
@@ -106,6 +120,8 @@ nlohmann::ordered_json describe(const TopologyLink& link, const Topology& topolo
   if (link.cost_ba != link.cost_ab) object["cost_ba"] = link.cost_ba;
   if (link.delay > 0ns) object["delay_ms"] = std::chrono::duration<double, std::milli>(link.delay).count();
   if (link.capacity_mbps) object["capacity_mbps"] = *link.capacity_mbps;
+  if (!link.tags.empty()) object["tags"] = link.tags;
+  if (!link.risk_groups.empty()) object["risk_groups"] = link.risk_groups;
   return object;
 }
 

@@ -56,7 +56,8 @@ LinkIndex Topology::add_link(TopologyLink link) {
   };
   link.port_a = attach(link.a);
   link.port_b = attach(link.b);
-  links_.push_back(link);
+  for (const std::string& group : link.risk_groups) risk_groups_[group].push_back(links_.size());
+  links_.push_back(std::move(link));
   return links_.size() - 1;
 }
 
@@ -108,14 +109,27 @@ std::size_t Topology::ordinal_of(LinkIndex link) const {
   return std::find(between.begin(), between.end(), link) - between.begin();
 }
 
+const std::vector<LinkIndex>& Topology::risk_group_named(std::string_view name) const {
+  if (const auto found = risk_groups_.find(name); found != risk_groups_.end()) return found->second;
+  std::vector<std::string_view> names;
+  names.reserve(risk_groups_.size());
+  for (const auto& [group, links] : risk_groups_) names.push_back(group);
+  throw InputError(unknown_name("risk group", name, names));
+}
+
 Graph to_graph(const Topology& topology, Mode mode) {
   std::vector<RouterId> ids(topology.routers().size());
   for (RouterIndex router = 0; router < ids.size(); ++router) ids[router] = router_id(router);
   std::vector<Link> wiring;
+  StatedLabels labels;
   for (const TopologyLink& link : topology.links()) {
     wiring.push_back({{router_id(link.a), link.port_a}, {router_id(link.b), link.port_b}});
+    for (const std::string& name : link.tags) labels.tags.push_back({name, router_id(link.a), {link.port_a}});
+    for (const std::string& name : link.risk_groups)
+      labels.risk_groups.push_back({name, router_id(link.a), {link.port_a}});
   }
-  Graph graph{.shape = std::make_shared<GraphShape>(ids, wiring), .modes = std::vector(ids.size(), mode)};
+  Graph graph{.shape = std::make_shared<GraphShape>(ids, wiring, labels),
+              .modes = std::vector(ids.size(), mode)};
   std::vector<Cost> costs;
   for (const Edge& edge : graph.shape->edges()) {
     const LinkIndex link = topology.links_of(edge.from)[raw(edge.port) - 1];

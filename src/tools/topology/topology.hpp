@@ -52,6 +52,8 @@ struct TopologyLink {
   // Set by Topology::add_link: each router numbers its links 1, 2, ... in file order.
   PortNumber port_a{};
   PortNumber port_b{};
+  std::vector<std::string> tags;
+  std::vector<std::string> risk_groups;
 
   // `end` is `a` or `b`.
   RouterIndex other(RouterIndex end) const { return end == a ? b : a; }
@@ -93,6 +95,11 @@ class Topology {
   // The `nth` in the link's name.
   std::size_t ordinal_of(LinkIndex link) const;
 
+  // Each group's links, in file order.
+  using RiskGroups = std::map<std::string, std::vector<LinkIndex>, std::less<>>;
+  const RiskGroups& risk_groups() const { return risk_groups_; }
+  const std::vector<LinkIndex>& risk_group_named(std::string_view name) const;
+
  private:
   std::string name_;
   std::filesystem::path file_;
@@ -100,6 +107,7 @@ class Topology {
   std::vector<TopologyLink> links_;
   std::vector<std::vector<LinkIndex>> links_of_;
   std::map<std::string, RouterIndex, std::less<>> by_name_;
+  RiskGroups risk_groups_;
 };
 
 // The graph that routers hold once everything is up, with every router in `mode`.
