@@ -5,7 +5,7 @@
 namespace plantain {
 namespace {
 
-constexpr Cost penalty_in(Cost cost) { return cost - cost % kDrainedPenalty; }
+constexpr Cost penalty_in(Cost cost) { return cost - without_penalty(cost); }
 
 bool has_last_resort(const Graph& graph) {
   for (EdgeIndex edge = 0; edge < graph.costs.size(); ++edge) {
@@ -36,7 +36,7 @@ GraphPtr with_last_resorts(const GraphPtr& graph, NodeIndex source) {
   // Others count no router's drain on such a link (rule T2), so their default routes may lead back here.
   for (EdgeIndex out = graph->shape->first_edge(source); out < graph->shape->end_edge(source); ++out) {
     const Cost cost = graph->costs[edges[out].reverse];
-    if (leaves_by_last_resort && penalty_in(cost) == kDrainedPenalty)
+    if (leaves_by_last_resort && cost / kDrainedPenalty == 1)
       view->costs.set(edges[out].reverse, cost - kDrainedPenalty);
   }
   return view;

@@ -171,7 +171,7 @@ WayRound WaysRound::search(Address link, Remedy remedy, const Graph& graph, Abse
     if (is_new) {
       known->second = std::ranges::any_of(left, [&](EdgeIndex way) {
         return may_inherit_routes(without, way,
-                                  way == index ? absence.cost : graph.costs[way] % kDrainedPenalty, filled);
+                                  way == index ? absence.cost : without_penalty(graph.costs[way]), filled);
       });
     }
     return known->second;

@@ -274,6 +274,10 @@ bool ControlPlane::is_idle() const {
 
 bool ControlPlane::has_duplicate_id(Instant now) const { return parts_->link_state.has_duplicate_id(now); }
 
+std::vector<RouterId> ControlPlane::routers_without(std::uint32_t feature) const {
+  return parts_->builder.routers_without(feature);
+}
+
 const Graph& ControlPlane::installed_graph() const { return parts_->views.installed(); }
 
 const RouteTree& ControlPlane::route_tree() const { return parts_->views.tree(); }

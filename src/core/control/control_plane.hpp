@@ -73,6 +73,8 @@ class ControlPlane {
   // True when no link is syncing, no change waits to be installed and no path search is due.
   bool is_idle() const;
   bool has_duplicate_id(Instant now) const;
+  // Those that keep the network from using one of core/wire/features.hpp.
+  std::vector<RouterId> routers_without(std::uint32_t feature) const;
   // The view that default routes are computed on, and those routes.
   const Graph& installed_graph() const;
   const RouteTree& route_tree() const;

@@ -62,20 +62,19 @@ std::vector<Link> links_of(const std::vector<Link>& listed, const GraphShape* ol
 }  // namespace
 
 GraphBuilder::GraphBuilder(RouterId self, const Database& database, Instant now)
-    : self_(self), database_(database) {
+    : self_(self), database_(database), graph_{.features = kFeatures} {
   reshape(now);
 }
 
 void GraphBuilder::read(AdvertKey key, Instant now) {
+  if (key.part == 0) read_features(*database_.find(key));
   const GraphShape& shape = *graph_.shape;
   const auto node = shape.node_of(key.origin);
   reads_ += needs_reshape_;
   if (!node && needs_reshape_) return;
   const Advert& advert = *database_.find(key);
   if (node) {
-    const std::uint32_t features = features_[*node];
     list(*node, advert, now);
-    if (features_[*node] != features) agree_on_features();
     reprice(*node);
     needs_reshape_ |= advert.is_retired();
   }
@@ -112,10 +111,27 @@ StatedLabels GraphBuilder::all_labels() const {
   return all;
 }
 
-void GraphBuilder::agree_on_features() {
-  std::uint32_t common = UINT32_MAX;
-  for (const std::uint32_t each : features_) common &= each;
-  changed_ |= std::exchange(graph_.features, common) != common;
+// Every router in the database counts, alive or not. Shapes would not do: they keep a dead router only in
+// those that saw it alive.
+void GraphBuilder::read_features(const Advert& first_part) {
+  const std::uint32_t missing = first_part.is_retired() ? 0 : kFeatures & ~features_of(first_part);
+  const RouterId origin = first_part.key().origin;
+  const bool is_news = missing == 0 ? missing_features_.erase(origin) != 0
+                                    : std::exchange(missing_features_[origin], missing) != missing;
+  if (!is_news) return;
+  std::uint32_t common = kFeatures;
+  for (const auto& [router, each] : missing_features_) common &= ~each;
+  if (std::exchange(graph_.features, common) == common) return;
+  changed_ = true;
+  for (std::size_t node = 0; node < graph_.shape->node_count(); ++node) reprice(node);
+}
+
+std::vector<RouterId> GraphBuilder::routers_without(std::uint32_t feature) const {
+  std::vector<RouterId> routers;
+  for (const auto& [router, missing] : missing_features_) {
+    if ((missing & feature) != 0) routers.push_back(router);
+  }
+  return routers;
 }
 
 void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now) {
@@ -125,7 +141,6 @@ void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now) {
     changed_ = changed_ || graph_.modes[node] != advert.mode();
     graph_.modes[node] = advert.mode();
     drained_[node] = advert.is_drained();
-    features_[node] = features_of(advert);
   }
   const AdvertLinks links = advert.links();
   const ByteView counts = advert.item(AdvertItem::kAlarmCounts);
@@ -184,6 +199,7 @@ Cost GraphBuilder::price(EdgeIndex index) const {
   const GraphShape& shape = *graph_.shape;
   if (drained_[edge.from] && penalty == 0 && shape.id_of(edge.from) != self_) penalty = kDrainedPenalty;
   if (drained_[edge.to] && shape.id_of(edge.to) == self_) penalty += kDrainedPenalty;
+  if ((near.standby || far.standby) && (graph_.features & kStandbyLinks) != 0) penalty += kStandbyPenalty;
   return near.cost != 0 && far.cost != 0 ? near.cost + penalty : kUnusable;
 }
 
@@ -220,11 +236,9 @@ void GraphBuilder::reshape(Instant now) {
   graph_.modes.assign(nodes, Mode::kLegacy);
   listings_.assign(graph_.shape->edges().size(), {});
   drained_.assign(nodes, false);
-  features_.assign(nodes, 0);
   for (const Advert* advert : parts) {
     if (const auto node = graph_.shape->node_of(advert->key().origin)) list(*node, *advert, now);
   }
-  agree_on_features();
   std::vector<Cost> costs(listings_.size());
   for (EdgeIndex edge = 0; edge < costs.size(); ++edge) costs[edge] = price(edge);
   graph_.costs = EdgeCosts(costs);

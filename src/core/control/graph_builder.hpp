@@ -30,6 +30,7 @@ class GraphBuilder {
   // The edges whose alarm came and went between two graphs (rule R10). Call it after take_graph().
   std::vector<EdgeIndex> take_missed_alarms() { return std::exchange(missed_alarms_, {}); }
 
+  std::vector<RouterId> routers_without(std::uint32_t feature) const;
   AlarmWatch& alarms() { return alarms_; }
   bool is_idle() const { return !needs_reshape_; }
 
@@ -46,7 +47,7 @@ class GraphBuilder {
   void watch_alarm(EdgeIndex edge, const Listing& next, Instant now);
   Cost price(EdgeIndex edge) const;
   void reprice(NodeIndex node);
-  void agree_on_features();
+  void read_features(const Advert& first_part);
   StatedLabels all_labels() const;
   void reshape(Instant now);
   bool is_catching_up(Instant now, double slowness);
@@ -54,10 +55,10 @@ class GraphBuilder {
   RouterId self_;
   const Database& database_;
   Graph graph_;
-  std::vector<Listing> listings_;                    // By edge.
-  std::vector<bool> drained_;                        // By node.
-  std::vector<std::uint32_t> features_;              // By node.
-  absl::btree_map<AdvertKey, StatedLabels> labels_;  // Of the parts that have any.
+  std::vector<Listing> listings_;                              // By edge.
+  std::vector<bool> drained_;                                  // By node.
+  absl::btree_map<RouterId, std::uint32_t> missing_features_;  // Of the routers that miss any.
+  absl::btree_map<AdvertKey, StatedLabels> labels_;            // Of the parts that have any.
   AlarmWatch alarms_;
   std::vector<EdgeIndex> missed_alarms_;
   bool changed_ = false;

@@ -62,7 +62,7 @@ std::vector<EdgeIndex> OrderedViews::learn(GraphPtr latest, Instant now) {
     for (; older != pending_.end() && older->edge < edge; ++older) merged.push_back(*older);
     if (older != pending_.end() && older->edge == edge) ++older;
     const bool is_failure =
-        cost > before[edge] && (cost >= kLossyPenalty || cost % kDrainedPenalty == kDearerCost);
+        cost > before[edge] && (cost >= kLossyPenalty || without_penalty(cost) == kDearerCost);
     if (is_failure && !steady_) steady_ = installed_;
     merged.push_back({edge, now, is_failure, note_return(edge, before[edge], now)});
   }

@@ -27,7 +27,7 @@ bool has_poor_bypass(RouterId router, Graph graph) {
   return std::ranges::any_of(neighbors, [&](NodeIndex from) {
     const RouteTree tree(graph, from);
     return std::ranges::any_of(neighbors, [&](NodeIndex to) {
-      return tree[to].distance != kUnusable && !is_clean(tree[to].distance);
+      return tree[to].distance != kUnusable && tree[to].distance >= kDrainedPenalty;
     });
   });
 }

@@ -16,7 +16,7 @@ Cost distance_to(RouterId router, const ForwardingTable& table) {
 
 // BIRD takes anything higher than INT32_MAX for unknown.
 std::uint32_t metric_for(Cost cost) {
-  Cost metric = cost % kDrainedPenalty;
+  Cost metric = without_penalty(cost);
   if (!is_clean(cost))
     metric += cost >= kSuspectPenalty ? PrefixRoutes::kSuspectMetric : PrefixRoutes::kLastResortMetric;
   return std::min<Cost>(metric, INT32_MAX);

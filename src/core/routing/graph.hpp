@@ -22,8 +22,16 @@ inline constexpr Cost kLossyPenalty = Cost{1} << 41;
 inline constexpr Cost kSuspectPenalty = Cost{1} << 56;
 inline constexpr Cost kUnusable = std::numeric_limits<Cost>::max();
 
+// It is added to any other penalty. It exceeds every clean path, and a drained link exceeds it, so that a
+// drain moves traffic to a standby link. There is only this one bit for it: two weigh as much as a drain.
+inline constexpr Cost kStandbyPenalty = Cost{1} << 32;
+static_assert(kMaxHops * kMaxLinkCost < kStandbyPenalty);
+
 // Only such edges may be part of an explicit path.
-constexpr bool is_clean(Cost cost) { return cost < kDrainedPenalty; }
+constexpr bool is_clean(Cost cost) { return cost < kStandbyPenalty; }
+constexpr Cost without_penalty(Cost cost) { return cost % kStandbyPenalty; }
+// Of one edge.
+constexpr bool has_standby_penalty(Cost cost) { return cost != kUnusable && (cost & kStandbyPenalty) != 0; }
 
 using NodeIndex = std::uint16_t;
 inline constexpr EdgeIndex kNoEdge = std::numeric_limits<EdgeIndex>::max();
@@ -78,7 +86,7 @@ struct Graph {
   std::shared_ptr<const GraphShape> shape;
   EdgeCosts costs;          // By edge; at least 1. kUnusable unless both ends list the link.
   std::vector<Mode> modes;  // By node.
-  // Those of core/wire/features.hpp that every node advertises. Only the latest view keeps them.
+  // Those of core/wire/features.hpp that every router advertises. Only the latest view keeps them.
   std::uint32_t features = 0;
 };
 

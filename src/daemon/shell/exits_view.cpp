@@ -35,7 +35,7 @@ json TopologyViews::exits() const {
       row["state"] = state_of(next_hop, way);
       if (!is_wildcard(next_hop)) row["next_hop"] = to_string(next_hop);
       if (way.owner != RouterId::kNone)
-        row.update({{"router", directory_.label(way.owner)}, {"cost", way.cost % kDrainedPenalty}});
+        row.update({{"router", directory_.label(way.owner)}, {"cost", without_penalty(way.cost)}});
     } else if (kind == Exit::Kind::kOwn) {
       row.update({{"router", directory_.label(self())}, {"state", "own"}});
     } else {

@@ -50,6 +50,11 @@ json table_view(std::optional<std::uint32_t> table, std::size_t routes) {
   return table ? json{{"table", *table}, {"routes", routes}} : json();
 }
 
+json standby_state(const HealthSnapshot& health, PortNumber port) {
+  const auto found = health.standby.ports.find(port);
+  return found != health.standby.ports.end() ? json(kStandbyWords.at(raw(found->second))) : json();
+}
+
 }  // namespace
 
 json status_view(const HealthSnapshot& health) {
@@ -67,6 +72,7 @@ json status_view(const HealthSnapshot& health) {
           {"install_table", table_view(health.kernel.tables.install_table, health.kernel.installed_routes)},
           {"follow_table", table_view(health.kernel.tables.follow_table, health.kernel.followed_routes)},
           {"routes_refused", health.kernel.refused_routes},
+          {"standby_ignored_for", health.standby.older_routers},
           {"idle", health.idle},
           {"duplicate_id", health.duplicate_id},
           {"database_digest", fmt::format("{:016x}", health.database_digest)},
@@ -101,6 +107,7 @@ json neighbors_view(const HealthSnapshot& health, const Directory& directory) {
          {"since_s", std::min(health.taken - port.since, health.uptime) / 1.0s},
          {"cost", port.settings.cost},
          {"drained", port.settings.drained},
+         {"standby", standby_state(health, port.settings.number)},
          {"description", port.settings.description.empty() ? json() : json(port.settings.description)},
          {"neighbor_status", to_string(port.neighbor_status)},
          {"round_trip_ms", gauge(LinkGauge::kRoundTripMicroseconds) / 1e3},

@@ -139,6 +139,11 @@ void write_ports(Exposition& out, const HealthSnapshot& health) {
             [](Port p) { return raw(p.neighbor); });
   each_port("link_cost", "The cost that this end advertises.", [](Port p) { return p.settings.cost; });
   each_port("link_drained", "1 while this end drains the link.", [](Port p) { return p.settings.drained; });
+  out.family("link_standby", "1 for the state that a standby link is in.");
+  for (const auto& [port, state] : health.standby.ports) {
+    for (const std::string_view word : kStandbyWords)
+      out.sample(word == kStandbyWords.at(raw(state)), label("port", raw(port)) + ',' + label("state", word));
+  }
   const auto millionths = [&](LinkGauge gauge) {
     return [&, gauge](Port p) { return static_cast<double>(health.figures_of(p).gauges(gauge)) / 1e6; };
   };

@@ -152,6 +152,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   sockets_.flush();
   if (on_turn_end_) on_turn_end_();
   events_.look_for_full_links(now_);
+  policy_log_.look(plane_, now_);
   if (convergence_.is_unsettled()) convergence_.end_turn(plane_.is_idle(), now_);
   if (stop_ && now_ >= next_look) may_go_ |= stop_->may_go(plane_, data_.counters().forwarding, now_);
 }
@@ -317,6 +318,7 @@ HealthSnapshot Router::health() {
       .routers = plane_.installed_graph().shape->node_count(),
       .ports = plane_.ports(),
       .prices = plane_.load_report(),
+      .standby = StandbyStatus::of(plane_),
       .missing_interfaces = interfaces_.missing(),
       .table = plane_.table(),
       .kernel = customers_.kernel_status(),

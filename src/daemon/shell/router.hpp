@@ -15,6 +15,7 @@
 #include "daemon/shell/customer_side.hpp"
 #include "daemon/shell/inbox.hpp"
 #include "daemon/shell/link_sockets.hpp"
+#include "daemon/shell/policy_log.hpp"
 #include "daemon/shell/poller.hpp"
 #include "daemon/shell/port_interfaces.hpp"
 #include "daemon/shell/prober.hpp"
@@ -98,6 +99,7 @@ class Router final : private ControlShell {
   Prober prober_{data_};
   StateFolder state_;
   EventLog events_{[this] { return data_.counters().links; }};
+  PolicyLog policy_log_;
   Convergence convergence_;
   Histogram beat_lateness_;
   Duration workers_lateness_{};

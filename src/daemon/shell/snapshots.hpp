@@ -15,6 +15,7 @@
 #include "daemon/shell/convergence.hpp"
 #include "daemon/shell/event_log.hpp"
 #include "daemon/shell/kernel_status.hpp"
+#include "daemon/shell/standby_status.hpp"
 #include "runtime/data_plane.hpp"
 
 namespace plantain {
@@ -31,6 +32,7 @@ struct HealthSnapshot {
   std::size_t routers = 0;
   std::vector<PortReport> ports;
   LoadReport prices;
+  StandbyStatus standby;
   std::set<PortNumber> missing_interfaces;
   std::shared_ptr<const ForwardingTable> table;
   KernelStatus kernel;

@@ -135,7 +135,7 @@ json TopologyViews::default_route(RouterId id) const {
   const bool is_drained =
       !route.empty() && self != directory_.entries().end() && self->second.content.drained;
   return {{"hops", hops(route)},
-          {"cost", distance % kDrainedPenalty},
+          {"cost", without_penalty(distance)},
           {"last_resort", is_drained || !is_clean(distance)}};
 }
 

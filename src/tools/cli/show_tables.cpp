@@ -24,9 +24,10 @@ std::string few_prefixes(const Json& entry) {
 
 std::string route_line(const Json& route, const Json& destination) {
   if (route.is_null()) return "default route: none\n";
-  return fmt::format("default route: {} (cost {}{})\n", hop_list(route.at("hops"), router_name(destination)),
-                     cell(route.at("cost")),
-                     route.at("last_resort").get<bool>() ? ", over a drained or unhealthy link" : "");
+  return fmt::format(
+      "default route: {} (cost {}{})\n", hop_list(route.at("hops"), router_name(destination)),
+      cell(route.at("cost")),
+      route.at("last_resort").get<bool>() ? ", over a standby, drained or unhealthy link" : "");
 }
 
 // Empty unless some link on the paths is nearly full.
@@ -105,6 +106,9 @@ std::string status_table(const Json& status) {
         {"ALARM", fmt::format("the kernel refuses {} routes; the log says why", field("routes_refused"))});
   if (status.value("routes_left_out", false))
     table.add_row({"ALARM", "the kernel's table has more prefixes than can be advertised"});
+  if (const Json older = status.value("standby_ignored_for", Json::array()); !older.empty())
+    table.add_row(
+        {"ALARM", "standby links are ignored, since these routers run an older release: " + older.dump()});
   if (status.at("duplicate_id").get<bool>()) table.add_row({"ALARM", "another router uses this router's id"});
   return table.to_string();
 }
@@ -126,6 +130,7 @@ std::string neighbors_table(const Json& ports) {
     if (status != "up" && field("cause") != "none") status += fmt::format(" ({})", field("cause"));
     if (port.at("neighbor").is_null()) status += " (no answer yet)";
     if (port.at("drained").get<bool>()) status += ", drained";
+    if (!member("standby").is_null()) status += fmt::format(", standby ({})", field("standby"));
     table.add_row({field("port"), router_name(port.at("neighbor")), field("address"), field("neighbor_port"),
                    status, field("neighbor_status"), field("since_s"), field("cost"), field("round_trip_ms"),
                    percent(member("loss")), field("link/repairs"), field("queue_ms"),

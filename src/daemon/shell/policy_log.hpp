@@ -1,0 +1,29 @@
+// Logs when the router cannot do as its operator has asked, and when it can again. These are states and not
+// events, so it looks at them now and then, and tells only of those that last from one look to the next.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "common/base/time.hpp"
+
+namespace plantain {
+
+class ControlPlane;
+
+class PolicyLog {
+ public:
+  void look(const ControlPlane& plane, Instant now);
+
+ private:
+  // What to say when a trouble is over, which also identifies it, and the warning.
+  using Troubles = std::map<std::string, std::string>;
+
+  static void add_standby_links(const ControlPlane& plane, Troubles& troubles);
+
+  Instant next_look_{};
+  Troubles seen_;
+  Troubles told_;
+};
+
+}  // namespace plantain
