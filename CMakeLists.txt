@@ -48,7 +48,7 @@ include(cmake/Libraries.cmake)
 set(layers
   common/base common/input
   # The protocol: no sockets, threads or clocks.
-  core/wire core/link core/routing core/forward core/linkstate core/paths core/balance core/control
+  core/wire core/link core/routing core/forward core/linkstate core/paths core/balance core/policy core/control
   # The rest of plantaind, which so cannot include anything of the lab.
   runtime daemon/config daemon/admin daemon/shell
   tools/topology tools/provision

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "core/wire/aggregates.hpp"
+#include "core/wire/delay_report.hpp"
 #include "core/wire/load_report.hpp"
 #include "core/wire/move_notice.hpp"
 #include "core/wire/overrun_report.hpp"
@@ -25,6 +26,7 @@ std::vector<Bytes> seeds() {
   AdvertContent load = encode_load_report({{PortNumber{1}, 90, 64, 1e6, true, 80, 20}});
   add_overrun_report(load, {{{PortNumber{1}, true, 1e6, 2e5, 1e5}}, {{RouterId{2}, PortNumber{3}}}});
   add_move_notice(load, {1, {{{RouterId{2}, PortNumber{1}}, 50}}});
+  add_delay_report(load, {true, {{PortNumber{1}, 250}}});
   const Advert loads({RouterId{1}, kLoadPart}, {}, load);
   all.emplace_back(loads.bytes().begin(), loads.bytes().end());
   const AdvertContent notes{
@@ -59,6 +61,7 @@ bool decode(ByteView input) {
     require(link.delivered >= 0 && link.lost >= 0 && link.room >= 0, "rates are numbers");
   AdvertContent load = encode_load_report(decode_load_report(advert->content()));
   add_move_notice(load, decode_move_notice(advert->content()));
+  add_delay_report(load, decode_delay_report(advert->content()));
   require(Advert({RouterId{1}, kLoadPart}, {}, load).bytes().size() <= kMaxAdvertSize, "loads fit a part");
   return true;
 }

@@ -96,6 +96,21 @@ groups:
           summary: "{{ $labels.instance }} has one path to {{ $value }} routers that have two in the graph"
           description: "`plantain plan --routers-from FILE` names the upgrades that cure each pair."
 
+      - alert: PlantainClassNotHonoured
+        expr: plantain_class_destinations{status!~"honoured|legacy_ingress"} > 0
+        for: 5m
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.instance }} cannot honour DSCP {{ $labels.dscp }} to {{ $value }} routers"
+          description: "`plantain show classes` names them, and says why."
+
+      - alert: PlantainStandbyNotIdle
+        expr: plantain_link_standby{state!="idle"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby link on port {{ $labels.port }} of {{ $labels.instance }} is {{ $labels.state }}"
+
       - alert: PlantainStarvedOfCpu
         expr: histogram_quantile(0.99, rate(plantain_beat_lateness_seconds_bucket[5m])) > 0.025
         for: 5m

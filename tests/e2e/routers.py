@@ -36,7 +36,7 @@ def toml_text(config):
     for key, value in config.items():
         if isinstance(value, dict):
             sections += f"\n[{key}]\n{lines(value)}"
-        elif key in ("port", "key"):
+        elif key in ("port", "key", "class"):
             sections += "".join(f"\n[[{key}]]\n{lines(table)}" for table in value)
         else:
             plain[key] = value
@@ -52,6 +52,7 @@ class Router:
         self.address = f"{self.host}:{PORT}"
         self.file, self.socket, self.state, self.log_file = (
             network.folder / f"{number}.{ending}" for ending in ("toml", "sock", "state", "log"))
+        self.bin_dir = None  # If it is not the network's.
         self.process = None
         self.config = {
             "id": number, "name": name, "listen": self.address,
@@ -67,8 +68,9 @@ class Router:
     def launch(self, wrapper=(), **options):
         self.write()
         daemon = "plantaind-lab" if "lab" in self.config else "plantaind"
+        bin_dir = self.bin_dir or self.network.bin_dir
         with self.log_file.open("ab") as log:
-            self.process = subprocess.Popen([*wrapper, self.network.bin_dir / daemon, self.file],
+            self.process = subprocess.Popen([*wrapper, bin_dir / daemon, self.file],
                                             **{"stderr": log, **options})
 
     def start(self, **options):

@@ -86,6 +86,8 @@ def test_the_example_alerts_are_valid_and_name_only_real_metrics(network, reposi
     alerts = repository / "packaging" / "alerts.yml"
     subprocess.run(["promtool", "check", "rules", alerts], check=True)
     a, _ = network.build("ab")
+    a.config["port"][0]["standby"] = True
+    a.config["class"] = [{"dscp": [46]}]
     network.start()
     text, rules = get(a.address, "/metrics")[1], alerts.read_text()
     for name in re.findall(r"plantain_\w+", rules):

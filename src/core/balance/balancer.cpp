@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "core/balance/last_resorts.hpp"
 #include "core/balance/price_scale.hpp"
 
 namespace plantain {
@@ -82,12 +81,12 @@ void Balancer::advance(const Views& given, std::shared_ptr<const PathTable> plan
       !given[kLatest]->shape->node_of(self_)) {
     placer_.forget();
     if (context_.prices) start_afresh({});
-    given_views_ = detour_views_ = {};
+    detour_views_ = {};
     has_new_prices_ = false;
     table_ = planned_;
     return;
   }
-  const Views& views = views_for_detours(given);
+  const Views& views = detour_views_.of(given, self_);
   const GraphPtr& known = context_.views[kLatest];
   if (std::exchange(has_new_settings_, false) || !known ||
       (known != views[kLatest] &&
@@ -100,18 +99,6 @@ void Balancer::advance(const Views& given, std::shared_ptr<const PathTable> plan
   if (planned_ != before) follow_plan(*before);
   if (has_new_sizes || needs_sharing_) needs_sharing_ |= placer_.place(steered_, *table_, context_, now);
   if (std::exchange(needs_sharing_, false) || planned_ != before) publish(planned_ != before);
-}
-
-const Views& Balancer::views_for_detours(const Views& given) {
-  const Views before = std::exchange(given_views_, given);
-  for (const View view : kViews) {
-    if (view == kSettled && given[kSettled] == given[kLatest]) {
-      detour_views_[kSettled] = detour_views_[kLatest];
-    } else if (given[view] != before[view]) {
-      detour_views_[view] = with_last_resorts(given[view], *given[view]->shape->node_of(self_));
-    }
-  }
-  return detour_views_;
 }
 
 void Balancer::start_afresh(const Views& views) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "core/balance/flow_placer.hpp"
+#include "core/balance/last_resort_views.hpp"
 #include "core/paths/path_keeper.hpp"
 #include "core/wire/load_report.hpp"
 
@@ -38,7 +39,6 @@ class Balancer {
  private:
   struct Job;
 
-  const Views& views_for_detours(const Views& given);
   void start_afresh(const Views& views);
   void carry_over(const Views& views, Instant now);
   SteeredSet& steer(RouterId egress);
@@ -53,8 +53,7 @@ class Balancer {
   bool has_new_prices_ = false;
   Instant next_repricing_{};
 
-  Views given_views_;
-  Views detour_views_;
+  LastResortViews detour_views_;
   SteeringContext context_;
   SteeredSets steered_;
   FlowPlacer placer_;

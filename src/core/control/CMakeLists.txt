@@ -1,1 +1,1 @@
-plantain_library(control plantain_linkstate plantain_balance plantain_forward)
+plantain_library(control plantain_linkstate plantain_policy plantain_forward)

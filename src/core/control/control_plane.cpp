@@ -14,6 +14,7 @@
 #include "core/control/route_keeper.hpp"
 #include "core/control/start_watch.hpp"
 #include "core/linkstate/link_state.hpp"
+#include "core/policy/delay_reporter.hpp"
 
 namespace plantain {
 namespace {
@@ -75,10 +76,15 @@ struct ControlPlane::Parts {
     const bool has_news = advisor.advance(link_state, shell, *views.latest(), now);
     const auto read_port = [this](const PortSettings& port) { return reading_to_price(port); };
     const bool has_loads = load.advance(link_state.settings(), *views.latest(), read_port, now);
-    if (!has_loads && !has_news && !has_moves_to_report()) return;
+    const auto round_trip = [this](PortNumber port) {
+      return reading_of(shell.link_figures(port), 0).round_trip;
+    };
+    const bool has_delays = own_delays.advance(link_state.settings(), delays.are_wanted(), round_trip, now);
+    if (!has_loads && !has_news && !has_delays && !has_moves_to_report()) return;
     AdvertContent content = encode_load_report(load.report());
     add_overrun_report(content, advisor.report());
     if (own_paths) add_move_notice(content, reported_moves = own_paths->move_notice());
+    add_delay_report(content, own_delays.report());
     link_state.report_load(std::move(content));
   }
 
@@ -94,6 +100,7 @@ struct ControlPlane::Parts {
       const OverrunReport overruns = decode_overrun_report(content);
       ways_round.hear(key.origin, overruns, now);
       if (!overruns.links.empty()) advisor.note_overrun(now);
+      delays.hear(key.origin, decode_delay_report(content));
       LoadReport report = decode_load_report(content);
       load.hear(key.origin, report);
       for (const PortNumber port : ways_round.hear(key.origin, report, now))
@@ -119,6 +126,7 @@ struct ControlPlane::Parts {
 
   void keep_paths(bool may_plan, Instant now) {
     own_paths->advance({views.latest(), views.settled()}, doubts.table(), now);
+    own_paths->route_classes(link_state.settings().classes, delays, now);
     if (std::unique_ptr<PlanJob> job = own_paths->take_job(may_plan, now)) shell.start_job(std::move(job));
   }
 
@@ -157,6 +165,8 @@ struct ControlPlane::Parts {
   Instant started;
   LoadReporter load;
   MoveNotice reported_moves;
+  DelayReporter own_delays;
+  LinkDelays delays;
   WaysRound ways_round;
   LinkAdvisor advisor{ways_round};
   std::optional<OwnPaths> own_paths;  // A legacy router has none.

@@ -7,7 +7,8 @@ OwnPaths::OwnPaths(RouterId self, PathSettings settings)
       wanted_settings_(settings),
       keeper_(self, settings),
       balancer_(self, settings),
-      guard_(self) {}
+      guard_(self),
+      classes_(self) {}
 
 void OwnPaths::advance(const Views& views, std::shared_ptr<const FailedLinks> doubted, Instant now) {
   if (job_out_ == JobOf::kNobody && wanted_settings_ != settings_) {
@@ -23,21 +24,31 @@ void OwnPaths::advance(const Views& views, std::shared_ptr<const FailedLinks> do
   guard_.advance(views, balancer_.table(), std::move(doubted));
 }
 
-// A full link drops packets now, while a missing pair has seconds. The balancer spaces its jobs out.
+// A full link drops packets now, while a missing pair has seconds. The balancer spaces its jobs out. The
+// other two take turns.
 std::unique_ptr<PlanJob> OwnPaths::take_job(bool may_plan, Instant now) {
   if (job_out_ != JobOf::kNobody) return nullptr;
-  std::unique_ptr<PlanJob> job = balancer_.take_job(now);
-  if (job) {
-    job_out_ = JobOf::kBalancer;
-  } else if (may_plan) {
-    job = keeper_.take_job(now);
-    if (job) job_out_ = JobOf::kKeeper;
-  }
+  std::unique_ptr<PlanJob> job = take_job_of(JobOf::kBalancer, now);
+  if (job || !may_plan) return job;
+  job = take_job_of(last_planned_ == JobOf::kKeeper ? JobOf::kClasses : JobOf::kKeeper, now);
+  if (!job) job = take_job_of(last_planned_, now);
+  if (job) last_planned_ = job_out_;
+  return job;
+}
+
+std::unique_ptr<PlanJob> OwnPaths::take_job_of(JobOf owner, Instant now) {
+  std::unique_ptr<PlanJob> job;
+  if (owner == JobOf::kKeeper) job = keeper_.take_job(now);
+  if (owner == JobOf::kBalancer) job = balancer_.take_job(now);
+  if (owner == JobOf::kClasses) job = classes_.take_job();
+  if (job) job_out_ = owner;
   return job;
 }
 
 void OwnPaths::finish_job(std::unique_ptr<PlanJob> job) {
-  if (std::exchange(job_out_, JobOf::kNobody) == JobOf::kKeeper) return keeper_.finish_job(std::move(job));
+  const JobOf owner = std::exchange(job_out_, JobOf::kNobody);
+  if (owner == JobOf::kKeeper) return keeper_.finish_job(std::move(job));
+  if (owner == JobOf::kClasses) return classes_.finish_job(std::move(job));
   balancer_.finish_job(std::move(job));
 }
 

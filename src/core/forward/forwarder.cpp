@@ -1,5 +1,6 @@
 #include "core/forward/forwarder.hpp"
 
+#include "core/forward/class_table.hpp"
 #include "core/forward/customer_edge.hpp"
 #include "core/forward/ecn.hpp"
 #include "core/forward/flow_sampler.hpp"
@@ -147,7 +148,8 @@ class Forwarder::Engine {
   }
 
   void steer(Record& record, PacketTotal total) {
-    if (table_.flow_sampler && --packets_to_sample_ == 0) sample(record);
+    // The flows of a class are not placed by their size.
+    if (table_.flow_sampler && class_for(record) == nullptr && --packets_to_sample_ == 0) sample(record);
     if (stamp(record)) counters_.packets[total].add();
   }
 
@@ -157,10 +159,17 @@ class Forwarder::Engine {
         {flow_hash(record.payload), size, record.header.egress, RecentTrail(record.trail)});
   }
 
+  const RoutedClass* class_for(const Record& record) const {
+    return routed_class(*table_.paths, tos_of(record.payload) >> 2);
+  }
+
   bool stamp(Record& record) {
     const RouterId egress = record.header.egress;
-    if (!has_stamps_for(table_.paths->group(egress), record.trail)) return false;
-    set_stamp(record, stamp_for(record.payload, record.trail, table_.self, egress, *table_.paths));
+    if (const RoutedClass* routed = class_for(record)) [[unlikely]] {
+      set_stamp(record, stamp_for(*routed, record.payload, record.trail, table_.self, egress, *table_.paths));
+    } else if (has_stamps_for(table_.paths->group(egress), record.trail)) {
+      set_stamp(record, stamp_for(record.payload, record.trail, table_.self, egress, *table_.paths));
+    }
     return !record.path_id.empty();
   }
 

@@ -18,6 +18,8 @@
 
 namespace plantain {
 
+class ClassTable;
+
 inline constexpr std::size_t kMaxPaths = 8;
 // Flows hash to buckets, and a bucket changes path only when its path goes or the shares change.
 inline constexpr std::size_t kFlowBuckets = 64;
@@ -153,6 +155,11 @@ class PathTable {
   // Only paths() reads `shape` and `source`: it names each path's routers by following its ID's ports.
   PathTable(const PathTable& base, std::span<const Change> changes,
             std::shared_ptr<const GraphShape> shape = {}, RouterId source = {});
+  PathTable(const PathTable& base, std::shared_ptr<const ClassTable> classes)
+      : pages_(base.pages_), shape_(base.shape_), source_(base.source_), classes_(std::move(classes)) {}
+
+  // Null unless the router has some.
+  const ClassTable* classes() const { return classes_.get(); }
 
   // Null for an unknown egress, and for a legacy one unless load has moved some of its flows.
   const PathGroup* group(RouterId egress) const {
@@ -176,6 +183,7 @@ class PathTable {
   std::vector<std::shared_ptr<const Page>> pages_;
   std::shared_ptr<const GraphShape> shape_;
   RouterId source_{};
+  std::shared_ptr<const ClassTable> classes_;
 };
 
 }  // namespace plantain

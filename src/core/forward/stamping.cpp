@@ -19,10 +19,6 @@ std::uint64_t draw(std::uint64_t flow_hash, RouterId self, unsigned round) {
   return (bits ^ bits >> 27) * 0x94D0'49BB'1331'11EB;
 }
 
-bool is_clear(std::span<const PathHop> path, TrailView trail) {
-  return std::ranges::none_of(path, [&](const PathHop& hop) { return trail.contains(hop.router); });
-}
-
 }  // namespace
 
 std::uint64_t own_draw(std::uint64_t flow_hash, RouterId self) { return draw(flow_hash, self, 0); }

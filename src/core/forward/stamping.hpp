@@ -21,6 +21,10 @@ inline bool has_stamps_for(const PathGroup* group, TrailView trail) {
   return group != nullptr && (trail.hops() == 0 || group->moves_transit() || group->pins_transit());
 }
 
+inline bool is_clear(std::span<const PathHop> path, TrailView trail) {
+  return std::ranges::none_of(path, [&](const PathHop& hop) { return trail.contains(hop.router); });
+}
+
 // What a flow is known by in this router's buckets and pins.
 std::uint64_t own_draw(std::uint64_t flow_hash, RouterId self);
 

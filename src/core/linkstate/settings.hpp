@@ -9,6 +9,7 @@
 #include "common/base/ids.hpp"
 #include "common/base/ip.hpp"
 #include "common/base/time.hpp"
+#include "core/forward/class_settings.hpp"
 #include "core/link/link_terms.hpp"
 #include "core/linkstate/prefix_set.hpp"
 #include "core/wire/hello.hpp"
@@ -71,6 +72,7 @@ struct RouterSettings {
   // allows a legacy router or a downgraded packet. Turn it on where loss matters more
   // (journal/one-fallback.md).
   bool fast_reroute = false;
+  std::vector<ClassSettings> classes;  // A legacy router ignores them.
 
   bool operator==(const RouterSettings&) const = default;
 };

@@ -31,14 +31,14 @@ void PathSearch::clear_penalties() {
   penalized_.clear();
 }
 
-std::optional<EdgePath> PathSearch::find_beside(EdgeSpan other, const Query& query) {
+std::optional<EdgePath> PathSearch::find_beside(EdgeSpan other, const Query& query, Cost penalty) {
   absl::InlinedVector<std::pair<EdgeIndex, Cost>, 32> before;
   for (const EdgeIndex edge : other) {
     for (const EdgeIndex way : {edge, edges_[edge].reverse})
-      before.emplace_back(way, std::exchange(penalties_[way], kUnusable));
+      before.emplace_back(way, std::exchange(penalties_[way], add_costs(penalties_[way], penalty)));
   }
   std::optional<EdgePath> path = find(query);
-  for (const auto& [edge, penalty] : before) penalties_[edge] = penalty;
+  for (const auto& [edge, earlier] : before) penalties_[edge] = earlier;
   return path;
 }
 

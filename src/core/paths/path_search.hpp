@@ -39,8 +39,9 @@ class PathSearch {
   // These hold until clear_penalties().
   void penalize(EdgeIndex edge, Cost penalty);
   void clear_penalties();
-  // Finds one that shares no link with `other`, and leaves the penalties as they were.
-  std::optional<EdgePath> find_beside(EdgeSpan other, const Query& query);
+  // Finds one that shares no link with `other`, or pays `penalty` for each. Leaves the penalties as they
+  // were.
+  std::optional<EdgePath> find_beside(EdgeSpan other, const Query& query, Cost penalty = kUnusable);
 
   // Routers looked at so far: a measure of time that is the same on every machine.
   std::uint64_t work() const { return work_ + routes_.work(); }

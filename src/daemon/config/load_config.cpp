@@ -10,6 +10,7 @@
 #include "common/input/text_file.hpp"
 #include "common/input/toml.hpp"
 #include "daemon/config/capture_config.hpp"
+#include "daemon/config/class_config.hpp"
 #include "daemon/config/kernel_config.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/value_readers.hpp"
@@ -243,7 +244,7 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
                                         "prefixes", "key_file",     "state_dir", "control_socket", "workers",
                                         "udp_gro",  "udp_gso",      "batching",  "metrics",        "key",
                                         "port",     "access",       "kernel",    "timers",         "paths",
-                                        "lab",      "fast_reroute", "capture"});
+                                        "lab",      "fast_reroute", "capture",   "class"});
   RouterConfig config;
   read_identity(top, config.router);
   read_places(top, file, config);
@@ -259,6 +260,7 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
   read_word(top, "batching", kBatchingWords, config.batching);
   config.metrics = read_metrics(top, config.listen);
   read_ports(top, config);
+  config.router.classes = read_classes(top);
   if (const auto value = top.optional("timers")) config.router.timers = read_timers(*value);
   if (const auto value = top.optional("paths")) config.paths = read_paths(*value);
   if (const auto value = top.optional("access")) read_access(*value, config);

@@ -6,6 +6,7 @@
 #include "common/input/text_file.hpp"
 #include "common/input/toml.hpp"
 #include "daemon/config/capture_config.hpp"
+#include "daemon/config/class_config.hpp"
 #include "daemon/config/kernel_config.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/words.hpp"
@@ -140,6 +141,10 @@ void save_config(const RouterConfig& config, const std::filesystem::path& file, 
   write_top(out, config);
   if (config.key_file.empty()) write_keys(out, config.router.keys);
   write_ports(out, config);
+  for (const ClassSettings& settings : config.router.classes) {
+    out.section("[[class]]");
+    for (const auto& [key, value] : class_as_toml(settings)) out.value(key, value);
+  }
   if (config.access != AccessConfig{} || config.edge != EdgePolicy::Settings{})
     write_access(out, config.access, config.edge);
   if (config.capture != CaptureSettings{}) {

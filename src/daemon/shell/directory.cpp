@@ -29,6 +29,7 @@ Directory::Directory(const TopologySnapshot& snapshot) {
       whole.withholding = part.withholding;
     }
     if (advert.key().part == kLoadPart) entry.prices = decode_load_report(part);
+    if (advert.key().part == kLoadPart) entry.delays = decode_delay_report(part).links;
     whole.links.insert(whole.links.end(), part.links.begin(), part.links.end());
     if (whole.withholding) continue;
     entry.prefix_count = snapshot.prefix_counts.at(advert.key().origin);

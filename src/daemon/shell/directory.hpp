@@ -7,6 +7,7 @@
 
 #include "core/forward/forwarding_table.hpp"
 #include "core/wire/advert.hpp"
+#include "core/wire/delay_report.hpp"
 #include "core/wire/load_report.hpp"
 #include "daemon/shell/snapshots.hpp"
 
@@ -19,6 +20,7 @@ class Directory {
     AdvertContent content;  // It may have only the first of the prefixes.
     std::size_t prefix_count = 0;
     LoadReport prices;
+    std::vector<LinkDelay> delays;
     bool reachable = false;
   };
 

@@ -4,6 +4,7 @@
 
 #include "common/input/input_error.hpp"
 #include "daemon/config/words.hpp"
+#include "daemon/shell/class_status.hpp"
 #include "daemon/shell/live_heap.hpp"
 
 namespace plantain {
@@ -116,6 +117,16 @@ void write_topology(Exposition& out, const HealthSnapshot& health) {
                 health.convergence.settle());
 }
 
+void write_classes(Exposition& out, const HealthSnapshot& health) {
+  out.family("class_destinations", "Reachable routers, by whether a class gets there as it asks to.");
+  for (const ClassSettings& settings : health.classes) {
+    const std::string dscps = label("dscp", fmt::format("{}", fmt::join(settings.dscps, " ")));
+    const ClassEgresses egresses = egresses_by_status(settings, *health.table);
+    for (std::size_t status = 0; status < egresses.size(); ++status)
+      out.sample(egresses[status].size(), dscps + ',' + label("status", kClassStatusWords[status]));
+  }
+}
+
 void write_ports(Exposition& out, const HealthSnapshot& health) {
   using Port = const PortReport&;
   const auto each_port = [&](std::string_view name, std::string_view help, auto value) {
@@ -211,6 +222,7 @@ std::string metrics_text(const HealthSnapshot& health) {
   Exposition out;
   write_router(out, health);
   write_topology(out, health);
+  write_classes(out, health);
   write_ports(out, health);
   write_packets(out, health);
   return out.take();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/control/control_plane.hpp"
+#include "daemon/shell/class_status.hpp"
 #include "daemon/shell/standby_status.hpp"
 
 namespace plantain {
@@ -35,11 +36,27 @@ void PolicyLog::add_standby_links(const ControlPlane& plane, Troubles& troubles)
   }
 }
 
+void PolicyLog::add_classes(const ControlPlane& plane, Troubles& troubles) {
+  for (const ClassSettings& settings : plane.settings().classes) {
+    const ClassEgresses egresses = egresses_by_status(settings, *plane.table());
+    std::vector<std::string> causes;
+    for (std::size_t status = 0; status < egresses.size(); ++status) {
+      if (is_unmet(ClassStatus(status)) && !egresses[status].empty())
+        causes.push_back(fmt::format("to {}: {}", some_of(egresses[status]), explain(ClassStatus(status))));
+    }
+    if (causes.empty()) continue;
+    const std::string name = fmt::format("the class of DSCP {}", fmt::join(settings.dscps, ", "));
+    troubles[name + " no longer falls short"] =
+        fmt::format("{} cannot be honoured {}", name, fmt::join(causes, "; "));
+  }
+}
+
 void PolicyLog::look(const ControlPlane& plane, Instant now) {
   if (now < next_look_) return;
   next_look_ = now + kLookInterval;
   Troubles troubles;
   add_standby_links(plane, troubles);
+  add_classes(plane, troubles);
   for (const auto& [relief, warning] : troubles) {
     const auto seen = seen_.find(relief);
     if (seen != seen_.end() && seen->second == warning && std::exchange(told_[relief], warning) != warning)

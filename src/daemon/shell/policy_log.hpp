@@ -20,6 +20,7 @@ class PolicyLog {
   using Troubles = std::map<std::string, std::string>;
 
   static void add_standby_links(const ControlPlane& plane, Troubles& troubles);
+  static void add_classes(const ControlPlane& plane, Troubles& troubles);
 
   Instant next_look_{};
   Troubles seen_;

@@ -33,11 +33,12 @@ void require_known_members(const json& request, const std::string& command) {
       {"counters", {}},
       {"neighbors", {}},
       {"exits", {}},
+      {"classes", {}},
       {"reload", {}},
       {"database", listing},
       {"routes", listing},
       {"paths", listing},
-      {"flow", {"source", "destination", "protocol", "source_port", "destination_port", "from"}},
+      {"flow", {"source", "destination", "protocol", "source_port", "destination_port", "from", "dscp"}},
       {"probe", {"router_id", "path_id", "hop_limit", "timeout_ms"}},
       {"cost", {"cost", "port", "neighbor"}},
       {"drain", {"port", "neighbor", "prefixes"}},
@@ -105,7 +106,8 @@ Flow flow_in(const json& request) {
 
 json flow_answer(const json& request, const TopologyViews& views) {
   return views.flow(flow_in(request),
-                    request.contains("from") ? views.resolve(text_of(request, "from")) : views.self());
+                    request.contains("from") ? views.resolve(text_of(request, "from")) : views.self(),
+                    request.contains("dscp") ? integer_of(request, "dscp", 0, kDscpCount - 1) : 0);
 }
 
 }  // namespace
@@ -120,6 +122,7 @@ json Requests::answer(const json& request, std::uint64_t number) {
   if (command == "routes") return list(request, &TopologyViews::route, max_prefixes_in(request));
   if (command == "paths") return list(request, &TopologyViews::paths, 0);
   if (command == "exits") return topology().exits();
+  if (command == "classes") return topology().classes();
   if (command == "flow") return flow_answer(request, topology());
   if (command == "probe") return probe(request);
   if (command == "cost") return set_cost(request, number);

@@ -319,6 +319,7 @@ HealthSnapshot Router::health() {
       .ports = plane_.ports(),
       .prices = plane_.load_report(),
       .standby = StandbyStatus::of(plane_),
+      .classes = settings().classes,
       .missing_interfaces = interfaces_.missing(),
       .table = plane_.table(),
       .kernel = customers_.kernel_status(),
@@ -337,7 +338,8 @@ HealthSnapshot Router::health() {
 TopologySnapshot Router::topology(const WantedPrefixes& wanted) const {
   TopologySnapshot snapshot{.graph = plane_.installed_graph(),
                             .tree = plane_.route_tree(),
-                            .table = customers_.with_policy(*plane_.table())};
+                            .table = customers_.with_policy(*plane_.table()),
+                            .classes = settings().classes};
   plane_.for_each_advert([&](const Advert& advert) { snapshot.take_in(advert, wanted); });
   return snapshot;
 }

@@ -33,6 +33,7 @@ struct HealthSnapshot {
   std::vector<PortReport> ports;
   LoadReport prices;
   StandbyStatus standby;
+  std::vector<ClassSettings> classes;
   std::set<PortNumber> missing_interfaces;
   std::shared_ptr<const ForwardingTable> table;
   KernelStatus kernel;
@@ -81,6 +82,7 @@ struct TopologySnapshot {
   Graph graph;
   RouteTree tree;
   std::shared_ptr<const ForwardingTable> table;
+  std::vector<ClassSettings> classes;
 };
 
 }  // namespace plantain

@@ -96,6 +96,9 @@ json TopologyViews::advertised(RouterId id) const {
                      {"tags", names_on(edge, shape.tags())},
                      {"risk_groups", names_on(edge, shape.risk_groups())},
                      {"condition", word_for(link.condition)}});
+    if (const auto told = std::ranges::find(entry.delays, link.port, &LinkDelay::port);
+        told != entry.delays.end())
+      links.back()["round_trip_ms"] = told->units * kDelayUnit / 1.0ms;
   }
   json result = {{"router", directory_.label(id)},
                  {"mode", kModeWords.at(raw(entry.content.mode))},
@@ -219,7 +222,7 @@ Bytes TopologyViews::trail_from(RouterId ingress, RouterId egress) const {
                             router_name(directory_.label(ingress)), router_name(directory_.label(egress))));
 }
 
-json TopologyViews::flow(const Flow& flow, RouterId ingress) const {
+json TopologyViews::flow(const Flow& flow, RouterId ingress, std::uint8_t dscp) const {
   const ForwardingTable& table = *snapshot_.table;
   const RouterId egress = egress_for(flow.destination, flow_hash(flow));
   const Bytes trail_bytes = trail_from(ingress, egress);
@@ -232,8 +235,11 @@ json TopologyViews::flow(const Flow& flow, RouterId ingress) const {
   if (!table.paths || trail.hops() > StampPlace::kLastHop) return result;
   if (const char* unseen = unseen_in(flow); unseen != nullptr && table.paths->paths(egress).size() > 1)
     result["depends_on"] = unseen;
-  if (const auto chosen = path_for(flow_hash(flow), trail, self(), egress, *table.paths))
+  if (const RoutedClass* routed = routed_class(*table.paths, dscp)) {
+    add_class_flow(*routed, flow, trail, egress, result);
+  } else if (const auto chosen = path_for(flow_hash(flow), trail, self(), egress, *table.paths)) {
     result["path"] = explicit_path(table.paths->paths(egress).at(*chosen));
+  }
   return result;
 }
 

@@ -1,8 +1,9 @@
-// The answers to `show database`, `show routes`, `show paths`, `show exits` and `show flow`.
+// The answers to `show database`, `show routes`, `show paths`, `show exits`, `show classes` and `show flow`.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "core/forward/class_table.hpp"
 #include "core/forward/ip_packet.hpp"
 #include "core/forward/path_table.hpp"
 #include "daemon/shell/directory.hpp"
@@ -28,7 +29,8 @@ class TopologyViews {
   nlohmann::json exits() const;
 
   // For a flow that enters the network at `ingress`, and comes here unstamped by its default route.
-  nlohmann::json flow(const Flow& flow, RouterId ingress) const;
+  nlohmann::json flow(const Flow& flow, RouterId ingress, std::uint8_t dscp) const;
+  nlohmann::json classes() const;
 
  private:
   RouterId egress_for(const IpAddress& address, std::uint64_t flow = 0) const;
@@ -39,6 +41,10 @@ class TopologyViews {
   nlohmann::json hops(std::span<const PathHop> hops) const;
   nlohmann::json priced_links(std::span<const PathHop> hops) const;
   nlohmann::json explicit_path(const PathInfo& path) const;
+  nlohmann::json class_entry(const ClassSettings& settings) const;
+  // Sets the path of a flow of this class in `answer`, and says whether the class is honoured.
+  void add_class_flow(const RoutedClass& routed, const Flow& flow, TrailView trail, RouterId egress,
+                      nlohmann::json& answer) const;
   std::pair<std::string_view, std::string_view> pair_status(RouterId id) const;
 
   TopologySnapshot snapshot_;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/input/input_error.hpp"
+#include "daemon/config/idle_classes.hpp"
 #include "daemon/config/nested_prefixes.hpp"
 #include "tools/cli/router_client.hpp"
 #include "tools/provision/host_clashes.hpp"
@@ -38,6 +39,7 @@ ExitCode check_configs(const std::vector<std::string>& paths, std::span<const Ip
     for (std::string& problem : find(files)) errors.push_back(std::move(problem));
   }
   std::ranges::move(find_nested_prefixes(files, aggregates), std::back_inserter(errors));
+  for (std::string& warning : find_idle_classes(files)) warnings.insert(std::move(warning));
 
   if (as_json) {
     print_json({{"ok", errors.empty()}, {"errors", errors}, {"warnings", warnings}});

@@ -41,6 +41,17 @@ void define_counters(CLI::App& show) {
   });
 }
 
+void define_classes(CLI::App& show) {
+  CLI::App& command =
+      *show.add_subcommand("classes", "Each class of traffic; exits 1 if one is not honoured to some router");
+  on_run(command, [client = RouterClient::add_to(command)] {
+    const Json classes = client->ask({{"command", "classes"}});
+    client->print(classes, classes_table);
+    const auto is_honoured = [](const Json& entry) { return entry.at("not_honoured").empty(); };
+    return std::all_of(classes.begin(), classes.end(), is_honoured) ? ExitCode::kOk : ExitCode::kAnswerIsNo;
+  });
+}
+
 // About every router or, given one, about that one.
 void define_listing(CLI::App& show, const std::string& name, const std::string& help, Render table,
                     Render details) {
@@ -66,6 +77,7 @@ struct FlowOptions {
   std::string source;
   std::string destination;
   std::optional<std::string> from;
+  std::optional<unsigned> dscp;
   unsigned protocol = IPPROTO_TCP;
 };
 
@@ -100,9 +112,13 @@ void define_flow(CLI::App& show) {
       ->type_name("ADDRESS[:PORT]");
   command.add_option("--from", flow->from, "It enters the network there, and comes here unstamped")
       ->type_name("ROUTER");
+  command.add_option("--dscp", flow->dscp, "Its DSCP, which may put it in a class; 0 if left out")
+      ->check(CLI::Range(0, 63).description(""))
+      ->type_name("N");
   on_run(command, [flow, client = RouterClient::add_to(command)] {
     Json request = {{"command", "flow"}, {"protocol", flow->protocol}};
     if (flow->from) request["from"] = *flow->from;
+    if (flow->dscp) request["dscp"] = *flow->dscp;
     add_flow_end(request, "source", flow->source, flow->protocol);
     add_flow_end(request, "destination", flow->destination, flow->protocol);
     const Json answer = client->ask(request);
@@ -119,6 +135,7 @@ void define(CLI::App& plantain) {
   define_listing(show, "routes", "Default routes", routes_table, route_details);
   define_listing(show, "paths", "Explicit paths, with their hops, costs, shares and IDs", paths_table,
                  paths_details);
+  define_classes(show);
   define_flow(show);
   define_table(show, "exits", "The next hops of follow_table, and the routers that they lead to",
                exits_table);

@@ -175,6 +175,10 @@ std::string flow_text(const Json& flow) {
           ? fmt::format("path {}: {} (cost {})\n", cell(path.at("path_id")),
                         hop_list(path.at("hops"), router_name(flow.at("destination"))), cell(path.at("cost")))
           : route_line(path, flow.at("destination")) + later_stamp_line(path);
+  if (flow.contains("class")) {
+    text += fmt::format("class \"{}\": {}\n", cell(flow.at("class").at("paths")),
+                        cell(flow.at("class").at("reason")));
+  }
   if (flow.contains("depends_on")) {
     text += fmt::format("but only if its {} is 0 or absent: any other may pick another path\n",
                         cell(flow.at("depends_on")));
@@ -185,6 +189,29 @@ std::string flow_text(const Json& flow) {
                 : "but it would be dropped as it enters: no router forwards from or to such an address\n";
   }
   return text;
+}
+
+std::string classes_table(const Json& classes) {
+  const auto words = [](const Json& list) {
+    std::string text;
+    for (const Json& item : list) text += (text.empty() ? "" : " ") + cell(item);
+    return text.empty() ? "-" : text;
+  };
+  TextTable table({"DSCP", "PATHS", "AVOID", "HONOURED TO", "UNDECIDED", "NOT HONOURED"});
+  std::string notes;
+  for (const Json& entry : classes) {
+    const std::string dscps = words(entry.at("dscp"));
+    const Json& counts = entry.at("destinations");
+    table.add_row({dscps, cell(entry.at("paths")), words(entry.at("avoid")), cell(counts.at("honoured")),
+                   cell(counts.at("undecided")), cell(entry.at("not_honoured").size())});
+    for (const Json& tag : entry.at("unknown_tags"))
+      notes += fmt::format("DSCP {}: no link has the tag \"{}\"\n", dscps, cell(tag));
+    for (const Json& unmet : entry.at("not_honoured")) {
+      notes += fmt::format("DSCP {} to {}: {}\n", dscps, router_name(unmet.at("destination")),
+                           cell(unmet.at("reason")));
+    }
+  }
+  return table.to_string() + notes;
 }
 
 std::string database_table(const Json& routers) {

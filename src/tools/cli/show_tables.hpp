@@ -13,6 +13,7 @@ std::string status_table(const Json& status);
 std::string neighbors_table(const Json& ports);
 std::string exits_table(const Json& exits);
 std::string counters_table(const Json& groups, bool with_zeros);
+std::string classes_table(const Json& classes);
 std::string flow_text(const Json& flow);
 
 // For these, a table has a line for each router and the details say all about one.

@@ -7,6 +7,7 @@
 #include "common/input/label_list.hpp"
 #include "common/input/toml_editor.hpp"
 #include "daemon/config/capture_config.hpp"
+#include "daemon/config/class_config.hpp"
 #include "daemon/config/kernel_config.hpp"
 #include "daemon/config/words.hpp"
 #include "tools/provision/present_files.hpp"
@@ -17,6 +18,7 @@ namespace {
 using Settings = TomlEditor::Settings;
 
 constexpr const char* kUnset = "none";
+constexpr const char* kOff = "false";
 
 Settings top_settings(const RouterConfig& config) {
   return {{"name", toml_string(config.router.name)},
@@ -36,6 +38,7 @@ Settings port_settings(const RouterConfig& config, const PortSettings& port) {
       {"neighbor", toml_string(to_string(port.neighbor_address))},
       {"neighbor_id", port.neighbor_id != RouterId::kNone ? std::to_string(raw(port.neighbor_id)) : kUnset},
       {"neighbor_port", std::to_string(raw(port.neighbor_port))},
+      {"standby", port.standby ? "true" : kOff},
       {"cost", std::to_string(port.cost)},
       {"capacity_mbps", port.capacity_mbps > 0 ? fmt::to_string(port.capacity_mbps) : kUnset},
       {"tags", labels_as_toml(port.tags)},
@@ -69,6 +72,7 @@ class Updater {
     if (before_.router.prefixes != wanted_.router.prefixes) update_prefixes();
     if (before_.key_file.empty() && before_.router.keys != wanted_.router.keys) update_inline_keys();
     update_ports();
+    if (before_.router.classes != wanted_.router.classes) update_classes();
     update_section("access", access_settings(before_), access_settings(wanted_));
     if (before_.capture != wanted_.capture) update_capture();
     update_section("kernel", kernel_settings(before_), kernel_settings(wanted_));
@@ -142,8 +146,9 @@ class Updater {
     for (const PortSettings& port : wanted_.router.ports) {
       if (find_port(before_, port.number) != nullptr) continue;
       added.push_back(port_settings(wanted_, port));
-      std::erase_if(added.back(),
-                    [](const auto& setting) { return setting.second == kUnset || setting.second == "[]"; });
+      std::erase_if(added.back(), [](const auto& setting) {
+        return setting.second == kUnset || setting.second == "[]" || setting.second == kOff;
+      });
       note_port(port, "added");
     }
     editor_.change_tables("port", removed, added);
@@ -152,6 +157,14 @@ class Updater {
   void note_port(const PortSettings& port, std::string_view what) {
     changes_.push_back(
         fmt::format("port {} to {} {}", raw(port.number), to_string(port.neighbor_address), what));
+  }
+
+  void update_classes() {
+    const std::optional<TomlValue> list = top_.member("class");
+    std::vector<Settings> added(wanted_.router.classes.size());
+    std::ranges::transform(wanted_.router.classes, added.begin(), class_as_toml);
+    editor_.change_tables("class", list ? list->array() : std::vector<TomlValue>{}, added);
+    changes_.emplace_back("classes replaced by the inventory's");
   }
 
   void update_section(std::string_view name, const Settings& before, const Settings& wanted) {

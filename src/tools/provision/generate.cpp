@@ -91,6 +91,7 @@ void apply(const InventoryEntry& entry, RouterConfig& config) {
   config.edge.source_check = entry.source_check.value_or(config.edge.source_check);
   if (entry.kernel.install_table) config.kernel.install_table = entry.kernel.install_table;
   if (entry.kernel.follow_table) config.kernel.follow_table = entry.kernel.follow_table;
+  config.router.classes = entry.classes.value_or(config.router.classes);
   config.access.tun = entry.tun.value_or(config.access.tun);
 }
 
@@ -116,6 +117,7 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
   }
   draft.config = draft.before.value_or(new_config(id, options.loopback_port));
   draft.config.router.name = name;
+  draft.config.router.classes = options.inventory.classes.value_or(draft.config.router.classes);
   if (options.inventory.routers.contains(router)) apply(options.inventory.routers.at(router), draft.config);
   if (options.for_service) {
     draft.config.state_dir = "/var/lib/plantain";

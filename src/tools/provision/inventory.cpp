@@ -3,6 +3,7 @@
 #include "common/input/input_error.hpp"
 #include "common/input/toml.hpp"
 #include "daemon/config/capture_config.hpp"
+#include "daemon/config/class_config.hpp"
 #include "daemon/config/kernel_config.hpp"
 #include "daemon/config/value_readers.hpp"
 #include "daemon/config/words.hpp"
@@ -37,6 +38,7 @@ void add_router(const TomlTable& table, const Topology& topology, Inventory& inv
     entry.source_check =
         static_cast<SourceCheck>(check->position_in({kSourceCheckWords.begin(), kSourceCheckWords.end()}));
   entry.kernel = read_kernel_tables(table, entry.tun.has_value(), std::nullopt);
+  if (table.has("class")) entry.classes = read_classes(table);
   if (!inventory.routers.emplace(read_router(table.required("name"), topology), std::move(entry)).second)
     fail(table, "name", "this router is listed twice");
 }
@@ -73,6 +75,7 @@ std::array<InventoryLinkEnd, 2> read_ends(const TomlTable& table) {
     if ((needs_interface(first) || needs_interface(second)) && !table.has("interfaces"))
       fail(table, "addresses", "are link-local, so the link needs `interfaces`");
   }
+  if (const auto standby = table.optional("standby")) ends[0].standby = ends[1].standby = standby->boolean();
   return ends;
 }
 
@@ -88,15 +91,17 @@ void add_link(const TomlTable& table, const Topology& topology, Inventory& inven
 }  // namespace
 
 Inventory load_inventory(const std::filesystem::path& file, const Topology& topology) {
-  const TomlTable top = read_toml_file(file).table({"router", "link"});
-  if (!top.has("router") && !top.has("link")) top.fail("there is no [[router]] and no [[link]]");
+  const TomlTable top = read_toml_file(file).table({"router", "link", "class"});
+  if (!top.has("router") && !top.has("link") && !top.has("class"))
+    top.fail("there is no [[router]] and no [[link]]");
   Inventory inventory;
+  if (top.has("class")) inventory.classes = read_classes(top);
   for (const TomlValue& value : top.array_or_empty("router"))
     add_router(value.table({"name", "listen", "mode", "prefixes", "tun", "capture", "source_check",
-                            "install_table", "follow_table"}),
+                            "install_table", "follow_table", "class"}),
                topology, inventory);
   for (const TomlValue& value : top.array_or_empty("link"))
-    add_link(value.table({"name", "addresses", "interfaces"}), topology, inventory);
+    add_link(value.table({"name", "addresses", "interfaces", "standby"}), topology, inventory);
   return inventory;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/ip.hpp"
+#include "core/forward/class_settings.hpp"
 #include "core/forward/edge_policy.hpp"
 #include "runtime/capture_settings.hpp"
 #include "runtime/kernel_settings.hpp"
@@ -22,16 +23,19 @@ struct InventoryEntry {
   std::optional<CaptureSettings> capture;
   std::optional<SourceCheck> source_check;
   KernelSettings kernel;
+  std::optional<std::vector<ClassSettings>> classes;
 };
 
 struct InventoryLinkEnd {
   std::optional<IpAddress> address;
   std::optional<std::string> interface;
+  std::optional<bool> standby;
 };
 
 struct Inventory {
   std::map<RouterIndex, InventoryEntry> routers;
   std::map<std::pair<LinkIndex, RouterIndex>, InventoryLinkEnd> link_ends;
+  std::optional<std::vector<ClassSettings>> classes;  // For each router that has none of its own here.
 };
 
 Inventory load_inventory(const std::filesystem::path& file, const Topology& topology);

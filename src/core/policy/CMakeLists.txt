@@ -1,0 +1,1 @@
+plantain_library(policy plantain_balance)

@@ -1,0 +1,74 @@
+"""Standby links on running routers. Routers a and b are joined by one, on their ports 1, and through c."""
+import pytest
+
+from customers import lossless_traffic
+from marked_traffic import MarkedTraffic, Wire, needs_0_8_0, run_0_8_0
+from routers import wait_for
+from test_metrics import samples
+
+
+@pytest.fixture
+def backup(network):
+    a, b, c = (network.add(name) for name in "abc")
+    wire = Wire(a, b)
+    wire.ports[0]["standby"] = True
+    network.link(a, c)
+    network.link(b, c)
+    return wire
+
+
+def wait_for_state(routers, state):
+    wait_for(lambda: all(router.port(1)["standby"] == state for router in routers), f"standby to be {state}")
+
+
+@pytest.mark.sanitized
+def test_it_carries_nothing_either_way_until_the_other_way_is_gone(network, backup):
+    a, b, c = network.routers
+    network.start()
+    traffic = MarkedTraffic(a, b)
+    assert traffic.ports(a, b) == traffic.ports(b, a) == {2}
+    assert "standby (idle)" in b.run("show", "neighbors").stdout
+    assert not a.port(1)["drained"]
+    c.kill()
+    network.converge()
+    assert traffic.ports(a, b) == traffic.ports(b, a) == {1}
+    assert samples(b)['plantain_link_standby{port="1",state="in_use"}'] == 1
+    a.wait_for_log("port 1: the standby link is in use")
+    network.start()
+    assert traffic.ports(a, b) == traffic.ports(b, a) == {2}
+    a.wait_for_log("port 1: no standby link is in use")
+
+
+def test_it_is_watched_while_idle(network, backup):
+    a, _, _ = network.routers
+    network.start()
+    backup.is_cut = True
+    wait_for(lambda: a.port(1)["status"] != "up", "the cut to be noticed")
+
+
+def test_reloads_and_a_stop_move_traffic_on_and_off_it_without_loss(network, backup):
+    a, b, c = network.routers
+    network.start()
+    with lossless_traffic(b, a):
+        for standby, route in [(False, ["b"]), (True, ["b", "c"])]:
+            backup.ports[0]["standby"] = standby
+            a.reload()
+            wait_for(lambda: b.route_to(a) == route, "the route to move")
+        c.stop()
+        wait_for_state([a, b], "in_use")
+
+
+@needs_0_8_0
+def test_it_is_an_ordinary_link_until_the_last_router_is_upgraded(network, backup):
+    a, b, c = network.routers
+    run_0_8_0(c)
+    network.start()
+    traffic = MarkedTraffic(a, b)
+    assert traffic.ports(a, b) == traffic.ports(b, a) == {1, 2}
+    assert a.ask("status")["standby_ignored_for"] == [3]
+    a.wait_for_log("`standby` is ignored while an older release is on router 3")
+    c.stop()
+    c.bin_dir = network.bin_dir
+    network.start()
+    wait_for_state([a, b], "idle")
+    assert traffic.ports(a, b) == traffic.ports(b, a) == {2}

@@ -1,0 +1,1 @@
+plantain_tests(policy plantain_policy)
