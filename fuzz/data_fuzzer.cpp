@@ -25,7 +25,7 @@ Bytes record_of(RecordKind kind, RouterId egress, ByteView path_id, ByteView pay
 
 Bytes segment_of(std::uint8_t counter, StreamPlace place, ByteView piece) {
   Bytes segment;
-  append(segment, counter, DataPrefix{.place = place});
+  append(segment, counter, DataPrefix{.place = PackedPlace(place)});
   append_bytes(segment, piece);
   return segment;
 }

@@ -371,10 +371,15 @@ local function add_piece(stream, first_counter, offset, range, pinfo, tree)
 end
 
 local function dissect_data(body, stream, counter, pinfo, tree)
-  local _, _, _, continued = body:add(tree, "segment.acknowledged", "ack.arrival", "ack.held", "segment.continued")
-  local place = body:take(2):le_uint()
+  body:add(tree, "segment.acknowledged", "ack.arrival", "ack.held")
+  local range = body:take(4)
+  local place = range:le_uint()
+  local continued, back = bits(place, 0, 14), bits(place, 28, 4)
+  if bits(place, 12, 2) == 3 then continued, back = bits(place, 0, 12), back + 16 end
+  tree:add(fields["segment.continued"], range(0, 2), continued)
   if continued > 0 then
-    add_piece(stream, counter - bits(place, 12, 4), bits(place, 0, 12), body:take(continued), pinfo, tree)
+    local offset = 4096 * bits(place, 14, 2) + bits(place, 16, 12)
+    add_piece(stream, counter - back, offset, body:take(continued), pinfo, tree)
   end
   while body:left() >= RECORD_HEADER_SIZE do
     local size = body.range(body.at, 2):le_uint()

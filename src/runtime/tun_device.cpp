@@ -94,10 +94,22 @@ void TunDevice::open() {
   while (queues.size() < handed_over_.size()) queues.push_back(open_ends(name_, handed_over_.size() > 1));
   const KernelInterface found = kernel_interface(name_).value_or(KernelInterface{});
   index_ = found.index;
+  if (mtu_ != kCustomerMtu) apply_mtu();
   dropped_sends_ = found.dropped_sends;
   first_queue_ = FileDescriptor(
       checked(::fcntl(queues.front().reading.get(), F_DUPFD_CLOEXEC, 0), "cannot watch " + name_));
   for (std::size_t i = 0; i < queues.size(); ++i) handed_over_[i].put(std::move(queues[i]));
+}
+
+bool TunDevice::set_mtu(int mtu) { return mtu_.exchange(mtu) == mtu || apply_mtu(); }
+
+bool TunDevice::apply_mtu() const {
+  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{};
+  if (::if_indextoname(index_, request.ifr_name) == nullptr) return false;
+  if (::ioctl(socket.get(), SIOCGIFMTU, &request) == 0 && request.ifr_mtu == mtu_) return true;
+  request.ifr_mtu = mtu_;
+  return ::ioctl(socket.get(), SIOCSIFMTU, &request) == 0;
 }
 
 bool TunDevice::is_set_up() const { return !kernel_interface(index_) || has_kernel_route_by(index_); }

@@ -6,6 +6,7 @@
 #include <deque>
 #include <string>
 
+#include "core/forward/packet_limits.hpp"
 #include "runtime/mailbox.hpp"
 #include "runtime/tun_queue.hpp"
 
@@ -21,6 +22,9 @@ class TunDevice {
   // Creates the device, or attaches to one that is ready, and brings it up. Throws with a message for the
   // operator.
   void open();
+  // Also for when it is opened again. Until this is changed the device's MTU is the host's to set.
+  // False if the kernel refuses.
+  bool set_mtu(int mtu);
   // Wherever the device is: it keeps working if it is renamed or moved to another network namespace.
   State state() const;
   const std::string& name() const { return name_; }
@@ -38,8 +42,11 @@ class TunDevice {
   Mailbox<TunQueue::Ends>& queues_for(unsigned worker) { return handed_over_.at(worker); }
 
  private:
+  bool apply_mtu() const;
+
   std::string name_;
   std::atomic<int> index_ = 0;
+  std::atomic<int> mtu_ = kCustomerMtu;
   std::uint64_t dropped_sends_ = 0;  // The kernel's count, as last seen.
   std::atomic<std::uint64_t> drops_ = 0;
   std::deque<Mailbox<TunQueue::Ends>> handed_over_;

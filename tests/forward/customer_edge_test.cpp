@@ -31,7 +31,7 @@ Bytes with_ttl(Bytes packet, std::uint8_t ttl) {
 
 Bytes error_about(const Bytes& packet, const IpAddress& source) {
   IcmpBuffer buffer;
-  const ByteView error = write_icmp_error(IcmpError::kTooBig, packet, source, buffer);
+  const ByteView error = write_icmp_error(IcmpError::kTooBig, packet, source, kCustomerMtu, buffer);
   return {error.begin(), error.end()};
 }
 
@@ -281,7 +281,8 @@ TEST(RecentDeliveries, KnowsADatagramWholeAndInFragments) {
   for (const std::uint8_t protocol : {IPPROTO_UDP, IPPROTO_TCP, IPPROTO_GRE}) {
     const Bytes whole = ip_packet({address("10.1.0.1"), address("10.3.0.1"), protocol, 1000, 80}, 4000);
     std::vector<Bytes> pieces;
-    for_each_fragment(whole, [&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+    for_each_fragment(whole, kCustomerMtu,
+                      [&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });
     RecentDeliveries of_whole(1);
     RecentDeliveries of_pieces(1);
     of_whole.add(whole, true);

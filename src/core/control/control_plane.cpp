@@ -6,6 +6,7 @@
 #include "core/control/doubt_list.hpp"
 #include "core/control/failure_list.hpp"
 #include "core/control/graph_builder.hpp"
+#include "core/control/limit_keeper.hpp"
 #include "core/control/link_advisor.hpp"
 #include "core/control/ordered_views.hpp"
 #include "core/control/own_paths.hpp"
@@ -91,6 +92,7 @@ struct ControlPlane::Parts {
   bool has_moves_to_report() const { return own_paths && own_paths->move_notice() != reported_moves; }
 
   void read(AdvertKey key, Instant now) {
+    if (key.part == 0) limits.read(*link_state.database().find(key));
     if (key.holds_links()) builder.read(key, now);
     if (key.holds_prefixes()) builder.read_labels(key);
     if (key.part != kLoadPart) {
@@ -136,7 +138,8 @@ struct ControlPlane::Parts {
     auto sampler = own_paths ? own_paths->flow_sampler() : nullptr;
     if (!ports_changed && routes.is_in(*table) && paths == table->paths && sampler == table->flow_sampler &&
         prefixes.table() == table->prefixes && failures.table() == table->failed_links &&
-        doubts.table() == table->doubted_links && fast_reroute == table->fast_reroute) {
+        doubts.table() == table->doubted_links && fast_reroute == table->fast_reroute &&
+        limits.table() == table->packet_limits) {
       return;
     }
     auto next = std::make_shared<ForwardingTable>(*table);
@@ -148,6 +151,7 @@ struct ControlPlane::Parts {
     next->failed_links = failures.table();
     next->doubted_links = doubts.table();
     next->fast_reroute = fast_reroute;
+    next->packet_limits = limits.table();
     table = std::move(next);
     shell.publish(table);
   }
@@ -160,6 +164,7 @@ struct ControlPlane::Parts {
   FailureList failures;
   DoubtList doubts;
   PrefixKeeper prefixes;
+  LimitKeeper limits{link_state.settings().id};
   StartWatch start;
   std::shared_ptr<const ForwardingTable> table;
   Instant started;
@@ -242,6 +247,7 @@ void ControlPlane::advance(Instant now) {
   parts.routes.hope(parts.doubts.table() != nullptr);
   parts.prefixes.advance(parts.routes.table(),
                          parts.start.look(parts.link_state.ports(), *parts.routes.table(), now), now);
+  parts.limits.advance(parts.views.latest()->features);
   parts.end_start(now);
   if (moves.opens_ways) parts.load.note_new_ways(now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });

@@ -40,13 +40,14 @@ PacketDrop CustomerEdge::judge(ByteView packet, RouterId egress) const {
   if (has_come_back(packet)) return PacketDrop::kHandedBack;
   if (egress == RouterId::kNone) return PacketDrop::kNoPrefix;
   if (packet[ttl_offset(packet)] <= 1) return PacketDrop::kTtlExpired;
-  return packet.size() > kCustomerMtu && !may_fragment(packet) ? PacketDrop::kTooBig : PacketDrop::kNone;
+  return !fits(packet, egress) && !may_fragment(packet) ? PacketDrop::kTooBig : PacketDrop::kNone;
 }
 
 void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, const Send& originate) {
+  const std::size_t mtu = table_.largest_packet_to(egress);
   if (const PacketDrop reason = judge(packet, egress); reason != PacketDrop::kNone) {
     refuse(packet, reason);
-    if (const auto error = error_for(reason)) tell_sender(packet, *error, originate);
+    if (const auto error = error_for(reason)) tell_sender(packet, *error, mtu, originate);
     return;
   }
   lower_ttl(packet);
@@ -54,7 +55,7 @@ void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, cons
     counters_.packets[PacketTotal::kAdmitted].add();
     originate(piece, egress);
   };
-  packet.size() <= kCustomerMtu ? enter(packet) : for_each_fragment(packet, enter);
+  packet.size() <= mtu ? enter(packet) : for_each_fragment(packet, mtu, enter);
 }
 
 void CustomerEdge::deliver_with_care(ByteView packet, Instant now) {
@@ -70,16 +71,20 @@ void CustomerEdge::refuse(ByteView packet, PacketDrop reason) {
 }
 
 // The error goes back the way that the packet came, unless that is not where its sender is.
-void CustomerEdge::tell_sender(ByteView packet, IcmpError error, const Send& originate) {
-  if (!table_.edge || !may_draw_icmp_error(packet)) return;
+void CustomerEdge::tell_sender(ByteView packet, IcmpError error, std::size_t mtu, const Send& originate) {
   const RouterId egress = error == IcmpError::kNoHost
                               ? table_.prefixes->egress_for(source_of(packet), *table_.routes)
                               : table_.self;
-  if (egress == RouterId::kNone) return;
+  if (egress != RouterId::kNone) send_error(packet, error, egress, mtu, originate);
+}
+
+void CustomerEdge::send_error(ByteView packet, IcmpError error, RouterId egress, std::size_t mtu,
+                              const Send& originate) {
+  if (!table_.edge || !may_draw_icmp_error(packet)) return;
   if (!allowance_.take(error, packet)) return counters_.packets[PacketTotal::kIcmpSuppressed].add();
   counters_.packets[PacketTotal::kIcmpSent].add();
   IcmpBuffer buffer;
-  const ByteView message = write_icmp_error(error, packet, table_.edge->icmp_source_for(packet), buffer);
+  const ByteView message = write_icmp_error(error, packet, table_.edge->icmp_source_for(packet), mtu, buffer);
   if (egress != table_.self) return originate(message, egress);
   remember(message);
   error == IcmpError::kNoHost ? shell_.deliver(message) : shell_.answer(message);

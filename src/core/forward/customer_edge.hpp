@@ -13,6 +13,8 @@ namespace plantain {
 
 class CustomerEdge {
  public:
+  using Send = std::function<void(ByteView packet, RouterId egress)>;
+
   // `table` is the forwarder's present one, with no part missing.
   CustomerEdge(const ForwardingTable& table, ForwarderShell& shell, ForwardCounters& counters,
                PacketObserver* observer)
@@ -36,7 +38,6 @@ class CustomerEdge {
   // For a packet that has reached its egress: why it may not leave here, or kNone.
   PacketDrop check_delivery(ByteView packet) const {
     if (packet.empty() || ip_packet_size(packet) != packet.size()) return PacketDrop::kMalformedIp;
-    if (packet.size() > kCustomerMtu) return PacketDrop::kTooBig;
     const IpAddress destination = destination_of(packet);
     if (!table_.prefixes->owns(destination) && !table_.prefixes->may_be_exit_for(destination, *table_.routes))
       return PacketDrop::kForeignDestination;
@@ -47,12 +48,15 @@ class CustomerEdge {
     may_be_fragment(packet) ? deliver_with_care(packet, now) : hand_over(packet);
   }
 
+  // For a well-formed packet that entered at `ingress`, and does not fit where it must go next.
+  void tell_too_big(ByteView packet, RouterId ingress, std::size_t mtu, const Send& originate) {
+    send_error(packet, IcmpError::kTooBig, ingress, mtu, originate);
+  }
+
   // Returns when to call again, if ever.
   Instant age(Instant now);
 
  private:
-  using Send = std::function<void(ByteView packet, RouterId egress)>;
-
   template <typename Originate>
   [[gnu::noinline, gnu::flatten]] void admit_all(std::span<const MutableByteView> packets,
                                                  Originate originate) {
@@ -62,8 +66,8 @@ class CustomerEdge {
       const MutableByteView packet = packets[i];
       const RouterId egress = found[i].egress;
       const bool is_plain = (found[i].owns_source || passes_source_check(packet)) &&
-                            egress != RouterId::kNone && packet.size() <= kCustomerMtu &&
-                            !may_be_unroutable(packet) && !has_come_back(packet);
+                            egress != RouterId::kNone && fits(packet, egress) && !may_be_unroutable(packet) &&
+                            !has_come_back(packet);
       if (is_plain && lower_ttl(packet)) {
         counters_.packets[PacketTotal::kAdmitted].add();
         originate(packet, egress);
@@ -71,6 +75,10 @@ class CustomerEdge {
         admit_with_care(packet, egress, std::ref(originate));
       }
     }
+  }
+
+  bool fits(ByteView packet, RouterId egress) const {
+    return packet.size() <= kCustomerMtu || packet.size() <= table_.largest_packet_to(egress);
   }
 
   // By the first byte of each address.
@@ -112,7 +120,8 @@ class CustomerEdge {
   [[gnu::noinline]] void admit_with_care(MutableByteView packet, RouterId egress, const Send& originate);
   [[gnu::noinline]] void deliver_with_care(ByteView packet, Instant now);
   [[gnu::noinline]] void refuse(ByteView packet, PacketDrop reason);
-  void tell_sender(ByteView packet, IcmpError error, const Send& originate);
+  void tell_sender(ByteView packet, IcmpError error, std::size_t mtu, const Send& originate);
+  void send_error(ByteView packet, IcmpError error, RouterId egress, std::size_t mtu, const Send& originate);
 
   const ForwardingTable& table_;
   ForwarderShell& shell_;

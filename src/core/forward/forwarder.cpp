@@ -12,6 +12,7 @@
 #include "core/forward/prefix_table.hpp"
 #include "core/forward/stamping.hpp"
 #include "core/link/links.hpp"
+#include "core/wire/capabilities.hpp"
 
 namespace plantain {
 namespace {
@@ -175,6 +176,8 @@ class Forwarder::Engine {
 
   // What the links have handed back (rule L8). False if there was nothing.
   bool route_returned() {
+    const auto errors = std::exchange(errors_, {});
+    for (const auto& [egress, packet] : errors) originate_packet(packet, egress);
     const std::vector<ReturnedRecord> returned = links_.take_returned();
     for (const ReturnedRecord& each : returned) take_back(each);
     const std::vector<DetouredReport> reports = links_.take_detoured();
@@ -182,7 +185,7 @@ class Forwarder::Engine {
       Record record{{.kind = RecordKind::kLinkReport, .egress = report.neighbor}, {}, report.datagram};
       originate(record);
     }
-    return !returned.empty() || !reports.empty();
+    return !errors.empty() || !returned.empty() || !reports.empty();
   }
 
   void take_back(const ReturnedRecord& returned) {
@@ -310,8 +313,49 @@ class Forwarder::Engine {
     return is_held;
   }
 
+  // Rule P5. Its ingress had not yet heard of a router that takes less. Null if it has gone on in pieces.
+  [[gnu::noinline]] std::optional<Decision> fit_jumbo(Record record, Arrival arrival, Decision decision) {
+    const ByteView packet = record.payload;
+    const std::size_t mtu = largest_packet_by(decision.port);
+    if (packet.size() <= mtu) return decision;
+    if (ip_packet_size(packet) != packet.size() || !is_well_formed_ip(packet))
+      return Decision{.drop = PacketDrop::kMalformedIp};
+    if (may_fragment(packet)) {
+      for_each_fragment(packet, mtu,
+                        [&](ByteView piece) { conclude_piece(record, piece, arrival, decision); });
+      return std::nullopt;
+    }
+    const RouterId ingress = record.header.hops == 0 ? table_.self : record.trail[0].router;
+    edge_.tell_too_big(packet, ingress, mtu, [this](ByteView error, RouterId egress) {
+      errors_.emplace_back(egress, Bytes(error.begin(), error.end()));
+    });
+    return Decision{.drop = PacketDrop::kTooBig};
+  }
+
+  std::size_t largest_packet_by(PortNumber port) const {
+    if (port == PortNumber::kNone) return table_.largest_packet_to(table_.self);
+    const bool reads_jumbos = ((*table_.ports)[raw(port)].session->capabilities & kReadsJumbos) != 0;
+    return reads_jumbos ? kLargestJumbo : kCustomerMtu;
+  }
+
+  void conclude_piece(const Record& whole, ByteView piece, Arrival arrival, Decision decision) {
+    RecordHeader header = whole.header;
+    header.size -= whole.payload.size() - piece.size();
+    Bytes bytes;
+    append(bytes, header);
+    for (const ByteView part : {whole.path_id, piece, whole.trail.bytes()}) append_bytes(bytes, part);
+    Record record;
+    split_record(bytes, record);
+    conclude(record, arrival, decision);
+  }
+
   void conclude(Record& record, Arrival arrival, Decision decision) {
     const bool is_customers = record.header.kind == RecordKind::kIpPacket;
+    if (record.payload.size() > kCustomerMtu && is_customers && decision.drop == PacketDrop::kNone) {
+      const std::optional<Decision> fitted = fit_jumbo(record, arrival, decision);
+      if (!fitted) return;
+      decision = *fitted;
+    }
     const std::uint8_t tos = is_customers ? tos_of(record.payload) : 0;
     ClassQueue* queue = nullptr;
     if (record.header.waited == RecordHeader::kWaitedTooLong) {
@@ -453,6 +497,8 @@ class Forwarder::Engine {
   unsigned packets_to_sample_ = 1;
   Instant waiting_due_ = kNever;
   FragmentFates fates_;
+  // With their egresses. They leave later, since one may arise while the held packets are being sifted.
+  std::vector<std::pair<RouterId, Bytes>> errors_;
   CustomerEdge edge_{table_, shell_, counters_, settings_.observer};
 };
 

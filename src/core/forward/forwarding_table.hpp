@@ -6,6 +6,7 @@
 
 #include "common/base/ids.hpp"
 #include "core/forward/failed_links.hpp"
+#include "core/forward/packet_limits.hpp"
 #include "core/link/link_terms.hpp"
 #include "core/routing/edge_costs.hpp"
 
@@ -48,7 +49,13 @@ struct ForwardingTable {
   std::shared_ptr<const FailedLinks> doubted_links;
   // The routes, but at the distances that they have if the young failures are false alarms. Null if the same.
   std::shared_ptr<const RouteTable> hopeful_routes;
-  std::shared_ptr<FlowSampler> flow_sampler;  // For the workers to fill. Null in a legacy router.
+  std::shared_ptr<FlowSampler> flow_sampler;          // For the workers to fill. Null in a legacy router.
+  std::shared_ptr<const PacketLimits> packet_limits;  // Null unless this router takes jumbos.
+
+  std::size_t largest_packet_to(RouterId egress) const {
+    if (!packet_limits) return kCustomerMtu;
+    return egress == self ? packet_limits->own : packet_limits->to(egress);
+  }
 
   // By which the nearest owner of a prefix is chosen (rule T5).
   const RouteTable& routes_to_owners() const { return hopeful_routes ? *hopeful_routes : *routes; }

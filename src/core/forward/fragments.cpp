@@ -43,12 +43,12 @@ bool may_fragment(ByteView packet) {
          (word & kFragmentPosition) * kFragmentUnit + packet.size() <= IP_MAXPACKET;
 }
 
-void for_each_fragment(ByteView packet, const std::function<void(ByteView)>& emit) {
+void for_each_fragment(ByteView packet, std::size_t mtu, const std::function<void(ByteView)>& emit) {
   const std::size_t header = ip_header_size(packet);
-  const std::size_t step = (kCustomerMtu - header) / kFragmentUnit * kFragmentUnit;
+  const std::size_t step = (mtu - header) / kFragmentUnit * kFragmentUnit;
   const std::uint16_t word = load_be16(&packet[kIpv4FragmentOffset]);
   const ByteView payload = packet.subspan(header);
-  std::array<std::uint8_t, kCustomerMtu> buffer;
+  std::array<std::uint8_t, kLargestJumbo> buffer;
   std::copy_n(packet.begin(), header, buffer.begin());
   for (std::size_t done = 0; done < payload.size(); done += step) {
     const std::size_t size = std::min(step, payload.size() - done);

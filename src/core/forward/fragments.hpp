@@ -1,4 +1,4 @@
-// Cutting an IPv4 packet down to the customers' MTU (RFC 791), and knowing the pieces of either IP version.
+// Cutting an IPv4 packet down to an MTU (RFC 791), and knowing the pieces of either IP version.
 #pragma once
 
 #include <netinet/in.h>
@@ -28,6 +28,6 @@ std::optional<Fragment> as_fragment(ByteView packet);
 
 // Both need a well-formed packet.
 bool may_fragment(ByteView packet);
-void for_each_fragment(ByteView packet, const std::function<void(ByteView)>& emit);
+void for_each_fragment(ByteView packet, std::size_t mtu, const std::function<void(ByteView)>& emit);
 
 }  // namespace plantain

@@ -79,7 +79,8 @@ std::optional<IpAddress> quoted_destination(ByteView packet) {
   return destination_of(quoted);
 }
 
-ByteView write_icmp_error(IcmpError error, ByteView about, const IpAddress& source, IcmpBuffer& buffer) {
+ByteView write_icmp_error(IcmpError error, ByteView about, const IpAddress& source, std::size_t mtu,
+                          IcmpBuffer& buffer) {
   const bool v4 = is_ipv4(about);
   const std::size_t header_size = v4 ? kIpv4HeaderSize : kIpv6HeaderSize;
   const std::size_t headers = header_size + kIcmpHeaderSize;
@@ -91,7 +92,7 @@ ByteView write_icmp_error(IcmpError error, ByteView about, const IpAddress& sour
 
   const MutableByteView message = packet.subspan(header_size);
   std::ranges::copy((v4 ? kIpv4Kinds : kIpv6Kinds)[std::size_t(error)], message.begin());
-  if (error == IcmpError::kTooBig) store_be16(&message[6], kCustomerMtu);
+  if (error == IcmpError::kTooBig) store_be16(&message[6], mtu);
   std::copy_n(about.begin(), packet.size() - headers, &message[kIcmpHeaderSize]);
   store(&message[2],
         internet_checksum(message, v4 ? 0 : pseudo_header_sum(packet, IPPROTO_ICMPV6, message.size())));

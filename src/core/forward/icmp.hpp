@@ -18,7 +18,8 @@ bool is_icmp_error(ByteView packet);
 bool may_draw_icmp_error(ByteView packet);
 // If `packet` is an error on its way to the sender of the packet that it quotes: where that one was going.
 std::optional<IpAddress> quoted_destination(ByteView packet);
-ByteView write_icmp_error(IcmpError error, ByteView about, const IpAddress& source, IcmpBuffer& buffer);
+ByteView write_icmp_error(IcmpError error, ByteView about, const IpAddress& source, std::size_t mtu,
+                          IcmpBuffer& buffer);
 
 // Each kind of error, and each group of senders, has an allowance of its own, so that one customer's scan
 // does not silence another's path MTU discovery.

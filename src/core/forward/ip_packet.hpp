@@ -5,10 +5,10 @@
 
 #include "common/base/bytes.hpp"
 #include "common/base/ip.hpp"
+#include "core/forward/packet_limits.hpp"
 
 namespace plantain {
 
-inline constexpr std::size_t kCustomerMtu = 1500;
 inline constexpr std::size_t kIpv4HeaderSize = 20;
 inline constexpr std::size_t kIpv6HeaderSize = 40;
 inline constexpr std::size_t kIpv4FragmentOffset = 6;

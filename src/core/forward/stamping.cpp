@@ -8,7 +8,7 @@ namespace plantain {
 namespace {
 
 static_assert(kMaxPathIdSize <= StampPlace::kLongestId);
-static_assert(sizeof(RecordHeader) + kMaxPathIdSize + kCustomerMtu + kMaxHops * kTrailHopSize <=
+static_assert(sizeof(RecordHeader) + kMaxPathIdSize + kLargestJumbo + kMaxHops * kTrailHopSize <=
               kMaxRecordSize);
 
 // Each router draws for itself. Otherwise the flows that one leaves on the default route would all fall into

@@ -7,6 +7,8 @@ namespace plantain {
 namespace {
 
 constexpr std::size_t kOverhead = kHeaderSize + sizeof(DataPrefix) + kTagSize;
+static_assert(kSmallestDatagram - kOverhead == kLeastRoom);
+static_assert(kMaxRecordSize - (PackedPlace::kFarBack - 1) * kLeastRoom <= PackedPlace::kLowBits);
 
 }  // namespace
 
@@ -68,7 +70,7 @@ bool Bundler::add_by_parts(const Record& record, Address hop, std::uint8_t ecn, 
 bool Bundler::open(StreamPlace place, std::uint8_t ecn, Instant now) {
   close();
   const KeptDatagram& datagram = buffer_.add(size_, now);
-  store(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place), place);
+  store(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place), PackedPlace(place));
   cursor_ = datagram.bytes + kHeaderSize + sizeof(DataPrefix);
   body_end_ = datagram.bytes + size_ - kTagSize;
   ecn_ = ecn;

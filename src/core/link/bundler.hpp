@@ -8,7 +8,7 @@
 
 namespace plantain {
 
-inline constexpr std::size_t kSmallestDatagram = 512;  // Keeps StreamPlace::back within its four bits.
+inline constexpr std::size_t kSmallestDatagram = 512;  // Keeps a record within kMostDatagramsBack.
 
 class Bundler {
  public:

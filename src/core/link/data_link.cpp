@@ -28,7 +28,7 @@ unsigned own_lane(const LinkContext& context, RouterId neighbor) {
 
 bool has_sound_place(ByteView body, std::uint64_t counter) {
   if (body.size() < sizeof(DataPrefix)) return false;
-  const StreamPlace place = load<DataPrefix>(body.data()).place;
+  const StreamPlace place = place_in(body);
   return place.continued == 0 ||
          (place.continued <= body.size() - sizeof(DataPrefix) && place.offset >= sizeof(RecordHeader) &&
           std::size_t{place.offset} + place.continued <= kMaxRecordSize && place.back != 0 &&
@@ -486,8 +486,9 @@ Instant DataLink::probe() {
 
 // It is data like any other: one record that holds an empty report, padded with `filling`. Returns its size.
 std::size_t DataLink::send_filler(ClassQueue& queue, Bytes filling) {
+  constexpr std::size_t kLargestFiller = 3072;  // The largest record that 0.8.0 takes.
   constexpr std::size_t kAround = sizeof(RecordHeader) + kTrailHopSize;
-  const std::size_t most = std::min(kMaxRecordSize, queue.stream.bundler().room_in_a_datagram());
+  const std::size_t most = std::min(kLargestFiller, queue.stream.bundler().room_in_a_datagram());
   filling.resize(std::clamp(filling.size(), kAround + kHeaderSize + 1 + kTagSize, most));
   const MutableByteView report =
       MutableByteView(filling).subspan(sizeof(RecordHeader), filling.size() - kAround);

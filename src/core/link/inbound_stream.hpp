@@ -49,7 +49,7 @@ class InboundStream {
   // completes. False if the rest of it makes no sense.
   template <typename Handle>
   bool unpack(std::uint64_t counter, ByteView body, const Crossing& crossing, Handle handle) {
-    const auto place = load<StreamPlace>(&body[offsetof(DataPrefix, place)]);
+    const StreamPlace place = place_in(body);
     const ByteView stream = body.subspan(sizeof(DataPrefix));
     const auto add_piece = [&](std::uint64_t first, std::size_t offset, ByteView piece) {
       const Reassembler::Partial* whole = pieces_.add(first, offset, piece, crossing.is_congested);

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMostDatagramsInBurst = 64;  // The kernel's limit for UDP_SEGMENT.
 
 StreamPlace place_of(const KeptDatagram& datagram) {
-  return load<StreamPlace>(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place));
+  return load<PackedPlace>(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place)).unpacked();
 }
 
 ByteView stream_of(const KeptDatagram& datagram) {

@@ -1,5 +1,6 @@
 #include "core/link/reassembler.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace plantain {
@@ -19,10 +20,12 @@ const Reassembler::Partial* Reassembler::add(std::uint64_t first, std::size_t of
     }
   }
   Partial& partial = *newest_;
+  if (offset == 0) partial.size = load<RecordHeader>(piece.data()).size;
+  const std::size_t needed = std::max<std::size_t>(partial.size, offset + piece.size());
+  if (partial.bytes.size() < needed) partial.bytes.resize(needed);
   std::memcpy(&partial.bytes[offset], piece.data(), piece.size());
   partial.received += piece.size();
   partial.is_congested |= is_congested;
-  if (offset == 0) partial.size = load<RecordHeader>(piece.data()).size;
   if (partial.received != partial.size) return nullptr;
   newest_name_ = 0;
   return &partial;
@@ -30,7 +33,8 @@ const Reassembler::Partial* Reassembler::add(std::uint64_t first, std::size_t of
 
 std::size_t Reassembler::give_up(std::uint64_t settled, std::uint64_t fence) {
   std::size_t lost = 0;
-  while (!older_.empty() && older_.begin()->first + kMostDatagramsBack <= settled) {
+  while (!older_.empty() &&
+         older_.begin()->first + most_datagrams_back(older_.begin()->second->size) <= settled) {
     lost += older_.begin()->first > fence;
     older_.erase(older_.begin());
   }

@@ -3,7 +3,6 @@
 // datagram, so it is kept for as long as the rest can come: at most two records for each gap.
 #pragma once
 
-#include <array>
 #include <map>
 #include <memory>
 
@@ -21,7 +20,7 @@ class Reassembler {
     std::uint16_t received = 0;
     std::uint16_t size = 0;  // 0 until the header has come.
     bool is_congested = false;
-    std::array<std::uint8_t, kMaxRecordSize> bytes;
+    Bytes bytes;
   };
 
   // At most one record begins in a datagram and ends in another, so that datagram's counter, `first`, names

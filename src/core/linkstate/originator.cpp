@@ -120,6 +120,10 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
       if (part_of(link.port) == part) append(neighbors, link.far_end.router);
     }
     content.set_item(AdvertItem::kRestarting, std::move(neighbors));
+    Bytes largest_packet;
+    if (part == 0 && settings.largest_packet != RouterSettings{}.largest_packet)
+      append(largest_packet, settings.largest_packet);
+    content.set_item(AdvertItem::kLargestPacket, std::move(largest_packet));
     Bytes standby;
     for (const PortSettings& port : settings.ports) {
       if (port.standby && part_of(port.number) == part) set_standby(standby, port.number);

@@ -72,7 +72,8 @@ struct RouterSettings {
   // allows a legacy router or a downgraded packet. Turn it on where loss matters more
   // (journal/one-fallback.md).
   bool fast_reroute = false;
-  std::vector<ClassSettings> classes;  // A legacy router ignores them.
+  std::uint16_t largest_packet = 1500;  // Of its own customers'.
+  std::vector<ClassSettings> classes;   // A legacy router ignores them.
 
   bool operator==(const RouterSettings&) const = default;
 };

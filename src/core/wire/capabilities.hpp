@@ -17,9 +17,12 @@ inline constexpr std::uint64_t kReadsRuns = 1 << 8;
 inline constexpr std::uint64_t kReadsPieces = 1 << 9;
 // It reads a summary that leaves prefixes out (rule F13).
 inline constexpr std::uint64_t kReadsLinkSummaries = 1 << 10;
+// It takes a record that holds a jumbo packet (rule P6).
+inline constexpr std::uint64_t kReadsJumbos = 1 << 12;
 
 // Of this release.
-inline constexpr std::uint64_t kCapabilities =
-    kAwaitsHeldAnswers | kStatesFacts | kAllowsForLateness | kReadsRuns | kReadsPieces | kReadsLinkSummaries;
+inline constexpr std::uint64_t kCapabilities = kAwaitsHeldAnswers | kReadsJumbos | kStatesFacts |
+                                               kAllowsForLateness | kReadsRuns | kReadsPieces |
+                                               kReadsLinkSummaries;
 
 }  // namespace plantain

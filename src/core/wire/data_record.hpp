@@ -8,27 +8,22 @@
 #include "common/base/ids.hpp"
 #include "common/base/time.hpp"
 #include "core/wire/link_report.hpp"
+#include "core/wire/stream_place.hpp"
 #include "core/wire/trail.hpp"
 
 namespace plantain {
-
-// Says how a datagram's first bytes continue a record that began in an earlier one. All 0 if they do not.
-struct [[gnu::packed]] StreamPlace {
-  std::uint16_t continued = 0;    // How many bytes they are,
-  std::uint16_t offset : 12 = 0;  // where in the record they belong,
-  std::uint16_t back : 4 = 0;     // and how many counters ago it began.
-};
-inline constexpr std::uint64_t kMostDatagramsBack = 15;
 
 struct [[gnu::packed]] DataPrefix {
   // Of the same lane and class the other way: the low bits of the counter up to which nothing is missed.
   std::uint32_t acknowledged = 0;
   ArrivalTime arrival;
-  StreamPlace place;
+  PackedPlace place;
 };
 static_assert(sizeof(DataPrefix) == 14, "copied to and from the wire as it is");
 
-inline constexpr std::size_t kMaxRecordSize = 3072;
+inline StreamPlace place_in(ByteView body) {
+  return load<PackedPlace>(&body[offsetof(DataPrefix, place)]).unpacked();
+}
 
 // A router passes on a kind that it does not know, and the egress drops it.
 enum class RecordKind : std::uint8_t { kIpPacket, kProbe, kProbeAnswer, kLinkReport };

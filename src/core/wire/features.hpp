@@ -10,8 +10,11 @@ namespace plantain {
 // The router gives standby links their penalty (rule T2).
 inline constexpr std::uint32_t kStandbyLinks = 1;
 
+// It passes on jumbo packets (rule P6).
+inline constexpr std::uint32_t kCarriesJumbos = 1 << 1;
+
 // Of this release. 0.8.0 has none.
-inline constexpr std::uint32_t kFeatures = kStandbyLinks;
+inline constexpr std::uint32_t kFeatures = kStandbyLinks | kCarriesJumbos;
 
 inline std::uint32_t features_of(const Advert& first_part) {
   return ByteReader(first_part.item(AdvertItem::kFeatures)).read<std::uint32_t>();

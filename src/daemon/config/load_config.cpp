@@ -172,8 +172,9 @@ EdgePolicy::Settings read_edge(const TomlTable& table) {
 
 void read_access(const TomlValue& value, RouterConfig& config) {
   const TomlTable table = value.table({"listen", "peer", "bundle", "allow_remote", "tun", "tun_prefixes",
-                                       "extra_sources", "icmp_sources", "source_check"});
+                                       "extra_sources", "icmp_sources", "mtu_bytes", "source_check"});
   config.edge = read_edge(table);
+  config.router.largest_packet = table.integer_or("mtu_bytes", kCustomerMtu, kCustomerMtu, kLargestJumbo);
   AccessConfig& access = config.access;
   if (const auto listen = table.optional("listen")) access.listen = read_endpoint(*listen);
   if (const auto peer = table.optional("peer")) access.peer = read_endpoint(*peer);

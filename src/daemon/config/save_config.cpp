@@ -145,8 +145,10 @@ void save_config(const RouterConfig& config, const std::filesystem::path& file, 
     out.section("[[class]]");
     for (const auto& [key, value] : class_as_toml(settings)) out.value(key, value);
   }
-  if (config.access != AccessConfig{} || config.edge != EdgePolicy::Settings{})
+  const bool takes_jumbos = config.router.largest_packet != kCustomerMtu;
+  if (config.access != AccessConfig{} || config.edge != EdgePolicy::Settings{} || takes_jumbos)
     write_access(out, config.access, config.edge);
+  if (takes_jumbos) out.value("mtu_bytes", config.router.largest_packet);
   if (config.capture != CaptureSettings{}) {
     out.section("[capture]");
     for (const auto& [key, value] : capture_as_toml(config.capture)) out.value(key, value);

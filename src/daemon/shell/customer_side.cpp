@@ -1,6 +1,7 @@
 #include "daemon/shell/customer_side.hpp"
 
 #include <sodium.h>
+#include <spdlog/spdlog.h>
 
 #include "daemon/shell/table_follower.hpp"
 #include "daemon/shell/table_installer.hpp"
@@ -110,6 +111,10 @@ void CustomerSide::watch_links(const std::vector<PortSettings>& ports) {
 void CustomerSide::reconfigure(const RouterConfig& config) {
   if (config.kernel.install_table && !installer_) installer_ = std::make_unique<TableInstaller>(device_);
   if (std::exchange(kernel_, config.kernel).follow_table != config.kernel.follow_table) brief_follower(true);
+  if (device_ && !device_->set_mtu(config.router.largest_packet)) {
+    spdlog::warn("cannot set the MTU of {0}; run `ip link set {0} mtu {1}`", device_->name(),
+                 config.router.largest_packet);
+  }
   configured_ = config.router.prefixes;
   if (!device_prefixes_.empty())
     without_device_ = PrefixSet(device_prefixes_.not_covered(configured_.sorted()));

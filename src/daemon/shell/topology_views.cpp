@@ -111,7 +111,9 @@ json TopologyViews::advertised(RouterId id) const {
 }
 
 json TopologyViews::route(RouterId id) const {
-  json result = {{"destination", directory_.label(id)}, {"default_route", default_route(id)}};
+  json result = {{"destination", directory_.label(id)},
+                 {"default_route", default_route(id)},
+                 {"mtu_bytes", snapshot_.table->largest_packet_to(id)}};
   add_prefixes(id, result);
   return result;
 }

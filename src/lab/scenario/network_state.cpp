@@ -152,6 +152,7 @@ RouterSettings NetworkState::settings(RouterIndex index,
                           .prefixes = {lab_prefix(index, IpFamily::kV4), lab_prefix(index, IpFamily::kV6)},
                           .timers = scenario_->timers,
                           .fast_reroute = scenario_->fast_reroute};
+  settings.largest_packet = std::max(settings.largest_packet, scenario_->traffic.size.value_or(0));
   for (const LinkIndex link : topology.links_of(index)) {
     const LinkEnd end = end_at(topology, link, index);
     settings.ports.push_back(

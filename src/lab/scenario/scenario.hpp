@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/forward/packet_limits.hpp"
 #include "core/linkstate/settings.hpp"
 #include "lab/scenario/event.hpp"
 #include "tools/topology/topology.hpp"
@@ -12,7 +13,7 @@
 namespace plantain {
 
 inline constexpr std::uint16_t kSmallestTestPacket = 64;
-inline constexpr std::uint16_t kLargestTestPacket = 1500;
+inline constexpr std::uint16_t kLargestTestPacket = kLargestJumbo;
 // TOML's integers are signed.
 inline constexpr std::int64_t kLargestSeed = std::numeric_limits<std::int64_t>::max();
 

@@ -53,7 +53,7 @@ ByteView write_ipv6_header(const PacketPlan& plan, std::uint8_t hop_limit, std::
 // Returns add_words() of what it wrote, or an equivalent. The words rise evenly and never wrap, so their
 // sum has a closed form.
 std::uint64_t fill_payload(std::uint64_t id, MutableByteView payload) {
-  constexpr std::uint64_t kStep = 0x9e3779b97f4a7c15 >> 9;
+  constexpr std::uint64_t kStep = 0x9e3779b97f4a7c15 >> 11;
   static_assert(kLargestTestPacket / 8 <= UINT64_MAX / 2 / kStep);
   const std::uint64_t start = scramble(id) / 2;
   const std::size_t words = payload.size() / 8;

@@ -49,6 +49,7 @@ Settings port_settings(const RouterConfig& config, const PortSettings& port) {
 
 Settings access_settings(const RouterConfig& config) {
   return {{"tun", config.access.tun.empty() ? kUnset : toml_string(config.access.tun)},
+          {"mtu_bytes", std::to_string(config.router.largest_packet)},
           {"source_check", toml_string(kSourceCheckWords[raw(config.edge.source_check)])}};
 }
 

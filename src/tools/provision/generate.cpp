@@ -92,6 +92,7 @@ void apply(const InventoryEntry& entry, RouterConfig& config) {
   if (entry.kernel.install_table) config.kernel.install_table = entry.kernel.install_table;
   if (entry.kernel.follow_table) config.kernel.follow_table = entry.kernel.follow_table;
   config.router.classes = entry.classes.value_or(config.router.classes);
+  config.router.largest_packet = entry.largest_packet.value_or(config.router.largest_packet);
   config.access.tun = entry.tun.value_or(config.access.tun);
 }
 

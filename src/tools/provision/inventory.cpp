@@ -2,6 +2,7 @@
 
 #include "common/input/input_error.hpp"
 #include "common/input/toml.hpp"
+#include "core/forward/packet_limits.hpp"
 #include "daemon/config/capture_config.hpp"
 #include "daemon/config/class_config.hpp"
 #include "daemon/config/kernel_config.hpp"
@@ -29,6 +30,8 @@ void add_router(const TomlTable& table, const Topology& topology, Inventory& inv
     entry.mode = static_cast<Mode>(mode->position_in({kModeWords.begin(), kModeWords.end()}));
   if (table.has("prefixes")) entry.prefixes = read_prefixes(table, "prefixes");
   if (const auto tun = table.optional("tun")) entry.tun = read_interface(*tun);
+  if (const auto mtu = table.optional("mtu_bytes"))
+    entry.largest_packet = mtu->integer(kCustomerMtu, kLargestJumbo);
   if (const auto capture = table.optional("capture")) {
     if (!entry.tun) capture->fail("needs a tun");
     entry.capture = read_capture(*capture, entry.tun.value_or(""));
@@ -97,8 +100,8 @@ Inventory load_inventory(const std::filesystem::path& file, const Topology& topo
   Inventory inventory;
   if (top.has("class")) inventory.classes = read_classes(top);
   for (const TomlValue& value : top.array_or_empty("router"))
-    add_router(value.table({"name", "listen", "mode", "prefixes", "tun", "capture", "source_check",
-                            "install_table", "follow_table", "class"}),
+    add_router(value.table({"name", "listen", "mode", "prefixes", "tun", "mtu_bytes", "capture",
+                            "source_check", "install_table", "follow_table", "class"}),
                topology, inventory);
   for (const TomlValue& value : top.array_or_empty("link"))
     add_link(value.table({"name", "addresses", "interfaces", "standby"}), topology, inventory);

@@ -20,6 +20,7 @@ struct InventoryEntry {
   std::optional<Mode> mode;
   std::optional<std::vector<IpPrefix>> prefixes;
   std::optional<std::string> tun;
+  std::optional<std::uint16_t> largest_packet;
   std::optional<CaptureSettings> capture;
   std::optional<SourceCheck> source_check;
   KernelSettings kernel;

@@ -1,0 +1,34 @@
+// Owns the table of packet limits, which follows what every router advertises (rule P6). Any router may come
+// to lie on a packet's way, so jumbos enter only while all carry them.
+#pragma once
+
+#include <memory>
+
+#include "core/forward/packet_limits.hpp"
+#include "core/wire/advert.hpp"
+
+namespace plantain {
+
+class LimitKeeper {
+ public:
+  explicit LimitKeeper(RouterId self) : self_(self) {}
+
+  void read(const Advert& first_part);
+  // `features` are those that all routers have.
+  void advance(std::uint32_t features);
+  // Null unless this router takes jumbos.
+  const std::shared_ptr<const PacketLimits>& table() const { return table_; }
+
+ private:
+  std::uint16_t stated_by(RouterId router) const {
+    return raw(router) < stated_.size() ? stated_[raw(router)] : 0;
+  }
+
+  RouterId self_;
+  std::vector<std::uint16_t> stated_;  // By router id. 0: nothing.
+  bool has_news_ = false;
+  bool are_carried_ = false;
+  std::shared_ptr<const PacketLimits> table_;
+};
+
+}  // namespace plantain
