@@ -123,7 +123,7 @@ TEST(Retirement, AReturningRouterIsTakenBackThoughItsLinksComeBeforeItsFirstPart
   routers_after({RouterId{1}, 0}, 1, {.links = {{PortNumber{1}, {RouterId{2}, PortNumber{100}}, 10}}});
   routers_after({RouterId{2}, 0}, 1, {.retired = true});
   ASSERT_EQ(routers_after({RouterId{2}, 1}, 2, far_links), 1U);
-  EXPECT_FALSE(changes_nothing({{RouterId{2}, 0}, Sequence{3}, {}}, database));
+  EXPECT_EQ(Effect::of({{RouterId{2}, 0}, Sequence{3}, {}}, database).kind, Effect::Kind::kOther);
   EXPECT_EQ(routers_after({RouterId{2}, 0}, 3, {}), 2U);
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/linkstate/crowded_beats.hpp"
+#include "core/wire/capabilities.hpp"
 
 namespace plantain {
 namespace {
@@ -116,10 +117,13 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   context_.ports_changed |= message->status.lateness != session.neighbor.lateness;
   if (message->status.acknowledged != session.neighbor.acknowledged) session.awaited_since = now;
   session.neighbor = message->status;
-  session.owes_beat |= message->status.waiting;
+  // With items, such a neighbour asks only for their acknowledgement. Without asking, they stand for a beat.
+  const bool has_calm_items = !is_bare && (session.channel.session()->capabilities & kFloodsCalmly) != 0;
+  const bool is_unawaited = has_calm_items && !message->status.waiting;
+  session.owes_beat |= message->status.waiting && !has_calm_items;
   session.heard = now;
   session.flooder.on_status(message->status, context_.database, now);
-  if (channel == Channel::kBeat) session.flooder.on_neighbor_beat();
+  if (channel == Channel::kBeat || is_unawaited) session.flooder.on_neighbor_beat();
 
   for (const Summary& summary : message->summaries) {
     session.flooder.on_summary(summary, context_.database);
@@ -129,6 +133,7 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   }
   if (channel == Channel::kControl && !is_bare) {
     note_load(header.counter, datagram.size(), now);
+    session.owes_acknowledgement |= !is_unawaited;
   }
   context_.received_adverts = std::move(message->adverts);
   for (AdvertPiece& piece : message->pieces) {
@@ -201,7 +206,7 @@ void Adjacency::roll_keys() {
 }
 
 void Adjacency::leave(Instant now, LinkCause cause) {
-  if (session_) seal_and_send(Channel::kControl, begin_datagram(now, true));
+  if (session_) seal_and_send(Channel::kControl, begin_datagram(now, {.leaving = true}));
   close_session(cause, now);
 }
 
@@ -215,8 +220,9 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
       now >= session.heard + patience &&
       !may_be_crowded_out(session.heard, *session.channel.session()->shared, timers, now);
   if (is_dead() || have_beats_stopped) return leave(now, LinkCause::kSilence);
-  session.flooder.on_beat();
-  report_.counters.retransmissions += session.flooder.expire(timers.beat, now);
+  session.flooder.on_beat(session.flooder.is_trusted(now) && misses_acknowledgement(now));
+  report_.counters.retransmissions += session.flooder.expire(timers.beat, timers.quiet_beat(), now);
+  if (standing_.loss_grade() > 0) session.flooder.distrust(now);
   if (session.synced) {
     session.flooder.compare_digests(context_.database.digest(), session.neighbor.database_digest, now);
   }
@@ -229,8 +235,10 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
 }
 
 bool Adjacency::is_resting(Instant now) const {
-  return !session_ ||
-         !(is_coming_up() || is_waiting(now) || session_->owes_beat || session_->flooder.waits_for_beats());
+  if (!session_) return true;
+  const Flooder& flooder = session_->flooder;
+  return !(is_coming_up() || is_waiting(now) || session_->owes_beat ||
+           (flooder.waits_for_beats() && !flooder.is_trusted(now)));
 }
 
 // Rule S8. Where some router would take part of the prefixes for all, only one that has just started and has
@@ -322,12 +330,25 @@ void Adjacency::send_control(Instant now) {
     next_offer_ = now + context_.settings.timers.quiet_beat() / 2;
     return send_hello(handshake_.offer(now));
   }
+  if (session_->flooder.can_send(now)) send_loads(now);
+  session_->end_of_gap = session_->flooder.end_of_gap(now);
+  if (session_->status_due || session_->owes_control_beat) {
+    seal_and_send(Channel::kControl, begin_datagram(now));
+  } else if (session_->owes_acknowledgement) {
+    seal_and_send(Channel::kBeat, begin_datagram(now));
+  }
+}
+
+void Adjacency::send_loads(Instant now) {
+  using enum Flooder::Manner;
   Flooder& flooder = session_->flooder;
-  const bool quietly = flooder.can_send(now) && flooder.can_send_quietly() &&
-                       context_.neighborhood.link_count(report_.neighbor) <= kMostLinksForQuietNews;
-  const Channel port = quietly || flooder.avoids_control_port(now) ? Channel::kBeat : Channel::kControl;
+  const Flooder::Manner manner =
+      flooder.manner(context_.neighborhood.link_count(report_.neighbor) <= kMostLinksForQuietNews, now);
+  const Channel port =
+      manner == kQuiet || flooder.avoids_control_port(now) ? Channel::kBeat : Channel::kControl;
+  if (manner == kQuiet) session_->last_quiet_news = now;
   while (flooder.can_send(now)) {
-    Bytes& datagram = begin_datagram(now);
+    Bytes& datagram = begin_datagram(now, {.waiting = manner == kAwaited});
     const std::size_t limit =
         flooder.datagram_size(session_->channel.session()->datagram_capacity, now) - kTagSize;
     Flooder::Load load = flooder.fill(datagram, limit, context_.database, now);
@@ -339,13 +360,7 @@ void Adjacency::send_control(Instant now) {
     if (std::ranges::any_of(load.adverts, &AdvertKey::holds_prefixes))
       flooder.pace_prefixes(time_to_spare(datagram.size()), now);
     if (!flooder.awaits_acknowledgement()) session_->awaited_since = now;
-    flooder.sent(std::move(load), counter, datagram.size(), now);
-  }
-  session_->end_of_gap = flooder.end_of_gap(now);
-  if (session_->status_due || session_->owes_control_beat) {
-    seal_and_send(Channel::kControl, begin_datagram(now));
-  } else if (session_->unacknowledged_bytes > 0) {
-    seal_and_send(Channel::kBeat, begin_datagram(now));
+    flooder.sent(std::move(load), manner, counter, datagram.size(), now);
   }
 }
 
@@ -387,19 +402,30 @@ void Adjacency::ask_by_control_port(Instant now) {
   seal_and_send(Channel::kControl, begin_datagram(now));
 }
 
-// A beat that would say nothing new is sent only to keep the session (rule F7).
+// Rule F7. On a trusted link, digests and acknowledgements that nobody has asked for can wait.
+bool Adjacency::has_status_to_tell(Instant now) const {
+  const Session& session = *session_;
+  Status status = own_status(now);
+  bool asks = std::exchange(status.waiting, session.last_sent.waiting);
+  if (session.flooder.is_trusted(now)) {
+    asks = misses_beats(now) || misses_acknowledgement(now);
+    status.database_digest = session.last_sent.database_digest;
+    status.acknowledged = session.last_sent.acknowledged;
+    status.acknowledged_bits = session.last_sent.acknowledged_bits;
+  }
+  return asks || session.owes_beat || status != session.last_sent;
+}
+
 void Adjacency::send_beat(Instant now) {
   if (!session_) return;
   Session& session = *session_;
   const Timers& timers = context_.settings.timers;
   if (session.confirm) send_hello(*session.confirm);
   ask_by_control_port(now);
-  Status status = own_status(now);
-  const bool is_wanted = std::exchange(status.waiting, session.last_sent.waiting) || session.owes_beat;
-  if (!is_wanted && status == session.last_sent &&
-      now + timers.beat < session.last_beat + timers.quiet_beat())
-    return;
-  session.last_beat = now;
+  const bool is_due = now + timers.beat >= session.last_beat + timers.quiet_beat();
+  if (is_due) session.last_beat = now;
+  const bool has_stand_in = session.last_quiet_news == now && session.flooder.is_trusted(now);
+  if ((!is_due || has_stand_in) && !has_status_to_tell(now)) return;
   session.owes_beat = false;
   seal_and_send(Channel::kBeat, begin_datagram(now));
 }
@@ -417,13 +443,14 @@ Status Adjacency::own_status(Instant now) const {
           .database_digest = context_.database.digest()};
 }
 
-Bytes& Adjacency::begin_datagram(Instant now, bool leaving) {
+Bytes& Adjacency::begin_datagram(Instant now, Status extra) {
   Session& session = *session_;
   session.last_sent = own_status(now);
-  session.last_sent.leaving = leaving;
+  session.last_sent.leaving = extra.leaving;
   if (std::exchange(session.owes_control_beat, false))
     session.last_sent.waiting = false;  // Or it would ask back.
-  session.status_due = false;
+  session.last_sent.waiting |= extra.waiting;
+  session.status_due = session.owes_acknowledgement = false;
   session.unacknowledged_bytes = 0;
   context_.scratch.resize(kHeaderSize);
   append_status(context_.scratch, session.last_sent);

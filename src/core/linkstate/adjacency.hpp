@@ -96,7 +96,8 @@ class Adjacency {
         confirm;  // Repeated until a sealed datagram shows that the neighbour has the session.
     Status neighbor;
     Status last_sent;
-    Instant last_beat{};
+    Instant last_beat{};  // Of those that keep the session.
+    Instant last_quiet_news{};
     Instant last_asked{};
     Instant awaited_since{};  // The next acknowledgement.
     Instant end_of_gap = kNever;
@@ -105,6 +106,7 @@ class Adjacency {
     bool same_wiring = false;
     bool synced = false;
     bool status_due = false;
+    bool owes_acknowledgement = false;
     bool owes_beat = false;
     bool owes_control_beat = false;
     std::size_t unacknowledged_bytes = 0;
@@ -115,6 +117,7 @@ class Adjacency {
   void close_session(LinkCause cause, Instant now);
   void note_load(std::uint64_t counter, std::size_t bytes, Instant now);
   bool has_news_from(RouterId source);
+  void send_loads(Instant now);
   bool knows_enough(Instant now) const;
   bool may_come_up(Instant now);
   void set_status(LinkStatus status, LinkCause cause, Instant now);
@@ -128,8 +131,9 @@ class Adjacency {
   bool misses_beats(Instant now) const;
   bool misses_acknowledgement(Instant now) const;
   void ask_by_control_port(Instant now);
+  bool has_status_to_tell(Instant now) const;
   Status own_status(Instant now) const;
-  Bytes& begin_datagram(Instant now, bool leaving = false);
+  Bytes& begin_datagram(Instant now, Status extra = {});  // Its `waiting` and `leaving` are added.
   void seal_and_send(Channel channel, Bytes& datagram);
   void send_hello(const Hello& hello);
   void send(Channel channel, ByteView datagram);

@@ -36,6 +36,13 @@ constexpr Duration kDigestPatience = 1s;
 // Long enough, as a rule, for the neighbour's digest to show that it needs no backup.
 constexpr int kBackupBeats = 3;
 constexpr std::size_t kMostQuietAdverts = 12;
+// A beat socket holds all that every neighbour sends between two beats.
+constexpr std::size_t kMostQuietInFlight = 6;
+// A third of the window, so that acknowledgements come before it closes.
+constexpr std::size_t kMostUnawaited = 16;
+// The neighbour's, to read it; ours, to read the answer; and one to spare.
+constexpr int kQuietBeatsToAcknowledge = 3;
+constexpr Duration kLossMemory = 10s;
 // Bringing a link up takes several exchanges in a row. On a long one, recovery leaves no time for timeouts.
 constexpr Duration kLongLink = 100ms;
 constexpr Duration kSparesTime = 1500ms;
@@ -138,26 +145,48 @@ void Flooder::on_stored(AdvertKey key, AdvertVersion version, Urgency urgency, b
     }
     if (version <= theirs) return;
   }
+  if (urgency == Urgency::kQuietly && count_in_flight(Manner::kQuiet) >= kMostQuietInFlight)
+    urgency = Urgency::kAtNextBeat;
   queue(key, version.sequence, urgency, is_refresh);
+  if (urgency <= Urgency::kAtOnce && key.holds_links()) queue_unread_links(urgency);
 }
+
+// They may still lie at the neighbour's beat port, where news at the control port would overtake them.
+void Flooder::queue_unread_links(Urgency urgency) {
+  const auto may_be_unread = [](const InFlight& datagram) {
+    return datagram.manner == Manner::kQuiet && datagram.load.adverts.front().holds_links();
+  };
+  requeue(may_be_unread, urgency);
+}
+
+std::size_t Flooder::count_in_flight(Manner manner) const {
+  return std::ranges::count(in_flight_, manner, &InFlight::manner);
+}
+
+bool Flooder::is_trusted(Instant now) const {
+  return (capabilities_ & kFloodsCalmly) != 0 && now - kSparesTime >= first_sent_ && now >= distrusted_until_;
+}
+
+void Flooder::distrust(Instant now) { distrusted_until_ = now + kLossMemory; }
 
 // What can wait leaves with the first thing that cannot, so urgent news never arrives without its past.
 void Flooder::queue(AdvertKey key, Sequence sequence, Urgency urgency, bool is_refresh) {
   are_only_spares_due_ = false;
   if (due_.empty()) {
     beats_to_wait_ = kBackupBeats;
-    is_urgent_ = false;
+    urgency_ = urgency;
   }
   is_refresh ? due_.push_last(key) : due_.push(key, sequence);
-  is_urgent_ = is_urgent_ || urgency == Urgency::kAtOnce;
-  if (urgency != Urgency::kAsBackup) beats_to_wait_ = std::min(beats_to_wait_, is_urgent_ ? 0 : 1);
+  urgency_ = std::min(urgency_, urgency);
+  if (urgency != Urgency::kAsBackup)
+    beats_to_wait_ = std::min(beats_to_wait_, urgency == Urgency::kAtNextBeat ? 1 : 0);
 }
 
-void Flooder::queue_again(const Load& load) {
+void Flooder::queue_again(const Load& load, Urgency urgency) {
   are_only_spares_due_ = false;
   if (load.summary) summary_due_.push_back(*load.summary);
   for (const AdvertKey key : load.adverts) {
-    if (!awaited_.contains(key)) queue(key, Sequence{});  // Ahead of what has yet to be sent.
+    if (!awaited_.contains(key)) queue(key, Sequence{}, urgency);  // Ahead of what has yet to be sent.
   }
 }
 
@@ -171,8 +200,16 @@ void Flooder::queue_spares() {
   are_only_spares_due_ = true;
 }
 
-void Flooder::on_beat() {
+void Flooder::on_beat(bool is_overdue) {
+  // A failure's news cannot wait for the neighbour's beats to prove its loss.
+  for (InFlight& datagram : in_flight_) {
+    const bool is_link_news = datagram.manner == Manner::kAwaited && datagram.bytes <= kSmallDatagram &&
+                              !datagram.load.summary && datagram.load.adverts.front().holds_links();
+    if (is_overdue && is_link_news && !std::exchange(datagram.was_overdue, true)) ++datagram.spares;
+  }
   queue_spares();
+  // Other news is repeated in place of the beat, which wakes nobody.
+  requeue([](const InFlight& datagram) { return datagram.manner == Manner::kWaking; }, Urgency::kAtNextBeat);
   beats_to_wait_ = std::max(beats_to_wait_ - 1, 0);
   if (!std::exchange(heard_beat_, false)) return;
   for (InFlight& datagram : in_flight_) ++datagram.chances;
@@ -183,7 +220,7 @@ void Flooder::on_status(const Status& status, const Database& database, Instant 
   std::erase_if(in_flight_, [&](const InFlight& datagram) {
     if (!status.acknowledges(datagram.counter)) return false;
     const Duration round_trip = now - datagram.sent;
-    smoothed_round_trip_ += (round_trip - smoothed_round_trip_) / 8;
+    if (datagram.manner == Manner::kAwaited) smoothed_round_trip_ += (round_trip - smoothed_round_trip_) / 8;
     shortest_round_trip_ = std::min(shortest_round_trip_, round_trip);
     bytes_in_flight_ -= datagram.bytes;
     if (!due_.empty() || !summary_due_.empty()) window_growth_ += datagram.bytes;
@@ -204,14 +241,16 @@ void Flooder::learn_from_late_answers(const Status& status, Instant now) {
   given_up_.erase(given_up_.begin(), answered.base());
 }
 
-std::size_t Flooder::expire(Duration beat, Instant now) {
+std::size_t Flooder::expire(Duration beat, Duration quiet_beat, Instant now) {
   // An acknowledgement may wait for the neighbour's next beat, and then for ours to be read.
   const Duration timeout = (smoothed_round_trip_ * 3 / 2 + 3 * beat) * backoff_;
   bool was_ignored = false;
   const std::size_t expired = requeue([&](const InFlight& datagram) {
-    const Duration wait = datagram.chances < kChancesToAcknowledge ? kLongestWaitForBeats : Duration{};
+    const bool is_awaited = datagram.manner == Manner::kAwaited;
+    const Duration wait = std::max(datagram.chances < kChancesToAcknowledge ? kLongestWaitForBeats : 0ns,
+                                   is_awaited ? 0ns : kQuietBeatsToAcknowledge * quiet_beat);
     const bool is_lost = now - datagram.sent >= timeout + wait;
-    if (is_lost) given_up_.emplace_back(datagram.counter, datagram.sent);
+    if (is_lost && is_awaited) given_up_.emplace_back(datagram.counter, datagram.sent);
     was_ignored |= is_lost && datagram.chances >= kChancesToAcknowledge;
     return is_lost;
   });
@@ -223,6 +262,7 @@ std::size_t Flooder::expire(Duration beat, Instant now) {
     backoff_ = std::min(2 * backoff_, was_ignored ? kMaxBackoffIfHeard : kMaxBackoff);
     small_until_ = now + kSmallDatagramTime;
     window_growth_ = 0;
+    distrust(now);
   }
   return expired;
 }
@@ -232,10 +272,10 @@ void Flooder::resend_unacknowledged() {
   backoff_ = 1;
 }
 
-std::size_t Flooder::requeue(const std::function<bool(const InFlight&)>& is_lost) {
+std::size_t Flooder::requeue(const std::function<bool(const InFlight&)>& is_lost, Urgency urgency) {
   return std::erase_if(in_flight_, [&](const InFlight& datagram) {
     if (!is_lost(datagram)) return false;
-    queue_again(datagram.load);
+    queue_again(datagram.load, urgency);
     bytes_in_flight_ -= datagram.bytes;
     return true;
   });
@@ -288,8 +328,11 @@ bool Flooder::can_send(Instant now) const {
          in_flight_.size() < window() / kBytesPerDatagramInFlight && bytes_in_flight_ < window();
 }
 
-bool Flooder::can_send_quietly() const {
-  return !is_urgent_ && summary_due_.empty() && due_.size() <= kMostQuietAdverts;
+Flooder::Manner Flooder::manner(bool has_room_at_beat_port, Instant now) const {
+  if (urgency_ == Urgency::kPressing || !summary_due_.empty() || due_.size() > kMostQuietAdverts)
+    return Manner::kAwaited;
+  if (urgency_ >= Urgency::kQuietly) return has_room_at_beat_port ? Manner::kQuiet : Manner::kAwaited;
+  return is_trusted(now) && in_flight_.size() < kMostUnawaited ? Manner::kWaking : Manner::kAwaited;
 }
 
 std::size_t Flooder::datagram_size(std::size_t capacity, Instant now) const {
@@ -363,13 +406,14 @@ KeyRange Flooder::fill_summary(Bytes& datagram, std::size_t limit, const Databas
   return {due.first, rest.first - 1, due.without_prefixes};
 }
 
-void Flooder::sent(Load load, std::uint64_t counter, std::size_t bytes, Instant now) {
+void Flooder::sent(Load load, Manner manner, std::uint64_t counter, std::size_t bytes, Instant now) {
   if (std::exchange(are_only_spares_due_, false)) return;  // Its original is still awaited.
   first_sent_ = std::min(first_sent_, now);
   // Copies of a table would fill a slow link.
   const bool is_table = bytes > kSmallDatagram && !load.summary && load.adverts.front().holds_prefixes();
   const bool needs_spares = !is_table && shortest_round_trip_ >= kLongLink && now < first_sent_ + kSparesTime;
   in_flight_.push_back({.load = std::move(load),
+                        .manner = manner,
                         .counter = counter,
                         .bytes = bytes,
                         .sent = now,

@@ -23,6 +23,13 @@ class Flooder {
     std::vector<AdvertKey> adverts;
   };
 
+  // How a datagram leaves (rule F3).
+  enum class Manner : std::uint8_t {
+    kAwaited,  // It wakes the neighbour, which acknowledges it at once.
+    kWaking,   // The acknowledgement comes with a beat.
+    kQuiet,    // It is also read with the beats.
+  };
+
   // `round_trip` is the handshake's, and `capabilities` are the session's.
   Flooder(Duration beat, Duration round_trip, std::uint64_t capabilities);
 
@@ -37,11 +44,15 @@ class Flooder {
   void on_neighbor_has(AdvertKey key) { due_.erase(key); }
   void on_status(const Status& status, const Database& database, Instant now);
   void on_neighbor_beat() { heard_beat_ = true; }
-  void on_beat();
+  // Once a beat. `is_overdue` says that an awaited acknowledgement should have come by now.
+  void on_beat(bool is_overdue);
   bool waits_for_beats() const { return !due_.empty() && beats_to_wait_ > 0; }
+  // Whether what is sent can be expected to arrive, so that nobody need stay awake to see to it (rule F3).
+  bool is_trusted(Instant now) const;
+  void distrust(Instant now);
 
   // Returns how many datagrams it gave up on and queued again.
-  std::size_t expire(Duration beat, Instant now);
+  std::size_t expire(Duration beat, Duration quiet_beat, Instant now);
   void resend_unacknowledged();
   void compare_digests(std::uint64_t ours, std::uint64_t theirs, Instant now);
 
@@ -50,34 +61,38 @@ class Flooder {
   void pace_prefixes(Duration gap, Instant now);
   // When they may go on, if only that keeps them waiting.
   Instant end_of_gap(Instant now) const;
-  // Whether what there is to send is so little, and so far from urgent, that it need not wake the neighbour.
-  bool can_send_quietly() const;
+  // For what there is to send.
+  Manner manner(bool has_room_at_beat_port, Instant now) const;
   // Whether the beat port is being tried, since the control port seems to be blocked (rule F8).
   bool avoids_control_port(Instant now) const { return now < avoids_control_port_until_; }
   std::size_t datagram_size(std::size_t capacity, Instant now) const;
   // Appends one item, and more until `datagram` would exceed `limit`. Follow with sent().
   Load fill(Bytes& datagram, std::size_t limit, const Database& database, Instant now);
-  void sent(Load load, std::uint64_t counter, std::size_t bytes, Instant now);
+  void sent(Load load, Manner manner, std::uint64_t counter, std::size_t bytes, Instant now);
 
   bool has_caught_up() const { return has_summary() && awaited_.empty(); }
   // `heard` is when the neighbour last told its digest.
   bool is_out_of_step(Instant heard) const;
   // Prefixes are all that is still to come.
   bool knows_all_links() const { return has_link_summary() && awaited_links_ == 0; }
-  bool awaits_acknowledgement() const { return !in_flight_.empty(); }
+  bool awaits_acknowledgement() const { return count_in_flight(Manner::kAwaited) > 0; }
 
  private:
   struct InFlight {
     Load load;
+    Manner manner;
     std::uint64_t counter;
     std::size_t bytes;
     Instant sent;
     int chances = 0;  // Our beats since then that followed a beat of the neighbour's.
     int spares = 0;   // How often its load is yet to be sent again unasked.
+    bool was_overdue = false;
   };
 
-  void queue(AdvertKey key, Sequence sequence, Urgency urgency = Urgency::kAtOnce, bool is_refresh = false);
-  void queue_again(const Load& load);
+  void queue(AdvertKey key, Sequence sequence, Urgency urgency = Urgency::kPressing, bool is_refresh = false);
+  void queue_again(const Load& load, Urgency urgency = Urgency::kPressing);
+  void queue_unread_links(Urgency urgency);
+  std::size_t count_in_flight(Manner manner) const;
   void queue_spares();
   std::vector<AdvertKey> in_flight_within(KeyRange range) const;  // In order.
   void learn_from_late_answers(const Status& status, Instant now);
@@ -88,7 +103,8 @@ class Flooder {
   bool is_summary_next() const;
   AdvertKey fill_piece(Bytes& datagram);
   KeyRange fill_summary(Bytes& datagram, std::size_t limit, const Database& database);
-  std::size_t requeue(const std::function<bool(const InFlight&)>& is_lost);
+  std::size_t requeue(const std::function<bool(const InFlight&)>& is_lost,
+                      Urgency urgency = Urgency::kPressing);
 
   std::uint64_t capabilities_;
   bool puts_links_first_ = false;
@@ -101,7 +117,7 @@ class Flooder {
   std::size_t awaited_links_ = 0;                         // Of those.
   PartQueue due_;                                         // Never a key in awaited_.
   int beats_to_wait_ = 0;                                 // Before all of due_ is sent.
-  bool is_urgent_ = false;
+  Urgency urgency_ = Urgency::kAsBackup;                  // The greatest in due_.
   bool are_only_spares_due_ = false;
   Instant first_sent_ = kNever;
 
@@ -116,6 +132,7 @@ class Flooder {
   bool heard_beat_ = false;  // Since our last.
   Instant next_prefixes_{};
   Instant small_until_{};
+  Instant distrusted_until_{};
   Instant avoids_control_port_until_{};
 
   std::pair<std::uint64_t, std::uint64_t> digests_;

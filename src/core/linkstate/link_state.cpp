@@ -86,22 +86,23 @@ void LinkState::note_no_news(AdvertKey key, AdvertVersion version, Adjacency& fr
   const AdvertVersion held = database().find(key)->version();
   if (held != version && !is_on_circle(version.sequence)) return;
   from.on_stored(key, version, &from, Urgency::kAsBackup);
-  if (held > version) from.on_stored(key, held, nullptr, Urgency::kAtOnce);
+  if (held > version) from.on_stored(key, held, nullptr, Urgency::kPressing);
 }
 
 void LinkState::store(const Advert& advert, const Adjacency* from) {
   const AdvertKey key = advert.key();
   const AdvertVersion version = advert.version();
-  const bool is_news = !changes_nothing(advert, database());
+  const Effect effect = Effect::of(advert, database());
+  const bool is_news = effect.kind != Effect::Kind::kNone;
   const bool can_wait = from != nullptr && !is_news;
   if (from != nullptr && is_news) check_on_accused(advert, *from);
   context_.database.store(advert);
   context_.neighborhood.forget(key);
   tombstones_.note_stored(key);
   if (key.part == 0) note_release(advert);
-  for (const auto& [number, port] : ports_) {
-    port->on_stored(key, version, from, can_wait ? Urgency::kAtNextBeat : Urgency::kAtOnce, can_wait);
-  }
+  // Half a link becomes news only where it meets the other half, so its own go to every neighbour at once.
+  const Urgency urgency = can_wait ? effect.urgency() : std::min(effect.urgency(), Urgency::kAtOnce);
+  for (const auto& [number, port] : ports_) port->on_stored(key, version, from, urgency, can_wait);
   stored_.push_back(key);
   context_.shell.report(from != nullptr ? AdvertStored{key, version, from->settings().number}
                                         : AdvertStored{key, version, {}, &advert});
@@ -218,7 +219,9 @@ void LinkState::schedule_beat(bool on_beat, Instant now) {
   const Timers& timers = settings().timers;
   // A host that is short of CPU has none for beats that could only come late.
   const Duration quick_beat = std::clamp(context_.shell.workers_lateness(), timers.beat, timers.quiet_beat());
-  const Instant next = now + (rests ? timers.quiet_beat() : quick_beat);
+  // Quick beats come between the quiet ones, and do not move them.
+  if (on_beat && now + timers.beat >= next_quiet_beat_) next_quiet_beat_ = now + timers.quiet_beat();
+  const Instant next = std::min(next_quiet_beat_, now + (rests ? timers.quiet_beat() : quick_beat));
   next_beat_ = on_beat ? next : std::min(next_beat_, next);
 }
 

@@ -88,6 +88,7 @@ class LinkState {
   absl::btree_set<RouterId> with_several_parts_;
   std::vector<AdvertKey> stored_;
   Instant next_beat_;
+  Instant next_quiet_beat_{};
   Instant next_slice_{};
   Lateness lateness_;
 };

@@ -20,33 +20,52 @@ std::optional<AdvertLink> as_it_counts(RouterId router, std::optional<AdvertLink
 
 bool is_open(const Advert& part) { return Generation::of(part).value_or(Generation{}).is_open; }
 
+bool has_same_prefixes(const Advert& held, const Advert& advert) {
+  return held.lists_the_same_as(advert) && group_of(held) == group_of(advert) &&
+         (!is_open(held) || is_open(advert)) && decode_labels(held) == decode_labels(advert);
+}
+
+bool differs_beyond_links(const Advert& held, const Advert& advert) {
+  for (const std::uint8_t type : {AdvertItem::kFeatures, AdvertItem::kStandby}) {
+    if (!std::ranges::equal(held.item(type), advert.item(type))) return true;
+  }
+  return held.mode() != advert.mode() || held.is_drained() != advert.is_drained() ||
+         GroupStates::of(held) != GroupStates::of(advert) || held.is_retired() != advert.is_retired();
+}
+
+bool is_failure(const std::optional<AdvertLink>& was, const std::optional<AdvertLink>& is) {
+  return was && (!is || is->condition > std::max(was->condition, LinkCondition::kDrained));
+}
+
 }  // namespace
 
-bool changes_nothing(const Advert& advert, const Database& database) {
+Effect Effect::of(const Advert& advert, const Database& database) {
   const AdvertKey key = advert.key();
   const Advert* held = database.find(key);
-  if (held == nullptr) return false;
-  if (key.holds_prefixes()) {
-    if (decode_labels(*held) != decode_labels(advert)) return false;
-    return held->lists_the_same_as(advert) && group_of(*held) == group_of(advert) &&
-           (!is_open(*held) || is_open(advert));
+  if (held == nullptr) return {Kind::kOther};
+  if (key.holds_prefixes()) return {has_same_prefixes(*held, advert) ? Kind::kNone : Kind::kOther};
+  if (!key.holds_links()) return {held->says_the_same_as(advert) ? Kind::kNone : Kind::kLoads};
+  if (differs_beyond_links(*held, advert)) return {Kind::kOther};
+  Effect effect;
+  const auto compare = [&](std::optional<AdvertLink> was, std::optional<AdvertLink> is) {
+    if (was == is) return;
+    was = as_it_counts(key.origin, was, database);
+    is = as_it_counts(key.origin, is, database);
+    if (was == is) return;
+    effect.kind = std::max(effect.kind, is_failure(was, is) ? Kind::kFailure : Kind::kPlanned);
+  };
+  const AdvertLinks before = held->links();
+  const AdvertLinks after = advert.links();
+  for (const AdvertLink link : before) compare(link, after.find(link.port));
+  for (const AdvertLink link : after) {
+    if (!before.find(link.port)) compare(std::nullopt, link);
   }
-  if (!key.holds_links()) return held->says_the_same_as(advert);
-  if (held->mode() != advert.mode() || held->is_drained() != advert.is_drained() ||
-      GroupStates::of(*held) != GroupStates::of(advert) || held->is_retired() != advert.is_retired())
-    return false;
-  for (const std::uint8_t type : {AdvertItem::kFeatures, AdvertItem::kStandby}) {
-    if (!std::ranges::equal(held->item(type), advert.item(type))) return false;
-  }
-  for (const AdvertLinks links : {held->links(), advert.links()}) {
-    for (const AdvertLink link : links) {
-      const std::optional<AdvertLink> was = held->links().find(link.port);
-      const std::optional<AdvertLink> is = advert.links().find(link.port);
-      if (was != is && as_it_counts(key.origin, was, database) != as_it_counts(key.origin, is, database))
-        return false;
-    }
-  }
-  return true;
+  return effect;
+}
+
+Urgency Effect::urgency() const {
+  if (kind == Kind::kNone) return Urgency::kAtNextBeat;
+  return kind == Kind::kPlanned || kind == Kind::kLoads ? Urgency::kAtOnce : Urgency::kPressing;
 }
 
 void Neighborhood::forget(AdvertKey key) {

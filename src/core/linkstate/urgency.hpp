@@ -10,15 +10,31 @@
 
 namespace plantain {
 
+// From most to least.
 enum class Urgency : std::uint8_t {
-  kAtOnce,
+  kPressing,    // It wakes the neighbour, and the sender stays awake for the acknowledgement.
+  kAtOnce,      // It wakes the neighbour.
+  kQuietly,     // It leaves at once, and is read at the neighbour's next beat.
   kAtNextBeat,  // It changes nothing.
   kAsBackup,    // Another router has sent it there.
 };
 
-// Whether storing `advert` would leave every prefix and every link as it is, if only because the far end has
-// said worse.
-bool changes_nothing(const Advert& advert, const Database& database);
+// What storing an advertisement would change.
+struct Effect {
+  // From least to most.
+  enum class Kind : std::uint8_t {
+    kNone,     // No prefix and no link, if only because the far end has said worse.
+    kPlanned,  // Links' costs or drains, or links that are better.
+    kFailure,  // Links, of which some are gone, suspect or lossier.
+    kLoads,
+    kOther,
+  };
+
+  static Effect of(const Advert& advert, const Database& database);
+  Urgency urgency() const;
+
+  Kind kind = Kind::kNone;
+};
 
 // Remembers whom this router's neighbours have clean links to.
 class Neighborhood {

@@ -17,12 +17,14 @@ inline constexpr std::uint64_t kReadsRuns = 1 << 8;
 inline constexpr std::uint64_t kReadsPieces = 1 << 9;
 // It reads a summary that leaves prefixes out (rule F13).
 inline constexpr std::uint64_t kReadsLinkSummaries = 1 << 10;
+// It asks when it wants news acknowledged before the next beat (rule F3).
+inline constexpr std::uint64_t kFloodsCalmly = 1 << 11;
 // It takes a record that holds a jumbo packet (rule P6).
 inline constexpr std::uint64_t kReadsJumbos = 1 << 12;
 
 // Of this release.
 inline constexpr std::uint64_t kCapabilities = kAwaitsHeldAnswers | kReadsJumbos | kStatesFacts |
                                                kAllowsForLateness | kReadsRuns | kReadsPieces |
-                                               kReadsLinkSummaries;
+                                               kReadsLinkSummaries | kFloodsCalmly;
 
 }  // namespace plantain
