@@ -39,9 +39,12 @@ TEST(RouteTree, FollowsBatchesOfChangesAndSaysWhenItMoved) {
       for (EdgeIndex edge = 0; edge < graph.costs.size(); ++edge) {
         if (graph.costs[edge] != before.costs[edge]) changed.push_back(edge);
       }
-      const bool moved = tree.update(graph, changed);
+      std::vector<NodeIndex> moved;
+      const bool has_moved = tree.update(graph, changed, &moved);
+      ASSERT_EQ(has_moved, !moved.empty());
       ASSERT_NO_FATAL_FAILURE(expect_hop_by_hop(tree, graph, 0)) << "seed " << seed << " step " << step;
-      for (std::size_t node = 0; !moved && node < graph.shape->node_count(); ++node) {
+      for (std::size_t node = 0; node < graph.shape->node_count(); ++node) {
+        if (std::ranges::count(moved, node) > 0) continue;
         ASSERT_EQ(tree[node], old_tree[node]) << "seed " << seed;
       }
     }

@@ -23,10 +23,11 @@ constexpr auto kShareByHops = [] {
 OrderedViews::RoutedView::RoutedView(Graph view, RouterId self)
     : graph(std::move(view)), tree(graph, graph.shape->node_of(self).value_or(0)) {}
 
-bool OrderedViews::RoutedView::take(const Graph& latest, std::span<const EdgeIndex> edges) {
+bool OrderedViews::RoutedView::take(const Graph& latest, std::span<const EdgeIndex> edges,
+                                    std::vector<NodeIndex>& moved) {
   if (edges.empty()) return false;
   graph.costs.take_from(latest.costs, edges);
-  return tree.update(graph, edges);
+  return tree.update(graph, edges, &moved);
 }
 
 bool OrderedViews::RoutedView::is_moved_by(const Graph& latest, EdgeIndex edge) const {
@@ -166,17 +167,15 @@ OrderedViews::Due OrderedViews::take_due(const Timers& timers, Instant now) {
 }
 
 OrderedViews::Moves OrderedViews::advance(const Timers& timers, Instant now) {
-  Moves moves{reshaped_, reshaped_};
-  reshaped_ = false;
+  Moves moves{.has_new_shape = std::exchange(reshaped_, false)};
   // A change that alters no route is installed with the next one that does, or when it settles.
   if (!std::exchange(has_news_, false) && now < std::min(next_install_, next_settling_)) return moves;
   // An install moves the tree, and with it the turns of the changes that still wait.
   for (bool has_moved = true; has_moved;) {
     const Due due = take_due(timers, now);
-    has_moved = installed_.take(*latest_, due.installed);
-    moves.installed |= has_moved;
+    has_moved = installed_.take(*latest_, due.installed, moves.installed);
     moves.opens_ways |= due.opens_ways;
-    if (steady_ && steady_->take(*latest_, due.steady)) moves.steady = has_moved = true;
+    if (steady_ && steady_->take(*latest_, due.steady, moves.steady)) has_moved = true;
   }
   if (steady_ && steady_->graph.costs == installed_.graph.costs) steady_.reset();
   return moves;

@@ -16,10 +16,11 @@ namespace plantain {
 
 class OrderedViews {
  public:
-  // Whose default routes may have changed.
   struct Moves {
-    bool installed = false;
-    bool steady = false;
+    // The nodes to which each view's default route may have changed. With a new shape, all may have.
+    std::vector<NodeIndex> installed;
+    std::vector<NodeIndex> steady;
+    bool has_new_shape = false;
     bool opens_ways = false;  // Good news has settled, so sources may now use it.
   };
 
@@ -55,7 +56,7 @@ class OrderedViews {
   struct RoutedView {
     RoutedView(Graph view, RouterId self);
     // Both are about the costs in `latest`.
-    bool take(const Graph& latest, std::span<const EdgeIndex> edges);
+    bool take(const Graph& latest, std::span<const EdgeIndex> edges, std::vector<NodeIndex>& moved);
     bool is_moved_by(const Graph& latest, EdgeIndex edge) const;
 
     Graph graph;

@@ -10,18 +10,29 @@ constexpr Duration kCostMemory = 1400ms;
 // Under churn the next change comes sooner, so forgetting costs no table of its own.
 constexpr Duration kLongestMemory = 1800ms;
 
+DefaultRoute route_of(const GraphShape& shape, const TreeNode& route) {
+  if (route.first_port == PortNumber::kNone) return {};
+  const Address last = shape.near_end(route.parent);
+  return {.port = route.first_port,
+          .via_port = last.port,
+          .via = route.hops > 1 ? last.router : RouterId::kNone,
+          .distance = route.distance};
+}
+
 std::shared_ptr<const RouteTable> table_of(const GraphShape& shape, const RouteTree& tree) {
   auto routes = std::make_shared<RouteTable>(raw(shape.id_of(shape.node_count() - 1)) + 1);
-  for (std::size_t node = 0; node < shape.node_count(); ++node) {
-    const TreeNode& route = tree[node];
-    if (route.first_port == PortNumber::kNone) continue;
-    const Address last = shape.near_end(route.parent);
-    (*routes)[raw(shape.id_of(node))] = {.port = route.first_port,
-                                         .via_port = last.port,
-                                         .via = route.hops > 1 ? last.router : RouterId::kNone,
-                                         .distance = route.distance};
-  }
+  for (std::size_t node = 0; node < shape.node_count(); ++node)
+    (*routes)[raw(shape.id_of(node))] = route_of(shape, tree[node]);
   return routes;
+}
+
+// The table stays flat, since pages would cost every packet a load to save this copy.
+void patch(std::shared_ptr<const RouteTable>& table, const GraphShape& shape, const RouteTree& tree,
+           std::span<const NodeIndex> moved) {
+  if (moved.empty()) return;
+  auto routes = std::make_shared<RouteTable>(*table);
+  for (const NodeIndex node : moved) (*routes)[raw(shape.id_of(node))] = route_of(shape, tree[node]);
+  table = std::move(routes);
 }
 
 }  // namespace
@@ -42,16 +53,21 @@ void RouteKeeper::learn(GraphPtr latest, std::span<const EdgeIndex> repriced,
   recent_ = std::make_shared<RecentCosts>(RecentCosts{std::move(latest), std::move(former)});
 }
 
-void RouteKeeper::follow(const OrderedViews& views, OrderedViews::Moves moves, Instant now) {
+void RouteKeeper::follow(const OrderedViews& views, const OrderedViews::Moves& moves, Instant now) {
   const GraphShape& shape = *views.latest()->shape;
   if (views.steady_tree() == nullptr) {
     steady_ = nullptr;
-  } else if (moves.steady) {
+  } else if (moves.has_new_shape) {
     steady_ = table_of(shape, *views.steady_tree());
-  } else if (!steady_) {
-    steady_ = present_;
+  } else {
+    if (!steady_) steady_ = present_;
+    patch(steady_, shape, *views.steady_tree(), moves.steady);
   }
-  if (moves.installed) present_ = table_of(shape, views.tree());
+  if (moves.has_new_shape) {
+    present_ = table_of(shape, views.tree());
+  } else {
+    patch(present_, shape, views.tree(), moves.installed);
+  }
   if (recent_ && !recent_->former.empty() && now >= recent_->former.front().replaced + kLongestMemory)
     learn(recent_->latest, {}, {}, now);
 }

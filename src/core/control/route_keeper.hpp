@@ -17,7 +17,7 @@ class RouteKeeper {
   // suspect in between.
   void learn(GraphPtr latest, std::span<const EdgeIndex> repriced, std::span<const EdgeIndex> alarmed,
              Instant now);
-  void follow(const OrderedViews& views, OrderedViews::Moves moves, Instant now);
+  void follow(const OrderedViews& views, const OrderedViews::Moves& moves, Instant now);
   // Call it after follow(). `has_doubts` says whether any link is in doubt (rule M7).
   void hope(bool has_doubts);
 

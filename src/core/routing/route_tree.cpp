@@ -1,5 +1,7 @@
 #include "core/routing/route_tree.hpp"
 
+#include <algorithm>
+
 #include "core/routing/node_queue.hpp"
 
 namespace plantain {
@@ -46,7 +48,7 @@ class RouteTree::Repair {
   }
 
   // Returns whether any route may have changed.
-  bool run() {
+  bool run(std::vector<NodeIndex>* moved = nullptr) {
     for (const NodeIndex node : cut_) {
       for (EdgeIndex out = shape_.first_edge(node); out < shape_.end_edge(node); ++out) {
         offer(edges_[out].reverse);
@@ -56,9 +58,15 @@ class RouteTree::Repair {
     for (QueuedNode last{}; !queue_.empty();) {
       const QueuedNode next = queue_.top();
       queue_.pop();
-      if (next != last && next.first == nodes_[next.second].distance) changed |= settle(next.second);
+      if (next != last && next.first == nodes_[next.second].distance && settle(next.second)) {
+        changed = true;
+        if (moved != nullptr) moved->push_back(next.second);
+      }
       last = next;
     }
+    if (moved != nullptr)
+      std::ranges::copy_if(cut_, std::back_inserter(*moved),
+                           [this](NodeIndex node) { return !moved_[node]; });
     return changed;
   }
 
@@ -116,11 +124,12 @@ RouteTree::RouteTree(const Graph& graph, NodeIndex root) : nodes_(graph.shape->n
   repair.run();
 }
 
-bool RouteTree::update(const Graph& graph, std::span<const EdgeIndex> changed) {
+bool RouteTree::update(const Graph& graph, std::span<const EdgeIndex> changed,
+                       std::vector<NodeIndex>* moved) {
   Repair repair(graph, nodes_);
   for (const EdgeIndex edge : changed) repair.cut_if_dearer(edge);
   for (const EdgeIndex edge : changed) repair.offer(edge);
-  return repair.run();
+  return repair.run(moved);
 }
 
 std::vector<EdgeIndex> RouteTree::route_to(const GraphShape& shape, NodeIndex node) const {

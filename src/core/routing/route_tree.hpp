@@ -24,8 +24,9 @@ class RouteTree {
   RouteTree(const Graph& graph, NodeIndex root);
 
   // Follows a change to the costs of `changed`, in a graph of the same shape. Returns false only if
-  // the whole tree stayed as it was.
-  bool update(const Graph& graph, std::span<const EdgeIndex> changed);
+  // the whole tree stayed as it was. Appends every node whose route may have changed to `moved`.
+  bool update(const Graph& graph, std::span<const EdgeIndex> changed,
+              std::vector<NodeIndex>* moved = nullptr);
 
   const TreeNode& operator[](NodeIndex node) const { return nodes_[node]; }
 
