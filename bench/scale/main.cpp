@@ -16,15 +16,20 @@ struct Usage {
   double cpu_s = 0;
   double virtual_s = 0;
   double control_bytes = 0;
+  double beat_bytes = 0;
+  double wake_ups = 0;
 
   Usage operator-(const Usage& earlier) const {
-    return {cpu_s - earlier.cpu_s, virtual_s - earlier.virtual_s, control_bytes - earlier.control_bytes};
+    return {cpu_s - earlier.cpu_s, virtual_s - earlier.virtual_s, control_bytes - earlier.control_bytes,
+            beat_bytes - earlier.beat_bytes, wake_ups - earlier.wake_ups};
   }
 };
 
 Usage usage_of(const sim::Network& network) {
   return {static_cast<double>(std::clock()) / CLOCKS_PER_SEC, to_seconds(network.now().time_since_epoch()),
-          static_cast<double>(network.fabric().bytes_sent(Channel::kControl))};
+          static_cast<double>(network.fabric().bytes_sent(Channel::kControl)),
+          static_cast<double>(network.fabric().bytes_sent(Channel::kBeat)),
+          static_cast<double>(network.control_wake_ups())};
 }
 
 template <typename Phase>
@@ -70,11 +75,15 @@ void report(const Scenario& scenario) {
              boot.virtual_s, boot.cpu_s / routers * 1e3, boot.control_bytes / links / 1e3);
   std::fflush(stdout);
 
+  network.run_until(network.now() + 2s);  // New sessions acknowledge everything at once.
   const Usage idle = measure(network, [&] { network.run_until(network.now() + 1s); });
   const Usage churn = measure(network, [&] { play_events(network); });
-  fmt::print("each of {} changes: {:.0f} us of CPU per router, {:.0f} bytes per link\n", changes,
-             (churn.cpu_s - idle.cpu_s * churn.virtual_s) / routers / changes * 1e6,
-             churn.control_bytes / links / changes);
+  const auto per_change = [&](double Usage::*what) {
+    return (churn.*what - idle.*what * churn.virtual_s) / changes;
+  };
+  fmt::print("each of {} changes: {:.0f} us of CPU and {:.2f} wake-ups per router, {:.0f} bytes per link\n",
+             changes, per_change(&Usage::cpu_s) / routers * 1e6, per_change(&Usage::wake_ups) / routers,
+             (per_change(&Usage::control_bytes) + per_change(&Usage::beat_bytes)) / links);
   fmt::print("at the end: {}\n", sim::find_unrest(network).value_or("every router has the true topology"));
 }
 
@@ -90,6 +99,8 @@ int main(int argc, char** argv) try {
   app.add_option("topology", file)->required();
   app.add_option("--upgraded", upgraded)->check(CLI::Range(0.0, 1.0));
   app.add_option("--per-second", churn.per_second, "Changes")->check(CLI::Range(1.0, 1000.0));
+  app.add_option_function<int>("--seconds", [&](int seconds) { churn.to = seconds * 1s; })
+      ->check(CLI::Range(1, 600));
   app.add_flag_callback(
       "--router-events",
       [&] {

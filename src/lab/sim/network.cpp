@@ -92,6 +92,7 @@ void Network::run_until(Instant end) {
 void Network::take_turn(const Turn& turn) {
   Process& process = *routers_[turn.router].process;
   process.run(turn.thread);
+  control_wake_ups_ += turn.thread == Thread::kControl;
   if (process.has_exited()) kill(turn.router);
 }
 

@@ -29,6 +29,8 @@ class Network {
   const Transfers& transfers() const { return customers_.transfers(); }
   const NonceWatch& nonces() const { return nonces_; }
   std::uint64_t hops_off_default_routes() const { return hops_off_default_routes_; }
+  // Of all routers together.
+  std::uint64_t control_wake_ups() const { return control_wake_ups_; }
   // Null unless the router runs.
   const ControlPlane* control_of(RouterIndex router) const;
   // For the checker. Valid until the network runs on.
@@ -58,6 +60,7 @@ class Network {
   Customers customers_;
   NonceWatch nonces_;
   std::uint64_t hops_off_default_routes_ = 0;
+  std::uint64_t control_wake_ups_ = 0;
   TroubledPorts troubled_ports_;
   Diary diary_;
   LinkMeter link_meter_{{}};
