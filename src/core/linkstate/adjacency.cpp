@@ -224,7 +224,7 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   report_.counters.retransmissions += session.flooder.expire(timers.beat, timers.quiet_beat(), now);
   if (standing_.loss_grade() > 0) session.flooder.distrust(now);
   if (session.synced) {
-    session.flooder.compare_digests(context_.database.digest(), session.neighbor.database_digest, now);
+    session.flooder.compare_digests(context_.database, session.neighbor.database_digest, now);
   }
   if (is_coming_up() && !session.confirm && standing_.liveness() == Liveness::kUnproven &&
       now >= since() + timers.dead + 2 * session.round_trip) {

@@ -33,6 +33,7 @@ constexpr Duration kSmallDatagramTime = 2s;
 constexpr Duration kLongestBurst = 2ms;
 constexpr Duration kBeatPortTime = 2s;
 constexpr Duration kDigestPatience = 1s;
+constexpr std::size_t kPartsPerSlice = 256;
 // Long enough, as a rule, for the neighbour's digest to show that it needs no backup.
 constexpr int kBackupBeats = 3;
 constexpr std::size_t kMostQuietAdverts = 12;
@@ -216,7 +217,10 @@ void Flooder::on_beat(bool is_overdue) {
 }
 
 void Flooder::on_status(const Status& status, const Database& database, Instant now) {
-  if (status.database_digest == database.digest()) due_.clear();
+  if (status.database_digest == database.digest()) {
+    due_.clear();
+    next_slice_ = now + kDigestPatience;
+  }
   std::erase_if(in_flight_, [&](const InFlight& datagram) {
     if (!status.acknowledges(datagram.counter)) return false;
     const Duration round_trip = now - datagram.sent;
@@ -281,7 +285,8 @@ std::size_t Flooder::requeue(const std::function<bool(const InFlight&)>& is_lost
   });
 }
 
-void Flooder::compare_digests(std::uint64_t ours, std::uint64_t theirs, Instant now) {
+void Flooder::compare_digests(const Database& database, std::uint64_t theirs, Instant now) {
+  const std::uint64_t ours = database.digest();
   const bool is_new = ours == theirs || digests_ != std::pair(ours, theirs);
   digests_ = {ours, theirs};
   if (is_new) digests_since_ = now;
@@ -289,8 +294,23 @@ void Flooder::compare_digests(std::uint64_t ours, std::uint64_t theirs, Instant 
     next_summary_ = now + kDigestPatience;
   } else if (now >= next_summary_) {
     summary_due_ = {KeyRange{}};
-    next_summary_ = now + kDigestPatience;
+    next_summary_ = next_slice_ = now + kDigestPatience;
   }
+  if (ours == theirs || next_slice_ == Instant{}) next_slice_ = now + kDigestPatience;
+  if (now < next_slice_ || !is_new || awaits_acknowledgement() || !summary_due_.empty() ||
+      due_.size() > kMostQuietAdverts)
+    return;
+  summarize_next_slice(database);
+  next_slice_ = now + kDigestPatience;
+}
+
+// Rule F5. While news never pauses, digests cannot tell a lost part from one that is on its way.
+void Flooder::summarize_next_slice(const Database& database) {
+  const Database::Adverts& held = database.adverts();
+  auto end = held.lower_bound(KeyRange::key_of(slice_start_));
+  for (std::size_t parts = 0; parts < kPartsPerSlice && end != held.end(); ++parts) ++end;
+  const std::uint32_t last = end == held.end() ? UINT32_MAX : KeyRange::number_of(end->first) - 1;
+  summary_due_.push_back({std::exchange(slice_start_, last + 1), last});
 }
 
 bool Flooder::is_out_of_step(Instant heard) const {

@@ -54,7 +54,7 @@ class Flooder {
   // Returns how many datagrams it gave up on and queued again.
   std::size_t expire(Duration beat, Duration quiet_beat, Instant now);
   void resend_unacknowledged();
-  void compare_digests(std::uint64_t ours, std::uint64_t theirs, Instant now);
+  void compare_digests(const Database& database, std::uint64_t theirs, Instant now);
 
   bool can_send(Instant now) const;
   // Prefixes wait for this long after what has just been sent (rule F9).
@@ -94,6 +94,7 @@ class Flooder {
   void queue_unread_links(Urgency urgency);
   std::size_t count_in_flight(Manner manner) const;
   void queue_spares();
+  void summarize_next_slice(const Database& database);
   std::vector<AdvertKey> in_flight_within(KeyRange range) const;  // In order.
   void learn_from_late_answers(const Status& status, Instant now);
   bool has_advert_due(Instant now) const;
@@ -138,6 +139,8 @@ class Flooder {
   std::pair<std::uint64_t, std::uint64_t> digests_;
   Instant digests_since_{};
   Instant next_summary_{};
+  Instant next_slice_{};
+  std::uint32_t slice_start_ = 0;
 };
 
 }  // namespace plantain
