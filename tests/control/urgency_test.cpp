@@ -1,6 +1,9 @@
 // Rule F6: news wakes each router about once, and every router still gets it.
 #include <gtest/gtest.h>
 
+#include <array>
+#include <set>
+
 #include "control/fake_network.hpp"
 #include "core/forward/prefix_table.hpp"
 
@@ -63,6 +66,98 @@ TEST(Urgency, TheSecondEndsNewsOfAFailureWakesNobodyButReachesAll) {
   net[1].plane->set_carrier(PortNumber{1}, false, net.now());
   EXPECT_LE(net.run_until([&] { return net[5].version_of(1) > before; }, 1s), 2 * Timers{}.beat + 5ms);
   EXPECT_EQ(wake_ups, 0);
+}
+
+// Routers 0, 1 and 2 form a triangle. From 2, by 3, lies a site: core routers 4 and 5, and the stub 6.
+class OverTrustedLinks : public testing::Test {
+ protected:
+  void start(Mode stubs_mode) {
+    net[5].settings.mode = Mode::kMultipath;
+    net[6].settings.mode = stubs_mode;
+    net.start_all();
+    net.run(2s);
+    net.lose = [this](const Flight& flight) {
+      if (flight.channel != Channel::kData) ++datagrams;
+      if (flight.channel != Channel::kControl) return false;
+      ++wake_ups[flight.to];
+      return flight.to == 4 && losses-- > 0;
+    };
+  }
+
+  Duration time_to_hear(std::size_t router) {
+    const AdvertVersion before = net[router].version_of(0);
+    return net.run_until([&] { return net[router].version_of(0) > before; }, 1s);
+  }
+
+  void fail_link() { net[0].plane->set_carrier(PortNumber{1}, false, net.now()); }
+
+  FakeNetwork net{7, {{0, 1}, {0, 2}, {1, 2}, {2, 3}, {3, 4}, {4, 5}, {4, 6}, {5, 6}}};
+  std::array<int, 7> wake_ups{};
+  int datagrams = 0;
+  int losses = 0;  // To come, on the only way to the site.
+};
+
+TEST_F(OverTrustedLinks, APlannedChangeTakesOneDatagramForEachRouterAndNoQuickBeat) {
+  start(Mode::kMultipath);
+  net.run(1s);
+  const int at_rest = std::exchange(datagrams, 0);
+  raise_cost(net, 0);
+  std::set<Instant> beats;
+  for (const Instant end = net.now() + 1s; net.now() < end; net.run(1ms))
+    beats.insert(net[3].plane->next_beat());
+  EXPECT_TRUE(net.databases_agree());
+  EXPECT_EQ(datagrams, at_rest + 6);
+  EXPECT_LE(beats.size(), 11U);
+}
+
+TEST_F(OverTrustedLinks, LostNewsOfAFailureIsRepeatedWithinThreeBeats) {
+  start(Mode::kMultipath);
+  losses = 1;
+  fail_link();
+  EXPECT_LE(time_to_hear(6), 3 * Timers{}.beat + 5ms);
+}
+
+TEST_F(OverTrustedLinks, ALostPlannedChangeIsRepeatedAndTheNextIsAwaited) {
+  start(Mode::kMultipath);
+  losses = 1;
+  raise_cost(net, 0);
+  EXPECT_LE(time_to_hear(6), 5 * Timers{}.quiet_beat());
+  net.run(1s);
+  losses = 1;
+  raise_cost(net, 0);
+  EXPECT_LE(time_to_hear(6), Timers{}.quiet_beat());
+}
+
+TEST_F(OverTrustedLinks, ALegacyStubHearsOfAFarFailureWithoutBeingWoken) {
+  start(Mode::kLegacy);
+  fail_link();
+  EXPECT_LE(time_to_hear(6), 5ms);
+  EXPECT_EQ(wake_ups[6], 0);
+  EXPECT_EQ(wake_ups[5], 1);
+}
+
+TEST_F(OverTrustedLinks, AnUpgradedStubIsWoken) {
+  start(Mode::kMultipath);
+  fail_link();
+  net.run(5ms);
+  EXPECT_EQ(wake_ups[6], 1);
+}
+
+TEST_F(OverTrustedLinks, ALegacyStubIsWokenWhenARouterIsCutOff) {
+  start(Mode::kLegacy);
+  fail_link();
+  net.run(1s);
+  net[2].plane->set_carrier(PortNumber{1}, false, net.now());
+  net.run(5ms);
+  EXPECT_EQ(wake_ups[6], 1);
+}
+
+TEST_F(OverTrustedLinks, ALegacyRouterThatRoutesCrossIsWoken) {
+  net[5].settings.ports[0].cost = 20;
+  start(Mode::kLegacy);
+  fail_link();
+  net.run(5ms);
+  EXPECT_EQ(wake_ups[6], 1);
 }
 
 // Router 0 is linked to 1, 2 and 3, which reach router 5 through 4.

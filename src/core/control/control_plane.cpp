@@ -243,7 +243,7 @@ void ControlPlane::advance(Instant now) {
   }
   parts.doubts.advance(now);
   const OrderedViews::Moves moves = parts.views.advance(settings().timers, now);
-  parts.routes.follow(parts.views, moves, now);
+  parts.link_state.review_spared(parts.routes.follow(parts.views, moves, now), now);
   parts.routes.hope(parts.doubts.table() != nullptr);
   parts.prefixes.advance(parts.routes.table(),
                          parts.start.look(parts.link_state.ports(), *parts.routes.table(), now), now);

@@ -26,6 +26,10 @@ std::shared_ptr<const RouteTable> table_of(const GraphShape& shape, const RouteT
   return routes;
 }
 
+Cost reach_of(const DefaultRoute& route) {
+  return route.port == PortNumber::kNone ? kUnusable : route.distance / kStandbyPenalty;
+}
+
 // The table stays flat, since pages would cost every packet a load to save this copy.
 void patch(std::shared_ptr<const RouteTable>& table, const GraphShape& shape, const RouteTree& tree,
            std::span<const NodeIndex> moved) {
@@ -53,7 +57,7 @@ void RouteKeeper::learn(GraphPtr latest, std::span<const EdgeIndex> repriced,
   recent_ = std::make_shared<RecentCosts>(RecentCosts{std::move(latest), std::move(former)});
 }
 
-void RouteKeeper::follow(const OrderedViews& views, const OrderedViews::Moves& moves, Instant now) {
+bool RouteKeeper::follow(const OrderedViews& views, const OrderedViews::Moves& moves, Instant now) {
   const GraphShape& shape = *views.latest()->shape;
   if (views.steady_tree() == nullptr) {
     steady_ = nullptr;
@@ -63,6 +67,7 @@ void RouteKeeper::follow(const OrderedViews& views, const OrderedViews::Moves& m
     if (!steady_) steady_ = present_;
     patch(steady_, shape, *views.steady_tree(), moves.steady);
   }
+  const std::shared_ptr<const RouteTable> before = present_;
   if (moves.has_new_shape) {
     present_ = table_of(shape, views.tree());
   } else {
@@ -70,6 +75,10 @@ void RouteKeeper::follow(const OrderedViews& views, const OrderedViews::Moves& m
   }
   if (recent_ && !recent_->former.empty() && now >= recent_->former.front().replaced + kLongestMemory)
     learn(recent_->latest, {}, {}, now);
+  return moves.has_new_shape || std::ranges::any_of(moves.installed, [&](NodeIndex node) {
+           const std::size_t router = raw(shape.id_of(node));
+           return reach_of((*before)[router]) != reach_of((*present_)[router]);
+         });
 }
 
 // A router that only suspect links lead to keeps its distance just while packets can wait for it.

@@ -17,7 +17,8 @@ class RouteKeeper {
   // suspect in between.
   void learn(GraphPtr latest, std::span<const EdgeIndex> repriced, std::span<const EdgeIndex> alarmed,
              Instant now);
-  void follow(const OrderedViews& views, const OrderedViews::Moves& moves, Instant now);
+  // Returns whether a router has been cut off or brought back, or left to a last resort or freed from one.
+  bool follow(const OrderedViews& views, const OrderedViews::Moves& moves, Instant now);
   // Call it after follow(). `has_doubts` says whether any link is in doubt (rule M7).
   void hope(bool has_doubts);
 

@@ -73,6 +73,7 @@ class Adjacency {
   Instant since() const { return report_.since; }
   RouterId neighbor() const { return report_.neighbor; }
   bool is_held_down(Instant now) const { return standing_.is_held_down(now); }
+  bool is_trusted(Instant now) const { return session_ && session_->flooder.is_trusted(now); }
   bool is_up_ahead_of_prefixes() const { return status() >= LinkStatus::kUp && !session_->synced; }
   // The neighbour is heard, and yet the two databases stay different.
   bool is_out_of_step() const;

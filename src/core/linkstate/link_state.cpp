@@ -9,6 +9,8 @@ namespace {
 // Leaves the control thread idle between slices of a large change of prefixes.
 constexpr Duration kSliceInterval = 5ms;
 constexpr Duration kTwinMemory = 3s;
+// A stub that has not heard sends packets at most its link's round trip out of their way.
+constexpr Duration kHarmlessDetour = 2ms;
 
 }  // namespace
 
@@ -102,10 +104,36 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
   if (key.part == 0) note_release(advert);
   // Half a link becomes news only where it meets the other half, so its own go to every neighbour at once.
   const Urgency urgency = can_wait ? effect.urgency() : std::min(effect.urgency(), Urgency::kAtOnce);
-  for (const auto& [number, port] : ports_) port->on_stored(key, version, from, urgency, can_wait);
+  for (const auto& [number, port] : ports_) {
+    const bool is_spared = from != nullptr && can_spare(*port, *from, effect);
+    if (is_spared) spared_.emplace_back(number, key);
+    port->on_stored(key, version, from, is_spared ? Urgency::kQuietly : urgency, can_wait);
+  }
   stored_.push_back(key);
   context_.shell.report(from != nullptr ? AdvertStored{key, version, from->settings().number}
                                         : AdvertStored{key, version, {}, &advert});
+}
+
+bool LinkState::can_spare(const Adjacency& port, const Adjacency& from, const Effect& effect) {
+  Neighborhood& around = context_.neighborhood;
+  if (&port == &from || !port.is_trusted(next_beat_) ||
+      !around.can_do_without(port.neighbor(), settings().id, effect) ||
+      around.are_linked(from.neighbor(), port.neighbor()))
+    return false;
+  const LinkFigures figures = context_.shell.link_figures(port.settings().number);
+  return std::chrono::microseconds(figures.gauges(LinkGauge::kRoundTripMicroseconds)) <= kHarmlessDetour;
+}
+
+void LinkState::review_spared(bool has_changed_reach, Instant now) {
+  if (has_changed_reach && !spared_.empty()) {
+    for (const auto& [number, key] : spared_) {
+      if (Adjacency* port = find_port(number))
+        port->on_stored(key, database().find(key)->version(), nullptr, Urgency::kPressing);
+    }
+    for (const auto& [number, port] : ports_) port->send_control(now);
+    schedule_beat(false, now);
+  }
+  spared_.clear();
 }
 
 // Rule L3. Traffic goes on entering a dead router until the last of its neighbours has noticed.

@@ -49,6 +49,10 @@ class LinkState {
 
   // All of its timers run on the beat, which is quick only while something is awaited (rule F7).
   News advance(Instant now);
+  // Call it after each advance(). The stubs that were left to read its news at their next beat are woken
+  // after all if that has cut a router off or brought one back, since they choose their packets' egress (rule
+  // F6).
+  void review_spared(bool has_changed_reach, Instant now);
   Instant next_beat() const { return next_beat_; }
   Instant next_wake() const;
 
@@ -70,6 +74,7 @@ class LinkState {
   void take_received(Adjacency& from);
   void note_no_news(AdvertKey key, AdvertVersion version, Adjacency& from) const;
   void store(const Advert& advert, const Adjacency* from);
+  bool can_spare(const Adjacency& port, const Adjacency& from, const Effect& effect);
   void check_on_accused(const Advert& advert, const Adjacency& from);
   void schedule_beat(bool on_beat, Instant now);
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
@@ -87,6 +92,7 @@ class LinkState {
   absl::btree_set<RouterId> without_groups_;
   absl::btree_set<RouterId> with_several_parts_;
   std::vector<AdvertKey> stored_;
+  std::vector<std::pair<PortNumber, AdvertKey>> spared_;
   Instant next_beat_;
   Instant next_quiet_beat_{};
   Instant next_slice_{};

@@ -53,6 +53,7 @@ Effect Effect::of(const Advert& advert, const Database& database) {
     is = as_it_counts(key.origin, is, database);
     if (was == is) return;
     effect.kind = std::max(effect.kind, is_failure(was, is) ? Kind::kFailure : Kind::kPlanned);
+    effect.ends.insert(effect.ends.end(), {key.origin, (was ? was : is)->far_end.router});
   };
   const AdvertLinks before = held->links();
   const AdvertLinks after = advert.links();
@@ -77,19 +78,42 @@ const Neighborhood::Links& Neighborhood::links_of(RouterId router) {
   for (std::uint16_t part = 0; is_new && part < kLinkParts; ++part) {
     const Advert* advert = database_.find({router, part});
     if (advert == nullptr) continue;
+    Links& links = entry->second;
+    if (part == 0) links.is_legacy = advert->mode() == Mode::kLegacy;
+    links.has_last_resorts |= advert->is_drained() || !advert->item(AdvertItem::kStandby).empty();
     for (const AdvertLink link : advert->links()) {
-      ++entry->second.count;
-      if (link.condition <= LinkCondition::kDrained) entry->second.clean.push_back(link.far_end.router);
+      ++links.count;
+      links.has_last_resorts |= link.condition == LinkCondition::kDrained;
+      if (link.condition <= LinkCondition::kDrained) links.clean.push_back(link);
     }
   }
   return entry->second;
 }
 
-bool Neighborhood::lists(RouterId router, RouterId other) {
-  const std::vector<RouterId>& clean = links_of(router).clean;
-  return std::find(clean.begin(), clean.end(), other) != clean.end();
+std::optional<std::uint32_t> Neighborhood::listed_cost(RouterId router, RouterId other) {
+  for (const AdvertLink& link : links_of(router).clean) {
+    if (link.far_end.router == other) return link.cost;
+  }
+  return std::nullopt;
 }
 
-bool Neighborhood::are_linked(RouterId a, RouterId b) { return lists(a, b) && lists(b, a); }
+bool Neighborhood::are_linked(RouterId a, RouterId b) { return listed_cost(a, b) && listed_cost(b, a); }
+
+bool Neighborhood::can_do_without(RouterId stub, RouterId self, const Effect& effect) {
+  if (effect.ends.empty()) return false;
+  const Links& links = links_of(stub);
+  if (!links.is_legacy || links.count != 2 || links.clean.size() != 2) return false;
+  const RouterId other = links.clean[links.clean[0].far_end.router == self ? 1 : 0].far_end.router;
+  for (const RouterId router : {stub, self, other}) {
+    if (std::ranges::count(effect.ends, router) > 0 || links_of(router).has_last_resorts) return false;
+  }
+  const auto passes_it_by = [&](RouterId from, RouterId to) {
+    const auto direct = listed_cost(from, to);
+    const auto in = listed_cost(from, stub);
+    const auto out = listed_cost(stub, to);
+    return direct && in && out && *direct < *in + *out;
+  };
+  return passes_it_by(self, other) && passes_it_by(other, self);
+}
 
 }  // namespace plantain

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <vector>
 
@@ -34,6 +35,7 @@ struct Effect {
   Urgency urgency() const;
 
   Kind kind = Kind::kNone;
+  absl::InlinedVector<RouterId, 4> ends;  // Of the links that change, if nothing else does.
 };
 
 // Remembers whom this router's neighbours have clean links to.
@@ -44,16 +46,21 @@ class Neighborhood {
   // The database stored this part.
   void forget(AdvertKey key);
   bool are_linked(RouterId a, RouterId b);
+  // Whether `stub`, a neighbour of `self`, forwards as well without knowing of this: it keeps no paths, no
+  // default route crosses it, and its two ways out are linked.
+  bool can_do_without(RouterId stub, RouterId self, const Effect& effect);
   std::size_t link_count(RouterId router) { return links_of(router).count; }
 
  private:
   struct Links {
     std::size_t count = 0;
-    std::vector<RouterId> clean;
+    std::vector<AdvertLink> clean;  // Or drained.
+    bool is_legacy = false;
+    bool has_last_resorts = false;
   };
 
   const Links& links_of(RouterId router);
-  bool lists(RouterId router, RouterId other);
+  std::optional<std::uint32_t> listed_cost(RouterId router, RouterId other);
 
   const Database& database_;
   absl::btree_map<RouterId, Links> links_;
