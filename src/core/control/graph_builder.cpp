@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "core/wire/features.hpp"
@@ -37,10 +38,16 @@ constexpr bool shows_new_alarm(std::uint8_t before, std::uint8_t count) {
 std::vector<Link> links_of(const std::vector<Link>& listed, const GraphShape* old) {
   std::vector<Link> links;
   std::vector<bool> taken(listed.size());
-  const auto find = [&](Address end) {
-    const auto found = std::lower_bound(listed.begin(), listed.end(), end,
-                                        [](const Link& link, Address a) { return link.a < a; });
-    return found != listed.end() && found->a == end ? found - listed.begin() : -1;
+  std::vector<std::uint32_t> starts(listed.empty() ? 0 : raw(listed.back().a.router) + 2);  // By router.
+  for (const Link& link : listed) ++starts[raw(link.a.router) + 1];
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  const auto find = [&](Address end) -> std::ptrdiff_t {
+    const std::size_t router = raw(end.router);
+    if (router + 1 >= starts.size()) return -1;
+    for (std::uint32_t index = starts[router]; index < starts[router + 1]; ++index) {
+      if (listed[index].a == end) return index;
+    }
+    return -1;
   };
   for (std::size_t i = 0; i < listed.size(); ++i) {
     const auto back = listed[i].a < listed[i].b ? find(listed[i].b) : -1;

@@ -35,6 +35,9 @@ GraphShape::GraphShape(std::vector<RouterId> routers, std::span<const Link> link
 }
 
 std::optional<NodeIndex> GraphShape::node_of(RouterId id) const {
+  // Most networks number their routers from 1, without gaps.
+  if (const std::size_t usual = raw(id) - std::size_t{1}; usual < ids_.size() && ids_[usual] == id)
+    return usual;
   const auto found = std::lower_bound(ids_.begin(), ids_.end(), id);
   if (found == ids_.end() || *found != id) return std::nullopt;
   return found - ids_.begin();
