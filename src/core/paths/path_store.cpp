@@ -108,7 +108,8 @@ void PathStore::follow_costs(const Views& before) {
     return is_clean(before[view]->costs[edge]) != is_clean(after[view]->costs[edge]);
   };
   for (const EdgeIndex edge : changed[kSettled]) {
-    if (has_flipped(kSettled, edge)) mark_users_stale({&edge, 1});
+    // A failure struck its paths out when it was heard.
+    if (has_flipped(kSettled, edge) && is_clean(after[kLatest]->costs[edge])) mark_users_stale({&edge, 1});
   }
   // Whether a pair is worth a search depends on the links at its two ends, used or not.
   const GraphShape& shape = *latest()->shape;
