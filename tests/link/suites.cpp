@@ -32,6 +32,20 @@ bool was_graded(const TwoEnds::End& end) {
   return has_verdict(end, [](const LinkVerdict& verdict) { return verdict.loss_grade > 0; });
 }
 
+// Each end's first.
+std::string tell_grades(const TwoEnds& pair) {
+  std::ostringstream told;
+  for (const int index : {0, 1}) {
+    for (const auto& [time, verdict] : pair.ends[index].verdicts) {
+      if (verdict.loss_grade == 0) continue;
+      told << "; at " << index << ": grade " << +verdict.loss_grade << " after "
+           << (time - TwoEnds::kStart) / 1ms;
+      break;
+    }
+  }
+  return told.str();
+}
+
 bool was_silent(const TwoEnds::End& end) {
   return has_verdict(end, [](const LinkVerdict& verdict) { return verdict.liveness >= Liveness::kSilent; });
 }
@@ -102,12 +116,17 @@ Outcome play_full_link(std::uint64_t seed) {
   if (stalls) stall_hosts(pair, 0.3, 200ms);
   std::vector<Flow> flows{{load * mbps}, kVoice};
   if (has_traffic_back) flows.push_back({.mbps = 0.3 * mbps, .from = 1});
-  play(pair, flows, 2s);
+  Duration unknown_for{};
+  play(pair, flows, 2s, [&, start = pair.now] {
+    if (pair.ends[0].gauge(LinkGauge::kLearntBytesPerSecond) == 0) unknown_for = pair.now - start;
+  });
   std::ostringstream story;
   story << "mbps=" << mbps << " delay=" << delay / 1ms << " queue=" << queue / 1ms << " load=" << load
         << " told=" << is_told << " stalls=" << stalls << " back=" << has_traffic_back
         << " workers=" << pair.ends[0].workers.size();
-  return {measure_full_link(pair, flows, 8s, 0.93), story.str()};
+  Outcome outcome{measure_full_link(pair, flows, 8s, 0.93), story.str() + tell_grades(pair)};
+  outcome.figures["rate_unknown_s"] = unknown_for / 1.0s;
+  return outcome;
 }
 
 Outcome play_link_with_room(std::uint64_t seed) {
@@ -170,7 +189,7 @@ Outcome play_tcp(std::uint64_t seed) {
   std::ostringstream story;
   story << "mbps=" << mbps << " delay=" << delay / 1ms << " queue=" << queue / 1ms << " flows=" << count
         << " ecn=" << is_ecn_capable << " workers=" << pair.ends[0].workers.size();
-  return {measure_full_link(pair, {kVoice}, 7s, 0.94, advance), story.str()};
+  return {measure_full_link(pair, {kVoice}, 7s, 0.94, advance), story.str() + tell_grades(pair)};
 }
 
 std::vector<Outcome> play_seeds(Suite suite, std::uint64_t first, std::size_t count) {
