@@ -37,7 +37,9 @@ TEST(Campaign, FailsNoMoreOftenThanBefore) {
 }
 
 TEST(Campaign, FullLinksCollapseNoMoreOftenThanBefore) {
-  expect_no_more_often(play_seeds(play_full_link, 1, 120 / kFewerSeeds), "under_half", 0.02);
+  const std::vector<Outcome> outcomes = play_seeds(play_full_link, 1, 120 / kFewerSeeds);
+  expect_no_more_often(outcomes, "under_half", 0.02);
+  expect_no_more_often(outcomes, "graded", 0.05);
 }
 
 TEST(Campaign, LinksWithRoomLoseNoMoreOftenThanBefore) {

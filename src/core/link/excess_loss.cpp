@@ -14,7 +14,6 @@ constexpr double kMostOwnLoss = 0.6;
 void ExcessLoss::add(const Round& round, bool is_probing) {
   const Losses& losses = round.losses;
   const double allowed = (tolerated() + (is_probing ? 0 : kStrayLoss)) * losses.count;
-  in_dips_.missing = std::max(in_dips_.missing - round.overtaken, 0.0);
   // As many as were overtaken may only seem lost in the next round.
   excess_ = std::max(excess_ + losses.missing - allowed, -round.overtaken);
   if (losses.missing <= 0 && !round.is_behind)

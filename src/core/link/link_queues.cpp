@@ -86,7 +86,10 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
   for_each([&](ClassQueue& queue) {
     queue.own_pace = paces.own[raw(queue.traffic_class)];
     if ((!is_paced || has_room_) && queue.own_pace == kUnpaced) return;
-    queue.stream.give_up_queued(std::min(kLongestWaitWithoutRoom, of_use), now);
+    // In runs, since each leaves a gap at the neighbour, and a report can describe only so many.
+    if (const Duration longest = std::min(kLongestWaitWithoutRoom, of_use);
+        queue.stream.queue_delay(now) >= longest)
+      queue.stream.give_up_queued(longest - 2 * kShortestRound, now);
     // A repair that cannot arrive in time gives way to what can.
     if (queue.stream.queue_delay(now) > Pie::target_for(kSlowestLink))
       queue.stream.give_up_repairs(of_use, now);

@@ -29,6 +29,8 @@ constexpr double kSlowestPace = 0.4 * kSlowestLink;
 // The first step above a ceiling. Two rates within the second are near each other.
 constexpr double kSureRise = 1.03;
 constexpr double kUnsureRise = 1.25;
+// Each test of a sure ceiling costs a short queue or a few losses, so tests are this far apart.
+constexpr Duration kCruise = 600ms;
 // The pace grows by a factor of e for so many seconds of surplus, and with the cube of the time pressed.
 constexpr double kSurplusSeconds = 0.07;
 constexpr double kPressedSeconds = 0.87;
@@ -100,7 +102,10 @@ void RateController::watch(const Round& round, Instant now) {
   is_draining_ &= queues;
   // A round counts only if the loss had begun before it, and so any bucket was empty.
   const bool drops = loss_.has_begun() && round.losses.missing > 0;
-  loss_.add(round, is_probing);
+  if (round.first.sent < last_dip_ended_ + 2 * kShortestRound)
+    loss_.note_overtaken_after_dip(round.overtaken);
+  const bool is_above_ceiling = is_probing && dip_ && round.last.sent > cruises_until(*dip_);
+  loss_.add(round, is_above_ceiling);
   if (std::max(round.rate(), lately_) < kSlowestPace * kUnsureRise && !round.is_behind) loss_.end();
   const bool is_losing = loss_.has_begun() && (round.losses.missing > 0 || round.is_behind);
   if (is_losing) last_excess_ = now;
@@ -111,7 +116,7 @@ void RateController::watch(const Round& round, Instant now) {
   if (!queues && !loss_.has_begun()) spell_ = {};
   if (round.had_pause) return;
   if (queues || drops || (goes_on && loss_.has_begun())) spell_ = spell_.halved() + round;
-  const bool is_for_loss = drops && loss_.is_convincing(spell_.losses.count, is_probing);
+  const bool is_for_loss = drops && loss_.is_convincing(spell_.losses.count, is_above_ceiling);
   if ((is_for_loss || queues) && (goes_on || is_alert) && spell_.rate() >= kSlowestPace * kUnsureRise)
     return begin_dip(round, is_for_loss, now);
   if (!dip_) return;
@@ -158,7 +163,9 @@ void RateController::plan_dip(Dip& dip, const Round& round, Instant now) {
   const Duration by_dip = std::min(dip.to_drain, kMostDrainedByDip);
   dip.trickles_until = dip.begins + duration_of((dip.to_drain - by_dip) / 1.0s / (1 - trickle() / arrived_));
 
-  const double expected_losses = dip.was_sure ? 1 : 3 * ExcessLoss::kConvincing;
+  // Once a short dip has lost anything, a long one measures the link's own loss.
+  const double expected_losses =
+      dip.was_sure && loss_.own() <= kHarmlessLoss ? 1 : 3 * ExcessLoss::kConvincing;
   const double datagrams =
       dip.is_for_loss ? expected_losses / std::max(dip.symptom.losses.share(), kHarmlessLoss) : 0;
   const Duration length = std::max({duration_of(by_dip / 1.0s / (1 - kDip)), kShortestRound,
@@ -178,14 +185,18 @@ void RateController::follow_dip(Dip& dip, const Round& round, Instant now) {
   // It makes no new gaps until reports can describe them all, or the flood's datagrams have expired.
   if (round.is_behind && dip.was_overrun && now < dip.begins + 2 * (kPaceMemory + round_trip()))
     dip.ends = std::max(dip.ends, now + 2 * kShortestRound);
+  dip.is_steady &= is_within(kSameRate, round.rate(), arrived_);
   if (round.last.sent > dip.begins) {
+    note_draining(dip, round, now);
     add_surplus(std::min(round.arrived / arrived_ - round.seconds, -rise_.surplus));
     if (round.last.sent >= dip.ends) judge_dip(dip, round.queue, now);
     return;
   }
   if (round.had_pause || round.is_behind || (!dip.is_for_loss && has_rested(round))) return;
   if (round.queue > least_queue() || (dip.is_for_loss && round.losses.missing > 0)) {
-    dip.symptom = dip.symptom + round;
+    // The first rounds may be from before the link shrank.
+    const bool has_slowed = !dip.is_for_loss && round.rate() * kUnsureRise < arrived_;
+    dip.symptom = (has_slowed ? dip.symptom.halved() : dip.symptom) + round;
     return plan_dip(dip, round, now);
   }
   dip.queue_before = round.queue;
@@ -193,8 +204,24 @@ void RateController::follow_dip(Dip& dip, const Round& round, Instant now) {
   if (!is_sure() && round.rate() > kUnsureRise * ceiling()) lift_pace();
 }
 
+// Only a bottleneck delivers the same whether it is sent more or much less.
+void RateController::note_draining(Dip& dip, const Round& round, Instant now) {
+  // The jitter is no guide here: a queue that drains fast counts as jitter.
+  if (round.queue <= least_queue() - 2 * jitter() || round.had_pause || round.is_behind) return;
+  dip.drained = dip.drained + round;
+  const Duration fall = duration_of(dip.drained.sending_seconds - dip.drained.seconds);
+  if (!is_sure() && !wavered_ && dip.is_steady && fall > kMostDrainedByDip && has_drained_at_ceiling(dip))
+    prove_ceiling(now);
+}
+
+void RateController::prove_ceiling(Instant now) {
+  rate_ = ceiling();
+  found_full_ = last_near_rate_ = now;
+}
+
 void RateController::judge_dip(Dip& dip, Duration queue, Instant now) {
   dip.is_judged = true;
+  last_dip_ended_ = dip.ends;
   // What the dip lost beyond the link's own share, and would have lost if it had made no difference.
   const double lost = dip.losses.missing - dip.losses.count * loss_.own();
   const double expected = dip.losses.count * (dip.symptom.losses.share() - loss_.own());
@@ -205,7 +232,8 @@ void RateController::judge_dip(Dip& dip, Duration queue, Instant now) {
 
   const Duration fall = dip.queue_before - queue;
   const bool still_queues = queue > least_queue();
-  is_draining_ = still_queues && (queue > kLongestRoute || (dip.to_drain > 0ns && fall > dip.to_drain / 3));
+  is_draining_ = still_queues && (queue > kLongestRoute || has_drained_at_ceiling(dip) ||
+                                  (dip.to_drain > 0ns && fall > dip.to_drain / 3));
   const bool is_routes_own = still_queues && !is_draining_;
   if (is_routes_own && has_loss_ended && -fall < kMostDrainedByDip) {
     meter_.forget_delays();
@@ -220,10 +248,12 @@ void RateController::judge_dip(Dip& dip, Duration queue, Instant now) {
   if (is_found_again) found_full_ = now;
   const double unexplained = dip.symptom.sent * (1 - loss_.own());
   const bool was_flooded = time_to_send(unexplained - dip.symptom.arrived, arrived_) > kLongestRoute;
+  // A longer route may end by chance, and so may a loss, but hardly both at once.
+  const bool had_overflowed = dip.is_for_loss && dip.met_a_queue && dip.was_overrun && !still_queues &&
+                              expected >= ExcessLoss::kConvincing && dip.losses.missing <= 1;
   if (is_cured && is_telling) {
-    if (!is_found_again && !was_flooded && !is_within(kUnsureRise, ceiling(), rate_)) return;
-    rate_ = ceiling();
-    found_full_ = last_near_rate_ = now;
+    if (is_found_again || was_flooded || had_overflowed || is_within(kUnsureRise, ceiling(), rate_))
+      prove_ceiling(now);
   } else if (!is_found_again && rate_ == 0 && unexplained < kUnsureRise * dip.symptom.arrived) {
     lift_pace();
   }
@@ -238,6 +268,8 @@ void RateController::note_limited(Duration waited, Instant now) {
   if (!dip_) return;
   last_limited_ = std::max(last_limited_, now);
   if (waited > 2 * kAcknowledgementDelay && now > last_backlog_) press(*dip_, waited, now);
+  // What gathered in a silence is no sign that the link has grown, and would flood it.
+  if (rate_ > 0 && meter_.has_paused()) last_used_ = now;
   // A stale pace only smooths bursts. What it would hold back for long tests the link anew.
   if (!is_pace_in_use(now) && waited > kLongQueue) lift_pace();
   update_pace(now);
@@ -248,7 +280,7 @@ void RateController::note_limited(Duration waited, Instant now) {
 void RateController::press(const Dip& dip, Duration waited, Instant now) {
   if (now - waited > last_backlog_) backlog_since_ = now - waited;
   const Duration passed = now - std::max(std::exchange(last_backlog_, now), backlog_since_);
-  if (now < backlog_since_ + kLongQueue || now < dip.ends || is_capped_ || is_troubled_) return;
+  if (now < backlog_since_ + kLongQueue || now < cruises_until(dip) || is_capped_ || is_troubled_) return;
   if (dip.is_judged) rise_.pressed += passed / 1.0s;
   const double surplus = std::max(rise_.surplus - kUsualDatagram / arrived_, 0.0);
   rise_.lead = std::exp(surplus / kSurplusSeconds + std::pow(rise_.pressed / kPressedSeconds, 3));
@@ -263,7 +295,8 @@ void RateController::update_pace(Instant now) {
     pace_ = now < dip_->trickles_until ? trickle() : kDip * (dip_->is_for_loss ? arrived_ : ceiling());
     return;
   }
-  const double ahead = rise_.lead * (is_sure() ? kSureRise : kUnsureRise);
+  const double ahead = now < cruises_until(*dip_) ? 1 - (kSureRise - 1) / 2
+                                                  : rise_.lead * (is_sure() ? kSureRise : kUnsureRise);
   if (ahead > kMostAhead) return lift_pace();
   pace_ = ahead * ceiling();
   const double window = pace_ * ((round_trip() + kMostInFlight) / 1.0s) + kFewestInRound * kUsualDatagram;
@@ -321,6 +354,15 @@ bool RateController::is_pace_in_use(Instant now) const {
 // The link may have been idle during it.
 bool RateController::has_rested(const Round& round) const {
   return round.sent < kDip * arrived_ * round.sending_seconds && round.queue / 1.0s < round.sending_seconds;
+}
+
+bool RateController::has_drained_at_ceiling(const Dip& dip) const {
+  return dip.drained.seconds > 0 && is_within(kSureRise, dip.drained.rate(), arrived_);
+}
+
+// A link that has grown must be found soon, and on a long one the answers take much of that time.
+Instant RateController::cruises_until(const Dip& dip) const {
+  return dip.ends + (dip.was_sure && is_sure() ? std::max(kCruise - round_trip(), 0ns) : 0ns);
 }
 
 Duration RateController::least_queue() const {

@@ -44,7 +44,7 @@ class RateController {
   bool suspects_congestion(Instant now) const;
   // When a ceiling was last proven.
   Instant found_full() const { return found_full_; }
-  double own_loss() const { return loss_.own(); }
+  double own_loss() const { return loss_.proven_own(); }
   Duration delay_of(TrafficClass traffic_class) const { return meter_.delay_of(traffic_class); }
   Duration round_trip() const { return meter_.round_trip(); }
   Duration jitter() const { return meter_.jitter(); }
@@ -65,6 +65,8 @@ class RateController {
     bool was_overrun = false;  // What arrived did not follow what was sent, so the queue is no longer route.
     Duration to_drain{};
     Duration queue_before{};
+    Tally drained;          // The rounds in which it still met a queue.
+    bool is_steady = true;  // Every round since it began has arrived at about the ceiling.
 
     Losses losses;
     bool is_judged = false;
@@ -82,6 +84,8 @@ class RateController {
   void plan_dip(Dip& dip, const Round& round, Instant now);
   void follow_dip(Dip& dip, const Round& round, Instant now);
   void judge_dip(Dip& dip, Duration queue, Instant now);
+  void note_draining(Dip& dip, const Round& round, Instant now);
+  void prove_ceiling(Instant now);
   void shorten_trickle(Instant sent, Duration delay, Instant now);
   void add_surplus(double seconds);
   void press(const Dip& dip, Duration waited, Instant now);
@@ -92,6 +96,8 @@ class RateController {
   bool is_sure() const;
   bool is_pace_in_use(Instant now) const;
   bool has_rested(const Round& round) const;
+  bool has_drained_at_ceiling(const Dip& dip) const;
+  Instant cruises_until(const Dip& dip) const;
   Duration least_queue() const;
   double trickle() const;
 
@@ -113,6 +119,7 @@ class RateController {
   std::uint32_t answered_ = 0;  // The odometer, at the latest that is no longer in flight.
   bool is_capped_ = false;
 
+  Instant last_dip_ended_{};
   Instant last_limited_{};
   Instant backlog_since_{};
   Instant last_backlog_{};

@@ -79,6 +79,7 @@ class RoundMeter {
   void forget_delays() { delays_ = {}; }
   void forget_delay(TrafficClass traffic_class) { delays_[raw(traffic_class)] = {}; }
 
+  bool has_paused() const { return open_.had_pause; }
   std::uint32_t odometer() const { return odometer_; }
   Duration delay_of(TrafficClass traffic_class) const { return delays_[raw(traffic_class)].lasting(); }
   // Of the slowest class, with no queue.

@@ -1,0 +1,40 @@
+// Rules L5 to L7: how soon a full link's rate and faults are known, and how soon its drops end.
+#include <gtest/gtest.h>
+
+#include "link/flows.hpp"
+
+namespace plantain {
+namespace {
+
+TEST(FullLinkTiming, ASurgeIntoAQueueTeachesTheRateInTimeForPrices) {
+  for (const Duration queue : {50ms, 200ms, 1000ms}) {
+    TwoEnds pair;
+    pair.set_both({.delay = 10ms, .mbps = 5, .queue = queue});
+    settle(pair);
+    play(pair, {{8}}, 800ms);
+    EXPECT_NEAR(pair.ends[0].links.figures(kPort)->rate(0) * 8e-6, 5, 0.3) << queue / 1ms;
+  }
+}
+
+TEST(FullLinkTiming, VoiceSeldomMeetsTheQueueThatTestsTheRate) {
+  TwoEnds pair;
+  pair.set_both({.delay = 25ms, .mbps = 50, .queue = 100ms});
+  settle(pair);
+  const std::vector<Flow> flows{{70}, {0.2, 200, kVoiceTos}};
+  play(pair, flows, 3s);
+  const Instant steady = pair.now;
+  play(pair, flows, 5s);
+  pair.run_for(1s);
+  EXPECT_LT(pair.delay_quantile(0.7, steady, kVoiceTos), 26500us);
+}
+
+TEST(FullLinkTiming, WhatAQueueGivesUpLeavesTheReportsRoomToTellTheRate) {
+  TwoEnds pair;
+  pair.set_both({.delay = 300ms, .mbps = 50, .queue = 0ms, .bucket_bytes = 1'250'000});
+  settle(pair);
+  play(pair, {{200}}, 10s);
+  EXPECT_NEAR(pair.ends[0].links.figures(kPort)->rate(0) * 8e-6, 50, 5);
+}
+
+}  // namespace
+}  // namespace plantain
