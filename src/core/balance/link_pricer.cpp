@@ -92,6 +92,12 @@ bool LinkPricer::note(const LinkReading& reading, Instant now, absl::FunctionRef
   return load && step(*load, is_contested_ && price_round() > 0, now);
 }
 
+void LinkPricer::note_unrated(const LinkReading& reading, Instant now) {
+  history_ = std::exchange(*this, {}).history_;
+  history_.add(reading, now);
+  history_.keep_last(2);
+}
+
 // Ways that open cannot be why a link was empty before. More likely they bring its load back.
 void LinkPricer::note_new_ways(Instant now) {
   if (low_since_ >= now) new_ways_until_ = now + kNewWaysTime;
@@ -203,9 +209,10 @@ double LinkPricer::fall_for(LinkLoad load, double error) const {
 
 bool LinkPricer::step(LinkLoad load, bool is_hemmed_in, Instant now) {
   const bool rises = load.share > load_aimed_at(price());
-  // The rate may be wrong, and only real loss may thin a disjoint pair.
-  const double highest =
-      now < last_refusal_ + kRefusalMemory ? kHighestPrice : std::max(kPriceWhenFull, price());
+  // The rate may be wrong, and only real loss or a queue that stands may thin a disjoint pair.
+  const double highest = now < last_refusal_ + kRefusalMemory || stays_pressed_
+                             ? kHighestPrice
+                             : std::max(kPriceWhenFull, price());
   if (rises && price() >= highest) return false;
   const bool was_contested = std::exchange(is_contested_, false) && now < last_step_ + kStepMemory;
   unanswered_rises_ =

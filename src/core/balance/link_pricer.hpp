@@ -18,6 +18,8 @@ class LinkPricer {
   // Call it about every kInterval. Returns whether the price has changed. `price_round` is by WayPrices.
   bool note(
       const LinkReading& reading, Instant now, absl::FunctionRef<double()> price_round = [] { return 0.0; });
+  // In place of note(), for a link with no rate and no price. Once it has a rate, these readings count too.
+  void note_unrated(const LinkReading& reading, Instant now);
   // Sources have just begun to use a link that came back or got cheaper.
   void note_new_ways(Instant now);
   // The round trip to the sources of its traffic, as far as that is known.

@@ -1,6 +1,7 @@
 // What one direction of a link has been offered lately, and how far that count can be trusted.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <vector>
 
@@ -26,7 +27,9 @@ class LoadHistory {
     rate_ = reading.rate;
   }
   void clear() { samples_.clear(); }
-  void keep_last() { samples_ = {samples_.back()}; }
+  void keep_last(std::ptrdiff_t count = 1) {
+    samples_.erase(samples_.begin(), samples_.end() - std::min(count, std::ssize(samples_)));
+  }
 
   // Between readings, which are numbered from 0 to this.
   std::size_t intervals() const { return samples_.empty() ? 0 : samples_.size() - 1; }

@@ -23,7 +23,7 @@ bool LoadReporter::note(Address link, const LinkReading& reading, const Graph& g
     is_repriced = port.pricer.note(priced, now, [&] { return ways_.round(link, graph); });
     if (is_repriced) port.pricer.expect_delay(ways_.delay_to(link.router, priced.rate, graph));
   } else {
-    port.pricer = {};
+    port.pricer.note_unrated(reading, now);
   }
   const bool is_longer = port.length.note(reading, now);
   return port.gauge.note(reading, port.pricer.price_for(link.port), is_repriced, now) || is_longer;
