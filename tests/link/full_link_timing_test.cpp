@@ -16,6 +16,19 @@ TEST(FullLinkTiming, ASurgeIntoAQueueTeachesTheRateInTimeForPrices) {
   }
 }
 
+TEST(FullLinkTiming, AQueueThatDrainsOfItselfDropsNothing) {
+  for (const double mbps : {1, 2}) {
+    TwoEnds pair;
+    pair.set_both({.delay = 2ms, .mbps = mbps, .queue = 50ms});
+    tell_capacity(pair.ends[0], mbps);
+    settle(pair);
+    play(pair, {{1.15 * mbps}}, 1200ms);
+    const Instant relieved = pair.now;
+    play(pair, {{0.8 * mbps}}, 3s);
+    EXPECT_EQ(lost_since(pair, relieved + 250ms), 0) << mbps;
+  }
+}
+
 TEST(FullLinkTiming, VoiceSeldomMeetsTheQueueThatTestsTheRate) {
   TwoEnds pair;
   pair.set_both({.delay = 25ms, .mbps = 50, .queue = 100ms});

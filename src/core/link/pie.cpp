@@ -39,11 +39,17 @@ void Pie::update(std::size_t queued_bytes, double rate, Instant now) {
   if (std::isinf(rate)) *this = {};
   if (std::isinf(rate) || now < updated_ + kUpdateInterval) return;
   if (now > last_long_ + kLongestBurst) *this = {};
-  updated_ = now;
+  const Duration passed = now - std::exchange(updated_, now);
   const double target = target_for(rate) / 1.0s;
   const double delay = static_cast<double>(queued_bytes) / rate;
   const double last_delay = std::exchange(last_delay_, delay);
   target_bytes_ = target * rate;
+  const double seconds = passed / 1.0s;
+  const double kept = std::exp(-seconds / std::chrono::duration<double>(kLongestBurst).count());
+  lately_ = passed > kLongestBurst
+                ? Lately{}
+                : Lately{lately_.seconds * kept + seconds, lately_.growth * kept + delay - last_delay,
+                         lately_.judged * kept, lately_.dropped * kept};
 
   if (std::max(delay, last_delay) >= target / 2) last_long_ = now;
   const double change = (kAlpha * (delay - target) + kBeta * (delay - last_delay)) * scale_for(probability_);
@@ -52,9 +58,26 @@ void Pie::update(std::size_t queued_bytes, double rate, Instant now) {
   probability_ = std::clamp(probability_, 0.0, 1.0);
 }
 
-// Drops are spaced evenly, and not drawn (section 5.4).
+// Unlike the RFC: once prices or routes have taken the excess away, what is left of the queue costs no
+// packet.
 QueueVerdict Pie::judge(std::size_t queued_bytes, bool is_ecn_capable) {
   const auto bytes = static_cast<double>(queued_bytes);
+  QueueVerdict verdict = draw(bytes, is_ecn_capable);
+  if (verdict == QueueVerdict::kDrop && drains_unaided() && bytes <= kLimitInTargets * target_bytes_)
+    verdict = is_ecn_capable ? QueueVerdict::kMark : QueueVerdict::kQueue;
+  ++lately_.judged;
+  lately_.dropped += verdict == QueueVerdict::kDrop ? 1 : 0;
+  return verdict;
+}
+
+// The queue would have shrunk even with the packets that were dropped.
+bool Pie::drains_unaided() const {
+  return (lately_.seconds + lately_.growth) * lately_.judged <
+         lately_.seconds * (lately_.judged - lately_.dropped);
+}
+
+// Drops are spaced evenly, and not drawn (section 5.4).
+QueueVerdict Pie::draw(double bytes, bool is_ecn_capable) {
   if (bytes > kLimitInTargets * target_bytes_) return QueueVerdict::kDrop;
   if (bytes < target_bytes_ / 2) return QueueVerdict::kQueue;
   // The probability takes long to grow under a slight overload, and a mark costs no packet.

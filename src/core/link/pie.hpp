@@ -24,6 +24,9 @@ class Pie {
   QueueVerdict judge(std::size_t queued_bytes, bool is_ecn_capable);
 
  private:
+  QueueVerdict draw(double queued_bytes, bool is_ecn_capable);
+  bool drains_unaided() const;
+
   Instant updated_{};
   Instant last_long_{};    // When the queue was last at half its target or more.
   double last_delay_ = 0;  // In seconds.
@@ -31,6 +34,14 @@ class Pie {
   double probability_ = 0;
   double accumulated_ = 0;
   bool has_marked_ = false;
+
+  // Sums that fade within about kLongestBurst.
+  struct Lately {
+    double seconds = 0;
+    double growth = 0;  // Of the delay.
+    double judged = 0;
+    double dropped = 0;
+  } lately_;
 };
 
 }  // namespace plantain
