@@ -29,6 +29,18 @@ TEST(FullLinkTiming, AQueueThatDrainsOfItselfDropsNothing) {
   }
 }
 
+TEST(FullLinkTiming, ADroppedClassIsFoundAsSoonAsOnALinkWithRoom) {
+  TwoEnds pair;
+  pair.set_both({.delay = 2ms, .mbps = 20, .queue = 50ms});
+  settle(pair);
+  const std::vector<Flow> flows{{30}, {0.08, 200, kVoiceTos}};
+  play(pair, flows, 3s);
+  ASSERT_EQ(pair.ends[0].verdict().loss_grade, 0U);
+  pair.ends[0].fibre.filters_out = [](ByteView, std::uint8_t tos) { return tos == kVoiceTos; };
+  play(pair, flows, 700ms);
+  EXPECT_EQ(pair.ends[0].verdict().loss_grade, kWorstLossGrade);
+}
+
 TEST(FullLinkTiming, VoiceSeldomMeetsTheQueueThatTestsTheRate) {
   TwoEnds pair;
   pair.set_both({.delay = 25ms, .mbps = 50, .queue = 100ms});

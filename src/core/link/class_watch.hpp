@@ -24,6 +24,7 @@ class ClassWatch {
     std::vector<Instant> witnesses;  // When some of what is unanswered was sent.
     Instant last_strike{};
     std::size_t strikes = 0;
+    std::size_t sends_since_strike = 0;
   };
 
   std::array<Class, kTrafficClasses> classes_;
