@@ -93,6 +93,28 @@ TEST_F(WatchedLink, ARateThatNobodyStatedIsForgottenInTheEnd) {
   EXPECT_FALSE(is_out());
 }
 
+TEST_F(WatchedLink, AMendedOneReturnsThoughExplicitPathsKeepItFull) {
+  reading.stated_rate = 2e6;
+  ASSERT_EQ(run(3s, 2, 1), 1);
+  stays = 1;
+  run(1s, 2.05, 1.9);
+  EXPECT_FALSE(is_out());
+}
+
+TEST_F(WatchedLink, OneThatWasFullIsNotKeptOutByAProbeThatCannotFit) {
+  reading.stated_rate = 2e6;
+  reading.waits_for_class_pace = true;
+  ASSERT_EQ(run(1s, 2.5, 2), 1);
+  reading.waits_for_class_pace = false;
+  run(11s, 2.5, 0);
+  EXPECT_FALSE(is_out());
+}
+
+TEST_F(WatchedLink, OneThatNoProbePassesIsTriedByItsTrafficInTheEnd) {
+  reading.stated_rate = 10e6;
+  EXPECT_EQ(run(11min, 2, 1), 2);
+}
+
 TEST_F(WatchedLink, StatingTheLowerRateEndsTheVerdict) {
   reading.stated_rate = 10e6;
   EXPECT_EQ(run(2s, 2, 1), 1);

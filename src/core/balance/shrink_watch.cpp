@@ -39,6 +39,12 @@ ProbeOrder probe_for(double traffic, double load, double most, double known_rate
 void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
   if (log.latest().stated_rate != stated_rate_) *this = {};
   stated_rate_ = log.latest().stated_rate;
+  // No verdict is for good, whatever keeps probes from passing. By then a rate that nobody stated is taken to
+  // have been lowered on purpose.
+  if (remedy_ != Remedy::kNone && now >= left_ + kMemory) {
+    shown_rate_ = proven_rate_ = 0;
+    come_back(now);
+  }
   if (!log.covers(kSpan)) return;
   if (remedy_ != Remedy::kNone) {
     review(log, ways, now);
@@ -49,7 +55,7 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
     fails_a_class_ = log.is_overrun(kSpan, waits_for_class_pace) && log.has_refused(kSpan);
     if (fails_a_class_ || has_shrunk(log)) consider_leaving(log, ways, now);
   }
-  PLANTAIN_INVARIANT(remedy_ != Remedy::kNone || probe_.rate == 0);
+  PLANTAIN_INVARIANT(remedy_ == Remedy::kNone ? probe_.rate == 0 : now < left_ + kMemory);
 }
 
 // A policer's bucket shows a rate that the link does not have, and then passes the probe too. So a link that
@@ -101,13 +107,10 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
     short_until_ = now + kTrialTime;
     return come_back(now + departures_.hold(kTrialTime, kLongestHold, now));
   }
-  // By then a rate that nobody stated is taken to have been lowered on purpose.
-  if (stated_rate_ == 0 && now >= left_ + kMemory) {
-    shown_rate_ = proven_rate_ = 0;
-    return come_back(now);
-  }
   // The class's limit may be the link's own, which no probe will exceed.
-  if (stated_rate_ == 0 && fails_a_class_ &&
+  const bool has_room_for_probe =
+      before_leaving_.delivered + kProbedMargin * traffic_ < kProbedShare * stated_rate_;
+  if (fails_a_class_ && !has_room_for_probe &&
       now >= left_ + kRelapseWithin + departures_.hold(kTrialTime, kLongestHold, now))
     return come_back(now);
   if (now < left_ + kSettling / 2) return;
@@ -139,9 +142,12 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
                                      : probe_for(traffic_ - load / kProbedMargin, load, expected_rate(),
                                                  before_leaving_.delivered);
   has_come_back_ |= has_passed_;
+  // TCP on explicit paths overruns a mended link too, and leaves no room for a probe. It must then deliver
+  // clearly more than would get it left again.
   const bool carries_enough =
-      !fails_a_class_ && load >= std::min(kShrunkShare * expected_rate(), kProbedMargin * traffic_);
-  if (has_passed_ || (carries_enough && !is_overrun)) return come_back(now);
+      is_overrun ? std::min(load, present.delivered) >= (kShrunkShare + kProbedShare) / 2 * expected_rate()
+                 : load >= std::min(kShrunkShare * expected_rate(), kProbedMargin * traffic_);
+  if (has_passed_ || (carries_enough && !fails_a_class_)) return come_back(now);
   if (is_overrun || now < left_ + departures_.hold(kSettling / 2, kLongestHold, now)) wanted.rate = 0;
   wanted.is_for_limited_class = fails_a_class_;
   // A policer's bucket can pass a short train, and it is mostly policers that limit a class.
