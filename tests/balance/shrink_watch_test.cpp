@@ -21,10 +21,11 @@ class WatchedLink : public ::testing::Test {
       const double carried = std::min(offered, 10 * tokens_);
       tokens_ -= carried / 10;
       reading.offered_bytes += offered / 10;
-      reading.refused_bytes += (offered - carried) / 10;
+      (finds_pace ? reading.refused_bytes : reading.undelivered_bytes) += (offered - carried) / 10;
+      reading.repairs += offered > carried && underlay_drops ? 1 : 0;
       reading.delivered_bytes += carried / 10;
-      reading.waits_for_pace = offered > carried && queues;
-      reading.rate = offered > carried ? carried : reading.stated_rate;
+      reading.waits_for_pace = offered > carried && queues && finds_pace;
+      reading.rate = offered > carried && finds_pace ? carried : reading.stated_rate;
       play_probe(rate * 1e6 - carried);
       log_.note(reading, now_ += 100ms);
       watch.note(
@@ -47,6 +48,8 @@ class WatchedLink : public ::testing::Test {
   double bucket = 0;  // In megabytes.
   bool passes_probes = false;
   bool queues = true;
+  bool finds_pace = true;
+  bool underlay_drops = false;
 
  private:
   void play_probe(double room) {
@@ -76,6 +79,23 @@ TEST_F(WatchedLink, WhatIsRefusedForABusyNeighbourIsNoShrinking) {
   run(2s, 2, 10);
   queues = false;
   EXPECT_EQ(run(10s, 2, 0.5), 0);
+}
+
+TEST_F(WatchedLink, ACollapseNeedsNoPaceToBeFound) {
+  finds_pace = false;
+  underlay_drops = true;
+  EXPECT_EQ(run(5s, 6, 2), 0);
+  EXPECT_EQ(run(700ms, 2, 0.2), 1);
+  run(1500ms, 2, 10);
+  EXPECT_FALSE(is_out());
+}
+
+TEST_F(WatchedLink, WhatASlowNeighbourLeavesUnreadOrDropsIsNoCollapse) {
+  finds_pace = false;
+  run(5s, 2, 10);
+  EXPECT_EQ(run(2s, 2, 0.2), 0);
+  underlay_drops = reading.has_busy_host = true;
+  EXPECT_EQ(run(2s, 2, 0.2), 0);
 }
 
 TEST_F(WatchedLink, ItStaysOutUntilItIsMended) {

@@ -50,17 +50,41 @@ double DeliveryLog::sent_rate(std::size_t span) const {
   return admitted_rate(span) - rate_of(&LinkReading::queued_bytes, span);
 }
 
-// A link that delivers nothing is silent, which is for its timers to judge. What is refused for a neighbour
-// that is short of CPU has waited in no queue.
-bool DeliveryLog::is_overrun(std::size_t span, bool (*has_queue)(const LinkReading&)) const {
+// A link that delivers nothing is silent, which is for its timers to judge.
+bool DeliveryLog::mostly_delivers_with(std::size_t span, bool (*condition)(const LinkReading&)) const {
   if (!covers(span)) return false;
-  std::size_t queues = 0;
+  std::size_t count = 0;
   for (std::size_t ago = 0; ago < span; ++ago)
-    queues += has_queue(sample(ago).reading) && rate_of(&LinkReading::delivered_bytes, 1, ago) > 0 ? 1 : 0;
-  if (queues < span - span / 3) return false;
+    count += condition(sample(ago).reading) && rate_of(&LinkReading::delivered_bytes, 1, ago) > 0 ? 1 : 0;
+  return count >= span - span / 3;
+}
+
+// What is refused for a neighbour that is short of CPU has waited in no queue.
+bool DeliveryLog::is_overrun(std::size_t span, bool (*has_queue)(const LinkReading&)) const {
+  if (!mostly_delivers_with(span, has_queue)) return false;
   const bool piles_up = rate_of(&LinkReading::queued_bytes, 1) > 0 && !carriage(span).is_responsive() &&
                         latest().queued_bytes > 2 * kUsualDatagram;
   return piles_up || rate_of(&LinkReading::refused_bytes, 2) > 0;
+}
+
+bool DeliveryLog::falls_behind(std::size_t span) const {
+  // For a round trip after traffic rises, it is only on its way.
+  span += latest().round_trip / kShortestReadingInterval;
+  const auto hosts_keep_up = [](const LinkReading& reading) { return !reading.has_busy_host; };
+  if (!hosts_keep_up(latest()) || !mostly_delivers_with(span, hosts_keep_up)) return false;
+  for (std::size_t ago = 0; ago + kGlance <= span; ++ago) {
+    const auto rate = [&](double LinkReading::*count) { return rate_of(count, kGlance, ago); };
+    const double shortfall = rate(&LinkReading::refused_bytes) + rate(&LinkReading::undelivered_bytes);
+    if (shortfall <= rate(&LinkReading::delivered_bytes) || rate(&LinkReading::repairs) == 0) return false;
+  }
+  return true;
+}
+
+double DeliveryLog::best_glance(std::size_t span) const {
+  double best = 0;
+  for (std::size_t ago = 0; ago + kGlance <= span; ++ago)
+    best = std::max(best, rate_of(&LinkReading::delivered_bytes, kGlance, ago));
+  return best;
 }
 
 double DeliveryLog::usual_rate(std::size_t readings, std::size_t span) const {

@@ -39,6 +39,11 @@ class DeliveryLog {
   // Whether a queue stood nearly throughout, and it dropped or kept growing. Only a queue of this kind
   // counts.
   bool is_overrun(std::size_t span, bool (*has_queue)(const LinkReading&)) const;
+  // Whether it kept delivering, but under half of its traffic, while it lost datagrams and neither host was
+  // to blame. That needs no pace, so it shows while the excess is still dropped by the underlay.
+  bool falls_behind(std::size_t span) const;
+  // The most that it delivered in any glance. A link that has only stalled catches up in one.
+  double best_glance(std::size_t span) const;
   // The most that it delivered in half of the readings in which it had traffic, and in at least so many.
   double usual_rate(std::size_t readings, std::size_t span = kLength) const;
   // The least that it was offered in any glance that ended so recently.
@@ -52,6 +57,7 @@ class DeliveryLog {
 
   const Sample& sample(std::size_t ago) const { return samples_[samples_.size() - 1 - ago]; }
   double rate_of(double LinkReading::*bytes, std::size_t span, std::size_t ago = 0) const;
+  bool mostly_delivers_with(std::size_t span, bool (*condition)(const LinkReading&)) const;
   double median_delivered(std::size_t span, double above, std::size_t least_count) const;
 
   boost::circular_buffer_space_optimized<Sample> samples_{kLength + 1};

@@ -14,8 +14,11 @@ struct LinkReading {
   double refused_bytes = 0;
   double rate = 0;
   double queued_bytes = 0;
-  double delivered_bytes = 0;  // In this session.
+  double delivered_bytes = 0;    // In this session.
+  double undelivered_bytes = 0;  // Likewise: queued, on their way, or given up.
+  double repairs = 0;
   double stated_rate = 0;
+  bool has_busy_host = false;
   bool waits_for_pace = false;
   bool waits_for_class_pace = false;
   bool is_lossy = false;  // And so costed out.
@@ -30,7 +33,10 @@ inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) 
           .rate = figures.rate(capacity_mbps),
           .queued_bytes = queued,
           .delivered_bytes = static_cast<double>(figures.gauges(LinkGauge::kDeliveredBytes)),
+          .undelivered_bytes = static_cast<double>(figures.gauges(LinkGauge::kUndeliveredBytes)),
+          .repairs = static_cast<double>(figures.events(LinkEvent::kRepairs)),
           .stated_rate = capacity_mbps * 1e6 / 8,
+          .has_busy_host = figures.gauges(LinkGauge::kBusyHosts) > 0,
           .waits_for_pace = figures.gauges(LinkGauge::kPacedBytes) > 0,
           .waits_for_class_pace = figures.gauges(LinkGauge::kClassPacedBytes) > 0,
           .round_trip = 1us * figures.gauges(LinkGauge::kRoundTripMicroseconds)};

@@ -71,6 +71,7 @@ bool ShrinkWatch::has_shrunk(const DeliveryLog& log) const {
   const bool has_collapsed = carriage.delivered > 0 && carriage.delivered < kCollapsedShare * expected_rate();
   // What it lost while its rate was sought may get it graded first, and a grade ends once it is idle.
   if (log.latest().is_lossy && has_collapsed && carriage.lost > carriage.delivered) return true;
+  if (log.falls_behind(kSpan) && log.best_glance(kSpan) < kCollapsedShare * expected_rate()) return true;
   if (!log.is_overrun(kSpan, waits_for_pace)) return false;
   // A stated rate also covers headers, repairs and reports.
   if (stated_rate_ > 0 && log.sent_rate(kSpan) >= limit) return false;

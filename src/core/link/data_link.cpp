@@ -616,6 +616,7 @@ void DataLink::review() {
   std::size_t queued = 0;
   std::size_t paced = 0;
   std::size_t paced_apart = 0;
+  std::uint64_t admitted = 0;
   const bool is_paced = monitor_.rate->pace() != kUnpaced && !monitor_.is_quiet(now);
   queues_.for_each([&](ClassQueue& queue) {
     if (reviews_ % kReviewsPerTrim == 0) queue.stream.trim();
@@ -623,6 +624,7 @@ void DataLink::review() {
     if (!monitor_.is_quiet(now)) try_again(queue);
     delay = std::max(delay, queue.stream.queue_delay(now));
     queued += queue.stream.queued_bytes();
+    admitted += queue.stream.bundler().bytes_closed();
     paced += is_paced && queue.own_pace == kUnpaced ? queue.stream.queued_bytes() : 0;
     // A lighter class may be meant to be limited, or lose alone on a link that is only full.
     const bool is_preferred =
@@ -639,6 +641,9 @@ void DataLink::review() {
   gauges[LinkGauge::kQueuedBytes].set(queued);
   gauges[LinkGauge::kPacedBytes].set(paced);
   gauges[LinkGauge::kClassPacedBytes].set(paced_apart);
+  gauges[LinkGauge::kUndeliveredBytes].set(admitted - gauges(LinkGauge::kDeliveredBytes));
+  gauges[LinkGauge::kBusyHosts].set(monitor_.has_overloaded_end(now) || overload_.may_shed(now) ||
+                                    lateness_ > 0ns);
   gauges[LinkGauge::kSentBytesPerSecond].set(
       std::llround((bytes - std::exchange(bytes_at_review_, bytes)) / seconds));
   gauges[LinkGauge::kLearntBytesPerSecond].set(std::llround(learnt_rate));

@@ -50,7 +50,9 @@ enum class LinkGauge : std::uint8_t {
   kClassPacedBytes,  // And what waits for the own pace of a class heavier than the default.
   kBufferBytes,
   kSentBytesPerSecond,
-  kDeliveredBytes,  // In this session.
+  kDeliveredBytes,    // In this session.
+  kUndeliveredBytes,  // The rest of what it has taken on: queued, on its way, or given up.
+  kBusyHosts,         // Not 0 while either end is short of CPU.
   kCount
 };
 

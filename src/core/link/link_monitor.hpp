@@ -42,6 +42,7 @@ class LinkMonitor {
   // When the evidence or is_quiet() next changes, unless an answer or a review comes.
   Instant next_change(Instant now) const;
   bool is_quiet(Instant now) const { return now >= silence.quiet_at(); }
+  bool has_overloaded_end(Instant now) const { return now < overloaded_until_; }
   Instant last_answer() const { return last_answer_; }
   // How long after it was sent a datagram that others have overtaken counts as lost.
   Duration loss_wait() const;

@@ -21,8 +21,6 @@ constexpr int kLastingPeriods = 10;
 constexpr double kSlightShare = 0.2;
 // The rate controller takes so long to show what slowing down does.
 constexpr int kRoundTripsToExamine = 6;
-// A link for which it has found no rate by then, and that still does harm, is lossy whoever is to blame.
-constexpr int kRoundTripsToGiveUp = 20;
 constexpr Duration kToExamineAFullLink = 1s;
 // A proof that the link is full counts for so long, and so does a grade that has ended.
 constexpr Duration kMemory = 10s;
@@ -110,22 +108,9 @@ double LossMeter::least_loss() {
   return least;
 }
 
-// In the last second it lost much, and repairs too, again and again.
-bool LossMeter::defeats_repair() {
-  LossTally lately;
-  int harmed = 0;
-  for (int age = 0; age < kLastingPeriods; ++age) {
-    lately.add(at_age(age));
-    harmed += at_age(age).lost_a_repair;
-  }
-  return harmed >= kHarmlessPeriods && lately.missed > 2 * kSlightShare * lately.sent;
-}
-
 // Of the losses of a link that the sender may be overrunning. Only slowing down tells whose they are.
 double LossMeter::own_part(const Overrun& overrun, Instant now) {
   const bool is_proved = finding_.is_full;
-  if (!is_proved && now > overrun_since_ + kRoundTripsToGiveUp * overrun.round_trip && defeats_repair())
-    return 1;
   if (now <=
       overrun_since_ + (is_proved ? kToExamineAFullLink : 0ns) + kRoundTripsToExamine * overrun.round_trip)
     return 0;

@@ -64,7 +64,6 @@ class LossMeter {
   void add(const LossTally& tally, Instant now);
   Period total() const;
   double least_loss();
-  bool defeats_repair();
   double own_part(const Overrun& overrun, Instant now);
   void charge(const Overrun& overrun, Instant now);
   bool has_clearly_stopped();
