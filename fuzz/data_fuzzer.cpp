@@ -1,11 +1,13 @@
 // A neighbour that holds the key sends any data segments, in any order. Each starts with its counter.
 #include "core/wire/data_record.hpp"
+#include "core/wire/detour.hpp"
 #include "forwarder_rig.hpp"
 
 namespace plantain {
 namespace {
 
-Bytes record_of(RecordKind kind, RouterId egress, ByteView path_id, ByteView payload) {
+Bytes record_of(RecordKind kind, RouterId egress, ByteView path_id, ByteView payload,
+                std::uint8_t flags = 0) {
   const auto size =
       static_cast<std::uint16_t>(sizeof(RecordHeader) + path_id.size() + payload.size() + kTrailHopSize);
   RecordHeader header{.size = size,
@@ -14,7 +16,8 @@ Bytes record_of(RecordKind kind, RouterId egress, ByteView path_id, ByteView pay
                       .to_router = egress,
                       .to_port = PortNumber::kNone,
                       .hops = 1,
-                      .stamp = {.id_size = static_cast<std::uint16_t>(path_id.size())}};
+                      .stamp = {.id_size = static_cast<std::uint16_t>(path_id.size())},
+                      .flags = flags};
   Bytes record;
   append(record, header);
   append_bytes(record, path_id);
@@ -30,6 +33,11 @@ Bytes segment_of(std::uint8_t counter, StreamPlace place, ByteView piece) {
   return segment;
 }
 
+Bytes detour_of(Detour::Errand errand, RouterId egress) {
+  const Bytes payload = encode_detour({errand, PortNumber{2}, 1, Bytes{1, 2}, Bytes(kHeaderSize + kTagSize)});
+  return record_of(RecordKind::kLinkReport, egress, {}, payload, RecordHeader::kDetour);
+}
+
 }  // namespace
 
 std::vector<Bytes> seeds() {
@@ -41,6 +49,9 @@ std::vector<Bytes> seeds() {
       record_of(RecordKind::kIpPacket, RouterId{1}, {}, sample_tcp_packet(IpFamily::kV6, 2, 1));
   const auto rest = static_cast<std::uint16_t>(local.size() - 30);
   return {series_of({segment_of(1, {}, stamped)}),
+          series_of({segment_of(1, {}, detour_of(Detour::Errand::kInquiry, RouterId{3})),
+                     segment_of(2, {}, detour_of(Detour::Errand::kReport, RouterId{1})),
+                     segment_of(3, {}, detour_of(Detour::Errand::kTurnedBack, RouterId{1}))}),
           series_of({segment_of(1, {}, record_of(RecordKind::kProbe, RouterId{4}, {}, probe))}),
           series_of({segment_of(1, {}, ByteView(local).first(30)),
                      segment_of(2, {rest, 30, 1}, ByteView(local).last(rest))})};

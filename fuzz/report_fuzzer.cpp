@@ -161,6 +161,9 @@ std::vector<Bytes> seeds() {
   Bytes data;
   append(data, std::uint64_t{3}, std::uint32_t{5}, ArrivalTime{20, 1});
   return {
+      series_of({burst, wait, report(Step::kDetouredReport, {.inquiry = Inquiry{1, true}}),
+                 report(Step::kDetouredReport, {.testimony = Testimony{Duration(1h + 8ms).count(), true}}),
+                 wait, gap, wait}),
       series_of(
           {burst, wait, gap, wait, message(Step::kData, kOwnLane, data),
            report(Step::kReport, {Acknowledgement{6}, PollAnswer{first_poll, 1}, Poll{1, 1}, Limits{1, 2}})}),

@@ -17,11 +17,12 @@ for lane = 0, LANES - 1 do
 end
 local link_statuses = { [0] = "down", "syncing", "up", "lossy", "suspect" }
 local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits", "Duplicates", "Overloaded",
-                       "More gaps", "Dropped here" }
+                       "More gaps", "Dropped here", [16] = "Inquiry", [17] = "Testimony" }
 local stages = { "offer", "answer", "confirm" }
 local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary", [RUN] = "Run",
   [PIECE] = "Piece of an advertisement", [LINK_SUMMARY] = "Summary of links" }
-local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect" }
+local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect", [193] = "suspect, cut",
+                     [194] = "suspect, neighbour lost" }
 for degree = 0, 7 do conditions[128 + degree] = "lossy, degree " .. degree end
 local record_kinds = { [IP_PACKET] = "IP packet", "Probe", "Probe answer", "Report" }
 local marks = { [0] = "none", "off path", "port down", "revisit", "wrong hash", "malformed ID",
@@ -107,6 +108,12 @@ number("limits.floor", 8, "Forget up to")
 number("limits.fence", 8, "Refuse up to")
 number("duplicates", 4, "Datagrams that came twice")
 number("dropped_here", 4, "Went missing while its socket dropped")
+number("inquiry.stamp", 8, "Inquiry stamp")
+number("inquiry.repeated", 1, "Repeated")
+number("testimony.deaf", 1, "Hears nothing over the link")
+number("detour.errand", 1, "Errand", { [0] = "report", "inquiry", "turned back" })
+number("detour.link", 1, "The asker's port")
+number("detour.port", 1, "Goes by port")
 number("overloaded.behind", 1, "Cannot keep up")
 number("segment.acknowledged", 4, "Acknowledged")
 number("segment.continued", 2, "Bytes that continue a record")
@@ -125,6 +132,7 @@ flag("record.congested", 1, "Congested")
 flag("record.rerouted", 2, "Rerouted")
 flag("record.patient", 8, "Patient")
 flag("record.met_ect1", 16, "Met ECT(1)")
+flag("record.detour", 32, "Detour")
 number("record.waited", 1, "Waited (4 ms)")
 other("bytes", "path_id", "Path ID")
 number("path.port", 1, "Port")
@@ -168,6 +176,7 @@ end
 function Reader:add_flags(tree, ...)
   local range = self:take(1)
   for _, name in ipairs({ ... }) do tree:add(fields[name], range) end
+  return range:uint()
 end
 
 -- Control ---------------------------------------------------------------------------------------------
@@ -261,6 +270,8 @@ local report_fields = {
   { "limits.floor", "limits.fence" },
   { "duplicates" },
   [8] = { "dropped_here" },
+  [16] = { "inquiry.stamp", "inquiry.repeated" },
+  [17] = { "inquiry.stamp", "testimony.deaf" },
 }
 -- Routers of 0.7.0 leave these out.
 local trailing_report_fields = { [2] = "poll.last_sent", [6] = "overloaded.behind" }
@@ -316,6 +327,13 @@ local function dissect_trail(range, tree, label)
   end
 end
 
+-- Returns the report that it holds, which may be empty.
+local function dissect_detour(detour, tree)
+  detour:add(tree, "detour.errand", "detour.link", "inquiry.stamp")
+  for _ = 1, detour:take(1):uint() do detour:add(tree, "detour.port") end
+  return detour:take(detour:left())
+end
+
 local dissect_datagram
 
 local function dissect_record(range, pinfo, tree)
@@ -326,8 +344,8 @@ local function dissect_record(range, pinfo, tree)
   branch:add_le(fields["record.path_id_size"], stamp)
   branch:add_le(fields["record.stamped_at"], stamp)
   local path_id_size = bits(stamp:le_uint(), 0, 10)
-  record:add_flags(branch, "record.congested", "record.rerouted", "record.completed", "record.patient",
-    "record.met_ect1")
+  local flags = record:add_flags(branch, "record.congested", "record.rerouted", "record.completed",
+    "record.patient", "record.met_ect1", "record.detour")
   record:add(branch, "record.waited")
   local route = mark ~= 0 and "downgraded" or path_id_size > 0 and "stamped" or "default route"
   branch:append_text(string.format(": %s for router %d, %s", record_kinds[kind] or "?", egress, route))
@@ -338,7 +356,8 @@ local function dissect_record(range, pinfo, tree)
     -- A customer's bad packet is reported by its own dissector, and must not hide the records after it.
     pcall(Dissector.call, Dissector.get("ip"), payload:tvb(), pinfo, branch)
   elseif kind == LINK_REPORT then
-    dissect_datagram(payload, pinfo, branch:add(plantain, payload))
+    if bits(flags, 5, 1) == 1 then payload = dissect_detour(reader_of(payload), branch) end
+    if payload:len() > 0 then dissect_datagram(payload, pinfo, branch:add(plantain, payload)) end
   elseif kind == PROBE or kind == PROBE_ANSWER then
     local probe = reader_of(payload)
     probe:add(branch, "probe.token", "probe.hop_limit", "probe.mark", "probe.responder")

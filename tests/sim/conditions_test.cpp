@@ -87,9 +87,9 @@ TEST(SimulatedLinks, ARateLimitFillsTheQueueAndThenDrops) {
   EXPECT_GT(seen.longest_transit, 20ms);
 }
 
-double longest_transit_ms(int stall_ms, const std::string& target) {
+double longest_transit_ms(int stall_ms, const std::string& target, const std::string& more = "") {
   const std::string stall = "{ at = 1, do = 'stall', ms = " + std::to_string(stall_ms) + ", " + target + " }";
-  return run_until(2s, "events = [" + stall + "]").longest_transit / 1.0ms;
+  return run_until(2s, "events = [" + stall + "]\n" + more).longest_transit / 1.0ms;
 }
 
 TEST(SimulatedLinks, AStallDelaysTrafficByItsLength) {
@@ -99,9 +99,12 @@ TEST(SimulatedLinks, AStallDelaysTrafficByItsLength) {
     EXPECT_NEAR(longest_transit_ms(15, router), 16, 2) << router;
     EXPECT_NEAR(longest_transit_ms(25, router), 26, 2) << router;
   }
-  EXPECT_NEAR(longest_transit_ms(15, link), 16, 2);
+  // At the default timers, traffic leaves a link at its first stall (rule L11).
+  EXPECT_LT(longest_transit_ms(25, link), 10);
+  const std::string patient = "timers = { suspect_ms = 21 }";
+  EXPECT_NEAR(longest_transit_ms(15, link, patient), 16, 2);
   // The link is costed out, and what it held may go round the ring instead.
-  EXPECT_NEAR(longest_transit_ms(25, link), 28, 2);
+  EXPECT_NEAR(longest_transit_ms(25, link, patient), 28, 2);
 }
 
 }  // namespace

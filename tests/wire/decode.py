@@ -22,6 +22,7 @@ RECORD_FIELDS, COMPLETED = struct.Struct("<HBBHHBBHB"), 4
 IP_AND_UDP = {4: struct.Struct("!8xB3x4s4sHH4x"), 6: struct.Struct("!7xB16s16sHH4x")}  # by IP version
 BALLAST_ID = bytes.fromhex("ba11")  # see ballast.py
 LINK_PARTS, SUSPECT = 3, 192
+DETOUR_FLAG, DETOUR_HEAD = 32, 11
 LONG_SILENCE_S = 0.012  # an answer is due within 4 ms (rule L1), and missed after 20 more (L3)
 MEDDLED_TTL = 7  # tells the copies that bad_input.py sends from the routers' own datagrams
 
@@ -324,7 +325,11 @@ class Decoder:
         stamped_at, id_size = divmod(stamp, 1 << 10)
         payload, trail = record[RECORD_HEADER + id_size:-3 * hops], record[-3 * hops:]
         if kind == DETOURED_REPORT:
-            return self._detoured_report(time, egress, direction.far[0] == egress, payload)
+            if flags & DETOUR_FLAG:
+                payload = payload[DETOUR_HEAD + payload[DETOUR_HEAD - 1]:]
+            if payload:
+                self._detoured_report(time, egress, direction.far[0] == egress, payload)
+            return
         if kind == IP_PACKET and payload[4:6] == BALLAST_ID and payload[0] == 0x45:
             self.counts["ballast packets"] += hops == 1 and self.network.host[direction.end[0]] == self.place
             return

@@ -10,6 +10,7 @@
 #include "core/forward/next_hop.hpp"
 #include "core/forward/path_following.hpp"
 #include "core/forward/prefix_table.hpp"
+#include "core/forward/report_courier.hpp"
 #include "core/forward/stamping.hpp"
 #include "core/link/links.hpp"
 #include "core/wire/capabilities.hpp"
@@ -49,6 +50,7 @@ class Forwarder::Engine {
     const auto old_routes = table_.routes;
     table_ = completed(table);
     next_hop_.note_new_table();
+    courier_.note_new_table();
     if (!same_ports) links_.install(table_.self, *table_.ports);
     if (!same_routes) {
       links_.note_new_routes([&](PortNumber port) {
@@ -81,9 +83,10 @@ class Forwarder::Engine {
     const auto handle = [this](ByteView bytes, const Crossing& crossing) {
       Record record;
       if (!parse_record(bytes, record)) return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
-      if (record.header.kind != RecordKind::kLinkReport) count_in(crossing.port, record.payload);
       if (crossing.has_signal)
         record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
+      if (record.header.kind == RecordKind::kLinkReport) return courier_.carry(record);
+      count_in(crossing.port, record.payload);
       if (crossing.repair_delay > 0ns) record.header.add_wait(crossing.repair_delay);
       if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
       forward(record, {crossing.port, Downgrade{record.header.mark}});
@@ -181,10 +184,7 @@ class Forwarder::Engine {
     const std::vector<ReturnedRecord> returned = links_.take_returned();
     for (const ReturnedRecord& each : returned) take_back(each);
     const std::vector<DetouredReport> reports = links_.take_detoured();
-    for (const DetouredReport& report : reports) {
-      Record record{{.kind = RecordKind::kLinkReport, .egress = report.neighbor}, {}, report.datagram};
-      originate(record);
-    }
+    for (const DetouredReport& report : reports) courier_.send(report);
     return !errors.empty() || !returned.empty() || !reports.empty();
   }
 
@@ -440,7 +440,6 @@ class Forwarder::Engine {
 
   // Null if the record's way ends here. By value, so that the caller's can stay in registers.
   [[gnu::noinline]] std::optional<Decision> handle_own_kinds(Record record, Decision decision) {
-    if (record.header.kind == RecordKind::kLinkReport) return handle_report(record, decision), std::nullopt;
     if (record.header.kind > RecordKind::kLinkReport) return decision;
     if (record.payload.size() < sizeof(ProbeBody)) return Decision{.drop = PacketDrop::kMalformedRecord};
     const auto body = load<ProbeBody>(record.payload.data());
@@ -452,18 +451,6 @@ class Forwarder::Engine {
       report_answer(body, record.payload.subspan(sizeof body));
     }
     return std::nullopt;
-  }
-
-  // Its sender repeats it, so it is never held, kept on a failed link or counted as traffic.
-  void handle_report(Record& record, Decision decision) {
-    if (is_for_this_router(decision)) {
-      links_.receive_report(record.payload, true);
-    } else if (decision.port != PortNumber::kNone &&
-               !table_.failed_links->contains({table_.self, decision.port})) {
-      DataLink& link = *links_.at(decision.port);
-      ClassQueue* queue = link.queue_for(record, kControlTos);
-      if (queue != nullptr) link.send(*queue, record, {table_.self, decision.port}, kControlTos);
-    }
   }
 
   void answer_probe(const Record& probe, ProbeBody body) {
@@ -492,6 +479,7 @@ class Forwarder::Engine {
   ForwardCounters counters_;
   Links links_;
   NextHop next_hop_{table_, links_.next_routers(), counters_, settings_.legacy_routing};
+  ReportCourier courier_{table_, links_, next_hop_};
   HeldPackets held_{kMostHeldBytes};
   HeldPackets waiting_{kMostWaitingBytes};
   unsigned packets_to_sample_ = 1;

@@ -17,6 +17,8 @@ constexpr Duration kLongRoundTrip = 50ms;
 constexpr unsigned kReviewsPerTrim = 10;
 // So that a probe of a fast link does not hold up the worker.
 constexpr int kMostProbesAtOnce = 256;
+// That go over the link ahead of a testimony. One lost datagram must prove nothing.
+constexpr int kSignsOfLife = 2;
 
 // Both ends begin at the same lane, so that acknowledgements can ride on returning data, and a hub's
 // neighbours begin at different ones, so that they spread over its workers.
@@ -90,7 +92,14 @@ void DataLink::note_new_routes(bool avoid_this_link) {
   due_ = {};
 }
 
+// It comes to any worker. The one that asked is polling, and so soon looks.
+void DataLink::note_turned_back(std::uint64_t stamp) {
+  session_->shared->turned_back.store(stamp, std::memory_order_relaxed);
+  due_ = {};
+}
+
 void DataLink::check() {
+  witness_.note_check(context_.now);
   if (!monitor_.is_quiet(context_.now) && budget_.has_room_for_poll(context_.now))
     poll(queues_.of(TrafficClass::kDefault));
   due_ = {};
@@ -132,7 +141,10 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
       stream.accept(header.counter, transmission, context_.arrived, context_.now);
   due_ = {};
   // Beyond a gap it is new, even if it is refused for lack of room for that gap.
-  if (delay || gap > 0) monitor_.silence.note_data(gap, context_.now);
+  if (delay || gap > 0) {
+    monitor_.silence.note_data(gap, context_.now);
+    witness_.note_heard(context_.now);
+  }
   if (!delay) return {DatagramDrop::kReplayed};
   budget_.note_received(datagram.size());
   const Admission admission{.stream = &stream, .repair_delay = *delay, .ecn = heed_ecn()};
@@ -163,12 +175,24 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
     return DatagramDrop::kNone;
   }
   Lane& lane = lane_of(lane_in(header.kind));
-  if (!lane.reports_received.accept(header.counter)) return DatagramDrop::kReplayed;
+  // What goes round may have been sent by several ways.
+  if (!lane.reports_received.accept(header.counter))
+    return is_detoured ? DatagramDrop::kNone : DatagramDrop::kReplayed;
   const std::optional<LinkReport> report = decode_link_report(body_of(datagram));
   if (!report) return DatagramDrop::kMalformed;
   due_ = {};
   allow_for_held_answers();
   if (is_ecn_signal(context_.ecn)) note_forged_mark();
+  const ClassReport& first = report->front();
+  if (!is_detoured) {
+    lane.last_direct_received = std::max(lane.last_direct_received, header.counter);
+    witness_.note_heard(context_.now);
+  } else if (first.inquiry && !is_retired()) {
+    testify(lane, *first.inquiry);
+  } else if (first.testimony && &lane == lanes_[0].get()) {
+    witness_.hear(*first.testimony, monitor_.silence.round_trip() + 4 * monitor_.rate->jitter(),
+                  context_.now);
+  }
 
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     const ClassReport& part = (*report)[index];
@@ -271,14 +295,51 @@ Instant DataLink::advance() {
   queues_.for_each(
       [&](ClassQueue& queue) { next(poll_if_overdue(queue, unanswered[raw(queue.traffic_class)])); });
   next(poll_if_idle());
+  next(inquire());
   for (const auto& lane : lanes_) next(send_due_reports(*lane));
 
   const bool is_quiet = monitor_.is_quiet(now);
   figures_.events[LinkEvent::kQuietSpells].add(is_quiet && !std::exchange(was_quiet_, is_quiet));
   was_quiet_ = is_quiet;
-  if (health_.weigh(monitor_.evidence(now))) context_.shell.judge(health_.verdict());
+  judge();
   next(std::min({monitor_.next_change(now), next_review_}));
   return due_;
+}
+
+void DataLink::judge() {
+  const bool has_news = health_.weigh(monitor_.evidence(context_.now));
+  LinkVerdict verdict = health_.verdict();
+  verdict.finding = witness_.finding(context_.now);
+  if (std::exchange(finding_, verdict.finding) != verdict.finding || has_news) context_.shell.judge(verdict);
+}
+
+// Rule L11. It asks nothing of the streams, so a needless one harms no traffic.
+Instant DataLink::inquire() {
+  if ((session_->capabilities & kTestifies) == 0) return kNever;
+  const Instant now = context_.now;
+  const Instant quiet_at = is_avoided_ ? kNever : monitor_.in_question_at(now);
+  witness_.note_heard(session_->shared->heard.load(std::memory_order_relaxed));
+  witness_.note_turned_back(session_->shared->turned_back.load(std::memory_order_relaxed));
+  if (const std::optional<Inquiry> inquiry =
+          witness_.take_inquiry(quiet_at, lanes_[0]->last_direct_sent, now)) {
+    figures_.events[LinkEvent::kInquiries].add();
+    send_detoured(
+        *lanes_[0], {{{.inquiry = inquiry}}},
+        {.needs_way_round = true, .takes_several_ways = inquiry->is_repeated, .inquiry = inquiry->stamp});
+  }
+  return witness_.next_change(quiet_at, now);
+}
+
+// If only the way here is cut, the signs arrive, and it is for this end to prove that.
+void DataLink::testify(Lane& lane, const Inquiry& inquiry) {
+  for (int count = 0; count < kSignsOfLife; ++count) {
+    LinkReport sign;
+    send_report(lane, sign, kControlTos);
+  }
+  const Testimony testimony = witness_.testify(inquiry, lane.last_direct_received, context_.now);
+  send_detoured(lane, {{{.testimony = testimony}}},
+                {.needs_way_round = true, .takes_several_ways = inquiry.is_repeated});
+  if (testimony.is_deaf) check();
 }
 
 Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
@@ -556,6 +617,7 @@ std::size_t DataLink::send_report(Lane& lane, LinkReport& report, std::uint8_t t
   report[0].is_overloaded = context_.now < context_.overloaded_until;
   report[0].is_behind = context_.now < context_.behind_until;
   const ByteView datagram = seal_report(lane, report, full_size);
+  lane.last_direct_sent = lane.reports_sent;
   figures_.events[LinkEvent::kReportsSent].add();
   const std::size_t wire_bytes = emit(datagram, 1, datagram.size(), tos);
   queues_.charge(wire_bytes);
@@ -564,9 +626,12 @@ std::size_t DataLink::send_report(Lane& lane, LinkReport& report, std::uint8_t t
   return wire_bytes;
 }
 
-void DataLink::send_detoured(Lane& lane, const LinkReport& report) {
+void DataLink::send_detoured(Lane& lane, const LinkReport& report, DetouredReport order) {
   const ByteView datagram = seal_report(lane, report, false);
-  context_.detoured.push_back({session_->neighbor, {datagram.begin(), datagram.end()}});
+  order.neighbor = session_->neighbor;
+  order.datagram.assign(datagram.begin(), datagram.end());
+  if ((session_->capabilities & kTestifies) != 0) order.link = session_->port;
+  context_.detoured.push_back(std::move(order));
 }
 
 MutableByteView DataLink::seal_report(Lane& lane, const LinkReport& report, bool full_size) {

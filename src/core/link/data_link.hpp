@@ -10,6 +10,7 @@
 #include "core/link/link_queues.hpp"
 #include "core/link/overload_watch.hpp"
 #include "core/link/rate_probe.hpp"
+#include "core/link/witness.hpp"
 #include "core/wire/replay_window.hpp"
 
 namespace plantain {
@@ -29,6 +30,11 @@ class DataLink {
   void note_new_routes(bool avoid_this_link);
   // Finds out at once whether the neighbour still answers.
   void check();
+  // These two are for another router's inquiry, and for this one's (rule L12).
+  bool has_lost_neighbor() const {
+    return context_.now >= witness_.unheard_at(monitor_.in_question_at(context_.now));
+  }
+  void note_turned_back(std::uint64_t stamp);
   void limit_datagram_size(std::size_t size) { queues_.limit_datagram_size(size); }
 
   // Null if the queue has no room for the record. It may mark the record instead.
@@ -45,6 +51,7 @@ class DataLink {
   }
   void send(ClassQueue& queue, const Record& record, Address hop, std::uint8_t tos) {
     due_ = {};
+    if (record.header.kind == RecordKind::kIpPacket) witness_.note_traffic(context_.now);
     heed_size_findings(queue);
     if (queue.stream.bundler().add(record, hop, tos & kEcnBits, context_.now)) transmit(true);
   }
@@ -65,7 +72,7 @@ class DataLink {
   Instant advance();
   // This thread has not run for a while, which is no news of a link that was silent before.
   void excuse_silence() {
-    if (liveness() < Liveness::kSilent) monitor_.silence.excuse(context_.now);
+    if (liveness() < Liveness::kSilent && finding_ != Finding::kCut) monitor_.silence.excuse(context_.now);
   }
   std::size_t take_incomplete() { return std::exchange(incomplete_, 0); }
 
@@ -79,6 +86,8 @@ class DataLink {
     std::array<std::unique_ptr<InboundStream>, kTrafficClasses> streams;
     ReplayWindow reports_received;
     std::uint64_t reports_sent = 0;
+    std::uint64_t last_direct_sent = 0;  // Both are counters of reports over the link itself.
+    std::uint64_t last_direct_received = 0;
     Turn turn;
   };
 
@@ -113,6 +122,9 @@ class DataLink {
   [[gnu::noinline]] Instant transmit(bool closed_only);
   Instant repair(ClassQueue& queue, Instant& unanswered);
   Instant hand_over();
+  Instant inquire();
+  void testify(Lane& lane, const Inquiry& inquiry);
+  void judge();
   Instant poll_if_overdue(ClassQueue& queue, Instant unanswered);
   Instant poll_if_idle();
   void try_again(ClassQueue& queue);
@@ -124,7 +136,7 @@ class DataLink {
   Instant send_due_reports(Lane& lane);
   static void add_answers(Lane& lane, LinkReport& report, Instant now);
   std::size_t send_report(Lane& lane, LinkReport& report, std::uint8_t tos, bool full_size = false);
-  void send_detoured(Lane& lane, const LinkReport& report);
+  void send_detoured(Lane& lane, const LinkReport& report, DetouredReport order = {});
   MutableByteView seal_report(Lane& lane, const LinkReport& report, bool full_size);
   std::size_t emit(ByteView datagrams, std::size_t count, std::size_t segment_size, std::uint8_t tos);
   void review();
@@ -161,6 +173,8 @@ class DataLink {
   std::size_t report_bytes_ = 0;  // Sent since the last answer.
   std::size_t buffer_bytes_ = 0;  // As reported.
   LinkHealth health_;
+  Witness witness_;
+  Finding finding_{};  // As reported.
   bool was_quiet_ = false;
   bool is_avoided_ = false;
   bool has_new_routes_ = false;

@@ -47,6 +47,10 @@ struct LinkSettings {
 struct DetouredReport {
   RouterId neighbor{};
   Bytes datagram;
+  PortNumber link{};             // kNone if the neighbour reads only what comes by default routes.
+  bool needs_way_round = false;  // Default routes would not do, since they may still lead into the link.
+  bool takes_several_ways = false;
+  std::uint64_t inquiry = 0;  // The stamp of the one that it holds.
 };
 
 struct LinkContext {

@@ -26,6 +26,7 @@ enum class LinkEvent : std::uint8_t {
   kQueueDrops,
   kQueueMarks,
   kQuietSpells,
+  kInquiries,        // By a way round, during those.
   kSizeReductions,   // Times that the underlay seemed to drop large datagrams.
   kBurstReductions,  // And segmented sends of a size that it had carried.
   kBytesRefused,     // Of the packets that a queue dropped or marked.

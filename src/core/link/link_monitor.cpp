@@ -121,6 +121,12 @@ Liveness LinkMonitor::liveness(Instant now) const {
   return now >= silence.suspect_at() ? Liveness::kSilent : Liveness::kAlive;
 }
 
+Instant LinkMonitor::in_question_at(Instant now) const {
+  const bool is_explained =
+      !is_proven_ || now < overloaded_until_ || silence.is_strained(now) || loss_.has_lost;
+  return is_explained ? kNever : silence.in_question_at();
+}
+
 Instant LinkMonitor::next_change(Instant now) const {
   Instant next = kNever;
   for (const Instant change : {silence.quiet_at(), silence.suspect_at(), silence.dead_at()}) {

@@ -28,6 +28,8 @@ enum class HealthReason : std::uint8_t {
   kClassShutOut,
   kNoAnswer,
   kLaneShutOut,  // Other workers have their answers.
+  kWitnessed,    // These two are a port's, which acts on a Finding.
+  kNeighborLost,
 };
 
 // Health, with loss left out.
@@ -46,6 +48,14 @@ constexpr Liveness liveness_of(Health health) {
   }
 }
 
+// What a worker has found out about a quiet link (rules L11 and L12), from least to most.
+enum class Finding : std::uint8_t {
+  kNone,
+  kUnanswered,    // It was told to check the link.
+  kLostByOthers,  // Another router's link to the neighbour is quiet too.
+  kCut,           // The neighbour is heard by a way round, and only so.
+};
+
 // Grade 0 is clean. Grade 1 loses 1% or more, and each further one twice as much.
 inline constexpr unsigned kWorstLossGrade = 7;
 
@@ -58,6 +68,7 @@ struct LinkVerdict {
   unsigned loss_grade = 0;
   Health health = Health::kUnproven;
   HealthReason reason = HealthReason::kNone;
+  Finding finding = Finding::kNone;
 
   bool operator==(const LinkVerdict&) const = default;
 };

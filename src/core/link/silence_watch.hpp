@@ -64,6 +64,11 @@ class SilenceWatch {
   Instant quiet_at() const { return after_silence(0, quiet_time()); }
   Instant suspect_at() const;
   Instant dead_at() const;
+  // An operator who allows a longer silence than the default allows it before any inquiry too.
+  Instant in_question_at() const {
+    if (limits_.lateness > 0ns) return kNever;
+    return after_silence(0, limits_.suspect > SilenceLimits{}.suspect ? limits_.suspect : quiet_time());
+  }
   // However patient the watch has become.
   Instant stalled_at() const { return after_silence(kWitnesses - 1, limits_.suspect / 2); }
   Instant paused_at() const { return after_silence(0, limits_.suspect); }

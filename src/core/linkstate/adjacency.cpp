@@ -178,11 +178,35 @@ void Adjacency::set_carrier(bool present, Instant now) {
 
 void Adjacency::hear_verdict(const LinkVerdict& verdict, Instant now) {
   if (!session_ || verdict.epoch != session_->channel.session()->epoch) return;
-  const bool was_silent = standing_.liveness() >= Liveness::kSilent;
+  const bool was_silent = standing_.liveness() >= Liveness::kSilent || status() == LinkStatus::kSuspect;
   standing_.hear(verdict, now);
+  session_->findings.hear(verdict, now);
   // If only this direction is cut, the goodbye may be the neighbour's only way to learn of it.
   if (is_dead()) return leave(now, LinkCause::kSilence);
   if (was_silent && standing_.liveness() == Liveness::kAlive) session_->flooder.resend_unacknowledged();
+}
+
+void Adjacency::note_accusation(Instant now) {
+  if (session_) session_->findings.note_accusation(now);
+}
+
+// A proof that is not believed is still advertised, so that all go on learning what such proofs are worth.
+bool Adjacency::is_suspect(Instant now) {
+  const FailureProof proof = session_->findings.proof(standing_.liveness());
+  const bool was_suspect = status() == LinkStatus::kSuspect;
+  if (was_suspect && (standing_.liveness() >= Liveness::kSilent || proof != FailureProof::kNone)) return true;
+  const AdvertLink link{
+      .port = settings().number, .far_end = {neighbor(), settings().neighbor_port}, .proof = proof};
+  const bool becomes_so =
+      now >= end_of_hesitation() || context_.trust.believes(context_.settings.id, link, now);
+  session_->proof = becomes_so ? proof : FailureProof::kNone;
+  return becomes_so;
+}
+
+HealthReason Adjacency::reason() const {
+  if (!session_) return HealthReason::kNone;
+  if (session_->proof == FailureProof::kNone) return standing_.reason();
+  return session_->proof == FailureProof::kCut ? HealthReason::kWitnessed : HealthReason::kNeighborLost;
 }
 
 // While either end is late, only the beats can tell that.
@@ -285,8 +309,7 @@ void Adjacency::update_status(Instant now) {
   }
   context_.ports_changed |=
       std::exchange(report_.loss_grade, standing_.loss_grade()) != standing_.loss_grade();
-  if (standing_.liveness() >= Liveness::kSilent &&
-      (status() == LinkStatus::kSuspect || now >= end_of_hesitation())) {
+  if (is_suspect(now)) {
     set_status(LinkStatus::kSuspect, LinkCause::kSilence, now);
   } else if (standing_.loss_grade() > 0) {
     set_status(LinkStatus::kLossy, LinkCause::kLoss, now);
@@ -317,7 +340,7 @@ void Adjacency::set_status(LinkStatus next, LinkCause cause, Instant now) {
   const LinkSession* link = session_ ? session_->channel.session().get() : nullptr;
   context_.shell.report(LinkChanged{settings().number, report_.neighbor, status(), next, cause,
                                     link != nullptr ? link->local_session ^ link->remote_session : 0,
-                                    session_ ? standing_.reason() : HealthReason::kNone});
+                                    reason()});
   context_.ports_changed = true;
   report_.status = next;
   report_.cause = cause;
@@ -497,12 +520,13 @@ std::optional<AdvertLink> Adjacency::advertised() const {
     condition = lossy_condition(std::min(report_.loss_grade + (is_drained ? 1 : 0), kLossDegrees - 1));
   if (status() == LinkStatus::kSuspect) condition = LinkCondition::kSuspect;
   const std::uint32_t cost = std::max(settings().cost, advice.remedy == Remedy::kNone ? 0 : kDearerCost);
-  return AdvertLink{settings().number, {report_.neighbor, settings().neighbor_port}, cost, condition};
+  return AdvertLink{
+      settings().number, {report_.neighbor, settings().neighbor_port}, cost, condition, session_->proof};
 }
 
 PortReport Adjacency::report() const {
   PortReport report = report_;
-  if (session_) report.reason = standing_.reason();
+  report.reason = reason();
   if (may_lead_elsewhere_) report.neighbor = RouterId::kNone;
   if (session_)
     report.neighbor_status = LinkStatus{std::min(session_->neighbor.link_status, raw(LinkStatus::kSuspect))};

@@ -11,8 +11,10 @@
 #include "core/linkstate/database.hpp"
 #include "core/linkstate/flooder.hpp"
 #include "core/linkstate/handshake.hpp"
+#include "core/linkstate/link_findings.hpp"
 #include "core/linkstate/link_standing.hpp"
 #include "core/linkstate/port_report.hpp"
+#include "core/linkstate/proof_trust.hpp"
 #include "core/linkstate/secure_channel.hpp"
 
 namespace plantain {
@@ -23,6 +25,7 @@ struct PortContext {
   LinkStateShell& shell;
   Database database;
   Neighborhood neighborhood{database};
+  ProofTrust trust;
 
   std::vector<Advert> received_adverts;  // Waiting for LinkState, which empties both.
   std::vector<SummaryEntry> own_in_summaries;
@@ -47,6 +50,7 @@ class Adjacency {
                  bool is_refresh = false);
 
   void hear_verdict(const LinkVerdict& verdict, Instant now);
+  void note_accusation(Instant now);
   void advise(LinkAdvice advice) { context_.ports_changed |= standing_.advise(advice); }
   void set_carrier(bool present, Instant now);
   void reconfigure(const PortSettings& settings, Instant now);
@@ -103,6 +107,8 @@ class Adjacency {
     Instant awaited_since{};  // The next acknowledgement.
     Instant end_of_gap = kNever;
     AdvertPieces pieces;
+    LinkFindings findings;
+    FailureProof proof{};       // With which it became suspect.
     std::uint8_t lateness = 0;  // The step of this router's workers.
     bool same_wiring = false;
     bool synced = false;
@@ -123,6 +129,8 @@ class Adjacency {
   bool may_come_up(Instant now);
   void set_status(LinkStatus status, LinkCause cause, Instant now);
 
+  bool is_suspect(Instant now);
+  HealthReason reason() const;
   bool is_dead() const;
   void follow_workers();
   Duration lateness() const;  // Of the later end.

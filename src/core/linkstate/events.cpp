@@ -17,9 +17,9 @@ std::string_view to_string(LinkCause cause) {
 }
 
 std::string_view to_string(HealthReason reason) {
-  constexpr std::array kNames{"none",           "answered",  "polls_pass",
-                              "traffic_passes", "loss",      "loss_while_full",
-                              "class_shut_out", "no_answer", "lane_shut_out"};
+  constexpr std::array kNames{"none",          "answered",        "polls_pass",     "traffic_passes",
+                              "loss",          "loss_while_full", "class_shut_out", "no_answer",
+                              "lane_shut_out", "witnessed",       "neighbor_lost"};
   return kNames.at(raw(reason));
 }
 

@@ -139,11 +139,23 @@ void LinkState::review_spared(bool has_changed_reach, Instant now) {
 // Rule L3. Traffic goes on entering a dead router until the last of its neighbours has noticed.
 void LinkState::check_on_accused(const Advert& advert, const Adjacency& from) {
   for (const AdvertLink link : advert.links()) {
-    if (link.condition != LinkCondition::kSuspect) continue;
+    if (link.condition != LinkCondition::kSuspect || link.proof == FailureProof::kCut) continue;
     for (const auto& [number, port] : ports_) {
       if (port.get() == &from || port->neighbor() != link.far_end.router) continue;
       if (port->status() == LinkStatus::kUp || port->status() == LinkStatus::kLossy)
         context_.shell.check_link(number);
+    }
+  }
+}
+
+// Rules L12 and L13.
+void LinkState::read_proofs(const Advert& part, Instant now) {
+  if (!part.key().holds_links()) return;
+  context_.trust.read(part, now);
+  for (const AdvertLink link : part.links()) {
+    if (link.proof != FailureProof::kRouterLost || part.key().origin == settings().id) continue;
+    for (const auto& [number, port] : ports_) {
+      if (port->neighbor() == link.far_end.router) port->note_accusation(now);
     }
   }
 }
@@ -216,6 +228,9 @@ void LinkState::hurry_for_neighbors(absl::FunctionRef<bool(RouterId)> is_cut_off
 LinkState::News LinkState::advance(Instant now) {
   const bool on_beat = now >= next_beat_;
   if (on_beat) lateness_.note(now - next_beat_, settings().timers, now);
+  for (const AdvertKey key : stored_) {
+    if (key.holds_links()) read_proofs(*database().find(key), now);
+  }
   for (const auto& [number, port] : ports_) {
     if (on_beat) port->run_timers(now - next_beat_, now);
     port->update_status(now);
@@ -231,7 +246,10 @@ LinkState::News LinkState::advance(Instant now) {
     for (const Advert& advert : tombstones_.take_slice()) store(advert, nullptr);
     next_slice_ = now + kSliceInterval;
   }
-  for (const Advert& advert : originator_.take_due(now)) store(advert, nullptr);
+  for (const Advert& advert : originator_.take_due(now)) {
+    store(advert, nullptr);
+    read_proofs(advert, now);
+  }
 
   for (const auto& [number, port] : ports_) port->send_control(now);
   schedule_beat(on_beat, now);

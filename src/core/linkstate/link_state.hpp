@@ -75,6 +75,7 @@ class LinkState {
   void note_no_news(AdvertKey key, AdvertVersion version, Adjacency& from) const;
   void store(const Advert& advert, const Adjacency* from);
   bool can_spare(const Adjacency& port, const Adjacency& from, const Effect& effect);
+  void read_proofs(const Advert& part, Instant now);
   void check_on_accused(const Advert& advert, const Adjacency& from);
   void schedule_beat(bool on_beat, Instant now);
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }

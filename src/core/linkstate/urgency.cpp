@@ -15,6 +15,7 @@ std::optional<AdvertLink> as_it_counts(RouterId router, std::optional<AdvertLink
   const std::optional<AdvertLink> back = link ? database.listed_back(router, *link) : std::nullopt;
   if (!back) return std::nullopt;
   link->condition = std::max(link->condition, back->condition);
+  link->proof = {};
   return link;
 }
 

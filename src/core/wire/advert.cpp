@@ -110,7 +110,7 @@ Advert::Advert(AdvertKey key, Sequence sequence, const AdvertContent& content) {
   append_items(bytes_, content.items);
   for (const AdvertLink& link : content.links) {
     append(bytes_, link.port, link.far_end.router, link.far_end.port,
-           link.cost | std::uint32_t{raw(link.condition)} << 24);
+           link.cost | (std::uint32_t{raw(link.condition)} + raw(link.proof)) << 24);
   }
   for (const IpPrefix& prefix : content.prefixes) {
     append(bytes_, prefix.address.family, prefix.length);

@@ -71,11 +71,25 @@ constexpr LinkCondition known_condition(LinkCondition stated) {
   return stated < LinkCondition::kLossy ? LinkCondition::kLossy : LinkCondition::kSuspect;
 }
 
+// What a router knows of a suspect link beyond its silence. It is added to kSuspect on the wire.
+enum class FailureProof : std::uint8_t {
+  kNone,
+  kCut,         // The neighbour answers by a way round (rule L11).
+  kRouterLost,  // Others of its neighbours have lost it too (rule L12).
+};
+inline constexpr unsigned kFailureProofs = 3;
+
+constexpr FailureProof proof_in(LinkCondition stated) {
+  const unsigned proof = raw(stated) - raw(LinkCondition::kSuspect);
+  return proof < kFailureProofs ? static_cast<FailureProof>(proof) : FailureProof::kNone;
+}
+
 struct AdvertLink {
   PortNumber port{};
   Address far_end;
   std::uint32_t cost = 0;
   LinkCondition condition{};
+  FailureProof proof{};
 
   bool operator==(const AdvertLink&) const = default;
 };
@@ -146,10 +160,12 @@ class AdvertLinks {
 
     AdvertLink operator*() const {
       const auto cost_and_condition = load<std::uint32_t>(entry + 4);
+      const auto stated = static_cast<LinkCondition>(cost_and_condition >> 24);
       return {load<PortNumber>(entry),
               {load<RouterId>(entry + 1), load<PortNumber>(entry + 3)},
               cost_and_condition & kMaxLinkCost,
-              known_condition(static_cast<LinkCondition>(cost_and_condition >> 24))};
+              known_condition(stated),
+              proof_in(stated)};
     }
     void operator++() { entry += kEntrySize; }
     bool operator==(const Iterator&) const = default;

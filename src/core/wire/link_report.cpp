@@ -15,7 +15,9 @@ enum class ItemType : std::uint8_t {
   kDuplicates,
   kOverloaded,
   kMoreGaps,
-  kDroppedHere
+  kDroppedHere,
+  kInquiry = 16,
+  kTestimony
 };
 
 template <typename WriteBody>
@@ -119,6 +121,13 @@ bool read_item(ItemType type, ByteReader item, ClassReport& report) {
       report.is_overloaded = true;
       report.is_behind = !item.at_end() && (item.read<std::uint8_t>() & 1) != 0;
       break;
+    case ItemType::kInquiry:
+      report.inquiry = {item.read<std::uint64_t>(), (item.read<std::uint8_t>() & 1) != 0,
+                        item.read<std::uint64_t>()};
+      break;
+    case ItemType::kTestimony:
+      report.testimony = {item.read<std::uint64_t>(), (item.read<std::uint8_t>() & 1) != 0};
+      break;
     default:
       break;
   }
@@ -153,6 +162,12 @@ void append_link_report(Bytes& out, const LinkReport& report) {
       append_item(out, ItemType::kDuplicates, index, [&] { append(out, part.duplicates); });
     if (part.dropped_here > 0)
       append_item(out, ItemType::kDroppedHere, index, [&] { append(out, part.dropped_here); });
+    if (const auto& inquiry = part.inquiry) {
+      append_item(out, ItemType::kInquiry, index,
+                  [&] { append(out, inquiry->stamp, inquiry->is_repeated, inquiry->last_direct); });
+    }
+    if (const auto& word = part.testimony)
+      append_item(out, ItemType::kTestimony, index, [&] { append(out, word->stamp, word->is_deaf); });
   }
 }
 

@@ -58,6 +58,18 @@ struct Limits {
   std::uint64_t fence = 0;  // Refuse all up to this, and say which had been accepted.
 };
 
+// Asks, by a way round, for a sign over the link and a testimony by a way round (rule L11).
+struct Inquiry {
+  std::uint64_t stamp = 0;   // The sender's own, to be echoed.
+  bool is_repeated = false;  // The cheapest way round may have failed too, so the answer should take several.
+  std::uint64_t last_direct = 0;  // The counter of its last report over the link, before its first inquiry.
+};
+
+struct Testimony {
+  std::uint64_t stamp = 0;
+  bool is_deaf = false;  // That report had not come, and nothing else had just come over the link.
+};
+
 struct ClassReport {
   std::optional<Acknowledgement> acknowledgement;
   std::optional<PollAnswer> answer;
@@ -67,6 +79,8 @@ struct ClassReport {
   std::uint32_t dropped_here = 0;  // How many went missing while the reporter's socket was dropping.
   bool is_overloaded = false;      // The reporter's socket has lately overflowed.
   bool is_behind = false;          // And it cannot keep up.
+  std::optional<Inquiry> inquiry;  // These two are of the whole lane, and stand in the first class.
+  std::optional<Testimony> testimony;
 };
 
 using LinkReport = std::array<ClassReport, kTrafficClasses>;

@@ -60,6 +60,7 @@ struct LinkSession {
     std::atomic<Duration> answer_spacing;
     std::atomic<Instant> next_specimen;        // When one of them may next send one.
     std::atomic<std::uint32_t> size_findings;  // How often any stream has found large datagrams lost.
+    std::atomic<std::uint64_t> turned_back;    // The stamp of the last inquiry that was (rule L12).
     std::mutex mutex;
     std::shared_ptr<LinkRates> rates;  // See SharedPart.
     std::shared_ptr<LinkBacklog> backlog;

@@ -101,6 +101,10 @@ std::string_view explain(const LinkChanged& change) {
       return "; one class gets no answer while others do";
     case HealthReason::kLaneShutOut:
       return "; one worker gets no answer while others do";
+    case HealthReason::kWitnessed:
+      return "; the neighbour still answers by a way round, so the fault is the link's";
+    case HealthReason::kNeighborLost:
+      return "; other routers have lost that neighbour too";
     default:
       return "";
   }

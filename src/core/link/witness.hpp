@@ -1,0 +1,65 @@
+// Finds out why one worker's link has gone quiet (rule L11). Silence alone may be a neighbour that is late,
+// so timers must be long. This asks the neighbour by a way round. It answers over the link and then by a way
+// round, so a testimony that comes alone proves that the neighbour runs and the link does not.
+//
+// It only decides: DataLink sends, and the control plane chooses whether to believe a finding.
+#pragma once
+
+#include <optional>
+
+#include "common/base/decaying_penalty.hpp"
+#include "core/link/link_verdict.hpp"
+#include "core/wire/link_report.hpp"
+
+namespace plantain {
+
+class Witness {
+ public:
+  // Only a link that matters now is worth an inquiry.
+  void note_traffic(Instant now) { needed_ = now; }
+  void note_check(Instant now) { needed_ = checked_ = now; }
+  // Something came over the link at that time, to any worker. That closes the case.
+  void note_heard(Instant at) {
+    heard_ = std::max(heard_, at);
+    if (case_ && at >= case_->opened) close(at);
+  }
+
+  // Answers are overdue from `quiet_at` on, which is kNever while that has other explanations. Returns from
+  // when nothing else has come either.
+  Instant unheard_at(Instant quiet_at) const;
+  std::optional<Inquiry> take_inquiry(Instant quiet_at, std::uint64_t last_direct, Instant now);
+  // `last_direct` is the highest counter of the reports that have come over the link.
+  Testimony testify(const Inquiry& inquiry, std::uint64_t last_direct, Instant now) const;
+  // The round trip is the link's, with its jitter.
+  void hear(const Testimony& testimony, Duration round_trip, Instant now);
+  // Another of the neighbour's neighbours could not pass that inquiry on.
+  void note_turned_back(std::uint64_t stamp);
+
+  Finding finding(Instant now) const;
+  // When to ask either again.
+  Instant next_change(Instant quiet_at, Instant now) const;
+
+ private:
+  struct Case {
+    Instant opened;
+    std::uint64_t last_direct = 0;
+    Instant next_inquiry;
+    unsigned inquiries = 0;
+    Finding so_far{};
+    Instant first_testimony = kNever;
+    Instant proved = kNever;
+  };
+
+  bool is_of_this_case(std::uint64_t stamp) const;
+  Instant next_inquiry(Instant quiet_at) const;
+  void close(Instant now);
+
+  std::optional<Case> case_;
+  Instant needed_ = Instant::min();
+  Instant checked_ = Instant::min();
+  Instant heard_{};
+  Instant last_inquiry_{};
+  DecayingPenalty needless_{2s};  // A point for each case that the link itself closed.
+};
+
+}  // namespace plantain

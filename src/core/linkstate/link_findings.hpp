@@ -1,0 +1,39 @@
+// What the workers' inquiries and other routers' advertisements prove of one session's link (rules L11 and
+// L12).
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "core/link/link_constants.hpp"
+#include "core/link/link_verdict.hpp"
+#include "core/wire/advert.hpp"
+
+namespace plantain {
+
+class LinkFindings {
+ public:
+  void hear(const LinkVerdict& verdict, Instant now) {
+    findings_.resize(verdict.workers);
+    findings_.at(verdict.worker) = verdict.finding;
+    strongest_ = std::ranges::max(findings_);
+    found_ = strongest_ == Finding::kNone ? kNever : std::min(found_, now);
+  }
+  // Another router has advertised that the neighbour is lost.
+  void note_accusation(Instant now) { accused_ = now; }
+
+  FailureProof proof(Liveness liveness) const {
+    if (strongest_ == Finding::kCut) return FailureProof::kCut;
+    // A host is often late to all its neighbours at once, so the first to speak waits for its own timer.
+    const bool is_first = strongest_ == Finding::kLostByOthers && liveness >= Liveness::kSilent;
+    return is_first || found_ < accused_ + kReviewInterval ? FailureProof::kRouterLost : FailureProof::kNone;
+  }
+
+ private:
+  std::vector<Finding> findings_;  // By worker.
+  Finding strongest_{};
+  Instant found_ = kNever;
+  Instant accused_ = Instant::min();
+};
+
+}  // namespace plantain

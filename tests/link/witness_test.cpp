@@ -1,0 +1,152 @@
+// A quiet link is proved cut by a way round, and nothing else is (rule L11).
+#include "core/link/witness.hpp"
+
+#include <gtest/gtest.h>
+
+#include "link/two_ends.hpp"
+
+namespace plantain {
+namespace {
+
+Instant first_proof(const TwoEnds& link) {
+  Instant first = kNever;
+  for (const TwoEnds::End& end : link.ends) {
+    for (const auto& [at, verdict] : end.verdicts) {
+      if (verdict.finding == Finding::kCut) first = std::min(first, at);
+    }
+  }
+  return first;
+}
+
+void warm_up(TwoEnds& link, Duration detour = 3ms) {
+  link.detour = detour;
+  link.offer(10, 500ms);
+}
+
+Duration time_to_prove(TwoEnds& link, std::array<bool, 2> cut) {
+  const Instant start = link.now;
+  for (const int end : {0, 1}) link.ends[end].fibre.is_cut = cut[end];
+  link.offer(10, 400ms);
+  return first_proof(link) == kNever ? Duration::max() : first_proof(link) - start;
+}
+
+TEST(Witness, ProvesACutInTheQuietTimeAndOneTripRound) {
+  for (const unsigned workers : {1U, 4U}) {
+    TwoEnds link(1, {workers, 5 - workers});
+    warm_up(link);
+    EXPECT_LT(time_to_prove(link, {true, true}), 16ms);
+  }
+}
+
+TEST(Witness, ProvesACutOfEitherDirectionAlone) {
+  for (const bool is_forward : {true, false}) {
+    TwoEnds link;
+    warm_up(link);
+    EXPECT_LT(time_to_prove(link, {is_forward, !is_forward}), 36ms);
+  }
+}
+
+TEST(Witness, TheProofEndsWithTheCut) {
+  TwoEnds link;
+  warm_up(link);
+  time_to_prove(link, {true, true});
+  EXPECT_EQ(link.ends[0].verdict().finding, Finding::kCut);
+  link.set_both({});
+  link.run_for(30ms);
+  for (const TwoEnds::End& end : link.ends) EXPECT_EQ(end.verdict().finding, Finding::kNone);
+}
+
+TEST(Witness, AsksAboutAnIdleLinkOnlyWhenToldToCheckIt) {
+  TwoEnds link;
+  warm_up(link);
+  link.run_for(500ms);
+  link.set_both({.is_cut = true});
+  link.run_for(250ms);
+  EXPECT_EQ(link.ends[0].count(LinkEvent::kInquiries), 0);
+  link.ends[0].link().check();
+  link.ends[0].due[0] = link.now;
+  link.run_for(10ms);
+  EXPECT_NE(first_proof(link), kNever);
+}
+
+TEST(Witness, AsksNoNeighbourThatCannotTestify) {
+  TwoEnds link(1, {1, 1}, kCapabilities & ~kTestifies);
+  warm_up(link);
+  EXPECT_EQ(time_to_prove(link, {true, true}), Duration::max());
+  EXPECT_EQ(link.ends[0].count(LinkEvent::kInquiries), 0);
+}
+
+TEST(Witness, WaitsOutTheSilenceThatTheOperatorAllows) {
+  TwoEnds link;
+  for (TwoEnds::End& end : link.ends) {
+    end.terms.silence.suspect = 200ms;
+    end.install();
+  }
+  warm_up(link);
+  EXPECT_GE(time_to_prove(link, {true, true}), 200ms);
+}
+
+// The way round is the quicker, so the testimony of a neighbour that wakes comes before its answers.
+TEST(Witness, StallingHostsProveNothingAndAreSeldomAsked) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    TwoEnds link(seed, {1, 2});
+    warm_up(link, 200us);
+    for (TwoEnds::End& end : link.ends) {
+      end.stalls_per_second = 20;
+      end.longest_stall = 30ms;
+    }
+    link.offer(10, 5s);
+    EXPECT_EQ(first_proof(link), kNever) << seed;
+    EXPECT_GT(link.ends[0].count(LinkEvent::kInquiries), 0) << seed;
+    EXPECT_LT(link.ends[0].count(LinkEvent::kInquiries), 50) << seed;
+  }
+}
+
+TEST(Witness, ALinkThatIsFullLossyOrReorderingIsNotTakenForCut) {
+  const std::array<Fibre, 6> fibres{{{.mbps = 1},
+                                     {.mbps = 8, .queue = 300ms},
+                                     {.loss = 0.05},
+                                     {.loss = 0.3},
+                                     {.reorder = 0.3, .reordered_by = 30ms},
+                                     {.reorder = 0.5, .duplicate = 0.2}}};
+  for (std::size_t kind = 0; kind < fibres.size(); ++kind) {
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+      TwoEnds link(seed);
+      warm_up(link, 1ms);
+      link.set_both(fibres[kind]);
+      link.offer(20, 2s);
+      EXPECT_EQ(first_proof(link), kNever) << "kind " << kind << ", seed " << seed;
+    }
+  }
+}
+
+TEST(Witness, ADeadNeighbourIsAskedFiveTimes) {
+  TwoEnds link;
+  warm_up(link);
+  link.ends[1].paused_until = kNever;
+  link.offer(10, 700ms);
+  EXPECT_EQ(link.ends[0].count(LinkEvent::kInquiries), 5);
+  EXPECT_EQ(first_proof(link), kNever);
+}
+
+TEST(Witness, WhatAnswersAnEarlierCaseOrNoInquiryProvesNothing) {
+  Witness witness;
+  const auto ask = [&](Instant now) {
+    witness.note_traffic(now);
+    return witness.take_inquiry(now - 10ms, 1, now).value().stamp;
+  };
+  const Instant start{1h};
+  const std::uint64_t old = ask(start);
+  witness.note_heard(start + 1ms);
+  const std::uint64_t fresh = ask(start + 1s);
+  for (const std::uint64_t stamp : {old, fresh + 1}) {
+    witness.hear({stamp, true}, 0ms, start + 2s);
+    witness.note_turned_back(stamp);
+  }
+  EXPECT_EQ(witness.finding(start + 3s), Finding::kNone);
+  witness.hear({fresh, true}, 0ms, start + 2s);
+  EXPECT_EQ(witness.finding(start + 3s), Finding::kCut);
+}
+
+}  // namespace
+}  // namespace plantain
