@@ -51,5 +51,24 @@ TEST(Doubt, ACutLosesOnlyThePacketsThatHadLeftTheSource) {
   }
 }
 
+constexpr std::string_view kChange = "at = 0.5, do = 'cost', link = ['a', 'p'], cost = 2 }, { ";
+
+TEST(Doubt, NoFlowWaitsJustAfterAChangeWhenNoSpreadingIsOwed) {
+  for (const std::string_view upgraded : kModes) {
+    const Report report =
+        run(upgraded, fmt::format("{}at = 2, do = 'link_cut', link = ['a', 'q']", kChange), 5);
+    EXPECT_LE(report.events.at(1).disruption.value(), 30ms);
+  }
+}
+
+TEST(Doubt, APairSpreadsThroughAStallFiveSecondsAfterAChange) {
+  for (const std::string_view upgraded : kModes) {
+    const Report report =
+        run(upgraded, fmt::format("{}at = 5.49, do = 'stall', ms = 180, link = ['a', 'q']", kChange), 6.1);
+    EXPECT_EQ(report[Promise::kSpreading].checked, 1);
+    EXPECT_EQ(report.packets.downgraded, 0);
+  }
+}
+
 }  // namespace
 }  // namespace plantain::sim

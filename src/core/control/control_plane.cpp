@@ -126,8 +126,11 @@ struct ControlPlane::Parts {
     if (prefixes.has_own_prefixes()) set_state(&GroupStates::starting, false);
   }
 
+  bool doubts_bind_pairs() const { return doubts.binds_pairs() && !link_state.settings().fast_reroute; }
+
   void keep_paths(bool may_plan, Instant now) {
-    own_paths->advance({views.latest(), views.settled()}, doubts.table(), now);
+    own_paths->advance({views.latest(), views.settled()}, doubts_bind_pairs() ? doubts.table() : nullptr,
+                       now);
     own_paths->route_classes(link_state.settings().classes, delays, now);
     if (std::unique_ptr<PlanJob> job = own_paths->take_job(may_plan, now)) shell.start_job(std::move(job));
   }
@@ -138,8 +141,8 @@ struct ControlPlane::Parts {
     auto sampler = own_paths ? own_paths->flow_sampler() : nullptr;
     if (!ports_changed && routes.is_in(*table) && paths == table->paths && sampler == table->flow_sampler &&
         prefixes.table() == table->prefixes && failures.table() == table->failed_links &&
-        doubts.table() == table->doubted_links && fast_reroute == table->fast_reroute &&
-        limits.table() == table->packet_limits) {
+        doubts.table() == table->doubted_links && doubts_bind_pairs() == table->doubts_bind_pairs &&
+        fast_reroute == table->fast_reroute && limits.table() == table->packet_limits) {
       return;
     }
     auto next = std::make_shared<ForwardingTable>(*table);
@@ -150,6 +153,7 @@ struct ControlPlane::Parts {
     next->prefixes = prefixes.table();
     next->failed_links = failures.table();
     next->doubted_links = doubts.table();
+    next->doubts_bind_pairs = doubts_bind_pairs();
     next->fast_reroute = fast_reroute;
     next->packet_limits = limits.table();
     table = std::move(next);

@@ -1,5 +1,5 @@
 // Keeps the list of links in doubt: those that became suspect so lately that it may be a false alarm (rule
-// M7).
+// M7). It also knows whether pairs must wait for them, which only a stable network asks.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -20,12 +20,16 @@ class DoubtList {
   Instant next_wake() const { return next_end_; }
   // Null if there are none. The same pointer until the list changes.
   const std::shared_ptr<const FailedLinks>& table() const { return table_; }
+  // False while some link is in doubt, but the topology has just changed for certain: no spreading is owed.
+  bool binds_pairs() const { return binds_pairs_; }
 
  private:
-  void publish();
+  void publish(Instant now);
 
   GraphPtr latest_;
   absl::btree_map<EdgeIndex, Instant> ends_;
+  Instant last_change_ = Instant::min();
+  bool binds_pairs_ = true;
   Instant next_end_ = kNever;
   std::shared_ptr<const FailedLinks> table_;
 };

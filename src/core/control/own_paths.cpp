@@ -22,6 +22,7 @@ void OwnPaths::advance(const Views& views, std::shared_ptr<const FailedLinks> do
   }
   balancer_.advance(views, keeper_.table(), now);
   guard_.advance(views, balancer_.table(), std::move(doubted));
+  if (guard_.holds_flows()) keeper_.hurry(now);
 }
 
 // A full link drops packets now, while a missing pair has seconds. The balancer spaces its jobs out. The

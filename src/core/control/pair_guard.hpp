@@ -22,6 +22,7 @@ class PairGuard {
                std::shared_ptr<const FailedLinks> doubted);
   // The plan itself, while no pair is kept.
   const std::shared_ptr<const PathTable>& table() const { return table_; }
+  bool holds_flows() const { return !kept_.empty(); }
 
  private:
   struct KeptPair {

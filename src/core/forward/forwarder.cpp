@@ -234,7 +234,8 @@ class Forwarder::Engine {
 
   bool must_wait(const Record& record, Arrival arrival) {
     if (!table_.doubted_links || record.header.kind != RecordKind::kIpPacket) return false;
-    if ((record.header.flags & RecordHeader::kPatient) != 0 && next_hop_.meets_doubt(record)) return true;
+    const bool is_patient = table_.doubts_bind_pairs && (record.header.flags & RecordHeader::kPatient) != 0;
+    if (is_patient && next_hop_.meets_doubt(record)) return true;
     return has_never_left(record, arrival) && has_owner_in_doubt(record);
   }
 

@@ -47,6 +47,7 @@ struct ForwardingTable {
   bool fast_reroute = false;
   // The failed links that packets may wait for (rule M7). Null while there is none.
   std::shared_ptr<const FailedLinks> doubted_links;
+  bool doubts_bind_pairs = true;  // Otherwise only packets for a shared prefix wait for them (rule T5).
   // The routes, but at the distances that they have if the young failures are false alarms. Null if the same.
   std::shared_ptr<const RouteTable> hopeful_routes;
   std::shared_ptr<FlowSampler> flow_sampler;          // For the workers to fill. Null in a legacy router.

@@ -205,6 +205,10 @@ void PathKeeper::retarget(GraphPtr latest, GraphPtr settled, Instant now) {
   state.schedule_round();
 }
 
+void PathKeeper::hurry(Instant now) {
+  if (state_->round_at != kNever) state_->round_at = std::min(state_->round_at, now);
+}
+
 Instant PathKeeper::next_job() const {
   const State& state = *state_;
   if (state.job_is_out) return kNever;

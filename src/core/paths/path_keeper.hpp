@@ -29,6 +29,8 @@ class PathKeeper {
   // Strikes out, at once, each path that is not carriable in both graphs, which share one shape.
   // `latest` is all that is known. `settled` lacks the changes that routers are still installing in order.
   void retarget(GraphPtr latest, GraphPtr settled, Instant now);
+  // Flows are waiting for a pair (rule M7), so the search for missing ones is put off no longer.
+  void hurry(Instant now);
 
   // When take_job() next has work. kNever if there is none, or while a job is out.
   Instant next_job() const;
