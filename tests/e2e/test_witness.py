@@ -9,7 +9,7 @@ import pytest
 from routers import wait_for
 from test_link_faults import Stream, build
 
-pytestmark = [pytest.mark.root, pytest.mark.big]
+pytestmark = [pytest.mark.root, pytest.mark.big, pytest.mark.usefixtures("calm_host")]
 
 MOST_FAILURES = 5
 
