@@ -113,6 +113,8 @@ Instant OrderedViews::turn_of(const Pending& change, const Timers& timers) const
 // it until this router has too, or it might hand packets back.
 Instant OrderedViews::turn_after_others(const Timers& timers) const {
   Instant turn = Instant::min();
+  if (std::ranges::none_of(pending_, [&](const Pending& change) { return change.follows_return(timers); }))
+    return turn;
   for (const Pending& change : pending_) {
     if (!change.urgent && !change.follows_return(timers) &&
         installed_.graph.costs[change.edge] != latest_->costs[change.edge])
