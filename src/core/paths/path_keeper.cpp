@@ -13,6 +13,11 @@ namespace {
 
 // Lets a failure finish flooding, and a false alarm clear, before any CPU goes to searching.
 constexpr Duration kPairDelay = 100ms;
+// While changes keep coming, rounds are spaced by their work, to about a 2,000th of a core. Most changes are
+// undone before a costly round would pay, and spreading is owed only 5 s after the last.
+constexpr Duration kPausePerWork = 200us;
+constexpr std::uint64_t kWorkPerPlan = 30;
+constexpr Duration kLongestPairDelay = 3s;
 constexpr Duration kReviewAfterQuiet = 1s;
 // Under churn that never pauses, a review comes this long after the first change that it will cover.
 constexpr Duration kReviewAtLatest = 30s;
@@ -66,13 +71,15 @@ struct Job final : PlanJob {
     PathPlanner& planner = lasting.on(graph, *source, settings);
     // One egress's hard search for risk groups must not keep the next from having a pair at all.
     const Separation separation = scope == PlanScope::kPair ? Separation::kQuick : Separation::kThorough;
-    const std::uint64_t work_limit = planner.work() + kWorkPerJob;
-    for (; !tasks.empty() && planner.work() < work_limit; tasks.pop_front()) {
+    const std::uint64_t work_before = planner.work();
+    for (; !tasks.empty() && planner.work() - work_before < kWorkPerJob; tasks.pop_front()) {
       const Task& task = tasks.front();
       const std::optional<NodeIndex> egress = graph->shape->node_of(task.egress);
       if (!egress || graph->modes[*egress] == Mode::kLegacy) continue;
       plans.push_back({task.egress, planner.plan(*egress, task.effort, separation)});
     }
+    // The planner counts neither setting itself up nor the egresses that need no search.
+    work = planner.work() - work_before + graph->shape->node_count() + kWorkPerPlan * plans.size();
     if (tasks.empty() && !planner.has_met_obstacle()) lasting.keep_only_the_tree();
   }
 
@@ -83,6 +90,7 @@ struct Job final : PlanJob {
   LastingPlanner lasting;
   std::deque<Task> tasks;  // After run(), those that did not fit.
   std::vector<EgressPlan> plans;
+  std::uint64_t work = 0;
 };
 
 PathSettings within_limits(PathSettings settings) {
@@ -103,13 +111,23 @@ struct PathKeeper::State {
     return is_open && spent->second < kMostEffort ? spent->second * kEffortGrowth : 0;
   }
 
-  void schedule_round() {
+  void schedule_round(Duration delay = kPairDelay) {
     const std::set<RouterId>& lacking = store.lacking_pair();
     if (std::none_of(lacking.begin(), lacking.end(), [this](RouterId id) { return next_effort(id) != 0; })) {
       round_at = kNever;
     } else if (round_at == kNever) {
-      round_at = clock + kPairDelay;
+      round_at = clock + delay;
     }
+  }
+
+  void note_pair_work(std::uint64_t work) {
+    paid_until = std::min(std::max(paid_until, clock) + kPausePerWork * static_cast<std::int64_t>(work),
+                          clock + kReviewAtLatest);
+  }
+
+  // The first second's worth is free, so small networks never wait.
+  Duration affordable_delay() const {
+    return std::clamp(paid_until - clock - kReviewAfterQuiet, kPairDelay, kLongestPairDelay);
   }
 
   void start_round() {
@@ -126,6 +144,7 @@ struct PathKeeper::State {
 
   // All of one review is planned on one graph, so that the next need only look at what has changed since.
   void start_review() {
+    if (clock >= quiet_at) paid_until = clock;
     quiet_at = review_deadline = kNever;
     for (const RouterId egress : store.improvable(reviewed.get())) review_tasks.push_back({egress});
     reviewed = store.latest();
@@ -161,6 +180,7 @@ struct PathKeeper::State {
   Instant hold_deadline = kNever;
 
   Instant round_at = kNever;
+  Instant paid_until;  // For the rounds since the last quiet.
   std::deque<Task> pair_tasks;
   std::map<RouterId, std::uint64_t> effort_spent;  // On the latest graph.
 
@@ -202,7 +222,7 @@ void PathKeeper::retarget(GraphPtr latest, GraphPtr settled, Instant now) {
         std::min(state.review_deadline, now + kReviewAtLatest + kReviewDelayPerRouter * routers);
   }
   state.store.retarget({std::move(latest), std::move(settled)});
-  state.schedule_round();
+  state.schedule_round(has_new_shape ? kPairDelay : state.affordable_delay());
 }
 
 void PathKeeper::hurry(Instant now) {
@@ -220,7 +240,7 @@ std::unique_ptr<PlanJob> PathKeeper::take_job(Instant now) {
   State& state = *state_;
   if (now < next_job()) return nullptr;
   state.clock = now;
-  if (state.pair_tasks.empty() && now >= state.round_at) state.start_round();
+  if (state.pair_tasks.empty() && now >= std::min(state.round_at, state.quiet_at)) state.start_round();
   if (!state.pair_tasks.empty()) return state.make_job(PlanScope::kPair);
   if (state.review_tasks.empty() && now >= state.review_at()) state.start_review();
   if (!state.review_tasks.empty()) return state.make_job(PlanScope::kWhole);
@@ -232,6 +252,7 @@ void PathKeeper::finish_job(std::unique_ptr<PlanJob> finished) {
   State& state = *state_;
   Job& job = static_cast<Job&>(*finished);
   state.job_is_out = false;
+  if (job.scope == PlanScope::kPair && state.quiet_at != kNever) state.note_pair_work(job.work);
   state.lasting = std::move(job.lasting);
   std::deque<Task>& waiting = state.tasks(job.scope);
   waiting.insert(waiting.begin(), job.tasks.begin(), job.tasks.end());
