@@ -23,13 +23,24 @@ The new figures include [rarer patience](patience.md); the two were not measured
 | Crashes | 45 and 64 | 45 / 107 | 16 / 85 | 34, now 22 |
 | Pauses | 39 and 64 | 56 / 101 | 17 / 89 | 31, now 19 |
 
-Where two counts stand, three runs of 0.8.0 met the time limit.
+Where two counts stand, three runs of 0.8.0 met the time limit. Those runs came before the wrong guess below was mended, and were too short to judge recovery.
+Afterwards, at 50% and on 18 fresh seeds that all held every promise, 226 cuts took 2 / 21 ms and lost 0.9 packets each; on 0.8.0, 33 / 62 and 3.1.
+
+Among 24 real routers, with FRR and 10 ms BFD on other cores of the same machine, over 21 cuts in three alternating runs:
+
+| | Median / worst, ms | Packets lost for each |
+| --- | --- | --- |
+| 0.8.0 | 121 / 137 | 12.8 |
+| Now | 13 / 30 | 8.0 |
+| FRR | 30 / 35 | 115 |
+
+The goal, a quarter of FRR's median and half its worst, is missed. All but the first cut of a run came 3 s after a repair, when no pair waits.
 
 ## Choices
 
 **What counts as proof.** A prototype sent the fence as its question, and took missing datagrams for the answer. But a router that stalls and overflows misses datagrams too, and
 a needless fence makes the link send again all that it has in flight. So the inquiry changes nothing, and the proof is of another kind: the neighbour says that it has just sent something over the link, and nothing comes.
-That costs one more trip round before the packets in flight are taken back. The prototype's median was 2 to 3 ms, where ours is 5.
+That costs one more trip round before the packets in flight are taken back. The prototype's median was 2 to 3 ms, where ours is 2 to 5.
 
 **One direction.** If only the way out is cut, the signs arrive and the asker proves nothing. The neighbour has then missed a poll, so it asks in turn. One form of proof serves all three kinds of cut.
 
@@ -49,5 +60,6 @@ Among twelve routers, where there was no such delay, the median stayed at 26 ms 
 ## What is left
 
 - A link that is full or has lately lost is left to the timers.
+- A cut of one direction took 41 ms to prove, so in a small network the timers come first.
 - A link is quiet only after 6 ms, since acknowledgements wait for up to 4.
 - On a ring, the way round is the ring, and packets that have passed the last junction are lost to the trail rule.
