@@ -184,3 +184,12 @@ def test_a_link_that_polices_one_class_is_left_until_it_is_mended(network):
     Stream(a, b, 6, tos=VOICE).run_for(3500).expect_delivered()
     b.mend()
     wait_for(lambda: a.port(b)["status"] == "up", "the link to return")
+
+
+@pytest.mark.root
+def test_tcp_that_fills_a_queue_of_a_second_at_once_ends_no_session(network):
+    a, b = build(network, "ab", timers={})
+    a.sh("tc qdisc replace dev wire-ab root tbf rate 20mbit burst 2m latency 50ms")
+    b.serve("iperf3", "--server", "--forceflush")
+    a.run("iperf3", "--client", b.address, "--parallel", "4", "--congestion", "cubic", "--time", "2")
+    assert [near.port(far)["counters"]["times_down"] for near, far in ((a, b), (b, a))] == [0, 0]
