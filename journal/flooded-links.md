@@ -31,6 +31,12 @@ An earlier verdict that needed no pace had fired on stalled, cut and full links.
 With it the loss meter's rule could go. False grades fell from 12.0 to 8.7% on seeds 1 to 150 of the `full` suite.
 The verdict also asks for repairs and for hosts that keep up, so that a slow neighbour is not taken for a slow link. Those two were added on paper, after this table.
 
+### On real routers
+
+A triangle with three workers each carried 8 Mbit/s both ways, on a busy host, over a link that fell to 0.5. It was often graded before it had a queue, returned on clean polls, and lost again:
+in 3 of 3 runs on 0.8.0, 9 of 10 without this rule, and 3 of 5 with it. Counting undelivered bytes in B6's row for lossy links too left 0 of 8.
+But 5 of the 96 sound links were then left, against 1, so that is not in use.
+
 ## No verdict for good
 
 One run with transfers had ended with a sound link left as shrunk. Its trigger was gone, so we read for states with no exit, and found three. All need `capacity_mbps`.
