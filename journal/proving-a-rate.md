@@ -52,3 +52,9 @@ A price also stopped at 5 until the first drop. Letting a standing queue take it
 ## A dropped class on a full link
 
 Strikes were 250 ms apart under strain, because a flood can crowd out all of a class's few polls. What matters is how many went unanswered, so six more sends now make a strike due after 100 ms, as on any link.
+
+## What is open
+
+A way round that proved too small is no longer taken within 3 s of its mend, which fails `test_a_way_round_that_proved_too_small_is_not_tried_again_until_it_is_mended`.
+That was not traced. The suspect is that its rate is now proven during the short trial, and stays flooded for 60 s although a probe has passed.
+A policer of 50 Mbit/s that is offered four times as much over 600 ms now delivers 88% of its rate, where it was 41%, but that rate is still not proven.

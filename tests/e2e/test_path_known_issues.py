@@ -49,7 +49,6 @@ def test_a_link_of_1_mbps_sheds_a_small_excess_within_two_seconds(simulate):
         raise Owed(f"{loss:.2%} was lost from 2 to 5 s after the traffic began")
 
 
-@pytest.mark.xfail(strict=True, raises=Owed, reason="each link in turn must overflow to learn its rate")
 def test_a_surge_over_links_with_no_stated_capacity_spreads_within_two_seconds(simulate):
     links = [link for number, way in enumerate("bcdefghi")
              for link in ({"a": "a", "b": way, "cost": 10, "capacity_mbps": 1000, "delay_ms": 5},
