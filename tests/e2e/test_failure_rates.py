@@ -78,7 +78,5 @@ def test_impairments_small_fails_no_more_often(impairment_failures):
     assert_no_more_than_by_chance(impairment_failures.total(), IMPAIRMENTS)
 
 
-@known_issue("with some rollouts, recovery breaks")
 def test_impairments_small_holds_with_any_rollout(impairment_failures):
-    if impairment_failures:
-        raise KnownFailure(f"{impairment_failures.total()} of 200 rollouts failed")
+    assert not impairment_failures
