@@ -1,4 +1,4 @@
-"""South, of docs/bgp.md, beside the Internet's table. With -rP it prints its figures."""
+"""South, of docs/bgp.md, beside the Internet's table. It is timed, so only bench/bgp/run runs it."""
 import concurrent.futures
 import statistics
 import subprocess
@@ -10,6 +10,7 @@ import pytest
 from borders import CUSTOMER, NEAR_NORTH, Borders
 from routers import wait_for
 from test_bgp_tables import DEFAULT, GATEWAYS, INTERNET, leaves_by, route
+from test_capture import wait_for_ping
 
 pytestmark = [pytest.mark.root, pytest.mark.big]
 
@@ -71,6 +72,15 @@ def restart_south(borders, when):
     return took
 
 
+def restart_edge(borders):
+    """The seconds until its host reaches south's."""
+    borders.routers["edge"].stop()
+    start = time.monotonic()
+    borders.start("edge")
+    wait_for_ping(borders.hosts["edge"], "10.255.0.3", "10.255.0.2")
+    return time.monotonic() - start
+
+
 def test_a_full_table_loads_in_ten_seconds_and_its_churn_delays_no_reroute(network):
     borders = Borders(network, timers="")
     south, host = borders.routers["south"], borders.hosts["south"]
@@ -91,6 +101,7 @@ def test_a_full_table_loads_in_ten_seconds_and_its_churn_delays_no_reroute(netwo
     wait_for(lambda: has_all(south), "the routes", timeout=10)
     print(f"written in {written - start:.1f} s, and followed {time.monotonic() - written:.2f} s later")
     assert restart_south(borders, "at rest") < 10
+    assert restart_edge(borders) < 2
 
     churner = borders.spawn("south", sys.executable, "-c", CHURN, network.folder / "churn",
                             stdin=subprocess.PIPE, stdout=subprocess.PIPE)

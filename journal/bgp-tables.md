@@ -1,0 +1,53 @@
+# Meeting BGP in the kernel's tables
+
+## The problem
+
+A model-run trial of 0.8.0 as a carrier's border found no working way to sell transit. With next-hop-self, everything was dropped for its source. With default routes, packets were handed back whenever BGP preferred the other exit.
+With eBGP's routes in `advertise_table`, the nearest exit overrode BGP, asymmetric traffic was lost, and every router held the tables and waited for them at a restart. BGP could not see that a border was cut off.
+
+## What the daemons really write
+
+Reading BIRD 2.0.12 and FRR 8.4.4 changed the plan in four places.
+
+| The guess | What the source says | So |
+| --- | --- | --- |
+| A plain route by the device lets BGP resolve a next hop | BIRD's `rta_apply_hostentry()` drops the gateway on a point-to-point interface, which a TUN device is. Every exit would look the same | Installed routes have a gateway, `onlink`, which both daemons copy |
+| FRR can import table 101 | `ip import-table` is IPv4 only, and `nexthop_active()` passes over imported routes | FRR needs the main table |
+| The daemon writes a backup route at a higher metric | Each writes only its best, and BIRD's `bgp_rte_mergable()` never joins an eBGP path to an iBGP one | The other route is usually a shorter one, so a failed exit falls to those too |
+| A route goes with its next hop | BIRD keeps it as `unreachable` | The example filters those out |
+
+The gateway could have been a made-up link-local address for each router. Linux would refuse none of those, but they are a second kind of next hop, and unreadable in `ip route`. An address from the prefix needs nothing new.
+FRR takes a metric's top byte for an administrative distance, so the penalties fit below it.
+
+One fault showed only on running it. The example passed once with `next-hop-self`, then failed nine times in a row: after a router's restart FRR announced its IPv6 routes by `::ffff:10.255.0.1`. A route map now names the address.
+
+## Where a next hop becomes a router
+
+| Option | Outcome |
+| --- | --- |
+| When the route is read | Given up on paper. A failure would rewrite a million entries, which took seconds for flooded prefixes |
+| For each list of next hops, on the control thread | Given up on paper. It adds work to every reroute, however many lists there are |
+| For each packet | Chosen. One more look-up in a small trie, and a failure changes nothing but the default routes. Its cost to forwarding was not measured |
+
+The copy of the kernel's table is the one that `advertise_table` uses, since that already knows all the ways in which Linux drops routes in silence. It is most of the memory, and its B-trees took 45% of the time in a profile of routes arriving in random order. A leaner copy was not needed for the 10 s.
+
+On a tie, a followed route first beat a flooded prefix. But an upstream that announces a static customer's prefix back would then take its traffic, so that now holds only for default routes.
+
+## Keeping packets from returning to the device
+
+The egress's host routes by the same table, whose best route may lead to another border. That is so while tables disagree, and always just after a failure, before BGP has caught up.
+
+| Option | Outcome |
+| --- | --- |
+| The daemon writes a second table of own exits | FRR cannot, and a slip gives loops |
+| The router copies all its own exits | Doubles the kernel's routes, and zebra would keep every one too |
+| A rule with `suppress_ifgroup`, then a table of only the exits that a route into the device hides | Chosen. In the example that is the default route alone |
+
+The first two were given up on paper. The last rule refuses the packet. But `rp_filter` checks a circuit's sources by the same rules, and no selector tells its look-ups from packets, so with that on the last rule lets the packet back to rule P3.
+
+The egress hands its host whatever no other router plainly owns. Checking the followed table instead would drop packets for which the operator has a table of their own.
+
+## A wrong measurement
+
+The first test of full tables put one on each of three hosts, and shut a border's links from its own side. Its second link went down about half a second after the first, since Linux walks every route for each.
+Cut from the far end, withdrawals elsewhere took 159 to 174 ms against 10 to 17 with small tables, while 0 to 3 packets were lost. Namespaces share the kernel's lock, which real hosts do not, so the test now has one full table.
