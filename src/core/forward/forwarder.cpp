@@ -313,7 +313,7 @@ class Forwarder::Engine {
     return is_held;
   }
 
-  // Rule P5. Its ingress had not yet heard of a router that takes less. Null if it has gone on in pieces.
+  // Rule P6. Its ingress had not yet heard of a router that takes less. Null if it has gone on in pieces.
   [[gnu::noinline]] std::optional<Decision> fit_jumbo(Record record, Arrival arrival, Decision decision) {
     const ByteView packet = record.payload;
     const std::size_t mtu = largest_packet_by(decision.port);
