@@ -10,14 +10,22 @@ from calm_host import Patience
 from routers import Network
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-PATIENCE = Patience(seconds=20 * 60)
 
 
 def pytest_runtest_setup(item):
     if item.get_closest_marker("root") and os.geteuid() != 0:
         pytest.skip("needs root, for network namespaces, TUN devices or packet capture")
-    if item.get_closest_marker("big") and not item.get_closest_marker("simulated"):
-        PATIENCE.await_calm()
+
+
+@pytest.fixture(scope="session")
+def await_calm():
+    """To be called just before real routers are judged by deadlines."""
+    return Patience(seconds=20 * 60).await_calm
+
+
+@pytest.fixture
+def calm_host(await_calm):
+    await_calm()
 
 
 @pytest.fixture(scope="session")

@@ -18,7 +18,8 @@ LINK_CHANGED, ADVERT_STORED, DOWN, SYNCING, LOSSY = 1, 2, 0, 1, 3
 
 
 @pytest.fixture(scope="module")
-def runs(repository, bin_dir, tmp_path_factory):
+def runs(repository, bin_dir, tmp_path_factory, await_calm):
+    await_calm()
     out = tmp_path_factory.mktemp("faults") / "runs"
     subprocess.run([repository / "bench" / "faults" / "run.py", *SCENARIOS, "--seeds", "1", "--keep",
                     "--build", bin_dir.parent, "--out", out], timeout=1200)
@@ -49,7 +50,8 @@ def test_a_lossy_link_is_used_when_it_is_the_only_way(runs):
                for record in lives_of(runs, "lossy-last-resort", 4)[0])
 
 
-def test_a_router_offered_twice_what_it_can_carry_drops_only_data(repository, bin_dir, tmp_path):
+def test_a_router_offered_twice_what_it_can_carry_drops_only_data(repository, bin_dir, tmp_path, await_calm):
+    await_calm()
     subprocess.run([repository / "bench" / "faults" / "overload.py", "--slow-hub",
                     repository / "scenarios" / "overload-small.toml",
                     "--build", bin_dir.parent, "--out", tmp_path / "out"], timeout=120, check=True)

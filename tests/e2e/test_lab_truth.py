@@ -45,6 +45,7 @@ def test_a_router_that_dies_while_it_stops_breaks_the_run(bin_dir, tmp_path):
 
 
 @pytest.mark.big  # Routers that wait for a core bundle packets.
+@pytest.mark.usefixtures("calm_host")
 @pytest.mark.parametrize("pps", [2000, 20_000, 400_000])
 def test_load_is_the_fullest_links_share_with_small_packets_too(bin_dir, tmp_path, pps):
     lab = start(bin_dir, tmp_path, f"""duration_s = 4

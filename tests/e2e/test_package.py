@@ -67,16 +67,19 @@ def test_systemd_accepts_the_unit_and_rates_its_exposure_under_2_5_of_10(root, t
 
 
 @pytest.mark.big
+@pytest.mark.usefixtures("calm_host")
 def test_the_build_runs_the_main_job(bin_dir, repository, tmp_path):
     run_main_job(bin_dir, repository / "scenarios/peak-50.toml", tmp_path)
 
 
 @pytest.mark.big
+@pytest.mark.usefixtures("calm_host")
 def test_the_package_runs_the_main_job(root, tmp_path):
     run_main_job(root / "usr/bin", root / "usr/share/plantain/scenarios/peak-20.toml", tmp_path)
 
 
 @pytest.mark.big
+@pytest.mark.usefixtures("calm_host")
 def test_a_clone_builds_installs_and_runs_the_main_job_once_it_is_deleted(repository, tmp_path):
     clone, prefix = tmp_path / "clone", tmp_path / "prefix"
     run("git", "clone", "--depth=1", repository.as_uri(), clone)

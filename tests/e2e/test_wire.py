@@ -32,8 +32,9 @@ PROMISES = ("no_revisit", "exact_path", "recovery", "spreading", "restart")
 
 
 @pytest.fixture(scope="module")
-def runs(repository, bin_dir, tmp_path_factory):
+def runs(repository, bin_dir, tmp_path_factory, await_calm):
     """All at once, each in network namespaces of its own."""
+    await_calm()
     folder = tmp_path_factory.mktemp("wire")
     processes = {name: subprocess.Popen([sys.executable, repository / "tests/wire" / script, folder / name,
                                          "--programs", bin_dir, *options],
