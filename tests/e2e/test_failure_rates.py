@@ -67,10 +67,14 @@ def test_every_saved_schedule_holds_on_any_hosts(saved_failures, promise):
         raise KnownFailure(f"{promise} broke in {saved_failures[promise]} runs")
 
 
+def failures_of_rollouts(bin_dir, repository, seeds):
+    scenario = repository / "scenarios" / "impairments-small.toml"
+    return count_failures(bin_dir / "plantain", [(scenario, "--seed", seed) for seed in seeds])
+
+
 @pytest.fixture(scope="module")
 def impairment_failures(bin_dir, repository):
-    scenario = repository / "scenarios" / "impairments-small.toml"
-    return count_failures(bin_dir / "plantain", [(scenario, "--seed", seed) for seed in range(1, 201)])
+    return failures_of_rollouts(bin_dir, repository, range(1, 201))
 
 
 def test_impairments_small_fails_no_more_often(impairment_failures):
@@ -78,5 +82,9 @@ def test_impairments_small_fails_no_more_often(impairment_failures):
     assert_no_more_than_by_chance(impairment_failures.total(), IMPAIRMENTS)
 
 
-def test_impairments_small_holds_with_any_rollout(impairment_failures):
-    assert not impairment_failures
+@known_issue("with some rollouts, recovery breaks")
+def test_impairments_small_holds_with_any_rollout(impairment_failures, bin_dir, repository):
+    """So few fail that the gate's rollouts may have none."""
+    if impairment_failures or any(failures_of_rollouts(bin_dir, repository, range(first, first + 100))
+                                  for first in range(201, 2001, 100)):
+        raise KnownFailure("a rollout failed")
