@@ -11,8 +11,8 @@ configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING $(2) $(CMAKE_OPTIONS
 compile = cmake --build $(1) -j $(JOBS) --target $(2)
 ctest = ctest --test-dir $(1) -j $(JOBS) --output-on-failure --no-tests=error --timeout 900
 pytest = PLANTAIN_BIN=$(1)/bin /usr/bin/python3 -m pytest -m '$(2)'
-# Tests of small networks get eight cores each.
-SIDE_BY_SIDE = --dist loadfile --numprocesses $$(($$(nproc) / 8))
+# Tests of small networks get five cores each.
+SIDE_BY_SIDE = --dist loadfile --numprocesses $$(($$(nproc) / 5))
 FOR_TESTS = -DBUILD_TESTING=ON -DPLANTAIN_INVARIANTS=ON
 # The folders under tests/ that need no socket and no clock.
 CORE_TESTS = link routing forward linkstate paths balance control check sim
