@@ -1,0 +1,38 @@
+# Pairs that share the fewest risk groups
+
+In a trial, two fibres in one trench were reported as disjoint. With trenches and ducts drawn over Corvel (`paths_risks`), 91% of the
+link-disjoint pairs shared a group. The pair that shares fewest is NP-hard to find, and must also be carriable.
+
+## The stages
+
+1. One pass from the source finds the groups that *every* path to each router crosses. A pair that shares only those is the best, with no search.
+2. Each path is found again with the other's groups made dear, in turn, while that helps.
+3. The complete search for a pair takes a shared group as one more kind of clash: one path avoids it, or the other does, or it is conceded.
+   It is asked for one group less until it proves that impossible. A proof serves every destination behind the same obstacle.
+
+The third runs only in reviews, so that no hard destination delays another's first pair.
+
+Each stage alone, as groups shared by all pairs together, and the median CPU seconds of a source. The host was busy, and the third stage was still the one by hitting sets.
+
+| Drawn | Pairs | Links alone | 1 and 2 | All three |
+| --- | --- | --- | --- | --- |
+| Trenches, 420 routers, half upgraded | 2,050 | 6,951 in 0.001 | 1,262 in 0.004 | 1,262 in 0.005 |
+| Trenches, 4,200 | 6,171 | 53,661 in 0.04 | 3,531 in 0.26 | 3,529 in 0.27 |
+| Tunnels between a tenth of 420 | 168 | 1,636 | 46 in 0.002 | 38 in 0.002 |
+| Tunnels between a tenth of 4,200 | 415 | 4,932 in 0.01 | 25 in 0.04 | 25 in 0.04 |
+
+The second stage does nearly all of it. The third makes the answer equal brute force's on each of 10,000 small graphs.
+
+## What failed
+
+**Hitting sets** (`experiments/hitting-sets`). Each failed search names groups of which one must be shared, and the next concedes a smallest set with one of each.
+That looked right, since the proofs for separate obstacles add up. But on a graph of under 14 routers with dozens of groups it had made 122 proofs when its
+work ran out, and it finds no better pair before it finds the best: it kept one that shared 11 groups, where 8 was possible. Pruning by dominance and by a
+lower bound did not mend either failing graph. Conceding inside the search is less code, and improves the pair as it goes.
+
+**Bounding only the third stage.** The second was thought cheap. With each link of 4,200 routers in two of 64 groups, at random, a source still took 93 million of work.
+No tree guides a search past such penalties. Both stages now draw on one allowance for each destination, with a thousand allowances in hand.
+
+## Under load
+
+Prices could move a pair's two quarters to any link-disjoint pair, and so back into one trench. They now choose only among pairs that share no more than the planned one.
