@@ -126,6 +126,8 @@ def test_asymmetric_tcp_passes_a_loose_reverse_path_filter_and_the_default_sourc
     borders.hosts["customer"].sh("ip route replace default via 172.17.2.1")
     leaves_by(borders, "first")
     borders.transfer_by_tcp()
+    ping = f"ping -n -c1 -W5 -t2 -I {CUSTOMER[0]} {NEAR_NORTH[0]} || true"
+    assert "Time to live exceeded" in borders.hosts["customer"].sh(ping)
 
 
 def test_next_hop_objects_multipath_and_ipv6_gateways_are_followed(borders):

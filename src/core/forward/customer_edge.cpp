@@ -70,11 +70,15 @@ void CustomerEdge::refuse(ByteView packet, PacketDrop reason) {
   counters_.packet_drops[reason].add();
 }
 
-// The error goes back the way that the packet came, unless that is not where its sender is.
+// The error goes back the way that the packet came, unless that is not where its sender is, or not BGP's way
+// there.
 void CustomerEdge::tell_sender(ByteView packet, IcmpError error, std::size_t mtu, const Send& originate) {
-  const RouterId egress = error == IcmpError::kNoHost
-                              ? table_.prefixes->egress_for(source_of(packet), *table_.routes)
-                              : table_.self;
+  const IpAddress sender = source_of(packet);
+  const bool was_handed_back = error == IcmpError::kNoHost;
+  RouterId egress = table_.self;
+  if (was_handed_back || (table_.prefixes->exits() != nullptr && !table_.prefixes->owns(sender)))
+    egress = table_.prefixes->egress_for(sender, *table_.routes);
+  if (egress == RouterId::kNone && !was_handed_back) egress = table_.self;
   if (egress != RouterId::kNone) send_error(packet, error, egress, mtu, originate);
 }
 
