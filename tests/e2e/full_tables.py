@@ -16,7 +16,7 @@ pytestmark = [pytest.mark.root, pytest.mark.big]
 
 IPV4_ROUTES, IPV6_ROUTES = 1_200_000, 250_000
 EXITS = ("north", "second")
-# Passes a file's lines to `ip`, 5,000 a second, until its own input ends. Then prints the rate that it reached.
+# Passes a file's lines to `ip`, 5,000 a second, until its own input ends. Then prints the rate reached.
 CHURN = """
 import itertools, select, subprocess, sys, time
 ip = subprocess.Popen(["ip", "-batch", "-"], stdin=subprocess.PIPE, text=True)
@@ -35,7 +35,8 @@ def route_line(number, turn=0):
     is_ipv6, shorter = index >= IPV4_ROUTES, 6 * (index % 48 == 0)
     block = index * 8
     prefix = (f"2a00:{index >> 4 & 0xffff:x}:{(index & 15) << 2:x}::/{48 - shorter}" if is_ipv6 else
-              f"{11 + (block >> 16) + (block >> 16 >= 116)}.{block >> 8 & 255}.{block & 255}.0/{24 - shorter}")
+              f"{11 + (block >> 16) + (block >> 16 >= 116)}.{block >> 8 & 255}."
+              f"{block & 255}.0/{24 - shorter}")
     return f"route replace {prefix} via {GATEWAYS[EXITS[(number // 3 + turn) % 2]][is_ipv6]} table 102\n"
 
 
