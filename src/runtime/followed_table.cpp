@@ -39,6 +39,10 @@ bool FollowedTable::update(int device) {
     editor_.table().set_read(family);
     has_changed = true;
   }
+  if (copy_.is_whole() && !exits().is_whole()) {
+    editor_.table().set_whole();
+    has_changed = true;
+  }
   return has_changed;
 }
 

@@ -36,6 +36,8 @@ class TableCopy {
   bool is_reading() const;
   // The updates so far amount to all its routes of that family, as far as Linux would list it.
   bool has_been_read(IpFamily family) const;
+  // Of both, and Linux has listed them all.
+  bool is_whole() const { return were_read_[0] && were_read_[1]; }
   // Asks about the carriers whose notices may come late, if that is due.
   void poll_carriers();
   // Returns the places whose routes, or their outcomes, may have changed.

@@ -65,6 +65,9 @@ class ExitTable {
   bool is_read(IpFamily family) const { return is_read_[family == IpFamily::kV6]; }
   bool is_read() const { return is_read_[0] && is_read_[1]; }
   void set_read(IpFamily family) { is_read_[family == IpFamily::kV6] = true; }
+  // A first reading that drags on counts as done before it has found every route.
+  bool is_whole() const { return is_whole_; }
+  void set_whole() { is_whole_ = true; }
   std::size_t size() const;
   const std::vector<Group>& groups() const { return groups_; }
 
@@ -80,6 +83,7 @@ class ExitTable {
   std::tuple<PrefixTrie<std::uint32_t>, PrefixTrie<Ipv6Key>> tries_;
   std::vector<Group> groups_;
   std::array<bool, 2> is_read_{};
+  bool is_whole_ = false;
 };
 
 // Holds what only changing a table needs.

@@ -149,7 +149,7 @@ KernelStatus CustomerSide::kernel_status() const {
   }
   if (exits_) {
     status.followed_routes = exits_->size();
-    status.is_reading = !exits_->is_read();
+    status.is_reading = !exits_->is_whole();
   }
   return status;
 }
