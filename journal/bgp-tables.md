@@ -51,3 +51,8 @@ The egress hands its host whatever no other router plainly owns. Checking the fo
 
 The first test of full tables put one on each of three hosts, and shut a border's links from its own side. Its second link went down about half a second after the first, since Linux walks every route for each.
 Cut from the far end, withdrawals elsewhere took 159 to 174 ms against 10 to 17 with small tables, while 0 to 3 packets were lost. Namespaces share the kernel's lock, which real hosts do not, so the test now has one full table.
+
+## A start under churn
+
+At rest the table is read in 4 s. Under 5,000 updates a second, three starts of three had not found every route after 30 s, and nothing in the status would have said so.
+After any change Linux [resumes an IPv6 listing from its root](bug-ipv6-routes-lost-at-a-reading.md), which is the likely cause. The router now stays unconverged meanwhile. Nothing has been tried against the delay itself.
