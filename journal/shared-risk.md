@@ -36,3 +36,17 @@ No tree guides a search past such penalties. Both stages now draw on one allowan
 ## Under load
 
 Prices could move a pair's two quarters to any link-disjoint pair, and so back into one trench. They now choose only among pairs that share no more than the planned one.
+
+## On running routers
+
+Five routers, three silent cuts of a trench that holds the two shortest ways, and 1,000 packets a second of each kind. Packets lost at each cut:
+
+| | No groups stated | Stated | Stated, with 0.8.0 in transit |
+| --- | --- | --- | --- |
+| Spread | 29, 25, 31 | 17, 18, 16 | 15, 14, 17 |
+| A class that keeps to the shortest way | 30, 27, 31 | 22, 45, 50 | 49, 44, 49 |
+
+The second row is a cost that was not foreseen. The likely cause: the trench's second fibre no longer carries the pair, so it is found out by a poll, after the
+first, and the class moves to it meanwhile. Keeping searches off a failed link's groups until the poll is answered should cure that, and was not tried.
+
+With no groups, `paths_churn` at 4,200 routers took 1.09, 1.28 and 1.61 ms a change, against 1.76, 1.17 and 1.59 for 0.8.0, in turns. The host was too busy to show a small difference.
