@@ -34,3 +34,16 @@ Jitter is kept out twice. A link changes its figure only when a whole window of 
 A running minimum was rejected without building: it falls at every lucky sample and needs a second rule to rise at all.
 
 The first version had flows jump to the held spare as soon as their path got slower, and again when the search found a third. They now wait for the search, which takes milliseconds.
+
+On running routers, jitter of 0 to 60 ms drawn for each datagram did move the class, in 2 of 12 runs. The logs blamed loss, not delay: such jitter reorders, and the link was graded lossy, in 4 of 6 runs with 0.8.0 at one end and 1 of 6 without.
+That fault of the loss grading is open. The test's jitter now keeps order, as a queue's does, so that it tests the delay rules alone.
+
+## Failover
+
+Four routers in namespaces, 500 packets a second in each class, one run on a busy machine. Unclassed traffic has only a part of its flows on the failed way.
+
+| Fault | No class | `shortest` | With `avoid` | `spread` with `avoid` |
+| --- | --- | --- | --- | --- |
+| The ingress's link is cut: lost; longest delay | 0; 128 ms | 0; 24 ms | 0; 24 ms | 0; 23 ms |
+| The next link is cut: lost | 3 | 11 | 11 | 8 |
+| The next router is killed: lost | 1 | 8 | 7 | 5 |
