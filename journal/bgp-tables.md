@@ -20,6 +20,7 @@ The gateway could have been a made-up link-local address for each router. Linux 
 FRR takes a metric's top byte for an administrative distance, so the penalties fit below it.
 
 One fault showed only on running it. The example passed once with `next-hop-self`, then failed nine times in a row: after a router's restart FRR announced its IPv6 routes by `::ffff:10.255.0.1`. A route map now names the address.
+Then one crash in four left FRR's customer route out of the kernel for good: the device's lost carrier had taken the next hop object with it. The example now turns those off.
 
 ## Where a next hop becomes a router
 

@@ -17,7 +17,7 @@ pytestmark = [pytest.mark.root, pytest.mark.big]
 IPV4_ROUTES, IPV6_ROUTES = 1_200_000, 250_000
 ALL_ROUTES = IPV4_ROUTES + IPV6_ROUTES + 4
 EXITS = ("north", "second")
-# Passes a file's lines to `ip`, 5,000 a second, until its own input ends. Then prints the rate reached.
+# Passes a file's lines to `ip`, 5,000 a second, until its own input ends. Then prints its real rate.
 CHURN = """
 import itertools, select, subprocess, sys, time
 ip = subprocess.Popen(["ip", "-batch", "-"], stdin=subprocess.PIPE, text=True)
@@ -35,14 +35,14 @@ def route_line(number, turn=0):
     index = number * 611_953 % (IPV4_ROUTES + IPV6_ROUTES)
     is_ipv6, shorter = index >= IPV4_ROUTES, 6 * (index % 48 == 0)
     block = index * 8
+    first = 11 + (block >> 16)
     prefix = (f"2a00:{index >> 4 & 0xffff:x}:{(index & 15) << 2:x}::/{48 - shorter}" if is_ipv6 else
-              f"{11 + (block >> 16) + (block >> 16 >= 116)}.{block >> 8 & 255}."
-              f"{block & 255}.0/{24 - shorter}")
+              f"{first + (first >= 127)}.{block >> 8 & 255}.{block & 255}.0/{24 - shorter}")
     return f"route replace {prefix} via {GATEWAYS[EXITS[(number // 3 + turn) % 2]][is_ipv6]} table 102\n"
 
 
 def fail_north(borders):
-    """The milliseconds' worth of packets that are lost, and those until north's route is withdrawn."""
+    """The milliseconds' worth of lost packets, and those until north's route is withdrawn."""
     leaves_by(borders, "first", versions=1)
     with concurrent.futures.ThreadPoolExecutor() as pool:
         counts = pool.submit(borders.send, "customer", CUSTOMER[0], NEAR_NORTH[0], count=800, patience=0.3)

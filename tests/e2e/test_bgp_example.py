@@ -54,9 +54,10 @@ def wait_until_all_is_well(borders):
         borders.wait_for_delivery(upstream, NEAR_NORTH, CUSTOMER, "customer")
 
 
-def wait_until_north_draws_no_traffic(borders):
+def wait_until_north_draws_no_traffic(borders, timeout=30):
     """No iBGP session times out as soon as this gives up."""
-    wait_for(lambda: "via" not in borders.hosts["first"].sh("ip route; ip -6 route"), "the withdrawal")
+    wait_for(lambda: "via" not in borders.hosts["first"].sh("ip route; ip -6 route"), "the withdrawal",
+             timeout)
 
 
 def check_filters(borders):
@@ -100,9 +101,17 @@ def test_the_example_carries_traffic_through_a_failure_of_each_part(borders):
     wait_until_all_is_well(borders)
 
     borders.routers["north"].kill()
-    wait_until_north_draws_no_traffic(borders)
     borders.start("north")
     wait_until_all_is_well(borders)
 
     borders.hosts["customer"].sh("ip link set edge down")
     wait_until_all_is_well(borders)
+
+
+def test_a_border_that_stays_crashed_draws_no_traffic(borders, request):
+    wait_until_all_is_well(borders)
+    borders.routers["north"].kill()
+    is_frr = "frr" in request.node.callspec.id
+    request.applymarker(pytest.mark.xfail(is_frr, strict=True, raises=AssertionError,
+                                          reason="FRR goes on using routes that have lost their carrier"))
+    wait_until_north_draws_no_traffic(borders, timeout=3 if is_frr else 30)
