@@ -57,3 +57,11 @@ Cut from the far end, withdrawals elsewhere took 159 to 174 ms against 10 to 17 
 
 At rest the table is read in 4 s. Under 5,000 updates a second, three starts of three had not found every route after 30 s, and nothing in the status would have said so.
 After any change Linux [resumes an IPv6 listing from its root](bug-ipv6-routes-lost-at-a-reading.md), which is the likely cause. The router now stays unconverged meanwhile. Nothing has been tried against the delay itself.
+
+## Restarts, stops and crashes
+
+An edge restarted beside four borders with 900,000 routes each. With `advertise_table` on 0.8.0 it lost packets for 4.5 to 4.7 s, in three runs on a quiet host.
+With `follow_table` that was 0.03 s, in one run on three busy cores, and 0.01 to 0.02 s beside tables of 1,000.
+
+At 1,000 packets a second, with only a default route to fall to, a border that stopped and started lost 0, 11 and 0 packets, and one that was killed 38, 39 and 50.
+A stopping exit keeps its packets until its goodbye, since it may be a customer's only way.
