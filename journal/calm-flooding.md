@@ -39,6 +39,16 @@ Paths were most of the rest. For each upgraded router and change on Kdl, in µs 
 
 While changes never pause, a lost pair can so take 3 s to return. The real routers above had only the rule for settling.
 
+With all of this, the new link rules and proofs of cuts, `scenarios/outage.toml` gave, in the same way:
+
+| | 0.8.0 | Now |
+| --- | --- | --- |
+| Network's CPU for a change, ms | 951; 849; 855 | 169; 146; 145 |
+| Packets lost, of 29.4 million | 111; 142; 89 | 144; 91; 66 |
+| A cut's median outage, ms | 62; 57; 59 | 58; 50; 51 |
+| A told failure's | 51; 30; 13 | 42; 8; 22 |
+| Healthy links costed out | 69; 0; 0 | 14; 15; 11 |
+
 ## Wrong guesses
 
 - **That wake-ups were all.** Without them the profile is flat: no function of ours takes over 4%, and each runs on cold caches.
