@@ -121,6 +121,27 @@ TEST(FlowPlacer, APairsPathLosesAtMostSixteenFlowsToPins) {
   EXPECT_EQ(links.flows_on_second(), planned + 16);
 }
 
+TEST(LinkLedger, BelievesAsMuchOfAReportAsRecentMovesCannotExplain) {
+  const Address near{kSource, PortNumber{1}};
+  const auto shape = std::make_shared<GraphShape>(std::vector{kSource, kEgress},
+                                                  std::array{Link{near, {kEgress, PortNumber{1}}}});
+  const std::array path{shape->edge_at(near)};
+  LinkLedger ledger;
+  const auto load_after_report = [&](std::uint8_t percent) {
+    ledger.hear(kSource, {{near.port, percent, 0, 100}});
+    const std::array own{LinkLedger::OwnFlow{path, 10}};
+    ledger.open(shape, own, Instant{});
+    return ledger[path[0]].load();
+  };
+  ledger.hear(kSource, {{near.port, 50, 0, 100}});
+  ledger.open(shape, {}, Instant{});
+  ledger.move({}, path, 10, Instant{});
+  EXPECT_NEAR(load_after_report(50), 60, 0.1);
+  EXPECT_NEAR(load_after_report(60), 60, 0.1);
+  EXPECT_NEAR(load_after_report(90), 90, 0.1);
+  EXPECT_NEAR(load_after_report(20), 30, 0.1);
+}
+
 TEST(MoveNotice, SurvivesEncodingAndIsLeftOutOfAFullAdvertisement) {
   const MoveNotice notice{200,
                           {{{RouterId{300}, PortNumber{2}}, -60}, {{RouterId{4}, PortNumber{255}}, 127}}};

@@ -23,11 +23,20 @@ bool LinkLedger::hear(RouterId origin, const MoveNotice& notice, Instant now) {
   if (notice.changes.empty() || std::exchange(notices_[origin], notice) == notice) return false;
   forget_reported_moves(now);
   for (const auto& [link, percent] : notice.changes) {
-    const Account account = account_of(link);
-    unreported_[link] = {std::max(account.rest + account.rate() * percent / 100, 0.0), account.added,
-                         now + kTimeToReport};
+    const double change = told(link).rate * (percent / 100.0);
+    double& rest = note_change(link, change, now + kTimeToReport).rest;
+    rest = std::max(rest + change, 0.0);
   }
   return true;
+}
+
+LinkLedger::Unreported& LinkLedger::note_change(Address link, double change, Instant reported_by) {
+  const double rest = account_of(link).rest;
+  Unreported& moves = unreported_[link];
+  moves.rest = rest;
+  (change > 0 ? moves.gained : moves.shed) += std::abs(change);
+  moves.until = reported_by;
+  return moves;
 }
 
 LinkPrice LinkLedger::told(Address link) const {
@@ -41,14 +50,16 @@ LinkLedger::Account LinkLedger::account_of(Address link) const {
   const auto own = own_.find(link);
   Account account = own != own_.end() ? own->second : Account{};
   account.told = told(link);
-  if (const auto moved = unreported_.find(link); moved != unreported_.end()) {
-    account.rest = moved->second.rest;
-    account.added = moved->second.added;
+  // What has been shifted is not in the report.
+  double rest = account.told.load() - (account.own - account.added);
+  if (const auto found = unreported_.find(link); found != unreported_.end()) {
+    // The report shows none, some or all of the moves. Prices go on moving small flows meanwhile.
+    const Unreported& moves = found->second;
+    rest = std::clamp(moves.rest, rest - moves.shed, rest + moves.gained);
+    account.added = moves.added;
     account.told.is_full = false;
-  } else {
-    // What has been shifted is not in the report.
-    account.rest = std::max(account.told.load() - (account.own - account.added), 0.0);
   }
+  account.rest = std::max(rest, 0.0);
   return account;
 }
 
@@ -83,8 +94,7 @@ void LinkLedger::move(EdgeSpan from, EdgeSpan to, double size, Instant now) {
     for (const EdgeIndex edge : path) {
       if (absl::c_linear_search(other, edge)) continue;
       const Address link = shape_->near_end(edge);
-      const Account account = account_of(link);
-      unreported_[link] = {account.rest, account.added + added, reported_by};
+      note_change(link, added, reported_by).added += added;
       moved_[link] += added;
     }
   }

@@ -1,6 +1,6 @@
 // What a source takes each link to carry: its own large flows, which it knows at once, and the rest, which is
 // what the link has flooded less those. After any source has moved a flow, the link's reports are out of step
-// for a moment, so the ledger goes by the moves.
+// for a moment, so the ledger goes by the moves, as far as those can explain what is reported.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -58,10 +58,13 @@ class LinkLedger {
   struct Unreported {
     double rest = 0;
     double added = 0;
+    double gained = 0;  // By any source's moves, and likewise
+    double shed = 0;
     Instant until;
   };
 
   Account account_of(Address link) const;
+  Unreported& note_change(Address link, double change, Instant reported_by);
   void forget_reported_moves(Instant now);
 
   absl::btree_map<RouterId, LoadReport> reports_;
