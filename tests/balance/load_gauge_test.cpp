@@ -73,6 +73,30 @@ TEST(LoadGauge, ALearntRateIsToldOnlyFromItsFirstPriceUntilLongAfterItIsForgotte
   EXPECT_TRUE(link.reporter.report().empty());
 }
 
+TEST(LoadGauge, AProbeThatPassesWithdrawsALearntRate) {
+  GaugedLink link;
+  link.reading.stated_rate = 0;
+  link.run(2s, 1.3);
+  link.reading.rate = 0;
+  link.run(30s, 0.01);
+  ++link.reading.probes_passed;
+  link.run(100ms, 0.01);
+  EXPECT_TRUE(link.reporter.report().empty());
+}
+
+TEST(LoadReporter, AMendedLinkKeepsItsPriceWhileRoutesComeBack) {
+  GaugedLink link;
+  link.run(500ms, 1.3);
+  link.reading.is_lossy = true;
+  link.run(3s, 0.01);
+  const std::uint16_t kept = link.told().steps;
+  ASSERT_GT(kept, 0);
+  link.reading.is_lossy = false;
+  link.reporter.note_new_ways(link.now);
+  link.run(500ms, 0.01);
+  EXPECT_EQ(link.told().steps, kept);
+}
+
 TEST(LoadReport, EveryPortsPriceFitsTheAdvertisementBesideTheFullestLinksRates) {
   LoadReport report;
   for (int port = 1; port <= 200; ++port)

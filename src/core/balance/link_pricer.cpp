@@ -69,7 +69,8 @@ bool LinkPricer::note(const LinkReading& reading, Instant now, absl::FunctionRef
   history_.add(reading, now);
   if (history_.intervals() == 0) return false;
   // Its traffic will be back, and only seconds after the mend. It must not be the cheapest way then.
-  if (reading.is_lossy && history_.in_last(1).share < kAvoidedLoad) {
+  if (reading.is_lossy) avoided_until_ = now + kNewWaysTime;
+  if (now < avoided_until_ && history_.in_last(1).share < kAvoidedLoad) {
     history_.keep_last();
     const double kept = has_price() ? std::max(price(), std::min(price_round(), kPriceWhenFull)) : 0;
     const std::uint16_t before = std::exchange(steps_, std::lround(kept * LinkPrice::kStepsPerUnit));

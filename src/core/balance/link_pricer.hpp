@@ -46,6 +46,7 @@ class LinkPricer {
   bool stays_pressed_ = false;  // At the last step, and ever since.
   Instant last_refusal_ = Instant::min();
   Instant new_ways_until_ = Instant::min();
+  Instant avoided_until_ = Instant::min();  // By routes, since it was lossy.
   Instant low_since_ = kNever;
   std::uint16_t steps_ = 0;
   std::uint8_t fullness_percent_ = 0;

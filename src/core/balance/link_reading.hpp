@@ -23,6 +23,7 @@ struct LinkReading {
   bool waits_for_class_pace = false;
   bool is_lossy = false;  // And so costed out.
   Duration round_trip{};
+  std::uint64_t probes_passed = 0;
 };
 
 inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) {
@@ -39,7 +40,8 @@ inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) 
           .has_busy_host = figures.gauges(LinkGauge::kBusyHosts) > 0,
           .waits_for_pace = figures.gauges(LinkGauge::kPacedBytes) > 0,
           .waits_for_class_pace = figures.gauges(LinkGauge::kClassPacedBytes) > 0,
-          .round_trip = 1us * figures.gauges(LinkGauge::kRoundTripMicroseconds)};
+          .round_trip = 1us * figures.gauges(LinkGauge::kRoundTripMicroseconds),
+          .probes_passed = figures.events(LinkEvent::kProbesPassed)};
 }
 
 }  // namespace plantain

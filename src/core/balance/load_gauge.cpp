@@ -1,6 +1,7 @@
 #include "core/balance/load_gauge.hpp"
 
 #include <optional>
+#include <utility>
 
 #include "core/balance/price_scale.hpp"
 
@@ -25,6 +26,11 @@ std::optional<LinkLoad> news_in(const LoadHistory& history, double told) {
 
 // A busy host makes sound links learn rates for a moment. One that has had no price is not worth a report.
 double LoadGauge::rate_to_tell(const LinkReading& reading, bool has_price, Instant now) {
+  // It has carried more than overran it.
+  if (std::exchange(probes_passed_, reading.probes_passed) < reading.probes_passed) {
+    rate_known_at_ = Instant::min();
+    return reading.stated_rate;
+  }
   if (reading.rate > 0 && (has_price || reading.rate == reading.stated_rate)) {
     rate_known_at_ = now;
     return reading.rate;

@@ -21,6 +21,7 @@ class LoadGauge {
   LoadHistory history_;  // Since the load that was told.
   LinkPrice told_;
   Instant rate_known_at_ = Instant::min();
+  std::uint64_t probes_passed_ = 0;
   Instant last_refusal_ = Instant::min();
   bool was_caught_changing_ = false;  // The load that was told is of one reading, and may be half of a step.
   FloodAllowance allowance_;

@@ -37,12 +37,11 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     if (!reads) {
       if (port.shrink.remedy() != Remedy::kNone) review(port, link, graph, now);
     } else if (adjacency->status() == LinkStatus::kUp || adjacency->status() == LinkStatus::kLossy) {
-      const LinkFigures figures = shell.link_figures(number);
-      LinkReading reading = reading_of(figures, adjacency->settings().capacity_mbps);
+      LinkReading reading = reading_of(shell.link_figures(number), adjacency->settings().capacity_mbps);
       const EdgeIndex edge = graph.shape->edge_at(link);
       reading.is_lossy =
           edge != kNoEdge && graph.costs[edge] >= kLossyPenalty && graph.costs[edge] < kSuspectPenalty;
-      watch(port, link, figures, reading, graph, now);
+      watch(port, link, reading, graph, now);
     } else {
       port.log.note_silence();
     }
@@ -59,10 +58,9 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
   return std::exchange(report_, report) != report;
 }
 
-void LinkAdvisor::watch(Port& port, Address link, const LinkFigures& figures, const LinkReading& reading,
-                        const Graph& graph, Instant now) {
-  const std::uint64_t passed = figures.events(LinkEvent::kProbesPassed);
-  if (std::exchange(port.probes_passed, passed) < passed) {
+void LinkAdvisor::watch(Port& port, Address link, const LinkReading& reading, const Graph& graph,
+                        Instant now) {
+  if (std::exchange(port.probes_passed, reading.probes_passed) < reading.probes_passed) {
     port.overrun.note_probe_passed();
     port.shrink.note_probe_passed();
   }

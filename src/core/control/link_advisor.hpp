@@ -33,8 +33,7 @@ class LinkAdvisor {
     std::uint64_t probes_passed = 0;
   };
 
-  void watch(Port& port, Address link, const LinkFigures& figures, const LinkReading& reading,
-             const Graph& graph, Instant now);
+  void watch(Port& port, Address link, const LinkReading& reading, const Graph& graph, Instant now);
   void review(Port& port, Address link, const Graph& graph, Instant now);
   bool is_needed(Port& port, Address link, const Adjacency& adjacency, const Graph& graph, Instant now) const;
 
