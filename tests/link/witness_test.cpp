@@ -46,6 +46,39 @@ TEST(Witness, ProvesACutOfEitherDirectionAlone) {
   }
 }
 
+TEST(Witness, OneLongTripRoundBringsBackWhatWasInFlight) {
+  TwoEnds link;
+  warm_up(link, 12ms);
+  link.is_only_way = false;
+  link.set_both({.is_cut = true});
+  link.offer(10, 5ms);
+  link.run_for(35ms);
+  for (const TwoEnds::Packet& packet : link.packets) EXPECT_EQ(packet.arrivals + packet.taken_back, 1);
+}
+
+TEST(Witness, AStallWhoseTestimonyIsLostDeliversEverythingOnce) {
+  TwoEnds link;
+  warm_up(link, 12ms);
+  link.set_both({.stalled_until = link.now + 30ms});
+  link.offer(10, 100ms, 1200, 0, [&] {
+    if (link.ends[0].count(LinkEvent::kInquiries) > 0) link.detour.reset();
+  });
+  link.run_for(20ms);
+  for (const TwoEnds::Packet& packet : link.packets) EXPECT_EQ(packet.arrivals, 1);
+  EXPECT_LT(link.delay_quantile(1), 40ms);
+}
+
+TEST(Witness, EndsThatBothAskNeedOnlyHalfTheTripRound) {
+  TwoEnds link;
+  link.detour = 20ms;
+  const auto send_back = [&] { link.send(100, 0, 1); };
+  link.offer(10, 500ms, 1200, 0, send_back);
+  const Instant start = link.now;
+  link.set_both({.is_cut = true});
+  link.offer(10, 100ms, 1200, 0, send_back);
+  EXPECT_LT(first_proof(link), start + 35ms);
+}
+
 TEST(Witness, TheProofEndsWithTheCut) {
   TwoEnds link;
   warm_up(link);

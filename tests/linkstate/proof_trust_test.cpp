@@ -18,7 +18,7 @@ class Trust : public testing::Test {
 
   void alarm(int router, FailureProof proof, Duration length) {
     for (const FailureProof stated : {proof, kNone}) {
-      trust_.read(Advert({RouterId(router), 0}, {}, {.links = {link_of(router, stated)}}), now_);
+      trust_.read(Advert({RouterId(router), 0}, {}, {.links = {link_of(router, stated)}}), 120ms, now_);
       now_ += length;
     }
   }
@@ -38,6 +38,11 @@ TEST_F(Trust, RealFailuresCostNone) {
   for (int count = 0; count < 10; ++count) alarm(1, kCut, 400ms);
   EXPECT_TRUE(believes(1, kCut));
   EXPECT_FALSE(believes(1, kNone));
+}
+
+TEST_F(Trust, ACutThatTheTimersWouldHaveFoundCostsNone) {
+  alarm(1, kCut, 200ms);
+  EXPECT_TRUE(believes(1, kCut));
 }
 
 TEST_F(Trust, AStallCastsDoubtOnItsKindEverywhereAndOnItselfForLonger) {

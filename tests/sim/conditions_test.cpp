@@ -101,10 +101,12 @@ TEST(SimulatedLinks, AStallDelaysTrafficByItsLength) {
   }
   // At the default timers, traffic leaves a link at its first stall (rule L11).
   EXPECT_LT(longest_transit_ms(25, link), 10);
-  const std::string patient = "timers = { suspect_ms = 21 }";
+  // With timers that outlast the stall, it waits.
+  const std::string patient = "timers = { suspect_ms = 40 }";
   EXPECT_NEAR(longest_transit_ms(15, link, patient), 16, 2);
-  // The link is costed out, and what it held may go round the ring instead.
-  EXPECT_NEAR(longest_transit_ms(25, link, patient), 28, 2);
+  EXPECT_NEAR(longest_transit_ms(25, link, patient), 26, 2);
+  // Otherwise it waits for them, and then goes round the ring.
+  EXPECT_NEAR(longest_transit_ms(60, link, patient), 42, 2);
 }
 
 }  // namespace

@@ -141,10 +141,9 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
       stream.accept(header.counter, transmission, context_.arrived, context_.now);
   due_ = {};
   // Beyond a gap it is new, even if it is refused for lack of room for that gap.
-  if (delay || gap > 0) {
-    monitor_.silence.note_data(gap, context_.now);
-    witness_.note_heard(context_.now);
-  }
+  if (delay || gap > 0) monitor_.silence.note_data(gap, context_.now);
+  // So is the first that a fence refuses.
+  if (delay || stream.gap_before(header.counter + 1) > 0) witness_.note_heard(context_.now);
   if (!delay) return {DatagramDrop::kReplayed};
   budget_.note_received(datagram.size());
   const Admission admission{.stream = &stream, .repair_delay = *delay, .ecn = heed_ecn()};
@@ -187,11 +186,11 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
   if (!is_detoured) {
     lane.last_direct_received = std::max(lane.last_direct_received, header.counter);
     witness_.note_heard(context_.now);
-  } else if (first.inquiry && !is_retired()) {
-    testify(lane, *first.inquiry);
+  } else if (first.inquiry) {
+    if (!is_retired()) testify(lane, *report);
+    return DatagramDrop::kNone;
   } else if (first.testimony && &lane == lanes_[0].get()) {
-    witness_.hear(*first.testimony, monitor_.silence.round_trip() + 4 * monitor_.rate->jitter(),
-                  context_.now);
+    witness_.hear(*first.testimony, monitor_.longest_round_trip(), context_.now);
   }
 
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
@@ -313,7 +312,7 @@ void DataLink::judge() {
   if (std::exchange(finding_, verdict.finding) != verdict.finding || has_news) context_.shell.judge(verdict);
 }
 
-// Rule L11. It asks nothing of the streams, so a needless one harms no traffic.
+// Rule L11. Only a deaf neighbour takes up its fence, so a needless one harms no traffic.
 Instant DataLink::inquire() {
   if ((session_->capabilities & kTestifies) == 0) return kNever;
   const Instant now = context_.now;
@@ -323,22 +322,36 @@ Instant DataLink::inquire() {
   if (const std::optional<Inquiry> inquiry =
           witness_.take_inquiry(quiet_at, lanes_[0]->last_direct_sent, now)) {
     figures_.events[LinkEvent::kInquiries].add();
+    LinkReport report{{{.inquiry = inquiry}}};
+    queues_.for_each([&](ClassQueue& queue) {
+      if (queue.stream.has_unresolved()) report[raw(queue.traffic_class)].limits = queue.stream.offer_fence();
+    });
     send_detoured(
-        *lanes_[0], {{{.inquiry = inquiry}}},
+        *lanes_[0], report,
         {.needs_way_round = true, .takes_several_ways = inquiry->is_repeated, .inquiry = inquiry->stamp});
   }
   return witness_.next_change(quiet_at, now);
 }
 
 // If only the way here is cut, the signs arrive, and it is for this end to prove that.
-void DataLink::testify(Lane& lane, const Inquiry& inquiry) {
+void DataLink::testify(Lane& lane, const LinkReport& asked) {
+  const Inquiry inquiry = asked.front().inquiry.value_or(Inquiry{});
   for (int count = 0; count < kSignsOfLife; ++count) {
     LinkReport sign;
     send_report(lane, sign, kControlTos);
   }
-  const Testimony testimony = witness_.testify(inquiry, lane.last_direct_received, context_.now);
-  send_detoured(lane, {{{.testimony = testimony}}},
-                {.needs_way_round = true, .takes_several_ways = inquiry.is_repeated});
+  const Testimony testimony =
+      witness_.testify(inquiry, lane.last_direct_received, monitor_.longest_round_trip(), context_.now);
+  LinkReport answer{{{.testimony = testimony}}};
+  const bool takes_up_fence = testimony.is_deaf && witness_.may_take_up_fence(context_.now);
+  for (std::size_t index = 0; index < kTrafficClasses && takes_up_fence; ++index) {
+    if (const auto& limits = asked[index].limits) {
+      InboundStream& stream = stream_of(lane, static_cast<TrafficClass>(index));
+      stream.apply(*limits);
+      answer[index].acknowledgement = stream.describe(context_.now);
+    }
+  }
+  send_detoured(lane, answer, {.needs_way_round = true, .takes_several_ways = inquiry.is_repeated});
   if (testimony.is_deaf) check();
 }
 

@@ -123,7 +123,7 @@ class DataLink {
   Instant repair(ClassQueue& queue, Instant& unanswered);
   Instant hand_over();
   Instant inquire();
-  void testify(Lane& lane, const Inquiry& inquiry);
+  void testify(Lane& lane, const LinkReport& asked);
   void judge();
   Instant poll_if_overdue(ClassQueue& queue, Instant unanswered);
   Instant poll_if_idle();

@@ -45,6 +45,7 @@ class LinkMonitor {
   bool has_overloaded_end(Instant now) const { return now < overloaded_until_; }
   // From when a silence is worth an inquiry (rule L11). kNever while load, loss or lateness would explain it.
   Instant in_question_at(Instant now) const;
+  Duration longest_round_trip() const { return silence.round_trip() + 4 * rate->jitter(); }
   Instant last_answer() const { return last_answer_; }
   // How long after it was sent a datagram that others have overtaken counts as lost.
   Duration loss_wait() const;

@@ -128,7 +128,9 @@ std::uint64_t OutboundStream::widen(std::uint32_t low_bits) const {
 OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack, Duration round_trip,
                                                      Instant now) {
   Progress progress;
-  if (ack.highest >= next_queued_ || ack.fence > fence_) return progress;
+  if (ack.highest >= next_queued_ || ack.fence > std::max(fence_, offered_fence_)) return progress;
+  const bool takes_up_offer = ack.fence > fence_;
+  fence_ = std::max(fence_, ack.fence);
   reported_ = now;
   progress.delivery.is_behind = std::exchange(is_count_blurred_, ack.undescribed > 0) || is_count_blurred_;
   const std::uint64_t described = ack.highest - ack.undescribed - (ack.undescribed > 0);
@@ -173,6 +175,7 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
     note_examined(is_missing, progress.delivery);
   }
   if (ack.undescribed > 0) resolve(ack.highest);
+  if (takes_up_offer) take_back_queued(now);
   drop_resolved();
   return progress;
 }

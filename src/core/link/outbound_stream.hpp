@@ -110,6 +110,8 @@ class OutboundStream {
   void give_up_repairs(Duration greatest_age, Instant now);
   // Nothing that has left so far is sent again. The neighbour's answer decides what is taken back.
   void fence() { fence_ = next_queued_ - 1; }
+  // The neighbour may take it up or not. If it does, all that it lacks is taken back, in order.
+  Limits offer_fence() { return {unresolved_ - 1, offered_fence_ = next_queued_ - 1}; }
   bool awaits_fence() const { return unresolved_ <= fence_; }
   // Null while the neighbour needs to hear none.
   std::optional<Limits> limits() const;
@@ -157,6 +159,7 @@ class OutboundStream {
   int specimen_attempts_ = 0;
 
   std::uint64_t fence_ = 0;
+  std::uint64_t offered_fence_ = 0;
   std::uint64_t neighbor_settled_ = 0;
   std::uint64_t bytes_dequeued_ = 0;
 

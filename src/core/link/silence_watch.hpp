@@ -67,7 +67,7 @@ class SilenceWatch {
   // An operator who allows a longer silence than the default allows it before any inquiry too.
   Instant in_question_at() const {
     if (limits_.lateness > 0ns) return kNever;
-    return after_silence(0, limits_.suspect > SilenceLimits{}.suspect ? limits_.suspect : quiet_time());
+    return limits_.suspect > SilenceLimits{}.suspect ? suspect_at() : quiet_at();
   }
   // However patient the watch has become.
   Instant stalled_at() const { return after_silence(kWitnesses - 1, limits_.suspect / 2); }

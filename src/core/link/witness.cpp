@@ -13,8 +13,10 @@ constexpr Duration kInquiryGap = 5ms;
 constexpr Duration kReluctance = 2ms;
 // A worker that has just woken reads the link's datagrams and the inquiry within this time.
 constexpr Duration kOneRound = 1ms;
-// For what it sends over the link as it testifies, beyond the link's own delay.
+// For what has come over the link to be read, by any worker.
 constexpr Duration kLeastGrace = 500us;
+// For the slowest link to carry an acknowledgement and a sign.
+constexpr Duration kSignsOnSlowLink = 1500us;
 // A direction that is full at the slowest rate still brings a datagram every 12 ms.
 constexpr Duration kLongestGapWhenFull = 18ms;
 
@@ -27,8 +29,12 @@ void Witness::close(Instant now) {
   needless_.add(1, now);
 }
 
+Instant Witness::overdue_at(Instant quiet_at) const {
+  return quiet_at == kNever ? kNever : std::min(quiet_at, missed_);
+}
+
 Instant Witness::unheard_at(Instant quiet_at) const {
-  return std::max(quiet_at, heard_ + kAcknowledgementDelay);
+  return std::max(overdue_at(quiet_at), heard_ + kAcknowledgementDelay);
 }
 
 Instant Witness::next_inquiry(Instant quiet_at) const {
@@ -41,12 +47,13 @@ Instant Witness::next_inquiry(Instant quiet_at) const {
 }
 
 std::optional<Inquiry> Witness::take_inquiry(Instant quiet_at, std::uint64_t last_direct, Instant now) {
-  if (case_ && now < quiet_at && finding(now) == Finding::kNone) close(now);
+  if (case_ && now < overdue_at(quiet_at) && finding(now) == Finding::kNone) close(now);
   if (now < next_inquiry(quiet_at)) return std::nullopt;
   if (!case_)
     case_ = Case{.opened = now,
                  .last_direct = last_direct,
-                 .so_far = now < checked_ + kReviewInterval ? Finding::kUnanswered : Finding::kNone};
+                 .so_far = now < checked_ + kReviewInterval ? Finding::kUnanswered : Finding::kNone,
+                 .first_testimony = missed_};
   PLANTAIN_INVARIANT(heard_ < case_->opened);
   case_->next_inquiry = now + kInquiryGap;
   last_inquiry_ = now;
@@ -54,9 +61,18 @@ std::optional<Inquiry> Witness::take_inquiry(Instant quiet_at, std::uint64_t las
                  case_->last_direct};
 }
 
-Testimony Witness::testify(const Inquiry& inquiry, std::uint64_t last_direct, Instant now) const {
-  return {inquiry.stamp, last_direct < inquiry.last_direct && now >= heard_ + kOneRound};
+// An inquiry is a testimony too: the neighbour runs, and has sent something over the link. So where both ends
+// ask at once, the proof takes only half the trip round.
+Testimony Witness::testify(const Inquiry& inquiry, std::uint64_t last_direct, Duration round_trip,
+                           Instant now) {
+  if (last_direct >= inquiry.last_direct || now < heard_ + kOneRound) return {inquiry.stamp, false};
+  missed_ = std::min(missed_, now + round_trip / 2 + kLeastGrace);
+  if (case_)
+    prove(std::max({missed_, case_->opened + round_trip + kLeastGrace, heard_ + kLongestGapWhenFull}));
+  return {inquiry.stamp, true};
 }
+
+bool Witness::may_take_up_fence(Instant now) const { return now >= heard_ + kLongestGapWhenFull; }
 
 bool Witness::is_of_this_case(std::uint64_t stamp) const {
   return case_ && time_of(stamp) >= case_->opened && time_of(stamp) <= last_inquiry_;
@@ -66,12 +82,20 @@ bool Witness::is_of_this_case(std::uint64_t stamp) const {
 // before its signs have left its host. So it must testify once more, to an inquiry made since.
 void Witness::hear(const Testimony& testimony, Duration round_trip, Instant now) {
   if (!is_of_this_case(testimony.stamp)) return;
-  const Instant signs_due = now + round_trip / 2 + kLeastGrace;
+  const Instant asked = time_of(testimony.stamp);
+  // The way round is taken to be as long back as there.
+  const Instant testified = asked + (now - asked) / 2;
+  const auto signs_due = [&](Instant sent) {
+    return std::max(now + kLeastGrace, sent + round_trip / 2 + kSignsOnSlowLink);
+  };
   // An inquiry that was quicker than the link has overtaken the report that it names.
-  if (testimony.is_deaf && now + kLeastGrace >= case_->opened + round_trip) {
-    case_->proved = std::min(case_->proved, signs_due);
-  } else if (time_of(testimony.stamp) >= case_->first_testimony) {
-    case_->proved = std::min(case_->proved, std::max(signs_due, heard_ + kLongestGapWhenFull));
+  const Instant report_due = case_->opened + round_trip / 2;
+  if (testimony.is_deaf && testified + kLeastGrace / 2 >= report_due) {
+    prove(signs_due(std::clamp(case_->first_testimony, case_->opened, testified)));
+  } else if (asked >= case_->first_testimony) {
+    prove(std::max(signs_due(testified), heard_ + kLongestGapWhenFull));
+  } else if (case_->first_testimony == kNever) {
+    case_->next_inquiry = std::max(now, report_due);
   }
   case_->first_testimony = std::min(case_->first_testimony, now);
 }

@@ -20,7 +20,9 @@ class Witness {
   void note_check(Instant now) { needed_ = checked_ = now; }
   // Something came over the link at that time, to any worker. That closes the case.
   void note_heard(Instant at) {
-    heard_ = std::max(heard_, at);
+    if (at <= heard_) return;
+    heard_ = at;
+    missed_ = kNever;
     if (case_ && at >= case_->opened) close(at);
   }
 
@@ -28,10 +30,12 @@ class Witness {
   // when nothing else has come either.
   Instant unheard_at(Instant quiet_at) const;
   std::optional<Inquiry> take_inquiry(Instant quiet_at, std::uint64_t last_direct, Instant now);
-  // `last_direct` is the highest counter of the reports that have come over the link.
-  Testimony testify(const Inquiry& inquiry, std::uint64_t last_direct, Instant now) const;
-  // The round trip is the link's, with its jitter.
+  // `last_direct` is the highest counter of the reports that have come over the link. The round trips are the
+  // link's, with its jitter.
+  Testimony testify(const Inquiry& inquiry, std::uint64_t last_direct, Duration round_trip, Instant now);
   void hear(const Testimony& testimony, Duration round_trip, Instant now);
+  // For a deaf end. On a link that is only full, a fence would waste all that its queue holds.
+  bool may_take_up_fence(Instant now) const;
   // Another of the neighbour's neighbours could not pass that inquiry on.
   void note_turned_back(std::uint64_t stamp);
 
@@ -51,7 +55,9 @@ class Witness {
   };
 
   bool is_of_this_case(std::uint64_t stamp) const;
+  Instant overdue_at(Instant quiet_at) const;
   Instant next_inquiry(Instant quiet_at) const;
+  void prove(Instant at) { case_->proved = std::min(case_->proved, at); }
   void close(Instant now);
 
   std::optional<Case> case_;
@@ -59,6 +65,7 @@ class Witness {
   Instant checked_ = Instant::min();
   Instant heard_{};
   Instant last_inquiry_{};
+  Instant missed_ = kNever;  // When a report was due that the neighbour named, if nothing has come since.
   DecayingPenalty needless_{2s};  // A point for each case that the link itself closed.
 };
 

@@ -197,8 +197,15 @@ bool Adjacency::is_suspect(Instant now) {
   if (was_suspect && (standing_.liveness() >= Liveness::kSilent || proof != FailureProof::kNone)) return true;
   const AdvertLink link{
       .port = settings().number, .far_end = {neighbor(), settings().neighbor_port}, .proof = proof};
+  // Rule L13. Once the far end has raised the alarm there is no hurry, least of all where things stall.
+  const auto back = standing_.liveness() >= Liveness::kSilent || proof != FailureProof::kNone
+                        ? context_.database.listed_back(context_.settings.id, link)
+                        : std::nullopt;
+  const bool is_known = back && back->condition == LinkCondition::kSuspect;
+  session_->findings.note_far_alarm(is_known && context_.trust.has_seen_stalls(now),
+                                    now + context_.settings.timers.suspect);
   const bool becomes_so =
-      now >= end_of_hesitation() || context_.trust.believes(context_.settings.id, link, now);
+      now >= end_of_hesitation() || (!is_known && context_.trust.believes(context_.settings.id, link, now));
   session_->proof = becomes_so ? proof : FailureProof::kNone;
   return becomes_so;
 }
@@ -329,7 +336,9 @@ Instant Adjacency::next_wake() const {
 Instant Adjacency::end_of_hesitation() const {
   const bool hesitates = (status() == LinkStatus::kUp || status() == LinkStatus::kLossy) &&
                          standing_.liveness() >= Liveness::kSilent;
-  return hesitates ? standing_.silent_since() + context_.hesitation : kNever;
+  if (!hesitates) return kNever;
+  return std::clamp(session_->findings.far_alarm_until(), standing_.silent_since() + context_.hesitation,
+                    standing_.silent_since() + kLongestFalseAlarm);
 }
 
 void Adjacency::set_status(LinkStatus next, LinkCause cause, Instant now) {

@@ -21,6 +21,11 @@ class LinkFindings {
   }
   // Another router has advertised that the neighbour is lost.
   void note_accusation(Instant now) { accused_ = now; }
+  // Whether the far end's alarm serves for both. This end's answer may come a while after that has ended.
+  void note_far_alarm(bool stands, Instant answer_due) {
+    far_alarm_until_ = stands ? kNever : std::min(far_alarm_until_, answer_due);
+  }
+  Instant far_alarm_until() const { return far_alarm_until_; }
 
   FailureProof proof(Liveness liveness) const {
     if (strongest_ == Finding::kCut) return FailureProof::kCut;
@@ -34,6 +39,7 @@ class LinkFindings {
   Finding strongest_{};
   Instant found_ = kNever;
   Instant accused_ = Instant::min();
+  Instant far_alarm_until_{};
 };
 
 }  // namespace plantain

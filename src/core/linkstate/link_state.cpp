@@ -151,7 +151,7 @@ void LinkState::check_on_accused(const Advert& advert, const Adjacency& from) {
 // Rules L12 and L13.
 void LinkState::read_proofs(const Advert& part, Instant now) {
   if (!part.key().holds_links()) return;
-  context_.trust.read(part, now);
+  context_.trust.read(part, settings().timers.suspect + context_.hesitation, now);
   for (const AdvertLink link : part.links()) {
     if (link.proof != FailureProof::kRouterLost || part.key().origin == settings().id) continue;
     for (const auto& [number, port] : ports_) {

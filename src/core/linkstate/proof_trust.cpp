@@ -18,13 +18,17 @@ Address accused_by(RouterId origin, const AdvertLink& link) {
 
 }  // namespace
 
-void ProofTrust::read(const Advert& part, Instant now) {
+void ProofTrust::read(const Advert& part, Duration patience, Instant now) {
   const RouterId origin = part.key().origin;
   for (auto entry = alarms_.lower_bound({origin}); entry != alarms_.end() && entry->first.router == origin;) {
     const auto& [end, alarm] = *entry;
     const std::optional<AdvertLink> link = part.links().find(end.port);
     const bool is_back = link && link->condition != LinkCondition::kSuspect;
-    if (is_back && now <= alarm.raised + kLongestFalseAlarm) refute(alarm, now);
+    if (is_back && now <= alarm.raised + kLongestFalseAlarm) {
+      last_stall_ = now;
+      // A link that stayed silent for longer would have been left by the timers too, only later.
+      if (alarm.proof != FailureProof::kCut || now <= alarm.raised + patience) refute(alarm, now);
+    }
     const bool is_over = is_back || (!link && part_of(end.port) == part.key().part);
     entry = is_over ? alarms_.erase(entry) : std::next(entry);
   }
@@ -43,6 +47,8 @@ void ProofTrust::refute(const Alarm& alarm, Instant now) {
   record.doubted_until =
       now + std::chrono::duration_cast<Duration>(kDoubtForEach * record.refutations.value(now));
 }
+
+bool ProofTrust::has_seen_stalls(Instant now) const { return now < last_stall_ + kOwnDoubt; }
 
 bool ProofTrust::believes(RouterId self, const AdvertLink& link, Instant now) const {
   if (link.proof == FailureProof::kNone || now < records_[raw(link.proof)].doubted_until) return false;

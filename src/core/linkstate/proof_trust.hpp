@@ -14,10 +14,11 @@ namespace plantain {
 
 class ProofTrust {
  public:
-  // The database stored this part with links, the router's own included.
-  void read(const Advert& part, Instant now);
+  // The database stored this part with links, the router's own included. The timers take `patience`.
+  void read(const Advert& part, Duration patience, Instant now);
   // `link` is as `self` would advertise it, with its proof.
   bool believes(RouterId self, const AdvertLink& link, Instant now) const;
+  bool has_seen_stalls(Instant now) const;
 
  private:
   struct Alarm {
@@ -35,6 +36,7 @@ class ProofTrust {
   absl::btree_map<Address, Alarm> alarms_;     // By the end that raised them.
   absl::btree_map<Address, Instant> refuted_;  // By the accused.
   std::array<Record, kFailureProofs> records_;
+  Instant last_stall_ = Instant::min();
 };
 
 }  // namespace plantain
