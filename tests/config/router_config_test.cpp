@@ -84,6 +84,13 @@ TEST_F(RouterConfigTest, EverySettingSurvivesSavingAndLoading) {
   EXPECT_EQ(load_config(file), config);
 }
 
+TEST_F(RouterConfigTest, AGeneratedCaptureDoesNotOutliveItsDevice) {
+  const std::string router = kIdentity + std::string("key_file = \"keys.toml\"\n[capture]\n");
+  save_keys(std::vector{random_key(KeyId{9})}, folder.path() / "keys.toml");
+  EXPECT_FALSE(load(router + "device_addresses = true\n").capture.is_on());
+  EXPECT_THAT(refusal(router + "circuits = [\"eth1\"]\n"), HasSubstr("needs an access.tun"));
+}
+
 TEST_F(RouterConfigTest, AKeyFileIsFoundBesideTheConfiguration) {
   const std::vector<SharedKey> keys = {random_key(KeyId{9})};
   save_keys(keys, folder.path() / "keys.toml");

@@ -266,6 +266,7 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
   if (const auto value = top.optional("paths")) config.paths = read_paths(*value);
   if (const auto value = top.optional("access")) read_access(*value, config);
   if (const auto value = top.optional("capture")) config.capture = read_capture(*value, config.access.tun);
+  if (config.access.tun.empty()) config.capture.device_addresses = false;  // No device, so no addresses.
   if (config.capture.is_on() && config.access.tun.empty()) fail(top, "capture", "needs an access.tun");
   if (const auto value = top.optional("kernel")) read_kernel(*value, config);
   if (const auto value = top.optional("lab")) config.lab = read_lab(*value, config.router.mode, file);
