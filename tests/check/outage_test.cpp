@@ -73,6 +73,24 @@ TEST_F(Outage, DisruptionAlsoCountsPacketsThatWereHeldOverTenMilliseconds) {
   EXPECT_EQ(longest_ms(check(), &EventOutcome::disruption), 0);
 }
 
+TEST_F(Outage, SaysWherePacketsWereLostOrHeldUp) {
+  add_event(1s, EventKind::kCost, "bd").cost = 2;
+  script = [](const PacketPlan&, Duration sent) {
+    if (sent >= 1s && sent < 1100ms) return Script{.route = "abd", .held = 30ms};
+    return sent >= 5s && sent < 5010ms ? kVanishes : along("abd");
+  };
+  const Report report = check();
+  ASSERT_EQ(report.disturbances.size(), 2);
+  const Disturbance& late = report.disturbances[0];
+  const Disturbance& lost = report.disturbances[1];
+  EXPECT_EQ(std::tie(late.place, late.cause, late.event, late.packets),
+            std::tuple(Place{1, 3}, "waited", 0U, 20U));
+  EXPECT_GE(late.longest_wait, 30ms);
+  EXPECT_EQ(std::tie(lost.place, lost.cause, lost.packets), std::tuple(Place{1, 3}, "healthy_link", 2U));
+  EXPECT_FALSE(lost.event);
+  EXPECT_THAT(lost.journey, testing::HasSubstr("lost"));
+}
+
 TEST_F(Outage, OfAPacketThatIsDroppedAfterALongWaitBelongsToWhatHeldIt) {
   add_event(1s, EventKind::kLinkCut, "ab");
   add_event(1500ms, EventKind::kLinkUp, "ab");

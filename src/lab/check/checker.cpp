@@ -74,6 +74,7 @@ void add_host_figures(const Evidence& evidence, Report& report) {
     if (!host.figures) continue;
     const HostFigures& figures = *host.figures;
     report.router_pss_mb_max = std::max(report.router_pss_mb_max, figures.router_pss_mb_max);
+    report.by_host.push_back({host.host, host.routers, figures.more});
     report.packets.damaged += figures.damaged_packets;
     for (const auto& [key, value] : figures.more) {
       double& total = report.more[key];

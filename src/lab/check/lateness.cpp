@@ -81,9 +81,11 @@ std::unordered_map<std::uint64_t, std::vector<Stay>> find_stays(const WatchedPai
 
 Wait longest_wait_of(const Evidence& evidence, const Packet& packet) {
   Duration due = packet.sent;
-  Wait longest{due};
+  Place place{packet.plan.source, packet.plan.source};
+  Wait longest{due, {}, place};
   for (const Hop& hop : packet.journey.hops) {
-    if (hop.time - due > longest.length) longest = {due, hop.time - due};
+    place = {place.to, hop.router};
+    if (hop.time - due > longest.length) longest = {due, hop.time - due, place};
     if (!hop.forwards()) continue;
     due = hop.time + evidence.topology.links()[hop.link].delay +
           evidence.timeline.link_at(hop.link, hop.time).extra_delay;

@@ -150,6 +150,7 @@ void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
     const auto disruptor = culprit(suspects, packet.sent, harms, &Harm::lost_or_late);
     if (disruptor) harms[*disruptor].lost_or_late.add(packet.sent, watched.interval);
     late_without_event_ += late[i] && !disruptor;
+    disturbances_.add(packet, harmed, disruptor);
     if (!packet.loss) continue;
 
     const auto change = culprit(suspects, packet.sent, harms, &Harm::lost);
@@ -188,7 +189,7 @@ void OutageMeter::measure(const WatchedPair& watched) {
   for (auto& [change, harm] : harms) {
     if (!evidence_.timeline.events().all()[change].during.any->joins(watched.pair)) continue;
     const Duration just_before = evidence_.timeline.events().all()[change].event.at - 1ns;
-    const Duration fibre = harm.lost.packets == 0 ? 0s : round_trip(watched.pair, just_before);
+    const Duration fibre = harm.lost_or_late.packets == 0 ? 0s : round_trip(watched.pair, just_before);
     findings_.push_back({change, watched.pair, fibre, std::move(harm)});
   }
 }
@@ -202,6 +203,8 @@ void OutageMeter::add_to(Report& report) const {
     const Runs& lost = finding.harm.lost;
     event.lost += lost.packets;
     event.disruption = std::max(event.disruption.value_or(0s), finding.harm.lost_or_late.total);
+    event.disruption_over_round_trip = std::max(event.disruption_over_round_trip.value_or(0s),
+                                                finding.harm.lost_or_late.total - finding.round_trip);
     const bool is_worst =
         lost.total > event.outage() || (lost.total == event.outage() && finding.pair < event.worst_pair);
     if (lost.packets > 0 && is_worst) {

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "lab/check/watched_pair.hpp"
+#include "lab/check/disturbances.hpp"
 
 namespace plantain {
 
@@ -15,6 +15,7 @@ class OutageMeter {
   void measure(const WatchedPair& watched);
   // Report::events has an entry for each of Timeline::events().
   void add_to(Report& report) const;
+  const Disturbances& disturbances() const { return disturbances_; }
 
  private:
   // Packets that were sent close together form a run.
@@ -40,7 +41,7 @@ class OutageMeter {
   struct Finding {
     std::size_t change;
     RouterPair pair;
-    Duration round_trip;  // Not looked up if nothing was lost.
+    Duration round_trip;  // Not looked up if nothing was lost or late.
     Harm harm;
   };
 
@@ -53,6 +54,7 @@ class OutageMeter {
 
   const Evidence& evidence_;
   std::vector<Finding> findings_;
+  Disturbances disturbances_;
   std::uint64_t losses_without_event_ = 0;
   std::uint64_t late_without_event_ = 0;
   std::map<std::pair<std::size_t, RouterPair>, LinkPath> default_routes_;  // By epoch and pair.

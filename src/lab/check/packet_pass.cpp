@@ -56,8 +56,12 @@ WatchedPacket watched_packet(const Evidence& evidence, const Packet& packet, Pat
   watched.wait = longest_wait_of(evidence, packet);
   if (!packet.is_lost()) return watched;
   watched.loss = explain_loss(evidence, packet);
-  if (!journey.hops.empty() && journey.hops.back().visit.drop != 0)
-    watched.dropped_by = journey.hops.back().router;
+  watched.last_seen = {packet.plan.source, packet.plan.source};
+  if (journey.hops.empty()) return watched;
+  const Hop& last = journey.hops.back();
+  watched.last_seen = {
+      last.router, last.forwards() ? evidence.topology.links()[last.link].other(last.router) : last.router};
+  if (last.visit.drop != 0) watched.dropped_by = last.router;
   return watched;
 }
 
@@ -139,7 +143,9 @@ void gather(std::deque<Panel>& panels, Report& report) {
   std::uint64_t path_id_bytes = 0;
   std::uint64_t reordered = 0;
   std::uint64_t of_known_order = 0;
+  Disturbances disturbances;
   for (const Panel& panel : panels) {
+    disturbances.add(panel.outages.disturbances());
     panel.journeys.add_to(report);
     panel.counter.add_to(report);
     panel.spreading.add_to(report);
@@ -154,6 +160,7 @@ void gather(std::deque<Panel>& panels, Report& report) {
   }
   panels.front().recovery.add_to(report);
   conclude_spreading(report);
+  report.disturbances = disturbances.largest(panels.front().evidence);
   report.path_id_bytes_mean = ratio(path_id_bytes, report.packets.stamped);
   report.reordered_share = ratio(reordered, of_known_order);
   report.flows_moved_per_change = ratio(moves.moves, moves.flows * report.changes);

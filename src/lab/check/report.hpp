@@ -82,6 +82,7 @@ struct EventOutcome {
   std::optional<Duration>
       outage_over_round_trip;          // The most by which any pair's exceeded its own round trip.
   std::optional<Duration> disruption;  // Like the outage, for packets that were lost or late.
+  std::optional<Duration> disruption_over_round_trip;
   std::size_t pairs_touched = 0;
   std::uint64_t lost = 0;  // Packets of watched pairs.
   // The worst pair, if any lost a packet.
@@ -92,6 +93,33 @@ struct EventOutcome {
   std::string last_journey;  // Of its last lost packet.
 
   std::optional<Duration> outage() const { return std::max(outage_by_mode[0], outage_by_mode[1]); }
+};
+
+// The way from one router to the next, or one router alone if the two are the same.
+struct Place {
+  RouterIndex from = 0;
+  RouterIndex to = 0;
+
+  auto operator<=>(const Place&) const = default;
+};
+
+// Watched packets that were lost at one place, or were late and had waited longest there.
+struct Disturbance {
+  Place place;
+  std::string_view cause;
+  std::optional<std::size_t> event;  // In Report::events.
+  Duration from{};
+  Duration to{};
+  std::uint64_t packets = 0;
+  Duration longest_wait{};
+  std::uint64_t worst_packet = 0;  // The one that waited so long.
+  std::string journey;
+};
+
+struct HostOutcome {
+  std::size_t host = 0;
+  std::vector<RouterIndex> routers;
+  std::vector<std::pair<std::string, double>> figures;
 };
 
 // A quiet window that was long enough to judge.
@@ -183,6 +211,7 @@ struct Report {
   std::vector<EventOutcome> events;
   std::uint64_t losses_without_event = 0;  // Of watched pairs.
   std::uint64_t late_without_event = 0;
+  std::vector<Disturbance> disturbances;
   double reordered_share = 0;  // Of the traced packets that were delivered.
   std::vector<WindowOutcome> windows;
   Duration bin_width{};
@@ -206,6 +235,7 @@ struct Report {
   double router_pss_mb_max = 0;
   double path_id_bytes_mean = 0;
   std::map<std::string, double> more;
+  std::vector<HostOutcome> by_host;
 
   std::vector<PairPaths> paths;
   std::vector<Mode> modes_on_paths;  // By router, when `paths` were taken.

@@ -97,6 +97,7 @@ Json event_json(const Topology& topology, const EventOutcome& event) {
                {"outage_ms_connected", milliseconds(event.outage_of_connected)},
                {"outage_ms_over_round_trip", milliseconds(event.outage_over_round_trip)},
                {"disruption_ms", milliseconds(event.disruption)},
+               {"disruption_ms_over_round_trip", milliseconds(event.disruption_over_round_trip)},
                {"pairs_touched", event.pairs_touched},
                {"lost", event.lost}};
   if (event.worst_pair) {
@@ -123,6 +124,25 @@ Json list_of(const std::vector<Item>& items, Convert convert) {
   Json list = Json::array();
   for (const Item& item : items) list.push_back(std::invoke(convert, item));
   return list;
+}
+
+Json disturbance_json(const Topology& topology, const Disturbance& each) {
+  return {{"between", pair_json(topology, {each.place.from, each.place.to})},
+          {"cause", each.cause},
+          {"event", each.event ? Json(*each.event) : Json(nullptr)},
+          {"from", seconds(each.from)},
+          {"to", seconds(each.to)},
+          {"packets", each.packets},
+          {"longest_wait_ms", milliseconds(each.longest_wait)},
+          {"journey", each.journey}};
+}
+
+Json host_json(const Topology& topology, const HostOutcome& host) {
+  Json json = {
+      {"host", host.host},
+      {"routers", list_of(host.routers, [&](RouterIndex each) { return topology.routers()[each].name; })}};
+  for (const auto& [key, value] : host.figures) json.emplace(key, rounded(value));
+  return json;
 }
 
 Json delivery_json(const Report& report) {
@@ -154,6 +174,8 @@ Json report_document(const Report& report, const Topology& topology) {
       {"outage_ms_upgraded", outages_json(report.outages(Mode::kMultipath))},
       {"outage_ms_connected", outages_json(report.outages(&EventOutcome::outage_of_connected))},
       {"outage_ms_over_round_trip", outages_json(report.outages(&EventOutcome::outage_over_round_trip))},
+      {"disruption_ms_over_round_trip",
+       outages_json(report.outages(&EventOutcome::disruption_over_round_trip))},
       {"losses_without_event", report.losses_without_event},
       {"late_without_event", report.late_without_event},
       {"reordered_share", report.reordered_share},
@@ -185,6 +207,10 @@ Json report_document(const Report& report, const Topology& topology) {
   json["windows"] = list_of(report.windows, window_json);
   json["events"] =
       list_of(report.events, [&](const EventOutcome& event) { return event_json(topology, event); });
+  json["disturbances"] =
+      list_of(report.disturbances, [&](const Disturbance& each) { return disturbance_json(topology, each); });
+  json["by_host"] =
+      list_of(report.by_host, [&](const HostOutcome& host) { return host_json(topology, host); });
   json["transfers"] = list_of(report.transfers, [&](const TransferOutcome& each) {
     return Json{{"pair", pair_json(topology, each.transfer.pair)},
                 {"sent", each.sent},

@@ -9,6 +9,7 @@ namespace plantain {
 struct Wait {
   Duration from{};
   Duration length{};
+  Place place;
 };
 
 struct WatchedPacket {
@@ -18,6 +19,7 @@ struct WatchedPacket {
   std::optional<PathNumber> path;  // As far as it got. None if that is not known.
   std::optional<Loss> loss;
   std::optional<RouterIndex> dropped_by;
+  Place last_seen;  // If it was lost.
   // If it shows its whole path:
   Duration delivered{};  // By its last router.
   Wait wait;             // Its longest.
