@@ -70,6 +70,9 @@ class Market {
       choices_[pair].ways.push_back({.path = pairs[pair].route, .amount = pairs[pair].share});
       choices_[pair].stamp_hop = next_upgraded_hop(pair, 0);
     }
+  }
+
+  void spread_pairs() {
     for_each_stamper([this](NodeIndex source, std::span<const std::size_t> own) { plan_pairs(source, own); });
     for (const Choices& choices : choices_) {
       const Way& way = choices.ways[0];
@@ -80,21 +83,34 @@ class Market {
     traffic_ = most_traffic(loads_, capacities_);
   }
 
+  std::vector<SampledPair> steer() {
+    std::vector<double> strains{strain()};
+    while (
+        strains.back() > 0 && strains.size() <= kMostRounds &&
+        (strains.size() <= kRoundsAtRest || kGainAtRest * strains.back() < strains.rbegin()[kRoundsAtRest])) {
+      find_detours();
+      for (std::size_t pass = 0; pass < passes(); ++pass) move_all();
+      strains.push_back(strain());
+    }
+    std::vector<SampledPair> flows;
+    for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
+      for (const Way& way : choices_[pair].ways) {
+        if (way.amount > 0) flows.push_back({pairs_[pair].from, pairs_[pair].to, way.amount, way.path});
+      }
+    }
+    return flows;
+  }
+
   Equilibrium settle(const Progress& progress) {
-    const std::size_t passes = std::clamp(kMovesPerRound / (pairs_.size() + 1), kFewestPasses, kMostPasses);
+    spread_pairs();
     std::vector<double> carried{traffic_};
     while (carried.size() <= kMostRounds &&
            (carried.size() <= kRoundsAtRest || traffic_ > kGainAtRest * carried.rbegin()[kRoundsAtRest])) {
       progress(fmt::format("capacity with {} upgraded: round {} of at most {}",
                            std::ranges::count(graph_.modes, Mode::kMultipath), carried.size(), kMostRounds));
-      const EdgePrices now = prices();
-      for_each_stamper([&](NodeIndex stamper, std::span<const std::size_t> own) {
-        DetourSearch search(graph_, stamper, now, settings_);
-        for (const std::size_t pair : own) add_detour(pair, search);
-      });
-      for (std::size_t pass = 0; pass < passes; ++pass) {
-        for (std::size_t pair = 0; pair < pairs_.size(); ++pair)
-          move_to_best(choices_[pair].ways, pairs_[pair].is_one_flow);
+      find_detours();
+      for (std::size_t pass = 0; pass < passes(); ++pass) {
+        move_all();
         traffic_ = most_traffic(loads_, capacities_);
       }
       carried.push_back(traffic_);
@@ -111,6 +127,31 @@ class Market {
 
  private:
   NodeIndex start_of(EdgeIndex edge) const { return graph_.shape->edges()[edge].from; }
+
+  std::size_t passes() const {
+    return std::clamp(kMovesPerRound / (pairs_.size() + 1), kFewestPasses, kMostPasses);
+  }
+
+  void find_detours() {
+    const EdgePrices now = prices();
+    for_each_stamper([&](NodeIndex stamper, std::span<const std::size_t> own) {
+      DetourSearch search(graph_, stamper, now, settings_);
+      for (const std::size_t pair : own) add_detour(pair, search);
+    });
+  }
+
+  void move_all() {
+    for (std::size_t pair = 0; pair < pairs_.size(); ++pair)
+      move_to_best(choices_[pair].ways, pairs_[pair].is_one_flow);
+  }
+
+  // Every move lessens it.
+  double strain() const {
+    double sum = 0;
+    for (EdgeIndex edge = 0; edge < loads_.size(); ++edge)
+      sum += capacities_[edge] * price(edge) * price(edge);
+    return sum;
+  }
 
   // A floor takes a large flow whole or not at all, as its hash falls. So its main path needs room for all of
   // one that is larger than the floor, and a partner for an unlucky draw, which is at least one flow.
@@ -279,7 +320,7 @@ class Market {
   EdgeLoads loads_;
   std::vector<Choices> choices_;  // By pair.
   std::vector<double> shifts_;    // By edge; 0 outside stiffness().
-  double traffic_ = 0;
+  double traffic_ = 1;
 };
 
 }  // namespace
@@ -304,6 +345,11 @@ double most_traffic(const EdgeLoads& loads, std::span<const double> capacities) 
 Equilibrium find_equilibrium(const Graph& graph, std::span<const double> capacities, EdgeLoads loads,
                              std::span<const SampledPair> pairs, const Progress& progress) {
   return Market(graph, capacities, std::move(loads), pairs).settle(progress);
+}
+
+std::vector<SampledPair> steer_by_prices(const Graph& graph, std::span<const double> capacities,
+                                         EdgeLoads loads, std::span<const SampledPair> flows) {
+  return Market(graph, capacities, std::move(loads), flows).steer();
 }
 
 }  // namespace plantain
