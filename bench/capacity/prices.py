@@ -45,7 +45,7 @@ def parallel(default_mbps: float, second_mbps: float) -> list[Link]:
 
 def shrinking(mbps: float) -> Case:
     """The pair's quarter is a fifth too much for what is left of the link."""
-    links = [{"a": a, "b": b, "capacity_mbps": 1000} for a, b in ("az", "ab", "bz")]
+    links = [{"a": a, "b": b, "capacity_mbps": 1000} for a, b in (("a", "z"), ("a", "b"), ("b", "z"))]
     return Case(links, 4.8 * mbps, False, f"do = 'impair', link = ['a', 'z'], rate_mbps = {mbps}", 1)
 
 
