@@ -1,0 +1,120 @@
+#!/usr/bin/python3
+"""Breaks the link failures of one host's lab run down into stages, from its traces.
+
+Times are in ms from the event: the first end's alarm, its news reaching half and all of the routers, and the
+first and last traced packet that an end took back from the link.
+"""
+import argparse
+import json
+import math
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+# The layouts of src/lab/trace/records.hpp and trace_log.hpp.
+LOG_START = np.dtype([("identity", "V16"), ("flushed", "u8"), ("total", "u8")])
+BUFFER_END = 32 * 1024
+CONTROL = np.dtype({"names": ["time", "sequence", "origin", "part", "kind", "port", "from", "to"],
+                    "formats": ["i8", "u8", "u2", "u2", "u1", "u1", "u1", "u1"],
+                    "offsets": [0, 8, 20, 22, 24, 25, 26, 27], "itemsize": 32})
+VISIT = np.dtype([("packet", "u8"), ("time", "u4"), ("in", "u1"), ("out", "u1"), ("drop", "u1"),
+                  ("flags", "u1")])
+LINK_CHANGED, ADVERT_STORED = 1, 2
+UP = 2
+TAKEN_BACK = 0x80
+STAMPED_IN, STAMPED_OUT = 1, 4
+HORIZON_MS = 400
+STAGES = ("alarm", "half_know", "all_know", "first_back", "last_back", "disruption", "lost")
+
+
+def records_of(path: Path) -> bytes:
+    whole = path.read_bytes()
+    start = np.frombuffer(whole, LOG_START, 1)[0]
+    buffered = whole[LOG_START.itemsize:BUFFER_END][:start["total"] - start["flushed"]]
+    return whole[BUFFER_END:][:start["flushed"]] + buffered
+
+
+def taken_back_in(log: bytes) -> bytes:
+    found, at = [], 0
+    while at < len(log):
+        end = at + VISIT.itemsize
+        if log[end - 2] & TAKEN_BACK:
+            found.append(log[at:end])
+        has_path_id = log[end - 1] & (STAMPED_IN | STAMPED_OUT) == STAMPED_OUT
+        at = end + (2 + int.from_bytes(log[end:end + 2], "little") if has_path_id else 0)
+    return b"".join(found)
+
+
+class Run:
+    def __init__(self, folder: Path) -> None:
+        self.logs = folder / "logs"
+        self.zero_ns = json.loads((folder / "host.json").read_bytes())["zero_ns"]
+        topology = json.loads((folder / "topology.json").read_bytes())
+        ids = {router["name"]: number for number, router in enumerate(topology["routers"], 1)}
+        self.control = {each: np.frombuffer(self.read("control", each), CONTROL) for each in ids.values()}
+        self.ends: dict[str, list[tuple[int, int]]] = {}
+        ports: Counter[str] = Counter()
+        for link in topology["links"]:
+            ports.update(names := (link["a"], link["b"]))
+            self.ends.setdefault(" - ".join(names), [(ids[name], ports[name]) for name in names])
+
+    def read(self, kind: str, router: int) -> bytes:
+        return b"".join(map(records_of, self.logs.glob(f"{kind}-{router}-*")))
+
+    def stages(self, event: dict[str, Any]) -> list[float]:
+        began_ns = self.zero_ns + round(event["at"] * 1e9)
+
+        def since(router: int, kind: int, from_ns: int) -> NDArray[Any]:
+            log = self.control[router]
+            is_timely = (log["time"] >= from_ns) & (log["time"] < began_ns + HORIZON_MS * 1e6)
+            return np.asarray(log[is_timely & (log["kind"] == kind)])
+
+        alarms: list[tuple[int, int]] = []
+        back: list[float] = []
+        for router, port in self.ends[event["subject"]]:
+            changes = since(router, LINK_CHANGED, began_ns)
+            is_alarm = (changes["port"] == port) & (changes["from"] >= UP)
+            alarms += [(time, router) for time in changes["time"][is_alarm]]
+            visits = np.frombuffer(taken_back_in(self.read("visits", router)), VISIT)
+            waits = (visits["time"][visits["in"] == port] - np.uint32(began_ns // 1000 % 2**32)) / 1e3
+            back += list(waits[waits < HORIZON_MS])
+        known = [math.nan]
+        if alarms:
+            raised_ns, origin = min(alarms)
+            own = since(origin, ADVERT_STORED, raised_ns)
+            advert = own[own["origin"] == origin][0]
+            stored = (since(router, ADVERT_STORED, raised_ns) for router in self.control)
+            known = [(time - began_ns) / 1e6 for log in stored
+                     for time in log["time"][(log["origin"] == origin) & (log["part"] == advert["part"])
+                                             & (log["sequence"] >= advert["sequence"])][:1]]
+        return [min(known), float(np.median(known)), max(known), min(back, default=math.nan),
+                max(back, default=math.nan), event["disruption_ms"], event["lost"]]
+
+
+def row(label: str, figures: Any) -> str:
+    return f"{label:<22}" + "".join(f"{figure:>11.1f}" for figure in figures)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="the run's --out")
+    parser.add_argument("report", type=Path, help="its --report")
+    parser.add_argument("--each", action="store_true", help="also print every event")
+    options = parser.parse_args()
+    run, report = Run(options.folder), json.loads(options.report.read_bytes())
+    print(" " * 22 + "".join(f"{stage:>11}" for stage in STAGES))
+    for kind in ("link_cut", "link_down"):
+        events = [event for event in report["events"] if event["do"] == kind and "disruption_ms" in event]
+        table = [run.stages(event) for event in events]
+        for event, figures in zip(events if options.each else [], table):
+            print(row(event["subject"], figures))
+        for percentile in (50, 90) if table else ():
+            print(row(f"{len(table)} {kind}, p{percentile}", np.nanpercentile(table, percentile, axis=0)))
+    print({key: report[key] for key in ("verdict", "false_cost_outs", "late_without_event", "router_cores")})
+
+
+if __name__ == "__main__":
+    main()
