@@ -16,9 +16,13 @@ class Trust : public testing::Test {
     return {PortNumber{1}, {RouterId(router + 100), PortNumber{1}}, 1, condition, proof};
   }
 
+  void advertise(int router, const AdvertLink& link) {
+    trust_.read(Advert({RouterId(router), 0}, {}, {.links = {link}}), 120ms, now_);
+  }
+
   void alarm(int router, FailureProof proof, Duration length) {
     for (const FailureProof stated : {proof, kNone}) {
-      trust_.read(Advert({RouterId(router), 0}, {}, {.links = {link_of(router, stated)}}), 120ms, now_);
+      advertise(router, link_of(router, stated));
       now_ += length;
     }
   }
@@ -42,6 +46,16 @@ TEST_F(Trust, RealFailuresCostNone) {
 
 TEST_F(Trust, ACutThatTheTimersWouldHaveFoundCostsNone) {
   alarm(1, kCut, 200ms);
+  EXPECT_TRUE(believes(1, kCut));
+}
+
+TEST_F(Trust, TheFarEndsAlarmCountsFromTheFirst) {
+  advertise(1, link_of(1, kCut));
+  wait(390ms);
+  const AdvertLink back{PortNumber{1}, {RouterId{1}, PortNumber{1}}, 1, LinkCondition::kSuspect, kCut};
+  advertise(101, back);
+  wait(10ms);
+  advertise(101, {back.port, back.far_end, 1});
   EXPECT_TRUE(believes(1, kCut));
 }
 

@@ -33,8 +33,13 @@ void ProofTrust::read(const Advert& part, Duration patience, Instant now) {
     entry = is_over ? alarms_.erase(entry) : std::next(entry);
   }
   for (const AdvertLink link : part.links()) {
-    if (link.proof != FailureProof::kNone)
-      alarms_.try_emplace({origin, link.port}, Alarm{link.proof, accused_by(origin, link), now});
+    if (link.proof == FailureProof::kNone || alarms_.contains({origin, link.port})) continue;
+    Alarm alarm{link.proof, accused_by(origin, link), now};
+    // A second alarm changes no route, so it comes late, and alone would seem to have been short.
+    for (const auto& [end, other] : alarms_) {
+      if (other.accused == alarm.accused) alarm.raised = std::min(alarm.raised, other.raised);
+    }
+    alarms_.try_emplace({origin, link.port}, alarm);
   }
 }
 
