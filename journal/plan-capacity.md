@@ -38,6 +38,24 @@ capacity unless asked. Letting a pair search only after it had paid a price of 8
 and was dropped. It showed something worse: at 1,260 routers the answer was 4.24, 4.85 or 4.39 by when searches were made. In the two that
 were run longer, one link stayed full. Which detours are ever found depends on history, presumably in the routers too. That size was not checked against the lab.
 
+## Fewer searches on large maps
+
+At 4,200 routers, half upgraded, a run was stopped in round 14 after 1,075 s of CPU. A third went on legacy routers' balls, and half on the search itself.
+Sharing the balls could so have gained only 1.5 times. But a round gains a few percent of traffic, so few of the 50,000 searches in it move anything.
+Now a round makes about 4 million / routers of them. A pair's chance follows its share of each link times the square of that link's price.
+
+| Gain over all-legacy; seconds of CPU for the whole command | Every pair searches | Drawn |
+| --- | --- | --- |
+| 420 routers, 20, 50 and 80% upgraded | 2.22, 4.17, 4.54; 3, 14, 9 s | 2.34, 4.13, 4.54; 2, 6, 6 s |
+| 1,260, 30 and 70% | 2.65, 3.88; 13, 16 s | 2.65, 4.36; 6, 23 s |
+| 4,200, 30, 50 and 80% | not finished | 5.82, 6.75, 7.05; 71, 64, 73 s |
+
+Without capacity the command takes 34 s at 4,200 and 50%. With it, it took 15 to 20 s on the clock of a busy host.
+Maps of up to 500 routers still search for every pair, since that is what was checked against the lab.
+
+The answer still depends on history. At 1,260 and 50%, seven budgets and powers gave 3.96 to 4.51, and searching for every pair gave the least.
+At 4,200 it is still rising by 1% a round when the 40 rounds end. A quarter more searches gave 7.05 for 6.75, but took 110 s, since nearly every search fails at length in the last rounds.
+
 ## Against the lab
 
 `bench/capacity/run.py --thin 3 --seconds 18 --precision 0.03`, in the simulator. It starts from the plan's figure and reports the

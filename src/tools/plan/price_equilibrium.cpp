@@ -12,6 +12,7 @@
 #include "core/balance/price_scale.hpp"
 #include "core/paths/held_path.hpp"
 #include "core/paths/path_planner.hpp"
+#include "lab/emulation/random.hpp"
 
 namespace plantain {
 namespace {
@@ -34,6 +35,9 @@ constexpr double kGainAtRest = 1.005;
 constexpr std::size_t kMovesPerRound = 100'000;
 constexpr std::size_t kFewestPasses = 4;
 constexpr std::size_t kMostPasses = 200;
+// In searches times routers. Up to the first, every pair searches in every round.
+constexpr std::size_t kWorkOfSearchingAll = 25'000'000;
+constexpr double kWorkPerRound = 4e6;
 
 // From the ingress. Between upgraded routers, a floor's worth of the traffic takes a disjoint partner.
 struct Way {
@@ -73,7 +77,8 @@ class Market {
   }
 
   void spread_pairs() {
-    for_each_stamper([this](NodeIndex source, std::span<const std::size_t> own) { plan_pairs(source, own); });
+    for_each_stamper(std::vector(pairs_.size(), true),
+                     [this](NodeIndex source, std::span<const std::size_t> own) { plan_pairs(source, own); });
     for (const Choices& choices : choices_) {
       const Way& way = choices.ways[0];
       if (way.partner.empty()) continue;
@@ -132,9 +137,32 @@ class Market {
     return std::clamp(kMovesPerRound / (pairs_.size() + 1), kFewestPasses, kMostPasses);
   }
 
+  // On a large map, a few of the pairs on a dear link are enough to relieve it, so each searches with a
+  // chance that follows what it pays. Those of one stamper share a draw, since they share its trees.
+  std::vector<bool> draw_searchers(const EdgePrices& now) {
+    std::vector<bool> is_drawn(pairs_.size(), true);
+    if (pairs_.size() * graph_.modes.size() <= kWorkOfSearchingAll) return is_drawn;
+    const double searches = kWorkPerRound / static_cast<double>(graph_.modes.size());
+    std::vector<double> paid(pairs_.size());
+    for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
+      if (choices_[pair].stamp_hop == pairs_[pair].route.size()) continue;
+      for (const Way& way : choices_[pair].ways)
+        way.for_each_edge([&](EdgeIndex edge, double part) {
+          paid[pair] += part * way.amount * now[edge] * now[edge] / capacities_[edge];
+        });
+    }
+    const double paid_for_a_search = std::reduce(paid.begin(), paid.end()) / searches;
+    std::vector<double> draws(graph_.modes.size());
+    for (double& draw : draws) draw = random_.fraction() * paid_for_a_search;
+    for (std::size_t pair = 0; pair < pairs_.size(); ++pair)
+      is_drawn[pair] =
+          paid[pair] > 0 && paid[pair] > draws[start_of(pairs_[pair].route[choices_[pair].stamp_hop])];
+    return is_drawn;
+  }
+
   void find_detours() {
     const EdgePrices now = prices();
-    for_each_stamper([&](NodeIndex stamper, std::span<const std::size_t> own) {
+    for_each_stamper(draw_searchers(now), [&](NodeIndex stamper, std::span<const std::size_t> own) {
       DetourSearch search(graph_, stamper, now, settings_);
       for (const std::size_t pair : own) add_detour(pair, search);
     });
@@ -193,11 +221,12 @@ class Market {
   }
 
   template <typename Work>
-  void for_each_stamper(const Work& work) {
+  void for_each_stamper(const std::vector<bool>& is_wanted, const Work& work) {
     std::vector<std::vector<std::size_t>> by_router(graph_.modes.size());
     for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
       const std::size_t hop = choices_[pair].stamp_hop;
-      if (hop < pairs_[pair].route.size()) by_router[start_of(pairs_[pair].route[hop])].push_back(pair);
+      if (is_wanted[pair] && hop < pairs_[pair].route.size())
+        by_router[start_of(pairs_[pair].route[hop])].push_back(pair);
     }
     in_parallel(usable_cores(), by_router.size(), [&](unsigned, std::size_t router) {
       if (!by_router[router].empty()) work(router, by_router[router]);
@@ -321,6 +350,7 @@ class Market {
   std::vector<Choices> choices_;  // By pair.
   std::vector<double> shifts_;    // By edge; 0 outside stiffness().
   double traffic_ = 1;
+  Random random_{0};
 };
 
 }  // namespace
