@@ -36,7 +36,7 @@ TEST(FullLinkTiming, ADroppedClassIsFoundAsSoonAsOnALinkWithRoom) {
   settle(pair);
   const std::vector<Flow> flows{{30}, {0.08, 200, kVoiceTos}};
   play(pair, flows, 3s);
-  ASSERT_EQ(pair.ends[0].verdict().loss_grade, 0U);
+  ASSERT_TRUE(pair.ends[0].verdicts.empty());
   pair.ends[0].fibre.filters_out = [](ByteView, std::uint8_t tos) { return tos == kVoiceTos; };
   play(pair, flows, 700ms);
   EXPECT_EQ(pair.ends[0].verdict().loss_grade, kWorstLossGrade);
