@@ -9,3 +9,29 @@ It cannot start 4,200 routers at all.
    the hubs' machines under half full is the one that 0.8.0 was measured on: 60 machines of four cores. `scenarios/hosts/cuts.toml`.
 2. Do 4,200 routers hold every promise at six routers a core, while machines fail? That is 175 machines of four cores.
    `scenarios/hosts/x10-all-flows.toml`.
+
+## Every run
+
+The machines are virtual, with four cores each, joined at an MTU of 1,500 by tunnels in user space that add about 2 ms to a round trip.
+Half of the routers are upgraded, at default settings. The builds check their invariants. "Stolen" is the median machine's worst second.
+
+| | Build | Routers | Machines | Stolen | Cuts | Lost or late, ms: median / p99 | Late with no event | Healthy ends costed out | Routers' cores | Promises |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | First witness | 420 | 60 | 25% | 325, of 200 ms | 50 / 213 | 1.4% | 156 | 39 | held |
+| 2 | 0.8.0, on the same machines | 420 | 60 | 34% | the same | 48 / 212 | 1.2% | 69 | 38 | held |
+| 3 | First witness | 4,200 | 175 | 26% | 230 | 64 / 315 | 20% | 1,086 | 252 | held |
+| 4 | 2a1e775 | 420 | 60 | 36% | 335 | 30 / 129 | 7% | 123 | 38 | held |
+
+The runs of 420 routers restart none, so they do not test that promise.
+
+**Runs 1 and 2: the witness gained nothing.** The simulator had promised a tenth. The first cut took 1 ms and nearly all others as long as 0.8.0's.
+A cut that was mended within 200 ms counted as a refuted proof, and that switched proofs off everywhere. An eighth of the cuts lasted their whole 200 ms in both versions:
+their packets waited before the link, as they must through a stall. So the scenario was wrong too, and now holds its cuts for 0.5 to 3 s.
+In run 1, 72 link ends were withdrawn. Those that we looked at were of two machines that lost their network for about a second.
+
+**Run 3** sent all 20 million flows at 490,000 packets a second, a quarter of the full rate, at which the hubs' tunnels already carry 190 of their 300 Mbit/s by `lab place`'s estimate.
+One machine lost power and came back, one froze for 5 s, five were partitioned off for 8 s, and one came back with an empty disk. 104,000 of 58.7 million packets were lost between routers that were connected.
+The machines were 86% busy. Control took 139 of the 252 cores, twice what one machine had predicted: there, a datagram and a wake-up are cheap.
+
+**Medians of 64 ms** are an artefact. Late packets under 100 ms apart count as one run, so a short cut and one packet that is late for another reason read as a long one.
+Where hosts are stolen from, the lateness with no event is therefore also the floor of every outage. Nine tenths of those packets waited between two machines, mostly at a few.
