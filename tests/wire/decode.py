@@ -21,7 +21,7 @@ ENVELOPE, TAG, STATUS, DIGEST_AT, PREFIX, RECORD_HEADER = 16, 16, 26, 18, 14, 14
 RECORD_FIELDS, COMPLETED = struct.Struct("<HBBHHBBHB"), 4
 IP_AND_UDP = {4: struct.Struct("!8xB3x4s4sHH4x"), 6: struct.Struct("!7xB16s16sHH4x")}  # by IP version
 BALLAST_ID = bytes.fromhex("ba11")  # see ballast.py
-LINK_PARTS, SUSPECT = 3, 192
+LINK_PARTS, LOSSY, SUSPECT = 3, 128, 192
 DETOUR_FLAG, DETOUR_HEAD = 32, 11
 LONG_SILENCE_S = 0.012  # an answer is due within 4 ms (rule L1), and missed after 20 more (L3)
 MEDDLED_TTL = 7  # tells the copies that bad_input.py sends from the routers' own datagrams
@@ -42,6 +42,7 @@ Advert = namedtuple("Advert", "time end far session key version in_summary")
 Opened = namedtuple("Opened", "time end far")  # the first datagram of a session
 Status = namedtuple("Status", "time end key_id digest")  # a beat that differs from the last on its link
 Alarm = namedtuple("Alarm", "time end")  # its router advertises that end of a link as suspect
+Graded = namedtuple("Graded", "time end")  # or as lossy
 Silence = namedtuple("Silence", "time end seconds")  # data or a poll that `end` sent was not answered so long
 Heard = namedtuple("Heard", "time witness")
 
@@ -65,14 +66,16 @@ def udp_packets(path):
             at += 16 + size
 
 
-def suspect_ends(advert):
+def costed_out_ends(advert):
+    """(Alarm or Graded, end) for each."""
     origin, part = struct.unpack_from("<HH", advert)
     content = advert[16:]
     if part >= LINK_PARTS or not content:
         return []
     content = content[2 + content[1]:] if part == 0 else content
     links = content[2 + int.from_bytes(content[:2], "little"):]
-    return [(origin, link[0]) for link in struct.iter_unpack("8B", links) if link[-1] >= SUSPECT]
+    return [(Alarm if link[-1] >= SUSPECT else Graded, (origin, link[0]))
+            for link in struct.iter_unpack("8B", links) if link[-1] >= LOSSY]
 
 
 def on_steady_clock(packets, life):
@@ -284,7 +287,7 @@ class Decoder:
             if kind == 1 and xxhash.xxh32_intdigest(item[16:]) != int.from_bytes(item[12:16], "little"):
                 self._flaw("advertisement with a wrong hash", True)
             if kind == ADVERT:
-                self.observations += (Alarm(time, end) for end in suspect_ends(item)
+                self.observations += (seen(time, end) for seen, end in costed_out_ends(item)
                                       if end[0] == direction.end[0])
             if kind == 3:
                 origin, part, *version = listed[-1]

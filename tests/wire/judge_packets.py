@@ -5,15 +5,23 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import combinations
 
-from decode import IP_PACKET, Advert, Delivered, Hop, Sent
+from decode import IP_PACKET, Advert, Delivered, Graded, Hop, Sent
 from judge_links import LinkJudge
 from path_ids import read_ports, read_trail
 from verdicts import IN_FLIGHT_S, RECOVERY_S, SPREADING_S, TOO_LATE_S, Judge
 
 FLOWS_TO_SPREAD = 64
 BEFORE_FORGETTING_S = 4  # by then the paths are final, and dropping a spare must move no flow
+LONGEST_HOLD_S = 3  # of a link that has flapped (rule L4)
 LONGEST_WAIT_S = 15  # of a packet, in a paused router
 PLANNED = ("cost", "keys", "drain", "undrain", "bad_file", "add_prefixes", "own", "stop", "restart")
+
+
+def keeps_a_mended_link_out(timeline, grades, time):
+    """That takes both a grade in the capture and a cut of the same link in the plan."""
+    ends = {grade.end for grade in grades if time - LONGEST_HOLD_S < grade.time < time}
+    return bool(ends) and any(end not in state.working for end in ends
+                              for state in timeline.states_between(time - LONGEST_HOLD_S, time))
 
 
 @dataclass(repr=False)
@@ -89,7 +97,8 @@ class PacketJudge(Judge):
         state = self.timeline.quiet_state(sent.time, RECOVERY_S, IN_FLIGHT_S)
         due = state and state.egresses(sent.router, service)
         self.counts["due at a shared or moving prefix"] += bool(due)
-        if due and self.timeline.follows_a_stall(sent.time, planned=True):  # another owner may seem nearer
+        if due and (self.timeline.follows_a_stall(sent.time, planned=True)  # another owner may seem nearer
+                    or keeps_a_mended_link_out(self.timeline, self.seen[Graded], sent.time)):
             due = due | {owner for owned, owner in state.services if owned == service}
         allowed = due or self.timeline.possible_egresses(service)
         chosen = [*(hop.egress for hop in journey.sightings),
