@@ -17,7 +17,7 @@ from by_hand import design  # noqa: E402
 from decode import FLOODED, Advert, Alarm, Decoder, Direction, Graded, Repair, Silence  # noqa: E402
 from decode import on_steady_clock  # noqa: E402
 from judge_control import ControlJudge  # noqa: E402
-from judge_packets import keeps_a_mended_link_out  # noqa: E402
+from judge_packets import mended_but_graded  # noqa: E402
 from merge import gaps_told, troubles, unplanned_stalls  # noqa: E402
 from obstacle import Obstacle  # noqa: E402
 from witness import LAYOUT, WITNESS_PORT, Witness  # noqa: E402
@@ -156,11 +156,13 @@ def test_an_alarm_shows_a_stall_only_if_the_capture_shows_the_silence(alarm, imp
     assert len(list(unplanned_stalls(timeline, [alarm], [Silence(5, (1, 1), 0.03)]))) == stalls
 
 
-@pytest.mark.parametrize("grade, excuses", [(Graded(5, (1, 1)), True), (Graded(5, (1, 2)), False),
-                                            (Graded(3, (1, 1)), False), (Graded(8, (1, 1)), False)])
-def test_a_farther_owner_needs_a_recent_grade_of_a_link_that_really_failed(grade, excuses):
-    timeline = SimpleNamespace(states_between=lambda *_: [SimpleNamespace(working={(1, 2)})])
-    assert keeps_a_mended_link_out(timeline, [grade], 7) == excuses
+@pytest.mark.parametrize("grade, mended, excuses", [
+    (Graded(5, (1, 1)), 5, True), (Graded(5, (1, 2)), 5, False), (Graded(3, (1, 1)), 5, False),
+    (Graded(8, (1, 1)), 5, False), (Graded(5, (1, 1)), 3, False)])
+def test_a_farther_owner_needs_a_recent_grade_of_a_link_that_really_failed(grade, mended, excuses):
+    timeline = SimpleNamespace(states_between=lambda start, _: [
+        SimpleNamespace(working={(1, 2)} if start < mended else {(1, 1), (1, 2)})])
+    assert bool(mended_but_graded(timeline, [grade], 7)) == excuses
 
 
 def test_a_host_whose_record_is_lost_has_told_the_others_what_it_missed():

@@ -1,7 +1,7 @@
 """Judges what became of each packet: promises 1, 3 and 4, and the manual's smaller ones."""
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from itertools import combinations
 
@@ -17,11 +17,11 @@ LONGEST_WAIT_S = 15  # of a packet, in a paused router
 PLANNED = ("cost", "keys", "drain", "undrain", "bad_file", "add_prefixes", "own", "stop", "restart")
 
 
-def keeps_a_mended_link_out(timeline, grades, time):
-    """That takes both a grade in the capture and a cut of the same link in the plan."""
-    ends = {grade.end for grade in grades if time - LONGEST_HOLD_S < grade.time < time}
-    return bool(ends) and any(end not in state.working for end in ends
-                              for state in timeline.states_between(time - LONGEST_HOLD_S, time))
+def mended_but_graded(timeline, grades, time):
+    """The ends that have lately had both a grade in the capture and a failure in the plan."""
+    since = time - LONGEST_HOLD_S
+    return {end for end in {grade.end for grade in grades if since < grade.time < time}
+            if any(end not in state.working for state in timeline.states_between(since, time))}
 
 
 @dataclass(repr=False)
@@ -97,8 +97,10 @@ class PacketJudge(Judge):
         state = self.timeline.quiet_state(sent.time, RECOVERY_S, IN_FLIGHT_S)
         due = state and state.egresses(sent.router, service)
         self.counts["due at a shared or moving prefix"] += bool(due)
-        if due and (self.timeline.follows_a_stall(sent.time, planned=True)  # another owner may seem nearer
-                    or keeps_a_mended_link_out(self.timeline, self.seen[Graded], sent.time)):
+        graded = mended_but_graded(self.timeline, self.seen[Graded], sent.time) if due else ()
+        for ends in (some for count in range(len(graded)) for some in combinations(graded, count + 1)):
+            due = due | replace(state, lossy=state.lossy.union(ends)).egresses(sent.router, service)
+        if due and self.timeline.follows_a_stall(sent.time, planned=True):  # another owner may seem nearer
             due = due | {owner for owned, owner in state.services if owned == service}
         allowed = due or self.timeline.possible_egresses(service)
         chosen = [*(hop.egress for hop in journey.sightings),
