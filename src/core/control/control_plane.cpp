@@ -277,6 +277,8 @@ std::vector<PortReport> ControlPlane::ports() const {
   return reports;
 }
 
+const Database& ControlPlane::database() const { return parts_->link_state.database(); }
+
 void ControlPlane::for_each_advert(const std::function<void(const Advert&)>& visit) const {
   for (const auto& [key, advert] : parts_->link_state.database().adverts()) visit(advert);
 }

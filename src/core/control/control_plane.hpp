@@ -19,6 +19,8 @@
 
 namespace plantain {
 
+class Database;
+
 class ControlShell : public LinkStateShell {
  public:
   // Datagrams passed to send() must be on their way before this takes effect: flood, then install.
@@ -65,6 +67,7 @@ class ControlPlane {
 
   const RouterSettings& settings() const;
   std::vector<PortReport> ports() const;
+  const Database& database() const;
   void for_each_advert(const std::function<void(const Advert&)>& visit) const;
   // The prices of this router's links.
   LoadReport load_report() const;

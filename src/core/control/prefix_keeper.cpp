@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/linkstate/goodbye.hpp"
+
 namespace plantain {
 namespace {
 
@@ -84,6 +86,10 @@ void PrefixKeeper::review_owners(PrefixOwners::Start start, Instant now) {
     if (newcomers_.is_incomplete(owner)) newcomers_.note(owner, progress_of(owner), now);
     const PrefixOwners::Standing standing = standing_of(owner);
     if (standing != before.standing_of(owner)) edited().set_standing(owner, standing);
+    const Advert* first = database_.find({owner, 0});
+    const bool has_stopped = owner != self_ && first != nullptr && is_goodbye(*first, database_);
+    if (has_stopped != before.stopped.contains(owner))
+      has_stopped ? void(edited().stopped.insert(owner)) : void(edited().stopped.erase(owner));
   }
   std::vector<PrefixOwners::Newcomer> newcomers = list_newcomers(start.is_waiting);
   if (newcomers != before.newcomers || (!newcomers.empty() && newcomers_.turns() != before.turns)) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "core/forward/traffic_notes.hpp"
 #include "core/link/link_figures.hpp"
 
 namespace plantain {
@@ -17,7 +18,7 @@ enum class PacketDrop : std::uint8_t {
   kTooBig,
   kTtlExpired,
   kForeignSource,
-  kNoPrefix,  // No reachable router owns the destination.
+  kNoPrefix,  // No router advertises the destination.
   kNoRoute,
   kPortDown,
   kTrail,  // The next router is in the trail.
@@ -28,6 +29,8 @@ enum class PacketDrop : std::uint8_t {
   kQueueFull,
   kUnacknowledged,  // Its link gave up on it. It may have arrived all the same.
   kTooLate,         // It had waited a second for repairs.
+  kUnreachable,     // Its owner is cut off, or has crashed.
+  kRestarting,      // Its owner has stopped or is starting, or this router is starting.
   kCount
 };
 
@@ -80,8 +83,22 @@ struct ForwardCounters {
   CounterSet<Downgrade> downgrades;
   std::array<PortTraffic, kPortSlots> ports;  // By port number; 0 is the customers' side.
   Counter passed_on;                          // Customers' packets, from one link to another.
+  DemandCounters demands;
+  LossSamples samples;
 
+  // `port` is the one by which the packet was to leave.
+  void count_drop(PacketDrop reason, ByteView packet, RouterId egress = {}, PortNumber port = {}) {
+    packet_drops[reason].add();
+    if (samples.wants(raw(reason))) sample(reason, {}, packet, {egress, port});
+  }
+  void count_downgrade(Downgrade reason, ByteView packet, RouterId egress) {
+    downgrades[reason].add();
+    if (samples.wants(raw(PacketDrop::kCount) + raw(reason))) sample({}, reason, packet, {egress});
+  }
   void add(const ForwardCounters& other);
+
+ private:
+  void sample(PacketDrop drop, Downgrade downgrade, ByteView packet, Address way);
 };
 
 }  // namespace plantain

@@ -2,6 +2,8 @@
 
 #include <netinet/in.h>
 
+#include "core/forward/no_egress.hpp"
+
 namespace plantain {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr Duration kIcmpRefill = 100ms;
 std::optional<IcmpError> error_for(PacketDrop reason) {
   switch (reason) {
     case PacketDrop::kNoPrefix:
+    case PacketDrop::kUnreachable:
+    case PacketDrop::kRestarting:
       return IcmpError::kNoRoute;
     case PacketDrop::kHandedBack:
       return IcmpError::kNoHost;
@@ -38,7 +42,7 @@ PacketDrop CustomerEdge::judge(ByteView packet, RouterId egress) const {
   if (!is_routable(source_of(packet)) || !is_routable(destination_of(packet))) return PacketDrop::kUnroutable;
   if (!passes_source_check(packet)) return PacketDrop::kForeignSource;
   if (has_come_back(packet)) return PacketDrop::kHandedBack;
-  if (egress == RouterId::kNone) return PacketDrop::kNoPrefix;
+  if (egress == RouterId::kNone) return why_no_egress(table_, destination_of(packet));
   if (packet[ttl_offset(packet)] <= 1) return PacketDrop::kTtlExpired;
   return !fits(packet, egress) && !may_fragment(packet) ? PacketDrop::kTooBig : PacketDrop::kNone;
 }
@@ -67,7 +71,7 @@ void CustomerEdge::deliver_with_care(ByteView packet, Instant now) {
 
 void CustomerEdge::refuse(ByteView packet, PacketDrop reason) {
   if (observer_ != nullptr) observer_->observe({.packet = packet, .drop = reason});
-  counters_.packet_drops[reason].add();
+  counters_.count_drop(reason, packet);
 }
 
 // The error goes back the way that the packet came, unless that is not where its sender is, or not BGP's way

@@ -8,6 +8,7 @@
 #include "core/forward/held_packets.hpp"
 #include "core/forward/ip_packet.hpp"
 #include "core/forward/next_hop.hpp"
+#include "core/forward/no_egress.hpp"
 #include "core/forward/path_following.hpp"
 #include "core/forward/prefix_table.hpp"
 #include "core/forward/report_courier.hpp"
@@ -131,6 +132,7 @@ class Forwarder::Engine {
   }
 
   void originate_packet(ByteView packet, RouterId egress) {
+    counters_.demands.add(egress, packet.size());
     Record record{{.egress = egress}, {}, packet};
     begin(record);
     if (is_steerable(record)) steer(record, PacketTotal::kStamped);
@@ -189,8 +191,9 @@ class Forwarder::Engine {
   }
 
   void take_back(const ReturnedRecord& returned) {
-    if (load<RecordHeader>(returned.bytes.data()).kind == RecordKind::kLinkReport) return;
-    if (!returned.is_undelivered) return counters_.packet_drops[PacketDrop::kUnacknowledged].add();
+    const auto header = load<RecordHeader>(returned.bytes.data());
+    if (header.kind == RecordKind::kLinkReport) return;
+    if (!returned.is_undelivered) return counters_.count_drop(PacketDrop::kUnacknowledged, {}, header.egress);
     Record record;
     parse_record(returned.bytes, record);
     const PortNumber port = record.trail[--record.header.hops].port;
@@ -200,7 +203,8 @@ class Forwarder::Engine {
     counters_.packets[PacketTotal::kTakenBack].add();
     if (table_.mode == Mode::kMultipath) undo_own_steering(record);
     const Arrival arrival{port, Downgrade{record.header.mark}, true};
-    if (!keeps_an_egress(record)) return conclude(record, arrival, {.drop = PacketDrop::kNoPrefix});
+    if (!keeps_an_egress(record))
+      return conclude(record, arrival, {.drop = why_no_egress(table_, destination_of(record.payload))});
     if (is_steerable(record)) stamp(record);
     forward(record, arrival);
   }
@@ -373,7 +377,8 @@ class Forwarder::Engine {
     }
     if (is_customers && settings_.observer != nullptr) observe(record, arrival, decision);
 
-    if (decision.drop != PacketDrop::kNone) return counters_.packet_drops[decision.drop].add();
+    if (decision.drop != PacketDrop::kNone)
+      return counters_.count_drop(decision.drop, record.payload, record.header.egress, decision.port);
     counters_.ports[raw(decision.port)].packets_out.add();
     counters_.ports[raw(decision.port)].bytes_out.add(record.payload.size());
     if (queue == nullptr) return deliver(record);

@@ -93,7 +93,7 @@ class NextHop {
 
   PortNumber head_for_egress(Record& record, Downgrade reason) {
     if (reason != Downgrade::kNone && record.header.mark == 0) {
-      counters_.downgrades[reason].add();
+      counters_.count_downgrade(reason, record.payload, record.header.egress);
       record.header.mark = raw(reason);
     }
     record.address_to({record.header.egress});

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <memory>
 #include <vector>
@@ -63,6 +64,8 @@ class PrefixOwners {
   std::vector<Newcomer> newcomers;
   std::vector<std::uint16_t> turns;  // By router id. Needed only beside newcomers.
   Start start;
+  absl::btree_set<RouterId>
+      stopped;  // They have said goodbye. That decides only what their drops are called.
 
  private:
   std::vector<std::uint8_t> special_;  // By router id: whether it is in standings_.

@@ -6,6 +6,7 @@
 #include "common/base/invariant.hpp"
 #include "core/linkstate/tombstones.hpp"
 #include "core/wire/features.hpp"
+#include "core/wire/port_descriptions.hpp"
 #include "core/wire/port_labels.hpp"
 
 namespace plantain {
@@ -147,6 +148,11 @@ void Originator::describe_labels(std::span<const PortSettings> ports) {
   };
   describe_kind(AdvertItem::kTag, &PortSettings::tags);
   describe_kind(AdvertItem::kRiskGroup, &PortSettings::risk_groups);
+  std::vector<AdvertItem> descriptions;
+  for (const PortSettings& port : ports) {
+    if (!port.description.empty()) descriptions.push_back(encode_description(port.number, port.description));
+  }
+  describe_notes(kDescriptionItem, std::move(descriptions));
 }
 
 // To 0.8.0 these are parts whose prefixes have gone, which it floods and counts like any other.

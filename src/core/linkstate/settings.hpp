@@ -32,7 +32,7 @@ struct PortSettings {
   Outlet outlet;             // The shell fills in the interface's index.
   double capacity_mbps = 0;  // Of leaving by it, in bytes on the wire. 0: unknown.
   RouterId neighbor_id{};    // None: any router that has a key.
-  std::string description;   // For people. It is not flooded.
+  std::string description;   // For people.
   std::vector<std::string> tags;
   std::vector<std::string> risk_groups;  // Links that share one may fail together.
   bool standby = false;                  // The link carries traffic only while no other way does.

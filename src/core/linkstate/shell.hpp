@@ -21,6 +21,8 @@ class LinkStateShell {
   // Should be stored, and given back at the next start. Nothing breaks if that fails.
   virtual void reserve_sequence(Sequence limit) = 0;
   virtual void report(const LinkStateEvent& event) = 0;
+  // The database still holds the version that it replaces, if any.
+  virtual void will_store(const Advert& /*advert*/) {}
   // The workers should find out at once whether the neighbour still answers.
   virtual void check_link(PortNumber port) = 0;
   // Of all workers together. Empty if the port never had a session.
