@@ -50,7 +50,7 @@ set(layers
   # The protocol: no sockets, threads or clocks.
   core/wire core/link core/routing core/forward core/linkstate core/paths core/balance core/policy core/control
   # The rest of plantaind, which so cannot include anything of the lab.
-  runtime daemon/config daemon/admin daemon/shell
+  runtime daemon/config daemon/admin daemon/history daemon/shell
   tools/topology tools/provision
   lab/emulation lab/trace lab/daemon lab/scenario lab/traffic lab/check lab/sim lab/runner
   tools/plan tools/cli)

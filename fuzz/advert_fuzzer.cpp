@@ -5,6 +5,7 @@
 #include "core/wire/load_report.hpp"
 #include "core/wire/move_notice.hpp"
 #include "core/wire/overrun_report.hpp"
+#include "core/wire/port_descriptions.hpp"
 #include "core/wire/port_labels.hpp"
 #include "core/wire/prefix_groups.hpp"
 #include "fuzzer.hpp"
@@ -30,7 +31,8 @@ std::vector<Bytes> seeds() {
   const Advert loads({RouterId{1}, kLoadPart}, {}, load);
   all.emplace_back(loads.bytes().begin(), loads.bytes().end());
   const AdvertContent notes{
-      .items = {encode_label(AdvertItem::kRiskGroup, "trench", std::array{PortNumber{1}})}};
+      .items = {encode_label(AdvertItem::kRiskGroup, "trench", std::array{PortNumber{1}}),
+                encode_description(PortNumber{1}, "Fibre")}};
   append_bytes(all.emplace_back(), Advert({RouterId{2}, kLinkParts}, Sequence{1}, notes).bytes());
   return all;
 }
@@ -53,6 +55,11 @@ bool decode(ByteView input) {
   for (const LabelledPorts& label : labels.risk_groups)
     notes.items.push_back(encode_label(AdvertItem::kRiskGroup, label.name, label.ports));
   require(decode_labels(Advert(advert->key(), {}, notes)) == labels, "labels survive encoding");
+  PortDescriptions descriptions;
+  decode_descriptions(*advert, descriptions);
+  for (const auto& [link, text] : descriptions)
+    require(text.starts_with(to_text(encode_description(link.port, text).value)),
+            "a description is only cut");
   AdvertContent states;
   GroupStates::of(*advert).put_in(states);
   require(GroupStates::of(Advert({RouterId{1}, 0}, {}, states)) == GroupStates::of(*advert),

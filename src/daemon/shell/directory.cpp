@@ -6,10 +6,11 @@
 #include <nlohmann/json.hpp>
 
 #include "common/input/input_error.hpp"
+#include "core/wire/port_labels.hpp"
 
 namespace plantain {
 
-Directory::Directory(const TopologySnapshot& snapshot) {
+Directory::Directory(const TopologySnapshot& snapshot) : descriptions_(snapshot.descriptions) {
   const ForwardingTable& table = *snapshot.table;
   RouterId retired = RouterId::kNone;
   for (const Advert& advert : snapshot.adverts) {
@@ -31,6 +32,9 @@ Directory::Directory(const TopologySnapshot& snapshot) {
     if (advert.key().part == kLoadPart) entry.prices = decode_load_report(part);
     if (advert.key().part == kLoadPart) entry.delays = decode_delay_report(part).links;
     whole.links.insert(whole.links.end(), part.links.begin(), part.links.end());
+    for (const AdvertLink& link : part.links) {
+      if (is_standby(advert.item(AdvertItem::kStandby), link.port)) entry.standby.insert(link.port);
+    }
     if (whole.withholding) continue;
     entry.prefix_count = snapshot.prefix_counts.at(advert.key().origin);
     whole.prefixes.insert(whole.prefixes.end(), part.prefixes.begin(), part.prefixes.end());
@@ -59,8 +63,31 @@ RouterId Directory::resolve(std::string_view text) const {
 
 nlohmann::json Directory::label(RouterId id) const {
   if (id == RouterId::kNone) return nullptr;
-  const auto found = entries_.find(id);
-  return {{"id", raw(id)}, {"name", found == entries_.end() ? "" : found->second.content.name}};
+  return {{"id", raw(id)}, {"name", names().name_of(id)}};
+}
+
+Names Directory::names() const {
+  return {.name_of =
+              [this](RouterId id) {
+                const auto found = entries_.find(id);
+                return found != entries_.end() ? found->second.content.name : "";
+              },
+          .description_of =
+              [this](Address link) {
+                const auto found = descriptions_.find(link);
+                return found != descriptions_.end() ? found->second : "";
+              }};
+}
+
+std::map<RouterId, std::string> Directory::unique_names() const {
+  std::map<std::string_view, int> uses{{"", 1}};
+  for (const auto& [id, entry] : entries_) ++uses[entry.content.name];
+  std::map<RouterId, std::string> names;
+  for (const auto& [id, entry] : entries_) {
+    const std::string& name = entry.content.name;
+    names[id] = uses.at(name) == 1 ? name : fmt::format("{}#{}", name, raw(id));
+  }
+  return names;
 }
 
 }  // namespace plantain

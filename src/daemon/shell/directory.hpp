@@ -9,6 +9,7 @@
 #include "core/wire/advert.hpp"
 #include "core/wire/delay_report.hpp"
 #include "core/wire/load_report.hpp"
+#include "daemon/history/names.hpp"
 #include "daemon/shell/snapshots.hpp"
 
 namespace plantain {
@@ -21,6 +22,7 @@ class Directory {
     std::size_t prefix_count = 0;
     LoadReport prices;
     std::vector<LinkDelay> delays;
+    std::set<PortNumber> standby;
     bool reachable = false;
   };
 
@@ -32,8 +34,13 @@ class Directory {
   RouterId resolve(std::string_view text) const;
   // {"id", "name"}; the name is empty while it is unknown. Null for RouterId::kNone.
   nlohmann::json label(RouterId id) const;
+  // Valid while this object is.
+  Names names() const;
+  // As a map needs them. A name that is missing or shared gets the id: "hull#7".
+  std::map<RouterId, std::string> unique_names() const;
 
  private:
+  PortDescriptions descriptions_;
   std::map<RouterId, Entry> entries_;
 };
 

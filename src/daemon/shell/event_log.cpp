@@ -4,12 +4,14 @@
 
 #include <utility>
 
+#include "common/input/input_error.hpp"
 #include "core/wire/datagram.hpp"
 
 namespace plantain {
 namespace {
 
-constexpr Duration kLookInterval = 1s;
+// A failed link keeps its packets for a second, and they are counted up to a second later.
+constexpr Duration kLossesAfterFailure = 3s;
 
 // `describe` is called only if the line will be written.
 template <typename Describe>
@@ -71,17 +73,45 @@ bool LogBudget::allows(Instant now) {
 
 std::uint64_t LogBudget::take_refused() { return std::exchange(refused_, 0); }
 
-void EventLog::look_for_full_links(Instant now) {
-  if (now < next_look_) return;
-  next_look_ = now + kLookInterval;
-  for (const auto& link : read_figures_()) {
+std::string EventLog::label_of(PortNumber port, RouterId neighbor) const {
+  std::vector<std::string> words;
+  if (const std::string name = names_.name_of(neighbor); !name.empty()) words.push_back("to " + name);
+  if (std::string text = names_.description_of({.port = port}); !text.empty())
+    words.push_back(std::move(text));
+  return words.empty() ? "" : printable(fmt::format(" [{}]", fmt::join(words, ": ")));
+}
+
+bool EventLog::was_silent(PortNumber port, Instant now) const {
+  return std::ranges::any_of(full_links_, [&](const auto& link) {
+    return (port == PortNumber::kNone || port == link.first) &&
+           (link.second.is_suspect || now < link.second.failed_at + kLossesAfterFailure);
+  });
+}
+
+void EventLog::note(const ReachNews& news, Instant now) {
+  log_within(reach_changes_, now, news.is_reachable ? spdlog::level::info : spdlog::level::warn,
+             [&] { return word(news, names_).line(); });
+}
+
+void EventLog::note(const LossSpell& spell, Instant now) {
+  if (std::holds_alternative<Downgrade>(spell.reason)) return;
+  log_within(losses_.try_emplace(spell.reason, 5, 60s).first->second, now, spdlog::level::warn, [&] {
+    return word(spell).line() +
+           (spell.samples.empty() ? "" : fmt::format(" [such as {}]", names_.packet(spell.samples[0])));
+  });
+}
+
+void EventLog::look_for_full_links(const std::map<PortNumber, LinkFigures>& links, Instant now) {
+  for (const auto& link : links) {
     const CounterSet<LinkEvent>& events = link.second.events;
     const std::uint64_t signalled = events(LinkEvent::kQueueDrops) + events(LinkEvent::kQueueMarks);
     FullLink& full = full_links_[link.first];
-    const bool was_silent = std::exchange(full.was_silent, full.is_silent);
-    if (std::exchange(full.signalled, signalled) == signalled || was_silent) continue;
-    log_within(full.budget, now, spdlog::level::warn,
-               [&] { return fmt::format("port {} is full: {}", raw(link.first), summarize(link.second)); });
+    const bool has_failed = std::exchange(full.has_failed, full.is_suspect);
+    if (std::exchange(full.signalled, signalled) == signalled || has_failed) continue;
+    log_within(full.budget, now, spdlog::level::warn, [&] {
+      return fmt::format("port {} is full: {}{}", raw(link.first), summarize(link.second),
+                         label_of(link.first, full.neighbor));
+    });
   }
 }
 
@@ -114,17 +144,22 @@ std::string_view explain(const LinkChanged& change) {
 
 void EventLog::note(const LinkChanged& change, Instant now) {
   FullLink& full = full_links_[change.port];
-  full.is_silent = change.to != LinkStatus::kUp && change.to != LinkStatus::kLossy;
-  full.was_silent |= full.is_silent && change.from >= LinkStatus::kUp;
+  full.neighbor = change.neighbor;
+  const bool is_silent = change.to != LinkStatus::kUp && change.to != LinkStatus::kLossy;
+  full.is_suspect = change.to == LinkStatus::kSuspect;
+  if (is_silent && change.from >= LinkStatus::kUp) {
+    full.has_failed = true;
+    full.failed_at = now;
+  }
   // An operator who stops this router or removes a port needs no warning of it.
   const bool good = change.to == LinkStatus::kUp || change.to == LinkStatus::kSyncing ||
                     change.cause == LinkCause::kReconfigured || change.cause == LinkCause::kStopping;
   log_within(link_changes_, now, good ? spdlog::level::info : spdlog::level::warn, [&] {
-    return fmt::format("port {} to router {}: {} -> {}{}{}{}", raw(change.port), raw(change.neighbor),
+    return fmt::format("port {} to router {}: {} -> {}{}{}{}{}", raw(change.port), raw(change.neighbor),
                        to_string(change.from), to_string(change.to),
                        change.cause == LinkCause::kNone ? "" : fmt::format(" ({})", to_string(change.cause)),
-                       change.to == LinkStatus::kLossy ? ": " + summarize(read_figures_()[change.port]) : "",
-                       explain(change));
+                       change.to == LinkStatus::kLossy ? ": " + summarize(read_figures_(change.port)) : "",
+                       explain(change), label_of(change.port, change.neighbor));
   });
 }
 
@@ -156,15 +191,17 @@ void EventLog::note(const DataBlocked& blocked, Instant now) {
     return fmt::format(
         "port {} to router {}: link state gets through but data does not, so the link stays out of use; "
         "check "
-        "that UDP to {} is allowed, and the same the other way",
-        raw(blocked.port), raw(blocked.neighbor), to_string(blocked.data_address));
+        "that UDP to {} is allowed, and the same the other way{}",
+        raw(blocked.port), raw(blocked.neighbor), to_string(blocked.data_address),
+        label_of(blocked.port, blocked.neighbor));
   });
 }
 
 void EventLog::note(const WrongNeighbor& wrong, Instant now) {
   log_within(rejections_[raw(Rejection::kWrongNeighbor)], now, spdlog::level::warn, [&] {
-    return fmt::format("port {} refused router {}, since its `neighbor_id` is {}; check that and the wiring",
-                       raw(wrong.port), raw(wrong.heard), raw(wrong.named));
+    return fmt::format(
+        "port {} refused router {}, since its `neighbor_id` is {}; check that and the wiring{}",
+        raw(wrong.port), raw(wrong.heard), raw(wrong.named), label_of(wrong.port, wrong.heard));
   });
 }
 
@@ -172,8 +209,8 @@ void EventLog::note(const PortRewired& rewired, Instant now) {
   ++counts_.ports_rewired;
   log_within(rewirings_, now, spdlog::level::warn, [&] {
     return fmt::format(
-        "port {} was rewired from router {} to router {}; it stays down until old path IDs have gone",
-        raw(rewired.port), raw(rewired.was), raw(rewired.is));
+        "port {} was rewired from router {} to router {}; it stays down until old path IDs have gone{}",
+        raw(rewired.port), raw(rewired.was), raw(rewired.is), label_of(rewired.port, rewired.is));
   });
 }
 

@@ -1,4 +1,4 @@
-// Turns link-state events into log lines and counts. It belongs to the control thread.
+// Turns link-state events and losses into log lines and counts. It belongs to the control thread.
 #pragma once
 
 #include <array>
@@ -10,6 +10,7 @@
 #include "common/base/time.hpp"
 #include "core/link/link_figures.hpp"
 #include "core/linkstate/events.hpp"
+#include "daemon/history/wording.hpp"
 
 namespace plantain {
 
@@ -38,12 +39,18 @@ struct EventCounts {
 
 class EventLog {
  public:
-  using ReadFigures = std::function<std::map<PortNumber, LinkFigures>()>;
+  using ReadFigures = std::function<LinkFigures(PortNumber)>;
 
-  explicit EventLog(ReadFigures read_figures) : read_figures_(std::move(read_figures)) {}
+  EventLog(const Names& names, ReadFigures read_figures)
+      : names_(names), read_figures_(std::move(read_figures)) {}
 
-  // A full link stays up, so no event tells of it. Cheap enough to call at every turn.
-  void look_for_full_links(Instant now);
+  // A full link stays up, so no event tells of it.
+  void look_for_full_links(const std::map<PortNumber, LinkFigures>& links, Instant now);
+  // Its link has just failed, or is suspect now. With no port: whether any has.
+  bool was_silent(PortNumber port, Instant now) const;
+  void note(const ReachNews& news, Instant now);
+  // One that has just begun.
+  void note(const LossSpell& spell, Instant now);
   void record(const LinkStateEvent& event, Instant now);
   const EventCounts& counts() const { return counts_; }
 
@@ -57,20 +64,27 @@ class EventLog {
   void note(const WrongNeighbor& wrong, Instant now);
   void note(const PortRewired& rewired, Instant now);
 
+  // To end a line about the port.
+  std::string label_of(PortNumber port, RouterId neighbor) const;
+
   struct FullLink {
+    RouterId neighbor{};
     std::uint64_t signalled = 0;  // Packets dropped or marked, at the last look.
     // What a silent link drops is no sign that it is too small.
-    bool is_silent = false;
-    bool was_silent = false;  // At any time since the last look.
+    bool is_suspect = false;
+    bool has_failed = false;  // At any time since the last look.
+    Instant failed_at = Instant::min();
     LogBudget budget{1, 60s};
   };
 
+  const Names& names_;
   ReadFigures read_figures_;
-  Instant next_look_{};
   std::map<PortNumber, FullLink> full_links_;
   EventCounts counts_;
   // A budget for each kind, so that a flood of one cannot hide the first line of another.
   LogBudget link_changes_{1000, 100ms};
+  LogBudget reach_changes_{20, 10s};
+  std::map<LossReason, LogBudget> losses_;
   LogBudget duplicates_{1, 10s};
   LogBudget rewirings_{256, 1s};
   std::vector<LogBudget> rejections_{kRejectionCount, LogBudget(3, 10s)};

@@ -143,6 +143,13 @@ void write_ports(Exposition& out, const HealthSnapshot& health) {
       }
     }
   };
+  out.family("link_info", "What the operator calls the link, and the router last heard on it.");
+  for (Port port : health.ports) {
+    out.sample(
+        1, fmt::format("{},{},{},{}", label("port", raw(port.settings.number)), label("name", health.name),
+                       label("neighbor", health.neighbor_names.at(port.neighbor)),
+                       label("description", port.settings.description)));
+  }
   each_status("link_status", "1 for the status that the link has.", &PortReport::status);
   each_status("link_neighbor_status", "1 for the status that its far end gives it.",
               &PortReport::neighbor_status);

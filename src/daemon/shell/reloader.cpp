@@ -66,6 +66,7 @@ void Reloader::reload() {
   router_.inbox().call([&] {
     RouterConfig running = edited;
     keep_operator_changes(loaded_.router, router_.settings(), running.router);
+    router_.note(RouterNews::Kind::kReloaded);
     router_.reconfigure(std::move(running));
   });
   loaded_ = std::move(edited);

@@ -9,6 +9,7 @@
 #include "daemon/admin/hex.hpp"
 #include "daemon/admin/refusal.hpp"
 #include "daemon/shell/health_views.hpp"
+#include "daemon/shell/history_views.hpp"
 #include "daemon/shell/reloader.hpp"
 #include "daemon/shell/router.hpp"
 #include "daemon/shell/topology_views.hpp"
@@ -26,12 +27,16 @@ constexpr Duration kShortDiskPatience = 1s;
 
 // A member that was ignored could turn the drain of one link into that of the whole router.
 void require_known_members(const json& request, const std::string& command) {
-  using Names = std::vector<std::string_view>;
-  const Names listing{"router", "max_prefixes"};
-  const std::map<std::string_view, Names> members{
+  using Members = std::vector<std::string_view>;
+  const Members listing{"router", "max_prefixes"};
+  const Members past{"since_unix_s", "until_unix_s", "router", "last"};
+  const std::map<std::string_view, Members> members{
       {"status", {}},
       {"counters", {}},
       {"neighbors", {}},
+      {"links", {}},
+      {"events", past},
+      {"drops", past},
       {"exits", {}},
       {"classes", {}},
       {"reload", {}},
@@ -93,6 +98,13 @@ std::size_t max_prefixes_in(const json& request) {
                                           : kMaxPrefixesPerRouter;
 }
 
+double unix_seconds_of(const json& request, const char* key) {
+  const json& value = request.at(key);
+  if (!value.is_number() || value < 0 || value > UINT32_MAX)
+    throw InputError(fmt::format("{} must be a number of seconds since 1970", key));
+  return value.get<double>();
+}
+
 Flow flow_in(const json& request) {
   Flow flow{address_of(request, "source"), address_of(request, "destination"),
             static_cast<std::uint8_t>(integer_of(request, "protocol", 0, 255)),
@@ -121,6 +133,8 @@ json Requests::answer(const json& request, std::uint64_t number) {
   if (command == "database") return list(request, &TopologyViews::advertised, max_prefixes_in(request));
   if (command == "routes") return list(request, &TopologyViews::route, max_prefixes_in(request));
   if (command == "paths") return list(request, &TopologyViews::paths, 0);
+  if (command == "links") return topology().links();
+  if (command == "events" || command == "drops") return history(request, command == "events");
   if (command == "exits") return topology().exits();
   if (command == "classes") return topology().classes();
   if (command == "flow") return flow_answer(request, topology());
@@ -151,6 +165,22 @@ json Requests::list(const json& request, View view, std::size_t max_prefixes) {
   }
   if (result.empty()) throw InputError("that router has just been retired");
   return result;
+}
+
+json Requests::history(const json& request, bool with_events) {
+  const TopologyViews views = topology();
+  HistoryQuery query;
+  if (request.contains("since_unix_s"))
+    query.since = query.clock.instant_of(unix_seconds_of(request, "since_unix_s"));
+  if (request.contains("until_unix_s"))
+    query.until = query.clock.instant_of(unix_seconds_of(request, "until_unix_s"));
+  if (request.contains("router")) query.router = views.resolve(text_of(request, "router"));
+  if (request.contains("last")) query.last = integer_of(request, "last", 1, INT32_MAX);
+  const bool is_sifted = query.router || query.until != kNever;
+  const std::size_t most_events = is_sifted ? SIZE_MAX : query.last;
+  const HistorySnapshot past =
+      router_.inbox().call([&] { return router_.history(query.since, with_events ? most_events : 0); });
+  return (with_events ? events_view : drops_view)(past, query, views.directory());
 }
 
 json Requests::probe(const json& request) {

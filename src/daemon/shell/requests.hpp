@@ -33,6 +33,7 @@ class Requests {
   TopologyViews topology();
   TopologyViews topology(const WantedPrefixes& wanted);
   nlohmann::json list(const nlohmann::json& request, View view, std::size_t max_prefixes);
+  nlohmann::json history(const nlohmann::json& request, bool with_events);
   nlohmann::json probe(const nlohmann::json& request);
   nlohmann::json set_cost(const nlohmann::json& request, std::uint64_t number);
   nlohmann::json set_drained(const nlohmann::json& request, std::uint64_t number, bool drained);

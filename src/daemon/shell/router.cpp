@@ -89,6 +89,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
       customers_(config),
       data_(data_plane_settings(config, customers_), wiring.rewire_worker),
       state_(config.state_dir),
+      recorder_(config.router.id, plane_, data_, now_),
       on_event_(wiring.on_event),
       on_turn_end_(wiring.on_turn_end),
       planner_(planner_for(config.router.mode)),
@@ -151,7 +152,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   data_.note_digest(plane_.database_digest());
   sockets_.flush();
   if (on_turn_end_) on_turn_end_();
-  events_.look_for_full_links(now_);
+  recorder_.end_turn(now_);
   policy_log_.look(plane_, now_);
   if (convergence_.is_unsettled()) convergence_.end_turn(plane_.is_idle(), now_);
   if (stop_ && now_ >= next_look) may_go_ |= stop_->may_go(plane_, data_.counters().forwarding, now_);
@@ -317,13 +318,14 @@ HealthSnapshot Router::health() {
       .database_digest = plane_.database_digest(),
       .routers = plane_.installed_graph().shape->node_count(),
       .ports = plane_.ports(),
+      .neighbor_names = recorder_.neighbor_names(),
       .prices = plane_.load_report(),
       .standby = StandbyStatus::of(plane_),
       .classes = settings().classes,
       .missing_interfaces = interfaces_.missing(),
       .table = plane_.table(),
       .kernel = customers_.kernel_status(),
-      .events = events_.counts(),
+      .events = recorder_.counts(),
       .convergence = convergence_,
       .beat_lateness = beat_lateness_,
       .data = data_.counters(),
@@ -357,7 +359,7 @@ void Router::report(const LinkStateEvent& event) {
   if (stored != nullptr && stored->key.part != kLoadPart) convergence_.heard_change(now_);
   refused_ |= std::holds_alternative<DatagramRejected>(event);
   if (on_event_) on_event_(event);
-  events_.record(event, now_);
+  recorder_.record(event, now_);
 }
 
 void Router::publish(std::shared_ptr<const ForwardingTable> table) {

@@ -19,6 +19,7 @@
 #include "daemon/shell/poller.hpp"
 #include "daemon/shell/port_interfaces.hpp"
 #include "daemon/shell/prober.hpp"
+#include "daemon/shell/recorder.hpp"
 #include "daemon/shell/signals.hpp"
 #include "daemon/shell/snapshots.hpp"
 #include "daemon/shell/state_folder.hpp"
@@ -49,6 +50,8 @@ class Router final : private ControlShell {
 
   HealthSnapshot health();
   TopologySnapshot topology(const WantedPrefixes& wanted) const;
+  HistorySnapshot history(Instant since, std::size_t most) { return recorder_.snapshot(since, most, now_); }
+  void note(RouterNews::Kind event) { recorder_.note(event, now_); }
   Prober& prober() { return prober_; }
 
  private:
@@ -56,6 +59,7 @@ class Router final : private ControlShell {
   void fill_random(MutableByteView bytes) override;
   void reserve_sequence(Sequence limit) override;
   void report(const LinkStateEvent& event) override;
+  void will_store(const Advert& advert) override { recorder_.will_store(advert, now_); }
   void check_link(PortNumber port) override { data_.check_link(port); }
   void flush_sends() override { sockets_.flush(); }
   void publish(std::shared_ptr<const ForwardingTable> table) override;
@@ -98,7 +102,7 @@ class Router final : private ControlShell {
   DataPlane data_;
   Prober prober_{data_};
   StateFolder state_;
-  EventLog events_{[this] { return data_.counters().links; }};
+  Recorder recorder_;
   PolicyLog policy_log_;
   Convergence convergence_;
   Histogram beat_lateness_;

@@ -74,6 +74,7 @@ bool HealthSnapshot::are_prefixes_drained() const {
 
 void TopologySnapshot::take_in(const Advert& advert, const WantedPrefixes& wanted) {
   const AdvertKey key = advert.key();
+  if (key.holds_prefixes()) decode_descriptions(advert, descriptions);
   if (key.holds_prefixes() && (wanted.most == 0 || wanted.router.value_or(key.origin) != key.origin)) return;
   sequences[key.origin] = std::max(sequences[key.origin], advert.version().sequence);
   if (key.part == 0) withdrawn[key.origin] = GroupStates::of(advert).withdrawn;

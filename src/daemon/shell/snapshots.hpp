@@ -11,6 +11,7 @@
 #include "core/linkstate/port_report.hpp"
 #include "core/routing/route_tree.hpp"
 #include "core/wire/load_report.hpp"
+#include "core/wire/port_descriptions.hpp"
 #include "core/wire/prefix_groups.hpp"
 #include "daemon/shell/convergence.hpp"
 #include "daemon/shell/event_log.hpp"
@@ -31,6 +32,7 @@ struct HealthSnapshot {
   std::uint64_t database_digest = 0;
   std::size_t routers = 0;
   std::vector<PortReport> ports;
+  std::map<RouterId, std::string> neighbor_names;
   LoadReport prices;
   StandbyStatus standby;
   std::vector<ClassSettings> classes;
@@ -79,6 +81,7 @@ struct TopologySnapshot {
   std::map<RouterId, std::size_t> prefix_counts;
   std::map<RouterId, GroupSet> withdrawn;  // Their prefixes are neither counted nor kept.
   std::map<RouterId, Sequence> sequences;  // The highest among each router's parts.
+  PortDescriptions descriptions;
   Graph graph;
   RouteTree tree;
   std::shared_ptr<const ForwardingTable> table;

@@ -13,24 +13,14 @@
 #include "daemon/admin/refusal.hpp"
 #include "daemon/admin/router_label.hpp"
 #include "daemon/config/words.hpp"
+#include "daemon/history/event.hpp"
 
 namespace plantain {
 namespace {
 
 using nlohmann::json;
 
-json names_on(EdgeIndex edge, const EdgeLabels& labels) {
-  json names = json::array();
-  if (edge == kNoEdge) return names;
-  for (const LabelIndex label : labels.of(edge)) names.push_back(labels.name_of(label));
-  return names;
-}
-
-std::string_view word_for(LinkCondition condition) {
-  if (is_lossy(condition)) return "lossy";
-  if (condition == LinkCondition::kSuspect) return "suspect";
-  return condition == LinkCondition::kDrained ? "drained" : "clean";
-}
+std::string_view word_for(LinkGrade grade) { return grade == LinkGrade::kUp ? "clean" : to_string(grade); }
 
 std::string_view explain(PairStatus status) {
   switch (status) {
@@ -83,6 +73,13 @@ RouterId TopologyViews::egress_for(const IpAddress& address, std::uint64_t flow)
   throw NoRoute(fmt::format("{}: no route leads to {}", refusal, router_name(directory_.label(owner))));
 }
 
+json TopologyViews::names_on(EdgeIndex edge, const EdgeLabels& labels) {
+  json names = json::array();
+  if (edge == kNoEdge) return names;
+  for (const LabelIndex label : labels.of(edge)) names.push_back(labels.name_of(label));
+  return names;
+}
+
 json TopologyViews::advertised(RouterId id) const {
   const Directory::Entry& entry = directory_.entries().at(id);
   json links = json::array();
@@ -95,7 +92,7 @@ json TopologyViews::advertised(RouterId id) const {
                      {"cost", link.cost},
                      {"tags", names_on(edge, shape.tags())},
                      {"risk_groups", names_on(edge, shape.risk_groups())},
-                     {"condition", word_for(link.condition)}});
+                     {"condition", word_for(grade_of(link))}});
     if (const auto told = std::ranges::find(entry.delays, link.port, &LinkDelay::port);
         told != entry.delays.end())
       links.back()["round_trip_ms"] = told->units * kDelayUnit / 1.0ms;

@@ -1,4 +1,5 @@
-// The answers to `show database`, `show routes`, `show paths`, `show exits`, `show classes` and `show flow`.
+// The answers to `show database`, `show routes`, `show paths`, `show links`, `show exits`, `show classes` and
+// `show flow`.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -26,6 +27,7 @@ class TopologyViews {
   nlohmann::json route(RouterId id) const;
   nlohmann::json paths(RouterId id) const;
 
+  nlohmann::json links() const;
   nlohmann::json exits() const;
 
   // For a flow that enters the network at `ingress`, and comes here unstamped by its default route.
@@ -33,6 +35,7 @@ class TopologyViews {
   nlohmann::json classes() const;
 
  private:
+  static nlohmann::json names_on(EdgeIndex edge, const EdgeLabels& labels);
   RouterId egress_for(const IpAddress& address, std::uint64_t flow = 0) const;
   void add_prefixes(RouterId id, nlohmann::json& entry) const;
   Bytes trail_from(RouterId ingress, RouterId egress) const;

@@ -29,6 +29,10 @@ class RouterClient {
   bool json_ = false;
 };
 
+inline CLI::App& show_group(CLI::App& plantain) {
+  return command_group(plantain, "show", "Look into a running router");
+}
+
 void print_json(const Json& value);
 
 // These are safe for a terminal, whatever names the network holds.

@@ -128,7 +128,7 @@ void define_flow(CLI::App& show) {
 }
 
 void define(CLI::App& plantain) {
-  CLI::App& show = command_group(plantain, "show", "Look into a running router");
+  CLI::App& show = show_group(plantain);
   define_status(show);
   define_table(show, "neighbors", "Each port, its neighbor and the state of its link", neighbors_table);
   define_listing(show, "database", "What each router advertises", database_table, database_details);

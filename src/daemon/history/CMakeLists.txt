@@ -1,0 +1,1 @@
+plantain_library(history plantain_control plantain_input)

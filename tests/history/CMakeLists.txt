@@ -1,0 +1,1 @@
+plantain_tests(history plantain_history)
