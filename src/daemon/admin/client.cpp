@@ -44,8 +44,8 @@ std::string receive_line(const FileDescriptor& socket) {
 }
 
 bool changes_something(const nlohmann::json& request) {
-  const std::set<std::string> changes{"cost", "drain", "undrain", "retire", "reload", "event"};
-  return changes.contains(request.value("command", ""));
+  const std::set<std::string> changes{"cost", "drain", "undrain", "retire", "reload", "confirm", "event"};
+  return changes.contains(request.value("command", "")) && !request.contains("dry_run");
 }
 
 }  // namespace

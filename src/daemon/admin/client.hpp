@@ -23,6 +23,9 @@
 
 namespace plantain {
 
+// For `confirm_within_s`.
+inline constexpr std::int64_t kLongestTrialSeconds = 86'400;
+
 // The router is not running, is not this user's, or did not answer in time.
 class RouterUnreachable : public std::runtime_error {
  public:

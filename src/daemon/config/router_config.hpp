@@ -65,6 +65,10 @@ RouterConfig parse_config(std::string_view text, const std::filesystem::path& fi
 RouterConfig parse_config_alone(std::string_view text, const std::filesystem::path& file);
 std::vector<SharedKey> load_keys(const std::filesystem::path& file);
 
+enum class Secrets : bool { kLeftOut, kWritten };
+// As a file holds it. Without secrets it lists the keys' ids, even those of a key file, and cannot be loaded.
+std::string config_text(const RouterConfig& config, Secrets secrets);
+
 // Both replace the file in one step and leave it readable by its owner only. save_config() writes the
 // keys inline when key_file is empty; otherwise write them with save_keys().
 void save_config(const RouterConfig& config, const std::filesystem::path& file,

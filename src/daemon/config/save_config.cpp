@@ -42,11 +42,11 @@ class TomlWriter {
   std::string text_;
 };
 
-void write_keys(TomlWriter& out, const std::vector<SharedKey>& keys) {
+void write_keys(TomlWriter& out, const std::vector<SharedKey>& keys, Secrets secrets) {
   for (const SharedKey& key : keys) {
     out.section("[[key]]");
     out.value("id", raw(key.id));
-    out.text("secret", secret_text(key));
+    if (secrets == Secrets::kWritten) out.text("secret", secret_text(key));
   }
 }
 
@@ -136,10 +136,10 @@ void write_lab(TomlWriter& out, const LabConfig& lab) {
 
 }  // namespace
 
-void save_config(const RouterConfig& config, const std::filesystem::path& file, Outlasts outlasts) {
+std::string config_text(const RouterConfig& config, Secrets secrets) {
   TomlWriter out;
   write_top(out, config);
-  if (config.key_file.empty()) write_keys(out, config.router.keys);
+  if (config.key_file.empty() || secrets == Secrets::kLeftOut) write_keys(out, config.router.keys, secrets);
   write_ports(out, config);
   for (const ClassSettings& settings : config.router.classes) {
     out.section("[[class]]");
@@ -157,12 +157,16 @@ void save_config(const RouterConfig& config, const std::filesystem::path& file, 
   if (config.router.timers != Timers{}) write_timers(out, config.router.timers);
   if (config.paths != PathSettings{}) write_paths(out, config.paths);
   if (config.lab != LabConfig{}) write_lab(out, config.lab);
-  write_text_file(file, out.result(), Readers::kOwnerOnly, outlasts);
+  return out.result();
+}
+
+void save_config(const RouterConfig& config, const std::filesystem::path& file, Outlasts outlasts) {
+  write_text_file(file, config_text(config, Secrets::kWritten), Readers::kOwnerOnly, outlasts);
 }
 
 void save_keys(const std::vector<SharedKey>& keys, const std::filesystem::path& file) {
   TomlWriter out;
-  write_keys(out, keys);
+  write_keys(out, keys, Secrets::kWritten);
   write_text_file(file, "# The first key signs. All are accepted.\n" + out.result(), Readers::kOwnerOnly,
                   Outlasts::kPowerCut);
 }

@@ -13,6 +13,7 @@
 #include "daemon/config/words.hpp"
 #include "daemon/shell/control_socket.hpp"
 #include "daemon/shell/exit_deadline.hpp"
+#include "daemon/shell/fallback_config.hpp"
 #include "daemon/shell/logging.hpp"
 #include "daemon/shell/memory.hpp"
 #include "daemon/shell/metrics_server.hpp"
@@ -32,7 +33,7 @@ constexpr std::chrono::milliseconds kWindingUp = 500ms;
 
 void run_until_stopped(Router& router, Reloader& reloader) {
   try {
-    router.run([&] { reloader.request(); });
+    router.run([&] { reloader.reload(); });
   } catch (const std::exception& error) {
     spdlog::error("cannot go on: {}", error.what());
     set_exit_deadline(kWindingUp, kFailed);
@@ -45,13 +46,16 @@ void run_until_stopped(Router& router, Reloader& reloader) {
 void serve(const DaemonProgram& program, const std::filesystem::path& config_file, Signals& signals) {
   RouterConfig config = load_config(config_file);
   if (const auto warning = exposed_keys(config_file, config)) spdlog::warn("{}", *warning);
+  std::optional<RouterConfig> undone;
+  if (std::optional<RouterConfig> fallback = fallback_at_start(config))
+    undone = std::exchange(config, std::move(*fallback));
   Router router(config, program.wire(config, config_file), signals);
   const std::filesystem::path socket_path = config.control_socket;
   const std::optional<Endpoint> metrics_address = config.metrics;
   const std::string summary =
       fmt::format("router {} ({}), {}, on {}", raw(config.router.id), printable(config.router.name),
                   kModeWords[raw(config.router.mode)], to_string(config.listen));
-  Reloader reloader(router, config_file, std::move(config));
+  Reloader reloader(router, config_file, std::move(config), std::move(undone));
   Requests requests(router, reloader);
   const ControlSocket control_socket(socket_path, std::bind_front(&Requests::answer, &requests));
   const auto metrics = metrics_address ? serve_metrics(*metrics_address, requests) : nullptr;

@@ -73,6 +73,9 @@ json status_view(const HealthSnapshot& health) {
           {"follow_table", table_view(health.kernel.tables.follow_table, health.kernel.followed_routes)},
           {"routes_refused", health.kernel.refused_routes},
           {"standby_ignored_for", health.standby.older_routers},
+          {"confirm_within_s", health.trial_end != kNever
+                                   ? json(std::max(health.trial_end - health.taken, Duration{}) / 1.0s)
+                                   : json()},
           {"idle", health.idle},
           {"duplicate_id", health.duplicate_id},
           {"database_digest", fmt::format("{:016x}", health.database_digest)},

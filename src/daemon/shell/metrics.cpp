@@ -80,6 +80,10 @@ void write_router(Exposition& out, const HealthSnapshot& health) {
       .sample(health.kernel.installed_routes);
   out.family("routes_followed", "The prefixes of follow_table.").sample(health.kernel.followed_routes);
   out.family("routes_refused", "Routes that the kernel would not take.").sample(health.kernel.refused_routes);
+  out.family("reload_on_trial", "1 while a reload has yet to be confirmed.")
+      .sample(health.trial_end != kNever);
+  out.family("reload_undone", "1 from the undoing of a reload until the next.")
+      .sample(health.has_undone_reload);
   out.family("duplicate_id", "1 while another router uses this router's id.").sample(health.duplicate_id);
   out.family("state_failures_total", "Failed reads and writes of the state folder.")
       .sample(health.state_failures);

@@ -24,7 +24,8 @@ class Recorder {
 
   void will_store(const Advert& advert, Instant now);
   void record(const LinkStateEvent& event, Instant now);
-  void note(RouterNews::Kind kind, Instant now) { history_.note(kind, now); }
+  void note(RouterNews::Kind kind, Instant now) { history_.note(last_noted_ = kind, now); }
+  RouterNews::Kind last_noted() const { return last_noted_; }
   // Just after it has been handed to the workers.
   void note_table(const ForwardingTable& table);
   void end_turn(Instant now);
@@ -42,6 +43,7 @@ class Recorder {
   Names names_;
   EventLog log_;
   History history_;
+  RouterNews::Kind last_noted_ = RouterNews::Kind::kStarted;
   LossLog losses_;
   Instant next_reading_{};
 };

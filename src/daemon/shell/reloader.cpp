@@ -5,71 +5,234 @@
 #include "common/base/thread_priority.hpp"
 #include "common/input/input_error.hpp"
 #include "daemon/admin/refusal.hpp"
+#include "daemon/config/config_json.hpp"
+#include "daemon/config/link_threats.hpp"
 #include "daemon/config/network_check.hpp"
 #include "daemon/config/reload.hpp"
+#include "daemon/shell/fallback_config.hpp"
 #include "daemon/shell/memory.hpp"
 #include "daemon/shell/router.hpp"
 
 namespace plantain {
 namespace {
 
+using nlohmann::json;
+using Kind = RouterNews::Kind;
+
 constexpr std::size_t kManyPrefixes = 1000;
+
+// `config`, with what operators have changed since the router had the settings `then`.
+RouterConfig with_commands(RouterConfig config, const RouterSettings& then, const RouterSettings& running) {
+  keep_operator_changes(then, running, config.router);
+  return config;
+}
 
 }  // namespace
 
-Reloader::Reloader(Router& router, std::filesystem::path file, RouterConfig loaded)
-    : router_(router), file_(std::move(file)), loaded_(std::move(loaded)), thread_([this] {
+Reloader::Reloader(Router& router, std::filesystem::path file, RouterConfig loaded,
+                   std::optional<RouterConfig> undone)
+    : router_(router),
+      file_(std::move(file)),
+      state_dir_(loaded.state_dir),
+      loaded_(std::move(loaded)),
+      worker_([this] {
         set_up_thread("reloader");
-        while (std::optional<Wish> wish = wait_for_wish()) wish->promise.set_value(try_reload());
-      }) {}
+        while (std::optional<Job> job = wait_for_job()) job->task();
+      }) {
+  if (undone) note_undone(std::move(*undone));
+}
 
 Reloader::~Reloader() {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(jobs_mutex_);
   is_stopping_ = true;
-  changed_.notify_one();
+  jobs_changed_.notify_one();
 }
 
-Reloader::Outcome Reloader::request() {
-  const std::lock_guard lock(mutex_);
-  if (!wish_) wish_ = Wish{};
-  changed_.notify_one();
-  return wish_->outcome;
+Reloader::Outcome Reloader::reload() {
+  return queue("reload", [this] { return load(std::nullopt); });
 }
 
-std::optional<Reloader::Wish> Reloader::wait_for_wish() {
-  std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] { return wish_ || is_stopping_; });
-  return is_stopping_ ? std::nullopt : std::exchange(wish_, std::nullopt);
+Reloader::Outcome Reloader::reload_on_trial(Duration patience) {
+  return queue(fmt::format("trial of {}", patience.count()), [this, patience] { return load(patience); });
 }
 
-std::optional<std::string> Reloader::try_reload() {
-  if (router_.inbox().is_closed()) return kRouterIsStopping;
+Reloader::Outcome Reloader::confirm() {
+  return queue("confirm", [this] { return keep_trial(); });
+}
+
+Reloader::Outcome Reloader::dry_run() {
+  return queue("dry run", [this] { return foresee(); });
+}
+
+RouterConfig Reloader::in_force() {
+  const std::lock_guard lock(config_mutex_);
+  return with_commands(loaded_, loaded_.router, router_.inbox().call([this] { return router_.settings(); }));
+}
+
+Reloader::Outcome Reloader::queue(std::string name, std::function<json()> work) {
+  const std::lock_guard lock(jobs_mutex_);
+  if (jobs_.empty() || jobs_.back().name != name)
+    jobs_.push_back({std::move(name), std::packaged_task<json()>(std::move(work))});
+  jobs_changed_.notify_one();
+  return jobs_.back().outcome;
+}
+
+std::optional<Reloader::Job> Reloader::wait_for_job() {
+  std::unique_lock lock(jobs_mutex_);
+  jobs_changed_.wait(lock, [this] { return !jobs_.empty() || is_stopping_; });
+  if (is_stopping_) return std::nullopt;
+  Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  return job;
+}
+
+RouterConfig Reloader::read_files() {
+  RouterConfig edited = load_config(file_);
+  const std::lock_guard lock(config_mutex_);
+  require_reloadable(loaded_, edited);
+  return edited;
+}
+
+json Reloader::load(std::optional<Duration> patience) {
+  if (router_.inbox().is_closed()) throw RequestRefused(kRouterIsStopping);
   try {
-    reload();
+    RouterConfig edited = read_files();
+    if (const auto warning = exposed_keys(file_, edited)) spdlog::warn("{}", *warning);
+    const bool is_large = edited.router.prefixes.sorted().size() > kManyPrefixes;
+    apply(std::move(edited), patience);
+    if (is_large) return_free_memory();
   } catch (const std::future_error&) {
-    return kRouterIsStopping;
+    throw RequestRefused(kRouterIsStopping);
   } catch (const std::exception& error) {
     spdlog::error("not reloaded, so the running configuration stays: {}", error.what());
-    return error.what();
+    throw RequestRefused(error.what());
   }
-  if (loaded_.router.prefixes.sorted().size() > kManyPrefixes) return_free_memory();
-  spdlog::info("reloaded {}", printable(file_.native()));
-  return std::nullopt;
+  spdlog::info("reloaded {}{}", printable(file_.native()),
+               patience ? fmt::format("; that is undone unless confirmed in {} s", *patience / 1s) : "");
+  if (patience) return {{"file", file_.string()}, {"confirm_within_s", *patience / 1s}};
+  forget_fallback("reloaded");
+  return {{"file", file_.string()}};
 }
 
-void Reloader::reload() {
-  RouterConfig edited = load_config(file_);
-  if (const auto warning = exposed_keys(file_, edited)) spdlog::warn("{}", *warning);
-  require_reloadable(loaded_, edited);
+void Reloader::apply(RouterConfig edited, std::optional<Duration> patience) {
+  std::unique_lock lock(config_mutex_);
+  if (patience) {
+    if (!undoer_.joinable())
+      undoer_ = std::jthread([this](const std::stop_token& stop) { undo_when_due(stop); });
+    const RouterConfig known_good = trial_ ? trial_->loaded_before : loaded_;
+    lock.unlock();
+    store_fallback(known_good);
+    lock.lock();
+  } else if (trial_) {
+    throw InputError("an earlier reload is on trial; `confirm` it first, or reload with --confirm again");
+  }
   const PrefixSet old_prefixes = loaded_.router.prefixes;  // Freed here, as there may be a million.
   if (edited.router.prefixes == old_prefixes) edited.router.prefixes = old_prefixes;
+  const Instant deadline = patience ? Instant::clock::now() + *patience : kNever;
   router_.inbox().call([&] {
-    RouterConfig running = edited;
-    keep_operator_changes(loaded_.router, router_.settings(), running.router);
-    router_.note(RouterNews::Kind::kReloaded);
-    router_.reconfigure(std::move(running));
+    const RouterSettings running = router_.settings();
+    if (trial_) keep_operator_changes(trial_->running_after, running, trial_->running_before);
+    router_.note(patience ? Kind::kReloadedOnTrial : Kind::kReloaded);
+    router_.set_trial_end(deadline);
+    router_.reconfigure(with_commands(edited, loaded_.router, running));
+    if (!patience) return;
+    Trial& trial = trial_ ? *trial_ : trial_.emplace(Trial{loaded_, running});
+    trial.running_after = router_.settings();
+    trial.deadline = deadline;
   });
   loaded_ = std::move(edited);
+  trial_changed_.notify_one();
+}
+
+json Reloader::keep_trial() {
+  {
+    const std::lock_guard lock(config_mutex_);
+    if (!std::exchange(trial_, std::nullopt))
+      throw RequestRefused("no reload is on trial; `show events` says if one has been undone");
+    router_.inbox().call([this] {
+      router_.note(Kind::kReloadConfirmed);
+      router_.set_trial_end(kNever);
+    });
+  }
+  spdlog::info("operator: the reload is confirmed");
+  forget_fallback("confirmed");
+  return {{"file", file_.string()}};
+}
+
+void Reloader::forget_fallback(std::string_view done) try {
+  discard_fallback(state_dir_);
+} catch (const std::exception& error) {
+  const std::string trouble = fmt::format("{}, but a restart may undo that ({}); mend the disk, and reload",
+                                          done, printable(error.what()));
+  spdlog::error("{}", trouble);
+  throw Unfinished(trouble);
+}
+
+void Reloader::undo_when_due(const std::stop_token& stop) try {
+  set_up_thread("undoer");
+  std::unique_lock lock(config_mutex_);
+  const auto deadline = [this] { return trial_ ? trial_->deadline : kNever; };
+  while (!stop.stop_requested()) {
+    const Instant awaited = deadline();
+    trial_changed_.wait_until(lock, stop, awaited, [&] { return deadline() != awaited; });
+    if (Instant::clock::now() >= deadline()) undo(std::exchange(trial_, std::nullopt).value());
+  }
+} catch (const std::future_error&) {
+  return;  // The router is stopping, and its next start undoes the trial.
+}
+
+void Reloader::undo(Trial trial) {
+  router_.inbox().call([&] {
+    RouterConfig restored =
+        with_commands(trial.loaded_before, trial.loaded_before.router, trial.running_before);
+    router_.reconfigure(with_commands(std::move(restored), trial.running_after, router_.settings()));
+    router_.set_trial_end(kNever);
+  });
+  note_undone(std::exchange(loaded_, std::move(trial.loaded_before)));
+}
+
+void Reloader::note_undone(RouterConfig undone) {
+  router_.inbox().post([&router = router_] { router.note(Kind::kReloadUndone); });
+  spdlog::warn(
+      "a reload was not confirmed, so the configuration from before it is in force; mend {}, and reload",
+      printable(file_.native()));
+  queue("mark", [this, undone = std::move(undone)] {
+    if (const std::lock_guard lock(config_mutex_); trial_) return json();
+    try {
+      mark_undone(undone);
+    } catch (const std::exception& error) {
+      spdlog::error("until the next reload, a restart ignores the configuration's files: {}", error.what());
+    }
+    return json();
+  });
+}
+
+json Reloader::foresee() {
+  RouterConfig edited = read_files();
+  const RouterConfig running = in_force();
+  {
+    const std::lock_guard lock(config_mutex_);
+    keep_operator_changes(loaded_.router, running.router, edited.router);
+  }
+  const HealthSnapshot health = router_.inbox().call([this] { return router_.health(); });
+  json answer = {{"file", file_.string()},
+                 {"changes", config_changes(running, edited)},
+                 {"links_down", json::array()},
+                 {"links_at_risk", json::array()}};
+  for (const PortReport& port : health.ports) {
+    const auto configured =
+        std::ranges::find(running.router.ports, port.settings.number, &PortSettings::number);
+    if (port.status == LinkStatus::kDown || configured == running.router.ports.end()) continue;
+    if (const std::optional<LinkThreat> threat =
+            threat_to_link(*configured, port.neighbor, running, edited)) {
+      answer[threat->is_certain ? "links_down" : "links_at_risk"].push_back(
+          {{"port", raw(configured->number)},
+           {"neighbor", {{"id", raw(port.neighbor)}, {"name", health.neighbor_names.at(port.neighbor)}}},
+           {"description", configured->description},
+           {"reason", threat->reason}});
+    }
+  }
+  return answer;
 }
 
 }  // namespace plantain

@@ -1,11 +1,15 @@
-// Reads the configuration again, on a thread of its own. However many ask while it is at work, one more
-// reload serves them all.
+// Reads the configuration again, for good or on trial, and undoes a trial that is not confirmed in time.
+//
+// One thread does all that needs the disk, in the order asked. Another only undoes, so that a disk which
+// hangs cannot keep a bad change in force. Any thread may call the public functions.
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <filesystem>
 #include <future>
 #include <mutex>
+#include <nlohmann/json.hpp>
 #include <optional>
 #include <thread>
 
@@ -17,38 +21,66 @@ class Router;
 
 class Reloader {
  public:
-  // Why nothing changed, if the file was not taken.
-  using Outcome = std::shared_future<std::optional<std::string>>;
+  // The answer for the client, or an exception that says why nothing changed.
+  using Outcome = std::shared_future<nlohmann::json>;
 
-  // `loaded` is what `file` held when the router started.
-  Reloader(Router& router, std::filesystem::path file, RouterConfig loaded);
-  // Waits for a reload that has begun, and drops any other.
+  // The router started from `loaded`. If that was its fallback, `undone` is what `file` held.
+  Reloader(Router& router, std::filesystem::path file, RouterConfig loaded,
+           std::optional<RouterConfig> undone);
+  // Waits for a job that has begun, and drops any other.
   ~Reloader();
 
-  // Any thread may call it. The outcome is that of a reload which begins after the call.
-  Outcome request();
-  const std::filesystem::path& file() const { return file_; }
+  // It begins after the call. However many ask while another is at work, one more serves them all.
+  Outcome reload();
+  Outcome reload_on_trial(Duration patience);
+  Outcome confirm();
+  Outcome dry_run();
+  // With what operators have changed by command. Not for the control thread.
+  RouterConfig in_force();
 
  private:
-  struct Wish {
-    std::promise<std::optional<std::string>> promise;
-    Outcome outcome = promise.get_future();
+  struct Job {
+    std::string name;  // Two that are alike and wait side by side are done as one.
+    std::packaged_task<nlohmann::json()> task;
+    Outcome outcome = task.get_future();
+  };
+  struct Trial {
+    RouterConfig loaded_before;
+    RouterSettings running_before;
+    RouterSettings running_after;
+    Instant deadline;
   };
 
+  Outcome queue(std::string name, std::function<nlohmann::json()> work);
   // Null once stopping.
-  std::optional<Wish> wait_for_wish();
-  std::optional<std::string> try_reload();
-  void reload();
+  std::optional<Job> wait_for_job();
+  RouterConfig read_files();
+  nlohmann::json load(std::optional<Duration> patience);
+  void apply(RouterConfig edited, std::optional<Duration> patience);
+  nlohmann::json keep_trial();
+  nlohmann::json foresee();
+  void forget_fallback(std::string_view done);
+  void undo_when_due(const std::stop_token& stop);
+  void undo(Trial trial);
+  void note_undone(RouterConfig undone);
 
   Router& router_;
   const std::filesystem::path file_;
-  RouterConfig loaded_;
+  const std::filesystem::path state_dir_;
 
-  std::mutex mutex_;  // Guards the next two.
-  std::optional<Wish> wish_;
+  std::mutex config_mutex_;  // Guards the next two. It is never held while waiting for the disk.
+  RouterConfig loaded_;
+  std::optional<Trial> trial_;
+  std::condition_variable_any trial_changed_;
+
+  std::mutex jobs_mutex_;  // Guards the next two.
+  std::deque<Job> jobs_;
   bool is_stopping_ = false;
-  std::condition_variable changed_;
-  std::jthread thread_;  // Last, so that it has ended before the rest goes.
+  std::condition_variable jobs_changed_;
+
+  // Last, so that they have ended before the rest goes.
+  std::jthread undoer_;  // From the first trial on.
+  std::jthread worker_;
 };
 
 }  // namespace plantain

@@ -6,8 +6,9 @@
 
 #include "common/input/input_error.hpp"
 #include "core/wire/path_id.hpp"
+#include "daemon/admin/client.hpp"
 #include "daemon/admin/hex.hpp"
-#include "daemon/admin/refusal.hpp"
+#include "daemon/config/config_json.hpp"
 #include "daemon/shell/health_views.hpp"
 #include "daemon/shell/history_views.hpp"
 #include "daemon/shell/reloader.hpp"
@@ -39,7 +40,9 @@ void require_known_members(const json& request, const std::string& command) {
       {"drops", past},
       {"exits", {}},
       {"classes", {}},
-      {"reload", {}},
+      {"reload", {"dry_run", "confirm_within_s"}},
+      {"confirm", {}},
+      {"config", {"as_toml"}},
       {"database", listing},
       {"routes", listing},
       {"paths", listing},
@@ -78,6 +81,12 @@ std::int64_t integer_of(const json& request, const char* key, std::int64_t least
     throw InputError(fmt::format("{} must be a whole number from {} to {}", key, least, most));
   }
   return value.get<std::int64_t>();
+}
+
+bool flag_of(const json& request, const char* key) {
+  const json value = request.value(key, json(false));
+  if (!value.is_boolean()) throw InputError(fmt::format("{} must be true or false", key));
+  return value.get<bool>();
 }
 
 std::string text_of(const json& request, const char* key) {
@@ -142,7 +151,9 @@ json Requests::answer(const json& request, std::uint64_t number) {
   if (command == "cost") return set_cost(request, number);
   if (command == "drain" || command == "undrain") return set_drained(request, number, command == "drain");
   if (command == "retire") return retire(request);
-  return reload();
+  if (command == "config") return config(request);
+  if (command == "confirm") return await(reloader_.confirm(), "confirm");
+  return reload(request);
 }
 
 HealthSnapshot Requests::health() {
@@ -299,15 +310,29 @@ json Requests::change_settings(PortNumber port, const std::function<void(RouterS
   return result;
 }
 
-json Requests::reload() {
-  const Reloader::Outcome outcome = reloader_.request();
-  if (!wait_for_disk(outcome))
-    throw Unfinished("the router is still reading its files, and will reload when the disk has answered");
-  if (const std::optional<std::string>& refusal = outcome.get()) throw RequestRefused(*refusal);
-  return {{"file", reloader_.file().string()}};
+json Requests::reload(const json& request) {
+  if (flag_of(request, "dry_run")) return await(reloader_.dry_run(), "take commands for them");
+  if (!request.contains("confirm_within_s")) return await(reloader_.reload(), "reload");
+  return await(
+      reloader_.reload_on_trial(1s * integer_of(request, "confirm_within_s", 1, kLongestTrialSeconds)),
+      "reload");
 }
 
-bool Requests::wait_for_disk(const std::shared_future<std::optional<std::string>>& outcome) {
+json Requests::config(const json& request) {
+  const RouterConfig config = reloader_.in_force();
+  return flag_of(request, "as_toml") ? json(config_text(config, Secrets::kLeftOut))
+                                     : config_json(config, Secrets::kLeftOut);
+}
+
+json Requests::await(const Reloader::Outcome& outcome, std::string_view deed) {
+  if (!wait_for_disk(outcome))
+    throw Unfinished(
+        fmt::format("the router is still reading its files, and will {} when the disk has answered", deed));
+  return outcome.get();
+}
+
+template <typename Result>
+bool Requests::wait_for_disk(const std::shared_future<Result>& outcome) {
   const Duration patience = ++waiting_for_disk_ <= kMostPatientClients ? kDiskPatience : kShortDiskPatience;
   const bool is_done = outcome.wait_for(patience) == std::future_status::ready;
   --waiting_for_disk_;

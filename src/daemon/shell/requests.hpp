@@ -39,11 +39,14 @@ class Requests {
   nlohmann::json set_drained(const nlohmann::json& request, std::uint64_t number, bool drained);
   nlohmann::json retire(const nlohmann::json& request);
   PortNumber chosen_port(const nlohmann::json& request);
-  nlohmann::json reload();
+  nlohmann::json reload(const nlohmann::json& request);
+  nlohmann::json config(const nlohmann::json& request);
+  nlohmann::json await(const std::shared_future<nlohmann::json>& outcome, std::string_view deed);
   // On the control thread. Returns how long the network will take to follow.
   nlohmann::json change_settings(PortNumber port, const std::function<void(RouterSettings&)>& change);
   // Whether the work was done in time.
-  bool wait_for_disk(const std::shared_future<std::optional<std::string>>& outcome);
+  template <typename Result>
+  bool wait_for_disk(const std::shared_future<Result>& outcome);
 
   Router& router_;
   Reloader& reloader_;

@@ -153,6 +153,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   sockets_.flush();
   if (on_turn_end_) on_turn_end_();
   recorder_.end_turn(now_);
+  watchdog_.feed(data_.overdue(now_), now_);
   policy_log_.look(plane_, now_);
   if (convergence_.is_unsettled()) convergence_.end_turn(plane_.is_idle(), now_);
   if (stop_ && now_ >= next_look) may_go_ |= stop_->may_go(plane_, data_.counters().forwarding, now_);
@@ -297,7 +298,13 @@ void Router::reconfigure(RouterConfig config) {
   update_carrier();
 }
 
+void Router::set_trial_end(Instant end) {
+  trial_end_ = end;
+  forget_lifted_drains();
+}
+
 void Router::forget_lifted_drains() {
+  if (trial_end_ != kNever) return;
   RouterSettings running = settings();
   for (const Drain drain : state_.drains()) {
     const bool* drained = drain_flag(running, drain);
@@ -315,6 +322,8 @@ HealthSnapshot Router::health() {
       .idle = plane_.is_idle() && !customers_.leaves_routes_out() && !customers_.kernel_status().is_reading,
       .leaves_routes_out = customers_.leaves_routes_out(),
       .duplicate_id = plane_.has_duplicate_id(now_),
+      .trial_end = trial_end_,
+      .has_undone_reload = recorder_.last_noted() == RouterNews::Kind::kReloadUndone,
       .database_digest = plane_.database_digest(),
       .routers = plane_.installed_graph().shape->node_count(),
       .ports = plane_.ports(),
@@ -366,6 +375,7 @@ void Router::publish(std::shared_ptr<const ForwardingTable> table) {
   const bool new_routes = std::exchange(published_routes_, table->routes) != table->routes;
   data_.publish(customers_.with_policy(*table));
   customers_.tell_host(*table);
+  recorder_.note_table(*table);
   if (new_routes) convergence_.published_routes(now_, std::chrono::steady_clock::now());
 }
 

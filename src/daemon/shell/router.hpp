@@ -20,6 +20,7 @@
 #include "daemon/shell/port_interfaces.hpp"
 #include "daemon/shell/prober.hpp"
 #include "daemon/shell/recorder.hpp"
+#include "daemon/shell/service_manager.hpp"
 #include "daemon/shell/signals.hpp"
 #include "daemon/shell/snapshots.hpp"
 #include "daemon/shell/state_folder.hpp"
@@ -47,6 +48,8 @@ class Router final : private ControlShell {
   }
   // Takes what can change while the router runs, and ignores the rest.
   void reconfigure(RouterConfig config);
+  // When a reload will be undone, or kNever. Till then a drain that it has lifted stays in the state folder.
+  void set_trial_end(Instant end);
 
   HealthSnapshot health();
   TopologySnapshot topology(const WantedPrefixes& wanted) const;
@@ -104,6 +107,8 @@ class Router final : private ControlShell {
   StateFolder state_;
   Recorder recorder_;
   PolicyLog policy_log_;
+  Watchdog watchdog_;
+  Instant trial_end_ = kNever;
   Convergence convergence_;
   Histogram beat_lateness_;
   Duration workers_lateness_{};

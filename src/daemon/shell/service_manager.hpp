@@ -1,8 +1,24 @@
+// What a router tells systemd, if that started it. See sd_notify(3) and sd_watchdog_enabled(3).
 #pragma once
+
+#include "common/base/time.hpp"
 
 namespace plantain {
 
-// Tells systemd, if it started this process, that the sockets and the TUN device exist. See sd_notify(3).
+// The sockets and the TUN device exist.
 void report_ready();
+
+// Has systemd restart a router whose control thread or worker hangs. It belongs to the control thread.
+class Watchdog {
+ public:
+  Watchdog();
+
+  // `overdue` is by how much the latest worker has missed its turn. Cheap enough to call at every turn.
+  void feed(Duration overdue, Instant now);
+
+ private:
+  Duration interval_{};
+  Instant next_ = kNever;
+};
 
 }  // namespace plantain

@@ -29,6 +29,8 @@ struct HealthSnapshot {
   bool idle = false;
   bool leaves_routes_out = false;
   bool duplicate_id = false;
+  Instant trial_end = kNever;  // Of a reload that has yet to be confirmed.
+  bool has_undone_reload = false;
   std::uint64_t database_digest = 0;
   std::size_t routers = 0;
   std::vector<PortReport> ports;

@@ -1,4 +1,4 @@
-// The commands that change a running router: cost, drain, undrain, retire and reload.
+// The commands that change a running router: cost, drain, undrain and retire.
 #include <fmt/core.h>
 
 #include <thread>
@@ -116,29 +116,12 @@ void define_retire(CLI::App& plantain) {
   });
 }
 
-void define_reload(CLI::App& plantain) {
-  CLI::App& command =
-      *plantain.add_subcommand("reload", "Make a running router read its configuration again");
-  command.footer("Exits 1, and nothing changes, if the file is bad or the edit needs a restart.");
-  on_run(command, [client = RouterClient::add_to(command)] {
-    try {
-      client->print(client->ask({{"command", "reload"}}),
-                    [](const Json& answer) { return fmt::format("reloaded {}\n", cell(answer.at("file"))); });
-    } catch (const RequestRefused& refusal) {
-      fmt::print(stderr, "plantain: not reloaded: {}\n", refusal.what());
-      return ExitCode::kAnswerIsNo;
-    }
-    return ExitCode::kOk;
-  });
-}
-
 void define(CLI::App& plantain) {
   define_cost(plantain);
   define_drain(plantain, "drain",
                "Move traffic off a link or, if none is given, transit traffic off the router");
   define_drain(plantain, "undrain", "Let traffic back on a link or, if none is given, on the router");
   define_retire(plantain);
-  define_reload(plantain);
 }
 
 const CommandRegistration kRegistration(define);

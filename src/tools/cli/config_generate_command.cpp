@@ -92,7 +92,7 @@ void define(CLI::App& plantain) {
       ->capture_default_str();
   command
       .add_option("--inventory", options->inventory,
-                  "Routers' and links' addresses, interfaces, prefixes and modes")
+                  "Addresses, prefixes and any other settings: of routers, of links, and for all")
       ->type_name("FILE");
   command
       .add_option("--loopback-port", options->generate.loopback_port,

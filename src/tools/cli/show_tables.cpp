@@ -94,6 +94,8 @@ std::string status_table(const Json& status) {
   table.add_row({"database digest", field("database_digest")});
   table.add_row({"converged", field("idle")});
   table.add_row({"drained", field("drained")});
+  if (const Json left = status.value("confirm_within_s", Json()); !left.is_null())
+    table.add_row({"reload", fmt::format("undone in {} s, unless confirmed", cell(left))});
   if (status.value("prefixes_withheld", false)) table.add_row({"prefixes", "withheld"});
   if (status.value("prefixes_drained", false)) table.add_row({"prefixes", "drained"});
   for (const char* key : {"install_table", "follow_table"}) {

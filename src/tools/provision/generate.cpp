@@ -35,6 +35,7 @@ struct Draft {
   std::string text;  // Like `before`, only if the file exists.
   std::optional<RouterConfig> before;
   RouterConfig config;
+  GivenSettings given;
   ConfigUpdate update;
   bool was_retired = false;
 };
@@ -118,7 +119,7 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
   }
   draft.config = draft.before.value_or(new_config(id, options.loopback_port));
   draft.config.router.name = name;
-  draft.config.router.classes = options.inventory.classes.value_or(draft.config.router.classes);
+  apply(options.inventory.defaults, draft.config);
   if (options.inventory.routers.contains(router)) apply(options.inventory.routers.at(router), draft.config);
   if (options.for_service) {
     draft.config.state_dir = "/var/lib/plantain";
@@ -286,6 +287,20 @@ void wire(const Topology& topology, const NumberedTopology& numbered, const Inve
   }
 }
 
+void apply_other_settings(const Topology& topology, const NumberedTopology& numbered,
+                          const Inventory& inventory, std::vector<Draft>& drafts) {
+  for (RouterIndex router = 0; router < drafts.size(); ++router) {
+    std::map<LinkIndex, PortNumber> ports;
+    for (const LinkIndex link : topology.links_of(router))
+      ports[link] =
+          (router == topology.links()[link].a ? numbered.links[link].a : numbered.links[link].b).port;
+    Draft& draft = drafts[router];
+    draft.given = inventory.others_for(router, ports);
+    draft.given.apply(draft.config, draft.file,
+                      [&](std::string_view text) { return parse_portable(text, draft.file); });
+  }
+}
+
 std::vector<std::string> warnings_for(const std::vector<Draft>& drafts) {
   std::vector<ConfigFile> files;
   files.reserve(drafts.size());
@@ -337,6 +352,7 @@ bool reads_back(const Draft& draft) try {
 void prepare_update(Draft& draft) {
   if (!draft.before || draft.before == draft.config) return;
   draft.update = update_config(draft.text, draft.file, *draft.before, draft.config);
+  draft.given.write(draft.update, draft.file, *draft.before, draft.config);
   if (reads_back(draft)) return;
   throw InputError(draft.file, fmt::format("cannot be edited in place; make these changes by hand: {}",
                                            fmt::join(draft.update.changes, "; ")));
@@ -394,6 +410,7 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   require_no_port_added_by_hand(drafts, earlier, present, unlisted);
   require_distinct_addresses(drafts);
   const std::vector<SharedKey> new_keys = provide_keys(folder, drafts);
+  apply_other_settings(topology, numbered, options.inventory, drafts);
   for (Draft& draft : drafts) prepare_update(draft);
 
   // The numbering goes first: a run that is cut short can then be repeated.

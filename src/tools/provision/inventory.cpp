@@ -21,8 +21,24 @@ RouterIndex read_router(const TomlValue& value, const Topology& topology) {
   }
 }
 
-void add_router(const TomlTable& table, const Topology& topology, Inventory& inventory) {
-  InventoryEntry entry;
+// Its other keys are judged later, as part of a router's configuration.
+TomlTable with_any_keys(const TomlValue& value) {
+  const auto members = value.members();
+  std::vector<std::string_view> keys;
+  keys.reserve(members.size());
+  for (const auto& [key, member] : members) keys.push_back(key);
+  return value.table(keys);
+}
+
+InventoryEntry read_entry(const TomlValue& value, const InventoryEntry& defaults) {
+  const TomlTable table = with_any_keys(value);
+  InventoryEntry entry{.tun = defaults.tun};
+  entry.others =
+      read_router_values(value, {"name", "listen", "mode", "prefixes", "tun", "mtu_bytes", "capture",
+                                 "source_check", "install_table", "follow_table", "class", "port"});
+  if (const auto ports = table.optional("port")) entry.for_each_port = read_port_values(*ports);
+  if (const auto access = table.optional("access"); access && access->member("tun"))
+    entry.tun = read_interface(access->member("tun").value());
   if (const auto listen = table.optional("listen")) entry.listen = read_router_address(*listen);
   if (entry.listen && needs_interface(entry.listen->address))
     fail(table, "listen", "is link-local; give such addresses to a [[link]]");
@@ -42,6 +58,24 @@ void add_router(const TomlTable& table, const Topology& topology, Inventory& inv
         static_cast<SourceCheck>(check->position_in({kSourceCheckWords.begin(), kSourceCheckWords.end()}));
   entry.kernel = read_kernel_tables(table, entry.tun.has_value(), std::nullopt);
   if (table.has("class")) entry.classes = read_classes(table);
+  return entry;
+}
+
+InventoryEntry read_defaults(const TomlValue& value) {
+  for (const char* key : {"name", "prefixes"}) {
+    if (const auto own = value.member(key)) own->fail("belongs in a [[router]]");
+  }
+  return read_entry(value, {});
+}
+
+void add_router(const TomlValue& value, const Topology& topology, Inventory& inventory) {
+  const TomlTable table = with_any_keys(value);
+  InventoryEntry entry = read_entry(value, inventory.defaults);
+  // Its short form of a setting must also beat a default that is written out in full.
+  for (const auto& [name, usual] : inventory.defaults.others) {
+    const bool has_short_form = (name.first == "access" || name.first == "kernel") && name.second != "listen";
+    if (has_short_form && table.has(name.second)) entry.others.emplace(name, table.required(name.second));
+  }
   if (!inventory.routers.emplace(read_router(table.required("name"), topology), std::move(entry)).second)
     fail(table, "name", "this router is listed twice");
 }
@@ -59,7 +93,8 @@ LinkIndex read_link(const TomlValue& value, const Topology& topology) {
   }
 }
 
-std::array<InventoryLinkEnd, 2> read_ends(const TomlTable& table) {
+std::array<InventoryLinkEnd, 2> read_ends(const TomlValue& value) {
+  const TomlTable table = with_any_keys(value);
   const auto one_each = [&](std::string_view key) {
     std::vector<TomlValue> values = table.array_or_empty(key);
     if (table.has(key) && values.size() != 2)
@@ -78,14 +113,19 @@ std::array<InventoryLinkEnd, 2> read_ends(const TomlTable& table) {
     if ((needs_interface(first) || needs_interface(second)) && !table.has("interfaces"))
       fail(table, "addresses", "are link-local, so the link needs `interfaces`");
   }
-  if (const auto standby = table.optional("standby")) ends[0].standby = ends[1].standby = standby->boolean();
+  const std::vector<TomlValue> own = one_each("ends");
+  for (std::size_t i = 0; i < ends.size(); ++i) {
+    if (!own.empty()) ends[i].others = read_port_values(own[i]);
+    ends[i].others.merge(read_port_values(value, {"name", "addresses", "interfaces", "ends"}));
+  }
   return ends;
 }
 
-void add_link(const TomlTable& table, const Topology& topology, Inventory& inventory) {
+void add_link(const TomlValue& value, const Topology& topology, Inventory& inventory) {
+  const TomlTable table = with_any_keys(value);
   const LinkIndex link = read_link(table.required("name"), topology);
   const RouterIndex first = read_router(table.required("name").array().front(), topology);
-  const std::array<InventoryLinkEnd, 2> ends = read_ends(table);
+  const std::array<InventoryLinkEnd, 2> ends = read_ends(value);
   if (!inventory.link_ends.emplace(std::pair(link, first), ends[0]).second)
     fail(table, "name", R"(this link is listed twice; the second link between two routers is ["a", "b", 1])");
   inventory.link_ends.emplace(std::pair(link, topology.links()[link].other(first)), ends[1]);
@@ -93,18 +133,29 @@ void add_link(const TomlTable& table, const Topology& topology, Inventory& inven
 
 }  // namespace
 
+GivenSettings Inventory::others_for(RouterIndex router, const std::map<LinkIndex, PortNumber>& ports) const {
+  const InventoryEntry& own = routers.contains(router) ? routers.at(router) : defaults;
+  GivenSettings given{own.others};
+  given.router.merge(GivenValues(defaults.others));
+  for (const auto& [link, number] : ports) {
+    GivenValues values =
+        link_ends.contains({link, router}) ? link_ends.at({link, router}).others : GivenValues{};
+    for (const InventoryEntry* entry : {&own, &defaults}) values.merge(GivenValues(entry->for_each_port));
+    if (!values.empty()) given.ports[number] = std::move(values);
+  }
+  return given;
+}
+
 Inventory load_inventory(const std::filesystem::path& file, const Topology& topology) {
-  const TomlTable top = read_toml_file(file).table({"router", "link", "class"});
-  if (!top.has("router") && !top.has("link") && !top.has("class"))
-    top.fail("there is no [[router]] and no [[link]]");
+  const TomlValue document = read_toml_file(file);
+  const TomlTable top = document.table({"defaults", "router", "link", "class"});
+  if (document.members().empty()) top.fail("there is no [[router]] and no [[link]]");
   Inventory inventory;
-  if (top.has("class")) inventory.classes = read_classes(top);
-  for (const TomlValue& value : top.array_or_empty("router"))
-    add_router(value.table({"name", "listen", "mode", "prefixes", "tun", "mtu_bytes", "capture",
-                            "source_check", "install_table", "follow_table", "class"}),
-               topology, inventory);
-  for (const TomlValue& value : top.array_or_empty("link"))
-    add_link(value.table({"name", "addresses", "interfaces", "standby"}), topology, inventory);
+  if (const auto defaults = top.optional("defaults")) inventory.defaults = read_defaults(*defaults);
+  if (top.has("class") && inventory.defaults.classes) fail(top, "class", "is in [defaults] too");
+  if (top.has("class")) inventory.defaults.classes = read_classes(top);
+  for (const TomlValue& value : top.array_or_empty("router")) add_router(value, topology, inventory);
+  for (const TomlValue& value : top.array_or_empty("link")) add_link(value, topology, inventory);
   return inventory;
 }
 

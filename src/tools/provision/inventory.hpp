@@ -1,5 +1,5 @@
-// What a topology does not say: where a router listens, what it serves and whether it is upgraded, and which
-// addresses and interfaces a link has.
+// What a topology does not say: where a router listens, what it serves and whether it is upgraded, which
+// addresses and interfaces a link has, and any other setting of a router or a port.
 #pragma once
 
 #include <filesystem>
@@ -11,6 +11,7 @@
 #include "core/forward/edge_policy.hpp"
 #include "runtime/capture_settings.hpp"
 #include "runtime/kernel_settings.hpp"
+#include "tools/provision/given_settings.hpp"
 #include "tools/topology/topology.hpp"
 
 namespace plantain {
@@ -25,18 +26,24 @@ struct InventoryEntry {
   std::optional<SourceCheck> source_check;
   KernelSettings kernel;
   std::optional<std::vector<ClassSettings>> classes;
+  GivenValues others;
+  GivenValues for_each_port;
 };
 
 struct InventoryLinkEnd {
   std::optional<IpAddress> address;
   std::optional<std::string> interface;
-  std::optional<bool> standby;
+  GivenValues others;
 };
 
 struct Inventory {
+  // What is not in a member of its own. The most particular wins. `ports` gives the router's port on each
+  // link.
+  GivenSettings others_for(RouterIndex router, const std::map<LinkIndex, PortNumber>& ports) const;
+
+  InventoryEntry defaults;
   std::map<RouterIndex, InventoryEntry> routers;
   std::map<std::pair<LinkIndex, RouterIndex>, InventoryLinkEnd> link_ends;
-  std::optional<std::vector<ClassSettings>> classes;  // For each router that has none of its own here.
 };
 
 Inventory load_inventory(const std::filesystem::path& file, const Topology& topology);

@@ -53,7 +53,6 @@ class PortWiring {
       const InventoryLinkEnd given = given_end(index, router);
       if (given.interface) config.interfaces[number] = *given.interface;
       if (given.address) port.outlet.address = given.address;
-      port.standby = given.standby.value_or(port.standby);
     }
   }
 

@@ -1,0 +1,43 @@
+#include "daemon/config/link_threats.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace plantain {
+namespace {
+
+std::string interface_of(PortNumber port, const RouterConfig& config) {
+  return config.interfaces.contains(port) ? config.interfaces.at(port) : "";
+}
+
+// The neighbour has the key that signs now, and signs with one of those that are accepted now.
+std::optional<LinkThreat> threat_from_keys(const std::vector<SharedKey>& now,
+                                           const std::vector<SharedKey>& next) {
+  const auto is_dropped = [&](const SharedKey& key) { return std::ranges::count(next, key) == 0; };
+  if (std::ranges::all_of(now, is_dropped)) return LinkThreat{true, "none of its present keys is kept"};
+  if (next.front() != now.front())
+    return LinkThreat{
+        false, fmt::format("the neighbour must already have key {}, which would sign", raw(next.front().id))};
+  if (const auto dropped = std::ranges::find_if(now, is_dropped); dropped != now.end())
+    return LinkThreat{false, fmt::format("the neighbour must no longer sign with key {}", raw(dropped->id))};
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<LinkThreat> threat_to_link(const PortSettings& port, RouterId neighbor,
+                                         const RouterConfig& running, const RouterConfig& edited) {
+  const auto next = std::ranges::find(edited.router.ports, port.number, &PortSettings::number);
+  if (next == edited.router.ports.end()) return LinkThreat{true, "its port is removed"};
+  if (next->neighbor_address != port.neighbor_address || next->neighbor_port != port.neighbor_port ||
+      !next->admits(neighbor))
+    return LinkThreat{true, "its port is given another far end"};
+  std::optional<LinkThreat> threat = threat_from_keys(running.router.keys, edited.router.keys);
+  const bool needs_session = next->mtu != port.mtu || next->outlet.address != port.outlet.address ||
+                             interface_of(port.number, running) != interface_of(port.number, edited);
+  if (!needs_session || (threat && threat->is_certain)) return threat;
+  return LinkThreat{true, "a new MTU, interface or local address needs a new session"};
+}
+
+}  // namespace plantain

@@ -1,0 +1,17 @@
+// Which links a reload would take down, as far as one router can tell.
+#pragma once
+
+#include "daemon/config/router_config.hpp"
+
+namespace plantain {
+
+struct LinkThreat {
+  bool is_certain = false;  // Otherwise it depends on the neighbour's configuration.
+  std::string reason;
+};
+
+// For a port of `running` that has a session with `neighbor`. Null if the link stays up.
+std::optional<LinkThreat> threat_to_link(const PortSettings& port, RouterId neighbor,
+                                         const RouterConfig& running, const RouterConfig& edited);
+
+}  // namespace plantain
