@@ -126,6 +126,22 @@ json neighbors_view(const HealthSnapshot& health, const Directory& directory) {
   return result;
 }
 
+json demands_view(const HealthSnapshot& health, const Directory& directory) {
+  const std::vector<DemandCounters::Demand>& counted = health.data.forwarding.demands.by_egress();
+  const std::map<RouterId, std::string> names = directory.unique_names();
+  json demands = json::array();
+  for (const auto& [id, name] : names) {
+    if (raw(id) >= counted.size() || counted[raw(id)].packets.value() == 0) continue;
+    const auto& [packets, bytes] = counted[raw(id)];
+    demands.push_back(
+        {{"to", name}, {"id", raw(id)}, {"packets", packets.value()}, {"bytes", bytes.value()}});
+  }
+  return {{"from", names.at(health.table->self)},
+          {"pid", ::getpid()},
+          {"uptime_s", health.uptime / 1.0s},
+          {"demands", demands}};
+}
+
 json counters_view(const HealthSnapshot& health) {
   json rejected;
   for (std::size_t i = 0; i < kRejectionCount; ++i) {

@@ -36,6 +36,7 @@ void require_known_members(const json& request, const std::string& command) {
       {"counters", {}},
       {"neighbors", {}},
       {"links", {}},
+      {"demands", {}},
       {"events", past},
       {"drops", past},
       {"exits", {}},
@@ -139,6 +140,7 @@ json Requests::answer(const json& request, std::uint64_t number) {
   if (command == "status") return status_view(health());
   if (command == "counters") return counters_view(health());
   if (command == "neighbors") return neighbors_view(health(), topology().directory());
+  if (command == "demands") return demands_view(health(), topology().directory());
   if (command == "database") return list(request, &TopologyViews::advertised, max_prefixes_in(request));
   if (command == "routes") return list(request, &TopologyViews::route, max_prefixes_in(request));
   if (command == "paths") return list(request, &TopologyViews::paths, 0);

@@ -1,17 +1,20 @@
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
 #include <set>
 #include <sstream>
 
 #include "common/input/input_error.hpp"
 #include "common/input/text_file.hpp"
 #include "lab/traffic/default_load.hpp"
+#include "lab/traffic/traffic_model.hpp"
 #include "tools/cli/notices.hpp"
 #include "tools/cli/progress_line.hpp"
 #include "tools/cli/topology_argument.hpp"
 #include "tools/plan/rollout_plan.hpp"
+#include "tools/plan/what_if.hpp"
 #include "tools/provision/deployed_order.hpp"
-#include "tools/topology/formats.hpp"
+#include "tools/topology/live_formats.hpp"
 
 namespace plantain {
 namespace {
@@ -23,11 +26,14 @@ struct PlanOptions {
   std::optional<double> share;
   std::vector<std::string> routers;
   std::string routers_file;
-  std::string demands;
+  std::vector<std::string> demands;
+  std::vector<std::string> without;
   std::string weights;
   std::string order_by = "spreading";
   std::int64_t seed = 1;
   bool capacity = false;
+  bool loads = false;
+  bool each_failure = false;
   bool no_order = false;
   bool json = false;
 };
@@ -77,46 +83,108 @@ std::vector<double> read_weights(const std::string& file, const Topology& topolo
   return weights;
 }
 
-// The file names routers only by number, so one made for a smaller map would fit unnoticed.
-std::vector<Demand> read_demands(const std::string& file, const Topology& topology) {
-  std::vector<Demand> demands = load_demands(file, topology);
-  if (demands.empty()) throw InputError(file, "no demand is above zero");
-  std::set<RouterIndex> named;
-  for (const Demand& demand : demands) named.insert({demand.from, demand.to});
-  notice_routers_left_out(file, named.size(), topology);
-  return demands;
+struct Traffic {
+  std::vector<Demand> demands;  // In Mbit/s.
+  double packet_bytes = 0;      // Their mean, if it is known.
+  bool is_measured = false;
+};
+
+// A REPETITA file names routers only by number, so one made for a smaller map would fit unnoticed.
+Traffic read_demands(const std::vector<std::string>& files, const Topology& topology) {
+  Traffic traffic;
+  MeasuredDemands measured;
+  for (const std::string& file : files) {
+    const std::string text = read_text_file(file, 256 * kMebibyte);
+    const std::size_t first = text.find_first_not_of(" \t\r\n");
+    try {
+      if (first == std::string::npos) throw InputError("the file is empty");
+      if (text[first] == '{' || text[first] == '[') {
+        measured.read(text, topology);
+      } else {
+        std::ranges::move(parse_repetita_demands(text, topology), std::back_inserter(traffic.demands));
+      }
+    } catch (const InputError& error) {
+      throw InputError(file, error.what());
+    }
+  }
+  std::set<RouterIndex> named = measured.sources;
+  for (const Demand& demand : traffic.demands) named.insert({demand.from, demand.to});
+  std::ranges::copy(measured.demands, std::back_inserter(traffic.demands));
+  if (traffic.demands.empty()) throw InputError(files.front(), "no demand is above zero");
+  notice_routers_left_out(files.size() == 1 ? files.front() : "--demands", named.size(), topology);
+  return {std::move(traffic.demands), measured.mean_packet_bytes(), !measured.sources.empty()};
 }
 
-// A bare map is a scenario with no upgrade and no traffic.
+Traffic traffic_in(const Scenario& scenario) {
+  Traffic traffic{.packet_bytes = mean_packet_size(scenario.traffic)};
+  for (const auto& [pair, pps] : sampled_rates(scenario, kCapacitySamples))
+    traffic.demands.push_back({pair.source, pair.destination, pps * traffic.packet_bytes * 8 / 1e6});
+  if (traffic.demands.empty())
+    throw InputError("loads and losses need traffic: give --demands, or a scenario that has some");
+  return traffic;
+}
+
+std::vector<double> link_capacities(const Scenario& scenario) {
+  std::vector<double> capacities;
+  if (scenario.capacity) {
+    const double scale = scenario.capacity->scaled ? full_load_scale(scenario) / scenario.capacity->load : 1;
+    for (const double capacity : capacities_of(scenario.topology)) capacities.push_back(scale * capacity);
+  } else {
+    for (const TopologyLink& link : scenario.topology.links())
+      capacities.push_back(link.capacity_mbps.value_or(INFINITY));
+  }
+  return capacities;
+}
+
+// A bare map is a scenario with no traffic, and with no upgrade unless it is a running network's.
 Scenario load_network(const TopologyArgument& argument) {
   if (lower_case(std::filesystem::path(argument.file()).extension().string()) != ".toml") {
     Topology topology = argument.load();
-    if (const auto numbering = find_numbering(topology)) {
+    if (const auto numbering = find_numbering(topology); numbering && !topology.live()) {
       topology = in_deployed_order(topology, *numbering);
       print_notice(argument.file(), "ports are numbered as in " + printable(numbering->string()));
     }
     std::vector<Mode> modes(topology.routers().size(), Mode::kLegacy);
+    if (const std::optional<LiveState>& live = topology.live()) modes = live->modes;
     return {.topology = std::move(topology), .modes = std::move(modes), .traffic = {.sweep_pps = 0}};
   }
   if (argument.has_options()) throw InputError(argument.file(), "a scenario says itself how its map is read");
   return load_scenario_with_notices(argument.file());
 }
 
-ExitCode run(const PlanOptions& options) {
-  const double share = options.share.value_or(0);
-  if (!(share >= 0 && share <= 1)) throw InputError("--upgraded is a share, from 0 to 1");
-  const Scenario scenario = load_network(options.topology);
+std::vector<Mode> modes_for(const PlanOptions& options, const Scenario& scenario) {
+  const Topology& topology = scenario.topology;
+  std::vector<Mode> modes =
+      options.share ? draw_modes(topology.routers().size(), *options.share, options.seed) : scenario.modes;
+  for (const std::string& name : options.routers) modes[topology.router_named(name)] = Mode::kMultipath;
+  if (!options.routers_file.empty()) upgrade_listed(options.routers_file, topology, modes);
+  return modes;
+}
+
+std::string report_loads(const PlanOptions& options, const Scenario& scenario, const std::vector<Mode>& modes,
+                         const Traffic& traffic) {
+  std::vector<Failure> without;
+  without.reserve(options.without.size());
+  for (const std::string& name : options.without) without.push_back(failure_named(name, scenario.topology));
+  const WhatIf network(scenario.topology, modes, link_capacities(scenario), traffic.demands,
+                       traffic.packet_bytes);
+  LoadPlan plan{network, without, network.without(without)};
+  ProgressLine progress;
+  if (options.each_failure) plan.costs = network.each_failure(std::ref(progress));
+  progress.wipe();
+  return options.json ? to_json(plan) : to_text(plan);
+}
+
+std::string report_rollout(const PlanOptions& options, const Scenario& scenario,
+                           const std::vector<Mode>& modes, const Traffic& given) {
   const Topology& topology = scenario.topology;
   RolloutQuestion question{
-      .modes = options.share ? draw_modes(topology.routers().size(), share, options.seed) : scenario.modes,
+      .modes = modes,
       .seed = static_cast<std::uint64_t>(options.seed),
       .order_by = options.order_by == "capacity" ? OrderBy::kCapacity : OrderBy::kSpreading};
   if (options.no_order) question.order_by = OrderBy::kNothing;
-  for (const std::string& name : options.routers)
-    question.modes[topology.router_named(name)] = Mode::kMultipath;
-  if (!options.routers_file.empty()) upgrade_listed(options.routers_file, topology, question.modes);
-  if (!options.demands.empty()) {
-    question.demands = read_demands(options.demands, topology);
+  if (!given.demands.empty()) {
+    question.demands = given.demands;
     question.has_demands_in_mbps = true;
   } else if (!options.weights.empty()) {
     question.weights = read_weights(options.weights, topology);
@@ -131,13 +199,35 @@ ExitCode run(const PlanOptions& options) {
   ProgressLine progress;
   const RolloutPlan plan = plan_rollout(topology, question, std::ref(progress));
   progress.wipe();
-  fmt::print("{}", options.json ? to_json(plan, topology) : to_text(plan, topology));
+  return options.json ? to_json(plan, topology) : to_text(plan, topology);
+}
+
+std::string report(const PlanOptions& options) {
+  const Scenario scenario = load_network(options.topology);
+  const std::vector<Mode> modes = modes_for(options, scenario);
+  const Traffic given =
+      options.demands.empty() ? Traffic{} : read_demands(options.demands, scenario.topology);
+  if (options.loads || options.each_failure || !options.without.empty())
+    return report_loads(options, scenario, modes, given.demands.empty() ? traffic_in(scenario) : given);
+  std::string rollout = report_rollout(options, scenario, modes, given);
+  if (!given.is_measured) return rollout;
+  const std::string loads = report_loads(options, scenario, modes, given);
+  if (!options.json) return loads + '\n' + rollout;
+  auto both = nlohmann::ordered_json::parse(rollout);
+  both.update(nlohmann::ordered_json::parse(loads));
+  return both.dump(2) + '\n';
+}
+
+ExitCode run(const PlanOptions& options) {
+  const double share = options.share.value_or(0);
+  if (!(share >= 0 && share <= 1)) throw InputError("--upgraded is a share, from 0 to 1");
+  fmt::print("{}", report(options));
   return ExitCode::kOk;
 }
 
 void define(CLI::App& plantain) {
-  CLI::App& command =
-      *plantain.add_subcommand("plan", "Show what a rollout carries, and what to upgrade next");
+  CLI::App& command = *plantain.add_subcommand(
+      "plan", "Show what a rollout carries, what failures lose, and what to upgrade next");
   const auto options = std::make_shared<PlanOptions>();
   options->topology.add_to(command);
   command.get_option("topology")
@@ -150,7 +240,11 @@ void define(CLI::App& plantain) {
   command
       .add_option("--routers-from", options->routers_file, "Take these as upgraded: one name on each line")
       ->type_name("FILE");
-  command.add_option("--demands", options->demands, "A REPETITA .demands file. Default: even traffic")
+  command
+      .add_option("--demands", options->demands,
+                  "Routers' `show demands --json`, or a REPETITA .demands file; may be repeated. Default: "
+                  "even traffic")
+      ->allow_extra_args(false)
       ->type_name("FILE");
   command
       .add_option("--weights", options->weights,
@@ -167,7 +261,32 @@ void define(CLI::App& plantain) {
       ->check(CLI::IsMember({"spreading", "capacity"}))
       ->capture_default_str()
       ->excludes("--no-order");
+  CLI::Option* without =
+      command
+          .add_option("--without", options->without,
+                      "Give loads and losses without this router, risk group or link (a,b); may be repeated")
+          ->type_name("NAME")
+          ->allow_extra_args(false);
+  for (CLI::Option* option :
+       {without,
+        command.add_flag("--loads", options->loads, "Give each link's load and what is lost, in Mbit/s"),
+        command
+            .add_flag("--each-failure", options->each_failure,
+                      "And the loss without each link, router and risk group in turn")
+            ->excludes(without)})
+    option->excludes("--weights", "--capacity", "--order-by");
   command.add_flag("--json", options->json, "Print JSON, with every list in full");
+  // As a shell's pattern gives them. If --demands took them itself, it would also take a topology that
+  // follows it.
+  command
+      .add_option_function<std::vector<std::string>>(
+          "more-demands",
+          [options](const std::vector<std::string>& files) {
+            std::ranges::copy(files, std::back_inserter(options->demands));
+          },
+          "Further files for --demands")
+      ->type_name("FILE")
+      ->needs("--demands");
   on_run(command, [options] { return run(*options); });
 }
 

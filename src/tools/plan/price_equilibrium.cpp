@@ -88,13 +88,14 @@ class Market {
     traffic_ = most_traffic(loads_, capacities_);
   }
 
-  std::vector<SampledPair> steer() {
+  std::vector<SampledPair> steer(SteerUntil until) {
     std::vector<double> strains{strain()};
     while (
         strains.back() > 0 && strains.size() <= kMostRounds &&
         (strains.size() <= kRoundsAtRest || kGainAtRest * strains.back() < strains.rbegin()[kRoundsAtRest])) {
       find_detours();
       for (std::size_t pass = 0; pass < passes(); ++pass) move_all();
+      if (until == SteerUntil::kAllFits && std::ranges::equal(loads_, capacities_, std::less_equal())) break;
       strains.push_back(strain());
     }
     std::vector<SampledPair> flows;
@@ -378,8 +379,9 @@ Equilibrium find_equilibrium(const Graph& graph, std::span<const double> capacit
 }
 
 std::vector<SampledPair> steer_by_prices(const Graph& graph, std::span<const double> capacities,
-                                         EdgeLoads loads, std::span<const SampledPair> flows) {
-  return Market(graph, capacities, std::move(loads), flows).steer();
+                                         EdgeLoads loads, std::span<const SampledPair> flows,
+                                         SteerUntil until) {
+  return Market(graph, capacities, std::move(loads), flows).steer(until);
 }
 
 }  // namespace plantain

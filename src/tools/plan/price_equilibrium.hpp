@@ -24,9 +24,12 @@ double most_traffic(const EdgeLoads& loads, std::span<const double> capacities);
 Equilibrium find_equilibrium(const Graph& graph, std::span<const double> capacities, EdgeLoads loads,
                              std::span<const SampledPair> pairs, const Progress& progress = ignore_progress);
 
+enum class SteerUntil : bool { kAtRest, kAllFits };
+
 // Where prices steer `flows` under the traffic as it is, which may be more than fits. Each has one path,
 // planned or default, and is part of `loads`. These and the result are in the unit of `capacities`.
 std::vector<SampledPair> steer_by_prices(const Graph& graph, std::span<const double> capacities,
-                                         EdgeLoads loads, std::span<const SampledPair> flows);
+                                         EdgeLoads loads, std::span<const SampledPair> flows,
+                                         SteerUntil until);
 
 }  // namespace plantain

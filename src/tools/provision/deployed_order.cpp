@@ -4,6 +4,7 @@
 
 #include "common/input/input_error.hpp"
 #include "tools/provision/numbering.hpp"
+#include "tools/topology/port_order.hpp"
 
 namespace plantain {
 
@@ -19,31 +20,18 @@ Topology in_deployed_order(const Topology& topology, const std::filesystem::path
   const NumberedTopology numbered = Numbering::load(numbering).assign(topology);
   Topology ordered(topology.name());
   ordered.set_file(topology.file());
-  std::vector<std::vector<LinkIndex>> waiting;  // By router, the lowest port last.
-  for (RouterIndex router = 0; router < topology.routers().size(); ++router) {
-    ordered.add_router(topology.routers()[router]);
-    std::vector<LinkIndex>& links =
-        waiting.emplace_back(topology.links_of(router).begin(), topology.links_of(router).end());
-    std::ranges::sort(links, std::greater(), [&](LinkIndex link) {
-      return (topology.links()[link].a == router ? numbered.links[link].a : numbered.links[link].b).port;
-    });
+  for (const TopologyRouter& router : topology.routers()) ordered.add_router(router);
+  std::vector<TopologyLink> links = topology.links();
+  for (LinkIndex link = 0; link < links.size(); ++link) {
+    links[link].port_a = numbered.links[link].a.port;
+    links[link].port_b = numbered.links[link].b.port;
   }
-  const auto is_next_at = [&](RouterIndex router, LinkIndex link) {
-    return !waiting[router].empty() && waiting[router].back() == link;
-  };
-  while (ordered.links().size() < topology.links().size()) {
-    const std::size_t before = ordered.links().size();
-    for (LinkIndex index = 0; index < topology.links().size(); ++index) {
-      const TopologyLink& link = topology.links()[index];
-      if (!is_next_at(link.a, index) || !is_next_at(link.b, index)) continue;
-      for (const RouterIndex end : {link.a, link.b}) waiting[end].pop_back();
-      ordered.add_link(link);
-    }
-    if (ordered.links().size() == before)
-      throw InputError(
-          numbering,
-          "its port numbers were edited, and fit no order of links; plan a copy of the topology elsewhere");
-  }
+  const PortOrder order = order_by_port(links, topology.routers().size());
+  if (!order.fits)
+    throw InputError(
+        numbering,
+        "its port numbers were edited, and fit no order of links; plan a copy of the topology elsewhere");
+  for (const LinkIndex link : order.links) ordered.add_link(links[link]);
   return ordered;
 }
 

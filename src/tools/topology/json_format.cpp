@@ -7,7 +7,7 @@
 #include "common/input/input_error.hpp"
 #include "common/input/json.hpp"
 #include "common/input/label_list.hpp"
-#include "tools/topology/formats.hpp"
+#include "tools/topology/live_formats.hpp"
 
 namespace plantain {
 namespace {
@@ -129,6 +129,7 @@ nlohmann::ordered_json describe(const TopologyLink& link, const Topology& topolo
 
 Topology parse_json_topology(std::string_view text, Notices& notices) {
   const Json document = parse_json(text);
+  if (is_live_map(document)) return read_live_map(document, notices);
   const Fields fields(document, {"name", "routers", "links"});
   Topology topology(fields.has("name") ? fields.text("name") : "");
   fields.for_each("routers", [&](const Json& item) { topology.add_router(read_router(item)); });

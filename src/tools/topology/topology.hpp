@@ -66,6 +66,12 @@ struct TopologyLink {
   bool operator==(const TopologyLink&) const = default;
 };
 
+// What only a running network's map says.
+struct LiveState {
+  std::vector<Mode> modes;                               // By router.
+  std::vector<std::pair<PortNumber, PortNumber>> ports;  // By link: at `a` and at `b`.
+};
+
 // Whatever breaks a rule or names something that is not there throws InputError.
 class Topology {
  public:
@@ -75,11 +81,18 @@ class Topology {
   LinkIndex add_link(TopologyLink link);
   void rename(std::string name) { name_ = std::move(name); }
   void set_file(std::filesystem::path file) { file_ = std::move(file); }
+  void set_live(LiveState live) { live_ = std::move(live); }
   void use_unit_costs();
 
   const std::string& name() const { return name_; }
   // Where it was read from, if anywhere.
   const std::filesystem::path& file() const { return file_; }
+  const std::optional<LiveState>& live() const { return live_; }
+  // The port that the link has in the running network, if this is the map of one.
+  PortNumber running_port(LinkIndex link, RouterIndex end) const {
+    if (!live_) return links_[link].port_at(end);
+    return end == links_[link].a ? live_->ports[link].first : live_->ports[link].second;
+  }
   const std::vector<TopologyRouter>& routers() const { return routers_; }
   const std::vector<TopologyLink>& links() const { return links_; }
   // In order of port: the link at port p is links_of(router)[p - 1].
@@ -103,6 +116,7 @@ class Topology {
  private:
   std::string name_;
   std::filesystem::path file_;
+  std::optional<LiveState> live_;
   std::vector<TopologyRouter> routers_;
   std::vector<TopologyLink> links_;
   std::vector<std::vector<LinkIndex>> links_of_;
