@@ -53,7 +53,7 @@ set(layers
   runtime daemon/config daemon/admin daemon/history daemon/shell
   tools/topology tools/provision
   lab/emulation lab/trace lab/daemon lab/scenario lab/traffic lab/check lab/sim lab/runner
-  tools/plan tools/cli)
+  tools/plan tools/map tools/cli)
 foreach(layer IN LISTS layers)
   add_subdirectory(src/${layer})
 endforeach()

@@ -23,7 +23,7 @@ install(FILES ${made}/plantain.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-co
 install(DIRECTORY scenarios topologies wireshark DESTINATION ${data})
 install(FILES README.md CHANGELOG.md TYPE DOC)
 install(DIRECTORY docs ${packaging}/examples TYPE DOC)
-install(FILES ${packaging}/alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+install(FILES ${packaging}/alerts.yml ${packaging}/dashboard.json DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(FILES ${packaging}/plantain.sysusers DESTINATION lib/sysusers.d RENAME plantain.conf COMPONENT service)
 # The unit names the programs by their full paths, and the prefix is not known until now.
 install(CODE "

@@ -35,3 +35,18 @@ function(plantain_tests name)
   target_link_libraries(${name}_tests PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
 endfunction()
+
+# plantain_embed_page(NAME PAGE.html PART...): gives the library PAGE_page.inc, which is the page as one string,
+# with each part where the page says @part_js@ or the like.
+function(plantain_embed_page name page)
+  foreach(part ${page} ${ARGN})
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${part})
+    get_filename_component(file ${part} NAME)
+    string(MAKE_C_IDENTIFIER ${file} variable)
+    file(READ ${part} ${variable})
+  endforeach()
+  get_filename_component(stem ${page} NAME_WE)
+  string(CONFIGURE "${${stem}_html}" text @ONLY)
+  file(CONFIGURE OUTPUT generated/${stem}_page.inc CONTENT "R\"page(@text@)page\"" @ONLY)
+  target_include_directories(plantain_${name} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)
+endfunction()

@@ -1,4 +1,5 @@
 # Example Prometheus alerts for Plantain routers. They expect the scrape job to be named "plantain".
+# The annotations `router` and `link` give the operator's names, where the router exports them.
 groups:
   - name: plantain
     rules:
@@ -14,6 +15,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Another router uses the id of {{ $labels.instance }}"
+          router: &router >-
+            {{ range printf "plantain_router_info{instance=%q}" $labels.instance | query }}{{ .Labels.name }}{{ end }}
 
       - alert: PlantainRoutersUnreachable
         expr: plantain_routers_reachable < max_over_time(plantain_routers_reachable[1h])
@@ -21,6 +24,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} reaches fewer routers than it did in the last hour"
+          router: *router
 
       - alert: PlantainLinkNotUp
         expr: plantain_link_status{status="up"} == 0 unless ignoring(status) plantain_link_drained == 1
@@ -28,12 +32,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Port {{ $labels.port }} of {{ $labels.instance }} is down or costed out"
+          router: *router
+          link: &link >-
+            {{ range printf "plantain_link_info{instance=%q,port=%q}" $labels.instance $labels.port | query -}}
+            to {{ .Labels.neighbor }}{{ with .Labels.description }} ({{ . }}){{ end }}{{ end }}
 
       - alert: PlantainLinkFlapping
         expr: increase(plantain_link_downs_total[10m]) + increase(plantain_link_costed_out_total[10m]) > 10
         labels: {severity: warning}
         annotations:
           summary: "Port {{ $labels.port }} of {{ $labels.instance }} keeps failing"
+          router: *router
+          link: *link
 
       - alert: PlantainDatagramsRefused
         expr: rate(plantain_control_rejected_total{reason=~"bad_tag|unknown_key|unknown_sender|wrong_neighbor|wrong_version"}[5m]) > 0
@@ -41,20 +51,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses datagrams ({{ $labels.reason }}); its log names the sender"
+          router: *router
 
       - alert: PlantainPacketsDropped
         expr: >
-          sum without (reason) (rate(plantain_packets_dropped_total{reason=~"trail|no_route|no_prefix|port_down|hop_limit"}[5m]))
+          sum without (reason) (rate(plantain_packets_dropped_total{reason=~"trail|no_route|no_prefix|unreachable|restarting|port_down|hop_limit"}[5m]))
           > 0.001 * sum without (port) (rate(plantain_link_sent_packets_total[5m]))
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} drops over 0.1% of its packets for want of a route"
+          description: "`plantain show drops` there gives examples, and `plantain show events` the cause."
 
       # Any reason without an alert of its own, queue_full and handed_back among them.
+          router: *router
+
       - alert: PlantainPacketsLost
         expr: >
-          rate(plantain_packets_dropped_total{reason!~"trail|no_route|no_prefix|port_down|hop_limit|foreign_source"}[5m])
+          rate(plantain_packets_dropped_total{reason!~"trail|no_route|no_prefix|unreachable|restarting|port_down|hop_limit|foreign_source"}[5m])
           > ignoring(reason) group_left 0.001 * (
             sum without (event) (rate(plantain_packets_total{event="delivered"}[5m]))
             + sum without (port) (rate(plantain_link_sent_packets_total[5m])))
@@ -64,12 +78,15 @@ groups:
           summary: "{{ $labels.instance }} drops over 0.1% of its packets ({{ $labels.reason }})"
 
       # A small customer's wrong prefix hides in any share of all traffic.
+          router: *router
+
       - alert: PlantainSourcesRefused
         expr: rate(plantain_packets_dropped_total{reason="foreign_source"}[5m]) > 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses its customers' sources: a prefix is missing, or they are forged"
+          router: *router
 
       - alert: PlantainLinkFull
         expr: >
@@ -80,6 +97,8 @@ groups:
         annotations:
           summary: "Port {{ $labels.port }} of {{ $labels.instance }} is offered more than it carries"
           description: "`plantain plan --demands FILE --order-by capacity` names the upgrades that steer traffic round it."
+          router: *router
+          link: *link
 
       - alert: PlantainOverloaded
         expr: rate(plantain_io_events_total{event=~"socket_overflow|access_overflow"}[5m]) > 0
@@ -87,6 +106,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} gets more than it can forward"
+          router: *router
 
       - alert: PlantainCannotSpread
         expr: plantain_destinations{disjoint_pair=~"impossible|undecided"} > 0
@@ -95,6 +115,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has one path to {{ $value }} routers that have two in the graph"
           description: "`plantain plan --routers-from FILE` names the upgrades that cure each pair."
+          router: *router
 
       - alert: PlantainClassNotHonoured
         expr: plantain_class_destinations{status!~"honoured|legacy_ingress"} > 0
@@ -103,6 +124,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot honour DSCP {{ $labels.dscp }} to {{ $value }} routers"
           description: "`plantain show classes` names them, and says why."
+          router: *router
 
       - alert: PlantainStandbyNotIdle
         expr: plantain_link_standby{state!="idle"} > 0
@@ -110,6 +132,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The standby link on port {{ $labels.port }} of {{ $labels.instance }} is {{ $labels.state }}"
+          router: *router
+          link: *link
 
       - alert: PlantainStarvedOfCpu
         expr: histogram_quantile(0.99, rate(plantain_beat_lateness_seconds_bucket[5m])) > 0.025
@@ -117,9 +141,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is short of CPU, so it floods and installs changes late"
+          router: *router
+
+      - alert: PlantainReloadUndone
+        expr: plantain_reload_undone == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} undid a reload that nobody confirmed, and its files still hold it"
+          router: *router
 
       - alert: PlantainStateFolderFailing
         expr: plantain_state_failures_total > 0
         labels: {severity: info}
         annotations:
           summary: "{{ $labels.instance }} could not use its state folder"
+          router: *router

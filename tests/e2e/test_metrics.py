@@ -1,4 +1,5 @@
 """The metrics, as promtool and a real Prometheus see them."""
+import contextlib
 import http.client
 import json
 import re
@@ -126,10 +127,9 @@ def test_every_reason_for_a_drop_and_a_full_link_raise_an_example_alert(network,
     assert alerts_raised(network, repository, a, busy | {full: 10}) == {"PlantainLinkFull"}
 
 
-def test_prometheus_scrapes_the_routers_and_raises_an_example_alert(network, repository):
-    a, _, c = network.build("ab bc")
-    c.config["id"] = a.config["id"]
-    network.start(converge=False)
+@contextlib.contextmanager
+def scraping(network, repository):
+    """Gives a function that queries a real Prometheus."""
     targets = [router.address for router in network.routers]
     config = network.folder / "prometheus.yml"
     config.write_text(json.dumps({
@@ -148,8 +148,78 @@ def test_prometheus_scrapes_the_routers_and_raises_an_example_alert(network, rep
     with subprocess.Popen(["prometheus", f"--config.file={config}", f"--web.listen-address={address}",
                            f"--storage.tsdb.path={network.folder / 'tsdb'}"]) as prometheus:
         try:
-            wait_for(lambda: len(query("plantain_router_info")) == 3, "three scrapes", timeout=90)
-            alerts = wait_for(lambda: query('ALERTS{alertname="PlantainDuplicateId"}'), "the alert", 90)
-            assert alerts[0]["metric"]["instance"] in (a.address, c.address)
+            wait_for(lambda: len(query("plantain_router_info")) == len(targets), "every scrape", timeout=90)
+            yield query
         finally:
             prometheus.kill()
+
+
+def test_prometheus_scrapes_the_routers_and_raises_an_example_alert(network, repository):
+    a, _, c = network.build("ab bc")
+    c.config["id"] = a.config["id"]
+    network.start(converge=False)
+    with scraping(network, repository) as query:
+        alerts = wait_for(lambda: query('ALERTS{alertname="PlantainDuplicateId"}'), "the alert", 90)
+    assert alerts[0]["metric"]["instance"] in (a.address, c.address)
+
+
+def test_every_query_of_the_dashboard_gets_data_from_prometheus(network, repository):
+    a, b, c = network.build("ab bc")
+    b.config["port"][1]["description"] = "Fibre 12"
+    network.start()
+    panels = json.loads((repository / "packaging" / "dashboard.json").read_text())["panels"]
+    with scraping(network, repository) as query:
+        c.kill()
+        Customer(a).send("192.0.2.1", b"lost")
+        results = {}
+        for panel in panels:
+            target, = panel["targets"]
+            expression = target["expr"].replace("$instance", ".+").replace("$__rate_interval", "5m")
+            first = results[panel["title"]] = wait_for(lambda: query(expression), panel["title"])[0]
+            legend = set(re.findall(r"{{(\w+)}}", target.get("legendFormat", "")))
+            assert legend - {"description"} <= first["metric"].keys()
+    assert results["Drops by reason"]["metric"] == {"reason": "no_prefix"}
+    failed = {"name": "b", "neighbor": "c", "description": "Fibre 12"}
+    assert failed.items() <= results["Links that are not up"]["metric"].items()
+
+
+def test_each_alert_is_raised_by_its_own_trouble_and_names_the_router_and_link(network, repository):
+    a, _ = network.build("ab")
+    a.config["port"][0].update(standby=True, description="Fibre 12")
+    a.config["class"] = [{"dscp": [46]}]
+    network.link(*network.routers)
+    network.start()
+    rules = repository / "packaging" / "alerts.yml"
+    healthy = {name: f"{value:f}x30" for name, value in samples(a).items()} | {"up": "1x30"}
+    on, off, rising = "1x30", "0x30", "0+600x30"
+    troubles = {
+        "RouterDown": ("^up$", off), "DuplicateId": ("duplicate_id", on),
+        "RoutersUnreachable": ("routers_reachable", "2x5 1x25"),
+        "LinkNotUp": ('link_status{port="1",status="up"', off), "LinkFlapping": ("link_downs", rising),
+        "DatagramsRefused": ("control_rejected.*bad_tag", rising), "PacketsDropped": ("unreachable", rising),
+        "PacketsLost": ("too_late", rising), "SourcesRefused": ("foreign_source", rising),
+        "LinkFull": ("queue_drops", rising), "Overloaded": ("access_overflow", rising),
+        "CannotSpread": ('disjoint_pair="impossible"', on), "ClassNotHonoured": ("class_dest", on),
+        "StandbyNotIdle": ("link_standby", on), "StarvedOfCpu": (r"beat_lateness.*\+Inf", rising),
+        "ReloadUndone": ("reload_undone", on), "StateFolderFailing": ("state_failures", on)}
+    assert set(troubles) == set(re.findall(r"alert: Plantain(\w+)", rules.read_text()))
+
+    def scraped(name, instance):
+        family, _, labels = name.partition("{")
+        return f'{family}{{job="plantain",instance="{instance}",{labels or "}"}'
+
+    series = [{"series": scraped(name, alert), "values": values if re.search(pattern, name) else usual}
+              for alert, (pattern, values) in troubles.items() for name, usual in healthy.items()]
+    raised = [{"labels": f'{{alertname="Plantain{alert}",instance="{alert}"}}', "value": 1}
+              for alert in troubles]
+    named = {"exp_labels": {"job": "plantain", "instance": "LinkNotUp", "port": "1", "status": "up",
+                            "severity": "warning"},
+             "exp_annotations": {"summary": "Port 1 of LinkNotUp is down or costed out",
+                                 "router": "a", "link": "to b (Fibre 12)"}}
+    (network.folder / "case.yml").write_text(json.dumps({"rule_files": [str(rules)], "tests": [{
+        "interval": "1m", "input_series": series,
+        "promql_expr_test": [{"expr": 'group by (alertname, instance) (ALERTS{alertstate="firing"})',
+                              "eval_time": "20m", "exp_samples": raised}],
+        "alert_rule_test": [{"alertname": "PlantainLinkNotUp", "eval_time": "20m",
+                             "exp_alerts": [named]}]}]}))
+    subprocess.run(["promtool", "test", "rules", network.folder / "case.yml"], check=True)

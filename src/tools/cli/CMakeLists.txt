@@ -1,5 +1,5 @@
 pkg_check_modules(absl_time REQUIRED IMPORTED_TARGET absl_time)
-plantain_library(cli plantain_admin plantain_config plantain_runner plantain_plan
+plantain_library(cli plantain_admin plantain_config plantain_map plantain_runner plantain_plan
                  plantain_provision plantain_sim plantain_topology plantain_wire CLI11::CLI11 PkgConfig::absl_time)
 # Commands register themselves, so they must be linked although nothing refers to them.
 add_executable(plantain main.cpp)

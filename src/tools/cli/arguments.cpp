@@ -26,7 +26,7 @@ std::string make_decimal(std::string& value) {
 // CLI11 keeps only the name of an option's type. A name that is not listed here is a number's.
 void restrict_value(CLI::Option& option) {
   const std::set<std::string> texts{"ADDRESS", "ADDRESS[", "DIR",    "FILE",   "HEX",  "KEY=VALUE",
-                                    "KIND",    "NAME",     "PREFIX", "ROUTER", "TEXT", "TIME"};
+                                    "KIND",    "NAME",     "PREFIX", "ROUTER", "TEXT", "WHEN"};
   const std::string type = option.get_type_name().substr(0, option.get_type_name().find(':'));
   const auto check = [is_text = texts.contains(type), has_names = type == "PROTOCOL"](std::string& value) {
     if (value.empty()) return std::string(kEmpty);

@@ -1,0 +1,114 @@
+#include "tools/map/map_site.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "tools/plan/planned_flows.hpp"
+#include "tools/topology/live_formats.hpp"
+
+namespace plantain {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kPage =
+#include "live_page.inc"
+    ;
+constexpr std::string_view kPathsLead = "/paths/";
+constexpr const char* kJsonType = "application/json";
+constexpr int kEventsShown = 100;
+constexpr Duration kShortestRest = 500ms;
+constexpr int kRestPerWork = 10;
+
+// Another site can point a name of its own at loopback, and so read through its visitor's browser.
+bool names_loopback(const std::string& host) {
+  if (host == "localhost" || host.starts_with("localhost:")) return true;
+  const std::optional<Endpoint> address = Endpoint::parse(Endpoint::parse(host) ? host : host + ":80");
+  return address && is_loopback(address->address);
+}
+
+// A path is its `share`, and the `hops` that it leaves by: each a router's id and a port.
+json paths_in_use(const json& answer) {
+  json paths = answer.at("paths");
+  if (paths.empty() && !answer.at("default_route").is_null()) paths.push_back(answer.at("default_route"));
+  for (json& path : paths) {
+    json hops = json::array();
+    for (const json& hop : path.at("hops")) hops.push_back({hop.at("router").at("id"), hop.at("port")});
+    path = {{"share", path.value("share", 1.0)}, {"hops", hops}};
+  }
+  return paths;
+}
+
+json planned_paths(const json& network, RouterIndex from, RouterIndex to) {
+  Notices unheard;
+  const Topology topology = read_live_map(network, unheard);
+  Graph graph = to_graph(topology);
+  graph.modes = topology.live().value().modes;
+  json paths = json::array();
+  for (const SampledPair& flow : planned_flows(graph, std::array{Demand{from, to, 1}})) {
+    json hops = json::array();
+    for (const EdgeIndex index : flow.route) {
+      const Edge& edge = graph.shape->edges()[index];
+      hops.push_back({network.at("routers").at(edge.from).at("id"),
+                      raw(topology.running_port(topology.link_at(edge.from, edge.port).value(), edge.from))});
+    }
+    if (!hops.empty()) paths.push_back({{"share", flow.share}, {"hops", hops}});
+  }
+  return paths;
+}
+
+}  // namespace
+
+struct MapSite::View {
+  json network;
+  std::string text;
+};
+
+std::shared_ptr<const MapSite::View> MapSite::view() {
+  const std::lock_guard lock(mutex_);
+  const Instant began = Instant::clock::now();
+  if (began < fresh_until_) return view_;
+  json network = ask_({{"command", "links"}});
+  network["events"] = ask_({{"command", "events"}, {"last", kEventsShown}});
+  for (json& event : network["events"]) event.erase("samples");  // They hold customers' addresses.
+  std::string text = network.dump();
+  view_ = std::make_shared<View>(View{std::move(network), std::move(text)});
+  fresh_until_ =
+      began + std::clamp<Duration>(kRestPerWork * (Instant::clock::now() - began), kShortestRest, 10s);
+  return view_;
+}
+
+// `pair` is two ids, as "3/7". The router knows only its own paths, so another's are worked out here.
+HttpReply MapSite::paths(std::string_view pair) {
+  const std::shared_ptr<const View> seen = view();
+  const json& routers = seen->network.at("routers");
+  const auto find = [&](std::string_view id) {
+    return std::find_if(routers.begin(), routers.end(),
+                        [&](const json& router) { return router.at("id").dump() == id; });
+  };
+  const auto from = find(pair.substr(0, pair.find('/')));
+  const auto to = find(pair.substr(pair.find('/') + 1));
+  if (from == routers.end() || to == routers.end() || from == to) return {404, "Choose two routers.\n"};
+  const bool is_own = from->at("name") == seen->network.at("seen_from");
+  // A name goes before an id, which may be another router's name.
+  const std::string name = to->at("name");
+  const std::string id = to->at("id").dump();
+  const json paths =
+      is_own
+          ? paths_in_use(ask_({{"command", "paths"}, {"router", name.ends_with('#' + id) ? id : name}}).at(0))
+          : planned_paths(seen->network, from - routers.begin(), to - routers.begin());
+  return {.body = json{{"in_use", is_own}, {"paths", paths}}.dump(), .type = kJsonType};
+}
+
+HttpReply MapSite::answer(const HttpRequest& request) try {
+  if (is_on_loopback_ && !request.host.empty() && !names_loopback(request.host))
+    return {403, "Ask for localhost, or for a loopback address.\n"};
+  if (request.path == "/") return {.body = std::string(kPage), .type = "text/html; charset=utf-8"};
+  if (request.path == "/network") return {.body = view()->text, .type = kJsonType};
+  if (request.path.starts_with(kPathsLead))
+    return paths(std::string_view(request.path).substr(kPathsLead.size()));
+  return {404, "There is no such page.\n"};
+} catch (const std::exception& error) {
+  return {503, error.what()};
+}
+
+}  // namespace plantain
