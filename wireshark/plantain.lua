@@ -4,12 +4,12 @@
 local plantain = Proto("plantain", "Plantain multipath routing")
 
 local VERSION, HEADER_SIZE, TAG_SIZE, RECORD_HEADER_SIZE = 2, 16, 16, 14
-local HELLO, CONTROL, BEAT, REPORT, DATA, LANES = 1, 2, 3, 32, 64, 16
+local HELLO, CONTROL, BEAT, PULSE, REPORT, DATA, LANES = 1, 2, 3, 4, 32, 64, 16
 local ACKNOWLEDGEMENT = 1
 local ADVERT, SUMMARY, RUN, PIECE, LINK_SUMMARY, LINK_PARTS = 1, 2, 3, 4, 5, 3
 local IP_PACKET, PROBE, PROBE_ANSWER, LINK_REPORT = 0, 1, 2, 3
 
-local kinds = { [HELLO] = "Hello", [CONTROL] = "Control", [BEAT] = "Beat" }
+local kinds = { [HELLO] = "Hello", [CONTROL] = "Control", [BEAT] = "Beat", [PULSE] = "Pulse" }
 local classes = { [0] = "default", "expedited", "assured", "lower effort" }
 for lane = 0, LANES - 1 do
   kinds[REPORT + lane] = "Report, lane " .. lane

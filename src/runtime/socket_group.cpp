@@ -43,11 +43,18 @@ Program load_sender() {
 // The program returns a socket's place among all that share the port, in the order of their binding.
 void steer(const UdpSocket& socket, const GroupOptions& options, std::uint32_t sockets_each) {
   Program code = options.steering == Steering::kByLane ? load_lane() : load_sender();
-  code.insert(code.end(), {BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, options.workers),
-                           BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, sockets_each), BPF_STMT(BPF_MISC | BPF_TAX, 0),
-                           BPF_STMT(BPF_LD | BPF_W | BPF_ABS, std::uint32_t(SKF_AD_OFF + SKF_AD_RANDOM)),
-                           BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, sockets_each),
-                           BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0), BPF_STMT(BPF_RET | BPF_A, 0)});
+  code.insert(
+      code.end(),
+      {BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, options.workers),
+       BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, sockets_each), BPF_STMT(BPF_MISC | BPF_TAX, 0),
+       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, std::uint32_t(SKF_AD_OFF + SKF_AD_RANDOM)),
+       BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, sockets_each), BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
+       BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, options.follows_pulse_socket), BPF_STMT(BPF_RET | BPF_A, 0)});
+  if (options.follows_pulse_socket) {
+    code.insert(code.begin(), {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(DatagramHeader, kind)),
+                               BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, raw(DatagramKind::kPulse), 0, 1),
+                               BPF_STMT(BPF_RET | BPF_K, 0)});
+  }
   const sock_fprog program{static_cast<std::uint16_t>(code.size()), code.data()};
   checked(::setsockopt(socket.descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
           "cannot share a port between sockets");
@@ -80,13 +87,13 @@ SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options)
   UdpOptions each{.buffer_bytes = options.buffer_bytes,
                   .coalesce = options.coalesce,
                   .read_tos = options.steering == Steering::kByLane,
-                  .share_port = options.worker > 0,
+                  .share_port = options.worker > 0 || options.follows_pulse_socket,
                   .stamp_arrivals = true,
                   .count_drops = options.steering == Steering::kByLane};
   // The port's first socket shares with nobody, and so finds out if another program has it.
   sockets_.emplace_back(local, each);
   const std::size_t count = socket_count_for(receive_buffer_bytes());
-  if (count * options.workers == 1) return;
+  if (count * options.workers == 1 && !options.follows_pulse_socket) return;
 
   local = local_endpoint();
   sockets_.clear();

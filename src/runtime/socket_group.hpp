@@ -25,6 +25,7 @@ struct GroupOptions {
   Steering steering = Steering::kBySender;
   Counter* stale =
       nullptr;  // If given, messages that are too late to be of use are counted there, and dropped.
+  bool follows_pulse_socket = false;  // Which was bound to the port first, and gets the pulses.
 };
 
 class SocketGroup {

@@ -19,7 +19,7 @@ UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoC
                          UnderlaySender::SizeListener on_smaller_size)
     : socket_(endpoint_of(settings.listen, Channel::kData),
               {settings.socket_buffer_bytes, settings.udp_gro, worker, settings.workers, Steering::kByLane,
-               &counters[IoEvent::kStale]}),
+               &counters[IoEvent::kStale], settings.has_pulse_socket}),
       own_source_port_(source_port_for(worker, settings)),
       sender_(own_source_port_ ? *own_source_port_ : socket_, counters, std::move(on_smaller_size),
               settings.udp_gso) {

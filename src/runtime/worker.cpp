@@ -125,6 +125,8 @@ void Worker::run() {
     access_.end_round(round, gate_.is_rationing(now));
     const Instant next_send = wiring_.underlay->end_round(round);
     wake = goes_on ? now : std::min(next_look, next_send);
+    // The device stamps no packet, so only a missed round can show that its packets are old.
+    if (settings_.tun) wake = std::min(wake, now + kReviewInterval);
     sleep = std::max(wake - now, Duration{});
     is_short_of_cpu = pacer.is_starved() || backlog_.is_behind();
     const Duration late = is_short_of_cpu ? std::max(now - std::min(oldest_read_, began), pause) : 0ns;

@@ -92,11 +92,18 @@ void FakeNetwork::step(Router& router) {
   router.links->set_time(now_);
   for (; !router.inbox.empty() && router.inbox.front().due <= now_; router.inbox.pop_front()) {
     const Flight& flight = router.inbox.front();
-    if (flight.channel == Channel::kData) {
+    if (flight.channel == Channel::kData &&
+        load<DatagramHeader>(flight.bytes.data()).kind == DatagramKind::kPulse) {
+      router.pulses.push_back(flight);
+    } else if (flight.channel == Channel::kData) {
       router.links->receive(flight.bytes, 0, [](ByteView, const Crossing&) {});
     } else {
       router.plane->receive(flight.bytes, address_of(flight.from), now_);
     }
+  }
+  if (now_ >= router.plane->next_look()) {
+    for (const Flight& pulse : std::exchange(router.pulses, {}))
+      router.plane->receive_pulse(pulse.bytes, address_of(pulse.from), pulse.due, now_);
   }
   router.run_links();
   if (router.job) {

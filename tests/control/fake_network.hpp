@@ -37,6 +37,8 @@ class FakeNetwork {
     void publish(std::shared_ptr<const ForwardingTable> /*table*/) override {}
     void start_job(std::unique_ptr<PlanJob> next) override { job = std::move(next); }
     LinkFigures link_figures(PortNumber /*port*/) const override { return {}; }
+    bool carries_pulses() const override { return network.carries_pulses; }
+    Duration time_of_day(Instant at) const override { return at.time_since_epoch() + clock_lead; }
     Duration workers_lateness() const override { return lateness; }
 
     void run_links();
@@ -59,6 +61,8 @@ class FakeNetwork {
     std::unique_ptr<ControlPlane> plane;
     std::unique_ptr<PlanJob> job;
     std::deque<Flight> inbox;
+    std::vector<Flight> pulses;  // Read at the next look.
+    Duration clock_lead{};
     std::vector<LinkStateEvent> events;
     Sequence reserved{};
     std::optional<Links> links;
@@ -87,6 +91,7 @@ class FakeNetwork {
   bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
 
   Duration delay = 1ms;
+  bool carries_pulses = false;
   bool carries_data = false;  // Each end of each link sends a packet every millisecond.
   std::function<bool(const Flight&)> lose = [](const Flight&) { return false; };
 

@@ -60,7 +60,7 @@ def test_tshark_shows_what_routers_said_and_carried(network, repository):
     assert set(capture.values("plantain.advert.name", "plantain.advert.name")) == {"Zürich", "b", "c"}
     assert {"10.3.0.0/16", "fd00:3::/32"} <= set(capture.values("plantain", "plantain.advert.prefix"))
     assert set(capture.values("plantain.link.cost", "plantain.link.cost")) == {"10"}
-    assert int(capture.values("plantain.kind == 3", "plantain.status.digest")[-1], 16) == \
+    assert int(capture.values("plantain.kind in {3..4}", "plantain.status.digest")[-1], 16) == \
         int(a.ask("status")["database_digest"], 16)
 
     last_link = f"ip.dst == {c.host} && plantain.record.kind == 0"

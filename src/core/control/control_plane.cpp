@@ -191,6 +191,12 @@ void ControlPlane::receive(ByteView datagram, const Endpoint& sender, Instant no
   parts_->link_state.receive(datagram, sender, now);
 }
 
+void ControlPlane::receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now) {
+  parts_->link_state.receive_pulse(datagram, sender, arrived, now);
+}
+
+void ControlPlane::look_for_pulses(Instant now) { parts_->link_state.look_for_pulses(now); }
+
 void ControlPlane::set_carrier(PortNumber port, bool present, Instant now) {
   parts_->link_state.set_carrier(port, present, now);
 }
@@ -268,6 +274,7 @@ Instant ControlPlane::next_wake() const {
 }
 
 Instant ControlPlane::next_beat() const { return parts_->link_state.next_beat(); }
+Instant ControlPlane::next_look() const { return parts_->link_state.next_look(); }
 
 const RouterSettings& ControlPlane::settings() const { return parts_->link_state.settings(); }
 

@@ -39,6 +39,11 @@ class ControlPlane {
   // A datagram from the control or the beat socket. Only the control socket needs to wake the caller,
   // but both must be read empty before an advance() at or after next_beat().
   void receive(ByteView datagram, const Endpoint& sender, Instant now);
+  // What came to the data port for this thread. That must be read before an advance() at or after
+  // next_look().
+  void receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now);
+  // The part of advance() that next_look() is for. Whatever else pulses bring can wait for the next beat.
+  void look_for_pulses(Instant now);
   void set_carrier(PortNumber port, bool present, Instant now);
   void hear_verdict(const LinkVerdict& verdict, Instant now);
   // Anything but the id and the mode may change. Costs and drains are set this way too.
@@ -64,6 +69,7 @@ class ControlPlane {
   void advance(Instant now);
   Instant next_wake() const;
   Instant next_beat() const;
+  Instant next_look() const;
 
   const RouterSettings& settings() const;
   std::vector<PortReport> ports() const;

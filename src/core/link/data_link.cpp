@@ -99,10 +99,15 @@ void DataLink::note_turned_back(std::uint64_t stamp) {
 }
 
 void DataLink::check() {
+  due_ = {};
+  // Rule F14. The pulse counts as a poll whose answer is overdue, so the link is found no later than by
+  // polls.
+  if (rest_.take_missed_pulse(*session_->shared))
+    return monitor_.silence.note_sent(context_.now -
+                                      (monitor_.silence.overdue_at(context_.now) - context_.now));
   witness_.note_check(context_.now);
   if (!monitor_.is_quiet(context_.now) && budget_.has_room_for_poll(context_.now))
     poll(queues_.of(TrafficClass::kDefault));
-  due_ = {};
 }
 
 DataLink::Lane& DataLink::lane_of(unsigned number) {
@@ -146,6 +151,7 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   if (delay || stream.gap_before(header.counter + 1) > 0) witness_.note_heard(context_.now);
   if (!delay) return {DatagramDrop::kReplayed};
   budget_.note_received(datagram.size());
+  rest_.note_busy(*session_->shared, context_.now);
   const Admission admission{.stream = &stream, .repair_delay = *delay, .ecn = heed_ecn()};
 
   if (&lane != lanes_[0].get()) return admission;
@@ -261,6 +267,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   if (is_default && progress.answered) monitor_.silence.note_passed(*progress.answered);
   if (auto outcome = report.answer ? queue.stream.note_answer(*report.answer, ack) : std::nullopt) {
     if (probe_.is_ordered()) outcome->lost = 0;  // A train may have crowded them out.
+    rest_.note_answer(now > monitor_.silence.overdue_at(outcome->sent));
     monitor_.note_poll(queue.traffic_class, *outcome, now);
     monitor_.rate->note_poll(queue.traffic_class, now - outcome->sent, now);
     if (is_default) monitor_.silence.note_passed(outcome->sent);
@@ -293,7 +300,7 @@ Instant DataLink::advance() {
   next(transmit(false));
   queues_.for_each(
       [&](ClassQueue& queue) { next(poll_if_overdue(queue, unanswered[raw(queue.traffic_class)])); });
-  next(poll_if_idle());
+  next(keep_watch());
   next(inquire());
   for (const auto& lane : lanes_) next(send_due_reports(*lane));
 
@@ -301,7 +308,7 @@ Instant DataLink::advance() {
   figures_.events[LinkEvent::kQuietSpells].add(is_quiet && !std::exchange(was_quiet_, is_quiet));
   was_quiet_ = is_quiet;
   judge();
-  next(std::min({monitor_.next_change(now), next_review_}));
+  next(monitor_.next_change(now));
   return due_;
 }
 
@@ -421,6 +428,7 @@ Instant DataLink::transmit(bool closed_only) {
     figures_.events[LinkEvent::kDatagramsSent].add(burst.count);
     figures_.events[LinkEvent::kRepairs].add(burst.is_repair ? burst.count : 0);
     monitor_.note_sent(queue.traffic_class, now);
+    rest_.note_busy(*session_->shared, now);
     const std::uint8_t tos = outer_tos(queue.traffic_class) | ecn_for(queue, burst);
     std::size_t bytes = 0;
     queue.stream.for_each_part(burst, now, [&](ByteView part, std::size_t count) {
@@ -487,6 +495,19 @@ Instant DataLink::poll_if_overdue(ClassQueue& queue, Instant unanswered) {
   if (const Instant turn = budget_.book_poll(queue.poll_turn, holds_up_data, now); now < turn) return turn;
   poll(queue);
   return now + gap;
+}
+
+// Rule F14. Returns when the link must next be polled or reviewed.
+Instant DataLink::keep_watch() {
+  const Instant now = context_.now;
+  if (monitor_.loss().idle_poll_gap() < kReviewInterval || probe_.is_ordered() ||
+      liveness() >= Liveness::kSilent)
+    rest_.note_busy(*session_->shared, now);
+  if (!rest_.rests(*session_->shared, now)) return std::min(poll_if_idle(), next_review_);
+  // A neighbour that polls may have missed our pulse.
+  if (lanes_[0]->report_due() <= now || now >= monitor_.last_answer() + LinkRest::kLength * 3 / 4)
+    poll_if_idle();
+  return next_turn(LinkRest::kLength);
 }
 
 // Waking is most of what an idle link costs. So a poll leaves a little early if the worker is awake, and much
@@ -672,14 +693,19 @@ void DataLink::report_buffers(std::size_t bytes) {
 
 // All of a worker's links are reviewed together, which costs one wake-up. Routers and workers take turns, or
 // their polls would overflow a short queue together.
+Instant DataLink::next_turn(Duration interval) const {
+  const Duration phase = interval * (raw(context_.self) * 37 % 101) / 101 +
+                         interval * context_.settings.worker / context_.settings.workers;
+  return context_.now + interval - (context_.now.time_since_epoch() + phase) % interval;
+}
+
 void DataLink::review() {
   const Instant now = context_.now;
-  const Duration phase = kReviewInterval * (raw(context_.self) * 37 % 101) / 101 +
-                         kReviewInterval * context_.settings.worker / context_.settings.workers;
-  next_review_ = now + kReviewInterval - (now.time_since_epoch() + phase) % kReviewInterval;
+  next_review_ = next_turn(kReviewInterval);
   ++reviews_;
   monitor_.review(context_.settings.workers, now);
   const double learnt_rate = monitor_.rate->rate();
+  if (learnt_rate > 0 || monitor_.rate->pace() != kUnpaced) rest_.note_busy(*session_->shared, now);
   budget_.review(monitor_.rate->pace(), learnt_rate > 0, now);
   if (liveness() == Liveness::kAlive) overload_.note_round_trip(monitor_.silence.round_trip(), now);
   for (const auto& lane : lanes_) {

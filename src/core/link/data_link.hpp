@@ -8,6 +8,7 @@
 #include "core/link/link_keys.hpp"
 #include "core/link/link_monitor.hpp"
 #include "core/link/link_queues.hpp"
+#include "core/link/link_rest.hpp"
 #include "core/link/overload_watch.hpp"
 #include "core/link/rate_probe.hpp"
 #include "core/link/witness.hpp"
@@ -126,6 +127,7 @@ class DataLink {
   void testify(Lane& lane, const LinkReport& asked);
   void judge();
   Instant poll_if_overdue(ClassQueue& queue, Instant unanswered);
+  Instant keep_watch();
   Instant poll_if_idle();
   void try_again(ClassQueue& queue);
   void send_specimen(ClassQueue& queue);
@@ -139,6 +141,7 @@ class DataLink {
   void send_detoured(Lane& lane, const LinkReport& report, DetouredReport order = {});
   MutableByteView seal_report(Lane& lane, const LinkReport& report, bool full_size);
   std::size_t emit(ByteView datagrams, std::size_t count, std::size_t segment_size, std::uint8_t tos);
+  Instant next_turn(Duration interval) const;
   void review();
   void report_buffers(std::size_t bytes);
 
@@ -169,6 +172,7 @@ class DataLink {
   unsigned reviews_ = 0;
   std::uint64_t bytes_at_review_ = 0;
   Instant last_review_{};
+  LinkRest rest_;
   std::size_t incomplete_ = 0;
   std::size_t report_bytes_ = 0;  // Sent since the last answer.
   std::size_t buffer_bytes_ = 0;  // As reported.

@@ -96,7 +96,7 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
                                                    Instant now) {
   if (!session_) return Rejection::kStaleSession;
   Session& session = *session_;
-  const Channel channel = header.kind == DatagramKind::kBeat ? Channel::kBeat : Channel::kControl;
+  const Channel channel = header.kind == DatagramKind::kControl ? Channel::kControl : Channel::kBeat;
   if (const auto rejection = session.channel.open(header, datagram)) return rejection;
   auto message = decode_control_message(body_of(datagram));
   if (!message) return Rejection::kMalformed;
@@ -107,6 +107,8 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
     return std::nullopt;
   }
   session.confirm.reset();
+  if (header.kind == DatagramKind::kPulse)
+    session.pulses.note_pulse(header.counter, context_.pulse_arrived, lateness());
   message->status.synced = message->status.synced || session.neighbor.synced;
   const bool is_bare = !message->has_items();
   const bool asks_for_beat = channel == Channel::kControl && is_bare && message->status.waiting &&
@@ -424,6 +426,18 @@ bool Adjacency::misses_acknowledgement(Instant now) const {
                     kBeatsToAcknowledge * context_.settings.timers.beat;
 }
 
+void Adjacency::look_for_pulse(Instant now) {
+  if (session_ && session_->pulses.review(*session_->channel.session()->shared, now))
+    context_.shell.check_link(settings().number);
+}
+
+bool Adjacency::sends_pulses(Instant now) const {
+  if (status() != LinkStatus::kUp || !context_.shell.carries_pulses()) return false;
+  const LinkSession& link = *session_->channel.session();
+  return (link.capabilities & kReadsPulses) != 0 && context_.settings.timers.quiet_beat() <= kPulseInterval &&
+         session_->pulses.is_idle(*link.shared, now);
+}
+
 // Rule F8. The beat port may be all that is blocked, or the neighbour's timers may be slower than ours.
 void Adjacency::ask_by_control_port(Instant now) {
   Session& session = *session_;
@@ -448,14 +462,14 @@ bool Adjacency::has_status_to_tell(Instant now) const {
   return asks || session.owes_beat || status != session.last_sent;
 }
 
-void Adjacency::send_beat(Instant now) {
+void Adjacency::send_beat(bool is_quiet_beat, Instant now) {
   if (!session_) return;
   Session& session = *session_;
-  const Timers& timers = context_.settings.timers;
+  const bool pulses = is_quiet_beat && sends_pulses(now);
+  if (pulses) seal_and_send(Channel::kData, begin_datagram(now));
   if (session.confirm) send_hello(*session.confirm);
   ask_by_control_port(now);
-  const bool is_due = now + timers.beat >= session.last_beat + timers.quiet_beat();
-  if (is_due) session.last_beat = now;
+  const bool is_due = is_quiet_beat && !(pulses && session.pulses.hears_pulses());
   const bool has_stand_in = session.last_quiet_news == now && session.flooder.is_trusted(now);
   if ((!is_due || has_stand_in) && !has_status_to_tell(now)) return;
   session.owes_beat = false;

@@ -15,6 +15,7 @@
 #include "core/linkstate/link_standing.hpp"
 #include "core/linkstate/port_report.hpp"
 #include "core/linkstate/proof_trust.hpp"
+#include "core/linkstate/pulse_watch.hpp"
 #include "core/linkstate/secure_channel.hpp"
 
 namespace plantain {
@@ -36,6 +37,7 @@ struct PortContext {
   std::uint64_t last_epoch = 0;
   Duration hesitation{};                // Before a silent link is costed out (rule L4).
   Instant twin_heard = Instant::min();  // When a neighbour last had this router's id (rule S6).
+  Instant pulse_arrived{};              // The one that is being received.
   Bytes scratch;
 };
 
@@ -64,7 +66,11 @@ class Adjacency {
   void update_status(Instant now);
   void send_control(Instant now);
   // Once a beat, last.
-  void send_beat(Instant now);
+  void send_beat(bool is_quiet_beat, Instant now);
+  // Rule F14. Once a beat and at next_look(), after the pulses have been read.
+  void look_for_pulse(Instant now);
+  Instant next_look() const { return session_ ? session_->pulses.next_look() : kNever; }
+  bool sends_pulses(Instant now) const;
   // When update_status() and send_control() must be called, if before the next beat.
   Instant next_wake() const;
 
@@ -101,20 +107,20 @@ class Adjacency {
         confirm;  // Repeated until a sealed datagram shows that the neighbour has the session.
     Status neighbor;
     Status last_sent;
-    Instant last_beat{};  // Of those that keep the session.
     Instant last_quiet_news{};
     Instant last_asked{};
     Instant awaited_since{};  // The next acknowledgement.
     Instant end_of_gap = kNever;
     AdvertPieces pieces;
     LinkFindings findings;
-    FailureProof proof{};       // With which it became suspect.
+    FailureProof proof{};  // With which it became suspect.
+    PulseWatch pulses;
     std::uint8_t lateness = 0;  // The step of this router's workers.
     bool same_wiring = false;
     bool synced = false;
     bool status_due = false;
     bool owes_acknowledgement = false;
-    bool owes_beat = false;
+    bool owes_beat = true;
     bool owes_control_beat = false;
     std::size_t unacknowledged_bytes = 0;
     ReplayWindow loads_received;  // Only datagrams with items, or others would push them out of a status.

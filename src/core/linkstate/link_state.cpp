@@ -35,12 +35,17 @@ void LinkState::receive(ByteView datagram, const Endpoint& sender, Instant now) 
   }
 }
 
+void LinkState::receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now) {
+  context_.pulse_arrived = std::min(arrived, now);
+  receive(datagram, sender, now);
+}
+
 std::optional<Rejection> LinkState::dispatch(ByteView datagram, const Endpoint& sender, Instant now) {
   const auto header = read_header(datagram);
   if (!header) return Rejection::kMalformed;
   if (header->version != kWireVersion) return Rejection::kWrongVersion;
   if (header->kind == DatagramKind::kHello) return dispatch_hello(*header, datagram, sender, now);
-  if (header->kind != DatagramKind::kControl && header->kind != DatagramKind::kBeat)
+  if (header->kind < DatagramKind::kControl || header->kind > DatagramKind::kPulse)
     return Rejection::kMalformed;
 
   Adjacency* port = find_port(header->to_port);
@@ -228,6 +233,8 @@ void LinkState::hurry_for_neighbors(absl::FunctionRef<bool(RouterId)> is_cut_off
 
 LinkState::News LinkState::advance(Instant now) {
   const bool on_beat = now >= next_beat_;
+  const bool on_quiet_beat = now >= next_quiet_beat_;
+  if (now >= next_look()) look_for_pulses(now);
   if (on_beat) lateness_.note(now - next_beat_, settings().timers, now);
   for (const AdvertKey key : stored_) {
     if (key.holds_links()) read_proofs(*database().find(key), now);
@@ -255,9 +262,30 @@ LinkState::News LinkState::advance(Instant now) {
   for (const auto& [number, port] : ports_) port->send_control(now);
   schedule_beat(on_beat, now);
   if (on_beat) {
-    for (const auto& [number, port] : ports_) port->send_beat(now);
+    for (const auto& [number, port] : ports_) port->send_beat(on_quiet_beat, now);
   }
   return {std::exchange(stored_, {}), std::exchange(context_.ports_changed, false)};
+}
+
+void LinkState::look_for_pulses(Instant now) {
+  pulse_missing_at_ = kNever;
+  for (const auto& [number, port] : ports_) {
+    port->look_for_pulse(now);
+    pulse_missing_at_ = std::min(pulse_missing_at_, port->next_look());
+  }
+}
+
+// Rule F14. Routers with traffic keep out of step, since those that share a host would hold up its workers.
+Instant LinkState::quiet_beat_after(Instant now) const {
+  const Duration interval = settings().timers.quiet_beat();
+  std::size_t up = 0;
+  std::size_t idle = 0;
+  for (const auto& [number, port] : ports_) {
+    up += port->status() >= LinkStatus::kUp;
+    idle += port->sends_pulses(now);
+  }
+  if (2 * idle <= up) return now + interval - (now - started_) % interval;
+  return now + time_to_beat_in_step(context_.shell.time_of_day(now), up, interval);
 }
 
 void LinkState::schedule_beat(bool on_beat, Instant now) {
@@ -267,13 +295,13 @@ void LinkState::schedule_beat(bool on_beat, Instant now) {
   // A host that is short of CPU has none for beats that could only come late.
   const Duration quick_beat = std::clamp(context_.shell.workers_lateness(), timers.beat, timers.quiet_beat());
   // Quick beats come between the quiet ones, and do not move them.
-  if (on_beat && now + timers.beat >= next_quiet_beat_) next_quiet_beat_ = now + timers.quiet_beat();
+  if (on_beat && now >= next_quiet_beat_) next_quiet_beat_ = quiet_beat_after(now);
   const Instant next = std::min(next_quiet_beat_, now + (rests ? timers.quiet_beat() : quick_beat));
   next_beat_ = on_beat ? next : std::min(next_beat_, next);
 }
 
 Instant LinkState::next_wake() const {
-  Instant wake = std::min({next_beat_, originator_.next_wake(), has_slices() ? next_slice_ : kNever});
+  Instant wake = std::min({next_look(), originator_.next_wake(), has_slices() ? next_slice_ : kNever});
   for (const auto& [number, port] : ports_) wake = std::min(wake, port->next_wake());
   return wake;
 }

@@ -28,6 +28,8 @@ class LinkState {
   LinkState(RouterSettings settings, SequenceHints hints, LinkStateShell& shell, Instant now);
 
   void receive(ByteView datagram, const Endpoint& sender, Instant now);
+  void receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now);
+  void look_for_pulses(Instant now);
   void set_carrier(PortNumber port, bool present, Instant now);
   void hear_verdict(const LinkVerdict& verdict, Instant now);
   void reconfigure(RouterSettings settings, Instant now);
@@ -54,6 +56,7 @@ class LinkState {
   // F6).
   void review_spared(bool has_changed_reach, Instant now);
   Instant next_beat() const { return next_beat_; }
+  Instant next_look() const { return std::min(next_beat_, pulse_missing_at_); }
   Instant next_wake() const;
 
   const RouterSettings& settings() const { return context_.settings; }
@@ -77,6 +80,7 @@ class LinkState {
   bool can_spare(const Adjacency& port, const Adjacency& from, const Effect& effect);
   void read_proofs(const Advert& part, Instant now);
   void check_on_accused(const Advert& advert, const Adjacency& from);
+  Instant quiet_beat_after(Instant now) const;
   void schedule_beat(bool on_beat, Instant now);
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
   void describe_links();
@@ -96,6 +100,8 @@ class LinkState {
   std::vector<std::pair<PortNumber, AdvertKey>> spared_;
   Instant next_beat_;
   Instant next_quiet_beat_{};
+  Instant started_ = next_beat_;
+  Instant pulse_missing_at_ = kNever;
   Instant next_slice_{};
   Lateness lateness_;
 };

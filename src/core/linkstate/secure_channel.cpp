@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace plantain {
+namespace {
+
+constexpr std::array kKindByChannel{DatagramKind::kControl, DatagramKind::kBeat, DatagramKind::kPulse};
+
+}  // namespace
 
 SecureChannel::SecureChannel(LinkSession link, SessionEnd local, SessionEnd remote,
                              std::span<const SharedKey> keys)
@@ -27,9 +32,8 @@ void SecureChannel::roll_keys(std::span<const SharedKey> keys) {
 }
 
 std::uint64_t SecureChannel::seal(Channel channel, Bytes& datagram) {
-  const bool is_beat = channel == Channel::kBeat;
   const std::uint64_t counter = ++sent_[raw(channel)];
-  store(datagram.data(), DatagramHeader{.kind = is_beat ? DatagramKind::kBeat : DatagramKind::kControl,
+  store(datagram.data(), DatagramHeader{.kind = kKindByChannel[raw(channel)],
                                         .key = session_->send_key.id,
                                         .to_port = session_->neighbor_port,
                                         .to_session = session_->remote_session,
@@ -45,8 +49,8 @@ std::optional<Rejection> SecureChannel::open(const DatagramHeader& header, ByteV
                                      [&](const auto& entry) { return entry.first == header.key; });
   if (verifier == verifiers_.end()) return Rejection::kUnknownKey;
   if (!verifier->second.verify(datagram)) return Rejection::kBadTag;
-  const Channel channel = header.kind == DatagramKind::kBeat ? Channel::kBeat : Channel::kControl;
-  if (!received_[raw(channel)].accept(header.counter)) return Rejection::kReplay;
+  const auto channel = std::ranges::find(kKindByChannel, header.kind) - kKindByChannel.begin();
+  if (!received_.at(channel).accept(header.counter)) return Rejection::kReplay;
   return std::nullopt;
 }
 

@@ -37,8 +37,8 @@ class SecureChannel {
   std::shared_ptr<const LinkSession> session_;
   std::unique_ptr<Authenticator> signer_;
   std::vector<std::pair<KeyId, Authenticator>> verifiers_;
-  std::array<std::uint64_t, 2> sent_{};  // By channel, as is the next.
-  std::array<ReplayWindow, 2> received_;
+  std::array<std::uint64_t, 3> sent_{};  // By channel, as is the next.
+  std::array<ReplayWindow, 3> received_;
 };
 
 }  // namespace plantain

@@ -29,6 +29,10 @@ class LinkStateShell {
   virtual LinkFigures link_figures(PortNumber port) const = 0;
   // How late the workers answer for want of CPU (rule L9).
   virtual Duration workers_lateness() const { return {}; }
+  // Whether send() takes Channel::kData (rule F14).
+  virtual bool carries_pulses() const { return false; }
+  // By the wall clock. A wrong one costs only wake-ups.
+  virtual Duration time_of_day(Instant at) const { return at.time_since_epoch(); }
 };
 
 // Where a starting router's sequence numbers begin. Either may be missing, old or absurd.

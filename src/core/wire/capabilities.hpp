@@ -13,6 +13,8 @@ inline constexpr std::uint64_t kStatesFacts = 1 << 1;
 inline constexpr std::uint64_t kAllowsForLateness = 1 << 4;
 // It reads reports that come by a detour, and answers inquiries (rule L11).
 inline constexpr std::uint64_t kTestifies = 1 << 6;
+// It reads beats at its data port (rule F14).
+inline constexpr std::uint64_t kReadsPulses = 1 << 5;
 // It reads the item that stands for a run of parts (rule F10). Only 0.8.0 asks.
 inline constexpr std::uint64_t kReadsRuns = 1 << 8;
 // It joins the pieces of an advertisement (rule F12).
@@ -25,8 +27,8 @@ inline constexpr std::uint64_t kFloodsCalmly = 1 << 11;
 inline constexpr std::uint64_t kReadsJumbos = 1 << 12;
 
 // Of this release.
-inline constexpr std::uint64_t kCapabilities = kAwaitsHeldAnswers | kReadsJumbos | kStatesFacts |
-                                               kAllowsForLateness | kReadsRuns | kReadsPieces |
-                                               kReadsLinkSummaries | kFloodsCalmly | kTestifies;
+inline constexpr std::uint64_t kCapabilities = kAwaitsHeldAnswers | kStatesFacts | kAllowsForLateness |
+                                               kTestifies | kReadsPulses | kReadsRuns | kReadsPieces |
+                                               kReadsLinkSummaries | kFloodsCalmly | kReadsJumbos;
 
 }  // namespace plantain

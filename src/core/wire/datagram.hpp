@@ -28,7 +28,14 @@ inline constexpr unsigned kLanes = 16;
 
 // Each kind has its own counter, so (kind, counter) is a nonce. The low four bits of a report's kind or
 // of data's are its lane, and the next two of data's are its class.
-enum class DatagramKind : std::uint8_t { kHello = 1, kControl = 2, kBeat = 3, kReport = 32, kData = 64 };
+enum class DatagramKind : std::uint8_t {
+  kHello = 1,
+  kControl = 2,
+  kBeat = 3,
+  kPulse = 4,
+  kReport = 32,
+  kData = 64
+};
 
 constexpr DatagramKind report_kind(unsigned lane) { return DatagramKind(raw(DatagramKind::kReport) + lane); }
 constexpr DatagramKind data_kind(unsigned lane, TrafficClass traffic_class) {

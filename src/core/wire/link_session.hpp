@@ -61,6 +61,9 @@ struct LinkSession {
     std::atomic<Instant> next_specimen;        // When one of them may next send one.
     std::atomic<std::uint32_t> size_findings;  // How often any stream has found large datagrams lost.
     std::atomic<std::uint64_t> turned_back;    // The stamp of the last inquiry that was (rule L12).
+    std::atomic<Instant> busy_until;           // These three are LinkRest's and PulseWatch's.
+    std::atomic<bool> is_watched;
+    std::atomic<std::uint32_t> pulses_missed;
     std::mutex mutex;
     std::shared_ptr<LinkRates> rates;  // See SharedPart.
     std::shared_ptr<LinkBacklog> backlog;

@@ -18,12 +18,6 @@ constexpr std::uint32_t kIpv6SourceAt = 8;
 constexpr std::uint32_t kIpv6FirstByte = 0x60;
 constexpr std::uint32_t kWord = 4;
 
-// A socket that shares with nobody finds out if another program has the port.
-UdpSocket first_to_share(const Endpoint& local) {
-  { const UdpSocket alone(local); }
-  return UdpSocket(local, {.share_port = true});
-}
-
 // Addresses are compared by a secret hash, since the kernel has no room for a program that spells out 255 of
 // IPv6.
 std::uint32_t hash_of(const IpAddress& address, std::uint32_t factor) {
@@ -57,6 +51,13 @@ Program hash_either_source(std::uint32_t factor) {
 }
 
 }  // namespace
+
+// A socket that shares with nobody finds out if another program has the port.
+UdpSocket first_to_share(const Endpoint& local, UdpOptions options) {
+  { const UdpSocket alone(local); }
+  options.share_port = true;
+  return UdpSocket(local, options);
+}
 
 ControlPort::ControlPort(const Endpoint& local)
     : for_neighbors(first_to_share(local)), for_strangers(local, {.share_port = true}) {}

@@ -6,6 +6,9 @@
 
 namespace plantain {
 
+// Of a port that more sockets are to join. Throws std::system_error if it is taken.
+UdpSocket first_to_share(const Endpoint& local, UdpOptions options = {});
+
 struct ControlPort {
   // Throws std::system_error, naming the address.
   explicit ControlPort(const Endpoint& local);

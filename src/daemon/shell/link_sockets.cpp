@@ -31,19 +31,20 @@ void LinkSockets::set_ports(const std::vector<PortSettings>& ports) {
 void LinkSockets::send(PortNumber port, Channel channel, ByteView datagram) {
   const auto neighbor = neighbors_.find(port);
   if (neighbor == neighbors_.end()) return;
-  if (const auto header = read_header(datagram); header && channel == Channel::kBeat) {
+  if (const auto header = read_header(datagram); header && channel != Channel::kControl) {
     unanswered_.expect_answer(port);
   } else if (header && header->kind == DatagramKind::kHello) {
     unanswered_.note_hello(port, neighbor->second.endpoint, std::chrono::steady_clock::now());
   }
   ready_[raw(channel)].push_back(
       {port,
-       {endpoint_of(neighbor->second.endpoint, channel), neighbor->second.outlet, kControlTos},
+       {endpoint_of(neighbor->second.endpoint, channel), neighbor->second.outlet,
+        channel == Channel::kData ? outer_tos(TrafficClass::kDefault) : kControlTos},
        Bytes(datagram.begin(), datagram.end())});
 }
 
 void LinkSockets::flush() {
-  for (const Channel channel : {Channel::kControl, Channel::kBeat}) {
+  for (const Channel channel : {Channel::kControl, Channel::kBeat, Channel::kData}) {
     underlay_->send(channel, ready_[raw(channel)]);
     ready_[raw(channel)].clear();
   }

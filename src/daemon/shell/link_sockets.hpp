@@ -21,10 +21,15 @@ class LinkSockets {
   // Calls receive(datagram, sender) for what waits, but stops in time for a flood not to delay the beats.
   template <typename Receive>
   void read(Channel channel, Receive receive, Origin origin = Origin::kNeighbor) {
+    read_messages(channel, origin,
+                  [&](const ReceivedMessage& message) { receive(message.bytes, message.sender); });
+  }
+  template <typename Receive>
+  void read_messages(Channel channel, Origin origin, Receive receive) {
     const std::size_t most = origin == Origin::kNeighbor ? kMostPerTurn : kMostFromStrangers;
     for (std::size_t count = 0; count < most; count += batch_.capacity()) {
       const std::span<const ReceivedMessage> messages = underlay_->receive(channel, origin, batch_);
-      for (const ReceivedMessage& message : messages) receive(message.bytes, message.sender);
+      for (const ReceivedMessage& message : messages) receive(message);
       if (messages.size() < batch_.capacity()) return;
     }
   }
@@ -40,7 +45,7 @@ class LinkSockets {
   static constexpr std::size_t kMostFromStrangers = 64;
 
   std::unique_ptr<ControlUnderlay> underlay_;
-  std::array<std::vector<ControlDatagram>, 2> ready_;  // By channel.
+  std::array<std::vector<ControlDatagram>, 3> ready_;  // By channel.
   ReceiveBatch batch_;
   std::map<PortNumber, Destination> neighbors_;
   UnansweredPorts unanswered_;

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "common/base/thread_priority.hpp"
+#include "core/linkstate/pulse_watch.hpp"
 #include "daemon/shell/udp_control_underlay.hpp"
 
 namespace plantain {
@@ -36,6 +37,7 @@ constexpr Duration kStrangersInterval = 10ms;
 DataPlaneSettings data_plane_settings(const RouterConfig& config, const CustomerSide& customers) {
   DataPlaneSettings settings{.listen = config.listen,
                              .workers = config.workers,
+                             .has_pulse_socket = true,
                              .udp_gro = config.udp_gro,
                              .udp_gso = config.udp_gso,
                              .batching = config.batching};
@@ -126,7 +128,7 @@ void Router::run(const std::function<void()>& on_hangup) {
   leave();
 }
 
-// An idle turn makes three system calls: the wait, one read of the beats and one send.
+// An idle turn makes four system calls: the wait, a read each of the pulses and the beats, and one send.
 void Router::take_turn(const std::function<void()>& on_hangup) {
   const Instant next_look = stop_ ? stop_->next_look() : kNever;
   const Poller::Sources ready =
@@ -137,6 +139,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   watch_workers();
   underlay_.begin_turn(now_, at_beat);
   read_datagrams(ready, at_beat);
+  if (ready == 0 && now_ < std::min(plane_.next_wake(), next_look)) return sockets_.flush();
   if (ready & kSignals) handle_signals(on_hangup);
   if (ready & kInterfaces) update_carrier();
   if (ready & kProbeAnswers) prober_.take_answers();
@@ -178,12 +181,29 @@ void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
   if ((ready & kControlSocket) || (at_beat && now_ - plane_.next_beat() > kLateTurn)) {
     sockets_.read(Channel::kControl, receive);
   }
+  if (now_ >= plane_.next_look()) read_pulses();
   if (at_beat || (ready & kBeatSocket)) read_beats(at_beat);
   if (ready & kStrangers) {
     for (const Channel channel : {Channel::kControl, Channel::kBeat})
       sockets_.read(channel, receive, Origin::kStranger);
   }
   pace_strangers(ready & kStrangers);
+}
+
+// The kernel stamps them by the wall clock. One from the future shows that the clock was set, and counts as
+// old.
+void Router::read_pulses() {
+  const Duration now = time_of_day(now_);
+  sockets_.read_messages(Channel::kData, Origin::kNeighbor, [&](const ReceivedMessage& message) {
+    const Duration waited = now - message.arrival;
+    plane_.receive_pulse(message.bytes, message.sender, now_ - (waited < -kPulseInterval ? -waited : waited),
+                         now_);
+  });
+  plane_.look_for_pulses(now_);
+}
+
+Duration Router::time_of_day(Instant at) const {
+  return std::chrono::system_clock::now().time_since_epoch() - (std::chrono::steady_clock::now() - at);
 }
 
 // Strangers get one short read every so often, so that a flood of theirs takes little of this thread's time.

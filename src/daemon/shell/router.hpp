@@ -68,12 +68,15 @@ class Router final : private ControlShell {
   void publish(std::shared_ptr<const ForwardingTable> table) override;
   void start_job(std::unique_ptr<PlanJob> job) override;
   LinkFigures link_figures(PortNumber port) const override { return data_.link_figures(port); }
+  bool carries_pulses() const override { return true; }
+  Duration time_of_day(Instant at) const override;
   Duration workers_lateness() const override { return workers_lateness_; }
 
   void take_turn(const std::function<void()>& on_hangup);
   void watch_workers();
   void read_datagrams(Poller::Sources ready, bool at_beat);
   void pace_strangers(bool were_read);
+  void read_pulses();
   void read_beats(bool at_beat);
   void handle_signals(const std::function<void()>& on_hangup);
   void forget_lifted_drains();

@@ -21,7 +21,9 @@ bool is_offer(const ControlDatagram& datagram) {
 }  // namespace
 
 UdpControlUnderlay::UdpControlUnderlay(const Endpoint& listen, std::uint32_t mark)
-    : ports_{ControlPort(listen), ControlPort(endpoint_of(listen, Channel::kBeat))} {
+    : ports_{ControlPort(listen), ControlPort(endpoint_of(listen, Channel::kBeat))},
+      pulses_(first_to_share(endpoint_of(listen, Channel::kData), {.stamp_arrivals = true})) {
+  pulses_.set_mark(mark);
   for (ControlPort& port : ports_) {
     port.for_neighbors.set_mark(mark);
     port.for_strangers.set_mark(mark);
@@ -39,6 +41,7 @@ int UdpControlUnderlay::descriptor(Channel channel, Origin origin) const {
 
 std::span<const ReceivedMessage> UdpControlUnderlay::receive(Channel channel, Origin origin,
                                                              ReceiveBatch& batch) {
+  if (channel == Channel::kData) return pulses_.receive(batch);
   ControlPort& port = ports_[raw(channel)];
   return (origin == Origin::kNeighbor ? port.for_neighbors : port.for_strangers).receive(batch);
 }
@@ -50,6 +53,7 @@ std::uint64_t UdpControlUnderlay::drops(Channel channel) const {
 // An offer to a neighbour that is switched off waits for its address, and counts against its socket
 // meanwhile. So offers leave by the socket that nothing else needs.
 void UdpControlUnderlay::send(Channel channel, std::span<ControlDatagram> datagrams) {
+  if (channel == Channel::kData) return send_all(pulses_, datagrams);
   const auto offers = std::stable_partition(datagrams.begin(), datagrams.end(), std::not_fn(is_offer));
   send_all(ports_[raw(channel)].for_neighbors, {datagrams.begin(), offers});
   send_all(ports_[raw(channel)].for_strangers, {offers, datagrams.end()});

@@ -1,4 +1,4 @@
-// The real control and beat sockets.
+// The real control, beat and pulse sockets.
 #pragma once
 
 #include <array>
@@ -26,6 +26,7 @@ class UdpControlUnderlay final : public ControlUnderlay {
   std::size_t send_some(UdpSocket& socket, std::span<ControlDatagram> datagrams);
 
   std::array<ControlPort, 2> ports_;  // By channel.
+  UdpSocket pulses_;                  // At the data port, where the workers join it.
   std::uint64_t send_failures_ = 0;
 };
 

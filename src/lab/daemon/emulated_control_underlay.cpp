@@ -3,6 +3,12 @@
 #include <unistd.h>
 
 namespace plantain {
+namespace {
+
+// Nobody looks for a pulse so soon, and timing it would cost its sender a wake-up that a real link does not.
+constexpr Duration kShortestTimedPulse = 3ms;
+
+}  // namespace
 
 EmulatedControlUnderlay::EmulatedControlUnderlay(std::unique_ptr<ControlUnderlay> real,
                                                  const std::filesystem::path& conditions_file,
@@ -15,7 +21,7 @@ void EmulatedControlUnderlay::send(Channel channel, std::span<ControlDatagram> d
   for (const ControlDatagram& datagram : datagrams) {
     const Fate fate = conditions_.link(datagram.port).carry(channel, datagram.bytes.size(), now, random_);
     for (const Duration delay : std::span(fate.delays).first(fate.copies)) {
-      if (delay < kShortestTimedDelay) {
+      if (delay < (channel == Channel::kData ? kShortestTimedPulse : kShortestTimedDelay)) {
         line.crossed.push_back(datagram);
       } else {
         line.delayed.push(now + delay, datagram);
@@ -28,6 +34,7 @@ void EmulatedControlUnderlay::send(Channel channel, std::span<ControlDatagram> d
 
 void EmulatedControlUnderlay::begin_turn(Instant now, bool at_beat) {
   release_due(Channel::kControl, now);
+  release_due(Channel::kData, now);
   if (at_beat) release_due(Channel::kBeat, now);
 }
 
@@ -39,7 +46,8 @@ void EmulatedControlUnderlay::release_due(Channel channel, Instant now) {
 }
 
 Instant EmulatedControlUnderlay::next_due() const {
-  return lines_[raw(Channel::kControl)].delayed.next_due();
+  return std::min(lines_[raw(Channel::kControl)].delayed.next_due(),
+                  lines_[raw(Channel::kData)].delayed.next_due());
 }
 
 }  // namespace plantain

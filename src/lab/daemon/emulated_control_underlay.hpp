@@ -35,7 +35,7 @@ class EmulatedControlUnderlay final : public ControlUnderlay {
 
   std::unique_ptr<ControlUnderlay> real_;
   ConditionsFile conditions_;
-  std::array<Line, 2> lines_;  // By channel.
+  std::array<Line, 3> lines_;  // By channel.
   Random random_;
 };
 

@@ -24,7 +24,7 @@ Fabric::Fabric(const Topology& topology, const NetworkState& state, const Hosts&
   // Linux allows twice what it grants, for its bookkeeping.
   const Socket data(hosts.socket_bytes, socket_count_for(hosts.socket_bytes / 2));
   for (RouterIndex router = 0; router < topology.routers().size(); ++router) {
-    machines_.push_back({.sockets = {control, control, data}, .customers = data});
+    machines_.push_back({.sockets = {control, control, data, control}, .customers = data});
     for (const LinkIndex index : topology.links_of(router)) {
       const LinkEnd end = end_at(topology, index, router);
       link(end).set(state.conditions(end));
@@ -115,8 +115,10 @@ void Fabric::transmit(RouterIndex from, PortNumber port, Channel channel, ByteVi
 void Fabric::convey(const Fibre& fibre, Channel channel, ByteView bytes, Instant arrival) {
   Bytes copy = spare_buffer();
   copy.assign(bytes.begin(), bytes.end());
-  machines_[fibre.to].sockets[raw(channel)].expect({arrival, fibre.to_port, std::move(copy)});
-  if (channel == Channel::kBeat) return;
+  const bool is_pulse = load<DatagramHeader>(bytes.data()).kind == DatagramKind::kPulse;
+  machines_[fibre.to].sockets[is_pulse ? kPulses : raw(channel)].expect(
+      {arrival, fibre.to_port, std::move(copy)});
+  if (channel == Channel::kBeat || is_pulse) return;
   wake(fibre.to, channel == Channel::kControl ? Thread::kControl : Thread::kData, arrival);
 }
 

@@ -46,6 +46,7 @@ class Fabric {
   void close_sockets(RouterIndex router);
   // Valid until the next read.
   std::vector<Datagram>& read(RouterIndex router, Channel channel);
+  std::vector<Datagram>& read_pulses(RouterIndex router) { return read(machines_[router].sockets[kPulses]); }
   std::vector<Datagram>& read_customers(RouterIndex router);
   std::uint64_t overflows(RouterIndex router) const;
 
@@ -63,6 +64,8 @@ class Fabric {
   std::uint64_t bytes_sent(Channel channel) const { return bytes_sent_[raw(channel)]; }
 
  private:
+  static constexpr std::size_t kPulses = 3;
+
   struct Fibre {
     EmulatedLink* link = nullptr;
     RouterIndex to = 0;
@@ -74,7 +77,7 @@ class Fabric {
   };
   struct Machine {
     std::array<Sleeper, 2> threads;  // By Thread.
-    std::array<Socket, 3> sockets;   // By Channel.
+    std::array<Socket, 4> sockets;   // By Channel, and then kPulses.
     Socket customers;
     std::vector<Fibre> fibres;  // Leaving by ports 1, 2, ...
     bool listening = false;

@@ -31,6 +31,7 @@ Process::Process(RouterIndex router, const Surroundings& surroundings, Storage& 
       storage_(storage),
       nonces_(surroundings.nonces),
       clock_lead_(any_scale_between(fabric_.random(), 1ms, 10'000h) - fabric_.now().time_since_epoch()),
+      wall_clock_(wall_clock),
       busy_until_(fabric_.now()),
       forwarder_({.links = {.burst_bytes = 4096},
                   .observer = this,
@@ -53,6 +54,7 @@ void Process::run_control() {
   busy_until_ = fabric_.now();
   handle_signals(now);
   read(Channel::kControl, now);
+  if (now >= control_->next_look()) read_pulses(now);
   if (now >= control_->next_beat()) read(Channel::kBeat, now);
   for (const LinkVerdict& verdict : std::exchange(verdicts_, {})) control_->hear_verdict(verdict, now);
   if (job_done_ <= fabric_.now()) {
@@ -92,6 +94,14 @@ void Process::read(Channel channel, Instant now) {
   for (const Datagram& datagram : fabric_.read(router_, channel)) {
     const Endpoint& neighbor = control_->settings().ports[raw(datagram.port) - 1].neighbor_address;
     control_->receive(datagram.bytes, endpoint_of(neighbor, channel), now);
+  }
+}
+
+void Process::read_pulses(Instant now) {
+  for (const Datagram& datagram : fabric_.read_pulses(router_)) {
+    const Endpoint& neighbor = control_->settings().ports[raw(datagram.port) - 1].neighbor_address;
+    control_->receive_pulse(datagram.bytes, endpoint_of(neighbor, Channel::kData),
+                            datagram.arrival + clock_lead_, now);
   }
 }
 

@@ -57,6 +57,7 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   void run_control();
   void handle_signals(Instant now);
   void read(Channel channel, Instant now);
+  void read_pulses(Instant now);
   void run_data();
   void install_due_table();
 
@@ -65,6 +66,8 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   void reserve_sequence(Sequence limit) override { storage_.reserved = limit; }
   void report(const LinkStateEvent& event) override;
   void check_link(PortNumber port) override;
+  bool carries_pulses() const override { return true; }
+  Duration time_of_day(Instant at) const override { return wall_clock_ + (at - clock_lead_ - started_); }
   void flush_sends() override {}
   void publish(std::shared_ptr<const ForwardingTable> table) override;
   void start_job(std::unique_ptr<PlanJob> job) override;
@@ -83,7 +86,8 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   RouteWatch routes_{surroundings_.troubled_ports.ports()};
   Duration clock_lead_;  // Of this machine's monotonic clock over the simulator's.
   const Instant started_ = fabric_.now();
-  Instant busy_until_;  // The control thread's work so far ends then.
+  Duration wall_clock_;  // Then.
+  Instant busy_until_;   // The control thread's work so far ends then.
 
   bool carrier_signalled_ = true;
   bool reload_signalled_ = false;
