@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <random>
 #include <utility>
 
 namespace plantain {
@@ -16,43 +17,40 @@ constexpr Duration kLongestPause = 8ms;
 constexpr Duration kFixedPause = 1ms;
 // Mean time in the queue for a core. Waking an idle core counts too, and takes a virtual one 40 to 90 us.
 constexpr Duration kCrowded = 100us;
-// The pause grows as the square of the wait, and would equal it here. So a busy machine keeps its delay low,
-// and a full one gets large batches.
-constexpr Duration kEvenWait = 50us;
+// The pause on a full host, in such waits.
+constexpr int kGain = 12;
 // With a longer wait than this, the rounds themselves are what fills the host. So light workers make far
 // fewer, which leaves the cores to the hubs.
 constexpr Duration kStarved = 2ms;
-constexpr int kStarvedGain = 12;
 constexpr Duration kLongestStarvedPause = 50ms;
 // Fewer could be a mishap.
 constexpr unsigned kReviewsToBeStarved = 3;
-// Shares of the time that the cores stand idle. Above the first, pausing would save what nobody wants. Below
-// the last, the host is full.
-constexpr double kSpare = 2.0 / 3;
-constexpr double kBusy = 1.0 / 3;
+// If the cores stand idle for less than this share of the time, the host is full.
 constexpr double kFull = 1.0 / 16;
 
-Duration mean_wait(const CoreQueueing& recent) {
-  return recent.waited / std::max<std::int64_t>(recent.turns, 1);
-}
+// Enough at once for the inquiries and hand-overs of a failure.
+constexpr int kWakingsAtOnce = 16;
+constexpr Duration kBetweenWakings = 20ms;
 
 }  // namespace
 
-Duration longest_pause(double idle_share) {
-  const double part = idle_share < kFull ? kFull / std::max(idle_share, 1e-3)
-                                         : std::clamp((kSpare - idle_share) / (kSpare - kBusy), 0.0, 1.0);
-  return std::min(std::chrono::duration_cast<Duration>(kLongestPause * part), kLongestStarvedPause);
-}
-
-Duration next_pause(Duration pause, const CoreQueueing& recent, Duration longest) {
-  const Duration wait = std::min(mean_wait(recent), kLongestStarvedPause);
-  Duration target = wait < kCrowded ? Duration{} : std::min(wait * (wait / kEvenWait), kLongestPause);
-  target = std::min(target + kStarvedGain * std::max(wait - kStarved, Duration{}), longest);
+Duration next_pause(Duration pause, Duration wait, Duration longest) {
+  wait = std::min(wait, kLongestStarvedPause);
+  Duration target = std::min(kGain * wait, kLongestPause) + kGain * std::max(wait - kStarved, Duration{});
+  target = wait < kCrowded ? 0ns : std::min(target, longest);
   const Duration next = pause + (target - pause) / (target > pause ? 2 : 4);
   return next < kShortestPause ? Duration{} : next;
 }
 
-BatchPacer::BatchPacer(Batching batching, std::size_t full_round) : full_round_(full_round) {
+Duration longest_pause(double idle_share) {
+  if (idle_share >= 4 * kFull) return {};
+  const double part = kFull / std::max(idle_share, 1e-3);
+  return std::clamp(std::chrono::duration_cast<Duration>(kLongestPause * part), kLongestPause,
+                    kLongestStarvedPause);
+}
+
+BatchPacer::BatchPacer(Batching batching, std::size_t full_round)
+    : full_round_(full_round), cadence_(std::random_device{}()) {
   if (batching == Batching::kAlwaysWait) pause_ = kFixedPause;
   if (batching == Batching::kAdaptive) {
     statistics_ = FileDescriptor(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
@@ -69,9 +67,24 @@ void BatchPacer::note_round(Instant now, std::size_t bytes) {
 Duration BatchPacer::pause() const {
   if (last_round_ >= full_round_) return {};
   const Duration pause = may_be_late_ ? pause_ : std::min(pause_, kLongestPause);
-  const double full_rounds = bytes_per_second_ * (pause / 1.0s) / static_cast<double>(full_round_);
-  return std::chrono::duration_cast<Duration>(pause / (1 + full_rounds));
+  return std::chrono::duration_cast<Duration>(pause / (1 + full_rounds_in(pause)));
 }
+
+Instant BatchPacer::next_round(Instant began, Instant now) const {
+  Duration period = last_round_ < full_round_ ? cadence_.period() : 0ns;
+  while (full_rounds_in(period) > 1) period /= 2;
+  return period <= pause() ? now + pause() : std::max(now, cadence_.next_turn(began, period));
+}
+
+double BatchPacer::full_rounds_in(Duration time) const {
+  return bytes_per_second_ * (time / 1.0s) / static_cast<double>(full_round_);
+}
+
+bool BatchPacer::may_be_woken(Instant now) const {
+  return !is_starved() && wakings_paid_ < now + kWakingsAtOnce * kBetweenWakings;
+}
+
+void BatchPacer::note_woken(Instant now) { wakings_paid_ = std::max(wakings_paid_, now) + kBetweenWakings; }
 
 bool BatchPacer::is_starved() const { return pause_ > kLongestPause; }
 
@@ -88,17 +101,25 @@ void BatchPacer::review(Instant now) {
   const CoreQueueing total = read_queueing();
   // A worker that stays awake has few turns, and most of its rounds did not wait at all.
   const std::uint64_t turns = std::max(total.turns - last_.turns, std::exchange(rounds_since_review_, 0));
-  const CoreQueueing recent{total.waited - last_.waited, turns};
-  starved_reviews_ = mean_wait(recent) > kStarved ? starved_reviews_ + 1 : 0;
-  pause_ = next_pause(pause_, recent, allowed_pause(mean_wait(recent), now));
+  const Duration wait = (total.waited - last_.waited) / std::max<std::int64_t>(turns, 1);
   last_ = total;
-}
-
-// The host is not even looked at unless a pause is in question.
-Duration BatchPacer::allowed_pause(Duration wait, Instant now) {
-  if (wait < (bytes_per_second_ > 0 ? kCrowded : kStarved / 2)) return {};
-  const Duration longest = longest_pause(host_.idle_share(now).value_or(kBusy));
-  return is_starved() || starved_reviews_ >= kReviewsToBeStarved ? longest : std::min(longest, kLongestPause);
+  starved_reviews_ = wait > kStarved ? starved_reviews_ + 1 : 0;
+  const bool is_crowded = wait >= (bytes_per_second_ > 0 ? kCrowded : kStarved / 2);
+  (crowded_reviews_ <<= 1)[0] = is_crowded;
+  // The host is not even looked at unless a pause is in question.
+  const std::optional<double> idle =
+      is_crowded || cadence_.period() > 0ns ? host_.idle_share(now) : std::nullopt;
+  if (!idle) cadence_.stop();
+  if (idle && host_.measured() == now) {
+    // The cadence shortens the waits, so less keeps it than begins it.
+    const bool queues =
+        cadence_.period() > 0ns ? crowded_reviews_.any() : crowded_reviews_[0] && crowded_reviews_[1];
+    cadence_.review(*idle, bytes_per_second_ > 0 && queues);
+  }
+  const Duration longest = longest_pause(idle.value_or(wait > kStarved / 2 ? kFull : 1));
+  const bool may_starve = is_starved() || starved_reviews_ >= kReviewsToBeStarved;
+  pause_ =
+      next_pause(pause_, is_crowded ? wait : 0ns, may_starve ? longest : std::min(longest, kLongestPause));
 }
 
 // The file holds three numbers: nanoseconds run, nanoseconds queued, and turns on a core.

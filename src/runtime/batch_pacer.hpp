@@ -4,8 +4,11 @@
 // how long each core stood idle.
 #pragma once
 
+#include <bitset>
+
 #include "common/base/file_descriptor.hpp"
 #include "common/base/time.hpp"
+#include "runtime/cadence.hpp"
 #include "runtime/idle_meter.hpp"
 #include "runtime/settings.hpp"
 
@@ -20,8 +23,8 @@ struct CoreQueueing {
 
 // While the cores stand idle for this share of the time.
 Duration longest_pause(double idle_share);
-// The pause that should follow `pause`, given the queueing since that was chosen.
-Duration next_pause(Duration pause, const CoreQueueing& recent, Duration longest);
+// The pause that should follow `pause`, given the mean wait for a core since that was chosen.
+Duration next_pause(Duration pause, Duration wait, Duration longest);
 
 // Belongs to the thread that constructs it.
 class BatchPacer {
@@ -31,8 +34,13 @@ class BatchPacer {
   BatchPacer(Batching batching, std::size_t full_round);
 
   void note_round(Instant now, std::size_t bytes);
-  // How long to pause after the last round, if it emptied every queue.
+  // When the next round should begin, if the last one emptied every queue.
+  Instant next_round(Instant began, Instant now) const;
+  // What a full host asks for. A longer cadence takes its place.
   Duration pause() const;
+  // Whether what is urgent may end the next pause. Only so many are, or steady voice would end all batching.
+  bool may_be_woken(Instant now) const;
+  void note_woken(Instant now);
   // The host has long had too few cores for rounds as frequent as neighbours expect by themselves.
   bool is_starved() const;
   // Whether all links can bear a stated lateness (rule L9). Only then are rounds made rarer.
@@ -45,18 +53,21 @@ class BatchPacer {
 
  private:
   void review(Instant now);
-  Duration allowed_pause(Duration wait, Instant now);
+  double full_rounds_in(Duration time) const;
   CoreQueueing read_queueing() const;
 
   std::size_t full_round_;
+  Cadence cadence_;
   FileDescriptor statistics_;
   IdleMeter host_;
   CoreQueueing last_;
   Instant last_review_{};
+  Instant wakings_paid_{};
   std::size_t last_round_ = 0;
   std::size_t bytes_since_review_ = 0;
   std::uint64_t rounds_since_review_ = 0;
-  unsigned starved_reviews_ = 0;  // In a row.
+  unsigned starved_reviews_ = 0;     // In a row.
+  std::bitset<32> crowded_reviews_;  // The latest first.
   bool may_be_late_ = false;
   Duration pause_{};
   double bytes_per_second_ = 0;

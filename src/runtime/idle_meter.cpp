@@ -36,8 +36,11 @@ CoreTicks ticks_of(const cpu_set_t& cores, std::istream& statistics) {
 
 std::optional<double> IdleMeter::idle_share(Instant now) {
   if (!has_quota_) has_quota_ = has_cpu_quota();
-  if (*has_quota_) return 0;
   if (now < last_look_ + (share_ ? kPeriod : kFirstPeriod)) return share_;
+  if (*has_quota_) {
+    last_look_ = now;
+    return share_ = 0;
+  }
   cpu_set_t cores{};
   ::sched_getaffinity(0, sizeof cores, &cores);
   std::ifstream statistics("/proc/stat");

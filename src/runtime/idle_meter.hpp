@@ -27,6 +27,8 @@ class IdleMeter {
   // From 0 to 1, lately, for the calling thread. It measures only while it is asked, so at first it is null.
   // Cores that cannot be seen, or that a quota withholds, count as full.
   std::optional<double> idle_share(Instant now);
+  // When it last looked.
+  Instant measured() const { return last_look_; }
 
  private:
   Instant last_look_ = Instant::min();

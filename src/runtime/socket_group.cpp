@@ -40,21 +40,44 @@ Program load_sender() {
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, in_ip_header(40)), BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0)};
 }
 
+// The DSCP is four bits further left in IPv6 than in IPv4.
+Program load_inlet() {
+  return {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, in_ip_header(0)),
+          BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, 0x6000, 0, 1),
+          BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 4),
+          BPF_STMT(BPF_ALU | BPF_AND | BPF_K, 0xff & ~kEcnBits),
+          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, outer_tos(TrafficClass::kExpedited), 0, 2),
+          BPF_STMT(BPF_LD | BPF_IMM, raw(Inlet::kExpedited)),
+          BPF_STMT(BPF_JMP | BPF_JA, 1),
+          BPF_STMT(BPF_LD | BPF_IMM, raw(Inlet::kOrdinary))};
+}
+
+Program load_random() {
+  return {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, std::uint32_t(SKF_AD_OFF + SKF_AD_RANDOM))};
+}
+
+// Splits each place so far into `parts`, and picks one by what `choice` loads.
+void subdivide(Program& code, std::uint32_t parts, const Program& choice) {
+  if (parts == 1) return;
+  code.insert(code.end(), {BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, parts), BPF_STMT(BPF_MISC | BPF_TAX, 0)});
+  code.insert(code.end(), choice.begin(), choice.end());
+  code.insert(code.end(),
+              {BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, parts), BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0)});
+}
+
 // The program returns a socket's place among all that share the port, in the order of their binding.
 void steer(const UdpSocket& socket, const GroupOptions& options, std::uint32_t sockets_each) {
   Program code = options.steering == Steering::kByLane ? load_lane() : load_sender();
-  code.insert(
-      code.end(),
-      {BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, options.workers),
-       BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, sockets_each), BPF_STMT(BPF_MISC | BPF_TAX, 0),
-       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, std::uint32_t(SKF_AD_OFF + SKF_AD_RANDOM)),
-       BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, sockets_each), BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
-       BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, options.follows_pulse_socket), BPF_STMT(BPF_RET | BPF_A, 0)});
+  code.push_back(BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, options.workers));
+  subdivide(code, options.inlets, load_inlet());
+  subdivide(code, sockets_each, load_random());
   if (options.follows_pulse_socket) {
     code.insert(code.begin(), {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(DatagramHeader, kind)),
                                BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, raw(DatagramKind::kPulse), 0, 1),
                                BPF_STMT(BPF_RET | BPF_K, 0)});
+    code.push_back(BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, 1));
   }
+  code.push_back(BPF_STMT(BPF_RET | BPF_A, 0));
   const sock_fprog program{static_cast<std::uint16_t>(code.size()), code.data()};
   checked(::setsockopt(socket.descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
           "cannot share a port between sockets");
@@ -84,16 +107,17 @@ SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options)
       asked_bytes_(options.buffer_bytes),
       stale_(options.stale),
       least_wait_(seeming_wait()) {
-  UdpOptions each{.buffer_bytes = options.buffer_bytes,
-                  .coalesce = options.coalesce,
-                  .read_tos = options.steering == Steering::kByLane,
-                  .share_port = options.worker > 0 || options.follows_pulse_socket,
-                  .stamp_arrivals = true,
-                  .count_drops = options.steering == Steering::kByLane};
+  UdpOptions each{
+      .buffer_bytes = options.buffer_bytes,
+      .coalesce = options.coalesce,
+      .read_tos = options.steering == Steering::kByLane,
+      .share_port = options.worker > 0 || options.inlet != Inlet::kOrdinary || options.follows_pulse_socket,
+      .stamp_arrivals = true,
+      .count_drops = options.steering == Steering::kByLane};
   // The port's first socket shares with nobody, and so finds out if another program has it.
   sockets_.emplace_back(local, each);
   const std::size_t count = socket_count_for(receive_buffer_bytes());
-  if (count * options.workers == 1 && !options.follows_pulse_socket) return;
+  if (count * options.workers * options.inlets == 1 && !options.follows_pulse_socket) return;
 
   local = local_endpoint();
   sockets_.clear();

@@ -17,6 +17,11 @@ inline constexpr Duration kLongestWait = 1500ms;
 // What decides which worker gets a datagram.
 enum class Steering : std::uint8_t { kByLane, kBySender };
 
+// A worker has a group for each at the data port, so that what is expedited can wake it from a pause. They go
+// by the outer DSCP, like an underlay's queues, so a class's polls stay behind its data.
+enum class Inlet : std::uint8_t { kOrdinary, kExpedited };
+inline constexpr unsigned kInlets = 2;
+
 struct GroupOptions {
   int buffer_bytes = UdpOptions{}.buffer_bytes;
   bool coalesce = false;
@@ -26,6 +31,8 @@ struct GroupOptions {
   Counter* stale =
       nullptr;  // If given, messages that are too late to be of use are counted there, and dropped.
   bool follows_pulse_socket = false;  // Which was bound to the port first, and gets the pulses.
+  Inlet inlet = Inlet::kOrdinary;     // A worker's groups must be made in this order.
+  unsigned inlets = 1;
 };
 
 class SocketGroup {

@@ -13,13 +13,20 @@ std::optional<SocketGroup> source_port_for(unsigned worker, const DataPlaneSetti
                                          GroupOptions{settings.socket_buffer_bytes});
 }
 
+SocketGroup open_inlet(Inlet inlet, unsigned worker, const DataPlaneSettings& settings,
+                       IoCounters& counters) {
+  return SocketGroup(
+      endpoint_of(settings.listen, Channel::kData),
+      {settings.socket_buffer_bytes, settings.udp_gro, worker, settings.workers, Steering::kByLane,
+       &counters[IoEvent::kStale], settings.has_pulse_socket, inlet, kInlets});
+}
+
 }  // namespace
 
 UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoCounters& counters,
                          UnderlaySender::SizeListener on_smaller_size)
-    : socket_(endpoint_of(settings.listen, Channel::kData),
-              {settings.socket_buffer_bytes, settings.udp_gro, worker, settings.workers, Steering::kByLane,
-               &counters[IoEvent::kStale], settings.has_pulse_socket}),
+    : inlets_{open_inlet(Inlet::kOrdinary, worker, settings, counters),
+              open_inlet(Inlet::kExpedited, worker, settings, counters)},
       own_source_port_(source_port_for(worker, settings)),
       sender_(own_source_port_ ? *own_source_port_ : socket_, counters, std::move(on_smaller_size),
               settings.udp_gso) {
@@ -28,7 +35,7 @@ UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoC
 }
 
 Instant UdpUnderlay::end_round(const RoundEnd& round) {
-  socket_.make_room_for(round.bytes_per_second);
+  for (SocketGroup& inlet : inlets_) inlet.make_room_for(round.bytes_per_second);
   return kNever;
 }
 

@@ -12,15 +12,16 @@ class UdpUnderlay final : public Underlay {
   UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoCounters& counters,
               UnderlaySender::SizeListener on_smaller_size);
 
-  int descriptor() const override { return socket_.descriptor(); }
-  Received receive(ReceiveBatch& batch) override { return socket_.receive(batch); }
+  int descriptor(Inlet inlet) const override { return inlets_[raw(inlet)].descriptor(); }
+  Received receive(Inlet inlet, ReceiveBatch& batch) override { return inlets_[raw(inlet)].receive(batch); }
   void send(const Burst& burst) override { sender_.send(burst); }
   Instant end_round(const RoundEnd& round) override;
-  std::uint64_t drops() const override { return socket_.drops(); }
+  std::uint64_t drops() const override { return inlets_[0].drops() + inlets_[1].drops(); }
   int receive_buffer_bytes() const override { return socket_.receive_buffer_bytes(); }
 
  private:
-  SocketGroup socket_;
+  std::array<SocketGroup, kInlets> inlets_;
+  SocketGroup& socket_ = inlets_[raw(Inlet::kOrdinary)];
   std::optional<SocketGroup> own_source_port_;
   UnderlaySender sender_;
 };

@@ -3,7 +3,7 @@
 
 #include "common/base/ids.hpp"
 #include "common/base/time.hpp"
-#include "runtime/udp_socket.hpp"
+#include "runtime/socket_group.hpp"
 
 namespace plantain {
 
@@ -27,9 +27,9 @@ class Underlay {
   virtual ~Underlay() = default;
 
   // Polls as readable while messages wait.
-  virtual int descriptor() const = 0;
+  virtual int descriptor(Inlet inlet) const = 0;
   // The messages may lie in `batch`, and need not name their senders.
-  virtual Received receive(ReceiveBatch& batch) = 0;
+  virtual Received receive(Inlet inlet, ReceiveBatch& batch) = 0;
   // Never blocks. The burst's bytes last only for the call.
   virtual void send(const Burst& burst) = 0;
   // Returns when the next round must begin even if nothing arrives, if ever.

@@ -120,7 +120,7 @@ void Worker::run() {
     pacer.note_round(now, round_had_data_ ? round_bytes_ : 0);
     heap.note_round(forwarder_.counters(), now);
     const bool goes_on = idle.stays_awake(now, round_had_data_) || ready != Sources{};
-    const Duration pause = goes_on ? 0ns : pacer.pause();
+    const Duration pause = goes_on ? 0ns : pacer.next_round(began, now) - now;
     const RoundEnd round{pacer.bytes_per_second(), pause};
     access_.end_round(round, gate_.is_rationing(now));
     const Instant next_send = wiring_.underlay->end_round(round);
@@ -128,19 +128,28 @@ void Worker::run() {
     // The device stamps no packet, so only a missed round can show that its packets are old.
     if (settings_.tun) wake = std::min(wake, now + kReviewInterval);
     sleep = std::max(wake - now, Duration{});
-    is_short_of_cpu = pacer.is_starved() || backlog_.is_behind();
+    is_short_of_cpu = pacer.is_starved() || std::ranges::any_of(backlogs_, &BacklogWatch::is_behind);
     const Duration late = is_short_of_cpu ? std::max(now - std::min(oldest_read_, began), pause) : 0ns;
     if (lateness_.note_round(now, late, std::max(wake, now + pause))) mail_.verdicts.ring();
     if (pause > 0ns) {
       counters_[IoEvent::kBatchWaits].add();
-      std::this_thread::sleep_for(pause);
+      if (pause_until(now + pause, pacer.may_be_woken(now))) pacer.note_woken(now);
     }
   }
 }
 
+// Returns whether something urgent has cut the pause short.
+bool Worker::pause_until(Instant end, bool may_be_woken) {
+  std::array<pollfd, 2> urgent{
+      {{wiring_.underlay->descriptor(Inlet::kExpedited), POLLIN}, {tasks_.descriptor(), POLLIN}}};
+  const timespec timeout = timeout_until(end, Instant::clock::now());
+  return ::ppoll(urgent.data(), may_be_woken ? urgent.size() : 0, &timeout, nullptr) > 0;
+}
+
 // Adds to `ready`.
 void Worker::wait_for_work(Instant due, Sources& ready) {
-  std::array<pollfd, kSources> sources{{{wiring_.underlay->descriptor(), POLLIN},
+  std::array<pollfd, kSources> sources{{{wiring_.underlay->descriptor(Inlet::kExpedited), POLLIN},
+                                        {wiring_.underlay->descriptor(Inlet::kOrdinary), POLLIN},
                                         {access_.descriptor(Access::Way::kPort), POLLIN},
                                         {access_.descriptor(Access::Way::kTun), POLLIN},
                                         {tasks_.descriptor(), POLLIN}}};
@@ -152,8 +161,8 @@ void Worker::wait_for_work(Instant due, Sources& ready) {
 // Reads the ready source whose turn it is, and clears it if it is now empty. Returns the time afterwards.
 Instant Worker::serve(Sources& ready, Instant began) {
   const std::size_t source = turns_.next(ready).value_or(kTasks);
-  if (source == kLinks) {
-    ready[source] = read_links();
+  if (source == kLinks || source == kExpedited) {
+    ready[source] = read_links(source == kLinks ? Inlet::kOrdinary : Inlet::kExpedited);
   } else if (source == kTasks) {
     ready[source] = false;
     const std::vector<WorkerMail::Task> tasks = tasks_.take_all();
@@ -168,13 +177,14 @@ Instant Worker::serve(Sources& ready, Instant began) {
 }
 
 // The table is taken after the read, so it is at least as new as any session that the datagrams name.
-bool Worker::read_links() {
-  const Received received = wiring_.underlay->receive(batch_);
+bool Worker::read_links(Inlet inlet) {
+  BacklogWatch& backlog = backlogs_[raw(inlet)];
+  const Received received = wiring_.underlay->receive(inlet, batch_);
   const Instant now = Instant::clock::now();
   catch_up_forwarder(now);
   if (received.follows_drops) forwarder_.note_socket_drop();
   if (received.waited > kLateWait) forwarder_.note_overflow();
-  if (backlog_.note_read(received.waited, received.has_more, now)) forwarder_.note_behind();
+  if (backlog.note_read(received.waited, received.has_more, now)) forwarder_.note_behind();
   for (const ReceivedMessage& message : received.messages) {
     round_bytes_ += message.bytes.size() + kMessageOverhead;
     round_had_data_ |= message.bytes.size() >= sizeof(DatagramHeader) &&
@@ -182,7 +192,7 @@ bool Worker::read_links() {
     const Duration waited =
         std::max(received.waited + (received.messages.back().arrival - message.arrival), Duration{});
     oldest_read_ = std::min(oldest_read_, now - waited);
-    if (backlog_.is_hopeless(waited)) {
+    if (backlog.is_hopeless(waited)) {
       counters_[IoEvent::kStale].add();
       forwarder_.note_socket_drop();
       continue;
@@ -227,7 +237,7 @@ void Worker::look_for_overflow() {
   const std::uint64_t drops = wiring_.underlay->drops();
   if (std::exchange(socket_drops_, drops) == drops) return;
   forwarder_.note_overflow();
-  backlog_.note_overflow();
+  for (BacklogWatch& backlog : backlogs_) backlog.note_overflow();
 }
 
 void Worker::catch_up_forwarder(Instant now) {

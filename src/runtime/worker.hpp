@@ -44,14 +44,15 @@ class Worker final : ForwarderShell {
   const WorkerLateness& lateness() const { return lateness_; }
 
  private:
-  enum Source { kLinks, kAccessPort, kTun, kTasks, kSources };
+  enum Source { kExpedited, kLinks, kAccessPort, kTun, kTasks, kSources };
   using Sources = std::array<bool, kSources>;
 
   WorkerWiring wire(unsigned index, const RewireWorker& rewire);
   void run();
   void wait_for_work(Instant due, Sources& ready);
+  bool pause_until(Instant end, bool may_be_woken);
   Instant serve(Sources& ready, Instant began);
-  bool read_links();
+  bool read_links(Inlet inlet);
   bool read_access(Access::Way way, Instant now);
   std::uint64_t packets_handled() const;
   bool drop_what_waits_in_tun();
@@ -73,7 +74,7 @@ class Worker final : ForwarderShell {
   Forwarder forwarder_;
   ReceiveBatch batch_;
   FairTurns<kSources> turns_;
-  BacklogWatch backlog_;
+  std::array<BacklogWatch, kInlets> backlogs_;
   IntakeGate gate_;
   WorkerLateness lateness_;
   Instant oldest_read_ = kNever;  // When the first of this round's datagrams arrived.

@@ -15,7 +15,7 @@ namespace {
 
 Duration settle(Duration pause, Duration wait_for_core, double idle_share = 0.2) {
   for (int review = 0; review < 30; ++review)
-    pause = next_pause(pause, {wait_for_core * 100, 100}, longest_pause(idle_share));
+    pause = next_pause(pause, wait_for_core, longest_pause(idle_share));
   return pause;
 }
 

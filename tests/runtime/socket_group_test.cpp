@@ -5,6 +5,7 @@
 #include <deque>
 #include <thread>
 
+#include "core/wire/datagram.hpp"
 #include "runtime/loopback.hpp"
 
 namespace plantain {
@@ -51,6 +52,37 @@ TEST(SocketGroup, KeepsASendersOrderWhileItIsRead) {
   }
   EXPECT_EQ(next, kCount);
   EXPECT_EQ(out_of_order, 0);
+}
+
+TEST(SocketGroup, GivesEachWorkerWhatIsExpeditedApart) {
+  constexpr unsigned kWorkers = 3;
+  for (const int buffer_bytes : {kStockLimit, 4 << 20}) {
+    std::deque<SocketGroup> groups;
+    for (unsigned place = 0; place < kWorkers * kInlets; ++place) {
+      groups.emplace_back(groups.empty() ? any_loopback_port() : groups.front().local_endpoint(),
+                          GroupOptions{.buffer_bytes = buffer_bytes,
+                                       .worker = place / kInlets,
+                                       .workers = kWorkers,
+                                       .steering = Steering::kByLane,
+                                       .inlet = Inlet(place % kInlets),
+                                       .inlets = kInlets});
+    }
+    UdpSocket sender(any_loopback_port());
+    for (unsigned lane = 0; lane < kLanes; ++lane) {
+      for (const TrafficClass each :
+           {TrafficClass::kDefault, TrafficClass::kExpedited, TrafficClass::kAssured}) {
+        Bytes datagram(100);
+        store(datagram.data(), DatagramHeader{.kind = data_kind(lane, each)});
+        sender.send({groups.front().local_endpoint(), {}, std::uint8_t(outer_tos(each) | (lane & kEcnBits))},
+                    datagram);
+        SocketGroup& group = groups[lane % kWorkers * kInlets + (each == TrafficClass::kExpedited ? 1 : 0)];
+        ASSERT_TRUE(becomes_readable(group.descriptor()));
+        int count = 0;
+        drain(group, [&](const ReceivedMessage&) { ++count; });
+        EXPECT_EQ(count, 1);
+      }
+    }
+  }
 }
 
 TEST(SocketGroup, CountsWhatEvenAllItsSocketsCannotHold) {

@@ -13,8 +13,8 @@ class EmulatedUnderlay final : public Underlay {
                    std::uint64_t seed)
       : real_(std::move(real)), conditions_(ConditionsFile::open(conditions_file)), random_(seed) {}
 
-  int descriptor() const override { return real_->descriptor(); }
-  Received receive(ReceiveBatch& batch) override { return real_->receive(batch); }
+  int descriptor(Inlet inlet) const override { return real_->descriptor(inlet); }
+  Received receive(Inlet inlet, ReceiveBatch& batch) override { return real_->receive(inlet, batch); }
   void send(const Burst& burst) override;
   Instant end_round(const RoundEnd& round) override;
   std::uint64_t drops() const override { return real_->drops(); }
