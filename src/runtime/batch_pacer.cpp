@@ -25,6 +25,9 @@ constexpr Duration kStarved = 2ms;
 constexpr Duration kLongestStarvedPause = 50ms;
 // Fewer could be a mishap.
 constexpr unsigned kReviewsToBeStarved = 3;
+// A hub gets no more of a swamped host than any other worker, so it takes many turns to read its backlog.
+constexpr int kTurnsOfAHub = 20;
+constexpr Duration kLongestForeseen = 400ms;
 // If the cores stand idle for less than this share of the time, the host is full.
 constexpr double kFull = 1.0 / 16;
 
@@ -116,8 +119,10 @@ void BatchPacer::review(Instant now) {
         cadence_.period() > 0ns ? crowded_reviews_.any() : crowded_reviews_[0] && crowded_reviews_[1];
     cadence_.review(*idle, bytes_per_second_ > 0 && queues);
   }
-  const Duration longest = longest_pause(idle.value_or(wait > kStarved / 2 ? kFull : 1));
-  const bool may_starve = is_starved() || starved_reviews_ >= kReviewsToBeStarved;
+  const bool is_swamped = wait > kStarved && bytes_per_second_ > 0 && is_run_queue_long();
+  foreseen_lateness_ = is_swamped ? std::min(kTurnsOfAHub * (wait - kStarved), kLongestForeseen) : 0ns;
+  const Duration longest = longest_pause(is_swamped ? 0 : idle.value_or(1));
+  const bool may_starve = is_swamped || is_starved() || starved_reviews_ >= kReviewsToBeStarved;
   pause_ =
       next_pause(pause_, is_crowded ? wait : 0ns, may_starve ? longest : std::min(longest, kLongestPause));
 }

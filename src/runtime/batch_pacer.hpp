@@ -43,6 +43,8 @@ class BatchPacer {
   void note_woken(Instant now);
   // The host has long had too few cores for rounds as frequent as neighbours expect by themselves.
   bool is_starved() const;
+  // How late the busiest workers of this host must be expected to answer, before they can say so themselves.
+  Duration foreseen_lateness() const { return foreseen_lateness_; }
   // Whether all links can bear a stated lateness (rule L9). Only then are rounds made rarer.
   void allow_lateness(bool is_allowed) { may_be_late_ = is_allowed; }
   // For how long a round may read beyond the usual, so that a starved hub's batches grow too.
@@ -70,6 +72,7 @@ class BatchPacer {
   std::bitset<32> crowded_reviews_;  // The latest first.
   bool may_be_late_ = false;
   Duration pause_{};
+  Duration foreseen_lateness_{};
   double bytes_per_second_ = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "runtime/idle_meter.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <fstream>
@@ -15,7 +17,17 @@ constexpr Duration kFirstPeriod = 100ms;
 constexpr Duration kPeriod = 400ms;
 constexpr Duration kOutOfDate = 2s;
 
+// Threads for each core.
+constexpr long kLongQueue = 10;
+constexpr long kUsualQueue = 2;
+
 enum Column { kUser, kNice, kSystem, kIdle, kIoWait, kInterrupts, kSoftInterrupts, kStolen, kColumns };
+
+cpu_set_t own_cores() {
+  cpu_set_t cores{};
+  ::sched_getaffinity(0, sizeof cores, &cores);
+  return cores;
+}
 
 }  // namespace
 
@@ -34,6 +46,19 @@ CoreTicks ticks_of(const cpu_set_t& cores, std::istream& statistics) {
   return ticks;
 }
 
+bool is_run_queue_long(std::istream& load, long own_cores, long all_cores) {
+  double average = 0;
+  long runnable = 0;
+  load >> average >> average >> average >> runnable;
+  return runnable > kLongQueue * own_cores + kUsualQueue * (all_cores - own_cores);
+}
+
+bool is_run_queue_long() {
+  const cpu_set_t cores = own_cores();
+  std::ifstream load("/proc/loadavg");
+  return is_run_queue_long(load, CPU_COUNT(&cores), ::sysconf(_SC_NPROCESSORS_ONLN));
+}
+
 std::optional<double> IdleMeter::idle_share(Instant now) {
   if (!has_quota_) has_quota_ = has_cpu_quota();
   if (now < last_look_ + (share_ ? kPeriod : kFirstPeriod)) return share_;
@@ -41,10 +66,8 @@ std::optional<double> IdleMeter::idle_share(Instant now) {
     last_look_ = now;
     return share_ = 0;
   }
-  cpu_set_t cores{};
-  ::sched_getaffinity(0, sizeof cores, &cores);
   std::ifstream statistics("/proc/stat");
-  const CoreTicks ticks = ticks_of(cores, statistics);
+  const CoreTicks ticks = ticks_of(own_cores(), statistics);
   const auto passed = static_cast<double>(std::max<std::int64_t>(ticks.all - last_.all, 1));
   share_ = std::clamp(static_cast<double>(ticks.idle - last_.idle) / passed, 0.0, 1.0);
   if (now > last_look_ + kOutOfDate) share_.reset();

@@ -22,6 +22,12 @@ struct CoreTicks {
 // From the text of /proc/stat.
 CoreTicks ticks_of(const cpu_set_t& cores, std::istream& statistics);
 
+// From the text of /proc/loadavg, which counts the threads of the whole host.
+bool is_run_queue_long(std::istream& load, long own_cores, long all_cores);
+// Whether very many threads want the calling thread's cores at this moment. Unlike the idle share, that is
+// known at once.
+bool is_run_queue_long();
+
 class IdleMeter {
  public:
   // From 0 to 1, lately, for the calling thread. It measures only while it is asked, so at first it is null.

@@ -130,7 +130,8 @@ void Worker::run() {
     sleep = std::max(wake - now, Duration{});
     is_short_of_cpu = pacer.is_starved() || std::ranges::any_of(backlogs_, &BacklogWatch::is_behind);
     const Duration late = is_short_of_cpu ? std::max(now - std::min(oldest_read_, began), pause) : 0ns;
-    if (lateness_.note_round(now, late, std::max(wake, now + pause))) mail_.verdicts.ring();
+    if (lateness_.note_round(now, std::max(late, pacer.foreseen_lateness()), std::max(wake, now + pause)))
+      mail_.verdicts.ring();
     if (pause > 0ns) {
       counters_[IoEvent::kBatchWaits].add();
       if (pause_until(now + pause, pacer.may_be_woken(now))) pacer.note_woken(now);

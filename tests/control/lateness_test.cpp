@@ -36,6 +36,19 @@ TEST_P(StatedLateness, ExcusesASilenceOfThatLength) {
   for (const LinkChanged& change : net[0].seen<LinkChanged>()) EXPECT_NE(change.cause, LinkCause::kSilence);
 }
 
+TEST_P(StatedLateness, ExcusesASilenceThatIsJudgedInTheSameMoment) {
+  lose_data(true);
+  const Duration verdict = until(LinkStatus::kSuspect);
+  FakeNetwork twin{2, {{0, 1}}};
+  twin.carries_data = true;
+  twin.start_all();
+  twin.lose = net.lose;
+  // The far end's word takes a step to come.
+  twin.run(verdict - (GetParam() == 0 ? 1ms : 2ms));
+  twin[GetParam()].lateness = 400ms;
+  EXPECT_GE(twin.run_until([&] { return twin[0].status(1) == LinkStatus::kSuspect; }, 1s), 400ms);
+}
+
 TEST_P(StatedLateness, CostsOutALongerOneButWithdrawsTheLinkOnlyOnceItIsOver) {
   state(200ms);
   lose_data(true);

@@ -47,6 +47,17 @@ TEST(IdleMeter, CountsOnlyTheCoresThatMayBeUsed) {
   EXPECT_EQ(ticks.all, 172);
 }
 
+TEST(IdleMeter, TakesOnlyAQueueThatOtherCoresCannotExplainForItsOwn) {
+  const auto is_long = [](const char* text, long own_cores) {
+    std::istringstream load(text);
+    return is_run_queue_long(load, own_cores, 32);
+  };
+  EXPECT_TRUE(is_long("0.10 0.20 0.30 200/1800 4242\n", 4));
+  EXPECT_FALSE(is_long("0.10 0.20 0.30 200/1800 4242\n", 32));
+  EXPECT_FALSE(is_long("300.00 300.00 300.00 60/1800 4242\n", 1));
+  EXPECT_FALSE(is_long("", 1));
+}
+
 TEST(IdleMeter, FindsACoreFullThatItsThreadKeepsBusy) {
   std::thread([] {
     cpu_set_t core{};

@@ -182,6 +182,7 @@ void Adjacency::hear_verdict(const LinkVerdict& verdict, Instant now) {
   if (!session_ || verdict.epoch != session_->channel.session()->epoch) return;
   const bool was_silent = standing_.liveness() >= Liveness::kSilent || status() == LinkStatus::kSuspect;
   standing_.hear(verdict, now);
+  if (!was_silent) session_->lateness_allowed_for = lateness();
   session_->findings.hear(verdict, now);
   // If only this direction is cut, the goodbye may be the neighbour's only way to learn of it.
   if (is_dead()) return leave(now, LinkCause::kSilence);
@@ -339,8 +340,11 @@ Instant Adjacency::end_of_hesitation() const {
   const bool hesitates = (status() == LinkStatus::kUp || status() == LinkStatus::kLossy) &&
                          standing_.liveness() >= Liveness::kSilent;
   if (!hesitates) return kNever;
-  return std::clamp(session_->findings.far_alarm_until(), standing_.silent_since() + context_.hesitation,
-                    standing_.silent_since() + kLongestFalseAlarm);
+  // Rule L9. A starved worker is slow to take its verdict back.
+  const Instant since =
+      standing_.silent_since() + std::max(lateness() - session_->lateness_allowed_for, Duration{});
+  return std::clamp(session_->findings.far_alarm_until(), since + context_.hesitation,
+                    since + kLongestFalseAlarm);
 }
 
 void Adjacency::set_status(LinkStatus next, LinkCause cause, Instant now) {

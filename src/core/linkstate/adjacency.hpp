@@ -115,7 +115,8 @@ class Adjacency {
     LinkFindings findings;
     FailureProof proof{};  // With which it became suspect.
     PulseWatch pulses;
-    std::uint8_t lateness = 0;  // The step of this router's workers.
+    Duration lateness_allowed_for{};  // By the verdict of silence.
+    std::uint8_t lateness = 0;        // The step of this router's workers.
     bool same_wiring = false;
     bool synced = false;
     bool status_due = false;
