@@ -17,18 +17,20 @@ constexpr Duration kLongestPause = 8ms;
 constexpr Duration kFixedPause = 1ms;
 // Mean time in the queue for a core. Waking an idle core counts too, and takes a virtual one 40 to 90 us.
 constexpr Duration kCrowded = 100us;
-// The pause on a full host, in such waits.
-constexpr int kGain = 12;
+// On a nearly full host the pause grows as the square of the wait, and would equal it here.
+constexpr Duration kEvenWait = 50us;
 // With a longer wait than this, the rounds themselves are what fills the host. So light workers make far
 // fewer, which leaves the cores to the hubs.
 constexpr Duration kStarved = 2ms;
+constexpr int kStarvedGain = 12;
 constexpr Duration kLongestStarvedPause = 50ms;
 // Fewer could be a mishap.
 constexpr unsigned kReviewsToBeStarved = 3;
 // A hub gets no more of a swamped host than any other worker, so it takes many turns to read its backlog.
 constexpr int kTurnsOfAHub = 20;
 constexpr Duration kLongestForeseen = 400ms;
-// If the cores stand idle for less than this share of the time, the host is full.
+// Shares of the time that the cores stand idle. Above the first, the cadence is enough.
+constexpr double kNearlyFull = 1.0 / 4;
 constexpr double kFull = 1.0 / 16;
 
 // Enough at once for the inquiries and hand-overs of a failure.
@@ -39,14 +41,14 @@ constexpr Duration kBetweenWakings = 20ms;
 
 Duration next_pause(Duration pause, Duration wait, Duration longest) {
   wait = std::min(wait, kLongestStarvedPause);
-  Duration target = std::min(kGain * wait, kLongestPause) + kGain * std::max(wait - kStarved, Duration{});
-  target = wait < kCrowded ? 0ns : std::min(target, longest);
+  Duration target = wait < kCrowded ? Duration{} : std::min(wait * (wait / kEvenWait), kLongestPause);
+  target = std::min(target + kStarvedGain * std::max(wait - kStarved, Duration{}), longest);
   const Duration next = pause + (target - pause) / (target > pause ? 2 : 4);
   return next < kShortestPause ? Duration{} : next;
 }
 
 Duration longest_pause(double idle_share) {
-  if (idle_share >= 4 * kFull) return {};
+  if (idle_share >= kNearlyFull) return {};
   const double part = kFull / std::max(idle_share, 1e-3);
   return std::clamp(std::chrono::duration_cast<Duration>(kLongestPause * part), kLongestPause,
                     kLongestStarvedPause);
@@ -108,16 +110,14 @@ void BatchPacer::review(Instant now) {
   last_ = total;
   starved_reviews_ = wait > kStarved ? starved_reviews_ + 1 : 0;
   const bool is_crowded = wait >= (bytes_per_second_ > 0 ? kCrowded : kStarved / 2);
-  (crowded_reviews_ <<= 1)[0] = is_crowded;
+  crowded_reviews_ = is_crowded ? crowded_reviews_ + 1 : 0;
   // The host is not even looked at unless a pause is in question.
   const std::optional<double> idle =
       is_crowded || cadence_.period() > 0ns ? host_.idle_share(now) : std::nullopt;
-  if (!idle) cadence_.stop();
-  if (idle && host_.measured() == now) {
-    // The cadence shortens the waits, so less keeps it than begins it.
-    const bool queues =
-        cadence_.period() > 0ns ? crowded_reviews_.any() : crowded_reviews_[0] && crowded_reviews_[1];
-    cadence_.review(*idle, bytes_per_second_ > 0 && queues);
+  if (!idle) {
+    cadence_.stop();
+  } else if (host_.measured() == now) {
+    cadence_.review({*idle, host_.switch_rate(), crowded_reviews_ > 1});
   }
   const bool is_swamped = wait > kStarved && bytes_per_second_ > 0 && is_run_queue_long();
   foreseen_lateness_ = is_swamped ? std::min(kTurnsOfAHub * (wait - kStarved), kLongestForeseen) : 0ns;

@@ -1,10 +1,8 @@
 // Decides how long a worker pauses to let a batch fill. A wake-up and a send cost the same for one packet
 // as for a hundred, so on a crowded machine waiting saves more time than it takes. With a core to spare
 // it only adds delay. The kernel knows which holds: it counts how long each thread queued for a core, and
-// how long each core stood idle.
+// how long each core stood idle. A busy host gets a steady Cadence, and a nearly full one longer pauses.
 #pragma once
-
-#include <bitset>
 
 #include "common/base/file_descriptor.hpp"
 #include "common/base/time.hpp"
@@ -68,8 +66,8 @@ class BatchPacer {
   std::size_t last_round_ = 0;
   std::size_t bytes_since_review_ = 0;
   std::uint64_t rounds_since_review_ = 0;
-  unsigned starved_reviews_ = 0;     // In a row.
-  std::bitset<32> crowded_reviews_;  // The latest first.
+  unsigned starved_reviews_ = 0;  // In a row.
+  unsigned crowded_reviews_ = 0;
   bool may_be_late_ = false;
   Duration pause_{};
   Duration foreseen_lateness_{};

@@ -8,22 +8,26 @@ namespace plantain {
 namespace {
 
 constexpr Duration kLongestPeriod = 4400us;
-constexpr Duration kShortestPeriod = kLongestPeriod / 4;
-// Shares of the time that the cores stand idle. They are further apart than one step moves the load.
-constexpr double kLengthenBelow = 0.5;
-constexpr double kShortenAbove = 0.7;
+// A shorter one saves few rounds.
+constexpr Duration kShortestPeriod = kLongestPeriod / 2;
+// Each pair is further apart than one step moves its measure. A host that seldom switches threads is busy
+// with something that fewer rounds would not relieve.
+constexpr Crowding kToLengthen{.idle_share = 0.5, .switch_rate = 4000};
+constexpr Crowding kToKeep{.idle_share = 0.7, .switch_rate = 1500};
 // Workers that share one are woken by the same interrupt, and find the caches warm. But they run in no
 // certain order.
 constexpr int kPlaces = 4;
 
+bool exceeds(const Crowding& host, const Crowding& limit) {
+  return host.idle_share < limit.idle_share && host.switch_rate > limit.switch_rate;
+}
+
 }  // namespace
 
-void Cadence::review(double idle_share, bool queues_for_a_core) {
-  if (idle_share > kShortenAbove || !queues_for_a_core) {
+void Cadence::review(const Crowding& host) {
+  if (!exceeds(host, kToKeep)) {
     period_ = period_ > kShortestPeriod ? period_ / 2 : 0ns;
-  } else if (idle_share < kLengthenBelow / 2) {
-    period_ = kLongestPeriod;
-  } else if (idle_share < kLengthenBelow) {
+  } else if (exceeds(host, kToLengthen) && (host.has_queued || period_ > 0ns)) {
     period_ = std::clamp(2 * period_, kShortestPeriod, kLongestPeriod);
   }
 }

@@ -7,12 +7,19 @@
 
 namespace plantain {
 
+// Lately, of the cores that a worker may use.
+struct Crowding {
+  double idle_share = 1;
+  double switch_rate = 0;   // Each second and core.
+  bool has_queued = false;  // The worker itself, for one of them.
+};
+
 class Cadence {
  public:
   explicit Cadence(unsigned place) : place_(place) {}
 
-  // With each new measure of the share of the time that the cores stand idle. It takes one step.
-  void review(double idle_share, bool queues_for_a_core);
+  // Takes one step with each new measure.
+  void review(const Crowding& host);
   void stop() { period_ = {}; }
   // Zero with CPU to spare.
   Duration period() const { return period_; }

@@ -12,7 +12,8 @@
 namespace plantain {
 namespace {
 
-// The kernel counts in steps of 10 ms, and a look costs as much as two rounds.
+constexpr double kTicksPerSecond = 100;
+// The kernel counts in whole ticks, and a look costs as much as two rounds.
 constexpr Duration kFirstPeriod = 100ms;
 constexpr Duration kPeriod = 400ms;
 constexpr Duration kOutOfDate = 2s;
@@ -21,7 +22,7 @@ constexpr Duration kOutOfDate = 2s;
 constexpr long kLongQueue = 10;
 constexpr long kUsualQueue = 2;
 
-enum Column { kUser, kNice, kSystem, kIdle, kIoWait, kInterrupts, kSoftInterrupts, kStolen, kColumns };
+enum Column { kUser, kNice, kSystem, kIdle, kIoWait, kInterrupts, kSoftInterrupts, kColumns };
 
 cpu_set_t own_cores() {
   cpu_set_t cores{};
@@ -33,7 +34,9 @@ cpu_set_t own_cores() {
 
 CoreTicks ticks_of(const cpu_set_t& cores, std::istream& statistics) {
   CoreTicks ticks;
-  for (std::string line; std::getline(statistics, line) && line.starts_with("cpu");) {
+  for (std::string line; std::getline(statistics, line);) {
+    if (line.starts_with("ctxt ")) ticks.switches = std::strtoll(&line[4], nullptr, 10);
+    if (!line.starts_with("cpu")) continue;
     char* next = &line[3];
     if (*next == ' ') continue;  // The sum of all.
     const std::size_t core = std::strtoul(next, &next, 10);
@@ -61,16 +64,14 @@ bool is_run_queue_long() {
 
 std::optional<double> IdleMeter::idle_share(Instant now) {
   if (!has_quota_) has_quota_ = has_cpu_quota();
+  if (*has_quota_) return 0;
   if (now < last_look_ + (share_ ? kPeriod : kFirstPeriod)) return share_;
-  if (*has_quota_) {
-    last_look_ = now;
-    return share_ = 0;
-  }
   std::ifstream statistics("/proc/stat");
   const CoreTicks ticks = ticks_of(own_cores(), statistics);
   const auto passed = static_cast<double>(std::max<std::int64_t>(ticks.all - last_.all, 1));
   share_ = std::clamp(static_cast<double>(ticks.idle - last_.idle) / passed, 0.0, 1.0);
   if (now > last_look_ + kOutOfDate) share_.reset();
+  if (share_) switch_rate_ = static_cast<double>(ticks.switches - last_.switches) / passed * kTicksPerSecond;
   last_look_ = now;
   last_ = ticks;
   return share_;

@@ -16,7 +16,8 @@ namespace plantain {
 // Since the host started.
 struct CoreTicks {
   std::int64_t idle = 0;
-  std::int64_t all = 0;
+  std::int64_t all = 0;       // Less what a hypervisor took, which no pause would win back.
+  std::int64_t switches = 0;  // Between threads, on any core.
 };
 
 // From the text of /proc/stat.
@@ -33,12 +34,15 @@ class IdleMeter {
   // From 0 to 1, lately, for the calling thread. It measures only while it is asked, so at first it is null.
   // Cores that cannot be seen, or that a quota withholds, count as full.
   std::optional<double> idle_share(Instant now);
+  // Each second and core, over the same time. Those of other cores cannot be told apart, and count too.
+  double switch_rate() const { return switch_rate_; }
   // When it last looked.
   Instant measured() const { return last_look_; }
 
  private:
   Instant last_look_ = Instant::min();
   CoreTicks last_;
+  double switch_rate_ = 0;
   std::optional<bool> has_quota_;
   std::optional<double> share_;
 };

@@ -39,12 +39,13 @@ TEST(BatchPacer, NeverWaitsOnIdleCoresHoweverSlowlyTheyWake) { EXPECT_EQ(settle(
 TEST(IdleMeter, CountsOnlyTheCoresThatMayBeUsed) {
   std::istringstream statistics(
       "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 9 9 9 9 9 9 9 9 0 0\ncpu1 1 2 3 40 5 6 7 8 1 1\n"
-      "cpu12 0 0 0 100 0 0 0 0 0 0\nintr 1 9 9 9 9\n");
+      "cpu12 0 0 0 100 0 0 0 0 0 0\nintr 1 9 9 9 9\nctxt 777\n");
   cpu_set_t cores{};
   for (const int core : {1, 9, 12}) CPU_SET(core, &cores);
   const CoreTicks ticks = ticks_of(cores, statistics);
   EXPECT_EQ(ticks.idle, 145);
-  EXPECT_EQ(ticks.all, 172);
+  EXPECT_EQ(ticks.all, 164);
+  EXPECT_EQ(ticks.switches, 777);
 }
 
 TEST(IdleMeter, TakesOnlyAQueueThatOtherCoresCannotExplainForItsOwn) {

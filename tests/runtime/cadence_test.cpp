@@ -7,23 +7,24 @@
 namespace plantain {
 namespace {
 
-Duration settle(Cadence& cadence, double idle_share, bool queues) {
-  for (int review = 0; review < 3; ++review) cadence.review(idle_share, queues);
+Duration settle(Cadence& cadence, const Crowding& host) {
+  for (int review = 0; review < 2; ++review) cadence.review(host);
   return cadence.period();
 }
 
-TEST(Cadence, NeedsBothABusyHostAndAQueueForItsCores) {
-  for (const auto& [idle_share, queues] : {std::pair{0.51, true}, {0.1, false}}) {
+TEST(Cadence, BeginsOnlyOnABusyHostThatSwitchesOftenAndMakesTheWorkerQueue) {
+  for (const Crowding& host : {Crowding{0.51, 20'000, true}, {0.1, 1000, true}, {0.1, 20'000, false}}) {
     Cadence cadence(0);
-    EXPECT_EQ(settle(cadence, idle_share, queues), 0ns);
+    EXPECT_EQ(settle(cadence, host), 0ns);
   }
 }
 
-TEST(Cadence, EndsWithEither) {
-  for (const auto& [idle_share, queues] : {std::pair{0.75, true}, {0.1, false}}) {
+TEST(Cadence, OutlastsTheQueueThatItCuresButNotTheCrowd) {
+  for (const Crowding& host : {Crowding{0.75, 20'000, true}, {0.1, 1000, true}}) {
     Cadence cadence(0);
-    EXPECT_GE(settle(cadence, 0.4, true), 4ms);
-    EXPECT_EQ(settle(cadence, idle_share, queues), 0ns);
+    EXPECT_GE(settle(cadence, {0.2, 15'000, true}), 4ms);
+    EXPECT_GE(settle(cadence, {0.55, 3000, false}), 4ms);
+    EXPECT_EQ(settle(cadence, host), 0ns);
   }
 }
 
@@ -33,8 +34,9 @@ TEST(Cadence, ComesToRestAtAnyLoad) {
     Cadence cadence(0);
     std::set<Duration> periods;
     for (int review = 0; review < 20; ++review) {
-      const double busy = percent / 100.0 * (0.3 + 0.7 * (3.0ms / (3ms + cadence.period())));
-      cadence.review(std::max(1 - busy, 0.0), true);
+      const double rounds = 3.0ms / (3ms + cadence.period());
+      const double busy = percent / 100.0 * (0.3 + 0.7 * rounds);
+      cadence.review({std::max(1 - busy, 0.0), 150 * percent * rounds, true});
       if (review >= 3) periods.insert(cadence.period());
     }
     EXPECT_EQ(periods.size(), 1) << percent;
