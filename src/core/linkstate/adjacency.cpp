@@ -182,7 +182,6 @@ void Adjacency::hear_verdict(const LinkVerdict& verdict, Instant now) {
   if (!session_ || verdict.epoch != session_->channel.session()->epoch) return;
   const bool was_silent = standing_.liveness() >= Liveness::kSilent || status() == LinkStatus::kSuspect;
   standing_.hear(verdict, now);
-  if (!was_silent) session_->lateness_allowed_for = lateness();
   session_->findings.hear(verdict, now);
   // If only this direction is cut, the goodbye may be the neighbour's only way to learn of it.
   if (is_dead()) return leave(now, LinkCause::kSilence);
@@ -300,6 +299,7 @@ void Adjacency::follow_workers() {
   const std::uint8_t step = lateness_step(context_.shell.workers_lateness());
   session_->status_due |= step > session_->lateness + 1;
   context_.ports_changed |= std::exchange(session_->lateness, step) != step;
+  if (standing_.liveness() < Liveness::kSilent) session_->lateness_allowed_for = lateness();
 }
 
 Duration Adjacency::lateness() const {

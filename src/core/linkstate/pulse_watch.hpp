@@ -10,8 +10,8 @@ namespace plantain {
 
 // Pulses are no further apart than an idle link's polls would be.
 inline constexpr Duration kPulseInterval = kReviewInterval;
-// One may be as late as an answer may before its link is quiet.
-inline constexpr Duration kPulseGrace = 6ms;
+// Together with waking the workers, no longer than an answer may be late before its link is quiet.
+inline constexpr Duration kPulseGrace = 5ms;
 
 // How long an idle router waits for its next beat. Neighbours whose clocks agree then pulse together, and one
 // look finds them all. Those with few ports go last, and need no look at all.
