@@ -6,3 +6,5 @@
 - **Fix.** The backlog is what the neighbour has yet to reach. Nothing is now lost after the first second.
 - **The same mistake elsewhere.** The test still failed, since its link had been shorter a few seconds before, and the shortest round trip was remembered for 30 s. That is now 2 to 4 s, except after a complaint.
 - **Test.** `Shedding.TakesNeitherARepairNorAGrownDelayForABacklog`.
+- **Once more, in a test on real routers.** A link refused a light flow 3 s after an overload, when its slow neighbour hiccuped. The fading memory of refusals had kept the overload going, so the hiccup was allowed
+  100 ms, not 600. Only actual refusals now prolong it (`Shedding.TakesAHiccupSoonAfterAnOverloadForAHiccup`).

@@ -66,6 +66,24 @@ TEST(Shedding, RefusesThePacketsWithFewestHopsBehindThemAndSparesALightLink) {
   EXPECT_EQ(hops_refused(450ms, 3000), 0);
 }
 
+TEST(Shedding, TakesAHiccupSoonAfterAnOverloadForAHiccup) {
+  OverloadWatch watch;
+  Instant now(1h);
+  watch.note_round_trip(0ms, now);
+  // Returns whether it refused any packet.
+  const auto run = [&](Duration time, Duration backlog, bool is_behind) {
+    bool has_shed = false;
+    for (const Instant end = now + time; now < end; now += 10ms) {
+      if (is_behind) watch.note_behind(now);
+      has_shed |= watch.sheds(now - backlog, 1 << 20, now);
+    }
+    return has_shed;
+  };
+  EXPECT_TRUE(run(4s, 400ms, true));
+  EXPECT_FALSE(run(1100ms, 50ms, false));
+  EXPECT_FALSE(run(600ms, 400ms, true));
+}
+
 TEST_F(LateNeighbor, ThatIsBehindOnlyForAMomentIsSparedNothing) {
   const auto [entering, in_transit] = refusals_within(600ms, true);
   EXPECT_EQ(entering, in_transit);

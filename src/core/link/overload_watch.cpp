@@ -31,7 +31,7 @@ constexpr Duration kCalmAfter = 30s;
 }  // namespace
 
 void OverloadWatch::note_behind(Instant now) {
-  if (now > sheds_until_ + kSheddingLasts) began_ = now;
+  if (!may_shed(now)) began_ = now;
   is_lasting_ = now > began_ + kLongestHiccup;
   behind_ = now;
   sheds_until_ = now + kSheddingLasts;
@@ -52,7 +52,7 @@ bool OverloadWatch::sheds(Instant oldest, std::size_t bytes, Instant now) {
   shedding_share_ += (static_cast<double>(was_shedding_) - shedding_share_) * weight;
   // Shedding ends the neighbour's complaint, so it goes on while much is shed. That could also be a link
   // whose delay has grown, hence the limit.
-  if (shedding_share_ > kOverloadedShare && now < behind_ + kLongestWithoutComplaint) {
+  if (was_shedding_ && shedding_share_ > kOverloadedShare && now < behind_ + kLongestWithoutComplaint) {
     sheds_until_ = now + kSheddingLasts;
     is_lasting_ = now > began_ + kLongestHiccup;
   }
