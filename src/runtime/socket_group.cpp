@@ -65,6 +65,11 @@ void subdivide(Program& code, std::uint32_t parts, const Program& choice) {
               {BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, parts), BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0)});
 }
 
+int attach(int socket, Program code) {
+  const sock_fprog program{static_cast<std::uint16_t>(code.size()), code.data()};
+  return ::setsockopt(socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program);
+}
+
 // The program returns a socket's place among all that share the port, in the order of their binding.
 void steer(const UdpSocket& socket, const GroupOptions& options, std::uint32_t sockets_each) {
   Program code = options.steering == Steering::kByLane ? load_lane() : load_sender();
@@ -78,9 +83,7 @@ void steer(const UdpSocket& socket, const GroupOptions& options, std::uint32_t s
     code.push_back(BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, 1));
   }
   code.push_back(BPF_STMT(BPF_RET | BPF_A, 0));
-  const sock_fprog program{static_cast<std::uint16_t>(code.size()), code.data()};
-  checked(::setsockopt(socket.descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
-          "cannot share a port between sockets");
+  checked(attach(socket.descriptor(), code), "cannot share a port between sockets");
 }
 
 // How long a message that is read at once seems to have waited.
@@ -101,6 +104,16 @@ Duration seeming_wait() {
 }
 
 }  // namespace
+
+bool can_steer() {
+  static const bool kAnswer = [] {
+    const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    const int on = 1;
+    ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
+    return attach(socket.get(), {BPF_STMT(BPF_RET | BPF_K, 0)}) == 0;
+  }();
+  return kAnswer;
+}
 
 SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options)
     : least_bytes_(options.buffer_bytes),

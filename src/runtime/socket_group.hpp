@@ -35,6 +35,10 @@ struct GroupOptions {
   unsigned inlets = 1;
 };
 
+// Whether the kernel deals a port's datagrams among its sockets by a program, as emulators do not. Without
+// that, the data port has one socket, and those for pulses and for what is expedited lie unused at any port.
+bool can_steer();
+
 class SocketGroup {
  public:
   // Throws std::system_error, naming the address. Port 0 takes any free one.

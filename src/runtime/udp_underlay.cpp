@@ -15,10 +15,11 @@ std::optional<SocketGroup> source_port_for(unsigned worker, const DataPlaneSetti
 
 SocketGroup open_inlet(Inlet inlet, unsigned worker, const DataPlaneSettings& settings,
                        IoCounters& counters) {
+  if (inlet != Inlet::kOrdinary && !can_steer()) return SocketGroup({settings.listen.address, 0});
   return SocketGroup(
       endpoint_of(settings.listen, Channel::kData),
       {settings.socket_buffer_bytes, settings.udp_gro, worker, settings.workers, Steering::kByLane,
-       &counters[IoEvent::kStale], settings.has_pulse_socket, inlet, kInlets});
+       &counters[IoEvent::kStale], settings.has_pulse_socket, inlet, can_steer() ? kInlets : 1});
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ from customers import Customer, Relay, ip_packet, udp_socket
 from routers import PORT, SECRET, wait_for
 
 BEAT, DATA = 1, 2
+PULSE_KIND = 4
 FIRST_DATA_KIND = 64
 
 
@@ -83,9 +84,10 @@ def test_a_replay_changes_nothing_and_is_counted(tapped):
         recorded.remove(datagram)
     repairs_refused = b.counter("data_rejected", "replayed")
     send_and_see_refused(b, relay.send_as_a, recorded)
-    assert b.counter("rejected", "replay") > 0
+    pulses = sum(datagram[1] == PULSE_KIND for _, datagram in recorded)
+    assert b.counter("rejected", "replay") > pulses
     assert b.counter("data_rejected", "replayed") - repairs_refused == \
-        sum(channel == DATA for channel, _ in recorded)
+        sum(channel == DATA for channel, _ in recorded) - pulses
     assert network_as_seen_by(b) == before and receiver.received == [b"once"]
 
 

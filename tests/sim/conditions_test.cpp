@@ -1,6 +1,7 @@
 // What the simulated links do to real routers' traffic.
 #include <gmock/gmock.h>
 
+#include "core/link/link_constants.hpp"
 #include "lab/sim/network.hpp"
 #include "scenario/square.hpp"
 

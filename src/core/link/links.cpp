@@ -58,6 +58,7 @@ DataLink::Admission Links::admit(ByteView datagram, bool is_detoured, bool may_b
     const std::optional<DatagramHeader> header = read_header(datagram);
     if (!header) return {DatagramDrop::kMalformed};
     if (header->version != kWireVersion) return {DatagramDrop::kWrongVersion};
+    if (header->kind == DatagramKind::kPulse) return {};  // This host cannot steer them, so its links poll.
     const bool carries_data = is_data(header->kind) && may_be_data;
     if (!carries_data && !is_report(header->kind)) return {DatagramDrop::kMalformed};
     DataLink* link = find(*header);

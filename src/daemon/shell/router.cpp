@@ -37,7 +37,7 @@ constexpr Duration kStrangersInterval = 10ms;
 DataPlaneSettings data_plane_settings(const RouterConfig& config, const CustomerSide& customers) {
   DataPlaneSettings settings{.listen = config.listen,
                              .workers = config.workers,
-                             .has_pulse_socket = true,
+                             .has_pulse_socket = can_steer(),
                              .udp_gro = config.udp_gro,
                              .udp_gso = config.udp_gso,
                              .batching = config.batching};

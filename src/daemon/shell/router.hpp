@@ -68,7 +68,7 @@ class Router final : private ControlShell {
   void publish(std::shared_ptr<const ForwardingTable> table) override;
   void start_job(std::unique_ptr<PlanJob> job) override;
   LinkFigures link_figures(PortNumber port) const override { return data_.link_figures(port); }
-  bool carries_pulses() const override { return true; }
+  bool carries_pulses() const override { return can_steer(); }
   Duration time_of_day(Instant at) const override;
   Duration workers_lateness() const override { return workers_lateness_; }
 

@@ -5,6 +5,7 @@
 
 #include "core/wire/hello.hpp"
 #include "runtime/outgoing_message.hpp"
+#include "runtime/socket_group.hpp"
 
 namespace plantain {
 namespace {
@@ -22,7 +23,8 @@ bool is_offer(const ControlDatagram& datagram) {
 
 UdpControlUnderlay::UdpControlUnderlay(const Endpoint& listen, std::uint32_t mark)
     : ports_{ControlPort(listen), ControlPort(endpoint_of(listen, Channel::kBeat))},
-      pulses_(first_to_share(endpoint_of(listen, Channel::kData), {.stamp_arrivals = true})) {
+      pulses_(first_to_share(can_steer() ? endpoint_of(listen, Channel::kData) : Endpoint{listen.address, 0},
+                             {.stamp_arrivals = true})) {
   pulses_.set_mark(mark);
   for (ControlPort& port : ports_) {
     port.for_neighbors.set_mark(mark);
