@@ -75,7 +75,7 @@ bool UnderlayGuard::is_of_our_link(ByteView datagram, const IpAddress& receiver)
   if (header->kind == DatagramKind::kHello) return is_our_hello(datagram, header->key);
   const Session session{receiver, header->to_session};
   if (is_own_session(*header) || std::ranges::count(sessions_of_others_, session) != 0) return true;
-  const bool has_status = header->kind == DatagramKind::kBeat || header->kind == DatagramKind::kControl;
+  const bool has_status = header->kind >= DatagramKind::kControl && header->kind <= DatagramKind::kPulse;
   if (!has_status || !has_our_digest(datagram)) return false;
   if (sessions_of_others_.size() == kMostSessionsOfOthers)
     sessions_of_others_.erase(sessions_of_others_.begin());
