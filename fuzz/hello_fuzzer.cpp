@@ -21,8 +21,10 @@ bool decode(ByteView input) {
   const auto hello = decode_hello(input);
   if (!hello) return false;
   const Bytes again = encode_hello(*hello, kKey);
-  require(std::ranges::equal(body_of(again), body_of(input).first(body_of(again).size())),
+  constexpr std::size_t kBeforeFlags = 38;
+  require(std::ranges::equal(body_of(again).first(kBeforeFlags), body_of(input).first(kBeforeFlags)),
           "the known fields have one encoding");
+  require(encode_hello(decode_hello(again).value(), kKey) == again, "the known flags are kept");
   require(verify_hello(input, kKey) == std::ranges::equal(again, input), "only the signed bytes verify");
   return true;
 }

@@ -1,5 +1,5 @@
 -- Wireshark dissector for Plantain's wire format, version 2: docs/wire-format.md and docs/wire-data.md.
--- It has no keys, so it shows tags without checking them.
+-- It has no keys, so it shows tags without checking them, and only the envelope of what is encrypted.
 
 local plantain = Proto("plantain", "Plantain multipath routing")
 
@@ -10,6 +10,8 @@ local ADVERT, SUMMARY, RUN, PIECE, LINK_SUMMARY, LINK_PARTS = 1, 2, 3, 4, 5, 3
 local IP_PACKET, PROBE, PROBE_ANSWER, LINK_REPORT = 0, 1, 2, 3
 
 local kinds = { [HELLO] = "Hello", [CONTROL] = "Control", [BEAT] = "Beat", [PULSE] = "Pulse" }
+local KEY_NOTE, ENCRYPTED, ENCRYPTED_REPAIR = 5, 128, 64
+kinds[KEY_NOTE] = "Key note"
 local classes = { [0] = "default", "expedited", "assured", "lower effort" }
 for lane = 0, LANES - 1 do
   kinds[REPORT + lane] = "Report, lane " .. lane
@@ -44,6 +46,18 @@ number("to_port", 1, "Receiver's port")
 number("session", 4, "Receiver's session", nil, base.HEX)
 number("counter", 8, "Counter")
 other("bytes", "tag", "Tag")
+flag("encrypted", ENCRYPTED, "Encrypted")
+flag("repair", ENCRYPTED_REPAIR, "Repair")
+other("bytes", "ciphertext", "Ciphertext")
+local note_flags = { "asks", "demands", "encrypts", "wants_renewal", "has_message" }
+for index, name in ipairs(note_flags) do flag("note." .. name, math.floor(2 ^ (index - 1)), (name:gsub("_", " "))) end
+number("note.version", 4, "Version")
+number("note.heard", 4, "Receiver's version")
+number("note.generation", 4, "Generation in use")
+number("note.next", 4, "Generation to be made")
+number("note.key", 1, "Shared key")
+other("bytes", "note.message", "Noise message")
+number("hello.flags", 1, "Flags", nil, base.HEX)
 number("hello.stage", 1, "Stage", stages)
 number("hello.port", 1, "Sender's port")
 number("hello.router", 2, "Sender")
@@ -184,7 +198,19 @@ end
 local function dissect_hello(body, tree)
   local stage, port, router = body:add(tree, "hello.stage", "hello.port", "hello.router", "hello.nonce",
     "hello.echo", "hello.mtu", "hello.capabilities", "hello.stamp", "hello.echoed_stamp")
+  if body:left() > 0 then body:add(tree, "hello.flags") end
   return string.format("%s from router %d port %d", stages[stage] or "?", router, port)
+end
+
+local function dissect_key_note(body, tree)
+  local flags = body:take(1)
+  for _, name in ipairs(note_flags) do tree:add(fields["note." .. name], flags) end
+  local _, _, generation = body:add(tree, "note.version", "note.heard", "note.generation")
+  if flags:bitfield(3) == 1 then
+    body:add(tree, "note.next", "note.key")
+    tree:add(fields["note.message"], body:take(48))
+  end
+  return "generation " .. generation
 end
 
 local function dissect_link(range, tree)
@@ -415,14 +441,25 @@ end
 
 function dissect_datagram(range, pinfo, tree)
   local datagram = reader_of(range)
-  local _, kind, _, port, session, counter = datagram:add(tree, "version", "kind", "key", "to_port", "session",
-    "counter")
+  local _, kind, _, port, session = datagram:add(tree, "version", "kind", "key", "to_port", "session")
+  local counter_range = datagram:take(8)
+  local flags = counter_range(7, 1)
+  local is_encrypted = flags:uint() >= ENCRYPTED
+  local counter = counter_range(0, is_encrypted and 7 or 8):le_uint64()
+  tree:add(fields.counter, counter_range, counter)
   local body = reader_of(datagram:take(datagram:left() - TAG_SIZE))
   tree:append_text(", " .. kinds[kind])
   pinfo.cols.protocol = "Plantain"
   pinfo.cols.info = kinds[kind]
   local detail
-  if kind >= DATA then
+  if is_encrypted then
+    tree:add(fields.encrypted, flags)
+    tree:add(fields.repair, flags)
+    tree:add(fields.ciphertext, body:take(body:left()))
+    detail = "encrypted"
+  elseif kind == KEY_NOTE then
+    detail = dissect_key_note(body, tree)
+  elseif kind >= DATA then
     dissect_data(body, string.format("%d %d %d ", port, session, kind), counter, pinfo, tree)
   else
     detail = (kind == HELLO and dissect_hello or kind >= REPORT and dissect_report or dissect_control)(body, tree)
@@ -457,5 +494,6 @@ local udp_ports = DissectorTable.get("udp.port")
 udp_ports:add("7000-7002", plantain)
 -- On other ports, a counter that has not reached 2^40 is what tells our datagrams from chance.
 plantain:register_heuristic("udp", function(buffer, pinfo, tree)
-  return buffer:len() >= HEADER_SIZE and buffer(13, 3):uint() == 0 and plantain.dissector(buffer, pinfo, tree) > 0
+  return buffer:len() >= HEADER_SIZE and buffer(13, 2):uint() == 0 and buffer(15, 1):uint() % ENCRYPTED_REPAIR == 0
+    and plantain.dissector(buffer, pinfo, tree) > 0
 end)

@@ -33,6 +33,7 @@ struct Options {
   double loss = 0;
   double reorder = 0;
   bool default_routes = false;
+  bool encrypt = false;
   int stamped_by = 1;
 };
 
@@ -102,6 +103,15 @@ AddressPool share_out(std::size_t count, std::vector<OwnedPrefix>& prefixes) {
   return pool;
 }
 
+void encrypt_links(StaticRouter& router) {
+  for (const LinkTerms& terms : router.ports) {
+    if (!terms.session) continue;
+    LinkSession session = *terms.session;
+    session.send_key.encrypts = session.receive_keys.at(0).encrypts = true;
+    router.connect(session);
+  }
+}
+
 std::deque<Node> make_line(const Options& options, const std::vector<OwnedPrefix>& prefixes) {
   std::map<int, StaticRouter> routers = static_line(kRouters);
   routers[3].mode = routers[4].mode = Mode::kLegacy;
@@ -121,6 +131,7 @@ std::deque<Node> make_line(const Options& options, const std::vector<OwnedPrefix
   }
   std::deque<Node> nodes(kRouters);
   for (auto& [id, router] : routers) {
+    if (options.encrypt) encrypt_links(router);
     router.prefixes = prefixes;
     if (options.default_routes) {
       for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6})
@@ -205,6 +216,7 @@ int main(int count, char** arguments) try {
   app.add_option("--rounds", options.rounds)->check(CLI::PositiveNumber);
   app.add_option("--loss", options.loss, "Share of one link's datagrams");
   app.add_option("--reorder", options.reorder, "Share of one link's datagrams");
+  app.add_flag("--encrypt", options.encrypt, "On every link");
   app.add_flag("--default-routes", options.default_routes, "So that every router admits every source");
   app.add_option("--stamped-by", options.stamped_by, "That router; 0 for none")
       ->check(CLI::IsMember({0, 1, 2}));

@@ -26,6 +26,7 @@ class Router:
     access: dict[str, Any] = field(default_factory=dict)
     prefixes: list[str] = field(default_factory=list)
     neighbors: list["Router"] = field(default_factory=list, repr=False, compare=False)
+    encrypt: bool = False
 
     @property
     def listen(self) -> str:
@@ -49,7 +50,8 @@ class Router:
         text += table("[[key]]", {"id": 1, "secret": secret})
         for neighbor in self.neighbors:
             text += table("[[port]]", {"number": neighbor.id, "neighbor": neighbor.listen,
-                                       "neighbor_port": self.id, "cost": 1})
+                                       "neighbor_port": self.id, "cost": 1,
+                                       **({"encrypt": True} if self.encrypt else {})})
         return text + (table("[access]", self.access) if self.access else "")
 
 

@@ -32,6 +32,7 @@ class Bench:
     seconds: float
     options: dict[str, Any]  # For the configuration of the routers under test.
     polling_edges: bool = True
+    encrypt: bool = False
     cpus: list[int] = field(default_factory=lambda: sorted(os.sched_getaffinity(0)))
 
     @property
@@ -44,7 +45,7 @@ class Bench:
         return self.cpus[:reserved], lambda: next(others)
 
     def router(self, number: int, cpus: list[int], **options: Any) -> Router:
-        return Router(number, cpus, options={**options, **self.options})
+        return Router(number, cpus, options={**options, **self.options}, encrypt=self.encrypt)
 
 
 def star(bench: Bench, workers: int, arms: int, **options: Any) -> tuple[Router, list[Router], list[int]]:

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "core/link/sealed_burst.hpp"
+
 namespace plantain {
 namespace {
 
@@ -133,17 +135,13 @@ bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
 }
 
 DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView datagram) {
-  if (!has_sound_place(body_of(datagram), header.counter)) return {DatagramDrop::kMalformed};
-  Transmission transmission = Transmission::kFirst;
-  DatagramDrop drop = keys_.verify(header.key, datagram);
-  if (drop == DatagramDrop::kBadTag && states_facts())
-    drop = keys_.verify(header.key, datagram, transmission = Transmission::kRepair);
+  const auto [drop, transmission, counter, body] = keys_.open(datagram, context_.opened_data, states_facts());
   if (drop != DatagramDrop::kNone) return {drop};
+  if (!has_sound_place(body, counter)) return {DatagramDrop::kMalformed};
   Lane& lane = lane_of(lane_in(header.kind));
   InboundStream& stream = stream_of(lane, class_in(header.kind));
-  const std::uint64_t gap = stream.gap_before(header.counter);
-  const std::optional<Duration> delay =
-      stream.accept(header.counter, transmission, context_.arrived, context_.now);
+  const std::uint64_t gap = stream.gap_before(counter);
+  const std::optional<Duration> delay = stream.accept(counter, transmission, context_.arrived, context_.now);
   due_ = {};
   // Beyond a gap it is new, even if it is refused for lack of room for that gap.
   if (delay || gap > 0) monitor_.silence.note_data(gap, context_.now);
@@ -152,11 +150,12 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   if (!delay) return {DatagramDrop::kReplayed};
   budget_.note_received(datagram.size());
   rest_.note_busy(*session_->shared, context_.now);
-  const Admission admission{.stream = &stream, .repair_delay = *delay, .ecn = heed_ecn()};
+  const Admission admission{
+      .stream = &stream, .repair_delay = *delay, .ecn = heed_ecn(), .counter = counter, .body = body};
 
   if (&lane != lanes_[0].get()) return admission;
   if (ClassQueue* queue = queues_.find(class_in(header.kind))) {
-    const auto prefix = load<DataPrefix>(body_of(datagram).data());
+    const auto prefix = load<DataPrefix>(body.data());
     const std::uint64_t highest = queue->stream.widen(prefix.acknowledged);
     if (queue->stream.is_news(highest)) {
       take_answers(*queue, {Acknowledgement{.highest = highest, .arrival = prefix.arrival}}, false);
@@ -174,23 +173,24 @@ std::uint8_t DataLink::heed_ecn() {
 }
 
 DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView datagram, bool is_detoured) {
-  if (const DatagramDrop drop = keys_.verify(header.key, datagram); drop != DatagramDrop::kNone) return drop;
+  const LinkKeys::Opened opened = keys_.open(datagram, context_.opened_report);
+  if (opened.drop != DatagramDrop::kNone) return opened.drop;
   if (!context_.settings.owns(lane_in(header.kind))) {
     context_.shell.pass_on(datagram, is_detoured);
     return DatagramDrop::kNone;
   }
   Lane& lane = lane_of(lane_in(header.kind));
   // What goes round may have been sent by several ways.
-  if (!lane.reports_received.accept(header.counter))
+  if (!lane.reports_received.accept(opened.counter))
     return is_detoured ? DatagramDrop::kNone : DatagramDrop::kReplayed;
-  const std::optional<LinkReport> report = decode_link_report(body_of(datagram));
+  const std::optional<LinkReport> report = decode_link_report(opened.body);
   if (!report) return DatagramDrop::kMalformed;
   due_ = {};
   allow_for_held_answers();
   if (is_ecn_signal(context_.ecn)) note_forged_mark();
   const ClassReport& first = report->front();
   if (!is_detoured) {
-    lane.last_direct_received = std::max(lane.last_direct_received, header.counter);
+    lane.last_direct_received = std::max(lane.last_direct_received, opened.counter);
     witness_.note_heard(context_.now);
   } else if (first.inquiry) {
     if (!is_retired()) testify(lane, *report);
@@ -413,6 +413,7 @@ Instant DataLink::transmit(bool closed_only) {
   const auto send = [&](ClassQueue& queue, double most_bytes, bool only_closed, std::size_t& wire_bytes) {
     const DatagramKind kind = data_kind(lane.number, queue.traffic_class);
     DataPrefix prefix;
+    SealedBurst sealed(keys_, context_.sealed_burst);
     InboundStream* returning = lane.streams[raw(queue.traffic_class)].get();
     const auto seal = [&](std::uint64_t counter, const KeptDatagram& datagram) {
       // A repair is the same body again, or its counter would be a nonce used twice.
@@ -421,7 +422,7 @@ Instant DataLink::transmit(bool closed_only) {
         std::memcpy(datagram.bytes + kHeaderSize, &prefix, offsetof(DataPrefix, place));
       }
       if (datagram.attempts == 1) note_first_repair(queue.traffic_class, counter);
-      keys_.seal(kind, counter, datagram.view(),
+      sealed.add(kind, counter, datagram.view(),
                  datagram.attempts > 0 && states_facts() ? Transmission::kRepair : Transmission::kFirst);
     };
     const OutboundStream::Burst burst = queue.stream.take_burst(most_bytes, only_closed, now, seal);
@@ -432,7 +433,7 @@ Instant DataLink::transmit(bool closed_only) {
     const std::uint8_t tos = outer_tos(queue.traffic_class) | ecn_for(queue, burst);
     std::size_t bytes = 0;
     queue.stream.for_each_part(burst, now, [&](ByteView part, std::size_t count) {
-      bytes += emit(part, count, burst.segment_size, tos);
+      bytes += emit(sealed.take(part.size()), count, burst.segment_size, tos);
     });
     queue.stream.note_odometer(burst, monitor_.rate->note_sent(bytes, queue.traffic_class), overhead());
     wire_bytes += bytes;

@@ -62,6 +62,8 @@ class DataLink {
     InboundStream* stream = nullptr;  // With the datagram accepted, and still to be unpacked.
     Duration repair_delay{};
     std::uint8_t ecn = 0;  // The outer field, if it is to be heeded.
+    std::uint64_t counter = 0;
+    ByteView body;  // In plain text, until the worker admits more data.
   };
   // Both take a datagram of this session. Data must be on a lane that this worker owns.
   Admission admit_data(const DatagramHeader& header, ByteView datagram);

@@ -70,6 +70,10 @@ struct LinkContext {
   std::vector<ReturnedRecord> returned;
   std::vector<DetouredReport> detoured;
   Bytes scratch;
+  // Only encrypted links use these. A report may come inside data, so the two are apart.
+  Bytes sealed_burst;
+  Bytes opened_data;
+  Bytes opened_report;
 };
 
 }  // namespace plantain

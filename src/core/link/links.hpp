@@ -47,7 +47,7 @@ class Links {
     const auto header = load<DatagramHeader>(datagram.data());
     const Crossing crossing{header.to_port, admission.repair_delay, is_ecn_signal(tos),
                             admission.ecn == kCongestionExperienced, admission.ecn == kEct1};
-    if (!admission.stream->unpack(header.counter, body_of(datagram), crossing, handle)) malformed_.add();
+    if (!admission.stream->unpack(admission.counter, admission.body, crossing, handle)) malformed_.add();
   }
   void receive_report(ByteView datagram, bool is_detoured) {
     context_.ecn = 0;

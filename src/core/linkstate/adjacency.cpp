@@ -42,6 +42,7 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, Instant no
     context_.twin_heard = now;
     context_.shell.report(DuplicateId{});
   }
+  if (outcome.rejection == Rejection::kCannotEncrypt && !session_) report_.cause = LinkCause::kCannotEncrypt;
   if (!outcome.rejection) open_session(hello, outcome, now);
   return outcome.rejection;
 }
@@ -77,6 +78,7 @@ void Adjacency::open_session(const Hello& hello, const Handshake::Outcome& outco
       .capabilities = capabilities};
   session_ = std::make_unique<Session>(Session{
       SecureChannel(std::move(link), outcome.local, hello.sender, context_.settings.keys),
+      KeyAgreement(outcome.local, hello.sender, context_.settings.keys, context_.shell),
       Flooder(timers.beat, outcome.round_trip, capabilities), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
   if (context_.can_route_without_prefixes) session_->flooder.put_links_first();
@@ -97,8 +99,10 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   if (!session_) return Rejection::kStaleSession;
   Session& session = *session_;
   const Channel channel = header.kind == DatagramKind::kControl ? Channel::kControl : Channel::kBeat;
-  if (const auto rejection = session.channel.open(header, datagram)) return rejection;
-  auto message = decode_control_message(body_of(datagram));
+  const auto [rejection, counter, body] = session.channel.open(header, datagram);
+  if (rejection) return rejection;
+  if (header.kind == DatagramKind::kKeyNote) return hear_key_note(body, now);
+  auto message = decode_control_message(body);
   if (!message) return Rejection::kMalformed;
 
   if (message->status.leaving) {
@@ -108,7 +112,7 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   }
   session.confirm.reset();
   if (header.kind == DatagramKind::kPulse)
-    session.pulses.note_pulse(header.counter, context_.pulse_arrived, lateness());
+    session.pulses.note_pulse(counter, context_.pulse_arrived, lateness());
   message->status.synced = message->status.synced || session.neighbor.synced;
   const bool is_bare = !message->has_items();
   const bool asks_for_beat = channel == Channel::kControl && is_bare && message->status.waiting &&
@@ -134,7 +138,7 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
                  [&](const SummaryEntry& entry) { return entry.key.origin == context_.settings.id; });
   }
   if (channel == Channel::kControl && !is_bare) {
-    note_load(header.counter, datagram.size(), now);
+    note_load(counter, datagram.size(), now);
     session.owes_acknowledgement |= !is_unawaited;
   }
   context_.received_adverts = std::move(message->adverts);
@@ -143,6 +147,37 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
       context_.received_adverts.push_back(std::move(*advert));
   }
   return std::nullopt;
+}
+
+std::optional<Rejection> Adjacency::hear_key_note(ByteView body, Instant now) {
+  const std::optional<KeyNote> note = decode_key_note(body);
+  if (!note) return Rejection::kMalformed;
+  if (!can_speak()) session_->heard = now;  // There are no beats yet.
+  session_->confirm.reset();
+  report_.counters.key_exchanges += session_->agreement.hear(*note, now);
+  agree_keys(now);
+  return std::nullopt;
+}
+
+void Adjacency::agree_keys(Instant now) {
+  Session& session = *session_;
+  if (!session.agreement.is_active()) return;
+  const std::optional<KeyNote> note = session.agreement.advance(context_.settings.timers.rekey, now);
+  context_.ports_changed |= session.channel.use(session.agreement.ciphers(now));
+  if (!note) return;
+  Bytes datagram(kHeaderSize);
+  append_key_note(datagram, *note);
+  session.channel.seal(DatagramKind::kKeyNote, datagram);
+  // Repeats take both ports in turn, since one may be blocked (rule F8).
+  send(session.agreement.repeats() % 2 == 0 ? Channel::kControl : Channel::kBeat, datagram);
+}
+
+void Adjacency::apply_encrypt_setting(Instant now) {
+  if (!session_) return;
+  if (settings().encrypt && (session_->channel.session()->capabilities & kCanEncrypt) == 0)
+    return leave(now, LinkCause::kCannotEncrypt);
+  session_->agreement.demand(settings().encrypt, now);
+  agree_keys(now);
 }
 
 void Adjacency::note_load(std::uint64_t counter, std::size_t bytes, Instant now) {
@@ -228,6 +263,7 @@ void Adjacency::reconfigure(const PortSettings& next, Instant now) {
   if (has_new_far_end || next.outlet != settings().outlet || next.mtu != settings().mtu) leave(now);
   may_lead_elsewhere_ |= has_new_far_end;
   report_.settings = next;
+  apply_encrypt_setting(now);
 }
 
 void Adjacency::restart_timers(Instant now) {
@@ -236,6 +272,7 @@ void Adjacency::restart_timers(Instant now) {
 
 void Adjacency::roll_keys() {
   if (session_) session_->channel.roll_keys(context_.settings.keys);
+  if (session_) session_->agreement.roll_keys(context_.settings.keys);
 }
 
 void Adjacency::leave(Instant now, LinkCause cause) {
@@ -253,6 +290,10 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
       now >= session.heard + patience &&
       !may_be_crowded_out(session.heard, *session.channel.session()->shared, timers, now);
   if (is_dead() || have_beats_stopped) return leave(now, LinkCause::kSilence);
+  session.agreement.excuse(own_lateness);
+  if (session.agreement.exposed_since() <= now - 2 * (patience + session.round_trip))
+    return leave(now, LinkCause::kNoKeys);
+  if (!can_speak()) return;
   session.flooder.on_beat(session.flooder.is_trusted(now) && misses_acknowledgement(now));
   report_.counters.retransmissions += session.flooder.expire(timers.beat, timers.quiet_beat(), now);
   if (standing_.loss_grade() > 0) session.flooder.distrust(now);
@@ -260,7 +301,7 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
     session.flooder.compare_digests(context_.database, session.neighbor.database_digest, now);
   }
   if (is_coming_up() && !session.confirm && standing_.liveness() == Liveness::kUnproven &&
-      now >= since() + timers.dead + 2 * session.round_trip) {
+      now >= since() + timers.dead + (session.agreement.is_active() ? 4 : 2) * session.round_trip) {
     report_.cause = LinkCause::kDataBlocked;
     context_.shell.report(DataBlocked{settings().number, report_.neighbor,
                                       endpoint_of(settings().neighbor_address, Channel::kData)});
@@ -333,7 +374,8 @@ void Adjacency::update_status(Instant now) {
 }
 
 Instant Adjacency::next_wake() const {
-  return std::min(end_of_hesitation(), session_ ? session_->end_of_gap : kNever);
+  return std::min(end_of_hesitation(),
+                  session_ ? std::min(session_->end_of_gap, session_->agreement.next_wake()) : kNever);
 }
 
 Instant Adjacency::end_of_hesitation() const {
@@ -368,6 +410,8 @@ void Adjacency::send_control(Instant now) {
     next_offer_ = now + context_.settings.timers.quiet_beat() / 2;
     return send_hello(handshake_.offer(now));
   }
+  agree_keys(now);
+  if (!can_speak()) return;
   if (session_->flooder.can_send(now)) send_loads(now);
   session_->end_of_gap = session_->flooder.end_of_gap(now);
   if (session_->status_due || session_->owes_control_beat) {
@@ -508,6 +552,7 @@ Bytes& Adjacency::begin_datagram(Instant now, Status extra) {
 }
 
 void Adjacency::seal_and_send(Channel channel, Bytes& datagram) {
+  if (!can_speak()) return;
   session_->channel.seal(channel, datagram);
   send(channel, datagram);
 }
@@ -529,7 +574,7 @@ bool Adjacency::is_back_up() const {
 
 LinkTerms Adjacency::terms() const {
   const Timers& timers = context_.settings.timers;
-  return {.session = session_ ? session_->channel.session() : nullptr,
+  return {.session = can_speak() ? session_->channel.session() : nullptr,
           .can_send = status() >= LinkStatus::kUp,
           .capacity = settings().capacity_mbps > 0 ? settings().capacity_mbps * 1e6 / 8 : kUnpaced,
           .silence = {timers.suspect, timers.dead, lateness()},
@@ -554,6 +599,7 @@ std::optional<AdvertLink> Adjacency::advertised() const {
 PortReport Adjacency::report() const {
   PortReport report = report_;
   report.reason = reason();
+  report.is_encrypted = session_ && session_->agreement.is_encrypted();
   if (may_lead_elsewhere_) report.neighbor = RouterId::kNone;
   if (session_)
     report.neighbor_status = LinkStatus{std::min(session_->neighbor.link_status, raw(LinkStatus::kSuspect))};

@@ -100,6 +100,7 @@ class Adjacency {
  private:
   struct Session {
     SecureChannel channel;
+    KeyAgreement agreement;
     Flooder flooder;
     Duration round_trip;  // Of the handshake.
     Instant heard;
@@ -129,6 +130,11 @@ class Adjacency {
 
   void open_session(const Hello& hello, const Handshake::Outcome& outcome, Instant now);
   void close_session(LinkCause cause, Instant now);
+  std::optional<Rejection> hear_key_note(ByteView body, Instant now);
+  void agree_keys(Instant now);
+  void apply_encrypt_setting(Instant now);
+  // It has a session, and the keys that the session needs.
+  bool can_speak() const { return session_ && !session_->agreement.awaits_first_keys(); }
   void note_load(std::uint64_t counter, std::size_t bytes, Instant now);
   bool has_news_from(RouterId source);
   void send_loads(Instant now);

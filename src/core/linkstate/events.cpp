@@ -10,9 +10,10 @@ std::string_view to_string(LinkStatus status) {
 }
 
 std::string_view to_string(LinkCause cause) {
-  constexpr std::array kNames{"none",          "carrier_lost", "silence",      "neighbor_restarted",
-                              "neighbor_left", "reconfigured", "loss",         "unreachable_hint",
-                              "stopping",      "held_down",    "data_blocked", "shrunk"};
+  constexpr std::array kNames{"none",           "carrier_lost", "silence",      "neighbor_restarted",
+                              "neighbor_left",  "reconfigured", "loss",         "unreachable_hint",
+                              "stopping",       "held_down",    "data_blocked", "shrunk",
+                              "cannot_encrypt", "no_keys"};
   return kNames.at(raw(cause));
 }
 
@@ -25,8 +26,8 @@ std::string_view to_string(HealthReason reason) {
 
 std::string_view to_string(Rejection rejection) {
   constexpr std::array<std::string_view, kRejectionCount> kNames{
-      "malformed",     "wrong_version", "unknown_sender", "unknown_key",   "bad_tag",
-      "stale_session", "replay",        "unproven_offer", "wrong_neighbor"};
+      "malformed",     "wrong_version", "unknown_sender", "unknown_key",    "bad_tag",
+      "stale_session", "replay",        "unproven_offer", "wrong_neighbor", "cannot_encrypt"};
   return kNames.at(raw(rejection));
 }
 

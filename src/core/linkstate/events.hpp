@@ -27,6 +27,8 @@ enum class LinkCause : std::uint8_t {
   kHeldDown,
   kDataBlocked,
   kShrunk,
+  kCannotEncrypt,
+  kNoKeys,
 };
 
 enum class Rejection : std::uint8_t {
@@ -39,8 +41,9 @@ enum class Rejection : std::uint8_t {
   kReplay,
   kUnprovenOffer,  // Answered, since a new offer and a recorded one look alike.
   kWrongNeighbor,
+  kCannotEncrypt,
 };
-inline constexpr std::size_t kRejectionCount = 9;
+inline constexpr std::size_t kRejectionCount = 10;
 
 // Lower-case words joined by underscores, fit for JSON keys and metric labels.
 std::string_view to_string(LinkStatus status);

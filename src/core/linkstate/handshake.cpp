@@ -23,7 +23,7 @@ void Handshake::draw_nonce() {
 
 Hello Handshake::make(HelloStage stage, const Hello& echoed, Instant now) const {
   return {.stage = stage,
-          .sender = {router_.id, port_.number, unused_nonce_},
+          .sender = {router_.id, port_.number, unused_nonce_, kCapabilities, port_.encrypt},
           .to_port = port_.neighbor_port,
           .echoed_nonce = echoed.sender.nonce,
           .mtu = port_.mtu,
@@ -41,6 +41,7 @@ Handshake::Outcome Handshake::receive(const Hello& hello, const SessionEnd* pres
     shell_.report(WrongNeighbor{port_.number, port_.neighbor_id, hello.sender.router});
     return {Rejection::kWrongNeighbor};
   }
+  if (port_.encrypt && (hello.sender.capabilities & kCanEncrypt) == 0) return {Rejection::kCannotEncrypt};
   if (hello.stage == HelloStage::kOffer) {
     return {Rejection::kUnprovenOffer,
             has_carrier ? std::optional(make(HelloStage::kAnswer, hello, now)) : std::nullopt};

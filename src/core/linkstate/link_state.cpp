@@ -45,8 +45,7 @@ std::optional<Rejection> LinkState::dispatch(ByteView datagram, const Endpoint& 
   if (!header) return Rejection::kMalformed;
   if (header->version != kWireVersion) return Rejection::kWrongVersion;
   if (header->kind == DatagramKind::kHello) return dispatch_hello(*header, datagram, sender, now);
-  if (header->kind < DatagramKind::kControl || header->kind > DatagramKind::kPulse)
-    return Rejection::kMalformed;
+  if (!SecureChannel::carries(header->kind)) return Rejection::kMalformed;
 
   Adjacency* port = find_port(header->to_port);
   if (port == nullptr) return Rejection::kUnknownSender;

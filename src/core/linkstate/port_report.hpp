@@ -14,6 +14,7 @@ struct PortCounters {
   std::uint64_t retransmissions = 0;
   std::uint64_t times_down = 0;
   std::uint64_t times_costed_out = 0;
+  std::uint64_t key_exchanges = 0;
 };
 
 // One port as an operator sees it.
@@ -27,6 +28,7 @@ struct PortReport {
   LinkStatus neighbor_status{};  // What the far end last said of the link.
   PortCounters counters;
   HealthReason reason{};  // Of the workers' worst verdict.
+  bool is_encrypted = false;
 };
 
 }  // namespace plantain

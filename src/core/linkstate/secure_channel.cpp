@@ -1,6 +1,6 @@
 #include "core/linkstate/secure_channel.hpp"
 
-#include <algorithm>
+#include <utility>
 
 namespace plantain {
 namespace {
@@ -19,39 +19,52 @@ SecureChannel::SecureChannel(LinkSession link, SessionEnd local, SessionEnd remo
 }
 
 void SecureChannel::roll_keys(std::span<const SharedKey> keys) {
+  signing_ = {keys.front().id, derive_session_key(keys.front(), local_, remote_)};
+  verifying_.clear();
+  for (const SharedKey& key : keys) verifying_.push_back({key.id, derive_session_key(key, remote_, local_)});
+  renew_session();
+}
+
+bool SecureChannel::use(Ciphers ciphers) {
+  if (ciphers == ciphers_) return false;
+  ciphers_ = std::move(ciphers);
+  renew_session();
+  return true;
+}
+
+// The workers get no key for what they must not accept. This thread needs them all, for the first notes.
+void SecureChannel::renew_session() {
   auto session = std::make_shared<LinkSession>(*session_);
-  session->send_key = {keys.front().id, derive_session_key(keys.front(), local_, remote_)};
-  signer_ = std::make_unique<Authenticator>(session->send_key.key);
-  session->receive_keys.clear();
-  verifiers_.clear();
-  for (const SharedKey& key : keys) {
-    session->receive_keys.push_back({key.id, derive_session_key(key, remote_, local_)});
-    verifiers_.emplace_back(key.id, session->receive_keys.back().key);
-  }
+  session->send_key = ciphers_.sealing.value_or(signing_);
+  session->receive_keys = ciphers_.opening;
+  session->receive_keys.insert(session->receive_keys.end(), verifying_.begin(), verifying_.end());
+  keys_.use(*session);
+  if (!ciphers_.accepts_plain) session->receive_keys = ciphers_.opening;
   session_ = std::move(session);
 }
 
-std::uint64_t SecureChannel::seal(Channel channel, Bytes& datagram) {
-  const std::uint64_t counter = ++sent_[raw(channel)];
-  store(datagram.data(), DatagramHeader{.kind = kKindByChannel[raw(channel)],
-                                        .key = session_->send_key.id,
-                                        .to_port = session_->neighbor_port,
-                                        .to_session = session_->remote_session,
-                                        .counter = counter});
+std::uint64_t SecureChannel::seal(DatagramKind kind, Bytes& datagram) {
+  const std::uint64_t counter = ++counters_of(kind).sent;
   datagram.resize(datagram.size() + kTagSize);
-  signer_->sign(datagram);
+  keys_.seal(kind, counter, datagram);
   return counter;
 }
 
-std::optional<Rejection> SecureChannel::open(const DatagramHeader& header, ByteView datagram) {
-  if (header.to_session != session_->local_session) return Rejection::kStaleSession;
-  const auto verifier = std::find_if(verifiers_.begin(), verifiers_.end(),
-                                     [&](const auto& entry) { return entry.first == header.key; });
-  if (verifier == verifiers_.end()) return Rejection::kUnknownKey;
-  if (!verifier->second.verify(datagram)) return Rejection::kBadTag;
-  const auto channel = std::ranges::find(kKindByChannel, header.kind) - kKindByChannel.begin();
-  if (!received_.at(channel).accept(header.counter)) return Rejection::kReplay;
-  return std::nullopt;
+std::uint64_t SecureChannel::seal(Channel channel, Bytes& datagram) {
+  return seal(kKindByChannel.at(raw(channel)), datagram);
+}
+
+SecureChannel::Opened SecureChannel::open(const DatagramHeader& header, ByteView datagram) {
+  const bool may_be_plain =
+      header.kind == DatagramKind::kKeyNote ? ciphers_.accepts_plain_notes : ciphers_.accepts_plain;
+  if (header.to_session != session_->local_session || !(is_encrypted(header) || may_be_plain))
+    return {Rejection::kStaleSession};
+  const LinkKeys::Opened opened = keys_.open(datagram, opened_);
+  if (opened.drop == DatagramDrop::kUnknownKey)
+    return {is_encrypted(header) ? Rejection::kStaleSession : Rejection::kUnknownKey};
+  if (opened.drop != DatagramDrop::kNone) return {Rejection::kBadTag};
+  if (!counters_of(header.kind).received.accept(opened.counter)) return {Rejection::kReplay};
+  return {.counter = opened.counter, .body = opened.body};
 }
 
 }  // namespace plantain

@@ -1,4 +1,5 @@
-// Seals and opens the control and beat datagrams of one session (rule S3).
+// Seals and opens the control thread's datagrams of one session (rule S3), and says by which keys the workers
+// do.
 #pragma once
 
 #include <array>
@@ -7,38 +8,61 @@
 #include <span>
 #include <vector>
 
+#include "core/link/link_keys.hpp"
 #include "core/linkstate/events.hpp"
-#include "core/wire/datagram.hpp"
-#include "core/wire/hello.hpp"
-#include "core/wire/link_session.hpp"
+#include "core/linkstate/key_agreement.hpp"
 #include "core/wire/replay_window.hpp"
 
 namespace plantain {
 
 class SecureChannel {
  public:
+  struct Opened {
+    std::optional<Rejection> rejection;
+    std::uint64_t counter = 0;
+    ByteView body;  // Until the next is opened.
+  };
+
+  static bool carries(DatagramKind kind) { return kind >= kFirstKind && kind <= kLastKind; }
+
   // `link` has all but the sessions and keys filled in.
   SecureChannel(LinkSession link, SessionEnd local, SessionEnd remote, std::span<const SharedKey> keys);
 
-  // Counters and replay windows carry on, so nothing is lost (rule S4).
+  // Counters and replay windows carry on through both, so nothing is lost (rule S4).
   void roll_keys(std::span<const SharedKey> keys);
+  // Returns whether that changed the session.
+  bool use(Ciphers ciphers);
 
   // `datagram` starts with room for the header. Appends the tag and returns the counter used.
+  std::uint64_t seal(DatagramKind kind, Bytes& datagram);
   std::uint64_t seal(Channel channel, Bytes& datagram);
-  std::optional<Rejection> open(const DatagramHeader& header, ByteView datagram);
+  Opened open(const DatagramHeader& header, ByteView datagram);
 
   const std::shared_ptr<const LinkSession>& session() const { return session_; }
   const SessionEnd& local() const { return local_; }
   const SessionEnd& remote() const { return remote_; }
 
  private:
+  static constexpr DatagramKind kFirstKind = DatagramKind::kControl;
+  static constexpr DatagramKind kLastKind = DatagramKind::kKeyNote;
+
+  struct Counters {
+    std::uint64_t sent = 0;
+    ReplayWindow received;
+  };
+
+  Counters& counters_of(DatagramKind kind) { return counters_.at(raw(kind) - raw(kFirstKind)); }
+  void renew_session();
+
   SessionEnd local_;
   SessionEnd remote_;
+  NumberedKey signing_;
+  std::vector<NumberedKey> verifying_;
+  Ciphers ciphers_;
   std::shared_ptr<const LinkSession> session_;
-  std::unique_ptr<Authenticator> signer_;
-  std::vector<std::pair<KeyId, Authenticator>> verifiers_;
-  std::array<std::uint64_t, 3> sent_{};  // By channel, as is the next.
-  std::array<ReplayWindow, 3> received_;
+  LinkKeys keys_;
+  Bytes opened_;
+  std::array<Counters, raw(kLastKind) - raw(kFirstKind) + 1> counters_;
 };
 
 }  // namespace plantain

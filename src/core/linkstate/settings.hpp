@@ -36,6 +36,7 @@ struct PortSettings {
   std::vector<std::string> tags;
   std::vector<std::string> risk_groups;  // Links that share one may fail together.
   bool standby = false;                  // The link carries traffic only while no other way does.
+  bool encrypt = false;                  // Either end's is enough.
 
   bool admits(RouterId router) const { return neighbor_id == RouterId::kNone || neighbor_id == router; }
   bool operator==(const PortSettings&) const = default;
@@ -46,6 +47,7 @@ struct Timers {
   Duration suspect = SilenceLimits{}.suspect;  // The least silence after which a link is costed out.
   Duration dead = SilenceLimits{}.dead;        // Silence after which it is withdrawn.
   Duration ordering = 300ms;  // The time over which routers install a planned change, in turn.
+  Duration rekey = 120s;      // The age at which an encrypted link's keys are renewed.
 
   // Between beats while there is none.
   Duration quiet_beat() const { return std::max(beat, std::min<Duration>(100ms, dead / 8)); }

@@ -9,6 +9,6 @@ option(PLANTAIN_IPSEC_MB "Authenticate datagrams with intel-ipsec-mb where the C
 if(PLANTAIN_IPSEC_MB)
   find_library(ipsec_mb IPSec_MB REQUIRED)
   target_link_libraries(plantain_wire PRIVATE ${ipsec_mb} ${CMAKE_DL_LIBS})
-  target_compile_definitions(plantain_wire PRIVATE PLANTAIN_GMAC_IPSEC_MB
+  target_compile_definitions(plantain_wire PRIVATE PLANTAIN_GCM_IPSEC_MB
                              $<$<BOOL:${PLANTAIN_STATIC}>:PLANTAIN_STATIC>)
 endif()

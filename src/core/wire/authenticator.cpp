@@ -1,26 +1,33 @@
 #include "core/wire/authenticator.hpp"
 
 #include "core/wire/datagram.hpp"
-#ifdef PLANTAIN_GMAC_IPSEC_MB
-#include "core/wire/gmac_ipsec_mb.hpp"
-using Gmac = plantain::IpsecMbGmac;
+#ifdef PLANTAIN_GCM_IPSEC_MB
+#include "core/wire/gcm_ipsec_mb.hpp"
+using Gcm = plantain::IpsecMbGcm;
 #else
-#include "core/wire/gmac_openssl.hpp"
-using Gmac = plantain::OpenSslGmac;
+#include "core/wire/gcm_openssl.hpp"
+using Gcm = plantain::OpenSslGcm;
 #endif
 
 namespace plantain {
+namespace {
+
+GcmNonce nonce_of(const std::uint8_t* header, Transmission transmission = Transmission::kFirst) {
+  GcmNonce nonce{header[offsetof(DatagramHeader, kind)], raw(transmission)};
+  std::memcpy(&nonce[4], header + offsetof(DatagramHeader, counter), sizeof(DatagramHeader::counter));
+  return nonce;
+}
+
+}  // namespace
 
 struct Authenticator::State {
-  explicit State(const SessionKey& key) : gmac(key) {}
+  explicit State(const SessionKey& key) : gcm(key) {}
 
   void compute_tag(ByteView datagram, Transmission transmission, std::uint8_t* tag) {
-    std::array<std::uint8_t, 12> nonce{datagram[offsetof(DatagramHeader, kind)], raw(transmission)};
-    std::memcpy(&nonce[4], &datagram[offsetof(DatagramHeader, counter)], sizeof(DatagramHeader::counter));
-    gmac.compute(nonce, datagram.first(datagram.size() - kTagSize), tag);
+    gcm.compute(nonce_of(datagram.data(), transmission), datagram.first(datagram.size() - kTagSize), tag);
   }
 
-  Gmac gmac;
+  Gcm gcm;
 };
 
 Authenticator::Authenticator(const SessionKey& key) : state_(std::make_unique<State>(key)) {}
@@ -28,7 +35,7 @@ Authenticator::Authenticator(Authenticator&&) noexcept = default;
 Authenticator& Authenticator::operator=(Authenticator&&) noexcept = default;
 Authenticator::~Authenticator() = default;
 
-void Authenticator::use_library_copy(unsigned number) { Gmac::use_library_copy(number); }
+void Authenticator::use_library_copy(unsigned number) { Gcm::use_library_copy(number); }
 
 void Authenticator::sign(MutableByteView datagram, Transmission transmission) {
   state_->compute_tag(datagram, transmission, datagram.last(kTagSize).data());
@@ -38,10 +45,18 @@ bool Authenticator::verify(ByteView datagram, Transmission transmission) {
   if (datagram.size() < kHeaderSize + kTagSize) return false;
   std::array<std::uint8_t, kTagSize> expected;
   state_->compute_tag(datagram, transmission, expected.data());
-  // Both halves are always compared, so timing tells a forger nothing.
-  const std::uint8_t* given = datagram.last(kTagSize).data();
-  return ((load<std::uint64_t>(given) ^ load<std::uint64_t>(&expected[0])) |
-          (load<std::uint64_t>(given + 8) ^ load<std::uint64_t>(&expected[8]))) == 0;
+  return are_same_tags(expected.data(), datagram.last(kTagSize).data());
+}
+
+void Authenticator::encrypt(ByteView datagram, std::uint8_t* out) {
+  state_->gcm.encrypt(nonce_of(out), {out, kHeaderSize}, body_of(datagram), out + kHeaderSize,
+                      out + datagram.size() - kTagSize);
+}
+
+bool Authenticator::decrypt(ByteView datagram, std::uint8_t* out) {
+  return datagram.size() >= kHeaderSize + kTagSize &&
+         state_->gcm.decrypt(nonce_of(datagram.data()), datagram.first(kHeaderSize), body_of(datagram),
+                             out + kHeaderSize, datagram.last(kTagSize).data());
 }
 
 }  // namespace plantain

@@ -25,10 +25,12 @@ inline constexpr std::uint64_t kReadsLinkSummaries = 1 << 10;
 inline constexpr std::uint64_t kFloodsCalmly = 1 << 11;
 // It takes a record that holds a jumbo packet (rule P6).
 inline constexpr std::uint64_t kReadsJumbos = 1 << 12;
+// It reads key notes, and can encrypt (rule S9).
+inline constexpr std::uint64_t kCanEncrypt = 1 << 13;
 
 // Of this release.
-inline constexpr std::uint64_t kCapabilities = kAwaitsHeldAnswers | kStatesFacts | kAllowsForLateness |
-                                               kTestifies | kReadsPulses | kReadsRuns | kReadsPieces |
-                                               kReadsLinkSummaries | kFloodsCalmly | kReadsJumbos;
+inline constexpr std::uint64_t kCapabilities =
+    kCanEncrypt | kAwaitsHeldAnswers | kStatesFacts | kAllowsForLateness | kTestifies | kReadsPulses |
+    kReadsRuns | kReadsPieces | kReadsLinkSummaries | kFloodsCalmly | kReadsJumbos;
 
 }  // namespace plantain

@@ -33,6 +33,7 @@ enum class DatagramKind : std::uint8_t {
   kControl = 2,
   kBeat = 3,
   kPulse = 4,
+  kKeyNote = 5,
   kReport = 32,
   kData = 64
 };
@@ -57,6 +58,18 @@ struct DatagramHeader {
   std::uint64_t counter = 0;  // From 1 in each session.
 };
 static_assert(sizeof(DatagramHeader) == 16, "the header is copied to and from the wire as it is");
+
+// Flags in the counter. With the second, an encrypted datagram's header is all that its nonce depends on.
+inline constexpr std::uint64_t kEncryptedFlag = std::uint64_t{1} << 63;
+inline constexpr std::uint64_t kEncryptedRepairFlag = std::uint64_t{1} << 62;
+
+constexpr bool is_encrypted(const DatagramHeader& header) { return (header.counter & kEncryptedFlag) != 0; }
+constexpr bool is_encrypted_repair(const DatagramHeader& header) {
+  return is_encrypted(header) && (header.counter & kEncryptedRepairFlag) != 0;
+}
+constexpr std::uint64_t bare_counter(const DatagramHeader& header) {
+  return is_encrypted(header) ? header.counter & (kEncryptedRepairFlag - 1) : header.counter;
+}
 
 inline constexpr std::size_t kHeaderSize = sizeof(DatagramHeader);
 inline constexpr std::size_t kTagSize = 16;

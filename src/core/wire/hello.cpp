@@ -14,6 +14,7 @@ constexpr std::size_t kLeastHelloSize = kHeaderSize + 38 + kTagSize;
 // A hello comes before the ends know each other's MTU, so it fits the least. A longer one is not worth
 // hashing.
 constexpr std::size_t kLargestHelloSize = kMinMtu;
+constexpr std::uint8_t kDemandsEncryption = 1;
 
 // Hellos come before any session, so their tag must need no nonce.
 std::array<std::uint8_t, kTagSize> keyed_hash(ByteView message, const SharedKey& key) {
@@ -30,6 +31,8 @@ Bytes encode_hello(const Hello& hello, const SharedKey& key) {
   append(datagram, DatagramHeader{.kind = DatagramKind::kHello, .key = key.id, .to_port = hello.to_port},
          hello.stage, hello.sender.port, hello.sender.router, hello.sender.nonce, hello.echoed_nonce,
          hello.mtu, hello.sender.capabilities, hello.stamp, hello.echoed_stamp);
+  const std::uint8_t flags = hello.sender.demands_encryption ? kDemandsEncryption : 0;
+  if (flags != 0) append(datagram, flags);
   append(datagram, keyed_hash(datagram, key));
   return datagram;
 }
@@ -42,7 +45,7 @@ bool verify_hello(ByteView datagram, const SharedKey& key) {
 
 std::optional<Hello> decode_hello(ByteView datagram) {
   if (datagram.size() < kLeastHelloSize || datagram.size() > kLargestHelloSize) return std::nullopt;
-  ByteReader reader(datagram);
+  ByteReader reader(datagram.first(datagram.size() - kTagSize));
   Hello hello;
   hello.to_port = reader.read<DatagramHeader>().to_port;
   hello.stage = reader.read<HelloStage>();
@@ -54,6 +57,9 @@ std::optional<Hello> decode_hello(ByteView datagram) {
   hello.sender.capabilities = reader.read<std::uint64_t>();
   hello.stamp = reader.read<std::uint32_t>();
   hello.echoed_stamp = reader.read<std::uint32_t>();
+  const auto flags = reader.read<std::uint8_t>();  // 0 if it is missing.
+  hello.sender.demands_encryption =
+      (hello.sender.capabilities & kCanEncrypt) != 0 && (flags & kDemandsEncryption) != 0;
   if (hello.stage < HelloStage::kOffer || hello.stage > HelloStage::kConfirm ||
       hello.sender.router == RouterId::kNone || hello.mtu < kMinMtu) {
     return std::nullopt;

@@ -27,6 +27,7 @@ struct SessionEnd {
   PortNumber port{};
   std::uint64_t nonce = 0;
   std::uint64_t capabilities = kCapabilities;
+  bool demands_encryption = false;
 };
 
 // What a session may use.

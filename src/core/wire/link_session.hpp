@@ -25,6 +25,9 @@ class LossMeter;
 struct NumberedKey {
   KeyId id{};
   SessionKey key{};
+  bool encrypts = false;  // Then its id is that of a generation (rule S9), and not of a shared key.
+
+  bool operator==(const NumberedKey&) const = default;
 };
 
 struct LinkSession {

@@ -111,6 +111,7 @@ PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
   port.capacity_mbps = table.number_or("capacity_mbps", 0, 0, 1e12);
   port.drained = table.boolean_or("drained", false);
   port.standby = table.boolean_or("standby", false);
+  port.encrypt = table.boolean_or("encrypt", false);
   if (const auto text = table.optional("description")) port.description = read_text(*text);
   port.tags = read_labels(table, "tags", kMaxTagsPerPort);
   port.risk_groups = read_labels(table, "risk_groups", kMaxRiskGroupsPerPort);
@@ -133,9 +134,10 @@ void read_ports(const TomlTable& top, RouterConfig& config) {
   std::set<PortNumber> numbers;
   std::set<std::tuple<Endpoint, std::string, PortNumber>> far_ends;
   for (const TomlValue& value : top.array_or_empty("port")) {
-    const TomlTable table = value.table({"number", "neighbor", "neighbor_id", "neighbor_port", "cost",
-                                         "capacity_mbps", "mtu_bytes", "drained", "interface",
-                                         "local_address", "description", "tags", "risk_groups", "standby"});
+    const TomlTable table =
+        value.table({"number", "neighbor", "neighbor_id", "neighbor_port", "cost", "capacity_mbps",
+                     "mtu_bytes", "drained", "interface", "local_address", "description", "tags",
+                     "risk_groups", "standby", "encrypt"});
     const PortSettings port = read_port(table, config.listen);
     if (port.neighbor_id == config.router.id) fail(table, "neighbor_id", "is this router's own id");
     if (!numbers.insert(port.number).second) fail(table, "number", "is already used by another port");

@@ -81,6 +81,7 @@ void write_ports(TomlWriter& out, const RouterConfig& config) {
     if (port.mtu != PortSettings{}.mtu) out.value("mtu_bytes", port.mtu);
     if (port.drained) out.value("drained", true);
     if (port.standby) out.value("standby", true);
+    if (port.encrypt) out.value("encrypt", true);
     out.names("tags", port.tags);
     out.names("risk_groups", port.risk_groups);
     if (port.outlet.address) out.text("local_address", to_string(*port.outlet.address));
@@ -116,6 +117,7 @@ void write_timers(TomlWriter& out, const Timers& timers) {
   out.value("suspect_ms", timers.suspect / 1.0ms);
   out.value("dead_ms", timers.dead / 1.0ms);
   out.value("ordering_ms", timers.ordering / 1.0ms);
+  if (timers.rekey != Timers{}.rekey) out.value("rekey_s", timers.rekey / 1s);
 }
 
 void write_paths(TomlWriter& out, const PathSettings& paths) {

@@ -101,7 +101,7 @@ void fail(const TomlTable& table, std::string_view key, std::string_view cause) 
 }
 
 Timers read_timers(const TomlValue& value) {
-  const TomlTable table = value.table({"beat_ms", "suspect_ms", "dead_ms", "ordering_ms"});
+  const TomlTable table = value.table({"beat_ms", "suspect_ms", "dead_ms", "ordering_ms", "rekey_s"});
   const auto read = [&](std::string_view key, Duration& timer, Duration least, Duration most) {
     timer = std::chrono::round<Duration>(1.0ms *
                                          table.number_or(key, timer / 1.0ms, least / 1.0ms, most / 1.0ms));
@@ -111,6 +111,7 @@ Timers read_timers(const TomlValue& value) {
   read("suspect_ms", timers.suspect, 2ms, 60s);
   read("dead_ms", timers.dead, 2ms, 600s);
   read("ordering_ms", timers.ordering, 0ms, 10s);
+  timers.rekey = 1s * table.integer_or("rekey_s", timers.rekey / 1s, 2, 3600);
   if (timers.dead < timers.suspect) fail(table, "dead_ms", "must be at least suspect_ms");
   return timers;
 }

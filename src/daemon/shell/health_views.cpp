@@ -22,11 +22,9 @@ json by_name(const CounterSet<Reason>& counters) {
 }
 
 json control_counters(const PortCounters& counters) {
-  return {{"datagrams_sent", counters.datagrams_sent},
-          {"bytes_sent", counters.bytes_sent},
-          {"retransmissions", counters.retransmissions},
-          {"times_down", counters.times_down},
-          {"times_costed_out", counters.times_costed_out}};
+  return {{"datagrams_sent", counters.datagrams_sent},     {"bytes_sent", counters.bytes_sent},
+          {"retransmissions", counters.retransmissions},   {"times_down", counters.times_down},
+          {"times_costed_out", counters.times_costed_out}, {"key_exchanges", counters.key_exchanges}};
 }
 
 json control_totals(const HealthSnapshot& health) {
@@ -110,6 +108,7 @@ json neighbors_view(const HealthSnapshot& health, const Directory& directory) {
          {"since_s", std::min(health.taken - port.since, health.uptime) / 1.0s},
          {"cost", port.settings.cost},
          {"drained", port.settings.drained},
+         {"encrypted", port.is_encrypted},
          {"standby", standby_state(health, port.settings.number)},
          {"description", port.settings.description.empty() ? json() : json(port.settings.description)},
          {"neighbor_status", to_string(port.neighbor_status)},

@@ -161,6 +161,9 @@ void write_ports(Exposition& out, const HealthSnapshot& health) {
             [](Port p) { return raw(p.neighbor); });
   each_port("link_cost", "The cost that this end advertises.", [](Port p) { return p.settings.cost; });
   each_port("link_drained", "1 while this end drains the link.", [](Port p) { return p.settings.drained; });
+  each_port("link_encrypted", "1 while both ends encrypt the link.", [](Port p) { return p.is_encrypted; });
+  each_port("link_key_exchanges_total", "Times that the ends agreed on new keys to encrypt with.",
+            [](Port p) { return p.counters.key_exchanges; });
   out.family("link_standby", "1 for the state that a standby link is in.");
   for (const auto& [port, state] : health.standby.ports) {
     for (const std::string_view word : kStandbyWords)

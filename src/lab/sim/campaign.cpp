@@ -31,9 +31,9 @@ void add(CampaignTotals& totals, const Scenario& scenario, const Outcome& outcom
 }
 
 // A router that throws would have crashed, which is a finding like any other.
-Outcome try_scenario(const Scenario& scenario) {
+Outcome try_scenario(const Scenario& scenario, bool encrypt) {
   try {
-    return simulate(scenario, draw_rough_hosts(scenario), {.threads = 1, .max_offences = 0});
+    return simulate(scenario, draw_rough_hosts(scenario, encrypt), {.threads = 1, .max_offences = 0});
   } catch (const std::exception& error) {
     return {.defects = {fmt::format("exception: {}", error.what())}};
   }
@@ -57,7 +57,7 @@ CampaignTotals run_campaign(const Campaign& campaign, const ScheduleObserver& ob
       lock.unlock();
       Scenario scenario = draw_scenario(seed, campaign.routers);
       if (campaign.transfers) add_transfers(scenario);
-      const Outcome outcome = try_scenario(scenario);
+      const Outcome outcome = try_scenario(scenario, campaign.encrypt);
       lock.lock();
       add(totals, scenario, outcome);
       observe(scenario, outcome, totals);

@@ -15,6 +15,7 @@ struct Campaign {
   bool transfers = false;
   unsigned jobs = 1;
   bool stop_at_failure = false;
+  bool encrypt = false;
 };
 
 struct CampaignTotals {

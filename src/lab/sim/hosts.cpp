@@ -9,7 +9,7 @@ constexpr std::size_t kStockSocketBytes = 425'984;
 
 }  // namespace
 
-Hosts draw_rough_hosts(const Scenario& scenario) {
+Hosts draw_rough_hosts(const Scenario& scenario, bool encrypt) {
   Random random = random_for(scenario.seed, Stage::kHosts);
   return {
       .control_wake = any_scale_between(random, 10us, 3ms),
@@ -24,6 +24,7 @@ Hosts draw_rough_hosts(const Scenario& scenario) {
       .socket_bytes = one_of(random, {kStockSocketBytes, Hosts{}.socket_bytes}),
       .roll_keys = random.chance(0.2),
       .crowded_ports = scenario.capacity ? 0 : one_of(random, {0U, 0U, 3U, 10U}),
+      .encrypt = encrypt,
   };
 }
 

@@ -24,12 +24,15 @@ struct Hosts {
   bool roll_keys = false;
   // One port in this many counts other traffic that nearly fills it, so that routers steer round it. 0: none.
   unsigned crowded_ports = 0;
+  // A third of the ports encrypt, another third turn that on and off, and keys are renewed as often as they
+  // can be.
+  bool encrypt = false;
 };
 
 // Of an ordinary wake-up. Longer stalls are events of the scenario.
 inline constexpr Duration kLongestStall = 20ms;
 
 // Slow, stalling machines on an underlay that replays datagrams.
-Hosts draw_rough_hosts(const Scenario& scenario);
+Hosts draw_rough_hosts(const Scenario& scenario, bool encrypt = false);
 
 }  // namespace plantain::sim

@@ -28,6 +28,14 @@ std::vector<SharedKey> keys_after(unsigned steps) {
   return steps % 3 == 1 ? std::vector{old_key, new_key} : std::vector{new_key, old_key};
 }
 
+void encrypt_some_ports(RouterSettings& settings, unsigned steps) {
+  settings.timers.rekey = 2s;
+  for (PortSettings& port : settings.ports) {
+    const unsigned place = 7U * raw(settings.id) + raw(port.number);
+    port.encrypt = place % 3 == 0 || (place % 3 == 1 && (place + steps) / 4 % 2 == 0);
+  }
+}
+
 }  // namespace
 
 Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log)
@@ -67,7 +75,8 @@ Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log
 
 RouterSettings Network::settings_of(RouterIndex router) const {
   RouterSettings settings = state_.settings(router, address_of);
-  settings.keys = keys_after(key_steps_);
+  settings.keys = keys_after(fabric_.hosts().roll_keys ? key_steps_ : 0);
+  if (fabric_.hosts().encrypt) encrypt_some_ports(settings, key_steps_);
   return settings;
 }
 
@@ -102,7 +111,7 @@ void Network::start_traffic() {
   customers_.start(zero_);
   diary_.start(zero_);
   read_links();
-  if (fabric_.hosts().roll_keys) next_key_step_ = zero_ + fabric_.draw(kKeyStep);
+  if (fabric_.hosts().roll_keys || fabric_.hosts().encrypt) next_key_step_ = zero_ + fabric_.draw(kKeyStep);
 }
 
 void Network::read_links() {

@@ -7,7 +7,7 @@ namespace plantain::sim {
 void NonceWatch::use(Counters& counters, const DatagramHeader& header, std::uint64_t text) {
   constexpr std::size_t kRemembered = 256;
   ++checked_;
-  Uses& uses = counters[header.kind];
+  Uses& uses = counters[{header.kind, is_encrypted_repair(header)}];
   if (is_data(header.kind)) {
     uses.recent.resize(kRemembered);
     auto& earlier = uses.recent[header.counter % kRemembered];
@@ -49,7 +49,8 @@ void SenderNonces::check_control(const PortTable& ports) {
     const LinkSession* session = raw(port) < ports.size() ? ports[raw(port)].session.get() : nullptr;
     // With no session left, it was the closing one's last word.
     const KnownKey& known = session != nullptr ? learn(*session) : last_key(port);
-    if (known.counters != nullptr && known.to_session == header.to_session && known.key.id == header.key) {
+    if (known.counters != nullptr && known.to_session == header.to_session && known.key.id == header.key &&
+        known.key.encrypts == is_encrypted(header)) {
       watch_.use(*known.counters, header);
     }
   }

@@ -19,7 +19,8 @@ class NonceWatch {
     std::uint64_t highest = 0;
     std::vector<std::pair<std::uint64_t, std::uint64_t>> recent;  // Data's counters and texts, by counter.
   };
-  using Counters = std::map<DatagramKind, Uses>;
+  using Counters =
+      std::map<std::pair<DatagramKind, bool>, Uses>;  // Encrypted repairs have nonces of their own.
 
   Counters& counters_of(const SessionKey& key) { return counters_[key]; }
   // Counters only ever rise, but for a repair, which must have the text that it had before. `text` is a hash.

@@ -132,6 +132,7 @@ std::string neighbors_table(const Json& ports) {
     if (status != "up" && field("cause") != "none") status += fmt::format(" ({})", field("cause"));
     if (port.at("neighbor").is_null()) status += " (no answer yet)";
     if (port.at("drained").get<bool>()) status += ", drained";
+    if (member("encrypted") == true) status += ", encrypted";
     if (!member("standby").is_null()) status += fmt::format(", standby ({})", field("standby"));
     table.add_row({field("port"), router_name(port.at("neighbor")), field("address"), field("neighbor_port"),
                    status, field("neighbor_status"), field("since_s"), field("cost"), field("round_trip_ms"),

@@ -38,7 +38,9 @@ ExitCode run_scenario(const SimOptions& options) {
   scenario.fast_reroute |= options.fast_reroute;
   thin_traffic(scenario.traffic, options.thin);
   options.report.check_files(scenario.files);
-  const sim::Hosts hosts = options.rough ? sim::draw_rough_hosts(scenario) : sim::Hosts{};
+  const bool encrypt = options.campaign.encrypt;
+  const sim::Hosts hosts =
+      options.rough ? sim::draw_rough_hosts(scenario, encrypt) : sim::Hosts{.encrypt = encrypt};
   ProgressLine line;
   const Progress show_progress = options.log ? Progress(ignore_progress) : std::ref(line);
   sim::Outcome outcome = sim::simulate(scenario, hosts, options.report.check_options(),
@@ -77,13 +79,14 @@ std::filesystem::path save(const std::filesystem::path& folder, const Scenario& 
 void print_failure(const SimOptions& options, const Scenario& scenario, const sim::Outcome& outcome) {
   fmt::print("seed {} ({}, {} routers): {}\n", scenario.seed, scenario.topology.name(), scenario.modes.size(),
              sim::failure_text(outcome));
+  const char* const sim = options.campaign.encrypt ? "sim --encrypt" : "sim";
   if (options.save.empty()) {
     const auto routers = options.campaign.routers;
-    fmt::print("  replay: plantain sim --random 1 --seed {}{}{} --save DIR\n", scenario.seed,
+    fmt::print("  replay: plantain {} --random 1 --seed {}{}{} --save DIR\n", sim, scenario.seed,
                routers ? fmt::format(" --routers {}", *routers) : "",
                options.campaign.transfers ? " --transfers" : "");
   } else {
-    fmt::print("  replay: plantain sim --rough {}\n", save(options.save, scenario).string());
+    fmt::print("  replay: plantain {} --rough {}\n", sim, save(options.save, scenario).string());
   }
   std::fflush(stdout);
 }
@@ -152,6 +155,8 @@ void define(CLI::App& plantain) {
       ->needs(scenario);
   command->add_flag("--fast-reroute", options->fast_reroute, "Turn fast_reroute on in every router")
       ->needs(scenario);
+  command->add_flag("--encrypt", options->campaign.encrypt,
+                    "Encrypt most links, turn that on and off on some, and renew keys every 2 s");
   command->add_flag("--log", options->log, "Print each event, link change and advertisement")
       ->needs(scenario);
   command->add_option("--thin", options->thin, "Divide flows and packet rates by N; probes keep 50 packets/s")

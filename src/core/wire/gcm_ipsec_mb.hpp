@@ -1,4 +1,4 @@
-// AES-128-GMAC from intel-ipsec-mb, for x86-64. A CPU that it cannot serve gets OpenSSL's, which is slower.
+// AES-128-GCM from intel-ipsec-mb, for x86-64. A CPU that it cannot serve gets OpenSSL's, which is slower.
 #pragma once
 
 #include <dlfcn.h>
@@ -10,26 +10,45 @@
 #include <mutex>
 #include <optional>
 
-#include "core/wire/gmac_openssl.hpp"
+#include "core/wire/gcm_openssl.hpp"
 
 namespace plantain {
 
-class IpsecMbGmac {
+class IpsecMbGcm {
  public:
-  explicit IpsecMbGmac(const SessionKey& key) {
+  explicit IpsecMbGcm(const SessionKey& key) {
     routines_.exist() ? routines_.expand_key(key.data(), key_) : void(portable_.emplace(key));
   }
-  ~IpsecMbGmac() { ::explicit_bzero(key_, sizeof *key_); }
-  IpsecMbGmac(const IpsecMbGmac&) = delete;
-  IpsecMbGmac& operator=(const IpsecMbGmac&) = delete;
+  ~IpsecMbGcm() { ::explicit_bzero(key_, sizeof *key_); }
+  IpsecMbGcm(const IpsecMbGcm&) = delete;
+  IpsecMbGcm& operator=(const IpsecMbGcm&) = delete;
 
   // GMAC is GCM with everything as associated data, and that one call is quicker than the three for GMAC.
-  void compute(const std::array<std::uint8_t, 12>& nonce, ByteView message, std::uint8_t* tag) {
+  void compute(const GcmNonce& nonce, ByteView message, std::uint8_t* tag) {
     if (portable_) [[unlikely]]
       return portable_->compute(nonce, message, tag);
     gcm_context_data context;
     routines_.encrypt(key_, &context, nullptr, nullptr, 0, nonce.data(), message.data(), message.size(), tag,
                       16);
+  }
+
+  void encrypt(const GcmNonce& nonce, ByteView header, ByteView text, std::uint8_t* out, std::uint8_t* tag) {
+    if (portable_) [[unlikely]]
+      return portable_->encrypt(nonce, header, text, out, tag);
+    gcm_context_data context;
+    routines_.encrypt(key_, &context, out, text.data(), text.size(), nonce.data(), header.data(),
+                      header.size(), tag, 16);
+  }
+
+  bool decrypt(const GcmNonce& nonce, ByteView header, ByteView text, std::uint8_t* out,
+               const std::uint8_t* tag) {
+    if (portable_) [[unlikely]]
+      return portable_->decrypt(nonce, header, text, out, tag);
+    gcm_context_data context;
+    std::array<std::uint8_t, 16> expected;
+    routines_.decrypt(key_, &context, out, text.data(), text.size(), nonce.data(), header.data(),
+                      header.size(), expected.data(), expected.size());
+    return are_same_tags(expected.data(), tag);
   }
 
   static void use_library_copy(unsigned number) {
@@ -44,8 +63,9 @@ class IpsecMbGmac {
   struct Routines {
     aes_gcm_pre_t expand_key = nullptr;
     aes_gcm_enc_dec_t encrypt = nullptr;
+    aes_gcm_enc_dec_t decrypt = nullptr;
 
-    bool exist() const { return expand_key != nullptr && encrypt != nullptr; }
+    bool exist() const { return expand_key != nullptr && encrypt != nullptr && decrypt != nullptr; }
   };
 
   // The library's manager is some 200 KB of job queues. Only its choice of routines for this CPU is kept.
@@ -57,7 +77,7 @@ class IpsecMbGmac {
     if (!manager) throw std::bad_alloc();
     init_mb_mgr_auto(manager.get(), nullptr);
     if (imb_get_errno(manager.get()) != 0) return {};
-    return {manager->gcm128_pre, manager->gcm128_enc};
+    return {manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
   }
 
   static const Routines& shared() {
@@ -77,13 +97,17 @@ class IpsecMbGmac {
     if (!shared().exist()) return {};
     Dl_info expand_key{};
     Dl_info encrypt{};
+    Dl_info decrypt{};
     ::dladdr(reinterpret_cast<void*>(shared().expand_key), &expand_key);
     ::dladdr(reinterpret_cast<void*>(shared().encrypt), &encrypt);
-    if (imb_get_version() >= IMB_VERSION(1, 4, 0) || !expand_key.dli_sname || !encrypt.dli_sname)
+    ::dladdr(reinterpret_cast<void*>(shared().decrypt), &decrypt);
+    if (imb_get_version() >= IMB_VERSION(1, 4, 0) || !expand_key.dli_sname || !encrypt.dli_sname ||
+        !decrypt.dli_sname)
       return shared();
     if (void* library = ::dlmopen(LM_ID_NEWLM, encrypt.dli_fname, RTLD_NOW)) {
       const Routines copy{reinterpret_cast<aes_gcm_pre_t>(::dlsym(library, expand_key.dli_sname)),
-                          reinterpret_cast<aes_gcm_enc_dec_t>(::dlsym(library, encrypt.dli_sname))};
+                          reinterpret_cast<aes_gcm_enc_dec_t>(::dlsym(library, encrypt.dli_sname)),
+                          reinterpret_cast<aes_gcm_enc_dec_t>(::dlsym(library, decrypt.dli_sname))};
       if (copy.exist()) return copy;
     }
 #endif
@@ -102,7 +126,7 @@ class IpsecMbGmac {
   std::array<std::byte, sizeof(gcm_key_data) + kKeyAlignment> room_;
   gcm_key_data* key_ = place_key();
   Routines routines_ = of_this_thread();
-  std::optional<OpenSslGmac> portable_;
+  std::optional<OpenSslGcm> portable_;
 };
 
 }  // namespace plantain

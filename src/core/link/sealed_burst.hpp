@@ -1,0 +1,38 @@
+// What leaves of a burst of kept datagrams. Their bodies stay in plain text, for repairs, take-backs and
+// specimens. So a link that encrypts seals them into its worker's room, and any other signs them where they
+// lie, which saves a copy.
+#pragma once
+
+#include <utility>
+
+#include "core/link/link_keys.hpp"
+
+namespace plantain {
+
+class SealedBurst {
+ public:
+  SealedBurst(LinkKeys& keys, Bytes& room) : keys_(keys), room_(room) {}
+
+  // Each lies just after the last.
+  void add(DatagramKind kind, std::uint64_t counter, MutableByteView kept, Transmission transmission) {
+    if (keys_.encrypts() && room_.size() < size_ + kept.size()) room_.resize(size_ + kept.size());
+    start_ = keys_.encrypts() ? room_.data() : kept.data() - size_;
+    keys_.seal_into(start_ + size_, kind, counter, kept, transmission);
+    size_ += kept.size();
+  }
+
+  // The next so many bytes, once all have been added.
+  ByteView take(std::size_t size) {
+    PLANTAIN_INVARIANT(size <= size_);
+    size_ -= size;
+    return {std::exchange(start_, start_ + size), size};
+  }
+
+ private:
+  LinkKeys& keys_;
+  Bytes& room_;
+  std::uint8_t* start_ = nullptr;
+  std::size_t size_ = 0;
+};
+
+}  // namespace plantain
