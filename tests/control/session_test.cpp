@@ -120,6 +120,28 @@ TEST(Session, KeysRollWithoutOneRejectedDatagram) {
   EXPECT_EQ(net[0].plane->table()->ports->at(1).session->send_key.id, KeyId{2});
 }
 
+TEST(Session, ALinksOwnKeyOpensNoOtherPort) {
+  FakeNetwork net(3, {{0, 1}, {0, 2}});
+  const SharedKey shared = net[0].settings.keys[0];
+  const SharedKey first{KeyId{3}, {3}};
+  const SharedKey second{KeyId{4}, {4}};
+  net[0].settings.keys = {shared, first, second};
+  net[0].settings.ports[0].key_ids = {first.id};
+  net[0].settings.ports[1].key_ids = {second.id};
+  net[1].settings.keys = {first};
+  for (const SharedKey& tried : {shared, first, second}) {
+    net[2].settings.keys = {tried, second};
+    net.start_all();
+    EXPECT_EQ(net[0].status(1), LinkStatus::kUp);
+    EXPECT_EQ(net[0].status(2), tried == second ? LinkStatus::kUp : LinkStatus::kDown);
+  }
+  net[0].settings.ports[1].key_ids = {shared.id};
+  net.apply_settings(0);
+  net.run(1s);
+  EXPECT_EQ(net[0].status(2), LinkStatus::kDown);
+  EXPECT_EQ(net[0].plane->ports()[0].counters.times_down, 0U);
+}
+
 TEST(Session, RewiredPortWaitsForOldPathIdsToDieOut) {
   FakeNetwork net(2, {{0, 1}});
   net.start_all();

@@ -34,9 +34,10 @@ class Generate : public testing::Test {
   std::vector<GeneratedFile> generate(const Pairs& links, const std::string& inventory = "router = []") {
     const Topology topology = topology_of(links);
     std::vector<GeneratedFile> listed;
-    warnings = generate_configs(
-        topology, {folder, load_inventory(scratch.write("inventory.toml", inventory), topology)},
-        [&](const std::vector<GeneratedFile>& files) { listed = files; });
+    warnings = generate_configs(topology,
+                                {folder, load_inventory(scratch.write("inventory.toml", inventory), topology),
+                                 7000, false, std::exchange(key_order, {})},
+                                [&](const std::vector<GeneratedFile>& files) { listed = files; });
     return listed;
   }
 
@@ -48,6 +49,13 @@ class Generate : public testing::Test {
     return files;
   }
 
+  // Of the router's nth port.
+  std::vector<SharedKey> keys(const std::string& router, std::size_t nth = 0) const {
+    const RouterSettings settings = config(router).router;
+    return settings.keys_of(settings.ports.at(nth));
+  }
+
+  KeyOrder key_order;  // For the next run.
   std::vector<std::string> warnings;
   ScratchFolder scratch;
   fs::path folder = scratch.path() / "configs";
@@ -63,6 +71,68 @@ TEST_F(Generate, BothEndsOfALinkAgreeAndShareAPrivateKey) {
   EXPECT_EQ(config("a").router.keys, config("c").router.keys);
   EXPECT_EQ(fs::status(folder / "network.keys").permissions(),
             fs::perms::owner_read | fs::perms::owner_write);
+}
+
+TEST_F(Generate, ARouterWithLinkKeysHoldsOnlyThoseOfItsLinks) {
+  key_order.for_every_link = true;
+  generate({{"a", "b"}, {"b", "c"}});
+  EXPECT_EQ(config("a").router.keys, keys("b", 0));
+  EXPECT_EQ(config("c").router.keys, keys("b", 1));
+  const SharedKey stolen = keys("c").at(0);
+  EXPECT_NE(keys("a").at(0).secret, stolen.secret);
+  EXPECT_EQ(fs::status(folder / "a.toml.keys").permissions(), fs::perms::owner_read | fs::perms::owner_write);
+
+  fs::remove(folder / "network.keys");
+  generate({{"a", "b"}});
+  EXPECT_EQ(config("b").router.keys, keys("a"));
+  generate({{"a", "b"}, {"b", "c"}, {"a", "d"}});
+  EXPECT_EQ(config("c").router.keys, keys("b", 1));
+  EXPECT_NE(keys("c").at(0).secret, stolen.secret);
+  EXPECT_EQ(config("d").router.keys, keys("a", 1));
+}
+
+TEST_F(Generate, EachStepOfARollSuitsTheLastAndCanBeRepeated) {
+  const Pairs links{{"a", "b"}, {"b", "c"}};
+  generate(links);
+  using enum RollStep;
+  for (const KeyOrder first : {KeyOrder{true}, KeyOrder{false, kAdd}}) {
+    const SharedKey old_key = keys("a").at(0);
+    for (const KeyOrder order : {first, KeyOrder{false, kUse}, KeyOrder{false, kDrop}}) {
+      const std::vector<SharedKey> before = keys("a");
+      const std::string unsaved = contents()[folder / "b.toml"];
+      key_order = order;
+      generate(links);
+      EXPECT_EQ(keys("a"), keys("b"));
+      EXPECT_THAT(before, testing::Contains(keys("a").front()));
+      EXPECT_THAT(keys("a"), testing::Contains(before.front()));
+      const auto after = contents();
+      write_text_file(folder / "b.toml", unsaved);  // As if the run had been cut short.
+      key_order = order;
+      generate(links);
+      EXPECT_EQ(contents(), after);
+    }
+    EXPECT_THAT(config("b").router.keys, testing::Not(testing::Contains(old_key)));
+  }
+  key_order.step = kAdd;
+  generate(links);
+  key_order.step = kDrop;
+  EXPECT_THAT(refusal_of([&] { generate(links); }), HasSubstr("does not use its new key yet"));
+}
+
+TEST_F(Generate, OneLinkGetsTheKeysThatTheInventoryNames) {
+  const Pairs links{{"a", "b"}, {"b", "c"}};
+  const std::string inventory = "[[link]]\nname = ['b', 'c']\nencrypt = true\nkey_ids = [3]\n";
+  generate(links, inventory);
+  EXPECT_EQ(config("c").router.keys, keys("b", 1));
+  EXPECT_EQ(keys("c").at(0).id, KeyId{3});
+  EXPECT_TRUE(config("c").router.ports[0].encrypt);
+  EXPECT_THAT(contents()[folder / "a.toml"], testing::Not(HasSubstr("key_ids")));
+
+  save_keys({random_key(KeyId{2})}, folder / "network.keys");
+  EXPECT_EQ(generate(links).at(1).outcome, FileOutcome::kChanged);
+  EXPECT_EQ(keys("b", 0).front(), keys("a").front());
+  EXPECT_THAT(refusal_of([&] { generate(links, "[[link]]\nname = ['a', 'b']\nkey_ids = [3]"); }),
+              HasSubstr("two keys with the id 3"));
 }
 
 TEST_F(Generate, EachNetworkGetsAKeyOfItsOwn) {

@@ -48,7 +48,7 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, Instant no
 }
 
 void Adjacency::send_hello(const Hello& hello) {
-  send(Channel::kControl, encode_hello(hello, context_.settings.keys.front()));
+  send(Channel::kControl, encode_hello(hello, keys_.front()));
 }
 
 void Adjacency::open_session(const Hello& hello, const Handshake::Outcome& outcome, Instant now) {
@@ -77,8 +77,8 @@ void Adjacency::open_session(const Hello& hello, const Handshake::Outcome& outco
       .datagram_capacity = datagram_capacity(std::min(settings().mtu, hello.mtu), address.address.family),
       .capabilities = capabilities};
   session_ = std::make_unique<Session>(Session{
-      SecureChannel(std::move(link), outcome.local, hello.sender, context_.settings.keys),
-      KeyAgreement(outcome.local, hello.sender, context_.settings.keys, context_.shell),
+      SecureChannel(std::move(link), outcome.local, hello.sender, keys_),
+      KeyAgreement(outcome.local, hello.sender, keys_, context_.shell),
       Flooder(timers.beat, outcome.round_trip, capabilities), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
   if (context_.can_route_without_prefixes) session_->flooder.put_links_first();
@@ -263,6 +263,7 @@ void Adjacency::reconfigure(const PortSettings& next, Instant now) {
   if (has_new_far_end || next.outlet != settings().outlet || next.mtu != settings().mtu) leave(now);
   may_lead_elsewhere_ |= has_new_far_end;
   report_.settings = next;
+  roll_keys();
   apply_encrypt_setting(now);
 }
 
@@ -271,8 +272,13 @@ void Adjacency::restart_timers(Instant now) {
 }
 
 void Adjacency::roll_keys() {
-  if (session_) session_->channel.roll_keys(context_.settings.keys);
-  if (session_) session_->agreement.roll_keys(context_.settings.keys);
+  std::vector<SharedKey> keys = context_.settings.keys_of(settings());
+  PLANTAIN_INVARIANT(!keys.empty());
+  if (keys == keys_) return;
+  keys_ = std::move(keys);
+  if (!session_) return;
+  session_->channel.roll_keys(keys_);
+  session_->agreement.roll_keys(keys_);
 }
 
 void Adjacency::leave(Instant now, LinkCause cause) {

@@ -58,7 +58,6 @@ class Adjacency {
   void reconfigure(const PortSettings& settings, Instant now);
   // Silence so far was by other timers.
   void restart_timers(Instant now);
-  void roll_keys();
   void leave(Instant now, LinkCause cause = LinkCause::kReconfigured);
 
   // Once a beat, first. `own_lateness` is not held against the neighbour.
@@ -132,6 +131,7 @@ class Adjacency {
   void close_session(LinkCause cause, Instant now);
   std::optional<Rejection> hear_key_note(ByteView body, Instant now);
   void agree_keys(Instant now);
+  void roll_keys();
   void apply_encrypt_setting(Instant now);
   // It has a session, and the keys that the session needs.
   bool can_speak() const { return session_ && !session_->agreement.awaits_first_keys(); }
@@ -163,6 +163,7 @@ class Adjacency {
   PortContext& context_;
   PortReport report_;
   Handshake handshake_{context_.settings, report_.settings, context_.shell};
+  std::vector<SharedKey> keys_ = context_.settings.keys_of(report_.settings);
   bool carrier_ = true;
   bool may_lead_elsewhere_ = false;  // The far end has been edited since the last session.
   Instant next_offer_{};

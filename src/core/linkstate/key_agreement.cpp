@@ -143,8 +143,8 @@ bool KeyAgreement::finish_attempt(const KeyExchange& reply, Instant now) {
 }
 
 void KeyAgreement::answer(const KeyExchange& request, Instant now) {
-  const auto key = std::ranges::find(keys_, request.shared_key, &SharedKey::id);
-  if (key == keys_.end()) return;
+  const SharedKey* const key = find_key(keys_, request.shared_key);
+  if (key == nullptr) return;
   if (request.generation <= last_exchange_) return;
   std::optional<noise::Response> response = noise::respond(prologue(request.generation, key->id),
                                                            psk_from(*key), draw_ephemeral(), request.message);

@@ -61,10 +61,8 @@ std::optional<Rejection> LinkState::dispatch_hello(const DatagramHeader& header,
   // Before the tag, which costs most.
   Adjacency* port = find_port(header.to_port);
   if (port == nullptr || sender != port->settings().neighbor_address) return Rejection::kUnknownSender;
-  const auto& keys = settings().keys;
-  const auto key =
-      std::find_if(keys.begin(), keys.end(), [&](const SharedKey& k) { return k.id == header.key; });
-  if (key == keys.end()) return Rejection::kUnknownKey;
+  const SharedKey* const key = find_key(settings().keys, header.key);
+  if (key == nullptr || !port->settings().accepts(header.key)) return Rejection::kUnknownKey;
   if (!verify_hello(datagram, *key)) return Rejection::kBadTag;
   if (hello->sender.port != port->settings().neighbor_port) return Rejection::kUnknownSender;
   return port->receive_hello(*hello, now);
@@ -184,9 +182,6 @@ void LinkState::reconfigure(RouterSettings next, Instant now) {
   originator_.prefixes().configure(settings().prefixes);
   if (old.timers != settings().timers) {
     for (const auto& [number, port] : ports_) port->restart_timers(now);
-  }
-  if (old.keys != settings().keys) {
-    for (const auto& [number, port] : ports_) port->roll_keys();
   }
   apply_port_settings(now);
 }

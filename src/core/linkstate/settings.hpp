@@ -37,8 +37,10 @@ struct PortSettings {
   std::vector<std::string> risk_groups;  // Links that share one may fail together.
   bool standby = false;                  // The link carries traffic only while no other way does.
   bool encrypt = false;                  // Either end's is enough.
+  std::vector<KeyId> key_ids;            // Its own, in place of all the router's.
 
   bool admits(RouterId router) const { return neighbor_id == RouterId::kNone || neighbor_id == router; }
+  bool accepts(KeyId key) const { return key_ids.empty() || std::ranges::count(key_ids, key) > 0; }
   bool operator==(const PortSettings&) const = default;
 };
 
@@ -77,6 +79,15 @@ struct RouterSettings {
   std::uint16_t largest_packet = 1500;  // Of its own customers'.
   std::vector<ClassSettings> classes;   // A legacy router ignores them.
 
+  // The first one signs.
+  std::vector<SharedKey> keys_of(const PortSettings& port) const {
+    if (port.key_ids.empty()) return keys;
+    std::vector<SharedKey> own;
+    for (const KeyId key_id : port.key_ids) {
+      if (const SharedKey* key = find_key(keys, key_id)) own.push_back(*key);
+    }
+    return own;
+  }
   bool operator==(const RouterSettings&) const = default;
 };
 

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <algorithm>
 #include <string_view>
 
 #include "core/wire/datagram.hpp"
@@ -25,6 +26,11 @@ std::array<std::uint8_t, kTagSize> keyed_hash(ByteView message, const SharedKey&
 }
 
 }  // namespace
+
+const SharedKey* find_key(std::span<const SharedKey> keys, KeyId id) {
+  const auto key = std::ranges::find(keys, id, &SharedKey::id);
+  return key == keys.end() ? nullptr : &*key;
+}
 
 Bytes encode_hello(const Hello& hello, const SharedKey& key) {
   Bytes datagram;

@@ -19,6 +19,9 @@ struct SharedKey {
   bool operator==(const SharedKey&) const = default;
 };
 
+// Null if there is none.
+const SharedKey* find_key(std::span<const SharedKey> keys, KeyId id);
+
 enum class HelloStage : std::uint8_t { kOffer = 1, kAnswer = 2, kConfirm = 3 };
 
 // One end of one session. The nonce is random and serves a single session.

@@ -33,7 +33,8 @@ std::optional<LinkThreat> threat_to_link(const PortSettings& port, RouterId neig
   if (next->neighbor_address != port.neighbor_address || next->neighbor_port != port.neighbor_port ||
       !next->admits(neighbor))
     return LinkThreat{true, "its port is given another far end"};
-  std::optional<LinkThreat> threat = threat_from_keys(running.router.keys, edited.router.keys);
+  std::optional<LinkThreat> threat =
+      threat_from_keys(running.router.keys_of(port), edited.router.keys_of(*next));
   const bool needs_session = next->mtu != port.mtu || next->outlet.address != port.outlet.address ||
                              interface_of(port.number, running) != interface_of(port.number, edited);
   if (!needs_session || (threat && threat->is_certain)) return threat;

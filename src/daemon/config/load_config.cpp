@@ -22,7 +22,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::int64_t kMaxClockOffsetSeconds = 1'000'000'000'000;
-constexpr std::size_t kMaxKeys = 8;
 
 // Messages quote the file, and a slip can put a secret anywhere in it. A secret is 64 hex digits; no
 // address, prefix or limit has a run of more than a few.
@@ -74,18 +73,34 @@ SharedKey read_key(const TomlTable& table) {
   return key;
 }
 
-std::vector<SharedKey> read_keys(const TomlTable& parent) {
+// Without `ports`, any key may be a link's own.
+std::vector<SharedKey> read_keys(const TomlTable& parent, const std::vector<PortSettings>* ports) {
+  std::map<KeyId, PortNumber> missing;
+  for (const PortSettings& port : ports != nullptr ? *ports : std::vector<PortSettings>{}) {
+    for (const KeyId id : port.key_ids) missing.emplace(id, port.number);
+  }
+  std::size_t unnamed = 0;
   std::vector<SharedKey> keys;
   std::set<KeyId> ids;
   for (const TomlValue& value : parent.array_or_empty("key")) {
     const TomlTable table = value.table({"id", "secret"});
     keys.push_back(read_key(table));
     if (!ids.insert(keys.back().id).second) fail(table, "id", "is already used by another key");
-    if (keys.size() > kMaxKeys) table.fail(fmt::format("there can be at most {} keys", kMaxKeys));
+    if (missing.erase(keys.back().id) == 0 && ports != nullptr && ++unnamed > kMaxKeys)
+      table.fail(fmt::format("there can be at most {} keys beside those in ports' key_ids", kMaxKeys));
   }
   if (keys.empty())
     parent.fail("no key: every link is authenticated, so give a [[key]] or a key_file with one");
+  if (!missing.empty()) {
+    const auto [id, port] = *missing.begin();
+    parent.fail(fmt::format("no key has the id {}, which is in the key_ids of port {}", raw(id), raw(port)));
+  }
   return keys;
+}
+
+std::vector<SharedKey> read_key_file(const fs::path& file, const std::vector<PortSettings>* ports) {
+  return hiding_secrets(file.parent_path(),
+                        [&] { return read_keys(read_toml_file(file).table({"key"}), ports); });
 }
 
 constexpr const char* kWrongVersion = "must be of the same IP version as listen, unless that is on [::]";
@@ -112,6 +127,7 @@ PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
   port.drained = table.boolean_or("drained", false);
   port.standby = table.boolean_or("standby", false);
   port.encrypt = table.boolean_or("encrypt", false);
+  port.key_ids = read_key_ids(table);
   if (const auto text = table.optional("description")) port.description = read_text(*text);
   port.tags = read_labels(table, "tags", kMaxTagsPerPort);
   port.risk_groups = read_labels(table, "risk_groups", kMaxRiskGroupsPerPort);
@@ -137,7 +153,7 @@ void read_ports(const TomlTable& top, RouterConfig& config) {
     const TomlTable table =
         value.table({"number", "neighbor", "neighbor_id", "neighbor_port", "cost", "capacity_mbps",
                      "mtu_bytes", "drained", "interface", "local_address", "description", "tags",
-                     "risk_groups", "standby", "encrypt"});
+                     "risk_groups", "standby", "encrypt", "key_ids"});
     const PortSettings port = read_port(table, config.listen);
     if (port.neighbor_id == config.router.id) fail(table, "neighbor_id", "is this router's own id");
     if (!numbers.insert(port.number).second) fail(table, "number", "is already used by another port");
@@ -273,7 +289,7 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
   if (const auto value = top.optional("kernel")) read_kernel(*value, config);
   if (const auto value = top.optional("lab")) config.lab = read_lab(*value, config.router.mode, file);
   if (config.key_file.empty()) {
-    config.router.keys = read_keys(top);
+    config.router.keys = read_keys(top, &config.router.ports);
   } else if (top.has("key")) {
     fail(top, "key_file", "cannot be used together with [[key]]");
   }
@@ -282,9 +298,7 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
 
 }  // namespace
 
-std::vector<SharedKey> load_keys(const fs::path& file) {
-  return hiding_secrets(file.parent_path(), [&] { return read_keys(read_toml_file(file).table({"key"})); });
-}
+std::vector<SharedKey> load_keys(const fs::path& file) { return read_key_file(file, nullptr); }
 
 RouterConfig load_config(const fs::path& file) {
   return parse_config(read_text_file(file, kMaxTomlBytes), file);
@@ -296,7 +310,7 @@ RouterConfig parse_config_alone(std::string_view text, const fs::path& file) {
 
 RouterConfig parse_config(std::string_view text, const fs::path& file) {
   RouterConfig config = parse_config_alone(text, file);
-  if (!config.key_file.empty()) config.router.keys = load_keys(config.key_file);
+  if (!config.key_file.empty()) config.router.keys = read_key_file(config.key_file, &config.router.ports);
   return config;
 }
 

@@ -83,10 +83,14 @@ std::string link_fault(const RouterConfig& near, const PortSettings& port, const
     return fmt::format("port {} of {} does not lead back here, but has neighbor_id {}", raw(end->number),
                        name_of(far), raw(end->neighbor_id));
   }
-  const SharedKey& signing = near.router.keys.front();
+  const SharedKey signing = near.router.keys_of(port).front();
+  if (!end->accepts(signing.id)) {
+    return fmt::format("it signs with key {}, which is not in the key_ids of port {} of {}", raw(signing.id),
+                       raw(end->number), name_of(far));
+  }
   if (std::find(neighbor.keys.begin(), neighbor.keys.end(), signing) == neighbor.keys.end()) {
-    return fmt::format("{} lacks this router's first key (id {}), or has another secret for it", name_of(far),
-                       raw(signing.id));
+    return fmt::format("{} lacks this {}'s first key (id {}), or has another secret for it", name_of(far),
+                       port.key_ids.empty() ? "router" : "port", raw(signing.id));
   }
   return {};
 }

@@ -9,6 +9,7 @@
 #include "daemon/config/class_config.hpp"
 #include "daemon/config/kernel_config.hpp"
 #include "daemon/config/router_config.hpp"
+#include "daemon/config/value_readers.hpp"
 #include "daemon/config/words.hpp"
 
 namespace plantain {
@@ -82,6 +83,7 @@ void write_ports(TomlWriter& out, const RouterConfig& config) {
     if (port.drained) out.value("drained", true);
     if (port.standby) out.value("standby", true);
     if (port.encrypt) out.value("encrypt", true);
+    if (!port.key_ids.empty()) out.value("key_ids", key_ids_as_toml(port.key_ids));
     out.names("tags", port.tags);
     out.names("risk_groups", port.risk_groups);
     if (port.outlet.address) out.text("local_address", to_string(*port.outlet.address));

@@ -100,6 +100,23 @@ void fail(const TomlTable& table, std::string_view key, std::string_view cause) 
   table.fail(fmt::format("{}: {}", key, cause));
 }
 
+std::vector<KeyId> read_key_ids(const TomlTable& table) {
+  std::vector<KeyId> ids;
+  for (const TomlValue& value : table.array_or_empty("key_ids")) {
+    const auto id = static_cast<KeyId>(value.integer(0, 255));
+    if (std::ranges::count(ids, id) > 0) value.fail("is listed twice");
+    if (ids.size() == kMaxKeys) value.fail(fmt::format("a link can have at most {} keys", kMaxKeys));
+    ids.push_back(id);
+  }
+  return ids;
+}
+
+std::string key_ids_as_toml(const std::vector<KeyId>& ids) {
+  std::string items;
+  for (const KeyId id : ids) items += fmt::format("{}{}", items.empty() ? "" : ", ", raw(id));
+  return '[' + items + ']';
+}
+
 Timers read_timers(const TomlValue& value) {
   const TomlTable table = value.table({"beat_ms", "suspect_ms", "dead_ms", "ordering_ms", "rekey_s"});
   const auto read = [&](std::string_view key, Duration& timer, Duration least, Duration most) {

@@ -20,6 +20,10 @@ std::string read_interface(const TomlValue& value);
 std::vector<IpPrefix> read_prefixes(const TomlTable& table, std::string_view key);
 // Tags or risk groups.
 std::vector<std::string> read_labels(const TomlTable& table, std::string_view key, std::size_t most);
+// That one port accepts, and that a router has beside those which its ports name.
+inline constexpr std::size_t kMaxKeys = 8;
+std::vector<KeyId> read_key_ids(const TomlTable& table);
+std::string key_ids_as_toml(const std::vector<KeyId>& ids);
 Timers read_timers(const TomlValue& value);
 
 // Where a router serves its metrics when its file does not say.

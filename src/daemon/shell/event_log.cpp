@@ -44,7 +44,8 @@ std::string explain(const DatagramRejected& rejection) {
     case Rejection::kUnknownSender:
       return "no port has this neighbor; check `neighbor` and `neighbor_port` at both ends";
     case Rejection::kUnknownKey:
-      return "it is signed with a key id that this router does not have";
+      return "it is signed with a key id that this router does not have, or that is not in the port's "
+             "`key_ids`";
     case Rejection::kBadTag:
       return "its tag is wrong; check that both ends have the same secret";
     case Rejection::kStaleSession:

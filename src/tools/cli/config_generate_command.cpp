@@ -101,6 +101,17 @@ void define(CLI::App& plantain) {
       ->capture_default_str();
   command.add_flag("--for-service", options->generate.for_service,
                    "Keep state and the control socket where the systemd unit allows them");
+  command.add_flag("--link-keys", options->generate.keys.for_every_link,
+                   "Give every link a key of its own; on links in service, this begins a roll");
+  const std::map<std::string, RollStep> steps{
+      {"add", RollStep::kAdd}, {"use", RollStep::kUse}, {"drop", RollStep::kDrop}};
+  command
+      .add_option_function<std::string>(
+          "--roll-keys",
+          [options, steps](const std::string& word) { options->generate.keys.step = steps.at(word); },
+          "Roll the links' own keys: add, then use, then drop. Reload every router after each")
+      ->type_name("NAME")
+      ->check(CLI::IsMember(steps).description(""));
   command.add_flag("--json", options->json, "Print JSON");
   on_run(command, [options] { return generate(*options); });
 }

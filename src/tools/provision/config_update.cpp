@@ -9,6 +9,7 @@
 #include "daemon/config/capture_config.hpp"
 #include "daemon/config/class_config.hpp"
 #include "daemon/config/kernel_config.hpp"
+#include "daemon/config/value_readers.hpp"
 #include "daemon/config/words.hpp"
 #include "tools/provision/present_files.hpp"
 
@@ -39,6 +40,7 @@ Settings port_settings(const RouterConfig& config, const PortSettings& port) {
       {"neighbor_id", port.neighbor_id != RouterId::kNone ? std::to_string(raw(port.neighbor_id)) : kUnset},
       {"neighbor_port", std::to_string(raw(port.neighbor_port))},
       {"standby", port.standby ? "true" : kOff},
+      {"key_ids", key_ids_as_toml(port.key_ids)},
       {"cost", std::to_string(port.cost)},
       {"capacity_mbps", port.capacity_mbps > 0 ? fmt::to_string(port.capacity_mbps) : kUnset},
       {"tags", labels_as_toml(port.tags)},

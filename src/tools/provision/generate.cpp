@@ -28,6 +28,7 @@ namespace fs = std::filesystem;
 constexpr const char* kKeyFile = "network.keys";
 constexpr const char* kPreviousEnding = ".previous";
 constexpr const char* kRetiredEnding = ".retired";
+constexpr const char* kOwnKeysEnding = ".keys";
 constexpr int kUdpPortsPerRouter = 3;
 
 struct Draft {
@@ -340,6 +341,23 @@ std::vector<SharedKey> provide_keys(const fs::path& folder, std::vector<Draft>& 
   return {};
 }
 
+std::vector<OwnKeys::Holder> key_holders(std::vector<Draft>& drafts) {
+  std::vector<OwnKeys::Holder> holders;
+  holders.reserve(drafts.size());
+  for (Draft& draft : drafts) {
+    holders.push_back({&draft.config, draft.before && !draft.was_retired ? &*draft.before : nullptr,
+                       draft.file.native() + kOwnKeysEnding});
+  }
+  return holders;
+}
+
+// A router whose keys change needs a reload, even if its configuration stays.
+void note_new_keys(const OwnKeys::Holder& holder, Draft& draft) {
+  if (holder.to_write.empty()) return;
+  if (draft.update.changes.empty()) draft.update.text = draft.text;
+  draft.update.changes.push_back("keys written to " + holder.file.filename().native());
+}
+
 // The edited text is read back, so that a slip in editing cannot reach a router.
 bool reads_back(const Draft& draft) try {
   RouterConfig edited = parse_portable(draft.update.text, draft.file);
@@ -409,15 +427,22 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   const UnlistedFiles unlisted(folder);
   require_no_port_added_by_hand(drafts, earlier, present, unlisted);
   require_distinct_addresses(drafts);
+  OwnKeys own_keys(key_holders(drafts), folder / kKeyFile);
   const std::vector<SharedKey> new_keys = provide_keys(folder, drafts);
   apply_other_settings(topology, numbered, options.inventory, drafts);
+  own_keys.provide(topology, numbered, options.inventory, options.keys, new_keys);
   for (Draft& draft : drafts) prepare_update(draft);
+  for (RouterIndex router = 0; router < drafts.size(); ++router)
+    note_new_keys(own_keys.holders()[router], drafts[router]);
 
   // The numbering goes first: a run that is cut short can then be repeated.
   if (fs::create_directories(folder)) sync_folder(folder / "..");
   numbering.save(folder / kNumberingFile);
   if (!new_keys.empty()) save_keys(new_keys, folder / kKeyFile);
   unlisted.note(files_to_write(drafts));
+  for (const OwnKeys::Holder& holder : own_keys.holders()) {
+    if (!holder.to_write.empty()) save_keys(holder.to_write, holder.file);
+  }
   std::vector<GeneratedFile> files;
   files.reserve(drafts.size());
   for (const Draft& draft : drafts) files.push_back(save(draft, unlisted));

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "tools/provision/inventory.hpp"
+#include "tools/provision/own_keys.hpp"
 #include "tools/topology/topology.hpp"
 
 namespace plantain {
@@ -18,6 +19,7 @@ struct GenerateOptions {
   Inventory inventory;
   std::uint16_t loopback_port = 7000;  // For new routers that the inventory gives no address.
   bool for_service = false;            // Use the state folder and socket that the systemd unit provides.
+  KeyOrder keys;
 };
 
 enum class FileOutcome { kCreated, kChanged, kUnchanged, kRetired };
