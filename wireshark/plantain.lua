@@ -10,8 +10,8 @@ local ADVERT, SUMMARY, RUN, PIECE, LINK_SUMMARY, LINK_PARTS = 1, 2, 3, 4, 5, 3
 local IP_PACKET, PROBE, PROBE_ANSWER, LINK_REPORT = 0, 1, 2, 3
 
 local kinds = { [HELLO] = "Hello", [CONTROL] = "Control", [BEAT] = "Beat", [PULSE] = "Pulse" }
-local KEY_NOTE, ENCRYPTED, ENCRYPTED_REPAIR = 5, 128, 64
-kinds[KEY_NOTE] = "Key note"
+local KEY_NOTE, LOCATOR, ENCRYPTED, ENCRYPTED_REPAIR = 5, 6, 128, 64
+kinds[KEY_NOTE], kinds[LOCATOR] = "Key note", "Locator"
 local classes = { [0] = "default", "expedited", "assured", "lower effort" }
 for lane = 0, LANES - 1 do
   kinds[REPORT + lane] = "Report, lane " .. lane
@@ -57,6 +57,7 @@ number("note.generation", 4, "Generation in use")
 number("note.next", 4, "Generation to be made")
 number("note.key", 1, "Shared key")
 other("bytes", "note.message", "Noise message")
+number("locator.channel", 1, "Channel", { [0] = "control", "beat", "data" })
 number("hello.flags", 1, "Flags", nil, base.HEX)
 number("hello.stage", 1, "Stage", stages)
 number("hello.port", 1, "Sender's port")
@@ -457,6 +458,8 @@ function dissect_datagram(range, pinfo, tree)
     tree:add(fields.repair, flags)
     tree:add(fields.ciphertext, body:take(body:left()))
     detail = "encrypted"
+  elseif kind == LOCATOR then
+    body:add(tree, "locator.channel")
   elseif kind == KEY_NOTE then
     detail = dissect_key_note(body, tree)
   elseif kind >= DATA then

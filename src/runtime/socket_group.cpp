@@ -78,6 +78,7 @@ void steer(const UdpSocket& socket, const GroupOptions& options, std::uint32_t s
   subdivide(code, sockets_each, load_random());
   if (options.follows_pulse_socket) {
     code.insert(code.begin(), {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(DatagramHeader, kind)),
+                               BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, raw(DatagramKind::kLocator), 1, 0),
                                BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, raw(DatagramKind::kPulse), 0, 1),
                                BPF_STMT(BPF_RET | BPF_K, 0)});
     code.push_back(BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, 1));

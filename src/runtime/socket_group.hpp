@@ -57,6 +57,9 @@ class SocketGroup {
   // Holds only a few messages, and not for long, so that a queue that stays full delays little.
   void keep_short(bool is_short);
 
+  void set_coalescing(bool is_on) {
+    for (UdpSocket& socket : sockets_) socket.set_coalescing(is_on);
+  }
   void set_mark(std::uint32_t mark) {
     for (UdpSocket& socket : sockets_) socket.set_mark(mark);
   }

@@ -85,6 +85,7 @@ class UdpSocket {
   std::uint64_t drops() const;
   int receive_buffer_bytes() const;
   void ask_for_receive_buffer(int bytes);
+  void set_coalescing(bool is_on);
   // On all that it sends from now on. Without CAP_NET_ADMIN there is none, and no rule that needs one either.
   void set_mark(std::uint32_t mark);
   std::uint32_t mark() const;

@@ -1,5 +1,7 @@
 #include "runtime/udp_underlay.hpp"
 
+#include <utility>
+
 #include "core/wire/datagram.hpp"
 #include "runtime/capture_settings.hpp"
 
@@ -29,10 +31,18 @@ UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoC
     : inlets_{open_inlet(Inlet::kOrdinary, worker, settings, counters),
               open_inlet(Inlet::kExpedited, worker, settings, counters)},
       own_source_port_(source_port_for(worker, settings)),
-      sender_(own_source_port_ ? *own_source_port_ : socket_, counters, std::move(on_smaller_size),
-              settings.udp_gso) {
+      sender_(own_source_port_ ? *own_source_port_ : socket_, counters, on_smaller_size, settings.udp_gso),
+      data_port_sender_(socket_, counters, std::move(on_smaller_size), settings.udp_gso),
+      coalesces_by_lane_(settings.udp_gro && settings.workers > 1) {
   if (socket_.receive_buffer_bytes() < kSocketBufferBytes) counters[IoEvent::kSmallSocketBuffer].add();
-  if (settings.tun) (own_source_port_ ? *own_source_port_ : socket_).set_mark(kLinkMark);
+  if (settings.tun) socket_.set_mark(kLinkMark);
+  if (settings.tun && own_source_port_) own_source_port_->set_mark(kLinkMark);
+}
+
+// The kernel would join two lanes' datagrams, and give both to the first one's worker.
+void UdpUnderlay::expect_mixed_lanes(bool are_mixed) {
+  if (!coalesces_by_lane_ || std::exchange(are_lanes_mixed_, are_mixed) == are_mixed) return;
+  for (SocketGroup& inlet : inlets_) inlet.set_coalescing(!are_mixed);
 }
 
 Instant UdpUnderlay::end_round(const RoundEnd& round) {

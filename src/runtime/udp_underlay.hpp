@@ -14,7 +14,8 @@ class UdpUnderlay final : public Underlay {
 
   int descriptor(Inlet inlet) const override { return inlets_[raw(inlet)].descriptor(); }
   Received receive(Inlet inlet, ReceiveBatch& batch) override { return inlets_[raw(inlet)].receive(batch); }
-  void send(const Burst& burst) override { sender_.send(burst); }
+  void send(const Burst& burst) override { (burst.crosses_nat ? data_port_sender_ : sender_).send(burst); }
+  void expect_mixed_lanes(bool are_mixed) override;
   Instant end_round(const RoundEnd& round) override;
   std::uint64_t drops() const override { return inlets_[0].drops() + inlets_[1].drops(); }
   int receive_buffer_bytes() const override { return socket_.receive_buffer_bytes(); }
@@ -24,6 +25,9 @@ class UdpUnderlay final : public Underlay {
   SocketGroup& socket_ = inlets_[raw(Inlet::kOrdinary)];
   std::optional<SocketGroup> own_source_port_;
   UnderlaySender sender_;
+  UnderlaySender data_port_sender_;
+  bool coalesces_by_lane_;
+  bool are_lanes_mixed_ = false;
 };
 
 }  // namespace plantain

@@ -13,6 +13,7 @@ struct Burst {
   Destination to;
   ByteView datagrams;
   std::size_t segment_size = 0;
+  bool crosses_nat = false;  // So it must leave from the data port itself.
 };
 
 // What a worker knows once it has read its queues and sent what that gave.
@@ -32,6 +33,8 @@ class Underlay {
   virtual Received receive(Inlet inlet, ReceiveBatch& batch) = 0;
   // Never blocks. The burst's bytes last only for the call.
   virtual void send(const Burst& burst) = 0;
+  // Some neighbour sends all its lanes from one port.
+  virtual void expect_mixed_lanes(bool /*are_mixed*/) {}
   // Returns when the next round must begin even if nothing arrives, if ever.
   virtual Instant end_round(const RoundEnd& round) = 0;
 

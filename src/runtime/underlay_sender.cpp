@@ -38,6 +38,7 @@ void UnderlaySender::send(const Burst& burst) {
 // What waits in a device's queue, or for a neighbour's address, counts against its socket. So a link that
 // finds the shared socket full moves to one of its own, where no other link can crowd it out.
 int UnderlaySender::send_part(const Burst& burst, ByteView bytes, std::size_t segment_size) {
+  if (burst.crosses_nat) return socket_.send(burst.to, bytes, segment_size);
   std::unique_ptr<SocketGroup>& own = own_sockets_[raw(burst.port)];
   if (!own) {
     if (const int error = socket_.send(burst.to, bytes, segment_size); error != EAGAIN) return error;

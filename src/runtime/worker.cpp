@@ -35,6 +35,11 @@ bool all_allow_for_lateness(const PortTable& ports) {
   });
 }
 
+bool roams_on_some_link(const PortTable& ports) {
+  return std::ranges::any_of(
+      ports, [](const LinkTerms& terms) { return terms.session && terms.session->is_roaming_end; });
+}
+
 }  // namespace
 
 Worker::Worker(const DataPlaneSettings& settings, unsigned index, const RewireWorker& rewire,
@@ -246,12 +251,14 @@ void Worker::catch_up_forwarder(Instant now) {
   if (const auto table = tables_.take()) {
     forwarder_.install(*table);
     access_.install(*table);
+    wiring_.underlay->expect_mixed_lanes((*table)->ports && roams_on_some_link(*(*table)->ports));
     may_be_late_ = (*table)->ports && all_allow_for_lateness(*(*table)->ports);
   }
 }
 
 void Worker::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) {
-  wiring_.underlay->send({link.port, link.destination(Channel::kData, tos), datagrams, segment_size});
+  wiring_.underlay->send({link.port, link.data_destination(tos), datagrams, segment_size,
+                          link.roaming_data_address.has_value()});
 }
 
 void Worker::pass_on(ByteView report, bool is_detoured) {

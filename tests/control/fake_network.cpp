@@ -3,15 +3,26 @@
 namespace plantain {
 
 void FakeNetwork::Router::send(PortNumber port, Channel channel, ByteView datagram) {
+  post(port, channel, datagram);
+}
+
+void FakeNetwork::Router::send_to(PortNumber port, Channel channel, ByteView datagram, const Endpoint& to) {
+  post(port, channel, datagram, to);
+}
+
+void FakeNetwork::Router::post(PortNumber port, Channel channel, ByteView datagram,
+                               std::optional<Endpoint> destination) {
   const std::size_t to = settings.ports.at(raw(port) - 1).neighbor_address.port;
   Flight flight{index, to, port, channel, {datagram.begin(), datagram.end()}, network.now_ + network.delay};
+  flight.destination = destination;
+  network.rewrite(flight);
   if (!network.lose(flight) && network[to].plane) network[to].inbox.push_back(std::move(flight));
 }
 
 void FakeNetwork::Router::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
                                std::uint8_t /*tos*/) {
   for_each_segment(datagrams, segment_size,
-                   [&](ByteView datagram) { send(link.port, Channel::kData, datagram); });
+                   [&](ByteView datagram) { post(link.port, Channel::kData, datagram, link.roaming_data_address); });
 }
 
 void FakeNetwork::Router::check_link(PortNumber port) {
@@ -93,17 +104,18 @@ void FakeNetwork::step(Router& router) {
   for (; !router.inbox.empty() && router.inbox.front().due <= now_; router.inbox.pop_front()) {
     const Flight& flight = router.inbox.front();
     if (flight.channel == Channel::kData &&
-        load<DatagramHeader>(flight.bytes.data()).kind == DatagramKind::kPulse) {
+        load<DatagramHeader>(flight.bytes.data()).kind < DatagramKind::kReport) {
       router.pulses.push_back(flight);
     } else if (flight.channel == Channel::kData) {
       router.links->receive(flight.bytes, 0, [](ByteView, const Crossing&) {});
     } else {
-      router.plane->receive(flight.bytes, address_of(flight.from), now_);
+      router.plane->receive(flight.bytes, flight.source.value_or(address_of(flight.from)), now_);
     }
   }
   if (now_ >= router.plane->next_look()) {
     for (const Flight& pulse : std::exchange(router.pulses, {}))
-      router.plane->receive_pulse(pulse.bytes, address_of(pulse.from), pulse.due, now_);
+      router.plane->receive_pulse(pulse.bytes, pulse.source.value_or(address_of(pulse.from)), pulse.due,
+                                  now_);
   }
   router.run_links();
   if (router.job) {

@@ -18,6 +18,8 @@ struct Flight {
   Channel channel;
   Bytes bytes;
   Instant due;
+  std::optional<Endpoint> source;       // If not the sender's own address.
+  std::optional<Endpoint> destination;  // If the sender chose one.
 };
 
 class FakeNetwork {
@@ -26,6 +28,7 @@ class FakeNetwork {
     Router(FakeNetwork& owner, std::size_t place) : network(owner), index(place) {}
 
     void send(PortNumber port, Channel channel, ByteView datagram) override;
+    void send_to(PortNumber port, Channel channel, ByteView datagram, const Endpoint& to) override;
     void fill_random(MutableByteView bytes) override;
     void reserve_sequence(Sequence limit) override { reserved = limit; }
     void report(const LinkStateEvent& event) override { events.push_back(event); }
@@ -42,6 +45,7 @@ class FakeNetwork {
     Duration workers_lateness() const override { return lateness; }
 
     void run_links();
+    void post(PortNumber port, Channel channel, ByteView datagram, std::optional<Endpoint> destination = {});
     LinkStatus status(int port) const { return plane->ports().at(port - 1).status; }
     int route_to(std::size_t other) const;
     AdvertVersion version_of(std::size_t origin, std::uint16_t part = 0) const;
@@ -93,6 +97,7 @@ class FakeNetwork {
   Duration delay = 1ms;
   bool carries_pulses = false;
   bool carries_data = false;  // Each end of each link sends a packet every millisecond.
+  std::function<void(Flight&)> rewrite = [](Flight&) {};
   std::function<bool(const Flight&)> lose = [](const Flight&) { return false; };
 
  private:

@@ -135,6 +135,18 @@ TEST_F(Generate, OneLinkGetsTheKeysThatTheInventoryNames) {
               HasSubstr("two keys with the id 3"));
 }
 
+TEST_F(Generate, ARoamingRouterIsExpectedAtAnyAddress) {
+  const Pairs links{{"a", "b"}, {"b", "c"}};
+  generate(links,
+           "[[router]]\nname = 'c'\nlisten = '0.0.0.0:7000'\n[[link]]\nname = ['b', 'c']\nroaming = [false, "
+           "true]");
+  generate(links);
+  EXPECT_THAT(contents()[folder / "b.toml"], HasSubstr("neighbor = \"any\""));
+  EXPECT_EQ(config("c").router.ports.at(0).neighbor_address, config("b").listen);
+  generate({{"a", "b"}});
+  EXPECT_EQ(config("b").router.ports.size(), 1U);
+}
+
 TEST_F(Generate, EachNetworkGetsAKeyOfItsOwn) {
   generate({{"a", "b"}});
   const auto first = config("a").router.keys;

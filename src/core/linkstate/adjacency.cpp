@@ -27,7 +27,7 @@ constexpr Duration kLongestGap = 200ms;
 Adjacency::Adjacency(PortContext& context, const PortSettings& settings, Instant now)
     : context_(context), report_{.settings = settings, .since = now} {}
 
-std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, Instant now) {
+std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endpoint& sender, Instant now) {
   // A neighbour back from a pause answers the offers that waited for it, oldest first (rule S7).
   if (session_ && hello.sender.nonce == session_->channel.remote().nonce &&
       hello.echoed_nonce == session_->channel.local().nonce) {
@@ -37,21 +37,22 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, Instant no
   }
   const Handshake::Outcome outcome =
       handshake_.receive(hello, session_ ? &session_->channel.remote() : nullptr, carrier_, now);
-  if (outcome.reply && hello.stage != HelloStage::kConfirm) send_hello(*outcome.reply);
+  if (outcome.reply && hello.stage != HelloStage::kConfirm) send_hello(*outcome.reply, sender);
   if (outcome.is_from_twin) {
     context_.twin_heard = now;
     context_.shell.report(DuplicateId{});
   }
   if (outcome.rejection == Rejection::kCannotEncrypt && !session_) report_.cause = LinkCause::kCannotEncrypt;
-  if (!outcome.rejection) open_session(hello, outcome, now);
+  if (!outcome.rejection) open_session(hello, sender, outcome, now);
   return outcome.rejection;
 }
 
-void Adjacency::send_hello(const Hello& hello) {
-  send(Channel::kControl, encode_hello(hello, keys_.front()));
+void Adjacency::send_hello(const Hello& hello, std::optional<Endpoint> to) {
+  send(Channel::kControl, encode_hello(hello, keys_.front()), to);
 }
 
-void Adjacency::open_session(const Hello& hello, const Handshake::Outcome& outcome, Instant now) {
+void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const Handshake::Outcome& outcome,
+                             Instant now) {
   close_session(LinkCause::kNeighborRestarted, now);
   const Timers& timers = context_.settings.timers;
   const bool same_wiring = report_.neighbor == hello.sender.router;
@@ -65,22 +66,24 @@ void Adjacency::open_session(const Hello& hello, const Handshake::Outcome& outco
   report_.neighbor = hello.sender.router;
   may_lead_elsewhere_ = false;
 
-  const Endpoint& address = settings().neighbor_address;
   const std::uint64_t capabilities = shared_capabilities(outcome.local, hello.sender);
   LinkSession link{
       .epoch = ++context_.last_epoch,
       .port = settings().number,
       .neighbor = hello.sender.router,
       .neighbor_port = hello.sender.port,
-      .neighbor_address = address,
+      .neighbor_address = sender,
       .outlet = settings().outlet,
-      .datagram_capacity = datagram_capacity(std::min(settings().mtu, hello.mtu), address.address.family),
-      .capabilities = capabilities};
+      .datagram_capacity = datagram_capacity(std::min(settings().mtu, hello.mtu), sender.address.family),
+      .capabilities = capabilities,
+      .is_roaming_end = hello.sender.wants_locators};
   session_ = std::make_unique<Session>(Session{
       SecureChannel(std::move(link), outcome.local, hello.sender, keys_),
       KeyAgreement(outcome.local, hello.sender, keys_, context_.shell),
+      Whereabouts(sender, settings().roams && (capabilities & kSendsLocators) != 0),
       Flooder(timers.beat, outcome.round_trip, capabilities), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
+  if (settings().roams) follow_neighbor();
   if (context_.can_route_without_prefixes) session_->flooder.put_links_first();
   standing_.begin_session();
   set_status(LinkStatus::kSyncing, LinkCause::kNone, now);
@@ -95,13 +98,14 @@ void Adjacency::close_session(LinkCause cause, Instant now) {
 }
 
 std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header, ByteView datagram,
-                                                   Instant now) {
+                                                   const Endpoint& sender, Instant now) {
   if (!session_) return Rejection::kStaleSession;
   Session& session = *session_;
   const Channel channel = header.kind == DatagramKind::kControl ? Channel::kControl : Channel::kBeat;
   const auto [rejection, counter, body] = session.channel.open(header, datagram);
   if (rejection) return rejection;
   if (header.kind == DatagramKind::kKeyNote) return hear_key_note(body, now);
+  if (header.kind == DatagramKind::kLocator) return hear_locator(body, counter, sender);
   auto message = decode_control_message(body);
   if (!message) return Rejection::kMalformed;
 
@@ -157,6 +161,37 @@ std::optional<Rejection> Adjacency::hear_key_note(ByteView body, Instant now) {
   report_.counters.key_exchanges += session_->agreement.hear(*note, now);
   agree_keys(now);
   return std::nullopt;
+}
+
+std::optional<Rejection> Adjacency::hear_locator(ByteView body, std::uint64_t counter,
+                                                 const Endpoint& sender) {
+  if (!settings().roams) return Rejection::kMalformed;
+  const Whereabouts::Outcome outcome = session_->whereabouts.hear(body, counter, sender);
+  report_.counters.moves += outcome.has_moved;
+  follow_neighbor();
+  return outcome.rejection;
+}
+
+void Adjacency::follow_neighbor() {
+  const Whereabouts& whereabouts = session_->whereabouts;
+  context_.ports_changed |= session_->channel.send_data_to(whereabouts.of(Channel::kData));
+  context_.shell.follow(settings().number, whereabouts.of(Channel::kControl).value());
+}
+
+void Adjacency::send_locators() {
+  if (!can_speak() || !session_->channel.remote().wants_locators) return;
+  for (const Channel channel : {Channel::kControl, Channel::kBeat, Channel::kData}) {
+    context_.scratch.resize(kHeaderSize);
+    append(context_.scratch, channel);
+    session_->channel.seal(DatagramKind::kLocator, context_.scratch);
+    send(channel, context_.scratch);
+  }
+}
+
+// A silence may be a move, so locators are then sent and read at every quick beat.
+bool Adjacency::seeks_roaming_end() const {
+  return (settings().roams || session_->channel.remote().wants_locators) &&
+         (is_coming_up() || status() == LinkStatus::kSuspect || standing_.liveness() >= Liveness::kSilent);
 }
 
 void Adjacency::agree_keys(Instant now) {
@@ -310,14 +345,14 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
       now >= since() + timers.dead + (session.agreement.is_active() ? 4 : 2) * session.round_trip) {
     report_.cause = LinkCause::kDataBlocked;
     context_.shell.report(DataBlocked{settings().number, report_.neighbor,
-                                      endpoint_of(settings().neighbor_address, Channel::kData)});
+                                      session.channel.session()->data_destination(0).endpoint});
   }
 }
 
 bool Adjacency::is_resting(Instant now) const {
   if (!session_) return true;
   const Flooder& flooder = session_->flooder;
-  return !(is_coming_up() || is_waiting(now) || session_->owes_beat ||
+  return !(is_coming_up() || seeks_roaming_end() || is_waiting(now) || session_->owes_beat ||
            (flooder.waits_for_beats() && !flooder.is_trusted(now)));
 }
 
@@ -412,7 +447,7 @@ void Adjacency::set_status(LinkStatus next, LinkCause cause, Instant now) {
 
 void Adjacency::send_control(Instant now) {
   if (!session_) {
-    if (!carrier_ || now < next_offer_) return;
+    if (!carrier_ || settings().roams || now < next_offer_) return;
     next_offer_ = now + context_.settings.timers.quiet_beat() / 2;
     return send_hello(handshake_.offer(now));
   }
@@ -522,6 +557,7 @@ void Adjacency::send_beat(bool is_quiet_beat, Instant now) {
   const bool pulses = is_quiet_beat && sends_pulses(now);
   if (pulses) seal_and_send(Channel::kData, begin_datagram(now));
   if (session.confirm) send_hello(*session.confirm);
+  if (is_quiet_beat || seeks_roaming_end()) send_locators();
   ask_by_control_port(now);
   const bool is_due = is_quiet_beat && !(pulses && session.pulses.hears_pulses());
   const bool has_stand_in = session.last_quiet_news == now && session.flooder.is_trusted(now);
@@ -563,10 +599,12 @@ void Adjacency::seal_and_send(Channel channel, Bytes& datagram) {
   send(channel, datagram);
 }
 
-void Adjacency::send(Channel channel, ByteView datagram) {
+void Adjacency::send(Channel channel, ByteView datagram, std::optional<Endpoint> to) {
+  if (settings().roams && !to) to = session_->whereabouts.of(channel);
   ++report_.counters.datagrams_sent;
   report_.counters.bytes_sent += datagram.size();
-  context_.shell.send(settings().number, channel, datagram);
+  if (!settings().roams) return context_.shell.send(settings().number, channel, datagram);
+  if (to) context_.shell.send_to(settings().number, channel, datagram, *to);
 }
 
 bool Adjacency::is_out_of_step() const {
@@ -580,7 +618,7 @@ bool Adjacency::is_back_up() const {
 
 LinkTerms Adjacency::terms() const {
   const Timers& timers = context_.settings.timers;
-  return {.session = can_speak() ? session_->channel.session() : nullptr,
+  return {.session = can_carry_data() ? session_->channel.session() : nullptr,
           .can_send = status() >= LinkStatus::kUp,
           .capacity = settings().capacity_mbps > 0 ? settings().capacity_mbps * 1e6 / 8 : kUnpaced,
           .silence = {timers.suspect, timers.dead, lateness()},
@@ -605,6 +643,7 @@ std::optional<AdvertLink> Adjacency::advertised() const {
 PortReport Adjacency::report() const {
   PortReport report = report_;
   report.reason = reason();
+  if (session_ && settings().roams) report.heard_at = session_->whereabouts.of(Channel::kControl);
   report.is_encrypted = session_ && session_->agreement.is_encrypted();
   if (may_lead_elsewhere_) report.neighbor = RouterId::kNone;
   if (session_)

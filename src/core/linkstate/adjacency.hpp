@@ -17,6 +17,7 @@
 #include "core/linkstate/proof_trust.hpp"
 #include "core/linkstate/pulse_watch.hpp"
 #include "core/linkstate/secure_channel.hpp"
+#include "core/linkstate/whereabouts.hpp"
 
 namespace plantain {
 
@@ -45,8 +46,9 @@ class Adjacency {
  public:
   Adjacency(PortContext& context, const PortSettings& settings, Instant now);
 
-  std::optional<Rejection> receive_hello(const Hello& hello, Instant now);
-  std::optional<Rejection> receive_sealed(const DatagramHeader& header, ByteView datagram, Instant now);
+  std::optional<Rejection> receive_hello(const Hello& hello, const Endpoint& sender, Instant now);
+  std::optional<Rejection> receive_sealed(const DatagramHeader& header, ByteView datagram,
+                                          const Endpoint& sender, Instant now);
   // `source` sent it, and is null for the router's own.
   void on_stored(AdvertKey key, AdvertVersion version, const Adjacency* source, Urgency urgency,
                  bool is_refresh = false);
@@ -100,6 +102,7 @@ class Adjacency {
   struct Session {
     SecureChannel channel;
     KeyAgreement agreement;
+    Whereabouts whereabouts;
     Flooder flooder;
     Duration round_trip;  // Of the handshake.
     Instant heard;
@@ -127,9 +130,15 @@ class Adjacency {
     ReplayWindow loads_received;  // Only datagrams with items, or others would push them out of a status.
   };
 
-  void open_session(const Hello& hello, const Handshake::Outcome& outcome, Instant now);
+  void open_session(const Hello& hello, const Endpoint& sender, const Handshake::Outcome& outcome,
+                    Instant now);
   void close_session(LinkCause cause, Instant now);
   std::optional<Rejection> hear_key_note(ByteView body, Instant now);
+  std::optional<Rejection> hear_locator(ByteView body, std::uint64_t counter, const Endpoint& sender);
+  void follow_neighbor();
+  void send_locators();
+  bool seeks_roaming_end() const;
+  bool can_carry_data() const { return can_speak() && session_->whereabouts.of(Channel::kData); }
   void agree_keys(Instant now);
   void roll_keys();
   void apply_encrypt_setting(Instant now);
@@ -157,8 +166,9 @@ class Adjacency {
   Status own_status(Instant now) const;
   Bytes& begin_datagram(Instant now, Status extra = {});  // Its `waiting` and `leaving` are added.
   void seal_and_send(Channel channel, Bytes& datagram);
-  void send_hello(const Hello& hello);
-  void send(Channel channel, ByteView datagram);
+  void send_hello(const Hello& hello, std::optional<Endpoint> to = {});
+  // A neighbour that roams gets it at `to`, or else where it was last.
+  void send(Channel channel, ByteView datagram, std::optional<Endpoint> to = {});
 
   PortContext& context_;
   PortReport report_;

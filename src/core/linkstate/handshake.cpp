@@ -23,7 +23,7 @@ void Handshake::draw_nonce() {
 
 Hello Handshake::make(HelloStage stage, const Hello& echoed, Instant now) const {
   return {.stage = stage,
-          .sender = {router_.id, port_.number, unused_nonce_, kCapabilities, port_.encrypt},
+          .sender = {router_.id, port_.number, unused_nonce_, kCapabilities, port_.encrypt, port_.roams},
           .to_port = port_.neighbor_port,
           .echoed_nonce = echoed.sender.nonce,
           .mtu = port_.mtu,

@@ -49,7 +49,7 @@ std::optional<Rejection> LinkState::dispatch(ByteView datagram, const Endpoint& 
 
   Adjacency* port = find_port(header->to_port);
   if (port == nullptr) return Rejection::kUnknownSender;
-  const auto rejection = port->receive_sealed(*header, datagram, now);
+  const auto rejection = port->receive_sealed(*header, datagram, sender, now);
   take_received(*port);
   return rejection;
 }
@@ -60,12 +60,13 @@ std::optional<Rejection> LinkState::dispatch_hello(const DatagramHeader& header,
   if (!hello) return Rejection::kMalformed;
   // Before the tag, which costs most.
   Adjacency* port = find_port(header.to_port);
-  if (port == nullptr || sender != port->settings().neighbor_address) return Rejection::kUnknownSender;
+  if (port == nullptr || (!port->settings().roams && sender != port->settings().neighbor_address))
+    return Rejection::kUnknownSender;
   const SharedKey* const key = find_key(settings().keys, header.key);
   if (key == nullptr || !port->settings().accepts(header.key)) return Rejection::kUnknownKey;
   if (!verify_hello(datagram, *key)) return Rejection::kBadTag;
   if (hello->sender.port != port->settings().neighbor_port) return Rejection::kUnknownSender;
-  return port->receive_hello(*hello, now);
+  return port->receive_hello(*hello, sender, now);
 }
 
 void LinkState::take_received(Adjacency& from) {

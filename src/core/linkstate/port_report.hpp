@@ -15,6 +15,7 @@ struct PortCounters {
   std::uint64_t times_down = 0;
   std::uint64_t times_costed_out = 0;
   std::uint64_t key_exchanges = 0;
+  std::uint64_t moves = 0;  // Of any of a roaming neighbour's three ports.
 };
 
 // One port as an operator sees it.
@@ -29,6 +30,7 @@ struct PortReport {
   PortCounters counters;
   HealthReason reason{};  // Of the workers' worst verdict.
   bool is_encrypted = false;
+  std::optional<Endpoint> heard_at;  // A roaming neighbour's control port.
 };
 
 }  // namespace plantain

@@ -32,6 +32,14 @@ bool SecureChannel::use(Ciphers ciphers) {
   return true;
 }
 
+bool SecureChannel::send_data_to(const std::optional<Endpoint>& address) {
+  if (address == session_->roaming_data_address) return false;
+  auto session = std::make_shared<LinkSession>(*session_);
+  session->roaming_data_address = address;
+  session_ = std::move(session);
+  return true;
+}
+
 // The workers get no key for what they must not accept. This thread needs them all, for the first notes.
 void SecureChannel::renew_session() {
   auto session = std::make_shared<LinkSession>(*session_);

@@ -30,8 +30,9 @@ class SecureChannel {
 
   // Counters and replay windows carry on through both, so nothing is lost (rule S4).
   void roll_keys(std::span<const SharedKey> keys);
-  // Returns whether that changed the session.
+  // These two return whether that changed the session.
   bool use(Ciphers ciphers);
+  bool send_data_to(const std::optional<Endpoint>& address);
 
   // `datagram` starts with room for the header. Appends the tag and returns the counter used.
   std::uint64_t seal(DatagramKind kind, Bytes& datagram);
@@ -44,7 +45,7 @@ class SecureChannel {
 
  private:
   static constexpr DatagramKind kFirstKind = DatagramKind::kControl;
-  static constexpr DatagramKind kLastKind = DatagramKind::kKeyNote;
+  static constexpr DatagramKind kLastKind = DatagramKind::kLocator;
 
   struct Counters {
     std::uint64_t sent = 0;

@@ -22,6 +22,8 @@ inline constexpr std::size_t kMaxPrefixesPerRouter = 1'000'000;
 // A link that is silent for longer has really failed (rule L4).
 inline constexpr Duration kLongestFalseAlarm = 300ms;
 
+inline constexpr const char* kAnyAddress = "any";
+
 struct PortSettings {
   PortNumber number{};
   Endpoint neighbor_address;  // The neighbour's `listen`, or its address on this link.
@@ -38,7 +40,9 @@ struct PortSettings {
   bool standby = false;                  // The link carries traffic only while no other way does.
   bool encrypt = false;                  // Either end's is enough.
   std::vector<KeyId> key_ids;            // Its own, in place of all the router's.
+  bool roams = false;  // The neighbour may be anywhere, and `neighbor_address` is a wildcard.
 
+  std::string neighbor_text() const { return roams ? kAnyAddress : to_string(neighbor_address); }
   bool admits(RouterId router) const { return neighbor_id == RouterId::kNone || neighbor_id == router; }
   bool accepts(KeyId key) const { return key_ids.empty() || std::ranges::count(key_ids, key) > 0; }
   bool operator==(const PortSettings&) const = default;

@@ -17,6 +17,12 @@ class LinkStateShell {
 
   // From this router's `channel` socket to the same channel of the port's neighbour.
   virtual void send(PortNumber port, Channel channel, ByteView datagram) = 0;
+  // The same, to a neighbour that roams.
+  virtual void send_to(PortNumber port, Channel channel, ByteView datagram, const Endpoint& /*to*/) {
+    send(port, channel, datagram);
+  }
+  // Its control port has proved to be here.
+  virtual void follow(PortNumber /*port*/, const Endpoint& /*to*/) {}
   virtual void fill_random(MutableByteView bytes) = 0;
   // Should be stored, and given back at the next start. Nothing breaks if that fails.
   virtual void reserve_sequence(Sequence limit) = 0;

@@ -27,10 +27,12 @@ inline constexpr std::uint64_t kFloodsCalmly = 1 << 11;
 inline constexpr std::uint64_t kReadsJumbos = 1 << 12;
 // It reads key notes, and can encrypt (rule S9).
 inline constexpr std::uint64_t kCanEncrypt = 1 << 13;
+// It sends locators when it is asked to (rule S12).
+inline constexpr std::uint64_t kSendsLocators = 1 << 7;
 
 // Of this release.
 inline constexpr std::uint64_t kCapabilities =
-    kCanEncrypt | kAwaitsHeldAnswers | kStatesFacts | kAllowsForLateness | kTestifies | kReadsPulses |
-    kReadsRuns | kReadsPieces | kReadsLinkSummaries | kFloodsCalmly | kReadsJumbos;
+    kCanEncrypt | kSendsLocators | kAwaitsHeldAnswers | kStatesFacts | kAllowsForLateness | kTestifies |
+    kReadsPulses | kReadsRuns | kReadsPieces | kReadsLinkSummaries | kFloodsCalmly | kReadsJumbos;
 
 }  // namespace plantain

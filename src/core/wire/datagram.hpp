@@ -34,6 +34,7 @@ enum class DatagramKind : std::uint8_t {
   kBeat = 3,
   kPulse = 4,
   kKeyNote = 5,
+  kLocator = 6,
   kReport = 32,
   kData = 64
 };

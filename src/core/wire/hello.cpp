@@ -16,6 +16,7 @@ constexpr std::size_t kLeastHelloSize = kHeaderSize + 38 + kTagSize;
 // hashing.
 constexpr std::size_t kLargestHelloSize = kMinMtu;
 constexpr std::uint8_t kDemandsEncryption = 1;
+constexpr std::uint8_t kWantsLocators = 2;
 
 // Hellos come before any session, so their tag must need no nonce.
 std::array<std::uint8_t, kTagSize> keyed_hash(ByteView message, const SharedKey& key) {
@@ -37,7 +38,8 @@ Bytes encode_hello(const Hello& hello, const SharedKey& key) {
   append(datagram, DatagramHeader{.kind = DatagramKind::kHello, .key = key.id, .to_port = hello.to_port},
          hello.stage, hello.sender.port, hello.sender.router, hello.sender.nonce, hello.echoed_nonce,
          hello.mtu, hello.sender.capabilities, hello.stamp, hello.echoed_stamp);
-  const std::uint8_t flags = hello.sender.demands_encryption ? kDemandsEncryption : 0;
+  const std::uint8_t flags = (hello.sender.demands_encryption ? kDemandsEncryption : 0) |
+                             (hello.sender.wants_locators ? kWantsLocators : 0);
   if (flags != 0) append(datagram, flags);
   append(datagram, keyed_hash(datagram, key));
   return datagram;
@@ -66,6 +68,8 @@ std::optional<Hello> decode_hello(ByteView datagram) {
   const auto flags = reader.read<std::uint8_t>();  // 0 if it is missing.
   hello.sender.demands_encryption =
       (hello.sender.capabilities & kCanEncrypt) != 0 && (flags & kDemandsEncryption) != 0;
+  hello.sender.wants_locators =
+      (hello.sender.capabilities & kSendsLocators) != 0 && (flags & kWantsLocators) != 0;
   if (hello.stage < HelloStage::kOffer || hello.stage > HelloStage::kConfirm ||
       hello.sender.router == RouterId::kNone || hello.mtu < kMinMtu) {
     return std::nullopt;

@@ -31,6 +31,7 @@ struct SessionEnd {
   std::uint64_t nonce = 0;
   std::uint64_t capabilities = kCapabilities;
   bool demands_encryption = false;
+  bool wants_locators = false;
 };
 
 // What a session may use.

@@ -48,6 +48,10 @@ struct LinkSession {
   NumberedKey send_key;
   std::vector<NumberedKey> receive_keys;
 
+  // Rule S12. A NAT lets in only what comes from the port that its host has sent to.
+  std::optional<Endpoint> roaming_data_address;  // The neighbour's, if it roams.
+  bool is_roaming_end = false;
+
   // What the workers tell each other of the link.
   struct Shared {
     std::atomic<Instant> line_free_at;  // See Pacer,
@@ -74,8 +78,8 @@ struct LinkSession {
   };
   std::shared_ptr<Shared> shared = std::make_shared<Shared>();
 
-  Destination destination(Channel channel, std::uint8_t tos) const {
-    return {endpoint_of(neighbor_address, channel), outlet, tos};
+  Destination data_destination(std::uint8_t tos) const {
+    return {roaming_data_address.value_or(endpoint_of(neighbor_address, Channel::kData)), outlet, tos};
   }
 };
 

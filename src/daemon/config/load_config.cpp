@@ -118,7 +118,8 @@ IpAddress read_local_address(const TomlValue& value, const Endpoint& listen) {
 PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
   PortSettings port;
   port.number = static_cast<PortNumber>(table.required("number").integer(1, kPortSlots - 1));
-  port.neighbor_address = read_router_address(table.required("neighbor"));
+  port.roams = table.required("neighbor").string() == kAnyAddress;
+  if (!port.roams) port.neighbor_address = read_router_address(table.required("neighbor"));
   port.neighbor_id = static_cast<RouterId>(table.integer_or("neighbor_id", 0, 1, 65535));
   port.neighbor_port = static_cast<PortNumber>(table.required("neighbor_port").integer(1, kPortSlots - 1));
   port.cost = table.integer_or("cost", port.cost, 1, kMaxLinkCost);
@@ -136,6 +137,9 @@ PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
   const IpAddress own = port.outlet.address.value_or(listen.address);
   if (needs_interface(own) && !table.has("interface"))
     fail(table, "local_address", "is link-local, so the port needs an interface");
+  if (port.roams && port.neighbor_id == RouterId::kNone)
+    fail(table, "neighbor", "is any address, so the port needs a neighbor_id");
+  if (port.roams) return port;
   const IpAddress& host = port.neighbor_address.address;
   if (port.neighbor_address == Endpoint{own, listen.port})
     fail(table, "neighbor", "is this router's own listen address");
@@ -148,7 +152,7 @@ PortSettings read_port(const TomlTable& table, const Endpoint& listen) {
 
 void read_ports(const TomlTable& top, RouterConfig& config) {
   std::set<PortNumber> numbers;
-  std::set<std::tuple<Endpoint, std::string, PortNumber>> far_ends;
+  std::set<std::tuple<Endpoint, std::string, RouterId, PortNumber>> far_ends;
   for (const TomlValue& value : top.array_or_empty("port")) {
     const TomlTable table =
         value.table({"number", "neighbor", "neighbor_id", "neighbor_port", "cost", "capacity_mbps",
@@ -159,7 +163,10 @@ void read_ports(const TomlTable& top, RouterConfig& config) {
     if (!numbers.insert(port.number).second) fail(table, "number", "is already used by another port");
     const std::string zone =
         needs_interface(port.neighbor_address.address) ? table.string_or("interface", "") : "";
-    if (!far_ends.emplace(port.neighbor_address, zone, port.neighbor_port).second) {
+    if (!far_ends
+             .emplace(port.neighbor_address, zone, port.roams ? port.neighbor_id : RouterId::kNone,
+                      port.neighbor_port)
+             .second) {
       fail(table, "neighbor_port", "is already the far end of another port");
     }
     if (const auto name = table.optional("interface")) config.interfaces[port.number] = read_interface(*name);

@@ -42,6 +42,7 @@ std::string_view interface_of(const RouterConfig& config, const PortSettings& po
 // Empty if the two ports are not parallel, or have a wire each.
 std::string why_shared(const RouterConfig& config, const PortSettings& one, const PortSettings& other,
                        const AddressBook& book) {
+  if (one.roams || other.roams) return {};
   const std::string_view interface = interface_of(config, one);
   const std::string_view other_interface = interface_of(config, other);
   const bool both_named = !interface.empty() && !other_interface.empty();
@@ -75,10 +76,13 @@ std::string link_fault(const RouterConfig& near, const PortSettings& port, const
     return fmt::format("{} has no port {}", name_of(far), raw(port.neighbor_port));
   const Endpoint own = own_endpoint(near, port);
   if (end->neighbor_port != port.number ||
-      (compare_addresses && !is_wildcard(own.address) && end->neighbor_address != own)) {
+      (compare_addresses && !end->roams && !is_wildcard(own.address) && end->neighbor_address != own)) {
     return fmt::format("port {} of {} does not lead back here, but to port {} of {}", raw(end->number),
-                       name_of(far), raw(end->neighbor_port), to_string(end->neighbor_address));
+                       name_of(far), raw(end->neighbor_port), end->neighbor_text());
   }
+  if (port.roams && end->roams)
+    return fmt::format("neither it nor port {} of {} has the other's address", raw(end->number),
+                       name_of(far));
   if (!end->admits(near.router.id)) {
     return fmt::format("port {} of {} does not lead back here, but has neighbor_id {}", raw(end->number),
                        name_of(far), raw(end->neighbor_id));

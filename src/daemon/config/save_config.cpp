@@ -74,7 +74,7 @@ void write_ports(TomlWriter& out, const RouterConfig& config) {
     out.section("[[port]]");
     out.value("number", raw(port.number));
     out.text("description", port.description);
-    out.endpoint("neighbor", port.neighbor_address);
+    out.text("neighbor", port.neighbor_text());
     if (port.neighbor_id != RouterId::kNone) out.value("neighbor_id", raw(port.neighbor_id));
     out.value("neighbor_port", raw(port.neighbor_port));
     out.value("cost", port.cost);

@@ -102,7 +102,7 @@ void CustomerSide::watch_links(const std::vector<PortSettings>& ports) {
   if (!watch_) return;
   std::map<PortNumber, Destination> links;
   for (const PortSettings& port : ports) {
-    if (!is_loopback(port.neighbor_address.address))
+    if (!port.roams && !is_loopback(port.neighbor_address.address))
       links[port.number] = {port.neighbor_address, port.outlet};
   }
   watch_->set_links(std::move(links));

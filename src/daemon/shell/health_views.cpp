@@ -22,9 +22,13 @@ json by_name(const CounterSet<Reason>& counters) {
 }
 
 json control_counters(const PortCounters& counters) {
-  return {{"datagrams_sent", counters.datagrams_sent},     {"bytes_sent", counters.bytes_sent},
-          {"retransmissions", counters.retransmissions},   {"times_down", counters.times_down},
-          {"times_costed_out", counters.times_costed_out}, {"key_exchanges", counters.key_exchanges}};
+  return {{"datagrams_sent", counters.datagrams_sent},
+          {"bytes_sent", counters.bytes_sent},
+          {"retransmissions", counters.retransmissions},
+          {"times_down", counters.times_down},
+          {"times_costed_out", counters.times_costed_out},
+          {"key_exchanges", counters.key_exchanges},
+          {"moves", counters.moves}};
 }
 
 json control_totals(const HealthSnapshot& health) {
@@ -100,7 +104,7 @@ json neighbors_view(const HealthSnapshot& health, const Directory& directory) {
     result.push_back(
         {{"port", raw(port.settings.number)},
          {"neighbor", directory.label(port.neighbor)},
-         {"address", to_string(port.settings.neighbor_address)},
+         {"address", port.heard_at ? to_string(*port.heard_at) : port.settings.neighbor_text()},
          {"neighbor_port", raw(port.settings.neighbor_port)},
          {"status", to_string(port.status)},
          {"cause", lacks_interface ? "no_such_interface" : to_string(port.cause)},

@@ -1,11 +1,15 @@
 #include "daemon/shell/link_sockets.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 namespace plantain {
 namespace {
 
 constexpr std::size_t kReceiveBatch = 8;
+constexpr int kMostNotices = 10;
+constexpr Duration kNoticeInterval = 10s;
 
 }  // namespace
 
@@ -22,10 +26,36 @@ void LinkSockets::set_ports(const std::vector<PortSettings>& ports) {
     if (was == old.end() || was->second != to) unanswered_.expect_answer(port.number);
   }
   if (neighbors_ == old && !old.empty()) return;
+  std::erase_if(roaming_, [&](const auto& entry) {
+    return !neighbors_.contains(entry.first) || neighbors_.at(entry.first) != old.at(entry.first);
+  });
+  tell_neighbors_apart();
+}
+
+void LinkSockets::tell_neighbors_apart() {
   std::vector<IpAddress> addresses;
-  addresses.reserve(ports.size());
-  for (const PortSettings& port : ports) addresses.push_back(port.neighbor_address.address);
+  addresses.reserve(neighbors_.size());
+  for (const auto& [port, to] : neighbors_)
+    addresses.push_back((roaming_.contains(port) ? roaming_.at(port) : to.endpoint).address);
   underlay_->set_neighbors(addresses);
+}
+
+void LinkSockets::follow(PortNumber port, const Endpoint& to) {
+  if (std::exchange(roaming_[port], to) == to) return;
+  tell_neighbors_apart();
+  const Instant now = Instant::clock::now();
+  if (now < next_notice_) return;
+  next_notice_ = std::max(next_notice_, now - kMostNotices * kNoticeInterval) + kNoticeInterval;
+  spdlog::info("port {}: the neighbor is now at {}", raw(port), to_string(to));
+}
+
+void LinkSockets::send_to(PortNumber port, Channel channel, ByteView datagram, const Endpoint& to) {
+  const auto neighbor = neighbors_.find(port);
+  if (neighbor == neighbors_.end()) return;
+  const DatagramKind kind = read_header(datagram).value_or(DatagramHeader{}).kind;
+  const std::uint8_t tos = kind == DatagramKind::kPulse ? outer_tos(TrafficClass::kDefault) : kControlTos;
+  ready_[raw(channel)].push_back(
+      {port, {to, neighbor->second.outlet, tos}, Bytes(datagram.begin(), datagram.end())});
 }
 
 void LinkSockets::send(PortNumber port, Channel channel, ByteView datagram) {
@@ -36,11 +66,7 @@ void LinkSockets::send(PortNumber port, Channel channel, ByteView datagram) {
   } else if (header && header->kind == DatagramKind::kHello) {
     unanswered_.note_hello(port, neighbor->second.endpoint, std::chrono::steady_clock::now());
   }
-  ready_[raw(channel)].push_back(
-      {port,
-       {endpoint_of(neighbor->second.endpoint, channel), neighbor->second.outlet,
-        channel == Channel::kData ? outer_tos(TrafficClass::kDefault) : kControlTos},
-       Bytes(datagram.begin(), datagram.end())});
+  send_to(port, channel, datagram, endpoint_of(neighbor->second.endpoint, channel));
 }
 
 void LinkSockets::flush() {

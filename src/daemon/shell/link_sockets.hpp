@@ -16,6 +16,9 @@ class LinkSockets {
   LinkSockets(std::unique_ptr<ControlUnderlay> underlay, const std::vector<PortSettings>& ports);
 
   void set_ports(const std::vector<PortSettings>& ports);
+  // A roaming neighbour is no stranger at its new address.
+  void follow(PortNumber port, const Endpoint& to);
+  bool has_roaming_neighbor() const { return !roaming_.empty(); }
   ControlUnderlay& underlay() { return *underlay_; }
 
   // Calls receive(datagram, sender) for what waits, but stops in time for a flood not to delay the beats.
@@ -36,6 +39,7 @@ class LinkSockets {
 
   // Nothing leaves before flush().
   void send(PortNumber port, Channel channel, ByteView datagram);
+  void send_to(PortNumber port, Channel channel, ByteView datagram, const Endpoint& to);
   void flush();
 
   std::uint64_t drops() const;
@@ -44,10 +48,14 @@ class LinkSockets {
   static constexpr std::size_t kMostPerTurn = 4096;
   static constexpr std::size_t kMostFromStrangers = 64;
 
+  void tell_neighbors_apart();
+
   std::unique_ptr<ControlUnderlay> underlay_;
   std::array<std::vector<ControlDatagram>, 3> ready_;  // By channel.
   ReceiveBatch batch_;
   std::map<PortNumber, Destination> neighbors_;
+  std::map<PortNumber, Endpoint> roaming_;  // Where each was last.
+  Instant next_notice_{};
   UnansweredPorts unanswered_;
 };
 

@@ -164,6 +164,8 @@ void write_ports(Exposition& out, const HealthSnapshot& health) {
   each_port("link_encrypted", "1 while both ends encrypt the link.", [](Port p) { return p.is_encrypted; });
   each_port("link_key_exchanges_total", "Times that the ends agreed on new keys to encrypt with.",
             [](Port p) { return p.counters.key_exchanges; });
+  each_port("link_moves_total", "Times that one of a roaming neighbor's three UDP ports got a new address.",
+            [](Port p) { return p.counters.moves; });
   out.family("link_standby", "1 for the state that a standby link is in.");
   for (const auto& [port, state] : health.standby.ports) {
     for (const std::string_view word : kStandbyWords)

@@ -287,7 +287,7 @@ PortNumber Requests::chosen_port(const json& request) {
   for (const PortReport& port : reports) {
     // A parallel link that has not been up since the start shows only by its address.
     const auto tells = [&](const PortReport& other) {
-      return other.neighbor == neighbor &&
+      return other.neighbor == neighbor && !port.settings.roams &&
              other.settings.neighbor_address == port.settings.neighbor_address &&
              !needs_interface(port.settings.neighbor_address.address);
     };

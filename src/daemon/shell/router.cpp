@@ -181,7 +181,7 @@ void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
   if ((ready & kControlSocket) || (at_beat && now_ - plane_.next_beat() > kLateTurn)) {
     sockets_.read(Channel::kControl, receive);
   }
-  if (now_ >= plane_.next_look()) read_pulses();
+  if (now_ >= plane_.next_look() || (at_beat && sockets_.has_roaming_neighbor())) read_pulses();
   if (at_beat || (ready & kBeatSocket)) read_beats(at_beat);
   if (ready & kStrangers) {
     for (const Channel channel : {Channel::kControl, Channel::kBeat})
@@ -257,7 +257,7 @@ void Router::update_carrier() {
 void Router::guard_underlay() {
   std::vector<Endpoint> routers{listen_};
   for (const PortSettings& port : settings().ports) {
-    routers.push_back(port.neighbor_address);
+    if (!port.roams) routers.push_back(port.neighbor_address);
     if (port.outlet.address) routers.push_back({*port.outlet.address, listen_.port});
   }
   data_.guard_underlay(routers, settings().keys);

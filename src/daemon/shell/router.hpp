@@ -59,6 +59,10 @@ class Router final : private ControlShell {
 
  private:
   void send(PortNumber port, Channel channel, ByteView datagram) override;
+  void send_to(PortNumber port, Channel channel, ByteView datagram, const Endpoint& to) override {
+    sockets_.send_to(port, channel, datagram, to);
+  }
+  void follow(PortNumber port, const Endpoint& to) override { sockets_.follow(port, to); }
   void fill_random(MutableByteView bytes) override;
   void reserve_sequence(Sequence limit) override;
   void report(const LinkStateEvent& event) override;

@@ -36,7 +36,7 @@ Settings port_settings(const RouterConfig& config, const PortSettings& port) {
   const auto interface = config.interfaces.find(port.number);
   return {
       {"number", std::to_string(raw(port.number))},
-      {"neighbor", toml_string(to_string(port.neighbor_address))},
+      {"neighbor", toml_string(port.neighbor_text())},
       {"neighbor_id", port.neighbor_id != RouterId::kNone ? std::to_string(raw(port.neighbor_id)) : kUnset},
       {"neighbor_port", std::to_string(raw(port.neighbor_port))},
       {"standby", port.standby ? "true" : kOff},
@@ -158,8 +158,7 @@ class Updater {
   }
 
   void note_port(const PortSettings& port, std::string_view what) {
-    changes_.push_back(
-        fmt::format("port {} to {} {}", raw(port.number), to_string(port.neighbor_address), what));
+    changes_.push_back(fmt::format("port {} to {} {}", raw(port.number), port.neighbor_text(), what));
   }
 
   void update_classes() {

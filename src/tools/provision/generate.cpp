@@ -210,7 +210,8 @@ bool is_generated(const Draft& draft, const PortSettings& port, const Numbering&
     return true;
   const RouterConfig& neighbor = *files.at(far->router);
   const Endpoint there = mirror != nullptr ? own_endpoint(neighbor, *mirror) : neighbor.listen;
-  return there == port.neighbor_address || (mirror != nullptr && is_wildcard(there.address));
+  return (port.roams && port.neighbor_id == far->router) || there == port.neighbor_address ||
+         (mirror != nullptr && is_wildcard(there.address));
 }
 
 void require_no_port_added_by_hand(const std::vector<Draft>& drafts, const Numbering& earlier,

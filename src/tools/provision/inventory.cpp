@@ -116,9 +116,14 @@ std::array<InventoryLinkEnd, 2> read_ends(const TomlValue& value) {
   const std::vector<TomlValue> own = one_each("ends");
   for (std::size_t i = 0; i < ends.size(); ++i) {
     if (!own.empty()) ends[i].others = read_port_values(own[i]);
-    ends[i].others.merge(read_port_values(value, {"name", "addresses", "interfaces", "ends", "key_ids"}));
+    ends[i].others.merge(
+        read_port_values(value, {"name", "addresses", "interfaces", "ends", "key_ids", "roaming"}));
   }
   if (table.has("key_ids")) ends[0].key_ids = ends[1].key_ids = read_key_ids(table);
+  if (const auto roaming = one_each("roaming"); !roaming.empty()) {
+    if (roaming[0].boolean() && roaming[1].boolean()) fail(table, "roaming", "one end needs a fixed address");
+    for (std::size_t i = 0; i < ends.size(); ++i) ends[i].roams = roaming[i].boolean();
+  }
   return ends;
 }
 

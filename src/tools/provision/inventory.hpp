@@ -34,6 +34,7 @@ struct InventoryLinkEnd {
   std::optional<IpAddress> address;
   std::optional<std::string> interface;
   GivenValues others;
+  std::optional<bool> roams;
   std::optional<std::vector<KeyId>> key_ids;
 };
 

@@ -83,6 +83,11 @@ class PortWiring {
     for (const LinkIndex link : topology_.links_of(router)) {
       const RouterIndex neighbor = topology_.links()[link].other(router);
       PortSettings& port = port_of(link, router);
+      port.roams = given_end(link, neighbor).roams.value_or(port.roams);
+      if (port.roams) {
+        port.neighbor_address = {};
+        continue;
+      }
       const Endpoint near = own_endpoint(*configs_[router], port);
       const Endpoint far = own_endpoint(*configs_[neighbor], port_of(link, neighbor));
       if (!is_wildcard(far.address)) port.neighbor_address = far;
