@@ -47,6 +47,15 @@ Five routers, three silent cuts of a trench that holds the two shortest ways, an
 | A class that keeps to the shortest way | 30, 27, 31 | 22, 45, 50 | 49, 44, 49 |
 
 The second row is a cost that was not foreseen. The likely cause: the trench's second fibre no longer carries the pair, so it is found out by a poll, after the
-first, and the class moves to it meanwhile. Keeping searches off a failed link's groups until the poll is answered should cure that, and was not tried.
+first, and the class moves to it meanwhile.
+
+That cost was gone when it was measured again, after cuts had come to be [proved by a way round](witness.md). The class lost:
+
+| | No groups stated | Stated | Stated, and [kept off a failed link's groups](../experiments/struck-groups) for 300 ms |
+| --- | --- | --- | --- |
+| All upgraded | 23, 24, 24 | 26, 25, 24 | 25, 25, 23 |
+| With 0.8.0 in transit | 21, 24, 25 | 23, 27, 22 | 21, 25, 21 |
+
+The last column was built before the second was measured, which was the wrong order. It gains too little to keep. With three such networks on three cores, it lost 54 to 72 packets against 44 to 79 without it.
 
 With no groups, `paths_churn` at 4,200 routers took 1.09, 1.28 and 1.61 ms a change, against 1.76, 1.17 and 1.59 for 0.8.0, in turns. The host was too busy to show a small difference.
