@@ -199,7 +199,7 @@ end
 local function dissect_hello(body, tree)
   local stage, port, router = body:add(tree, "hello.stage", "hello.port", "hello.router", "hello.nonce",
     "hello.echo", "hello.mtu", "hello.capabilities", "hello.stamp", "hello.echoed_stamp")
-  if body:left() > 0 then body:add(tree, "hello.flags") end
+  if body:left() > 1 and body:take(1):uint() == 1 then body:add(tree, "hello.flags") end
   return string.format("%s from router %d port %d", stages[stage] or "?", router, port)
 end
 

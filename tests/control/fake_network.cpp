@@ -21,8 +21,9 @@ void FakeNetwork::Router::post(PortNumber port, Channel channel, ByteView datagr
 
 void FakeNetwork::Router::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
                                std::uint8_t /*tos*/) {
-  for_each_segment(datagrams, segment_size,
-                   [&](ByteView datagram) { post(link.port, Channel::kData, datagram, link.roaming_data_address); });
+  for_each_segment(datagrams, segment_size, [&](ByteView datagram) {
+    post(link.port, Channel::kData, datagram, link.roaming_data_address);
+  });
 }
 
 void FakeNetwork::Router::check_link(PortNumber port) {

@@ -64,7 +64,7 @@ def test_it_is_turned_on_renewed_and_turned_off_without_loss(network):
             wait_for(lambda: samples(b)['plantain_link_key_exchanges_total{port="1"}'] >= 2, "a renewal")
     for router in a, b:
         assert router.port(1)["counters"]["times_down"] == 0
-        assert router.counter("data_rejected", "unknown_key") + router.counter("data_rejected", "bad_tag") == 0
+        assert not any(router.counter("data_rejected", reason) for reason in ("unknown_key", "bad_tag"))
 
 
 @needs_0_8_0

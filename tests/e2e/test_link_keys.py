@@ -19,7 +19,7 @@ def test_a_network_moves_to_link_keys_rolls_them_and_shuts_a_router_out(network,
     folder = network.folder
     a, b, c = routers = [network.adopt(name) for name in "abc"]
     page = (repository / "docs/link-keys.md").read_text()
-    make, add, use, drop = (line.split() for line in re.findall(r"^plantain (config generate .*)", page, re.M))
+    make, add, use, drop = map(str.split, re.findall(r"^plantain (config generate .*)", page, re.M))
 
     def changed_by(*command):
         files = json.loads(network.plantain(*command, "-o", ".", "--json", cwd=folder).stdout)
@@ -32,7 +32,8 @@ def test_a_network_moves_to_link_keys_rolls_them_and_shuts_a_router_out(network,
     changed_by(*make[:3], "--inventory", "inventory")
     for router in routers:
         access = {"listen": f"{router.host}:{ACCESS_PORT}", "peer": f"{router.host}:{CUSTOMER_PORT}"}
-        router.file.write_text(router.file.read_text() + toml_text({"timers": PATIENT_TIMERS, "access": access}))
+        more = toml_text({"timers": PATIENT_TIMERS, "access": access})
+        router.file.write_text(router.file.read_text() + more)
     network.start()
 
     with lossless_traffic(a, c) as stream:

@@ -38,4 +38,5 @@ def test_a_link_through_a_nat_outlasts_a_change_of_its_address(network, reposito
 
     assert hub.port(1)["counters"]["moves"] >= 3
     for router in hub, branch:
-        assert router.port(1)["counters"]["times_down"] == router.counter("data_rejected", "wrong_worker") == 0
+        assert router.port(1)["counters"]["times_down"] == 0
+        assert router.counter("data_rejected", "wrong_worker") == 0

@@ -15,6 +15,7 @@ constexpr std::size_t kLeastHelloSize = kHeaderSize + 38 + kTagSize;
 // A hello comes before the ends know each other's MTU, so it fits the least. A longer one is not worth
 // hashing.
 constexpr std::size_t kLargestHelloSize = kMinMtu;
+constexpr std::uint8_t kFlagsFollow = 1;
 constexpr std::uint8_t kDemandsEncryption = 1;
 constexpr std::uint8_t kWantsLocators = 2;
 
@@ -40,7 +41,7 @@ Bytes encode_hello(const Hello& hello, const SharedKey& key) {
          hello.mtu, hello.sender.capabilities, hello.stamp, hello.echoed_stamp);
   const std::uint8_t flags = (hello.sender.demands_encryption ? kDemandsEncryption : 0) |
                              (hello.sender.wants_locators ? kWantsLocators : 0);
-  if (flags != 0) append(datagram, flags);
+  if (flags != 0) append(datagram, kFlagsFollow, flags);
   append(datagram, keyed_hash(datagram, key));
   return datagram;
 }
@@ -65,7 +66,7 @@ std::optional<Hello> decode_hello(ByteView datagram) {
   hello.sender.capabilities = reader.read<std::uint64_t>();
   hello.stamp = reader.read<std::uint32_t>();
   hello.echoed_stamp = reader.read<std::uint32_t>();
-  const auto flags = reader.read<std::uint8_t>();  // 0 if it is missing.
+  const auto flags = reader.read<std::uint8_t>() == kFlagsFollow ? reader.read<std::uint8_t>() : 0;
   hello.sender.demands_encryption =
       (hello.sender.capabilities & kCanEncrypt) != 0 && (flags & kDemandsEncryption) != 0;
   hello.sender.wants_locators =
