@@ -34,6 +34,7 @@ struct LabelledPorts {
 struct StatedLabels {
   std::vector<LabelledPorts> tags;
   std::vector<LabelledPorts> risk_groups;
+  std::vector<LabelledPorts> stock_routers;  // Those that the ports' tunnels cross.
 
   bool operator==(const StatedLabels&) const = default;
 };

@@ -114,6 +114,7 @@ StatedLabels GraphBuilder::all_labels() const {
   for (const auto& [key, stated] : labels_) {
     all.tags.insert(all.tags.end(), stated.tags.begin(), stated.tags.end());
     all.risk_groups.insert(all.risk_groups.end(), stated.risk_groups.begin(), stated.risk_groups.end());
+    std::ranges::copy(stated.stock_routers, std::back_inserter(all.stock_routers));
   }
   return all;
 }

@@ -153,6 +153,7 @@ void Originator::describe_labels(std::span<const PortSettings> ports) {
     if (!port.description.empty()) descriptions.push_back(encode_description(port.number, port.description));
   }
   describe_notes(kDescriptionItem, std::move(descriptions));
+  describe_kind(AdvertItem::kStockRouter, &PortSettings::stock_routers);
 }
 
 // To 0.8.0 these are parts whose prefixes have gone, which it floods and counts like any other.

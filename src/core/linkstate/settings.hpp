@@ -41,6 +41,7 @@ struct PortSettings {
   bool encrypt = false;                  // Either end's is enough.
   std::vector<KeyId> key_ids;            // Its own, in place of all the router's.
   bool roams = false;  // The neighbour may be anywhere, and `neighbor_address` is a wildcard.
+  std::vector<std::string> stock_routers;  // Those that its tunnel crosses.
 
   std::string neighbor_text() const { return roams ? kAnyAddress : to_string(neighbor_address); }
   bool admits(RouterId router) const { return neighbor_id == RouterId::kNone || neighbor_id == router; }
@@ -78,7 +79,7 @@ struct RouterSettings {
   // Sends a blocked packet on the cheapest way that misses its trail, which saves most of what a failure
   // still loses. It is off because that way is no default shortest path, which is all that the second promise
   // allows a legacy router or a downgraded packet. Turn it on where loss matters more
-  // (journal/one-fallback.md).
+  // (journal/one-fallback.md). With [igp] it is on (journal/stock-failures.md).
   bool fast_reroute = false;
   std::uint16_t largest_packet = 1500;  // Of its own customers'.
   std::vector<ClassSettings> classes;   // A legacy router ignores them.

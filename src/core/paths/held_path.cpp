@@ -1,5 +1,7 @@
 #include "core/paths/held_path.hpp"
 
+#include "core/paths/shared_risk.hpp"
+
 namespace plantain {
 
 PathHops hops_of(const Graph& graph, EdgeSpan path) {
@@ -40,7 +42,7 @@ Cost HeldPath::carriable_cost(View view, const PathContext& context) const {
       if (graph.modes[node] != context.views[kLatest]->modes[node]) return kUnusable;
     }
   }
-  return clean_cost(graph, edges);
+  return recrossing(*graph.shape, edges) ? kUnusable : clean_cost(graph, edges);
 }
 
 }  // namespace plantain

@@ -1,11 +1,11 @@
 // Each of the two paths is searched alone, shunning the other's links. What is still wrong is a clash:
-// a link in both, or two edges by which one path enters the same router. A right answer either avoids an edge
-// of the clash, or takes it and so none of its rivals; trying both misses nothing. Two things keep the tree
-// of choices small: a failure names the choices that caused it, and one that is not named is not
-// reconsidered; and the search restarts now and then, taking first the edges that have led to failures. A
-// choice does not depend on the egress, so a proof holds for every egress that all of its failed searches
-// shut out. A risk group in both paths is a clash too: one path avoids all of it, or the other does, or it is
-// one of the few that they may share.
+// a link in both, or two edges by which one path enters the same router, even a stock one. A right answer
+// either avoids an edge of the clash, or takes it and so none of its rivals; trying both misses nothing. Two
+// things keep the tree of choices small: a failure names the choices that caused it, and one that is not
+// named is not reconsidered; and the search restarts now and then, taking first the edges that have led to
+// failures. A choice does not depend on the egress, so a proof holds for every egress that all of its failed
+// searches shut out. A risk group in both paths is a clash too: one path avoids all of it, or the other does,
+// or it is one of the few that they may share.
 #include "core/paths/pair_search.hpp"
 
 #include <algorithm>
@@ -160,7 +160,7 @@ class Brancher {
   }
 
   // The path then has no other way out of the edge's first router or into its second, and has the link to
-  // itself.
+  // itself. It crosses the link's stock routers nowhere else.
   Choice taking(PathEdge pivot) const {
     const Edge& taken = shape_.edges()[pivot.edge];
     Choice choice;
@@ -170,6 +170,8 @@ class Brancher {
       rivals.push_back(out);
     for (EdgeIndex out = shape_.first_edge(taken.to); out < shape_.end_edge(taken.to); ++out)
       rivals.push_back(shape_.edges()[out].reverse);
+    for (const LabelIndex router : shape_.stock_routers().of(pivot.edge))
+      std::ranges::copy(shape_.stock_routers().edges_with(router), std::back_inserter(rivals));
     std::erase(rivals, pivot.edge);
     return choice;
   }
@@ -208,6 +210,8 @@ class Brancher {
       }
     }
     for (const std::size_t side : {0, 1}) {
+      if (const auto tunnels = recrossing(shape_, paths[side]))
+        found.insert(found.end(), {{side, tunnels->first}, {side, tunnels->second}});
       for (const EdgeIndex a : paths[side]) {
         for (const EdgeIndex b : paths[side]) {
           if (a != b && edges[a].to == edges[b].to) found.push_back({side, a});

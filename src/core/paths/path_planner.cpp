@@ -84,7 +84,8 @@ PairResult PathPlanner::find_pair(const EdgePath& shortest, NodeIndex egress, st
   if (!splicer_.is_empty()) {
     std::optional<EdgePair> pair = pair_with(shortest, egress, kShortSearchWork);
     if (!pair) pair = splicer_.pair_to(egress);
-    if (pair) return {PairStatus::kFound, *std::move(pair)};
+    if (pair && !recrossing(shape_, (*pair)[0]) && !recrossing(shape_, (*pair)[1]))
+      return {PairStatus::kFound, *std::move(pair)};
   }
 
   // Searches that run out add to the next one's effort, since one answer may serve them all.
@@ -114,6 +115,7 @@ PairResult PathPlanner::search_for_pair(const EdgePath& shortest, NodeIndex egre
 
 std::optional<EdgePair> PathPlanner::pair_with(const EdgePath& first, NodeIndex egress,
                                                std::uint64_t max_work) {
+  if (recrossing(shape_, first)) return std::nullopt;
   // A tree without the first edge is built once the searches have cost as much as it will.
   SecondGuide& guide = second_guides_[first.front()];
   if (!guide.tree && guide.work_without > shape_.node_count()) {
@@ -197,6 +199,7 @@ std::optional<PathPlan> PathPlanner::redirected(PathPlan plan, NodeIndex egress)
     EdgeIndex out = shape_.first_edge(egress);
     while (edges[out].to != edges[path.back()].from || !is_clean(graph_.costs[edges[out].reverse])) ++out;
     path.back() = edges[out].reverse;
+    if (recrossing(shape_, path)) return std::nullopt;
   }
   return plan;
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/paths/shared_risk.hpp"
+
 namespace plantain {
 namespace {
 
@@ -45,6 +47,7 @@ std::optional<EdgePath> PathSearch::find_beside(EdgeSpan other, const Query& que
 std::optional<EdgePath> PathSearch::run(const Query& query, Style style) {
   const std::uint64_t work_before = work();
   ++search_;
+  const bool minds_stock_routers = style == Style::kQuick && !graph_.shape->stock_routers().empty();
   ball_limit_ = style == Style::kQuick ? query.max_work : kNoLimit;
   queue_.clear();
   banned_labels_.clear();
@@ -55,6 +58,7 @@ std::optional<EdgePath> PathSearch::run(const Query& query, Style style) {
     const LabelIndex index = queue_.back().label;
     queue_.pop_back();
     ++work_;
+    if (minds_stock_routers && recrossing(*graph_.shape, path_of(index))) continue;
     if (labels_[index].node == source_) return path_of(index);
     if (admit(labels_[index], style)) expand(index, query, style);
   }

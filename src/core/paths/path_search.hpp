@@ -29,7 +29,7 @@ class PathSearch {
 
   PathSearch(const Graph& graph, NodeIndex source);
 
-  // The answer repeats no router, but the search may miss one.
+  // The answer repeats no router, not even a stock one, but the search may miss one.
   std::optional<EdgePath> find(const Query& query) { return run(query, Style::kQuick); }
   // Misses nothing, but the answer may repeat a router. It takes edges of `shunned` only where it must, and
   // a failure names none of them. Needs no penalties to be set. `tree` is the source's.

@@ -38,6 +38,17 @@ RiskSet shared_risks(const GraphShape& shape, EdgeSpan a, EdgeSpan b) {
   return in_both(risks_on(shape, a), risks_on(shape, b));
 }
 
+std::optional<std::pair<EdgeIndex, EdgeIndex>> recrossing(const GraphShape& shape, EdgeSpan path) {
+  const EdgeLabels& crossed = shape.stock_routers();
+  if (crossed.empty()) return std::nullopt;
+  for (std::size_t later = 1; later < path.size(); ++later) {
+    for (const EdgeIndex earlier : path.first(later)) {
+      if (!in_both(crossed.of(earlier), crossed.of(path[later])).empty()) return {{earlier, path[later]}};
+    }
+  }
+  return std::nullopt;
+}
+
 // A node starts with the groups of the first way found to it, and loses each that another way lacks.
 std::vector<RiskSet> unavoidable_risks(const Graph& graph, NodeIndex source) {
   const GraphShape& shape = *graph.shape;

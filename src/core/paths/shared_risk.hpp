@@ -18,6 +18,9 @@ RiskSet in_either(std::span<const LabelIndex> a, std::span<const LabelIndex> b);
 RiskSet all_but(std::span<const LabelIndex> these, std::span<const LabelIndex> unwanted);
 RiskSet shared_risks(const GraphShape& shape, EdgeSpan a, EdgeSpan b);
 
+// Two tunnels of the path that cross the same stock router, if there are any (rule I6).
+std::optional<std::pair<EdgeIndex, EdgeIndex>> recrossing(const GraphShape& shape, EdgeSpan path);
+
 // By node: the groups that every clean path from `source` to it crosses. Empty where there is no such path.
 std::vector<RiskSet> unavoidable_risks(const Graph& graph, NodeIndex source);
 

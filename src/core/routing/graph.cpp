@@ -32,6 +32,7 @@ GraphShape::GraphShape(std::vector<RouterId> routers, std::span<const Link> link
   for (Edge& edge : edges_) edge.reverse = edge_at(edge.to, static_cast<PortNumber>(edge.reverse));
   tags_ = EdgeLabels(*this, labels.tags);
   risk_groups_ = EdgeLabels(*this, labels.risk_groups);
+  stock_routers_ = EdgeLabels(*this, labels.stock_routers);
 }
 
 std::optional<NodeIndex> GraphShape::node_of(RouterId id) const {

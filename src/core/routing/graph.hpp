@@ -73,6 +73,7 @@ class GraphShape {
 
   const EdgeLabels& tags() const { return tags_; }
   const EdgeLabels& risk_groups() const { return risk_groups_; }
+  const EdgeLabels& stock_routers() const { return stock_routers_; }
 
  private:
   std::vector<RouterId> ids_;
@@ -80,6 +81,7 @@ class GraphShape {
   std::vector<Edge> edges_;
   EdgeLabels tags_;
   EdgeLabels risk_groups_;
+  EdgeLabels stock_routers_;
 };
 
 struct Graph {

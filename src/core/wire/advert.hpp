@@ -117,6 +117,7 @@ struct AdvertItem {
   // Notes, which have parts for prefixes to themselves (rule R16). Each is a name and the ports that bear it.
   static constexpr std::uint8_t kTag = 22;
   static constexpr std::uint8_t kRiskGroup = 23;
+  static constexpr std::uint8_t kStockRouter = 27;
   // In part 0: the largest packet that the router delivers, if that is a jumbo (rule P6).
   static constexpr std::uint8_t kLargestPacket = 30;
 

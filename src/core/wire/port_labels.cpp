@@ -12,15 +12,21 @@ AdvertItem encode_label(std::uint8_t type, std::string_view name, std::span<cons
 
 StatedLabels decode_labels(const Advert& part) {
   StatedLabels labels;
-  if (part.item(AdvertItem::kTag).empty() && part.item(AdvertItem::kRiskGroup).empty()) return labels;
+  using Kind = std::pair<std::uint8_t, std::vector<LabelledPorts>*>;
+  const std::array kinds{Kind{AdvertItem::kTag, &labels.tags},
+                         Kind{AdvertItem::kRiskGroup, &labels.risk_groups},
+                         Kind{AdvertItem::kStockRouter, &labels.stock_routers}};
+  if (std::ranges::all_of(kinds, [&](const Kind& kind) { return part.item(kind.first).empty(); }))
+    return labels;
   for (const AdvertItem& item : part.content().items) {
-    if (item.type != AdvertItem::kTag && item.type != AdvertItem::kRiskGroup) continue;
+    const auto* const kind = std::ranges::find(kinds, item.type, &Kind::first);
+    if (kind == kinds.end()) continue;
     ByteReader reader(item.value);
     const ByteView name = reader.take(reader.read<std::uint8_t>());
     LabelledPorts label{{name.begin(), name.end()}, part.key().origin};
     while (!reader.at_end()) label.ports.push_back(reader.read<PortNumber>());
     if (!is_valid_label(label.name)) continue;
-    (item.type == AdvertItem::kTag ? labels.tags : labels.risk_groups).push_back(std::move(label));
+    kind->second->push_back(std::move(label));
   }
   return labels;
 }

@@ -6,7 +6,7 @@
 
 namespace plantain {
 
-// `type` is kTag or kRiskGroup.
+// `type` is kTag, kRiskGroup or kStockRouter.
 AdvertItem encode_label(std::uint8_t type, std::string_view name, std::span<const PortNumber> ports);
 // Malformed items are left out.
 StatedLabels decode_labels(const Advert& part);
