@@ -49,6 +49,7 @@ set(layers
   common/base common/input
   # The protocol: no sockets, threads or clocks.
   core/wire core/link core/routing core/forward core/linkstate core/paths core/balance core/policy core/control
+  core/igp
   # The rest of plantaind, which so cannot include anything of the lab.
   runtime daemon/config daemon/admin daemon/history daemon/shell
   tools/topology tools/provision

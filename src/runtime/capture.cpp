@@ -25,6 +25,7 @@ struct Selector {
   std::optional<IpAddress> source;
   // The first and last, or none. For the host's own ICMP, Linux matches a rule's ports against type and code.
   std::array<std::uint8_t, 2> icmp_types{};
+  bool skips_marked = false;  // With kLinkMark.
 
   auto operator<=>(const Selector&) const = default;
 };
@@ -57,6 +58,7 @@ Rules routers_rules() {
       return;
     Selector selector{*family, attributes.text(FRA_IIFNAME)};
     if (attributes[FRA_SRC] != nullptr) selector.source = attributes.address(FRA_SRC, *family);
+    selector.skips_marked = attributes.word(FRA_FWMASK) == kLinkMark;
     if (const ByteView bytes = attributes.bytes(FRA_DPORT_RANGE);
         bytes.size() >= sizeof(fib_rule_port_range)) {
       const auto ports = load<fib_rule_port_range>(bytes.data());
@@ -84,8 +86,8 @@ void change_rule(int type, const Selector& selector, const Lookup& lookup) {
   require(nla_put_string(message, FRA_IIFNAME, selector.interface.c_str()));
   if (lookup.skipped_group != 0) require(nla_put_u32(message, FRA_SUPPRESS_IFGROUP, lookup.skipped_group));
   if (lookup.skips_default) require(nla_put_u32(message, FRA_SUPPRESS_PREFIXLEN, 0));
-  if (selector.source) {
-    request.put(FRA_SRC, *selector.source);
+  if (selector.source) request.put(FRA_SRC, *selector.source);
+  if (selector.skips_marked) {
     require(nla_put_u32(message, FRA_FWMARK, 0));
     require(nla_put_u32(message, FRA_FWMASK, kLinkMark));
   }
@@ -122,6 +124,7 @@ std::set<Selector> selectors_for(const CaptureSettings& settings, const std::set
 // are, the router itself sorts them.
 std::vector<Lookup> lookups_into_device(RouterId router, const KernelSettings& tables) {
   const Lookup device{capture_table_of(router)};
+  if (tables.install_table == device.table) return {device};
   if (!tables.follow_table) return {kHostsOwnNetworks, device};
   const Lookup followed{*tables.follow_table};
   if (!tables.install_table) return {kHostsOwnNetworks, device, followed};
@@ -244,10 +247,13 @@ void Capture::keep(int device) {
   if (wanted.device_addresses)
     std::ranges::copy_if(kernel_addresses(device), std::back_inserter(wanted.host_addresses), is_routable);
   const std::set<IpPrefix> destinations = destinations_for(wanted, interface->has_ipv6);
-  keep_routes(destinations, capture_table_of(router_), device);
+  const bool is_beside_igp = tables_.install_table == capture_table_of(router_);
+  if (!is_beside_igp) keep_routes(destinations, capture_table_of(router_), device);
   Rules rules;
-  for (const Selector& selector : selectors_for(wanted, destinations))
+  for (Selector selector : selectors_for(wanted, destinations)) {
+    selector.skips_marked = is_beside_igp || selector.source;
     rules[selector] = lookups_into_device(router_, tables_);
+  }
   if (const auto followed = tables_.follow_table) {
     if (interface->group != capture_table_of(router_)) set_group(device, capture_table_of(router_));
     rules[{IpFamily::kV4, interface->name}] =

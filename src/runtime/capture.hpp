@@ -5,7 +5,8 @@
 // so the host's own networks are reached as before. They stay when the router ends, so a restart finds them
 // in place.
 //
-// Beside BGP, other rules keep what has left the device from entering it again.
+// Beside BGP, other rules keep what has left the device from entering it again. Beside an IGP the router's
+// table is its install_table, and comes before the main one, to which all other packets fall through.
 #pragma once
 
 #include "common/base/ids.hpp"

@@ -76,8 +76,12 @@ bool kernel_accepts_source(const IpAddress& source, int interface, bool may_fire
   if ((type == RTN_UNICAST && way_back == interface) || !kernel_interface(interface)) return true;
   if (may_firewall_refuse || source.family == IpFamily::kV6) return !may_firewall_refuse;
   if (type != RTN_UNICAST && type != RTN_UNREACHABLE) return false;
+  return type == RTN_UNICAST ? !refuses_asymmetric_sources(interface) : reverse_path_filter(interface) == 0;
+}
+
+bool refuses_asymmetric_sources(int interface) {
   const std::uint32_t mode = reverse_path_filter(interface);
-  return mode == 0 || (mode != 1 && type == RTN_UNICAST && has_ipv4_address(interface));
+  return mode == 1 || (mode != 0 && !has_ipv4_address(interface));
 }
 
 bool has_reverse_path_filter() {

@@ -11,6 +11,9 @@ namespace plantain {
 // IPv4 address of its own, or against a reverse path filter. True too if there is no such interface.
 bool kernel_accepts_source(const IpAddress& source, int interface, bool may_firewall_refuse);
 
+// Whether its filter drops IPv4 packets whose sources the host routes by another interface.
+bool refuses_asymmetric_sources(int interface);
+
 // Whether any interface has rp_filter on.
 bool has_reverse_path_filter();
 

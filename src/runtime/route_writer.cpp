@@ -186,6 +186,10 @@ void RouteWriter::put_back_some(const IpPrefix& first) {
   if (next != entries_.end()) put_back_from_ = next->first;
 }
 
+void try_to_add_route(std::uint32_t table, const IpPrefix& prefix, const WrittenRoute& route) {
+  change_route(*open_socket(), RTM_NEWROUTE, table, prefix, route);
+}
+
 // They are all listed first, since Linux passes over IPv6 routes if others go meanwhile.
 void remove_routers_routes(std::uint32_t from,
                            const std::function<bool(std::uint32_t, const KernelRoute&)>& is_picked) {

@@ -62,6 +62,8 @@ class RouteWriter {
   std::optional<IpPrefix> put_back_from_;
 };
 
+// With the routers' protocol. It does nothing if Linux refuses.
+void try_to_add_route(std::uint32_t table, const IpPrefix& prefix, const WrittenRoute& route);
 // The routes with the routers' protocol that are picked, from one table or, with 0, from all.
 void remove_routers_routes(std::uint32_t from,
                            const std::function<bool(std::uint32_t table, const KernelRoute&)>& is_picked);

@@ -74,6 +74,9 @@ std::optional<PrefixRoutes::Route> PrefixRoutes::route_for(const IpPrefix& prefi
   const PrefixTable::Way way = table_.prefixes->way_to(prefix, table_.routes_to_owners());
   if (way.owner == RouterId::kNone || way.owner == table_.self) return std::nullopt;
   if (!is_wildcard(prefix.address) && !is_routable(prefix.address)) return std::nullopt;
+  // A lossy way stays: the IGP's is no better, and has no repair.
+  const bool is_lossy = way.cost >= kLossyPenalty && way.cost < kSuspectPenalty;
+  if (has_igp_ && (way.is_last_resort || !(is_clean(way.cost) || is_lossy))) return std::nullopt;
   return Route{metric_for(way.cost), table_.prefixes->address_standing_for(prefix)};
 }
 

@@ -25,6 +25,9 @@ class PrefixRoutes {
     bool operator==(const Route&) const = default;
   };
 
+  // With `has_igp`, a prefix that is only a last resort has no route, since the IGP will do better (rule I7).
+  explicit PrefixRoutes(bool has_igp = false) : has_igp_(has_igp) {}
+
   // It needs only `self`, `prefixes` and routes_to_owners().
   void follow(ForwardingTable table);
   // Up to `most` whose routes may have changed. Configured ones come first, so that no loopback's withdrawal
@@ -47,6 +50,7 @@ class PrefixRoutes {
 
   void note(const OwnedPrefix& claim, bool is_added);
 
+  bool has_igp_;
   ForwardingTable table_;
   std::array<Rank, 2> ranks_;  // Configured, and learnt.
 };

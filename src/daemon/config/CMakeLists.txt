@@ -1,1 +1,1 @@
-plantain_library(config plantain_wire plantain_input PkgConfig::sodium)
+plantain_library(config plantain_igp plantain_input PkgConfig::sodium)

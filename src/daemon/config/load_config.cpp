@@ -270,7 +270,7 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
                                         "prefixes", "key_file",     "state_dir", "control_socket", "workers",
                                         "udp_gro",  "udp_gso",      "batching",  "metrics",        "key",
                                         "port",     "access",       "kernel",    "timers",         "paths",
-                                        "lab",      "fast_reroute", "capture",   "class"});
+                                        "lab",      "fast_reroute", "capture",   "class",          "igp"});
   RouterConfig config;
   read_identity(top, config.router);
   read_places(top, file, config);
@@ -294,6 +294,11 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
   if (config.access.tun.empty()) config.capture.device_addresses = false;  // No device, so no addresses.
   if (config.capture.is_on() && config.access.tun.empty()) fail(top, "capture", "needs an access.tun");
   if (const auto value = top.optional("kernel")) read_kernel(*value, config);
+  if (const auto value = top.optional("igp")) {
+    IgpConfig& igp = config.igp.emplace(read_igp(*value));
+    igp.frr_sockets = file.parent_path() / igp.frr_sockets;
+    fit_to_igp(top, igp, config);
+  }
   if (const auto value = top.optional("lab")) config.lab = read_lab(*value, config.router.mode, file);
   if (config.key_file.empty()) {
     config.router.keys = read_keys(top, &config.router.ports);

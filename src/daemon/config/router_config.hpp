@@ -11,6 +11,7 @@
 #include "core/forward/edge_policy.hpp"
 #include "core/linkstate/settings.hpp"
 #include "core/paths/path_keeper.hpp"
+#include "daemon/config/igp_config.hpp"
 #include "daemon/config/lab_config.hpp"
 #include "runtime/capture_settings.hpp"
 #include "runtime/kernel_settings.hpp"
@@ -52,6 +53,7 @@ struct RouterConfig {
   Batching batching = Batching::kAdaptive;
   std::optional<Endpoint> metrics;               // Off when empty. A file that is silent gets loopback.
   std::map<PortNumber, std::string> interfaces;  // A port listed here follows that interface's carrier.
+  std::optional<IgpConfig> igp;
   LabConfig lab;
 
   bool operator==(const RouterConfig&) const = default;

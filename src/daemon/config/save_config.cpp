@@ -56,7 +56,7 @@ void write_top(TomlWriter& out, const RouterConfig& config) {
   out.text("name", config.router.name);
   out.text("mode", kModeWords[raw(config.router.mode)]);
   if (config.router.drained) out.value("drained", true);
-  if (config.router.fast_reroute) out.value("fast_reroute", true);
+  if (config.router.fast_reroute || config.igp) out.value("fast_reroute", config.router.fast_reroute);
   out.endpoint("listen", config.listen);
   out.text("key_file", config.key_file.native());
   out.text("state_dir", config.state_dir.native());
@@ -91,7 +91,8 @@ void write_ports(TomlWriter& out, const RouterConfig& config) {
   }
 }
 
-void write_access(TomlWriter& out, const AccessConfig& access, const EdgePolicy::Settings& edge) {
+void write_access(TomlWriter& out, const AccessConfig& access, const EdgePolicy::Settings& edge,
+                  bool has_igp) {
   out.section("[access]");
   out.endpoint("listen", access.listen);
   out.endpoint("peer", access.peer);
@@ -99,7 +100,7 @@ void write_access(TomlWriter& out, const AccessConfig& access, const EdgePolicy:
   if (access.allow_remote) out.value("allow_remote", true);
   out.text("tun", access.tun);
   out.list("tun_prefixes", access.tun_prefixes);
-  if (edge.source_check != SourceCheck::kFeasible)
+  if (edge.source_check != SourceCheck::kFeasible || has_igp)
     out.text("source_check", kSourceCheckWords[raw(edge.source_check)]);
   out.list("extra_sources", edge.extra_sources);
   out.list("icmp_sources", edge.icmp_sources);
@@ -151,13 +152,17 @@ std::string config_text(const RouterConfig& config, Secrets secrets) {
   }
   const bool takes_jumbos = config.router.largest_packet != kCustomerMtu;
   if (config.access != AccessConfig{} || config.edge != EdgePolicy::Settings{} || takes_jumbos)
-    write_access(out, config.access, config.edge);
+    write_access(out, config.access, config.edge, config.igp.has_value());
   if (takes_jumbos) out.value("mtu_bytes", config.router.largest_packet);
   if (config.capture != CaptureSettings{}) {
     out.section("[capture]");
     for (const auto& [key, value] : capture_as_toml(config.capture)) out.value(key, value);
   }
   if (config.advertise_table || config.kernel != KernelSettings{}) write_kernel(out, config);
+  if (config.igp) {
+    out.section("[igp]");
+    for (const auto& [key, value] : igp_as_toml(*config.igp)) out.value(key, value);
+  }
   if (config.router.timers != Timers{}) write_timers(out, config.router.timers);
   if (config.paths != PathSettings{}) write_paths(out, config.paths);
   if (config.lab != LabConfig{}) write_lab(out, config.lab);

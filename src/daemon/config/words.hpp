@@ -12,6 +12,7 @@ using Words = std::array<std::string_view, Count>;
 inline constexpr Words<2> kModeWords = {"legacy", "multipath"};
 inline constexpr Words<4> kBatchingWords = {"adaptive", "never", "always", "poll"};
 inline constexpr Words<2> kSourceCheckWords = {"feasible", "off"};
+inline constexpr Words<2> kIgpWords = {"ospf", "isis"};
 inline constexpr Words<3> kTracingWords = {"none", "stored", "stored_and_sent"};
 
 }  // namespace plantain

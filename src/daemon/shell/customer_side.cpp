@@ -26,6 +26,10 @@ void add_icmp_sources(const PrefixSet& prefixes, std::vector<IpAddress>& sources
   }
 }
 
+KernelSettings tables_of(const RouterConfig& config) {
+  return config.igp ? KernelSettings{.install_table = capture_table_of(config.router.id)} : config.kernel;
+}
+
 }  // namespace
 
 CustomerSide::CustomerSide(const RouterConfig& config)
@@ -109,8 +113,10 @@ void CustomerSide::watch_links(const std::vector<PortSettings>& ports) {
 }
 
 void CustomerSide::reconfigure(const RouterConfig& config) {
-  if (config.kernel.install_table && !installer_) installer_ = std::make_unique<TableInstaller>(device_);
-  if (std::exchange(kernel_, config.kernel).follow_table != config.kernel.follow_table) brief_follower(true);
+  const KernelSettings tables = tables_of(config);
+  if (tables.install_table && device_ && !installer_)
+    installer_ = std::make_unique<TableInstaller>(device_, config.igp.has_value());
+  if (std::exchange(kernel_, tables).follow_table != tables.follow_table) brief_follower(true);
   if (device_ && !device_->set_mtu(config.router.largest_packet)) {
     spdlog::warn("cannot set the MTU of {0}; run `ip link set {0} mtu {1}`", device_->name(),
                  config.router.largest_packet);
@@ -137,8 +143,8 @@ std::shared_ptr<const ForwardingTable> CustomerSide::with_policy(ForwardingTable
   return std::make_shared<ForwardingTable>(std::move(table));
 }
 
-void CustomerSide::tell_host(const ForwardingTable& table) {
-  if (installer_) installer_->install(kernel_.install_table, table);
+void CustomerSide::tell_host(const ForwardingTable& table, bool steps_aside) {
+  if (installer_) installer_->install(steps_aside ? std::nullopt : kernel_.install_table, table);
 }
 
 KernelStatus CustomerSide::kernel_status() const {

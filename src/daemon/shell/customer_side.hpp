@@ -36,8 +36,8 @@ class CustomerSide {
   // The configured ones, but for any that a device shared with the access port cannot deliver.
   PrefixSet prefixes() const;
   std::shared_ptr<const ForwardingTable> with_policy(ForwardingTable table) const;
-  // For each table that the control plane publishes.
-  void tell_host(const ForwardingTable& table);
+  // For each table that the control plane publishes. With `steps_aside`, the host gets no routes.
+  void tell_host(const ForwardingTable& table, bool steps_aside);
   KernelStatus kernel_status() const;
 
  private:

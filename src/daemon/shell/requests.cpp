@@ -11,6 +11,7 @@
 #include "daemon/config/config_json.hpp"
 #include "daemon/shell/health_views.hpp"
 #include "daemon/shell/history_views.hpp"
+#include "daemon/shell/igp_state.hpp"
 #include "daemon/shell/reloader.hpp"
 #include "daemon/shell/router.hpp"
 #include "daemon/shell/topology_views.hpp"
@@ -40,6 +41,7 @@ void require_known_members(const json& request, const std::string& command) {
       {"events", past},
       {"drops", past},
       {"exits", {}},
+      {"igp", {}},
       {"classes", {}},
       {"reload", {"dry_run", "confirm_within_s"}},
       {"confirm", {}},
@@ -132,6 +134,11 @@ json flow_answer(const json& request, const TopologyViews& views) {
                     request.contains("dscp") ? integer_of(request, "dscp", 0, kDscpCount - 1) : 0);
 }
 
+json igp_answer(const TopologyViews& views, const HealthSnapshot& health) {
+  if (views.igp() == nullptr) throw InputError("this router's configuration has no [igp]");
+  return igp_view(*views.igp(), health.ports, views.directory());
+}
+
 }  // namespace
 
 json Requests::answer(const json& request, std::uint64_t number) {
@@ -147,6 +154,7 @@ json Requests::answer(const json& request, std::uint64_t number) {
   if (command == "links") return topology().links();
   if (command == "events" || command == "drops") return history(request, command == "events");
   if (command == "exits") return topology().exits();
+  if (command == "igp") return igp_answer(topology(), health());
   if (command == "classes") return topology().classes();
   if (command == "flow") return flow_answer(request, topology());
   if (command == "probe") return probe(request);
@@ -278,6 +286,8 @@ json Requests::retire(const json& request) {
 }
 
 PortNumber Requests::chosen_port(const json& request) {
+  if (topology().igp() != nullptr)
+    throw InputError("this router's ports follow its IGP; change the link's cost there");
   if (!request.contains("neighbor"))
     return static_cast<PortNumber>(integer_of(request, "port", 1, kPortSlots - 1));
   const std::string name = text_of(request, "neighbor");

@@ -8,6 +8,7 @@
 
 #include "common/base/thread_priority.hpp"
 #include "core/linkstate/pulse_watch.hpp"
+#include "daemon/shell/igp_agent.hpp"
 #include "daemon/shell/udp_control_underlay.hpp"
 
 namespace plantain {
@@ -114,7 +115,14 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
   now_ = std::chrono::steady_clock::now();
   plane_.advance(now_);
   sockets_.flush();
+  if (!config.igp) return;
+  igp_ = std::make_shared<const IgpState>(config);
+  igp_agent_ = std::make_unique<IgpAgent>(config, [this](const std::shared_ptr<const IgpState>& state) {
+    inbox_->post([this, state] { follow_igp(state); });
+  });
 }
+
+Router::~Router() = default;
 
 void Router::run(const std::function<void()>& on_hangup) {
   set_up_thread("plantaind", {.slice = 100us});
@@ -131,12 +139,14 @@ void Router::run(const std::function<void()>& on_hangup) {
 // An idle turn makes four system calls: the wait, a read each of the pulses and the beats, and one send.
 void Router::take_turn(const std::function<void()>& on_hangup) {
   const Instant next_look = stop_ ? stop_->next_look() : kNever;
-  const Poller::Sources ready =
-      poller_.wait_until(std::min({plane_.next_wake(), underlay_.next_due(), hear_strangers_at_, next_look}));
+  const Instant sign_of_life = igp_agent_ ? igp_agent_->next_sign_of_life() : kNever;
+  const Poller::Sources ready = poller_.wait_until(
+      std::min({plane_.next_wake(), underlay_.next_due(), hear_strangers_at_, next_look, sign_of_life}));
   now_ = std::chrono::steady_clock::now();
   const bool at_beat = now_ >= plane_.next_beat();
   if (at_beat) beat_lateness_.add(now_ - plane_.next_beat());
   watch_workers();
+  if (igp_agent_) igp_agent_->show_life(data_.overdue(now_), now_);
   underlay_.begin_turn(now_, at_beat);
   read_datagrams(ready, at_beat);
   if (ready == 0 && now_ < std::min(plane_.next_wake(), next_look)) return sockets_.flush();
@@ -261,7 +271,9 @@ void Router::guard_underlay() {
     if (port.outlet.address) routers.push_back({*port.outlet.address, listen_.port});
   }
   data_.guard_underlay(routers, settings().keys);
-  customers_.watch_links(settings().ports);
+  // Beside an IGP nothing that the host sends unbidden leads into the device, and there are hundreds of
+  // ports.
+  if (!igp_) customers_.watch_links(settings().ports);
 }
 
 void Router::begin_stopping() {
@@ -272,6 +284,7 @@ void Router::begin_stopping() {
   }
   spdlog::info("draining before stopping");
   stop_.emplace(settings().timers, now_);
+  publish(plane_.table());
   change_settings(settings());
 }
 
@@ -308,6 +321,11 @@ Duration Router::settling_time() const {
 }
 
 void Router::reconfigure(RouterConfig config) {
+  if (igp_agent_) {
+    igp_agent_->reconfigure(config);
+    config.router.ports = igp_->port_settings();
+    config.interfaces = igp_->interfaces();
+  }
   path_settings_ = config.paths;
   customers_.reconfigure(config);
   publish(plane_.table());
@@ -321,6 +339,18 @@ void Router::reconfigure(RouterConfig config) {
 void Router::set_trial_end(Instant end) {
   trial_end_ = end;
   forget_lifted_drains();
+}
+
+void Router::follow_igp(std::shared_ptr<const IgpState> state) {
+  igp_ = std::move(state);
+  interfaces_.set_names(igp_->interfaces());
+  interfaces_.look_up();
+  RouterSettings next = settings();
+  next.ports = igp_->port_settings();
+  interfaces_.fill_in(next.ports);
+  if (next.ports == settings().ports) return;
+  change_settings(std::move(next));
+  update_carrier();
 }
 
 void Router::forget_lifted_drains() {
@@ -371,6 +401,7 @@ TopologySnapshot Router::topology(const WantedPrefixes& wanted) const {
                             .tree = plane_.route_tree(),
                             .table = customers_.with_policy(*plane_.table()),
                             .classes = settings().classes};
+  snapshot.igp = igp_;
   plane_.for_each_advert([&](const Advert& advert) { snapshot.take_in(advert, wanted); });
   return snapshot;
 }
@@ -384,6 +415,11 @@ void Router::fill_random(MutableByteView bytes) { randombytes_buf(bytes.data(), 
 void Router::reserve_sequence(Sequence limit) { state_.store_reservation(limit); }
 
 void Router::report(const LinkStateEvent& event) {
+  // A tunnel's two ports do not come and go at the same moment, which is nobody's mistake.
+  if (const auto* refusal = std::get_if<DatagramRejected>(&event);
+      refusal != nullptr && refusal->reason == Rejection::kUnknownSender && igp_ &&
+      igp_->has_tunnel_to(refusal->sender.address))
+    return report(DatagramRejected{Rejection::kStaleSession, refusal->sender, refusal->wire_version});
   const auto* stored = std::get_if<AdvertStored>(&event);
   if (stored != nullptr && stored->key.part != kLoadPart) convergence_.heard_change(now_);
   refused_ |= std::holds_alternative<DatagramRejected>(event);
@@ -394,7 +430,7 @@ void Router::report(const LinkStateEvent& event) {
 void Router::publish(std::shared_ptr<const ForwardingTable> table) {
   const bool new_routes = std::exchange(published_routes_, table->routes) != table->routes;
   data_.publish(customers_.with_policy(*table));
-  customers_.tell_host(*table);
+  customers_.tell_host(*table, igp_ && stop_);
   recorder_.note_table(*table);
   if (new_routes) convergence_.published_routes(now_, std::chrono::steady_clock::now());
 }

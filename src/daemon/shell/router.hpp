@@ -2,7 +2,7 @@
 // it and is the only caller, except that any thread may use inbox() to have something done there.
 //
 // Threads: control (this), the data plane's workers, planner (path searches), state (the disk),
-// host (its TUN device and routes), reloader, log, and admin (one for each listener and client).
+// host (its TUN device and routes), igp, reloader, log, and admin (one for each listener and client).
 #pragma once
 
 #include <functional>
@@ -28,9 +28,12 @@
 
 namespace plantain {
 
+class IgpAgent;
+
 class Router final : private ControlShell {
  public:
   Router(const RouterConfig& config, const Wiring& wiring, Signals& signals);
+  ~Router() override;
 
   // Returns once a signal has stopped the router. The callback may not block.
   void run(const std::function<void()>& on_hangup);
@@ -83,6 +86,7 @@ class Router final : private ControlShell {
   void read_pulses();
   void read_beats(bool at_beat);
   void handle_signals(const std::function<void()>& on_hangup);
+  void follow_igp(std::shared_ptr<const IgpState> state);
   void forget_lifted_drains();
   void update_carrier();
   void guard_underlay();
@@ -128,6 +132,8 @@ class Router final : private ControlShell {
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
   std::optional<BackgroundThread> planner_;  // A legacy router has none.
   Duration planner_cpu_{};
+  std::unique_ptr<IgpAgent> igp_agent_;  // Both are null without [igp].
+  std::shared_ptr<const IgpState> igp_;
 
   ControlPlane plane_;  // Last, because it may call the shell from the start.
 };

@@ -75,6 +75,8 @@ struct WantedPrefixes {
   std::optional<RouterId> router;  // Of all, if empty.
 };
 
+struct IgpState;
+
 struct TopologySnapshot {
   // In the database's order.
   void take_in(const Advert& advert, const WantedPrefixes& wanted);
@@ -88,6 +90,7 @@ struct TopologySnapshot {
   RouteTree tree;
   std::shared_ptr<const ForwardingTable> table;
   std::vector<ClassSettings> classes;
+  std::shared_ptr<const IgpState> igp;  // Null without [igp].
 };
 
 }  // namespace plantain

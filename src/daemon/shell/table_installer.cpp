@@ -26,7 +26,7 @@ void TableInstaller::take_order() {
   const int index = device_->index();
   if (std::exchange(device_index_, index) != index || (news && news->table != order_.table)) {
     writer_.reset();
-    routes_ = {};
+    routes_ = PrefixRoutes(has_igp_);
     installed_ = refused_ = 0;
   }
   if (news) order_ = std::move(*news);

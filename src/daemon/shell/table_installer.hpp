@@ -11,7 +11,8 @@ namespace plantain {
 
 class TableInstaller {
  public:
-  explicit TableInstaller(std::shared_ptr<const TunDevice> device) : device_(std::move(device)) {}
+  TableInstaller(std::shared_ptr<const TunDevice> device, bool has_igp)
+      : device_(std::move(device)), has_igp_(has_igp) {}
 
   // For the control thread. With no table, the routes are removed.
   void install(std::optional<std::uint32_t> table, const ForwardingTable& forwarding);
@@ -28,6 +29,7 @@ class TableInstaller {
   void take_order();
 
   const std::shared_ptr<const TunDevice> device_;
+  const bool has_igp_;
   Order last_given_;  // The control thread's.
   LatestBox<Order> new_order_;
   std::atomic<std::size_t> installed_ = 0;

@@ -14,6 +14,7 @@
 #include "daemon/admin/router_label.hpp"
 #include "daemon/config/words.hpp"
 #include "daemon/history/event.hpp"
+#include "daemon/shell/igp_state.hpp"
 
 namespace plantain {
 namespace {
@@ -147,6 +148,9 @@ json TopologyViews::hops(std::span<const PathHop> hops) const {
     result.push_back({{"router", directory_.label(hop.router)},
                       {"port", raw(hop.port)},
                       {"legacy", hop.mode == Mode::kLegacy}});
+    if (snapshot_.igp)
+      result.back()["stock_routers"] =
+          snapshot_.igp->stock_routers_on({hop.router, hop.port}, *snapshot_.graph.shape);
   }
   return result;
 }

@@ -19,6 +19,7 @@ class TopologyViews {
 
   RouterId self() const { return snapshot_.table->self; }
   const Directory& directory() const { return directory_; }
+  const IgpState* igp() const { return snapshot_.igp.get(); }
   // By name, by id, or by an address that it owns. Throws InputError.
   RouterId resolve(std::string_view text) const;
 

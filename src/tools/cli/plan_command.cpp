@@ -12,6 +12,7 @@
 #include "tools/cli/progress_line.hpp"
 #include "tools/cli/topology_argument.hpp"
 #include "tools/plan/rollout_plan.hpp"
+#include "tools/plan/stock_plan.hpp"
 #include "tools/plan/what_if.hpp"
 #include "tools/provision/deployed_order.hpp"
 #include "tools/topology/live_formats.hpp"
@@ -30,6 +31,7 @@ struct PlanOptions {
   std::vector<std::string> without;
   std::string weights;
   std::string order_by = "spreading";
+  std::string igp;
   std::int64_t seed = 1;
   bool capacity = false;
   bool loads = false;
@@ -195,6 +197,12 @@ std::string report_rollout(const PlanOptions& options, const Scenario& scenario,
       question.large_flows.push_back(
           {static_cast<NodeIndex>(pair.source), static_cast<NodeIndex>(pair.destination), part});
   }
+  if (!options.igp.empty()) {
+    // As docs/stock-routers.md sets each up.
+    const StockPlan plan = plan_among_stock_routers(
+        topology, question, options.igp == "ospf" ? LinkSubnets::kSuppressed : LinkSubnets::kAdvertised);
+    return options.json ? to_json(plan, topology) : to_text(plan, topology);
+  }
   question.wants_capacity = options.capacity || !question.demands.empty() || !question.weights.empty();
   ProgressLine progress;
   const RolloutPlan plan = plan_rollout(topology, question, std::ref(progress));
@@ -210,7 +218,7 @@ std::string report(const PlanOptions& options) {
   if (options.loads || options.each_failure || !options.without.empty())
     return report_loads(options, scenario, modes, given.demands.empty() ? traffic_in(scenario) : given);
   std::string rollout = report_rollout(options, scenario, modes, given);
-  if (!given.is_measured) return rollout;
+  if (!given.is_measured || !options.igp.empty()) return rollout;
   const std::string loads = report_loads(options, scenario, modes, given);
   if (!options.json) return loads + '\n' + rollout;
   auto both = nlohmann::ordered_json::parse(rollout);
@@ -275,6 +283,11 @@ void define(CLI::App& plantain) {
                       "And the loss without each link, router and risk group in turn")
             ->excludes(without)})
     option->excludes("--weights", "--capacity", "--order-by");
+  command
+      .add_option("--igp", options->igp,
+                  "The other routers are stock ones that speak this; gives tunnels and spreading")
+      ->check(CLI::IsMember({"ospf", "isis"}))
+      ->excludes("--capacity", "--order-by", "--loads", "--without", "--each-failure");
   command.add_flag("--json", options->json, "Print JSON, with every list in full");
   // As a shell's pattern gives them. If --demands took them itself, it would also take a topology that
   // follows it.

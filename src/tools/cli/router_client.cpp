@@ -1,6 +1,6 @@
 #include "tools/cli/router_client.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cstdlib>
 
@@ -64,6 +64,8 @@ std::string hop_list(const Json& hops, const std::string& last) {
     const bool closes = is_legacy(hop) && !is_legacy(hop + 1);
     text += fmt::format("{}{}:{}{} ", opens ? "[" : "", router_name(hops[hop].at("router")),
                         cell(hops[hop].at("port")), closes ? "]" : "");
+    const auto stock_routers = hops[hop].value("stock_routers", std::vector<std::string>{});
+    if (!stock_routers.empty()) text += printable(fmt::format("({}) ", fmt::join(stock_routers, " ")));
   }
   return text + last;
 }

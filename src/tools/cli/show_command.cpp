@@ -52,6 +52,16 @@ void define_classes(CLI::App& show) {
   });
 }
 
+void define_igp(CLI::App& show) {
+  CLI::App& command =
+      *show.add_subcommand("igp", "The tunnels across stock routers; exits 1 if the IGP cannot be used");
+  on_run(command, [client = RouterClient::add_to(command)] {
+    const Json igp = client->ask({{"command", "igp"}});
+    client->print(igp, igp_table);
+    return igp.at("problem").is_null() ? ExitCode::kOk : ExitCode::kAnswerIsNo;
+  });
+}
+
 // About every router or, given one, about that one.
 void define_listing(CLI::App& show, const std::string& name, const std::string& help, Render table,
                     Render details) {
@@ -136,6 +146,7 @@ void define(CLI::App& plantain) {
   define_listing(show, "paths", "Explicit paths, with their hops, costs, shares and IDs", paths_table,
                  paths_details);
   define_classes(show);
+  define_igp(show);
   define_flow(show);
   define_table(show, "exits", "The next hops of follow_table, and the routers that they lead to",
                exits_table);

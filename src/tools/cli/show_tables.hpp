@@ -12,6 +12,7 @@ inline constexpr std::size_t kPrefixesInATable = 2;
 std::string status_table(const Json& status);
 std::string neighbors_table(const Json& ports);
 std::string exits_table(const Json& exits);
+std::string igp_table(const Json& igp);
 std::string counters_table(const Json& groups, bool with_zeros);
 std::string classes_table(const Json& classes);
 std::string flow_text(const Json& flow);

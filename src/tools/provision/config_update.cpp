@@ -64,6 +64,13 @@ Settings kernel_settings(const RouterConfig& config) {
   return settings;
 }
 
+Settings igp_settings(const RouterConfig& config) {
+  Settings settings;
+  for (const auto& [key, value] : igp_as_toml(config.igp.value_or(IgpConfig{})))
+    settings.emplace_back(key, config.igp ? value : kUnset);
+  return settings;
+}
+
 class Updater {
  public:
   Updater(std::string text, const std::filesystem::path& file, const RouterConfig& before,
@@ -79,6 +86,7 @@ class Updater {
     update_section("access", access_settings(before_), access_settings(wanted_));
     if (before_.capture != wanted_.capture) update_capture();
     update_section("kernel", kernel_settings(before_), kernel_settings(wanted_));
+    update_section("igp", igp_settings(before_), igp_settings(wanted_));
     return {editor_.result(), std::move(changes_)};
   }
 

@@ -98,6 +98,23 @@ void apply(const InventoryEntry& entry, RouterConfig& config) {
   config.access.tun = entry.tun.value_or(config.access.tun);
 }
 
+void apply(const IgpConfig& igp, RouterConfig& config) {
+  if (!has_marker(config.router.id, igp))
+    throw InputError("the markers of [igp] have no room for so many routers");
+  if (std::exchange(config.igp, igp)) return;
+  apply(InventoryEntry{.listen = Endpoint{.port = config.listen.port}, .source_check = SourceCheck::kOff},
+        config);
+  config.router.fast_reroute = true;
+}
+
+// Stock routers get no file, and the upgraded ones no ports.
+std::pair<Topology, GenerateOptions> upgraded_alone(const Topology& topology, GenerateOptions options) {
+  Topology upgraded;
+  for (const auto& [router, entry] : std::exchange(options.inventory.routers, {}))
+    options.inventory.routers[upgraded.add_router(topology.routers()[router])] = entry;
+  return {std::move(upgraded), std::move(options)};
+}
+
 void require_generated(const fs::path& file, const RouterConfig& config, const std::string& router,
                        const Numbering& earlier) {
   const auto known = earlier.routers().find(router);
@@ -120,6 +137,7 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
   }
   draft.config = draft.before.value_or(new_config(id, options.loopback_port));
   draft.config.router.name = name;
+  if (options.inventory.igp) apply(*options.inventory.igp, draft.config);
   apply(options.inventory.defaults, draft.config);
   if (options.inventory.routers.contains(router)) apply(options.inventory.routers.at(router), draft.config);
   if (options.for_service) {
@@ -407,6 +425,11 @@ std::vector<fs::path> files_to_write(const std::vector<Draft>& drafts) {
 
 std::vector<std::string> generate_configs(const Topology& topology, const GenerateOptions& options,
                                           const ListFiles& list) {
+  if (options.inventory.igp &&
+      (!topology.links().empty() || topology.routers().size() > options.inventory.routers.size())) {
+    const auto [upgraded, its_options] = upgraded_alone(topology, options);
+    return generate_configs(upgraded, its_options, list);
+  }
   const fs::path folder = fs::absolute(options.folder);
   const Numbering earlier =
       fs::exists(folder / kNumberingFile) ? Numbering::load(folder / kNumberingFile) : Numbering{};

@@ -68,6 +68,13 @@ InventoryEntry read_defaults(const TomlValue& value) {
   return read_entry(value, {});
 }
 
+void require_fit_for_igp(const TomlTable& table, const InventoryEntry& entry) {
+  if (entry.mode == Mode::kLegacy || entry.kernel != KernelSettings{} ||
+      entry.listen.value_or(Endpoint{}).address != IpAddress{} ||
+      (entry.capture && !entry.capture->destinations.empty()))
+    table.fail("with [igp], a router is multipath, listens on 0.0.0.0, and has no tables or destinations");
+}
+
 void add_router(const TomlValue& value, const Topology& topology, Inventory& inventory) {
   const TomlTable table = with_any_keys(value);
   InventoryEntry entry = read_entry(value, inventory.defaults);
@@ -75,6 +82,12 @@ void add_router(const TomlValue& value, const Topology& topology, Inventory& inv
   for (const auto& [name, usual] : inventory.defaults.others) {
     const bool has_short_form = (name.first == "access" || name.first == "kernel") && name.second != "listen";
     if (has_short_form && table.has(name.second)) entry.others.emplace(name, table.required(name.second));
+  }
+  if (inventory.igp) {
+    require_fit_for_igp(table, entry);
+    require_fit_for_igp(table, inventory.defaults);
+    if (entry.prefixes && !entry.tun && !inventory.defaults.tun)
+      fail(table, "prefixes", "need a tun, with [igp]");
   }
   if (!inventory.routers.emplace(read_router(table.required("name"), topology), std::move(entry)).second)
     fail(table, "name", "this router is listed twice");
@@ -154,12 +167,17 @@ GivenSettings Inventory::others_for(RouterIndex router, const std::map<LinkIndex
 
 Inventory load_inventory(const std::filesystem::path& file, const Topology& topology) {
   const TomlValue document = read_toml_file(file);
-  const TomlTable top = document.table({"defaults", "router", "link", "class"});
+  const TomlTable top = document.table({"defaults", "router", "link", "class", "igp"});
   if (document.members().empty()) top.fail("there is no [[router]] and no [[link]]");
   Inventory inventory;
   if (const auto defaults = top.optional("defaults")) inventory.defaults = read_defaults(*defaults);
   if (top.has("class") && inventory.defaults.classes) fail(top, "class", "is in [defaults] too");
   if (top.has("class")) inventory.defaults.classes = read_classes(top);
+  if (const auto igp = top.optional("igp")) {
+    if (inventory.igp.emplace(read_igp(*igp)).frr_sockets.is_relative())
+      igp->fail("frr_sockets must begin with /");
+    if (top.has("link")) fail(top, "link", "cannot be used together with [igp], which makes the links");
+  }
   for (const TomlValue& value : top.array_or_empty("router")) add_router(value, topology, inventory);
   for (const TomlValue& value : top.array_or_empty("link")) add_link(value, topology, inventory);
   return inventory;

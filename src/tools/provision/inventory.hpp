@@ -9,6 +9,7 @@
 #include "common/base/ip.hpp"
 #include "core/forward/class_settings.hpp"
 #include "core/forward/edge_policy.hpp"
+#include "daemon/config/igp_config.hpp"
 #include "runtime/capture_settings.hpp"
 #include "runtime/kernel_settings.hpp"
 #include "tools/provision/given_settings.hpp"
@@ -46,6 +47,7 @@ struct Inventory {
   InventoryEntry defaults;
   std::map<RouterIndex, InventoryEntry> routers;
   std::map<std::pair<LinkIndex, RouterIndex>, InventoryLinkEnd> link_ends;
+  std::optional<IgpConfig> igp;  // Then the routers that are not listed are stock routers.
 };
 
 Inventory load_inventory(const std::filesystem::path& file, const Topology& topology);

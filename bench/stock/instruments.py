@@ -1,0 +1,1 @@
+../peers/instruments.py

@@ -1,0 +1,1 @@
+../peers/network.py

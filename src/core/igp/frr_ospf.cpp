@@ -1,0 +1,95 @@
+// Router LSAs alone are enough: a LAN's members are those that list it.
+#include <bit>
+#include <nlohmann/json.hpp>
+
+#include "common/input/input_error.hpp"
+#include "common/input/json.hpp"
+#include "core/igp/frr_output.hpp"
+#include "core/igp/link_addresses.hpp"
+
+namespace plantain {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::uint32_t kMaxAge = 3600;
+constexpr std::uint32_t kDoNotAge = 0x8000;
+constexpr std::uint32_t kMaxLinkMetric = 0xffff;
+
+std::uint32_t number_in(const json& object, const char* key) {
+  const json& value = object.at(key);
+  if (!value.is_number_unsigned() || value > UINT16_MAX)
+    throw InputError(std::string(key) + " is out of range");
+  return value;
+}
+
+IpAddress address_in(const json& object, const char* key) {
+  const auto& text = object.at(key).get_ref<const std::string&>();
+  const std::optional<IpAddress> address = IpAddress::parse(text);
+  if (!address || address->family != IpFamily::kV4) throw InputError(in_quotes(text) + " is no IPv4 address");
+  return *address;
+}
+
+void read_link(const json& link, IgpRouter& router) {
+  const std::uint32_t cost = number_in(link, "tos0Metric");
+  if (link.contains("networkMask")) {
+    const std::uint8_t length = std::countl_one(ipv4_number(address_in(link, "networkMask")));
+    router.prefixes.push_back({{address_in(link, "networkAddress").masked(length), length}, cost});
+    return;
+  }
+  const bool is_lan = link.contains("designatedRouterAddress");
+  router.links.push_back(
+      {.to = to_string(address_in(link, is_lan ? "designatedRouterAddress" : "neighborRouterId")),
+       .cost = cost,
+       .is_lan = is_lan,
+       .is_costed_out = cost == kMaxLinkMetric});
+  // An unnumbered link has its interface's index there (RFC 2328, 12.4.1.1).
+  if (const IpAddress own = address_in(link, "routerInterfaceAddress"); own.bytes[0] != 0)
+    router.links.back().address = {own, kHostLength};
+}
+
+IgpArea read_area(const std::string& name, const json& lsas) {
+  IgpArea area{"area " + printable(name)};
+  for (const json& lsa : lsas) {
+    if ((number_in(lsa, "lsaAge") & ~kDoNotAge) >= kMaxAge || !lsa.contains("routerLinks")) continue;
+    area.routers.push_back({to_string(address_in(lsa, "advertisingRouter"))});
+    for (const json& link : lsa.at("routerLinks")) read_link(link, area.routers.back());
+  }
+  return area;
+}
+
+template <typename Read>
+void for_each_area(const std::string& answer, const char* where, const Read& read) try {
+  // Before OSPF is configured, the daemon answers with nothing, or with an empty object.
+  if (answer.find_first_not_of(" \r\n") == std::string::npos) return;
+  const json document = parse_json(answer);
+  const json::json_pointer areas(where);
+  if (!document.contains(areas)) return;
+  for (const auto& area : document.at(areas).items()) read(area.key(), area.value());
+} catch (const json::exception& error) {
+  throw InputError(printable(error.what()));
+}
+
+// The sum of checksums alone would miss an LSA that has aged out.
+std::string version(const AskFrr& ask) {
+  std::string text;
+  for_each_area(ask("show ip ospf json"), "/areas", [&](const std::string& name, const json& area) {
+    text += name;
+    for (const char* key : {"lsaRouterNumber", "lsaRouterChecksum", "spfExecutedCounter"})
+      text += ' ' + area.at(key).dump() + ' ';
+  });
+  return text;
+}
+
+std::vector<IgpArea> database(const AskFrr& ask) {
+  std::vector<IgpArea> areas;
+  for_each_area(ask("show ip ospf database router json"), "/routerLinkStates/areas",
+                [&](const std::string& name, const json& lsas) { areas.push_back(read_area(name, lsas)); });
+  return areas;
+}
+
+}  // namespace
+
+const FrrDialect kFrrOspf{"ospfd", version, database};
+
+}  // namespace plantain

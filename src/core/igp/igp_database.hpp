@@ -1,0 +1,52 @@
+// What a stock IGP's database says, in terms that OSPFv2, IS-IS and a map share.
+//
+// This folder turns that into one router's ports, in steps: IgpArea, IgpMap, Tunnel, TunnelPorts. The
+// daemon's IgpAgent reads the database and owns the socket. `plantain plan` starts from a map, and stops at
+// the tunnels.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/ip.hpp"
+
+namespace plantain {
+
+struct IgpLink {
+  std::string to;  // The id of a router, or of a LAN.
+  std::uint32_t cost = 1;
+  // This end's address or, where the database does not tell, the /31 or /30 that it is in.
+  std::optional<IpPrefix> address;
+  bool is_lan = false;
+  bool is_costed_out = false;  // It has the largest cost, which operators set before they work on a link.
+
+  bool operator==(const IgpLink&) const = default;
+};
+
+struct IgpPrefix {
+  IpPrefix prefix;
+  std::uint32_t cost = 0;
+
+  bool operator==(const IgpPrefix&) const = default;
+};
+
+struct IgpRouter {
+  std::string id;
+  std::string name;  // May be empty.
+  bool is_overloaded = false;
+  std::vector<IgpLink> links;
+  std::vector<IgpPrefix> prefixes;  // IPv4.
+
+  bool operator==(const IgpRouter&) const = default;
+};
+
+// Or a level.
+struct IgpArea {
+  std::string name;
+  std::vector<IgpRouter> routers;
+
+  bool operator==(const IgpArea&) const = default;
+};
+
+}  // namespace plantain

@@ -1,0 +1,58 @@
+#include "daemon/shell/igp_reader.hpp"
+
+#include <fmt/core.h>
+
+#include "common/input/input_error.hpp"
+#include "core/igp/frr_output.hpp"
+#include "core/igp/link_addresses.hpp"
+
+namespace plantain {
+namespace {
+
+// OSPF's version is a sum of checksums, which two changes can leave as it was.
+constexpr Duration kLongestTrust = 60s;
+
+const FrrDialect& dialect_of(const IgpConfig& config) {
+  return config.protocol == IgpProtocol::kOspf ? kFrrOspf : kFrrIsis;
+}
+
+}  // namespace
+
+std::shared_ptr<const IgpMap> IgpReader::read(Instant now) try {
+  const FrrDialect& dialect = dialect_of(config_);
+  std::optional<FrrTerminal> terminal = std::exchange(terminal_, std::nullopt);  // A failure closes it.
+  if (!terminal) {
+    terminal.emplace(config_.frr_sockets / fmt::format("{}.vty", dialect.daemon));
+    read_anyway_at_ = now;
+  }
+  std::string version = dialect.version(std::bind_front(&FrrTerminal::ask, &*terminal));
+  if (version != version_ || now >= read_anyway_at_) {
+    read_database(*terminal);
+    version_ = std::move(version);
+    read_anyway_at_ = now + kLongestTrust;
+  }
+  terminal_ = std::move(terminal);
+  if (map_) return map_;
+  throw std::runtime_error(
+      fmt::format("the IGP's database lacks this router's marker, {}; give a loopback that address, and have "
+                  "the IGP advertise it",
+                  to_string(marker_of(self_, config_.markers))));
+} catch (const InputError& error) {
+  throw std::runtime_error(fmt::format("cannot understand FRR's database: {}", error.what()));
+}
+
+void IgpReader::read_database(FrrTerminal& terminal) {
+  const std::vector<IgpArea> areas =
+      dialect_of(config_).database(std::bind_front(&FrrTerminal::ask, &terminal));
+  const IgpArea* const chosen = choose_area(areas, self_, config_.markers);
+  other_areas_.clear();
+  if (chosen == nullptr) return map_.reset();
+  for (const IgpArea& area : areas) {
+    if (&area != chosen) other_areas_.push_back(area.name);
+  }
+  if (map_ && *chosen == area_) return;
+  area_ = *chosen;
+  map_ = std::make_shared<const IgpMap>(area_, config_.markers);
+}
+
+}  // namespace plantain

@@ -1,0 +1,37 @@
+// What a router has made of its IGP at one moment, and how the log and `show igp` tell it.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "core/igp/tunnel_ports.hpp"
+#include "core/linkstate/port_report.hpp"
+#include "daemon/config/igp_config.hpp"
+
+namespace plantain {
+
+class Directory;
+
+struct IgpState {
+  // Before anything is read. `router` has an [igp].
+  explicit IgpState(const RouterConfig& router);
+
+  std::vector<PortSettings> port_settings() const;
+  std::map<PortNumber, std::string> interfaces() const;
+  bool has_tunnel_to(const IpAddress& address) const;
+  // Those that any router's link is advertised with, in the order in which its packets meet them.
+  std::vector<std::string> stock_routers_on(Address link, const GraphShape& shape) const;
+
+  IgpConfig config;
+  std::uint16_t udp_port = 0;         // Of every router's `listen`.
+  std::string problem;                // Why it wants no tunnel at all, or empty.
+  std::shared_ptr<const IgpMap> map;  // Null while there is a problem.
+  std::vector<std::string> unusable;
+  std::vector<TunnelPort> ports;
+  std::size_t without_number = 0;
+};
+
+void log_changes(const IgpState& before, const IgpState& after);
+nlohmann::json igp_view(const IgpState& state, std::span<const PortReport> reports,
+                        const Directory& directory);
+
+}  // namespace plantain

@@ -1,0 +1,1 @@
+plantain_tests(igp plantain_plan plantain_config)

@@ -1,0 +1,70 @@
+// What FRR 8.4 printed for three routers, less some lines that nothing reads. The first has a marker and a
+// link to each of the others, which share a LAN.
+#pragma once
+
+#include <string_view>
+
+namespace plantain {
+
+inline constexpr std::string_view kOspfSummary = R"({"routerId":"10.0.0.1","spfLastExecutedMsecs":4215,
+"areas":{"0.0.0.0":{"spfExecutedCounter":10,"lsaNumber":4,"lsaRouterNumber":3,"lsaRouterChecksum":165657}}})";
+
+inline constexpr std::string_view kOspfDatabase = R"({"routerLinkStates":{"areas":{"0.0.0.0":[
+{"lsaAge":14,"advertisingRouter":"10.0.0.1","routerLinks":{
+ "link0":{"neighborRouterId":"10.0.0.2","routerInterfaceAddress":"10.128.0.0","tos0Metric":10},
+ "link1":{"neighborRouterId":"10.0.0.3","routerInterfaceAddress":"0.0.0.7","tos0Metric":65535},
+ "link2":{"networkAddress":"10.255.0.1","networkMask":"255.255.255.255","tos0Metric":0}}},
+{"lsaAge":12,"advertisingRouter":"10.0.0.2","routerLinks":{
+ "link0":{"neighborRouterId":"10.0.0.1","routerInterfaceAddress":"10.128.0.1","tos0Metric":10},
+ "link1":{"networkAddress":"10.128.0.0","networkMask":"255.255.255.254","tos0Metric":10},
+ "link2":{"designatedRouterAddress":"10.129.0.2","routerInterfaceAddress":"10.129.0.1","tos0Metric":10}}},
+{"lsaAge":3600,"advertisingRouter":"10.0.0.3","routerLinks":{
+ "link0":{"designatedRouterAddress":"10.129.0.2","routerInterfaceAddress":"10.129.0.2","tos0Metric":10}}}]}}})";
+
+inline constexpr std::string_view kIsisHostnames = R"(vrf     : default
+Level  System ID      Dynamic Hostname
+2      0000.0000.0002 a-very-long-name-1
+2      0000.0000.0003 a-very-long-name-2
+     * 0000.0000.0001 a-very-long-name-0
+)";
+
+inline constexpr std::string_view kIsisDatabase = R"(Area c:
+IS-IS Level-2 link-state database:
+LSP ID                  PduLen  SeqNumber   Chksum  Holdtime  ATT/P/OL
+a-very-long-na.00-00 *    140   0x00000004  0xe6cc    1156    0/0/0
+  Hostname: a-very-long-name-0
+  Extended Reachability: 0000.0000.0002.00 (Metric: 10)
+  Extended Reachability: 0000.0000.0002.00 (Metric: 30)
+  Extended Reachability: 0000.0000.0003.00 (Metric: 10)
+    Local Interface IP Address(es): 10.128.0.4
+  IPv4 Interface Address: 10.255.0.1
+  Extended IP Reachability: 10.128.0.0/31 (Metric: 30)
+  Extended IP Reachability: 10.128.0.8/30 (Metric: 10)
+  Extended IP Reachability: 10.255.0.1/32 (Metric: 10)
+
+a-very-long-na.00-00      134   0x00000004  0x0fc0    1160    0/0/0
+  Hostname: a-very-long-name-1
+  Extended Reachability: 0000.0000.0001.00 (Metric: 30)
+  Extended Reachability: 0000.0000.0001.00 (Metric: 10)
+
+a-very-long-na.00-01      134   0x00000004  0x0fc1    1160    0/0/0
+  Extended Reachability: 0000.0000.0002.03 (Metric: 10)
+  Extended IP Reachability: 10.128.0.0/31 (Metric: 30)
+  Extended IP Reachability: 10.128.0.8/30 (Metric: 10)
+
+a-very-long-na.03-00       51   0x00000001  0x982d    1150    0/0/0
+  Extended Reachability: 0000.0000.0002.00 (Metric: 0)
+  Extended Reachability: 0000.0000.0003.00 (Metric: 0)
+
+a-very-long-na.00-00      197   0x00000003  0x54ca    1163    0/0/1
+  IS Reachability: 0000.0000.0002.03 (Metric: 10)
+  IS Reachability: 0000.0000.0001.00 (Metric: 10)
+  Hostname: a-very-long-name-2
+  IP Reachability: 10.128.0.4/31 (Metric: 10)
+
+0000.0000.0009.00-00       27   0x00000002  0x0000    (55)    0/0/0
+
+    6 LSPs
+)";
+
+}  // namespace plantain
