@@ -34,13 +34,13 @@ struct Surroundings::Border final : LinkStateShell {
   }
 
   // Returns the port that it came by.
-  Adjacency* receive(ByteView datagram, Instant now) {
+  Adjacency* receive(ByteView datagram, const Endpoint& sender, Instant now) {
     const DatagramHeader header = read_header(datagram).value();
     Adjacency& port = ports.at(header.to_port);
     if (header.kind == DatagramKind::kHello) {
-      port.receive_hello(decode_hello(datagram).value(), now);
+      port.receive_hello(decode_hello(datagram).value(), sender, now);
     } else {
-      port.receive_sealed(header, datagram, now);
+      port.receive_sealed(header, datagram, sender, now);
     }
     return &port;
   }
@@ -111,11 +111,13 @@ void Surroundings::take_turn() {
   const Duration lateness = now - next_beat_;
   const bool on_beat = lateness >= Duration{};
   if (on_beat) next_beat_ = now + Timers{}.beat;
+  const bool on_quiet_beat = on_beat && next_beat_ >= next_quiet_beat_;
+  if (on_quiet_beat) next_quiet_beat_ = now + Timers{}.quiet_beat();
   for (const auto& entry : borders_) {
     Border& border = *entry.second;
     for (const Channel channel : {Channel::kControl, Channel::kBeat}) {
-      border.sockets.read(channel, [&](ByteView datagram, const Endpoint& /*sender*/) {
-        const Adjacency* source = border.receive(datagram, now);
+      border.sockets.read(channel, [&](ByteView datagram, const Endpoint& sender) {
+        const Adjacency* source = border.receive(datagram, sender, now);
         for (const Advert& advert : std::exchange(border.context.received_adverts, {})) store(advert, source);
       });
     }
@@ -131,7 +133,7 @@ void Surroundings::take_turn() {
     }
     for (auto& [number, port] : border.ports) {
       port.send_control(now);
-      if (on_beat) port.send_beat(now);
+      if (on_beat) port.send_beat(on_quiet_beat, now);
     }
     border.sockets.flush();
   }

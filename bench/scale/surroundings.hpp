@@ -42,6 +42,7 @@ class Surroundings {
   std::map<RouterIndex, std::unique_ptr<Border>> borders_;
   std::uint64_t sequence_ = 0;
   Instant next_beat_ = std::chrono::steady_clock::now();
+  Instant next_quiet_beat_{};
 };
 
 }  // namespace plantain
