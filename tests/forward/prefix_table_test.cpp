@@ -84,7 +84,8 @@ struct Model {
 
   void expect_agreement(std::mt19937& random) const {
     RouteTable routes(8);
-    for (DefaultRoute& route : routes) route = {.port = PortNumber(random() % 3), .distance = random() % 3};
+    for (std::size_t router = 0; router < routes.size(); ++router)
+      routes[router] = {.port = PortNumber(random() % 3), .distance = random() % 3};
     std::vector<Bytes> packets;
     for (int lookup = 0; lookup < 100; ++lookup) {
       const bool at_edge = !prefixes.empty() && lookup % 2 == 0;

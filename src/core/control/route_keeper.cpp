@@ -1,6 +1,7 @@
 #include "core/control/route_keeper.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace plantain {
 namespace {
@@ -20,23 +21,30 @@ DefaultRoute route_of(const GraphShape& shape, const TreeNode& route) {
 }
 
 std::shared_ptr<const RouteTable> table_of(const GraphShape& shape, const RouteTree& tree) {
-  auto routes = std::make_shared<RouteTable>(raw(shape.id_of(shape.node_count() - 1)) + 1);
+  std::vector<DefaultRoute> routes(raw(shape.id_of(shape.node_count() - 1)) + 1);
   for (std::size_t node = 0; node < shape.node_count(); ++node)
-    (*routes)[raw(shape.id_of(node))] = route_of(shape, tree[node]);
-  return routes;
+    routes[raw(shape.id_of(node))] = route_of(shape, tree[node]);
+  return std::make_shared<RouteTable>(routes);
 }
 
 Cost reach_of(const DefaultRoute& route) {
   return route.port == PortNumber::kNone ? kUnusable : route.distance / kStandbyPenalty;
 }
 
-// The table stays flat, since pages would cost every packet a load to save this copy.
-void patch(std::shared_ptr<const RouteTable>& table, const GraphShape& shape, const RouteTree& tree,
-           std::span<const NodeIndex> moved) {
-  if (moved.empty()) return;
-  auto routes = std::make_shared<RouteTable>(*table);
-  for (const NodeIndex node : moved) (*routes)[raw(shape.id_of(node))] = route_of(shape, tree[node]);
-  table = std::move(routes);
+// Gives `routers` the routes that `route_to` names. Pages that then equal those of `twin` are shared with it.
+template <typename RouteTo>
+void patch(std::shared_ptr<const RouteTable>& table, std::span<const RouteTable::Index> routers,
+           const RouteTable* twin, const RouteTo& route_to) {
+  std::shared_ptr<RouteTable> next;
+  for (const std::size_t router : routers) {
+    const DefaultRoute route = route_to(router);
+    if (route == (*table)[router]) continue;
+    if (!next) next = std::make_shared<RouteTable>(*table);
+    next->set(router, route);
+  }
+  if (!next) return;
+  if (twin != nullptr) next->share_changes(*table, *twin);
+  table = std::move(next);
 }
 
 }  // namespace
@@ -59,20 +67,23 @@ void RouteKeeper::learn(GraphPtr latest, std::span<const EdgeIndex> repriced,
 
 bool RouteKeeper::follow(const OrderedViews& views, const OrderedViews::Moves& moves, Instant now) {
   const GraphShape& shape = *views.latest()->shape;
+  const auto follow_tree = [&](std::shared_ptr<const RouteTable>& table, const RouteTree& tree,
+                               std::span<const NodeIndex> nodes, const RouteTable* twin) {
+    if (moves.has_new_shape) return void(table = table_of(shape, tree));
+    for (const NodeIndex node : nodes) moved_.push_back(raw(shape.id_of(node)));
+    patch(table, std::span(moved_).last(nodes.size()), twin, [&](std::size_t router) {
+      return route_of(shape, tree[*shape.node_of(static_cast<RouterId>(router))]);
+    });
+  };
+  const std::shared_ptr<const RouteTable> before = present_;
+  follow_tree(present_, views.tree(), moves.installed, nullptr);
   if (views.steady_tree() == nullptr) {
     steady_ = nullptr;
-  } else if (moves.has_new_shape) {
-    steady_ = table_of(shape, *views.steady_tree());
   } else {
-    if (!steady_) steady_ = present_;
-    patch(steady_, shape, *views.steady_tree(), moves.steady);
+    if (!steady_) steady_ = before;
+    follow_tree(steady_, *views.steady_tree(), moves.steady, present_.get());
   }
-  const std::shared_ptr<const RouteTable> before = present_;
-  if (moves.has_new_shape) {
-    present_ = table_of(shape, views.tree());
-  } else {
-    patch(present_, shape, views.tree(), moves.installed);
-  }
+  if (moves.has_new_shape) hopeful_ = nullptr;
   if (recent_ && !recent_->former.empty() && now >= recent_->former.front().replaced + kLongestMemory)
     learn(recent_->latest, {}, {}, now);
   return moves.has_new_shape || std::ranges::any_of(moves.installed, [&](NodeIndex node) {
@@ -83,18 +94,19 @@ bool RouteKeeper::follow(const OrderedViews& views, const OrderedViews::Moves& m
 
 // A router that only suspect links lead to keeps its distance just while packets can wait for it.
 void RouteKeeper::hope(bool has_doubts) {
-  if (hoped_on_ == std::tie(present_, steady_, has_doubts)) return;
-  hoped_on_ = {present_, steady_, has_doubts};
-  hopeful_ = nullptr;
-  if (!steady_ || steady_ == present_ || steady_->size() != present_->size()) return;
-  auto routes = std::make_shared<RouteTable>(*present_);
-  for (std::size_t router = 0; router < routes->size(); ++router) {
-    Cost& distance = (*routes)[router].distance;
-    const DefaultRoute& steady = (*steady_)[router];
-    const bool has_hope = distance < kLossyPenalty || (has_doubts && distance >= kSuspectPenalty);
-    if (has_hope && steady.port != PortNumber::kNone) distance = std::min(distance, steady.distance);
+  std::vector<RouteTable::Index> routers = std::exchange(moved_, {});
+  if (!steady_ || steady_ == present_) return void(hopeful_ = nullptr);
+  if (std::exchange(had_doubts_, has_doubts) != has_doubts || !hopeful_) {
+    hopeful_ = present_;
+    routers = present_->differences_from(*steady_);
   }
-  hopeful_ = std::move(routes);
+  patch(hopeful_, routers, present_.get(), [&](std::size_t router) {
+    DefaultRoute route = (*present_)[router];
+    const DefaultRoute& steady = (*steady_)[router];
+    const bool has_hope = route.distance < kLossyPenalty || (has_doubts && route.distance >= kSuspectPenalty);
+    if (has_hope && steady.port != PortNumber::kNone) route.distance = std::min(route.distance, steady.distance);
+    return route;
+  });
 }
 
 bool RouteKeeper::is_in(const ForwardingTable& table) const {

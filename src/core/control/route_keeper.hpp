@@ -3,7 +3,7 @@
 #pragma once
 
 #include <memory>
-#include <tuple>
+#include <vector>
 
 #include "core/control/ordered_views.hpp"
 #include "core/forward/forwarding_table.hpp"
@@ -31,7 +31,8 @@ class RouteKeeper {
   std::shared_ptr<const RouteTable> steady_;
   std::shared_ptr<const RecentCosts> recent_;
   std::shared_ptr<const RouteTable> hopeful_;
-  std::tuple<std::shared_ptr<const RouteTable>, std::shared_ptr<const RouteTable>, bool> hoped_on_;
+  std::vector<RouteTable::Index> moved_;  // In either table, since hope().
+  bool had_doubts_ = false;
 };
 
 }  // namespace plantain

@@ -24,9 +24,18 @@ struct DefaultRoute {
   PortNumber via_port{};
   RouterId via{};  // kNone: this router.
   Cost distance = 0;
+
+  bool operator==(const DefaultRoute&) const = default;
 };
 
-using RouteTable = std::vector<DefaultRoute>;  // By router id, up to the highest known.
+// By router id, up to the highest known.
+struct RouteTable : PagedArray<DefaultRoute, 64> {
+  using PagedArray::PagedArray;
+  RouteTable(std::initializer_list<DefaultRoute> routes) : PagedArray(std::span(routes)) {}
+
+  using PagedArray::operator[];
+  DefaultRoute& operator[](std::size_t router) { return edit(router); }
+};
 
 inline bool reaches(const RouteTable& routes, RouterId router) {
   return raw(router) < routes.size() && routes[raw(router)].port != PortNumber::kNone;

@@ -56,16 +56,10 @@ std::vector<PathInfo> PathGroup::paths_without_hops() const {
 
 PathTable::PathTable(const PathTable& base, std::span<const Change> changes,
                      std::shared_ptr<const GraphShape> shape, RouterId source)
-    : pages_(base.pages_), shape_(std::move(shape)), source_(source) {
-  std::shared_ptr<Page> copy;
+    : groups_(base.groups_), shape_(std::move(shape)), source_(source) {
   for (const auto& [egress, paths] : changes) {
-    const std::size_t page = raw(egress) / kPageSize;
-    if (page >= pages_.size()) pages_.resize(page + 1);
-    if (!copy || pages_[page] != copy) {
-      copy = pages_[page] ? std::make_shared<Page>(*pages_[page]) : std::make_shared<Page>();
-      pages_[page] = copy;
-    }
-    (*copy)[raw(egress) % kPageSize] = paths;
+    groups_.grow(raw(egress) + 1);
+    groups_.set(raw(egress), paths);
   }
 }
 

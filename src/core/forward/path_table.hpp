@@ -156,15 +156,14 @@ class PathTable {
   PathTable(const PathTable& base, std::span<const Change> changes,
             std::shared_ptr<const GraphShape> shape = {}, RouterId source = {});
   PathTable(const PathTable& base, std::shared_ptr<const ClassTable> classes)
-      : pages_(base.pages_), shape_(base.shape_), source_(base.source_), classes_(std::move(classes)) {}
+      : groups_(base.groups_), shape_(base.shape_), source_(base.source_), classes_(std::move(classes)) {}
 
   // Null unless the router has some.
   const ClassTable* classes() const { return classes_.get(); }
 
   // Null for an unknown egress, and for a legacy one unless load has moved some of its flows.
   const PathGroup* group(RouterId egress) const {
-    const std::size_t page = raw(egress) / kPageSize;
-    return page < pages_.size() && pages_[page] ? (*pages_[page])[raw(egress) % kPageSize].get() : nullptr;
+    return raw(egress) < groups_.size() ? groups_[raw(egress)].get() : nullptr;
   }
 
   // The encoded path ID to stamp, or empty for the default route. `flow_hash` has 64 well-mixed bits.
@@ -177,10 +176,7 @@ class PathTable {
   std::vector<PathInfo> paths(RouterId egress) const;
 
  private:
-  static constexpr std::size_t kPageSize = 16;
-  using Page = std::array<std::shared_ptr<const PathGroup>, kPageSize>;
-
-  std::vector<std::shared_ptr<const Page>> pages_;
+  PagedArray<std::shared_ptr<const PathGroup>, 16> groups_;  // By router id.
   std::shared_ptr<const GraphShape> shape_;
   RouterId source_{};
   std::shared_ptr<const ClassTable> classes_;

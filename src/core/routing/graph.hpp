@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -93,6 +94,12 @@ struct Graph {
 };
 
 using GraphPtr = std::shared_ptr<const Graph>;
+
+// Comparing the vectors would go byte by byte.
+inline bool have_same_modes(const Graph& a, const Graph& b) {
+  return a.modes.size() == b.modes.size() &&
+         (&a == &b || a.modes.empty() || std::memcmp(a.modes.data(), b.modes.data(), a.modes.size() * sizeof(Mode)) == 0);
+}
 
 // In order. The graphs share one shape.
 inline std::vector<EdgeIndex> edges_with_other_cost(const Graph& before, const Graph& after) {

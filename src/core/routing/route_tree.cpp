@@ -37,7 +37,7 @@ class RouteTree::Repair {
     const NodeIndex to = edges_[edge].to;
     if (distance == kUnusable || distance > nodes_[to].distance) return;
     if (distance < nodes_[to].distance || (nodes_[to].parent == edge && moved_[edges_[edge].from])) {
-      moved_[to] = 1;
+      moved_[to] = true;
     }
     nodes_[to].distance = distance;
     queue_.emplace(distance, to);
@@ -103,7 +103,7 @@ class RouteTree::Repair {
     entry.parent = best;
     entry.first_port = before.hops == 0 ? edges_[best].port : before.first_port;
     entry.hops = before.hops + 1;
-    moved_[node] = 1;
+    moved_[node] = true;
     offer_edges_from(node);
     return true;
   }
@@ -112,7 +112,7 @@ class RouteTree::Repair {
   const std::vector<Edge>& edges_;
   const EdgeCosts& costs_;
   std::vector<TreeNode>& nodes_;
-  std::vector<std::uint8_t> moved_;  // The node's route or its cost is not what it was.
+  std::vector<bool> moved_;  // The node's route or its cost is not what it was.
   std::vector<NodeIndex> cut_;
   NodeQueue queue_;
 };
