@@ -5,7 +5,6 @@
 // has the changes that every router has had time to take into its steady view.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -46,9 +45,14 @@ class OrderedViews {
  private:
   struct Pending {
     EdgeIndex edge;
-    Instant learned;
     bool urgent;
+    Instant learned;
     Instant returned;  // When a router at either end last came back.
+    NodeIndex from;
+    NodeIndex to;
+    // Both hold until the route to either end moves.
+    Instant next_step = Instant::min();
+    Instant next_install = kNever;  // Of those that alter a route.
 
     bool follows_return(const Timers& timers) const { return learned < returned + timers.settling(); }
   };
@@ -70,13 +74,15 @@ class OrderedViews {
   };
 
   void adopt_shape(const Graph& next);
-  Instant note_return(EdgeIndex edge, Cost before, Instant now);
-  Instant turn_after_others(const Timers& timers) const;
+  Instant note_return(const Edge& edge, Cost before, Instant now);
+  Instant turn_after_others() const;
   bool leads_to_cut_off(const Pending& change) const;
-  Instant turn_of(const Pending& change, const Timers& timers) const;
-  void schedule(const Pending& change, Instant turn, bool settles, const Timers& timers, Instant now,
-                Due& due);
-  Due take_due(const Timers& timers, Instant now);
+  Instant turn_of(const Pending& change) const;
+  // Returns whether it has settled.
+  bool schedule(Pending& change, Instant after_others, Instant now, Due& due) const;
+  Due take_due(Instant now);
+  void reconsider_all();
+  void reconsider_near(std::span<const NodeIndex> moved);
 
   RouterId self_;
   GraphPtr latest_;
@@ -84,7 +90,9 @@ class OrderedViews {
   RoutedView installed_;
   std::optional<RoutedView> steady_;
   std::vector<Pending> pending_;  // In order of edge, one for each that has not settled.
-  std::map<RouterId, Instant> returns_;
+  std::vector<Instant> returns_;  // By router id, while any return is recent.
+  Instant last_return_;
+  Timers timers_;
   bool reshaped_ = true;
   Instant next_install_ = kNever;
   Instant next_settling_ = kNever;
