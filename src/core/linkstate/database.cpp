@@ -16,6 +16,8 @@ std::uint64_t fingerprint(const Advert& advert) {
 }  // namespace
 
 const Advert* Database::find(AdvertKey key) const {
+  if (const std::size_t origin = raw(key.origin); key.part == 0)
+    return origin < first_parts_.size() && first_parts_[origin] ? &*first_parts_[origin] : nullptr;
   const auto found = adverts_.find(key);
   return found == adverts_.end() ? nullptr : &found->second;
 }
@@ -39,13 +41,12 @@ void Database::store(const Advert& advert) {
     digest_ ^= fingerprint(*old);
     const auto [sequence, content_hash] = old->version();
     if (raw(advert.version().sequence) < raw(sequence)) replaced_.emplace(key, sequence, content_hash);
-    if (!key.holds_links() && 2 * advert.bytes().size() < old->bytes().size())
-      adverts_.erase(key);  // Frees its block.
   }
   digest_ ^= fingerprint(advert);
-  // A copy reuses the old one's block. Moved ones would, over hours, scatter across the heap and pin its
-  // pages.
   adverts_.insert_or_assign(key, advert);
+  if (key.part != 0) return;
+  first_parts_.resize(std::max<std::size_t>(first_parts_.size(), raw(key.origin) + 1));
+  first_parts_[raw(key.origin)] = advert;
 }
 
 void Database::advance(Instant now) {

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <optional>
 #include <tuple>
+#include <vector>
 
 #include "common/base/time.hpp"
 #include "core/wire/advert.hpp"
@@ -30,6 +31,7 @@ class Database {
 
  private:
   Adverts adverts_;
+  std::vector<std::optional<Advert>> first_parts_;  // By origin. Nearly every look-up is for one of these.
   // Versions that were lately replaced from beyond the top of the circle. Three that are each newer than the
   // last would otherwise chase each other round the network for ever (rule R8).
   absl::btree_set<std::tuple<AdvertKey, Sequence, std::uint32_t>> replaced_;

@@ -102,7 +102,7 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
   const bool can_wait = from != nullptr && !is_news;
   if (from != nullptr && is_news) check_on_accused(advert, *from);
   context_.shell.will_store(advert);
-  context_.database.store(advert);
+  context_.database.store(context_.shell.copy_to_keep(advert));
   context_.neighborhood.forget(key);
   tombstones_.note_stored(key);
   if (key.part == 0) note_release(advert);

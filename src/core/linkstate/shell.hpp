@@ -33,6 +33,8 @@ class LinkStateShell {
   virtual void check_link(PortNumber port) = 0;
   // Of all workers together. Empty if the port never had a session.
   virtual LinkFigures link_figures(PortNumber port) const = 0;
+  // The copy to store. Simulated routers share theirs.
+  virtual Advert copy_to_keep(const Advert& advert) { return advert; }
   // How late the workers answer for want of CPU (rule L9).
   virtual Duration workers_lateness() const { return {}; }
   // Whether send() takes Channel::kData (rule F14).

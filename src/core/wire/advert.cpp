@@ -76,6 +76,30 @@ void append_items(Bytes& out, const std::vector<AdvertItem>& items) {
   append_bytes(out, all);
 }
 
+Bytes encode(AdvertKey key, Sequence sequence, const AdvertContent& content) {
+  Bytes bytes;
+  append(bytes, key.origin, key.part, sequence, std::uint32_t{0});
+  if (key.part == 0) {
+    const std::uint8_t flags =
+        (content.mode == Mode::kMultipath ? kMultipathFlag : 0) | (content.drained ? kDrainedFlag : 0) |
+        (content.retired ? kRetiredFlag : 0) | (content.withholding ? kWithholdingFlag : 0) |
+        (content.has_prefixes ? kHasPrefixesFlag : 0) | (content.reads_groups ? kReadsGroupsFlag : 0);
+    append(bytes, flags, static_cast<std::uint8_t>(content.name.size()));
+    bytes.insert(bytes.end(), content.name.begin(), content.name.end());
+  }
+  append_items(bytes, content.items);
+  for (const AdvertLink& link : content.links) {
+    append(bytes, link.port, link.far_end.router, link.far_end.port,
+           link.cost | (std::uint32_t{raw(link.condition)} + raw(link.proof)) << 24);
+  }
+  for (const IpPrefix& prefix : content.prefixes) {
+    append(bytes, prefix.address.family, prefix.length);
+    append_bytes(bytes, ByteView(prefix.address.bytes).first(significant_bytes(prefix)));
+  }
+  store(bytes.data() + kHashAt, hash_content(bytes));
+  return bytes;
+}
+
 }  // namespace
 
 std::uint64_t checksum_of(const IpPrefix& prefix) {
@@ -97,26 +121,14 @@ std::optional<AdvertLink> AdvertLinks::find(PortNumber port) const {
   return std::nullopt;
 }
 
-Advert::Advert(AdvertKey key, Sequence sequence, const AdvertContent& content) {
-  append(bytes_, key.origin, key.part, sequence, std::uint32_t{0});
-  if (key.part == 0) {
-    const std::uint8_t flags =
-        (content.mode == Mode::kMultipath ? kMultipathFlag : 0) | (content.drained ? kDrainedFlag : 0) |
-        (content.retired ? kRetiredFlag : 0) | (content.withholding ? kWithholdingFlag : 0) |
-        (content.has_prefixes ? kHasPrefixesFlag : 0) | (content.reads_groups ? kReadsGroupsFlag : 0);
-    append(bytes_, flags, static_cast<std::uint8_t>(content.name.size()));
-    bytes_.insert(bytes_.end(), content.name.begin(), content.name.end());
-  }
-  append_items(bytes_, content.items);
-  for (const AdvertLink& link : content.links) {
-    append(bytes_, link.port, link.far_end.router, link.far_end.port,
-           link.cost | (std::uint32_t{raw(link.condition)} + raw(link.proof)) << 24);
-  }
-  for (const IpPrefix& prefix : content.prefixes) {
-    append(bytes_, prefix.address.family, prefix.length);
-    append_bytes(bytes_, ByteView(prefix.address.bytes).first(significant_bytes(prefix)));
-  }
-  store(bytes_.data() + kHashAt, hash_content(bytes_));
+Advert::Advert(AdvertKey key, Sequence sequence, const AdvertContent& content)
+    : Advert(encode(key, sequence, content)) {}
+
+Advert::Advert(ByteView bytes) {
+  auto block = std::make_shared<std::uint8_t[]>(sizeof(Size) + bytes.size());
+  store(block.get(), static_cast<Size>(bytes.size()));
+  std::ranges::copy(bytes, block.get() + sizeof(Size));
+  block_ = std::move(block);
 }
 
 std::optional<Advert> Advert::decode(ByteView bytes) {
@@ -131,14 +143,14 @@ std::optional<Advert> Advert::decode(ByteView bytes) {
 }
 
 AdvertKey Advert::key() const {
-  return {load<RouterId>(bytes_.data()), load<std::uint16_t>(bytes_.data() + kPartAt)};
+  return {load<RouterId>(bytes().data()), load<std::uint16_t>(bytes().data() + kPartAt)};
 }
 
 AdvertVersion Advert::version() const {
-  return {load<Sequence>(bytes_.data() + kSequenceAt), load<std::uint32_t>(bytes_.data() + kHashAt)};
+  return {load<Sequence>(bytes().data() + kSequenceAt), load<std::uint32_t>(bytes().data() + kHashAt)};
 }
 
-std::uint8_t Advert::flags() const { return key().part == 0 ? bytes_[kContentAt] : 0; }
+std::uint8_t Advert::flags() const { return key().part == 0 ? bytes()[kContentAt] : 0; }
 
 Mode Advert::mode() const { return (flags() & kMultipathFlag) != 0 ? Mode::kMultipath : Mode::kLegacy; }
 
@@ -152,14 +164,14 @@ bool Advert::origin_has_prefixes() const { return (flags() & kHasPrefixesFlag) !
 
 bool Advert::origin_reads_groups() const { return (flags() & kReadsGroupsFlag) != 0; }
 
-std::size_t Advert::items_at() const { return key().part == 0 ? kNameAt + bytes_[kNameSizeAt] : kContentAt; }
+std::size_t Advert::items_at() const { return key().part == 0 ? kNameAt + bytes()[kNameSizeAt] : kContentAt; }
 
 std::size_t Advert::list_at() const {
-  return items_at() + sizeof(std::uint16_t) + load<std::uint16_t>(&bytes_[items_at()]);
+  return items_at() + sizeof(std::uint16_t) + load<std::uint16_t>(&bytes()[items_at()]);
 }
 
 bool Advert::has_valid_content() const {
-  if ((key().part == 0 && bytes_.size() < kNameAt) || items_at() > bytes_.size()) return false;
+  if ((key().part == 0 && bytes().size() < kNameAt) || items_at() > bytes().size()) return false;
   ByteReader items(bytes().subspan(items_at()));
   if (!read_items(items, [](std::uint8_t, PortNumber, ByteView) {})) return false;
   const ByteView list = bytes().subspan(list_at());
@@ -174,8 +186,8 @@ AdvertLinks Advert::links() const {
 std::size_t Advert::prefix_count() const {
   if (key().holds_links()) return 0;
   std::size_t count = 0;
-  for (std::size_t at = list_at(); at < bytes_.size(); ++count)
-    at += 2 + significant_bytes({.length = bytes_[at + 1]});
+  for (std::size_t at = list_at(); at < bytes().size(); ++count)
+    at += 2 + significant_bytes({.length = bytes()[at + 1]});
   return count;
 }
 
@@ -188,8 +200,8 @@ ByteView Advert::item(std::uint8_t type) const {
 }
 
 bool Advert::says_the_same_as(const Advert& other) const {
-  return std::equal(bytes_.begin() + kContentAt, bytes_.end(), other.bytes_.begin() + kContentAt,
-                    other.bytes_.end());
+  return std::equal(bytes().begin() + kContentAt, bytes().end(), other.bytes().begin() + kContentAt,
+                    other.bytes().end());
 }
 
 bool Advert::lists_the_same_as(const Advert& other) const {
@@ -202,15 +214,15 @@ bool Advert::continues_run_of(const Advert& previous) const {
 }
 
 Advert Advert::renumbered(std::uint16_t part) const {
-  Advert copy = *this;
-  store(copy.bytes_.data() + kPartAt, part);
-  return copy;
+  Bytes copy(bytes().begin(), bytes().end());
+  store(copy.data() + kPartAt, part);
+  return Advert(copy);
 }
 
 AdvertContent Advert::content() const {
   AdvertContent content;
   if (key().part == 0) {
-    content = {mode(), is_drained(), std::string(bytes_.data() + kNameAt, bytes_.data() + items_at())};
+    content = {mode(), is_drained(), std::string(bytes().data() + kNameAt, bytes().data() + items_at())};
     content.retired = is_retired();
     content.withholding = is_withholding();
     content.has_prefixes = origin_has_prefixes();

@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -183,7 +184,7 @@ class AdvertLinks {
   ByteView bytes_;
 };
 
-// Kept as it travels, which is compact and is flooded without encoding again.
+// Kept as it travels, which is compact and is flooded without encoding again. Copies share the bytes.
 class Advert {
  public:
   Advert(AdvertKey key, Sequence sequence, const AdvertContent& content);
@@ -193,7 +194,7 @@ class Advert {
   AdvertKey key() const;
   AdvertVersion version() const;
   AdvertContent content() const;
-  ByteView bytes() const { return bytes_; }
+  ByteView bytes() const { return {block_.get() + sizeof(Size), load<Size>(block_.get())}; }
 
   // Parts of content() that need no allocation.
   Mode mode() const;
@@ -202,7 +203,7 @@ class Advert {
   bool is_withholding() const;
   bool origin_has_prefixes() const;
   bool origin_reads_groups() const;
-  bool lists_nothing() const { return list_at() == bytes_.size(); }
+  bool lists_nothing() const { return list_at() == bytes().size(); }
   AdvertLinks links() const;
   std::size_t prefix_count() const;
   // The value of the item of this type. Empty if there is none.
@@ -216,14 +217,16 @@ class Advert {
   Advert renumbered(std::uint16_t part) const;
 
  private:
-  explicit Advert(ByteView bytes) : bytes_(bytes.begin(), bytes.end()) {}
+  using Size = std::uint32_t;
+
+  explicit Advert(ByteView bytes);
   std::uint8_t flags() const;
   // Where the size of the items stands, and where the links or prefixes begin.
   std::size_t items_at() const;
   std::size_t list_at() const;
   bool has_valid_content() const;
 
-  Bytes bytes_;
+  std::shared_ptr<const std::uint8_t[]> block_;  // The size, and then the bytes.
 };
 
 }  // namespace plantain
