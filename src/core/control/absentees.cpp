@@ -31,11 +31,18 @@ void Absentees::follow(const std::shared_ptr<const RouteTable>& routes, Instant 
   if (!restarting_.empty()) expect_those_cut_off(*before, now);
   const bool looks = now >= next_look_;
   if (looks) next_look_ = now + kLookInterval;
+  absl::btree_map<std::pair<RouterId, RouterId>, bool> verdicts;  // One word may speak for thousands.
+  const auto still_stands = [&](const Word& word) {
+    const auto [verdict, is_new] = verdicts.try_emplace({word.voucher, word.gate});
+    if (is_new) verdict->second = stands(word);
+    return verdict->second;
+  };
   for (auto entry = expected_.begin(); entry != expected_.end();) {
     auto& [router, word] = *entry;
-    if (looks && !can_reach(word.gate) && stands(word)) word.until = now + kGrace;
+    if (looks && !can_reach(word.gate) && still_stands(word)) word.until = now + kGrace;
     const bool is_over = can_reach(router) || now >= word.until;
     if (is_over) changed_.push_back(router);
+    is_expected_[raw(router)] = !is_over;
     entry = is_over ? expected_.erase(entry) : std::next(entry);
   }
 }
@@ -70,14 +77,16 @@ std::vector<RouterId> Absentees::expect_beyond(RouterId voucher, absl::FunctionR
 
 void Absentees::expect(RouterId router, const Word& word) {
   expected_[router] = word;
+  is_expected_.resize(std::max<std::size_t>(is_expected_.size(), raw(router) + 1));
+  is_expected_[raw(router)] = true;
   changed_.push_back(router);
 }
 
 // Those to which it lists a link, or says that they are restarting.
 std::vector<RouterId> Absentees::neighbors_of(RouterId router) const {
   std::vector<RouterId> neighbors;
-  const auto end = database_.adverts().lower_bound({router, kLinkParts});
-  for (auto part = database_.adverts().lower_bound({router, 0}); part != end; ++part) {
+  const Database::Adverts& parts = database_.adverts();
+  for (auto part = parts.lower_bound({router, 0}); part != parts.end() && part->first < AdvertKey{router, kLinkParts}; ++part) {
     for (const AdvertLink link : part->second.links()) neighbors.push_back(link.far_end.router);
     std::ranges::copy(restarting_in(part->second), std::back_inserter(neighbors));
   }

@@ -27,7 +27,7 @@ class Absentees {
   std::vector<RouterId> expect_beyond(RouterId voucher, absl::FunctionRef<bool(RouterId)> is_new,
                                       Instant now);
 
-  bool expects(RouterId router) const { return expected_.contains(router); }
+  bool expects(RouterId router) const { return raw(router) < is_expected_.size() && is_expected_[raw(router)]; }
   bool can_reach(RouterId router) const { return router == self_ || reaches(*routes_, router); }
   // Those for which expects() may have changed since the last call.
   std::vector<RouterId> take_changed() { return std::exchange(changed_, {}); }
@@ -51,6 +51,7 @@ class Absentees {
   std::shared_ptr<const RouteTable> routes_ = std::make_shared<RouteTable>();
   absl::btree_map<RouterId, Word> restarting_;
   absl::btree_map<RouterId, Word> expected_;
+  std::vector<bool> is_expected_;  // The same, by router id.
   std::vector<RouterId> changed_;
   Instant next_look_{};
 };

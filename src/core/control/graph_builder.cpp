@@ -17,6 +17,8 @@ constexpr Duration kReshapeGapPerRouter = 60us;
 // A machine that is short of CPU stretches the gap, but a new link must still be in use within 2 s.
 constexpr Duration kLongestStretchedGap = 700ms;
 constexpr Duration kLongestCatchingUp = 500ms;
+// Once no new link has come for this long, there is nothing to wait for.
+constexpr Duration kLull = 150ms;
 // News of one part in this many, between two turns, is more than 200 changes a second bring.
 constexpr std::size_t kTorrentShare = 32;
 
@@ -78,6 +80,7 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
   const GraphShape& shape = *graph_.shape;
   const auto node = shape.node_of(key.origin);
   reads_ += needs_reshape_;
+  if (!node) lull_at_ = now + kLull;
   if (!node && needs_reshape_) return;
   const Advert& advert = *database_.find(key);
   if (node) {
@@ -88,6 +91,7 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
   for (const AdvertLink link : advert.links()) {
     const EdgeIndex edge = node ? shape.edge_at(*node, link.port) : kNoEdge;
     if (edge != kNoEdge && shape.far_end(edge) == link.far_end) continue;
+    lull_at_ = now + kLull;
     needs_reshape_ = needs_reshape_ || database_.listed_back(key.origin, link);
   }
   // The links of a router that was retired may have come before the part that takes it back.
@@ -124,11 +128,15 @@ StatedLabels GraphBuilder::all_labels() const {
 void GraphBuilder::read_features(const Advert& first_part) {
   const std::uint32_t missing = first_part.is_retired() ? 0 : kFeatures & ~features_of(first_part);
   const RouterId origin = first_part.key().origin;
-  const bool is_news = missing == 0 ? missing_features_.erase(origin) != 0
-                                    : std::exchange(missing_features_[origin], missing) != missing;
-  if (!is_news) return;
+  const auto known = missing_features_.find(origin);
+  const std::uint32_t missed = known != missing_features_.end() ? known->second : 0;
+  if (missing == missed) return;
+  missing == 0 ? void(missing_features_.erase(known)) : void(missing_features_[origin] = missing);
   std::uint32_t common = kFeatures;
-  for (const auto& [router, each] : missing_features_) common &= ~each;
+  for (unsigned bit = 0; bit < routers_missing_.size(); ++bit) {
+    routers_missing_[bit] += static_cast<int>(missing >> bit & 1U) - static_cast<int>(missed >> bit & 1U);
+    if (routers_missing_[bit] > 0) common &= ~(1U << bit);
+  }
   if (std::exchange(graph_.features, common) == common) return;
   changed_ = true;
   for (std::size_t node = 0; node < graph_.shape->node_count(); ++node) reprice(node);
@@ -252,6 +260,7 @@ void GraphBuilder::reshape(Instant now) {
   graph_.costs = EdgeCosts(costs);
   changed_ = true;
   needs_reshape_ = false;
+  lull_at_ = now + kLull;
   missed_alarms_.clear();
 }
 
@@ -265,7 +274,7 @@ bool GraphBuilder::is_catching_up(Instant now, double slowness) {
 }
 
 GraphPtr GraphBuilder::take_graph(Instant now, double slowness, Pace pace) {
-  const auto has_turn = [&] { return reshapes_.allows(now) && !is_catching_up(now, slowness); };
+  const auto has_turn = [&] { return now >= lull_at_ || (reshapes_.allows(now) && !is_catching_up(now, slowness)); };
   if (needs_reshape_ && (pace == Pace::kAtOnce || (pace == Pace::kSpaced && has_turn()))) {
     reshape(now);
     const Duration usual = graph_.shape->node_count() * kReshapeGapPerRouter;

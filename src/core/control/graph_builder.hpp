@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <vector>
 
 #include "common/base/time.hpp"
@@ -58,6 +59,7 @@ class GraphBuilder {
   std::vector<Listing> listings_;                              // By edge.
   std::vector<bool> drained_;                                  // By node.
   absl::btree_map<RouterId, std::uint32_t> missing_features_;  // Of the routers that miss any.
+  std::array<int, 32> routers_missing_{};  // By feature.
   absl::btree_map<AdvertKey, StatedLabels> labels_;            // Of the parts that have any.
   AlarmWatch alarms_;
   std::vector<EdgeIndex> missed_alarms_;
@@ -66,6 +68,7 @@ class GraphBuilder {
   Spacer reshapes_;
   std::size_t reads_ = 0;  // While a reshape was needed, since one was last considered.
   Instant catching_up_until_{};
+  Instant lull_at_{};  // Unless another new link is heard of first.
 };
 
 }  // namespace plantain

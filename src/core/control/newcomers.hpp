@@ -4,6 +4,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <vector>
@@ -30,21 +31,27 @@ class Newcomers {
     return raw(router) < stages_.size() && stages_[raw(router)] == Stage::kReached;
   }
 
-  bool is_incomplete(RouterId router) const { return incomplete_.contains(router); }
+  using InTurn = absl::btree_set<std::pair<std::uint16_t, RouterId>>;
+  const InTurn& incomplete() const { return incomplete_; }
+  bool is_incomplete(RouterId router) const { return raw(router) < stages_.size() && is_incomplete_[raw(router)]; }
   void note(RouterId router, Progress progress, Instant now);
-  // Each with when it will count as whole, if nothing else happens.
-  const absl::btree_map<RouterId, Instant>& incomplete() const { return incomplete_; }
+  // When some will count as whole, if nothing else happens.
+  const absl::btree_map<RouterId, Instant>& deadlines() const { return deadlines_; }
   const std::vector<std::uint16_t>& turns() const { return turns_; }
 
  private:
   enum class Stage : std::uint8_t { kUnheardOf, kKnown, kReached };
 
-  std::vector<Stage> stages_;         // By router id,
-  std::vector<std::uint16_t> turns_;  // like this.
+  void set_turn(RouterId router, std::uint16_t turn);
+
+  std::vector<Stage> stages_;  // By router id,
+  std::vector<bool> is_incomplete_;  // like this
+  std::vector<std::uint16_t> turns_;  // and this.
   std::uint16_t turn_ = 0;
   bool is_turn_used_ = false;
   std::vector<RouterId> never_reached_;
-  absl::btree_map<RouterId, Instant> incomplete_;
+  InTurn incomplete_;
+  absl::btree_map<RouterId, Instant> deadlines_;
 };
 
 }  // namespace plantain

@@ -27,6 +27,7 @@ void PrefixKeeper::read(AdvertKey key, Instant now) {
   if (key.holds_prefixes()) return waiting_.push(key, part.version().sequence);
   if (key.part == 0) newcomers_.hear_of(key.origin);
   if (key.part == kAggregatesPart) generations_.read_aggregates(part);
+  if (key.part == kAggregatesPart && !part.item(AdvertItem::kAggregates).empty()) aggregators_.insert(key.origin);
   absentees_.read(part, now);
   if (absentees_.expects(key.origin)) vouchers_.push_back(key.origin);
   to_review_.insert(key.origin);
@@ -76,7 +77,7 @@ void PrefixKeeper::meet_routers(const std::shared_ptr<const RouteTable>& routes,
 }
 
 void PrefixKeeper::review_owners(PrefixOwners::Start start, Instant now) {
-  for (const auto& [owner, until] : newcomers_.incomplete()) {
+  for (const auto& [owner, until] : newcomers_.deadlines()) {
     if (until <= now) to_review_.insert(owner);
   }
   const PrefixOwners& before = table_->owners();
@@ -114,28 +115,28 @@ PrefixOwners::Standing PrefixKeeper::standing_of(RouterId owner) const {
   const Advert* first = database_.find({owner, 0});
   return {.groups = first != nullptr ? GroupStates::of(*first) : GroupStates{},
           .is_expected = absentees_.expects(owner),
-          .bounds = generations_.is_changing(owner) ? generations_.aggregates_of(owner) : nullptr};
+          .bounds = aggregators_.contains(owner) && generations_.is_changing(owner) ? generations_.aggregates_of(owner) : nullptr};
 }
 
 // Of those with no aggregates the two earliest are enough, since one of them is not the packet's egress.
 std::vector<PrefixOwners::Newcomer> PrefixKeeper::list_newcomers(bool is_starting) {
   std::vector<PrefixOwners::Newcomer> listed;
-  std::vector<std::pair<std::uint16_t, RouterId>> unbounded;
   next_review_ = kNever;
-  for (const auto& [owner, until] : newcomers_.incomplete()) {
-    next_review_ = std::min(next_review_, until);
-    if (!is_starting && !absentees_.can_reach(owner) && !absentees_.expects(owner)) continue;
-    if (const Advert* first = database_.find({owner, 0}); first != nullptr && first->is_withholding())
-      continue;
-    if (auto aggregates = generations_.aggregates_of(owner)) {
-      listed.push_back({owner, std::move(aggregates)});
-    } else {
-      unbounded.emplace_back(newcomers_.turns()[raw(owner)], owner);
-    }
+  for (const auto& [owner, until] : newcomers_.deadlines()) next_review_ = std::min(next_review_, until);
+  const auto counts = [&](RouterId owner) {
+    if (!is_starting && !absentees_.can_reach(owner) && !absentees_.expects(owner)) return false;
+    const Advert* first = database_.find({owner, 0});
+    return first == nullptr || !first->is_withholding();
+  };
+  for (const RouterId owner : aggregators_) {
+    if (!newcomers_.is_incomplete(owner) || !counts(owner)) continue;
+    if (auto aggregates = generations_.aggregates_of(owner)) listed.push_back({owner, std::move(aggregates)});
   }
-  const auto enough = unbounded.begin() + std::min<std::ptrdiff_t>(2, std::ssize(unbounded));
-  std::partial_sort(unbounded.begin(), enough, unbounded.end());
-  for (auto each = unbounded.begin(); each != enough; ++each) listed.push_back({each->second});
+  const std::size_t enough = listed.size() + 2;
+  for (const auto& [turn, owner] : newcomers_.incomplete()) {
+    if (counts(owner) && !generations_.aggregates_of(owner)) listed.push_back({owner});
+    if (listed.size() == enough) break;
+  }
   return listed;
 }
 

@@ -49,6 +49,7 @@ class PrefixKeeper {
   Generations generations_;
   Newcomers newcomers_;
   Absentees absentees_{self_, database_};
+  absl::btree_set<RouterId> aggregators_;  // The few routers that have ever stated aggregates.
   absl::btree_set<RouterId> to_review_;
   std::vector<RouterId> vouchers_;  // Expected routers whose links have just been read.
   Instant next_slice_{};

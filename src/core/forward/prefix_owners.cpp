@@ -4,13 +4,20 @@ namespace plantain {
 
 const PrefixOwners::Standing& PrefixOwners::standing_of(RouterId owner) const {
   static const Standing ordinary;
-  return is_ordinary(owner) ? ordinary : standings_.at(owner);
+  static const Standing expected{.is_expected = true};
+  if (is_ordinary(owner)) return ordinary;
+  return special_[raw(owner)] == Special::kOnlyExpected ? expected : standings_.at(owner);
 }
 
 void PrefixOwners::set_standing(RouterId owner, const Standing& standing) {
   if (raw(owner) >= special_.size()) special_.resize(raw(owner) + 1);
-  special_[raw(owner)] = standing != Standing{};
-  is_ordinary(owner) ? void(standings_.erase(owner)) : void(standings_.insert_or_assign(owner, standing));
+  if (standing == Standing{.is_expected = standing.is_expected}) {
+    special_[raw(owner)] = standing.is_expected ? Special::kOnlyExpected : Special::kNot;
+    standings_.erase(owner);
+  } else {
+    special_[raw(owner)] = Special::kInStandings;
+    standings_.insert_or_assign(owner, standing);
+  }
 }
 
 PrefixOwners::State PrefixOwners::state_of(RouterId owner, PrefixGroup group, const IpAddress& address,

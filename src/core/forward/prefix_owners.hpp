@@ -50,7 +50,7 @@ class PrefixOwners {
   };
 
   bool is_ordinary(RouterId owner) const {
-    return raw(owner) >= special_.size() || special_[raw(owner)] == 0;
+    return raw(owner) >= special_.size() || special_[raw(owner)] == Special::kNot;
   }
   const Standing& standing_of(RouterId owner) const;
   void set_standing(RouterId owner, const Standing& standing);
@@ -68,7 +68,10 @@ class PrefixOwners {
       stopped;  // They have said goodbye. That decides only what their drops are called.
 
  private:
-  std::vector<std::uint8_t> special_;  // By router id: whether it is in standings_.
+  // In a cold start nearly every router is expected, and each change copies all this.
+  enum class Special : std::uint8_t { kNot, kOnlyExpected, kInStandings };
+
+  std::vector<Special> special_;  // By router id.
   absl::btree_map<RouterId, Standing> standings_;
 };
 
