@@ -1,11 +1,12 @@
 // Decides what to search for and when. Missing pairs are searched in rounds, soon after a change.
-// Whole plans are reviewed only once the topology is quiet, and then only those that it could improve.
+// Whole plans are reviewed only once a change has lasted or the topology is quiet, and then only those that it could improve.
 #include "core/paths/path_keeper.hpp"
 
 #include <algorithm>
 #include <deque>
 #include <map>
 
+#include "core/paths/drift.hpp"
 #include "core/paths/path_store.hpp"
 
 namespace plantain {
@@ -19,9 +20,13 @@ constexpr Duration kPausePerWork = 200us;
 constexpr std::uint64_t kWorkPerPlan = 30;
 constexpr Duration kLongestPairDelay = 3s;
 constexpr Duration kReviewAfterQuiet = 1s;
-// Under churn that never pauses, a review comes this long after the first change that it will cover.
-constexpr Duration kReviewAtLatest = 30s;
-constexpr Duration kReviewDelayPerRouter = 30ms;
+constexpr Duration kLongestDebt = 30s;
+// Under churn that never pauses, a change is reviewed once it has lasted this long, with all that have lasted
+// half of it. Such reviews are spaced by their work too.
+constexpr Duration kLastingChange = 15s;
+constexpr Duration kPausePerReviewWork = 50us;
+// A dearer link seldom makes a pair possible, so a proof that there is none outlasts it by this much.
+constexpr Duration kProofLifetime = kReviewAfterQuiet;
 // While routers are still being discovered, each new shape puts the searches off, but not for ever.
 constexpr Duration kShapeDelayPerRouter = 100us;
 constexpr Duration kMaxShapeDelay = 10s;
@@ -93,6 +98,10 @@ struct Job final : PlanJob {
   std::uint64_t work = 0;
 };
 
+bool is_refuted(PairStatus status) {
+  return status == PairStatus::kImpossible || status == PairStatus::kNoDisjointPaths;
+}
+
 PathSettings within_limits(PathSettings settings) {
   settings.max_paths = std::clamp<unsigned>(settings.max_paths, 2, kMaxPaths);
   return settings;
@@ -106,8 +115,9 @@ struct PathKeeper::State {
   // The effort for the egress's next search, or 0 if another would tell nothing new.
   std::uint64_t next_effort(RouterId egress) const {
     const auto spent = effort_spent.find(egress);
-    if (spent == effort_spent.end()) return kFirstEffort;
-    const bool is_open = store.table()->status(egress) == PairStatus::kUndecided;
+    const PairStatus status = store.table()->status(egress);
+    const bool is_open = status == PairStatus::kUndecided;
+    if (spent == effort_spent.end()) return is_refuted(status) && refuted.contains(egress) ? 0 : kFirstEffort;
     return is_open && spent->second < kMostEffort ? spent->second * kEffortGrowth : 0;
   }
 
@@ -122,12 +132,47 @@ struct PathKeeper::State {
 
   void note_pair_work(std::uint64_t work) {
     paid_until = std::min(std::max(paid_until, clock) + kPausePerWork * static_cast<std::int64_t>(work),
-                          clock + kReviewAtLatest);
+                          clock + kLongestDebt);
   }
 
   // The first second's worth is free, so small networks never wait.
   Duration affordable_delay() const {
     return std::clamp(paid_until - clock - kReviewAfterQuiet, kPairDelay, kLongestPairDelay);
+  }
+
+  Instant end_of_proofs() const {
+    if (proven.since() == kNever) return kNever;
+    return proven.since() + (proven.has_upheaval() ? 0s : kProofLifetime);
+  }
+
+  // Returns whether there were any.
+  bool expire_proofs() {
+    if (clock < end_of_proofs()) return false;
+    proven.absorb(store.latest(), clock - kProofLifetime);
+    return !std::exchange(refuted, {}).empty();
+  }
+
+  void note_proofs(const Job& job) {
+    const Graph& base = *proven.base();
+    if (job.graph->shape != base.shape || job.graph->costs != base.costs || !have_same_modes(*job.graph, base)) return;
+    for (const EgressPlan& result : job.plans) {
+      if (is_refuted(result.plan.status)) refuted.insert(result.egress);
+    }
+  }
+
+  // Returns whether anything has changed.
+  bool follow(const Graph& before, const Graph& latest) {
+    if (before.shape != latest.shape || !have_same_modes(before, latest)) {
+      proven.note_upheaval(clock);
+      reviewed.note_upheaval(clock);
+      return true;
+    }
+    const std::vector<EdgeIndex> changed = edges_with_other_cost(before, latest);
+    const auto opens_way = [&](EdgeIndex edge) { return latest.costs[edge] < proven.base()->costs[edge]; };
+    if (std::ranges::any_of(changed, opens_way)) proven.note_upheaval(clock);
+    proven.follow(before, latest, changed, clock);
+    reviewed.follow(before, latest, changed, clock);
+    return !changed.empty();
   }
 
   void start_round() {
@@ -144,10 +189,15 @@ struct PathKeeper::State {
 
   // All of one review is planned on one graph, so that the next need only look at what has changed since.
   void start_review() {
-    if (clock >= quiet_at) paid_until = clock;
-    quiet_at = review_deadline = kNever;
-    for (const RouterId egress : store.improvable(reviewed.get())) review_tasks.push_back({egress});
-    reviewed = store.latest();
+    const bool is_quiet = clock >= quiet_at;
+    if (is_quiet) {
+      paid_until = clock;
+      quiet_at = kNever;
+    }
+    reviews_paid_until = clock;
+    const GraphPtr before = std::exchange(has_new_settings, false) ? nullptr : reviewed.base();
+    reviewed.absorb(store.latest(), is_quiet ? clock : clock - kLastingChange / 2);
+    for (const RouterId egress : store.improvable(before.get(), *reviewed.base())) review_tasks.push_back({egress});
   }
 
   std::unique_ptr<Job> make_job(PlanScope scope) {
@@ -156,7 +206,7 @@ struct PathKeeper::State {
     job->settings = settings;
     job->scope = scope;
     job->lasting = std::move(lasting);
-    job->graph = scope == PlanScope::kPair ? store.latest() : reviewed;
+    job->graph = scope == PlanScope::kPair ? store.latest() : reviewed.base();
     if (scope == PlanScope::kPair) job->settings.max_paths = 2;
     std::deque<Task>& waiting = tasks(scope);
     const auto end = waiting.begin() + std::min(waiting.size(), kPathsPerJob / job->settings.max_paths);
@@ -167,7 +217,10 @@ struct PathKeeper::State {
   }
 
   std::deque<Task>& tasks(PlanScope scope) { return scope == PlanScope::kPair ? pair_tasks : review_tasks; }
-  Instant review_at() const { return std::min(quiet_at, review_deadline); }
+  Instant review_at() const {
+    if (reviewed.since() == kNever) return quiet_at;
+    return std::min(quiet_at, std::max(reviewed.since() + kLastingChange, reviews_paid_until));
+  }
 
   RouterId self;
   PathSettings settings;
@@ -183,11 +236,14 @@ struct PathKeeper::State {
   Instant paid_until;  // For the rounds since the last quiet.
   std::deque<Task> pair_tasks;
   std::map<RouterId, std::uint64_t> effort_spent;  // On the latest graph.
+  Drift proven;
+  std::set<RouterId> refuted;  // They have no pair in that base.
 
   Instant quiet_at = kNever;
-  Instant review_deadline = kNever;
+  Instant reviews_paid_until;
   std::deque<Task> review_tasks;
-  GraphPtr reviewed;
+  Drift reviewed;
+  bool has_new_settings = false;
 };
 
 PathKeeper::PathKeeper(RouterId self, PathSettings settings)
@@ -200,7 +256,7 @@ void PathKeeper::change_settings(PathSettings settings, Instant now) {
   state.settings = within_limits(settings);
   state.store.change_settings(state.settings);
   state.review_tasks.clear();
-  state.reviewed = nullptr;
+  state.has_new_settings = true;
   state.quiet_at = std::min(state.quiet_at, now);
 }
 
@@ -214,14 +270,12 @@ void PathKeeper::retarget(GraphPtr latest, GraphPtr settled, Instant now) {
     if (state.hold_deadline == kNever || now >= state.held_until) state.hold_deadline = now + kMaxShapeDelay;
     state.held_until = std::min(now + kPairDelay + kShapeDelayPerRouter * routers, state.hold_deadline);
   }
-  if (has_new_shape ||
-      (before != latest && (before->costs != latest->costs || before->modes != latest->modes))) {
+  if (state.follow(*before, *latest)) {
     state.effort_spent.clear();
     state.quiet_at = now + kReviewAfterQuiet;
-    state.review_deadline =
-        std::min(state.review_deadline, now + kReviewAtLatest + kReviewDelayPerRouter * routers);
   }
   state.store.retarget({std::move(latest), std::move(settled)});
+  state.expire_proofs();
   state.schedule_round(has_new_shape ? kPairDelay : state.affordable_delay());
 }
 
@@ -233,13 +287,14 @@ Instant PathKeeper::next_job() const {
   const State& state = *state_;
   if (state.job_is_out) return kNever;
   if (!state.pair_tasks.empty() || !state.review_tasks.empty()) return state.clock;
-  return std::max(state.held_until, std::min(state.round_at, state.review_at()));
+  return std::max(state.held_until, std::min({state.round_at, state.review_at(), state.refuted.empty() ? kNever : state.end_of_proofs()}));
 }
 
 std::unique_ptr<PlanJob> PathKeeper::take_job(Instant now) {
   State& state = *state_;
   if (now < next_job()) return nullptr;
   state.clock = now;
+  if (state.expire_proofs()) state.schedule_round(state.affordable_delay() - kProofLifetime);
   if (state.pair_tasks.empty() && now >= std::min(state.round_at, state.quiet_at)) state.start_round();
   if (!state.pair_tasks.empty()) return state.make_job(PlanScope::kPair);
   if (state.review_tasks.empty() && now >= state.review_at()) state.start_review();
@@ -253,6 +308,11 @@ void PathKeeper::finish_job(std::unique_ptr<PlanJob> finished) {
   Job& job = static_cast<Job&>(*finished);
   state.job_is_out = false;
   if (job.scope == PlanScope::kPair && state.quiet_at != kNever) state.note_pair_work(job.work);
+  if (job.scope == PlanScope::kPair) {
+    state.note_proofs(job);
+  } else {
+    state.reviews_paid_until += kPausePerReviewWork * static_cast<std::int64_t>(job.work);
+  }
   state.lasting = std::move(job.lasting);
   std::deque<Task>& waiting = state.tasks(job.scope);
   waiting.insert(waiting.begin(), job.tasks.begin(), job.tasks.end());

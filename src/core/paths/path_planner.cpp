@@ -134,12 +134,11 @@ std::optional<EdgePair> PathPlanner::pair_with(const EdgePath& first, NodeIndex 
 // Looks for a second unit of flow beside `first`. If there is none, a single edge leaves the routers
 // that it reached, and so every other router is behind that edge too.
 bool PathPlanner::is_behind_bridge(const EdgePath& first, NodeIndex egress) {
-  std::vector<bool> has_room(graph_.costs.size());
-  for (EdgeIndex edge = 0; edge < has_room.size(); ++edge) has_room[edge] = is_clean(graph_.costs[edge]);
-  for (const EdgeIndex edge : first) {
-    has_room[edge] = false;
-    has_room[shape_.edges()[edge].reverse] = true;
-  }
+  std::vector<bool> is_taken(graph_.costs.size());
+  for (const EdgeIndex edge : first) is_taken[edge] = true;
+  const auto has_room = [&](EdgeIndex edge) {
+    return is_clean(graph_.costs[edge]) ? !is_taken[edge] : is_taken[shape_.edges()[edge].reverse];
+  };
   std::vector<bool> reached(shape_.node_count());
   reached[source_] = true;
   for (std::vector<NodeIndex> pending{source_}; !pending.empty();) {
@@ -147,7 +146,7 @@ bool PathPlanner::is_behind_bridge(const EdgePath& first, NodeIndex egress) {
     pending.pop_back();
     for (EdgeIndex edge = shape_.first_edge(node); edge < shape_.end_edge(node); ++edge) {
       const NodeIndex to = shape_.edges()[edge].to;
-      if (!has_room[edge] || reached[to]) continue;
+      if (reached[to] || !has_room(edge)) continue;
       if (to == egress) return false;
       reached[to] = true;
       pending.push_back(to);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/invariant.hpp"
 #include "core/paths/shared_risk.hpp"
 
 namespace plantain {
@@ -18,13 +19,15 @@ PathSet::Held& PathSet::hold(const EdgePath& path, PathContext& context) {
 
 template <typename Predicate>
 void PathSet::drop_if(StretchBook& stretches, const Predicate& unwanted) {
-  std::erase_if(held_, [&](const Held& path) {
+  const std::size_t dropped = std::erase_if(held_, [&](const Held& path) {
     if (!unwanted(path)) return false;
     path.release(stretches);
     edited_ |= path.slot != kNoPath;
     needs_choice_ = true;
     return true;
   });
+  if (dropped == 0) return;
+  for (Held& path : held_) path.compared = path.overlapping = 0;
 }
 
 void PathSet::replace(std::span<const EdgePath> paths, PathContext& context) {
@@ -77,6 +80,22 @@ void PathSet::renumber(const Renumbering& renumber) {
   for (Held& path : held_) renumber.apply(path.edges);
 }
 
+void PathSet::prefetch(Depth depth) const {
+  const auto fetch = [](const auto& range) {
+    constexpr std::size_t kCacheLine = 64;
+    const std::span bytes = std::as_bytes(std::span(range));
+    for (std::size_t at = 0; at < bytes.size(); at += kCacheLine) __builtin_prefetch(&bytes[at]);
+    if (!bytes.empty()) __builtin_prefetch(&bytes.back());
+  };
+  if (depth == Depth::kItself) return fetch(std::span(this, 1));
+  if (depth == Depth::kPaths) return fetch(held_);
+  for (const Held& path : held_) {
+    fetch(path.edges);
+    fetch(path.stretches);
+    fetch(path.id);
+  }
+}
+
 bool PathSet::choose(const PathContext& context) {
   const bool is_settled = context.views[kSettled] == context.views[kLatest];
   Indexes expected;
@@ -106,8 +125,17 @@ bool PathSet::choose(const PathContext& context) {
   return changed;
 }
 
+bool PathSet::overlap(std::uint8_t earlier, std::uint8_t later, const GraphShape& shape) {
+  PLANTAIN_INVARIANT(earlier < later && later < kMaxHeld);
+  Held& path = held_[earlier];
+  const std::uint16_t bit = 1U << later;
+  if ((path.compared & bit) == 0 && share_link(shape, path.edges, held_[later].edges)) path.overlapping |= bit;
+  path.compared |= bit;
+  return (path.overlapping & bit) != 0;
+}
+
 // The cheapest of those that share the fewest risk groups. Among equals the pair in use stays.
-PathSet::Pair PathSet::best_pair(const Indexes& candidates, const GraphShape& shape) const {
+PathSet::Pair PathSet::best_pair(const Indexes& candidates, const GraphShape& shape) {
   const auto rank = [this](std::uint8_t index) {
     return 4 * held_[index].cost - (held_[index].in_pair ? 1 : 0);
   };
@@ -121,7 +149,7 @@ PathSet::Pair PathSet::best_pair(const Indexes& candidates, const GraphShape& sh
   for (const auto* a = candidates.begin(); a != candidates.end(); ++a) {
     for (const auto* b = a + 1; b != candidates.end(); ++b) {
       const bool is_cheaper = rank(*a) + rank(*b) < best;
-      if ((!is_cheaper && pair.shared_risks == 0) || share_link(shape, held_[*a].edges, held_[*b].edges))
+      if ((!is_cheaper && pair.shared_risks == 0) || overlap(*a, *b, shape))
         continue;
       const std::size_t shared = risks.empty() ? 0 : in_both(risks_of(*a), risks_of(*b)).size();
       if (!pair.paths.empty() && shared >= pair.shared_risks + (is_cheaper ? 1 : 0)) continue;
@@ -138,6 +166,7 @@ PathSet::Indexes PathSet::pick_carriers(const Indexes& usable, const PathContext
   shared_risks_ = pair.shared_risks;
   Indexes carriers = std::move(pair.paths);
   uses_pair_ = !carriers.empty();
+  is_content_ = uses_pair_ && shared_risks_ == 0;
   Cost shortest = kUnusable;
   for (const std::uint8_t index : usable) shortest = std::min(shortest, held_[index].cost);
   for (const std::uint8_t index : usable) {

@@ -33,6 +33,10 @@ class PathSet {
   void renumber(const Renumbering& renumber);
   void clear(StretchBook& stretches);
 
+  // Each depth reads what the one before has fetched.
+  enum class Depth : std::uint8_t { kItself, kPaths, kEdges };
+  void prefetch(Depth depth) const;
+
   // Decides which paths carry which flows. Returns whether that, or a cost, changed.
   bool choose(const PathContext& context);
   std::shared_ptr<const PathGroup> group(PairStatus status) const;
@@ -40,6 +44,8 @@ class PathSet {
   // Whether two disjoint paths carry flows, or will once the latest view has settled.
   bool expects_pair() const { return expects_pair_; }
   bool uses_pair() const { return uses_pair_; }
+  // No path that is out of use could give it a better pair.
+  bool is_content() const { return is_content_; }
   // How many risk groups that pair shares, once the latest view has settled.
   std::size_t shared_risks() const { return shared_risks_; }
   // A new path is worth having if it costs less than this. kUnusable if the plan is missing or damaged.
@@ -58,6 +64,9 @@ class PathSet {
     bool in_pair = false;
     bool is_idle = false;
     std::uint8_t slot = kNoPath;  // Its place in the group, if it carries flows.
+    // A bit for each later path: whether the two have been compared, and whether they share a link.
+    std::uint16_t compared = 0;
+    std::uint16_t overlapping = 0;
   };
 
   struct Pair {
@@ -68,7 +77,8 @@ class PathSet {
   Held& hold(const EdgePath& path, PathContext& context);
   template <typename Predicate>
   void drop_if(StretchBook& stretches, const Predicate& unwanted);
-  Pair best_pair(const Indexes& candidates, const GraphShape& shape) const;
+  Pair best_pair(const Indexes& candidates, const GraphShape& shape);
+  bool overlap(std::uint8_t earlier, std::uint8_t later, const GraphShape& shape);
   Indexes pick_carriers(const Indexes& usable, const PathContext& context);
   bool seat(const Indexes& carriers, bool costs_changed, const PathSettings& settings);
   void appraise(const PathSettings& settings);
@@ -79,6 +89,7 @@ class PathSet {
   std::uint16_t shared_risks_ = 0;
   bool expects_pair_ = false;
   bool uses_pair_ = false;
+  bool is_content_ = false;
   bool needs_choice_ = true;  // The paths held have changed since choose().
   bool has_new_settings_ = false;
   bool edited_ = false;  // A path that carried flows was dropped or got another ID.

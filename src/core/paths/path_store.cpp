@@ -89,6 +89,7 @@ void PathStore::renumber(const Views& views) {
     if (!shape.node_of(id)) remove(id);
   }
   for (const View view : kViews) context_.views[view] = renumber.apply(*context_.views[view], *views[view]);
+  context_.modes_differ = !have_same_modes(*latest(), *context_.views[kSettled]);
   mark_stretches_stale(context_.stretches.renumber(renumber, context_.views));
   for (std::size_t node = 0; node < shape.node_count(); ++node) enrol(node);
   // Losing a link can leave a router without two, which no path need show.
@@ -101,31 +102,35 @@ void PathStore::follow_costs(const Views& before) {
   changed[kLatest] = changes_that_matter(*before[kLatest], *after[kLatest]);
   const bool in_step = before[kSettled] == before[kLatest] && after[kSettled] == after[kLatest];
   changed[kSettled] = in_step ? changed[kLatest] : changes_that_matter(*before[kSettled], *after[kSettled]);
-  mark_stretches_stale(context_.stretches.follow(before, after, changed));
-  for (const EdgeIndex edge : changed[kLatest]) mark_users_stale({&edge, 1});
+  const std::vector<StretchBook::Flip> flips = context_.stretches.follow(before, after, changed);
+  if (changed[kLatest].size() + changed[kSettled].size() > egresses_.size()) return mark_all_stale();
+  mark_stretches_stale(flips);
 
+  const auto stays_out = [&](View view, EdgeIndex edge) {
+    return !is_clean(before[view]->costs[edge]) && !is_clean(after[view]->costs[edge]);
+  };
   const auto has_flipped = [&](View view, EdgeIndex edge) {
     return is_clean(before[view]->costs[edge]) != is_clean(after[view]->costs[edge]);
   };
+  for (const EdgeIndex edge : changed[kLatest]) mark_users_stale({&edge, 1}, stays_out(kSettled, edge));
   for (const EdgeIndex edge : changed[kSettled]) {
     // A failure struck its paths out when it was heard.
-    if (has_flipped(kSettled, edge) && is_clean(after[kLatest]->costs[edge])) mark_users_stale({&edge, 1});
+    if (has_flipped(kSettled, edge) && is_clean(after[kLatest]->costs[edge])) mark_users_stale({&edge, 1}, false);
   }
   // Whether a pair is worth a search depends on the links at its two ends, used or not.
   const GraphShape& shape = *latest()->shape;
   for (const EdgeIndex edge : changed[kLatest]) {
     if (!has_flipped(kLatest, edge)) continue;
     mark_stale(shape.id_of(shape.edges()[edge].to));
-    if (shape.id_of(shape.edges()[edge].from) != self_) continue;
-    for (std::size_t node = 0; node < shape.node_count(); ++node) mark_stale(shape.id_of(node));
+    if (shape.id_of(shape.edges()[edge].from) == self_) mark_all_stale();
   }
 }
 
 void PathStore::follow_modes(const Views& before) {
   const Graph& graph = *latest();
   const Graph& settled = *context_.views[kSettled];
-  context_.modes_differ = graph.modes != settled.modes;
-  if (before[kLatest]->modes == graph.modes && before[kSettled]->modes == settled.modes) return;
+  if (have_same_modes(*before[kLatest], graph) && have_same_modes(*before[kSettled], settled)) return;
+  context_.modes_differ = !have_same_modes(graph, settled);
   std::set<RouterId> affected;
   for (std::size_t node = 0; node < graph.modes.size(); ++node) {
     if (before[kLatest]->modes[node] == graph.modes[node] &&
@@ -151,6 +156,8 @@ void PathStore::enrol(NodeIndex node) {
     remove(id);
   } else if (find(id) == nullptr) {
     if (raw(id) >= egresses_.size()) egresses_.resize(raw(id) + 1);
+    is_stale_.resize(egresses_.size());
+    is_content_.resize(egresses_.size());
     egresses_[raw(id)] = std::make_unique<Egress>();
     find(id)->column = users_.enrol(id);
     mark_stale(id);
@@ -196,22 +203,25 @@ void PathStore::adopt(std::vector<EgressPlan> plans, PlanScope scope, const Grap
       mark_stale(result.egress);
     }
   }
-  const bool same_stretches = !renumber && planned_on.modes == latest()->modes;
+  const bool same_stretches = !renumber && have_same_modes(planned_on, *latest());
   context_.stretches.judge_new(context_.views, same_stretches ? &planned_on : nullptr);
   publish();
 }
 
-std::vector<RouterId> PathStore::improvable(const Graph* planned_on) const {
-  const Graph& graph = *latest();
+std::vector<RouterId> PathStore::improvable(const Graph* planned_on, const Graph& graph) const {
   const std::optional<NodeIndex> source = graph.shape->node_of(self_);
   if (!source) return {};
   const bool comparable =
-      planned_on != nullptr && planned_on->shape == graph.shape && planned_on->modes == graph.modes;
+      planned_on != nullptr && planned_on->shape == graph.shape && have_same_modes(*planned_on, graph);
   std::vector<bool> touched(egresses_.size(), !comparable);
   std::vector<EdgeIndex> cheaper;
   for (const EdgeIndex edge : edges_with_other_cost(comparable ? *planned_on : graph, graph)) {
     for_each_user(edge, [&](RouterId id) { touched[raw(id)] = true; });
     if (comparable && graph.costs[edge] < planned_on->costs[edge]) cheaper.push_back(edge);
+  }
+  // Their costs are known only in the latest graph. Where that is dearer, they err on the safe side.
+  for (const EdgeIndex edge : edges_with_other_cost(graph, *latest())) {
+    if (latest()->costs[edge] < graph.costs[edge]) for_each_user(edge, [&](RouterId id) { touched[raw(id)] = true; });
   }
   const std::vector<Cost> new_costs = costs_by_way_of(graph, *source, cheaper);
   // Any change, however far away, may have opened a way round a risk group.
@@ -246,17 +256,30 @@ void PathStore::for_each_user(EdgeIndex edge, const Visit& visit) const {
 }
 
 void PathStore::mark_stale(RouterId id) {
-  Egress* egress = find(id);
-  if (egress != nullptr && !std::exchange(egress->is_stale, true)) stale_.push_back(id);
+  if (find(id) == nullptr || is_stale_[raw(id)]) return;
+  is_stale_[raw(id)] = true;
+  stale_.push_back(id);
 }
 
-// A few too many do no harm, and checking them would cost as much as choosing again.
-void PathStore::mark_users_stale(EdgeSpan run) {
-  users_.for_each_candidate(run, [this](RouterId id) { mark_stale(id); });
+void PathStore::mark_all_stale() {
+  for (std::size_t id = 0; id < egresses_.size(); ++id) mark_stale(static_cast<RouterId>(id));
 }
 
-void PathStore::mark_stretches_stale(std::span<const StretchBook::Id> stretches) {
-  for (const StretchBook::Id id : stretches) mark_users_stale(context_.stretches.edges_of(id));
+// A few too many do no harm, and checking them would cost as much as choosing again. Paths that the other
+// view keeps out of use matter only to an egress that is waiting for a better pair.
+void PathStore::mark_users_stale(EdgeSpan run, bool stays_unusable) {
+  users_.for_each_candidate(run, [&](RouterId id) {
+    if (!stays_unusable || !is_content_[raw(id)]) mark_stale(id);
+  });
+}
+
+void PathStore::mark_stretches_stale(std::span<const StretchBook::Flip> flips) {
+  const StretchBook& book = context_.stretches;
+  for (const auto& [id, view] : flips) {
+    const bool is_expected = book.is_carried(id, kLatest);
+    if (is_expected || view == kLatest)
+      mark_users_stale(book.edges_of(id), is_expected && view == kLatest && !book.is_carried(id, kSettled));
+  }
 }
 
 bool PathStore::has_two_clean_links(RouterId id, Ball::Direction direction) const {
@@ -292,15 +315,23 @@ PairStatus PathStore::update_status(RouterId id, Egress& egress) {
 void PathStore::publish() {
   std::sort(stale_.begin(), stale_.end());
   std::vector<PathTable::Change> changes;
-  for (const RouterId id : stale_) {
+  changes.reserve(stale_.size());
+  const auto ahead = [this](std::size_t place) { return place < stale_.size() ? find(stale_[place]) : nullptr; };
+  for (std::size_t place = 0; place < stale_.size(); ++place) {
+    // A router that has just woken has none of this in its caches.
+    if (const Egress* later = ahead(place + 3)) later->paths.prefetch(PathSet::Depth::kItself);
+    if (const Egress* later = ahead(place + 2)) later->paths.prefetch(PathSet::Depth::kPaths);
+    if (const Egress* later = ahead(place + 1)) later->paths.prefetch(PathSet::Depth::kEdges);
+    const RouterId id = stale_[place];
+    is_stale_[raw(id)] = false;
     Egress* egress = find(id);
     if (egress == nullptr) {
       changes.emplace_back(id, nullptr);
       continue;
     }
-    egress->is_stale = false;
     const bool changed = egress->paths.choose(context_);
     const PairStatus status = update_status(id, *egress);
+    is_content_[raw(id)] = egress->paths.is_content();
     if (std::exchange(egress->published, status) != status || changed)
       changes.emplace_back(id, egress->paths.group(status));
   }

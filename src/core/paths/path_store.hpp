@@ -33,8 +33,9 @@ class PathStore {
   // The egresses that lack a pair which a search might find, or whose pair shares more risk groups than
   // the last search's did.
   const std::set<RouterId>& lacking_pair() const { return lacking_pair_; }
-  // The egresses whose paths a new plan could improve, if all were planned on `planned_on`, or never.
-  std::vector<RouterId> improvable(const Graph* planned_on) const;
+  // The egresses whose paths a plan on `graph` could improve, if all were planned on `planned_on`, or never.
+  // `graph` has the latest shape and modes.
+  std::vector<RouterId> improvable(const Graph* planned_on, const Graph& graph) const;
 
  private:
   struct Egress {
@@ -43,7 +44,6 @@ class PathStore {
     std::optional<PairStatus> published;
     std::uint16_t accepted_risks = 0;  // A pair that shares no more groups calls for no search.
     EdgeUsers::Column column = 0;
-    bool is_stale = false;
   };
 
   Egress* find(RouterId id) const;
@@ -58,8 +58,9 @@ class PathStore {
   template <typename Visit>
   void for_each_user(EdgeIndex edge, const Visit& visit) const;
   void mark_stale(RouterId id);
-  void mark_users_stale(EdgeSpan run);
-  void mark_stretches_stale(std::span<const StretchBook::Id> stretches);
+  void mark_users_stale(EdgeSpan run, bool stays_unusable);
+  void mark_all_stale();
+  void mark_stretches_stale(std::span<const StretchBook::Flip> flips);
   bool has_two_clean_links(RouterId id, Ball::Direction direction) const;
   PairStatus update_status(RouterId id, Egress& egress);
   void publish();
@@ -70,6 +71,8 @@ class PathStore {
   EdgeUsers users_;
   std::size_t retargets_ = 0;
   std::vector<RouterId> stale_;
+  std::vector<bool> is_stale_;  // By router id, like the next.
+  std::vector<bool> is_content_;  // It uses a pair that shares no risk group.
   std::set<RouterId> lacking_pair_;
   std::shared_ptr<const PathTable> table_;
 };

@@ -10,11 +10,16 @@ namespace {
 // The floor is forgotten when more than one stretch in this many is carried but not firm.
 constexpr std::size_t kStaleFloorRatio = 3;
 
-std::uint64_t bloom_bit(EdgeIndex edge) { return std::uint64_t{1} << (edge % 64); }
+constexpr std::size_t kFewChanges = 16;
+
+std::uint64_t bloom_bits(EdgeIndex edge) {
+  const std::uint64_t hash = edge * 0x9E37'79B9'7F4A'7C15;
+  return std::uint64_t{1} << edge % 64 | std::uint64_t{1} << (hash >> 58U) | std::uint64_t{1} << (hash >> 52U) % 64;
+}
 
 std::uint64_t bloom(EdgeSpan edges) {
   std::uint64_t bits = 0;
-  for (const EdgeIndex edge : edges) bits |= bloom_bit(edge);
+  for (const EdgeIndex edge : edges) bits |= bloom_bits(edge);
   return bits;
 }
 
@@ -81,7 +86,7 @@ void StretchBook::judge_new(const Views& views, const Graph* carried_in) {
   flipped_.clear();
 }
 
-std::vector<StretchBook::Id> StretchBook::follow(const Views& before, const Views& after,
+std::vector<StretchBook::Flip> StretchBook::follow(const Views& before, const Views& after,
                                                  const ViewChanges& changed) {
   if (!floor_) return {};
   const std::vector<Id> ids = held();
@@ -91,7 +96,7 @@ std::vector<StretchBook::Id> StretchBook::follow(const Views& before, const View
     follow_layer(ids, kSettled, *before[kSettled], *after[kSettled], changed[kSettled]);
   } else {
     for (const Id id : ids) {
-      if (is_carried(id, kSettled) != is_carried(id, kLatest)) flipped_.push_back(id);
+      if (is_carried(id, kSettled) != is_carried(id, kLatest)) flipped_.emplace_back(id, kSettled);
     }
     verdicts_[kSettled] = verdicts_[kLatest];
   }
@@ -112,7 +117,7 @@ void StretchBook::follow_floor(std::span<const Id> ids, const Views& views, cons
   follow_layer(ids, kFloor, *before, *floor, edges_with_other_cost(*before, *floor));
 }
 
-std::vector<StretchBook::Id> StretchBook::renumber(const Renumbering& renumber, const Views& views) {
+std::vector<StretchBook::Flip> StretchBook::renumber(const Renumbering& renumber, const Views& views) {
   if (!floor_) return {};
   floor_ = renumber.apply(*floor_, *views[kLatest]);
   ids_.clear();
@@ -157,20 +162,27 @@ void StretchBook::judge(Id id, Layer layer, const Graph& graph) {
     for (NodeIndex node = verdict.first; node != verdict.last; ++hop) {
       const EdgeIndex edge = to_centre_.next_hop(graph, node);
       if (hop >= edges.size() || edge != edges[hop]) verdict.cost = 0;
-      verdict.watched |= bloom_bit(edge);
+      verdict.watched |= bloom_bits(edge);
       FewEdges& rivals = stretches_[id].rivals;
       if (!verdict.is_carried() && std::count(rivals.begin(), rivals.end(), edge) == 0)
         rivals.push_back(edge);
       node = graph.shape->edges()[edge].to;
     }
   }
-  if (layer != kFloor && verdict.is_carried() != was_carried) flipped_.push_back(id);
+  if (layer != kFloor && verdict.is_carried() != was_carried) flipped_.emplace_back(id, static_cast<View>(layer));
 }
 
 void StretchBook::follow_layer(std::span<const Id> ids, Layer layer, const Graph& before, const Graph& after,
                                EdgeSpan changed) {
   if (changed.empty()) return;
-  const std::uint64_t changed_bits = bloom(changed);
+  // A few edges are tried one by one, which lets far fewer stretches through than all their bits at once.
+  absl::InlinedVector<std::uint64_t, kFewChanges> few;
+  for (std::size_t index = 0; changed.size() <= kFewChanges && index < changed.size(); ++index)
+    few.push_back(bloom_bits(changed[index]));
+  const auto may_be_touched = [&, any = bloom(changed)](std::uint64_t watched) {
+    return (watched & any) != 0 &&
+           (few.empty() || std::ranges::any_of(few, [&](std::uint64_t bits) { return (watched & bits) == bits; }));
+  };
   const auto any_changed = [&](EdgeSpan edges) {
     return std::any_of(edges.begin(), edges.end(),
                        [&](EdgeIndex edge) { return before.costs[edge] != after.costs[edge]; });
@@ -179,7 +191,7 @@ void StretchBook::follow_layer(std::span<const Id> ids, Layer layer, const Graph
   for (const Id id : ids) {
     const SweepVerdict& verdict = verdicts_[layer][id];
     const Stretch& stretch = stretches_[id];
-    if ((verdict.watched & changed_bits) != 0 &&
+    if (may_be_touched(verdict.watched) &&
         (any_changed(stretch.edges) || any_changed(stretch.rivals))) {
       judge(id, layer, after);
     } else if (verdict.is_carried() && !is_firm(id, layer)) {

@@ -25,6 +25,7 @@ using ViewChanges = std::array<std::vector<EdgeIndex>, kViews.size()>;
 class StretchBook {
  public:
   using Id = std::uint32_t;
+  using Flip = std::pair<Id, View>;
 
   // Call judge_new() before anything else but acquire() and release().
   Id acquire(EdgeSpan edges);
@@ -37,9 +38,9 @@ class StretchBook {
 
   // Each of these returns the stretches that it found broken or mended.
   // Follows a change to the costs of `changed`.
-  std::vector<Id> follow(const Views& before, const Views& after, const ViewChanges& changed);
+  std::vector<Flip> follow(const Views& before, const Views& after, const ViewChanges& changed);
   // `renumber` keeps every stretch that is still held, and `views` are in the new shape.
-  std::vector<Id> renumber(const Renumbering& renumber, const Views& views);
+  std::vector<Flip> renumber(const Renumbering& renumber, const Views& views);
 
  private:
   using Layer = std::size_t;  // A view, or the floor.
@@ -81,7 +82,7 @@ class StretchBook {
   std::vector<Id> free_;
   std::vector<Id> new_;
   GraphPtr floor_;  // No dearer than either view. Null until the first stretch.
-  std::vector<Id> flipped_;
+  std::vector<Flip> flipped_;
   Ball to_centre_;
   Ball from_centre_;
 };
