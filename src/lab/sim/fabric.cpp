@@ -39,24 +39,38 @@ Turn Fabric::next_turn() const {
   return {first.at, first.actor / 2, static_cast<Thread>(first.actor % 2)};
 }
 
+std::vector<Turn> Fabric::take_due_turns() {
+  std::vector<Turn> turns;
+  for (Turn turn = next_turn(); turn.at <= now_; turn = next_turn()) {
+    turns.push_back(turn);
+    agenda_.set(actor(turn.router, turn.thread), kNever);
+  }
+  std::ranges::stable_sort(turns, {}, &Turn::router);
+  return turns;
+}
+
 void Fabric::sleep(RouterIndex router, Thread thread, Instant timer, Instant busy_until) {
   Machine& machine = machines_[router];
   const bool is_control = thread == Thread::kControl;
   Sleeper& sleeper = machine.threads[raw(thread)];
   sleeper.held_until = busy_until;
   const Duration usual = is_control ? hosts_.control_wake : hosts_.data_wake;
-  sleeper.latency = draw(random_.chance(hosts_.stall_share) ? kLongestStall : usual);
+  sleeper.latency = draw(random().chance(hosts_.stall_share) ? kLongestStall : usual);
 
   Instant due =
       std::min(timer, machine.sockets[raw(is_control ? Channel::kControl : Channel::kData)].next_arrival());
   if (!is_control) due = std::min(due, machine.customers.next_arrival());
-  agenda_.set(actor(router, thread),
-              due == kNever ? kNever : std::max(std::max(due, now_) + sleeper.latency, busy_until));
+  if (due != kNever) due = std::max(std::max(due, now_) + sleeper.latency, busy_until);
+  if (Lane::current == nullptr) return agenda_.set(actor(router, thread), due);
+  // An earlier lane may have woken it.
+  in_order([this, who = actor(router, thread), due] { agenda_.bring_forward(who, due); });
 }
 
 void Fabric::wake(RouterIndex router, Thread thread, Instant at) {
+  in_order([this, router, thread, at] {
   const Sleeper& sleeper = machines_[router].threads[raw(thread)];
   agenda_.bring_forward(actor(router, thread), std::max(at + sleeper.latency, sleeper.held_until));
+  });
 }
 
 void Fabric::hold(RouterIndex router, Thread thread, Instant until) {
@@ -86,10 +100,13 @@ std::vector<Datagram>& Fabric::read_customers(RouterIndex router) {
 }
 
 std::vector<Datagram>& Fabric::read(Socket& socket) {
-  for (Datagram& datagram : batch_) spare_buffers_.push_back(std::move(datagram.bytes));
-  batch_.clear();
-  if (socket.next_arrival() <= now_) socket.read(now_, batch_);
-  return batch_;
+  std::vector<Datagram>& batch = Lane::current != nullptr ? Lane::current->batch : batch_;
+  if (Lane::current == nullptr) {
+    for (Datagram& datagram : batch) spare_buffers_.push_back(std::move(datagram.bytes));
+  }
+  batch.clear();
+  if (socket.next_arrival() <= now_) socket.read(now_, batch);
+  return batch;
 }
 
 std::uint64_t Fabric::overflows(RouterIndex router) const {
@@ -99,12 +116,16 @@ std::uint64_t Fabric::overflows(RouterIndex router) const {
 }
 
 void Fabric::transmit(RouterIndex from, PortNumber port, Channel channel, ByteView bytes, Instant departure) {
+  const Fibre& fibre = machines_[from].fibres[raw(port) - 1];
+  const Fate fate = fibre.link->carry(channel, bytes.size(), now_, random());
+  if (Lane::current == nullptr) return seal_fate(fibre, channel, bytes, fate, departure);
+  in_order([=, this, copy = Bytes(bytes.begin(), bytes.end())] { seal_fate(fibre, channel, copy, fate, departure); });
+}
+
+void Fabric::seal_fate(const Fibre& fibre, Channel channel, ByteView bytes, const Fate& fate, Instant departure) {
   const auto tag = load<std::uint64_t>(&bytes[bytes.size() - kTagSize]);
   fingerprint_ = scramble(fingerprint_ ^ tag) + departure.time_since_epoch().count();
   bytes_sent_[raw(channel)] += bytes.size();
-
-  const Fibre& fibre = machines_[from].fibres[raw(port) - 1];
-  const Fate fate = fibre.link->carry(channel, bytes.size(), now_, random_);
   if (fate.copies == 0) return;
   for (std::size_t i = 0; i < fate.copies; ++i) convey(fibre, channel, bytes, departure + fate.delays[i]);
   if (random_.chance(hosts_.replay_share)) {

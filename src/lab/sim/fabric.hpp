@@ -8,6 +8,7 @@
 #include "lab/scenario/network_state.hpp"
 #include "lab/sim/agenda.hpp"
 #include "lab/sim/hosts.hpp"
+#include "lab/sim/lane.hpp"
 #include "lab/sim/socket.hpp"
 
 namespace plantain::sim {
@@ -30,11 +31,13 @@ class Fabric {
   Instant now() const { return now_; }
   void advance_to(Instant time) { now_ = time; }
   const Hosts& hosts() const { return hosts_; }
-  Random& random() { return random_; }
+  Random& random() { return Lane::current != nullptr ? Lane::current->random : random_; }
   // How long something takes this time, given the most that it may.
-  Duration draw(Duration most) { return most / 4 + most * 3 * (random_.next() >> 54) / 4096; }
+  Duration draw(Duration most) { return most / 4 + most * 3 * (random().next() >> 54) / 4096; }
 
   Turn next_turn() const;
+  // Strikes them from the agenda. They are in order of router, and then of time.
+  std::vector<Turn> take_due_turns();
   // The thread has run, and runs again at `timer` or when a datagram comes, but not before `busy_until`.
   void sleep(RouterIndex router, Thread thread, Instant timer, Instant busy_until);
   void wake(RouterIndex router, Thread thread, Instant at);
@@ -84,6 +87,7 @@ class Fabric {
   };
 
   static std::uint32_t actor(RouterIndex router, Thread thread) { return 2 * router + raw(thread); }
+  void seal_fate(const Fibre& fibre, Channel channel, ByteView bytes, const Fate& fate, Instant departure);
   void convey(const Fibre& fibre, Channel channel, ByteView bytes, Instant arrival);
   std::vector<Datagram>& read(Socket& socket);
 

@@ -27,6 +27,9 @@ struct Hosts {
   // A third of the ports encrypt, another third turn that on and off, and keys are renewed as often as they
   // can be.
   bool encrypt = false;
+
+  std::size_t least_routers_for_ticks = 1000;  // See lane.hpp.
+  unsigned threads = 0;  // For such a network. 0: one for each core.
 };
 
 // Of an ordinary wake-up. Longer stalls are events of the scenario.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/parallel.hpp"
 #include "lab/sim/draws.hpp"
 #include "lab/traffic/default_load.hpp"
 
@@ -12,6 +13,9 @@ constexpr std::chrono::seconds kWallClockAtStart{1'800'000'000};
 constexpr Duration kLongestHang = 300ms;
 // Longer than any hang, so that every running router has taken one step before the next.
 constexpr Duration kKeyStep = 1s;
+// No longer than a real thread may take to wake.
+using Ticks = std::chrono::duration<std::int64_t, std::ratio<1, 10'000>>;
+constexpr std::size_t kTurnsWorthAThread = 4;
 
 SharedKey nth_key(unsigned n) {
   const auto byte = static_cast<std::uint8_t>(n % 255 + 1);
@@ -48,11 +52,15 @@ Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log
       surroundings_{fabric_,
                     customers_,
                     nonces_,
+                    originals_,
                     hops_off_default_routes_,
                     troubled_ports_,
                     diary_,
                     [this](RouterIndex router) { return settings_of(router); },
-                    scenario.trail_rule} {
+                    scenario.trail_rule},
+ has_ticks_(scenario.modes.size() >= hosts.least_routers_for_ticks),
+ threads_(hosts.threads != 0 ? hosts.threads : usable_cores()) {
+  if (log != nullptr) threads_ = 1;
   std::vector<AdvertTracing> tracing(scenario.modes.size(), scenario.modes.size() <= kMostRoutersFullyTraced
                                                                 ? AdvertTracing::kStored
                                                                 : AdvertTracing::kNone);
@@ -82,12 +90,13 @@ RouterSettings Network::settings_of(RouterIndex router) const {
 
 void Network::run_until(Instant end) {
   for (;;) {
-    const Turn turn = fabric_.next_turn();
+    Turn turn = fabric_.next_turn();
+    if (has_ticks_ && turn.at != kNever) turn.at = std::chrono::ceil<Ticks>(turn.at);
     const Instant next = std::min({end, turn.at, customers_.next_send(), next_key_step_, next_link_reading_});
     fabric_.advance_to(next);
     if (next == end) return;
     if (next == turn.at) {
-      take_turn(turn);
+      has_ticks_ ? take_due_turns() : take_turn(turn);
     } else if (next == next_key_step_) {
       roll_keys();
     } else if (next == next_link_reading_) {
@@ -103,6 +112,29 @@ void Network::take_turn(const Turn& turn) {
   process.run(turn.thread);
   control_wake_ups_ += turn.thread == Thread::kControl;
   if (process.has_exited()) kill(turn.router);
+}
+
+void Network::take_due_turns() {
+  const std::vector<Turn> turns = fabric_.take_due_turns();
+  std::vector<std::pair<std::span<const Turn>, Lane>> lanes;  // One for each router.
+  for (auto first = turns.begin(); first != turns.end();) {
+    const auto end = std::ranges::upper_bound(first, turns.end(), first->router, {}, &Turn::router);
+    lanes.emplace_back(std::span(std::exchange(first, end), end), Lane{Random(random_.next())});
+  }
+  in_parallel(std::min<std::size_t>(threads_, lanes.size() / kTurnsWorthAThread), lanes.size(),
+              [&](unsigned /*worker*/, std::size_t index) {
+                auto& [own_turns, lane] = lanes[index];
+                Lane::current = &lane;
+                for (const Turn& turn : own_turns) routers_[turn.router].process->run(turn.thread);
+                Lane::current = nullptr;
+                lane.batch.clear();
+              });
+  for (const auto& [own_turns, lane] : lanes) {
+    for (const std::function<void()>& effect : lane.effects) effect();
+    const RouterIndex router = own_turns.front().router;
+    if (routers_[router].process->has_exited()) kill(router);
+  }
+  control_wake_ups_ += std::ranges::count(turns, Thread::kControl, &Turn::thread);
 }
 
 void Network::start_traffic() {

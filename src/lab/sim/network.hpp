@@ -45,6 +45,7 @@ class Network {
 
   RouterSettings settings_of(RouterIndex router) const;
   void take_turn(const Turn& turn);
+  void take_due_turns();
   void act_on(RouterIndex router, const Event& event, RunState before);
   void start(RouterIndex router, AdvertTracing tracing);
   void kill(RouterIndex router);
@@ -59,13 +60,16 @@ class Network {
   Fabric fabric_;
   Customers customers_;
   NonceWatch nonces_;
-  std::uint64_t hops_off_default_routes_ = 0;
+  Originals originals_;
+  std::atomic<std::uint64_t> hops_off_default_routes_ = 0;
   std::uint64_t control_wake_ups_ = 0;
   TroubledPorts troubled_ports_;
   Diary diary_;
   LinkMeter link_meter_{{}};
   Surroundings surroundings_;
   std::vector<Router> routers_;
+  bool has_ticks_;
+  unsigned threads_;
   Instant zero_{};
   unsigned key_steps_ = 0;
   Instant next_key_step_ = kNever;

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "core/forward/forwarder.hpp"
@@ -22,7 +24,10 @@ class NonceWatch {
   using Counters =
       std::map<std::pair<DatagramKind, bool>, Uses>;  // Encrypted repairs have nonces of their own.
 
-  Counters& counters_of(const SessionKey& key) { return counters_[key]; }
+  Counters& counters_of(const SessionKey& key) {
+    const std::lock_guard lock(mutex_);
+    return counters_[key];
+  }
   // Counters only ever rise, but for a repair, which must have the text that it had before. `text` is a hash.
   void use(Counters& counters, const DatagramHeader& header, std::uint64_t text = 0);
 
@@ -31,8 +36,9 @@ class NonceWatch {
 
  private:
   std::map<SessionKey, Counters> counters_;
-  std::uint64_t checked_ = 0;
-  std::uint64_t repeats_ = 0;
+  std::mutex mutex_;
+  std::atomic<std::uint64_t> checked_ = 0;
+  std::atomic<std::uint64_t> repeats_ = 0;
 };
 
 // One process's part. Control datagrams leave before their session is published, so they wait here for it.

@@ -2,8 +2,10 @@
 // its threads, sockets, clocks and disk.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
+#include <unordered_map>
 
 #include "core/control/control_plane.hpp"
 #include "core/control/stop_watch.hpp"
@@ -16,12 +18,16 @@
 
 namespace plantain::sim {
 
+// The newest that each router has made, by KeyRange::number_of(). All who store one share its bytes.
+using Originals = std::unordered_map<std::uint32_t, Advert>;
+
 // What all processes of a run share.
 struct Surroundings {
   Fabric& fabric;
   Customers& customers;
   NonceWatch& nonces;
-  std::uint64_t& hops_off_default_routes;
+  Originals& originals;
+  std::atomic<std::uint64_t>& hops_off_default_routes;
   TroubledPorts& troubled_ports;
   const Diary& diary;
   // What the router's configuration file says now.
@@ -65,6 +71,7 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   void fill_random(MutableByteView bytes) override;
   void reserve_sequence(Sequence limit) override { storage_.reserved = limit; }
   void report(const LinkStateEvent& event) override;
+  Advert copy_to_keep(const Advert& advert) override;
   void check_link(PortNumber port) override;
   bool carries_pulses() const override { return true; }
   Duration time_of_day(Instant at) const override { return wall_clock_ + (at - clock_lead_ - started_); }
@@ -75,7 +82,7 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
 
   void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) override;
   void judge(const LinkVerdict& verdict) override;
-  void deliver(ByteView ip_packet) override { surroundings_.customers.receive(router_, ip_packet); }
+  void deliver(ByteView ip_packet) override;
   void observe(const PacketEvent& event) override;
 
   RouterIndex router_;

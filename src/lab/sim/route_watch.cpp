@@ -23,8 +23,9 @@ void RouteWatch::note_installed(std::shared_ptr<const ForwardingTable> table, In
   table_ = std::move(table);
   while (!past_.empty() && now >= past_.front().replaced + kJustPast) past_.pop_front();
   if (!table_->recent_costs || table_->recent_costs->latest == latest_) return;
-  past_.push_back({std::exchange(latest_, table_->recent_costs->latest), now});
-  if (!past_.back().graph || past_.back().graph->shape != latest_->shape) past_.clear();
+  const GraphPtr before = std::exchange(latest_, table_->recent_costs->latest);
+  if (!before || before->shape != latest_->shape) return past_.clear();
+  for (const EdgeIndex edge : edges_with_other_cost(*before, *latest_)) past_.push_back({edge, before->costs[edge], now});
 }
 
 // If a route by this port is the shortest in any mixture of recent costs, then at the lowest costs it is no
@@ -33,12 +34,9 @@ bool RouteWatch::could_be_shortest(RouterId router, PortNumber port) const {
   if (!latest_) return false;
   Graph lowest = *latest_;
   Graph highest = *latest_;
-  for (const PastGraph& past : past_) {
-    for (const EdgeIndex edge : edges_with_other_cost(*past.graph, *latest_)) {
-      const Cost cost = past.graph->costs[edge];
-      if (cost < lowest.costs[edge]) lowest.costs.set(edge, cost);
-      if (cost > highest.costs[edge]) highest.costs.set(edge, cost);
-    }
+  for (const auto& [edge, cost, replaced] : past_) {
+    lowest.costs.set(edge, std::min(cost, lowest.costs[edge]));
+    highest.costs.set(edge, std::max(cost, highest.costs[edge]));
   }
   const GraphShape& shape = *latest_->shape;
   for (const FormerCost& claim : table_->recent_costs->former) {

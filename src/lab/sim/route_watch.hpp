@@ -23,8 +23,9 @@ class RouteWatch {
   bool allows(const PacketEvent& event) const;
 
  private:
-  struct PastGraph {
-    GraphPtr graph;
+  struct PastCost {
+    EdgeIndex edge;
+    Cost cost;
     Instant replaced;
   };
 
@@ -33,7 +34,7 @@ class RouteWatch {
   const std::set<Address>* troubled_;
   std::shared_ptr<const ForwardingTable> table_;
   GraphPtr latest_;
-  std::deque<PastGraph> past_;  // Of the latest's shape.
+  std::deque<PastCost> past_;  // Of the latest's shape.
 };
 
 }  // namespace plantain::sim
