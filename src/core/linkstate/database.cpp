@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 namespace plantain {
 namespace {
 
@@ -35,8 +37,20 @@ std::optional<AdvertLink> Database::listed_back(RouterId router, const AdvertLin
   return back && back->far_end == Address{router, link.port} ? back : std::nullopt;
 }
 
+std::optional<std::vector<AdvertKey>> Database::stored_since(std::uint64_t digest) const {
+  std::size_t first = stores_;
+  for (std::uint64_t then = digest_; then != digest; then = digests_before_[--first % kRemembered]) {
+    if (stores_ - first == std::min(stores_, kRemembered)) return std::nullopt;
+  }
+  std::vector<AdvertKey> keys(stores_ - first);
+  for (AdvertKey& key : keys) key = stored_keys_[first++ % kRemembered];
+  return keys;
+}
+
 void Database::store(const Advert& advert) {
   const AdvertKey key = advert.key();
+  stored_keys_[stores_ % kRemembered] = key;
+  digests_before_[stores_++ % kRemembered] = digest_;
   if (const Advert* old = find(key)) {
     digest_ ^= fingerprint(*old);
     const auto [sequence, content_hash] = old->version();

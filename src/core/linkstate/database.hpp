@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <tuple>
@@ -28,6 +29,8 @@ class Database {
 
   const Adverts& adverts() const { return adverts_; }
   std::uint64_t digest() const { return digest_; }
+  // The keys that have been stored since the database had this digest. Null unless that was very lately.
+  std::optional<std::vector<AdvertKey>> stored_since(std::uint64_t digest) const;
 
  private:
   Adverts adverts_;
@@ -37,6 +40,11 @@ class Database {
   absl::btree_set<std::tuple<AdvertKey, Sequence, std::uint32_t>> replaced_;
   Instant forget_replaced_at_{};
   std::uint64_t digest_ = 0;
+  // Rings of the last stores: two beats' worth, at 120 changes a second.
+  static constexpr std::size_t kRemembered = 64;
+  std::array<AdvertKey, kRemembered> stored_keys_;
+  std::array<std::uint64_t, kRemembered> digests_before_{};
+  std::size_t stores_ = 0;
 };
 
 }  // namespace plantain

@@ -217,8 +217,10 @@ void Flooder::on_beat(bool is_overdue) {
 }
 
 void Flooder::on_status(const Status& status, const Database& database, Instant now) {
-  if (status.database_digest == database.digest()) {
-    due_.clear();
+  if (status.database_digest == database.digest()) due_.clear();
+  // While news keeps coming, the neighbour's digest is seldom our present one, but often a recent one.
+  if (const auto later = database.stored_since(status.database_digest)) {
+    if (due_.erase_urgent_but(*later) && urgency_ == Urgency::kAsBackup) beats_to_wait_ = kBackupBeats;
     next_slice_ = now + kDigestPatience;
   }
   std::erase_if(in_flight_, [&](const InFlight& datagram) {
@@ -296,7 +298,7 @@ void Flooder::compare_digests(const Database& database, std::uint64_t theirs, In
     summary_due_ = {KeyRange{}};
     next_summary_ = next_slice_ = now + kDigestPatience;
   }
-  if (ours == theirs || next_slice_ == Instant{}) next_slice_ = now + kDigestPatience;
+  if (next_slice_ == Instant{} || database.stored_since(theirs)) next_slice_ = now + kDigestPatience;
   if (now < next_slice_ || !is_new || awaits_acknowledgement() || !summary_due_.empty() ||
       due_.size() > kMostQuietAdverts)
     return;

@@ -1,5 +1,7 @@
 #include "core/linkstate/part_queue.hpp"
 
+#include <algorithm>
+
 namespace plantain {
 namespace {
 
@@ -28,6 +30,12 @@ void PartQueue::erase(AdvertKey key) {
   } else if (const auto place = places_.extract(key)) {
     prefixes_.erase({key.origin, place.mapped(), key.part});
   }
+}
+
+bool PartQueue::erase_urgent_but(std::span<const AdvertKey> kept) {
+  return absl::erase_if(urgent_, [&](const auto& entry) {
+           return std::ranges::find(kept, AdvertKey{entry.second, entry.first}) == kept.end();
+         }) > 0;
 }
 
 void PartQueue::clear() {

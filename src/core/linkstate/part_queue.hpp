@@ -20,6 +20,8 @@ class PartQueue {
   void push_last(AdvertKey key);
   void erase(AdvertKey key);
   void clear();
+  // Leaves prefixes alone. Returns whether it erased any.
+  bool erase_urgent_but(std::span<const AdvertKey> kept);
 
   AdvertKey front() const;
   void pop();
