@@ -37,6 +37,10 @@ constexpr std::size_t kPartsPerSlice = 256;
 // Long enough, as a rule, for the neighbour's digest to show that it needs no backup.
 constexpr int kBackupBeats = 3;
 constexpr std::size_t kMostQuietAdverts = 12;
+constexpr std::size_t kQuietBatch = 8;
+// Once this many floods have come at under this gap on average, the next is as quick a repair as a timeout.
+constexpr int kSteadyFloods = 8;
+constexpr Duration kSteadyFloodGap = 60ms;
 // A beat socket holds all that every neighbour sends between two beats.
 constexpr std::size_t kMostQuietInFlight = 6;
 // A third of the window, so that acknowledgements come before it closes.
@@ -146,10 +150,17 @@ void Flooder::on_stored(AdvertKey key, AdvertVersion version, Urgency urgency, b
     }
     if (version <= theirs) return;
   }
-  if (urgency == Urgency::kQuietly && count_in_flight(Manner::kQuiet) >= kMostQuietInFlight)
+  // The first leaves alone, and those that follow it closely in batches.
+  const std::size_t most_in_flight = due_.size() >= kQuietBatch ? kMostQuietInFlight : 1;
+  if (urgency == Urgency::kQuietly && count_in_flight(Manner::kQuiet) >= most_in_flight)
     urgency = Urgency::kAtNextBeat;
+  // Rule F3. Amid other floods, a failure is repeated with the next, in place of a wait for its acknowledgement.
+  const bool is_repeated = urgency == Urgency::kPressing && key.holds_links() && has_steady_floods_;
+  if (is_repeated) urgency = Urgency::kAtOnce;
   queue(key, version.sequence, urgency, is_refresh);
-  if (urgency <= Urgency::kAtOnce && key.holds_links()) queue_unread_links(urgency);
+  if (urgency > Urgency::kAtOnce || !key.holds_links()) return;
+  queue_unread_links(urgency);
+  if (is_repeated) failures_due_.push_back(key);
 }
 
 // They may still lie at the neighbour's beat port, where news at the control port would overtake them.
@@ -158,6 +169,9 @@ void Flooder::queue_unread_links(Urgency urgency) {
     return datagram.manner == Manner::kQuiet && datagram.load.adverts.front().holds_links();
   };
   requeue(may_be_unread, urgency);
+  for (const AdvertKey key : std::exchange(unawaited_failures_, {})) {
+    if (!awaited_.contains(key)) queue(key, Sequence{}, urgency);
+  }
 }
 
 std::size_t Flooder::count_in_flight(Manner manner) const {
@@ -248,6 +262,8 @@ void Flooder::learn_from_late_answers(const Status& status, Instant now) {
 }
 
 std::size_t Flooder::expire(Duration beat, Duration quiet_beat, Instant now) {
+  has_steady_floods_ = is_trusted(now) && flooding_until_ >= now + kSteadyFloods * kSteadyFloodGap;
+  if (due_.empty()) failures_due_.clear();
   // An acknowledgement may wait for the neighbour's next beat, and then for ours to be read.
   const Duration timeout = (smoothed_round_trip_ * 3 / 2 + 3 * beat) * backoff_;
   bool was_ignored = false;
@@ -431,6 +447,10 @@ KeyRange Flooder::fill_summary(Bytes& datagram, std::size_t limit, const Databas
 void Flooder::sent(Load load, Manner manner, std::uint64_t counter, std::size_t bytes, Instant now) {
   if (std::exchange(are_only_spares_due_, false)) return;  // Its original is still awaited.
   first_sent_ = std::min(first_sent_, now);
+  if (manner != Manner::kQuiet) {
+    unawaited_failures_ = std::exchange(failures_due_, {});
+    flooding_until_ = std::clamp(flooding_until_, now, now + 2 * kSteadyFloods * kSteadyFloodGap) + kSteadyFloodGap;
+  }
   // Copies of a table would fill a slow link.
   const bool is_table = bytes > kSmallDatagram && !load.summary && load.adverts.front().holds_prefixes();
   const bool needs_spares = !is_table && shortest_round_trip_ >= kLongLink && now < first_sent_ + kSparesTime;

@@ -122,6 +122,11 @@ class Flooder {
   bool are_only_spares_due_ = false;
   Instant first_sent_ = kNever;
 
+  Instant flooding_until_{};  // Each datagram that wakes the neighbour puts it off.
+  bool has_steady_floods_ = false;
+  std::vector<AdvertKey> failures_due_;        // Those that nobody will await.
+  std::vector<AdvertKey> unawaited_failures_;  // Of the last datagram.
+
   std::vector<InFlight> in_flight_;
   std::vector<std::pair<std::uint64_t, Instant>>
       given_up_;  // Counters of the last few, and when they were sent.
