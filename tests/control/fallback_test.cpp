@@ -35,7 +35,7 @@ class Listener {
   }
 
   void advance(Instant now) {
-    routes_.follow(views, views.advance({}, now), now);
+    routes_.follow(views, views.advance({}, false, now), now);
     routes_.put_in(table);
     table.failed_links = failures_.table();
   }
@@ -210,10 +210,10 @@ TEST_F(Stretch, MovesOnlyOnceAFailureHasLastedAndBeforeSourcesCountOnIt) {
   const Listener& router = net.at(2);
   const EdgeIndex link = net.graph.shape->edge_at({RouterId{3}, PortNumber{4}});
   tell({2}, 3, 4, kSuspect);
-  EXPECT_EQ(router.table.routes->at(4).port, PortNumber{6});
+  EXPECT_EQ((*router.table.routes)[4].port, PortNumber{6});
   EXPECT_EQ(router.views.next_install(), kStart + 350ms);
   advance(kStart + 349ms);
-  EXPECT_EQ(router.table.steady_routes->at(4).port, PortNumber{3});
+  EXPECT_EQ((*router.table.steady_routes)[4].port, PortNumber{3});
   advance(kStart + 350ms);
   EXPECT_EQ(router.table.steady_routes, nullptr);
   EXPECT_EQ(router.views.settled()->costs[link], 1);

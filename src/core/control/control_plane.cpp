@@ -252,7 +252,7 @@ void ControlPlane::advance(Instant now) {
     parts.routes.learn(graph, repriced, parts.builder.take_missed_alarms(), now);
   }
   parts.doubts.advance(now);
-  const OrderedViews::Moves moves = parts.views.advance(settings().timers, now);
+  const OrderedViews::Moves moves = parts.views.advance(settings().timers, parts.link_state.is_stub(), now);
   parts.link_state.review_spared(parts.routes.follow(parts.views, moves, now), now);
   parts.routes.hope(parts.doubts.table() != nullptr);
   parts.prefixes.advance(parts.routes.table(),

@@ -142,17 +142,21 @@ bool OrderedViews::schedule(Pending& change, Instant after_others, Instant now, 
   change.next_step = change.learned + timers_.settling();
   change.next_install = kNever;
   const bool settles = now >= change.next_step || (!change.urgent && leads_to_cut_off(change));
-  const auto install = [&](const RoutedView& view, Instant at, std::vector<EdgeIndex>& edges) {
+  const auto install = [&](const RoutedView& view, Instant earliest, Instant at, std::vector<EdgeIndex>& edges) {
     if (view.graph.costs[change.edge] == latest_->costs[change.edge]) return;
-    if (settles || now >= at) return edges.push_back(change.edge);
-    change.next_step = std::min(change.next_step, at);
+    if (settles || now >= earliest) return edges.push_back(change.edge);
+    change.next_step = std::min(change.next_step, earliest);
+    if (is_stub_ && std::min(view.tree[change.from].hops, view.tree[change.to].hops) > 1) return;
     if (view.is_moved_by(*latest_, change.edge)) change.next_install = std::min(change.next_install, at);
   };
   Instant turn = change.urgent ? now : turn_of(change);
   if (follows_others) turn = std::max(turn, after_others);
-  install(installed_, turn, due.installed);
+  install(installed_, turn, turn, due.installed);
   const Instant last_turn = change.learned + timers_.ordering_lead() + timers_.ordering;
-  if (steady_) install(*steady_, change.urgent ? last_turn : turn, due.steady);
+  if (!steady_) return settles;
+  // A failure's turn is in no order, so it may come a little early if the router is awake anyway.
+  change.urgent ? install(*steady_, last_turn - timers_.ordering_lead() / 2, last_turn, due.steady)
+                : install(*steady_, turn, turn, due.steady);
   return settles;
 }
 
@@ -199,9 +203,10 @@ OrderedViews::Due OrderedViews::take_due(Instant now) {
   return due;
 }
 
-OrderedViews::Moves OrderedViews::advance(const Timers& timers, Instant now) {
+OrderedViews::Moves OrderedViews::advance(const Timers& timers, bool is_stub, Instant now) {
   Moves moves{.has_new_shape = std::exchange(reshaped_, false)};
   if (std::exchange(timers_, timers) != timers) reconsider_all();
+  if (std::exchange(is_stub_, is_stub) != is_stub) reconsider_all();
   if (!returns_.empty() && now >= last_return_ + timers.settling()) returns_ = std::vector<Instant>();
   // A change that alters no route is installed with the next one that does, or when it settles.
   if (!std::exchange(has_news_, false) && now < std::min(next_install_, next_settling_)) return moves;

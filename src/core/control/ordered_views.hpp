@@ -27,8 +27,8 @@ class OrderedViews {
 
   // Returns the edges whose cost is new.
   std::vector<EdgeIndex> learn(GraphPtr latest, Instant now);
-  // Installs and settles what is due.
-  Moves advance(const Timers& timers, Instant now);
+  // Installs and settles what is due. No packet depends on when a stub installs a far change.
+  Moves advance(const Timers& timers, bool is_stub, Instant now);
   // When the next change that alters this router's routes is due. Others can wait for any later call.
   Instant next_install() const { return next_install_; }
   // No working link leads to it, in the installed view.
@@ -93,6 +93,7 @@ class OrderedViews {
   std::vector<Instant> returns_;  // By router id, while any return is recent.
   Instant last_return_;
   Timers timers_;
+  bool is_stub_ = false;
   bool reshaped_ = true;
   Instant next_install_ = kNever;
   Instant next_settling_ = kNever;

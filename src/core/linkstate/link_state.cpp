@@ -11,6 +11,7 @@ constexpr Duration kSliceInterval = 5ms;
 constexpr Duration kTwinMemory = 3s;
 // A stub that has not heard sends packets at most its link's round trip out of their way.
 constexpr Duration kHarmlessDetour = 2ms;
+constexpr Duration kMeasuringInterval = 500ms;
 
 }  // namespace
 
@@ -119,13 +120,25 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
 }
 
 bool LinkState::can_spare(const Adjacency& port, const Adjacency& from, const Effect& effect) {
+  if (&port == &from || !port.is_trusted(next_beat_)) return false;
+  if (effect.kind == Effect::Kind::kBurial) return true;
   Neighborhood& around = context_.neighborhood;
-  if (&port == &from || !port.is_trusted(next_beat_) ||
-      !around.can_do_without(port.neighbor(), settings().id, effect) ||
-      around.are_linked(from.neighbor(), port.neighbor()))
-    return false;
-  const LinkFigures figures = context_.shell.link_figures(port.settings().number);
-  return std::chrono::microseconds(figures.gauges(LinkGauge::kRoundTripMicroseconds)) <= kHarmlessDetour;
+  return short_links_.contains(port.settings().number) && around.can_do_without(port.neighbor(), effect) &&
+         !around.are_linked(from.neighbor(), port.neighbor());
+}
+
+// The shortest round trip counts. A busy host lengthens the others, just when stubs most need sparing.
+void LinkState::measure_links(Instant now) {
+  next_measuring_ = now + kMeasuringInterval;
+  absl::erase_if(short_links_, [&](PortNumber number) {
+    return find_port(number) == nullptr || !find_port(number)->is_trusted(now);
+  });
+  for (const auto& [number, port] : ports_) {
+    if (!port->is_trusted(now) || short_links_.contains(number)) continue;
+    const LinkFigures figures = context_.shell.link_figures(number);
+    if (std::chrono::microseconds(figures.gauges(LinkGauge::kRoundTripMicroseconds)) <= kHarmlessDetour)
+      short_links_.insert(number);
+  }
 }
 
 void LinkState::review_spared(bool has_changed_reach, Instant now) {
@@ -231,6 +244,7 @@ LinkState::News LinkState::advance(Instant now) {
   const bool on_quiet_beat = now >= next_quiet_beat_;
   if (now >= next_look()) look_for_pulses(now);
   if (on_beat) lateness_.note(now - next_beat_, settings().timers, now);
+  if (on_beat && now >= next_measuring_) measure_links(now);
   for (const AdvertKey key : stored_) {
     if (key.holds_links()) read_proofs(*database().find(key), now);
   }

@@ -62,6 +62,8 @@ class LinkState {
   const RouterSettings& settings() const { return context_.settings; }
   const Database& database() const { return context_.database; }
   const Ports& ports() const { return ports_; }
+  // No default route crosses this router, and either of its two links leads anywhere (rule F6).
+  bool is_stub() { return short_links_.size() == 2 && context_.neighborhood.is_bypassed(settings().id); }
   bool is_idle() const;
   // No link is up yet, and the database has just begun to arrive.
   bool is_joining(Instant now) const;
@@ -78,6 +80,7 @@ class LinkState {
   void note_no_news(AdvertKey key, AdvertVersion version, Adjacency& from) const;
   void store(const Advert& advert, const Adjacency* from);
   bool can_spare(const Adjacency& port, const Adjacency& from, const Effect& effect);
+  void measure_links(Instant now);
   void read_proofs(const Advert& part, Instant now);
   void check_on_accused(const Advert& advert, const Adjacency& from);
   Instant quiet_beat_after(Instant now) const;
@@ -93,6 +96,8 @@ class LinkState {
   Tombstones tombstones_{context_.database};
   Ports ports_;
   absl::btree_set<PortNumber> in_service_;  // Advertised, or restarting since they were.
+  absl::btree_set<PortNumber> short_links_;
+  Instant next_measuring_{};
   std::size_t unsettled_links_ = 0;         // Coming up, or up ahead of the prefixes.
   absl::btree_set<RouterId> without_groups_;
   absl::btree_set<RouterId> with_several_parts_;

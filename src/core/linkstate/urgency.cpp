@@ -34,8 +34,10 @@ bool differs_beyond_links(const Advert& held, const Advert& advert) {
          GroupStates::of(held) != GroupStates::of(advert) || held.is_retired() != advert.is_retired();
 }
 
-bool is_failure(const std::optional<AdvertLink>& was, const std::optional<AdvertLink>& is) {
-  return was && (!is || is->condition > std::max(was->condition, LinkCondition::kDrained));
+Effect::Kind kind_of(const std::optional<AdvertLink>& was, const std::optional<AdvertLink>& is) {
+  using enum Effect::Kind;
+  if (was && !is) return was->condition == LinkCondition::kSuspect ? kBurial : kFailure;
+  return was && is->condition > std::max(was->condition, LinkCondition::kDrained) ? kFailure : kPlanned;
 }
 
 }  // namespace
@@ -53,7 +55,7 @@ Effect Effect::of(const Advert& advert, const Database& database) {
     was = as_it_counts(key.origin, was, database);
     is = as_it_counts(key.origin, is, database);
     if (was == is) return;
-    effect.kind = std::max(effect.kind, is_failure(was, is) ? Kind::kFailure : Kind::kPlanned);
+    effect.kind = std::max(effect.kind, kind_of(was, is));
     effect.ends.insert(effect.ends.end(), {key.origin, (was ? was : is)->far_end.router});
   };
   const AdvertLinks before = held->links();
@@ -71,7 +73,7 @@ Urgency Effect::urgency() const {
 }
 
 void Neighborhood::forget(AdvertKey key) {
-  if (key.holds_links()) links_.erase(key.origin);
+  if (key.holds_links() && links_.erase(key.origin) != 0) bypassed_.clear();
 }
 
 const Neighborhood::Links& Neighborhood::links_of(RouterId router) {
@@ -100,13 +102,27 @@ std::optional<std::uint32_t> Neighborhood::listed_cost(RouterId router, RouterId
 
 bool Neighborhood::are_linked(RouterId a, RouterId b) { return listed_cost(a, b) && listed_cost(b, a); }
 
-bool Neighborhood::can_do_without(RouterId stub, RouterId self, const Effect& effect) {
-  if (effect.ends.empty()) return false;
+bool Neighborhood::can_do_without(RouterId stub, const Effect& effect) {
+  if (effect.ends.empty() || !is_bypassed(stub)) return false;
   const Links& links = links_of(stub);
-  if (!links.is_legacy || links.count != 2 || links.clean.size() != 2) return false;
-  const RouterId other = links.clean[links.clean[0].far_end.router == self ? 1 : 0].far_end.router;
-  for (const RouterId router : {stub, self, other}) {
-    if (std::ranges::count(effect.ends, router) > 0 || links_of(router).has_last_resorts) return false;
+  return links.is_legacy && std::ranges::none_of(effect.ends, [&](RouterId end) {
+           return end == stub || end == links.clean[0].far_end.router || end == links.clean[1].far_end.router;
+         });
+}
+
+bool Neighborhood::is_bypassed(RouterId stub) {
+  const auto [entry, is_new] = bypassed_.try_emplace(stub);
+  if (is_new) entry->second = find_bypass(stub);
+  return entry->second;
+}
+
+bool Neighborhood::find_bypass(RouterId stub) {
+  const Links& links = links_of(stub);
+  if (links.count != 2 || links.clean.size() != 2) return false;
+  const RouterId one = links.clean[0].far_end.router;
+  const RouterId other = links.clean[1].far_end.router;
+  for (const RouterId router : {stub, one, other}) {
+    if (links_of(router).has_last_resorts) return false;
   }
   const auto passes_it_by = [&](RouterId from, RouterId to) {
     const auto direct = listed_cost(from, to);
@@ -114,7 +130,7 @@ bool Neighborhood::can_do_without(RouterId stub, RouterId self, const Effect& ef
     const auto out = listed_cost(stub, to);
     return direct && in && out && *direct < *in + *out;
   };
-  return passes_it_by(self, other) && passes_it_by(other, self);
+  return passes_it_by(one, other) && passes_it_by(other, one);
 }
 
 }  // namespace plantain

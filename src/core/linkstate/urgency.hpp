@@ -25,6 +25,7 @@ struct Effect {
   // From least to most.
   enum class Kind : std::uint8_t {
     kNone,     // No prefix and no link, if only because the far end has said worse.
+    kBurial,   // Suspect links are withdrawn, which matters only if they led to a router that no others do.
     kPlanned,  // Links' costs or drains, or links that are better.
     kFailure,  // Links, of which some are gone, suspect or lossier.
     kLoads,
@@ -46,9 +47,11 @@ class Neighborhood {
   // The database stored this part.
   void forget(AdvertKey key);
   bool are_linked(RouterId a, RouterId b);
-  // Whether `stub`, a neighbour of `self`, forwards as well without knowing of this: it keeps no paths, no
+  // Whether `stub` forwards as well without knowing of this: it keeps no paths, no
   // default route crosses it, and its two ways out are linked.
-  bool can_do_without(RouterId stub, RouterId self, const Effect& effect);
+  bool can_do_without(RouterId stub, const Effect& effect);
+  // Whether the last two hold of a router.
+  bool is_bypassed(RouterId stub);
   std::size_t link_count(RouterId router) { return links_of(router).count; }
 
  private:
@@ -59,11 +62,13 @@ class Neighborhood {
     bool has_last_resorts = false;
   };
 
+  bool find_bypass(RouterId stub);
   const Links& links_of(RouterId router);
   std::optional<std::uint32_t> listed_cost(RouterId router, RouterId other);
 
   const Database& database_;
   absl::btree_map<RouterId, Links> links_;
+  absl::btree_map<RouterId, bool> bypassed_;  // While no entry of the last changes.
 };
 
 }  // namespace plantain
