@@ -98,25 +98,44 @@ void LinkState::note_no_news(AdvertKey key, AdvertVersion version, Adjacency& fr
 void LinkState::store(const Advert& advert, const Adjacency* from) {
   const AdvertKey key = advert.key();
   const AdvertVersion version = advert.version();
-  const Effect effect = Effect::of(advert, database());
+  Effect effect = Effect::of(advert, database());
   const bool is_news = effect.kind != Effect::Kind::kNone;
-  const bool can_wait = from != nullptr && !is_news;
   if (from != nullptr && is_news) check_on_accused(advert, *from);
   context_.shell.will_store(advert);
   context_.database.store(context_.shell.copy_to_keep(advert));
   context_.neighborhood.forget(key);
   tombstones_.note_stored(key);
   if (key.part == 0) note_release(advert);
-  // Half a link becomes news only where it meets the other half, so its own go to every neighbour at once.
-  const Urgency urgency = can_wait ? effect.urgency() : std::min(effect.urgency(), Urgency::kAtOnce);
+  effect.keeps_all_paths = effect.kind == Effect::Kind::kPlanned && has_upgraded_stub() && context_.neighborhood.keeps_all_paths(effect);
   for (const auto& [number, port] : ports_) {
-    const bool is_spared = from != nullptr && can_spare(*port, *from, effect);
-    if (is_spared) spared_.emplace_back(number, key);
-    port->on_stored(key, version, from, is_spared ? Urgency::kQuietly : urgency, can_wait);
+    // Half a link becomes news only where it meets the other half, so its own go to every neighbour at once.
+    from != nullptr ? pass_on(advert, effect, *from, *port)
+                    : port->on_stored(key, version, nullptr, std::min(effect.urgency(), Urgency::kAtOnce));
   }
   stored_.push_back(key);
   context_.shell.report(from != nullptr ? AdvertStored{key, version, from->settings().number}
                                         : AdvertStored{key, version, {}, &advert});
+}
+
+bool LinkState::has_upgraded_stub() {
+  return std::ranges::any_of(ports_, [&around = context_.neighborhood](const auto& entry) {
+    return around.is_bypassed(entry.second->neighbor()) && !around.is_legacy(entry.second->neighbor());
+  });
+}
+
+// Rule F6.
+void LinkState::pass_on(const Advert& advert, const Effect& effect, const Adjacency& from, Adjacency& port) {
+  Neighborhood& around = context_.neighborhood;
+  const Adjacency* source = &from;
+  Urgency urgency = effect.urgency();
+  if (can_spare(port, from, effect)) {
+    urgency = Urgency::kQuietly;
+  } else if (effect.kind == Effect::Kind::kPlanned && &port != &from) {
+    if (around.is_doubled(from.neighbor(), port.neighbor())) source = nullptr;  // It has not told this one.
+    if (port.is_trusted(next_beat_) && around.is_doubled(settings().id, port.neighbor())) urgency = Urgency::kAsBackup;
+  }
+  if (urgency != effect.urgency()) spared_.emplace_back(port.settings().number, advert.key());
+  port.on_stored(advert.key(), advert.version(), source, urgency, effect.kind == Effect::Kind::kNone);
 }
 
 bool LinkState::can_spare(const Adjacency& port, const Adjacency& from, const Effect& effect) {

@@ -79,6 +79,8 @@ class LinkState {
   void take_received(Adjacency& from);
   void note_no_news(AdvertKey key, AdvertVersion version, Adjacency& from) const;
   void store(const Advert& advert, const Adjacency* from);
+  bool has_upgraded_stub();
+  void pass_on(const Advert& advert, const Effect& effect, const Adjacency& from, Adjacency& port);
   bool can_spare(const Adjacency& port, const Adjacency& from, const Effect& effect);
   void measure_links(Instant now);
   void read_proofs(const Advert& part, Instant now);

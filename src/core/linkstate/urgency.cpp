@@ -1,6 +1,7 @@
 #include "core/linkstate/urgency.hpp"
 
 #include <algorithm>
+#include <tuple>
 
 #include "core/wire/port_labels.hpp"
 #include "core/wire/prefix_groups.hpp"
@@ -56,6 +57,7 @@ Effect Effect::of(const Advert& advert, const Database& database) {
     is = as_it_counts(key.origin, is, database);
     if (was == is) return;
     effect.kind = std::max(effect.kind, kind_of(was, is));
+    effect.is_all_good &= is && (!was || (is->cost <= was->cost && is->condition <= was->condition));
     effect.ends.insert(effect.ends.end(), {key.origin, (was ? was : is)->far_end.router});
   };
   const AdvertLinks before = held->links();
@@ -73,7 +75,9 @@ Urgency Effect::urgency() const {
 }
 
 void Neighborhood::forget(AdvertKey key) {
-  if (key.holds_links() && links_.erase(key.origin) != 0) bypassed_.clear();
+  if (!key.holds_links() || links_.erase(key.origin) == 0) return;
+  bypassed_.clear();
+  doubled_.clear();
 }
 
 const Neighborhood::Links& Neighborhood::links_of(RouterId router) {
@@ -105,9 +109,46 @@ bool Neighborhood::are_linked(RouterId a, RouterId b) { return listed_cost(a, b)
 bool Neighborhood::can_do_without(RouterId stub, const Effect& effect) {
   if (effect.ends.empty() || !is_bypassed(stub)) return false;
   const Links& links = links_of(stub);
-  return links.is_legacy && std::ranges::none_of(effect.ends, [&](RouterId end) {
+  return (links.is_legacy || effect.keeps_all_paths) && std::ranges::none_of(effect.ends, [&](RouterId end) {
            return end == stub || end == links.clean[0].far_end.router || end == links.clean[1].far_end.router;
          });
+}
+
+bool Neighborhood::keeps_all_paths(const Effect& effect) const {
+  if (effect.kind != Effect::Kind::kPlanned || effect.ends.size() != 2) return false;
+  Neighborhood afar(database_);  // This one would come to hold the whole network.
+  return std::ranges::any_of(effect.ends, [&](RouterId end) {
+    return afar.is_bypassed(end) && (effect.is_all_good || !afar.links_of(end).is_legacy);
+  });
+}
+
+bool Neighborhood::is_doubled(RouterId a, RouterId b) {
+  const auto [entry, is_new] = doubled_.try_emplace(std::minmax(a, b));
+  if (is_new) entry->second = find_double(a, b);
+  return entry->second;
+}
+
+bool Neighborhood::find_double(RouterId a, RouterId b) {
+  constexpr std::uint64_t kMuchNearer = 4;
+  constexpr std::uint64_t kUnlinked = UINT32_MAX;
+  const auto cost = [this](RouterId x, RouterId y) -> std::uint64_t {
+    return are_linked(x, y) ? listed_cost(x, y).value() + listed_cost(y, x).value() : kUnlinked;
+  };
+  const auto rank = [&](RouterId x, RouterId y) { return std::tuple(cost(x, y), std::min(x, y), std::max(x, y)); };
+  const std::uint64_t own = cost(a, b);
+  if (own == kUnlinked) return false;
+  const auto partners_of = [&](RouterId router) {
+    std::vector<RouterId> partners;
+    for (const AdvertLink& link : links_of(router).clean) {
+      if (kMuchNearer * link.cost <= own) partners.push_back(link.far_end.router);
+    }
+    std::erase_if(partners, [&](RouterId each) { return kMuchNearer * cost(router, each) > own || is_bypassed(each); });
+    return partners;
+  };
+  const std::vector<RouterId> beside_b = partners_of(b);
+  return std::ranges::any_of(partners_of(a), [&](RouterId x) {
+    return std::ranges::any_of(beside_b, [&](RouterId y) { return rank(x, y) < rank(a, b); });
+  });
 }
 
 bool Neighborhood::is_bypassed(RouterId stub) {

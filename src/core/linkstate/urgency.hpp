@@ -36,6 +36,8 @@ struct Effect {
   Urgency urgency() const;
 
   Kind kind = Kind::kNone;
+  bool is_all_good = true;
+  bool keeps_all_paths = false;  // See Neighborhood, which can tell once it is stored.
   absl::InlinedVector<RouterId, 4> ends;  // Of the links that change, if nothing else does.
 };
 
@@ -47,11 +49,17 @@ class Neighborhood {
   // The database stored this part.
   void forget(AdvertKey key);
   bool are_linked(RouterId a, RouterId b);
-  // Whether `stub` forwards as well without knowing of this: it keeps no paths, no
+  // Whether `stub` forwards as well without knowing of this: none of its paths breaks, no
   // default route crosses it, and its two ways out are linked.
   bool can_do_without(RouterId stub, const Effect& effect);
   // Whether the last two hold of a router.
   bool is_bypassed(RouterId stub);
+  // Whether a link that ranks before theirs runs beside it, between routers that are much nearer to each. News
+  // then gets from one to the other about as soon without their own.
+  bool is_doubled(RouterId a, RouterId b);
+  // Whether no router's paths can break: it is a planned change of a stub's link, and makes no legacy stub's dearer.
+  bool keeps_all_paths(const Effect& effect) const;
+  bool is_legacy(RouterId router) { return links_of(router).is_legacy; }
   std::size_t link_count(RouterId router) { return links_of(router).count; }
 
  private:
@@ -63,12 +71,15 @@ class Neighborhood {
   };
 
   bool find_bypass(RouterId stub);
+  bool find_double(RouterId a, RouterId b);
   const Links& links_of(RouterId router);
   std::optional<std::uint32_t> listed_cost(RouterId router, RouterId other);
 
   const Database& database_;
   absl::btree_map<RouterId, Links> links_;
-  absl::btree_map<RouterId, bool> bypassed_;  // While no entry of the last changes.
+  // Answers that hold while no entry of that changes.
+  absl::btree_map<RouterId, bool> bypassed_;
+  absl::btree_map<std::pair<RouterId, RouterId>, bool> doubled_;
 };
 
 }  // namespace plantain
