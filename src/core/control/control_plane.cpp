@@ -128,6 +128,9 @@ struct ControlPlane::Parts {
 
   bool doubts_bind_pairs() const { return doubts.binds_pairs() && !link_state.settings().fast_reroute; }
 
+  // It is worth a wake-up only if packets may be waiting for it.
+  Instant end_of_doubt() const { return doubts_bind_pairs() || doubts_cut_off ? doubts.next_wake() : kNever; }
+
   void keep_paths(bool may_plan, Instant now) {
     own_paths->advance({views.latest(), views.settled()}, doubts_bind_pairs() ? doubts.table() : nullptr,
                        now);
@@ -167,6 +170,7 @@ struct ControlPlane::Parts {
   RouteKeeper routes;
   FailureList failures;
   DoubtList doubts;
+  bool doubts_cut_off = false;  // Perhaps.
   PrefixKeeper prefixes;
   LimitKeeper limits{link_state.settings().id};
   StartWatch start;
@@ -253,7 +257,9 @@ void ControlPlane::advance(Instant now) {
   }
   parts.doubts.advance(now);
   const OrderedViews::Moves moves = parts.views.advance(settings().timers, parts.link_state.is_stub(), now);
-  parts.link_state.review_spared(parts.routes.follow(parts.views, moves, now), now);
+  const bool has_changed_reach = parts.routes.follow(parts.views, moves, now);
+  parts.link_state.review_spared(has_changed_reach, now);
+  parts.doubts_cut_off = parts.doubts.table() && (parts.doubts_cut_off || has_changed_reach);
   parts.routes.hope(parts.doubts.table() != nullptr);
   parts.prefixes.advance(parts.routes.table(),
                          parts.start.look(parts.link_state.ports(), *parts.routes.table(), now), now);
@@ -269,7 +275,7 @@ void ControlPlane::advance(Instant now) {
 Instant ControlPlane::next_wake() const {
   if (parts_->has_moves_to_report()) return {};
   return std::min({parts_->link_state.next_wake(), parts_->views.next_install(), parts_->prefixes.next_wake(),
-                   parts_->load.next_wake(), parts_->advisor.next_wake(), parts_->doubts.next_wake(),
+                   parts_->load.next_wake(), parts_->advisor.next_wake(), parts_->end_of_doubt(),
                    parts_->own_paths ? parts_->own_paths->next_wake() : kNever});
 }
 
