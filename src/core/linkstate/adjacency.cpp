@@ -14,8 +14,6 @@ constexpr std::size_t kAcknowledgeAtOnceBytes = 2500;
 // A status names only the last 64 datagrams, and one read of the socket can bring more.
 constexpr std::uint64_t kAcknowledgeEvery = 32;
 constexpr int kBeatsToAcknowledge = 2;
-// The beat socket of a router with more links has no room to spare for advertisements.
-constexpr std::size_t kMostLinksForQuietNews = 32;
 // Shares of a link's rate.
 constexpr double kFullestWithPrefixes = 0.85;
 constexpr double kLeastShareForPrefixes = 0.1;
@@ -466,7 +464,7 @@ void Adjacency::send_loads(Instant now) {
   using enum Flooder::Manner;
   Flooder& flooder = session_->flooder;
   const Flooder::Manner manner =
-      flooder.manner(context_.neighborhood.link_count(report_.neighbor) <= kMostLinksForQuietNews, now);
+      flooder.manner(context_.neighborhood.link_count(report_.neighbor), now);
   const Channel port =
       manner == kQuiet || flooder.avoids_control_port(now) ? Channel::kBeat : Channel::kControl;
   if (manner == kQuiet) session_->last_quiet_news = now;

@@ -43,6 +43,7 @@ constexpr int kSteadyFloods = 8;
 constexpr Duration kSteadyFloodGap = 60ms;
 // A beat socket holds all that every neighbour sends between two beats.
 constexpr std::size_t kMostQuietInFlight = 6;
+constexpr std::size_t kMostLinksForQuietNews = 32;
 // A third of the window, so that acknowledgements come before it closes.
 constexpr std::size_t kMostUnawaited = 16;
 // The neighbour's, to read it; ours, to read the answer; and one to spare.
@@ -366,10 +367,10 @@ bool Flooder::can_send(Instant now) const {
          in_flight_.size() < window() / kBytesPerDatagramInFlight && bytes_in_flight_ < window();
 }
 
-Flooder::Manner Flooder::manner(bool has_room_at_beat_port, Instant now) const {
-  if (urgency_ == Urgency::kPressing || !summary_due_.empty() || due_.size() > kMostQuietAdverts)
-    return Manner::kAwaited;
-  if (urgency_ >= Urgency::kQuietly) return has_room_at_beat_port ? Manner::kQuiet : Manner::kAwaited;
+Flooder::Manner Flooder::manner(std::size_t neighbors_links, Instant now) const {
+  const std::size_t most_adverts = kMostQuietAdverts * (neighbors_links <= kMostLinksForQuietNews / 4 ? 4 : 1);
+  if (urgency_ == Urgency::kPressing || !summary_due_.empty() || due_.size() > most_adverts) return Manner::kAwaited;
+  if (urgency_ >= Urgency::kQuietly) return neighbors_links <= kMostLinksForQuietNews ? Manner::kQuiet : Manner::kAwaited;
   return is_trusted(now) && in_flight_.size() < kMostUnawaited ? Manner::kWaking : Manner::kAwaited;
 }
 

@@ -62,7 +62,7 @@ class Flooder {
   // When they may go on, if only that keeps them waiting.
   Instant end_of_gap(Instant now) const;
   // For what there is to send.
-  Manner manner(bool has_room_at_beat_port, Instant now) const;
+  Manner manner(std::size_t neighbors_links, Instant now) const;
   // Whether the beat port is being tried, since the control port seems to be blocked (rule F8).
   bool avoids_control_port(Instant now) const { return now < avoids_control_port_until_; }
   std::size_t datagram_size(std::size_t capacity, Instant now) const;
