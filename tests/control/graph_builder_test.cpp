@@ -43,6 +43,14 @@ TEST_F(GrowingLine, ALateRouterWaitsUntilTheNewsStopsPouringIn) {
   EXPECT_EQ(routers_after_a_while(2), 300U);
 }
 
+TEST_F(GrowingLine, ALargeNetworksLastLinksWaitOnlyForALull) {
+  for (std::size_t routers = 100; routers <= 10'000; routers += 100) {
+    routers_after_another_hundred(1);
+    if (routers < 9000 || routers % 200 != 0) continue;
+    EXPECT_EQ(routers_after_a_while(1), routers);
+  }
+}
+
 Cost price_of(std::uint32_t far_cost, LinkCondition far_condition) {
   Database database;
   database.store(Advert({RouterId{1}, 0}, {}, {.links = {{PortNumber{1}, {RouterId{2}, PortNumber{1}}, 1}}}));

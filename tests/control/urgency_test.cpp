@@ -160,6 +160,88 @@ TEST_F(OverTrustedLinks, ALegacyRouterThatRoutesCrossIsWoken) {
   EXPECT_EQ(wake_ups[6], 1);
 }
 
+TEST_F(OverTrustedLinks, AmidSteadyFloodsALostFailureComesWithTheNextNews) {
+  start(Mode::kMultipath);
+  const auto flood = [&](std::size_t router) {
+    raise_cost(net, router);
+    net.run(30ms);
+  };
+  for (int round = 0; round < 100; ++round) flood(1 + round % 3);
+  net.run(100ms);
+  losses = 1;
+  const AdvertVersion before = net[4].version_of(0);
+  fail_link();
+  net.run(5ms);
+  ASSERT_EQ(net[4].version_of(0), before);
+  raise_cost(net, 3);
+  EXPECT_LE(time_to_hear(4), 3ms);
+}
+
+TEST_F(OverTrustedLinks, AmidSteadyFloodsNoBackupIsSentToARouterThatKeepsUp) {
+  start(Mode::kMultipath);
+  net[5].events.clear();
+  for (int round = 0; round < 300; ++round) {
+    raise_cost(net, round % 4);
+    net.run(13ms);
+  }
+  EXPECT_TRUE(net[5].seen<AdvertSent>().empty());
+}
+
+// Sites with the core routers 0 and 1, 2 and 3, and 4 and 5 stand in a line. The stub 6 is at the first, and
+// 7 at the last.
+class InTwoPlanes : public testing::Test {
+ protected:
+  InTwoPlanes() {
+    for (std::size_t core = 0; core < 6; ++core) net[core].settings.ports[0].cost = 1;
+    net[6].settings.mode = net[7].settings.mode = Mode::kMultipath;
+    net.start_all();
+    net.run(3s);
+    net.lose = [this](const Flight& flight) {
+      wake_ups[flight.to] += flight.channel == Channel::kControl;
+      return is_cut && flight.from + flight.to == 1;
+    };
+  }
+
+  FakeNetwork net{8,
+                  {{0, 1}, {2, 3}, {4, 5}, {0, 2}, {1, 3}, {2, 4}, {3, 5}, {6, 0}, {6, 1}, {7, 4}, {7, 5}}};
+  std::array<int, 8> wake_ups{};
+  bool is_cut = false;  // Between 0 and 1.
+};
+
+TEST_F(InTwoPlanes, APlannedChangeWakesEachFarRouterOnce) {
+  raise_cost(net, 0);
+  EXPECT_LE(
+      net.run_until([&] { return net[5].version_of(0) == net[0].version_of(0) && wake_ups[5] > 0; }, 1s),
+      5ms);
+  net.run(1s);
+  for (const std::size_t router : {4, 5, 7}) EXPECT_EQ(wake_ups[router], 1) << router;
+}
+
+TEST_F(InTwoPlanes, TheSecondPlaneStandsInForARouterThatHasStalled) {
+  net[2].paused = true;
+  const AdvertVersion before = net[5].version_of(0);
+  raise_cost(net, 0);
+  EXPECT_LE(net.run_until([&] { return net[5].version_of(0) > before; }, 1s), 7 * Timers{}.quiet_beat());
+}
+
+TEST_F(InTwoPlanes, OneStubsCostDoesNotWakeAnother) {
+  raise_cost(net, 6);
+  net.run(Timers{}.quiet_beat());
+  EXPECT_TRUE(net.databases_agree());
+  EXPECT_EQ(wake_ups[7], 0);
+}
+
+TEST_F(InTwoPlanes, TheWithdrawalOfASuspectLinkWakesNoFarRouter) {
+  is_cut = true;
+  net.run(500ms);
+  ASSERT_EQ(net[0].status(1), LinkStatus::kSuspect);
+  wake_ups = {};
+  net.run(2s);
+  EXPECT_EQ(net[0].status(1), LinkStatus::kDown);
+  EXPECT_TRUE(net.databases_agree());
+  EXPECT_EQ(wake_ups[4] + wake_ups[5] + wake_ups[7], 0);
+}
+
 // Router 0 is linked to 1, 2 and 3, which reach router 5 through 4.
 class FarFromARouter : public testing::Test {
  protected:

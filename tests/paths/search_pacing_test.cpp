@@ -62,6 +62,13 @@ class OnALongLadder : public testing::Test {
   }
 
   PairStatus far_status() const { return keeper_.table()->status(RouterId{kRouters}); }
+  Cost cost_to(int id) const {
+    return std::ranges::min(keeper_.table()->paths(RouterId(id)), {}, &PathInfo::cost).cost;
+  }
+  // From the next change on.
+  void set_cost_from(int id, Cost cost) {
+    healthy_.costs.set(healthy_.shape->edge_at({RouterId(id), PortNumber{3}}), cost);
+  }
 
  private:
   Graph healthy_;
@@ -81,6 +88,31 @@ TEST_F(OnALongLadder, PairsAreBackASecondAfterTheLastChangeAndPromptlyAfterTheNe
   run(1100ms);
   EXPECT_EQ(far_status(), PairStatus::kFound);
   fail_links_of({20, 33, 46});
+  run(150ms);
+  EXPECT_EQ(far_status(), PairStatus::kFound);
+}
+
+TEST_F(OnALongLadder, AChangeThatLastsIsReviewedAlthoughOthersKeepComing) {
+  // The best way to router 7 is then by the third row, which was too long to be planned.
+  for (const int id : {1, 2}) set_cost_from(id, 1000);
+  for (int change = 0; change < 100; ++change) {
+    fail_links_of({85 + change % 2});
+    run(200ms);
+  }
+  EXPECT_EQ(cost_to(7), 60U);
+}
+
+TEST_F(OnALongLadder, PairsProvenMissingAreNotSoughtAgainUntilAWayOpens) {
+  fail_links_of({40, 41});
+  run(2s);
+  int jobs = 0;
+  for (int change = 0; change < 20; ++change) {
+    fail_links_of({40, 41, 61 + change % 2});
+    jobs += run(200ms);
+  }
+  EXPECT_EQ(jobs, 0);
+  EXPECT_EQ(far_status(), PairStatus::kNoDisjointPaths);
+  fail_links_of({40});
   run(150ms);
   EXPECT_EQ(far_status(), PairStatus::kFound);
 }

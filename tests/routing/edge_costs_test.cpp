@@ -9,7 +9,7 @@ namespace {
 
 TEST(EdgeCosts, CopiesKeepTheirCostsAndKnowHowTheyDiffer) {
   std::mt19937 random(1);
-  for (const std::size_t size : {1, 255, 256, 257, 2000}) {
+  for (const std::size_t size : {1, 255, 256, 257, 2000, 5000}) {
     std::vector<Cost> model(size, 1);
     EdgeCosts costs(model);
     for (int round = 0; round < 50; ++round) {
@@ -36,6 +36,29 @@ TEST(EdgeCosts, CopiesKeepTheirCostsAndKnowHowTheyDiffer) {
       EXPECT_EQ(follower.differences_from(before), std::vector(changed.begin(), half));
     }
   }
+}
+
+TEST(PagedArray, AChangeCopiesOnePageAndItsUndoingSharesThatAgain) {
+  const EdgeCosts before(std::vector<Cost>(5000, 1));
+  EdgeCosts changed = before;
+  changed.set(4000, 2);
+  EXPECT_NE(&changed[4000], &before[4000]);
+  EXPECT_EQ(&changed[3000], &before[3000]);
+  EdgeCosts undone = changed;
+  undone.set(4000, 1);
+  undone.share_changes(changed, before);
+  EXPECT_EQ(&undone[4000], &before[4000]);
+  EXPECT_EQ(changed[4000], 2U);
+}
+
+TEST(PagedArray, GrowsWithoutTouchingItsCopies) {
+  EdgeCosts costs(3, 7);
+  const EdgeCosts before = costs;
+  costs.grow(5000, 7);
+  costs.set(1, 8);
+  costs.set(4999, 9);
+  EXPECT_EQ(before, EdgeCosts(3, 7));
+  EXPECT_EQ(costs.differences_from(EdgeCosts(5000, 7)), (std::vector<EdgeIndex>{1, 4999}));
 }
 
 }  // namespace

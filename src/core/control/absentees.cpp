@@ -86,7 +86,8 @@ void Absentees::expect(RouterId router, const Word& word) {
 std::vector<RouterId> Absentees::neighbors_of(RouterId router) const {
   std::vector<RouterId> neighbors;
   const Database::Adverts& parts = database_.adverts();
-  for (auto part = parts.lower_bound({router, 0}); part != parts.end() && part->first < AdvertKey{router, kLinkParts}; ++part) {
+  for (auto part = parts.lower_bound({router, 0});
+       part != parts.end() && part->first < AdvertKey{router, kLinkParts}; ++part) {
     for (const AdvertLink link : part->second.links()) neighbors.push_back(link.far_end.router);
     std::ranges::copy(restarting_in(part->second), std::back_inserter(neighbors));
   }

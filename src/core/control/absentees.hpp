@@ -27,7 +27,9 @@ class Absentees {
   std::vector<RouterId> expect_beyond(RouterId voucher, absl::FunctionRef<bool(RouterId)> is_new,
                                       Instant now);
 
-  bool expects(RouterId router) const { return raw(router) < is_expected_.size() && is_expected_[raw(router)]; }
+  bool expects(RouterId router) const {
+    return raw(router) < is_expected_.size() && is_expected_[raw(router)];
+  }
   bool can_reach(RouterId router) const { return router == self_ || reaches(*routes_, router); }
   // Those for which expects() may have changed since the last call.
   std::vector<RouterId> take_changed() { return std::exchange(changed_, {}); }

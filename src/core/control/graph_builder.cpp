@@ -274,7 +274,9 @@ bool GraphBuilder::is_catching_up(Instant now, double slowness) {
 }
 
 GraphPtr GraphBuilder::take_graph(Instant now, double slowness, Pace pace) {
-  const auto has_turn = [&] { return now >= lull_at_ || (reshapes_.allows(now) && !is_catching_up(now, slowness)); };
+  const auto has_turn = [&] {
+    return now >= lull_at_ || (reshapes_.allows(now) && !is_catching_up(now, slowness));
+  };
   if (needs_reshape_ && (pace == Pace::kAtOnce || (pace == Pace::kSpaced && has_turn()))) {
     reshape(now);
     const Duration usual = graph_.shape->node_count() * kReshapeGapPerRouter;

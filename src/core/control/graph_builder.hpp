@@ -59,7 +59,7 @@ class GraphBuilder {
   std::vector<Listing> listings_;                              // By edge.
   std::vector<bool> drained_;                                  // By node.
   absl::btree_map<RouterId, std::uint32_t> missing_features_;  // Of the routers that miss any.
-  std::array<int, 32> routers_missing_{};  // By feature.
+  std::array<int, 32> routers_missing_{};                      // By feature.
   absl::btree_map<AdvertKey, StatedLabels> labels_;            // Of the parts that have any.
   AlarmWatch alarms_;
   std::vector<EdgeIndex> missed_alarms_;

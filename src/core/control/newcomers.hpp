@@ -33,7 +33,9 @@ class Newcomers {
 
   using InTurn = absl::btree_set<std::pair<std::uint16_t, RouterId>>;
   const InTurn& incomplete() const { return incomplete_; }
-  bool is_incomplete(RouterId router) const { return raw(router) < stages_.size() && is_incomplete_[raw(router)]; }
+  bool is_incomplete(RouterId router) const {
+    return raw(router) < stages_.size() && is_incomplete_[raw(router)];
+  }
   void note(RouterId router, Progress progress, Instant now);
   // When some will count as whole, if nothing else happens.
   const absl::btree_map<RouterId, Instant>& deadlines() const { return deadlines_; }
@@ -44,8 +46,8 @@ class Newcomers {
 
   void set_turn(RouterId router, std::uint16_t turn);
 
-  std::vector<Stage> stages_;  // By router id,
-  std::vector<bool> is_incomplete_;  // like this
+  std::vector<Stage> stages_;         // By router id,
+  std::vector<bool> is_incomplete_;   // like this
   std::vector<std::uint16_t> turns_;  // and this.
   std::uint16_t turn_ = 0;
   bool is_turn_used_ = false;

@@ -142,7 +142,8 @@ bool OrderedViews::schedule(Pending& change, Instant after_others, Instant now, 
   change.next_step = change.learned + timers_.settling();
   change.next_install = kNever;
   const bool settles = now >= change.next_step || (!change.urgent && leads_to_cut_off(change));
-  const auto install = [&](const RoutedView& view, Instant earliest, Instant at, std::vector<EdgeIndex>& edges) {
+  const auto install = [&](const RoutedView& view, Instant earliest, Instant at,
+                           std::vector<EdgeIndex>& edges) {
     if (view.graph.costs[change.edge] == latest_->costs[change.edge]) return;
     if (settles || now >= earliest) return edges.push_back(change.edge);
     change.next_step = std::min(change.next_step, earliest);

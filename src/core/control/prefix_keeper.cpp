@@ -27,7 +27,8 @@ void PrefixKeeper::read(AdvertKey key, Instant now) {
   if (key.holds_prefixes()) return waiting_.push(key, part.version().sequence);
   if (key.part == 0) newcomers_.hear_of(key.origin);
   if (key.part == kAggregatesPart) generations_.read_aggregates(part);
-  if (key.part == kAggregatesPart && !part.item(AdvertItem::kAggregates).empty()) aggregators_.insert(key.origin);
+  if (key.part == kAggregatesPart && !part.item(AdvertItem::kAggregates).empty())
+    aggregators_.insert(key.origin);
   absentees_.read(part, now);
   if (absentees_.expects(key.origin)) vouchers_.push_back(key.origin);
   to_review_.insert(key.origin);
@@ -115,7 +116,9 @@ PrefixOwners::Standing PrefixKeeper::standing_of(RouterId owner) const {
   const Advert* first = database_.find({owner, 0});
   return {.groups = first != nullptr ? GroupStates::of(*first) : GroupStates{},
           .is_expected = absentees_.expects(owner),
-          .bounds = aggregators_.contains(owner) && generations_.is_changing(owner) ? generations_.aggregates_of(owner) : nullptr};
+          .bounds = aggregators_.contains(owner) && generations_.is_changing(owner)
+                        ? generations_.aggregates_of(owner)
+                        : nullptr};
 }
 
 // Of those with no aggregates the two earliest are enough, since one of them is not the packet's egress.

@@ -104,7 +104,8 @@ void RouteKeeper::hope(bool has_doubts) {
     DefaultRoute route = (*present_)[router];
     const DefaultRoute& steady = (*steady_)[router];
     const bool has_hope = route.distance < kLossyPenalty || (has_doubts && route.distance >= kSuspectPenalty);
-    if (has_hope && steady.port != PortNumber::kNone) route.distance = std::min(route.distance, steady.distance);
+    if (has_hope && steady.port != PortNumber::kNone)
+      route.distance = std::min(route.distance, steady.distance);
     return route;
   });
 }

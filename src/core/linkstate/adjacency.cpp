@@ -463,8 +463,7 @@ void Adjacency::send_control(Instant now) {
 void Adjacency::send_loads(Instant now) {
   using enum Flooder::Manner;
   Flooder& flooder = session_->flooder;
-  const Flooder::Manner manner =
-      flooder.manner(context_.neighborhood.link_count(report_.neighbor), now);
+  const Flooder::Manner manner = flooder.manner(context_.neighborhood.link_count(report_.neighbor), now);
   const Channel port =
       manner == kQuiet || flooder.avoids_control_port(now) ? Channel::kBeat : Channel::kControl;
   if (manner == kQuiet) session_->last_quiet_news = now;

@@ -155,7 +155,8 @@ void Flooder::on_stored(AdvertKey key, AdvertVersion version, Urgency urgency, b
   const std::size_t most_in_flight = due_.size() >= kQuietBatch ? kMostQuietInFlight : 1;
   if (urgency == Urgency::kQuietly && count_in_flight(Manner::kQuiet) >= most_in_flight)
     urgency = Urgency::kAtNextBeat;
-  // Rule F3. Amid other floods, a failure is repeated with the next, in place of a wait for its acknowledgement.
+  // Rule F3. Amid other floods, a failure is repeated with the next, in place of a wait for its
+  // acknowledgement.
   const bool is_repeated = urgency == Urgency::kPressing && key.holds_links() && has_steady_floods_;
   if (is_repeated) urgency = Urgency::kAtOnce;
   queue(key, version.sequence, urgency, is_refresh);
@@ -368,9 +369,12 @@ bool Flooder::can_send(Instant now) const {
 }
 
 Flooder::Manner Flooder::manner(std::size_t neighbors_links, Instant now) const {
-  const std::size_t most_adverts = kMostQuietAdverts * (neighbors_links <= kMostLinksForQuietNews / 4 ? 4 : 1);
-  if (urgency_ == Urgency::kPressing || !summary_due_.empty() || due_.size() > most_adverts) return Manner::kAwaited;
-  if (urgency_ >= Urgency::kQuietly) return neighbors_links <= kMostLinksForQuietNews ? Manner::kQuiet : Manner::kAwaited;
+  const std::size_t most_adverts =
+      kMostQuietAdverts * (neighbors_links <= kMostLinksForQuietNews / 4 ? 4 : 1);
+  if (urgency_ == Urgency::kPressing || !summary_due_.empty() || due_.size() > most_adverts)
+    return Manner::kAwaited;
+  if (urgency_ >= Urgency::kQuietly)
+    return neighbors_links <= kMostLinksForQuietNews ? Manner::kQuiet : Manner::kAwaited;
   return is_trusted(now) && in_flight_.size() < kMostUnawaited ? Manner::kWaking : Manner::kAwaited;
 }
 
@@ -450,7 +454,8 @@ void Flooder::sent(Load load, Manner manner, std::uint64_t counter, std::size_t 
   first_sent_ = std::min(first_sent_, now);
   if (manner != Manner::kQuiet) {
     unawaited_failures_ = std::exchange(failures_due_, {});
-    flooding_until_ = std::clamp(flooding_until_, now, now + 2 * kSteadyFloods * kSteadyFloodGap) + kSteadyFloodGap;
+    flooding_until_ =
+        std::clamp(flooding_until_, now, now + 2 * kSteadyFloods * kSteadyFloodGap) + kSteadyFloodGap;
   }
   // Copies of a table would fill a slow link.
   const bool is_table = bytes > kSmallDatagram && !load.summary && load.adverts.front().holds_prefixes();

@@ -106,7 +106,8 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
   context_.neighborhood.forget(key);
   tombstones_.note_stored(key);
   if (key.part == 0) note_release(advert);
-  effect.keeps_all_paths = effect.kind == Effect::Kind::kPlanned && has_upgraded_stub() && context_.neighborhood.keeps_all_paths(effect);
+  effect.keeps_all_paths = effect.kind == Effect::Kind::kPlanned && has_upgraded_stub() &&
+                           context_.neighborhood.keeps_all_paths(effect);
   for (const auto& [number, port] : ports_) {
     // Half a link becomes news only where it meets the other half, so its own go to every neighbour at once.
     from != nullptr ? pass_on(advert, effect, *from, *port)
@@ -132,7 +133,8 @@ void LinkState::pass_on(const Advert& advert, const Effect& effect, const Adjace
     urgency = Urgency::kQuietly;
   } else if (effect.kind == Effect::Kind::kPlanned && &port != &from) {
     if (around.is_doubled(from.neighbor(), port.neighbor())) source = nullptr;  // It has not told this one.
-    if (port.is_trusted(next_beat_) && around.is_doubled(settings().id, port.neighbor())) urgency = Urgency::kAsBackup;
+    if (port.is_trusted(next_beat_) && around.is_doubled(settings().id, port.neighbor()))
+      urgency = Urgency::kAsBackup;
   }
   if (urgency != effect.urgency()) spared_.emplace_back(port.settings().number, advert.key());
   port.on_stored(advert.key(), advert.version(), source, urgency, effect.kind == Effect::Kind::kNone);

@@ -100,7 +100,7 @@ class LinkState {
   absl::btree_set<PortNumber> in_service_;  // Advertised, or restarting since they were.
   absl::btree_set<PortNumber> short_links_;
   Instant next_measuring_{};
-  std::size_t unsettled_links_ = 0;         // Coming up, or up ahead of the prefixes.
+  std::size_t unsettled_links_ = 0;  // Coming up, or up ahead of the prefixes.
   absl::btree_set<RouterId> without_groups_;
   absl::btree_set<RouterId> with_several_parts_;
   std::vector<AdvertKey> stored_;

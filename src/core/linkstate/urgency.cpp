@@ -134,7 +134,9 @@ bool Neighborhood::find_double(RouterId a, RouterId b) {
   const auto cost = [this](RouterId x, RouterId y) -> std::uint64_t {
     return are_linked(x, y) ? listed_cost(x, y).value() + listed_cost(y, x).value() : kUnlinked;
   };
-  const auto rank = [&](RouterId x, RouterId y) { return std::tuple(cost(x, y), std::min(x, y), std::max(x, y)); };
+  const auto rank = [&](RouterId x, RouterId y) {
+    return std::tuple(cost(x, y), std::min(x, y), std::max(x, y));
+  };
   const std::uint64_t own = cost(a, b);
   if (own == kUnlinked) return false;
   const auto partners_of = [&](RouterId router) {
@@ -142,7 +144,8 @@ bool Neighborhood::find_double(RouterId a, RouterId b) {
     for (const AdvertLink& link : links_of(router).clean) {
       if (kMuchNearer * link.cost <= own) partners.push_back(link.far_end.router);
     }
-    std::erase_if(partners, [&](RouterId each) { return kMuchNearer * cost(router, each) > own || is_bypassed(each); });
+    std::erase_if(partners,
+                  [&](RouterId each) { return kMuchNearer * cost(router, each) > own || is_bypassed(each); });
     return partners;
   };
   const std::vector<RouterId> beside_b = partners_of(b);

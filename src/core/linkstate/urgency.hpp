@@ -37,7 +37,7 @@ struct Effect {
 
   Kind kind = Kind::kNone;
   bool is_all_good = true;
-  bool keeps_all_paths = false;  // See Neighborhood, which can tell once it is stored.
+  bool keeps_all_paths = false;           // See Neighborhood, which can tell once it is stored.
   absl::InlinedVector<RouterId, 4> ends;  // Of the links that change, if nothing else does.
 };
 
@@ -54,10 +54,11 @@ class Neighborhood {
   bool can_do_without(RouterId stub, const Effect& effect);
   // Whether the last two hold of a router.
   bool is_bypassed(RouterId stub);
-  // Whether a link that ranks before theirs runs beside it, between routers that are much nearer to each. News
-  // then gets from one to the other about as soon without their own.
+  // Whether a link that ranks before theirs runs beside it, between routers that are much nearer to each.
+  // News then gets from one to the other about as soon without their own.
   bool is_doubled(RouterId a, RouterId b);
-  // Whether no router's paths can break: it is a planned change of a stub's link, and makes no legacy stub's dearer.
+  // Whether no router's paths can break: it is a planned change of a stub's link, and makes no legacy stub's
+  // dearer.
   bool keeps_all_paths(const Effect& effect) const;
   bool is_legacy(RouterId router) { return links_of(router).is_legacy; }
   std::size_t link_count(RouterId router) { return links_of(router).count; }

@@ -43,7 +43,8 @@ GraphPtr Renumbering::apply(const Graph& before, const Graph& after) const {
   return std::make_shared<const Graph>(std::move(graph));
 }
 
-GraphPtr Renumbering::apply_beside(const Graph& before, const Graph& twin, const Graph& renumbered_twin) const {
+GraphPtr Renumbering::apply_beside(const Graph& before, const Graph& twin,
+                                   const Graph& renumbered_twin) const {
   auto graph = std::make_shared<Graph>(renumbered_twin);
   for (const EdgeIndex edge : edges_with_other_cost(twin, before)) {
     if (edges_[edge] != kNoEdge) graph->costs.set(edges_[edge], before.costs[edge]);

@@ -24,7 +24,8 @@ class Renumbering {
   void apply(EdgePath& path) const;
   // `before` in the shape of `after`. New links are down, and new routers have their mode in `after`.
   GraphPtr apply(const Graph& before, const Graph& after) const;
-  // Much quicker, for a graph that is nearly `twin`, which became `renumbered_twin`. It gets that one's modes.
+  // Much quicker, for a graph that is nearly `twin`, which became `renumbered_twin`. It gets that one's
+  // modes.
   GraphPtr apply_beside(const Graph& before, const Graph& twin, const Graph& renumbered_twin) const;
 
  private:

@@ -1,10 +1,13 @@
 // Decides what to search for and when. Missing pairs are searched in rounds, soon after a change.
-// Whole plans are reviewed only once a change has lasted or the topology is quiet, and then only those that it could improve.
+// Whole plans are reviewed only once a change has lasted or the topology is quiet, and then only those that
+// it could improve.
 #include "core/paths/path_keeper.hpp"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <algorithm>
 #include <deque>
-#include <map>
 
 #include "core/paths/drift.hpp"
 #include "core/paths/path_store.hpp"
@@ -149,14 +152,20 @@ struct PathKeeper::State {
   bool expire_proofs() {
     if (clock < end_of_proofs()) return false;
     proven.absorb(store.latest(), clock - kProofLifetime);
-    return !std::exchange(refuted, {}).empty();
+    const bool had_proofs = !std::exchange(refuted, {}).empty();
+    if (proven.since() == kNever) refuted = refuted_on_latest;
+    return had_proofs;
   }
 
   void note_proofs(const Job& job) {
-    const Graph& base = *proven.base();
-    if (job.graph->shape != base.shape || job.graph->costs != base.costs || !have_same_modes(*job.graph, base)) return;
+    const Graph& latest = *store.latest();
+    if (job.graph->shape != latest.shape || job.graph->costs != latest.costs ||
+        !have_same_modes(*job.graph, latest))
+      return;
     for (const EgressPlan& result : job.plans) {
-      if (is_refuted(result.plan.status)) refuted.insert(result.egress);
+      if (!is_refuted(result.plan.status)) continue;
+      refuted_on_latest.insert(result.egress);
+      if (proven.since() == kNever) refuted.insert(result.egress);
     }
   }
 
@@ -197,7 +206,8 @@ struct PathKeeper::State {
     reviews_paid_until = clock;
     const GraphPtr before = std::exchange(has_new_settings, false) ? nullptr : reviewed.base();
     reviewed.absorb(store.latest(), is_quiet ? clock : clock - kLastingChange / 2);
-    for (const RouterId egress : store.improvable(before.get(), *reviewed.base())) review_tasks.push_back({egress});
+    for (const RouterId egress : store.improvable(before.get(), *reviewed.base()))
+      review_tasks.push_back({egress});
   }
 
   std::unique_ptr<Job> make_job(PlanScope scope) {
@@ -235,9 +245,10 @@ struct PathKeeper::State {
   Instant round_at = kNever;
   Instant paid_until;  // For the rounds since the last quiet.
   std::deque<Task> pair_tasks;
-  std::map<RouterId, std::uint64_t> effort_spent;  // On the latest graph.
+  absl::btree_map<RouterId, std::uint64_t> effort_spent;  // On the latest graph.
   Drift proven;
-  std::set<RouterId> refuted;  // They have no pair in that base.
+  absl::btree_set<RouterId> refuted;  // They have no pair in that base.
+  absl::btree_set<RouterId> refuted_on_latest;
 
   Instant quiet_at = kNever;
   Instant reviews_paid_until;
@@ -272,6 +283,7 @@ void PathKeeper::retarget(GraphPtr latest, GraphPtr settled, Instant now) {
   }
   if (state.follow(*before, *latest)) {
     state.effort_spent.clear();
+    state.refuted_on_latest.clear();
     state.quiet_at = now + kReviewAfterQuiet;
   }
   state.store.retarget({std::move(latest), std::move(settled)});
@@ -287,7 +299,8 @@ Instant PathKeeper::next_job() const {
   const State& state = *state_;
   if (state.job_is_out) return kNever;
   if (!state.pair_tasks.empty() || !state.review_tasks.empty()) return state.clock;
-  return std::max(state.held_until, std::min({state.round_at, state.review_at(), state.refuted.empty() ? kNever : state.end_of_proofs()}));
+  return std::max(state.held_until, std::min({state.round_at, state.review_at(),
+                                              state.refuted.empty() ? kNever : state.end_of_proofs()}));
 }
 
 std::unique_ptr<PlanJob> PathKeeper::take_job(Instant now) {

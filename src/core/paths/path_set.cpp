@@ -129,7 +129,8 @@ bool PathSet::overlap(std::uint8_t earlier, std::uint8_t later, const GraphShape
   PLANTAIN_INVARIANT(earlier < later && later < kMaxHeld);
   Held& path = held_[earlier];
   const std::uint16_t bit = 1U << later;
-  if ((path.compared & bit) == 0 && share_link(shape, path.edges, held_[later].edges)) path.overlapping |= bit;
+  if ((path.compared & bit) == 0 && share_link(shape, path.edges, held_[later].edges))
+    path.overlapping |= bit;
   path.compared |= bit;
   return (path.overlapping & bit) != 0;
 }
@@ -149,8 +150,7 @@ PathSet::Pair PathSet::best_pair(const Indexes& candidates, const GraphShape& sh
   for (const auto* a = candidates.begin(); a != candidates.end(); ++a) {
     for (const auto* b = a + 1; b != candidates.end(); ++b) {
       const bool is_cheaper = rank(*a) + rank(*b) < best;
-      if ((!is_cheaper && pair.shared_risks == 0) || overlap(*a, *b, shape))
-        continue;
+      if ((!is_cheaper && pair.shared_risks == 0) || overlap(*a, *b, shape)) continue;
       const std::size_t shared = risks.empty() ? 0 : in_both(risks_of(*a), risks_of(*b)).size();
       if (!pair.paths.empty() && shared >= pair.shared_risks + (is_cheaper ? 1 : 0)) continue;
       best = rank(*a) + rank(*b);

@@ -115,7 +115,8 @@ void PathStore::follow_costs(const Views& before) {
   for (const EdgeIndex edge : changed[kLatest]) mark_users_stale({&edge, 1}, stays_out(kSettled, edge));
   for (const EdgeIndex edge : changed[kSettled]) {
     // A failure struck its paths out when it was heard.
-    if (has_flipped(kSettled, edge) && is_clean(after[kLatest]->costs[edge])) mark_users_stale({&edge, 1}, false);
+    if (has_flipped(kSettled, edge) && is_clean(after[kLatest]->costs[edge]))
+      mark_users_stale({&edge, 1}, false);
   }
   // Whether a pair is worth a search depends on the links at its two ends, used or not.
   const GraphShape& shape = *latest()->shape;
@@ -221,7 +222,8 @@ std::vector<RouterId> PathStore::improvable(const Graph* planned_on, const Graph
   }
   // Their costs are known only in the latest graph. Where that is dearer, they err on the safe side.
   for (const EdgeIndex edge : edges_with_other_cost(graph, *latest())) {
-    if (latest()->costs[edge] < graph.costs[edge]) for_each_user(edge, [&](RouterId id) { touched[raw(id)] = true; });
+    if (latest()->costs[edge] < graph.costs[edge])
+      for_each_user(edge, [&](RouterId id) { touched[raw(id)] = true; });
   }
   const std::vector<Cost> new_costs = costs_by_way_of(graph, *source, cheaper);
   // Any change, however far away, may have opened a way round a risk group.
@@ -316,7 +318,9 @@ void PathStore::publish() {
   std::sort(stale_.begin(), stale_.end());
   std::vector<PathTable::Change> changes;
   changes.reserve(stale_.size());
-  const auto ahead = [this](std::size_t place) { return place < stale_.size() ? find(stale_[place]) : nullptr; };
+  const auto ahead = [this](std::size_t place) {
+    return place < stale_.size() ? find(stale_[place]) : nullptr;
+  };
   for (std::size_t place = 0; place < stale_.size(); ++place) {
     // A router that has just woken has none of this in its caches.
     if (const Egress* later = ahead(place + 3)) later->paths.prefetch(PathSet::Depth::kItself);

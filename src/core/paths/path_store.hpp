@@ -71,7 +71,7 @@ class PathStore {
   EdgeUsers users_;
   std::size_t retargets_ = 0;
   std::vector<RouterId> stale_;
-  std::vector<bool> is_stale_;  // By router id, like the next.
+  std::vector<bool> is_stale_;    // By router id, like the next.
   std::vector<bool> is_content_;  // It uses a pair that shares no risk group.
   std::set<RouterId> lacking_pair_;
   std::shared_ptr<const PathTable> table_;

@@ -14,7 +14,8 @@ constexpr std::size_t kFewChanges = 16;
 
 std::uint64_t bloom_bits(EdgeIndex edge) {
   const std::uint64_t hash = edge * 0x9E37'79B9'7F4A'7C15;
-  return std::uint64_t{1} << edge % 64 | std::uint64_t{1} << (hash >> 58U) | std::uint64_t{1} << (hash >> 52U) % 64;
+  return std::uint64_t{1} << edge % 64 | std::uint64_t{1} << (hash >> 58U) |
+         std::uint64_t{1} << (hash >> 52U) % 64;
 }
 
 std::uint64_t bloom(EdgeSpan edges) {
@@ -87,7 +88,7 @@ void StretchBook::judge_new(const Views& views, const Graph* carried_in) {
 }
 
 std::vector<StretchBook::Flip> StretchBook::follow(const Views& before, const Views& after,
-                                                 const ViewChanges& changed) {
+                                                   const ViewChanges& changed) {
   if (!floor_) return {};
   const std::vector<Id> ids = held();
   follow_floor(ids, after, changed);
@@ -169,7 +170,8 @@ void StretchBook::judge(Id id, Layer layer, const Graph& graph) {
       node = graph.shape->edges()[edge].to;
     }
   }
-  if (layer != kFloor && verdict.is_carried() != was_carried) flipped_.emplace_back(id, static_cast<View>(layer));
+  if (layer != kFloor && verdict.is_carried() != was_carried)
+    flipped_.emplace_back(id, static_cast<View>(layer));
 }
 
 void StretchBook::follow_layer(std::span<const Id> ids, Layer layer, const Graph& before, const Graph& after,
@@ -180,8 +182,9 @@ void StretchBook::follow_layer(std::span<const Id> ids, Layer layer, const Graph
   for (std::size_t index = 0; changed.size() <= kFewChanges && index < changed.size(); ++index)
     few.push_back(bloom_bits(changed[index]));
   const auto may_be_touched = [&, any = bloom(changed)](std::uint64_t watched) {
-    return (watched & any) != 0 &&
-           (few.empty() || std::ranges::any_of(few, [&](std::uint64_t bits) { return (watched & bits) == bits; }));
+    return (watched & any) != 0 && (few.empty() || std::ranges::any_of(few, [&](std::uint64_t bits) {
+                                      return (watched & bits) == bits;
+                                    }));
   };
   const auto any_changed = [&](EdgeSpan edges) {
     return std::any_of(edges.begin(), edges.end(),
@@ -191,8 +194,7 @@ void StretchBook::follow_layer(std::span<const Id> ids, Layer layer, const Graph
   for (const Id id : ids) {
     const SweepVerdict& verdict = verdicts_[layer][id];
     const Stretch& stretch = stretches_[id];
-    if (may_be_touched(verdict.watched) &&
-        (any_changed(stretch.edges) || any_changed(stretch.rivals))) {
+    if (may_be_touched(verdict.watched) && (any_changed(stretch.edges) || any_changed(stretch.rivals))) {
       judge(id, layer, after);
     } else if (verdict.is_carried() && !is_firm(id, layer)) {
       exposed.push_back(id);

@@ -98,7 +98,8 @@ using GraphPtr = std::shared_ptr<const Graph>;
 // Comparing the vectors would go byte by byte.
 inline bool have_same_modes(const Graph& a, const Graph& b) {
   return a.modes.size() == b.modes.size() &&
-         (&a == &b || a.modes.empty() || std::memcmp(a.modes.data(), b.modes.data(), a.modes.size() * sizeof(Mode)) == 0);
+         (&a == &b || a.modes.empty() ||
+          std::memcmp(a.modes.data(), b.modes.data(), a.modes.size() * sizeof(Mode)) == 0);
 }
 
 // In order. The graphs share one shape.

@@ -1,6 +1,6 @@
-// An array whose copies share all that they have in common. A copy takes constant time, and a change to it, or
-// finding how two differ, little more than a page for each place that changed. Only what no other copy holds is
-// ever written to, so different threads may use different copies.
+// An array whose copies share all that they have in common. A copy takes constant time, and a change to it,
+// or finding how two differ, little more than a page for each place that changed. Only what no other copy
+// holds is ever written to, so different threads may use different copies.
 #pragma once
 
 #include <algorithm>
@@ -56,7 +56,8 @@ class PagedArray {
   void share_changes(const PagedArray& before, const PagedArray& other) {
     for (std::size_t page = 0; page * kPageSize < size_; ++page) {
       const T* ours = pages_[page];
-      if (ours != before.pages_[page] && std::equal(ours, ours + kPageSize, other.pages_[page])) take_page(page, other);
+      if (ours != before.pages_[page] && std::equal(ours, ours + kPageSize, other.pages_[page]))
+        take_page(page, other);
     }
   }
   // `indexes` are in order.
@@ -65,7 +66,8 @@ class PagedArray {
       const std::size_t number = *index / kPageSize;
       Page page;
       std::copy_n(pages_[number], kPageSize, page.begin());
-      for (; index != indexes.end() && *index / kPageSize == number; ++index) page[*index % kPageSize] = other[*index];
+      for (; index != indexes.end() && *index / kPageSize == number; ++index)
+        page[*index % kPageSize] = other[*index];
       if (std::equal(page.begin(), page.end(), other.pages_[number])) {
         take_page(number, other);
       } else {
@@ -86,7 +88,9 @@ class PagedArray {
     return indexes;
   }
 
-  bool operator==(const PagedArray& other) const { return size_ == other.size_ && differences_from(other).empty(); }
+  bool operator==(const PagedArray& other) const {
+    return size_ == other.size_ && differences_from(other).empty();
+  }
 
  private:
   // Pages are owned by chapters, so that a change need not count a reference to every page.

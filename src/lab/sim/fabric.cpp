@@ -68,8 +68,8 @@ void Fabric::sleep(RouterIndex router, Thread thread, Instant timer, Instant bus
 
 void Fabric::wake(RouterIndex router, Thread thread, Instant at) {
   in_order([this, router, thread, at] {
-  const Sleeper& sleeper = machines_[router].threads[raw(thread)];
-  agenda_.bring_forward(actor(router, thread), std::max(at + sleeper.latency, sleeper.held_until));
+    const Sleeper& sleeper = machines_[router].threads[raw(thread)];
+    agenda_.bring_forward(actor(router, thread), std::max(at + sleeper.latency, sleeper.held_until));
   });
 }
 
@@ -119,10 +119,13 @@ void Fabric::transmit(RouterIndex from, PortNumber port, Channel channel, ByteVi
   const Fibre& fibre = machines_[from].fibres[raw(port) - 1];
   const Fate fate = fibre.link->carry(channel, bytes.size(), now_, random());
   if (Lane::current == nullptr) return seal_fate(fibre, channel, bytes, fate, departure);
-  in_order([=, this, copy = Bytes(bytes.begin(), bytes.end())] { seal_fate(fibre, channel, copy, fate, departure); });
+  in_order([=, this, copy = Bytes(bytes.begin(), bytes.end())] {
+    seal_fate(fibre, channel, copy, fate, departure);
+  });
 }
 
-void Fabric::seal_fate(const Fibre& fibre, Channel channel, ByteView bytes, const Fate& fate, Instant departure) {
+void Fabric::seal_fate(const Fibre& fibre, Channel channel, ByteView bytes, const Fate& fate,
+                       Instant departure) {
   const auto tag = load<std::uint64_t>(&bytes[bytes.size() - kTagSize]);
   fingerprint_ = scramble(fingerprint_ ^ tag) + departure.time_since_epoch().count();
   bytes_sent_[raw(channel)] += bytes.size();

@@ -29,7 +29,7 @@ struct Hosts {
   bool encrypt = false;
 
   std::size_t least_routers_for_ticks = 1000;  // See lane.hpp.
-  unsigned threads = 0;  // For such a network. 0: one for each core.
+  unsigned threads = 0;                        // For such a network. 0: one for each core.
 };
 
 // Of an ordinary wake-up. Longer stalls are events of the scenario.

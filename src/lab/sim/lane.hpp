@@ -1,6 +1,6 @@
-// In a large network, all routers that are due within one tick take their turns at its end, side by side. Each
-// runs in a lane, which gives it draws of its own and holds back whatever it does to the others. The lanes are
-// then emptied in order, so a run does not depend on how many cores it has.
+// In a large network, all routers that are due within one tick take their turns at its end, side by side.
+// Each runs in a lane, which gives it draws of its own and holds back whatever it does to the others. The
+// lanes are then emptied in order, so a run does not depend on how many cores it has.
 #pragma once
 
 #include <functional>

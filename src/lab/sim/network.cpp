@@ -58,8 +58,8 @@ Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log
                     diary_,
                     [this](RouterIndex router) { return settings_of(router); },
                     scenario.trail_rule},
- has_ticks_(scenario.modes.size() >= hosts.least_routers_for_ticks),
- threads_(hosts.threads != 0 ? hosts.threads : usable_cores()) {
+      has_ticks_(scenario.modes.size() >= hosts.least_routers_for_ticks),
+      threads_(hosts.threads != 0 ? hosts.threads : usable_cores()) {
   if (log != nullptr) threads_ = 1;
   std::vector<AdvertTracing> tracing(scenario.modes.size(), scenario.modes.size() <= kMostRoutersFullyTraced
                                                                 ? AdvertTracing::kStored

@@ -140,21 +140,27 @@ void Process::report(const LinkStateEvent& event) {
   storage_.control_logs.back().record(event, fabric_.now());
   surroundings_.diary.note(fabric_.now(), router_, event);
   if (const auto* change = std::get_if<LinkChanged>(&event)) {
-    in_order([this, change = *change] { surroundings_.troubled_ports.note({router_id(router_), change.port}, change, fabric_.now()); });
+    in_order([this, change = *change] {
+      surroundings_.troubled_ports.note({router_id(router_), change.port}, change, fabric_.now());
+    });
   }
 }
 
 Advert Process::copy_to_keep(const Advert& advert) {
   Originals& originals = surroundings_.originals;
   const std::uint32_t key = KeyRange::number_of(advert.key());
-  if (advert.key().origin == router_id(router_)) in_order([&originals, key, advert] { originals.insert_or_assign(key, advert); });
+  if (advert.key().origin == router_id(router_))
+    in_order([&originals, key, advert] { originals.insert_or_assign(key, advert); });
   const auto original = originals.find(key);
-  const bool is_shared = original != originals.end() && std::ranges::equal(original->second.bytes(), advert.bytes());
+  const bool is_shared =
+      original != originals.end() && std::ranges::equal(original->second.bytes(), advert.bytes());
   return is_shared ? original->second : advert;
 }
 
 void Process::deliver(ByteView ip_packet) {
-  in_order([this, packet = Bytes(ip_packet.begin(), ip_packet.end())] { surroundings_.customers.receive(router_, packet); });
+  in_order([this, packet = Bytes(ip_packet.begin(), ip_packet.end())] {
+    surroundings_.customers.receive(router_, packet);
+  });
 }
 
 void Process::publish(std::shared_ptr<const ForwardingTable> table) {

@@ -25,7 +25,8 @@ void RouteWatch::note_installed(std::shared_ptr<const ForwardingTable> table, In
   if (!table_->recent_costs || table_->recent_costs->latest == latest_) return;
   const GraphPtr before = std::exchange(latest_, table_->recent_costs->latest);
   if (!before || before->shape != latest_->shape) return past_.clear();
-  for (const EdgeIndex edge : edges_with_other_cost(*before, *latest_)) past_.push_back({edge, before->costs[edge], now});
+  for (const EdgeIndex edge : edges_with_other_cost(*before, *latest_))
+    past_.push_back({edge, before->costs[edge], now});
 }
 
 // If a route by this port is the shortest in any mixture of recent costs, then at the lowest costs it is no
