@@ -84,8 +84,9 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
   if (!node && needs_reshape_) return;
   const Advert& advert = *database_.find(key);
   if (node) {
-    list(*node, advert, now);
-    reprice(*node);
+    std::vector<EdgeIndex> relisted;
+    list(*node, advert, now, &relisted);
+    for (const EdgeIndex edge : relisted) reprice_link(edge);
     needs_reshape_ |= advert.is_retired();
   }
   for (const AdvertLink link : advert.links()) {
@@ -139,7 +140,7 @@ void GraphBuilder::read_features(const Advert& first_part) {
   }
   if (std::exchange(graph_.features, common) == common) return;
   changed_ = true;
-  for (std::size_t node = 0; node < graph_.shape->node_count(); ++node) reprice(node);
+  for (EdgeIndex edge = 0; edge < listings_.size(); ++edge) reprice_link(edge);
 }
 
 std::vector<RouterId> GraphBuilder::routers_without(std::uint32_t feature) const {
@@ -150,7 +151,8 @@ std::vector<RouterId> GraphBuilder::routers_without(std::uint32_t feature) const
   return routers;
 }
 
-void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now) {
+void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now, std::vector<EdgeIndex>* relisted) {
+  const bool was_drained = drained_[node];
   const AdvertKey key = advert.key();
   const GraphShape& shape = *graph_.shape;
   if (key.part == 0) {
@@ -176,18 +178,17 @@ void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now) {
       changed_ = true;
     }
     watch_alarm(edge, next, now);
+    if (relisted != nullptr && (listings_[edge] != next || drained_[node] != was_drained))
+      relisted->push_back(edge);
     listings_[edge] = next;
   }
 }
 
-void GraphBuilder::reprice(NodeIndex node) {
-  const GraphShape& shape = *graph_.shape;
-  for (EdgeIndex out = shape.first_edge(node); out < shape.end_edge(node); ++out) {
-    for (const EdgeIndex edge : {out, shape.edges()[out].reverse}) {
-      const Cost cost = price(edge);
-      changed_ = changed_ || graph_.costs[edge] != cost;
-      graph_.costs.set(edge, cost);
-    }
+void GraphBuilder::reprice_link(EdgeIndex out) {
+  for (const EdgeIndex edge : {out, graph_.shape->edges()[out].reverse}) {
+    const Cost cost = price(edge);
+    changed_ = changed_ || graph_.costs[edge] != cost;
+    graph_.costs.set(edge, cost);
   }
 }
 

@@ -42,12 +42,15 @@ class GraphBuilder {
     LinkCondition condition{};
     std::uint8_t alarms = 0;
     bool standby = false;
+
+    bool operator==(const Listing&) const = default;
   };
 
-  void list(NodeIndex node, const Advert& advert, Instant now);
+  // Appends the edges whose price may have changed to `relisted`.
+  void list(NodeIndex node, const Advert& advert, Instant now, std::vector<EdgeIndex>* relisted = nullptr);
   void watch_alarm(EdgeIndex edge, const Listing& next, Instant now);
   Cost price(EdgeIndex edge) const;
-  void reprice(NodeIndex node);
+  void reprice_link(EdgeIndex out);
   void read_features(const Advert& first_part);
   StatedLabels all_labels() const;
   void reshape(Instant now);

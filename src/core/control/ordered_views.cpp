@@ -19,6 +19,8 @@ constexpr auto kShareByHops = [] {
   return shares;
 }();
 
+constexpr std::size_t kManyPending = 8;
+
 }  // namespace
 
 OrderedViews::RoutedView::RoutedView(Graph view, RouterId self)
@@ -141,7 +143,8 @@ bool OrderedViews::schedule(Pending& change, Instant after_others, Instant now, 
   if (now < change.next_step && !follows_others) return false;
   change.next_step = change.learned + timers_.settling();
   change.next_install = kNever;
-  const bool settles = now >= change.next_step || (!change.urgent && leads_to_cut_off(change));
+  const bool settles =
+      now >= std::max(change.next_step, may_settle_at_) || (!change.urgent && leads_to_cut_off(change));
   const auto install = [&](const RoutedView& view, Instant earliest, Instant at,
                            std::vector<EdgeIndex>& edges) {
     if (view.graph.costs[change.edge] == latest_->costs[change.edge]) return;
@@ -193,6 +196,9 @@ OrderedViews::Due OrderedViews::take_due(Instant now) {
     }
   }
   pending_.erase(kept, pending_.end());
+  if (!settled.empty() && now >= may_settle_at_ && pending_.size() > kManyPending)
+    may_settle_at_ = now + timers_.quiet_beat();
+  next_settling_ = std::max(next_settling_, may_settle_at_);
   if (pending_.size() < pending_.capacity() / 4) pending_.shrink_to_fit();
   if (pending_.empty()) {
     settled_ = latest_;

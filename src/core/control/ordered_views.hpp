@@ -97,6 +97,7 @@ class OrderedViews {
   bool reshaped_ = true;
   Instant next_install_ = kNever;
   Instant next_settling_ = kNever;
+  Instant may_settle_at_{};  // Under churn, changes settle in batches.
   bool has_news_ = false;
 };
 

@@ -125,7 +125,7 @@ struct PathKeeper::State {
   }
 
   void schedule_round(Duration delay = kPairDelay) {
-    const std::set<RouterId>& lacking = store.lacking_pair();
+    const absl::btree_set<RouterId>& lacking = store.lacking_pair();
     if (std::none_of(lacking.begin(), lacking.end(), [this](RouterId id) { return next_effort(id) != 0; })) {
       round_at = kNever;
     } else if (round_at == kNever) {

@@ -57,10 +57,6 @@ void PathSet::drop_idle_spares(StretchBook& stretches) {
   for (Held& path : held_) path.is_idle = path.slot == kNoPath;
 }
 
-bool PathSet::has_spares() const {
-  return std::any_of(held_.begin(), held_.end(), [](const Held& path) { return path.is_spare; });
-}
-
 void PathSet::split_again(PathContext& context) {
   for (Held& path : held_) path.split_and_encode(context);
   edited_ = needs_choice_ = true;
@@ -223,6 +219,7 @@ void PathSet::appraise(const PathSettings& settings) {
     longest = std::max(longest, path.cost);
     ++planned;
   }
+  has_spares_ = planned < held_.size();
   if (planned == 0 || longest == kUnusable) {
     cost_to_beat_ = kUnusable;
   } else {

@@ -22,7 +22,7 @@ class PathSet {
   void add_spares(std::span<const EdgePath> paths, PathContext& context);
   // Drops the spares that have carried nothing since the last call, unless a pair is still wanted.
   void drop_idle_spares(StretchBook& stretches);
-  bool has_spares() const;
+  bool has_spares() const { return has_spares_; }
   // Follows a change of some router's mode.
   void split_again(PathContext& context);
   void follow_risk_groups() { needs_choice_ = true; }
@@ -90,6 +90,7 @@ class PathSet {
   bool expects_pair_ = false;
   bool uses_pair_ = false;
   bool is_content_ = false;
+  bool has_spares_ = false;
   bool needs_choice_ = true;  // The paths held have changed since choose().
   bool has_new_settings_ = false;
   bool edited_ = false;  // A path that carried flows was dropped or got another ID.

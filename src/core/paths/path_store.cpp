@@ -132,7 +132,7 @@ void PathStore::follow_modes(const Views& before) {
   const Graph& settled = *context_.views[kSettled];
   if (have_same_modes(*before[kLatest], graph) && have_same_modes(*before[kSettled], settled)) return;
   context_.modes_differ = !have_same_modes(graph, settled);
-  std::set<RouterId> affected;
+  absl::btree_set<RouterId> affected;
   for (std::size_t node = 0; node < graph.modes.size(); ++node) {
     if (before[kLatest]->modes[node] == graph.modes[node] &&
         before[kSettled]->modes[node] == settled.modes[node]) {

@@ -2,8 +2,9 @@
 // searches. A change costs time only for the egresses whose paths it touches. Control thread only.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "core/paths/path_planner.hpp"
@@ -32,7 +33,7 @@ class PathStore {
   const std::shared_ptr<const PathTable>& table() const { return table_; }
   // The egresses that lack a pair which a search might find, or whose pair shares more risk groups than
   // the last search's did.
-  const std::set<RouterId>& lacking_pair() const { return lacking_pair_; }
+  const absl::btree_set<RouterId>& lacking_pair() const { return lacking_pair_; }
   // The egresses whose paths a plan on `graph` could improve, if all were planned on `planned_on`, or never.
   // `graph` has the latest shape and modes.
   std::vector<RouterId> improvable(const Graph* planned_on, const Graph& graph) const;
@@ -73,7 +74,7 @@ class PathStore {
   std::vector<RouterId> stale_;
   std::vector<bool> is_stale_;    // By router id, like the next.
   std::vector<bool> is_content_;  // It uses a pair that shares no risk group.
-  std::set<RouterId> lacking_pair_;
+  absl::btree_set<RouterId> lacking_pair_;
   std::shared_ptr<const PathTable> table_;
 };
 

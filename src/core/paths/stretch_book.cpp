@@ -54,6 +54,8 @@ StretchBook::Id StretchBook::acquire(EdgeSpan edges) {
   free_.pop_back();
   stretches_[id].edges.assign(edges.begin(), edges.end());
   stretches_[id].users = 1;
+  for (const EdgeIndex edge : edges) watch(edge);
+  infirm_.reset();
   ids_.insert(entry, {hash, id});
   new_.push_back(id);
   return id;
@@ -68,6 +70,31 @@ void StretchBook::release(Id id) {
   stretches_[id].edges.clear();
   stretches_[id].rivals.clear();
   free_.push_back(id);
+  infirm_.reset();
+}
+
+void StretchBook::watch(EdgeIndex edge) {
+  was_watched_.resize(std::max<std::size_t>(was_watched_.size(), edge + 1));
+  was_watched_[edge] = true;
+}
+
+// Most changes stay above the floor, on links that no stretch has to do with.
+std::vector<StretchBook::Id> StretchBook::concerned_by(const Views& views, const ViewChanges& changed) {
+  for (const View view : kViews) {
+    for (const EdgeIndex edge : changed[view]) {
+      if ((edge < was_watched_.size() && was_watched_[edge]) ||
+          views[view]->costs[edge] < floor_->costs[edge])
+        return held();
+    }
+  }
+  if (!infirm_) {
+    infirm_ = held();
+    std::erase_if(*infirm_, [this](Id id) {
+      return std::ranges::all_of(kViews,
+                                 [&](View view) { return !is_carried(id, view) || is_firm(id, view); });
+    });
+  }
+  return infirm_->size() * kStaleFloorRatio > ids_.size() ? held() : *infirm_;
 }
 
 void StretchBook::judge_new(const Views& views, const Graph* carried_in) {
@@ -90,7 +117,7 @@ void StretchBook::judge_new(const Views& views, const Graph* carried_in) {
 std::vector<StretchBook::Flip> StretchBook::follow(const Views& before, const Views& after,
                                                    const ViewChanges& changed) {
   if (!floor_) return {};
-  const std::vector<Id> ids = held();
+  const std::vector<Id> ids = concerned_by(after, changed);
   follow_floor(ids, after, changed);
   follow_layer(ids, kLatest, *before[kLatest], *after[kLatest], changed[kLatest]);
   if (after[kSettled] != after[kLatest]) {
@@ -98,8 +125,8 @@ std::vector<StretchBook::Flip> StretchBook::follow(const Views& before, const Vi
   } else {
     for (const Id id : ids) {
       if (is_carried(id, kSettled) != is_carried(id, kLatest)) flipped_.emplace_back(id, kSettled);
+      verdicts_[kSettled][id] = verdicts_[kLatest][id];
     }
-    verdicts_[kSettled] = verdicts_[kLatest];
   }
   return std::exchange(flipped_, {});
 }
@@ -108,7 +135,7 @@ void StretchBook::follow_floor(std::span<const Id> ids, const Views& views, cons
   const std::size_t infirm = std::count_if(
       ids.begin(), ids.end(), [this](Id id) { return is_carried(id, kLatest) && !is_firm(id, kLatest); });
   GraphPtr floor =
-      infirm * kStaleFloorRatio > ids.size() ? cheaper_of(*views[kLatest], *views[kSettled]) : floor_;
+      infirm * kStaleFloorRatio > ids_.size() ? cheaper_of(*views[kLatest], *views[kSettled]) : floor_;
   for (const View view : kViews) {
     const auto is_below = [&](EdgeIndex edge) { return views[view]->costs[edge] < floor->costs[edge]; };
     if (std::any_of(changed[view].begin(), changed[view].end(), is_below))
@@ -122,8 +149,10 @@ std::vector<StretchBook::Flip> StretchBook::renumber(const Renumbering& renumber
   if (!floor_) return {};
   floor_ = renumber.apply(*floor_, *views[kLatest]);
   ids_.clear();
+  was_watched_.clear();
+  infirm_.reset();
   for (const Id id : held()) {
-    for (EdgeIndex& edge : stretches_[id].edges) edge = renumber(edge);
+    for (EdgeIndex& edge : stretches_[id].edges) watch(edge = renumber(edge));
     ids_.emplace(hash_of(stretches_[id].edges), id);
     stretches_[id].rivals.clear();
     for (const Layer layer : {kFloor, Layer{kLatest}, Layer{kSettled}}) {
@@ -153,6 +182,7 @@ void StretchBook::judge(Id id, Layer layer, const Graph& graph) {
   const EdgeSpan edges = stretches_[id].edges;
   SweepVerdict& verdict = verdicts_[layer][id];
   const bool was_carried = verdict.is_carried();
+  const std::uint32_t cost_before = verdict.cost;
   const auto carries = [id](const std::vector<SweepVerdict>& verdicts) { return verdicts[id].is_carried(); };
   if (std::all_of(verdicts_.begin(), verdicts_.end(), carries)) stretches_[id].rivals.clear();
   verdict = if_carried(graph, id);
@@ -164,12 +194,14 @@ void StretchBook::judge(Id id, Layer layer, const Graph& graph) {
       const EdgeIndex edge = to_centre_.next_hop(graph, node);
       if (hop >= edges.size() || edge != edges[hop]) verdict.cost = 0;
       verdict.watched |= bloom_bits(edge);
+      watch(edge);
       FewEdges& rivals = stretches_[id].rivals;
       if (!verdict.is_carried() && std::count(rivals.begin(), rivals.end(), edge) == 0)
         rivals.push_back(edge);
       node = graph.shape->edges()[edge].to;
     }
   }
+  if (verdict.cost != cost_before) infirm_.reset();
   if (layer != kFloor && verdict.is_carried() != was_carried)
     flipped_.emplace_back(id, static_cast<View>(layer));
 }

@@ -10,6 +10,7 @@
 #include <absl/container/btree_map.h>
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "core/paths/ball.hpp"
@@ -75,6 +76,9 @@ class StretchBook {
                     std::vector<Id>& suspects);
   bool is_firm(Id id, Layer layer) const;
   std::vector<Id> held() const;
+  void watch(EdgeIndex edge);
+  // Those whose verdict the change may alter.
+  std::vector<Id> concerned_by(const Views& views, const ViewChanges& changed);
 
   std::vector<Stretch> stretches_;
   std::array<std::vector<SweepVerdict>, kFloor + 1> verdicts_;
@@ -83,6 +87,9 @@ class StretchBook {
   std::vector<Id> new_;
   GraphPtr floor_;  // No dearer than either view. Null until the first stretch.
   std::vector<Flip> flipped_;
+  std::vector<bool> was_watched_;  // By edge: it has been a stretch's or a rival's.
+  std::optional<std::vector<Id>>
+      infirm_;  // Carried but not firm in some view. Null if that may have changed.
   Ball to_centre_;
   Ball from_centre_;
 };
