@@ -216,7 +216,8 @@ class Decoder:
             self._stream((time, direction, counter, overtaken), kind, body)
         elif kind >= REPORT:
             self._report(time, direction, kind, body)
-        elif own and direction.status != (status := (key_id, body[DIGEST_AT:STATUS])):
+        # News stands in for beats (rule F7), for as long as there is some at each.
+        if own and kind < REPORT and direction.status != (status := (key_id, body[DIGEST_AT:STATUS])):
             direction.status = status
             self.observations.append(Status(time, direction.end, *status))
 
