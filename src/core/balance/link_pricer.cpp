@@ -24,7 +24,6 @@ constexpr Duration kLongQueueTime = 20ms;
 // falls fast.
 constexpr Duration kNewWaysTime = 1s;
 constexpr double kLoadWithoutCause = 0.5;
-constexpr double kAvoidedLoad = 0.3;  // Polls and reports take no more.
 
 // A step is a gain times the logarithm of the load over its aim. A gain of 1 would be exact if all of the
 // load could move, and no other link on its way had a price. Later steps go by what the last one achieved,
@@ -35,8 +34,6 @@ constexpr double kLeastGain = 0.5;
 constexpr double kGainGrowth = 2;
 constexpr double kPartToRemove = 0.6;
 constexpr double kLargestRise = 2;
-// With a standing queue, whatever the count of the load says.
-constexpr double kLeastPressedRise = 0.08;
 // Rises that leave a link as overloaded as it was, though no other link has undone them, have met a pair's
 // floor, which gives way only at a high price. They grow fast, as far as the price at which that floor should
 // leave kEmptyLoad.
@@ -45,13 +42,9 @@ constexpr double kUrgentGrowth = 4;
 // While other links raise their prices too, load has nowhere better to go, and a link aims this high.
 constexpr double kContestedLoad = 0.95;
 // A link that keeps up is in no hurry, and what it sheds at once may overwhelm one that is as full.
-constexpr double kCalmGainGrowth = 1.3;
 constexpr double kLargestCalmRise = 0.15;
 // A price that is too high costs a little delay, and one that is too low loses packets. So it falls gingerly.
-constexpr double kFirstFall = 0.1;
-constexpr double kFallGrowth = 1.5;
 constexpr double kLargestFall = 0.3;
-constexpr double kLargestFallWhenFull = 0.6;
 // No fall may take the link past kFullLoad or its aim even if all of its load answers, unless it is so empty
 // that none would.
 constexpr double kEmptyLoad = 0.7;
@@ -70,7 +63,7 @@ bool LinkPricer::note(const LinkReading& reading, Instant now, absl::FunctionRef
   if (history_.intervals() == 0) return false;
   // Its traffic will be back, and only seconds after the mend. It must not be the cheapest way then.
   if (reading.is_lossy) avoided_until_ = now + kNewWaysTime;
-  if (now < avoided_until_ && history_.in_last(1).share < kAvoidedLoad) {
+  if (now < avoided_until_ && history_.in_last(1).share < kLoadWithoutCause) {
     history_.keep_last();
     const double kept = has_price() ? std::max(price(), std::min(price_round(), kPriceWhenFull)) : 0;
     const std::uint16_t before = std::exchange(steps_, std::lround(kept * LinkPrice::kStepsPerUnit));
@@ -169,18 +162,12 @@ void LinkPricer::adapt(double error, Instant now) {
   const bool falls_again = error < 0 && last_error_ < 0;
   if (is_related) {
     const double answer = std::max((last_error_ - error) / last_change_, std::numeric_limits<double>::min());
-    const double growth = history_.has_refused_in_last(history_.intervals()) || price() > kPriceWhenFull
-                              ? kGainGrowth
-                              : kCalmGainGrowth;
-    gain_ = std::max(std::min(kPartToRemove / answer, gain_ * growth), kLeastGain);
+    gain_ = std::max(std::min(kPartToRemove / answer, gain_ * kGainGrowth), kLeastGain);
     // Load that another link sent is no overshoot of the fall.
     if (error > 0 && last_error_ < 0 && is_pressed_ && is_tolerant_) gain_ = kFirstGain;
   } else {
     gain_ = price() > kPriceOfLeastFloor ? kFirstGainWhenFull : kFirstGain;
   }
-  largest_fall_ =
-      is_related && falls_again ? std::min(largest_fall_ * kFallGrowth, kLargestFall) : kFirstFall;
-  if (price() > kPriceWhenFull) largest_fall_ = std::max(kLargestFallWhenFull, price() - kPriceOfLeastFloor);
   // A fall that had to be undone may have let one large flow back, and so may the next.
   if (is_related && last_error_ < 0 && error > 0)
     patience_ = std::clamp(2 * patience_, kLeastPatience, kMostPatience);
@@ -190,7 +177,6 @@ void LinkPricer::adapt(double error, Instant now) {
 double LinkPricer::rise_for(double load, double error) const {
   double rise = gain_ * error;
   if (!is_pressed_) return std::min(rise, load > kUrgentLoad ? kLargestRise : kLargestCalmRise);
-  rise = std::max(rise, kLeastPressedRise);
   if (price() <= kPriceWhenFull) {
     const double doubt = history_.in_last(history_.intervals()).doubt;
     if (unanswered_rises_ > 1 && load + doubt / 2 > kUrgentLoad)
@@ -201,7 +187,9 @@ double LinkPricer::rise_for(double load, double error) const {
 }
 
 double LinkPricer::fall_for(LinkLoad load, double error) const {
-  const double fall = std::min(-gain_ * error, largest_fall_);
+  const double most =
+      price() > kPriceWhenFull ? std::max(2 * kLargestFall, price() - kPriceOfLeastFloor) : kLargestFall;
+  const double fall = std::min(-gain_ * error, most);
   if (load.share < kEmptyLoad && price() > kPriceOfLeastFloor)
     return std::max(fall, (price() - kPriceOfLeastFloor) / 2);
   return std::min(fall,

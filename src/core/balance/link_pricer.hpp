@@ -55,7 +55,6 @@ class LinkPricer {
   double last_error_ = 0;
   double last_change_ = 0;
   double gain_ = 0;
-  double largest_fall_ = 0;
   int unanswered_rises_ = 0;
   bool is_contested_ = false;  // Another link's price has risen since the last step.
   bool is_tolerant_ = false;   // A rise since the last fall was contested.

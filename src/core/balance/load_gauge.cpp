@@ -3,14 +3,14 @@
 #include <optional>
 #include <utility>
 
+#include "core/balance/delivery_log.hpp"
 #include "core/balance/price_scale.hpp"
 
 namespace plantain {
 namespace {
 
-constexpr std::size_t kReadingsToConfirm = 3;
 // A link forgets its learnt rate once traffic has left it, and that traffic must not come back to ask again.
-constexpr Duration kRateMemory = 60s;
+constexpr Duration kToldRateMemory = 60s;
 
 // The latest load that differs from `told` beyond chance.
 std::optional<LinkLoad> news_in(const LoadHistory& history, double told) {
@@ -37,7 +37,7 @@ double LoadGauge::rate_to_tell(const LinkReading& reading, bool has_price, Insta
   }
   if (reading.stated_rate > 0) return told_.rate > 0 ? told_.rate : reading.stated_rate;
   const bool is_disproved = told_.fullness_percent > 100 && now > last_refusal_ + kRefusalMemory;
-  return now < rate_known_at_ + kRateMemory && !is_disproved ? told_.rate : 0;
+  return now < rate_known_at_ + kToldRateMemory && !is_disproved ? told_.rate : 0;
 }
 
 bool LoadGauge::note(LinkReading reading, LinkPrice price, bool is_repriced, Instant now) {
@@ -55,8 +55,8 @@ bool LoadGauge::note(LinkReading reading, LinkPrice price, bool is_repriced, Ins
   std::optional<LinkLoad> load;
   if (has_count) load = news_in(history_, told_.load() / reading.rate);
   const bool is_sudden = load && load->doubt == history_.in_last(1).doubt;
-  if (!load && has_count && was_caught_changing_ && history_.intervals() == kReadingsToConfirm) {
-    const LinkLoad since = history_.in_last(kReadingsToConfirm);
+  if (!load && has_count && was_caught_changing_ && history_.intervals() == DeliveryLog::kGlance) {
+    const LinkLoad since = history_.in_last(DeliveryLog::kGlance);
     if (std::abs(since.share - told_.load() / reading.rate) > kLoadBand + since.doubt / 2) load = since;
   }
   if (load) {
