@@ -53,14 +53,23 @@ TEST(RateProbe, LeavesASharedUplinkToTrafficThatFits) {
   }
 }
 
-// A known issue. The other link takes what a train costs it for the sign of a lower rate.
-TEST(RateProbe, StillCostsPacketsOnANearlyFullUplinkWithNoQueue) {
-  EXPECT_EQ(lost_beside_probes({.delay = 80ms, .mbps = 6, .queue = 5ms}, 5, 4), 0);
+std::ptrdiff_t lost_on_uplinks_with_no_queue(double mbps) {
   std::ptrdiff_t lost = 0;
   for (const Duration delay : {40ms, 80ms, 150ms}) {
     for (const unsigned workers : {1, 4})
-      lost += lost_beside_probes({.delay = delay, .mbps = 6, .queue = 5ms}, 5.2, workers);
+      lost += lost_beside_probes({.delay = delay, .mbps = 6, .queue = 5ms}, mbps, workers);
   }
+  return lost;
+}
+
+TEST(RateProbe, CostsNoPacketOnANearlyFullUplinkWithNoQueue) {
+  EXPECT_EQ(lost_beside_probes({.delay = 80ms, .mbps = 6, .queue = 5ms}, 5, 4), 0);
+  EXPECT_EQ(lost_on_uplinks_with_no_queue(5.2), 0);
+}
+
+// A known issue. With its headers this is 97%, and the other link takes a train's cost for a lower rate.
+TEST(RateProbe, StillCostsPacketsOnAFullUplinkWithNoQueue) {
+  const std::ptrdiff_t lost = lost_on_uplinks_with_no_queue(5.4);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
 }
 
@@ -116,6 +125,19 @@ TEST(RateProbe, MeetsTheLimitOfAClass) {
   pair.ends[0].fibre.class_mbps = {};
   pair.run_for(2200ms);
   EXPECT_GT(passes(pair), 0);
+}
+
+TEST(RateProbe, AComparisonPassesOnlyIfTheLimitIsTheClassesOwn) {
+  for (const bool is_own : {true, false}) {
+    TwoEnds pair;
+    pair.ends[0].fibre.class_mbps[raw(TrafficClass::kExpedited)] = 2;
+    settle(pair);
+    play(pair, {{8}, {.mbps = 6, .tos = kVoiceTos}}, 4s);
+    if (!is_own) pair.ends[0].fibre.mbps = 2;
+    order(pair, {6e6 / 8, 0, kOrder.length, true, true});
+    pair.run_for(5s);
+    EXPECT_EQ(passes(pair) > 0, is_own);
+  }
 }
 
 }  // namespace

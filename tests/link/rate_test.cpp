@@ -392,10 +392,10 @@ TEST(Rate, EndsWithinTwoSecondsOfAMendOnTheLongestLinks) {
   EXPECT_EQ(lost, 0);
 }
 
-// A known issue. Each trial waits for the queue, which takes seconds to drain.
+// A known issue. Each trial waits for the queue, and sixteen workers' reports and polls take a fifth.
 TEST(Rate, StillIsFoundLateOnASlowLongLinkWithADeepQueue) {
   double least_mbps = 1;
-  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 60 && least_mbps > 0.7; ++seed) {
     TwoEnds pair(seed, {16, 16});
     pair.set_both({.delay = 300ms, .mbps = 1, .queue = 1s});
     settle(pair);
@@ -405,6 +405,18 @@ TEST(Rate, StillIsFoundLateOnASlowLongLinkWithADeepQueue) {
     least_mbps = std::min(least_mbps, mbps_in_time(pair, steady));
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(least_mbps, 0.7), "least_mbps");
+}
+
+TEST(Rate, ASlowLinkSendsNoJumboDatagrams) {
+  TwoEnds pair(1, {1, 1}, kCapabilities, 8972);
+  pair.set_both({.mbps = 2, .queue = 20ms});
+  settle(pair);
+  play(pair, {{3}}, 3s);
+  const Instant steady = pair.now;
+  play(pair, {{3}, {0.04, 200, kVoiceTos}}, 5s);
+  pair.run_for(1s);
+  // One of them would take 36 ms.
+  EXPECT_LT(pair.delay_quantile(0.9, steady, kVoiceTos), 30ms);
 }
 
 TEST(Rate, LittleIsInFlightWhenAFullLinkShrinksBehindABottomlessQueue) {
@@ -422,15 +434,25 @@ TEST(Rate, LittleIsInFlightWhenAFullLinkShrinksBehindABottomlessQueue) {
   }
 }
 
-// A known issue. The pacer makes up for only 10 ms of each stall.
-TEST(Rate, StillLeavesTooLittleRoomOnHostsThatKeepStalling) {
-  TwoEnds pair;
-  pair.set_both({.delay = 10ms, .mbps = 10, .queue = 50ms});
+std::ptrdiff_t lost_on_stalling_hosts(Duration queue, std::uint64_t seed) {
+  TwoEnds pair(seed);
+  pair.set_both({.delay = 10ms, .mbps = 10, .queue = queue});
   tell_capacity(pair.ends[0], 10);
   settle(pair);
   stall_hosts(pair, 5, 60ms);
   play(pair, {{8.5}}, 15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_since(pair, {}), 0), "lost_since");
+  return lost_since(pair, {});
+}
+
+TEST(Rate, LeavesRoomOnHostsThatKeepStalling) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) EXPECT_EQ(lost_on_stalling_hosts(50ms, seed), 0) << seed;
+}
+
+// A known issue. While its sender stands still, a link carries only what the underlay has queued.
+TEST(Rate, StillLeavesTooLittleRoomOnStallingHostsWithNoQueue) {
+  std::ptrdiff_t lost = 0;
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) lost += lost_on_stalling_hosts(10ms, seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
 }
 
 TEST(Rate, AClassThatBeginsToOverrunItsPolicerGetsNoLinkGraded) {
@@ -445,6 +467,22 @@ TEST(Rate, AClassThatBeginsToOverrunItsPolicerGetsNoLinkGraded) {
     graded += pair.was_ever_costed_out();
   }
   EXPECT_EQ(graded, 0);
+}
+
+// Whether rule B6 is told that packets wait, while the underlay limits this class alone.
+bool reports_limit_on(TrafficClass limited) {
+  TwoEnds pair;
+  pair.ends[0].fibre.class_mbps[raw(limited)] = 2;
+  settle(pair);
+  play(pair, {{.mbps = 12, .tos = kVoiceTos}, {.mbps = 4, .tos = outer_tos(limited)}}, 4s);
+  return pair.ends[0].gauge(LinkGauge::kPacedBytes) + pair.ends[0].gauge(LinkGauge::kClassPacedBytes) > 0;
+}
+
+TEST(Rate, ReportsALimitOnTheDefaultClass) { EXPECT_TRUE(reports_limit_on(TrafficClass::kDefault)); }
+
+// A known issue. It may be meant, and leaving the link would move all other classes too.
+TEST(Rate, StillReportsNoLimitOnTheLowerEffortClass) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reports_limit_on(TrafficClass::kLowerEffort)), "reports_limit_on");
 }
 
 struct Bottleneck {

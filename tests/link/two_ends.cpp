@@ -27,13 +27,14 @@ Duration time_for(std::size_t bytes, double mbps) {
 
 }  // namespace
 
-TwoEnds::End::End(TwoEnds& pair, int index, unsigned worker_count, std::uint64_t capabilities)
+TwoEnds::End::End(TwoEnds& pair, int index, unsigned worker_count, std::uint64_t capabilities,
+                  std::size_t datagram_size)
     : links(make_workers(worker_count)), due(worker_count), pair_(pair), index_(index) {
   terms = {std::make_shared<LinkSession>(LinkSession{.epoch = 1,
                                                      .port = kPort,
                                                      .neighbor = RouterId(2 - index),
                                                      .neighbor_port = kPort,
-                                                     .datagram_capacity = 1472,
+                                                     .datagram_capacity = datagram_size,
                                                      .capabilities = capabilities}),
            true};
   for (Links& worker : workers) worker.set_time(pair.now);
@@ -71,8 +72,11 @@ void TwoEnds::End::send(const LinkSession& /*link*/, ByteView datagrams, std::si
   pair_.carry(index_, datagrams, segment_size, tos);
 }
 
-TwoEnds::TwoEnds(std::uint64_t seed, std::array<unsigned, 2> workers, std::uint64_t capabilities)
-    : random(seed), ends{End(*this, 0, workers[0], capabilities), End(*this, 1, workers[1], capabilities)} {
+TwoEnds::TwoEnds(std::uint64_t seed, std::array<unsigned, 2> workers, std::uint64_t capabilities,
+                 std::size_t datagram_size)
+    : random(seed),
+      ends{End(*this, 0, workers[0], capabilities, datagram_size),
+           End(*this, 1, workers[1], capabilities, datagram_size)} {
   run_for(50ms);
 }
 

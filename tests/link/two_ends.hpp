@@ -63,7 +63,8 @@ class TwoEnds {
 
   class End final : LinkShell {
    public:
-    End(TwoEnds& pair, int index, unsigned worker_count, std::uint64_t capabilities);
+    End(TwoEnds& pair, int index, unsigned worker_count, std::uint64_t capabilities,
+        std::size_t datagram_size);
 
     CounterSet<DatagramDrop> drops;
     Counter incomplete;
@@ -101,7 +102,7 @@ class TwoEnds {
   };
 
   explicit TwoEnds(std::uint64_t seed = 1, std::array<unsigned, 2> workers = {1, 1},
-                   std::uint64_t capabilities = kCapabilities);
+                   std::uint64_t capabilities = kCapabilities, std::size_t datagram_size = 1472);
 
   // By any of that end's workers.
   void send(std::size_t size, std::uint8_t tos = 0, int from = 0);

@@ -271,7 +271,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
     monitor_.note_poll(queue.traffic_class, *outcome, now);
     monitor_.rate->note_poll(queue.traffic_class, now - outcome->sent, now);
     if (is_default) monitor_.silence.note_passed(outcome->sent);
-    if (queue.traffic_class == probed_class_.which && probe_.note_answer(*report.answer, now)) {
+    if (queue.traffic_class == class_of_probes() && probe_.note_answer(*report.answer, now)) {
       figures_.events[LinkEvent::kProbesPassed].add();
       monitor_.rate->lift_pace();
     }
@@ -406,7 +406,7 @@ Instant DataLink::hand_over() {
 }
 
 // A quiet link gets only polls: what is kept back can still go another way, whatever becomes of the
-// neighbour.
+// neighbour. But one with a backlog could not make up for the wait, so it goes on until it is silent.
 Instant DataLink::transmit(bool closed_only) {
   const Instant now = context_.now;
   Lane& lane = *lanes_[0];
@@ -438,7 +438,10 @@ Instant DataLink::transmit(bool closed_only) {
     queue.stream.note_odometer(burst, monitor_.rate->note_sent(bytes, queue.traffic_class), overhead());
     wire_bytes += bytes;
   };
-  const Instant next = monitor_.is_quiet(now) ? kNever : queues_.drain(closed_only, send);
+  const bool holds_back =
+      monitor_.is_quiet(now) && (is_avoided_ || monitor_.loss().has_lost ||
+                                 now >= monitor_.silence.suspect_at() || !queues_.waits_for_capacity());
+  const Instant next = holds_back ? kNever : queues_.drain(closed_only, send);
   if (next != kNever) context_.last_paced = now;
   queues_.guard(now >= monitor_.silence.suspect_at(), overload_.is_swamped(context_.now));
   shed_overload();
@@ -562,6 +565,10 @@ void DataLink::order_probe(ProbeOrder order) {
   probe_.order(order);
 }
 
+TrafficClass DataLink::class_of_probes() const {
+  return probe_.is_comparison() ? TrafficClass::kDefault : probed_class_.which;
+}
+
 // Rule B6. It passes the pace, which is what is in question, and counts as no load.
 Instant DataLink::probe() {
   const Instant now = context_.now;
@@ -571,10 +578,10 @@ Instant DataLink::probe() {
   Lane& lane = *lanes_[0];
   for (int count = 0; count < kMostProbesAtOnce && probe_.due() <= now; ++count) {
     LinkReport report;
-    const Poll poll = queues_.of(probed_class_.which).stream.poll(now, true);
-    report[raw(probed_class_.which)].poll = poll;
+    const Poll poll = queues_.of(class_of_probes()).stream.poll(now, true);
+    report[raw(class_of_probes())].poll = poll;
     const ByteView datagram = seal_report(lane, report, true);
-    context_.shell.send(*session_, datagram, datagram.size(), outer_tos(probed_class_.which));
+    context_.shell.send(*session_, datagram, datagram.size(), outer_tos(class_of_probes()));
     probe_.note_sent(poll, datagram.size() + overhead(), now);
   }
   return std::max(probe_.due(), now + 1ms);
@@ -705,6 +712,8 @@ void DataLink::review() {
   next_review_ = next_turn(kReviewInterval);
   ++reviews_;
   monitor_.review(context_.settings.workers, now);
+  queues_.review(monitor_.silence.is_strained(now) ? budget_.rate() : kUnpaced,
+                 figures_.events(LinkEvent::kRepairs));
   const double learnt_rate = monitor_.rate->rate();
   if (learnt_rate > 0 || monitor_.rate->pace() != kUnpaced) rest_.note_busy(*session_->shared, now);
   budget_.review(monitor_.rate->pace(), learnt_rate > 0, now);
@@ -730,7 +739,9 @@ void DataLink::review() {
     delay = std::max(delay, queue.stream.queue_delay(now));
     queued += queue.stream.queued_bytes();
     admitted += queue.stream.bundler().bytes_closed();
-    paced += is_paced && queue.own_pace == kUnpaced ? queue.stream.queued_bytes() : 0;
+    // A limit on the default class is as good as one on the link.
+    const bool is_usual = queue.traffic_class == TrafficClass::kDefault && !monitor_.is_quiet(now);
+    if (queue.own_pace == kUnpaced ? is_paced : is_usual) paced += queue.stream.queued_bytes();
     // A lighter class may be meant to be limited, or lose alone on a link that is only full.
     const bool is_preferred =
         kClassWeights[raw(queue.traffic_class)] > kClassWeights[raw(TrafficClass::kDefault)];

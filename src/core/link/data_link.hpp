@@ -134,6 +134,7 @@ class DataLink {
   void try_again(ClassQueue& queue);
   void send_specimen(ClassQueue& queue);
   void order_probe(ProbeOrder order);
+  TrafficClass class_of_probes() const;
   Instant probe();
   std::size_t send_filler(ClassQueue& queue, Bytes filling);
   void poll(ClassQueue& queue, bool full_size = false);

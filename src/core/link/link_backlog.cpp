@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/link/link_constants.hpp"
+#include "core/link/pacer.hpp"
 #include "core/link/pie.hpp"
 
 namespace plantain {
@@ -16,8 +17,6 @@ constexpr int kLeastRoomPart = 50;
 constexpr Duration kLongestExcess = 30ms;
 // A backlog that stays at its limit is not draining.
 constexpr Duration kMostSpared = kLongestQueue * 9 / 10;
-// The pacer makes up for a shorter rest.
-constexpr Duration kLongestTurn = 5ms;
 constexpr double kPartMemorySeconds = 0.05;
 constexpr double kLeastPartMemory = 32 * kUsualDatagram;
 
@@ -93,7 +92,8 @@ ClassTurns LinkBacklog::turns_for(unsigned worker) const {
 void LinkBacklog::note_served(unsigned worker, TrafficClass traffic_class, std::size_t bytes, double rate,
                               Instant now) {
   spare_idle_time(now);
-  busy_until_ = std::max(busy_until_, now + time_to_send(static_cast<double>(bytes), rate) + kLongestTurn);
+  busy_until_ =
+      std::max(busy_until_, now + time_to_send(static_cast<double>(bytes), rate) + Pacer::kLeastCatchUp);
   const double memory = std::max(rate * kPartMemorySeconds, kLeastPartMemory);
   const double kept = std::exp(-static_cast<double>(bytes) / memory);
   for (double& part : parts_) part *= kept;

@@ -19,6 +19,10 @@ inline constexpr int kMostAttempts = 16;
 inline constexpr std::size_t kUsualDatagram = 1500;
 // That is supported, in bytes a second.
 inline constexpr double kSlowestLink = 1e6 / 8;
+// A proof that a link is full counts for this long.
+inline constexpr Duration kRateMemory = 10s;
+// Repair hides less than this at little cost in delay.
+inline constexpr double kHarmlessLoss = 0.01;
 
 inline Duration time_to_send(double bytes, double rate) {
   return std::chrono::duration_cast<Duration>(1.0s * bytes / rate);

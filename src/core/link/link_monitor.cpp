@@ -7,7 +7,7 @@
 namespace plantain {
 namespace {
 
-constexpr std::size_t kMostArrivingTogether = 2 * kUsualDatagram;
+constexpr std::size_t kMostArrivingTogether = 2;
 
 }  // namespace
 
@@ -19,7 +19,9 @@ void LinkMonitor::note_sent(TrafficClass traffic_class, Instant now) {
 void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream::Progress& progress,
                                 Duration held, Instant now) {
   // No rate makes a link deliver nothing for so long, and then several datagrams at once.
-  if (progress.delivery.bytes > kMostArrivingTogether && now >= silence.paused_at()) rate->note_pause();
+  if (progress.arrived > kMostArrivingTogether &&
+      progress.delivery.bytes > kMostArrivingTogether * kUsualDatagram && now >= silence.paused_at())
+    rate->note_pause();
   if (progress.answered)
     note_answer(traffic_class, *progress.answered, progress.delivery.missing <= progress.arrived, now);
   count_data(progress.delivery);

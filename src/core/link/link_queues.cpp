@@ -7,10 +7,6 @@ namespace {
 
 // The rest is for control, and for the Ethernet header that a shaper counts.
 constexpr double kPacedShare = 0.98;
-// A trickle of voice does not wait for a turn.
-constexpr Duration kVoiceHeadStart = 5ms;
-// The line is kept this long for the worker whose turn it is. The pacer makes up for it.
-constexpr Duration kTurnKept = 5ms;
 constexpr Duration kLookAgain = 1ms;
 // A light class waits for the others' backlog as well as its own. This is still within a packet's lifetime.
 constexpr Duration kLongestWaitWithRoom = 950ms;
@@ -39,7 +35,23 @@ ClassQueue& LinkQueues::make(TrafficClass traffic_class) {
 
 void LinkQueues::limit_datagram_size(std::size_t size) {
   datagram_size_ = std::clamp(size, kSmallestDatagram, datagram_size_);
-  for_each([&](ClassQueue& queue) { queue.stream.bundler().limit_size(datagram_size_); });
+  size_datagrams(kUnpaced);
+}
+
+void LinkQueues::review(double rate, std::uint64_t repairs_so_far) {
+  size_datagrams(rate);
+  line_.review(std::exchange(repairs_, repairs_so_far) != repairs_so_far);
+}
+
+// A jumbo datagram would hold a slow link for longer than a queue should, and be too coarse a measure of it.
+void LinkQueues::size_datagrams(double rate) {
+  const double in_a_millisecond = std::min({rate, capacity_, rates_->pace()}) * (1ms / 1.0s);
+  const double size = std::min<double>(std::max<double>(in_a_millisecond, kUsualDatagram), datagram_size_);
+  for_each([&](ClassQueue& queue) { queue.stream.bundler().limit_size(static_cast<std::size_t>(size)); });
+}
+
+bool LinkQueues::waits_for_capacity() {
+  return line_.was_backlogged() && capacity_ * kPacedShare < rates_->pace();
 }
 
 double LinkQueues::own_allowance(const ClassQueue& queue) const {
@@ -98,16 +110,12 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
   if (turns_.do_others_wait()) line_.note_backlog(true);
   line_.limit_debt(line_rate, now);
   const double in_turn = line_.allowance(line_rate, now);
-  const double out_of_turn = line_.allowance(line_rate, now - kTurnKept);
+  // The line is kept for the worker whose turn it is, as long as the pacer makes up for that.
+  const double out_of_turn = line_.allowance(line_rate, now - Pacer::kLeastCatchUp);
   std::size_t sent = 0;
   ClassQueue* queue = next_in_turn(closed_only);
   for (; queue != nullptr; queue = next_in_turn(closed_only)) {
-    double allowance = (must_yield(*queue) ? out_of_turn : in_turn) - static_cast<double>(sent);
-    if (sent == 0 && queue->traffic_class == TrafficClass::kExpedited &&
-        queue->stream.queued_bytes() < kUsualDatagram &&
-        line_.allowance(line_rate, now + kVoiceHeadStart) > 0) {
-      allowance = std::max(allowance, 1.0);
-    }
+    const double allowance = (must_yield(*queue) ? out_of_turn : in_turn) - static_cast<double>(sent);
     if (allowance <= 0) break;
     const std::size_t before = sent;
     send(*queue, std::min(allowance, own_allowance(*queue)), closed_only, sent);

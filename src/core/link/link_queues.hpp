@@ -36,6 +36,10 @@ class LinkQueues {
 
   void set_capacity(double capacity) { capacity_ = capacity; }
   void limit_datagram_size(std::size_t size);
+  // Once every kReviewInterval. `rate` is the most that the link is taken to carry, whatever its pace.
+  void review(double rate, std::uint64_t repairs_so_far);
+  // Whether it has a backlog behind the stated capacity, and not behind a pace that may be wrong.
+  bool waits_for_capacity();
   std::size_t datagram_size() const { return datagram_size_; }
 
   ClassQueue& of(TrafficClass traffic_class) {
@@ -62,6 +66,7 @@ class LinkQueues {
   ClassQueue& make(TrafficClass traffic_class);
   double own_allowance(const ClassQueue& queue) const;
   Instant next_own_turn();
+  void size_datagrams(double rate);
   bool must_yield(ClassQueue& queue) const;
   ClassQueue* next_in_turn(bool closed_only);
   LinkBacklog::Total share_backlog(double rate);
@@ -72,6 +77,7 @@ class LinkQueues {
   std::size_t datagram_size_;
   std::array<std::unique_ptr<ClassQueue>, kTrafficClasses> queues_;
   ClassTurns turns_;
+  std::uint64_t repairs_ = 0;
   bool has_room_ = false;       // At its capacity.
   bool is_in_backlog_ = false;  // It knows of something that waits here.
 

@@ -9,20 +9,13 @@
 namespace plantain {
 namespace {
 
-constexpr Duration kLossMemory = 1s;
-constexpr Duration kMixMemory = 300ms;
 // The other classes would have lost so many datagrams if they fared alike, and have lost under this part.
 constexpr double kFewestExpected = 20;
 constexpr double kMostOfExpected = 1.0 / 8;
-constexpr double kLeastLoss = 0.05;
 // When a link fills, one class may just be the first to tell.
 constexpr Duration kShortestAlone = 150ms;
-constexpr Duration kLeastQueueApart = 100ms;
 constexpr Duration kCountingTime = 400ms;
-constexpr std::size_t kFewestToRetest = 8;
 constexpr double kFewestToTry = 4;
-constexpr Duration kLongestUntriedWait = 100ms;
-constexpr Duration kApartLasts = 10s;
 
 }  // namespace
 
@@ -59,7 +52,7 @@ void LinkRates::note_transit(TrafficClass traffic_class, const Transit& transit,
 // A pace that other classes alone have met may be their limit and not the link's.
 void LinkRates::note_limited(Duration waited, Duration default_waited, Instant now) {
   link_.note_limited(waited, now);
-  if (default_waited > kLongestUntriedWait && !std::exchange(has_tried_default_, true)) link_.forget(now);
+  if (default_waited > kLongQueue && !std::exchange(has_tried_default_, true)) link_.forget(now);
 }
 
 void LinkRates::note_pause() {
@@ -91,7 +84,7 @@ bool LinkRates::can_show_room(std::size_t other, std::size_t index) const {
 
 bool LinkRates::loses_alone(std::size_t index) const {
   const Class& suspect = classes_[index];
-  if (suspect.missing < kFewestExpected || suspect.missing < kLeastLoss * suspect.sent) return false;
+  if (suspect.missing < kFewestExpected) return false;
   double expected = 0;
   double missing = 0;
   for (std::size_t other = 0; other < kTrafficClasses; ++other) {
@@ -104,12 +97,12 @@ bool LinkRates::loses_alone(std::size_t index) const {
 
 // Behind a deep queue its datagrams would expire unanswered before any was lost.
 bool LinkRates::is_passed_in_a_queue(std::size_t index) const {
-  if (link_.delay_of(TrafficClass(index)) < kLeastQueueApart) return false;
+  if (link_.delay_of(TrafficClass(index)) < kLongQueue) return false;
   // Only what has overtaken it tells: in a queue that they share, one class is always the first to be late.
-  const Instant well_after = classes_[index].last_timed + kLeastQueueApart / 2;
+  const Instant well_after = classes_[index].last_timed + kLongQueue / 2;
   for (std::size_t other = 0; other < kTrafficClasses; ++other) {
     if (can_show_room(other, index) && classes_[other].last_timed > well_after &&
-        link_.delay_of(TrafficClass(other)) < kLeastQueueApart / 4)
+        link_.delay_of(TrafficClass(other)) < kLongQueue / 4)
       return true;
   }
   return false;
@@ -118,7 +111,7 @@ bool LinkRates::is_passed_in_a_queue(std::size_t index) const {
 // Only the classes that have no controller of their own can raise the link's pace, which holds back all.
 void LinkRates::end_untested_pace(Instant now) {
   if (now < counted_since_ + kCountingTime) return;
-  if (heard_by_link_ < std::min(kFewestToRetest, heard_by_own_)) link_.forget(now);
+  if (heard_by_link_ < std::min<std::size_t>(kFewestInRound, heard_by_own_)) link_.forget(now);
   heard_by_link_ = heard_by_own_ = 0;
   counted_since_ = now;
 }
@@ -138,17 +131,17 @@ void LinkRates::review(unsigned workers, Instant now) {
     }
     if (!own) continue;
     own->review(workers, now);
-    if (own->pace() == kUnpaced && now > classes_[index].last_troubled + kApartLasts) own.reset();
+    if (own->pace() == kUnpaced && now > classes_[index].last_troubled + kRateMemory) own.reset();
   }
   end_untested_pace(now);
   link_.review(workers, now);
   if (now <= reviewed_) return;
   const std::chrono::duration<double> passed = now - std::exchange(reviewed_, now);
-  const double kept = std::exp(-passed / kLossMemory);
+  const double kept = std::exp(-passed / kPaceMemory);
   for (Class& each : classes_) {
     each.sent *= kept;
     each.missing *= kept;
-    each.bytes *= std::exp(-passed / kMixMemory);
+    each.bytes *= std::exp(-passed / kLately);
   }
 }
 

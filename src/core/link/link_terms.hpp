@@ -25,6 +25,7 @@ struct ProbeOrder {
   Duration length{};
   // It is sent in the class that the underlay limits apart, and on top of that class's pace.
   bool is_for_limited_class = false;
+  bool is_comparison = false;  // The same rate, but in the default class.
 
   bool operator==(const ProbeOrder&) const = default;
 };

@@ -9,8 +9,6 @@
 namespace plantain {
 namespace {
 
-// Repair hides less than this at little cost in delay.
-constexpr double kLossyShare = 0.01;
 // Of the window's periods, so many with loss are a pattern: one burst is none, even across two periods. Loss
 // that the first repair always mends does no harm yet, and may be a few short stalls.
 constexpr int kHarmfulPeriods = 3;
@@ -22,15 +20,14 @@ constexpr double kSlightShare = 0.2;
 // The rate controller takes so long to show what slowing down does.
 constexpr int kRoundTripsToExamine = 6;
 constexpr Duration kToExamineAFullLink = 1s;
-// A proof that the link is full counts for so long, and so does a grade that has ended.
-constexpr Duration kMemory = 10s;
 constexpr double kFewestInAStretch = 40;
 // The odds below which a lull is not taken for luck.
 constexpr double kLuck = 1e-4;
 constexpr unsigned kWorstSlightGrade = 3;
 
 unsigned grade_of(double share) {
-  return share < kLossyShare ? 0 : std::min<unsigned>(std::log2(share / kLossyShare) + 1, kWorstLossGrade);
+  return share < kHarmlessLoss ? 0
+                               : std::min<unsigned>(std::log2(share / kHarmlessLoss) + 1, kWorstLossGrade);
 }
 
 bool has_lost(const LossTally& tally) { return tally.lost + tally.swallowed > 0; }
@@ -56,7 +53,7 @@ Duration LossFinding::idle_poll_gap() const {
 LossFinding LossMeter::review(const LossTally& tally, const Overrun& overrun, Instant now) {
   add(tally, now);
   charge(overrun, now);
-  if (finding_.grade > 0 && now > ended_ + kMemory && has_clearly_stopped()) periods_ = {};
+  if (finding_.grade > 0 && now > ended_ + kRateMemory && has_clearly_stopped()) periods_ = {};
   regrade(now);
   PLANTAIN_INVARIANT(finding_.share >= 0 && finding_.share <= 1);
   return finding_;
@@ -134,7 +131,7 @@ void LossMeter::charge(const Overrun& overrun, Instant now) {
   if (now > last_overrun_ + kWindow) overrun_since_ = last;
   last_overrun_ = std::max(last_overrun_, last);
   const bool may_be_overrun = now <= last_overrun_ + kWindow;
-  finding_.is_full = may_be_overrun && now <= overrun.last_proved + kMemory;
+  finding_.is_full = may_be_overrun && now <= overrun.last_proved + kRateMemory;
 
   const auto lossy_periods = std::ranges::count_if(periods_, has_lost);
   const double part = may_be_overrun && lossy_periods > 0 ? own_part(overrun, now) : 1;
@@ -169,14 +166,14 @@ void LossMeter::regrade(Instant now) {
   const auto periods =
       std::ranges::count_if(periods_, [](const Period& period) { return period.charged > 0; });
   const bool is_pattern = periods >= (all.lost_a_repair ? kHarmfulPeriods : kHarmlessPeriods) &&
-                          all.charged - worst > all.sent * kLossyShare / 2;
+                          all.charged - worst > all.sent * kHarmlessLoss / 2;
   unsigned& grade = finding_.grade;
   // Each change is flooded, so a grade falls only by two, or when the loss has all but ended.
   if (measured > grade && is_pattern && std::exchange(grade, measured) == 0) data_at_grading_ = all.data;
   if (measured > 0 && measured + 2 <= grade) grade = measured;
   // A link that is the only way goes on carrying its traffic, and proves itself by that.
   finding_.carries_traffic = all.data > std::max(data_at_grading_ / 2, 2.0 * kPeriods);
-  if (grade > 0 && finding_.share < kLossyShare / 4 && (finding_.carries_traffic || !all.lost_a_repair)) {
+  if (grade > 0 && finding_.share < kHarmlessLoss / 4 && (finding_.carries_traffic || !all.lost_a_repair)) {
     grade = 0;
     ended_ = now;
   }

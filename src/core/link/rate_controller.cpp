@@ -9,10 +9,9 @@
 namespace plantain {
 namespace {
 
-// With the jitter and one datagram, the queue that is a symptom just above a proven rate.
+// With the jitter and one datagram, the queue that is a symptom just above a proven rate. Elsewhere
+// only kLongQueue is.
 constexpr Duration kShortQueue = 1500us;
-// And elsewhere. Busy hosts and wavering routes give less, and a shorter queue overflows.
-constexpr Duration kLongQueue = 100ms;
 // No route grows by more, and no host that keeps up pauses for longer.
 constexpr Duration kLongestRoute = 400ms;
 // Beyond a round trip's worth. It allows for a crowded host's late answers.
@@ -36,12 +35,6 @@ constexpr double kSurplusSeconds = 0.07;
 constexpr double kPressedSeconds = 0.87;
 constexpr double kMostAhead = 4;
 constexpr double kSameRate = 1.12;
-
-constexpr Duration kLately = 300ms;
-constexpr Duration kPaceMemory = 1s;
-constexpr Duration kRateMemory = 10s;
-// Repair hides less, so such a loss need not be told from the sender's own doing.
-constexpr double kHarmlessLoss = 0.01;
 
 bool is_within(double factor, double a, double b) { return a < b * factor && b < a * factor; }
 
@@ -110,7 +103,8 @@ void RateController::watch(const Round& round, Instant now) {
   const bool is_losing = loss_.has_begun() && (round.losses.missing > 0 || round.is_behind);
   if (is_losing) last_excess_ = now;
   const bool is_filling = round.queue > least_queue() && round.seconds > kSameRate * round.sending_seconds;
-  is_troubled_ = queues || is_filling || (is_losing && (drops || round.is_behind));
+  // Until a rate is proven the loss may be the link's own, and only a higher pace can show that.
+  is_troubled_ = queues || is_filling || (is_losing && ((drops && rate_ > 0) || round.is_behind));
 
   const bool goes_on = spell_.seconds > 0;
   if (!queues && !loss_.has_begun()) spell_ = {};
@@ -149,7 +143,8 @@ void RateController::plan_dip(Dip& dip, const Round& round, Instant now) {
     constexpr double kEarlierBytes = 3 * kFewestInRound * kUsualDatagram;
     arrived_ = (dip.symptom.arrived + kEarlierBytes) / (dip.symptom.seconds + kEarlierBytes / earlier);
   }
-  arrived_ = std::max(arrived_, kSlowestPace);
+  // Loss and chance are likelier than a link that is slower than any supported, unless a long queue shows it.
+  arrived_ = std::max({arrived_, kSlowestPace, round.queue < kLongQueue ? kSlowestLink * passed : 0});
   dip.queue_before = round.queue;
   if (now >= dip.ends) return;
   dip.met_a_queue |= round.queue > kShortQueue + time_to_send(kUsualDatagram, arrived_);
@@ -291,14 +286,14 @@ void RateController::update_pace(Instant now) {
   PLANTAIN_INVARIANT(arrived_ >= kSlowestPace && dip_->trickles_until <= dip_->ends);
   is_capped_ = false;
   if (now < dip_->ends) {
-    // It makes up for no loss that is in question.
-    pace_ = now < dip_->trickles_until ? trickle() : kDip * (dip_->is_for_loss ? arrived_ : ceiling());
+    pace_ = now < dip_->trickles_until ? trickle() : kDip * ceiling();
     return;
   }
   const double ahead = now < cruises_until(*dip_) ? 1 - (kSureRise - 1) / 2
                                                   : rise_.lead * (is_sure() ? kSureRise : kUnsureRise);
   if (ahead > kMostAhead) return lift_pace();
-  pace_ = ahead * ceiling();
+  // A slow link's ceiling rests on few datagrams. Too high a pace costs a repair, and too low a one packets.
+  pace_ = ahead * ceiling() + kUsualDatagram / (2 * kLongQueue / 1.0s);
   const double window = pace_ * ((round_trip() + kMostInFlight) / 1.0s) + kFewestInRound * kUsualDatagram;
   is_capped_ = meter_.odometer() - answered_ > window;
   if (!is_capped_) return;

@@ -12,6 +12,13 @@
 
 namespace plantain {
 
+// Busy hosts and wavering routes give less, and a shorter queue overflows.
+inline constexpr Duration kLongQueue = 100ms;
+// What a link carries is its mean over about this time.
+inline constexpr Duration kLately = 300ms;
+// A symptom, and the pace that it gave, count for this long.
+inline constexpr Duration kPaceMemory = 1s;
+
 class RateController {
  public:
   // Returns the odometer before them.

@@ -9,7 +9,8 @@ namespace plantain {
 namespace {
 
 constexpr int kGrowth = 4;
-// A train passes if the link falls behind it by no more than a host's jitter and a tenth of its length.
+// A train passes if the link falls behind it by no more than a tenth of its length and a host's jitter. That
+// excuses no loss, or each train would cost a link on the same uplink more than the last.
 constexpr Duration kJitter = 5ms;
 // A host that stalls looks the same, for no longer than this. So a train that fails gets a second try.
 constexpr Duration kStall = 30ms;
@@ -43,7 +44,7 @@ bool RateProbe::note_answer(const PollAnswer& answer, Instant now) {
   const Duration lost = std::max(difference(missing_, train_->missing_before), 0) * train_->gap;
   const Duration allowed = kJitter + length_ / 10;
   const Duration behind = lost + (now - sent) - train_->least_delay;
-  const bool fails = behind > allowed;
+  const bool fails = behind > allowed || lost > length_ / 10;
   const bool is_certain = fails && lost > 0ns;  // A stall loses nothing.
   train_->behind_since = fails ? std::min(train_->behind_since, sent) : kNever;
   const bool has_ended = !is_sending() && difference(answer.poll.number, train_->last_poll) >= 0;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "core/link/link_terms.hpp"
 #include "core/wire/link_report.hpp"
@@ -15,12 +16,12 @@ class RateProbe {
  public:
   // A rate of 0 ends it. Another rate applies from the next train.
   void order(const ProbeOrder& order) {
-    order_ = order;
-    if (is_ordered()) return;
+    if (std::exchange(order_, order).is_comparison == order.is_comparison && is_ordered()) return;
     train_.reset();
     length_ = {};
   }
   bool is_ordered() const { return order_.rate > 0; }
+  bool is_comparison() const { return order_.is_comparison; }
 
   Instant due() const { return is_sending() && is_ordered() ? due_ : kNever; }
   void note_sent(const Poll& poll, std::size_t bytes, Instant now);

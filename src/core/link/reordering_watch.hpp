@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "common/base/time.hpp"
+#include "core/link/link_constants.hpp"
 
 namespace plantain {
 
@@ -17,14 +17,14 @@ class ReorderingWatch {
   // Once every kReviewInterval.
   void review() {
     const bool is_too_short = late_ * 2 > lost_ && late_ * kArrivalsPerHarmlessRepair > arrived_;
-    wait_ = std::clamp(is_too_short ? wait_ * 3 / 2 : wait_ - wait_ / 32, kShortestWait, kLongestWait);
+    wait_ =
+        std::clamp(is_too_short ? wait_ * 3 / 2 : wait_ - wait_ / 32, kAcknowledgementDelay, kLongestWait);
     arrived_ = lost_ = late_ = 0;
   }
 
   Duration wait() const { return wait_; }
 
  private:
-  static constexpr Duration kShortestWait = 4ms;
   // Leaves time for ten attempts.
   static constexpr Duration kLongestWait = 100ms;
   static constexpr std::uint64_t kArrivalsPerHarmlessRepair = 50;
@@ -32,7 +32,7 @@ class ReorderingWatch {
   std::uint64_t arrived_ = 0;
   std::uint64_t lost_ = 0;
   std::uint64_t late_ = 0;
-  Duration wait_ = kShortestWait;
+  Duration wait_ = kAcknowledgementDelay;
 };
 
 }  // namespace plantain

@@ -28,6 +28,9 @@ class ReportBudget {
   // Once every kReviewInterval, with what the rate finder knows.
   void review(double pace, bool is_rate_learnt, Instant now);
 
+  // What the link is known to carry, or else taken to.
+  double rate() const;
+
   // Each books a turn unless it is booked, and returns when it comes.
   Instant book_report(Turn& turn, Instant now);
   // One whose answer data waits for may use what the reports leave of their share.
@@ -54,7 +57,6 @@ class ReportBudget {
 
   Instant book(std::atomic<Instant>& free_at, double share, double bytes, Instant now) const;
   void spend(std::atomic<Instant>& free_at, double share, Turn& turn, std::size_t bytes, Instant now) const;
-  double rate() const;
 
   std::shared_ptr<LinkSession::Shared> shared_;
   unsigned workers_;

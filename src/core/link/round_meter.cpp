@@ -8,9 +8,6 @@
 namespace plantain {
 namespace {
 
-// A round waits so many times its length to end in the class in which it began. Another's delay would count
-// as the time that it took.
-constexpr int kPatience = 3;
 constexpr int kJitterMemory = 16;  // In samples.
 
 }  // namespace
@@ -48,10 +45,8 @@ std::optional<Round> RoundMeter::add(const Sample& sample) {
   const Sample first = *open_.first;
   std::optional<Duration>& least = open_.least_delays[raw(sample.traffic_class)];
   least = std::min(least.value_or(sample.delay), sample.delay);
-  const int patience = sample.traffic_class == first.traffic_class ? 1 : kPatience;
-  if (sample.sent < first.sent ||
-      sample.sent + sample.delay < first.sent + first.delay + patience * kShortestRound ||
-      std::max(open_.datagrams, open_.losses.count) < patience * kFewestInRound) {
+  if (sample.sent < first.sent || sample.sent + sample.delay < first.sent + first.delay + kShortestRound ||
+      std::max(open_.datagrams, open_.losses.count) < kFewestInRound) {
     return std::nullopt;
   }
   return close(std::exchange(open_, {.first = sample}), sample);
