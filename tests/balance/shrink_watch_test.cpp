@@ -1,5 +1,6 @@
 #include "core/balance/shrink_watch.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -47,6 +48,7 @@ class WatchedLink : public ::testing::Test {
   double stays = 0;
   double bucket = 0;  // In megabytes.
   bool passes_probes = false;
+  bool limits_a_class = false;
   bool queues = true;
   bool finds_pace = true;
   bool underlay_drops = false;
@@ -55,7 +57,7 @@ class WatchedLink : public ::testing::Test {
   void play_probe(double room) {
     const ProbeOrder& probe = watch.probe();
     const bool fits = passes_probes || (probe.rate - room) * (probe.length / 1.0s) <= tokens_ * (bucket > 0);
-    probed_ = probe.rate > 0 && fits ? probed_ + 100ms : 0ms;
+    probed_ = probe.rate > 0 && fits && (!limits_a_class || probe.is_comparison) ? probed_ + 100ms : 0ms;
     if (probed_ > probe.length) watch.note_probe_passed();
   }
 
@@ -202,6 +204,27 @@ TEST_F(WatchedLink, OneThatDropsASmallClassIsLeftAndProbedInThatClass) {
   EXPECT_TRUE(watch.probe().is_for_limited_class);
 }
 
+TEST_F(WatchedLink, ALimitedClassIsNotRiskedAgainWhileAnotherGetsMore) {
+  run(2s, 2, 10);
+  queues = false;
+  reading.waits_for_class_pace = limits_a_class = true;
+  ASSERT_EQ(run(1s, 2, 1.5), 1);
+  reading.waits_for_class_pace = false;
+  run(5min, 2, 10);
+  ASSERT_TRUE(is_out());
+  limits_a_class = false;
+  run(2s, 2, 10);
+  EXPECT_FALSE(is_out());
+}
+
+TEST_F(WatchedLink, ACollapseThatIsGradedBeforeItHasAQueueIsAShrinking) {
+  finds_pace = false;
+  run(5s, 2, 10);
+  ASSERT_EQ(run(700ms, 2, 0.2), 0);
+  reading.is_lossy = true;
+  EXPECT_EQ(run(100ms, 2, 0.2), 1);
+}
+
 // Flows are owed the link 5 s after its last mend.
 TEST_F(WatchedLink, ItReturnsAfterItsThirdDip) {
   run(2s, 2, 10);
@@ -220,6 +243,23 @@ TEST_F(WatchedLink, AnEmptiedBucketIsNoShrinking) {
   EXPECT_EQ(run(6s, 2, 1), 0);
 }
 
+TEST_F(WatchedLink, ASmallBucketThatItsFirstTrafficEmptiesIsNoShrinking) {
+  bucket = 0.18;
+  for (const double traffic : {1.1, 1.3, 1.4, 1.6, 2.0, 4.0}) {
+    watch = {};
+    run(5s, 0, 1);
+    EXPECT_EQ(run(5s, traffic, 1), 0) << traffic;
+  }
+}
+
+// A known issue. Until its probe, it looks just like a link that has shrunk after a second.
+TEST_F(WatchedLink, StillTakesALargeBucketForShrinkingOnce) {
+  bucket = 1;
+  run(5s, 0, 1);
+  const int departures = run(3s, 2, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(departures, 0), "departures");
+}
+
 TEST_F(WatchedLink, ABucketThatItsFirstTrafficEmptiesMisleadsOnlyOnce) {
   bucket = 1;
   run(5s, 0, 1);
@@ -232,8 +272,8 @@ TEST_F(WatchedLink, ABucketThatItsFirstTrafficEmptiesMisleadsOnlyOnce) {
 TEST_F(WatchedLink, OneThatPassesOnlyProbesFlapsEverLess) {
   run(3s, 2, 10);
   passes_probes = true;
-  EXPECT_LE(run(1min, 2, 1), 5);
   EXPECT_LE(run(5min, 2, 1), 5);
+  EXPECT_LE(run(5min, 2, 1), 1);
 }
 
 }  // namespace

@@ -63,6 +63,7 @@ def test_leaving_a_link_that_has_shrunk_loses_no_more_than_staying(simulate, see
                         for way_round in (shrink(0.1, 2, "bz"), event(0.1, "link_down", "bz")))
     for second in 1, 2:
         assert loss_from(second, leaving) <= loss_from(second, staying)
+    assert loss_from(2, leaving) <= 0.35
 
 
 def test_a_way_round_that_proved_too_small_is_not_tried_again_until_it_is_mended(simulate):
@@ -184,6 +185,16 @@ def test_a_link_that_polices_one_class_is_left_until_it_is_mended(network):
     Stream(a, b, 6, tos=VOICE).run_for(3500).expect_delivered()
     b.mend()
     wait_for(lambda: a.port(b)["status"] == "up", "the link to return")
+
+
+@pytest.mark.root
+def test_a_link_that_polices_only_the_default_class_is_left(network):
+    a, b, _ = build(network, "ab ac bc", mode="legacy")
+    set_capacity(a, b, 100)
+    b.drop_data(a, "ip dscp cs0 limit rate over 250 kbytes/second")
+    Stream(a, b, 12, tos=VOICE)
+    Stream(a, b, 4)
+    wait_for(lambda: a.port(b)["cause"] == "shrunk", "the link to be left")
 
 
 @pytest.mark.root

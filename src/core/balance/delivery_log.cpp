@@ -67,6 +67,11 @@ bool DeliveryLog::is_overrun(std::size_t span, bool (*has_queue)(const LinkReadi
   return piles_up || rate_of(&LinkReading::refused_bytes, 2) > 0;
 }
 
+double DeliveryLog::shortfall(std::size_t span, std::size_t ago) const {
+  return rate_of(&LinkReading::refused_bytes, span, ago) +
+         rate_of(&LinkReading::undelivered_bytes, span, ago);
+}
+
 bool DeliveryLog::falls_behind(std::size_t span) const {
   // For a round trip after traffic rises, it is only on its way.
   span += latest().round_trip / kShortestReadingInterval;
@@ -74,8 +79,8 @@ bool DeliveryLog::falls_behind(std::size_t span) const {
   if (!hosts_keep_up(latest()) || !mostly_delivers_with(span, hosts_keep_up)) return false;
   for (std::size_t ago = 0; ago + kGlance <= span; ++ago) {
     const auto rate = [&](double LinkReading::*count) { return rate_of(count, kGlance, ago); };
-    const double shortfall = rate(&LinkReading::refused_bytes) + rate(&LinkReading::undelivered_bytes);
-    if (shortfall <= rate(&LinkReading::delivered_bytes) || rate(&LinkReading::repairs) == 0) return false;
+    if (shortfall(kGlance, ago) <= rate(&LinkReading::delivered_bytes) || rate(&LinkReading::repairs) == 0)
+      return false;
   }
   return true;
 }

@@ -36,6 +36,8 @@ class DeliveryLog {
   bool has_refused(std::size_t span) const { return rate_of(&LinkReading::refused_bytes, span) > 0; }
   double admitted_rate(std::size_t span, std::size_t ago = 0) const;  // Sent or queued.
   double sent_rate(std::size_t span) const;
+  // What it was offered and has not delivered, wherever that is.
+  double shortfall(std::size_t span, std::size_t ago = 0) const;
   // Whether a queue stood nearly throughout, and it dropped or kept growing. Only a queue of this kind
   // counts.
   bool is_overrun(std::size_t span, bool (*has_queue)(const LinkReading&)) const;

@@ -49,7 +49,10 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
   if (remedy_ != Remedy::kNone) {
     review(log, ways, now);
   } else if (log.carriage(1).offered() > 0) {
-    shown_rate_ = std::max(shown_rate_, log.usual_rate(kReadingsToShow));
+    // What it carried only briefly may have come out of a policer's bucket, so only a collapse from that
+    // counts.
+    shown_rate_ = std::max({shown_rate_, log.usual_rate(2 * kReadingsToShow),
+                            log.usual_rate(kReadingsToShow) * kCollapsedShare / kShrunkShare});
     proven_rate_ = std::max(proven_rate_, log.usual_rate(kReadingsToProve, ++readings_in_use_));
     // However small a part of the traffic the class is. Its pace hides the loss that would cost the link out.
     fails_a_class_ = log.is_overrun(kSpan, waits_for_class_pace) && log.has_refused(kSpan);
@@ -71,6 +74,10 @@ bool ShrinkWatch::has_shrunk(const DeliveryLog& log) const {
   const bool has_collapsed = carriage.delivered > 0 && carriage.delivered < kCollapsedShare * expected_rate();
   // What it lost while its rate was sought may get it graded first, and a grade ends once it is idle.
   if (log.latest().is_lossy && has_collapsed && carriage.lost > carriage.delivered) return true;
+  // It may be graded before it has any queue, if the way back has collapsed too.
+  if (log.latest().is_lossy && has_collapsed && log.shortfall(kSpan) > carriage.delivered &&
+      log.best_glance(kSpan) < kCollapsedShare * std::max(stated_rate_, proven_rate_))
+    return true;
   if (log.falls_behind(kSpan) && log.best_glance(kSpan) < kCollapsedShare * expected_rate()) return true;
   if (!log.is_overrun(kSpan, waits_for_pace)) return false;
   // A stated rate also covers headers, repairs and reports.
@@ -93,10 +100,12 @@ void ShrinkWatch::consider_leaving(const DeliveryLog& log, Ways ways, Instant no
     // TCP offers only what it gets.
     traffic_ = fails_a_class_ ? carriage.lost : std::max(carriage.offered(), log.usual_rate(kReadingsToShow));
     left_ = last_way_round_ = now;
-    has_passed_ = false;
+    has_passed_ = has_room_beyond_class_ = false;
     readings_in_use_ = 0;
     if (now > returned_ + kRelapseWithin) departures_ = DecayingPenalty(kMemory);
-    departures_.add(departures_.value(now) > 0 ? 2 : 1, now);
+    // A link may dip twice more by chance. After that it is likelier that its probes mislead.
+    const double penalty = departures_.value(now);
+    departures_.add(penalty > 0 ? std::max(penalty - 1, 2.0) : 1, now);
     return;
   }
 }
@@ -108,11 +117,12 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
     short_until_ = now + kTrialTime;
     return come_back(now + departures_.hold(kTrialTime, kLongestHold, now));
   }
-  // The class's limit may be the link's own, which no probe will exceed.
-  const bool has_room_for_probe =
-      before_leaving_.delivered + kProbedMargin * traffic_ < kProbedShare * stated_rate_;
-  if (fails_a_class_ && !has_room_for_probe &&
-      now >= left_ + kRelapseWithin + departures_.hold(kTrialTime, kLongestHold, now))
+  // The class's limit may be the link's own, which no probe will exceed, unless another class gets more.
+  has_room_beyond_class_ |=
+      before_leaving_.delivered + kProbedMargin * traffic_ < kProbedShare * stated_rate_ ||
+      (probe_.is_comparison && std::exchange(has_passed_, false));
+  const bool may_be_sound = fails_a_class_ && !has_room_beyond_class_;
+  if (may_be_sound && now >= left_ + kRelapseWithin + departures_.hold(kTrialTime, kLongestHold, now))
     return come_back(now);
   if (now < left_ + kSettling / 2) return;
 
@@ -149,11 +159,13 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
       is_overrun ? std::min(load, present.delivered) >= (kShrunkShare + kProbedShare) / 2 * expected_rate()
                  : load >= std::min(kShrunkShare * expected_rate(), kProbedMargin * traffic_);
   if (has_passed_ || (carries_enough && !fails_a_class_)) return come_back(now);
-  if (is_overrun || now < left_ + departures_.hold(kSettling / 2, kLongestHold, now)) wanted.rate = 0;
+  if (is_overrun || now < left_ + departures_.hold(kSettling / 2, kMemory, now)) wanted.rate = 0;
   wanted.is_for_limited_class = fails_a_class_;
+  wanted.is_comparison = may_be_sound && now >= left_ + kRelapseWithin / 2;
   // A policer's bucket can pass a short train, and it is mostly policers that limit a class.
   wanted.length += fails_a_class_ ? 3 * kProbeLength : departures_.hold(kProbeLength, 3 * kProbeLength, now);
-  if (std::abs(wanted.rate - probe_.rate) > wanted.rate / 10) probe_ = wanted;
+  if (std::abs(wanted.rate - probe_.rate) > wanted.rate / 10 || wanted.is_comparison != probe_.is_comparison)
+    probe_ = wanted;
 }
 
 void ShrinkWatch::come_back(Instant until) {

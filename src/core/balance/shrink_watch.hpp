@@ -54,6 +54,7 @@ class ShrinkWatch {
   Carriage before_leaving_;
   double traffic_ = 0;  // That it must have room for, to return.
   bool fails_a_class_ = false;
+  bool has_room_beyond_class_ = false;
   Instant left_{};
   Instant last_way_round_{};
   ProbeOrder probe_;
