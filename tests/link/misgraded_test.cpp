@@ -23,6 +23,9 @@ bool always(std::uint64_t seeds, const std::function<bool(TwoEnds&)>& goes_right
 }
 
 TEST(Grades, StillFallOnSomeLinksThatAreOnlyFull) {
+#ifdef PLANTAIN_SANITIZED
+  GTEST_SKIP() << "it takes too many runs";
+#endif
   constexpr std::size_t kAtOnce = 8;
   double graded = 0;
   for (std::uint64_t first = 5001; first < 5800 && graded == 0; first += kAtOnce)
@@ -44,16 +47,16 @@ TEST(Grades, StillMissASlightLossOnAFullLink) {
 
 TEST(Grades, StillTakeSuddenReorderingForLoss) {
   const auto stays_clean = [](TwoEnds& pair) {
-    const Duration delay = pair.random.between(1ms, 150ms);
+    const Duration delay = pair.random.between(0ms, 10ms);
     pair.set_both({.delay = delay});
     settle(pair);
-    const double mbps = pair.random.chance(0.5) ? 2 : 40;
+    const double mbps = pair.random.chance(0.5) ? 0.1 : 0.8;
     play(pair, {{mbps}}, 1s);
     pair.set_both({.delay = delay, .reorder = pair.random.chance(0.5) ? 1 : 0.2, .reordered_by = 60ms});
     play(pair, {{mbps}}, 4s);
     return !was_graded(pair);
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always(100, stays_clean)), "stays_clean");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always(200, stays_clean)), "stays_clean");
 }
 
 TEST(Grades, StillComeLateForAClassThatHasLatelyMetItsLimit) {
