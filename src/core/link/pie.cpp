@@ -79,7 +79,8 @@ bool Pie::drains_unaided() const {
 // Drops are spaced evenly, and not drawn (section 5.4).
 QueueVerdict Pie::draw(double bytes, bool is_ecn_capable) {
   if (bytes > kLimitInTargets * target_bytes_) return QueueVerdict::kDrop;
-  if (bytes < target_bytes_ / 2) return QueueVerdict::kQueue;
+  // Half of a slow link's target is two or three datagrams, which chance alone brings.
+  if (bytes < std::clamp(kTargetBytes / 2, target_bytes_ / 2, target_bytes_)) return QueueVerdict::kQueue;
   // The probability takes long to grow under a slight overload, and a mark costs no packet.
   if (is_ecn_capable && bytes > target_bytes_ && !std::exchange(has_marked_, true))
     return QueueVerdict::kMark;
