@@ -1,5 +1,7 @@
 #include "core/balance/load_reporter.hpp"
 
+#include "core/link/rate_controller.hpp"
+
 namespace plantain {
 
 void LoadReporter::note_new_ways(Instant now) {
@@ -20,6 +22,7 @@ bool LoadReporter::note(Address link, const LinkReading& reading, const Graph& g
     // A learnt rate is forgotten for a moment when it changes, and all flows must not rush back then.
     LinkReading priced = reading;
     if (priced.rate == 0) priced.rate = kUnpaced;
+    if (priced.rate != priced.stated_rate) priced.rate -= kRateDoubt;
     is_repriced = port.pricer.note(priced, now, [&] { return ways_.round(link, graph); });
     if (is_repriced) port.pricer.expect_delay(ways_.delay_to(link.router, priced.rate, graph));
   } else {

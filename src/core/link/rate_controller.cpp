@@ -28,8 +28,6 @@ constexpr double kSlowestPace = 0.4 * kSlowestLink;
 // The first step above a ceiling. Two rates within the second are near each other.
 constexpr double kSureRise = 1.03;
 constexpr double kUnsureRise = 1.25;
-// A slow link's ceiling rests on few datagrams. Too high a pace costs a repair, and too low a one packets.
-constexpr double kSlack = 5.0 * kUsualDatagram;
 // Each test of a sure ceiling costs a short queue or a few losses, so tests are this far apart.
 constexpr Duration kCruise = 600ms;
 // The pace grows by a factor of e for so many seconds of surplus, and with the cube of the time pressed.
@@ -147,7 +145,7 @@ void RateController::plan_dip(Dip& dip, const Round& round, Instant now) {
   }
   // Loss and chance are likelier than a link that is slower than any supported, unless a long queue shows it.
   arrived_ =
-      std::max({arrived_, kSlowestPace, round.queue < kLongQueue ? (kSlowestLink - kSlack) * passed : 0});
+      std::max({arrived_, kSlowestPace, round.queue < kLongQueue ? (kSlowestLink - kRateDoubt) * passed : 0});
   dip.queue_before = round.queue;
   if (now >= dip.ends) return;
   dip.met_a_queue |= round.queue > kShortQueue + time_to_send(kUsualDatagram, arrived_);
@@ -296,7 +294,8 @@ void RateController::update_pace(Instant now) {
   const double ahead = now < cruises_until(*dip_) ? 1 - (kSureRise - 1) / 2
                                                   : rise_.lead * (is_sure() ? kSureRise : kUnsureRise);
   if (ahead > kMostAhead) return lift_pace();
-  pace_ = ahead * ceiling() + kSlack;
+  // Too high a pace costs a repair, and too low a one packets.
+  pace_ = ahead * ceiling() + kRateDoubt;
   const double window = pace_ * ((round_trip() + kMostInFlight) / 1.0s) + kFewestInRound * kUsualDatagram;
   is_capped_ = meter_.odometer() - answered_ > window;
   if (!is_capped_) return;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "core/link/excess_loss.hpp"
+#include "core/link/link_constants.hpp"
 #include "core/link/link_terms.hpp"
 #include "core/link/round_meter.hpp"
 
@@ -18,6 +19,8 @@ inline constexpr Duration kLongQueue = 100ms;
 inline constexpr Duration kLately = 300ms;
 // A symptom, and the pace that it gave, count for this long.
 inline constexpr Duration kPaceMemory = 1s;
+// A learnt rate rests on a count of datagrams, and so may be off by this much. It matters on slow links.
+inline constexpr double kRateDoubt = 5.0 * kUsualDatagram;
 
 class RateController {
  public:
