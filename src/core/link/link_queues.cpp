@@ -15,6 +15,11 @@ constexpr Duration kLongestWaitWithRoom = 950ms;
 constexpr Duration kLongestWaitWithoutRoom = 750ms;
 constexpr std::size_t kMostDatagramsKept = 1 << 17;
 
+// Beats take the same of any link, which on a slow one is more than that share leaves.
+double pace_for(double capacity) {
+  return std::clamp(capacity * (1 + kPacedShare) / 2 - kRateDoubt, capacity / 2, capacity * kPacedShare);
+}
+
 }  // namespace
 
 LinkQueues::LinkQueues(LinkContext& context, const LinkSession& session)
@@ -51,7 +56,7 @@ void LinkQueues::size_datagrams(double rate) {
 }
 
 bool LinkQueues::waits_for_capacity() {
-  return line_.was_backlogged() && capacity_ * kPacedShare < rates_->pace();
+  return line_.was_backlogged() && pace_for(capacity_) < rates_->pace();
 }
 
 double LinkQueues::own_allowance(const ClassQueue& queue) const {
@@ -92,7 +97,7 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
   const Instant now = context_.now;
   const unsigned worker = context_.settings.worker;
   const LinkRates::Paces paces = rates_->paces();
-  const double line_rate = std::min(capacity_ * kPacedShare, paces.link);
+  const double line_rate = std::min(pace_for(capacity_), paces.link);
   const bool is_paced = line_rate != kUnpaced;
   const Duration of_use = std::max(kLongestWaitWithRoom - paces.round_trip / 2, kLongestQueue);
   for_each([&](ClassQueue& queue) {
@@ -137,7 +142,7 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
 }
 
 void LinkQueues::charge(std::size_t wire_bytes) {
-  line_.spend(wire_bytes, std::min(capacity_ * kPacedShare, rates_->pace()), context_.now);
+  line_.spend(wire_bytes, std::min(pace_for(capacity_), rates_->pace()), context_.now);
 }
 
 LinkBacklog::Total LinkQueues::share_backlog(double rate) {
