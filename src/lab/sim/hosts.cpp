@@ -7,6 +7,16 @@ namespace {
 
 constexpr std::size_t kStockSocketBytes = 425'984;
 
+std::vector<RouterIndex> ends_of_limited_links(const Scenario& scenario) {
+  std::vector<RouterIndex> ends;
+  for (const Event& event : scenario.events) {
+    if (!event.link || event.impairment.rate_mbps == 0) continue;
+    for (const LinkEnd end : {*event.link, event.link->far()})
+      ends.push_back(router_at(scenario.topology, end));
+  }
+  return ends;
+}
+
 }  // namespace
 
 Hosts draw_rough_hosts(const Scenario& scenario, bool encrypt) {
@@ -24,6 +34,7 @@ Hosts draw_rough_hosts(const Scenario& scenario, bool encrypt) {
       .socket_bytes = one_of(random, {kStockSocketBytes, Hosts{}.socket_bytes}),
       .roll_keys = random.chance(0.2),
       .crowded_ports = scenario.capacity ? 0 : one_of(random, {0U, 0U, 3U, 10U}),
+      .uncrowded = ends_of_limited_links(scenario),
       .encrypt = encrypt,
   };
 }

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "lab/scenario/scenario.hpp"
 
@@ -24,6 +25,8 @@ struct Hosts {
   bool roll_keys = false;
   // One port in this many counts other traffic that nearly fills it, so that routers steer round it. 0: none.
   unsigned crowded_ports = 0;
+  // Where a link is given a rate. A crowded port claims to be very fast, and would hide it from its router.
+  std::vector<RouterIndex> uncrowded;
   // A third of the ports encrypt, another third turn that on and off, and keys are renewed as often as they
   // can be.
   bool encrypt = false;

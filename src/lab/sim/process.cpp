@@ -193,7 +193,8 @@ LinkFigures Process::link_figures(PortNumber port) const {
   if (figures == nullptr) return {};
   const unsigned crowded = fabric_.hosts().crowded_ports;
   const std::size_t place = 7 * router_ + raw(port);
-  if (crowded == 0 || place % crowded != 0) return *figures;
+  if (crowded == 0 || place % crowded != 0 || std::ranges::count(fabric_.hosts().uncrowded, router_) > 0)
+    return *figures;
   return crowded_by_others(*figures, 0.85 + 0.01 * static_cast<double>(place % 7), fabric_.now() - started_);
 }
 
