@@ -39,7 +39,8 @@ A library with wider AES instructions for that processor is the next thing to tr
 
 ## Checks
 
-The handshake gives the messages, keys and hash of cacophony's published vector. In 200 drawn schedules with `--encrypt`, no promise broke and none of 9.2 million nonces repeated.
+The handshake gives the messages, keys and hash of cacophony's published vector. In 600 drawn schedules with `--encrypt`, no promise broke and none of 21 million nonces repeated.
+Five faults were planted in the key agreement, such as no overlap of keys and no deadline, and the tests failed on each.
 
 A second model, which had not written it, read the code against revision 34 of the specification: HKDF, the prologue, the order of `MixKeyAndHash`, the token `e` under a pre-shared key, the validity rule, `Split()` and the datagrams' nonces. It found no departure, and four other things:
 

@@ -95,6 +95,8 @@ TEST_F(Generate, EachStepOfARollSuitsTheLastAndCanBeRepeated) {
   const Pairs links{{"a", "b"}, {"b", "c"}};
   generate(links);
   using enum RollStep;
+  key_order.step = kAdd;
+  EXPECT_THAT(refusal_of([&] { generate(links); }), HasSubstr("no link has keys"));
   for (const KeyOrder first : {KeyOrder{true}, KeyOrder{false, kAdd}}) {
     const SharedKey old_key = keys("a").at(0);
     for (const KeyOrder order : {first, KeyOrder{false, kUse}, KeyOrder{false, kDrop}}) {

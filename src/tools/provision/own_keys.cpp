@@ -193,6 +193,7 @@ void OwnKeys::provide(const Topology& topology, const NumberedTopology& numbered
     has_own_keys |= holder.has_file;
     has_shared_keys |= holder.deployed != nullptr && has_port_without_keys(*holder.deployed);
   }
+  bool has_rolled = false;
   // The inventory's ids are given out first, so that no other link draws one of them.
   for (const bool from_inventory : {true, false}) {
     for (LinkIndex index = 0; index < topology.links().size(); ++index) {
@@ -207,9 +208,14 @@ void OwnKeys::provide(const Topology& topology, const NumberedTopology& numbered
                  (link.names_keys() && order.step != RollStep::kNone) ||
                  (link.is_new() && has_own_keys && !has_shared_keys)) {
         link.roll(order.step);
+        has_rolled = true;
       }
     }
   }
+  if (order.step != RollStep::kNone && !has_rolled)
+    throw InputError(
+        "no link has keys that `--roll-keys` can roll; `--link-keys` gives them to those that the inventory "
+        "gives none");
   for (Holder& holder : holders_) {
     if (!holder.has_file && holder.named.empty()) continue;
     Keys keys = keys_for_file(holder);
