@@ -14,7 +14,8 @@ In 18 runs of 12 real routers it was within 1.2 Mbit/s of 102, with no fitted co
 That fits its taking a full link's datagrams to be full, but we did not confirm the cause.
 
 `--each-failure` on `capacity-50.toml`, which offers 1.75 times what default routes carry, first took 0.65 s of CPU for each of 1,277 failures, mostly in searches for detours. Only the loss matters there,
-so steering now stops once all fits, and is skipped if all fits at once.
+so steering now stops once all fits, and is skipped if all fits at once. It takes 0.21 s each, with a thinner search for detours that came at the same time.
+The first figure is of the first 300 failures, all routers, so the two are not quite alike.
 
 ## Demands
 

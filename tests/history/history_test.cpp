@@ -100,6 +100,19 @@ TEST_F(Past, ARouterThatWasCutOffHasNotStopped) {
   EXPECT_THAT(lines(), ElementsAre(HasSubstr("is down")));
 }
 
+TEST_F(Past, WhatARouterTellsAsAPartitionHealsIsNoSecondFailure) {
+  list(kYork, std::nullopt);
+  reach({3});
+  lines();
+  list(kYork, LinkCondition::kClean);
+  list(kHull, std::nullopt);
+  list(kHull, LinkCondition::kClean);
+  reach({2, 3});
+  EXPECT_THAT(lines(), testing::Contains(HasSubstr("is down: this is late news")));
+  list(kHull, std::nullopt);
+  EXPECT_THAT(lines(), ElementsAre(HasSubstr("hull withdrew it")));
+}
+
 TEST_F(Past, OnlyALeapOfSequencesIsARestart) {
   for (int i = 0; i < 100; ++i) {
     sequences[kHull.router] += 100'000;

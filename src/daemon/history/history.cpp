@@ -176,6 +176,10 @@ void History::read_load(const Advert& advert, const Database& database, Instant 
 void History::note_table(const ForwardingTable& table, const Graph& installed, Instant now) {
   if (std::exchange(routes_, table.routes) != table.routes) routes_changed_ = now;
   if (std::exchange(prefix_table_, table.prefixes) != table.prefixes) prefixes_.note_installed(now);
+  note_installed(installed, now);
+}
+
+void History::note_installed(const Graph& installed, Instant now) {
   std::erase_if(awaited_, [&](const Awaited& each) {
     const std::uint64_t later = added_ - each.number;
     if (later >= events_.size() || now > each.heard + kLongestInstall) return true;

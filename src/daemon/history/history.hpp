@@ -28,6 +28,8 @@ class History {
   void note(RouterNews::Kind kind, Instant now) { add(RouterNews{self_, kind}, now); }
   // For each table that is published.
   void note_table(const ForwardingTable& table, const Graph& installed, Instant now);
+  // A change that moves no route is installed with no new table.
+  void note_installed(const Graph& installed, Instant now);
   // Those since the last call, which is made at least every second.
   void note_losses(std::uint64_t dropped, std::uint64_t downgraded, Instant now);
   // Returns what it has found of routers that were lost or regained. Cheap enough to call at every turn.

@@ -44,6 +44,7 @@ void Recorder::note_table(const ForwardingTable& table) {
 
 void Recorder::end_turn(Instant now) {
   has_plane_ = true;
+  history_.note_installed(plane_.installed_graph(), now);
   for (const ReachNews& news : history_.advance(now)) log_.note(news, now);
   if (now < next_reading_) return;
   next_reading_ = now + LossLog::kReadingInterval;
