@@ -15,7 +15,7 @@ pytest = PLANTAIN_BIN=$(1)/bin /usr/bin/python3 -m pytest -m '$(2)'
 SIDE_BY_SIDE = --dist loadfile --numprocesses $$(($$(nproc) / 5))
 FOR_TESTS = -DBUILD_TESTING=ON -DPLANTAIN_INVARIANTS=ON
 # The folders under tests/ that need no socket and no clock.
-CORE_TESTS = link routing forward linkstate paths balance control check sim
+CORE_TESTS = igp link routing forward linkstate paths balance control check sim
 
 .PHONY: build demo test test-quick test-core test-rates test-asan test-tsan fuzz lint format bench-forward bench-outage deb dist clean
 .NOTPARALLEL:
