@@ -30,6 +30,7 @@ struct Options {
   std::size_t mtu = 1500;
   std::size_t prefixes = 840;
   std::size_t rounds = 2000;
+  std::size_t burst = 44;
   double loss = 0;
   double reorder = 0;
   bool default_routes = false;
@@ -146,12 +147,31 @@ std::deque<Node> make_line(const Options& options, const std::vector<OwnedPrefix
   return nodes;
 }
 
-void take_turn(Node& node, MutableByteView offered, const std::vector<ByteView>& datagrams,
-               std::size_t packets) {
+struct Burst {
+  ByteView bytes;
+  std::size_t segment_size = 0;
+};
+
+// As the receiver's kernel joins them.
+std::vector<Burst> bursts_of(const std::vector<ByteView>& datagrams, std::size_t most) {
+  std::vector<Burst> bursts;
+  for (const ByteView datagram : datagrams) {
+    Burst* const last = bursts.empty() ? nullptr : &bursts.back();
+    if (last != nullptr && last->bytes.data() + last->bytes.size() == datagram.data() &&
+        last->segment_size == datagram.size() && last->bytes.size() < most * datagram.size()) {
+      last->bytes = {last->bytes.data(), last->bytes.size() + datagram.size()};
+    } else {
+      bursts.push_back({datagram, datagram.size()});
+    }
+  }
+  return bursts;
+}
+
+void take_turn(Node& node, MutableByteView offered, const std::vector<Burst>& bursts, std::size_t packets) {
   node.copying = {};
   const Instant start = Instant::clock::now();
   if (!offered.empty()) node.forwarder.inject(offered);
-  for (const ByteView datagram : datagrams) node.forwarder.receive(datagram);
+  for (const auto& [bytes, segment_size] : bursts) node.forwarder.receive_burst(bytes, segment_size, 0, {});
   node.forwarder.advance();
   const Duration spent = Instant::clock::now() - start - node.copying;
   if (packets > 0) node.nanoseconds_per_packet.push_back(spent / 1.0ns / packets);
@@ -187,7 +207,7 @@ void run(const Options& options) {
       if (i == kImpairedSender) impair(datagrams, options, random);
       if (i + 1 < kRouters) std::ranges::copy(nodes[i + 1].back.take(), std::back_inserter(datagrams));
       nodes[i].forwarder.set_time(kStart + static_cast<int>(round) * kTimePerRound);
-      take_turn(nodes[i], {offered.data(), i == 0 ? size : 0}, datagrams, packets);
+      take_turn(nodes[i], {offered.data(), i == 0 ? size : 0}, bursts_of(datagrams, options.burst), packets);
     }
     for (const ByteView packet : nodes.back().delivered.take()) {
       if (!workload.verify(packet)) throw std::runtime_error("a packet arrived corrupt");
@@ -214,6 +234,8 @@ int main(int count, char** arguments) try {
   app.add_option("--mtu", options.mtu)->check(CLI::Range(1280, 9000));
   app.add_option("--prefixes", options.prefixes)->check(CLI::Range(4, 2'000'000));
   app.add_option("--rounds", options.rounds)->check(CLI::PositiveNumber);
+  app.add_option("--burst", options.burst, "The most datagrams that arrive together, as with GRO")
+      ->check(CLI::Range(1, 64));
   app.add_option("--loss", options.loss, "Share of one link's datagrams");
   app.add_option("--reorder", options.reorder, "Share of one link's datagrams");
   app.add_flag("--encrypt", options.encrypt, "On every link");

@@ -203,8 +203,7 @@ bool Worker::read_links(Inlet inlet) {
       forwarder_.note_socket_drop();
       continue;
     }
-    for_each_segment(message.bytes, message.segment_size,
-                     [&](ByteView datagram) { forwarder_.receive(datagram, message.tos, waited); });
+    forwarder_.receive_burst(message.bytes, message.segment_size, message.tos, waited);
   }
   return received.has_more;
 }

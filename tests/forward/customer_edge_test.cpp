@@ -364,6 +364,27 @@ TEST_F(Edge, APacketThatIsHandedInAtAnotherRouterIsNotDeliveredAgain) {
   EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), 1);
 }
 
+TEST_F(Edge, ABurstIsDeliveredWholeAndInOrderButForACopyThatHasGoneRoundWithinIt) {
+  std::vector<Bytes> expected;
+  for (std::size_t i = 0; i < 100; ++i) {
+    Bytes packet = ip_packet(flow_between(1, 3, i % 3 == 0 ? IpFamily::kV6 : IpFamily::kV4), i < 30 ? 1500 - i : 64 + i, i);
+    network.inject(1, packet);
+    if (i % 10 == 0) network.inject(1, with_ttl(packet, 10));
+    lower_ttl(packet);
+    expected.push_back(packet);
+  }
+  for (const int router : {2, 3}) {
+    network.flush();
+    Bytes burst;
+    const std::size_t segment_size = network.in_flight.front().datagram.size();
+    for (const auto& next : std::exchange(network.in_flight, {})) append_bytes(burst, next.datagram);
+    network.at(router).receive_burst(burst, segment_size, 0, {});
+  }
+  ASSERT_EQ(network.deliveries.size(), expected.size());
+  for (std::size_t i = 0; i < expected.size(); ++i) ASSERT_EQ(network.deliveries[i].packet, expected[i]) << i;
+  EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), 10);
+}
+
 TEST(PrefixCover, LeavesOutWhatItHoldsWholeOrInParts) {
   const PrefixCover cover({prefix("10.1.128.0/18"), prefix("10.1.0.0/17"), prefix("10.1.192.0/18"),
                            prefix("10.2.1.0/24"), prefix("10.2.2.0/24"), prefix("fd00::/8"),

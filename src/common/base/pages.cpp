@@ -37,6 +37,10 @@ bool ScratchBuffer::give_back() const {
   return is_mapped(size()) && ::madvise(data(), size(), MADV_DONTNEED) == 0;
 }
 
+void ScratchBuffer::prefer_huge_pages() const {
+  if (is_mapped(size()) && size() >= 2 << 20) ::madvise(data(), size(), MADV_HUGEPAGE);
+}
+
 void ScratchBuffer::Free::operator()(std::uint8_t* bytes) const {
   if (is_mapped(size)) {
     ::munmap(bytes, size);

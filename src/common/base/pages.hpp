@@ -16,6 +16,8 @@ class ScratchBuffer {
   // Makes it zeros that take no memory, while other threads may still read it. False if it stays as it is, as
   // a small one does.
   bool give_back() const;
+  // For one that is used all over, at random.
+  void prefer_huge_pages() const;
 
  private:
   struct Free {

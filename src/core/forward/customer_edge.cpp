@@ -28,10 +28,13 @@ std::optional<IcmpError> error_for(PacketDrop reason) {
 
 }  // namespace
 
+bool CustomerEdge::passes_source_check(ByteView packet) const {
+  return admits_source(table_, source_of(packet)) || is_admitted_as_error(packet);
+}
+
 // Customers' routers send errors from link addresses that nobody advertises, so an error may also be judged
 // by the packet that it is about.
-[[gnu::flatten]] bool CustomerEdge::passes_source_check(ByteView packet) const {
-  if (admits_source(table_, source_of(packet))) return true;
+bool CustomerEdge::is_admitted_as_error(ByteView packet) const {
   const std::uint8_t protocol = packet[is_ipv4(packet) ? 9 : 6];
   if (protocol == IPPROTO_TCP || protocol == IPPROTO_UDP) return false;
   const std::optional<IpAddress> destination = quoted_destination(packet);
@@ -62,11 +65,16 @@ void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, cons
   packet.size() <= mtu ? enter(packet) : for_each_fragment(packet, mtu, enter);
 }
 
-void CustomerEdge::deliver_with_care(ByteView packet, Instant now) {
+void CustomerEdge::deliver_with_care(const Leaving& leaving, Instant now) {
+  const ByteView packet = leaving.packet.bytes;
   const std::optional<Fragment> piece = table_.edge ? as_fragment(packet) : std::nullopt;
-  if (!piece) return hand_over(packet);
+  if (!piece) return hand_over(leaving);
+  const auto pass = [this](ByteView each) {
+    remember(each);
+    shell_.deliver(each);
+  };
   counters_.packets[PacketTotal::kFragmentsWithheld].add(
-      table_.edge->fragments().pass(packet, *piece, now, [this](ByteView each) { hand_over(each); }));
+      table_.edge->fragments().pass(packet, *piece, now, pass));
 }
 
 void CustomerEdge::refuse(ByteView packet, PacketDrop reason) {

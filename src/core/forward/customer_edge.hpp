@@ -35,17 +35,32 @@ class CustomerEdge {
     admit_all({batch.data(), count}, originate);
   }
 
-  // For a packet that has reached its egress: why it may not leave here, or kNone.
-  PacketDrop check_delivery(ByteView packet) const {
-    if (packet.empty() || ip_packet_size(packet) != packet.size()) return PacketDrop::kMalformedIp;
-    const IpAddress destination = destination_of(packet);
-    if (!table_.prefixes->owns(destination) && !table_.prefixes->may_be_exit_for(destination, *table_.routes))
-      return PacketDrop::kForeignDestination;
-    return has_gone_round(packet) ? PacketDrop::kHandedBack : PacketDrop::kNone;
+  // A packet that has reached its egress.
+  struct Leaving {
+    PrintedPacket packet;
+    PrefixTable::Ownership owned;
+  };
+  // Takes up to kLookupBatch whole IP packets, and calls visit(index, leaving) for each in turn.
+  template <typename Visit>
+  void look_up_leaving(std::span<const ByteView> packets, Visit visit) const {
+    std::array<std::uint64_t, kLookupBatch> prints;
+    if (table_.edge) table_.edge->deliveries().print_all(packets, prints.data());
+    std::array<PrefixTable::Ownership, kLookupBatch> owned;
+    table_.prefixes->find_owned(packets, owned.data());
+    for (std::size_t i = 0; i < packets.size(); ++i)
+      visit(i, Leaving{{packets[i], table_.edge ? prints[i] : 0}, owned[i]});
   }
 
-  void deliver(ByteView packet, Instant now) {
-    may_be_fragment(packet) ? deliver_with_care(packet, now) : hand_over(packet);
+  // Why it may not leave here, or kNone.
+  PacketDrop check_delivery(const Leaving& leaving) const {
+    if (!leaving.owned.destination &&
+        !table_.prefixes->may_be_exit_for(destination_of(leaving.packet.bytes), *table_.routes))
+      return PacketDrop::kForeignDestination;
+    return has_gone_round(leaving.packet) ? PacketDrop::kHandedBack : PacketDrop::kNone;
+  }
+
+  void deliver(const Leaving& leaving, Instant now) {
+    may_be_fragment(leaving.packet.bytes) ? deliver_with_care(leaving, now) : hand_over(leaving);
   }
 
   // For a well-formed packet that entered at `ingress`, and does not fit where it must go next.
@@ -60,6 +75,9 @@ class CustomerEdge {
   template <typename Originate>
   [[gnu::noinline, gnu::flatten]] void admit_all(std::span<const MutableByteView> packets,
                                                  Originate originate) {
+    const bool may_come_back = table_.edge && table_.edge->deliveries().may_any_enter_here();
+    std::array<std::uint64_t, kLookupBatch> prints;
+    if (may_come_back) table_.edge->deliveries().print_all(packets, prints.data());
     std::array<PrefixTable::Admission, kLookupBatch> found;
     table_.prefixes->look_up(packets, table_.routes_to_owners(), found.data());
     for (std::size_t i = 0; i < packets.size(); ++i) {
@@ -67,7 +85,7 @@ class CustomerEdge {
       const RouterId egress = found[i].egress;
       const bool is_plain = (found[i].owns_source || passes_source_check(packet)) &&
                             egress != RouterId::kNone && fits(packet, egress) && !may_be_unroutable(packet) &&
-                            !has_come_back(packet);
+                            !(may_come_back && table_.edge->deliveries().is_handed_back({packet, prints[i]}));
       if (is_plain && lower_ttl(packet)) {
         counters_.packets[PacketTotal::kAdmitted].add();
         originate(packet, egress);
@@ -95,14 +113,20 @@ class CustomerEdge {
     return ((kDoubts[packet[12 - 4 * v6]] | kDoubts[packet[16 + 8 * v6]]) >> v6 & 1) != 0;
   }
 
-  void hand_over(ByteView packet) {
-    remember(packet);
-    shell_.deliver(packet);
+  void hand_over(const Leaving& leaving) {
+    if (table_.edge) table_.edge->deliveries().add(leaving.packet, may_enter_here(leaving));
+    shell_.deliver(leaving.packet.bytes);
   }
 
-  void remember(ByteView packet) {
-    if (table_.edge) table_.edge->deliveries().add(packet, passes_source_check(packet));
+  // A border admits most of the Internet, and to ask which part would cost more than it saves.
+  bool may_enter_here(const Leaving& leaving) const {
+    return leaving.owned.source || table_.prefixes->exits() != nullptr ||
+           (table_.edge->has_extra_sources() &&
+            table_.edge->is_extra_source(source_of(leaving.packet.bytes))) ||
+           is_admitted_as_error(leaving.packet.bytes);
   }
+
+  void remember(ByteView packet) { table_.edge->deliveries().add(packet, passes_source_check(packet)); }
 
   bool has_come_back(ByteView packet) const {
     return table_.edge && table_.edge->deliveries().is_handed_back(packet);
@@ -110,15 +134,16 @@ class CustomerEdge {
 
   // The router by which it entered again has lowered its TTL, and so has the host, if that routed it. After a
   // smaller fall it can only be its sender's repeat.
-  bool has_gone_round(ByteView packet) const {
+  bool has_gone_round(const PrintedPacket& packet) const {
     const unsigned fall = table_.edge ? table_.edge->deliveries().fall_in_ttl(packet) : 0;
-    return fall > 1 || (fall == 1 && !shell_.is_routed_by_host(packet));
+    return fall > 1 || (fall == 1 && !shell_.is_routed_by_host(packet.bytes));
   }
 
   bool passes_source_check(ByteView packet) const;
+  bool is_admitted_as_error(ByteView packet) const;
   PacketDrop judge(ByteView packet, RouterId egress) const;
   [[gnu::noinline]] void admit_with_care(MutableByteView packet, RouterId egress, const Send& originate);
-  [[gnu::noinline]] void deliver_with_care(ByteView packet, Instant now);
+  [[gnu::noinline]] void deliver_with_care(const Leaving& leaving, Instant now);
   [[gnu::noinline]] void refuse(ByteView packet, PacketDrop reason);
   void tell_sender(ByteView packet, IcmpError error, std::size_t mtu, const Send& originate);
   void send_error(ByteView packet, IcmpError error, RouterId egress, std::size_t mtu, const Send& originate);

@@ -28,6 +28,7 @@ class EdgePolicy {
 
   EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries);
 
+  bool has_extra_sources() const { return source_check_ == SourceCheck::kOff || !extra_sources_.empty(); }
   bool is_extra_source(const IpAddress& source) const {
     return source_check_ == SourceCheck::kOff || extra_sources_.contains(source);
   }

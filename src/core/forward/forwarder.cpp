@@ -2,6 +2,7 @@
 
 #include "core/forward/class_table.hpp"
 #include "core/forward/customer_edge.hpp"
+#include "core/forward/departures.hpp"
 #include "core/forward/ecn.hpp"
 #include "core/forward/flow_sampler.hpp"
 #include "core/forward/fragment_fates.hpp"
@@ -80,7 +81,8 @@ class Forwarder::Engine {
     return std::min({due, held_.empty() && waiting_.empty() ? kNever : now + kLookInterval, edge_.age(now)});
   }
 
-  [[gnu::flatten]] void receive(ByteView datagram, std::uint8_t tos, Duration waited) {
+  [[gnu::flatten]] void receive(ByteView datagrams, std::size_t segment_size, std::uint8_t tos,
+                                Duration waited) {
     const auto handle = [this](ByteView bytes, const Crossing& crossing) {
       Record record;
       if (!parse_record(bytes, record)) return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
@@ -92,7 +94,14 @@ class Forwarder::Engine {
       if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
       forward(record, {crossing.port, Downgrade{record.header.mark}});
     };
-    links_.receive(datagram, tos, handle, waited);
+    departures_.begin(datagrams);
+    do {  // An empty one is counted too.
+      const ByteView datagram = datagrams.first(std::min(segment_size, datagrams.size()));
+      links_.receive(datagram, tos, handle, waited);
+      datagrams = datagrams.subspan(datagram.size());
+    } while (!datagrams.empty());
+    departures_.end();
+    deliver_departures();
   }
 
   [[gnu::flatten]] void inject(MutableByteView packets) {
@@ -371,19 +380,29 @@ class Forwarder::Engine {
                                                               : link.queue_for(record, tos);
       if (queue == nullptr) decision.drop = PacketDrop::kQueueFull;
     } else if (is_for_this_router(decision)) {
-      decision.drop = is_customers ? edge_.check_delivery(record.payload) : PacketDrop::kMalformedRecord;
-      // A mark that the packet cannot carry stands for a drop (RFC 6040).
-      if (is_congested(record) && (tos & kEcnBits) == 0) decision.drop = PacketDrop::kQueueFull;
+      if (is_customers && !record.payload.empty() &&
+          ip_packet_size(record.payload) == record.payload.size()) {
+        if (departures_.add(record, arrival)) deliver_departures();
+        return;
+      }
+      decision.drop = is_customers ? PacketDrop::kMalformedIp : PacketDrop::kMalformedRecord;
     }
-    if (is_customers && settings_.observer != nullptr) observe(record, arrival, decision);
-
-    if (decision.drop != PacketDrop::kNone)
-      return counters_.count_drop(decision.drop, record.payload, record.header.egress, decision.port);
-    counters_.ports[raw(decision.port)].packets_out.add();
-    counters_.ports[raw(decision.port)].bytes_out.add(record.payload.size());
-    if (queue == nullptr) return deliver(record);
+    if (!account_for(record, arrival, decision)) return;
     counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
     links_.at(decision.port)->send(*queue, record, {table_.self, decision.port}, tos);
+  }
+
+  // False if it is dropped.
+  bool account_for(const Record& record, Arrival arrival, Decision decision) {
+    if (record.header.kind == RecordKind::kIpPacket && settings_.observer != nullptr)
+      observe(record, arrival, decision);
+    if (decision.drop != PacketDrop::kNone) {
+      counters_.count_drop(decision.drop, record.payload, record.header.egress, decision.port);
+      return false;
+    }
+    counters_.ports[raw(decision.port)].packets_out.add();
+    counters_.ports[raw(decision.port)].bytes_out.add(record.payload.size());
+    return true;
   }
 
   ClassQueue* queue_for_fragment(DataLink& link, Record& record, std::uint8_t tos) {
@@ -428,20 +447,34 @@ class Forwarder::Engine {
     settings_.observer->observe(event);
   }
 
-  void deliver(const Record& record) {
+  [[gnu::noinline, gnu::flatten]] void deliver_departures() {
+    if (departures_.packets().empty()) return;
+    edge_.look_up_leaving(departures_.packets(),
+                          [this](std::size_t index, const CustomerEdge::Leaving& leaving) {
+                            deliver(departures_.record(index), departures_.arrival(index), leaving);
+                          });
+    departures_.clear();
+  }
+
+  void deliver(const Record& record, Arrival arrival, const CustomerEdge::Leaving& leaving) {
+    // A mark that the packet cannot carry stands for a drop (RFC 6040).
+    const bool is_dropped = is_congested(record) && (tos_of(record.payload) & kEcnBits) == 0;
+    const PacketDrop drop = is_dropped ? PacketDrop::kQueueFull : edge_.check_delivery(leaving);
+    if (!account_for(record, arrival, {.drop = drop})) return;
     counters_.packets[PacketTotal::kDelivered].add();
     counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0);
     const bool has_signal = (record.header.flags & (RecordHeader::kCongested | RecordHeader::kMetEct1)) != 0;
-    has_signal ? deliver_with_signal(record) : edge_.deliver(record.payload, links_.now());
+    has_signal ? deliver_with_signal(record, leaving) : edge_.deliver(leaving, links_.now());
   }
 
   // RFC 6040, figure 4.
-  [[gnu::noinline]] void deliver_with_signal(Record record) {
+  [[gnu::noinline]] void deliver_with_signal(const Record& record, CustomerEdge::Leaving leaving) {
     if (!is_congested(record) && (tos_of(record.payload) & kEcnBits) != kEct0)
-      return edge_.deliver(record.payload, links_.now());
+      return edge_.deliver(leaving, links_.now());
     Bytes packet(record.payload.begin(), record.payload.end());
     set_ecn(packet, is_congested(record) ? kCongestionExperienced : kEct1);
-    edge_.deliver(packet, links_.now());
+    leaving.packet.bytes = packet;
+    edge_.deliver(leaving, links_.now());
   }
 
   // Null if the record's way ends here. By value, so that the caller's can stay in registers.
@@ -491,6 +524,7 @@ class Forwarder::Engine {
   unsigned packets_to_sample_ = 1;
   Instant waiting_due_ = kNever;
   FragmentFates fates_;
+  Departures departures_;
   // With their egresses. They leave later, since one may arise while the held packets are being sifted.
   std::vector<std::pair<RouterId, Bytes>> errors_;
   CustomerEdge edge_{table_, shell_, counters_, settings_.observer};
@@ -502,8 +536,9 @@ Forwarder::~Forwarder() = default;
 
 void Forwarder::set_time(Instant now) { engine_->links().set_time(now); }
 void Forwarder::install(const std::shared_ptr<const ForwardingTable>& table) { engine_->install(*table); }
-void Forwarder::receive(ByteView datagram, std::uint8_t tos, Duration waited) {
-  engine_->receive(datagram, tos, waited);
+void Forwarder::receive_burst(ByteView datagrams, std::size_t segment_size, std::uint8_t tos,
+                              Duration waited) {
+  engine_->receive(datagrams, segment_size, tos, waited);
 }
 void Forwarder::receive_report(ByteView report, bool is_detoured) {
   engine_->links().receive_report(report, is_detoured);

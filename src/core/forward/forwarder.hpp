@@ -81,8 +81,12 @@ class Forwarder {
   void set_time(Instant now);
   void install(const std::shared_ptr<const ForwardingTable>& table);
 
-  // One datagram from the data channel, with its outer TOS byte and how long it lay in the socket.
-  void receive(ByteView datagram, std::uint8_t tos = 0, Duration waited = {});
+  // Datagrams from the data channel, as send() takes them, with their outer TOS byte and how long they lay in
+  // the socket.
+  void receive_burst(ByteView datagrams, std::size_t segment_size, std::uint8_t tos, Duration waited);
+  void receive(ByteView datagram, std::uint8_t tos = 0, Duration waited = {}) {
+    receive_burst(datagram, datagram.size(), tos, waited);
+  }
   // One that another worker has passed on.
   void receive_report(ByteView report, bool is_detoured);
   // A customer's IP packet, or several back to back. Their TTLs are lowered in place.

@@ -37,6 +37,30 @@ auto claims_of(std::span<const OwnedPrefix> prefixes, RouterId only) {
 
 // The packets of a batch that are of one family.
 struct PrefixTable::Selection {
+  // IPv4's, then IPv6's.
+  template <typename View>
+  static std::array<Selection, 2> of(std::span<const View> packets) {
+    std::array<Selection, 2> both;
+    auto& [v4, v6] = both;
+    for (std::size_t i = 0; i < packets.size(); ++i) {
+      v4.indexes[v4.count] = v6.indexes[v6.count] = i;
+      v4.count += is_ipv4(packets[i]);
+      v6.count += !is_ipv4(packets[i]);
+    }
+    return both;
+  }
+
+  // The destination address follows the source in both kinds of header.
+  template <typename View, typename Key>
+  void read_keys(std::span<const View> packets, Key* sources, Key* destinations) const {
+    for (std::size_t i = 0; i < count; ++i) {
+      const std::uint8_t* addresses =
+          &packets[indexes[i]][sizeof(Key) == 4 ? kIpv4SourceOffset : kIpv6SourceOffset];
+      sources[i] = key_at<Key>(addresses);
+      destinations[i] = key_at<Key>(addresses + sizeof(Key));
+    }
+  }
+
   std::array<std::uint8_t, kLookupBatch> indexes;
   std::size_t count = 0;
 };
@@ -219,7 +243,7 @@ bool PrefixTable::may_be_exit_for(const IpAddress& address, const RouteTable& ro
   const Choice choice = in_family_of(address, [&](const auto& family, auto key) {
     return choose(family.all, address, family.all.find(key), routes);
   });
-  return choice.owner == RouterId::kNone || !exits_->is_read(address.family) ||
+  return choice.owner == RouterId::kNone || choice.length == 0 || !exits_->is_read(address.family) ||
          exits_->find(address).length >= choice.length;
 }
 
@@ -286,19 +310,13 @@ bool PrefixTable::owns(const IpAddress& address) const {
   });
 }
 
-// The destination address follows the source in both kinds of header.
 template <typename Key>
 void PrefixTable::look_up_family(const Family<Key>& family, std::span<const MutableByteView> packets,
                                  const Selection& selection, const RouteTable& routes,
                                  Admission* results) const {
   std::array<Key, kLookupBatch> sources;
   std::array<Key, kLookupBatch> destinations;
-  for (std::size_t i = 0; i < selection.count; ++i) {
-    const std::uint8_t* addresses =
-        &packets[selection.indexes[i]][sizeof(Key) == 4 ? kIpv4SourceOffset : kIpv6SourceOffset];
-    sources[i] = key_at<Key>(addresses);
-    destinations[i] = key_at<Key>(addresses + sizeof(Key));
-  }
+  selection.read_keys(packets, sources.data(), destinations.data());
   std::array<const typename PrefixTrie<Key>::Claim*, kLookupBatch> on_source;
   std::array<const typename PrefixTrie<Key>::Claim*, kLookupBatch> on_destination;
   family.all.find_all({destinations.data(), selection.count}, on_destination.data());
@@ -311,8 +329,7 @@ void PrefixTable::look_up_family(const Family<Key>& family, std::span<const Muta
   for (std::size_t i = 0; i < selection.count; ++i) {
     const auto hash = [packet = &packets[selection.indexes[i]]] { return flow_hash(*packet); };
     results[selection.indexes[i]] = {
-        on_source[i] != nullptr &&
-            (owners_->is_ordinary(self_) || first_owner(family.own, on_source[i]) == self_),
+        is_in_force(family.own, on_source[i]),
         matches
             ? egress_with_exits(family.all, destinations[i], on_destination[i], (*matches)[i], routes, hash)
             : egress_by(family.all, destinations[i], on_destination[i], routes)};
@@ -321,15 +338,26 @@ void PrefixTable::look_up_family(const Family<Key>& family, std::span<const Muta
 
 void PrefixTable::look_up(std::span<const MutableByteView> packets, const RouteTable& routes,
                           Admission* results) const {
-  Selection v4;
-  Selection v6;
-  for (std::size_t i = 0; i < packets.size(); ++i) {
-    v4.indexes[v4.count] = v6.indexes[v6.count] = i;
-    v4.count += is_ipv4(packets[i]);
-    v6.count += !is_ipv4(packets[i]);
-  }
-  look_up_family(v4_, packets, v4, routes, results);
-  look_up_family(v6_, packets, v6, routes, results);
+  const auto [v4, v6] = Selection::of(packets);
+  if (v4.count > 0) look_up_family(v4_, packets, v4, routes, results);
+  if (v6.count > 0) look_up_family(v6_, packets, v6, routes, results);
+}
+
+template <typename Key>
+void PrefixTable::find_owned_in(const PrefixTrie<Key>& own, std::span<const ByteView> packets,
+                                const Selection& selection, Ownership* results) const {
+  std::array<std::array<Key, kLookupBatch>, 2> keys;
+  selection.read_keys(packets, keys[0].data(), keys[1].data());
+  std::array<std::array<const typename PrefixTrie<Key>::Claim*, kLookupBatch>, 2> claims;
+  for (const std::size_t end : {0, 1}) own.find_all({keys[end].data(), selection.count}, claims[end].data());
+  for (std::size_t i = 0; i < selection.count; ++i)
+    results[selection.indexes[i]] = {is_in_force(own, claims[0][i]), is_in_force(own, claims[1][i])};
+}
+
+void PrefixTable::find_owned(std::span<const ByteView> packets, Ownership* results) const {
+  const auto [v4, v6] = Selection::of(packets);
+  if (v4.count > 0) find_owned_in(v4_.own, packets, v4, results);
+  if (v6.count > 0) find_owned_in(v6_.own, packets, v6, results);
 }
 
 }  // namespace plantain

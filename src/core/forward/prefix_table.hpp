@@ -77,6 +77,12 @@ class PrefixTable {
   };
   // For up to kLookupBatch well-formed IP packets; much quicker than one by one when the table is large.
   void look_up(std::span<const MutableByteView> packets, const RouteTable& routes, Admission* results) const;
+  struct Ownership {
+    bool source;
+    bool destination;
+  };
+  // The same for owns().
+  void find_owned(std::span<const ByteView> packets, Ownership* results) const;
 
  private:
   template <typename Key>
@@ -111,6 +117,13 @@ class PrefixTable {
   template <typename Key>
   void look_up_family(const Family<Key>& family, std::span<const MutableByteView> packets,
                       const Selection& selection, const RouteTable& routes, Admission* results) const;
+  template <typename Key>
+  void find_owned_in(const PrefixTrie<Key>& own, std::span<const ByteView> packets,
+                     const Selection& selection, Ownership* results) const;
+  template <typename Key>
+  bool is_in_force(const PrefixTrie<Key>& own, const typename PrefixTrie<Key>::Claim* claim) const {
+    return claim != nullptr && (owners_->is_ordinary(self_) || first_owner(own, claim) == self_);
+  }
   // Calls `visit` with the address's family and key.
   template <typename Visit>
   auto in_family_of(const IpAddress& address, const Visit& visit) const;

@@ -3,20 +3,96 @@
 #include <algorithm>
 #include <bit>
 
-#include "core/forward/ip_packet.hpp"
+#include "core/forward/fragments.hpp"
 #include "core/forward/packet_print.hpp"
 
 namespace plantain {
 namespace {
 
+constexpr std::size_t kCacheLine = 64;
+constexpr std::size_t kBucketSize = 7;
 // Each bucket is swept this often, or an old entry would seem new when the ticks come round.
-constexpr std::size_t kSweepTicks = 1 << 14;
-constexpr std::size_t kSampledBuckets = 32;
+constexpr std::size_t kSweepTicks = 1 << 13;
+constexpr std::size_t kSampledBuckets = 1024;
 
-constexpr std::size_t buckets_in(unsigned table) { return std::size_t{64} << 2 * table; }
-constexpr std::uint64_t key_of(std::uint64_t print) { return print >> 24; }
+// 16 KiB, 256 KiB, 2 MiB, 16 MiB, and then twice the last. Each step costs look-ups a cache line for a
+// second, so the steps are long while the memory is little.
+constexpr std::size_t buckets_in(unsigned table) {
+  constexpr std::array<std::uint8_t, 3> kFirstBits{8, 12, 15};
+  return std::size_t{1} << (table < kFirstBits.size() ? kFirstBits[table] : table + 15);
+}
+
+// A full bucket spills into the next. So many are full in a row when a small table is about 40% full, and a
+// large one 60%.
+constexpr unsigned longest_chain(unsigned table) { return table < 2 ? 4 : 16; }
+
+// The first that would last, at the rate that has filled `table` within these ticks.
+unsigned successor_of(unsigned table, unsigned ticks) {
+  unsigned next = table + 1;
+  while (buckets_in(next) * (ticks + 1) < buckets_in(table) * (RecentDeliveries::kTicksKept + 1)) ++next;
+  return next;
+}
+
+// The high 40 bits of a print, a TTL and a tick.
+using Entry = std::uint64_t;
+constexpr Entry entry_of(std::uint64_t print, std::uint8_t ttl, std::uint16_t tick) {
+  return print >> 24 << 24 | Entry{ttl} << 16 | tick;
+}
+constexpr bool is_of(Entry entry, std::uint64_t print) { return (entry ^ print) < 1 << 24; }
+constexpr std::uint8_t ttl_in(Entry entry) { return entry >> 16; }
+constexpr std::uint16_t tick_in(Entry entry) { return entry; }
+
+struct Place {
+  Entry* slot = nullptr;
+  Entry seen = 0;
+  unsigned step = 0;  // Buckets beyond the print's own.
+};
 
 }  // namespace
+
+struct RecentDeliveries::Bucket {
+  std::array<Entry, kBucketSize> entries;
+  Tick spilt;  // When an entry last went past it.
+};
+
+RecentDeliveries::Bucket& RecentDeliveries::bucket(unsigned table, std::uint64_t index) const {
+  static_assert(sizeof(Bucket) == kCacheLine);
+  return tables_[table].buckets[index & tables_[table].mask];
+}
+
+template <typename Visit>
+void RecentDeliveries::for_each_table_in_use(Visit visit) const {
+  for (unsigned table = 0, made = tables_made_; table < made; ++table) {
+    if (tables_[table].newest != 0) visit(table);
+  }
+}
+
+template <typename Visit>
+void RecentDeliveries::for_each_entry_of(std::uint64_t print, unsigned table, Visit visit) const {
+  for (unsigned step = 0; step < longest_chain(table); ++step) {
+    Bucket& here = bucket(table, print + step);
+#pragma GCC unroll 7
+    for (Entry& slot : here.entries) {
+      const Entry entry = std::atomic_ref(slot).load();
+      if (is_of(entry, print) && is_recent(tick_in(entry))) [[unlikely]]
+        visit(Place{&slot, entry, step});
+    }
+    if (!is_recent(here.spilt)) return;
+  }
+}
+
+// Back to back, since each holds the processor up until its page is found, and only so do those walks
+// overlap.
+void RecentDeliveries::prefetch(std::span<const std::uint64_t> prints) const {
+  for_each_table_in_use([&](unsigned table) {
+    for (const std::uint64_t print : prints) {
+      __builtin_prefetch(&bucket(table, print));
+      asm volatile("");  // Or GCC takes the loop for an empty one.
+    }
+  });
+}
+
+PrintedPacket RecentDeliveries::print(ByteView packet) const { return {packet, packet_print(packet, seed_)}; }
 
 // The clock is read after `latest`, so a worker that was held up never sets it back. Nor does it take the
 // cache line from the others for nothing. False if `latest` is 0.
@@ -32,118 +108,121 @@ void RecentDeliveries::note_now_in(Tick& latest) const {
   for (std::uint16_t never = 0; !renew(latest); never = 0) latest.compare_exchange_strong(never, tick_);
 }
 
-void RecentDeliveries::keep_in_use(unsigned table) {
+[[gnu::noinline]] void RecentDeliveries::take_into_use(unsigned table) {
   Table& chosen = tables_[table];
-  if (renew(chosen.newest)) return;
   const std::scoped_lock lock(chosen.mutex);
   if (!chosen.memory) {
-    chosen.memory = std::make_unique<ScratchBuffer>(buckets_in(table) * kBucketSize * sizeof(Entry));
-    tables_made_ = table + 1;  // They are made in order.
+    chosen.memory = std::make_unique<ScratchBuffer>(buckets_in(table) * sizeof(Bucket));
+    chosen.memory->prefer_huge_pages();
+    chosen.mask = buckets_in(table) - 1;
+    chosen.buckets = reinterpret_cast<Bucket*>(chosen.memory->data());
+    for (unsigned made = tables_made_; made <= table;) tables_made_.compare_exchange_weak(made, table + 1);
   }
   note_now_in(chosen.newest);
 }
 
-std::span<std::uint64_t, RecentDeliveries::kBucketSize> RecentDeliveries::bucket(unsigned table,
-                                                                                 std::uint64_t print) const {
-  auto* const words = reinterpret_cast<std::uint64_t*>(tables_[table].memory->data());
-  const std::size_t index = print & (buckets_in(table) - 1);
-  return std::span<std::uint64_t, kBucketSize>(words + index * kBucketSize, kBucketSize);
-}
-
-// Returns what is there instead, if that must stay.
-std::optional<RecentDeliveries::Entry> RecentDeliveries::write_over(std::uint64_t& word, Entry entry) const {
-  const std::atomic_ref slot(word);
-  const auto wanted = std::bit_cast<std::uint64_t>(entry);
-  for (std::uint64_t seen = slot.load();;) {
-    const auto old = std::bit_cast<Entry>(seen);
-    if (is_recent(old.tick) && (old.key != entry.key || old.ttl > entry.ttl)) return old;
-    if (wanted == seen || slot.compare_exchange_weak(seen, wanted)) return std::nullopt;
-  }
-}
-
 // A lower TTL gets an entry of its own, so that it does not keep a higher one alive. But no print gets a
-// third, or one alone could fill its bucket in every table.
-bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, Entry entry) {
-  keep_in_use(table);
-  std::optional<std::uint8_t> higher_ttl;
-  for (std::uint64_t& word : bucket(table, print)) {
-    const std::optional<Entry> kept = write_over(word, entry);
-    if (!kept) return true;
-    if (kept->key != entry.key) continue;
-    if (higher_ttl) {
-      entry.ttl = std::min<std::uint8_t>(*higher_ttl, kept->ttl);
-      return put_in(table, print, entry);
+// third, or one alone could fill its buckets in every table.
+bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, std::uint8_t ttl) {
+  for (;;) {
+    const std::uint16_t now = tick_;
+    if (!renew(tables_[table].newest)) take_into_use(table);
+    Place place;
+    unsigned entries = 0;
+    for_each_entry_of(print, table, [&](const Place& own) {
+      if (entries++ == 0 || ttl_in(own.seen) < ttl_in(place.seen)) place = own;
+    });
+    if (entries == 1 && ttl_in(place.seen) > ttl) place = {};
+    const Entry entry = entry_of(print, std::max(ttl, ttl_in(place.seen)), now);
+    const bool is_new = place.slot == nullptr;
+    for (unsigned step = 0; place.slot == nullptr; ++step) {
+      if (step == longest_chain(table)) return false;
+      std::array<Entry, kBucketSize>& slots = bucket(table, print + step).entries;
+      unsigned taken = 0;  // Found without a branch, which could not be predicted.
+#pragma GCC unroll 7
+      for (Entry& slot : slots) taken += taken + is_recent(tick_in(std::atomic_ref(slot).load()), now);
+      if (const std::size_t from_end = std::countr_one(taken); from_end < kBucketSize) {
+        Entry& slot = slots[kBucketSize - 1 - from_end];
+        place = {&slot, std::atomic_ref(slot).load(), step};
+      }
     }
-    higher_ttl = std::uint8_t(kept->ttl);
+    // Another worker may have come first.
+    if (is_new && is_recent(tick_in(place.seen))) continue;
+    if (!std::atomic_ref(*place.slot).compare_exchange_strong(place.seen, entry)) continue;
+    for (unsigned step = 0; step < place.step; ++step) note_now_in(bucket(table, print + step).spilt);
+    return true;
   }
-  return false;
 }
 
-void RecentDeliveries::put(std::uint64_t print, std::uint8_t ttl) {
-  const Entry entry{key_of(print), ttl, tick_};
-  for (unsigned table = table_in_use_; !put_in(table, print, entry);) {
-    if ((table > 0 && put_in(table - 1, print, entry)) || table + 1 == kTables) break;
-    if (table_in_use_.compare_exchange_strong(table, table + 1)) ++table;
+[[gnu::flatten]] void RecentDeliveries::put(std::uint64_t print, std::uint8_t ttl) {
+  for (unsigned table = filling_; !put_in(table, print, ttl) && table + 1 < kTables;) {
+    const unsigned next = std::min(successor_of(table, ticks_filling_.exchange(0)), kTables - 1);
+    if (filling_.compare_exchange_strong(table, next)) table = next;
   }
   note_now_in(newest_);  // Last, so that age() is called until every table is out of use.
 }
 
-int RecentDeliveries::highest_ttl(std::uint64_t print) const {
+[[gnu::flatten]] int RecentDeliveries::highest_ttl(std::uint64_t print) const {
   int highest = -1;
-  for (unsigned table = 0, made = tables_made_; table < made; ++table) {
-    if (!is_recent(tables_[table].newest)) continue;
-    for (std::uint64_t& word : bucket(table, print)) {
-      const auto entry = std::bit_cast<Entry>(std::atomic_ref(word).load());
-      if (entry.key == key_of(print) && is_recent(entry.tick)) highest = std::max<int>(highest, entry.ttl);
-    }
-  }
+  for_each_table_in_use([&](unsigned table) {
+    for_each_entry_of(print, table,
+                      [&](const Place& own) { highest = std::max<int>(highest, ttl_in(own.seen)); });
+  });
   return highest;
 }
 
-void RecentDeliveries::add(ByteView packet, bool may_enter_here) {
-  const std::uint8_t ttl = packet[ttl_offset(packet)];
-  put(packet_print(packet, seed_), ttl);
+void RecentDeliveries::add(const PrintedPacket& packet, bool may_enter_here) {
+  const std::uint8_t ttl = packet.bytes[ttl_offset(packet.bytes)];
+  put(packet.print, ttl);
   if (!may_enter_here) return;
   note_now_in(newest_admissible_);
-  if (const std::optional<std::uint64_t> datagram = datagram_print(packet, seed_)) put(*datagram, ttl);
+  if (const std::optional<std::uint64_t> datagram = datagram_print(packet.bytes, seed_)) put(*datagram, ttl);
 }
 
 // The TTL with which it was delivered. A host may have cut it anew, with a new identification, so a first
 // fragment that is known makes its siblings known too.
-int RecentDeliveries::recognise(ByteView packet) {
-  const int ttl = highest_ttl(packet_print(packet, seed_));
-  if (is_later_fragment(packet)) return std::max(ttl, highest_ttl(siblings_print(packet, seed_)));
-  if (ttl >= 0 && transport_of(packet).is_fragment) put(siblings_print(packet, seed_), ttl);
+int RecentDeliveries::recognise(const PrintedPacket& packet) {
+  const ByteView bytes = packet.bytes;
+  const int ttl = highest_ttl(packet.print);
+  if (!may_be_fragment(bytes)) return ttl;
+  if (is_later_fragment(bytes)) return std::max(ttl, highest_ttl(siblings_print(bytes, seed_)));
+  if (ttl >= 0 && transport_of(bytes).is_fragment) put(siblings_print(bytes, seed_), ttl);
   return ttl;
 }
 
-bool RecentDeliveries::has_left_here(ByteView packet) {
-  const auto datagram = is_later_fragment(packet) ? datagram_print(packet, seed_) : std::nullopt;
-  return (datagram ? highest_ttl(*datagram) : recognise(packet)) >= packet[ttl_offset(packet)];
+bool RecentDeliveries::is_handed_back(const PrintedPacket& packet) {
+  const ByteView bytes = packet.bytes;
+  const auto datagram =
+      may_be_fragment(bytes) && is_later_fragment(bytes) ? datagram_print(bytes, seed_) : std::nullopt;
+  return (datagram ? highest_ttl(*datagram) : recognise(packet)) >= bytes[ttl_offset(bytes)];
 }
 
-unsigned RecentDeliveries::fall_in_ttl(ByteView packet) {
-  return std::max(recognise(packet) - packet[ttl_offset(packet)], 0);
+unsigned RecentDeliveries::fall_in_ttl(const PrintedPacket& packet) {
+  return std::max(recognise(packet) - packet.bytes[ttl_offset(packet.bytes)], 0);
 }
 
-// By a sample: whether what it holds would fill under a quarter of the table before it.
-bool RecentDeliveries::is_sparse(unsigned table) const {
-  if (tables_[table].newest == 0) return true;
+// By a sample: the first of which this one's entries would fill under a quarter.
+unsigned RecentDeliveries::smallest_to_replace(unsigned table) const {
+  if (table == 0 || tables_[table].newest == 0) return 0;
   std::size_t entries = 0;
   for (std::size_t index = 0; index < kSampledBuckets; ++index) {
-    for (std::uint64_t& word : bucket(table, index))
-      entries += is_recent(std::bit_cast<Entry>(std::atomic_ref(word).load()).tick);
+    for (Entry& slot : bucket(table, index).entries)
+      entries += is_recent(tick_in(std::atomic_ref(slot).load()));
   }
-  return entries * 16 < kSampledBuckets * kBucketSize;
+  entries *= buckets_in(table) / kSampledBuckets;
+  unsigned smaller = 0;
+  while (smaller < table && 4 * entries > buckets_in(smaller) * kBucketSize) ++smaller;
+  return smaller;
 }
 
 void RecentDeliveries::erase_old(unsigned table, std::size_t first_bucket, std::size_t step) {
+  const auto erase_if_old = [this](auto&& word) {
+    auto seen = word.load();
+    if (seen != 0 && !this->is_recent(tick_in(seen))) word.compare_exchange_strong(seen, 0);
+  };
   for (std::size_t index = first_bucket; index < buckets_in(table); index += step) {
-    for (std::uint64_t& word : bucket(table, index)) {
-      const std::atomic_ref slot(word);
-      std::uint64_t seen = slot.load();
-      if (seen != 0 && !is_recent(std::bit_cast<Entry>(seen).tick)) slot.compare_exchange_strong(seen, 0);
-    }
+    for (Entry& slot : bucket(table, index).entries) erase_if_old(std::atomic_ref(slot));
+    erase_if_old(bucket(table, index).spilt);
   }
 }
 
@@ -151,7 +230,7 @@ void RecentDeliveries::tidy(unsigned table) {
   Table& chosen = tables_[table];
   std::uint16_t newest = chosen.newest;
   if (newest == 0) return;
-  erase_old(table, tick_ % kSweepTicks, kSweepTicks);
+  erase_old(table, tick_ / 2 % kSweepTicks, kSweepTicks);
   if (is_recent(newest)) return;
   const std::scoped_lock lock(chosen.mutex);
   if (chosen.newest.compare_exchange_strong(newest, 0) && !chosen.memory->give_back()) erase_old(table, 0, 1);
@@ -160,11 +239,11 @@ void RecentDeliveries::tidy(unsigned table) {
 void RecentDeliveries::age(Instant now) {
   Instant due = next_tick_;
   if (now < due || !next_tick_.compare_exchange_strong(due, now + kTick)) return;
-  tick_ = tick_ % UINT16_MAX + 1;
+  tick_ += 2;
   for (unsigned table = 0; table < tables_made_; ++table) tidy(table);
-  if (empty()) table_in_use_ = 0;
-  if (unsigned table = table_in_use_; table > 0 && is_sparse(table))
-    table_in_use_.compare_exchange_strong(table, table - 1);
+  // A table that has just taken over does not yet hold a whole second's packets.
+  if (unsigned table = filling_; ++ticks_filling_ > kTicksKept || empty())
+    filling_.compare_exchange_strong(table, smallest_to_replace(table));
 }
 
 }  // namespace plantain

@@ -3,13 +3,13 @@
 //
 // With each packet's print goes its TTL. That tells a packet that has come back, whose TTL can only have
 // fallen, from its sender's exact repeat. It grows and shrinks with the rate, and forgets nothing early.
+// At a steady rate one table is in use, and a packet touches one cache line of it.
 #pragma once
 
 #include <array>
 #include <atomic>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <span>
 
 #include "common/base/bytes.hpp"
@@ -17,6 +17,11 @@
 #include "common/base/time.hpp"
 
 namespace plantain {
+
+struct PrintedPacket {
+  ByteView bytes;
+  std::uint64_t print = 0;
+};
 
 class RecentDeliveries {
  public:
@@ -27,54 +32,67 @@ class RecentDeliveries {
   explicit RecentDeliveries(std::uint64_t seed) : seed_(seed) {}
 
   bool empty() const { return !is_recent(newest_); }
-  // `may_enter_here` if its source would be admitted. Otherwise it can return only by way of another router.
-  void add(ByteView packet, bool may_enter_here);
+  PrintedPacket print(ByteView packet) const;
+  // Also starts to fetch their places from memory, so other work should come before their use.
+  template <typename View>
+  void print_all(std::span<const View> packets, std::uint64_t* prints) const {
+    for (std::size_t i = 0; i < packets.size(); ++i) prints[i] = print(packets[i]).print;
+    prefetch({prints, packets.size()});
+  }
+
+  // `may_enter_here` if its source may be admitted. Otherwise it can return only by way of another router.
+  void add(const PrintedPacket& packet, bool may_enter_here);
+  void add(ByteView packet, bool may_enter_here) { add(print(packet), may_enter_here); }
   // For a packet that a customer hands in.
-  bool is_handed_back(ByteView packet) { return is_recent(newest_admissible_) && has_left_here(packet); }
+  bool may_any_enter_here() const { return is_recent(newest_admissible_); }
+  bool is_handed_back(const PrintedPacket& packet);
+  bool is_handed_back(ByteView packet) { return may_any_enter_here() && is_handed_back(print(packet)); }
   // For one that is about to be delivered: by how much its TTL is lower than when it last was, if at all.
-  unsigned fall_in_ttl(ByteView packet);
+  unsigned fall_in_ttl(const PrintedPacket& packet);
   // A stall counts as one tick, so what came back during it is still known afterwards.
   void age(Instant now);
 
  private:
-  struct Entry {
-    std::uint64_t key : 40;
-    std::uint64_t ttl : 8;
-    std::uint64_t tick : 16;
-  };
-  using Tick = std::atomic<std::uint16_t>;  // Never 0, which stands for never.
+  struct Bucket;
+  using Tick = std::atomic<std::uint16_t>;  // Odd, or 0 for never.
   struct Table {
+    Bucket* buckets = nullptr;
+    std::size_t mask = 0;
+    Tick newest = 0;   // 0 while it is out of use.
     std::mutex mutex;  // Held to take it into use, and out of use.
     std::unique_ptr<ScratchBuffer> memory;
-    Tick newest = 0;  // 0 while it is out of use.
   };
-  static constexpr std::size_t kBucketSize = 16;
-  static constexpr unsigned kTables = 12;  // The last has room for four billion, which no router delivers.
+  static constexpr unsigned kTables = 14;  // The last has room for a billion, which no router delivers.
 
-  bool is_recent(std::uint16_t tick) const {
-    const unsigned now = tick_.load(std::memory_order_relaxed);
-    return tick != 0 && (now < tick ? now + UINT16_MAX : now) - tick <= kTicksKept;
+  // The rotation makes "never" seem very old.
+  static bool is_recent(std::uint16_t tick, std::uint16_t now) {
+    return std::rotr<std::uint16_t>(now - tick, 1) <= kTicksKept;
   }
-  bool has_left_here(ByteView packet);
-  std::span<std::uint64_t, kBucketSize> bucket(unsigned table, std::uint64_t print) const;
+  bool is_recent(std::uint16_t tick) const { return is_recent(tick, tick_); }
+  Bucket& bucket(unsigned table, std::uint64_t index) const;
+  template <typename Visit>
+  void for_each_table_in_use(Visit visit) const;
+  template <typename Visit>
+  void for_each_entry_of(std::uint64_t print, unsigned table, Visit visit) const;
+  void prefetch(std::span<const std::uint64_t> prints) const;
   bool renew(Tick& latest) const;
   void note_now_in(Tick& latest) const;
-  void keep_in_use(unsigned table);
+  void take_into_use(unsigned table);
   void put(std::uint64_t print, std::uint8_t ttl);
-  bool put_in(unsigned table, std::uint64_t print, Entry entry);
-  std::optional<Entry> write_over(std::uint64_t& word, Entry entry) const;
+  bool put_in(unsigned table, std::uint64_t print, std::uint8_t ttl);
   // These give -1 for what is not known.
-  int recognise(ByteView packet);
+  int recognise(const PrintedPacket& packet);
   int highest_ttl(std::uint64_t print) const;
-  bool is_sparse(unsigned table) const;
+  unsigned smallest_to_replace(unsigned table) const;
   void erase_old(unsigned table, std::size_t first_bucket, std::size_t step);
   void tidy(unsigned table);
 
   std::uint64_t seed_;
-  // Each is four times the one before, which takes its overflow. When both are full, the next comes into use.
+  // From small to large. When the one that is being filled overflows, a larger takes over.
   std::array<Table, kTables> tables_;
-  std::atomic<unsigned> tables_made_ = 0;
-  std::atomic<unsigned> table_in_use_ = 0;
+  std::atomic<unsigned> tables_made_ = 0;  // None from here on is in use.
+  std::atomic<unsigned> filling_ = 0;
+  std::atomic<unsigned> ticks_filling_ = 0;
   Tick tick_ = 1;
   Tick newest_ = 0;
   Tick newest_admissible_ = 0;
