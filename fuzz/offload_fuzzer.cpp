@@ -1,6 +1,6 @@
 // Packets from a TUN device, each after its offload header, are cut into segments and joined again.
 #include "fuzzer.hpp"
-#include "runtime/tcp_offload.hpp"
+#include "runtime/joined_frames.hpp"
 #include "samples.hpp"
 
 namespace plantain {
@@ -12,11 +12,13 @@ std::vector<Bytes> seeds() {
     const std::uint16_t tcp_start = is_v4 ? kIpv4HeaderSize : kIpv6HeaderSize;
     const auto segmentation =
         is_v4 ? OffloadHeader::Segmentation::kTcpV4 : OffloadHeader::Segmentation::kTcpV6;
-    std::vector<Bytes> reads(3);
+    std::vector<Bytes> reads(4);
     append(reads[0], OffloadHeader{});
     append(reads[1], OffloadHeader{});
     append(reads[2], OffloadHeader{OffloadHeader::kNeedsChecksum, segmentation,
                                    static_cast<std::uint16_t>(tcp_start + 20), 8, tcp_start, 16});
+    append(reads[3], OffloadHeader{OffloadHeader::kNeedsChecksum, OffloadHeader::Segmentation::kUdp,
+                                   static_cast<std::uint16_t>(tcp_start + 8), 8, tcp_start, 6});
     for (std::size_t i = 0; i < reads.size(); ++i)
       append_bytes(reads[i], sample_tcp_packet(family, 1, 2, 20 * i));
     all.push_back(series_of(reads));
@@ -25,20 +27,21 @@ std::vector<Bytes> seeds() {
 }
 
 bool decode(ByteView input) {
-  TcpRun run;
-  const auto take_run = [&] {
-    const std::size_t joined_segments = run.segments();
-    if (joined_segments == 0) return;
-    const TcpRun::Joined joined = run.take();
-    std::size_t cut_segments = 0;
-    finish_offloads(joined.header, joined.packet, [&](MutableByteView) { ++cut_segments; });
-    require(cut_segments == joined_segments, "a run is cut into as many segments as were joined");
+  JoinedFrames frames;
+  std::size_t waiting = 0;
+  const auto take_frames = [&] {
+    frames.take_all([&](const OffloadHeader& header, std::span<const ByteView> parts) {
+      Bytes frame;
+      for (const ByteView part : parts) append_bytes(frame, part);
+      finish_offloads(header, frame, [&](MutableByteView) { --waiting; });
+    });
+    require(waiting == 0, "frames are cut into as many packets as were joined");
   };
   const auto offer = [&](MutableByteView emitted) {
     const Bytes packet(emitted.begin(), emitted.end());
-    if (packet.empty() || ip_packet_size(packet) != packet.size() || run.add(packet)) return;
-    take_run();
-    run.add(packet);
+    if (packet.empty() || ip_packet_size(packet) != packet.size()) return;
+    while (!frames.add(packet, true)) take_frames();
+    ++waiting;
   };
 
   bool all_finished = true;
@@ -47,7 +50,7 @@ bool decode(ByteView input) {
     all_finished &= finish_offloads(load<OffloadHeader>(read.data()),
                                     MutableByteView(read).subspan(sizeof(OffloadHeader)), offer);
   }
-  take_run();
+  take_frames();
   return all_finished;
 }
 

@@ -34,16 +34,28 @@ Access::Read Access::read(Way way, ReceiveBatch& batch, const Accept& accept) {
   last_read_ = way;
   if (way == Way::kTun) {
     if (tun_->descriptor() < 0) take_new_queue();
-    const auto admit = [&](MutableByteView packet) {
-      if (!guard_.refuses(packet)) accept(packet);
-    };
-    return {1, tun_->read(admit)};
+    const TunQueue::Read read = tun_->read([&](MutableByteView packets) { admit(packets, accept); });
+    return {read.frames, read.has_more};
   }
   const Received received = port_->socket().receive(batch);
   for (const ReceivedMessage& message : received.messages) {
     for_each_segment(message.bytes, message.segment_size, std::cref(accept));
   }
   return {received.messages.size(), received.has_more, received.waited};
+}
+
+// Those between the ones that the guard refuses stay together.
+void Access::admit(MutableByteView packets, const Accept& accept) {
+  std::uint8_t* first = packets.data();
+  const auto accept_before = [&](std::uint8_t* end) {
+    if (first != end) accept({first, end});
+  };
+  for_each_ip_packet(packets, [&](MutableByteView packet) {
+    if (!guard_.refuses(packet)) return;
+    accept_before(packet.data());
+    first = packet.data() + packet.size();
+  });
+  accept_before(packets.data() + packets.size());
 }
 
 void Access::deliver(ByteView ip_packet) {
@@ -71,9 +83,9 @@ std::uint64_t Access::drops() const {
   return (port_ ? port_->socket().drops() : 0) + (counted_device_ != nullptr ? counted_device_->drops() : 0);
 }
 
-void Access::flush() {
+void Access::flush(Instant now) {
   if (port_) port_->flush();
-  if (tun_) tun_->flush();
+  if (tun_) tun_->flush(now);
 }
 
 void Access::end_round(const RoundEnd& round, bool is_rationed) {

@@ -18,8 +18,7 @@ namespace plantain {
 class Access {
  public:
   enum class Way : std::uint8_t { kPort, kTun };
-  // Takes one IP packet or several back to back, which it may overwrite.
-  using Accept = std::function<void(MutableByteView)>;
+  using Accept = TunQueue::Accept;
   struct Read {
     std::size_t messages = 0;
     bool has_more = false;  // Read again, without waiting for the descriptor.
@@ -38,7 +37,7 @@ class Access {
   // The same, but by the way that is being read.
   void answer(ByteView ip_packet);
   bool leaves_by_tun(ByteView ip_packet) const;
-  void flush();
+  void flush(Instant now);
   // `is_rationed`: customers' packets are being left unread.
   void end_round(const RoundEnd& round, bool is_rationed);
 
@@ -53,6 +52,7 @@ class Access {
 
  private:
   void take_new_queue();
+  void admit(MutableByteView packets, const Accept& accept);
   void deliver_by(Way way, ByteView ip_packet);
 
   IoCounters& counters_;

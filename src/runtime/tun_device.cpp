@@ -5,9 +5,12 @@
 #include <net/if.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/utsname.h>
+
+#include <cstring>
 
 #include "runtime/netlink.hpp"
-#include "runtime/tcp_offload.hpp"
+#include "runtime/offload.hpp"
 
 namespace plantain {
 namespace {
@@ -58,10 +61,23 @@ FileDescriptor open_queue(const std::string& name, bool is_one_of_several) {
   // A device that outlived another program keeps that program's header size.
   const int header_size = sizeof(OffloadHeader);
   checked(::ioctl(queue.get(), TUNSETVNETHDRSZ, &header_size), failure);
-  // If this is refused, the kernel segments and checksums by itself.
-  ::ioctl(queue.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6);
   try_to_bring_up(request);
   return queue;
+}
+
+// What is refused, the kernel does by itself. Returns whether it passes long UDP packets, as from Linux 6.2.
+bool offer_offloads(const FileDescriptor& queue) {
+  constexpr unsigned kTcp = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6;
+  constexpr unsigned kUdp = 0x20 | 0x40;  // TUN_F_USO4 and TUN_F_USO6, which Debian 12's headers lack.
+  if (::ioctl(queue.get(), TUNSETOFFLOAD, kTcp | kUdp) == 0) return true;
+  ::ioctl(queue.get(), TUNSETOFFLOAD, kTcp);
+  return false;
+}
+
+// An older kernel may hand a joined frame to its own VXLAN or Geneve as one datagram.
+bool cuts_frames_for_tunnels() {
+  utsname system{};
+  return ::uname(&system) == 0 && ::strverscmp(system.release, "6.9") >= 0;
 }
 
 // Linux moves a flow to the queue that last wrote its answers, which would reorder it. It learns nothing from
@@ -75,6 +91,7 @@ TunQueue::Ends open_ends(const std::string& name, bool is_one_of_several) {
     checked(::ioctl(ends.writing.get(), TUNSETQUEUE, &request), "cannot detach a queue of " + name);
   }
   ends.reading = open_queue(name, is_one_of_several);
+  ends.takes_joined_udp = offer_offloads(ends.reading) && cuts_frames_for_tunnels();
   return ends;
 }
 

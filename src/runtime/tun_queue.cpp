@@ -4,46 +4,87 @@
 
 #include <array>
 
+#include "core/forward/ip_packet.hpp"
+#include "core/forward/prefix_trie.hpp"
+
 namespace plantain {
 
-bool TunQueue::read(const std::function<void(MutableByteView)>& accept) {
-  const ssize_t size = ::read(descriptor(), read_buffer_.get(), kReadSize);
+// The header lands on the end of the packet before, which is then put back.
+std::optional<MutableByteView> TunQueue::read_frame(std::uint8_t* to, OffloadHeader& header) {
+  std::uint8_t* const start = to - sizeof header;
+  const auto covered = load<std::array<std::uint8_t, sizeof header>>(start);
+  const ssize_t size = ::read(descriptor(), start, kReadSize);
   if (size < 0 && errno == EBADFD) ends_ = {};
-  if (size < static_cast<ssize_t>(sizeof(OffloadHeader))) return false;
-  const auto header = load<OffloadHeader>(read_buffer_.get());
-  const MutableByteView frame(read_buffer_.get(), std::min<std::size_t>(size, kReadSize));
-  if (!finish_offloads(header, frame.subspan(sizeof header), accept)) {
-    counters_[IoEvent::kTunMalformed].add();
-  } else if ((header.flags & OffloadHeader::kNeedsChecksum) != 0) {
-    counters_[IoEvent::kTunChecksumFilled].add();
+  header = load<OffloadHeader>(start);
+  store(start, covered);
+  if (size < static_cast<ssize_t>(sizeof header)) return std::nullopt;
+  return MutableByteView(to, std::min<std::size_t>(size, kReadSize) - sizeof header);
+}
+
+// Ordinary packets are gathered, since a large table is searched far more quickly for many at once.
+TunQueue::Read TunQueue::read(const Accept& accept) {
+  std::uint8_t* const start = read_buffer_.data() + sizeof(OffloadHeader);
+  std::size_t gathered = 0;
+  Read read;
+  while (read.frames < kLookupBatch && gathered < kMostGathered) {
+    OffloadHeader header;
+    const std::optional<MutableByteView> frame = read_frame(start + gathered, header);
+    read.has_more = frame.has_value();
+    if (!frame) break;
+    ++read.frames;
+    const bool is_ordinary = header.segmentation == OffloadHeader::Segmentation::kNone && !frame->empty() &&
+                             ip_packet_size(*frame) == frame->size();
+    if (!is_ordinary && gathered > 0) accept({start, gathered});
+    const Accept gather = [&](MutableByteView packet) { gathered += packet.size(); };
+    if (!finish_offloads(header, *frame, is_ordinary ? gather : accept)) {
+      counters_[IoEvent::kTunMalformed].add();
+    } else if ((header.flags & OffloadHeader::kNeedsChecksum) != 0) {
+      counters_[IoEvent::kTunChecksumFilled].add();
+    }
+    if (!is_ordinary) return read;
   }
-  return true;
+  if (gathered > 0) accept({start, gathered});
+  return read;
 }
 
+// The host's filters and captures see a frame as one packet, and Linux itself joins no UDP unless asked. So
+// nor does this until it needs to.
 void TunQueue::deliver(ByteView packet) {
-  if (run_.add(packet)) return;
-  flush();
-  if (!run_.add(packet)) write_plain(packet);
+  ++delivered_;
+  while (!frames_.add(packet, ends_.takes_joined_udp && is_busy())) write_all(frames_);
 }
 
-void TunQueue::flush() {
-  const std::size_t segments = run_.segments();
-  if (segments == 0) return;
-  const TcpRun::Joined joined = run_.take();
-  if (segments == 1) return write_plain(joined.packet);
-  if (write(joined.header, joined.packet)) return;
+void TunQueue::flush(Instant now) {
+  if (!frames_.empty()) write_all(frames_);
+  if (now < counting_since_ + kBusyTime) return;
+  const std::size_t periods = (now - std::exchange(counting_since_, now)) / kBusyTime;
+  was_busy_ = std::exchange(delivered_, 0) / periods >= kBusyPackets;
+}
+
+void TunQueue::write_all(JoinedFrames& frames) {
+  frames.take_all([this](const OffloadHeader& header, std::span<const ByteView> parts) {
+    if (write(header, parts)) return;
+    const bool is_joined = header.segmentation != OffloadHeader::Segmentation::kNone;
+    is_joined ? write_singly(header, parts) : counters_[IoEvent::kDeliveryFailed].add();
+  });
+}
+
+void TunQueue::write_singly(const OffloadHeader& header, std::span<const ByteView> parts) {
   counters_[IoEvent::kTunCoalescingRefused].add();
-  finish_offloads(joined.header, joined.packet, [this](ByteView segment) { write_plain(segment); });
+  Bytes frame;
+  for (const ByteView part : parts) append_bytes(frame, part);
+  finish_offloads(header, frame, [this](ByteView segment) {
+    if (!write({}, {&segment, 1})) counters_[IoEvent::kDeliveryFailed].add();
+  });
 }
 
-bool TunQueue::write(const OffloadHeader& header, ByteView packet) {
-  const std::array<iovec, 2> parts{{{const_cast<OffloadHeader*>(&header), sizeof header},
-                                    {const_cast<std::uint8_t*>(packet.data()), packet.size()}}};
-  return ::writev(ends_.writing ? ends_.writing.get() : descriptor(), parts.data(), parts.size()) >= 0;
-}
-
-void TunQueue::write_plain(ByteView packet) {
-  if (!write({}, packet)) counters_[IoEvent::kDeliveryFailed].add();
+bool TunQueue::write(const OffloadHeader& header, std::span<const ByteView> parts) {
+  std::array<iovec, 1 + JoinedFrames::kMostSegments> all;
+  all[0] = {const_cast<OffloadHeader*>(&header), sizeof header};
+  for (std::size_t i = 0; i < parts.size(); ++i)
+    all[1 + i] = {const_cast<std::uint8_t*>(parts[i].data()), parts[i].size()};
+  return ::writev(ends_.writing ? ends_.writing.get() : descriptor(), all.data(),
+                  static_cast<int>(1 + parts.size())) >= 0;
 }
 
 }  // namespace plantain

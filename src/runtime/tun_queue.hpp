@@ -1,10 +1,13 @@
-// One worker's queue of a TUN device. The kernel passes TCP in long packets both ways; the network only
-// ever carries ordinary ones, with their checksums filled in.
+// One worker's queue of a TUN device. The kernel passes TCP and UDP in long packets both ways; the network
+// only ever carries ordinary ones, with their checksums filled in.
 #pragma once
 
+#include <optional>
+
 #include "common/base/file_descriptor.hpp"
+#include "common/base/time.hpp"
 #include "runtime/io_counters.hpp"
-#include "runtime/tcp_offload.hpp"
+#include "runtime/joined_frames.hpp"
 
 namespace plantain {
 
@@ -14,7 +17,14 @@ class TunQueue {
   struct Ends {
     FileDescriptor reading;
     FileDescriptor writing;  // Without it, `reading` serves for both.
+    bool takes_joined_udp = false;
   };
+  // Takes one IP packet or several back to back, which it may overwrite.
+  using Accept = std::function<void(MutableByteView)>;
+
+  // It is busy while it delivers this many packets in this time: a quarter of what single writes can carry.
+  static constexpr std::size_t kBusyPackets = 500;
+  static constexpr Duration kBusyTime = 10ms;
 
   TunQueue(FileDescriptor descriptor, IoCounters& counters)
       : ends_{std::move(descriptor)}, counters_(counters) {}
@@ -24,21 +34,33 @@ class TunQueue {
 
   void replace(Ends ends) { ends_ = std::move(ends); }
 
-  // One read, which may stand for many packets. False if nothing was waiting.
-  bool read(const std::function<void(MutableByteView)>& accept);
+  struct Read {
+    std::size_t frames = 0;
+    bool has_more = true;
+  };
+  // Up to a batch of ordinary packets, and one long one.
+  Read read(const Accept& accept);
+  // The packet may wait for others until flush().
   void deliver(ByteView packet);
-  void flush();
+  void flush(Instant now);
 
  private:
   static constexpr std::size_t kReadSize = sizeof(OffloadHeader) + kMaxOffloadedPacket;
+  static constexpr std::size_t kMostGathered = 16 << 10;
 
-  bool write(const OffloadHeader& header, ByteView packet);
-  void write_plain(ByteView packet);
+  std::optional<MutableByteView> read_frame(std::uint8_t* to, OffloadHeader& header);
+  bool is_busy() const { return was_busy_ || delivered_ >= kBusyPackets; }
+  void write_all(JoinedFrames& frames);
+  void write_singly(const OffloadHeader& header, std::span<const ByteView> parts);
+  bool write(const OffloadHeader& header, std::span<const ByteView> parts);
 
   Ends ends_;
   IoCounters& counters_;
-  std::unique_ptr<std::uint8_t[]> read_buffer_{new std::uint8_t[kReadSize]};
-  TcpRun run_;
+  ScratchBuffer read_buffer_{kMostGathered + kReadSize};
+  JoinedFrames frames_;
+  Instant counting_since_{};
+  std::size_t delivered_ = 0;
+  bool was_busy_ = false;
 };
 
 }  // namespace plantain

@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include "common/base/thread_priority.hpp"
+#include "core/forward/ip_packet.hpp"
 #include "core/link/link_constants.hpp"
 #include "core/wire/datagram.hpp"
 #include "runtime/catch_up.hpp"
@@ -118,7 +119,7 @@ void Worker::run() {
     const bool is_behind = round_bytes_ >= kBacklog || !is_in_time;
     if (is_behind) look_for_overflow();
     const Instant next_look = forwarder_.advance();
-    access_.flush();
+    access_.flush(read_until);
     const Instant now = Instant::clock::now();
     catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
     pacer.allow_lateness(may_be_late_ && now > forwarder_.last_paced() + kPacingMemory);
@@ -231,7 +232,9 @@ std::uint64_t Worker::packets_handled() const {
 // After a long pause. The device stamps no packet, so the few that came at its end go too. Returns whether
 // more wait.
 bool Worker::drop_what_waits_in_tun() {
-  const auto drop = [this](MutableByteView /*packet*/) { counters_[IoEvent::kStale].add(); };
+  const auto drop = [this](MutableByteView packets) {
+    for_each_ip_packet(packets, [this](ByteView /*packet*/) { counters_[IoEvent::kStale].add(); });
+  };
   for (const Instant end = Instant::clock::now() + kLateWait; Instant::clock::now() < end;) {
     if (!access_.read(Access::Way::kTun, batch_, drop).has_more) return false;
   }

@@ -31,7 +31,8 @@ struct Tun : testing::TestWithParam<IpFamily> {
     std::array<int, 2> ends{};
     checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, ends.data()), "socketpair");
     kernel = FileDescriptor(ends[0]);
-    queue.emplace(FileDescriptor(ends[1]), counters);
+    queue.emplace(FileDescriptor{}, counters);
+    queue->replace({.reading = FileDescriptor(ends[1]), .takes_joined_udp = true});
   }
 
   Bytes segment(std::uint32_t index, std::size_t payload = kMss, std::uint8_t flags = 0x10) {
@@ -51,9 +52,29 @@ struct Tun : testing::TestWithParam<IpFamily> {
     return packet;
   }
 
+  Bytes datagram(std::uint16_t port, std::uint32_t index, std::size_t size = 200) {
+    Flow flow = flow_between(1, 2, GetParam());
+    flow.source_port = port;
+    Bytes packet = ip_packet(flow, size, index);
+    const std::size_t udp = ip_header_size(packet);
+    store_be16(&packet[udp + 4], size - udp);
+    store_be16(&packet[udp + 6], 0);
+    store_be16(&packet[udp + 6], transport_checksum(packet));
+    if (is_ipv4(packet)) {
+      store_be16(&packet[4], 0xfffe + index);
+      set_ipv4_checksum(packet);
+    }
+    return packet;
+  }
+
+  void make_busy() {
+    deliver({});
+    for (std::size_t i = 0; i < TunQueue::kBusyPackets; ++i) deliver({segment(0)});
+  }
+
   std::vector<Bytes> deliver(const std::vector<Bytes>& packets) {
     for (const Bytes& packet : packets) queue->deliver(packet);
-    queue->flush();
+    queue->flush(now);
     std::vector<Bytes> frames;
     Bytes frame(70'000);
     for (ssize_t size = 0; (size = ::read(kernel.get(), frame.data(), frame.size())) > 0;) {
@@ -71,6 +92,7 @@ struct Tun : testing::TestWithParam<IpFamily> {
     return packets;
   }
 
+  Instant now{1h};
   IoCounters counters;
   FileDescriptor kernel;
   std::optional<TunQueue> queue;
@@ -126,6 +148,86 @@ TEST_P(Tun, GapsFlagsAndCorruptSegmentsAreNeverJoined) {
   const std::vector<Bytes> frames = deliver(segments);
   EXPECT_EQ(frames.size(), segments.size());
   EXPECT_TRUE(read(frames) == segments);
+}
+
+TEST_P(Tun, DatagramsAreJoinedOnlyWhileTheQueueIsBusyAndCutBackIntoTheSameOnes) {
+  std::vector<Bytes> datagrams;
+  for (std::uint32_t i = 0; i < 70; ++i) datagrams.push_back(datagram(1, i, i < 69 ? 201 : 99));
+  EXPECT_EQ(deliver(datagrams).size(), 70);
+  make_busy();
+  const std::vector<Bytes> frames = deliver(datagrams);
+  EXPECT_EQ(frames.size(), 2);
+  EXPECT_TRUE(read(frames) == datagrams);
+  queue->flush(now += 1s);
+  EXPECT_EQ(deliver(datagrams).size(), 70);
+}
+
+TEST_P(Tun, ADatagramThatTheKernelWouldChangeIsNeverJoined) {
+  make_busy();
+  const std::size_t udp = ip_header_size(datagram(1, 0));
+  Bytes unsummed = datagram(1, 1);
+  store(&unsummed[udp + 6], std::uint32_t{0});
+  store_be16(&unsummed[udp + 8], transport_checksum(unsummed));  // So that it still adds up.
+  Bytes padded = datagram(1, 1);
+  store_be16(&padded[udp + 4], 100);
+  store_be16(&padded[udp + 6], 0);
+  store_be16(&padded[udp + 6], transport_checksum(padded));
+  for (const Bytes& odd : {unsummed, padded})
+    EXPECT_EQ(deliver({datagram(1, 0), odd, datagram(1, 2)}).size(), 3);
+}
+
+TEST_P(Tun, WhateverBitOfAPacketDiffersItArrivesAsItWas) {
+  make_busy();
+  for (const auto& run :
+       {std::vector{segment(0), segment(1), segment(2)}, {datagram(1, 0), datagram(1, 1), datagram(1, 2)}}) {
+    for (std::size_t bit = 0; bit < std::size_t{8} * 80; ++bit) {
+      std::vector<Bytes> packets = run;
+      Bytes& odd = packets[1];
+      odd[bit / 8] ^= 1 << bit % 8;
+      if (ip_packet_size(odd) != odd.size() || ip_header_size(odd) < kIpv4HeaderSize) continue;
+      if (is_ipv4(odd)) set_ip_length(odd);
+      store_be16(&odd[100], 0);
+      store_be16(&odd[100], transport_checksum(odd));
+      ASSERT_THAT(read(deliver(packets)), testing::UnorderedElementsAreArray(packets)) << bit;
+    }
+  }
+}
+
+TEST_P(Tun, InterleavedFlowsAreJoinedAndEachStaysInOrder) {
+  make_busy();
+  std::mt19937 random(1);
+  std::array<std::uint32_t, 8> counts{};
+  std::vector<Bytes> sent;
+  for (int i = 0; i < 300; ++i) {
+    const std::uint16_t flow = random() % counts.size();
+    sent.push_back(datagram(flow, counts[flow]++, random() % 10 == 0 ? 70 + random() % 60 : 100));
+  }
+  const std::vector<Bytes> frames = deliver(sent);
+  EXPECT_LT(frames.size(), sent.size() / 4);
+  std::vector<Bytes> arrived = read(frames);
+  for (auto* packets : {&sent, &arrived})
+    std::ranges::stable_sort(*packets, {}, [](const Bytes& packet) { return flow_of(packet).source_port; });
+  EXPECT_TRUE(arrived == sent);
+}
+
+TEST_P(Tun, NothingPassesAFragment) {
+  make_busy();
+  Bytes fragment = datagram(1, 7);
+  fragment[6] = is_ipv4(fragment) ? kMoreFragments >> 8 : IPPROTO_FRAGMENT;
+  const std::vector<Bytes> packets{datagram(1, 0), fragment, datagram(1, 1)};
+  EXPECT_TRUE(read(deliver(packets)) == packets);
+}
+
+TEST_P(Tun, OrdinaryPacketsAreReadTogetherAndStayBeforeALongOne) {
+  const std::vector<Bytes> packets{datagram(1, 0), datagram(2, 0, 77), segment(0), segment(1)};
+  for (const Bytes& frame : deliver(packets))
+    checked(::write(kernel.get(), frame.data(), frame.size()), "write");
+  std::vector<Bytes> accepted;
+  EXPECT_EQ(queue->read([&](ByteView bytes) { accepted.emplace_back(bytes.begin(), bytes.end()); }).frames,
+            3);
+  Bytes both = packets[0];
+  append_bytes(both, packets[1]);
+  EXPECT_THAT(accepted, testing::ElementsAre(both, packets[2], packets[3]));
 }
 
 TEST_P(Tun, ARejectedJoinedWriteIsRepeatedASegmentAtATime) {
