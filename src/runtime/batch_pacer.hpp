@@ -47,6 +47,8 @@ class BatchPacer {
   void allow_lateness(bool is_allowed) { may_be_late_ = is_allowed; }
   // For how long a round may read beyond the usual, so that a starved hub's batches grow too.
   Duration extra_reading() const { return may_be_late_ && is_starved() ? pause_ : Duration{}; }
+  // It has had no cause to pause.
+  bool has_a_core() const { return pause_ == Duration{}; }
   double bytes_per_second() const { return bytes_per_second_; }
   // Whether the thread has lately queued for a core longer than it has run. Costs a system call.
   bool is_short_of_a_core() const;

@@ -21,6 +21,7 @@ constexpr std::size_t kPlainBatch = 32;
 constexpr std::size_t kLongestRound = 2 << 20;
 // Or after this long: a worker that is short of a core must still answer, or its links seem to have failed.
 constexpr Duration kLongestReading = kAcknowledgementDelay;
+constexpr Duration kLongestUnsent = 400us;
 constexpr int kFullRound = 512 << 10;
 // Roughly what a message costs its socket's buffer, beyond its own bytes.
 constexpr std::size_t kMessageOverhead = 512;
@@ -109,11 +110,10 @@ void Worker::run() {
     if (began - last_began - kLongestWait > sleep && access_.descriptor(Access::Way::kTun) >= 0)
       ready[kTun] = drop_what_waits_in_tun();
     last_began = began;
+    if (!ready[kTun]) standing_[kTun].note_unstamped_read(false, began);  // Or rest would seem a stall.
     gate_.begin_round(is_short_of_cpu, packets_handled());
     const Instant last_read = began + kLongestReading + pacer.extra_reading();
-    Instant read_until = began;
-    while (ready != Sources{} && round_bytes_ < kLongestRound && read_until < last_read)
-      read_until = serve(ready, read_until);
+    const Instant read_until = read_until_empty(ready, began, last_read);
     const bool is_in_time = ready == Sources{} || read_until < last_read;
     catch_up_forwarder(read_until);
     const bool is_behind = round_bytes_ >= kBacklog || !is_in_time;
@@ -124,6 +124,7 @@ void Worker::run() {
     catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
     pacer.allow_lateness(may_be_late_ && now > forwarder_.last_paced() + kPacingMemory);
     pacer.note_round(now, round_had_data_ ? round_bytes_ : 0);
+    sends_early_ = settings_.tun && pacer.has_a_core();
     heap.note_round(forwarder_.counters(), now);
     const bool goes_on = idle.stays_awake(now, round_had_data_) || ready != Sources{};
     const Duration pause = goes_on ? 0ns : pacer.next_round(began, now) - now;
@@ -165,6 +166,22 @@ void Worker::wait_for_work(Instant due, Sources& ready) {
   for (std::size_t source = 0; source < ready.size(); ++source) ready[source] |= sources[source].revents != 0;
 }
 
+// Or until the round is over. Returns the time then. An edge's answers would wait for one long round to be
+// noticed and another to be sent, so it sends and looks round as it goes, unless it is short of a core.
+Instant Worker::read_until_empty(Sources& ready, Instant began, Instant last_read) {
+  Instant now = began;
+  for (Instant sent = began; ready != Sources{} && round_bytes_ < kLongestRound && now < last_read;) {
+    if (sends_early_ && now >= sent + kLongestUnsent) {
+      forwarder_.advance();
+      access_.flush(now);
+      wait_for_work(now, ready);
+      sent = now = Instant::clock::now();
+    }
+    now = serve(ready, now);
+  }
+  return now;
+}
+
 // Reads the ready source whose turn it is, and clears it if it is now empty. Returns the time afterwards.
 Instant Worker::serve(Sources& ready, Instant began) {
   const std::size_t source = turns_.next(ready).value_or(kTasks);
@@ -192,6 +209,9 @@ bool Worker::read_links(Inlet inlet) {
   if (received.follows_drops) forwarder_.note_socket_drop();
   if (received.waited > kLateWait) forwarder_.note_overflow();
   if (backlog.note_read(received.waited, received.has_more, now)) forwarder_.note_behind();
+  StandingWait& standing = standing_[inlet == Inlet::kOrdinary ? kLinks : kExpedited];
+  standing.note_read(received.waited, received.has_more, now);
+  forwarder_.set_standing_wait(standing.excess());
   for (const ReceivedMessage& message : received.messages) {
     round_bytes_ += message.bytes.size() + kMessageOverhead;
     round_had_data_ |= message.bytes.size() >= sizeof(DatagramHeader) &&
@@ -211,6 +231,8 @@ bool Worker::read_links(Inlet inlet) {
 
 bool Worker::read_access(Access::Way way, Instant now) {
   catch_up_forwarder(now);
+  StandingWait& standing = standing_[way == Access::Way::kTun ? kTun : kAccessPort];
+  forwarder_.set_standing_wait(standing.excess());
   const std::uint64_t shed = forwarder_.packets_shed();
   const Access::Read read = access_.read(way, batch_, [this](MutableByteView packets) {
     round_bytes_ += packets.size();
@@ -219,7 +241,12 @@ bool Worker::read_access(Access::Way way, Instant now) {
   round_bytes_ += read.messages * kMessageOverhead;
   round_had_data_ |= read.messages > 0;
   gate_.note_read(forwarder_.packets_shed() - shed, now);
-  if (way == Access::Way::kPort) gate_.note_wait(read.waited, read.has_more, now);
+  if (way == Access::Way::kPort) {
+    gate_.note_wait(read.waited, read.has_more, now);
+    standing.note_read(read.waited, read.has_more, now);
+  } else {
+    standing.note_unstamped_read(read.has_more, now);
+  }
   return read.has_more && !gate_.is_closed();
 }
 

@@ -12,6 +12,7 @@
 #include "runtime/fair_turns.hpp"
 #include "runtime/intake_gate.hpp"
 #include "runtime/mailbox.hpp"
+#include "runtime/standing_wait.hpp"
 #include "runtime/worker_lateness.hpp"
 
 namespace plantain {
@@ -51,6 +52,7 @@ class Worker final : ForwarderShell {
   void run();
   void wait_for_work(Instant due, Sources& ready);
   bool pause_until(Instant end, bool may_be_woken);
+  Instant read_until_empty(Sources& ready, Instant began, Instant last_read);
   Instant serve(Sources& ready, Instant began);
   bool read_links(Inlet inlet);
   bool read_access(Access::Way way, Instant now);
@@ -76,9 +78,11 @@ class Worker final : ForwarderShell {
   FairTurns<kSources> turns_;
   std::array<BacklogWatch, kInlets> backlogs_;
   IntakeGate gate_;
+  std::array<StandingWait, kSources> standing_;
   WorkerLateness lateness_;
   Instant oldest_read_ = kNever;  // When the first of this round's datagrams arrived.
   bool may_be_late_ = false;
+  bool sends_early_ = false;
   std::uint64_t socket_drops_ = 0;
   std::size_t round_bytes_ = 0;  // Read since the last flush.
   bool round_had_data_ = false;  // Reports do not count, since an idle link has them too.

@@ -367,7 +367,8 @@ TEST_F(Edge, APacketThatIsHandedInAtAnotherRouterIsNotDeliveredAgain) {
 TEST_F(Edge, ABurstIsDeliveredWholeAndInOrderButForACopyThatHasGoneRoundWithinIt) {
   std::vector<Bytes> expected;
   for (std::size_t i = 0; i < 100; ++i) {
-    Bytes packet = ip_packet(flow_between(1, 3, i % 3 == 0 ? IpFamily::kV6 : IpFamily::kV4), i < 30 ? 1500 - i : 64 + i, i);
+    Bytes packet = ip_packet(flow_between(1, 3, i % 3 == 0 ? IpFamily::kV6 : IpFamily::kV4),
+                             i < 30 ? 1500 - i : 64 + i, i);
     network.inject(1, packet);
     if (i % 10 == 0) network.inject(1, with_ttl(packet, 10));
     lower_ttl(packet);

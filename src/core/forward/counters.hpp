@@ -60,6 +60,7 @@ enum class PacketTotal : std::uint8_t {
   kStampedInTransit,
   kCompleted,
   kFragmentsWithheld,  // Of those delivered: kept from the host, since the rest of their datagram never came.
+  kSignalled,          // For a queue that stood in this router (rule P7).
   kCount
 };
 

@@ -13,6 +13,7 @@
 #include "core/forward/path_following.hpp"
 #include "core/forward/prefix_table.hpp"
 #include "core/forward/report_courier.hpp"
+#include "core/forward/sender_signals.hpp"
 #include "core/forward/stamping.hpp"
 #include "core/link/links.hpp"
 #include "core/wire/capabilities.hpp"
@@ -91,6 +92,7 @@ class Forwarder::Engine {
       if (record.header.kind == RecordKind::kLinkReport) return courier_.carry(record);
       count_in(crossing.port, record.payload);
       if (crossing.repair_delay > 0ns) record.header.add_wait(crossing.repair_delay);
+      signal_if_due(record);
       if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
       forward(record, {crossing.port, Downgrade{record.header.mark}});
     };
@@ -118,6 +120,7 @@ class Forwarder::Engine {
   }
 
   Links& links() { return links_; }
+  SenderSignals& signals() { return signals_; }
   const ForwardCounters& counters() const { return counters_; }
 
  private:
@@ -144,8 +147,15 @@ class Forwarder::Engine {
     counters_.demands.add(egress, packet.size());
     Record record{{.egress = egress}, {}, packet};
     begin(record);
+    signal_if_due(record);
     if (is_steerable(record)) steer(record, PacketTotal::kStamped);
     forward(record, {});
+  }
+
+  void signal_if_due(Record& record) {
+    if (!signals_.picks(record.payload) || record.header.kind != RecordKind::kIpPacket) return;
+    record.header.flags |= RecordHeader::kCongested;
+    counters_.packets[PacketTotal::kSignalled].add();
   }
 
   void originate(Record& record) {
@@ -525,6 +535,7 @@ class Forwarder::Engine {
   Instant waiting_due_ = kNever;
   FragmentFates fates_;
   Departures departures_;
+  SenderSignals signals_;
   // With their egresses. They leave later, since one may arise while the held packets are being sifted.
   std::vector<std::pair<RouterId, Bytes>> errors_;
   CustomerEdge edge_{table_, shell_, counters_, settings_.observer};
@@ -550,6 +561,7 @@ Instant Forwarder::advance() { return engine_->advance(); }
 void Forwarder::note_overflow() { engine_->links().note_overflow(); }
 void Forwarder::note_socket_drop() { engine_->links().note_socket_drop(); }
 void Forwarder::note_behind() { engine_->links().note_behind(); }
+void Forwarder::set_standing_wait(Duration wait) { engine_->signals().set_standing_wait(wait); }
 std::uint64_t Forwarder::packets_shed() const { return engine_->links().packets_shed(); }
 Instant Forwarder::last_paced() const { return engine_->links().last_paced(); }
 

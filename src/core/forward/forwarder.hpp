@@ -105,6 +105,8 @@ class Forwarder {
   void note_overflow();
   void note_socket_drop();
   void note_behind();
+  // That of the input whose packets are received or injected from now on (rule P7).
+  void set_standing_wait(Duration wait);
   // So far, for neighbours that were behind (rule L9).
   std::uint64_t packets_shed() const;
   // When a queue last waited for its link's pace.
