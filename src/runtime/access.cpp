@@ -12,7 +12,7 @@ Access::Access(const DataPlaneSettings& settings, unsigned worker, IoCounters& c
                   GroupOptions{settings.socket_buffer_bytes, true, worker, settings.workers}, counters);
   }
   if (settings.tun) {
-    tun_.emplace(FileDescriptor{}, counters);
+    tun_.emplace(counters, settings.tun->device->write_pool(), worker);
     new_queues_ = &settings.tun->device->queues_for(worker);
     take_new_queue();
     if (worker == 0) counted_device_ = settings.tun->device.get();

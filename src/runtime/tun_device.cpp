@@ -98,6 +98,7 @@ TunQueue::Ends open_ends(const std::string& name, bool is_one_of_several) {
 }  // namespace
 
 TunDevice::TunDevice(std::string name, unsigned queues) : name_(std::move(name)), handed_over_(queues) {
+  if (queues > 1) write_pool_.emplace(queues);
   open();
 }
 

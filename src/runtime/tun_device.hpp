@@ -40,6 +40,8 @@ class TunDevice {
 
   // For the worker of that number.
   Mailbox<TunQueue::Ends>& queues_for(unsigned worker) { return handed_over_.at(worker); }
+  // Null with one worker.
+  WritePool* write_pool() { return write_pool_ ? &*write_pool_ : nullptr; }
 
  private:
   bool apply_mtu() const;
@@ -50,6 +52,7 @@ class TunDevice {
   std::uint64_t dropped_sends_ = 0;  // The kernel's count, as last seen.
   std::atomic<std::uint64_t> drops_ = 0;
   std::deque<Mailbox<TunQueue::Ends>> handed_over_;
+  std::optional<WritePool> write_pool_;
   FileDescriptor first_queue_;
 };
 

@@ -9,6 +9,14 @@
 
 namespace plantain {
 
+TunQueue::TunQueue(IoCounters& counters, WritePool* pool, unsigned worker)
+    : counters_(counters),
+      pool_(pool),
+      worker_(worker),
+      batches_(pool != nullptr ? pool->strands_each() : 1) {
+  for (WritePool::Batch& batch : batches_) batch = std::make_unique<JoinedFrames>();
+}
+
 // The header lands on the end of the packet before, which is then put back.
 std::optional<MutableByteView> TunQueue::read_frame(std::uint8_t* to, OffloadHeader& header) {
   std::uint8_t* const start = to - sizeof header;
@@ -51,14 +59,30 @@ TunQueue::Read TunQueue::read(const Accept& accept) {
 // nor does this until it needs to.
 void TunQueue::deliver(ByteView packet) {
   ++delivered_;
-  while (!frames_.add(packet, ends_.takes_joined_udp && is_busy())) write_all(frames_);
+  const std::size_t strand = pool_ != nullptr ? (flow_hash(packet) >> 32) * batches_.size() >> 32 : 0;
+  while (!batches_[strand]->add(packet, ends_.takes_joined_udp && is_busy())) dispatch(strand);
 }
 
 void TunQueue::flush(Instant now) {
-  if (!frames_.empty()) write_all(frames_);
+  for (std::size_t strand = 0; strand < batches_.size(); ++strand) {
+    if (!batches_[strand]->empty()) dispatch(strand);
+  }
   if (now < counting_since_ + kBusyTime) return;
   const std::size_t periods = (now - std::exchange(counting_since_, now)) / kBusyTime;
   was_busy_ = std::exchange(delivered_, 0) / periods >= kBusyPackets;
+  if (pool_ == nullptr) return;
+  pool_->note_busy(worker_, was_busy_ ? now + 2 * kBusyTime : now);
+  wants_help_ = was_busy_ && pool_->has_idle_worker(now);
+}
+
+void TunQueue::dispatch(std::size_t strand) {
+  if (pool_ == nullptr || (!wants_help_ && pool_->is_written(worker_, strand)))
+    return write_all(*batches_[strand]);
+  pool_->hand_over(worker_, strand, batches_[strand], [this](JoinedFrames& frames) { write_all(frames); });
+}
+
+bool TunQueue::help() {
+  return pool_->help([this](JoinedFrames& frames) { write_all(frames); });
 }
 
 void TunQueue::write_all(JoinedFrames& frames) {

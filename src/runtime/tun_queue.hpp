@@ -7,7 +7,7 @@
 #include "common/base/file_descriptor.hpp"
 #include "common/base/time.hpp"
 #include "runtime/io_counters.hpp"
-#include "runtime/joined_frames.hpp"
+#include "runtime/write_pool.hpp"
 
 namespace plantain {
 
@@ -26,8 +26,8 @@ class TunQueue {
   static constexpr std::size_t kBusyPackets = 500;
   static constexpr Duration kBusyTime = 10ms;
 
-  TunQueue(FileDescriptor descriptor, IoCounters& counters)
-      : ends_{std::move(descriptor)}, counters_(counters) {}
+  // It has no descriptor until replace(). `pool` is shared with the other workers, if there are any.
+  explicit TunQueue(IoCounters& counters, WritePool* pool = nullptr, unsigned worker = 0);
 
   // -1 once the device has been deleted.
   int descriptor() const { return ends_.reading.get(); }
@@ -44,12 +44,18 @@ class TunQueue {
   void deliver(ByteView packet);
   void flush(Instant now);
 
+  // Polls as readable while another worker wants help, or is -1.
+  int pool_descriptor() const { return pool_ != nullptr ? pool_->descriptor() : -1; }
+  // Writes a batch of its deliveries. False if there was none.
+  bool help();
+
  private:
   static constexpr std::size_t kReadSize = sizeof(OffloadHeader) + kMaxOffloadedPacket;
   static constexpr std::size_t kMostGathered = 16 << 10;
 
   std::optional<MutableByteView> read_frame(std::uint8_t* to, OffloadHeader& header);
   bool is_busy() const { return was_busy_ || delivered_ >= kBusyPackets; }
+  void dispatch(std::size_t strand);
   void write_all(JoinedFrames& frames);
   void write_singly(const OffloadHeader& header, std::span<const ByteView> parts);
   bool write(const OffloadHeader& header, std::span<const ByteView> parts);
@@ -57,10 +63,13 @@ class TunQueue {
   Ends ends_;
   IoCounters& counters_;
   ScratchBuffer read_buffer_{kMostGathered + kReadSize};
-  JoinedFrames frames_;
+  WritePool* pool_;
+  unsigned worker_;
+  std::vector<WritePool::Batch> batches_;  // By strand.
   Instant counting_since_{};
   std::size_t delivered_ = 0;
   bool was_busy_ = false;
+  bool wants_help_ = false;
 };
 
 }  // namespace plantain

@@ -31,7 +31,7 @@ struct Tun : testing::TestWithParam<IpFamily> {
     std::array<int, 2> ends{};
     checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, ends.data()), "socketpair");
     kernel = FileDescriptor(ends[0]);
-    queue.emplace(FileDescriptor{}, counters);
+    queue.emplace(counters);
     queue->replace({.reading = FileDescriptor(ends[1]), .takes_joined_udp = true});
   }
 
