@@ -1,5 +1,7 @@
 #include "runtime/access.hpp"
 
+#include <netinet/in.h>
+
 #include "core/forward/forwarder.hpp"
 #include "core/forward/ip_packet.hpp"
 
@@ -44,6 +46,11 @@ Access::Read Access::read(Way way, ReceiveBatch& batch, const Accept& accept) {
   return {received.messages.size(), received.has_more, received.waited};
 }
 
+// No link runs over TCP, which is most of the traffic.
+bool Access::is_refused(ByteView packet) {
+  return packet.size() >= kIpv4HeaderSize && first_protocol(packet) != IPPROTO_TCP && guard_.refuses(packet);
+}
+
 // Those between the ones that the guard refuses stay together.
 void Access::admit(MutableByteView packets, const Accept& accept) {
   std::uint8_t* first = packets.data();
@@ -51,7 +58,7 @@ void Access::admit(MutableByteView packets, const Accept& accept) {
     if (first != end) accept({first, end});
   };
   for_each_ip_packet(packets, [&](MutableByteView packet) {
-    if (!guard_.refuses(packet)) return;
+    if (!is_refused(packet)) return;
     accept_before(packet.data());
     first = packet.data() + packet.size();
   });
@@ -69,7 +76,7 @@ void Access::answer(ByteView ip_packet) {
 
 void Access::deliver_by(Way way, ByteView ip_packet) {
   if (way == Way::kTun) {
-    if (!guard_.refuses(ip_packet)) tun_->deliver(ip_packet);
+    if (!is_refused(ip_packet)) tun_->deliver(ip_packet);
     return;
   }
   port_ ? port_->deliver(ip_packet) : counters_[IoEvent::kDeliveryFailed].add();

@@ -55,6 +55,7 @@ class Access {
 
  private:
   void take_new_queue();
+  bool is_refused(ByteView packet);
   void admit(MutableByteView packets, const Accept& accept);
   void deliver_by(Way way, ByteView ip_packet);
 

@@ -6,23 +6,11 @@
 
 #include "common/base/invariant.hpp"
 #include "core/forward/checksum.hpp"
-#include "core/forward/fragments.hpp"
+#include "core/forward/last_flow.hpp"
 #include "core/forward/tunnels.hpp"
 
 namespace plantain {
 namespace {
-
-std::uint8_t first_protocol(ByteView packet) { return packet[is_ipv4(packet) ? 9 : 6]; }
-
-// 0 unless it is a whole datagram of TCP or UDP, with nothing between the headers.
-std::size_t plain_transport_start(ByteView packet) {
-  const std::size_t start = is_ipv4(packet) ? kIpv4HeaderSize : kIpv6HeaderSize;
-  const std::uint8_t protocol = first_protocol(packet);
-  const bool is_plain = (protocol == IPPROTO_TCP || protocol == IPPROTO_UDP) &&
-                        ip_header_size(packet) == start && !may_be_fragment(packet) &&
-                        packet.size() >= start + kUdpHeaderSize;
-  return is_plain ? start : 0;
-}
 
 // Of the addresses and the ports, which follow them. The high bits are the good ones.
 std::uint64_t quick_flow_hash(ByteView packet) {

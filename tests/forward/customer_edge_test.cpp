@@ -81,6 +81,12 @@ TEST_F(Edge, ASourceIsFeasibleUnderAnyOwnPrefixWhoeverHasALongerOne) {
   EXPECT_THAT(offer(1, packet_between("10.2.0.1", "10.3.0.1")), ElementsAre(3));
 }
 
+TEST_F(Edge, AFlowsNextPacketFollowsANewTable) {
+  EXPECT_THAT(offer(1, packet_between("10.1.0.1", "10.3.0.1")), ElementsAre(3));
+  advertise(2, "10.3.0.0/24");
+  EXPECT_THAT(offer(1, packet_between("10.1.0.1", "10.3.0.1")), ElementsAre(2));
+}
+
 TEST_F(Edge, ExtraSourcesMayNest) {
   set_policy(1, {.extra_sources = {prefix("20.1.0.0/16"), prefix("20.0.0.0/8"), prefix("30.0.0.0/8")}});
   for (const auto* source : {"20.0.0.0", "20.1.0.1", "20.255.255.255", "30.0.0.1"}) {

@@ -35,7 +35,7 @@ bool CustomerEdge::passes_source_check(ByteView packet) const {
 // Customers' routers send errors from link addresses that nobody advertises, so an error may also be judged
 // by the packet that it is about.
 bool CustomerEdge::is_admitted_as_error(ByteView packet) const {
-  const std::uint8_t protocol = packet[is_ipv4(packet) ? 9 : 6];
+  const std::uint8_t protocol = first_protocol(packet);
   if (protocol == IPPROTO_TCP || protocol == IPPROTO_UDP) return false;
   const std::optional<IpAddress> destination = quoted_destination(packet);
   return destination && admits_source(table_, *destination);

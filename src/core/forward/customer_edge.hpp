@@ -7,7 +7,9 @@
 #include "core/forward/edge_policy.hpp"
 #include "core/forward/forwarder.hpp"
 #include "core/forward/icmp.hpp"
+#include "core/forward/last_flow.hpp"
 #include "core/forward/prefix_table.hpp"
+#include "core/forward/stamping.hpp"
 
 namespace plantain {
 
@@ -20,19 +22,14 @@ class CustomerEdge {
                PacketObserver* observer)
       : table_(table), shell_(shell), counters_(counters), observer_(observer) {}
 
-  // Takes IP packets that lie back to back, and calls originate(packet, egress) for each that is to enter.
+  void note_new_table() { lone_.flow.forget(); }
+
+  // Takes IP packets that lie back to back, and calls originate(packet, egress, stamp) for each that is to
+  // enter. `stamp` is null, or a place that keeps what is put there while packets of that flow follow.
   template <typename Originate>
   void admit(MutableByteView packets, Originate originate) {
-    std::array<MutableByteView, kLookupBatch> batch;
-    std::size_t count = 0;
-    for_each_ip_packet(packets, [&](MutableByteView packet) {
-      counters_.ports[0].packets_in.add();
-      counters_.ports[0].bytes_in.add(packet.size());
-      if (!is_well_formed_ip(packet)) return refuse(packet, PacketDrop::kMalformedIp);
-      batch[count++] = packet;
-      if (count == batch.size()) admit_all({batch.data(), std::exchange(count, 0)}, originate);
-    });
-    admit_all({batch.data(), count}, originate);
+    const bool is_lone = !packets.empty() && ip_packet_size(packets) == packets.size();
+    is_lone ? admit_lone(packets, originate) : admit_several(packets, originate);
   }
 
   // A packet that has reached its egress.
@@ -72,6 +69,30 @@ class CustomerEdge {
   Instant age(Instant now);
 
  private:
+  // The segments of a long packet come one by one, and share one look-up.
+  template <typename Originate>
+  void admit_lone(MutableByteView packet, Originate originate) {
+    if (!take_in(packet)) return;
+    if (!lone_.flow.is_repeated_by(packet)) {
+      table_.prefixes->look_up({&packet, 1}, table_.routes_to_owners(), &lone_.found);
+      if (!lone_.found.owns_source) lone_.found.owns_source = admits_source(table_, source_of(packet));
+      lone_.stamp.reset();
+    }
+    admit_found(packet, lone_.found, has_come_back(packet), &lone_.stamp, originate);
+  }
+
+  template <typename Originate>
+  [[gnu::noinline, gnu::flatten]] void admit_several(MutableByteView packets, Originate originate) {
+    std::array<MutableByteView, kLookupBatch> batch;
+    std::size_t count = 0;
+    for_each_ip_packet(packets, [&](MutableByteView packet) {
+      if (!take_in(packet)) return;
+      batch[count++] = packet;
+      if (count == batch.size()) admit_all({batch.data(), std::exchange(count, 0)}, originate);
+    });
+    admit_all({batch.data(), count}, originate);
+  }
+
   template <typename Originate>
   [[gnu::noinline, gnu::flatten]] void admit_all(std::span<const MutableByteView> packets,
                                                  Originate originate) {
@@ -81,18 +102,32 @@ class CustomerEdge {
     std::array<PrefixTable::Admission, kLookupBatch> found;
     table_.prefixes->look_up(packets, table_.routes_to_owners(), found.data());
     for (std::size_t i = 0; i < packets.size(); ++i) {
-      const MutableByteView packet = packets[i];
-      const RouterId egress = found[i].egress;
-      const bool is_plain = (found[i].owns_source || passes_source_check(packet)) &&
-                            egress != RouterId::kNone && fits(packet, egress) && !may_be_unroutable(packet) &&
-                            !(may_come_back && table_.edge->deliveries().is_handed_back({packet, prints[i]}));
-      if (is_plain && lower_ttl(packet)) {
-        counters_.packets[PacketTotal::kAdmitted].add();
-        originate(packet, egress);
-      } else {
-        admit_with_care(packet, egress, std::ref(originate));
-      }
+      const bool is_back = may_come_back && table_.edge->deliveries().is_handed_back({packets[i], prints[i]});
+      admit_found(packets[i], found[i], is_back, nullptr, originate);
     }
+  }
+
+  template <typename Originate>
+  void admit_found(MutableByteView packet, PrefixTable::Admission found, bool is_back,
+                   std::optional<Stamp>* stamp, Originate originate) {
+    const RouterId egress = found.egress;
+    const bool is_plain = (found.owns_source || passes_source_check(packet)) && egress != RouterId::kNone &&
+                          fits(packet, egress) && !may_be_unroutable(packet) && !is_back;
+    if (is_plain && lower_ttl(packet)) {
+      counters_.packets[PacketTotal::kAdmitted].add();
+      originate(packet, egress, stamp);
+    } else {
+      admit_with_care(packet, egress, [&](ByteView piece, RouterId to) { originate(piece, to, nullptr); });
+    }
+  }
+
+  // False if it is refused.
+  bool take_in(ByteView packet) {
+    counters_.ports[0].packets_in.add();
+    counters_.ports[0].bytes_in.add(packet.size());
+    if (is_well_formed_ip(packet)) return true;
+    refuse(packet, PacketDrop::kMalformedIp);
+    return false;
   }
 
   bool fits(ByteView packet, RouterId egress) const {
@@ -152,6 +187,11 @@ class CustomerEdge {
   ForwarderShell& shell_;
   ForwardCounters& counters_;
   PacketObserver* const observer_;
+  struct {
+    LastFlow flow;
+    PrefixTable::Admission found;
+    std::optional<Stamp> stamp;
+  } lone_;
   IcmpAllowance allowance_;
   Instant refill_at_ = kNever;
 };

@@ -54,6 +54,7 @@ class Forwarder::Engine {
     table_ = completed(table);
     next_hop_.note_new_table();
     courier_.note_new_table();
+    edge_.note_new_table();
     if (!same_ports) links_.install(table_.self, *table_.ports);
     if (!same_routes) {
       links_.note_new_routes([&](PortNumber port) {
@@ -107,7 +108,9 @@ class Forwarder::Engine {
   }
 
   [[gnu::flatten]] void inject(MutableByteView packets) {
-    edge_.admit(packets, [this](ByteView packet, RouterId egress) { originate_packet(packet, egress); });
+    edge_.admit(packets, [this](ByteView packet, RouterId egress, std::optional<Stamp>* kept) {
+      originate_packet(packet, egress, kept);
+    });
   }
 
   void send_probe(const Probe& probe) {
@@ -143,12 +146,12 @@ class Forwarder::Engine {
     counters_.ports[raw(port)].bytes_in.add(packet.size());
   }
 
-  void originate_packet(ByteView packet, RouterId egress) {
+  void originate_packet(ByteView packet, RouterId egress, std::optional<Stamp>* kept = nullptr) {
     counters_.demands.add(egress, packet.size());
     Record record{{.egress = egress}, {}, packet};
     begin(record);
     signal_if_due(record);
-    if (is_steerable(record)) steer(record, PacketTotal::kStamped);
+    if (is_steerable(record)) steer(record, PacketTotal::kStamped, kept);
     forward(record, {});
   }
 
@@ -172,10 +175,16 @@ class Forwarder::Engine {
     return table_.paths && may_be_stamped(record, table_.self);
   }
 
-  void steer(Record& record, PacketTotal total) {
+  void steer(Record& record, PacketTotal total, std::optional<Stamp>* kept = nullptr) {
     // The flows of a class are not placed by their size.
     if (table_.flow_sampler && class_for(record) == nullptr && --packets_to_sample_ == 0) sample(record);
-    if (stamp(record)) counters_.packets[total].add();
+    if (kept != nullptr && kept->has_value()) {
+      set_stamp(record, **kept);
+    } else {
+      stamp(record);
+      if (kept != nullptr) *kept = Stamp{record.path_id, (record.header.flags & RecordHeader::kPatient) != 0};
+    }
+    if (!record.path_id.empty()) counters_.packets[total].add();
   }
 
   [[gnu::noinline]] void sample(Record record) {
@@ -188,14 +197,13 @@ class Forwarder::Engine {
     return routed_class(*table_.paths, tos_of(record.payload) >> 2);
   }
 
-  bool stamp(Record& record) {
+  void stamp(Record& record) {
     const RouterId egress = record.header.egress;
     if (const RoutedClass* routed = class_for(record)) [[unlikely]] {
       set_stamp(record, stamp_for(*routed, record.payload, record.trail, table_.self, egress, *table_.paths));
     } else if (has_stamps_for(table_.paths->group(egress), record.trail)) {
       set_stamp(record, stamp_for(record.payload, record.trail, table_.self, egress, *table_.paths));
     }
-    return !record.path_id.empty();
   }
 
   // What the links have handed back (rule L8). False if there was nothing.

@@ -53,6 +53,7 @@ inline std::size_t ip_header_size(ByteView packet) {
   return is_ipv4(packet) ? (packet[0] & 15) * 4 : kIpv6HeaderSize;
 }
 inline std::size_t ttl_offset(ByteView packet) { return is_ipv4(packet) ? 8 : 7; }
+inline std::uint8_t first_protocol(ByteView packet) { return packet[is_ipv4(packet) ? 9 : 6]; }
 // The source, then the destination.
 inline ByteView addresses_of(ByteView packet) {
   return is_ipv4(packet) ? packet.subspan(kIpv4SourceOffset, 8) : packet.subspan(kIpv6SourceOffset, 32);

@@ -29,7 +29,7 @@ class SenderSignals {
   // Only what is known to slow its sender down. Squaring its size makes all sizes fill the same queue.
   [[gnu::noinline]] bool is_due(ByteView packet) {
     if (packet.size() < kIpv6HeaderSize) return false;
-    if (packet[is_ipv4(packet) ? 9 : 6] != IPPROTO_TCP && (tos_of(packet) & kEcnBits) == 0) return false;
+    if (first_protocol(packet) != IPPROTO_TCP && (tos_of(packet) & kEcnBits) == 0) return false;
     const double size = static_cast<double>(packet.size()) / kCustomerMtu;
     owed_ += std::min(share_ * size * size, kLongestWaitMs / kScaleMs * kLongestWaitMs / kScaleMs);
     if (owed_ < 1) return false;
