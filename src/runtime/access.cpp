@@ -90,9 +90,9 @@ std::uint64_t Access::drops() const {
   return (port_ ? port_->socket().drops() : 0) + (counted_device_ != nullptr ? counted_device_->drops() : 0);
 }
 
-void Access::flush(Instant now) {
+Instant Access::flush(Instant now, bool may_hold) {
   if (port_) port_->flush();
-  if (tun_) tun_->flush(now);
+  return tun_ ? tun_->flush(now, may_hold) : kNever;
 }
 
 void Access::end_round(const RoundEnd& round, bool is_rationed) {

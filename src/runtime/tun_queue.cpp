@@ -13,7 +13,8 @@ TunQueue::TunQueue(IoCounters& counters, WritePool* pool, unsigned worker)
     : counters_(counters),
       pool_(pool),
       worker_(worker),
-      batches_(pool != nullptr ? pool->strands_each() : 1) {
+      batches_(pool != nullptr ? pool->strands_each() : 1),
+      held_until_(batches_.size(), kNever) {
   for (WritePool::Batch& batch : batches_) batch = std::make_unique<JoinedFrames>();
 }
 
@@ -63,11 +64,21 @@ void TunQueue::deliver(ByteView packet) {
   while (!batches_[strand]->add(packet, ends_.takes_joined_udp && is_busy())) dispatch(strand);
 }
 
-void TunQueue::flush(Instant now) {
+// A link's bursts end in the middle of frames. Each half would cost a write here, and an acknowledgement
+// there.
+Instant TunQueue::flush(Instant now, bool may_hold) {
   for (std::size_t strand = 0; strand < batches_.size(); ++strand) {
-    if (!batches_[strand]->empty()) dispatch(strand);
+    if (may_hold && was_busy_ && now < held_until_[strand] && batches_[strand]->expects_more()) {
+      held_until_[strand] = std::min(held_until_[strand], now + kLongestHold);
+    } else if (!batches_[strand]->empty()) {
+      dispatch(strand);
+    }
   }
-  if (now < counting_since_ + kBusyTime) return;
+  if (now >= counting_since_ + kBusyTime) review_load(now);
+  return std::ranges::min(held_until_);
+}
+
+void TunQueue::review_load(Instant now) {
   const std::size_t periods = (now - std::exchange(counting_since_, now)) / kBusyTime;
   was_busy_ = std::exchange(delivered_, 0) / periods >= kBusyPackets;
   if (pool_ == nullptr) return;
@@ -76,6 +87,7 @@ void TunQueue::flush(Instant now) {
 }
 
 void TunQueue::dispatch(std::size_t strand) {
+  held_until_[strand] = kNever;
   if (pool_ == nullptr || (!wants_help_ && pool_->is_written(worker_, strand)))
     return write_all(*batches_[strand]);
   pool_->hand_over(worker_, strand, batches_[strand], [this](JoinedFrames& frames) { write_all(frames); });

@@ -25,6 +25,8 @@ class TunQueue {
   // It is busy while it delivers this many packets in this time: a quarter of what single writes can carry.
   static constexpr std::size_t kBusyPackets = 500;
   static constexpr Duration kBusyTime = 10ms;
+  // About as long as a busy link takes to bring its next burst.
+  static constexpr Duration kLongestHold = 150us;
 
   // It has no descriptor until replace(). `pool` is shared with the other workers, if there are any.
   explicit TunQueue(IoCounters& counters, WritePool* pool = nullptr, unsigned worker = 0);
@@ -42,7 +44,9 @@ class TunQueue {
   Read read(const Accept& accept);
   // The packet may wait for others until flush().
   void deliver(ByteView packet);
-  void flush(Instant now);
+  // With `may_hold`, a frame that is still growing may wait a moment more. Returns when to call again, if
+  // ever.
+  Instant flush(Instant now, bool may_hold = false);
 
   // Polls as readable while another worker wants help, or is -1.
   int pool_descriptor() const { return pool_ != nullptr ? pool_->descriptor() : -1; }
@@ -55,6 +59,7 @@ class TunQueue {
 
   std::optional<MutableByteView> read_frame(std::uint8_t* to, OffloadHeader& header);
   bool is_busy() const { return was_busy_ || delivered_ >= kBusyPackets; }
+  void review_load(Instant now);
   void dispatch(std::size_t strand);
   void write_all(JoinedFrames& frames);
   void write_singly(const OffloadHeader& header, std::span<const ByteView> parts);
@@ -66,6 +71,7 @@ class TunQueue {
   WritePool* pool_;
   unsigned worker_;
   std::vector<WritePool::Batch> batches_;  // By strand.
+  std::vector<Instant> held_until_;
   Instant counting_since_{};
   std::size_t delivered_ = 0;
   bool was_busy_ = false;

@@ -119,7 +119,7 @@ void Worker::run() {
     const bool is_behind = round_bytes_ >= kBacklog || !is_in_time;
     if (is_behind) look_for_overflow();
     const Instant next_look = forwarder_.advance();
-    access_.flush(read_until);
+    const Instant next_flush = access_.flush(read_until, sends_early_);
     const Instant now = Instant::clock::now();
     catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
     pacer.allow_lateness(may_be_late_ && now > forwarder_.last_paced() + kPacingMemory);
@@ -131,7 +131,7 @@ void Worker::run() {
     const RoundEnd round{pacer.bytes_per_second(), pause};
     access_.end_round(round, gate_.is_rationing(now));
     const Instant next_send = wiring_.underlay->end_round(round);
-    wake = goes_on ? now : std::min(next_look, next_send);
+    wake = goes_on ? now : std::min({next_look, next_flush, next_send});
     // The device stamps no packet, so only a missed round can show that its packets are old.
     if (settings_.tun) wake = std::min(wake, now + kReviewInterval);
     sleep = std::max(wake - now, Duration{});
@@ -174,7 +174,7 @@ Instant Worker::read_until_empty(Sources& ready, Instant began, Instant last_rea
   for (Instant sent = began; ready != Sources{} && round_bytes_ < kLongestRound && now < last_read;) {
     if (sends_early_ && now >= sent + kLongestUnsent) {
       forwarder_.advance();
-      access_.flush(now);
+      access_.flush(now, true);
       wait_for_work(now, ready);
       sent = now = Instant::clock::now();
     }
