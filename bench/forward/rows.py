@@ -180,8 +180,14 @@ def tcp(bench: Bench) -> Figures:
         stack.enter_context(child(pinned([cpu()], *server, "iperf3", "--server"), stdout=subprocess.DEVNULL))
         while not subprocess.check_output([*server, "ss", "--no-header", "--listening", "--tcp"]):
             time.sleep(0.05)
+        # A device is down while it is moved, so its prefix was withdrawn.
+        subprocess.check_output([*client, "sh", "-c", "for _ in $(seq 50); do "
+                                 "ping -c1 -W1 172.16.2.1 && exit; sleep 0.1; done; exit 1"])
         command = [*client, "iperf3", "--client", "172.16.2.1", "--json", "--time", str(round(bench.seconds))]
-        totals = json.loads(subprocess.check_output(pinned([cpu()], *command)))["end"]
+        report = json.loads(subprocess.check_output(pinned([cpu()], *command)))
+    if "error" in report:
+        raise RuntimeError(f"iperf3: {report['error']}")
+    totals = report["end"]
     return {"tcp_gbit_s": totals["sum_received"]["bits_per_second"] / 1e9,
             "tcp_retransmits": totals["sum_sent"]["retransmits"]}
 
