@@ -9,7 +9,7 @@ namespace plantain {
 
 inline std::uint8_t tos_of(ByteView packet) {
   if (packet.size() < 2) return 0;
-  return load_be16(packet.data()) >> (is_ipv4(packet) ? 0 : 4);
+  return load_be16(packet.data()) >> by_version(packet, 0, 4);
 }
 
 // For a whole packet.

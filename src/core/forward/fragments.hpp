@@ -20,9 +20,10 @@ struct Fragment {
 // Both take any bytes. The first is quick, and false for nearly all packets.
 inline bool may_be_fragment(ByteView packet) {
   if (packet.size() < kIpv4HeaderSize) return false;
-  if (is_ipv4(packet))
-    return (load_be16(&packet[kIpv4FragmentOffset]) & (kMoreFragments | kFragmentPosition)) != 0;
-  return packet[6] != IPPROTO_TCP && packet[6] != IPPROTO_UDP;
+  const unsigned as_v4 =
+      (load_be16(&packet[kIpv4FragmentOffset]) & (kMoreFragments | kFragmentPosition)) != 0;
+  const unsigned as_v6 = unsigned{packet[6] != IPPROTO_TCP} & unsigned{packet[6] != IPPROTO_UDP};
+  return by_version(packet, as_v4, as_v6) != 0;
 }
 std::optional<Fragment> as_fragment(ByteView packet);
 

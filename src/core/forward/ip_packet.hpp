@@ -24,12 +24,18 @@ inline constexpr std::uint16_t kFragmentPosition = 0x1fff;
 inline std::uint16_t load_be16(const std::uint8_t* from) { return from[0] << 8 | from[1]; }
 inline void store_be16(std::uint8_t* to, std::uint16_t value) { store(to, __builtin_bswap16(value)); }
 
+// Both need a first byte. The second has no branch, which mixed traffic would mispredict half the time.
+inline bool is_ipv4(ByteView packet) { return packet[0] >> 4 == 4; }
+inline std::size_t by_version(ByteView packet, std::size_t if_v4, std::size_t otherwise) {
+  return otherwise ^ ((otherwise ^ if_v4) & -std::size_t{is_ipv4(packet)});
+}
+
 // The length of the IP packet at the front of `bytes`, by its own header; 0 if there is no whole one.
 inline std::size_t ip_packet_size(ByteView bytes) {
   if (bytes.size() < kIpv4HeaderSize) return 0;
   const unsigned version = bytes[0] >> 4;
-  const std::size_t size = version == 4 ? load_be16(&bytes[2]) : kIpv6HeaderSize + load_be16(&bytes[4]);
-  return (version == 4 || version == 6) && size >= kIpv4HeaderSize && size <= bytes.size() ? size : 0;
+  const std::size_t size = by_version(bytes, load_be16(&bytes[2]), kIpv6HeaderSize + load_be16(&bytes[4]));
+  return (version | 2) == 6 && size >= kIpv4HeaderSize && size <= bytes.size() ? size : 0;
 }
 
 // Calls visit(packet) for each of the packets that lie back to back in `bytes`. Whatever follows the last
@@ -48,12 +54,11 @@ void for_each_ip_packet(View bytes, Visit visit) {
 bool is_well_formed_ip(ByteView packet);
 
 // The rest need a packet for which ip_packet_size() is not 0.
-inline bool is_ipv4(ByteView packet) { return packet[0] >> 4 == 4; }
 inline std::size_t ip_header_size(ByteView packet) {
   return is_ipv4(packet) ? (packet[0] & 15) * 4 : kIpv6HeaderSize;
 }
-inline std::size_t ttl_offset(ByteView packet) { return is_ipv4(packet) ? 8 : 7; }
-inline std::uint8_t first_protocol(ByteView packet) { return packet[is_ipv4(packet) ? 9 : 6]; }
+inline std::size_t ttl_offset(ByteView packet) { return by_version(packet, 8, 7); }
+inline std::uint8_t first_protocol(ByteView packet) { return packet[by_version(packet, 9, 6)]; }
 // The source, then the destination.
 inline ByteView addresses_of(ByteView packet) {
   return is_ipv4(packet) ? packet.subspan(kIpv4SourceOffset, 8) : packet.subspan(kIpv6SourceOffset, 32);
