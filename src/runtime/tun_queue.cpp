@@ -4,10 +4,15 @@
 
 #include <array>
 
-#include "core/forward/ip_packet.hpp"
+#include "core/forward/ecn.hpp"
 #include "core/forward/prefix_trie.hpp"
 
 namespace plantain {
+namespace {
+
+bool is_expedited(ByteView packet) { return class_of(tos_of(packet)) == TrafficClass::kExpedited; }
+
+}  // namespace
 
 TunQueue::TunQueue(IoCounters& counters, WritePool* pool, unsigned worker)
     : counters_(counters),
@@ -27,11 +32,50 @@ std::optional<MutableByteView> TunQueue::read_frame(std::uint8_t* to, OffloadHea
   header = load<OffloadHeader>(start);
   store(start, covered);
   if (size < static_cast<ssize_t>(sizeof header)) return std::nullopt;
-  return MutableByteView(to, std::min<std::size_t>(size, kReadSize) - sizeof header);
+  const MutableByteView packet(to, std::min<std::size_t>(size, kReadSize) - sizeof header);
+  if (is_expedited(packet)) frames_to_read_ahead_ = kFramesAfterVoice;
+  return packet;
+}
+
+void TunQueue::finish(const OffloadHeader& header, MutableByteView packet, const Accept& accept) {
+  if (!finish_offloads(header, packet, accept)) {
+    counters_[IoEvent::kTunMalformed].add();
+  } else if ((header.flags & OffloadHeader::kNeedsChecksum) != 0) {
+    counters_[IoEvent::kTunChecksumFilled].add();
+  }
+}
+
+// Voice cannot pass long frames in the device's queue, but it can here. They leave the cache as they wait, so
+// this is done only while there is voice.
+void TunQueue::read_ahead(const Accept& accept) {
+  if (frames_to_read_ahead_ == 0) return spare_memory_.clear();
+  --frames_to_read_ahead_;
+  for (std::size_t room = kMostAhead - ahead_.size(); room > 0; --room) {
+    if (spare_memory_.empty()) spare_memory_.emplace_back(kReadSize);
+    OffloadHeader header;
+    const std::optional<MutableByteView> packet =
+        read_frame(spare_memory_.back().data() + sizeof header, header);
+    if (!packet) return;
+    if (is_expedited(*packet)) {
+      finish(header, *packet, accept);
+    } else {
+      ahead_.push_back({std::move(spare_memory_.back()), header, *packet});
+      spare_memory_.pop_back();
+    }
+  }
+}
+
+void TunQueue::take_frame_ahead(const Accept& accept) {
+  FrameAhead frame = std::move(ahead_.front());
+  ahead_.pop_front();
+  finish(frame.header, frame.packet, accept);
+  spare_memory_.push_back(std::move(frame.memory));
+  if (frame.header.segmentation != OffloadHeader::Segmentation::kNone) read_ahead(accept);
 }
 
 // Ordinary packets are gathered, since a large table is searched far more quickly for many at once.
 TunQueue::Read TunQueue::read(const Accept& accept) {
+  if (has_read_ahead()) return take_frame_ahead(accept), Read{1};
   std::uint8_t* const start = read_buffer_.data() + sizeof(OffloadHeader);
   std::size_t gathered = 0;
   Read read;
@@ -45,12 +89,8 @@ TunQueue::Read TunQueue::read(const Accept& accept) {
                              ip_packet_size(*frame) == frame->size();
     if (!is_ordinary && gathered > 0) accept({start, gathered});
     const Accept gather = [&](MutableByteView packet) { gathered += packet.size(); };
-    if (!finish_offloads(header, *frame, is_ordinary ? gather : accept)) {
-      counters_[IoEvent::kTunMalformed].add();
-    } else if ((header.flags & OffloadHeader::kNeedsChecksum) != 0) {
-      counters_[IoEvent::kTunChecksumFilled].add();
-    }
-    if (!is_ordinary) return read;
+    finish(header, *frame, is_ordinary ? gather : accept);
+    if (!is_ordinary) return read_ahead(accept), read;
   }
   if (gathered > 0) accept({start, gathered});
   return read;

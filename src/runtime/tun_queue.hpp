@@ -2,6 +2,7 @@
 // only ever carries ordinary ones, with their checksums filled in.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "common/base/file_descriptor.hpp"
@@ -42,6 +43,8 @@ class TunQueue {
   };
   // Up to a batch of ordinary packets, and one long one.
   Read read(const Accept& accept);
+  // Then read() has more, whatever the descriptor says.
+  bool has_read_ahead() const { return !ahead_.empty(); }
   // The packet may wait for others until flush().
   void deliver(ByteView packet);
   // With `may_hold`, a frame that is still growing may wait a moment more. Returns when to call again, if
@@ -57,7 +60,20 @@ class TunQueue {
   static constexpr std::size_t kReadSize = sizeof(OffloadHeader) + kMaxOffloadedPacket;
   static constexpr std::size_t kMostGathered = 16 << 10;
 
+  // A few milliseconds of a busy worker's frames, and about half a second of them.
+  static constexpr std::size_t kMostAhead = 128;
+  static constexpr std::size_t kFramesAfterVoice = 10'000;
+
+  struct FrameAhead {
+    ScratchBuffer memory;
+    OffloadHeader header;
+    MutableByteView packet;
+  };
+
   std::optional<MutableByteView> read_frame(std::uint8_t* to, OffloadHeader& header);
+  void finish(const OffloadHeader& header, MutableByteView packet, const Accept& accept);
+  void read_ahead(const Accept& accept);
+  void take_frame_ahead(const Accept& accept);
   bool is_busy() const { return was_busy_ || delivered_ >= kBusyPackets; }
   void review_load(Instant now);
   void dispatch(std::size_t strand);
@@ -68,6 +84,9 @@ class TunQueue {
   Ends ends_;
   IoCounters& counters_;
   ScratchBuffer read_buffer_{kMostGathered + kReadSize};
+  std::deque<FrameAhead> ahead_;
+  std::vector<ScratchBuffer> spare_memory_;
+  std::size_t frames_to_read_ahead_ = 0;
   WritePool* pool_;
   unsigned worker_;
   std::vector<WritePool::Batch> batches_;  // By strand.

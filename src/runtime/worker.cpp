@@ -110,6 +110,7 @@ void Worker::run() {
     if (began - last_began - kLongestWait > sleep && access_.descriptor(Access::Way::kTun) >= 0)
       ready[kTun] = drop_what_waits_in_tun();
     last_began = began;
+    ready[kTun] |= access_.has_read_tun_ahead();
     if (!ready[kTun]) standing_[kTun].note_unstamped_read(false, began);  // Or rest would seem a stall.
     gate_.begin_round(is_short_of_cpu, packets_handled());
     const Instant last_read = began + kLongestReading + pacer.extra_reading();

@@ -230,6 +230,29 @@ TEST_P(Tun, OrdinaryPacketsAreReadTogetherAndStayBeforeALongOne) {
   EXPECT_THAT(accepted, testing::ElementsAre(both, packets[2], packets[3]));
 }
 
+TEST_P(Tun, OnceThereIsVoiceItPassesLongFramesAndTheRestStayInOrder) {
+  Bytes voice = datagram(1, 0);
+  store_be16(voice.data(), is_ipv4(voice) ? 0x45b8 : 0x6b80);
+  const std::vector<Bytes> bulk{segment(0), segment(1), segment(5), segment(6), datagram(2, 0)};
+  for (const std::ptrdiff_t place : {5, 2}) {
+    std::vector<Bytes> packets = bulk;
+    packets.push_back(voice);
+    for (const Bytes& frame : deliver(packets))
+      checked(::write(kernel.get(), frame.data(), frame.size()), "write");
+    packets.clear();
+    while (queue
+               ->read([&](ByteView bytes) {
+                 for_each_ip_packet(
+                     bytes, [&](ByteView packet) { packets.emplace_back(packet.begin(), packet.end()); });
+               })
+               .has_more)
+      continue;
+    std::vector<Bytes> expected = bulk;
+    expected.insert(expected.begin() + place, voice);
+    EXPECT_TRUE(packets == expected) << place;
+  }
+}
+
 TEST_P(Tun, ARejectedJoinedWriteIsRepeatedASegmentAtATime) {
   std::vector<Bytes> segments;
   for (std::uint32_t i = 0; i < 3; ++i) segments.push_back(segment(i));
