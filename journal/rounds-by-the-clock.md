@@ -50,3 +50,6 @@ The length of the run queue is known at once. And an edge router's own lateness 
 | 1,200 | 18 | 1,076 | 166 | 2 |
 
 What is left is the start: edges fill the hubs' sockets before anything is shed, and the last two rows reach 340 only at their end.
+
+On four slower Xeon cores, of which raised generators took 0.8 to offer 450,000, it still collapses: idle routers alone take 1.1 cores there, and control threads wait 30 to 50 ms.
+Two runs delivered 2,000 and 5,000 a second. With transit served first, at nice -3, they delivered 13,000 and 16,000, so that stays. All four withdrew sound links, 27 to 208.

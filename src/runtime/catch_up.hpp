@@ -16,6 +16,9 @@ class CatchUp {
   // The thread's present nice value is its usual one.
   explicit CatchUp(int routers_nice);
 
+  // Before note_round(), with the worker's packets so far. On a swamped host, one that mostly passes them on
+  // goes ahead of those that admit more, which would only wait for it.
+  void note_packets(Instant now, bool is_swamped, std::uint64_t passed_on, std::uint64_t all);
   void note_round(Instant now, bool is_starved, double bytes_per_second);
 
  private:
@@ -24,6 +27,9 @@ class CatchUp {
   int wanted_nice_ = usual_nice_;
   int granted_nice_ = usual_nice_;
   Instant raised_until_{};
+  Instant goes_ahead_until_{};
+  std::uint64_t passed_on_ = 0;
+  std::uint64_t all_ = 0;
 };
 
 }  // namespace plantain

@@ -122,6 +122,8 @@ void Worker::run() {
     const Instant next_look = forwarder_.advance();
     const Instant next_flush = access_.flush(read_until, sends_early_);
     const Instant now = Instant::clock::now();
+    catch_up.note_packets(now, pacer.foreseen_lateness() > 0ns, forwarder_.counters().passed_on.value(),
+                          packets_handled());
     catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
     pacer.allow_lateness(may_be_late_ && now > forwarder_.last_paced() + kPacingMemory);
     pacer.note_round(now, round_had_data_ ? round_bytes_ : 0);

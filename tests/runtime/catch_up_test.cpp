@@ -42,6 +42,20 @@ TEST(CatchUp, AStarvedWorkerHasTheRoutersPriorityUntilASecondAfterItWasLastStarv
   });
 }
 
+TEST(CatchUp, OnlyOnASwampedHostDoesTransitGoAheadBeforeItIsBehind) {
+  as_worker([](CatchUp& catch_up, int started_with) {
+    const auto nice_after = [&](Duration time, bool is_swamped, std::uint64_t passed_on, std::uint64_t all) {
+      catch_up.note_packets(Instant(time), is_swamped, passed_on, all);
+      catch_up.note_round(Instant(time), false, 1e6);
+      return thread_nice() - started_with;
+    };
+    EXPECT_EQ(nice_after(1000ms, false, 100, 100), 5);
+    EXPECT_EQ(nice_after(1100ms, true, 110, 200), 5);
+    EXPECT_LE(nice_after(1200ms, true, 200, 300), 0);
+    EXPECT_EQ(nice_after(2200ms, false, 300, 400), 5);
+  });
+}
+
 TEST(CatchUp, AStarvedHubOutranksTheRouterByItsRateAsFarAsItMay) {
   as_worker([](CatchUp& catch_up, int started_with) {
     const int highest = [] {
