@@ -507,7 +507,8 @@ Instant DataLink::keep_watch() {
   if (monitor_.loss().idle_poll_gap() < kReviewInterval || probe_.is_ordered() ||
       liveness() >= Liveness::kSilent)
     rest_.note_busy(*session_->shared, now);
-  if (!rest_.rests(*session_->shared, now)) return std::min(poll_if_idle(), next_review_);
+  if (liveness() == Liveness::kUnproven || !rest_.rests(*session_->shared, now))
+    return std::min(poll_if_idle(), next_review_);
   // A neighbour that polls may have missed our pulse.
   if (lanes_[0]->report_due() <= now || now >= monitor_.last_answer() + LinkRest::kLength * 3 / 4)
     poll_if_idle();
