@@ -105,9 +105,10 @@ def main() -> None:
     parser.add_argument("--each", action="store_true", help="also print every event")
     options = parser.parse_args()
     run, report = Run(options.folder), json.loads(options.report.read_bytes())
+    timed = [event for event in report["events"] if event.get("disruption_ms") is not None]
     print(" " * 22 + "".join(f"{stage:>11}" for stage in STAGES))
     for kind in ("link_cut", "link_down"):
-        events = [event for event in report["events"] if event["do"] == kind and "disruption_ms" in event]
+        events = [event for event in timed if event["do"] == kind]
         table = [run.stages(event) for event in events]
         for event, figures in zip(events if options.each else [], table):
             print(row(event["subject"], figures))
