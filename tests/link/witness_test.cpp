@@ -79,6 +79,27 @@ TEST(Witness, EndsThatBothAskNeedOnlyHalfTheTripRound) {
   EXPECT_LT(first_proof(link), start + 35ms);
 }
 
+TEST(Witness, ALinkThatIsBusyBothWaysIsAskedAboutBeforeItIsQuiet) {
+  TwoEnds link;
+  link.detour = 3ms;
+  const auto send_back = [&] { link.send(100, 0, 1); };
+  link.offer(100, 300ms, 1200, 0, send_back);
+  const Instant start = link.now;
+  link.set_both({.is_cut = true});
+  link.offer(100, 20ms, 1200, 0, send_back);
+  EXPECT_LT(first_proof(link), start + 10ms);
+}
+
+TEST(Witness, AHostsStallsHardlyDelayTheNextProof) {
+  TwoEnds link;
+  warm_up(link);
+  for (int count = 0; count < 2; ++count) {
+    link.ends[1].paused_until = link.now + 19ms;
+    link.offer(10, 50ms);
+  }
+  EXPECT_LT(time_to_prove(link, {true, true}), 18ms);
+}
+
 TEST(Witness, TheProofEndsWithTheCut) {
   TwoEnds link;
   warm_up(link);
@@ -162,11 +183,33 @@ TEST(Witness, ADeadNeighbourIsAskedFiveTimes) {
   EXPECT_EQ(first_proof(link), kNever);
 }
 
+TEST(Witness, ANeighbourThatIsOftenLateIsLostLater) {
+  for (const int times_late : {0, 5}) {
+    Witness witness;
+    Instant now{1h};
+    for (int count = 0; count <= times_late; ++count) {
+      witness.note_heard(now + 1ms);
+      witness.note_traffic(now += 100ms);
+      witness.note_turned_back(witness
+                                   .take_inquiry(
+                                       now - 10ms, [] { return 1; }, now)
+                                   .value()
+                                   .stamp);
+    }
+    EXPECT_EQ(witness.finding(now + 30ms) == Finding::kLostByOthers, times_late == 0);
+    EXPECT_EQ(witness.finding(now + 60ms), Finding::kLostByOthers);
+  }
+}
+
 TEST(Witness, WhatAnswersAnEarlierCaseOrNoInquiryProvesNothing) {
   Witness witness;
   const auto ask = [&](Instant now) {
     witness.note_traffic(now);
-    return witness.take_inquiry(now - 10ms, 1, now).value().stamp;
+    return witness
+        .take_inquiry(
+            now - 10ms, [] { return 1; }, now)
+        .value()
+        .stamp;
   };
   const Instant start{1h};
   const std::uint64_t old = ask(start);

@@ -326,8 +326,12 @@ Instant DataLink::inquire() {
   const Instant quiet_at = is_avoided_ ? kNever : monitor_.in_question_at(now);
   witness_.note_heard(session_->shared->heard.load(std::memory_order_relaxed));
   witness_.note_turned_back(session_->shared->turned_back.load(std::memory_order_relaxed));
-  if (const std::optional<Inquiry> inquiry =
-          witness_.take_inquiry(quiet_at, lanes_[0]->last_direct_sent, now)) {
+  const auto poll_now = [&] {
+    ClassQueue& queue = queues_.of(TrafficClass::kDefault);
+    if (queue.stream.last_poll() < quiet_at && budget_.has_room_for_poll(now)) poll(queue);
+    return lanes_[0]->last_direct_sent;
+  };
+  if (const std::optional<Inquiry> inquiry = witness_.take_inquiry(quiet_at, poll_now, now)) {
     figures_.events[LinkEvent::kInquiries].add();
     LinkReport report{{{.inquiry = inquiry}}};
     queues_.for_each([&](ClassQueue& queue) {
@@ -386,7 +390,7 @@ Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
 // Rule L8. What never left is taken back at once. The rest waits for the neighbour to say what it refuses.
 Instant DataLink::hand_over() {
   const Instant now = context_.now;
-  if (!is_retired() && !(is_avoided_ && monitor_.is_quiet(now))) return kNever;
+  if (!is_retired() && !(is_avoided_ && (monitor_.is_quiet(now) || finding_ == Finding::kCut))) return kNever;
   const bool reconsiders = std::exchange(has_new_routes_, false);
   LinkReport demand;
   bool awaits_answer = false;

@@ -34,6 +34,7 @@ void SilenceWatch::note_answer(Instant sent, bool was_lateness, Instant now) {
   const Duration learnt = std::min(silence, suspect_time() * 3 / 4);
   longest_silence_ =
       std::max(learnt, std::chrono::duration_cast<Duration>(longest_silence_ * (1 - forgotten)));
+  if (now > heard_ + kMargin) prompt_since_ = now;
   heard_ = now;
   while (!unanswered_.empty() && unanswered_.front() <= sent) unanswered_.pop_front();
 }
@@ -74,6 +75,14 @@ Instant SilenceWatch::suspect_at() const {
   return std::max({after_silence(kWitnesses - 1, patience),
                    std::min(after_hold(due_by_link) + patience, latest),
                    std::min(earliest_suspect_, after_silence(kWitnesses - 1, limits_.dead))});
+}
+
+// An operator who allows a longer silence than the default allows it before any inquiry too.
+Instant SilenceWatch::in_question_at() const {
+  if (limits_.lateness > 0ns) return kNever;
+  if (limits_.suspect > SilenceLimits{}.suspect) return suspect_at();
+  const bool is_prompt = heard_ >= prompt_since_ + kReviewInterval;
+  return after_silence(0, (is_prompt ? 0ns : kAcknowledgementDelay) + kMargin);
 }
 
 Instant SilenceWatch::dead_at() const {

@@ -64,11 +64,8 @@ class SilenceWatch {
   Instant quiet_at() const { return after_silence(0, quiet_time()); }
   Instant suspect_at() const;
   Instant dead_at() const;
-  // An operator who allows a longer silence than the default allows it before any inquiry too.
-  Instant in_question_at() const {
-    if (limits_.lateness > 0ns) return kNever;
-    return limits_.suspect > SilenceLimits{}.suspect ? suspect_at() : quiet_at();
-  }
+  // From when a silence is worth an inquiry, which is cheap enough to need none of the learnt patience.
+  Instant in_question_at() const;
   // However patient the watch has become.
   Instant stalled_at() const { return after_silence(kWitnesses - 1, limits_.suspect / 2); }
   Instant paused_at() const { return after_silence(0, limits_.suspect); }
@@ -98,6 +95,7 @@ class SilenceWatch {
   SilenceLimits limits_;
   boost::circular_buffer<Instant> unanswered_{16};
   Instant heard_{};
+  Instant prompt_since_{};  // Answers have come without a gap, as they do on returning data.
   Instant sign_of_life_{};
   Instant answered_{};
   Instant strained_{};

@@ -10,7 +10,11 @@ namespace {
 constexpr unsigned kMostInquiries = 5;
 constexpr Duration kInquiryGap = 5ms;
 // For each needless case. Where hosts are often late, a link soon waits out their usual lateness.
-constexpr Duration kReluctance = 2ms;
+constexpr Duration kReluctance = 1ms;
+// A host that is often somewhat late is now and then this many times later.
+constexpr int kRareLateness = 8;
+// However early the inquiry, a shorter silence proves nothing.
+constexpr Duration kShortestCut = 6ms;
 // A worker that has just woken reads the link's datagrams and the inquiry within this time.
 constexpr Duration kOneRound = 1ms;
 // For what has come over the link to be read, by any worker.
@@ -34,7 +38,16 @@ Instant Witness::overdue_at(Instant quiet_at) const {
 }
 
 Instant Witness::unheard_at(Instant quiet_at) const {
-  return std::max(overdue_at(quiet_at), heard_ + kAcknowledgementDelay);
+  const Instant overdue = overdue_at(quiet_at);
+  return overdue >= heard_ + 2 * kOneRound ? overdue : heard_ + kAcknowledgementDelay;
+}
+
+Duration Witness::reluctance(Instant now) const {
+  return std::chrono::duration_cast<Duration>(kReluctance * needless_.value(now));
+}
+
+void Witness::prove(Instant at) {
+  case_->proved = std::min(case_->proved, std::max(at, heard_ + kShortestCut));
 }
 
 Instant Witness::next_inquiry(Instant quiet_at) const {
@@ -43,16 +56,18 @@ Instant Witness::next_inquiry(Instant quiet_at) const {
     return case_->inquiries < kMostInquiries && case_->proved == kNever ? case_->next_inquiry : kNever;
   const Instant unheard = unheard_at(quiet_at);
   if (unheard > needed_ + kReviewInterval) return kNever;
-  return unheard + std::chrono::duration_cast<Duration>(kReluctance * needless_.value(unheard));
+  return unheard + reluctance(unheard);
 }
 
-std::optional<Inquiry> Witness::take_inquiry(Instant quiet_at, std::uint64_t last_direct, Instant now) {
+std::optional<Inquiry> Witness::take_inquiry(Instant quiet_at, absl::FunctionRef<std::uint64_t()> poll,
+                                             Instant now) {
   if (case_ && now < overdue_at(quiet_at) && finding(now) == Finding::kNone) close(now);
   if (now < next_inquiry(quiet_at)) return std::nullopt;
   if (!case_)
     case_ = Case{.opened = now,
-                 .last_direct = last_direct,
+                 .last_direct = poll(),
                  .so_far = now < checked_ + kReviewInterval ? Finding::kUnanswered : Finding::kNone,
+                 .beyond_lateness = now + kRareLateness * reluctance(now),
                  .first_testimony = missed_};
   PLANTAIN_INVARIANT(heard_ < case_->opened);
   case_->next_inquiry = now + kInquiryGap;
@@ -101,12 +116,13 @@ void Witness::hear(const Testimony& testimony, Duration round_trip, Instant now)
 }
 
 void Witness::note_turned_back(std::uint64_t stamp) {
-  if (is_of_this_case(stamp)) case_->so_far = Finding::kLostByOthers;
+  if (is_of_this_case(stamp)) case_->is_turned_back = true;
 }
 
 Finding Witness::finding(Instant now) const {
   if (!case_) return Finding::kNone;
-  return now >= case_->proved ? Finding::kCut : case_->so_far;
+  if (now >= case_->proved) return Finding::kCut;
+  return case_->is_turned_back && now >= case_->beyond_lateness ? Finding::kLostByOthers : case_->so_far;
 }
 
 Instant Witness::next_change(Instant quiet_at, Instant now) const {

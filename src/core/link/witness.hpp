@@ -5,6 +5,8 @@
 // It only decides: DataLink sends, and the control plane chooses whether to believe a finding.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "common/base/decaying_penalty.hpp"
@@ -29,7 +31,8 @@ class Witness {
   // Answers are overdue from `quiet_at` on, which is kNever while that has other explanations. Returns from
   // when nothing else has come either.
   Instant unheard_at(Instant quiet_at) const;
-  std::optional<Inquiry> take_inquiry(Instant quiet_at, std::uint64_t last_direct, Instant now);
+  // A new case calls `poll`, which returns the counter of a report that has just left over the link.
+  std::optional<Inquiry> take_inquiry(Instant quiet_at, absl::FunctionRef<std::uint64_t()> poll, Instant now);
   // `last_direct` is the highest counter of the reports that have come over the link. The round trips are the
   // link's, with its jitter.
   Testimony testify(const Inquiry& inquiry, std::uint64_t last_direct, Duration round_trip, Instant now);
@@ -50,6 +53,8 @@ class Witness {
     Instant next_inquiry;
     unsigned inquiries = 0;
     Finding so_far{};
+    Instant beyond_lateness;  // Before then, a neighbour that others miss too may be as late as it often is.
+    bool is_turned_back = false;
     Instant first_testimony = kNever;
     Instant proved = kNever;
   };
@@ -57,7 +62,8 @@ class Witness {
   bool is_of_this_case(std::uint64_t stamp) const;
   Instant overdue_at(Instant quiet_at) const;
   Instant next_inquiry(Instant quiet_at) const;
-  void prove(Instant at) { case_->proved = std::min(case_->proved, at); }
+  Duration reluctance(Instant now) const;
+  void prove(Instant at);
   void close(Instant now);
 
   std::optional<Case> case_;
@@ -66,7 +72,7 @@ class Witness {
   Instant heard_{};
   Instant last_inquiry_{};
   Instant missed_ = kNever;  // When a report was due that the neighbour named, if nothing has come since.
-  DecayingPenalty needless_{2s};  // A point for each case that the link itself closed.
+  DecayingPenalty needless_{10s};  // A point for each case that the link itself closed.
 };
 
 }  // namespace plantain
