@@ -193,7 +193,7 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
     lane.last_direct_received = std::max(lane.last_direct_received, opened.counter);
     witness_.note_heard(context_.now);
   } else if (first.inquiry) {
-    if (!is_retired()) testify(lane, *report);
+    lane.inquiry = std::make_unique<LinkReport>(*report);
     return DatagramDrop::kNone;
   } else if (first.testimony && &lane == lanes_[0].get()) {
     witness_.hear(*first.testimony, monitor_.longest_round_trip(), context_.now);
@@ -296,6 +296,9 @@ Instant DataLink::advance() {
   queues_.for_each([&](ClassQueue& queue) { buffer_bytes += queue.stream.buffer().bytes(); });
   report_buffers(buffer_bytes);
   if (is_retired()) return due_;
+  for (const auto& lane : lanes_) {
+    if (const auto inquiry = std::exchange(lane->inquiry, nullptr)) testify(*lane, *inquiry);
+  }
   next(probe());
   next(transmit(false));
   queues_.for_each(
@@ -363,7 +366,10 @@ void DataLink::testify(Lane& lane, const LinkReport& asked) {
     }
   }
   send_detoured(lane, answer, {.needs_way_round = true, .takes_several_ways = inquiry.is_repeated});
-  if (testimony.is_deaf) check();
+  if (!testimony.is_deaf) return;
+  const Instant due = due_;
+  check();
+  due_ = due;  // The rest of this round sees to it.
 }
 
 Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {

@@ -91,6 +91,7 @@ class DataLink {
     std::uint64_t reports_sent = 0;
     std::uint64_t last_direct_sent = 0;  // Both are counters of reports over the link itself.
     std::uint64_t last_direct_received = 0;
+    std::unique_ptr<LinkReport> inquiry;  // It is answered once all that came with it has been read.
     Turn turn;
   };
 

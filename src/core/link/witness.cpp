@@ -10,7 +10,7 @@ namespace {
 constexpr unsigned kMostInquiries = 5;
 constexpr Duration kInquiryGap = 5ms;
 // For each needless case. Where hosts are often late, a link soon waits out their usual lateness.
-constexpr Duration kReluctance = 1ms;
+constexpr Duration kReluctance = 2ms;
 // A host that is often somewhat late is now and then this many times later.
 constexpr int kRareLateness = 8;
 // However early the inquiry, a shorter silence proves nothing.

@@ -72,7 +72,7 @@ class Witness {
   Instant heard_{};
   Instant last_inquiry_{};
   Instant missed_ = kNever;  // When a report was due that the neighbour named, if nothing has come since.
-  DecayingPenalty needless_{10s};  // A point for each case that the link itself closed.
+  DecayingPenalty needless_{5s};  // A point for each case that the link itself closed.
 };
 
 }  // namespace plantain
