@@ -28,9 +28,9 @@ std::string map_with(int bystanders) {
   return fmt::format(R"({{"routers": [{}], "links": [{}]}})", routers, links);
 }
 
-Report run(int bystanders, std::string_view events, double seconds) {
+Report run(const std::string& map, std::string_view events, double seconds) {
   const ScratchFolder folder;
-  folder.write("map.json", map_with(bystanders));
+  folder.write("map.json", map);
   const std::string text = fmt::format(
       "topology = 'map.json'\nduration_s = {}\nupgraded = 0.0\nevents = [{}]\n[traffic]\nflows = 1\npps = 1\n"
       "sweep_pps = 0\nprobes = {{ pps = 1000, flows = 64, traced = 1, pairs = [['a', 'z']] }}",
@@ -42,16 +42,25 @@ Report run(int bystanders, std::string_view events, double seconds) {
 
 TEST(Proofs, ACutDisturbsNextToNothingInANetworkOfAnySize) {
   for (const int bystanders : {0, 400}) {
-    const Report report = run(bystanders, "{ at = 0.5, do = 'link_cut', link = ['a', 'm'] }", 3);
+    const Report report = run(map_with(bystanders), "{ at = 0.5, do = 'link_cut', link = ['a', 'm'] }", 3);
     EXPECT_LE(report.events.at(0).disruption.value(), 5ms) << bystanders;
     EXPECT_EQ(report.packets.delivered, report.packets.sent) << bystanders;
   }
 }
 
+TEST(Proofs, TheInquiryKeepsOutOfTheLinksTrench) {
+  const std::string map =
+      R"({"routers": [{"name": "a"}, {"name": "m"}, {"name": "n"}, {"name": "x"}, {"name": "z"}],
+    "links": [{"a": "a", "b": "z", "risk_groups": ["trench"]}, {"a": "a", "b": "m", "risk_groups": ["trench"]},
+              {"a": "m", "b": "x"}, {"a": "a", "b": "n", "cost": 9}, {"a": "n", "b": "x"}, {"a": "x", "b": "z"}]})";
+  const Report report = run(map, "{ at = 0.5, do = 'link_cut', risk_group = 'trench' }", 3);
+  EXPECT_LE(report.events.at(0).disruption.value(), 12ms);
+}
+
 // The traffic's next choice leads into the dead router too, by a link that was idle.
 TEST(Proofs, AllNeighboursOfADeadRouterLeaveItTogether) {
   for (const int bystanders : {0, 400}) {
-    const Report report = run(bystanders, "{ at = 0.5, do = 'crash', router = 'm' }", 3);
+    const Report report = run(map_with(bystanders), "{ at = 0.5, do = 'crash', router = 'm' }", 3);
     EXPECT_LE(report.events.at(0).disruption.value(), 30ms) << bystanders;
   }
 }
@@ -64,8 +73,8 @@ TEST(Proofs, StallsTooShortForTheTimersRaiseOneAlarmInAll) {
     of_links += stall + (number % 2 == 0 ? "link = ['m', 'z'] }," : "link = ['a', 'm'] },");
     of_routers += stall + "router = 'm' },";
   }
-  EXPECT_LE(run(0, of_links, 5).false_cost_outs, 1);
-  EXPECT_EQ(run(0, of_routers, 5).false_cost_outs, 0);
+  EXPECT_LE(run(map_with(0), of_links, 5).false_cost_outs, 1);
+  EXPECT_EQ(run(map_with(0), of_routers, 5).false_cost_outs, 0);
 }
 
 }  // namespace

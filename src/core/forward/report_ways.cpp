@@ -19,6 +19,13 @@ ReportWay way_ending_in(EdgeIndex last, const Parents& parents, const GraphShape
   return way;
 }
 
+// What lies in the link's trench has probably failed with it.
+Cost shared_risk(EdgeIndex link, EdgeIndex edge, const GraphShape& shape) {
+  const std::span<const LabelIndex> of_link = shape.risk_groups().of(link);
+  const auto is_shared = [&](LabelIndex group) { return std::ranges::binary_search(of_link, group); };
+  return kLossyPenalty * std::ranges::count_if(shape.risk_groups().of(edge), is_shared);
+}
+
 // Dijkstra's search, which never passes through the far end and so reaches it by each of its links in turn.
 std::vector<ReportWay> search_round(EdgeIndex link, const Graph& graph) {
   const GraphShape& shape = *graph.shape;
@@ -32,7 +39,7 @@ std::vector<ReportWay> search_round(EdgeIndex link, const Graph& graph) {
     if (parents.size() >= kMostRoutersSearched || !parents.try_emplace(node, step.second).second) return;
     for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
       if (edge != link && graph.costs[edge] < kSuspectPenalty)
-        open.emplace(step.first + graph.costs[edge], edge);
+        open.emplace(step.first + graph.costs[edge] + shared_risk(link, edge, shape), edge);
     }
   };
 
