@@ -8,6 +8,7 @@ import argparse
 import json
 import math
 from collections import Counter
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -81,15 +82,16 @@ class Run:
             visits = np.frombuffer(taken_back_in(self.read("visits", router)), VISIT)
             waits = (visits["time"][visits["in"] == port] - np.uint32(began_ns // 1000 % 2**32)) / 1e3
             back += list(waits[waits < HORIZON_MS])
-        known = [math.nan]
-        if alarms:
-            raised_ns, origin = min(alarms)
+        # Either end's advertisement will do, and whichever comes second spreads slowly.
+        heard: dict[int, float] = {}
+        for raised_ns, origin in alarms:
             own = since(origin, ADVERT_STORED, raised_ns)
-            advert = own[own["origin"] == origin][0]
-            stored = (since(router, ADVERT_STORED, raised_ns) for router in self.control)
-            known = [(time - began_ns) / 1e6 for log in stored
-                     for time in log["time"][(log["origin"] == origin) & (log["part"] == advert["part"])
-                                             & (log["sequence"] >= advert["sequence"])][:1]]
+            for advert, router in product(own[own["origin"] == origin][:1], self.control):
+                log = since(router, ADVERT_STORED, raised_ns)
+                is_same_part = (log["origin"] == origin) & (log["part"] == advert["part"])
+                for time in log["time"][is_same_part & (log["sequence"] >= advert["sequence"])]:
+                    heard[router] = min(heard.get(router, math.inf), (time - began_ns) / 1e6)
+        known = list(heard.values()) or [math.nan]
         return [min(known), float(np.median(known)), max(known), min(back, default=math.nan),
                 max(back, default=math.nan), event["disruption_ms"], event["lost"]]
 
