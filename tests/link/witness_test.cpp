@@ -90,6 +90,16 @@ TEST(Witness, ALinkThatIsBusyBothWaysIsAskedAboutBeforeItIsQuiet) {
   EXPECT_LT(first_proof(link), start + 10ms);
 }
 
+TEST(Witness, EndsThatBothAskTakeBackInOneShortTrip) {
+  TwoEnds link;
+  link.detour = 3ms;
+  link.is_only_way = false;
+  link.offer(100, 300ms, 1200, 0, [&] { link.send(100, 0, 1); });
+  link.set_both({.is_cut = true});
+  link.run_for(10ms);
+  for (const TwoEnds::Packet& packet : link.packets) EXPECT_EQ(packet.arrivals + packet.taken_back, 1);
+}
+
 TEST(Witness, AHostsStallsHardlyDelayTheNextProof) {
   TwoEnds link;
   warm_up(link);

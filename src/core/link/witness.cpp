@@ -87,7 +87,10 @@ Testimony Witness::testify(const Inquiry& inquiry, std::uint64_t last_direct, Du
   return {inquiry.stamp, true};
 }
 
-bool Witness::may_take_up_fence(Instant now) const { return now >= heard_ + kLongestGapWhenFull; }
+// Ends that ask at the same time both hear nothing, which one full direction does not explain.
+bool Witness::may_take_up_fence(Instant now) const {
+  return now >= heard_ + kLongestGapWhenFull || (case_ && case_->opened < missed_);
+}
 
 bool Witness::is_of_this_case(std::uint64_t stamp) const {
   return case_ && time_of(stamp) >= case_->opened && time_of(stamp) <= last_inquiry_;
