@@ -194,9 +194,10 @@ TEST(Witness, ADeadNeighbourIsAskedFiveTimes) {
 }
 
 TEST(Witness, ANeighbourThatIsOftenLateIsLostLater) {
-  for (const int times_late : {0, 3}) {
+  for (const int times_late : {0, 1}) {
     Witness witness;
     Instant now{1h};
+    witness.note_traffic(now - 1s);
     for (int count = 0; count <= times_late; ++count) {
       witness.note_heard(now + 1ms);
       witness.note_traffic(now += 100ms);
@@ -206,7 +207,7 @@ TEST(Witness, ANeighbourThatIsOftenLateIsLostLater) {
                                    .value()
                                    .stamp);
     }
-    EXPECT_EQ(witness.finding(now + 30ms) == Finding::kLostByOthers, times_late == 0);
+    EXPECT_EQ(witness.finding(now + 25ms) == Finding::kLostByOthers, times_late == 0);
     EXPECT_EQ(witness.finding(now + 60ms), Finding::kLostByOthers);
   }
 }
@@ -230,7 +231,10 @@ TEST(Witness, WhatAnswersAnEarlierCaseOrNoInquiryProvesNothing) {
     witness.note_turned_back(stamp);
   }
   EXPECT_EQ(witness.finding(start + 3s), Finding::kNone);
+  // After the needless case it takes two.
   witness.hear({fresh, true}, 0ms, start + 2s);
+  EXPECT_EQ(witness.finding(start + 3s), Finding::kNone);
+  witness.hear({fresh, true}, 0ms, start + 2001ms);
   EXPECT_EQ(witness.finding(start + 3s), Finding::kCut);
 }
 

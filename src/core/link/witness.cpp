@@ -12,7 +12,9 @@ constexpr Duration kInquiryGap = 5ms;
 // For each needless case. Where hosts are often late, a link soon waits out their usual lateness.
 constexpr Duration kReluctance = 2ms;
 // A host that is often somewhat late is now and then this many times later.
-constexpr int kRareLateness = 8;
+constexpr int kRareLateness = 16;
+// Hosts are latest when traffic begins, which is before any record shows it.
+constexpr Duration kOnset = 300ms;
 // However early the inquiry, a shorter silence proves nothing.
 constexpr Duration kShortestCut = 6ms;
 // A worker that has just woken reads the link's datagrams and the inquiry within this time.
@@ -46,6 +48,12 @@ Duration Witness::reluctance(Instant now) const {
   return std::chrono::duration_cast<Duration>(kReluctance * needless_.value(now));
 }
 
+// Zero where both ends are known to be punctual.
+Duration Witness::rare_lateness(Instant now) const {
+  const Duration usual = reluctance(now) + (now < in_use_since_ + kOnset ? kReluctance : 0ns);
+  return usual < kReluctance / 2 ? 0ns : kRareLateness * usual;
+}
+
 void Witness::prove(Instant at) {
   case_->proved = std::min(case_->proved, std::max(at, heard_ + kShortestCut));
 }
@@ -67,7 +75,7 @@ std::optional<Inquiry> Witness::take_inquiry(Instant quiet_at, absl::FunctionRef
     case_ = Case{.opened = now,
                  .last_direct = poll(),
                  .so_far = now < checked_ + kReviewInterval ? Finding::kUnanswered : Finding::kNone,
-                 .beyond_lateness = now + kRareLateness * reluctance(now),
+                 .beyond_lateness = now + rare_lateness(now),
                  .first_testimony = missed_};
   PLANTAIN_INVARIANT(heard_ < case_->opened);
   case_->next_inquiry = now + kInquiryGap;
@@ -96,8 +104,8 @@ bool Witness::is_of_this_case(std::uint64_t stamp) const {
   return case_ && time_of(stamp) >= case_->opened && time_of(stamp) <= last_inquiry_;
 }
 
-// A neighbour that still hears us may have filled the way here, or only just have woken and stall again
-// before its signs have left its host. So it must testify once more, to an inquiry made since.
+// A neighbour that still hears us may have filled the way here. One that is often late may stall before its
+// signs have left its host. So those must testify once more.
 void Witness::hear(const Testimony& testimony, Duration round_trip, Instant now) {
   if (!is_of_this_case(testimony.stamp)) return;
   const Instant asked = time_of(testimony.stamp);
@@ -108,9 +116,12 @@ void Witness::hear(const Testimony& testimony, Duration round_trip, Instant now)
   };
   // An inquiry that was quicker than the link has overtaken the report that it names.
   const Instant report_due = case_->opened + round_trip / 2;
-  if (testimony.is_deaf && testified + kLeastGrace / 2 >= report_due) {
+  const bool is_second = asked >= case_->first_testimony;
+  const bool have_signs_left =
+      is_second || now - round_trip / 2 > case_->first_testimony || case_->beyond_lateness == case_->opened;
+  if (testimony.is_deaf && have_signs_left && testified + kLeastGrace / 2 >= report_due) {
     prove(signs_due(std::clamp(case_->first_testimony, case_->opened, testified)));
-  } else if (asked >= case_->first_testimony) {
+  } else if (is_second) {
     prove(std::max(signs_due(testified), heard_ + kLongestGapWhenFull));
   } else if (case_->first_testimony == kNever) {
     case_->next_inquiry = std::max(now, report_due);

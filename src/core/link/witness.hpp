@@ -18,8 +18,11 @@ namespace plantain {
 class Witness {
  public:
   // Only a link that matters now is worth an inquiry.
-  void note_traffic(Instant now) { needed_ = now; }
-  void note_check(Instant now) { needed_ = checked_ = now; }
+  void note_traffic(Instant now) {
+    if (now > needed_ + kMemory) in_use_since_ = now;
+    needed_ = now;
+  }
+  void note_check(Instant now) { note_traffic(checked_ = now); }
   // Something came over the link at that time, to any worker. That closes the case.
   void note_heard(Instant at) {
     if (at <= heard_) return;
@@ -47,6 +50,8 @@ class Witness {
   Instant next_change(Instant quiet_at, Instant now) const;
 
  private:
+  static constexpr Duration kMemory = 5s;
+
   struct Case {
     Instant opened;
     std::uint64_t last_direct = 0;
@@ -63,16 +68,18 @@ class Witness {
   Instant overdue_at(Instant quiet_at) const;
   Instant next_inquiry(Instant quiet_at) const;
   Duration reluctance(Instant now) const;
+  Duration rare_lateness(Instant now) const;
   void prove(Instant at);
   void close(Instant now);
 
   std::optional<Case> case_;
   Instant needed_ = Instant::min();
+  Instant in_use_since_{};
   Instant checked_ = Instant::min();
   Instant heard_{};
   Instant last_inquiry_{};
   Instant missed_ = kNever;  // When a report was due that the neighbour named, if nothing has come since.
-  DecayingPenalty needless_{5s};  // A point for each case that the link itself closed.
+  DecayingPenalty needless_{kMemory};  // A point for each case that the link itself closed.
 };
 
 }  // namespace plantain
