@@ -40,7 +40,7 @@ The goal, a quarter of FRR's median and half its worst, is missed. All but the f
 
 **What counts as proof.** A prototype sent the fence as its question, and took missing datagrams for the answer. But a router that stalls and overflows misses datagrams too, and
 a needless fence makes the link send again all that it has in flight. So the inquiry changes nothing, and the proof is of another kind: the neighbour says that it has just sent something over the link, and nothing comes.
-That costs one more trip round before the packets in flight are taken back. The prototype's median was 2 to 3 ms, where ours is 2 to 5.
+That costs one more trip round before the packets in flight are taken back, which [an offered fence](witness-on-real-hosts.md) now mostly saves. The prototype's median was 2 to 3 ms, where ours is 2 to 5.
 
 **One direction.** If only the way out is cut, the signs arrive and the asker proves nothing. The neighbour has then missed a poll, so it asks in turn. One form of proof serves all three kinds of cut.
 
@@ -60,6 +60,5 @@ Among twelve routers, where there was no such delay, the median stayed at 26 ms 
 ## What is left
 
 - A link that is full or has lately lost is left to the timers.
-- A cut of one direction took 41 ms to prove, so in a small network the timers come first.
-- A link is quiet only after 6 ms, since acknowledgements wait for up to 4.
+- On 420 real routers this first version gained nothing: see [the next entry](witness-on-real-hosts.md).
 - On a ring, the way round is the ring, and packets that have passed the last junction are lost to the trail rule.
