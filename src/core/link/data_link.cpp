@@ -326,12 +326,15 @@ void DataLink::judge() {
 Instant DataLink::inquire() {
   if ((session_->capabilities & kTestifies) == 0) return kNever;
   const Instant now = context_.now;
-  const Instant quiet_at = is_avoided_ ? kNever : monitor_.in_question_at(now);
+  Instant quiet_at = is_avoided_ ? kNever : monitor_.in_question_at(now);
+  const bool may_be_slow = time_to_send(kUsualDatagram, budget_.rate()) > kAcknowledgementDelay;
+  if (may_be_slow && !monitor_.silence.is_prompt())
+    quiet_at = std::max(quiet_at, monitor_.silence.quiet_at());
   witness_.note_heard(session_->shared->heard.load(std::memory_order_relaxed));
   witness_.note_turned_back(session_->shared->turned_back.load(std::memory_order_relaxed));
   const auto poll_now = [&] {
     ClassQueue& queue = queues_.of(TrafficClass::kDefault);
-    if (queue.stream.last_poll() < quiet_at && budget_.has_room_for_poll(now)) poll(queue);
+    if (!monitor_.is_quiet(now) && budget_.has_room_for_poll(now)) poll(queue);
     return lanes_[0]->last_direct_sent;
   };
   if (const std::optional<Inquiry> inquiry = witness_.take_inquiry(quiet_at, poll_now, now)) {

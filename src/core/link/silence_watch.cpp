@@ -81,8 +81,8 @@ Instant SilenceWatch::suspect_at() const {
 Instant SilenceWatch::in_question_at() const {
   if (limits_.lateness > 0ns) return kNever;
   if (limits_.suspect > SilenceLimits{}.suspect) return suspect_at();
-  const bool is_prompt = heard_ >= prompt_since_ + kReviewInterval;
-  return after_silence(0, (is_prompt ? 0ns : kAcknowledgementDelay) + kMargin);
+  if (heard_ < strained_ + kSilenceMemory) return quiet_at();
+  return after_silence(0, (is_prompt() ? 0ns : kAcknowledgementDelay) + kMargin);
 }
 
 Instant SilenceWatch::dead_at() const {

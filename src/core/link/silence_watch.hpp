@@ -66,6 +66,7 @@ class SilenceWatch {
   Instant dead_at() const;
   // From when a silence is worth an inquiry, which is cheap enough to need none of the learnt patience.
   Instant in_question_at() const;
+  bool is_prompt() const { return heard_ >= prompt_since_ + kReviewInterval; }
   // However patient the watch has become.
   Instant stalled_at() const { return after_silence(kWitnesses - 1, limits_.suspect / 2); }
   Instant paused_at() const { return after_silence(0, limits_.suspect); }
