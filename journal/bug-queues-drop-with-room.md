@@ -21,4 +21,4 @@ link's rate. PIE runs only once the whole stands, at the rate that the other cla
 **Hosts that keep stalling.** On an overloaded machine the two stall cases lost 7.1% and 1.3%. With stalling hosts the model did the same, in 14 of 60 runs: what a second, short stall added
 to a draining backlog passed for an overload. Now the time for which the line stands idle is spared too, and one of the 60 loses packets. **Test.** `Queues.SpareABacklogThatFurtherStallsAddTo`.
 
-**Left.** The pacer makes up for only 10 ms, so a longer stall takes its time from the link's room.
+**Left.** The pacer makes up for only 10 ms, so a longer stall takes its time from the link's room. That was [mended later](bug-stalls-take-a-links-room.md).

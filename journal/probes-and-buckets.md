@@ -1,4 +1,4 @@
-# Four faults that were left in the verdict on shrunken links
+# Faults that were left in the verdict on shrunken links
 
 They remained after [its redesign](leaving-a-link.md). Figures are in virtual time unless a line says otherwise.
 
@@ -39,3 +39,8 @@ A limit on the default class alone now counts as one on the link. One on the low
 ## A collapse both ways came back
 
 [Counting undelivered bytes on a lossy link](flooded-links.md) had cured that, but left 5 of 96 sound links. The rule now also needs every glance to be under half of a rate that was stated, or carried for 1.2 s.
+Of 150 other sound, overloaded links on stalling hosts, one was left with or without it. In one run on real routers, the collapse lost nothing after 2 s.
+
+## Probes that mislead
+
+A link that passes its probes and fails its traffic came back ten times in six minutes, where 0.8.0 allowed five in five. The fourth departure in a row now waits a minute, and the fifth ten. Need still ends the wait.

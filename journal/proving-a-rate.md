@@ -53,8 +53,14 @@ A price also stopped at 5 until the first drop. Letting a standing queue take it
 
 Strikes were 250 ms apart under strain, because a flood can crowd out all of a class's few polls. What matters is how many went unanswered, so six more sends now make a strike due after 100 ms, as on any link.
 
+## Three faults that this uncovered
+
+| Fault | Cause | After the mend |
+| --- | --- | --- |
+| A way round that had proved too small was not taken after its mend | Its rate was now proven during the trial, and stayed flooded for 60 s although a probe had passed | 12 of 12 seeds hold |
+| A few large flows were reordered too often: at 10 of 16 seeds, and at 5 of 12 on 0.8.0 | The ledger froze a link's other traffic while moves kept coming, though prices moved small flows too. It now believes as much of a report as the moves cannot explain. | 0 of 24 |
+| A lossy link came back with its price fallen, at 1 of 24 seeds | Its own return counted as a new way | It keeps its price for a second more |
+
 ## What is open
 
-A way round that proved too small is no longer taken within 3 s of its mend, which fails `test_a_way_round_that_proved_too_small_is_not_tried_again_until_it_is_mended`.
-That was not traced. The suspect is that its rate is now proven during the short trial, and stays flooded for 60 s although a probe has passed.
 A policer of 50 Mbit/s that is offered four times as much over 600 ms now delivers 88% of its rate, where it was 41%, but that rate is still not proven.

@@ -33,6 +33,18 @@ Each was run alone, after the mend of jumbo datagrams. *Failing* is the 21 sched
 **What did not move.** Eleven of the 21 fail on every draw, under every option. In seed 3007078 the eager controller kept the link full in 67 of 71 periods, and the run still failed, for packets that came just after a stall of the sender.
 Holding drops back until the link has been busy for 100 ms would probably pass, and deliver not one packet more, so it was not built.
 
+## Found while joining those
+
+| Fault | Mend | Effect |
+| --- | --- | --- |
+| PIE dropped from a queue of three datagrams, with a probability left from an overload | It spares a queue within its target and under 8 datagrams | Two cases of `FullLink.LosesNothingSoonAfterABurst` hold again |
+| A learnt rate came out up to 5% high on 1 Mbit/s, more than a high price leaves free | The floor and the priced rate are 60 kbit/s lower | `prices.py`: 22 of 448 runs fail, from 27 |
+| A stated rate's pace left 2% for beats, which need 5% or more of 1 Mbit/s. The slight overflow got the link graded, and the gentler [catching up](bug-stalls-take-a-links-room.md) made that worse. | Up to 5% more is left on links under 6 Mbit/s | Of 96 sound, full links on rough hosts, 24 were graded and 4 left, from 38 and 6; at the start it was 21 and 1. A point more gave 17 and 1, but broke two tests of queues with room. |
+| The simulator's *crowded ports* told a router that a link carried 80 Gbit/s while it was limited to 1 Mbit/s, so it could be neither priced nor left | No port is crowded at the ends of such a link | Seed 7000914, which had held only by luck, holds. This mends the test and not the router. |
+
+**Wrong guesses.** Four changes were made for that seed before its router's readings were printed, and two of them, to rule B6, were taken out again. Totals that a change left exactly equal should have told us sooner.
+And loss after an overload on real routers was put down to a pace, from the length of its runs. The mend's test passed without the mend; the trace then showed refusals by rule L9.
+
 ## What could go
 
 A mechanism stays only if the network measures worse without it.
@@ -41,7 +53,7 @@ A mechanism stays only if the network measures worse without it.
 | --- | --- | --- |
 | Voice's head start of 5 ms | Its delay at p90 on full links *fell*, from 25 to 12 ms in the median run. Ahead of the pace it meets an empty bucket or a full queue. | Gone |
 | A round's patience for its own class; a least loss for setting a class apart | None beyond chance | Gone |
-| The pricer's own gain, fall and growth for full and calm links, its growing falls, and its least rise: seven constants | `prices.py`, 448 fresh runs: 27 failed against 33, with the new controller | Gone |
-| The pacer's limit on debt; the end of an untested pace; a draining backlog's 30 ms of grace | Each fails the test of its own case | Kept |
+| The pricer's own growth for calm links, its growing falls, its least rise and its own threshold for an avoided link | `prices.py`, 448 fresh runs: 27 failed against 33, with the new controller | Gone |
+| A full link's higher gain and longer fall; the pacer's limit on debt; the end of an untested pace; a draining backlog's 30 ms of grace | Each fails the test of its own case | Kept |
 
 Twelve more constants were the same quantity under several names, and are now one each. That changed no behaviour.
