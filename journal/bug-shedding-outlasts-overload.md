@@ -8,3 +8,4 @@
 - **Test.** `Shedding.TakesNeitherARepairNorAGrownDelayForABacklog`.
 - **Once more, in a test on real routers.** A link refused a light flow 3 s after an overload, when its slow neighbour hiccuped. The fading memory of refusals had kept the overload going, so the hiccup was allowed
   100 ms, not 600. Only actual refusals now prolong it (`Shedding.TakesAHiccupSoonAfterAnOverloadForAHiccup`).
+  A neighbour whose turns on a core were over 133 ms apart kept it going too. So the limit now eases while the neighbour does not complain.

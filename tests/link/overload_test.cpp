@@ -84,6 +84,20 @@ TEST(Shedding, TakesAHiccupSoonAfterAnOverloadForAHiccup) {
   EXPECT_FALSE(run(600ms, 400ms, true));
 }
 
+TEST(Shedding, EndsThoughTheNeighborsTurnsStayFarApart) {
+  OverloadWatch watch;
+  Instant now(1h);
+  watch.note_round_trip(0ms, now);
+  for (int step = 0; step < 400; ++step) {
+    watch.note_behind(now += 10ms);
+    watch.sheds(now - 400ms, 1 << 20, now);
+  }
+  for (Duration since{}; since < 3s; since += 10ms) {
+    const bool sheds = watch.sheds(now + since - since % 300ms, 1 << 20, now + since);
+    ASSERT_FALSE(sheds && since > 1s);
+  }
+}
+
 TEST_F(LateNeighbor, ThatIsBehindOnlyForAMomentIsSparedNothing) {
   const auto [entering, in_transit] = refusals_within(600ms, true);
   EXPECT_EQ(entering, in_transit);

@@ -57,8 +57,11 @@ bool OverloadWatch::sheds(Instant oldest, std::size_t bytes, Instant now) {
     is_lasting_ = now > began_ + kLongestHiccup;
   }
   const Duration backlog = std::max(now - oldest, calm_round_trip_) - calm_round_trip_;
-  const double excess = backlog /
-                        std::chrono::duration<double>(is_lasting_ ? kAllowedBacklog : kBacklogOfAHiccup) *
+  // Without complaints the limit eases, or a neighbour that gets a core only now and then would never be rid
+  // of it.
+  const Duration allowed =
+      is_lasting_ ? std::clamp((now - behind_) / 2, kAllowedBacklog, kBacklogOfAHiccup) : kBacklogOfAHiccup;
+  const double excess = backlog / std::chrono::duration<double>(allowed) *
                         std::min(1.0, static_cast<double>(bytes) / kHarmlessBytes);
   hops_refused_ = excess > kMostExcess ? kMaxHops : std::ceil(std::max(excess - 1, 0.0) * kHopsPerExcess);
   PLANTAIN_INVARIANT(hops_refused_ == 0 || backlog > kAllowedBacklog);
