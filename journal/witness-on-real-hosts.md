@@ -26,8 +26,13 @@ A needless inquiry harms nothing, so it now waits only by its own record. On tho
 
 **One direction.** An inquiry shows that its sender runs and has sent something, so it counts as a testimony. That brought a one-way cut from 41 ms to under 36, and halves the trip where both ends ask.
 
+**False alarms came from lost routers (L12).** With 62 routers whose hubs stall for 3 to 17 ms, two runs raised 1 and 5 alarms, four of them of that kind; one run of 0.8.0 raised none.
+A link with a record of lateness, or whose traffic has just begun, now waits longer for that proof, and needs two testimonies for a cut. Two runs then raised 3 and 0, all by the timers.
+The second testimony answers a fault that we reasoned out and never saw. Its cost, and the gains of the offered fence and of avoiding risk groups, were not measured alone.
+
 ## What failed
 
+- **Early polls on slow links.** Their answers are far apart by nature, and the polls cost a full link of 1 Mbit/s packets. Such links wait until they are quiet.
 - **A fence that every deaf neighbour takes up.** When a busy link fell to 1 Mbit/s, the fence refused all that its queue held. The link then seemed silent, and 4 of 10 runs proved a cut.
   So it is taken up only after 18 ms of silence, or where both ends ask.
 - **Testifying as soon as the inquiry is read.** A worker that had just woken read it before the poll that it names. That proved a cut in 2 of 10 runs with stalling hosts.
