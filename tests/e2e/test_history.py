@@ -78,7 +78,7 @@ def test_a_withdrawn_prefix_a_restart_and_a_partition_are_told_apart_two_hops_aw
     story = ["was withdrawn by hull", "as no_prefix", "goole stopped", "as restarting", "goole restarted",
              "(Fibre 12) is down", "hull, goole are unreachable", "as unreachable"]
     assert sorted(story, key=text.index) == story
-    assert text.count("restarted") == 1
+    assert [event["kind"] for event in leeds.ask("events")].count("router_restarted") == 1
     states = {(link["a"], link["b"]): link["state"] for link in leeds.json("show", "links")["links"]}
     assert states == {("leeds", "selby"): "up", ("selby", "york"): "up", ("york", "hull"): "down",
                       ("hull", "goole"): "unknown"}

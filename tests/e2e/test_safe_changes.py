@@ -42,9 +42,10 @@ def test_a_wrong_key_that_cuts_a_router_off_is_foreseen_and_undone_for_good(netw
     assert "key 1: secret changes" in said and SECRET[:8] not in said and WRONG[:8] not in said
     assert b.counter("rejected", "bad_tag") == 0
 
-    try_for(6, a)
+    try_for(600, a)
     wait_for(lambda: a.ask("status")["links_up"] == 0, "the links to fail")
     assert (a.state / "fallback.toml").stat().st_mode & 0o077 == 0
+    try_for(1, a)
     network.converge()
     kinds = [event["kind"] for event in a.ask("events")]
     assert kinds.index("reloaded_on_trial") < kinds.index("reload_undone")

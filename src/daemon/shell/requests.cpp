@@ -340,7 +340,16 @@ json Requests::await(const Reloader::Outcome& outcome, std::string_view deed) {
   if (!wait_for_disk(outcome))
     throw Unfinished(
         fmt::format("the router is still reading its files, and will {} when the disk has answered", deed));
-  return outcome.get();
+  // The exception is copied while `outcome` holds it. ThreadSanitizer cannot see the library count its users.
+  try {
+    return outcome.get();
+  } catch (const std::future_error&) {
+    throw RequestRefused(kRouterIsStopping);
+  } catch (const Unfinished& trouble) {
+    throw Unfinished(trouble.what());
+  } catch (const std::exception& refusal) {
+    throw RequestRefused(refusal.what());
+  }
 }
 
 template <typename Result>
