@@ -23,6 +23,8 @@ void edit_in_place(const RouterConfig& before) {
   std::vector<PortSettings>& ports = wanted.router.ports;
   if (!ports.empty()) {
     PortSettings moved{ports[0].number, ports[0].neighbor_address, ports[0].neighbor_port};
+    moved.neighbor_id = ports[0].neighbor_id;
+    moved.roams = ports[0].roams;
     wanted.interfaces.erase(moved.number);
     ports.erase(ports.begin());
     moved.number = PortNumber{255};

@@ -146,7 +146,7 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   // Beyond a gap it is new, even if it is refused for lack of room for that gap.
   if (delay || gap > 0) monitor_.silence.note_data(gap, context_.now);
   // So is the first that a fence refuses.
-  if (delay || stream.gap_before(header.counter + 1) > 0) witness_.note_heard(context_.now);
+  if (delay || stream.gap_before(counter + 1) > 0) witness_.note_heard(context_.now);
   if (!delay) return {DatagramDrop::kReplayed};
   budget_.note_received(datagram.size());
   rest_.note_busy(*session_->shared, context_.now);
