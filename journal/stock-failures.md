@@ -33,3 +33,20 @@ A pair's flows wait 300 ms for a possible false alarm, to keep the fourth promis
 
 What remains is on rings. A box in the middle of a path loses its tunnels onward, and its others lead back to the ingress. Its packets can only be dropped, or wait for the mend.
 Sending them back would save them, and would be a packet that visits a router twice. We kept the first promise. The benchmark counts such cuts as `dead_ends`, and leaves their losses in its total.
+
+## On 40 routers
+
+[The benchmarks](../docs/benchmarks.md#stock-routers) have the last row. All ran on three cores that other builds and tests were using too, and none was left to reach 100 cuts.
+
+| Run | Cuts, OSPF / IS-IS | Lost away from dead ends | Lost at them | Median cut's lateness away from them, in ms |
+| --- | --- | --- | --- | --- |
+| Fibre delay | 25 / 24 | 0 / 0 | 105 / 168 | 174 / 57 |
+| Delay for OSPF only, beside compilers | 29 / 29 | 325 / 0 | 184 / 125 | 275 / 86 |
+| Delay, with real-time priority, at a load average over 200 | 59 / 61 | 921 / 0 | 644 / 715 | 98 / 41 |
+| No delay, with real-time priority | 52 / 49 | 0 / 6 | 95 / 65 | 24 / 23 |
+
+The last leaves out one IS-IS cut, during which the run was interrupted; it lost 856 carried packets, and 860 more plain ones than a cut does. The 6 are from one cut, and are not explained.
+
+In the slow cuts that we looked at, the logs show up to 47 false alarms within 300 ms, on tunnels far from the cut. Our reading, not yet tested: a suspect tunnel has all that share any link with it polled,
+which on a host with no CPU to spare raises more alarms and more polls. Each false alarm then adds to every router's hesitation (rule L4), and one late box has as many alarms as it has tunnels.
+Counting them once for each box is the next thing to try.
