@@ -47,7 +47,7 @@ struct DataPlaneSettings {
   std::optional<AccessSettings> access;
   std::optional<TunSettings> tun;
   int socket_buffer_bytes = kSocketBufferBytes;  // Without CAP_NET_ADMIN, at most net.core.rmem_max.
-  bool has_pulse_socket = false;                 // The control thread has bound the data port first.
+  int pulse_socket = -1;  // The control thread's, if that has bound the data port first.
   bool udp_gro = true;
   bool udp_gso = true;
   Batching batching = Batching::kAdaptive;

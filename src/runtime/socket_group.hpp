@@ -58,7 +58,7 @@ class SocketGroup {
   void keep_short(bool is_short);
 
   void set_coalescing(bool is_on) {
-    for (UdpSocket& socket : sockets_) socket.set_coalescing(is_on);
+    for (const UdpSocket& socket : sockets_) plantain::set_coalescing(socket.descriptor(), is_on);
   }
   void set_mark(std::uint32_t mark) {
     for (UdpSocket& socket : sockets_) socket.set_mark(mark);

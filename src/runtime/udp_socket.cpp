@@ -86,7 +86,7 @@ UdpSocket::UdpSocket(const Endpoint& local, UdpOptions options)
   ask_for_buffer(descriptor(), SO_SNDBUFFORCE, SO_SNDBUF, options.buffer_bytes);
   if (options.stamp_arrivals) set_option(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (options.count_drops) set_option(descriptor(), SOL_SOCKET, SO_RXQ_OVFL, 1);
-  if (options.coalesce) set_coalescing(true);
+  if (options.coalesce) set_coalescing(descriptor(), true);
   if (options.share_port) set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
   if (options.read_tos) {
     if (serves(local.address, IpFamily::kV4)) set_option(descriptor(), SOL_IP, IP_RECVTOS, 1);
@@ -141,7 +141,7 @@ void UdpSocket::ask_for_receive_buffer(int bytes) {
   ask_for_buffer(descriptor(), SO_RCVBUFFORCE, SO_RCVBUF, bytes);
 }
 
-void UdpSocket::set_coalescing(bool is_on) { set_option(descriptor(), SOL_UDP, UDP_GRO, is_on ? 1 : 0); }
+void set_coalescing(int socket, bool is_on) { set_option(socket, SOL_UDP, UDP_GRO, is_on ? 1 : 0); }
 
 void UdpSocket::set_mark(std::uint32_t mark) { set_option(descriptor(), SOL_SOCKET, SO_MARK, int(mark)); }
 

@@ -85,7 +85,6 @@ class UdpSocket {
   std::uint64_t drops() const;
   int receive_buffer_bytes() const;
   void ask_for_receive_buffer(int bytes);
-  void set_coalescing(bool is_on);
   // On all that it sends from now on. Without CAP_NET_ADMIN there is none, and no rule that needs one either.
   void set_mark(std::uint32_t mark);
   std::uint32_t mark() const;
@@ -94,6 +93,9 @@ class UdpSocket {
   FileDescriptor descriptor_;
   IpAddress bound_address_;
 };
+
+// See UdpOptions::coalesce.
+void set_coalescing(int socket, bool is_on);
 
 // The MTU of the kernel's present route to `to`, if there is one.
 std::optional<std::size_t> path_mtu(const Destination& to);

@@ -21,7 +21,7 @@ SocketGroup open_inlet(Inlet inlet, unsigned worker, const DataPlaneSettings& se
   return SocketGroup(
       endpoint_of(settings.listen, Channel::kData),
       {settings.socket_buffer_bytes, settings.udp_gro, worker, settings.workers, Steering::kByLane,
-       &counters[IoEvent::kStale], settings.has_pulse_socket, inlet, can_steer() ? kInlets : 1});
+       &counters[IoEvent::kStale], settings.pulse_socket >= 0, inlet, can_steer() ? kInlets : 1});
 }
 
 }  // namespace
@@ -33,7 +33,9 @@ UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoC
       own_source_port_(source_port_for(worker, settings)),
       sender_(own_source_port_ ? *own_source_port_ : socket_, counters, on_smaller_size, settings.udp_gso),
       data_port_sender_(socket_, counters, std::move(on_smaller_size), settings.udp_gso),
+      pulse_socket_(worker == 0 ? settings.pulse_socket : -1),
       coalesces_by_lane_(settings.udp_gro && settings.workers > 1) {
+  if (settings.udp_gro) set_coalescing(true);
   if (socket_.receive_buffer_bytes() < kSocketBufferBytes) counters[IoEvent::kSmallSocketBuffer].add();
   if (settings.tun) socket_.set_mark(kLinkMark);
   if (settings.tun && own_source_port_) own_source_port_->set_mark(kLinkMark);
@@ -42,7 +44,13 @@ UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoC
 // The kernel would join two lanes' datagrams, and give both to the first one's worker.
 void UdpUnderlay::expect_mixed_lanes(bool are_mixed) {
   if (!coalesces_by_lane_ || std::exchange(are_lanes_mixed_, are_mixed) == are_mixed) return;
-  for (SocketGroup& inlet : inlets_) inlet.set_coalescing(!are_mixed);
+  set_coalescing(!are_mixed);
+}
+
+// Linux joins datagrams before it steers them, and asks whichever of the port's sockets their hash picks.
+void UdpUnderlay::set_coalescing(bool is_on) {
+  for (SocketGroup& inlet : inlets_) inlet.set_coalescing(is_on);
+  if (pulse_socket_ >= 0) plantain::set_coalescing(pulse_socket_, is_on);
 }
 
 Instant UdpUnderlay::end_round(const RoundEnd& round) {

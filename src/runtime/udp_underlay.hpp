@@ -21,11 +21,14 @@ class UdpUnderlay final : public Underlay {
   int receive_buffer_bytes() const override { return socket_.receive_buffer_bytes(); }
 
  private:
+  void set_coalescing(bool is_on);
+
   std::array<SocketGroup, kInlets> inlets_;
   SocketGroup& socket_ = inlets_[raw(Inlet::kOrdinary)];
   std::optional<SocketGroup> own_source_port_;
   UnderlaySender sender_;
   UnderlaySender data_port_sender_;
+  int pulse_socket_;  // The first worker looks after it.
   bool coalesces_by_lane_;
   bool are_lanes_mixed_ = false;
 };

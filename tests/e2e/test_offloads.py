@@ -1,5 +1,9 @@
 """A link that drops segmented sends without a word. A veth keeps each whole, so a filter can too."""
+import ctypes
 import json
+import os
+import socket
+import stat
 
 import pytest
 
@@ -7,6 +11,7 @@ from wired_hosts import Host, endpoint, wait_for_port
 
 pytestmark = pytest.mark.root
 
+PIDFD_GETFD, UDP_GRO = 438, 104
 FILTER = """add table ip t; add counter ip t bursts;
             add chain ip t c { type filter hook prerouting priority 0; };
             add rule ip t c iifname wire meta length > 1500 counter name bursts drop"""
@@ -57,3 +62,24 @@ def test_segmentation_can_be_turned_off(network):
     far.run("nft", FILTER)
     assert mbps_of_tcp(near, 2) > 30
     assert bursts_dropped(far) == 0
+
+
+def test_every_socket_of_the_data_port_coalesces(network):
+    """Linux asks any one of them, by a link's hash, whether to join that link's datagrams."""
+    router, _ = network.build("ab")
+    network.start()
+    data_port = int(router.config["listen"].rpartition(":")[2]) + 2
+    process, coalescing = os.pidfd_open(router.process.pid), []
+    for number in os.listdir(f"/proc/{router.process.pid}/fd"):
+        copy = ctypes.CDLL(None).syscall(PIDFD_GETFD, process, int(number), 0)
+        if copy < 0:
+            continue
+        if not stat.S_ISSOCK(os.fstat(copy).st_mode):
+            os.close(copy)
+            continue
+        with socket.socket(fileno=copy) as each:
+            is_udp = (each.family, each.type) == (socket.AF_INET, socket.SOCK_DGRAM)
+            if is_udp and each.getsockname()[1] == data_port:
+                coalescing.append(each.getsockopt(socket.IPPROTO_UDP, UDP_GRO))
+    os.close(process)
+    assert len(coalescing) > 1 and all(coalescing)

@@ -32,7 +32,14 @@ class LinkSockets {
     const std::size_t most = origin == Origin::kNeighbor ? kMostPerTurn : kMostFromStrangers;
     for (std::size_t count = 0; count < most; count += batch_.capacity()) {
       const std::span<const ReceivedMessage> messages = underlay_->receive(channel, origin, batch_);
-      for (const ReceivedMessage& message : messages) receive(message);
+      for (ReceivedMessage message : messages) {
+        MutableByteView rest = message.bytes;
+        do {  // Pulses may come coalesced.
+          message.bytes = rest.first(std::min(rest.size(), message.segment_size));
+          rest = rest.subspan(message.bytes.size());
+          receive(message);
+        } while (!rest.empty());
+      }
       if (messages.size() < batch_.capacity()) return;
     }
   }

@@ -35,10 +35,12 @@ constexpr std::size_t kSocketBytesPerDatagram = 768;
 constexpr Duration kJunkMemory = 10s;
 constexpr Duration kStrangersInterval = 10ms;
 
-DataPlaneSettings data_plane_settings(const RouterConfig& config, const CustomerSide& customers) {
+DataPlaneSettings data_plane_settings(const RouterConfig& config, const CustomerSide& customers,
+                                      const ControlUnderlay& control) {
+  const int pulse_socket = control.descriptor(Channel::kData, Origin::kNeighbor);
   DataPlaneSettings settings{.listen = config.listen,
                              .workers = config.workers,
-                             .has_pulse_socket = can_steer(),
+                             .pulse_socket = can_steer() ? pulse_socket : -1,
                              .udp_gro = config.udp_gro,
                              .udp_gso = config.udp_gso,
                              .batching = config.batching};
@@ -90,7 +92,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
       interfaces_(config.interfaces),
       sockets_(open_underlay(config, wiring), config.router.ports),
       customers_(config),
-      data_(data_plane_settings(config, customers_), wiring.rewire_worker),
+      data_(data_plane_settings(config, customers_, underlay_), wiring.rewire_worker),
       state_(config.state_dir),
       recorder_(config.router.id, plane_, data_, now_),
       on_event_(wiring.on_event),

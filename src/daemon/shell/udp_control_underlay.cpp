@@ -37,6 +37,7 @@ void UdpControlUnderlay::set_neighbors(std::span<const IpAddress> addresses) {
 }
 
 int UdpControlUnderlay::descriptor(Channel channel, Origin origin) const {
+  if (channel == Channel::kData) return pulses_.descriptor();
   const ControlPort& port = ports_[raw(channel)];
   return (origin == Origin::kNeighbor ? port.for_neighbors : port.for_strangers).descriptor();
 }
