@@ -33,6 +33,7 @@ class Access {
   // Reads one batch from a way that has polled as readable.
   Read read(Way way, ReceiveBatch& batch, const Accept& accept);
   bool has_read_tun_ahead() const { return tun_ && tun_->has_read_ahead(); }
+  bool has_voice() const { return tun_ && tun_->has_voice(); }
   // The packet may wait for others until flush().
   void deliver(ByteView ip_packet);
   // The same, but by the way that is being read.

@@ -33,7 +33,7 @@ std::optional<MutableByteView> TunQueue::read_frame(std::uint8_t* to, OffloadHea
   store(start, covered);
   if (size < static_cast<ssize_t>(sizeof header)) return std::nullopt;
   const MutableByteView packet(to, std::min<std::size_t>(size, kReadSize) - sizeof header);
-  if (is_expedited(packet)) frames_to_read_ahead_ = kFramesAfterVoice;
+  has_new_voice_ |= is_expedited(packet);
   return packet;
 }
 
@@ -48,8 +48,7 @@ void TunQueue::finish(const OffloadHeader& header, MutableByteView packet, const
 // Voice cannot pass long frames in the device's queue, but it can here. They leave the cache as they wait, so
 // this is done only while there is voice.
 void TunQueue::read_ahead(const Accept& accept) {
-  if (frames_to_read_ahead_ == 0) return spare_memory_.clear();
-  --frames_to_read_ahead_;
+  if (!has_voice()) return spare_memory_.clear();
   for (std::size_t room = kMostAhead - ahead_.size(); room > 0; --room) {
     if (spare_memory_.empty()) spare_memory_.emplace_back(kReadSize);
     OffloadHeader header;
@@ -100,6 +99,7 @@ TunQueue::Read TunQueue::read(const Accept& accept) {
 // nor does this until it needs to.
 void TunQueue::deliver(ByteView packet) {
   ++delivered_;
+  has_new_voice_ |= is_expedited(packet);
   const std::size_t strand = pool_ != nullptr ? (flow_hash(packet) >> 32) * batches_.size() >> 32 : 0;
   while (!batches_[strand]->add(packet, ends_.takes_joined_udp && is_busy())) dispatch(strand);
 }
@@ -114,6 +114,8 @@ Instant TunQueue::flush(Instant now, bool may_hold) {
       dispatch(strand);
     }
   }
+  if (std::exchange(has_new_voice_, false)) voice_until_ = now + kVoiceLasts;
+  if (voice_until_ && now >= *voice_until_) voice_until_.reset();
   if (now >= counting_since_ + kBusyTime) review_load(now);
   return std::ranges::min(held_until_);
 }

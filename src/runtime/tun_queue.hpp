@@ -45,6 +45,8 @@ class TunQueue {
   Read read(const Accept& accept);
   // Then read() has more, whatever the descriptor says.
   bool has_read_ahead() const { return !ahead_.empty(); }
+  // Expedited packets have lately passed, in either direction.
+  bool has_voice() const { return has_new_voice_ || voice_until_.has_value(); }
   // The packet may wait for others until flush().
   void deliver(ByteView packet);
   // With `may_hold`, a frame that is still growing may wait a moment more. Returns when to call again, if
@@ -60,9 +62,9 @@ class TunQueue {
   static constexpr std::size_t kReadSize = sizeof(OffloadHeader) + kMaxOffloadedPacket;
   static constexpr std::size_t kMostGathered = 16 << 10;
 
-  // A few milliseconds of a busy worker's frames, and about half a second of them.
+  // A few milliseconds of a busy worker's frames.
   static constexpr std::size_t kMostAhead = 128;
-  static constexpr std::size_t kFramesAfterVoice = 10'000;
+  static constexpr Duration kVoiceLasts = 100ms;  // Several of a call's packets.
 
   struct FrameAhead {
     ScratchBuffer memory;
@@ -86,7 +88,9 @@ class TunQueue {
   ScratchBuffer read_buffer_{kMostGathered + kReadSize};
   std::deque<FrameAhead> ahead_;
   std::vector<ScratchBuffer> spare_memory_;
-  std::size_t frames_to_read_ahead_ = 0;
+  // Since the last flush(), and before.
+  bool has_new_voice_ = false;
+  std::optional<Instant> voice_until_;
   WritePool* pool_;
   unsigned worker_;
   std::vector<WritePool::Batch> batches_;  // By strand.

@@ -120,14 +120,14 @@ void Worker::run() {
     const bool is_behind = round_bytes_ >= kBacklog || !is_in_time;
     if (is_behind) look_for_overflow();
     const Instant next_look = forwarder_.advance();
-    const Instant next_flush = access_.flush(read_until, sends_early_);
+    const Instant next_flush = access_.flush(read_until, has_a_core_);
     const Instant now = Instant::clock::now();
     catch_up.note_packets(now, pacer.foreseen_lateness() > 0ns, forwarder_.counters().passed_on.value(),
                           packets_handled());
     catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
     pacer.allow_lateness(may_be_late_ && now > forwarder_.last_paced() + kPacingMemory);
     pacer.note_round(now, round_had_data_ ? round_bytes_ : 0);
-    sends_early_ = settings_.tun && pacer.has_a_core();
+    has_a_core_ = pacer.has_a_core();
     heap.note_round(forwarder_.counters(), now);
     const bool goes_on = idle.stays_awake(now, round_had_data_) || ready != Sources{};
     const Duration pause = goes_on ? 0ns : pacer.next_round(began, now) - now;
@@ -170,12 +170,13 @@ void Worker::wait_for_work(Instant due, Sources& ready) {
   for (std::size_t source = 0; source < ready.size(); ++source) ready[source] |= sources[source].revents != 0;
 }
 
-// Or until the round is over. Returns the time then. An edge's answers would wait for one long round to be
-// noticed and another to be sent, so it sends and looks round as it goes, unless it is short of a core.
+// Or until the round is over. Returns the time then. Voice would wait for one long round to be noticed and
+// another to be sent, so an edge that has any sends and looks round as it goes. That costs it smaller
+// batches.
 Instant Worker::read_until_empty(Sources& ready, Instant began, Instant last_read) {
   Instant now = began;
   for (Instant sent = began; ready != Sources{} && round_bytes_ < kLongestRound && now < last_read;) {
-    if (sends_early_ && now >= sent + kLongestUnsent) {
+    if (has_a_core_ && access_.has_voice() && now >= sent + kLongestUnsent) {
       forwarder_.advance();
       access_.flush(now, true);
       wait_for_work(now, ready);

@@ -82,7 +82,7 @@ class Worker final : ForwarderShell {
   WorkerLateness lateness_;
   Instant oldest_read_ = kNever;  // When the first of this round's datagrams arrived.
   bool may_be_late_ = false;
-  bool sends_early_ = false;
+  bool has_a_core_ = false;
   std::uint64_t socket_drops_ = 0;
   std::size_t round_bytes_ = 0;  // Read since the last flush.
   bool round_had_data_ = false;  // Reports do not count, since an idle link has them too.
