@@ -90,9 +90,9 @@ std::uint64_t Access::drops() const {
   return (port_ ? port_->socket().drops() : 0) + (counted_device_ != nullptr ? counted_device_->drops() : 0);
 }
 
-Instant Access::flush(Instant now, bool may_hold) {
+void Access::flush(Instant now) {
   if (port_) port_->flush();
-  return tun_ ? tun_->flush(now, may_hold) : kNever;
+  if (tun_) tun_->flush(now);
 }
 
 void Access::end_round(const RoundEnd& round, bool is_rationed) {

@@ -39,8 +39,8 @@ class Access {
   // The same, but by the way that is being read.
   void answer(ByteView ip_packet);
   bool leaves_by_tun(ByteView ip_packet) const;
-  // See TunQueue for these three.
-  Instant flush(Instant now, bool may_hold);
+  void flush(Instant now);
+  // See TunQueue.
   int pool_descriptor() const { return tun_ ? tun_->pool_descriptor() : -1; }
   bool help() { return tun_->help(); }
   // `is_rationed`: customers' packets are being left unread.

@@ -18,8 +18,7 @@ TunQueue::TunQueue(IoCounters& counters, WritePool* pool, unsigned worker)
     : counters_(counters),
       pool_(pool),
       worker_(worker),
-      batches_(pool != nullptr ? pool->strands_each() : 1),
-      held_until_(batches_.size(), kNever) {
+      batches_(pool != nullptr ? pool->strands_each() : 1) {
   for (WritePool::Batch& batch : batches_) batch = std::make_unique<JoinedFrames>();
 }
 
@@ -104,20 +103,13 @@ void TunQueue::deliver(ByteView packet) {
   while (!batches_[strand]->add(packet, ends_.takes_joined_udp && is_busy())) dispatch(strand);
 }
 
-// A link's bursts end in the middle of frames. Each half would cost a write here, and an acknowledgement
-// there.
-Instant TunQueue::flush(Instant now, bool may_hold) {
+void TunQueue::flush(Instant now) {
   for (std::size_t strand = 0; strand < batches_.size(); ++strand) {
-    if (may_hold && was_busy_ && now < held_until_[strand] && batches_[strand]->expects_more()) {
-      held_until_[strand] = std::min(held_until_[strand], now + kLongestHold);
-    } else if (!batches_[strand]->empty()) {
-      dispatch(strand);
-    }
+    if (!batches_[strand]->empty()) dispatch(strand);
   }
   if (std::exchange(has_new_voice_, false)) voice_until_ = now + kVoiceLasts;
   if (voice_until_ && now >= *voice_until_) voice_until_.reset();
   if (now >= counting_since_ + kBusyTime) review_load(now);
-  return std::ranges::min(held_until_);
 }
 
 void TunQueue::review_load(Instant now) {
@@ -129,7 +121,6 @@ void TunQueue::review_load(Instant now) {
 }
 
 void TunQueue::dispatch(std::size_t strand) {
-  held_until_[strand] = kNever;
   if (pool_ == nullptr || (!wants_help_ && pool_->is_written(worker_, strand)))
     return write_all(*batches_[strand]);
   pool_->hand_over(worker_, strand, batches_[strand], [this](JoinedFrames& frames) { write_all(frames); });

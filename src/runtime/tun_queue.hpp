@@ -26,8 +26,6 @@ class TunQueue {
   // It is busy while it delivers this many packets in this time: a quarter of what single writes can carry.
   static constexpr std::size_t kBusyPackets = 500;
   static constexpr Duration kBusyTime = 10ms;
-  // About as long as a busy link takes to bring its next burst.
-  static constexpr Duration kLongestHold = 150us;
 
   // It has no descriptor until replace(). `pool` is shared with the other workers, if there are any.
   explicit TunQueue(IoCounters& counters, WritePool* pool = nullptr, unsigned worker = 0);
@@ -49,9 +47,7 @@ class TunQueue {
   bool has_voice() const { return has_new_voice_ || voice_until_.has_value(); }
   // The packet may wait for others until flush().
   void deliver(ByteView packet);
-  // With `may_hold`, a frame that is still growing may wait a moment more. Returns when to call again, if
-  // ever.
-  Instant flush(Instant now, bool may_hold = false);
+  void flush(Instant now);
 
   // Polls as readable while another worker wants help, or is -1.
   int pool_descriptor() const { return pool_ != nullptr ? pool_->descriptor() : -1; }
@@ -94,7 +90,6 @@ class TunQueue {
   WritePool* pool_;
   unsigned worker_;
   std::vector<WritePool::Batch> batches_;  // By strand.
-  std::vector<Instant> held_until_;
   Instant counting_since_{};
   std::size_t delivered_ = 0;
   bool was_busy_ = false;

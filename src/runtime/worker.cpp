@@ -120,7 +120,7 @@ void Worker::run() {
     const bool is_behind = round_bytes_ >= kBacklog || !is_in_time;
     if (is_behind) look_for_overflow();
     const Instant next_look = forwarder_.advance();
-    const Instant next_flush = access_.flush(read_until, has_a_core_);
+    access_.flush(read_until);
     const Instant now = Instant::clock::now();
     catch_up.note_packets(now, pacer.foreseen_lateness() > 0ns, forwarder_.counters().passed_on.value(),
                           packets_handled());
@@ -134,7 +134,7 @@ void Worker::run() {
     const RoundEnd round{pacer.bytes_per_second(), pause};
     access_.end_round(round, gate_.is_rationing(now));
     const Instant next_send = wiring_.underlay->end_round(round);
-    wake = goes_on ? now : std::min({next_look, next_flush, next_send});
+    wake = goes_on ? now : std::min(next_look, next_send);
     // The device stamps no packet, so only a missed round can show that its packets are old.
     if (settings_.tun) wake = std::min(wake, now + kReviewInterval);
     sleep = std::max(wake - now, Duration{});
@@ -178,7 +178,7 @@ Instant Worker::read_until_empty(Sources& ready, Instant began, Instant last_rea
   for (Instant sent = began; ready != Sources{} && round_bytes_ < kLongestRound && now < last_read;) {
     if (has_a_core_ && access_.has_voice() && now >= sent + kLongestUnsent) {
       forwarder_.advance();
-      access_.flush(now, true);
+      access_.flush(now);
       wait_for_work(now, ready);
       sent = now = Instant::clock::now();
     }
