@@ -1,4 +1,5 @@
 """The measurements. Each needs a line of some shape, and returns its figures by name."""
+import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -9,7 +10,8 @@ Figures = dict[str, float]
 EXPEDITED = 46
 IMIX = 0
 MOST_LOST = 0.001
-HALVINGS = 7
+WIDEST_RATIO = 256  # Of what the client can send to what is carried.
+HALVINGS = 7  # Of its logarithm, which finds a rate to 5%.
 UDP_CORES = 4  # A socket costs more for each packet than a router does.
 
 
@@ -32,9 +34,9 @@ def udp(line: Line, seconds: float, size: int, burst: int = 1) -> Figures:
         return result
 
     most = offer(0)["sent"] / seconds
-    best, low, high = 0.0, 0.0, most
+    best, low, high = 0.0, most / WIDEST_RATIO, most
     for _ in range(HALVINGS):
-        rate = (low + high) / 2
+        rate = math.sqrt(low * high)
         result = offer(rate)
         if result["in_time"] >= (1 - MOST_LOST) * result["sent"]:
             best, low = max(best, result["in_time"] / seconds), rate
