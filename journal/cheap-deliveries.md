@@ -19,7 +19,8 @@ Prints, 40-bit keys, TTLs and lifetimes are unchanged, and so are their tests. T
 | Small tables give way at 40% full, and IP versions are told apart without a branch | 308 | 1.7 |
 | The same, given bursts of 44 datagrams, as a worker now passes them | 453 | 1.6 |
 
-[The benchmarks](../docs/benchmarks.md#customer-to-customer) have the result in alternating runs.
+On a quiet Zen 3, seven alternating runs gave 323 against 755, or 2.3 times where 2.5 was wanted. Before the last two steps, a datagram at a time, it was 341 against 708.
+The floor there is the 181 of an egress that remembers nothing, so the aim of four times would leave rule P3 8 ns.
 
 ## Wrong guesses
 
