@@ -12,6 +12,10 @@ constexpr Duration kTwinMemory = 3s;
 // A stub that has not heard sends packets at most its link's round trip out of their way.
 constexpr Duration kHarmlessDetour = 2ms;
 constexpr Duration kMeasuringInterval = 500ms;
+// A restart raises a router's sequence by far more (rules R2 and R3).
+constexpr std::uint64_t kLeapOfRestart = 1U << 19U;
+// Promise 5 gives it 2 s, and its links may come up later than the first.
+constexpr Duration kRestartMemory = 3s;
 
 }  // namespace
 
@@ -95,12 +99,25 @@ void LinkState::note_no_news(AdvertKey key, AdvertVersion version, Adjacency& fr
   if (held > version) from.on_stored(key, held, nullptr, Urgency::kPressing);
 }
 
+bool LinkState::follows_restart(const Advert& advert) {
+  const AdvertKey key = advert.key();
+  if (!key.holds_links()) return false;
+  absl::erase_if(restarted_,
+                 [this](const auto& entry) { return entry.second + kRestartMemory < next_beat_; });
+  const Advert* held = database().find(key);
+  if (held != nullptr && raw(advert.version().sequence) - raw(held->version().sequence) >= kLeapOfRestart)
+    restarted_[key.origin] = next_beat_;
+  return restarted_.contains(key.origin);
+}
+
 void LinkState::store(const Advert& advert, const Adjacency* from) {
   const AdvertKey key = advert.key();
   const AdvertVersion version = advert.version();
   Effect effect = Effect::of(advert, database());
   const bool is_news = effect.kind != Effect::Kind::kNone;
   if (from != nullptr && is_news) check_on_accused(advert, *from);
+  // Quiet news makes one hop a beat, which is too slow for a neighbour that must hear it round a ring.
+  if (follows_restart(advert) && effect.kind <= Effect::Kind::kBurial) effect = {Effect::Kind::kOther};
   context_.shell.will_store(advert);
   context_.database.store(context_.shell.copy_to_keep(advert));
   context_.neighborhood.forget(key);

@@ -80,6 +80,8 @@ class LinkState {
   void note_no_news(AdvertKey key, AdvertVersion version, Adjacency& from) const;
   void store(const Advert& advert, const Adjacency* from);
   bool has_upgraded_stub();
+  // Whether it lists the links of a router that has just restarted. Call it before storing each.
+  bool follows_restart(const Advert& advert);
   void pass_on(const Advert& advert, const Effect& effect, const Adjacency& from, Adjacency& port);
   bool can_spare(const Adjacency& port, const Adjacency& from, const Effect& effect);
   void measure_links(Instant now);
@@ -101,6 +103,7 @@ class LinkState {
   absl::btree_set<PortNumber> short_links_;
   Instant next_measuring_{};
   std::size_t unsettled_links_ = 0;  // Coming up, or up ahead of the prefixes.
+  absl::btree_map<RouterId, Instant> restarted_;
   absl::btree_set<RouterId> without_groups_;
   absl::btree_set<RouterId> with_several_parts_;
   std::vector<AdvertKey> stored_;
