@@ -11,6 +11,8 @@ namespace plantain::sim {
 namespace {
 
 constexpr Duration kLateJob = 300ms;
+// A little later, it would not fit in nanoseconds.
+constexpr std::chrono::microseconds kLatestTimeOfDay = 9'000'000'000s;
 
 // The link seems so fast that the simulated packets add nothing to its load, and none is lost for want of
 // room.
@@ -32,7 +34,7 @@ Process::Process(RouterIndex router, const Surroundings& surroundings, Storage& 
       storage_(storage),
       nonces_(surroundings.nonces),
       clock_lead_(any_scale_between(fabric_.random(), 1ms, 10'000h) - fabric_.now().time_since_epoch()),
-      wall_clock_(wall_clock),
+      wall_clock_(std::min(wall_clock, kLatestTimeOfDay)),
       busy_until_(fabric_.now()),
       forwarder_({.links = {.burst_bytes = 4096},
                   .observer = this,
