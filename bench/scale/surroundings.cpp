@@ -7,13 +7,16 @@
 #include "daemon/shell/link_sockets.hpp"
 #include "daemon/shell/udp_control_underlay.hpp"
 #include "runtime/data_plane.hpp"
+#include "runtime/socket_group.hpp"
 
 namespace plantain {
 
 struct Surroundings::Border final : LinkStateShell {
   explicit Border(const RouterConfig& config)
       : sockets(std::make_unique<UdpControlUnderlay>(config.listen), config.router.ports),
-        data({.listen = config.listen}),
+        data({.listen = config.listen,
+              .pulse_socket =
+                  can_steer() ? sockets.underlay().descriptor(Channel::kData, Origin::kNeighbor) : -1}),
         context{.settings = config.router, .shell = *this} {}
 
   void send(PortNumber port, Channel channel, ByteView datagram) override {
