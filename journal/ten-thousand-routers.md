@@ -30,6 +30,8 @@ A simulated change on Kdl took 2,418 µs for each router, about half of it in on
 Cuts on Kdl had seemed slower since flooding was calmed. In the simulator, where CPU is free, seven cuts cost 5 ms at the median and 20 at worst, against 0.8.0's 65 and 300.
 So neither quiet news nor spaced searches are the cause. The lab releases a delayed control datagram from its sender's control thread, so each of some 30 hops waits for that router's work on its paths. A real fibre does not.
 
+On real routers a change there now takes 807 ms of the network's CPU, against 2,331 before and 0.8.0's 3,800. That is one run on an idle EPYC, and includes [thinner floods](thinner-floods.md), spaced searches and workers that sleep on idle links.
+
 ## Waiting for quiet
 
 Reviews waited for a quiet second, or 330 s at this size. They now go by how long each link has differed from the reviewed graph, and plan on a graph without the changes that come and go.
