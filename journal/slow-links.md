@@ -45,6 +45,8 @@ Holding drops back until the link has been busy for 100 ms would probably pass, 
 **Wrong guesses.** Four changes were made for that seed before its router's readings were printed, and two of them, to rule B6, were taken out again. Totals that a change left exactly equal should have told us sooner.
 And loss after an overload on real routers was put down to a pace, from the length of its runs. The mend's test passed without the mend; the trace then showed refusals by rule L9.
 
+**The count afterwards.** 14 of the gate's 10,000 schedules failed, and 8 of about 3,600 fresh ones broke recovery or the trail rule. That is within chance of the 18 in 10,000 at the start, and includes the simulator's mend.
+
 ## What could go
 
 A mechanism stays only if the network measures worse without it.

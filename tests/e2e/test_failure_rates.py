@@ -13,7 +13,7 @@ from schedules import count_failures, draws_of, failing_schedules
 pytestmark = [pytest.mark.big, pytest.mark.simulated]
 
 # Failures among the runs that each test plays.
-DRAWN = 17
+DRAWN = 15
 DRAWN_WITH_TRANSFERS = 125
 SAVED = 444
 IMPAIRMENTS = 3
