@@ -117,7 +117,7 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
   const bool is_news = effect.kind != Effect::Kind::kNone;
   if (from != nullptr && is_news) check_on_accused(advert, *from);
   // Quiet news makes one hop a beat, which is too slow for a neighbour that must hear it round a ring.
-  if (follows_restart(advert) && effect.kind <= Effect::Kind::kBurial) effect = {Effect::Kind::kOther};
+  if (follows_restart(advert) && effect.kind <= Effect::Kind::kBurial) effect.kind = Effect::Kind::kOther;
   context_.shell.will_store(advert);
   context_.database.store(context_.shell.copy_to_keep(advert));
   context_.neighborhood.forget(key);
