@@ -14,8 +14,8 @@ pytestmark = [pytest.mark.big, pytest.mark.simulated]
 
 # Failures among the runs that each test plays.
 DRAWN = 15
-DRAWN_WITH_TRANSFERS = 125
-SAVED = 444
+DRAWN_WITH_TRANSFERS = 89
+SAVED = 312
 IMPAIRMENTS = 3
 
 ONLY_SOMETIMES = re.compile(r"(recovery|spreading) violated \d+ times"
@@ -62,9 +62,12 @@ def test_saved_schedules_fail_no_more_often(saved_failures):
 
 @known_issue("slow or lossy links lose packets, and stalls that lose packets stop spreading")
 @pytest.mark.parametrize("promise", sorted({schedule.parent.name for schedule in failing_schedules()}))
-def test_every_saved_schedule_holds_on_any_hosts(saved_failures, promise):
-    if saved_failures[promise]:
-        raise KnownFailure(f"{promise} broke in {saved_failures[promise]} runs")
+def test_every_saved_schedule_holds_on_any_hosts(saved_failures, bin_dir, promise):
+    """Some fail so seldom that the gate's draws may have none."""
+    more = [draw for schedule in failing_schedules() if schedule.parent.name == promise
+            for draw in draws_of(schedule, 200)]
+    if saved_failures[promise] or count_failures(bin_dir / "plantain", more)[promise]:
+        raise KnownFailure(f"{promise} broke")
 
 
 def failures_of_rollouts(bin_dir, repository, seeds):
