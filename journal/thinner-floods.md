@@ -30,6 +30,16 @@ For each router and change on Corvel, half upgraded. The counts are exact.
 Steps 1 to 4 were measured only together. They cost 9% more bytes, where we had expected fewer: what is repeated for safety outweighs the backups saved.
 Step 5 has a price too. If a router of the first plane stalls, its partner and stubs hear a planned change up to 400 ms late for each link of the second. So failures still take every link.
 
+## A fault in step 3
+
+Quiet news makes a hop in one or two beats. We had asked only whether routes could wait for it, and forgot that promise 5 gives a restarted router's newest advertisement half a second to reach a neighbour.
+400 drawn schedules held, but one in 10,000 did not (seed 4249): the router withdrew a suspect link, and the neighbour beyond it heard round a ring, over a second later.
+Now all of a router's links are flooded promptly for 3 s after its sequence has leapt.
+
+By reading, the kind remains, also for copies that change nothing, which were quiet before. A router on the way stays quiet if it saw the leap over 3 s ago, as when an impairment ends long after the restart,
+or never saw one, because it restarted too. The advertisement is then late, but it changes no route. We have no schedule that shows it.
+A general cure is to wake each router on the default route from the advertiser to the link's far end.
+
 ## Not built
 
 - **Flooding along each neighbour's tree** would end the remaining copies, 0.4 wake-ups. A core would keep four more trees, and two failures at once would leave routers to the backups.
