@@ -37,6 +37,9 @@ So keeping the records apart costs no copy. Noise's own transport would be the l
 The aim was at most 10%. Between edges the cost is lost in the noise. In transit it is 14 to 20%, which misses the aim: loopback carries a burst almost free, so two passes of AES stand out.
 A library with wider AES instructions for that processor is the next thing to try. Without this work, and without pulses, a plain link took 243, 253, 240 and 253 ns.
 
+With both edges and iperf3's sixteen streams sharing three cores, before the edges were made faster, four turns gave 3.4, 3.5, 3.8 and 4.8 Gbit/s plain, 3.1, 3.0, 3.9 and 3.0 encrypted, and 1.5 to 1.6 for wireguard-go.
+Repeated afterwards beside a dozen compilers, they gave 1.4 to 2.2, 1.3 to 2.9 and 0.9 to 1.2. [The benchmarks](../docs/benchmarks.md#customer-to-customer) compare them with a core for each edge.
+
 ## Checks
 
 The handshake gives the messages, keys and hash of cacophony's published vector. In 600 drawn schedules with `--encrypt`, no promise broke and none of 21 million nonces repeated.
