@@ -39,7 +39,7 @@ Routers with traffic do not beat in step. On a shared host all their control thr
 | A look that skips the rest of the turn, and a lab that does not time pulses on links under 3 ms | 12 | 0.75 to 1.05 |
 
 The last row's two changes were not measured apart, and the second is the lab's gain, not the router's. An idle router now wakes 20 to 25 times a second. Its profile is flat: sends 15%, waits 11%, reads 10%.
-A program that only ticks and sends takes 0.26 cores.
+Joined with the rest of 0.9.0 it took 0.97 to 1.23, and we have not found why that is more. A program that only ticks and sends takes 0.26 cores.
 
 ## What is left
 
