@@ -30,6 +30,9 @@ A needless inquiry harms nothing, so it now waits only by its own record. On tho
 A link with a record of lateness, or whose traffic has just begun, now waits longer for that proof, and needs two testimonies for a cut. Two runs then raised 3 and 0, all by the timers.
 The second testimony answers a fault that we reasoned out and never saw. Its cost, and the gains of the offered fence and of avoiding risk groups, were not measured alone.
 
+**Together** with cheaper changes and rounds by the clock, three runs of 420 real routers gave medians of 17, 17 and 31 ms, against 57, 56 and 63 on 0.8.0.
+The third lost time to the hypervisor and costed out 25 healthy link ends, 20 of them by L12. So a rare long stall of a router that is otherwise punctual still passes for its death.
+
 ## What failed
 
 - **Early polls on slow links.** Their answers are far apart by nature, and the polls cost a full link of 1 Mbit/s packets. Such links wait until they are quiet.
