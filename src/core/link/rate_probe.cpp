@@ -32,7 +32,8 @@ void RateProbe::note_sent(const Poll& poll, std::size_t bytes, Instant now) {
   train_->last_poll = poll.number;
   train_->gap = std::max(time_to_send(static_cast<double>(bytes), train_->rate), Duration{1});
   train_->sent += train_->gap;
-  due_ = std::max(due_, now - kStall) + train_->gap;
+  // Making up for a longer stall of our own would overflow a sound link's short queue.
+  due_ = std::max(due_, now - kJitter) + train_->gap;
 }
 
 bool RateProbe::note_answer(const PollAnswer& answer, Instant now) {
