@@ -234,11 +234,12 @@ TEST_P(Tun, OnceThereIsVoiceItPassesLongFramesAndTheRestStayInOrder) {
   Bytes voice = datagram(1, 0);
   store_be16(voice.data(), is_ipv4(voice) ? 0x45b8 : 0x6b80);
   const std::vector<Bytes> bulk{segment(0), segment(1), segment(5), segment(6), datagram(2, 0)};
+  std::vector<Bytes> packets = bulk;
+  packets.push_back(voice);
+  const std::vector<Bytes> frames = deliver(packets);
+  queue->flush(now + 1s);  // Voice that was delivered counts too, until then.
   for (const std::ptrdiff_t place : {5, 2}) {
-    std::vector<Bytes> packets = bulk;
-    packets.push_back(voice);
-    for (const Bytes& frame : deliver(packets))
-      checked(::write(kernel.get(), frame.data(), frame.size()), "write");
+    for (const Bytes& frame : frames) checked(::write(kernel.get(), frame.data(), frame.size()), "write");
     packets.clear();
     while (queue
                ->read([&](ByteView bytes) {
