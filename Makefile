@@ -18,6 +18,7 @@ FOR_TESTS = -DBUILD_TESTING=ON -DPLANTAIN_INVARIANTS=ON
 CORE_TESTS = igp link routing forward linkstate paths balance control check sim
 
 .PHONY: build demo test test-quick test-core test-rates test-asan test-tsan fuzz lint format bench-forward bench-outage deb dist clean
+.PHONY: test-asan-units test-tsan-units test-asan-routers test-tsan-routers
 .NOTPARALLEL:
 
 build:
@@ -51,17 +52,21 @@ test-rates:
 	$(call compile,$(BUILD),plantain)
 	$(call pytest,$(BUILD),big) -rP tests/e2e/test_failure_rates.py
 
-test-asan: SANITIZERS = address,undefined
-test-tsan: SANITIZERS = thread
+test-asan test-tsan: test-%: test-%-units test-%-routers
+
+test-asan-units: SANITIZERS = address,undefined
+test-tsan-units: SANITIZERS = thread
 # A network in virtual time has one thread. The simulator's test of several is run by name.
-test-tsan: SELECTION = -LE '^(link|paths|balance|control|sim)$$'
-test-tsan: ALSO = tests/fail-on-sanitizer-reports $(call ctest,$(BUILD)/tsan) -L sim -R Threads
-test-asan test-tsan: test-%:
+test-tsan-units: SELECTION = -LE '^(link|paths|balance|control|sim)$$'
+test-tsan-units: ALSO = tests/fail-on-sanitizer-reports $(call ctest,$(BUILD)/tsan) -L sim -R Threads
+test-asan-units test-tsan-units: test-%-units:
 	@$(INSTALL_PACKAGES) build test
 	$(call configure,$(BUILD)/$*,-DPLANTAIN_SANITIZE=$(SANITIZERS))
 	$(call compile,$(BUILD)/$*,all)
 	tests/fail-on-sanitizer-reports $(call ctest,$(BUILD)/$*) $(SELECTION)
 	$(ALSO)
+
+test-asan-routers test-tsan-routers: test-%-routers:
 	tests/fail-on-sanitizer-reports env $(call pytest,$(BUILD)/$*,sanitized) $(SIDE_BY_SIDE)
 
 fuzz:
