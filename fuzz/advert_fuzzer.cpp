@@ -54,6 +54,8 @@ bool decode(ByteView input) {
     notes.items.push_back(encode_label(AdvertItem::kTag, label.name, label.ports));
   for (const LabelledPorts& label : labels.risk_groups)
     notes.items.push_back(encode_label(AdvertItem::kRiskGroup, label.name, label.ports));
+  for (const LabelledPorts& label : labels.stock_routers)
+    notes.items.push_back(encode_label(AdvertItem::kStockRouter, label.name, label.ports));
   require(decode_labels(Advert(advert->key(), {}, notes)) == labels, "labels survive encoding");
   PortDescriptions descriptions;
   decode_descriptions(*advert, descriptions);
