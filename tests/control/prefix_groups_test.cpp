@@ -196,6 +196,27 @@ TEST_P(OwnerBeyond, AnyRouterOnTheWayMayBeKilledAndRestarted) {
   }
 }
 
+TEST_P(OwnerBeyond, ARouterThatStopsIsGivenASecondToStartAgain) {
+  const auto stop = [&](std::size_t router) {
+    net.run(3s);
+    net[router].settings.prefixes_drained = true;
+    net.apply_settings(router);
+    net.run(600ms);
+    net[router].plane->leave(net.now());
+    net[router].plane.reset();
+    net[router].settings.prefixes_drained = false;
+  };
+  net.start_all();
+  for (const std::size_t router : {3, 2}) {
+    stop(router);
+    expect_no_misdelivery_for(700ms);
+    net.start(router, {.reserved = net[router].reserved});
+    expect_delivery();
+  }
+  stop(3);
+  EXPECT_LT(net.run_until([&] { return egress(1) == RouterId{1}; }, 2s), 1200ms);
+}
+
 TEST_P(OwnerBeyond, AStartingRouterMayReachTheGatewayFirst) {
   for (const std::size_t router : {0, 2, 3}) net.start(router);
   net.run(2s);

@@ -2,12 +2,17 @@
 
 #include <algorithm>
 
+#include "core/linkstate/goodbye.hpp"
+#include "core/wire/prefix_groups.hpp"
+
 namespace plantain {
 namespace {
 
 // For the other links of a router that has come back. With a dead link's 800 ms it is well within 2 s.
 constexpr Duration kGrace = 500ms;
 constexpr Duration kLookInterval = kGrace / 5;
+// A router that stops cannot say whether it will start again.
+constexpr Duration kTimeToRestart = 1s;
 
 std::vector<RouterId> restarting_in(const Advert& part) {
   std::vector<RouterId> routers;
@@ -22,13 +27,21 @@ std::vector<RouterId> restarting_in(const Advert& part) {
 void Absentees::read(const Advert& part, Instant now) {
   for (const RouterId router : restarting_in(part))
     restarting_[router] = {part.key().origin, router, now + kGrace};
+  // Its neighbours' news can overtake its goodbye, but not the drain that comes long before (rule R7).
+  const Advert* first = database_.find({part.key().origin, 0});
+  if (first != nullptr && (GroupStates::of(*first).last_resort || is_goodbye(*first, database_))) {
+    stopping_.insert(part.key().origin);
+  } else {
+    stopping_.erase(part.key().origin);
+  }
 }
 
 void Absentees::follow(const std::shared_ptr<const RouteTable>& routes, Instant now) {
   if (routes == routes_ && now < next_wake()) return;
   const std::shared_ptr<const RouteTable> before = std::exchange(routes_, routes);
   absl::erase_if(restarting_, [&](const auto& entry) { return now >= entry.second.until; });
-  if (!restarting_.empty()) expect_those_cut_off(*before, now);
+  if (!restarting_.empty() || !stopping_.empty()) expect_those_cut_off(*before, now);
+  absl::erase_if(stopping_, [this](RouterId router) { return !can_reach(router); });
   const bool looks = now >= next_look_;
   if (looks) next_look_ = now + kLookInterval;
   absl::btree_map<std::pair<RouterId, RouterId>, bool> verdicts;  // One word may speak for thousands.
@@ -39,7 +52,7 @@ void Absentees::follow(const std::shared_ptr<const RouteTable>& routes, Instant 
   };
   for (auto entry = expected_.begin(); entry != expected_.end();) {
     auto& [router, word] = *entry;
-    if (looks && !can_reach(word.gate) && still_stands(word)) word.until = now + kGrace;
+    if (looks && !can_reach(word.gate) && still_stands(word)) word.until = std::max(word.until, now + kGrace);
     const bool is_over = can_reach(router) || now >= word.until;
     if (is_over) changed_.push_back(router);
     is_expected_[raw(router)] = !is_over;
@@ -52,11 +65,13 @@ void Absentees::expect_those_cut_off(const RouteTable& before, Instant now) {
     const auto router = static_cast<RouterId>(id);
     if (!reaches(before, router) || can_reach(router)) continue;
     for (RouterId hop = router; hop != RouterId::kNone; hop = before[raw(hop)].via) {
-      const auto gate = restarting_.find(hop);
-      if (gate == restarting_.end()) continue;
-      // If only it has said so itself, its neighbour's word is still to come.
       const RouterId neighbor = before[raw(hop)].via != RouterId::kNone ? before[raw(hop)].via : self_;
-      expect(router, {gate->second.voucher != hop ? gate->second.voucher : neighbor, hop, now + kGrace});
+      if (const auto gate = restarting_.find(hop); gate != restarting_.end()) {
+        // If only it has said so itself, its neighbour's word is still to come.
+        expect(router, {gate->second.voucher != hop ? gate->second.voucher : neighbor, hop, now + kGrace});
+      } else if (stopping_.contains(hop) && !can_reach(hop)) {
+        expect(router, {neighbor, hop, now + kTimeToRestart});
+      }
     }
   }
 }

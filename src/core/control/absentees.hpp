@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <memory>
@@ -20,7 +21,8 @@ class Absentees {
 
   // The database stored this part with links.
   void read(const Advert& part, Instant now);
-  // Expects those that a restart has cut off, and gives up on those for which nobody vouches any more.
+  // Expects those that a restart or a stop has cut off, and gives up on those for which nobody vouches any
+  // more.
   void follow(const std::shared_ptr<const RouteTable>& routes, Instant now);
   // Expects the routers that `voucher` lists links to, and theirs in turn, as far as they are `is_new`.
   // Returns them.
@@ -52,6 +54,7 @@ class Absentees {
   const Database& database_;
   std::shared_ptr<const RouteTable> routes_ = std::make_shared<RouteTable>();
   absl::btree_map<RouterId, Word> restarting_;
+  absl::btree_set<RouterId> stopping_;
   absl::btree_map<RouterId, Word> expected_;
   std::vector<bool> is_expected_;  // The same, by router id.
   std::vector<RouterId> changed_;
