@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "runtime/interface_settings.hpp"
 #include "runtime/netlink.hpp"
 #include "runtime/netlink_request.hpp"
 #include "runtime/reverse_path.hpp"
@@ -31,14 +32,14 @@ struct Selector {
 };
 
 struct Lookup {
-  std::uint32_t table = 0;  // 0: the packet is refused as unreachable.
-  bool skips_default = false;
+  std::uint32_t table = 0;          // 0: the packet is refused as unreachable.
+  std::uint32_t shortest = 0;       // Shorter prefixes do not count.
   std::uint32_t skipped_group = 0;  // Routes by its interfaces do not count.
 
   bool operator==(const Lookup&) const = default;
 };
 
-constexpr Lookup kHostsOwnNetworks{kMainTable, true};
+constexpr Lookup kHostsOwnNetworks{kMainTable, 1};
 
 // Rules of one priority are tried in the order in which they came.
 using Rules = std::map<Selector, std::vector<Lookup>>;
@@ -64,10 +65,9 @@ Rules routers_rules() {
       const auto ports = load<fib_rule_port_range>(bytes.data());
       selector.icmp_types = {std::uint8_t(ports.start >> 8), std::uint8_t(ports.end >> 8)};
     }
-    const bool skips_default =
-        attributes[FRA_SUPPRESS_PREFIXLEN] != nullptr && attributes.word(FRA_SUPPRESS_PREFIXLEN) == 0;
-    rules[selector].push_back(
-        {attributes.word(FRA_TABLE), skips_default, attributes.word(FRA_SUPPRESS_IFGROUP)});
+    const std::uint32_t shortest =
+        attributes[FRA_SUPPRESS_PREFIXLEN] != nullptr ? attributes.word(FRA_SUPPRESS_PREFIXLEN) + 1 : 0;
+    rules[selector].push_back({attributes.word(FRA_TABLE), shortest, attributes.word(FRA_SUPPRESS_IFGROUP)});
   });
   if (!is_whole) throw std::runtime_error("the host's rules changed while they were read");
   return rules;
@@ -85,7 +85,7 @@ void change_rule(int type, const Selector& selector, const Lookup& lookup) {
   require(nla_put_u32(message, FRA_TABLE, lookup.table));
   require(nla_put_string(message, FRA_IIFNAME, selector.interface.c_str()));
   if (lookup.skipped_group != 0) require(nla_put_u32(message, FRA_SUPPRESS_IFGROUP, lookup.skipped_group));
-  if (lookup.skips_default) require(nla_put_u32(message, FRA_SUPPRESS_PREFIXLEN, 0));
+  if (lookup.shortest != 0) require(nla_put_u32(message, FRA_SUPPRESS_PREFIXLEN, lookup.shortest - 1));
   if (selector.source) request.put(FRA_SRC, *selector.source);
   if (selector.skips_marked) {
     require(nla_put_u32(message, FRA_FWMARK, 0));
@@ -124,7 +124,6 @@ std::set<Selector> selectors_for(const CaptureSettings& settings, const std::set
 // are, the router itself sorts them.
 std::vector<Lookup> lookups_into_device(RouterId router, const KernelSettings& tables) {
   const Lookup device{capture_table_of(router)};
-  if (tables.install_table == device.table) return {device};
   if (!tables.follow_table) return {kHostsOwnNetworks, device};
   const Lookup followed{*tables.follow_table};
   if (!tables.install_table) return {kHostsOwnNetworks, device, followed};
@@ -132,14 +131,24 @@ std::vector<Lookup> lookups_into_device(RouterId router, const KernelSettings& t
   return {kHostsOwnNetworks, {*tables.install_table}, followed, device};
 }
 
+// No rule compares two tables' prefixes. So for each length in the router's, longest first, the main table is
+// asked for a longer one. A prefix whose length is not yet known loses to all but the main table's default.
+std::vector<Lookup> lookups_beside_igp(RouterId router, TableLengths::Lengths lengths) {
+  lengths.insert(0);
+  std::vector<Lookup> lookups;
+  for (const std::uint32_t length : lengths)
+    lookups.insert(lookups.end(), {{kMainTable, length + 1}, {capture_table_of(router), length}});
+  return lookups;
+}
+
 // A reverse path filter checks a circuit's sources by these same rules, and asymmetric traffic passes only if
 // they find its source. Then rule P3 is left to stop what has no exit here.
 std::vector<Lookup> lookups_from_device(RouterId router, std::uint32_t followed, bool has_filter) {
   const std::uint32_t group = capture_table_of(router);
-  return {{kMainTable, true, group},
-          {followed, false, group},
+  return {{kMainTable, 1, group},
+          {followed, 0, group},
           {own_exits_table_of(router)},
-          {kMainTable, false, group},
+          {kMainTable, 0, group},
           {has_filter ? followed : 0}};
 }
 
@@ -152,8 +161,8 @@ bool holds_in_order(const std::vector<Lookup>& found, const std::vector<Lookup>&
 }
 
 // Another router on the host may have the same selector, and then shares all but their own tables.
-void keep_lookups(const Selector& selector, const std::vector<Lookup>& found,
-                  const std::vector<Lookup>& wanted, RouterId router) {
+void keep_lookups(const Selector& selector, std::vector<Lookup> found, const std::vector<Lookup>& wanted,
+                  RouterId router) {
   const auto is_own = [router](const Lookup& lookup) {
     return lookup.table == capture_table_of(router) || lookup.table == own_exits_table_of(router);
   };
@@ -167,6 +176,9 @@ void keep_lookups(const Selector& selector, const std::vector<Lookup>& found,
     if (!is_shared || is_own(lookup) || std::ranges::count(found, lookup) == 0)
       change_rule(RTM_NEWRULE, selector, lookup);
   }
+  // Or for a moment the device would take what the main table has a longer prefix for.
+  if (std::ranges::all_of(found, [&](const Lookup& old) { return is_own(old) || old.table == kMainTable; }))
+    std::ranges::stable_partition(found, is_own);
   for (const Lookup& lookup : found) {
     if (!is_shared || is_own(lookup)) change_rule(RTM_DELRULE, selector, lookup);
   }
@@ -226,10 +238,23 @@ std::set<IpPrefix> destinations_for(const CaptureSettings& settings, bool has_ip
   return prefixes;
 }
 
+// Linux ties a rule to an alternative name only as the rule is added, and never to the interface's next life.
+void use_own_names(std::vector<std::string>& circuits) {
+  if (circuits.empty()) return;
+  const std::map<std::string, std::string> names = names_by_altname();
+  for (std::string& circuit : circuits) {
+    if (const auto found = names.find(circuit); found != names.end()) circuit = found->second;
+  }
+}
+
 }  // namespace
 
 Capture::Capture(RouterId router, CaptureSettings settings, KernelSettings tables)
-    : router_(router), settings_(std::move(settings)), tables_(tables), has_work_(true) {}
+    : router_(router), settings_(std::move(settings)), tables_(tables), has_work_(true) {
+  if (tables.install_table != capture_table_of(router)) return;
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6})
+    installed_.try_emplace(family, capture_table_of(router), family);
+}
 
 void Capture::remove_stray_routes(int device) const {
   remove_routers_routes(0, [&](std::uint32_t table, const KernelRoute& route) {
@@ -244,15 +269,19 @@ void Capture::keep(int device) {
   const std::optional<KernelInterface> interface = kernel_interface(device);
   if (!interface || !interface->is_tun) return;  // It is in another namespace.
   CaptureSettings wanted = settings_;
+  use_own_names(wanted.circuits);
   if (wanted.device_addresses)
     std::ranges::copy_if(kernel_addresses(device), std::back_inserter(wanted.host_addresses), is_routable);
   const std::set<IpPrefix> destinations = destinations_for(wanted, interface->has_ipv6);
-  const bool is_beside_igp = tables_.install_table == capture_table_of(router_);
+  const bool is_beside_igp = !installed_.empty();
   if (!is_beside_igp) keep_routes(destinations, capture_table_of(router_), device);
+  std::map<IpFamily, TableLengths::Lengths> lengths;
+  for (auto& [family, table] : installed_) lengths[family] = table.read_on();
   Rules rules;
   for (Selector selector : selectors_for(wanted, destinations)) {
     selector.skips_marked = is_beside_igp || selector.source;
-    rules[selector] = lookups_into_device(router_, tables_);
+    rules[selector] = is_beside_igp ? lookups_beside_igp(router_, lengths[selector.family])
+                                    : lookups_into_device(router_, tables_);
   }
   if (const auto followed = tables_.follow_table) {
     if (interface->group != capture_table_of(router_)) set_group(device, capture_table_of(router_));

@@ -6,12 +6,13 @@
 // in place.
 //
 // Beside BGP, other rules keep what has left the device from entering it again. Beside an IGP the router's
-// table is its install_table, and comes before the main one, to which all other packets fall through.
+// table is its install_table, and the longest prefix of that and the main one wins.
 #pragma once
 
 #include "common/base/ids.hpp"
 #include "runtime/capture_settings.hpp"
 #include "runtime/kernel_settings.hpp"
+#include "runtime/table_lengths.hpp"
 
 namespace plantain {
 
@@ -30,6 +31,7 @@ class Capture {
   RouterId router_{};
   CaptureSettings settings_;
   KernelSettings tables_;
+  std::map<IpFamily, TableLengths> installed_;  // Only beside an IGP.
   bool has_work_ = false;
 };
 

@@ -20,6 +20,8 @@ constexpr Duration kCheckInterval = 200ms;
 // A check asks about every port, so a router with hundreds takes longer between them.
 constexpr int kCheckRestFactor = 50;
 constexpr Duration kLongestCheckInterval = 1s;
+// So that a removed rule is back within a second, the look itself included.
+constexpr Duration kLongestCaptureInterval = 750ms;
 
 Duration cpu_spent() { return cpu_time(CLOCK_THREAD_CPUTIME_ID); }
 
@@ -150,7 +152,8 @@ void HostWatch::keep_capture() {
   may_have_stray_routes_ = false;
   const Duration spent = cpu_spent();
   capture_->keep(device_->index());
-  keep_capture_at_ = now + std::max(kCheckInterval, kCheckRestFactor * (cpu_spent() - spent));
+  keep_capture_at_ =
+      now + std::clamp(kCheckRestFactor * (cpu_spent() - spent), kCheckInterval, kLongestCaptureInterval);
 }
 
 void HostWatch::complain(const std::exception& error) {

@@ -6,6 +6,7 @@
 #include <netinet/in.h>
 
 #include "core/igp/link_addresses.hpp"
+#include "runtime/interface_settings.hpp"
 #include "runtime/reverse_path.hpp"
 
 namespace plantain {
@@ -76,7 +77,12 @@ void IgpHost::keep() {
   }
   first_hops_.keep(std::move(by_index));
   if (!lease_) return;
-  require_no_filter(tun_, static_cast<int>(::if_nametoindex(tun_.c_str())));
+  if (const std::optional<KernelInterface> device = kernel_interface(tun_)) {
+    require_no_filter(tun_, device->index);
+    // The device and its routes may outlive this process, and a firewall's reload then removes the lease.
+    if (!kernel_linkdown_settings().passing_over.contains({IpFamily::kV4, device->index}))
+      pass_over_without_carrier(*device);
+  }
   lease_->keep();
 }
 
