@@ -5,6 +5,7 @@
 #include <linux/netfilter/nf_tables_compat.h>
 #include <linux/netfilter/nfnetlink.h>
 
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 
@@ -50,12 +51,14 @@ bool looks_at_routes(const nlmsghdr& rule) {
   return false;
 }
 
-// Its rules cannot be had by netlink, but it lists its tables and the matches that they may use.
+// Its rules cannot be had by netlink, but it lists its tables and the matches that they may use. Only
+// root can read those lists.
 bool may_legacy_iptables_look_at_routes() {
   return std::ranges::any_of(std::array{"ip", "ip6"}, [](const std::string& family) {
     const std::string start = "/proc/thread-self/net/" + family + "_tables_";
     std::ifstream tables(start + "names");
     std::ifstream matches(start + "matches");
+    if (!tables || !matches) return std::filesystem::exists(start + "names");
     const std::istream_iterator<std::string> end;
     return tables.peek() != EOF &&
            std::find(std::istream_iterator<std::string>(matches), end, "rpfilter") != end;
