@@ -36,6 +36,7 @@ class StockNetwork:
         self.topology, self.protocol, self.programs = topology, protocol, programs
         self.wires = Network(topology, lambda _, link, end: f"{link_address(link, end)}/31")
         self.customers = [Namespace() for _ in topology.names]
+        self.wires.in_each_router(self._use_stock_settings)
         self.wires.in_each_router(self._add_customer)
         self.plantainds: dict[int, subprocess.Popen[bytes]] = {}
         self._by_name = {self.name_in_igp(router): router for router in topology.index.values()}
@@ -44,6 +45,13 @@ class StockNetwork:
             costs = {f"e{link}": topology.links[link].costs[end] for link, end in ports}
             config = f"hostname r{router + 1}\n{CONFIGS[protocol](router, costs, is_quick)}"
             self.frrs.append(Frr(self.wires.spaces[router], folder / str(router), protocol, config))
+
+    @staticmethod
+    def _use_stock_settings(_: int) -> None:
+        """The namespaces come with two that docs/stock-routers.md does not ask for."""
+        for name in "accept_local", "ignore_routes_with_linkdown":
+            for setting in Path("/proc/sys/net/ipv4/conf").glob(f"*/{name}"):
+                setting.write_text("0")
 
     def _add_customer(self, router: int) -> None:
         def addresses(host: int) -> list[str]:

@@ -38,7 +38,9 @@ int FirstHops::change_rule(int type, int flags) const {
   require(nla_put_u32(message, FRA_TABLE, kTable));
   require(nla_put_string(message, FRA_IIFNAME, "lo"));
   require(nla_put_u8(message, FRA_IP_PROTO, IPPROTO_UDP));
-  require(nla_put(message, FRA_SPORT_RANGE, sizeof ports_, ports_.data()));
+  require(nla_put_u32(message, FRA_FWMARK, kLinkMark));
+  require(nla_put_u32(message, FRA_FWMASK, kLinkMark));
+  require(nla_put(message, FRA_DPORT_RANGE, sizeof ports_, ports_.data()));
   return request.try_to_run([](const nlmsghdr& /*message*/) {});
 }
 

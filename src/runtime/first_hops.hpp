@@ -1,7 +1,8 @@
 // Makes each tunnel's datagrams leave by the tunnel's own interface, whichever the IGP would choose.
 //
-// One rule leads all that the router's UDP ports send to a table with a default route for each interface. A
-// datagram names its interface, and Linux passes over the routes by the others.
+// One rule leads them to a table with a default route for each interface. It knows them by their mark and the
+// ports that they go to, since they may come from any. A datagram names its interface, and Linux passes over
+// the routes by the others.
 #pragma once
 
 #include <map>

@@ -51,6 +51,7 @@ struct DataPlaneSettings {
   bool udp_gro = true;
   bool udp_gso = true;
   Batching batching = Batching::kAdaptive;
+  bool is_beside_igp = false;  // Its links are tunnels across stock routers.
 
   bool operator==(const DataPlaneSettings&) const = default;
 };

@@ -15,6 +15,9 @@ std::optional<SocketGroup> source_port_for(unsigned worker, const DataPlaneSetti
                                          GroupOptions{settings.socket_buffer_bytes});
 }
 
+// Together they keep well under the usual limit of 1,024 open files.
+std::size_t strand_ports_of_each(unsigned workers) { return kStrands / workers; }
+
 SocketGroup open_inlet(Inlet inlet, unsigned worker, const DataPlaneSettings& settings,
                        IoCounters& counters) {
   if (inlet != Inlet::kOrdinary && !can_steer()) return SocketGroup({settings.listen.address, 0});
@@ -31,14 +34,16 @@ UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoC
     : inlets_{open_inlet(Inlet::kOrdinary, worker, settings, counters),
               open_inlet(Inlet::kExpedited, worker, settings, counters)},
       own_source_port_(source_port_for(worker, settings)),
-      sender_(own_source_port_ ? *own_source_port_ : socket_, counters, on_smaller_size, settings.udp_gso),
+      sender_(own_source_port_ ? *own_source_port_ : socket_, counters, on_smaller_size, settings.udp_gso,
+              strand_ports_of_each(settings.workers)),
       data_port_sender_(socket_, counters, std::move(on_smaller_size), settings.udp_gso),
       pulse_socket_(worker == 0 ? settings.pulse_socket : -1),
       coalesces_by_lane_(settings.udp_gro && settings.workers > 1) {
   if (settings.udp_gro) set_coalescing(true);
   if (socket_.receive_buffer_bytes() < kSocketBufferBytes) counters[IoEvent::kSmallSocketBuffer].add();
-  if (settings.tun) socket_.set_mark(kLinkMark);
-  if (settings.tun && own_source_port_) own_source_port_->set_mark(kLinkMark);
+  if (!settings.tun && !settings.is_beside_igp) return;
+  socket_.set_mark(kLinkMark);
+  if (own_source_port_) own_source_port_->set_mark(kLinkMark);
 }
 
 // The kernel would join two lanes' datagrams, and give both to the first one's worker.

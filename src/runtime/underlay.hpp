@@ -3,6 +3,7 @@
 
 #include "common/base/ids.hpp"
 #include "common/base/time.hpp"
+#include "core/link/strand.hpp"
 #include "runtime/socket_group.hpp"
 
 namespace plantain {
@@ -14,6 +15,7 @@ struct Burst {
   ByteView datagrams;
   std::size_t segment_size = 0;
   bool crosses_nat = false;  // So it must leave from the data port itself.
+  Strand strand{};
 };
 
 // What a worker knows once it has read its queues and sent what that gave.

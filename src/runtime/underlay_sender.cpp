@@ -35,10 +35,26 @@ void UnderlaySender::send(const Burst& burst) {
   }
 }
 
+// Null for the link's own port, which also serves while the host gives no more sockets.
+UdpSocket* UnderlaySender::socket_of(Strand strand) try {
+  if (strand == Strand::kOwn) return nullptr;
+  std::unique_ptr<UdpSocket>& socket = strand_sockets_[raw(strand) % strand_sockets_.size()];
+  if (socket) return socket.get();
+  socket = std::make_unique<UdpSocket>(Endpoint{socket_.local_endpoint().address, 0});
+  socket->ask_for_receive_buffer(0);  // Nobody reads it.
+  socket->set_mark(socket_.mark());
+  return socket.get();
+} catch (const std::system_error&) {
+  return nullptr;
+}
+
 // What waits in a device's queue, or for a neighbour's address, counts against its socket. So a link that
 // finds the shared socket full moves to one of its own, where no other link can crowd it out.
 int UnderlaySender::send_part(const Burst& burst, ByteView bytes, std::size_t segment_size) {
   if (burst.crosses_nat) return socket_.send(burst.to, bytes, segment_size);
+  if (UdpSocket* const socket = socket_of(burst.strand)) {
+    if (const int error = socket->send(burst.to, bytes, segment_size); error != EAGAIN) return error;
+  }
   std::unique_ptr<SocketGroup>& own = own_sockets_[raw(burst.port)];
   if (!own) {
     if (const int error = socket_.send(burst.to, bytes, segment_size); error != EAGAIN) return error;

@@ -18,16 +18,18 @@ class UnderlaySender {
   using SizeListener = std::function<void(PortNumber, std::size_t)>;
 
   UnderlaySender(SocketGroup& socket, IoCounters& counters, SizeListener on_smaller_size,
-                 bool may_segment = true)
+                 bool may_segment = true, std::size_t strand_ports = kStrands)
       : socket_(socket),
         counters_(counters),
         on_smaller_size_(std::move(on_smaller_size)),
-        may_segment_(may_segment) {}
+        may_segment_(may_segment),
+        strand_sockets_(strand_ports) {}
 
   void send(const Burst& burst);
 
  private:
   int send_part(const Burst& burst, ByteView bytes, std::size_t segment_size);
+  UdpSocket* socket_of(Strand strand);
   void handle_refusal(const Burst& burst);
   void send_singly(const Burst& burst);
 
@@ -35,6 +37,7 @@ class UnderlaySender {
   IoCounters& counters_;
   SizeListener on_smaller_size_;
   bool may_segment_;
+  std::vector<std::unique_ptr<UdpSocket>> strand_sockets_;  // Each from when it is first needed.
   std::array<std::unique_ptr<SocketGroup>, kPortSlots> own_sockets_;
   std::array<std::uint8_t, kPortSlots> bursts_to_send_singly_{};
 };

@@ -49,10 +49,11 @@ Worker::Worker(const DataPlaneSettings& settings, unsigned index, const RewireWo
     : settings_(settings),
       wiring_(wire(index, rewire)),
       access_(settings, index, counters_),
-      forwarder_({.links = {index, settings.workers},
-                  .observer = wiring_.observer.get(),
-                  .legacy_routing = wiring_.legacy_routing},
-                 *this),
+      forwarder_(
+          {.links = {.worker = index, .workers = settings.workers, .has_strands = settings.is_beside_igp},
+           .observer = wiring_.observer.get(),
+           .legacy_routing = wiring_.legacy_routing},
+          *this),
       batch_(settings.udp_gro ? kCoalescedBatch : kPlainBatch, kLongestMessage, Senders::kIgnored),
       mail_(mail),
       tasks_(mail.tasks[index]) {
@@ -292,9 +293,10 @@ void Worker::catch_up_forwarder(Instant now) {
   }
 }
 
-void Worker::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) {
+void Worker::send_by(Strand strand, const LinkSession& link, ByteView datagrams, std::size_t segment_size,
+                     std::uint8_t tos) {
   wiring_.underlay->send({link.port, link.data_destination(tos), datagrams, segment_size,
-                          link.roaming_data_address.has_value()});
+                          link.roaming_data_address.has_value(), strand});
 }
 
 void Worker::pass_on(ByteView report, bool is_detoured) {

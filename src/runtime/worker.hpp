@@ -61,7 +61,12 @@ class Worker final : ForwarderShell {
   void look_for_overflow();
   void catch_up_forwarder(Instant now);
 
-  void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) override;
+  void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
+            std::uint8_t tos) override {
+    send_by(Strand::kOwn, link, datagrams, segment_size, tos);
+  }
+  void send_by(Strand strand, const LinkSession& link, ByteView datagrams, std::size_t segment_size,
+               std::uint8_t tos) override;
   void judge(const LinkVerdict& verdict) override { mail_.verdicts.put(verdict); }
   void pass_on(ByteView report, bool is_detoured) override;
   void deliver(ByteView ip_packet) override { access_.deliver(ip_packet); }

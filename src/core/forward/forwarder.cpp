@@ -407,6 +407,10 @@ class Forwarder::Engine {
     }
     if (!account_for(record, arrival, decision)) return;
     counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
+    if (settings_.links.has_strands) {
+      const bool has_flow = is_customers && ip_packet_size(record.payload) != 0;
+      queue->stream.bundler().use_strand(has_flow ? strand_of(flow_hash(record.payload)) : Strand::kOwn);
+    }
     links_.at(decision.port)->send(*queue, record, {table_.self, decision.port}, tos);
   }
 

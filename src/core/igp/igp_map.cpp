@@ -53,6 +53,16 @@ IgpMap::IgpMap(const IgpArea& area, const IpPrefix& markers) : area_(area.name) 
   add_lans(stated);
 }
 
+IgpMap IgpMap::with_stock(const std::set<RouterId>& routers) const {
+  IgpMap map = *this;
+  for (const RouterId id : routers) {
+    map.routers_[upgraded_.at(id)].upgraded = RouterId::kNone;
+    map.upgraded_.erase(id);
+  }
+  std::erase_if(map.interfaces_, [&](ArcIndex index) { return !map.is_upgraded(arcs_[index].from); });
+  return map;
+}
+
 void IgpMap::name_routers(std::span<const IgpRouter* const> stated) {
   std::map<std::string_view, int> bearers;
   for (const IgpRouter* router : stated) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "core/igp/igp_database.hpp"
@@ -40,6 +41,8 @@ class IgpMap {
   };
 
   IgpMap(const IgpArea& area, const IpPrefix& markers);
+  // In which those upgraded routers are stock ones. Routers and links keep their names.
+  IgpMap with_stock(const std::set<RouterId>& routers) const;
 
   const std::string& area() const { return area_; }
   const std::vector<Router>& routers() const { return routers_; }

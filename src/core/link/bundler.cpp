@@ -82,6 +82,7 @@ void Bundler::close() {
   KeptDatagram& datagram = buffer_[buffer_.end() - 1];
   datagram.size = cursor_ + kTagSize - datagram.bytes;
   datagram.ecn = ecn_;
+  datagram.strand = strand_;
   bytes_closed_ += datagram.size;
   cursor_ = body_end_ = nullptr;
 }

@@ -27,6 +27,13 @@ class Bundler {
   bool is_kept_small() const { return is_small_; }
   std::size_t room_in_a_datagram() const;
 
+  // For the records that are added from now on. A datagram holds those of one strand.
+  void use_strand(Strand strand) {
+    if (strand == strand_) return;
+    close();
+    strand_ = strand;
+  }
+
   // Appends the record with `hop` added to its trail. The result must be within kMaxRecordSize.
   // Returns whether that filled a block, which is as much as one burst can carry.
   bool add(const Record& record, Address hop, std::uint8_t ecn, Instant now) {
@@ -77,6 +84,7 @@ class Bundler {
   std::uint8_t* body_end_ = nullptr;
   // What its records' ECN fields have in common. So it is ECN-capable only if they all are (RFC 6040).
   std::uint8_t ecn_ = 0;
+  Strand strand_{};
 
   SendBuffer& buffer_;
   std::size_t size_;

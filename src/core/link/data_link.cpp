@@ -446,7 +446,7 @@ Instant DataLink::transmit(bool closed_only) {
     const std::uint8_t tos = outer_tos(queue.traffic_class) | ecn_for(queue, burst);
     std::size_t bytes = 0;
     queue.stream.for_each_part(burst, now, [&](ByteView part, std::size_t count) {
-      bytes += emit(sealed.take(part.size()), count, burst.segment_size, tos);
+      bytes += emit(sealed.take(part.size()), count, burst.segment_size, tos, burst.strand);
     });
     queue.stream.note_odometer(burst, monitor_.rate->note_sent(bytes, queue.traffic_class), overhead());
     wire_bytes += bytes;
@@ -699,11 +699,11 @@ MutableByteView DataLink::seal_report(Lane& lane, const LinkReport& report, bool
   return datagram;
 }
 
-std::size_t DataLink::emit(ByteView datagrams, std::size_t count, std::size_t segment_size,
-                           std::uint8_t tos) {
+std::size_t DataLink::emit(ByteView datagrams, std::size_t count, std::size_t segment_size, std::uint8_t tos,
+                           Strand strand) {
   const std::size_t wire_bytes = datagrams.size() + count * overhead();
   figures_.events[LinkEvent::kBytesSent].add(wire_bytes);
-  context_.shell.send(*session_, datagrams, segment_size, tos);
+  context_.shell.send_by(strand, *session_, datagrams, segment_size, tos);
   return wire_bytes;
 }
 

@@ -28,6 +28,11 @@ class LinkShell {
   // may be shorter.
   virtual void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
                     std::uint8_t tos) = 0;
+  // The same, from the strand's source port if the shell has several.
+  virtual void send_by(Strand /*strand*/, const LinkSession& link, ByteView datagrams,
+                       std::size_t segment_size, std::uint8_t tos) {
+    send(link, datagrams, segment_size, tos);
+  }
   // For the control plane, which must hear of it at once.
   virtual void judge(const LinkVerdict& verdict) = 0;
   // An authentic report for the worker that owns its lane. It came by another way, or the kernel joined it to
@@ -39,6 +44,7 @@ struct LinkSettings {
   unsigned worker = 0;               // This one owns the lanes that equal `worker`, modulo `workers`.
   unsigned workers = 1;              // At most kLanes.
   std::size_t burst_bytes = 65'507;  // The most that one send() carries, unless a single datagram is longer.
+  bool has_strands = false;
 
   bool owns(unsigned lane) const { return lane % workers == worker; }
 };

@@ -72,11 +72,13 @@ OutboundStream::Burst OutboundStream::take_burst(
   for (std::uint64_t counter = burst.is_repair ? lost_.front() : next_queued_;; ++counter) {
     if (counter + 1 == buffer_.end()) bundler_.close();
     KeptDatagram& datagram = buffer_[counter];
+    const Strand strand = burst.is_repair ? Strand::kOwn : datagram.strand;
     if (burst.count == 0) {
       burst.datagrams = {datagram.bytes, 0};
       burst.segment_size = datagram.size;
       burst.first = counter;
-    } else if (datagram.size > burst.segment_size) {
+      burst.strand = strand;
+    } else if (datagram.size > burst.segment_size || strand != burst.strand) {
       return burst;
     }
     seal(counter, datagram);

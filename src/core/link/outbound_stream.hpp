@@ -44,6 +44,7 @@ class OutboundStream {
     std::uint8_t ecn = 0;
     bool is_repair = false;
     std::uint64_t first = 0;
+    Strand strand{};  // A repair takes the way of the polls, since its own may have failed unseen.
   };
   // With `closed_only`, a datagram that is still being filled does not count.
   bool has_work(bool closed_only);

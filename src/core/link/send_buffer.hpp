@@ -9,6 +9,7 @@
 #include "common/base/bytes.hpp"
 #include "common/base/pages.hpp"
 #include "common/base/time.hpp"
+#include "core/link/strand.hpp"
 
 namespace plantain {
 
@@ -32,6 +33,7 @@ struct KeptDatagram {
   State state = State::kQueued;
   std::uint8_t attempts = 0;
   std::uint8_t ecn = 0;
+  Strand strand{};
   bool starts_block = false;
   std::uint8_t witnesses = 0;  // For a burst of this many datagrams, if any; see BurstWatch.
 };

@@ -59,6 +59,11 @@ void IgpAgent::reconfigure(const RouterConfig& config) {
   thread_.wake();
 }
 
+void IgpAgent::note_routes(std::shared_ptr<const RouteTable> routes) {
+  new_routes_.put(std::move(routes));
+  thread_.wake();
+}
+
 void IgpAgent::show_life(Duration workers_overdue, Instant now) {
   // Early, if the thread is awake anyway.
   if (now < renew_at_ - kRenewalInterval / 4) return;
@@ -74,6 +79,7 @@ StepThread::Rest IgpAgent::step() {
     ports_ = std::make_unique<TunnelPorts>(self_, PortNumbers(stored_numbers_, now), draw_nonce);
   }
   take_order(now);
+  take_routes(now);
   if (now >= poll_at_) follow_igp(now);
   const std::span<const ReceivedMessage> messages = socket_.receive(batch_);
   for (const ReceivedMessage& message : messages) {
@@ -101,20 +107,41 @@ void IgpAgent::take_order(Instant now) {
   publish();
 }
 
+void IgpAgent::take_routes(Instant now) {
+  const auto news = new_routes_.take();
+  if (!news) return;
+  routes_ = std::move(*news);
+  if (!state_.map || now < may_poll_early_at_ || absent_from(*state_.map) == choice_.absent) return;
+  poll_at_ = now;
+  may_poll_early_at_ = now + kPollInterval;
+}
+
+std::set<RouterId> IgpAgent::absent_from(const IgpMap& map) const {
+  std::set<RouterId> absent;
+  for (const auto& [id, node] : map.upgraded()) {
+    const bool answers = routes_ && reaches(*routes_, id) && (*routes_)[raw(id)].distance < kSuspectPenalty;
+    if (id != self_ && !answers) absent.insert(id);
+  }
+  return absent;
+}
+
 IgpAgent::Choice IgpAgent::choose_on(const std::shared_ptr<const IgpMap>& map) {
-  Choice choice{map, map->unusable()};
+  Choice choice{map, absent_from(*map), map->unusable()};
   for (const std::string& area : reader_.other_areas())
     choice.unusable.push_back(fmt::format("{} is left out, since tunnels keep to {}", area, map->area()));
-  choice.tunnels = host_.locate(choose_tunnels(*map, self_), choice.unusable);
+  std::vector<Tunnel> tunnels = choose_tunnels(*map, self_);
+  std::ranges::move(tunnels_across(*map, choice.absent, self_), std::back_inserter(tunnels));
+  choice.tunnels = host_.locate(tunnels, choice.unusable);
   return choice;
 }
 
 void IgpAgent::follow_igp(Instant now) try {
   poll_at_ = now + kPollInterval;
   const std::shared_ptr<const IgpMap> map = reader_.read(now);
-  if (map == state_.map && now < keep_host_at_) return;
+  const bool is_outdated = map != choice_.map || absent_from(*map) != choice_.absent;
+  if (!is_outdated && state_.map && now < keep_host_at_) return;
   keep_host_at_ = now + kHostInterval;
-  const bool has_news = map != choice_.map || host_.has_new_addresses();
+  const bool has_news = is_outdated || host_.has_new_addresses();
   if (has_news) choice_ = choose_on(map);
   host_.keep();
   if (!has_news && state_.map) return;

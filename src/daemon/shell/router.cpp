@@ -43,7 +43,8 @@ DataPlaneSettings data_plane_settings(const RouterConfig& config, const Customer
                              .pulse_socket = can_steer() ? pulse_socket : -1,
                              .udp_gro = config.udp_gro,
                              .udp_gso = config.udp_gso,
-                             .batching = config.batching};
+                             .batching = config.batching,
+                             .is_beside_igp = config.igp.has_value()};
   const AccessConfig& access = config.access;
   if (access.listen) settings.access = {*access.listen, access.peer, access.bundle, access.allow_remote};
   if (customers.device()) settings.tun = {customers.device(), access.tun_prefixes};
@@ -51,8 +52,8 @@ DataPlaneSettings data_plane_settings(const RouterConfig& config, const Customer
 }
 
 std::unique_ptr<ControlUnderlay> open_underlay(const RouterConfig& config, const Wiring& wiring) {
-  std::unique_ptr<ControlUnderlay> underlay =
-      std::make_unique<UdpControlUnderlay>(config.listen, config.access.tun.empty() ? 0 : kLinkMark);
+  std::unique_ptr<ControlUnderlay> underlay = std::make_unique<UdpControlUnderlay>(
+      config.listen, config.access.tun.empty() && !config.igp ? 0 : kLinkMark);
   if (wiring.wrap_control) wiring.wrap_control(underlay);
   return underlay;
 }
@@ -433,6 +434,7 @@ void Router::publish(std::shared_ptr<const ForwardingTable> table) {
   const bool new_routes = std::exchange(published_routes_, table->routes) != table->routes;
   data_.publish(customers_.with_policy(*table));
   customers_.tell_host(*table, igp_ && stop_);
+  if (igp_agent_ && new_routes) igp_agent_->note_routes(table->routes);
   recorder_.note_table(*table);
   if (new_routes) convergence_.published_routes(now_, std::chrono::steady_clock::now());
 }

@@ -1,0 +1,129 @@
+"""What the IGP carried, upgraded boxes carry too. Hosts have only what docs/stock-routers.md gives them."""
+import contextlib
+import json
+import socket
+import time
+
+import pytest
+
+from routers import wait_for
+from test_stock_routers import FIRST, SECOND, delivers, is_carried, model, run_from_page, stock, traffic
+
+pytestmark = pytest.mark.root
+
+
+@pytest.fixture
+def make_network(tmp_path, bin_dir):
+    def make(links):
+        (tmp_path / "map.json").write_text(json.dumps({
+            "routers": [{"name": f"r{n}"} for n in sorted({end for link in links for end in link[:2]})],
+            "links": [{"a": f"r{a}", "b": f"r{b}", "cost": cost} for a, b, cost in links]}))
+        network = stock.StockNetwork(model.Topology(tmp_path / "map.json"), "ospf", bin_dir, tmp_path, True)
+        stack.enter_context(network.running())
+        return network
+    with contextlib.ExitStack() as stack:
+        yield make
+
+
+def upgrade(network, router, edit=lambda text: text):
+    folder = network.frrs[router].folder
+    (folder / "network.keys").write_text(f"[[key]]\nid = 1\nsecret = '{stock.SECRET}'")
+    run_from_page(network, router, "The box", id=router + 1, protocol="ospf",
+                  prefix=f"{stock.customer_address(stock.CARRIED, router, 0)}/28")
+    (folder / "router.toml").write_text(edit((folder / "router.toml").read_text()))
+    network.start_plantaind(router)
+
+
+def only_transit(text):
+    return "".join(line for line in text.splitlines(True) if not line.startswith(("pref", "acc", "cap")))
+
+
+def tunnels(network, router=FIRST):
+    return sorted((each["neighbor"]["id"], each["interface"], each["status"])
+                  for each in (network.show(router, "igp") or {}).get("tunnels", []))
+
+
+def shares_of(network, router):
+    """Of what the first box's customer sends to the second's, by the router's interface."""
+    def sent():
+        return {each["ifname"]: each["stats64"]["tx"]["bytes"]
+                for each in json.loads(network.run_in(router, "ip -s -j link"))}
+    before, stream = sent(), traffic.Stream(network, stock.CARRIED, FIRST, SECOND, size=1200)
+    traffic.play([stream], 640, 1)
+    return {name: (count - before[name]) / (640 * 1200) for name, count in sent().items()}
+
+
+def test_a_tunnel_off_the_igps_route_comes_up_for_every_worker(make_network):
+    network = make_network([(1, 3, 10), (3, 2, 10), (1, 4, 10), (4, 5, 25), (5, 2, 10)])
+    for router in FIRST, SECOND:
+        for link, end in network.topology.ports[router]:
+            run_from_page(network, router, "Each OSPF link", interface=f"e{link}",
+                          own=stock.link_address(link, end), peer=stock.link_address(link, 1 - end))
+        upgrade(network, router, lambda text: "workers = 2\n" + only_transit(text))
+    network.await_igp()
+
+    def stay_up():
+        return all(tunnels(network) == [(2, "e0", "up"), (2, "e2", "up")] and not time.sleep(0.1)
+                   for _ in range(15))
+    wait_for(stay_up, "both tunnels")
+
+
+def test_flows_in_a_tunnel_share_equal_links(make_network):
+    network = make_network([(3, 4, 10)] * 3 + [(1, 3, 10), (4, 2, 10)])
+    for router in FIRST, SECOND:
+        upgrade(network, router)
+    network.await_igp()
+    wait_for(lambda: is_carried(network), "the capture")
+    shares = shares_of(network, 2)
+    assert max(shares[f"e{link}"] for link in range(3)) < 0.85 < sum(shares.values())
+    wait_for(lambda: delivers(network), "every packet to arrive")
+
+
+def test_a_covering_prefix_takes_nothing_that_the_host_has_a_longer_route_for(make_network):
+    network = make_network([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
+    upgrade(network, FIRST)
+    upgrade(network, SECOND, lambda text: text.replace('["172', '["0.0.0.0/0", "172.17.0.0/16", "172'))
+    network.await_igp()
+    customer = stock.customer_address(stock.CARRIED, FIRST)
+    for prefix in "default", "172.0.0.0/8", "172.17.9.0/24":
+        network.run_in(FIRST, f"ip route add {prefix} via {stock.link_address(0, 0)}")
+    owed = {stock.customer_address(stock.CARRIED, SECOND): "pl0", "172.17.8.1": "pl0", "192.0.2.1": "pl0",
+            stock.customer_address(stock.CARRIED, 3): "e0", "172.17.9.1": "e0", "172.18.0.1": "e0",
+            stock.customer_address(stock.PLAIN, FIRST): "cust1"}
+
+    def way_to(address):
+        return json.loads(network.run_in(FIRST, f"ip -j route get {address} from {customer} iif cust1"))[0]
+    wait_for(lambda: {address: way_to(address)["dev"] for address in owed} == owed, "the longest prefixes")
+    with network.customers[FIRST].entered(), socket.socket(type=socket.SOCK_DGRAM) as sender, \
+            socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_ICMP) as errors:
+        errors.settimeout(10)
+        sender.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, 1)
+        sender.sendto(b"x", (stock.customer_address(stock.CARRIED, SECOND), 9))
+        assert errors.recv(999)[20] == 11, "time exceeded"
+
+
+def test_a_firewalls_reload_leaves_a_crashed_boxs_traffic_with_the_igp(make_network):
+    network = make_network([(1, 3, 10), (3, 2, 10)])
+    for router in FIRST, SECOND:
+        upgrade(network, router)
+    network.await_igp()
+    wait_for(lambda: is_carried(network), "the capture")
+    network.plantainds[FIRST].kill()
+    network.plantainds[FIRST].wait()
+    network.run_in(FIRST, "nft flush ruleset")
+    wait_for(lambda: delivers(network), "the IGP to carry it")
+
+
+def test_traffic_keeps_to_the_igps_route_across_a_box_whose_router_has_crashed(make_network):
+    network = make_network([(1, 4, 10), (4, 3, 10), (3, 2, 10), (1, 5, 1000), (5, 2, 1000)])
+    for router in FIRST, SECOND, 2:
+        upgrade(network, router)
+    network.await_igp()
+    before = [(2, "e3", "up"), (3, "e0", "up")]
+    wait_for(lambda: tunnels(network) == before, "the tunnels")
+    network.plantainds[2].kill()
+    network.plantainds[2].wait()
+    wait_for(lambda: (2, "e0", "up") in tunnels(network), "a tunnel across it")
+    wait_for(lambda: shares_of(network, FIRST)["e0"] > 0.8, "the traffic to return")
+    network.start_plantaind(2)
+    wait_for(lambda: tunnels(network) == before, "that tunnel to go")
