@@ -178,7 +178,7 @@ void keep_lookups(const Selector& selector, std::vector<Lookup> found, const std
   }
   // Or for a moment the device would take what the main table has a longer prefix for.
   if (std::ranges::all_of(found, [&](const Lookup& old) { return is_own(old) || old.table == kMainTable; }))
-    std::ranges::stable_partition(found, is_own);
+    std::stable_partition(found.begin(), found.end(), is_own);
   for (const Lookup& lookup : found) {
     if (!is_shared || is_own(lookup)) change_rule(RTM_DELRULE, selector, lookup);
   }
