@@ -72,6 +72,22 @@ TEST(GraphBuilder, OnlyTheLargestCostDrains) {
   EXPECT_EQ(price_of(kMaxLinkCost - 1, LinkCondition::kClean), 1U);
 }
 
+TEST(GraphBuilder, ARoutersDrainCoversTheLinksOfItsLaterParts) {
+  constexpr Address kLeaf{RouterId{1}, PortNumber{1}};
+  constexpr Address kHub{RouterId{2}, PortNumber{200}};
+  for (const bool drained : {true, false}) {
+    Database database;
+    database.store(Advert({kLeaf.router, 0}, {}, {.links = {{kLeaf.port, kHub, 1}}}));
+    database.store(Advert({kHub.router, part_of(kHub.port)}, {}, {.links = {{kHub.port, kLeaf, 1}}}));
+    database.store(Advert({kHub.router, 0}, Sequence{1}, {.drained = !drained}));
+    GraphBuilder builder(kLeaf.router, database, {});
+    database.store(Advert({kHub.router, 0}, Sequence{2}, {.drained = drained}));
+    builder.read({kHub.router, 0}, {});
+    const GraphPtr graph = builder.take_graph({});
+    EXPECT_EQ(graph->costs[graph->shape->edge_at(kHub)], drained ? kDrainedPenalty + 1 : 1);
+  }
+}
+
 bool misses_an_alarm(std::uint8_t before, std::uint8_t after) {
   Database database;
   const auto store = [&](Sequence sequence, std::uint8_t count) {

@@ -165,6 +165,8 @@ void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now, std::
   const ByteView standby = advert.item(AdvertItem::kStandby);
   for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
     const PortNumber port = shape.edges()[edge].port;
+    // The first part's drain covers the links of all parts.
+    if (relisted != nullptr && drained_[node] != was_drained) relisted->push_back(edge);
     if (part_of(port) != key.part) continue;
     const std::optional<AdvertLink> link = links.find(port);
     const bool listed = link && link->far_end == shape.far_end(edge);
@@ -178,8 +180,7 @@ void GraphBuilder::list(NodeIndex node, const Advert& advert, Instant now, std::
       changed_ = true;
     }
     watch_alarm(edge, next, now);
-    if (relisted != nullptr && (listings_[edge] != next || drained_[node] != was_drained))
-      relisted->push_back(edge);
+    if (relisted != nullptr && listings_[edge] != next) relisted->push_back(edge);
     listings_[edge] = next;
   }
 }
