@@ -12,7 +12,8 @@ void FakeNetwork::Router::send_to(PortNumber port, Channel channel, ByteView dat
 
 void FakeNetwork::Router::post(PortNumber port, Channel channel, ByteView datagram,
                                std::optional<Endpoint> destination) {
-  const std::size_t to = settings.ports.at(raw(port) - 1).neighbor_address.port;
+  const std::size_t to =
+      std::ranges::find(settings.ports, port, &PortSettings::number)->neighbor_address.port;
   Flight flight{index, to, port, channel, {datagram.begin(), datagram.end()}, network.now_ + network.delay};
   flight.destination = destination;
   network.rewrite(flight);

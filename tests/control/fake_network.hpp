@@ -35,7 +35,9 @@ class FakeNetwork {
     void check_link(PortNumber port) override;
     void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
               std::uint8_t tos) override;
-    void judge(const LinkVerdict& verdict) override { plane->hear_verdict(verdict, network.now_); }
+    void judge(const LinkVerdict& verdict) override {
+      if (hears_verdicts) plane->hear_verdict(verdict, network.now_);
+    }
     void flush_sends() override {}
     void publish(std::shared_ptr<const ForwardingTable> /*table*/) override {}
     void start_job(std::unique_ptr<PlanJob> next) override { job = std::move(next); }
@@ -74,6 +76,8 @@ class FakeNetwork {
     CounterSet<DatagramDrop> drops;
     Counter bad_records;
     bool paused = false;
+    bool hears_verdicts =
+        true;  // If not, its links stay unproven, as when one of its workers gets no answer.
     Duration lateness{};
   };
 

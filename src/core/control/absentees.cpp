@@ -11,6 +11,8 @@ namespace {
 // For the other links of a router that has come back. With a dead link's 800 ms it is well within 2 s.
 constexpr Duration kGrace = 500ms;
 constexpr Duration kLookInterval = kGrace / 5;
+// Time to sync a large table. One that takes longer, or wrongly says that it is coming, is as good as dead.
+constexpr Duration kLongestExpectation = 10s;
 // A router that stops cannot say whether it will start again.
 constexpr Duration kTimeToRestart = 1s;
 
@@ -26,7 +28,7 @@ std::vector<RouterId> restarting_in(const Advert& part) {
 
 void Absentees::read(const Advert& part, Instant now) {
   for (const RouterId router : restarting_in(part))
-    restarting_[router] = {part.key().origin, router, now + kGrace};
+    restarting_[router] = {part.key().origin, router, now, now + kGrace};
   // Its neighbours' news can overtake its goodbye, but not the drain that comes long before (rule R7).
   const Advert* first = database_.find({part.key().origin, 0});
   if (first != nullptr && (GroupStates::of(*first).last_resort || is_goodbye(*first, database_))) {
@@ -44,11 +46,11 @@ void Absentees::follow(const std::shared_ptr<const RouteTable>& routes, Instant 
   absl::erase_if(stopping_, [this](RouterId router) { return !can_reach(router); });
   const bool looks = now >= next_look_;
   if (looks) next_look_ = now + kLookInterval;
-  absl::btree_map<std::pair<RouterId, RouterId>, bool> verdicts;  // One word may speak for thousands.
+  absl::btree_map<std::pair<RouterId, RouterId>, Duration> verdicts;  // One word may speak for thousands.
   const auto still_stands = [&](const Word& word) {
     const auto [verdict, is_new] = verdicts.try_emplace({word.voucher, word.gate});
-    if (is_new) verdict->second = stands(word);
-    return verdict->second;
+    if (is_new) verdict->second = worth_of(word);
+    return now < word.since + verdict->second;
   };
   for (auto entry = expected_.begin(); entry != expected_.end();) {
     auto& [router, word] = *entry;
@@ -68,9 +70,10 @@ void Absentees::expect_those_cut_off(const RouteTable& before, Instant now) {
       const RouterId neighbor = before[raw(hop)].via != RouterId::kNone ? before[raw(hop)].via : self_;
       if (const auto gate = restarting_.find(hop); gate != restarting_.end()) {
         // If only it has said so itself, its neighbour's word is still to come.
-        expect(router, {gate->second.voucher != hop ? gate->second.voucher : neighbor, hop, now + kGrace});
+        expect(router,
+               {gate->second.voucher != hop ? gate->second.voucher : neighbor, hop, now, now + kGrace});
       } else if (stopping_.contains(hop) && !can_reach(hop)) {
-        expect(router, {neighbor, hop, now + kTimeToRestart});
+        expect(router, {neighbor, hop, now, now + kTimeToRestart});
       }
     }
   }
@@ -83,7 +86,8 @@ std::vector<RouterId> Absentees::expect_beyond(RouterId voucher, absl::FunctionR
     const RouterId router = next == 0 ? voucher : found[next - 1];
     for (const RouterId neighbor : neighbors_of(router)) {
       if (!is_new(neighbor) || expects(neighbor) || can_reach(neighbor)) continue;
-      expect(neighbor, expects(router) ? Word(expected_.at(router)) : Word{router, neighbor, now + kGrace});
+      expect(neighbor,
+             expects(router) ? Word(expected_.at(router)) : Word{router, neighbor, now, now + kGrace});
       found.push_back(neighbor);
     }
   }
@@ -97,20 +101,37 @@ void Absentees::expect(RouterId router, const Word& word) {
   changed_.push_back(router);
 }
 
+std::vector<const Advert*> Absentees::link_parts_of(RouterId router) const {
+  std::vector<const Advert*> parts;
+  for (std::uint16_t number = 0; number < kLinkParts; ++number) {
+    if (const Advert* part = database_.find({router, number})) parts.push_back(part);
+  }
+  return parts;
+}
+
 // Those to which it lists a link, or says that they are restarting.
 std::vector<RouterId> Absentees::neighbors_of(RouterId router) const {
   std::vector<RouterId> neighbors;
-  const Database::Adverts& parts = database_.adverts();
-  for (auto part = parts.lower_bound({router, 0});
-       part != parts.end() && part->first < AdvertKey{router, kLinkParts}; ++part) {
-    for (const AdvertLink link : part->second.links()) neighbors.push_back(link.far_end.router);
-    std::ranges::copy(restarting_in(part->second), std::back_inserter(neighbors));
+  for (const Advert* part : link_parts_of(router)) {
+    for (const AdvertLink link : part->links()) neighbors.push_back(link.far_end.router);
+    std::ranges::copy(restarting_in(*part), std::back_inserter(neighbors));
   }
   return neighbors;
 }
 
-bool Absentees::stands(const Word& word) const {
-  return can_reach(word.voucher) && std::ranges::count(neighbors_of(word.voucher), word.gate) > 0;
+// A link can stay up at one end for good, so that alone promises little.
+Duration Absentees::worth_of(const Word& word) const {
+  if (!can_reach(word.voucher) || std::ranges::count(neighbors_of(word.voucher), word.gate) == 0) return {};
+  const auto says_it_comes = [&](const Advert* part) {
+    for (const AdvertLink link : part->links()) {
+      if (link.far_end.router == word.gate && database_.listed_back(word.voucher, link)) return true;
+    }
+    return std::ranges::count(restarting_in(*part), word.gate) > 0;
+  };
+  const Advert* own = database_.find({word.gate, 0});
+  const bool is_coming =
+      own == nullptr || says_it_comes(own) || std::ranges::any_of(link_parts_of(word.voucher), says_it_comes);
+  return is_coming ? kLongestExpectation - kGrace : kGrace;
 }
 
 }  // namespace plantain

@@ -42,13 +42,16 @@ class Absentees {
   struct Word {
     RouterId voucher;
     RouterId gate;
+    Instant since;
     Instant until;
   };
 
   void expect(RouterId router, const Word& word);
   void expect_those_cut_off(const RouteTable& before, Instant now);
+  std::vector<const Advert*> link_parts_of(RouterId router) const;
   std::vector<RouterId> neighbors_of(RouterId router) const;
-  bool stands(const Word& word) const;
+  // For how long from its start the word holds, by what is advertised now.
+  Duration worth_of(const Word& word) const;
 
   RouterId self_;
   const Database& database_;

@@ -258,7 +258,10 @@ void ControlPlane::advance(Instant now) {
   parts.doubts.advance(now);
   const OrderedViews::Moves moves = parts.views.advance(settings().timers, parts.link_state.is_stub(), now);
   const bool has_changed_reach = parts.routes.follow(parts.views, moves, now);
-  parts.link_state.review_spared(has_changed_reach, now);
+  const auto is_nearly_cut_off = [&routes = *parts.routes.table()](RouterId router) {
+    return reaches(routes, router) && routes[raw(router)].distance >= kSuspectPenalty;
+  };
+  parts.link_state.review_spared(has_changed_reach, is_nearly_cut_off, now);
   parts.doubts_cut_off = parts.doubts.table() && (parts.doubts_cut_off || has_changed_reach);
   parts.routes.hope(parts.doubts.table() != nullptr);
   parts.prefixes.advance(parts.routes.table(),

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "core/wire/features.hpp"
+
 namespace plantain {
 namespace {
 
@@ -29,7 +31,7 @@ std::uint16_t last_part_named_by(const Advert& first_part) {
 
 }  // namespace
 
-void Generations::read(const Advert& part, std::vector<OwnedPrefix>& added) {
+bool Generations::read(const Advert& part, std::vector<OwnedPrefix>& added) {
   const RouterId owner = part.key().origin;
   const auto [entry, is_new] = read_.try_emplace(part.key());
   std::optional<Advert>& old = entry->second;
@@ -53,9 +55,11 @@ void Generations::read(const Advert& part, std::vector<OwnedPrefix>& added) {
     account.checksum -= checksum_of(lost.prefix);
     held.insert(held.end(), lost);
   }
-  if (!held.empty() && !account.is_whole()) return;
+  account.has_been_whole = account.is_whole() || (account.has_been_whole && !is_new);
+  if (!held.empty() && !account.is_whole()) return is_new;
   if (!held.empty()) withdrawn_[owner].push_back(std::move(held));
   held_.erase(owner);
+  return is_new;
 }
 
 void Generations::read_aggregates(const Advert& part) {
@@ -100,7 +104,10 @@ bool Generations::has_all(const Advert& first_part) const {
 
 bool Generations::has_each_part(const Advert& first_part) const {
   const Account& account = account_of(first_part.key().origin);
-  return !account.is_open() && account.last_part >= last_part_named_by(first_part) &&
+  if (account.is_open()) return false;
+  // 0.8.0 and 0.9.0 can name a part that they never advertise.
+  if ((features_of(first_part) & kAdvertisesEachPart) == 0 && account.has_been_whole) return true;
+  return account.last_part >= last_part_named_by(first_part) &&
          account.parts + kLinkParts > account.last_part;
 }
 

@@ -18,8 +18,8 @@ namespace plantain {
 
 class Generations {
  public:
-  // Appends to `added` what the table must gain.
-  void read(const Advert& part, std::vector<OwnedPrefix>& added);
+  // Appends to `added` what the table must gain. Returns whether it is the first version of that part.
+  bool read(const Advert& part, std::vector<OwnedPrefix>& added);
   // `part` is a router's kAggregatesPart.
   void read_aggregates(const Advert& part);
 
@@ -32,7 +32,7 @@ class Generations {
   bool is_changing(RouterId owner) const;
   // Whether it holds a whole one that reaches as far as the owner's part 0 says.
   bool has_all(const Advert& first_part) const;
-  // Whether some version of each such part has been read, and the newest is not open.
+  // Whether some version of each such part that is sure to exist has been read, and the newest is not open.
   bool has_each_part(const Advert& first_part) const;
   // Null if there are none, or they are older than a part that has been read.
   std::shared_ptr<const Aggregates> aggregates_of(RouterId owner) const;
@@ -46,6 +46,7 @@ class Generations {
     std::uint16_t parts = 0;
     Sequence newest{};
     std::optional<Generation> stated;  // By the newest part.
+    bool has_been_whole = false;       // With no more parts than these.
 
     bool is_open() const { return stated && stated->is_open; }
     bool is_whole() const { return !stated || (stated->checksum == checksum && !stated->is_open); }

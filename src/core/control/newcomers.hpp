@@ -37,6 +37,8 @@ class Newcomers {
     return raw(router) < stages_.size() && is_incomplete_[raw(router)];
   }
   void note(RouterId router, Progress progress, Instant now);
+  // More may be on their way.
+  void note_new_part(RouterId router) { deadlines_.erase(router); }
   // When some will count as whole, if nothing else happens.
   const absl::btree_map<RouterId, Instant>& deadlines() const { return deadlines_; }
   const std::vector<std::uint16_t>& turns() const { return turns_; }

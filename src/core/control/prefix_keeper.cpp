@@ -50,8 +50,9 @@ void PrefixKeeper::advance(const std::shared_ptr<const RouteTable>& routes, Pref
 void PrefixKeeper::apply_slice() {
   std::vector<OwnedPrefix> added;
   for (int parts = 0; parts < kPartsPerSlice && !waiting_.empty(); ++parts, waiting_.pop()) {
-    generations_.read(*database_.find(waiting_.front()), added);
-    to_review_.insert(waiting_.front().origin);
+    const AdvertKey key = waiting_.front();
+    if (generations_.read(*database_.find(key), added)) newcomers_.note_new_part(key.origin);
+    to_review_.insert(key.origin);
   }
   const std::vector<OwnedPrefix> removed = generations_.take_withdrawn(kPartsPerSlice * kPrefixesPerPart);
   for (const OwnedPrefix& each : removed) to_review_.insert(each.owner);

@@ -118,6 +118,7 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
   if (from != nullptr && is_news) check_on_accused(advert, *from);
   // Quiet news makes one hop a beat, which is too slow for a neighbour that must hear it round a ring.
   if (follows_restart(advert) && effect.kind <= Effect::Kind::kBurial) effect.kind = Effect::Kind::kOther;
+  if (effect.kind == Effect::Kind::kBurial) std::ranges::copy(effect.ends, std::back_inserter(buried_ends_));
   context_.shell.will_store(advert);
   context_.database.store(context_.shell.copy_to_keep(advert));
   context_.neighborhood.forget(key);
@@ -179,8 +180,9 @@ void LinkState::measure_links(Instant now) {
   }
 }
 
-void LinkState::review_spared(bool has_changed_reach, Instant now) {
-  if (has_changed_reach && !spared_.empty()) {
+void LinkState::review_spared(bool has_changed_reach, absl::FunctionRef<bool(RouterId)> is_nearly_cut_off,
+                              Instant now) {
+  if (!spared_.empty() && (has_changed_reach || std::ranges::any_of(buried_ends_, is_nearly_cut_off))) {
     for (const auto& [number, key] : spared_) {
       if (Adjacency* port = find_port(number))
         port->on_stored(key, database().find(key)->version(), nullptr, Urgency::kPressing);
@@ -189,6 +191,7 @@ void LinkState::review_spared(bool has_changed_reach, Instant now) {
     schedule_beat(false, now);
   }
   spared_.clear();
+  buried_ends_.clear();
 }
 
 // Rule L3. Traffic goes on entering a dead router until the last of its neighbours has noticed.
@@ -370,10 +373,16 @@ void LinkState::describe_links() {
     }
   }
   // Rule R15. This may overtake what its neighbours say, and would then look like a goodbye.
-  const auto is_returning_link = [](const auto& entry) {
-    return entry.second->is_coming_up() && entry.second->knew_an_earlier_life();
+  const auto is_returning_link = [](const Adjacency& port) {
+    return port.is_coming_up() && port.knew_an_earlier_life();
   };
-  if ((!context_.has_joined && links.empty()) || std::ranges::any_of(ports_, is_returning_link))
+  const auto any_port = [this](const auto& is_so) {
+    return std::ranges::any_of(ports_, [&](const auto& entry) { return is_so(*entry.second); });
+  };
+  const bool is_shut_out =
+      any_port([](const Adjacency& port) { return port.status() == LinkStatus::kSyncing; }) &&
+      !any_port([](const Adjacency& port) { return port.is_coming_up(); });
+  if ((!context_.has_joined && links.empty() && !is_shut_out) || any_port(is_returning_link))
     restarting.push_back({.far_end = {settings().id}});
   originator_.describe_links(settings(), links, restarting);
 }

@@ -53,8 +53,9 @@ class LinkState {
   News advance(Instant now);
   // Call it after each advance(). The stubs that were left to read its news at their next beat are woken
   // after all if that has cut a router off or brought one back, since they choose their packets' egress (rule
-  // F6).
-  void review_spared(bool has_changed_reach, Instant now);
+  // F6). So are they if an end of a withdrawn link `is_nearly_cut_off`: another withdrawal may do the rest.
+  void review_spared(bool has_changed_reach, absl::FunctionRef<bool(RouterId)> is_nearly_cut_off,
+                     Instant now);
   Instant next_beat() const { return next_beat_; }
   Instant next_look() const { return std::min(next_beat_, pulse_missing_at_); }
   Instant next_wake() const;
@@ -108,6 +109,7 @@ class LinkState {
   absl::btree_set<RouterId> with_several_parts_;
   std::vector<AdvertKey> stored_;
   std::vector<std::pair<PortNumber, AdvertKey>> spared_;
+  std::vector<RouterId> buried_ends_;  // Of the suspect links that those withdraw.
   Instant next_beat_;
   Instant next_quiet_beat_{};
   Instant started_ = next_beat_;

@@ -100,7 +100,9 @@ AdvertContent Originator::content_of(std::uint16_t part) const {
 void Originator::describe(std::uint16_t part, AdvertContent content) {
   changed_.erase(part);
   const AdvertContent advertised = content_of(part);
-  if (content == advertised) return;
+  // Others wait for each part that the layout has opened, even if it was emptied before it could leave.
+  const AdvertKey key{self_, part};
+  if (content == advertised && (!key.holds_prefixes() || database_.find(key) != nullptr)) return;
   urgent_ = urgent_ || is_bad_news(advertised.links, content.links);
   // Until its first link is known, nothing reaches this router.
   if (advertised.links.empty() && !content.links.empty()) last_good_news_ = Instant::min();
@@ -161,8 +163,7 @@ void Originator::describe_notes(std::uint8_t type, std::vector<AdvertItem> notes
   std::vector<AdvertContent> contents = pack(std::move(notes));
   std::vector<std::uint16_t>& parts = note_parts_[type];
   for (; parts.size() > contents.size(); parts.pop_back()) {
-    changed_.insert_or_assign(parts.back(),
-                              AdvertContent{});  // Even if it never left: others count the parts.
+    describe(parts.back(), {});
     layout_.take_back(parts.back());
   }
   while (parts.size() < contents.size() && layout_.can_lend()) parts.push_back(layout_.lend_part());

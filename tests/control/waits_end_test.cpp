@@ -1,0 +1,161 @@
+// No router drops packets for good while it waits for an owner, or for a part of its prefixes.
+#include <gtest/gtest.h>
+
+#include "control/numbered_prefixes.hpp"
+#include "core/control/prefix_keeper.hpp"
+#include "core/wire/features.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr RouterId kCover{3};
+constexpr RouterId kOwner{4};
+
+// Router 0 looks on, 1 is the hub, 2 has a prefix that covers all, and 3 has address 0.
+class BesideACover : public testing::Test {
+ protected:
+  BesideACover() {
+    net[2].settings.prefixes = only("10.0.0.0/8");
+    net[3].settings.prefixes = numbered_prefixes(0, 1);
+    net.start_all();
+  }
+
+  void restart(std::size_t router) { net.start(router, {.reserved = net[router].reserved}); }
+  void expect_rest_with(RouterId owner, std::uint32_t address) {
+    net.run(2s);
+    EXPECT_EQ(owner_seen_by(net[0], address), owner);
+    EXPECT_TRUE(net[0].plane->is_idle());
+  }
+  void expect_half_a_link_to_be_given_up() {
+    expect_rest_with(kCover, 0);
+    ASSERT_EQ(net[1].status(3), LinkStatus::kUp);
+    ASSERT_EQ(net[3].status(1), LinkStatus::kSyncing);
+    restart(0);
+    expect_rest_with(kCover, 0);
+  }
+
+  FakeNetwork net{4, {{0, 1}, {1, 2}, {1, 3}}};
+};
+
+TEST_F(BesideACover, RoutesThatGoBeforeTheyAreAdvertisedLeaveNothingToWaitFor) {
+  net[3].plane->learn_prefixes({.added = only("0.0.0.0/0").sorted()});
+  net.run(10ms);
+  net[3].plane->learn_prefixes({.added = numbered_prefixes(1, 500).sorted()});
+  net.run(20ms);
+  net[3].plane->learn_prefixes({.removed = numbered_prefixes(1, 500).sorted()});
+  net.run(1s);
+  restart(0);
+  net.run(500ms);
+  EXPECT_EQ(owner_seen_by(net[0], 1), kCover);
+  expect_rest_with(kOwner, 0);
+}
+
+TEST_F(BesideACover, AnOwnerWhoseLinkReturnsAtOnlyOneEndIsGivenUp) {
+  net[3].hears_verdicts = false;
+  net[3].settings.ports[0].mtu = 1400;
+  net.apply_settings(3);
+  expect_half_a_link_to_be_given_up();
+}
+
+TEST_F(BesideACover, SoIsOneThatRestartsBehindSuchALink) {
+  net[3].hears_verdicts = false;
+  restart(3);
+  expect_half_a_link_to_be_given_up();
+}
+
+// The same routers, by their advertisements alone, so that the owner can be of an older release.
+class BesideAnOlderOwner : public testing::Test {
+ protected:
+  BesideAnOlderOwner() {
+    hear({RouterId{1}, 0}, {});
+    hear({kCover, 0}, {.links = {{PortNumber{1}, {kOwner, PortNumber{1}}, 1}}}, true);
+    hear({kCover, kLinkParts}, {.prefixes = only("10.0.0.0/8").sorted()});
+  }
+
+  void hear(AdvertKey key, AdvertContent content, bool has_prefixes = false) {
+    content.has_prefixes = has_prefixes;
+    database_.store(Advert(key, Sequence{++sequence_}, content));
+    keeper.read(key, now_);
+  }
+  // The owner's parts so far add up.
+  void hear_address(std::uint16_t number) {
+    AdvertContent content{.prefixes = {numbered_prefix(number)}};
+    Generation{checksum_ += checksum_of(numbered_prefix(number))}.put_in(content);
+    hear({kOwner, static_cast<std::uint16_t>(kLinkParts + number)}, content);
+  }
+  void hear_first_part(std::uint8_t item, std::uint16_t value, std::uint32_t features = 0) {
+    AdvertContent content;
+    Bytes bytes;
+    append(bytes, value);
+    content.set_item(item, bytes);
+    set_features(content, features);
+    hear({kOwner, 0}, content, true);
+  }
+  RouterId egress_after(Duration span, bool reaches_owner = true) {
+    const DefaultRoute way{.port = PortNumber{1}, .distance = 1};
+    const auto routes =
+        std::make_shared<RouteTable>(RouteTable{{}, {}, {}, way, reaches_owner ? way : DefaultRoute{}});
+    for (const Instant end = now_ + span; now_ < end; now_ += 1ms) keeper.advance(routes, {}, now_);
+    return keeper.table()->egress_for(numbered_prefix(9).address, *routes);
+  }
+
+ private:
+  Instant now_{1h};
+  Database database_;
+  std::uint64_t sequence_ = 0;
+  std::uint64_t checksum_ = 0;
+
+ protected:
+  PrefixKeeper keeper{RouterId{1}, database_};
+};
+
+TEST_F(BesideAnOlderOwner, APartIsAwaitedUntilNoneHasComeForASecond) {
+  hear_first_part(AdvertItem::kLastPrefixPart, kLinkParts + 9);
+  for (std::uint16_t number = 0; number < 5; ++number) {
+    hear_address(number);
+    EXPECT_EQ(egress_after(900ms), RouterId::kNone);
+  }
+  EXPECT_EQ(egress_after(200ms), kCover);
+  EXPECT_TRUE(keeper.is_idle());
+}
+
+TEST_F(BesideAnOlderOwner, APartThatIsSureToExistIsAwaitedUntilItComes) {
+  hear_first_part(AdvertItem::kLastPrefixPart, kLinkParts + 9, kFeatures);
+  hear_address(0);
+  EXPECT_EQ(egress_after(5s), RouterId::kNone);
+  hear_address(9);
+  EXPECT_EQ(egress_after(10ms), kOwner);
+}
+
+TEST_F(BesideAnOlderOwner, OneThatSaysForGoodThatItIsRestartingIsGivenUp) {
+  hear_first_part(AdvertItem::kRestarting, raw(kOwner));
+  hear_address(9);
+  EXPECT_EQ(egress_after(5s, false), RouterId::kNone);
+  EXPECT_EQ(egress_after(5100ms, false), kCover);
+  EXPECT_TRUE(keeper.is_idle());
+}
+
+// Each neighbour's withdrawal alone cuts nobody off.
+TEST(LongRing, ADeadRouterYieldsItsPrefixEverywhereWithinTwoSeconds) {
+  constexpr std::size_t kRouters = 150;
+  std::vector<std::pair<std::size_t, std::size_t>> ring;
+  ring.reserve(kRouters);
+  for (std::size_t router = 0; router < kRouters; ++router)
+    ring.emplace_back(router, (router + 1) % kRouters);
+  FakeNetwork net(kRouters, ring);
+  net[raw(kCover) - 1].settings.prefixes = only("10.0.0.0/8");
+  net[0].settings.prefixes = numbered_prefixes(0, 1);
+  net.start_all();
+  net.run(4s);
+  ASSERT_EQ(owner_seen_by(net[1], 0), RouterId{1});
+  net.rewrite = [](Flight& flight) {  // Quiet news is read at the next beat.
+    if (flight.channel == Channel::kBeat && !adverts_in(flight).empty())
+      flight.due += Timers{}.quiet_beat() / 2;
+  };
+  net[0].paused = true;
+  net.run(2s);
+  for (std::size_t router = 1; router < kRouters; ++router) ASSERT_EQ(owner_seen_by(net[router], 0), kCover);
+}
+
+}  // namespace
+}  // namespace plantain
