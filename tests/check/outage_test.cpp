@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "paths/drawn_risks.hpp"
 #include "scripted_run.hpp"
 
 namespace plantain {
@@ -42,6 +43,16 @@ TEST_F(Outage, RunsFromTheFirstLostPacketToTheLastPlusOneInterval) {
   EXPECT_EQ(report.untouched_flows_moved_per_change, 0);
 }
 
+TEST_F(Outage, TheLinksOfARiskGroupThatFailTogetherAreOneEvent) {
+  scenario.topology = regrouped(scenario.topology, [](const TopologyLink&) { return GroupNames{"trench"}; });
+  add_event(1s, EventKind::kLinkCut, "ab");
+  add_event(1001ms, EventKind::kLinkCut, "bd");
+  fail_over(1s, 1050ms);
+  const Report report = check();
+  EXPECT_EQ(report.outages().at("link_cut").p50, 50ms);
+  EXPECT_EQ(report.events[1].outage(), std::nullopt);
+}
+
 TEST_F(Outage, IsTheSumOfItsRuns) {
   add_event(1s, EventKind::kCost, "bd").cost = 2;
   during({{1s, 1020ms}, {1100ms, 1110ms}, {2s, 2005ms}}, kVanishes);
@@ -71,6 +82,17 @@ TEST_F(Outage, DisruptionAlsoCountsPacketsThatWereHeldOverTenMilliseconds) {
 
   during({{1s, 1100ms}}, {.route = "abd", .held = 9ms});
   EXPECT_EQ(longest_ms(check(), &EventOutcome::disruption), 0);
+}
+
+TEST_F(Outage, DisruptionCountsEveryPacketOfAFlowThatWaitedForItsNewPath) {
+  add_event(1s, EventKind::kLinkCut, "ab");
+  script = [](const PacketPlan&, Duration sent) {
+    if (sent < 1s) return along("abd");
+    return sent < 1900ms ? Script{.route = "acd", .held = 30ms} : along("acd");
+  };
+  const Report report = check();
+  EXPECT_EQ(report.events[0].disruption, 900ms);
+  EXPECT_EQ(report.late_without_event, 0);
 }
 
 TEST_F(Outage, SaysWherePacketsWereLostOrHeldUp) {

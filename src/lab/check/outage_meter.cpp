@@ -34,6 +34,21 @@ Duration time_of_harm(const WatchedPacket& packet) {
   return packet.wait.length > kLongWait ? std::min(packet.loss->at, packet.wait.from) : packet.loss->at;
 }
 
+// A risk group fails or returns as a row of events, one for each link. The first stands for them all.
+std::size_t first_of_its_group(const Evidence& evidence, std::size_t change) {
+  const auto& changes = evidence.timeline.events().all();
+  const Event& own = changes[change].event;
+  const auto groups_of = [&](const Event& event) -> const auto& {
+    return evidence.topology.links()[event.link->link].risk_groups;
+  };
+  const auto goes_with_it = [&](const Event& other) {
+    return own.link && other.link && other.kind == own.kind && own.at - other.at < kGapBetweenRuns &&
+           std::ranges::find_first_of(groups_of(own), groups_of(other)) != groups_of(own).end();
+  };
+  while (change > 0 && goes_with_it(changes[change - 1].event)) --change;
+  return change;
+}
+
 // When each path was taken, in order.
 using PathTimes = std::map<PathNumber, std::vector<Duration>>;
 
@@ -113,8 +128,9 @@ std::optional<std::size_t> OutageMeter::culprit(const std::set<std::size_t>& sus
   return found == suspects.rend() ? std::nullopt : std::optional(*found);
 }
 
-// A packet's path is as far as it got, and its flow's last whole path. The route that replaced it is its
-// flow's next path, and the default route from a router that dropped it.
+// A packet's path is as far as it got, and its flow's last whole path. One that waited for a new route shows
+// only that, so the last path that carried its flow in time counts too. The route that replaced a path is the
+// flow's next, and the default route from a router that dropped the packet.
 void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
   const Timeline& timeline = evidence_.timeline;
   const std::vector<WatchedPacket>& packets = watched.packets;
@@ -122,10 +138,14 @@ void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
   const auto later = neighbouring_paths(packets.rbegin(), packets.rend());
   const PathTimes times = path_times(watched);
   const std::vector<bool> late = find_late_packets(evidence_, watched);
+  std::unordered_map<std::uint64_t, std::optional<PathNumber>> last_in_time;  // By flow.
 
   for (std::size_t i = 0; i < packets.size(); ++i) {
     const WatchedPacket& packet = packets[i];
-    if (!packet.loss && !late[i]) continue;
+    if (!packet.loss && !late[i]) {
+      if (packet.shows_whole_path()) last_in_time[packet.flow] = packet.path;
+      continue;
+    }
     const Duration harmed = time_of_harm(packet);
     if (!timeline.reach_at(packet.sent).any->joins(watched.pair) ||
         !timeline.reach_at(harmed).any->joins(watched.pair))
@@ -135,10 +155,11 @@ void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
     const auto consider = [&](const LinkPath& path) {
       for (const LinkIndex link : path) {
         if (const auto change = timeline.events().last_of(link, harmed + kClockDoubt))
-          suspects.insert(*change);
+          suspects.insert(first_of_its_group(evidence_, *change));
       }
     };
-    for (const auto& path : {packet.path, earlier[i], later[packets.size() - 1 - i]}) {
+    for (const auto& path :
+         {packet.path, earlier[i], last_in_time[packet.flow], later[packets.size() - 1 - i]}) {
       if (path) consider(watched.paths[*path]);
     }
     if (packet.dropped_by) consider(default_route({*packet.dropped_by, watched.pair.destination}, harmed));
@@ -176,7 +197,7 @@ void OutageMeter::find_harmless_touches(const WatchedPair& watched, Harms& harms
       const std::vector<std::size_t>& changes = evidence_.timeline.events().of(link);
       for (std::size_t nth = 0; nth < changes.size(); ++nth) {
         const auto [from, to] = telling_time(evidence_.timeline, link, nth, round);
-        if (any_between(when, from, to)) harms.try_emplace(changes[nth]);
+        if (any_between(when, from, to)) harms.try_emplace(first_of_its_group(evidence_, changes[nth]));
       }
     }
   }
