@@ -85,14 +85,41 @@ TEST_F(Spreading, MayNotLapseAfterAnAlarmThatIsNotOnItsPaths) {
   EXPECT_EQ(lapse_until(6400ms).size(), 1);
 }
 
-TEST_F(Spreading, MayLapseForASecondAfterARouterRaisesACostByItself) {
+TEST_F(Spreading, MayLapseForASecondAfterARouterRaisesTheCostOfItsShrunkenLink) {
   scenario.traffic.probe_pps = 1000;
+  add_event(0s, EventKind::kImpair, "bd").impairment.rate_mbps = 100;
+  advertise_up('b', 'd');
   ControlWriter& log = start_router('b', -10s);
   advertise_links(log, 'b', -9s);
   advertise_links(log, 'b', 5500ms, "d9");
   EXPECT_THAT(lapse_until(6400ms), testing::IsEmpty());
   EXPECT_EQ(lapse_until(7200ms).size(), 1);
   EXPECT_EQ(lapse_until(8s).size(), 1);
+}
+
+TEST_F(Spreading, MayNotLapseAfterARouterRaisesTheCostOfASoundLink) {
+  scenario.traffic.probe_pps = 1000;
+  ControlWriter& log = start_router('b', -10s);
+  advertise_links(log, 'b', -9s);
+  advertise_links(log, 'b', 5500ms, "d9");
+  EXPECT_EQ(lapse_until(6400ms).size(), 1);
+}
+
+TEST_F(Spreading, MayNotLapseForAShrunkenLinkThatIsNotOnItsPaths) {
+  scenario.traffic.probe_pps = 1000;
+  add_event(0s, EventKind::kImpair, "bc").impairment.rate_mbps = 100;
+  ControlWriter& log = start_router('b', -10s);
+  advertise_links(log, 'b', -9s);
+  advertise_links(log, 'b', 5500ms, "c9");
+  EXPECT_EQ(lapse_until(6400ms).size(), 1);
+}
+
+TEST_F(Spreading, ASoundLinkThatIsMadeDearMakesNoPairUncarriable) {
+  scenario.modes = {Mode::kMultipath, Mode::kLegacy, Mode::kLegacy, Mode::kMultipath};
+  scenario.topology = topology_of("ad ab bc2 cd");
+  take("ad", "ad");
+  advertise_links(start_router('b', -10s), 'b', -9s, "c9");
+  EXPECT_EQ(result().violations, 1);
 }
 
 TEST_F(Spreading, CountsAnImpairedLinkThatIsAdvertisedAsUp) {

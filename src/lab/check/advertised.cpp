@@ -41,7 +41,6 @@ Advertised::Advertised(const Evidence& evidence)
   for (auto& ends : is_up_) {
     for (Statuses& statuses : ends) std::ranges::stable_sort(statuses, {}, &Statuses::value_type::first);
   }
-  find_changes_of_cost();
 }
 
 void Advertised::read(std::size_t host, const LogView& log) {
@@ -63,22 +62,6 @@ void Advertised::read(std::size_t host, const LogView& log) {
       versions.push_back({std::max(time, versions.back().made), record.to != 0, std::exchange(listed, {})});
     }
   });
-}
-
-void Advertised::find_changes_of_cost() {
-  for (const auto& parts : versions_) {
-    for (const std::vector<Version>& versions : parts) {
-      for (std::size_t next = 1; next < versions.size(); ++next) {
-        const auto has_new_cost = [&](const AdvertLink& link) {
-          const AdvertLink* before = versions[next - 1].find(link.port);
-          return before != nullptr && before->cost != link.cost;
-        };
-        if (std::ranges::any_of(versions[next].links, has_new_cost))
-          changes_of_cost_.push_back(versions[next].made);
-      }
-    }
-  }
-  std::ranges::sort(changes_of_cost_);
 }
 
 std::optional<std::size_t> Advertised::position_of(AdvertKey key, AdvertVersion version) const {
@@ -113,9 +96,19 @@ CostRange Advertised::costs_of(LinkEnd end, Duration from, Duration to) const {
   return range;
 }
 
-bool Advertised::any_cost_changed(Duration from, Duration to) const {
-  const auto next = std::ranges::lower_bound(changes_of_cost_, from);
-  return next != changes_of_cost_.end() && *next <= to;
+bool Advertised::cost_changed(LinkIndex link, Duration from, Duration to) const {
+  return std::ranges::any_of(std::array{0U, 1U}, [&](unsigned side) {
+    const CostRange costs = costs_of({link, side}, from, to);
+    return costs.lowest < costs.highest;
+  });
+}
+
+bool Advertised::may_have_shrunk(LinkIndex link, Duration at) const {
+  const std::optional<CapacitySettings>& capacity = evidence_.run.scenario.capacity;
+  return evidence_.timeline.link_at(link, at).impaired ||
+         (capacity && capacity->shrinks() &&
+          evidence_.link_loads.count_full(0s, at + kRecoveryTime,
+                                          [&](LinkEnd end) { return end.link == link; }) > 0);
 }
 
 }  // namespace plantain

@@ -43,19 +43,19 @@ class Advertised {
   bool status_changed(LinkIndex link, Duration from, Duration to) const;
   // Without penalties.
   CostRange costs_of(LinkEnd end, Duration from, Duration to) const;
-  bool any_cost_changed(Duration from, Duration to) const;
+  bool cost_changed(LinkIndex link, Duration from, Duration to) const;
+  // Whether the scenario gave its ends any cause to make it dearer by themselves.
+  bool may_have_shrunk(LinkIndex link, Duration at) const;
 
  private:
   using Statuses = Timeline::History<bool>;
 
   void read(std::size_t host, const LogView& log);
-  void find_changes_of_cost();
 
   const Evidence& evidence_;
   std::vector<std::array<Statuses, 2>> is_up_;  // By link and side.
   std::vector<std::array<std::vector<Version>, kLinkParts>> versions_;
   std::map<std::pair<AdvertKey, AdvertVersion>, std::size_t> positions_;
-  std::vector<Duration> changes_of_cost_;
 };
 
 // A control log is one life of one router.

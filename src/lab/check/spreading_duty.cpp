@@ -5,9 +5,11 @@
 namespace plantain {
 namespace {
 
+enum class Believed : std::uint8_t { kWithCause, kAll };
+
 // With each link at the `bound` of what was advertised, once routers have had time to judge it.
 Snapshot as_advertised(const Timeline& timeline, const Advertised& advertised, const QuietWindow& window,
-                       std::uint64_t CostRange::*bound) {
+                       std::uint64_t CostRange::*bound, Believed believed = Believed::kWithCause) {
   const Duration from = window.from + kRecoveryTime;
   const Duration to = window.to - kClockDoubt;
   Snapshot network = timeline.snapshot_at(window.from);
@@ -15,7 +17,8 @@ Snapshot as_advertised(const Timeline& timeline, const Advertised& advertised, c
     LinkTruth& truth = network.links[link];
     for (const unsigned side : {0U, 1U}) {
       const CostRange costs = advertised.costs_of({link, side}, from, to);
-      if (costs.lowest != kFar)
+      if (costs.lowest != kFar &&
+          (believed == Believed::kAll || advertised.may_have_shrunk(link, window.from)))
         truth.cost[side] = std::max<std::uint64_t>(truth.cost[side],
                                                    std::min<std::uint64_t>(costs.*bound, kMaxLinkCost - 1));
     }
@@ -31,20 +34,31 @@ Snapshot as_advertised(const Timeline& timeline, const Advertised& advertised, c
 
 SpreadingDuty::SpreadingDuty(const Timeline& timeline, const Advertised& advertised,
                              const QuietWindow& window)
-    : at_best_(as_advertised(timeline, advertised, window, &CostRange::lowest)),
-      at_worst_(as_advertised(timeline, advertised, window, &CostRange::highest)),
-      twice_connected_(twice_connected_groups(at_worst_)) {}
+    : as_deserved_{as_advertised(timeline, advertised, window, &CostRange::lowest),
+                   as_advertised(timeline, advertised, window, &CostRange::highest)},
+      as_said_{as_advertised(timeline, advertised, window, &CostRange::lowest, Believed::kAll),
+               as_advertised(timeline, advertised, window, &CostRange::highest, Believed::kAll)},
+      twice_connected_(twice_connected_groups(as_deserved_.worst)) {}
 
 bool SpreadingDuty::binds(RouterPair pair) const {
-  return at_worst_.routers[pair.source].mode == Mode::kMultipath &&
-         at_worst_.routers[pair.destination].mode == Mode::kMultipath && twice_connected_.joins(pair);
+  return as_deserved_.worst.routers[pair.source].mode == Mode::kMultipath &&
+         as_deserved_.worst.routers[pair.destination].mode == Mode::kMultipath &&
+         twice_connected_.joins(pair);
 }
 
+// A cost that a router had no cause to raise can add to a pair's duty, but cannot end it.
 Carriable SpreadingDuty::search(RouterPair pair, Apart apart) const {
-  std::vector<CarriableSearch>& searches = searches_[raw(apart)];
-  std::call_once(searches_built_[raw(apart)], [&] {
-    searches.emplace_back(at_worst_, apart);
-    if (at_best_.links != at_worst_.links) searches.emplace_back(at_best_, apart);
+  const Carriable deserved = as_deserved_.search(pair, apart);
+  const bool differs =
+      as_said_.best.links != as_deserved_.best.links || as_said_.worst.links != as_deserved_.worst.links;
+  return deserved == Carriable::kImpossible && differs ? as_said_.search(pair, apart) : deserved;
+}
+
+Carriable SpreadingDuty::Bounds::search(RouterPair pair, Apart apart) const {
+  std::vector<CarriableSearch>& searches = searches_by_apart[raw(apart)];
+  std::call_once(searches_built[raw(apart)], [&] {
+    searches.emplace_back(worst, apart);
+    if (best.links != worst.links) searches.emplace_back(best, apart);
   });
   Carriable result = Carriable::kFound;
   for (const CarriableSearch& search : searches) {
@@ -61,11 +75,11 @@ void SpreadingDuty::add_links_behind(RouterIndex source, const LinkPath& path,
   std::optional<DefaultRoutes> stretch;
   RouterIndex at = source;
   for (const LinkIndex link : path) {
-    at = at_best_.topology.links()[link].other(at);
-    if (at_best_.routers[at].mode == Mode::kMultipath) {
+    at = as_deserved_.best.topology.links()[link].other(at);
+    if (as_deserved_.best.routers[at].mode == Mode::kMultipath) {
       stretch.reset();
     } else if (!stretch) {
-      stretch.emplace(at_best_, at);
+      stretch.emplace(as_deserved_.best, at);
     } else {
       for (const LinkIndex on_route : stretch->route_to(at)) links.insert(on_route);
     }

@@ -21,12 +21,19 @@ class SpreadingDuty {
 
  private:
   // Routers may change their minds within the window, and default routes with them.
-  Snapshot at_best_;
-  Snapshot at_worst_;
+  struct Bounds {
+    Snapshot best;
+    Snapshot worst;
+    // Most runs never need them.
+    mutable std::array<std::once_flag, 2> searches_built;
+    mutable std::array<std::vector<CarriableSearch>, 2> searches_by_apart;
+
+    Carriable search(RouterPair pair, Apart apart) const;
+  };
+
+  Bounds as_deserved_;  // Only links that may have shrunk have the costs that routers gave them.
+  Bounds as_said_;
   Groups twice_connected_;
-  // Both by Apart. Most runs never need them.
-  mutable std::array<std::once_flag, 2> searches_built_;
-  mutable std::array<std::vector<CarriableSearch>, 2> searches_;
 };
 
 // By window. Null for one that is too short.

@@ -56,9 +56,13 @@ SpreadingJudge::Stretch SpreadingJudge::at_one_end(const Use& use, bool last) {
   return stretch;
 }
 
-// A router that gives a link another cost by itself has changed the topology.
-bool SpreadingJudge::was_repriced_before(const Stretch& stretch) const {
-  return advertised_.any_cost_changed(stretch.from - kLongestLapse, stretch.to);
+// A router that finds that a link has shrunk changes the topology, but one that is wrong has no excuse.
+bool SpreadingJudge::was_repriced_before(std::size_t window, const std::set<LinkIndex>& links,
+                                         const Stretch& stretch) const {
+  return std::ranges::any_of(links, [&](LinkIndex link) {
+    return advertised_.may_have_shrunk(link, evidence_.timeline.windows()[window].from) &&
+           advertised_.cost_changed(link, stretch.from - kLongestLapse, stretch.to);
+  });
 }
 
 std::set<LinkIndex> SpreadingJudge::links_of(std::size_t window, RouterIndex source, const Use& use,
@@ -85,11 +89,12 @@ std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse_between(std::siz
                                                                         const PathBook& paths,
                                                                         Apart apart) const {
   std::set<LinkIndex> own_links;
-  const auto had_alarm = [&](Duration since) {
+  const auto is_excused = [&](Duration since, const Stretch& last) {
     if (own_links.empty()) own_links = links_of(window, source, use, paths);
-    return std::ranges::any_of(own_links, [&](LinkIndex link) {
-      return advertised_.status_changed(link, since - kRecoveryTime, since + kLongestTransit);
-    });
+    return was_repriced_before(window, own_links, last) ||
+           std::ranges::any_of(own_links, [&](LinkIndex link) {
+             return advertised_.status_changed(link, since - kRecoveryTime, since + kLongestTransit);
+           });
   };
   Stretch stretch;
   std::size_t in_a_row = 0;
@@ -99,8 +104,7 @@ std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse_between(std::siz
     stretch.add(sighting);
     if (stretch.flows.size() < use.flows_needed()) continue;
     in_a_row = spreads(stretch, paths, apart) ? 0 : in_a_row + 1;
-    if (in_a_row >= 2 &&
-        (sighting.sent - since > kLongestLapse || !(was_repriced_before(stretch) || had_alarm(since))))
+    if (in_a_row >= 2 && (sighting.sent - since > kLongestLapse || !is_excused(since, stretch)))
       return Lapse{"each", since, sighting.sent, std::move(stretch)};
     stretch = {};
   }
@@ -114,7 +118,8 @@ std::optional<SpreadingJudge::Lapse> SpreadingJudge::find_lapse(std::size_t wind
   for (const bool last : {false, true}) {
     Stretch stretch = at_one_end(use, last);
     if (!spreads(stretch, paths, apart) &&
-        (stretch.to - stretch.from > kLongestLapse || !was_repriced_before(stretch)))
+        (stretch.to - stretch.from > kLongestLapse ||
+         !was_repriced_before(window, links_of(window, source, use, paths), stretch)))
       return Lapse{last ? "the last" : "the first", quiet.from + kSpreadingTime, quiet.to,
                    std::move(stretch)};
   }

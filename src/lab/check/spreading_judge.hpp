@@ -59,7 +59,8 @@ class SpreadingJudge {
   };
 
   static Stretch at_one_end(const Use& use, bool last);
-  bool was_repriced_before(const Stretch& stretch) const;
+  bool was_repriced_before(std::size_t window, const std::set<LinkIndex>& links,
+                           const Stretch& stretch) const;
   std::set<LinkIndex> links_of(std::size_t window, RouterIndex source, const Use& use,
                                const PathBook& paths) const;
   std::optional<Lapse> find_lapse_between(std::size_t window, RouterIndex source, const Use& use,
