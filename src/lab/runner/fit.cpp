@@ -43,6 +43,7 @@ std::string fit_to_machine(Scenario& scenario, Fitting& fitting, unsigned cores)
   const auto crowding =
       static_cast<int>(std::ceil(static_cast<double>(scenario.modes.size()) / cores / kRoutersPerCore));
   if (crowding <= 1) return fmt::format("{} cores are enough: the scenario runs as written", cores);
+  require_rates_to_follow_traffic(scenario, "--fit");
 
   Timers& timers = scenario.timers;
   timers.suspect = std::max(timers.suspect, std::min(timers.suspect * 2 * crowding, kLongestSuspect));

@@ -1,11 +1,26 @@
 #include "lab/scenario/scenario.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numeric>
 #include <set>
+#include <stdexcept>
 
 namespace plantain {
+
+void require_rates_to_follow_traffic(const Scenario& scenario, std::string_view option) {
+  const auto refuse = [&](std::string_view cause) {
+    throw std::runtime_error(fmt::format(
+        "{} cannot give this scenario's verdict: it lowers the traffic, but {}. Run it as written", option,
+        cause));
+  };
+  if (scenario.capacity && !scenario.capacity->scaled)
+    refuse("[capacity] has no load, so links keep the map's rates");
+  if (std::ranges::any_of(scenario.events, [](const Event& event) { return event.impairment.rate_mbps > 0; }))
+    refuse("an event's rate_mbps stays as it is");
+}
 
 void thin_traffic(TrafficSettings& traffic, double divisor) {
   constexpr double kFewestProbePps = 50;

@@ -109,6 +109,8 @@ struct Scenario {
 enum class Draw : std::uint8_t { kModes, kProbes, kChurn, kTraffic };
 inline Random random_for(std::uint64_t seed, Draw draw) { return Random(seed, raw(draw)); }
 
+// Throws if some link's rate is not set by the traffic, since less traffic could then hide an overload.
+void require_rates_to_follow_traffic(const Scenario& scenario, std::string_view option);
 // Divides the flows and the rates by `divisor`, but keeps enough probes to judge spreading.
 void thin_traffic(TrafficSettings& traffic, double divisor);
 

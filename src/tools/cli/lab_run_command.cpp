@@ -79,7 +79,8 @@ ExitCode run_whole(Scenario scenario, const RunArguments& arguments) {
   HostOptions options{
       .run_folder = folder.path(),
       .router_folder = arguments.state.empty() ? folder.path() / "routers" : fs::path(arguments.state)};
-  if (arguments.fit) fmt::print(stderr, "{}\n", fit_to_machine(scenario, options.fitting, usable_cores()));
+  const std::string fitted = arguments.fit ? fit_to_machine(scenario, options.fitting, usable_cores()) : "";
+  if (arguments.fit) fmt::print(stderr, "{}\n", fitted);
   const auto keep_traces = [&] {
     folder.keep();
     fmt::print("Traces and logs are in {}\n", printable(folder.path().string()));
@@ -87,7 +88,10 @@ ExitCode run_whole(Scenario scenario, const RunArguments& arguments) {
   try {
     run_on_this_host(scenario, options);
     fmt::print(stderr, "Judging the traces\n");
-    const ExitCode code = arguments.report.conclude(SavedRun({folder.path()}).run());
+    const SavedRun saved({folder.path()});
+    Report report = check(saved.run(), arguments.report.check_options());
+    if (arguments.fit) report.notes.push_back(fitted);
+    const ExitCode code = arguments.report.publish(report, saved.run().scenario.topology);
     if (code != ExitCode::kOk) keep_traces();
     return code;
   } catch (const Interrupted&) {

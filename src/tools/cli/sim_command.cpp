@@ -36,6 +36,7 @@ struct SimOptions {
 ExitCode run_scenario(const SimOptions& options) {
   Scenario scenario = load_scenario_with_notices(options.scenario, options.seed);
   scenario.fast_reroute |= options.fast_reroute;
+  if (options.thin > 1) require_rates_to_follow_traffic(scenario, "--thin");
   thin_traffic(scenario.traffic, options.thin);
   options.report.check_files(scenario.files);
   const bool encrypt = options.campaign.encrypt;
