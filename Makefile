@@ -36,6 +36,7 @@ test-quick:
 	@$(INSTALL_PACKAGES) build deb test
 	$(call configure,$(BUILD),$(FOR_TESTS))
 	$(call compile,$(BUILD),all)
+	tests/build-releases $(BUILD)/releases $(JOBS)
 	$(call ctest,$(BUILD))
 	$(call pytest,$(BUILD),not big) $(SIDE_BY_SIDE)
 

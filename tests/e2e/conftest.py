@@ -39,6 +39,19 @@ def bin_dir():
 
 
 @pytest.fixture(scope="session")
+def released(bin_dir):
+    """Gives the folder that holds a release's plantaind."""
+
+    def folder_of(version):
+        folder = bin_dir.parent / "releases" / version / "bin"
+        if not (folder / "plantaind").exists():
+            pytest.skip(f"tests/build-releases has not built {version}")
+        return folder
+
+    return folder_of
+
+
+@pytest.fixture(scope="session")
 def plantain(bin_dir):
     """Runs `plantain ARGS` and returns the finished process. Unless check=False, it must exit 0."""
 

@@ -2,24 +2,13 @@
 import collections
 import heapq
 import itertools
-import os
 import random
 import select
 import struct
 import time
-from pathlib import Path
-
-import pytest
 
 from customers import Background, Customer, ip_packet, udp_socket
 from routers import PORT, wait_for
-
-OLD_BIN = os.environ.get("PLANTAIN_OLD_BIN")
-needs_0_8_0 = pytest.mark.skipif(not OLD_BIN, reason="PLANTAIN_OLD_BIN names no build of 0.8.0")
-
-
-def run_0_8_0(router):
-    router.bin_dir = Path(OLD_BIN).resolve()
 
 
 def with_dscp(packet, dscp):

@@ -5,7 +5,7 @@ import tomllib
 
 import pytest
 
-from marked_traffic import MarkedTraffic, Wire, needs_0_8_0, run_0_8_0
+from marked_traffic import MarkedTraffic, Wire
 from routers import wait_for
 from test_metrics import samples
 
@@ -72,13 +72,13 @@ def test_failures_send_nothing_by_satellite_until_no_other_way_is_left(network, 
     a.wait_for_log("DSCP 46 no longer falls short")
 
 
-@pytest.mark.parametrize("is_old", [False, pytest.param(True, marks=needs_0_8_0)])
-def test_a_router_says_when_legacy_routers_leave_it_no_choice_and_an_upgrade_cures_that(network, is_old):
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_router_says_when_legacy_routers_leave_it_no_choice_and_an_upgrade_cures_that(network, is_old, released):
     a, b, c = network.build("ab bc bc", legacy="bc")
     c.config["port"][0]["tags"] = ["satellite"]
     a.config["class"] = c.config["class"] = [NO_SATELLITE]
     if is_old:
-        run_0_8_0(b)
+        b.bin_dir = released("0.8.0")
     network.start()
     traffic = MarkedTraffic(a, c)
     assert traffic.ports(a, c, VOICE, at=b) == {2}
@@ -104,14 +104,14 @@ def test_a_class_applies_in_transit_to_what_a_legacy_router_took_in(network):
     assert ports_of(flow(b, c, "--from", "a")) == [3]
 
 
-@pytest.mark.parametrize("is_old", [False, pytest.param(True, marks=needs_0_8_0)])
-def test_the_fastest_path_follows_the_delay_of_distant_links_but_not_their_jitter(network, is_old):
+@pytest.mark.parametrize("is_old", [False, True])
+def test_the_fastest_path_follows_the_delay_of_distant_links_but_not_their_jitter(network, is_old, released):
     a, b, c = network.add("a"), network.add("b"), network.add("c", mode="legacy")
     network.link(a, b)
     cheap, dear = Wire(b, c, cost=10, delay=0.075), Wire(b, c, cost=90, delay=0.02)
     a.config["class"] = [FASTEST]
     if is_old:
-        run_0_8_0(b)
+        b.bin_dir = released("0.8.0")
     network.start()
     traffic = MarkedTraffic(a, c)
     wait_for(lambda: ports_of(flow(a, c)) == [1, 3] and not unmet(a), "delays to be known")

@@ -7,7 +7,6 @@ import tomllib
 import pytest
 
 from customers import Customer, Relay, lossless_traffic
-from marked_traffic import needs_0_8_0, run_0_8_0
 from routers import wait_for
 from test_dissector import Capture
 from test_metrics import samples
@@ -67,10 +66,9 @@ def test_it_is_turned_on_renewed_and_turned_off_without_loss(network):
         assert not any(router.counter("data_rejected", reason) for reason in ("unknown_key", "bad_tag"))
 
 
-@needs_0_8_0
-def test_a_link_to_0_8_0_stays_down_and_says_why(network):
+def test_a_link_to_0_8_0_stays_down_and_says_why(network, released):
     a, b, c = network.build("ab bc")
-    run_0_8_0(c)
+    c.bin_dir = released("0.8.0")
     a.config["port"][0]["encrypt"] = True
     network.start()
     with lossless_traffic(c, a):

@@ -1,13 +1,10 @@
-"""Risk groups, from a map to running routers. PLANTAIN_OLD_BIN names a release to run among them.
+"""Risk groups, from a map to running routers.
 
 The map is the one in docs/risk-groups.md: of the three ways from a to z, the two shortest share a trench.
 """
-import copy
 import json
-import os
 import re
 import tomllib
-from pathlib import Path
 
 import pytest
 
@@ -16,7 +13,6 @@ from routers import wait_for
 from simulated import traffic
 from test_metrics import samples
 
-OLD_BIN = os.environ.get("PLANTAIN_OLD_BIN")
 CUT = "events = [{ at = 1, do = 'link_cut', risk_group = 'trench-7' }]\n"
 
 
@@ -40,12 +36,12 @@ def pair_of(source, destination):
 
 
 @pytest.mark.sanitized
-def test_a_pair_follows_reloaded_groups_that_are_flooded_by_routers_without_any(network):
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_pair_follows_reloaded_groups_that_are_flooded_by_routers_without_any(network, is_old, released):
     a, b, c, d, z = network.build("ab bz ac cz ad dz")
     a.config["port"][1]["cost"], a.config["port"][2]["cost"] = 20, 50
-    if OLD_BIN:
-        b.network = c.network = d.network = copy.copy(network)
-        b.network.bin_dir = Path(OLD_BIN).resolve()
+    if is_old:
+        b.bin_dir = c.bin_dir = d.bin_dir = released("0.8.0")
     network.start()
     assert pair_of(a, z) == ("bc", [])
 
@@ -137,8 +133,9 @@ def test_the_simulator_and_the_lab_cut_a_group(plantain, simulate, topology, tmp
     report = simulate(topology["links"], f"duration_s = 4\nupgraded = 1.0\n{CUT}{traffic(1000)}")
     assert (report["verdict"], report["changes"]) == ("held", 2)
     plantain("lab", "run", tmp_path / "run.toml", "--out", tmp_path / "out",
-             "--report", tmp_path / "lab.json", check=False)
-    assert json.loads((tmp_path / "lab.json").read_text())["changes"] == 2
+             "--report", tmp_path / "lab.json")
+    report = json.loads((tmp_path / "lab.json").read_text())
+    assert (report["verdict"], report["changes"]) == ("held", 2)
 
 
 @pytest.mark.parametrize("edit, cause", [

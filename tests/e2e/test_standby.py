@@ -2,7 +2,7 @@
 import pytest
 
 from customers import lossless_traffic
-from marked_traffic import MarkedTraffic, Wire, needs_0_8_0, run_0_8_0
+from marked_traffic import MarkedTraffic, Wire
 from routers import wait_for
 from test_metrics import samples
 
@@ -58,10 +58,9 @@ def test_reloads_and_a_stop_move_traffic_on_and_off_it_without_loss(network, bac
         wait_for_state([a, b], "in_use")
 
 
-@needs_0_8_0
-def test_it_is_an_ordinary_link_until_the_last_router_is_upgraded(network, backup):
+def test_it_is_an_ordinary_link_until_the_last_router_is_upgraded(network, backup, released):
     a, b, c = network.routers
-    run_0_8_0(c)
+    c.bin_dir = released("0.8.0")
     network.start()
     traffic = MarkedTraffic(a, b)
     assert traffic.ports(a, b) == traffic.ports(b, a) == {1, 2}

@@ -1,21 +1,13 @@
-"""An upgrade across a change of the wire: a second network runs beside the first, and routes move.
-
-PLANTAIN_OLD_BIN names the folder of the older programs. Without it both networks run the present ones.
-
-    h - a - b - c      h is a customer of a's, and talks to c's host.
-"""
+"""Upgrades from the released routers, and back: a router at a time, or by a second network beside the first."""
 import os
-import subprocess
 import sys
 import time
-from pathlib import Path
 
 import pytest
 
+from customers import lossless_traffic
 from routers import PORT, Network, wait_for
 from wired_hosts import Host
-
-OLD_BIN = os.environ.get("PLANTAIN_OLD_BIN")
 
 # Sends numbers over 16 flows until SIGTERM. Then it prints how many, and those not answered exactly once.
 NUMBERED_QUESTIONS = """
@@ -39,10 +31,15 @@ print(sent, *(number for number in range(sent) if answers[number] != 1))
 """
 
 
+@pytest.fixture(params=["0.8.0", "0.9.0"])
+def old_bin(request, released):
+    return released(request.param)
+
+
 @pytest.fixture
-def old_network(tmp_path, bin_dir, plantain):
+def old_network(tmp_path, old_bin, plantain):
     (tmp_path / "old").mkdir()
-    old = Network(tmp_path / "old", Path(OLD_BIN).resolve() if OLD_BIN else bin_dir, plantain)
+    old = Network(tmp_path / "old", old_bin, plantain)
     yield old
     old.close()
 
@@ -66,6 +63,7 @@ def let_pass(router, packets=100):
 
 @pytest.mark.root
 def test_routes_move_to_the_new_release_and_back_with_no_loss(network, old_network):
+    """h - a - b - c: h is a customer of a's, and talks to c's host."""
     hosts = {name: Host(network) for name in "abch"}
     for n, (one, other) in enumerate(["ab", "bc"]):
         hosts[one].wire(hosts[other], f"core{n}", f"192.0.2.{2 * n}/31", f"192.0.2.{2 * n + 1}/31")
@@ -93,11 +91,24 @@ def test_routes_move_to_the_new_release_and_back_with_no_loss(network, old_netwo
     assert not any("refused" in router.log() for router in old + new)
 
 
-@pytest.mark.skipif(not OLD_BIN, reason="PLANTAIN_OLD_BIN names no older build")
-def test_routers_of_two_wire_versions_refuse_each_other_and_say_why(network):
-    old_bin = Path(OLD_BIN).resolve()
-    if " 0.6." not in subprocess.check_output([old_bin / "plantaind", "--version"], text=True):
-        pytest.skip("the older build speaks the same version")
+def test_a_network_is_upgraded_and_rolled_back_a_router_at_a_time(network, old_bin):
+    ring = network.build("ab bc cd da", legacy="bd")
+    for router in ring:
+        router.bin_dir = old_bin
+        router.config["prefixes"] += [f"10.{100 + router.number}.{n}.0/24" for n in range(200)]
+    network.start()
+    for programs in (network.bin_dir, old_bin):
+        for place, router in enumerate(ring):
+            with lossless_traffic(ring[place - 1], ring[place - 3]):
+                router.stop()
+                router.bin_dir = programs
+                network.start()
+            network.dismiss_customers()
+            assert os.readlink(f"/proc/{router.process.pid}/exe") == str(programs / "plantaind")
+
+
+def test_routers_of_two_wire_versions_refuse_each_other_and_say_why(network, released):
+    old_bin = released("wire-1")
     new, old = network.build("ab")
     new.start()
     network.bin_dir = old_bin
