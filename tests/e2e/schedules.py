@@ -24,9 +24,11 @@ def broken_promises(program, arguments):
         result = subprocess.run([program, "sim", *map(str, arguments), "--report", report],
                                 capture_output=True, encoding="utf-8", timeout=600)
         assert result.returncode in (0, 1), (arguments, result.stdout, result.stderr)
-        promises = json.loads(report.read_text())["promises"]
-    broken = {name for name, promise in promises.items() if promise["violations"] > 0}
-    return broken or ({"defect"} if result.returncode else set())
+        found = json.loads(report.read_text())
+    broken = {name for name, promise in found["promises"].items() if promise["violations"] > 0}
+    # A broken promise hides no defect of the same run.
+    broken |= {note for note in found["notes"] if note.startswith("defect: ")}
+    return broken or ({found["verdict"]} if result.returncode else set())
 
 
 def count_failures(program, runs):

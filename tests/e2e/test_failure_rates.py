@@ -49,14 +49,20 @@ def test_drawn_schedules_fail_no_more_often(plantain, options, usual):
     assert_no_more_than_by_chance(len(failures), usual)
 
 
+def known_failures(bin_dir, runs, known=("recovery", "spreading")):
+    """Any other failure, in any run, is no known issue."""
+    failures = count_failures(bin_dir / "plantain", runs)
+    assert failures.keys() <= set(known)
+    return failures
+
+
 @pytest.fixture(scope="module")
 def saved_failures(bin_dir):
     runs = [draw for schedule in failing_schedules() for draw in draws_of(schedule, 20)]
-    return count_failures(bin_dir / "plantain", runs)
+    return known_failures(bin_dir, runs)
 
 
 def test_saved_schedules_fail_no_more_often(saved_failures):
-    assert saved_failures.keys() <= {"recovery", "spreading"}
     assert_no_more_than_by_chance(saved_failures.total(), SAVED)
 
 
@@ -66,13 +72,13 @@ def test_every_saved_schedule_holds_on_any_hosts(saved_failures, bin_dir, promis
     """Some fail so seldom that the gate's draws may have none."""
     more = [draw for schedule in failing_schedules() if schedule.parent.name == promise
             for draw in draws_of(schedule, 200)]
-    if saved_failures[promise] or count_failures(bin_dir / "plantain", more)[promise]:
+    if saved_failures[promise] or known_failures(bin_dir, more)[promise]:
         raise KnownFailure(f"{promise} broke")
 
 
 def failures_of_rollouts(bin_dir, repository, seeds):
     scenario = repository / "scenarios" / "impairments-small.toml"
-    return count_failures(bin_dir / "plantain", [(scenario, "--seed", seed) for seed in seeds])
+    return known_failures(bin_dir, [(scenario, "--seed", seed) for seed in seeds], known=["recovery"])
 
 
 @pytest.fixture(scope="module")
@@ -81,7 +87,6 @@ def impairment_failures(bin_dir, repository):
 
 
 def test_impairments_small_fails_no_more_often(impairment_failures):
-    assert impairment_failures.keys() <= {"recovery"}
     assert_no_more_than_by_chance(impairment_failures.total(), IMPAIRMENTS)
 
 

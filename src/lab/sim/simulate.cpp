@@ -51,6 +51,12 @@ void find_detours_at_rest(Outcome& outcome) {
       fmt::format("{} packets were downgraded or dropped by the trail rule in a stable network", detours));
 }
 
+// Recovery breaks now and then by loss, and a count of such runs must not take these in.
+void find_failed_links_in_use(Outcome& outcome) {
+  if (const std::uint64_t uses = outcome.report.failed_links_used; uses > 0)
+    outcome.defects.push_back(fmt::format("failed links were used {} times", uses));
+}
+
 void add_transfers(const Network& network, Outcome& outcome) {
   outcome.report.transfers = network.transfers().outcomes();
   for (const TransferOutcome& transfer : outcome.report.transfers) {
@@ -106,6 +112,7 @@ Outcome simulate(const Scenario& scenario, const Hosts& hosts, const CheckOption
   progress("judging");
   outcome.report = check({scenario, {std::move(records)}}, options);
   find_detours_at_rest(outcome);
+  find_failed_links_in_use(outcome);
   add_transfers(network, outcome);
   judge_default_routes(network, outcome.report);
 
