@@ -148,12 +148,17 @@ TEST(LongRing, ADeadRouterYieldsItsPrefixEverywhereWithinTwoSeconds) {
   net.start_all();
   net.run(4s);
   ASSERT_EQ(owner_seen_by(net[1], 0), RouterId{1});
-  net.rewrite = [](Flight& flight) {  // Quiet news is read at the next beat.
-    if (flight.channel == Channel::kBeat && !adverts_in(flight).empty())
-      flight.due += Timers{}.quiet_beat() / 2;
+  std::vector<Flight> quiet;  // Read only at the next beat.
+  net.lose = [&](const Flight& flight) {
+    const bool is_quiet = flight.channel == Channel::kBeat && !adverts_in(flight).empty();
+    if (is_quiet) quiet.push_back(flight);
+    return is_quiet;
   };
   net[0].paused = true;
-  net.run(2s);
+  for (int beat = 0; beat < 40; ++beat) {
+    net.run(50ms);
+    for (const Flight& flight : std::exchange(quiet, {})) net[flight.to].inbox.push_back(flight);
+  }
   for (std::size_t router = 1; router < kRouters; ++router) ASSERT_EQ(owner_seen_by(net[router], 0), kCover);
 }
 

@@ -73,7 +73,8 @@ def test_failures_send_nothing_by_satellite_until_no_other_way_is_left(network, 
 
 
 @pytest.mark.parametrize("is_old", [False, True])
-def test_a_router_says_when_legacy_routers_leave_it_no_choice_and_an_upgrade_cures_that(network, is_old, released):
+def test_a_router_says_when_legacy_routers_leave_it_no_choice_and_an_upgrade_cures_that(
+        network, is_old, released):
     a, b, c = network.build("ab bc bc", legacy="bc")
     c.config["port"][0]["tags"] = ["satellite"]
     a.config["class"] = c.config["class"] = [NO_SATELLITE]

@@ -1,5 +1,4 @@
 """A lighter run of a scenario gives that scenario's verdict, or says that it cannot."""
-import json
 import os
 
 import pytest

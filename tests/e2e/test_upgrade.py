@@ -1,4 +1,4 @@
-"""Upgrades from the released routers, and back: a router at a time, or by a second network beside the first."""
+"""Upgrades from the released routers, and back: a router at a time, or by a second network."""
 import os
 import sys
 import time
