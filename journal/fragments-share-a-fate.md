@@ -34,3 +34,5 @@ Shared fates alone, over two full links in virtual time: over 500 whole datagram
 ## What it costs
 
 Each packet's fragment field is read at each hop. While there is no trust left, a datagram whose pieces leave by different routers is lost.
+
+**Later.** The gate spliced and lost datagrams, and [was removed](fragments-pass-unheld.md). Shared fates stay.

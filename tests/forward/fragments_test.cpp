@@ -1,9 +1,10 @@
-// Rule P5: hosts are not left with pieces of datagrams that will never be whole.
+// Rule P5: a full queue drops whole datagrams, and otherwise fragments pass like any packet.
 #include <gmock/gmock.h>
 
 #include <random>
 
 #include "core/forward/edge_policy.hpp"
+#include "core/forward/fragment_fates.hpp"
 #include "forward/wired_routers.hpp"
 
 namespace plantain {
@@ -67,65 +68,71 @@ TEST_P(Fragments, AFullQueueDropsWholeDatagrams) {
   EXPECT_LT(host.orphans(5), 50U);
 }
 
-TEST_P(Fragments, WhereverPiecesAreLostAHostGetsFewOfTheOthersAndEveryWholeDatagram) {
+TEST_P(Fragments, AFullQueueDropsWholeDatagramsThoughHundredsInterleave) {
+  constexpr std::size_t kSenders = 300;
+  constexpr std::size_t kPieces = 5;
+  WiredRouters network(3);
+  network.routers[1].ports[2].capacity = 5e6;  // Of 6.2 MB a second.
+  network.install();
+  std::mt19937 random(1);
+  std::vector<std::vector<Bytes>> unsent(kSenders);
+  for (std::uint16_t id = 0, sent = 0; sent < 4000 * kPieces;) {
+    std::vector<Bytes>& pieces = unsent[random() % kSenders];
+    if (pieces.empty() && id < 4000) pieces = pieces_of(GetParam(), id++, kPieces);
+    if (pieces.empty()) continue;
+    network.inject(1, pieces.front());
+    pieces.erase(pieces.begin());
+    if (++sent % 5 == 0) network.run_for(1ms);
+  }
+  network.run_for(2s);
+  Reassembly host;
+  for (const auto& delivery : network.deliveries) host.take(delivery.packet);
+  ASSERT_GT(network.drops(1, PacketDrop::kQueueFull), 1000U);
+  EXPECT_GT(host.whole(kPieces), 2800U);
+  EXPECT_EQ(host.orphans(kPieces), 0U);
+}
+
+// A host tells a stale piece from a new datagram's by how many came between them, so none may be held back.
+TEST_P(Fragments, WhateverWasLostBeforeEachPieceLeavesAtOnce) {
   WiredRouters network(3);
   network.routers[3].edge =
       std::make_shared<EdgePolicy>(EdgePolicy::Settings{}, std::make_shared<RecentDeliveries>(1));
   network.install();
   std::mt19937 random(1);
-  std::size_t complete = 0;
-  for (std::uint16_t id = 0; id < 2000; ++id) {
-    std::vector<Bytes> pieces = pieces_of(GetParam(), id, 3);
+  for (std::uint16_t number = 0; number < 2000; ++number) {
+    std::vector<Bytes> pieces = pieces_of(GetParam(), number % 700, 3);
     std::ranges::shuffle(pieces, random);
-    random() % 2 == 0 ? pieces.pop_back() : void(++complete);
-    for (Bytes& piece : pieces) network.inject(1, std::move(piece));
-    network.run_for(1ms);
+    if (random() % 2 == 0) pieces.pop_back();
+    for (Bytes& piece : pieces) {
+      network.deliveries.clear();
+      network.inject(1, piece);
+      network.run_for(1ms);
+      lower_ttl(piece);
+      ASSERT_EQ(network.deliveries.size(), 1U) << number;
+      ASSERT_EQ(network.deliveries[0].packet, piece) << number;
+    }
   }
-  network.run_for(2 * FragmentGate::kLongestWait + 1s);
-  Reassembly host;
-  for (const auto& delivery : network.deliveries) host.take(delivery.packet);
-  EXPECT_EQ(host.whole(3), complete);
-  EXPECT_LE(host.orphans(3), FragmentGate::kMostOnTrust * 11 / 10);
-  EXPECT_EQ(network.at(3).counters().packets(PacketTotal::kFragmentsWithheld) + host.orphans(3),
-            2 * (2000 - complete));
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, Fragments, testing::Values(IpFamily::kV4, IpFamily::kV6));
 
-struct Gate : testing::Test {
-  // Returns how many left.
-  std::size_t pass(const Bytes& piece) {
-    std::size_t count = 0;
-    given_up += gate.pass(piece, as_fragment(piece).value(), now, [&](ByteView) { ++count; });
-    return count;
-  }
-  void use_up_trust() {
-    for (std::uint16_t id = 1000; id < 2000; ++id) pass(pieces_of(IpFamily::kV4, id, 2)[0]);
-  }
-
-  FragmentGate gate;
-  Instant now{1h};
-  std::size_t given_up = 0;
-};
-
-TEST_F(Gate, DelaysNothingWhileDatagramsAreWholeAndAgainOnceHostsHaveForgottenTheOthers) {
-  for (int round = 0; round < 2; ++round) {
-    for (std::uint16_t id = 0; id < 1000; ++id) {
-      for (const Bytes& piece : pieces_of(IpFamily::kV4, id, 4)) ASSERT_EQ(pass(piece), 1U);
+TEST(FragmentFates, AFateLastsForOneGenerationOfTimeOrOfOtherDatagrams) {
+  for (const bool by_time : {false, true}) {
+    FragmentFates fates;
+    std::uint64_t datagram = 0;
+    fates.note({datagram, 0, 8}, false);
+    Instant due = fates.age(Instant{1h});
+    for (const std::optional<bool> expected : {std::optional(false), std::optional<bool>()}) {
+      if (by_time) {
+        due = fates.age(due);
+      } else {
+        for (std::size_t i = 0; i < FragmentFates::kLargestGeneration; ++i)
+          fates.note({++datagram, 0, 8}, true);
+      }
+      EXPECT_EQ(fates.was_queued({0, 8, 16, true}), expected);
     }
-    use_up_trust();
-    now += FragmentGate::kKeptByHosts;
+    EXPECT_EQ(due == kNever, by_time);
   }
-}
-
-TEST_F(Gate, NeverJoinsAPieceToALaterDatagramWithTheSameNumber) {
-  use_up_trust();
-  const std::vector<Bytes> pieces = pieces_of(IpFamily::kV4, 0, 2);
-  EXPECT_EQ(pass(pieces[1]), 0U);
-  for (std::uint16_t id = 2000; id < 30'000; ++id) pass(pieces_of(IpFamily::kV4, id, 2)[0]);
-  EXPECT_EQ(pass(pieces[0]), 0U);
-  EXPECT_EQ(pass(pieces[1]), 2U);
-  EXPECT_GT(given_up, 25'000U);  // So its memory is bounded too.
 }
 
 }  // namespace

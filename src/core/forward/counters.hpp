@@ -59,7 +59,7 @@ enum class PacketTotal : std::uint8_t {
   kRerouted,
   kStampedInTransit,
   kCompleted,
-  kFragmentsWithheld,  // Of those delivered: kept from the host, since the rest of their datagram never came.
+  kFragmentsWithheld,  // Always 0. Operators' scripts may read it.
   kSignalled,          // For a queue that stood in this router (rule P7).
   kCount
 };

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 
+#include "core/forward/fragments.hpp"
 #include "core/forward/no_egress.hpp"
 
 namespace plantain {
@@ -65,18 +66,6 @@ void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, cons
   packet.size() <= mtu ? enter(packet) : for_each_fragment(packet, mtu, enter);
 }
 
-void CustomerEdge::deliver_with_care(const Leaving& leaving, Instant now) {
-  const ByteView packet = leaving.packet.bytes;
-  const std::optional<Fragment> piece = table_.edge ? as_fragment(packet) : std::nullopt;
-  if (!piece) return hand_over(leaving);
-  const auto pass = [this](ByteView each) {
-    remember(each);
-    shell_.deliver(each);
-  };
-  counters_.packets[PacketTotal::kFragmentsWithheld].add(
-      table_.edge->fragments().pass(packet, *piece, now, pass));
-}
-
 void CustomerEdge::refuse(ByteView packet, PacketDrop reason) {
   if (observer_ != nullptr) observer_->observe({.packet = packet, .drop = reason});
   counters_.count_drop(reason, packet);
@@ -109,14 +98,9 @@ void CustomerEdge::send_error(ByteView packet, IcmpError error, RouterId egress,
 Instant CustomerEdge::age(Instant now) {
   if (now >= refill_at_) allowance_.refill();
   refill_at_ = allowance_.is_full() ? kNever : std::min(refill_at_, now + kIcmpRefill);
-  if (!table_.edge) return refill_at_;
-  FragmentGate& fragments = table_.edge->fragments();
-  if (now >= fragments.next_expiry())
-    counters_.packets[PacketTotal::kFragmentsWithheld].add(fragments.expire(now));
-  const Instant due = std::min(refill_at_, fragments.next_expiry());
-  if (table_.edge->deliveries().empty()) return due;
+  if (!table_.edge || table_.edge->deliveries().empty()) return refill_at_;
   table_.edge->deliveries().age(now);
-  return std::min(due, now + RecentDeliveries::kTick);
+  return std::min(refill_at_, now + RecentDeliveries::kTick);
 }
 
 }  // namespace plantain

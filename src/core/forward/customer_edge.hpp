@@ -56,8 +56,9 @@ class CustomerEdge {
     return has_gone_round(leaving.packet) ? PacketDrop::kHandedBack : PacketDrop::kNone;
   }
 
-  void deliver(const Leaving& leaving, Instant now) {
-    may_be_fragment(leaving.packet.bytes) ? deliver_with_care(leaving, now) : hand_over(leaving);
+  void deliver(const Leaving& leaving) {
+    if (table_.edge) table_.edge->deliveries().add(leaving.packet, may_enter_here(leaving));
+    shell_.deliver(leaving.packet.bytes);
   }
 
   // For a well-formed packet that entered at `ingress`, and does not fit where it must go next.
@@ -148,11 +149,6 @@ class CustomerEdge {
     return ((kDoubts[packet[12 - 4 * v6]] | kDoubts[packet[16 + 8 * v6]]) >> v6 & 1) != 0;
   }
 
-  void hand_over(const Leaving& leaving) {
-    if (table_.edge) table_.edge->deliveries().add(leaving.packet, may_enter_here(leaving));
-    shell_.deliver(leaving.packet.bytes);
-  }
-
   // A border admits most of the Internet, and to ask which part would cost more than it saves.
   bool may_enter_here(const Leaving& leaving) const {
     return leaving.owned.source || table_.prefixes->exits() != nullptr ||
@@ -178,7 +174,6 @@ class CustomerEdge {
   bool is_admitted_as_error(ByteView packet) const;
   PacketDrop judge(ByteView packet, RouterId egress) const;
   [[gnu::noinline]] void admit_with_care(MutableByteView packet, RouterId egress, const Send& originate);
-  [[gnu::noinline]] void deliver_with_care(const Leaving& leaving, Instant now);
   [[gnu::noinline]] void refuse(ByteView packet, PacketDrop reason);
   void tell_sender(ByteView packet, IcmpError error, std::size_t mtu, const Send& originate);
   void send_error(ByteView packet, IcmpError error, RouterId egress, std::size_t mtu, const Send& originate);

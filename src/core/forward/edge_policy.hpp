@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "core/forward/forwarding_table.hpp"
-#include "core/forward/fragment_gate.hpp"
 #include "core/forward/ip_packet.hpp"
 #include "core/forward/prefix_cover.hpp"
 #include "core/forward/recent_deliveries.hpp"
@@ -40,7 +39,6 @@ class EdgePolicy {
   // The packet's own destination if no address will do, since the way back accepts that one.
   IpAddress icmp_source_for(ByteView packet) const;
   RecentDeliveries& deliveries() const { return *deliveries_; }
-  FragmentGate& fragments() const { return fragments_; }
 
  private:
   SourceCheck source_check_;
@@ -48,7 +46,6 @@ class EdgePolicy {
   std::vector<IpAddress> icmp_sources_;
   mutable std::array<std::atomic<bool>, 2> is_icmp_source_refused_{};
   std::shared_ptr<RecentDeliveries> deliveries_;
-  mutable FragmentGate fragments_;
 };
 
 // Feasible paths (RFC 3704): any prefix or exit of the router's own will do, whoever has a longer one.

@@ -80,7 +80,8 @@ class Forwarder::Engine {
     if (now >= waiting_due_) review_waiting(now);
     Instant due = links_.advance();
     while (route_returned()) due = links_.advance();
-    return std::min({due, held_.empty() && waiting_.empty() ? kNever : now + kLookInterval, edge_.age(now)});
+    return std::min({due, held_.empty() && waiting_.empty() ? kNever : now + kLookInterval, edge_.age(now),
+                     fates_.age(now)});
   }
 
   [[gnu::flatten]] void receive(ByteView datagrams, std::size_t segment_size, std::uint8_t tos,
@@ -486,17 +487,16 @@ class Forwarder::Engine {
     counters_.packets[PacketTotal::kDelivered].add();
     counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0);
     const bool has_signal = (record.header.flags & (RecordHeader::kCongested | RecordHeader::kMetEct1)) != 0;
-    has_signal ? deliver_with_signal(record, leaving) : edge_.deliver(leaving, links_.now());
+    has_signal ? deliver_with_signal(record, leaving) : edge_.deliver(leaving);
   }
 
   // RFC 6040, figure 4.
   [[gnu::noinline]] void deliver_with_signal(const Record& record, CustomerEdge::Leaving leaving) {
-    if (!is_congested(record) && (tos_of(record.payload) & kEcnBits) != kEct0)
-      return edge_.deliver(leaving, links_.now());
+    if (!is_congested(record) && (tos_of(record.payload) & kEcnBits) != kEct0) return edge_.deliver(leaving);
     Bytes packet(record.payload.begin(), record.payload.end());
     set_ecn(packet, is_congested(record) ? kCongestionExperienced : kEct1);
     leaving.packet.bytes = packet;
-    edge_.deliver(leaving, links_.now());
+    edge_.deliver(leaving);
   }
 
   // Null if the record's way ends here. By value, so that the caller's can stay in registers.

@@ -3,38 +3,38 @@
 // rest.
 #pragma once
 
-#include <array>
+#include <absl/container/btree_map.h>
 
+#include "common/base/time.hpp"
 #include "core/forward/fragments.hpp"
 
 namespace plantain {
 
 class FragmentFates {
  public:
+  // A fate outlasts one generation and not two. The rest of its datagram is then judged anew.
+  static constexpr Duration kLongestGeneration = 1s;
+  static constexpr std::size_t kLargestGeneration = 1 << 15;
+
   // Known only for the piece that follows the last one noted, so a fate covers no more than one datagram's
   // bytes.
-  std::optional<bool> was_queued(const Fragment& piece) const {
-    const Fate& fate = fates_[piece.datagram % fates_.size()];
-    const bool follows = fate.datagram == piece.datagram && fate.next == piece.begin;
-    return follows ? std::optional(fate.was_queued) : std::nullopt;
-  }
-
-  void note(const Fragment& piece, bool was_queued) {
-    const bool goes_on = !piece.is_last && piece.end > piece.begin;
-    fates_[piece.datagram % fates_.size()] = {piece.datagram, goes_on ? piece.end : kNoPiece, was_queued};
-  }
+  std::optional<bool> was_queued(const Fragment& piece) const;
+  void note(const Fragment& piece, bool was_queued);
+  // Returns when to call again, if ever.
+  Instant age(Instant now);
 
  private:
-  static constexpr std::uint32_t kNoPiece = UINT32_MAX;
-
   struct Fate {
-    std::uint64_t datagram = 0;
-    std::uint32_t next = kNoPiece;
+    std::uint32_t next = 0;
     bool was_queued = false;
   };
+  using Generation = absl::btree_map<std::uint64_t, Fate>;  // By datagram.
 
-  // A datagram's pieces come close together, so few are under way at once.
-  std::array<Fate, 64> fates_;
+  void begin_generation();
+
+  Generation young_;
+  Generation old_;
+  Instant generation_ends_ = kNever;
 };
 
 }  // namespace plantain

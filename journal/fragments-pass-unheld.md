@@ -1,0 +1,21 @@
+# Fragments pass unheld
+
+## The problem
+
+The egress's [gate](fragments-share-a-fate.md) spared hosts the pieces of broken datagrams, but [spliced and lost sound ones](bug-egress-splices-datagrams.md).
+The aim is that an application never fares worse than behind a plain Linux router with the same losses.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Mend the gate: copy Linux's rule of distance, budget by destination, and keep it across reloads | Given up on paper. It cures four triggers of five. An egress cannot tell a piece whose siblings were lost from one whose siblings left by another router, so any gate loses datagrams that plain routers deliver |
+| Hold pieces briefly, then pass them anyway | Given up on paper. The host gets as many orphans, and they come later, nearer to the number's next turn |
+| No gate, and exact shared fates in full queues | Kept. A full queue is where Plantain itself makes orphans at a high rate |
+
+## Figures
+
+The case for which the gate was built, two VXLAN customers of whom one fills a link with TCP, holds without it: the other lost 45 of 250 full-size frames in one run, since it shares the full queue.
+The gate's own entry gives 29 of 250, on another day. With neither fates nor gate it lost all.
+
+**The wrong guess** of the first design was that later traffic always pushes an orphan out. Whole datagrams gave their room back, so it did not.
