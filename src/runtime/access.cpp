@@ -8,7 +8,7 @@
 namespace plantain {
 
 Access::Access(const DataPlaneSettings& settings, unsigned worker, IoCounters& counters)
-    : counters_(counters) {
+    : counters_(counters), counts_device_drops_(worker == 0) {
   if (settings.access) {
     port_.emplace(*settings.access,
                   GroupOptions{settings.socket_buffer_bytes, true, worker, settings.workers}, counters);
@@ -17,7 +17,7 @@ Access::Access(const DataPlaneSettings& settings, unsigned worker, IoCounters& c
     tun_.emplace(counters, settings.tun->device->write_pool(), worker);
     new_queues_ = &settings.tun->device->queues_for(worker);
     take_new_queue();
-    if (worker == 0) counted_device_ = settings.tun->device.get();
+    device_ = settings.tun->device.get();
     tun_prefixes_ = PrefixCover(settings.tun->prefixes);
   }
 }
@@ -32,13 +32,19 @@ void Access::take_new_queue() {
   for (TunQueue::Ends& queue : new_queues_->take_all()) tun_->replace(std::move(queue));
 }
 
-Access::Read Access::read(Way way, ReceiveBatch& batch, const Accept& accept) {
+Access::Read Access::read_tun(Instant now, const Accept& accept) {
+  if (tun_->descriptor() < 0) take_new_queue();
+  const TunQueue::Read read = tun_backlog_.must_discard(now)
+                                  ? tun_->discard()
+                                  : tun_->read([&](MutableByteView packets) { admit(packets, accept); });
+  read.has_more ? tun_backlog_.note_taken(read.frames, device_->queue_length() + TunQueue::kMostAhead, now)
+                : tun_backlog_.note_empty(now);
+  return {read.frames, read.has_more, tun_backlog_.longest_wait(now)};
+}
+
+Access::Read Access::read(Way way, ReceiveBatch& batch, Instant now, const Accept& accept) {
   last_read_ = way;
-  if (way == Way::kTun) {
-    if (tun_->descriptor() < 0) take_new_queue();
-    const TunQueue::Read read = tun_->read([&](MutableByteView packets) { admit(packets, accept); });
-    return {read.frames, read.has_more};
-  }
+  if (way == Way::kTun) return read_tun(now, accept);
   const Received received = port_->socket().receive(batch);
   for (const ReceivedMessage& message : received.messages) {
     for_each_segment(message.bytes, message.segment_size, std::cref(accept));
@@ -87,7 +93,7 @@ bool Access::leaves_by_tun(ByteView ip_packet) const {
 }
 
 std::uint64_t Access::drops() const {
-  return (port_ ? port_->socket().drops() : 0) + (counted_device_ != nullptr ? counted_device_->drops() : 0);
+  return (port_ ? port_->socket().drops() : 0) + (tun_ && counts_device_drops_ ? device_->drops() : 0);
 }
 
 void Access::flush(Instant now) {

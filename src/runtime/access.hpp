@@ -7,6 +7,7 @@
 
 #include "core/forward/prefix_cover.hpp"
 #include "runtime/access_port.hpp"
+#include "runtime/device_backlog.hpp"
 #include "runtime/tun_device.hpp"
 #include "runtime/tun_queue.hpp"
 #include "runtime/underlay.hpp"
@@ -22,7 +23,7 @@ class Access {
   struct Read {
     std::size_t messages = 0;
     bool has_more = false;  // Read again, without waiting for the descriptor.
-    Duration waited{};      // By the last of them. The device does not tell.
+    Duration waited{};      // By the last of them. In the device, at most.
   };
 
   // Those of one router must be made in order of `worker`. Throws with a message for the operator.
@@ -31,7 +32,9 @@ class Access {
   // Polls as readable while packets wait, or is -1. Ask before each wait, since it can change.
   int descriptor(Way way) const;
   // Reads one batch from a way that has polled as readable.
-  Read read(Way way, ReceiveBatch& batch, const Accept& accept);
+  Read read(Way way, ReceiveBatch& batch, Instant now, const Accept& accept);
+  // It had nothing to read at that time or later.
+  void note_tun_empty(Instant when) { tun_backlog_.note_empty(when); }
   bool has_read_tun_ahead() const { return tun_ && tun_->has_read_ahead(); }
   bool has_voice() const { return tun_ && tun_->has_voice(); }
   // The packet may wait for others until flush().
@@ -57,6 +60,7 @@ class Access {
 
  private:
   void take_new_queue();
+  Read read_tun(Instant now, const Accept& accept);
   bool is_refused(ByteView packet);
   void admit(MutableByteView packets, const Accept& accept);
   void deliver_by(Way way, ByteView ip_packet);
@@ -66,7 +70,9 @@ class Access {
   std::optional<AccessPort> port_;
   std::optional<TunQueue> tun_;
   Mailbox<TunQueue::Ends>* new_queues_ = nullptr;
-  const TunDevice* counted_device_ = nullptr;  // By the first worker alone.
+  const TunDevice* device_ = nullptr;
+  bool counts_device_drops_;
+  DeviceBacklog tun_backlog_{Instant::clock::now()};
   Way last_read_ = Way::kPort;
   PrefixCover tun_prefixes_;
 };

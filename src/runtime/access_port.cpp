@@ -16,6 +16,7 @@ const Endpoint& permitted_listen(const AccessSettings& settings) {
 
 GroupOptions dropping_stale(GroupOptions options, IoCounters& counters) {
   options.stale = &counters[IoEvent::kStale];
+  options.longest_wait = kLongestWaitToEnter;
   return options;
 }
 

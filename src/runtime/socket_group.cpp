@@ -119,6 +119,7 @@ bool can_steer() {
 SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options)
     : least_bytes_(options.buffer_bytes),
       asked_bytes_(options.buffer_bytes),
+      longest_wait_(options.longest_wait),
       stale_(options.stale),
       least_wait_(seeming_wait()) {
   UdpOptions each{
@@ -150,7 +151,7 @@ Received SocketGroup::receive(ReceiveBatch& batch) {
   received.waited = wait_of(received.messages.back());
   is_late_ = received.waited > kLateWait;
   received.follows_drops = follows_drops(received, now);
-  const Duration longest = is_short_ ? kShortWait : kLongestWait;
+  const Duration longest = is_short_ ? kShortWait : longest_wait_;
   while (!received.messages.empty() && wait_of(received.messages.front()) > longest) {
     received.messages = received.messages.subspan(1);
     stale_->add();

@@ -11,8 +11,10 @@ namespace plantain {
 
 // A worker whose messages wait longer than this is overloaded, or was stalled for longer than is usual.
 inline constexpr Duration kLateWait = 300ms;
-// By then its sender has given a datagram up, and a customer has sent a packet again.
+// By then its sender has given a datagram up.
 inline constexpr Duration kLongestWait = 1500ms;
+// For a customer's packet. It may be one that another router has delivered, and will soon forget (rule P3).
+inline constexpr Duration kLongestWaitToEnter = 900ms;
 
 // What decides which worker gets a datagram.
 enum class Steering : std::uint8_t { kByLane, kBySender };
@@ -33,6 +35,7 @@ struct GroupOptions {
   bool follows_pulse_socket = false;  // Which was bound to the port first, and gets the pulses.
   Inlet inlet = Inlet::kOrdinary;     // A worker's groups must be made in this order.
   unsigned inlets = 1;
+  Duration longest_wait = kLongestWait;  // After which a message is stale.
 };
 
 // Whether the kernel deals a port's datagrams among its sockets by a program, as emulators do not. Without
@@ -79,6 +82,7 @@ class SocketGroup {
   int asked_bytes_;
   bool is_late_ = false;
   bool is_short_ = false;
+  Duration longest_wait_;
   Counter* stale_;
   std::uint64_t drops_seen_ = 0;
   Duration last_look_{};  // These three are by the wall clock.

@@ -132,7 +132,16 @@ bool TunDevice::apply_mtu() const {
 
 bool TunDevice::is_set_up() const { return !kernel_interface(index_) || has_kernel_route_by(index_); }
 
+void TunDevice::look_at_queue_length() {
+  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{};
+  const bool is_seen = ::if_indextoname(index_, request.ifr_name) != nullptr &&
+                       ::ioctl(socket.get(), SIOCGIFTXQLEN, &request) == 0;
+  queue_length_ = is_seen ? std::max(request.ifr_qlen, kStockQueueLength) : kLongestQueue;
+}
+
 void TunDevice::count_drops() {
+  look_at_queue_length();
   const std::optional<KernelInterface> found = kernel_interface(index_);
   if (found && found->is_tun && found->dropped_sends > dropped_sends_)
     drops_ += found->dropped_sends - std::exchange(dropped_sends_, found->dropped_sends);

@@ -33,10 +33,12 @@ class TunDevice {
   // Whether the host has given it an address or a route. True where that cannot be seen: in another
   // namespace.
   bool is_set_up() const;
-  // Brings drops() up to date, unless the device is in another namespace.
+  // Brings drops() and queue_length() up to date, unless the device is in another namespace.
   void count_drops();
   // Packets that its queues had no room for. Any thread may ask.
   std::uint64_t drops() const { return drops_; }
+  // The most frames that each queue can hold. Any thread may ask.
+  std::size_t queue_length() const { return queue_length_; }
 
   // For the worker of that number.
   Mailbox<TunQueue::Ends>& queues_for(unsigned worker) { return handed_over_.at(worker); }
@@ -44,13 +46,18 @@ class TunDevice {
   WritePool* write_pool() { return write_pool_ ? &*write_pool_ : nullptr; }
 
  private:
+  // Taken for the length where that cannot be seen, and more than anybody would set.
+  static constexpr std::size_t kLongestQueue = 1 << 17;
+
   bool apply_mtu() const;
+  void look_at_queue_length();
 
   std::string name_;
   std::atomic<int> index_ = 0;
   std::atomic<int> mtu_ = kCustomerMtu;
   std::uint64_t dropped_sends_ = 0;  // The kernel's count, as last seen.
   std::atomic<std::uint64_t> drops_ = 0;
+  std::atomic<std::size_t> queue_length_ = kLongestQueue;
   std::deque<Mailbox<TunQueue::Ends>> handed_over_;
   std::optional<WritePool> write_pool_;
   FileDescriptor first_queue_;

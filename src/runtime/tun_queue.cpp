@@ -12,6 +12,15 @@ namespace {
 
 bool is_expedited(ByteView packet) { return class_of(tos_of(packet)) == TrafficClass::kExpedited; }
 
+// By the start of a frame.
+std::size_t packets_in(const OffloadHeader& header, ByteView start) {
+  if (header.segment_payload == 0 || start.size() < kIpv4HeaderSize) return 1;
+  const std::size_t transport = std::max<std::size_t>(header.checksum_start, ip_header_size(start));
+  const std::size_t headers =
+      size_of_headers(start, transport, header.segmentation != OffloadHeader::Segmentation::kUdp);
+  return (std::max(claimed_ip_size(start), headers + 1) - headers - 1) / header.segment_payload + 1;
+}
+
 }  // namespace
 
 TunQueue::TunQueue(IoCounters& counters, WritePool* pool, unsigned worker)
@@ -23,15 +32,16 @@ TunQueue::TunQueue(IoCounters& counters, WritePool* pool, unsigned worker)
 }
 
 // The header lands on the end of the packet before, which is then put back.
-std::optional<MutableByteView> TunQueue::read_frame(std::uint8_t* to, OffloadHeader& header) {
+std::optional<MutableByteView> TunQueue::read_frame(std::uint8_t* to, OffloadHeader& header,
+                                                    std::size_t most) {
   std::uint8_t* const start = to - sizeof header;
   const auto covered = load<std::array<std::uint8_t, sizeof header>>(start);
-  const ssize_t size = ::read(descriptor(), start, kReadSize);
+  const ssize_t size = ::read(descriptor(), start, most);
   if (size < 0 && errno == EBADFD) ends_ = {};
   header = load<OffloadHeader>(start);
   store(start, covered);
   if (size < static_cast<ssize_t>(sizeof header)) return std::nullopt;
-  const MutableByteView packet(to, std::min<std::size_t>(size, kReadSize) - sizeof header);
+  const MutableByteView packet(to, std::min<std::size_t>(size, most) - sizeof header);
   has_new_voice_ |= is_expedited(packet);
   return packet;
 }
@@ -91,6 +101,21 @@ TunQueue::Read TunQueue::read(const Accept& accept) {
     if (!is_ordinary) return read_ahead(accept), read;
   }
   if (gathered > 0) accept({start, gathered});
+  return read;
+}
+
+TunQueue::Read TunQueue::discard() {
+  constexpr std::size_t kHeadersSize = 256;  // The device drops the rest of a frame.
+  for (const FrameAhead& frame : ahead_)
+    counters_[IoEvent::kStale].add(packets_in(frame.header, frame.packet));
+  Read read{ahead_.size()};
+  ahead_.clear();
+  for (; read.frames < kMostAhead; ++read.frames) {
+    OffloadHeader header;
+    const auto start = read_frame(read_buffer_.data() + sizeof header, header, kHeadersSize);
+    if (!start) return {read.frames, false};
+    counters_[IoEvent::kStale].add(packets_in(header, *start));
+  }
   return read;
 }
 

@@ -26,6 +26,8 @@ class TunQueue {
   // It is busy while it delivers this many packets in this time: a quarter of what single writes can carry.
   static constexpr std::size_t kBusyPackets = 500;
   static constexpr Duration kBusyTime = 10ms;
+  // Frames that it may have read ahead: a few milliseconds of a busy worker's.
+  static constexpr std::size_t kMostAhead = 128;
 
   // It has no descriptor until replace(). `pool` is shared with the other workers, if there are any.
   explicit TunQueue(IoCounters& counters, WritePool* pool = nullptr, unsigned worker = 0);
@@ -41,6 +43,8 @@ class TunQueue {
   };
   // Up to a batch of ordinary packets, and one long one.
   Read read(const Accept& accept);
+  // Drops a batch of frames, and counts their packets as stale. It is far quicker than read().
+  Read discard();
   // Then read() has more, whatever the descriptor says.
   bool has_read_ahead() const { return !ahead_.empty(); }
   // Expedited packets have lately passed, in either direction.
@@ -58,8 +62,6 @@ class TunQueue {
   static constexpr std::size_t kReadSize = sizeof(OffloadHeader) + kMaxOffloadedPacket;
   static constexpr std::size_t kMostGathered = 16 << 10;
 
-  // A few milliseconds of a busy worker's frames.
-  static constexpr std::size_t kMostAhead = 128;
   static constexpr Duration kVoiceLasts = 100ms;  // Several of a call's packets.
 
   struct FrameAhead {
@@ -68,7 +70,8 @@ class TunQueue {
     MutableByteView packet;
   };
 
-  std::optional<MutableByteView> read_frame(std::uint8_t* to, OffloadHeader& header);
+  std::optional<MutableByteView> read_frame(std::uint8_t* to, OffloadHeader& header,
+                                            std::size_t most = kReadSize);
   void finish(const OffloadHeader& header, MutableByteView packet, const Accept& accept);
   void read_ahead(const Accept& accept);
   void take_frame_ahead(const Accept& accept);

@@ -4,7 +4,6 @@
 #include <sys/prctl.h>
 
 #include "common/base/thread_priority.hpp"
-#include "core/forward/ip_packet.hpp"
 #include "core/link/link_constants.hpp"
 #include "core/wire/datagram.hpp"
 #include "runtime/catch_up.hpp"
@@ -29,6 +28,7 @@ constexpr std::size_t kMessageOverhead = 512;
 constexpr std::size_t kBacklog = 1 << 20;
 // A paced link cannot make up for a long pause.
 constexpr Duration kPacingMemory = 1s;
+constexpr Duration kLongestSleep = kReviewInterval * 3 / 2;
 constexpr int kWorkerNice = 5;
 
 bool all_allow_for_lateness(const PortTable& ports) {
@@ -56,7 +56,8 @@ Worker::Worker(const DataPlaneSettings& settings, unsigned index, const RewireWo
           *this),
       batch_(settings.udp_gro ? kCoalescedBatch : kPlainBatch, kLongestMessage, Senders::kIgnored),
       mail_(mail),
-      tasks_(mail.tasks[index]) {
+      tasks_(mail.tasks[index]),
+      told_read_until_(mail.read_until[index]) {
   thread_ = std::thread([this, index] {
     if (index > 0) Authenticator::use_library_copy(index);
     run();
@@ -97,8 +98,7 @@ void Worker::run() {
   IdlePolicy idle(settings_.batching, settings_.workers);
   HeapTrimmer heap;
   Instant wake = kNever;
-  Instant last_began{};
-  Duration sleep = Duration::max();  // As meant, since then.
+  Instant now = Instant::clock::now();
   bool is_short_of_cpu = false;
   Sources ready{};
   while (!stopping_) {
@@ -107,11 +107,9 @@ void Worker::run() {
     oldest_read_ = kNever;
     round_had_data_ = false;
     const Instant began = Instant::clock::now();
-    // Whatever `ready` says, since the pause may have come after the poll.
-    if (began - last_began - kLongestWait > sleep && access_.descriptor(Access::Way::kTun) >= 0)
-      ready[kTun] = drop_what_waits_in_tun();
-    last_began = began;
     ready[kTun] |= access_.has_read_tun_ahead();
+    // A stall may have come after the poll.
+    note_empty_inputs(ready, began - now > kLongestSleep ? now : began);
     if (!ready[kTun]) standing_[kTun].note_unstamped_read(false, began);  // Or rest would seem a stall.
     gate_.begin_round(is_short_of_cpu, packets_handled());
     const Instant last_read = began + kLongestReading + pacer.extra_reading();
@@ -120,9 +118,10 @@ void Worker::run() {
     catch_up_forwarder(read_until);
     const bool is_behind = round_bytes_ >= kBacklog || !is_in_time;
     if (is_behind) look_for_overflow();
+    told_read_until_.store(std::ranges::min(read_until_), std::memory_order_relaxed);
     const Instant next_look = forwarder_.advance();
     access_.flush(read_until);
-    const Instant now = Instant::clock::now();
+    now = Instant::clock::now();
     catch_up.note_packets(now, pacer.foreseen_lateness() > 0ns, forwarder_.counters().passed_on.value(),
                           packets_handled());
     catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
@@ -136,9 +135,9 @@ void Worker::run() {
     access_.end_round(round, gate_.is_rationing(now));
     const Instant next_send = wiring_.underlay->end_round(round);
     wake = goes_on ? now : std::min(next_look, next_send);
-    // The device stamps no packet, so only a missed round can show that its packets are old.
-    if (settings_.tun) wake = std::min(wake, now + kReviewInterval);
-    sleep = std::max(wake - now, Duration{});
+    // Only a missed round shows that the device's packets are old, or tells other workers that this one's
+    // are.
+    if (settings_.tun || settings_.workers > 1) wake = std::min(wake, now + kReviewInterval);
     is_short_of_cpu = pacer.is_starved() || std::ranges::any_of(backlogs_, &BacklogWatch::is_behind);
     const Duration late = is_short_of_cpu ? std::max(now - std::min(oldest_read_, began), pause) : 0ns;
     if (lateness_.note_round(now, std::max(late, pacer.foreseen_lateness()), std::max(wake, now + pause)))
@@ -210,14 +209,16 @@ Instant Worker::serve(Sources& ready, Instant began) {
 
 // The table is taken after the read, so it is at least as new as any session that the datagrams name.
 bool Worker::read_links(Inlet inlet) {
+  const Source source = inlet == Inlet::kOrdinary ? kLinks : kExpedited;
   BacklogWatch& backlog = backlogs_[raw(inlet)];
   const Received received = wiring_.underlay->receive(inlet, batch_);
   const Instant now = Instant::clock::now();
   catch_up_forwarder(now);
+  read_until_[source] = received.has_more ? now - received.waited : now;
   if (received.follows_drops) forwarder_.note_socket_drop();
   if (received.waited > kLateWait) forwarder_.note_overflow();
   if (backlog.note_read(received.waited, received.has_more, now)) forwarder_.note_behind();
-  StandingWait& standing = standing_[inlet == Inlet::kOrdinary ? kLinks : kExpedited];
+  StandingWait& standing = standing_[source];
   standing.note_read(received.waited, received.has_more, now);
   forwarder_.set_standing_wait(standing.excess());
   for (const ReceivedMessage& message : received.messages) {
@@ -239,14 +240,16 @@ bool Worker::read_links(Inlet inlet) {
 
 bool Worker::read_access(Access::Way way, Instant now) {
   catch_up_forwarder(now);
-  StandingWait& standing = standing_[way == Access::Way::kTun ? kTun : kAccessPort];
+  const Source source = way == Access::Way::kTun ? kTun : kAccessPort;
+  StandingWait& standing = standing_[source];
   forwarder_.set_standing_wait(standing.excess());
   const std::uint64_t shed = forwarder_.packets_shed();
-  const Access::Read read = access_.read(way, batch_, [this](MutableByteView packets) {
+  const Access::Read read = access_.read(way, batch_, now, [this](MutableByteView packets) {
     round_bytes_ += packets.size();
     forwarder_.inject(packets);
   });
   round_bytes_ += read.messages * kMessageOverhead;
+  read_until_[source] = read.has_more ? now - read.waited : now;
   round_had_data_ |= read.messages > 0;
   gate_.note_read(forwarder_.packets_shed() - shed, now);
   if (way == Access::Way::kPort) {
@@ -264,16 +267,17 @@ std::uint64_t Worker::packets_handled() const {
          counters.packets(PacketTotal::kAdmitted);
 }
 
-// After a long pause. The device stamps no packet, so the few that came at its end go too. Returns whether
-// more wait.
-bool Worker::drop_what_waits_in_tun() {
-  const auto drop = [this](MutableByteView packets) {
-    for_each_ip_packet(packets, [this](ByteView /*packet*/) { counters_[IoEvent::kStale].add(); });
-  };
-  for (const Instant end = Instant::clock::now() + kLateWait; Instant::clock::now() < end;) {
-    if (!access_.read(Access::Way::kTun, batch_, drop).has_more) return false;
+void Worker::note_empty_inputs(const Sources& ready, Instant when) {
+  for (std::size_t source = 0; source < read_until_.size(); ++source) {
+    if (!ready[source]) read_until_[source] = when;
   }
-  return true;
+  if (!ready[kTun]) access_.note_tun_empty(when);
+}
+
+Instant Worker::all_read_until() const {
+  Instant earliest = kNever;
+  for (const std::atomic<Instant>& each : mail_.read_until) earliest = std::min(earliest, each.load());
+  return earliest;
 }
 
 void Worker::look_for_overflow() {

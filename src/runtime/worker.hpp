@@ -21,9 +21,11 @@ namespace plantain {
 struct WorkerMail {
   using Task = std::function<void(Forwarder&)>;
 
-  explicit WorkerMail(unsigned workers) : tasks(workers) {}
+  explicit WorkerMail(unsigned workers) : tasks(workers), read_until(workers) {}
 
   std::vector<Mailbox<Task>> tasks;  // By worker.
+  // By worker: it has read all that came before this. Each looks at its inputs every kReviewInterval.
+  std::vector<std::atomic<Instant>> read_until;
   Mailbox<ProbeAnswer> answers;
   Mailbox<LinkVerdict> verdicts;
 };
@@ -57,7 +59,7 @@ class Worker final : ForwarderShell {
   bool read_links(Inlet inlet);
   bool read_access(Access::Way way, Instant now);
   std::uint64_t packets_handled() const;
-  bool drop_what_waits_in_tun();
+  void note_empty_inputs(const Sources& ready, Instant when);
   void look_for_overflow();
   void catch_up_forwarder(Instant now);
 
@@ -72,6 +74,7 @@ class Worker final : ForwarderShell {
   void deliver(ByteView ip_packet) override { access_.deliver(ip_packet); }
   bool is_routed_by_host(ByteView ip_packet) const override { return access_.leaves_by_tun(ip_packet); }
   void answer(ByteView ip_packet) override { access_.answer(ip_packet); }
+  Instant all_read_until() const override;
   void probe_answered(const ProbeAnswer& answer) override { mail_.answers.put(answer); }
 
   const DataPlaneSettings& settings_;
@@ -84,6 +87,7 @@ class Worker final : ForwarderShell {
   std::array<BacklogWatch, kInlets> backlogs_;
   IntakeGate gate_;
   std::array<StandingWait, kSources> standing_;
+  std::array<Instant, kTun + 1> read_until_{};  // By source of packets.
   WorkerLateness lateness_;
   Instant oldest_read_ = kNever;  // When the first of this round's datagrams arrived.
   bool may_be_late_ = false;
@@ -95,6 +99,7 @@ class Worker final : ForwarderShell {
   LatestBox<std::shared_ptr<const ForwardingTable>> tables_;
   WorkerMail& mail_;
   Mailbox<WorkerMail::Task>& tasks_;
+  std::atomic<Instant>& told_read_until_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

@@ -283,6 +283,17 @@ TEST(RecentDeliveries, AThirdTtlIsKeptForItsSecondAndKeepsNoOtherForLong) {
   EXPECT_FALSE(repeated.is_handed_back(with_ttl(packet, 64)));
 }
 
+TEST(RecentDeliveries, APacketIsKnownForAsMuchLongerAsTheRoutersInputsLag) {
+  for (const auto& [lag, known_for] : {std::pair(0ms, 1000ms), {650ms, 1700ms}, {60'000ms, 2500ms}}) {
+    RecentDeliveries deliveries(1);
+    deliveries.add(packet_from(1, 2), true);
+    for (Duration time = RecentDeliveries::kTick; time < 4s; time += RecentDeliveries::kTick) {
+      deliveries.age(Instant{time}, lag);
+      EXPECT_EQ(deliveries.is_handed_back(packet_from(1, 2)), time <= known_for) << time / 1ms;
+    }
+  }
+}
+
 TEST(RecentDeliveries, KnowsADatagramWholeAndInFragments) {
   for (const std::uint8_t protocol : {IPPROTO_UDP, IPPROTO_TCP, IPPROTO_GRE}) {
     const Bytes whole = ip_packet({address("10.1.0.1"), address("10.3.0.1"), protocol, 1000, 80}, 4000);

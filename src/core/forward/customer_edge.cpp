@@ -99,7 +99,8 @@ Instant CustomerEdge::age(Instant now) {
   if (now >= refill_at_) allowance_.refill();
   refill_at_ = allowance_.is_full() ? kNever : std::min(refill_at_, now + kIcmpRefill);
   if (!table_.edge || table_.edge->deliveries().empty()) return refill_at_;
-  table_.edge->deliveries().age(now);
+  RecentDeliveries& deliveries = table_.edge->deliveries();
+  if (deliveries.is_due_to_age(now)) deliveries.age(now, now - std::min(shell_.all_read_until(), now));
   return std::min(refill_at_, now + RecentDeliveries::kTick);
 }
 

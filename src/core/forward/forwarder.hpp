@@ -63,6 +63,8 @@ class ForwarderShell : public LinkShell {
   virtual bool is_routed_by_host(ByteView /*ip_packet*/) const { return false; }
   // An error about a packet that is being injected, which goes back the way that it came.
   virtual void answer(ByteView ip_packet) { deliver(ip_packet); }
+  // Every packet that reached the router before this has been read, by whichever of its forwarders.
+  virtual Instant all_read_until() const { return kNever; }
   virtual void probe_answered(const ProbeAnswer& /*answer*/) {}
 };
 

@@ -30,11 +30,16 @@ inline std::size_t by_version(ByteView packet, std::size_t if_v4, std::size_t ot
   return otherwise ^ ((otherwise ^ if_v4) & -std::size_t{is_ipv4(packet)});
 }
 
+// Needs only the first kIpv4HeaderSize bytes.
+inline std::size_t claimed_ip_size(ByteView start) {
+  return by_version(start, load_be16(&start[2]), kIpv6HeaderSize + load_be16(&start[4]));
+}
+
 // The length of the IP packet at the front of `bytes`, by its own header; 0 if there is no whole one.
 inline std::size_t ip_packet_size(ByteView bytes) {
   if (bytes.size() < kIpv4HeaderSize) return 0;
   const unsigned version = bytes[0] >> 4;
-  const std::size_t size = by_version(bytes, load_be16(&bytes[2]), kIpv6HeaderSize + load_be16(&bytes[4]));
+  const std::size_t size = claimed_ip_size(bytes);
   return (version | 2) == 6 && size >= kIpv4HeaderSize && size <= bytes.size() ? size : 0;
 }
 

@@ -98,14 +98,15 @@ PrintedPacket RecentDeliveries::print(ByteView packet) const { return {packet, p
 // cache line from the others for nothing. False if `latest` is 0.
 bool RecentDeliveries::renew(Tick& latest) const {
   for (std::uint16_t seen = latest; seen != 0;) {
-    const std::uint16_t now = tick_;
+    const std::uint16_t now = present_tick();
     if (seen == now || latest.compare_exchange_weak(seen, now)) return true;
   }
   return false;
 }
 
 void RecentDeliveries::note_now_in(Tick& latest) const {
-  for (std::uint16_t never = 0; !renew(latest); never = 0) latest.compare_exchange_strong(never, tick_);
+  for (std::uint16_t never = 0; !renew(latest); never = 0)
+    latest.compare_exchange_strong(never, present_tick());
 }
 
 [[gnu::noinline]] void RecentDeliveries::take_into_use(unsigned table) {
@@ -125,7 +126,7 @@ void RecentDeliveries::note_now_in(Tick& latest) const {
 // third, or one alone could fill its buckets in every table.
 bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, std::uint8_t ttl) {
   for (;;) {
-    const std::uint16_t now = tick_;
+    const Clock now = clock_;
     if (!renew(tables_[table].newest)) take_into_use(table);
     Place place;
     unsigned entries = 0;
@@ -133,7 +134,7 @@ bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, std::uint8_t 
       if (entries++ == 0 || ttl_in(own.seen) < ttl_in(place.seen)) place = own;
     });
     if (entries == 1 && ttl_in(place.seen) > ttl) place = {};
-    const Entry entry = entry_of(print, std::max(ttl, ttl_in(place.seen)), now);
+    const Entry entry = entry_of(print, std::max(ttl, ttl_in(place.seen)), now.tick);
     const bool is_new = place.slot == nullptr;
     for (unsigned step = 0; place.slot == nullptr; ++step) {
       if (step == longest_chain(table)) return false;
@@ -230,16 +231,19 @@ void RecentDeliveries::tidy(unsigned table) {
   Table& chosen = tables_[table];
   std::uint16_t newest = chosen.newest;
   if (newest == 0) return;
-  erase_old(table, tick_ / 2 % kSweepTicks, kSweepTicks);
+  erase_old(table, present_tick() / 2 % kSweepTicks, kSweepTicks);
   if (is_recent(newest)) return;
   const std::scoped_lock lock(chosen.mutex);
   if (chosen.newest.compare_exchange_strong(newest, 0) && !chosen.memory->give_back()) erase_old(table, 0, 1);
 }
 
-void RecentDeliveries::age(Instant now) {
+void RecentDeliveries::age(Instant now, Duration lag) {
   Instant due = next_tick_;
   if (now < due || !next_tick_.compare_exchange_strong(due, now + kTick)) return;
-  tick_ += 2;
+  const Clock clock = clock_;
+  const unsigned wanted = kTicksKept + (std::clamp(lag, Duration{}, kLongestLag) + kTick - 1ns) / kTick;
+  // No faster than time passes, so that what has been forgotten stays so.
+  clock_ = {std::uint16_t(clock.tick + 2), std::uint16_t(std::min(wanted, clock.ticks_kept + 1U))};
   for (unsigned table = 0; table < tables_made_; ++table) tidy(table);
   // A table that has just taken over does not yet hold a whole second's packets.
   if (unsigned table = filling_; ++ticks_filling_ > kTicksKept || empty())

@@ -27,6 +27,8 @@ class RecentDeliveries {
  public:
   static constexpr Duration kTick = 100ms;
   static constexpr std::uint32_t kTicksKept = 10;
+  // The router's inputs drop what has waited longer.
+  static constexpr Duration kLongestLag = 1500ms;
 
   // `seed` keeps strangers from choosing packets that collide.
   explicit RecentDeliveries(std::uint64_t seed) : seed_(seed) {}
@@ -49,12 +51,18 @@ class RecentDeliveries {
   bool is_handed_back(ByteView packet) { return may_any_enter_here() && is_handed_back(print(packet)); }
   // For one that is about to be delivered: by how much its TTL is lower than when it last was, if at all.
   unsigned fall_in_ttl(const PrintedPacket& packet);
-  // A stall counts as one tick, so what came back during it is still known afterwards.
-  void age(Instant now);
+  // A stall counts as one tick, so what came back during it is still known afterwards. What came back up to
+  // `lag` ago may yet be unread, so all is kept that much longer.
+  void age(Instant now, Duration lag = {});
+  bool is_due_to_age(Instant now) const { return now >= next_tick_.load(); }
 
  private:
   struct Bucket;
   using Tick = std::atomic<std::uint16_t>;  // Odd, or 0 for never.
+  struct alignas(std::uint32_t) Clock {
+    std::uint16_t tick;
+    std::uint16_t ticks_kept;
+  };
   struct Table {
     Bucket* buckets = nullptr;
     std::size_t mask = 0;
@@ -65,10 +73,11 @@ class RecentDeliveries {
   static constexpr unsigned kTables = 14;  // The last has room for a billion, which no router delivers.
 
   // The rotation makes "never" seem very old.
-  static bool is_recent(std::uint16_t tick, std::uint16_t now) {
-    return std::rotr<std::uint16_t>(now - tick, 1) <= kTicksKept;
+  static bool is_recent(std::uint16_t tick, Clock clock) {
+    return std::rotr<std::uint16_t>(clock.tick - tick, 1) <= clock.ticks_kept;
   }
-  bool is_recent(std::uint16_t tick) const { return is_recent(tick, tick_); }
+  bool is_recent(std::uint16_t tick) const { return is_recent(tick, clock_); }
+  std::uint16_t present_tick() const { return clock_.load().tick; }
   Bucket& bucket(unsigned table, std::uint64_t index) const;
   template <typename Visit>
   void for_each_table_in_use(Visit visit) const;
@@ -93,7 +102,7 @@ class RecentDeliveries {
   std::atomic<unsigned> tables_made_ = 0;  // None from here on is in use.
   std::atomic<unsigned> filling_ = 0;
   std::atomic<unsigned> ticks_filling_ = 0;
-  Tick tick_ = 1;
+  std::atomic<Clock> clock_{{1, kTicksKept}};
   Tick newest_ = 0;
   Tick newest_admissible_ = 0;
   std::atomic<Instant> next_tick_{};

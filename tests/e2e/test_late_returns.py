@@ -1,0 +1,75 @@
+"""A packet that is handed back at once is not delivered again, however long it waits to be read."""
+import signal
+import sys
+import time
+
+import pytest
+
+from circuits import Circuit, paused, start_edge
+from customers import Customer, ip_packet
+from raw_packets import UDP, Ends
+from routers import wait_for
+from test_tun_device import two_hosts
+
+# Each frame stands for 64 packets, which the router must refuse one by one.
+FILL_THE_DEVICE = """
+import signal, socket
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+print(flush=True)
+signal.sigwait([signal.SIGUSR1])
+client = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+client.setsockopt(socket.IPPROTO_UDP, 103, 8)  # UDP_SEGMENT
+for _ in range(30_000):
+    client.sendto(bytes(512), ("10.77.0.9", 9))
+"""
+
+
+def test_a_packet_that_waits_out_another_routers_pause_is_not_delivered_again(network):
+    a, b, border = network.build("ab ac bc")
+    border.config["prefixes"].append("0.0.0.0/0")
+    network.start()
+    sender, receiver, upstream = Customer(a), Customer(b), Customer(border)
+    sender.send(receiver.address, b"once")
+    receiver.wait_for(b"once")
+    with paused(border):
+        upstream.send_raw(ip_packet(sender.address, receiver.address, b"once", ttl=62))
+        time.sleep(1.35)
+
+    def is_followed():
+        upstream.send(receiver.address, b"last", source=sender.address)
+        return b"last" in receiver.received
+
+    wait_for(is_followed, "a later packet")
+    assert receiver.received.count(b"once") == 1
+
+
+@pytest.mark.root
+def test_a_packet_that_waits_behind_a_flood_is_not_delivered_again(network):
+    hosts, (a, border) = two_hosts(network)
+    border.config["access"]["extra_sources"] = ["10.1.0.0/16"]
+    for host, router in zip(hosts, (a, border)):
+        start_edge(host, router)
+    near, far = Circuit(network, hosts[0], 1), Circuit(network, hosts[1], 2)
+    hosts[1].sh("ip link set pl0 txqueuelen 32000; ip route add default dev pl0 table 7;"
+                "ip rule add iif circuit lookup 7")
+    network.converge()
+    ends = Ends("10.1.0.2", "10.2.9.9")
+    near.send([ends.packet(UDP, ends.udp(1, b"once"))])
+    delivered = far.receive(1)
+    flood = hosts[1].serve(sys.executable, "-c", FILL_THE_DEVICE)
+    with paused(border):
+        flood.send_signal(signal.SIGUSR1)
+        assert flood.wait() == 0
+        far.send(delivered)
+    for _ in range(14):  # It goes on working, but too slowly, as when it is short of CPU.
+        time.sleep(0.001)
+        with paused(border):
+            time.sleep(0.1)
+
+    def is_followed():
+        far.send([ends.packet(UDP, ends.udp(1, b"last"))])
+        delivered.extend(far.receive())
+        return delivered[-1].endswith(b"last")
+
+    wait_for(is_followed, "a later packet")
+    assert sum(packet.endswith(b"once") for packet in delivered) == 1

@@ -1,0 +1,80 @@
+#include "runtime/device_backlog.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+
+#include "runtime/socket_group.hpp"
+
+namespace plantain {
+namespace {
+
+// A queue that knows when each frame came, and a worker that does not.
+struct Device {
+  void pass(Duration time) {
+    for (now += time; next_arrival <= now; next_arrival += between_arrivals) {
+      if (arrivals.size() < capacity) arrivals.push_back(next_arrival);
+    }
+  }
+
+  void work_for(Duration time, Duration each_frame) {
+    for (const Instant end = now + time; now < end;) {
+      const bool discards = backlog.must_discard(now);
+      if (arrivals.empty()) {
+        backlog.note_empty(now);
+      } else {
+        if (!discards) longest_wait = std::max(longest_wait, now - arrivals.front());
+        ++(discards ? discarded : admitted);
+        arrivals.pop_front();
+        backlog.note_taken(1, capacity, now);
+      }
+      pass(discards ? 2us : each_frame);
+    }
+  }
+
+  std::size_t capacity = 0;
+  Duration between_arrivals{};
+  Instant now{1h};
+  Instant next_arrival = now;
+  std::deque<Instant> arrivals;
+  DeviceBacklog backlog{now};
+  Duration longest_wait{};
+  std::size_t admitted = 0;
+  std::size_t discarded = 0;
+};
+
+TEST(DeviceBacklog, NothingOldIsAdmittedWhateverTheQueueTheLoadAndTheStalls) {
+  std::mt19937 random(1);
+  for (int run = 0; run < 40; ++run) {
+    Device device{.capacity = 500 + random() % 30'000, .between_arrivals = 20us + 1us * (random() % 200)};
+    for (int spell = 0; spell < 4; ++spell) {
+      device.work_for(1ms * (random() % 2000), 20us + 1us * (random() % 400));
+      device.pass(1ms * (random() % 1500));
+    }
+    EXPECT_LE(device.longest_wait, kLongestWaitToEnter) << run;
+    EXPECT_GT(device.admitted, 0U) << run;
+  }
+}
+
+TEST(DeviceBacklog, AFullQueueThatTurnsOverQuicklyIsNotDiscarded) {
+  Device device{.capacity = 2000, .between_arrivals = 20us};
+  device.work_for(5s, 50us);
+  EXPECT_EQ(device.discarded, 0U);
+}
+
+TEST(DeviceBacklog, AWorkerThatCatchesUpAfterAShortStallLosesNothing) {
+  Device device{.capacity = 30'000, .between_arrivals = 100us};
+  device.pass(700ms);
+  device.work_for(1s, 10us);
+  EXPECT_EQ(device.discarded, 0U);
+}
+
+TEST(DeviceBacklog, AFloodThatOutrunsDiscardingStillLeavesMostTimeForForwarding) {
+  Device device{.capacity = 30'000, .between_arrivals = 1us};
+  device.work_for(3s, 100us);
+  EXPECT_GT(device.admitted, 24'000U);
+}
+
+}  // namespace
+}  // namespace plantain
