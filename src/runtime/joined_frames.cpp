@@ -59,17 +59,29 @@ bool is_joinable_udp(ByteView datagram) {
          load_be16(&datagram[udp::kLength]) == datagram.size();
 }
 
+// A sum of zero can be written in two ways, and whatever cuts the frame may choose the other.
+bool has_plain_checksum(ByteView tcp_header) {
+  const auto checksum = load<std::uint16_t>(&tcp_header[tcp::kChecksum]);
+  return checksum != 0 && checksum != 0xffff;
+}
+
+bool may_begin_tcp_frame(ByteView header, std::size_t payload) {
+  constexpr std::size_t kLeastPayload = 8;  // Linux cuts no smaller segments: TCP_MIN_GSO_SIZE.
+  return header[tcp::kFlags] == tcp::kAck && payload >= kLeastPayload && has_plain_checksum(header);
+}
+
 }  // namespace
 
 bool JoinedFrames::continues(const Frame& frame, ByteView packet) {
-  if (!frame.is_open || packet.size() <= frame.header_size) return false;
-  const std::size_t payload = packet.size() - frame.header_size;
-  if (payload > frame.segment_payload || frame.size + payload > kMaxOffloadedPacket ||
+  // Linux drops a whole frame whose longest piece is over the MTU, so a shorter one would be lost with it.
+  if (!frame.is_open || packet.size() != frame.header_size + frame.segment_payload) return false;
+  if (frame.size + frame.segment_payload > kMaxOffloadedPacket ||
       !is_later_ip_header(frame.first, packet, frame.segments))
     return false;
   const ByteView header = packet.first(frame.header_size).subspan(frame.transport_start);
   return frame.is_tcp ? is_later_tcp_header(frame.first + frame.transport_start, header,
-                                            frame.size - frame.header_size)
+                                            frame.size - frame.header_size) &&
+                            has_plain_checksum(header)
                       : is_joinable_udp(packet.subspan(frame.transport_start));
 }
 
@@ -89,7 +101,7 @@ bool JoinedFrames::join(std::size_t index, ByteView packet) {
   frame.size += payload;
   const bool is_pushed = frame.is_tcp && (packet[frame.transport_start + tcp::kFlags] & tcp::kPush) != 0;
   if (is_pushed) frame.first[frame.transport_start + tcp::kFlags] |= tcp::kPush;
-  frame.is_open = ++frame.segments < kMostSegments && payload == frame.segment_payload && !is_pushed;
+  frame.is_open = ++frame.segments < kMostSegments && !is_pushed;
   latest_ = index;
   return true;
 }
@@ -107,9 +119,9 @@ void JoinedFrames::begin_frame(ByteView packet, std::size_t transport_start, boo
   frame.header_size = size_of_headers(packet, transport_start, frame.is_tcp);
   frame.segment_payload = frame.size - frame.header_size;
   const ByteView header = packet.subspan(transport_start);
-  const bool may_grow =
-      frame.header_size > 0 && frame.segment_payload > 0 &&
-      (frame.is_tcp ? header[tcp::kFlags] == tcp::kAck : may_join_udp && is_joinable_udp(header));
+  const bool may_grow = frame.header_size > 0 && frame.segment_payload > 0 &&
+                        (frame.is_tcp ? may_begin_tcp_frame(header, frame.segment_payload)
+                                      : may_join_udp && is_joinable_udp(header));
   std::copy_n(packet.begin(), may_grow ? frame.header_size : frame.size, frame.first);
   frame.is_open =
       may_grow && copy_payload(packet, transport_start, frame.header_size, frame.first + frame.header_size);

@@ -1,6 +1,7 @@
 // The receiving work of a network card, for a TUN device: packets that wait to be written, with each flow's
-// consecutive ones joined into one frame, which the kernel would cut into exactly the same packets. A write
-// costs little more for a frame than for a packet. Each flow stays in order. No system calls.
+// consecutive ones of one size joined into one frame, which the kernel would cut into exactly the same
+// packets. A write costs little more for a frame than for a packet. Each flow stays in order. No system
+// calls.
 #pragma once
 
 #include <absl/functional/function_ref.h>

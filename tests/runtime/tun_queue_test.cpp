@@ -103,14 +103,65 @@ INSTANTIATE_TEST_SUITE_P(Families, Tun, testing::Values(IpFamily::kV4, IpFamily:
 TEST_P(Tun, ConsecutiveSegmentsAreJoinedAndCutBackIntoTheSameOnes) {
   std::vector<Bytes> segments;
   for (std::uint32_t i = 0; i < 60; ++i) segments.push_back(segment(i));
-  segments.push_back(segment(60, 333, 0x18));
+  segments.push_back(segment(60, kMss, 0x18));
   const std::vector<Bytes> frames = deliver(segments);
   EXPECT_EQ(frames.size(), 2);
   EXPECT_TRUE(read(frames) == segments);
 }
 
+TEST_P(Tun, AFrameThatEndsShortIsCutSo) {
+  Bytes frame = deliver({segment(0), segment(1), segment(2, kMss, 0x18)}).at(0);
+  const Bytes last = segment(2, 333, 0x18);
+  frame.resize(frame.size() - kMss);
+  append_bytes(frame, ByteView(last).last(333));
+  const MutableByteView packet = MutableByteView(frame).subspan(sizeof(OffloadHeader));
+  set_ip_length(packet);
+  store_be16(&packet[ip_header_size(packet) + tcp::kChecksum], transport_checksum(packet, true));
+  EXPECT_THAT(read({frame}), testing::ElementsAre(segment(0), segment(1), last));
+}
+
+// It may fit a circuit that the others do not.
+TEST_P(Tun, AShorterPacketIsNeverJoinedToLongerOnes) {
+  make_busy();
+  EXPECT_EQ(deliver({segment(0), segment(1), segment(2, 333)}).size(), 2);
+  EXPECT_EQ(deliver({datagram(1, 0), datagram(1, 1), datagram(1, 2, 99)}).size(), 2);
+}
+
+TEST_P(Tun, SegmentsThatAreSmallerThanTheKernelCutsAreNeverJoined) {
+  for (std::uint32_t payload = 1; payload <= 8; ++payload) {
+    Bytes next = segment(1, payload);
+    const std::size_t start = ip_header_size(next);
+    store(&next[start + tcp::kSequence], htonl(0xffff'f000 + payload));
+    store_be16(&next[start + tcp::kChecksum], 0);
+    store_be16(&next[start + tcp::kChecksum], transport_checksum(next));
+    EXPECT_EQ(deliver({segment(0, payload), next}).size(), payload < 8 ? 2 : 1) << payload;
+  }
+}
+
+TEST_P(Tun, ASegmentWhoseChecksumIsZeroKeepsItsSpelling) {
+  for (const std::uint16_t zero : {0, 0xffff}) {
+    for (const int place : {0, 1}) {
+      std::vector<Bytes> segments{segment(0), segment(1)};
+      Bytes& odd = segments[place];
+      store_be16(&odd[ip_header_size(odd) + tcp::kChecksum], zero);
+      store_be16(&odd[100], 0);
+      store_be16(&odd[100], transport_checksum(odd));
+      EXPECT_TRUE(read(deliver(segments)) == segments);
+    }
+  }
+}
+
+TEST_P(Tun, EachPacketOfADiscardedFrameIsCounted) {
+  for (const Bytes& frame : deliver({segment(0), segment(1), segment(2), datagram(1, 0, 1000)}))
+    checked(::write(kernel.get(), frame.data(), frame.size()), "write");
+  const TunQueue::Read discarded = queue->discard();
+  EXPECT_EQ(discarded.frames, 2);
+  EXPECT_FALSE(discarded.has_more);
+  EXPECT_EQ(counters(IoEvent::kStale), 4);
+}
+
 TEST_P(Tun, AJoinedPacketWhoseChecksumIsNotLeftToTheDeviceIsCutToo) {
-  const std::vector<Bytes> segments{segment(0), segment(1), segment(2, 333)};
+  const std::vector<Bytes> segments{segment(0), segment(1), segment(2)};
   Bytes frame = deliver(segments).at(0);
   auto header = load<OffloadHeader>(frame.data());
   frame[sizeof header + header.checksum_start + header.checksum_offset] ^= 1;
@@ -152,7 +203,7 @@ TEST_P(Tun, GapsFlagsAndCorruptSegmentsAreNeverJoined) {
 
 TEST_P(Tun, DatagramsAreJoinedOnlyWhileTheQueueIsBusyAndCutBackIntoTheSameOnes) {
   std::vector<Bytes> datagrams;
-  for (std::uint32_t i = 0; i < 70; ++i) datagrams.push_back(datagram(1, i, i < 69 ? 201 : 99));
+  for (std::uint32_t i = 0; i < 70; ++i) datagrams.push_back(datagram(1, i, 201));
   EXPECT_EQ(deliver(datagrams).size(), 70);
   make_busy();
   const std::vector<Bytes> frames = deliver(datagrams);
@@ -203,11 +254,14 @@ TEST_P(Tun, InterleavedFlowsAreJoinedAndEachStaysInOrder) {
     sent.push_back(datagram(flow, counts[flow]++, random() % 10 == 0 ? 70 + random() % 60 : 100));
   }
   const std::vector<Bytes> frames = deliver(sent);
-  EXPECT_LT(frames.size(), sent.size() / 4);
   std::vector<Bytes> arrived = read(frames);
   for (auto* packets : {&sent, &arrived})
     std::ranges::stable_sort(*packets, {}, [](const Bytes& packet) { return flow_of(packet).source_port; });
   EXPECT_TRUE(arrived == sent);
+  std::size_t runs = 1;
+  for (std::size_t i = 1; i < sent.size(); ++i)
+    runs += sent[i].size() != sent[i - 1].size() || flow_hash(sent[i]) != flow_hash(sent[i - 1]);
+  EXPECT_EQ(frames.size(), runs);
 }
 
 TEST_P(Tun, NothingPassesAFragment) {
