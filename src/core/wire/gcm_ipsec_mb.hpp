@@ -1,4 +1,5 @@
-// AES-128-GCM from intel-ipsec-mb, for x86-64. A CPU that it cannot serve gets OpenSSL's, which is slower.
+// AES-128-GCM from intel-ipsec-mb, for x86-64. A CPU that it cannot serve gets OpenSSL's, which is slower,
+// and so does a host with another release of the library than this was built with.
 #pragma once
 
 #include <dlfcn.h>
@@ -70,6 +71,9 @@ class IpsecMbGcm {
 
   // The library's manager is some 200 KB of job queues. Only its choice of routines for this CPU is kept.
   static Routines choose_routines() {
+    // Its releases share one soname, but not the layout of the manager or the size of a key. 1.4's is larger.
+    constexpr unsigned kPatchBits = 8;
+    if (imb_get_version() >> kPatchBits != IMB_VERSION_NUM >> kPatchBits) return {};
     if (!__builtin_cpu_supports("aes") || !__builtin_cpu_supports("pclmul") ||
         !__builtin_cpu_supports("sse4.2"))
       return {};
