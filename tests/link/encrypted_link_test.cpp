@@ -68,6 +68,32 @@ TEST_P(EncryptedLink, RepairsAcrossRenewalsAndSendsSpecimens) {
   EXPECT_GT(sender.count(LinkEvent::kDatagramsSent), sent);
 }
 
+TEST_P(EncryptedLink, ShowsNoEarlierPacketOnceEncryptionIsOff) {
+  sender.fibre.loss = 0.15;
+  sender.fibre.delay = 20ms;
+  link.offer(20, 1s);
+  link.run_for(1ms);
+  std::size_t specimens = 0;
+  for (const std::uint8_t index : {0, 1}) {
+    TwoEnds::End& end = link.ends[index];
+    auto session = std::make_shared<LinkSession>(*end.terms.session);
+    session->send_key = {KeyId{7}, {7, index}};
+    session->receive_keys.push_back({KeyId{7}, {7, std::uint8_t(1 - index)}});
+    end.terms.session = session;
+    end.install();
+    end.fibre.filters_out = [&](ByteView datagram, std::uint8_t /*tos*/) {
+      if (is_encrypted(load<DatagramHeader>(datagram.data())) || datagram.size() < 500) return false;
+      ++(datagram.size() - std::ranges::count(datagram, 0) < 100 ? specimens : shown);
+      return false;
+    };
+  }
+  const std::uint64_t repairs = sender.count(LinkEvent::kRepairs);
+  link.run_for(2s);
+  EXPECT_GT(sender.count(LinkEvent::kRepairs), repairs);
+  EXPECT_GT(specimens, 0U);
+  for (TwoEnds::End& end : link.ends) end.fibre.filters_out = {};
+}
+
 TEST_P(EncryptedLink, CutsAgainWhatWasTooLarge) {
   sender.fibre.largest = 1000;
   link.offer(2, 1s);

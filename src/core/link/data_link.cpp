@@ -70,7 +70,7 @@ DataLink::DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& fi
 }
 
 void DataLink::set_terms(const LinkTerms& terms) {
-  if (std::exchange(session_, terms.session) != session_) keys_.use(*session_);
+  if (std::exchange(session_, terms.session) != session_) keys_.use(*session_, context_.now);
   queues_.set_capacity(terms.capacity);
   budget_.set_capacity(terms.capacity);
   monitor_.silence.set_limits(terms.silence);
@@ -377,10 +377,14 @@ void DataLink::testify(Lane& lane, const LinkReport& asked) {
 
 Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
   const Duration lifetime = is_finished() ? 0ns : kLifetime + 2 * monitor_.silence.round_trip();
+  const SendBuffer& kept = queue.stream.buffer();
+  const bool keeps_secrets = kept.first() < kept.end() && keys_.is_secret(kept[kept.first()].begun);
   const OutboundStream::Review review =
       queue.stream.review(monitor_.loss_wait(), budget_.between_own_answers(), lifetime,
                           !overload_.is_swamped(context_.now), context_.now);
   if (review.has_lost_again) monitor_.note_lost_repair();
+  // A specimen may outlast the link's encryption.
+  if (review.has_lost_again && keeps_secrets) std::ranges::fill(queue.stream.specimen(), 0);
   unanswered = review.unanswered;
   // Rule L2. Some underlays drop what is too large without a word. Its records are cut again, smaller.
   if (review.is_too_large) {
@@ -435,7 +439,7 @@ Instant DataLink::transmit(bool closed_only) {
         std::memcpy(datagram.bytes + kHeaderSize, &prefix, offsetof(DataPrefix, place));
       }
       if (datagram.attempts == 1) note_first_repair(queue.traffic_class, counter);
-      sealed.add(kind, counter, datagram.view(),
+      sealed.add(kind, counter, datagram.view(), datagram.begun,
                  datagram.attempts > 0 && states_facts() ? Transmission::kRepair : Transmission::kFirst);
     };
     const OutboundStream::Burst burst = queue.stream.take_burst(most_bytes, only_closed, now, seal);

@@ -2,6 +2,7 @@
 // are encrypted, so nothing can leave in the wrong form.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -21,35 +22,42 @@ class LinkKeys {
     ByteView body;
   };
 
-  void use(const LinkSession& session) {
-    envelope_ = {
-        .key = session.send_key.id, .to_port = session.neighbor_port, .to_session = session.remote_session};
-    encrypts_ = session.send_key.encrypts;
-    sealer_.emplace(session.send_key.key);
+  void use(const LinkSession& session, Instant now = {}) {
+    envelope_ = {.to_port = session.neighbor_port, .to_session = session.remote_session};
+    const NumberedKey& sending = session.send_key;
+    encrypted_until_ = sending.encrypts ? kNever : std::min(encrypted_until_, now);
+    Sealer& sealer = sending.encrypts ? cipher_ : signer_;
+    sealer.id = sending.id;
+    sealer.authenticator.emplace(sending.key);
     openers_.clear();
     for (const NumberedKey& key : session.receive_keys)
       openers_.push_back({key.id, key.encrypts, Authenticator(key.key)});
   }
 
-  bool encrypts() const { return encrypts_; }
+  // What was queued while the link encrypted stays encrypted, by the last key, however late it is sent again.
+  bool is_secret(Instant begun) const { return begun <= encrypted_until_; }
 
   // Writes the header and the tag. For a datagram that is not kept, since its body may be overwritten.
   void seal(DatagramKind kind, std::uint64_t counter, MutableByteView datagram,
             Transmission transmission = Transmission::kFirst) {
-    seal_into(datagram.data(), kind, counter, datagram, transmission);
+    seal_into(datagram.data(), kind, counter, datagram, transmission, is_secret(kNever));
   }
 
-  // `out` may be elsewhere only if it encrypts(). The same body gives the same bytes again, unless the key
-  // has changed.
+  // `out` may be the datagram's own place. The same body gives the same bytes again, unless the key has
+  // changed.
   void seal_into(std::uint8_t* out, DatagramKind kind, std::uint64_t counter, ByteView datagram,
-                 Transmission transmission) {
-    PLANTAIN_INVARIANT(encrypts_ ? counter < kEncryptedRepairFlag : out == datagram.data());
+                 Transmission transmission, bool encrypts) {
+    PLANTAIN_INVARIANT(encrypts ? counter < kEncryptedRepairFlag : !is_secret(kNever));
     const std::uint64_t flags =
         kEncryptedFlag | (transmission == Transmission::kRepair ? kEncryptedRepairFlag : 0);
+    Sealer& sealer = encrypts ? cipher_ : signer_;
+    if (!encrypts && out != datagram.data()) std::ranges::copy(datagram, out);
+    envelope_.key = sealer.id;
     envelope_.kind = kind;
-    envelope_.counter = counter | (encrypts_ ? flags : 0);
+    envelope_.counter = counter | (encrypts ? flags : 0);
     store(out, envelope_);
-    encrypts_ ? sealer_->encrypt(datagram, out) : sealer_->sign({out, datagram.size()}, transmission);
+    encrypts ? sealer.authenticator->encrypt(datagram, out)
+             : sealer.authenticator->sign({out, datagram.size()}, transmission);
   }
 
   // It has a header and a tag. An encrypted one's body is put in `room`.
@@ -71,6 +79,10 @@ class LinkKeys {
   }
 
  private:
+  struct Sealer {
+    KeyId id{};
+    std::optional<Authenticator> authenticator;
+  };
   struct Opener {
     KeyId id;
     bool decrypts;
@@ -85,8 +97,9 @@ class LinkKeys {
   }
 
   DatagramHeader envelope_;
-  bool encrypts_ = false;
-  std::optional<Authenticator> sealer_;
+  Instant encrypted_until_ = Instant::min();
+  Sealer signer_;
+  Sealer cipher_;
   std::vector<Opener> openers_;
 };
 

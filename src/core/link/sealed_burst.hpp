@@ -13,11 +13,15 @@ class SealedBurst {
  public:
   SealedBurst(LinkKeys& keys, Bytes& room) : keys_(keys), room_(room) {}
 
-  // Each lies just after the last.
-  void add(DatagramKind kind, std::uint64_t counter, MutableByteView kept, Transmission transmission) {
-    if (keys_.encrypts() && room_.size() < size_ + kept.size()) room_.resize(size_ + kept.size());
-    start_ = keys_.encrypts() ? room_.data() : kept.data() - size_;
-    keys_.seal_into(start_ + size_, kind, counter, kept, transmission);
+  // Each lies just after the last, and was begun no earlier.
+  void add(DatagramKind kind, std::uint64_t counter, MutableByteView kept, Instant begun,
+           Transmission transmission) {
+    const bool is_secret = keys_.is_secret(begun);
+    if (size_ == 0) needs_room_ = is_secret;
+    PLANTAIN_INVARIANT(needs_room_ || !is_secret);
+    if (needs_room_ && room_.size() < size_ + kept.size()) room_.resize(size_ + kept.size());
+    start_ = needs_room_ ? room_.data() : kept.data() - size_;
+    keys_.seal_into(start_ + size_, kind, counter, kept, transmission, is_secret);
     size_ += kept.size();
   }
 
@@ -33,6 +37,7 @@ class SealedBurst {
   Bytes& room_;
   std::uint8_t* start_ = nullptr;
   std::size_t size_ = 0;
+  bool needs_room_ = false;
 };
 
 }  // namespace plantain

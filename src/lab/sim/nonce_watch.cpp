@@ -28,14 +28,18 @@ SenderNonces::KnownKey& SenderNonces::learn(const LinkSession& session) {
   KnownKey& known = last_key(session.port);
   if (known.counters == nullptr || known.key.key != session.send_key.key) {
     known = {session.remote_session, session.send_key, &watch_.counters_of(session.send_key.key)};
+    if (known.key.encrypts) ciphers_[{session.port, known.key.id}] = known.counters;
   }
   return known;
 }
 
 void SenderNonces::sent_data(const LinkSession& session, ByteView datagram) {
   const std::string_view text(reinterpret_cast<const char*>(datagram.data()), datagram.size() - kTagSize);
-  watch_.use(*learn(session).counters, load<DatagramHeader>(datagram.data()),
-             std::hash<std::string_view>{}(text));
+  const auto header = load<DatagramHeader>(datagram.data());
+  NonceWatch::Counters* counters = learn(session).counters;
+  // Rule S10.
+  if (is_encrypted(header) && !session.send_key.encrypts) counters = ciphers_.at({session.port, header.key});
+  watch_.use(*counters, header, std::hash<std::string_view>{}(text));
 }
 
 void SenderNonces::sent_control(PortNumber port, ByteView datagram) {

@@ -62,6 +62,7 @@ class SenderNonces {
 
   NonceWatch& watch_;
   std::vector<KnownKey> last_keys_;  // By port.
+  std::map<std::pair<PortNumber, KeyId>, NonceWatch::Counters*> ciphers_;
   std::vector<std::pair<PortNumber, DatagramHeader>> unchecked_;
 };
 
