@@ -182,6 +182,24 @@ TEST_P(Encryption, PlainTextThatWasHeldBackIsRefusedLater) {
   EXPECT_EQ(net[near].drops(DatagramDrop::kUnknownKey), 1U);
 }
 
+TEST_P(Encryption, AHelloFromBeforeTheDemandDrawsNoPlainText) {
+  std::vector<Flight> held;
+  lose = [&](const Flight& flight) {
+    if (flight.to == far) held.push_back(flight);
+    return flight.to == far;
+  };
+  start(false);
+  const std::vector<Flight> undemanding = held;
+  set(true);
+  net.run(3s);
+  net[far].inbox.insert(net[far].inbox.end(), undemanding.begin(), undemanding.end());
+  net.run(200ms);
+  EXPECT_EQ(readable, 0U);
+  lose = [](const Flight&) { return false; };
+  net.run(200ms);
+  EXPECT_TRUE(is_up_and_encrypted());
+}
+
 TEST_P(Encryption, SharedKeysRollUnderIt) {
   start(true);
   const std::uint64_t before = upsets();

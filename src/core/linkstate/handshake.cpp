@@ -47,6 +47,9 @@ Handshake::Outcome Handshake::receive(const Hello& hello, const SessionEnd* pres
             has_carrier ? std::optional(make(HelloStage::kAnswer, hello, now)) : std::nullopt};
   }
   if (!has_carrier || hello.echoed_nonce != unused_nonce_) return {Rejection::kStaleSession};
+  // Its sender has given that handshake up, and may have come to demand encryption since.
+  if ((stamp_of(now) - hello.echoed_stamp) * 1ms > router_.timers.dead + kLongestRoundTrip)
+    return {Rejection::kStaleSession};
   if (hello.sender.router == router_.id)
     return {.rejection = Rejection::kUnknownSender, .is_from_twin = true};
   const Hello confirm = make(HelloStage::kConfirm, hello, now);

@@ -1,0 +1,10 @@
+# A hello that was held back drew a summary in plain text
+
+- **Found by** a model-run review of encryption.
+- **It showed** with `encrypt` at one end. An answer from before that setting, delivered any time later, opened a plain session at the other end.
+- **Cause.** A nonce stayed good for as long as no session used it.
+- **Fix.** A hello opens no session if the stamp that it echoes is older than `dead_ms` and 2 s. Its sender has given it up by then.
+- **Tests.** `Encryption.AHelloFromBeforeTheDemandDrawsNoPlainText`.
+- **Cost.** A router that was paused for longer in mid-handshake needs one more round trip.
+
+Putting the demand in Noise's prologue would not help, since the deceived end runs no such handshake. No fix can close the last seconds: an end that has not heard of the setting cannot act on it, as in a running plain session whose notes are dropped. Set `encrypt` at both ends, or wait for `encrypted`.
