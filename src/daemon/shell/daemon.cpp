@@ -46,9 +46,11 @@ void run_until_stopped(Router& router, Reloader& reloader) {
 void serve(const DaemonProgram& program, const std::filesystem::path& config_file, Signals& signals) {
   RouterConfig config = load_config(config_file);
   if (const auto warning = exposed_keys(config_file, config)) spdlog::warn("{}", *warning);
-  std::optional<RouterConfig> undone;
-  if (std::optional<RouterConfig> fallback = fallback_at_start(config))
-    undone = std::exchange(config, std::move(*fallback));
+  std::optional<std::string> undone;
+  if (std::optional<FallbackStart> fallback = fallback_at_start(config_file, config)) {
+    config = std::move(fallback->config);
+    undone = std::move(fallback->undone);
+  }
   Router router(config, program.wire(config, config_file), signals);
   const std::filesystem::path socket_path = config.control_socket;
   const std::optional<Endpoint> metrics_address = config.metrics;

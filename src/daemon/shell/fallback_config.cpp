@@ -2,9 +2,14 @@
 
 #include <sodium.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <future>
-#include <thread>
+#include <sstream>
+
+#include "common/base/file_descriptor.hpp"
+#include "common/input/input_error.hpp"
+#include "common/input/toml.hpp"
 
 namespace plantain {
 namespace {
@@ -12,19 +17,45 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kFallbackFile = "fallback.toml";
+constexpr const char* kTriedFile = "tried";
 constexpr const char* kUndoneFile = "undone";
 
-RouterConfig with_inline_keys(RouterConfig config) {
+// In nanoseconds since 1970. A copy of a file can keep the first, but not the second.
+struct FileTimes {
+  std::int64_t written;
+  std::int64_t changed;
+};
+
+FileTimes times_of(const fs::path& file) {
+  struct stat status {};
+  checked(::stat(file.c_str(), &status), "cannot look at " + printable(file.native()));
+  const auto count = [](timespec time) { return (time.tv_sec * 1s + time.tv_nsec * 1ns) / 1ns; };
+  return {count(status.st_mtim), count(status.st_ctim)};
+}
+
+std::string text_with_keys(RouterConfig config) {
   config.key_file.clear();
+  return config_text(config, Secrets::kWritten);
+}
+
+// These depend on how the file's path was spelt, and no reload changes where they lead.
+RouterConfig with_places_of(const RouterConfig& model, RouterConfig config) {
+  config.state_dir = model.state_dir;
+  config.control_socket = model.control_socket;
+  config.lab.conditions_file = model.lab.conditions_file;
+  config.lab.trace_dir = model.lab.trace_dir;
+  std::error_code absent;
+  if (config.igp && model.igp && fs::equivalent(config.igp->frr_sockets, model.igp->frr_sockets, absent))
+    config.igp->frr_sockets = model.igp->frr_sockets;
   return config;
 }
 
 std::string fingerprint(const RouterConfig& config) {
-  const std::string text = config_text(with_inline_keys(config), Secrets::kWritten);
+  const std::string text = text_with_keys(config);
   std::array<std::uint8_t, crypto_generichash_BYTES> hash{};
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const std::uint8_t*>(text.data()),
                      text.size(), nullptr, 0);
-  return fmt::format("{:02x}\n", fmt::join(hash, ""));
+  return fmt::format("{:02x}", fmt::join(hash, ""));
 }
 
 // A folder that cannot be looked into holds none that a restart would find.
@@ -33,43 +64,87 @@ bool has_fallback(const fs::path& state_dir) {
   return fs::exists(state_dir / kFallbackFile, unusable);
 }
 
-std::optional<RouterConfig> read_fallback(const RouterConfig& in_files) {
+// Of files that have the fingerprint `print`, and last changed at `edited`. An edit during the trial is as
+// unconfirmed as the trial. But a fallback that was put back from a backup cannot know that its trial went
+// on.
+bool is_unconfirmed(const fs::path& state_dir, const std::string& print, std::int64_t edited) {
+  if (fs::exists(state_dir / kUndoneFile))
+    return read_text_file(state_dir / kUndoneFile, kMebibyte).starts_with(print);
+  const FileTimes fallback = times_of(state_dir / kFallbackFile);
+  std::istringstream record(
+      fs::exists(state_dir / kTriedFile) ? read_text_file(state_dir / kTriedFile, kMebibyte) : "");
+  std::string tried;
+  std::int64_t stored = 0;
+  std::int64_t deadline = 0;
+  if (!(record >> tried >> stored >> deadline))
+    return edited <= fallback.written || edited >= fallback.changed;
+  return print == tried || (stored == fallback.changed && edited <= deadline);
+}
+
+std::optional<FallbackStart> read_fallback(const fs::path& file, const RouterConfig& in_files) {
   if (!has_fallback(in_files.state_dir)) return std::nullopt;
-  const fs::path undone = in_files.state_dir / kUndoneFile;
-  const std::string print = fingerprint(in_files);
-  if (!fs::exists(undone) || read_text_file(undone, kMebibyte) == print) {
-    RouterConfig fallback = load_config(in_files.state_dir / kFallbackFile);
-    if (fingerprint(fallback) != print) return fallback;
-  }
+  const RouterConfig fallback = load_config(in_files.state_dir / kFallbackFile);
+  const std::string print = fingerprint(with_places_of(fallback, in_files));
+  const std::int64_t edited =
+      std::max(times_of(file).changed, in_files.key_file.empty() ? 0 : times_of(in_files.key_file).changed);
+  if (is_unconfirmed(in_files.state_dir, print, edited) && print != fingerprint(fallback))
+    return FallbackStart{with_places_of(in_files, fallback), print};
   discard_fallback(in_files.state_dir);
   return std::nullopt;
 }
 
-}  // namespace
-
-void store_fallback(const RouterConfig& known_good) {
-  if (fs::create_directories(known_good.state_dir)) sync_folder(known_good.state_dir / "..");
-  save_config(with_inline_keys(known_good), known_good.state_dir / kFallbackFile, Outlasts::kPowerCut);
-  if (fs::remove(known_good.state_dir / kUndoneFile)) sync_folder(known_good.state_dir);
+bool holds(const fs::path& file, const std::string& text) try {
+  return read_text_file(file, kMaxTomlBytes) == text;
+} catch (const InputError&) {
+  return false;
 }
 
-void mark_undone(const RouterConfig& undone) {
-  write_text_file(undone.state_dir / kUndoneFile, fingerprint(undone), Readers::kOwnerOnly,
-                  Outlasts::kPowerCut);
+}  // namespace
+
+std::string store_fallback(const RouterConfig& known_good, const RouterConfig& tried, Duration patience) {
+  const fs::path& folder = known_good.state_dir;
+  const bool is_first = !has_fallback(folder);
+  if (fs::create_directories(folder)) sync_folder(folder / "..");
+  std::string print = fingerprint(with_places_of(known_good, tried));
+  try {
+    if (const std::string text = text_with_keys(known_good); !holds(folder / kFallbackFile, text))
+      write_text_file(folder / kFallbackFile, text, Readers::kOwnerOnly, Outlasts::kPowerCut);
+    const auto deadline = std::chrono::system_clock::now().time_since_epoch() + patience;
+    write_text_file(
+        folder / kTriedFile,
+        fmt::format("{}\n{} {}\n", print, times_of(folder / kFallbackFile).changed, deadline / 1ns),
+        Readers::kOwnerOnly, Outlasts::kPowerCut);
+    if (fs::remove(folder / kUndoneFile)) sync_folder(folder);
+  } catch (const std::exception&) {
+    if (is_first) discard_fallback(folder);
+    throw;
+  }
+  return print;
+}
+
+void mark_undone(const fs::path& state_dir, const std::string& fingerprint) {
+  const fs::path tried = state_dir / kTriedFile;
+  // A full disk still allows this.
+  if (fs::exists(tried) && read_text_file(tried, kMebibyte).starts_with(fingerprint)) {
+    fs::rename(tried, state_dir / kUndoneFile);
+    fs::resize_file(state_dir / kUndoneFile, fingerprint.size() + 1);
+    return sync_folder(state_dir);
+  }
+  write_text_file(state_dir / kUndoneFile, fingerprint + '\n', Readers::kOwnerOnly, Outlasts::kPowerCut);
 }
 
 void discard_fallback(const fs::path& state_dir) {
   if (!has_fallback(state_dir)) return;
-  fs::remove(state_dir / kFallbackFile);
-  fs::remove(state_dir / kUndoneFile);
+  for (const char* name : {kFallbackFile, kTriedFile, kUndoneFile}) fs::remove(state_dir / name);
   sync_folder(state_dir);
 }
 
-std::optional<RouterConfig> fallback_at_start(const RouterConfig& in_files) try {
-  std::packaged_task read([in_files] { return read_fallback(in_files); });
-  auto answer = read.get_future();
-  std::thread(std::move(read)).detach();
-  if (answer.wait_for(1s) != std::future_status::ready) throw std::runtime_error("the disk does not answer");
+// It waits however long the disk takes, since the files may hold what cuts the router off.
+std::optional<FallbackStart> fallback_at_start(const fs::path& file, const RouterConfig& in_files) try {
+  auto answer = std::async(std::launch::async, [&] { return read_fallback(file, in_files); });
+  if (answer.wait_for(3s) != std::future_status::ready)
+    spdlog::warn("still reading {}, which says whether a reload was undone",
+                 printable(in_files.state_dir.native()));
   return answer.get();
 } catch (const std::exception& error) {
   spdlog::error("starting from the configuration's files, though they may hold an unconfirmed change: {}",

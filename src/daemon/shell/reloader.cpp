@@ -20,6 +20,9 @@ using nlohmann::json;
 using Kind = RouterNews::Kind;
 
 constexpr std::size_t kManyPrefixes = 1000;
+constexpr Duration kRetryInterval = 200ms;
+constexpr const char* kTrialIsOn =
+    "an earlier reload is on trial; `confirm` it first, or reload with --confirm again";
 
 // `config`, with what operators have changed since the router had the settings `then`.
 RouterConfig with_commands(RouterConfig config, const RouterSettings& then, const RouterSettings& running) {
@@ -30,7 +33,7 @@ RouterConfig with_commands(RouterConfig config, const RouterSettings& then, cons
 }  // namespace
 
 Reloader::Reloader(Router& router, std::filesystem::path file, RouterConfig loaded,
-                   std::optional<RouterConfig> undone)
+                   std::optional<std::string> undone)
     : router_(router),
       file_(std::move(file)),
       state_dir_(loaded.state_dir),
@@ -38,6 +41,7 @@ Reloader::Reloader(Router& router, std::filesystem::path file, RouterConfig load
       worker_([this] {
         set_up_thread("reloader");
         while (std::optional<Job> job = wait_for_job()) job->task();
+        retry_store();
       }) {
   if (undone) note_undone(std::move(*undone));
 }
@@ -69,6 +73,17 @@ RouterConfig Reloader::in_force() {
   return with_commands(loaded_, loaded_.router, router_.inbox().call([this] { return router_.settings(); }));
 }
 
+void Reloader::note_cost(PortNumber port, std::uint32_t cost) {
+  if (!without_trial_) return;
+  for (PortSettings& each : without_trial_->ports) {
+    if (each.number == port) each.cost = cost;
+  }
+}
+
+void Reloader::note_drain(Drain drain, bool drained) {
+  if (bool* flag = without_trial_ ? drain_flag(*without_trial_, drain) : nullptr) *flag = drained;
+}
+
 Reloader::Outcome Reloader::queue(std::string name, std::function<json()> work) {
   const std::lock_guard lock(jobs_mutex_);
   if (jobs_.empty() || jobs_.back().name != name)
@@ -79,7 +94,9 @@ Reloader::Outcome Reloader::queue(std::string name, std::function<json()> work) 
 
 std::optional<Reloader::Job> Reloader::wait_for_job() {
   std::unique_lock lock(jobs_mutex_);
-  jobs_changed_.wait(lock, [this] { return !jobs_.empty() || is_stopping_; });
+  const Instant retry_at = unstored_ ? Instant::clock::now() + kRetryInterval : kNever;
+  if (!jobs_changed_.wait_until(lock, retry_at, [this] { return !jobs_.empty() || is_stopping_; }))
+    return Job{"retry", std::packaged_task<json()>([this] { return retry_store(), json(); })};
   if (is_stopping_) return std::nullopt;
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
@@ -116,42 +133,51 @@ json Reloader::load(std::optional<Duration> patience) {
 
 void Reloader::apply(RouterConfig edited, std::optional<Duration> patience) {
   std::unique_lock lock(config_mutex_);
+  std::string tried;
   if (patience) {
     if (!undoer_.joinable())
       undoer_ = std::jthread([this](const std::stop_token& stop) { undo_when_due(stop); });
     const RouterConfig known_good = trial_ ? trial_->loaded_before : loaded_;
     lock.unlock();
-    store_fallback(known_good);
+    tried = store_fallback(known_good, edited, *patience);
+    unstored_ = nullptr;
     lock.lock();
   } else if (trial_) {
-    throw InputError("an earlier reload is on trial; `confirm` it first, or reload with --confirm again");
+    throw InputError(kTrialIsOn);
   }
   const PrefixSet old_prefixes = loaded_.router.prefixes;  // Freed here, as there may be a million.
   if (edited.router.prefixes == old_prefixes) edited.router.prefixes = old_prefixes;
   const Instant deadline = patience ? Instant::clock::now() + *patience : kNever;
-  router_.inbox().call([&] {
-    const RouterSettings running = router_.settings();
-    if (trial_) keep_operator_changes(trial_->running_after, running, trial_->running_before);
-    router_.note(patience ? Kind::kReloadedOnTrial : Kind::kReloaded);
-    router_.set_trial_end(deadline);
-    router_.reconfigure(with_commands(edited, loaded_.router, running));
-    if (!patience) return;
-    Trial& trial = trial_ ? *trial_ : trial_.emplace(Trial{loaded_, running});
-    trial.running_after = router_.settings();
-    trial.deadline = deadline;
-  });
+  router_.inbox().call([&] { reconfigure(edited, deadline); });
+  if (patience) trial_ = Trial{trial_ ? trial_->loaded_before : loaded_, std::move(tried), deadline};
   loaded_ = std::move(edited);
   trial_changed_.notify_one();
+}
+
+// On the control thread. If the host refuses a part, such as a thread for a table, the rest is taken back.
+void Reloader::reconfigure(const RouterConfig& edited, Instant deadline) {
+  const RouterSettings running = router_.settings();
+  router_.set_trial_end(deadline);
+  try {
+    router_.reconfigure(with_commands(edited, loaded_.router, running));
+  } catch (const std::exception&) {
+    router_.set_trial_end(trial_ ? trial_->deadline : kNever);
+    router_.reconfigure(with_commands(loaded_, loaded_.router, running));
+    throw;
+  }
+  router_.note(deadline != kNever ? Kind::kReloadedOnTrial : Kind::kReloaded);
+  if (deadline != kNever && !trial_) without_trial_ = running;
 }
 
 json Reloader::keep_trial() {
   {
     const std::lock_guard lock(config_mutex_);
-    if (!std::exchange(trial_, std::nullopt))
-      throw RequestRefused("no reload is on trial; `show events` says if one has been undone");
+    const std::optional<Trial> ended = std::exchange(trial_, std::nullopt);  // Its prefixes are freed here.
+    if (!ended) throw RequestRefused("no reload is on trial; `show events` says if one has been undone");
     router_.inbox().call([this] {
       router_.note(Kind::kReloadConfirmed);
       router_.set_trial_end(kNever);
+      without_trial_.reset();
     });
   }
   spdlog::info("operator: the reload is confirmed");
@@ -160,12 +186,27 @@ json Reloader::keep_trial() {
 }
 
 void Reloader::forget_fallback(std::string_view done) try {
-  discard_fallback(state_dir_);
+  store_or_retry([this] { discard_fallback(state_dir_); });
 } catch (const std::exception& error) {
-  const std::string trouble = fmt::format("{}, but a restart may undo that ({}); mend the disk, and reload",
-                                          done, printable(error.what()));
+  const std::string trouble =
+      fmt::format("{}, but a restart may undo that ({}); the router keeps trying to store it", done,
+                  printable(error.what()));
   spdlog::error("{}", trouble);
   throw Unfinished(trouble);
+}
+
+void Reloader::store_or_retry(std::function<void()> write) {
+  unstored_ = std::move(write);
+  unstored_();
+  unstored_ = nullptr;
+}
+
+void Reloader::retry_store() try {
+  if (!unstored_) return;
+  store_or_retry(unstored_);
+  spdlog::info("the end of the trial is stored now");
+} catch (const std::exception&) {
+  return;  // The first failure was logged.
 }
 
 void Reloader::undo_when_due(const std::stop_token& stop) try {
@@ -183,25 +224,27 @@ void Reloader::undo_when_due(const std::stop_token& stop) try {
 
 void Reloader::undo(Trial trial) {
   router_.inbox().call([&] {
-    RouterConfig restored =
-        with_commands(trial.loaded_before, trial.loaded_before.router, trial.running_before);
-    router_.reconfigure(with_commands(std::move(restored), trial.running_after, router_.settings()));
+    for (const Drain drain : router_.remembered_drains()) note_drain(drain, true);  // A slow disk's too.
+    router_.reconfigure(with_commands(trial.loaded_before, trial.loaded_before.router,
+                                      std::exchange(without_trial_, std::nullopt).value()));
     router_.set_trial_end(kNever);
   });
-  note_undone(std::exchange(loaded_, std::move(trial.loaded_before)));
+  loaded_ = std::move(trial.loaded_before);
+  note_undone(std::move(trial.tried));
 }
 
-void Reloader::note_undone(RouterConfig undone) {
+void Reloader::note_undone(std::string fingerprint) {
   router_.inbox().post([&router = router_] { router.note(Kind::kReloadUndone); });
   spdlog::warn(
       "a reload was not confirmed, so the configuration from before it is in force; mend {}, and reload",
       printable(file_.native()));
-  queue("mark", [this, undone = std::move(undone)] {
+  queue("mark", [this, fingerprint = std::move(fingerprint)] {
     if (const std::lock_guard lock(config_mutex_); trial_) return json();
     try {
-      mark_undone(undone);
+      store_or_retry([this, fingerprint] { mark_undone(state_dir_, fingerprint); });
     } catch (const std::exception& error) {
-      spdlog::error("until the next reload, a restart ignores the configuration's files: {}", error.what());
+      spdlog::error("until the disk takes the undo, a restart may ignore edits of the files: {}",
+                    error.what());
     }
     return json();
   });

@@ -1,7 +1,7 @@
 // Reads the configuration again, for good or on trial, and undoes a trial that is not confirmed in time.
 //
 // One thread does all that needs the disk, in the order asked. Another only undoes, so that a disk which
-// hangs cannot keep a bad change in force. Any thread may call the public functions.
+// hangs cannot keep a bad change in force.
 #pragma once
 
 #include <condition_variable>
@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "daemon/config/router_config.hpp"
+#include "daemon/shell/drain.hpp"
 
 namespace plantain {
 
@@ -24,9 +25,9 @@ class Reloader {
   // The answer for the client, or an exception that says why nothing changed.
   using Outcome = std::shared_future<nlohmann::json>;
 
-  // The router started from `loaded`. If that was its fallback, `undone` is what `file` held.
+  // The router started from `loaded`. If that was its fallback, `undone` is the fingerprint of its files.
   Reloader(Router& router, std::filesystem::path file, RouterConfig loaded,
-           std::optional<RouterConfig> undone);
+           std::optional<std::string> undone);
   // Waits for a job that has begun, and drops any other.
   ~Reloader();
 
@@ -37,6 +38,9 @@ class Reloader {
   Outcome dry_run();
   // With what operators have changed by command. Not for the control thread.
   RouterConfig in_force();
+  // An operator's commands, which no undo takes back. Only for the control thread.
+  void note_cost(PortNumber port, std::uint32_t cost);
+  void note_drain(Drain drain, bool drained);
 
  private:
   struct Job {
@@ -46,8 +50,7 @@ class Reloader {
   };
   struct Trial {
     RouterConfig loaded_before;
-    RouterSettings running_before;
-    RouterSettings running_after;
+    std::string tried;  // Its fingerprint.
     Instant deadline;
   };
 
@@ -57,12 +60,15 @@ class Reloader {
   RouterConfig read_files();
   nlohmann::json load(std::optional<Duration> patience);
   void apply(RouterConfig edited, std::optional<Duration> patience);
+  void reconfigure(const RouterConfig& edited, Instant deadline);
   nlohmann::json keep_trial();
   nlohmann::json foresee();
   void forget_fallback(std::string_view done);
   void undo_when_due(const std::stop_token& stop);
   void undo(Trial trial);
-  void note_undone(RouterConfig undone);
+  void note_undone(std::string fingerprint);
+  void store_or_retry(std::function<void()> write);
+  void retry_store();
 
   Router& router_;
   const std::filesystem::path file_;
@@ -72,6 +78,8 @@ class Reloader {
   RouterConfig loaded_;
   std::optional<Trial> trial_;
   std::condition_variable_any trial_changed_;
+  std::optional<RouterSettings> without_trial_;  // What would be running. For the control thread alone.
+  std::function<void()> unstored_;               // What the disk has refused. For the worker alone.
 
   std::mutex jobs_mutex_;  // Guards the next two.
   std::deque<Job> jobs_;

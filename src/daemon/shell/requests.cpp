@@ -233,7 +233,9 @@ json Requests::set_cost(const json& request, std::uint64_t number) {
   json result = router_.inbox().call([&] {
     return change_settings(port, [&](RouterSettings& settings) {
       PortSettings& link = port_in(settings, port);
-      if (take_turn(last_costs_[port], number)) link.cost = cost;
+      if (!take_turn(last_costs_[port], number)) return;
+      link.cost = cost;
+      reloader_.note_cost(port, cost);
     });
   });
   spdlog::info("operator: port {} now costs {}", raw(port), cost);
@@ -255,6 +257,7 @@ json Requests::set_drained(const json& request, std::uint64_t number, bool drain
       bool& flag = is_whole ? *drain_flag(settings, drain) : port_in(settings, port).drained;
       if (!take_turn(last_drains_[drain], number)) return;
       flag = drained;
+      reloader_.note_drain(drain, drained);
       stored_drains_[drain] = router_.remember_drain(drain, drained);
     });
     stored = stored_drains_.at(drain);

@@ -49,6 +49,7 @@ class Router final : private ControlShell {
   StateFolder::Outcome remember_drain(Drain drain, bool drained) {
     return state_.store_drain(drain, drained);
   }
+  std::set<Drain> remembered_drains() const { return state_.drains(); }
   // Takes what can change while the router runs, and ignores the rest.
   void reconfigure(RouterConfig config);
   // When a reload will be undone, or kNever. Till then a drain that it has lifted stays in the state folder.

@@ -1,0 +1,111 @@
+"""After a trial, a router starts with the last configuration that was confirmed."""
+import contextlib
+import os
+import shutil
+import time
+
+import pytest
+
+from routers import wait_for
+from test_safe_changes import try_for
+
+
+@pytest.fixture
+def a(network):
+    router, _ = network.build("ab")
+    router.start()
+    router.config["port"][0]["cost"] = 20
+    return router
+
+
+def undo(router):
+    try_for(1, router)
+    wait_for((router.state / "undone").exists, "the trial to be marked as undone")
+
+
+def test_an_undo_outlasts_another_spelling_of_the_path(a):
+    undo(a)
+    a.kill()
+    (a.network.folder / "here").symlink_to(".")
+    a.file = a.network.folder / "here" / a.file.name
+    for _ in range(2):
+        a.start()
+        assert a.port(1)["cost"] == 10
+        a.stop()
+    a.start()
+    a.reload()
+    assert a.port(1)["cost"] == 20
+
+
+def test_a_start_waits_for_a_fallback_that_is_slow_to_read(a):
+    undo(a)
+    a.kill()
+    fallback = a.state / "fallback.toml"
+    text = fallback.read_bytes()
+    fallback.unlink()
+    os.mkfifo(fallback)
+    a.launch()
+
+    def open_if_read():
+        with contextlib.suppress(OSError):
+            return os.open(fallback, os.O_WRONLY | os.O_NONBLOCK)
+
+    with open(wait_for(open_if_read, "the router to open its fallback"), "wb") as disk:
+        time.sleep(1.5)
+        disk.write(text)
+    a.wait_until_answering()
+    assert a.port(1)["cost"] == 10
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+def test_a_backup_from_a_trial_does_not_override_later_files(a, has_record):
+    try_for(600, a)
+    backup = shutil.copytree(a.state, a.network.folder / "backup")
+    if not has_record:
+        (backup / "tried").unlink()
+    a.run("confirm")
+    a.config["port"][0]["cost"] = 30
+    a.reload()
+    a.stop()
+    a.write = lambda: None
+    time.sleep(0.05)  # Files' times are coarse.
+    shutil.rmtree(a.state)
+    shutil.copytree(backup, a.state)
+    a.start()
+    assert a.port(1)["cost"] == 30
+
+
+def test_an_undo_that_the_disk_refuses_is_stored_later(a):
+    try_for(3, a)
+    (a.state / "undone").mkdir()
+    a.wait_for_log("until the disk takes the undo")
+    (a.state / "undone").rmdir()
+    a.wait_for_log("the end of the trial is stored now")
+    a.kill()
+    a.config["port"][0]["cost"] = 30
+    a.start()
+    assert a.port(1)["cost"] == 30
+
+
+@pytest.mark.sanitized
+def test_a_confirm_that_the_disk_refuses_is_stored_later(a):
+    try_for(600, a)
+    fallback = a.state / "fallback.toml"
+    fallback.unlink()
+    (fallback / "obstacle").mkdir(parents=True)
+    assert a.run("confirm", check=False).returncode == 2
+    (fallback / "obstacle").rmdir()
+    wait_for(lambda: not fallback.exists(), "the fallback to be discarded")
+
+
+@pytest.mark.sanitized
+def test_an_undo_keeps_commands_for_the_settings_that_were_tried(a):
+    a.config["port"][0]["drained"] = True
+    try_for(600, a)
+    a.run("cost", "--port", 1, 500, "--no-wait")
+    a.run("drain", "--port", 1, "--no-wait")
+    undo(a)
+    assert (a.port(1)["cost"], a.port(1)["drained"]) == (500, True)
+    a.stop()
+    a.start()
+    assert a.port(1)["drained"]
