@@ -52,6 +52,37 @@ struct GivenSettingsTest : testing::Test {
   ScratchFolder scratch;
 };
 
+TEST_F(GivenSettingsTest, CaptureIsMergedKeyByKey) {
+  generate("defaults = { tun = 'pl0', capture.destinations = ['10.0.0.0/8'] }");
+  const std::string inventory =
+      "defaults = { tun = 'pl0', capture.circuits = ['eth1'] }\n"
+      "router = [{ name = 'a', capture.host_addresses = ['10.1.0.1'] }]";
+  generate(inventory);
+  const CaptureSettings capture = config("a").capture;
+  EXPECT_THAT(capture.circuits, ElementsAre("eth1"));
+  EXPECT_THAT(capture.host_addresses, ElementsAre(IpAddress::parse("10.1.0.1")));
+  EXPECT_THAT(capture.destinations, ElementsAre(IpPrefix::parse("10.0.0.0/8")));
+  EXPECT_THAT(generate(inventory), IsEmpty());
+}
+
+TEST_F(GivenSettingsTest, WhatLeavesTheIgpSectionStays) {
+  const std::string inventory =
+      "router = [{ name = 'a' }]\n[igp]\nprotocol = 'ospf'\nmarkers = '10.255.0.0/16'\n";
+  generate(inventory + "encrypt = true\nmtu_bytes = 9000\n");
+  EXPECT_THAT(generate(inventory), IsEmpty());
+}
+
+TEST_F(GivenSettingsTest, ALiveMapIsRefused) {
+  Topology topology;
+  topology.add_router({"a"});
+  topology.set_live({});
+  EXPECT_THAT(refusal_of([&] {
+                generate_configs(topology, {scratch.path()},
+                                 [](const std::vector<GeneratedFile>& /*files*/) {});
+              }),
+              HasSubstr("the network's own map"));
+}
+
 TEST_F(GivenSettingsTest, TheMostParticularWins) {
   generate(kInventory);
   const RouterConfig a = config("a");

@@ -73,7 +73,7 @@ void write_text_file(const fs::path& file, std::string_view text, Readers reader
   // Not named after the process: one that was killed leaves its draft, and in a container ids repeat.
   std::random_device random;
   const fs::path draft =
-      target.parent_path() / fmt::format(".plantain-draft-{:08x}{:08x}", random(), random());
+      target.parent_path() / fmt::format("{}{:08x}{:08x}", kDraftPrefix, random(), random());
   const mode_t mode = readers == Readers::kEveryone ? 0666 : 0600;
   const FileDescriptor descriptor(
       checked(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode), context));

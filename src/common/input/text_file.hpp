@@ -14,6 +14,9 @@ inline constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 // Throws InputError if it cannot be read, is longer than `max_bytes`, or is UTF-16 or binary.
 std::string read_text_file(const std::filesystem::path& file, std::size_t max_bytes);
 
+// How the name of a file begins until all of it is written. A writer that is killed leaves it behind.
+inline constexpr std::string_view kDraftPrefix = ".plantain-draft-";
+
 enum class Readers { kEveryone, kOwnerOnly, kAsBefore };
 // With kPowerCut, a write returns only once the file and its name are on the disk.
 enum class Outlasts : bool { kCrash, kPowerCut };

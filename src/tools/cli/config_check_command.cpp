@@ -7,6 +7,7 @@
 #include "daemon/config/nested_prefixes.hpp"
 #include "tools/cli/router_client.hpp"
 #include "tools/provision/host_clashes.hpp"
+#include "tools/provision/stray_keys.hpp"
 
 namespace plantain {
 namespace {
@@ -40,6 +41,9 @@ ExitCode check_configs(const std::vector<std::string>& paths, std::span<const Ip
   }
   std::ranges::move(find_nested_prefixes(files, aggregates), std::back_inserter(errors));
   for (std::string& warning : find_idle_classes(files)) warnings.insert(std::move(warning));
+  const StrayKeys stray = find_stray_keys(files);
+  std::ranges::copy(stray.errors, std::back_inserter(errors));
+  warnings.insert(stray.warnings.begin(), stray.warnings.end());
 
   if (as_json) {
     print_json({{"ok", errors.empty()}, {"errors", errors}, {"warnings", warnings}});

@@ -9,6 +9,7 @@
 
 #include "common/input/input_error.hpp"
 #include "common/input/toml.hpp"
+#include "common/input/toml_editor.hpp"
 #include "daemon/config/nested_prefixes.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/value_readers.hpp"
@@ -24,8 +25,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Like the numbering's, this name does not end in .toml, so no router's can collide with it.
-constexpr const char* kKeyFile = "network.keys";
 constexpr const char* kPreviousEnding = ".previous";
 constexpr const char* kRetiredEnding = ".retired";
 constexpr const char* kOwnKeysEnding = ".keys";
@@ -44,6 +43,12 @@ struct Draft {
 fs::path retired(const fs::path& file) { return file.native() + kRetiredEnding; }
 
 fs::path source_of(const Draft& draft) { return draft.was_retired ? retired(draft.file) : draft.file; }
+
+// No router's file has such a name.
+fs::path interim_key_file(const Draft& draft) {
+  return draft.file.parent_path() /
+         fmt::format("{}.renamed.toml{}", raw(draft.config.router.id), kOwnKeysEnding);
+}
 
 // A name that is not safe in a shell is changed, and then the id keeps it unique.
 std::string file_name(const std::string& router, RouterId id) {
@@ -75,7 +80,7 @@ RouterConfig parse_portable(std::string_view text, const fs::path& file) {
 RouterConfig new_config(RouterId id, std::uint16_t loopback_port) {
   const IpAddress loopback{
       IpFamily::kV4, {127, 1, static_cast<std::uint8_t>(raw(id) >> 8), static_cast<std::uint8_t>(raw(id))}};
-  RouterConfig config{.listen = {loopback, loopback_port}, .key_file = kKeyFile};
+  RouterConfig config{.listen = {loopback, loopback_port}, .key_file = kNetworkKeyFile};
   config.router.id = id;
   config.metrics = default_metrics(config.listen);
   return config;
@@ -89,7 +94,7 @@ void apply(const InventoryEntry& entry, RouterConfig& config) {
   if (entry.prefixes) config.router.prefixes = PrefixSet(*entry.prefixes);
   // A host that already has its device may lead traffic into it in some other way.
   if (entry.tun && config.access.tun.empty()) config.capture.device_addresses = true;
-  config.capture = entry.capture.value_or(config.capture);
+  if (entry.capture && config.capture == CaptureSettings{}) config.capture.device_addresses = true;
   config.edge.source_check = entry.source_check.value_or(config.edge.source_check);
   if (entry.kernel.install_table) config.kernel.install_table = entry.kernel.install_table;
   if (entry.kernel.follow_table) config.kernel.follow_table = entry.kernel.follow_table;
@@ -98,7 +103,12 @@ void apply(const InventoryEntry& entry, RouterConfig& config) {
   config.access.tun = entry.tun.value_or(config.access.tun);
 }
 
-void apply(const IgpConfig& igp, RouterConfig& config) {
+void apply(IgpConfig igp, const std::set<std::string>& stated, RouterConfig& config) {
+  if (config.igp) {
+    if (!stated.contains("frr_sockets")) igp.frr_sockets = config.igp->frr_sockets;
+    if (!stated.contains("mtu_bytes")) igp.mtu = config.igp->mtu;
+    if (!stated.contains("encrypt")) igp.encrypt = config.igp->encrypt;
+  }
   if (!has_marker(config.router.id, igp))
     throw InputError("the markers of [igp] have no room for so many routers");
   if (std::exchange(config.igp, igp)) return;
@@ -137,7 +147,7 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
   }
   draft.config = draft.before.value_or(new_config(id, options.loopback_port));
   draft.config.router.name = name;
-  if (options.inventory.igp) apply(*options.inventory.igp, draft.config);
+  if (options.inventory.igp) apply(*options.inventory.igp, options.inventory.igp_keys, draft.config);
   apply(options.inventory.defaults, draft.config);
   if (options.inventory.routers.contains(router)) apply(options.inventory.routers.at(router), draft.config);
   if (options.for_service) {
@@ -330,12 +340,13 @@ std::vector<std::string> warnings_for(const std::vector<Draft>& drafts) {
   return warnings;
 }
 
-// Returns the keys for kKeyFile, if that has to be written.
+// Returns the keys for kNetworkKeyFile, if that has to be written.
 std::vector<SharedKey> provide_keys(const fs::path& folder, std::vector<Draft>& drafts) {
   std::vector<const RouterConfig*> deployed;
   for (const Draft& draft : drafts) {
     if (draft.before && !draft.was_retired) deployed.push_back(&draft.config);
   }
+  std::ranges::stable_partition(deployed, names_no_keys);  // The first one's keys may be handed on.
   for (Draft& draft : drafts) {
     if (!draft.was_retired) continue;
     // Keys that only the router has may have been rolled there.
@@ -344,16 +355,16 @@ std::vector<SharedKey> provide_keys(const fs::path& folder, std::vector<Draft>& 
   }
   const auto is_new = [](const Draft& draft) { return !draft.before; };
   if (std::ranges::none_of(drafts, is_new)) return {};
-  RouterConfig newcomer{.key_file = kKeyFile};
-  const auto names_it = [](const RouterConfig* config) { return config->key_file == kKeyFile; };
-  if (fs::exists(folder / kKeyFile)) {
-    newcomer.router.keys = load_keys(folder / kKeyFile);
+  RouterConfig newcomer{.key_file = kNetworkKeyFile};
+  const auto names_it = [](const RouterConfig* config) { return config->key_file == kNetworkKeyFile; };
+  if (fs::exists(folder / kNetworkKeyFile)) {
+    newcomer.router.keys = load_keys(folder / kNetworkKeyFile);
   } else if (deployed.empty()) {
     return {random_key(KeyId{1})};
   } else if (!deployed.front()->router.keys.empty() && std::ranges::none_of(deployed, names_it)) {
     return deployed.front()->router.keys;
   }
-  share_keys(deployed, newcomer, folder / kKeyFile);
+  share_keys(deployed, newcomer, folder / kNetworkKeyFile);
   for (Draft& draft : drafts) {
     if (is_new(draft)) draft.config.key_file = newcomer.key_file;
   }
@@ -365,7 +376,7 @@ std::vector<OwnKeys::Holder> key_holders(std::vector<Draft>& drafts) {
   holders.reserve(drafts.size());
   for (Draft& draft : drafts) {
     holders.push_back({&draft.config, draft.before && !draft.was_retired ? &*draft.before : nullptr,
-                       draft.file.native() + kOwnKeysEnding});
+                       draft.file.native() + kOwnKeysEnding, &draft.given});
   }
   return holders;
 }
@@ -375,6 +386,45 @@ void note_new_keys(const OwnKeys::Holder& holder, Draft& draft) {
   if (holder.to_write.empty()) return;
   if (draft.update.changes.empty()) draft.update.text = draft.text;
   draft.update.changes.push_back("keys written to " + holder.file.filename().native());
+}
+
+// Another router may have taken a renamed one's name, and so be about to write over its keys. They are moved
+// out of the way first, or a run that is cut short would leave it with the other's.
+void vacate_key_files(const std::vector<OwnKeys::Holder>& holders, const std::vector<Draft>& drafts) {
+  for (std::size_t router = 0; router < drafts.size(); ++router) {
+    const OwnKeys::Holder& holder = holders[router];
+    if (holder.earlier_file.empty() || holder.held.empty() ||
+        std::ranges::count(holders, holder.earlier_file, &OwnKeys::Holder::file) == 0)
+      continue;
+    save_keys(holder.held, interim_key_file(drafts[router]));
+    TomlEditor editor(drafts[router].text, drafts[router].file);
+    editor.set(editor.document(), "key_file",
+               toml_string(interim_key_file(drafts[router]).filename().native()));
+    write_text_file(source_of(drafts[router]), editor.result(), Readers::kAsBefore, Outlasts::kPowerCut);
+  }
+}
+
+// Those that no router needs once the run is complete.
+std::vector<fs::path> spent_key_files(const std::vector<OwnKeys::Holder>& holders,
+                                      const std::vector<Draft>& drafts) {
+  std::vector<fs::path> files;
+  for (std::size_t router = 0; router < drafts.size(); ++router) {
+    if (!holders[router].earlier_file.empty())
+      files.insert(files.end(), {holders[router].earlier_file, interim_key_file(drafts[router])});
+  }
+  return files;
+}
+
+// No roll would reach the keys in these files, nor those in the drafts of a run that was killed.
+void remove_spent_keys(const fs::path& folder, const std::vector<Draft>& drafts, bool follows_cut_run) {
+  const UnlistedFiles noted(folder);
+  std::set<fs::path> in_use;
+  for (const Draft& draft : drafts) in_use.insert(draft.config.key_file.filename());
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    if ((is_own_key_file(file) && noted.left_by_earlier_run(file) && !in_use.contains(file.filename())) ||
+        (follows_cut_run && file.filename().native().starts_with(kDraftPrefix)))
+      fs::remove(file);
+  }
 }
 
 // The edited text is read back, so that a slip in editing cannot reach a router.
@@ -425,6 +475,10 @@ std::vector<fs::path> files_to_write(const std::vector<Draft>& drafts) {
 
 std::vector<std::string> generate_configs(const Topology& topology, const GenerateOptions& options,
                                           const ListFiles& list) {
+  if (topology.live())
+    throw InputError(
+        "a map from `show links` has the drains, costs and failures of one moment, which would "
+        "then last; generate from the network's own map");
   if (options.inventory.igp &&
       (!topology.links().empty() || topology.routers().size() > options.inventory.routers.size())) {
     const auto [upgraded, its_options] = upgraded_alone(topology, options);
@@ -451,19 +505,31 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   const UnlistedFiles unlisted(folder);
   require_no_port_added_by_hand(drafts, earlier, present, unlisted);
   require_distinct_addresses(drafts);
-  OwnKeys own_keys(key_holders(drafts), folder / kKeyFile);
+  OwnKeys own_keys(key_holders(drafts), folder / kNetworkKeyFile);
   const std::vector<SharedKey> new_keys = provide_keys(folder, drafts);
+  GivenRecord record(folder);
+  // Nothing then says what came from an inventory, so a run for keys changes none of it.
+  const bool is_blind = !record.exists() && !options.inventory.is_from_file && !earlier.routers().empty();
+  const bool is_for_keys = options.keys.for_every_link || options.keys.step != RollStep::kNone;
+  for (Draft& draft : drafts)
+    record.keep_given(draft.before.value_or(RouterConfig{}), draft.config, is_blind && is_for_keys);
   apply_other_settings(topology, numbered, options.inventory, drafts);
-  own_keys.provide(topology, numbered, options.inventory, options.keys, new_keys);
+  for (const Draft& draft : drafts) record.note(draft.config.router.id, draft.given);
+  std::vector<std::string> warnings =
+      own_keys.provide(topology, numbered, options.inventory, options.keys, new_keys, record);
   for (Draft& draft : drafts) prepare_update(draft);
   for (RouterIndex router = 0; router < drafts.size(); ++router)
     note_new_keys(own_keys.holders()[router], drafts[router]);
 
-  // The numbering goes first: a run that is cut short can then be repeated.
+  // The records go first: a run that is cut short can then be repeated.
   if (fs::create_directories(folder)) sync_folder(folder / "..");
+  if (!is_blind) record.save();
   numbering.save(folder / kNumberingFile);
-  if (!new_keys.empty()) save_keys(new_keys, folder / kKeyFile);
-  unlisted.note(files_to_write(drafts));
+  if (!new_keys.empty()) save_keys(new_keys, folder / kNetworkKeyFile);
+  std::vector<fs::path> touched = files_to_write(drafts);
+  std::ranges::move(spent_key_files(own_keys.holders(), drafts), std::back_inserter(touched));
+  unlisted.note(touched);
+  vacate_key_files(own_keys.holders(), drafts);
   for (const OwnKeys::Holder& holder : own_keys.holders()) {
     if (!holder.to_write.empty()) save_keys(holder.to_write, holder.file);
   }
@@ -476,10 +542,12 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
     if (fs::exists(file)) fs::rename(file, retired(file));
     if (fs::exists(retired(file))) files.push_back({name, retired(file), FileOutcome::kRetired});
   }
+  remove_spent_keys(folder, drafts, unlisted.follows_cut_run());
   sync_folder(folder);
   list(files);
   unlisted.forget_all();
-  return warnings_for(drafts);
+  std::ranges::move(warnings_for(drafts), std::back_inserter(warnings));
+  return warnings;
 }
 
 }  // namespace plantain

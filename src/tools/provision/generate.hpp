@@ -35,7 +35,7 @@ using ListFiles = std::function<void(const std::vector<GeneratedFile>&)>;
 
 // Writes nothing if it throws InputError. Until `list` has returned, later runs too give the files that this
 // one wrote as changed. The file of a router that has left the topology is set aside until it comes back.
-// Returns a warning for each pair of parallel links that would share a wire.
+// Returns a warning for each pair of parallel links that would share a wire, and for keys that need care.
 std::vector<std::string> generate_configs(const Topology& topology, const GenerateOptions& options,
                                           const ListFiles& list);
 

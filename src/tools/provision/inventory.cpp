@@ -34,8 +34,8 @@ InventoryEntry read_entry(const TomlValue& value, const InventoryEntry& defaults
   const TomlTable table = with_any_keys(value);
   InventoryEntry entry{.tun = defaults.tun};
   entry.others =
-      read_router_values(value, {"name", "listen", "mode", "prefixes", "tun", "mtu_bytes", "capture",
-                                 "source_check", "install_table", "follow_table", "class", "port"});
+      read_router_values(value, {"name", "listen", "mode", "prefixes", "tun", "mtu_bytes", "source_check",
+                                 "install_table", "follow_table", "class", "port"});
   if (const auto ports = table.optional("port")) entry.for_each_port = read_port_values(*ports);
   if (const auto access = table.optional("access"); access && access->member("tun"))
     entry.tun = read_interface(access->member("tun").value());
@@ -51,7 +51,6 @@ InventoryEntry read_entry(const TomlValue& value, const InventoryEntry& defaults
   if (const auto capture = table.optional("capture")) {
     if (!entry.tun) capture->fail("needs a tun");
     entry.capture = read_capture(*capture, entry.tun.value_or(""));
-    if (!capture->member("device_addresses")) entry.capture->device_addresses = true;
   }
   if (const auto check = table.optional("source_check"))
     entry.source_check =
@@ -169,13 +168,14 @@ Inventory load_inventory(const std::filesystem::path& file, const Topology& topo
   const TomlValue document = read_toml_file(file);
   const TomlTable top = document.table({"defaults", "router", "link", "class", "igp"});
   if (document.members().empty()) top.fail("there is no [[router]] and no [[link]]");
-  Inventory inventory;
+  Inventory inventory{.is_from_file = true};
   if (const auto defaults = top.optional("defaults")) inventory.defaults = read_defaults(*defaults);
   if (top.has("class") && inventory.defaults.classes) fail(top, "class", "is in [defaults] too");
   if (top.has("class")) inventory.defaults.classes = read_classes(top);
   if (const auto igp = top.optional("igp")) {
     if (inventory.igp.emplace(read_igp(*igp)).frr_sockets.is_relative())
       igp->fail("frr_sockets must begin with /");
+    for (const auto& [key, value] : igp->members()) inventory.igp_keys.emplace(key);
     if (top.has("link")) fail(top, "link", "cannot be used together with [igp], which makes the links");
   }
   for (const TomlValue& value : top.array_or_empty("router")) add_router(value, topology, inventory);

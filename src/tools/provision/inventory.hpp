@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/base/ip.hpp"
@@ -23,7 +24,7 @@ struct InventoryEntry {
   std::optional<std::vector<IpPrefix>> prefixes;
   std::optional<std::string> tun;
   std::optional<std::uint16_t> largest_packet;
-  std::optional<CaptureSettings> capture;
+  std::optional<CaptureSettings> capture;  // Its keys are in `others` too, and are applied one by one.
   std::optional<SourceCheck> source_check;
   KernelSettings kernel;
   std::optional<std::vector<ClassSettings>> classes;
@@ -47,7 +48,9 @@ struct Inventory {
   InventoryEntry defaults;
   std::map<RouterIndex, InventoryEntry> routers;
   std::map<std::pair<LinkIndex, RouterIndex>, InventoryLinkEnd> link_ends;
-  std::optional<IgpConfig> igp;  // Then the routers that are not listed are stock routers.
+  std::optional<IgpConfig> igp;    // Then the routers that are not listed are stock routers.
+  std::set<std::string> igp_keys;  // Those that it states.
+  bool is_from_file = false;
 };
 
 Inventory load_inventory(const std::filesystem::path& file, const Topology& topology);

@@ -31,14 +31,14 @@ const Keys& shared_keys_of(const Holder& holder) {
       fmt::format("is missing, and {} needs its keys beside those of its links", name_of(holder)));
 }
 
-bool has_port_without_keys(const RouterConfig& config) {
-  return std::ranges::any_of(config.router.ports,
-                             [](const PortSettings& port) { return port.key_ids.empty(); });
-}
-
 class KeyedLink {
  public:
-  KeyedLink(Holder& a, Holder& b, const Link& link) : ends_{end_of(a, link.a.port), end_of(b, link.b.port)} {}
+  KeyedLink(Holder& a, Holder& b, const Link& link) : ends_{end_of(a, link.a.port), end_of(b, link.b.port)} {
+    for (const End& end : ends_) {
+      for (Holder* holder : {&a, &b})
+        holder->ids_in_use.insert(end.port.key_ids.begin(), end.port.key_ids.end());
+    }
+  }
 
   // What is not new has been in service at both ends. Other keys may have been stolen.
   bool is_new() const {
@@ -51,33 +51,73 @@ class KeyedLink {
     return names_keys() && (ends_[0].holder.has_file || ends_[1].holder.has_file);
   }
 
-  void give(const std::vector<KeyId>& ids) {
-    Keys known = present_keys();
-    known.insert(known.end(), ends_[0].holder.shared.begin(), ends_[0].holder.shared.end());
+  // By `port.key_ids` or in `ends`, which draw no secret.
+  bool has_given_ids() const {
+    return std::ranges::any_of(ends_, [](const End& end) {
+      const auto values = end.holder.given->ports.find(end.port.number);
+      return values != end.holder.given->ports.end() && values->second.contains({"", GivenRecord::kKeyIds});
+    });
+  }
+  // For a folder with no record. Only a hub that has run out of high ids draws a low one.
+  bool seems_given() const {
+    return has_generated_keys() && std::ranges::all_of(ends_, [](const End& end) {
+             return 4 * end.holder.config->router.ports.size() < kKeyIds - kFirstOwnId &&
+                    std::ranges::all_of(end.port.key_ids, [&](KeyId id) {
+                      return raw(id) < kFirstOwnId && id != KeyId{1} &&
+                             find_key(end.holder.shared, id) == nullptr;
+                    });
+           });
+  }
+
+  // Returns whether the link keeps a key that it has in service, if it has any.
+  bool give(const std::vector<KeyId>& ids) {
+    const Keys present = present_keys();
+    const Keys shared = common_keys();
+    bool keeps_a_key = is_new();
     Keys keys;
     for (const KeyId id : ids) {
-      const SharedKey* const key = find_key(known, id);
+      const SharedKey* key = find_key(present, id);
+      if (key == nullptr) key = find_key(shared, id);
+      keeps_a_key |= find_key(present.empty() ? shared : present, id) != nullptr;
       keys.push_back(key != nullptr ? *key : random_key(id));
     }
     set(keys);
+    return keeps_a_key;
   }
 
   void roll(RollStep step) {
     Keys keys = present_keys();
     if (keys.empty()) {
-      if (!is_new()) keys = shared_keys_of(ends_[0].holder);
+      if (!is_new()) {
+        for (const End& end : ends_) shared_keys_of(end.holder);
+        keys = common_keys();
+      }
       keys.resize(std::min(keys.size(), kMaxKeys - 1));
       keys.push_back(fresh_key());
-    } else if (step == RollStep::kAdd && keys.size() == 1) {
+    } else if (step == RollStep::kAdd && newest_of(keys) == keys.begin()) {
+      if (keys.size() >= kMaxKeys) fail("has no room for another key; `--roll-keys drop` comes first");
       keys.push_back(fresh_key());
     } else if (step == RollStep::kUse) {
+      const auto accepts_it = [&](const End& end) {
+        return std::ranges::count(end.port.key_ids, newest_of(keys)->id) > 0;
+      };
+      if (!std::ranges::all_of(ends_, accepts_it))
+        fail("has its new key at one end only; `--roll-keys add` comes first");
       std::iter_swap(keys.begin(), newest_of(keys));
     } else if (step == RollStep::kDrop) {
-      if (newest_of(keys) != keys.begin())
+      const auto signs_with_it = [&](const End& end) {
+        return !end.port.key_ids.empty() && end.port.key_ids.front() == newest_of(keys)->id;
+      };
+      if (!std::ranges::all_of(ends_, signs_with_it))
         fail("does not use its new key yet; `--roll-keys use` comes first");
       keys.resize(1);
     }
     set(keys);
+  }
+
+  std::string sentence(std::string_view predicate) const {
+    return fmt::format("the link from {} to {} {}", name_of(ends_[0].holder), name_of(ends_[1].holder),
+                       predicate);
   }
 
  private:
@@ -90,18 +130,48 @@ class KeyedLink {
     return {holder, *std::ranges::find(holder.config->router.ports, number, &PortSettings::number)};
   }
 
+  // One that only one end has may be that of another link.
+  Keys common_keys() const {
+    Keys keys = ends_[0].holder.shared;
+    std::erase_if(keys,
+                  [&](const SharedKey& key) { return std::ranges::count(ends_[1].holder.shared, key) == 0; });
+    return keys;
+  }
+
   // The ends differ only after a run that was cut short.
-  Keys present_keys() const {
+  Keys present_keys() {
     Keys keys;
     if (is_new()) return keys;
     for (const End& end : ends_) {
       for (const KeyId id : end.port.key_ids) {
         const SharedKey* const key = find_key(end.holder.held, id);
-        if (key != nullptr && find_key(keys, id) == nullptr) keys.push_back(*key);
+        if (key == nullptr || std::ranges::count(keys, *key) > 0) continue;
+        // Either may be that of another link, so neither is handed to the other end.
+        if (find_key(keys, id) != nullptr)
+          fail(
+              fmt::format("has another secret for key {} at each end; check each router's `key_file`, or "
+                          "remove the wrong key from its file",
+                          raw(id)));
+        keys.push_back(*key);
       }
     }
     if (keys.empty() && names_keys()) fail("names keys that are in neither end's key file here");
+    restore_ages(keys);
     return keys;
+  }
+
+  // An end that lacks a key takes their order from the other, or one that it has dropped would seem new.
+  void restore_ages(const Keys& keys) {
+    const auto is_ours = [&](const SharedKey& key) { return std::ranges::count(keys, key) > 0; };
+    const auto count = [&](const End& end) { return std::ranges::count_if(end.holder.held, is_ours); };
+    const auto [poorer, richer] = std::ranges::minmax_element(ends_, {}, count);
+    Keys& held = poorer->holder.held;
+    auto younger = held.end();
+    for (auto key = richer->holder.held.rbegin(); key != richer->holder.held.rend(); ++key) {
+      if (!is_ours(*key)) continue;
+      const auto place = std::ranges::find(held, *key);
+      younger = place != held.end() ? place : held.insert(younger, *key);
+    }
   }
 
   Keys::iterator newest_of(Keys& keys) const {
@@ -115,7 +185,7 @@ class KeyedLink {
       const auto id = static_cast<KeyId>((kFirstOwnId + tried) % kKeyIds);
       const auto has_it = [id](const End& end) {
         return find_key(end.holder.held, id) != nullptr || find_key(end.holder.shared, id) != nullptr ||
-               find_key(end.holder.named, id) != nullptr;
+               find_key(end.holder.named, id) != nullptr || end.holder.ids_in_use.contains(id);
       };
       if (std::ranges::none_of(ends_, has_it)) return random_key(id);
     }
@@ -132,16 +202,18 @@ class KeyedLink {
     }
   }
 
-  [[noreturn]] void fail(std::string_view cause) const {
-    throw InputError(
-        fmt::format("the link from {} to {} {}", name_of(ends_[0].holder), name_of(ends_[1].holder), cause));
-  }
+  [[noreturn]] void fail(std::string_view cause) const { throw InputError(sentence(cause)); }
 
   std::array<End, 2> ends_;
 };
 
 // The network's come first, since the first signs for the ports that name none. The others keep their age.
 Keys keys_for_file(const Holder& holder) {
+  // A file must have some key, but not that of a link that is gone.
+  if (holder.config->router.ports.empty() && !holder.config->igp) {
+    const bool was_alone = holder.deployed != nullptr && holder.deployed->router.ports.empty();
+    return was_alone && !holder.held.empty() ? holder.held : Keys{random_key(KeyId{kFirstOwnId})};
+  }
   Keys named = holder.named;
   for (const PortSettings& port : holder.config->router.ports) {
     for (const KeyId id : port.key_ids) {
@@ -169,12 +241,23 @@ Keys keys_for_file(const Holder& holder) {
 }  // namespace
 
 OwnKeys::OwnKeys(std::vector<Holder> holders, const fs::path& network_file) : holders_(std::move(holders)) {
+  std::map<fs::path, std::size_t> readers;
+  for (const Holder& holder : holders_) ++readers[holder.config->key_file];
   for (Holder& holder : holders_) {
-    holder.has_file = holder.config->key_file == holder.file.filename();
+    const fs::path& named = holder.config->key_file;
+    const fs::path file = (holder.file.parent_path() / named).lexically_normal();
+    const bool has_its_name = file == holder.file.lexically_normal();
+    holder.has_file =
+        has_its_name || (is_own_key_file(named) && !named.has_parent_path() && readers[named] == 1);
     holder.held = holder.config->router.keys;
+    if (!holder.has_file || has_its_name) continue;
+    holder.earlier_file = holder.file.parent_path() / named;
+    if (holder.held.empty()) holder.held = keys_in(holder.file);  // That was renamed too.
   }
-  const auto model = std::ranges::find_if(
-      holders_, [](const Holder& holder) { return holder.deployed != nullptr && !holder.has_file; });
+  // One whose ports name keys has more than the network's.
+  const auto model = std::ranges::find_if(holders_, [](const Holder& holder) {
+    return holder.deployed != nullptr && !holder.has_file && names_no_keys(holder.deployed);
+  });
   for (const Holder& holder : holders_) {
     if (!holder.has_file) continue;
     holder.config->key_file = model != holders_.end() ? model->config->key_file : network_file.filename();
@@ -182,8 +265,9 @@ OwnKeys::OwnKeys(std::vector<Holder> holders, const fs::path& network_file) : ho
   }
 }
 
-void OwnKeys::provide(const Topology& topology, const NumberedTopology& numbered, const Inventory& inventory,
-                      KeyOrder order, const Keys& unsaved) {
+std::vector<std::string> OwnKeys::provide(const Topology& topology, const NumberedTopology& numbered,
+                                          const Inventory& inventory, KeyOrder order, const Keys& unsaved,
+                                          GivenRecord& record) {
   bool has_own_keys = false;
   bool has_shared_keys = false;
   for (Holder& holder : holders_) {
@@ -193,17 +277,32 @@ void OwnKeys::provide(const Topology& topology, const NumberedTopology& numbered
     has_own_keys |= holder.has_file;
     has_shared_keys |= holder.deployed != nullptr && has_port_without_keys(*holder.deployed);
   }
+  std::vector<KeyedLink> links;
+  links.reserve(topology.links().size());
+  for (const TopologyLink& routers : topology.links())
+    links.emplace_back(holders_[routers.a], holders_[routers.b], numbered.links[links.size()]);
+  const bool has_record = record.exists();
   bool has_rolled = false;
+  std::vector<std::string> warnings;
   // The inventory's ids are given out first, so that no other link draws one of them.
   for (const bool from_inventory : {true, false}) {
-    for (LinkIndex index = 0; index < topology.links().size(); ++index) {
-      const TopologyLink& routers = topology.links()[index];
-      const auto given = inventory.link_ends.find({index, routers.a});
-      const auto ids = given != inventory.link_ends.end() ? given->second.key_ids : std::nullopt;
-      if (ids.has_value() != from_inventory) continue;
-      KeyedLink link(holders_[routers.a], holders_[routers.b], numbered.links[index]);
-      if (ids) {
-        link.give(*ids);
+    for (LinkIndex index = 0; index < links.size(); ++index) {
+      const auto given = inventory.link_ends.find({index, topology.links()[index].a});
+      if ((given != inventory.link_ends.end() && given->second.key_ids) != from_inventory) continue;
+      KeyedLink& link = links[index];
+      const Address port = std::min(numbered.links[index].a, numbered.links[index].b);
+      const bool was_given =
+          !link.is_new() && link.names_keys() && (has_record ? record.has_keys_of(port) : link.seems_given());
+      const bool is_given = from_inventory || link.has_given_ids() || (was_given && !inventory.is_from_file);
+      record.note_keys_of(port, is_given);
+      if (is_given && order.step != RollStep::kNone)
+        warnings.push_back(link.sentence("is not rolled, since the inventory gives its `key_ids`"));
+      if (from_inventory) {
+        if (!link.give(given->second.key_ids.value()))
+          warnings.push_back(
+              link.sentence("keeps none of its keys, so it is down until both ends are reloaded"));
+      } else if (is_given && !link.is_new()) {
+        if (link.has_generated_keys()) link.roll(RollStep::kNone);
       } else if (order.for_every_link || link.has_generated_keys() ||
                  (link.names_keys() && order.step != RollStep::kNone) ||
                  (link.is_new() && has_own_keys && !has_shared_keys)) {
@@ -223,6 +322,7 @@ void OwnKeys::provide(const Topology& topology, const NumberedTopology& numbered
     holder.config->router.keys = keys_in(holder.file);  // As its edited text reads back, for now.
     if (keys != holder.config->router.keys) holder.to_write = std::move(keys);
   }
+  return warnings;
 }
 
 }  // namespace plantain

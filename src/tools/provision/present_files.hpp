@@ -17,6 +17,16 @@ inline const PortSettings* find_port(const RouterConfig& config, PortNumber numb
   return found == ports.end() ? nullptr : &*found;
 }
 
+inline bool has_port_without_keys(const RouterConfig& config) {
+  return config.igp || std::ranges::any_of(config.router.ports,
+                                           [](const PortSettings& port) { return port.key_ids.empty(); });
+}
+
+inline bool names_no_keys(const RouterConfig* config) {
+  return std::ranges::all_of(config->router.ports,
+                             [](const PortSettings& port) { return port.key_ids.empty(); });
+}
+
 inline const PortSettings* find_port(const PresentFiles& files, Address port) {
   const auto file = files.find(port.router);
   return file == files.end() ? nullptr : find_port(*file->second, port.port);

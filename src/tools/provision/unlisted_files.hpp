@@ -14,6 +14,7 @@ class UnlistedFiles {
   explicit UnlistedFiles(const std::filesystem::path& folder);
 
   bool left_by_earlier_run(const std::filesystem::path& file) const;
+  bool follows_cut_run() const { return !earlier_.empty(); }
   void note(const std::vector<std::filesystem::path>& files) const;
   void forget_all() const;
 

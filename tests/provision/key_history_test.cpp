@@ -1,0 +1,220 @@
+// Whatever is generated in a folder, and wherever a run is cut short, a key reaches only its own link.
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <random>
+#include <regex>
+
+#include "support/scratch_folder.hpp"
+#include "tools/provision/generate.hpp"
+#include "tools/provision/stray_keys.hpp"
+
+namespace {
+int renames_until_failure = 0;
+}
+
+// In place of the C library's. Every file is put in place by this.
+extern "C" int rename(const char* from, const char* to) noexcept {
+  if (renames_until_failure == 0 || --renames_until_failure > 0)
+    return ::renameat(AT_FDCWD, from, AT_FDCWD, to);
+  errno = ENOSPC;
+  return -1;
+}
+
+namespace plantain {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using enum RollStep;
+using Keys = std::vector<SharedKey>;
+
+struct KeyHistory : testing::Test {
+  Topology topology() const {
+    Topology map;
+    for (const std::string& name : names) map.add_router({name});
+    for (const auto& [a, b] : links) map.add_link({.a = a, .b = b, .capacity_mbps = 1000});
+    return map;
+  }
+
+  void generate(KeyOrder order = {}, const std::string& inventory = "") {
+    GenerateOptions options{.folder = folder, .keys = order};
+    if (!inventory.empty())
+      options.inventory = load_inventory(scratch.write("inventory", inventory), topology());
+    warnings = generate_configs(topology(), options, [](const std::vector<GeneratedFile>& /*files*/) {});
+  }
+
+  // Returns whether the run got that far.
+  bool cut_short(int at_rename, KeyOrder order = {}) try {
+    renames_until_failure = at_rename;
+    generate(order);
+    renames_until_failure = 0;
+    return false;
+  } catch (const std::system_error&) {
+    return true;
+  }
+
+  fs::path file(std::size_t router) const { return folder / (names[router] + ".toml"); }
+  RouterConfig config(std::size_t router) const { return load_config(file(router)); }
+
+  void rename_router(std::size_t router, const std::string& name) {
+    const fs::path numbering = folder / "network.numbering";
+    write_text_file(numbering, std::regex_replace(read_text_file(numbering, kMebibyte),
+                                                  std::regex('"' + names[router] + '"'), '"' + name + '"'));
+    const fs::path earlier = file(router);
+    names[router] = name;
+    fs::rename(earlier, file(router));
+  }
+
+  std::map<Address, Keys> keys_by_port() const {
+    std::map<Address, Keys> keys;
+    for (const auto& [path, config] : all()) {
+      for (const PortSettings& port : config.router.ports)
+        keys[{config.router.id, port.number}] = config.router.keys_of(port);
+    }
+    return keys;
+  }
+
+  std::vector<ConfigFile> all() const {
+    std::vector<ConfigFile> files(names.size());
+    for (std::size_t router = 0; router < names.size(); ++router)
+      files[router] = {file(router), config(router)};
+    return files;
+  }
+
+  // But for the network's own.
+  std::size_t files_with(const SharedKey& key) const {
+    return std::ranges::count_if(fs::directory_iterator(folder), [&](const fs::path& each) {
+      return each.filename() != kNetworkKeyFile &&
+             read_text_file(each, kMebibyte).find(secret_text(key)) != std::string::npos;
+    });
+  }
+
+  ScratchFolder scratch;
+  fs::path folder = scratch.path() / "configs";
+  std::vector<std::string> names{"a", "b", "c", "d"};
+  std::vector<std::pair<RouterIndex, RouterIndex>> links{{2, 3}, {1, 2}, {0, 1}};
+  std::vector<std::string> warnings;
+};
+
+TEST_F(KeyHistory, ARollEndsWithoutTheOldKeyWhereverItsStepsAreCutShort) {
+  bool was_cut = true;
+  for (int moment = 1; std::exchange(was_cut, false); ++moment) {
+    SCOPED_TRACE(moment);
+    fs::remove_all(folder);
+    generate();
+    for (const KeyOrder first : {KeyOrder{true}, KeyOrder{false, kAdd}}) {
+      const auto old = keys_by_port();
+      for (const KeyOrder order : {first, KeyOrder{false, kUse}, KeyOrder{false, kDrop}}) {
+        was_cut |= cut_short(moment, order);
+        generate(order);
+      }
+      for (const auto& [port, keys] : old) ASSERT_EQ(files_with(keys.front()), 0U);
+      for (const auto& [port, keys] : keys_by_port()) ASSERT_EQ(files_with(keys.front()), 2U);
+    }
+  }
+}
+
+TEST_F(KeyHistory, DrawnRenamesAndCutRunsChangeNoKeyAndSpreadNone) {
+  std::mt19937 random(1);
+  const auto moment = [&] { return static_cast<int>(1 + random() % 14); };
+  generate({true});
+  auto old = keys_by_port();
+  for (int turn = 0; turn < 45; ++turn) {
+    SCOPED_TRACE(turn);
+    const auto before = keys_by_port();
+    const std::size_t one = random() % 4;
+    const std::size_t other = (one + 1 + random() % 3) % 4;
+    const std::vector<std::string> earlier = names;
+    rename_router(one, fmt::format("n{}", turn));
+    if (random() % 3 > 0) {
+      rename_router(other, earlier[one]);
+      if (random() % 2 == 0) rename_router(one, earlier[other]);
+    }
+    cut_short(moment());
+    cut_short(moment());
+    generate();
+    ASSERT_EQ(keys_by_port(), before);
+
+    const KeyOrder order{false, std::array{kAdd, kUse, kDrop}.at(turn % 3)};
+    if (cut_short(moment(), order) && random() % 2 == 0) generate();
+    generate(order);
+    for (const auto& [port, keys] : keys_by_port()) {
+      ASSERT_THAT(before.at(port), testing::Contains(keys.front()));
+      ASSERT_THAT(keys, testing::Contains(before.at(port).front()));
+      for (const SharedKey& key : keys) ASSERT_EQ(files_with(key), 2U);
+    }
+    if (order.step != kDrop) continue;
+    for (const auto& [port, keys] : std::exchange(old, keys_by_port()))
+      ASSERT_EQ(files_with(keys.front()), 0U);
+  }
+}
+
+TEST_F(KeyHistory, ARenamedRoutersKeysAreNotTakenForTheNetworks) {
+  generate({}, "link = [{ name = ['a', 'b'], key_ids = [3] }]");
+  const auto before = keys_by_port();
+  rename_router(0, "north");
+  generate();
+  EXPECT_EQ(keys_by_port(), before);
+  rename_router(0, "south");
+  fs::rename(folder / "north.toml.keys", folder / "south.toml.keys");
+  generate();
+  EXPECT_EQ(keys_by_port(), before);
+}
+
+TEST_F(KeyHistory, ARollThatBeginsBeforeTheLastHasEndedStillReplacesTheKey) {
+  generate({true});
+  for (const RollStep step : {kAdd, kUse}) generate({false, step});
+  const SharedKey in_use = keys_by_port().begin()->second.front();
+  for (const RollStep step : {kAdd, kUse, kDrop}) generate({false, step});
+  EXPECT_EQ(files_with(in_use), 0U);
+}
+
+TEST_F(KeyHistory, ARouterWithNoLinkLeftKeepsNoLinksKey) {
+  generate({true});
+  const SharedKey key = config(0).router.keys.front();
+  links.pop_back();
+  generate();
+  EXPECT_EQ(files_with(key), 0U);
+}
+
+TEST_F(KeyHistory, ARollWithoutTheInventoryLeavesWhatThatGave) {
+  for (const bool has_record : {true, false}) {
+    fs::remove_all(folder);
+    generate({true}, "link = [{ name = ['a', 'b'], key_ids = [3], ends = [{ capacity_mbps = 100 }, {}] }]");
+    if (!has_record) fs::remove(folder / "network.given");
+    const RouterConfig before = config(0);
+    const SharedKey generated = config(3).router.keys.front();
+    for (const RollStep step : {kAdd, kUse, kDrop}) generate({false, step});
+    EXPECT_EQ(config(0), before);
+    EXPECT_EQ(files_with(generated), 0U);
+    EXPECT_THAT(warnings, ElementsAre(HasSubstr(R"("a" to "b" is not rolled)")));
+  }
+}
+
+TEST_F(KeyHistory, ACapacityThatLeavesTheInventoryStays) {
+  generate({}, "link = [{ name = ['a', 'b'], capacity_mbps = 100 }]");
+  generate();
+  generate({}, "router = []");
+  EXPECT_EQ(config(0).router.ports.at(0).capacity_mbps, 100);
+}
+
+TEST_F(KeyHistory, AKeyInAThirdRoutersFileIsFound) {
+  for (const bool for_every_link : {true, false}) {
+    fs::remove_all(folder);
+    generate({for_every_link},
+             "link = [{ name = ['a', 'b'], key_ids = [3] }, { name = ['c', 'd'], key_ids = [4] }]");
+    EXPECT_THAT(find_stray_keys(all()).errors, IsEmpty());
+    EXPECT_THAT(find_stray_keys(all()).warnings, IsEmpty());
+    Keys keys = config(2).router.keys;
+    keys.insert(keys.begin(), config(0).router.keys.front());
+    save_keys(keys, folder / "c.toml.keys");
+    EXPECT_THAT(find_stray_keys(all()).errors, ElementsAre(HasSubstr("c.toml: key 3 belongs to a link of")));
+  }
+}
+
+}  // namespace
+}  // namespace plantain
