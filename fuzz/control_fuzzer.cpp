@@ -12,6 +12,7 @@ namespace {
 
 constexpr SharedKey kKey{KeyId{1}, {7}};
 constexpr Endpoint kNeighborAddress{{IpFamily::kV4, {192, 0, 2, 2}}, 7000};
+constexpr Duration kStart = 1h;
 constexpr std::uint8_t kRandomByte = 1;
 constexpr SessionEnd kRouterEnd{RouterId{1}, PortNumber{1}, 0x0101'0101'0101'0101};
 constexpr SessionEnd kNeighborEnd{RouterId{2}, PortNumber{1}, 99};
@@ -63,7 +64,7 @@ class Router : public ControlShell {
   void start_job(std::unique_ptr<PlanJob> job) override { job_ = std::move(job); }
   LinkFigures link_figures(PortNumber /*port*/) const override { return {}; }
 
-  Instant now_{1h};
+  Instant now_{kStart};
   std::unique_ptr<PlanJob> job_;
   std::optional<LinkVerdict> verdict_;
   ControlPlane plane_{{.id = kRouterEnd.router,
@@ -105,8 +106,8 @@ std::vector<Bytes> seeds() {
 
 bool decode(ByteView input) {
   Router router;
-  router.receive(
-      encode_hello({HelloStage::kAnswer, kNeighborEnd, kRouterEnd.port, kRouterEnd.nonce, 1500}, kKey));
+  router.receive(encode_hello(
+      {HelloStage::kAnswer, kNeighborEnd, kRouterEnd.port, kRouterEnd.nonce, 1500, 0, kStart / 1ms}, kKey));
   SecureChannel neighbor({.neighbor_port = kRouterEnd.port}, kNeighborEnd, kRouterEnd, {&kKey, 1});
   for (Bytes& body : messages_in(input)) {
     correct_content_hashes(body);

@@ -346,7 +346,8 @@ std::vector<SharedKey> provide_keys(const fs::path& folder, std::vector<Draft>& 
   for (const Draft& draft : drafts) {
     if (draft.before && !draft.was_retired) deployed.push_back(&draft.config);
   }
-  std::ranges::stable_partition(deployed, names_no_keys);  // The first one's keys may be handed on.
+  // The first one's keys may be handed on.
+  std::stable_partition(deployed.begin(), deployed.end(), names_no_keys);
   for (Draft& draft : drafts) {
     if (!draft.was_retired) continue;
     // Keys that only the router has may have been rolled there.
