@@ -1,4 +1,6 @@
 // Rule F6: news wakes each router about once, and every router still gets it.
+#include "core/linkstate/urgency.hpp"
+
 #include <gtest/gtest.h>
 
 #include <array>
@@ -66,6 +68,19 @@ TEST(Urgency, TheSecondEndsNewsOfAFailureWakesNobodyButReachesAll) {
   net[1].plane->set_carrier(PortNumber{1}, false, net.now());
   EXPECT_LE(net.run_until([&] { return net[5].version_of(1) > before; }, 1s), 2 * Timers{}.beat + 5ms);
   EXPECT_EQ(wake_ups, 0);
+}
+
+TEST(Urgency, WhatChangesForwardingWithoutChangingALinkIsPressing) {
+  constexpr AdvertKey kKey{RouterId{1}, 0};
+  for (const std::uint8_t type : {AdvertItem::kLargestPacket, AdvertItem::kRestarting}) {
+    AdvertContent content;
+    Bytes value;
+    append(value, std::uint16_t{9000});
+    content.set_item(type, value);
+    Database database;
+    database.store(Advert(kKey, Sequence{1}, content));
+    EXPECT_EQ(Effect::of(Advert(kKey, Sequence{2}, {}), database).urgency(), Urgency::kPressing) << +type;
+  }
 }
 
 // Routers 0, 1 and 2 form a triangle. From 2, by 3, lies a site: core routers 4 and 5, and the stub 6.

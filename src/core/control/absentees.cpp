@@ -16,14 +16,6 @@ constexpr Duration kLongestExpectation = 10s;
 // A router that stops cannot say whether it will start again.
 constexpr Duration kTimeToRestart = 1s;
 
-std::vector<RouterId> restarting_in(const Advert& part) {
-  std::vector<RouterId> routers;
-  for (ByteReader item(part.item(AdvertItem::kRestarting)); !item.at_end();)
-    routers.push_back(item.read<RouterId>());
-  std::erase(routers, RouterId::kNone);
-  return routers;
-}
-
 }  // namespace
 
 void Absentees::read(const Advert& part, Instant now) {

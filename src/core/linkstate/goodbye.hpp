@@ -15,4 +15,13 @@ inline bool is_goodbye(const Advert& part, const Database& database) {
   return true;
 }
 
+// The routers that a part with links says are restarting (rule R15).
+inline std::vector<RouterId> restarting_in(const Advert& part) {
+  std::vector<RouterId> routers;
+  for (ByteReader item(part.item(AdvertItem::kRestarting)); !item.at_end();)
+    routers.push_back(item.read<RouterId>());
+  std::erase(routers, RouterId::kNone);
+  return routers;
+}
+
 }  // namespace plantain

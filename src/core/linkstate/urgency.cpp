@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "core/linkstate/goodbye.hpp"
 #include "core/wire/port_labels.hpp"
 #include "core/wire/prefix_groups.hpp"
 
@@ -27,8 +28,19 @@ bool has_same_prefixes(const Advert& held, const Advert& advert) {
          (!is_open(held) || is_open(advert)) && decode_labels(held) == decode_labels(advert);
 }
 
+// Others go on dropping a router's packets for as long as it is said to be restarting (rule T10).
+bool gives_up_on_a_restart(const Advert& held, const Advert& advert) {
+  const std::vector<RouterId> still = restarting_in(advert);
+  return std::ranges::any_of(restarting_in(held), [&](RouterId router) {
+    for (const AdvertLink link : advert.links()) {
+      if (router == link.far_end.router || router == advert.key().origin) return false;
+    }
+    return std::ranges::count(still, router) == 0;
+  });
+}
+
 bool differs_beyond_links(const Advert& held, const Advert& advert) {
-  for (const std::uint8_t type : {AdvertItem::kFeatures, AdvertItem::kStandby}) {
+  for (const std::uint8_t type : {AdvertItem::kFeatures, AdvertItem::kStandby, AdvertItem::kLargestPacket}) {
     if (!std::ranges::equal(held.item(type), advert.item(type))) return true;
   }
   return held.mode() != advert.mode() || held.is_drained() != advert.is_drained() ||
@@ -49,7 +61,7 @@ Effect Effect::of(const Advert& advert, const Database& database) {
   if (held == nullptr) return {Kind::kOther};
   if (key.holds_prefixes()) return {has_same_prefixes(*held, advert) ? Kind::kNone : Kind::kOther};
   if (!key.holds_links()) return {held->says_the_same_as(advert) ? Kind::kNone : Kind::kLoads};
-  if (differs_beyond_links(*held, advert)) return {Kind::kOther};
+  if (differs_beyond_links(*held, advert) || gives_up_on_a_restart(*held, advert)) return {Kind::kOther};
   Effect effect;
   const auto compare = [&](std::optional<AdvertLink> was, std::optional<AdvertLink> is) {
     if (was == is) return;
