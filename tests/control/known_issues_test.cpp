@@ -53,6 +53,17 @@ TEST(Restart, StillIsForgottenTooSoonForNewsThatChangesNoRoute) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(later, 500ms), "later");
 }
 
+TEST(Session, StillStaysUpOnAnIdleLinkThatBlocksFlooding) {
+  FakeNetwork net(2, {{0, 1}});
+  net.carries_pulses = true;
+  net.start_all();
+  net.run(5s);
+  ASSERT_EQ(net[0].status(1), LinkStatus::kUp);
+  net.lose = [](const Flight& flight) { return flight.channel != Channel::kData; };
+  net.run(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(net[0].status(1), LinkStatus::kUp), "status");
+}
+
 // As when TCP starts into a shaper with a large bucket.
 TEST(Session, StillEndsInAQueueOfTwoSecondsThatFillsAtOnce) {
   FakeNetwork net(2, {{0, 1}});

@@ -1,6 +1,7 @@
 // A quiet link is proved cut by a way round, and nothing else is (rule L11).
 #include "core/link/witness.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/two_ends.hpp"
@@ -107,7 +108,9 @@ TEST(Witness, AHostsStallsHardlyDelayTheNextProof) {
     link.ends[1].paused_until = link.now + 19ms;
     link.offer(10, 50ms);
   }
-  EXPECT_LT(time_to_prove(link, {true, true}), 24ms);
+  const Duration time = time_to_prove(link, {true, true});
+  EXPECT_LT(time, 24ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(time, 18ms), "time");
 }
 
 TEST(Witness, TheProofEndsWithTheCut) {

@@ -1,5 +1,6 @@
 // What the simulated links do to real routers' traffic.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/link/link_constants.hpp"
 #include "lab/sim/network.hpp"
@@ -96,13 +97,21 @@ double longest_transit_ms(int stall_ms, const std::string& target, const std::st
 }
 
 // A stall is noticed when an acknowledgement is missed, so it matters when between two it begins.
+constexpr std::array kMoments{1.0, 1.001, 1.002, 1.003};
+
 double at_best_moment_ms(int stall_ms, const std::string& target, const std::string& more = "") {
   std::vector<double> times;
-  for (const double at : {1.0, 1.001, 1.002, 1.003})
-    times.push_back(longest_transit_ms(stall_ms, target, more, at));
+  for (const double at : kMoments) times.push_back(longest_transit_ms(stall_ms, target, more, at));
   const auto [best, worst] = std::ranges::minmax(times);
   EXPECT_LT(worst - best, kAcknowledgementDelay / 1.0ms);
   return best;
+}
+
+TEST(SimulatedLinks, AStallStillHoldsTrafficForOverTenMillisecondsAtItsWorstMoment) {
+  double worst = 0;
+  for (const double at : kMoments)
+    worst = std::max(worst, longest_transit_ms(25, "link = ['a', 'b']", "", at));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst, 10), "worst");
 }
 
 TEST(SimulatedLinks, AStallDelaysTrafficByItsLength) {
