@@ -55,7 +55,7 @@ def from_page(title):
 
 class Borders:
     def __init__(self, network, install_table=101, timers="suspect_ms = 2000\ndead_ms = 4000"):
-        self.network, self.sent = network, 0
+        self.network, self.sent, self.speakers = network, 0, {}
         self.hosts = {name: Host(network) for name in [*SPEAKERS, "core", "first", "second", "customer"]}
         inventory = from_page("inventory.toml").replace("= 101", f"= {install_table}")
         links = tomllib.loads(inventory)["link"]

@@ -1,4 +1,6 @@
 """Runs docs/bgp.md with Debian's BIRD and FRR. The upstreams and the customer run BIRD."""
+import re
+
 import pytest
 
 from bgp_speakers import Bird, Frr
@@ -7,6 +9,7 @@ from routers import wait_for
 
 pytestmark = pytest.mark.root
 
+BIRD, FRR = (Bird, "BIRD 2", "bird.conf", 101), (Frr, "FRR 8", "frr.conf", 254)
 HALVES = {"first": ["198.51.100.0/25", "3fff:1::/32"], "second": ["198.51.100.128/25", "3fff:2::/32"]}
 
 
@@ -36,13 +39,20 @@ def neighbors_config(name, number):
     return text
 
 
-@pytest.fixture(params=[(Bird, "BIRD 2", "bird.conf", 101), (Frr, "FRR 8", "frr.conf", 254)],
-                ids=["bird", "frr"])
-def borders(network, request):
+@pytest.fixture
+def sessions_may_expire():
+    return True
+
+
+@pytest.fixture(params=[BIRD, FRR], ids=["bird", "frr"])
+def borders(network, request, sessions_may_expire):
     speaker, title, file, install_table = request.param
     made = Borders(network, install_table)
     for name in SPEAKERS:
-        speaker(network, made.hosts[name], (made.run_from_page(name, title) / file).read_text())
+        text = (made.run_from_page(name, title) / file).read_text()
+        if not sessions_may_expire:
+            text = re.sub("neighbor backbone bfd.*|bfd on;", "", text)
+        made.speakers[name] = speaker(network, made.hosts[name], text)
     for name, number in ("first", 64501), ("second", 64502), ("customer", 64510):
         Bird(network, made.hosts[name], neighbors_config(name, number))
     return made
@@ -54,8 +64,7 @@ def wait_until_all_is_well(borders):
         borders.wait_for_delivery(upstream, NEAR_NORTH, CUSTOMER, "customer")
 
 
-def wait_until_north_draws_no_traffic(borders, timeout=30):
-    """No iBGP session times out as soon as this gives up."""
+def wait_until_north_draws_no_traffic(borders, timeout):
     wait_for(lambda: "via" not in borders.hosts["first"].sh("ip route; ip -6 route"), "the withdrawal",
              timeout)
 
@@ -83,6 +92,8 @@ def check_backup_circuit(borders):
     borders.hosts["customer"].sh(f"ip route del {NEAR_NORTH[0]}")
 
 
+# Sessions that expired would hide a route that was never withdrawn.
+@pytest.mark.parametrize("sessions_may_expire", [True, False], ids=["as-printed", "without-bfd"])
 def test_the_example_carries_traffic_through_a_failure_of_each_part(borders):
     wait_until_all_is_well(borders)
     assert sum(entry["prefix_count"] for entry in borders.routers["core"].ask("database")) == 6
@@ -96,7 +107,7 @@ def test_the_example_carries_traffic_through_a_failure_of_each_part(borders):
 
     borders.set_norths_links("down")
     borders.wait_for_delivery("customer", CUSTOMER, NEAR_NORTH, "second")
-    wait_until_north_draws_no_traffic(borders)
+    wait_until_north_draws_no_traffic(borders, timeout=30)
     borders.set_norths_links("up")
     wait_until_all_is_well(borders)
 
@@ -108,10 +119,17 @@ def test_the_example_carries_traffic_through_a_failure_of_each_part(borders):
     wait_until_all_is_well(borders)
 
 
-def test_a_border_that_stays_crashed_draws_no_traffic(borders, request):
+def test_a_border_that_stays_crashed_draws_no_traffic(borders):
+    wait_until_all_is_well(borders)
+    wait_for(lambda: borders.speakers["north"].count_fast_bfd_sessions() == 2, "BFD")
+    borders.routers["north"].kill()
+    wait_until_north_draws_no_traffic(borders, timeout=3)
+    borders.start("north")
+    wait_until_all_is_well(borders)
+
+
+@pytest.mark.parametrize("borders, sessions_may_expire", [(BIRD, False)], ids=["bird"], indirect=["borders"])
+def test_bird_notices_a_crash_without_bfd(borders):
     wait_until_all_is_well(borders)
     borders.routers["north"].kill()
-    is_frr = "frr" in request.node.callspec.id
-    request.applymarker(pytest.mark.xfail(is_frr, strict=True, raises=AssertionError,
-                                          reason="FRR goes on using routes that have lost their carrier"))
-    wait_until_north_draws_no_traffic(borders, timeout=3 if is_frr else 30)
+    wait_until_north_draws_no_traffic(borders, timeout=30)
