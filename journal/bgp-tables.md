@@ -56,7 +56,17 @@ Cut from the far end, withdrawals elsewhere took 159 to 174 ms against 10 to 17 
 ## A start under churn
 
 At rest the table is read in 4 s. Under 5,000 updates a second, three starts of three had not found every route after 30 s, and nothing in the status would have said so.
-After any change Linux [resumes an IPv6 listing from its root](bug-ipv6-routes-lost-at-a-reading.md), which is the likely cause. The router now stays unconverged meanwhile. Nothing has been tried against the delay itself.
+After any addition Linux [resumes an IPv6 listing from its root](bug-ipv6-routes-lost-at-a-reading.md), which takes quadratic time. Two faults of ours made a wrong answer of that: IPv4 read one batch for each of IPv6, and after 10 s the router used whatever it had.
+
+The two readings now share time, and forwarding knows which stretches are unread. A route is used once no longer prefix can lie in one; other packets are dropped. The two changes were not measured apart.
+With 100,000 IPv4 and 50,000 IPv6 routes under 4,996 updates a second, one run on a busy host served the last of IPv4 after 0.6 s and of IPv6 after 3.2 s, and converged after 7.1 s. No packet took the default route.
+By the square, 250,000 IPv6 routes would take 80 s there. One run at that size lost its output, and lasted about as long as a start that had not converged in 120 s would.
+
+| Given up on paper | Why |
+| --- | --- |
+| Reading between changes | The writer waits for the lock during each walk, so a change follows every batch |
+| Longer batches | Linux allows 32 KiB |
+| Asking Linux about each destination | `RTM_GETROUTE` cannot name a table, and packets would have to wait for it. [It was built after all](unread-routes.md) |
 
 ## Restarts, stops and crashes
 
@@ -65,3 +75,17 @@ With `follow_table` that was 0.03 s, in one run on three busy cores, and 0.01 to
 
 At 1,000 packets a second, with only a default route to fall to, a border that stopped and started lost 0, 11 and 0 packets, and one that was killed 38, 39 and 50.
 A stopping exit keeps its packets until its goodbye, since it may be a customer's only way.
+
+## A crashed border beside FRR
+
+FRR takes a kernel route for good while its interface is up, with or without carrier. So a crashed border kept its iBGP routes, and went on announcing them.
+
+| Option | Time until the upstream has lost the routes |
+| --- | --- |
+| FRR's defaults | The hold time, three minutes |
+| `timers 1 5` | 4 to 5 s, by the timers. It passed only after the test's limit was raised from 3 to 10 s, which was an easing and was undone |
+| BFD, five times 300 ms | 1.28 to 1.57 s in 20 runs. Chosen |
+| BIRD by its scan alone | 1.3 to 2.7 s in 12 runs, where the guide had said one second |
+| BIRD with the same BFD | 1.30 to 1.45 s in 20 runs. Chosen |
+
+The cost is that an outage of over 1.5 s between two borders now resets their session. After partitions of 1.5 to 20 s, traffic was back on its best exits in 1.3 to 3.3 s.

@@ -17,13 +17,16 @@ constexpr std::uint32_t kOwnExitMetric = 1;
 }  // namespace
 
 FollowedTable::FollowedTable(std::uint32_t table, RouterId router)
-    : copy_(table, [](std::optional<TableCopy::Via> /*lost*/) {}), own_exits_(own_exits_table_of(router)) {
+    : unread_(table, router),
+      copy_(table, [this](std::optional<TableCopy::Via> /*lost*/) { unread_.forget(); }),
+      own_exits_(own_exits_table_of(router)) {
   copy_.make_room_for_notices(kNoticeBytes);
 }
 
 bool FollowedTable::update(int device) {
   device_ = device;
   copy_.set_own_device(device);
+  if (!exits().is_whole()) unread_.look_up(copy_);
   std::vector<DumpPosition> touched = copy_.update();
   std::ranges::sort(touched);
   touched.erase(std::unique(touched.begin(), touched.end()), touched.end());
@@ -33,22 +36,15 @@ bool FollowedTable::update(int device) {
   }
   editor_.apply(changes);
   for (const ExitEditor::Change& change : changes) keep_own_exits(change);
-  bool has_changed = !changes.empty();
-  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
-    if (exits().is_read(family) || !copy_.has_been_read(family)) continue;
-    editor_.table().set_read(family);
-    has_changed = true;
-  }
-  if (copy_.is_whole() && !exits().is_whole()) {
-    editor_.table().set_whole();
-    has_changed = true;
-  }
-  return has_changed;
+  if (exits().is_whole() || !copy_.has_told_all()) return !changes.empty();
+  editor_.table().set_unread(unread_.answerer(copy_));
+  if (exits().is_whole()) unread_.forget();
+  return true;
 }
 
 void FollowedTable::tend() {
   copy_.poll_carriers();
-  if (exits().is_read()) own_exits_.mend();
+  if (exits().is_whole()) own_exits_.mend();
 }
 
 FollowedTable::Reading FollowedTable::read(const DumpPosition& position) const {

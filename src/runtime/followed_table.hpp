@@ -7,15 +7,16 @@
 
 #include "core/forward/exit_table.hpp"
 #include "runtime/route_writer.hpp"
-#include "runtime/table_copy.hpp"
+#include "runtime/unread_routes.hpp"
 
 namespace plantain {
 
 class FollowedTable {
  public:
   FollowedTable(std::uint32_t table, RouterId router);
+  FollowedTable(const FollowedTable&) = delete;
 
-  // As TableCopy::update(). True if exits() have changed.
+  // As TableCopy::update(). True if exits() may have changed.
   bool update(int device);
   // Does what else is due.
   void tend();
@@ -33,6 +34,7 @@ class FollowedTable {
   void keep_own_exits(const ExitEditor::Change& change);
   std::optional<WrittenRoute> own_route_for(const IpPrefix& prefix) const;
 
+  UnreadRoutes unread_;
   TableCopy copy_;
   ExitEditor editor_;
   RouteWriter own_exits_;

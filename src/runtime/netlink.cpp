@@ -357,6 +357,29 @@ RouteDump::Batch RouteDump::next() {
   return batch;
 }
 
+RouteLookup::RouteLookup() : socket_(open_socket()) {}
+
+// The answer is read without libnl, which does not tell these errors apart.
+RouteLookup::Answer RouteLookup::find(const IpAddress& destination) const {
+  const bool v4 = destination.family == IpFamily::kV4;
+  Request request(RTM_GETROUTE, 0,
+                  rtmsg{.rtm_family = number_of(destination.family),
+                        .rtm_dst_len = std::uint8_t(destination.bits()),
+                        .rtm_flags = RTM_F_FIB_MATCH | (v4 ? RTM_F_LOOKUP_TABLE : 0U)});
+  request.put(RTA_DST, destination);
+  require(nla_put_u8(request.message(), RTA_IP_PROTO, v4 ? int{IPPROTO_ICMP} : int{IPPROTO_ICMPV6}));
+  require(nla_put_u16(request.message(), RTA_DPORT, htons(lookup_icmp_type(destination.family) << 8)));
+  require(nl_send_auto(socket_.get(), request.message()));
+  alignas(nlmsghdr) std::array<std::uint8_t, kAmpleRoom> buffer;
+  const int size = checked(
+      TEMP_FAILURE_RETRY(::recv(nl_socket_get_fd(socket_.get()), buffer.data(), buffer.size(), 0)), kFailure);
+  const auto* const message = reinterpret_cast<const nlmsghdr*>(buffer.data());
+  if (nlmsg_ok(message, size) == 0) return {};
+  if (message->nlmsg_type != NLMSG_ERROR) return {parse_route_message(*message)};
+  const int error = -header_of<int>(*message);
+  return {.is_discarded = error == EINVAL || error == EHOSTUNREACH || error == EACCES};
+}
+
 KernelNotices::KernelNotices(Topics topics) : socket_(open_socket()) {
   require(nl_socket_set_nonblocking(socket_.get()));
   require(nl_socket_add_membership(socket_.get(), RTNLGRP_LINK));

@@ -109,6 +109,24 @@ class RouteDump {
   Bytes buffer_;
 };
 
+// Asks how the host would route an ICMP message of lookup_icmp_type(), for which Capture keeps rules.
+class RouteLookup {
+ public:
+  struct Answer {
+    std::optional<RouteMessage> route;
+    bool is_discarded = false;  // By a route, which Linux does not name.
+  };
+
+  RouteLookup();
+  Answer find(const IpAddress& destination) const;
+
+ private:
+  std::shared_ptr<nl_sock> socket_;
+};
+
+// A look-up cannot name a table, but a rule can pick it out. These are reserved for experiments (RFC 4727).
+constexpr std::uint8_t lookup_icmp_type(IpFamily family) { return family == IpFamily::kV4 ? 253 : 200; }
+
 struct InterfaceNotice {
   KernelInterface interface;  // Down, if it has gone.
   bool is_gone = false;

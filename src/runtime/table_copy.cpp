@@ -23,8 +23,10 @@ constexpr Duration kIpv6PollShare = 2ms;  // For each interface, so that thousan
 constexpr Duration kCarrierPollInterval = 20ms;
 // A bridge may have hundreds of ports whose carriers must be asked about.
 constexpr int kCarrierRestFactor = 20;
-// A router is not fully in service until that ends, and the kernel may keep refusing.
-constexpr Duration kLongestFirstReading = 10s;
+// IPv4 has about five times the routes.
+constexpr int kIpv6YieldFactor = 5;
+// A router is not fully in service until its first reading ends, and the kernel may keep refusing.
+constexpr Duration kLongestRefusal = 10s;
 // Some tens of milliseconds, so that one circuit's million routes do not hide the failure of the next.
 constexpr std::ptrdiff_t kTouchedPerUpdate = 30'000;
 
@@ -51,7 +53,9 @@ bool TableCopy::is_reading() const {
 }
 
 bool TableCopy::has_been_read(IpFamily family) const {
-  return were_read_[family == IpFamily::kV6] || Instant::clock::now() >= began_ + kLongestFirstReading;
+  const std::size_t i = family == IpFamily::kV6;
+  return were_read_[i] ||
+         Instant::clock::now() >= std::max(began_, readers_[i].last_read()) + kLongestRefusal;
 }
 
 // A question makes Linux act on a change that it was holding back, and pass it up to a VLAN or a bridge. So
@@ -82,9 +86,7 @@ void TableCopy::poll_carriers() {
 }
 
 std::vector<DumpPosition> TableCopy::update() {
-  if (std::exchange(has_all_notices_, false)) {
-    for (TableReader& reader : readers_) read_routes(reader);
-  }
+  if (std::exchange(has_all_notices_, false)) read_routes();
   has_all_notices_ = notices_.read(
       [this](const KernelNotice& notice) { std::visit([this](const auto& one) { note(one); }, notice); });
   if (are_interfaces_stale_ && has_all_notices_) read_interfaces();
@@ -96,6 +98,13 @@ std::vector<DumpPosition> TableCopy::update() {
     were_read_[i] |=
         has_all_notices_ && std::ssize(touched_) <= kTouchedPerUpdate && !readers_[i].is_due(now_);
   return take_touched();
+}
+
+// Notices that still wait may be older or newer. Either way they leave it right, and the reading checks it.
+void TableCopy::add_unread(const RouteMessage& found) {
+  const DumpPosition position = DumpPosition::of(found);
+  if (routes_.contains(position) || !never_read(position.address.family).has_any(position, position)) return;
+  edit(position, [&](KernelRoutes& routes) { apply_entry(found, routes); });
 }
 
 void TableCopy::note(const RouteMessage& notice) {
@@ -302,6 +311,17 @@ void TableCopy::read_objects() {
     if (!interfaces_.contains(object.interface)) doubted_interfaces_.insert(object.interface);
   }
   judge_objects();
+}
+
+// They share time, not turns: while its routes change, a batch of IPv6 takes Linux as long as dozens of IPv4.
+void TableCopy::read_routes() {
+  TableReader& ipv4 = reader_for(IpFamily::kV4);
+  read_routes(ipv4);
+  const Instant began = Instant::clock::now();
+  if (ipv4.is_due(now_) && began < ipv6_yields_until_) return;
+  read_routes(reader_for(IpFamily::kV6));
+  const Instant ended = Instant::clock::now();
+  ipv6_yields_until_ = ended + kIpv6YieldFactor * (ended - began);
 }
 
 void TableCopy::read_routes(TableReader& reader) {

@@ -36,14 +36,17 @@ class TableCopy {
   bool is_reading() const;
   // The updates so far amount to all its routes of that family, as far as Linux would list it.
   bool has_been_read(IpFamily family) const;
-  // Of both, and Linux has listed them all.
-  bool is_whole() const { return were_read_[0] && were_read_[1]; }
+  // The updates so far have every route but those in never_read().
+  bool has_told_all() const { return has_all_notices_ && touched_.empty(); }
+  const DumpGaps& never_read(IpFamily family) const { return readers_[family == IpFamily::kV6].never_read(); }
   // Asks about the carriers whose notices may come late, if that is due.
   void poll_carriers();
   // Returns the places whose routes, or their outcomes, may have changed.
   std::vector<DumpPosition> update();
   // Adds the places of its routes to those.
   void touch_users_of(Via via);
+  // Takes a route that a look-up has just found, if nothing is known of its prefix yet.
+  void add_unread(const RouteMessage& found);
 
   const KernelRoutes* routes_at(const DumpPosition& position) const;
   Outcome outcome_of(const KernelRoute::NextHop& hop, IpFamily family) const;
@@ -72,6 +75,7 @@ class TableCopy {
   void poll_ipv6();
   void read_settings();
   void read_objects();
+  void read_routes();
   void read_routes(TableReader& reader);
   Instant next_check(const TableReader& reader) const;
   TableReader& reader_for(IpFamily family) { return readers_[family == IpFamily::kV6]; }
@@ -95,6 +99,7 @@ class TableCopy {
   bool has_all_notices_ = false;
   std::array<TableReader, 2> readers_{{{table_, IpFamily::kV4}, {table_, IpFamily::kV6}}};
   std::array<bool, 2> were_read_{};
+  Instant ipv6_yields_until_{};
   Instant began_ = Instant::clock::now();
   Instant now_{};
 

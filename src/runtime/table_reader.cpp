@@ -50,8 +50,33 @@ IpPrefix DumpPosition::prefix() const {
   return {address.masked(length), length};
 }
 
+void DumpGaps::close(const DumpStretch& stretch) {
+  if (stretch.until <= stretch.from) return;
+  std::vector<DumpStretch> rest;
+  for (const DumpStretch& gap : gaps_) {
+    if (gap.from < stretch.from) rest.push_back({gap.from, std::min(gap.until, stretch.from)});
+    if (gap.until > stretch.until) rest.push_back({std::max(gap.from, stretch.until), gap.until});
+  }
+  gaps_ = std::move(rest);
+}
+
+bool DumpGaps::has_any(const DumpPosition& first, const DumpPosition& last) const {
+  const auto gap = std::ranges::upper_bound(gaps_, first, {}, &DumpStretch::until);
+  return gap != gaps_.end() && gap->from <= last;
+}
+
+// Packets wait for this, so it stops at the first prefix with no gap inside.
+bool DumpGaps::may_hide(const IpAddress& address, unsigned length) const {
+  for (; length <= address.bits(); ++length) {
+    const IpPrefix prefix{address.masked(length), std::uint8_t(length)};
+    if (!has_any({prefix.address, INT16_MIN}, {last_address_of(prefix), INT16_MAX})) return false;
+    if (const DumpPosition place = DumpPosition::of(prefix); has_any(place, place)) return true;
+  }
+  return false;
+}
+
 void TableReader::doubt() {
-  gaps_ = {{DumpPosition::start_of(family_), DumpPosition::end_of(family_)}};
+  gaps_ = DumpGaps(family_);
   is_doubt_new_ = true;
   is_suspected_ = false;
   passes_for_doubt_ = 0;
@@ -134,12 +159,18 @@ TableReader::Findings TableReader::take_batch(Pass& pass) {
   std::rotate(pass.notices.begin(), pass.notices.begin() + 1, pass.notices.end());
   pass.notices.back().clear();
 
-  Stretch sure = findings.stretch;
+  const auto settle = [this](const DumpStretch& stretch) {
+    gaps_.close(stretch);
+    never_read_.close(stretch);
+  };
+  DumpStretch sure = findings.stretch;
   for (const auto& [position, routes] : findings.unsure) {
     if (sure.contains(position)) settle({std::exchange(sure.from, position.next()), position});
   }
   settle(sure);
-  if (batch.is_last || gaps_.empty() || (pass.reached && gaps_.back().until <= *pass.reached)) pass_.reset();
+  if (batch.is_last || gaps_.empty() ||
+      (pass.reached && !gaps_.has_any(*pass.reached, DumpPosition::end_of(family_))))
+    pass_.reset();
   return findings;
 }
 
@@ -175,16 +206,6 @@ void TableReader::catch_up(const Pass& pass, Findings& findings) const {
       }
     }
   }
-}
-
-void TableReader::settle(const Stretch& stretch) {
-  if (stretch.until <= stretch.from) return;
-  std::vector<Stretch> rest;
-  for (const Stretch& gap : gaps_) {
-    if (gap.from < stretch.from) rest.push_back({gap.from, std::min(gap.until, stretch.from)});
-    if (gap.until > stretch.until) rest.push_back({std::max(gap.from, stretch.until), gap.until});
-  }
-  gaps_ = std::move(rest);
 }
 
 }  // namespace plantain

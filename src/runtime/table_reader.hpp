@@ -30,23 +30,41 @@ struct DumpPosition {
   auto operator<=>(const DumpPosition&) const = default;
 };
 
+struct DumpStretch {
+  DumpPosition from;
+  DumpPosition until;  // Not included.
+
+  bool contains(const DumpPosition& position) const { return from <= position && position < until; }
+};
+
+// The stretches of one IP version's routes that a reading has yet to see. At first that is everything.
+class DumpGaps {
+ public:
+  explicit DumpGaps(IpFamily family)
+      : gaps_{{DumpPosition::start_of(family), DumpPosition::end_of(family)}} {}
+
+  void close(const DumpStretch& stretch);
+  bool empty() const { return gaps_.empty(); }
+  // Both ends are included.
+  bool has_any(const DumpPosition& first, const DumpPosition& last) const;
+  // Whether they have the place of a prefix that holds the address and is at least that long.
+  bool may_hide(const IpAddress& address, unsigned length) const;
+
+ private:
+  std::vector<DumpStretch> gaps_;  // In order.
+};
+
 class TableReader {
  public:
-  struct Stretch {
-    DumpPosition from;
-    DumpPosition until;  // Not included.
-
-    bool contains(const DumpPosition& position) const { return from <= position && position < until; }
-  };
   // As of the last notice that was noted.
   struct Findings {
-    Stretch stretch;
+    DumpStretch stretch;
     std::map<DumpPosition, KernelRoutes> found;   // All that there is in the stretch, but for `unsure`.
     std::map<DumpPosition, KernelRoutes> unsure;  // These prefixes may have other routes too.
   };
 
   // Everything is in doubt at first.
-  TableReader(std::uint32_t table, IpFamily family) : table_(table), family_(family) { doubt(); }
+  TableReader(std::uint32_t table, IpFamily family) : table_(table), family_(family) {}
 
   // Routes may have changed without notice.
   void doubt();
@@ -61,6 +79,7 @@ class TableReader {
   // One step. Every notice that was sent before the last step ended must have been noted.
   Findings read();
 
+  const DumpGaps& never_read() const { return never_read_; }
   Instant last_read() const { return last_read_; }
   // The CPU time spent on the last doubt.
   Duration effort() const { return effort_; }
@@ -80,15 +99,15 @@ class TableReader {
   Findings take_batch(Pass& pass);
   bool is_outdated(const RouteDump::Batch& batch, const Pass& pass) const;
   void catch_up(const Pass& pass, Findings& findings) const;
-  void settle(const Stretch& stretch);
 
   std::uint32_t table_;
   IpFamily family_;
-  std::vector<Stretch> gaps_;
+  DumpGaps gaps_{family_};
+  DumpGaps never_read_{family_};
   std::optional<Pass> pass_;
   bool is_suspected_ = false;
   // Since the last step.
-  bool is_doubt_new_ = false;
+  bool is_doubt_new_ = true;
   std::set<int> changed_interfaces_;
   unsigned passes_ = 0;
   unsigned passes_for_doubt_ = 0;

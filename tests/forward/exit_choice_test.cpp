@@ -22,7 +22,7 @@ const IpAddress kDestination{IpFamily::kV4, {203, 0, 113, 1}};
 
 struct FollowedRoutes : testing::Test {
   FollowedRoutes() {
-    editor.table().set_read(IpFamily::kV4);
+    editor.table().set_unread(nullptr);
     for (int router = 1; router <= 5; ++router) {
       flooded.push_back({{loopback(router), 32}, RouterId(router)});
       if (router != 1) routes[router] = {.port = PortNumber{1}, .distance = Cost(router)};
@@ -110,8 +110,32 @@ TEST_F(FollowedRoutes, NoDefaultRouteIsUsedUntilTheTableHasBeenRead) {
   EXPECT_EQ(egress(), 0);
   EXPECT_EQ(table().egress_for(loopback(4), routes), RouterId{4});
   EXPECT_TRUE(table().may_be_exit_for(kDestination, routes));
-  editor.table().set_read(IpFamily::kV4);
+  editor.table().set_unread(nullptr);
   EXPECT_EQ(egress(), 3);
+}
+
+TEST_F(FollowedRoutes, ARouteIsUsedAsSoonAsNoLongerOneCanBeMissing) {
+  editor.table().set_unread(
+      [](const IpAddress& /*address*/, unsigned length, ExitTable::Lack /*lack*/) { return length <= 16; });
+  route("203.0.0.0/8", {via(2)});
+  EXPECT_EQ(egress(), 0);
+  route("203.0.113.0/24", {via(3)});
+  EXPECT_EQ(egress(), 3);
+  routes[3] = {};
+  EXPECT_EQ(egress(), 0);
+  route("203.0.0.0/16", {via(4)});
+  EXPECT_EQ(egress(), 4);
+}
+
+TEST_F(FollowedRoutes, AFloodedPrefixAlsoWaitsUntilNoLongerRouteCanBeMissing) {
+  editor.table().set_unread(
+      [](const IpAddress& /*address*/, unsigned length, ExitTable::Lack /*lack*/) { return length <= 24; });
+  flooded.push_back({net("203.0.0.0/8"), RouterId{2}});
+  EXPECT_EQ(egress(), 0);
+  route("203.0.0.0/16", {via(3)});
+  EXPECT_EQ(egress(), 0);
+  flooded.push_back({net("203.0.113.0/24"), RouterId{4}});
+  EXPECT_EQ(egress(), 4);
 }
 
 TEST_F(FollowedRoutes, ExitsShareFlowsByWeightAndKeepTheirsWhenAnotherFails) {

@@ -5,6 +5,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <map>
 #include <tuple>
 
@@ -46,6 +47,8 @@ class ExitTable {
     Exits exits;
     std::size_t prefixes = 0;
   };
+  enum class Lack : std::uint8_t { kAnyRoute, kExit };  // A route that discards gives no exit.
+  using MayLack = std::function<bool(const IpAddress&, unsigned, Lack)>;
 
   // The longest prefix that holds the address and is shorter than `limit`.
   Match find(const IpAddress& address, unsigned limit = UINT8_MAX) const;
@@ -61,13 +64,13 @@ class ExitTable {
   // Whether the prefix, or any inside it, has an exit in the backbone.
   bool leads_into_backbone(const IpPrefix& prefix) const;
 
-  // Until then a family's routes are not used, since longer ones may be missing.
-  bool is_read(IpFamily family) const { return is_read_[family == IpFamily::kV6]; }
-  bool is_read() const { return is_read_[0] && is_read_[1]; }
-  void set_read(IpFamily family) { is_read_[family == IpFamily::kV6] = true; }
-  // A first reading that drags on counts as done before it has found every route.
-  bool is_whole() const { return is_whole_; }
-  void set_whole() { is_whole_ = true; }
+  // Whether the first reading may yet find a prefix that holds the address and is at least that long.
+  bool may_lack(const IpAddress& address, unsigned length, Lack lack = Lack::kAnyRoute) const {
+    return !is_whole() && length <= address.bits() && may_lack_(address, length, lack);
+  }
+  // Any thread may call the answerer. Null once the reading has ended.
+  void set_unread(MayLack answerer) { may_lack_ = std::move(answerer); }
+  bool is_whole() const { return !may_lack_; }
   std::size_t size() const;
   const std::vector<Group>& groups() const { return groups_; }
 
@@ -82,8 +85,7 @@ class ExitTable {
 
   std::tuple<PrefixTrie<std::uint32_t>, PrefixTrie<Ipv6Key>> tries_;
   std::vector<Group> groups_;
-  std::array<bool, 2> is_read_{};
-  bool is_whole_ = false;
+  MayLack may_lack_ = [](const IpAddress& /*address*/, unsigned /*length*/, Lack /*lack*/) { return true; };
 };
 
 // Holds what only changing a table needs.

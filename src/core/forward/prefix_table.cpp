@@ -175,9 +175,14 @@ RouterId PrefixTable::egress_with_exits(const PrefixTrie<Key>& trie, Key key,
                                         const RouteTable& routes, const Hash& hash) const {
   const IpAddress address = address_of(key);
   Choice choice = choose(trie, address, claim, routes);
-  if (!exits_->is_read(address.family)) {
-    if (choice.length == 0) choice.owner = RouterId::kNone;
-  } else if (const auto exit = choose_exit(*this, routes, address, match, hash)) {
+  const auto exit = choose_exit(*this, routes, address, match, hash);
+  if (!exits_->is_whole()) {
+    const bool is_flooded = choice.length > 0 && (!exit || exit->length <= choice.length);
+    if (is_flooded ? exits_->may_lack(address, choice.length + 1, ExitTable::Lack::kExit)
+                   : exits_->may_lack(address, exit ? exit->length + 1 : 0))
+      return RouterId::kNone;
+  }
+  if (exit) {
     const bool is_claimed = choice.owner != RouterId::kNone || choice.is_awaited;
     const bool is_sound = exit->way.owner != RouterId::kNone && exit->way.cost < kLastResortPenalty;
     if (!is_claimed || exit->length > choice.length || (choice.length == 0 && is_sound))
@@ -243,7 +248,7 @@ bool PrefixTable::may_be_exit_for(const IpAddress& address, const RouteTable& ro
   const Choice choice = in_family_of(address, [&](const auto& family, auto key) {
     return choose(family.all, address, family.all.find(key), routes);
   });
-  return choice.owner == RouterId::kNone || choice.length == 0 || !exits_->is_read(address.family) ||
+  return choice.owner == RouterId::kNone || choice.length == 0 || exits_->may_lack(address, choice.length) ||
          exits_->find(address).length >= choice.length;
 }
 

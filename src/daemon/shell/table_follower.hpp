@@ -3,8 +3,8 @@
 #pragma once
 
 #include "daemon/shell/step_thread.hpp"
-#include "runtime/followed_table.hpp"
 #include "runtime/tun_device.hpp"
+#include "runtime/followed_table.hpp"
 
 namespace plantain {
 
@@ -33,6 +33,7 @@ class TableFollower {
   std::optional<FollowedTable> table_;
   bool has_news_ = false;
   Instant publish_at_{};
+  Instant old_exits_until_{};
   StepThread thread_{"follow", {.nice = 5, .batch = true}, [this] { return step(); }};
 };
 
