@@ -139,14 +139,15 @@ def test_a_split_prefix_stays_with_its_owner_however_long_a_part_is_missing(netw
     owner, ingress = network.add("a", prefixes=["172.16.0.0/16"]), network.add("b", prefixes=["0.0.0.0/0"])
     Relay(owner, ingress).alter = lambda datagram: None if advertises(datagram, ADDRESS) else datagram
     network.start()
-    sender = Customer(ingress)
+    sender, receiver = Customer(ingress), Customer(owner)
     owner.config["prefixes"] = hosts(1000)
     owner.reload()
-    for _ in range(500):
-        sender.send(ADDRESS, b"the owner's")
+    for number in range(500):
+        sender.send(ADDRESS, b"%d" % number)
         time.sleep(0.02)
         if sender.received:
             pytest.fail("the default route's owner got it")
+    wait_for(lambda: len(set(receiver.received)) == 500, "the owner to get every packet")
 
 
 def test_a_restart_is_over_in_two_seconds_behind_a_slow_link(network):
