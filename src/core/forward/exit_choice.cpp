@@ -54,17 +54,13 @@ PrefixTable::Way best_of(const Exits& exits, const PrefixTable& prefixes, const 
 std::optional<ExitChoice> choose_exit(const PrefixTable& prefixes, const RouteTable& routes,
                                       const IpAddress& destination, ExitTable::Match longest,
                                       absl::FunctionRef<std::uint64_t()> flow_hash) {
-  std::optional<ExitChoice> suspect;
   for (auto match = longest; match.exits != nullptr;
        match = prefixes.exits()->find(destination, match.length)) {
     const ExitChoice choice{best_of(*match.exits, prefixes, routes, flow_hash), match.length};
-    const Grade grade = grade_of(choice.way);
-    if (grade < Grade::kSuspect) return choice;
-    if (grade == Grade::kSuspect && !suspect) suspect = choice;
-    if (match.exits->back().kind == Exit::Kind::kDiscard) return suspect.value_or(choice);
+    if (choice.way.owner != RouterId::kNone || match.exits->back().kind == Exit::Kind::kDiscard) return choice;
     if (match.exits->back().kind == Exit::Kind::kThrow) break;
   }
-  return suspect;
+  return std::nullopt;
 }
 
 }  // namespace plantain
