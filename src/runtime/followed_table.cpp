@@ -14,6 +14,11 @@ using Outcome = TableCopy::Outcome;
 constexpr int kNoticeBytes = 32 << 20;
 constexpr std::uint32_t kOwnExitMetric = 1;
 
+// Whether the prefix has more to say to the host than that its packets are other routers'.
+bool concerns_host(const Exits& exits) {
+  return std::ranges::any_of(exits, [](const Exit& exit) { return exit.kind != kBackbone; });
+}
+
 }  // namespace
 
 FollowedTable::FollowedTable(std::uint32_t table, RouterId router)
@@ -35,6 +40,8 @@ bool FollowedTable::update(int device) {
     if (!position.is_by_source()) changes.push_back({position.prefix(), read(position).exits});
   }
   editor_.apply(changes);
+  // No exit is copied before the routes that keep packets from it.
+  std::ranges::partition(changes, [](const auto& change) { return !has_kind(change.exits, kOwn); });
   for (const ExitEditor::Change& change : changes) keep_own_exits(change);
   if (exits().is_whole() || !copy_.has_told_all()) return !changes.empty();
   editor_.table().set_unread(unread_.answerer(copy_));
@@ -89,23 +96,26 @@ void FollowedTable::take_in(const KernelRoute& route, IpFamily family, std::uint
   }
 }
 
-// One that no longer hides behind any route stays until it changes itself. It does no harm.
+// One that no longer hides behind any route stays until it changes itself. It does no harm. Packets
+// that are thrown come to this table too, and must be thrown again.
 void FollowedTable::keep_own_exits(const ExitEditor::Change& change) {
   const auto& [prefix, found] = change;
-  const bool is_hidden = has_kind(found, kOwn) && exits().leads_into_backbone(prefix);
+  const bool is_hidden = has_kind(found, kThrow) || (concerns_host(found) && exits().leads_into_backbone(prefix));
   own_exits_.set(prefix, is_hidden ? own_route_for(prefix) : std::nullopt);
   if (!has_kind(found, kBackbone)) return;
   for (auto match = exits().find(prefix.address, prefix.length); match.exits != nullptr;
        match = exits().find(prefix.address, match.length)) {
     const IpPrefix outer{prefix.address.masked(match.length), match.length};
-    if (has_kind(*match.exits, kOwn) && !own_exits_.has(outer)) own_exits_.set(outer, own_route_for(outer));
+    if (concerns_host(*match.exits) && !own_exits_.has(outer)) own_exits_.set(outer, own_route_for(outer));
   }
 }
 
+// An exit that cannot be copied refuses its packets, rather than leave them to a shorter route.
 std::optional<WrittenRoute> FollowedTable::own_route_for(const IpPrefix& prefix) const {
-  KernelRoute::NextHops hops = read(DumpPosition::of(prefix)).own;
-  if (hops.empty()) return std::nullopt;
-  return WrittenRoute{kOwnExitMetric, std::move(hops)};
+  Reading reading = read(DumpPosition::of(prefix));
+  if (!concerns_host(reading.exits)) return std::nullopt;
+  const bool is_throw = !has_kind(reading.exits, kOwn) && has_kind(reading.exits, kThrow);
+  return WrittenRoute{kOwnExitMetric, std::move(reading.own), is_throw};
 }
 
 }  // namespace plantain

@@ -2,7 +2,7 @@
 //
 // It also keeps a table of the router's own exits, for packets that have left the device and whose route in
 // the followed table would lead back into it (see Capture). Only the exits that such a route hides are needed
-// there, which are few.
+// there, which are few, with the routes that discard or throw.
 #pragma once
 
 #include "core/forward/exit_table.hpp"

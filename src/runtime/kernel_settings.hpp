@@ -16,6 +16,8 @@ constexpr bool is_routers_table(std::uint32_t table) {
 }
 constexpr std::uint32_t capture_table_of(RouterId router) { return kFirstRoutersTable + raw(router); }
 constexpr std::uint32_t own_exits_table_of(RouterId router) { return 2 * kFirstRoutersTable + raw(router); }
+// Far from the numbers that operators give their tables.
+constexpr std::uint32_t held_table_of(RouterId router) { return 1'120'000'000 + raw(router); }
 
 struct KernelSettings {
   std::optional<std::uint32_t> install_table;

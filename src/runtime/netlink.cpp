@@ -120,6 +120,7 @@ KernelRoute parse_route(const rtmsg& header, const Attributes& attributes) {
   const bool is_by_object = route.object != 0 && header.rtm_type == RTN_BLACKHOLE;
   const std::uint8_t type = is_by_object ? std::uint8_t{RTN_UNICAST} : header.rtm_type;
   route.is_unicast = type == RTN_UNICAST;
+  route.is_throw = type == RTN_THROW;
   route.is_written_by_router = header.rtm_protocol == kCaptureProtocol;
   route.identity = route.object;
   if (header.rtm_family == AF_INET) {
@@ -222,6 +223,17 @@ std::optional<KernelInterface> ask_for_interface(Request request) {
   return interface;
 }
 
+Request request_for_link(const Destination& destination) {
+  Request request = route_request(destination.endpoint.address, destination.outlet.address);
+  if (destination.outlet.interface != 0)
+    require(nla_put_u32(request.message(), RTA_OIF, destination.outlet.interface));
+  // Rules may route by mark, protocol and port.
+  require(nla_put_u32(request.message(), RTA_MARK, kLinkMark));
+  require(nla_put_u8(request.message(), RTA_IP_PROTO, IPPROTO_UDP));
+  require(nla_put_u16(request.message(), RTA_DPORT, htons(destination.endpoint.port)));
+  return request;
+}
+
 }  // namespace
 
 std::vector<KernelInterface> kernel_interfaces() {
@@ -259,17 +271,18 @@ std::vector<IpAddress> kernel_addresses(int interface) {
 }
 
 int kernel_way_to(const Destination& destination) {
-  Request request = route_request(destination.endpoint.address, destination.outlet.address);
-  if (destination.outlet.interface != 0)
-    require(nla_put_u32(request.message(), RTA_OIF, destination.outlet.interface));
-  // Rules may route by mark, protocol and port.
-  require(nla_put_u32(request.message(), RTA_MARK, kLinkMark));
-  require(nla_put_u8(request.message(), RTA_IP_PROTO, IPPROTO_UDP));
-  require(nla_put_u16(request.message(), RTA_DPORT, htons(destination.endpoint.port)));
   int interface = 0;
-  request.try_to_run(
+  request_for_link(destination).try_to_run(
       [&](const nlmsghdr& message) { interface = Attributes(message, sizeof(rtmsg)).word(RTA_OIF); });
   return interface;
+}
+
+std::optional<RouteMessage> kernel_route_to(const Destination& destination) {
+  Request request = request_for_link(destination);
+  static_cast<rtmsg*>(nlmsg_data(nlmsg_hdr(request.message())))->rtm_flags |= RTM_F_FIB_MATCH;
+  std::optional<RouteMessage> route;
+  request.try_to_run([&](const nlmsghdr& message) { route = parse_route_message(message); });
+  return route;
 }
 
 bool kernel_routes_by_marks() {

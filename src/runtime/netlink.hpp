@@ -78,6 +78,8 @@ std::optional<KernelInterface> kernel_interface(int index);
 std::vector<IpAddress> kernel_addresses(int interface);
 // The interface by which the host would send a link's datagram there, or 0.
 int kernel_way_to(const Destination& destination);
+// The route that it would take.
+std::optional<RouteMessage> kernel_route_to(const Destination& destination);
 // Whether a rule of the operator's routes by firewall marks, of which kernel_way_to() knows nothing.
 bool kernel_routes_by_marks();
 NextHopObjects kernel_next_hop_objects();

@@ -47,19 +47,29 @@ void put_multipath(Request& request, const KernelRoute::NextHops& hops, IpFamily
   list->nla_len = length_from(list);
 }
 
+std::uint8_t type_of(const WrittenRoute& route) {
+  if (!route.next_hops.empty()) return RTN_UNICAST;
+  return route.is_throw ? RTN_THROW : RTN_UNREACHABLE;
+}
+
+// IPv6 lists a route that leads nowhere as one by the loopback interface.
+WrittenRoute as_written(const KernelRoute& found) {
+  return {found.metric, found.is_unicast ? found.next_hops : KernelRoute::NextHops{}, found.is_throw};
+}
+
 // Returns libnl's result. A new route must be alone at its metric, or IPv6 would join it to the other.
 int change_route(nl_sock& socket, int type, std::uint32_t table, const IpPrefix& prefix,
                  const WrittenRoute& route) {
   const IpFamily family = prefix.address.family;
   const bool is_single = route.next_hops.size() == 1;
-  const NextHop& first = route.next_hops.front();
+  const NextHop first = is_single ? route.next_hops.front() : NextHop{};
   Request request(type, NLM_F_ACK | (type == RTM_NEWROUTE ? NLM_F_CREATE | NLM_F_EXCL : 0),
                   rtmsg{.rtm_family = number_of(family),
                         .rtm_dst_len = prefix.length,
                         .rtm_protocol = kCaptureProtocol,
                         .rtm_scope = std::uint8_t(
                             is_single && is_wildcard(first.gateway) ? RT_SCOPE_LINK : RT_SCOPE_UNIVERSE),
-                        .rtm_type = RTN_UNICAST,
+                        .rtm_type = type_of(route),
                         .rtm_flags = is_single ? flags_of(first) : 0U});
   request.put(RTA_DST, prefix.address);
   require(nla_put_u32(request.message(), RTA_TABLE, table));
@@ -67,15 +77,15 @@ int change_route(nl_sock& socket, int type, std::uint32_t table, const IpPrefix&
   if (is_single) {
     require(nla_put_u32(request.message(), RTA_OIF, first.interface));
     put_gateway(request, first.gateway, family);
-  } else {
+  } else if (!route.next_hops.empty()) {
     put_multipath(request, route.next_hops, family);
   }
   require(nl_send_auto(&socket, request.message()));
   return receive(socket, [](const nlmsghdr& /*message*/) {});
 }
 
-bool is_part_of(const KernelRoute& found, const WrittenRoute& route) {
-  return found.metric == route.metric && std::ranges::all_of(found.next_hops, [&](const NextHop& hop) {
+bool is_part_of(const WrittenRoute& found, const WrittenRoute& route) {
+  return found.metric == route.metric && type_of(found) == type_of(route) && std::ranges::all_of(found.next_hops, [&](const NextHop& hop) {
            return std::ranges::any_of(route.next_hops, [&](const NextHop& other) {
              return other.interface == hop.interface && other.gateway == hop.gateway;
            });
@@ -96,7 +106,7 @@ RouteWriter::~RouteWriter() {
   }
 }
 
-// The new route goes in first where it can, so that BGP never sees the prefix gone.
+// The prefix is never without a route, or BGP would see it gone and its packets take a shorter one.
 void RouteWriter::set(const IpPrefix& prefix, std::optional<WrittenRoute> route) {
   std::optional<WrittenRoute> old;
   if (const auto known = entries_.find(prefix); known != entries_.end()) {
@@ -104,14 +114,25 @@ void RouteWriter::set(const IpPrefix& prefix, std::optional<WrittenRoute> route)
     note_result(prefix, known->second, 0);
     old = std::move(entries_.extract(known).mapped().route);
   }
-  const bool is_in_the_way = old && route && old->metric == route->metric;
-  if (is_in_the_way) change_route(*socket_, RTM_DELROUTE, table_, prefix, *old);
+  if (old && route && old->metric == route->metric) {
+    WrittenRoute stand_in = *route;
+    ++stand_in.metric;
+    add(prefix, stand_in);
+    remove(prefix, std::exchange(*old, std::move(stand_in)));
+  }
   if (route) {
     Entry& entry = entries_[prefix] = {std::move(*route), checks_};
     // What is there may be of an earlier life. The next check tells.
     if (const int result = add(prefix, entry.route); result != -NLE_EXIST) note_result(prefix, entry, result);
   }
-  if (old && !is_in_the_way) change_route(*socket_, RTM_DELROUTE, table_, prefix, *old);
+  if (old) remove(prefix, std::move(*old));
+}
+
+// If Linux has dropped it without notice, a daemon may still believe in it. So it has to go once more.
+void RouteWriter::remove(const IpPrefix& prefix, WrittenRoute route) {
+  if (change_route(*socket_, RTM_DELROUTE, table_, prefix, route) == -NLE_OBJ_NOTFOUND && device_ != 0 &&
+      add(prefix, route) >= 0)
+    change_route(*socket_, RTM_DELROUTE, table_, prefix, route);
 }
 
 // Linux refuses a gateway that is the host's own address, and before 7.0 an IPv6 one that the main table
@@ -157,21 +178,21 @@ Instant RouteWriter::mend() {
 void RouteWriter::read_batch(RouteDump& dump) {
   const RouteDump::Batch batch = dump.next();
   for (const RouteMessage& entry : batch.entries) {
-    for (const KernelRoute& route : entry.routes) check(entry.prefix, route);
+    for (const KernelRoute& route : entry.routes) check(entry.prefix, as_written(route));
   }
   batch.is_last ? unread_.pop_back() : void(dump_ = std::move(dump));
   if (unread_.empty()) put_back_from_ = IpPrefix{};
 }
 
 // The batch may be older than the last change. Removing what has gone does no harm.
-void RouteWriter::check(const IpPrefix& prefix, const KernelRoute& found) {
-  if (found.next_hops.empty() || (device_ != 0 && found.next_hops.front().interface != device_)) return;
+void RouteWriter::check(const IpPrefix& prefix, const WrittenRoute& found) {
+  if (device_ != 0 && (found.next_hops.empty() || found.next_hops.front().interface != device_)) return;
   if (const auto known = entries_.find(prefix);
       known != entries_.end() && is_part_of(found, known->second.route)) {
     known->second.seen_in = checks_;
     note_result(prefix, known->second, 0);
   } else {
-    change_route(*socket_, RTM_DELROUTE, table_, prefix, {found.metric, found.next_hops});
+    change_route(*socket_, RTM_DELROUTE, table_, prefix, found);
   }
 }
 
@@ -181,6 +202,7 @@ void RouteWriter::put_back_some(const IpPrefix& first) {
     auto& [prefix, entry] = *next;
     if (entry.seen_in == checks_) continue;
     const int result = add(prefix, entry.route);
+    has_put_back_ |= result >= 0;
     if (result != -NLE_EXIST || checks_ - entry.seen_in > kMostMisses) note_result(prefix, entry, result);
   }
   if (next != entries_.end()) put_back_from_ = next->first;
@@ -199,9 +221,9 @@ void remove_routers_routes(std::uint32_t from,
     for (RouteDump::Batch batch; !batch.is_last;) {
       batch = dump.next();
       for (const RouteMessage& entry : batch.entries) {
-        for (const KernelRoute& route : entry.routes) {
-          if (!route.next_hops.empty() && is_picked(entry.table, route))
-            picked.emplace_back(entry.table, entry.prefix, WrittenRoute{route.metric, route.next_hops});
+        for (KernelRoute route : entry.routes) {
+          if (route.next_hops.empty()) route.next_hops.emplace_back();
+          if (is_picked(entry.table, route)) picked.emplace_back(entry.table, entry.prefix, as_written(route));
         }
       }
     }

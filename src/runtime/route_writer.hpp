@@ -7,6 +7,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <utility>
+
 #include "runtime/netlink.hpp"
 
 namespace plantain {
@@ -14,6 +16,7 @@ namespace plantain {
 struct WrittenRoute {
   std::uint32_t metric = 0;
   KernelRoute::NextHops next_hops;  // Only their interfaces, gateways and weights count.
+  bool is_throw = false;  // A route with no next hop otherwise refuses its packets as unreachable.
 
   bool operator==(const WrittenRoute&) const = default;
 };
@@ -31,6 +34,9 @@ class RouteWriter {
   bool has(const IpPrefix& prefix) const { return entries_.contains(prefix); }
   // One step of the check, if one is due. Returns when the next is. Throws std::runtime_error.
   Instant mend();
+  void check_now() { check_at_ = {}; }
+  // Whether a check has had to put a route back since the last call.
+  bool take_loss() { return std::exchange(has_put_back_, false); }
 
   std::size_t written() const { return entries_.size() - refused_; }
   std::size_t refused() const { return refused_; }
@@ -42,10 +48,11 @@ class RouteWriter {
     bool is_refused = false;
   };
 
+  void remove(const IpPrefix& prefix, WrittenRoute route);
   int add(const IpPrefix& prefix, WrittenRoute& route);
   void note_result(const IpPrefix& prefix, Entry& entry, int result);
   void read_batch(RouteDump& dump);
-  void check(const IpPrefix& prefix, const KernelRoute& found);
+  void check(const IpPrefix& prefix, const WrittenRoute& found);
   void put_back_some(const IpPrefix& first);
 
   const std::uint32_t table_;
@@ -53,6 +60,7 @@ class RouteWriter {
   const std::shared_ptr<nl_sock> socket_;
   absl::btree_map<IpPrefix, Entry> entries_;
   std::size_t refused_ = 0;
+  bool has_put_back_ = false;
 
   std::uint32_t checks_ = 0;
   Instant check_at_{};
@@ -64,7 +72,8 @@ class RouteWriter {
 
 // With the routers' protocol. It does nothing if Linux refuses.
 void try_to_add_route(std::uint32_t table, const IpPrefix& prefix, const WrittenRoute& route);
-// The routes with the routers' protocol that are picked, from one table or, with 0, from all.
+// The routes with the routers' protocol that are picked, from one table or, with 0, from all. A route that
+// has no next hop is shown with one by interface 0.
 void remove_routers_routes(std::uint32_t from,
                            const std::function<bool(std::uint32_t table, const KernelRoute&)>& is_picked);
 

@@ -52,15 +52,32 @@ TEST_F(FollowedRoutes, AnExitThatFailsLeavesItsPacketsToTheNextRouteAndThenToASh
   route("0.0.0.0/0", {{kOwn}});
   for (const int router : {5, 4, 3}) {
     EXPECT_EQ(egress(), router);
-    routes[router].distance += kSuspectPenalty;
+    routes[router] = {};
   }
   EXPECT_EQ(egress(), 1);
   route("203.0.0.0/8", {{kDiscard}});
-  for (const int router : {5, 4, 3}) {
-    EXPECT_EQ(egress(), router);
-    routes[router] = {};
-  }
   EXPECT_EQ(egress(), 0);
+}
+
+TEST_F(FollowedRoutes, AnExitThatStallsYieldsOnlyToRoutesOfTheSamePrefix) {
+  route("203.0.113.0/24", {via(5), via(4, 1)});
+  route("203.0.0.0/16", {via(3)});
+  route("0.0.0.0/0", {{kOwn}});
+  for (const int router : {5, 4}) {
+    EXPECT_EQ(egress(), router);
+    routes[router].distance += kSuspectPenalty;
+  }
+  EXPECT_EQ(egress(), 5);
+}
+
+TEST_F(FollowedRoutes, AGatewayMayNameItsRouter) {
+  route("203.0.113.0/24", {{kBackbone, 0, 1, gateway_naming(RouterId{5})}, via(4, 1)});
+  EXPECT_EQ(egress(), 5);
+  owners.set_standing(RouterId{5}, {.groups = {.last_resort = true}});
+  EXPECT_EQ(egress(), 4);
+  owners = {};
+  routes[5] = {};
+  EXPECT_EQ(egress(), 4);
 }
 
 TEST_F(FollowedRoutes, ADrainedExitYieldsOnlyToRoutesOfTheSamePrefix) {

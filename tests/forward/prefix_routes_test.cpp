@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <set>
 
 #include "core/routing/graph.hpp"
 
@@ -81,6 +82,50 @@ TEST_F(HostRoutes, ALoopbackDoesNotWaitBehindLearntRoutes) {
   routes[2] = {};
   follow(kept);
   EXPECT_THAT(kept.take_changed(1), testing::ElementsAre(net("10.9.9.9/32")));
+}
+
+TEST_F(HostRoutes, ManyPrefixesOfOneOwnerShareAGatewayAndItsLoopbackKeepsItsOwn) {
+  reach(2, 1);
+  add("10.9.9.9/32", 2);
+  for (int i = 0; i < 200; ++i) {
+    add("10.0." + std::to_string(i) + ".0/24", 2);
+    ASSERT_EQ(route("10.9.9.9/32"), (Route{1, IpAddress::parse("10.9.9.9")}));
+  }
+  std::set<std::optional<IpAddress>> gateways;
+  for (const auto& [prefix, each] : installed) gateways.insert(each.gateway);
+  EXPECT_THAT(gateways, testing::ElementsAre(IpAddress::parse("10.9.9.9"), IpAddress::parse("240.112.0.2")));
+}
+
+TEST_F(HostRoutes, AnExpectedOwnersPrefixIsAwaitedUnlessAnotherHasIt) {
+  add("10.0.0.0/8", 2);
+  EXPECT_EQ(route("10.0.0.0/8"), std::nullopt);
+  PrefixOwners owners;
+  owners.set_standing(RouterId{2}, {.is_expected = true});
+  prefixes = prefixes.with_owners(owners);
+  EXPECT_EQ(route("10.0.0.0/8"), Route{.is_awaited = true});
+  add("10.0.0.0/8", 3);
+  reach(3, 7);
+  EXPECT_EQ(route("10.0.0.0/8"), (Route{7, IpAddress::parse("10.0.0.0")}));
+}
+
+TEST_F(HostRoutes, TheHostMayLackRoutesOnlyWhileNewOnesWait) {
+  const auto lacks_some_after_one = [&] {
+    follow(kept);
+    apply(kept, 1, installed);
+    const bool lacks = kept.may_lack_routes();
+    apply(kept, SIZE_MAX, installed);
+    EXPECT_FALSE(kept.may_lack_routes());
+    return lacks;
+  };
+  reach(2, 1);
+  for (const char* prefix : {"10.1.0.0/16", "10.2.0.0/16"}) add(prefix, 2);
+  EXPECT_TRUE(lacks_some_after_one());
+  reach(2, 5);
+  EXPECT_FALSE(lacks_some_after_one());
+  routes[2] = {};
+  EXPECT_FALSE(lacks_some_after_one());
+  reach(2, 5);
+  EXPECT_TRUE(lacks_some_after_one());
 }
 
 TEST_F(HostRoutes, ChangesTakenInPiecesAmountToAFreshStart) {

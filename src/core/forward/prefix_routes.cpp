@@ -9,6 +9,17 @@
 namespace plantain {
 namespace {
 
+// Linux finds an IPv4 route's next hop in a list of all those with its device and metric, so adding routes
+// with a gateway each takes quadratic time. Networks and single addresses count apart, so that a loopback
+// keeps its own.
+constexpr std::size_t kMostOwnGateways = 32;
+
+bool is_single_address(const IpPrefix& prefix) { return prefix.length == prefix.address.bits(); }
+
+bool leaves_some_out(const PrefixOwners::Standing& standing) {
+  return standing.groups.withholding || standing.groups.withdrawn.any() || standing.bounds;
+}
+
 Cost distance_to(RouterId router, const ForwardingTable& table) {
   const RouteTable& routes = table.routes_to_owners();
   return reaches(routes, router) ? routes[raw(router)].distance : kUnusable;
@@ -26,11 +37,17 @@ std::uint32_t metric_for(Cost cost) {
 
 void PrefixRoutes::follow(ForwardingTable table) {
   const ForwardingTable before = std::exchange(table_, std::move(table));
+  const PrefixOwners& owners = table_.prefixes->owners();
+  has_started_ |= owners.is_settled();
   for (Rank& rank : ranks_) {
     for (auto& [owner, holding] : rank.holdings) {
-      if (distance_to(owner, before) != distance_to(owner, table_) ||
-          before.prefixes->owners().standing_of(owner) != table_.prefixes->owners().standing_of(owner))
-        holding.left = holding.prefixes.size();
+      const PrefixOwners& earlier = before.prefixes->owners();
+      const Cost distance = distance_to(owner, before);
+      if (distance == distance_to(owner, table_) && earlier.standing_of(owner) == owners.standing_of(owner) &&
+           (distance != kUnusable || earlier.start == owners.start))
+        continue;
+      holding.left = holding.prefixes.size();
+      has_additions_ |= owner != table_.self && (distance == kUnusable || leaves_some_out(earlier.standing_of(owner)));
     }
   }
   const auto [added, removed] =
@@ -42,6 +59,10 @@ void PrefixRoutes::follow(ForwardingTable table) {
 void PrefixRoutes::note(const OwnedPrefix& claim, bool is_added) {
   Rank& rank = ranks_[claim.group != PrefixGroup::kConfigured];
   Holding& holding = rank.holdings[claim.owner];
+  if (claim.prefix.address.family == IpFamily::kV4) {
+    std::size_t& count = holding.ipv4_counts[is_single_address(claim.prefix)];
+    if ((is_added ? count++ : --count) == kMostOwnGateways) holding.left = holding.prefixes.size();
+  }
   if (is_added) {
     holding.prefixes.insert(claim.prefix);
     if (holding.left != 0) ++holding.left;
@@ -50,6 +71,7 @@ void PrefixRoutes::note(const OwnedPrefix& claim, bool is_added) {
     holding.prefixes.erase(holding.prefixes.find(claim.prefix));
     if (holding.prefixes.empty()) rank.holdings.erase(claim.owner);
   }
+  has_additions_ |= is_added && claim.owner != table_.self;
   rank.changed.insert(claim.prefix);
   if (const auto parent = table_.prefixes->parent_of(claim.prefix))
     rank.changed.insert(*parent);  // Its gateway.
@@ -67,17 +89,34 @@ std::vector<IpPrefix> PrefixRoutes::take_changed(std::size_t most) {
     }
     while (!changed.empty() && taken.size() < most) taken.push_back(changed.extract(changed.begin()).value());
   }
+  has_additions_ &= taken.size() == most;
   return taken;
+}
+
+void PrefixRoutes::take_all_again(bool are_lost) {
+  has_additions_ |= are_lost;
+  for (Rank& rank : ranks_) {
+    for (auto& [owner, holding] : rank.holdings) holding.left = holding.prefixes.size();
+  }
 }
 
 std::optional<PrefixRoutes::Route> PrefixRoutes::route_for(const IpPrefix& prefix) const {
   const PrefixTable::Way way = table_.prefixes->way_to(prefix, table_.routes_to_owners());
-  if (way.owner == RouterId::kNone || way.owner == table_.self) return std::nullopt;
   if (!is_wildcard(prefix.address) && !is_routable(prefix.address)) return std::nullopt;
+  if (way.is_awaited && !has_igp_) return Route{.is_awaited = true};
+  if (way.owner == RouterId::kNone || way.owner == table_.self) return std::nullopt;
   // A lossy way stays: the IGP's is no better, and has no repair.
   const bool is_lossy = way.cost >= kLossyPenalty && way.cost < kSuspectPenalty;
   if (has_igp_ && (way.is_last_resort || !(is_clean(way.cost) || is_lossy))) return std::nullopt;
-  return Route{metric_for(way.cost), table_.prefixes->address_standing_for(prefix)};
+  return Route{metric_for(way.cost), gateway_for(prefix, way)};
+}
+
+std::optional<IpAddress> PrefixRoutes::gateway_for(const IpPrefix& prefix, const PrefixTable::Way& way) const {
+  const Holding& holding = ranks_[way.is_learnt].holdings.at(way.owner);
+  if (prefix.address.family == IpFamily::kV4 && prefix.length > 0 &&
+      holding.ipv4_counts[is_single_address(prefix)] > kMostOwnGateways)
+    return gateway_naming(way.owner);
+  return table_.prefixes->address_standing_for(prefix);
 }
 
 }  // namespace plantain

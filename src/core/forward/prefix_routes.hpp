@@ -21,6 +21,7 @@ class PrefixRoutes {
     // BIRD and FRR copy it to the routes that they resolve by this one. With none, BIRD leaves theirs out
     // too.
     std::optional<IpAddress> gateway;
+    bool is_awaited = false;  // Then BGP must not use it, and its packets must take no shorter route.
 
     bool operator==(const Route&) const = default;
   };
@@ -33,7 +34,11 @@ class PrefixRoutes {
   // Up to `most` whose routes may have changed. Configured ones come first, so that no loopback's withdrawal
   // waits behind a large table.
   std::vector<IpPrefix> take_changed(std::size_t most);
-  // None for this router's own, and for those that cannot be reached.
+  // With `are_lost`, the host no longer has those that were taken.
+  void take_all_again(bool are_lost);
+  // Whether some that have yet to be taken may be new to the host, or a starting router has yet to hear of some.
+  bool may_lack_routes() const { return has_additions_ || !has_started_; }
+  // None for this router's own, and for those that cannot be reached and are not awaited.
   std::optional<Route> route_for(const IpPrefix& prefix) const;
 
  private:
@@ -42,6 +47,7 @@ class PrefixRoutes {
     absl::btree_multiset<IpPrefix> prefixes;
     IpPrefix last_taken;
     std::size_t left = 0;
+    std::array<std::size_t, 2> ipv4_counts{};  // Of networks, and of single addresses.
   };
   struct Rank {
     std::map<RouterId, Holding> holdings;
@@ -49,8 +55,11 @@ class PrefixRoutes {
   };
 
   void note(const OwnedPrefix& claim, bool is_added);
+  std::optional<IpAddress> gateway_for(const IpPrefix& prefix, const PrefixTable::Way& way) const;
 
   bool has_igp_;
+  bool has_started_ = false;
+  bool has_additions_ = false;
   ForwardingTable table_;
   std::array<Rank, 2> ranks_;  // Configured, and learnt.
 };

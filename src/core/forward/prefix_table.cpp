@@ -261,10 +261,11 @@ PrefixTable::Way PrefixTable::way_by(const Claim* claim, const RouteTable& route
     const RouterId owner = claim->owner;
     const auto state = owners_->state_of(owner, PrefixGroup{claim->group}, address_of(+claim->key),
                                          can_reach(owner, routes));
+    best.is_awaited |= state == kAwaited && best.owner == RouterId::kNone;
     if (state > kImpaired) continue;
     if (owner == self_) return {owner};
     const Cost cost = routes[raw(owner)].distance + (state == kActive ? 0 : kLastResortPenalty);
-    if (best.owner == RouterId::kNone || cost <= best.cost) best = {owner, cost, state != kActive};
+    if (best.owner == RouterId::kNone || cost <= best.cost) best = {owner, cost, state != kActive, false, PrefixGroup{claim->group} != PrefixGroup::kConfigured};
   }
   return best;
 }
@@ -277,6 +278,12 @@ PrefixTable::Way PrefixTable::way_to(const IpPrefix& prefix, const RouteTable& r
 }
 
 PrefixTable::Way PrefixTable::way_to_next_hop(const IpAddress& address, const RouteTable& routes) const {
+  if (const auto named = RouterId(address.bytes[2] << 8 | address.bytes[3]); address == gateway_naming(named)) {
+    const GroupStates& groups = owners_->standing_of(named).groups;
+    if (!reaches(routes, named) || groups.withholding) return {};
+    const bool is_last_resort = groups.last_resort || groups.starting;
+    return {named, routes[raw(named)].distance + (is_last_resort ? kLastResortPenalty : 0), is_last_resort};
+  }
   const Way way = in_family_of(address, [&](const auto& family, auto key) {
     const auto* claim = family.all.find(key);
     return key != 0 && claim != nullptr && claim->length > 0 ? way_by(claim, routes) : Way{};

@@ -24,6 +24,11 @@ struct OwnedPrefix {
   auto operator<=>(const OwnedPrefix&) const = default;
 };
 
+// An IPv4 gateway that names a router, whatever it owns. It lies in the reserved 240.0.0.0/4.
+constexpr IpAddress gateway_naming(RouterId router) {
+  return {IpFamily::kV4, {240, 112, std::uint8_t(raw(router) >> 8), std::uint8_t(raw(router))}};
+}
+
 class PrefixTable {
  public:
   // In any order, those of `self` included. A prefix may have several owners.
@@ -60,6 +65,8 @@ class PrefixTable {
     RouterId owner{};             // kNone: there is none.
     Cost cost = 0;                // Not clean if the route or the owner is a last resort.
     bool is_last_resort = false;  // The owner.
+    bool is_awaited = false;  // There is none, but there will be.
+    bool is_learnt = false;  // The owner has the prefix from its kernel.
   };
   // To the best owner of exactly this prefix, which is this router if that is one of them.
   Way way_to(const IpPrefix& prefix, const RouteTable& routes) const;

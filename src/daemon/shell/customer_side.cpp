@@ -96,6 +96,10 @@ void CustomerSide::brief_follower(bool is_reload) {
   follower_->follow({kernel_.follow_table, is_reload});
 }
 
+void CustomerSide::brief_installer() {
+  if (installer_) installer_->set_surroundings({kernel_.follow_table.has_value(), captured_, links_});
+}
+
 void CustomerSide::brief_watch() {
   if (!watch_) return;
   watch_->set_icmp_source({policy_, configured_icmp_sources_});
@@ -109,7 +113,10 @@ void CustomerSide::watch_links(const std::vector<PortSettings>& ports) {
     if (!port.roams && !is_loopback(port.neighbor_address.address))
       links[port.number] = {port.neighbor_address, port.outlet};
   }
+  links_.clear();
+  for (const auto& [port, link] : links) links_.push_back(link);
   watch_->set_links(std::move(links));
+  brief_installer();
 }
 
 void CustomerSide::reconfigure(const RouterConfig& config) {
@@ -129,7 +136,9 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   add_icmp_sources(configured_, settings.icmp_sources);
   policy_ = std::make_shared<EdgePolicy>(std::move(settings), deliveries_);
   capture_ = {config.router.id, config.capture, kernel_};
+  captured_ = config.capture;
   brief_watch();
+  brief_installer();
 }
 
 PrefixSet CustomerSide::prefixes() const {
@@ -152,10 +161,11 @@ KernelStatus CustomerSide::kernel_status() const {
   if (installer_) {
     status.installed_routes = installer_->installed();
     status.refused_routes = installer_->refused();
+    status.is_reading = installer_->is_behind();
   }
   if (exits_) {
     status.followed_routes = exits_->size();
-    status.is_reading = !exits_->is_whole();
+    status.is_reading |= !exits_->is_whole();
   }
   return status;
 }

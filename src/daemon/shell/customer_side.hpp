@@ -42,6 +42,7 @@ class CustomerSide {
 
  private:
   void brief_watch();
+  void brief_installer();
   void brief_follower(bool is_reload);
 
   const RouterId id_;
@@ -54,6 +55,8 @@ class CustomerSide {
   std::shared_ptr<const EdgePolicy> policy_;
   std::vector<IpAddress> configured_icmp_sources_;
   Capture capture_;
+  CaptureSettings captured_;
+  std::vector<Destination> links_;
   KernelSettings kernel_;
   std::shared_ptr<const ExitTable> exits_;
   std::function<void(std::shared_ptr<const ExitTable>)> post_exits_;

@@ -1,12 +1,11 @@
 #include "daemon/shell/table_installer.hpp"
 
 namespace plantain {
-namespace {
 
-// A few milliseconds' worth.
-constexpr std::size_t kRoutesPerStep = 256;
-
-}  // namespace
+void TableInstaller::set_surroundings(InstalledTable::Surroundings surroundings) {
+  new_surroundings_.put(std::move(surroundings));
+  thread_.wake();
+}
 
 // Most forwarding tables differ only in their paths, and wake nobody.
 void TableInstaller::install(std::optional<std::uint32_t> table, const ForwardingTable& forwarding) {
@@ -17,44 +16,37 @@ void TableInstaller::install(std::optional<std::uint32_t> table, const Forwardin
   auto last = std::tie(last_given_.table, given.self, given.prefixes, given.routes, given.hopeful_routes);
   if (last == wanted) return;
   last = wanted;
+  ++last_given_.number;
   new_order_.put(last_given_);
   thread_.wake();
 }
 
 void TableInstaller::take_order() {
   const std::unique_ptr<Order> news = new_order_.take();
+  if (const auto changed = new_surroundings_.take()) surroundings_ = std::move(*changed);
   const int index = device_->index();
   if (std::exchange(device_index_, index) != index || (news && news->table != order_.table)) {
-    writer_.reset();
-    routes_ = PrefixRoutes(has_igp_);
+    table_.reset();
     installed_ = refused_ = 0;
   }
   if (news) order_ = std::move(*news);
-  if (!order_.table || (writer_ && !news)) return;
-  if (!writer_) {
-    // What a crash has left goes even if it is about to return: FRR has forgotten it, and needs the notice.
-    remove_routers_routes(*order_.table, [index](std::uint32_t /*table*/, const KernelRoute& route) {
-      return route.next_hops.front().interface == index;
-    });
-    writer_.emplace(*order_.table, index);
-  }
-  routes_.follow(order_.forwarding);
+  if (!order_.table || (table_ && !news)) return;
+  if (!table_) table_.emplace(*order_.table, order_.forwarding.self, index, has_igp_);
+  table_->follow(order_.forwarding);
 }
 
 StepThread::Rest TableInstaller::step() {
   take_order();
-  if (!writer_) return {};
-  const std::vector<IpPrefix> changed = routes_.take_changed(kRoutesPerStep);
-  for (const IpPrefix& prefix : changed) {
-    std::optional<WrittenRoute> written;
-    if (const auto route = routes_.route_for(prefix))
-      written = {route->metric, {{device_index_, route->gateway.value_or(IpAddress{})}}};
-    writer_->set(prefix, std::move(written));
+  if (!table_) {
+    finished_ = order_.number;
+    return {};
   }
-  const Instant next_check = writer_->mend();
-  installed_ = writer_->written();
-  refused_ = writer_->refused();
-  return {changed.size() == kRoutesPerStep ? Instant{} : next_check};
+  table_->set_surroundings(surroundings_);
+  const Instant due = table_->step();
+  installed_ = table_->written();
+  refused_ = table_->refused();
+  finished_ = table_->is_behind() ? 0 : order_.number;
+  return {due, table_->descriptor()};
 }
 
 }  // namespace plantain

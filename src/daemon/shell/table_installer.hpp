@@ -1,21 +1,23 @@
-// Keeps the backbone's reachable prefixes in `install_table`. It has a thread of its own, so that a
-// withdrawal waits for no reading of a large table.
+// Keeps `install_table` on a thread of its own, so that a withdrawal waits for no reading of a large table.
 #pragma once
 
-#include "core/forward/prefix_routes.hpp"
 #include "daemon/shell/step_thread.hpp"
-#include "runtime/route_writer.hpp"
+#include "runtime/installed_table.hpp"
 #include "runtime/tun_device.hpp"
 
 namespace plantain {
 
+// Its methods are for the control thread.
 class TableInstaller {
  public:
   TableInstaller(std::shared_ptr<const TunDevice> device, bool has_igp)
       : device_(std::move(device)), has_igp_(has_igp) {}
 
-  // For the control thread. With no table, the routes are removed.
+  void set_surroundings(InstalledTable::Surroundings surroundings);
+  // With no table, the routes are removed.
   void install(std::optional<std::uint32_t> table, const ForwardingTable& forwarding);
+  // Some of what it was given has yet to be written.
+  bool is_behind() const { return finished_ != last_given_.number; }
   std::size_t installed() const { return installed_; }
   std::size_t refused() const { return refused_; }
 
@@ -23,6 +25,7 @@ class TableInstaller {
   struct Order {
     std::optional<std::uint32_t> table;
     ForwardingTable forwarding;
+    std::uint64_t number = 0;
   };
 
   StepThread::Rest step();
@@ -32,13 +35,15 @@ class TableInstaller {
   const bool has_igp_;
   Order last_given_;  // The control thread's.
   LatestBox<Order> new_order_;
+  LatestBox<InstalledTable::Surroundings> new_surroundings_;
+  std::atomic<std::uint64_t> finished_ = 0;
   std::atomic<std::size_t> installed_ = 0;
   std::atomic<std::size_t> refused_ = 0;
 
   Order order_;
+  InstalledTable::Surroundings surroundings_;
   int device_index_ = 0;
-  PrefixRoutes routes_;
-  std::optional<RouteWriter> writer_;
+  std::optional<InstalledTable> table_;
   StepThread thread_{"install", {}, [this] { return step(); }};
 };
 

@@ -1,0 +1,120 @@
+#include "runtime/installed_table.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/kernel_settings.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr std::size_t kRoutesPerStep = 256;
+constexpr std::uint32_t kHeldMetric = 1;
+constexpr Duration kLinkInterval = 200ms;
+constexpr Duration kLinkShare = 2ms;  // For each link, so that hundreds take little of a core.
+// Long enough that a busy daemon sees two changes, and not none.
+constexpr Duration kShiftTime = 1s;
+constexpr std::uint32_t kShifts = 4;
+
+}  // namespace
+
+InstalledTable::InstalledTable(std::uint32_t table, RouterId router, int device, bool has_igp)
+    : table_(table),
+      device_(device),
+      has_igp_(has_igp),
+      routes_(has_igp),
+      held_(held_table_of(router), device),
+      installed_(table, device) {}
+
+void InstalledTable::set_surroundings(const Surroundings& surroundings) {
+  if (surroundings == surroundings_) return;
+  surroundings_ = surroundings;
+  look_at_links_at_ = {};
+}
+
+// When the device goes down or loses its last address, Linux deletes the IPv4 routes by it without notice,
+// BGP's too. FRR writes those again only if their next hop changes, so the metrics do for a moment.
+Instant InstalledTable::step() {
+  const Instant now = Instant::clock::now();
+  const bool has_returned = has_device_returned();
+  if (installed_.take_loss() || has_returned) {
+    installed_.check_now();
+    if (!has_igp_) shift_metrics(1 + losses_++ % kShifts);
+  } else if (now >= shifted_until_) {
+    shift_metrics(0);
+  }
+  if (routes_.may_lack_routes()) hold_everything(true);
+  remove_leftovers();
+  if (now >= look_at_links_at_) look_at_links(now);
+  const std::vector<IpPrefix> changed = routes_.take_changed(kRoutesPerStep);
+  for (const IpPrefix& prefix : changed) place(prefix);
+  hold_everything(routes_.may_lack_routes());
+  is_behind_ = changed.size() == kRoutesPerStep;
+  const Instant due = std::min({installed_.mend(), surroundings_.follows_table ? held_.mend() : kNever,
+                                look_at_links_at_, shifted_until_});
+  return is_behind_ ? now : due;
+}
+
+bool InstalledTable::spares_links() const { return table_ == kMainTable && surroundings_.capture.is_on(); }
+
+// A prefix enters one table before it leaves the other.
+void InstalledTable::place(const IpPrefix& prefix) {
+  std::optional<PrefixRoutes::Route> route = routes_.route_for(prefix);
+  // It would take whatever has lost its own route, and captured packets do not need it.
+  if (prefix.length == 0 && spares_links()) route.reset();
+  std::optional<WrittenRoute> written;
+  if (route && !route->is_awaited && !may_have_leftovers_ && !link_ends_.would_swallow(prefix))
+    written = {route->metric + metric_shift_, {{device_, route->gateway.value_or(IpAddress{})}}};
+  const bool is_held =
+      surroundings_.follows_table && ((route && !written && prefix.length > 0) || everything_.contains(prefix));
+  if (is_held) held_.set(prefix, WrittenRoute{kHeldMetric, {{device_}}});
+  installed_.set(prefix, std::move(written));
+  if (!is_held) held_.set(prefix, std::nullopt);
+}
+
+void InstalledTable::hold_everything(bool holds) {
+  std::set<IpPrefix> wanted;
+  if (holds && surroundings_.follows_table) {
+    wanted.insert(surroundings_.capture.destinations.begin(), surroundings_.capture.destinations.end());
+    if (wanted.empty()) wanted = {IpPrefix{{IpFamily::kV4}}, IpPrefix{{IpFamily::kV6}}};
+  }
+  std::vector<IpPrefix> changed;
+  std::ranges::set_symmetric_difference(everything_, wanted, std::back_inserter(changed));
+  everything_ = std::move(wanted);
+  for (const IpPrefix& prefix : changed) place(prefix);
+}
+
+// What a crash has left goes even if it is about to return: FRR has forgotten it, and needs the notice.
+void InstalledTable::remove_leftovers() {
+  if (!may_have_leftovers_) return;
+  remove_routers_routes(table_, [this](std::uint32_t /*table*/, const KernelRoute& route) {
+    return route.next_hops.front().interface == device_;
+  });
+  may_have_leftovers_ = false;
+}
+
+void InstalledTable::look_at_links(Instant now) {
+  const std::vector<Destination> links = spares_links() ? surroundings_.links : std::vector<Destination>{};
+  for (const IpPrefix& prefix : link_ends_.update(links)) place(prefix);
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) place({{family}});
+  look_at_links_at_ = links.empty() ? kNever : now + kLinkInterval + kLinkShare * std::ssize(links);
+}
+
+bool InstalledTable::has_device_returned() {
+  bool has_returned = false;
+  notices_.read([&](const KernelNotice& notice) {
+    const auto* change = std::get_if<InterfaceNotice>(&notice);
+    if (change == nullptr || change->interface.index != device_) return;
+    has_returned |= std::exchange(was_device_down_, !change->interface.is_up) && change->interface.is_up;
+  });
+  return has_returned;
+}
+
+void InstalledTable::shift_metrics(std::uint32_t shift) {
+  metric_shift_ = shift;
+  shifted_until_ = shift != 0 ? Instant::clock::now() + kShiftTime : kNever;
+  routes_.take_all_again(shift != 0);
+  held_.check_now();
+}
+
+}  // namespace plantain

@@ -1,0 +1,67 @@
+// Keeps the backbone's reachable prefixes in `install_table`.
+//
+// The host gives a captured packet that finds no route there to BGP's table, which may send it to an upstream.
+// So between the two stands the router's table of held prefixes, which BGP does not see. It leads into the
+// device whatever is the backbone's though it is not installed, and everything while routes may be missing.
+#pragma once
+
+#include "core/forward/prefix_routes.hpp"
+#include "runtime/capture_settings.hpp"
+#include "runtime/link_ends.hpp"
+#include "runtime/route_writer.hpp"
+
+namespace plantain {
+
+class InstalledTable {
+ public:
+  // What it has to allow for on the host.
+  struct Surroundings {
+    bool follows_table = false;
+    CaptureSettings capture;
+    std::vector<Destination> links;
+
+    bool operator==(const Surroundings&) const = default;
+  };
+
+  InstalledTable(std::uint32_t table, RouterId router, int device, bool has_igp);
+
+  void follow(const ForwardingTable& forwarding) { routes_.follow(forwarding); }
+  void set_surroundings(const Surroundings& surroundings);
+  // A few milliseconds of work. Returns when there is more. Throws std::runtime_error.
+  Instant step();
+  // Readable when a step is due sooner.
+  int descriptor() const { return notices_.descriptor(); }
+
+  bool is_behind() const { return is_behind_; }
+  std::size_t written() const { return installed_.written(); }
+  std::size_t refused() const { return installed_.refused(); }
+
+ private:
+  bool spares_links() const;
+  void place(const IpPrefix& prefix);
+  void hold_everything(bool holds);
+  void remove_leftovers();
+  void look_at_links(Instant now);
+  bool has_device_returned();
+  void shift_metrics(std::uint32_t shift);
+
+  const std::uint32_t table_;
+  const int device_;
+  const bool has_igp_;
+  Surroundings surroundings_;
+  PrefixRoutes routes_;
+  RouteWriter held_;
+  RouteWriter installed_;
+  std::set<IpPrefix> everything_;  // All that is captured, while that is held.
+  LinkEnds link_ends_;
+  Instant look_at_links_at_{};
+  KernelNotices notices_{KernelNotices::Topics::kInterfaces};
+  bool was_device_down_ = false;
+  bool may_have_leftovers_ = true;
+  bool is_behind_ = true;
+  std::uint32_t losses_ = 0;
+  std::uint32_t metric_shift_ = 0;
+  Instant shifted_until_ = kNever;
+};
+
+}  // namespace plantain
