@@ -8,92 +8,34 @@ namespace plantain {
 namespace {
 
 using enum Exit::Kind;
-using Outcome = TableCopy::Outcome;
 
 // For about 80,000 notices. Losing one costs a reading of the whole table.
 constexpr int kNoticeBytes = 32 << 20;
-constexpr std::uint32_t kOwnExitMetric = 1;
-
-// Whether the prefix has more to say to the host than that its packets are other routers'.
-bool concerns_host(const Exits& exits) {
-  return std::ranges::any_of(exits, [](const Exit& exit) { return exit.kind != kBackbone; });
-}
 
 }  // namespace
 
 FollowedTable::FollowedTable(std::uint32_t table, RouterId router)
     : unread_(table, router),
-      copy_(table, [this](std::optional<TableCopy::Via> /*lost*/) { unread_.forget(); }),
+      routes_(table, [this](std::optional<TableCopy::Via> /*lost*/) { unread_.forget(); }),
       own_exits_(own_exits_table_of(router)) {
-  copy_.make_room_for_notices(kNoticeBytes);
+  routes_.copy().make_room_for_notices(kNoticeBytes);
 }
 
 bool FollowedTable::update(int device) {
-  device_ = device;
-  copy_.set_own_device(device);
-  if (!exits().is_whole()) unread_.look_up(copy_);
-  std::vector<DumpPosition> touched = copy_.update();
-  std::ranges::sort(touched);
-  touched.erase(std::unique(touched.begin(), touched.end()), touched.end());
-  std::vector<ExitEditor::Change> changes;
-  for (const DumpPosition& position : touched) {
-    if (!position.is_by_source()) changes.push_back({position.prefix(), read(position).exits});
-  }
-  editor_.apply(changes);
+  if (!exits().is_whole()) unread_.look_up(routes_.copy());
+  changes_ = routes_.update(device);
   // No exit is copied before the routes that keep packets from it.
-  std::ranges::partition(changes, [](const auto& change) { return !has_kind(change.exits, kOwn); });
-  for (const ExitEditor::Change& change : changes) keep_own_exits(change);
-  if (exits().is_whole() || !copy_.has_told_all()) return !changes.empty();
-  editor_.table().set_unread(unread_.answerer(copy_));
+  std::ranges::partition(changes_, [](const auto& change) { return !has_kind(change.exits, kOwn); });
+  for (const ExitEditor::Change& change : changes_) keep_own_exits(change);
+  if (exits().is_whole() || !routes_.copy().has_told_all()) return !changes_.empty();
+  routes_.exits().set_unread(unread_.answerer(routes_.copy()));
   if (exits().is_whole()) unread_.forget();
   return true;
 }
 
 void FollowedTable::tend() {
-  copy_.poll_carriers();
+  routes_.copy().poll_carriers();
   if (exits().is_whole()) own_exits_.mend();
-}
-
-FollowedTable::Reading FollowedTable::read(const DumpPosition& position) const {
-  Reading reading;
-  const KernelRoutes* routes = copy_.routes_at(position);
-  if (routes == nullptr) return reading;
-  absl::InlinedVector<const KernelRoute*, 4> in_order;
-  for (const KernelRoute& route : *routes) {
-    if (!route.is_written_by_router) in_order.push_back(&route);
-  }
-  std::ranges::sort(in_order, {}, [](const KernelRoute* route) {
-    return std::tuple(route->metric, -route->preference, route);
-  });
-  std::uint16_t rank = 0;
-  for (std::size_t i = 0; i < in_order.size() && (reading.exits.empty() || reading.exits.back().kind <= kOwn);
-       ++i) {
-    if (i > 0 && !in_order[i]->is_sibling_of(*in_order[i - 1])) ++rank;
-    take_in(*in_order[i], position.address.family, rank, reading);
-  }
-  return reading;
-}
-
-// The host chooses among its own next hops, so those of a rank make one exit.
-void FollowedTable::take_in(const KernelRoute& route, IpFamily family, std::uint16_t rank,
-                            Reading& reading) const {
-  Exits& exits = reading.exits;
-  const Outcome outcome = copy_.outcome_of(route, family);
-  if (outcome == Outcome::kPassedOver) return;
-  if (!route.is_unicast || outcome == Outcome::kBlackHoleObject)
-    return exits.push_back({route.is_throw ? kThrow : kDiscard, rank});
-  for (const KernelRoute::NextHop& hop : copy_.next_hops_of(route, family)) {
-    const std::uint16_t weight = hop.extra_weight + 1;
-    if (hop.interface == device_) {
-      exits.push_back({kBackbone, rank, weight, hop.gateway});
-    } else if (copy_.outcome_of(hop, family) == Outcome::kDelivered) {
-      Exit* own = std::ranges::find(exits, kOwn, &Exit::kind);
-      if (own == exits.end()) own = &exits.emplace_back(Exit{kOwn, rank, 0});
-      if (own->rank != rank) continue;
-      own->weight += weight;
-      if (!hop.is_encapsulated) reading.own.push_back({hop.interface, hop.gateway, hop.extra_weight});
-    }
-  }
 }
 
 // One that no longer hides behind any route stays until it changes itself. It does no harm. Packets
@@ -101,21 +43,13 @@ void FollowedTable::take_in(const KernelRoute& route, IpFamily family, std::uint
 void FollowedTable::keep_own_exits(const ExitEditor::Change& change) {
   const auto& [prefix, found] = change;
   const bool is_hidden = has_kind(found, kThrow) || (concerns_host(found) && exits().leads_into_backbone(prefix));
-  own_exits_.set(prefix, is_hidden ? own_route_for(prefix) : std::nullopt);
+  own_exits_.set(prefix, is_hidden ? routes_.own_route_for(prefix) : std::nullopt);
   if (!has_kind(found, kBackbone)) return;
   for (auto match = exits().find(prefix.address, prefix.length); match.exits != nullptr;
        match = exits().find(prefix.address, match.length)) {
     const IpPrefix outer{prefix.address.masked(match.length), match.length};
-    if (concerns_host(*match.exits) && !own_exits_.has(outer)) own_exits_.set(outer, own_route_for(outer));
+    if (concerns_host(*match.exits) && !own_exits_.has(outer)) own_exits_.set(outer, routes_.own_route_for(outer));
   }
-}
-
-// An exit that cannot be copied refuses its packets, rather than leave them to a shorter route.
-std::optional<WrittenRoute> FollowedTable::own_route_for(const IpPrefix& prefix) const {
-  Reading reading = read(DumpPosition::of(prefix));
-  if (!concerns_host(reading.exits)) return std::nullopt;
-  const bool is_throw = !has_kind(reading.exits, kOwn) && has_kind(reading.exits, kThrow);
-  return WrittenRoute{kOwnExitMetric, std::move(reading.own), is_throw};
 }
 
 }  // namespace plantain

@@ -5,8 +5,7 @@
 // there, which are few, with the routes that discard or throw.
 #pragma once
 
-#include "core/forward/exit_table.hpp"
-#include "runtime/route_writer.hpp"
+#include "runtime/table_exits.hpp"
 #include "runtime/unread_routes.hpp"
 
 namespace plantain {
@@ -20,25 +19,17 @@ class FollowedTable {
   bool update(int device);
   // Does what else is due.
   void tend();
-  const TableCopy& copy() const { return copy_; }
-  const ExitTable& exits() { return editor_.table(); }
+  TableExits& routes() { return routes_; }
+  const ExitTable& exits() { return routes_.exits(); }
+  std::span<const ExitEditor::Change> last_changes() const { return changes_; }
 
  private:
-  struct Reading {
-    Exits exits;
-    KernelRoute::NextHops own;  // Of the first route that has any.
-  };
-
-  Reading read(const DumpPosition& position) const;
-  void take_in(const KernelRoute& route, IpFamily family, std::uint16_t rank, Reading& reading) const;
   void keep_own_exits(const ExitEditor::Change& change);
-  std::optional<WrittenRoute> own_route_for(const IpPrefix& prefix) const;
 
   UnreadRoutes unread_;
-  TableCopy copy_;
-  ExitEditor editor_;
+  TableExits routes_;
+  std::vector<ExitEditor::Change> changes_;
   RouteWriter own_exits_;
-  int device_ = 0;
 };
 
 }  // namespace plantain

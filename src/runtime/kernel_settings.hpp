@@ -18,6 +18,8 @@ constexpr std::uint32_t capture_table_of(RouterId router) { return kFirstRouters
 constexpr std::uint32_t own_exits_table_of(RouterId router) { return 2 * kFirstRoutersTable + raw(router); }
 // Far from the numbers that operators give their tables.
 constexpr std::uint32_t held_table_of(RouterId router) { return 1'120'000'000 + raw(router); }
+constexpr std::uint32_t inward_bypass_of(RouterId router) { return held_table_of(router) + 100'000; }
+constexpr std::uint32_t outward_bypass_of(RouterId router) { return held_table_of(router) + 200'000; }
 
 struct KernelSettings {
   std::optional<std::uint32_t> install_table;

@@ -18,6 +18,7 @@
 
 #include "common/base/file_descriptor.hpp"
 #include "runtime/capture_settings.hpp"
+#include "runtime/kernel_settings.hpp"
 #include "runtime/netlink_request.hpp"
 
 namespace plantain {
@@ -330,7 +331,7 @@ bool has_kernel_route_by(int interface) {
   bool is_found = false;
   request.run([&](const nlmsghdr& message) {
     const std::optional<RouteMessage> entry = parse_route_message(message);
-    is_found |= entry && !entry->routes.empty();
+    is_found |= entry && !entry->routes.empty() && (!entry->routes.front().is_written_by_router || is_routers_table(entry->table));
   });
   return is_found;
 }

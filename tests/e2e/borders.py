@@ -119,6 +119,12 @@ class Borders:
         assert old in file.read_text()
         file.write_text(file.read_text().replace(old, new))
 
+    def add_prefixes(self, name, *prefixes):
+        loopback = f"10.255.0.{SPEAKERS[name]}/32"
+        self.edit(name, loopback, '", "'.join([loopback, *prefixes]))
+        self.routers[name].run("reload")
+        self.network.converge()
+
     def set_norths_links(self, state):
         self.hosts["north"].sh(f"printf 'link set ns {state}\nlink set nc {state}\n' | ip -batch -")
 

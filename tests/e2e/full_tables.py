@@ -118,8 +118,7 @@ def start_under_traffic(borders):
     south = borders.routers["south"]
     shorter = "128.0.0.0/3", "2a00:4000::/18"
     route(borders, "north", shorter, "first")  # These stand for the longer routes that north would have.
-    borders.edit("edge", "10.255.0.3/32", '", "'.join(["10.255.0.3/32", *shorter]))
-    borders.routers["edge"].run("reload")
+    borders.add_prefixes("edge", *shorter)
     lines = "".join(map(route_line, range(50_000, 70_000)))
     crowds = {f"IPv{version}": [source, last, *re.findall(rf"(\S+)/{length} via {gateway}", lines)[:999]]
               for version, length, source, last, gateway

@@ -1,5 +1,6 @@
 """Runs docs/bgp.md with Debian's BIRD and FRR. The upstreams and the customer run BIRD."""
 import re
+import time
 
 import pytest
 
@@ -133,3 +134,47 @@ def test_bird_notices_a_crash_without_bfd(borders):
     wait_until_all_is_well(borders)
     borders.routers["north"].kill()
     wait_until_north_draws_no_traffic(borders, timeout=30)
+
+
+@pytest.mark.parametrize("sessions_may_expire", [False])
+def test_a_default_route_in_the_backbone_resolves_no_stopped_border(borders):
+    borders.add_prefixes("north", "0.0.0.0/0", "::/0")
+    wait_until_all_is_well(borders)
+    wait_until_south_goes_by_edge(borders)
+    borders.routers["edge"].stop()
+    borders.wait_for_delivery("second", NEAR_SOUTH, CUSTOMER, "customer")
+
+
+def wait_until_south_goes_by_edge(borders):
+    wait_for(lambda: {"10.255.0.3", "fd00:255::3"} <= {each.get("gateway")
+                                                       for each in borders.routes("south", 102)},
+             "the customer's routes by edge")
+
+
+@pytest.mark.parametrize("borders, sessions_may_expire", [(FRR, False)], ids=["frr"], indirect=["borders"])
+def test_frrs_routes_return_after_the_device_bounces(borders):
+    wait_until_south_goes_by_edge(borders)
+    for _ in range(8):
+        borders.hosts["south"].sh("ip link set pl0 down; ip link set pl0 up")
+        time.sleep(0.4)
+        wait_until_south_goes_by_edge(borders)
+    wait_until_all_is_well(borders)
+
+
+def test_bgp_resolves_a_next_hop_whose_route_shares_its_gateway(borders):
+    borders.add_prefixes("north", *(f"10.254.0.{number}/32" for number in range(100)))
+    wait_for(lambda: ("240.112.0.1", "up") in {(each["next_hop"], each["state"])
+                                               for each in borders.routers["edge"].json("show", "exits")},
+             "north's exit")
+    wait_until_all_is_well(borders)
+
+
+@pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
+def test_frrs_aggregates_hide_no_customer(borders):
+    lines = ["configure", "router bgp 64500", "address-family ipv4", "aggregate-address 203.0.112.0/22",
+             "exit", "address-family ipv6", "aggregate-address 2001:db8::/32"]
+    for name in "north", "edge":
+        borders.speakers[name].vtysh(*(word for line in lines for word in ("-c", line)))
+        wait_for(lambda: borders.hosts[name].sh("ip route; ip -6 route").count("blackhole") == 2,
+                 "the aggregates")
+    wait_until_all_is_well(borders)

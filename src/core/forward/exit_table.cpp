@@ -4,6 +4,16 @@
 #include "core/forward/prefix_keys.hpp"
 
 namespace plantain {
+namespace {
+
+bool any_within(const auto& tries, const IpPrefix& prefix, const auto& test) {
+  const auto& [v4, v6] = tries;
+  return prefix.address.family == IpFamily::kV4
+             ? v4.any_within(key_of<std::uint32_t>(prefix.address), prefix.length, test)
+             : v6.any_within(key_of<Ipv6Key>(prefix.address), prefix.length, test);
+}
+
+}  // namespace
 
 bool has_kind(const Exits& exits, Exit::Kind kind) {
   return std::ranges::count(exits, kind, &Exit::kind) != 0;
@@ -26,10 +36,26 @@ bool ExitTable::leads_into_backbone(const IpPrefix& prefix) const {
   const auto test = [this](const auto& claim) {
     return has_kind(groups_[index_in(claim)].exits, Exit::Kind::kBackbone);
   };
-  const auto& [v4, v6] = tries_;
-  return prefix.address.family == IpFamily::kV4
-             ? v4.any_within(key_of<std::uint32_t>(prefix.address), prefix.length, test)
-             : v6.any_within(key_of<Ipv6Key>(prefix.address), prefix.length, test);
+  return any_within(tries_, prefix, test);
+}
+
+void ExitTable::list_within(const IpPrefix& prefix, std::vector<IpPrefix>& prefixes) const {
+  any_within(tries_, prefix, [&](const auto& claim) {
+    prefixes.push_back(prefix_of(claim));
+    return false;
+  });
+}
+
+void ExitTable::set_main(std::shared_ptr<const ExitTable> main) {
+  main_ = std::move(main);
+  does_main_discard_ = std::ranges::any_of(
+      main_->groups_, [](const Group& group) { return has_kind(group.exits, Exit::Kind::kDiscard); });
+}
+
+bool ExitTable::is_discarded_by_main(const IpAddress& address, unsigned length) const {
+  if (!does_main_discard_) return false;
+  const Match match = main_->find(address);
+  return match.discards() && match.length >= std::max(length, 1U);
 }
 
 std::size_t ExitTable::size() const {

@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <tuple>
 
 #include "common/base/ip.hpp"
@@ -41,6 +42,8 @@ class ExitTable {
   struct Match {
     const Exits* exits = nullptr;
     std::uint8_t length = 0;
+
+    bool discards() const { return exits != nullptr && exits->front().kind == Exit::Kind::kDiscard; }
   };
   // A million prefixes share a few of these.
   struct Group {
@@ -63,6 +66,14 @@ class ExitTable {
   bool has_own_exit(const IpAddress& address) const;
   // Whether the prefix, or any inside it, has an exit in the backbone.
   bool leads_into_backbone(const IpPrefix& prefix) const;
+  // Adds those that it has of the prefix and all inside it.
+  void list_within(const IpPrefix& prefix, std::vector<IpPrefix>& prefixes) const;
+
+  // The host's main table, which it tries first.
+  void set_main(std::shared_ptr<const ExitTable> main);
+  Match find_in_main(const IpAddress& address) const { return main_ ? main_->find(address) : Match{}; }
+  // By a prefix at least that long, other than a default route.
+  bool is_discarded_by_main(const IpAddress& address, unsigned length) const;
 
   // Whether the first reading may yet find a prefix that holds the address and is at least that long.
   bool may_lack(const IpAddress& address, unsigned length, Lack lack = Lack::kAnyRoute) const {
@@ -85,6 +96,8 @@ class ExitTable {
 
   std::tuple<PrefixTrie<std::uint32_t>, PrefixTrie<Ipv6Key>> tries_;
   std::vector<Group> groups_;
+  std::shared_ptr<const ExitTable> main_;
+  bool does_main_discard_ = false;
   MayLack may_lack_ = [](const IpAddress& /*address*/, unsigned /*length*/, Lack /*lack*/) { return true; };
 };
 

@@ -188,6 +188,7 @@ RouterId PrefixTable::egress_with_exits(const PrefixTrie<Key>& trie, Key key,
     if (!is_claimed || exit->length > choice.length || (choice.length == 0 && is_sound))
       choice = {exit->way.owner, exit->length};
   }
+  if (exits_->is_discarded_by_main(address, choice.length)) return RouterId::kNone;
   return owners_->is_settled() ? choice.owner : allow_for_newcomers(choice, address, routes);
 }
 
@@ -249,7 +250,7 @@ bool PrefixTable::may_be_exit_for(const IpAddress& address, const RouteTable& ro
     return choose(family.all, address, family.all.find(key), routes);
   });
   return choice.owner == RouterId::kNone || choice.length == 0 || exits_->may_lack(address, choice.length) ||
-         exits_->find(address).length >= choice.length;
+         std::max(exits_->find(address).length, exits_->find_in_main(address).length) >= choice.length;
 }
 
 // Among the owners of the claim's prefix alone.

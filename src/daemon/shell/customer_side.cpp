@@ -88,12 +88,12 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
       exits_changed();
     });
   };
-  if (kernel_.follow_table) brief_follower(false);
+  if (kernel_.follow_table || captured_alone_) brief_follower(false);
 }
 
 void CustomerSide::brief_follower(bool is_reload) {
   if (!follower_) follower_ = std::make_unique<TableFollower>(id_, device_, post_exits_);
-  follower_->follow({kernel_.follow_table, is_reload});
+  follower_->follow({kernel_.follow_table, captured_alone_, is_reload});
 }
 
 void CustomerSide::brief_installer() {
@@ -123,7 +123,10 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   const KernelSettings tables = tables_of(config);
   if (tables.install_table && device_ && !installer_)
     installer_ = std::make_unique<TableInstaller>(device_, config.igp.has_value());
-  if (std::exchange(kernel_, tables).follow_table != tables.follow_table) brief_follower(true);
+  const auto followed = std::pair(std::exchange(kernel_, tables).follow_table, std::exchange(captured_alone_, {}));
+  if (device_ && config.capture.is_on() && !config.igp && !tables.follow_table)
+    captured_alone_ = config.capture.destinations;
+  if (post_exits_ && followed != std::pair(tables.follow_table, captured_alone_)) brief_follower(true);
   if (device_ && !device_->set_mtu(config.router.largest_packet)) {
     spdlog::warn("cannot set the MTU of {0}; run `ip link set {0} mtu {1}`", device_->name(),
                  config.router.largest_packet);

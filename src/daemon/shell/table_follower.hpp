@@ -1,10 +1,10 @@
-// Follows `follow_table` on a thread of its own, below the control thread's priority. That only ever passes a
+// Follows `follow_table` and the main table on a thread of its own, below the control thread's priority. That only ever passes a
 // finished table on, so BGP's churn delays no reroute.
 #pragma once
 
 #include "daemon/shell/step_thread.hpp"
 #include "runtime/tun_device.hpp"
-#include "runtime/followed_table.hpp"
+#include "runtime/host_tables.hpp"
 
 namespace plantain {
 
@@ -18,6 +18,8 @@ class TableFollower {
 
   struct Order {
     std::optional<std::uint32_t> table;
+    // With no table: the destinations that are captured, empty for all. None if nothing is.
+    std::optional<std::vector<IpPrefix>> captured;
     bool is_reload = false;  // Then what is in use stays until the new table has been read.
   };
   void follow(Order order);
@@ -30,7 +32,7 @@ class TableFollower {
   const Publish publish_;
   LatestBox<Order> new_order_;
   Order order_;
-  std::optional<FollowedTable> table_;
+  std::optional<HostTables> tables_;
   bool has_news_ = false;
   Instant publish_at_{};
   Instant old_exits_until_{};

@@ -1,0 +1,38 @@
+// Turns one of the kernel's tables into the exits that forwarding reads. Routers' own routes do not count.
+#pragma once
+
+#include "core/forward/exit_table.hpp"
+#include "runtime/route_writer.hpp"
+#include "runtime/table_copy.hpp"
+
+namespace plantain {
+
+class TableExits {
+ public:
+  TableExits(std::uint32_t table, TableCopy::WaysChanged ways_changed) : copy_(table, std::move(ways_changed)) {}
+
+  // As TableCopy::update(). Returns what it has applied to exits().
+  std::vector<ExitEditor::Change> update(int device);
+  TableCopy& copy() { return copy_; }
+  ExitTable& exits() { return editor_.table(); }
+  // What the host does with the prefix's packets if it passes over the routes by the device.
+  std::optional<WrittenRoute> own_route_for(const IpPrefix& prefix) const;
+
+ private:
+  struct Reading {
+    Exits exits;
+    KernelRoute::NextHops own;  // Of the first route that has any.
+  };
+
+  Reading read(const DumpPosition& position) const;
+  void take_in(const KernelRoute& route, IpFamily family, std::uint16_t rank, Reading& reading) const;
+
+  TableCopy copy_;
+  ExitEditor editor_;
+  int device_ = 0;
+};
+
+// Whether a prefix has more to say to the host than that its packets are other routers'.
+bool concerns_host(const Exits& exits);
+
+}  // namespace plantain

@@ -1,0 +1,116 @@
+"""A border's packets leave where `ip route get` says they would, on a plain host with all the same routes."""
+import ipaddress
+import json
+import random
+import time
+
+import pytest
+
+from borders import CUSTOMER
+from routers import wait_for
+from test_bgp_tables import DEFAULT, GATEWAYS, borders
+from test_wrong_exits import enter_at_south
+from wired_hosts import Host
+
+pytestmark = pytest.mark.root
+__all__ = ["borders"]
+
+BLOCKS = [ipaddress.ip_network(block) for block in ("198.51.100.0/24", "3fff:1::/120")]
+DESTINATIONS = [str(block[offset]) for block in BLOCKS for offset in range(3, 256, 8)]
+DISCARDS = ["blackhole", "unreachable", "prohibit"]
+WAYS = {"north": GATEWAYS["north"], "second": GATEWAYS["second"],
+        "dead": ("10.255.0.9 dev pl0 onlink", "fd00:255::9 dev pl0 onlink")}
+PLAIN_WAYS = {"north": "first", "second": "second"}
+
+
+def draw_prefix(draw, shortest=0):
+    return str(draw.choice(list(draw.choice(BLOCKS).subnets(draw.randint(shortest, 5)))))
+
+
+def draw_routes(draw):
+    """Each one's kind, by its prefix, table and metric."""
+    kinds = [*WAYS, *WAYS, *DISCARDS, "throw", "throw"]
+    routes = {(draw_prefix(draw), 102, draw.choice([20, 30])): draw.choice(kinds) for _ in range(40)}
+    routes |= {(draw_prefix(draw), 254, 1): draw.choice(DISCARDS) for _ in range(draw.randrange(5))}
+    for prefix in DEFAULT:
+        routes[prefix, 102, 20] = draw.choice(kinds)
+        if draw.random() < 0.3:
+            routes[prefix, 254, 1] = draw.choice(DISCARDS)
+    return routes
+
+
+def write(host, lines):
+    flushes = [f"ip -{version} route flush table all protocol 77" for version in (4, 6)]
+    host.sh(";".join([*flushes, "ip -batch - <<END\n"])
+            + "".join(f"route add {line} protocol 77\n" for line in lines) + "END")
+
+
+def borders_lines(routes):
+    for (prefix, table, metric), kind in routes.items():
+        way = f"{prefix} via {WAYS[kind][':' in prefix]}" if kind in WAYS else f"{kind} {prefix}"
+        yield f"{way} table {table} metric {metric}"
+
+
+def plain_lines(routes, backbone):
+    """Table 1 has them all, and table 2 what is left after a throw. BGP would withdraw a dead exit's."""
+    for table in 1, 2:
+        yield from (f"{prefix} dev first table {table} metric 5" for prefix in backbone)
+        for (prefix, origin, metric), kind in routes.items():
+            if prefix not in DEFAULT if origin == 254 else table == 1 and kind != "dead":
+                way = f"{prefix} dev {PLAIN_WAYS[kind]}" if kind in WAYS else f"{kind} {prefix}"
+                yield f"{way} table {table} metric {metric}"
+
+
+def exits_by_linux(plain):
+    answers = plain.sh(f"for each in {' '.join(DESTINATIONS)}; do ip route get $each 2>&1 || true; done")
+    return {words[0]: words[words.index("dev") + 1] for words in map(str.split, answers.splitlines())
+            if "dev" in words}
+
+
+def exits_taken(borders):
+    first, borders.sent = borders.sent, borders.sent + len(DESTINATIONS)
+    for number, address in enumerate(DESTINATIONS, first):
+        borders.tell_station("customer", json.dumps([CUSTOMER[":" in address], address, number, 1]))
+    time.sleep(0.1)
+    return {DESTINATIONS[number - first]: name for name in PLAIN_WAYS.values()
+            for number in borders.tell_station(name, "") if number >= first}
+
+
+def wait_for_exits(borders, wanted):
+    end = time.monotonic() + 20
+    while (taken := exits_taken(borders)) != wanted and time.monotonic() < end:
+        pass
+    assert taken == wanted
+
+
+def bounce(borders):
+    borders.hosts["south"].sh("ip link set pl0 down; ip link set pl0 up")
+
+
+def crash(borders):
+    borders.routers["south"].kill()
+    borders.start("south")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_packets_take_the_exits_that_linux_would_choose(borders, seed):
+    draw, plain = random.Random(seed), Host(borders.network)
+    for name in PLAIN_WAYS.values():
+        plain.sh(f"ip link add {name} up type veth peer name {name}-end; ip link set {name}-end up")
+        borders.hosts[name].sh(";".join(f"ip route add local {block} dev lo" for block in BLOCKS))
+    plain.sh("for v in 4 6; do ip -$v rule add lookup 2; ip -$v rule add lookup 1; done")
+    borders.hosts["south"].sh("ip route flush table 102; ip -6 route flush table 102")
+    backbone = sorted({draw_prefix(draw, 2) for _ in range(6)})
+    borders.add_prefixes("north", *backbone)
+    enter_at_south(borders)
+    for fault in None, None, bounce, None, None, crash:
+        routes = draw_routes(draw)
+        write(borders.hosts["south"], borders_lines(routes))
+        write(plain, plain_lines(routes, backbone))
+        wanted = exits_by_linux(plain)
+        assert wanted
+        wait_for_exits(borders, wanted)
+        if fault:
+            fault(borders)
+            wait_for(lambda: borders.routers["south"].ask("status")["idle"], "south to converge")
+            wait_for_exits(borders, wanted)

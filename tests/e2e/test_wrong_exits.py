@@ -1,0 +1,124 @@
+"""No packet leaves by a shorter route because an owner restarts, a table loads or a route is not unicast."""
+import concurrent.futures
+import time
+
+import pytest
+
+from borders import CUSTOMER, NEAR_NORTH, NEAR_SOUTH
+from routers import wait_for
+from test_bgp_tables import DEFAULT, GATEWAYS, INTERNET, borders, leaves_by, route
+from wired_hosts import Host, endpoint
+
+pytestmark = pytest.mark.root
+__all__ = ["borders"]
+
+AGGREGATES = "198.51.100.0/24", "3fff::/20"
+
+
+def add(borders, name, kind, prefixes, rest=""):
+    borders.hosts[name].sh(";".join(f"ip route add {kind} {prefix} {rest}" for prefix in prefixes))
+
+
+def enter_at_south(borders):
+    borders.hosts["customer"].sh("ip route replace default via 172.17.2.1;"
+                                 "ip route replace default via fd00:17:2::1")
+
+
+def upstreams_during(borders, change):
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        changing, reached = pool.submit(change), set()
+        while not changing.done():
+            for ends in zip(CUSTOMER, NEAR_NORTH):
+                reached |= set(borders.send("customer", *ends, patience=0.01))
+        changing.result()
+    return reached
+
+
+def wait_until_discarded(borders, destinations=NEAR_NORTH):
+    for ends in zip(CUSTOMER, destinations):
+        wait_for(lambda: borders.send("customer", *ends, patience=0.3) == {}, "the packets to be discarded")
+
+
+def test_an_owner_that_stops_and_starts_leaves_nothing_to_another_borders_upstream(borders):
+    def restart():
+        borders.routers["north"].stop()
+        time.sleep(0.2)
+        borders.start("north")
+
+    borders.add_prefixes("north", *INTERNET)
+    enter_at_south(borders)
+    leaves_by(borders, "first")
+    assert upstreams_during(borders, restart) == {"first"}
+    leaves_by(borders, "first")
+
+
+def test_a_starting_border_leaks_nothing_and_converges_only_with_every_route_in(borders):
+    south, count = borders.routers["south"], 100_000
+    borders.add_prefixes("north", *INTERNET,
+                         *(f"{20 + (n >> 16)}.{n >> 8 & 255}.{n & 255}.0/24" for n in range(count)))
+    enter_at_south(borders)
+    south.stop()
+    borders.start("south")
+    wait_for(lambda: south.ask("status")["install_table"]["routes"], "the first routes")
+    assert "second" not in upstreams_during(borders, borders.network.converge)
+    assert south.ask("status")["install_table"]["routes"] == count + 6
+    leaves_by(borders, "first")
+
+
+def test_a_black_hole_keeps_a_dead_exits_packets_from_the_borders_own_default_route(borders):
+    route(borders, "edge", DEFAULT, "south")
+    route(borders, "south", INTERNET, "north")
+    leaves_by(borders, "second")
+    add(borders, "south", "blackhole", AGGREGATES, "table 102")
+    wait_until_discarded(borders)
+    borders.hosts["south"].sh(";".join(f"ip route del {prefix} table 102" for prefix in AGGREGATES))
+    leaves_by(borders, "second")
+
+
+def test_a_throw_route_leaves_its_packets_to_the_backbone(borders):
+    borders.add_prefixes("north", *AGGREGATES)
+    add(borders, "edge", "throw", INTERNET, "table 102")
+    wait_for(lambda: [(each["state"], each["prefixes"]) for each in borders.routers["edge"].ask("exits")]
+             == [("throw", 2)], "the routes")
+    leaves_by(borders, "first")
+
+
+@pytest.mark.parametrize("kind, prefixes", [("unreachable", DEFAULT), ("blackhole", AGGREGATES)])
+def test_a_route_that_discards_in_the_main_table_hides_no_longer_one(borders, kind, prefixes):
+    route(borders, "edge", DEFAULT, "south")
+    for name, via in ("edge", "north"), ("north", "first"):
+        route(borders, name, INTERNET, via)
+        add(borders, name, kind, prefixes)
+    leaves_by(borders, "first")
+    for ends in zip(CUSTOMER, NEAR_SOUTH):
+        if prefixes == DEFAULT:
+            assert borders.send("customer", *ends) == {"second": 40}
+        else:
+            assert borders.send("customer", *ends, patience=0.3) == {}
+
+
+def test_an_exit_delivers_to_a_network_of_its_main_table_inside_another_routers_prefix(borders):
+    borders.add_prefixes("north", *AGGREGATES)
+    route(borders, "edge", INTERNET, "south")
+    wait_until_discarded(borders)
+    for prefix, gateway in zip(INTERNET, GATEWAYS["second"]):
+        borders.hosts["south"].sh(f"ip route add {prefix} via {gateway}")
+    leaves_by(borders, "second")
+
+
+def test_no_route_that_is_installed_in_the_main_table_takes_a_links_datagrams(network):
+    near, far = Host(network), Host(network)
+    near.wire(far, "wire", "192.0.2.0/31", "192.0.2.1/31")
+    near.sh("ip route add default via 192.0.2.1 metric 100000")
+    far.sh("ip address add 198.51.100.2/32 dev lo")
+    a = network.add("a", listen=endpoint("192.0.2.0"), access={"tun": "pl0"}, capture={"circuits": ["cust1"]},
+                    kernel={"install_table": 254, "follow_table": 102})
+    b = network.add("b", listen=endpoint("198.51.100.2"),
+                    prefixes=["0.0.0.0/0", "198.51.0.0/16", "203.0.113.0/24"])
+    for port, address in zip(network.link(a, b), ("198.51.100.2", "192.0.2.0")):
+        port["neighbor"] = endpoint(address)
+    a.start(wrapper=near.wrapper)
+    b.start(wrapper=far.wrapper)
+    wait_for(lambda: near.sh("ip route show 203.0.113.0/24"), "the routes")
+    assert "dev wire" in near.sh("ip route get 198.51.100.2")
+    assert "198.51.0.0/16" in near.sh("ip route show table all dev pl0")
