@@ -18,6 +18,8 @@ using namespace netlink;
 
 // The last before the main table's, so that every rule of the operator's comes first.
 constexpr std::uint32_t kPriority = 32'765;
+// RouteLookup's rules take no traffic, and no rule of the operator's may hide a table from them.
+constexpr std::uint32_t kLookupPriority = 1;
 constexpr const char* kFromTheHost = "lo";
 
 struct Selector {
@@ -28,6 +30,9 @@ struct Selector {
   std::array<std::uint8_t, 2> icmp_types{};
   bool skips_marked = false;  // With kLinkMark.
 
+  std::uint32_t priority() const {
+    return icmp_types[0] == lookup_icmp_type(family) ? kLookupPriority : kPriority;
+  }
   auto operator<=>(const Selector&) const = default;
 };
 
@@ -54,9 +59,7 @@ Rules routers_rules() {
   const bool is_whole = Request(RTM_GETRULE, NLM_F_DUMP, fib_rule_hdr{}).run([&](const nlmsghdr& message) {
     const std::optional<IpFamily> family = family_of(header_of<fib_rule_hdr>(message).family);
     const Attributes attributes(message, sizeof(fib_rule_hdr));
-    if (!family || attributes.byte(FRA_PROTOCOL) != kCaptureProtocol ||
-        attributes.word(FRA_PRIORITY) != kPriority)
-      return;
+    if (!family || attributes.byte(FRA_PROTOCOL) != kCaptureProtocol) return;
     Selector selector{*family, attributes.text(FRA_IIFNAME)};
     if (attributes[FRA_SRC] != nullptr) selector.source = attributes.address(FRA_SRC, *family);
     selector.skips_marked = attributes.word(FRA_FWMASK) == kLinkMark;
@@ -65,6 +68,7 @@ Rules routers_rules() {
       const auto ports = load<fib_rule_port_range>(bytes.data());
       selector.icmp_types = {std::uint8_t(ports.start >> 8), std::uint8_t(ports.end >> 8)};
     }
+    if (attributes.word(FRA_PRIORITY) != selector.priority()) return;
     const std::uint32_t shortest =
         attributes[FRA_SUPPRESS_PREFIXLEN] != nullptr ? attributes.word(FRA_SUPPRESS_PREFIXLEN) + 1 : 0;
     rules[selector].push_back({attributes.word(FRA_TABLE), shortest, attributes.word(FRA_SUPPRESS_IFGROUP)});
@@ -80,7 +84,7 @@ void change_rule(int type, const Selector& selector, const Lookup& lookup) {
                    .src_len = std::uint8_t(selector.source ? selector.source->bits() : 0),
                    .action = std::uint8_t(lookup.table != 0 ? FR_ACT_TO_TBL : FR_ACT_UNREACHABLE)});
   nl_msg* const message = request.message();
-  require(nla_put_u32(message, FRA_PRIORITY, kPriority));
+  require(nla_put_u32(message, FRA_PRIORITY, selector.priority()));
   require(nla_put_u8(message, FRA_PROTOCOL, kCaptureProtocol));
   require(nla_put_u32(message, FRA_TABLE, lookup.table));
   require(nla_put_string(message, FRA_IIFNAME, selector.interface.c_str()));
@@ -124,11 +128,13 @@ std::set<Selector> selectors_for(const CaptureSettings& settings, const std::set
 // are, the router itself sorts them.
 std::vector<Lookup> lookups_into_device(RouterId router, const KernelSettings& tables) {
   const Lookup device{capture_table_of(router)};
-  if (!tables.follow_table) return {kHostsOwnNetworks, device};
+  const Lookup bypass{inward_bypass_of(router)};
+  if (!tables.follow_table) return {bypass, kHostsOwnNetworks, device};
   const Lookup followed{*tables.follow_table};
-  if (!tables.install_table) return {kHostsOwnNetworks, device, followed};
-  if (tables.install_table == kMainTable) return {kHostsOwnNetworks, followed, device};
-  return {kHostsOwnNetworks, {*tables.install_table}, followed, device};
+  if (!tables.install_table) return {bypass, kHostsOwnNetworks, device, followed};
+  const Lookup held{held_table_of(router)};
+  if (tables.install_table == kMainTable) return {bypass, kHostsOwnNetworks, held, followed, device};
+  return {bypass, kHostsOwnNetworks, {*tables.install_table}, held, followed, device};
 }
 
 // No rule compares two tables' prefixes. So for each length in the router's, longest first, the main table is
@@ -145,11 +151,8 @@ std::vector<Lookup> lookups_beside_igp(RouterId router, TableLengths::Lengths le
 // they find its source. Then rule P3 is left to stop what has no exit here.
 std::vector<Lookup> lookups_from_device(RouterId router, std::uint32_t followed, bool has_filter) {
   const std::uint32_t group = capture_table_of(router);
-  return {{kMainTable, 1, group},
-          {followed, 0, group},
-          {own_exits_table_of(router)},
-          {kMainTable, 0, group},
-          {has_filter ? followed : 0}};
+  return {{outward_bypass_of(router)},  {kMainTable, 1, group}, {followed, 0, group},
+          {own_exits_table_of(router)}, {kMainTable, 0, group}, {has_filter ? followed : 0}};
 }
 
 bool holds_in_order(const std::vector<Lookup>& found, const std::vector<Lookup>& wanted) {
@@ -160,14 +163,14 @@ bool holds_in_order(const std::vector<Lookup>& found, const std::vector<Lookup>&
   return next == wanted.end();
 }
 
-// Another router on the host may have the same selector, and then shares all but their own tables.
-void keep_lookups(const Selector& selector, std::vector<Lookup> found, const std::vector<Lookup>& wanted,
+// Another router on the host may have the same selector, and then shares all but their own tables. The
+// later one's bypass cannot go before the main table, so it is left out.
+void keep_lookups(const Selector& selector, std::vector<Lookup> found, std::vector<Lookup> wanted,
                   RouterId router) {
-  const auto is_own = [router](const Lookup& lookup) {
-    return lookup.table == capture_table_of(router) || lookup.table == own_exits_table_of(router);
-  };
+  const auto is_own = [router](const Lookup& lookup) { return is_table_of(router, lookup.table); };
   const bool is_shared = std::ranges::any_of(
       found, [&](const Lookup& lookup) { return is_routers_table(lookup.table) && !is_own(lookup); });
+  if (is_shared && !is_own(found.front())) std::erase(wanted, Lookup{inward_bypass_of(router)});
   if (wanted.empty() ? std::ranges::none_of(found, is_own)
                      : found == wanted || (is_shared && holds_in_order(found, wanted)))
     return;
@@ -259,7 +262,7 @@ Capture::Capture(RouterId router, CaptureSettings settings, KernelSettings table
 void Capture::remove_stray_routes(int device) const {
   remove_routers_routes(0, [&](std::uint32_t table, const KernelRoute& route) {
     if (table == own_exits_table_of(router_)) return !tables_.follow_table;
-    return route.next_hops.front().interface == device && table != capture_table_of(router_) &&
+    return route.next_hops.front().interface == device && !is_table_of(router_, table) &&
            table != tables_.install_table;
   });
 }
@@ -289,6 +292,12 @@ void Capture::keep(int device) {
         lookups_from_device(router_, *followed, has_reverse_path_filter());
     if (interface->has_ipv6)
       rules[{IpFamily::kV6, interface->name}] = lookups_from_device(router_, *followed, false);
+    // For RouteLookup. An answer from the second table shows that the first has no route.
+    for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+      const std::uint8_t type = lookup_icmp_type(family);
+      if (family == IpFamily::kV4 || interface->has_ipv6)
+        rules[{.family = family, .icmp_types = {type, type}}] = {{*followed}, {capture_table_of(router_)}};
+    }
   }
   keep_rules(std::move(rules), router_);
   // Network managers remove rules that are not theirs.

@@ -42,13 +42,15 @@ void FollowedTable::tend() {
 // that are thrown come to this table too, and must be thrown again.
 void FollowedTable::keep_own_exits(const ExitEditor::Change& change) {
   const auto& [prefix, found] = change;
-  const bool is_hidden = has_kind(found, kThrow) || (concerns_host(found) && exits().leads_into_backbone(prefix));
+  const bool is_hidden =
+      has_kind(found, kThrow) || (concerns_host(found) && exits().leads_into_backbone(prefix));
   own_exits_.set(prefix, is_hidden ? routes_.own_route_for(prefix) : std::nullopt);
   if (!has_kind(found, kBackbone)) return;
   for (auto match = exits().find(prefix.address, prefix.length); match.exits != nullptr;
        match = exits().find(prefix.address, match.length)) {
     const IpPrefix outer{prefix.address.masked(match.length), match.length};
-    if (concerns_host(*match.exits) && !own_exits_.has(outer)) own_exits_.set(outer, routes_.own_route_for(outer));
+    if (concerns_host(*match.exits) && !own_exits_.has(outer))
+      own_exits_.set(outer, routes_.own_route_for(outer));
   }
 }
 

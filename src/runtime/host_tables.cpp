@@ -7,8 +7,8 @@
 namespace plantain {
 namespace {
 
-// A bypass that a crash has left brings packets for black holes, which the router must know by then. But Linux
-// may take minutes to list a large table.
+// A bypass that a crash has left brings packets for black holes, which the router must know by then. But
+// Linux may take minutes to list a large table.
 constexpr Duration kLongestWaitForMain = 1s;
 
 }  // namespace
@@ -24,14 +24,15 @@ bool HostTables::update(int device) {
   if (std::exchange(device_, device) != device) bypass_.reset();
   const bool has_news = followed_ && followed_->update(device);
   if (followed_ && bypass_)
-    main_ ? bypass_->follow_followed(followed_->last_changes()) : bypass_->follow_main(followed_->last_changes());
+    main_ ? bypass_->follow_followed(followed_->last_changes())
+          : bypass_->follow_main(followed_->last_changes());
   std::vector<ExitEditor::Change> changes;
   if (main_) changes = main_->update(device);
   if (!bypass_) {
     if (main_ && !(main_->copy().has_been_read(IpFamily::kV4) && main_->copy().has_been_read(IpFamily::kV6)))
       return has_news;
-    bypass_ = std::make_unique<DiscardBypass>(router_, device, main(), followed_ ? &followed_->routes() : nullptr,
-                                              captured_);
+    bypass_ = std::make_unique<DiscardBypass>(router_, device, main(),
+                                              followed_ ? &followed_->routes() : nullptr, captured_);
     std::vector<IpPrefix> all;
     for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) main().exits().list_within({{family}}, all);
     for (const IpPrefix& prefix : all) changes.emplace_back().prefix = prefix;

@@ -16,7 +16,9 @@ class HostTables {
   // Does what else is due.
   void tend();
   // Both as for TableCopy. Every copy has notice of all tables, and the followed one is updated first.
-  bool is_reading() { return main().copy().is_reading() || (followed_ && followed_->routes().copy().is_reading()); }
+  bool is_reading() {
+    return main().copy().is_reading() || (followed_ && followed_->routes().copy().is_reading());
+  }
   int descriptor() { return (followed_ ? followed_->routes() : *main_).copy().descriptor(); }
 
   // Null with no followed table, and until the main one has been read.

@@ -65,8 +65,8 @@ void InstalledTable::place(const IpPrefix& prefix) {
   std::optional<WrittenRoute> written;
   if (route && !route->is_awaited && !may_have_leftovers_ && !link_ends_.would_swallow(prefix))
     written = {route->metric + metric_shift_, {{device_, route->gateway.value_or(IpAddress{})}}};
-  const bool is_held =
-      surroundings_.follows_table && ((route && !written && prefix.length > 0) || everything_.contains(prefix));
+  const bool is_held = surroundings_.follows_table &&
+                       ((route && !written && prefix.length > 0) || everything_.contains(prefix));
   if (is_held) held_.set(prefix, WrittenRoute{kHeldMetric, {{device_}}});
   installed_.set(prefix, std::move(written));
   if (!is_held) held_.set(prefix, std::nullopt);

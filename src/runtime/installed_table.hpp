@@ -1,8 +1,9 @@
 // Keeps the backbone's reachable prefixes in `install_table`.
 //
-// The host gives a captured packet that finds no route there to BGP's table, which may send it to an upstream.
-// So between the two stands the router's table of held prefixes, which BGP does not see. It leads into the
-// device whatever is the backbone's though it is not installed, and everything while routes may be missing.
+// The host gives a captured packet that finds no route there to BGP's table, which may send it to an
+// upstream. So between the two stands the router's table of held prefixes, which BGP does not see. It leads
+// into the device whatever is the backbone's though it is not installed, and everything while routes may be
+// missing.
 #pragma once
 
 #include "core/forward/prefix_routes.hpp"

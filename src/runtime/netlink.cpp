@@ -273,8 +273,9 @@ std::vector<IpAddress> kernel_addresses(int interface) {
 
 int kernel_way_to(const Destination& destination) {
   int interface = 0;
-  request_for_link(destination).try_to_run(
-      [&](const nlmsghdr& message) { interface = Attributes(message, sizeof(rtmsg)).word(RTA_OIF); });
+  request_for_link(destination).try_to_run([&](const nlmsghdr& message) {
+    interface = Attributes(message, sizeof(rtmsg)).word(RTA_OIF);
+  });
   return interface;
 }
 
@@ -331,7 +332,8 @@ bool has_kernel_route_by(int interface) {
   bool is_found = false;
   request.run([&](const nlmsghdr& message) {
     const std::optional<RouteMessage> entry = parse_route_message(message);
-    is_found |= entry && !entry->routes.empty() && (!entry->routes.front().is_written_by_router || is_routers_table(entry->table));
+    is_found |= entry && !entry->routes.empty() &&
+                (!entry->routes.front().is_written_by_router || is_routers_table(entry->table));
   });
   return is_found;
 }

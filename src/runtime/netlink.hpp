@@ -84,8 +84,8 @@ std::optional<RouteMessage> kernel_route_to(const Destination& destination);
 bool kernel_routes_by_marks();
 NextHopObjects kernel_next_hop_objects();
 LinkdownSettings kernel_linkdown_settings();
-// In any table, and other than those that the kernel makes for every interface, or a router installs. An address
-// brings one, and so does [capture].
+// In any table, and other than those that the kernel makes for every interface, or a router installs. An
+// address brings one, and so does [capture].
 bool has_kernel_route_by(int interface);
 // A notice can go out before the routes that it dooms have gone. This waits for the lock that covers both.
 void await_kernel_changes();

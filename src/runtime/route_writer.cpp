@@ -85,7 +85,8 @@ int change_route(nl_sock& socket, int type, std::uint32_t table, const IpPrefix&
 }
 
 bool is_part_of(const WrittenRoute& found, const WrittenRoute& route) {
-  return found.metric == route.metric && type_of(found) == type_of(route) && std::ranges::all_of(found.next_hops, [&](const NextHop& hop) {
+  return found.metric == route.metric && type_of(found) == type_of(route) &&
+         std::ranges::all_of(found.next_hops, [&](const NextHop& hop) {
            return std::ranges::any_of(route.next_hops, [&](const NextHop& other) {
              return other.interface == hop.interface && other.gateway == hop.gateway;
            });
@@ -223,7 +224,8 @@ void remove_routers_routes(std::uint32_t from,
       for (const RouteMessage& entry : batch.entries) {
         for (KernelRoute route : entry.routes) {
           if (route.next_hops.empty()) route.next_hops.emplace_back();
-          if (is_picked(entry.table, route)) picked.emplace_back(entry.table, entry.prefix, as_written(route));
+          if (is_picked(entry.table, route))
+            picked.emplace_back(entry.table, entry.prefix, as_written(route));
         }
       }
     }

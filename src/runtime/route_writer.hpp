@@ -16,7 +16,7 @@ namespace plantain {
 struct WrittenRoute {
   std::uint32_t metric = 0;
   KernelRoute::NextHops next_hops;  // Only their interfaces, gateways and weights count.
-  bool is_throw = false;  // A route with no next hop otherwise refuses its packets as unreachable.
+  bool is_throw = false;            // A route with no next hop otherwise refuses its packets as unreachable.
 
   bool operator==(const WrittenRoute&) const = default;
 };

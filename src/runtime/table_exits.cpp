@@ -52,7 +52,7 @@ TableExits::Reading TableExits::read(const DumpPosition& position) const {
 
 // The host chooses among its own next hops, so those of a rank make one exit.
 void TableExits::take_in(const KernelRoute& route, IpFamily family, std::uint16_t rank,
-                            Reading& reading) const {
+                         Reading& reading) const {
   Exits& exits = reading.exits;
   const Outcome outcome = copy_.outcome_of(route, family);
   if (outcome == Outcome::kPassedOver) return;

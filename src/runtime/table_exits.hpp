@@ -9,7 +9,8 @@ namespace plantain {
 
 class TableExits {
  public:
-  TableExits(std::uint32_t table, TableCopy::WaysChanged ways_changed) : copy_(table, std::move(ways_changed)) {}
+  TableExits(std::uint32_t table, TableCopy::WaysChanged ways_changed)
+      : copy_(table, std::move(ways_changed)) {}
 
   // As TableCopy::update(). Returns what it has applied to exits().
   std::vector<ExitEditor::Change> update(int device);

@@ -57,7 +57,8 @@ std::optional<ExitChoice> choose_exit(const PrefixTable& prefixes, const RouteTa
   for (auto match = longest; match.exits != nullptr;
        match = prefixes.exits()->find(destination, match.length)) {
     const ExitChoice choice{best_of(*match.exits, prefixes, routes, flow_hash), match.length};
-    if (choice.way.owner != RouterId::kNone || match.exits->back().kind == Exit::Kind::kDiscard) return choice;
+    if (choice.way.owner != RouterId::kNone || match.exits->back().kind == Exit::Kind::kDiscard)
+      return choice;
     if (match.exits->back().kind == Exit::Kind::kThrow) break;
   }
   return std::nullopt;

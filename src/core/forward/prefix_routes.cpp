@@ -44,10 +44,11 @@ void PrefixRoutes::follow(ForwardingTable table) {
       const PrefixOwners& earlier = before.prefixes->owners();
       const Cost distance = distance_to(owner, before);
       if (distance == distance_to(owner, table_) && earlier.standing_of(owner) == owners.standing_of(owner) &&
-           (distance != kUnusable || earlier.start == owners.start))
+          (distance != kUnusable || earlier.start == owners.start))
         continue;
       holding.left = holding.prefixes.size();
-      has_additions_ |= owner != table_.self && (distance == kUnusable || leaves_some_out(earlier.standing_of(owner)));
+      has_additions_ |=
+          owner != table_.self && (distance == kUnusable || leaves_some_out(earlier.standing_of(owner)));
     }
   }
   const auto [added, removed] =
@@ -111,7 +112,8 @@ std::optional<PrefixRoutes::Route> PrefixRoutes::route_for(const IpPrefix& prefi
   return Route{metric_for(way.cost), gateway_for(prefix, way)};
 }
 
-std::optional<IpAddress> PrefixRoutes::gateway_for(const IpPrefix& prefix, const PrefixTable::Way& way) const {
+std::optional<IpAddress> PrefixRoutes::gateway_for(const IpPrefix& prefix,
+                                                   const PrefixTable::Way& way) const {
   const Holding& holding = ranks_[way.is_learnt].holdings.at(way.owner);
   if (prefix.address.family == IpFamily::kV4 && prefix.length > 0 &&
       holding.ipv4_counts[is_single_address(prefix)] > kMostOwnGateways)

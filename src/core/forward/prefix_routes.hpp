@@ -36,7 +36,8 @@ class PrefixRoutes {
   std::vector<IpPrefix> take_changed(std::size_t most);
   // With `are_lost`, the host no longer has those that were taken.
   void take_all_again(bool are_lost);
-  // Whether some that have yet to be taken may be new to the host, or a starting router has yet to hear of some.
+  // Whether some that have yet to be taken may be new to the host, or a starting router has yet to hear of
+  // some.
   bool may_lack_routes() const { return has_additions_ || !has_started_; }
   // None for this router's own, and for those that cannot be reached and are not awaited.
   std::optional<Route> route_for(const IpPrefix& prefix) const;

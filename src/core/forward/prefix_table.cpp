@@ -266,7 +266,8 @@ PrefixTable::Way PrefixTable::way_by(const Claim* claim, const RouteTable& route
     if (state > kImpaired) continue;
     if (owner == self_) return {owner};
     const Cost cost = routes[raw(owner)].distance + (state == kActive ? 0 : kLastResortPenalty);
-    if (best.owner == RouterId::kNone || cost <= best.cost) best = {owner, cost, state != kActive, false, PrefixGroup{claim->group} != PrefixGroup::kConfigured};
+    if (best.owner == RouterId::kNone || cost <= best.cost)
+      best = {owner, cost, state != kActive, false, PrefixGroup{claim->group} != PrefixGroup::kConfigured};
   }
   return best;
 }
@@ -279,7 +280,8 @@ PrefixTable::Way PrefixTable::way_to(const IpPrefix& prefix, const RouteTable& r
 }
 
 PrefixTable::Way PrefixTable::way_to_next_hop(const IpAddress& address, const RouteTable& routes) const {
-  if (const auto named = RouterId(address.bytes[2] << 8 | address.bytes[3]); address == gateway_naming(named)) {
+  if (const auto named = RouterId(address.bytes[2] << 8 | address.bytes[3]);
+      address == gateway_naming(named)) {
     const GroupStates& groups = owners_->standing_of(named).groups;
     if (!reaches(routes, named) || groups.withholding) return {};
     const bool is_last_resort = groups.last_resort || groups.starting;

@@ -65,8 +65,8 @@ class PrefixTable {
     RouterId owner{};             // kNone: there is none.
     Cost cost = 0;                // Not clean if the route or the owner is a last resort.
     bool is_last_resort = false;  // The owner.
-    bool is_awaited = false;  // There is none, but there will be.
-    bool is_learnt = false;  // The owner has the prefix from its kernel.
+    bool is_awaited = false;      // There is none, but there will be.
+    bool is_learnt = false;       // The owner has the prefix from its kernel.
   };
   // To the best owner of exactly this prefix, which is this router if that is one of them.
   Way way_to(const IpPrefix& prefix, const RouteTable& routes) const;

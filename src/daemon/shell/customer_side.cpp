@@ -123,7 +123,8 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   const KernelSettings tables = tables_of(config);
   if (tables.install_table && device_ && !installer_)
     installer_ = std::make_unique<TableInstaller>(device_, config.igp.has_value());
-  const auto followed = std::pair(std::exchange(kernel_, tables).follow_table, std::exchange(captured_alone_, {}));
+  const auto followed =
+      std::pair(std::exchange(kernel_, tables).follow_table, std::exchange(captured_alone_, {}));
   if (device_ && config.capture.is_on() && !config.igp && !tables.follow_table)
     captured_alone_ = config.capture.destinations;
   if (post_exits_ && followed != std::pair(tables.follow_table, captured_alone_)) brief_follower(true);
@@ -164,11 +165,11 @@ KernelStatus CustomerSide::kernel_status() const {
   if (installer_) {
     status.installed_routes = installer_->installed();
     status.refused_routes = installer_->refused();
-    status.is_reading = installer_->is_behind();
+    status.is_behind = installer_->is_behind();
   }
   if (exits_) {
     status.followed_routes = exits_->size();
-    status.is_reading |= !exits_->is_whole();
+    status.is_behind |= !exits_->is_whole();
   }
   return status;
 }

@@ -56,7 +56,8 @@ class CustomerSide {
   std::vector<IpAddress> configured_icmp_sources_;
   Capture capture_;
   CaptureSettings captured_;
-  std::optional<std::vector<IpPrefix>> captured_alone_;  // Its destinations, unless a table or an IGP decides.
+  std::optional<std::vector<IpPrefix>>
+      captured_alone_;  // Its destinations, unless a table or an IGP decides.
   std::vector<Destination> links_;
   KernelSettings kernel_;
   std::shared_ptr<const ExitTable> exits_;

@@ -12,7 +12,7 @@ struct KernelStatus {
   std::size_t installed_routes = 0;
   std::size_t refused_routes = 0;
   std::size_t followed_routes = 0;
-  bool is_reading = false;  // The followed table, for the first time.
+  bool is_behind = false;  // Routes have yet to be installed, or read for the first time.
 };
 
 }  // namespace plantain

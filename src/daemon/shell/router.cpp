@@ -372,7 +372,7 @@ HealthSnapshot Router::health() {
       .uptime = now_ - started_,
       .name = settings().name,
       .drained = settings().drained,
-      .idle = plane_.is_idle() && !customers_.leaves_routes_out() && !customers_.kernel_status().is_reading,
+      .idle = plane_.is_idle() && !customers_.leaves_routes_out() && !customers_.kernel_status().is_behind,
       .leaves_routes_out = customers_.leaves_routes_out(),
       .duplicate_id = plane_.has_duplicate_id(now_),
       .trial_end = trial_end_,

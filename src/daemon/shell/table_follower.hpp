@@ -1,10 +1,10 @@
-// Follows `follow_table` and the main table on a thread of its own, below the control thread's priority. That only ever passes a
-// finished table on, so BGP's churn delays no reroute.
+// Follows `follow_table` and the main table on a thread of its own, below the control thread's priority. That
+// only ever passes a finished table on, so BGP's churn delays no reroute.
 #pragma once
 
 #include "daemon/shell/step_thread.hpp"
-#include "runtime/tun_device.hpp"
 #include "runtime/host_tables.hpp"
+#include "runtime/tun_device.hpp"
 
 namespace plantain {
 
