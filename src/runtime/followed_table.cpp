@@ -25,7 +25,8 @@ bool FollowedTable::update(int device) {
   if (!exits().is_whole()) unread_.look_up(routes_.copy());
   changes_ = routes_.update(device);
   // No exit is copied before the routes that keep packets from it.
-  std::ranges::partition(changes_, [](const auto& change) { return !has_kind(change.exits, kOwn); });
+  std::partition(changes_.begin(), changes_.end(),
+                 [](const auto& change) { return !has_kind(change.exits, kOwn); });
   for (const ExitEditor::Change& change : changes_) keep_own_exits(change);
   if (exits().is_whole() || !routes_.copy().has_told_all()) return !changes_.empty();
   routes_.exits().set_unread(unread_.answerer(routes_.copy()));
