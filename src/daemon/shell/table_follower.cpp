@@ -13,7 +13,7 @@ constexpr Duration kLongestHandOver = 10s;
 }  // namespace
 
 void TableFollower::follow(Order order) {
-  new_order_.put(order);
+  new_order_.put(std::move(order));
   thread_.wake();
 }
 
