@@ -101,6 +101,7 @@ constexpr std::array kMoments{1.0, 1.001, 1.002, 1.003};
 
 double at_best_moment_ms(int stall_ms, const std::string& target, const std::string& more = "") {
   std::vector<double> times;
+  times.reserve(kMoments.size());
   for (const double at : kMoments) times.push_back(longest_transit_ms(stall_ms, target, more, at));
   const auto [best, worst] = std::ranges::minmax(times);
   EXPECT_LT(worst - best, kAcknowledgementDelay / 1.0ms);
