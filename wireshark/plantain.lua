@@ -59,6 +59,7 @@ number("note.key", 1, "Shared key")
 other("bytes", "note.message", "Noise message")
 number("locator.channel", 1, "Channel", { [0] = "control", "beat", "data" })
 number("hello.flags", 1, "Flags", nil, base.HEX)
+number("hello.digest", 8, "Database digest", nil, base.HEX)
 number("hello.stage", 1, "Stage", stages)
 number("hello.port", 1, "Sender's port")
 number("hello.router", 2, "Sender")
@@ -199,7 +200,9 @@ end
 local function dissect_hello(body, tree)
   local stage, port, router = body:add(tree, "hello.stage", "hello.port", "hello.router", "hello.nonce",
     "hello.echo", "hello.mtu", "hello.capabilities", "hello.stamp", "hello.echoed_stamp")
-  if body:left() > 1 and body:take(1):uint() == 1 then body:add(tree, "hello.flags") end
+  if body:left() > 1 and body:take(1):uint() == 1 and body:add(tree, "hello.flags") % 8 >= 4 then
+    body:add(tree, "hello.digest")
+  end
   return string.format("%s from router %d port %d", stages[stage] or "?", router, port)
 end
 

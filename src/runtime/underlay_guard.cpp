@@ -42,6 +42,7 @@ bool UnderlayGuard::is_guarded(const Endpoint& endpoint) const {
 
 bool UnderlayGuard::is_our_hello(ByteView datagram, KeyId key_id) const {
   const std::optional<Hello> hello = decode_hello(datagram);
+  if (hello && is_our_digest(hello->database_digest)) return true;
   if (!hello || !table_->routes) return false;
   const RouteTable& routes = *table_->routes;
   const std::size_t sender = raw(hello->sender.router);
@@ -61,9 +62,7 @@ bool UnderlayGuard::is_own_session(const DatagramHeader& header) const {
   return table_->ports && std::ranges::any_of(*table_->ports, is_named);
 }
 
-bool UnderlayGuard::has_our_digest(ByteView datagram) const {
-  const std::optional<ControlMessage> message = decode_control_message(body_of(datagram));
-  const std::uint64_t digest = message ? message->status.database_digest : 0;
+bool UnderlayGuard::is_our_digest(std::uint64_t digest) const {
   return digest != 0 && std::ranges::any_of(digests_, [&](const auto& own) { return own.load() == digest; });
 }
 
@@ -76,7 +75,8 @@ bool UnderlayGuard::is_of_our_link(ByteView datagram, const IpAddress& receiver)
   const Session session{receiver, header->to_session};
   if (is_own_session(*header) || std::ranges::count(sessions_of_others_, session) != 0) return true;
   const bool has_status = header->kind >= DatagramKind::kControl && header->kind <= DatagramKind::kPulse;
-  if (!has_status || !has_our_digest(datagram)) return false;
+  const auto message = has_status ? decode_control_message(body_of(datagram)) : std::nullopt;
+  if (!message || !is_our_digest(message->status.database_digest)) return false;
   if (sessions_of_others_.size() == kMostSessionsOfOthers)
     sessions_of_others_.erase(sessions_of_others_.begin());
   sessions_of_others_.push_back(session);

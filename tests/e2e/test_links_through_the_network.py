@@ -1,4 +1,5 @@
 """No link runs through the network itself, when a host's route to its far end falls back on a TUN device."""
+import secrets
 import sys
 import time
 
@@ -111,6 +112,23 @@ def test_a_link_does_not_come_up_through_the_devices_of_other_routers(network):
     wait_for(lambda: "1 received" in hosts[0].sh("ping -c1 -W0.2 -I 10.1.0.1 10.6.0.1 || true"), "the line")
     refused = c.counter("io", "underlay_refused")
     wait_for(lambda: c.counter("io", "underlay_refused") > refused + 1, "more hellos to be refused")
+    assert a.port(2)["status"] == "down"
+
+
+def test_a_link_with_its_own_key_opens_no_session_through_the_devices_of_other_routers(network):
+    hosts, routers = far_link(network)
+    a, c, secret = routers[0], routers[2], secrets.token_hex(32)
+    for end in a, routers[-1]:
+        end.config["key"] = [*end.config["key"], {"id": 77, "secret": secret}]
+        end.config["port"][1] |= {"key_ids": [77], "encrypt": True}
+    hosts[2].sh("ip route add blackhole 10.4.9.1")
+    for host, router in zip(hosts, routers):
+        host.start(router)
+    wait_for(lambda: "1 received" in hosts[0].sh("ping -c1 -W0.2 -I 10.1.0.1 10.6.0.1 || true"), "the line")
+    wait_for(lambda: routers[3].counter("io", "underlay_refused") > 2, "b's hellos to be refused")
+    refused = c.counter("io", "underlay_refused")
+    hosts[2].sh("ip route del blackhole 10.4.9.1")
+    wait_for(lambda: c.counter("io", "underlay_refused") > refused + 1, "a's hellos to be refused")
     assert a.port(2)["status"] == "down"
 
 

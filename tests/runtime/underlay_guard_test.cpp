@@ -117,6 +117,15 @@ TEST_F(UnderlayGuardTest, RefusesAHelloOnlyFromARouterOfTheNetwork) {
   }
 }
 
+TEST_F(UnderlayGuardTest, KnowsAHelloUnderALinksOwnKeyByItsDigest) {
+  guard.note_digest(111);
+  for (const std::uint64_t digest : {0, 111, 333}) {
+    const Hello hello{
+        .stage = HelloStage::kOffer, .sender = {RouterId{9}}, .mtu = kMinMtu, .database_digest = digest};
+    EXPECT_EQ(guard.refuses(carrying(encode_hello(hello, {KeyId{1}, {3}}))), digest == 111);
+  }
+}
+
 TEST_F(UnderlayGuardTest, KnowsAnotherRoutersSessionByTheDigestInItsBeat) {
   guard.note_digest(111);
   guard.note_digest(222);

@@ -46,7 +46,9 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endp
 }
 
 void Adjacency::send_hello(const Hello& hello, std::optional<Endpoint> to) {
-  send(Channel::kControl, encode_hello(hello, keys_.front()), to);
+  Hello whole = hello;
+  whole.database_digest = context_.database.digest();
+  send(Channel::kControl, encode_hello(whole, keys_.front()), to);
 }
 
 void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const Handshake::Outcome& outcome,

@@ -18,6 +18,7 @@ constexpr std::size_t kLargestHelloSize = kMinMtu;
 constexpr std::uint8_t kFlagsFollow = 1;
 constexpr std::uint8_t kDemandsEncryption = 1;
 constexpr std::uint8_t kWantsLocators = 2;
+constexpr std::uint8_t kDigestFollows = 4;
 
 // Hellos come before any session, so their tag must need no nonce.
 std::array<std::uint8_t, kTagSize> keyed_hash(ByteView message, const SharedKey& key) {
@@ -40,8 +41,10 @@ Bytes encode_hello(const Hello& hello, const SharedKey& key) {
          hello.stage, hello.sender.port, hello.sender.router, hello.sender.nonce, hello.echoed_nonce,
          hello.mtu, hello.sender.capabilities, hello.stamp, hello.echoed_stamp);
   const std::uint8_t flags = (hello.sender.demands_encryption ? kDemandsEncryption : 0) |
-                             (hello.sender.wants_locators ? kWantsLocators : 0);
+                             (hello.sender.wants_locators ? kWantsLocators : 0) |
+                             (hello.database_digest != 0 ? kDigestFollows : 0);
   if (flags != 0) append(datagram, kFlagsFollow, flags);
+  if (hello.database_digest != 0) append(datagram, hello.database_digest);
   append(datagram, keyed_hash(datagram, key));
   return datagram;
 }
@@ -71,6 +74,7 @@ std::optional<Hello> decode_hello(ByteView datagram) {
       (hello.sender.capabilities & kCanEncrypt) != 0 && (flags & kDemandsEncryption) != 0;
   hello.sender.wants_locators =
       (hello.sender.capabilities & kSendsLocators) != 0 && (flags & kWantsLocators) != 0;
+  if ((flags & kDigestFollows) != 0) hello.database_digest = reader.read<std::uint64_t>();
   if (hello.stage < HelloStage::kOffer || hello.stage > HelloStage::kConfirm ||
       hello.sender.router == RouterId::kNone || hello.mtu < kMinMtu) {
     return std::nullopt;

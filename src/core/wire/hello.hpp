@@ -47,6 +47,8 @@ struct Hello {
   std::uint16_t mtu = 0;
   std::uint32_t stamp = 0;  // The sender's milliseconds. Their echo gives it the round trip.
   std::uint32_t echoed_stamp = 0;
+  // The sender's, or 0. By it, routers that lack the link's key know a hello of their own network.
+  std::uint64_t database_digest = 0;
 };
 
 inline constexpr std::uint16_t kMinMtu = 1280;
