@@ -24,15 +24,17 @@ TEST(FrrOspf, ReadsLinksLansAndPrefixesOfLivingRouters) {
   const std::vector<IgpArea> areas = kFrrOspf.database(answering(kOspfDatabase));
   ASSERT_EQ(areas.size(), 1U);
   EXPECT_EQ(areas[0].name, "area 0.0.0.0");
-  EXPECT_THAT(areas[0].routers,
-              ElementsAre(IgpRouter{.id = "10.0.0.1",
-                                    .links = {{"10.0.0.2", 10, prefix("10.128.0.0/32")},
-                                              {.to = "10.0.0.3", .cost = 65535, .is_costed_out = true}},
-                                    .prefixes = {{prefix("10.255.0.1/32"), 0}}},
-                          IgpRouter{.id = "10.0.0.2",
-                                    .links = {{"10.0.0.1", 10, prefix("10.128.0.1/32")},
-                                              {"10.129.0.2", 10, prefix("10.129.0.1/32"), true}},
-                                    .prefixes = {{prefix("10.128.0.0/31"), 10}}}));
+  EXPECT_THAT(
+      areas[0].routers,
+      ElementsAre(
+          IgpRouter{.id = "10.0.0.1",
+                    .links = {{"10.0.0.2", 10, prefix("10.128.0.0/32")},
+                              {.to = "10.0.0.3", .cost = 65535, .is_costed_out = true, .interface = 7}},
+                    .prefixes = {{prefix("10.255.0.1/32"), 0}}},
+          IgpRouter{.id = "10.0.0.2",
+                    .links = {{"10.0.0.1", 10, prefix("10.128.0.1/32")},
+                              {"10.129.0.2", 10, prefix("10.129.0.1/32"), true}},
+                    .prefixes = {{prefix("10.128.0.0/31"), 10}}}));
 }
 
 TEST(FrrOspf, HasNoAreaBeforeItIsConfigured) {
@@ -70,6 +72,34 @@ TEST(FrrIsis, ReadsNarrowMetricsAndTheOverloadBit) {
   EXPECT_TRUE(third.is_overloaded);
   EXPECT_EQ(third.links.size(), 2U);
   EXPECT_THAT(third.prefixes, ElementsAre(IgpPrefix{prefix("10.128.0.4/31"), 10}));
+}
+
+TEST(FrrOspf, LeavesOutARouterThatNobodyLists) {
+  const AskFrr ask = answering(kOspfDatabase, R"(RouterId":"10.0.0.2)", R"(RouterId":"10.0.0.9)");
+  EXPECT_EQ(kFrrOspf.database(ask).at(0).routers.size(), 1U);
+}
+
+TEST(FrrIsis, TakesNoNoticeOfTheNameOnAPurge) {
+  const AskFrr ask = answering(kIsisDatabase, "10.255.0.1/32 (Metric: 10)\n",
+                               "10.255.0.1/32 (Metric: 10)\n"
+                               "a-very-long-na.07-00 27 0x00000002 0x0000 (55) 0/0/0\n"
+                               "  Hostname: a-very-long-name-2\n");
+  EXPECT_EQ(kFrrIsis.database(ask), kFrrIsis.database(answering(kIsisDatabase)));
+}
+
+TEST(FrrIsis, RepeatsALinkForEachSubnetThatItMayBeOn) {
+  const std::string text =
+      absl::StrReplaceAll(std::string(kIsisDatabase),
+                          {{"Extended Reachability: 0000.0000.0002.00 (Metric: 30)", ""}, {"30)", "10)"}});
+  EXPECT_THAT(kFrrIsis.database(answering(text)).at(0).routers.at(0).links,
+              testing::IsSupersetOf({IgpLink{"0000.0000.0002", 10, prefix("10.128.0.8/30")},
+                                     IgpLink{"0000.0000.0002", 10, prefix("10.128.0.0/31")}}));
+}
+
+TEST(FrrIsis, TheLargestNarrowMetricCostsOutOnlyWhereMetricsAreNarrow) {
+  const IgpArea area = kFrrIsis.database(answering(kIsisDatabase, "10)", "63)")).at(0);
+  EXPECT_FALSE(area.routers.at(0).links.at(0).is_costed_out);
+  EXPECT_TRUE(area.routers.at(2).links.at(0).is_costed_out);
 }
 
 TEST(FrrVersions, FollowTheDatabaseAndNotTheClock) {

@@ -9,7 +9,11 @@ namespace plantain {
 inline constexpr std::string_view kOspfSummary = R"({"routerId":"10.0.0.1","spfLastExecutedMsecs":4215,
 "areas":{"0.0.0.0":{"spfExecutedCounter":10,"lsaNumber":4,"lsaRouterNumber":3,"lsaRouterChecksum":165657}}})";
 
-inline constexpr std::string_view kOspfDatabase = R"({"routerLinkStates":{"areas":{"0.0.0.0":[
+// Two answers in one.
+inline constexpr std::string_view kOspfDatabase = R"({"routerId":"10.0.0.1",
+"networkLinkStates":{"areas":{"0.0.0.0":[
+{"lsaAge":9,"linkStateId":"10.129.0.2","attchedRouters":{"10.0.0.2":{},"10.0.0.3":{}}}]}},
+"routerLinkStates":{"areas":{"0.0.0.0":[
 {"lsaAge":14,"advertisingRouter":"10.0.0.1","routerLinks":{
  "link0":{"neighborRouterId":"10.0.0.2","routerInterfaceAddress":"10.128.0.0","tos0Metric":10},
  "link1":{"neighborRouterId":"10.0.0.3","routerInterfaceAddress":"0.0.0.7","tos0Metric":65535},

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "common/input/input_error.hpp"
 #include "core/igp/frr_output.hpp"
 #include "core/igp/link_addresses.hpp"
+#include "core/igp/reachable.hpp"
 
 namespace plantain {
 namespace {
@@ -17,6 +19,7 @@ using Words = std::vector<std::string>;
 
 // RFC 5305 keeps a link of the largest metric out of the routes.
 constexpr std::uint32_t kUnroutedMetric = 0xff'ffff;
+constexpr std::uint32_t kLargestNarrowMetric = 63;
 constexpr std::size_t kSystemIdSize = std::string_view("0000.0000.0000").size();
 constexpr std::string_view kNoPseudonode = ".00";
 constexpr std::string_view kFirstLsp = ".00-00";
@@ -40,8 +43,8 @@ struct Heading {
     const auto from_end = words.rbegin();
     if (!from_end[2].starts_with("0x")) return std::nullopt;
     const std::size_t split = words[0].size() - kFirstLsp.size();
-    return Heading{words[0].substr(0, split), words[0].substr(split), from_end[3] + from_end[2],
-                   from_end[1].starts_with('('), from_end[0].ends_with('1')};
+    return Heading{words[0].substr(0, split),    words[0].substr(split),     from_end[3] + from_end[2],
+                   from_end[1].starts_with('('), from_end[0].ends_with('1'), words[1] == "*"};
   }
 
   std::string system;  // Its id, or the start of its name.
@@ -49,6 +52,7 @@ struct Heading {
   std::string version;
   bool is_purged = false;
   bool is_overloaded = false;
+  bool is_own = false;
 };
 
 struct Lsp {
@@ -66,14 +70,14 @@ std::uint32_t metric_in(const Words& words) {
   return metric;
 }
 
-void read_neighbor(const Words& words, IgpRouter& router) {
+void read_neighbor(const Words& words, std::uint32_t largest_metric, IgpRouter& router) {
   const std::string& node = words[2];
   const std::uint32_t metric = metric_in(words);
   const bool is_lan = !node.ends_with(kNoPseudonode);
   router.links.push_back({.to = is_lan ? node : node.substr(0, node.size() - kNoPseudonode.size()),
                           .cost = metric,
                           .is_lan = is_lan,
-                          .is_costed_out = metric == kUnroutedMetric - 1});
+                          .is_costed_out = metric >= largest_metric});
 }
 
 void read_prefix(const std::string& text, const Words& words, IgpRouter& router) {
@@ -88,9 +92,9 @@ class LspReader {
     const bool is_reachability = std::ranges::count(words, "Reachability:") > 0;
     if (is_reachability) is_in_link_ = begins(words, {"Extended", "Reachability:"});
     if (is_reachability && is_in_link_) {
-      read_neighbor(words, lsp.wide);
+      read_neighbor(words, kUnroutedMetric - 1, lsp.wide);
     } else if (begins(words, {"IS", "Reachability:"})) {
-      read_neighbor(words, lsp.narrow);
+      read_neighbor(words, kLargestNarrowMetric, lsp.narrow);
     } else if (begins(words, {"Extended", "IP", "Reachability:"})) {
       read_prefix(words[3], words, lsp.wide);
     } else if (begins(words, {"IP", "Reachability:"})) {
@@ -109,6 +113,11 @@ class LspReader {
   bool is_in_link_ = false;  // Of the IPv4 topology.
 };
 
+bool is_system_id(std::string_view text) {
+  return text.size() == kSystemIdSize &&
+         text.find_first_not_of("0123456789abcdef.") == std::string_view::npos;
+}
+
 // Headings give only the start of a name, which many routers may share. But they come in order of system id.
 class SystemIds {
  public:
@@ -125,9 +134,11 @@ class SystemIds {
 
   const std::string& next(const Lsp& lsp) {
     const std::string& number = lsp.heading.number;
-    const std::set<std::string>& ids =
-        by_name_.contains(lsp.wide.name) ? by_name_[lsp.wide.name] : by_start_[lsp.heading.system];
+    // A purge bears the name of the router that made it (RFC 6232).
+    const bool is_named = !lsp.heading.is_purged && by_name_.contains(lsp.wide.name);
+    const std::set<std::string>& ids = is_named ? by_name_[lsp.wide.name] : by_start_[lsp.heading.system];
     const auto id = number > last_.second ? ids.lower_bound(last_.first) : ids.upper_bound(last_.first);
+    if (id == ids.end() && !is_system_id(lsp.heading.system)) return lsp.heading.system;
     last_ = {id != ids.end() ? *id : lsp.heading.system, number};
     return last_.first;
   }
@@ -138,54 +149,93 @@ class SystemIds {
   std::pair<std::string, std::string> last_;  // System id and number.
 };
 
-using Routers = std::map<std::string, IgpRouter>;
-
 void add_fragment(const IgpRouter& fragment, IgpRouter& router) {
-  std::ranges::copy_if(fragment.links, std::back_inserter(router.links),
-                       [](const IgpLink& link) { return link.cost < kUnroutedMetric; });
+  std::ranges::copy(fragment.links, std::back_inserter(router.links));
   std::ranges::copy(fragment.prefixes, std::back_inserter(router.prefixes));
 }
 
-Routers join_fragments(const std::vector<Lsp>& lsps, SystemIds& ids) {
-  Routers routers;
-  Routers narrow;
+// A router in transition states both kinds, and keeps to the narrow ones' range.
+void add_narrow(const IgpRouter& narrow, IgpRouter& router) {
+  if (router.links.empty()) return add_fragment(narrow, router);
+  if (narrow.links.empty()) return;
+  for (IgpLink& link : router.links) link.is_costed_out |= link.cost == kLargestNarrowMetric;
+}
+
+std::vector<IgpRouter> living_routers(const std::vector<Lsp>& lsps, SystemIds& ids) {
+  std::map<std::string, Lsp> joined;
+  LanMembers lans;
+  std::string self;
   ids.begin_level();
   for (const Lsp& lsp : lsps) {
+    const Heading& heading = lsp.heading;
     const std::string& id = ids.next(lsp);
-    if (lsp.heading.is_purged || !lsp.heading.number.starts_with(kNoPseudonode)) continue;
-    if (lsp.heading.number == kFirstLsp) routers[id] = {id, lsp.wide.name, lsp.heading.is_overloaded};
-    if (!routers.contains(id)) continue;  // No fragment counts without the first.
-    add_fragment(lsp.wide, routers[id]);
-    add_fragment(lsp.narrow, narrow[id]);
+    if (heading.is_purged) continue;
+    if (!heading.number.starts_with(kNoPseudonode)) {
+      std::set<std::string>& members = lans[id + heading.number.substr(0, kNoPseudonode.size())];
+      for (const IgpRouter* kind : {&lsp.wide, &lsp.narrow}) {
+        for (const IgpLink& link : kind->links) members.insert(link.to);
+      }
+      continue;
+    }
+    if (heading.is_own) self = id;
+    if (heading.number == kFirstLsp) joined[id].wide = {id, lsp.wide.name, heading.is_overloaded};
+    if (!joined.contains(id)) continue;  // No fragment counts without the first.
+    add_fragment(lsp.wide, joined[id].wide);
+    add_fragment(lsp.narrow, joined[id].narrow);
   }
-  for (auto& [id, router] : routers) {
-    if (router.links.empty()) add_fragment(narrow[id], router);
-  }
+  std::vector<IgpRouter> routers;
+  routers.reserve(joined.size());
+  for (auto& [id, whole] : joined) add_narrow(whole.narrow, routers.emplace_back(std::move(whole.wide)));
+  keep_reachable(routers, std::move(lans), self);
   return routers;
 }
 
+using Subnets = std::map<IpPrefix, std::uint32_t>;  // With the costs at which a router advertises them.
+
+// `links` lead to one neighbour, which advertises `subnets` too. A link's is as a rule at its own cost. One
+// that has lost its adjacency keeps its subnet, so a link is repeated for each spare one that it may be on.
+void deal_subnets(Subnets subnets, std::vector<IgpLink>& links) {
+  std::map<std::uint32_t, IgpLink> matched;  // By cost.
+  std::optional<IgpLink> unmatched;
+  for (IgpLink& link : links) {
+    const auto alike = std::ranges::find(subnets, link.cost, &Subnets::value_type::second);
+    if (link.address || alike == subnets.end()) continue;
+    link.address = subnets.extract(alike).key();
+    matched[link.cost] = link;
+  }
+  for (IgpLink& link : links) {
+    if (link.address || subnets.empty()) continue;
+    link.address = subnets.extract(subnets.begin()).key();
+    unmatched = link;
+  }
+  for (const auto& [subnet, cost] : subnets) {
+    if (const auto twin = matched.contains(cost) ? matched[cost] : unmatched)
+      links.emplace_back(*twin).address = subnet;
+  }
+}
+
 // Without traffic engineering an LSP has no addresses. A link's subnet is then one that both its ends
-// advertise, as a rule at the link's own cost.
-void infer_subnets(Routers& routers) {
+// advertise.
+void infer_subnets(std::vector<IgpRouter>& routers) {
   std::map<IpPrefix, std::set<std::string>> owners;
-  for (const auto& [id, router] : routers) {
+  for (const IgpRouter& router : routers) {
     for (const auto& [prefix, cost] : router.prefixes) {
-      if (prefix.length >= kWidestLinkSubnet && prefix.length < kHostLength) owners[prefix].insert(id);
+      if (prefix.length >= kWidestLinkSubnet && prefix.length < kHostLength) owners[prefix].insert(router.id);
     }
   }
-  for (auto& [id, router] : routers) {
-    std::map<std::string, std::map<IpPrefix, std::uint32_t>> shared;  // By neighbour.
+  for (IgpRouter& router : routers) {
+    std::map<std::string, Subnets> shared;  // Both are by neighbour.
+    std::map<std::string, std::vector<IgpLink>> parallel;
     for (const auto& [prefix, cost] : router.prefixes) {
       const auto both = owners.find(prefix);
       if (both == owners.end() || both->second.size() != 2) continue;
-      shared[*both->second.begin() == id ? *both->second.rbegin() : *both->second.begin()][prefix] = cost;
+      shared[*both->second.begin() == router.id ? *both->second.rbegin() : *both->second.begin()][prefix] =
+          cost;
     }
-    for (IgpLink& link : router.links) {
-      std::map<IpPrefix, std::uint32_t>& unused = shared[link.to];
-      if (link.address || unused.empty()) continue;
-      const auto alike =
-          std::ranges::find_if(unused, [&](const auto& subnet) { return subnet.second == link.cost; });
-      link.address = unused.extract(alike != unused.end() ? alike : unused.begin()).key();
+    for (const IgpLink& link : std::exchange(router.links, {})) parallel[link.to].push_back(link);
+    for (auto& [neighbor, links] : parallel) {
+      deal_subnets(std::move(shared[neighbor]), links);
+      std::ranges::move(links, std::back_inserter(router.links));
     }
   }
 }
@@ -212,10 +262,10 @@ std::vector<IgpArea> database(const AskFrr& ask) {
   SystemIds ids(ask("show isis hostname"));
   std::vector<IgpArea> areas;
   for (const auto& [name, lsps] : levels) {
-    Routers routers = join_fragments(lsps, ids);
-    infer_subnets(routers);
-    areas.push_back({name});
-    for (auto& [id, router] : routers) areas.back().routers.push_back(std::move(router));
+    areas.push_back({name, living_routers(lsps, ids), name == "Level-1"});
+    infer_subnets(areas.back().routers);
+    for (IgpRouter& router : areas.back().routers)
+      std::erase_if(router.links, [](const IgpLink& link) { return link.cost >= kUnroutedMetric; });
   }
   return areas;
 }

@@ -1,4 +1,3 @@
-// Router LSAs alone are enough: a LAN's members are those that list it.
 #include <bit>
 #include <nlohmann/json.hpp>
 
@@ -6,6 +5,7 @@
 #include "common/input/json.hpp"
 #include "core/igp/frr_output.hpp"
 #include "core/igp/link_addresses.hpp"
+#include "core/igp/reachable.hpp"
 
 namespace plantain {
 namespace {
@@ -44,14 +44,30 @@ void read_link(const json& link, IgpRouter& router) {
        .is_lan = is_lan,
        .is_costed_out = cost == kMaxLinkMetric});
   // An unnumbered link has its interface's index there (RFC 2328, 12.4.1.1).
-  if (const IpAddress own = address_in(link, "routerInterfaceAddress"); own.bytes[0] != 0)
+  if (const IpAddress own = address_in(link, "routerInterfaceAddress"); own.bytes[0] != 0) {
     router.links.back().address = {own, kHostLength};
+  } else {
+    router.links.back().interface = ipv4_number(own);
+  }
+}
+
+bool has_aged_out(const json& lsa) { return (number_in(lsa, "lsaAge") & ~kDoNotAge) >= kMaxAge; }
+
+LanMembers read_lans(const json& lsas) {
+  LanMembers lans;
+  for (const json& lsa : lsas) {
+    if (has_aged_out(lsa)) continue;
+    const char* const misspelt = "attchedRouters";  // By FRR 8.
+    for (const auto& member : lsa.at(lsa.contains(misspelt) ? misspelt : "attachedRouters").items())
+      lans[to_string(address_in(lsa, "linkStateId"))].insert(member.key());
+  }
+  return lans;
 }
 
 IgpArea read_area(const std::string& name, const json& lsas) {
   IgpArea area{"area " + printable(name)};
   for (const json& lsa : lsas) {
-    if ((number_in(lsa, "lsaAge") & ~kDoNotAge) >= kMaxAge || !lsa.contains("routerLinks")) continue;
+    if (has_aged_out(lsa) || !lsa.contains("routerLinks")) continue;
     area.routers.push_back({to_string(address_in(lsa, "advertisingRouter"))});
     for (const json& link : lsa.at("routerLinks")) read_link(link, area.routers.back());
   }
@@ -65,7 +81,7 @@ void for_each_area(const std::string& answer, const char* where, const Read& rea
   const json document = parse_json(answer);
   const json::json_pointer areas(where);
   if (!document.contains(areas)) return;
-  for (const auto& area : document.at(areas).items()) read(area.key(), area.value());
+  for (const auto& area : document.at(areas).items()) read(area.key(), area.value(), document);
 } catch (const json::exception& error) {
   throw InputError(printable(error.what()));
 }
@@ -73,18 +89,27 @@ void for_each_area(const std::string& answer, const char* where, const Read& rea
 // The sum of checksums alone would miss an LSA that has aged out.
 std::string version(const AskFrr& ask) {
   std::string text;
-  for_each_area(ask("show ip ospf json"), "/areas", [&](const std::string& name, const json& area) {
-    text += name;
-    for (const char* key : {"lsaRouterNumber", "lsaRouterChecksum", "spfExecutedCounter"})
-      text += ' ' + area.at(key).dump() + ' ';
-  });
+  for_each_area(ask("show ip ospf json"), "/areas",
+                [&](const std::string& name, const json& area, const json& /*all*/) {
+                  text += name;
+                  for (const char* key : {"lsaRouterNumber", "lsaRouterChecksum", "spfExecutedCounter"})
+                    text += ' ' + area.at(key).dump() + ' ';
+                });
   return text;
 }
 
 std::vector<IgpArea> database(const AskFrr& ask) {
+  std::map<std::string, LanMembers> lans;
+  for_each_area(
+      ask("show ip ospf database network json"), "/networkLinkStates/areas",
+      [&](const std::string& name, const json& lsas, const json& /*all*/) { lans[name] = read_lans(lsas); });
   std::vector<IgpArea> areas;
   for_each_area(ask("show ip ospf database router json"), "/routerLinkStates/areas",
-                [&](const std::string& name, const json& lsas) { areas.push_back(read_area(name, lsas)); });
+                [&](const std::string& name, const json& lsas, const json& all) {
+                  areas.push_back(read_area(name, lsas));
+                  keep_reachable(areas.back().routers, std::move(lans[name]),
+                                 to_string(address_in(all, "routerId")));
+                });
   return areas;
 }
 

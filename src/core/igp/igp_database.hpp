@@ -19,7 +19,8 @@ struct IgpLink {
   // This end's address or, where the database does not tell, the /31 or /30 that it is in.
   std::optional<IpPrefix> address;
   bool is_lan = false;
-  bool is_costed_out = false;  // It has the largest cost, which operators set before they work on a link.
+  bool is_costed_out = false;   // It has the largest cost, which operators set before they work on a link.
+  std::uint32_t interface = 0;  // Its index on the router, which OSPF gives in place of an address.
 
   bool operator==(const IgpLink&) const = default;
 };
@@ -45,6 +46,7 @@ struct IgpRouter {
 struct IgpArea {
   std::string name;
   std::vector<IgpRouter> routers;
+  bool is_preferred = false;  // Its routes beat those of other levels, whatever they cost.
 
   bool operator==(const IgpArea&) const = default;
 };

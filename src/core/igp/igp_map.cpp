@@ -21,14 +21,16 @@ std::uint32_t gap_between(const IgpMap::Arc& a, const IgpMap::Arc& b) {
                                 : UINT32_MAX;
 }
 
-// The other address of its /31 or /30, if that is advertised.
+// The other address of its advertised subnet or, if that has room for more, the whole subnet.
 std::optional<IpPrefix> facing(const std::optional<IpPrefix>& end,
                                const std::map<IpPrefix, std::vector<IgpMap::Advertiser>>& advertised) {
   if (!end || end->length != kHostLength) return std::nullopt;
-  for (std::uint8_t length = kHostLength - 1; length >= kWidestLinkSubnet; --length) {
+  for (std::uint8_t length = kHostLength - 1; length >= kWidestSearchedSubnet; --length) {
     const IpPrefix subnet{end->address.masked(length), length};
+    if (!advertised.contains(subnet)) continue;
+    if (length < kWidestLinkSubnet) return subnet;
     const std::vector<IpAddress> hosts = hosts_in(subnet);
-    if (advertised.contains(subnet)) return IpPrefix{hosts[hosts[0] == end->address ? 1 : 0], kHostLength};
+    return IpPrefix{hosts[hosts[0] == end->address ? 1 : 0], kHostLength};
   }
   return std::nullopt;
 }
@@ -100,7 +102,7 @@ void IgpMap::find_upgraded(const IpPrefix& markers) {
 IgpMap::ArcIndex IgpMap::add_arc(Node from, Node to, const IgpLink& link) {
   const ArcIndex index = arcs_.size();
   arcs_.push_back({from, to, std::max(link.cost, 1U), index, link.is_lan ? std::nullopt : link.address,
-                   link.is_costed_out});
+                   link.is_costed_out, link.interface != 0});
   routers_[from].out.push_back(index);
   routers_[to].in.push_back(index);
   return index;
@@ -119,7 +121,12 @@ void IgpMap::add_links(std::span<const IgpRouter* const> stated, const Nodes& no
   for (auto& [ends, links] : listed) {
     if (!listed.contains({ends.second, ends.first})) continue;
     std::ranges::sort(links, {}, [](const IgpLink* link) { return std::tie(link->address, link->cost); });
-    for (const IgpLink* link : links) between[ends].push_back(add_arc(ends.first, ends.second, *link));
+    for (const IgpLink* link : links) {
+      const IgpLink& shown = link->interface != 0 ? *links.front() : *link;
+      between[ends].push_back(add_arc(ends.first, ends.second, shown));
+      if (link->interface != 0 && !link->is_costed_out)
+        routers_[ends.first].surcharges[link->interface] = link->cost - shown.cost;
+    }
   }
   // FRR calls a link with a peer address unnumbered. The far end's address and subnet then tell this end's.
   for (const auto& [ends, forth] : between) {

@@ -22,6 +22,10 @@ class IgpMap {
     bool is_overloaded = false;
     std::vector<ArcIndex> out;
     std::vector<ArcIndex> in;
+    // Only a router itself can tell its unnumbered links to one neighbour apart, so each arc has the least of
+    // their costs. This is what each link costs beyond that, by its interface's index. One that is costed out
+    // is missing.
+    std::map<std::uint32_t, std::uint32_t> surcharges;
   };
 
   // One direction of a link that both ends list, or a way across a LAN.
@@ -32,6 +36,7 @@ class IgpMap {
     ArcIndex reverse = 0;
     std::optional<IpPrefix> address;  // As in IgpLink. None on a LAN.
     bool is_costed_out = false;
+    bool is_unnumbered = false;
     std::string link;  // Its risk group. Parallel links between stock routers are one, as nobody can choose.
   };
 

@@ -18,8 +18,11 @@ IpAddress ipv4_address(std::uint32_t number) {
 
 std::vector<IpAddress> hosts_in(const IpPrefix& subnet) {
   if (subnet.length == kHostLength) return {subnet.address};
-  const std::uint32_t first = ipv4_number(subnet.address) + (subnet.length == kWidestLinkSubnet ? 1 : 0);
-  return {ipv4_address(first), ipv4_address(first + 1)};
+  const std::uint32_t margin = subnet.length <= kWidestLinkSubnet ? 1 : 0;
+  std::vector<IpAddress> hosts;
+  for (std::uint32_t offset = margin; offset + margin < 1U << (kHostLength - subnet.length); ++offset)
+    hosts.push_back(ipv4_address(ipv4_number(subnet.address) + offset));
+  return hosts;
 }
 
 IpPrefix marker_of(RouterId router, const IpPrefix& block) {

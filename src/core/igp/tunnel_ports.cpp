@@ -6,6 +6,8 @@
 namespace plantain {
 namespace {
 
+constexpr std::size_t kMostAskedAtOnce = 32;
+
 TunnelKey key_of(const LocalTunnel& local) {
   const auto& [near, far] = local.tunnel.ends;
   return {near.address, far.address, far.router};
@@ -77,7 +79,10 @@ void TunnelPorts::hear(const Introduction& heard, Instant now) {
   const TunnelPort::FarEnd stated{heard.from, heard.port};
   if (!heard.is_answer) {
     send(entry->port, heard.from, true, heard.nonce);
-    if (entry->port.far_end != stated) begin_asking(*entry, now);
+    if (entry->port.far_end == stated) return;
+    begin_asking(*entry, now);
+    const std::vector<IpAddress> hosts = hosts_in(entry->port.tunnel.ends[1].address);
+    entry->next_host = std::ranges::find(hosts, heard.from) - hosts.begin();
   } else if (entry->ask_at != kNever && heard.nonce == entry->nonce) {
     entry->ask_at = kNever;
     has_news_ |= std::exchange(entry->port.far_end, stated) != stated;
@@ -98,7 +103,9 @@ std::vector<TunnelPorts::Outgoing> TunnelPorts::advance(Instant now) {
   for (auto& [key, entry] : entries_) {
     if (now < entry.ask_at) continue;
     entry.ask_at = now + kAskInterval;
-    for (const IpAddress& address : hosts_in(key.far)) {
+    const std::vector<IpAddress> hosts = hosts_in(key.far);
+    for (std::size_t count = 0; count < std::min(hosts.size(), kMostAskedAtOnce); ++count) {
+      const IpAddress& address = hosts[entry.next_host++ % hosts.size()];
       if (address != entry.port.address) send(entry.port, address, false, entry.nonce);
     }
   }

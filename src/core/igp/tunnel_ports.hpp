@@ -71,6 +71,7 @@ class TunnelPorts {
     std::uint64_t nonce = 0;
     Instant ask_at = kNever;  // Never, while it has no question.
     Instant gone_at = kNever;
+    std::size_t next_host = 0;  // To ask, in the far subnet.
   };
 
   void give_numbers(Instant now);

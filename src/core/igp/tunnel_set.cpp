@@ -180,18 +180,6 @@ std::vector<Tunnel> choose_tunnels(const IgpMap& map, RouterId only) {
   return describe(map, kept, routes);
 }
 
-std::vector<Tunnel> tunnels_across(const IgpMap& map, const std::set<RouterId>& absent, RouterId only) {
-  if (absent.empty()) return {};
-  std::set<std::string_view> names;
-  for (const RouterId id : absent) names.insert(map.routers()[map.upgraded().at(id)].name);
-  std::vector<Tunnel> tunnels = choose_tunnels(map.with_stock(absent), only);
-  std::erase_if(tunnels, [&](const Tunnel& tunnel) {
-    return std::ranges::none_of(tunnel.stock_routers,
-                                [&](const std::string& name) { return names.contains(name); });
-  });
-  return tunnels;
-}
-
 Graph graph_of(const IgpMap& map, std::span<const Tunnel> tunnels) {
   std::map<RouterId, std::size_t> ports;
   std::vector<Link> links;

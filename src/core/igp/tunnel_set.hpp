@@ -31,10 +31,6 @@ struct Tunnel {
 // end.
 std::vector<Tunnel> choose_tunnels(const IgpMap& map, RouterId only = RouterId::kNone);
 
-// Further tunnels of `only`, across upgraded routers that it cannot reach (rule I9). Their kernels may still
-// forward, and nothing but a tunnel that comes up can show that.
-std::vector<Tunnel> tunnels_across(const IgpMap& map, const std::set<RouterId>& absent, RouterId only);
-
 // The graph that the upgraded routers hold once all of `tunnels` are up, but for those that find no free
 // port.
 Graph graph_of(const IgpMap& map, std::span<const Tunnel> tunnels);

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/input/input_error.hpp"
+#include "core/igp/own_tunnels.hpp"
 
 namespace plantain {
 namespace {
@@ -129,9 +130,10 @@ IgpAgent::Choice IgpAgent::choose_on(const std::shared_ptr<const IgpMap>& map) {
   Choice choice{map, absent_from(*map), map->unusable()};
   for (const std::string& area : reader_.other_areas())
     choice.unusable.push_back(fmt::format("{} is left out, since tunnels keep to {}", area, map->area()));
-  std::vector<Tunnel> tunnels = choose_tunnels(*map, self_);
-  std::ranges::move(tunnels_across(*map, choice.absent, self_), std::back_inserter(tunnels));
-  choice.tunnels = host_.locate(tunnels, choice.unusable);
+  choice.tunnels =
+      host_.locate(own_tunnels(*map, reader_.preferred_level(), choice.absent, self_), choice.unusable);
+  fit_to_interfaces(choice.tunnels, *map,
+                    [](const std::string& name) { return ::if_nametoindex(name.c_str()); });
   return choice;
 }
 

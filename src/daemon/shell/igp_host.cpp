@@ -35,8 +35,10 @@ IgpHost::Addresses IgpHost::addresses() {
   for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
     if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
     const std::string_view label = each->ifa_name;  // Such as "eth0:1".
-    found[ipv4_address(ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr))] =
-        label.substr(0, label.find(':'));
+    std::string& name =
+        found[ipv4_address(ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr))];
+    // A port that a link was moved from may still have its address.
+    if (name.empty() || (each->ifa_flags & IFF_RUNNING) != 0) name = label.substr(0, label.find(':'));
   }
   return found;
 }
@@ -60,7 +62,9 @@ std::vector<LocalTunnel> IgpHost::locate(std::span<const Tunnel> tunnels,
     in_use_.insert(own->second);
     // An old one stays, for the tunnels that are still being drained.
     const std::vector<IpAddress> next_hops = hosts_in(end.next_hop);
-    gateways_[own->second] = next_hops.front() != own->first ? next_hops.front() : next_hops.back();
+    const IpAddress other = next_hops.front() != own->first ? next_hops.front() : next_hops.back();
+    // An upgraded neighbour's may be unknown, and then a tunnel's far end is on the link itself.
+    gateways_[own->second] = end.next_hop.length >= kWidestLinkSubnet ? other : IpAddress{};
   }
   for (const IpPrefix& address : missing)
     unusable.push_back(fmt::format("the database gives this router an address in {}, and the host has none",

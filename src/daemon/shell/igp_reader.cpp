@@ -47,12 +47,16 @@ void IgpReader::read_database(FrrTerminal& terminal) {
   const IgpArea* const chosen = choose_area(areas, self_, config_.markers);
   other_areas_.clear();
   if (chosen == nullptr) return map_.reset();
+  std::vector<IgpArea> used{*chosen};
   for (const IgpArea& area : areas) {
-    if (&area != chosen) other_areas_.push_back(area.name);
+    if (&area == chosen) continue;
+    const bool is_used = area.is_preferred && !used.back().is_preferred;
+    is_used ? used.push_back(area) : other_areas_.push_back(area.name);
   }
-  if (map_ && *chosen == area_) return;
-  area_ = *chosen;
-  map_ = std::make_shared<const IgpMap>(area_, config_.markers);
+  if (map_ && used == areas_) return;
+  areas_ = std::move(used);
+  map_ = std::make_shared<const IgpMap>(areas_[0], config_.markers);
+  preferred_ = areas_.size() > 1 ? std::make_unique<const IgpMap>(areas_[1], config_.markers) : nullptr;
 }
 
 }  // namespace plantain

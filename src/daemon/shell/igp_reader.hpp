@@ -14,6 +14,8 @@ class IgpReader {
 
   // The same pointer until the area changes. Throws std::runtime_error, with why there is no map.
   std::shared_ptr<const IgpMap> read(Instant now);
+  // Of a level whose routes beat that one's, or null. It changes only together with that one.
+  const IgpMap* preferred_level() const { return preferred_.get(); }
   // The names of the areas that are in the database and not in the map.
   const std::vector<std::string>& other_areas() const { return other_areas_; }
 
@@ -25,7 +27,8 @@ class IgpReader {
   std::optional<FrrTerminal> terminal_;
   std::string version_;
   Instant read_anyway_at_{};
-  IgpArea area_;
+  std::vector<IgpArea> areas_;  // The map's, and the preferred level if there is one.
+  std::unique_ptr<const IgpMap> preferred_;
   std::shared_ptr<const IgpMap> map_;
   std::vector<std::string> other_areas_;
 };

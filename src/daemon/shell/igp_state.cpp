@@ -29,6 +29,15 @@ std::set<std::string> complaints_of(const IgpState& state) {
   return all;
 }
 
+json problem_of(const IgpState& state) {
+  if (!state.map) return state.problem;
+  if (!std::ranges::all_of(state.ports, &TunnelPort::is_leaving)) return {};
+  return fmt::format("no tunnel can be made, since {} {}", state.map->area(),
+                     state.map->upgraded().size() < 2
+                         ? "has under two upgraded routers"
+                         : "has no usable way from here to another upgraded router");
+}
+
 std::string_view status_of(const TunnelPort& port, std::span<const PortReport> reports) {
   if (port.is_leaving) return "leaving";
   const auto report =
@@ -117,7 +126,7 @@ json igp_view(const IgpState& state, std::span<const PortReport> reports, const 
          {"risk_groups", port.tunnel.links}});
   }
   return {{"protocol", kIgpWords[raw(state.config.protocol)]},
-          {"problem", state.map ? json() : json(state.problem)},
+          {"problem", problem_of(state)},
           {"area", state.map ? json(state.map->area()) : json()},
           {"routers", state.map ? state.map->routers().size() : 0},
           {"upgraded", state.map ? state.map->upgraded().size() : 0},
