@@ -44,6 +44,9 @@ struct Lookup {
   bool operator==(const Lookup&) const = default;
 };
 
+// Every prefix counts, as with 0. But a request to remove a rule takes 0 to mean any length, and would hit an
+// earlier rule for the same table. `ip rule` shows it as suppress_prefixlength -2.
+constexpr std::uint32_t kAnyLengthAgain = UINT32_MAX;
 constexpr Lookup kHostsOwnNetworks{kMainTable, 1};
 
 // Rules of one priority are tried in the order in which they came.
@@ -163,34 +166,75 @@ bool holds_in_order(const std::vector<Lookup>& found, const std::vector<Lookup>&
   return next == wanted.end();
 }
 
+std::vector<Lookup> with_repeats_marked(std::vector<Lookup> lookups) {
+  std::set<std::uint32_t> tables;
+  for (Lookup& lookup : lookups) {
+    if (!tables.insert(lookup.table).second && lookup.shortest == 0) lookup.shortest = kAnyLengthAgain;
+  }
+  return lookups;
+}
+
+// The last goes first, so those that are left decide as before, or leave a packet to the rules that follow.
+void remove_rules(const Selector& selector, std::vector<Lookup> lookups) {
+  while (!lookups.empty()) {
+    const Lookup last = lookups.back();
+    change_rule(RTM_DELRULE, selector, last);
+    // Linux has removed the first that matches.
+    lookups.erase(std::ranges::find_if(lookups, [&](const Lookup& each) {
+      return each.table == last.table && (last.shortest == 0 || each.shortest == last.shortest) &&
+             (last.skipped_group == 0 || each.skipped_group == last.skipped_group);
+    }));
+  }
+}
+
+// kNone if it is no router's.
+RouterId router_of(const Lookup& lookup) {
+  const auto router = static_cast<RouterId>(lookup.table % kFirstRoutersTable);
+  return is_table_of(router, lookup.table) ? router : RouterId::kNone;
+}
+
+// Its routes are by a device that a program has open. Those of this router's earlier ids have been removed.
+bool is_running(RouterId router) {
+  return std::ranges::any_of(std::array{IpFamily::kV4, IpFamily::kV6}, [router](IpFamily family) {
+    const auto batch =
+        RouteDump(capture_table_of(router), family, RouteDump::kLongestBatch, kCaptureProtocol).next();
+    if (batch.entries.empty() || batch.entries.front().routes.front().next_hops.empty()) return false;
+    const auto device = kernel_interface(batch.entries.front().routes.front().next_hops.front().interface);
+    return device && device->has_carrier;
+  });
+}
+
 // Another router on the host may have the same selector, and then shares all but their own tables. The
 // later one's bypass cannot go before the main table, so it is left out.
 void keep_lookups(const Selector& selector, std::vector<Lookup> found, std::vector<Lookup> wanted,
-                  RouterId router) {
+                  RouterId router, const std::function<bool(RouterId)>& is_respected) {
   const auto is_own = [router](const Lookup& lookup) { return is_table_of(router, lookup.table); };
-  const bool is_shared = std::ranges::any_of(
-      found, [&](const Lookup& lookup) { return is_routers_table(lookup.table) && !is_own(lookup); });
+  const bool is_shared = std::ranges::any_of(found, [&](const Lookup& lookup) {
+    return !is_own(lookup) && router_of(lookup) != RouterId::kNone && is_respected(router_of(lookup));
+  });
   if (is_shared && !is_own(found.front())) std::erase(wanted, Lookup{inward_bypass_of(router)});
   if (wanted.empty() ? std::ranges::none_of(found, is_own)
                      : found == wanted || (is_shared && holds_in_order(found, wanted)))
     return;
-  // Linux removes the first rule that matches, so the new ones can go in before the old ones go.
   for (const Lookup& lookup : wanted) {
     if (!is_shared || is_own(lookup) || std::ranges::count(found, lookup) == 0)
       change_rule(RTM_NEWRULE, selector, lookup);
   }
-  // Or for a moment the device would take what the main table has a longer prefix for.
-  if (std::ranges::all_of(found, [&](const Lookup& old) { return is_own(old) || old.table == kMainTable; }))
-    std::stable_partition(found.begin(), found.end(), is_own);
-  for (const Lookup& lookup : found) {
-    if (!is_shared || is_own(lookup)) change_rule(RTM_DELRULE, selector, lookup);
-  }
+  if (is_shared) std::erase_if(found, std::not_fn(is_own));
+  remove_rules(selector, std::move(found));
 }
 
-void keep_rules(Rules wanted, RouterId router) {
+// With `takes_over`, the rules of a router that is not running give way where this one wants their selector.
+void keep_rules(Rules wanted, RouterId router, bool takes_over) {
+  std::map<RouterId, bool> running;
+  const auto is_respected = [&](RouterId other) {
+    if (!running.contains(other)) running[other] = !takes_over || is_running(other);
+    return running[other];
+  };
   Rules found = routers_rules();
   for (const auto& [selector, lookups] : found) wanted.try_emplace(selector);
-  for (const auto& [selector, lookups] : wanted) keep_lookups(selector, found[selector], lookups, router);
+  for (const auto& [selector, lookups] : wanted)
+    keep_lookups(selector, found[selector], with_repeats_marked(lookups), router, is_respected);
 }
 
 void set_group(int device, std::uint32_t group) {
@@ -260,8 +304,16 @@ Capture::Capture(RouterId router, CaptureSettings settings, KernelSettings table
 }
 
 void Capture::remove_stray_routes(int device) const {
+  std::set<int> earlier_devices;
+  remove_routers_routes(capture_table_of(router_), [&](std::uint32_t /*table*/, const KernelRoute& route) {
+    const int interface = route.next_hops.front().interface;
+    if (interface != device) earlier_devices.insert(interface);
+    return interface != device;
+  });
   remove_routers_routes(0, [&](std::uint32_t table, const KernelRoute& route) {
     if (table == own_exits_table_of(router_)) return !tables_.follow_table;
+    if (earlier_devices.contains(route.next_hops.front().interface))
+      return table == tables_.install_table || table == held_table_of(router_);
     return route.next_hops.front().interface == device && !is_table_of(router_, table) &&
            table != tables_.install_table;
   });
@@ -299,7 +351,8 @@ void Capture::keep(int device) {
         rules[{.family = family, .icmp_types = {type, type}}] = {{*followed}, {capture_table_of(router_)}};
     }
   }
-  keep_rules(std::move(rules), router_);
+  keep_rules(std::move(rules), router_, is_first_look_);
+  is_first_look_ = false;
   // Network managers remove rules that are not theirs.
   has_work_ = settings_.is_on() || tables_.follow_table;
 }

@@ -33,6 +33,7 @@ class Capture {
   KernelSettings tables_;
   std::map<IpFamily, TableLengths> installed_;  // Only beside an IGP.
   bool has_work_ = false;
+  bool is_first_look_ = true;
 };
 
 }  // namespace plantain

@@ -42,3 +42,42 @@ def test_removed_rules_return_soon_beside_thousands_of_circuits(network):
     wait_for(lambda: host.sh("ip -6 rule show iif wan"), "the last rules", timeout=120)
     host.sh("ip rule del iif wan lookup 100001")
     wait_for(lambda: time.sleep(0.1) or is_captured(host, "wan"), "the rule to return", timeout=5)
+
+
+def follow_an_upstream(site):
+    site.hosts[0].sh("ip route add default dev office table 102")
+    site.a.file.write_text("kernel.follow_table = 102\n" + site.a.file.read_text())
+    site.a.run("reload")
+    wait_for(lambda: "iif cust1 lookup 102" in site.rules(), "the rule for the followed table")
+
+
+def test_the_rules_of_an_earlier_id_give_way(network):
+    site = Site(network)
+    host = site.hosts[0]
+    follow_an_upstream(site)
+    site.a.kill()
+    host.sh("ip rule flush protocol 112")
+    for lookup in "main suppress_prefixlength 0", 100009, 102:
+        host.sh(f"ip rule add priority 32765 protocol 112 iif cust1 lookup {lookup}")
+    site.a.start(wrapper=host.wrapper)
+    site.wait_for_customers()
+    assert "100009" not in site.rules()
+
+
+def test_old_rules_go_last_first_so_that_none_is_left_to_decide_out_of_turn(network):
+    site = Site(network)
+    host, log = site.hosts[0], network.folder / "rules.log"
+    follow_an_upstream(site)
+    before = wait_for(lambda: (rules := host.sh("ip -4 rule show iif cust1")).count("main") == 1 and rules,
+                      "the first rules to go").splitlines()
+    host.serve("sh", "-c", f"echo; exec ip -4 monitor rule > {log}")
+    wait_for(lambda: host.sh("ip rule add priority 9 lookup 9; ip rule del priority 9") or
+             log.exists() and log.read_text(), "the monitor")
+    site.a.file.write_text("kernel.install_table = 101\n" + site.a.file.read_text())
+    site.a.run("reload")
+
+    def removed():
+        return [line.split()[1:] for line in log.read_text().split("\n")[:-1]
+                if line.startswith("Deleted") and "cust1" in line]
+    wait_for(lambda: len(removed()) >= len(before), "the old rules to go")
+    assert removed() == [line.split() for line in reversed(before)]
