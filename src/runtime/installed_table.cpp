@@ -29,6 +29,7 @@ InstalledTable::InstalledTable(std::uint32_t table, RouterId router, int device,
 void InstalledTable::set_surroundings(const Surroundings& surroundings) {
   if (surroundings == surroundings_) return;
   surroundings_ = surroundings;
+  routes_.avoid(surroundings.is_detour);
   look_at_links_at_ = {};
 }
 

@@ -20,6 +20,7 @@ class InstalledTable {
     bool follows_table = false;
     CaptureSettings capture;
     std::vector<Destination> links;
+    std::shared_ptr<const DetourTest> is_detour;
 
     bool operator==(const Surroundings&) const = default;
   };

@@ -102,6 +102,18 @@ def test_a_covering_prefix_takes_nothing_that_the_host_has_a_longer_route_for(ma
         assert errors.recv(999)[20] == 11, "time exceeded"
 
 
+def test_a_prefix_that_the_igp_has_moved_is_not_carried_to_its_old_box(make_network):
+    network = make_network([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
+    for router in FIRST, SECOND:
+        upgrade(network, router)
+    wait_for(lambda: network.await_igp() or is_carried(network), "the capture")
+    network.run_in(3, f"ip address add {stock.customer_address(stock.CARRIED, SECOND, 4)}/28 dev cust1")
+    network.run_in(SECOND, "ip link set cust1 down")
+    wait_for(lambda: "pl0" not in network.run_in(FIRST, "ip route show table all proto 112"), "no route")
+    network.run_in(SECOND, "ip link set cust1 up")
+    wait_for(lambda: "pl0" in network.run_in(FIRST, "ip route show table all proto 112"), "its return")
+
+
 def test_a_firewalls_reload_leaves_a_crashed_boxs_traffic_with_the_igp(make_network):
     network = make_network([(1, 3, 10), (3, 2, 10)])
     for router in FIRST, SECOND:

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/igp/link_addresses.hpp"
+#include "core/igp/moved_prefixes.hpp"
 #include "core/igp/own_tunnels.hpp"
 #include "core/igp/reachable.hpp"
 #include "core/routing/route_tree.hpp"
@@ -68,6 +69,23 @@ TEST_F(Twins, APreferredLevelDecidesWhatTheyCross) {
   const auto crosses_other = Field(&Tunnel::stock_routers, ElementsAre("other"));
   EXPECT_THAT(own_tunnels({area, kPlannedMarkers}, &level, {}, router_id(0)),
               ElementsAre(crosses_other, crosses_other));
+}
+
+TEST(MovedPrefixes, AreThoseWhoseOwnerIsNotOnTheWayToThem) {
+  Topology line;  // behind - self - owner - beyond
+  for (const char* name : {"behind", "self", "owner", "beyond"}) line.add_router({name});
+  for (RouterIndex router = 0; router < 3; ++router) line.add_link({router, router + 1});
+  const auto is_detour = [&](std::initializer_list<RouterIndex> advertisers) {
+    const IpPrefix prefix{ipv4_address(0xac11'0000), 24};
+    IgpArea area = area_of(line, {{Mode::kLegacy, Mode::kMultipath, Mode::kMultipath, Mode::kLegacy}},
+                           LinkSubnets::kAdvertised);
+    for (const RouterIndex router : advertisers) area.routers[router].prefixes.push_back({prefix, 1});
+    return MovedPrefixes(std::make_shared<IgpMap>(area, kPlannedMarkers), router_id(1))(prefix, router_id(2));
+  };
+  EXPECT_TRUE(is_detour({0}));
+  EXPECT_FALSE(is_detour({0, 2}));
+  EXPECT_FALSE(is_detour({3}));
+  EXPECT_FALSE(is_detour({}));
 }
 
 TEST(ReachableRouters, AreListedByANeighbourOrByTheirLan) {

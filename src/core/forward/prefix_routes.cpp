@@ -57,6 +57,11 @@ void PrefixRoutes::follow(ForwardingTable table) {
   for (const OwnedPrefix& claim : removed) note(claim, false);
 }
 
+void PrefixRoutes::avoid(std::shared_ptr<const DetourTest> is_detour) {
+  if (is_detour != is_detour_) take_all_again(false);
+  is_detour_ = std::move(is_detour);
+}
+
 void PrefixRoutes::note(const OwnedPrefix& claim, bool is_added) {
   Rank& rank = ranks_[claim.group != PrefixGroup::kConfigured];
   Holding& holding = rank.holdings[claim.owner];
@@ -106,6 +111,7 @@ std::optional<PrefixRoutes::Route> PrefixRoutes::route_for(const IpPrefix& prefi
   if (!is_wildcard(prefix.address) && !is_routable(prefix.address)) return std::nullopt;
   if (way.is_awaited && !has_igp_) return Route{.is_awaited = true};
   if (way.owner == RouterId::kNone || way.owner == table_.self) return std::nullopt;
+  if (is_detour_ && (*is_detour_)(prefix, way.owner)) return std::nullopt;
   // A lossy way stays: the IGP's is no better, and has no repair.
   const bool is_lossy = way.cost >= kLossyPenalty && way.cost < kSuspectPenalty;
   if (has_igp_ && (way.is_last_resort || !(is_clean(way.cost) || is_lossy))) return std::nullopt;

@@ -4,11 +4,15 @@
 
 #include <absl/container/btree_set.h>
 
+#include <functional>
 #include <map>
 
 #include "core/forward/prefix_table.hpp"
 
 namespace plantain {
+
+// Whether the owner would only send the prefix's packets back into the IGP.
+using DetourTest = std::function<bool(const IpPrefix&, RouterId owner)>;
 
 class PrefixRoutes {
  public:
@@ -31,6 +35,8 @@ class PrefixRoutes {
 
   // It needs only `self`, `prefixes` and routes_to_owners().
   void follow(ForwardingTable table);
+  // Such a prefix has no route. The test may be null.
+  void avoid(std::shared_ptr<const DetourTest> is_detour);
   // Up to `most` whose routes may have changed. Configured ones come first, so that no loopback's withdrawal
   // waits behind a large table.
   std::vector<IpPrefix> take_changed(std::size_t most);
@@ -62,6 +68,7 @@ class PrefixRoutes {
   bool has_started_ = false;
   bool has_additions_ = false;
   ForwardingTable table_;
+  std::shared_ptr<const DetourTest> is_detour_;
   std::array<Rank, 2> ranks_;  // Configured, and learnt.
 };
 

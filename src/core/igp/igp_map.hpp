@@ -56,6 +56,7 @@ class IgpMap {
   bool is_upgraded(Node node) const { return routers_[node].upgraded != RouterId::kNone; }
   // The arcs from upgraded routers by which tunnels can leave.
   const std::vector<ArcIndex>& interfaces() const { return interfaces_; }
+  bool has_prefix(const IpPrefix& prefix) const { return prefixes_.contains(prefix); }
   // Of the longest prefix that holds all of `subnet`.
   std::span<const Advertiser> advertisers(const IpPrefix& subnet) const;
   // What the database has and Plantain cannot use, as sentences for the operator.

@@ -97,7 +97,8 @@ void CustomerSide::brief_follower(bool is_reload) {
 }
 
 void CustomerSide::brief_installer() {
-  if (installer_) installer_->set_surroundings({kernel_.follow_table.has_value(), captured_, links_});
+  if (installer_)
+    installer_->set_surroundings({kernel_.follow_table.has_value(), captured_, links_, is_detour_});
 }
 
 void CustomerSide::brief_watch() {
@@ -158,6 +159,11 @@ std::shared_ptr<const ForwardingTable> CustomerSide::with_policy(ForwardingTable
 
 void CustomerSide::tell_host(const ForwardingTable& table, bool steps_aside) {
   if (installer_) installer_->install(steps_aside ? std::nullopt : kernel_.install_table, table);
+}
+
+void CustomerSide::avoid(std::shared_ptr<const DetourTest> is_detour) {
+  is_detour_ = std::move(is_detour);
+  brief_installer();
 }
 
 KernelStatus CustomerSide::kernel_status() const {

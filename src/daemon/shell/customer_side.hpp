@@ -4,6 +4,7 @@
 
 #include "core/control/control_plane.hpp"
 #include "core/forward/prefix_cover.hpp"
+#include "core/forward/prefix_routes.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/shell/host_watch.hpp"
 #include "daemon/shell/inbox.hpp"
@@ -38,6 +39,7 @@ class CustomerSide {
   std::shared_ptr<const ForwardingTable> with_policy(ForwardingTable table) const;
   // For each table that the control plane publishes. With `steps_aside`, the host gets no routes.
   void tell_host(const ForwardingTable& table, bool steps_aside);
+  void avoid(std::shared_ptr<const DetourTest> is_detour);
   KernelStatus kernel_status() const;
 
  private:
@@ -63,6 +65,7 @@ class CustomerSide {
   std::shared_ptr<const ExitTable> exits_;
   std::function<void(std::shared_ptr<const ExitTable>)> post_exits_;
   std::set<PortNumber> tunnelled_;
+  std::shared_ptr<const DetourTest> is_detour_;
   bool leaves_routes_out_ = false;
   bool is_device_up_ = true;
   std::optional<HostWatch> watch_;

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "core/forward/prefix_routes.hpp"
 #include "core/igp/tunnel_ports.hpp"
 #include "core/linkstate/port_report.hpp"
 #include "daemon/config/igp_config.hpp"
@@ -25,6 +26,7 @@ struct IgpState {
   std::uint16_t udp_port = 0;         // Of every router's `listen`.
   std::string problem;                // Why it wants no tunnel at all, or empty.
   std::shared_ptr<const IgpMap> map;  // Null while there is a problem.
+  std::shared_ptr<const DetourTest> is_detour;
   std::vector<std::string> unusable;
   std::vector<TunnelPort> ports;
   std::size_t without_number = 0;

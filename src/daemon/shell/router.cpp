@@ -346,6 +346,7 @@ void Router::set_trial_end(Instant end) {
 
 void Router::follow_igp(std::shared_ptr<const IgpState> state) {
   igp_ = std::move(state);
+  customers_.avoid(igp_->is_detour);
   interfaces_.set_names(igp_->interfaces());
   interfaces_.look_up();
   RouterSettings next = settings();
