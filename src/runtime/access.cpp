@@ -14,7 +14,7 @@ Access::Access(const DataPlaneSettings& settings, unsigned worker, IoCounters& c
                   GroupOptions{settings.socket_buffer_bytes, true, worker, settings.workers}, counters);
   }
   if (settings.tun) {
-    tun_.emplace(counters, settings.tun->device->write_pool(), worker);
+    tun_.emplace(counters);
     new_queues_ = &settings.tun->device->queues_for(worker);
     take_new_queue();
     device_ = settings.tun->device.get();

@@ -43,9 +43,6 @@ class Access {
   void answer(ByteView ip_packet);
   bool leaves_by_tun(ByteView ip_packet) const;
   void flush(Instant now);
-  // See TunQueue.
-  int pool_descriptor() const { return tun_ ? tun_->pool_descriptor() : -1; }
-  bool help() { return tun_->help(); }
   // `is_rationed`: customers' packets are being left unread.
   void end_round(const RoundEnd& round, bool is_rationed);
 

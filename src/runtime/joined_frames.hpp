@@ -19,7 +19,6 @@ class JoinedFrames {
 
   // Copies a whole IP packet. False if those that wait must be taken first.
   bool add(ByteView packet, bool may_join_udp);
-  bool empty() const { return frames_.empty(); }
 
   // A frame is its parts, back to back. They last for the call.
   using Take = absl::FunctionRef<void(const OffloadHeader&, std::span<const ByteView> parts)>;

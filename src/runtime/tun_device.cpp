@@ -98,7 +98,6 @@ TunQueue::Ends open_ends(const std::string& name, bool is_one_of_several) {
 }  // namespace
 
 TunDevice::TunDevice(std::string name, unsigned queues) : name_(std::move(name)), handed_over_(queues) {
-  if (queues > 1) write_pool_.emplace(queues);
   open();
 }
 

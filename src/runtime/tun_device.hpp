@@ -42,8 +42,6 @@ class TunDevice {
 
   // For the worker of that number.
   Mailbox<TunQueue::Ends>& queues_for(unsigned worker) { return handed_over_.at(worker); }
-  // Null with one worker.
-  WritePool* write_pool() { return write_pool_ ? &*write_pool_ : nullptr; }
 
  private:
   // Taken for the length where that cannot be seen, and more than anybody would set.
@@ -59,7 +57,6 @@ class TunDevice {
   std::atomic<std::uint64_t> drops_ = 0;
   std::atomic<std::size_t> queue_length_ = kLongestQueue;
   std::deque<Mailbox<TunQueue::Ends>> handed_over_;
-  std::optional<WritePool> write_pool_;
   FileDescriptor first_queue_;
 };
 

@@ -23,14 +23,6 @@ std::size_t packets_in(const OffloadHeader& header, ByteView start) {
 
 }  // namespace
 
-TunQueue::TunQueue(IoCounters& counters, WritePool* pool, unsigned worker)
-    : counters_(counters),
-      pool_(pool),
-      worker_(worker),
-      batches_(pool != nullptr ? pool->strands_each() : 1) {
-  for (WritePool::Batch& batch : batches_) batch = std::make_unique<JoinedFrames>();
-}
-
 // The header lands on the end of the packet before, which is then put back.
 std::optional<MutableByteView> TunQueue::read_frame(std::uint8_t* to, OffloadHeader& header,
                                                     std::size_t most) {
@@ -124,39 +116,20 @@ TunQueue::Read TunQueue::discard() {
 void TunQueue::deliver(ByteView packet) {
   ++delivered_;
   has_new_voice_ |= is_expedited(packet);
-  const std::size_t strand = pool_ != nullptr ? (flow_hash(packet) >> 32) * batches_.size() >> 32 : 0;
-  while (!batches_[strand]->add(packet, ends_.takes_joined_udp && is_busy())) dispatch(strand);
+  while (!frames_.add(packet, ends_.takes_joined_udp && is_busy())) write_all();
 }
 
 void TunQueue::flush(Instant now) {
-  for (std::size_t strand = 0; strand < batches_.size(); ++strand) {
-    if (!batches_[strand]->empty()) dispatch(strand);
-  }
+  write_all();
   if (std::exchange(has_new_voice_, false)) voice_until_ = now + kVoiceLasts;
   if (voice_until_ && now >= *voice_until_) voice_until_.reset();
-  if (now >= counting_since_ + kBusyTime) review_load(now);
-}
-
-void TunQueue::review_load(Instant now) {
+  if (now < counting_since_ + kBusyTime) return;
   const std::size_t periods = (now - std::exchange(counting_since_, now)) / kBusyTime;
   was_busy_ = std::exchange(delivered_, 0) / periods >= kBusyPackets;
-  if (pool_ == nullptr) return;
-  pool_->note_busy(worker_, was_busy_ ? now + 2 * kBusyTime : now);
-  wants_help_ = was_busy_ && pool_->has_idle_worker(now);
 }
 
-void TunQueue::dispatch(std::size_t strand) {
-  if (pool_ == nullptr || (!wants_help_ && pool_->is_written(worker_, strand)))
-    return write_all(*batches_[strand]);
-  pool_->hand_over(worker_, strand, batches_[strand], [this](JoinedFrames& frames) { write_all(frames); });
-}
-
-bool TunQueue::help() {
-  return pool_->help([this](JoinedFrames& frames) { write_all(frames); });
-}
-
-void TunQueue::write_all(JoinedFrames& frames) {
-  frames.take_all([this](const OffloadHeader& header, std::span<const ByteView> parts) {
+void TunQueue::write_all() {
+  frames_.take_all([this](const OffloadHeader& header, std::span<const ByteView> parts) {
     if (write(header, parts)) return;
     const bool is_joined = header.segmentation != OffloadHeader::Segmentation::kNone;
     is_joined ? write_singly(header, parts) : counters_[IoEvent::kDeliveryFailed].add();

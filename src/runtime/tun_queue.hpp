@@ -8,7 +8,7 @@
 #include "common/base/file_descriptor.hpp"
 #include "common/base/time.hpp"
 #include "runtime/io_counters.hpp"
-#include "runtime/write_pool.hpp"
+#include "runtime/joined_frames.hpp"
 
 namespace plantain {
 
@@ -29,8 +29,8 @@ class TunQueue {
   // Frames that it may have read ahead: a few milliseconds of a busy worker's.
   static constexpr std::size_t kMostAhead = 128;
 
-  // It has no descriptor until replace(). `pool` is shared with the other workers, if there are any.
-  explicit TunQueue(IoCounters& counters, WritePool* pool = nullptr, unsigned worker = 0);
+  // It has no descriptor until replace().
+  explicit TunQueue(IoCounters& counters) : counters_(counters) {}
 
   // -1 once the device has been deleted.
   int descriptor() const { return ends_.reading.get(); }
@@ -53,11 +53,6 @@ class TunQueue {
   void deliver(ByteView packet);
   void flush(Instant now);
 
-  // Polls as readable while another worker wants help, or is -1.
-  int pool_descriptor() const { return pool_ != nullptr ? pool_->descriptor() : -1; }
-  // Writes a batch of its deliveries. False if there was none.
-  bool help();
-
  private:
   static constexpr std::size_t kReadSize = sizeof(OffloadHeader) + kMaxOffloadedPacket;
   static constexpr std::size_t kMostGathered = 16 << 10;
@@ -76,9 +71,7 @@ class TunQueue {
   void read_ahead(const Accept& accept);
   void take_frame_ahead(const Accept& accept);
   bool is_busy() const { return was_busy_ || delivered_ >= kBusyPackets; }
-  void review_load(Instant now);
-  void dispatch(std::size_t strand);
-  void write_all(JoinedFrames& frames);
+  void write_all();
   void write_singly(const OffloadHeader& header, std::span<const ByteView> parts);
   bool write(const OffloadHeader& header, std::span<const ByteView> parts);
 
@@ -90,13 +83,10 @@ class TunQueue {
   // Since the last flush(), and before.
   bool has_new_voice_ = false;
   std::optional<Instant> voice_until_;
-  WritePool* pool_;
-  unsigned worker_;
-  std::vector<WritePool::Batch> batches_;  // By strand.
+  JoinedFrames frames_;
   Instant counting_since_{};
   std::size_t delivered_ = 0;
   bool was_busy_ = false;
-  bool wants_help_ = false;
 };
 
 }  // namespace plantain

@@ -163,7 +163,6 @@ void Worker::wait_for_work(Instant due, Sources& ready) {
                                         {wiring_.underlay->descriptor(Inlet::kOrdinary), POLLIN},
                                         {access_.descriptor(Access::Way::kPort), POLLIN},
                                         {access_.descriptor(Access::Way::kTun), POLLIN},
-                                        {access_.pool_descriptor(), POLLIN},
                                         {tasks_.descriptor(), POLLIN}}};
   const timespec timeout = due == kNever ? timespec{} : timeout_until(due, Instant::clock::now());
   ::ppoll(sources.data(), sources.size(), due == kNever ? nullptr : &timeout, nullptr);
@@ -192,8 +191,6 @@ Instant Worker::serve(Sources& ready, Instant began) {
   const std::size_t source = turns_.next(ready).value_or(kTasks);
   if (source == kLinks || source == kExpedited) {
     ready[source] = read_links(source == kLinks ? Inlet::kOrdinary : Inlet::kExpedited);
-  } else if (source == kWritePool) {
-    round_had_data_ |= ready[source] = access_.help();
   } else if (source == kTasks) {
     ready[source] = false;
     const std::vector<WorkerMail::Task> tasks = tasks_.take_all();

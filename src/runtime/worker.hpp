@@ -47,7 +47,7 @@ class Worker final : ForwarderShell {
   const WorkerLateness& lateness() const { return lateness_; }
 
  private:
-  enum Source { kExpedited, kLinks, kAccessPort, kTun, kWritePool, kTasks, kSources };
+  enum Source { kExpedited, kLinks, kAccessPort, kTun, kTasks, kSources };
   using Sources = std::array<bool, kSources>;
 
   WorkerWiring wire(unsigned index, const RewireWorker& rewire);

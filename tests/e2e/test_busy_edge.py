@@ -1,4 +1,4 @@
-"""A busy edge on a real host: joined UDP, workers that help each other, and rule P7."""
+"""A busy edge on a real host: joined UDP, several workers, and rule P7."""
 import json
 import os
 import re
@@ -87,6 +87,17 @@ def test_bursts_of_udp_arrive_whole_and_in_order(network, address, far_workers):
     assert receiver.wait(60) == 0
     frames = json.loads(hosts[1].sh("ip -json -stats link show pl0"))[0]["stats64"]["rx"]["packets"]
     assert (frames < ROUNDS * FLOWS * BURST) == (KERNEL >= (6, 9))
+
+
+def test_a_busy_flow_keeps_to_one_transmit_queue(network):
+    hosts, (_, b) = start(network, far_workers=4)
+    hosts[1].sh("ip link add out up arp off numtxqueues 4 type veth peer name sink numrxqueues 4;"
+                "ip link set sink up; tc qdisc add dev out root mq; ip route add 10.2.0.9 dev out")
+    flood = hosts[0].serve(sys.executable, "-c", FLOOD)
+    wait_for(lambda: b.counter("data", "delivered") > 200_000, "the flow")
+    flood.kill()
+    queues = json.loads(hosts[1].sh("tc -json -stats qdisc show dev out"))
+    assert sum(queue["packets"] > 0 for queue in queues if "parent" in queue) == 1
 
 
 def test_an_overloaded_router_marks_what_can_carry_a_mark(network):
