@@ -4,6 +4,7 @@
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/utsname.h>
 
@@ -11,6 +12,7 @@
 
 #include "runtime/netlink.hpp"
 #include "runtime/offload.hpp"
+#include "runtime/tun_steering.hpp"
 
 namespace plantain {
 namespace {
@@ -80,19 +82,13 @@ bool cuts_frames_for_tunnels() {
   return ::uname(&system) == 0 && ::strverscmp(system.release, "6.9") >= 0;
 }
 
-// Linux moves a flow to the queue that last wrote its answers, which would reorder it. It learns nothing from
-// a queue that is detached, so a worker writes by one of those.
-TunQueue::Ends open_ends(const std::string& name, bool is_one_of_several) {
-  TunQueue::Ends ends;
-  if (is_one_of_several) {
-    ends.writing = open_queue(name, true);
-    ifreq request{};
-    request.ifr_flags = IFF_DETACH_QUEUE;
-    checked(::ioctl(ends.writing.get(), TUNSETQUEUE, &request), "cannot detach a queue of " + name);
-  }
-  ends.reading = open_queue(name, is_one_of_several);
-  ends.takes_joined_udp = offer_offloads(ends.reading) && cuts_frames_for_tunnels();
-  return ends;
+bool steer_by_flow(const FileDescriptor& queue, const std::string& name) {
+  const FileDescriptor program = load_steering_program();
+  if (int number = program.get(); program && ::ioctl(queue.get(), TUNSETSTEERINGEBPF, &number) == 0)
+    return true;
+  spdlog::warn("only one worker reads the TUN device {}, since sharing out its flows needs CAP_BPF: {}", name,
+               std::generic_category().message(errno));
+  return false;
 }
 
 }  // namespace
@@ -107,14 +103,23 @@ void TunDevice::open() {
     throw std::system_error(EBUSY, std::generic_category(),
                             "cannot open the TUN device " + name_ + ": another program has it open");
   }
-  std::vector<TunQueue::Ends> queues;
-  while (queues.size() < handed_over_.size()) queues.push_back(open_ends(name_, handed_over_.size() > 1));
+  const bool has_several = handed_over_.size() > 1;
+  FileDescriptor first = open_queue(name_, has_several);
+  const bool takes_joined_udp = offer_offloads(first) && cuts_frames_for_tunnels();
+  const bool is_steered = has_several && steer_by_flow(first, name_);
+  std::vector<TunQueue::Ends> queues(handed_over_.size());
+  for (std::size_t worker = 0; worker < queues.size(); ++worker) {
+    FileDescriptor& end = worker == 0 || is_steered ? queues[worker].reading : queues[worker].writing;
+    end = worker > 0 && is_steered
+              ? open_queue(name_, true)
+              : FileDescriptor(checked(::fcntl(first.get(), F_DUPFD_CLOEXEC, 0), "cannot share " + name_));
+    queues[worker].takes_joined_udp = takes_joined_udp;
+  }
   const KernelInterface found = kernel_interface(name_).value_or(KernelInterface{});
   index_ = found.index;
   if (mtu_ != kCustomerMtu) apply_mtu();
   dropped_sends_ = found.dropped_sends;
-  first_queue_ = FileDescriptor(
-      checked(::fcntl(queues.front().reading.get(), F_DUPFD_CLOEXEC, 0), "cannot watch " + name_));
+  first_queue_ = std::move(first);
   for (std::size_t i = 0; i < queues.size(); ++i) handed_over_[i].put(std::move(queues[i]));
 }
 

@@ -32,7 +32,7 @@ class TunQueue {
   // It has no descriptor until replace().
   explicit TunQueue(IoCounters& counters) : counters_(counters) {}
 
-  // -1 once the device has been deleted.
+  // -1 if it only writes, or once the device has been deleted.
   int descriptor() const { return ends_.reading.get(); }
 
   void replace(Ends ends) { ends_ = std::move(ends); }

@@ -66,8 +66,8 @@ def receive(source, count=0, is_wanted=lambda message: True):
     return messages
 
 
-def start_edge(host, router):
-    router.start(wrapper=host.wrapper)
+def start_edge(host, router, wrapper=()):
+    router.start(wrapper=[*host.wrapper, *wrapper])
     host.sh("ip route add 10.0.0.0/8 dev pl0; ip route add fd00::/16 dev pl0")
 
 

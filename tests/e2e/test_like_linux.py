@@ -14,6 +14,7 @@ from wired_hosts import Host
 pytestmark = pytest.mark.root
 
 FAR_MTU = 1400
+WITHOUT_BPF = ["setpriv", "--bounding-set=-bpf,-sys_admin"]
 # A burst fits the device's queue, and is enough to make an egress join UDP.
 BURSTS, BURST_PACKETS = 8, 1200
 
@@ -105,12 +106,13 @@ def by_flow(packets):
     return flows
 
 
-@pytest.mark.parametrize("workers", [1])
-def test_packets_arrive_as_through_linux_routers(network, workers):
+@pytest.mark.parametrize("workers, wrapper", [(1, []), (4, []), (3, WITHOUT_BPF)],
+                         ids=["one worker", "four workers", "three without CAP_BPF"])
+def test_packets_arrive_as_through_linux_routers(network, workers, wrapper):
     hosts, routers = two_hosts(network)
     for host, router in zip(hosts, routers):
         router.config["workers"] = workers
-        start_edge(host, router)
+        start_edge(host, router, wrapper)
     plain, ours = Crossing(network, *linux_routers(network)), Crossing(network, *hosts)
     network.converge()
     traffic = Traffic(seed=workers)

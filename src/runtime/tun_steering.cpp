@@ -1,0 +1,109 @@
+#include "runtime/tun_steering.hpp"
+
+#include <linux/bpf.h>
+#include <netinet/in.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <vector>
+
+#include "core/forward/ip_packet.hpp"
+
+namespace plantain {
+namespace {
+
+using Code = std::vector<bpf_insn>;
+
+// A load from the packet finds it in kPacket, fills kValue, and spares only the registers from kPacket on.
+enum Register : std::uint8_t { kValue = 0, kArgument = 1, kPacket = 6, kHash, kOffset, kProtocol };
+
+Code joined(std::initializer_list<Code> parts) {
+  Code code;
+  for (const Code& part : parts) code.insert(code.end(), part.begin(), part.end());
+  return code;
+}
+
+Code with_number(std::uint8_t operation, Register target, std::int32_t number) {
+  return {{std::uint8_t(BPF_ALU64 | operation), target, 0, 0, number}};
+}
+
+Code with_register(std::uint8_t operation, Register target, Register source) {
+  return {{std::uint8_t(BPF_ALU64 | BPF_X | operation), target, source, 0, 0}};
+}
+
+// From so far after kOffset. Beyond the packet's end, the program ends and picks the first queue.
+Code read(std::uint8_t size, std::int32_t place) {
+  return {{std::uint8_t(BPF_LD | BPF_IND | size), 0, kOffset, 0, place}};
+}
+
+Code if_equal(Register tested, std::int32_t number, const Code& then) {
+  return joined({{{BPF_JMP | BPF_JNE, tested, 0, std::int16_t(then.size()), number}}, then});
+}
+
+Code mix_value() {
+  return joined({with_register(BPF_XOR, kHash, kValue), with_number(BPF_MUL, kHash, 0x61C8'8647)});
+}
+
+Code mix_words(std::int32_t place, std::int32_t count) {
+  Code code;
+  for (std::int32_t word = 0; word < count; ++word)
+    code = joined({code, read(BPF_W, place + 4 * word), mix_value()});
+  return code;
+}
+
+// Or ESP's SPI, which lies where they would.
+Code mix_ports() {
+  Code code;
+  for (int protocol = 0; protocol <= UINT8_MAX; ++protocol) {
+    if (has_ports(protocol) || protocol == IPPROTO_ESP)
+      code = joined({code, if_equal(kProtocol, protocol, mix_words(0, 1))});
+  }
+  return code;
+}
+
+Code read_protocol(std::int32_t place) {
+  return joined({read(BPF_B, place), with_register(BPF_MOV, kProtocol, kValue)});
+}
+
+Code return_hash() {
+  const Code high_half = joined({with_register(BPF_MOV, kValue, kHash), with_number(BPF_RSH, kValue, 32)});
+  return joined({high_half, mix_value(), high_half, {{BPF_JMP | BPF_EXIT, 0, 0, 0, 0}}});
+}
+
+Code steer_ipv4() {
+  const Code skip_header = joined({read(BPF_B, 0), with_number(BPF_AND, kValue, 15),
+                                   with_number(BPF_MUL, kValue, 4), with_register(BPF_ADD, kOffset, kValue)});
+  return joined({mix_words(kIpv4SourceOffset, 2), read_protocol(9), read(BPF_H, kIpv4FragmentOffset),
+                 with_number(BPF_AND, kValue, kMoreFragments | kFragmentPosition),
+                 if_equal(kValue, 0, joined({skip_header, mix_ports()})), return_hash()});
+}
+
+Code steer_ipv6() {
+  const Code skip_extension =
+      joined({read_protocol(0), read(BPF_B, 1), with_number(BPF_ADD, kValue, 1),
+              with_number(BPF_MUL, kValue, 8), with_register(BPF_ADD, kOffset, kValue)});
+  Code code = joined(
+      {mix_words(kIpv6SourceOffset, 8), read_protocol(6), with_number(BPF_MOV, kOffset, kIpv6HeaderSize)});
+  // In the order of RFC 8200.
+  for (const int extension : {IPPROTO_HOPOPTS, IPPROTO_DSTOPTS, IPPROTO_ROUTING, IPPROTO_DSTOPTS})
+    code = joined({code, if_equal(kProtocol, extension, skip_extension)});
+  return joined({code, mix_ports(), return_hash()});
+}
+
+}  // namespace
+
+FileDescriptor load_steering_program() {
+  const Code code = joined({with_register(BPF_MOV, kPacket, kArgument), with_number(BPF_MOV, kHash, 0),
+                            with_number(BPF_MOV, kOffset, 0), read(BPF_B, 0), with_number(BPF_RSH, kValue, 4),
+                            if_equal(kValue, 4, steer_ipv4()), steer_ipv6()});
+  bpf_attr request;
+  std::memset(&request, 0, sizeof request);  // All of the union, as the kernel demands.
+  request.prog_type = BPF_PROG_TYPE_SOCKET_FILTER;
+  request.insn_cnt = code.size();
+  request.insns = reinterpret_cast<std::uintptr_t>(code.data());
+  request.license = reinterpret_cast<std::uintptr_t>("");
+  return FileDescriptor(static_cast<int>(::syscall(SYS_bpf, BPF_PROG_LOAD, &request, sizeof request)));
+}
+
+}  // namespace plantain
