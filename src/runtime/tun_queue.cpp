@@ -49,7 +49,7 @@ void TunQueue::finish(const OffloadHeader& header, MutableByteView packet, const
 // Voice cannot pass long frames in the device's queue, but it can here. They leave the cache as they wait, so
 // this is done only while there is voice.
 void TunQueue::read_ahead(const Accept& accept) {
-  if (!has_voice()) return spare_memory_.clear();
+  if (!has_voice()) return;
   for (std::size_t room = kMostAhead - ahead_.size(); room > 0; --room) {
     if (spare_memory_.empty()) spare_memory_.emplace_back(kReadSize);
     OffloadHeader header;
@@ -123,6 +123,10 @@ void TunQueue::flush(Instant now) {
   write_all();
   if (std::exchange(has_new_voice_, false)) voice_until_ = now + kVoiceLasts;
   if (voice_until_ && now >= *voice_until_) voice_until_.reset();
+  if (now >= free_spares_at_) {
+    spare_memory_.clear();
+    free_spares_at_ = now + 1s;
+  }
   if (now < counting_since_ + kBusyTime) return;
   const std::size_t periods = (now - std::exchange(counting_since_, now)) / kBusyTime;
   was_busy_ = std::exchange(delivered_, 0) / periods >= kBusyPackets;

@@ -80,6 +80,7 @@ class TunQueue {
   ScratchBuffer read_buffer_{kMostGathered + kReadSize};
   std::deque<FrameAhead> ahead_;
   std::vector<ScratchBuffer> spare_memory_;
+  Instant free_spares_at_{};
   // Since the last flush(), and before.
   bool has_new_voice_ = false;
   std::optional<Instant> voice_until_;

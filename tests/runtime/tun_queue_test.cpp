@@ -7,6 +7,7 @@
 
 #include "runtime/loopback.hpp"
 #include "runtime/tun_device.hpp"
+#include "support/resident_bytes.hpp"
 #include "support/static_network.hpp"
 
 namespace plantain {
@@ -306,6 +307,27 @@ TEST_P(Tun, OnceThereIsVoiceItPassesLongFramesAndTheRestStayInOrder) {
     expected.insert(expected.begin() + place, voice);
     EXPECT_TRUE(packets == expected) << place;
   }
+}
+
+TEST_P(Tun, TheMemoryOfFramesThatWereReadAheadIsFreedThoughVoiceGoesOn) {
+#ifdef PLANTAIN_SANITIZED
+  GTEST_SKIP() << "under a sanitizer the frames are in the heap";
+#endif
+  Bytes voice = datagram(1, 0);
+  store_be16(voice.data(), is_ipv4(voice) ? 0x45b8 : 0x6b80);
+  deliver({voice});
+  std::vector<Bytes> segments;
+  for (std::uint32_t i = 0; i < 40; ++i) segments.push_back(segment(i));
+  const Bytes frame = deliver(segments).at(0);
+  for (int i = 0; i < 100; ++i) {  // Two come for each that is taken.
+    checked(::write(kernel.get(), frame.data(), frame.size()), "write");
+    read({frame});
+  }
+  while (queue->has_read_ahead()) queue->read([](ByteView) {});
+  const std::size_t before = resident_bytes();
+  now += 1s;
+  deliver({voice});
+  EXPECT_LT(resident_bytes() + (3 << 20), before);
 }
 
 TEST_P(Tun, ARejectedJoinedWriteIsRepeatedASegmentAtATime) {
