@@ -354,6 +354,16 @@ TEST_F(Edge, AFreshDatagramArrivesThoughItEndsAsADeliveredOneDid) {
   }
 }
 
+TEST_F(Edge, FreshFragmentsEnterOnceThoughAnotherSenderBehindTheirNatHasUsedTheirNumber) {
+  ASSERT_THAT(offer(1, with_ttl(ip_packet(flow_between(1, 1), 1000, 1), 128)), ElementsAre(1));
+  for (const Bytes& piece : cut_in_two(ip_packet(flow_between(1, 1), 2000, 2), 1400, 0)) {
+    ASSERT_THAT(offer(1, piece), ElementsAre(1));
+    offer(1, delivered());
+  }
+  EXPECT_EQ(network.at(1).counters().packets(PacketTotal::kDelivered), 3);
+  EXPECT_EQ(network.drops(1, PacketDrop::kHandedBack), 2);
+}
+
 TEST(RecentDeliveries, KnowsTcpSegmentsThatWereJoined) {
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
     Flow flow = flow_between(1, 3, family);

@@ -191,11 +191,18 @@ int RecentDeliveries::recognise(const PrintedPacket& packet) {
   return ttl;
 }
 
+// A later IPv4 fragment that was cut anew shares only 16 bits with what was delivered, and so may a fresh
+// one. A first fragment that is fresh therefore vouches for those that follow with its TTL.
 bool RecentDeliveries::is_handed_back(const PrintedPacket& packet) {
   const ByteView bytes = packet.bytes;
-  const auto datagram =
-      may_be_fragment(bytes) && is_later_fragment(bytes) ? datagram_print(bytes, seed_) : std::nullopt;
-  return (datagram ? highest_ttl(*datagram) : recognise(packet)) >= bytes[ttl_offset(bytes)];
+  const std::uint8_t ttl = bytes[ttl_offset(bytes)];
+  const auto datagram = may_be_fragment(bytes) ? datagram_print(bytes, seed_) : std::nullopt;
+  if (!datagram) return recognise(packet) >= ttl;
+  const std::uint64_t voucher = siblings_print(bytes, *datagram + ttl);
+  if (is_later_fragment(bytes)) return highest_ttl(*datagram) >= ttl && highest_ttl(voucher) < 0;
+  const bool is_back = recognise(packet) >= ttl;
+  if (!is_back) put(voucher, ttl);
+  return is_back;
 }
 
 unsigned RecentDeliveries::fall_in_ttl(const PrintedPacket& packet) {

@@ -1,0 +1,10 @@
+# Fresh fragments were taken for handed-back ones
+
+- **Found by** an independent model-run test of 0.9.0's forwarding.
+- **It showed** when two hosts behind one NAT sent to one server through one border. One had TTL 128 and sent 10,000 datagrams a second. The other, with TTL 64, lost 15% of its fragmented datagrams as `handed_back`.
+- **Cause.** A later IPv4 fragment was known only by its addresses, protocol and 16-bit number, which the two hosts shared by chance.
+- **Fix.** A first fragment that is fresh, by its own bytes, vouches for the later ones that have its number and its TTL. A copy that comes back has a lower TTL, and is still refused.
+- **Not chosen.** Refusing a later fragment only once its first has been recognised needs less state. But a piece that was cut anew would go round again whenever its first was lost.
+- **Left.** A fresh later fragment that comes before its first can still be refused, at the same odds.
+- **Test.** `FreshFragmentsEnterOnceThoughAnotherSenderBehindTheirNatHasUsedTheirNumber`.
+- **Cost.** One more entry for each fragmented IPv4 datagram that enters at a border; not measured.
