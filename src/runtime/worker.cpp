@@ -9,6 +9,7 @@
 #include "runtime/catch_up.hpp"
 #include "runtime/heap_trimmer.hpp"
 #include "runtime/idle_policy.hpp"
+#include "runtime/memory_watch.hpp"
 #include "runtime/udp_underlay.hpp"
 
 namespace plantain {
@@ -97,6 +98,7 @@ void Worker::run() {
   BatchPacer pacer(settings_.batching, std::min(kFullRound, wiring_.underlay->receive_buffer_bytes() / 2));
   IdlePolicy idle(settings_.batching, settings_.workers);
   HeapTrimmer heap;
+  MemoryWatch memory(settings_.workers);
   Instant wake = kNever;
   Instant now = Instant::clock::now();
   bool is_short_of_cpu = false;
@@ -129,6 +131,7 @@ void Worker::run() {
     pacer.note_round(now, round_had_data_ ? round_bytes_ : 0);
     has_a_core_ = pacer.has_a_core();
     heap.note_round(forwarder_.counters(), now);
+    memory.note_round(round_bytes_, forwarder_);
     const bool goes_on = idle.stays_awake(now, round_had_data_) || ready != Sources{};
     const Duration pause = goes_on ? 0ns : pacer.next_round(began, now) - now;
     const RoundEnd round{pacer.bytes_per_second(), pause};

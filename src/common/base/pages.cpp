@@ -17,12 +17,16 @@ constexpr bool is_mapped([[maybe_unused]] std::size_t size) {
 #endif
 }
 
+void* map_pages(std::size_t size) {
+  return ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+}
+
 std::uint8_t* allocate(std::size_t size) {
   if (!is_mapped(size)) {
     if (void* const start = std::calloc(size, 1)) return static_cast<std::uint8_t*>(start);
     throw std::bad_alloc();
   }
-  void* const start = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* const start = map_pages(size);
   if (start == MAP_FAILED) throw std::bad_alloc();
   // Adjacent buffers may span a huge page, all of which one byte would make resident.
   ::madvise(start, size, MADV_NOHUGEPAGE);
@@ -47,6 +51,13 @@ void ScratchBuffer::Free::operator()(std::uint8_t* bytes) const {
   } else {
     std::free(bytes);
   }
+}
+
+bool has_memory_to_spare(std::size_t size) {
+  constexpr std::size_t kForEverythingElse = 8 << 20;
+  size += kForEverythingElse;
+  void* const start = map_pages(size);
+  return start != MAP_FAILED && ::munmap(start, size) == 0;
 }
 
 }  // namespace plantain

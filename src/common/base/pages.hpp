@@ -28,4 +28,7 @@ class ScratchBuffer {
   std::unique_ptr<std::uint8_t, Free> bytes_;
 };
 
+// Whether the process's limits would let it take so much more, and still leave some for everything else.
+bool has_memory_to_spare(std::size_t size);
+
 }  // namespace plantain

@@ -91,7 +91,7 @@ void CustomerEdge::send_error(ByteView packet, IcmpError error, RouterId egress,
   IcmpBuffer buffer;
   const ByteView message = write_icmp_error(error, packet, table_.edge->icmp_source_for(packet), mtu, buffer);
   if (egress != table_.self) return originate(message, egress);
-  remember(message);
+  if (!remember(message)) return;
   error == IcmpError::kNoHost ? shell_.deliver(message) : shell_.answer(message);
 }
 

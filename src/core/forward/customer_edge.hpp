@@ -48,17 +48,15 @@ class CustomerEdge {
       visit(i, Leaving{{packets[i], table_.edge ? prints[i] : 0}, owned[i]});
   }
 
-  // Why it may not leave here, or kNone.
-  PacketDrop check_delivery(const Leaving& leaving) const {
+  // Why it may not leave here, or kNone once it has been remembered.
+  PacketDrop register_delivery(const Leaving& leaving) {
     if (!leaving.owned.destination &&
         !table_.prefixes->may_be_exit_for(destination_of(leaving.packet.bytes), *table_.routes))
       return PacketDrop::kForeignDestination;
-    return has_gone_round(leaving.packet) ? PacketDrop::kHandedBack : PacketDrop::kNone;
-  }
-
-  void deliver(const Leaving& leaving) {
-    if (table_.edge) table_.edge->deliveries().add(leaving.packet, may_enter_here(leaving));
-    shell_.deliver(leaving.packet.bytes);
+    if (has_gone_round(leaving.packet)) return PacketDrop::kHandedBack;
+    const bool has_room =
+        !table_.edge || table_.edge->deliveries().add(leaving.packet, may_enter_here(leaving));
+    return has_room ? PacketDrop::kNone : PacketDrop::kQueueFull;
   }
 
   // For a well-formed packet that entered at `ingress`, and does not fit where it must go next.
@@ -157,7 +155,9 @@ class CustomerEdge {
            is_admitted_as_error(leaving.packet.bytes);
   }
 
-  void remember(ByteView packet) { table_.edge->deliveries().add(packet, passes_source_check(packet)); }
+  bool remember(ByteView packet) {
+    return table_.edge->deliveries().add(packet, passes_source_check(packet));
+  }
 
   bool has_come_back(ByteView packet) const {
     return table_.edge && table_.edge->deliveries().is_handed_back(packet);

@@ -23,6 +23,7 @@ namespace {
 
 // Nothing wakes a forwarder for a new table, so it looks for one while it holds packets.
 constexpr Duration kLookInterval = 1ms;
+constexpr std::size_t kFewDatagrams = 128;
 constexpr std::size_t kMostHeldBytes = 256 << 10;
 constexpr std::size_t kMostWaitingBytes = 1 << 20;
 
@@ -123,6 +124,7 @@ class Forwarder::Engine {
     forward(record, {});
   }
 
+  void set_short_of_memory(bool is_short) { is_short_of_memory_ = is_short; }
   Links& links() { return links_; }
   SenderSignals& signals() { return signals_; }
   const ForwardCounters& counters() const { return counters_; }
@@ -397,6 +399,9 @@ class Forwarder::Engine {
       DataLink& link = *links_.at(decision.port);
       queue = is_customers && may_be_fragment(record.payload) ? queue_for_fragment(link, record, tos)
                                                               : link.queue_for(record, tos);
+      if (is_short_of_memory_ && is_customers && queue != nullptr &&
+          queue->stream.datagrams_kept() > kFewDatagrams)
+        queue = nullptr;
       if (queue == nullptr) decision.drop = PacketDrop::kQueueFull;
     } else if (is_for_this_router(decision)) {
       if (is_customers && !record.payload.empty() &&
@@ -482,21 +487,21 @@ class Forwarder::Engine {
   void deliver(const Record& record, Arrival arrival, const CustomerEdge::Leaving& leaving) {
     // A mark that the packet cannot carry stands for a drop (RFC 6040).
     const bool is_dropped = is_congested(record) && (tos_of(record.payload) & kEcnBits) == 0;
-    const PacketDrop drop = is_dropped ? PacketDrop::kQueueFull : edge_.check_delivery(leaving);
+    const PacketDrop drop = is_dropped ? PacketDrop::kQueueFull : edge_.register_delivery(leaving);
     if (!account_for(record, arrival, {.drop = drop})) return;
     counters_.packets[PacketTotal::kDelivered].add();
     counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0);
     const bool has_signal = (record.header.flags & (RecordHeader::kCongested | RecordHeader::kMetEct1)) != 0;
-    has_signal ? deliver_with_signal(record, leaving) : edge_.deliver(leaving);
+    has_signal ? deliver_with_signal(record) : shell_.deliver(record.payload);
   }
 
   // RFC 6040, figure 4.
-  [[gnu::noinline]] void deliver_with_signal(const Record& record, CustomerEdge::Leaving leaving) {
-    if (!is_congested(record) && (tos_of(record.payload) & kEcnBits) != kEct0) return edge_.deliver(leaving);
+  [[gnu::noinline]] void deliver_with_signal(const Record& record) {
+    if (!is_congested(record) && (tos_of(record.payload) & kEcnBits) != kEct0)
+      return shell_.deliver(record.payload);
     Bytes packet(record.payload.begin(), record.payload.end());
     set_ecn(packet, is_congested(record) ? kCongestionExperienced : kEct1);
-    leaving.packet.bytes = packet;
-    edge_.deliver(leaving);
+    shell_.deliver(packet);
   }
 
   // Null if the record's way ends here. By value, so that the caller's can stay in registers.
@@ -545,6 +550,7 @@ class Forwarder::Engine {
   HeldPackets waiting_{kMostWaitingBytes};
   unsigned packets_to_sample_ = 1;
   Instant waiting_due_ = kNever;
+  bool is_short_of_memory_ = false;
   FragmentFates fates_;
   Departures departures_;
   SenderSignals signals_;
@@ -574,6 +580,7 @@ void Forwarder::note_overflow() { engine_->links().note_overflow(); }
 void Forwarder::note_socket_drop() { engine_->links().note_socket_drop(); }
 void Forwarder::note_behind() { engine_->links().note_behind(); }
 void Forwarder::set_standing_wait(Duration wait) { engine_->signals().set_standing_wait(wait); }
+void Forwarder::set_short_of_memory(bool is_short) { engine_->set_short_of_memory(is_short); }
 std::uint64_t Forwarder::packets_shed() const { return engine_->links().packets_shed(); }
 Instant Forwarder::last_paced() const { return engine_->links().last_paced(); }
 

@@ -109,6 +109,8 @@ class Forwarder {
   void note_behind();
   // That of the input whose packets are received or injected from now on (rule P7).
   void set_standing_wait(Duration wait);
+  // While it is, a link that holds more than a few datagrams takes no customer's packet.
+  void set_short_of_memory(bool is_short);
   // So far, for neighbours that were behind (rule L9).
   std::uint64_t packets_shed() const;
   // When a queue last waited for its link's pace.

@@ -155,12 +155,21 @@ bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, std::uint8_t 
   }
 }
 
-[[gnu::flatten]] void RecentDeliveries::put(std::uint64_t print, std::uint8_t ttl) {
+[[gnu::noinline]] bool RecentDeliveries::has_room_for(unsigned table) {
+  const std::scoped_lock lock(tables_[table].mutex);
+  return tables_[table].memory || has_memory_to_spare(buckets_in(table) * sizeof(Bucket));
+}
+
+[[gnu::flatten]] bool RecentDeliveries::put(std::uint64_t print, std::uint8_t ttl) {
   for (unsigned table = filling_; !put_in(table, print, ttl) && table + 1 < kTables;) {
-    const unsigned next = std::min(successor_of(table, ticks_filling_.exchange(0)), kTables - 1);
+    unsigned next = std::min(successor_of(table, ticks_filling_), kTables - 1);
+    while (next > table && !has_room_for(next)) --next;
+    if (next == table) return false;
+    ticks_filling_ = 0;
     if (filling_.compare_exchange_strong(table, next)) table = next;
   }
   note_now_in(newest_);  // Last, so that age() is called until every table is out of use.
+  return true;
 }
 
 [[gnu::flatten]] int RecentDeliveries::highest_ttl(std::uint64_t print) const {
@@ -172,12 +181,13 @@ bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, std::uint8_t 
   return highest;
 }
 
-void RecentDeliveries::add(const PrintedPacket& packet, bool may_enter_here) {
+bool RecentDeliveries::add(const PrintedPacket& packet, bool may_enter_here) {
   const std::uint8_t ttl = packet.bytes[ttl_offset(packet.bytes)];
-  put(packet.print, ttl);
-  if (!may_enter_here) return;
+  if (!put(packet.print, ttl)) return false;
+  if (!may_enter_here) return true;
   note_now_in(newest_admissible_);
-  if (const std::optional<std::uint64_t> datagram = datagram_print(packet.bytes, seed_)) put(*datagram, ttl);
+  const std::optional<std::uint64_t> datagram = datagram_print(packet.bytes, seed_);
+  return !datagram || put(*datagram, ttl);
 }
 
 // The TTL with which it was delivered. A host may have cut it anew, with a new identification, so a first

@@ -43,8 +43,9 @@ class RecentDeliveries {
   }
 
   // `may_enter_here` if its source may be admitted. Otherwise it can return only by way of another router.
-  void add(const PrintedPacket& packet, bool may_enter_here);
-  void add(ByteView packet, bool may_enter_here) { add(print(packet), may_enter_here); }
+  // False if the process is short of memory, and the packet would not be known again.
+  bool add(const PrintedPacket& packet, bool may_enter_here);
+  bool add(ByteView packet, bool may_enter_here) { return add(print(packet), may_enter_here); }
   // For a packet that a customer hands in.
   bool may_any_enter_here() const { return is_recent(newest_admissible_); }
   bool is_handed_back(const PrintedPacket& packet);
@@ -87,7 +88,8 @@ class RecentDeliveries {
   bool renew(Tick& latest) const;
   void note_now_in(Tick& latest) const;
   void take_into_use(unsigned table);
-  void put(std::uint64_t print, std::uint8_t ttl);
+  bool has_room_for(unsigned table);
+  bool put(std::uint64_t print, std::uint8_t ttl);
   bool put_in(unsigned table, std::uint64_t print, std::uint8_t ttl);
   // These give -1 for what is not known.
   int recognise(const PrintedPacket& packet);

@@ -1,0 +1,54 @@
+"""A router that nears a limit on its memory drops packets, and goes on."""
+import contextlib
+import re
+import resource
+import time
+from pathlib import Path
+
+from circuits import paused
+from customers import Customer, ip_packet
+from routers import wait_for
+
+
+@contextlib.contextmanager
+def memory_limited(router, more_bytes):
+    status = Path(f"/proc/{router.process.pid}/status").read_text()
+    limit = int(re.search(r"VmData:\s+(\d+)", status)[1]) * 1024 + more_bytes
+    usual = resource.getrlimit(resource.RLIMIT_DATA)
+    resource.prlimit(router.process.pid, resource.RLIMIT_DATA, (limit, usual[1]))
+    yield
+    time.sleep(1.5)  # Until its links have given up what they hold.
+    resource.prlimit(router.process.pid, resource.RLIMIT_DATA, usual)
+
+
+def wait_until_it_carries(sender, receiver):
+    wait_for(lambda: sender.send(receiver.address, b"last") or b"last" in receiver.received, "a later packet")
+
+
+def test_a_queue_for_a_stalled_neighbour_stops_growing(network):
+    a, b = network.build("ab")
+    network.start()
+    sender = Customer(a)
+    packets = ip_packet(sender.address, "10.2.0.1", bytes(1400)) * 45
+    with paused(b), memory_limited(a, 24 << 20):
+        for _ in range(100):  # 64 MB
+            for _ in range(10):
+                sender.send_raw(packets)
+            time.sleep(0.001)
+    assert a.counter("drops", "queue_full") > 0
+    wait_until_it_carries(sender, Customer(b))
+
+
+def test_what_an_egress_has_no_room_to_remember_is_dropped(network):
+    a = network.add("a")
+    a.config["access"]["bundle"] = True
+    network.start()
+    customer = Customer(a)
+    header = ip_packet(customer.address, "10.1.0.2", bytes(4))[:-4]
+    bundles = [b"".join(header + n.to_bytes(4, "big") for n in range(first, first + 2000))
+               for first in range(0, 50_000, 2000)]
+    with memory_limited(a, 2 << 20):
+        for bundle in bundles:
+            customer.send_raw(bundle)
+    assert a.counter("drops", "queue_full") > 0
+    wait_until_it_carries(customer, customer)
