@@ -1,4 +1,4 @@
-"""A packet that is handed back at once is not delivered again, however long it waits to be read."""
+"""A packet that is handed back in time is not delivered again, whatever befalls the router."""
 import signal
 import sys
 import time
@@ -24,6 +24,15 @@ for _ in range(30_000):
 """
 
 
+def copies_delivered(sender, returner, receiver):
+    def is_followed():
+        returner.send(receiver.address, b"last", source=sender.address)
+        return b"last" in receiver.received
+
+    wait_for(is_followed, "a later packet")
+    return receiver.received.count(b"once")
+
+
 def test_a_packet_that_waits_out_another_routers_pause_is_not_delivered_again(network):
     a, b, border = network.build("ab ac bc")
     border.config["prefixes"].append("0.0.0.0/0")
@@ -34,13 +43,23 @@ def test_a_packet_that_waits_out_another_routers_pause_is_not_delivered_again(ne
     with paused(border):
         upstream.send_raw(ip_packet(sender.address, receiver.address, b"once", ttl=62))
         time.sleep(1.35)
+    assert copies_delivered(sender, upstream, receiver) == 1
 
-    def is_followed():
-        upstream.send(receiver.address, b"last", source=sender.address)
-        return b"last" in receiver.received
 
-    wait_for(is_followed, "a later packet")
-    assert receiver.received.count(b"once") == 1
+def test_a_packet_that_returns_after_a_restart_is_not_delivered_again(network):
+    a, border = network.build("ab")
+    border.config["prefixes"].append("0.0.0.0/0")
+    network.start()
+    sender, receiver = Customer(a), Customer(border)
+    sender.send(receiver.address, b"once")
+    receiver.wait_for(b"once")
+    border.kill()
+    deadline = time.monotonic() + 0.5
+    border.start()
+    while time.monotonic() < deadline:
+        receiver.send_raw(ip_packet(sender.address, receiver.address, b"once", ttl=62))
+        time.sleep(0.01)
+    assert copies_delivered(sender, receiver, receiver) == 1
 
 
 @pytest.mark.root

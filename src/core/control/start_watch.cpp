@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "core/forward/recent_deliveries.hpp"
+
 namespace plantain {
 namespace {
 
@@ -12,11 +14,20 @@ constexpr Duration kWaitForNeighbors = 1s;
 }  // namespace
 
 PrefixOwners::Start StartWatch::look(const LinkState::Ports& ports, const RouteTable& routes, Instant now) {
+  started_ = std::min(started_, now);
+  PrefixOwners::Start start = wait_for_neighbors(ports, routes, now);
+  start.lacks_deliveries =
+      now < started_ + RecentDeliveries::kTicksKept * RecentDeliveries::kTick &&
+      std::ranges::any_of(ports, [](const auto& entry) { return entry.second->knew_an_earlier_life(); });
+  return start;
+}
+
+PrefixOwners::Start StartWatch::wait_for_neighbors(const LinkState::Ports& ports, const RouteTable& routes,
+                                                   Instant now) {
   if (is_over_) return {};
   const auto any_port = [&](const auto& condition) {
     return std::ranges::any_of(ports, [&](const auto& entry) { return condition(*entry.second); });
   };
-  started_ = std::min(started_, now);
   if (!joined_ && any_port([](const Adjacency& port) { return port.status() >= LinkStatus::kUp; }))
     joined_ = now;
   const auto is_awaited = [&](const Adjacency& port) {

@@ -15,6 +15,9 @@ class StartWatch {
   PrefixOwners::Start look(const LinkState::Ports& ports, const RouteTable& routes, Instant now);
 
  private:
+  PrefixOwners::Start wait_for_neighbors(const LinkState::Ports& ports, const RouteTable& routes,
+                                         Instant now);
+
   Instant started_ = kNever;
   std::optional<Instant> joined_;  // When its first link came up.
   bool was_alone_ = false;

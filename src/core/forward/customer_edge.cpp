@@ -47,6 +47,7 @@ PacketDrop CustomerEdge::judge(ByteView packet, RouterId egress) const {
   if (!passes_source_check(packet)) return PacketDrop::kForeignSource;
   if (has_come_back(packet)) return PacketDrop::kHandedBack;
   if (egress == RouterId::kNone) return why_no_egress(table_, destination_of(packet));
+  if (may_be_from_last_life(egress)) return PacketDrop::kRestarting;
   if (packet[ttl_offset(packet)] <= 1) return PacketDrop::kTtlExpired;
   return !fits(packet, egress) && !may_fragment(packet) ? PacketDrop::kTooBig : PacketDrop::kNone;
 }

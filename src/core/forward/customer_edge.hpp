@@ -111,7 +111,8 @@ class CustomerEdge {
                    std::optional<Stamp>* stamp, Originate originate) {
     const RouterId egress = found.egress;
     const bool is_plain = (found.owns_source || passes_source_check(packet)) && egress != RouterId::kNone &&
-                          fits(packet, egress) && !may_be_unroutable(packet) && !is_back;
+                          fits(packet, egress) && !may_be_unroutable(packet) && !is_back &&
+                          !may_be_from_last_life(egress);
     if (is_plain && lower_ttl(packet)) {
       counters_.packets[PacketTotal::kAdmitted].add();
       originate(packet, egress, stamp);
@@ -157,6 +158,10 @@ class CustomerEdge {
 
   bool remember(ByteView packet) {
     return table_.edge->deliveries().add(packet, passes_source_check(packet));
+  }
+
+  bool may_be_from_last_life(RouterId egress) const {
+    return egress == table_.self && table_.prefixes->owners().start.lacks_deliveries;
   }
 
   bool has_come_back(ByteView packet) const {

@@ -43,8 +43,9 @@ class PrefixOwners {
 
   // What this router does not trust while it waits for its neighbours after a start.
   struct Start {
-    bool is_waiting = false;  // Itself as an egress, and that those which it cannot reach are gone.
-    bool is_cold = false;     // Nor default routes, since nobody can tell it what those neighbours own.
+    bool is_waiting = false;        // Itself as an egress, and that those which it cannot reach are gone.
+    bool is_cold = false;           // Nor default routes, since nobody can tell it what those neighbours own.
+    bool lacks_deliveries = false;  // What its last life delivered may still come back (rule P3).
 
     bool operator==(const Start&) const = default;
   };
