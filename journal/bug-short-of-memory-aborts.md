@@ -1,0 +1,11 @@
+# An overload aborted a router that was short of memory, and an idle one kept its frames
+
+- **Found by** an independent model-run test of the customers' side.
+- **It showed** with `RLIMIT_DATA` 30 MiB above idle: an overload ended the ingress with `std::bad_alloc`. Separately, eight workers that had carried voice through two stalls kept 85 MiB where they had begun with 24. They now return to 25.
+- **Cause.** Links' queues and the memory of deliveries grew with the load until an allocation failed. Frames that had been read ahead were freed only when a long frame came with no voice about.
+- **Fix.** After each 2 MiB that it reads, a worker tries to map as much as it could soon need, plus 8 MiB. While that fails, a link that holds over 128 datagrams takes no more. The memory of deliveries asks likewise before it grows, and a packet that cannot be remembered is dropped.
+  Spare frames are freed every second.
+- **Given up on paper.** Catching the exception would leave a link's state half changed. A reserve that `new` falls back on would take its room from routers that fit their limit today.
+- **Tests.** `tests/e2e/test_short_of_memory.py`, where 0.9.0 aborts in both, and `TheMemoryOfFramesThatWereReadAheadIsFreedThoughVoiceGoesOn`.
+- **Cost.** Two system calls for each 2 MiB.
+- **Left.** A limit that is too low for the topology or the prefixes still ends the router, and a cgroup's limit is not seen.
