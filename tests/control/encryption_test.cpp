@@ -232,6 +232,69 @@ TEST_P(Encryption, ARenewalWaitsForASharedKeyThatOneEndGetsLate) {
   EXPECT_EQ(port(near).counters.times_down, 0U);
 }
 
+TEST_P(Encryption, ARollThatMeetsARenewalLosesNothing) {
+  net.delay = 100ms;
+  net[near].settings.timers.rekey = 4s;
+  const SharedKey new_key{KeyId{2}, {7}};
+  for (const std::size_t end : {0, 1}) net[end].settings.keys.push_back(new_key);
+  start(true);
+  const std::uint64_t exchanges = port(0).counters.key_exchanges;
+  net.run_until([&] { return port(0).counters.key_exchanges > exchanges; }, 5s);
+  const std::uint64_t before = upsets();
+  for (const std::size_t end : {0, 1}) {
+    net[end].settings.keys = {new_key};
+    net.apply_settings(end);
+  }
+  net.run(5s);
+  EXPECT_EQ(upsets(), before);
+}
+
+TEST_P(Encryption, AFirstKeyThatTheNeighborLacksShowsUntilItIsMended) {
+  start(true);
+  net[near].settings.keys.insert(net[near].settings.keys.begin(), {KeyId{2}, {7}});
+  net.apply_settings(near);
+  net.run(1200ms);
+  EXPECT_FALSE(net[near].seen<KeysUnanswered>().empty());
+  EXPECT_EQ(port(near).cause, LinkCause::kNoKeys);
+  net[far].settings.keys.push_back(net[near].settings.keys.front());
+  net.apply_settings(far);
+  net.run(300ms);
+  EXPECT_EQ(port(near).cause, LinkCause::kNone);
+  EXPECT_EQ(port(near).counters.times_down, 0U);
+}
+
+TEST_P(Encryption, FirstKeysThatCannotBeAgreedAreGivenAsTheCause) {
+  lose = is_note;
+  start(true);
+  net.run(3s);
+  EXPECT_TRUE(went_down_for(near, LinkCause::kNoKeys) || went_down_for(far, LinkCause::kNoKeys));
+}
+
+TEST_P(Encryption, TheLongestLinkIsBackWithinTwoSecondsOfARestart) {
+  net.delay = 300ms;
+  start(true);
+  for (const std::size_t end : {0, 1}) {
+    net.run(5s);
+    net.start(end);
+    net.run(1900ms);
+    EXPECT_TRUE(is_up_and_encrypted());
+    EXPECT_EQ(net[0].route_to(1) + net[1].route_to(0), 2) << end;
+  }
+  EXPECT_EQ(readable, 0U);
+}
+
+TEST_P(Encryption, ANeighborWithNoEarlyKeysWaitsForTheFirstGeneration) {
+  net.rewrite = [&](Flight& flight) {
+    if (header_of(flight).kind != DatagramKind::kHello) return;
+    Hello hello = decode_hello(flight.bytes).value();
+    hello.public_key.reset();
+    flight.bytes = encode_hello(hello, net[0].settings.keys[0]);
+  };
+  start(true);
+  EXPECT_TRUE(is_up_and_encrypted());
+  EXPECT_EQ(readable, 0U);
+}
+
 TEST_P(Encryption, ItsKeysDoNotOutliveTheSharedKey) {
   start(true);
   net[near].settings.keys[0].secret[1] = 1;

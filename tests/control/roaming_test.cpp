@@ -72,6 +72,47 @@ TEST_P(Roaming, ReturnsWhenEitherEndRestarts) {
   }
 }
 
+TEST_P(Roaming, TheLongestLinkIsBackWithinTwoSecondsOfARestart) {
+  net.delay = 300ms;
+  for (const std::size_t end : {0, 1}) {
+    net.run(8s);
+    const std::deque<Flight> on_the_way = net[end].inbox;
+    net.start(end);
+    net[end].inbox = on_the_way;
+    net.run(1950ms);
+    EXPECT_TRUE(is_up()) << end;
+    EXPECT_EQ(net[0].route_to(1) + net[1].route_to(0), 2) << end;
+  }
+}
+
+TEST_P(Roaming, KeepsItsSessionThroughAMoveToALongerWay) {
+  for (int turn = 0; turn < 5; ++turn) {
+    for (const Duration delay : {10ms, 295ms}) {
+      net.delay = delay;
+      ++lease;
+      net.run(3013ms);
+    }
+  }
+  EXPECT_EQ(port(0).counters.times_down + port(1).counters.times_down, 0U);
+}
+
+TEST_P(Roaming, ACopyThatOvertakesEachLocatorDrawsNothing) {
+  net.delay = 50ms;
+  net.run(2s);
+  const auto lose = net.lose;
+  net.lose = [&](const Flight& flight) {
+    if (read_header(flight.bytes).value().kind == DatagramKind::kLocator) {
+      Flight copy = flight;
+      copy.source = kElsewhere;
+      copy.due = net.now();
+      net[0].inbox.push_front(copy);
+    }
+    return lose(flight);
+  };
+  net.run(3s);
+  EXPECT_EQ(astray + port().counters.moves + port().counters.times_down, 0U);
+}
+
 TEST_P(Roaming, NothingRecordedWithheldOrForgedMovesIt) {
   withholds = true;
   net.run(150ms);

@@ -70,6 +70,9 @@ DataLink::DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& fi
 }
 
 void DataLink::set_terms(const LinkTerms& terms) {
+  // Rule S12. What went to the old address cannot be answered, and the new way may be longer.
+  if (session_ && session_->roaming_data_address != terms.session->roaming_data_address)
+    monitor_.silence.postpone(context_.now + terms.silence.dead, Liveness::kSilent);
   if (std::exchange(session_, terms.session) != session_) keys_.use(*session_, context_.now);
   queues_.set_capacity(terms.capacity);
   budget_.set_capacity(terms.capacity);

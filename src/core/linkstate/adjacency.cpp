@@ -36,6 +36,7 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endp
   const Handshake::Outcome outcome =
       handshake_.receive(hello, session_ ? &session_->channel.remote() : nullptr, carrier_, now);
   if (outcome.reply && hello.stage != HelloStage::kConfirm) send_hello(*outcome.reply, sender);
+  if (session_ && session_->key_check.hear(hello, session_->channel.local())) return std::nullopt;
   if (outcome.is_from_twin) {
     context_.twin_heard = now;
     context_.shell.report(DuplicateId{});
@@ -80,9 +81,12 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
   session_ = std::make_unique<Session>(Session{
       SecureChannel(std::move(link), outcome.local, hello.sender, keys_),
       KeyAgreement(outcome.local, hello.sender, keys_, context_.shell),
-      Whereabouts(sender, settings().roams && (capabilities & kSendsLocators) != 0),
+      Whereabouts(sender, settings().roams && (capabilities & kSendsLocators) != 0,
+                  std::exchange(sightings_, {})),
       Flooder(timers.beat, outcome.round_trip, capabilities), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
+  if (outcome.early_keys) session_->agreement.begin_with(*outcome.early_keys);
+  session_->channel.use(session_->agreement.ciphers(now));
   if (settings().roams) follow_neighbor();
   if (context_.can_route_without_prefixes) session_->flooder.put_links_first();
   standing_.begin_session();
@@ -99,13 +103,17 @@ void Adjacency::close_session(LinkCause cause, Instant now) {
 
 std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header, ByteView datagram,
                                                    const Endpoint& sender, Instant now) {
+  const bool is_locator = header.kind == DatagramKind::kLocator && settings().roams;
+  if (!session_ && is_locator) note_sighting(header, sender, now);
   if (!session_) return Rejection::kStaleSession;
   Session& session = *session_;
   const Channel channel = header.kind == DatagramKind::kControl ? Channel::kControl : Channel::kBeat;
   const auto [rejection, counter, body] = session.channel.open(header, datagram);
+  if (is_locator && (!rejection || rejection == Rejection::kReplay))
+    return hear_locator(body, counter, sender, now);
   if (rejection) return rejection;
   if (header.kind == DatagramKind::kKeyNote) return hear_key_note(body, now);
-  if (header.kind == DatagramKind::kLocator) return hear_locator(body, counter, sender);
+  if (header.kind == DatagramKind::kLocator) return Rejection::kMalformed;
   auto message = decode_control_message(body);
   if (!message) return Rejection::kMalformed;
 
@@ -163,13 +171,25 @@ std::optional<Rejection> Adjacency::hear_key_note(ByteView body, Instant now) {
   return std::nullopt;
 }
 
-std::optional<Rejection> Adjacency::hear_locator(ByteView body, std::uint64_t counter,
-                                                 const Endpoint& sender) {
-  if (!settings().roams) return Rejection::kMalformed;
-  const Whereabouts::Outcome outcome = session_->whereabouts.hear(body, counter, sender);
+std::optional<Rejection> Adjacency::hear_locator(ByteView body, std::uint64_t counter, const Endpoint& sender,
+                                                 Instant now) {
+  const Whereabouts::Outcome outcome = session_->whereabouts.hear(body, counter, sender, now);
   report_.counters.moves += outcome.has_moved;
   follow_neighbor();
   return outcome.rejection;
+}
+
+// Rule S12. The neighbour would otherwise wait for its session to fall silent.
+void Adjacency::note_sighting(const DatagramHeader& locator, const Endpoint& sender, Instant now) {
+  const Channel channel = kLocatedChannels.at((bare_counter(locator) - 1) % kLocatedChannels.size());
+  sightings_.at(raw(channel)) = sender;
+  if (channel == Channel::kControl) offer(now, sender);
+}
+
+void Adjacency::offer(Instant now, std::optional<Endpoint> to) {
+  if (!carrier_ || (settings().roams && !to) || now < next_offer_) return;
+  next_offer_ = now + context_.settings.timers.quiet_beat() / 2;
+  send_hello(handshake_.offer(now), to);
 }
 
 void Adjacency::follow_neighbor() {
@@ -180,7 +200,7 @@ void Adjacency::follow_neighbor() {
 
 void Adjacency::send_locators() {
   if (!can_speak() || !session_->channel.remote().wants_locators) return;
-  for (const Channel channel : {Channel::kControl, Channel::kBeat, Channel::kData}) {
+  for (const Channel channel : kLocatedChannels) {
     context_.scratch.resize(kHeaderSize);
     append(context_.scratch, channel);
     session_->channel.seal(DatagramKind::kLocator, context_.scratch);
@@ -191,7 +211,8 @@ void Adjacency::send_locators() {
 // A silence may be a move, so locators are then sent and read at every quick beat.
 bool Adjacency::seeks_roaming_end() const {
   return (settings().roams || session_->channel.remote().wants_locators) &&
-         (is_coming_up() || status() == LinkStatus::kSuspect || standing_.liveness() >= Liveness::kSilent);
+         (is_coming_up() || session_->whereabouts.is_in_doubt() || status() == LinkStatus::kSuspect ||
+          standing_.liveness() >= Liveness::kSilent);
 }
 
 void Adjacency::agree_keys(Instant now) {
@@ -205,6 +226,16 @@ void Adjacency::agree_keys(Instant now) {
   session.channel.seal(DatagramKind::kKeyNote, datagram);
   // Repeats take both ports in turn, since one may be blocked (rule F8).
   send(session.agreement.repeats() % 2 == 0 ? Channel::kControl : Channel::kBeat, datagram);
+}
+
+void Adjacency::check_keys(Instant now) {
+  Session& session = *session_;
+  const Instant since = session.key_check.unanswered_since();
+  if (since != kNever)
+    send_hello(session.key_check.question(handshake_.offer(now), session.channel.remote()));
+  session.lacks_common_keys = since <= session.heard - context_.settings.timers.dead - session.round_trip;
+  if (session.lacks_common_keys)
+    context_.shell.report(KeysUnanswered{settings().number, report_.neighbor, keys_.front().id});
 }
 
 void Adjacency::apply_encrypt_setting(Instant now) {
@@ -298,7 +329,7 @@ void Adjacency::reconfigure(const PortSettings& next, Instant now) {
   if (has_new_far_end || next.outlet != settings().outlet || next.mtu != settings().mtu) leave(now);
   may_lead_elsewhere_ |= has_new_far_end;
   report_.settings = next;
-  roll_keys();
+  roll_keys(now);
   apply_encrypt_setting(now);
 }
 
@@ -306,7 +337,7 @@ void Adjacency::restart_timers(Instant now) {
   if (session_) session_->heard = now;
 }
 
-void Adjacency::roll_keys() {
+void Adjacency::roll_keys(Instant now) {
   std::vector<SharedKey> keys = context_.settings.keys_of(settings());
   PLANTAIN_INVARIANT(!keys.empty());
   if (keys == keys_) return;
@@ -314,6 +345,7 @@ void Adjacency::roll_keys() {
   if (!session_) return;
   session_->channel.roll_keys(keys_);
   session_->agreement.roll_keys(keys_);
+  if (session_->agreement.is_active()) session_->key_check.begin(session_->channel.local(), now);
 }
 
 void Adjacency::leave(Instant now, LinkCause cause) {
@@ -330,7 +362,14 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   const bool have_beats_stopped =
       now >= session.heard + patience &&
       !may_be_crowded_out(session.heard, *session.channel.session()->shared, timers, now);
-  if (is_dead() || have_beats_stopped) return leave(now, LinkCause::kSilence);
+  if (is_dead() || have_beats_stopped)
+    return leave(now, can_speak() ? LinkCause::kSilence : LinkCause::kNoKeys);
+  if (session.whereabouts.is_in_doubt()) {
+    const Duration between_locators = std::max(timers.quiet_beat(), Timers{}.quiet_beat());
+    const bool has_left = standing_.liveness() >= Liveness::kSilent;
+    report_.counters.moves += session.whereabouts.settle(has_left ? 0ns : between_locators * 11 / 10, now);
+    follow_neighbor();
+  }
   session.agreement.excuse(own_lateness);
   if (session.agreement.exposed_since() <= now - 2 * (patience + session.round_trip))
     return leave(now, LinkCause::kNoKeys);
@@ -370,6 +409,7 @@ bool Adjacency::knows_enough(Instant now) const {
 bool Adjacency::may_come_up(Instant now) {
   const Session& session = *session_;
   if (!knows_enough(now) || standing_.liveness() == Liveness::kUnproven || now < held_until_) return false;
+  if (session.agreement.awaits_first_note()) return false;
   if (now < held_unless_known_until_ && !session.neighbor.same_wiring) return false;
   const AdvertLink link{settings().number, {report_.neighbor, settings().neighbor_port}};
   return session.neighbor.synced || session.neighbor.link_status >= raw(LinkStatus::kUp) ||
@@ -446,11 +486,7 @@ void Adjacency::set_status(LinkStatus next, LinkCause cause, Instant now) {
 }
 
 void Adjacency::send_control(Instant now) {
-  if (!session_) {
-    if (!carrier_ || settings().roams || now < next_offer_) return;
-    next_offer_ = now + context_.settings.timers.quiet_beat() / 2;
-    return send_hello(handshake_.offer(now));
-  }
+  if (!session_) return offer(now);
   agree_keys(now);
   if (!can_speak()) return;
   if (session_->flooder.can_send(now)) send_loads(now);
@@ -556,6 +592,7 @@ void Adjacency::send_beat(bool is_quiet_beat, Instant now) {
   const bool pulses = is_quiet_beat && sends_pulses(now);
   if (pulses) seal_and_send(Channel::kData, begin_datagram(now));
   if (session.confirm) send_hello(*session.confirm);
+  if (is_quiet_beat) check_keys(now);
   if (is_quiet_beat || seeks_roaming_end()) send_locators();
   ask_by_control_port(now);
   const bool is_due = is_quiet_beat && !(pulses && session.pulses.hears_pulses());
@@ -644,6 +681,9 @@ PortReport Adjacency::report() const {
   report.reason = reason();
   if (session_ && settings().roams) report.heard_at = session_->whereabouts.of(Channel::kControl);
   report.is_encrypted = session_ && session_->agreement.is_encrypted();
+  report.can_encrypt = session_ && (session_->channel.session()->capabilities & kCanEncrypt) != 0;
+  if (session_ && session_->lacks_common_keys && report.cause == LinkCause::kNone)
+    report.cause = LinkCause::kNoKeys;
   if (may_lead_elsewhere_) report.neighbor = RouterId::kNone;
   if (session_)
     report.neighbor_status = LinkStatus{std::min(session_->neighbor.link_status, raw(LinkStatus::kSuspect))};

@@ -11,6 +11,7 @@
 #include "core/linkstate/database.hpp"
 #include "core/linkstate/flooder.hpp"
 #include "core/linkstate/handshake.hpp"
+#include "core/linkstate/key_check.hpp"
 #include "core/linkstate/link_findings.hpp"
 #include "core/linkstate/link_standing.hpp"
 #include "core/linkstate/port_report.hpp"
@@ -115,12 +116,14 @@ class Adjacency {
     Instant awaited_since{};  // The next acknowledgement.
     Instant end_of_gap = kNever;
     AdvertPieces pieces;
+    KeyCheck key_check;
     LinkFindings findings;
     FailureProof proof{};  // With which it became suspect.
     PulseWatch pulses;
     Duration lateness_allowed_for{};  // By the verdict of silence.
     std::uint8_t lateness = 0;        // The step of this router's workers.
     bool same_wiring = false;
+    bool lacks_common_keys = false;
     bool synced = false;
     bool status_due = false;
     bool owes_acknowledgement = false;
@@ -134,13 +137,17 @@ class Adjacency {
                     Instant now);
   void close_session(LinkCause cause, Instant now);
   std::optional<Rejection> hear_key_note(ByteView body, Instant now);
-  std::optional<Rejection> hear_locator(ByteView body, std::uint64_t counter, const Endpoint& sender);
+  std::optional<Rejection> hear_locator(ByteView body, std::uint64_t counter, const Endpoint& sender,
+                                        Instant now);
+  void note_sighting(const DatagramHeader& locator, const Endpoint& sender, Instant now);
+  void check_keys(Instant now);
+  void offer(Instant now, std::optional<Endpoint> to = {});
   void follow_neighbor();
   void send_locators();
   bool seeks_roaming_end() const;
   bool can_carry_data() const { return can_speak() && session_->whereabouts.of(Channel::kData); }
   void agree_keys(Instant now);
-  void roll_keys();
+  void roll_keys(Instant now);
   void apply_encrypt_setting(Instant now);
   // It has a session, and the keys that the session needs.
   bool can_speak() const { return session_ && !session_->agreement.awaits_first_keys(); }
@@ -177,6 +184,7 @@ class Adjacency {
   bool carrier_ = true;
   bool may_lead_elsewhere_ = false;  // The far end has been edited since the last session.
   Instant next_offer_{};
+  Sightings sightings_;
   // Not advertised before these (rule S5).
   Instant held_until_{};
   Instant held_unless_known_until_{};

@@ -105,7 +105,14 @@ struct DataBlocked {
   Endpoint data_address;
 };
 
+// The shared keys of an encrypted link have changed, and the neighbour answers no hello (rule S4).
+struct KeysUnanswered {
+  PortNumber port;
+  RouterId neighbor;
+  KeyId signing;
+};
+
 using LinkStateEvent = std::variant<LinkChanged, DatagramRejected, AdvertStored, AdvertSent, DuplicateId,
-                                    PortRewired, WrongNeighbor, DataBlocked>;
+                                    PortRewired, WrongNeighbor, DataBlocked, KeysUnanswered>;
 
 }  // namespace plantain

@@ -19,6 +19,7 @@ void Handshake::draw_nonce() {
   std::array<std::uint8_t, sizeof unused_nonce_> bytes{};
   shell_.fill_random(bytes);
   unused_nonce_ = load<std::uint64_t>(bytes.data());
+  unused_pair_.reset();
 }
 
 Hello Handshake::make(HelloStage stage, const Hello& echoed, Instant now) const {
@@ -29,6 +30,14 @@ Hello Handshake::make(HelloStage stage, const Hello& echoed, Instant now) const 
           .mtu = port_.mtu,
           .stamp = stamp_of(now),
           .echoed_stamp = echoed.stamp};
+}
+
+Hello Handshake::reply_to(const Hello& hello, HelloStage stage, Instant now) {
+  Hello reply = make(stage, hello, now);
+  if (stage == HelloStage::kAnswer ? port_.encrypt || hello.sender.demands_encryption
+                                   : hello.public_key.has_value())
+    reply.public_key = (unused_pair_ ? *unused_pair_ : unused_pair_.emplace(shell_)).public_key();
+  return reply;
 }
 
 // Only the echo of a nonce that no session has used changes anything, and any other hello is counted.
@@ -44,7 +53,7 @@ Handshake::Outcome Handshake::receive(const Hello& hello, const SessionEnd* pres
   if (port_.encrypt && (hello.sender.capabilities & kCanEncrypt) == 0) return {Rejection::kCannotEncrypt};
   if (hello.stage == HelloStage::kOffer) {
     return {Rejection::kUnprovenOffer,
-            has_carrier ? std::optional(make(HelloStage::kAnswer, hello, now)) : std::nullopt};
+            has_carrier ? std::optional(reply_to(hello, HelloStage::kAnswer, now)) : std::nullopt};
   }
   if (!has_carrier || hello.echoed_nonce != unused_nonce_) return {Rejection::kStaleSession};
   // Its sender has given that handshake up, and may have come to demand encryption since.
@@ -52,9 +61,12 @@ Handshake::Outcome Handshake::receive(const Hello& hello, const SessionEnd* pres
     return {Rejection::kStaleSession};
   if (hello.sender.router == router_.id)
     return {.rejection = Rejection::kUnknownSender, .is_from_twin = true};
-  const Hello confirm = make(HelloStage::kConfirm, hello, now);
+  const Hello confirm = reply_to(hello, HelloStage::kConfirm, now);
+  Outcome outcome{.reply = confirm, .local = confirm.sender, .round_trip = round_trip_of(hello, now)};
+  if (unused_pair_ && hello.public_key)
+    outcome.early_keys = unused_pair_->agree(*hello.public_key, router_.id < hello.sender.router);
   draw_nonce();
-  return {.reply = confirm, .local = confirm.sender, .round_trip = round_trip_of(hello, now)};
+  return outcome;
 }
 
 Duration Handshake::round_trip_of(const Hello& hello, Instant now) {

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/linkstate/early_keys.hpp"
 #include "core/linkstate/settings.hpp"
 #include "core/linkstate/shell.hpp"
 
@@ -20,6 +21,7 @@ class Handshake {
     SessionEnd local;
     Duration round_trip{};
     bool is_from_twin = false;
+    std::optional<EarlyKeys> early_keys;
   };
 
   // All outlive it.
@@ -34,12 +36,14 @@ class Handshake {
 
  private:
   Hello make(HelloStage stage, const Hello& echoed, Instant now) const;
+  Hello reply_to(const Hello& hello, HelloStage stage, Instant now);
   void draw_nonce();
 
   const RouterSettings& router_;
   const PortSettings& port_;
   LinkStateShell& shell_;
   std::uint64_t unused_nonce_ = 0;
+  std::optional<HelloKeyPair> unused_pair_;  // Drawn only if a session may need it.
 };
 
 }  // namespace plantain

@@ -26,6 +26,10 @@ Key derive(ByteView secret, std::string_view purpose) {
 
 noise::Secret psk_from(const SharedKey& key) { return derive<noise::Secret>(key.secret, "plantain psk"); }
 
+NumberedKey cipher_from(const noise::Secret& secret, std::uint32_t generation) {
+  return {static_cast<KeyId>(generation), derive<SessionKey>(secret, "plantain cipher"), true};
+}
+
 }  // namespace
 
 KeyAgreement::KeyAgreement(const SessionEnd& local, const SessionEnd& remote, std::vector<SharedKey> keys,
@@ -38,6 +42,12 @@ KeyAgreement::KeyAgreement(const SessionEnd& local, const SessionEnd& remote, st
       neighbor_{.demands = remote.demands_encryption},
       has_been_plain_(!is_wanted()) {}
 
+void KeyAgreement::begin_with(const EarlyKeys& keys) {
+  if (has_been_plain_) return;
+  early_ = Generation{.sealing = cipher_from(keys.sealing, 0), .opening = cipher_from(keys.opening, 0)};
+  began_early_ = true;
+}
+
 void KeyAgreement::demand(bool demands, Instant now) {
   if (demands == own_.demands) return;
   prolong_overlaps(now);
@@ -48,14 +58,12 @@ void KeyAgreement::demand(bool demands, Instant now) {
 void KeyAgreement::roll_keys(std::vector<SharedKey> keys) {
   keys_ = std::move(keys);
   may_answer_ = !is_initiator();
-  if (!proposed_ || std::ranges::count(keys_, proposed_->source) > 0) return;
-  proposed_.reset();
-  own_.exchange.reset();
 }
 
 bool KeyAgreement::hear(const KeyNote& note, Instant now) {
   if (note.version < neighbor_version_) return false;
   prolong_overlaps(now);
+  has_heard_note_ = true;
   neighbor_version_ = note.version;
   neighbor_ = note.stance;
   heard_there_ = std::clamp(note.heard, heard_there_, version_);
@@ -98,8 +106,10 @@ std::optional<KeyNote> KeyAgreement::advance(Duration renew_after, Instant now) 
 Ciphers KeyAgreement::ciphers(Instant now) const {
   Ciphers ciphers{.accepts_plain = !own_.demands || now < plain_until_, .is_awaited = awaits_first_keys()};
   ciphers.accepts_plain_notes = ciphers.accepts_plain || !neighbor_.encrypts;
-  if (current_ && is_wanted()) ciphers.sealing = current_->sealing;
-  if (current_) ciphers.opening.push_back(current_->opening);
+  ciphers.signs_notes = early_.has_value();
+  const std::optional<Generation>& in_use = current_ ? current_ : early_;
+  if (in_use && is_wanted()) ciphers.sealing = in_use->sealing;
+  if (in_use) ciphers.opening.push_back(in_use->opening);
   if (proposed_) ciphers.opening.push_back(proposed_->opening);
   if (previous_) ciphers.opening.push_back(*previous_);
   return ciphers;
@@ -113,6 +123,7 @@ void KeyAgreement::prolong_overlaps(Instant now) {
 
 // Keys that stem from a shared key do not outlive it, or removing that would shut nobody out.
 bool KeyAgreement::is_exposed(Duration renew_after, Instant now) const {
+  if (proposed_ && std::ranges::count(keys_, proposed_->source) == 0) return true;
   if (!current_) return is_wanted();
   return (own_.demands && !neighbor_.encrypts) || std::ranges::count(keys_, current_->source) == 0 ||
          now >= current_->made + renew_after + kRenewalGrace;
@@ -158,6 +169,8 @@ void KeyAgreement::answer(const KeyExchange& request, Instant now) {
 void KeyAgreement::take_up(const Generation& generation, Instant now) {
   PLANTAIN_INVARIANT(generation.number > own_.generation);
   if (!awaits_first_keys()) workers_ready_ = now + kLaterTurn;
+  if (early_) previous_ = early_->opening;
+  early_.reset();
   if (current_) previous_ = current_->opening;
   previous_until_ = now + kOverlap;
   current_ = generation;
@@ -178,10 +191,7 @@ Bytes KeyAgreement::prologue(std::uint32_t generation, KeyId shared_key) const {
 KeyAgreement::Generation KeyAgreement::generation_from(const noise::Outcome& outcome, const SharedKey& source,
                                                        Instant now) const {
   const auto key_of = [&](bool initiator) {
-    return NumberedKey{
-        static_cast<KeyId>(last_exchange_),
-        derive<SessionKey>(initiator ? outcome.from_initiator : outcome.from_responder, "plantain cipher"),
-        true};
+    return cipher_from(initiator ? outcome.from_initiator : outcome.from_responder, last_exchange_);
   };
   return {last_exchange_, source, key_of(is_initiator()), key_of(!is_initiator()), now};
 }

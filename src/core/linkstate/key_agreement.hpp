@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/linkstate/early_keys.hpp"
 #include "core/linkstate/shell.hpp"
 #include "core/wire/hello.hpp"
 #include "core/wire/key_note.hpp"
@@ -20,7 +21,8 @@ struct Ciphers {
   std::vector<NumberedKey> opening;
   bool accepts_plain = true;
   bool accepts_plain_notes = true;
-  bool is_awaited = false;  // The workers get no session meanwhile.
+  bool signs_notes = false;  // So that the first generation does not depend on early keys.
+  bool is_awaited = false;   // The workers get no session meanwhile.
 
   bool operator==(const Ciphers&) const = default;
 };
@@ -36,6 +38,7 @@ class KeyAgreement {
   KeyAgreement(const SessionEnd& local, const SessionEnd& remote, std::vector<SharedKey> keys,
                LinkStateShell& shell);
 
+  void begin_with(const EarlyKeys& keys);
   void demand(bool demands, Instant now);
   void roll_keys(std::vector<SharedKey> keys);
   // Returns whether that completed an exchange.
@@ -49,8 +52,12 @@ class KeyAgreement {
   // Until an end asks for encryption, there is nothing to advance.
   bool is_active() const { return is_wanted() || !has_been_plain_ || version_ > 0 || owes_note_; }
   // The session is to be encrypted from its start, so only notes may leave.
-  bool awaits_first_keys() const { return !current_ && !has_been_plain_; }
-  bool is_encrypted() const { return own_.encrypts && neighbor_.encrypts; }
+  bool awaits_first_keys() const { return !current_ && !has_been_plain_ && !early_; }
+  // Without one, it will not outlast its early keys.
+  bool awaits_first_note() const { return !has_been_plain_ && !has_heard_note_; }
+  bool is_encrypted() const {
+    return (own_.encrypts && neighbor_.encrypts) || (began_early_ && !has_been_plain_);
+  }
   Ciphers ciphers(Instant now) const;
   // Since when the link has lacked the protection that an end demands. kNever if it has it.
   Instant exposed_since() const { return exposed_since_; }
@@ -96,6 +103,7 @@ class KeyAgreement {
   std::uint32_t version_ = 0;
   std::uint32_t heard_there_ = 0;
   std::uint32_t neighbor_version_ = 0;
+  bool has_heard_note_ = false;
   bool owes_note_ = false;
   unsigned copies_sent_ = 0;
   Instant next_note_{};
@@ -105,6 +113,8 @@ class KeyAgreement {
   bool may_answer_ = false;             // A note or a shared key has come since the responder last tried.
   std::optional<Attempt> attempt_;      // Only the initiator has one,
   std::optional<Generation> proposed_;  // and only the responder this.
+  std::optional<Generation> early_;     // Until there is a current one.
+  bool began_early_ = false;
   std::optional<Generation> current_;
   std::optional<NumberedKey> previous_;
   Instant previous_until_{};

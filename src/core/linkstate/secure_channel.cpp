@@ -43,6 +43,12 @@ bool SecureChannel::send_data_to(const std::optional<Endpoint>& address) {
 // The workers get no key for what they must not accept. This thread needs them all, for the first notes.
 void SecureChannel::renew_session() {
   auto session = std::make_shared<LinkSession>(*session_);
+  note_keys_.reset();
+  if (ciphers_.signs_notes) {
+    session->send_key = signing_;
+    session->receive_keys.clear();
+    note_keys_.emplace().use(*session);
+  }
   session->send_key = ciphers_.sealing.value_or(signing_);
   session->receive_keys = ciphers_.opening;
   session->receive_keys.insert(session->receive_keys.end(), verifying_.begin(), verifying_.end());
@@ -54,7 +60,7 @@ void SecureChannel::renew_session() {
 std::uint64_t SecureChannel::seal(DatagramKind kind, Bytes& datagram) {
   const std::uint64_t counter = ++counters_of(kind).sent;
   datagram.resize(datagram.size() + kTagSize);
-  keys_.seal(kind, counter, datagram);
+  (kind == DatagramKind::kKeyNote && note_keys_ ? *note_keys_ : keys_).seal(kind, counter, datagram);
   return counter;
 }
 
@@ -71,7 +77,8 @@ SecureChannel::Opened SecureChannel::open(const DatagramHeader& header, ByteView
   if (opened.drop == DatagramDrop::kUnknownKey)
     return {is_encrypted(header) ? Rejection::kStaleSession : Rejection::kUnknownKey};
   if (opened.drop != DatagramDrop::kNone) return {Rejection::kBadTag};
-  if (!counters_of(header.kind).received.accept(opened.counter)) return {Rejection::kReplay};
+  if (!counters_of(header.kind).received.accept(opened.counter))
+    return {Rejection::kReplay, opened.counter, opened.body};
   return {.counter = opened.counter, .body = opened.body};
 }
 

@@ -20,7 +20,7 @@ class SecureChannel {
   struct Opened {
     std::optional<Rejection> rejection;
     std::uint64_t counter = 0;
-    ByteView body;  // Until the next is opened.
+    ByteView body;  // Until the next is opened. A replay has it too.
   };
 
   static bool carries(DatagramKind kind) { return kind >= kFirstKind && kind <= kLastKind; }
@@ -62,6 +62,7 @@ class SecureChannel {
   Ciphers ciphers_;
   std::shared_ptr<const LinkSession> session_;
   LinkKeys keys_;
+  std::optional<LinkKeys> note_keys_;  // While those are only signed.
   Bytes opened_;
   std::array<Counters, raw(kLastKind) - raw(kFirstKind) + 1> counters_;
 };

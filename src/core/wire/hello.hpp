@@ -39,6 +39,8 @@ constexpr std::uint64_t shared_capabilities(const SessionEnd& a, const SessionEn
   return a.capabilities & b.capabilities;
 }
 
+using PublicKey = std::array<std::uint8_t, 32>;
+
 struct Hello {
   HelloStage stage{};
   SessionEnd sender;
@@ -49,6 +51,7 @@ struct Hello {
   std::uint32_t echoed_stamp = 0;
   // The sender's, or 0. By it, routers that lack the link's key know a hello of their own network.
   std::uint64_t database_digest = 0;
+  std::optional<PublicKey> public_key;  // For early keys (rule S9).
 };
 
 inline constexpr std::uint16_t kMinMtu = 1280;

@@ -201,6 +201,14 @@ void EventLog::note(const DataBlocked& blocked, Instant now) {
   });
 }
 
+void EventLog::note(const KeysUnanswered& keys, Instant now) {
+  if (!unanswered_keys_.try_emplace(keys.port, 1, 10s).first->second.allows(now)) return;
+  spdlog::warn(
+      "port {} will go down: since its keys changed, no hello is answered; check that router {} has key {}, "
+      "and signs with a key that this port has{}",
+      raw(keys.port), raw(keys.neighbor), raw(keys.signing), label_of(keys.port, keys.neighbor));
+}
+
 void EventLog::note(const WrongNeighbor& wrong, Instant now) {
   log_within(rejections_[raw(Rejection::kWrongNeighbor)], now, spdlog::level::warn, [&] {
     return fmt::format(

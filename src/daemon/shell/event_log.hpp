@@ -61,6 +61,7 @@ class EventLog {
   void note(const AdvertSent& sent, Instant now);
   void note(const DuplicateId& duplicate, Instant now);
   void note(const DataBlocked& blocked, Instant now);
+  void note(const KeysUnanswered& keys, Instant now);
   void note(const WrongNeighbor& wrong, Instant now);
   void note(const PortRewired& rewired, Instant now);
 
@@ -85,6 +86,7 @@ class EventLog {
   LogBudget link_changes_{1000, 100ms};
   LogBudget reach_changes_{20, 10s};
   std::map<LossReason, LogBudget> losses_;
+  std::map<PortNumber, LogBudget> unanswered_keys_;
   LogBudget duplicates_{1, 10s};
   LogBudget rewirings_{256, 1s};
   std::vector<LogBudget> rejections_{kRejectionCount, LogBudget(3, 10s)};

@@ -38,6 +38,9 @@ struct Wording {
   std::string operator()(const DataBlocked& blocked) const {
     return port_text(blocked.port) + " carries no data";
   }
+  std::string operator()(const KeysUnanswered& keys) const {
+    return port_text(keys.port) + " gets no answer under its new keys";
+  }
   std::string operator()(const WrongNeighbor& wrong) const {
     return port_text(wrong.port) + " refuses a router that it does not name";
   }

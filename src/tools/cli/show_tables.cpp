@@ -129,7 +129,7 @@ std::string neighbors_table(const Json& ports) {
     };
     const auto field = [&](const char* key) { return cell(member(key)); };
     std::string status = field("status");
-    if (status != "up" && field("cause") != "none") status += fmt::format(" ({})", field("cause"));
+    if (field("cause") != "none") status += fmt::format(" ({})", field("cause"));
     if (port.at("neighbor").is_null()) status += " (no answer yet)";
     if (port.at("drained").get<bool>()) status += ", drained";
     if (member("encrypted") == true) status += ", encrypted";
