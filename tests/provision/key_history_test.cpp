@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include <future>
 #include <random>
 #include <regex>
 
+#include "support/refusal.hpp"
 #include "support/scratch_folder.hpp"
 #include "tools/provision/generate.hpp"
 #include "tools/provision/stray_keys.hpp"
@@ -200,6 +202,95 @@ TEST_F(KeyHistory, ACapacityThatLeavesTheInventoryStays) {
   generate();
   generate({}, "router = []");
   EXPECT_EQ(config(0).router.ports.at(0).capacity_mbps, 100);
+}
+
+TEST_F(KeyHistory, ARouterKeepsTheSharedKeysOfItsOwnRegion) {
+  generate();
+  const SharedKey west = config(0).router.keys.front();
+  const SharedKey east = random_key(KeyId{2});
+  save_keys({east}, folder / "east.keys");
+  save_keys({east, west}, folder / "border.keys");
+  generate({}, R"(link = [{ name = ['c', 'd'], key_ids = [3] }]
+                  router = [{ name = 'b', key_file = 'border.keys' }, { name = 'c', key_file = 'east.keys' }])");
+  const Keys keys = config(2).router.keys;
+  ASSERT_THAT(keys, ElementsAre(east, config(3).router.keys.front()));
+  const SharedKey next = random_key(KeyId{4});
+  save_keys({east, next}, folder / "east.keys");
+  generate();
+  EXPECT_THAT(config(2).router.keys, ElementsAre(east, next, keys.back()));
+  save_keys(keys, folder / "c.toml.keys");  // It no longer says where they are from.
+  generate();
+  EXPECT_EQ(config(2).router.keys, keys);
+}
+
+TEST_F(KeyHistory, ALinkThatNamesTheNetworksKeyGetsItsOwnToo) {
+  generate({}, "link = [{ name = ['a', 'b'], key_ids = [1] }]");
+  const SharedKey old = config(0).router.keys.front();
+  for (const KeyOrder order : {KeyOrder{true}, KeyOrder{false, kUse}, KeyOrder{false, kDrop}})
+    generate(order, "router = []");
+  EXPECT_EQ(files_with(old), 0U);
+}
+
+TEST_F(KeyHistory, KeysInALinksEndsAreDrawnOrRefused) {
+  EXPECT_THAT(
+      refusal_of([&] { generate({}, "link = [{ name = ['a', 'b'], ends = [{ key_ids = [3] }, {}] }]"); }),
+      HasSubstr("has no key 3"));
+  generate({}, "link = [{ name = ['a', 'b'], ends = [{ key_ids = [3] }, { key_ids = [3] }] }]");
+  EXPECT_EQ(files_with(config(0).router.keys.front()), 2U);
+}
+
+TEST_F(KeyHistory, ACapacityCanBeTakenAway) {
+  generate();
+  generate({}, "link = [{ name = ['a', 'b'], capacity_mbps = 0 }]");
+  EXPECT_EQ(config(0).router.ports.at(0).capacity_mbps, 0);
+}
+
+TEST_F(KeyHistory, AReturningRouterFindsItsNeighborsPortAsItWasButForItsKey) {
+  generate({true},
+           "link = [{ name = ['c', 'd'], ends = [{ encrypt = true, standby = true, mtu_bytes = 1400, "
+           "description = 'x', drained = true }, {}] }]");
+  PortSettings before = config(2).router.ports.front();
+  const SharedKey stolen = config(3).router.keys.front();
+  names.pop_back();
+  links.erase(links.begin());
+  generate();
+  names.emplace_back("d");
+  links.emplace_back(2, 3);
+  generate();
+  const PortSettings after = config(2).router.ports.back();
+  before.key_ids = after.key_ids;
+  EXPECT_EQ(after, before);
+  EXPECT_EQ(files_with(stolen), 0U);
+}
+
+TEST_F(KeyHistory, RunsThatOverlapTakeTurns) {
+  for (const RollStep step : {kNone, kAdd, kUse, kDrop, kAdd}) {
+    auto other = std::async(std::launch::async, [&] {
+      generate_configs(topology(), {.folder = folder, .keys = {true, step}}, [](const auto& /*files*/) {});
+    });
+    generate({true, step});
+    other.get();
+    ASSERT_THAT(find_disagreements(all()), IsEmpty());
+  }
+  Keys keys = config(0).router.keys;
+  keys.back().secret[0] ^= 1;
+  save_keys(keys, folder / "a.toml.keys");
+  EXPECT_THAT(find_disagreements(all()), testing::Contains(HasSubstr("has another secret for key")));
+}
+
+TEST_F(KeyHistory, RoutersBesideAnIgpAreComparedThoughTheyHaveNoPorts) {
+  generate(
+      {},
+      "igp = { protocol = 'ospf', markers = '10.255.0.0/16' }\nrouter = [{ name = 'a' }, { name = 'b' }]");
+  names.resize(2);
+  std::vector<ConfigFile> files = all();
+  EXPECT_THAT(find_disagreements(files), IsEmpty());
+  RouterConfig& b = files[1].config;
+  b.igp = IgpConfig{};
+  ++b.listen.port;
+  b.router.keys.insert(b.router.keys.begin(), random_key(KeyId{2}));
+  EXPECT_THAT(find_disagreements(files),
+              ElementsAre(HasSubstr("markers"), HasSubstr("UDP port"), HasSubstr("first key")));
 }
 
 TEST_F(KeyHistory, AKeyInAThirdRoutersFileIsFound) {

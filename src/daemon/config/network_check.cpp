@@ -96,6 +96,12 @@ std::string link_fault(const RouterConfig& near, const PortSettings& port, const
     return fmt::format("{} lacks this {}'s first key (id {}), or has another secret for it", name_of(far),
                        port.key_ids.empty() ? "router" : "port", raw(signing.id));
   }
+  for (const KeyId id : end->key_ids) {
+    const SharedKey* const ours =
+        std::ranges::count(port.key_ids, id) > 0 ? find_key(near.router.keys, id) : nullptr;
+    if (ours != nullptr && std::ranges::count(neighbor.keys, *ours) == 0)
+      return fmt::format("{} has another secret for key {}", name_of(far), raw(id));
+  }
   return {};
 }
 
@@ -131,6 +137,31 @@ const ConfigFile* link_local_neighbor(const ConfigFile& near, const PortSettings
   }
   if (by_port.size() == 1) return *by_port.begin();
   return is_unique && by_address.size() == 1 && ends_apart == 0 ? *by_address.begin() : nullptr;
+}
+
+// Routers with [igp] have no ports to compare, and any two may come to be neighbours.
+void compare_boxes(std::span<const ConfigFile> files, std::vector<std::string>& problems) {
+  std::vector<std::pair<const ConfigFile*, IpPrefix>> boxes;
+  for (const ConfigFile& file : files) {
+    if (const std::optional<IgpConfig>& igp = file.config.igp) boxes.emplace_back(&file, igp->markers);
+  }
+  for (const auto& [box, markers] : boxes) {
+    const auto& [first, first_markers] = boxes.front();
+    if (markers != first_markers)
+      problems.push_back(
+          fmt::format("{}: igp.markers differs from that of {}", name_of(*box), name_of(*first)));
+    if (box->config.listen.port != first->config.listen.port)
+      problems.push_back(fmt::format("{}: with [igp], listen must have the same UDP port as in {}",
+                                     name_of(*box), name_of(*first)));
+    const SharedKey& signing = box->config.router.keys.front();
+    const auto stranger = std::ranges::find_if(boxes, [&](const auto& other) {
+      return std::ranges::count(other.first->config.router.keys, signing) == 0;
+    });
+    if (stranger != boxes.end())
+      problems.push_back(
+          fmt::format("{}: {} lacks this router's first key (id {}), or has another secret for it",
+                      name_of(*box), name_of(*stranger->first), raw(signing.id)));
+  }
 }
 
 }  // namespace
@@ -169,6 +200,7 @@ std::vector<std::string> find_disagreements(std::span<const ConfigFile> files) {
         problems.push_back(fmt::format("{}: port {}: {}", name_of(file), raw(port.number), fault));
     }
   }
+  compare_boxes(files, problems);
   return problems;
 }
 

@@ -8,6 +8,7 @@
 #include "daemon/config/capture_config.hpp"
 #include "daemon/config/class_config.hpp"
 #include "daemon/config/kernel_config.hpp"
+#include "daemon/config/key_file_text.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/value_readers.hpp"
 #include "daemon/config/words.hpp"
@@ -173,11 +174,14 @@ void save_config(const RouterConfig& config, const std::filesystem::path& file, 
   write_text_file(file, config_text(config, Secrets::kWritten), Readers::kOwnerOnly, outlasts);
 }
 
-void save_keys(const std::vector<SharedKey>& keys, const std::filesystem::path& file) {
+std::string key_file_text(const std::vector<SharedKey>& keys) {
   TomlWriter out;
   write_keys(out, keys, Secrets::kWritten);
-  write_text_file(file, "# The first key signs. All are accepted.\n" + out.result(), Readers::kOwnerOnly,
-                  Outlasts::kPowerCut);
+  return "# The first key signs. All are accepted.\n" + out.result();
+}
+
+void save_keys(const std::vector<SharedKey>& keys, const std::filesystem::path& file) {
+  write_text_file(file, key_file_text(keys), Readers::kOwnerOnly, Outlasts::kPowerCut);
 }
 
 std::string secret_text(const SharedKey& key) { return fmt::format("{:02x}", fmt::join(key.secret, "")); }

@@ -96,7 +96,7 @@ class Updater {
     for (std::size_t i = 0; i < wanted.size(); ++i) {
       if (before[i] == wanted[i]) continue;
       const auto& [key, value] = wanted[i];
-      editor_.set(table, key, value);
+      editor_.set(table, key, value == kUnset ? "0" : value);  // Only a capacity is ever taken away.
       changes_.push_back(fmt::format("{}{} {} -> {}", owner, key, before[i].second, value));
     }
   }
@@ -160,6 +160,11 @@ class Updater {
       std::erase_if(added.back(), [](const auto& setting) {
         return setting.second == kUnset || setting.second == "[]" || setting.second == kOff;
       });
+      // These it has only from the inventory, or from its time before.
+      if (!port.description.empty()) added.back().emplace_back("description", toml_string(port.description));
+      if (port.mtu != PortSettings{}.mtu) added.back().emplace_back("mtu_bytes", std::to_string(port.mtu));
+      if (port.drained) added.back().emplace_back("drained", "true");
+      if (port.encrypt) added.back().emplace_back("encrypt", "true");
       note_port(port, "added");
     }
     editor_.change_tables("port", removed, added);

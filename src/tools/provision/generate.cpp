@@ -1,12 +1,15 @@
 #include "tools/provision/generate.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <cctype>
 #include <fstream>
 #include <set>
 
+#include "common/base/file_descriptor.hpp"
 #include "common/input/input_error.hpp"
 #include "common/input/toml.hpp"
 #include "common/input/toml_editor.hpp"
@@ -18,6 +21,7 @@
 #include "tools/provision/numbering.hpp"
 #include "tools/provision/parallel_links.hpp"
 #include "tools/provision/port_wiring.hpp"
+#include "tools/provision/removed_ports.hpp"
 #include "tools/provision/unlisted_files.hpp"
 
 namespace plantain {
@@ -397,7 +401,7 @@ void vacate_key_files(const std::vector<OwnKeys::Holder>& holders, const std::ve
     if (holder.earlier_file.empty() || holder.held.empty() ||
         std::ranges::count(holders, holder.earlier_file, &OwnKeys::Holder::file) == 0)
       continue;
-    save_keys(holder.held, interim_key_file(drafts[router]));
+    holder.save(holder.held, interim_key_file(drafts[router]));
     TomlEditor editor(drafts[router].text, drafts[router].file);
     editor.set(editor.document(), "key_file",
                toml_string(interim_key_file(drafts[router]).filename().native()));
@@ -472,6 +476,13 @@ std::vector<fs::path> files_to_write(const std::vector<Draft>& drafts) {
   return files;
 }
 
+// Waits for any other run, or each could write one end of a link. Empty if there is no such folder.
+FileDescriptor lock(const fs::path& folder) {
+  FileDescriptor descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (descriptor) checked(::flock(descriptor.get(), LOCK_EX), "cannot lock " + printable(folder.native()));
+  return descriptor;
+}
+
 }  // namespace
 
 std::vector<std::string> generate_configs(const Topology& topology, const GenerateOptions& options,
@@ -486,6 +497,7 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
     return generate_configs(upgraded, its_options, list);
   }
   const fs::path folder = fs::absolute(options.folder);
+  FileDescriptor turn = lock(folder);
   const Numbering earlier =
       fs::exists(folder / kNumberingFile) ? Numbering::load(folder / kNumberingFile) : Numbering{};
   Numbering numbering = earlier;
@@ -502,6 +514,9 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   const PresentFiles present = present_files(drafts, departed);
   const NumberedTopology numbered =
       numbering.assign(topology, recognise_links(topology, options.inventory, ids, earlier, present));
+  for (Draft& draft : drafts) {
+    if (draft.before) recall_removed_ports(folder, draft.config);
+  }
   wire(topology, numbered, options.inventory, drafts);
   const UnlistedFiles unlisted(folder);
   require_no_port_added_by_hand(drafts, earlier, present, unlisted);
@@ -524,15 +539,27 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
 
   // The records go first: a run that is cut short can then be repeated.
   if (fs::create_directories(folder)) sync_folder(folder / "..");
+  if (!turn) {
+    turn = lock(folder);
+    if (turn && fs::exists(folder / kNumberingFile)) {  // Another run has made the folder meanwhile.
+      turn = {};
+      return generate_configs(topology, options, list);
+    }
+  }
   if (!is_blind) record.save();
   numbering.save(folder / kNumberingFile);
   if (!new_keys.empty()) save_keys(new_keys, folder / kNetworkKeyFile);
   std::vector<fs::path> touched = files_to_write(drafts);
   std::ranges::move(spent_key_files(own_keys.holders(), drafts), std::back_inserter(touched));
   unlisted.note(touched);
+  std::set<RouterId> departed_ids;
+  for (const RouterConfig& config : departed) departed_ids.insert(config.router.id);
+  for (const Draft& draft : drafts) {
+    if (draft.before) keep_removed_ports(folder, *draft.before, departed_ids);
+  }
   vacate_key_files(own_keys.holders(), drafts);
   for (const OwnKeys::Holder& holder : own_keys.holders()) {
-    if (!holder.to_write.empty()) save_keys(holder.to_write, holder.file);
+    if (!holder.to_write.empty()) holder.save(holder.to_write, holder.file);
   }
   std::vector<GeneratedFile> files;
   files.reserve(drafts.size());

@@ -122,6 +122,7 @@ void GivenSettings::write(ConfigUpdate& update, const std::filesystem::path& fil
                              const std::string& owner) {
     for (const auto& [name, given] : values) {
       const auto& [section, key] = name;
+      if (key == "key_file") continue;  // The router may have been given a file of its own instead.
       const std::optional<TomlValue> table = section.empty() ? parent : parent.member(section);
       const std::optional<TomlValue> written = table ? table->member(key) : std::nullopt;
       const std::string old_value = written ? toml_value_of(json_of(*written)) : "default";

@@ -132,6 +132,15 @@ std::array<InventoryLinkEnd, 2> read_ends(const TomlValue& value) {
         read_port_values(value, {"name", "addresses", "interfaces", "ends", "key_ids", "roaming"}));
   }
   if (table.has("key_ids")) ends[0].key_ids = ends[1].key_ids = read_key_ids(table);
+  if (!own.empty() && own[0].member("key_ids") && own[1].member("key_ids")) {
+    const std::vector<KeyId> ids = read_key_ids(with_any_keys(own[0]));
+    if (ids == read_key_ids(with_any_keys(own[1]))) {
+      for (InventoryLinkEnd& end : ends) {
+        end.key_ids = ids;
+        end.others.erase({"", "key_ids"});
+      }
+    }
+  }
   if (const auto roaming = one_each("roaming"); !roaming.empty()) {
     if (roaming[0].boolean() && roaming[1].boolean()) fail(table, "roaming", "one end needs a fixed address");
     for (std::size_t i = 0; i < ends.size(); ++i) ends[i].roams = roaming[i].boolean();

@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <fstream>
+#include <iomanip>
+#include <sstream>
 
 #include "common/input/input_error.hpp"
+#include "daemon/config/key_file_text.hpp"
 #include "daemon/config/value_readers.hpp"
 #include "tools/provision/present_files.hpp"
 
@@ -21,6 +24,18 @@ constexpr unsigned kFirstOwnId = 100;
 constexpr unsigned kKeyIds = 256;
 
 Keys keys_in(const fs::path& file) { return std::ifstream(file) ? load_keys(file) : Keys{}; }
+
+// A comment, since routers refuse a key file with any other setting.
+constexpr std::string_view kSourceLead = "# The network's keys are taken from ";
+
+fs::path source_named_in(const fs::path& file) {
+  std::ifstream lines(file);
+  fs::path source;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(kSourceLead)) std::istringstream(line.substr(kSourceLead.size())) >> source;
+  }
+  return source;
+}
 
 std::string name_of(const Holder& holder) { return in_quotes(holder.config->router.name); }
 
@@ -85,8 +100,11 @@ class KeyedLink {
     return keeps_a_key;
   }
 
-  void roll(RollStep step) {
+  void roll(KeyOrder order) {
+    const RollStep step = order.step;
     Keys keys = present_keys();
+    const bool lacks_own_key = std::ranges::all_of(
+        keys, [shared = common_keys()](const SharedKey& key) { return std::ranges::count(shared, key) > 0; });
     if (keys.empty()) {
       if (!is_new()) {
         for (const End& end : ends_) shared_keys_of(end.holder);
@@ -94,7 +112,8 @@ class KeyedLink {
       }
       keys.resize(std::min(keys.size(), kMaxKeys - 1));
       keys.push_back(fresh_key());
-    } else if (step == RollStep::kAdd && newest_of(keys) == keys.begin()) {
+    } else if ((order.for_every_link && lacks_own_key) ||
+               (step == RollStep::kAdd && (lacks_own_key || newest_of(keys) == keys.begin()))) {
       if (keys.size() >= kMaxKeys) fail("has no room for another key; `--roll-keys drop` comes first");
       keys.push_back(fresh_key());
     } else if (step == RollStep::kUse) {
@@ -238,7 +257,38 @@ Keys keys_for_file(const Holder& holder) {
   return keys;
 }
 
+// For a router whose key file does not say where the network's keys came from. It follows `usual` only if it
+// has one of those already, since parts of a network may have keys of their own.
+Keys guess_shared_keys(const Holder& holder, const Keys& usual) {
+  if (holder.deployed == nullptr || !has_port_without_keys(*holder.deployed) || holder.held.empty() ||
+      std::ranges::find_first_of(holder.held, usual) != holder.held.end())
+    return usual;
+  Keys unnamed = holder.held;
+  std::erase_if(unnamed, [&](const SharedKey& key) {
+    return key != holder.held.front() && names_key(holder.deployed->router, key.id);
+  });
+  return unnamed;
+}
+
+void require_named_keys(const Holder& holder, const Keys& keys) {
+  for (const PortSettings& port : holder.config->router.ports) {
+    for (const KeyId id : port.key_ids) {
+      if (!keys.empty() && find_key(keys, id) == nullptr)
+        throw InputError(
+            fmt::format("{} has no key {} for its port {}; `key_ids` in that [[link]] itself draws one",
+                        name_of(holder), raw(id), raw(port.number)));
+    }
+  }
+}
+
 }  // namespace
+
+void OwnKeys::Holder::save(const Keys& keys, const fs::path& to) const {
+  std::ostringstream text;
+  text << key_file_text(keys);
+  if (!source.empty()) text << '\n' << kSourceLead << source << '\n';
+  write_text_file(to, text.str(), Readers::kOwnerOnly, Outlasts::kPowerCut);
+}
 
 OwnKeys::OwnKeys(std::vector<Holder> holders, const fs::path& network_file) : holders_(std::move(holders)) {
   std::map<fs::path, std::size_t> readers;
@@ -255,13 +305,25 @@ OwnKeys::OwnKeys(std::vector<Holder> holders, const fs::path& network_file) : ho
     if (holder.held.empty()) holder.held = keys_in(holder.file);  // That was renamed too.
   }
   // One whose ports name keys has more than the network's.
-  const auto model = std::ranges::find_if(holders_, [](const Holder& holder) {
+  const auto is_model = [](const Holder& holder) {
     return holder.deployed != nullptr && !holder.has_file && names_no_keys(holder.deployed);
+  };
+  const auto model = std::ranges::find_if(holders_, is_model);
+  const Keys usual = model != holders_.end() ? model->held : keys_in(network_file);
+  const bool all_agree = std::ranges::all_of(holders_, [&](const Holder& holder) {
+    return !is_model(holder) || std::ranges::is_permutation(holder.held, usual);
   });
-  for (const Holder& holder : holders_) {
+  for (Holder& holder : holders_) {
     if (!holder.has_file) continue;
-    holder.config->key_file = model != holders_.end() ? model->config->key_file : network_file.filename();
-    holder.config->router.keys = model != holders_.end() ? model->held : keys_in(network_file);
+    holder.source = source_named_in(fs::exists(holder.earlier_file) ? holder.earlier_file : holder.file);
+    RouterConfig& config = *holder.config;
+    if (holder.source.empty()) {
+      config.key_file = model != holders_.end() ? model->config->key_file : network_file.filename();
+      config.router.keys = guess_shared_keys(holder, all_agree ? usual : Keys{});
+    } else {
+      config.key_file = holder.source;
+      config.router.keys = keys_in(holder.file.parent_path() / holder.source);
+    }
   }
 }
 
@@ -274,6 +336,8 @@ std::vector<std::string> OwnKeys::provide(const Topology& topology, const Number
     holder.shared = holder.config->router.keys;
     if (holder.shared.empty()) holder.shared = keys_in(holder.file.parent_path() / holder.config->key_file);
     if (holder.shared.empty() && holder.deployed == nullptr) holder.shared = unsaved;
+    if (!holder.has_file || holder.deployed == nullptr || holder.given->router.contains({"", "key_file"}))
+      holder.source = holder.config->key_file;
     has_own_keys |= holder.has_file;
     has_shared_keys |= holder.deployed != nullptr && has_port_without_keys(*holder.deployed);
   }
@@ -302,11 +366,11 @@ std::vector<std::string> OwnKeys::provide(const Topology& topology, const Number
           warnings.push_back(
               link.sentence("keeps none of its keys, so it is down until both ends are reloaded"));
       } else if (is_given && !link.is_new()) {
-        if (link.has_generated_keys()) link.roll(RollStep::kNone);
+        if (link.has_generated_keys()) link.roll({});
       } else if (order.for_every_link || link.has_generated_keys() ||
                  (link.names_keys() && order.step != RollStep::kNone) ||
                  (link.is_new() && has_own_keys && !has_shared_keys)) {
-        link.roll(order.step);
+        link.roll(order);
         has_rolled = true;
       }
     }
@@ -316,11 +380,18 @@ std::vector<std::string> OwnKeys::provide(const Topology& topology, const Number
         "no link has keys that `--roll-keys` can roll; `--link-keys` gives them to those that the inventory "
         "gives none");
   for (Holder& holder : holders_) {
-    if (!holder.has_file && holder.named.empty()) continue;
+    if (!holder.has_file && holder.named.empty() &&
+        (!order.for_every_link || holder.config->igp || !holder.config->router.ports.empty())) {
+      require_named_keys(holder, holder.shared);
+      continue;
+    }
     Keys keys = keys_for_file(holder);
+    require_named_keys(holder, keys);
     holder.config->key_file = holder.file.filename();
     holder.config->router.keys = keys_in(holder.file);  // As its edited text reads back, for now.
-    if (keys != holder.config->router.keys) holder.to_write = std::move(keys);
+    const fs::path stated = source_named_in(holder.file);
+    if (keys != holder.config->router.keys || (!stated.empty() && stated != holder.source))
+      holder.to_write = std::move(keys);
   }
   return warnings;
 }

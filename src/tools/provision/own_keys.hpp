@@ -42,6 +42,9 @@ class OwnKeys {
     std::vector<SharedKey> shared;       // For its ports that name none.
     std::vector<SharedKey> named;
     std::vector<SharedKey> to_write;  // Empty if the file stays as it is.
+    std::filesystem::path source;     // The key file that `shared` is from, if that is known.
+
+    void save(const std::vector<SharedKey>& keys, const std::filesystem::path& to) const;
   };
 
   // Until provide(), those with a file of their own have the network's keys, so that no newcomer inherits

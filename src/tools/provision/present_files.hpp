@@ -22,6 +22,11 @@ inline bool has_port_without_keys(const RouterConfig& config) {
                                            [](const PortSettings& port) { return port.key_ids.empty(); });
 }
 
+inline bool names_key(const RouterSettings& router, KeyId id) {
+  return std::ranges::any_of(
+      router.ports, [id](const PortSettings& port) { return std::ranges::count(port.key_ids, id) > 0; });
+}
+
 inline bool names_no_keys(const RouterConfig* config) {
   return std::ranges::all_of(config->router.ports,
                              [](const PortSettings& port) { return port.key_ids.empty(); });

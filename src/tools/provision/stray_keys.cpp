@@ -13,11 +13,6 @@ namespace {
 
 using Secret = decltype(SharedKey::secret);
 
-bool names(const RouterSettings& router, KeyId id) {
-  return std::ranges::any_of(
-      router.ports, [id](const PortSettings& port) { return std::ranges::count(port.key_ids, id) > 0; });
-}
-
 std::set<Secret> secrets_of_the_network(std::span<const ConfigFile> files) {
   std::vector<SharedKey> keys;
   std::set<std::filesystem::path> generated;
@@ -45,7 +40,7 @@ StrayKeys find_stray_keys(std::span<const ConfigFile> files) {
   std::map<Secret, std::vector<const ConfigFile*>> users;
   for (const ConfigFile& file : files) {
     for (const SharedKey& key : file.config.router.keys) {
-      if (names(file.config.router, key.id)) users[key.secret].push_back(&file);
+      if (names_key(file.config.router, key.id)) users[key.secret].push_back(&file);
     }
   }
   const std::set<Secret> of_network = secrets_of_the_network(files);
@@ -56,7 +51,7 @@ StrayKeys find_stray_keys(std::span<const ConfigFile> files) {
     for (const SharedKey& key : router.keys) {
       const std::string subject = fmt::format("{}: key {}", printable(file.path.native()), raw(key.id));
       const std::vector<const ConfigFile*>& named_by = users[key.secret];
-      if (names(router, key.id)) {
+      if (names_key(router, key.id)) {
         if (named_by.size() > 2 &&
             std::ranges::count(router.ports, std::vector{key.id}, &PortSettings::key_ids) > 0)
           found.warnings.push_back(fmt::format("{} is a link's only key, and {} routers use it; roll it",

@@ -1,0 +1,48 @@
+#include "tools/provision/removed_ports.hpp"
+
+#include <fmt/core.h>
+
+#include "common/input/toml.hpp"
+#include "tools/provision/present_files.hpp"
+
+namespace plantain {
+namespace {
+
+namespace fs = std::filesystem;
+
+// By id, which a rename keeps. It has the form of a configuration.
+fs::path file_of(const fs::path& folder, const RouterConfig& config) {
+  return folder / fmt::format("{}.removed-ports", raw(config.router.id));
+}
+
+void copy_port(const RouterConfig& from, PortSettings port, RouterConfig& to) {
+  if (!port.roams && port.neighbor_address.address.family != to.listen.address.family) return;
+  port.key_ids.clear();
+  if (from.listen.address != to.listen.address) port.outlet.address.reset();
+  if (from.interfaces.contains(port.number)) to.interfaces[port.number] = from.interfaces.at(port.number);
+  to.router.ports.push_back(std::move(port));
+}
+
+}  // namespace
+
+void recall_removed_ports(const fs::path& folder, RouterConfig& config) {
+  const fs::path file = file_of(folder, config);
+  if (!fs::exists(file)) return;
+  const RouterConfig kept = parse_config_alone(read_text_file(file, kMaxTomlBytes), file);
+  for (const PortSettings& port : kept.router.ports) {
+    if (find_port(config, port.number) == nullptr) copy_port(kept, port, config);
+  }
+}
+
+void keep_removed_ports(const fs::path& folder, const RouterConfig& before,
+                        const std::set<RouterId>& departed) {
+  RouterConfig kept{.router = {.id = before.router.id}, .listen = before.listen, .key_file = "none"};
+  for (const PortSettings& port : before.router.ports) {
+    if (departed.contains(port.neighbor_id)) copy_port(before, port, kept);
+  }
+  if (kept.router.ports.empty()) return;
+  recall_removed_ports(folder, kept);
+  save_config(kept, file_of(folder, kept), Outlasts::kPowerCut);
+}
+
+}  // namespace plantain
