@@ -109,3 +109,45 @@ def test_an_undo_keeps_commands_for_the_settings_that_were_tried(a):
     a.stop()
     a.start()
     assert a.port(1)["drained"]
+
+
+def test_a_port_that_one_trial_removes_and_the_next_puts_back_keeps_its_drain(a):
+    a.run("drain", "--port", 1, "--no-wait")
+    port = a.config["port"].pop()
+    try_for(600, a)
+    a.config["port"].append(port)
+    try_for(600, a)
+    a.run("confirm")
+    assert a.port(1)["drained"] and (a.state / "drained-port-1").exists()
+
+
+def test_a_dry_run_during_a_trial_exits_as_the_reload_would(a):
+    try_for(600, a)
+    for words, code in ([], 1), (["--confirm", 600], 0):
+        assert a.run("reload", "--dry-run", *words, check=False).returncode == code
+        assert a.run("reload", *words, check=False).returncode == code
+
+
+def test_a_fallback_that_has_lost_its_end_is_not_obeyed(a):
+    undo(a)
+    a.kill()
+    fallback = a.state / "fallback.toml"
+    fallback.write_text(fallback.read_text().partition("[[port]]")[0])
+    a.start()
+    assert a.port(1)["cost"] == 20
+    a.wait_for_log("is damaged")
+
+
+def test_an_undo_outlasts_an_upgrade_from_0_9_0_and_the_way_back(network, released):
+    a, _ = network.build("ab")
+    for first, second in (released("0.9.0"), None), (None, released("0.9.0")):
+        a.config["port"][0]["cost"] = 10
+        a.bin_dir = first
+        a.start()
+        a.config["port"][0]["cost"] = 20
+        undo(a)
+        a.stop()
+        a.bin_dir = second
+        a.start()
+        assert a.port(1)["cost"] == 10
+        a.kill()

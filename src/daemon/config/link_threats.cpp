@@ -24,17 +24,36 @@ std::optional<LinkThreat> threat_from_keys(const std::vector<SharedKey>& now,
   return std::nullopt;
 }
 
+// Null if it is removed.
+std::optional<PortSettings> port_after(PortSettings port, const RouterConfig& edited) {
+  if (edited.igp) {
+    port.mtu = edited.igp->mtu;
+    port.encrypt = edited.igp->encrypt;
+    return port;
+  }
+  const auto next = std::ranges::find(edited.router.ports, port.number, &PortSettings::number);
+  return next == edited.router.ports.end() ? std::nullopt : std::optional(*next);
+}
+
 }  // namespace
 
-std::optional<LinkThreat> threat_to_link(const PortSettings& port, RouterId neighbor,
-                                         const RouterConfig& running, const RouterConfig& edited) {
-  const auto next = std::ranges::find(edited.router.ports, port.number, &PortSettings::number);
-  if (next == edited.router.ports.end()) return LinkThreat{true, "its port is removed"};
+std::optional<LinkThreat> threat_to_link(const PortReport& link, const RouterConfig& running,
+                                         const RouterConfig& edited) {
+  const PortSettings& port = link.settings;
+  const std::optional<PortSettings> next = port_after(port, edited);
+  if (!next) return LinkThreat{true, "its port is removed"};
   if (next->neighbor_address != port.neighbor_address || next->neighbor_port != port.neighbor_port ||
-      !next->admits(neighbor))
+      !next->admits(link.neighbor))
     return LinkThreat{true, "its port is given another far end"};
+  if (next->encrypt && !link.can_encrypt) return LinkThreat{true, "the neighbour's release cannot encrypt"};
+  const IgpConfig igp = running.igp.value_or(IgpConfig{});
+  const IgpConfig next_igp = edited.igp.value_or(IgpConfig{});
+  if (igp.protocol != next_igp.protocol || igp.markers != next_igp.markers)
+    return LinkThreat{true, "its tunnel was found by the present `protocol` and `markers`"};
   std::optional<LinkThreat> threat =
       threat_from_keys(running.router.keys_of(port), edited.router.keys_of(*next));
+  if (!threat && igp.frr_sockets != next_igp.frr_sockets)
+    threat = LinkThreat{false, "FRR must answer at the new `frr_sockets`"};
   const bool needs_session = next->mtu != port.mtu || next->outlet.address != port.outlet.address ||
                              interface_of(port.number, running) != interface_of(port.number, edited);
   if (!needs_session || (threat && threat->is_certain)) return threat;

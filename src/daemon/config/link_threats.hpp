@@ -1,6 +1,7 @@
 // Which links a reload would take down, as far as one router can tell.
 #pragma once
 
+#include "core/linkstate/port_report.hpp"
 #include "daemon/config/router_config.hpp"
 
 namespace plantain {
@@ -10,8 +11,8 @@ struct LinkThreat {
   std::string reason;
 };
 
-// For a port of `running` that has a session with `neighbor`. Null if the link stays up.
-std::optional<LinkThreat> threat_to_link(const PortSettings& port, RouterId neighbor,
-                                         const RouterConfig& running, const RouterConfig& edited);
+// For a port that has a session. Null if the link stays up.
+std::optional<LinkThreat> threat_to_link(const PortReport& link, const RouterConfig& running,
+                                         const RouterConfig& edited);
 
 }  // namespace plantain

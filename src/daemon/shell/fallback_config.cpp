@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 constexpr const char* kFallbackFile = "fallback.toml";
 constexpr const char* kTriedFile = "tried";
 constexpr const char* kUndoneFile = "undone";
+constexpr std::string_view kChecksumLead = "# checksum ";
 
 // In nanoseconds since 1970. A copy of a file can keep the first, but not the second.
 struct FileTimes {
@@ -50,12 +51,26 @@ RouterConfig with_places_of(const RouterConfig& model, RouterConfig config) {
   return config;
 }
 
-std::string fingerprint(const RouterConfig& config) {
-  const std::string text = text_with_keys(config);
+std::string hash_of(std::string_view text) {
   std::array<std::uint8_t, crypto_generichash_BYTES> hash{};
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const std::uint8_t*>(text.data()),
                      text.size(), nullptr, 0);
   return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+std::string fingerprint(const RouterConfig& config) { return hash_of(text_with_keys(config)); }
+
+// It comes first, since a configuration that has lost its end may still load.
+std::string with_checksum(std::string_view text) {
+  return fmt::format("{}{}\n{}", kChecksumLead, hash_of(text), text);
+}
+
+RouterConfig load_fallback(const fs::path& file) {
+  const std::string text = read_text_file(file, kMaxTomlBytes);
+  if (text.starts_with(kChecksumLead) &&
+      text != with_checksum(std::string_view(text).substr(text.find('\n') + 1)))
+    throw InputError(file, "is damaged");
+  return parse_config(text, file);
 }
 
 // A folder that cannot be looked into holds none that a restart would find.
@@ -83,7 +98,7 @@ bool is_unconfirmed(const fs::path& state_dir, const std::string& print, std::in
 
 std::optional<FallbackStart> read_fallback(const fs::path& file, const RouterConfig& in_files) {
   if (!has_fallback(in_files.state_dir)) return std::nullopt;
-  const RouterConfig fallback = load_config(in_files.state_dir / kFallbackFile);
+  const RouterConfig fallback = load_fallback(in_files.state_dir / kFallbackFile);
   const std::string print = fingerprint(with_places_of(fallback, in_files));
   const std::int64_t edited =
       std::max(times_of(file).changed, in_files.key_file.empty() ? 0 : times_of(in_files.key_file).changed);
@@ -107,7 +122,8 @@ std::string store_fallback(const RouterConfig& known_good, const RouterConfig& t
   if (fs::create_directories(folder)) sync_folder(folder / "..");
   std::string print = fingerprint(with_places_of(known_good, tried));
   try {
-    if (const std::string text = text_with_keys(known_good); !holds(folder / kFallbackFile, text))
+    if (const std::string text = with_checksum(text_with_keys(known_good));
+        !holds(folder / kFallbackFile, text))
       write_text_file(folder / kFallbackFile, text, Readers::kOwnerOnly, Outlasts::kPowerCut);
     const auto deadline = std::chrono::system_clock::now().time_since_epoch() + patience;
     write_text_file(

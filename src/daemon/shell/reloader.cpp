@@ -64,8 +64,8 @@ Reloader::Outcome Reloader::confirm() {
   return queue("confirm", [this] { return keep_trial(); });
 }
 
-Reloader::Outcome Reloader::dry_run() {
-  return queue("dry run", [this] { return foresee(); });
+Reloader::Outcome Reloader::dry_run(bool on_trial) {
+  return queue(fmt::format("dry run {}", on_trial), [this, on_trial] { return foresee(on_trial); });
 }
 
 RouterConfig Reloader::in_force() {
@@ -157,9 +157,18 @@ void Reloader::apply(RouterConfig edited, std::optional<Duration> patience) {
 // On the control thread. If the host refuses a part, such as a thread for a table, the rest is taken back.
 void Reloader::reconfigure(const RouterConfig& edited, Instant deadline) {
   const RouterSettings running = router_.settings();
+  RouterConfig next = with_commands(edited, loaded_.router, running);
+  if (trial_ && without_trial_) {
+    // A port that an earlier trial removed returns with its commands.
+    const RouterSettings direct = with_commands(edited, trial_->loaded_before.router, *without_trial_).router;
+    for (std::size_t at = 0; at < direct.ports.size(); ++at) {
+      if (std::ranges::count(running.ports, direct.ports[at].number, &PortSettings::number) == 0)
+        next.router.ports[at] = direct.ports[at];
+    }
+  }
   router_.set_trial_end(deadline);
   try {
-    router_.reconfigure(with_commands(edited, loaded_.router, running));
+    router_.reconfigure(std::move(next));
   } catch (const std::exception&) {
     router_.set_trial_end(trial_ ? trial_->deadline : kNever);
     router_.reconfigure(with_commands(loaded_, loaded_.router, running));
@@ -250,11 +259,12 @@ void Reloader::note_undone(std::string fingerprint) {
   });
 }
 
-json Reloader::foresee() {
+json Reloader::foresee(bool on_trial) {
   RouterConfig edited = read_files();
   const RouterConfig running = in_force();
   {
     const std::lock_guard lock(config_mutex_);
+    if (trial_ && !on_trial) throw InputError(kTrialIsOn);
     keep_operator_changes(loaded_.router, running.router, edited.router);
   }
   const HealthSnapshot health = router_.inbox().call([this] { return router_.health(); });
@@ -263,15 +273,12 @@ json Reloader::foresee() {
                  {"links_down", json::array()},
                  {"links_at_risk", json::array()}};
   for (const PortReport& port : health.ports) {
-    const auto configured =
-        std::ranges::find(running.router.ports, port.settings.number, &PortSettings::number);
-    if (port.status == LinkStatus::kDown || configured == running.router.ports.end()) continue;
-    if (const std::optional<LinkThreat> threat =
-            threat_to_link(*configured, port.neighbor, running, edited)) {
+    if (port.status == LinkStatus::kDown) continue;
+    if (const std::optional<LinkThreat> threat = threat_to_link(port, running, edited)) {
       answer[threat->is_certain ? "links_down" : "links_at_risk"].push_back(
-          {{"port", raw(configured->number)},
+          {{"port", raw(port.settings.number)},
            {"neighbor", {{"id", raw(port.neighbor)}, {"name", health.neighbor_names.at(port.neighbor)}}},
-           {"description", configured->description},
+           {"description", port.settings.description},
            {"reason", threat->reason}});
     }
   }

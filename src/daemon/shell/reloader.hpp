@@ -35,7 +35,7 @@ class Reloader {
   Outcome reload();
   Outcome reload_on_trial(Duration patience);
   Outcome confirm();
-  Outcome dry_run();
+  Outcome dry_run(bool on_trial);
   // With what operators have changed by command. Not for the control thread.
   RouterConfig in_force();
   // An operator's commands, which no undo takes back. Only for the control thread.
@@ -62,7 +62,7 @@ class Reloader {
   void apply(RouterConfig edited, std::optional<Duration> patience);
   void reconfigure(const RouterConfig& edited, Instant deadline);
   nlohmann::json keep_trial();
-  nlohmann::json foresee();
+  nlohmann::json foresee(bool on_trial);
   void forget_fallback(std::string_view done);
   void undo_when_due(const std::stop_token& stop);
   void undo(Trial trial);

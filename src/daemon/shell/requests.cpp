@@ -298,13 +298,13 @@ PortNumber Requests::chosen_port(const json& request) {
   std::vector<std::uint8_t> ports;
   const std::vector<PortReport> reports = health().ports;
   for (const PortReport& port : reports) {
-    // A parallel link that has not been up since the start shows only by its address.
+    // A parallel link that has not been up since the start shows only by its settings.
     const auto tells = [&](const PortReport& other) {
       return other.neighbor == neighbor && !port.settings.roams &&
              other.settings.neighbor_address == port.settings.neighbor_address &&
              !needs_interface(port.settings.neighbor_address.address);
     };
-    if (port.neighbor == neighbor ||
+    if (port.neighbor == neighbor || port.settings.neighbor_id == neighbor ||
         (port.neighbor == RouterId::kNone && std::ranges::any_of(reports, tells)))
       ports.push_back(raw(port.settings.number));
   }
@@ -326,7 +326,8 @@ json Requests::change_settings(PortNumber port, const std::function<void(RouterS
 }
 
 json Requests::reload(const json& request) {
-  if (flag_of(request, "dry_run")) return await(reloader_.dry_run(), "take commands for them");
+  if (flag_of(request, "dry_run"))
+    return await(reloader_.dry_run(request.contains("confirm_within_s")), "take commands for them");
   if (!request.contains("confirm_within_s")) return await(reloader_.reload(), "reload");
   return await(
       reloader_.reload_on_trial(1s * integer_of(request, "confirm_within_s", 1, kLongestTrialSeconds)),

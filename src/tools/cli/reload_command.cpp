@@ -76,13 +76,14 @@ void define_reload(CLI::App& plantain) {
       .add_option("--confirm", *seconds,
                   "Undo it unless `plantain confirm` follows within N seconds, and before a restart")
       ->check(CLI::Range(std::int64_t{1}, kLongestTrialSeconds).description(""))
-      ->type_name("N")
-      ->excludes("--dry-run");
+      ->type_name("N");
   on_run(command, [=, client = RouterClient::add_to(command)] {
-    if (dry_run->as<bool>())
-      return run(*client, {{"command", "reload"}, {"dry_run", true}}, dry_run_text, "it would not reload");
     Json request = {{"command", "reload"}};
     if (*seconds) request["confirm_within_s"] = **seconds;
+    if (dry_run->as<bool>()) {
+      request["dry_run"] = true;
+      return run(*client, request, dry_run_text, "it would not reload");
+    }
     return run(*client, request, reloaded_text, "not reloaded");
   });
 }

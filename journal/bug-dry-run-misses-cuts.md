@@ -1,0 +1,8 @@
+# A dry run passed changes that cut links
+
+- **Found by** an independent model-run test of the operator's tools.
+- **It showed** as "no link would go down" for a wrong key with `[igp]`, and for `encrypt` beside 0.8.0. During a trial it exited 0, and the reload 1.
+- **Cause.** It judged the file's ports, and knew nothing of the sessions or the trial.
+- **Fix.** It judges the running ports, with the neighbour's capability. It is refused as the reload would be, and takes `--confirm`.
+- **Tests.** `LinkThreats`, `test_foreseen_cuts.py` and `test_trials_and_restarts.py`.
+- **Cost.** None.
