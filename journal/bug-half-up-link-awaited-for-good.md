@@ -4,11 +4,11 @@
 
 **Cause.** An expectation (rule T10) was renewed for as long as a reachable router listed a link to the absentee. A router that restarted behind such a link also said for good that it was restarting, which every other router believed.
 
-**Fix.** Half a link is worth 1 s. It is worth 10 s, and never more, while something says that the other half is coming: either end says that the router is restarting, both list the link, or the router's own advertisement has yet to arrive.
+**Fix.** Half a link is worth 1 s. It is worth [more](bug-waits-for-a-restart-too-short-or-long.md) while something says that the other half is coming: either end says that the router is restarting, both list the link, or the router's own advertisement has yet to arrive.
 A router whose only sessions carry no data no longer says that it is restarting.
 
 One bound of 1.5 s for all was the proposed cure. It would give a restarting owner's packets to a default route whenever its sync took longer, as over a slow link.
 
 **Tests.** `BesideACover.AnOwnerWhoseLinkReturnsAtOnlyOneEndIsGivenUp`, `BesideACover.SoIsOneThatRestartsBehindSuchALink` and `BesideAnOlderOwner.OneThatSaysForGoodThatItIsRestartingIsGivenUp`. Each fails on 0.9.0. On real routers the first case now loses 0 of 2,000.
 
-**Cost.** An owner that needs over 10 s to sync loses its packets to shorter prefixes from then on. One of an older release that restarts behind such a link is awaited for the whole 10 s.
+**Cost.** An owner that needs over 120 s to sync loses its packets to shorter prefixes from then on. One of an older release that restarts behind such a link is awaited for the whole 10 s.

@@ -26,6 +26,10 @@ class BesideACover : public testing::Test {
     EXPECT_EQ(owner_seen_by(net[0], address), owner);
     EXPECT_TRUE(net[0].plane->is_idle());
   }
+  void expect_no_leak(Duration span = 4s) {
+    EXPECT_EQ(net.run_until([&] { return owner_seen_by(net[0], 0) == kCover; }, span), span);
+    expect_rest_with(kOwner, 0);
+  }
   void expect_half_a_link_to_be_given_up() {
     expect_rest_with(kCover, 0);
     ASSERT_EQ(net[1].status(3), LinkStatus::kUp);
@@ -61,6 +65,41 @@ TEST_F(BesideACover, SoIsOneThatRestartsBehindSuchALink) {
   net[3].hears_verdicts = false;
   restart(3);
   expect_half_a_link_to_be_given_up();
+}
+
+TEST_F(BesideACover, AStoppedOwnerIsAwaitedWhileItReturnsOverALongLink) {
+  net.delay = 300ms;
+  net.run(10s);
+  net[3].plane->leave(net.now());
+  restart(3);
+  expect_no_leak();
+}
+
+TEST_F(BesideACover, ARouterThatHasJustStartedAwaitsAStoppedOwnerToo) {
+  net[3].plane->leave(net.now());
+  net[3].paused = true;
+  restart(0);
+  ASSERT_EQ(net.run_until([&] { return owner_seen_by(net[0], 0) == kCover; }, 400ms), 400ms);
+  net[3].paused = false;
+  restart(3);
+  expect_no_leak();
+}
+
+TEST_F(BesideACover, AnOwnerIsAwaitedForAsLongAsItSyncs) {
+  net.lose = [this, end = net.now() + 15s](const Flight& flight) {
+    return net.now() < end && flight.to == 3 && !adverts_in(flight).empty();
+  };
+  restart(3);
+  expect_no_leak(20s);
+}
+
+TEST_F(BesideACover, AFailedOwnerIsNotAwaitedBecauseItsPrefixesWereDrained) {
+  net[3].settings.prefixes_drained = true;
+  net.apply_settings(3);
+  net.run(1s);
+  net[1].plane->set_carrier(PortNumber{3}, false, net.now());
+  net.run(100ms);
+  EXPECT_EQ(owner_seen_by(net[0], 0), kCover);
 }
 
 // The same routers, by their advertisements alone, so that the owner can be of an older release.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/linkstate/goodbye.hpp"
-#include "core/wire/prefix_groups.hpp"
+#include "core/wire/features.hpp"
 
 namespace plantain {
 namespace {
@@ -11,8 +11,10 @@ namespace {
 // For the other links of a router that has come back. With a dead link's 800 ms it is well within 2 s.
 constexpr Duration kGrace = 500ms;
 constexpr Duration kLookInterval = kGrace / 5;
-// Time to sync a large table. One that takes longer, or wrongly says that it is coming, is as good as dead.
-constexpr Duration kLongestExpectation = 10s;
+// Time to sync a full table over the slowest link.
+constexpr Duration kLongestExpectation = 120s;
+// 0.9.0 says for good that it is restarting, if none of its links can come up.
+constexpr Duration kLongestOnAnOlderRoutersWord = 10s;
 // A router that stops cannot say whether it will start again.
 constexpr Duration kTimeToRestart = 1s;
 
@@ -21,9 +23,9 @@ constexpr Duration kTimeToRestart = 1s;
 void Absentees::read(const Advert& part, Instant now) {
   for (const RouterId router : restarting_in(part))
     restarting_[router] = {part.key().origin, router, now, now + kGrace};
-  // Its neighbours' news can overtake its goodbye, but not the drain that comes long before (rule R7).
+  // A goodbye comes before its neighbours' word.
   const Advert* first = database_.find({part.key().origin, 0});
-  if (first != nullptr && (GroupStates::of(*first).last_resort || is_goodbye(*first, database_))) {
+  if (first != nullptr && is_goodbye(*first, database_)) {
     stopping_.insert(part.key().origin);
   } else {
     stopping_.erase(part.key().origin);
@@ -121,9 +123,10 @@ Duration Absentees::worth_of(const Word& word) const {
     return std::ranges::count(restarting_in(*part), word.gate) > 0;
   };
   const Advert* own = database_.find({word.gate, 0});
-  const bool is_coming =
-      own == nullptr || says_it_comes(own) || std::ranges::any_of(link_parts_of(word.voucher), says_it_comes);
-  return is_coming ? kLongestExpectation - kGrace : kGrace;
+  if (std::ranges::any_of(link_parts_of(word.voucher), says_it_comes)) return kLongestExpectation - kGrace;
+  if (own != nullptr && !says_it_comes(own)) return kGrace;
+  const bool is_reliable = own != nullptr && (features_of(*own) & kEndsItsWaits) != 0;
+  return (is_reliable ? kLongestExpectation : kLongestOnAnOlderRoutersWord) - kGrace;
 }
 
 }  // namespace plantain

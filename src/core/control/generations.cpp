@@ -106,7 +106,7 @@ bool Generations::has_each_part(const Advert& first_part) const {
   const Account& account = account_of(first_part.key().origin);
   if (account.is_open()) return false;
   // 0.8.0 and 0.9.0 can name a part that they never advertise.
-  if ((features_of(first_part) & kAdvertisesEachPart) == 0 && account.has_been_whole) return true;
+  if ((features_of(first_part) & kEndsItsWaits) == 0 && account.has_been_whole) return true;
   return account.last_part >= last_part_named_by(first_part) &&
          account.parts + kLinkParts > account.last_part;
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/linkstate/goodbye.hpp"
+
 namespace plantain {
 namespace {
 
@@ -16,6 +18,12 @@ constexpr Duration kMeasuringInterval = 500ms;
 constexpr std::uint64_t kLeapOfRestart = 1U << 19U;
 // Promise 5 gives it 2 s, and its links may come up later than the first.
 constexpr Duration kRestartMemory = 3s;
+// It may start again at once (rule R15). Others wait as long again.
+constexpr Duration kWordForAStoppedNeighbor = 500ms;
+
+bool has_left(const Adjacency& port) {
+  return port.status() == LinkStatus::kDown && port.report().cause == LinkCause::kNeighborLeft;
+}
 
 }  // namespace
 
@@ -295,10 +303,11 @@ LinkState::News LinkState::advance(Instant now) {
     context_.has_joined |= port->status() >= LinkStatus::kUp && !port->is_up_ahead_of_prefixes();
   }
   context_.database.advance(now);
-  const std::size_t unsettled = std::ranges::count_if(ports_, [](const auto& entry) {
-    return entry.second->is_up_ahead_of_prefixes() || entry.second->is_coming_up();
+  const std::size_t unsettled = std::ranges::count_if(ports_, [&](const auto& entry) {
+    const Adjacency& port = *entry.second;
+    return port.is_up_ahead_of_prefixes() || port.is_coming_up() || has_just_stopped(port, now);
   });
-  if (std::exchange(unsettled_links_, unsettled) != unsettled || context_.ports_changed) describe_links();
+  if (std::exchange(unsettled_links_, unsettled) != unsettled || context_.ports_changed) describe_links(now);
   if (now >= next_slice_ && has_slices()) {
     originator_.lay_out_some_prefixes();
     for (const Advert& advert : tombstones_.take_slice()) store(advert, nullptr);
@@ -356,7 +365,13 @@ Instant LinkState::next_wake() const {
   return wake;
 }
 
-void LinkState::describe_links() {
+bool LinkState::has_just_stopped(const Adjacency& port, Instant now) const {
+  if (now >= port.since() + kWordForAStoppedNeighbor || !has_left(port)) return false;
+  const Advert* last = database().find({port.neighbor(), 0});
+  return last != nullptr && is_goodbye(*last, database());
+}
+
+void LinkState::describe_links(Instant now) {
   std::vector<AdvertLink> links;
   std::vector<AdvertLink> restarting;
   for (const auto& [number, port] : ports_) {
@@ -366,9 +381,9 @@ void LinkState::describe_links() {
         link->condition = std::max(link->condition, LinkCondition::kDrained);
       links.push_back(*link);
       in_service_.insert(number);
-    } else if (port->is_coming_up() && in_service_.contains(number)) {
+    } else if ((port->is_coming_up() || has_just_stopped(*port, now)) && in_service_.contains(number)) {
       restarting.push_back({number, {port->neighbor()}});
-    } else {
+    } else if (!has_left(*port)) {
       in_service_.erase(number);
     }
   }

@@ -91,7 +91,8 @@ class LinkState {
   Instant quiet_beat_after(Instant now) const;
   void schedule_beat(bool on_beat, Instant now);
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
-  void describe_links();
+  bool has_just_stopped(const Adjacency& port, Instant now) const;
+  void describe_links(Instant now);
   void note_release(const Advert& first_part);
   void apply_port_settings(Instant now);
   Adjacency* find_port(PortNumber number) const;

@@ -13,11 +13,12 @@ inline constexpr std::uint32_t kStandbyLinks = 1;
 // It passes on jumbo packets (rule P6).
 inline constexpr std::uint32_t kCarriesJumbos = 1 << 1;
 
-// Each part up to the last that it names exists (rule T8). This one needs no other router.
-inline constexpr std::uint32_t kAdvertisesEachPart = 1 << 2;
+// Each part that it names exists, and it says that it is restarting only while a link may come up (rules T8
+// and T10). This one needs no other router.
+inline constexpr std::uint32_t kEndsItsWaits = 1 << 2;
 
 // Of this release. 0.8.0 has none.
-inline constexpr std::uint32_t kFeatures = kStandbyLinks | kCarriesJumbos | kAdvertisesEachPart;
+inline constexpr std::uint32_t kFeatures = kStandbyLinks | kCarriesJumbos | kEndsItsWaits;
 
 inline std::uint32_t features_of(const Advert& first_part) {
   return ByteReader(first_part.item(AdvertItem::kFeatures)).read<std::uint32_t>();
