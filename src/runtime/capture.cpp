@@ -154,8 +154,9 @@ std::vector<Lookup> lookups_beside_igp(RouterId router, TableLengths::Lengths le
 // they find its source. Then rule P3 is left to stop what has no exit here.
 std::vector<Lookup> lookups_from_device(RouterId router, std::uint32_t followed, bool has_filter) {
   const std::uint32_t group = capture_table_of(router);
-  return {{outward_bypass_of(router)},  {kMainTable, 1, group}, {followed, 0, group},
-          {own_exits_table_of(router)}, {kMainTable, 0, group}, {has_filter ? followed : 0}};
+  return {{outward_bypass_of(router)},    {kMainTable, 1, group},       {hidden_main_table_of(router), 1},
+          {followed, 0, group},           {own_exits_table_of(router)}, {kMainTable, 0, group},
+          {hidden_main_table_of(router)}, {has_filter ? followed : 0}};
 }
 
 bool holds_in_order(const std::vector<Lookup>& found, const std::vector<Lookup>& wanted) {

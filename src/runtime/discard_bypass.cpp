@@ -48,7 +48,7 @@ void DiscardBypass::mend() {
 }
 
 bool DiscardBypass::is_bypassed(const IpAddress& address, ExitTable::Match in_main) const {
-  return in_main.discards() && in_main.length < (followed_ != nullptr ? address.bits() : 1);
+  return in_main.is(Exit::Kind::kDiscard) && in_main.length < (followed_ != nullptr ? address.bits() : 1);
 }
 
 // Or is such a one itself.

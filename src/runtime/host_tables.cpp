@@ -21,7 +21,10 @@ HostTables::HostTables(RouterId router, std::optional<std::uint32_t> followed, s
 }
 
 bool HostTables::update(int device) {
-  if (std::exchange(device_, device) != device) bypass_.reset();
+  if (std::exchange(device_, device) != device) {
+    bypass_.reset();
+    hidden_.reset();
+  }
   const bool has_news = followed_ && followed_->update(device);
   if (followed_ && bypass_)
     main_ ? bypass_->follow_followed(followed_->last_changes())
@@ -33,16 +36,19 @@ bool HostTables::update(int device) {
       return has_news;
     bypass_ = std::make_unique<DiscardBypass>(router_, device, main(),
                                               followed_ ? &followed_->routes() : nullptr, captured_);
+    if (main_ && followed_) hidden_ = std::make_unique<HiddenMainRoutes>(router_, device, *main_);
     std::vector<IpPrefix> all;
     for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) main().exits().list_within({{family}}, all);
     for (const IpPrefix& prefix : all) changes.emplace_back().prefix = prefix;
   }
   bypass_->follow_main(changes);
+  if (hidden_) hidden_->follow(changes);
   return has_news || !changes.empty();
 }
 
 void HostTables::tend() {
   if (followed_) followed_->tend();
+  if (hidden_) hidden_->mend();
   if (bypass_ && (!followed_ || followed_->exits().is_whole())) bypass_->mend();
 }
 

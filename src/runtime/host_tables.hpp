@@ -3,6 +3,7 @@
 
 #include "runtime/discard_bypass.hpp"
 #include "runtime/followed_table.hpp"
+#include "runtime/hidden_main_routes.hpp"
 
 namespace plantain {
 
@@ -32,6 +33,7 @@ class HostTables {
   std::unique_ptr<FollowedTable> followed_;
   std::unique_ptr<TableExits> main_;  // Null if that is the followed one.
   std::unique_ptr<DiscardBypass> bypass_;
+  std::unique_ptr<HiddenMainRoutes> hidden_;
   const Instant began_ = Instant::clock::now();
   int device_ = 0;
 };

@@ -37,8 +37,8 @@ void InstalledTable::set_surroundings(const Surroundings& surroundings) {
 // BGP's too. FRR writes those again only if their next hop changes, so the metrics do for a moment.
 Instant InstalledTable::step() {
   const Instant now = Instant::clock::now();
-  const bool has_returned = has_device_returned();
-  if (installed_.take_loss() || has_returned) {
+  const bool was_flushed = may_have_lost_routes();
+  if (installed_.take_loss() || was_flushed) {
     installed_.check_now();
     if (!has_igp_) shift_metrics(1 + losses_++ % kShifts);
   } else if (now >= shifted_until_) {
@@ -101,14 +101,17 @@ void InstalledTable::look_at_links(Instant now) {
   look_at_links_at_ = links.empty() ? kNever : now + kLinkInterval + kLinkShare * std::ssize(links);
 }
 
-bool InstalledTable::has_device_returned() {
-  bool has_returned = false;
+bool InstalledTable::may_have_lost_routes() {
+  bool was_flushed = false;
   notices_.read([&](const KernelNotice& notice) {
+    if (const auto* address = std::get_if<AddressNotice>(&notice))
+      was_flushed |= address->is_removed && !address->is_secondary && address->interface == device_;
     const auto* change = std::get_if<InterfaceNotice>(&notice);
     if (change == nullptr || change->interface.index != device_) return;
-    has_returned |= std::exchange(was_device_down_, !change->interface.is_up) && change->interface.is_up;
+    was_flushed |= std::exchange(was_device_down_, !change->interface.is_up) && change->interface.is_up;
   });
-  return has_returned;
+  if (was_flushed) await_kernel_changes();
+  return was_flushed;
 }
 
 void InstalledTable::shift_metrics(std::uint32_t shift) {

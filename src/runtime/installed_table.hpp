@@ -44,7 +44,7 @@ class InstalledTable {
   void hold_everything(bool holds);
   void remove_leftovers();
   void look_at_links(Instant now);
-  bool has_device_returned();
+  bool may_have_lost_routes();
   void shift_metrics(std::uint32_t shift);
 
   const std::uint32_t table_;
@@ -57,7 +57,7 @@ class InstalledTable {
   std::set<IpPrefix> everything_;  // All that is captured, while that is held.
   LinkEnds link_ends_;
   Instant look_at_links_at_{};
-  KernelNotices notices_{KernelNotices::Topics::kInterfaces};
+  KernelNotices notices_{KernelNotices::Topics::kInterfacesAndIpv4Addresses};
   bool was_device_down_ = false;
   bool may_have_leftovers_ = true;
   bool is_behind_ = true;

@@ -400,10 +400,12 @@ KernelNotices::KernelNotices(Topics topics) : socket_(open_socket()) {
   require(nl_socket_set_nonblocking(socket_.get()));
   require(nl_socket_add_membership(socket_.get(), RTNLGRP_LINK));
   if (topics == Topics::kInterfaces) return;
+  require(nl_socket_add_membership(socket_.get(), RTNLGRP_IPV4_IFADDR));
+  if (topics == Topics::kInterfacesAndIpv4Addresses) return;
   require(nl_socket_set_buffer_size(socket_.get(), kNoticeBufferBytes, 0));
   require(nl_socket_add_memberships(socket_.get(), RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV6_ROUTE,
-                                    RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV6_IFADDR, RTNLGRP_NEXTHOP,
-                                    RTNLGRP_IPV4_NETCONF, RTNLGRP_IPV6_NETCONF, RTNLGRP_IPV6_IFINFO, 0));
+                                    RTNLGRP_IPV6_IFADDR, RTNLGRP_NEXTHOP, RTNLGRP_IPV4_NETCONF,
+                                    RTNLGRP_IPV6_NETCONF, RTNLGRP_IPV6_IFINFO, 0));
 }
 
 int KernelNotices::descriptor() const { return nl_socket_get_fd(socket_.get()); }

@@ -157,7 +157,7 @@ using KernelNotice = std::variant<RouteMessage, InterfaceNotice, AddressNotice, 
 
 class KernelNotices {
  public:
-  enum class Topics : std::uint8_t { kInterfaces, kInterfacesAndRoutes };
+  enum class Topics : std::uint8_t { kInterfaces, kInterfacesAndIpv4Addresses, kInterfacesAndRoutes };
 
   explicit KernelNotices(Topics topics);
 

@@ -468,6 +468,15 @@ bool TableCopy::has_users(Via via, std::size_t count) const {
   return true;
 }
 
+// Only the few that share an end with the prefix can lie among those inside it and be shorter.
+bool TableCopy::has_user_within(Via via, const IpPrefix& prefix) const {
+  for (auto user = users_.lower_bound({via, {prefix.address, INT16_MIN}});
+       user != users_.end() && user->first == via && prefix.contains(user->second.address); ++user) {
+    if (user->second.prefix().length >= prefix.length) return true;
+  }
+  return false;
+}
+
 bool TableCopy::is_working(Via via) const {
   if (via < 0) {
     const auto object = objects_.find(-via);

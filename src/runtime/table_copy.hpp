@@ -54,6 +54,7 @@ class TableCopy {
   // Its own, or its object's.
   KernelRoute::NextHops next_hops_of(const KernelRoute& route, IpFamily family) const;
   bool has_users(Via via, std::size_t count) const;
+  bool has_user_within(Via via, const IpPrefix& prefix) const;
   bool is_working(Via via) const;
 
  private:

@@ -137,7 +137,10 @@ def test_bird_notices_a_crash_without_bfd(borders):
 
 
 @pytest.mark.parametrize("sessions_may_expire", [False])
-def test_a_default_route_in_the_backbone_resolves_no_stopped_border(borders):
+def test_no_shorter_route_of_the_backbones_or_the_hosts_resolves_a_stopped_border(borders):
+    if isinstance(borders.speakers["south"], Frr):  # BIRD resolves nothing by the main table.
+        borders.hosts["south"].sh("ip route add 10.0.0.0/8 via 172.16.2.2;"
+                                  "ip route add fd00::/8 via fd00:16:2::2")
     borders.add_prefixes("north", "0.0.0.0/0", "::/0")
     wait_until_all_is_well(borders)
     wait_until_south_goes_by_edge(borders)
@@ -151,21 +154,24 @@ def wait_until_south_goes_by_edge(borders):
              "the customer's routes by edge")
 
 
-@pytest.mark.parametrize("borders, sessions_may_expire", [(FRR, False)], ids=["frr"], indirect=["borders"])
-def test_frrs_routes_return_after_the_device_bounces(borders):
+@pytest.mark.parametrize("sessions_may_expire", [False])
+def test_bgps_routes_return_after_linux_deletes_them_with_the_devices(borders):
     wait_until_south_goes_by_edge(borders)
-    for _ in range(8):
-        borders.hosts["south"].sh("ip link set pl0 down; ip link set pl0 up")
+    readdress = "ip address del 10.255.0.2/32 dev pl0; ip address add 10.255.0.2/32 dev pl0"
+    for change in [readdress, "ip link set pl0 down; ip link set pl0 up"] * 4:
+        borders.hosts["south"].sh(change)
         time.sleep(0.4)
         wait_until_south_goes_by_edge(borders)
     wait_until_all_is_well(borders)
 
 
-def test_bgp_resolves_a_next_hop_whose_route_shares_its_gateway(borders):
-    borders.add_prefixes("north", *(f"10.254.0.{number}/32" for number in range(100)))
-    wait_for(lambda: ("240.112.0.1", "up") in {(each["next_hop"], each["state"])
-                                               for each in borders.routers["edge"].json("show", "exits")},
-             "north's exit")
+def test_bgp_resolves_a_next_hop_that_lies_in_a_network(borders):
+    borders.edit("north", "10.255.0.1/32", "10.255.0.0/31")
+    borders.edit("north", "fd00:255::1/128", "fd00:255::/127")
+    borders.routers["north"].run("reload")
+    wait_for(lambda: {("240.112.0.1", "up"), ("fe80::112:1", "up")}
+             <= {(each["next_hop"], each["state"]) for each in borders.routers["edge"].ask("exits")},
+             "north's exits")
     wait_until_all_is_well(borders)
 
 

@@ -104,6 +104,17 @@ def test_an_exit_delivers_to_a_network_of_its_main_table_inside_another_routers_
     leaves_by(borders, "second")
 
 
+@pytest.mark.parametrize("hosts_own", [DEFAULT, ("198.0.0.0/8", "3f00::/8")], ids=["default", "network"])
+def test_a_route_that_is_installed_in_the_main_table_hides_none_from_delivered_packets(borders, hosts_own):
+    borders.edit("south", "= 101", "= 254")
+    borders.add_prefixes("north", *AGGREGATES)
+    borders.add_prefixes("south", *INTERNET)
+    route(borders, "south", DEFAULT, "second", verb="del")
+    for prefix, gateway in zip(hosts_own, GATEWAYS["second"]):
+        borders.hosts["south"].sh(f"ip route add {prefix} via {gateway}")
+    leaves_by(borders, "second")
+
+
 def test_no_route_that_is_installed_in_the_main_table_takes_a_links_datagrams(network):
     near, far = Host(network), Host(network)
     near.wire(far, "wire", "192.0.2.0/31", "192.0.2.1/31")

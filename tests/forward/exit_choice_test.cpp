@@ -71,7 +71,7 @@ TEST_F(FollowedRoutes, AnExitThatStallsYieldsOnlyToRoutesOfTheSamePrefix) {
 }
 
 TEST_F(FollowedRoutes, AGatewayMayNameItsRouter) {
-  route("203.0.113.0/24", {{kBackbone, 0, 1, gateway_naming(RouterId{5})}, via(4, 1)});
+  route("203.0.113.0/24", {{kBackbone, 0, 1, gateway_naming(RouterId{5}, IpFamily::kV4)}, via(4, 1)});
   EXPECT_EQ(egress(), 5);
   owners.set_standing(RouterId{5}, {.groups = {.last_resort = true}});
   EXPECT_EQ(egress(), 4);
@@ -118,6 +118,17 @@ TEST_F(FollowedRoutes, TheLongerPrefixWinsAndATieGoesToTheBackboneExceptBetweenD
   EXPECT_EQ(egress(), 0);
   route("203.0.113.0/24", {{kThrow}});
   EXPECT_EQ(egress(), 2);
+}
+
+TEST_F(FollowedRoutes, ANetworkOfTheMainTableIsThisRoutersButItsDefaultRouteIsNot) {
+  route("0.0.0.0/0", {via(5)});
+  ExitEditor main;
+  for (const auto& [prefix, router] : {std::pair("0.0.0.0/0", 5), {"203.0.113.0/24", 1}}) {
+    main.apply(std::array{ExitEditor::Change{net(prefix), {{kOwn}}}});
+    editor.table().set_main(std::make_shared<ExitTable>(main.table()));
+    EXPECT_EQ(egress(), router);
+    EXPECT_EQ(editor.table().has_own_exit(kDestination), router == 1);
+  }
 }
 
 TEST_F(FollowedRoutes, NoDefaultRouteIsUsedUntilTheTableHasBeenRead) {

@@ -61,17 +61,18 @@ TEST_F(HostRoutes, TheMetricIsTheCostToTheBestOwner) {
   EXPECT_EQ(route("10.0.0.9/32"), std::nullopt);
 }
 
-TEST_F(HostRoutes, AGatewayLiesInNoLongerPrefix) {
+TEST_F(HostRoutes, ANetworksGatewayStandsForItsOwnerWhateverComesToLieInside) {
   reach(2, 1);
-  add("10.0.0.0/30", 2);
+  reach(3, 1);
   add("0.0.0.0/0", 2);
   EXPECT_EQ(route("0.0.0.0/0"), Route{1});
-  EXPECT_EQ(route("10.0.0.0/30"), (Route{1, IpAddress::parse("10.0.0.0")}));
-  add("10.0.0.0/31", 3);
-  add("10.0.0.2/32", 1);
-  EXPECT_EQ(route("10.0.0.0/30"), (Route{1, IpAddress::parse("10.0.0.3")}));
-  add("10.0.0.3/32", 3);
-  EXPECT_EQ(route("10.0.0.0/30"), Route{1});
+  for (const auto& [outer, inner] : {std::pair("10.0.0.0/30", "10.0.0.0/31"), {"fd00::/16", "fd00::/17"}}) {
+    add(outer, 2);
+    const IpAddress gateway = route(outer).value().gateway.value();
+    add(inner, 3);
+    EXPECT_EQ(route(outer), (Route{1, gateway}));
+    EXPECT_EQ(prefixes.way_to_next_hop(gateway, routes).owner, RouterId{2});
+  }
 }
 
 TEST_F(HostRoutes, ALoopbackDoesNotWaitBehindLearntRoutes) {
@@ -89,6 +90,7 @@ TEST_F(HostRoutes, ManyPrefixesOfOneOwnerShareAGatewayAndItsLoopbackKeepsItsOwn)
   add("10.9.9.9/32", 2);
   for (int i = 0; i < 200; ++i) {
     add("10.0." + std::to_string(i) + ".0/24", 2);
+    add("10.1.0." + std::to_string(i) + "/32", 2, PrefixGroup::kLearnt);
     ASSERT_EQ(route("10.9.9.9/32"), (Route{1, IpAddress::parse("10.9.9.9")}));
   }
   std::set<std::optional<IpAddress>> gateways;
@@ -105,7 +107,7 @@ TEST_F(HostRoutes, AnExpectedOwnersPrefixIsAwaitedUnlessAnotherHasIt) {
   EXPECT_EQ(route("10.0.0.0/8"), Route{.is_awaited = true});
   add("10.0.0.0/8", 3);
   reach(3, 7);
-  EXPECT_EQ(route("10.0.0.0/8"), (Route{7, IpAddress::parse("10.0.0.0")}));
+  EXPECT_EQ(route("10.0.0.0/8"), (Route{7, IpAddress::parse("240.112.0.3")}));
 }
 
 TEST_F(HostRoutes, TheHostMayLackRoutesOnlyWhileNewOnesWait) {

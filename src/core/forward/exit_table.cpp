@@ -29,7 +29,7 @@ bool ExitTable::has_own_exit(const IpAddress& address) const {
   for (Match match = find(address); match.exits != nullptr; match = find(address, match.length)) {
     if (has_kind(*match.exits, Exit::Kind::kOwn)) return true;
   }
-  return false;
+  return find_in_main(address).is(Exit::Kind::kOwn);
 }
 
 bool ExitTable::leads_into_backbone(const IpPrefix& prefix) const {
@@ -46,16 +46,9 @@ void ExitTable::list_within(const IpPrefix& prefix, std::vector<IpPrefix>& prefi
   });
 }
 
-void ExitTable::set_main(std::shared_ptr<const ExitTable> main) {
-  main_ = std::move(main);
-  does_main_discard_ = std::ranges::any_of(
-      main_->groups_, [](const Group& group) { return has_kind(group.exits, Exit::Kind::kDiscard); });
-}
-
-bool ExitTable::is_discarded_by_main(const IpAddress& address, unsigned length) const {
-  if (!does_main_discard_) return false;
-  const Match match = main_->find(address);
-  return match.discards() && match.length >= std::max(length, 1U);
+ExitTable::Match ExitTable::find_in_main(const IpAddress& address) const {
+  const Match match = main_ ? main_->find(address) : Match{};
+  return match.length > 0 ? match : Match{};
 }
 
 std::size_t ExitTable::size() const {

@@ -43,7 +43,7 @@ class ExitTable {
     const Exits* exits = nullptr;
     std::uint8_t length = 0;
 
-    bool discards() const { return exits != nullptr && exits->front().kind == Exit::Kind::kDiscard; }
+    bool is(Exit::Kind kind) const { return exits != nullptr && exits->front().kind == kind; }
   };
   // A million prefixes share a few of these.
   struct Group {
@@ -62,7 +62,7 @@ class ExitTable {
     std::get<PrefixTrie<Key>>(tries_).find_all(keys, claims.data());
     for (std::size_t i = 0; i < keys.size(); ++i) found[i] = match_of(claims[i]);
   }
-  // Under a prefix of any length.
+  // Under a prefix of any length, or by the main table.
   bool has_own_exit(const IpAddress& address) const;
   // Whether the prefix, or any inside it, has an exit in the backbone.
   bool leads_into_backbone(const IpPrefix& prefix) const;
@@ -70,10 +70,9 @@ class ExitTable {
   void list_within(const IpPrefix& prefix, std::vector<IpPrefix>& prefixes) const;
 
   // The host's main table, which it tries first.
-  void set_main(std::shared_ptr<const ExitTable> main);
-  Match find_in_main(const IpAddress& address) const { return main_ ? main_->find(address) : Match{}; }
-  // By a prefix at least that long, other than a default route.
-  bool is_discarded_by_main(const IpAddress& address, unsigned length) const;
+  void set_main(std::shared_ptr<const ExitTable> main) { main_ = std::move(main); }
+  // Its default route does not count.
+  Match find_in_main(const IpAddress& address) const;
 
   // Whether the first reading may yet find a prefix that holds the address and is at least that long.
   bool may_lack(const IpAddress& address, unsigned length, Lack lack = Lack::kAnyRoute) const {
@@ -97,7 +96,6 @@ class ExitTable {
   std::tuple<PrefixTrie<std::uint32_t>, PrefixTrie<Ipv6Key>> tries_;
   std::vector<Group> groups_;
   std::shared_ptr<const ExitTable> main_;
-  bool does_main_discard_ = false;
   MayLack may_lack_ = [](const IpAddress& /*address*/, unsigned /*length*/, Lack /*lack*/) { return true; };
 };
 

@@ -10,8 +10,7 @@ namespace plantain {
 namespace {
 
 // Linux finds an IPv4 route's next hop in a list of all those with its device and metric, so adding routes
-// with a gateway each takes quadratic time. Networks and single addresses count apart, so that a loopback
-// keeps its own.
+// with a gateway each takes quadratic time.
 constexpr std::size_t kMostOwnGateways = 32;
 
 bool is_single_address(const IpPrefix& prefix) { return prefix.length == prefix.address.bits(); }
@@ -65,10 +64,9 @@ void PrefixRoutes::avoid(std::shared_ptr<const DetourTest> is_detour) {
 void PrefixRoutes::note(const OwnedPrefix& claim, bool is_added) {
   Rank& rank = ranks_[claim.group != PrefixGroup::kConfigured];
   Holding& holding = rank.holdings[claim.owner];
-  if (claim.prefix.address.family == IpFamily::kV4) {
-    std::size_t& count = holding.ipv4_counts[is_single_address(claim.prefix)];
-    if ((is_added ? count++ : --count) == kMostOwnGateways) holding.left = holding.prefixes.size();
-  }
+  if (claim.prefix.address.family == IpFamily::kV4 && is_single_address(claim.prefix) &&
+      (is_added ? holding.ipv4_addresses++ : --holding.ipv4_addresses) == kMostOwnGateways)
+    holding.left = holding.prefixes.size();
   if (is_added) {
     holding.prefixes.insert(claim.prefix);
     if (holding.left != 0) ++holding.left;
@@ -79,8 +77,6 @@ void PrefixRoutes::note(const OwnedPrefix& claim, bool is_added) {
   }
   has_additions_ |= is_added && claim.owner != table_.self;
   rank.changed.insert(claim.prefix);
-  if (const auto parent = table_.prefixes->parent_of(claim.prefix))
-    rank.changed.insert(*parent);  // Its gateway.
 }
 
 std::vector<IpPrefix> PrefixRoutes::take_changed(std::size_t most) {
@@ -118,13 +114,14 @@ std::optional<PrefixRoutes::Route> PrefixRoutes::route_for(const IpPrefix& prefi
   return Route{metric_for(way.cost), gateway_for(prefix, way)};
 }
 
+// No address in a network can stand for it: that may be the host's own, or become another router's.
 std::optional<IpAddress> PrefixRoutes::gateway_for(const IpPrefix& prefix,
                                                    const PrefixTable::Way& way) const {
-  const Holding& holding = ranks_[way.is_learnt].holdings.at(way.owner);
-  if (prefix.address.family == IpFamily::kV4 && prefix.length > 0 &&
-      holding.ipv4_counts[is_single_address(prefix)] > kMostOwnGateways)
-    return gateway_naming(way.owner);
-  return table_.prefixes->address_standing_for(prefix);
+  if (prefix.length == 0) return std::nullopt;
+  const bool is_crowded = prefix.address.family == IpFamily::kV4 &&
+                          ranks_[way.is_learnt].holdings.at(way.owner).ipv4_addresses > kMostOwnGateways;
+  return is_single_address(prefix) && !is_crowded ? prefix.address
+                                                  : gateway_naming(way.owner, prefix.address.family);
 }
 
 }  // namespace plantain

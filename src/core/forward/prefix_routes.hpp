@@ -54,7 +54,7 @@ class PrefixRoutes {
     absl::btree_multiset<IpPrefix> prefixes;
     IpPrefix last_taken;
     std::size_t left = 0;
-    std::array<std::size_t, 2> ipv4_counts{};  // Of networks, and of single addresses.
+    std::size_t ipv4_addresses = 0;  // Prefixes of length 32.
   };
   struct Rank {
     std::map<RouterId, Holding> holdings;

@@ -188,7 +188,9 @@ RouterId PrefixTable::egress_with_exits(const PrefixTrie<Key>& trie, Key key,
     if (!is_claimed || exit->length > choice.length || (choice.length == 0 && is_sound))
       choice = {exit->way.owner, exit->length};
   }
-  if (exits_->is_discarded_by_main(address, choice.length)) return RouterId::kNone;
+  const ExitTable::Match in_main = exits_->find_in_main(address);
+  if (in_main.is(Exit::Kind::kDiscard) && in_main.length >= choice.length) return RouterId::kNone;
+  if (in_main.is(Exit::Kind::kOwn) && in_main.length > choice.length) choice = {self_, in_main.length};
   return owners_->is_settled() ? choice.owner : allow_for_newcomers(choice, address, routes);
 }
 
@@ -281,8 +283,9 @@ PrefixTable::Way PrefixTable::way_to(const IpPrefix& prefix, const RouteTable& r
 }
 
 PrefixTable::Way PrefixTable::way_to_next_hop(const IpAddress& address, const RouteTable& routes) const {
-  if (const auto named = RouterId(address.bytes[2] << 8 | address.bytes[3]);
-      address == gateway_naming(named)) {
+  const std::size_t end = address.bits() / 8;
+  if (const auto named = RouterId(address.bytes[end - 2] << 8 | address.bytes[end - 1]);
+      address == gateway_naming(named, address.family)) {
     const GroupStates& groups = owners_->standing_of(named).groups;
     if (!reaches(routes, named) || groups.withholding) return {};
     const bool is_last_resort = groups.last_resort || groups.starting;
@@ -293,25 +296,6 @@ PrefixTable::Way PrefixTable::way_to_next_hop(const IpAddress& address, const Ro
     return key != 0 && claim != nullptr && claim->length > 0 ? way_by(claim, routes) : Way{};
   });
   return way.owner != self_ ? way : Way{};
-}
-
-std::optional<IpPrefix> PrefixTable::parent_of(const IpPrefix& prefix) const {
-  return in_family_of(prefix.address, [&](const auto& family, auto key) {
-    const auto* claim = family.all.find(key, prefix.length);
-    return claim != nullptr ? std::optional(prefix_of(*claim)) : std::nullopt;
-  });
-}
-
-std::optional<IpAddress> PrefixTable::address_standing_for(const IpPrefix& prefix) const {
-  if (!is_routable(prefix.address)) return std::nullopt;
-  return in_family_of(prefix.address, [&](const auto& family, auto key) -> std::optional<IpAddress> {
-    while (prefix.contains(address_of(key))) {
-      const auto* claim = family.all.find(key);
-      if (claim == nullptr || claim->length <= prefix.length) return address_of(key);
-      key = claim->key + (decltype(key){1} << (prefix.address.bits() - claim->length));
-    }
-    return std::nullopt;
-  });
 }
 
 RouterId PrefixTable::owner_of(const IpAddress& address) const {

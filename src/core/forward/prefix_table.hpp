@@ -24,9 +24,12 @@ struct OwnedPrefix {
   auto operator<=>(const OwnedPrefix&) const = default;
 };
 
-// An IPv4 gateway that names a router, whatever it owns. It lies in the reserved 240.0.0.0/4.
-constexpr IpAddress gateway_naming(RouterId router) {
-  return {IpFamily::kV4, {240, 112, std::uint8_t(raw(router) >> 8), std::uint8_t(raw(router))}};
+// A gateway that stands for a router, whatever it owns. It is reserved in IPv4, and link-local in IPv6.
+constexpr IpAddress gateway_naming(RouterId router, IpFamily family) {
+  const std::uint8_t high = raw(router) >> 8;
+  const std::uint8_t low = raw(router) & 0xff;
+  if (family == IpFamily::kV4) return {family, {240, 112, high, low}};
+  return {family, {0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0x01, 0x12, high, low}};
 }
 
 class PrefixTable {
@@ -73,10 +76,6 @@ class PrefixTable {
   // By its longest prefix alone, unless that is a default route: an aggregate's owner is not the router
   // meant.
   Way way_to_next_hop(const IpAddress& address, const RouteTable& routes) const;
-  // The longest that is shorter and holds it.
-  std::optional<IpPrefix> parent_of(const IpPrefix& prefix) const;
-  // Its first that no longer prefix holds. A default route has none.
-  std::optional<IpAddress> address_standing_for(const IpPrefix& prefix) const;
 
   struct Admission {
     bool owns_source = false;

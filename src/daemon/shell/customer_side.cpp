@@ -88,12 +88,12 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
       exits_changed();
     });
   };
-  if (kernel_.follow_table || captured_alone_) brief_follower(false);
+  if (kernel_.follow_table || captured_alone_) follower().follow({kernel_.follow_table, captured_alone_});
 }
 
-void CustomerSide::brief_follower(bool is_reload) {
+TableFollower& CustomerSide::follower() {
   if (!follower_) follower_ = std::make_unique<TableFollower>(id_, device_, post_exits_);
-  follower_->follow({kernel_.follow_table, captured_alone_, is_reload});
+  return *follower_;
 }
 
 void CustomerSide::brief_installer() {
@@ -120,15 +120,18 @@ void CustomerSide::watch_links(const std::vector<PortSettings>& ports) {
   brief_installer();
 }
 
+// Threads are started before anything changes, since the host may refuse them.
 void CustomerSide::reconfigure(const RouterConfig& config) {
   const KernelSettings tables = tables_of(config);
   if (tables.install_table && device_ && !installer_)
     installer_ = std::make_unique<TableInstaller>(device_, config.igp.has_value());
-  const auto followed =
-      std::pair(std::exchange(kernel_, tables).follow_table, std::exchange(captured_alone_, {}));
+  std::optional<std::vector<IpPrefix>> captured_alone;
   if (device_ && config.capture.is_on() && !config.igp && !tables.follow_table)
-    captured_alone_ = config.capture.destinations;
-  if (post_exits_ && followed != std::pair(tables.follow_table, captured_alone_)) brief_follower(true);
+    captured_alone = config.capture.destinations;
+  if (post_exits_ && (tables.follow_table != kernel_.follow_table || captured_alone != captured_alone_))
+    follower().follow({.table = tables.follow_table, .captured = captured_alone, .is_reload = true});
+  kernel_ = tables;
+  captured_alone_ = std::move(captured_alone);
   if (device_ && !device_->set_mtu(config.router.largest_packet)) {
     spdlog::warn("cannot set the MTU of {0}; run `ip link set {0} mtu {1}`", device_->name(),
                  config.router.largest_packet);

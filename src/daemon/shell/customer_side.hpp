@@ -45,7 +45,7 @@ class CustomerSide {
  private:
   void brief_watch();
   void brief_installer();
-  void brief_follower(bool is_reload);
+  TableFollower& follower();
 
   const RouterId id_;
   const std::shared_ptr<TunDevice> device_;
