@@ -140,6 +140,7 @@ def test_the_page_takes_a_network_from_two_boxes_to_more(protocol, map_file, tmp
 
 
 @pytest.mark.root
+@pytest.mark.big
 @both_protocols
 def test_a_silent_cut_loses_plain_traffic_and_none_that_is_carried(protocol, bin_dir, calm_host):
     options = "--quick --routers=12 --upgraded=0.34 --cuts=1 --hold=0.5 --pps=300 --pairs=3 --idle=0.1"
