@@ -26,6 +26,8 @@ class Capture {
   void keep(int device);
   // Those that an earlier life put in tables that are no longer in the settings.
   void remove_stray_routes(int device) const;
+  // The router may choose this host's own exit for what the host sends, so the host must take that back.
+  bool takes_back_hosts_packets() const { return tables_.follow_table.has_value(); }
 
  private:
   RouterId router_{};

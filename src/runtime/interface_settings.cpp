@@ -7,8 +7,21 @@
 #include "runtime/netlink_request.hpp"
 
 namespace plantain {
+namespace {
 
 using namespace netlink;
+
+void set_ipv4_option(int interface, int option, bool is_on) {
+  Request request(RTM_SETLINK, NLM_F_ACK, ifinfomsg{.ifi_index = interface});
+  nl_msg* const message = request.message();
+  const std::array nests{nla_nest_start(message, IFLA_AF_SPEC), nla_nest_start(message, AF_INET),
+                         nla_nest_start(message, IFLA_INET_CONF)};
+  require(nla_put_u32(message, option, is_on ? 1 : 0));
+  std::for_each(nests.rbegin(), nests.rend(), [&](nlattr* nest) { nla_nest_end(message, nest); });
+  request.run([](const nlmsghdr& /*message*/) {});
+}
+
+}  // namespace
 
 std::map<std::string, std::string> names_by_altname() {
   std::map<std::string, std::string> names;
@@ -28,14 +41,21 @@ std::map<std::string, std::string> names_by_altname() {
   return names;
 }
 
+std::vector<IpPrefix> hosts_ipv4_addresses() {
+  std::vector<IpPrefix> addresses;
+  Request(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{.ifa_family = AF_INET}).run([&](const nlmsghdr& message) {
+    const IpAddress address = Attributes(message, sizeof(ifaddrmsg)).address(IFA_LOCAL, IpFamily::kV4);
+    addresses.push_back({address, static_cast<std::uint8_t>(address.bits())});
+  });
+  return addresses;
+}
+
+void set_accepts_own_sources(int interface, bool accepts) {
+  set_ipv4_option(interface, IPV4_DEVCONF_ACCEPT_LOCAL, accepts);
+}
+
 void pass_over_without_carrier(const KernelInterface& interface) {
-  Request request(RTM_SETLINK, NLM_F_ACK, ifinfomsg{.ifi_index = interface.index});
-  nl_msg* const message = request.message();
-  const std::array nests{nla_nest_start(message, IFLA_AF_SPEC), nla_nest_start(message, AF_INET),
-                         nla_nest_start(message, IFLA_INET_CONF)};
-  require(nla_put_u32(message, IPV4_DEVCONF_IGNORE_ROUTES_WITH_LINKDOWN, 1));
-  std::for_each(nests.rbegin(), nests.rend(), [&](nlattr* nest) { nla_nest_end(message, nest); });
-  request.run([](const nlmsghdr& /*message*/) {});
+  set_ipv4_option(interface.index, IPV4_DEVCONF_IGNORE_ROUTES_WITH_LINKDOWN, true);
   std::ofstream("/proc/sys/net/ipv6/conf/" + interface.name + "/ignore_routes_with_linkdown") << 1;
 }
 

@@ -5,7 +5,8 @@ import time
 import pytest
 
 from routers import wait_for
-from test_capture import Site
+from test_capture import Site, wait_for_ping
+from wired_hosts import Host
 
 pytestmark = pytest.mark.root
 
@@ -81,3 +82,20 @@ def test_old_rules_go_last_first_so_that_none_is_left_to_decide_out_of_turn(netw
                 if line.startswith("Deleted") and "cust1" in line]
     wait_for(lambda: len(removed()) >= len(before), "the old rules to go")
     assert removed() == [line.split() for line in reversed(before)]
+
+
+def test_the_hosts_own_packets_reach_its_own_exit_and_no_others_pass_for_them(network):
+    site = Site(network)
+    host, upstream = site.hosts[0], Host(network)
+    host.sh("sysctl -qw net.ipv4.conf.all.rp_filter=2")
+    host.wire(upstream, "up1", "198.51.100.0/31", "198.51.100.1/31")
+    upstream.sh("ip address add 203.0.113.1/32 dev lo; ip route add default via 198.51.100.0")
+    host.sh("ip route add 203.0.113.0/24 via 198.51.100.1 table 102")
+    follow_an_upstream(site)
+    assert "pl0" in host.sh("ip route get 203.0.113.1 from 10.1.0.1")
+    wait_for_ping(host, "10.1.0.1", "203.0.113.1")
+
+    host.sh("ip address add 10.2.7.2/32 dev lo")
+    before = site.a.counter("drops", "foreign_source")
+    wait_for(lambda: site.customers[1].sh("ping -c1 -W0.1 10.1.0.1 || true")
+             and site.a.counter("drops", "foreign_source") > before, "a packet from the host's address")

@@ -7,9 +7,11 @@
 
 namespace plantain {
 
-EdgePolicy::EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries)
+EdgePolicy::EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries,
+                       PrefixCover own_sources)
     : source_check_(settings.source_check),
       extra_sources_(std::move(settings.extra_sources)),
+      own_sources_(std::move(own_sources)),
       icmp_sources_(std::move(settings.icmp_sources)),
       deliveries_(std::move(deliveries)) {}
 

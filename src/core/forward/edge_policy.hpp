@@ -25,8 +25,12 @@ class EdgePolicy {
     bool operator==(const Settings&) const = default;
   };
 
-  EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries);
+  // No packet from another router may have one of `own_sources`, which are the host's.
+  EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries, PrefixCover own_sources = {});
 
+  bool poses_as_host(ByteView packet) const {
+    return !own_sources_.empty() && own_sources_.contains(source_of(packet));
+  }
   bool has_extra_sources() const { return source_check_ == SourceCheck::kOff || !extra_sources_.empty(); }
   bool is_extra_source(const IpAddress& source) const {
     return source_check_ == SourceCheck::kOff || extra_sources_.contains(source);
@@ -43,6 +47,7 @@ class EdgePolicy {
  private:
   SourceCheck source_check_;
   PrefixCover extra_sources_;
+  PrefixCover own_sources_;
   std::vector<IpAddress> icmp_sources_;
   mutable std::array<std::atomic<bool>, 2> is_icmp_source_refused_{};
   std::shared_ptr<RecentDeliveries> deliveries_;

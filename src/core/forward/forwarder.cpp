@@ -484,10 +484,16 @@ class Forwarder::Engine {
     departures_.clear();
   }
 
+  PacketDrop register_delivery(const Record& record, const CustomerEdge::Leaving& leaving) {
+    if (table_.edge && record.header.hops != 0 && table_.edge->poses_as_host(record.payload))
+      return PacketDrop::kForeignSource;
+    return edge_.register_delivery(leaving);
+  }
+
   void deliver(const Record& record, Arrival arrival, const CustomerEdge::Leaving& leaving) {
     // A mark that the packet cannot carry stands for a drop (RFC 6040).
     const bool is_dropped = is_congested(record) && (tos_of(record.payload) & kEcnBits) == 0;
-    const PacketDrop drop = is_dropped ? PacketDrop::kQueueFull : edge_.register_delivery(leaving);
+    const PacketDrop drop = is_dropped ? PacketDrop::kQueueFull : register_delivery(record, leaving);
     if (!account_for(record, arrival, {.drop = drop})) return;
     counters_.packets[PacketTotal::kDelivered].add();
     counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0);

@@ -77,10 +77,18 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
       tunnels_changed();
     });
   };
+  const auto take_own_sources = [=, this](const std::vector<IpPrefix>& addresses) {
+    inbox->post([=, this] {
+      own_sources_ = PrefixCover(addresses);
+      make_policy();
+      brief_watch();
+      exits_changed();
+    });
+  };
   if (table_) plane.begin_first_reading();
   watch_.emplace(device_, table_,
                  HostWatch::Listener{device_changed, routes_changed, circuits_failed, table_read,
-                                     limit_crossed, take_tunnels});
+                                     limit_crossed, take_tunnels, take_own_sources});
   brief_watch();
   post_exits_ = [=, this](const std::shared_ptr<const ExitTable>& exits) {
     inbox->post([=, this] {
@@ -100,6 +108,8 @@ void CustomerSide::brief_installer() {
   if (installer_)
     installer_->set_surroundings({kernel_.follow_table.has_value(), captured_, links_, is_detour_});
 }
+
+void CustomerSide::make_policy() { policy_ = std::make_shared<EdgePolicy>(edge_, deliveries_, own_sources_); }
 
 void CustomerSide::brief_watch() {
   if (!watch_) return;
@@ -139,10 +149,10 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   configured_ = config.router.prefixes;
   if (!device_prefixes_.empty())
     without_device_ = PrefixSet(device_prefixes_.not_covered(configured_.sorted()));
-  EdgePolicy::Settings settings = config.edge;
-  configured_icmp_sources_ = settings.icmp_sources;
-  add_icmp_sources(configured_, settings.icmp_sources);
-  policy_ = std::make_shared<EdgePolicy>(std::move(settings), deliveries_);
+  edge_ = config.edge;
+  configured_icmp_sources_ = edge_.icmp_sources;
+  add_icmp_sources(configured_, edge_.icmp_sources);
+  make_policy();
   capture_ = {config.router.id, config.capture, kernel_};
   captured_ = config.capture;
   brief_watch();

@@ -43,6 +43,7 @@ class CustomerSide {
   KernelStatus kernel_status() const;
 
  private:
+  void make_policy();
   void brief_watch();
   void brief_installer();
   TableFollower& follower();
@@ -54,6 +55,8 @@ class CustomerSide {
   const std::shared_ptr<RecentDeliveries> deliveries_;
   PrefixSet configured_;
   PrefixSet without_device_;
+  EdgePolicy::Settings edge_;
+  PrefixCover own_sources_;
   std::shared_ptr<const EdgePolicy> policy_;
   std::vector<IpAddress> configured_icmp_sources_;
   Capture capture_;

@@ -5,6 +5,7 @@
 
 #include "common/base/thread_priority.hpp"
 #include "core/linkstate/settings.hpp"
+#include "runtime/interface_settings.hpp"
 
 namespace plantain {
 namespace {
@@ -151,6 +152,8 @@ void HostWatch::keep_capture() {
   if (may_have_stray_routes_) capture_->remove_stray_routes(device_->index());
   may_have_stray_routes_ = false;
   const Duration spent = cpu_spent();
+  const auto own = capture_->takes_back_hosts_packets() ? hosts_ipv4_addresses() : std::vector<IpPrefix>{};
+  if (std::exchange(own_sources_, own) != own) listener_.own_sources_changed(own);
   capture_->keep(device_->index());
   keep_capture_at_ =
       now + std::clamp(kCheckRestFactor * (cpu_spent() - spent), kCheckInterval, kLongestCaptureInterval);

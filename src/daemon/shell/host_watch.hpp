@@ -25,6 +25,8 @@ class HostWatch {
     std::function<void(IpFamily)> table_read;  // Once for each.
     std::function<void(bool is_over)> limit_crossed;
     std::function<void(std::set<PortNumber>)> tunnels_changed;  // See tunnelled_through().
+    // The host's addresses, while the host itself no longer refuses them as sources at the device.
+    std::function<void(std::vector<IpPrefix>)> own_sources_changed;
   };
 
   // Either may be missing.
@@ -59,6 +61,7 @@ class HostWatch {
   LatestBox<Capture> new_capture_;
   std::optional<Capture> capture_;
   bool may_have_stray_routes_ = true;
+  std::vector<IpPrefix> own_sources_;
   Instant keep_capture_at_{};
   LatestBox<std::map<PortNumber, Destination>> new_links_;
   std::map<PortNumber, Destination> links_;
