@@ -4,8 +4,9 @@
 
 namespace plantain::sim {
 
-Customers::Customers(const Scenario& scenario, Fabric& fabric)
+Customers::Customers(const Scenario& scenario, Fabric& fabric, Receiver others)
     : fabric_(fabric),
+      others_(std::move(others)),
       model_(scenario),
       duration_(scenario.duration),
       streams_(model_.streams().size()),
@@ -36,7 +37,7 @@ void Customers::send_next() {
 }
 
 void Customers::receive(RouterIndex router, ByteView packet) {
-  if (transfers_.receive(router, packet)) return;
+  if (transfers_.receive(router, packet) || (others_ && others_(router, packet))) return;
   const Duration now = fabric_.now() - zero_;
   if (const auto received = read_test_packet(model_, packet, now)) {
     arrivals_.arrived(received->plan.id, router_id(router), now - received->sent);

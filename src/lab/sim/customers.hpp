@@ -1,6 +1,8 @@
 // The hosts behind every router: they send a scenario's traffic and note what arrives.
 #pragma once
 
+#include <functional>
+
 #include "lab/sim/fabric.hpp"
 #include "lab/sim/transfers.hpp"
 #include "lab/trace/traffic_trace.hpp"
@@ -8,9 +10,12 @@
 
 namespace plantain::sim {
 
+// Is shown each packet that a router delivers, and returns whether it is its own.
+using Receiver = std::function<bool(RouterIndex, ByteView)>;
+
 class Customers {
  public:
-  Customers(const Scenario& scenario, Fabric& fabric);
+  Customers(const Scenario& scenario, Fabric& fabric, Receiver others);
 
   void start(Instant zero);
   Instant next_send() const { return std::min(streams_.first().at, transfers_.next_send()); }
@@ -26,6 +31,7 @@ class Customers {
   void schedule(std::size_t stream);
 
   Fabric& fabric_;
+  Receiver others_;
   TrafficModel model_;
   Duration duration_;
   Instant zero_{};

@@ -42,12 +42,13 @@ void encrypt_some_ports(RouterSettings& settings, unsigned steps) {
 
 }  // namespace
 
-Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log)
+Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log, Additions additions)
     : scenario_(scenario),
+      configure_(std::move(additions.configure)),
       random_(random_for(scenario.seed, Stage::kRun)),
       state_(scenario, full_load_scale(scenario)),
       fabric_(scenario.topology, state_, hosts, random_),
-      customers_(scenario, fabric_),
+      customers_(scenario, fabric_, std::move(additions.receive)),
       diary_(scenario.topology, log),
       surroundings_{fabric_,
                     customers_,
@@ -85,6 +86,7 @@ RouterSettings Network::settings_of(RouterIndex router) const {
   RouterSettings settings = state_.settings(router, address_of);
   settings.keys = keys_after(fabric_.hosts().roll_keys ? key_steps_ : 0);
   if (fabric_.hosts().encrypt) encrypt_some_ports(settings, key_steps_);
+  if (configure_) configure_(settings);
   return settings;
 }
 

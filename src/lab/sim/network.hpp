@@ -10,10 +10,16 @@
 
 namespace plantain::sim {
 
+// For a driver that needs settings or traffic which no scenario can describe. Either may be empty.
+struct Additions {
+  std::function<void(RouterSettings&)> configure;
+  Receiver receive;
+};
+
 class Network {
  public:
   // Boots every router. `scenario` must outlive this.
-  Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log);
+  Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log, Additions additions = {});
   Network(const Network&) = delete;
   Network& operator=(const Network&) = delete;
 
@@ -26,6 +32,7 @@ class Network {
   const Scenario& scenario() const { return scenario_; }
   const NetworkState& state() const { return state_; }
   const Fabric& fabric() const { return fabric_; }
+  Fabric& fabric() { return fabric_; }
   const Transfers& transfers() const { return customers_.transfers(); }
   const NonceWatch& nonces() const { return nonces_; }
   std::uint64_t hops_off_default_routes() const { return hops_off_default_routes_; }
@@ -55,6 +62,7 @@ class Network {
   void read_links();
 
   const Scenario& scenario_;
+  std::function<void(RouterSettings&)> configure_;
   Random random_;
   NetworkState state_;
   Fabric fabric_;
