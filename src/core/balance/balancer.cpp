@@ -97,6 +97,13 @@ void Balancer::advance(const Views& given, std::shared_ptr<const PathTable> plan
   if (has_new_prices_ && now >= next_repricing_) reprice(now);
   if (views != context_.views) follow_views(views, now);
   if (planned_ != before) follow_plan(*before);
+  // A search that is under way knows nothing of it, and must not pass for its answer.
+  if (!job_is_out_ && std::exchange(has_good_news_, false)) {
+    for (auto& [egress, paths] : steered_) {
+      paths.note_good_news();
+      some_want_search_ |= paths.wants_search();
+    }
+  }
   if (has_new_sizes || needs_sharing_) needs_sharing_ |= placer_.place(steered_, *table_, context_, now);
   if (std::exchange(needs_sharing_, false) || planned_ != before) publish(planned_ != before);
 }
@@ -149,6 +156,7 @@ void Balancer::reprice(Instant now) {
     }
   }
   if (!context_.prices || prices_more_links(*context_.prices, *prices)) search_all_at_ = now;
+  has_good_news_ |= context_.prices && !std::ranges::equal(*context_.prices, *prices, std::less_equal{});
   context_.prices = std::move(prices);
   has_new_prices_ = false;
   needs_sharing_ = true;
@@ -161,13 +169,10 @@ void Balancer::follow_views(const Views& views, Instant now) {
   for (const View view : kViews) changed[view] = changes_that_matter(*before[view], *views[view]);
   context_.modes_differ = views[kLatest]->modes != views[kSettled]->modes;
   context_.stretches.follow(before, views, changed);
-  const bool has_good_news = std::ranges::any_of(changed[kLatest], [&](EdgeIndex edge) {
+  has_good_news_ |= std::ranges::any_of(changed[kLatest], [&](EdgeIndex edge) {
     return views[kLatest]->costs[edge] < before[kLatest]->costs[edge];
   });
-  for (auto& [egress, paths] : steered_) {
-    needs_sharing_ |= paths.recheck(context_);
-    if (has_good_news) paths.note_good_news();
-  }
+  for (auto& [egress, paths] : steered_) needs_sharing_ |= paths.recheck(context_);
   // Any default route may now cross a priced link.
   if (!changed[kLatest].empty()) search_all_at_ = now;
 }

@@ -65,6 +65,7 @@ class Balancer {
 
   Instant search_all_at_ = kNever;  // For egresses that have come to meet a price, and new default routes.
   bool some_want_search_ = false;
+  bool has_good_news_ = false;  // A cost or a price has fallen.
   Instant next_search_{};
   bool job_is_out_ = false;
 };

@@ -37,7 +37,7 @@ class SteeredSet {
   void inherit(const SteeredSet& old, const Renumbering& renumber, SteeringContext& context);
   // Call it after consider(), whether or not the search found anything.
   void note_search() { wants_search_ = false; }
-  // A link has come back or got cheaper.
+  // A link has come back, or its cost or price has fallen.
   void note_good_news();
   // Strikes out what is not carriable. Returns whether any path has come, gone or changed its cost.
   bool recheck(const SteeringContext& context);
@@ -50,8 +50,9 @@ class SteeredSet {
   // If neither, there is nothing worth keeping.
   bool has_priced_path() const;
   bool keeps_flow_off_plan() const;
-  // Whether its flows have come to meet a price since the last search, its best paths have become dearer, or
-  // the default route has changed. Any other search would move flows that are well where they are.
+  // Whether its flows have come to meet a price since the last search, its best paths have become dearer, the
+  // default route has changed, or a path is full and there is good news. Any other search would move flows
+  // that are well where they are.
   bool wants_search() const { return wants_search_ && meets_price_; }
 
   // The paths that a large flow may be pinned to, the default route first. They last until the set is edited.
