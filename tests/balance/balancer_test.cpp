@@ -101,8 +101,8 @@ double least_share_that_spreads(const std::vector<PathInfo>& paths, const Graph&
 // Returns how many egresses are steered.
 int check(const Source& source, const Graph& latest, const Graph& settled, const PathSettings& settings) {
   const NodeIndex from = *latest.shape->node_of(source.id());
-  const bool has_full_link = std::ranges::any_of(
-      source.prices, [](const auto& link) { return link.second.second > kPriceWhenFull; });
+  double dearest = 0;
+  for (const auto& [router, link] : source.prices) dearest = std::max(dearest, link.second);
   int steered = 0;
   for (std::size_t to = 0; to < latest.modes.size(); ++to) {
     const RouterId egress = latest.shape->id_of(to);
@@ -123,7 +123,9 @@ int check(const Source& source, const Graph& latest, const Graph& settled, const
     EXPECT_EQ(own, 1);
     EXPECT_EQ(transit, group->moves_transit() ? 1 : 0);
     if (group->status() == PairStatus::kFound) {
-      EXPECT_GE(least_share_that_spreads(paths, latest), has_full_link ? 0.05 : 0.235);
+      EXPECT_GE(least_share_that_spreads(paths, latest), dearest > kPriceOfThinFloor ? 1.0 / 256
+                                                         : dearest > kPriceWhenFull  ? 0.05
+                                                                                     : 0.235);
     }
   }
   return steered;
@@ -144,8 +146,12 @@ TEST(Balancer, WhateverChangesEveryPathIsCarriableAndPairsKeepTheirFloors) {
       const unsigned kind = draws.below(40);
       const NodeIndex node = draws.below(latest.modes.size());
       if (kind < 14) {
-        const double price = std::array{
-            0.0, 0.1, 0.5, 2.0, 4.0, seed % 2 == 0 ? kHighestPrice : kPriceWhenFull}[draws.below(6)];
+        const double price =
+            std::array{
+                0.0, 0.1,
+                0.5, 2.0,
+                4.0, std::array{kHighestPrice, kPriceWhenFull, kPriceOfThinFloor, kPriceWhenFull}[seed % 4]}
+                [draws.below(6)];
         source.hear(latest.shape->near_end(draws.below(latest.costs.size())), price);
       } else if (kind < 20) {
         source.start_search();
@@ -256,11 +262,12 @@ TEST(Balancer, NoPriceBuysADetourPastTheBound) {
   EXPECT_EQ(paths_when_first_link_costs(16, two_links(21, Mode::kLegacy), {.max_detour = 2}).size(), 2);
 }
 
-TEST(Balancer, APairKeepsAQuarterUntilItsLinkIsFullAndThenATwentieth) {
+TEST(Balancer, APairKeepsAQuarterUntilItsLinkIsFullAndSomeFlowsAtAnyPrice) {
   const Graph graph = two_links(10, Mode::kMultipath);
   EXPECT_NEAR(paths_when_first_link_costs(kPriceWhenFull, graph).at(0).share, 0.25, 0.005);
+  EXPECT_NEAR(paths_when_first_link_costs(kPriceOfThinFloor, graph).at(0).share, 0.055, 0.005);
   const PathInfo full = paths_when_first_link_costs(kHighestPrice, graph).at(0);
-  EXPECT_NEAR(full.share, 0.055, 0.005);
+  EXPECT_EQ(full.share, 1.0 / 256);
   EXPECT_EQ(full.transit_share, 0);
 }
 

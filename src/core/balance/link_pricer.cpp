@@ -101,7 +101,7 @@ void LinkPricer::note_new_ways(Instant now) {
 // and the gap is forgotten when it ends.
 bool LinkPricer::is_lull(LinkLoad load, Instant now) {
   const double most = load_aimed_at(price()) * (low_since_ == kNever ? kFullLoad : 1);
-  if (load.share > most || price() > kPriceOfLeastFloor || now < last_step_ + kTimeToComeBack) return false;
+  if (load.share > most || price() > kPriceOfThinFloor || now < last_step_ + kTimeToComeBack) return false;
   low_since_ = std::min(low_since_, now);
   const LinkLoad latest = history_.in_last(2);
   if (latest.share > history_.in_last(kSamplesToFall).share + latest.doubt / 2 ||
@@ -166,7 +166,7 @@ void LinkPricer::adapt(double error, Instant now) {
     // Load that another link sent is no overshoot of the fall.
     if (error > 0 && last_error_ < 0 && is_pressed_ && is_tolerant_) gain_ = kFirstGain;
   } else {
-    gain_ = price() > kPriceOfLeastFloor ? kFirstGainWhenFull : kFirstGain;
+    gain_ = price() > kPriceOfThinFloor ? kFirstGainWhenFull : kFirstGain;
   }
   // A fall that had to be undone may have let one large flow back, and so may the next.
   if (is_related && last_error_ < 0 && error > 0)
@@ -188,10 +188,10 @@ double LinkPricer::rise_for(double load, double error) const {
 
 double LinkPricer::fall_for(LinkLoad load, double error) const {
   const double most =
-      price() > kPriceWhenFull ? std::max(2 * kLargestFall, price() - kPriceOfLeastFloor) : kLargestFall;
+      price() > kPriceWhenFull ? std::max(2 * kLargestFall, price() - kPriceOfThinFloor) : kLargestFall;
   const double fall = std::min(-gain_ * error, most);
-  if (load.share < kEmptyLoad && price() > kPriceOfLeastFloor)
-    return std::max(fall, (price() - kPriceOfLeastFloor) / 2);
+  if (load.share < kEmptyLoad && price() > kPriceOfThinFloor)
+    return std::max(fall, (price() - kPriceOfThinFloor) / 2);
   return std::min(fall,
                   std::log(std::max(kFullLoad, load_aimed_at(price())) / (load.share + load.doubt / 2)));
 }

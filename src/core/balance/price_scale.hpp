@@ -12,8 +12,8 @@ inline constexpr double kHighestPrice = 12;
 // A link that stays dearer than this is full. Few steps lead here, since only then may a pair's floor give
 // way.
 inline constexpr double kPriceWhenFull = 5;
-// By this price the floor has given all that it will.
-inline constexpr double kPriceOfLeastFloor = kPriceWhenFull + 1.5;
+// By this price the floor is down to a twentieth, and little is left to move.
+inline constexpr double kPriceOfThinFloor = kPriceWhenFull + 1.5;
 
 // A fuller link has little room to offer.
 inline constexpr double kFullLoad = 0.9;

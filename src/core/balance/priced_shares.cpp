@@ -59,10 +59,11 @@ Shares split_among_paths(std::span<const Offer> offers, const Shares& usual) {
   return split(choices);
 }
 
-// From a quarter down to 5.6%, which is still a twentieth after rounding to buckets.
+// From a quarter down to one bucket, with enough to spare that no rounding loses it. A price rises only while
+// its link is too full, so a path keeps all of the quarter that it can carry.
 double floor_of(const Offer& offer) {
-  return kPairShare *
-         std::exp(kPriceWhenFull - std::clamp(offer.dearest_link, kPriceWhenFull, kPriceOfLeastFloor));
+  constexpr double kLeastShare = 1.01 / FlowSteering::kBuckets;
+  return std::clamp(kPairShare * std::exp(kPriceWhenFull - offer.dearest_link), kLeastShare, kPairShare);
 }
 
 // Any mixture of disjoint pairs spreads flows as surely as one pair does, so the floors can leave a dear pair

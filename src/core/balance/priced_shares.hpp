@@ -27,7 +27,7 @@ using Shares = absl::InlinedVector<double, kMostOffers>;
 // For flows that entered the network at another router. The first offer is the default route.
 Shares transit_shares(std::span<const Offer> offers);
 // If a pair is planned, every set of paths that leaves no two disjoint ones has at least a quarter of the
-// flows, or a twentieth where a link is full.
+// flows, or one bucket where a link is full.
 Shares own_shares(std::span<const Offer> offers);
 
 }  // namespace plantain
