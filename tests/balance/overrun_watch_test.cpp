@@ -25,7 +25,7 @@ class OverrunLink : public ::testing::Test {
       reading.waits_for_pace = traffic > carried && reading.stated_rate == 0 && !is_stalling;
       log_.note(reading, now_ += 100ms);
       const std::optional<Overrun> before = watch.statement();
-      watch.note(log_, is_awaited, now_);
+      watch.note(log_, wanted, now_);
       changes += before != watch.statement() ? 1 : 0;
     }
     return changes;
@@ -34,7 +34,7 @@ class OverrunLink : public ::testing::Test {
 
   OverrunWatch watch;
   LinkReading reading;
-  bool is_awaited = false;
+  std::optional<double> wanted;
   bool is_stalling = false;
 
  private:
@@ -55,19 +55,42 @@ TEST_F(OverrunLink, SaysHowMuchMoreItDeliversThanBefore) {
 TEST_F(OverrunLink, IsRememberedWhileItIsAwaitedUntilAProbePasses) {
   run(5s, 3, 5);
   run(1s, 9, 5);
-  is_awaited = true;
+  wanted = 4e6;
   run(1min, 3, 5);
   EXPECT_TRUE(stated().is_over);
-  EXPECT_NEAR(watch.surge_to_probe(), 6e6, 1e5);
+  EXPECT_NEAR(3e6 + watch.probe().rate, 1.25 * 7e6, 1e5);
   watch.note_probe_passed();
+  run(1s, 3, 5);
   EXPECT_FALSE(watch.statement());
 }
 
-TEST_F(OverrunLink, OneThatKeepsItsStatedRateIsNotRemembered) {
+TEST_F(OverrunLink, ItsRoomFollowsItsLoadOnceItIsOver) {
+  wanted = 4e6;
+  run(5s, 3, 5);
+  run(1s, 30, 5);
+  run(5s, 3, 5);
+  EXPECT_NEAR(stated().room, 2e6, 1e5);
+  run(1500ms, 0.5, 5);
+  EXPECT_NEAR(stated().room, 4.5e6, 5e5);
+  EXPECT_EQ(watch.probe().rate, 0);
+}
+
+TEST_F(OverrunLink, IsProbedForAllThatDidNotFitIfNobodySaysWhatIsWanted) {
+  wanted = 0;
+  run(1s, 9, 5);
+  run(5s, 3, 5);
+  EXPECT_NEAR(3e6 + watch.probe().rate, 1.25 * 9e6, 1e5);
+}
+
+TEST_F(OverrunLink, OneThatKeepsItsStatedRateIsNotProbedAndIsForgottenOnceNobodyAwaitsIt) {
   reading.stated_rate = 5e6;
-  is_awaited = true;
+  wanted = 4e6;
   run(2s, 9, 5);
   run(2500ms, 3, 5);
+  EXPECT_NEAR(stated().room, 2e6, 1e5);
+  EXPECT_EQ(watch.probe().rate, 0);
+  wanted.reset();
+  run(100ms, 3, 5);
   EXPECT_FALSE(watch.statement());
 }
 
@@ -86,7 +109,9 @@ TEST_F(OverrunLink, ALoadThatKeepsSwingingIsFloodedSeldom) {
 }
 
 TEST(OverrunReport, SurvivesTheWireAndAnyCut) {
-  const OverrunReport report{{{PortNumber{3}, true, 1e6, 2e5, 125}}, {{RouterId{7}, PortNumber{9}}}};
+  const OverrunReport report{{{PortNumber{3}, true, 1e6, 2e5, 125, true}},
+                             {{{RouterId{7}, PortNumber{9}}, 250}},
+                             {{PortNumber{4}, 500, 1e6}}};
   AdvertContent content = encode_load_report({{PortNumber{3}, 120, 64}});
   add_overrun_report(content, report);
   EXPECT_EQ(decode_overrun_report(content), report);

@@ -168,6 +168,16 @@ TEST_F(WatchedLink, ItReturnsForNeedAtOnceAndTrialsThatKeepFailingGrowRare) {
   EXPECT_LT(trials, 15);
 }
 
+TEST_F(WatchedLink, AWayRoundThatHadRoomIsTakenAgainOnceItIsFree) {
+  run(2s, 2, 10);
+  run(6s, 2, 1);
+  way_round = WayRound::kWorse;
+  run(2s, 2, 1);
+  EXPECT_FALSE(is_out());
+  way_round = WayRound::kOpen;
+  EXPECT_EQ(run(1s, 2, 1), 1);
+}
+
 TEST_F(WatchedLink, TheVerdictOutlastsAStallOfTheWayRoundButNotItsFailure) {
   run(2s, 2, 10);
   run(2s, 2, 1);
@@ -267,6 +277,12 @@ TEST_F(WatchedLink, ABucketThatItsFirstTrafficEmptiesMisleadsOnlyOnce) {
   run(1s, 2, 1);
   EXPECT_FALSE(is_out());
   EXPECT_EQ(run(60s, 2, 1), 0);
+}
+
+TEST_F(WatchedLink, AYoungOneThatPassesOnlyProbesDoesNotFlap) {
+  run(2s, 2, 10);
+  passes_probes = true;
+  EXPECT_LE(run(5min, 2, 1), 5);
 }
 
 TEST_F(WatchedLink, OneThatPassesOnlyProbesFlapsEverLess) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "core/balance/need_watch.hpp"
 #include "core/balance/price_scale.hpp"
 #include "core/routing/route_tree.hpp"
 #include "routing/small_graphs.hpp"
@@ -162,10 +163,32 @@ TEST_F(Triangle, ACostCannotOutweighADrain) {
 }
 
 TEST_F(Triangle, ALossyLinkIsNeededIfItsWayRoundLosesMoreInEitherDirection) {
-  leave();
-  overrun(kBack, 8, 2, 8);
-  EXPECT_TRUE(ways.is_needed(kShrunk, 0.1, graph, absence));
-  EXPECT_FALSE(ways.is_needed(kShrunk, 0.3, graph, absence));
+  const LossyLink link{.address = kShrunk, .cost = 10, .loss_grade = 6};  // It loses 17% after repair.
+  for (const Address other : {kOnward, kBack}) {
+    for (const float lost : {2.0F, 1.0F}) {
+      overrun(other, 8, lost, 8);
+      NeedWatch need;
+      need.note(link, ways, graph, now);
+      EXPECT_EQ(need.is_needed(), lost == 2);
+    }
+  }
+}
+
+TEST_F(Triangle, ALossyLinkIsNotLeftForAWayThatItsOtherEndFoundTooSmall) {
+  overrun(kOnward, 10, 1, 3, true);
+  ways.hear(kBack.router, OverrunReport{.awaited = {{kOnward}}}, now);
+  for (const double traffic : {2e6, 4e6}) {
+    NeedWatch need;
+    need.note({.address = kShrunk,
+               .neighbor = kBack.router,
+               .cost = 10,
+               .loss_grade = 2,
+               .is_in_use = true,
+               .onward = {traffic},
+               .back = {9e6}},
+              ways, graph, now);
+    EXPECT_EQ(need.is_needed(), traffic == 4e6);
+  }
 }
 
 }  // namespace

@@ -123,7 +123,8 @@ def test_transfers_get_the_better_way_though_they_fill_it(simulate, known, way_r
 
 @pytest.mark.parametrize("known", ["true", "false"])
 def test_transfers_stay_on_a_sound_link_that_they_fill(simulate, known):
-    assert max(transfer_rates(simulate, with_capacities(20, 100), known)) < 20
+    rates = transfer_rates(simulate, with_capacities(20, 100), known)
+    assert 16 < min(rates[2:]) and max(rates) < 20
 
 
 def test_a_full_link_elsewhere_brings_no_shrunken_link_back(simulate):
@@ -215,3 +216,36 @@ def test_tcp_that_fills_a_queue_of_a_second_at_once_ends_no_session(network):
     b.serve("iperf3", "--server", "--forceflush")
     a.run("iperf3", "--client", b.address, "--parallel", "4", "--congestion", "cubic", "--time", "2")
     assert [near.port(far)["counters"]["times_down"] for near, far in ((a, b), (b, a))] == [0, 0]
+
+
+@pytest.mark.root
+def test_a_shrunken_link_is_left_again_after_a_surge_and_after_a_restart(network):
+    a, b, c = build(network, "ab ac bc", mode="legacy")
+
+    def wait_for_route(*routers):
+        wait_for(lambda: a.router.route_to(b.router) == list(routers), f"the route by {routers}")
+
+    c.shape(b, 7)
+    steady = Stream(a, b, 4).run_for(1200)
+    a.shape(b, 2)
+    wait_for_route("a", "c")
+    steady.run_for(1500)
+    Stream(c, b, 20).run_for(1500).stop()
+    wait_for_route("a", "c")
+    steady.stop()
+    a.router.kill()
+    a.start(a.router)
+    Stream(a, b, 4)
+    wait_for(lambda: a.port(b)["cause"] == "shrunk", "the link to be left")
+
+
+@pytest.mark.root
+def test_a_slightly_lossy_link_stays_in_use_while_its_way_round_is_too_small(network):
+    a, b, c = build(network, "ab ac bc", mode="legacy")
+    set_capacity(a, b, 100)
+    set_capacity(a, c, 3)
+    first = Stream(a, b, 6)
+    b.drop_data(a, "numgen inc mod 25 == 0")
+    wait_for(lambda: a.port(b)["cause"] == "loss", "the link to be graded")
+    first.run_for(2000)
+    Stream(a, b, 2).run_for(1000).expect_delivered(0.999)

@@ -5,12 +5,13 @@
 #include <algorithm>
 
 #include "common/base/invariant.hpp"
-#include "core/link/link_constants.hpp"
 
 namespace plantain {
 
 void DeliveryLog::note(const LinkReading& reading, Instant now) {
-  if (!samples_.empty() && reading.delivered_bytes < latest().delivered_bytes) samples_.clear();
+  if (!samples_.empty() && (reading.delivered_bytes < latest().delivered_bytes ||
+                            reading.received_bytes < latest().received_bytes))
+    samples_.clear();
   samples_.push_back({now, reading});
   unbroken_ = std::min(unbroken_ + 1, samples_.size());
 }
@@ -22,11 +23,11 @@ double DeliveryLog::rate_of(double LinkReading::*bytes, std::size_t span, std::s
   return (last.reading.*bytes - first.reading.*bytes) / ((last.at - first.at) / 1.0s);
 }
 
-double DeliveryLog::median_delivered(std::size_t span, double above, std::size_t least_count) const {
+double DeliveryLog::median_of(double LinkReading::*bytes, std::size_t span, double above,
+                              std::size_t least_count) const {
   absl::InlinedVector<double, kLength> rates;
   for (std::size_t ago = 0; ago < span; ++ago) {
-    if (const double rate = rate_of(&LinkReading::delivered_bytes, 1, ago); rate > above)
-      rates.push_back(rate);
+    if (const double rate = rate_of(bytes, 1, ago); rate > above) rates.push_back(rate);
   }
   const std::size_t rank = std::max(rates.size() / 2 + 1, least_count);
   if (rates.size() < rank) return 0;
@@ -38,7 +39,8 @@ double DeliveryLog::median_delivered(std::size_t span, double above, std::size_t
 // A stall lowers the mean alone, and answers that come in bunches the median.
 Carriage DeliveryLog::carriage(std::size_t span) const {
   const double lost = rate_of(&LinkReading::refused_bytes, span) + rate_of(&LinkReading::queued_bytes, span);
-  return {std::max(rate_of(&LinkReading::delivered_bytes, span), median_delivered(span, -1, 0)),
+  return {std::max(rate_of(&LinkReading::delivered_bytes, span),
+                   median_of(&LinkReading::delivered_bytes, span, -1, 0)),
           std::max(lost, 0.0)};
 }
 
@@ -93,7 +95,12 @@ double DeliveryLog::best_glance(std::size_t span) const {
 }
 
 double DeliveryLog::usual_rate(std::size_t readings, std::size_t span) const {
-  return median_delivered(std::min(span, samples_.size() - 1), kSlowestLink / 4, readings);
+  return median_of(&LinkReading::delivered_bytes, std::min(span, samples_.size() - 1), kLeastTraffic,
+                   readings);
+}
+
+double DeliveryLog::usual_received_rate(std::size_t readings) const {
+  return median_of(&LinkReading::received_bytes, samples_.size() - 1, kLeastTraffic, readings);
 }
 
 double DeliveryLog::earlier_load(Duration within) const {

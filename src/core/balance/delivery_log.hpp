@@ -5,8 +5,12 @@
 #include <boost/circular_buffer.hpp>
 
 #include "core/balance/link_reading.hpp"
+#include "core/link/link_constants.hpp"
 
 namespace plantain {
+
+// Less than this is too little to measure.
+inline constexpr double kLeastTraffic = kSlowestLink / 4;
 
 // What a link does with its traffic.
 struct Carriage {
@@ -34,6 +38,8 @@ class DeliveryLog {
   const LinkReading& latest() const { return samples_.back().reading; }
   Carriage carriage(std::size_t span) const;
   bool has_refused(std::size_t span) const { return rate_of(&LinkReading::refused_bytes, span) > 0; }
+  double offered_rate(std::size_t span) const { return rate_of(&LinkReading::offered_bytes, span); }
+  double received_rate(std::size_t span) const { return rate_of(&LinkReading::received_bytes, span); }
   double admitted_rate(std::size_t span, std::size_t ago = 0) const;  // Sent or queued.
   double sent_rate(std::size_t span) const;
   // What it was offered and has not delivered, wherever that is.
@@ -48,6 +54,8 @@ class DeliveryLog {
   double best_glance(std::size_t span) const;
   // The most that it delivered in half of the readings in which it had traffic, and in at least so many.
   double usual_rate(std::size_t readings, std::size_t span = kLength) const;
+  // The same for the other direction.
+  double usual_received_rate(std::size_t readings) const;
   // The least that it was offered in any glance that ended so recently.
   double earlier_load(Duration within) const;
 
@@ -60,7 +68,7 @@ class DeliveryLog {
   const Sample& sample(std::size_t ago) const { return samples_[samples_.size() - 1 - ago]; }
   double rate_of(double LinkReading::*bytes, std::size_t span, std::size_t ago = 0) const;
   bool mostly_delivers_with(std::size_t span, bool (*condition)(const LinkReading&)) const;
-  double median_delivered(std::size_t span, double above, std::size_t least_count) const;
+  double median_of(double LinkReading::*bytes, std::size_t span, double above, std::size_t least_count) const;
 
   boost::circular_buffer_space_optimized<Sample> samples_{kLength + 1};
   std::size_t unbroken_ = 0;  // Samples since the last silence.

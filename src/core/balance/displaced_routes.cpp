@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/paths/ball.hpp"
+#include "core/routing/route_tree.hpp"
 
 namespace plantain {
 namespace {
@@ -60,6 +61,32 @@ bool may_inherit_routes(const Graph& without, EdgeIndex left, Cost left_cost, Ed
                   sources.over_far_end + destinations.over_near_end) +
              static_cast<std::int64_t>(without.costs[other]) <=
          0;
+}
+
+std::vector<EdgeIndex> ways_to_owners(const Graph& without, EdgeIndex left, Cost left_cost,
+                                      const OwnerSets& sets, Cost limit) {
+  if (sets.empty()) return {};
+  const GraphShape& shape = *without.shape;
+  const RouteTree from_near_end(without, shape.edges()[left].from);
+  const RouteTree from_far_end(without, shape.edges()[left].to);
+  absl::btree_set<NodeIndex> new_owners;
+  for (const std::vector<RouterId>& owners : sets) {
+    const auto nearest_in = [&](const RouteTree& tree) {
+      std::pair<Cost, NodeIndex> nearest{limit, 0};
+      for (const RouterId owner : owners) {
+        if (const auto node = shape.node_of(owner))
+          nearest = std::min(nearest, {tree[*node].distance, *node});
+      }
+      return nearest;
+    };
+    const auto [distance, owner] = nearest_in(from_near_end);
+    if (distance < limit && left_cost + nearest_in(from_far_end).first <= distance) new_owners.insert(owner);
+  }
+  absl::btree_set<EdgeIndex> edges;
+  for (const NodeIndex owner : new_owners) {
+    for (const EdgeIndex edge : from_near_end.route_to(shape, owner)) edges.insert(edge);
+  }
+  return {edges.begin(), edges.end()};
 }
 
 }  // namespace plantain

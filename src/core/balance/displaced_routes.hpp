@@ -1,6 +1,10 @@
 // Where default routes can have gone when they left a link (rule B7).
 #pragma once
 
+#include <absl/container/btree_set.h>
+
+#include <vector>
+
 #include "core/routing/graph.hpp"
 
 namespace plantain {
@@ -8,5 +12,12 @@ namespace plantain {
 // `left`, which cost `left_cost`, is unusable in `without`. False only if no default route has moved from it
 // to `other`. To be sure of the opposite would take a tree for each router.
 bool may_inherit_routes(const Graph& without, EdgeIndex left, Cost left_cost, EdgeIndex other);
+
+using OwnerSets = absl::btree_set<std::vector<RouterId>>;  // Each owns a prefix together.
+
+// The edges by which the near end of `left` now reaches the sets that it used to reach over it, at under
+// `limit`.
+std::vector<EdgeIndex> ways_to_owners(const Graph& without, EdgeIndex left, Cost left_cost,
+                                      const OwnerSets& sets, Cost limit);
 
 }  // namespace plantain

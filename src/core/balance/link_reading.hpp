@@ -16,6 +16,7 @@ struct LinkReading {
   double queued_bytes = 0;
   double delivered_bytes = 0;    // In this session.
   double undelivered_bytes = 0;  // Likewise: queued, on their way, or given up.
+  double received_bytes = 0;     // Likewise, by the other direction.
   double repairs = 0;
   double stated_rate = 0;
   bool has_busy_host = false;
@@ -35,6 +36,7 @@ inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) 
           .queued_bytes = queued,
           .delivered_bytes = static_cast<double>(figures.gauges(LinkGauge::kDeliveredBytes)),
           .undelivered_bytes = static_cast<double>(figures.gauges(LinkGauge::kUndeliveredBytes)),
+          .received_bytes = static_cast<double>(figures.gauges(LinkGauge::kReceivedBytes)),
           .repairs = static_cast<double>(figures.events(LinkEvent::kRepairs)),
           .stated_rate = capacity_mbps * 1e6 / 8,
           .has_busy_host = figures.gauges(LinkGauge::kBusyHosts) > 0,

@@ -26,11 +26,11 @@ std::optional<LinkLoad> news_in(const LoadHistory& history, double told) {
 
 // A busy host makes sound links learn rates for a moment. One that has had no price is not worth a report.
 double LoadGauge::rate_to_tell(const LinkReading& reading, bool has_price, Instant now) {
-  // It has carried more than overran it.
   if (std::exchange(probes_passed_, reading.probes_passed) < reading.probes_passed) {
     rate_known_at_ = Instant::min();
-    return reading.stated_rate;
+    refused_at_probe_ = reading.refused_bytes;
   }
+  if (is_past_learnt_rate(reading)) return reading.stated_rate;
   if (reading.rate > 0 && (has_price || reading.rate == reading.stated_rate)) {
     rate_known_at_ = now;
     return reading.rate;

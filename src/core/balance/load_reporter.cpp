@@ -21,6 +21,7 @@ bool LoadReporter::note(Address link, const LinkReading& reading, const Graph& g
   if (reading.rate > 0 || port.pricer.has_price()) {
     // A learnt rate is forgotten for a moment when it changes, and all flows must not rush back then.
     LinkReading priced = reading;
+    if (port.gauge.is_past_learnt_rate(reading)) priced.rate = reading.stated_rate;
     if (priced.rate == 0) priced.rate = kUnpaced;
     if (priced.rate != priced.stated_rate) priced.rate -= kRateDoubt;
     is_repriced = port.pricer.note(priced, now, [&] { return ways_.round(link, graph); });

@@ -12,6 +12,15 @@ namespace {
 constexpr double kCoarseness = 0.1;
 // TCP leaves a full link without a queue for moments.
 constexpr Duration kLull = 1s;
+constexpr std::size_t kSteadySpan = 2 * DeliveryLog::kGlance;
+// A probe passes on a link that is a tenth too slow for it.
+constexpr double kProbedMargin = 1.25;
+
+Overrun statement_of(const Carriage& carriage, double other_load) {
+  return {.delivered = static_cast<float>(carriage.delivered),
+          .lost = static_cast<float>(carriage.lost),
+          .room = static_cast<float>(std::max(carriage.delivered - other_load, 0.0))};
+}
 
 bool has_queue(const LinkReading& reading) { return reading.queued_bytes > 0; }
 bool waits_for_a_pace(const LinkReading& reading) {
@@ -28,36 +37,57 @@ bool is_overrun(const DeliveryLog& log) {
 
 }  // namespace
 
-void OverrunWatch::note(const DeliveryLog& log, bool is_awaited, Instant now) {
-  is_awaited_ = is_awaited;
+void OverrunWatch::note(const DeliveryLog& log, std::optional<double> wanted, Instant now) {
   if (!is_overrun(log)) {
-    if (!statement_ || now < last_overrun_ + kLull) return;
-    statement_ = worst_;
-    // The room of a link that keeps its stated rate follows from its flooded load.
-    const double stated = log.latest().stated_rate;
-    const bool is_sound = stated > 0 && worst_.delivered >= kShrunkShare * stated;
-    if (now >= last_overrun_ + kTrialTime && (!is_awaited || is_sound)) statement_.reset();
+    if (!wanted && now >= last_overrun_ + kTrialTime) {
+      statement_.reset();
+      probe_ = {};
+    } else if (overrun_.delivered > 0 && now >= last_overrun_ + kLull && log.covers(kSteadySpan)) {
+      look_back(log, wanted, now);
+    }
     return;
   }
+  probe_ = {};
   const Carriage carriage = log.carriage(DeliveryLog::kGlance);
   if (!statement_ || now >= last_overrun_ + kTrialTime) {
     load_before_ = log.earlier_load(kTrialTime);
-    worst_ = {};
+    overrun_ = {};
     began_ = now;
   }
   last_overrun_ = now;
-  const Overrun present{.delivered = static_cast<float>(carriage.delivered),
-                        .lost = static_cast<float>(carriage.lost),
-                        .room = static_cast<float>(std::max(carriage.delivered - load_before_, 0.0))};
-  if (present.lost >= worst_.lost) {
-    worst_ = present;
-    worst_.is_over = true;
-    surge_ = present.room + present.lost;
-  }
+  // The search for a link's rate lowers it for moments, and so does the end of the traffic.
+  const double steady = log.is_overrun(kSteadySpan, has_queue) ? log.carriage(kSteadySpan).delivered : 0;
+  overrun_ = {steady > 0 ? steady : carriage.delivered, std::max(overrun_.lost, carriage.lost)};
+  const Overrun present = statement_of(carriage, load_before_);
   if (!statement_ || statement_->is_over || is_outdated_by(present, now)) {
     statement_ = present;
     stated_ = now;
   }
+}
+
+// The overrun showed the link's rate. How much of that is free depends on its present load alone.
+void OverrunWatch::look_back(const DeliveryLog& log, std::optional<double> wanted, Instant now) {
+  const double load = log.offered_rate(kSteadySpan);
+  overrun_.delivered = std::max(overrun_.delivered, log.usual_rate(kSteadySpan, kSteadySpan));
+  Overrun past = statement_of(overrun_, load);
+  past.is_over = true;
+  if (!statement_) statement_ = past;
+  const bool is_news = wanted && (std::abs(past.room - statement_->room) > kCoarseness * past.delivered ||
+                                  (past.room < *wanted) != (statement_->room < *wanted));
+  if (!statement_->is_over || (is_news && now >= stated_ + kLull / 2)) {
+    statement_ = past;
+    stated_ = now;
+  }
+
+  const double stated = log.latest().stated_rate;
+  const double traffic = wanted == 0.0 ? past.room + past.lost : wanted.value_or(0);
+  const bool is_sound = stated > 0 && past.delivered >= kShrunkShare * stated;
+  ProbeOrder order;
+  if (traffic > past.room && !is_sound) {
+    order =
+        probe_for(kProbedMargin * (load + traffic) - load, load, stated > 0 ? stated : kUnpaced, past.room);
+  }
+  if (std::abs(order.rate - probe_.rate) > kCoarseness * order.rate) probe_ = order;
 }
 
 // A trial needs every change at once. After that, only the end of a heavy loss is urgent.
@@ -70,7 +100,7 @@ bool OverrunWatch::is_outdated_by(const Overrun& present, Instant now) const {
 }
 
 void OverrunWatch::note_probe_passed() {
-  if (statement_ && statement_->is_over) statement_.reset();
+  if (!statement_ || statement_->is_over) *this = {};
 }
 
 }  // namespace plantain

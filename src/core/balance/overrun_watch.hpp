@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/balance/delivery_log.hpp"
+#include "core/link/link_terms.hpp"
 #include "core/wire/overrun_report.hpp"
 
 namespace plantain {
@@ -16,27 +17,26 @@ inline Carriage carriage_of(const Overrun& overrun) { return {overrun.delivered,
 
 class OverrunWatch {
  public:
-  // After each reading. An overrun is remembered while another router awaits its end.
-  void note(const DeliveryLog& log, bool is_awaited, Instant now);
+  // After each reading. An overrun is remembered while another router awaits `wanted` of room.
+  void note(const DeliveryLog& log, std::optional<double> wanted, Instant now);
   void note_probe_passed();
 
   // It changes only when it is clearly out of date, and names no port.
   const std::optional<Overrun>& statement() const { return statement_; }
-  // The traffic that did not fit, while it is worth probing whether it would now. Otherwise 0.
-  double surge_to_probe() const { return is_awaited_ && statement_ && statement_->is_over ? surge_ : 0; }
-  double load_before() const { return load_before_; }
+  // Of whether the link has gained the room that is wanted.
+  const ProbeOrder& probe() const { return probe_; }
 
  private:
+  void look_back(const DeliveryLog& log, std::optional<double> wanted, Instant now);
   bool is_outdated_by(const Overrun& present, Instant now) const;
 
   std::optional<Overrun> statement_;
-  Overrun worst_;
+  Carriage overrun_;  // What it delivered towards the end, and the most that it lost.
   Instant began_{};
   Instant stated_{};
   Instant last_overrun_{};
   double load_before_ = 0;
-  double surge_ = 0;
-  bool is_awaited_ = false;
+  ProbeOrder probe_;
 };
 
 }  // namespace plantain

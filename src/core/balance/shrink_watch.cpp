@@ -12,7 +12,6 @@ namespace {
 
 constexpr std::size_t kSpan = 6;  // Readings: longer than a stall.
 constexpr std::size_t kReadingsToShow = 4;
-constexpr std::size_t kReadingsToProve = 12;
 // The search for the rate of a sound link may halve it for a moment.
 constexpr double kCollapsedShare = 0.5;
 
@@ -31,9 +30,8 @@ bool waits_for_class_pace(const LinkReading& reading) { return reading.waits_for
 
 }  // namespace
 
-ProbeOrder probe_for(double traffic, double load, double most, double known_rate) {
-  return {std::max(std::min(kProbedMargin * traffic, kProbedShare * most - load), 0.0), known_rate,
-          kProbeLength};
+ProbeOrder probe_for(double rate, double load, double most, double known_rate) {
+  return {std::max(std::min(rate, kProbedShare * most - load), 0.0), known_rate, kProbeLength};
 }
 
 void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
@@ -59,6 +57,12 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
     if (fails_a_class_ || has_shrunk(log)) consider_leaving(log, ways, now);
   }
   PLANTAIN_INVARIANT(remedy_ == Remedy::kNone ? probe_.rate == 0 : now < left_ + kMemory);
+}
+
+void ShrinkWatch::recall(double rate) {
+  if (left_ != kNever) return;
+  shown_rate_ = std::max(shown_rate_, rate);
+  proven_rate_ = std::max(proven_rate_, rate);
 }
 
 // A policer's bucket shows a rate that the link does not have, and then passes the probe too. So a link that
@@ -89,12 +93,12 @@ bool ShrinkWatch::has_shrunk(const DeliveryLog& log) const {
 
 void ShrinkWatch::consider_leaving(const DeliveryLog& log, Ways ways, Instant now) {
   short_until_ = now + kTrialTime;
-  if (now < returned_) return;
   const Carriage carriage = log.carriage(kSpan);
   for (const Remedy remedy : {Remedy::kDearer, Remedy::kLastResort}) {
     const WayRound way = ways(carriage, remedy);
     if (way == WayRound::kWorse) return;
     if (way == WayRound::kNone) continue;
+    if (way != WayRound::kCleared && now < returned_) return;
     remedy_ = remedy;
     before_leaving_ = carriage;
     // TCP offers only what it gets.
@@ -102,7 +106,7 @@ void ShrinkWatch::consider_leaving(const DeliveryLog& log, Ways ways, Instant no
     left_ = last_way_round_ = now;
     has_passed_ = has_room_beyond_class_ = false;
     readings_in_use_ = 0;
-    if (now > returned_ + kRelapseWithin) departures_ = DecayingPenalty(kMemory);
+    if (way == WayRound::kCleared || now > returned_ + kRelapseWithin) departures_ = DecayingPenalty(kMemory);
     // A link may dip twice more by chance. After that it is likelier that its probes mislead.
     const double penalty = departures_.value(now);
     departures_.add(penalty > 0 ? std::max(penalty - 1, 2.0) : 1, now);
@@ -115,6 +119,7 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   if (way != WayRound::kNone) last_way_round_ = now;
   if (way == WayRound::kWorse) {
     short_until_ = now + kTrialTime;
+    if (now > left_ + kTrialTime) departures_ = DecayingPenalty(kMemory);  // No trial has failed.
     return come_back(now + departures_.hold(kTrialTime, kLongestHold, now));
   }
   // The class's limit may be the link's own, which no probe will exceed, unless another class gets more.
@@ -139,7 +144,7 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
                                 log.latest().queued_bytes > present.delivered * (kSettling / 2 / 1.0s);
   const bool has_no_way = now > last_way_round_ + kSettling;
   if (remedy_ == Remedy::kDearer && (has_no_way || stays_backlogged || (is_overrun && loses_much)) &&
-      ways(has_no_way ? before_leaving_ : present, Remedy::kLastResort) == WayRound::kOpen) {
+      ways(has_no_way ? before_leaving_ : present, Remedy::kLastResort) <= WayRound::kOpen) {
     remedy_ = Remedy::kLastResort;
     if (!has_no_way) before_leaving_ = present;
     last_way_round_ = now;
@@ -149,8 +154,8 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   if (now < left_ + kSettling) return;
 
   const double load = latest.delivered;
-  ProbeOrder wanted = fails_a_class_ ? probe_for(traffic_, 0, kUnpaced, 0)
-                                     : probe_for(traffic_ - load / kProbedMargin, load, expected_rate(),
+  ProbeOrder wanted = fails_a_class_ ? probe_for(kProbedMargin * traffic_, 0, kUnpaced, 0)
+                                     : probe_for(kProbedMargin * traffic_ - load, load, expected_rate(),
                                                  before_leaving_.delivered);
   has_come_back_ |= has_passed_;
   // TCP on explicit paths overruns a mended link too, and leaves no room for a probe. It must then deliver

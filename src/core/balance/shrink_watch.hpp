@@ -15,9 +15,11 @@ namespace plantain {
 
 // Of the expected rate. Headers and the error of a learnt rate stay well within this.
 inline constexpr double kShrunkShare = 0.8;
+// What a link has carried in so many readings came out of no policer's bucket.
+inline constexpr std::size_t kReadingsToProve = 12;
 
-// To find out whether there is room for `traffic` on top of `load`, on a link that should carry `most`.
-ProbeOrder probe_for(double traffic, double load, double most, double known_rate);
+// To find out whether there is room for `rate` on top of `load`, on a link that should carry `most`.
+ProbeOrder probe_for(double rate, double load, double most, double known_rate);
 
 class ShrinkWatch {
  public:
@@ -27,16 +29,18 @@ class ShrinkWatch {
   // After each reading. While the link is left, also between them.
   void note(const DeliveryLog& log, Ways ways, Instant now);
   void note_probe_passed() { has_passed_ = true; }
+  // The neighbour says that it used to carry this. That counts only until a first verdict of its own.
+  void recall(double rate);
 
   Remedy remedy() const { return remedy_; }
   // It is left, or would be if it had a better way round.
   bool falls_short(Instant now) const { return remedy_ != Remedy::kNone || now < short_until_; }
   const ProbeOrder& probe() const { return probe_; }
+  double expected_rate() const;
 
  private:
   static constexpr Duration kMemory = 10min;
 
-  double expected_rate() const;
   bool has_shrunk(const DeliveryLog& log) const;
   void consider_leaving(const DeliveryLog& log, Ways ways, Instant now);
   void review(const DeliveryLog& log, Ways ways, Instant now);
@@ -55,7 +59,7 @@ class ShrinkWatch {
   double traffic_ = 0;  // That it must have room for, to return.
   bool fails_a_class_ = false;
   bool has_room_beyond_class_ = false;
-  Instant left_{};
+  Instant left_ = kNever;
   Instant last_way_round_{};
   ProbeOrder probe_;
   bool has_passed_ = false;

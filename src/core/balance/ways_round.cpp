@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/balance/displaced_routes.hpp"
 #include "core/balance/overrun_watch.hpp"
 #include "core/balance/price_scale.hpp"
 #include "core/routing/route_tree.hpp"
@@ -13,6 +12,11 @@ namespace {
 
 // A router of 0.8.0 never says when a link that it found full would have room.
 constexpr Duration kBlindRetry = 1min;
+// Each costs a route tree at every reading.
+constexpr std::size_t kMostFurtherWays = 3;
+
+// A price outlasts its load by seconds.
+bool is_priced_for_load(const LinkPrice& link) { return link.steps > 0 && link.fullness_percent > 50; }
 
 // Removes that router's entries, and returns them.
 template <typename Map>
@@ -50,11 +54,34 @@ void WaysRound::hear(RouterId origin, const OverrunReport& report, Instant now) 
   }
   awaited_.erase(origin);
   if (!report.awaited.empty()) awaited_[origin] = report.awaited;
+  take_entries(former_rates_, origin);
+  for (const FormerRates& link : report.former) former_rates_[{origin, link.port}] = link;
 }
 
-bool WaysRound::is_awaited(Address link) const {
-  return std::ranges::any_of(awaited_,
-                             [&](const auto& by) { return std::ranges::count(by.second, link) > 0; });
+std::optional<double> WaysRound::room_wanted_on(Address link) const {
+  std::optional<double> least;
+  for (const auto& [router, links] : awaited_) {
+    for (const AwaitedLink& each : links) {
+      if (each.link == link && (least.value_or(0) == 0 || (each.wanted > 0 && each.wanted < *least)))
+        least = each.wanted;
+    }
+  }
+  return least;
+}
+
+bool WaysRound::is_awaited_by(RouterId router, Address link) const {
+  const auto found = awaited_.find(router);
+  return found != awaited_.end() && std::ranges::count(found->second, link, &AwaitedLink::link) > 0;
+}
+
+FormerRates WaysRound::former_rates(Address link) const {
+  const auto found = former_rates_.find(link);
+  return found == former_rates_.end() ? FormerRates{} : found->second;
+}
+
+WaysRound::DatedOverrun WaysRound::overrun_of(Address link) const {
+  const auto found = overruns_.find(link);
+  return found == overruns_.end() ? DatedOverrun{} : found->second;
 }
 
 LinkPrice WaysRound::load_of(Address link) const {
@@ -67,15 +94,28 @@ LinkPrice WaysRound::load_of(Address link) const {
 // A router of 0.8.0 floods no rate and no overrun, only a price.
 bool WaysRound::is_full_by_price(Address other) const {
   const LinkPrice link = load_of(other);
-  return link.rate == 0 &&
+  return link.rate == 0 && is_priced_for_load(link) &&
          (link.price() > kPriceWhenFull || link.fullness_percent > 100 * (1 + Carriage::kMostResponsiveLoss));
 }
 
-bool WaysRound::loses_over(Address other, double share) const {
-  const auto found = overruns_.find(other);
-  if (found == overruns_.end()) return is_full_by_price(other);
+bool WaysRound::loses_over(Address link, double share) const {
+  const auto found = overruns_.find(link);
+  if (found == overruns_.end()) return is_full_by_price(link);
   const Overrun& overrun = found->second.fact;
-  return overrun.lost > share * carriage_of(overrun).offered();
+  return !overrun.is_over && overrun.lost > share * carriage_of(overrun).offered();
+}
+
+bool WaysRound::any_loses_over(double share) const {
+  const auto loses = [&](const auto& entry) { return loses_over(entry.first, share); };
+  return std::ranges::any_of(overruns_, loses) || std::ranges::any_of(priced_since_, loses);
+}
+
+double WaysRound::room_on(Address link) const {
+  if (const auto found = overruns_.find(link); found != overruns_.end())
+    return found->second.fact.is_over ? found->second.fact.room : 0;
+  const LinkPrice load = load_of(link);
+  if (load.is_full || is_full_by_price(link)) return 0;
+  return load.rate > 0 ? std::max(load.rate - load.load(), 0.0) : kUnpaced;
 }
 
 // TCP fills any way, so that a link is overrun proves nothing. What it delivers more, and loses, does.
@@ -86,7 +126,7 @@ bool WaysRound::does_worse(Address other, const Carriage& carriage, const Absenc
   if (found == overruns_.end() || (is_out && found->second.fact.is_over)) {
     if (is_out) return is_full_by_price(other);
     const LinkPrice link = load_of(other);
-    return link.rate > 0 ? link.rate - link.load() < carriage.delivered : link.steps > 0;
+    return link.rate > 0 ? link.rate - link.load() < carriage.delivered : is_priced_for_load(link);
   }
   const auto& [overrun, since, heavy_since] = found->second;
   const bool was_full_before = !overrun.is_over && since <= absence.since;
@@ -102,89 +142,171 @@ bool WaysRound::does_worse(Address other, const Carriage& carriage, const Absenc
   return loses_more || carriage.is_responsive();
 }
 
-WayRound WaysRound::round(Address link, const Carriage& carriage, Remedy remedy, const Graph& graph,
-                          Absence& absence, Instant now) const {
-  return search(link, remedy, graph, absence, [&](Address other, bool is_backwards) {
-    if (absence.since != kNever && is_full_by_price(other)) absence.next_trial = now + kBlindRetry;
-    if (other == absence.culprit && now < absence.next_trial) return true;
-    return is_backwards ? loses_over(other, Carriage::kMostResponsiveLoss)
-                        : does_worse(other, carriage, absence, now);
-  });
+bool WaysRound::does_worse_back(Address other, const Absence& absence) const {
+  const Overrun overrun = overrun_of(other).fact;
+  if (!overrun.is_over) return loses_over(other, Carriage::kMostResponsiveLoss);
+  return absence.since == kNever && overrun.room < absence.traffic_back;
 }
 
-bool WaysRound::is_needed(Address link, double harm, const Graph& graph, Absence& absence) const {
-  // Its own return is what relieved the culprit, so it stays while that has no room for what it carries.
-  if (absence.culprit) {
-    const LinkPrice culprit = load_of(*absence.culprit);
-    if (culprit.rate > 0 && load_of(link).load() * (1 - harm) > culprit.sure_room() &&
-        search(link, Remedy::kLastResort, graph, absence, [blamed = *absence.culprit](Address other, bool) {
-          return other == blamed;
-        }) == WayRound::kWorse)
-      return true;
-  }
-  const auto is_worse = [&](Address other, bool) { return loses_over(other, harm); };
-  const auto is_candidate = [&](const auto& entry) { return is_worse(entry.first, false); };
-  const bool is_needed =
-      (std::ranges::any_of(overruns_, is_candidate) || std::ranges::any_of(priced_since_, is_candidate)) &&
-      search(link, Remedy::kLastResort, graph, absence, is_worse) == WayRound::kWorse;
-  if (!is_needed) absence.culprit.reset();
-  return is_needed;
+// Its router needs a moment of traffic for a verdict. One that keeps the link for longer has its reasons.
+bool WaysRound::may_be_left(Address other, const Absence& absence, Instant now) const {
+  const DatedOverrun overrun = overrun_of(other);
+  const Instant tried = absence.since == kNever ? overrun.since : std::max(overrun.since, absence.since);
+  return overrun.fact.has_shrunk && now - kTrialTime < tried;
 }
+
+WayRound WaysRound::round(Address link, const Carriage& carriage, Remedy remedy, const Graph& graph,
+                          Absence& absence, Instant now) const {
+  const auto is_worse = [&](Address other, Heading heading) {
+    if (absence.since != kNever && is_full_by_price(other)) absence.next_trial = now + kBlindRetry;
+    if (other == absence.culprit && now < absence.next_trial) return true;
+    return heading == Heading::kBack ? does_worse_back(other, absence)
+                                     : does_worse(other, carriage, absence, now);
+  };
+  absence.further_culprits.clear();
+  const WayRound first = search(link, remedy, graph, absence, is_worse);
+  if (!absence.culprit || first == WayRound::kNone) return first;
+  const bool is_onward = absence.heading == Heading::kOnward;
+  absence.wanted = is_onward ? carriage.delivered : absence.traffic_back;
+  if (first == WayRound::kOpen) {
+    // TCP does not show how much it would send.
+    const Overrun blamed = overrun_of(*absence.culprit).fact;
+    const bool fits =
+        is_onward && blamed.is_over && !carriage.is_responsive() && blamed.room > carriage.offered();
+    return fits ? WayRound::kCleared : first;
+  }
+
+  const bool is_untried = !overruns_.contains(*absence.culprit) && load_of(*absence.culprit).rate > 0;
+  if (is_untried && absence.may_miss_culprit) return WayRound::kOpen;
+
+  // A culprit that has shrunk too is left in its turn, so the way after it counts.
+  Graph rest = graph;
+  for (Address culprit = *absence.culprit;
+       may_be_left(culprit, absence, now) && absence.further_culprits.size() < kMostFurtherWays;) {
+    const EdgeIndex edge = graph.shape->edge_at(culprit);
+    if (edge == kNoEdge) break;
+    rest.costs.set(edge, kUnusable);
+    Absence further{absence.cost};
+    const WayRound next = search(link, remedy, rest, further, is_worse);
+    if (next == WayRound::kOpen) return next;
+    if (!further.culprit) break;
+    culprit = absence.further_culprits.emplace_back(*further.culprit);
+  }
+  return WayRound::kWorse;
+}
+
+class WaysRound::Search {
+ public:
+  Search(const WaysRound& ways, EdgeIndex index, Remedy remedy, const Graph& graph, Absence& absence,
+         Test is_worse)
+      : ways_(ways),
+        shape_(*graph.shape),
+        absence_(absence),
+        is_worse_(is_worse),
+        without_(graph),
+        limit_(remedy != Remedy::kLastResort ? kDearerCost
+               : absence.is_for_loss         ? kSuspectPenalty
+                                             : kLossyPenalty),
+        left_{{Heading::kOnward, index, absence.cost}} {
+    const EdgeIndex reverse = shape_.edges()[index].reverse;
+    if (remedy == Remedy::kLastResort)
+      left_.push_back({Heading::kBack, reverse, without_penalty(graph.costs[reverse])});
+    for (const Left& way : left_) without_.costs.set(way.edge, kUnusable);
+    for (Left& way : left_)
+      way.to_owners = ways_to_owners(without_, way.edge, way.cost, ways.owner_sets_, limit_);
+  }
+
+  WayRound run() {
+    const Edge& edge = shape_.edges()[left_[0].edge];
+    const RouteTree tree(without_, edge.from);
+    const bool leads_to_neighbor = tree[edge.to].distance < limit_;
+    std::vector<std::pair<Address, Heading>> route;
+    if (leads_to_neighbor) {
+      for (const EdgeIndex hop : tree.route_to(shape_, edge.to)) {
+        route.emplace_back(shape_.near_end(hop), Heading::kOnward);
+        if (left_.size() > 1) route.emplace_back(shape_.far_end(hop), Heading::kBack);
+      }
+    } else if (absence_.is_for_loss || !left_[0].to_owners.empty()) {
+      for (const Left& way : left_) {
+        for (const EdgeIndex hop : way.to_owners) route.emplace_back(shape_.near_end(hop), way.heading);
+      }
+    }
+    if (route.empty()) return WayRound::kNone;
+    if (std::exchange(absence_.route, route) != route) {
+      absence_.inherits.clear();
+      absence_.culprit.reset();
+    }
+    const bool is_worse =
+        std::ranges::any_of(route, [this](const auto& hop) { return blames(hop.first, hop.second); }) ||
+        (absence_.culprit && raw(absence_.heading) < left_.size() &&
+         is_worse_(*absence_.culprit, absence_.heading)) ||
+        std::ranges::any_of(left_, [this](const Left& way) { return blames_off_route(way); });
+    return is_worse ? WayRound::kWorse : WayRound::kOpen;
+  }
+
+ private:
+  struct Left {
+    Heading heading;
+    EdgeIndex edge;
+    Cost cost;
+    std::vector<EdgeIndex> to_owners;
+  };
+
+  bool blames(Address other, Heading heading) {
+    if (!is_worse_(other, heading)) return false;
+    absence_.culprit = other;
+    absence_.heading = heading;
+    const std::vector<EdgeIndex>& to_owners = left_[0].to_owners;
+    absence_.may_miss_culprit =
+        !to_owners.empty() && !std::ranges::binary_search(to_owners, shape_.edge_at(other));
+    return true;
+  }
+
+  bool is_in_trial(Instant time) const {
+    return time >= absence_.since && time - absence_.since < kTrialTime;
+  }
+
+  // Routers further back may take other ways than this one would, and traffic may go to other owners.
+  bool blames_off_route(const Left& way) {
+    if (absence_.since == kNever) return false;
+    const auto is_to_blame = [&](Address other, Instant since) {
+      return (absence_.is_for_loss || is_in_trial(since)) && is_worse_(other, way.heading) &&
+             may_inherit(way, other, is_in_trial(since)) && blames(other, way.heading);
+    };
+    return std::ranges::any_of(ways_.overruns_,
+                               [&](const auto& entry) {
+                                 return !entry.second.fact.is_over &&
+                                        is_to_blame(entry.first, entry.second.since);
+                               }) ||
+           std::ranges::any_of(ways_.priced_since_,
+                               [&](const auto& entry) { return is_to_blame(entry.first, entry.second); });
+  }
+
+  bool may_inherit(const Left& way, Address other, bool is_urgent) {
+    const EdgeIndex filled = shape_.edge_at(other);
+    if (filled == kNoEdge || without_.costs[filled] >= kSuspectPenalty) return false;
+    if (std::ranges::binary_search(way.to_owners, filled)) return true;
+    if (const auto known = absence_.inherits.find({other, way.heading}); known != absence_.inherits.end())
+      return known->second;
+    // Each takes ten trees.
+    if (!is_urgent && std::exchange(has_reckoned_, true)) return false;
+    return absence_.inherits[{other, way.heading}] = may_inherit_routes(without_, way.edge, way.cost, filled);
+  }
+
+  const WaysRound& ways_;
+  const GraphShape& shape_;
+  Absence& absence_;
+  Test is_worse_;
+  Graph without_;
+  Cost limit_;  // A way that costs so much takes none of the traffic.
+  std::vector<Left> left_;
+  bool has_reckoned_ = false;
+};
 
 WayRound WaysRound::search(Address link, Remedy remedy, const Graph& graph, Absence& absence,
                            Test is_worse) const {
-  const GraphShape& shape = *graph.shape;
-  const EdgeIndex index = shape.edge_at(link);
-  if (index == kNoEdge) return WayRound::kNone;
-  const Edge& edge = shape.edges()[index];
-  std::vector<EdgeIndex> left{index};
-  if (remedy == Remedy::kLastResort) left.push_back(edge.reverse);
-  Graph without = graph;
-  for (const EdgeIndex way : left) without.costs.set(way, kUnusable);
-  const RouteTree tree(without, edge.from);
-  const Cost limit = remedy == Remedy::kLastResort ? kLossyPenalty : kDearerCost;
-  if (tree[edge.to].distance >= limit) return WayRound::kNone;
-
-  std::vector<Address> route;
-  for (const EdgeIndex hop : tree.route_to(shape, edge.to)) route.push_back(shape.near_end(hop));
-  if (std::exchange(absence.route, route) != route && !absence.route.empty()) {
-    absence.inherits.clear();
-    absence.culprit.reset();
-  }
-  const auto blame = [&](Address other) {
-    absence.culprit = other;
-    return WayRound::kWorse;
-  };
-  for (const Address hop : route) {
-    if (is_worse(hop, false)) return blame(hop);
-    const Address back = shape.far_end(shape.edge_at(hop));
-    if (left.size() > 1 && is_worse(back, true)) return blame(back);
-  }
-  if (absence.culprit && is_worse(*absence.culprit, false)) return WayRound::kWorse;
-
-  // Routers further back may take other ways than this one would.
-  const auto is_to_blame = [&](Address other, Instant since) {
-    if (since < absence.since || since - absence.since >= kTrialTime || !is_worse(other, false)) return false;
-    const EdgeIndex filled = shape.edge_at(other);
-    if (filled == kNoEdge || without.costs[filled] >= kSuspectPenalty) return false;
-    const auto [known, is_new] = absence.inherits.try_emplace(other);
-    if (is_new) {
-      known->second = std::ranges::any_of(left, [&](EdgeIndex way) {
-        return may_inherit_routes(without, way,
-                                  way == index ? absence.cost : without_penalty(graph.costs[way]), filled);
-      });
-    }
-    return known->second;
-  };
-  if (absence.since != kNever) {
-    for (const auto& [other, dated] : overruns_) {
-      if (is_to_blame(other, dated.since)) return blame(other);
-    }
-    for (const auto& [other, since] : priced_since_) {
-      if (is_to_blame(other, since)) return blame(other);
-    }
-  }
-  return WayRound::kOpen;
+  const EdgeIndex index = graph.shape->edge_at(link);
+  return index == kNoEdge ? WayRound::kNone : Search(*this, index, remedy, graph, absence, is_worse).run();
 }
 
 }  // namespace plantain

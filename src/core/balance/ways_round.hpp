@@ -6,6 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "core/balance/delivery_log.hpp"
+#include "core/balance/displaced_routes.hpp"
 #include "core/linkstate/link_advice.hpp"
 #include "core/routing/graph.hpp"
 #include "core/wire/load_report.hpp"
@@ -14,55 +15,82 @@
 namespace plantain {
 
 enum class WayRound : std::uint8_t {
-  kOpen,  // It has room, or nothing says that it has none.
+  kCleared,  // The link that was to blame now shows room for all of the traffic.
+  kOpen,     // It has room, or nothing says that it has none.
   kWorse,
   kNone,
 };
+
+// Whose traffic a link of a way round takes over: that of this router's direction, or of its neighbour's.
+enum class Heading : std::uint8_t { kOnward, kBack };
 
 // What is known of doing without one link. It is for WaysRound to keep up.
 struct Absence {
   Cost cost = 0;           // As configured.
   Instant since = kNever;  // While the link is out of use.
-  std::vector<Address> route;
-  absl::btree_map<Address, bool> inherits;  // Whether a link can have taken over its routes.
-  std::optional<Address> culprit;           // The link that last made the way round worse.
+  // Other lossy links can then take its traffic. And since its return is put to a test, any link counts that
+  // may have got some, however long after the leaving it filled.
+  bool is_for_loss = false;
+  double traffic_back = 0;  // What the link receives.
+  std::vector<std::pair<Address, Heading>> route;
+  absl::btree_map<std::pair<Address, Heading>, bool> inherits;  // Whether a link can have taken over routes.
+  std::optional<Address> culprit;  // The link that last made the way round worse,
+  Heading heading{};
+  double wanted = 0;                      // and the room that it lacks.
+  bool may_miss_culprit = false;          // Traffic that goes to other owners does not cross it.
+  std::vector<Address> further_culprits;  // Those of the ways that would follow if it were left too.
   Instant next_trial{};
 };
 
 class WaysRound {
  public:
+  struct DatedOverrun {
+    Overrun fact;
+    Instant since = kNever;        // Unless it is over.
+    Instant heavy_since = kNever;  // It has lost more than TCP would make it.
+  };
+  using Test = absl::FunctionRef<bool(Address other, Heading)>;
+
   // Both in place of that router's last. Returns the ports whose price has risen.
   std::vector<PortNumber> hear(RouterId origin, const LoadReport& report, Instant now);
   void hear(RouterId origin, const OverrunReport& report, Instant now);
 
-  bool is_awaited(Address link) const;
+  OwnerSets& owner_sets() { return owner_sets_; }
+
+  // The least that any router awaits.
+  std::optional<double> room_wanted_on(Address link) const;
+  bool is_awaited_by(RouterId router, Address link) const;
+  FormerRates former_rates(Address link) const;
+  // With no traffic, if none is flooded.
+  DatedOverrun overrun_of(Address link) const;
+  // At present.
+  bool loses_over(Address link, double share) const;
+  bool any_loses_over(double share) const;
+  // Endless if nothing is known.
+  double room_on(Address link) const;
 
   // For a link that has shrunk, and does `carriage` while it is in use.
   WayRound round(Address link, const Carriage& carriage, Remedy remedy, const Graph& graph, Absence& absence,
                  Instant now) const;
-  // For a link that is costed out both ways, and would lose this share of its traffic.
-  bool is_needed(Address link, double harm, const Graph& graph, Absence& absence) const;
+  // Tests the links that get the traffic of one that is left, and blames the first that is worse.
+  WayRound search(Address link, Remedy remedy, const Graph& graph, Absence& absence, Test is_worse) const;
 
  private:
-  struct DatedOverrun {
-    Overrun fact;
-    Instant since = kNever;
-    Instant heavy_since = kNever;  // It has lost more than TCP would make it.
-  };
-  // Is told whether the link lies against the direction of the one that is left.
-  using Test = absl::FunctionRef<bool(Address other, bool is_backwards)>;
+  class Search;
 
-  WayRound search(Address link, Remedy remedy, const Graph& graph, Absence& absence, Test is_worse) const;
   bool does_worse(Address other, const Carriage& carriage, const Absence& absence, Instant now) const;
-  bool loses_over(Address other, double share) const;
+  bool does_worse_back(Address other, const Absence& absence) const;
+  bool may_be_left(Address other, const Absence& absence, Instant now) const;
   bool is_full_by_price(Address other) const;
   // With no rate and no price, if none is flooded.
   LinkPrice load_of(Address link) const;
 
+  OwnerSets owner_sets_;
   absl::btree_map<RouterId, LoadReport> loads_;
   absl::btree_map<Address, Instant> priced_since_;
   absl::btree_map<Address, DatedOverrun> overruns_;
-  absl::btree_map<RouterId, std::vector<Address>> awaited_;
+  absl::btree_map<RouterId, std::vector<AwaitedLink>> awaited_;
+  absl::btree_map<Address, FormerRates> former_rates_;
 };
 
 }  // namespace plantain

@@ -74,7 +74,7 @@ struct ControlPlane::Parts {
   }
 
   void price_links(Instant now) {
-    const bool has_news = advisor.advance(link_state, shell, *views.latest(), now);
+    const bool has_news = advisor.advance(link_state, shell, *views.latest(), *prefixes.table(), now);
     const auto read_port = [this](const PortSettings& port) { return reading_to_price(port); };
     const bool has_loads = load.advance(link_state.settings(), *views.latest(), read_port, now);
     const auto round_trip = [this](PortNumber port) {

@@ -7,54 +7,64 @@
 namespace plantain {
 namespace {
 
-// The share of its traffic that a link of this grade is taken to lose in spite of repair: what fails four
-// times. A way round that loses less than TCP makes it lose is no reason to use one.
-double harm_of(unsigned loss_grade) {
-  return std::max(std::pow(0.01 * std::exp2(loss_grade), 4), Carriage::kMostResponsiveLoss / 2);
+// Or held down, or about to be graded.
+bool is_lossy(const Adjacency& adjacency) {
+  if (adjacency.status() < LinkStatus::kUp) return false;
+  return adjacency.loss_grade() > 0 ||
+         (adjacency.status() == LinkStatus::kLossy && adjacency.report().cause != LinkCause::kShrunk);
 }
 
-ProbeOrder probe_of(const ShrinkWatch& shrink, const OverrunWatch& overrun, const DeliveryLog& log) {
-  if (shrink.remedy() != Remedy::kNone) return shrink.probe();
-  if (overrun.surge_to_probe() == 0) return {};
-  const double stated = log.latest().stated_rate;
-  return probe_for(overrun.surge_to_probe(), overrun.load_before(), stated > 0 ? stated : kUnpaced,
-                   overrun.statement()->room);
+// Every change is flooded, so the room that is wanted follows the traffic only roughly.
+void keep_close_figures(std::vector<AwaitedLink>& awaited, const std::vector<AwaitedLink>& told) {
+  for (std::size_t index = 0; index < std::min(awaited.size(), told.size()); ++index) {
+    AwaitedLink& next = awaited[index];
+    if (next.link == told[index].link && std::abs(next.wanted - told[index].wanted) < next.wanted / 10)
+      next = told[index];
+  }
 }
 
 }  // namespace
 
-bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Graph& graph, Instant now) {
+bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Graph& graph,
+                          const PrefixTable& prefixes, Instant now) {
   const bool reads = now >= next_reading_;
-  if (std::exchange(next_review_, kNever) == kNever && !reads) return false;
+  // A link that is needed must not be costed out even for a moment.
+  const bool has_new_grade = std::ranges::any_of(link_state.ports(), [](const auto& entry) {
+    return entry.second->loss_grade() > 0 && entry.second->status() == LinkStatus::kUp;
+  });
+  if (std::exchange(next_review_, kNever) == kNever && !reads && !has_new_grade) return false;
   if (reads) next_reading_ = now + kShortestReadingInterval;
   absl::erase_if(ports_, [&](const auto& entry) { return !link_state.ports().contains(entry.first); });
   OverrunReport report;
+  bool has_swept = false;
   for (const auto& [number, adjacency] : link_state.ports()) {
     Port& port = ports_[number];
-    if (port.neighbor != adjacency->neighbor()) port = {adjacency->neighbor()};
-    port.while_shrunk.cost = port.while_lossy.cost = adjacency->settings().cost;
+    const Address far_end{adjacency->neighbor(), adjacency->settings().neighbor_port};
+    if (port.far_end != far_end) port = {far_end};
+    port.while_shrunk.cost = adjacency->settings().cost;
     const Address link{link_state.settings().id, number};
+    if (!has_swept && (is_lossy(*adjacency) || port.shrink.falls_short(now))) {
+      shared_prefixes_.sweep_on(link_state.database(), prefixes, ways_.owner_sets(), now);
+      has_swept = true;
+    }
     if (!reads) {
       if (port.shrink.remedy() != Remedy::kNone) review(port, link, graph, now);
     } else if (adjacency->status() == LinkStatus::kUp || adjacency->status() == LinkStatus::kLossy) {
       LinkReading reading = reading_of(shell.link_figures(number), adjacency->settings().capacity_mbps);
-      const EdgeIndex edge = graph.shape->edge_at(link);
-      reading.is_lossy =
-          edge != kNoEdge && graph.costs[edge] >= kLossyPenalty && graph.costs[edge] < kSuspectPenalty;
+      reading.is_lossy = is_costed_out(link, graph);
       watch(port, link, reading, graph, now);
     } else {
       port.log.note_silence();
     }
-    adjacency->advise({port.shrink.remedy(), probe_of(port.shrink, port.overrun, port.log),
-                       is_needed(port, link, *adjacency, graph, now)});
-
-    if (const std::optional<Overrun>& overrun = port.overrun.statement();
-        overrun && adjacency->status() >= LinkStatus::kUp)
-      report.links.emplace_back(*overrun).port = number;
-    for (const Absence* absence : {&port.while_shrunk, &port.while_lossy}) {
-      if (absence->culprit) report.awaited.push_back(*absence->culprit);
-    }
+    judge_need(port, link, *adjacency, graph, now);
+    const Remedy remedy = port.shrink.remedy();
+    adjacency->advise({remedy, remedy != Remedy::kNone ? port.shrink.probe() : port.overrun.probe(),
+                       port.need.is_needed()});
+    describe(port, number, adjacency->status() >= LinkStatus::kUp, report);
   }
+  // Only the first few fit.
+  std::ranges::stable_sort(report.links, {}, &Overrun::is_over);
+  keep_close_figures(report.awaited, report_.awaited);
   return std::exchange(report_, report) != report;
 }
 
@@ -65,7 +75,12 @@ void LinkAdvisor::watch(Port& port, Address link, const LinkReading& reading, co
     port.shrink.note_probe_passed();
   }
   port.log.note(reading, now);
-  port.overrun.note(port.log, ways_.is_awaited(link), now);
+  port.overrun.note(port.log, ways_.room_wanted_on(link), now);
+  const FormerRates theirs = ways_.former_rates(port.far_end);
+  port.reminder.note(port.log, ways_.overrun_of(port.far_end).fact, theirs.sent);
+  port.shrink.recall(theirs.received);
+  if (port.log.covers(DeliveryLog::kGlance))
+    port.while_shrunk.traffic_back = port.log.received_rate(DeliveryLog::kGlance);
   review(port, link, graph, now);
 }
 
@@ -87,15 +102,46 @@ void LinkAdvisor::review(Port& port, Address link, const Graph& graph, Instant n
   if (!port.shrink.falls_short(now) || (absence.since != kNever && absence.culprit)) absence.culprit.reset();
 }
 
-bool LinkAdvisor::is_needed(Port& port, Address link, const Adjacency& adjacency, const Graph& graph,
-                            Instant now) const {
-  const PortReport standing = adjacency.report();
-  if (standing.status != LinkStatus::kLossy || standing.cause == LinkCause::kShrunk) {
-    port.while_lossy = {};
-    return false;
+void LinkAdvisor::judge_need(Port& port, Address link, const Adjacency& adjacency, const Graph& graph,
+                             Instant now) const {
+  if (adjacency.status() == LinkStatus::kSuspect) return;  // A false alarm changes no need.
+  if (!is_lossy(adjacency)) {
+    port.need.note_clean();
+    return;
   }
-  port.while_lossy.since = std::min(port.while_lossy.since, now);
-  return ways_.is_needed(link, harm_of(standing.loss_grade), graph, port.while_lossy);
+  LossyLink lossy{.address = link,
+                  .neighbor = port.far_end.router,
+                  .cost = adjacency.settings().cost,
+                  .loss_grade = adjacency.loss_grade(),
+                  .is_in_use = !is_costed_out(link, graph)};
+  if (port.log.covers(DeliveryLog::kGlance)) {
+    const auto lost_by = [this](Address end) {
+      const Overrun overrun = ways_.overrun_of(end).fact;
+      return overrun.is_over ? 0.0 : overrun.lost;
+    };
+    lossy.round_trip = port.log.latest().round_trip;
+    lossy.onward = {port.log.carriage(DeliveryLog::kGlance).delivered, lost_by(link)};
+    lossy.back = {port.log.received_rate(DeliveryLog::kGlance), lost_by(port.far_end)};
+  }
+  port.need.note(lossy, ways_, graph, now);
+}
+
+void LinkAdvisor::describe(const Port& port, PortNumber number, bool is_up, OverrunReport& report) {
+  const double expected = port.shrink.expected_rate();
+  if (const std::optional<Overrun>& overrun = port.overrun.statement(); overrun && is_up) {
+    report.links.emplace_back(*overrun).port = number;
+    report.links.back().has_shrunk = overrun->delivered < kShrunkShare * expected;
+  }
+  for (const Absence* absence : {&port.while_shrunk, &port.need.absence()}) {
+    if (!absence->culprit) continue;
+    const auto wanted = static_cast<float>(std::max(absence->wanted, kLeastTraffic));
+    report.awaited.push_back({*absence->culprit, wanted});
+    for (const Address further : absence->further_culprits) report.awaited.push_back({further, wanted});
+  }
+  const bool is_left_by_memory = port.shrink.remedy() != Remedy::kNone && port.log.latest().stated_rate == 0;
+  const FormerRates former{number, static_cast<float>(is_left_by_memory ? expected : 0),
+                           static_cast<float>(port.reminder.rate_to_tell())};
+  if (former.sent + former.received > 0) report.former.push_back(former);
 }
 
 bool LinkAdvisor::is_last_resort(PortNumber port) const {

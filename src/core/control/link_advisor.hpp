@@ -3,18 +3,22 @@
 // routers which are overrun (rules B6 and B7).
 #pragma once
 
+#include "core/balance/need_watch.hpp"
 #include "core/balance/overrun_watch.hpp"
+#include "core/balance/rate_reminder.hpp"
 #include "core/balance/shrink_watch.hpp"
+#include "core/control/shared_prefixes.hpp"
 #include "core/linkstate/link_state.hpp"
 
 namespace plantain {
 
 class LinkAdvisor {
  public:
-  explicit LinkAdvisor(const WaysRound& ways) : ways_(ways) {}
+  explicit LinkAdvisor(WaysRound& ways) : ways_(ways) {}
 
   // Call it at least every 100 ms. Returns whether the report has changed.
-  bool advance(LinkState& link_state, LinkStateShell& shell, const Graph& graph, Instant now);
+  bool advance(LinkState& link_state, LinkStateShell& shell, const Graph& graph, const PrefixTable& prefixes,
+               Instant now);
   // Traffic that is on trial may be losing, and must not wait for the next reading.
   void note_overrun(Instant now);
   Instant next_wake() const { return next_review_; }
@@ -24,20 +28,24 @@ class LinkAdvisor {
 
  private:
   struct Port {
-    RouterId neighbor{};
+    Address far_end;
     DeliveryLog log;
     OverrunWatch overrun;
     ShrinkWatch shrink;
     Absence while_shrunk;
-    Absence while_lossy;
+    NeedWatch need;
+    RateReminder reminder;
     std::uint64_t probes_passed = 0;
   };
 
   void watch(Port& port, Address link, const LinkReading& reading, const Graph& graph, Instant now);
   void review(Port& port, Address link, const Graph& graph, Instant now);
-  bool is_needed(Port& port, Address link, const Adjacency& adjacency, const Graph& graph, Instant now) const;
+  void judge_need(Port& port, Address link, const Adjacency& adjacency, const Graph& graph,
+                  Instant now) const;
+  static void describe(const Port& port, PortNumber number, bool is_up, OverrunReport& report);
 
-  const WaysRound& ways_;
+  WaysRound& ways_;
+  SharedPrefixes shared_prefixes_;
   absl::btree_map<PortNumber, Port> ports_;
   OverrunReport report_;
   Instant next_reading_{};

@@ -303,6 +303,16 @@ RouterId PrefixTable::owner_of(const IpAddress& address) const {
       address, [&](const auto& family, auto key) { return first_owner(family.all, family.all.find(key)); });
 }
 
+std::vector<RouterId> PrefixTable::owners_of(const IpPrefix& prefix) const {
+  return in_family_of(prefix.address, [&](const auto& family, auto key) {
+    std::vector<RouterId> owners;
+    for (const auto* claim = family.all.find(key, prefix.length + 1);
+         claim != nullptr && claim->length == prefix.length; claim = claim->is_first ? nullptr : claim - 1)
+      owners.push_back(RouterId{claim->owner});
+    return owners;
+  });
+}
+
 bool PrefixTable::owns(const IpAddress& address) const {
   return in_family_of(address, [this](const auto& family, auto key) {
     return owners_->is_ordinary(self_) ? family.own.covers(key)

@@ -7,8 +7,6 @@
 namespace plantain {
 namespace {
 
-// Beyond two round trips. A packet that is later still is of no use.
-constexpr Duration kLifetime = 1s;
 // Between polls while answers are overdue; it grows with the silence.
 constexpr Duration kShortestPollGap = 3ms;
 constexpr Duration kLongestPollGap = 15ms;
@@ -152,6 +150,7 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   if (delay || stream.gap_before(counter + 1) > 0) witness_.note_heard(context_.now);
   if (!delay) return {DatagramDrop::kReplayed};
   budget_.note_received(datagram.size());
+  figures_.gauges[LinkGauge::kReceivedBytes].add(datagram.size());
   rest_.note_busy(*session_->shared, context_.now);
   const Admission admission{
       .stream = &stream, .repair_delay = *delay, .ecn = heed_ecn(), .counter = counter, .body = body};

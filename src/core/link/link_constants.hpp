@@ -13,6 +13,8 @@ inline constexpr Duration kAcknowledgementDelay = 4ms;
 inline constexpr Duration kReviewInterval = 100ms;
 // After a worker's socket has overflowed, its links are not judged for this long.
 inline constexpr Duration kOverloadLasts = 500ms;
+// Beyond two round trips. A packet that is later still is of no use.
+inline constexpr Duration kLifetime = 1s;
 // Enough for 99.99% on a link that loses half, and the most that repair can multiply the load by.
 inline constexpr int kMostAttempts = 16;
 // What a queue is measured in where a link is too slow for time alone to do.

@@ -56,6 +56,7 @@ class Adjacency {
 
   void hear_verdict(const LinkVerdict& verdict, Instant now);
   void note_accusation(Instant now);
+  unsigned loss_grade() const { return standing_.loss_grade(); }
   void advise(LinkAdvice advice) { context_.ports_changed |= standing_.advise(advice); }
   void set_carrier(bool present, Instant now);
   void reconfigure(const PortSettings& settings, Instant now);

@@ -9,7 +9,10 @@ namespace {
 
 constexpr std::uint8_t kOverrunItem = 10;
 constexpr std::uint8_t kAwaitedItem = 11;
+constexpr std::uint8_t kWantedItem = 13;
+constexpr std::uint8_t kFormerRatesItem = 14;
 constexpr std::uint8_t kOverBit = 1;
+constexpr std::uint8_t kShrunkBit = 2;
 constexpr double kRateUnit = 125;  // 1 kbit/s.
 
 std::uint32_t code_of(double rate) {
@@ -23,40 +26,78 @@ std::span<const Entry> those_that_fit(const std::vector<Entry>& entries) {
   return {entries.data(), std::min(entries.size(), OverrunReport::kMostOfEach)};
 }
 
+// Up to the first that is cut short.
+template <typename Entry>
+std::vector<Entry> read_entries(const AdvertContent& content, std::uint8_t type, Entry (*read)(ByteReader&)) {
+  std::vector<Entry> entries;
+  for (const AdvertItem& item : content.items) {
+    for (ByteReader reader(item.value); item.type == type && !reader.at_end();) {
+      const Entry entry = read(reader);
+      if (!reader.ok()) break;
+      entries.push_back(entry);
+    }
+  }
+  return entries;
+}
+
+Overrun read_overrun(ByteReader& reader) {
+  const auto port = reader.read<PortNumber>();
+  const auto flags = reader.read<std::uint8_t>();
+  return {port,
+          (flags & kOverBit) != 0,
+          read_rate(reader),
+          read_rate(reader),
+          read_rate(reader),
+          (flags & kShrunkBit) != 0};
+}
+
+AwaitedLink read_awaited(ByteReader& reader) {
+  return {{reader.read<RouterId>(), reader.read<PortNumber>()}};
+}
+
+FormerRates read_former(ByteReader& reader) {
+  return {reader.read<PortNumber>(), read_rate(reader), read_rate(reader)};
+}
+
+void add_if_it_fits(AdvertContent& content, std::uint8_t type, Bytes value) {
+  constexpr std::size_t kHeaders = 48;
+  std::size_t size = kHeaders + value.size();
+  for (const AdvertItem& item : content.items) size += item.value.size();
+  if (!value.empty() && size <= kMaxAdvertSize)
+    content.items.push_back({type, PortNumber::kNone, std::move(value)});
+}
+
 }  // namespace
 
 void add_overrun_report(AdvertContent& content, const OverrunReport& report) {
   Bytes links;
   for (const Overrun& link : those_that_fit(report.links)) {
-    append(links, link.port, static_cast<std::uint8_t>(link.is_over ? kOverBit : 0), code_of(link.delivered),
-           code_of(link.lost), code_of(link.room));
+    const std::uint8_t flags = (link.is_over ? kOverBit : 0) | (link.has_shrunk ? kShrunkBit : 0);
+    append(links, link.port, flags, code_of(link.delivered), code_of(link.lost), code_of(link.room));
   }
   Bytes awaited;
-  for (const Address link : those_that_fit(report.awaited)) append(awaited, link.router, link.port);
+  Bytes wanted;
+  for (const AwaitedLink& each : those_that_fit(report.awaited)) {
+    append(awaited, each.link.router, each.link.port);
+    append(wanted, code_of(each.wanted));
+  }
+  Bytes former;
+  for (const FormerRates& link : those_that_fit(report.former))
+    append(former, link.port, code_of(link.sent), code_of(link.received));
 
-  constexpr std::size_t kHeaders = 40;
-  std::size_t size = kHeaders + links.size() + awaited.size();
-  for (const AdvertItem& item : content.items) size += item.value.size();
-  if (size > kMaxAdvertSize) return;
-  if (!links.empty()) content.items.push_back({kOverrunItem, PortNumber::kNone, std::move(links)});
-  if (!awaited.empty()) content.items.push_back({kAwaitedItem, PortNumber::kNone, std::move(awaited)});
+  add_if_it_fits(content, kOverrunItem, std::move(links));
+  add_if_it_fits(content, kAwaitedItem, std::move(awaited));
+  add_if_it_fits(content, kWantedItem, std::move(wanted));
+  add_if_it_fits(content, kFormerRatesItem, std::move(former));
 }
 
 OverrunReport decode_overrun_report(const AdvertContent& content) {
-  OverrunReport report;
-  for (const AdvertItem& item : content.items) {
-    for (ByteReader reader(item.value); item.type == kOverrunItem && !reader.at_end();) {
-      const Overrun link{reader.read<PortNumber>(), (reader.read<std::uint8_t>() & kOverBit) != 0,
-                         read_rate(reader), read_rate(reader), read_rate(reader)};
-      if (!reader.ok()) break;
-      report.links.push_back(link);
-    }
-    for (ByteReader reader(item.value); item.type == kAwaitedItem && !reader.at_end();) {
-      const Address link{reader.read<RouterId>(), reader.read<PortNumber>()};
-      if (!reader.ok()) break;
-      report.awaited.push_back(link);
-    }
-  }
+  OverrunReport report{read_entries(content, kOverrunItem, read_overrun),
+                       read_entries(content, kAwaitedItem, read_awaited),
+                       read_entries(content, kFormerRatesItem, read_former)};
+  const std::vector<float> wanted = read_entries(content, kWantedItem, read_rate);
+  for (std::size_t index = 0; index < std::min(wanted.size(), report.awaited.size()); ++index)
+    report.awaited[index].wanted = wanted[index];
   return report;
 }
 

@@ -11,20 +11,38 @@ namespace plantain {
 // Of one direction of a link. Rates are in bytes a second.
 struct Overrun {
   PortNumber port{};
-  bool is_over = false;  // The traffic has gone, but nothing shows that it would fit now.
+  bool is_over = false;  // The traffic has gone, and `delivered` is what the link could carry.
   float delivered = 0;
   float lost = 0;  // Dropped, marked or piling up.
-  float room = 0;  // By how much it delivers more than it was offered before.
+  float room = 0;  // By how much it delivers more than it was offered before, or once it is over, now.
+  bool has_shrunk = false;  // It delivers clearly less than it should, so its router would leave it.
 
   bool operator==(const Overrun&) const = default;
+};
+
+// Another router's link, for whose lack of room this one keeps a bad link in use.
+struct AwaitedLink {
+  Address link;
+  float wanted = 0;  // The room that would do. A router of 0.9.0 does not say.
+
+  bool operator==(const AwaitedLink&) const = default;
+};
+
+// What a link that may have shrunk used to carry, or 0.
+struct FormerRates {
+  PortNumber port{};
+  float sent = 0;
+  float received = 0;
+
+  bool operator==(const FormerRates&) const = default;
 };
 
 struct OverrunReport {
   static constexpr std::size_t kMostOfEach = 8;
 
   std::vector<Overrun> links;
-  // Other links, for whose lack of room this router keeps a bad link in use.
-  std::vector<Address> awaited;
+  std::vector<AwaitedLink> awaited;
+  std::vector<FormerRates> former;
 
   bool operator==(const OverrunReport&) const = default;
 };

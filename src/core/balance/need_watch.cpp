@@ -1,0 +1,129 @@
+#include "core/balance/need_watch.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/balance/overrun_watch.hpp"
+#include "core/link/link_constants.hpp"
+
+namespace plantain {
+namespace {
+
+// For routes to return to the link, and its traffic to be counted.
+constexpr Duration kSettling = 900ms;
+constexpr Duration kMemory = 1min;
+// A link that loses less than this share is harmless: a tenth of what promise 3 allows.
+constexpr double kSlightHarm = 1e-4;
+// Rates that differ by less may be the same.
+constexpr double kMargin = 1.1;
+
+// The share of its traffic that it is taken to lose in spite of repair: what fails four times, or as often as
+// a packet's life allows.
+double harm_of(const LossyLink& link) {
+  const double tries = kLifetime / 1.0s / (std::clamp(link.round_trip, kLifetime / 4, kLifetime) / 1.0s);
+  return std::pow(std::min(0.01 * std::exp2(link.loss_grade), 1.0), tries);
+}
+
+bool is_harmless(const LossyLink& link) { return harm_of(link) < kSlightHarm; }
+
+// A way round with less would lose more than the link does. A harmless link has the benefit of the doubt.
+double room_wanted(const LossyLink& link, Heading heading) {
+  const double lost_here =
+      harm_of(link) * (link.onward.delivered + link.back.delivered) + link.onward.lost + link.back.lost;
+  const Carriage& traffic = heading == Heading::kOnward ? link.onward : link.back;
+  return traffic.delivered * (is_harmless(link) ? kMargin : 1) + traffic.lost - lost_here;
+}
+
+}  // namespace
+
+bool is_costed_out(Address link, const Graph& graph) {
+  const EdgeIndex edge = graph.shape->edge_at(link);
+  return edge != kNoEdge && graph.costs[edge] >= kLossyPenalty && graph.costs[edge] < kSuspectPenalty;
+}
+
+void NeedWatch::note(const LossyLink& link, const WaysRound& ways, const Graph& graph, Instant now) {
+  const bool looks_ahead = link.is_in_use && absence_.since == kNever;
+  absence_.cost = link.cost;
+  absence_.since = std::min(absence_.since, now);
+  absl::erase_if(acquitted_, [&](const auto& entry) { return now >= entry.second.until; });
+  if (need_ && (link.is_in_use || need_->is_proven)) {
+    if (lasts(*need_, link, ways, graph, now)) return;
+    if (!need_->is_proven) acquitted_[need_->culprit] = {ways.overrun_of(need_->culprit), now + kMemory};
+    absence_ = {.cost = link.cost, .since = now, .is_for_loss = true};
+  }
+
+  need_.reset();
+  const bool is_foreseen = looks_ahead && way_round_lacks_room(link, ways, graph);
+  if (!is_foreseen && !way_round_loses(link, ways, graph, now)) absence_.culprit.reset();
+  if (!absence_.culprit) return;
+  // Prices let traffic back slowly, which is worth waiting for if the link does no harm.
+  const Duration trial = kSettling + link.round_trip / 2 + (is_harmless(link) ? kTrialTime : 0s);
+  need_ = {*absence_.culprit, now, now + trial, is_foreseen};
+}
+
+void NeedWatch::note_clean() {
+  absence_ = {.is_for_loss = true};
+  need_.reset();
+}
+
+bool NeedWatch::lasts(Need& need, const LossyLink& link, const WaysRound& ways, const Graph& graph,
+                      Instant now) {
+  if (relieves(need.culprit, link, ways, graph) ||
+      (!link.is_in_use && ways.loses_over(need.culprit, harm_of(link)))) {
+    // An overrun is still flooded for a while after it has ended.
+    need.is_proven |= ways.overrun_of(need.culprit).fact.is_over || now > need.trial_ends + kTrialTime;
+    if (need.is_proven) last_proven_ = need.culprit;
+    need.last_borne_out = now;
+    return true;
+  }
+  // A harmless link outlasts lulls of its traffic, but not a change of its way round.
+  const Duration patience = need.is_proven && absence_.culprit && is_harmless(link) ? kMemory : kSettling / 3;
+  return now < std::max(need.trial_ends, need.last_borne_out + patience);
+}
+
+// Only a trial shows where the traffic goes. An earlier one will do, or that of the link's other end.
+bool NeedWatch::way_round_lacks_room(const LossyLink& link, const WaysRound& ways, const Graph& graph) {
+  const auto is_too_small = [&](Address other, Heading heading) {
+    return (other == last_proven_ || ways.is_awaited_by(link.neighbor, other)) &&
+           room_wanted(link, heading) > ways.room_on(other);
+  };
+  return ways.search(link.address, Remedy::kLastResort, graph, absence_, is_too_small) == WayRound::kWorse;
+}
+
+bool NeedWatch::way_round_loses(const LossyLink& link, const WaysRound& ways, const Graph& graph,
+                                Instant now) {
+  const double harm = harm_of(link);
+  if (!ways.any_loses_over(harm)) {
+    absence_.inherits.clear();
+    return false;
+  }
+  const auto loses = [&](Address other, Heading) {
+    // A link that is lossy too slows down for moments, to see whether that helps.
+    const Instant since = ways.overrun_of(other).since;
+    if (is_costed_out(other, graph) && since != kNever && now < since + kTrialTime) return false;
+    return ways.loses_over(other, harm) && !is_acquitted(other, ways);
+  };
+  return ways.search(link.address, Remedy::kLastResort, graph, absence_, loses) == WayRound::kWorse;
+}
+
+// TCP overruns any way, again and again, but loses little.
+bool NeedWatch::is_acquitted(Address other, const WaysRound& ways) const {
+  const auto found = acquitted_.find(other);
+  if (found == acquitted_.end()) return false;
+  const WaysRound::DatedOverrun& tried = found->second.overrun;
+  const WaysRound::DatedOverrun present = ways.overrun_of(other);
+  const bool has_grown = carriage_of(present.fact).offered() > kMargin * carriage_of(tried.fact).offered();
+  return (present.since == tried.since && !has_grown) ||
+         !ways.loses_over(other, Carriage::kMostResponsiveLoss / 2);
+}
+
+bool NeedWatch::relieves(Address culprit, const LossyLink& link, const WaysRound& ways, const Graph& graph) {
+  const auto lacks_room = [&](Address other, Heading heading) {
+    if (other != culprit) return false;
+    absence_.wanted = room_wanted(link, heading);
+    return absence_.wanted > ways.room_on(other);
+  };
+  return ways.search(link.address, Remedy::kLastResort, graph, absence_, lacks_room) == WayRound::kWorse;
+}
+
+}  // namespace plantain

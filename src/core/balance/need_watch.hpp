@@ -1,0 +1,58 @@
+// Decides when a link that is lossy or held down is used all the same: while its traffic would lose more on
+// the way round than it does here after repair (rule B7).
+#pragma once
+
+#include "core/balance/ways_round.hpp"
+
+namespace plantain {
+
+// As lossy, by either end.
+bool is_costed_out(Address link, const Graph& graph);
+
+// Rates are in bytes a second.
+struct LossyLink {
+  Address address;
+  RouterId neighbor{};
+  Cost cost = 0;  // As configured.
+  unsigned loss_grade = 0;
+  Duration round_trip{};
+  bool is_in_use = false;  // Neither end costs it out.
+  Carriage onward;
+  Carriage back;
+};
+
+class NeedWatch {
+ public:
+  // After each reading.
+  void note(const LossyLink& link, const WaysRound& ways, const Graph& graph, Instant now);
+  void note_clean();
+
+  bool is_needed() const { return need_.has_value(); }
+  const Absence& absence() const { return absence_; }
+
+ private:
+  struct Need {
+    Address culprit;
+    Instant last_borne_out;
+    Instant trial_ends;
+    bool is_proven = false;
+  };
+  // The link was brought back for this overrun, and did not help.
+  struct Acquittal {
+    WaysRound::DatedOverrun overrun;
+    Instant until;
+  };
+
+  bool lasts(Need& need, const LossyLink& link, const WaysRound& ways, const Graph& graph, Instant now);
+  bool way_round_lacks_room(const LossyLink& link, const WaysRound& ways, const Graph& graph);
+  bool way_round_loses(const LossyLink& link, const WaysRound& ways, const Graph& graph, Instant now);
+  bool is_acquitted(Address other, const WaysRound& ways) const;
+  bool relieves(Address culprit, const LossyLink& link, const WaysRound& ways, const Graph& graph);
+
+  Absence absence_{.is_for_loss = true};
+  std::optional<Need> need_;
+  std::optional<Address> last_proven_;  // Its culprit. A slight grade comes and goes.
+  absl::btree_map<Address, Acquittal> acquitted_;
+};
+
+}  // namespace plantain
