@@ -1,0 +1,67 @@
+// A small network whose links and traffic change, played in the simulator and judged by what customers lose.
+#pragma once
+
+#include <iosfwd>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "lab/scenario/scenario.hpp"
+
+namespace plantain::sim {
+
+struct LoadStory {
+  struct Link {
+    RouterIndex a = 0;
+    RouterIndex b = 0;
+    double mbps = 100;
+    bool is_stated = true;  // As `capacity_mbps`.
+    std::uint32_t cost = 10;
+    Duration delay = 2ms;
+  };
+  // Many small flows that heed no loss, to a prefix of their own.
+  struct Demand {
+    RouterIndex source = 0;
+    std::vector<RouterIndex> owners;
+  };
+
+  struct Offer {
+    std::size_t demand = 0;
+    double mbps = 0;
+  };
+  // From `a` to `b`.
+  struct SetRate {
+    LinkIndex link = 0;
+    double mbps = 0;
+  };
+  // Both ways.
+  struct SetLoss {
+    LinkIndex link = 0;
+    double share = 0;
+  };
+  struct Restart {
+    RouterIndex router = 0;
+  };
+  struct Step {
+    Duration at{};
+    std::variant<Offer, SetRate, SetLoss, Restart> action;
+  };
+
+  std::uint64_t seed = 1;
+  std::vector<Mode> modes;  // By router.
+  std::vector<Link> links;
+  std::vector<Demand> demands;
+  std::vector<Step> steps;  // In order of time.
+  std::vector<Transfer> transfers;
+};
+
+// What a link adds to customers' packets.
+inline constexpr double kWireFactor = 1.09;
+
+// The share that the first demand loses, or gets over a second late, of what it sends for `span`, from
+// `grace` after the last step.
+double loss_after(const LoadStory& story, Duration grace, Duration span, std::ostream* log = nullptr);
+
+std::string to_string(const LoadStory& story);
+
+}  // namespace plantain::sim

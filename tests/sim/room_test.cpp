@@ -1,0 +1,165 @@
+// No loss beside room: whatever has happened, traffic that the network can carry ends up being carried.
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "common/base/parallel.hpp"
+#include "sim/drawn_stories.hpp"
+
+namespace plantain::sim {
+namespace {
+
+using Offer = LoadStory::Offer;
+using SetRate = LoadStory::SetRate;
+using SetLoss = LoadStory::SetLoss;
+using Restart = LoadStory::Restart;
+
+constexpr RouterIndex kA = 0;
+constexpr RouterIndex kB = 1;
+constexpr RouterIndex kC = 2;
+constexpr bool kStated = true;
+constexpr bool kUnstated = false;
+constexpr double kMostLoss = 0.001;
+
+// The first demand goes from a to b.
+LoadStory legacy(std::size_t routers, std::vector<LoadStory::Link> links,
+                 std::vector<LoadStory::Step> steps) {
+  return {.modes = std::vector(routers, Mode::kLegacy),
+          .links = std::move(links),
+          .demands = {{kA, {kB}}},
+          .steps = std::move(steps)};
+}
+
+// The first link's way round is by c, and narrow from there on. The other demands go from c to b, and back.
+LoadStory triangle(LoadStory::Link direct, double narrow, bool is_stated,
+                   std::vector<LoadStory::Step> steps) {
+  LoadStory story =
+      legacy(3, {direct, {kA, kC, 100, is_stated}, {kC, kB, narrow, is_stated}}, std::move(steps));
+  story.demands.push_back({kC, {kB}});
+  story.demands.push_back({kB, {kC}});
+  return story;
+}
+
+void expect_no_loss(LoadStory story, Duration grace = 2s) {
+  for (story.seed = 1; story.seed <= 3; ++story.seed)
+    EXPECT_LE(loss_after(story, grace, 15s), kMostLoss) << to_string(story);
+}
+
+TEST(Room, AWayThatWasFullWhenFirstWantedIsTakenOnceItIsFree) {
+  LoadStory story =
+      triangle({kA, kB, 10}, 10, kStated, {{0s, Offer{1, 20}}, {3s, Offer{0, 14}}, {8s, Offer{1, 0}}});
+  story.modes[kA] = Mode::kMultipath;
+  expect_no_loss(story, 2500ms);  // The surge's queue has to drain before its price falls.
+}
+
+TEST(Room, TwoShrunkenLinksAreBothLeftForAThird) {
+  const std::vector<LoadStory::Link> links{
+      {kA, kB, 20, kStated, 10}, {kA, kB, 20, kStated, 11}, {kA, kB, 20, kStated, 12}};
+  for (const double second : {2.0, 3.0})
+    expect_no_loss(legacy(2, links, {{0s, Offer{0, 8}}, {2s, SetRate{0, 3}}, {7s, SetRate{1, second}}}));
+  // Only traffic shows that the second has shrunk, so there are two changes in a row.
+  expect_no_loss(legacy(2, links, {{0s, Offer{0, 8}}, {1s, SetRate{1, 2}}, {2s, SetRate{0, 4}}}), 4s);
+}
+
+TEST(Room, AShrunkenLinkIsLeftAgainAfterSurgesOnItsWayRound) {
+  for (const bool is_stated : {kUnstated, kStated}) {
+    for (const int surges : {1, 5}) {
+      LoadStory story = triangle({kA, kB, 20}, 6, is_stated, {{0s, Offer{0, 4}}, {2s, SetRate{0, 2.5}}});
+      for (int surge = 0; surge < surges; ++surge) {
+        story.steps.push_back({6s + surge * 4s, Offer{1, 20}});
+        story.steps.push_back({8s + surge * 4s, Offer{1, 0}});
+      }
+      expect_no_loss(story);
+    }
+  }
+}
+
+TEST(Room, AShrunkenLinkIsLeftOnceOthersMakeRoomOnItsWayRound) {
+  expect_no_loss(
+      triangle({kA, kB, 20}, 6, kUnstated,
+               {{0s, Offer{0, 4}}, {0s, Offer{1, 4.5}}, {3s, SetRate{0, 2.5}}, {10s, Offer{1, 0}}}));
+}
+
+TEST(Room, AWayRoundIsProbedForWhatIsWantedAndNotForASurge) {
+  expect_no_loss(triangle({kA, kB, 20}, 2, kUnstated,
+                          {{0s, Offer{0, 4}},
+                           {2s, SetRate{0, 2.5}},
+                           {6s, Offer{1, 20}},
+                           {8s, Offer{1, 0}},
+                           {14s, SetRate{2, 6}}}),
+                 3s);
+}
+
+TEST(Room, ALossyLinkIsLeftAgainAfterASurgeOnItsWayRound) {
+  for (const bool is_stated : {kUnstated, kStated}) {
+    expect_no_loss(
+        triangle({kA, kB, 100, kUnstated, 10, 100ms}, 6, is_stated,
+                 {{0s, Offer{0, 2}}, {1s, SetLoss{0, 0.3}}, {6s, Offer{1, 20}}, {8s, Offer{1, 0}}}));
+  }
+}
+
+TEST(Room, RestartsDoNotBringAShrunkenLinkBack) {
+  LoadStory story = legacy(2, {{kA, kB, 100, kUnstated}, {kA, kB, 100, kUnstated, 50}},
+                           {{0s, Offer{0, 4}}, {2s, SetRate{0, 1.5}}});
+  for (const RouterIndex router : {kA, kB, kA}) {
+    story.steps.push_back({story.steps.back().at + 4s, Restart{router}});
+    expect_no_loss(story);
+  }
+}
+
+TEST(Room, ALinkThatShrinksAsItsRouterRestartsIsLeft) {
+  expect_no_loss(triangle({kA, kB, 100, kUnstated}, 100, kUnstated,
+                          {{0s, Offer{0, 4}}, {3s, SetRate{0, 1.5}}, {3s, Restart{kA}}}));
+}
+
+TEST(Room, AnOverloadThatALossyLinkCannotRelieveDoesNotKeepItInUse) {
+  expect_no_loss(triangle({kA, kB, 100, kUnstated, 10, 150ms}, 5, kStated,
+                          {{0s, Offer{0, 2}}, {1s, SetLoss{0, 0.25}}, {6s, Offer{2, 8}}}));
+}
+
+TEST(Room, ASlightlyLossyLinkStaysInUseWhileItsWayRoundIsTooSmall) {
+  for (const bool is_stated : {kUnstated, kStated}) {
+    for (const double traffic : {4.75, 8.0})
+      expect_no_loss(
+          triangle({kA, kB, 100, is_stated}, 5, is_stated, {{0s, Offer{0, traffic}}, {2s, SetLoss{0, 0.03}}}),
+          3s);
+  }
+}
+
+TEST(Room, ASlightlyLossyLinkStaysInUseWhileTheWayToAnotherOwnerIsTooSmall) {
+  LoadStory story =
+      legacy(3, {{kA, kB}, {kA, kC, 2, kStated, 50}}, {{0s, Offer{0, 4}}, {1s, SetLoss{0, 0.03}}});
+  story.demands[0].owners.push_back(kC);
+  expect_no_loss(story, 3s);
+}
+
+TEST(Room, AThinSecondPathGetsNoMoreThanItCarries) {
+  LoadStory story = legacy(2, {{kA, kB}, {kA, kB, 1, kStated, 1000}}, {{0s, Offer{0, 25}}});
+  story.modes = {Mode::kMultipath, Mode::kMultipath};
+  expect_no_loss(story, 5s);
+}
+
+// A known issue: a detour may not cross a link that has shrunk.
+TEST(Room, StillLeavesAShrunkenLinkIdleThoughTrafficNeedsItToo) {
+  LoadStory story =
+      legacy(2, {{kA, kB, 20}, {kA, kB, 6, kStated, 11}}, {{0s, Offer{0, 7}}, {2s, SetRate{0, 4}}});
+  story.modes[kA] = Mode::kMultipath;
+  const double loss = loss_after(story, 5s, 5s);
+  EXPECT_LT(loss, 0.3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(loss, kMostLoss), "loss");
+}
+
+// Any change of timing makes other seeds fail, so their number is judged. Lower it as the router improves.
+TEST(Room, DrawnStoriesSeldomEndInLastingLoss) {
+  constexpr int kMostFailures = 5;
+  std::vector<std::string> failures(200);
+  in_parallel(std::min(usable_cores(), 8U), failures.size(), [&](unsigned /*worker*/, std::size_t index) {
+    const LoadStory story = draw_story_with_room(index + 1);
+    if (loss_after(story, 5s, 5s) > kMostLoss) failures[index] = to_string(story);
+  });
+  std::erase(failures, "");
+  EXPECT_LE(std::ssize(failures), kMostFailures) << fmt::format("{}", fmt::join(failures, "\n"));
+}
+
+}  // namespace
+}  // namespace plantain::sim
