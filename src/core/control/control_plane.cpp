@@ -264,8 +264,9 @@ void ControlPlane::advance(Instant now) {
   parts.link_state.review_spared(has_changed_reach, is_nearly_cut_off, now);
   parts.doubts_cut_off = parts.doubts.table() && (parts.doubts_cut_off || has_changed_reach);
   parts.routes.hope(parts.doubts.table() != nullptr);
-  parts.prefixes.advance(parts.routes.table(),
-                         parts.start.look(parts.link_state.ports(), *parts.routes.table(), now), now);
+  parts.prefixes.advance(
+      parts.routes.table(),
+      parts.start.look(parts.link_state.ports(), *parts.routes.table(), settings().timers, now), now);
   parts.limits.advance(parts.views.latest()->features);
   parts.end_start(now);
   if (moves.opens_ways) parts.load.note_new_ways(now);

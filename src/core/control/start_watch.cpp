@@ -13,9 +13,16 @@ constexpr Duration kWaitForNeighbors = 1s;
 
 }  // namespace
 
-PrefixOwners::Start StartWatch::look(const LinkState::Ports& ports, const RouteTable& routes, Instant now) {
+PrefixOwners::Start StartWatch::look(const LinkState::Ports& ports, const RouteTable& routes,
+                                     const Timers& timers, Instant now) {
   started_ = std::min(started_, now);
   PrefixOwners::Start start = wait_for_neighbors(ports, routes, now);
+  if (last_look_ <= now - std::max(timers.dead / 2, 2 * timers.quiet_beat())) {
+    stalled_ = last_look_;
+    woke_ = now;
+  }
+  last_look_ = now;
+  start.is_waiting |= is_rejoining(ports, routes, now);
   start.lacks_deliveries =
       now < started_ + RecentDeliveries::kTicksKept * RecentDeliveries::kTick &&
       std::ranges::any_of(ports, [](const auto& entry) { return entry.second->knew_an_earlier_life(); });
@@ -41,6 +48,16 @@ PrefixOwners::Start StartWatch::wait_for_neighbors(const LinkState::Ports& ports
     return {.is_waiting = true, .is_cold = !any_port(std::mem_fn(&Adjacency::knew_an_earlier_life))};
   (joined_ ? is_over_ : was_alone_) = true;
   return {};
+}
+
+// Only a link that has changed since the stall began can have been lost to it.
+bool StartWatch::is_rejoining(const LinkState::Ports& ports, const RouteTable& routes, Instant now) const {
+  if (!woke_ || now >= *woke_ + 2 * kWaitForNeighbors) return false;
+  return std::ranges::any_of(ports, [&](const auto& entry) {
+    const Adjacency& port = *entry.second;
+    const bool may_return = port.status() != LinkStatus::kDown || now < *woke_ + kWaitForNeighbors;
+    return port.since() >= stalled_ && may_return && !reaches(routes, port.neighbor());
+  });
 }
 
 }  // namespace plantain
