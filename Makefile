@@ -17,7 +17,7 @@ FOR_TESTS = -DBUILD_TESTING=ON -DPLANTAIN_INVARIANTS=ON
 # The folders under tests/ that need no socket and no clock.
 CORE_TESTS = igp link routing forward linkstate paths balance control check sim
 
-.PHONY: build demo test test-quick test-core test-rates test-asan test-tsan fuzz lint format bench-forward bench-outage deb dist clean
+.PHONY: build demo test test-quick test-big test-core test-rates test-asan test-tsan fuzz lint format bench-forward bench-outage deb dist clean
 .PHONY: test-asan-units test-tsan-units test-asan-routers test-tsan-routers
 .NOTPARALLEL:
 
@@ -29,7 +29,9 @@ build:
 demo: build
 	$(BUILD)/bin/plantain lab run scenarios/peak-50.toml --fit
 
-test: test-quick
+test: test-quick test-big
+
+test-big:
 	$(call pytest,$(BUILD),big)
 
 test-quick:
@@ -68,6 +70,8 @@ test-asan-units test-tsan-units: test-%-units:
 	$(ALSO)
 
 test-asan-routers test-tsan-routers: test-%-routers:
+	tests/build-releases $(BUILD)/releases $(JOBS)
+	ln -sfn ../releases $(BUILD)/$*/releases
 	tests/fail-on-sanitizer-reports env $(call pytest,$(BUILD)/$*,sanitized) $(SIDE_BY_SIDE)
 
 fuzz:

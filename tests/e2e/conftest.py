@@ -44,8 +44,9 @@ def released(bin_dir):
 
     def folder_of(version):
         folder = bin_dir.parent / "releases" / version / "bin"
-        if not (folder / "plantaind").exists():
-            pytest.skip(f"tests/build-releases has not built {version}")
+        if (folder.parent / "no-history").exists():
+            pytest.skip(f"this copy lacks the history from which {version} is built")
+        assert (folder / "plantaind").exists(), f"run tests/build-releases {folder.parents[1]} JOBS"
         return folder
 
     return folder_of
