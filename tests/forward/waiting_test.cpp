@@ -63,5 +63,31 @@ TEST_F(WaitingPacket, KeepsItsPathIfItsFlowMovesOnlyAsTheDoubtEnds) {
   EXPECT_THAT(network.visits, ElementsAre(1, 2, 3));
 }
 
+// Router 2 dies. Its other neighbour notices first, so the route to 3 moves before router 1's own link fails.
+TEST(QueuedPacket, LeavesAFailedLinkThatItsRouteHadAlreadyLeft) {
+  WiredRouters network(3);
+  network.connect(1, 3);
+  const auto install = [&](PortNumber port_to_egress, std::vector<Address> failed) {
+    const auto table = std::make_shared<ForwardingTable>(*network.routers[1].table());
+    const auto routes = std::make_shared<RouteTable>(*table->routes);
+    (*routes)[3].port = port_to_egress;
+    table->routes = routes;
+    table->failed_links = std::make_shared<FailedLinks>(std::move(failed));
+    network.at(1).install(table);
+    network.run_for(5ms);
+  };
+  network.install();
+  install(PortNumber{2}, {});
+  network.is_cut = [](int from, int to) { return from == 2 || to == 2; };
+  for (int count = 0; count < 2; ++count) {  // The first is lost, and so the second is kept back.
+    network.inject(1, ip_packet(flow_between(1, 3), 100));
+    network.run_for(100ms);
+  }
+  install(PortNumber{3}, {});
+  ASSERT_TRUE(network.deliveries.empty());
+  install(PortNumber{3}, {{RouterId{1}, PortNumber{2}}});
+  EXPECT_EQ(network.deliveries.size(), 1);
+}
+
 }  // namespace
 }  // namespace plantain

@@ -141,7 +141,11 @@ class Forwarder::Engine {
       const PortNumber present = routes[router].port;
       if (old_routes[router].port == port && present != port && present != PortNumber::kNone) return false;
     }
-    return true;
+    // A route may also have left by an earlier table, before the link was known to have failed.
+    DataLink* const link = links_.at(port);
+    return link == nullptr || !link->has_queued_for([&](RouterId egress) {
+      return reaches(routes, egress) && routes[raw(egress)].port != port;
+    });
   }
 
   void count_in(PortNumber port, ByteView packet) {

@@ -29,6 +29,12 @@ class DataLink {
   bool is_finished() const { return context_.now >= finished_at_; }
   // Routes have changed. While they avoid this link and it is quiet, what it holds is taken back too.
   void note_new_routes(bool avoid_this_link);
+  bool has_queued_for(absl::FunctionRef<bool(RouterId)> is_wanted) {
+    bool is_found = false;
+    queues_.for_each(
+        [&](ClassQueue& queue) { is_found = is_found || queue.stream.has_queued_for(is_wanted); });
+    return is_found;
+  }
   // Finds out at once whether the neighbour still answers.
   void check();
   // These two are for another router's inquiry, and for this one's (rule L12).

@@ -279,6 +279,17 @@ void OutboundStream::take_back_queued(Instant now) {
   drop_resolved();
 }
 
+bool OutboundStream::has_queued_for(absl::FunctionRef<bool(RouterId)> is_wanted) {
+  bundler_.close();
+  bool is_found = false;
+  const auto look_at = [&](ByteView record) {
+    is_found |= record.size() >= sizeof(RecordHeader) && is_wanted(load<RecordHeader>(record.data()).egress);
+  };
+  for (std::uint64_t counter = next_queued_; counter < buffer_.end() && !is_found; ++counter)
+    look_at(for_each_whole_record(buffer_[counter], look_at));
+  return is_found;
+}
+
 void OutboundStream::give_up_queued(Duration longest_wait, Instant now) {
   if (queue_delay(now) < longest_wait) return;
   while (queue_delay(now) >= longest_wait) withdraw(next_queued_, false, now);

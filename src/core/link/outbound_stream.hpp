@@ -107,6 +107,8 @@ class OutboundStream {
   bool has_unresolved() const { return unresolved_ < next_queued_; }
 
   void take_back_queued(Instant now);
+  // Whether the egress of some record that has not left `is_wanted`.
+  bool has_queued_for(absl::FunctionRef<bool(RouterId)> is_wanted);
   void give_up_queued(Duration longest_wait, Instant now);
   void give_up_repairs(Duration greatest_age, Instant now);
   // Nothing that has left so far is sent again. The neighbour's answer decides what is taken back.
