@@ -1,4 +1,5 @@
 """A router's ICMP errors get past its host's reverse path filters, and finding that out leaves no trace."""
+import secrets
 import subprocess
 import time
 
@@ -43,6 +44,23 @@ def test_errors_pass_a_firewall_that_filters_by_reverse_path(ends, destination, 
     if ":" in source:  # The host keeps a subnet's first address for itself while it forwards.
         host.sh(f"ip -6 route flush table local {source}")
     wait_for_error(customer, destination, source)
+
+
+def test_errors_pass_a_legacy_filter_that_the_router_may_not_read(network, bin_dir):
+    host, customer = Host(network), Host(network)
+    host.wire(customer, "lan", "10.1.0.2/24", "10.1.0.3/24")
+    customer.sh("ip route add default via 10.1.0.2")
+    host.sh("sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0;"
+            "ip tuntap add pl0 mode tun; ip link set pl0 up; ip route add 10.0.0.0/8 dev pl0;"
+            "iptables-legacy -w -t raw -A PREROUTING -i pl0 -m rpfilter --invert -j DROP")
+    config = f"""id = 1\nlisten = "127.0.0.1:7000"\nprefixes = ["10.1.0.0/16"]\naccess.tun = "pl0"
+                 key = [{{ id = 1, secret = "{secrets.token_hex(32)}" }}]"""
+    host.serve("unshare", "--mount", "sh", "-ec", f"""
+        mount -t tmpfs none /dev/net; mknod -m 666 /dev/net/tun c 10 200
+        mount -t tmpfs none /run; cd /run; umask 022; install {bin_dir}/plantaind .; echo '{config}' > a.toml
+        echo; exec setpriv --reuid=nobody --regid=nogroup --clear-groups --inh-caps=+net_admin \\
+            --ambient-caps=+net_admin ./plantaind a.toml""")
+    wait_for_error(customer, "10.77.0.1", "10.77.0.1")
 
 
 def test_an_idle_router_makes_no_martians(ends):
