@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_tun_device import two_hosts
 from wired_hosts import Host, endpoint, wait_for_port
@@ -132,8 +133,9 @@ def test_a_link_with_its_own_key_opens_no_session_through_the_devices_of_other_r
     assert a.port(2)["status"] == "down"
 
 
-def test_a_link_that_is_up_does_not_carry_on_through_the_devices_of_other_routers(network):
+def far_link_that_has_lost_its_way(network, encrypt):
     hosts, routers = far_link(network)
+    routers[0].config["port"][1]["encrypt"] = routers[-1].config["port"][1]["encrypt"] = encrypt
 
     def change_routes(verb):
         hosts[2].sh(f"ip route {verb} 10.4.9.1 via 198.51.100.1")
@@ -145,6 +147,18 @@ def test_a_link_that_is_up_does_not_carry_on_through_the_devices_of_other_router
         host.start(router)
     network.converge()
     change_routes("del")
+    return routers, change_routes
+
+
+@known_issue("other routers cannot read its beats")
+def test_an_encrypted_link_that_is_up_does_not_carry_on_through_the_devices_of_other_routers(network):
+    routers, _ = far_link_that_has_lost_its_way(network, encrypt=True)
+    time.sleep(7)
+    expect_owed(routers[0].port(2)["status"] == "down", True, known=False)
+
+
+def test_a_link_that_is_up_does_not_carry_on_through_the_devices_of_other_routers(network):
+    routers, change_routes = far_link_that_has_lost_its_way(network, encrypt=False)
     wait_for_port(routers[0], 2, "down")
     for _ in range(20):
         time.sleep(0.1)
