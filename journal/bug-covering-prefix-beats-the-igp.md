@@ -1,0 +1,8 @@
+# Another box's default route took what the IGP had a longer route for
+
+- **Found by** an independent model-run test among stock routers.
+- **It showed** as traffic that crossed two routers twice, and as swallowed ICMP errors, so TCP hung.
+- **Cause.** Beside an IGP the rules asked only the router's table.
+- **Fix.** For each prefix length in that table, a rule first asks the main table for a longer one. `throw` routes would have had to follow the main table, and would be late.
+- **Test.** `test_a_covering_prefix_takes_nothing_that_the_host_has_a_longer_route_for`.
+- **Cost.** Two rules for each circuit and length; their time was not measured. A box that lists only an aggregate of what the IGP advertises gets that traffic by the IGP.
