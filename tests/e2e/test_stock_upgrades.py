@@ -68,6 +68,18 @@ def test_a_tunnel_off_the_igps_route_comes_up_for_every_worker(make_network):
     wait_for(stay_up, "both tunnels")
 
 
+def test_a_box_says_that_it_has_no_tunnel_and_then_makes_one_past_a_shut_port(make_network):
+    network = make_network([(1, 3, 10), (3, 2, 10)])
+    network.run_in(FIRST, "ip link add old index 5000 type veth peer name far")
+    network.run_in(FIRST, f"ip address add {stock.link_address(0, 0)}/31 dev old")
+    upgrade(network, FIRST)
+    wait_for(lambda: (network.show(FIRST, "igp") or {}).get("upgraded") == 1, "its own marker")
+    assert network.plantain(FIRST, "show", "igp").returncode == 1
+    upgrade(network, SECOND)
+    wait_for(lambda: tunnels(network) == [(2, "e0", "up")], "the tunnel")
+    assert network.plantain(FIRST, "show", "igp").returncode == 0
+
+
 def test_flows_in_a_tunnel_share_equal_links(make_network):
     network = make_network([(3, 4, 10)] * 3 + [(1, 3, 10), (4, 2, 10)])
     for router in FIRST, SECOND:

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "core/igp/igp_detours.hpp"
 #include "core/igp/link_addresses.hpp"
-#include "core/igp/moved_prefixes.hpp"
 #include "core/igp/own_tunnels.hpp"
 #include "core/igp/reachable.hpp"
 #include "core/routing/route_tree.hpp"
@@ -62,6 +62,16 @@ TEST_F(Twins, AnUnnumberedLinkIsSomewhereInItsNeighboursWideSubnet) {
   EXPECT_EQ(hosts_in(subnet).size(), 6U);
 }
 
+TEST_F(Twins, ALinkThatIsDearerThanTheLanBesideItIsADetour) {
+  for (const std::uint32_t cost : {1, 2}) {
+    area.routers[0].links[0] = area.routers[1].links[0] = {.to = "lan", .is_lan = true};
+    area.routers[0].links[1].cost = area.routers[1].links[1].cost = cost;
+    const auto map = std::make_shared<IgpMap>(area, kPlannedMarkers);
+    EXPECT_EQ(IgpDetours(map, router_id(0))({}, router_id(2)), cost > 1);
+    EXPECT_EQ(IgpDetours(map, router_id(2))({}, router_id(0)), cost > 1);
+  }
+}
+
 TEST_F(Twins, APreferredLevelDecidesWhatTheyCross) {
   IgpArea preferred = area;
   preferred.routers[1].name = "other";
@@ -71,7 +81,7 @@ TEST_F(Twins, APreferredLevelDecidesWhatTheyCross) {
               ElementsAre(crosses_other, crosses_other));
 }
 
-TEST(MovedPrefixes, AreThoseWhoseOwnerIsNotOnTheWayToThem) {
+TEST(IgpDetours, IncludePrefixesWhoseOwnerIsNotOnTheWayToThem) {
   Topology line;  // behind - self - owner - beyond
   for (const char* name : {"behind", "self", "owner", "beyond"}) line.add_router({name});
   for (RouterIndex router = 0; router < 3; ++router) line.add_link({router, router + 1});
@@ -80,7 +90,7 @@ TEST(MovedPrefixes, AreThoseWhoseOwnerIsNotOnTheWayToThem) {
     IgpArea area = area_of(line, {{Mode::kLegacy, Mode::kMultipath, Mode::kMultipath, Mode::kLegacy}},
                            LinkSubnets::kAdvertised);
     for (const RouterIndex router : advertisers) area.routers[router].prefixes.push_back({prefix, 1});
-    return MovedPrefixes(std::make_shared<IgpMap>(area, kPlannedMarkers), router_id(1))(prefix, router_id(2));
+    return IgpDetours(std::make_shared<IgpMap>(area, kPlannedMarkers), router_id(1))(prefix, router_id(2));
   };
   EXPECT_TRUE(is_detour({0}));
   EXPECT_FALSE(is_detour({0, 2}));

@@ -5,7 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/input/input_error.hpp"
-#include "core/igp/moved_prefixes.hpp"
+#include "core/igp/igp_detours.hpp"
 #include "core/igp/own_tunnels.hpp"
 
 namespace plantain {
@@ -149,7 +149,7 @@ void IgpAgent::follow_igp(Instant now) try {
   host_.keep();
   if (!has_news && state_.map) return;
   if (std::exchange(state_.map, map) != map)
-    state_.is_detour = std::make_shared<DetourTest>(MovedPrefixes(map, self_));
+    state_.is_detour = std::make_shared<DetourTest>(IgpDetours(map, self_));
   state_.unusable = choice_.unusable;
   state_.problem.clear();
   ports_->want(choice_.tunnels, Instant::clock::now());
