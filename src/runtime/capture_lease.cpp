@@ -15,6 +15,7 @@ namespace {
 
 using namespace netlink;
 
+constexpr std::string_view kTableStart = "plantain";
 constexpr const char* kSet = "running";
 constexpr std::size_t kRules = 3;
 // After the mangle chains, which may set the whole mark.
@@ -151,10 +152,30 @@ class Transaction {
   Bytes bytes_;
 };
 
+// A host has one IGP, so any other lease is of an earlier id. Nobody renews it, and it would end the capture.
+void remove_other_leases(const std::string& own) {
+  std::vector<std::string> others;
+  about(own, NFT_MSG_GETTABLE, NLM_F_DUMP)
+      .try_to_run(
+          [&](const nlmsghdr& table) {
+            const std::string name = Attributes(table, sizeof(nfgenmsg)).text(NFTA_TABLE_NAME);
+            if (name != own && name.starts_with(kTableStart)) others.push_back(name);
+          },
+          NETLINK_NETFILTER);
+  for (const std::string& table : others) {
+    bool is_lease = false;
+    about(table, NFT_MSG_GETSET, 0, {text(NFTA_SET_NAME, kSet)})
+        .try_to_run([&](const nlmsghdr& /*set*/) { is_lease = true; }, NETLINK_NETFILTER);
+    if (is_lease) Transaction(table).commit();
+  }
+}
+
 }  // namespace
 
 CaptureLease::CaptureLease(RouterId router, UdpSocket& socket)
-    : table_(fmt::format("plantain{}", raw(router))), socket_(socket), port_(socket.local_endpoint().port) {}
+    : table_(fmt::format("{}{}", kTableStart, raw(router))),
+      socket_(socket),
+      port_(socket.local_endpoint().port) {}
 
 CaptureLease::~CaptureLease() {
   try {
@@ -169,6 +190,7 @@ void CaptureLease::keep() {
   about(table_, NFT_MSG_GETRULE, NLM_F_DUMP)
       .try_to_run([&](const nlmsghdr& /*rule*/) { ++rules; }, NETLINK_NETFILTER);
   if (is_made_ && rules == kRules) return;
+  remove_other_leases(table_);
   Transaction change(table_);
   change.add(NFT_MSG_NEWTABLE);
   change.add(NFT_MSG_NEWSET,

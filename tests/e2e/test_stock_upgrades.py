@@ -138,6 +138,25 @@ def test_a_firewalls_reload_leaves_a_crashed_boxs_traffic_with_the_igp(make_netw
     wait_for(lambda: delivers(network), "the IGP to carry it")
 
 
+def test_the_lease_that_an_earlier_id_left_is_removed(make_network):
+    network = make_network([(1, 3, 10), (3, 2, 10)])
+    network.run_in(FIRST, "nft -f -", "table inet plantain9 { set running { type mark; }; }\n"
+                                      "table inet plantain_filter {}\n")
+    upgrade(network, FIRST)
+    wait_for(lambda: "plantain1" in network.run_in(FIRST, "nft list tables"), "its own")
+    assert network.run_in(FIRST, "nft list tables").split()[2::3] == ["loops", "plantain_filter", "plantain1"]
+
+
+def test_a_discarding_aggregate_hides_no_ipv6_prefix_that_the_igp_lacks(make_network):
+    network = make_network([(1, 3, 10), (3, 2, 10)])
+    network.run_in(FIRST, "sysctl -qw net.ipv6.conf.all.disable_ipv6=0 net.ipv6.conf.all.forwarding=1")
+    network.run_in(FIRST, "ip route add blackhole fd00::/16")
+    upgrade(network, FIRST)
+    upgrade(network, SECOND, lambda text: text.replace('["172', '["fd00:2::/32", "172'))
+    wait_for(lambda: "pl0" in network.run_in(FIRST, "sh", "ip route get fd00:2::1 iif cust1 2>&1 || true"),
+             "the capture")
+
+
 def test_traffic_keeps_to_the_igps_route_across_a_box_whose_router_has_crashed(make_network):
     network = make_network([(1, 4, 10), (4, 3, 10), (3, 2, 10), (1, 5, 1000), (5, 2, 1000)])
     for router in FIRST, SECOND, 2:
