@@ -13,20 +13,25 @@ from test_stock_upgrades import make_network, upgrade  # noqa: F401
 pytestmark = pytest.mark.root
 
 
+def patient(text):
+    """A false alarm on a busy host would hand the traffic to the IGP, and so hide the fault."""
+    return text + "[timers]\nsuspect_ms = 2000\ndead_ms = 4000\n"
+
+
 @pytest.fixture
 def start(make_network):  # noqa: F811
     def start_with_two_boxes(links):
         network = make_network(links)
         for router in FIRST, SECOND:
-            upgrade(network, router)
+            upgrade(network, router, patient)
         network.await_igp()
         wait_for(lambda: is_carried(network), "the capture")
         return network
     return start_with_two_boxes
 
 
-def way_of_customers(network):
-    far, near = (stock.customer_address(stock.CARRIED, router) for router in (SECOND, FIRST))
+def way_of_customers(network, to=SECOND):
+    far, near = (stock.customer_address(stock.CARRIED, router) for router in (to, FIRST))
     question = f"ip -j route get {far} from {near} iif cust1"
     return json.loads(network.run_in(FIRST, question))[0]["dev"]
 
@@ -52,3 +57,15 @@ def test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_
     wait_for(lambda: "dev e0" in network.run_in(FIRST, f"ip route show {prefix}"), "the IGP to move it")
     time.sleep(2)
     expect_owed(way_of_customers(network), "e0", known="pl0")
+
+
+@known_issue("no rule can pass over a route that discards")
+def test_an_aggregate_that_the_host_discards_takes_nothing_from_the_igps_longer_routes(make_network):  # noqa
+    network = make_network([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
+    network.run_in(FIRST, "ip route add blackhole 172.0.0.0/8")
+    upgrade(network, FIRST, patient)
+    upgrade(network, SECOND, lambda text: patient(text).replace('["172', '["172.0.0.0/8", "172'))
+    network.await_igp()
+    wait_for(lambda: "suppress_prefixlength 7 " in network.run_in(FIRST, "ip rule"), "the aggregate's rule")
+    time.sleep(1)
+    expect_owed(way_of_customers(network, 3), "e0", known="pl0")

@@ -147,10 +147,11 @@ def test_the_lease_that_an_earlier_id_left_is_removed(make_network):
     assert network.run_in(FIRST, "nft list tables").split()[2::3] == ["loops", "plantain_filter", "plantain1"]
 
 
-def test_a_discarding_aggregate_hides_no_ipv6_prefix_that_the_igp_lacks(make_network):
+@pytest.mark.parametrize("kind", ["blackhole", "unreachable"])
+def test_a_discarding_aggregate_hides_no_ipv6_prefix_that_the_igp_lacks(make_network, kind):
     network = make_network([(1, 3, 10), (3, 2, 10)])
     network.run_in(FIRST, "sysctl -qw net.ipv6.conf.all.disable_ipv6=0 net.ipv6.conf.all.forwarding=1")
-    network.run_in(FIRST, "ip route add blackhole fd00::/16")
+    network.run_in(FIRST, f"ip route add {kind} fd00::/16")
     upgrade(network, FIRST)
     upgrade(network, SECOND, lambda text: text.replace('["172', '["fd00:2::/32", "172'))
     wait_for(lambda: "pl0" in network.run_in(FIRST, "sh", "ip route get fd00:2::1 iif cust1 2>&1 || true"),
