@@ -123,7 +123,8 @@ class Borders:
         loopback = f"10.255.0.{SPEAKERS[name]}/32"
         self.edit(name, loopback, '", "'.join([loopback, *prefixes]))
         self.routers[name].run("reload")
-        self.network.converge()
+        wait_for(lambda: all(router.ask("status")["idle"] for router in self.routers.values()),
+                 "the routers to take the prefixes in")
 
     def set_norths_links(self, state):
         self.hosts["north"].sh(f"printf 'link set ns {state}\nlink set nc {state}\n' | ip -batch -")
