@@ -4,7 +4,9 @@
 
 **Causes.** A router was expected only once a neighbour saw its new session. After a goodbye there is no old session to replace, so it never was. And awaited prefixes were not installed, so a border's host took BGP's default route.
 
-**Fix.** A router that becomes unreachable after draining its prefixes or saying goodbye is expected for 1 s, with those behind it. The drain counts because a neighbour's news can overtake the goodbye. Awaited prefixes are [held](held-prefixes.md).
+**Fix.** A router that becomes unreachable after saying goodbye is expected for 1 s, with those behind it. Awaited prefixes are [held](held-prefixes.md).
+
+The first fix also took a drain for a stop, which delayed recovery from a drained router's failure, and was too short for distant owners. [Both were mended](bug-waits-for-a-restart-too-short-or-long.md).
 
 **Tests.** `OwnerBeyond.ARouterThatStopsIsGivenASecondToStartAgain` and `test_an_owner_that_stops_and_starts_leaves_nothing_to_another_borders_upstream`. Both finders' cases now leak nothing.
 

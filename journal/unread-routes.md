@@ -26,6 +26,8 @@ At the capture rules' priority, an operator's rule with a default route hid the 
 An answer speaks for one address, since its prefix may hold longer ones. It gives no route to fall back on, and for a route that discards it gives an error with no length.
 That could be the black hole of the operator's own aggregate, so a flooded prefix is then used. Both are known issues.
 
+One later run of `bench/bgp/run`, on four cores of a busy host, served IPv4 after 1.4 s and IPv6 after 1.7 s. No packet took a wrong exit, and it converged after 243 s. `followed_table_test.cpp` tests the same on small tables.
+
 ## What it costs
 
 Nothing once the table is read. With `advertise_table` there is no look-up, because the ingress is another router. The owner now counts as starting for the whole reading, 208 s in that run and not 10.

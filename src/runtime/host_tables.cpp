@@ -49,7 +49,8 @@ bool HostTables::update(int device) {
 void HostTables::tend() {
   if (followed_) followed_->tend();
   if (hidden_) hidden_->mend();
-  if (bypass_ && (!followed_ || followed_->exits().is_whole())) bypass_->mend();
+  // A copy that a crash has left would override the followed table, so this does not wait until that is read.
+  if (bypass_) bypass_->mend();
 }
 
 std::shared_ptr<const ExitTable> HostTables::exits() {

@@ -6,6 +6,7 @@ import pytest
 
 from bgp_speakers import Bird, Frr
 from borders import CIRCUITS, CUSTOMER, NEAR_NORTH, NEAR_SOUTH, SPEAKERS, Borders
+from known_issues import expect_owed, known_issue
 from routers import wait_for
 
 pytestmark = pytest.mark.root
@@ -184,3 +185,19 @@ def test_frrs_aggregates_hide_no_customer(borders):
         wait_for(lambda: borders.hosts[name].sh("ip route; ip -6 route").count("blackhole") == 2,
                  "the aggregates")
     wait_until_all_is_well(borders)
+
+
+@known_issue("the kernel has only BGP's best routes")
+@pytest.mark.parametrize("borders", [BIRD], ids=["bird"], indirect=True)
+def test_the_default_source_check_admits_a_customer_at_its_backup_circuit(borders):
+    """Edge has no default route of its own, which would admit everything."""
+    folder = borders.speakers["south"].folder
+    borders.hosts["south"].sh(f"cd {folder}; sed -i 's/pref = 200/pref = 300/' bird.conf")
+    wait_until_all_is_well(borders)
+    borders.hosts["south"].sh(f"cd {folder}; birdc -s bird.ctl configure")
+    wait_for(lambda: "pl0" in borders.hosts["edge"].sh("ip route show 203.0.113.0/24 table 102"),
+             "edge to prefer south")
+    wait_until_all_is_well(borders)
+    borders.edit("edge", 'source_check = "off"', "")
+    borders.routers["edge"].run("reload")
+    expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1), {"first": 40}, {})
