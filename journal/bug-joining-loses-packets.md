@@ -6,4 +6,4 @@
 - **Fix.** Only packets of one size are joined, in TCP as in UDP, and no TCP segments of under 8 bytes. Nor is a segment whose checksum is zero, which can be written in two ways; reading found that one.
 - **Tests.** `AShorterPacketIsNeverJoinedToLongerOnes`, `SegmentsThatAreSmallerThanTheKernelCutsAreNeverJoined`, `ASegmentWhoseChecksumIsZeroKeepsItsSpelling`, and `tests/e2e/test_like_linux.py`.
   The older tests cut frames with the router's own code, and so could not see what the kernel does.
-- **Cost.** One more write for a run that ends short.
+- **Cost.** One more write for a run that ends short. It was [measured only with other fixes](bug-helpers-reorder-flows.md).

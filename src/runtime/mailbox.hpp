@@ -20,7 +20,8 @@ class LatestBox {
  public:
   ~LatestBox() { take(); }
 
-  void put(Item item) { delete held_.exchange(new Item(std::move(item))); }
+  // Returns whether it replaces one that was not yet taken.
+  bool put(Item item) { return std::unique_ptr<Item>(held_.exchange(new Item(std::move(item)))) != nullptr; }
   std::unique_ptr<Item> take() {
     return std::unique_ptr<Item>(held_.load(std::memory_order_relaxed) ? held_.exchange(nullptr) : nullptr);
   }
@@ -36,9 +37,11 @@ class Mailbox {
   ~Mailbox() { take_all(); }
 
   int descriptor() const { return bell_.get(); }
+  std::size_t waiting() const { return waiting_; }
   void ring() { ::eventfd_write(descriptor(), 1); }
 
   void put(Item item) {
+    ++waiting_;
     auto* letter = new Letter{std::move(item), newest_.load()};
     while (!newest_.compare_exchange_weak(letter->next, letter)) continue;
     ring();
@@ -52,6 +55,7 @@ class Mailbox {
     for (std::unique_ptr<Letter> letter(newest_.exchange(nullptr)); letter; letter.reset(letter->next)) {
       items.push_back(std::move(letter->item));
     }
+    waiting_ -= items.size();
     std::reverse(items.begin(), items.end());
     return items;
   }
@@ -64,6 +68,7 @@ class Mailbox {
 
   FileDescriptor bell_{checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")};
   std::atomic<Letter*> newest_ = nullptr;
+  std::atomic<std::size_t> waiting_ = 0;
 };
 
 }  // namespace plantain

@@ -30,6 +30,8 @@ constexpr std::size_t kBacklog = 1 << 20;
 // A paced link cannot make up for a long pause.
 constexpr Duration kPacingMemory = 1s;
 constexpr Duration kLongestSleep = kReviewInterval * 3 / 2;
+// For a worker that has stalled. Links bear the loss of reports.
+constexpr std::size_t kMostWaitingReports = 16 << 10;
 constexpr int kWorkerNice = 5;
 
 bool all_allow_for_lateness(const PortTable& ports) {
@@ -305,6 +307,7 @@ void Worker::send_by(Strand strand, const LinkSession& link, ByteView datagrams,
 
 void Worker::pass_on(ByteView report, bool is_detoured) {
   const unsigned owner = lane_in(load<DatagramHeader>(report.data()).kind) % settings_.workers;
+  if (mail_.tasks[owner].waiting() >= kMostWaitingReports) return counters_[IoEvent::kSocketOverflow].add();
   mail_.tasks[owner].put([bytes = Bytes(report.begin(), report.end()), is_detoured](Forwarder& forwarder) {
     forwarder.receive_report(bytes, is_detoured);
   });

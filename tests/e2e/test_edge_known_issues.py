@@ -1,7 +1,11 @@
 """What customers are owed at the edge and do not get. Each is in the README's known issues."""
+import time
+
 import pytest
 
 from customers import Customer, ip_packet
+from raw_packets import UDP, Ends
+from routers import wait_for
 from test_tun_device import flood_a_paused_router
 
 
@@ -37,6 +41,40 @@ def test_a_packet_that_one_router_delivered_is_not_delivered_by_another(network)
     second.wait_for(b"last")
     if b"once" in second.received:
         pytest.fail("it was delivered twice")
+
+
+@known_issue("a router that has restarted does not know what it delivered")
+def test_a_packet_that_returns_by_another_router_is_known_after_a_restart(network):
+    a, b, border = network.build("ab bc")
+    border.config["prefixes"].append("0.0.0.0/0")
+    network.start()
+    sender, receiver, upstream = Customer(a), Customer(b), Customer(border)
+    for attempt in range(10):  # A busy host may not restart it in time.
+        payload = b"once %d" % attempt
+        wait_for(lambda: sender.send(receiver.address, b"ready " + payload) or
+                 b"ready " + payload in receiver.received, "a way")
+        deadline = time.monotonic() + 0.9
+        sender.send(receiver.address, payload)
+        receiver.wait_for(payload)
+        b.kill()
+        b.start()
+        while time.monotonic() < deadline:
+            upstream.send_raw(ip_packet(sender.address, receiver.address, payload, ttl=62))
+            time.sleep(0.01)
+        if receiver.received.count(payload) > 1:
+            pytest.fail("it was delivered twice")
+
+
+@known_issue("until its first fragment comes, it looks like a delivered datagram that was cut anew")
+def test_a_fresh_fragment_arrives_though_it_comes_before_its_first(network):
+    a = network.add("a")
+    network.start()
+    customer, ends = Customer(a), Ends("10.1.0.1", "10.1.0.2")
+    _, later = ends.fragments(UDP, ends.udp(1, bytes(2000)), 0, 1200)
+    customer.send_raw(ip_packet(*ends, b"other" * 50, ttl=128) * 100 + later)
+    wait_for(lambda: a.counter("data", "delivered") + a.counter("drops", "handed_back") > 100, "all of them")
+    if a.counter("drops", "handed_back"):
+        pytest.fail("it was refused")
 
 
 @known_issue("it looks the same as a packet that was delivered and has entered again at another router")

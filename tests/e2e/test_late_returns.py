@@ -33,14 +33,15 @@ def copies_delivered(sender, returner, receiver):
     return receiver.received.count(b"once")
 
 
-def test_a_packet_that_waits_out_another_routers_pause_is_not_delivered_again(network):
-    a, b, border = network.build("ab ac bc")
+@pytest.mark.parametrize("in_transit", [False, True])
+def test_a_packet_that_waits_out_another_routers_pause_is_not_delivered_again(network, in_transit):
+    a, b, transit, border = network.build("ab bc cd")
     border.config["prefixes"].append("0.0.0.0/0")
     network.start()
     sender, receiver, upstream = Customer(a), Customer(b), Customer(border)
     sender.send(receiver.address, b"once")
     receiver.wait_for(b"once")
-    with paused(border):
+    with paused(transit if in_transit else border):
         upstream.send_raw(ip_packet(sender.address, receiver.address, b"once", ttl=62))
         time.sleep(1.35)
     assert copies_delivered(sender, upstream, receiver) == 1

@@ -1,10 +1,15 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "runtime/netlink.hpp"
 
 namespace plantain {
+
+// 0 if there is none. Unlike if_nametoindex(), it never waits for modprobe to look for a driver of that name.
+// Null if the process has no descriptor to ask with.
+std::optional<unsigned> interface_index(const std::string& name);
 
 // Learns from the kernel when a network interface changes.
 class CarrierWatch {

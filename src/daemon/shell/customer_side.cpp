@@ -41,6 +41,7 @@ CustomerSide::CustomerSide(const RouterConfig& config)
       deliveries_(std::make_shared<RecentDeliveries>(random_seed())),
       kernel_(config.kernel),
       exits_(kernel_.follow_table ? std::make_shared<ExitTable>() : nullptr) {
+  set_device_mtu(config);
   reconfigure(config);
 }
 
@@ -90,9 +91,11 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
                  HostWatch::Listener{device_changed, routes_changed, circuits_failed, table_read,
                                      limit_crossed, take_tunnels, take_own_sources});
   brief_watch();
+  const auto newest_exits = std::make_shared<LatestBox<std::shared_ptr<const ExitTable>>>();
   post_exits_ = [=, this](const std::shared_ptr<const ExitTable>& exits) {
+    if (newest_exits->put(exits)) return;
     inbox->post([=, this] {
-      exits_ = exits;
+      exits_ = *newest_exits->take();
       exits_changed();
     });
   };
@@ -142,10 +145,6 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
     follower().follow({.table = tables.follow_table, .captured = captured_alone, .is_reload = true});
   kernel_ = tables;
   captured_alone_ = std::move(captured_alone);
-  if (device_ && !device_->set_mtu(config.router.largest_packet)) {
-    spdlog::warn("cannot set the MTU of {0}; run `ip link set {0} mtu {1}`", device_->name(),
-                 config.router.largest_packet);
-  }
   configured_ = config.router.prefixes;
   if (!device_prefixes_.empty())
     without_device_ = PrefixSet(device_prefixes_.not_covered(configured_.sorted()));
@@ -157,6 +156,13 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   captured_ = config.capture;
   brief_watch();
   brief_installer();
+}
+
+void CustomerSide::set_device_mtu(const RouterConfig& config) const {
+  if (device_ && !device_->set_mtu(config.router.largest_packet)) {
+    spdlog::warn("cannot set the MTU of {0}; run `ip link set {0} mtu {1}`", device_->name(),
+                 config.router.largest_packet);
+  }
 }
 
 PrefixSet CustomerSide::prefixes() const {

@@ -22,6 +22,8 @@ class CustomerSide {
   explicit CustomerSide(const RouterConfig& config);
   ~CustomerSide();
 
+  // Not for the control thread once it runs, since the kernel may keep the caller waiting.
+  void set_device_mtu(const RouterConfig& config) const;
   const std::shared_ptr<TunDevice>& device() const { return device_; }
   // From now on, has the owner of `inbox` tell `plane` what can be delivered, or call one of the three.
   void watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plane,

@@ -1,11 +1,11 @@
 #include "daemon/shell/port_interfaces.hpp"
 
-#include <net/if.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
 
 #include "common/input/input_error.hpp"
+#include "daemon/shell/carrier_watch.hpp"
 
 namespace plantain {
 
@@ -24,7 +24,8 @@ const std::string* PortInterfaces::name_of(PortNumber port) const {
 bool PortInterfaces::look_up() {
   bool changed = false;
   for (auto& [port, interface] : by_port_) {
-    const unsigned index = ::if_nametoindex(interface.name.c_str());
+    const unsigned index =
+        interface_index(interface.name).value_or(interface.is_missing ? 0 : interface.index);
     if (index != 0) changed |= std::exchange(interface.index, index) != index;
     if (std::exchange(interface.is_missing, index == 0) == (index == 0)) continue;
     if (index == 0) {

@@ -151,6 +151,7 @@ void Reloader::apply(RouterConfig edited, std::optional<Duration> patience) {
   router_.inbox().call([&] { reconfigure(edited, deadline); });
   if (patience) trial_ = Trial{trial_ ? trial_->loaded_before : loaded_, std::move(tried), deadline};
   loaded_ = std::move(edited);
+  router_.set_device_mtu(loaded_);
   trial_changed_.notify_one();
 }
 
@@ -239,6 +240,7 @@ void Reloader::undo(Trial trial) {
     router_.set_trial_end(kNever);
   });
   loaded_ = std::move(trial.loaded_before);
+  router_.set_device_mtu(loaded_);
   note_undone(std::move(trial.tried));
 }
 

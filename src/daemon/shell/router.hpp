@@ -39,6 +39,8 @@ class Router final : private ControlShell {
   void run(const std::function<void()>& on_hangup);
 
   Inbox& inbox() { return *inbox_; }
+  // For another thread, after reconfigure().
+  void set_device_mtu(const RouterConfig& config) const { customers_.set_device_mtu(config); }
 
   const RouterSettings& settings() const { return plane_.settings(); }
   void change_settings(RouterSettings settings);
