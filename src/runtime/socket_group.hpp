@@ -11,8 +11,8 @@ namespace plantain {
 
 // A worker whose messages wait longer than this is overloaded, or was stalled for longer than is usual.
 inline constexpr Duration kLateWait = 300ms;
-// By then its sender has given a datagram up.
-inline constexpr Duration kLongestWait = 1500ms;
+// By then its sender has given a datagram up, and an egress would not know a packet that it has delivered.
+inline constexpr Duration kLongestWait = 1s;
 // For a customer's packet. It may be one that another router has delivered, and will soon forget (rule P3).
 inline constexpr Duration kLongestWaitToEnter = 900ms;
 
