@@ -11,3 +11,5 @@
 **Tests.** `test_no_shorter_route_of_the_backbones_or_the_hosts_resolves_a_stopped_border` and `test_a_border_that_stays_crashed_draws_no_traffic`.
 
 **Cost.** Operators must change their daemons' files. An outage of 1.5 s resets iBGP.
+
+An independent model-run test then measured 1.4 s of loss after a pause of 2.5 s, against 0.02 s without BFD. With BIRD it doubled with each pause, to 6.5 s, since BIRD counts BFD's verdict as an error. The recipe's wait after an error no longer grows.

@@ -20,3 +20,7 @@
 **Tests.** `test_frrs_aggregates_hide_no_customer`, `test_drawn_tables.py`, and three in `test_wrong_exits.py`.
 
 **Cost.** Captured packets under such a black hole all pass through the router. Under a discarding default route, every own exit is copied. A router with `[capture]` has one more thread and a copy of the main table, and a border one more look-up for each packet. None was measured.
+
+**What the first fix broke.** An independent model-run test of it found two faults. A black hole won its tie even behind an installed route with a better metric; it now yields to that.
+And the router took a longer network of the main table for its own exit, so packets that an operator's rule had kept from that table leaked to a management network. Now only the router's ICMP errors go that way.
+With `[capture]` and 500,000 routes in the main table, that test measured 94 MB against 15, in one run.

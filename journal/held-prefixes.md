@@ -14,3 +14,6 @@ It holds single prefixes while an owner is awaited, so a restart elsewhere moves
 Its number lies above 1,120,000,000. Widening the reserved range of 100,000 to 299,999 could have refused a stored configuration.
 
 A border whose own router is not running still follows BGP alone. Dropping instead would cut off prefixes that its upstream can reach.
+
+At first everything was held for a moment for any new prefix. An independent model-run test saw a local jumbo packet fall into the device that way, and its sender cache the smaller MTU. That can still happen at a start or during a backlog.
+It also measured 1.1 s of local loss when a border starts with its link down.

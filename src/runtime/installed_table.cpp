@@ -44,10 +44,11 @@ Instant InstalledTable::step() {
   } else if (now >= shifted_until_) {
     shift_metrics(0);
   }
-  if (routes_.may_lack_routes()) hold_everything(true);
+  if (may_have_leftovers_) hold_everything(true);
   remove_leftovers();
   if (now >= look_at_links_at_) look_at_links(now);
   const std::vector<IpPrefix> changed = routes_.take_changed(kRoutesPerStep);
+  if (routes_.may_lack_routes()) hold_everything(true);
   for (const IpPrefix& prefix : changed) place(prefix);
   hold_everything(routes_.may_lack_routes());
   is_behind_ = changed.size() == kRoutesPerStep;

@@ -41,7 +41,7 @@ TableExits::Reading TableExits::read(const DumpPosition& position) const {
   std::ranges::sort(in_order, {}, [](const KernelRoute* route) {
     return std::tuple(route->metric, -route->preference, route);
   });
-  std::uint16_t rank = 0;
+  std::uint16_t rank = routes->front().is_written_by_router ? 1 : 0;
   for (std::size_t i = 0; i < in_order.size() && (reading.exits.empty() || reading.exits.back().kind <= kOwn);
        ++i) {
     if (i > 0 && !in_order[i]->is_sibling_of(*in_order[i - 1])) ++rank;

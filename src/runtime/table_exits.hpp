@@ -1,4 +1,5 @@
-// Turns one of the kernel's tables into the exits that forwarding reads. Routers' own routes do not count.
+// Turns one of the kernel's tables into the exits that forwarding reads. A router's own route gives none, but
+// takes rank 0 if it is its prefix's best.
 #pragma once
 
 #include "core/forward/exit_table.hpp"

@@ -115,6 +115,22 @@ def test_a_route_that_is_installed_in_the_main_table_hides_none_from_delivered_p
     leaves_by(borders, "second")
 
 
+def test_a_black_hole_behind_an_installed_route_discards_nothing(borders):
+    add(borders, "edge", "blackhole", INTERNET, "metric 2000000000")
+    borders.add_prefixes("north", *INTERNET)
+    wait_until_discarded(borders)
+    borders.edit("edge", "= 101", "= 254")
+    borders.routers["edge"].run("reload")
+    leaves_by(borders, "first")
+
+
+def test_a_customer_that_the_main_table_routes_gets_the_routers_errors(borders):
+    route(borders, "edge", DEFAULT, "north")
+    borders.hosts["edge"].sh("ip route add 203.0.113.0/24 via 172.17.3.2")
+    ping = f"ping -n -c1 -W1 -t2 -I {CUSTOMER[0]} {NEAR_NORTH[0]} || true"
+    wait_for(lambda: "Time to live exceeded" in borders.hosts["customer"].sh(ping), "the error")
+
+
 def test_no_route_that_is_installed_in_the_main_table_takes_a_links_datagrams(network):
     near, far = Host(network), Host(network)
     near.wire(far, "wire", "192.0.2.0/31", "192.0.2.1/31")

@@ -120,14 +120,14 @@ TEST_F(FollowedRoutes, TheLongerPrefixWinsAndATieGoesToTheBackboneExceptBetweenD
   EXPECT_EQ(egress(), 2);
 }
 
-TEST_F(FollowedRoutes, ANetworkOfTheMainTableIsThisRoutersButItsDefaultRouteIsNot) {
+TEST_F(FollowedRoutes, ANetworkOfTheMainTableIsAFeasibleSourceAndTakesNoPacketThatTheHostHasCaptured) {
   route("0.0.0.0/0", {via(5)});
   ExitEditor main;
-  for (const auto& [prefix, router] : {std::pair("0.0.0.0/0", 5), {"203.0.113.0/24", 1}}) {
+  for (const auto& [prefix, is_network] : {std::pair("0.0.0.0/0", false), {"203.0.113.0/24", true}}) {
     main.apply(std::array{ExitEditor::Change{net(prefix), {{kOwn}}}});
     editor.table().set_main(std::make_shared<ExitTable>(main.table()));
-    EXPECT_EQ(egress(), router);
-    EXPECT_EQ(editor.table().has_own_exit(kDestination), router == 1);
+    EXPECT_EQ(egress(), 5);
+    EXPECT_EQ(editor.table().has_own_exit(kDestination), is_network);
   }
 }
 

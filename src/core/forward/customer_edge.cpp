@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include "core/forward/fragments.hpp"
+#include "core/forward/exit_table.hpp"
 #include "core/forward/no_egress.hpp"
 
 namespace plantain {
@@ -77,8 +78,9 @@ void CustomerEdge::refuse(ByteView packet, PacketDrop reason) {
 void CustomerEdge::tell_sender(ByteView packet, IcmpError error, std::size_t mtu, const Send& originate) {
   const IpAddress sender = source_of(packet);
   const bool was_handed_back = error == IcmpError::kNoHost;
+  const ExitTable* exits = table_.prefixes->exits();
   RouterId egress = table_.self;
-  if (was_handed_back || (table_.prefixes->exits() != nullptr && !table_.prefixes->owns(sender)))
+  if (was_handed_back || (exits != nullptr && !table_.prefixes->owns(sender) && !exits->find_in_main(sender).is(Exit::Kind::kOwn)))
     egress = table_.prefixes->egress_for(sender, *table_.routes);
   if (egress == RouterId::kNone && !was_handed_back) egress = table_.self;
   if (egress != RouterId::kNone) send_error(packet, error, egress, mtu, originate);

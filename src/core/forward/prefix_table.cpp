@@ -189,8 +189,9 @@ RouterId PrefixTable::egress_with_exits(const PrefixTrie<Key>& trie, Key key,
       choice = {exit->way.owner, exit->length};
   }
   const ExitTable::Match in_main = exits_->find_in_main(address);
-  if (in_main.is(Exit::Kind::kDiscard) && in_main.length >= choice.length) return RouterId::kNone;
-  if (in_main.is(Exit::Kind::kOwn) && in_main.length > choice.length) choice = {self_, in_main.length};
+  if (in_main.is(Exit::Kind::kDiscard) &&
+      (in_main.length > choice.length || (in_main.length == choice.length && in_main.exits->front().rank == 0)))
+    return RouterId::kNone;
   return owners_->is_settled() ? choice.owner : allow_for_newcomers(choice, address, routes);
 }
 

@@ -1,0 +1,40 @@
+#include <gtest/gtest.h>
+
+#include "runtime/installed_table.hpp"
+#include "runtime/kernel_settings.hpp"
+#include "runtime/loopback.hpp"
+
+namespace plantain {
+namespace {
+
+TEST(InstalledTable, HoldsEverythingForABacklogButNotForOnePrefix) {
+  std::jthread([] {
+    if (!enter_network_with_mtu(1500)) GTEST_SKIP() << "needs a network namespace";
+    ForwardingTable forwarding{.self = RouterId{1}};
+    forwarding.routes = std::make_shared<RouteTable>(RouteTable{{}, {}, {.port = PortNumber{1}, .distance = 1}});
+    forwarding.prefixes = std::make_shared<PrefixTable>(std::vector<OwnedPrefix>{}, forwarding.self);
+    InstalledTable table(101, forwarding.self, ::if_nametoindex("lo"), false);
+    table.set_surroundings({.follows_table = true});
+    const auto holds_for = [&](int first, int count) {
+      std::vector<OwnedPrefix> added;
+      for (int n = first; n < first + count; ++n)
+        added.push_back({{{IpFamily::kV4, {10, std::uint8_t(n >> 8), std::uint8_t(n)}}, 24}, RouterId{2}});
+      forwarding.prefixes = std::make_shared<PrefixTable>(forwarding.prefixes->changed(added, {}));
+      KernelNotices notices(KernelNotices::Topics::kInterfacesAndRoutes);
+      table.follow(forwarding);
+      table.step();
+      bool holds = false;
+      notices.read([&](const KernelNotice& notice) {
+        const auto* route = std::get_if<RouteMessage>(&notice);
+        holds |= route != nullptr && route->table == held_table_of(forwarding.self);
+      });
+      return holds;
+    };
+    EXPECT_TRUE(holds_for(0, 1)) << "at the start";
+    EXPECT_FALSE(holds_for(1, 1));
+    EXPECT_TRUE(holds_for(2, 1000));
+  }).join();
+}
+
+}  // namespace
+}  // namespace plantain
