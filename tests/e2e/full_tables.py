@@ -139,6 +139,8 @@ def start_under_traffic(borders):
         assert time.monotonic() < start + (400 if len(served) == 2 else 10), served
     print(f"a start under churn: all served after {served} s, {lost_later} lost or late after that,",
           f"converged after {time.monotonic() - start:.1f} s")
+    assert south.ask("status")["follow_table"]["routes"] >= ALL_ROUTES - 10_000  # Those that come and go.
+    assert lost_later == 0
 
 
 def restart_edge(borders):

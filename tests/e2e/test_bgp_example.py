@@ -167,12 +167,14 @@ def test_bgps_routes_return_after_linux_deletes_them_with_the_devices(borders):
 
 
 def test_bgp_resolves_a_next_hop_that_lies_in_a_network(borders):
+    """And one among too many single addresses to have a gateway each."""
+    borders.add_prefixes("south", *(f"10.254.0.{number}/32" for number in range(100)))
     borders.edit("north", "10.255.0.1/32", "10.255.0.0/31")
     borders.edit("north", "fd00:255::1/128", "fd00:255::/127")
     borders.routers["north"].run("reload")
-    wait_for(lambda: {("240.112.0.1", "up"), ("fe80::112:1", "up")}
+    wait_for(lambda: {("240.112.0.1", "up"), ("fe80::112:1", "up"), ("240.112.0.2", "up")}
              <= {(each["next_hop"], each["state"]) for each in borders.routers["edge"].ask("exits")},
-             "north's exits")
+             "the exits")
     wait_until_all_is_well(borders)
 
 

@@ -1,5 +1,6 @@
 """No packet leaves by a shorter route because an owner restarts, a table loads or a route is not unicast."""
 import concurrent.futures
+import time
 
 import pytest
 
@@ -41,6 +42,7 @@ def wait_until_discarded(borders, destinations=NEAR_NORTH):
 def test_an_owner_that_stops_and_starts_leaves_nothing_to_another_borders_upstream(borders):
     def restart():
         borders.routers["north"].stop()
+        time.sleep(0.2)
         borders.start("north")
 
     borders.add_prefixes("north", *INTERNET)

@@ -11,7 +11,8 @@ TEST(InstalledTable, HoldsEverythingForABacklogButNotForOnePrefix) {
   std::jthread([] {
     if (!enter_network_with_mtu(1500)) GTEST_SKIP() << "needs a network namespace";
     ForwardingTable forwarding{.self = RouterId{1}};
-    forwarding.routes = std::make_shared<RouteTable>(RouteTable{{}, {}, {.port = PortNumber{1}, .distance = 1}});
+    forwarding.routes =
+        std::make_shared<RouteTable>(RouteTable{{}, {}, {.port = PortNumber{1}, .distance = 1}});
     forwarding.prefixes = std::make_shared<PrefixTable>(std::vector<OwnedPrefix>{}, forwarding.self);
     InstalledTable table(101, forwarding.self, ::if_nametoindex("lo"), false);
     table.set_surroundings({.follows_table = true});

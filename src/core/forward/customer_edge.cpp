@@ -2,8 +2,8 @@
 
 #include <netinet/in.h>
 
-#include "core/forward/fragments.hpp"
 #include "core/forward/exit_table.hpp"
+#include "core/forward/fragments.hpp"
 #include "core/forward/no_egress.hpp"
 
 namespace plantain {
@@ -80,7 +80,8 @@ void CustomerEdge::tell_sender(ByteView packet, IcmpError error, std::size_t mtu
   const bool was_handed_back = error == IcmpError::kNoHost;
   const ExitTable* exits = table_.prefixes->exits();
   RouterId egress = table_.self;
-  if (was_handed_back || (exits != nullptr && !table_.prefixes->owns(sender) && !exits->find_in_main(sender).is(Exit::Kind::kOwn)))
+  if (was_handed_back || (exits != nullptr && !table_.prefixes->owns(sender) &&
+                          !exits->find_in_main(sender).is(Exit::Kind::kOwn)))
     egress = table_.prefixes->egress_for(sender, *table_.routes);
   if (egress == RouterId::kNone && !was_handed_back) egress = table_.self;
   if (egress != RouterId::kNone) send_error(packet, error, egress, mtu, originate);

@@ -190,7 +190,8 @@ RouterId PrefixTable::egress_with_exits(const PrefixTrie<Key>& trie, Key key,
   }
   const ExitTable::Match in_main = exits_->find_in_main(address);
   if (in_main.is(Exit::Kind::kDiscard) &&
-      (in_main.length > choice.length || (in_main.length == choice.length && in_main.exits->front().rank == 0)))
+      (in_main.length > choice.length ||
+       (in_main.length == choice.length && in_main.exits->front().rank == 0)))
     return RouterId::kNone;
   return owners_->is_settled() ? choice.owner : allow_for_newcomers(choice, address, routes);
 }
