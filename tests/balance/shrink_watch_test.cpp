@@ -109,9 +109,11 @@ TEST_F(WatchedLink, ItStaysOutUntilItIsMended) {
   EXPECT_FALSE(is_out());
 }
 
-TEST_F(WatchedLink, ARateThatNobodyStatedIsForgottenInTheEnd) {
+TEST_F(WatchedLink, ARateThatNobodyStatedCountsForAsLongAsTrafficNeedsIt) {
   run(2s, 2, 10);
-  EXPECT_EQ(run(11min, 2, 1), 1);
+  EXPECT_EQ(run(11min, 2, 1), 2);
+  EXPECT_TRUE(is_out());
+  EXPECT_EQ(run(10min, 0.5, 1), 0);
   EXPECT_FALSE(is_out());
 }
 
@@ -245,6 +247,16 @@ TEST_F(WatchedLink, ItReturnsAfterItsThirdDip) {
   ASSERT_EQ(run(2s, 2, 1), 1);
   run(5s, 2, 10);
   EXPECT_FALSE(is_out());
+}
+
+// A known issue: it is taken for a link whose probes mislead.
+TEST_F(WatchedLink, StillStaysOutAfterItsFourthDip) {
+  run(2s, 2, 10);
+  for (int dip = 0; dip < 4; ++dip) {
+    ASSERT_EQ(run(2s, 2, 1), 1);
+    for (int step = 0; step < 50 && is_out(); ++step) run(100ms, 2, 10);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_out()), "is_out");
 }
 
 TEST_F(WatchedLink, AnEmptiedBucketIsNoShrinking) {

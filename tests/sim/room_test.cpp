@@ -139,14 +139,48 @@ TEST(Room, AThinSecondPathGetsNoMoreThanItCarries) {
   expect_no_loss(story, 5s);
 }
 
-// A known issue: a detour may not cross a link that has shrunk.
-TEST(Room, StillLeavesAShrunkenLinkIdleThoughTrafficNeedsItToo) {
+TEST(Room, WhatIsLeftOfAShrunkenLinkIsUsedIfItsWayRoundIsTooSmall) {
   LoadStory story =
       legacy(2, {{kA, kB, 20}, {kA, kB, 6, kStated, 11}}, {{0s, Offer{0, 7}}, {2s, SetRate{0, 4}}});
   story.modes[kA] = Mode::kMultipath;
-  const double loss = loss_after(story, 5s, 5s);
-  EXPECT_LT(loss, 0.3);
+  expect_no_loss(story, 5s);
+}
+
+// For known issues. The bound keeps a worse fault from passing for the known one.
+void expect_known_loss(const LoadStory& story, Duration grace, Duration span, double bound) {
+  const double loss = loss_after(story, grace, span);
+  EXPECT_LT(loss, bound);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(loss, kMostLoss), "loss");
+}
+
+TEST(Room, StillStaysOnALinkThatHasShrunkByAnEighth) {
+  expect_known_loss(triangle({kA, kB, 10}, 100, kStated, {{0s, Offer{0, 8.8}}, {2s, SetRate{0, 8.7}}}), 2s,
+                    5s, 0.2);
+}
+
+TEST(Room, StillTriesAShrunkenLinkWithTrafficAfterTenMinutes) {
+  expect_known_loss(
+      triangle({kA, kB, 100, kUnstated}, 100, kUnstated,
+               {{0s, Offer{0, 4}}, {2s, SetRate{0, 1}}, {5s, Offer{0, 0}}, {590s, Offer{0, 4}}}),
+      5s, 20s, 0.05);
+}
+
+// The traffic comes from a, and would never cross the full link from c back to a.
+TEST(Room, StillJudgesAWayRoundAsIfAllTrafficTookIt) {
+  LoadStory story = triangle({kA, kB, 100, kStated, 30}, 20, kStated,
+                             {{0s, Offer{0, 4}}, {0s, Offer{1, 20}}, {2s, SetRate{2, 2}}});
+  story.links[1].mbps = 10;
+  story.demands[1] = {kC, {kA}};
+  expect_known_loss(story, 2s, 5s, 0.6);
+}
+
+TEST(Room, StillLeavesALongLossyLinkLate) {
+  LoadStory story = triangle({kA, kB, 100, kUnstated, 10, 300ms}, 100, kUnstated,
+                             {{0s, Offer{0, 4}}, {4s, SetLoss{0, 0.2}}});
+  double worst = 0;
+  for (story.seed = 1; story.seed <= 10; ++story.seed) worst = std::max(worst, loss_after(story, 2s, 3s));
+  EXPECT_LT(worst, 0.6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, kMostLoss), "worst");
 }
 
 // Any change of timing makes other seeds fail, so their number is judged. Lower it as the router improves.

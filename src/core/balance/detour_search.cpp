@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/balance/price_scale.hpp"
+#include "core/linkstate/link_advice.hpp"
 
 namespace plantain {
 namespace {
@@ -26,12 +27,26 @@ Cost dearest_in_use(const Graph& graph, NodeIndex source, const PathGroup* plann
   return dearest;
 }
 
+EdgePath if_short_enough(std::optional<EdgePath> path) {
+  return path && path->size() <= kMaxHops ? *std::move(path) : EdgePath{};
+}
+
 }  // namespace
 
 double price_of(const EdgePrices& prices, EdgeSpan path) {
   double sum = 0;
   for (const EdgeIndex edge : path) sum += prices[edge];
   return sum;
+}
+
+double dearest_price(const EdgePrices& prices, EdgeSpan path) {
+  float dearest = 0;
+  for (const EdgeIndex edge : path) dearest = std::max(dearest, prices[edge]);
+  return dearest;
+}
+
+bool crosses_shrunken_link(const Graph& graph, EdgeSpan path) {
+  return std::ranges::any_of(path, [&](EdgeIndex edge) { return graph.costs[edge] == kDearerCost; });
 }
 
 EdgePath edges_of(ByteView path_id, const GraphShape& shape, NodeIndex source) {
@@ -69,6 +84,11 @@ DetourSearch::DetourSearch(const Graph& graph, NodeIndex source, const EdgePrice
     const Cost penalty = penalty_for(prices[edge], cost_per_price_);
     costs[edge] = is_clean(graph.costs[edge]) ? graph.costs[edge] + penalty : kUnusable;
     if (penalty != 0) search_.penalize(edge, penalty);
+    if (graph.costs[edge] == kDearerCost && !search_round_full_links_)
+      search_round_full_links_.emplace(graph, source);
+  }
+  for (EdgeIndex edge = 0; search_round_full_links_ && edge < prices.size(); ++edge) {
+    if (prices[edge] >= kPriceWhenFull) search_round_full_links_->penalize(edge, kUnusable);
   }
   priced_tree_ = RouteTree(Graph{graph.shape, EdgeCosts(costs)}, source);
 }
@@ -95,16 +115,25 @@ std::optional<Detours> DetourSearch::find(NodeIndex egress, const PathGroup* pla
       .max_cost = dearest_in_use(graph_, source_, planned, tree_[egress].distance) + most_added_,
       .max_work = search_.brief_work(),
       .penalized_guide = &priced_tree_};
-  const auto if_short_enough = [](std::optional<EdgePath> path) {
-    return path && path->size() <= kMaxHops ? *std::move(path) : EdgePath{};
-  };
   if (!route_is_free) found->best = if_short_enough(search_.find(query));
   if (found->best.empty()) found->best = found->default_route;
   if (price_of(prices_, found->default_route) >= kPriceWhenFull && found->best[0] != found->default_route[0])
     found->other_exit = if_short_enough(search_.find_beside(EdgeSpan(found->best).first(1), query));
   if (planned != nullptr && planned->status() == PairStatus::kFound)
     found->partner = if_short_enough(search_.find_beside(found->best, query));
+  if (dearest_price(prices_, found->best) >= kPriceWhenFull)
+    found->by_shrunken_link = find_by_shrunken_link(query);
   return found;
+}
+
+// Such a link's cost is there to move default routes, and says nothing of how long a detour is.
+EdgePath DetourSearch::find_by_shrunken_link(PathSearch::Query query) {
+  if (!search_round_full_links_) return {};
+  query.max_cost += kDearerCost;
+  query.penalized_guide = nullptr;
+  EdgePath path = if_short_enough(search_round_full_links_->find(query));
+  if (!crosses_shrunken_link(graph_, path)) path.clear();
+  return path;
 }
 
 }  // namespace plantain

@@ -13,6 +13,8 @@ namespace plantain {
 using EdgePrices = std::vector<float>;  // By edge.
 
 double price_of(const EdgePrices& prices, EdgeSpan path);
+double dearest_price(const EdgePrices& prices, EdgeSpan path);
+bool crosses_shrunken_link(const Graph& graph, EdgeSpan path);
 // The edges of a path to an upgraded router.
 EdgePath edges_of(ByteView path_id, const GraphShape& shape, NodeIndex source);
 
@@ -26,6 +28,7 @@ struct Detours {
   // The best that leaves by another link, for transit traffic that the first would take back to where it has
   // been. Only where the default route is full.
   EdgePath other_exit;
+  EdgePath by_shrunken_link;  // Only where `best` is full.
 };
 
 class DetourSearch {
@@ -43,12 +46,15 @@ class DetourSearch {
   std::optional<Detours> default_route_to(NodeIndex egress) const;
 
  private:
+  EdgePath find_by_shrunken_link(PathSearch::Query query);
+
   const Graph& graph_;
   NodeIndex source_;
   const EdgePrices& prices_;
   RouteTree tree_;
   RouteTree priced_tree_;
   PathSearch search_;
+  std::optional<PathSearch> search_round_full_links_;  // Only if some link has shrunk.
   double cost_per_price_ = 0;
   Cost most_added_ = 0;
   std::size_t routers_reached_ = 0;

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kSpan = 6;  // Readings: longer than a stall.
 constexpr std::size_t kReadingsToShow = 4;
+constexpr std::size_t kReadingsToPrice = 24;
 // The search for the rate of a sound link may halve it for a moment.
 constexpr double kCollapsedShare = 0.5;
 
@@ -37,12 +38,8 @@ ProbeOrder probe_for(double rate, double load, double most, double known_rate) {
 void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
   if (log.latest().stated_rate != stated_rate_) *this = {};
   stated_rate_ = log.latest().stated_rate;
-  // No verdict is for good, whatever keeps probes from passing. By then a rate that nobody stated is taken to
-  // have been lowered on purpose.
-  if (remedy_ != Remedy::kNone && now >= left_ + kMemory) {
-    shown_rate_ = proven_rate_ = 0;
-    come_back(now);
-  }
+  // No verdict is for good, whatever keeps probes from passing. If traffic bears it out, it is made again.
+  if (remedy_ != Remedy::kNone && now >= left_ + kMemory) come_back(now);
   if (!log.covers(kSpan)) return;
   if (remedy_ != Remedy::kNone) {
     review(log, ways, now);
@@ -142,8 +139,15 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   // What was queued before it was left is gone by now. What a long queue gives up counts as no loss.
   const bool stays_backlogged = now >= left_ + kSettling && log.latest().waits_for_pace &&
                                 log.latest().queued_bytes > present.delivered * (kSettling / 2 / 1.0s);
+  // Later traffic may have come because the way round is full. Prices get time for it, unless the link has
+  // shrunk anew.
+  const bool awaits_prices = now >= left_ + kTrialTime &&
+                             present.delivered >= kCollapsedShare * before_leaving_.delivered &&
+                             !log.is_overrun(kReadingsToPrice, waits_for_pace) &&
+                             !log.is_overrun(kReadingsToPrice, waits_for_class_pace);
   const bool has_no_way = now > last_way_round_ + kSettling;
-  if (remedy_ == Remedy::kDearer && (has_no_way || stays_backlogged || (is_overrun && loses_much)) &&
+  if (remedy_ == Remedy::kDearer &&
+      (has_no_way || (!awaits_prices && (stays_backlogged || (is_overrun && loses_much)))) &&
       ways(has_no_way ? before_leaving_ : present, Remedy::kLastResort) <= WayRound::kOpen) {
     remedy_ = Remedy::kLastResort;
     if (!has_no_way) before_leaving_ = present;

@@ -18,18 +18,14 @@ constexpr double kRiseWorthSearching = 0.2;
 constexpr double kNewcomersWeight = 0.3;
 // Of 64 flows, the other 48 then miss one of its paths once in a million times (promise 4).
 constexpr int kMostTakenFromPair = kPairBuckets;
+// Such a detour takes next to nothing until the other ways are nearly full.
+constexpr double kLengthByShrunkenLink = kPriceWhenFull + 1;
 constexpr double kNoWay = std::numeric_limits<double>::infinity();
 
 // Cost and price together, in units of price.
 double burden(EdgeSpan path, Cost cost, const SteeringContext& context) {
   if (path.empty() || cost == kUnusable) return kNoWay;
   return price_of(*context.prices, path) + static_cast<double>(cost) / context.cost_per_price;
-}
-
-double dearest_link(EdgeSpan path, const SteeringContext& context) {
-  float dearest = 0;
-  for (const EdgeIndex edge : path) dearest = std::max(dearest, (*context.prices)[edge]);
-  return dearest;
 }
 
 std::size_t most_carriers(const SteeringContext& context) {
@@ -132,6 +128,7 @@ void SteeredSet::consider(const Detours& found, SteeringContext& context) {
   };
   if (!found.other_exit.empty() && std::ranges::none_of(held_, serves_as_well))
     hold(found.other_exit, context);
+  if (!found.by_shrunken_link.empty()) hold(found.by_shrunken_link, context);
   least_burdens_ = {};
   is_edited_ = true;
 }
@@ -225,10 +222,12 @@ SteeredSet::Division SteeredSet::divide(Indexes carriers, const SteeringContext&
   for (const std::uint8_t index : carriers) {
     const Candidate& path = held_[index];
     Offer offer{.price = path.price,
-                .dearest_link = dearest_link(path.edges, context),
+                .dearest_link = dearest_price(*context.prices, path.edges),
                 .length = static_cast<double>(path.cost - held_[carriers[0]].cost) / context.cost_per_price,
                 .planned_share = path.planned_share,
                 .in_planned_pair = path.in_planned_pair};
+    if (path.planned_share == 0 && crosses_shrunken_link(*context.views[kLatest], path.edges))
+      offer.length = std::min(offer.length, kLengthByShrunkenLink);
     for (const EdgeIndex edge : path.edges) {
       const double price = (*context.prices)[edge];
       for (std::size_t other = 0; other < carriers.size() && price > 0; ++other)
