@@ -1,4 +1,5 @@
 // Rule L2: a segmented send that fails without a word is found, and given up for as long as it fails.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/two_ends.hpp"
@@ -62,6 +63,17 @@ TEST_P(DroppedBursts, FromALaterTimeAreFoundWithinTwoSeconds) {
 INSTANTIATE_TEST_SUITE_P(Drivers, DroppedBursts,
                          testing::Combine(testing::Values(1500, 8000), testing::Values(0, 1),
                                           testing::Values(1, 30)));
+
+// A known issue. Those that pass keep bursts in use, though single datagrams would all arrive.
+TEST(Bursts, StillGetALinkGradedIfOnlySomeAreDropped) {
+  TwoEnds pair;
+  offer_batches(pair, 12, 1s);
+  ASSERT_FALSE(pair.was_ever_costed_out());
+  pair.ends[0].fibre.largest_burst = 1500;
+  pair.ends[0].fibre.spares_burst = [&] { return pair.random.chance(0.9); };
+  offer_batches(pair, 12, 4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pair.ends[0].verdict().loss_grade, 0U), "loss_grade");
+}
 
 TEST(Bursts, AreUsedAgainOnALinkThatHasBeenMended) {
   TwoEnds pair;

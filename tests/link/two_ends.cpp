@@ -105,7 +105,7 @@ std::optional<Instant> TwoEnds::pass(Fibre& fibre, ByteView datagram, std::uint8
 void TwoEnds::carry(int from, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) {
   Fibre& fibre = ends[from].fibre;
   ++fibre.sends;
-  if (datagrams.size() > fibre.largest_burst)
+  if (datagrams.size() > fibre.largest_burst && !(fibre.spares_burst && fibre.spares_burst()))
     datagrams = datagrams.first(fibre.burst_survivors * segment_size);
   std::vector<std::pair<Instant, ByteView>> passed;
   for_each_segment(datagrams, segment_size, [&](ByteView datagram) {

@@ -26,6 +26,7 @@ struct Fibre {
   std::size_t largest = SIZE_MAX;
   std::size_t largest_burst = SIZE_MAX;  // A send of more bytes loses all but `burst_survivors` datagrams.
   std::size_t burst_survivors = 0;
+  std::function<bool()> spares_burst;
   bool is_cut = false;
   Instant stalled_until{};
   std::function<bool()> drops;
