@@ -4,11 +4,13 @@
 - **It showed** when a customer routed packets back to its border, and also flooded it with segmented UDP, at a `txqueuelen` of 30,000. Over 2,400 of 4,000 packets were delivered again, up to seven times. Now none is.
   Reading found two more triggers, which tests confirmed: a packet is handed in at another router, and that one or one in transit is paused for 1 to 1.5 s.
 - **Cause.** Deliveries were forgotten after a second by the clock. A packet could wait 1.5 s in a socket, and any time at all in a device that was still being read.
-- **Fix.** Each worker says how far it has read its inputs, and deliveries are kept for as much longer as the slowest lags. An ingress drops what may have waited 0.9 s, or 0.6 s in a standing queue, since another router's memory cannot know of that wait. A link's socket keeps a datagram for 1 s.
+- **Fix.** Each worker says how far it has read its inputs, and deliveries are kept for as much longer as the slowest lags. An ingress drops what may have waited 0.9 s, since another router's memory cannot know of that wait. A link's socket keeps a datagram for 1 s.
   `DeviceBacklog` bounds the wait in the device, which stamps nothing.
 - **Given up on paper.**
   - Remembering everything for 2.5 s is simpler. But it would refuse a dual-homed sender's honest repeats for as long, and take 2.5 times the memory.
   - Discarding until the device is empty never ends under a flood that is quicker than discarding. Counting frames against the queue's length does end, and spares a full queue that turns over quickly.
 - **Tests.** `tests/e2e/test_late_returns.py`, `device_backlog_test.cpp`, and `APacketIsKnownForAsMuchLongerAsTheRoutersInputsLag`.
 - **Cost.** A pause of about 0.9 s now empties the ingress's device, where it took 1.5 s. Workers of a router that has several wake ten times a second when idle.
+- **A fault of the fix.** An independent model-run test found it discarding fresh packets: beside 128 TCP streams, at a `txqueuelen` of 10,000, voice lost 3 to 4%. A short queue that never empties cannot be told from a full one.
+  The first bound was also up to twice too high, and a standing queue was allowed only 0.6 s. Both are mended. It remains where a full queue would take over 0.9 s to read: `StillDiscardsAShortQueueInAVeryLongDevice`. A marker sent through the queue would measure the true wait.
 - **Left.** A packet whose whole way back by another router takes over a second still looks new. The length of a device in another namespace is not seen, and is taken to be 131,072.

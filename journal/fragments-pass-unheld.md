@@ -18,4 +18,7 @@ The aim is that an application never fares worse than behind a plain Linux route
 The case for which the gate was built, two VXLAN customers of whom one fills a link with TCP, holds without it: the other lost 45 of 250 full-size frames in one run, since it shares the full queue.
 The gate's own entry gives 29 of 250, on another day. With neither fates nor gate it lost all.
 
+**The cost.** Pieces that are lost anywhere else fill the far host's 4 MB, as behind any router. In an independent model-run test, 4 s of 77% loss on a link, or of 10% on a customer's line, left a host joining no datagram
+for the 9 s that the run went on; Linux keeps pieces for 30 or 60 s. With the gate it lost none after the mend.
+
 **The wrong guess** of the first design was that later traffic always pushes an orphan out. Whole datagrams gave their room back, so it did not.

@@ -4,24 +4,24 @@
 
 namespace plantain {
 
+void DeviceBacklog::note_empty(Instant when) {
+  taken_until_ = discards_until_ = when;
+  marks_.clear();
+}
+
 void DeviceBacklog::note_taken(std::size_t frames, std::size_t capacity, Instant now) {
-  if (frames_counted_ == 0) counting_since_ = now;
-  frames_counted_ += frames;
-  if (frames_counted_ >= capacity) {
-    taken_until_ = counting_since_;
-    frames_counted_ = 0;
-    is_discarding_ = false;
+  constexpr Duration kBetweenMarks = 20ms;
+  if (marks_.empty() || now >= marks_.back().time + kBetweenMarks) marks_.push_back({now, frames_taken_});
+  frames_taken_ += frames;
+  while (!marks_.empty() && frames_taken_ - marks_.front().frames_taken >= capacity) {
+    taken_until_ = marks_.front().time;
+    marks_.erase(marks_.begin());
   }
-  watch_.note_read(longest_wait(now), true, now);
 }
 
 bool DeviceBacklog::must_discard(Instant now) {
-  const Duration wait = longest_wait(now);
-  if (!is_discarding_ && (wait > kLongestWaitToEnter || watch_.is_hopeless(wait))) {
-    is_discarding_ = true;
-    frames_counted_ = 0;
-  }
-  return is_discarding_;
+  if (taken_until_ >= discards_until_ && longest_wait(now) > kLongestWaitToEnter) discards_until_ = now;
+  return taken_until_ < discards_until_;
 }
 
 }  // namespace plantain

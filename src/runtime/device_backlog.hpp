@@ -3,9 +3,10 @@
 // gone once as many frames have been taken as the queue holds.
 #pragma once
 
-#include <cstddef>
+#include <cstdint>
+#include <vector>
 
-#include "runtime/backlog_watch.hpp"
+#include "common/base/time.hpp"
 
 namespace plantain {
 
@@ -13,7 +14,7 @@ class DeviceBacklog {
  public:
   explicit DeviceBacklog(Instant empty_at) : taken_until_(empty_at) {}
 
-  void note_empty(Instant when) { *this = DeviceBacklog(when); }
+  void note_empty(Instant when);
   // By a read that began at `now` and left more, from a queue that holds `capacity` frames at most.
   void note_taken(std::size_t frames, std::size_t capacity, Instant now);
 
@@ -22,11 +23,15 @@ class DeviceBacklog {
   bool must_discard(Instant now);
 
  private:
+  struct Mark {
+    Instant time;
+    std::uint64_t frames_taken;
+  };
+
   Instant taken_until_;  // All that came earlier is gone.
-  Instant counting_since_;
-  std::size_t frames_counted_ = 0;
-  BacklogWatch watch_;
-  bool is_discarding_ = false;
+  Instant discards_until_{};
+  std::uint64_t frames_taken_ = 0;
+  std::vector<Mark> marks_;  // Since taken_until_, oldest first.
 };
 
 }  // namespace plantain

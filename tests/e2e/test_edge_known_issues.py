@@ -3,10 +3,11 @@ import time
 
 import pytest
 
+from circuits import Circuit, receive, start_edge
 from customers import Customer, ip_packet
 from raw_packets import UDP, Ends
 from routers import wait_for
-from test_tun_device import flood_a_paused_router
+from test_tun_device import flood_a_paused_router, two_hosts
 
 
 def known_issue(reason):
@@ -75,6 +76,26 @@ def test_a_fresh_fragment_arrives_though_it_comes_before_its_first(network):
     wait_for(lambda: a.counter("data", "delivered") + a.counter("drops", "handed_back") > 100, "all of them")
     if a.counter("drops", "handed_back"):
         pytest.fail("it was refused")
+
+
+@pytest.mark.root
+@known_issue("as behind any router, the pieces of broken datagrams fill the host's memory")
+def test_a_host_joins_fragments_again_soon_after_heavy_loss(network):
+    hosts, routers = two_hosts(network)
+    for host, router in zip(hosts, routers):
+        start_edge(host, router)
+    near, far = Circuit(network, hosts[0], 1), Circuit(network, hosts[1], 2)
+    application, ends = far.application(), Ends("fd00:1::2", "fd00:2::2")
+    network.converge()
+    body = ends.udp(1, bytes(2000))
+    for first in range(1, 4000, 500):
+        near.send(ends.fragments(UDP, body, number, 1400)[0] for number in range(first, first + 500))
+        far.receive(500)
+    near.send([*ends.fragments(UDP, body, 0, 1400), ends.packet(UDP, ends.udp(1, b"last"))])
+    received = []
+    wait_for(lambda: received.extend(receive(application)) or b"last" in received, "a later packet")
+    if bytes(2000) not in received:
+        pytest.fail("a whole datagram was lost")
 
 
 @known_issue("it looks the same as a packet that was delivered and has entered again at another router")

@@ -1,5 +1,6 @@
 #include "runtime/device_backlog.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -61,6 +62,23 @@ TEST(DeviceBacklog, AFullQueueThatTurnsOverQuicklyIsNotDiscarded) {
   Device device{.capacity = 2000, .between_arrivals = 20us};
   device.work_for(5s, 50us);
   EXPECT_EQ(device.discarded, 0U);
+}
+
+// As TCP keeps it: 20 ms of long frames, and never empty.
+std::size_t discarded_from_a_short_queue(std::size_t capacity) {
+  Device device{.capacity = capacity, .between_arrivals = 80us};
+  device.pass(20ms);
+  device.work_for(5s, 80us);
+  return device.discarded;
+}
+
+TEST(DeviceBacklog, AShortQueueIsKeptIfAFullOneWouldBeReadInTime) {
+  EXPECT_EQ(discarded_from_a_short_queue(10'000), 0U);
+}
+
+TEST(DeviceBacklog, StillDiscardsAShortQueueInAVeryLongDevice) {
+  const std::size_t discarded = discarded_from_a_short_queue(30'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discarded, 0U), "discarded");
 }
 
 TEST(DeviceBacklog, AWorkerThatCatchesUpAfterAShortStallLosesNothing) {
