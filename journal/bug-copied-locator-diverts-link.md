@@ -7,4 +7,4 @@
 - **Tests.** `Roaming.ACopyThatOvertakesEachLocatorDrawsNothing`.
 - **Cost.** A move waits for the next quick beat, and on an idle link for 110 ms after the last locator.
 
-A challenge to the new address was rejected, since whoever can race a locator can relay that too. Always waiting 110 ms made a busy link's move too slow for its test. Whoever carries a session's datagrams from its start cannot be told from a NAT.
+A challenge to the new address was rejected, since whoever can race a locator can relay that too. Always waiting 110 ms made a busy link's move too slow for its test. Letting each port wait for itself left one behind the others at times, which `test_nat.py` caught. Whoever carries a session's datagrams from its start cannot be told from a NAT.

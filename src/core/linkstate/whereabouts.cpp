@@ -42,9 +42,12 @@ Whereabouts::Outcome Whereabouts::hear(ByteView body, std::uint64_t counter, con
 }
 
 unsigned Whereabouts::settle(Duration patience, Instant now) {
+  const auto has_left = [&](const Place& place) { return place.rival && now >= place.heard + patience; };
+  // They go together, since two of them are read only at beats, and so seem to have been heard later.
+  if (std::ranges::none_of(places_, has_left)) return 0;
   unsigned moves = 0;
   for (Place& place : places_) {
-    if (!place.rival || now < place.heard + patience) continue;
+    if (!place.rival) continue;
     place.previous = std::exchange(place.address, std::exchange(place.rival, std::nullopt));
     place.moved_by = place.newest_from_address = place.newest;
     place.heard = now;

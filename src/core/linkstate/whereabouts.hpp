@@ -31,8 +31,8 @@ class Whereabouts {
   };
   // The locator is authentic. If it is not the first of its counter, a copy may have overtaken it.
   Outcome hear(ByteView body, std::uint64_t counter, const Endpoint& sender, Instant now);
-  // Once all that has arrived is read. Moves each port whose address has been silent for `patience`, if it
-  // has been heard from elsewhere. Returns how many moved.
+  // Once all that has arrived is read. Moves the ports that were last heard elsewhere, if the address of one
+  // of them has been silent for `patience`. Returns how many moved.
   unsigned settle(Duration patience, Instant now);
   bool is_in_doubt() const;
 
