@@ -1,6 +1,7 @@
 #include "runtime/socket_group.hpp"
 
 #include <linux/filter.h>
+#include <netinet/in.h>
 
 #include <utility>
 
@@ -201,6 +202,14 @@ void SocketGroup::keep_short(bool is_short) {
   if (std::exchange(is_short_, is_short) == is_short) return;
   const int share = kShortBuffer / static_cast<int>(sockets_.size());
   for (UdpSocket& socket : sockets_) socket.ask_for_receive_buffer(is_short ? share : asked_bytes_);
+}
+
+void SocketGroup::set_hop_limit(int hops) {
+  for (const UdpSocket& socket : sockets_) {
+    ::setsockopt(socket.descriptor(), SOL_IP, IP_TTL, &hops, sizeof hops);
+    if (local_endpoint().address.family == IpFamily::kV6)
+      ::setsockopt(socket.descriptor(), SOL_IPV6, IPV6_UNICAST_HOPS, &hops, sizeof hops);
+  }
 }
 
 std::uint64_t SocketGroup::drops() const {

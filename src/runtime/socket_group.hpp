@@ -66,6 +66,7 @@ class SocketGroup {
   void set_mark(std::uint32_t mark) {
     for (UdpSocket& socket : sockets_) socket.set_mark(mark);
   }
+  void set_hop_limit(int hops);
   std::uint32_t mark() const { return sockets_.front().mark(); }
 
   std::uint64_t drops() const;

@@ -8,6 +8,8 @@
 namespace plantain {
 namespace {
 
+constexpr int kUsualHopLimit = 64;
+
 // A receiver coalesces datagrams by their ports, and would mix two lanes that shared a source port.
 std::optional<SocketGroup> source_port_for(unsigned worker, const DataPlaneSettings& settings) {
   if (worker == 0) return std::nullopt;
@@ -39,6 +41,8 @@ UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoC
       data_port_sender_(socket_, counters, std::move(on_smaller_size), settings.udp_gso),
       pulse_socket_(worker == 0 ? settings.pulse_socket : -1),
       coalesces_by_lane_(settings.udp_gro && settings.workers > 1) {
+  // Through a NAT all lanes must share the data port. Linux joins no datagrams whose hop limits differ.
+  if (worker > 0) socket_.set_hop_limit(kUsualHopLimit + static_cast<int>(worker));
   if (settings.udp_gro) set_coalescing(true);
   if (socket_.receive_buffer_bytes() < kSocketBufferBytes) counters[IoEvent::kSmallSocketBuffer].add();
   if (!settings.tun && !settings.is_beside_igp) return;

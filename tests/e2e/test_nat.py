@@ -4,7 +4,8 @@ import tomllib
 
 import pytest
 
-from routers import wait_for
+from routers import PORT, wait_for
+from test_dissector import Capture
 from wired_hosts import Host, wait_for_port
 
 
@@ -40,3 +41,14 @@ def test_a_link_through_a_nat_outlasts_a_change_of_its_address(network, reposito
     for router in hub, branch:
         assert router.port(1)["counters"]["times_down"] == 0
         assert router.counter("data_rejected", "wrong_worker") == 0
+
+
+@pytest.mark.root
+def test_lanes_that_share_a_port_differ_in_what_keeps_linux_from_joining_them(network, repository):
+    hub, branch = network.build("ab")
+    hub.config["workers"] = 3
+    hub.config["port"][0].update(neighbor="any", neighbor_id=branch.number)
+    capture = Capture(network, repository / "wireshark/plantain.lua")
+    network.start()
+    from_data_port = f"ip.src == {hub.host} && udp.srcport == {PORT + 2}"
+    wait_for(lambda: len(set(capture.values(from_data_port, "ip.ttl"))) == 3, "a TTL for each worker")
