@@ -3,6 +3,6 @@
 - **Found by** independent model-run tests of link keys, of the operator's tools and of planning.
 - **It showed** in four ways. One `capture.*` reset the others. A roll without the inventory reset a capacity, and rolled the inventory's keys, which the next run swapped in one step. A live map turned a drain into the largest cost. By reading, `[igp]` also reset an `encrypt` that it did not state.
 - **Cause.** Two tables were replaced whole, and nothing said which values an inventory had given.
-- **Fix.** `capture` and `igp` are merged by key. `network.given` lists what an inventory gave in place of the map or a roll. In a folder without it, a roll keeps capacities, tags and risk groups, and takes ids below 100 for the inventory's. A live map is refused, since it also lacks failed links and has costs that were set by command.
+- **Fix.** `capture` and `igp` are merged by key. `network.given` lists what an inventory gave in place of the map or a roll. In a folder without it, a roll keeps capacities, tags and risk groups, and takes ids below 100 for the inventory's. A live map is refused, since it also lacks failed links and has costs that were set by command. `topology convert` refuses one whose links it would cost out.
 - **Tests.** `GivenSettingsTest` and `KeyHistory`.
 - **Cost.** One more file in the folder.

@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from routers import PORT
+from test_plan_known_issues import link, live_map
 
 
 def generate(network, links):
@@ -65,3 +66,15 @@ def test_an_unusable_path_is_named(network, plantain, option, path, message):
     generate(network, "ab")
     result = plantain("config", "generate", "net.json", option, path, cwd=network.folder, check=False)
     assert result.returncode == 2 and message in result.stderr
+
+
+def test_a_live_maps_drain_becomes_no_lasting_cost(plantain, tmp_path):
+    file = tmp_path / "live.json"
+    live = live_map([link(10, 100)])
+    file.write_text(json.dumps(live))
+    plantain("topology", "convert", file)
+    live["routers"][0]["drained"] = True
+    file.write_text(json.dumps(live))
+    for command in ("topology", "convert"), ("config", "generate"):
+        result = plantain(*command, file, check=False, cwd=tmp_path)
+        assert result.returncode == 2 and "drain" in result.stderr.replace(str(file), "")
