@@ -230,6 +230,9 @@ void Adjacency::agree_keys(Instant now) {
 
 void Adjacency::check_keys(Instant now) {
   Session& session = *session_;
+  if (!session.agreement.is_active()) return;
+  session.agreement.note_bytes_sent(
+      context_.shell.link_figures(settings().number).events(LinkEvent::kBytesSent));
   const Instant since = session.key_check.unanswered_since();
   if (since != kNever)
     send_hello(session.key_check.question(handshake_.offer(now), session.channel.remote()));

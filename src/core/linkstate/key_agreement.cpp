@@ -60,6 +60,13 @@ void KeyAgreement::roll_keys(std::vector<SharedKey> keys) {
   may_answer_ = !is_initiator();
 }
 
+void KeyAgreement::note_bytes_sent(std::uint64_t total) {
+  if (!current_) return;
+  const std::uint64_t before = std::min(current_->bytes_before.value_or(total), total);
+  current_->bytes_before = before;
+  current_->is_worn |= total - before >= kMostBytes;
+}
+
 bool KeyAgreement::hear(const KeyNote& note, Instant now) {
   if (note.version < neighbor_version_) return false;
   prolong_overlaps(now);
@@ -84,7 +91,7 @@ std::optional<KeyNote> KeyAgreement::advance(Duration renew_after, Instant now) 
   prolong_overlaps(now);
   if (now >= previous_until_) previous_.reset();
   own_.encrypts = current_ && is_wanted();
-  own_.wants_renewal = current_ && now >= current_->made + renew_after;
+  own_.wants_renewal = current_ && (now >= current_->made + renew_after || current_->is_worn);
   if (needs_attempt()) begin_attempt();
   if (std::exchange(may_answer_, false) && neighbor_.exchange) answer(*neighbor_.exchange, now);
   exposed_since_ = is_exposed(renew_after, now) ? std::min(exposed_since_, now) : kNever;

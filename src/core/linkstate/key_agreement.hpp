@@ -34,6 +34,8 @@ class KeyAgreement {
   static constexpr Duration kOverlap = 2s;
   // A renewal may take this long, as on a flooded link.
   static constexpr Duration kRenewalGrace = 60s;
+  // Just under what TLS 1.3 allows one AES-GCM key (RFC 8446, 5.5).
+  static constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 38;
 
   KeyAgreement(const SessionEnd& local, const SessionEnd& remote, std::vector<SharedKey> keys,
                LinkStateShell& shell);
@@ -41,6 +43,8 @@ class KeyAgreement {
   void begin_with(const EarlyKeys& keys);
   void demand(bool demands, Instant now);
   void roll_keys(std::vector<SharedKey> keys);
+  // Of all that the port has ever sent.
+  void note_bytes_sent(std::uint64_t total);
   // Returns whether that completed an exchange.
   bool hear(const KeyNote& note, Instant now);
   // Returns the note to send, if any, by the ciphers() as they then are.
@@ -72,6 +76,8 @@ class KeyAgreement {
     NumberedKey sealing;
     NumberedKey opening;
     Instant made;
+    std::optional<std::uint64_t> bytes_before;
+    bool is_worn = false;
   };
   struct Attempt {
     SharedKey source;

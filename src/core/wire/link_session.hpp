@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -27,6 +28,7 @@ struct NumberedKey {
   SessionKey key{};
   bool encrypts = false;  // Then its id is that of a generation (rule S9), and not of a shared key.
 
+  ~NumberedKey() { ::explicit_bzero(key.data(), key.size()); }
   bool operator==(const NumberedKey&) const = default;
 };
 

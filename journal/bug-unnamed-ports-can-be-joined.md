@@ -1,0 +1,7 @@
+# A stranger can join two ports that name no neighbour
+
+- **Found by** a model-run review of sessions.
+- **It shows** when someone holds the addresses of two absent routers, and passes datagrams between their neighbours.
+- **Cause.** Without `neighbor_id`, an address is all that a port knows of its neighbour, and no tag covers addresses.
+- **Not fixed.** A hello could state the address that it was sent to, for the receiver to compare with its own. But a relay or a static NAT sends exactly the bytes that the stranger does, and links through those work today without `neighbor_id`. Requiring that setting would refuse every file of 0.8.0. Either cuts working links at an upgrade. `config generate` writes it.
+- **Test.** `Keys.StillLetAStrangerJoinPortsThatNameNoNeighbor`, which is expected to fail.
