@@ -8,3 +8,5 @@
 - **Cost.** A router that was paused for longer in mid-handshake needs one more round trip.
 
 Putting the demand in Noise's prologue would not help, since the deceived end runs no such handshake. No fix can close the last seconds: an end that has not heard of the setting cannot act on it, as in a running plain session whose notes are dropped. Set `encrypt` at both ends, or wait for `encrypted`.
+
+An independent model-run test of the first fix found that an end with a long `dead_ms` repeated a refused confirm for 6.8 s. An unconfirmed session now waits 2 s and a round trip at most.

@@ -32,6 +32,21 @@ TEST(Keys, AreRenewedByVolumeAtEitherEnd) {
   }
 }
 
+TEST(Keys, AHandshakeThatIsTooOldToFinishIsGivenUp) {
+  FakeNetwork net(2, {{0, 1}});
+  net[0].settings.timers.dead = 10s;
+  net.lose = [&](const Flight& flight) {
+    const std::optional<Hello> hello = decode_hello(flight.bytes);
+    return flight.from == 0 && !(hello && hello->stage == HelloStage::kOffer);
+  };
+  net.start(0);
+  net.start(1);
+  net.run(5s);
+  net.lose = [](const Flight&) { return false; };
+  net.run(1s);
+  EXPECT_EQ(net[1].status(1), LinkStatus::kUp);
+}
+
 TEST(Keys, AreWipedWhenTheyGo) {
   alignas(NumberedKey) std::array<std::uint8_t, sizeof(NumberedKey)> room{};
   auto* key = new (room.data()) NumberedKey{.key = {7}};

@@ -361,7 +361,9 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   Session& session = *session_;
   const Timers& timers = context_.settings.timers;
   session.heard = std::min(session.heard + own_lateness, now);
-  const Duration patience = timers.dead + session.round_trip + std::min(lateness(), timers.dead);
+  // Rule S2. Any later, the neighbour might refuse the confirm.
+  const Duration dead = session.confirm ? std::min<Duration>(timers.dead, 2s) : timers.dead;
+  const Duration patience = dead + session.round_trip + std::min(lateness(), timers.dead);
   const bool have_beats_stopped =
       now >= session.heard + patience &&
       !may_be_crowded_out(session.heard, *session.channel.session()->shared, timers, now);
