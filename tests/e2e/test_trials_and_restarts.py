@@ -151,3 +151,13 @@ def test_an_undo_outlasts_an_upgrade_from_0_9_0_and_the_way_back(network, releas
         a.start()
         assert a.port(1)["cost"] == 10
         a.kill()
+
+
+def test_new_rights_on_the_fallback_do_not_make_it_a_backup(a):
+    try_for(600, a)
+    a.config["port"][0]["cost"] = 25
+    a.kill()
+    time.sleep(0.05)  # Files' times are coarse.
+    (a.state / "fallback.toml").chmod(0o400)
+    a.start()
+    assert a.port(1)["cost"] == 10

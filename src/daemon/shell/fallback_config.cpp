@@ -1,5 +1,6 @@
 #include "daemon/shell/fallback_config.hpp"
 
+#include <fcntl.h>
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -24,14 +25,16 @@ constexpr std::string_view kChecksumLead = "# checksum ";
 // In nanoseconds since 1970. A copy of a file can keep the first, but not the second.
 struct FileTimes {
   std::int64_t written;
-  std::int64_t changed;
+  std::int64_t made;  // Or last changed, where the file system does not say.
 };
 
 FileTimes times_of(const fs::path& file) {
-  struct stat status {};
-  checked(::stat(file.c_str(), &status), "cannot look at " + printable(file.native()));
-  const auto count = [](timespec time) { return (time.tv_sec * 1s + time.tv_nsec * 1ns) / 1ns; };
-  return {count(status.st_mtim), count(status.st_ctim)};
+  struct statx status {};
+  checked(::statx(AT_FDCWD, file.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status),
+          "cannot look at " + printable(file.native()));
+  const auto count = [](statx_timestamp time) { return (time.tv_sec * 1s + time.tv_nsec * 1ns) / 1ns; };
+  return {count(status.stx_mtime),
+          count((status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime)};
 }
 
 std::string text_with_keys(RouterConfig config) {
@@ -65,8 +68,7 @@ std::string with_checksum(std::string_view text) {
   return fmt::format("{}{}\n{}", kChecksumLead, hash_of(text), text);
 }
 
-RouterConfig load_fallback(const fs::path& file) {
-  const std::string text = read_text_file(file, kMaxTomlBytes);
+RouterConfig parse_fallback(const std::string& text, const fs::path& file) {
   if (text.starts_with(kChecksumLead) &&
       text != with_checksum(std::string_view(text).substr(text.find('\n') + 1)))
     throw InputError(file, "is damaged");
@@ -79,30 +81,34 @@ bool has_fallback(const fs::path& state_dir) {
   return fs::exists(state_dir / kFallbackFile, unusable);
 }
 
-// Of files that have the fingerprint `print`, and last changed at `edited`. An edit during the trial is as
+// Of files that have the fingerprint `print`, and were written at `edited`. An edit during the trial is as
 // unconfirmed as the trial. But a fallback that was put back from a backup cannot know that its trial went
 // on.
-bool is_unconfirmed(const fs::path& state_dir, const std::string& print, std::int64_t edited) {
+bool is_unconfirmed(const fs::path& state_dir, const std::string& print, std::int64_t edited,
+                    bool has_record) {
   if (fs::exists(state_dir / kUndoneFile))
     return read_text_file(state_dir / kUndoneFile, kMebibyte).starts_with(print);
   const FileTimes fallback = times_of(state_dir / kFallbackFile);
-  std::istringstream record(
-      fs::exists(state_dir / kTriedFile) ? read_text_file(state_dir / kTriedFile, kMebibyte) : "");
+  std::istringstream record(has_record && fs::exists(state_dir / kTriedFile)
+                                ? read_text_file(state_dir / kTriedFile, kMebibyte)
+                                : "");
   std::string tried;
   std::int64_t stored = 0;
   std::int64_t deadline = 0;
-  if (!(record >> tried >> stored >> deadline))
-    return edited <= fallback.written || edited >= fallback.changed;
-  return print == tried || (stored == fallback.changed && edited <= deadline);
+  if (!(record >> tried >> stored >> deadline)) return edited <= fallback.written || edited >= fallback.made;
+  return print == tried || (stored == fallback.made && edited <= deadline);
 }
 
 std::optional<FallbackStart> read_fallback(const fs::path& file, const RouterConfig& in_files) {
   if (!has_fallback(in_files.state_dir)) return std::nullopt;
-  const RouterConfig fallback = load_fallback(in_files.state_dir / kFallbackFile);
+  const std::string text = read_text_file(in_files.state_dir / kFallbackFile, kMaxTomlBytes);
+  const RouterConfig fallback = parse_fallback(text, in_files.state_dir / kFallbackFile);
   const std::string print = fingerprint(with_places_of(fallback, in_files));
   const std::int64_t edited =
-      std::max(times_of(file).changed, in_files.key_file.empty() ? 0 : times_of(in_files.key_file).changed);
-  if (is_unconfirmed(in_files.state_dir, print, edited) && print != fingerprint(fallback))
+      std::max(times_of(file).written, in_files.key_file.empty() ? 0 : times_of(in_files.key_file).written);
+  // 0.9.0 writes no checksum, and leaves an earlier trial's record lying.
+  if (is_unconfirmed(in_files.state_dir, print, edited, text.starts_with(kChecksumLead)) &&
+      print != fingerprint(fallback))
     return FallbackStart{with_places_of(in_files, fallback), print};
   discard_fallback(in_files.state_dir);
   return std::nullopt;
@@ -126,10 +132,9 @@ std::string store_fallback(const RouterConfig& known_good, const RouterConfig& t
         !holds(folder / kFallbackFile, text))
       write_text_file(folder / kFallbackFile, text, Readers::kOwnerOnly, Outlasts::kPowerCut);
     const auto deadline = std::chrono::system_clock::now().time_since_epoch() + patience;
-    write_text_file(
-        folder / kTriedFile,
-        fmt::format("{}\n{} {}\n", print, times_of(folder / kFallbackFile).changed, deadline / 1ns),
-        Readers::kOwnerOnly, Outlasts::kPowerCut);
+    write_text_file(folder / kTriedFile,
+                    fmt::format("{}\n{} {}\n", print, times_of(folder / kFallbackFile).made, deadline / 1ns),
+                    Readers::kOwnerOnly, Outlasts::kPowerCut);
     if (fs::remove(folder / kUndoneFile)) sync_folder(folder);
   } catch (const std::exception&) {
     if (is_first) discard_fallback(folder);
