@@ -6,3 +6,5 @@
 - **Fix.** `capture` and `igp` are merged by key. `network.given` lists what an inventory gave in place of the map or a roll. In a folder without it, a roll keeps capacities, tags and risk groups, and takes ids below 100 for the inventory's. A live map is refused, since it also lacks failed links and has costs that were set by command. `topology convert` refuses one whose links it would cost out.
 - **Tests.** `GivenSettingsTest` and `KeyHistory`.
 - **Cost.** One more file in the folder.
+
+An independent model-run test of the first fix found that later values in the map were ignored. The record now has the map's value that was replaced.

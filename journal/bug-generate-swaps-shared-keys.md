@@ -6,3 +6,5 @@
 - **Fix.** The key file names its source in a comment, which older routers can read past. Without one, a router follows the others only if they agree and it has one of their keys. A link with only shared keys gets a new one. Runs lock the folder. `config check` compares all keys that both ends name, and routers with `[igp]`.
 - **Tests.** `KeyHistory`.
 - **Cost.** Routers with their own files no longer follow the others to another key file by themselves.
+
+An independent model-run test of the first fix found that a replaced `network.keys` did not reach 0.9.0's key files. Where the folder has no other shared file it now does, and the source is noted as soon as it is known.

@@ -6,3 +6,5 @@
 - **Fix.** Equal `key_ids` at both ends are the link's, and an id with no key is refused. Such ports are kept in `ID.removed-ports`.
 - **Tests.** `KeyHistory`.
 - **Cost.** None for routers.
+
+An independent model-run test of the first fix found that a kept port was never forgotten, and could bring an old drain back. It is now forgotten once it has returned.

@@ -38,7 +38,7 @@ struct KeyHistory : testing::Test {
   Topology topology() const {
     Topology map;
     for (const std::string& name : names) map.add_router({name});
-    for (const auto& [a, b] : links) map.add_link({.a = a, .b = b, .capacity_mbps = 1000});
+    for (const auto& [a, b] : links) map.add_link({.a = a, .b = b, .capacity_mbps = capacity});
     return map;
   }
 
@@ -95,6 +95,7 @@ struct KeyHistory : testing::Test {
     });
   }
 
+  double capacity = 1000;
   ScratchFolder scratch;
   fs::path folder = scratch.path() / "configs";
   std::vector<std::string> names{"a", "b", "c", "d"};
@@ -202,6 +203,9 @@ TEST_F(KeyHistory, ACapacityThatLeavesTheInventoryStays) {
   generate();
   generate({}, "router = []");
   EXPECT_EQ(config(0).router.ports.at(0).capacity_mbps, 100);
+  capacity = 400;
+  generate();
+  EXPECT_EQ(config(0).router.ports.at(0).capacity_mbps, 400);
 }
 
 TEST_F(KeyHistory, ARouterKeepsTheSharedKeysOfItsOwnRegion) {
@@ -261,6 +265,11 @@ TEST_F(KeyHistory, AReturningRouterFindsItsNeighborsPortAsItWasButForItsKey) {
   before.key_ids = after.key_ids;
   EXPECT_EQ(after, before);
   EXPECT_EQ(files_with(stolen), 0U);
+  links.pop_back();
+  generate();
+  links.emplace_back(2, 3);
+  generate();
+  EXPECT_FALSE(config(2).router.ports.back().drained);
 }
 
 TEST_F(KeyHistory, RunsThatOverlapTakeTurns) {
@@ -291,6 +300,19 @@ TEST_F(KeyHistory, RoutersBesideAnIgpAreComparedThoughTheyHaveNoPorts) {
   b.router.keys.insert(b.router.keys.begin(), random_key(KeyId{2}));
   EXPECT_THAT(find_disagreements(files),
               ElementsAre(HasSubstr("markers"), HasSubstr("UDP port"), HasSubstr("first key")));
+}
+
+TEST_F(KeyHistory, AReplacedNetworkKeyReachesAFileThatNamesNoSource) {
+  names.emplace_back("alone");
+  generate({}, "link = [{ name = ['a', 'b'], key_ids = [3] }]");
+  save_keys(config(1).router.keys, folder / "b.toml.keys");
+  const SharedKey next = random_key(KeyId{2});
+  save_keys({next}, folder / kNetworkKeyFile);
+  generate();
+  EXPECT_EQ(config(1).router.keys.front(), next);
+  for (const KeyOrder order : {KeyOrder{true}, KeyOrder{false, kUse}, KeyOrder{false, kDrop}})
+    generate(order);
+  EXPECT_EQ(files_with(next), 0U);
 }
 
 TEST_F(KeyHistory, AKeyInAThirdRoutersFileIsFound) {

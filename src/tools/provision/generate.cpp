@@ -388,7 +388,7 @@ std::vector<OwnKeys::Holder> key_holders(std::vector<Draft>& drafts) {
 
 // A router whose keys change needs a reload, even if its configuration stays.
 void note_new_keys(const OwnKeys::Holder& holder, Draft& draft) {
-  if (holder.to_write.empty()) return;
+  if (holder.to_write.empty() || holder.to_write == draft.config.router.keys) return;
   if (draft.update.changes.empty()) draft.update.text = draft.text;
   draft.update.changes.push_back("keys written to " + holder.file.filename().native());
 }

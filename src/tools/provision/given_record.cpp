@@ -1,6 +1,6 @@
 #include "tools/provision/given_record.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <sstream>
 
@@ -15,6 +15,15 @@ void for_each_setting_of_maps(Visit visit) {
   visit("capacity_mbps", &PortSettings::capacity_mbps);
   visit("tags", &PortSettings::tags);
   visit("risk_groups", &PortSettings::risk_groups);
+}
+
+std::string word_for(double value) { return fmt::to_string(value); }
+
+std::string word_for(const std::vector<std::string>& labels) {
+  std::string word = fmt::to_string(fmt::join(labels, ","));
+  std::ranges::replace_if(
+      word, [](unsigned char each) { return each <= ' '; }, '_');
+  return word;
 }
 
 }  // namespace
@@ -36,12 +45,15 @@ void GivenRecord::keep_given(const RouterConfig& before, RouterConfig& config, b
   for (PortSettings& port : config.router.ports) {
     const PortSettings* earlier = find_port(before, port.number);
     for_each_setting_of_maps([&](const char* name, auto setting) {
-      const std::pair<Address, std::string> entry{{config.router.id, port.number}, name};
-      if (earlier == nullptr || earlier->*setting == port.*setting) {
-        entries_.erase(entry);
-      } else if (keeps_all || entries_.contains(entry)) {
-        port.*setting = earlier->*setting;
-      }
+      const Address place{config.router.id, port.number};
+      const std::string entry = in_map_[{place, name}] = fmt::format("{}={}", name, word_for(port.*setting));
+      const bool was_given = entries_.contains({place, entry});
+      auto old = entries_.lower_bound({place, name});
+      while (old != entries_.end() && old->first == place && old->second.starts_with(name))
+        old = entries_.erase(old);
+      if (earlier == nullptr || earlier->*setting == port.*setting || !(keeps_all || was_given)) return;
+      port.*setting = earlier->*setting;
+      entries_.emplace(place, entry);
     });
   }
 }
@@ -49,7 +61,8 @@ void GivenRecord::keep_given(const RouterConfig& before, RouterConfig& config, b
 void GivenRecord::note(RouterId router, const GivenSettings& given) {
   for (const auto& port : given.ports) {
     for_each_setting_of_maps([&](const char* name, auto /*setting*/) {
-      if (port.second.contains({"", name})) entries_.emplace(Address{router, port.first}, name);
+      const Address place{router, port.first};
+      if (port.second.contains({"", name})) entries_.emplace(place, in_map_.at({place, name}));
     });
   }
 }

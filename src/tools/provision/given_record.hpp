@@ -18,8 +18,8 @@ class GivenRecord {
 
   bool exists() const { return std::filesystem::exists(file_); }
 
-  // `config` has the map's values. It gets back those of `before` that an inventory gave; with `keeps_all`,
-  // every one.
+  // `config` has the map's values. It gets back those of `before` that an inventory gave in place of those
+  // very values; with `keeps_all`, every one.
   void keep_given(const RouterConfig& before, RouterConfig& config, bool keeps_all);
   void note(RouterId router, const GivenSettings& given);
 
@@ -33,6 +33,7 @@ class GivenRecord {
  private:
   std::filesystem::path file_;
   std::set<std::pair<Address, std::string>> entries_;
+  std::map<std::pair<Address, std::string>, std::string> in_map_;  // As each would be entered.
 };
 
 }  // namespace plantain

@@ -230,7 +230,8 @@ class KeyedLink {
 Keys keys_for_file(const Holder& holder) {
   // A file must have some key, but not that of a link that is gone.
   if (holder.config->router.ports.empty() && !holder.config->igp) {
-    const bool was_alone = holder.deployed != nullptr && holder.deployed->router.ports.empty();
+    const bool was_alone =
+        holder.has_file && holder.deployed != nullptr && holder.deployed->router.ports.empty();
     return was_alone && !holder.held.empty() ? holder.held : Keys{random_key(KeyId{kFirstOwnId})};
   }
   Keys named = holder.named;
@@ -313,13 +314,22 @@ OwnKeys::OwnKeys(std::vector<Holder> holders, const fs::path& network_file) : ho
   const bool all_agree = std::ranges::all_of(holders_, [&](const Holder& holder) {
     return !is_model(holder) || std::ranges::is_permutation(holder.held, usual);
   });
+  std::error_code absent;
+  const bool has_other_files = std::any_of(fs::directory_iterator(network_file.parent_path(), absent),
+                                           fs::directory_iterator(), [](const fs::path& file) {
+                                             return file.extension() == ".keys" && !is_own_key_file(file) &&
+                                                    file.filename() != kNetworkKeyFile;
+                                           });
   for (Holder& holder : holders_) {
     if (!holder.has_file) continue;
     holder.source = source_named_in(fs::exists(holder.earlier_file) ? holder.earlier_file : holder.file);
     RouterConfig& config = *holder.config;
     if (holder.source.empty()) {
       config.key_file = model != holders_.end() ? model->config->key_file : network_file.filename();
-      config.router.keys = guess_shared_keys(holder, all_agree ? usual : Keys{});
+      const bool is_only_source = all_agree && !has_other_files && config.key_file == network_file.filename();
+      config.router.keys =
+          is_only_source && !usual.empty() ? usual : guess_shared_keys(holder, all_agree ? usual : Keys{});
+      if (!usual.empty() && config.router.keys == usual) holder.source = config.key_file;
     } else {
       config.key_file = holder.source;
       config.router.keys = keys_in(holder.file.parent_path() / holder.source);
@@ -390,7 +400,8 @@ std::vector<std::string> OwnKeys::provide(const Topology& topology, const Number
     holder.config->key_file = holder.file.filename();
     holder.config->router.keys = keys_in(holder.file);  // As its edited text reads back, for now.
     const fs::path stated = source_named_in(holder.file);
-    if (keys != holder.config->router.keys || (!stated.empty() && stated != holder.source))
+    if (keys != holder.config->router.keys ||
+        (stated != holder.source && (!stated.empty() || has_port_without_keys(*holder.config))))
       holder.to_write = std::move(keys);
   }
   return warnings;

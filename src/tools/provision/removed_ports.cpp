@@ -40,8 +40,11 @@ void keep_removed_ports(const fs::path& folder, const RouterConfig& before,
   for (const PortSettings& port : before.router.ports) {
     if (departed.contains(port.neighbor_id)) copy_port(before, port, kept);
   }
-  if (kept.router.ports.empty()) return;
   recall_removed_ports(folder, kept);
+  std::erase_if(kept.router.ports, [&](const PortSettings& port) {
+    return !departed.contains(port.neighbor_id) && find_port(before, port.number) != nullptr;
+  });
+  if (kept.router.ports.empty()) return void(fs::remove(file_of(folder, kept)));
   save_config(kept, file_of(folder, kept), Outlasts::kPowerCut);
 }
 

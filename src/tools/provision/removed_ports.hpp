@@ -10,7 +10,7 @@ namespace plantain {
 // Adds those whose numbers `config` lacks. They have no keys. Throws InputError.
 void recall_removed_ports(const std::filesystem::path& folder, RouterConfig& config);
 
-// Stores the ports of `before` that lead to the `departed`.
+// Stores the ports of `before` that lead to the `departed`, and forgets those that it has back.
 void keep_removed_ports(const std::filesystem::path& folder, const RouterConfig& before,
                         const std::set<RouterId>& departed);
 
