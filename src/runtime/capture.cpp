@@ -345,12 +345,10 @@ void Capture::keep(int device) {
     rules[selector] = is_beside_igp ? lookups_beside_igp(router_, lengths[selector.family])
                                     : lookups_into_device(router_, tables_);
   }
-  const bool has_followed = interface->group == capture_table_of(router_);
-  if (has_followed != takes_back_hosts_packets() || (has_followed && is_first_look_)) {
-    set_accepts_own_sources(device, takes_back_hosts_packets());
-    set_group(device, tables_.follow_table ? capture_table_of(router_) : 0);
-  }
+  // The router may choose this host's own exit for what the host sends, so the host must take that back.
+  has_lifted_source_check_ = accept_own_sources(*interface, tables_.follow_table.has_value());
   if (const auto followed = tables_.follow_table) {
+    if (interface->group != capture_table_of(router_)) set_group(device, capture_table_of(router_));
     rules[{IpFamily::kV4, interface->name}] =
         lookups_from_device(router_, *followed, has_reverse_path_filter());
     if (interface->has_ipv6)

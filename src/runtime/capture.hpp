@@ -26,8 +26,8 @@ class Capture {
   void keep(int device);
   // Those that an earlier life put in tables that are no longer in the settings.
   void remove_stray_routes(int device) const;
-  // The router may choose this host's own exit for what the host sends, so the host must take that back.
-  bool takes_back_hosts_packets() const { return tables_.follow_table.has_value(); }
+  // Whether keep() has made the host accept its own sources from the device, which it would not otherwise.
+  bool has_lifted_source_check() const { return has_lifted_source_check_; }
 
  private:
   RouterId router_{};
@@ -36,6 +36,7 @@ class Capture {
   std::map<IpFamily, TableLengths> installed_;  // Only beside an IGP.
   bool has_work_ = false;
   bool is_first_look_ = true;
+  bool has_lifted_source_check_ = false;
 };
 
 }  // namespace plantain

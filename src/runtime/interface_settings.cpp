@@ -11,12 +11,12 @@ namespace {
 
 using namespace netlink;
 
-void set_ipv4_option(int interface, int option, bool is_on) {
+void set_ipv4_option(int interface, int option, int value) {
   Request request(RTM_SETLINK, NLM_F_ACK, ifinfomsg{.ifi_index = interface});
   nl_msg* const message = request.message();
   const std::array nests{nla_nest_start(message, IFLA_AF_SPEC), nla_nest_start(message, AF_INET),
                          nla_nest_start(message, IFLA_INET_CONF)};
-  require(nla_put_u32(message, option, is_on ? 1 : 0));
+  require(nla_put_u32(message, option, value));
   std::for_each(nests.rbegin(), nests.rend(), [&](nlattr* nest) { nla_nest_end(message, nest); });
   request.run([](const nlmsghdr& /*message*/) {});
 }
@@ -50,12 +50,24 @@ std::vector<IpPrefix> hosts_ipv4_addresses() {
   return addresses;
 }
 
-void set_accepts_own_sources(int interface, bool accepts) {
-  set_ipv4_option(interface, IPV4_DEVCONF_ACCEPT_LOCAL, accepts);
+bool accept_own_sources(const KernelInterface& interface, bool is_wanted) {
+  constexpr int kSetByTheRouter = 112;  // In the interface's tag, for a later life to find.
+  const auto setting = [](const std::string& name) {
+    int value = 0;
+    std::ifstream("/proc/sys/net/ipv4/conf/" + name) >> value;
+    return value;
+  };
+  const bool is_on = setting(interface.name + "/accept_local") != 0;
+  if (is_on && setting(interface.name + "/tag") != kSetByTheRouter) return false;
+  if (is_wanted != is_on) {
+    set_ipv4_option(interface.index, IPV4_DEVCONF_TAG, is_wanted ? kSetByTheRouter : 0);
+    set_ipv4_option(interface.index, IPV4_DEVCONF_ACCEPT_LOCAL, is_wanted ? 1 : 0);
+  }
+  return is_wanted && setting("all/accept_local") == 0;
 }
 
 void pass_over_without_carrier(const KernelInterface& interface) {
-  set_ipv4_option(interface.index, IPV4_DEVCONF_IGNORE_ROUTES_WITH_LINKDOWN, true);
+  set_ipv4_option(interface.index, IPV4_DEVCONF_IGNORE_ROUTES_WITH_LINKDOWN, 1);
   std::ofstream("/proc/sys/net/ipv6/conf/" + interface.name + "/ignore_routes_with_linkdown") << 1;
 }
 

@@ -12,8 +12,9 @@ namespace plantain {
 std::map<std::string, std::string> names_by_altname();
 
 std::vector<IpPrefix> hosts_ipv4_addresses();
-// Whether the host takes IPv4 packets from those on this interface (accept_local).
-void set_accepts_own_sources(int interface, bool accepts);
+// Has the host take IPv4 packets from those on this interface (accept_local), or ends that. An operator's own
+// setting stays. Returns whether it takes them only for the router's sake.
+bool accept_own_sources(const KernelInterface& interface, bool is_wanted);
 
 // Has the host pass over routes by the interface while that has no carrier, as a TUN device has none once its
 // router has died. IPv6 can be told only through /proc/sys, and is left as it is where that is read-only.

@@ -99,3 +99,10 @@ def test_the_hosts_own_packets_reach_its_own_exit_and_no_others_pass_for_them(ne
     before = site.a.counter("drops", "foreign_source")
     wait_for(lambda: site.customers[1].sh("ping -c1 -W0.1 10.1.0.1 || true")
              and site.a.counter("drops", "foreign_source") > before, "a packet from the host's address")
+
+    def passes():
+        dropped = site.a.counter("drops", "foreign_source")
+        site.customers[1].sh("ping -c1 -W0.3 10.1.0.1 || true")
+        return site.a.counter("drops", "foreign_source") == dropped
+    host.sh("sysctl -qw net.ipv4.conf.all.accept_local=1")
+    wait_for(passes, "the operator's own setting to be heeded")

@@ -152,9 +152,9 @@ void HostWatch::keep_capture() {
   if (may_have_stray_routes_) capture_->remove_stray_routes(device_->index());
   may_have_stray_routes_ = false;
   const Duration spent = cpu_spent();
-  const auto own = capture_->takes_back_hosts_packets() ? hosts_ipv4_addresses() : std::vector<IpPrefix>{};
-  if (std::exchange(own_sources_, own) != own) listener_.own_sources_changed(own);
   capture_->keep(device_->index());
+  const auto own = capture_->has_lifted_source_check() ? hosts_ipv4_addresses() : std::vector<IpPrefix>{};
+  if (std::exchange(own_sources_, own) != own) listener_.own_sources_changed(own);
   keep_capture_at_ =
       now + std::clamp(kCheckRestFactor * (cpu_spent() - spent), kCheckInterval, kLongestCaptureInterval);
 }
