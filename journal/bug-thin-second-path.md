@@ -1,0 +1,13 @@
+# A thin second path lost packets with no fault
+
+**Found by** an independent model-run audit on real routers. Beside a link of 100 Mbit/s, a backup of 1 got a twentieth of 25 Mbit/s, and 2.1% was lost to the end.
+
+**Cause.** A pair's floor stopped falling at a price of 6.5.
+
+**Fix** (rule B4). It goes on falling with the price, to one bucket of 256. A cap by the path's rate was not built: it fails where many pairs share the thin link.
+
+**Test.** `Room.AThinSecondPathGetsNoMoreThanItCarries`. Real routers lost 13 and 10 of 33,482 packets from 5 s on, and 47 on crowded cores, which is over the limit.
+
+**Cost.** A pair whose second path is overloaded may need far more than 300 flows to be seen spreading. None of 1,000 drawn schedules with transfers broke spreading.
+
+**What is left.** A link of 1 Mbit/s counts its load roughly, and still overflows now and then. A path with under 1/256 of the traffic's rate loses the excess.
