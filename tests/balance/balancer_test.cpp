@@ -2,6 +2,9 @@
 #include "core/balance/balancer.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <cmath>
 
 #include "core/balance/price_scale.hpp"
 #include "paths/brute_force.hpp"
@@ -133,8 +136,9 @@ int check(const Source& source, const Graph& latest, const Graph& settled, const
 
 TEST(Balancer, WhateverChangesEveryPathIsCarriableAndPairsKeepTheirFloors) {
   int steered = 0;
-  for (unsigned seed = 0; seed < 600 && !HasFailure(); ++seed) {
+  for (unsigned seed = 0; seed < 750 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
+    const double top_price = seed >= 600 ? kPriceOfThinFloor : seed % 2 == 0 ? kHighestPrice : kPriceWhenFull;
     SmallGraphs draws(seed);
     Graph latest = draws.draw(10);
     latest.modes[0] = Mode::kMultipath;
@@ -146,12 +150,7 @@ TEST(Balancer, WhateverChangesEveryPathIsCarriableAndPairsKeepTheirFloors) {
       const unsigned kind = draws.below(40);
       const NodeIndex node = draws.below(latest.modes.size());
       if (kind < 14) {
-        const double price =
-            std::array{
-                0.0, 0.1,
-                0.5, 2.0,
-                4.0, std::array{kHighestPrice, kPriceWhenFull, kPriceOfThinFloor, kPriceWhenFull}[seed % 4]}
-                [draws.below(6)];
+        const double price = std::array{0.0, 0.1, 0.5, 2.0, 4.0, top_price}[draws.below(6)];
         source.hear(latest.shape->near_end(draws.below(latest.costs.size())), price);
       } else if (kind < 20) {
         source.start_search();
@@ -260,6 +259,14 @@ TEST(Balancer, NoPriceBuysADetourPastTheBound) {
   EXPECT_EQ(paths_when_first_link_costs(16, two_links(20, Mode::kLegacy)).size(), 2);
   EXPECT_EQ(paths_when_first_link_costs(16, two_links(21, Mode::kLegacy)).size(), 0);
   EXPECT_EQ(paths_when_first_link_costs(16, two_links(21, Mode::kLegacy), {.max_detour = 2}).size(), 2);
+}
+
+// A known issue: 300 flows are owed two paths, and with so small a share they often all miss one.
+TEST(Balancer, StillLeavesTooFewFlowsToSpreadOnAPathThatOthersFill) {
+  const double share =
+      paths_when_first_link_costs(kHighestPrice, two_links(10, Mode::kMultipath)).at(0).share;
+  ASSERT_GT(share, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(std::pow(1 - share, 300), 1e-6), "share");
 }
 
 TEST(Balancer, APairKeepsAQuarterUntilItsLinkIsFullAndSomeFlowsAtAnyPrice) {

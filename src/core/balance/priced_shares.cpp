@@ -59,10 +59,11 @@ Shares split_among_paths(std::span<const Offer> offers, const Shares& usual) {
   return split(choices);
 }
 
-// From a quarter down to one bucket, with enough to spare that no rounding loses it. A price rises only while
-// its link is too full, so a path keeps all of the quarter that it can carry.
+// One bucket, with enough to spare that no rounding loses it.
+constexpr double kLeastShare = 1.01 / FlowSteering::kBuckets;
+
+// A price rises only while its link is too full, so a path keeps all of its quarter that it can carry.
 double floor_of(const Offer& offer) {
-  constexpr double kLeastShare = 1.01 / FlowSteering::kBuckets;
   return std::clamp(kPairShare * std::exp(kPriceWhenFull - offer.dearest_link), kLeastShare, kPairShare);
 }
 
@@ -95,6 +96,9 @@ Shares pair_floors(std::span<const Offer> offers) {
     for (const std::size_t path : {members[pair].first, members[pair].second})
       floors[path] += shares[pair] * floor_of(offers[path]);
   }
+  // Divided among several pairs, one bucket could round to none.
+  const auto [one, other] = members[std::ranges::max_element(shares) - shares.begin()];
+  for (const std::size_t path : {one, other}) floors[path] = std::max(floors[path], kLeastShare);
   return floors;
 }
 
