@@ -12,5 +12,5 @@
 - **Tests.** `tests/e2e/test_late_returns.py`, `device_backlog_test.cpp`, and `APacketIsKnownForAsMuchLongerAsTheRoutersInputsLag`.
 - **Cost.** A pause of about 0.9 s now empties the ingress's device, where it took 1.5 s. Workers of a router that has several wake ten times a second when idle.
 - **A fault of the fix.** An independent model-run test found it discarding fresh packets: beside 128 TCP streams, at a `txqueuelen` of 10,000, voice lost 3 to 4%. A short queue that never empties cannot be told from a full one.
-  The first bound was also up to twice too high, and a standing queue was allowed only 0.6 s. Both are mended. It remains where a full queue would take over 0.9 s to read: `StillDiscardsAShortQueueInAVeryLongDevice`. A marker sent through the queue would measure the true wait.
-- **Left.** A packet whose whole way back by another router takes over a second still looks new. The length of a device in another namespace is not seen, and is taken to be 131,072.
+  The first bound was also up to twice too high, and a standing queue was allowed only 0.6 s. Both are mended. The rest has [its own entry](bug-fresh-packets-taken-for-stale.md).
+- **Left.** A packet whose whole way back by another router takes over a second still looks new.

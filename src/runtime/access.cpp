@@ -8,7 +8,7 @@
 namespace plantain {
 
 Access::Access(const DataPlaneSettings& settings, unsigned worker, IoCounters& counters)
-    : counters_(counters), counts_device_drops_(worker == 0) {
+    : counters_(counters), worker_(worker) {
   if (settings.access) {
     port_.emplace(*settings.access,
                   GroupOptions{settings.socket_buffer_bytes, true, worker, settings.workers}, counters);
@@ -34,11 +34,13 @@ void Access::take_new_queue() {
 
 Access::Read Access::read_tun(Instant now, const Accept& accept) {
   if (tun_->descriptor() < 0) take_new_queue();
-  const TunQueue::Read read = tun_backlog_.must_discard(now)
+  const DeviceBacklog::Queue queue{device_->queue_length() + tun_->frames_read() - tun_->frames_taken(),
+                                   device_->frames_offered_to(worker_)};
+  const TunQueue::Read read = tun_backlog_.must_discard(queue, now)
                                   ? tun_->discard()
                                   : tun_->read([&](MutableByteView packets) { admit(packets, accept); });
-  read.has_more ? tun_backlog_.note_taken(read.frames, device_->queue_length() + TunQueue::kMostAhead, now)
-                : tun_backlog_.note_empty(now);
+  tun_backlog_.note_taken(tun_->frames_taken());
+  if (!read.has_more) tun_backlog_.note_empty(now);
   return {read.frames, read.has_more, tun_backlog_.longest_wait(now)};
 }
 
@@ -93,7 +95,7 @@ bool Access::leaves_by_tun(ByteView ip_packet) const {
 }
 
 std::uint64_t Access::drops() const {
-  return (port_ ? port_->socket().drops() : 0) + (tun_ && counts_device_drops_ ? device_->drops() : 0);
+  return (port_ ? port_->socket().drops() : 0) + (tun_ && worker_ == 0 ? device_->drops() : 0);
 }
 
 void Access::flush(Instant now) {

@@ -68,7 +68,7 @@ class Access {
   std::optional<TunQueue> tun_;
   Mailbox<TunQueue::Ends>* new_queues_ = nullptr;
   const TunDevice* device_ = nullptr;
-  bool counts_device_drops_;
+  unsigned worker_;
   DeviceBacklog tun_backlog_{Instant::clock::now()};
   Way last_read_ = Way::kPort;
   PrefixCover tun_prefixes_;

@@ -1,9 +1,10 @@
 // How long packets can have waited in a queue of the TUN device, and when that is too long (rule P3). The
 // device stamps none. But what waits came after the queue was last empty, and what waited at some moment is
-// gone once as many frames have been taken as the queue holds.
+// gone once as many frames have been taken as the queue can have held then.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "common/base/time.hpp"
@@ -12,26 +13,34 @@ namespace plantain {
 
 class DeviceBacklog {
  public:
+  // Just before a read.
+  struct Queue {
+    std::size_t capacity = 0;
+    std::optional<std::uint64_t> frames_offered;  // So far, with or without room. Not every host tells.
+  };
+
   explicit DeviceBacklog(Instant empty_at) : taken_until_(empty_at) {}
 
+  // Ask before each read.
+  bool must_discard(const Queue& queue, Instant now);
+  // Say after it how many of the queue's frames are gone, from its very first on.
+  void note_taken(std::uint64_t frames);
   void note_empty(Instant when);
-  // By a read that began at `now` and left more, from a queue that holds `capacity` frames at most.
-  void note_taken(std::size_t frames, std::size_t capacity, Instant now);
 
   Duration longest_wait(Instant now) const { return now - taken_until_; }
-  // Ask before each read. Once true, it stays so for all that waited then.
-  bool must_discard(Instant now);
 
  private:
   struct Mark {
     Instant time;
-    std::uint64_t frames_taken;
+    std::int64_t most_queued;  // Of all frames until then.
   };
 
   Instant taken_until_;  // All that came earlier is gone.
   Instant discards_until_{};
-  std::uint64_t frames_taken_ = 0;
-  std::vector<Mark> marks_;  // Since taken_until_, oldest first.
+  std::int64_t offered_ = 0;
+  std::int64_t taken_ = 0;
+  std::int64_t never_queued_ = 0;  // Of those offered, at least.
+  std::vector<Mark> marks_;        // Since taken_until_, oldest first.
 };
 
 }  // namespace plantain

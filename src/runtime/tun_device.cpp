@@ -12,6 +12,7 @@
 
 #include "runtime/netlink.hpp"
 #include "runtime/offload.hpp"
+#include "runtime/queue_figures.hpp"
 #include "runtime/tun_steering.hpp"
 
 namespace plantain {
@@ -93,7 +94,8 @@ bool steer_by_flow(const FileDescriptor& queue, const std::string& name) {
 
 }  // namespace
 
-TunDevice::TunDevice(std::string name, unsigned queues) : name_(std::move(name)), handed_over_(queues) {
+TunDevice::TunDevice(std::string name, unsigned queues)
+    : name_(std::move(name)), handed_over_(queues), counts_(queues) {
   open();
 }
 
@@ -107,6 +109,8 @@ void TunDevice::open() {
   FileDescriptor first = open_queue(name_, has_several);
   const bool takes_joined_udp = offer_offloads(first) && cuts_frames_for_tunnels();
   const bool is_steered = has_several && steer_by_flow(first, name_);
+  if (int filter = counts_.filter().get(); filter >= 0)
+    checked(::ioctl(first.get(), TUNSETFILTEREBPF, &filter), "cannot count the frames of " + name_);
   std::vector<TunQueue::Ends> queues(handed_over_.size());
   for (std::size_t worker = 0; worker < queues.size(); ++worker) {
     FileDescriptor& end = worker == 0 || is_steered ? queues[worker].reading : queues[worker].writing;
@@ -136,18 +140,10 @@ bool TunDevice::apply_mtu() const {
 
 bool TunDevice::is_set_up() const { return !kernel_interface(index_) || has_kernel_route_by(index_); }
 
-void TunDevice::look_at_queue_length() {
-  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  ifreq request{};
-  const bool is_seen = ::if_indextoname(index_, request.ifr_name) != nullptr &&
-                       ::ioctl(socket.get(), SIOCGIFTXQLEN, &request) == 0;
-  queue_length_ = is_seen ? std::max(request.ifr_qlen, kStockQueueLength) : kLongestQueue;
-}
-
 void TunDevice::count_drops() {
-  look_at_queue_length();
-  const std::optional<KernelInterface> found = kernel_interface(index_);
-  if (found && found->is_tun && found->dropped_sends > dropped_sends_)
+  const std::optional<QueueFigures> found = queue_figures(first_queue_, index_);
+  queue_length_ = found ? std::max<std::size_t>(found->length, kStockQueueLength) : kLongestQueue;
+  if (found && found->dropped_sends > dropped_sends_)
     drops_ += found->dropped_sends - std::exchange(dropped_sends_, found->dropped_sends);
 }
 

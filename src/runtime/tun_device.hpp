@@ -7,6 +7,7 @@
 #include <string>
 
 #include "core/forward/packet_limits.hpp"
+#include "runtime/frame_counts.hpp"
 #include "runtime/mailbox.hpp"
 #include "runtime/tun_queue.hpp"
 
@@ -33,12 +34,13 @@ class TunDevice {
   // Whether the host has given it an address or a route. True where that cannot be seen: in another
   // namespace.
   bool is_set_up() const;
-  // Brings drops() and queue_length() up to date, unless the device is in another namespace.
+  // Brings drops() and queue_length() up to date, if queue_figures() can see them.
   void count_drops();
   // Packets that its queues had no room for. Any thread may ask.
   std::uint64_t drops() const { return drops_; }
   // The most frames that each queue can hold. Any thread may ask.
   std::size_t queue_length() const { return queue_length_; }
+  std::optional<std::uint64_t> frames_offered_to(unsigned worker) const { return counts_.offered_to(worker); }
 
   // For the worker of that number.
   Mailbox<TunQueue::Ends>& queues_for(unsigned worker) { return handed_over_.at(worker); }
@@ -48,7 +50,6 @@ class TunDevice {
   static constexpr std::size_t kLongestQueue = 1 << 17;
 
   bool apply_mtu() const;
-  void look_at_queue_length();
 
   std::string name_;
   std::atomic<int> index_ = 0;
@@ -57,6 +58,7 @@ class TunDevice {
   std::atomic<std::uint64_t> drops_ = 0;
   std::atomic<std::size_t> queue_length_ = kLongestQueue;
   std::deque<Mailbox<TunQueue::Ends>> handed_over_;
+  FrameCounts counts_;
   FileDescriptor first_queue_;
 };
 

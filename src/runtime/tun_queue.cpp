@@ -33,6 +33,7 @@ std::optional<MutableByteView> TunQueue::read_frame(std::uint8_t* to, OffloadHea
   header = load<OffloadHeader>(start);
   store(start, covered);
   if (size < static_cast<ssize_t>(sizeof header)) return std::nullopt;
+  ++frames_read_;
   const MutableByteView packet(to, std::min<std::size_t>(size, most) - sizeof header);
   has_new_voice_ |= is_expedited(packet);
   return packet;
@@ -59,7 +60,7 @@ void TunQueue::read_ahead(const Accept& accept) {
     if (is_expedited(*packet)) {
       finish(header, *packet, accept);
     } else {
-      ahead_.push_back({std::move(spare_memory_.back()), header, *packet});
+      ahead_.push_back({std::move(spare_memory_.back()), header, *packet, frames_read_ - 1});
       spare_memory_.pop_back();
     }
   }

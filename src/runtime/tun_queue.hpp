@@ -45,8 +45,11 @@ class TunQueue {
   Read read(const Accept& accept);
   // Drops a batch of frames, and counts their packets as stale. It is far quicker than read().
   Read discard();
+  std::uint64_t frames_read() const { return frames_read_; }
   // Then read() has more, whatever the descriptor says.
   bool has_read_ahead() const { return !ahead_.empty(); }
+  // So many of the queue's frames, from its very first on, have all been accepted or dropped.
+  std::uint64_t frames_taken() const { return ahead_.empty() ? frames_read_ : ahead_.front().frames_before; }
   // Expedited packets have lately passed, in either direction.
   bool has_voice() const { return has_new_voice_ || voice_until_.has_value(); }
   // The packet may wait for others until flush().
@@ -63,6 +66,7 @@ class TunQueue {
     ScratchBuffer memory;
     OffloadHeader header;
     MutableByteView packet;
+    std::uint64_t frames_before;
   };
 
   std::optional<MutableByteView> read_frame(std::uint8_t* to, OffloadHeader& header,
@@ -78,6 +82,7 @@ class TunQueue {
   Ends ends_;
   IoCounters& counters_;
   ScratchBuffer read_buffer_{kMostGathered + kReadSize};
+  std::uint64_t frames_read_ = 0;
   std::deque<FrameAhead> ahead_;
   std::vector<ScratchBuffer> spare_memory_;
   Instant free_spares_at_{};

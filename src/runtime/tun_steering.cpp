@@ -1,36 +1,14 @@
 #include "runtime/tun_steering.hpp"
 
-#include <linux/bpf.h>
 #include <netinet/in.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
-#include <cstring>
-#include <vector>
 
 #include "core/forward/ip_packet.hpp"
+#include "runtime/bpf_code.hpp"
 
 namespace plantain {
 namespace {
 
-using Code = std::vector<bpf_insn>;
-
-// A load from the packet finds it in kPacket, fills kValue, and spares only the registers from kPacket on.
-enum Register : std::uint8_t { kValue = 0, kArgument = 1, kPacket = 6, kHash, kOffset, kProtocol };
-
-Code joined(std::initializer_list<Code> parts) {
-  Code code;
-  for (const Code& part : parts) code.insert(code.end(), part.begin(), part.end());
-  return code;
-}
-
-Code with_number(std::uint8_t operation, Register target, std::int32_t number) {
-  return {{std::uint8_t(BPF_ALU64 | operation), target, 0, 0, number}};
-}
-
-Code with_register(std::uint8_t operation, Register target, Register source) {
-  return {{std::uint8_t(BPF_ALU64 | BPF_X | operation), target, source, 0, 0}};
-}
+using namespace bpf;
 
 // From so far after kOffset. Beyond the packet's end, the program ends and picks the first queue.
 Code read(std::uint8_t size, std::int32_t place) {
@@ -97,13 +75,7 @@ FileDescriptor load_steering_program() {
   const Code code = joined({with_register(BPF_MOV, kPacket, kArgument), with_number(BPF_MOV, kHash, 0),
                             with_number(BPF_MOV, kOffset, 0), read(BPF_B, 0), with_number(BPF_RSH, kValue, 4),
                             if_equal(kValue, 4, steer_ipv4()), steer_ipv6()});
-  bpf_attr request;
-  std::memset(&request, 0, sizeof request);  // All of the union, as the kernel demands.
-  request.prog_type = BPF_PROG_TYPE_SOCKET_FILTER;
-  request.insn_cnt = code.size();
-  request.insns = reinterpret_cast<std::uintptr_t>(code.data());
-  request.license = reinterpret_cast<std::uintptr_t>("");
-  return FileDescriptor(static_cast<int>(::syscall(SYS_bpf, BPF_PROG_LOAD, &request, sizeof request)));
+  return load_program(code);
 }
 
 }  // namespace plantain

@@ -32,15 +32,7 @@ class Circuit:
         self.line.bind(("circuit", ANY_PROTOCOL))
 
     def open(self, family):
-        def open_inside():
-            with open(f"/proc/{self.host.pid}/ns/net") as namespace:
-                assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
-            return socket.socket(family, socket.SOCK_DGRAM)
-
-        with ThreadPoolExecutor(1) as thread:
-            opened = self.network.own(thread.submit(open_inside).result())
-        opened.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
-        return opened
+        return open_socket(self.network, self.host, family)
 
     def application(self):
         listener = self.open(socket.AF_INET6)
@@ -55,6 +47,18 @@ class Circuit:
     def receive(self, count=0):
         """Leaves out IPv6's reports of multicast groups."""
         return receive(self.line, count, lambda packet: packet[0] >> 4 == 4 or packet[24] != 0xFF)
+
+
+def open_socket(network, host, family):
+    def open_inside():
+        with open(f"/proc/{host.pid}/ns/net") as namespace:
+            assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
+        return socket.socket(family, socket.SOCK_DGRAM)
+
+    with ThreadPoolExecutor(1) as thread:
+        opened = network.own(thread.submit(open_inside).result())
+    opened.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
+    return opened
 
 
 def receive(source, count=0, is_wanted=lambda message: True):

@@ -15,20 +15,22 @@ namespace {
 struct Device {
   void pass(Duration time) {
     for (now += time; next_arrival <= now; next_arrival += between_arrivals) {
+      if (offered) ++*offered;
       if (arrivals.size() < capacity) arrivals.push_back(next_arrival);
     }
   }
 
   void work_for(Duration time, Duration each_frame) {
     for (const Instant end = now + time; now < end;) {
-      const bool discards = backlog.must_discard(now);
+      const bool discards = backlog.must_discard({capacity, offered}, now);
       if (arrivals.empty()) {
         backlog.note_empty(now);
       } else {
         if (!discards) longest_wait = std::max(longest_wait, now - arrivals.front());
+        if (discards) freshest_discarded = std::min(freshest_discarded, now - arrivals.front());
         ++(discards ? discarded : admitted);
         arrivals.pop_front();
-        backlog.note_taken(1, capacity, now);
+        backlog.note_taken(admitted + discarded);
       }
       pass(discards ? 2us : each_frame);
     }
@@ -36,19 +38,22 @@ struct Device {
 
   std::size_t capacity = 0;
   Duration between_arrivals{};
+  std::optional<std::uint64_t> offered;  // If the host counts them.
   Instant now{1h};
   Instant next_arrival = now;
   std::deque<Instant> arrivals;
   DeviceBacklog backlog{now};
   Duration longest_wait{};
+  Duration freshest_discarded = Duration::max();
   std::size_t admitted = 0;
   std::size_t discarded = 0;
 };
 
 TEST(DeviceBacklog, NothingOldIsAdmittedWhateverTheQueueTheLoadAndTheStalls) {
   std::mt19937 random(1);
-  for (int run = 0; run < 40; ++run) {
+  for (int run = 0; run < 80; ++run) {
     Device device{.capacity = 500 + random() % 30'000, .between_arrivals = 20us + 1us * (random() % 200)};
+    if (run >= 40) device.offered = 0;
     for (int spell = 0; spell < 4; ++spell) {
       device.work_for(1ms * (random() % 2000), 20us + 1us * (random() % 400));
       device.pass(1ms * (random() % 1500));
@@ -65,8 +70,8 @@ TEST(DeviceBacklog, AFullQueueThatTurnsOverQuicklyIsNotDiscarded) {
 }
 
 // As TCP keeps it: 20 ms of long frames, and never empty.
-std::size_t discarded_from_a_short_queue(std::size_t capacity) {
-  Device device{.capacity = capacity, .between_arrivals = 80us};
+std::size_t discarded_from_a_short_queue(std::size_t capacity, std::optional<std::uint64_t> offered = {}) {
+  Device device{.capacity = capacity, .between_arrivals = 80us, .offered = offered};
   device.pass(20ms);
   device.work_for(5s, 80us);
   return device.discarded;
@@ -76,7 +81,21 @@ TEST(DeviceBacklog, AShortQueueIsKeptIfAFullOneWouldBeReadInTime) {
   EXPECT_EQ(discarded_from_a_short_queue(10'000), 0U);
 }
 
-TEST(DeviceBacklog, StillDiscardsAShortQueueInAVeryLongDevice) {
+TEST(DeviceBacklog, AShortQueueIsKeptInAVeryLongDevice) {
+  EXPECT_EQ(discarded_from_a_short_queue(30'000, 0), 0U);
+}
+
+TEST(DeviceBacklog, AnOverloadCostsNoFreshFrameEvenAfterAnOverflow) {
+  Device device{.capacity = 30'000, .between_arrivals = 50us, .offered = 0};
+  device.pass(5s);
+  device.work_for(1s, 10us);
+  device.freshest_discarded = Duration::max();
+  device.work_for(10s, 80us);
+  EXPECT_GT(device.freshest_discarded, 400ms);
+  EXPECT_LT(device.freshest_discarded, kLongestWaitToEnter);
+}
+
+TEST(DeviceBacklog, StillDiscardsAShortQueueInAVeryLongDeviceThatIsNotCounted) {
   const std::size_t discarded = discarded_from_a_short_queue(30'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discarded, 0U), "discarded");
 }

@@ -1,0 +1,78 @@
+"""A TUN device that is never empty, as TCP keeps it at a busy ingress."""
+import socket
+import time
+from collections import deque
+from pathlib import Path
+
+import pytest
+
+from circuits import open_socket, paused
+from routers import wait_for
+from wired_hosts import Host
+
+pytestmark = pytest.mark.root
+
+UDP_SEGMENT = 103
+SEGMENTS = 64
+STANDING_FRAMES = 1500
+
+
+def start_ingress(network, is_moved):
+    host, router = Host(network), network.add("a", access={"tun": "pl0"})
+    host.start(router)
+    if is_moved:
+        first, host = host, Host(network)
+        first.sh(f"ip link set pl0 netns {host.pid}")
+        host.sh("ip link set pl0 up; ip address add 10.1.0.1/8 dev pl0")
+    sender = open_socket(network, host, socket.AF_INET)
+    sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, 8)
+
+    def send(frames):
+        for _ in range(frames):
+            sender.sendto(bytes(8 * SEGMENTS), ("10.77.0.9", 9))
+
+    return host, router, send
+
+
+def frames_read(host):
+    return int(Path(f"/proc/{host.pid}/net/dev").read_text().split("pl0:")[1].split()[9])
+
+
+def keep_a_queue(host, router, send, seconds):
+    """Lets the router read a part, and tops the queue up. Returns how long a frame can have waited."""
+    first = sent = frames_read(host)
+    began = time.monotonic()
+    top_ups, longest = deque([(began, first)]), 0
+    while time.monotonic() < began + seconds:
+        with paused(router):
+            read = frames_read(host)
+            send(read + STANDING_FRAMES - sent)
+            sent = read + STANDING_FRAMES
+            top_ups.append((time.monotonic(), sent))
+            time.sleep(0.02)
+        while frames_read(host) < read + STANDING_FRAMES // 4:
+            assert time.monotonic() < began + 30
+        longest = max(longest, time.monotonic() - top_ups[0][0])
+        while top_ups[1][1] <= read:
+            top_ups.popleft()
+    wait_for(lambda: frames_read(host) >= sent, "the queue to empty")
+    return max(longest, time.monotonic() - top_ups[0][0])
+
+
+@pytest.mark.parametrize("is_moved, length", [(False, 32_000), (True, 2000)])
+def test_a_queue_that_is_never_empty_loses_no_fresh_packet(network, is_moved, length):
+    host, router, send = start_ingress(network, is_moved)
+    host.sh(f"ip link set pl0 txqueuelen {length}")
+    for _ in range(10):  # On a host that stalls, frames do grow old.
+        before = router.counter("io", "stale")
+        if keep_a_queue(host, router, send, 2) < 0.7:
+            assert router.counter("io", "stale") == before
+            return
+    pytest.fail("the host stalled in every run")
+
+
+def test_what_overflows_a_device_in_another_namespace_is_counted(network):
+    _, router, send = start_ingress(network, is_moved=True)
+    with paused(router):
+        send(3000)
+    wait_for(lambda: router.counter("io", "access_overflow") >= 1000, "the drops to be counted", timeout=10)
