@@ -1,5 +1,5 @@
 """A router's live bytes follow what it holds now, and not what it has been through."""
-from itertools import pairwise
+from statistics import median
 
 import pytest
 
@@ -18,13 +18,16 @@ def live_bytes(router):
     return min(router.counter("memory", "live_heap_bytes") for _ in range(5))
 
 
-def least_gains(routers, work):
-    """A leak gains in every round, but a queue that reaches a new length only in some."""
+def gains_per_round(routers, work):
+    """The first rounds grow queues to their length. After those, sizes waver by a kilobyte or two, since glibc
+    may hand out a larger block than was asked for. So a leak is told by its sum over many rounds."""
+    warm_up, compared, apart = 2, 5, 20
     sizes = []
-    for _ in range(5):
+    for _ in range(warm_up + apart + compared):
         work()
         sizes.append([live_bytes(router) for router in routers])
-    return [min(after - before for before, after in pairwise(course)) for course in zip(*sizes)]
+    return [(median(course[-compared:]) - median(course[warm_up:][:compared])) / apart
+            for course in zip(*sizes)]
 
 
 def test_the_counter_and_the_metric_show_what_a_router_holds(network):
@@ -52,7 +55,7 @@ def test_changes_and_requests_leave_nothing_behind(network):
             b.ask("routes")
         network.converge()
 
-    assert max(least_gains(network.routers, churn)) < 4 * changes
+    assert max(gains_per_round(network.routers, churn)) < 4 * changes
 
 
 def test_reloads_and_new_sessions_leave_nothing_behind(network):
@@ -70,4 +73,4 @@ def test_reloads_and_new_sessions_leave_nothing_behind(network):
             spoke.kill()
         network.start()
 
-    assert least_gains([hub], upheaval)[0] < 256
+    assert gains_per_round([hub], upheaval)[0] < 256
