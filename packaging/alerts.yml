@@ -62,10 +62,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} drops over 0.1% of its packets for want of a route"
           description: "`plantain show drops` there gives examples, and `plantain show events` the cause."
-
-      # Any reason without an alert of its own, queue_full and handed_back among them.
           router: *router
 
+      # Any reason without an alert of its own, queue_full and handed_back among them.
       - alert: PlantainPacketsLost
         expr: >
           rate(plantain_packets_dropped_total{reason!~"trail|no_route|no_prefix|unreachable|restarting|port_down|hop_limit|foreign_source"}[5m])
@@ -76,10 +75,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} drops over 0.1% of its packets ({{ $labels.reason }})"
-
-      # A small customer's wrong prefix hides in any share of all traffic.
           router: *router
 
+      - alert: PlantainHostLosesPackets
+        expr: >
+          rate(plantain_io_events_total{event=~"send_failed|delivery_failed|tun_malformed|underlay_refused"}[5m])
+          > ignoring(event) group_left 0.001 * (
+            sum without (event) (rate(plantain_packets_total{event="delivered"}[5m]))
+            + sum without (port) (rate(plantain_link_sent_packets_total[5m])))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} loses over 0.1% of its packets to its host ({{ $labels.event }})"
+          router: *router
+
+      - alert: PlantainRoutesLeftOut
+        expr: plantain_routes_left_out == 1 or plantain_routes_refused > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has routes that it cannot advertise or install"
+          router: *router
+
+      # A small customer's wrong prefix hides in any share of all traffic.
       - alert: PlantainSourcesRefused
         expr: rate(plantain_packets_dropped_total{reason="foreign_source"}[5m]) > 1
         for: 5m
@@ -101,7 +119,7 @@ groups:
           link: *link
 
       - alert: PlantainOverloaded
-        expr: rate(plantain_io_events_total{event=~"socket_overflow|access_overflow"}[5m]) > 0
+        expr: rate(plantain_io_events_total{event=~"socket_overflow|access_overflow|stale"}[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -127,6 +127,17 @@ def test_every_reason_for_a_drop_and_a_full_link_raise_an_example_alert(network,
     assert alerts_raised(network, repository, a, busy | {full: 10}) == {"PlantainLinkFull"}
 
 
+def test_every_loss_to_the_host_raises_an_example_alert(network, repository):
+    a, _ = network.build("ab")
+    network.start()
+    busy = {'plantain_link_sent_packets_total{port="1"}': 1000}
+    events = re.findall(r'^(plantain_io_events_total\{event="(\w+)"\})', get(a.address, "/metrics")[1],
+                        re.MULTILINE)
+    silent = {event for name, event in events if not alerts_raised(network, repository, a, busy | {name: 10})}
+    assert silent == {"small_socket_buffer", "segmentation_refused", "mtu_lowered", "tun_checksum_filled",
+                      "tun_coalescing_refused", "batch_waits"}
+
+
 @contextlib.contextmanager
 def scraping(network, repository):
     """Gives a function that queries a real Prometheus."""
@@ -201,6 +212,7 @@ def test_each_alert_is_raised_by_its_own_trouble_and_names_the_router_and_link(n
         "LinkFull": ("queue_drops", rising), "Overloaded": ("access_overflow", rising),
         "CannotSpread": ('disjoint_pair="impossible"', on), "ClassNotHonoured": ("class_dest", on),
         "StandbyNotIdle": ("link_standby", on), "StarvedOfCpu": (r"beat_lateness.*\+Inf", rising),
+        "HostLosesPackets": ("delivery_failed", rising), "RoutesLeftOut": ("routes_left_out", on),
         "ReloadUndone": ("reload_undone", on), "StateFolderFailing": ("state_failures", on)}
     assert set(troubles) == set(re.findall(r"alert: Plantain(\w+)", rules.read_text()))
 
