@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/wire/down_links.hpp"
 #include "core/wire/load_report.hpp"
 #include "daemon/history/wording.hpp"
 
@@ -97,6 +98,13 @@ TEST_F(Past, AChangeIsInstalledWhenRoutesUseItAndIsChargedWithTheLossesAroundIt)
 TEST_F(Past, ARouterThatWasCutOffHasNotStopped) {
   list(kYork, std::nullopt);
   hear({kHull.router, 0}, {});
+  EXPECT_THAT(lines(), ElementsAre(HasSubstr("is down")));
+}
+
+TEST_F(Past, ARouterThatHasLostItsLinksHasNotStoppedThoughOthersStillListThem) {
+  AdvertContent content;
+  set_down_links(content, 0, std::array{DownLink{kHull.port, kYork}});
+  hear({kHull.router, 0}, content);
   EXPECT_THAT(lines(), ElementsAre(HasSubstr("is down")));
 }
 

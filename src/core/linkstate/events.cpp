@@ -10,10 +10,21 @@ std::string_view to_string(LinkStatus status) {
 }
 
 std::string_view to_string(LinkCause cause) {
-  constexpr std::array kNames{"none",           "carrier_lost", "silence",      "neighbor_restarted",
-                              "neighbor_left",  "reconfigured", "loss",         "unreachable_hint",
-                              "stopping",       "held_down",    "data_blocked", "shrunk",
-                              "cannot_encrypt", "no_keys"};
+  constexpr std::array kNames{"none",
+                              "carrier_lost",
+                              "silence",
+                              "neighbor_restarted",
+                              "neighbor_left",
+                              "reconfigured",
+                              "loss",
+                              "unreachable_hint",
+                              "stopping",
+                              "held_down",
+                              "data_blocked",
+                              "shrunk",
+                              "cannot_encrypt",
+                              "no_keys",
+                              "neighbor_gave_up"};
   return kNames.at(raw(cause));
 }
 

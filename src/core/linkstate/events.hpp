@@ -29,6 +29,7 @@ enum class LinkCause : std::uint8_t {
   kShrunk,
   kCannotEncrypt,
   kNoKeys,
+  kNeighborGaveUp,  // It left since it did not hear this router.
 };
 
 enum class Rejection : std::uint8_t {

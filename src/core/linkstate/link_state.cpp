@@ -22,7 +22,17 @@ constexpr Duration kRestartMemory = 3s;
 constexpr Duration kWordForAStoppedNeighbor = 500ms;
 
 bool has_left(const Adjacency& port) {
-  return port.status() == LinkStatus::kDown && port.report().cause == LinkCause::kNeighborLeft;
+  if (port.status() != LinkStatus::kDown) return false;
+  const LinkCause cause = port.report().cause;
+  return cause == LinkCause::kNeighborLeft || cause == LinkCause::kNeighborGaveUp;
+}
+
+// It does not change while a first session comes up, or the link's own advertisement would have to wait.
+DownLink as_down_link(const Adjacency& port) {
+  const PortReport report = port.report();
+  const RouterId named = report.settings.neighbor_id;
+  const bool goes_by_last = named == RouterId::kNone && report.counters.times_down > 0;
+  return {report.settings.number, {goes_by_last ? report.neighbor : named, report.settings.neighbor_port}};
 }
 
 }  // namespace
@@ -374,6 +384,7 @@ bool LinkState::has_just_stopped(const Adjacency& port, Instant now) const {
 void LinkState::describe_links(Instant now) {
   std::vector<AdvertLink> links;
   std::vector<AdvertLink> restarting;
+  std::vector<DownLink> down;
   for (const auto& [number, port] : ports_) {
     if (std::optional<AdvertLink> link = port->advertised()) {
       // Rule S8. The prefixes still fill it, so transit keeps to other ways.
@@ -381,7 +392,10 @@ void LinkState::describe_links(Instant now) {
         link->condition = std::max(link->condition, LinkCondition::kDrained);
       links.push_back(*link);
       in_service_.insert(number);
-    } else if ((port->is_coming_up() || has_just_stopped(*port, now)) && in_service_.contains(number)) {
+      continue;
+    }
+    down.push_back(as_down_link(*port));
+    if ((port->is_coming_up() || has_just_stopped(*port, now)) && in_service_.contains(number)) {
       restarting.push_back({number, {port->neighbor()}});
     } else if (!has_left(*port)) {
       in_service_.erase(number);
@@ -399,7 +413,7 @@ void LinkState::describe_links(Instant now) {
       !any_port([](const Adjacency& port) { return port.is_coming_up(); });
   if ((!context_.has_joined && links.empty() && !is_shut_out) || any_port(is_returning_link))
     restarting.push_back({.far_end = {settings().id}});
-  originator_.describe_links(settings(), links, restarting);
+  originator_.describe_links(settings(), links, restarting, down);
 }
 
 // Rule S8. A router of 0.8.0 would take part of a table for all. With only small tables there is no hurry.

@@ -110,7 +110,7 @@ void Originator::describe(std::uint16_t part, AdvertContent content) {
 }
 
 void Originator::describe_links(const RouterSettings& settings, std::span<const AdvertLink> links,
-                                std::span<const AdvertLink> restarting) {
+                                std::span<const AdvertLink> restarting, std::span<const DownLink> down) {
   for (std::uint16_t part = 0; part < kLinkParts; ++part) {
     AdvertContent content;
     if (part == 0) content = {.mode = settings.mode, .drained = settings.drained, .name = settings.name};
@@ -123,6 +123,7 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
       if (part_of(link.port) == part) append(neighbors, link.far_end.router);
     }
     content.set_item(AdvertItem::kRestarting, std::move(neighbors));
+    set_down_links(content, part, down);
     Bytes largest_packet;
     if (part == 0 && settings.largest_packet != RouterSettings{}.largest_packet)
       append(largest_packet, settings.largest_packet);

@@ -12,6 +12,7 @@
 #include "core/linkstate/prefix_layout.hpp"
 #include "core/linkstate/settings.hpp"
 #include "core/linkstate/shell.hpp"
+#include "core/wire/down_links.hpp"
 #include "core/wire/load_report.hpp"
 
 namespace plantain {
@@ -23,7 +24,7 @@ class Originator {
 
   // `restarting` are the links that are out only until their new sessions are up.
   void describe_links(const RouterSettings& settings, std::span<const AdvertLink> links,
-                      std::span<const AdvertLink> restarting = {});
+                      std::span<const AdvertLink> restarting = {}, std::span<const DownLink> down = {});
   void describe_labels(std::span<const PortSettings> ports);
   // Replaces the notes of one type: items for which the links' parts have no room. Each must fit a part.
   void describe_notes(std::uint8_t type, std::vector<AdvertItem> notes);

@@ -17,8 +17,11 @@ inline constexpr std::uint32_t kCarriesJumbos = 1 << 1;
 // and T10). This one needs no other router.
 inline constexpr std::uint32_t kEndsItsWaits = 1 << 2;
 
+// Each of its ports is among its links or its down links. This one needs no other router either.
+inline constexpr std::uint32_t kNamesAllPorts = 1 << 3;
+
 // Of this release. 0.8.0 has none.
-inline constexpr std::uint32_t kFeatures = kStandbyLinks | kCarriesJumbos | kEndsItsWaits;
+inline constexpr std::uint32_t kFeatures = kStandbyLinks | kCarriesJumbos | kEndsItsWaits | kNamesAllPorts;
 
 inline std::uint32_t features_of(const Advert& first_part) {
   return ByteReader(first_part.item(AdvertItem::kFeatures)).read<std::uint32_t>();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/linkstate/goodbye.hpp"
+#include "core/wire/down_links.hpp"
 #include "core/wire/load_report.hpp"
 #include "core/wire/prefix_groups.hpp"
 
@@ -70,8 +71,9 @@ void History::read(const Advert& advert, const Database& database, const Graph& 
   if (advert.is_retired())
     return held->is_retired() ? void() : add(RouterNews{key.origin, Kind::kRetired}, now);
   if (key.origin != self_ && advert.lists_nothing() && !held->lists_nothing() &&
-      is_goodbye(advert, database)) {
-    // One that was cut off lists nothing too, but its neighbours have withdrawn first, and it lifts no drain.
+      advert.item(kDownLinksItem).empty() && is_goodbye(advert, database)) {
+    // One of 0.9.0 that was cut off says the same, but its neighbours have withdrawn first, and it lifts no
+    // drain.
     const std::optional<AdvertLink> link = first_link_in_use(*held, database);
     if (link || (held->is_drained() && !advert.is_drained())) {
       add(RouterNews{key.origin, Kind::kStopped}, now);

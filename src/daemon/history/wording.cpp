@@ -15,6 +15,8 @@ std::string why_down(const LinkNews& news, const std::string& near, const std::s
       return far + " is opening a new session, as after a restart";
     case LinkCause::kNeighborLeft:
       return far + " stopped, or its port was removed or edited";
+    case LinkCause::kNeighborGaveUp:
+      return fmt::format("{} got no answer from {}, as when that is paused", far, near);
     case LinkCause::kReconfigured:
       return fmt::format("the port of {} was removed or edited", near);
     default:

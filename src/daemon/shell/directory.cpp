@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/input/input_error.hpp"
+#include "core/wire/features.hpp"
 #include "core/wire/port_labels.hpp"
 
 namespace plantain {
@@ -28,7 +29,10 @@ Directory::Directory(const TopologySnapshot& snapshot) : descriptions_(snapshot.
       whole.drained = part.drained;
       whole.name = part.name;
       whole.withholding = part.withholding;
+      entry.names_all_ports = (features_of(advert) & kNamesAllPorts) != 0;
     }
+    if (advert.key().holds_links())
+      std::ranges::copy(down_links_in(part), std::back_inserter(entry.down_links));
     if (advert.key().part == kLoadPart) entry.prices = decode_load_report(part);
     if (advert.key().part == kLoadPart) entry.delays = decode_delay_report(part).links;
     whole.links.insert(whole.links.end(), part.links.begin(), part.links.end());

@@ -8,6 +8,7 @@
 #include "core/forward/forwarding_table.hpp"
 #include "core/wire/advert.hpp"
 #include "core/wire/delay_report.hpp"
+#include "core/wire/down_links.hpp"
 #include "core/wire/load_report.hpp"
 #include "daemon/history/names.hpp"
 #include "daemon/shell/snapshots.hpp"
@@ -23,6 +24,8 @@ class Directory {
     LoadReport prices;
     std::vector<LinkDelay> delays;
     std::set<PortNumber> standby;
+    std::vector<DownLink> down_links;
+    bool names_all_ports = false;
     bool reachable = false;
   };
 

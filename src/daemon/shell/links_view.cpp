@@ -31,54 +31,99 @@ struct End {
   LinkPrice load;
 };
 
-// Flooding rounds a rate by up to 0.1%.
-double mbps_of(double bytes_per_second) {
-  return std::stod(fmt::format("{:.3g}", bytes_per_second * 8 / 1e6));
+double mbps_of(double bytes_per_second, int digits) {
+  return std::stod(fmt::format("{:.{}g}", bytes_per_second * 8 / 1e6, digits));
+}
+
+// The roundest figure that floods as this rate does.
+double capacity_of(float rate) {
+  for (int digits = 1;; ++digits) {
+    const double mbps = mbps_of(rate, digits);
+    const LinkPrice stated{.rate = static_cast<float>(mbps * 1e6 / 8)};
+    if (decode_load_report(encode_load_report({stated})).at(0).rate == rate) return mbps;
+  }
 }
 
 void add_direction(json& link, std::string_view direction, const End& end, bool is_in_use) {
   const bool has_rate = end.load.rate > 0;
   link[fmt::format("cost{}", direction)] = end.link ? json(end.link->cost) : json();
-  link[fmt::format("capacity{}_mbps", direction)] = has_rate ? json(mbps_of(end.load.rate)) : json();
+  link[fmt::format("capacity{}_mbps", direction)] = has_rate ? json(capacity_of(end.load.rate)) : json();
   link[fmt::format("load{}_mbps", direction)] =
-      has_rate && is_in_use ? json(mbps_of(end.load.load())) : json();
+      has_rate && is_in_use ? json(mbps_of(end.load.load(), 3)) : json();
   link[fmt::format("full{}", direction)] = end.load.is_full && is_in_use;
 }
 
-// The graph remembers links that have failed. One that failed before this router started shows only if an end
-// still lists it.
-std::set<std::pair<Address, Address>> links_in(const GraphShape& shape, const Directory& directory) {
-  std::set<std::pair<Address, Address>> links;
-  const auto add = [&](Address a, Address b) {
-    if (directory.entries().contains(a.router) && directory.entries().contains(b.router))
-      links.insert(std::minmax(a, b));
-  };
-  for (EdgeIndex edge = 0; edge < shape.edges().size(); ++edge)
-    add(shape.near_end(edge), shape.far_end(edge));
-  for (const auto& [id, entry] : directory.entries()) {
-    for (const AdvertLink& link : entry.content.links) {
-      if (shape.edge_at({id, link.port}) == kNoEdge && shape.edge_at(link.far_end) == kNoEdge)
-        add({id, link.port}, link.far_end);
+class AllLinks {
+ public:
+  AllLinks(const GraphShape& shape, const Directory& directory) : routers_(directory.entries()) {
+    // A port has one link, so the best evidence goes first.
+    for (const bool is_current : {true, false}) {
+      for (const auto& [id, entry] : routers_) {
+        if (entry.reachable != is_current) continue;
+        for (const AdvertLink& link : entry.content.links) add({id, link.port}, link.far_end);
+      }
+      for (const auto& [id, entry] : routers_) {
+        if (entry.reachable != is_current) continue;
+        for (const DownLink& link : entry.down_links) add({id, link.port}, link.far_end);
+      }
+    }
+    // The graph remembers links whose ends have since restarted or stopped, or run 0.9.0.
+    for (EdgeIndex edge = 0; edge < shape.edges().size(); ++edge) {
+      const Address near = shape.near_end(edge);
+      const Address far = shape.far_end(edge);
+      if (may_still_lead(near, far) && may_still_lead(far, near)) add(near, far);
     }
   }
-  return links;
-}
+
+  const std::set<std::pair<Address, Address>>& links() const { return links_; }
+
+  // Those that are down, and lead to no router that is known.
+  json loose_ports(RouterId router) const {
+    json ports = json::array();
+    for (const DownLink& link : routers_.at(router).down_links) {
+      if (!ends_.contains({router, link.port})) ports.push_back(raw(link.port));
+    }
+    return ports;
+  }
+
+ private:
+  void add(Address a, Address b) {
+    if (a.router == b.router || !routers_.contains(a.router) || !routers_.contains(b.router)) return;
+    if (ends_.contains(a) || ends_.contains(b)) return;
+    links_.insert(std::minmax(a, b));
+    ends_.insert({a, b});
+  }
+
+  bool may_still_lead(Address near, Address far) const {
+    const auto found = routers_.find(near.router);
+    if (found == routers_.end()) return false;
+    const Directory::Entry& router = found->second;
+    return !router.reachable || !router.names_all_ports ||
+           std::ranges::count(router.down_links, DownLink{near.port, {.port = far.port}}) > 0;
+  }
+
+  const std::map<RouterId, Directory::Entry>& routers_;
+  std::set<std::pair<Address, Address>> links_;
+  std::set<Address> ends_;
+};
 
 }  // namespace
 
 json TopologyViews::links() const {
   const std::map<RouterId, std::string> names = directory_.unique_names();
+  const GraphShape& shape = *snapshot_.graph.shape;
+  const AllLinks all(shape, directory_);
   json routers = json::array();
   for (const auto& [id, entry] : directory_.entries()) {
     routers.push_back({{"id", raw(id)},
                        {"name", names.at(id)},
                        {"mode", kModeWords.at(raw(entry.content.mode))},
                        {"reachable", entry.reachable},
-                       {"drained", entry.content.drained}});
+                       {"drained", entry.content.drained},
+                       {"loose_ports", all.loose_ports(id)}});
   }
-  const GraphShape& shape = *snapshot_.graph.shape;
   json links = json::array();
-  for (const auto& [a, b] : links_in(shape, directory_)) {
+  for (const auto& [a, b] : all.links()) {
     const End near(directory_, a, b);
     const End far(directory_, b, a);
     const LinkGrade grade = std::max(grade_of(near.link), grade_of(far.link));

@@ -33,6 +33,10 @@ std::string links_table(const Json& network) {
                    both_ways(link.at("capacity_mbps"), link.at("capacity_ba_mbps")), load(link, ""),
                    load(link, "_ba"), cell(link.at("description"))});
   }
+  for (const Json& router : network.at("routers")) {
+    for (const Json& port : router.value("loose_ports", Json::array()))
+      table.add_row({cell(router.at("name")) + ':' + cell(port), "-", "down", "-", "-", "-", "-", "-"});
+  }
   return table.to_string();
 }
 

@@ -33,6 +33,7 @@ function showSummary() {
   const troubles = [
     [view.routers.filter((router) => !router.reachable), "router", "unreachable"],
     [view.links.filter((link) => link.state === "down" || link.state === "suspect"), "link", "down"],
+    [view.routers.flatMap((router) => router.loose_ports ?? []), "port", "without a neighbour"],
     [view.links.filter((link) => link.state === "lossy"), "link", "lossy"],
     [view.links.filter((link) => link.full || link.full_ba), "link", "full"],
   ].filter(([found]) => found.length > 0)
