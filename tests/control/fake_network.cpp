@@ -17,7 +17,13 @@ void FakeNetwork::Router::post(PortNumber port, Channel channel, ByteView datagr
   Flight flight{index, to, port, channel, {datagram.begin(), datagram.end()}, network.now_ + network.delay};
   flight.destination = destination;
   network.rewrite(flight);
-  if (!network.lose(flight) && network[to].plane) network[to].inbox.push_back(std::move(flight));
+  if (network.lose(flight) || !network[to].plane) return;
+  // It overtakes only what others have sent.
+  std::deque<Flight>& queue = network[to].inbox;
+  const auto ahead = std::find_if(queue.rbegin(), queue.rend(), [&](const Flight& other) {
+    return other.from == flight.from || other.due <= flight.due;
+  });
+  queue.insert(ahead.base(), std::move(flight));
 }
 
 void FakeNetwork::Router::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,

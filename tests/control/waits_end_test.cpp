@@ -102,6 +102,64 @@ TEST_F(BesideACover, AFailedOwnerIsNotAwaitedBecauseItsPrefixesWereDrained) {
   EXPECT_EQ(owner_seen_by(net[0], 0), kCover);
 }
 
+// A line, from the owner of a prefix that covers all to the owner of address 0. One of its links is long.
+class LineToAnOwner {
+ public:
+  static constexpr std::size_t kLast = 4;
+
+  LineToAnOwner(std::size_t long_link, Duration delay) {
+    net.rewrite = [long_link, delay](Flight& flight) {
+      if (std::min(flight.from, flight.to) == long_link) flight.due += delay;
+    };
+    net[0].settings.prefixes = only("10.0.0.0/8");
+    net[kLast].settings.prefixes = numbered_prefixes(0, 1);
+    net.start_all();
+    net.run(6s);
+  }
+
+  void restart(std::size_t router, bool says_goodbye) {
+    if (says_goodbye) net[router].plane->leave(net.now());
+    net.start(router, {.reserved = net[router].reserved});
+  }
+  // Of those between the ends.
+  std::size_t routers_that_choose(std::size_t owner) {
+    std::size_t count = 0;
+    for (std::size_t router = 1; router < kLast; ++router)
+      count += owner_seen_by(net[router], 0) == net[owner].settings.id;
+    return count;
+  }
+
+  FakeNetwork net{kLast + 1, {{0, 1}, {1, 2}, {2, 3}, {3, 4}}};
+};
+
+TEST(RestartOnTheWay, LeavesNothingToAShorterPrefixWhileALongLinkReturns) {
+  for (const Duration delay : {60ms, 150ms, 299ms}) {
+    for (std::size_t long_link = 1; long_link < LineToAnOwner::kLast; ++long_link) {
+      for (std::size_t router = 1; router < LineToAnOwner::kLast; ++router) {
+        for (const bool says_goodbye : {false, true}) {
+          SCOPED_TRACE(testing::Message() << "router " << router << ", link " << long_link << " of "
+                                          << delay / 1ms << " ms, goodbye " << says_goodbye);
+          LineToAnOwner line(long_link, delay);
+          line.restart(router, says_goodbye);
+          EXPECT_EQ(line.net.run_until([&] { return line.routers_that_choose(0) > 0; }, 4s) / 1ms, 4000);
+          line.net.run(2s);
+          EXPECT_EQ(line.routers_that_choose(LineToAnOwner::kLast), 3);
+        }
+      }
+    }
+  }
+}
+
+TEST(RestartOnTheWay, DoesNotHideThatTheOwnerHasDiedMeanwhile) {
+  for (const bool says_goodbye : {false, true}) {
+    LineToAnOwner line(3, 299ms);
+    line.net[LineToAnOwner::kLast].paused = true;
+    line.restart(3, says_goodbye);
+    line.net.run(1500ms);
+    EXPECT_EQ(line.routers_that_choose(0), 3);
+  }
+}
+
 // The same routers, by their advertisements alone, so that the owner can be of an older release.
 class BesideAnOlderOwner : public testing::Test {
  protected:

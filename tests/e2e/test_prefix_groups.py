@@ -7,6 +7,7 @@ import time
 import pytest
 
 from customers import Customer, Stream
+from marked_traffic import Wire
 from routers import wait_for
 from test_tun_device import two_hosts
 
@@ -157,6 +158,21 @@ def test_an_owner_that_is_killed_and_restarted_leaves_nothing_to_a_default_route
             stream.let_pass(20)
     receiver.wait_for(str(stream.sent - 1).encode())
     assert not any(map(bytes.isdigit, sender.received))  # It may be told that there is no route.
+
+
+def test_nor_does_a_router_that_restarts_before_a_long_link_to_the_owner(network):
+    gateway, transit = network.build("ab")
+    owner = network.add("c")
+    gateway.config["prefixes"].append("0.0.0.0/0")
+    Wire(transit, owner, delay=0.2)
+    network.start()
+    sender, receiver = Customer(gateway), Customer(owner)
+    with contextlib.closing(Stream(sender, receiver)) as stream:
+        transit.kill()
+        network.start()
+        stream.let_pass(20)
+    receiver.wait_for(str(stream.sent - 1).encode())
+    assert not any(map(bytes.isdigit, sender.received))
 
 
 @pytest.mark.root

@@ -8,8 +8,10 @@
 namespace plantain {
 namespace {
 
-// For the other links of a router that has come back. With a dead link's 800 ms it is well within 2 s.
+// For news that is on its way. With a dead link's 800 ms it is well within 2 s.
 constexpr Duration kGrace = 500ms;
+// A link can stay up at one end for good.
+constexpr Duration kWorthOfHalfALink = kGrace;
 constexpr Duration kLookInterval = kGrace / 5;
 // Time to sync a full table over the slowest link.
 constexpr Duration kLongestExpectation = 120s;
@@ -17,6 +19,8 @@ constexpr Duration kLongestExpectation = 120s;
 constexpr Duration kLongestOnAnOlderRoutersWord = 10s;
 // A router that stops cannot say whether it will start again.
 constexpr Duration kTimeToRestart = 1s;
+// Until then a router that is back may not know who is on its other links.
+constexpr Duration kLongestHandshake = 1s;
 
 }  // namespace
 
@@ -36,18 +40,21 @@ void Absentees::follow(const std::shared_ptr<const RouteTable>& routes, Instant 
   if (routes == routes_ && now < next_wake()) return;
   const std::shared_ptr<const RouteTable> before = std::exchange(routes_, routes);
   absl::erase_if(restarting_, [&](const auto& entry) { return now >= entry.second.until; });
-  if (!restarting_.empty() || !stopping_.empty()) expect_those_cut_off(*before, now);
+  if (!restarting_.empty() || !stopping_.empty()) expect_those_cut_off(before, now);
   absl::erase_if(stopping_, [this](RouterId router) { return !can_reach(router); });
   const bool looks = now >= next_look_;
   if (looks) next_look_ = now + kLookInterval;
   absl::btree_map<std::pair<RouterId, RouterId>, Duration> verdicts;  // One word may speak for thousands.
-  const auto still_stands = [&](const Word& word) {
+  const auto still_stands = [&](Word& word) {
     const auto [verdict, is_new] = verdicts.try_emplace({word.voucher, word.gate});
     if (is_new) verdict->second = worth_of(word);
-    return now < word.since + verdict->second;
+    const Duration worth = verdict->second;
+    if (worth > kWorthOfHalfALink && now < word.since + worth) word.last_due = now;
+    return now < (worth == kWorthOfHalfALink ? word.last_due : word.since) + worth;
   };
   for (auto entry = expected_.begin(); entry != expected_.end();) {
     auto& [router, word] = *entry;
+    if (word.former_routes && can_reach(word.gate) && !can_reach(router)) hand_on(router, word, now);
     if (looks && !can_reach(word.gate) && still_stands(word)) word.until = std::max(word.until, now + kGrace);
     const bool is_over = can_reach(router) || now >= word.until;
     if (is_over) changed_.push_back(router);
@@ -56,7 +63,8 @@ void Absentees::follow(const std::shared_ptr<const RouteTable>& routes, Instant 
   }
 }
 
-void Absentees::expect_those_cut_off(const RouteTable& before, Instant now) {
+void Absentees::expect_those_cut_off(const std::shared_ptr<const RouteTable>& former_routes, Instant now) {
+  const RouteTable& before = *former_routes;
   for (std::size_t id = 0; id < before.size(); ++id) {
     const auto router = static_cast<RouterId>(id);
     if (!reaches(before, router) || can_reach(router)) continue;
@@ -64,13 +72,25 @@ void Absentees::expect_those_cut_off(const RouteTable& before, Instant now) {
       const RouterId neighbor = before[raw(hop)].via != RouterId::kNone ? before[raw(hop)].via : self_;
       if (const auto gate = restarting_.find(hop); gate != restarting_.end()) {
         // If only it has said so itself, its neighbour's word is still to come.
-        expect(router,
-               {gate->second.voucher != hop ? gate->second.voucher : neighbor, hop, now, now + kGrace});
+        expect(router, {gate->second.voucher != hop ? gate->second.voucher : neighbor, hop, now, now + kGrace,
+                        former_routes});
       } else if (stopping_.contains(hop) && !can_reach(hop)) {
-        expect(router, {neighbor, hop, now, now + kTimeToRestart});
+        expect(router, {neighbor, hop, now, now + kTimeToRestart, former_routes});
       }
     }
   }
+}
+
+// The gate is back, so the next router on the old way becomes the gate.
+void Absentees::hand_on(RouterId router, Word& word, Instant now) const {
+  word.voucher = router;
+  while (!can_reach(word.voucher)) {
+    word.gate = word.voucher;
+    const RouterId via = (*word.former_routes)[raw(word.gate)].via;
+    word.voucher = via != RouterId::kNone ? via : self_;
+  }
+  word.since = now;
+  word.until = now + kLongestHandshake;
 }
 
 std::vector<RouterId> Absentees::expect_beyond(RouterId voucher, absl::FunctionRef<bool(RouterId)> is_new,
@@ -79,9 +99,11 @@ std::vector<RouterId> Absentees::expect_beyond(RouterId voucher, absl::FunctionR
   for (std::size_t next = 0; next <= found.size(); ++next) {
     const RouterId router = next == 0 ? voucher : found[next - 1];
     for (const RouterId neighbor : neighbors_of(router)) {
-      if (!is_new(neighbor) || expects(neighbor) || can_reach(neighbor)) continue;
-      expect(neighbor,
-             expects(router) ? Word(expected_.at(router)) : Word{router, neighbor, now, now + kGrace});
+      if (!is_new(neighbor) || can_reach(neighbor)) continue;
+      const Word word = expects(router) ? expected_.at(router) : Word{router, neighbor, now, now + kGrace};
+      // Only a word about a gate that is back gives way, to one about a gate that is not.
+      if (expects(neighbor) && (!can_reach(expected_.at(neighbor).gate) || can_reach(word.gate))) continue;
+      expect(neighbor, word);
       found.push_back(neighbor);
     }
   }
@@ -113,7 +135,6 @@ std::vector<RouterId> Absentees::neighbors_of(RouterId router) const {
   return neighbors;
 }
 
-// A link can stay up at one end for good, so that alone promises little.
 Duration Absentees::worth_of(const Word& word) const {
   if (!can_reach(word.voucher) || std::ranges::count(neighbors_of(word.voucher), word.gate) == 0) return {};
   const auto says_it_comes = [&](const Advert* part) {
@@ -124,7 +145,7 @@ Duration Absentees::worth_of(const Word& word) const {
   };
   const Advert* own = database_.find({word.gate, 0});
   if (std::ranges::any_of(link_parts_of(word.voucher), says_it_comes)) return kLongestExpectation - kGrace;
-  if (own != nullptr && !says_it_comes(own)) return kGrace;
+  if (own != nullptr && !says_it_comes(own)) return kWorthOfHalfALink;
   const bool is_reliable = own != nullptr && (features_of(*own) & kEndsItsWaits) != 0;
   return (is_reliable ? kLongestExpectation : kLongestOnAnOlderRoutersWord) - kGrace;
 }

@@ -44,10 +44,13 @@ class Absentees {
     RouterId gate;
     Instant since;
     Instant until;
+    std::shared_ptr<const RouteTable> former_routes;  // Null if the router was never reached.
+    Instant last_due = since;                         // When the gate was last said to be coming.
   };
 
   void expect(RouterId router, const Word& word);
-  void expect_those_cut_off(const RouteTable& before, Instant now);
+  void expect_those_cut_off(const std::shared_ptr<const RouteTable>& former_routes, Instant now);
+  void hand_on(RouterId router, Word& word, Instant now) const;
   std::vector<const Advert*> link_parts_of(RouterId router) const;
   std::vector<RouterId> neighbors_of(RouterId router) const;
   // For how long from its start the word holds, by what is advertised now.

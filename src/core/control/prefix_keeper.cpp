@@ -41,6 +41,8 @@ void PrefixKeeper::advance(const std::shared_ptr<const RouteTable>& routes, Pref
     apply_slice();
   }
   const bool has_new_routes = routes != routes_;
+  // A long link takes longer to come up than a starting router waits.
+  if (table_->owners().start.is_waiting && !start.is_waiting) vouchers_.push_back(self_);
   meet_routers(routes, now);
   if (!start.is_waiting) newcomers_.end_turn();
   if (has_new_routes || !to_review_.empty() || start != table_->owners().start || now >= next_review_)

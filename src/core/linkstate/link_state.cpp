@@ -27,6 +27,11 @@ bool has_left(const Adjacency& port) {
   return cause == LinkCause::kNeighborLeft || cause == LinkCause::kNeighborGaveUp;
 }
 
+// To this router's last life, as far as can be told before the neighbour says so.
+bool was_linked(const Adjacency& port, const Database& database) {
+  return port.report().counters.times_down == 0 && database.find({port.neighbor(), 0}) != nullptr;
+}
+
 // It does not change while a first session comes up, or the link's own advertisement would have to wait.
 DownLink as_down_link(const Adjacency& port) {
   const PortReport report = port.report();
@@ -382,6 +387,11 @@ bool LinkState::has_just_stopped(const Adjacency& port, Instant now) const {
 }
 
 void LinkState::describe_links(Instant now) {
+  const auto any_port = [this](const auto& is_so) {
+    return std::ranges::any_of(ports_, [&](const auto& entry) { return is_so(*entry.second); });
+  };
+  const bool is_back =
+      any_port([](const Adjacency& port) { return port.knew_an_earlier_life() && port.advertised(); });
   std::vector<AdvertLink> links;
   std::vector<AdvertLink> restarting;
   std::vector<DownLink> down;
@@ -395,7 +405,9 @@ void LinkState::describe_links(Instant now) {
       continue;
     }
     down.push_back(as_down_link(*port));
-    if ((port->is_coming_up() || has_just_stopped(*port, now)) && in_service_.contains(number)) {
+    const bool is_due = port->is_coming_up() || has_just_stopped(*port, now);
+    if (in_service_.contains(number) ? is_due
+                                     : is_back && port->is_coming_up() && was_linked(*port, database())) {
       restarting.push_back({number, {port->neighbor()}});
     } else if (!has_left(*port)) {
       in_service_.erase(number);
@@ -404,9 +416,6 @@ void LinkState::describe_links(Instant now) {
   // Rule R15. This may overtake what its neighbours say, and would then look like a goodbye.
   const auto is_returning_link = [](const Adjacency& port) {
     return port.is_coming_up() && port.knew_an_earlier_life();
-  };
-  const auto any_port = [this](const auto& is_so) {
-    return std::ranges::any_of(ports_, [&](const auto& entry) { return is_so(*entry.second); });
   };
   const bool is_shut_out =
       any_port([](const Adjacency& port) { return port.status() == LinkStatus::kSyncing; }) &&
