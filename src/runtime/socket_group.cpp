@@ -146,7 +146,10 @@ SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options)
 Received SocketGroup::receive(ReceiveBatch& batch) {
   Received received = read(batch);
   if (received.messages.empty() || stale_ == nullptr) return received;
-  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  const Duration now = clock_.advance({});
+  restamped_.assign(received.messages.begin(), received.messages.end());
+  for (ReceivedMessage& message : restamped_) message.arrival = clock_.steady(message.arrival);
+  received.messages = restamped_;
   least_wait_ = std::clamp(now - received.messages.back().arrival, Duration{}, least_wait_);
   const auto wait_of = [&](const ReceivedMessage& message) { return now - message.arrival - least_wait_; };
   received.waited = wait_of(received.messages.back());

@@ -5,6 +5,7 @@
 
 #include "common/base/counter.hpp"
 #include "common/base/time.hpp"
+#include "runtime/arrival_clock.hpp"
 #include "runtime/arrival_merger.hpp"
 
 namespace plantain {
@@ -50,7 +51,8 @@ class SocketGroup {
   int descriptor() const { return merger_ ? merger_->descriptor() : sockets_.front().descriptor(); }
   Endpoint local_endpoint() const { return sockets_.front().local_endpoint(); }
 
-  // The messages may lie in `batch`, and need not name their senders.
+  // The messages may lie in `batch`, and need not name their senders. With `stale`, their arrivals are in
+  // steady time.
   Received receive(ReceiveBatch& batch);
   // As UdpSocket::send(). When one socket's buffer is full, the next takes over.
   int send(const Destination& to, ByteView bytes, std::size_t segment_size = 0);
@@ -86,7 +88,9 @@ class SocketGroup {
   Duration longest_wait_;
   Counter* stale_;
   std::uint64_t drops_seen_ = 0;
-  Duration last_look_{};  // These three are by the wall clock.
+  ArrivalClock clock_{ArrivalClock::Reading{}};
+  std::vector<ReceivedMessage> restamped_;
+  Duration last_look_{};  // These three are by that clock.
   Duration drops_found_{};
   Duration last_arrival_{};
   // Counts as no wait, in case this process sees another wall clock than the kernel.
