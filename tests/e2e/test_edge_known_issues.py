@@ -1,11 +1,10 @@
 """What customers are owed at the edge and do not get. Each is in the README's known issues."""
 import time
-from itertools import pairwise
 
 import pytest
 
-from circuits import Circuit, paused, receive, start_edge
-from customers import Customer, Relay, ip_packet
+from circuits import Circuit, receive, start_edge
+from customers import Customer, ip_packet
 from raw_packets import UDP, Ends
 from routers import wait_for
 from test_tun_device import flood_a_paused_router, two_hosts
@@ -97,28 +96,6 @@ def test_a_host_joins_fragments_again_soon_after_heavy_loss(network):
     wait_for(lambda: received.extend(receive(application)) or b"last" in received, "a later packet")
     if bytes(2000) not in received:
         pytest.fail("a whole datagram was lost")
-
-
-@known_issue("a repaired packet comes a round trip late")
-def test_a_repaired_fragment_stays_near_enough_for_linux_to_join_it(network):
-    a, b = network.add("a"), network.add("b")
-    relay, lost = Relay(a, b), []
-    relay.alter = lambda datagram: lost.append(datagram) if b"<7>" in datagram and not lost else datagram
-    network.start()
-    sender, receiver, ends = Customer(a), Customer(b), Ends("10.1.0.1", "10.2.0.1")
-    bodies = [ends.udp(1, b"<%d>" % number * 1500) for number in range(7, 40)]
-    bodies[0] = bodies[0].replace(b"<7>", b"[7]", 1200)
-    pieces = [piece for n, body in enumerate(bodies) for piece in ends.fragments(UDP, body, n, 1200)]
-    for _ in range(5):  # A host that stalls the sender lets the repair catch up.
-        lost.clear()
-        receiver.received.clear()
-        with paused(a):
-            for first in range(0, len(pieces), 40):
-                sender.send_raw(b"".join(pieces[first:first + 40]))
-        wait_for(lambda: len(receiver.received) == len(pieces), "every piece")
-        places = [n for n, piece in enumerate(receiver.received) if b"<7>" in piece or b"[7]" in piece]
-        if max(later - earlier for earlier, later in pairwise(places)) > 64:  # ipfrag_max_dist
-            pytest.fail("Linux would discard its datagram")
 
 
 @known_issue("it looks the same as a packet that was delivered and has entered again at another router")

@@ -5,6 +5,7 @@
 
 #include "core/forward/edge_policy.hpp"
 #include "core/forward/fragment_fates.hpp"
+#include "core/forward/fragment_order.hpp"
 #include "forward/wired_routers.hpp"
 
 namespace plantain {
@@ -92,6 +93,42 @@ TEST_P(Fragments, AFullQueueDropsWholeDatagramsThoughHundredsInterleave) {
   EXPECT_EQ(host.orphans(kPieces), 0U);
 }
 
+std::vector<Bytes> pieces_of_udp(IpFamily family, std::uint16_t id, std::size_t count) {
+  std::vector<Bytes> pieces = pieces_of(family, id, count);
+  store_be16(&pieces[0][pieces[0].size() - kPieceBytes + 4], count * kPieceBytes);
+  return pieces;
+}
+
+TEST_P(Fragments, ABurstFromManySendersGetsAsManyWholeDatagramsThroughAsTheQueueHolds) {
+  constexpr std::size_t kPieces = 25;
+  for (const std::size_t senders : {15, 40, 100}) {
+    WiredRouters network(3);
+    network.routers[1].ports[2].capacity = 1.25e6;  // Half a second holds 20.
+    network.install();
+    for (std::size_t piece = 0; piece < kPieces; ++piece) {
+      for (std::size_t id = 0; id < senders; ++id)
+        network.inject(1, pieces_of_udp(GetParam(), id, kPieces)[piece]);
+      network.run_for(4ms);
+    }
+    network.run_for(2s);
+    Reassembly host;
+    for (const auto& delivery : network.deliveries) host.take(delivery.packet);
+    EXPECT_GE(host.whole(kPieces), std::min<std::size_t>(senders, 19)) << senders;
+    EXPECT_EQ(host.orphans(kPieces), 0U) << senders;
+  }
+}
+
+TEST_P(Fragments, FirstPiecesWhoseRestNeverComesTakeNoRoom) {
+  WiredRouters network(3);
+  network.routers[1].ports[2].capacity = 1.25e6;
+  network.install();
+  for (std::uint16_t id = 0; id < 500; ++id) {
+    network.inject(1, pieces_of_udp(GetParam(), id, 50)[0]);
+    network.run_for(2ms);
+  }
+  EXPECT_EQ(network.deliveries.size(), 500U);
+}
+
 // A host tells a stale piece from a new datagram's by how many came between them, so none may be held back.
 TEST_P(Fragments, WhateverWasLostBeforeEachPieceLeavesAtOnce) {
   WiredRouters network(3);
@@ -115,6 +152,54 @@ TEST_P(Fragments, WhateverWasLostBeforeEachPieceLeavesAtOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, Fragments, testing::Values(IpFamily::kV4, IpFamily::kV6));
+
+TEST(FragmentOrder, RepairsOnTwoLinksLeaveEveryPieceInItsPlace) {
+  WiredRouters network(3);
+  std::mt19937 random(1);
+  std::vector<Bytes> sent;
+  for (std::uint16_t id = 0; id < 600; ++id) {
+    for (Bytes& piece : pieces_of(IpFamily::kV4, id, 3)) {
+      network.inject(1, piece);
+      lower_ttl(piece);
+      sent.push_back(piece);
+      network.flush();
+    }
+    for (const auto& next : std::exchange(network.in_flight, {})) {
+      if (random() % 20 != 0) network.at(next.to).receive(next.datagram);
+    }
+    if (id % 50 == 0) network.run_for(10ms);
+  }
+  network.run_for(500ms);
+  ASSERT_EQ(network.deliveries.size(), sent.size());
+  for (std::size_t n = 0; n < sent.size(); ++n) ASSERT_EQ(network.deliveries[n].packet, sent[n]) << n;
+}
+
+TEST(FragmentOrder, PiecesBehindARepairThatNeverComesLeaveInTimeAndHoldUpNoOtherPacket) {
+  WiredRouters network(3);
+  network.inject(1, ip_packet(flow_between(1, 3), 100));
+  network.flush();
+  network.in_flight.clear();
+  for (const Bytes& piece : pieces_of(IpFamily::kV4, 1, 3)) network.inject(1, piece);
+  network.inject(1, ip_packet(flow_between(1, 3), 200));
+  network.flush();
+  network.is_cut = [](int from, int to) { return from + to == 3; };
+  network.run();
+  EXPECT_EQ(network.deliveries.size(), 1U);
+  network.run_for(FragmentOrder::kLongestWait);
+  EXPECT_EQ(network.deliveries.size(), 4U);
+}
+
+TEST(FragmentOrder, ItsMemoryIsBoundedAndItDropsNothing) {
+  FragmentOrder order;
+  const Bytes record(1000);
+  std::uint64_t passed = 0;
+  const auto pass = [&](ByteView, const Crossing& crossing) { EXPECT_EQ(crossing.begins_in, ++passed); };
+  for (std::uint64_t held = 1; held <= 50'000; ++held) {
+    order.hold(record, {.begins_in = held}, held < 50'000, Instant{1h}, pass);
+    ASSERT_LE((held - passed) * record.size(), FragmentOrder::kMostBytes);
+  }
+  EXPECT_EQ(passed, 50'000U);
+}
 
 TEST(FragmentFates, AFateLastsForOneGenerationOfTimeOrOfOtherDatagrams) {
   for (const bool by_time : {false, true}) {

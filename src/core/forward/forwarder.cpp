@@ -5,7 +5,8 @@
 #include "core/forward/departures.hpp"
 #include "core/forward/ecn.hpp"
 #include "core/forward/flow_sampler.hpp"
-#include "core/forward/fragment_fates.hpp"
+#include "core/forward/fragment_admission.hpp"
+#include "core/forward/fragment_order.hpp"
 #include "core/forward/held_packets.hpp"
 #include "core/forward/ip_packet.hpp"
 #include "core/forward/next_hop.hpp"
@@ -79,30 +80,21 @@ class Forwarder::Engine {
       return now < deadline;
     });
     if (now >= waiting_due_) review_waiting(now);
+    const Instant order_due = order_.age(now, take_ordered_);
     Instant due = links_.advance();
     while (route_returned()) due = links_.advance();
     return std::min({due, held_.empty() && waiting_.empty() ? kNever : now + kLookInterval, edge_.age(now),
-                     fates_.age(now)});
+                     fragments_.age(now), order_due});
   }
 
   [[gnu::flatten]] void receive(ByteView datagrams, std::size_t segment_size, std::uint8_t tos,
                                 Duration waited) {
-    const auto handle = [this](ByteView bytes, const Crossing& crossing) {
-      Record record;
-      if (!parse_record(bytes, record)) return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
-      if (crossing.has_signal)
-        record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
-      if (record.header.kind == RecordKind::kLinkReport) return courier_.carry(record);
-      count_in(crossing.port, record.payload);
-      if (crossing.repair_delay > 0ns) record.header.add_wait(crossing.repair_delay);
-      signal_if_due(record);
-      if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
-      forward(record, {crossing.port, Downgrade{record.header.mark}});
-    };
+    const auto handle = [this](ByteView bytes, const Crossing& crossing) { take_record(bytes, crossing); };
     departures_.begin(datagrams);
     do {  // An empty one is counted too.
       const ByteView datagram = datagrams.first(std::min(segment_size, datagrams.size()));
-      links_.receive(datagram, tos, handle, waited);
+      const StreamProgress progress = links_.receive(datagram, tos, handle, waited);
+      if (!order_.empty()) order_.release(progress, links_.now(), take_ordered_);
       datagrams = datagrams.subspan(datagram.size());
     } while (!datagrams.empty());
     departures_.end();
@@ -146,6 +138,29 @@ class Forwarder::Engine {
     return link == nullptr || !link->has_queued_for([&](RouterId egress) {
       return reaches(routes, egress) && routes[raw(egress)].port != port;
     });
+  }
+
+  void take_record(ByteView bytes, const Crossing& crossing) {
+    Record record;
+    if (!parse_record(bytes, record)) return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
+    if (crossing.has_passed_a_gap() && is_ipv4_fragment(record)) return keep_in_order(bytes, crossing);
+    if (crossing.has_signal)
+      record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
+    if (record.header.kind == RecordKind::kLinkReport) return courier_.carry(record);
+    count_in(crossing.port, record.payload);
+    if (crossing.repair_delay > 0ns) record.header.add_wait(crossing.repair_delay);
+    signal_if_due(record);
+    if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
+    forward(record, {crossing.port, Downgrade{record.header.mark}});
+  }
+
+  static bool is_ipv4_fragment(const Record& record) {
+    return record.header.kind == RecordKind::kIpPacket && may_be_fragment(record.payload) &&
+           is_ipv4(record.payload);
+  }
+
+  [[gnu::noinline]] void keep_in_order(ByteView bytes, const Crossing& crossing) {
+    order_.hold(bytes, crossing, !is_short_of_memory_, links_.now(), take_ordered_);
   }
 
   void count_in(PortNumber port, ByteView packet) {
@@ -438,12 +453,10 @@ class Forwarder::Engine {
   }
 
   ClassQueue* queue_for_fragment(DataLink& link, Record& record, std::uint8_t tos) {
-    const std::optional<Fragment> piece = as_fragment(record.payload);
-    const std::optional<bool> was_queued = piece ? fates_.was_queued(*piece) : std::nullopt;
-    ClassQueue* const queue =
-        was_queued ? link.queue_as_before(record, tos, *was_queued) : link.queue_for(record, tos);
-    if (piece) fates_.note(*piece, queue != nullptr);
-    return queue;
+    const PortNumber port = link.session().port;
+    const double capacity = (*table_.ports)[raw(port)].capacity;
+    const double rate = links_.figures(port)->rate(capacity == kUnpaced ? 0 : capacity * 8 / 1e6);
+    return fragments_.queue_for(link, rate, record, tos, links_.now());
   }
 
   // Rule L10. What holds a packet that is not ECN-capable left as Not-ECT, so its mark is the underlay's
@@ -561,7 +574,10 @@ class Forwarder::Engine {
   unsigned packets_to_sample_ = 1;
   Instant waiting_due_ = kNever;
   bool is_short_of_memory_ = false;
-  FragmentFates fates_;
+  FragmentAdmission fragments_;
+  FragmentOrder order_;
+  const std::function<void(ByteView, const Crossing&)> take_ordered_ =
+      std::bind_front(&Engine::take_record, this);
   Departures departures_;
   SenderSignals signals_;
   // With their egresses. They leave later, since one may arise while the held packets are being sifted.

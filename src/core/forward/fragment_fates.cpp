@@ -5,12 +5,22 @@
 
 namespace plantain {
 
-std::optional<bool> FragmentFates::was_queued(const Fragment& piece) const {
+const FragmentFates::Fate* FragmentFates::find(const Fragment& piece) const {
   for (const Generation* generation : {&young_, &old_}) {
     const auto found = generation->find(piece.datagram);
-    if (found != generation->end() && found->second.next == piece.begin) return found->second.was_queued;
+    if (found != generation->end() && found->second.next == piece.begin) return &found->second;
   }
-  return std::nullopt;
+  return nullptr;
+}
+
+std::optional<bool> FragmentFates::was_queued(const Fragment& piece) const {
+  const Fate* const fate = find(piece);
+  return fate != nullptr ? std::optional(fate->was_queued) : std::nullopt;
+}
+
+std::uint16_t FragmentFates::stated_size(const Fragment& piece) const {
+  const Fate* const fate = find(piece);
+  return fate != nullptr ? fate->stated_size : piece.stated_size;
 }
 
 void FragmentFates::note(const Fragment& piece, bool was_queued) {
@@ -19,7 +29,7 @@ void FragmentFates::note(const Fragment& piece, bool was_queued) {
     young_.erase(piece.datagram);
     return;
   }
-  young_[piece.datagram] = {piece.end, was_queued};
+  young_[piece.datagram] = {piece.end, was_queued, piece.stated_size};
   if (young_.size() >= kLargestGeneration) begin_generation();
 }
 

@@ -19,6 +19,7 @@ class FragmentFates {
   // Known only for the piece that follows the last one noted, so a fate covers no more than one datagram's
   // bytes.
   std::optional<bool> was_queued(const Fragment& piece) const;
+  std::uint16_t stated_size(const Fragment& piece) const;
   void note(const Fragment& piece, bool was_queued);
   // Returns when to call again, if ever.
   Instant age(Instant now);
@@ -27,9 +28,11 @@ class FragmentFates {
   struct Fate {
     std::uint32_t next = 0;
     bool was_queued = false;
+    std::uint16_t stated_size = 0;
   };
   using Generation = absl::btree_map<std::uint64_t, Fate>;  // By datagram.
 
+  const Fate* find(const Fragment& piece) const;
   void begin_generation();
 
   Generation young_;

@@ -1,6 +1,7 @@
 #include "core/forward/fragments.hpp"
 
 #include <netinet/ip.h>
+#include <netinet/udp.h>
 
 #include <algorithm>
 #include <array>
@@ -33,7 +34,9 @@ std::optional<Fragment> as_fragment(ByteView packet) {
                       .source_port = std::uint16_t(transport.fragment_id >> 16),
                       .destination_port = std::uint16_t(transport.fragment_id)};
   const std::uint32_t begin = transport.fragment_offset;
-  return Fragment{flow_hash(datagram), begin, begin + transport.fragment_size, !transport.has_more_fragments};
+  const bool states_size = transport.protocol == IPPROTO_UDP && transport.bytes.size() >= sizeof(udphdr);
+  return Fragment{flow_hash(datagram), begin, begin + transport.fragment_size, !transport.has_more_fragments,
+                  states_size ? load_be16(&transport.bytes[offsetof(udphdr, len)]) : std::uint16_t{0}};
 }
 
 bool may_fragment(ByteView packet) {

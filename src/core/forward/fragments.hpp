@@ -15,6 +15,7 @@ struct Fragment {
   std::uint32_t begin = 0;     // Its bytes' place in the datagram.
   std::uint32_t end = 0;
   bool is_last = false;
+  std::uint16_t stated_size = 0;  // Of the datagram. Only the first piece of UDP tells.
 };
 
 // Both take any bytes. The first is quick, and false for nearly all packets.

@@ -1,6 +1,7 @@
 // The receiving half of one class of one lane: datagrams become records, and the sender is owed an answer.
 #pragma once
 
+#include <tuple>
 #include <utility>
 
 #include "core/link/arrivals.hpp"
@@ -8,8 +9,17 @@
 #include "core/link/needless_repairs.hpp"
 #include "core/link/reassembler.hpp"
 #include "core/wire/authenticator.hpp"
+#include "core/wire/datagram.hpp"
 
 namespace plantain {
+
+// Its port, session, and the kind of its datagrams.
+using StreamName = std::tuple<PortNumber, decltype(DatagramHeader::to_session), DatagramKind>;
+
+struct StreamProgress {
+  StreamName stream;
+  std::uint64_t settled = 0;  // No datagram up to this is missed.
+};
 
 // What a link did to a record on its way.
 struct Crossing {
@@ -19,6 +29,11 @@ struct Crossing {
   bool has_signal = false;
   bool is_congested = false;
   bool is_ect1 = false;
+  bool is_joined = false;       // From several datagrams.
+  std::uint64_t begins_in = 0;  // The counter of its first.
+  StreamProgress progress;
+
+  bool has_passed_a_gap() const { return begins_in > progress.settled; }
 };
 
 class InboundStream {
@@ -55,6 +70,8 @@ class InboundStream {
       const Reassembler::Partial* whole = pieces_.add(first, offset, piece, crossing.is_congested);
       if (whole == nullptr) return;
       Crossing joined = crossing;
+      joined.is_joined = true;
+      joined.begins_in = first;
       joined.has_signal |= joined.is_congested = whole->is_congested;
       handle(ByteView(whole->bytes).first(whole->size), joined);
     };
@@ -79,6 +96,7 @@ class InboundStream {
     suspected_.forget_old();
   }
 
+  std::uint64_t settled() const { return arrivals_.settled(); }
   Instant report_due() const { return report_due_; }
   Acknowledgement describe(Instant now) const {
     RoomForGaps room;

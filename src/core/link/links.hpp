@@ -37,17 +37,24 @@ class Links {
   void note_new_routes(absl::FunctionRef<bool(PortNumber)> is_avoided);
 
   // Calls handle(bytes, crossing) for each record that this datagram completes. How long it `waited` in this
-  // host is no delay of the link's.
+  // host is no delay of the link's. Returns how far its stream has come, if it is data.
   template <typename Handle>
-  void receive(ByteView datagram, std::uint8_t tos, Handle handle, Duration waited = {}) {
+  StreamProgress receive(ByteView datagram, std::uint8_t tos, Handle handle, Duration waited = {}) {
     context_.arrived = context_.now - waited;
     context_.ecn = tos & kEcnBits;
     const DataLink::Admission admission = admit(datagram, false, true);
-    if (admission.stream == nullptr) return;
+    if (admission.stream == nullptr) return {};
     const auto header = load<DatagramHeader>(datagram.data());
-    const Crossing crossing{header.to_port, admission.repair_delay, is_ecn_signal(tos),
-                            admission.ecn == kCongestionExperienced, admission.ecn == kEct1};
+    const Crossing crossing{
+        .port = header.to_port,
+        .repair_delay = admission.repair_delay,
+        .has_signal = is_ecn_signal(tos),
+        .is_congested = admission.ecn == kCongestionExperienced,
+        .is_ect1 = admission.ecn == kEct1,
+        .begins_in = admission.counter,
+        .progress = {{header.to_port, header.to_session, header.kind}, admission.stream->settled()}};
     if (!admission.stream->unpack(admission.counter, admission.body, crossing, handle)) malformed_.add();
+    return crossing.progress;
   }
   void receive_report(ByteView datagram, bool is_detoured) {
     context_.ecn = 0;

@@ -1,0 +1,45 @@
+// Keeps IPv4 fragments from passing one that their link is repairing (rule P5). Linux gives a datagram up
+// once 64 of its sender's other pieces have come between two of its own. They leave in the order in which
+// they were sent, and none is dropped, so a host sees what it would behind a slower link.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+
+#include "core/link/inbound_stream.hpp"
+
+namespace plantain {
+
+class FragmentOrder {
+ public:
+  // One repair on the longest link.
+  static constexpr Duration kLongestWait = 700ms;
+  static constexpr std::size_t kMostBytes = 16 << 20;
+
+  // The wait is added to the repair delay.
+  using Pass = absl::FunctionRef<void(ByteView record, const Crossing& crossing)>;
+
+  bool empty() const { return streams_.empty(); }
+  // For a record that has come past a gap. Without room, it leaves at once, among all of its stream.
+  void hold(ByteView record, const Crossing& crossing, bool may_grow, Instant now, Pass pass);
+  void release(StreamProgress progress, Instant now, Pass pass);
+  // Returns when to call again, if ever.
+  Instant age(Instant now, Pass pass);
+
+ private:
+  struct Held {
+    Bytes record;
+    Crossing crossing;
+    Instant since;
+
+    std::size_t size() const { return sizeof(Held) + record.size(); }
+  };
+
+  // By stream, and then by the datagram in which each begins, and whether it goes on in the next.
+  absl::btree_map<StreamName, std::multimap<std::pair<std::uint64_t, bool>, Held>> streams_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace plantain
