@@ -4,6 +4,7 @@ import pytest
 from customers import lossless_traffic
 from marked_traffic import MarkedTraffic, Wire
 from routers import wait_for
+from test_classes import NO_SATELLITE, VOICE
 from test_metrics import samples
 
 
@@ -71,3 +72,14 @@ def test_it_is_an_ordinary_link_until_the_last_router_is_upgraded(network, backu
     network.start()
     wait_for_state([a, b], "idle")
     assert traffic.ports(a, b) == traffic.ports(b, a) == {2}
+
+
+def test_a_standby_link_that_carries_a_class_is_in_use(network):
+    a, b = network.build("ab ab")
+    a.config["class"] = [NO_SATELLITE]
+    a.config["port"][0].update(standby=True, tags=["satellite"])
+    a.config["port"][1].update(standby=True, cost=20)
+    network.start()
+    assert MarkedTraffic(a, b).ports(a, b, VOICE) == {2}
+    assert a.port(2)["standby"] == "in_use"
+    wait_for(lambda: a.port(2)["standby"] == "idle", "the link to be idle again")

@@ -15,14 +15,3 @@ def test_a_class_leaves_the_drained_link_of_a_drained_router(network):
     traffic = MarkedTraffic(a, c)
     assert traffic.ports(a, c, at=b) == {2}
     expect_owed(traffic.ports(a, c, VOICE, at=b), {2}, known={1})
-
-
-@known_issue("only the default route is looked at")
-def test_a_standby_link_that_carries_a_class_is_in_use(network):
-    a, b = network.build("ab ab")
-    a.config["class"] = [NO_SATELLITE]
-    a.config["port"][0].update(standby=True, tags=["satellite"])
-    a.config["port"][1].update(standby=True, cost=20)
-    network.start()
-    assert MarkedTraffic(a, b).ports(a, b, VOICE) == {2}
-    expect_owed(a.port(2)["standby"], "in_use", known="idle")

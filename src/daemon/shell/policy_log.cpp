@@ -23,8 +23,7 @@ std::string some_of(std::span<const RouterId> routers) {
 
 }  // namespace
 
-void PolicyLog::add_standby_links(const ControlPlane& plane, Troubles& troubles) {
-  const StandbyStatus status = StandbyStatus::of(plane);
+void PolicyLog::add_standby_links(const StandbyStatus& status, Troubles& troubles) {
   for (const auto& [port, state] : status.ports) {
     if (state == StandbyState::kIdle) continue;
     troubles[fmt::format("port {}: no standby link is in use there now", raw(port))] =
@@ -51,11 +50,11 @@ void PolicyLog::add_classes(const ControlPlane& plane, Troubles& troubles) {
   }
 }
 
-void PolicyLog::look(const ControlPlane& plane, Instant now) {
+void PolicyLog::look(const ControlPlane& plane, const StandbyWatch& standby, Instant now) {
   if (now < next_look_) return;
   next_look_ = now + kLookInterval;
   Troubles troubles;
-  add_standby_links(plane, troubles);
+  add_standby_links(standby.status(plane), troubles);
   add_classes(plane, troubles);
   for (const auto& [relief, warning] : troubles) {
     const auto seen = seen_.find(relief);

@@ -10,16 +10,18 @@
 namespace plantain {
 
 class ControlPlane;
+class StandbyWatch;
+struct StandbyStatus;
 
 class PolicyLog {
  public:
-  void look(const ControlPlane& plane, Instant now);
+  void look(const ControlPlane& plane, const StandbyWatch& standby, Instant now);
 
  private:
   // What to say when a trouble is over, which also identifies it, and the warning.
   using Troubles = std::map<std::string, std::string>;
 
-  static void add_standby_links(const ControlPlane& plane, Troubles& troubles);
+  static void add_standby_links(const StandbyStatus& status, Troubles& troubles);
   static void add_classes(const ControlPlane& plane, Troubles& troubles);
 
   Instant next_look_{};

@@ -170,7 +170,8 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   if (on_turn_end_) on_turn_end_();
   recorder_.end_turn(now_);
   watchdog_.feed(data_.overdue(now_), now_);
-  policy_log_.look(plane_, now_);
+  standby_.look(plane_, now_);
+  policy_log_.look(plane_, standby_, now_);
   if (convergence_.is_unsettled()) convergence_.end_turn(plane_.is_idle(), now_);
   if (stop_ && now_ >= next_look) may_go_ |= stop_->may_go(plane_, data_.counters().forwarding, now_);
 }
@@ -383,7 +384,7 @@ HealthSnapshot Router::health() {
       .ports = plane_.ports(),
       .neighbor_names = recorder_.neighbor_names(),
       .prices = plane_.load_report(),
-      .standby = StandbyStatus::of(plane_),
+      .standby = standby_.status(plane_),
       .classes = settings().classes,
       .missing_interfaces = interfaces_.missing(),
       .table = plane_.table(),

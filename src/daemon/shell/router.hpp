@@ -120,6 +120,7 @@ class Router final : private ControlShell {
   Prober prober_{data_};
   StateFolder state_;
   Recorder recorder_;
+  StandbyWatch standby_{data_};
   PolicyLog policy_log_;
   Watchdog watchdog_;
   Instant trial_end_ = kNever;

@@ -7,19 +7,39 @@
 #include <vector>
 
 #include "common/base/ids.hpp"
+#include "common/base/time.hpp"
 
 namespace plantain {
 
 class ControlPlane;
+class DataPlane;
 
 enum class StandbyState : std::uint8_t { kIdle, kInUse, kIgnored };
 inline constexpr std::array<std::string_view, 3> kStandbyWords{"idle", "in_use", "ignored"};
 
 struct StandbyStatus {
-  static StandbyStatus of(const ControlPlane& plane);
-
   std::map<PortNumber, StandbyState> ports;  // Those that either end has put on standby.
   std::vector<RouterId> older_routers;       // The reason why some are ignored.
+};
+
+// Any router's class may take a link that no default route does, so it also goes by the packets that cross.
+class StandbyWatch {
+ public:
+  explicit StandbyWatch(const DataPlane& data) : data_(data) {}
+
+  // Call it at every turn.
+  void look(const ControlPlane& plane, Instant now);
+  StandbyStatus status(const ControlPlane& plane) const;
+
+ private:
+  struct Traffic {
+    std::uint64_t packets = 0;
+    Instant counts_until{};
+  };
+
+  const DataPlane& data_;
+  Instant next_look_{};
+  std::map<PortNumber, Traffic> traffic_;
 };
 
 }  // namespace plantain
