@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "control/numbered_prefixes.hpp"
+#include "control/fake_network.hpp"
 
 namespace plantain {
 namespace {
@@ -51,52 +51,6 @@ TEST(Restart, StillIsForgottenTooSoonForNewsThatChangesNoRoute) {
   const Duration later = time_round_the_ring(5s);
   EXPECT_LT(later, 5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(later, 500ms), "later");
-}
-
-TEST(Restart, StillLearnsATagOnlyAfterItsRoutersPrefixes) {
-  FakeNetwork net(3, {{0, 1}, {1, 2}});
-  net[1].settings.prefixes = numbered_prefixes(0, 100'000);
-  net.start_all();
-  net[1].settings.ports[1].tags = {"satellite"};
-  net.apply_settings(1);
-  net.run(1s);
-  const auto knows_the_tag = [&] {
-    return net[0].plane->installed_graph().shape->tags().find("satellite").has_value();
-  };
-  ASSERT_TRUE(knows_the_tag());
-  net.rewrite = [free_at = net.now()](Flight& flight) mutable {  // 2 Mbit/s.
-    if (flight.to == 0) flight.due = free_at = std::max(free_at, flight.due) + 4us * std::ssize(flight.bytes);
-  };
-  net.start(0, {.reserved = net[0].reserved});
-  net.run(2s);
-  ASSERT_NE(net[0].route_to(2), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(knows_the_tag()), "knows_the_tag");
-}
-
-TEST(Session, StillStaysUpOnAnIdleLinkThatBlocksFlooding) {
-  FakeNetwork net(2, {{0, 1}});
-  net.carries_pulses = true;
-  net.start_all();
-  net.run(5s);
-  ASSERT_EQ(net[0].status(1), LinkStatus::kUp);
-  net.lose = [](const Flight& flight) { return flight.channel != Channel::kData; };
-  net.run(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(net[0].status(1), LinkStatus::kUp), "status");
-}
-
-// As when TCP starts into a shaper with a large bucket.
-TEST(Session, StillEndsInAQueueOfTwoSecondsThatFillsAtOnce) {
-  FakeNetwork net(2, {{0, 1}});
-  net.carries_data = true;
-  net.start_all();
-  net.run(2s);
-  ASSERT_EQ(net[0].status(1), LinkStatus::kUp);
-  for (int step = 0; step < 100; ++step) {
-    net.delay += 20ms;
-    net.run(1ms);
-  }
-  net.run(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(net[0].plane->ports()[0].counters.times_down, 0U), "times_down");
 }
 
 }  // namespace

@@ -97,5 +97,25 @@ TEST(Labels, TheOtherLinksOfAGroupAreCheckedAsSoonAsOneFails) {
   EXPECT_LE(worst_within / 1ms, worst_apart / 1ms - 50);
 }
 
+TEST(Restart, LearnsATagAheadOfItsRoutersPrefixes) {
+  FakeNetwork net(3, {{0, 1}, {1, 2}});
+  net[1].settings.prefixes = numbered_prefixes(0, 100'000);
+  net.start_all();
+  net[1].settings.ports[1].tags = {"satellite"};
+  net.apply_settings(1);
+  net.run(1s);
+  const auto knows_the_tag = [&] {
+    return net[0].plane->installed_graph().shape->tags().find("satellite").has_value();
+  };
+  ASSERT_TRUE(knows_the_tag());
+  net.rewrite = [free_at = net.now()](Flight& flight) mutable {  // 2 Mbit/s.
+    if (flight.to == 0) flight.due = free_at = std::max(free_at, flight.due) + 4us * std::ssize(flight.bytes);
+  };
+  net.start(0, {.reserved = net[0].reserved});
+  net.run(2s);
+  ASSERT_NE(net[0].route_to(2), 0);
+  EXPECT_TRUE(knows_the_tag());
+}
+
 }  // namespace
 }  // namespace plantain

@@ -53,7 +53,7 @@ TimesToFind times_to_find(bool has_pulses, bool (*is_lost)(const Flight&)) {
 TEST(Pulses, ReplaceAnIdleLinksPollsAndBeats) {
   IdleLink link(40ms);
   EXPECT_LE(link.count_in(9s, is_report), 15) << "polls would take 270";
-  EXPECT_LE(link.count_in(9s, [](DatagramKind) { return true; }), 2 * 90 + 15);
+  EXPECT_LE(link.count_in(9s, [](DatagramKind) { return true; }), 2 * (90 + 9) + 15);
 }
 
 TEST(Pulses, OfRoutersInStepNeedOneLookAtMost) {
@@ -88,6 +88,37 @@ TEST(Pulses, LeaveALossyLinkToPolls) {
   IdleLink link(40ms);
   link.lose = [&](const Flight& flight) { return flight.channel == Channel::kData && link.chance(0.1); };
   EXPECT_LT(link.run_until([&] { return link.is_either(LinkStatus::kLossy); }, 10s), 5s);
+}
+
+TEST(Pulses, DoNotKeepALinkUpThatBlocksFlooding) {
+  for (const bool both_ways : {true, false}) {
+    IdleLink link(40ms);
+    link.run(4s);
+    link.lose = [&](const Flight& flight) {
+      return flight.channel != Channel::kData && (both_ways || flight.to == 0);
+    };
+    link.run(3s);
+    EXPECT_FALSE(link.is_either(LinkStatus::kUp)) << both_ways;
+  }
+}
+
+// As beside a neighbour of 0.9.0, which sends none unasked.
+TEST(Pulses, KeepALinkUpThatGetsNoBeatsButAnswers) {
+  IdleLink link(40ms);
+  link.run(4s);
+  for (const std::size_t end : {0, 1}) link[end].events.clear();
+  link.lose = [](const Flight& flight) { return flight.channel == Channel::kBeat; };
+  link.run(10s);
+  for (const std::size_t end : {0, 1}) EXPECT_TRUE(link[end].seen<LinkChanged>().empty());
+}
+
+TEST(Pulses, LeaveALinkToPollsWhileAClassAsksForDelays) {
+  IdleLink link(40ms);
+  link[0].settings.mode = Mode::kMultipath;
+  link[0].settings.classes = {{{46}, PathChoice::kFastest}};
+  link.start(0, {.reserved = link[0].reserved});
+  link.run(5s);
+  EXPECT_GT(link.count_in(9s, is_report), 200);
 }
 
 TEST(Pulses, ThatAreAllLostHarmNothing) {

@@ -73,6 +73,11 @@ TEST_F(DelayReporting, ALastingChangeIsToldOnceWithinFiveSeconds) {
   }
 }
 
+TEST_F(DelayReporting, ARouterWithSlowBeatsTellsItsDelaysToo) {
+  for (int beat = 0; beat < 10; ++beat, now += 400ms) run(100ms, 20ms);
+  EXPECT_EQ(told(), 20ms);
+}
+
 TEST(DelayReport, SurvivesEncodingAndNeverOverfillsItsPart) {
   DelayReport report{true};
   LoadReport loads;

@@ -81,6 +81,7 @@ struct ControlPlane::Parts {
       return reading_of(shell.link_figures(port), 0).round_trip;
     };
     const bool has_delays = own_delays.advance(link_state.settings(), delays.are_wanted(), round_trip, now);
+    link_state.measure_delays(delays.are_wanted());
     if (!has_loads && !has_news && !has_delays && !has_moves_to_report()) return;
     AdvertContent content = encode_load_report(load.report());
     add_overrun_report(content, advisor.report());

@@ -19,6 +19,11 @@ constexpr double kFullestWithPrefixes = 0.85;
 constexpr double kLeastShareForPrefixes = 0.1;
 // Even if the rate is absurd, and then corrected.
 constexpr Duration kLongestGap = 200ms;
+// Pulses do not show that news would cross. So a resting link still gets a beat this often. One that is
+// missed is asked for, and at last pulses no longer keep the session (rule F14).
+constexpr Duration kBetweenRestingBeats = 1s;
+constexpr Duration kRestingBeatIsMissed = 1250ms;
+constexpr Duration kPulsesKeepSession = 2s;
 
 }  // namespace
 
@@ -119,7 +124,9 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
 
   if (message->status.leaving) {
     // Over a link that is cut one way, a neighbour that still runs says goodbye too.
-    close_session(standing_.has_fallen_silent(now) ? LinkCause::kSilence : LinkCause::kNeighborLeft, now);
+    const bool has_given_up = message->status.link_status >= raw(LinkStatus::kSuspect);
+    const LinkCause told = has_given_up ? LinkCause::kNeighborGaveUp : LinkCause::kNeighborLeft;
+    close_session(standing_.has_fallen_silent(now) ? LinkCause::kSilence : told, now);
     return std::nullopt;
   }
   session.confirm.reset();
@@ -139,7 +146,8 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   const bool has_calm_items = !is_bare && (session.channel.session()->capabilities & kFloodsCalmly) != 0;
   const bool is_unawaited = has_calm_items && !message->status.waiting;
   session.owes_beat |= message->status.waiting && !has_calm_items;
-  session.heard = now;
+  if (header.kind != DatagramKind::kPulse) session.heard_beside_pulses = now;
+  if (now < session.heard_beside_pulses + kPulsesKeepSession) session.heard = now;
   session.flooder.on_status(message->status, context_.database, now);
   if (channel == Channel::kBeat || is_unawaited) session.flooder.on_neighbor_beat();
 
@@ -265,6 +273,7 @@ void Adjacency::on_stored(AdvertKey key, AdvertVersion version, const Adjacency*
   if (!session_) return;
   if (source != nullptr && has_news_from(source->report_.neighbor)) urgency = Urgency::kAsBackup;
   session_->flooder.on_stored(key, version, urgency, is_refresh);
+  if (key.holds_prefixes()) session_->flooder.hurry_labels(*context_.database.find(key));
   if (source == this) session_->flooder.on_neighbor_has(key);
 }
 
@@ -352,7 +361,9 @@ void Adjacency::roll_keys(Instant now) {
 }
 
 void Adjacency::leave(Instant now, LinkCause cause) {
-  if (session_) seal_and_send(Channel::kControl, begin_datagram(now, {.leaving = true}));
+  const LinkStatus told = cause == LinkCause::kSilence ? LinkStatus::kSuspect : LinkStatus::kDown;
+  if (session_)
+    seal_and_send(Channel::kControl, begin_datagram(now, {.leaving = true, .link_status = raw(told)}));
   close_session(cause, now);
 }
 
@@ -361,6 +372,7 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   Session& session = *session_;
   const Timers& timers = context_.settings.timers;
   session.heard = std::min(session.heard + own_lateness, now);
+  session.heard_beside_pulses = std::min(session.heard_beside_pulses + own_lateness, now);
   // Rule S2. Any later, the neighbour might refuse the confirm.
   const Duration dead = session.confirm ? std::min<Duration>(timers.dead, 2s) : timers.dead;
   const Duration patience = dead + session.round_trip + std::min(lateness(), timers.dead);
@@ -545,7 +557,8 @@ bool Adjacency::is_waiting(Instant now) const {
 }
 
 bool Adjacency::misses_beats(Instant now) const {
-  return now >= session_->heard + context_.settings.timers.quiet_beat() * 5 / 2;
+  return now >= session_->heard + context_.settings.timers.quiet_beat() * 5 / 2 ||
+         session_->heard >= session_->heard_beside_pulses + kRestingBeatIsMissed;
 }
 
 // News that was lost has not woken the neighbour, whose calm beats would be slow to show the loss.
@@ -556,6 +569,7 @@ bool Adjacency::misses_acknowledgement(Instant now) const {
 }
 
 void Adjacency::look_for_pulse(Instant now) {
+  if (session_) session_->pulses.set_measured(context_.measures_delays);
   if (session_ && session_->pulses.review(*session_->channel.session()->shared, now))
     context_.shell.check_link(settings().number);
 }
@@ -600,10 +614,12 @@ void Adjacency::send_beat(bool is_quiet_beat, Instant now) {
   if (is_quiet_beat) check_keys(now);
   if (is_quiet_beat || seeks_roaming_end()) send_locators();
   ask_by_control_port(now);
-  const bool is_due = is_quiet_beat && !(pulses && session.pulses.hears_pulses());
+  const bool rests = pulses && session.pulses.hears_pulses();
+  const bool is_due = is_quiet_beat && (!rests || now >= session.last_beat + kBetweenRestingBeats);
   const bool has_stand_in = session.last_quiet_news == now && session.flooder.is_trusted(now);
   if ((!is_due || has_stand_in) && !has_status_to_tell(now)) return;
   session.owes_beat = false;
+  session.last_beat = now;
   seal_and_send(Channel::kBeat, begin_datagram(now));
 }
 
@@ -624,6 +640,7 @@ Bytes& Adjacency::begin_datagram(Instant now, Status extra) {
   Session& session = *session_;
   session.last_sent = own_status(now);
   session.last_sent.leaving = extra.leaving;
+  session.last_sent.link_status = std::max(session.last_sent.link_status, extra.link_status);
   if (std::exchange(session.owes_control_beat, false))
     session.last_sent.waiting = false;  // Or it would ask back.
   session.last_sent.waiting |= extra.waiting;

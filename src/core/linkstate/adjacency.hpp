@@ -34,6 +34,7 @@ struct PortContext {
   std::vector<SummaryEntry> own_in_summaries;
   bool ports_changed = true;
   bool has_joined = false;
+  bool measures_delays = false;
   bool can_route_without_prefixes = false;  // Every router can, and some has many (rule S8).
 
   std::uint64_t last_epoch = 0;
@@ -114,6 +115,8 @@ class Adjacency {
     Status last_sent;
     Instant last_quiet_news{};
     Instant last_asked{};
+    Instant last_beat{};
+    Instant heard_beside_pulses = heard;
     Instant awaited_since{};  // The next acknowledgement.
     Instant end_of_gap = kNever;
     AdvertPieces pieces;

@@ -7,6 +7,7 @@
 
 #include "core/linkstate/handshake.hpp"
 #include "core/wire/capabilities.hpp"
+#include "core/wire/port_labels.hpp"
 
 namespace plantain {
 namespace {
@@ -129,6 +130,7 @@ void Flooder::on_summary(const Summary& summary, const Database& database) {
       due_.erase(key);
     } else if (!awaited_.contains(key) && !std::ranges::binary_search(on_their_way, key)) {
       queue(key, advert.version().sequence);
+      hurry_labels(advert);
     }
   }
   for (const auto& [key, version] : summary.entries) {
@@ -163,6 +165,11 @@ void Flooder::on_stored(AdvertKey key, AdvertVersion version, Urgency urgency, b
   if (urgency > Urgency::kAtOnce || !key.holds_links()) return;
   queue_unread_links(urgency);
   if (is_repeated) failures_due_.push_back(key);
+}
+
+// Rule F4. They are about links, though they lie among the prefixes.
+void Flooder::hurry_labels(const Advert& part) {
+  if (part.key().holds_prefixes() && has_labels(part)) due_.hurry(part.key());
 }
 
 // They may still lie at the neighbour's beat port, where news at the control port would overtake them.

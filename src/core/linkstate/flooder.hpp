@@ -40,6 +40,7 @@ class Flooder {
   void on_summary(const Summary& summary, const Database& database);
   // Our database took this version, from anywhere. A refresh only repeats the last under a new sequence.
   void on_stored(AdvertKey key, AdvertVersion version, Urgency urgency, bool is_refresh);
+  void hurry_labels(const Advert& part);
   // The neighbour sent us the version that we now hold.
   void on_neighbor_has(AdvertKey key) { due_.erase(key); }
   void on_status(const Status& status, const Database& database, Instant now);

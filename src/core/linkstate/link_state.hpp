@@ -46,6 +46,8 @@ class LinkState {
   void leave(Instant now);
   // False alarms are common, so a silence must last this much longer before it is flooded.
   void hesitate(Duration wait) { context_.hesitation = wait; }
+  // While delays are measured, no link rests.
+  void measure_delays(bool measures) { context_.measures_delays = measures; }
   // Hurries the advertisement of a link that has come back, if no other reaches that neighbour (rule R6).
   void hurry_for_neighbors(absl::FunctionRef<bool(RouterId)> is_cut_off);
 

@@ -24,11 +24,16 @@ void PartQueue::push_last(AdvertKey key) {
   if (!has_prefix_part(key)) push(key, kLastPlace);
 }
 
+void PartQueue::hurry(AdvertKey key) {
+  if (has_prefix_part(key)) hurried_.insert(key);
+}
+
 void PartQueue::erase(AdvertKey key) {
   if (!key.holds_prefixes()) {
     urgent_.erase({key.part, key.origin});
   } else if (const auto place = places_.extract(key)) {
     prefixes_.erase({key.origin, place.mapped(), key.part});
+    hurried_.erase(key);
   }
 }
 
@@ -42,10 +47,12 @@ void PartQueue::clear() {
   urgent_.clear();
   prefixes_.clear();
   places_.clear();
+  hurried_.clear();
 }
 
 AdvertKey PartQueue::front() const {
   if (!urgent_.empty()) return {urgent_.begin()->second, urgent_.begin()->first};
+  if (!hurried_.empty()) return *hurried_.begin();
   const auto next = prefixes_.upper_bound({last_served_, kLastPlace, UINT16_MAX});
   const auto& [origin, sequence, part] = next != prefixes_.end() ? *next : *prefixes_.begin();
   return {origin, part};

@@ -18,6 +18,8 @@ class PartQueue {
   void push(AdvertKey key, Sequence sequence);
   // For a part whose prefixes have not changed: after its router's others, unless it is queued or is pushed.
   void push_last(AdvertKey key);
+  // Ahead of every router's prefixes, if it is queued.
+  void hurry(AdvertKey key);
   void erase(AdvertKey key);
   void clear();
   // Leaves prefixes alone. Returns whether it erased any.
@@ -35,6 +37,7 @@ class PartQueue {
   absl::btree_set<std::pair<std::uint16_t, RouterId>> urgent_;
   absl::btree_set<std::tuple<RouterId, Sequence, std::uint16_t>> prefixes_;
   absl::btree_map<AdvertKey, Sequence> places_;  // Of the prefixes.
+  absl::btree_set<AdvertKey> hurried_;           // Of those.
   RouterId last_served_{};
 };
 

@@ -34,7 +34,7 @@ bool PulseWatch::review(LinkSession::Shared& workers, Instant now) {
 }
 
 bool PulseWatch::is_idle(const LinkSession::Shared& workers, Instant now) const {
-  return now >= std::max(doubted_until_, workers.busy_until.load());
+  return !is_measured_ && now >= std::max(doubted_until_, workers.busy_until.load());
 }
 
 }  // namespace plantain

@@ -25,6 +25,8 @@ class PulseWatch {
   bool review(LinkSession::Shared& workers, Instant now);
   Instant next_look() const { return hears_pulses_ ? missing_at_ : kNever; }
 
+  // Only polls show its round trip (rule C5).
+  void set_measured(bool is_measured) { is_measured_ = is_measured; }
   // Whether the link is one for pulses.
   bool is_idle(const LinkSession::Shared& workers, Instant now) const;
   // Then ours probably arrive too, and need no other beat beside them.
@@ -35,6 +37,7 @@ class PulseWatch {
   Instant missing_at_{};
   Instant doubted_until_{};
   bool hears_pulses_ = false;
+  bool is_measured_ = false;
 };
 
 }  // namespace plantain

@@ -40,7 +40,8 @@ bool DelayReporter::advance(const RouterSettings& router, bool is_wanted, RoundT
     Readings& seen = window_[port.number];
     seen = {std::min(seen.least, round_trip), std::max(seen.most, round_trip), seen.count + 1};
   }
-  return (now >= window_end_ && end_window(router)) || has_new_wish;
+  // Slow beats make for a longer window.
+  return (++rounds_ >= kLeastReadings && now >= window_end_ && end_window(router)) || has_new_wish;
 }
 
 // A link that is down keeps its delay, which is then known at its return.
@@ -53,6 +54,7 @@ bool DelayReporter::end_window(const RouterSettings& router) {
     if (units != kNoDelayTold) links.push_back({port.number, units});
   }
   window_.clear();
+  rounds_ = 0;
   window_end_ = kNever;
   return std::exchange(report_.links, links) != links;
 }

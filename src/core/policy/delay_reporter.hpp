@@ -35,6 +35,7 @@ class DelayReporter {
   bool end_window(const RouterSettings& router);
 
   absl::btree_map<PortNumber, Readings> window_;
+  int rounds_ = 0;  // Of readings in it.
   Instant window_end_ = kNever;
   Instant next_reading_{};
   DelayReport report_;

@@ -10,14 +10,18 @@ AdvertItem encode_label(std::uint8_t type, std::string_view name, std::span<cons
   return item;
 }
 
+bool has_labels(const Advert& part) {
+  return std::ranges::any_of(std::array{AdvertItem::kTag, AdvertItem::kRiskGroup, AdvertItem::kStockRouter},
+                             [&](std::uint8_t type) { return !part.item(type).empty(); });
+}
+
 StatedLabels decode_labels(const Advert& part) {
   StatedLabels labels;
   using Kind = std::pair<std::uint8_t, std::vector<LabelledPorts>*>;
   const std::array kinds{Kind{AdvertItem::kTag, &labels.tags},
                          Kind{AdvertItem::kRiskGroup, &labels.risk_groups},
                          Kind{AdvertItem::kStockRouter, &labels.stock_routers}};
-  if (std::ranges::all_of(kinds, [&](const Kind& kind) { return part.item(kind.first).empty(); }))
-    return labels;
+  if (!has_labels(part)) return labels;
   for (const AdvertItem& item : part.content().items) {
     const auto* const kind = std::ranges::find(kinds, item.type, &Kind::first);
     if (kind == kinds.end()) continue;

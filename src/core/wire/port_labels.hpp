@@ -8,6 +8,7 @@ namespace plantain {
 
 // `type` is kTag, kRiskGroup or kStockRouter.
 AdvertItem encode_label(std::uint8_t type, std::string_view name, std::span<const PortNumber> ports);
+bool has_labels(const Advert& part);
 // Malformed items are left out.
 StatedLabels decode_labels(const Advert& part);
 
