@@ -1,7 +1,10 @@
-# Repair moves an IPv4 fragment too far from its siblings
+# Repair moved an IPv4 fragment too far from its siblings
 
 - **Found by** an independent model-run test of the edge's fixes. 0.9.0 does the same.
 - **It showed** on a link that lost 1 to 5%, all of it repaired: the host came to lose every fragmented IPv4 datagram, and still did 9 s after the mend.
 - **Cause.** A repaired piece comes a round trip late. Linux discards a datagram's pieces once 64 others of their sender have come between them, and the late ones then fill its memory.
-- **Open.** No fix was tried. Keeping a link's fragments in order behind a repair would do, at the cost of holding them.
-- **Test.** `test_a_repaired_fragment_stays_near_enough_for_linux_to_join_it` is expected to fail.
+- **Fix.** The link's receiver holds the IPv4 fragments that come behind a gap until the gap is filled or given up. Other packets pass as before.
+  Unlike [the gate](fragments-pass-unheld.md), this knows nothing of datagrams. It only restores the sender's order and drops nothing, so it cannot bring two datagrams' pieces together.
+- **Not chosen.** Letting the first few fragments pass a gap would spare slow senders the wait. But the distances would add up over several lossy links.
+- **Tests.** `test_a_repaired_fragment_stays_near_enough_for_linux_to_join_it`, which was an expected failure, and the `FragmentOrder` tests.
+- **Cost.** On a link that loses, IPv4 fragments are delayed by other packets' repairs too, by up to 700 ms. A repair that takes longer, or that 16 MiB of fragments pass, still comes too late.
