@@ -190,8 +190,14 @@ double LinkPricer::fall_for(LinkLoad load, double error) const {
   const double most =
       price() > kPriceWhenFull ? std::max(2 * kLargestFall, price() - kPriceOfThinFloor) : kLargestFall;
   const double fall = std::min(-gain_ * error, most);
-  if (load.share < kEmptyLoad && price() > kPriceOfThinFloor)
-    return std::max(fall, (price() - kPriceOfThinFloor) / 2);
+  if (load.share < kEmptyLoad && price() > kPriceOfThinFloor) {
+    // Until a fall has gone unanswered, floors may be all of its load. And its count may be low by chance.
+    const double likely = std::max(load.share + load.doubt * std::sqrt(load.share / kEmptyLoad), 0.01);
+    const double safe =
+        (last_error_ < 0 ? std::max(gain_, 1.0) : 1) * std::log(load_aimed_at(price()) / likely);
+    return std::min(std::max(fall, (price() - kPriceOfThinFloor) / 2),
+                    std::max(price() - kPriceOfLeastFloor, 0.0) + safe);
+  }
   return std::min(fall,
                   std::log(std::max(kFullLoad, load_aimed_at(price())) / (load.share + load.doubt / 2)));
 }
@@ -215,6 +221,10 @@ bool LinkPricer::step(LinkLoad load, bool is_hemmed_in, Instant now) {
   // need of more gain, they would race.
   if (has_rival && std::min(error, last_error_) < 2 * std::log(kUrgentLoad))
     gain_ = std::min(gain_, kFirstGain);
+  // Nor may their steps, or a thin path's rough count, pass for its own answer. It would then creep while
+  // packets queue beside a free way.
+  if (rises && is_pressed_ && !is_hemmed_in && (was_contested || price() > kPriceWhenFull))
+    gain_ = std::max(gain_, kFirstGain);
   last_change_ = error > 0 ? rise_for(load.share, error) : -fall_for(load, error);
   if (now < new_ways_until_ && load.share < kLoadWithoutCause) {
     last_change_ = std::min(last_change_, error / 2);

@@ -14,6 +14,8 @@ inline constexpr double kHighestPrice = 12;
 inline constexpr double kPriceWhenFull = 5;
 // By this price the floor is down to a twentieth, and little is left to move.
 inline constexpr double kPriceOfThinFloor = kPriceWhenFull + 1.5;
+// And by this to one bucket, if the link asks for that.
+inline constexpr double kPriceOfLeastFloor = kPriceWhenFull + 4.15;
 
 // A fuller link has little room to offer.
 inline constexpr double kFullLoad = 0.9;

@@ -1,12 +1,11 @@
 #include "core/link/link_queues.hpp"
 
 #include "core/link/link_constants.hpp"
+#include "core/link/stated_pace.hpp"
 
 namespace plantain {
 namespace {
 
-// The rest is for control, and for the Ethernet header that a shaper counts.
-constexpr double kPacedShare = 0.98;
 constexpr Duration kLookAgain = 1ms;
 // A light class waits for the others' backlog as well as its own. This is still within a packet's lifetime.
 constexpr Duration kLongestWaitWithRoom = 950ms;
@@ -14,11 +13,6 @@ constexpr Duration kLongestWaitWithRoom = 950ms;
 // that the link would seem silent.
 constexpr Duration kLongestWaitWithoutRoom = 750ms;
 constexpr std::size_t kMostDatagramsKept = 1 << 17;
-
-// Beats take the same of any link, which on a slow one is more than that share leaves.
-double pace_for(double capacity) {
-  return std::clamp(capacity * (1 + kPacedShare) / 2 - kRateDoubt, capacity / 2, capacity * kPacedShare);
-}
 
 }  // namespace
 

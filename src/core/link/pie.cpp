@@ -51,6 +51,8 @@ void Pie::update(std::size_t queued_bytes, double rate, Instant now) {
                 : Lately{lately_.seconds * kept + seconds, lately_.growth * kept + delay - last_delay,
                          lately_.judged * kept, lately_.dropped * kept};
 
+  // What a flood needed says nothing of the traffic that is left when it has gone elsewhere.
+  if (probability_ > kMostMarked && drains_unaided()) probability_ = 0;
   if (std::max(delay, last_delay) >= target / 2) last_long_ = now;
   const double change = (kAlpha * (delay - target) + kBeta * (delay - last_delay)) * scale_for(probability_);
   probability_ += probability_ >= 0.1 ? std::min(change, 0.02) : change;

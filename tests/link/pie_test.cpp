@@ -1,0 +1,46 @@
+#include "core/link/pie.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace plantain {
+namespace {
+
+// It sends one packet in each millisecond.
+class GuardedQueue {
+ public:
+  // Returns how many packets are dropped.
+  int offer(double load, Duration time) {
+    int dropped = 0;
+    for (const Instant end = now_ + time; now_ < end; now_ += 1ms) {
+      pie_.update(queued_, kPacket * 1000, now_);
+      for (due_ += load; due_ >= 1; --due_) {
+        const bool drops = pie_.judge(queued_, false) == QueueVerdict::kDrop;
+        dropped += drops ? 1 : 0;
+        queued_ += drops ? 0 : kPacket;
+      }
+      queued_ -= std::min(queued_, kPacket);
+    }
+    return dropped;
+  }
+
+ private:
+  static constexpr std::size_t kPacket = 1000;
+
+  Pie pie_;
+  Instant now_{1h};
+  std::size_t queued_ = 0;
+  double due_ = 0;
+};
+
+TEST(Pie, AFloodThatHasGoneCostsTheNextSmallExcessNothing) {
+  GuardedQueue queue;
+  EXPECT_GT(queue.offer(2, 2s), 1800);
+  queue.offer(0.9, 100ms);
+  queue.offer(0.99, 1s);
+  EXPECT_EQ(queue.offer(1.2, 100ms), 0);
+}
+
+}  // namespace
+}  // namespace plantain
