@@ -139,6 +139,41 @@ TEST(Room, AThinSecondPathGetsNoMoreThanItCarries) {
   expect_no_loss(story, 5s);
 }
 
+// The pair's second path is by c, and much the slower.
+LoadStory pair_beside_others(double narrow, bool is_stated, std::vector<LoadStory::Step> steps) {
+  LoadStory story = triangle({kA, kB}, narrow, is_stated, std::move(steps));
+  story.modes[kA] = story.modes[kB] = Mode::kMultipath;
+  story.links[1].delay = 15ms;
+  return story;
+}
+
+double share_by_second_path(const LoadStory& story) {
+  const StoryOutcome outcome = outcome_after(story, 5s, 15s);
+  const auto direct = std::ranges::count_if(outcome.delays, [](Duration delay) { return delay < 15ms; });
+  return 1 - static_cast<double>(direct) / outcome.sent;
+}
+
+TEST(Room, APairKeepsATwentiethOnAPathThatOthersOverload) {
+  for (const bool is_stated : {kUnstated, kStated}) {
+    for (const double others : {5.0, 7.0, 15.0}) {
+      const LoadStory story = pair_beside_others(5, is_stated, {{0s, Offer{0, 3}}, {1s, Offer{1, others}}});
+      EXPECT_GT(share_by_second_path(story), 0.045) << to_string(story);
+    }
+    LoadStory story = pair_beside_others(5, is_stated, {{0s, Offer{0, 3}}});
+    story.transfers.push_back({{kC, kB}, 8, 0s, 30s});
+    EXPECT_GT(share_by_second_path(story), 0.045) << to_string(story);
+  }
+}
+
+TEST(Room, ASecondPathThatOthersOverloadedGetsNoMoreThanItCarriesAfterwards) {
+  for (const double others : {2.0, 10.0}) {
+    expect_no_loss(
+        pair_beside_others(1, kStated, {{0s, Offer{0, 25}}, {0s, Offer{1, others}}, {6s, Offer{1, 0}}}), 3s);
+    expect_no_loss(
+        pair_beside_others(1, kStated, {{0s, Offer{1, others}}, {5s, Offer{0, 25}}, {8s, Offer{1, 0}}}), 3s);
+  }
+}
+
 TEST(Room, WhatIsLeftOfAShrunkenLinkIsUsedIfItsWayRoundIsTooSmall) {
   LoadStory story =
       legacy(2, {{kA, kB, 20}, {kA, kB, 6, kStated, 11}}, {{0s, Offer{0, 7}}, {2s, SetRate{0, 4}}});

@@ -1,6 +1,6 @@
 #include "core/balance/load_reporter.hpp"
 
-#include "core/link/rate_controller.hpp"
+#include "core/link/stated_pace.hpp"
 
 namespace plantain {
 
@@ -18,19 +18,24 @@ bool LoadReporter::note(Address link, const LinkReading& reading, const Graph& g
   Port& port = ports_[link.port];
   port.was_read = true;
   bool is_repriced = false;
+  const bool thinned = port.floors.thins();
   if (reading.rate > 0 || port.pricer.has_price()) {
     // A learnt rate is forgotten for a moment when it changes, and all flows must not rush back then.
     LinkReading priced = reading;
     if (port.gauge.is_past_learnt_rate(reading)) priced.rate = reading.stated_rate;
     if (priced.rate == 0) priced.rate = kUnpaced;
-    if (priced.rate != priced.stated_rate) priced.rate -= kRateDoubt;
+    // A slow link would otherwise aim at more than its pace lets out.
+    priced.rate =
+        priced.rate == priced.stated_rate ? pace_for(priced.rate) / kPacedShare : priced.rate - kRateDoubt;
     is_repriced = port.pricer.note(priced, now, [&] { return ways_.round(link, graph); });
     if (is_repriced) port.pricer.expect_delay(ways_.delay_to(link.router, priced.rate, graph));
+    port.floors.note(priced, port.pricer.price(), now);
   } else {
     port.pricer.note_unrated(reading, now);
   }
   const bool is_longer = port.length.note(reading, now);
-  return port.gauge.note(reading, port.pricer.price_for(link.port), is_repriced, now) || is_longer;
+  return port.gauge.note(reading, port.pricer.price_for(link.port), is_repriced, now) || is_longer ||
+         port.floors.thins() != thinned;
 }
 
 bool LoadReporter::advance(const RouterSettings& router, const Graph& graph, Readings read, Instant now) {
@@ -53,6 +58,7 @@ bool LoadReporter::advance(const RouterSettings& router, const Graph& graph, Rea
     if (!port.is_reported()) continue;
     port.length.add_to(report_.emplace_back(port.gauge.told()));
     report_.back().port = number;
+    report_.back().thins_floors = port.floors.thins();
     has_price_ |= port.pricer.has_price();
   }
   return true;

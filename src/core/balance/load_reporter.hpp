@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include "core/balance/floor_watch.hpp"
 #include "core/balance/link_pricer.hpp"
 #include "core/balance/load_gauge.hpp"
 #include "core/balance/long_link_gauge.hpp"
@@ -31,6 +32,7 @@ class LoadReporter {
  private:
   struct Port {
     LinkPricer pricer;
+    FloorWatch floors;
     LoadGauge gauge;
     LongLinkGauge length;
     bool was_read = false;

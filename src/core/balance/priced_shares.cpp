@@ -59,12 +59,9 @@ Shares split_among_paths(std::span<const Offer> offers, const Shares& usual) {
   return split(choices);
 }
 
-// One bucket, with enough to spare that no rounding loses it.
-constexpr double kLeastShare = 1.01 / FlowSteering::kBuckets;
-
 // A price rises only while its link is too full, so a path keeps all of its quarter that it can carry.
 double floor_of(const Offer& offer) {
-  return std::clamp(kPairShare * std::exp(kPriceWhenFull - offer.dearest_link), kLeastShare, kPairShare);
+  return std::clamp(kPairShare * std::exp(kPriceWhenFull - offer.floor_price), kLeastShare, kPairShare);
 }
 
 // Any mixture of disjoint pairs spreads flows as surely as one pair does, so the floors can leave a dear pair

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <limits>
 #include <memory>
@@ -17,6 +18,7 @@ namespace plantain {
 struct SteeringContext : PathContext {
   NodeIndex source = 0;
   std::shared_ptr<const EdgePrices> prices;
+  absl::btree_set<EdgeIndex> thinning;  // See LinkPrice::thins_floors.
   double cost_per_price = 1;
 };
 
@@ -73,6 +75,7 @@ class SteeredSet {
   struct Candidate : HeldPath {
     Cost cost = kUnusable;  // Unless it is carriable in both views.
     double price = 0;
+    double floor_price = 0;
     double planned_share = 0;
     bool in_planned_pair = false;
     bool is_carrier = false;
