@@ -7,6 +7,7 @@
 #include <set>
 
 #include "control/numbered_prefixes.hpp"
+#include "core/forward/class_table.hpp"
 
 namespace plantain {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 constexpr int kSeeds = 40;  // --gtest_random_seed=N draws others.
 constexpr std::size_t kRouters = 6;
 constexpr std::uint32_t kAddresses = 300;
+constexpr std::uint8_t kVoice = 46;
 // Links that have flapped are held down for some seconds.
 constexpr Duration kTimeToRest = 12s;
 
@@ -21,18 +23,61 @@ constexpr Duration kTimeToRest = 12s;
 const std::vector<std::pair<std::size_t, std::size_t>> kWiring{{0, 1}, {0, 1}, {1, 2}, {2, 3},
                                                                {3, 4}, {4, 0}, {1, 3}, {2, 5}};
 
+// Zero if a link of it is unusable.
+Cost cost_now(const std::vector<PathHop>& hops, const Graph& graph) {
+  Cost sum = 0;
+  for (const PathHop& hop : hops) {
+    const EdgeIndex edge = graph.shape->edge_at({hop.router, hop.port});
+    if (edge == kNoEdge || graph.costs[edge] == kUnusable) return 0;
+    sum += graph.costs[edge];
+  }
+  return sum;
+}
+
+bool has_usable_satellite(const Graph& graph, const RouteTable& routes) {
+  const auto tag = graph.shape->tags().find("satellite");
+  return tag && std::ranges::any_of(graph.shape->tags().edges_with(*tag), [&](EdgeIndex edge) {
+           return graph.costs[edge] != kUnusable && reaches(routes, graph.shape->far_end(edge).router);
+         });
+}
+
+// Of equally good paths a router keeps those that it has, so paths go by their costs.
+std::string paths_to(RouterId egress, const ForwardingTable& table, const Graph& graph) {
+  const PathTable& paths = *table.paths;
+  Cost cheapest = kUnusable;
+  Cost pair = 0;
+  for (const PathInfo& path : paths.paths(egress)) {
+    cheapest = std::min(cheapest, cost_now(path.hops, graph));
+    if (path.in_pair) pair += cost_now(path.hops, graph);
+  }
+  std::string view = fmt::format("paths to {}: cheapest {}, pair {} at {}\n", raw(egress), cheapest,
+                                 name_of(paths.status(egress)), pair);
+  const RoutedClass* routed = routed_class(paths, kVoice);
+  // Only routers that saw a failed link know its tags. A class that spreads has nothing else to plan for.
+  if (routed == nullptr ||
+      (routed->settings.paths == PathChoice::kSpread && !has_usable_satellite(graph, *table.routes)))
+    return view;
+  if (const ClassRoute* route = routed->route_to(egress)) {
+    view += fmt::format("class {}, costs {}\n", kClassStatusWords.at(raw(route->status)),
+                        route->paths.empty() ? 0 : cost_now(route->paths[0].hops, graph));
+  }
+  return view;
+}
+
 // All that decides where the router sends a packet, by names that do not depend on the order of its news.
-std::string view_of(const FakeNetwork::Router& router) {
+std::string view_of(const FakeNetwork::Router& router, bool must_rest) {
   const auto table = router.plane->table();
   const Graph& graph = router.plane->installed_graph();
-  std::string view = fmt::format("idle {}\n", router.plane->is_idle());
+  std::string view = fmt::format("idle {}\n", !must_rest || router.plane->is_idle());
   for (EdgeIndex edge = 0; edge < graph.shape->edges().size(); ++edge) {
     const auto [from, port] = graph.shape->near_end(edge);
     if (graph.costs[edge] != kUnusable && (from == table->self || reaches(*table->routes, from)))
       view += fmt::format("link {}:{} costs {}\n", raw(from), raw(port), graph.costs[edge]);
   }
-  for (std::size_t other = 0; other < kRouters; ++other)
+  for (std::size_t other = 0; other < kRouters; ++other) {
     view += fmt::format("router {} by port {}\n", other + 1, router.route_to(other));
+    if (table->paths && router.route_to(other) != 0) view += paths_to(RouterId(other + 1), *table, graph);
+  }
   for (std::uint32_t address = 0; address <= kAddresses; ++address)
     view += fmt::format("{}", raw(owner_seen_by(router, address)));
   return view;
@@ -42,6 +87,7 @@ std::string view_of(const FakeNetwork::Router& router) {
 struct Surroundings {
   std::array<std::set<IpPrefix>, kRouters> kernel_routes;
   std::set<std::pair<std::size_t, PortNumber>> cut;
+  std::set<std::size_t> half_up;  // Their links come up only at the other ends.
 };
 
 class Site {
@@ -51,6 +97,7 @@ class Site {
   }
 
   void start(std::size_t router) {
+    net[router].hears_verdicts = !around_.half_up.contains(router);
     net.start(router, {.reserved = net[router].reserved});
     const std::set<IpPrefix>& routes = around_.kernel_routes.at(router);
     net[router].plane->learn_prefixes({.added = {routes.begin(), routes.end()}});
@@ -65,6 +112,9 @@ class Site {
 class SameAsFresh : public testing::TestWithParam<int> {
  protected:
   std::uint32_t below(std::size_t end) { return random_() % end; }
+
+  // These histories also have upgraded routers, tags, classes and half-up links.
+  static bool has_policy() { return GetParam() >= kSeeds; }
 
   void draw_port_numbers() {
     std::array<std::uint8_t, 255> numbers{};
@@ -95,7 +145,7 @@ class SameAsFresh : public testing::TestWithParam<int> {
   }
 
   void edit_settings(RouterSettings& settings, PortSettings& port) {
-    switch (below(6)) {
+    switch (below(has_policy() ? 8 : 6)) {
       case 0:
         settings.drained = !settings.drained;
         break;
@@ -110,6 +160,13 @@ class SameAsFresh : public testing::TestWithParam<int> {
         break;
       case 4:
         settings.prefixes_drained = !settings.prefixes_drained;
+        break;
+      case 5:
+        port.tags.assign(1 - port.tags.size(), "satellite");
+        break;
+      case 6:
+        settings.classes = {{{kVoice}, below(2) == 0 ? PathChoice::kSpread : PathChoice::kShortest}};
+        settings.classes[0].avoid.assign(std::min(below(4), 1U), "satellite");
         break;
       default:
         settings.prefixes = std::array{PrefixSet{}, only("0.0.0.0/0"), only("10.0.0.0/24"),
@@ -128,15 +185,19 @@ class SameAsFresh : public testing::TestWithParam<int> {
       add_routes(router, kind > 6);
     } else if (kind == 10) {
       if (below(2) == 0) lived.net[router].plane->leave(lived.net.now());
+      if (has_policy() && below(4) == 0)
+        settings.mode = settings.mode == Mode::kLegacy ? Mode::kMultipath : Mode::kLegacy;
+      if (has_policy() && around.half_up.erase(router) == 0 && below(4) == 0) around.half_up.insert(router);
       lived.start(router);
     } else if (around.cut.erase({router, port.number}) == 0) {
       around.cut.emplace(router, port.number);
     }
   }
 
-  void expect_views_of(Site& twin) {
+  void expect_views_of(Site& twin, bool must_rest = true) {
     for (std::size_t router = 0; router < kRouters; ++router)
-      EXPECT_EQ(view_of(lived.net[router]), view_of(twin.net[router])) << "in router " << router + 1;
+      EXPECT_EQ(view_of(lived.net[router], must_rest), view_of(twin.net[router], must_rest))
+          << "in router " << router + 1;
   }
 
   Surroundings around;
@@ -148,6 +209,8 @@ class SameAsFresh : public testing::TestWithParam<int> {
 
 TEST_P(SameAsFresh, AfterADrawnHistoryAndAfterARestart) {
   draw_port_numbers();
+  for (std::size_t router = 0; router < kRouters && has_policy(); ++router)
+    lived.net[router].settings.mode = below(4) == 0 ? Mode::kLegacy : Mode::kMultipath;
   lived.net.start_all();
   for (int burst = 0; burst < 12; ++burst) {
     const std::size_t router = below(kRouters);
@@ -164,16 +227,18 @@ TEST_P(SameAsFresh, AfterADrawnHistoryAndAfterARestart) {
     twin.net[router].settings = lived.net[router].settings;
     twin.start(router);
   }
-  twin.net.run(2s);
+  twin.net.run(has_policy() ? 4s : 2s);  // Paths are reviewed after a second of quiet.
   expect_views_of(twin);
 
   SCOPED_TRACE("after the restart");
   lived.start(below(kRouters));
   lived.net.run(2s);
+  expect_views_of(twin, !has_policy());
+  lived.net.run(2s);
   expect_views_of(twin);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SameAsFresh, testing::Range(0, kSeeds));
+INSTANTIATE_TEST_SUITE_P(Seeds, SameAsFresh, testing::Range(0, 2 * kSeeds));
 
 }  // namespace
 }  // namespace plantain
