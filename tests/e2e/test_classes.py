@@ -168,3 +168,15 @@ def test_the_documented_example_works_and_the_inventory_can_undo_it(network, pla
     assert [port["standby"] for port in a.ask("neighbors")] == [None, None, "idle"]
     wait_for(lambda: [each["destinations"]["honoured"] for each in a.ask("classes")] == [2, 2], "delays")
     assert a.run("show", "classes").stdout in page
+
+
+def test_a_class_leaves_the_drained_link_of_a_drained_router(network):
+    a, b, c = network.build("bc bc ab")
+    a.config["class"] = [NO_SATELLITE]
+    network.start()
+    b.run("drain")
+    b.run("drain", "--port", 1)
+    network.converge()
+    traffic = MarkedTraffic(a, c)
+    assert traffic.ports(a, c, at=b) == {2}
+    assert traffic.ports(a, c, VOICE, at=b) == {2}

@@ -33,7 +33,7 @@ GraphPtr with_last_resorts(const GraphPtr& graph, NodeIndex source) {
       view->costs.set(edge, cost + kDrainedPenalty);
     }
   }
-  // Others count no router's drain on such a link (rule T2), so their default routes may lead back here.
+  // Others may count no router's drain on such a link (rule T2), so their default routes may lead back here.
   for (EdgeIndex out = graph->shape->first_edge(source); out < graph->shape->end_edge(source); ++out) {
     const Cost cost = graph->costs[edges[out].reverse];
     if (leaves_by_last_resort && cost / kDrainedPenalty == 1)

@@ -215,7 +215,9 @@ Cost GraphBuilder::price(EdgeIndex index) const {
   Cost penalty = penalty_of(std::max({near.condition, far.condition, least}));
   // A drained router counts its drain on the links that lead to it, and so tells its own ways apart as ever.
   const GraphShape& shape = *graph_.shape;
-  if (drained_[edge.from] && penalty == 0 && shape.id_of(edge.from) != self_) penalty = kDrainedPenalty;
+  const bool takes_more =
+      penalty == 0 || (penalty == kDrainedPenalty && (graph_.features & kAddsDrains) != 0);
+  if (drained_[edge.from] && takes_more && shape.id_of(edge.from) != self_) penalty += kDrainedPenalty;
   if (drained_[edge.to] && shape.id_of(edge.to) == self_) penalty += kDrainedPenalty;
   if ((near.standby || far.standby) && (graph_.features & kStandbyLinks) != 0) penalty += kStandbyPenalty;
   return near.cost != 0 && far.cost != 0 ? near.cost + penalty : kUnusable;

@@ -20,8 +20,12 @@ inline constexpr std::uint32_t kEndsItsWaits = 1 << 2;
 // Each of its ports is among its links or its down links. This one needs no other router either.
 inline constexpr std::uint32_t kNamesAllPorts = 1 << 3;
 
+// It counts a drained router's drained link as two drains (rule T2).
+inline constexpr std::uint32_t kAddsDrains = 1 << 4;
+
 // Of this release. 0.8.0 has none.
-inline constexpr std::uint32_t kFeatures = kStandbyLinks | kCarriesJumbos | kEndsItsWaits | kNamesAllPorts;
+inline constexpr std::uint32_t kFeatures =
+    kStandbyLinks | kCarriesJumbos | kEndsItsWaits | kNamesAllPorts | kAddsDrains;
 
 inline std::uint32_t features_of(const Advert& first_part) {
   return ByteReader(first_part.item(AdvertItem::kFeatures)).read<std::uint32_t>();
