@@ -13,4 +13,10 @@ The first version of the ring's test passed on 0.9.0, because the fake network r
 
 **Cost.** A crash wakes each router once more for each of the dead router's links. Not measured.
 
-**Left.** A restarted router's news that changes no route can still be late: `Restart.StillIsForgottenTooSoonForNewsThatChangesNoRoute`. Waking the default route to each neighbour does not do, since a router that has restarted does not know the links that are down.
+**A restarted router's news** that changes no route was prompt for only 3 s. A neighbour that came within reach later, by a long way round, could miss promise 5.
+The router now says in its advertisement that it is returning, until each of its ports has been up for 3 s, and its news is prompt for as long.
+
+- Waking the default route to each neighbour does not do, since a router that has restarted need not know who is behind a port that is down.
+- Prompt news for any port that is down would also cover neighbours that were long within reach, which the promise does not ask. Every flap of a link would then wake all routers about three times as often.
+
+Its test is `Restart.NewsThatChangesNoRouteIsPromptWheneverANeighborComesWithinReach`. It replaces an expected failure in which the neighbour had never been out of reach.

@@ -97,6 +97,7 @@ flag("advert.retired", 4, "Retired")
 flag("advert.withholding", 8, "Withholding its prefixes")
 flag("advert.has_prefixes", 16, "Has prefixes")
 flag("advert.reads_groups", 32, "Reads groups")
+flag("advert.returning", 64, "Returning")
 number("advert.item.type", 1, "Type")
 number("advert.item.port", 1, "Port")
 other("bytes", "advert.item.value", "Value")
@@ -244,7 +245,7 @@ local function dissect_advert(item, tree)
   tree:append_text(string.format(", router %d, part %d", origin, part))
   if part == 0 then
     item:add_flags(tree, "advert.multipath", "advert.drained", "advert.retired", "advert.withholding",
-      "advert.has_prefixes", "advert.reads_groups")
+      "advert.has_prefixes", "advert.reads_groups", "advert.returning")
     tree:add_packet_field(fields["advert.name"], item:take(item:take(1):uint()), ENC_UTF_8)
   end
   local extras = reader_of(item:take(item:take(2):le_uint()))

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "control/fake_network.hpp"
 #include "control/numbered_prefixes.hpp"
 #include "core/linkstate/secure_channel.hpp"
@@ -245,6 +247,34 @@ TEST(Flooding, OnlyLinkSyncsThoughItDropsLargeDatagrams) {
   net.start_all();
   net.start(0);
   EXPECT_LT(net.run_until([&] { return net[0].route_to(39) == 1; }, 2s), 2s);
+}
+
+// Promise 5 gives its newest advertisement half a second, also where a neighbour comes within reach long
+// after the restart. Here that one withdraws a suspect link, which changes no route, and goes round a ring.
+TEST(Restart, NewsThatChangesNoRouteIsPromptWheneverANeighborComesWithinReach) {
+  constexpr std::size_t kRouters = 16;
+  std::vector<std::pair<std::size_t, std::size_t>> wiring{{0, kRouters - 1}};  // Twice.
+  for (std::size_t router = 0; router < kRouters; ++router)
+    wiring.emplace_back(router, (router + 1) % kRouters);
+  for (const Duration out_of_reach : {0s, 5s}) {
+    for (const bool has_disk : {true, false}) {
+      FakeNetwork net(kRouters, wiring);
+      net.start_all();
+      net.run(5s);
+      std::set<std::pair<std::size_t, int>> cut{{0, 2}, {1, 1}, {1, 2}, {2, 1}};
+      net.lose = [&](const Flight& flight) { return cut.contains({flight.from, raw(flight.port)}); };
+      net.start(0, {.reserved = has_disk ? net[0].reserved : Sequence{}});
+      net.run(out_of_reach);
+      cut = {{0, 2}, {1, 1}};
+      net.run(500ms);
+      cut.insert({{0, 1}, {kRouters - 1, 1}});
+      ASSERT_LT(net.run_until([&] { return net[0].status(1) == LinkStatus::kSuspect; }, 2s), 2s);
+      ASSERT_LT(net.run_until([&] { return net[0].status(1) != LinkStatus::kSuspect; }, 2s), 2s);
+      net.run(20ms);
+      EXPECT_LT(net.run_until([&] { return net[1].version_of(0) == net[0].version_of(0); }, 5s), 500ms)
+          << out_of_reach / 1s << " s, disk " << has_disk;
+    }
+  }
 }
 
 }  // namespace

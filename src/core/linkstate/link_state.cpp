@@ -45,6 +45,7 @@ DownLink as_down_link(const Adjacency& port) {
 LinkState::LinkState(RouterSettings settings, SequenceHints hints, LinkStateShell& shell, Instant now)
     : context_{.settings = std::move(settings), .shell = shell},
       originator_(context_.settings.id, hints, context_.database, shell),
+      has_lived_before_(hints.reserved != Sequence{}),
       next_beat_(now) {
   apply_port_settings(now);
   originator_.prefixes().configure(context_.settings.prefixes);
@@ -130,7 +131,8 @@ bool LinkState::follows_restart(const Advert& advert) {
   const Advert* held = database().find(key);
   if (held != nullptr && raw(advert.version().sequence) - raw(held->version().sequence) >= kLeapOfRestart)
     restarted_[key.origin] = next_beat_;
-  return restarted_.contains(key.origin);
+  const Advert* first_part = key.part == 0 ? &advert : database().find({key.origin, 0});
+  return restarted_.contains(key.origin) || (first_part != nullptr && first_part->origin_is_returning());
 }
 
 void LinkState::store(const Advert& advert, const Adjacency* from) {
@@ -314,6 +316,9 @@ LinkState::News LinkState::advance(Instant now) {
   }
   for (const auto& [number, port] : ports_) {
     if (on_beat) port->run_timers(now - next_beat_, now);
+    if (on_beat && port->status() == LinkStatus::kUp && now >= port->since() + kRestartMemory)
+      long_up_.insert(number);
+    has_lived_before_ |= port->knew_an_earlier_life();
     port->update_status(now);
     context_.has_joined |= port->status() >= LinkStatus::kUp && !port->is_up_ahead_of_prefixes();
   }
@@ -422,6 +427,9 @@ void LinkState::describe_links(Instant now) {
       !any_port([](const Adjacency& port) { return port.is_coming_up(); });
   if ((!context_.has_joined && links.empty() && !is_shut_out) || any_port(is_returning_link))
     restarting.push_back({.far_end = {settings().id}});
+  originator_.set_returning(has_lived_before_ && any_port([this](const Adjacency& port) {
+                              return !long_up_.contains(port.settings().number);
+                            }));
   originator_.describe_links(settings(), links, restarting, down);
 }
 

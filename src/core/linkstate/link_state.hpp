@@ -83,7 +83,8 @@ class LinkState {
   void note_no_news(AdvertKey key, AdvertVersion version, Adjacency& from) const;
   void store(const Advert& advert, const Adjacency* from);
   bool has_upgraded_stub();
-  // Whether it lists the links of a router that has just restarted. Call it before storing each.
+  // Whether it lists the links of a router that has just restarted, or is returning. Call it before storing
+  // each.
   bool follows_restart(const Advert& advert);
   void pass_on(const Advert& advert, const Effect& effect, const Adjacency& from, Adjacency& port);
   bool can_spare(const Adjacency& port, const Adjacency& from, const Effect& effect);
@@ -104,6 +105,8 @@ class LinkState {
   Tombstones tombstones_{context_.database};
   Ports ports_;
   absl::btree_set<PortNumber> in_service_;  // Advertised, or restarting since they were.
+  absl::btree_set<PortNumber> long_up_;     // At some time in this life.
+  bool has_lived_before_;
   absl::btree_set<PortNumber> short_links_;
   Instant next_measuring_{};
   std::size_t unsettled_links_ = 0;  // Coming up, or up ahead of the prefixes.

@@ -113,7 +113,11 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
                                 std::span<const AdvertLink> restarting, std::span<const DownLink> down) {
   for (std::uint16_t part = 0; part < kLinkParts; ++part) {
     AdvertContent content;
-    if (part == 0) content = {.mode = settings.mode, .drained = settings.drained, .name = settings.name};
+    if (part == 0)
+      content = {.mode = settings.mode,
+                 .drained = settings.drained,
+                 .name = settings.name,
+                 .is_returning = is_returning_};
     std::copy_if(links.begin(), links.end(), std::back_inserter(content.links),
                  [&](const AdvertLink& link) { return part_of(link.port) == part; });
     if (Bytes counts = count_alarms(content_of(part), content.links); !counts.empty())

@@ -25,6 +25,8 @@ class Originator {
   // `restarting` are the links that are out only until their new sessions are up.
   void describe_links(const RouterSettings& settings, std::span<const AdvertLink> links,
                       std::span<const AdvertLink> restarting = {}, std::span<const DownLink> down = {});
+  // For the next description of the links.
+  void set_returning(bool is_returning) { is_returning_ = is_returning; }
   void describe_labels(std::span<const PortSettings> ports);
   // Replaces the notes of one type: items for which the links' parts have no room. Each must fit a part.
   void describe_notes(std::uint8_t type, std::vector<AdvertItem> notes);
@@ -84,6 +86,7 @@ class Originator {
   GroupStates states_;
   absl::btree_set<IpFamily> open_;
   absl::btree_set<IpFamily> closing_;
+  bool is_returning_ = false;
   bool urgent_ = false;
   bool hurried_ = false;
   Instant last_good_news_ = Instant::min();

@@ -19,6 +19,7 @@ constexpr std::uint8_t kRetiredFlag = 4;
 constexpr std::uint8_t kWithholdingFlag = 8;
 constexpr std::uint8_t kHasPrefixesFlag = 16;
 constexpr std::uint8_t kReadsGroupsFlag = 32;
+constexpr std::uint8_t kReturningFlag = 64;
 
 std::uint32_t hash_content(ByteView advert) {
   return XXH32(advert.data() + kContentAt, advert.size() - kContentAt, 0);
@@ -83,7 +84,8 @@ Bytes encode(AdvertKey key, Sequence sequence, const AdvertContent& content) {
     const std::uint8_t flags =
         (content.mode == Mode::kMultipath ? kMultipathFlag : 0) | (content.drained ? kDrainedFlag : 0) |
         (content.retired ? kRetiredFlag : 0) | (content.withholding ? kWithholdingFlag : 0) |
-        (content.has_prefixes ? kHasPrefixesFlag : 0) | (content.reads_groups ? kReadsGroupsFlag : 0);
+        (content.has_prefixes ? kHasPrefixesFlag : 0) | (content.reads_groups ? kReadsGroupsFlag : 0) |
+        (content.is_returning ? kReturningFlag : 0);
     append(bytes, flags, static_cast<std::uint8_t>(content.name.size()));
     bytes.insert(bytes.end(), content.name.begin(), content.name.end());
   }
@@ -164,6 +166,8 @@ bool Advert::origin_has_prefixes() const { return (flags() & kHasPrefixesFlag) !
 
 bool Advert::origin_reads_groups() const { return (flags() & kReadsGroupsFlag) != 0; }
 
+bool Advert::origin_is_returning() const { return (flags() & kReturningFlag) != 0; }
+
 std::size_t Advert::items_at() const { return key().part == 0 ? kNameAt + bytes()[kNameSizeAt] : kContentAt; }
 
 std::size_t Advert::list_at() const {
@@ -227,6 +231,7 @@ AdvertContent Advert::content() const {
     content.withholding = is_withholding();
     content.has_prefixes = origin_has_prefixes();
     content.reads_groups = origin_reads_groups();
+    content.is_returning = origin_is_returning();
   }
   ByteReader items(bytes().subspan(items_at()));
   read_items(items, [&](std::uint8_t type, PortNumber port, ByteView value) {

@@ -146,6 +146,7 @@ struct AdvertContent {
   bool withholding = false;  // None of the router's prefixes counts for now.
   bool has_prefixes = false;
   bool reads_groups = false;  // It can route on part of another's prefixes (rule T7). 0.8.0 cannot.
+  bool is_returning = false;  // It has restarted, and some neighbour may be yet to hear of it (rule F6).
 
   // Replaces the item of this type, or removes it if `value` is empty. Items stay in order of type.
   void set_item(std::uint8_t type, Bytes value);
@@ -203,6 +204,7 @@ class Advert {
   bool is_withholding() const;
   bool origin_has_prefixes() const;
   bool origin_reads_groups() const;
+  bool origin_is_returning() const;
   bool lists_nothing() const { return list_at() == bytes().size(); }
   AdvertLinks links() const;
   std::size_t prefix_count() const;
