@@ -38,7 +38,8 @@ struct KeyHistory : testing::Test {
   Topology topology() const {
     Topology map;
     for (const std::string& name : names) map.add_router({name});
-    for (const auto& [a, b] : links) map.add_link({.a = a, .b = b, .capacity_mbps = capacity});
+    for (const auto& [a, b] : links)
+      map.add_link({.a = a, .b = b, .capacity_mbps = capacity, .tags = labels, .risk_groups = labels});
     return map;
   }
 
@@ -95,7 +96,15 @@ struct KeyHistory : testing::Test {
     });
   }
 
+  // As 0.9.0 wrote them.
+  void forget_sources() const {
+    for (const fs::path& each : std::vector<fs::path>(fs::directory_iterator(folder), {})) {
+      if (is_own_key_file(each)) save_keys(load_keys(each), each);
+    }
+  }
+
   double capacity = 1000;
+  std::vector<std::string> labels;
   ScratchFolder scratch;
   fs::path folder = scratch.path() / "configs";
   std::vector<std::string> names{"a", "b", "c", "d"};
@@ -153,6 +162,82 @@ TEST_F(KeyHistory, DrawnRenamesAndCutRunsChangeNoKeyAndSpreadNone) {
     if (order.step != kDrop) continue;
     for (const auto& [port, keys] : std::exchange(old, keys_by_port()))
       ASSERT_EQ(files_with(keys.front()), 0U);
+  }
+}
+
+// The inventory stays the same, so leaving it out of a run must change nothing that it would then put back.
+TEST_F(KeyHistory, DrawnRunsWithoutTheInventoryEndAsWithIt) {
+  for (unsigned seed = 0; seed < 16; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    fs::remove_all(folder);
+    names = {"a", "b", "c", "d"};
+    links = {{0, 1}, {1, 2}, {2, 3}};
+    generate();
+    const fs::path source = seed % 2 == 0 ? scratch.path() / "outside.keys" : folder / kNetworkKeyFile;
+    const std::string inventory = fmt::format(
+        "defaults.key_file = '{}'\nlink = [{{ name = ['a', 'b'], key_ids = [3], capacity_mbps = 200 }},"
+        "{{ name = ['b', 'c'], tags = ['l1'], ends = [{{ risk_groups = ['duct'] }}, {{ standby = true }}] }},"
+        "{{ name = ['c', 'd'], encrypt = true{} }}]",
+        source.native(), seed % 4 < 2 ? ", key_ids = [4]" : "");
+    Keys withdrawn = load_keys(folder / kNetworkKeyFile);
+    SharedKey in_use = random_key(KeyId{10});
+    save_keys({in_use}, source);
+    generate({}, inventory);
+    std::size_t steps = 0;
+    for (int turn = 0; turn < 8; ++turn) {
+      SCOPED_TRACE(turn);
+      if (random() % 3 == 0) forget_sources();
+      if (random() % 2 == 0) capacity = 100.0 * static_cast<double>(random() % 4);
+      if (random() % 2 == 0) labels = {fmt::format("l{}", random() % 3)};
+      if (random() % 4 == 0) links.size() == 3 ? void(links.emplace_back(3, 0)) : links.pop_back();
+      if (steps == 0 && random() % 3 == 0) {
+        withdrawn.push_back(std::exchange(in_use, random_key(static_cast<KeyId>(11 + turn))));
+        save_keys({in_use}, source);
+      }
+      KeyOrder order;
+      if (turn > 2 && random() % 2 == 0) {
+        order = steps == 0 ? KeyOrder{true} : KeyOrder{false, std::array{kAdd, kUse, kDrop}.at(steps % 3)};
+        ++steps;
+      }
+      try {
+        if (cut_short(static_cast<int>(1 + random() % 14), order)) generate(order);
+      } catch (const InputError& error) {
+        renames_until_failure = 0;
+        ASSERT_THAT(error.what(), HasSubstr("nothing says which are newer"));
+        ASSERT_LT(seed % 4, 2U) << "a router that reads the network's file shows which it is";
+        generate(order, inventory);
+      }
+      for (const SharedKey& key : withdrawn) ASSERT_EQ(files_with(key), 0U);
+      const std::vector<ConfigFile> without = all();
+      generate({}, inventory);
+      for (std::size_t router = 0; router < names.size(); ++router)
+        ASSERT_EQ(config(router), without[router].config) << names[router];
+    }
+  }
+}
+
+TEST_F(KeyHistory, AnEditOfTheMapThatTheInventoryOverridesIsNamed) {
+  generate({true}, "link = [{ name = ['a', 'b'], ends = [{ capacity_mbps = 100 }, {}] }]");
+  capacity = 400;
+  generate({false, kAdd});
+  EXPECT_EQ(config(0).router.ports.at(0).capacity_mbps, 100);
+  EXPECT_EQ(config(3).router.ports.at(0).capacity_mbps, 400);
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr(R"("a" keeps the inventory's `capacity_mbps`)")));
+  generate({}, "router = []");
+  EXPECT_EQ(config(0).router.ports.at(0).capacity_mbps, 400);
+}
+
+TEST_F(KeyHistory, TheNetworksKeyIsRolledInFilesThatNameNoSource) {
+  generate({}, "link = [{ name = ['a', 'b'], key_ids = [3] }, { name = ['c', 'd'], key_ids = [4] }]");
+  const SharedKey old = config(1).router.keys.front();
+  const SharedKey next = random_key(KeyId{2});
+  for (Keys keys : {Keys{old, next}, Keys{next, old}, Keys{next}}) {
+    forget_sources();
+    save_keys(keys, folder / kNetworkKeyFile);
+    generate();
+    keys.push_back(config(0).router.keys.front());
+    EXPECT_EQ(config(1).router.keys, keys);
   }
 }
 
@@ -270,6 +355,19 @@ TEST_F(KeyHistory, AReturningRouterFindsItsNeighborsPortAsItWasButForItsKey) {
   links.emplace_back(2, 3);
   generate();
   EXPECT_FALSE(config(2).router.ports.back().drained);
+}
+
+TEST_F(KeyHistory, APortThatNamedNoNeighborReturnsWithTheInventorysCapacity) {
+  generate({}, "link = [{ name = ['c', 'd'], capacity_mbps = 100 }]");
+  write_text_file(file(2),
+                  std::regex_replace(read_text_file(file(2), kMebibyte), std::regex("neighbor_id.*"), ""));
+  names.pop_back();
+  links.erase(links.begin());
+  generate();
+  names.emplace_back("d");
+  links.emplace_back(2, 3);
+  generate();
+  EXPECT_EQ(config(2).router.ports.back().capacity_mbps, 100);
 }
 
 TEST_F(KeyHistory, RunsThatOverlapTakeTurns) {

@@ -39,6 +39,7 @@ struct Draft {
   std::string text;  // Like `before`, only if the file exists.
   std::optional<RouterConfig> before;
   RouterConfig config;
+  std::vector<PortSettings> unwired_ports;  // Before the map has had its say.
   GivenSettings given;
   ConfigUpdate update;
   bool was_retired = false;
@@ -516,6 +517,7 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
       numbering.assign(topology, recognise_links(topology, options.inventory, ids, earlier, present));
   for (Draft& draft : drafts) {
     if (draft.before) recall_removed_ports(folder, draft.config);
+    draft.unwired_ports = draft.config.router.ports;
   }
   wire(topology, numbered, options.inventory, drafts);
   const UnlistedFiles unlisted(folder);
@@ -527,12 +529,18 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   // Nothing then says what came from an inventory, so a run for keys changes none of it.
   const bool is_blind = !record.exists() && !options.inventory.is_from_file && !earlier.routers().empty();
   const bool is_for_keys = options.keys.for_every_link || options.keys.step != RollStep::kNone;
+  using enum GivenRecord::Keeps;
+  const auto keeps = options.inventory.is_from_file ? kNoMore
+                     : is_blind && is_for_keys      ? kAll
+                                                    : kLastInventory;
+  std::vector<std::string> warnings;
   for (Draft& draft : drafts)
-    record.keep_given(draft.before.value_or(RouterConfig{}), draft.config, is_blind && is_for_keys);
+    std::ranges::move(record.keep_given(draft.unwired_ports, draft.config, keeps),
+                      std::back_inserter(warnings));
   apply_other_settings(topology, numbered, options.inventory, drafts);
   for (const Draft& draft : drafts) record.note(draft.config.router.id, draft.given);
-  std::vector<std::string> warnings =
-      own_keys.provide(topology, numbered, options.inventory, options.keys, new_keys, record);
+  std::ranges::move(own_keys.provide(topology, numbered, options.inventory, options.keys, new_keys, record),
+                    std::back_inserter(warnings));
   for (Draft& draft : drafts) prepare_update(draft);
   for (RouterIndex router = 0; router < drafts.size(); ++router)
     note_new_keys(own_keys.holders()[router], drafts[router]);
@@ -555,7 +563,7 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   std::set<RouterId> departed_ids;
   for (const RouterConfig& config : departed) departed_ids.insert(config.router.id);
   for (const Draft& draft : drafts) {
-    if (draft.before) keep_removed_ports(folder, *draft.before, departed_ids);
+    if (draft.before) keep_removed_ports(folder, *draft.before, departed_ids, earlier);
   }
   vacate_key_files(own_keys.holders(), drafts);
   for (const OwnKeys::Holder& holder : own_keys.holders()) {

@@ -41,28 +41,42 @@ GivenRecord::GivenRecord(const std::filesystem::path& folder) : file_(folder / "
   }
 }
 
-void GivenRecord::keep_given(const RouterConfig& before, RouterConfig& config, bool keeps_all) {
+std::vector<std::string> GivenRecord::keep_given(const std::vector<PortSettings>& before,
+                                                 RouterConfig& config, Keeps keeps) {
+  std::vector<std::string> warnings;
   for (PortSettings& port : config.router.ports) {
-    const PortSettings* earlier = find_port(before, port.number);
+    const auto earlier = std::ranges::find(before, port.number, &PortSettings::number);
     for_each_setting_of_maps([&](const char* name, auto setting) {
       const Address place{config.router.id, port.number};
       const std::string entry = in_map_[{place, name}] = fmt::format("{}={}", name, word_for(port.*setting));
-      const bool was_given = entries_.contains({place, entry});
+      const bool is_map_as_before = entries_.contains({place, entry});
+      const bool differs = earlier != before.end() && *earlier.*setting != port.*setting;
+      if (keeps == Keeps::kLastInventory && earlier != before.end() && entries_.contains({place, name})) {
+        if (differs && !is_map_as_before)
+          warnings.push_back(fmt::format(
+              "{} keeps the inventory's `{}` on port {}; the map's counts after a run with an inventory that "
+              "gives none",
+              in_quotes(config.router.name), name, raw(port.number)));
+        port.*setting = *earlier.*setting;
+        return;
+      }
       auto old = entries_.lower_bound({place, name});
       while (old != entries_.end() && old->first == place && old->second.starts_with(name))
         old = entries_.erase(old);
-      if (earlier == nullptr || earlier->*setting == port.*setting || !(keeps_all || was_given)) return;
-      port.*setting = earlier->*setting;
+      if (!differs || !(keeps == Keeps::kAll || is_map_as_before)) return;
+      port.*setting = *earlier.*setting;
       entries_.emplace(place, entry);
     });
   }
+  return warnings;
 }
 
 void GivenRecord::note(RouterId router, const GivenSettings& given) {
   for (const auto& port : given.ports) {
     for_each_setting_of_maps([&](const char* name, auto /*setting*/) {
       const Address place{router, port.first};
-      if (port.second.contains({"", name})) entries_.emplace(place, in_map_.at({place, name}));
+      if (port.second.contains({"", name}))
+        entries_.insert({{place, name}, {place, in_map_.at({place, name})}});
     });
   }
 }

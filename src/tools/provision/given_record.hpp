@@ -18,9 +18,13 @@ class GivenRecord {
 
   bool exists() const { return std::filesystem::exists(file_); }
 
-  // `config` has the map's values. It gets back those of `before` that an inventory gave in place of those
-  // very values; with `keeps_all`, every one.
-  void keep_given(const RouterConfig& before, RouterConfig& config, bool keeps_all);
+  // Beyond the values that an inventory once gave in place of the very ones that the map still has.
+  enum class Keeps : std::uint8_t { kNoMore, kLastInventory, kAll };
+
+  // `config` has the map's values, and gets back some of `before`. Returns a warning for each edit of the map
+  // that has no effect.
+  std::vector<std::string> keep_given(const std::vector<PortSettings>& before, RouterConfig& config,
+                                      Keeps keeps);
   void note(RouterId router, const GivenSettings& given);
 
   bool has_keys_of(Address port) const { return entries_.contains({port, kKeyIds}); }
@@ -32,6 +36,7 @@ class GivenRecord {
 
  private:
   std::filesystem::path file_;
+  // A setting's name if the last inventory gave it, and NAME=VALUE for the map's value that one replaced.
   std::set<std::pair<Address, std::string>> entries_;
   std::map<std::pair<Address, std::string>, std::string> in_map_;  // As each would be entered.
 };

@@ -25,6 +25,8 @@ constexpr unsigned kKeyIds = 256;
 
 Keys keys_in(const fs::path& file) { return std::ifstream(file) ? load_keys(file) : Keys{}; }
 
+bool has_key(const Keys& keys, const SharedKey& key) { return std::ranges::count(keys, key) > 0; }
+
 // A comment, since routers refuse a key file with any other setting.
 constexpr std::string_view kSourceLead = "# The network's keys are taken from ";
 
@@ -258,17 +260,35 @@ Keys keys_for_file(const Holder& holder) {
   return keys;
 }
 
-// For a router whose key file does not say where the network's keys came from. It follows `usual` only if it
-// has one of those already, since parts of a network may have keys of their own.
-Keys guess_shared_keys(const Holder& holder, const Keys& usual) {
-  if (holder.deployed == nullptr || !has_port_without_keys(*holder.deployed) || holder.held.empty() ||
-      std::ranges::find_first_of(holder.held, usual) != holder.held.end())
-    return usual;
+// The network's keys in a router's own file. Empty if it needs none.
+Keys unnamed_keys(const Holder& holder) {
+  if (holder.deployed == nullptr || !has_port_without_keys(*holder.deployed)) return {};
   Keys unnamed = holder.held;
   std::erase_if(unnamed, [&](const SharedKey& key) {
     return key != holder.held.front() && names_key(holder.deployed->router, key.id);
   });
   return unnamed;
+}
+
+// It has the network's keys and no others.
+bool is_model(const Holder& holder) {
+  return holder.deployed != nullptr && !holder.has_file && names_no_keys(holder.deployed);
+}
+
+// Those with which routers that have files of their own sign for a model.
+Keys keys_beside_models(const std::vector<Holder>& holders) {
+  std::set<RouterId> models;
+  for (const Holder& holder : holders) {
+    if (is_model(holder)) models.insert(holder.deployed->router.id);
+  }
+  const auto leads_to_model = [&](const PortSettings& port) { return models.contains(port.neighbor_id); };
+  Keys keys;
+  for (const Holder& holder : holders) {
+    if (!holder.has_file || models.empty() || unnamed_keys(holder).empty()) continue;
+    if (holder.deployed->igp || std::ranges::any_of(holder.deployed->router.ports, leads_to_model))
+      keys.push_back(holder.held.front());
+  }
+  return keys;
 }
 
 void require_named_keys(const Holder& holder, const Keys& keys) {
@@ -305,35 +325,34 @@ OwnKeys::OwnKeys(std::vector<Holder> holders, const fs::path& network_file) : ho
     holder.earlier_file = holder.file.parent_path() / named;
     if (holder.held.empty()) holder.held = keys_in(holder.file);  // That was renamed too.
   }
-  // One whose ports name keys has more than the network's.
-  const auto is_model = [](const Holder& holder) {
-    return holder.deployed != nullptr && !holder.has_file && names_no_keys(holder.deployed);
-  };
   const auto model = std::ranges::find_if(holders_, is_model);
   const Keys usual = model != holders_.end() ? model->held : keys_in(network_file);
   const bool all_agree = std::ranges::all_of(holders_, [&](const Holder& holder) {
     return !is_model(holder) || std::ranges::is_permutation(holder.held, usual);
   });
-  std::error_code absent;
-  const bool has_other_files = std::any_of(fs::directory_iterator(network_file.parent_path(), absent),
-                                           fs::directory_iterator(), [](const fs::path& file) {
-                                             return file.extension() == ".keys" && !is_own_key_file(file) &&
-                                                    file.filename() != kNetworkKeyFile;
-                                           });
+  const Keys replaced = keys_beside_models(holders_);
   for (Holder& holder : holders_) {
     if (!holder.has_file) continue;
     holder.source = source_named_in(fs::exists(holder.earlier_file) ? holder.earlier_file : holder.file);
     RouterConfig& config = *holder.config;
-    if (holder.source.empty()) {
-      config.key_file = model != holders_.end() ? model->config->key_file : network_file.filename();
-      const bool is_only_source = all_agree && !has_other_files && config.key_file == network_file.filename();
-      config.router.keys =
-          is_only_source && !usual.empty() ? usual : guess_shared_keys(holder, all_agree ? usual : Keys{});
-      if (!usual.empty() && config.router.keys == usual) holder.source = config.key_file;
-    } else {
+    if (!holder.source.empty()) {
       config.key_file = holder.source;
       config.router.keys = keys_in(holder.file.parent_path() / holder.source);
+      continue;
     }
+    // 0.9.0 noted no source. Keys that are not one step of a roll from its own may be another region's, or
+    // long withdrawn, unless a link needs them.
+    config.key_file = model != holders_.end() ? model->config->key_file : network_file.filename();
+    config.router.keys = unnamed_keys(holder);
+    if (usual.empty()) continue;
+    if (const Keys& own = config.router.keys; !own.empty()) {
+      if (!all_agree) continue;
+      const bool is_roll = has_key(usual, own.front()) && has_key(holder.held, usual.front());
+      holder.is_source_in_doubt = !is_roll && !has_key(replaced, own.front());
+      if (holder.is_source_in_doubt) continue;
+    }
+    config.router.keys = usual;
+    holder.source = config.key_file;
   }
 }
 
@@ -343,10 +362,17 @@ std::vector<std::string> OwnKeys::provide(const Topology& topology, const Number
   bool has_own_keys = false;
   bool has_shared_keys = false;
   for (Holder& holder : holders_) {
-    holder.shared = holder.config->router.keys;
+    const bool is_source_given = holder.given->router.contains({"", "key_file"});
+    if (holder.is_source_in_doubt && !is_source_given)
+      throw InputError(
+          holder.file,
+          fmt::format("has other keys for the network than {}, and nothing says which are newer; "
+                      "run once with an inventory that gives {} the right `key_file`",
+                      holder.config->key_file.native(), name_of(holder)));
+    if (!holder.has_file || !is_source_given) holder.shared = holder.config->router.keys;
     if (holder.shared.empty()) holder.shared = keys_in(holder.file.parent_path() / holder.config->key_file);
     if (holder.shared.empty() && holder.deployed == nullptr) holder.shared = unsaved;
-    if (!holder.has_file || holder.deployed == nullptr || holder.given->router.contains({"", "key_file"}))
+    if (!holder.has_file || holder.deployed == nullptr || is_source_given)
       holder.source = holder.config->key_file;
     has_own_keys |= holder.has_file;
     has_shared_keys |= holder.deployed != nullptr && has_port_without_keys(*holder.deployed);
@@ -401,7 +427,7 @@ std::vector<std::string> OwnKeys::provide(const Topology& topology, const Number
     holder.config->router.keys = keys_in(holder.file);  // As its edited text reads back, for now.
     const fs::path stated = source_named_in(holder.file);
     if (keys != holder.config->router.keys ||
-        (stated != holder.source && (!stated.empty() || has_port_without_keys(*holder.config))))
+        (stated != holder.source && (!stated.empty() || has_shared_keys)))
       holder.to_write = std::move(keys);
   }
   return warnings;

@@ -43,6 +43,7 @@ class OwnKeys {
     std::vector<SharedKey> named;
     std::vector<SharedKey> to_write;  // Empty if the file stays as it is.
     std::filesystem::path source;     // The key file that `shared` is from, if that is known.
+    bool is_source_in_doubt = false;
 
     void save(const std::vector<SharedKey>& keys, const std::filesystem::path& to) const;
   };

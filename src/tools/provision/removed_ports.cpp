@@ -35,14 +35,18 @@ void recall_removed_ports(const fs::path& folder, RouterConfig& config) {
 }
 
 void keep_removed_ports(const fs::path& folder, const RouterConfig& before,
-                        const std::set<RouterId>& departed) {
+                        const std::set<RouterId>& departed, const Numbering& numbering) {
+  // 0.8.0 wrote no `neighbor_id`.
+  const auto is_left = [&](const PortSettings& port) {
+    return departed.contains(numbering.far_end({before.router.id, port.number}).value_or(Address{}).router);
+  };
   RouterConfig kept{.router = {.id = before.router.id}, .listen = before.listen, .key_file = "none"};
   for (const PortSettings& port : before.router.ports) {
-    if (departed.contains(port.neighbor_id)) copy_port(before, port, kept);
+    if (is_left(port)) copy_port(before, port, kept);
   }
   recall_removed_ports(folder, kept);
   std::erase_if(kept.router.ports, [&](const PortSettings& port) {
-    return !departed.contains(port.neighbor_id) && find_port(before, port.number) != nullptr;
+    return !is_left(port) && find_port(before, port.number) != nullptr;
   });
   if (kept.router.ports.empty()) return void(fs::remove(file_of(folder, kept)));
   save_config(kept, file_of(folder, kept), Outlasts::kPowerCut);

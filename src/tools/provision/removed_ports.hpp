@@ -4,6 +4,7 @@
 #include <set>
 
 #include "daemon/config/router_config.hpp"
+#include "tools/provision/numbering.hpp"
 
 namespace plantain {
 
@@ -12,6 +13,6 @@ void recall_removed_ports(const std::filesystem::path& folder, RouterConfig& con
 
 // Stores the ports of `before` that lead to the `departed`, and forgets those that it has back.
 void keep_removed_ports(const std::filesystem::path& folder, const RouterConfig& before,
-                        const std::set<RouterId>& departed);
+                        const std::set<RouterId>& departed, const Numbering& numbering);
 
 }  // namespace plantain
