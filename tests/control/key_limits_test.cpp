@@ -58,21 +58,6 @@ TEST(Keys, AreWipedWhenTheyGo) {
   EXPECT_EQ(+*place, 0);
 }
 
-TEST(Keys, StillOutlastEncryptionInAWorker) {
-  LinkSession session{.send_key = {KeyId{1}, {1}, true}};
-  LinkKeys keys;
-  const auto encrypted = [&] {
-    Bytes datagram(kHeaderSize + 8 + kTagSize);
-    keys.seal_into(datagram.data(), DatagramKind::kControl, 1, datagram, Transmission::kFirst, true);
-    return datagram;
-  };
-  keys.use(session, Instant{1h});
-  const Bytes at_first = encrypted();
-  session.send_key = {KeyId{2}, {2}};
-  for (const Instant now : {Instant{2h}, Instant{3h}}) keys.use(session, now);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(encrypted(), at_first), "at_first");
-}
-
 // Each port has the address of a router that is absent, and whoever holds both passes their datagrams on.
 TEST(Keys, StillLetAStrangerJoinPortsThatNameNoNeighbor) {
   for (const bool names_neighbor : {true, false}) {

@@ -88,7 +88,13 @@ TEST_P(EncryptedLink, ShowsNoEarlierPacketOnceEncryptionIsOff) {
     };
   }
   const std::uint64_t repairs = sender.count(LinkEvent::kRepairs);
+  const auto workers_with_key = [&] {
+    return std::ranges::count_if(sender.workers,
+                                 [](Links& worker) { return worker.at(kPort)->keys().has_cipher(); });
+  };
+  EXPECT_GT(workers_with_key(), 0);
   link.run_for(2s);
+  EXPECT_EQ(workers_with_key(), 0);
   EXPECT_GT(sender.count(LinkEvent::kRepairs), repairs);
   EXPECT_GT(specimens, 0U);
   for (TwoEnds::End& end : link.ends) end.fibre.filters_out = {};

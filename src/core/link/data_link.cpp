@@ -379,8 +379,7 @@ void DataLink::testify(Lane& lane, const LinkReport& asked) {
 
 Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
   const Duration lifetime = is_finished() ? 0ns : kLifetime + 2 * monitor_.silence.round_trip();
-  const SendBuffer& kept = queue.stream.buffer();
-  const bool keeps_secrets = kept.first() < kept.end() && keys_.is_secret(kept[kept.first()].begun);
+  const bool keeps_secrets = keys_.is_secret(queue.stream.buffer().oldest_begun());
   const OutboundStream::Review review =
       queue.stream.review(monitor_.loss_wait(), budget_.between_own_answers(), lifetime,
                           !overload_.is_swamped(context_.now), context_.now);
@@ -745,6 +744,11 @@ void DataLink::review() {
       if (reviews_ % kReviewsPerTrim == 0) stream->trim();
     }
   }
+
+  Instant oldest = now;
+  queues_.for_each(
+      [&](ClassQueue& queue) { oldest = std::min(oldest, queue.stream.buffer().oldest_begun()); });
+  keys_.forget_unless_secret(oldest);
 
   Duration delay{};
   std::size_t queued = 0;

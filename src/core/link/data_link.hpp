@@ -86,6 +86,7 @@ class DataLink {
   std::size_t take_incomplete() { return std::exchange(incomplete_, 0); }
 
   const LinkSession& session() const { return *session_; }
+  const LinkKeys& keys() const { return keys_; }
 
  private:
   struct Lane {

@@ -36,6 +36,11 @@ class LinkKeys {
 
   // What was queued while the link encrypted stays encrypted, by the last key, however late it is sent again.
   bool is_secret(Instant begun) const { return begun <= encrypted_until_; }
+  bool has_cipher() const { return cipher_.authenticator.has_value(); }
+  // Wipes that key, once the oldest datagram that is kept does not need it.
+  void forget_unless_secret(Instant oldest_begun) {
+    if (!is_secret(oldest_begun)) cipher_.authenticator.reset();
+  }
 
   // Writes the header and the tag. For a datagram that is not kept, since its body may be overwritten.
   void seal(DatagramKind kind, std::uint64_t counter, MutableByteView datagram,

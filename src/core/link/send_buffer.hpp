@@ -47,6 +47,7 @@ class SendBuffer {
   std::uint64_t end() const { return end_; }
   KeptDatagram& operator[](std::uint64_t counter) { return ring()[counter & mask_]; }
   const KeptDatagram& operator[](std::uint64_t counter) const { return ring()[counter & mask_]; }
+  Instant oldest_begun() const { return first_ < end_ ? (*this)[first_].begun : kNever; }
 
   // Adds a datagram with room for `most_bytes`. Its size must be set before the next is added.
   KeptDatagram& add(std::size_t most_bytes, Instant now) {

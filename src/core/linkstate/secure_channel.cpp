@@ -53,6 +53,7 @@ void SecureChannel::renew_session() {
   session->receive_keys = ciphers_.opening;
   session->receive_keys.insert(session->receive_keys.end(), verifying_.begin(), verifying_.end());
   keys_.use(*session);
+  keys_.forget_unless_secret(kNever);  // This thread seals nothing twice.
   if (!ciphers_.accepts_plain) session->receive_keys = ciphers_.opening;
   session_ = std::move(session);
 }
