@@ -1,4 +1,5 @@
 // Rules S9 to S11, on one link that carries a packet each way every millisecond.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -6,6 +7,7 @@
 
 #include "control/fake_network.hpp"
 #include "core/linkstate/key_agreement.hpp"
+#include "core/wire/control_message.hpp"
 
 namespace plantain {
 namespace {
@@ -198,6 +200,37 @@ TEST_P(Encryption, AHelloFromBeforeTheDemandDrawsNoPlainText) {
   lose = [](const Flight&) { return false; };
   net.run(200ms);
   EXPECT_TRUE(is_up_and_encrypted());
+}
+
+// It is young enough to open a session, which the other end takes for a plain one.
+TEST_P(Encryption, StillSendsAPlainSummaryForARecentHelloFromBeforeTheDemand) {
+  std::size_t summaries = 0;
+  for (const Duration hold : {20ms, 600ms, 2500ms}) {
+    SCOPED_TRACE(hold / 1ms);
+    std::vector<Flight> held;
+    bool holds = true;
+    lose = [&](const Flight& flight) {
+      if (is_readable(flight)) {
+        EXPECT_EQ(flight.from, far);
+        EXPECT_EQ(port(far).status, LinkStatus::kSyncing) << "it would carry customers' packets";
+        EXPECT_FALSE(port(near).is_encrypted);
+        if (header_of(flight).kind == DatagramKind::kControl)
+          summaries += decode_control_message(body_of(flight.bytes)).value().summaries.size();
+      }
+      if (holds && flight.to == far) held.push_back(flight);
+      return holds && flight.to == far;
+    };
+    start(false);
+    const std::vector<Flight> undemanding = held;
+    set(true);
+    net.run(hold);
+    net[far].inbox.insert(net[far].inbox.end(), undemanding.begin(), undemanding.end());
+    net.run(200ms);
+    holds = false;
+    net.run(1s);
+    EXPECT_TRUE(is_up_and_encrypted());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(summaries, 0U), "summaries");
 }
 
 TEST_P(Encryption, SharedKeysRollUnderIt) {
