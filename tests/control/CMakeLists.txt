@@ -1,1 +1,1 @@
-plantain_tests(control plantain_control)
+plantain_tests(control plantain_control plantain_config)

@@ -54,8 +54,10 @@ std::optional<LinkThreat> threat_to_link(const PortReport& link, const RouterCon
       threat_from_keys(running.router.keys_of(port), edited.router.keys_of(*next));
   if (!threat && igp.frr_sockets != next_igp.frr_sockets)
     threat = LinkThreat{false, "FRR must answer at the new `frr_sockets`"};
-  const bool needs_session = next->mtu != port.mtu || next->outlet.address != port.outlet.address ||
-                             interface_of(port.number, running) != interface_of(port.number, edited);
+  const bool has_new_interface = !is_loopback(port.neighbor_address.address) &&
+                                 interface_of(port.number, running) != interface_of(port.number, edited);
+  const bool needs_session =
+      next->mtu != port.mtu || next->outlet.address != port.outlet.address || has_new_interface;
   if (!needs_session || (threat && threat->is_certain)) return threat;
   return LinkThreat{true, "a new MTU, interface or local address needs a new session"};
 }
