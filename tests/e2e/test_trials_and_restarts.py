@@ -1,7 +1,10 @@
 """After a trial, a router starts with the last configuration that was confirmed."""
 import contextlib
 import os
+import pathlib
+import re
 import shutil
+import signal
 import time
 
 import pytest
@@ -57,12 +60,30 @@ def test_a_start_waits_for_a_fallback_that_is_slow_to_read(a):
     assert a.port(1)["cost"] == 10
 
 
+def test_a_disk_that_hangs_delays_an_undo_but_not_the_start(a):
+    try_for(600, a)
+    a.kill()
+    a.launch(wrapper=["strace", "--daemonize", "--follow-forks", "--output=/dev/null", "--trace=%%stat",
+                      f"--trace-path={a.state / 'fallback.toml'}", "--inject=%%stat:delay_enter=600s"])
+    status = pathlib.Path(f"/proc/{a.process.pid}/status")
+    tracer = wait_for(lambda: int(re.search(r"TracerPid:\s*(\d+)", status.read_text())[1]), "the disk to hang")
+    try:
+        a.wait_until_answering()
+        a.wait_for_log("does not answer")
+        assert a.port(1)["cost"] == 20
+    finally:
+        os.kill(tracer, signal.SIGKILL)
+    wait_for(lambda: a.port(1)["cost"] == 10, "the trial to be undone")
+    wait_for((a.state / "undone").exists, "the undo to be stored")
+
+
 @pytest.mark.parametrize("has_record", [True, False])
 def test_a_backup_from_a_trial_does_not_override_later_files(a, has_record):
     try_for(600, a)
     backup = shutil.copytree(a.state, a.network.folder / "backup")
     if not has_record:
         (backup / "tried").unlink()
+        (backup / "deadline").unlink()
     a.run("confirm")
     a.config["port"][0]["cost"] = 30
     a.reload()
@@ -73,6 +94,45 @@ def test_a_backup_from_a_trial_does_not_override_later_files(a, has_record):
     shutil.copytree(backup, a.state)
     a.start()
     assert a.port(1)["cost"] == 30
+
+
+def test_a_backup_from_an_undo_does_not_override_the_same_files_once_confirmed(a):
+    undo(a)
+    backup = shutil.copytree(a.state, a.network.folder / "backup")
+    a.write = lambda: None
+    try_for(600, a)
+    a.run("confirm")
+    a.stop()
+    shutil.rmtree(a.state)
+    shutil.copytree(backup, a.state)
+    a.start()
+    assert a.port(1)["cost"] == 20
+
+
+def test_an_edit_before_the_deadline_stays_undone_with_the_trial(a):
+    try_for(3, a)
+    a.config["port"][0]["description"] = "edited meanwhile"
+    a.write()
+    a.write = lambda: None
+    wait_for((a.state / "undone").exists, "the trial to be marked as undone")
+    for _ in range(2):
+        a.kill()
+        a.start()
+        assert a.port(1)["cost"] == 10
+
+
+@pytest.mark.parametrize("slip", ["cots = 3", "[[port"])
+def test_a_slip_during_a_trial_does_not_keep_a_router_from_starting(a, slip):
+    try_for(600, a)
+    a.file.write_text(f"{a.file.read_text()}{slip}\n")
+    a.write = lambda: None
+    for _ in range(2):
+        a.kill()
+        a.start()
+        assert a.port(1)["cost"] == 10
+    del a.write
+    a.reload()
+    assert a.port(1)["cost"] == 20
 
 
 def test_an_undo_that_the_disk_refuses_is_stored_later(a):

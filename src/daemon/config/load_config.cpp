@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <set>
+#include <sstream>
 
 #include "common/base/labels.hpp"
 #include "common/base/mapped_address.hpp"
@@ -12,6 +13,7 @@
 #include "daemon/config/capture_config.hpp"
 #include "daemon/config/class_config.hpp"
 #include "daemon/config/kernel_config.hpp"
+#include "daemon/config/places.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/value_readers.hpp"
 #include "daemon/config/words.hpp"
@@ -314,6 +316,18 @@ std::vector<SharedKey> load_keys(const fs::path& file) { return read_key_file(fi
 
 RouterConfig load_config(const fs::path& file) {
   return parse_config(read_text_file(file, kMaxTomlBytes), file);
+}
+
+RouterConfig places_in(const fs::path& file) {
+  const std::vector<std::string_view> keys{"key_file", "state_dir", "control_socket"};
+  std::istringstream lines(read_text_file(file, kMaxTomlBytes));
+  std::string text;
+  for (std::string line; std::getline(lines >> std::ws, line);) {
+    if (std::ranges::count(keys, line.substr(0, line.find_first_of(" \t="))) != 0) text += line + '\n';
+  }
+  RouterConfig config;
+  read_places(parse_toml(text, file).table(keys), fs::absolute(file), config);
+  return config;
 }
 
 RouterConfig parse_config_alone(std::string_view text, const fs::path& file) {

@@ -30,6 +30,7 @@ constexpr int kBadInput = 2;
 // For what is still at work once the router has left the network: a reload, a long answer, the disk or the
 // log.
 constexpr std::chrono::milliseconds kWindingUp = 500ms;
+constexpr Duration kSilenceOfAHungDisk = 5s;
 
 void run_until_stopped(Router& router, Reloader& reloader) {
   try {
@@ -43,21 +44,43 @@ void run_until_stopped(Router& router, Reloader& reloader) {
   set_exit_deadline(kWindingUp, 0);
 }
 
-void serve(const DaemonProgram& program, const std::filesystem::path& config_file, Signals& signals) {
-  RouterConfig config = load_config(config_file);
-  if (const auto warning = exposed_keys(config_file, config)) spdlog::warn("{}", *warning);
+struct Start {
+  RouterConfig config;
   std::optional<std::string> undone;
-  if (std::optional<FallbackStart> fallback = fallback_at_start(config_file, config)) {
-    config = std::move(fallback->config);
-    undone = std::move(fallback->undone);
+  std::future<bool> has_fallback;  // Valid only if the disk has not answered.
+};
+
+Start last_confirmed(const std::filesystem::path& file) {
+  RouterConfig config;
+  try {
+    config = load_config(file);
+  } catch (const InputError& error) {
+    std::optional<FallbackStart> fallback = fallback_for_bad_files(file);
+    if (!fallback) throw;
+    spdlog::error("{}", error.what());
+    return {std::move(fallback->config), std::move(fallback->undone)};
   }
+  if (const auto warning = exposed_keys(file, config)) spdlog::warn("{}", *warning);
+  std::future<bool> has_fallback = look_for_fallback(config.state_dir);
+  if (has_fallback.wait_for(kSilenceOfAHungDisk) != std::future_status::ready) {
+    spdlog::error("{} does not answer; starting from the configuration's files, until it says otherwise",
+                  printable(config.state_dir.native()));
+    return {std::move(config), std::nullopt, std::move(has_fallback)};
+  }
+  if (auto fallback = has_fallback.get() ? fallback_at_start(file, config) : std::nullopt)
+    return {std::move(fallback->config), std::move(fallback->undone)};
+  return {std::move(config)};
+}
+
+void serve(const DaemonProgram& program, const std::filesystem::path& config_file, Signals& signals) {
+  auto [config, undone, has_fallback] = last_confirmed(config_file);
   Router router(config, program.wire(config, config_file), signals);
   const std::filesystem::path socket_path = config.control_socket;
   const std::optional<Endpoint> metrics_address = config.metrics;
   const std::string summary =
       fmt::format("router {} ({}), {}, on {}", raw(config.router.id), printable(config.router.name),
                   kModeWords[raw(config.router.mode)], to_string(config.listen));
-  Reloader reloader(router, config_file, std::move(config), std::move(undone));
+  Reloader reloader(router, config_file, std::move(config), std::move(undone), std::move(has_fallback));
   Requests requests(router, reloader);
   const ControlSocket control_socket(socket_path, std::bind_front(&Requests::answer, &requests));
   const auto metrics = metrics_address ? serve_metrics(*metrics_address, requests) : nullptr;

@@ -5,12 +5,13 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include <future>
 #include <sstream>
+#include <thread>
 
 #include "common/base/file_descriptor.hpp"
 #include "common/input/input_error.hpp"
 #include "common/input/toml.hpp"
+#include "daemon/config/places.hpp"
 
 namespace plantain {
 namespace {
@@ -20,12 +21,14 @@ namespace fs = std::filesystem;
 constexpr const char* kFallbackFile = "fallback.toml";
 constexpr const char* kTriedFile = "tried";
 constexpr const char* kUndoneFile = "undone";
+constexpr const char* kDeadlineFile = "deadline";
 constexpr std::string_view kChecksumLead = "# checksum ";
 
 // In nanoseconds since 1970. A copy of a file can keep the first, but not the second.
 struct FileTimes {
   std::int64_t written;
   std::int64_t made;  // Or last changed, where the file system does not say.
+  bool knows_birth;
 };
 
 FileTimes times_of(const fs::path& file) {
@@ -33,8 +36,8 @@ FileTimes times_of(const fs::path& file) {
   checked(::statx(AT_FDCWD, file.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status),
           "cannot look at " + printable(file.native()));
   const auto count = [](statx_timestamp time) { return (time.tv_sec * 1s + time.tv_nsec * 1ns) / 1ns; };
-  return {count(status.stx_mtime),
-          count((status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime)};
+  const bool knows_birth = (status.stx_mask & STATX_BTIME) != 0;
+  return {count(status.stx_mtime), count(knows_birth ? status.stx_btime : status.stx_ctime), knows_birth};
 }
 
 std::string text_with_keys(RouterConfig config) {
@@ -81,22 +84,31 @@ bool has_fallback(const fs::path& state_dir) {
   return fs::exists(state_dir / kFallbackFile, unusable);
 }
 
+std::int64_t last_edit(const fs::path& file, const fs::path& key_file) {
+  return std::max(times_of(file).written, fs::exists(key_file) ? times_of(key_file).written : 0);
+}
+
+std::string text_if_any(const fs::path& file) {
+  return fs::exists(file) ? read_text_file(file, kMebibyte) : "";
+}
+
 // Of files that have the fingerprint `print`, and were written at `edited`. An edit during the trial is as
-// unconfirmed as the trial. But a fallback that was put back from a backup cannot know that its trial went
-// on.
-bool is_unconfirmed(const fs::path& state_dir, const std::string& print, std::int64_t edited,
-                    bool has_record) {
-  if (fs::exists(state_dir / kUndoneFile))
-    return read_text_file(state_dir / kUndoneFile, kMebibyte).starts_with(print);
+// unconfirmed as the trial. A fallback that was put back from a backup cannot know what was confirmed since.
+bool is_unconfirmed(const fs::path& state_dir, const std::string& fallback_text, const std::string& print,
+                    std::int64_t edited) {
   const FileTimes fallback = times_of(state_dir / kFallbackFile);
-  std::istringstream record(has_record && fs::exists(state_dir / kTriedFile)
-                                ? read_text_file(state_dir / kTriedFile, kMebibyte)
-                                : "");
-  std::string tried;
+  const bool is_undone = fs::exists(state_dir / kUndoneFile);
+  const bool was_tried = text_if_any(state_dir / (is_undone ? kUndoneFile : kTriedFile)).starts_with(print);
+  // 0.9.0 writes no checksum, and leaves an earlier trial's deadline lying.
+  std::istringstream record(fallback_text.starts_with(kChecksumLead) ? text_if_any(state_dir / kDeadlineFile)
+                                                                     : "");
   std::int64_t stored = 0;
-  std::int64_t deadline = 0;
-  if (!(record >> tried >> stored >> deadline)) return edited <= fallback.written || edited >= fallback.made;
-  return print == tried || (stored == fallback.made && edited <= deadline);
+  std::int64_t end = 0;
+  if (!(record >> stored >> end))
+    return is_undone ? was_tried : edited <= fallback.written || edited >= fallback.made;
+  if (stored != fallback.made) return was_tried && !fallback.knows_birth;
+  if (is_undone) end = std::min(end, times_of(state_dir / kUndoneFile).written);
+  return was_tried || edited < end;
 }
 
 std::optional<FallbackStart> read_fallback(const fs::path& file, const RouterConfig& in_files) {
@@ -104,10 +116,7 @@ std::optional<FallbackStart> read_fallback(const fs::path& file, const RouterCon
   const std::string text = read_text_file(in_files.state_dir / kFallbackFile, kMaxTomlBytes);
   const RouterConfig fallback = parse_fallback(text, in_files.state_dir / kFallbackFile);
   const std::string print = fingerprint(with_places_of(fallback, in_files));
-  const std::int64_t edited =
-      std::max(times_of(file).written, in_files.key_file.empty() ? 0 : times_of(in_files.key_file).written);
-  // 0.9.0 writes no checksum, and leaves an earlier trial's record lying.
-  if (is_unconfirmed(in_files.state_dir, print, edited, text.starts_with(kChecksumLead)) &&
+  if (is_unconfirmed(in_files.state_dir, text, print, last_edit(file, in_files.key_file)) &&
       print != fingerprint(fallback))
     return FallbackStart{with_places_of(in_files, fallback), print};
   discard_fallback(in_files.state_dir);
@@ -132,9 +141,10 @@ std::string store_fallback(const RouterConfig& known_good, const RouterConfig& t
         !holds(folder / kFallbackFile, text))
       write_text_file(folder / kFallbackFile, text, Readers::kOwnerOnly, Outlasts::kPowerCut);
     const auto deadline = std::chrono::system_clock::now().time_since_epoch() + patience;
-    write_text_file(folder / kTriedFile,
-                    fmt::format("{}\n{} {}\n", print, times_of(folder / kFallbackFile).made, deadline / 1ns),
+    write_text_file(folder / kDeadlineFile,
+                    fmt::format("{} {}\n", times_of(folder / kFallbackFile).made, deadline / 1ns),
                     Readers::kOwnerOnly, Outlasts::kPowerCut);
+    write_text_file(folder / kTriedFile, print + '\n', Readers::kOwnerOnly, Outlasts::kPowerCut);
     if (fs::remove(folder / kUndoneFile)) sync_folder(folder);
   } catch (const std::exception&) {
     if (is_first) discard_fallback(folder);
@@ -146,9 +156,9 @@ std::string store_fallback(const RouterConfig& known_good, const RouterConfig& t
 void mark_undone(const fs::path& state_dir, const std::string& fingerprint) {
   const fs::path tried = state_dir / kTriedFile;
   // A full disk still allows this.
-  if (fs::exists(tried) && read_text_file(tried, kMebibyte).starts_with(fingerprint)) {
+  if (text_if_any(tried).starts_with(fingerprint)) {
+    checked(::utimensat(AT_FDCWD, tried.c_str(), nullptr, 0), "cannot touch " + printable(tried.native()));
     fs::rename(tried, state_dir / kUndoneFile);
-    fs::resize_file(state_dir / kUndoneFile, fingerprint.size() + 1);
     return sync_folder(state_dir);
   }
   write_text_file(state_dir / kUndoneFile, fingerprint + '\n', Readers::kOwnerOnly, Outlasts::kPowerCut);
@@ -156,8 +166,30 @@ void mark_undone(const fs::path& state_dir, const std::string& fingerprint) {
 
 void discard_fallback(const fs::path& state_dir) {
   if (!has_fallback(state_dir)) return;
-  for (const char* name : {kFallbackFile, kTriedFile, kUndoneFile}) fs::remove(state_dir / name);
+  for (const char* name : {kFallbackFile, kTriedFile, kUndoneFile, kDeadlineFile})
+    fs::remove(state_dir / name);
   sync_folder(state_dir);
+}
+
+std::optional<FallbackStart> fallback_for_bad_files(const fs::path& file) try {
+  const RouterConfig places = places_in(file);
+  if (!has_fallback(places.state_dir)) return std::nullopt;
+  const std::string text = read_text_file(places.state_dir / kFallbackFile, kMaxTomlBytes);
+  const std::string print = hash_of("");
+  if (!is_unconfirmed(places.state_dir, text, print, last_edit(file, places.key_file))) return std::nullopt;
+  RouterConfig fallback = parse_fallback(text, places.state_dir / kFallbackFile);
+  fallback.state_dir = places.state_dir;
+  fallback.control_socket = places.control_socket;
+  return FallbackStart{std::move(fallback), print};
+} catch (const std::exception&) {
+  return std::nullopt;  // The files' own fault is the one to tell of.
+}
+
+std::future<bool> look_for_fallback(const fs::path& state_dir) {
+  std::packaged_task<bool()> look([state_dir] { return has_fallback(state_dir); });
+  std::future<bool> answer = look.get_future();
+  std::thread(std::move(look)).detach();
+  return answer;
 }
 
 // It waits however long the disk takes, since the files may hold what cuts the router off.

@@ -4,6 +4,8 @@
 // files. The operator's own files are never written. All of these wait for the disk, and throw if it fails.
 #pragma once
 
+#include <future>
+
 #include "daemon/config/router_config.hpp"
 
 namespace plantain {
@@ -11,7 +13,7 @@ namespace plantain {
 // From now on the router starts from `known_good`, unless its files are edited after `patience`. Returns the
 // fingerprint of `tried`.
 std::string store_fallback(const RouterConfig& known_good, const RouterConfig& tried, Duration patience);
-// From now on it does so only while its files have this fingerprint.
+// From now on it does so only while its files have this fingerprint, or are not edited again.
 void mark_undone(const std::filesystem::path& state_dir, const std::string& fingerprint);
 void discard_fallback(const std::filesystem::path& state_dir);
 
@@ -19,6 +21,12 @@ struct FallbackStart {
   RouterConfig config;
   std::string undone;  // The fingerprint of the files.
 };
+
+// If `file` or its keys do not load, and were edited during a trial.
+std::optional<FallbackStart> fallback_for_bad_files(const std::filesystem::path& file);
+
+// It is ready once the disk has said whether there is a fallback. Dropping it does not wait.
+std::future<bool> look_for_fallback(const std::filesystem::path& state_dir);
 
 // What a router should start from in place of `in_files`, which is what `file` says. It logs a failure.
 std::optional<FallbackStart> fallback_at_start(const std::filesystem::path& file,

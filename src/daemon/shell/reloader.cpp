@@ -33,11 +33,12 @@ RouterConfig with_commands(RouterConfig config, const RouterSettings& then, cons
 }  // namespace
 
 Reloader::Reloader(Router& router, std::filesystem::path file, RouterConfig loaded,
-                   std::optional<std::string> undone)
+                   std::optional<std::string> undone, std::future<bool> has_fallback)
     : router_(router),
       file_(std::move(file)),
       state_dir_(loaded.state_dir),
       loaded_(std::move(loaded)),
+      has_fallback_(std::move(has_fallback)),
       worker_([this] {
         set_up_thread("reloader");
         while (std::optional<Job> job = wait_for_job()) job->task();
@@ -94,9 +95,15 @@ Reloader::Outcome Reloader::queue(std::string name, std::function<json()> work) 
 
 std::optional<Reloader::Job> Reloader::wait_for_job() {
   std::unique_lock lock(jobs_mutex_);
-  const Instant retry_at = unstored_ ? Instant::clock::now() + kRetryInterval : kNever;
+  const Instant retry_at =
+      unstored_ || has_fallback_.valid() ? Instant::clock::now() + kRetryInterval : kNever;
   if (!jobs_changed_.wait_until(lock, retry_at, [this] { return !jobs_.empty() || is_stopping_; }))
-    return Job{"retry", std::packaged_task<json()>([this] { return retry_store(), json(); })};
+    return Job{"retry", std::packaged_task<json()>([this] {
+                 retry_store();
+                 if (has_fallback_.valid() && has_fallback_.wait_for(0s) == std::future_status::ready)
+                   heed_late_fallback();
+                 return json();
+               })};
   if (is_stopping_) return std::nullopt;
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
@@ -132,6 +139,7 @@ json Reloader::load(std::optional<Duration> patience) {
 }
 
 void Reloader::apply(RouterConfig edited, std::optional<Duration> patience) {
+  if (patience && has_fallback_.valid()) heed_late_fallback();  // A trial must know what it goes back to.
   std::unique_lock lock(config_mutex_);
   std::string tried;
   if (patience) {
@@ -151,6 +159,7 @@ void Reloader::apply(RouterConfig edited, std::optional<Duration> patience) {
   router_.inbox().call([&] { reconfigure(edited, deadline); });
   if (patience) trial_ = Trial{trial_ ? trial_->loaded_before : loaded_, std::move(tried), deadline};
   loaded_ = std::move(edited);
+  has_fallback_ = {};
   router_.set_device_mtu(loaded_);
   trial_changed_.notify_one();
 }
@@ -217,6 +226,20 @@ void Reloader::retry_store() try {
   spdlog::info("the end of the trial is stored now");
 } catch (const std::exception&) {
   return;  // The first failure was logged.
+}
+
+// Nothing has been reloaded yet, so `loaded_` is what the files said.
+void Reloader::heed_late_fallback() try {
+  std::optional<FallbackStart> fallback =
+      has_fallback_.get() ? fallback_at_start(file_, loaded_) : std::nullopt;
+  if (!fallback) return;
+  require_reloadable(loaded_, fallback->config);
+  const std::lock_guard lock(config_mutex_);
+  router_.inbox().call(
+      [&] { without_trial_ = with_commands(fallback->config, loaded_.router, router_.settings()).router; });
+  undo({std::move(fallback->config), std::move(fallback->undone)});
+} catch (const InputError& error) {
+  spdlog::error("the files hold a reload that was not confirmed, and {}", error.what());
 }
 
 void Reloader::undo_when_due(const std::stop_token& stop) try {

@@ -26,8 +26,9 @@ class Reloader {
   using Outcome = std::shared_future<nlohmann::json>;
 
   // The router started from `loaded`. If that was its fallback, `undone` is the fingerprint of its files.
-  Reloader(Router& router, std::filesystem::path file, RouterConfig loaded,
-           std::optional<std::string> undone);
+  // `has_fallback` is valid only if the start could not wait for it.
+  Reloader(Router& router, std::filesystem::path file, RouterConfig loaded, std::optional<std::string> undone,
+           std::future<bool> has_fallback);
   // Waits for a job that has begun, and drops any other.
   ~Reloader();
 
@@ -69,6 +70,7 @@ class Reloader {
   void note_undone(std::string fingerprint);
   void store_or_retry(std::function<void()> write);
   void retry_store();
+  void heed_late_fallback();
 
   Router& router_;
   const std::filesystem::path file_;
@@ -80,6 +82,7 @@ class Reloader {
   std::condition_variable_any trial_changed_;
   std::optional<RouterSettings> without_trial_;  // What would be running. For the control thread alone.
   std::function<void()> unstored_;               // What the disk has refused. For the worker alone.
+  std::future<bool> has_fallback_;               // Likewise.
 
   std::mutex jobs_mutex_;  // Guards the next two.
   std::deque<Job> jobs_;

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "daemon/config/router_config.hpp"
+
+namespace plantain {
+
+// Only the key file, state folder and socket of a configuration, whatever is wrong with its other lines.
+RouterConfig places_in(const std::filesystem::path& file);
+
+}  // namespace plantain
