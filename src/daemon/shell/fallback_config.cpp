@@ -98,16 +98,19 @@ bool is_unconfirmed(const fs::path& state_dir, const std::string& fallback_text,
                     std::int64_t edited) {
   const FileTimes fallback = times_of(state_dir / kFallbackFile);
   const bool is_undone = fs::exists(state_dir / kUndoneFile);
-  const bool was_tried = text_if_any(state_dir / (is_undone ? kUndoneFile : kTriedFile)).starts_with(print);
+  const fs::path mark = state_dir / (is_undone ? kUndoneFile : kTriedFile);
+  const bool was_tried = text_if_any(mark).starts_with(print);
   // 0.9.0 writes no checksum, and leaves an earlier trial's deadline lying.
   std::istringstream record(fallback_text.starts_with(kChecksumLead) ? text_if_any(state_dir / kDeadlineFile)
                                                                      : "");
-  std::int64_t stored = 0;
   std::int64_t end = 0;
-  if (!(record >> stored >> end))
+  std::int64_t fallback_made = 0;
+  std::int64_t mark_made = 0;
+  if (!(record >> end >> fallback_made >> mark_made))
     return is_undone ? was_tried : edited <= fallback.written || edited >= fallback.made;
-  if (stored != fallback.made) return was_tried && !fallback.knows_birth;
-  if (is_undone) end = std::min(end, times_of(state_dir / kUndoneFile).written);
+  const bool is_copy = fallback_made != fallback.made && mark_made != times_of(mark).made;
+  if (is_copy) return was_tried && !fallback.knows_birth;
+  if (is_undone) end = std::min(end, times_of(mark).written);
   return was_tried || edited < end;
 }
 
@@ -141,10 +144,11 @@ std::string store_fallback(const RouterConfig& known_good, const RouterConfig& t
         !holds(folder / kFallbackFile, text))
       write_text_file(folder / kFallbackFile, text, Readers::kOwnerOnly, Outlasts::kPowerCut);
     const auto deadline = std::chrono::system_clock::now().time_since_epoch() + patience;
-    write_text_file(folder / kDeadlineFile,
-                    fmt::format("{} {}\n", times_of(folder / kFallbackFile).made, deadline / 1ns),
-                    Readers::kOwnerOnly, Outlasts::kPowerCut);
     write_text_file(folder / kTriedFile, print + '\n', Readers::kOwnerOnly, Outlasts::kPowerCut);
+    write_text_file(folder / kDeadlineFile,
+                    fmt::format("{} {} {}\n", deadline / 1ns, times_of(folder / kFallbackFile).made,
+                                times_of(folder / kTriedFile).made),
+                    Readers::kOwnerOnly, Outlasts::kPowerCut);
     if (fs::remove(folder / kUndoneFile)) sync_folder(folder);
   } catch (const std::exception&) {
     if (is_first) discard_fallback(folder);
