@@ -6,3 +6,5 @@
 - **Fix.** It judges the running ports, with the neighbour's capability. It is refused as the reload would be, and takes `--confirm`.
 - **Tests.** `LinkThreats`, `test_foreseen_cuts.py` and `test_trials_and_restarts.py`.
 - **Cost.** None.
+
+Dry runs are now compared with reloads on drawn changes: `DryRun.ForetellsWhatDrawnChangesDoToALink` in virtual time, with keys and timers, and `test_dry_runs_foretell_drawn_reloads` on real routers. They found no missed cut, and one that was foretold wrongly: a new `interface` towards a neighbour on loopback, which uses none.

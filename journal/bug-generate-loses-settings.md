@@ -8,3 +8,5 @@
 - **Cost.** One more file in the folder.
 
 An independent model-run test of the first fix found that later values in the map were ignored. The record now has the map's value that was replaced.
+
+That let an edited map replace the inventory's values in a run without it, as the next such test found. The record now also says what the last inventory gave, and only a run with an inventory changes that. It also found that a returning router's ports lost the inventory's capacity, and all their settings if they had no `neighbor_id`. `KeyHistory.DrawnRunsWithoutTheInventoryEndAsWithIt` and `APortThatNamedNoNeighbor…` show these.

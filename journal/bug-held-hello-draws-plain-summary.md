@@ -10,3 +10,12 @@
 Putting the demand in Noise's prologue would not help, since the deceived end runs no such handshake. No fix can close the last seconds: an end that has not heard of the setting cannot act on it, as in a running plain session whose notes are dropped. Set `encrypt` at both ends, or wait for `encrypted`.
 
 An independent model-run test of the first fix found that an end with a long `dead_ms` repeated a refused confirm for 6.8 s. An unconfirmed session now waits 2 s and a round trip at most.
+
+## Still open: a hello that is held for under 2.8 s
+
+`Encryption.StillSendsAPlainSummaryForARecentHelloFromBeforeTheDemand` shows it, and that the link meanwhile is neither up nor said to be encrypted. Whoever holds the hello could have had the same summary by letting it through at once. Two cures were built, and are in `experiments/held-hello/`:
+
+| Cure | Why not |
+| --- | --- |
+| `veil.patch`: an end that opens on an answer hides its control datagrams under a key derived from the session's, until the neighbour speaks in plain text. | It costs no time. But no plain link can then be read from its start: 41 tests of the independent wire checker failed, as any monitor written for 0.9.0 would. |
+| `wait.patch`: that end sends no summary until it has heard the neighbour. | Every plain session opens later. On a link of 300 ms, the ends had routes after 1,862 ms in place of 1,548, at worst of ten. That leaves routers further away too little of their 2 s. The patch also stops waiting too soon, at the first note. |

@@ -7,4 +7,4 @@
 - **Tests.** `Keys.AreWipedWhenTheyGo` and `AreRenewedByVolumeAtEitherEnd`.
 - **Cost.** An encrypted link's figures are read at each quiet beat; not measured.
 
-Copies on stacks are not wiped. A worker also keeps the last encrypting key once encryption is off, for repairs (`Keys.StillOutlastEncryptionInAWorker`). Dropping that after a fixed time is not safe, since a paused worker may still hold such a datagram.
+Copies on stacks are not wiped. A worker also kept the last encrypting key once encryption was off, for repairs. Dropping that after a fixed time is not safe, since a paused worker may still hold such a datagram. Each review now wipes it once the oldest kept datagram does not need it (`EncryptedLink.ShowsNoEarlierPacketOnceEncryptionIsOff`). The control thread's copy goes at the next renewal, as on an encrypted link.

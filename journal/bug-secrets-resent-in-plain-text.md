@@ -8,3 +8,5 @@
 - **Cost.** One comparison for each datagram; not measured. Workers keep the last encrypting key until the session ends.
 
 Encrypting everything until the old datagrams were gone was rejected, since newer ones would then leave encrypted and be repaired in plain text. A packet that is taken back is routed afresh, and its secrecy does not go with it.
+
+That last is not owed. `encrypt` is a setting of one link, and 0.9.0's page already said that its packets take other links, encrypted or not, when it fails. The same packet takes that way a moment later anyway, and may have been on it before, as flows spread. Dropping what is taken back would hide nothing, and lose packets.

@@ -1,0 +1,14 @@
+# Four more ways to start without the confirmed configuration
+
+**Found by** a model-run review of [the first fix](bug-wrong-configuration-after-trial.md) (the first row), and an independent model-run test of the operator's tools.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| With a state disk that hung, the router never started, trial or not. | It waited to learn whether there was a fallback. | It waits 5 s for that, and then starts from its files. If the disk later shows a trial, that is undone. A fallback that is known to exist is still awaited. |
+| A wrong key came back at a restart, if any setting was edited before the trial's deadline. | The undo kept only the fingerprint. | `deadline` is a file of its own and stays. Files last edited before the trial ended are unconfirmed. |
+| After a slip in the file during a trial, a crashed router exited 2 for good. | The files were loaded first. | The three lines that name places are read alone, and the fallback is used. |
+| A restored folder brought a withdrawn key back, over the same files since confirmed. | A matching fingerprint was believed even in a copy. | A copy undoes nothing. |
+
+**Tests.** One for each in `test_trials_and_restarts.py`.
+
+**Cost.** A folder that is moved by copying while an undo stands loses that undo, as a missing one does. Nothing tells that from a backup, and confirmed files count for more. A backup that 0.9.0 wrote, or on a file system with no times of birth, is still believed.
