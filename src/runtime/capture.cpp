@@ -142,17 +142,13 @@ std::vector<Lookup> lookups_into_device(RouterId router, const KernelSettings& t
 
 // No rule compares two tables' prefixes. So for each length in the router's, longest first, the main table is
 // asked for a longer one. A prefix whose length is not yet known loses to all but the main table's default.
-// Nor can a rule pass over a route that discards, so one of those would hide the longer prefixes inside it.
-// The main table is not asked before them.
+// Nor can a rule pass over a route that discards, so the prefixes that those hide come first
+// (DiscardedPrefixes).
 std::vector<Lookup> lookups_beside_igp(RouterId router, TableLengths::Lengths lengths) {
-  lengths.try_emplace(0);
-  std::vector<Lookup> lookups;
-  bool asks_main = true;
-  for (const auto& [length, is_discarded] : lengths) {
-    asks_main &= !is_discarded;
-    lookups.insert(lookups.begin(), Lookup{capture_table_of(router), length});
-    if (asks_main) lookups.insert(lookups.begin(), Lookup{kMainTable, length + 1U});
-  }
+  lengths.insert(0);
+  std::vector<Lookup> lookups{{inward_bypass_of(router)}};
+  for (const std::uint8_t length : lengths)
+    lookups.insert(lookups.begin() + 1, {{kMainTable, length + 1U}, {capture_table_of(router), length}});
   return lookups;
 }
 

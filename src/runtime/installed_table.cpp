@@ -24,7 +24,8 @@ InstalledTable::InstalledTable(std::uint32_t table, RouterId router, int device,
       has_igp_(has_igp),
       routes_(has_igp),
       held_(held_table_of(router), device),
-      installed_(table, device) {}
+      installed_(table, device),
+      discarded_(has_igp ? std::make_unique<DiscardedPrefixes>(router, device, installed_) : nullptr) {}
 
 void InstalledTable::set_surroundings(const Surroundings& surroundings) {
   if (surroundings == surroundings_) return;
@@ -51,10 +52,11 @@ Instant InstalledTable::step() {
   if (routes_.may_lack_routes()) hold_everything(true);
   for (const IpPrefix& prefix : changed) place(prefix);
   hold_everything(routes_.may_lack_routes());
-  is_behind_ = changed.size() == kRoutesPerStep;
+  const bool has_backlog = changed.size() == kRoutesPerStep;
   const Instant due = std::min({installed_.mend(), surroundings_.follows_table ? held_.mend() : kNever,
-                                look_at_links_at_, shifted_until_});
-  return is_behind_ ? now : due;
+                                discarded_ ? discarded_->step() : kNever, look_at_links_at_, shifted_until_});
+  is_behind_ = has_backlog || (discarded_ && !discarded_->has_read_main());
+  return has_backlog ? now : due;
 }
 
 bool InstalledTable::spares_links() const { return table_ == kMainTable && surroundings_.capture.is_on(); }
@@ -71,6 +73,7 @@ void InstalledTable::place(const IpPrefix& prefix) {
                        ((route && !written && prefix.length > 0) || everything_.contains(prefix));
   if (is_held) held_.set(prefix, WrittenRoute{kHeldMetric, {{device_}}});
   installed_.set(prefix, std::move(written));
+  if (discarded_) discarded_->place(prefix);
   if (!is_held) held_.set(prefix, std::nullopt);
 }
 

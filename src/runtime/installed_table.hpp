@@ -8,6 +8,7 @@
 
 #include "core/forward/prefix_routes.hpp"
 #include "runtime/capture_settings.hpp"
+#include "runtime/discarded_prefixes.hpp"
 #include "runtime/link_ends.hpp"
 #include "runtime/route_writer.hpp"
 
@@ -32,7 +33,7 @@ class InstalledTable {
   // A few milliseconds of work. Returns when there is more. Throws std::runtime_error.
   Instant step();
   // Readable when a step is due sooner.
-  int descriptor() const { return notices_.descriptor(); }
+  int descriptor() const { return discarded_ ? discarded_->descriptor() : notices_.descriptor(); }
 
   bool is_behind() const { return is_behind_; }
   std::size_t written() const { return installed_.written(); }
@@ -54,7 +55,8 @@ class InstalledTable {
   PrefixRoutes routes_;
   RouteWriter held_;
   RouteWriter installed_;
-  std::set<IpPrefix> everything_;  // All that is captured, while that is held.
+  std::unique_ptr<DiscardedPrefixes> discarded_;  // Only beside an IGP.
+  std::set<IpPrefix> everything_;                 // All that is captured, while that is held.
   LinkEnds link_ends_;
   Instant look_at_links_at_{};
   KernelNotices notices_{KernelNotices::Topics::kInterfacesAndIpv4Addresses};

@@ -129,6 +129,14 @@ void RouteWriter::set(const IpPrefix& prefix, std::optional<WrittenRoute> route)
   if (old) remove(prefix, std::move(*old));
 }
 
+std::vector<IpPrefix> RouteWriter::prefixes_within(const IpPrefix& outer) const {
+  std::vector<IpPrefix> prefixes;
+  for (auto next = entries_.lower_bound(outer); next != entries_.end() && outer.contains(next->first.address);
+       ++next)
+    prefixes.push_back(next->first);
+  return prefixes;
+}
+
 // If Linux has dropped it without notice, a daemon may still believe in it. So it has to go once more.
 void RouteWriter::remove(const IpPrefix& prefix, WrittenRoute route) {
   if (change_route(*socket_, RTM_DELROUTE, table_, prefix, route) == -NLE_OBJ_NOTFOUND && device_ != 0 &&

@@ -32,6 +32,8 @@ class RouteWriter {
 
   void set(const IpPrefix& prefix, std::optional<WrittenRoute> route);
   bool has(const IpPrefix& prefix) const { return entries_.contains(prefix); }
+  // Those that it has of the prefix and all inside it.
+  std::vector<IpPrefix> prefixes_within(const IpPrefix& outer) const;
   // One step of the check, if one is due. Returns when the next is. Throws std::runtime_error.
   Instant mend();
   void check_now() { check_at_ = {}; }

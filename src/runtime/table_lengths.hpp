@@ -7,8 +7,7 @@ namespace plantain {
 
 class TableLengths {
  public:
-  // With whether the host would otherwise discard the packets of some prefix of that length.
-  using Lengths = std::map<std::uint8_t, bool>;
+  using Lengths = std::set<std::uint8_t>;
 
   TableLengths(std::uint32_t table, IpFamily family) : table_(table), family_(family) {}
 

@@ -4,6 +4,7 @@ import subprocess
 import pytest
 
 from test_tun_device import two_hosts
+from wired_hosts import wait_for_port
 
 pytestmark = pytest.mark.root
 
@@ -30,3 +31,11 @@ def test_it_neither_sets_an_mtu_nor_asks_for_a_missing_interfaces_driver(network
     requests = requests_during_a_reload(a)
     assert '"wire"' in requests and '"absent"' not in requests and "SIOCSIFMTU" not in requests
     assert " mtu 9000 " in host.sh("ip link show pl0")
+
+
+def test_a_ports_interface_may_be_named_with_a_label(network):
+    hosts, routers = two_hosts(network)
+    routers[0].config["port"][0]["interface"] = "wire:1"
+    for host, router in zip(hosts, routers):
+        host.start(router)
+    wait_for_port(routers[0], 1, "up")

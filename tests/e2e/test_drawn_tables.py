@@ -1,4 +1,4 @@
-"""A border's packets leave where `ip route get` says they would, on a plain host with all the same routes."""
+"""Captured packets leave where `ip route get` says they would, on a plain host with all the same routes."""
 import ipaddress
 import json
 import random
@@ -9,11 +9,13 @@ import pytest
 from borders import CUSTOMER
 from routers import wait_for
 from test_bgp_tables import DEFAULT, GATEWAYS, borders
+from test_stock_routers import FIRST, SECOND, stock
+from test_stock_upgrades import make_network, upgrade
 from test_wrong_exits import enter_at_south
 from wired_hosts import Host
 
 pytestmark = pytest.mark.root
-__all__ = ["borders"]
+__all__ = ["borders", "make_network"]
 
 BLOCKS = [ipaddress.ip_network(block) for block in ("198.51.100.0/24", "3fff:1::/120")]
 DESTINATIONS = [str(block[offset]) for block in BLOCKS for offset in range(3, 256, 8)]
@@ -39,10 +41,10 @@ def draw_routes(draw):
     return routes
 
 
-def write(host, lines):
+def writing(lines):
     flushes = [f"ip -{version} route flush table all protocol 77" for version in (4, 6)]
-    host.sh(";".join([*flushes, "ip -batch - <<END\n"])
-            + "".join(f"route add {line} protocol 77\n" for line in lines) + "END")
+    additions = "".join(f"route add {line} protocol 77\n" for line in lines)
+    return ";".join([*flushes, f"ip -batch - <<END\n{additions}END"])
 
 
 def borders_lines(routes):
@@ -76,11 +78,15 @@ def exits_taken(borders):
             for number in borders.tell_station(name, "") if number >= first}
 
 
-def wait_for_exits(borders, wanted):
+def wait_until_equal(find, wanted):
     end = time.monotonic() + 20
-    while (taken := exits_taken(borders)) != wanted and time.monotonic() < end:
+    while (found := find()) != wanted and time.monotonic() < end:
         pass
-    assert taken == wanted
+    assert found == wanted
+
+
+def wait_for_exits(borders, wanted):
+    wait_until_equal(lambda: exits_taken(borders), wanted)
 
 
 def bounce(borders, routes):
@@ -107,8 +113,8 @@ def test_packets_take_the_exits_that_linux_would_choose(borders, seed):
     enter_at_south(borders)
     for fault in None, None, bounce, None, None, crash:
         routes = draw_routes(draw)
-        write(borders.hosts["south"], borders_lines(routes))
-        write(plain, plain_lines(routes, backbone))
+        borders.hosts["south"].sh(writing(borders_lines(routes)))
+        plain.sh(writing(plain_lines(routes, backbone)))
         wanted = exits_by_linux(plain)
         assert wanted
         wait_for_exits(borders, wanted)
@@ -116,3 +122,41 @@ def test_packets_take_the_exits_that_linux_would_choose(borders, seed):
             fault(borders, routes)
             wait_for(lambda: borders.routers["south"].ask("status")["idle"], "south to converge")
             wait_for_exits(borders, wanted)
+
+
+def draw_nested_prefixes(draw, count):
+    """Many begin at the same address."""
+    ends = [(draw.choice(BLOCKS), draw.randrange(0, 256, 32) + draw.choice([0, 0, 5])) for _ in range(count)]
+    return [str(ipaddress.ip_network((block[offset], block.prefixlen + draw.randint(0, 8)), False))
+            for block, offset in ends]
+
+
+def ways_at_first_box(network, selector):
+    """Each address's interface, or None."""
+    sources = stock.customer_address(stock.CARRIED, FIRST), CUSTOMER[1]
+    ways = {str(block[start + n]): None for block in BLOCKS for start in range(0, 256, 16) for n in (0, 1, 5)}
+    questions = "".join(f"route get {to} from {sources[':' in to]} iif cust1 {selector}\n" for to in ways)
+    answers = network.run_in(FIRST, "sh", f"ip -oneline -force -batch - 2>&1 <<END || true\n{questions}END")
+    return ways | {words[0]: words[words.index("dev") + 1] for words in map(str.split, answers.splitlines())
+                   if "dev" in words}
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_box_among_stock_routers_captures_what_one_table_of_all_routes_would_give_it(make_network, seed):
+    draw, network = random.Random(seed), make_network([(1, 3, 10), (3, 2, 10)])
+    carried = sorted({*draw_nested_prefixes(draw, 14), *DEFAULT[:2 * seed]})
+    network.run_in(FIRST, "sysctl -qw net.ipv6.conf.all.disable_ipv6=0 net.ipv6.conf.all.forwarding=1")
+    for version in 4, 6:
+        network.run_in(FIRST, f"ip -{version} rule add fwmark 1 lookup 1 priority 1")
+        network.run_in(FIRST, f"ip -{version} rule add fwmark 1 unreachable priority 2")
+    upgrade(network, FIRST)
+    upgrade(network, SECOND, lambda text: text.replace('["172', json.dumps(carried)[:-1] + ', "172'))
+    for _ in range(12):
+        routes = {prefix: draw.choice([*DISCARDS, "dev e0", "dev cust1"])
+                  for prefix in [*draw_nested_prefixes(draw, 16), draw.choice(DEFAULT)]}
+        lines = [f"{prefix} dev pl0 table 1 metric 5" for prefix in carried]
+        lines += [f"{way} {prefix} table {n} metric 20" for prefix, way in routes.items() for n in (1, 254)]
+        network.run_in(FIRST, "sh -e", writing(lines))
+        wanted = ways_at_first_box(network, "mark 1")
+        assert "pl0" in wanted.values()
+        wait_until_equal(lambda: ways_at_first_box(network, ""), wanted)

@@ -57,15 +57,3 @@ def test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_
     wait_for(lambda: "dev e0" in network.run_in(FIRST, f"ip route show {prefix}"), "the IGP to move it")
     time.sleep(2)
     expect_owed(way_of_customers(network), "e0", known="pl0")
-
-
-@known_issue("no rule can pass over a route that discards")
-def test_an_aggregate_that_the_host_discards_takes_nothing_from_the_igps_longer_routes(make_network):  # noqa
-    network = make_network([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
-    network.run_in(FIRST, "ip route add blackhole 172.0.0.0/8")
-    upgrade(network, FIRST, patient)
-    upgrade(network, SECOND, lambda text: patient(text).replace('["172', '["172.0.0.0/8", "172'))
-    network.await_igp()
-    wait_for(lambda: "suppress_prefixlength 7 " in network.run_in(FIRST, "ip rule"), "the aggregate's rule")
-    time.sleep(1)
-    expect_owed(way_of_customers(network, 3), "e0", known="pl0")

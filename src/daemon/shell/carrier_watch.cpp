@@ -13,7 +13,9 @@ std::optional<unsigned> interface_index(const std::string& name) {
   if (!socket) return std::nullopt;
   unsigned index = 0;
   socklen_t size = sizeof index;
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, name.data(), name.size());
+  const std::string device =
+      name.substr(0, name.find(':'));  // It may be an address's label, such as "eth0:1".
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, device.data(), device.size());
   ::getsockopt(socket.get(), SOL_SOCKET, SO_BINDTOIFINDEX, &index, &size);
   return index;
 }

@@ -1,0 +1,33 @@
+#include "runtime/discarded_prefixes.hpp"
+
+#include "runtime/kernel_settings.hpp"
+
+namespace plantain {
+
+DiscardedPrefixes::DiscardedPrefixes(RouterId router, int device, const RouteWriter& installed)
+    : device_(device),
+      installed_(installed),
+      main_(kMainTable, [](std::optional<TableCopy::Via> /*lost*/) {}),
+      bypass_(inward_bypass_of(router), main_) {}
+
+void DiscardedPrefixes::place(const IpPrefix& prefix) {
+  const bool is_discarded = !unread_.contains(prefix.address.family) && installed_.has(prefix) &&
+                            main_.exits().find(prefix.address, prefix.length + 1).is(Exit::Kind::kDiscard);
+  bypass_.set(prefix, is_discarded ? std::optional(WrittenRoute{1, {{device_}}}) : std::nullopt);
+}
+
+Instant DiscardedPrefixes::step() {
+  std::vector<ExitEditor::Change> changes = main_.update(device_);
+  bypass_.follow(changes);
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    if (main_.copy().has_been_read(family) && unread_.erase(family) != 0)
+      changes.emplace_back().prefix = {{family}};
+  }
+  for (const ExitEditor::Change& change : changes) {
+    for (const IpPrefix& prefix : installed_.prefixes_within(change.prefix)) place(prefix);
+  }
+  const Instant due = bypass_.mend();
+  return main_.copy().is_reading() ? Instant::clock::now() : due;
+}
+
+}  // namespace plantain

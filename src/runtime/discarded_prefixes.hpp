@@ -1,0 +1,33 @@
+// Beside an IGP, leads the boxes' prefixes round the main table's routes that discard and are no longer.
+//
+// The rules ask the main table before the router's, and none can pass over a route that discards (see
+// Capture). So such a prefix also stands in a table that comes before both.
+#pragma once
+
+#include "common/base/ids.hpp"
+#include "runtime/overlay_table.hpp"
+
+namespace plantain {
+
+class DiscardedPrefixes {
+ public:
+  DiscardedPrefixes(RouterId router, int device, const RouteWriter& installed);
+  DiscardedPrefixes(const DiscardedPrefixes&) = delete;
+
+  // For one that `installed` may have gained or lost.
+  void place(const IpPrefix& prefix);
+  // Follows the main table. Returns when there is more to do. Throws std::runtime_error.
+  Instant step();
+  // Readable when a step is due sooner.
+  int descriptor() { return main_.copy().descriptor(); }
+  bool has_read_main() const { return unread_.empty(); }
+
+ private:
+  const int device_;
+  const RouteWriter& installed_;
+  TableExits main_;
+  OverlayTable bypass_;
+  std::set<IpFamily> unread_{IpFamily::kV4, IpFamily::kV6};
+};
+
+}  // namespace plantain
