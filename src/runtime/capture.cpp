@@ -128,16 +128,26 @@ std::set<Selector> selectors_for(const CaptureSettings& settings, const std::set
 }
 
 // BGP's default route must not take the backbone's packets. So without install_table, which says which those
-// are, the router itself sorts them.
-std::vector<Lookup> lookups_into_device(RouterId router, const KernelSettings& tables) {
+// are, the router itself sorts them. BGP's routes that may lie inside the fence's prefixes come before it, so
+// that a host whose router has ended still serves its own circuits.
+std::vector<Lookup> lookups_into_device(RouterId router, const KernelSettings& tables,
+                                        std::uint32_t shortest_fenced) {
   const Lookup device{capture_table_of(router)};
   const Lookup bypass{inward_bypass_of(router)};
   if (!tables.follow_table) return {bypass, kHostsOwnNetworks, device};
   const Lookup followed{*tables.follow_table};
   if (!tables.install_table) return {bypass, kHostsOwnNetworks, device, followed};
-  const Lookup held{held_table_of(router)};
-  if (tables.install_table == kMainTable) return {bypass, kHostsOwnNetworks, held, followed, device};
-  return {bypass, kHostsOwnNetworks, {*tables.install_table}, held, followed, device};
+  const Lookup installed{*tables.install_table};
+  std::vector<Lookup> lookups{bypass,
+                              kHostsOwnNetworks,
+                              installed,
+                              {held_table_of(router)},
+                              {followed.table, shortest_fenced},
+                              {fence_table_of(router)},
+                              followed,
+                              device};
+  if (installed.table == kMainTable) std::erase(lookups, installed);
+  return lookups;
 }
 
 // No rule compares two tables' prefixes. So for each length in the router's, longest first, the main table is
@@ -156,9 +166,9 @@ std::vector<Lookup> lookups_beside_igp(RouterId router, TableLengths::Lengths le
 // they find its source. Then rule P3 is left to stop what has no exit here.
 std::vector<Lookup> lookups_from_device(RouterId router, std::uint32_t followed, bool has_filter) {
   const std::uint32_t group = capture_table_of(router);
-  return {{outward_bypass_of(router)},    {kMainTable, 1, group},       {hidden_main_table_of(router), 1},
-          {followed, 0, group},           {own_exits_table_of(router)}, {kMainTable, 0, group},
-          {hidden_main_table_of(router)}, {has_filter ? followed : 0}};
+  return {{outward_bypass_of(router)}, {kMainTable, 1, group},         {hidden_main_table_of(router), 1},
+          {own_hops_table_of(router)}, {followed, 0, group},           {own_exits_table_of(router)},
+          {kMainTable, 0, group},      {hidden_main_table_of(router)}, {has_filter ? followed : 0}};
 }
 
 bool holds_in_order(const std::vector<Lookup>& found, const std::vector<Lookup>& wanted) {
@@ -288,6 +298,8 @@ std::set<IpPrefix> destinations_for(const CaptureSettings& settings, bool has_ip
   return prefixes;
 }
 
+bool has_fence(const KernelSettings& tables) { return tables.install_table && tables.follow_table; }
+
 // Linux ties a rule to an alternative name only as the rule is added, and never to the interface's next life.
 void use_own_names(std::vector<std::string>& circuits) {
   if (circuits.empty()) return;
@@ -301,9 +313,10 @@ void use_own_names(std::vector<std::string>& circuits) {
 
 Capture::Capture(RouterId router, CaptureSettings settings, KernelSettings tables)
     : router_(router), settings_(std::move(settings)), tables_(tables), has_work_(true) {
-  if (tables.install_table != capture_table_of(router)) return;
+  const bool is_beside_igp = tables.install_table == capture_table_of(router);
+  if (!is_beside_igp && !has_fence(tables)) return;
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6})
-    installed_.try_emplace(family, capture_table_of(router), family);
+    lengths_.try_emplace(family, is_beside_igp ? capture_table_of(router) : fence_table_of(router), family);
 }
 
 void Capture::remove_stray_routes(int device) const {
@@ -314,7 +327,9 @@ void Capture::remove_stray_routes(int device) const {
     return interface != device;
   });
   remove_routers_routes(0, [&](std::uint32_t table, const KernelRoute& route) {
-    if (table == own_exits_table_of(router_)) return !tables_.follow_table;
+    if (table == own_exits_table_of(router_) || table == own_hops_table_of(router_))
+      return !tables_.follow_table;
+    if (table == fence_table_of(router_)) return !has_fence(tables_);
     if (earlier_devices.contains(route.next_hops.front().interface))
       return table == tables_.install_table || table == held_table_of(router_);
     return route.next_hops.front().interface == device && !is_table_of(router_, table) &&
@@ -331,15 +346,17 @@ void Capture::keep(int device) {
   if (wanted.device_addresses)
     std::ranges::copy_if(kernel_addresses(device), std::back_inserter(wanted.host_addresses), is_routable);
   const std::set<IpPrefix> destinations = destinations_for(wanted, interface->has_ipv6);
-  const bool is_beside_igp = !installed_.empty();
+  const bool is_beside_igp = tables_.install_table == capture_table_of(router_);
   if (!is_beside_igp) keep_routes(destinations, capture_table_of(router_), device);
   std::map<IpFamily, TableLengths::Lengths> lengths;
-  for (auto& [family, table] : installed_) lengths[family] = table.read_on();
+  for (auto& [family, table] : lengths_) lengths[family] = table.read_on();
   Rules rules;
   for (Selector selector : selectors_for(wanted, destinations)) {
     selector.skips_marked = is_beside_igp || selector.source;
-    rules[selector] = is_beside_igp ? lookups_beside_igp(router_, lengths[selector.family])
-                                    : lookups_into_device(router_, tables_);
+    const TableLengths::Lengths& found = lengths[selector.family];
+    const unsigned shortest = found.empty() ? IpAddress{selector.family}.bits() : *found.begin();
+    rules[selector] =
+        is_beside_igp ? lookups_beside_igp(router_, found) : lookups_into_device(router_, tables_, shortest);
   }
   // The router may choose this host's own exit for what the host sends, so the host must take that back.
   has_lifted_source_check_ = accept_own_sources(*interface, tables_.follow_table.has_value());

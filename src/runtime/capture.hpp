@@ -33,7 +33,7 @@ class Capture {
   RouterId router_{};
   CaptureSettings settings_;
   KernelSettings tables_;
-  std::map<IpFamily, TableLengths> installed_;  // Only beside an IGP.
+  std::map<IpFamily, TableLengths> lengths_;  // Of the installed table beside an IGP, or of the fence.
   bool has_work_ = false;
   bool is_first_look_ = true;
   bool has_lifted_source_check_ = false;

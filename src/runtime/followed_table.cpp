@@ -12,12 +12,22 @@ using enum Exit::Kind;
 // For about 80,000 notices. Losing one costs a reading of the whole table.
 constexpr int kNoticeBytes = 32 << 20;
 
+// Its best route shares its flows between the host's own next hops and other routers.
+bool is_mixed(const Exits& exits) {
+  return std::ranges::any_of(exits, [&](const Exit& exit) {
+    return exit.rank == exits.front().rank && exit.kind != exits.front().kind;
+  });
+}
+
 }  // namespace
 
 FollowedTable::FollowedTable(std::uint32_t table, RouterId router)
     : unread_(table, router),
-      routes_(table, [this](std::optional<TableCopy::Via> /*lost*/) { unread_.forget(); }),
-      own_exits_(own_exits_table_of(router)) {
+      routes_(
+          table, [this](std::optional<TableCopy::Via> /*lost*/) { unread_.forget(); },
+          TableExits::BySource::kFollowed),
+      own_exits_(own_exits_table_of(router)),
+      own_hops_(own_hops_table_of(router), routes_) {
   routes_.copy().make_room_for_notices(kNoticeBytes);
 }
 
@@ -28,6 +38,7 @@ bool FollowedTable::update(int device) {
   std::partition(changes_.begin(), changes_.end(),
                  [](const auto& change) { return !has_kind(change.exits, kOwn); });
   for (const ExitEditor::Change& change : changes_) keep_own_exits(change);
+  keep_own_hops();
   if (exits().is_whole() || !routes_.copy().has_told_all()) return !changes_.empty();
   routes_.exits().set_unread(unread_.answerer(routes_.copy()));
   if (exits().is_whole()) unread_.forget();
@@ -37,6 +48,24 @@ bool FollowedTable::update(int device) {
 void FollowedTable::tend() {
   routes_.copy().poll_carriers();
   if (exits().is_whole()) own_exits_.mend();
+  own_hops_.mend();
+}
+
+// Linux passes over an IPv4 route by its first next hop alone, so a mixed one would lead some packets back
+// into the device. Its copy must wait until the routes inside it are known.
+void FollowedTable::keep_own_hops() {
+  own_hops_.follow(changes_);
+  for (const auto& [prefix, found] : changes_) {
+    if (prefix.address.family == IpFamily::kV4 && is_mixed(found)) {
+      unplaced_mixed_.insert(prefix);
+    } else {
+      unplaced_mixed_.erase(prefix);
+      own_hops_.set(prefix, std::nullopt);
+    }
+  }
+  if (!routes_.copy().has_been_read(IpFamily::kV4)) return;
+  for (const IpPrefix& prefix : std::exchange(unplaced_mixed_, {}))
+    own_hops_.set(prefix, routes_.own_route_for(prefix));
 }
 
 // One that no longer hides behind any route stays until it changes itself. It does no harm. Packets

@@ -5,7 +5,7 @@
 // there, which are few, with the routes that discard or throw.
 #pragma once
 
-#include "runtime/table_exits.hpp"
+#include "runtime/overlay_table.hpp"
 #include "runtime/unread_routes.hpp"
 
 namespace plantain {
@@ -25,11 +25,14 @@ class FollowedTable {
 
  private:
   void keep_own_exits(const ExitEditor::Change& change);
+  void keep_own_hops();
 
   UnreadRoutes unread_;
   TableExits routes_;
   std::vector<ExitEditor::Change> changes_;
   RouteWriter own_exits_;
+  OverlayTable own_hops_;
+  std::set<IpPrefix> unplaced_mixed_;
 };
 
 }  // namespace plantain

@@ -23,12 +23,14 @@ InstalledTable::InstalledTable(std::uint32_t table, RouterId router, int device,
       device_(device),
       has_igp_(has_igp),
       routes_(has_igp),
+      fence_(fence_table_of(router)),
       held_(held_table_of(router), device),
       installed_(table, device),
       discarded_(has_igp ? std::make_unique<DiscardedPrefixes>(router, device, installed_) : nullptr) {}
 
 void InstalledTable::set_surroundings(const Surroundings& surroundings) {
   if (surroundings == surroundings_) return;
+  if (surroundings.follows_table != surroundings_.follows_table) routes_.take_all_again(false);
   surroundings_ = surroundings;
   routes_.avoid(surroundings.is_detour);
   look_at_links_at_ = {};
@@ -53,7 +55,10 @@ Instant InstalledTable::step() {
   for (const IpPrefix& prefix : changed) place(prefix);
   hold_everything(routes_.may_lack_routes());
   const bool has_backlog = changed.size() == kRoutesPerStep;
-  const Instant due = std::min({installed_.mend(), surroundings_.follows_table ? held_.mend() : kNever,
+  // An earlier life's fence stands until this one knows its prefixes.
+  const bool checks_fence = surroundings_.follows_table && !routes_.may_lack_routes();
+  const Instant due = std::min({checks_fence ? fence_.mend() : kNever, installed_.mend(),
+                                surroundings_.follows_table ? held_.mend() : kNever,
                                 discarded_ ? discarded_->step() : kNever, look_at_links_at_, shifted_until_});
   is_behind_ = has_backlog || (discarded_ && !discarded_->has_read_main());
   return has_backlog ? now : due;
@@ -72,9 +77,12 @@ void InstalledTable::place(const IpPrefix& prefix) {
   const bool is_held = surroundings_.follows_table &&
                        ((route && !written && prefix.length > 0) || everything_.contains(prefix));
   if (is_held) held_.set(prefix, WrittenRoute{kHeldMetric, {{device_}}});
+  const bool is_fenced = surroundings_.follows_table && route && prefix.length > 0;
+  if (!is_fenced) fence_.set(prefix, std::nullopt);
   installed_.set(prefix, std::move(written));
   if (discarded_) discarded_->place(prefix);
   if (!is_held) held_.set(prefix, std::nullopt);
+  if (is_fenced) fence_.set(prefix, WrittenRoute{kHeldMetric});
 }
 
 void InstalledTable::hold_everything(bool holds) {

@@ -4,6 +4,9 @@
 // upstream. So between the two stands the router's table of held prefixes, which BGP does not see. It leads
 // into the device whatever is the backbone's though it is not installed, and everything while routes may be
 // missing.
+//
+// Behind that stands the fence, which refuses the packets of all those prefixes. It takes none while their
+// routes by the device work, and it stays when the router ends.
 #pragma once
 
 #include "core/forward/prefix_routes.hpp"
@@ -27,6 +30,8 @@ class InstalledTable {
   };
 
   InstalledTable(std::uint32_t table, RouterId router, int device, bool has_igp);
+  InstalledTable(const InstalledTable&) = delete;
+  ~InstalledTable() { fence_.abandon(); }
 
   void follow(const ForwardingTable& forwarding) { routes_.follow(forwarding); }
   void set_surroundings(const Surroundings& surroundings);
@@ -53,6 +58,7 @@ class InstalledTable {
   const bool has_igp_;
   Surroundings surroundings_;
   PrefixRoutes routes_;
+  RouteWriter fence_;
   RouteWriter held_;
   RouteWriter installed_;
   std::unique_ptr<DiscardedPrefixes> discarded_;  // Only beside an IGP.

@@ -3,10 +3,20 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "common/base/boxed.hpp"
+#include "common/base/bytes.hpp"
 #include "common/base/ip.hpp"
 #include "common/base/time.hpp"
 
 namespace plantain {
+
+// A next hop's `encap`, as Linux lists it.
+struct Encapsulation {
+  std::uint16_t type = 0;
+  Bytes attributes;
+
+  bool operator==(const Encapsulation&) const = default;
+};
 
 // An IPv6 route has one next hop, as in the kernel: what is listed as one with several is a route for each.
 struct KernelRoute {
@@ -15,13 +25,20 @@ struct KernelRoute {
     IpAddress gateway;              // 0.0.0.0 for none.
     std::uint8_t extra_weight = 0;  // Beyond 1.
     bool is_dead = false;
-    bool is_encapsulated : 1 = false;
+    bool is_revived : 1 = false;        // IPv4 only. Linux has missed that its interface has no carrier.
     bool has_ipv6_gateway : 1 = false;  // Though the route is IPv4.
     bool is_linkdown : 1 = false;       // IPv6 only. It tells something only while the interface is dormant.
+    Boxed<Encapsulation> encapsulation;
 
     bool operator==(const NextHop&) const = default;
   };
   using NextHops = absl::InlinedVector<NextHop, 1>;
+  struct BySource {
+    IpPrefix sources;
+    std::uint32_t metric = 0;
+
+    bool operator==(const BySource&) const = default;
+  };
 
   std::uint64_t identity = 0;  // A hash of what tells it from others of its prefix and metric.
   Instant expires = kNever;
@@ -36,6 +53,7 @@ struct KernelRoute {
   bool is_written_by_router : 1 = false;
   bool shares_load = false;  // IPv6 only: with its siblings, which are the others of its metric that do.
   NextHops next_hops;
+  Boxed<BySource> by_source;
 
   bool is_same_as(const KernelRoute& other) const {
     return metric == other.metric && identity == other.identity;

@@ -21,10 +21,13 @@ constexpr std::uint32_t held_table_of(RouterId router) { return 1'120'000'000 + 
 constexpr std::uint32_t inward_bypass_of(RouterId router) { return held_table_of(router) + 100'000; }
 constexpr std::uint32_t outward_bypass_of(RouterId router) { return held_table_of(router) + 200'000; }
 constexpr std::uint32_t hidden_main_table_of(RouterId router) { return held_table_of(router) + 300'000; }
+constexpr std::uint32_t own_hops_table_of(RouterId router) { return held_table_of(router) + 400'000; }
+constexpr std::uint32_t fence_table_of(RouterId router) { return held_table_of(router) + 500'000; }
 constexpr bool is_table_of(RouterId router, std::uint32_t table) {
   return table == capture_table_of(router) || table == own_exits_table_of(router) ||
          table == held_table_of(router) || table == inward_bypass_of(router) ||
-         table == outward_bypass_of(router) || table == hidden_main_table_of(router);
+         table == outward_bypass_of(router) || table == hidden_main_table_of(router) ||
+         table == own_hops_table_of(router) || table == fence_table_of(router);
 }
 
 struct KernelSettings {

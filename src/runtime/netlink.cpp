@@ -92,6 +92,11 @@ IpAddress gateway_in(const Attributes& attributes, IpFamily family) {
   return gateway;
 }
 
+Boxed<Encapsulation> encapsulation_of(ByteView type, ByteView attributes) {
+  if (type.size() != sizeof(std::uint16_t)) return {};
+  return Boxed(Encapsulation{load<std::uint16_t>(type.data()), {attributes.begin(), attributes.end()}});
+}
+
 // `route` has all that its next hops share. Only a dump's word on a dead IPv4 hop is taken: an IPv6 hop lives
 // with its interface, and a notice may be older than what is known of the carrier.
 void add_next_hop(RouteMessage& message, const KernelRoute& route, const rtnexthop& hop,
@@ -105,13 +110,14 @@ void add_next_hop(RouteMessage& message, const KernelRoute& route, const rtnexth
   if (v4) add_to_identity(owner, bytes_of(hop.rtnh_hops << 8 | (hop.rtnh_flags & RTNH_F_ONLINK)));
   owner.shares_load &= attributes[RTA_GATEWAY] != nullptr;
   if (hop.rtnh_ifindex == 0) return;
-  owner.next_hops.push_back({.interface = hop.rtnh_ifindex,
-                             .gateway = gateway_in(attributes, message.prefix.address.family),
-                             .extra_weight = hop.rtnh_hops,
-                             .is_dead = v4 && is_dumped && (hop.rtnh_flags & RTNH_F_DEAD) != 0,
-                             .is_encapsulated = attributes[RTA_ENCAP] != nullptr,
-                             .has_ipv6_gateway = attributes[RTA_VIA] != nullptr,
-                             .is_linkdown = !v4 && (hop.rtnh_flags & RTNH_F_LINKDOWN) != 0});
+  owner.next_hops.push_back(
+      {.interface = hop.rtnh_ifindex,
+       .gateway = gateway_in(attributes, message.prefix.address.family),
+       .extra_weight = hop.rtnh_hops,
+       .is_dead = v4 && is_dumped && (hop.rtnh_flags & RTNH_F_DEAD) != 0,
+       .has_ipv6_gateway = attributes[RTA_VIA] != nullptr,
+       .is_linkdown = !v4 && (hop.rtnh_flags & RTNH_F_LINKDOWN) != 0,
+       .encapsulation = encapsulation_of(attributes.bytes(RTA_ENCAP_TYPE), attributes.bytes(RTA_ENCAP))});
 }
 
 // But for its next hops.
@@ -132,6 +138,7 @@ KernelRoute parse_route(const rtmsg& header, const Attributes& attributes) {
   }
   if (header.rtm_src_len != 0) {
     const IpAddress source = attributes.address(RTA_SRC, IpFamily::kV6);
+    route.by_source = Boxed(KernelRoute::BySource{{source, header.rtm_src_len}, route.metric});
     route.metric = XXH3_64bits_withSeed(source.bytes.data(), source.bytes.size(),
                                         std::uint64_t{route.metric} << 8 | header.rtm_src_len);
     if (header.rtm_src_len == 1) route.source_half = source.bytes[0] == 0 ? 1 : 2;
@@ -301,7 +308,8 @@ NextHopObjects kernel_next_hop_objects() {
   objects.is_whole = Request(RTM_GETNEXTHOP, NLM_F_DUMP, nhmsg{}).run([&](const nlmsghdr& message) {
     const Attributes attributes(message, sizeof(nhmsg));
     NextHopObject object{int(attributes.word(NHA_OIF)), attributes[NHA_BLACKHOLE] != nullptr,
-                         header_of<nhmsg>(message).nh_family == AF_INET6, attributes[NHA_ENCAP] != nullptr};
+                         header_of<nhmsg>(message).nh_family == AF_INET6,
+                         encapsulation_of(attributes.bytes(NHA_ENCAP_TYPE), attributes.bytes(NHA_ENCAP))};
     if (attributes[NHA_GATEWAY] != nullptr)
       object.gateway = attributes.address(NHA_GATEWAY, object.is_ipv6 ? IpFamily::kV6 : IpFamily::kV4);
     const ByteView group = attributes.bytes(NHA_GROUP);
@@ -341,11 +349,13 @@ bool has_kernel_route_by(int interface) {
 void await_kernel_changes() { kernel_interface("lo"); }
 
 // A batch is as long as the longest read that its socket has seen, so an acknowledgement is read first.
-RouteDump::RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_bytes, std::uint8_t protocol)
+RouteDump::RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_bytes, std::uint8_t protocol,
+                     std::uint8_t type)
     : family_(family), socket_(open_socket()), buffer_(batch_bytes) {
   require(nl_send_simple(socket_.get(), NLMSG_NOOP, NLM_F_ACK, nullptr, 0));
   receive();
-  Request request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = number_of(family), .rtm_protocol = protocol});
+  Request request(RTM_GETROUTE, NLM_F_DUMP,
+                  rtmsg{.rtm_family = number_of(family), .rtm_protocol = protocol, .rtm_type = type});
   require(nla_put_u32(request.message(), RTA_TABLE, table));
   require(nl_send_auto(socket_.get(), request.message()));
 }
@@ -371,6 +381,18 @@ RouteDump::Batch RouteDump::next() {
     }
   }
   return batch;
+}
+
+std::vector<RouteMessage> kernel_discarding_routes(std::uint32_t table, IpFamily family) {
+  std::vector<RouteMessage> routes;
+  for (const std::uint8_t type : {RTN_BLACKHOLE, RTN_UNREACHABLE, RTN_PROHIBIT}) {
+    RouteDump dump(table, family, RouteDump::kLongestBatch, 0, type);
+    for (RouteDump::Batch batch; !batch.is_last;) {
+      batch = dump.next();
+      std::ranges::move(batch.entries, std::back_inserter(routes));
+    }
+  }
+  return routes;
 }
 
 RouteLookup::RouteLookup() : socket_(open_socket()) {}

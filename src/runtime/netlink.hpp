@@ -44,7 +44,7 @@ struct NextHopObject {
   int interface = 0;
   bool is_black_hole = false;
   bool is_ipv6 = false;
-  bool is_encapsulated = false;
+  Boxed<Encapsulation> encapsulation;
   IpAddress gateway;
   std::vector<std::pair<std::uint32_t, std::uint8_t>>
       members;  // Of a group: each one's id, and weight beyond 1.
@@ -100,8 +100,9 @@ class RouteDump {
     bool is_last = false;
   };
 
-  // A table or protocol of 0 stands for all.
-  RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_bytes, std::uint8_t protocol = 0);
+  // A table, protocol or type of 0 stands for all.
+  RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_bytes, std::uint8_t protocol = 0,
+            std::uint8_t type = 0);
   Batch next();
 
  private:
@@ -111,6 +112,9 @@ class RouteDump {
   std::shared_ptr<nl_sock> socket_;
   Bytes buffer_;
 };
+
+// Its blackhole, unreachable and prohibit routes. Linux picks them out much sooner than it lists all.
+std::vector<RouteMessage> kernel_discarding_routes(std::uint32_t table, IpFamily family);
 
 // Asks how the host would route an ICMP message of lookup_icmp_type(), for which Capture keeps rules.
 class RouteLookup {

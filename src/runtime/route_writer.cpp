@@ -32,6 +32,14 @@ void put_gateway(Request& request, const IpAddress& gateway, IpFamily family) {
   require(nla_put(request.message(), RTA_VIA, sizeof via, &via));
 }
 
+void put_way(Request& request, const NextHop& hop, IpFamily family) {
+  put_gateway(request, hop.gateway, family);
+  if (!hop.encapsulation) return;
+  const Bytes& attributes = hop.encapsulation->attributes;
+  require(nla_put_u16(request.message(), RTA_ENCAP_TYPE, hop.encapsulation->type));
+  require(nla_put(request.message(), RTA_ENCAP | NLA_F_NESTED, attributes.size(), attributes.data()));
+}
+
 void put_multipath(Request& request, const KernelRoute::NextHops& hops, IpFamily family) {
   nl_msg* const message = request.message();
   const auto length_from = [&](const void* start) -> std::uint16_t {
@@ -41,7 +49,7 @@ void put_multipath(Request& request, const KernelRoute::NextHops& hops, IpFamily
   for (const NextHop& hop : hops) {
     auto* const header = static_cast<rtnexthop*>(nlmsg_reserve(message, sizeof(rtnexthop), RTNH_ALIGNTO));
     if (header == nullptr) throw std::runtime_error("a route has too many next hops");
-    put_gateway(request, hop.gateway, family);
+    put_way(request, hop, family);
     *header = {length_from(header), flags_of(hop), hop.extra_weight, hop.interface};
   }
   list->nla_len = length_from(list);
@@ -76,7 +84,7 @@ int change_route(nl_sock& socket, int type, std::uint32_t table, const IpPrefix&
   require(nla_put_u32(request.message(), RTA_PRIORITY, route.metric));
   if (is_single) {
     require(nla_put_u32(request.message(), RTA_OIF, first.interface));
-    put_gateway(request, first.gateway, family);
+    put_way(request, first, family);
   } else if (!route.next_hops.empty()) {
     put_multipath(request, route.next_hops, family);
   }
@@ -88,7 +96,8 @@ bool is_part_of(const WrittenRoute& found, const WrittenRoute& route) {
   return found.metric == route.metric && type_of(found) == type_of(route) &&
          std::ranges::all_of(found.next_hops, [&](const NextHop& hop) {
            return std::ranges::any_of(route.next_hops, [&](const NextHop& other) {
-             return other.interface == hop.interface && other.gateway == hop.gateway;
+             return other.interface == hop.interface && other.gateway == hop.gateway &&
+                    other.encapsulation == hop.encapsulation;
            });
          });
 }
@@ -145,11 +154,18 @@ void RouteWriter::remove(const IpPrefix& prefix, WrittenRoute route) {
 }
 
 // Linux refuses a gateway that is the host's own address, and before 7.0 an IPv6 one that the main table
-// routes by another interface.
+// routes by another interface. Nor does it take back every `encap` that it lists, such as a BPF program's.
+// Such a route refuses its packets, rather than leave them to a shorter one.
 int RouteWriter::add(const IpPrefix& prefix, WrittenRoute& route) {
   const int result = change_route(*socket_, RTM_NEWROUTE, table_, prefix, route);
-  if (result != -NLE_INVAL || device_ == 0) return result;
-  route.next_hops = {{device_}};
+  if (result >= 0 || result == -NLE_EXIST) return result;
+  if (std::ranges::any_of(route.next_hops, [](const NextHop& hop) { return bool(hop.encapsulation); })) {
+    route.next_hops.clear();
+  } else if (result == -NLE_INVAL && device_ != 0) {
+    route.next_hops = {{device_}};
+  } else {
+    return result;
+  }
   return change_route(*socket_, RTM_NEWROUTE, table_, prefix, route);
 }
 

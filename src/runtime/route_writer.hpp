@@ -31,6 +31,11 @@ class RouteWriter {
   ~RouteWriter();
 
   void set(const IpPrefix& prefix, std::optional<WrittenRoute> route);
+  // Leaves its routes in the table, and forgets them.
+  void abandon() {
+    entries_.clear();
+    refused_ = 0;
+  }
   bool has(const IpPrefix& prefix) const { return entries_.contains(prefix); }
   // Those that it has of the prefix and all inside it.
   std::vector<IpPrefix> prefixes_within(const IpPrefix& outer) const;

@@ -103,8 +103,9 @@ std::vector<DumpPosition> TableCopy::update() {
 // Notices that still wait may be older or newer. Either way they leave it right, and the reading checks it.
 void TableCopy::add_unread(const RouteMessage& found) {
   const DumpPosition position = DumpPosition::of(found);
-  if (routes_.contains(position) || !never_read(position.address.family).has_any(position, position)) return;
-  edit(position, [&](KernelRoutes& routes) { apply_entry(found, routes); });
+  if (!never_read(position.address.family).has_any(position, position)) return;
+  edit(position,
+       [&](KernelRoutes& routes) { apply_notice({.prefix = found.prefix, .routes = found.routes}, routes); });
 }
 
 void TableCopy::note(const RouteMessage& notice) {
@@ -202,16 +203,17 @@ void TableCopy::set_carrier(KernelInterface& known, const KernelInterface& now) 
   ways_changed_(std::nullopt);
   are_objects_stale_ = are_settings_stale_ = true;
   touch_users_of(now.index);
+  for (TableReader& reader : readers_) reader.note_change_of(now.index);
   if (!now.has_carrier) {
     if (!interfaces_of_objects_.contains(now.index)) return;
     for (TableReader& reader : readers_) reader.doubt();  // Its objects go, and their routes with them.
     return;
   }
-  for (TableReader& reader : readers_) reader.note_change_of(now.index);
   interfaces_of_dead_hops_.erase(now.index);
   for_each_hop_by(now.index, [&](KernelRoute::NextHop& hop, IpFamily family) {
     // An IPv4 next hop that was listed as dead may have lacked only its carrier.
     if (std::exchange(hop.is_dead, false)) reader_for(family).doubt();
+    hop.is_revived = false;
     hop.is_linkdown = family == IpFamily::kV6 && now.is_dormant;
   });
 }
@@ -339,12 +341,29 @@ void TableCopy::read_routes(TableReader& reader) {
     if (!routes_.contains(position)) findings.found[position] = std::move(routes);
   }
   for (auto& [position, found] : findings.found) {
+    // Some kernels learn of a lost carrier late, and tell nobody when they have.
+    if (position.address.family == IpFamily::kV4 && mark_revived(found)) reader.suspect();
     if (const auto known = routes_.find(position); known != routes_.end()) {
       complete_dumped(found, known->second);
       if (found == known->second) continue;
     }
     edit(position, [&dumped = found](KernelRoutes& routes) { routes = std::move(dumped); });
   }
+}
+
+// A next hop that was dead for lack of an address when its carrier went comes back with a new address as if
+// it had one. Only a listing shows that, by not calling it dead.
+bool TableCopy::mark_revived(KernelRoutes& dumped) const {
+  bool has_any = false;
+  for (KernelRoute& route : dumped) {
+    for (KernelRoute::NextHop& hop : route.next_hops) {
+      const auto known = interfaces_.find(hop.interface);
+      hop.is_revived = !hop.is_dead && known != interfaces_.end() && !known->second.has_carrier &&
+                       linkdown_.passes_over(IpFamily::kV4, hop.interface);
+      has_any |= hop.is_revived;
+    }
+  }
+  return has_any;
 }
 
 // A route that is listed in its last 10 ms seems to have no lifetime, so one more check follows the last.
@@ -435,7 +454,8 @@ TableCopy::Outcome TableCopy::outcome_of(const KernelRoute::NextHop& hop, IpFami
   const auto known = interfaces_.find(hop.interface);
   if (hop.is_dead || known == interfaces_.end() || !known->second.is_up) return Outcome::kPassedOver;
   if (family == IpFamily::kV6 && !known->second.has_ipv6) return Outcome::kPassedOver;
-  if (!known->second.has_carrier && !linkdown_.passes_over(family, hop.interface)) return Outcome::kLost;
+  if (!known->second.has_carrier && (hop.is_revived || !linkdown_.passes_over(family, hop.interface)))
+    return Outcome::kLost;
   if (known->second.is_dormant && hop.is_linkdown && linkdown_.passes_over(family, hop.interface))
     return Outcome::kPassedOver;
   return outcome_of(hop.interface, hop.has_ipv6_gateway);
@@ -498,8 +518,8 @@ KernelRoute::NextHops TableCopy::next_hops_of(const KernelRoute& route, IpFamily
     hops.push_back({.interface = object.interface,
                     .gateway = object.gateway,
                     .extra_weight = extra_weight,
-                    .is_encapsulated = object.is_encapsulated,
-                    .has_ipv6_gateway = object.is_ipv6 && family == IpFamily::kV4});
+                    .has_ipv6_gateway = object.is_ipv6 && family == IpFamily::kV4,
+                    .encapsulation = object.encapsulation});
   };
   if (const auto object = objects_.find(route.object); object != objects_.end()) {
     add(object->second, 0);

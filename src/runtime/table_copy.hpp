@@ -45,7 +45,7 @@ class TableCopy {
   std::vector<DumpPosition> update();
   // Adds the places of its routes to those.
   void touch_users_of(Via via);
-  // Takes a route that a look-up has just found, if nothing is known of its prefix yet.
+  // Takes a route that has just been found otherwise, if the reading has yet to reach its prefix.
   void add_unread(const RouteMessage& found);
 
   const KernelRoutes* routes_at(const DumpPosition& position) const;
@@ -78,6 +78,7 @@ class TableCopy {
   void read_objects();
   void read_routes();
   void read_routes(TableReader& reader);
+  bool mark_revived(KernelRoutes& dumped) const;
   Instant next_check(const TableReader& reader) const;
   TableReader& reader_for(IpFamily family) { return readers_[family == IpFamily::kV6]; }
 

@@ -20,26 +20,46 @@ std::vector<ExitEditor::Change> TableExits::update(int device) {
   device_ = device;
   copy_.set_own_device(device);
   std::vector<DumpPosition> touched = copy_.update();
+  for (DumpPosition& position : touched) {
+    if (position.is_by_source()) position = DumpPosition::of(position.prefix());
+  }
   std::ranges::sort(touched);
   touched.erase(std::unique(touched.begin(), touched.end()), touched.end());
   std::vector<ExitEditor::Change> changes;
-  for (const DumpPosition& position : touched) {
-    if (!position.is_by_source()) changes.push_back({position.prefix(), read(position).exits});
-  }
+  changes.reserve(touched.size());
+  for (const DumpPosition& position : touched)
+    changes.push_back({position.prefix(), exits_of(position.prefix())});
   editor_.apply(changes);
   return changes;
 }
 
-TableExits::Reading TableExits::read(const DumpPosition& position) const {
+// Linux ignores a prefix's other routes while one selects by source, except for ::/0.
+Exits TableExits::exits_of(const IpPrefix& prefix) const {
+  const bool may_select = by_source_ == BySource::kFollowed && prefix.address.family == IpFamily::kV6;
+  const KernelRoutes* routes = may_select ? copy_.routes_at(DumpPosition::by_source(prefix)) : nullptr;
+  if (routes == nullptr) return read(DumpPosition::of(prefix)).exits;
+  std::set<IpPrefix, std::greater<>> inner_first;
+  for (const KernelRoute& route : *routes) inner_first.insert(route.by_source->sources);
+  Exits exits;
+  for (const IpPrefix& sources : inner_first) {
+    for (const Exit& exit : read(DumpPosition::by_source(prefix), sources).exits)
+      exits.emplace_back(exit).sources = sources;
+  }
+  if (prefix.length == 0) std::ranges::copy(read(DumpPosition::of(prefix)).exits, std::back_inserter(exits));
+  return exits;
+}
+
+TableExits::Reading TableExits::read(const DumpPosition& position, const IpPrefix& sources) const {
   Reading reading;
   const KernelRoutes* routes = copy_.routes_at(position);
   if (routes == nullptr) return reading;
   absl::InlinedVector<const KernelRoute*, 4> in_order;
   for (const KernelRoute& route : *routes) {
-    if (!route.is_written_by_router) in_order.push_back(&route);
+    if (!route.is_written_by_router && (!route.by_source || route.by_source->sources == sources))
+      in_order.push_back(&route);
   }
   std::ranges::sort(in_order, {}, [](const KernelRoute* route) {
-    return std::tuple(route->metric, -route->preference, route);
+    return std::tuple(route->by_source ? route->by_source->metric : route->metric, -route->preference, route);
   });
   std::uint16_t rank = routes->front().is_written_by_router ? 1 : 0;
   for (std::size_t i = 0; i < in_order.size() && (reading.exits.empty() || reading.exits.back().kind <= kOwn);
@@ -67,12 +87,14 @@ void TableExits::take_in(const KernelRoute& route, IpFamily family, std::uint16_
       if (own == exits.end()) own = &exits.emplace_back(Exit{kOwn, rank, 0});
       if (own->rank != rank) continue;
       own->weight += weight;
-      if (!hop.is_encapsulated) reading.own.push_back({hop.interface, hop.gateway, hop.extra_weight});
+      reading.own.push_back({.interface = hop.interface,
+                             .gateway = hop.gateway,
+                             .extra_weight = hop.extra_weight,
+                             .encapsulation = hop.encapsulation});
     }
   }
 }
 
-// An exit that cannot be copied refuses its packets, rather than leave them to a shorter route.
 std::optional<WrittenRoute> TableExits::own_route_for(const IpPrefix& prefix) const {
   Reading reading = read(DumpPosition::of(prefix));
   if (!concerns_host(reading.exits)) return std::nullopt;

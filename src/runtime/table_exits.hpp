@@ -10,8 +10,11 @@ namespace plantain {
 
 class TableExits {
  public:
-  TableExits(std::uint32_t table, TableCopy::WaysChanged ways_changed)
-      : copy_(table, std::move(ways_changed)) {}
+  enum class BySource : std::uint8_t { kIgnored, kFollowed };
+
+  TableExits(std::uint32_t table, TableCopy::WaysChanged ways_changed,
+             BySource by_source = BySource::kIgnored)
+      : copy_(table, std::move(ways_changed)), by_source_(by_source) {}
 
   // As TableCopy::update(). Returns what it has applied to exits().
   std::vector<ExitEditor::Change> update(int device);
@@ -26,10 +29,12 @@ class TableExits {
     KernelRoute::NextHops own;  // Of the first route that has any.
   };
 
-  Reading read(const DumpPosition& position) const;
+  Exits exits_of(const IpPrefix& prefix) const;
+  Reading read(const DumpPosition& position, const IpPrefix& sources = {}) const;
   void take_in(const KernelRoute& route, IpFamily family, std::uint16_t rank, Reading& reading) const;
 
   TableCopy copy_;
+  const BySource by_source_;
   ExitEditor editor_;
   int device_ = 0;
 };

@@ -39,7 +39,10 @@ void UnreadRoutes::look_up(TableCopy& copy) {
     if (route && route->table == table_) {
       copy.add_unread(*route);
       length = route->prefix.length;
-    } else if (route ? route->table != capture_table_of(router_) : !is_discarded) {
+    } else if (is_discarded) {
+      length = find_discarding(address, copy);
+      if (!length) continue;
+    } else if (!route || route->table != capture_table_of(router_)) {
       continue;  // The table may not have been tried.
     }
     const std::size_t i = address.family == IpFamily::kV6;
@@ -50,6 +53,21 @@ void UnreadRoutes::look_up(TableCopy& copy) {
     if (changed[i]) answers_[i] = std::move(changed[i]);
   }
   look_up_at_ = Instant::clock::now() + kRest;
+}
+
+// A look-up does not name a route that discards, so all those are fetched at the first need.
+std::optional<std::uint8_t> UnreadRoutes::find_discarding(const IpAddress& address, TableCopy& copy) {
+  if (!has_discarding_.contains(address.family)) {
+    for (const RouteMessage& route : kernel_discarding_routes(table_, address.family)) copy.add_unread(route);
+    has_discarding_.insert(address.family);
+  }
+  const auto discards = [](const KernelRoute& route) { return !route.is_unicast && !route.is_throw; };
+  for (int length = address.bits(); length >= 0; --length) {
+    const KernelRoutes* routes =
+        copy.routes_at(DumpPosition::of(IpPrefix{address.masked(length), std::uint8_t(length)}));
+    if (routes != nullptr && std::ranges::any_of(*routes, discards)) return length;
+  }
+  return std::nullopt;
 }
 
 ExitTable::MayLack UnreadRoutes::answerer(const TableCopy& copy) const {

@@ -24,7 +24,7 @@ class UnreadRoutes {
   ExitTable::MayLack answerer(const TableCopy& copy) const;
 
  private:
-  // The length of each one's longest prefix. None if the table leads it nowhere.
+  // The length of each one's longest prefix. None if the table has none, or throws it.
   using Answers = absl::btree_map<IpAddress, std::optional<std::uint8_t>>;
   struct Refused {
     void note(const IpAddress& address);
@@ -34,10 +34,14 @@ class UnreadRoutes {
     absl::btree_set<IpAddress> addresses;
   };
 
+  // The length of the route that has discarded it.
+  std::optional<std::uint8_t> find_discarding(const IpAddress& address, TableCopy& copy);
+
   std::uint32_t table_;
   RouterId router_;
   std::shared_ptr<Refused> refused_ = std::make_shared<Refused>();
   std::array<std::shared_ptr<const Answers>, 2> answers_;  // IPv4's and IPv6's. Either may be null.
+  std::set<IpFamily> has_discarding_;
   Instant look_up_at_{};
 };
 

@@ -149,3 +149,73 @@ def test_no_route_that_is_installed_in_the_main_table_takes_a_links_datagrams(ne
     wait_for(lambda: near.sh("ip route show 203.0.113.0/24"), "the routes")
     assert "dev wire" in near.sh("ip route get 198.51.100.2")
     assert "198.51.0.0/16" in near.sh("ip route show table all dev pl0")
+
+
+def add_route(borders, name, words):
+    def count():
+        return borders.routers[name].ask("status")["follow_table"]["routes"]
+
+    before = count()
+    borders.hosts[name].sh(f"ip route add table 102 {words}")
+    wait_for(lambda: count() > before, "the route to be followed")
+
+
+def test_a_hidden_exit_may_have_an_encapsulation(borders):
+    route(borders, "edge", DEFAULT, "south")
+    route(borders, "south", INTERNET, "north")
+    leaves_by(borders, "second")
+    add_route(borders, "south", "198.51.0.0/16 encap ip id 1 dst 192.0.2.99 via 172.16.2.2")
+    assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0]) == {"second": 40}
+    assert "dst 192.0.2.99" in borders.hosts["south"].sh(
+        f"ip route get fibmatch {NEAR_NORTH[0]} from {CUSTOMER[0]} iif pl0")
+
+
+def test_a_route_may_share_its_flows_between_an_own_exit_and_another_border(borders):
+    route(borders, "edge", DEFAULT, "south")
+    leaves_by(borders, "second")
+    borders.hosts["south"].sh("sysctl -qw net.ipv4.fib_multipath_hash_policy=1")
+    add_route(borders, "south", f"{INTERNET[0]} nexthop via 172.16.2.2 nexthop via {GATEWAYS['north'][0]}")
+    assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0]) == {"second": 40}
+    assert borders.routers["south"].counter("drops", "handed_back") == 0
+    add_route(borders, "south", f"blackhole {NEAR_NORTH[0]}")
+    assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=0.3) == {}
+
+
+def test_a_route_may_select_by_source(borders):
+    def select(sources, border, station):
+        add(borders, "edge", "", INTERNET[1:], f"from {sources} via {GATEWAYS[border][1]} table 102")
+        wait_for(lambda: borders.send("customer", CUSTOMER[1], NEAR_NORTH[1], patience=0.2) == {station: 40},
+                 f"the packets to reach {station}")
+
+    route(borders, "edge", DEFAULT, "south")
+    select("2001:db8:d::/48", "north", "second")
+    select("2001:db8::/32", "north", "first")
+    select(CUSTOMER[1], "south", "second")
+
+
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_a_stopped_border_gives_its_upstream_none_of_the_backbones_packets(borders, end):
+    borders.add_prefixes("north", *INTERNET)
+    enter_at_south(borders)
+    leaves_by(borders, "first")
+    for version, prefix in zip((4, 6), INTERNET):
+        rule = f"lookup 102 suppress_prefixlength {int(prefix.split('/')[1]) - 1} "
+        wait_for(lambda: rule in borders.hosts["south"].sh(
+            f"ip -{version} rule show iif cust1 table 102").splitlines()[0], "the rules")
+    getattr(borders.routers["south"], end)()
+    for source, backbones, upstreams in zip(CUSTOMER, NEAR_NORTH, NEAR_SOUTH):
+        assert borders.send("customer", source, backbones, patience=0.3) == {}
+        assert borders.send("customer", source, upstreams) == {"second": 40}
+    route(borders, "south", INTERNET, "second")
+    leaves_by(borders, "second")
+
+
+def test_a_border_that_starts_again_refuses_no_prefix_that_has_left_the_backbone(borders):
+    borders.add_prefixes("north", *INTERNET)
+    enter_at_south(borders)
+    leaves_by(borders, "first")
+    borders.routers["south"].stop()
+    borders.edit("north", '", "'.join(["", *INTERNET]), "")
+    borders.routers["north"].run("reload")
+    borders.start("south")
+    leaves_by(borders, "second")

@@ -99,10 +99,10 @@ ExitTable read_a_little(const IpAddress& address) {
 }
 
 TEST(FollowedTable, ARefusedDestinationIsServedLongBeforeTheReadingReachesIt) {
-  // A length of 0 stands for no exit.
-  const std::map<std::string, unsigned> lengths{{"200.1.0.1", 16}, {"200.2.0.1", 8},  {"200.3.0.1", 0},
+  // A length of 0 stands for no route.
+  const std::map<std::string, unsigned> lengths{{"200.1.0.1", 16}, {"200.2.0.1", 8},  {"200.3.0.1", 16},
                                                 {"201.0.0.1", 0},  {"fd30:1::1", 32}, {"fd30:2::1", 16},
-                                                {"fd30:3::1", 0},  {"fd31::1", 0}};
+                                                {"fd30:3::1", 32}, {"fd31::1", 0}};
   with_long_table([&] {
     for (const auto& [text, length] : lengths) {
       SCOPED_TRACE(text);
@@ -124,14 +124,11 @@ TEST(FollowedTable, StillHasNoRouteToFallBackOnUntilTheReadingReachesIt) {
   });
 }
 
-// A known issue: a look-up does not say how long a route that discards is, so it may be an aggregate's.
-TEST(FollowedTable, StillLetsAFloodedPrefixHideAnUnreadBlackHole) {
+TEST(FollowedTable, LetsNoFloodedPrefixHideAnUnreadBlackHole) {
   with_long_table([] {
     const IpAddress address{IpFamily::kV4, {200, 3, 0, 1}};
     const ExitTable exits = read_a_little(address);
-    EXPECT_NONFATAL_FAILURE(
-        EXPECT_TRUE(exits.may_lack(address, 9, ExitTable::Lack::kExit) || exits.find(address).length == 16),
-        "may_lack");
+    EXPECT_TRUE(exits.may_lack(address, 9, ExitTable::Lack::kExit) || exits.find(address).length == 16);
   });
 }
 

@@ -26,7 +26,7 @@ float score_of(const Exit& exit, std::uint64_t flow_hash) {
   return std::log(static_cast<float>((hash >> 40) + 1) * 0x1p-24F) / static_cast<float>(exit.weight);
 }
 
-PrefixTable::Way best_of(const Exits& exits, const PrefixTable& prefixes, const RouteTable& routes,
+PrefixTable::Way best_of(std::span<const Exit> exits, const PrefixTable& prefixes, const RouteTable& routes,
                          absl::FunctionRef<std::uint64_t()> flow_hash) {
   const Exit* best = nullptr;
   PrefixTable::Way best_way;
@@ -52,14 +52,20 @@ PrefixTable::Way best_of(const Exits& exits, const PrefixTable& prefixes, const 
 }  // namespace
 
 std::optional<ExitChoice> choose_exit(const PrefixTable& prefixes, const RouteTable& routes,
-                                      const IpAddress& destination, ExitTable::Match longest,
+                                      const IpAddress& source, const IpAddress& destination,
+                                      ExitTable::Match longest,
                                       absl::FunctionRef<std::uint64_t()> flow_hash) {
   for (auto match = longest; match.exits != nullptr;
        match = prefixes.exits()->find(destination, match.length)) {
-    const ExitChoice choice{best_of(*match.exits, prefixes, routes, flow_hash), match.length};
-    if (choice.way.owner != RouterId::kNone || match.exits->back().kind == Exit::Kind::kDiscard)
-      return choice;
-    if (match.exits->back().kind == Exit::Kind::kThrow) break;
+    for (std::span<const Exit> rest = *match.exits; !rest.empty();) {
+      const IpPrefix& sources = rest.front().sources;
+      const std::span exits = rest.first(std::ranges::count(rest, sources, &Exit::sources));
+      rest = rest.subspan(exits.size());
+      if (sources.length != 0 && !sources.contains(source)) continue;
+      const ExitChoice choice{best_of(exits, prefixes, routes, flow_hash), match.length};
+      if (choice.way.owner != RouterId::kNone || exits.back().kind == Exit::Kind::kDiscard) return choice;
+      if (exits.back().kind == Exit::Kind::kThrow) return std::nullopt;
+    }
   }
   return std::nullopt;
 }

@@ -15,7 +15,7 @@ struct ExitChoice {
 
 // `longest` is the match in `prefixes.exits()`. The hash is asked for only where exits share flows.
 std::optional<ExitChoice> choose_exit(const PrefixTable& prefixes, const RouteTable& routes,
-                                      const IpAddress& destination, ExitTable::Match longest,
-                                      absl::FunctionRef<std::uint64_t()> flow_hash);
+                                      const IpAddress& source, const IpAddress& destination,
+                                      ExitTable::Match longest, absl::FunctionRef<std::uint64_t()> flow_hash);
 
 }  // namespace plantain

@@ -28,11 +28,12 @@ struct Exit {
   std::uint16_t rank = 0;    // Those of the lowest share the flows,
   std::uint16_t weight = 1;  // in this proportion.
   IpAddress next_hop;        // Only for kBackbone, and 0.0.0.0 if the route names none.
+  IpPrefix sources;          // With a length of 0, all.
 
   auto operator<=>(const Exit&) const = default;
 };
 
-// A prefix's, by rank.
+// A prefix's, by their sources, of which the narrower come first, and then by rank.
 using Exits = absl::InlinedVector<Exit, 2>;
 
 bool has_kind(const Exits& exits, Exit::Kind kind);
@@ -43,14 +44,16 @@ class ExitTable {
     const Exits* exits = nullptr;
     std::uint8_t length = 0;
 
-    bool is(Exit::Kind kind) const { return exits != nullptr && exits->front().kind == kind; }
+    bool is(Exit::Kind kind) const {
+      return exits != nullptr && exits->front().kind == kind && exits->front().sources.length == 0;
+    }
   };
   // A million prefixes share a few of these.
   struct Group {
     Exits exits;
     std::size_t prefixes = 0;
   };
-  enum class Lack : std::uint8_t { kAnyRoute, kExit };  // A route that discards gives no exit.
+  enum class Lack : std::uint8_t { kAnyRoute, kExit };  // A route that throws gives no exit.
   using MayLack = std::function<bool(const IpAddress&, unsigned, Lack)>;
 
   // The longest prefix that holds the address and is shorter than `limit`.

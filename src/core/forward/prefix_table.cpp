@@ -170,12 +170,12 @@ template <typename Key>
 
 // Rule T12.
 template <typename Key, typename Match, typename Hash>
-RouterId PrefixTable::egress_with_exits(const PrefixTrie<Key>& trie, Key key,
+RouterId PrefixTable::egress_with_exits(const PrefixTrie<Key>& trie, Key source, Key key,
                                         const typename PrefixTrie<Key>::Claim* claim, Match match,
                                         const RouteTable& routes, const Hash& hash) const {
   const IpAddress address = address_of(key);
   Choice choice = choose(trie, address, claim, routes);
-  const auto exit = choose_exit(*this, routes, address, match, hash);
+  const auto exit = choose_exit(*this, routes, address_of(source), address, match, hash);
   if (!exits_->is_whole()) {
     const bool is_flooded = choice.length > 0 && (!exit || exit->length <= choice.length);
     if (is_flooded ? exits_->may_lack(address, choice.length + 1, ExitTable::Lack::kExit)
@@ -237,16 +237,21 @@ RouterId PrefixTable::first_owner(const PrefixTrie<Key>& trie,
 
 RouterId PrefixTable::egress_for(const IpAddress& destination, const RouteTable& routes,
                                  std::uint64_t flow) const {
+  return egress_from({destination.family}, destination, routes, flow);
+}
+
+RouterId PrefixTable::egress_from(const IpAddress& source, const IpAddress& destination,
+                                  const RouteTable& routes, std::uint64_t flow) const {
   return in_family_of(destination, [&](const auto& family, auto key) {
     const auto* claim = family.all.find(key);
     if (!exits_) return egress_by(family.all, key, claim, routes);
-    return egress_with_exits(family.all, key, claim, exits_->find(destination), routes,
-                             [flow] { return flow; });
+    return egress_with_exits(family.all, key_of<decltype(key)>(source), key, claim, exits_->find(destination),
+                             routes, [flow] { return flow; });
   });
 }
 
 RouterId PrefixTable::egress_for_packet(ByteView packet, const RouteTable& routes) const {
-  return egress_for(destination_of(packet), routes, exits_ ? flow_hash(packet) : 0);
+  return egress_from(source_of(packet), destination_of(packet), routes, exits_ ? flow_hash(packet) : 0);
 }
 
 bool PrefixTable::may_be_exit_for(const IpAddress& address, const RouteTable& routes) const {
@@ -340,11 +345,11 @@ void PrefixTable::look_up_family(const Family<Key>& family, std::span<const Muta
   if (exits_) exits_->find_all<Key>({destinations.data(), selection.count}, matches.emplace().data());
   for (std::size_t i = 0; i < selection.count; ++i) {
     const auto hash = [packet = &packets[selection.indexes[i]]] { return flow_hash(*packet); };
-    results[selection.indexes[i]] = {
-        is_in_force(family.own, on_source[i]),
-        matches
-            ? egress_with_exits(family.all, destinations[i], on_destination[i], (*matches)[i], routes, hash)
-            : egress_by(family.all, destinations[i], on_destination[i], routes)};
+    results[selection.indexes[i]] = {is_in_force(family.own, on_source[i]),
+                                     matches
+                                         ? egress_with_exits(family.all, sources[i], destinations[i],
+                                                             on_destination[i], (*matches)[i], routes, hash)
+                                         : egress_by(family.all, destinations[i], on_destination[i], routes)};
   }
 }
 

@@ -104,6 +104,8 @@ class PrefixTable {
   template <typename Key>
   void change_family(Family<Key>& family, std::span<const OwnedPrefix> added,
                      std::span<const OwnedPrefix> removed) const;
+  RouterId egress_from(const IpAddress& source, const IpAddress& destination, const RouteTable& routes,
+                       std::uint64_t flow) const;
   template <typename Key>
   RouterId egress_by(const PrefixTrie<Key>& trie, Key key, const typename PrefixTrie<Key>::Claim* claim,
                      const RouteTable& routes) const;
@@ -111,7 +113,7 @@ class PrefixTable {
   Choice choose(const PrefixTrie<Key>& trie, const IpAddress& address,
                 const typename PrefixTrie<Key>::Claim* claim, const RouteTable& routes) const;
   template <typename Key, typename Match, typename Hash>
-  RouterId egress_with_exits(const PrefixTrie<Key>& trie, Key key,
+  RouterId egress_with_exits(const PrefixTrie<Key>& trie, Key source, Key key,
                              const typename PrefixTrie<Key>::Claim* claim, Match match,
                              const RouteTable& routes, const Hash& hash) const;
   RouterId allow_for_newcomers(Choice choice, const IpAddress& address, const RouteTable& routes) const;

@@ -1,5 +1,7 @@
 #include "daemon/shell/table_installer.hpp"
 
+#include "runtime/kernel_settings.hpp"
+
 namespace plantain {
 
 void TableInstaller::set_surroundings(InstalledTable::Surroundings surroundings) {
@@ -30,6 +32,9 @@ void TableInstaller::take_order() {
     installed_ = refused_ = 0;
   }
   if (news) order_ = std::move(*news);
+  if (news && !order_.table)
+    remove_routers_routes(fence_table_of(order_.forwarding.self),
+                          [](const auto&... /*route*/) { return true; });
   if (!order_.table || (table_ && !news)) return;
   if (!table_) table_.emplace(*order_.table, order_.forwarding.self, index, has_igp_);
   table_->follow(order_.forwarding);
