@@ -153,7 +153,7 @@ std::vector<Lookup> lookups_into_device(RouterId router, const KernelSettings& t
 // No rule compares two tables' prefixes. So for each length in the router's, longest first, the main table is
 // asked for a longer one. A prefix whose length is not yet known loses to all but the main table's default.
 // Nor can a rule pass over a route that discards, so the prefixes that those hide come first
-// (DiscardedPrefixes).
+// (IgpRoutes).
 std::vector<Lookup> lookups_beside_igp(RouterId router, TableLengths::Lengths lengths) {
   lengths.insert(0);
   std::vector<Lookup> lookups{{inward_bypass_of(router)}};

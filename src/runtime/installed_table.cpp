@@ -26,7 +26,7 @@ InstalledTable::InstalledTable(std::uint32_t table, RouterId router, int device,
       fence_(fence_table_of(router)),
       held_(held_table_of(router), device),
       installed_(table, device),
-      discarded_(has_igp ? std::make_unique<DiscardedPrefixes>(router, device, installed_) : nullptr) {}
+      igp_routes_(has_igp ? std::make_unique<IgpRoutes>(router, device, installed_) : nullptr) {}
 
 void InstalledTable::set_surroundings(const Surroundings& surroundings) {
   if (surroundings == surroundings_) return;
@@ -50,6 +50,8 @@ Instant InstalledTable::step() {
   if (may_have_leftovers_) hold_everything(true);
   remove_leftovers();
   if (now >= look_at_links_at_) look_at_links(now);
+  const Instant igp_due =
+      igp_routes_ ? igp_routes_->step([this](const IpPrefix& prefix) { place(prefix); }) : kNever;
   const std::vector<IpPrefix> changed = routes_.take_changed(kRoutesPerStep);
   if (routes_.may_lack_routes()) hold_everything(true);
   for (const IpPrefix& prefix : changed) place(prefix);
@@ -58,17 +60,24 @@ Instant InstalledTable::step() {
   // An earlier life's fence stands until this one knows its prefixes.
   const bool checks_fence = surroundings_.follows_table && !routes_.may_lack_routes();
   const Instant due = std::min({checks_fence ? fence_.mend() : kNever, installed_.mend(),
-                                surroundings_.follows_table ? held_.mend() : kNever,
-                                discarded_ ? discarded_->step() : kNever, look_at_links_at_, shifted_until_});
-  is_behind_ = has_backlog || (discarded_ && !discarded_->has_read_main());
+                                surroundings_.follows_table ? held_.mend() : kNever, igp_due,
+                                look_at_links_at_, shifted_until_});
+  is_behind_ = has_backlog || (igp_routes_ && !igp_routes_->has_read_main());
   return has_backlog ? now : due;
 }
 
 bool InstalledTable::spares_links() const { return table_ == kMainTable && surroundings_.capture.is_on(); }
 
+// Stock routers need not route IPv6, and then a detour is the only way.
+std::optional<PrefixRoutes::Route> InstalledTable::route_for(const IpPrefix& prefix) const {
+  const bool may_detour =
+      igp_routes_ && prefix.address.family == IpFamily::kV6 && !igp_routes_->has_route(prefix);
+  return routes_.route_for(prefix, may_detour);
+}
+
 // A prefix enters one table before it leaves the other.
 void InstalledTable::place(const IpPrefix& prefix) {
-  std::optional<PrefixRoutes::Route> route = routes_.route_for(prefix);
+  std::optional<PrefixRoutes::Route> route = route_for(prefix);
   // It would take whatever has lost its own route, and captured packets do not need it.
   if (prefix.length == 0 && spares_links()) route.reset();
   std::optional<WrittenRoute> written;
@@ -80,7 +89,7 @@ void InstalledTable::place(const IpPrefix& prefix) {
   const bool is_fenced = surroundings_.follows_table && route && prefix.length > 0;
   if (!is_fenced) fence_.set(prefix, std::nullopt);
   installed_.set(prefix, std::move(written));
-  if (discarded_) discarded_->place(prefix);
+  if (igp_routes_) igp_routes_->place(prefix);
   if (!is_held) held_.set(prefix, std::nullopt);
   if (is_fenced) fence_.set(prefix, WrittenRoute{kHeldMetric});
 }

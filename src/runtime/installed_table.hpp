@@ -11,7 +11,7 @@
 
 #include "core/forward/prefix_routes.hpp"
 #include "runtime/capture_settings.hpp"
-#include "runtime/discarded_prefixes.hpp"
+#include "runtime/igp_routes.hpp"
 #include "runtime/link_ends.hpp"
 #include "runtime/route_writer.hpp"
 
@@ -35,10 +35,12 @@ class InstalledTable {
 
   void follow(const ForwardingTable& forwarding) { routes_.follow(forwarding); }
   void set_surroundings(const Surroundings& surroundings);
+  // Somebody has removed some of its routes.
+  void check_now() { installed_.check_now(); }
   // A few milliseconds of work. Returns when there is more. Throws std::runtime_error.
   Instant step();
   // Readable when a step is due sooner.
-  int descriptor() const { return discarded_ ? discarded_->descriptor() : notices_.descriptor(); }
+  int descriptor() const { return igp_routes_ ? igp_routes_->descriptor() : notices_.descriptor(); }
 
   bool is_behind() const { return is_behind_; }
   std::size_t written() const { return installed_.written(); }
@@ -46,6 +48,7 @@ class InstalledTable {
 
  private:
   bool spares_links() const;
+  std::optional<PrefixRoutes::Route> route_for(const IpPrefix& prefix) const;
   void place(const IpPrefix& prefix);
   void hold_everything(bool holds);
   void remove_leftovers();
@@ -61,8 +64,8 @@ class InstalledTable {
   RouteWriter fence_;
   RouteWriter held_;
   RouteWriter installed_;
-  std::unique_ptr<DiscardedPrefixes> discarded_;  // Only beside an IGP.
-  std::set<IpPrefix> everything_;                 // All that is captured, while that is held.
+  std::unique_ptr<IgpRoutes> igp_routes_;  // Only beside an IGP.
+  std::set<IpPrefix> everything_;          // All that is captured, while that is held.
   LinkEnds link_ends_;
   Instant look_at_links_at_{};
   KernelNotices notices_{KernelNotices::Topics::kInterfacesAndIpv4Addresses};

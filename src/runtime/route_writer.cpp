@@ -239,7 +239,8 @@ void try_to_add_route(std::uint32_t table, const IpPrefix& prefix, const Written
 
 // They are all listed first, since Linux passes over IPv6 routes if others go meanwhile.
 void remove_routers_routes(std::uint32_t from,
-                           const std::function<bool(std::uint32_t, const KernelRoute&)>& is_picked) {
+                           const std::function<bool(std::uint32_t, const KernelRoute&)>& is_picked,
+                           const std::function<bool()>& is_called_off) {
   std::vector<std::tuple<std::uint32_t, IpPrefix, WrittenRoute>> picked;
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
     RouteDump dump(from, family, RouteDump::kLongestBatch, kCaptureProtocol);
@@ -255,7 +256,10 @@ void remove_routers_routes(std::uint32_t from,
     }
   }
   const auto socket = open_socket();
-  for (const auto& [table, prefix, route] : picked) change_route(*socket, RTM_DELROUTE, table, prefix, route);
+  for (int count = 0; const auto& [table, prefix, route] : picked) {
+    if (count++ % kEntriesPerStep == 0 && is_called_off && is_called_off()) return;
+    change_route(*socket, RTM_DELROUTE, table, prefix, route);
+  }
 }
 
 }  // namespace plantain

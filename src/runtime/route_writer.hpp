@@ -80,8 +80,9 @@ class RouteWriter {
 // With the routers' protocol. It does nothing if Linux refuses.
 void try_to_add_route(std::uint32_t table, const IpPrefix& prefix, const WrittenRoute& route);
 // The routes with the routers' protocol that are picked, from one table or, with 0, from all. A route that
-// has no next hop is shown with one by interface 0.
+// has no next hop is shown with one by interface 0. It asks `is_called_off` before each few.
 void remove_routers_routes(std::uint32_t from,
-                           const std::function<bool(std::uint32_t table, const KernelRoute&)>& is_picked);
+                           const std::function<bool(std::uint32_t table, const KernelRoute&)>& is_picked,
+                           const std::function<bool()>& is_called_off = nullptr);
 
 }  // namespace plantain

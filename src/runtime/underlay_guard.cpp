@@ -40,14 +40,13 @@ bool UnderlayGuard::is_guarded(const Endpoint& endpoint) const {
          std::binary_search(ports.begin(), ports.end(), endpoint, by_port);
 }
 
-bool UnderlayGuard::is_our_hello(ByteView datagram, KeyId key_id) const {
-  const std::optional<Hello> hello = decode_hello(datagram);
-  if (hello && is_our_digest(hello->database_digest)) return true;
-  if (!hello || !table_->routes) return false;
+bool UnderlayGuard::is_our_hello(const Hello& hello, ByteView datagram, KeyId key_id) const {
+  if (is_our_digest(hello.database_digest)) return true;
+  if (!table_->routes) return false;
   const RouteTable& routes = *table_->routes;
-  const std::size_t sender = raw(hello->sender.router);
+  const std::size_t sender = raw(hello.sender.router);
   const bool is_reachable = sender < routes.size() && routes[sender].port != PortNumber::kNone;
-  if (!is_reachable && hello->sender.router != table_->self) return false;
+  if (!is_reachable && hello.sender.router != table_->self) return false;
   const auto key = std::ranges::find(known_.keys, key_id, &SharedKey::id);
   return key != known_.keys.end() && verify_hello(datagram, *key);
 }
@@ -71,16 +70,26 @@ bool UnderlayGuard::is_our_digest(std::uint64_t digest) const {
 bool UnderlayGuard::is_of_our_link(ByteView datagram, const IpAddress& receiver) {
   const std::optional<DatagramHeader> header = read_header(datagram);
   if (!header || header->version != kWireVersion) return false;
-  if (header->kind == DatagramKind::kHello) return is_our_hello(datagram, header->key);
+  if (header->kind == DatagramKind::kHello) {
+    const std::optional<Hello> hello = decode_hello(datagram);
+    if (!hello || !is_our_hello(*hello, datagram, header->key)) return false;
+    if (hello->echoed_nonce != 0) remember({receiver, static_cast<std::uint32_t>(hello->echoed_nonce)});
+    return true;
+  }
   const Session session{receiver, header->to_session};
   if (is_own_session(*header) || std::ranges::count(sessions_of_others_, session) != 0) return true;
   const bool has_status = header->kind >= DatagramKind::kControl && header->kind <= DatagramKind::kPulse;
   const auto message = has_status ? decode_control_message(body_of(datagram)) : std::nullopt;
   if (!message || !is_our_digest(message->status.database_digest)) return false;
+  remember(session);
+  return true;
+}
+
+void UnderlayGuard::remember(const Session& session) {
+  if (std::ranges::count(sessions_of_others_, session) != 0) return;
   if (sessions_of_others_.size() == kMostSessionsOfOthers)
     sessions_of_others_.erase(sessions_of_others_.begin());
   sessions_of_others_.push_back(session);
-  return true;
 }
 
 bool UnderlayGuard::refuses(ByteView ip_packet) {

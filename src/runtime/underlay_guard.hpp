@@ -47,9 +47,10 @@ class UnderlayGuard {
 
   bool is_guarded(const Endpoint& endpoint) const;
   bool is_of_our_link(ByteView datagram, const IpAddress& receiver);
-  bool is_our_hello(ByteView datagram, KeyId key_id) const;
+  bool is_our_hello(const Hello& hello, ByteView datagram, KeyId key_id) const;
   bool is_own_session(const DatagramHeader& header) const;
   bool is_our_digest(std::uint64_t digest) const;
+  void remember(const Session& session);
   void note_refusal(const Endpoint& from, const Endpoint& to, bool is_tunnelled);
 
   IoCounters& counters_;

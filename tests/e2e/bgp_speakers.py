@@ -1,5 +1,4 @@
 """Debian's BIRD and FRR on the hosts of wired_hosts.py. They end with their host."""
-import json
 import subprocess
 
 from routers import wait_for
@@ -18,11 +17,6 @@ class Bird:
         host.processes.append(subprocess.Popen(
             [*host.wrapper, "bird", "-f", "-c", "bird.conf", "-s", "bird.ctl"], cwd=self.folder))
 
-    def count_fast_bfd_sessions(self):
-        listing = subprocess.run(["birdc", "-s", "bird.ctl", "show bfd sessions"], cwd=self.folder,
-                                 check=True, stdout=subprocess.PIPE, text=True).stdout
-        return sum(" Up " in line and float(line.split()[-1]) < 2 for line in listing.splitlines())
-
 
 class Frr:
     """Its daemons get private folders in place of those where FRR insists on writing."""
@@ -30,7 +24,7 @@ class Frr:
     def __init__(self, network, host, config_text):
         self.folder = folder_for(network, host)
         self.folder.chmod(0o777)
-        for daemon in "zebra", "bfdd", "bgpd", "staticd":
+        for daemon in "zebra", "bgpd", "staticd":
             script = ("mount -t tmpfs none /var/tmp; mount -t tmpfs none /run; mkdir /run/frr;"
                       f"mount --bind . /run/frr; exec /usr/lib/frr/{daemon} -P 0 -f /dev/null")
             host.processes.append(subprocess.Popen(
@@ -39,11 +33,6 @@ class Frr:
         (self.folder / "frr.conf").write_text(config_text)
         (self.folder / "vtysh.conf").touch()
         self.vtysh("-f", "frr.conf")
-
-    def count_fast_bfd_sessions(self):
-        """A session starts slowly, and speeds up once it is up."""
-        return sum(peer["status"] == "up" and peer["remote-transmit-interval"] < 1000
-                   for peer in json.loads(self.vtysh("-c", "show bfd peers json")))
 
     def vtysh(self, *arguments):
         return subprocess.run(["vtysh", "--vty_socket", ".", "--config_dir", self.folder, *arguments],

@@ -1,5 +1,5 @@
 """Runs docs/bgp.md with Debian's BIRD and FRR. The upstreams and the customer run BIRD."""
-import re
+import signal
 import time
 
 import pytest
@@ -41,19 +41,12 @@ def neighbors_config(name, number):
     return text
 
 
-@pytest.fixture
-def sessions_may_expire():
-    return True
-
-
 @pytest.fixture(params=[BIRD, FRR], ids=["bird", "frr"])
-def borders(network, request, sessions_may_expire):
+def borders(network, request):
     speaker, title, file, install_table = request.param
     made = Borders(network, install_table)
     for name in SPEAKERS:
         text = (made.run_from_page(name, title) / file).read_text()
-        if not sessions_may_expire:
-            text = re.sub("neighbor backbone bfd.*|bfd on;", "", text)
         made.speakers[name] = speaker(network, made.hosts[name], text)
     for name, number in ("first", 64501), ("second", 64502), ("customer", 64510):
         Bird(network, made.hosts[name], neighbors_config(name, number))
@@ -94,8 +87,6 @@ def check_backup_circuit(borders):
     borders.hosts["customer"].sh(f"ip route del {NEAR_NORTH[0]}")
 
 
-# Sessions that expired would hide a route that was never withdrawn.
-@pytest.mark.parametrize("sessions_may_expire", [True, False], ids=["as-printed", "without-bfd"])
 def test_the_example_carries_traffic_through_a_failure_of_each_part(borders):
     wait_until_all_is_well(borders)
     assert sum(entry["prefix_count"] for entry in borders.routers["core"].ask("database")) == 6
@@ -123,21 +114,32 @@ def test_the_example_carries_traffic_through_a_failure_of_each_part(borders):
 
 def test_a_border_that_stays_crashed_draws_no_traffic(borders):
     wait_until_all_is_well(borders)
-    wait_for(lambda: borders.speakers["north"].count_fast_bfd_sessions() == 2, "BFD")
     borders.routers["north"].kill()
     wait_until_north_draws_no_traffic(borders, timeout=3)
     borders.start("north")
     wait_until_all_is_well(borders)
 
 
-@pytest.mark.parametrize("borders, sessions_may_expire", [(BIRD, False)], ids=["bird"], indirect=["borders"])
-def test_bird_notices_a_crash_without_bfd(borders):
+def test_a_border_that_stands_still_draws_no_traffic(borders):
+    """The sentinel waits 0.6 s longer than the neighbours' 4 s."""
     wait_until_all_is_well(borders)
-    borders.routers["north"].kill()
-    wait_until_north_draws_no_traffic(borders, timeout=30)
+    borders.routers["north"].process.send_signal(signal.SIGSTOP)
+    try:
+        wait_until_north_draws_no_traffic(borders, timeout=10)
+        borders.wait_for_delivery("customer", CUSTOMER, NEAR_NORTH, "second")
+    finally:
+        borders.routers["north"].process.send_signal(signal.SIGCONT)
+    wait_until_all_is_well(borders)
 
 
-@pytest.mark.parametrize("sessions_may_expire", [False])
+def test_seconds_of_loss_between_the_bgp_daemons_cost_no_other_traffic(borders):
+    """As when one customer overloads a border."""
+    wait_until_all_is_well(borders)
+    borders.hosts["edge"].sh("nft 'table ip t { chain c { type filter hook output priority 0;"
+                             "ip saddr 10.255.0.3 drop; }; }'")
+    assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], count=2500) == {"first": 2500}
+
+
 def test_no_shorter_route_of_the_backbones_or_the_hosts_resolves_a_stopped_border(borders):
     if isinstance(borders.speakers["south"], Frr):  # BIRD resolves nothing by the main table.
         borders.hosts["south"].sh("ip route add 10.0.0.0/8 via 172.16.2.2;"
@@ -155,7 +157,6 @@ def wait_until_south_goes_by_edge(borders):
              "the customer's routes by edge")
 
 
-@pytest.mark.parametrize("sessions_may_expire", [False])
 def test_bgps_routes_return_after_linux_deletes_them_with_the_devices(borders):
     wait_until_south_goes_by_edge(borders)
     readdress = "ip address del 10.255.0.2/32 dev pl0; ip address add 10.255.0.2/32 dev pl0"

@@ -213,6 +213,20 @@ def test_ipv6_routes_end_when_their_interface_loses_ipv6_in_silence(box, turning
     wait_for(lambda: "fd09:3::/32" in box.advertised(), "the interface to count again")
 
 
+def test_a_next_hop_that_linux_revives_without_a_carrier_hides_the_backup(box):
+    box.ip(["route add 10.9.0.0/24 table 100 metric 10 nexthop via 198.51.0.2 nexthop via 198.51.1.2",
+            "route add 10.9.0.0/24 table 100 metric 20 via 198.51.2.2",
+            "address del 198.51.0.1/24 dev c0", "link set far0 down", "link set far1 down"])
+    wait_for(lambda: all("state DOWN" in box.ip([f"link show c{n}"]) for n in (0, 1)), "the carriers to go")
+    box.start()
+    box.wait_for_prefixes("10.9.0.0/24")
+    box.ip(["address add 198.51.0.1/24 dev c0"])
+    assert " dev c0 " in box.ip(["route get 10.9.0.1"])
+    box.wait_for_prefixes()
+    box.ip(["link set far0 up"])
+    box.wait_for_prefixes("10.9.0.0/24")
+
+
 def test_a_route_without_carrier_hides_its_backup_unless_the_host_passes_it_over(box):
     def pass_over(interface, value):
         box.host.sh("for ip in ipv4 ipv6; do "

@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_tun_device import two_hosts
 from wired_hosts import Host, endpoint, wait_for_port
@@ -150,16 +149,10 @@ def far_link_that_has_lost_its_way(network, encrypt):
     return routers, change_routes
 
 
-@known_issue("other routers cannot read its beats")
-def test_an_encrypted_link_that_is_up_does_not_carry_on_through_the_devices_of_other_routers(network):
-    routers, _ = far_link_that_has_lost_its_way(network, encrypt=True)
-    time.sleep(7)
-    expect_owed(routers[0].port(2)["status"] == "down", True, known=False)
-
-
-def test_a_link_that_is_up_does_not_carry_on_through_the_devices_of_other_routers(network):
-    routers, change_routes = far_link_that_has_lost_its_way(network, encrypt=False)
-    wait_for_port(routers[0], 2, "down")
+@pytest.mark.parametrize("encrypt", [False, True], ids=["plain", "encrypted"])
+def test_a_link_that_is_up_does_not_carry_on_through_the_devices_of_other_routers(network, encrypt):
+    routers, change_routes = far_link_that_has_lost_its_way(network, encrypt)
+    wait_for(lambda: routers[0].port(2)["status"] == "down", "the link to go down", 7 if encrypt else 30)
     for _ in range(20):
         time.sleep(0.1)
         assert routers[0].port(2)["status"] == "down"

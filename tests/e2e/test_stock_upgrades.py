@@ -1,6 +1,7 @@
 """What the IGP carried, upgraded boxes carry too. Hosts have only what docs/stock-routers.md gives them."""
 import contextlib
 import json
+import signal
 import socket
 import time
 
@@ -32,6 +33,29 @@ def upgrade(network, router, edit=lambda text: text):
                   prefix=f"{stock.customer_address(stock.CARRIED, router, 0)}/28")
     (folder / "router.toml").write_text(edit((folder / "router.toml").read_text()))
     network.start_plantaind(router)
+
+
+def patient(text):
+    """A false alarm on a busy host would hand the traffic to the IGP, and so hide the fault."""
+    return text + "[timers]\nsuspect_ms = 2000\ndead_ms = 4000\n"
+
+
+@pytest.fixture
+def start(make_network):
+    def start_with_two_boxes(links):
+        network = make_network(links)
+        for router in FIRST, SECOND:
+            upgrade(network, router, patient)
+        network.await_igp()
+        wait_for(lambda: is_carried(network), "the capture")
+        return network
+    return start_with_two_boxes
+
+
+def way_of_customers(network, to=SECOND):
+    far, near = (stock.customer_address(stock.CARRIED, router) for router in (to, FIRST))
+    question = f"ip -j route get {far} from {near} iif cust1"
+    return json.loads(network.run_in(FIRST, question))[0]["dev"]
 
 
 def only_transit(text):
@@ -171,3 +195,28 @@ def test_traffic_keeps_to_the_igps_route_across_a_box_whose_router_has_crashed(m
     wait_for(lambda: shares_of(network, FIRST)["e0"] > 0.8, "the traffic to return")
     network.start_plantaind(2)
     wait_for(lambda: tunnels(network) == before, "that tunnel to go")
+
+
+def test_a_firewalls_reload_leaves_a_frozen_boxs_traffic_with_the_igp(start):
+    network = start([(1, 3, 10), (3, 2, 10)])
+    network.plantainds[FIRST].send_signal(signal.SIGSTOP)
+    time.sleep(0.2)
+    network.run_in(FIRST, "nft flush ruleset")
+    time.sleep(1)
+    assert network.run_in(FIRST, "nft list tables") == ""
+    wait_for(lambda: way_of_customers(network) == "e0", "the IGP's route", 2)
+    assert delivers(network)
+    network.plantainds[FIRST].send_signal(signal.SIGCONT)
+    wait_for(lambda: way_of_customers(network) == "pl0", "the capture")
+
+
+def test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_box(start):
+    network = start([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
+    prefix = f"{stock.customer_address(stock.CARRIED, SECOND, 0)}/28"
+    network.run_in(3, f"ip route add {prefix} dev cust1 metric 100")
+    network.frrs[3].configure("router ospf", "redistribute kernel")
+    network.run_in(SECOND, "ip link set cust1 down")
+    wait_for(lambda: "dev e0" in network.run_in(FIRST, f"ip route show {prefix}"), "the IGP to move it")
+    wait_for(lambda: way_of_customers(network) == "e0", "the IGP's route", 2)
+    network.run_in(SECOND, "ip link set cust1 up")
+    wait_for(lambda: way_of_customers(network) == "pl0", "its return")

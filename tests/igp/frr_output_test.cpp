@@ -37,6 +37,44 @@ TEST(FrrOspf, ReadsLinksLansAndPrefixesOfLivingRouters) {
                     .prefixes = {{prefix("10.128.0.0/31"), 10}}}));
 }
 
+TEST(FrrOspf, GivesARouterTheRoutesOfOtherAreasThatItLeadsToInOrderOfPreference) {
+  const auto lsa = [](const std::string& id, const std::string& origin, const std::string& rest) {
+    return R"({"networkMask":8,"linkStateId":")" + id + R"(","advertisingRouter":")" + origin + "\"," + rest +
+           "}";
+  };
+  const std::map<std::string_view, std::string> answers{
+      {"show ip ospf json",
+       R"({"lsaExternalCounter":4,"areas":{"0.0.0.0":{"lsaSummaryNumber":1,"lsaAsbrNumber":1}}})"},
+      {"show ip ospf database summary json",
+       R"({"summaryLinkStates":{"areas":{"0.0.0.0":[)" +
+           lsa("1.0.0.0", "10.0.0.2", R"("lsaAge":1,"tos0Metric":900)") + "]}}}"},
+      {"show ip ospf database asbr-summary json",
+       R"({"asbrSummaryLinkStates":{"areas":{"0.0.0.0":[)" +
+           lsa("10.0.0.9", "10.0.0.2", R"("lsaAge":1,"tos0Metric":5)") + "]}}}"},
+      {"show ip ospf database external json",
+       R"({"asExternalLinkStates":[)" +
+           lsa("2.255.255.255", "10.0.0.9", R"("lsaAge":1,"metricType":"E1","metric":70)") + "," +
+           lsa("3.0.0.0", "10.0.0.2", R"("lsaAge":1,"metricType":"E2","metric":1)") + "," +
+           lsa("4.0.0.0", "10.0.0.2", R"("lsaAge":3600,"metricType":"E2","metric":1)") + "," +
+           lsa("5.0.0.0", "10.0.0.8", R"("lsaAge":1,"metricType":"E2","metric":1)") + "]}"}};
+  const std::vector<IgpArea> areas = kFrrOspf.database([&](std::string_view command) {
+    return answers.contains(command) ? answers.at(command) : std::string(kOspfDatabase);
+  });
+  const std::vector<FurtherPrefix>& found = areas.at(0).routers.at(1).further_prefixes;
+  const auto is = [](const char* text) { return testing::Field(&FurtherPrefix::prefix, prefix(text)); };
+  EXPECT_THAT(found, ElementsAre(is("1.0.0.0/8"), is("2.0.0.0/8"), is("3.0.0.0/8")));
+  EXPECT_TRUE(std::ranges::is_sorted(found, {}, &FurtherPrefix::cost));
+}
+
+TEST(FrrIsis, ReadsIpv6PrefixesOfEitherTopology) {
+  const char* const lines =
+      "  IPv6 Reachability: fd00:1::/32 (Metric: 10)\n  MT IPv6 Reachability: fd00:2::/32 (Metric: 20) "
+      "ipv6-unicast\n  Hostname:";
+  EXPECT_THAT(
+      kFrrIsis.database(answering(kIsisDatabase, "  Hostname:", lines)).at(0).routers.at(0).further_prefixes,
+      ElementsAre(FurtherPrefix{prefix("fd00:1::/32"), 10}, FurtherPrefix{prefix("fd00:2::/32"), 20}));
+}
+
 TEST(FrrOspf, HasNoAreaBeforeItIsConfigured) {
   for (const char* answer : {"", "{ }\n"}) EXPECT_TRUE(kFrrOspf.database(answering(answer)).empty());
 }

@@ -102,12 +102,12 @@ void PrefixRoutes::take_all_again(bool are_lost) {
   }
 }
 
-std::optional<PrefixRoutes::Route> PrefixRoutes::route_for(const IpPrefix& prefix) const {
+std::optional<PrefixRoutes::Route> PrefixRoutes::route_for(const IpPrefix& prefix, bool may_detour) const {
   const PrefixTable::Way way = table_.prefixes->way_to(prefix, table_.routes_to_owners());
   if (!is_wildcard(prefix.address) && !is_routable(prefix.address)) return std::nullopt;
   if (way.is_awaited && !has_igp_) return Route{.is_awaited = true};
   if (way.owner == RouterId::kNone || way.owner == table_.self) return std::nullopt;
-  if (is_detour_ && (*is_detour_)(prefix, way.owner)) return std::nullopt;
+  if (!may_detour && is_detour_ && (*is_detour_)(prefix, way.owner)) return std::nullopt;
   // A lossy way stays: the IGP's is no better, and has no repair.
   const bool is_lossy = way.cost >= kLossyPenalty && way.cost < kSuspectPenalty;
   if (has_igp_ && (way.is_last_resort || !(is_clean(way.cost) || is_lossy))) return std::nullopt;

@@ -46,7 +46,7 @@ class PrefixRoutes {
   // some.
   bool may_lack_routes() const { return has_additions_ || !has_started_; }
   // None for this router's own, and for those that cannot be reached and are not awaited.
-  std::optional<Route> route_for(const IpPrefix& prefix) const;
+  std::optional<Route> route_for(const IpPrefix& prefix, bool may_detour = false) const;
 
  private:
   // One router's prefixes. They are gone through in a circle, so frequent changes starve none.

@@ -40,9 +40,8 @@ bool IgpDetours::operator()(const IpPrefix& prefix, RouterId owner) const {
   const auto box = map_->upgraded().find(owner);
   if (box == map_->upgraded().end()) return false;
   if (distances_for_tunnels_[box->second] > distances_[box->second]) return true;
-  if (!map_->has_prefix(prefix)) return false;
   std::map<Cost, std::vector<Node>> by_distance;
-  for (const auto& [node, cost] : map_->advertisers(prefix)) {
+  for (const auto& [node, cost] : map_->origins_of(prefix)) {
     if (node == box->second) return false;
     if (distances_[node] != kUnusable) by_distance[distances_[node] + cost].push_back(node);
   }

@@ -47,6 +47,8 @@ IgpMap::IgpMap(const IgpArea& area, const IpPrefix& markers) : area_(area.name) 
     const Node node = nodes[id] = stated.size();
     stated.push_back(router);
     for (const auto& [prefix, cost] : router->prefixes) prefixes_[prefix].push_back({node, cost});
+    for (const auto& [prefix, cost] : router->further_prefixes)
+      further_prefixes_[prefix].push_back({node, cost});
   }
   name_routers(stated);
   find_upgraded(markers);
@@ -196,6 +198,13 @@ void IgpMap::add_lans(std::span<const IgpRouter* const> stated) {
       }
     }
   }
+}
+
+std::span<const IgpMap::Advertiser> IgpMap::origins_of(const IpPrefix& prefix) const {
+  for (const auto* known : {&prefixes_, &further_prefixes_}) {
+    if (const auto found = known->find(prefix); found != known->end()) return found->second;
+  }
+  return {};
 }
 
 std::span<const IgpMap::Advertiser> IgpMap::advertisers(const IpPrefix& subnet) const {

@@ -42,7 +42,7 @@ class IgpMap {
 
   struct Advertiser {
     Node node = 0;
-    std::uint32_t cost = 0;
+    Cost cost = 0;
   };
 
   IgpMap(const IgpArea& area, const IpPrefix& markers);
@@ -56,7 +56,9 @@ class IgpMap {
   bool is_upgraded(Node node) const { return routers_[node].upgraded != RouterId::kNone; }
   // The arcs from upgraded routers by which tunnels can leave.
   const std::vector<ArcIndex>& interfaces() const { return interfaces_; }
-  bool has_prefix(const IpPrefix& prefix) const { return prefixes_.contains(prefix); }
+  // Of exactly this prefix, which may be a further one.
+  std::span<const Advertiser> origins_of(const IpPrefix& prefix) const;
+  bool has_further_prefixes() const { return !further_prefixes_.empty(); }
   // Of the longest prefix that holds all of `subnet`.
   std::span<const Advertiser> advertisers(const IpPrefix& subnet) const;
   // What the database has and Plantain cannot use, as sentences for the operator.
@@ -78,6 +80,7 @@ class IgpMap {
   std::map<RouterId, Node> upgraded_;
   std::vector<ArcIndex> interfaces_;
   std::map<IpPrefix, std::vector<Advertiser>> prefixes_;
+  std::map<IpPrefix, std::vector<Advertiser>> further_prefixes_;
   std::vector<std::string> unusable_;
 };
 

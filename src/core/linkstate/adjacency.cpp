@@ -24,6 +24,7 @@ constexpr Duration kLongestGap = 200ms;
 constexpr Duration kBetweenRestingBeats = 1s;
 constexpr Duration kRestingBeatIsMissed = 1250ms;
 constexpr Duration kPulsesKeepSession = 2s;
+constexpr Duration kShowDigestInterval = 1s;
 
 }  // namespace
 
@@ -32,7 +33,8 @@ Adjacency::Adjacency(PortContext& context, const PortSettings& settings, Instant
 
 std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endpoint& sender, Instant now) {
   // A neighbour back from a pause answers the offers that waited for it, oldest first (rule S7).
-  if (session_ && hello.sender.nonce == session_->channel.remote().nonce &&
+  if (session_ && hello.stage != HelloStage::kOffer &&
+      hello.sender.nonce == session_->channel.remote().nonce &&
       hello.echoed_nonce == session_->channel.local().nonce) {
     const Duration round_trip = Handshake::round_trip_of(hello, now);
     session_->round_trip = std::min(session_->round_trip, round_trip);
@@ -90,6 +92,8 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
                   std::exchange(sightings_, {})),
       Flooder(timers.beat, outcome.round_trip, capabilities), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
+  // A neighbour that states no digest would count such a hello as a replay.
+  if (hello.database_digest != 0) session_->show_digest_at = now + kShowDigestInterval;
   if (outcome.early_keys) session_->agreement.begin_with(*outcome.early_keys);
   session_->channel.use(session_->agreement.ciphers(now));
   if (settings().roams) follow_neighbor();
@@ -241,12 +245,24 @@ void Adjacency::check_keys(Instant now) {
   if (!session.agreement.is_active()) return;
   session.agreement.note_bytes_sent(
       context_.shell.link_figures(settings().number).events(LinkEvent::kBytesSent));
+  show_digest(now);
   const Instant since = session.key_check.unanswered_since();
   if (since != kNever)
     send_hello(session.key_check.question(handshake_.offer(now), session.channel.remote()));
   session.lacks_common_keys = since <= session.heard - context_.settings.timers.dead - session.round_trip;
   if (session.lacks_common_keys)
     context_.shell.report(KeysUnanswered{settings().number, report_.neighbor, keys_.front().id});
+}
+
+// Rule S9. Other routers' TUN devices cannot read encrypted beats, so they learn from this whose session it
+// is.
+void Adjacency::show_digest(Instant now) {
+  if (!session_->agreement.is_encrypted() || now < session_->show_digest_at) return;
+  session_->show_digest_at = now + kShowDigestInterval;
+  Hello hello = handshake_.offer(now);
+  hello.sender.nonce = session_->channel.local().nonce;
+  hello.echoed_nonce = session_->channel.remote().nonce;
+  send_hello(hello);
 }
 
 void Adjacency::apply_encrypt_setting(Instant now) {

@@ -115,6 +115,7 @@ class Adjacency {
     Status last_sent;
     Instant last_quiet_news{};
     Instant last_asked{};
+    Instant show_digest_at = kNever;
     Instant last_beat{};
     Instant heard_beside_pulses = heard;
     Instant awaited_since{};  // The next acknowledgement.
@@ -145,6 +146,7 @@ class Adjacency {
                                         Instant now);
   void note_sighting(const DatagramHeader& locator, const Endpoint& sender, Instant now);
   void check_keys(Instant now);
+  void show_digest(Instant now);
   void offer(Instant now, std::optional<Endpoint> to = {});
   void follow_neighbor();
   void send_locators();

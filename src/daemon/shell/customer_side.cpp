@@ -143,6 +143,7 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
     captured_alone = config.capture.destinations;
   if (post_exits_ && (tables.follow_table != kernel_.follow_table || captured_alone != captured_alone_))
     follower().follow({.table = tables.follow_table, .captured = captured_alone, .is_reload = true});
+  if (installer_) installer_->guard(tables.install_table, id_, config.router.timers.dead);
   kernel_ = tables;
   captured_alone_ = std::move(captured_alone);
   configured_ = config.router.prefixes;

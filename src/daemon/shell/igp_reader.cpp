@@ -11,6 +11,8 @@ namespace {
 
 // OSPF's version is a sum of checksums, which two changes can leave as it was.
 constexpr Duration kLongestTrust = 60s;
+// The withdrawal of an external route leaves it so for a minute.
+constexpr Duration kLongestTrustInFurtherPrefixes = 5s;
 
 const FrrDialect& dialect_of(const IgpConfig& config) {
   return config.protocol == IgpProtocol::kOspf ? kFrrOspf : kFrrIsis;
@@ -29,7 +31,9 @@ std::shared_ptr<const IgpMap> IgpReader::read(Instant now) try {
   if (version != version_ || now >= read_anyway_at_) {
     read_database(*terminal);
     version_ = std::move(version);
-    read_anyway_at_ = now + kLongestTrust;
+    const bool may_miss_withdrawal =
+        config_.protocol == IgpProtocol::kOspf && map_ && map_->has_further_prefixes();
+    read_anyway_at_ = now + (may_miss_withdrawal ? kLongestTrustInFurtherPrefixes : kLongestTrust);
   }
   terminal_ = std::move(terminal);
   if (map_) return map_;

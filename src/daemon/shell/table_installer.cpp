@@ -1,5 +1,6 @@
 #include "daemon/shell/table_installer.hpp"
 
+#include "runtime/capture_lease.hpp"
 #include "runtime/kernel_settings.hpp"
 
 namespace plantain {
@@ -7,6 +8,12 @@ namespace plantain {
 void TableInstaller::set_surroundings(InstalledTable::Surroundings surroundings) {
   new_surroundings_.put(std::move(surroundings));
   thread_.wake();
+}
+
+// A border's withdrawal reaches other networks, so it waits longer.
+void TableInstaller::guard(std::optional<std::uint32_t> table, RouterId router, Duration dead) {
+  sentinel_.guard({{table.value_or(0), has_igp_ ? inward_bypass_of(router) : 0},
+                   CaptureLease::kLength + (has_igp_ ? Duration{} : dead)});
 }
 
 // Most forwarding tables differ only in their paths, and wake nobody.
@@ -47,6 +54,7 @@ StepThread::Rest TableInstaller::step() {
     return {};
   }
   table_->set_surroundings(surroundings_);
+  if (has_lost_routes_.exchange(false)) table_->check_now();
   const Instant due = table_->step();
   installed_ = table_->written();
   refused_ = table_->refused();

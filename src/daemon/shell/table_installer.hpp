@@ -1,7 +1,7 @@
 // Keeps `install_table` on a thread of its own, so that a withdrawal waits for no reading of a large table.
 #pragma once
 
-#include "daemon/shell/step_thread.hpp"
+#include "daemon/shell/sentinel.hpp"
 #include "runtime/installed_table.hpp"
 #include "runtime/tun_device.hpp"
 
@@ -14,6 +14,8 @@ class TableInstaller {
       : device_(std::move(device)), has_igp_(has_igp) {}
 
   void set_surroundings(InstalledTable::Surroundings surroundings);
+  // `dead` is how long its neighbours wait for a router that stands still.
+  void guard(std::optional<std::uint32_t> table, RouterId router, Duration dead);
   // With no table, the routes are removed.
   void install(std::optional<std::uint32_t> table, const ForwardingTable& forwarding);
   // Some of what it was given has yet to be written.
@@ -39,12 +41,17 @@ class TableInstaller {
   std::atomic<std::uint64_t> finished_ = 0;
   std::atomic<std::size_t> installed_ = 0;
   std::atomic<std::size_t> refused_ = 0;
+  std::atomic<bool> has_lost_routes_ = false;
 
   Order order_;
   InstalledTable::Surroundings surroundings_;
   int device_index_ = 0;
   std::optional<InstalledTable> table_;
   StepThread thread_{"install", {}, [this] { return step(); }};
+  Sentinel sentinel_{device_, [this] {
+                       has_lost_routes_ = true;
+                       thread_.wake();
+                     }};
 };
 
 }  // namespace plantain

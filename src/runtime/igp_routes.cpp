@@ -1,22 +1,27 @@
-#include "runtime/discarded_prefixes.hpp"
+#include "runtime/igp_routes.hpp"
 
 #include "runtime/kernel_settings.hpp"
 
 namespace plantain {
 
-DiscardedPrefixes::DiscardedPrefixes(RouterId router, int device, const RouteWriter& installed)
+IgpRoutes::IgpRoutes(RouterId router, int device, const RouteWriter& installed)
     : device_(device),
       installed_(installed),
       main_(kMainTable, [](std::optional<TableCopy::Via> /*lost*/) {}),
       bypass_(inward_bypass_of(router), main_) {}
 
-void DiscardedPrefixes::place(const IpPrefix& prefix) {
+void IgpRoutes::place(const IpPrefix& prefix) {
   const bool is_discarded = !unread_.contains(prefix.address.family) && installed_.has(prefix) &&
                             main_.exits().find(prefix.address, prefix.length + 1).is(Exit::Kind::kDiscard);
   bypass_.set(prefix, is_discarded ? std::optional(WrittenRoute{1, {{device_}}}) : std::nullopt);
 }
 
-Instant DiscardedPrefixes::step() {
+bool IgpRoutes::has_route(const IpPrefix& prefix) {
+  const ExitTable::Match match = main_.exits().find(prefix.address, prefix.length + 1);
+  return match.is(Exit::Kind::kOwn) && match.length == prefix.length;
+}
+
+Instant IgpRoutes::step(const std::function<void(const IpPrefix&)>& changed) {
   std::vector<ExitEditor::Change> changes = main_.update(device_);
   bypass_.follow(changes);
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
@@ -24,6 +29,7 @@ Instant DiscardedPrefixes::step() {
       changes.emplace_back().prefix = {{family}};
   }
   for (const ExitEditor::Change& change : changes) {
+    changed(change.prefix);
     for (const IpPrefix& prefix : installed_.prefixes_within(change.prefix)) place(prefix);
   }
   const Instant due = bypass_.mend();

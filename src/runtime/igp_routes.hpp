@@ -1,4 +1,5 @@
-// Beside an IGP, leads the boxes' prefixes round the main table's routes that discard and are no longer.
+// Follows the main table for a router beside an IGP, and leads the boxes' prefixes round the routes there
+// that discard and are no longer.
 //
 // The rules ask the main table before the router's, and none can pass over a route that discards (see
 // Capture). So such a prefix also stands in a table that comes before both.
@@ -9,15 +10,18 @@
 
 namespace plantain {
 
-class DiscardedPrefixes {
+class IgpRoutes {
  public:
-  DiscardedPrefixes(RouterId router, int device, const RouteWriter& installed);
-  DiscardedPrefixes(const DiscardedPrefixes&) = delete;
+  IgpRoutes(RouterId router, int device, const RouteWriter& installed);
+  IgpRoutes(const IgpRoutes&) = delete;
 
   // For one that `installed` may have gained or lost.
   void place(const IpPrefix& prefix);
-  // Follows the main table. Returns when there is more to do. Throws std::runtime_error.
-  Instant step();
+  // For exactly this prefix.
+  bool has_route(const IpPrefix& prefix);
+  // Tells of each prefix whose routes may have changed. Returns when there is more to do. Throws
+  // std::runtime_error.
+  Instant step(const std::function<void(const IpPrefix&)>& changed);
   // Readable when a step is due sooner.
   int descriptor() { return main_.copy().descriptor(); }
   bool has_read_main() const { return unread_.empty(); }
