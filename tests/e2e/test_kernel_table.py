@@ -216,8 +216,10 @@ def test_ipv6_routes_end_when_their_interface_loses_ipv6_in_silence(box, turning
 def test_a_next_hop_that_linux_revives_without_a_carrier_hides_the_backup(box):
     box.ip(["route add 10.9.0.0/24 table 100 metric 10 nexthop via 198.51.0.2 nexthop via 198.51.1.2",
             "route add 10.9.0.0/24 table 100 metric 20 via 198.51.2.2",
-            "address del 198.51.0.1/24 dev c0", "link set far0 down", "link set far1 down"])
-    wait_for(lambda: all("state DOWN" in box.ip([f"link show c{n}"]) for n in (0, 1)), "the carriers to go")
+            "address del 198.51.0.1/24 dev c0"])
+    for n, state in (0, "down"), (0, "up"), (0, "down"), (1, "down"):
+        box.ip([f"link set far{n} {state}"])
+        wait_for(lambda: ("NO-CARRIER" in box.ip([f"link show c{n}"])) == (state == "down"), "the carrier")
     box.start()
     box.wait_for_prefixes("10.9.0.0/24")
     box.ip(["address add 198.51.0.1/24 dev c0"])

@@ -205,7 +205,7 @@ def test_a_firewalls_reload_leaves_a_frozen_boxs_traffic_with_the_igp(start):
     time.sleep(1)
     assert network.run_in(FIRST, "nft list tables") == ""
     wait_for(lambda: way_of_customers(network) == "e0", "the IGP's route", 2)
-    assert delivers(network)
+    wait_for(lambda: delivers(network), "the far box to give way too")
     network.plantainds[FIRST].send_signal(signal.SIGCONT)
     wait_for(lambda: way_of_customers(network) == "pl0", "the capture")
 
