@@ -20,6 +20,7 @@
 #include "daemon/shell/reloader.hpp"
 #include "daemon/shell/requests.hpp"
 #include "daemon/shell/router.hpp"
+#include "daemon/shell/sentinel.hpp"
 #include "daemon/shell/service_manager.hpp"
 
 namespace plantain {
@@ -121,7 +122,7 @@ int run(const DaemonProgram& program, int argc, char** argv) {
 }  // namespace
 
 int run_daemon(const DaemonProgram& program, int argc, char** argv) try {
-  return run(program, argc, argv);
+  return argv[0] == kSentinelName ? run_sentinel() : run(program, argc, argv);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s: %s\n", program.name, error.what());
   return dynamic_cast<const InputError*>(&error) != nullptr ? kBadInput : kFailed;

@@ -1,6 +1,5 @@
 #include "common/input/input_error.hpp"
 #include "daemon/shell/daemon.hpp"
-#include "daemon/shell/sentinel.hpp"
 
 namespace plantain {
 namespace {
@@ -16,7 +15,6 @@ Wiring wire_to_host(const RouterConfig& config, const std::filesystem::path& fil
 }  // namespace plantain
 
 int main(int argc, char** argv) {
-  if (argv[0] == plantain::kSentinelName) return plantain::run_sentinel();
   return plantain::run_daemon(
       {"plantaind", "The Plantain router. It stays in the foreground and logs to standard error.",
        plantain::wire_to_host},

@@ -1,9 +1,7 @@
 #include "daemon/shell/daemon.hpp"
-#include "daemon/shell/sentinel.hpp"
 #include "lab/daemon/lab_wiring.hpp"
 
 int main(int argc, char** argv) {
-  if (argv[0] == plantain::kSentinelName) return plantain::run_sentinel();
   return plantain::run_daemon(
       {"plantaind-lab",
        "The Plantain router with the test facilities of its configuration's [lab] section. Not for real "
