@@ -3,13 +3,17 @@ import sys
 
 import pytest
 
+from borders import CUSTOMER, NEAR_NORTH
 from known_issues import expect_owed, known_issue
 from routers import wait_for
+from test_bgp_tables import INTERNET, borders, leaves_by, route
 from test_links_through_the_network import TUNNEL
 from test_tun_device import two_hosts
+from test_wrong_exits import enter_at_south
 from wired_hosts import endpoint
 
 pytestmark = pytest.mark.root
+__all__ = ["borders"]
 
 
 @known_issue("the router does not know where the tunnel ends")
@@ -28,3 +32,15 @@ def test_no_route_that_is_installed_in_the_main_table_takes_an_encrypting_tunnel
     hosts[1].sh("ip route add 10.0.0.0/8 via 192.0.2.0")
     wait_for(lambda: a.route_to(b) and a.ask("status")["idle"], "the routes")
     expect_owed(hosts[0].sh("ip route get 10.2.255.1").split("dev ")[1].split()[0], "wire", "pl0")
+
+
+@known_issue("one rule lets pass every BGP route that is as long as the backbone's shortest prefix")
+def test_a_stopped_border_gives_none_of_the_backbones_packets_to_a_route_of_middling_length(borders):
+    borders.add_prefixes("north", "20.0.0.0/8", *INTERNET)
+    route(borders, "south", ["198.51.0.0/16"], "second")
+    enter_at_south(borders)
+    leaves_by(borders, "first")
+    wait_for(lambda: "suppress_prefixlength 7 " in borders.hosts["south"].sh("ip rule show iif cust1"),
+             "the rules")
+    borders.routers["south"].stop()
+    expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0]), {}, {"second": 40})

@@ -151,6 +151,7 @@ def test_a_box_among_stock_routers_captures_what_one_table_of_all_routes_would_g
         network.run_in(FIRST, f"ip -{version} rule add fwmark 1 unreachable priority 2")
     upgrade(network, FIRST)
     upgrade(network, SECOND, lambda text: text.replace('["172', json.dumps(carried)[:-1] + ', "172'))
+    wait_for(lambda: "pl0" in network.run_in(FIRST, "ip route show table all proto 112"), "the capture")
     for _ in range(12):
         routes = {prefix: draw.choice([*DISCARDS, "dev e0", "dev cust1"])
                   for prefix in [*draw_nested_prefixes(draw, 16), draw.choice(DEFAULT)]}

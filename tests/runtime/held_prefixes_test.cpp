@@ -37,5 +37,33 @@ TEST(InstalledTable, HoldsEverythingForABacklogButNotForOnePrefix) {
   }).join();
 }
 
+TEST(InstalledTable, LeavesAnIpv6DetourOnlyToAnIgpThatHasARouteForIt) {
+  std::jthread([] {
+    if (!enter_network_with_mtu(1500) || std::system("ip tuntap add pl0 mode tun && ip link set pl0 up") != 0)
+      GTEST_SKIP() << "needs a network namespace, a TUN device and iproute2";
+    ForwardingTable forwarding{.self = RouterId{1}};
+    forwarding.routes =
+        std::make_shared<RouteTable>(RouteTable{{}, {}, {.port = PortNumber{1}, .distance = 1}});
+    const std::vector<OwnedPrefix> prefixes{{{{IpFamily::kV6, {0xfd}}, 16}, RouterId{2}}};
+    forwarding.prefixes = std::make_shared<PrefixTable>(prefixes, forwarding.self);
+    InstalledTable table(101, forwarding.self, ::if_nametoindex("pl0"), true);
+    table.set_surroundings(
+        {.is_detour = std::make_shared<DetourTest>([](auto... /*claim*/) { return true; })});
+    table.follow(forwarding);
+    const auto comes_to = [&](std::size_t routes) {
+      return eventually([&] {
+        table.step();
+        return !table.is_behind() && table.written() == routes;
+      });
+    };
+    EXPECT_TRUE(comes_to(1));
+    ASSERT_EQ(std::system("ip link add c0 up type veth peer name c1 && ip link set c1 up"), 0);
+    ASSERT_EQ(std::system("ip route add fd00::/16 dev c0"), 0);
+    EXPECT_TRUE(comes_to(0));
+    ASSERT_EQ(std::system("ip route del fd00::/16"), 0);
+    EXPECT_TRUE(comes_to(1));
+  }).join();
+}
+
 }  // namespace
 }  // namespace plantain
