@@ -75,7 +75,7 @@ TEST_F(GivenSettingsTest, WhatLeavesTheIgpSectionStays) {
 TEST_F(GivenSettingsTest, ALiveMapIsRefused) {
   Topology topology;
   topology.add_router({"a"});
-  topology.set_live({});
+  topology.set_live(LiveState{});
   EXPECT_THAT(refusal_of([&] {
                 generate_configs(topology, {scratch.path()},
                                  [](const std::vector<GeneratedFile>& /*files*/) {});

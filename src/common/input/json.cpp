@@ -65,18 +65,23 @@ class StrictBuilder : public nlohmann::detail::json_sax_dom_parser<json> {
   std::vector<Container> open_;
 };
 
-}  // namespace
-
-json parse_json(std::string_view text) {
+template <typename Input>
+json parse(Input& input, bool is_all) {
   json document;
   StrictBuilder builder(document);
   try {
-    json::sax_parse(text, &builder);
+    json::sax_parse(input, &builder, json::input_format_t::json, is_all);
   } catch (const json::exception& error) {
     const std::string_view message = error.what();  // "[json.exception.parse_error.101] parse error at ..."
     throw InputError(printable(message.substr(message.find(' ') + 1, 300)));
   }
   return document;
 }
+
+}  // namespace
+
+json parse_json(std::string_view text) { return parse(text, true); }
+
+json parse_next_json(std::istream& stream) { return parse(stream, false); }
 
 }  // namespace plantain

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <iosfwd>
 #include <nlohmann/json_fwd.hpp>
 #include <string_view>
 
@@ -7,5 +8,7 @@ namespace plantain {
 
 // Throws InputError for bad syntax, for a key given twice in one object, and for endless nesting.
 nlohmann::json parse_json(std::string_view text);
+// Likewise, but more may follow it.
+nlohmann::json parse_next_json(std::istream& stream);
 
 }  // namespace plantain

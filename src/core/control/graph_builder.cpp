@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "core/routing/edge_penalty.hpp"
 #include "core/wire/features.hpp"
 #include "core/wire/port_labels.hpp"
 
@@ -212,15 +213,14 @@ Cost GraphBuilder::price(EdgeIndex index) const {
   const Listing& far = listings_[edge.reverse];
   const bool is_dearest = std::max(near.cost, far.cost) == kMaxLinkCost;
   const LinkCondition least = is_dearest ? LinkCondition::kDrained : LinkCondition::kClean;
-  Cost penalty = penalty_of(std::max({near.condition, far.condition, least}));
-  // A drained router counts its drain on the links that lead to it, and so tells its own ways apart as ever.
   const GraphShape& shape = *graph_.shape;
-  const bool takes_more =
-      penalty == 0 || (penalty == kDrainedPenalty && (graph_.features & kAddsDrains) != 0);
-  if (drained_[edge.from] && takes_more && shape.id_of(edge.from) != self_) penalty += kDrainedPenalty;
-  if (drained_[edge.to] && shape.id_of(edge.to) == self_) penalty += kDrainedPenalty;
-  if ((near.standby || far.standby) && (graph_.features & kStandbyLinks) != 0) penalty += kStandbyPenalty;
-  return near.cost != 0 && far.cost != 0 ? near.cost + penalty : kUnusable;
+  const EdgePenalty penalty{
+      .of_link = penalty_of(std::max({near.condition, far.condition, least})),
+      .leaves_other_drained_router = drained_[edge.from] && shape.id_of(edge.from) != self_,
+      .enters_drained_self = drained_[edge.to] && shape.id_of(edge.to) == self_,
+      .is_standby = (near.standby || far.standby) && (graph_.features & kStandbyLinks) != 0,
+      .adds_drains = (graph_.features & kAddsDrains) != 0};
+  return near.cost != 0 && far.cost != 0 ? near.cost + penalty.total() : kUnusable;
 }
 
 void GraphBuilder::reshape(Instant now) {

@@ -9,6 +9,7 @@
 
 #include "common/input/input_error.hpp"
 #include "core/igp/frr_output.hpp"
+#include "core/igp/largest_costs.hpp"
 #include "core/igp/link_addresses.hpp"
 #include "core/igp/reachable.hpp"
 
@@ -17,8 +18,6 @@ namespace {
 
 using Words = std::vector<std::string>;
 
-// RFC 5305 keeps a link of the largest metric out of the routes.
-constexpr std::uint32_t kUnroutedMetric = 0xff'ffff;
 constexpr std::uint32_t kLargestNarrowMetric = 63;
 constexpr std::size_t kSystemIdSize = std::string_view("0000.0000.0000").size();
 constexpr std::string_view kNoPseudonode = ".00";
@@ -92,7 +91,7 @@ class LspReader {
     const bool is_reachability = std::ranges::count(words, "Reachability:") > 0;
     if (is_reachability) is_in_link_ = begins(words, {"Extended", "Reachability:"});
     if (is_reachability && is_in_link_) {
-      read_neighbor(words, kUnroutedMetric - 1, lsp.wide);
+      read_neighbor(words, kLargestIsisCost, lsp.wide);
     } else if (begins(words, {"IS", "Reachability:"})) {
       read_neighbor(words, kLargestNarrowMetric, lsp.narrow);
     } else if (begins(words, {"Extended", "IP", "Reachability:"})) {
@@ -269,7 +268,7 @@ std::vector<IgpArea> database(const AskFrr& ask) {
     areas.push_back({name, living_routers(lsps, ids), name == "Level-1"});
     infer_subnets(areas.back().routers);
     for (IgpRouter& router : areas.back().routers)
-      std::erase_if(router.links, [](const IgpLink& link) { return link.cost >= kUnroutedMetric; });
+      std::erase_if(router.links, [](const IgpLink& link) { return link.cost > kLargestIsisCost; });
   }
   return areas;
 }

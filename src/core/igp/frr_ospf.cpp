@@ -4,6 +4,7 @@
 #include "common/input/input_error.hpp"
 #include "common/input/json.hpp"
 #include "core/igp/frr_output.hpp"
+#include "core/igp/largest_costs.hpp"
 #include "core/igp/link_addresses.hpp"
 #include "core/igp/reachable.hpp"
 
@@ -14,7 +15,6 @@ using nlohmann::json;
 
 constexpr std::uint32_t kMaxAge = 3600;
 constexpr std::uint32_t kDoNotAge = 0x8000;
-constexpr std::uint32_t kMaxLinkMetric = 0xffff;
 constexpr std::uint32_t kInfinity = 0xff'ffff;
 // The kinds of route, in OSPF's order of preference (RFC 2328, 11).
 constexpr std::uint64_t kExternalType1 = std::uint64_t{1} << 32;
@@ -48,7 +48,7 @@ void read_link(const json& link, IgpRouter& router) {
       {.to = to_string(address_in(link, is_lan ? "designatedRouterAddress" : "neighborRouterId")),
        .cost = cost,
        .is_lan = is_lan,
-       .is_costed_out = cost == kMaxLinkMetric});
+       .is_costed_out = cost == kLargestOspfCost});
   // An unnumbered link has its interface's index there (RFC 2328, 12.4.1.1).
   if (const IpAddress own = address_in(link, "routerInterfaceAddress"); own.bytes[0] != 0) {
     router.links.back().address = {own, kHostLength};

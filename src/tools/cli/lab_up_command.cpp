@@ -32,6 +32,7 @@ ExitCode bring_up(const UpArguments& arguments, const std::string& folder) {
   const bool is_scenario = arguments.network.extension() == ".toml";
   Scenario scenario = is_scenario ? load_scenario_with_notices(arguments.network)
                                   : Scenario{load_topology_with_notices(arguments.network)};
+  drop_live_state(scenario.topology);
   if (arguments.upgraded || !is_scenario) {
     scenario.modes =
         draw_modes(scenario.topology.routers().size(), arguments.upgraded.value_or(1), scenario.seed);

@@ -18,10 +18,18 @@ Topology load_topology_with_notices(const std::string& file, const LoadOptions& 
   return topology;
 }
 
+void drop_live_state(Topology& topology) {
+  if (topology.live())
+    print_notice(topology.file(),
+                 "a live map's modes, drains, lossy links and standby links are ignored here");
+  topology.set_live(std::nullopt);
+}
+
 Scenario load_scenario_with_notices(const std::string& file, std::optional<std::uint64_t> seed) {
   std::vector<std::string> notices;
   Scenario scenario = load_scenario(file, seed, &notices);
   for (const std::string& notice : notices) print_notice(scenario.topology.file(), notice);
+  drop_live_state(scenario.topology);
   return scenario;
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/input/input_error.hpp"
 #include "common/input/text_file.hpp"
+#include "core/igp/largest_costs.hpp"
 #include "lab/traffic/default_load.hpp"
 #include "lab/traffic/traffic_model.hpp"
 #include "tools/cli/notices.hpp"
@@ -87,9 +88,21 @@ std::vector<double> read_weights(const std::string& file, const Topology& topolo
 
 struct Traffic {
   std::vector<Demand> demands;  // In Mbit/s.
-  double packet_bytes = 0;      // Their mean, if it is known.
   bool is_measured = false;
 };
+
+void give_mean_packet_size_where_unknown(std::vector<Demand>& demands) {
+  double bytes = 0;
+  double packets = 0;
+  for (const Demand& demand : demands) {
+    if (demand.packet_bytes == 0) continue;
+    bytes += demand.mbps;
+    packets += demand.mbps / demand.packet_bytes;
+  }
+  for (Demand& demand : demands) {
+    if (demand.packet_bytes == 0 && packets > 0) demand.packet_bytes = bytes / packets;
+  }
+}
 
 // A REPETITA file names routers only by number, so one made for a smaller map would fit unnoticed.
 Traffic read_demands(const std::vector<std::string>& files, const Topology& topology) {
@@ -101,7 +114,9 @@ Traffic read_demands(const std::vector<std::string>& files, const Topology& topo
     try {
       if (first == std::string::npos) throw InputError("the file is empty");
       if (text[first] == '{' || text[first] == '[') {
-        measured.read(text, topology);
+        Notices notices;
+        measured.read(text, topology, notices);
+        for (const std::string& notice : notices) print_notice(file, notice);
       } else {
         std::ranges::move(parse_repetita_demands(text, topology), std::back_inserter(traffic.demands));
       }
@@ -114,13 +129,25 @@ Traffic read_demands(const std::vector<std::string>& files, const Topology& topo
   std::ranges::copy(measured.demands, std::back_inserter(traffic.demands));
   if (traffic.demands.empty()) throw InputError(files.front(), "no demand is above zero");
   notice_routers_left_out(files.size() == 1 ? files.front() : "--demands", named.size(), topology);
-  return {std::move(traffic.demands), measured.mean_packet_bytes(), !measured.sources.empty()};
+  give_mean_packet_size_where_unknown(traffic.demands);
+  return {std::move(traffic.demands), !measured.sources.empty()};
+}
+
+std::vector<Demand> demands_in(const Scenario& scenario) {
+  const double packet_bytes = mean_packet_size(scenario.traffic);
+  std::vector<Demand> demands;
+  for (const auto& [pair, pps] : sampled_rates(scenario, kCapacitySamples))
+    demands.push_back({pair.source, pair.destination, pps * packet_bytes * 8 / 1e6, packet_bytes});
+  return demands;
 }
 
 Traffic traffic_in(const Scenario& scenario) {
-  Traffic traffic{.packet_bytes = mean_packet_size(scenario.traffic)};
-  for (const auto& [pair, pps] : sampled_rates(scenario, kCapacitySamples))
-    traffic.demands.push_back({pair.source, pair.destination, pps * traffic.packet_bytes * 8 / 1e6});
+  constexpr double kShareThatMatters = 0.02;
+  if (!sampled_large_flows(scenario, kCapacitySamples, kShareThatMatters).empty())
+    print_notice(
+        scenario.files.front(),
+        "loads take all traffic to be finely divisible, but some flows are large, so routers may lose more");
+  Traffic traffic{demands_in(scenario)};
   if (traffic.demands.empty())
     throw InputError("loads and losses need traffic: give --demands, or a scenario that has some");
   return traffic;
@@ -151,7 +178,12 @@ Scenario load_network(const TopologyArgument& argument) {
     return {.topology = std::move(topology), .modes = std::move(modes), .traffic = {.sweep_pps = 0}};
   }
   if (argument.has_options()) throw InputError(argument.file(), "a scenario says itself how its map is read");
-  return load_scenario_with_notices(argument.file());
+  Scenario scenario = load_scenario_with_notices(argument.file());
+  if (!scenario.traffic.transfers.empty()) print_notice(argument.file(), "a plan ignores `transfers`");
+  if (std::ranges::any_of(scenario.events,
+                          [](const Event& event) { return event.kind != EventKind::kShrink; }))
+    print_notice(argument.file(), "a plan ignores events and churn; name failures with --without");
+  return scenario;
 }
 
 std::vector<Mode> modes_for(const PlanOptions& options, const Scenario& scenario) {
@@ -168,8 +200,7 @@ std::string report_loads(const PlanOptions& options, const Scenario& scenario, c
   std::vector<Failure> without;
   without.reserve(options.without.size());
   for (const std::string& name : options.without) without.push_back(failure_named(name, scenario.topology));
-  const WhatIf network(scenario.topology, modes, link_capacities(scenario), traffic.demands,
-                       traffic.packet_bytes);
+  const WhatIf network(scenario.topology, modes, link_capacities(scenario), traffic.demands, scenario.mtu);
   LoadPlan plan{network, without, network.without(without)};
   ProgressLine progress;
   if (options.each_failure) plan.costs = network.each_failure(std::ref(progress));
@@ -183,7 +214,8 @@ std::string report_rollout(const PlanOptions& options, const Scenario& scenario,
   RolloutQuestion question{
       .modes = modes,
       .seed = static_cast<std::uint64_t>(options.seed),
-      .order_by = options.order_by == "capacity" ? OrderBy::kCapacity : OrderBy::kSpreading};
+      .order_by = options.order_by == "capacity" ? OrderBy::kCapacity : OrderBy::kSpreading,
+      .mtu = scenario.mtu};
   if (options.no_order) question.order_by = OrderBy::kNothing;
   if (!given.demands.empty()) {
     question.demands = given.demands;
@@ -191,16 +223,17 @@ std::string report_rollout(const PlanOptions& options, const Scenario& scenario,
   } else if (!options.weights.empty()) {
     question.weights = read_weights(options.weights, topology);
   } else {
-    for (const auto& [pair, pps] : sampled_rates(scenario, kCapacitySamples))
-      question.demands.push_back({pair.source, pair.destination, pps});
+    question.demands = demands_in(scenario);
     for (const auto& [pair, part] : sampled_large_flows(scenario, kCapacitySamples, kShareOfLargeFlow))
       question.large_flows.push_back(
           {static_cast<NodeIndex>(pair.source), static_cast<NodeIndex>(pair.destination), part});
   }
   if (!options.igp.empty()) {
     // As docs/stock-routers.md sets each up.
+    const bool is_ospf = options.igp == "ospf";
     const StockPlan plan = plan_among_stock_routers(
-        topology, question, options.igp == "ospf" ? LinkSubnets::kSuppressed : LinkSubnets::kAdvertised);
+        topology, question, is_ospf ? LinkSubnets::kSuppressed : LinkSubnets::kAdvertised,
+        is_ospf ? kLargestOspfCost : kLargestIsisCost);
     return options.json ? to_json(plan, topology) : to_text(plan, topology);
   }
   question.wants_capacity = options.capacity || !question.demands.empty() || !question.weights.empty();

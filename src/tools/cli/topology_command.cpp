@@ -49,13 +49,10 @@ struct ConvertOptions {
 
 ExitCode convert(const ConvertOptions& options) {
   const Topology topology = options.topology.load();
-  const auto is_costed_out = [](const TopologyLink& link) {
-    return std::max(link.cost_ab, link.cost_ba) == kMaxLinkCost;
-  };
-  if (topology.live() && std::ranges::any_of(topology.links(), is_costed_out))
-    throw InputError(topology.file(),
-                     "it has drained, lossy or standby links, which a plain map would give the largest cost "
-                     "for good; `plan` reads it as it is");
+  if (topology.live().value_or(LiveState{}).has_penalties())
+    throw InputError(
+        topology.file(),
+        "it has drained, lossy or standby links, which a plain map cannot hold; `plan` reads it as it is");
   const std::string json = to_json(topology);
   if (options.output.empty()) {
     fmt::print("{}", json);

@@ -4,6 +4,7 @@
 
 #include "tools/plan/planned_flows.hpp"
 #include "tools/topology/live_formats.hpp"
+#include "tools/topology/router_views.hpp"
 
 namespace plantain {
 namespace {
@@ -41,8 +42,7 @@ json paths_in_use(const json& answer) {
 json planned_paths(const json& network, RouterIndex from, RouterIndex to) {
   Notices unheard;
   const Topology topology = read_live_map(network, unheard);
-  Graph graph = to_graph(topology);
-  graph.modes = topology.live().value().modes;
+  const Graph graph = OwnViews(topology).of(from, common_view(topology, topology.live().value().modes));
   json paths = json::array();
   for (const SampledPair& flow : planned_flows(graph, std::array{Demand{from, to, 1}})) {
     json hops = json::array();

@@ -9,7 +9,8 @@ namespace plantain {
 
 CapacityModel::CapacityModel(const Topology& topology, const Graph& graph, const TrafficMatrix& traffic,
                              std::size_t samples, std::span<const LargeFlow> flows, Progress progress)
-    : capacities_(edge_capacities(topology, *graph.shape)),
+    : views_(topology),
+      capacities_(edge_capacities(topology, *graph.shape)),
       plain_(plain_loads(graph, traffic)),
       pairs_(sample_pairs(graph, traffic, plain_.by_default, capacities_, samples)),
       progress_(std::move(progress)) {
@@ -17,7 +18,7 @@ CapacityModel::CapacityModel(const Topology& topology, const Graph& graph, const
 }
 
 Equilibrium CapacityModel::equilibrium(const Graph& graph) const {
-  return find_equilibrium(graph, capacities_, plain_.by_default, pairs_, progress_);
+  return find_equilibrium(graph, views_, capacities_, plain_.by_default, pairs_, progress_);
 }
 
 Capacity CapacityModel::estimate(const Graph& graph) const {
@@ -26,6 +27,7 @@ Capacity CapacityModel::estimate(const Graph& graph) const {
   const Equilibrium rest = equilibrium(graph);
   Capacity capacity{all_legacy * plain_.routed, rest.traffic / all_legacy,
                     most_traffic(plain_.by_ecmp, capacities_) / all_legacy, plain_.routed};
+  capacity.has_converged = rest.has_converged;
 
   const std::vector<Edge>& edges = graph.shape->edges();
   double sampled = 0;

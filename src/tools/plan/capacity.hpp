@@ -21,6 +21,7 @@ struct Capacity {
   double routed = 0;              // The share of traffic that has a route.
   double steerable = 0;           // The share of traffic that an upgraded router forwards.
   std::vector<FullLink> fullest;  // With as much traffic as the rollout carries. The fullest first.
+  bool has_converged = true;
 
   double carried() const { return rollout * all_legacy; }
 };
@@ -42,6 +43,7 @@ class CapacityModel {
   std::span<const SampledPair> pairs() const { return pairs_; }
 
  private:
+  OwnViews views_;
   std::vector<double> capacities_;
   PlainLoads plain_;
   std::vector<SampledPair> pairs_;

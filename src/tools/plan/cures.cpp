@@ -18,34 +18,35 @@ using Batches = std::map<std::pair<NodeIndex, std::vector<NodeIndex>>, std::vect
 
 // Calls visit(planner, pair) for every pair of every batch, on all cores.
 template <typename Visit>
-void plan_batches(const Graph& graph, const Batches& batches, const Visit& visit) {
+void plan_batches(const Graph& graph, const OwnViews& views, const Batches& batches, const Visit& visit) {
   const std::vector<Batches::value_type> listed(batches.begin(), batches.end());
   in_parallel(usable_cores(), listed.size(), [&](unsigned, std::size_t index) {
     const auto& [source, upgrades] = listed[index].first;
-    Graph upgraded = graph;
+    Graph upgraded = views.of(source, graph);
     for (const NodeIndex router : upgrades) upgraded.modes[router] = Mode::kMultipath;
     PathPlanner planner(upgraded, source, {.max_paths = 2});
     for (const std::size_t pair : listed[index].second) visit(planner, pair);
   });
 }
 
-std::vector<Wish> wishes_of(const Graph& graph, std::span<const StuckPair> stuck) {
+std::vector<Wish> wishes_of(const Graph& graph, const OwnViews& views, std::span<const StuckPair> stuck) {
   Batches by_source;
   for (std::size_t pair = 0; pair < stuck.size(); ++pair) by_source[{stuck[pair].from, {}}].push_back(pair);
   std::vector<Wish> wishes(stuck.size());
-  plan_batches(all_upgraded(graph), by_source, [&](PathPlanner& planner, std::size_t pair) {
+  plan_batches(all_upgraded(graph), views, by_source, [&](PathPlanner& planner, std::size_t pair) {
     const PathPlan plan = planner.plan(stuck[pair].to, kMostEffort, Separation::kNone);
     if (plan.status != PairStatus::kFound) return;
     Ball ball;
-    for (const EdgePath& path : plan.paths) wishes[pair].add_obstacles_on(graph, path, ball);
+    for (const EdgePath& path : plan.paths)
+      wishes[pair].add_obstacles_on(views.of(stuck[pair].from, graph), path, ball);
   });
   return wishes;
 }
 
 }  // namespace
 
-Cures find_cures(const Graph& graph, std::span<const StuckPair> stuck) {
-  std::vector<Wish> remaining = wishes_of(graph, stuck);
+Cures find_cures(const Graph& graph, std::span<const StuckPair> stuck, const OwnViews& views) {
+  std::vector<Wish> remaining = wishes_of(graph, views, stuck);
   Cures cures{.by_pair = std::vector<std::vector<NodeIndex>>(stuck.size())};
   while (const std::optional<NodeIndex> router = most_helpful(graph.modes.size(), remaining)) {
     std::vector<std::size_t> helped;
@@ -58,7 +59,7 @@ Cures find_cures(const Graph& graph, std::span<const StuckPair> stuck) {
         still_obstructed[{stuck[pair].from, cures.by_pair[pair]}].push_back(pair);
     }
     // An upgrade often opens other paths than the two whose obstacles are counted.
-    plan_batches(graph, still_obstructed, [&](PathPlanner& planner, std::size_t pair) {
+    plan_batches(graph, views, still_obstructed, [&](PathPlanner& planner, std::size_t pair) {
       if (planner.plan(stuck[pair].to, kFirstEffort, Separation::kNone).status == PairStatus::kFound)
         remaining[pair].obstacles.clear();
     });

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tools/plan/census.hpp"
+#include "tools/topology/router_views.hpp"
 
 namespace plantain {
 
@@ -20,6 +21,6 @@ struct Cures {
 };
 
 // The cures are certain, and few, but may not be the fewest.
-Cures find_cures(const Graph& graph, std::span<const StuckPair> stuck);
+Cures find_cures(const Graph& graph, std::span<const StuckPair> stuck, const OwnViews& views = {});
 
 }  // namespace plantain

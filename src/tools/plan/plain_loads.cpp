@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <map>
 
 #include "common/base/parallel.hpp"
 #include "core/paths/ball.hpp"
@@ -20,7 +19,7 @@ void for_each_egress(const Graph& graph, const Visit& visit) {
   in_parallel(usable_cores(), kParts, [&](unsigned, std::size_t part) {
     Ball ball;
     for (std::size_t egress = part; egress < graph.modes.size(); egress += kParts) {
-      ball.fill(graph, egress, Ball::Direction::kToCentre, kLossyPenalty);
+      ball.fill(graph, egress, Ball::Direction::kToCentre, kSuspectPenalty);
       visit(part, egress, ball);
     }
   });
@@ -28,10 +27,9 @@ void for_each_egress(const Graph& graph, const Visit& visit) {
 
 // All but the centre, the nearest first.
 std::vector<NodeIndex> outwards(const Ball& ball) {
-  std::vector<std::uint64_t> keys;
-  for (const NodeIndex node : ball.members().subspan(1)) keys.push_back(ball.distance(node) << 16U | node);
-  std::ranges::sort(keys);
-  return {keys.begin(), keys.end()};
+  std::vector<NodeIndex> nodes(ball.members().begin() + 1, ball.members().end());
+  std::ranges::sort(nodes, {}, [&](NodeIndex node) { return std::pair(ball.distance(node), node); });
+  return nodes;
 }
 
 void add_loads(const Graph& graph, const TrafficMatrix& traffic, NodeIndex egress, const Ball& ball,
@@ -87,15 +85,13 @@ PlainLoads plain_loads(const Graph& graph, const TrafficMatrix& traffic) {
 }
 
 void set_apart(std::span<const LargeFlow> flows, std::vector<SampledPair>& pairs) {
-  std::map<std::pair<NodeIndex, NodeIndex>, double> whole_shares;
   for (const LargeFlow& flow : flows) {
     const auto pair = std::ranges::find_if(
         pairs, [&](const SampledPair& each) { return each.from == flow.from && each.to == flow.to; });
     if (pair == pairs.end()) continue;
-    const double whole = whole_shares.try_emplace({flow.from, flow.to}, pair->share).first->second;
     const double share = std::min(flow.share, pair->share);
     pair->share -= share;
-    pairs.push_back({flow.from, flow.to, share, pair->route, true, share / whole});
+    pairs.push_back({flow.from, flow.to, share, pair->route, true});
   }
 }
 

@@ -24,7 +24,7 @@ struct SampledPair {
   double share = 0;  // Its own, and that of the pairs that it stands for.
   EdgePath route;    // The default one.
   bool is_one_flow = false;
-  double part_of_pair = 0;  // That this one flow is.
+  double room = 1;  // That a unit of it needs on a link.
 };
 
 // Of all traffic. Smaller flows are taken to be finely divisible.

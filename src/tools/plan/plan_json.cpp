@@ -33,6 +33,7 @@ Json json_of(const Capacity& capacity, bool is_in_mbps, const Topology& topology
           {"rollout", capacity.rollout},
           {"ecmp", capacity.ecmp},
           {"steerable", capacity.steerable},
+          {"has_converged", capacity.has_converged},
           {"full_links", links}};
 }
 

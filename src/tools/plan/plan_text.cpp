@@ -76,9 +76,10 @@ std::string capacity_text(const RolloutPlan& plan, const Capacity& capacity, con
     links.add_row({topology.routers()[link.from].name, topology.routers()[link.to].name,
                    fmt::format("{:.0f}%", 100 * link.fullness)});
   }
-  return "\n" + carried.to_string() + offer_text(plan, capacity, topology) +
-         "\nLinks that are full at this rollout's limit:\n" + links.to_string() +
-         note_on_rest(capacity.fullest.size());
+  return "\n" + carried.to_string() +
+         (capacity.has_converged ? "" : "The search had not converged, so this rollout may carry more.\n") +
+         offer_text(plan, capacity, topology) + "\nLinks that are full at this rollout's limit:\n" +
+         links.to_string() + note_on_rest(capacity.fullest.size());
 }
 
 std::string capacity_stages_text(const RolloutPlan& plan) {

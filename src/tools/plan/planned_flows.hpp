@@ -5,8 +5,8 @@
 
 namespace plantain {
 
-// `demands` are all from one router. Each result is the part of a demand, in Mbit/s, that takes one path. A
-// demand that has no route gives one with no path.
+// `demands` are all from one router, and `graph` is its view. Each result is the part of a demand, in Mbit/s,
+// that takes one path. A demand that has no route gives one with no path.
 std::vector<SampledPair> planned_flows(const Graph& graph, std::span<const Demand> demands);
 
 }  // namespace plantain

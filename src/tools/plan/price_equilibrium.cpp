@@ -9,7 +9,9 @@
 #include <numeric>
 
 #include "common/base/parallel.hpp"
+#include "core/balance/last_resorts.hpp"
 #include "core/balance/price_scale.hpp"
+#include "core/balance/priced_shares.hpp"
 #include "core/paths/held_path.hpp"
 #include "core/paths/path_planner.hpp"
 #include "lab/emulation/random.hpp"
@@ -18,10 +20,6 @@ namespace plantain {
 namespace {
 
 constexpr double kTolerableLoss = 0.001;
-// The least that own_shares() leaves on either path of a disjoint pair.
-constexpr double kFloorShare = 0.055;
-// In standard deviations: about one set of flows in twenty is worse.
-constexpr double kUnluckyDraw = 2;
 // Traffic on a detour needs more room than it takes: its headers are longer, and shares never quite settle.
 // This is the one figure fitted to measurements; see journal/plan-capacity.md.
 constexpr double kRoomOnDetour = 1.1;
@@ -49,8 +47,8 @@ struct Way {
 
   template <typename Visit>
   void for_each_edge(const Visit& visit) const {
-    for (const EdgeIndex edge : path) visit(edge, partner.empty() ? 1 : 1 - kFloorShare);
-    for (const EdgeIndex edge : partner) visit(edge, kFloorShare);
+    for (const EdgeIndex edge : path) visit(edge, partner.empty() ? 1 : 1 - kLeastShare);
+    for (const EdgeIndex edge : partner) visit(edge, kLeastShare);
   }
 };
 
@@ -62,9 +60,10 @@ struct Choices {
 
 class Market {
  public:
-  Market(const Graph& graph, std::span<const double> capacities, EdgeLoads loads,
+  Market(const Graph& graph, const OwnViews& views, std::span<const double> capacities, EdgeLoads loads,
          std::span<const SampledPair> pairs)
       : graph_(graph),
+        views_(views),
         capacities_(capacities),
         pairs_(pairs),
         loads_(std::move(loads)),
@@ -85,10 +84,10 @@ class Market {
       add_load({way.path}, -way.amount);
       add_load(way, way.amount);
     }
-    traffic_ = most_traffic(loads_, capacities_);
   }
 
-  std::vector<SampledPair> steer(SteerUntil until) {
+  SteeredFlows steer(SteerUntil until) {
+    spread_pairs();
     std::vector<double> strains{strain()};
     while (
         strains.back() > 0 && strains.size() <= kMostRounds &&
@@ -101,14 +100,19 @@ class Market {
     std::vector<SampledPair> flows;
     for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
       for (const Way& way : choices_[pair].ways) {
-        if (way.amount > 0) flows.push_back({pairs_[pair].from, pairs_[pair].to, way.amount, way.path});
+        if (way.amount > 0) {
+          const double floor = way.partner.empty() ? 0 : kLeastShare * way.amount;
+          flows.push_back({.share = way.amount - floor, .route = way.path, .room = pairs_[pair].room});
+          if (floor > 0) flows.push_back({.share = floor, .route = way.partner, .room = pairs_[pair].room});
+        }
       }
     }
-    return flows;
+    return {std::move(flows), strains.size() <= kMostRounds};
   }
 
   Equilibrium settle(const Progress& progress) {
     spread_pairs();
+    traffic_ = most_traffic(loads_, capacities_);
     std::vector<double> carried{traffic_};
     while (carried.size() <= kMostRounds &&
            (carried.size() <= kRoundsAtRest || traffic_ > kGainAtRest * carried.rbegin()[kRoundsAtRest])) {
@@ -121,8 +125,7 @@ class Market {
       }
       carried.push_back(traffic_);
     }
-    EdgeLoads loads = loads_of_whole_flows();
-    Equilibrium rest{most_traffic(loads, capacities_), std::move(loads), prices()};
+    Equilibrium rest{traffic_, loads_, prices(), {}, carried.size() <= kMostRounds};
     for (const Choices& choices : choices_) {
       double& paid = rest.paid.emplace_back(0);
       for (const Way& way : choices.ways)
@@ -164,8 +167,9 @@ class Market {
   void find_detours() {
     const EdgePrices now = prices();
     for_each_stamper(draw_searchers(now), [&](NodeIndex stamper, std::span<const std::size_t> own) {
-      DetourSearch search(graph_, stamper, now, settings_);
-      for (const std::size_t pair : own) add_detour(pair, search);
+      const GraphPtr view = with_last_resorts(std::make_shared<Graph>(views_.of(stamper, graph_)), stamper);
+      DetourSearch search(*view, stamper, now, settings_);
+      for (const std::size_t pair : own) add_detour(pair, *view, search);
     });
   }
 
@@ -180,38 +184,6 @@ class Market {
     for (EdgeIndex edge = 0; edge < loads_.size(); ++edge)
       sum += capacities_[edge] * price(edge) * price(edge);
     return sum;
-  }
-
-  // A floor takes a large flow whole or not at all, as its hash falls. So its main path needs room for all of
-  // one that is larger than the floor, and a partner for an unlucky draw, which is at least one flow.
-  EdgeLoads loads_of_whole_flows() const {
-    struct Draw {
-      double mean = 0;
-      double variance = 0;
-      double largest = 0;
-    };
-    EdgeLoads loads = loads_;
-    std::vector<Draw> draws(loads.size());
-    for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
-      for (const Way& way : choices_[pair].ways) {
-        const double floor = kFloorShare * way.amount * way.room;
-        const double flow = pairs_[pair].is_one_flow ? way.amount : 0;
-        for (const EdgeIndex edge : way.partner) {
-          draws[edge].mean += floor;
-          draws[edge].variance += kFloorShare * (1 - kFloorShare) * flow * flow;
-          draws[edge].largest = std::max(draws[edge].largest, flow);
-        }
-        if (way.partner.empty() || pairs_[pair].part_of_pair <= kFloorShare) continue;
-        for (const EdgeIndex edge : way.partner) loads[edge] -= floor;
-        for (const EdgeIndex edge : way.path) loads[edge] += floor;
-      }
-    }
-    for (EdgeIndex edge = 0; edge < loads.size(); ++edge) {
-      const Draw& draw = draws[edge];
-      loads[edge] =
-          std::max({loads[edge], draw.largest, draw.mean + kUnluckyDraw * std::sqrt(draw.variance)});
-    }
-    return loads;
   }
 
   // The route's length if there is none.
@@ -235,11 +207,12 @@ class Market {
   }
 
   void plan_pairs(NodeIndex source, std::span<const std::size_t> stamped) {
+    const Graph view = views_.of(source, graph_);
     std::optional<PathPlanner> planner;
     for (const std::size_t pair : stamped) {
       const NodeIndex egress = pairs_[pair].to;
       if (pairs_[pair].from != source || graph_.modes[egress] == Mode::kLegacy) continue;
-      if (!planner) planner.emplace(graph_, source, PathSettings{.max_paths = 2});
+      if (!planner) planner.emplace(view, source, PathSettings{.max_paths = 2});
       const PathPlan plan = planner->plan(egress, kFirstEffort);
       if (plan.status != PairStatus::kFound) continue;
       const auto id_of = [&](const EdgePath& path) {
@@ -248,13 +221,14 @@ class Market {
       const std::array ids{id_of(plan.paths[0]), id_of(plan.paths[1])};
       choices_[pair].planned = std::make_unique<PathGroup>(
           plan.status, std::array<PathGroup::Member, 2>{{{ids[0]}, {ids[1]}}}, PathGroup::Buckets{});
+      if (pairs_[pair].is_one_flow) continue;  // Its router places it by its size.
       Way& way = choices_[pair].ways[0];
       way.partner = plan.paths[share_link(*graph_.shape, way.path, plan.paths[1]) ? 0 : 1];
     }
   }
 
   // A router searches without regard to trails. Traffic that its detour would take back goes on to the next.
-  void add_detour(std::size_t pair, DetourSearch& search) {
+  void add_detour(std::size_t pair, const Graph& view, DetourSearch& search) {
     Choices& choices = choices_[pair];
     const EdgeSpan trail = EdgeSpan(pairs_[pair].route).first(choices.stamp_hop);
     const std::optional<Detours> found = search.find(pairs_[pair].to, choices.planned.get());
@@ -269,9 +243,8 @@ class Market {
     Way way{.path = {trail.begin(), trail.end()},
             .partner = found->partner.empty() ? choices.ways[0].partner : found->partner};
     way.path.insert(way.path.end(), found->best.begin(), found->best.end());
-    way.length =
-        static_cast<double>(clean_cost(graph_, found->best) - clean_cost(graph_, found->default_route)) /
-        search.cost_per_price();
+    way.length = static_cast<double>(clean_cost(view, found->best) - clean_cost(view, found->default_route)) /
+                 search.cost_per_price();
     if (found->best != found->default_route) way.room = kRoomOnDetour;
     const auto is_known = [&](const Way& other) {
       return other.path == way.path && other.partner == way.partner;
@@ -344,6 +317,7 @@ class Market {
   }
 
   const Graph& graph_;
+  const OwnViews& views_;
   const PathSettings settings_;
   std::span<const double> capacities_;
   std::span<const SampledPair> pairs_;
@@ -373,15 +347,14 @@ double most_traffic(const EdgeLoads& loads, std::span<const double> capacities) 
   return load > kTolerableLoss ? capacity / (load - kTolerableLoss) : 0;
 }
 
-Equilibrium find_equilibrium(const Graph& graph, std::span<const double> capacities, EdgeLoads loads,
-                             std::span<const SampledPair> pairs, const Progress& progress) {
-  return Market(graph, capacities, std::move(loads), pairs).settle(progress);
+Equilibrium find_equilibrium(const Graph& graph, const OwnViews& views, std::span<const double> capacities,
+                             EdgeLoads loads, std::span<const SampledPair> pairs, const Progress& progress) {
+  return Market(graph, views, capacities, std::move(loads), pairs).settle(progress);
 }
 
-std::vector<SampledPair> steer_by_prices(const Graph& graph, std::span<const double> capacities,
-                                         EdgeLoads loads, std::span<const SampledPair> flows,
-                                         SteerUntil until) {
-  return Market(graph, capacities, std::move(loads), flows).steer(until);
+SteeredFlows steer_by_prices(const Graph& graph, const OwnViews& views, std::span<const double> capacities,
+                             EdgeLoads loads, std::span<const SampledPair> flows, SteerUntil until) {
+  return Market(graph, views, capacities, std::move(loads), flows).steer(until);
 }
 
 }  // namespace plantain

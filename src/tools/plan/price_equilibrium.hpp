@@ -6,6 +6,7 @@
 #include "common/base/progress.hpp"
 #include "core/balance/detour_search.hpp"
 #include "tools/plan/plain_loads.hpp"
+#include "tools/topology/router_views.hpp"
 
 namespace plantain {
 
@@ -14,6 +15,7 @@ struct Equilibrium {
   EdgeLoads loads;
   EdgePrices prices;
   std::vector<double> paid;  // By sampled pair: the price of the dearest path that it uses.
+  bool has_converged = true;
 };
 
 // The traffic at which links with these `loads` drop 0.1% of it, in the unit of `capacities`. 0 with no load.
@@ -21,15 +23,20 @@ double most_traffic(const EdgeLoads& loads, std::span<const double> capacities);
 
 // `loads` are those of all traffic on default routes. Only that of `pairs` is moved, so that a sample's error
 // touches no link that nothing can leave.
-Equilibrium find_equilibrium(const Graph& graph, std::span<const double> capacities, EdgeLoads loads,
-                             std::span<const SampledPair> pairs, const Progress& progress = ignore_progress);
+Equilibrium find_equilibrium(const Graph& graph, const OwnViews& views, std::span<const double> capacities,
+                             EdgeLoads loads, std::span<const SampledPair> pairs,
+                             const Progress& progress = ignore_progress);
 
 enum class SteerUntil : bool { kAtRest, kAllFits };
 
+struct SteeredFlows {
+  std::vector<SampledPair> flows;
+  bool has_converged = true;
+};
+
 // Where prices steer `flows` under the traffic as it is, which may be more than fits. Each has one path,
 // planned or default, and is part of `loads`. These and the result are in the unit of `capacities`.
-std::vector<SampledPair> steer_by_prices(const Graph& graph, std::span<const double> capacities,
-                                         EdgeLoads loads, std::span<const SampledPair> flows,
-                                         SteerUntil until);
+SteeredFlows steer_by_prices(const Graph& graph, const OwnViews& views, std::span<const double> capacities,
+                             EdgeLoads loads, std::span<const SampledPair> flows, SteerUntil until);
 
 }  // namespace plantain

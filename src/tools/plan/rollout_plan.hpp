@@ -38,6 +38,7 @@ struct RolloutQuestion {
   OrderBy order_by = OrderBy::kSpreading;
   std::vector<LargeFlow> large_flows;  // Within the demands, if they are known.
   bool has_demands_in_mbps = false;    // Otherwise they are only a pattern.
+  std::uint16_t mtu = 1500;
 };
 
 // Throws InputError if the topology is too large, or too long for a packet to cross.

@@ -48,7 +48,8 @@ std::string ports_text(const StockPlan& plan, const Topology& topology) {
 
 }  // namespace
 
-IgpArea area_of(const Topology& topology, std::span<const Mode> modes, LinkSubnets subnets) {
+IgpArea area_of(const Topology& topology, std::span<const Mode> modes, LinkSubnets subnets,
+                std::uint32_t largest_cost) {
   IgpArea area;
   for (RouterIndex router = 0; router < modes.size(); ++router) {
     area.routers.push_back({fmt::format("{:05}", router), topology.routers()[router].name});
@@ -59,11 +60,11 @@ IgpArea area_of(const Topology& topology, std::span<const Mode> modes, LinkSubne
   for (const TopologyLink& link : topology.links()) {
     const IpPrefix subnet{ipv4_address(next_address), kHostLength - 1};
     for (const RouterIndex end : {link.a, link.b}) {
-      const std::uint32_t cost = link.cost_from(end);
+      const std::uint32_t cost = std::min(link.cost_from(end), largest_cost);
       area.routers[end].links.push_back({.to = area.routers[link.other(end)].id,
                                          .cost = cost,
                                          .address = IpPrefix{ipv4_address(next_address++), kHostLength},
-                                         .is_costed_out = cost == kMaxLinkCost});
+                                         .is_costed_out = cost == largest_cost});
       if (modes[end] == Mode::kLegacy || subnets == LinkSubnets::kAdvertised)
         area.routers[end].prefixes.push_back({subnet, cost});
     }
@@ -71,12 +72,13 @@ IgpArea area_of(const Topology& topology, std::span<const Mode> modes, LinkSubne
   return area;
 }
 
-StockPlan plan_among_stock_routers(const Topology& topology, RolloutQuestion question, LinkSubnets subnets) {
+StockPlan plan_among_stock_routers(const Topology& topology, RolloutQuestion question, LinkSubnets subnets,
+                                   std::uint32_t largest_cost) {
   question.wants_capacity = false;
   question.order_by = OrderBy::kNothing;
   const Census legacy = plan_rollout(topology, question).census;
 
-  const IgpMap map(area_of(topology, question.modes, subnets), kPlannedMarkers);
+  const IgpMap map(area_of(topology, question.modes, subnets, largest_cost), kPlannedMarkers);
   const std::vector<Tunnel> tunnels = choose_tunnels(map);
   StockPlan plan{
       .tunnels = tunnels.size(), .pairs = legacy.upgraded(), .spreading_with_legacy = legacy.spreading};

@@ -13,7 +13,8 @@ enum class LinkSubnets : bool { kSuppressed, kAdvertised };
 inline constexpr IpPrefix kPlannedMarkers{{IpFamily::kV4, {192, 168}}, 16};
 
 // The database that the map's routers would flood.
-IgpArea area_of(const Topology& topology, std::span<const Mode> modes, LinkSubnets subnets);
+IgpArea area_of(const Topology& topology, std::span<const Mode> modes, LinkSubnets subnets,
+                std::uint32_t largest_cost = kMaxLinkCost);
 
 struct StockPlan {
   struct Pair {
@@ -31,7 +32,8 @@ struct StockPlan {
 };
 
 // Only who is upgraded, and the traffic, count in `question`.
-StockPlan plan_among_stock_routers(const Topology& topology, RolloutQuestion question, LinkSubnets subnets);
+StockPlan plan_among_stock_routers(const Topology& topology, RolloutQuestion question, LinkSubnets subnets,
+                                   std::uint32_t largest_cost);
 
 std::string to_text(const StockPlan& plan, const Topology& topology);
 std::string to_json(const StockPlan& plan, const Topology& topology);

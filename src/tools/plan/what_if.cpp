@@ -3,24 +3,28 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <set>
 
 #include "common/base/parallel.hpp"
 #include "core/balance/price_scale.hpp"
-#include "core/wire/data_record.hpp"
-#include "core/wire/datagram.hpp"
 #include "tools/plan/capacity.hpp"
+#include "tools/plan/link_room.hpp"
 #include "tools/plan/planned_flows.hpp"
+#include "tools/plan/pricing_routers.hpp"
 
 namespace plantain {
 namespace {
 
-// Of a full link's capacity: it is paced a hundredth below that, and its datagrams of 1,500 bytes have
-// headers.
-constexpr double kShareForRecords = 0.99 * (1500 - 28 - kHeaderSize - sizeof(DataPrefix) - kTagSize) / 1500;
-// A record's header, and a usual trail and path ID.
-constexpr double kBytesBesidePacket = sizeof(RecordHeader) + 4 * kTrailHopSize + 8;
+using Flows = std::vector<const SampledPair*>;
+
 constexpr double kUnlimitedMbps = 1e18;
 constexpr int kMostThinnings = 200;
+// In upgraded routers times routers times questions: one question about 500 routers, all upgraded.
+constexpr std::size_t kMostBalancing = 250'000;
+// The loss is steady once it has varied by no more than this share of all traffic for so many readings.
+constexpr double kSteadyLoss = 0.001;
+constexpr std::size_t kSteadyReadings = 5s / LinkPricer::kInterval;
+constexpr std::size_t kMostReadings = 30s / LinkPricer::kInterval;
 
 // About `count` of them, drawn by size, each of which stands for those that were passed over.
 std::vector<SampledPair> sample_of(std::span<const SampledPair* const> flows, std::size_t count) {
@@ -38,28 +42,88 @@ std::vector<SampledPair> sample_of(std::span<const SampledPair* const> flows, st
   return sample;
 }
 
-void add_load(const SampledPair& flow, double sign, EdgeLoads& loads) {
-  for (const EdgeIndex edge : flow.route) loads[edge] += sign * flow.share;
+void add_all(std::span<const SampledPair> more, Flows& flows) {
+  for (const SampledPair& flow : more) flows.push_back(&flow);
 }
 
-// What reaches each edge, when each passes on only what it has room for. `others` cross no full edge.
-EdgeLoads thinned(std::span<const SampledPair> flows, const EdgeLoads& others, std::span<const double> room) {
-  std::vector<double> passing(room.size(), 1);
-  for (int round = 0;; ++round) {
-    EdgeLoads arriving = others;
-    for (const SampledPair& flow : flows) {
-      double left = flow.share;
-      for (const EdgeIndex edge : flow.route) arriving[edge] += std::exchange(left, left * passing[edge]);
+// Returns those that cross an edge which is fuller than `limit`, and leaves the others.
+Flows take_crowded(Flows& flows, const EdgeLoads& fullness, double limit) {
+  const auto first = std::stable_partition(flows.begin(), flows.end(), [&](const SampledPair* flow) {
+    return std::ranges::none_of(flow->route, [&](EdgeIndex edge) { return fullness[edge] > limit; });
+  });
+  Flows crowded(first, flows.end());
+  flows.erase(first, flows.end());
+  return crowded;
+}
+
+// Each edge passes on only its share in `passing`.
+void add_loads(const Flows& flows, std::span<const double> room, std::span<const double> passing,
+               Throughput& sums) {
+  for (const SampledPair* flow : flows) {
+    double left = flow->share;
+    for (const EdgeIndex edge : flow->route) {
+      sums.arriving[edge] += left;
+      sums.fullness[edge] += left * flow->room / room[edge];
+      left *= passing[edge];
     }
-    double largest_step = 0;
+  }
+}
+
+// As if no link dropped anything.
+void offer(const Flows& flows, std::span<const double> room, Throughput& sums) {
+  sums.arriving = sums.fullness = EdgeLoads(room.size());
+  add_loads(flows, room, std::vector<double>(room.size(), 1), sums);
+}
+
+// Those that drop most come first.
+std::vector<EdgeIndex> full_edges(const Throughput& sums) {
+  constexpr double kBeyondRounding = 1.00001;
+  std::vector<EdgeIndex> full;
+  for (EdgeIndex edge = 0; edge < sums.fullness.size(); ++edge) {
+    if (sums.fullness[edge] > kBeyondRounding) full.push_back(edge);
+  }
+  std::ranges::stable_sort(full, std::greater(), [&](EdgeIndex edge) { return sums.dropped_on(edge); });
+  return full;
+}
+
+// Adds what reaches each edge and what is dropped, when each passes on only what it has room for.
+void add_thinned(const Flows& crowded, std::span<const double> room, Throughput& sums) {
+  const Throughput others = sums;
+  std::vector<double> passing(room.size(), 1);
+  double largest_step = 1;
+  for (int round = 0; round < kMostThinnings && largest_step > 1e-7; ++round) {
+    add_loads(crowded, room, passing, sums = others);
+    largest_step = 0;
     for (EdgeIndex edge = 0; edge < room.size(); ++edge) {
-      arriving[edge] = std::max(arriving[edge], 0.0);
-      const double step = room[edge] / std::max(arriving[edge], room[edge]) - passing[edge];
+      sums.arriving[edge] = std::max(sums.arriving[edge], 0.0);
+      const double step = 1 / std::max(sums.fullness[edge], 1.0) - passing[edge];
       largest_step = std::max(largest_step, std::abs(step) / passing[edge]);
       passing[edge] += step / 2;  // Links that feed each other would swing with whole steps.
     }
-    if (largest_step < 1e-7 || round == kMostThinnings) return arriving;
   }
+  for (const EdgeIndex edge : full_edges(sums)) sums.dropped += sums.dropped_on(edge);
+}
+
+void carry(Flows flows, std::span<const double> room, Throughput& sums) {
+  offer(flows, room, sums);
+  sums.dropped = 0;
+  if (full_edges(sums).empty()) return;
+  const Flows crowded = take_crowded(flows, sums.fullness, 1);
+  offer(flows, room, sums);
+  add_thinned(crowded, room, sums);
+}
+
+void add_steered_flows(const SteeringRouters& routers, const Demand& demand,
+                       std::vector<SampledPair>& flows) {
+  routers.carry(demand.from, demand.to, demand.mbps,
+                [&](EdgeSpan trail, const SteeringRouters::Route* stamped, double mbps) {
+                  SampledPair& flow =
+                      flows.emplace_back(SampledPair{.share = mbps, .route = {trail.begin(), trail.end()}});
+                  if (stamped != nullptr)
+                    flow.route.insert(flow.route.end(), stamped->edges.begin(), stamped->edges.end());
+                  flow.room = room_needed(demand.packet_bytes, flow.route.size(),
+                                          stamped != nullptr ? stamped->id_bytes : 0);
+                });
 }
 
 }  // namespace
@@ -67,28 +131,31 @@ EdgeLoads thinned(std::span<const SampledPair> flows, const EdgeLoads& others, s
 struct WhatIf::Routing {
   Graph graph;
   std::vector<std::vector<SampledPair>> replanned;
-  std::vector<const SampledPair*> flows;
-  Throughput throughput;  // As if every link had room.
+  Flows flows;
+  Throughput throughput;
 };
 
-WhatIf::WhatIf(const Topology& topology, std::vector<Mode> modes, std::vector<double> capacities,
-               std::span<const Demand> demands, double packet_bytes)
+WhatIf::WhatIf(const Topology& topology, std::vector<Mode> modes, std::span<const double> capacities,
+               std::span<const Demand> demands, std::uint16_t mtu)
     : topology_(topology),
-      graph_(to_graph(topology)),
-      capacities_(std::move(capacities)),
-      flows_(modes.size()) {
-  graph_.modes = std::move(modes);
-  const double usable =
-      packet_bytes > 0 ? kShareForRecords * packet_bytes / (packet_bytes + kBytesBesidePacket) : 1;
-  for (EdgeIndex edge = 0; edge < graph_.costs.size(); ++edge)
-    room_.push_back(std::min(usable * capacity_of(edge), kUnlimitedMbps));
-  std::vector<std::vector<Demand>> by_source(flows_.size());
-  for (const Demand& demand : demands) by_source[demand.from].push_back(demand);
+      graph_(common_view(topology, std::move(modes))),
+      views_(topology),
+      demands_(graph_.modes.size()),
+      flows_(graph_.modes.size()) {
+  const bool has_headers =
+      std::ranges::any_of(demands, [](const Demand& each) { return each.packet_bytes > 0; });
+  for (const Edge& each : graph_.shape->edges()) {
+    capacities_.push_back(topology.live_capacity(each).value_or(capacities[topology.link_of(each)]));
+    const double mbps = std::min(capacities_.back(), kUnlimitedMbps);
+    room_.push_back(has_headers ? share_for_records(mtu) * pace_for(mbps * 1e6 / 8) * 8 / 1e6 : mbps);
+  }
+  for (const Demand& demand : demands) demands_[demand.from].push_back(demand);
   in_parallel(usable_cores(), flows_.size(), [&](unsigned, std::size_t source) {
-    flows_[source] = planned_flows(graph_, by_source[source]);
+    flows_[source] = planned_flows(views_.of(source, graph_), demands_[source]);
   });
 }
 
+// It plans anew only the demands that the failures touch.
 WhatIf::Routing WhatIf::route_without(std::span<const Failure> failures) const {
   Routing routing{graph_};
   std::vector<char> has_failed(room_.size());
@@ -101,28 +168,28 @@ WhatIf::Routing WhatIf::route_without(std::span<const Failure> failures) const {
       }
     }
   }
-  const auto is_broken = [&](const SampledPair& flow) {
-    return std::ranges::any_of(flow.route, [&](EdgeIndex each) { return has_failed[each] != 0; });
-  };
-  for (const std::vector<SampledPair>& own : flows_) {
-    std::vector<Demand> broken;
-    for (auto flow = own.begin(); flow != own.end();) {
-      const auto end =
-          std::find_if(flow, own.end(), [&](const SampledPair& next) { return next.to != flow->to; });
-      const bool is_touched = std::any_of(flow, end, is_broken);
-      if (is_touched) broken.push_back({flow->from, flow->to});
-      for (; flow != end; ++flow)
-        is_touched ? void(broken.back().mbps += flow->share) : routing.flows.push_back(&*flow);
+  for (std::size_t source = 0; source < flows_.size(); ++source) {
+    std::set<RouterIndex> touched;
+    for (const SampledPair& flow : flows_[source]) {
+      if (flow.route.empty() ||
+          std::ranges::any_of(flow.route, [&](EdgeIndex each) { return has_failed[each] != 0; }))
+        touched.insert(flow.to);
     }
-    for (const SampledPair& flow : routing.replanned.emplace_back(planned_flows(routing.graph, broken)))
-      routing.flows.push_back(&flow);
+    for (const SampledPair& flow : flows_[source]) {
+      if (!touched.contains(flow.to)) routing.flows.push_back(&flow);
+    }
+    if (touched.empty()) continue;
+    std::vector<Demand> broken;
+    std::ranges::copy_if(demands_[source], std::back_inserter(broken),
+                         [&](const Demand& demand) { return touched.contains(demand.to); });
+    add_all(routing.replanned.emplace_back(planned_flows(views_.of(source, routing.graph), broken)),
+            routing.flows);
   }
 
   Throughput& sums = routing.throughput;
-  sums.arriving.resize(room_.size());
+  offer(routing.flows, room_, sums);
   for (const SampledPair* flow : routing.flows) {
     sums.offered += flow->share;
-    add_load(*flow, 1, sums.arriving);
     if (!flow->route.empty()) continue;
     sums.unroutable += flow->share;
     const auto is_an_end = [&](const Failure& failure) {
@@ -133,34 +200,74 @@ WhatIf::Routing WhatIf::route_without(std::span<const Failure> failures) const {
   return routing;
 }
 
-Throughput WhatIf::carry(Routing routing, SteerUntil until) const {
-  Throughput result = std::move(routing.throughput);
-  EdgeLoads& loads = result.arriving;
-  std::erase_if(routing.flows, [&](const SampledPair* flow) {
-    return std::ranges::none_of(flow->route,
-                                [&](EdgeIndex each) { return loads[each] > load_aimed_at(0) * room_[each]; });
-  });
-  const std::vector<SampledPair> crowded =
-      sample_of(routing.flows, until == SteerUntil::kAtRest ? kFineSample : kRoughSample);
-  const std::vector<SampledPair> steered = steer_by_prices(routing.graph, room_, loads, crowded, until);
-  for (const SampledPair& flow : crowded) add_load(flow, -1, loads);
-  loads = thinned(steered, loads, room_);
-  for (const EdgeIndex each : full_edges(loads)) result.dropped += loads[each] - room_[each];
-  return result;
+void WhatIf::balance(Routing& routing, Effort effort) const {
+  Throughput& sums = routing.throughput;
+  SteeringRouters steering(std::make_shared<Graph>(routing.graph), views_, {}, effort.threads);
+  PricingRouters pricing(routing.graph, capacities_);
+  std::vector<SampledPair> steered;
+  std::vector<double> losses;
+  for (Instant now{}; losses.size() < kMostReadings; now += LinkPricer::kInterval) {
+    std::atomic<bool> has_moved = false;
+    steering.advance(pricing.advance(sums.fullness, now), now,
+                     [&](const auto&... /*change*/) { has_moved = true; });
+    if (has_moved) {
+      steered.clear();
+      for (const std::vector<Demand>& own : demands_) {
+        for (const Demand& demand : own) add_steered_flows(steering, demand, steered);
+      }
+      Flows flows;
+      add_all(steered, flows);
+      carry(std::move(flows), room_, sums);
+    }
+    if (sums.dropped == 0 && effort.until == SteerUntil::kAllFits) return;
+    losses.push_back(sums.dropped);
+    if (losses.size() < kSteadyReadings) continue;
+    const auto [least, most] = std::ranges::minmax(std::span(losses).last(kSteadyReadings));
+    if (most - least <= kSteadyLoss * sums.offered) return;
+  }
+  sums.has_converged = false;
 }
 
-std::vector<EdgeIndex> WhatIf::full_edges(const EdgeLoads& loads) const {
-  constexpr double kBeyondRounding = 1.00001;
-  std::vector<EdgeIndex> full;
-  for (EdgeIndex each = 0; each < loads.size(); ++each) {
-    if (loads[each] > kBeyondRounding * room_[each]) full.push_back(each);
+void WhatIf::estimate(Routing& routing, SteerUntil until) const {
+  Throughput& sums = routing.throughput;
+  std::vector<SampledPair> crowded = sample_of(take_crowded(routing.flows, sums.fullness, load_aimed_at(0)),
+                                               until == SteerUntil::kAtRest ? kFineSample : kRoughSample);
+  EdgeLoads loads(room_.size());
+  std::ranges::transform(sums.fullness, room_, loads.begin(), std::multiplies());
+  // Only what moves has the sample's error.
+  for (SampledPair& flow : crowded) {
+    for (const EdgeIndex each : flow.route) {
+      sums.arriving[each] -= flow.share;
+      sums.fullness[each] -= flow.share * flow.room / room_[each];
+    }
+    flow.share *= flow.room;
   }
-  std::ranges::stable_sort(full, {}, [&](EdgeIndex each) { return room_[each] - loads[each]; });
-  return full;
+  SteeredFlows steered = steer_by_prices(routing.graph, views_, room_, std::move(loads), crowded, until);
+  for (SampledPair& flow : steered.flows) flow.share /= flow.room;
+  Flows flows;
+  add_all(steered.flows, flows);
+  add_thinned(flows, room_, sums);
+  sums.is_estimate = true;
+  sums.has_converged = steered.has_converged;
+}
+
+Throughput WhatIf::answer(std::span<const Failure> failures, Effort effort) const {
+  Routing routing = route_without(failures);
+  const double limit = effort.until == SteerUntil::kAtRest ? load_aimed_at(0) : 1;
+  const std::size_t upgraded = std::ranges::count(graph_.modes, Mode::kMultipath);
+  if (upgraded == 0 ||
+      std::ranges::none_of(routing.throughput.fullness, [&](double each) { return each > limit; })) {
+    carry(std::move(routing.flows), room_, routing.throughput);
+  } else if (upgraded * graph_.modes.size() * effort.questions <= kMostBalancing) {
+    balance(routing, effort);
+  } else {
+    estimate(routing, effort.until);
+  }
+  return std::move(routing.throughput);
 }
 
 Throughput WhatIf::without(std::span<const Failure> failures) const {
-  return carry(route_without(failures), SteerUntil::kAtRest);
+  return answer(failures, {SteerUntil::kAtRest, 1, usable_cores()});
 }
 
 std::vector<FailureCost> WhatIf::each_failure(const Progress& progress) const {
@@ -168,11 +275,10 @@ std::vector<FailureCost> WhatIf::each_failure(const Progress& progress) const {
   std::vector<FailureCost> costs(failures.size());
   in_parallel(usable_cores(), failures.size(), [&](unsigned worker, std::size_t index) {
     if (worker == 0) progress(fmt::format("failure {} of {}", index + 1, failures.size()));
-    Routing routing = route_without({&failures[index], 1});
-    const bool fits = full_edges(routing.throughput.arriving).empty();
-    Throughput result =
-        fits ? std::move(routing.throughput) : carry(std::move(routing), SteerUntil::kAllFits);
-    std::vector<EdgeIndex> full = full_edges(std::exchange(result.arriving, {}));
+    Throughput result = answer({&failures[index], 1}, {SteerUntil::kAllFits, failures.size(), 1});
+    std::vector<EdgeIndex> full = full_edges(result);
+    result.arriving = EdgeLoads();
+    result.fullness = EdgeLoads();
     costs[index] = {failures[index], std::move(result), std::move(full)};
   });
   std::ranges::stable_sort(costs, std::greater(), [](const FailureCost& cost) {

@@ -1,8 +1,8 @@
 // What each link carries and what is lost, in Mbit/s, with the whole network or without parts of it.
 //
-// Every demand takes the paths and shares that its router would plan. Traffic on nearly full links is then
-// steered as prices would steer it, and what a link cannot carry is dropped there, and loads no later one. A
-// failure re-plans only the demands that it touches.
+// Every demand takes the paths and shares that its router would plan. If a link is then nearly full, the
+// routers' own pricing and balancing run until the loss is steady. Where that would take too long, the
+// outcome is estimated. What a link cannot carry is dropped there, and loads no later one.
 #pragma once
 
 #include "common/base/progress.hpp"
@@ -18,22 +18,26 @@ struct Throughput {
   double of_failed_routers = 0;  // The part of that which they send or receive themselves.
   double dropped = 0;            // By full links.
   EdgeLoads arriving;            // At each edge's queue.
+  EdgeLoads fullness;            // The same, with its headers, as a share of what the edge can send.
+  bool is_estimate = false;
+  bool has_converged = true;
 
   double lost() const { return unroutable + dropped; }
+  double carried_on(EdgeIndex edge) const { return arriving[edge] / std::max(fullness[edge], 1.0); }
+  double dropped_on(EdgeIndex edge) const { return arriving[edge] - carried_on(edge); }
 };
 
 struct FailureCost {
   Failure failure;
-  Throughput throughput;  // Without `arriving`.
+  Throughput throughput;  // Without the edges' figures.
   std::vector<EdgeIndex> full_edges;
 };
 
 class WhatIf {
  public:
-  // `capacities` are by link, in Mbit/s on the wire, and infinite if not known. With `packet_bytes` at 0,
-  // headers take no room.
-  WhatIf(const Topology& topology, std::vector<Mode> modes, std::vector<double> capacities,
-         std::span<const Demand> demands, double packet_bytes);
+  // `capacities` are by link, in Mbit/s on the wire, and infinite if not known.
+  WhatIf(const Topology& topology, std::vector<Mode> modes, std::span<const double> capacities,
+         std::span<const Demand> demands, std::uint16_t mtu);
 
   Throughput without(std::span<const Failure> failures) const;
   // The worst first, not counting a failed router's own traffic.
@@ -41,25 +45,28 @@ class WhatIf {
 
   const Topology& topology() const { return topology_; }
   const Edge& edge(EdgeIndex index) const { return graph_.shape->edges()[index]; }
-  LinkIndex link_of(EdgeIndex index) const {
-    return topology_.links_of(edge(index).from)[raw(edge(index).port) - 1];
-  }
-  double capacity_of(EdgeIndex index) const { return capacities_[link_of(index)]; }
-  // For customers' packets.
-  double room_on(EdgeIndex index) const { return room_[index]; }
+  double capacity_of(EdgeIndex index) const { return capacities_[index]; }
 
  private:
   struct Routing;
+  struct Effort {
+    SteerUntil until;
+    std::size_t questions;  // That are asked in all.
+    unsigned threads;
+  };
 
+  Throughput answer(std::span<const Failure> failures, Effort effort) const;
   Routing route_without(std::span<const Failure> failures) const;
-  Throughput carry(Routing routing, SteerUntil until) const;
-  std::vector<EdgeIndex> full_edges(const EdgeLoads& loads) const;
+  void balance(Routing& routing, Effort effort) const;
+  void estimate(Routing& routing, SteerUntil until) const;
 
   const Topology& topology_;
   Graph graph_;
-  std::vector<double> capacities_;
-  std::vector<double> room_;
-  std::vector<std::vector<SampledPair>> flows_;  // By source. A demand's lie together.
+  OwnViews views_;
+  std::vector<double> capacities_;               // By edge.
+  std::vector<double> room_;                     // Likewise, for records.
+  std::vector<std::vector<Demand>> demands_;     // By source.
+  std::vector<std::vector<SampledPair>> flows_;  // Likewise.
 };
 
 // `costs` is null unless each failure was tried. The text shows only the first few entries of each long list.

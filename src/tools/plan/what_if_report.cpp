@@ -22,7 +22,7 @@ std::vector<EdgeIndex> edges_by_load(const LoadPlan& plan) {
   std::vector<EdgeIndex> edges(arriving.size());
   std::iota(edges.begin(), edges.end(), 0);
   std::ranges::stable_sort(edges, std::greater(),
-                           [&](EdgeIndex edge) { return arriving[edge] / plan.network.room_on(edge); });
+                           [&](EdgeIndex edge) { return plan.throughput.fullness[edge]; });
   return edges;
 }
 
@@ -30,7 +30,7 @@ Json edge_json(EdgeIndex index, const WhatIf& network) {
   const Topology& topology = network.topology();
   const Edge& edge = network.edge(index);
   return {{"from", topology.routers()[edge.from].name},
-          {"port", raw(topology.running_port(network.link_of(index), edge.from))},
+          {"port", raw(topology.running_port(topology.link_of(edge), edge.from))},
           {"to", topology.routers()[edge.to].name}};
 }
 
@@ -41,10 +41,30 @@ std::string edge_text(EdgeIndex index, const WhatIf& network) {
 }
 
 Json losses_json(const Throughput& throughput) {
-  return {{"lost_mbps", throughput.lost()},
-          {"dropped_mbps", throughput.dropped},
-          {"unroutable_mbps", throughput.unroutable},
-          {"of_failed_routers_mbps", throughput.of_failed_routers}};
+  return {
+      {"lost_mbps", throughput.lost()},           {"dropped_mbps", throughput.dropped},
+      {"unroutable_mbps", throughput.unroutable}, {"of_failed_routers_mbps", throughput.of_failed_routers},
+      {"is_estimate", throughput.is_estimate},    {"has_converged", throughput.has_converged}};
+}
+
+std::string doubts_text(const LoadPlan& plan) {
+  std::string text;
+  if (plan.throughput.is_estimate)
+    text += "The network is too large to run every router's balancing, so that is estimated.\n";
+  if (!plan.throughput.has_converged)
+    text += "The balancing had not come to rest, so the loss may be more or less.\n";
+  std::size_t estimated = 0;
+  std::size_t restless = 0;
+  for (const FailureCost& cost : plan.costs.value_or(std::vector<FailureCost>{})) {
+    estimated += cost.throughput.is_estimate;
+    restless += !cost.throughput.has_converged;
+  }
+  if (estimated > 0)
+    text += fmt::format(
+        "For {} failures the balancing is only estimated; check a close case with --without.\n", estimated);
+  if (restless > 0)
+    text += fmt::format("For {} failures the balancing had not come to rest; --json names them.\n", restless);
+  return text;
 }
 
 std::string rest_text(std::size_t count) {
@@ -56,12 +76,10 @@ std::string links_text(const LoadPlan& plan) {
   std::erase_if(edges, [&](EdgeIndex edge) { return plan.throughput.arriving[edge] < 1e-9; });
   TextTable table({"Link", "Carries (Mbit/s)", "Capacity", "Full", "Drops"});
   for (const EdgeIndex edge : std::span(edges).first(std::min(kShown, edges.size()))) {
-    const double arriving = plan.throughput.arriving[edge];
-    const double room = plan.network.room_on(edge);
     const double capacity = plan.network.capacity_of(edge);
-    table.add_row({edge_text(edge, plan.network), mbps(std::min(arriving, room)), mbps(capacity),
-                   std::isinf(capacity) ? "-" : fmt::format("{:.0f}%", 100 * arriving / room),
-                   mbps(std::max(arriving - room, 0.0))});
+    table.add_row({edge_text(edge, plan.network), mbps(plan.throughput.carried_on(edge)), mbps(capacity),
+                   std::isinf(capacity) ? "-" : fmt::format("{:.0f}%", 100 * plan.throughput.fullness[edge]),
+                   mbps(plan.throughput.dropped_on(edge))});
   }
   return edges.empty() ? "" : '\n' + table.to_string() + rest_text(edges.size());
 }
@@ -91,7 +109,7 @@ std::string to_text(const LoadPlan& plan) {
   return fmt::format("{}, {} of {} Mbit/s are lost: {} with no route, and {} on full links.\n",
                      names.empty() ? "With no failure" : fmt::format("Without {}", fmt::join(names, " and ")),
                      mbps(sums.lost()), mbps(sums.offered), mbps(sums.unroutable), mbps(sums.dropped)) +
-         links_text(plan) + (plan.costs ? costs_text(*plan.costs, plan.network) : "");
+         doubts_text(plan) + links_text(plan) + (plan.costs ? costs_text(*plan.costs, plan.network) : "");
 }
 
 std::string to_json(const LoadPlan& plan) {
@@ -100,12 +118,10 @@ std::string to_json(const LoadPlan& plan) {
   json.update(losses_json(plan.throughput));
   json["loads"] = Json::array();
   for (const EdgeIndex edge : edges_by_load(plan)) {
-    const double arriving = plan.throughput.arriving[edge];
-    const double carried = std::min(arriving, plan.network.room_on(edge));
     json["loads"]
         .emplace_back(edge_json(edge, plan.network))
-        .update({{"carried_mbps", carried},
-                 {"dropped_mbps", arriving - carried},
+        .update({{"carried_mbps", plan.throughput.carried_on(edge)},
+                 {"dropped_mbps", plan.throughput.dropped_on(edge)},
                  {"capacity_mbps", plan.network.capacity_of(edge)}});
   }
   for (const auto& [failure, throughput, full] : plan.costs.value_or(std::vector<FailureCost>{})) {

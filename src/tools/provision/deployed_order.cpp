@@ -31,7 +31,7 @@ Topology in_deployed_order(const Topology& topology, const std::filesystem::path
     throw InputError(
         numbering,
         "its port numbers were edited, and fit no order of links; plan a copy of the topology elsewhere");
-  for (const LinkIndex link : order.links) ordered.add_link(links[link]);
+  ordered.add_links_in_order(links, order.links);
   return ordered;
 }
 

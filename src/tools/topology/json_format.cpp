@@ -1,12 +1,11 @@
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "common/input/input_error.hpp"
 #include "common/input/json.hpp"
 #include "common/input/label_list.hpp"
+#include "tools/topology/json_fields.hpp"
 #include "tools/topology/live_formats.hpp"
 
 namespace plantain {
@@ -14,73 +13,8 @@ namespace {
 
 using Json = nlohmann::json;
 
-// An object that has only known keys.
-class Fields {
- public:
-  Fields(const Json& object, std::initializer_list<std::string_view> known) : object_(object) {
-    if (!object.is_object()) throw InputError("must be an object, in braces");
-    for (const auto& field : object.items()) {
-      if (std::find(known.begin(), known.end(), field.key()) == known.end()) {
-        throw InputError(unknown_name("key", field.key(), known));
-      }
-    }
-  }
-
-  bool has(const char* key) const { return object_.contains(key); }
-
-  std::string text(const char* key) const {
-    if (!required(key).is_string()) throw InputError(fmt::format("\"{}\" must be a string", key));
-    return required(key).get<std::string>();
-  }
-
-  double number(const char* key, double min, double max) const {
-    return number_within(key, as_number(key), min, max);
-  }
-
-  std::uint32_t cost_or(const char* key, std::uint32_t fallback) const {
-    return has(key) ? whole_number_within(key, as_number(key), 1, kMaxLinkCost) : fallback;
-  }
-
-  template <typename Read>
-  void for_each(const char* key, Read read) const {
-    const Json& items = required(key);
-    if (!items.is_array()) throw InputError(fmt::format("\"{}\" must be a list", key));
-    for (std::size_t i = 0; i < items.size(); ++i) {
-      try {
-        read(items[i]);
-      } catch (const InputError& error) {
-        throw InputError(fmt::format("{}[{}]: {}", key, i, error.what()));
-      }
-    }
-  }
-
-  std::vector<std::string> labels(const char* key, std::size_t most) const {
-    std::vector<std::string> names;
-    if (!has(key)) return names;
-    for_each(key, [&](const Json& item) {
-      if (!item.is_string()) throw InputError("must be a string");
-      add_label(names, item.get<std::string>(), most);
-    });
-    return names;
-  }
-
- private:
-  double as_number(const char* key) const {
-    if (required(key).is_string())
-      throw InputError(fmt::format("\"{}\" must be a number, without quotes", key));
-    return required(key).is_number() ? required(key).get<double>() : std::nan("");
-  }
-
-  const Json& required(const char* key) const {
-    if (!has(key)) throw InputError(fmt::format("\"{}\" is missing", key));
-    return object_[key];
-  }
-
-  const Json& object_;
-};
-
 TopologyRouter read_router(const Json& object) {
-  const Fields fields(object, {"name", "pop", "x_km", "y_km"});
+  const JsonFields fields(object, {"name", "pop", "x_km", "y_km"});
   TopologyRouter router{.name = fields.text("name"), .pop = fields.has("pop") ? fields.text("pop") : ""};
   if (fields.has("x_km") || fields.has("y_km")) {
     router.position = {fields.number("x_km", -kMaxCoordinateKm, kMaxCoordinateKm),
@@ -90,8 +24,8 @@ TopologyRouter read_router(const Json& object) {
 }
 
 TopologyLink read_link(const Json& object, const Topology& topology) {
-  const Fields fields(object,
-                      {"a", "b", "cost", "cost_ba", "delay_ms", "capacity_mbps", "tags", "risk_groups"});
+  const JsonFields fields(object,
+                          {"a", "b", "cost", "cost_ba", "delay_ms", "capacity_mbps", "tags", "risk_groups"});
   TopologyLink link{.a = topology.router_named(fields.text("a")),
                     .b = topology.router_named(fields.text("b"))};
   link.cost_ab = fields.cost_or("cost", 1);
@@ -130,7 +64,7 @@ nlohmann::ordered_json describe(const TopologyLink& link, const Topology& topolo
 Topology parse_json_topology(std::string_view text, Notices& notices) {
   const Json document = parse_json(text);
   if (is_live_map(document)) return read_live_map(document, notices);
-  const Fields fields(document, {"name", "routers", "links"});
+  const JsonFields fields(document, {"name", "routers", "links"});
   Topology topology(fields.has("name") ? fields.text("name") : "");
   fields.for_each("routers", [&](const Json& item) { topology.add_router(read_router(item)); });
   fields.for_each(

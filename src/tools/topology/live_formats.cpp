@@ -5,64 +5,119 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "common/input/input_error.hpp"
-#include "common/input/label_list.hpp"
+#include "common/input/json.hpp"
+#include "tools/topology/json_fields.hpp"
 #include "tools/topology/port_order.hpp"
 
 namespace plantain {
 namespace {
 
 using nlohmann::json;
-
-RouterIndex router_in(const json& object, const char* key, const Topology& topology) {
-  return topology.router_named(object.at(key).get<std::string>());
-}
-
-std::uint32_t whole_number_in(const json& object, const char* key, std::uint32_t most) {
-  return whole_number_within(key, object.at(key).get<double>(), 1, most);
-}
+using Remarks = std::set<std::string>;
 
 // A link's two ends may have more together than a map can.
-std::vector<std::string> labels_in(const json& object, const char* key, std::size_t most) {
-  std::vector<std::string> names;
-  for (const json& name : object.at(key)) {
-    if (names.size() < most) add_label(names, name.get<std::string>(), most);
-  }
+std::vector<std::string> labels_in(const JsonFields& fields, const char* key, std::size_t most,
+                                   Remarks& remarks) {
+  std::vector<std::string> names = fields.labels(key, 2 * most);
+  if (names.size() > most) remarks.insert(fmt::format("only a link's first {} {} count", most, key));
+  names.resize(std::min(names.size(), most));
   return names;
 }
 
-TopologyLink read_link(const json& entry, const Topology& topology, const std::vector<bool>& drained) {
-  TopologyLink link{.a = router_in(entry, "a", topology),
-                    .b = router_in(entry, "b", topology),
-                    .cost_ab = whole_number_in(entry, "cost", kMaxLinkCost),
-                    .cost_ba = whole_number_in(entry, "cost_ba", kMaxLinkCost),
-                    .port_a = static_cast<PortNumber>(whole_number_in(entry, "a_port", kMaxPortsPerRouter)),
-                    .port_b = static_cast<PortNumber>(whole_number_in(entry, "b_port", kMaxPortsPerRouter)),
-                    .tags = labels_in(entry, "tags", kMaxTagsPerPort),
-                    .risk_groups = labels_in(entry, "risk_groups", kMaxRiskGroupsPerPort)};
-  if (entry.at("state") != "up" || entry.at("standby") == true || drained[link.b])
-    link.cost_ab = kMaxLinkCost;
-  if (drained[link.a]) link.cost_ba = kMaxLinkCost;
-  for (const char* key : {"capacity_mbps", "capacity_ba_mbps"}) {
-    if (entry.at(key).is_null()) continue;
-    link.capacity_mbps =
-        std::min(link.capacity_mbps.value_or(kMaxCapacityMbps),
-                 number_within(key, entry.at(key).get<double>(), kMinCapacityMbps, kMaxCapacityMbps));
+class MapReader {
+ public:
+  Topology read(const json& document, Notices& notices) {
+    const JsonFields fields(document, {"seen_from", "routers", "links"}, &remarks_);
+    fields.for_each("routers", [this](const json& item) { add_router(item); });
+    fields.for_each("links", [this](const json& item) { add_link(item); });
+    notices.insert(notices.end(), remarks_.begin(), remarks_.end());
+    if (const std::size_t failed = document.at("links").size() - links_.size(); failed > 0)
+      notices.push_back(
+          fmt::format("links that had failed or could not be reached are left out: {}", failed));
+    const PortOrder order = order_by_port(links_, topology_.routers().size());
+    if (!order.fits)
+      notices.emplace_back("its port numbers fit no order of links, so some ties may break another way");
+    topology_.add_links_in_order(links_, order.links);
+    for (const std::size_t link : order.links) live_.links.push_back(states_[link]);
+    topology_.set_live(std::move(live_));
+    return std::move(topology_);
   }
-  return link;
-}
 
-void add_answer(const json& answer, const Topology& topology, MeasuredDemands& measured) {
-  const RouterIndex from = router_in(answer, "from", topology);
+ private:
+  void add_router(const json& item) {
+    const JsonFields fields(item, {"id", "name", "mode", "reachable", "drained", "loose_ports"}, &remarks_);
+    topology_.add_router({fields.text("name")});
+    const bool is_legacy = fields.one_of("mode", {"legacy", "multipath"}) == "legacy";
+    live_.modes.push_back(is_legacy ? Mode::kLegacy : Mode::kMultipath);
+    live_.drained.push_back(fields.boolean("drained"));
+  }
+
+  PortNumber take_port(const JsonFields& fields, const char* key, RouterIndex router) {
+    const auto port = static_cast<PortNumber>(fields.whole_number(key, kMaxPortsPerRouter));
+    if (!ports_.emplace(router, port).second)
+      throw InputError(fmt::format("\"{}\" is {}, which another link has too", key, raw(port)));
+    return port;
+  }
+
+  void add_link(const json& item) {
+    const JsonFields fields(
+        item,
+        {"a", "a_port", "b", "b_port", "state", "standby", "description", "tags", "risk_groups", "cost",
+         "cost_ba", "capacity_mbps", "capacity_ba_mbps", "load_mbps", "load_ba_mbps", "full", "full_ba"},
+        &remarks_);
+    const std::string state =
+        fields.one_of("state", {"up", "drained", "lossy", "suspect", "down", "unknown"});
+    const std::map<std::string, Cost> penalties{
+        {"up", 0}, {"drained", kDrainedPenalty}, {"lossy", kLossyPenalty}};
+    if (!penalties.contains(state)) return;
+    TopologyLink link{.a = topology_.router_named(fields.text("a")),
+                      .b = topology_.router_named(fields.text("b")),
+                      .cost_ab = fields.whole_number("cost", kMaxLinkCost),
+                      .cost_ba = fields.whole_number("cost_ba", kMaxLinkCost),
+                      .tags = labels_in(fields, "tags", kMaxTagsPerPort, remarks_),
+                      .risk_groups = labels_in(fields, "risk_groups", kMaxRiskGroupsPerPort, remarks_)};
+    link.port_a = take_port(fields, "a_port", link.a);
+    link.port_b = take_port(fields, "b_port", link.b);
+    const auto capacity = [&](const char* key) -> std::optional<double> {
+      if (fields.is_null(key)) return std::nullopt;
+      const double mbps = fields.number(key, kMinCapacityMbps, kMaxCapacityMbps);
+      link.capacity_mbps = std::min(link.capacity_mbps.value_or(mbps), mbps);
+      return mbps;
+    };
+    states_.push_back({penalties.at(state), fields.boolean("standby"), capacity("capacity_mbps"),
+                       capacity("capacity_ba_mbps")});
+    links_.push_back(std::move(link));
+  }
+
+  Topology topology_;
+  LiveState live_;
+  std::vector<TopologyLink> links_;  // These two are in file order.
+  std::vector<LiveLink> states_;
+  std::set<std::pair<RouterIndex, PortNumber>> ports_;
+  Remarks remarks_;
+};
+
+void add_answer(const json& answer, const Topology& topology, MeasuredDemands& measured, Remarks& remarks) {
+  const JsonFields fields(answer, {"from", "seconds", "demands"}, &remarks);
+  const RouterIndex from = topology.router_named(fields.text("from"));
   if (!measured.sources.insert(from).second)
-    throw InputError(
-        fmt::format("the demands of {} are given twice", in_quotes(topology.routers()[from].name)));
-  for (const json& entry : answer.at("demands")) {
-    const Demand demand{from, router_in(entry, "to", topology),
-                        number_within("mbps", entry.at("mbps").get<double>(), 0, kMaxCapacityMbps)};
-    if (demand.to == from || demand.mbps == 0) continue;
+    throw InputError(fmt::format("the demands of {} are given twice", in_quotes(fields.text("from"))));
+  const auto add = [&](const json& item) {
+    const JsonFields entry(item, {"to", "id", "mbps", "pps", "bytes", "packets"}, &remarks);
+    Demand demand{from, topology.router_named(entry.text("to")), entry.number("mbps", 0, kMaxCapacityMbps)};
+    if (demand.to == from || demand.mbps == 0) return;
+    if (const double pps = entry.has("pps") ? entry.number("pps", 0, kMaxCapacityMbps * 1e6) : 0; pps > 0) {
+      demand.packet_bytes = demand.mbps * 1e6 / 8 / pps;
+    } else {
+      remarks.emplace(
+          "a demand without \"pps\" gets the mean packet size of those that have it, or no headers");
+    }
     measured.demands.push_back(demand);
-    measured.packets_per_second += number_within("pps", entry.value("pps", 0.0), 0, kMaxCapacityMbps * 1e6);
+  };
+  try {
+    fields.for_each("demands", add);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("from {}: {}", in_quotes(fields.text("from")), error.what()));
   }
 }
 
@@ -70,54 +125,19 @@ void add_answer(const json& answer, const Topology& topology, MeasuredDemands& m
 
 bool is_live_map(const json& document) { return document.contains("seen_from"); }
 
-Topology read_live_map(const json& document, Notices& notices) try {
-  Topology topology;
-  LiveState live;
-  std::vector<bool> drained;
-  for (const json& router : document.at("routers")) {
-    topology.add_router({router.at("name").get<std::string>()});
-    live.modes.push_back(router.at("mode") == "legacy" ? Mode::kLegacy : Mode::kMultipath);
-    drained.push_back(router.at("drained").get<bool>());
-  }
-  std::vector<TopologyLink> links;
-  for (const json& entry : document.at("links")) {
-    const json& state = entry.at("state");
-    if (state == "up" || state == "drained" || state == "lossy")
-      links.push_back(read_link(entry, topology, drained));
-  }
-  if (const std::size_t failed = document.at("links").size() - links.size(); failed > 0)
-    notices.push_back(fmt::format("links that had failed or could not be reached are left out: {}", failed));
-  const PortOrder order = order_by_port(links, topology.routers().size());
-  if (!order.fits)
-    notices.emplace_back("its port numbers fit no order of links, so some ties may break another way");
-  for (const std::size_t link : order.links) {
-    topology.add_link(links[link]);
-    live.ports.emplace_back(links[link].port_a, links[link].port_b);
-  }
-  topology.set_live(std::move(live));
-  return topology;
-} catch (const json::exception& error) {
-  throw InputError("it is not as `show links --json` gives it: " + printable(error.what()));
-}
+Topology read_live_map(const json& document, Notices& notices) { return MapReader().read(document, notices); }
 
-void MeasuredDemands::read(std::string_view text, const Topology& topology) try {
-  std::istringstream stream{std::string(text)};
-  for (json document; !(stream >> std::ws).eof();) {
-    stream >> document;
+void MeasuredDemands::read(std::string_view text, const Topology& topology, Notices& notices) {
+  Remarks remarks;
+  for (std::istringstream stream{std::string(text)}; !(stream >> std::ws).eof();) {
+    const json document = parse_next_json(stream);
     if (document.is_array()) {
-      for (const json& answer : document) add_answer(answer, topology, *this);
+      for (const json& answer : document) add_answer(answer, topology, *this, remarks);
     } else {
-      add_answer(document, topology, *this);
+      add_answer(document, topology, *this, remarks);
     }
   }
-} catch (const json::exception& error) {
-  throw InputError("it is not as `show demands --json` gives it: " + printable(error.what()));
-}
-
-double MeasuredDemands::mean_packet_bytes() const {
-  double mbps = 0;
-  for (const Demand& demand : demands) mbps += demand.mbps;
-  return packets_per_second > 0 ? mbps * 1e6 / 8 / packets_per_second : 0;
+  notices.insert(notices.end(), remarks.begin(), remarks.end());
 }
 
 }  // namespace plantain

@@ -1,5 +1,5 @@
 // A running network, as its routers tell of it with `show links --json` and `show demands --json`. Members
-// that are not known here are passed over, since a later release may add some. All throw InputError.
+// that are not known here get only a notice, since a later release may add some. All throw InputError.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -10,17 +10,15 @@
 namespace plantain {
 
 bool is_live_map(const nlohmann::json& document);
-// Failed links are left out. What is only a last resort gets the cost that drains a link.
+// Failed links are left out.
 Topology read_live_map(const nlohmann::json& document, Notices& notices);
 
 struct MeasuredDemands {
   // Adds one router's answer, or several, one after another or as a list.
-  void read(std::string_view text, const Topology& topology);
-  double mean_packet_bytes() const;
+  void read(std::string_view text, const Topology& topology, Notices& notices);
 
   std::vector<Demand> demands;
   std::set<RouterIndex> sources;
-  double packets_per_second = 0;
 };
 
 }  // namespace plantain

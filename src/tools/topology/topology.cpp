@@ -20,6 +20,12 @@ bool is_utf8(const std::string& text) {
 
 }  // namespace
 
+bool LiveState::has_penalties() const {
+  return std::ranges::count(drained, true) > 0 || std::ranges::any_of(links, [](const LiveLink& link) {
+           return link.penalty != 0 || link.is_standby;
+         });
+}
+
 RouterIndex Topology::add_router(TopologyRouter router) {
   if (routers_.size() == kMaxRouters) throw InputError(fmt::format("more than {} routers", kMaxRouters));
   if (router.name.empty() || router.name.size() > kMaxNameBytes) {
@@ -61,6 +67,19 @@ LinkIndex Topology::add_link(TopologyLink link) {
   return links_.size() - 1;
 }
 
+void Topology::add_links_in_order(std::span<const TopologyLink> links, std::span<const std::size_t> order) {
+  for (const std::size_t place : order) {
+    add_link(links[place]);
+    origins_.push_back({place, links[place].port_a, links[place].port_b});
+  }
+}
+
+std::optional<double> Topology::live_capacity(const Edge& edge) const {
+  if (!live_) return std::nullopt;
+  const LiveLink& link = live_->links[link_of(edge)];
+  return edge.from == links_[link_of(edge)].a ? link.capacity_ab : link.capacity_ba;
+}
+
 void Topology::use_unit_costs() {
   for (TopologyLink& link : links_) link.cost_ab = link.cost_ba = 1;
 }
@@ -90,6 +109,8 @@ std::vector<LinkIndex> Topology::links_between(RouterIndex a, RouterIndex b) con
   for (const LinkIndex link : links_of_[a]) {
     if (links_[link].other(a) == b) between.push_back(link);
   }
+  if (!origins_.empty())
+    std::ranges::sort(between, {}, [this](LinkIndex link) { return origins_[link].place_in_file; });
   return between;
 }
 

@@ -66,10 +66,27 @@ struct TopologyLink {
   bool operator==(const TopologyLink&) const = default;
 };
 
+struct LiveLink {
+  Cost penalty = 0;  // For a drain or loss.
+  bool is_standby = false;
+  std::optional<double> capacity_ab;
+  std::optional<double> capacity_ba;
+};
+
 // What only a running network's map says.
 struct LiveState {
-  std::vector<Mode> modes;                               // By router.
-  std::vector<std::pair<PortNumber, PortNumber>> ports;  // By link: at `a` and at `b`.
+  std::vector<Mode> modes;  // By router.
+  std::vector<bool> drained;
+  std::vector<LiveLink> links;
+
+  bool has_penalties() const;
+};
+
+// Of a link in a topology whose links were put in the order of their real ports.
+struct LinkOrigin {
+  std::size_t place_in_file = 0;
+  PortNumber port_a{};
+  PortNumber port_b{};
 };
 
 // Whatever breaks a rule or names something that is not there throws InputError.
@@ -79,20 +96,25 @@ class Topology {
 
   RouterIndex add_router(TopologyRouter router);
   LinkIndex add_link(TopologyLink link);
+  // In place of add_link(). `links` are in file order, and have their real ports.
+  void add_links_in_order(std::span<const TopologyLink> links, std::span<const std::size_t> order);
   void rename(std::string name) { name_ = std::move(name); }
   void set_file(std::filesystem::path file) { file_ = std::move(file); }
-  void set_live(LiveState live) { live_ = std::move(live); }
+  void set_live(std::optional<LiveState> live) { live_ = std::move(live); }
   void use_unit_costs();
 
   const std::string& name() const { return name_; }
   // Where it was read from, if anywhere.
   const std::filesystem::path& file() const { return file_; }
   const std::optional<LiveState>& live() const { return live_; }
-  // The port that the link has in the running network, if this is the map of one.
+  // The port that the link has in the running network, if that is known.
   PortNumber running_port(LinkIndex link, RouterIndex end) const {
-    if (!live_) return links_[link].port_at(end);
-    return end == links_[link].a ? live_->ports[link].first : live_->ports[link].second;
+    if (origins_.empty()) return links_[link].port_at(end);
+    return end == links_[link].a ? origins_[link].port_a : origins_[link].port_b;
   }
+  // These two take an edge of to_graph(). Only a live map has a capacity for each direction.
+  LinkIndex link_of(const Edge& edge) const { return links_of_[edge.from][raw(edge.port) - 1]; }
+  std::optional<double> live_capacity(const Edge& edge) const;
   const std::vector<TopologyRouter>& routers() const { return routers_; }
   const std::vector<TopologyLink>& links() const { return links_; }
   // In order of port: the link at port p is links_of(router)[p - 1].
@@ -119,6 +141,7 @@ class Topology {
   std::optional<LiveState> live_;
   std::vector<TopologyRouter> routers_;
   std::vector<TopologyLink> links_;
+  std::vector<LinkOrigin> origins_;
   std::vector<std::vector<LinkIndex>> links_of_;
   std::map<std::string, RouterIndex, std::less<>> by_name_;
   RiskGroups risk_groups_;
@@ -146,6 +169,7 @@ struct Demand {
   RouterIndex from = 0;
   RouterIndex to = 0;
   double mbps = 0;
+  double packet_bytes = 0;  // Their mean. If it is not known, headers take no room.
 };
 
 // Reads a REPETITA .demands file, without demands that are zero or from a router to itself.
