@@ -4,6 +4,8 @@ from itertools import product
 
 import pytest
 
+from simulated import loss_from, traffic
+
 NAMES = ["Zürich", "Genève", *(f"r{number}" for number in range(10))]
 
 
@@ -214,19 +216,16 @@ def test_no_flow_is_divided_between_two_ways(plantain, tmp_path, flows, carried)
     assert plan(plantain, scenario)["capacity"]["rollout"] == pytest.approx(carried, rel=0.02)
 
 
-def test_a_thin_second_path_limits_few_flows_more_than_thousands(plantain, tmp_path):
-    def carried(flows):
-        scenario = over_parallel_links(tmp_path, 2, flows)
-        topology = json.loads((tmp_path / "map.json").read_text())
-        for link, mbps in zip(topology["links"], (1000, 10)):
-            link["capacity_mbps"] = mbps
-        (tmp_path / "map.json").write_text(json.dumps(topology))
-        return plan(plantain, scenario)["capacity"]["rollout"]
+@pytest.mark.parametrize("flows", [4, 16, 500, 10_000])
+def test_routers_carry_the_planned_traffic_beside_a_thin_second_path(plantain, simulate, tmp_path, flows):
+    def play(mbps):
+        links = [{"a": "a", "b": "z", "capacity_mbps": capacity} for capacity in (100, 1)]
+        return simulate(links, "duration_s = 12\ncapacity.room = false\n"
+                        + traffic(mbps * 1e6 / 8 / 1028).replace("4096", str(flows)) + "traced = 0")
 
-    assert carried(10_000) < 0.5
-    assert 0.7 * carried(10_000) < carried(500) < carried(10_000)
-    for flows in (4, 16):  # The thin link has a hundredth of the capacity, and must hold a whole flow.
-        assert 0 < carried(flows) / flows <= 0.01
+    play(1)
+    carried = plan(plantain, tmp_path / "run.toml")["capacity"]["carried"]["rollout"]
+    assert loss_from(6, play(0.95 * carried)) < 0.002 < loss_from(6, play(1.05 * carried))
 
 
 def test_routers_carry_the_planned_traffic_in_a_few_large_flows(plantain, tmp_path):

@@ -126,5 +126,5 @@ def test_a_running_networks_map_and_demands_give_the_loads_that_it_has(network, 
     joined = tmp_path / "all.json"
     joined.write_text("".join(file.read_text() for file in files))
     command = "plan", tmp_path / "map.json", "--without", "d:3", "--demands", joined
-    assert "d:9 -> c" in plantain(*command).stdout
+    assert "d:9 -> c" in plantain(*command).stdout and "ignored" not in plantain(*command).stderr
     assert "given twice" in plantain(*command, files[0], check=False).stderr

@@ -74,9 +74,10 @@ TEST(Capacity, UnequalLinksCarryTheirSumWhereEcmpCarriesTwiceTheLesser) {
 }
 
 TEST(Capacity, ThePairsFloorKeepsTrafficOnAThinLink) {
-  const Topology topology = map_of({{0, 1, 1, 1000}, {0, 1, 1, 10}});
-  EXPECT_THAT(gain(topology, {0}, 0, 1), about(1.01));
-  EXPECT_THAT(gain(topology, {0, 1}, 0, 1), about(10 / 0.054 / 1000));
+  EXPECT_THAT(gain(map_of({{0, 1, 1, 1000}, {0, 1, 1, 10}}), {0, 1}, 0, 1), about(1.01));
+  const Topology topology = map_of({{0, 1, 1, 1000}, {0, 1, 1, 1}});
+  EXPECT_THAT(gain(topology, {0}, 0, 1), about(1));
+  EXPECT_THAT(gain(topology, {0, 1}, 0, 1), about(1 / (1.0 / 256 - 0.001) / 1000));
 }
 
 TEST(Capacity, ADetourMustBeCarriable) {

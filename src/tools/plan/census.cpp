@@ -64,7 +64,7 @@ Census count_from(NodeIndex source, std::span<const NodeIndex> egresses, std::sp
   Census census;
   for (const NodeIndex egress : egresses) {
     if (egress == source) continue;
-    const Tally pair{1, traffic.share(source, egress)};
+    const PairTally pair{1, traffic.share(source, egress)};
     const PairStatus status = statuses[egress];
     if (status == PairStatus::kFound) {
       census.spreading += pair;
@@ -89,9 +89,9 @@ Census& Census::operator+=(const Census& other) {
   return *this;
 }
 
-Tally Census::upgraded() const {
-  Tally all;
-  for (const Tally& part : {spreading, no_disjoint_paths, impossible, undecided}) all += part;
+PairTally Census::upgraded() const {
+  PairTally all;
+  for (const PairTally& part : {spreading, no_disjoint_paths, impossible, undecided}) all += part;
   return all;
 }
 

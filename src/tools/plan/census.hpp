@@ -9,11 +9,11 @@
 
 namespace plantain {
 
-struct Tally {
+struct PairTally {
   std::size_t pairs = 0;  // Ordered: a to b and b to a are two.
   double traffic = 0;     // As a share of all traffic.
 
-  Tally& operator+=(const Tally& other) {
+  PairTally& operator+=(const PairTally& other) {
     pairs += other.pairs;
     traffic += other.traffic;
     return *this;
@@ -28,14 +28,14 @@ struct StuckPair {
 };
 
 struct Census {
-  Tally spreading;
-  Tally no_disjoint_paths;
-  Tally impossible;
-  Tally undecided;
+  PairTally spreading;
+  PairTally no_disjoint_paths;
+  PairTally impossible;
+  PairTally undecided;
   std::vector<StuckPair> stuck;  // In order of source, then of destination.
 
   Census& operator+=(const Census& other);
-  Tally upgraded() const;
+  PairTally upgraded() const;
 };
 
 std::vector<NodeIndex> upgraded_routers(const Graph& graph);

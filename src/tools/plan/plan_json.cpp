@@ -9,7 +9,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr int kFormatVersion = 1;
 
-Json json_of(const Tally& tally) { return {{"pairs", tally.pairs}, {"traffic", tally.traffic}}; }
+Json json_of(const PairTally& tally) { return {{"pairs", tally.pairs}, {"traffic", tally.traffic}}; }
 
 Json names_of(std::span<const NodeIndex> routers, const Topology& topology) {
   Json names = Json::array();

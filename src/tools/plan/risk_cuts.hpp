@@ -10,7 +10,7 @@ namespace plantain {
 
 struct RiskCut {
   std::string group;
-  Tally lost;  // Of all routers, upgraded or not.
+  PairTally lost;  // Of all routers, upgraded or not.
   // Each is cut off from every router outside it. The largest piece of what was connected is not among them.
   std::vector<std::vector<NodeIndex>> islands;
   std::vector<std::pair<NodeIndex, NodeIndex>> first_pairs;  // Of those lost. All could be many millions.

@@ -98,7 +98,7 @@ StockPlan plan_among_stock_routers(const Topology& topology, RolloutQuestion que
       if (egress == source) continue;
       const StockPlan::Pair pair{router_index(graph.shape->id_of(source)),
                                  router_index(graph.shape->id_of(egress))};
-      const Tally one{1, traffic.share(pair.from, pair.to)};
+      const PairTally one{1, traffic.share(pair.from, pair.to)};
       const Outcome outcome = outcomes[source][egress];
       if (outcome == Outcome::kSpreads) plan.spreading += one;
       if (outcome == Outcome::kUnjoined) plan.unjoined += one;
@@ -134,7 +134,9 @@ std::string to_text(const StockPlan& plan, const Topology& topology) {
 
 std::string to_json(const StockPlan& plan, const Topology& topology) {
   using nlohmann::json;
-  const auto tally = [](const Tally& each) { return json{{"pairs", each.pairs}, {"traffic", each.traffic}}; };
+  const auto tally = [](const PairTally& each) {
+    return json{{"pairs", each.pairs}, {"traffic", each.traffic}};
+  };
   json ports = json::object();
   for (const auto& [router, count] : plan.ports) ports[topology.routers()[router].name] = count;
   json stuck = json::array();

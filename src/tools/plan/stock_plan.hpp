@@ -24,11 +24,11 @@ struct StockPlan {
 
   std::size_t tunnels = 0;
   std::map<RouterIndex, std::size_t> ports;  // That each upgraded router wants.
-  Tally pairs;
-  Tally spreading;              // Over two paths that share no physical link.
-  Tally spreading_with_legacy;  // If the other routers were plantaind.
-  Tally unjoined;               // By any tunnels, so that the IGP carries them.
-  std::vector<Pair> stuck;      // They do not spread, though the map has two disjoint paths.
+  PairTally pairs;
+  PairTally spreading;              // Over two paths that share no physical link.
+  PairTally spreading_with_legacy;  // If the other routers were plantaind.
+  PairTally unjoined;               // By any tunnels, so that the IGP carries them.
+  std::vector<Pair> stuck;          // They do not spread, though the map has two disjoint paths.
 };
 
 // Only who is upgraded, and the traffic, count in `question`.

@@ -1,10 +1,8 @@
-"""Where `plan` does not yet say what routers do."""
+"""`plan` takes a map and its demands as routers do: with headers, standby links, drains and limits."""
 import json
 
 import pytest
 from pytest import approx
-
-from known_issues import expect_owed, known_issue
 
 
 @pytest.fixture
@@ -43,48 +41,73 @@ def live_map(links, mode="legacy", standby=()):
                       for port, each in enumerate(links, 1)]}
 
 
-@known_issue("it compares customers' bytes with the wire's rate")
 def test_demands_that_overfill_a_link_are_not_said_to_fit(plan):
     assert plan(map_of(link(10, 20)), 19, "--loads", size=340)["lost_mbps"] > 1
     answer = plan(map_of(link(10, 20)), 19, "--order-by", "capacity", size=340)
-    expect_owed(answer["capacity"]["carried"]["rollout"] < 19, True, known=False)
+    assert answer["capacity"]["carried"]["rollout"] < 19
 
 
-@known_issue("it moves flows only off a default route that has a price")
 def test_flows_leave_a_full_second_path(plan):
     answer = plan(map_of(link(10, 100), link(100, 10)), 60, "--loads", "--upgraded", 1)
-    expect_owed(answer["lost_mbps"], approx(0, abs=0.06), known=approx(5.5, abs=1))
+    assert answer["lost_mbps"] == approx(0, abs=0.06)
 
 
-@known_issue("a live map's standby links all get the largest cost")
 def test_the_cheaper_standby_link_takes_over(plan):
     topology = live_map([link(10, 100), link(100, 100), link(20, 2)], standby=(2, 3))
-    expect_owed(plan(topology, 20, "--without", "a:1")["lost_mbps"], approx(18, abs=0.5), known=0)
+    assert plan(topology, 20, "--without", "a:1")["lost_mbps"] == approx(18, abs=0.5)
 
 
-@known_issue("a live map's values are not checked")
 def test_a_misspelt_mode_in_a_live_map_is_refused(plantain, save):
     result = plantain("plan", save("map.json", live_map([link(10, 100)], mode="Legacy")), check=False)
-    expect_owed((result.returncode, "Legacy" in result.stderr), (2, True), known=(0, False))
+    assert (result.returncode, "Legacy" in result.stderr) == (2, True)
 
 
-@known_issue("links are counted in the order of their ports")
 def test_parallel_links_are_named_by_their_order_in_the_map(plan, plantain, save, tmp_path):
     old, new = link(20, 10), link(10, 100)
     for links in [old], [new, old]:
         plantain("config", "generate", save("map.json", map_of(*links)), cwd=tmp_path)
-    expect_owed(plan(map_of(new, old), 50, "--without", "a,b,1")["lost_mbps"], 0, known=approx(40, abs=1))
+    assert plan(map_of(new, old), 50, "--without", "a,b,1")["lost_mbps"] == 0
 
 
-@known_issue("loads are found with no limit on hops")
 def test_nothing_is_delivered_past_the_hop_limit(plan):
     names = ["a", "b", *(f"r{n}" for n in range(298))]
     ring = map_of(*(link(1, 100, names[n - 1], names[n]) for n in range(300)))
-    expect_owed(plan(ring, 50, "--without", "a,b")["lost_mbps"], approx(50), known=0)
+    assert plan(ring, 50, "--without", "a,b")["lost_mbps"] == approx(50)
 
 
-@known_issue("it knows only Plantain's own largest cost")
 def test_a_link_at_ospfs_largest_cost_gives_no_second_path(plantain, save):
     topology = save("map.json", map_of(link(10, 1, b="c"), link(10, 1, a="c"), link(65535, 1)))
     answer = plantain("plan", topology, "--igp", "ospf", "--router", "a", "--router", "b", "--json")
-    expect_owed(json.loads(answer.stdout)["spreading"]["pairs"], 0, known=2)
+    assert json.loads(answer.stdout)["spreading"]["pairs"] == 0
+
+
+@pytest.mark.parametrize("key, value", [
+    ("standby", "true"), ("capacity_mbps", "50"), ("state", "Up"), ("a_port", 1), ("capacity", 5)])
+def test_a_slip_in_a_live_link_is_named(plantain, save, key, value):
+    topology = live_map([link(10, 100), link(20, 100)])
+    topology["links"][1][key] = value
+    assert key in plantain("plan", save("map.json", topology), check=False).stderr
+
+
+@pytest.mark.parametrize("demand, said", [
+    ('"mbps": 5', '"pps"'), ('"mbps": "5"', 'demands[0]: "mbps"'), ('"mbps": 5, "mbps": 6', "twice")])
+def test_a_slip_in_a_demand_is_named(plantain, save, tmp_path, demand, said):
+    (tmp_path / "demands.json").write_text('{"from": "a", "demands": [{"to": "b", %s}]}' % demand)
+    topology = save("map.json", map_of(link(10, 20)))
+    assert said in plantain("plan", topology, "--demands", tmp_path / "demands.json", check=False).stderr
+
+
+@pytest.mark.parametrize("drained", [0, 1])
+def test_a_drained_routers_own_traffic_keeps_its_costs_and_both_paths(plan, drained):
+    topology = live_map([link(20, 15), link(10, 15)], mode="multipath")
+    topology["routers"][drained]["drained"] = True
+    answer = plan(topology, 24)
+    assert (answer["lost_mbps"], answer["spreading"]["pairs"], answer["loads"][0]["port"]) == (0, 2, 2)
+    assert answer["capacity"]["carried"]["rollout"] > 24
+
+
+def test_each_direction_of_a_live_link_has_its_own_capacity(plan):
+    topology = live_map([link(10, 100)])
+    topology["links"][0]["capacity_ba_mbps"] = 10
+    answer = plan(topology, 50)
+    assert answer["lost_mbps"] == 0 and answer["capacity"]["carried"]["rollout"] > 90
