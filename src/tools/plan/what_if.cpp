@@ -206,6 +206,7 @@ void WhatIf::balance(Routing& routing, Effort effort) const {
   PricingRouters pricing(routing.graph, capacities_);
   std::vector<SampledPair> steered;
   std::vector<double> losses;
+  std::vector<Throughput> late_states;
   for (Instant now{}; losses.size() < kMostReadings; now += LinkPricer::kInterval) {
     std::atomic<bool> has_moved = false;
     steering.advance(pricing.advance(sums.fullness, now), now,
@@ -224,7 +225,10 @@ void WhatIf::balance(Routing& routing, Effort effort) const {
     if (losses.size() < kSteadyReadings) continue;
     const auto [least, most] = std::ranges::minmax(std::span(losses).last(kSteadyReadings));
     if (most - least <= kSteadyLoss * sums.offered) return;
+    if (2 * losses.size() > kMostReadings) late_states.push_back(sums);
   }
+  std::ranges::sort(late_states, {}, &Throughput::dropped);
+  sums = late_states[late_states.size() / 2];
   sums.has_converged = false;
 }
 
