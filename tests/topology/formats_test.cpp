@@ -295,7 +295,7 @@ TEST_F(TopologyFile, SlipsInRepetitaAreNamed) {
 TEST_F(TopologyFile, DemandsThatCarryNothingAreLeftOut) {
   const auto file =
       folder.write("net.demands", "DEMANDS 3\nlabel src dest bw\nd0 0 0 5\nd1 0 1 0\nd2 1 0 2500");
-  EXPECT_THAT(load_demands(file, load(kRepetita)), ElementsAre(testing::FieldsAre(1, 0, 2.5)));
+  EXPECT_THAT(load_demands(file, load(kRepetita)), ElementsAre(testing::FieldsAre(1, 0, 2.5, 0)));
 }
 
 TEST_F(TopologyFile, EveryFormatReadsTheSameAsWindowsSavesItAndAfterConversion) {
