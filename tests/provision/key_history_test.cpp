@@ -350,11 +350,13 @@ TEST_F(KeyHistory, AReturningRouterFindsItsNeighborsPortAsItWasButForItsKey) {
   before.key_ids = after.key_ids;
   EXPECT_EQ(after, before);
   EXPECT_EQ(files_with(stolen), 0U);
+  generate({}, "link = [{ name = ['c', 'd'], drained = false }]");
   links.pop_back();
   generate();
   links.emplace_back(2, 3);
   generate();
   EXPECT_FALSE(config(2).router.ports.back().drained);
+  EXPECT_TRUE(config(2).router.ports.back().encrypt);
 }
 
 TEST_F(KeyHistory, APortThatNamedNoNeighborReturnsWithTheInventorysCapacity) {

@@ -560,10 +560,8 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   std::vector<fs::path> touched = files_to_write(drafts);
   std::ranges::move(spent_key_files(own_keys.holders(), drafts), std::back_inserter(touched));
   unlisted.note(touched);
-  std::set<RouterId> departed_ids;
-  for (const RouterConfig& config : departed) departed_ids.insert(config.router.id);
   for (const Draft& draft : drafts) {
-    if (draft.before) keep_removed_ports(folder, *draft.before, departed_ids, earlier);
+    if (draft.before) keep_removed_ports(folder, *draft.before, draft.config);
   }
   vacate_key_files(own_keys.holders(), drafts);
   for (const OwnKeys::Holder& holder : own_keys.holders()) {

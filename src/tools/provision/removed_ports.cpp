@@ -34,19 +34,15 @@ void recall_removed_ports(const fs::path& folder, RouterConfig& config) {
   }
 }
 
-void keep_removed_ports(const fs::path& folder, const RouterConfig& before,
-                        const std::set<RouterId>& departed, const Numbering& numbering) {
-  // 0.8.0 wrote no `neighbor_id`.
-  const auto is_left = [&](const PortSettings& port) {
-    return departed.contains(numbering.far_end({before.router.id, port.number}).value_or(Address{}).router);
-  };
+void keep_removed_ports(const fs::path& folder, const RouterConfig& before, const RouterConfig& after) {
+  const auto is_removed = [&](const PortSettings& port) { return find_port(after, port.number) == nullptr; };
   RouterConfig kept{.router = {.id = before.router.id}, .listen = before.listen, .key_file = "none"};
   for (const PortSettings& port : before.router.ports) {
-    if (is_left(port)) copy_port(before, port, kept);
+    if (is_removed(port)) copy_port(before, port, kept);
   }
   recall_removed_ports(folder, kept);
   std::erase_if(kept.router.ports, [&](const PortSettings& port) {
-    return !is_left(port) && find_port(before, port.number) != nullptr;
+    return !is_removed(port) && find_port(before, port.number) != nullptr;
   });
   if (kept.router.ports.empty()) return void(fs::remove(file_of(folder, kept)));
   save_config(kept, file_of(folder, kept), Outlasts::kPowerCut);
