@@ -66,7 +66,7 @@ def test_a_disk_that_hangs_delays_an_undo_but_not_the_start(a):
     a.launch(wrapper=["strace", "--daemonize", "--follow-forks", "--output=/dev/null", "--trace=%%stat",
                       f"--trace-path={a.state / 'fallback.toml'}", "--inject=%%stat:delay_enter=600s"])
     status = pathlib.Path(f"/proc/{a.process.pid}/status")
-    tracer = wait_for(lambda: int(re.search(r"TracerPid:\s*(\d+)", status.read_text())[1]), "the disk to hang")
+    tracer = wait_for(lambda: int(re.search(r"TracerPid:\s*(\d+)", status.read_text())[1]), "strace")
     try:
         a.wait_until_answering()
         a.wait_for_log("does not answer")
@@ -186,6 +186,15 @@ def test_a_dry_run_during_a_trial_exits_as_the_reload_would(a):
     for words, code in ([], 1), (["--confirm", 600], 0):
         assert a.run("reload", "--dry-run", *words, check=False).returncode == code
         assert a.run("reload", *words, check=False).returncode == code
+
+
+def test_a_dry_run_foretells_that_the_state_folder_cannot_hold_a_trial(a):
+    a.kill()
+    shutil.rmtree(a.state, ignore_errors=True)
+    a.state.touch()
+    a.start()
+    for words in ["--dry-run"], []:
+        assert a.run("reload", *words, "--confirm", 600, check=False).returncode == 1
 
 
 def test_a_fallback_that_has_lost_its_end_is_not_obeyed(a):

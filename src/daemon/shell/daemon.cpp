@@ -49,6 +49,7 @@ struct Start {
   RouterConfig config;
   std::optional<std::string> undone;
   std::future<bool> has_fallback;  // Valid only if the disk has not answered.
+  std::optional<std::uint16_t> tried_mtu;
 };
 
 Start last_confirmed(const std::filesystem::path& file) {
@@ -69,13 +70,18 @@ Start last_confirmed(const std::filesystem::path& file) {
     return {std::move(config), std::nullopt, std::move(has_fallback)};
   }
   if (auto fallback = has_fallback.get() ? fallback_at_start(file, config) : std::nullopt)
-    return {std::move(fallback->config), std::move(fallback->undone)};
+    return {std::move(fallback->config), std::move(fallback->undone), {}, config.router.largest_packet};
   return {std::move(config)};
 }
 
 void serve(const DaemonProgram& program, const std::filesystem::path& config_file, Signals& signals) {
-  auto [config, undone, has_fallback] = last_confirmed(config_file);
+  auto [config, undone, has_fallback, tried_mtu] = last_confirmed(config_file);
   Router router(config, program.wire(config, config_file), signals);
+  // A ready-made device outlasts a trial, and gets the default MTU only as a change.
+  if (tried_mtu) {
+    router.set_device_mtu({.router = {.largest_packet = *tried_mtu}});
+    router.set_device_mtu(config);
+  }
   const std::filesystem::path socket_path = config.control_socket;
   const std::optional<Endpoint> metrics_address = config.metrics;
   const std::string summary =

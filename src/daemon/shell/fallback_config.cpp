@@ -134,6 +134,16 @@ bool holds(const fs::path& file, const std::string& text) try {
 
 }  // namespace
 
+void require_room_for_fallback(const RouterConfig& known_good) {
+  fs::path folder = known_good.state_dir;
+  while (!fs::exists(folder)) folder = folder.parent_path();
+  if (::access((folder / ".").c_str(), W_OK) != 0)
+    throw InputError(folder, "cannot hold a trial's fallback: " + std::generic_category().message(errno));
+  if (fs::space(folder).available <=
+      (has_fallback(known_good.state_dir) ? 0 : text_with_keys(known_good).size()))
+    throw InputError(folder, "has no room for a trial's fallback");
+}
+
 std::string store_fallback(const RouterConfig& known_good, const RouterConfig& tried, Duration patience) {
   const fs::path& folder = known_good.state_dir;
   const bool is_first = !has_fallback(folder);

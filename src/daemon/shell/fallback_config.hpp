@@ -10,6 +10,8 @@
 
 namespace plantain {
 
+// Throws InputError if store_fallback() would fail, as far as that shows without writing.
+void require_room_for_fallback(const RouterConfig& known_good);
 // From now on the router starts from `known_good`, unless its files are edited after `patience`. Returns the
 // fingerprint of `tried`.
 std::string store_fallback(const RouterConfig& known_good, const RouterConfig& tried, Duration patience);

@@ -287,6 +287,7 @@ void Reloader::note_undone(std::string fingerprint) {
 json Reloader::foresee(bool on_trial) {
   RouterConfig edited = read_files();
   const RouterConfig running = in_force();
+  if (on_trial) require_room_for_fallback(running);
   {
     const std::lock_guard lock(config_mutex_);
     if (trial_ && !on_trial) throw InputError(kTrialIsOn);
