@@ -49,16 +49,21 @@ def test_a_neighbor_names_no_link_if_a_silent_port_has_its_id_too(network):
 def edit_at_random(draw, config, fresh):
     port = draw.choice(config["port"] or [{}])
     table, key, values = draw.choice([
-        (port, "cost", [5, 10, 16777215, 0]), (port, "mtu_bytes", [1400, 1500]), (port, "encrypt", [True, False]),
-        (port, "drained", [True, False]), (port, "standby", [True, False]), (port, "capacity_mbps", [10, 1000]),
+        (port, "cost", [5, 10, 16777215, 0]), (port, "mtu_bytes", [1400, 1500]),
+        (port, "encrypt", [True, False]),
+        (port, "drained", [True, False]), (port, "standby", [True, False]),
+        (port, "capacity_mbps", [10, 1000]),
         (port, "neighbor_id", [2, 3]), (port, "neighbor_port", [1, 7]), (port, "interface", ["lo"]),
         (port, "key_ids", [[1], [5]]), (port, "tags", [["sea"], []]), (port, "description", ["x", "y"]),
         (config, "port", [config["port"][:1], copy.deepcopy(fresh["port"])]),
         (config, "key", [fresh["key"], [*fresh["key"], {"id": 2, "secret": WRONG}]]),
-        (config, "name", ["a", "z"]), (config, "drained", [True, False]), (config, "fast_reroute", [True, False]),
+        (config, "name", ["a", "z"]), (config, "drained", [True, False]),
+        (config, "fast_reroute", [True, False]),
         (config, "prefixes", [["10.1.0.0/16"], ["10.77.0.0/16"]]), (config, "workers", [1, 2]),
-        (config, "paths", [{"max_paths": 2}, {"max_paths": 4}]), (config["timers"], "dead_ms", [4000, 6000, 1]),
-        (config["access"], "mtu_bytes", [1500, 3000]), (config["access"], "source_check", ["off", "feasible"])])
+        (config, "paths", [{"max_paths": 2}, {"max_paths": 4}]),
+        (config["timers"], "dead_ms", [4000, 6000, 1]),
+        (config["access"], "mtu_bytes", [1500, 3000]),
+        (config["access"], "source_check", ["off", "feasible"])])
     table[key] = draw.choice(values)
 
 
@@ -80,8 +85,9 @@ def test_dry_runs_foretell_drawn_reloads(network):
         foretold = a.run("reload", "--dry-run", "--json", check=False)
         assert a.json("show", "config") == in_force
         assert a.run("reload", check=False).returncode == foretold.returncode, a.config
-        answer = json.loads(foretold.stdout) if foretold.returncode == 0 else {"changes": [], "links_down": []}
-        kept = {port["port"] for port in a.ask("neighbors") if port["counters"]["times_down"] == downs[port["port"]]}
+        answer = {"changes": [], "links_down": []} if foretold.returncode else json.loads(foretold.stdout)
+        kept = {port["port"] for port in a.ask("neighbors")
+                if port["counters"]["times_down"] == downs[port["port"]]}
         assert {link["port"] for link in answer["links_down"]} == downs.keys() - kept, str(answer)
         assert bool(answer["changes"]) == (a.json("show", "config") != in_force), str(answer)
         outcomes.add((foretold.returncode, bool(answer["links_down"])))

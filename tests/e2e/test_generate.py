@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from routers import PORT
-from test_plan_known_issues import link, live_map
+from test_plan_inputs import link, live_map
 
 
 def generate(network, links):

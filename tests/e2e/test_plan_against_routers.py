@@ -17,30 +17,35 @@ class Drawn:
         self.plantain, self.simulate, self.folder = plantain, simulate, folder
         draw = self.draw = random.Random(seed)
         self.names = "abcdefgh"[:draw.randint(3, 8)]
-        ends = [*zip(self.names, self.names[1:] + "a"), *(draw.sample(self.names, 2) for _ in range(draw.randint(1, 5)))]
-        self.links = [{"a": a, "b": b, "cost": draw.choice([10, 10, 15, 30]), "cost_ba": draw.choice([10, 10, 20]),
-                       "capacity_mbps": draw.choice([4, 10, 10, 25])} for a, b in ends]
+        ends = [*zip(self.names, self.names[1:] + "a"),
+                *(draw.sample(self.names, 2) for _ in range(draw.randint(1, 5)))]
+        self.links = [{"a": a, "b": b, "cost": draw.choice([10, 10, 15, 30]),
+                       "cost_ba": draw.choice([10, 10, 20]), "capacity_mbps": draw.choice([4, 10, 10, 25])}
+                      for a, b in ends]
         share = draw.choice([0.3, 0.6, 1])
         self.upgraded = [name for name in self.names if draw.random() < share]
         self.size = draw.choice([300, 1000, 1400])
-        self.pattern = {tuple(draw.sample(self.names, 2)): draw.uniform(1, 4) for _ in range(draw.randint(1, 5))}
+        self.pattern = {tuple(draw.sample(self.names, 2)): draw.uniform(1, 4)
+                        for _ in range(draw.randint(1, 5))}
         self.drained_router = draw.choice([None, None, draw.choice(self.names)])
         self.is_first_link_drained = draw.random() < 0.25
 
     def plan(self, mbps, *options):
-        links = [{**link, "a_port": port, "b_port": port, "standby": False, "capacity_ba_mbps": link["capacity_mbps"],
+        links = [{**link, "a_port": port, "b_port": port, "standby": False,
+                  "capacity_ba_mbps": link["capacity_mbps"],
                   "state": "drained" if port == 1 and self.is_first_link_drained else "up"}
                  for port, link in enumerate(self.links, 1)]
         routers = [{"name": name, "mode": "multipath" if name in self.upgraded else "legacy",
                     "drained": name == self.drained_router} for name in self.names]
         unit = mbps / sum(self.pattern.values())
-        demands = [{"from": name, "demands": [{"to": b, "mbps": unit * part, "pps": unit * part * 1e6 / 8 / self.size}
-                                              for (a, b), part in self.pattern.items() if a == name]}
+        demands = [{"from": name,
+                    "demands": [{"to": b, "mbps": unit * part, "pps": unit * part * 1e6 / 8 / self.size}
+                                for (a, b), part in self.pattern.items() if a == name]}
                    for name in self.names]
-        (self.folder / "live.json").write_text(json.dumps({"seen_from": "a", "routers": routers, "links": links}))
-        (self.folder / "demands.json").write_text(json.dumps(demands))
-        return json.loads(self.plantain("plan", self.folder / "live.json", "--demands", self.folder / "demands.json",
-                                        "--json", *options).stdout)
+        live, measured = self.folder / "live.json", self.folder / "demands.json"
+        live.write_text(json.dumps({"seen_from": "a", "routers": routers, "links": links}))
+        measured.write_text(json.dumps(demands))
+        return json.loads(self.plantain("plan", live, "--demands", measured, "--json", *options).stdout)
 
     def lost_by_routers(self, mbps, events=()):
         events = [*events, *(['do = "drain", link = ["a", "b"]'] * self.is_first_link_drained),
@@ -70,7 +75,7 @@ def capacity_of(network):
     return network.plan(1, "--no-order")["capacity"]["carried"]["rollout"]
 
 
-# On nearly full links routers' shares keep moving, so their own loss varies by some points from second to second.
+# On nearly full links routers' shares keep moving, so their own loss varies by some points.
 def test_routers_carry_the_planned_capacity_and_little_more(networks):
     below, above = ([network.lost_by_routers(part * capacity_of(network)) for network in networks]
                     for part in (0.95, 1.15))
@@ -86,5 +91,5 @@ def test_routers_lose_what_is_planned_without_a_link(networks):
         lost = network.lost_by_routers(mbps, ['do = "link_down", link = ["b", "c"]'])
         errors.append(abs(network.plan(mbps, "--without", "b,c")["lost_mbps"] / mbps - lost))
     missed = [seed for seed in SEEDS if errors[seed] > 0.015]
-    print(f"missed {missed}; the mean error is {sum(errors) / len(errors):.2%}, and the worst {max(errors):.1%}")
+    print(f"missed {missed}; mean error {sum(errors) / len(errors):.2%}, worst {max(errors):.1%}")
     assert sum(errors) / len(errors) < 0.007 and max(errors) < 0.08
