@@ -32,15 +32,30 @@ void Access::take_new_queue() {
   for (TunQueue::Ends& queue : new_queues_->take_all()) tun_->replace(std::move(queue));
 }
 
+// With what has been read ahead.
+std::size_t Access::tun_capacity() const {
+  return device_->queue_length() + tun_->frames_read() - tun_->frames_taken();
+}
+
+void Access::keep_places_for_voice() const {
+  device_->filter().limit(worker_, tun_backlog_.most_to_offer(tun_capacity()),
+                          tun_backlog_.keeps_places_until());
+}
+
+void Access::note_tun_empty(Instant when) {
+  tun_backlog_.note_empty(when);
+  if (tun_) keep_places_for_voice();
+}
+
 Access::Read Access::read_tun(Instant now, const Accept& accept) {
   if (tun_->descriptor() < 0) take_new_queue();
-  const DeviceBacklog::Queue queue{device_->queue_length() + tun_->frames_read() - tun_->frames_taken(),
-                                   device_->frames_offered_to(worker_)};
+  const DeviceBacklog::Queue queue{tun_capacity(), device_->filter().offered_to(worker_)};
   const TunQueue::Read read = tun_backlog_.must_discard(queue, now)
                                   ? tun_->discard()
                                   : tun_->read([&](MutableByteView packets) { admit(packets, accept); });
   tun_backlog_.note_taken(tun_->frames_taken());
   if (!read.has_more) tun_backlog_.note_empty(now);
+  keep_places_for_voice();
   return {read.frames, read.has_more, tun_backlog_.longest_wait(now)};
 }
 

@@ -34,7 +34,7 @@ class Access {
   // Reads one batch from a way that has polled as readable.
   Read read(Way way, ReceiveBatch& batch, Instant now, const Accept& accept);
   // It had nothing to read at that time or later.
-  void note_tun_empty(Instant when) { tun_backlog_.note_empty(when); }
+  void note_tun_empty(Instant when);
   bool has_read_tun_ahead() const { return tun_ && tun_->has_read_ahead(); }
   bool has_voice() const { return tun_ && tun_->has_voice(); }
   // The packet may wait for others until flush().
@@ -57,6 +57,8 @@ class Access {
 
  private:
   void take_new_queue();
+  std::size_t tun_capacity() const;
+  void keep_places_for_voice() const;
   Read read_tun(Instant now, const Accept& accept);
   bool is_refused(ByteView packet);
   void admit(MutableByteView packets, const Accept& accept);

@@ -21,6 +21,10 @@ Code with_register(std::uint8_t operation, Register target, Register source) {
   return {{std::uint8_t(BPF_ALU64 | BPF_X | operation), target, source, 0, 0}};
 }
 
+Code if_equal(Register tested, std::int32_t number, const Code& then) {
+  return joined({{{BPF_JMP | BPF_JNE, tested, 0, std::int16_t(then.size()), number}}, then});
+}
+
 FileDescriptor make(bpf_cmd command, const std::function<void(bpf_attr&)>& describe) {
   bpf_attr request;
   std::memset(&request, 0, sizeof request);  // All of the union, as the kernel demands.

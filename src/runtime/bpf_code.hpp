@@ -28,6 +28,7 @@ enum Register : std::uint8_t {
 Code joined(std::initializer_list<Code> parts);
 Code with_number(std::uint8_t operation, Register target, std::int32_t number);
 Code with_register(std::uint8_t operation, Register target, Register source);
+Code if_equal(Register tested, std::int32_t number, const Code& then);
 
 // Both give none, with errno set, if the kernel refuses.
 FileDescriptor make(bpf_cmd command, const std::function<void(bpf_attr&)>& describe);

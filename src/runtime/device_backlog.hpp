@@ -28,6 +28,10 @@ class DeviceBacklog {
   void note_empty(Instant when);
 
   Duration longest_wait(Instant now) const { return now - taken_until_; }
+  // While the queue stands, and a little longer, its last places are for expedited frames. Others should not
+  // be offered beyond this count.
+  std::uint64_t most_to_offer(std::size_t capacity) const;
+  Instant keeps_places_until() const { return keeps_places_until_; }
 
  private:
   struct Mark {
@@ -37,10 +41,13 @@ class DeviceBacklog {
 
   Instant taken_until_;  // All that came earlier is gone.
   Instant discards_until_{};
+  Instant stands_since_ = kNever;  // The first read since it was empty.
+  Instant keeps_places_until_{};
   std::int64_t offered_ = 0;
   std::int64_t taken_ = 0;
-  std::int64_t never_queued_ = 0;  // Of those offered, at least.
-  std::vector<Mark> marks_;        // Since taken_until_, oldest first.
+  std::int64_t never_queued_ = 0;         // Of those offered, at least.
+  std::int64_t likely_never_queued_ = 0;  // Too high if the queue is longer than was last seen.
+  std::vector<Mark> marks_;               // Since taken_until_, oldest first.
 };
 
 }  // namespace plantain

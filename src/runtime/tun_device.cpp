@@ -95,7 +95,7 @@ bool steer_by_flow(const FileDescriptor& queue, const std::string& name) {
 }  // namespace
 
 TunDevice::TunDevice(std::string name, unsigned queues)
-    : name_(std::move(name)), handed_over_(queues), counts_(queues) {
+    : name_(std::move(name)), handed_over_(queues), filter_(queues) {
   open();
 }
 
@@ -109,7 +109,7 @@ void TunDevice::open() {
   FileDescriptor first = open_queue(name_, has_several);
   const bool takes_joined_udp = offer_offloads(first) && cuts_frames_for_tunnels();
   const bool is_steered = has_several && steer_by_flow(first, name_);
-  if (int filter = counts_.filter().get(); filter >= 0)
+  if (int filter = filter_.program().get(); filter >= 0)
     checked(::ioctl(first.get(), TUNSETFILTEREBPF, &filter), "cannot count the frames of " + name_);
   std::vector<TunQueue::Ends> queues(handed_over_.size());
   for (std::size_t worker = 0; worker < queues.size(); ++worker) {

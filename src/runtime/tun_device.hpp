@@ -7,7 +7,7 @@
 #include <string>
 
 #include "core/forward/packet_limits.hpp"
-#include "runtime/frame_counts.hpp"
+#include "runtime/frame_filter.hpp"
 #include "runtime/mailbox.hpp"
 #include "runtime/tun_queue.hpp"
 
@@ -40,7 +40,7 @@ class TunDevice {
   std::uint64_t drops() const { return drops_; }
   // The most frames that each queue can hold. Any thread may ask.
   std::size_t queue_length() const { return queue_length_; }
-  std::optional<std::uint64_t> frames_offered_to(unsigned worker) const { return counts_.offered_to(worker); }
+  const FrameFilter& filter() const { return filter_; }
 
   // For the worker of that number.
   Mailbox<TunQueue::Ends>& queues_for(unsigned worker) { return handed_over_.at(worker); }
@@ -58,7 +58,7 @@ class TunDevice {
   std::atomic<std::uint64_t> drops_ = 0;
   std::atomic<std::size_t> queue_length_ = kLongestQueue;
   std::deque<Mailbox<TunQueue::Ends>> handed_over_;
-  FrameCounts counts_;
+  FrameFilter filter_;
   FileDescriptor first_queue_;
 };
 

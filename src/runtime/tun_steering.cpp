@@ -15,10 +15,6 @@ Code read(std::uint8_t size, std::int32_t place) {
   return {{std::uint8_t(BPF_LD | BPF_IND | size), 0, kOffset, 0, place}};
 }
 
-Code if_equal(Register tested, std::int32_t number, const Code& then) {
-  return joined({{{BPF_JMP | BPF_JNE, tested, 0, std::int16_t(then.size()), number}}, then});
-}
-
 Code mix_value() {
   return joined({with_register(BPF_XOR, kHash, kValue), with_number(BPF_MUL, kHash, 0x61C8'8647)});
 }

@@ -14,6 +14,7 @@ pytestmark = pytest.mark.root
 
 UDP_SEGMENT = 103
 SEGMENTS = 64
+EXPEDITED = 46 << 2
 STANDING_FRAMES = 1500
 
 
@@ -65,9 +66,10 @@ def test_a_queue_that_is_never_empty_loses_no_fresh_packet(network, is_moved, le
     host.sh(f"ip link set pl0 txqueuelen {length}")
     for _ in range(10):  # On a host that stalls, frames do grow old.
         before = router.counter("io", "stale")
-        if keep_a_queue(host, router, send, 2) < 0.7:
-            assert router.counter("io", "stale") == before
+        longest_wait = keep_a_queue(host, router, send, 2)
+        if router.counter("io", "stale") == before:
             return
+        assert longest_wait > 0.7
     pytest.fail("the host stalled in every run")
 
 
@@ -76,3 +78,34 @@ def test_what_overflows_a_device_in_another_namespace_is_counted(network):
     with paused(router):
         send(3000)
     wait_for(lambda: router.counter("io", "access_overflow") >= 1000, "the drops to be counted", timeout=10)
+
+
+def test_an_overloaded_ingress_keeps_room_for_voice(network):
+    host, router, send = start_ingress(network, is_moved=False)
+    host.sh("ip address add fd00:1::1/32 dev pl0")
+    calls = {"10.1.0.2": open_socket(network, host, socket.AF_INET),
+             "fd00:1::2": open_socket(network, host, socket.AF_INET6)}
+    calls["10.1.0.2"].setsockopt(socket.IPPROTO_IP, socket.IP_TOS, EXPEDITED)
+    calls["fd00:1::2"].setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, EXPEDITED)
+    host.sh("sysctl -qw net.ipv4.ip_forward=0")  # Or it would hand them back.
+
+    def overload(turns, voice):
+        for _ in range(turns):
+            with paused(router):
+                read, deadline = frames_read(host), time.monotonic() + 1
+                send(2100)
+                for address, call in voice.items():
+                    call.sendto(b"voice", (address, 9))
+                time.sleep(0.02)
+            while frames_read(host) < read + 400 and time.monotonic() < deadline:
+                continue
+
+    def voice_delivered():
+        before = router.counter("data", "delivered")
+        overload(5, {})
+        overload(20, calls)
+        overload(10, {})
+        return router.counter("data", "delivered") - before
+
+    assert any(voice_delivered() == 40 for _ in range(5))  # On a host that stalls, frames grow stale.
+    wait_for(lambda: router.counter("io", "access_overflow") > 10_000, "the others' drops to be counted")
