@@ -8,4 +8,7 @@
 - **Given up on paper.** Catching the exception would leave a link's state half changed. A reserve that `new` falls back on would take its room from routers that fit their limit today.
 - **Tests.** `tests/e2e/test_short_of_memory.py`, where 0.9.0 aborts in both, and `TheMemoryOfFramesThatWereReadAheadIsFreedThoughVoiceGoesOn`.
 - **Cost.** Two system calls for each 2 MiB.
-- **Left.** A limit that is too low for the topology or the prefixes still ends the router, and a cgroup's limit is not seen.
+- **A listing aborted it too,** as a sweep of limits showed: 150,000 prefixes with 12 MiB to spare. The request's own exception is caught; by reading, freeing half-built JSON then fails to allocate. The router now asks for the room first, and refuses: `test_a_listing_that_has_no_room_is_refused`.
+- **Route changes queued without a bound,** by an independent model-run review, if they came faster than they were laid out. Behind two million, only each prefix's last change is now kept: `RoutesThatFlapFasterThanTheyAreLaidOutLeaveABoundedBacklog`.
+  Making the kernel's reader wait instead would leave a failed circuit unnoticed meanwhile.
+- **Left.** A limit that is too low for the topology or the prefixes still ends the router (`test_a_router_outlives_prefixes_that_it_has_no_room_for`), and a cgroup's limit is not seen.

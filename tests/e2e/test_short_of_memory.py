@@ -2,20 +2,27 @@
 import contextlib
 import re
 import resource
+import subprocess
 import time
 from pathlib import Path
 
 from circuits import paused
 from customers import Customer, ip_packet
+from known_issues import expect_owed, known_issue
 from routers import wait_for
 
 
-@contextlib.contextmanager
-def memory_limited(router, more_bytes):
+def limit_memory(router, more_bytes):
     status = Path(f"/proc/{router.process.pid}/status").read_text()
     limit = int(re.search(r"VmData:\s+(\d+)", status)[1]) * 1024 + more_bytes
     usual = resource.getrlimit(resource.RLIMIT_DATA)
     resource.prlimit(router.process.pid, resource.RLIMIT_DATA, (limit, usual[1]))
+    return usual
+
+
+@contextlib.contextmanager
+def memory_limited(router, more_bytes):
+    usual = limit_memory(router, more_bytes)
     yield
     time.sleep(1.5)  # Until its links have given up what they hold.
     resource.prlimit(router.process.pid, resource.RLIMIT_DATA, usual)
@@ -52,3 +59,31 @@ def test_what_an_egress_has_no_room_to_remember_is_dropped(network):
             customer.send_raw(bundle)
     assert a.counter("drops", "queue_full") > 0
     wait_until_it_carries(customer, customer)
+
+
+def many_prefixes(count):
+    return [f"{20 + (n >> 16)}.{n >> 8 & 255}.{n & 255}.0/24" for n in range(count)]
+
+
+def test_a_listing_that_has_no_room_is_refused(network):
+    a, b = network.build("ab")
+    b.config["prefixes"] = many_prefixes(150_000)
+    network.start()
+    for mebibytes in range(10, 20, 2):
+        limit_memory(a, mebibytes << 20)
+        assert "too little memory" in a.send_line(b'{"command": "routes"}')["error"]
+
+
+@known_issue("a router cannot do without a part of the database")
+def test_a_router_outlives_prefixes_that_it_has_no_room_for(network):
+    a, b = network.build("ab")
+    network.start()
+    limit_memory(a, 0)
+    b.config["prefixes"] = many_prefixes(500_000)
+    b.reload()
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        a.process.wait(60)
+    has_ended = a.process.poll() is not None
+    a.kill()
+    assert not has_ended or "bad_alloc" in a.log()
+    expect_owed(has_ended, False, known=True)

@@ -22,11 +22,35 @@ constexpr std::size_t kMostParts = kLoadPart - kLinkParts;
 constexpr std::size_t kCrowded = kMaxPrefixesPerRouter * 3 / 2;
 // Both ends of a sweep, and those learnt.
 static_assert(2 * kMaxPrefixesPerRouter + kCrowded < kMostParts * kPrefixesPerPart);
+// A full table's withdrawal and its return.
+constexpr std::size_t kMostWaitingChanges = 2 * kMaxPrefixesPerRouter;
+
+PrefixGroup group_at(const std::vector<PrefixGroup>& groups, std::size_t index) {
+  return index < groups.size() ? groups[index] : PrefixGroup::kLearnt;
+}
 
 }  // namespace
 
 void PrefixLayout::learn(PrefixDelta delta) {
-  if (!delta.added.empty() || !delta.removed.empty()) deltas_.push_back(std::move(delta));
+  if (delta.added.empty() && delta.removed.empty()) return;
+  if (!merged_.empty() || waiting_changes_ >= kMostWaitingChanges) return merge(delta);
+  waiting_changes_ += delta.added.size() + delta.removed.size();
+  deltas_.push_back(std::move(delta));
+}
+
+void PrefixLayout::merge(const PrefixDelta& delta) {
+  for (const IpPrefix& prefix : delta.removed) merged_[prefix].reset();
+  for (std::size_t index = 0; index < delta.added.size(); ++index)
+    merged_[delta.added[index]] = group_at(delta.groups, index);
+}
+
+void PrefixLayout::queue_merged() {
+  PrefixDelta delta;
+  for (const auto& [prefix, group] : std::exchange(merged_, {})) {
+    (group ? delta.added : delta.removed).push_back(prefix);
+    if (group) delta.groups.push_back(*group);
+  }
+  learn(std::move(delta));
 }
 
 PrefixLayout::Edits PrefixLayout::take_slice() {
@@ -98,13 +122,15 @@ void PrefixLayout::apply_deltas(Edits& edits) {
       return;
     } else if (const std::size_t index = delta_at_ - removed.size();
                learnt_.size() < kMaxPrefixesPerRouter || learnt_.contains(added[index])) {
-      const PrefixGroup group = index < groups.size() ? groups[index] : PrefixGroup::kLearnt;
+      const PrefixGroup group = group_at(groups, index);
       learnt_.insert(added[index]);
       place(added[index], is_configured(added[index]) ? PrefixGroup::kConfigured : group, edits);
     }
     if (++delta_at_ == end_of_added + (added.empty() ? 0 : removed.size())) {
+      waiting_changes_ -= end_of_added;
       deltas_.pop_front();
       delta_at_ = 0;
+      if (deltas_.empty()) queue_merged();
     }
   }
 }

@@ -54,6 +54,8 @@ class PrefixLayout {
   bool is_sweeping() const { return !before_.shares_with(target_); }
   bool must_make_room() const;
   void sweep(Edits& edits);
+  void merge(const PrefixDelta& delta);
+  void queue_merged();
   void apply_deltas(Edits& edits);
   void note_forgotten(const IpPrefix& prefix);
   void displace_forgotten(Edits& edits);
@@ -78,6 +80,9 @@ class PrefixLayout {
 
   std::deque<PrefixDelta> deltas_;
   std::size_t delta_at_ = 0;
+  std::size_t waiting_changes_ = 0;  // In those.
+  // Behind too many, only each prefix's last change is kept. Null removes it.
+  absl::btree_map<IpPrefix, std::optional<PrefixGroup>> merged_;
   absl::btree_set<IpPrefix> learnt_;
   absl::btree_map<std::uint16_t, std::vector<IpPrefix>> forgotten_;  // By the part that still holds them.
   std::uint16_t last_cleared_ = 0;                                   // Those parts take turns.

@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/base/pages.hpp"
 #include "common/input/input_error.hpp"
 #include "core/forward/edge_policy.hpp"
 #include "core/forward/prefix_table.hpp"
@@ -118,9 +119,14 @@ json TopologyViews::route(RouterId id) const {
 
 void TopologyViews::add_prefixes(RouterId id, json& entry) const {
   const std::span<const IpPrefix> all = directory_.entries().at(id).content.prefixes;
+  // Freeing JSON takes memory too, so an allocation that fails half way would end the process.
+  constexpr std::size_t kFewPrefixes = 1000;
+  constexpr std::size_t kBytesToListOne = 200;
+  const std::size_t count = std::min(all.size(), max_prefixes_);
+  if (count > kFewPrefixes && !has_memory_to_spare(count * kBytesToListOne))
+    throw std::runtime_error("the router has too little memory to list so many prefixes");
   json& listed = entry["prefixes"] = json::array();
-  for (const IpPrefix& prefix : all.first(std::min(all.size(), max_prefixes_)))
-    listed.push_back(to_string(prefix));
+  for (const IpPrefix& prefix : all.first(count)) listed.push_back(to_string(prefix));
   entry["prefix_count"] = directory_.entries().at(id).prefix_count;
 }
 
