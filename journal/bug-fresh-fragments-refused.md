@@ -5,6 +5,8 @@
 - **Cause.** A later IPv4 fragment was known only by its addresses, protocol and 16-bit number, which the two hosts shared by chance.
 - **Fix.** A first fragment that is fresh, by its own bytes, vouches for the later ones that have its number and its TTL. A copy that comes back has a lower TTL, and is still refused.
 - **Not chosen.** Refusing a later fragment only once its first has been recognised needs less state. But a piece that was cut anew would go round again whenever its first was lost.
-- **Left.** A fresh later fragment that comes before its first can still be refused, at the same odds.
+- **Last pieces first.** However a datagram is cut, its last piece ends at the same place with the same bytes. So that piece is now known by those, and vouches like the first: `test_a_fresh_fragment_arrives_though_it_comes_before_its_first`.
+  It takes a third entry for each IPv4 packet that a border delivers and that may be cut.
+- **Left.** A fresh middle fragment that comes before both ends can still be refused, at the same odds.
 - **Test.** `FreshFragmentsEnterOnceThoughAnotherSenderBehindTheirNatHasUsedTheirNumber`.
 - **Cost.** One more entry for each fragmented IPv4 datagram that enters at a border; not measured.

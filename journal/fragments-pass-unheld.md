@@ -21,4 +21,8 @@ The gate's own entry gives 29 of 250, on another day. With neither fates nor gat
 **The cost.** Pieces that are lost anywhere else fill the far host's 4 MB, as behind any router. In an independent model-run test, 4 s of 77% loss on a link, or of 10% on a customer's line, left a host joining no datagram
 for the 9 s that the run went on; Linux keeps pieces for 30 or 60 s. With the gate it lost none after the mend.
 
+**Why that stays open.** An egress sees the same first pieces whether their rest was lost before the ingress or took another carrier. Plain routers deliver in the second case, so it may not withhold in the first.
+Making Linux discard a broken datagram with a malformed piece was given up on paper, since that sends customers packets that nobody sent.
+Losses inside the network could be told apart, if the ingress marked the datagrams that it saw whole. That has not been built.
+
 **The wrong guess** of the first design was that later traffic always pushes an orphan out. Whole datagrams gave their room back, so it did not.

@@ -93,3 +93,13 @@ def test_a_packet_that_waits_behind_a_flood_is_not_delivered_again(network):
 
     wait_for(is_followed, "a later packet")
     assert sum(packet.endswith(b"once") for packet in delivered) == 1
+
+
+def test_a_fresh_fragment_arrives_though_it_comes_before_its_first(network):
+    a = network.add("a")
+    network.start()
+    customer, ends = Customer(a), Ends("10.1.0.1", "10.1.0.2")
+    _, later = ends.fragments(UDP, ends.udp(1, bytes(2000)), 0, 1200)
+    customer.send_raw(ip_packet(*ends, b"other" * 50, ttl=128) * 100 + later)
+    wait_for(lambda: a.counter("data", "delivered") + a.counter("drops", "handed_back") > 100, "all of them")
+    assert a.counter("drops", "handed_back") == 0

@@ -364,6 +364,22 @@ TEST_F(Edge, FreshFragmentsEnterOnceThoughAnotherSenderBehindTheirNatHasUsedThei
   EXPECT_EQ(network.drops(1, PacketDrop::kHandedBack), 2);
 }
 
+TEST(RecentDeliveries, KnowsEveryPieceHoweverItIsCutButNoOtherDatagramsLast) {
+  for (std::size_t size = 1000; size < 1040; ++size) {
+    for (std::size_t mtu = 300; mtu < size; mtu += 8) {
+      RecentDeliveries deliveries(1);
+      const Bytes delivered = ip_packet(flow_between(1, 3), size, 1);
+      deliveries.add(delivered, true);
+      std::vector<Bytes> pieces;
+      const auto keep = [&](ByteView piece) { pieces.emplace(pieces.begin(), piece.begin(), piece.end()); };
+      for_each_fragment(delivered, mtu, keep);
+      for (const Bytes& piece : std::exchange(pieces, {})) ASSERT_TRUE(deliveries.is_handed_back(piece));
+      for_each_fragment(ip_packet(flow_between(1, 3), size + 8, 2), mtu, keep);
+      for (const Bytes& piece : pieces) ASSERT_FALSE(deliveries.is_handed_back(piece));
+    }
+  }
+}
+
 TEST(RecentDeliveries, KnowsTcpSegmentsThatWereJoined) {
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
     Flow flow = flow_between(1, 3, family);

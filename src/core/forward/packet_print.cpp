@@ -56,6 +56,14 @@ std::optional<std::uint64_t> datagram_print(ByteView packet, std::uint64_t seed)
   return hash(addresses_of(packet), ~seed ^ packet[9] ^ identification_of(packet) << 8);
 }
 
+// Pieces begin at multiples of eight bytes.
+std::optional<std::uint64_t> tail_print(ByteView packet, std::uint64_t datagram_print) {
+  const Transport transport = transport_of(packet);
+  if (transport.has_more_fragments || transport.fragment_size == 0) return std::nullopt;
+  return hash(packet.last((transport.fragment_size - 1) % 8 + 1),
+              datagram_print + transport.fragment_offset + transport.fragment_size);
+}
+
 std::uint64_t siblings_print(ByteView fragment, std::uint64_t seed) {
   const Transport transport = transport_of(fragment);
   return hash(bytes_of(transport.fragment_id), hash(addresses_of(fragment), ~seed) ^ transport.protocol);

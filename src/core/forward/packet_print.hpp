@@ -14,6 +14,8 @@ namespace plantain {
 std::uint64_t packet_print(ByteView packet, std::uint64_t seed);
 // All that an IPv4 datagram shares with its later fragments. Null for a packet that cannot have any.
 std::optional<std::uint64_t> datagram_print(ByteView packet, std::uint64_t seed);
+// What it also shares with its last fragment, however it is cut. Null for any other fragment.
+std::optional<std::uint64_t> tail_print(ByteView packet, std::uint64_t datagram_print);
 // For a fragment of either IP version: what it shares with the others that were cut with it.
 std::uint64_t siblings_print(ByteView fragment, std::uint64_t seed);
 

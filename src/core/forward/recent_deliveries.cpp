@@ -187,7 +187,8 @@ bool RecentDeliveries::add(const PrintedPacket& packet, bool may_enter_here) {
   if (!may_enter_here) return true;
   note_now_in(newest_admissible_);
   const std::optional<std::uint64_t> datagram = datagram_print(packet.bytes, seed_);
-  return !datagram || put(*datagram, ttl);
+  const std::optional<std::uint64_t> tail = datagram ? tail_print(packet.bytes, *datagram) : std::nullopt;
+  return (!datagram || put(*datagram, ttl)) && (!tail || put(*tail, ttl));
 }
 
 // The TTL with which it was delivered. A host may have cut it anew, with a new identification, so a first
@@ -201,16 +202,17 @@ int RecentDeliveries::recognise(const PrintedPacket& packet) {
   return ttl;
 }
 
-// A later IPv4 fragment that was cut anew shares only 16 bits with what was delivered, and so may a fresh
-// one. A first fragment that is fresh therefore vouches for those that follow with its TTL.
+// A middle IPv4 fragment that was cut anew shares only 16 bits with what was delivered, and so may a fresh
+// one. A first or last fragment that is fresh therefore vouches for those that follow with its TTL.
 bool RecentDeliveries::is_handed_back(const PrintedPacket& packet) {
   const ByteView bytes = packet.bytes;
   const std::uint8_t ttl = bytes[ttl_offset(bytes)];
   const auto datagram = may_be_fragment(bytes) ? datagram_print(bytes, seed_) : std::nullopt;
   if (!datagram) return recognise(packet) >= ttl;
   const std::uint64_t voucher = siblings_print(bytes, *datagram + ttl);
-  if (is_later_fragment(bytes)) return highest_ttl(*datagram) >= ttl && highest_ttl(voucher) < 0;
-  const bool is_back = recognise(packet) >= ttl;
+  const std::optional<std::uint64_t> tail = tail_print(bytes, *datagram);
+  if (is_later_fragment(bytes) && !tail) return highest_ttl(*datagram) >= ttl && highest_ttl(voucher) < 0;
+  const bool is_back = (tail ? highest_ttl(*tail) : recognise(packet)) >= ttl;
   if (!is_back) put(voucher, ttl);
   return is_back;
 }
