@@ -219,3 +219,15 @@ def test_a_border_that_starts_again_refuses_no_prefix_that_has_left_the_backbone
     borders.routers["north"].run("reload")
     borders.start("south")
     leaves_by(borders, "second")
+
+
+def test_a_reload_that_ends_install_table_leaks_nothing(borders):
+    def reload():
+        borders.edit("south", "install_table = 101", "")
+        borders.routers["south"].run("reload")
+        wait_for(lambda: not borders.routes("south", 101) + borders.routes("south", 1120500002), "no routes")
+
+    borders.add_prefixes("north", *INTERNET)
+    enter_at_south(borders)
+    leaves_by(borders, "first")
+    assert upstreams_during(borders, reload) == {"first"}

@@ -4,6 +4,12 @@
 #include "runtime/kernel_settings.hpp"
 
 namespace plantain {
+namespace {
+
+// Until the capture's rules have changed, packets that miss the table would take BGP's routes.
+constexpr Duration kLingering = 1s;
+
+}  // namespace
 
 void TableInstaller::set_surroundings(InstalledTable::Surroundings surroundings) {
   new_surroundings_.put(std::move(surroundings));
@@ -33,15 +39,19 @@ void TableInstaller::install(std::optional<std::uint32_t> table, const Forwardin
 void TableInstaller::take_order() {
   const std::unique_ptr<Order> news = new_order_.take();
   if (const auto changed = new_surroundings_.take()) surroundings_ = std::move(*changed);
+  const Instant now = Instant::clock::now();
+  if (news && order_.table && !has_igp_) lingers_until_ = now + kLingering;
+  if (news) order_ = std::move(*news);
   const int index = device_->index();
-  if (std::exchange(device_index_, index) != index || (news && news->table != order_.table)) {
+  const bool is_unwanted = order_.table != table_number_ && (order_.table || now >= lingers_until_);
+  if (std::exchange(device_index_, index) != index || is_unwanted) {
     table_.reset();
     installed_ = refused_ = 0;
+    if (table_number_ && !order_.table)
+      remove_routers_routes(fence_table_of(order_.forwarding.self),
+                            [](const auto&... /*route*/) { return true; });
+    table_number_ = order_.table;
   }
-  if (news) order_ = std::move(*news);
-  if (news && !order_.table)
-    remove_routers_routes(fence_table_of(order_.forwarding.self),
-                          [](const auto&... /*route*/) { return true; });
   if (!order_.table || (table_ && !news)) return;
   if (!table_) table_.emplace(*order_.table, order_.forwarding.self, index, has_igp_);
   table_->follow(order_.forwarding);
@@ -53,6 +63,7 @@ StepThread::Rest TableInstaller::step() {
     finished_ = order_.number;
     return {};
   }
+  if (!order_.table) return {lingers_until_};
   table_->set_surroundings(surroundings_);
   if (has_lost_routes_.exchange(false)) table_->check_now();
   const Instant due = table_->step();

@@ -47,6 +47,8 @@ class TableInstaller {
   InstalledTable::Surroundings surroundings_;
   int device_index_ = 0;
   std::optional<InstalledTable> table_;
+  std::optional<std::uint32_t> table_number_;
+  Instant lingers_until_{};  // If the order has no table.
   StepThread thread_{"install", {}, [this] { return step(); }};
   Sentinel sentinel_{device_, [this] {
                        has_lost_routes_ = true;
