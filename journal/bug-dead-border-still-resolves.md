@@ -13,3 +13,5 @@
 **Cost.** Operators must change their daemons' files. An outage of 1.5 s resets iBGP.
 
 An independent model-run test then measured 1.4 s of loss after a pause of 2.5 s, against 0.02 s without BFD. With BIRD it doubled with each pause, to 6.5 s, since BIRD counts BFD's verdict as an error. The recipe's wait after an error no longer grows.
+
+**Later** BFD was [taken out again](bug-bfd-flaps-under-overload.md).

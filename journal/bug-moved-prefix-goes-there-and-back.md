@@ -6,3 +6,7 @@
 - **Fix.** The ingress leaves a prefix to the IGP if its owner neither advertises it nor is on the way to it. Having the owner withhold what it routes by the IGP would have ended the capture for stock routers behind a box.
 - **Test.** `test_a_prefix_that_the_igp_has_moved_is_not_carried_to_its_old_box`.
 - **Cost.** Each new map has all prefixes looked at again. The map has no OSPF external routes and no IPv6, so the fault stands for those (`test_stock_known_issues.py`).
+
+**Later** the map got OSPF's summaries and external routes, and IS-IS's IPv6 prefixes (`test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_box`; the other kinds are tested only as text).
+FRR does nothing else while it prints, so a kind with over 5,000 is not read. A flushed LSA changes no checksum, so such a database is read every 5 s. Forwarding addresses are ignored.
+An IPv6 prefix is left only to a host that has a route for it, since the stock routers between may have no IPv6. OSPFv3 is another daemon, which is still not read.
