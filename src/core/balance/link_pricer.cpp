@@ -43,6 +43,7 @@ constexpr double kUrgentGrowth = 4;
 constexpr double kContestedLoad = 0.95;
 // A link that keeps up is in no hurry, and what it sheds at once may overwhelm one that is as full.
 constexpr double kLargestCalmRise = 0.15;
+constexpr double kLargestRiseForQueue = 0.2;
 // A price that is too high costs a little delay, and one that is too low loses packets. So it falls gingerly.
 constexpr double kLargestFall = 0.3;
 // No fall may take the link past kFullLoad or its aim even if all of its load answers, unless it is so empty
@@ -83,7 +84,7 @@ bool LinkPricer::note(const LinkReading& reading, Instant now, absl::FunctionRef
   if (!load) load = deserted ? deserted : load_if_too_low(now);
   if (load && !deserted && is_lull(*load, now)) return false;
   if (!load) low_since_ = kNever;
-  return load && step(*load, is_contested_ && price_round() > 0, now);
+  return load && step(*load, reading.queued_bytes / reading.rate, is_contested_ && price_round() > 0, now);
 }
 
 void LinkPricer::note_unrated(const LinkReading& reading, Instant now) {
@@ -202,7 +203,7 @@ double LinkPricer::fall_for(LinkLoad load, double error) const {
                   std::log(std::max(kFullLoad, load_aimed_at(price())) / (load.share + load.doubt / 2)));
 }
 
-bool LinkPricer::step(LinkLoad load, bool is_hemmed_in, Instant now) {
+bool LinkPricer::step(LinkLoad load, double queued_seconds, bool is_hemmed_in, Instant now) {
   const bool rises = load.share > load_aimed_at(price());
   // The rate may be wrong, and only real loss or a queue that stands may thin a disjoint pair.
   const double highest = now < last_refusal_ + kRefusalMemory || stays_pressed_
@@ -223,9 +224,11 @@ bool LinkPricer::step(LinkLoad load, bool is_hemmed_in, Instant now) {
     gain_ = std::min(gain_, kFirstGain);
   // Nor may their steps, or a thin path's rough count, pass for its own answer. It would then creep while
   // packets queue beside a free way.
-  if (rises && is_pressed_ && !is_hemmed_in && (was_contested || price() > kPriceWhenFull))
-    gain_ = std::max(gain_, kFirstGain);
+  const bool queues_needlessly = rises && is_pressed_ && !is_hemmed_in;
+  if (queues_needlessly && (was_contested || price() > kPriceWhenFull)) gain_ = std::max(gain_, kFirstGain);
   last_change_ = error > 0 ? rise_for(load.share, error) : -fall_for(load, error);
+  // It needs room to drain its queue, or the next load that others send back overflows it.
+  if (queues_needlessly && was_contested) last_change_ += std::min(queued_seconds, kLargestRiseForQueue);
   if (now < new_ways_until_ && load.share < kLoadWithoutCause) {
     last_change_ = std::min(last_change_, error / 2);
     new_ways_until_ = now + kNewWaysTime;

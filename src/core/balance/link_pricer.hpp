@@ -39,7 +39,7 @@ class LinkPricer {
   void adapt(double error, Instant now);
   double rise_for(double load, double error) const;
   double fall_for(LinkLoad load, double error) const;
-  bool step(LinkLoad load, bool is_hemmed_in, Instant now);
+  bool step(LinkLoad load, double queued_seconds, bool is_hemmed_in, Instant now);
 
   LoadHistory history_;         // Since sources have answered the last step.
   bool is_pressed_ = false;     // It has a long queue, or has just refused packets.
