@@ -164,6 +164,13 @@ bool OrderedViews::schedule(Pending& change, Instant after_others, Instant now, 
   return settles;
 }
 
+bool OrderedViews::steady_view_hides_failure() const {
+  return steady_ && std::ranges::any_of(pending_, [this](const Pending& change) {
+           return installed_.graph.costs[change.edge] >= kSuspectPenalty &&
+                  steady_->graph.costs[change.edge] < installed_.graph.costs[change.edge];
+         });
+}
+
 void OrderedViews::reconsider_all() {
   for (Pending& change : pending_) change.next_step = Instant::min();
 }

@@ -41,6 +41,8 @@ class OrderedViews {
   const RouteTree& tree() const { return installed_.tree; }
   // Null while the steady view is the installed one.
   const RouteTree* steady_tree() const { return steady_ ? &steady_->tree : nullptr; }
+  // Whether it leaves out a failure. A link that is only lossy or has shrunk is no false alarm.
+  bool steady_view_hides_failure() const;
 
  private:
   struct Pending {

@@ -83,6 +83,7 @@ bool RouteKeeper::follow(const OrderedViews& views, const OrderedViews::Moves& m
     if (!steady_) steady_ = before;
     follow_tree(steady_, *views.steady_tree(), moves.steady, present_.get());
   }
+  may_be_false_alarm_ = views.steady_view_hides_failure();
   if (moves.has_new_shape) hopeful_ = nullptr;
   if (recent_ && !recent_->former.empty() && now >= recent_->former.front().replaced + kLongestMemory)
     learn(recent_->latest, {}, {}, now);
@@ -95,7 +96,7 @@ bool RouteKeeper::follow(const OrderedViews& views, const OrderedViews::Moves& m
 // A router that only suspect links lead to keeps its distance just while packets can wait for it.
 void RouteKeeper::hope(bool has_doubts) {
   std::vector<RouteTable::Index> routers = std::exchange(moved_, {});
-  if (!steady_ || steady_ == present_) return void(hopeful_ = nullptr);
+  if (!may_be_false_alarm_ || steady_ == present_) return void(hopeful_ = nullptr);
   if (std::exchange(had_doubts_, has_doubts) != has_doubts || !hopeful_) {
     hopeful_ = present_;
     routers = present_->differences_from(*steady_);

@@ -32,6 +32,7 @@ class RouteKeeper {
   std::shared_ptr<const RecentCosts> recent_;
   std::shared_ptr<const RouteTable> hopeful_;
   std::vector<RouteTable::Index> moved_;  // In either table, since hope().
+  bool may_be_false_alarm_ = false;
   bool had_doubts_ = false;
 };
 
