@@ -64,9 +64,10 @@ def test_a_surge_over_links_with_no_stated_capacity_spreads_within_two_seconds(s
 @pytest.mark.parametrize("fault", ["'impair', loss = 0.06", "'drain'"], ids=["lossy", "drained"])
 def test_a_pair_that_only_last_resorts_join_spreads(simulate, fault):
     events = [f"{{ at = 0.1, do = {fault}, link = ['a', 'z', {link}] }}" for link in (0, 1)]
-    report = simulate([{"a": "a", "b": "z"}] * 2,
-                      f"duration_s = 9\nupgraded = 1.0\nevents = [{', '.join(events)}]\n"
-                      + traffic(200) + "rests = [{ from = 0, to = 6 }]")
-    assert loss_from(6, report) <= 0.001
-    if report["packets"]["stamped"] == 0:
-        raise Owed("every flow took the default route")
+    for seed in range(1, 31):  # An idle link's loss is not always graded.
+        report = simulate([{"a": "a", "b": "z"}] * 2,
+                          f"duration_s = 9\nupgraded = 1.0\nevents = [{', '.join(events)}]\n"
+                          + traffic(200) + "rests = [{ from = 0, to = 6 }]", seed)
+        assert loss_from(6, report) <= 0.001
+        if report["packets"]["stamped"] == 0:
+            raise Owed("every flow took the default route")

@@ -172,6 +172,19 @@ def test_the_sound_direction_stays_on_a_link_that_has_shrunk(network):
 
 
 @pytest.mark.root
+def test_a_thin_way_to_the_neighbour_does_not_keep_traffic_that_goes_further(network):
+    """It is by e, and traffic for d can go by c."""
+    a, b, c, d, e = build(network, "ab bd ac cd ae eb", mode="legacy")
+    a.ports[c]["cost"] = 11
+    set_capacity(a, b, 100)
+    set_capacity(a, e, 1)
+    a.shape(b, 3)
+    Stream(a, d, 6)
+    wait_for(lambda: a.router.route_to(d.router) == ["a", "c"], "the link to be left", timeout=30)
+    Stream(a, d, 4).run_for(1000).expect_delivered(0.999)
+
+
+@pytest.mark.root
 def test_tcp_stays_on_the_way_round_that_it_fills(network):
     a, b, c = build(network, "ab ac bc", mode="legacy")
     for near, far, mbps in (a, b, 20), (c, b, 30):

@@ -181,6 +181,47 @@ TEST(Room, WhatIsLeftOfAShrunkenLinkIsUsedIfItsWayRoundIsTooSmall) {
   expect_no_loss(story, 5s);
 }
 
+// The traffic comes from a, and would never cross the full link from c back to a.
+TEST(Room, AFullLinkThatTheTrafficWouldNotCrossKeepsNoShrunkenLinkInUse) {
+  LoadStory story = triangle({kA, kB, 100, kStated, 30}, 20, kStated,
+                             {{0s, Offer{0, 4}}, {0s, Offer{1, 20}}, {2s, SetRate{2, 2}}});
+  story.links[1].mbps = 10;
+  story.demands[1] = {kC, {kA}};
+  expect_no_loss(story);
+}
+
+TEST(Room, AThinWayToTheNeighborDoesNotKeepTrafficThatGoesFurther) {
+  constexpr RouterIndex kD = 3;
+  expect_no_loss(legacy(
+      4, {{kA, kC, 10}, {kC, kB, 10}, {kA, kD, 10}, {kD, kB, 10, kStated, 11}, {kA, kC, 1, kStated, 20}},
+      {{0s, Offer{0, 5}}, {2s, SetRate{0, 2}}}));
+}
+
+TEST(Room, AThinWayToTheNeighborDoesNotKeepTrafficThatHasAnotherOwner) {
+  for (const LoadStory::Step& fault : {LoadStory::Step{2s, SetRate{0, 2}}, {2s, SetLoss{0, 0.5}}}) {
+    LoadStory story = triangle({kA, kB, 10, kStated, 5}, 1, kStated, {{0s, Offer{0, 5}}, fault});
+    story.demands[0].owners.push_back(kC);
+    expect_no_loss(story);
+  }
+}
+
+TEST(Room, WhatIsLeftOfALegacyRoutersLinkIsUsedIfItsWayRoundIsTooSmall) {
+  LoadStory story = triangle({kA, kB, 6, kStated, 22}, 20, kStated, {{0s, Offer{0, 7}}, {2s, SetRate{2, 4}}});
+  story.modes[kA] = Mode::kMultipath;
+  expect_no_loss(story, 6s);
+}
+
+TEST(Room, AMomentsOverloadOfItsWayRoundBringsNoShrunkenLinkBack) {
+  expect_no_loss(
+      triangle({kA, kB, 20}, 10, kStated,
+               {{0s, Offer{0, 4}}, {2s, SetRate{0, 3.5}}, {8s, Offer{1, 10}}, {8250ms, Offer{1, 0}}}),
+      500ms);
+}
+
+TEST(Room, ASlightLossCostsNoTrialOfAWayThatIsKnownToBeTooSmall) {
+  expect_no_loss(triangle({kA, kB, 10}, 2, kStated, {{0s, Offer{0, 5}}, {2s, SetLoss{0, 0.012}}}), 0s);
+}
+
 // For known issues. The bound keeps a worse fault from passing for the known one.
 void expect_known_loss(const LoadStory& story, Duration grace, Duration span, double bound) {
   const double loss = loss_after(story, grace, span);
@@ -198,15 +239,6 @@ TEST(Room, StillTriesAShrunkenLinkWithTrafficAfterTenMinutes) {
       triangle({kA, kB, 100, kUnstated}, 100, kUnstated,
                {{0s, Offer{0, 4}}, {2s, SetRate{0, 1}}, {5s, Offer{0, 0}}, {590s, Offer{0, 4}}}),
       5s, 20s, 0.05);
-}
-
-// The traffic comes from a, and would never cross the full link from c back to a.
-TEST(Room, StillJudgesAWayRoundAsIfAllTrafficTookIt) {
-  LoadStory story = triangle({kA, kB, 100, kStated, 30}, 20, kStated,
-                             {{0s, Offer{0, 4}}, {0s, Offer{1, 20}}, {2s, SetRate{2, 2}}});
-  story.links[1].mbps = 10;
-  story.demands[1] = {kC, {kA}};
-  expect_known_loss(story, 2s, 5s, 0.6);
 }
 
 TEST(Room, StillLeavesALongLossyLinkLate) {

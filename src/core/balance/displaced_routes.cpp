@@ -89,4 +89,23 @@ std::vector<EdgeIndex> ways_to_owners(const Graph& without, EdgeIndex left, Cost
   return {edges.begin(), edges.end()};
 }
 
+bool may_avoid(const Graph& without, EdgeIndex left, Cost left_cost, const OwnerSets& sets, EdgeIndex other) {
+  const GraphShape& shape = *without.shape;
+  const Edge& ends = shape.edges()[left];
+  const RouteTree from_near_end(without, ends.from);
+  const RouteTree from_far_end(without, ends.to);
+  for (std::size_t node = 0; node < shape.node_count(); ++node) {
+    const Cost distance = from_near_end[node].distance;
+    if (distance >= kSuspectPenalty || distance < left_cost ||
+        from_far_end[node].distance > distance - left_cost)
+      continue;
+    if (std::ranges::count(from_near_end.route_to(shape, node), other) == 0) return true;
+  }
+  const RouteTree from_beyond(without, shape.edges()[other].to);
+  const Cost back = from_beyond[ends.from].distance;
+  if (back < kSuspectPenalty && back + left_cost <= from_beyond[ends.to].distance) return true;
+  const std::vector<EdgeIndex> to_owners = ways_to_owners(without, left, left_cost, sets, kLossyPenalty);
+  return !to_owners.empty() && !std::ranges::binary_search(to_owners, other);
+}
+
 }  // namespace plantain

@@ -20,4 +20,8 @@ using OwnerSets = absl::btree_set<std::vector<RouterId>>;  // Each owns a prefix
 std::vector<EdgeIndex> ways_to_owners(const Graph& without, EdgeIndex left, Cost left_cost,
                                       const OwnerSets& sets, Cost limit);
 
+// Whether some of the traffic that has left `left` can do without `other`: what goes further or to another
+// owner, or comes from beyond `other`.
+bool may_avoid(const Graph& without, EdgeIndex left, Cost left_cost, const OwnerSets& sets, EdgeIndex other);
+
 }  // namespace plantain

@@ -46,9 +46,16 @@ void NeedWatch::note(const LossyLink& link, const WaysRound& ways, const Graph& 
   absence_.cost = link.cost;
   absence_.since = std::min(absence_.since, now);
   absl::erase_if(acquitted_, [&](const auto& entry) { return now >= entry.second.until; });
-  if (need_ && (link.is_in_use || need_->is_proven)) {
-    if (lasts(*need_, link, ways, graph, now)) return;
-    if (!need_->is_proven) acquitted_[need_->culprit] = {ways.overrun_of(need_->culprit), now + kMemory};
+  // Both ends must take the finding, though the first to make it ends the trial.
+  const bool has_failed = need_ && need_->was_in_use && !link.is_in_use && !need_->is_proven &&
+                          now > need_->last_borne_out + kSettling;
+  if (need_ && (link.is_in_use || need_->is_proven || has_failed)) {
+    need_->was_in_use |= link.is_in_use;
+    if (!has_failed && lasts(*need_, link, ways, graph, now)) return;
+    if (!need_->is_proven) {
+      acquitted_[need_->culprit] = {ways.overrun_of(need_->culprit), now + kMemory,
+                                    does_more_harm(*need_, link) ? link.onward.lost + link.back.lost : 0};
+    }
     absence_ = {.cost = link.cost, .since = now, .is_for_loss = true};
   }
 
@@ -66,8 +73,13 @@ void NeedWatch::note_clean() {
   need_.reset();
 }
 
+bool NeedWatch::does_more_harm(const Need& need, const LossyLink& link) {
+  return link.onward.lost + link.back.lost > kMargin * need.lost_there;
+}
+
 bool NeedWatch::lasts(Need& need, const LossyLink& link, const WaysRound& ways, const Graph& graph,
                       Instant now) {
+  need.lost_there = std::max<double>(need.lost_there, ways.overrun_of(need.culprit).fact.lost);
   if (relieves(need.culprit, link, ways, graph) ||
       (!link.is_in_use && ways.loses_over(need.culprit, harm_of(link)))) {
     // An overrun is still flooded for a while after it has ended.
@@ -76,16 +88,19 @@ bool NeedWatch::lasts(Need& need, const LossyLink& link, const WaysRound& ways, 
     need.last_borne_out = now;
     return true;
   }
+  if (!need.is_proven && does_more_harm(need, link) && now > need.last_borne_out + kSettling) return false;
   // A harmless link outlasts lulls of its traffic, but not a change of its way round.
   const Duration patience = need.is_proven && absence_.culprit && is_harmless(link) ? kMemory : kSettling / 3;
   return now < std::max(need.trial_ends, need.last_borne_out + patience);
 }
 
-// Only a trial shows where the traffic goes. An earlier one will do, or that of the link's other end.
+// Where the traffic has a choice, only a trial shows its way. An earlier one will do, or that of the link's
+// other end.
 bool NeedWatch::way_round_lacks_room(const LossyLink& link, const WaysRound& ways, const Graph& graph) {
   const auto is_too_small = [&](Address other, Heading heading) {
-    return (other == last_proven_ || ways.is_awaited_by(link.neighbor, other)) &&
-           room_wanted(link, heading) > ways.room_on(other);
+    return room_wanted(link, heading) > ways.room_on(other) &&
+           (other == last_proven_ || ways.is_awaited_by(link.neighbor, other) ||
+            !ways.may_miss(link.address, link.cost, other, heading, graph));
   };
   return ways.search(link.address, Remedy::kLastResort, graph, absence_, is_too_small) == WayRound::kWorse;
 }
@@ -113,7 +128,7 @@ bool NeedWatch::is_acquitted(Address other, const WaysRound& ways) const {
   const WaysRound::DatedOverrun& tried = found->second.overrun;
   const WaysRound::DatedOverrun present = ways.overrun_of(other);
   const bool has_grown = carriage_of(present.fact).offered() > kMargin * carriage_of(tried.fact).offered();
-  return (present.since == tried.since && !has_grown) ||
+  return present.fact.lost < found->second.lost_here || (present.since == tried.since && !has_grown) ||
          !ways.loses_over(other, Carriage::kMostResponsiveLoss / 2);
 }
 

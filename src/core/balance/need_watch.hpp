@@ -36,13 +36,17 @@ class NeedWatch {
     Instant last_borne_out;
     Instant trial_ends;
     bool is_proven = false;
+    bool was_in_use = false;
+    double lost_there = 0;  // The most that the culprit has lost.
   };
   // The link was brought back for this overrun, and did not help.
   struct Acquittal {
     WaysRound::DatedOverrun overrun;
     Instant until;
+    double lost_here = 0;  // If the link overflowed, and lost more.
   };
 
+  static bool does_more_harm(const Need& need, const LossyLink& link);
   bool lasts(Need& need, const LossyLink& link, const WaysRound& ways, const Graph& graph, Instant now);
   bool way_round_lacks_room(const LossyLink& link, const WaysRound& ways, const Graph& graph);
   bool way_round_loses(const LossyLink& link, const WaysRound& ways, const Graph& graph, Instant now);

@@ -8,11 +8,10 @@
 namespace plantain {
 namespace {
 
-// A statement is renewed when a figure is off by this share of the traffic.
-constexpr double kCoarseness = 0.1;
 // TCP leaves a full link without a queue for moments.
 constexpr Duration kLull = 1s;
 constexpr std::size_t kSteadySpan = 2 * DeliveryLog::kGlance;
+constexpr std::size_t kLongSpan = 10;
 // A probe passes on a link that is a tenth too slow for it.
 constexpr double kProbedMargin = 1.25;
 
@@ -44,6 +43,10 @@ void OverrunWatch::note(const DeliveryLog& log, std::optional<double> wanted, In
       probe_ = {};
     } else if (overrun_.delivered > 0 && now >= last_overrun_ + kLull && log.covers(kSteadySpan)) {
       look_back(log, wanted, now);
+    } else if (statement_ && !statement_->is_over && now >= last_overrun_ + kLull / 3 &&
+               !carriage_of(*statement_).is_responsive()) {
+      // With the lull, a moment's overrun would pass for a heavy loss that lasts.
+      statement_->lost = 0;
     }
     return;
   }
@@ -58,7 +61,11 @@ void OverrunWatch::note(const DeliveryLog& log, std::optional<double> wanted, In
   // The search for a link's rate lowers it for moments, and so does the end of the traffic.
   const double steady = log.is_overrun(kSteadySpan, has_queue) ? log.carriage(kSteadySpan).delivered : 0;
   overrun_ = {steady > 0 ? steady : carriage.delivered, std::max(overrun_.lost, carriage.lost)};
-  const Overrun present = statement_of(carriage, load_before_);
+  // Others compare a lasting overrun's figures, and a glance is now and then off by a tenth.
+  const bool lasts = now >= began_ + kTrialTime / 2 && !carriage.is_responsive() &&
+                     log.is_overrun(kLongSpan, has_queue) && statement_ && !statement_->is_over &&
+                     !carriage_of(*statement_).is_responsive();
+  const Overrun present = statement_of(lasts ? log.carriage(kLongSpan) : carriage, load_before_);
   if (!statement_ || statement_->is_over || is_outdated_by(present, now)) {
     statement_ = present;
     stated_ = now;
@@ -72,8 +79,9 @@ void OverrunWatch::look_back(const DeliveryLog& log, std::optional<double> wante
   Overrun past = statement_of(overrun_, load);
   past.is_over = true;
   if (!statement_) statement_ = past;
-  const bool is_news = wanted && (std::abs(past.room - statement_->room) > kCoarseness * past.delivered ||
-                                  (past.room < *wanted) != (statement_->room < *wanted));
+  const bool is_news =
+      wanted && (std::abs(past.room - statement_->room) > kOverrunCoarseness * past.delivered ||
+                 (past.room < *wanted) != (statement_->room < *wanted));
   if (!statement_->is_over || (is_news && now >= stated_ + kLull / 2)) {
     statement_ = past;
     stated_ = now;
@@ -87,7 +95,7 @@ void OverrunWatch::look_back(const DeliveryLog& log, std::optional<double> wante
     order =
         probe_for(kProbedMargin * (load + traffic) - load, load, stated > 0 ? stated : kUnpaced, past.room);
   }
-  if (std::abs(order.rate - probe_.rate) > kCoarseness * order.rate) probe_ = order;
+  if (std::abs(order.rate - probe_.rate) > kOverrunCoarseness * order.rate) probe_ = order;
 }
 
 // A trial needs every change at once. After that, only the end of a heavy loss is urgent.
@@ -95,7 +103,7 @@ bool OverrunWatch::is_outdated_by(const Overrun& present, Instant now) const {
   if (carriage_of(present).is_responsive() && !carriage_of(*statement_).is_responsive()) return true;
   const double error = std::max(std::abs(present.delivered - statement_->delivered),
                                 std::abs(present.lost - statement_->lost));
-  return error > kCoarseness * carriage_of(present).offered() &&
+  return error > kOverrunCoarseness * carriage_of(present).offered() &&
          (now < began_ + kTrialTime / 2 || now >= stated_ + kTrialTime / 2);
 }
 

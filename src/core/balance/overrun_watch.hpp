@@ -12,6 +12,8 @@ namespace plantain {
 
 // For traffic that has moved to show what it does to its new way.
 inline constexpr Duration kTrialTime = 2s;
+// A statement is renewed when a figure is off by this share of the traffic.
+inline constexpr double kOverrunCoarseness = 0.1;
 
 inline Carriage carriage_of(const Overrun& overrun) { return {overrun.delivered, overrun.lost}; }
 

@@ -119,6 +119,12 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
     if (now > left_ + kTrialTime) departures_ = DecayingPenalty(kMemory);  // No trial has failed.
     return come_back(now + departures_.hold(kTrialTime, kLongestHold, now));
   }
+  // The prices of both ways need time to settle.
+  if (way == WayRound::kShort && !fails_a_class_ && now >= next_offer_ &&
+      log.offered_rate(kSpan) < kLeastTraffic) {
+    next_offer_ = now + kLongestHold;
+    return come_back(now + 2 * kTrialTime);
+  }
   // The class's limit may be the link's own, which no probe will exceed, unless another class gets more.
   has_room_beyond_class_ |=
       before_leaving_.delivered + kProbedMargin * traffic_ < kProbedShare * stated_rate_ ||
@@ -141,14 +147,16 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
                                 log.latest().queued_bytes > present.delivered * (kSettling / 2 / 1.0s);
   // Later traffic may have come because the way round is full. Prices get time for it, unless the link has
   // shrunk anew.
-  const bool awaits_prices = now >= left_ + kTrialTime &&
-                             present.delivered >= kCollapsedShare * before_leaving_.delivered &&
-                             !log.is_overrun(kReadingsToPrice, waits_for_pace) &&
-                             !log.is_overrun(kReadingsToPrice, waits_for_class_pace);
+  const bool awaits_prices =
+      now >= left_ + kTrialTime &&
+      std::max(present.delivered, log.carriage(1).delivered) >= kCollapsedShare * before_leaving_.delivered &&
+      !log.is_overrun(kReadingsToPrice, waits_for_pace) &&
+      !log.is_overrun(kReadingsToPrice, waits_for_class_pace);
   const bool has_no_way = now > last_way_round_ + kSettling;
   if (remedy_ == Remedy::kDearer &&
       (has_no_way || (!awaits_prices && (stays_backlogged || (is_overrun && loses_much)))) &&
-      ways(has_no_way ? before_leaving_ : present, Remedy::kLastResort) <= WayRound::kOpen) {
+      (has_no_way ? ways(before_leaving_, Remedy::kLastResort) <= WayRound::kShort
+                  : ways(present, Remedy::kLastResort) <= WayRound::kOpen)) {
     remedy_ = Remedy::kLastResort;
     if (!has_no_way) before_leaving_ = present;
     last_way_round_ = now;

@@ -10,13 +10,18 @@
 namespace plantain {
 namespace {
 
-// A router of 0.8.0 never says when a link that it found full would have room.
+// Nothing tells when traffic has new destinations, or when a link of 0.8.0 that was full would have room.
 constexpr Duration kBlindRetry = 1min;
 // Each costs a route tree at every reading.
 constexpr std::size_t kMostFurtherWays = 3;
 
 // A price outlasts its load by seconds.
 bool is_priced_for_load(const LinkPrice& link) { return link.steps > 0 && link.fullness_percent > 50; }
+
+bool is_upgraded(RouterId router, const Graph& graph) {
+  const std::optional<NodeIndex> node = graph.shape->node_of(router);
+  return node && graph.modes[*node] == Mode::kMultipath;
+}
 
 // Removes that router's entries, and returns them.
 template <typename Map>
@@ -155,16 +160,72 @@ bool WaysRound::may_be_left(Address other, const Absence& absence, Instant now) 
   return overrun.fact.has_shrunk && now - kTrialTime < tried;
 }
 
+bool WaysRound::may_miss(Address link, Cost cost, Address other, Heading heading, const Graph& graph) const {
+  EdgeIndex left = graph.shape->edge_at(link);
+  const EdgeIndex avoided = graph.shape->edge_at(other);
+  if (left == kNoEdge || avoided == kNoEdge) return true;
+  if (heading == Heading::kBack) {
+    left = graph.shape->edges()[left].reverse;
+    cost = without_penalty(graph.costs[left]);
+  }
+  Graph without = graph;
+  without.costs.set(left, kUnusable);
+  return may_avoid(without, left, cost, owner_sets_, avoided);
+}
+
+// A router does not know where its link's traffic comes from or goes. So it tries, if `other` would show
+// that traffic: by becoming overrun, or by being offered more. TCP offers only what it gets.
+bool WaysRound::is_missed(Address link, Address other, const Carriage& carriage, const Graph& graph,
+                          Absence& absence, Instant now) const {
+  const Overrun overrun = overrun_of(other).fact;
+  const Carriage there = overrun.is_over ? Carriage{} : carriage_of(overrun);
+  if (absence.since != kNever) {
+    const auto before = absence.missed.find(other);
+    return before != absence.missed.end() &&
+           std::abs(there.offered() - before->second) < std::min(carriage.delivered, before->second / 2);
+  }
+  const bool would_show = there.offered() > 0
+                              ? !there.is_responsive() && !carriage.is_responsive() &&
+                                    carriage.offered() > 1.5 * kOverrunCoarseness * there.offered()
+                              : overrun.is_over || load_of(other).rate > 0;
+  if (now < absence.next_guess || !would_show ||
+      !may_miss(link, absence.cost, other, Heading::kOnward, graph))
+    return false;
+  absence.missed[other] = there.offered();
+  return true;
+}
+
+bool WaysRound::is_short(const Graph& graph, const Absence& absence, Instant now) const {
+  bool may_steer = false;
+  for (const auto& [other, heading] : absence.route) {
+    if (heading != Heading::kOnward) continue;
+    may_steer |= is_upgraded(other.router, graph);
+    if (may_steer && load_of(other).price() > kPriceOfThinFloor &&
+        now - kTrialTime >= std::max(absence.since, overrun_of(other).since) && loses_over(other, kLoadBand))
+      return true;
+  }
+  return false;
+}
+
 WayRound WaysRound::round(Address link, const Carriage& carriage, Remedy remedy, const Graph& graph,
                           Absence& absence, Instant now) const {
   const auto is_worse = [&](Address other, Heading heading) {
     if (absence.since != kNever && is_full_by_price(other)) absence.next_trial = now + kBlindRetry;
     if (other == absence.culprit && now < absence.next_trial) return true;
-    return heading == Heading::kBack ? does_worse_back(other, absence)
-                                     : does_worse(other, carriage, absence, now);
+    if (heading == Heading::kBack) return does_worse_back(other, absence);
+    return does_worse(other, carriage, absence, now) &&
+           !is_missed(link, other, carriage, graph, absence, now);
   };
+  const bool is_out = absence.since != kNever;
+  if (!is_out) absence.missed.clear();
   absence.further_culprits.clear();
   const WayRound first = search(link, remedy, graph, absence, is_worse);
+  if (is_out && first == WayRound::kWorse && now <= absence.since + kTrialTime)
+    absence.next_guess = now + kBlindRetry;
+  // No detour reaches a last resort, or a legacy router's link that default routes avoid.
+  if (is_out && first == WayRound::kOpen &&
+      (remedy == Remedy::kLastResort || !is_upgraded(link.router, graph)) && is_short(graph, absence, now))
+    return WayRound::kShort;
   if (!absence.culprit || first == WayRound::kNone) return first;
   const bool is_onward = absence.heading == Heading::kOnward;
   absence.wanted = is_onward ? carriage.delivered : absence.traffic_back;
@@ -175,9 +236,6 @@ WayRound WaysRound::round(Address link, const Carriage& carriage, Remedy remedy,
         is_onward && blamed.is_over && !carriage.is_responsive() && blamed.room > carriage.offered();
     return fits ? WayRound::kCleared : first;
   }
-
-  const bool is_untried = !overruns_.contains(*absence.culprit) && load_of(*absence.culprit).rate > 0;
-  if (is_untried && absence.may_miss_culprit) return WayRound::kOpen;
 
   // A culprit that has shrunk too is left in its turn, so the way after it counts.
   Graph rest = graph;
@@ -256,9 +314,6 @@ class WaysRound::Search {
     if (!is_worse_(other, heading)) return false;
     absence_.culprit = other;
     absence_.heading = heading;
-    const std::vector<EdgeIndex>& to_owners = left_[0].to_owners;
-    absence_.may_miss_culprit =
-        !to_owners.empty() && !std::ranges::binary_search(to_owners, shape_.edge_at(other));
     return true;
   }
 

@@ -17,6 +17,7 @@ namespace plantain {
 enum class WayRound : std::uint8_t {
   kCleared,  // The link that was to blame now shows room for all of the traffic.
   kOpen,     // It has room, or nothing says that it has none.
+  kShort,    // It is no worse, but stays overloaded, and an upgraded router on it could use both.
   kWorse,
   kNone,
 };
@@ -37,9 +38,11 @@ struct Absence {
   std::optional<Address> culprit;  // The link that last made the way round worse,
   Heading heading{};
   double wanted = 0;                      // and the room that it lacks.
-  bool may_miss_culprit = false;          // Traffic that goes to other owners does not cross it.
   std::vector<Address> further_culprits;  // Those of the ways that would follow if it were left too.
   Instant next_trial{};
+  // Links with no room that the traffic is guessed to miss, and what overran each without it, or 0.
+  absl::btree_map<Address, double> missed;
+  Instant next_guess{};
 };
 
 class WaysRound {
@@ -69,6 +72,9 @@ class WaysRound {
   // Endless if nothing is known.
   double room_on(Address link) const;
 
+  // Whether `link` may have traffic that would not cross `other` without it.
+  bool may_miss(Address link, Cost cost, Address other, Heading heading, const Graph& graph) const;
+
   // For a link that has shrunk, and does `carriage` while it is in use.
   WayRound round(Address link, const Carriage& carriage, Remedy remedy, const Graph& graph, Absence& absence,
                  Instant now) const;
@@ -80,6 +86,9 @@ class WaysRound {
 
   bool does_worse(Address other, const Carriage& carriage, const Absence& absence, Instant now) const;
   bool does_worse_back(Address other, const Absence& absence) const;
+  bool is_missed(Address link, Address other, const Carriage& carriage, const Graph& graph, Absence& absence,
+                 Instant now) const;
+  bool is_short(const Graph& graph, const Absence& absence, Instant now) const;
   bool may_be_left(Address other, const Absence& absence, Instant now) const;
   bool is_full_by_price(Address other) const;
   // With no rate and no price, if none is flooded.
