@@ -7,3 +7,4 @@ After that the size moves by up to 2 KB either way in a round. So four gains in 
 
 **Fix.** The test was wrong. It now skips two rounds, and compares the medians of two sets of five rounds that lie 20 apart. The limits for a round are as before.
 Six runs on crowded cores gave 22 to 89 bytes a round against 256, and -8 to 18 against 96 in the test of changes and requests.
+The first six were all gains, so we ran 300 rounds. The medians of 20 rose by 1 KB once, and then stayed within 1 KB: the router does not leak.
