@@ -4,6 +4,7 @@ Each network claims a 127.x.y.0/24 of its own, so tests can run side by side. Ro
 listens on 127.x.y.n and owns 10.n.0.0/16 and fd00:n::/32.
 """
 import json
+import os
 import secrets
 import signal
 import socket
@@ -99,6 +100,11 @@ class Router:
         self.process.kill()
         self.process.wait()
         self.process = None
+
+    def pause(self):
+        """Returns once every thread has stopped, which is some time after the signal."""
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def reload(self):
         self.write()

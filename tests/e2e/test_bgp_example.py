@@ -123,7 +123,7 @@ def test_a_border_that_stays_crashed_draws_no_traffic(borders):
 def test_a_border_that_stands_still_draws_no_traffic(borders):
     """The sentinel waits 0.6 s longer than the neighbours' 4 s."""
     wait_until_all_is_well(borders)
-    borders.routers["north"].process.send_signal(signal.SIGSTOP)
+    borders.routers["north"].pause()
     try:
         wait_until_north_draws_no_traffic(borders, timeout=10)
         borders.wait_for_delivery("customer", CUSTOMER, NEAR_NORTH, "second")

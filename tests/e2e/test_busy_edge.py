@@ -79,7 +79,7 @@ def test_bursts_of_udp_arrive_whole_and_in_order(network, address, far_workers):
                 f"ip address add 172.16.0.{own}/24 dev overlay")
     hosts[0].sh(f"ping -c1 -w10 {address}")
     receiver = hosts[1].serve(sys.executable, "-c", CHECK, address)
-    b.process.send_signal(signal.SIGSTOP)  # So that it is busy, however slow the sender.
+    b.pause()  # So that it is busy, however slow the sender.
     try:
         hosts[0].serve(sys.executable, "-c", SEND, address)
     finally:

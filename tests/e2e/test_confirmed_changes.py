@@ -61,7 +61,7 @@ def test_commands_that_waited_for_a_paused_router_apply_in_their_order(network):
     a, _ = network.build("ab")
     network.start()
     for cost in range(20, 25):
-        a.process.send_signal(signal.SIGSTOP)
+        a.pause()
         clients = []
         for request in [{"command": "undrain", "neighbor": "b"},
                         {"command": "cost", "neighbor": "b", "cost": 5},

@@ -16,7 +16,7 @@ def test_flows_spread_while_the_second_path_is_suspect(network):
         wait_for(lambda: a.ask("paths", router="2")[0]["status"] == "found", "a pair")
         network.converge()
         before, received = b.port(2)["counters"]["packets_in"], len(receiver.received)
-        c.process.send_signal(signal.SIGSTOP)
+        c.pause()
         try:
             wait_for(lambda: a.port(2)["status"] != "up", "the alarm")
             time.sleep(0.02)
@@ -66,7 +66,7 @@ def test_a_shared_prefixs_packets_wait_for_a_stalled_owner_but_not_for_a_dead_on
         network.converge()
         for owner in owners:
             owner.received.clear()
-        near.process.send_signal(signal.SIGSTOP)
+        near.pause()
         wait_for(lambda: a.port(1)["status"] != "up", "the alarm")
         time.sleep(0.02)
         sender.send("10.200.0.1", b"shared")

@@ -142,7 +142,7 @@ def test_a_resumed_router_drops_what_has_waited_for_seconds(network, had_traffic
     if had_traffic:
         sender.send(receiver.address, b"before")
         receiver.wait_for(b"before")
-    a.process.send_signal(signal.SIGSTOP)
+    a.pause()
     wait_for(lambda: open(f"/proc/{a.process.pid}/stat").read().split()[2] == "T", "the router to stop")
     time.sleep(0.2)
     for _ in range(10):
@@ -193,7 +193,7 @@ def test_what_waited_in_the_device_is_dropped_though_the_last_poll_found_it_empt
 def test_a_resumed_router_drops_what_has_waited_in_its_device(network):
     a, b = build(network, "ab")
     old = Stream(a, b, 1).run_for(10)
-    a.router.process.send_signal(signal.SIGSTOP)
+    a.router.pause()
     time.sleep(0.5)
     sent = old.stop()
     time.sleep(2)

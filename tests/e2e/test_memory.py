@@ -1,4 +1,5 @@
 """A router's live bytes follow what it holds now, and not what it has been through."""
+from itertools import pairwise
 from statistics import median
 
 import pytest
@@ -19,15 +20,18 @@ def live_bytes(router):
 
 
 def gains_per_round(routers, work):
-    """The first rounds grow queues to their length. After those, sizes waver by a kilobyte or two, since glibc
-    may hand out a larger block than was asked for. So a leak is told by its sum over many rounds."""
-    warm_up, compared, apart = 2, 5, 20
+    """A leak gains in every span of rounds, but a queue that reaches a new length only in some.
+
+    In one round a size wavers by a kilobyte or two, since glibc may hand out more than was asked for.
+    """
+    warm_up, span, readings = 2, 5, 3
     sizes = []
-    for _ in range(warm_up + apart + compared):
+    for _ in range(warm_up + 4 * span + readings):
         work()
         sizes.append([live_bytes(router) for router in routers])
-    return [(median(course[-compared:]) - median(course[warm_up:][:compared])) / apart
-            for course in zip(*sizes)]
+    courses = [[median(course[first:first + readings]) for first in range(warm_up, len(course), span)]
+               for course in zip(*sizes)]
+    return [min(after - before for before, after in pairwise(course)) / span for course in courses]
 
 
 def test_the_counter_and_the_metric_show_what_a_router_holds(network):

@@ -173,7 +173,7 @@ def test_an_interrupted_ping_gives_its_json_even_if_the_router_hangs(ring, launc
     with open(screen) as lines, open(terminal):
         ping = launch(ring[0], "ping", "c", "-c", "10000", "-i", "1", "-W", "5000", "--json", stderr=terminal)
         assert lines.readline().startswith("path ") and lines.readline().endswith(" ms\n")
-        ring[0].process.send_signal(signal.SIGSTOP)
+        ring[0].pause()
         ping.send_signal(signal.SIGTERM)
         output = ping.communicate(timeout=20)[0]
         ring[0].process.send_signal(signal.SIGCONT)
@@ -184,7 +184,7 @@ def test_an_interrupted_ping_gives_its_json_even_if_the_router_hangs(ring, launc
 def test_a_change_that_times_out_says_that_it_may_still_apply(network, launch):
     a, _ = network.build("ab")
     network.start()
-    a.process.send_signal(signal.SIGSTOP)
+    a.pause()
     commands = [launch(a, *args.split())
                 for args in ["show status", "drain", "undrain -p 1", "cost -p 1 7", "reload"]]
     results = [("sent and may still apply" in command.communicate()[1], command.returncode)
@@ -282,7 +282,7 @@ def test_a_request_outlasts_a_pause(network):
     network.start()
     with a.connect() as client:
         assert a.ask("status")  # So the first client has been accepted, and its thread is waiting.
-        a.process.send_signal(signal.SIGSTOP)
+        a.pause()
         client.sendall(b'{"command": "status"}\n')
         a.process.send_signal(signal.SIGCONT)
         assert json.loads(client.makefile().readline())["result"]["name"] == "a"

@@ -20,7 +20,7 @@ def test_each_datagram_is_either_read_or_counted_as_an_overflow(network, port, o
     a = network.add("a")
     a.start()
     sender = network.own(udp_socket(a.host, 0))
-    a.process.send_signal(signal.SIGSTOP)
+    a.pause()
     for _ in range(COUNT):
         sender.sendto(JUNK, (a.host, port))
     a.process.send_signal(signal.SIGCONT)

@@ -75,7 +75,7 @@ def test_the_failed_links_of_the_release_before_are_still_shown(network, release
 def test_a_paused_router_does_not_blame_its_neighbours_operator(network):
     a, b = network.build("ab")
     network.start()
-    a.process.send_signal(signal.SIGSTOP)
+    a.pause()
     wait_for(lambda: b.port(1)["status"] == "down", "b to give up")
     a.process.send_signal(signal.SIGCONT)
     network.converge()

@@ -85,7 +85,7 @@ def flood_a_paused_router(network, queue_length=None):
     host.start(router)
     if queue_length:
         host.sh(f"ip link set pl0 txqueuelen {queue_length}")
-    router.process.send_signal(signal.SIGSTOP)
+    router.pause()
     try:
         host.run(sys.executable, "-c", FLOOD)
     finally:
@@ -107,7 +107,7 @@ def pause_in_a_request(router):
     """Each request to the kernel has a socket of its own."""
     fewest = sys.maxsize
     for _ in range(1000):
-        router.process.send_signal(signal.SIGSTOP)
+        router.pause()
         os.waitid(os.P_PID, router.process.pid, os.WSTOPPED)
         descriptors = len(os.listdir(f"/proc/{router.process.pid}/fd"))
         if descriptors > fewest:
