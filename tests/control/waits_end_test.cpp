@@ -150,6 +150,18 @@ TEST(RestartOnTheWay, LeavesNothingToAShorterPrefixWhileALongLinkReturns) {
   }
 }
 
+TEST(RestartOnTheWay, NorDoesThatOfSeveralNeighboursAtOnce) {
+  for (const Duration delay : {20ms, 150ms, 299ms}) {
+    for (const auto& [last, long_link] : {std::pair{2U, 2U}, {3U, 2U}, {3U, 3U}}) {
+      LineToAnOwner line(long_link, delay);
+      for (std::size_t router = 1; router <= last; ++router) line.restart(router, false);
+      EXPECT_EQ(line.net.run_until([&] { return line.routers_that_choose(0) > 0; }, 4s) / 1ms, 4000)
+          << "up to router " << last << ", link " << long_link << " of " << delay / 1ms << " ms";
+      EXPECT_EQ(line.routers_that_choose(LineToAnOwner::kLast), 3);
+    }
+  }
+}
+
 TEST(RestartOnTheWay, DoesNotHideThatTheOwnerHasDiedMeanwhile) {
   for (const bool says_goodbye : {false, true}) {
     LineToAnOwner line(3, 299ms);

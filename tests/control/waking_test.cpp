@@ -49,5 +49,12 @@ TEST(Waking, ABorderWaitsOnlyBrieflyForANeighbourThatWentMeanwhileAndNotForOneTh
   EXPECT_EQ(line.net.run_until([&] { return line.egress() != RouterId{1}; }, 3s), 3s);
 }
 
+TEST(Waking, ABorderThatWaitsForANeighbourStillDeliversWhatIsItsOwn) {
+  Line line;
+  line.net[1].paused = true;
+  line.stall_border(2s);
+  EXPECT_EQ(line.net.run_until([&] { return owner_seen_by(line.net[0], 1) != RouterId{1}; }, 3s), 3s);
+}
+
 }  // namespace
 }  // namespace plantain

@@ -27,6 +27,9 @@ constexpr Duration kLongestHandshake = 1s;
 void Absentees::read(const Advert& part, Instant now) {
   for (const RouterId router : restarting_in(part))
     restarting_[router] = {part.key().origin, router, now, now + kGrace};
+  if (part.key().part == 0)
+    part.origin_is_returning() ? void(returning_.insert(part.key().origin))
+                               : void(returning_.erase(part.key().origin));
   // A goodbye comes before its neighbours' word.
   const Advert* first = database_.find({part.key().origin, 0});
   if (first != nullptr && is_goodbye(*first, database_)) {
@@ -37,6 +40,7 @@ void Absentees::read(const Advert& part, Instant now) {
 }
 
 void Absentees::follow(const std::shared_ptr<const RouteTable>& routes, Instant now) {
+  started_ = std::min(started_, now);
   if (routes == routes_ && now < next_wake()) return;
   const std::shared_ptr<const RouteTable> before = std::exchange(routes_, routes);
   absl::erase_if(restarting_, [&](const auto& entry) { return now >= entry.second.until; });
@@ -105,6 +109,22 @@ std::vector<RouterId> Absentees::expect_beyond(RouterId voucher, absl::FunctionR
       if (expects(neighbor) && (!can_reach(expected_.at(neighbor).gate) || can_reach(word.gate))) continue;
       expect(neighbor, word);
       found.push_back(neighbor);
+    }
+  }
+  return found;
+}
+
+std::vector<RouterId> Absentees::expect_behind_returning(std::span<const RouterId> never_reached,
+                                                         Instant now) {
+  const Instant until = started_ + kLongestHandshake + kGrace;
+  if (returning_.empty() || now >= until) return {};
+  std::vector<RouterId> found;
+  for (const RouterId router : never_reached) {
+    for (const RouterId neighbor : neighbors_of(router)) {
+      if (neighbor == self_ || !can_reach(neighbor) || !returning_.contains(neighbor)) continue;
+      if (expects(router) && !can_reach(expected_.at(router).gate)) continue;
+      expect(router, {neighbor, router, now, until});
+      found.push_back(router);
     }
   }
   return found;

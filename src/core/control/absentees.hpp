@@ -28,6 +28,9 @@ class Absentees {
   // Returns them.
   std::vector<RouterId> expect_beyond(RouterId voucher, absl::FunctionRef<bool(RouterId)> is_new,
                                       Instant now);
+  // For a router that has just started. Of those that it has never reached, it expects the ones whose
+  // neighbours have restarted too, and may not know of them yet. Returns them.
+  std::vector<RouterId> expect_behind_returning(std::span<const RouterId> never_reached, Instant now);
 
   bool expects(RouterId router) const {
     return raw(router) < is_expected_.size() && is_expected_[raw(router)];
@@ -61,6 +64,8 @@ class Absentees {
   std::shared_ptr<const RouteTable> routes_ = std::make_shared<RouteTable>();
   absl::btree_map<RouterId, Word> restarting_;
   absl::btree_set<RouterId> stopping_;
+  absl::btree_set<RouterId> returning_;
+  Instant started_ = kNever;
   absl::btree_map<RouterId, Word> expected_;
   std::vector<bool> is_expected_;  // The same, by router id.
   std::vector<RouterId> changed_;

@@ -27,6 +27,7 @@ class Newcomers {
   // returns them.
   std::vector<RouterId> take_reached(absl::FunctionRef<bool(RouterId)> can_reach,
                                      absl::FunctionRef<bool(RouterId)> have_one);
+  const std::vector<RouterId>& never_reached() const { return never_reached_; }
   bool was_reached(RouterId router) const {
     return raw(router) < stages_.size() && stages_[raw(router)] == Stage::kReached;
   }

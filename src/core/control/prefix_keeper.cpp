@@ -70,6 +70,10 @@ void PrefixKeeper::meet_routers(const std::shared_ptr<const RouteTable>& routes,
     std::ranges::copy(newcomers_.take_reached(can_reach, was_expected), std::back_inserter(vouchers_));
   }
   absentees_.follow(routes, now);
+  for (const RouterId router : absentees_.expect_behind_returning(newcomers_.never_reached(), now)) {
+    newcomers_.share_turn(router, self_);
+    vouchers_.push_back(router);
+  }
   const auto is_new = [this](RouterId router) { return !newcomers_.was_reached(router); };
   for (const RouterId voucher : std::exchange(vouchers_, {})) {
     const bool is_expected = absentees_.expects(voucher);

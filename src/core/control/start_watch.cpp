@@ -22,7 +22,8 @@ PrefixOwners::Start StartWatch::look(const LinkState::Ports& ports, const RouteT
     woke_ = now;
   }
   last_look_ = now;
-  start.is_waiting |= is_rejoining(ports, routes, now);
+  start.has_woken = !start.is_waiting && is_rejoining(ports, routes, now);
+  start.is_waiting |= start.has_woken;
   start.lacks_deliveries =
       now < started_ + RecentDeliveries::kTicksKept * RecentDeliveries::kTick &&
       std::ranges::any_of(ports, [](const auto& entry) { return entry.second->knew_an_earlier_life(); });

@@ -45,6 +45,7 @@ class PrefixOwners {
   struct Start {
     bool is_waiting = false;        // Itself as an egress, and that those which it cannot reach are gone.
     bool is_cold = false;           // Nor default routes, since nobody can tell it what those neighbours own.
+    bool has_woken = false;         // It waits after a stall, and knows what they own, so it stays an egress.
     bool lacks_deliveries = false;  // What its last life delivered may still come back (rule P3).
 
     bool operator==(const Start&) const = default;

@@ -218,7 +218,7 @@ RouterId PrefixTable::allow_for_newcomers(Choice choice, const IpAddress& addres
   }
   if (rival != nullptr && longest_known >= rival->shortest && (is_claimed || choice.is_awaited))
     return RouterId::kNone;
-  const bool is_waiting = owners_->start.is_waiting;
+  const bool is_waiting = owners_->start.is_waiting && !owners_->start.has_woken;
   const bool is_cold = owners_->start.is_cold;
   if (is_waiting && (egress == self_ || (is_cold && rival == nullptr && choice.length == 0)))
     return RouterId::kNone;

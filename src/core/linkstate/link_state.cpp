@@ -27,9 +27,12 @@ bool has_left(const Adjacency& port) {
   return cause == LinkCause::kNeighborLeft || cause == LinkCause::kNeighborGaveUp;
 }
 
-// To this router's last life, as far as can be told before the neighbour says so.
-bool was_linked(const Adjacency& port, const Database& database) {
-  return port.report().counters.times_down == 0 && database.find({port.neighbor(), 0}) != nullptr;
+// Its first session is coming up, and what is held of the neighbour lists the link to this router's last
+// life.
+bool is_coming_back(const Adjacency& port, RouterId self, const Database& database) {
+  const AdvertLink link{port.settings().number, {port.neighbor(), port.settings().neighbor_port}};
+  return port.is_coming_up() && port.report().counters.times_down == 0 &&
+         (port.knew_an_earlier_life() || database.listed_back(self, link));
 }
 
 // It does not change while a first session comes up, or the link's own advertisement would have to wait.
@@ -323,10 +326,11 @@ LinkState::News LinkState::advance(Instant now) {
     context_.has_joined |= port->status() >= LinkStatus::kUp && !port->is_up_ahead_of_prefixes();
   }
   context_.database.advance(now);
-  const std::size_t unsettled = std::ranges::count_if(ports_, [&](const auto& entry) {
-    const Adjacency& port = *entry.second;
-    return port.is_up_ahead_of_prefixes() || port.is_coming_up() || has_just_stopped(port, now);
-  });
+  std::size_t unsettled = 0;
+  for (const auto& [number, port] : ports_) {
+    unsettled += port->is_up_ahead_of_prefixes() || port->is_coming_up() || has_just_stopped(*port, now);
+    unsettled += has_lived_before_ && is_coming_back(*port, settings().id, database());
+  }
   if (std::exchange(unsettled_links_, unsettled) != unsettled || context_.ports_changed) describe_links(now);
   if (now >= next_slice_ && has_slices()) {
     originator_.lay_out_some_prefixes();
@@ -395,8 +399,6 @@ void LinkState::describe_links(Instant now) {
   const auto any_port = [this](const auto& is_so) {
     return std::ranges::any_of(ports_, [&](const auto& entry) { return is_so(*entry.second); });
   };
-  const bool is_back =
-      any_port([](const Adjacency& port) { return port.knew_an_earlier_life() && port.advertised(); });
   std::vector<AdvertLink> links;
   std::vector<AdvertLink> restarting;
   std::vector<DownLink> down;
@@ -411,8 +413,9 @@ void LinkState::describe_links(Instant now) {
     }
     down.push_back(as_down_link(*port));
     const bool is_due = port->is_coming_up() || has_just_stopped(*port, now);
-    if (in_service_.contains(number) ? is_due
-                                     : is_back && port->is_coming_up() && was_linked(*port, database())) {
+    if (in_service_.contains(number)
+            ? is_due
+            : has_lived_before_ && is_coming_back(*port, settings().id, database())) {
       restarting.push_back({number, {port->neighbor()}});
     } else if (!has_left(*port)) {
       in_service_.erase(number);
