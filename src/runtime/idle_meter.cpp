@@ -22,7 +22,7 @@ constexpr Duration kOutOfDate = 2s;
 constexpr long kLongQueue = 10;
 constexpr long kUsualQueue = 2;
 
-enum Column { kUser, kNice, kSystem, kIdle, kIoWait, kInterrupts, kSoftInterrupts, kColumns };
+enum Column { kUser, kNice, kSystem, kIdle, kIoWait, kInterrupts, kSoftInterrupts, kStolen, kColumns };
 
 cpu_set_t own_cores() {
   cpu_set_t cores{};

@@ -16,7 +16,7 @@ namespace plantain {
 // Since the host started.
 struct CoreTicks {
   std::int64_t idle = 0;
-  std::int64_t all = 0;       // Less what a hypervisor took, which no pause would win back.
+  std::int64_t all = 0;       // With what a hypervisor took, during which the cores had work.
   std::int64_t switches = 0;  // Between threads, on any core.
 };
 

@@ -87,6 +87,39 @@ TEST_P(StatedLateness, ThatWaversWakesNobody) {
 
 INSTANTIATE_TEST_SUITE_P(ByEitherEnd, StatedLateness, testing::Values(0, 1));
 
+struct LateHub : testing::Test {
+  LateHub() {
+    net.carries_data = true;
+    net.start_all();
+  }
+
+  FakeNetwork net{4, {{0, 1}, {0, 2}, {0, 3}, {1, 2}, {2, 3}}};
+};
+
+TEST_F(LateHub, ThatKeepsStallingGetsNoLinkHeldDown) {
+  for (const Duration stall : {400ms, 400ms, 400ms, 700ms}) {
+    net[0].paused = true;
+    net.run(stall);
+    ASSERT_EQ(net[1].status(1), LinkStatus::kSuspect);
+    net[0].paused = false;
+    net.run(30ms);
+    for (const int spoke : {1, 2, 3}) {
+      EXPECT_EQ(net[spoke].status(1), LinkStatus::kUp);
+      EXPECT_EQ(net[0].status(spoke), LinkStatus::kUp);
+    }
+    net.run(8s);
+  }
+}
+
+TEST_F(LateHub, EndsNoSessionForAVerdictThatItsWorkerHasTakenBack) {
+  const std::uint64_t epoch = net[0].links->at(PortNumber{1})->session().epoch;
+  for (const Liveness liveness : {Liveness::kSilent, Liveness::kDead, Liveness::kAlive})
+    net[0].plane->hear_verdict({.port = PortNumber{1}, .epoch = epoch, .liveness = liveness}, net.now());
+  net.run(1s);
+  EXPECT_EQ(net[0].plane->ports()[0].counters.times_down, 0U);
+  EXPECT_EQ(net[0].plane->ports()[0].counters.times_costed_out, 0U);
+}
+
 struct CalmBeats : testing::Test {
   CalmBeats() {
     net.start_all();

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from circuits import paused
 from customers import ip_packet, lossless_traffic
 from routers import wait_for
 from wired_hosts import Host, endpoint, wait_for_port
@@ -60,6 +61,19 @@ def test_a_router_whose_worker_gets_no_core_keeps_its_link(network):
         assert "-> down" not in router.log()
     with lossless_traffic(a, b):
         pass
+
+
+def test_a_hub_that_keeps_stalling_gets_no_link_held_down(network):
+    a, hub, c = network.build("ab bc")
+    for router in a, hub, c:
+        router.config["timers"] = {"dead_ms": 4000}
+    network.start()
+    for _ in range(3):
+        with paused(hub):
+            wait_for_port(a, 1, "suspect")
+            time.sleep(0.4)
+        wait_for_port(a, 1, "up")
+    assert "held_down" not in a.log() + hub.log() + c.log()
 
 
 def test_an_egress_that_is_sent_too_much_still_serves_its_own_customers(network):

@@ -44,8 +44,16 @@ TEST(IdleMeter, CountsOnlyTheCoresThatMayBeUsed) {
   for (const int core : {1, 9, 12}) CPU_SET(core, &cores);
   const CoreTicks ticks = ticks_of(cores, statistics);
   EXPECT_EQ(ticks.idle, 145);
-  EXPECT_EQ(ticks.all, 164);
+  EXPECT_EQ(ticks.all, 172);
   EXPECT_EQ(ticks.switches, 777);
+}
+
+TEST(IdleMeter, TakesAHostThatIsMostlyStolenForFull) {
+  std::istringstream statistics("cpu0 10 0 5 5 0 0 0 80 0 0\n");
+  cpu_set_t cores{};
+  CPU_SET(0, &cores);
+  const CoreTicks ticks = ticks_of(cores, statistics);
+  EXPECT_GT(longest_pause(static_cast<double>(ticks.idle) / static_cast<double>(ticks.all)), 8ms);
 }
 
 TEST(IdleMeter, TakesOnlyAQueueThatOtherCoresCannotExplainForItsOwn) {

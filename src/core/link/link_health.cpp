@@ -36,6 +36,7 @@ bool LinkHealth::weigh(const HealthEvidence& evidence) {
   next.health = step.health;
   next.reason = step.reason;
   next.liveness = liveness_of(step.health);
+  next.was_cut = evidence.was_cut;
   next.loss_grade = evidence.is_class_shut_out ? kWorstLossGrade : evidence.loss_grade;
   PLANTAIN_INVARIANT(next.liveness != Liveness::kAlive ||
                      (next.health == Health::kLossy) == (next.loss_grade > 0));

@@ -65,6 +65,12 @@ void LinkMonitor::note_answer(TrafficClass traffic_class, Instant sent, bool was
   if (last_answer_ < swallowed_until_) swallowed_until_ = std::max(swallowed_until_, now);
   if (now >= silence.stalled_at()) swallowed_until_ = now + 2 * loss_wait();
   if (now >= silence.interrupted_at()) rate->note_pause();
+  // One report can hold several answers.
+  if (now >= silence.suspect_at()) {
+    silence_ended_ = now;
+    was_cut_ = false;
+  }
+  was_cut_ |= is_proven_ && now == silence_ended_ && !was_mostly_delivered && now >= overloaded_until_;
   silence.note_answer(sent, was_mostly_delivered, now);
   classes_.note_answer(traffic_class, sent, now < overloaded_until_ || silence.is_strained(now));
   is_proven_ = true;
@@ -100,6 +106,7 @@ void LinkMonitor::review(unsigned workers, Instant now) {
 
 HealthEvidence LinkMonitor::evidence(Instant now) const {
   return {.liveness = liveness(now),
+          .was_cut = was_cut_,
           .do_other_lanes_pass = silence.do_other_lanes_pass(),
           .is_class_shut_out = classes_.is_any_shut_out(),
           .loss_grade = loss_.grade,

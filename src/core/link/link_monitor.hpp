@@ -69,6 +69,8 @@ class LinkMonitor {
   bool is_proven_ = false;
   Instant last_answer_{};
   Instant swallowed_until_{};
+  Instant silence_ended_{};
+  bool was_cut_ = false;
 };
 
 }  // namespace plantain

@@ -69,6 +69,7 @@ struct LinkVerdict {
   Health health = Health::kUnproven;
   HealthReason reason = HealthReason::kNone;
   Finding finding = Finding::kNone;
+  bool was_cut = false;  // Its last silence lost what was sent, as no stall does.
 
   bool operator==(const LinkVerdict&) const = default;
 };

@@ -312,8 +312,6 @@ void Adjacency::hear_verdict(const LinkVerdict& verdict, Instant now) {
   const bool was_silent = standing_.liveness() >= Liveness::kSilent || status() == LinkStatus::kSuspect;
   standing_.hear(verdict, now);
   session_->findings.hear(verdict, now);
-  // If only this direction is cut, the goodbye may be the neighbour's only way to learn of it.
-  if (is_dead()) return leave(now, LinkCause::kSilence);
   if (was_silent && standing_.liveness() == Liveness::kAlive) session_->flooder.resend_unacknowledged();
 }
 
@@ -395,8 +393,7 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   const bool have_beats_stopped =
       now >= session.heard + patience &&
       !may_be_crowded_out(session.heard, *session.channel.session()->shared, timers, now);
-  if (is_dead() || have_beats_stopped)
-    return leave(now, can_speak() ? LinkCause::kSilence : LinkCause::kNoKeys);
+  if (have_beats_stopped) return leave(now, can_speak() ? LinkCause::kSilence : LinkCause::kNoKeys);
   if (session.whereabouts.is_in_doubt()) {
     const Duration between_locators = std::max(timers.quiet_beat(), Timers{}.quiet_beat());
     const bool has_left = standing_.liveness() >= Liveness::kSilent;
@@ -466,6 +463,9 @@ Duration Adjacency::lateness() const {
 void Adjacency::update_status(Instant now) {
   if (!session_) return;
   follow_workers();
+  // Only here have all verdicts been heard, and a late thread finds some that are already taken back. If only
+  // this direction is cut, the goodbye may be the neighbour's only way to learn of it.
+  if (is_dead()) return leave(now, can_speak() ? LinkCause::kSilence : LinkCause::kNoKeys);
   if (!session_->synced && session_->flooder.has_caught_up()) session_->synced = session_->status_due = true;
   if (status() == LinkStatus::kSyncing) {
     if (!may_come_up(now)) return;

@@ -47,7 +47,7 @@ void LinkStanding::hear(const LinkVerdict& verdict, Instant now) {
     on_probation_until_ = std::min(on_probation_until_, now);
   if (liveness_ >= Liveness::kSilent) {
     silent_since_ = std::min(silent_since_, now);
-  } else if (std::exchange(silent_since_, kNever) < now - kLongestFalseAlarm) {
+  } else if (std::exchange(silent_since_, kNever) < now - kLongestFalseAlarm && verdict.was_cut) {
     note_failure(now);
     note_return(now, {});
   }
