@@ -19,7 +19,7 @@ for lane = 0, LANES - 1 do
 end
 local link_statuses = { [0] = "down", "syncing", "up", "lossy", "suspect" }
 local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits", "Duplicates", "Overloaded",
-                       "More gaps", "Dropped here", [16] = "Inquiry", [17] = "Testimony" }
+                       "More gaps", "Dropped here", "Grant", [16] = "Inquiry", [17] = "Testimony" }
 local stages = { "offer", "answer", "confirm" }
 local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary", [RUN] = "Run",
   [PIECE] = "Piece of an advertisement", [LINK_SUMMARY] = "Summary of links" }
@@ -125,6 +125,7 @@ number("limits.floor", 8, "Forget up to")
 number("limits.fence", 8, "Refuse up to")
 number("duplicates", 4, "Datagrams that came twice")
 number("dropped_here", 4, "Went missing while its socket dropped")
+number("grant", 8, "Bytes a second, or 0 for no limit")
 number("inquiry.stamp", 8, "Inquiry stamp")
 number("inquiry.repeated", 1, "Repeated")
 number("testimony.deaf", 1, "Hears nothing over the link")
@@ -301,6 +302,7 @@ local report_fields = {
   { "limits.floor", "limits.fence" },
   { "duplicates" },
   [8] = { "dropped_here" },
+  [9] = { "grant" },
   [16] = { "inquiry.stamp", "inquiry.repeated" },
   [17] = { "inquiry.stamp", "testimony.deaf" },
 }

@@ -50,6 +50,17 @@ TEST_P(Signals, WhatCanCarryAMarkIsMarkedInstead) {
   }
 }
 
+TEST_P(Signals, TcpIsSparedWhileAFloodKeepsTheQueueStanding) {
+  network.at(GetParam()).set_standing_wait(1s);
+  Flow flow = flow_between(1, 3);
+  for (std::size_t i = 0; i < kPackets; ++i) {
+    flow.protocol = i % 5 == 4 ? IPPROTO_TCP : IPPROTO_UDP;
+    network.inject(1, ip_packet(flow, kCustomerMtu));
+  }
+  network.run();
+  EXPECT_EQ(network.deliveries.size(), kPackets);
+}
+
 TEST_P(Signals, PlainUdpAndAcknowledgementsAreSpared) {
   carry(1s, IPPROTO_UDP, 0);
   EXPECT_EQ(lost + marked, 0);

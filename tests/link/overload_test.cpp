@@ -1,6 +1,5 @@
 // Rule L9: what a neighbour has no time for is refused where it enters the network, and only while that
 // lasts.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/two_ends.hpp"
@@ -8,46 +7,123 @@
 namespace plantain {
 namespace {
 
-// End 1 reads what came 200 ms ago, as from a long backlog.
-struct LateNeighbor : testing::Test {
-  LateNeighbor() {
-    pair.offer(20, 1s);
-    pair.ends[0].fibre.delay = 200ms;
+// End 1 has the time to read 19 Mbit/s, and says when it is behind as a worker does.
+struct SlowNeighbor : testing::Test {
+  SlowNeighbor() {
+    pair.offer(10, 1s);
+    pair.ends[1].sees_waits = true;
+    pair.ends[1].time_to_read = 500us;
   }
 
-  // Of the packets that enter the network at end 0, and of those in transit there.
-  std::pair<int, int> refusals_within(Duration time, bool says_it_is_behind) {
-    std::pair<int, int> refusals;
-    const auto refuses = [&](std::uint8_t hops) {
-      Record record{{.hops = hops}};
-      return pair.ends[0].link().queue_for(record, 0) == nullptr;
-    };
-    pair.offer(20, time, 1200, 0, [&] {
-      says_it_is_behind ? pair.ends[1].links.note_behind() : pair.ends[1].links.note_overflow();
-      refusals.first += refuses(0);
-      refusals.second += refuses(1);
+  // Returns when it began.
+  Instant offer(
+      double mbps, Duration time, const std::function<void()>& each_step = [] {}) {
+    const Instant began = pair.now;
+    pair.offer(mbps, time, 1200, 0, [&] {
+      if (pair.ends[1].last_wait > 300ms) pair.ends[1].links.note_behind();
+      each_step();
     });
-    return refusals;
+    return began;
+  }
+  bool refuses(std::uint8_t hops) {
+    Record record{{.hops = hops}};
+    return pair.ends[0].link().queue_for(record, 0) == nullptr;
   }
 
   TwoEnds pair;
 };
 
-TEST_F(LateNeighbor, ThatIsBehindGetsOnlyWhatIsAlreadyOnItsWay) {
-  pair.ends[1].links.note_behind();
-  pair.ends[1].link().check();
-  const auto [entering, in_transit] = refusals_within(1500ms, true);
-  EXPECT_GT(entering, in_transit + 1000);
+TEST_F(SlowNeighbor, GetsWhatItCanReadInTimeAndNoMore) {
+  offer(77, 3s);
+  const Instant owed = offer(77, 3s);
+  offer(0, 1s);
+  EXPECT_GT(pair.delivered_share(owed), 0.95 / 4);
+  EXPECT_LT(pair.delay_quantile(0.99, owed), 200ms);
+  EXPECT_EQ(pair.ends[0].count(LinkEvent::kBytesRefused), 0U);
+  EXPECT_FALSE(pair.was_ever_costed_out());
+}
 
-  pair.ends[0].fibre.delay = 2ms;
-  pair.offer(20, 2s);
-  const Instant owed = pair.now;
-  pair.ends[1].fibre.stalled_until = pair.now + 200ms;
-  pair.offer(20, 1s);
-  pair.run_for(1s);
+TEST_F(SlowNeighbor, GetsWhatIsAlreadyOnItsWayFirst) {
+  offer(77, 3s);
+  int steps = 0;
+  int entering = 0;
+  int in_transit = 0;
+  offer(77, 1s, [&] {
+    if (++steps % 10 != 0) return;
+    entering += refuses(0);
+    in_transit += refuses(1);
+  });
+  EXPECT_GT(entering, 500);
+  EXPECT_EQ(in_transit, 0);
+}
+
+TEST_F(SlowNeighbor, GetsAllVoiceBesideAFlood) {
+  constexpr std::uint8_t kVoice = 46 << 2;
+  offer(77, 3s);
+  const Instant owed = offer(77, 2s, [&] {
+    if (pair.random.chance(0.1)) pair.send(200, kVoice);
+  });
+  offer(0, 1s);
+  EXPECT_EQ(pair.delivered_share(owed, kVoice), 1);
+}
+
+TEST_F(SlowNeighbor, LosesNothingToAStallTwoSecondsAfterTheOverload) {
+  offer(77, 3s);
+  offer(15, 2s);
+  pair.ends[1].paused_until = pair.now + 200ms;
+  const Instant owed = offer(15, 1s);
+  offer(0, 1s);
   EXPECT_EQ(pair.delivered_share(owed), 1);
 }
 
+TEST_F(SlowNeighbor, GetsEverythingTwoSecondsAfterItHasTheTime) {
+  pair.ends[1].time_to_read = 5ms;
+  offer(77, 4s);
+  pair.ends[1].time_to_read = {};
+  offer(77, 2s);
+  const Instant owed = offer(77, 1s);
+  offer(0, 1s);
+  EXPECT_EQ(pair.delivered_share(owed), 1);
+}
+
+TEST_F(SlowNeighbor, ThatIsBehindOnlyForAMomentIsSparedNothing) {
+  offer(77, 150ms);
+  bool was_behind = false;
+  offer(10, 2s, [&] { was_behind |= pair.ends[1].last_wait > 300ms; });
+  offer(0, 1s);
+  EXPECT_TRUE(was_behind);
+  EXPECT_EQ(pair.delivered_share(), 1);
+}
+
+TEST_F(SlowNeighbor, ThatOnlyOverflowsIsSparedNothing) {
+  offer(22, 1500ms, [&] { pair.ends[1].links.note_overflow(); });
+  offer(0, 1s);
+  EXPECT_EQ(pair.delivered_share(), 1);
+}
+
+TEST(Grant, IsForWhatTheWorkerCanPassOn) {
+  Grantor grantor;
+  Instant now(1h);
+  for (int review = 0; review < 30; ++review) {
+    grantor.note_read(4'000'000);
+    grantor.note_shed(3'000'000);
+    grantor.review({}, now += kReviewInterval);
+  }
+  EXPECT_NEAR(static_cast<double>(grantor.grant()), 10e6, 1e6);
+}
+
+TEST(Grant, BindsAFloodOfAnyKindAndEndsUnlessItIsRenewed) {
+  for (const Minorities::Kind kind : {Minorities::kVoice, Minorities::kTcp, Minorities::kOther}) {
+    Grantee grantee;
+    Instant now(1h);
+    grantee.hear(1'000'000, now);
+    int admitted = 0;
+    while (grantee.is_limited(now += 100us)) admitted += grantee.admits(kind, 0, 1000, now);
+    EXPECT_NEAR(admitted, 1000, 5);
+  }
+}
+
+// The next three are for a neighbour that makes no grants.
 TEST(Shedding, RefusesThePacketsWithFewestHopsBehindThemAndSparesALightLink) {
   const auto hops_refused = [](Duration backlog, std::size_t bytes) {
     OverloadWatch watch;
@@ -98,16 +174,6 @@ TEST(Shedding, EndsThoughTheNeighborsTurnsStayFarApart) {
   }
 }
 
-TEST_F(LateNeighbor, ThatIsBehindOnlyForAMomentIsSparedNothing) {
-  const auto [entering, in_transit] = refusals_within(600ms, true);
-  EXPECT_EQ(entering, in_transit);
-}
-
-TEST_F(LateNeighbor, ThatOnlyOverflowsIsSparedNothing) {
-  const auto [entering, in_transit] = refusals_within(1s, false);
-  EXPECT_EQ(entering, in_transit);
-}
-
 TEST(Shedding, TakesNeitherARepairNorAGrownDelayForABacklog) {
   TwoEnds pair;
   pair.set_both({.delay = 40ms});
@@ -154,14 +220,32 @@ TEST(OverloadAtBothEnds, WithdrawsNoSoundLink) {
   EXPECT_EQ(withdrawals, 0);
 }
 
-// A known issue. Each end could read 19 Mbit/s.
-TEST(OverloadAtBothEnds, StillDeliversLessThanBefore) {
+// Each end could read 19 Mbit/s. Its rounds fall by chance, so one run says little.
+TEST(OverloadAtBothEnds, DeliversNoLessThanBefore) {
+  constexpr int kSeeds = 20;
+  double shares = 0;
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    TwoEnds pair(seed);
+    for (TwoEnds::End& end : pair.ends) end.sees_waits = true;
+    pair.offer(16, 1s);
+    const Instant owed = pair.now + 2s;
+    overload_both(pair, 400, 5s);
+    pair.run_for(2s);
+    shares += pair.delivered_share(owed);
+  }
+  EXPECT_GE(shares / kSeeds, 16.0 / 80);
+}
+
+TEST(LateHosts, FindTheRateOfALinkThatLosesForWantOfRoom) {
   TwoEnds pair;
-  pair.offer(16, 1s);
-  const Instant owed = pair.now + 2s;
-  overload_both(pair, 400, 5s);
-  pair.run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(pair.delivered_share(owed), 16.0 / 80), "delivered_share");
+  for (TwoEnds::End& end : pair.ends) {
+    end.terms.silence.lateness = 100ms;
+    end.install();
+  }
+  pair.ends[0].fibre.mbps = 4;
+  pair.offer(8, 4s);
+  EXPECT_NEAR(static_cast<double>(pair.ends[0].gauge(LinkGauge::kLearntBytesPerSecond)), 500e3, 50e3);
+  EXPECT_FALSE(pair.was_ever_costed_out());
 }
 
 TEST(WaitInTheSocket, IsReportedAsHeldAndNotAsTheLinksDelay) {

@@ -180,20 +180,30 @@ void TwoEnds::receive(const Flight& flight) {
   }
   if (flight.is_detoured) return worker.receive_report(flight.bytes, true);
   if (ends[1 - flight.to].fibre.is_cut) return;
-  worker.receive(flight.bytes, flight.tos, [&](ByteView record, const Crossing& crossing) {
+  const auto note_arrival = [&](ByteView record, const Crossing& crossing) {
     if (is_links_own(record)) return;
     Packet& packet = packet_in(record);
     packet.was_marked |= crossing.is_congested;
     ++packet.arrivals;
     packet.delay = now - packet.sent;
-  });
+  };
+  worker.receive(flight.bytes, flight.tos, note_arrival, end.sees_waits ? end.last_wait : 0ns);
 }
 
 void TwoEnds::serve(int index) {
   End& end = ends[index];
   std::deque<Flight>& unread = unread_[index];
-  for (std::size_t count = 0; count < end.most_read && !unread.empty(); ++count, unread.pop_front())
+  while (end.sees_waits && unread.size() > 1 && now > unread.front().arrived + 600ms) {
+    unread.pop_front();
+    unread.front().follows_drop = true;
+  }
+  for (std::size_t count = 0; count < end.most_read && !unread.empty() && now >= next_read_[index]; ++count) {
+    end.last_wait = now - unread.front().arrived;
+    if (is_data(load<DatagramHeader>(unread.front().bytes.data()).kind))
+      next_read_[index] = now + end.time_to_read;
     receive(unread.front());
+    unread.pop_front();
+  }
   enqueue_packets(index);
   for (std::size_t number = 0; number < end.workers.size(); ++number) {
     if (now < end.due[number]) continue;
@@ -233,7 +243,10 @@ void TwoEnds::step() {
   in_flight_.release(now, [&](const Flight& flight) {
     const bool is_full = unread_[flight.to].size() / 10 >= ends[flight.to].most_read;
     const bool follows_drop = std::exchange(has_dropped_[flight.to], is_full);
-    if (!is_full) unread_[flight.to].emplace_back(flight).follows_drop = follows_drop;
+    if (is_full) return;
+    Flight& unread = unread_[flight.to].emplace_back(flight);
+    unread.follows_drop = follows_drop;
+    unread.arrived = now;
   });
   for (int index = 0; index < 2; ++index) {
     if (now >= ends[index].paused_until) serve(index);

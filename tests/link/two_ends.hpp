@@ -80,7 +80,10 @@ class TwoEnds {
     double stalls_per_second = 0;  // At random, its host stops for up to `longest_stall`.
     Duration longest_stall{};
     std::size_t most_read = SIZE_MAX;  // Datagrams in one round. Its socket holds ten times as many.
-    Duration clock_lead{};             // Its clock is this far ahead.
+    bool sees_waits = false;  // It knows how long each datagram lay in its socket, and drops it after 600 ms.
+    Duration time_to_read{};  // One datagram.
+    Duration last_wait{};
+    Duration clock_lead{};  // Its clock is this far ahead.
     std::vector<std::pair<Instant, LinkVerdict>> verdicts;
     Bytes last_sent;
 
@@ -140,6 +143,7 @@ class TwoEnds {
     std::uint8_t tos;
     bool is_detoured = false;
     bool follows_drop = false;
+    Instant arrived{};
   };
 
   void step();
@@ -155,6 +159,7 @@ class TwoEnds {
 
   DelayLine<Flight> in_flight_;
   std::array<std::deque<Flight>, 2> unread_;
+  std::array<Instant, 2> next_read_{};
   std::array<bool, 2> has_dropped_{};
   std::array<std::vector<std::uint32_t>, 2> unqueued_;
 };

@@ -6,10 +6,10 @@
 #include "common/base/bytes.hpp"
 #include "common/base/ip.hpp"
 #include "core/forward/packet_limits.hpp"
+#include "core/wire/ip_version.hpp"
 
 namespace plantain {
 
-inline constexpr std::size_t kIpv4HeaderSize = 20;
 inline constexpr std::size_t kIpv6HeaderSize = 40;
 inline constexpr std::size_t kIpv4FragmentOffset = 6;
 inline constexpr std::size_t kIpv4ChecksumOffset = 10;
@@ -23,12 +23,6 @@ inline constexpr std::uint16_t kFragmentPosition = 0x1fff;
 
 inline std::uint16_t load_be16(const std::uint8_t* from) { return from[0] << 8 | from[1]; }
 inline void store_be16(std::uint8_t* to, std::uint16_t value) { store(to, __builtin_bswap16(value)); }
-
-// Both need a first byte. The second has no branch, which mixed traffic would mispredict half the time.
-inline bool is_ipv4(ByteView packet) { return packet[0] >> 4 == 4; }
-inline std::size_t by_version(ByteView packet, std::size_t if_v4, std::size_t otherwise) {
-  return otherwise ^ ((otherwise ^ if_v4) & -std::size_t{is_ipv4(packet)});
-}
 
 // Needs only the first kIpv4HeaderSize bytes.
 inline std::size_t claimed_ip_size(ByteView start) {
@@ -63,7 +57,6 @@ inline std::size_t ip_header_size(ByteView packet) {
   return is_ipv4(packet) ? (packet[0] & 15) * 4 : kIpv6HeaderSize;
 }
 inline std::size_t ttl_offset(ByteView packet) { return by_version(packet, 8, 7); }
-inline std::uint8_t first_protocol(ByteView packet) { return packet[by_version(packet, 9, 6)]; }
 // The source, then the destination.
 inline ByteView addresses_of(ByteView packet) {
   return is_ipv4(packet) ? packet.subspan(kIpv4SourceOffset, 8) : packet.subspan(kIpv6SourceOffset, 32);

@@ -6,6 +6,7 @@
 
 #include "common/base/time.hpp"
 #include "core/forward/ecn.hpp"
+#include "core/link/minorities.hpp"
 
 namespace plantain {
 
@@ -16,6 +17,7 @@ class SenderSignals {
   void set_standing_wait(Duration wait) {
     const double root = std::min<double>(wait / 1.0ms, kLongestWaitMs) / kScaleMs;
     share_ = root * root;
+    is_flooded_ = wait / 1.0ms >= kLongestWaitMs;
   }
 
   // Takes any bytes.
@@ -29,6 +31,9 @@ class SenderSignals {
   // Only what is known to slow its sender down. Squaring its size makes all sizes fill the same queue.
   [[gnu::noinline]] bool is_due(ByteView packet) {
     if (packet.size() < kIpv6HeaderSize) return false;
+    const Minorities::Kind kind = Minorities::kind_of(packet, tos_of(packet));
+    minorities_.note_passed(kind, packet.size());
+    if (is_flooded_ && kind == Minorities::kTcp && minorities_.include(kind)) return false;
     if (first_protocol(packet) != IPPROTO_TCP && (tos_of(packet) & kEcnBits) == 0) return false;
     const double size = static_cast<double>(packet.size()) / kCustomerMtu;
     owed_ += std::min(share_ * size * size, kLongestWaitMs / kScaleMs * kLongestWaitMs / kScaleMs);
@@ -39,6 +44,8 @@ class SenderSignals {
 
   double share_ = 0;
   double owed_ = 0;
+  bool is_flooded_ = false;
+  Minorities minorities_;
 };
 
 }  // namespace plantain

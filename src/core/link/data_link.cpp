@@ -46,7 +46,7 @@ InboundStream& DataLink::stream_of(Lane& lane, TrafficClass traffic_class) {
 }
 
 Instant DataLink::Lane::report_due() const {
-  Instant due = kNever;
+  Instant due = owes_grant ? Instant{} : kNever;
   for (const auto& stream : streams) {
     if (stream) due = std::min(due, stream->report_due());
   }
@@ -120,10 +120,26 @@ DataLink::Lane& DataLink::lane_of(unsigned number) {
   return *lanes_.emplace_back(new Lane{number});
 }
 
+bool DataLink::is_shed(const Record& record, std::uint8_t tos) {
+  if (!is_shedding() || record.header.kind != RecordKind::kIpPacket) return false;
+  if (sheds_by_age_) return overload_.refuses(record.header.hops);
+  return !grantee_.admits(Minorities::kind_of(record.payload, tos), record.header.hops,
+                          record.header.size + kTrailHopSize, context_.now);
+}
+
+// What is shed is no refusal of the link's, which may have room.
 bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
-  context_.packets_shed += is_shed(record);
+  if (is_shed(record, tos)) {
+    ++context_.packets_shed;
+    if (context_.grantor != nullptr && record.header.hops > 0)
+      context_.grantor->note_shed(record.header.size);
+    figures_.events[LinkEvent::kQueueDrops].add();
+    due_ = {};
+    return false;
+  }
+  if (!queue.is_guarded) return true;
   const QueueVerdict verdict =
-      queue.is_overfull || is_shed(record)
+      queue.is_overfull
           ? QueueVerdict::kDrop
           : queue.pie.judge(queue.stream.queued_bytes() + queue.bytes_elsewhere, (tos & kEcnBits) != 0);
   if (verdict == QueueVerdict::kMark) record.header.flags |= RecordHeader::kCongested;
@@ -152,6 +168,13 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   budget_.note_received(datagram.size());
   figures_.gauges[LinkGauge::kReceivedBytes].add(datagram.size());
   rest_.note_busy(*session_->shared, context_.now);
+  lane.grantor.note_read(body.size() - sizeof(DataPrefix));
+  // Voice has a socket of its own.
+  if (class_in(header.kind) != TrafficClass::kExpedited)
+    lane.grantor.note_wait(context_.now - context_.arrived);
+  // A lower grant holds back packets for sound destinations too. That is worth it only if an end needs the
+  // time.
+  context_.grantor = lateness_ > 0ns ? &lane.grantor : nullptr;
   const Admission admission{
       .stream = &stream, .repair_delay = *delay, .ecn = heed_ecn(), .counter = counter, .body = body};
 
@@ -194,6 +217,8 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
   if (!is_detoured) {
     lane.last_direct_received = std::max(lane.last_direct_received, opened.counter);
     witness_.note_heard(context_.now);
+    is_granted_to_ |= first.grant.has_value();
+    if (first.grant && &lane == lanes_[0].get()) grantee_.hear(*first.grant, context_.now);
   } else if (first.inquiry) {
     lane.inquiry = std::make_unique<LinkReport>(*report);
     return DatagramDrop::kNone;
@@ -230,7 +255,12 @@ void DataLink::note_neighbor_overloaded(bool is_behind) {
   if (is_behind) overload_.note_behind(context_.now);
   monitor_.rate->note_busy_host(context_.now);
   monitor_.excuse_overload(context_.now + kOverloadLasts, liveness());
-  if (!states_facts()) monitor_.forgive_losses();  // Any of them may be its socket's.
+  // Any of them may be its socket's. One that is behind tells of its drops long before they are repaired.
+  if (is_behind || !states_facts()) monitor_.forgive_losses();
+}
+
+bool DataLink::is_neighbor_behind() const {
+  return overload_.may_shed(context_.now) || grantee_.is_limited(context_.now);
 }
 
 void DataLink::shed_overload() {
@@ -242,7 +272,7 @@ void DataLink::shed_overload() {
       bytes += queue.stream.datagrams_unread() * queues_.datagram_size();
     });
   }
-  sheds_ = overload_.sheds(oldest, bytes, context_.now);
+  sheds_by_age_ = !is_granted_to_ && overload_.sheds(oldest, bytes, context_.now);
 }
 
 // What came by another way says nothing of this link.
@@ -256,8 +286,10 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   if (is_detoured) return;
   progress.delivery.header_bytes = progress.arrived * overhead();
   progress.delivery.report_bytes = std::exchange(report_bytes_, 0);
-  // What a neighbour that is short of CPU delays or loses is no measure of the link.
-  if (overload_.may_shed(now) || lateness_ > 0ns) monitor_.rate->note_busy_host(now);
+  // What a neighbour that is short of CPU delays or loses is no measure of the link. But lateness alone
+  // loses nothing, and a link that does must have its rate found on any host.
+  if (is_neighbor_behind() || (lateness_ > 0ns && !monitor_.has_lately_lost_much(now)))
+    monitor_.rate->note_busy_host(now);
   budget_.note_delivered(progress.delivery.bytes);
   figures_.gauges[LinkGauge::kDeliveredBytes].add(progress.delivery.bytes);
   const std::uint32_t only_late = queue.stream.note_duplicates(report.duplicates);
@@ -661,6 +693,7 @@ Instant DataLink::send_due_reports(Lane& lane) {
 
 // Those that the lane owes.
 void DataLink::add_answers(Lane& lane, LinkReport& report, Instant now) {
+  if (std::exchange(lane.owes_grant, false)) report[0].grant = lane.grantor.grant();
   RoomForGaps room_for_gaps;
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     InboundStream* stream = lane.streams[index].get();
@@ -677,6 +710,7 @@ void DataLink::add_answers(Lane& lane, LinkReport& report, Instant now) {
 std::size_t DataLink::send_report(Lane& lane, LinkReport& report, std::uint8_t tos, bool full_size) {
   report[0].is_overloaded = context_.now < context_.overloaded_until;
   report[0].is_behind = context_.now < context_.behind_until;
+  if (report[0].is_behind || lane.grantor.grant() > 0) report[0].grant = lane.grantor.grant();
   const ByteView datagram = seal_report(lane, report, full_size);
   lane.last_direct_sent = lane.reports_sent;
   figures_.events[LinkEvent::kReportsSent].add();
@@ -738,6 +772,9 @@ void DataLink::review() {
   budget_.review(monitor_.rate->pace(), learnt_rate > 0, now);
   if (liveness() == Liveness::kAlive) overload_.note_round_trip(monitor_.silence.round_trip(), now);
   for (const auto& lane : lanes_) {
+    const bool had_limit = lane->grantor.grant() > 0;
+    lane->grantor.review({now < context_.behind_until, context_.socket_dropped}, now);
+    lane->owes_grant |= had_limit || lane->grantor.grant() > 0;
     for (const auto& stream : lane->streams) {
       if (!stream) continue;
       incomplete_ += stream->drop_hopeless_pieces();
@@ -782,7 +819,7 @@ void DataLink::review() {
   gauges[LinkGauge::kPacedBytes].set(paced);
   gauges[LinkGauge::kClassPacedBytes].set(paced_apart);
   gauges[LinkGauge::kUndeliveredBytes].set(admitted - gauges(LinkGauge::kDeliveredBytes));
-  gauges[LinkGauge::kBusyHosts].set(monitor_.has_overloaded_end(now) || overload_.may_shed(now) ||
+  gauges[LinkGauge::kBusyHosts].set(monitor_.has_overloaded_end(now) || is_neighbor_behind() ||
                                     lateness_ > 0ns);
   gauges[LinkGauge::kSentBytesPerSecond].set(
       std::llround((bytes - std::exchange(bytes_at_review_, bytes)) / seconds));

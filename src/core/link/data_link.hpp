@@ -4,6 +4,7 @@
 #pragma once
 
 #include "core/link/ecn_watch.hpp"
+#include "core/link/grant.hpp"
 #include "core/link/inbound_stream.hpp"
 #include "core/link/link_keys.hpp"
 #include "core/link/link_monitor.hpp"
@@ -47,13 +48,13 @@ class DataLink {
   // Null if the queue has no room for the record. It may mark the record instead.
   ClassQueue* queue_for(Record& record, std::uint8_t tos) {
     ClassQueue& queue = queues_.of(class_of(tos));
-    return (queue.is_guarded || is_shed(record)) && !may_join(queue, record, tos) ? nullptr : &queue;
+    return (queue.is_guarded || is_shedding()) && !may_join(queue, record, tos) ? nullptr : &queue;
   }
   // For a record that shares the fate of an earlier one, whatever room there is now.
   ClassQueue* queue_as_before(const Record& record, std::uint8_t tos, bool was_queued) {
     if (was_queued) return &queues_.of(class_of(tos));
     figures_.events[LinkEvent::kQueueDrops].add();
-    figures_.events[LinkEvent::kBytesRefused].add(record.header.size);
+    figures_.events[LinkEvent::kBytesRefused].add(is_shedding() ? 0 : record.header.size);
     return nullptr;
   }
   void send(ClassQueue& queue, const Record& record, Address hop, std::uint8_t tos) {
@@ -100,6 +101,8 @@ class DataLink {
     std::uint64_t last_direct_received = 0;
     std::unique_ptr<LinkReport> inquiry;  // It is answered once all that came with it has been read.
     Turn turn;
+    Grantor grantor;
+    bool owes_grant = false;
   };
 
   Lane& lane_of(unsigned number);
@@ -117,9 +120,9 @@ class DataLink {
   void allow_for_held_answers();
   void note_neighbor_overloaded(bool is_behind);
   void shed_overload();
-  bool is_shed(const Record& record) const {
-    return sheds_ && overload_.refuses(record.header.hops) && record.header.kind == RecordKind::kIpPacket;
-  }
+  bool is_shedding() const { return sheds_by_age_ || grantee_.is_limited(context_.now); }
+  bool is_shed(const Record& record, std::uint8_t tos);
+  bool is_neighbor_behind() const;
   // Finding a limit costs a packet, so one stream's finding serves all. It may be false, so each keeps to the
   // size that it sees pass, and ends that by its own poll.
   void heed_size_findings(ClassQueue& queue) {
@@ -163,6 +166,7 @@ class DataLink {
   LinkKeys keys_;
   LinkMonitor monitor_;
   OverloadWatch overload_;
+  Grantee grantee_;
   EcnDropWatch ecn_;
   EcnMarkWatch marks_;
   LinkQueues queues_;
@@ -195,7 +199,8 @@ class DataLink {
   bool is_avoided_ = false;
   bool has_new_routes_ = false;
   bool owes_limits_ = false;
-  bool sheds_ = false;
+  bool is_granted_to_ = false;  // The neighbour has shown that it makes grants.
+  bool sheds_by_age_ = false;
 };
 
 }  // namespace plantain

@@ -6,16 +6,13 @@
 
 #include "common/base/ids.hpp"
 #include "common/base/invariant.hpp"
+#include "core/link/grant.hpp"
 
 namespace plantain {
 namespace {
 
-// Well within the two seconds in which delivery must return.
-constexpr Duration kSheddingLasts = 1s;
 constexpr double kOverloadedShare = 0.25;
 constexpr Duration kLongestWithoutComplaint = 10s;
-// A host that is slow only for a moment catches up, and its packets are merely late.
-constexpr Duration kLongestHiccup = 700ms;
 constexpr Duration kBacklogOfAHiccup = 600ms;
 // Otherwise, a few turns of a crowded core.
 constexpr Duration kAllowedBacklog = 100ms;

@@ -1,4 +1,4 @@
-// Whether a link's neighbour is short of CPU, and what is then shed (rule L9).
+// Whether a link's neighbour is short of CPU, and what is then shed if it makes no grants (rule L9).
 #pragma once
 
 #include "core/link/link_constants.hpp"

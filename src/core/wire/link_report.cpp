@@ -16,6 +16,7 @@ enum class ItemType : std::uint8_t {
   kOverloaded,
   kMoreGaps,
   kDroppedHere,
+  kGrant,
   kInquiry = 16,
   kTestimony
 };
@@ -117,6 +118,9 @@ bool read_item(ItemType type, ByteReader item, ClassReport& report) {
     case ItemType::kDroppedHere:
       report.dropped_here = item.read<std::uint32_t>();
       break;
+    case ItemType::kGrant:
+      report.grant = item.read<std::uint64_t>();
+      break;
     case ItemType::kOverloaded:
       report.is_overloaded = true;
       report.is_behind = !item.at_end() && (item.read<std::uint8_t>() & 1) != 0;
@@ -162,6 +166,8 @@ void append_link_report(Bytes& out, const LinkReport& report) {
       append_item(out, ItemType::kDuplicates, index, [&] { append(out, part.duplicates); });
     if (part.dropped_here > 0)
       append_item(out, ItemType::kDroppedHere, index, [&] { append(out, part.dropped_here); });
+    if (const auto& grant = part.grant)
+      append_item(out, ItemType::kGrant, index, [&] { append(out, *grant); });
     if (const auto& inquiry = part.inquiry) {
       append_item(out, ItemType::kInquiry, index,
                   [&] { append(out, inquiry->stamp, inquiry->is_repeated, inquiry->last_direct); });

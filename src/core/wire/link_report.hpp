@@ -79,8 +79,9 @@ struct ClassReport {
   std::uint32_t dropped_here = 0;  // How many went missing while the reporter's socket was dropping.
   bool is_overloaded = false;      // The reporter's socket has lately overflowed.
   bool is_behind = false;          // And it cannot keep up.
-  std::optional<Inquiry> inquiry;  // These two are of the whole lane, and stand in the first class.
+  std::optional<Inquiry> inquiry;  // These three are of the whole lane, and stand in the first class.
   std::optional<Testimony> testimony;
+  std::optional<std::uint64_t> grant;  // In bytes a second (rule L9). 0 sets no limit.
 };
 
 using LinkReport = std::array<ClassReport, kTrafficClasses>;

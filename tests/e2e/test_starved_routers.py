@@ -1,0 +1,102 @@
+"""One router gets a few percent of a core, among others that have all they need (rule L9)."""
+import sys
+import time
+
+import pytest
+
+from circuits import paused
+from customers import Background
+from known_issues import expect_owed, known_issue
+from routers import wait_for
+from test_link_faults import VOICE, Stream, build
+
+pytestmark = pytest.mark.root
+
+# Up to a million packets a second. The kernel passes 64 as one.
+FLOOD = """
+import socket, sys, time
+client, end = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), time.monotonic() + 90
+client.setsockopt(socket.IPPROTO_UDP, 103, 20)  # UDP_SEGMENT
+print(flush=True)
+while time.monotonic() < end:
+    for _ in range(32):
+        client.sendto(bytes(64 * 20), (sys.argv[1], 9))
+    time.sleep(0.002)
+"""
+TAKE = """
+import socket
+server = socket.create_server(("", 9000))
+print(flush=True)
+assert len(server.accept()[0].makefile("rb").read()) == 2 << 20
+"""
+GIVE = """
+import socket, sys
+client = socket.socket()
+client.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+print(flush=True)
+client.connect((sys.argv[1], 9000))
+client.sendall(bytes(2 << 20))
+"""
+
+
+class Starvation(Background):
+    def __init__(self, router):
+        self.router = router
+        super().__init__()
+
+    def step(self):
+        with paused(self.router):
+            time.sleep(0.05)
+        time.sleep(0.001)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+
+def flood(source, sink):
+    address = f"10.{sink.router.number}.0.9"
+    sink.sh(f"ip route add blackhole {address}")
+    source.serve(sys.executable, "-c", FLOOD, address)
+
+
+def shed_by(site):
+    return site.router.counter("drops", "queue_full")
+
+
+def test_tcp_keeps_a_share_beside_a_flood(network):
+    a, b, c = build(network, "ab bc")
+    taker = c.serve(sys.executable, "-c", TAKE)
+    with Starvation(b.router):
+        flood(a, c)
+        wait_for(lambda: shed_by(a), "an overload")
+        a.serve(sys.executable, "-c", GIVE, c.address)
+        assert taker.wait(60) == 0
+
+
+@known_issue("no route leaves a starved router whose links deliver")
+def test_traffic_leaves_a_starved_router_for_a_way_with_room(network):
+    a, b, _, d, z = build(network, "ab bz ac cd dz", mode="legacy")
+    with Starvation(b.router):
+        flood(a, z)
+        wait_for(lambda: shed_by(a), "an overload")
+        time.sleep(2)
+        shed, end = shed_by(a), time.monotonic() + 20
+        while shed_by(a) == shed and time.monotonic() < end:
+            time.sleep(0.1)
+        expect_owed(shed_by(a) > shed, owed=False, known=True)
+    assert sum(port["counters"]["packets_out"] for port in d.router.ask("neighbors")) > 0
+
+
+@known_issue("the device's one queue drops whatever comes while it is full")
+def test_a_flooded_ingress_keeps_its_voice(network):
+    a, b = build(network, "ab")
+    with Starvation(a.router):
+        flood(a, b)
+        wait_for(lambda: a.router.counter("io", "access_overflow"), "an overload")
+        voice = Stream(a, b, 2, size=200, tos=VOICE).run_for(100)
+        sent = voice.stop()
+    time.sleep(1)
+    expect_owed(voice.received() == sent, owed=True, known=False)
