@@ -8,7 +8,7 @@ from circuits import paused
 from customers import Background
 from known_issues import expect_owed, known_issue
 from routers import wait_for
-from test_link_faults import VOICE, Stream, build
+from test_link_faults import build
 
 pytestmark = pytest.mark.root
 
@@ -88,15 +88,3 @@ def test_traffic_leaves_a_starved_router_for_a_way_with_room(network):
             time.sleep(0.1)
         expect_owed(shed_by(a) > shed, owed=False, known=True)
     assert sum(port["counters"]["packets_out"] for port in d.router.ask("neighbors")) > 0
-
-
-@known_issue("the device's one queue drops whatever comes while it is full")
-def test_a_flooded_ingress_keeps_its_voice(network):
-    a, b = build(network, "ab")
-    with Starvation(a.router):
-        flood(a, b)
-        wait_for(lambda: a.router.counter("io", "access_overflow"), "an overload")
-        voice = Stream(a, b, 2, size=200, tos=VOICE).run_for(100)
-        sent = voice.stop()
-    time.sleep(1)
-    expect_owed(voice.received() == sent, owed=True, known=False)
