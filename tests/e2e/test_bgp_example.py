@@ -135,6 +135,7 @@ def test_a_border_that_stands_still_draws_no_traffic(borders):
 def test_seconds_of_loss_between_the_bgp_daemons_cost_no_other_traffic(borders):
     """As when one customer overloads a border."""
     wait_until_all_is_well(borders)
+    time.sleep(3)  # BFD, if a recipe had it, would start slowly.
     borders.hosts["edge"].sh("nft 'table ip t { chain c { type filter hook output priority 0;"
                              "ip saddr 10.255.0.3 drop; }; }'")
     assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], count=2500) == {"first": 2500}
