@@ -32,7 +32,7 @@ class Drawn:
 
     def plan(self, mbps, *options):
         links = [{**link, "a_port": port, "b_port": port, "standby": False,
-                  "capacity_ba_mbps": link["capacity_mbps"],
+                  "capacity_ba_mbps": link["capacity_mbps"], "tags": [], "risk_groups": [],
                   "state": "drained" if port == 1 and self.is_first_link_drained else "up"}
                  for port, link in enumerate(self.links, 1)]
         routers = [{"name": name, "mode": "multipath" if name in self.upgraded else "legacy",
