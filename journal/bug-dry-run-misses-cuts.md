@@ -8,3 +8,5 @@
 - **Cost.** None.
 
 Dry runs are now compared with reloads on drawn changes: `DryRun.ForetellsWhatDrawnChangesDoToALink` in virtual time, with keys and timers, and `test_dry_runs_foretell_drawn_reloads` on real routers. They found no missed cut, and one that was foretold wrongly: a new `interface` towards a neighbour on loopback, which uses none.
+
+An independent model-run test of the operator's tools found that `--dry-run --confirm` passed where the state folder could not hold the trial. It now asks whether the folder is writable and has room (`test_a_dry_run_foretells_that_the_state_folder…`).
