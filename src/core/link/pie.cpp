@@ -55,8 +55,7 @@ void Pie::update(std::size_t queued_bytes, double rate, Instant now) {
   if (probability_ > kMostMarked && drains_unaided()) probability_ = 0;
   if (std::max(delay, last_delay) >= target / 2) last_long_ = now;
   const double change = (kAlpha * (delay - target) + kBeta * (delay - last_delay)) * scale_for(probability_);
-  // It must not build up unseen while judge() spares a backlog.
-  if (change < 0 || !drains_unaided()) probability_ += probability_ >= 0.1 ? std::min(change, 0.02) : change;
+  probability_ += probability_ >= 0.1 ? std::min(change, 0.02) : change;
   if (delay == 0 && last_delay == 0) probability_ *= 0.98;
   probability_ = std::clamp(probability_, 0.0, 1.0);
 }
