@@ -9,6 +9,8 @@
 | After a slip in the file during a trial, a crashed router exited 2 for good. | The files were loaded first. | The three lines that name places are read alone, and the fallback is used. |
 | A restored folder brought a withdrawn key back, over the same files since confirmed. | A matching fingerprint was believed even in a copy. | A copy undoes nothing. |
 
+A restart's undo also left a ready-made device with the trial's MTU, and now puts it back. An edit is dated by the file's last change of any kind: the time of writing, which was used at first, survives `mv` and `cp -p`.
+
 **Tests.** One for each in `test_trials_and_restarts.py`.
 
 **Cost.** A folder that is moved by copying while an undo stands loses that undo, as a missing one does. Nothing tells that from a backup, and confirmed files count for more. A backup that 0.9.0 wrote, or on a file system with no times of birth, is still believed.

@@ -11,6 +11,7 @@ import pytest
 
 from routers import wait_for
 from test_safe_changes import try_for
+from wired_hosts import Host
 
 
 @pytest.fixture
@@ -119,6 +120,31 @@ def test_an_edit_before_the_deadline_stays_undone_with_the_trial(a):
         a.kill()
         a.start()
         assert a.port(1)["cost"] == 10
+
+
+def test_an_older_file_that_is_put_in_place_after_an_undo_is_an_edit(a):
+    undo(a)
+    a.kill()
+    a.config["port"][0]["cost"] = 30
+    a.write()
+    a.write = lambda: None
+    os.utime(a.file, (1e9, 1e9))
+    a.start()
+    assert a.port(1)["cost"] == 30
+
+
+@pytest.mark.root
+def test_a_restart_that_undoes_a_trial_gives_a_ready_made_device_its_mtu_back(network):
+    host = Host(network)
+    host.sh("ip tuntap add pl0 mode tun; ip link set pl0 up")
+    router = network.add("a", access={"tun": "pl0"})
+    router.start(wrapper=host.wrapper)
+    router.config["access"]["mtu_bytes"] = 9000
+    try_for(600, router)
+    assert "mtu 9000" in host.sh("ip link show pl0")
+    router.kill()
+    router.start(wrapper=host.wrapper)
+    assert "mtu 1500" in host.sh("ip link show pl0")
 
 
 @pytest.mark.parametrize("slip", ["cots = 3", "[[port"])

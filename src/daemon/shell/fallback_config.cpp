@@ -24,9 +24,10 @@ constexpr const char* kUndoneFile = "undone";
 constexpr const char* kDeadlineFile = "deadline";
 constexpr std::string_view kChecksumLead = "# checksum ";
 
-// In nanoseconds since 1970. A copy of a file can keep the first, but not the second.
+// In nanoseconds since 1970. A copy of a file can keep only the first.
 struct FileTimes {
   std::int64_t written;
+  std::int64_t changed;
   std::int64_t made;  // Or last changed, where the file system does not say.
   bool knows_birth;
 };
@@ -37,7 +38,8 @@ FileTimes times_of(const fs::path& file) {
           "cannot look at " + printable(file.native()));
   const auto count = [](statx_timestamp time) { return (time.tv_sec * 1s + time.tv_nsec * 1ns) / 1ns; };
   const bool knows_birth = (status.stx_mask & STATX_BTIME) != 0;
-  return {count(status.stx_mtime), count(knows_birth ? status.stx_btime : status.stx_ctime), knows_birth};
+  return {count(status.stx_mtime), count(status.stx_ctime),
+          count(knows_birth ? status.stx_btime : status.stx_ctime), knows_birth};
 }
 
 std::string text_with_keys(RouterConfig config) {
@@ -84,8 +86,10 @@ bool has_fallback(const fs::path& state_dir) {
   return fs::exists(state_dir / kFallbackFile, unusable);
 }
 
-std::int64_t last_edit(const fs::path& file, const fs::path& key_file) {
-  return std::max(times_of(file).written, fs::exists(key_file) ? times_of(key_file).written : 0);
+FileTimes last_edit(const fs::path& file, const fs::path& key_file) {
+  const FileTimes own = times_of(file);
+  const FileTimes keys = fs::exists(key_file) ? times_of(key_file) : own;
+  return {std::max(own.written, keys.written), std::max(own.changed, keys.changed)};
 }
 
 std::string text_if_any(const fs::path& file) {
@@ -95,7 +99,7 @@ std::string text_if_any(const fs::path& file) {
 // Of files that have the fingerprint `print`, and were written at `edited`. An edit during the trial is as
 // unconfirmed as the trial. A fallback that was put back from a backup cannot know what was confirmed since.
 bool is_unconfirmed(const fs::path& state_dir, const std::string& fallback_text, const std::string& print,
-                    std::int64_t edited) {
+                    const FileTimes& edited) {
   const FileTimes fallback = times_of(state_dir / kFallbackFile);
   const bool is_undone = fs::exists(state_dir / kUndoneFile);
   const fs::path mark = state_dir / (is_undone ? kUndoneFile : kTriedFile);
@@ -107,11 +111,11 @@ bool is_unconfirmed(const fs::path& state_dir, const std::string& fallback_text,
   std::int64_t fallback_made = 0;
   std::int64_t mark_made = 0;
   if (!(record >> end >> fallback_made >> mark_made))
-    return is_undone ? was_tried : edited <= fallback.written || edited >= fallback.made;
+    return is_undone ? was_tried : edited.written <= fallback.written || edited.written >= fallback.made;
   const bool is_copy = fallback_made != fallback.made && mark_made != times_of(mark).made;
   if (is_copy) return was_tried && !fallback.knows_birth;
   if (is_undone) end = std::min(end, times_of(mark).written);
-  return was_tried || edited < end;
+  return was_tried || edited.changed < end;  // An older file may have been put in place since.
 }
 
 std::optional<FallbackStart> read_fallback(const fs::path& file, const RouterConfig& in_files) {
