@@ -12,3 +12,6 @@ One bound of 1.5 s for all was the proposed cure. It would give a restarting own
 **Tests.** `BesideACover.AnOwnerWhoseLinkReturnsAtOnlyOneEndIsGivenUp`, `BesideACover.SoIsOneThatRestartsBehindSuchALink` and `BesideAnOlderOwner.OneThatSaysForGoodThatItIsRestartingIsGivenUp`. Each fails on 0.9.0. On real routers the first case now loses 0 of 2,000.
 
 **Cost.** An owner that needs over 120 s to sync loses its packets to shorter prefixes from then on. One of an older release that restarts behind such a link is awaited for the whole 10 s.
+
+**A restarted router's own half-up link** was awaited twice: for the second in which it waits for its neighbours, and then for another. The check against a fresh network found that in 9 of 10,000 drawn histories, once it drew such links.
+The half link's second now runs from when the router listed it. `Restart.GivesUpAHalfUpNeighborWithinTwoSeconds` fails without that.

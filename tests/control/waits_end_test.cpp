@@ -271,5 +271,22 @@ TEST(LongRing, ADeadRouterYieldsItsPrefixEverywhereWithinTwoSeconds) {
   for (std::size_t router = 1; router < kRouters; ++router) ASSERT_EQ(owner_seen_by(net[router], 0), kCover);
 }
 
+TEST(Restart, GivesUpAHalfUpNeighborWithinTwoSeconds) {
+  FakeNetwork net(4, {{0, 1}, {0, 2}, {2, 3}});
+  net[1].settings.prefixes = only("10.0.0.0/24");
+  net[2].settings.prefixes = only("0.0.0.0/0");
+  net[1].hears_verdicts = net[3].hears_verdicts = false;
+  net.start_all();
+  net.run(5s);
+  ASSERT_EQ(owner_seen_by(net[0], 1), RouterId{3});
+  net.start(0, {.reserved = net[0].reserved});
+  Duration last_refusal{};
+  for (Duration time = 1ms; time < 4s; time += 1ms) {
+    net.run(1ms);
+    if (owner_seen_by(net[0], 1) != RouterId{3}) last_refusal = time;
+  }
+  EXPECT_LT(last_refusal, 2s);
+}
+
 }  // namespace
 }  // namespace plantain

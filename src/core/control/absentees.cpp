@@ -30,6 +30,7 @@ void Absentees::read(const Advert& part, Instant now) {
   if (part.key().part == 0)
     part.origin_is_returning() ? void(returning_.insert(part.key().origin))
                                : void(returning_.erase(part.key().origin));
+  if (part.key().origin == self_) own_links_changed_ = now;
   // A goodbye comes before its neighbours' word.
   const Advert* first = database_.find({part.key().origin, 0});
   if (first != nullptr && is_goodbye(*first, database_)) {
@@ -104,7 +105,9 @@ std::vector<RouterId> Absentees::expect_beyond(RouterId voucher, absl::FunctionR
     const RouterId router = next == 0 ? voucher : found[next - 1];
     for (const RouterId neighbor : neighbors_of(router)) {
       if (!is_new(neighbor) || can_reach(neighbor)) continue;
-      const Word word = expects(router) ? expected_.at(router) : Word{router, neighbor, now, now + kGrace};
+      Word word = expects(router) ? expected_.at(router) : Word{router, neighbor, now, now + kGrace};
+      // A starting router has already waited for the far half of its own link.
+      if (router == self_) word.last_due = own_links_changed_;
       // Only a word about a gate that is back gives way, to one about a gate that is not.
       if (expects(neighbor) && (!can_reach(expected_.at(neighbor).gate) || can_reach(word.gate))) continue;
       expect(neighbor, word);

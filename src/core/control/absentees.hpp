@@ -69,6 +69,7 @@ class Absentees {
   absl::btree_map<RouterId, Word> expected_;
   std::vector<bool> is_expected_;  // The same, by router id.
   std::vector<RouterId> changed_;
+  Instant own_links_changed_{};
   Instant next_look_{};
 };
 
