@@ -18,7 +18,7 @@ Topology parse(char format, std::string_view text) {
   Topology topology =
       parse_repetita_graph(format == 'd' || format == 'm' ? kRepetita : text, std::nullopt, notices);
   if (format == 'd') parse_repetita_demands(text, topology);
-  if (format == 'm') MeasuredDemands().read(text, topology);
+  if (format == 'm') MeasuredDemands().read(text, topology, notices);
   return topology;
 }
 
