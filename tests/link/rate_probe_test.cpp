@@ -95,6 +95,23 @@ TEST(RateProbe, FailsUntilTheLinkIsMendedAndNeverCostsItOut) {
   }
 }
 
+TEST(RateProbe, TellsRoomFromNoneOnALinkThatReorders) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    for (const Duration jitter : {3ms, 10ms, 20ms}) {
+      SCOPED_TRACE(::testing::Message() << "seed " << seed << ", " << jitter / 1ms << " ms");
+      TwoEnds pair(seed);
+      pair.set_both({.delay = 5ms, .reorder = 1, .reordered_by = jitter, .mbps = 4, .queue = 50ms});
+      settle(pair);
+      order(pair, kOrder);
+      pair.run_for(3s);
+      EXPECT_EQ(passes(pair), 0);
+      pair.ends[0].fibre.mbps = 20;
+      pair.run_for(3s);
+      EXPECT_GT(passes(pair), 0);
+    }
+  }
+}
+
 TEST(RateProbe, LeavesALinkWithoutRoomMostlyIdle) {
   TwoEnds pair;
   pair.set_both({.mbps = 4, .queue = 50ms});

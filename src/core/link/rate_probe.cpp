@@ -30,20 +30,22 @@ void RateProbe::note_sent(const Poll& poll, std::size_t bytes, Instant now) {
     if (length_ == 0ns) length_ = time_to_send(first_bytes, order_.rate);
   }
   train_->last_poll = poll.number;
-  train_->gap = std::max(time_to_send(static_cast<double>(bytes), train_->rate), Duration{1});
-  train_->sent += train_->gap;
+  gap_ = std::max(time_to_send(static_cast<double>(bytes), train_->rate), Duration{1});
+  train_->sent += gap_;
   // Making up for a longer stall of our own would overflow a sound link's short queue.
-  due_ = std::max(due_, now - kJitter) + train_->gap;
+  due_ = std::max(due_, now - kJitter) + gap_;
 }
 
 bool RateProbe::note_answer(const PollAnswer& answer, Instant now) {
   const auto difference = [](std::uint32_t a, std::uint32_t b) { return static_cast<std::int32_t>(a - b); };
-  missing_ = answer.poll.number - answer.polls_heard;
+  const std::uint32_t missed = std::exchange(missing_, answer.poll.number - answer.polls_heard);
+  if (const int turned_up = difference(missed, missing_); turned_up > 0 && is_ordered())
+    reordering_ = std::clamp<Duration>(kJitter + 2 * turned_up * gap_, reordering_, kStall);
   if (!train_ || difference(answer.poll.number, train_->first_poll) < 0) return false;
   const Instant sent{Duration(answer.poll.stamp)};
   train_->least_delay = std::min(train_->least_delay, now - sent);
-  const Duration lost = std::max(difference(missing_, train_->missing_before), 0) * train_->gap;
-  const Duration allowed = kJitter + length_ / 10;
+  const Duration lost = std::max(difference(missing_, train_->missing_before) * gap_ - reordering_, 0ns);
+  const Duration allowed = std::max(kJitter, reordering_) + length_ / 10;
   const Duration behind = lost + (now - sent) - train_->least_delay;
   const bool fails = behind > allowed || lost > length_ / 10;
   const bool is_certain = fails && lost > 0ns;  // A stall loses nothing.

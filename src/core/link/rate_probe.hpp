@@ -18,7 +18,7 @@ class RateProbe {
   void order(const ProbeOrder& order) {
     if (std::exchange(order_, order).is_comparison == order.is_comparison && is_ordered()) return;
     train_.reset();
-    length_ = {};
+    length_ = reordering_ = {};
   }
   bool is_ordered() const { return order_.rate > 0; }
   bool is_comparison() const { return order_.is_comparison; }
@@ -34,7 +34,6 @@ class RateProbe {
     std::uint32_t first_poll;
     std::uint32_t missing_before;
     std::uint32_t last_poll = 0;
-    Duration gap{};  // Between its polls.
     Duration sent{};
     Duration least_delay = Duration::max();
     Instant behind_since = kNever;  // By when its polls were sent.
@@ -43,7 +42,9 @@ class RateProbe {
   bool is_sending() const { return !train_ || train_->sent < length_; }
 
   ProbeOrder order_;
-  Duration length_{};  // Of the present or next train. 0 before the first.
+  Duration length_{};      // Of the present or next train. 0 before the first.
+  Duration gap_{};         // Between the polls of the last.
+  Duration reordering_{};  // By which polls have been overtaken since the order.
   bool is_second_try_ = false;
   Instant due_{};
   std::optional<Train> train_;
