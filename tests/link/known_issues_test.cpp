@@ -26,20 +26,6 @@ TEST(Grades, StillComeLateForLossInOneClassOfALongLink) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
 }
 
-// Such a pace gets the link left as shrunk (rule B6).
-TEST(Rate, StillTakesAFullLinkForALimitOnItsOnlyBusyClass) {
-  bool has_class_pace = false;
-  for (std::uint64_t seed = 1; seed <= 40 && !has_class_pace; ++seed) {
-    TwoEnds pair(seed);
-    pair.set_both({.mbps = 4, .queue = 50ms});
-    settle(pair);
-    play(pair, {{2}}, 2s);
-    play(pair, {{.mbps = 6, .tos = outer_tos(TrafficClass::kAssured)}}, 5s,
-         [&] { has_class_pace |= pair.ends[0].gauge(LinkGauge::kClassPacedBytes) > 0; });
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_class_pace), "has_class_pace");
-}
-
 TEST(Repair, StillFallsBehindOnAFastLinkThatLosesHalf) {
   TwoEnds pair;
   pair.set_both({.delay = 20ms});

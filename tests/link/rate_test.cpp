@@ -480,6 +480,20 @@ bool reports_limit_on(TrafficClass limited) {
 
 TEST(Rate, ReportsALimitOnTheDefaultClass) { EXPECT_TRUE(reports_limit_on(TrafficClass::kDefault)); }
 
+// Such a pace gets the link left as shrunk (rule B6).
+TEST(Rate, AFullLinkIsNoLimitOnItsOnlyBusyClass) {
+  bool has_class_pace = false;
+  for (std::uint64_t seed = 1; seed <= 40 && !has_class_pace; ++seed) {
+    TwoEnds pair(seed);
+    pair.set_both({.mbps = 4, .queue = 50ms});
+    settle(pair);
+    play(pair, {{2}}, 2s);
+    play(pair, {{.mbps = 6, .tos = outer_tos(TrafficClass::kAssured)}}, 5s,
+         [&] { has_class_pace |= pair.ends[0].gauge(LinkGauge::kClassPacedBytes) > 0; });
+  }
+  EXPECT_FALSE(has_class_pace);
+}
+
 // A known issue. It may be meant, and leaving the link would move all other classes too.
 TEST(Rate, StillReportsNoLimitOnTheLowerEffortClass) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reports_limit_on(TrafficClass::kLowerEffort)), "reports_limit_on");

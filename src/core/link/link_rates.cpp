@@ -88,7 +88,9 @@ bool LinkRates::loses_alone(std::size_t index) const {
   double expected = 0;
   double missing = 0;
   for (std::size_t other = 0; other < kTrafficClasses; ++other) {
-    if (!can_show_room(other, index)) continue;
+    // What passed before the link was full shows no room.
+    if (!can_show_room(other, index) || classes_[other].last_timed + kShortestAlone < suspect.last_timed)
+      continue;
     expected += classes_[other].sent * suspect.missing / suspect.sent;
     missing += classes_[other].missing;
   }
