@@ -222,6 +222,26 @@ TEST(Room, ASlightLossCostsNoTrialOfAWayThatIsKnownToBeTooSmall) {
   expect_no_loss(triangle({kA, kB, 10}, 2, kStated, {{0s, Offer{0, 5}}, {2s, SetLoss{0, 0.012}}}), 0s);
 }
 
+TEST(Room, ALinkThatHasShrunkByAnEighthIsLeft) {
+  expect_no_loss(triangle({kA, kB, 10}, 100, kStated, {{0s, Offer{0, 8.8}}, {2s, SetRate{0, 8.7}}}));
+  expect_no_loss(
+      triangle({kA, kB, 10, kUnstated}, 100, kUnstated, {{0s, Offer{0, 12}}, {5s, SetRate{0, 8.4}}}));
+}
+
+TEST(Room, ALossyLinkIsNotNeededForAShrunkenOneThatHasAThirdWay) {
+  expect_no_loss(legacy(3, {{kA, kC}, {kC, kB, 5}, {kA, kB, 10, kStated, 22}, {kA, kB, 15, kStated, 24}},
+                        {{0s, Offer{0, 6}}, {1s, SetLoss{0, 0.03}}, {8s, SetRate{2, 4}}}));
+}
+
+// The traffic comes from a, and would never cross the full link from c back to a.
+TEST(Room, AFullLinkThatTheTrafficWouldNotCrossKeepsNoLossyLinkInUse) {
+  LoadStory story = triangle({kA, kB, 100, kStated, 30}, 100, kStated,
+                             {{0s, Offer{0, 6}}, {0s, Offer{1, 10}}, {2s, SetLoss{2, 0.4}}});
+  story.links[1].mbps = 5;
+  story.demands[1] = {kC, {kA}};
+  expect_no_loss(story);
+}
+
 // For known issues. The bound keeps a worse fault from passing for the known one.
 void expect_known_loss(const LoadStory& story, Duration grace, Duration span, double bound) {
   const double loss = loss_after(story, grace, span);
@@ -229,9 +249,9 @@ void expect_known_loss(const LoadStory& story, Duration grace, Duration span, do
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(loss, kMostLoss), "loss");
 }
 
-TEST(Room, StillStaysOnALinkThatHasShrunkByAnEighth) {
-  expect_known_loss(triangle({kA, kB, 10}, 100, kStated, {{0s, Offer{0, 8.8}}, {2s, SetRate{0, 8.7}}}), 2s,
-                    5s, 0.2);
+TEST(Room, StillStaysOnALinkThatHasShrunkByUnderATenth) {
+  expect_known_loss(triangle({kA, kB, 10}, 100, kStated, {{0s, Offer{0, 8.9}}, {2s, SetRate{0, 9.2}}}), 2s,
+                    5s, 0.1);
 }
 
 TEST(Room, StillTriesAShrunkenLinkWithTrafficAfterTenMinutes) {
@@ -239,6 +259,16 @@ TEST(Room, StillTriesAShrunkenLinkWithTrafficAfterTenMinutes) {
       triangle({kA, kB, 100, kUnstated}, 100, kUnstated,
                {{0s, Offer{0, 4}}, {2s, SetRate{0, 1}}, {5s, Offer{0, 0}}, {590s, Offer{0, 4}}}),
       5s, 20s, 0.05);
+}
+
+TEST(Room, StillSettlesLateAmongSeveralShrunkenLinks) {
+  LoadStory story = legacy(2, {{kA, kB, 12}, {kA, kB, 3, kStated, 11}, {kA, kB, 3, kStated, 12}},
+                           {{0s, Offer{0, 5}}, {2s, SetRate{0, 2.8}}, {6s, SetRate{1, 1.3}}});
+  story.modes[kA] = Mode::kMultipath;
+  double lost = 0;
+  for (story.seed = 1; story.seed <= 10; ++story.seed) lost += loss_after(story, 5s, 10s) / 10;
+  EXPECT_LT(lost, 0.05);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
 }
 
 TEST(Room, StillLeavesALongLossyLinkLate) {
@@ -252,7 +282,7 @@ TEST(Room, StillLeavesALongLossyLinkLate) {
 
 // Any change of timing makes other seeds fail, so their number is judged. Lower it as the router improves.
 TEST(Room, DrawnStoriesSeldomEndInLastingLoss) {
-  constexpr int kMostFailures = 5;
+  constexpr int kMostFailures = 4;
   std::vector<std::string> failures(200);
   in_parallel(std::min(usable_cores(), 8U), failures.size(), [&](unsigned /*worker*/, std::size_t index) {
     const LoadStory story = draw_story_with_room(index + 1);

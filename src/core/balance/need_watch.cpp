@@ -42,7 +42,7 @@ bool is_costed_out(Address link, const Graph& graph) {
 }
 
 void NeedWatch::note(const LossyLink& link, const WaysRound& ways, const Graph& graph, Instant now) {
-  const bool looks_ahead = link.is_in_use && absence_.since == kNever;
+  bool looks_ahead = link.is_in_use && absence_.since == kNever;
   absence_.cost = link.cost;
   absence_.since = std::min(absence_.since, now);
   absl::erase_if(acquitted_, [&](const auto& entry) { return now >= entry.second.until; });
@@ -57,6 +57,7 @@ void NeedWatch::note(const LossyLink& link, const WaysRound& ways, const Graph& 
                                     does_more_harm(*need_, link) ? link.onward.lost + link.back.lost : 0};
     }
     absence_ = {.cost = link.cost, .since = now, .is_for_loss = true};
+    looks_ahead = link.is_in_use;  // Another link may need it.
   }
 
   need_.reset();
@@ -77,9 +78,25 @@ bool NeedWatch::does_more_harm(const Need& need, const LossyLink& link) {
   return link.onward.lost + link.back.lost > kMargin * need.lost_there;
 }
 
+// It was overrun before the link was lossy, and only leaving the link shows whether it gets any more.
+bool NeedWatch::may_be_bystander(Address culprit, const LossyLink& link, const WaysRound& ways,
+                                 const Graph& graph) const {
+  const WaysRound::DatedOverrun overrun = ways.overrun_of(culprit);
+  const Carriage there = carriage_of(overrun.fact);
+  const Carriage& here = absence_.heading == Heading::kOnward ? link.onward : link.back;
+  return !is_harmless(link) && overrun.since < absence_.since && !there.is_responsive() &&
+         here.offered() > 1.5 * kOverrunCoarseness * there.offered() &&
+         ways.may_miss(link.address, link.cost, culprit, absence_.heading, graph);
+}
+
 bool NeedWatch::lasts(Need& need, const LossyLink& link, const WaysRound& ways, const Graph& graph,
                       Instant now) {
   need.lost_there = std::max<double>(need.lost_there, ways.overrun_of(need.culprit).fact.lost);
+  if (link.is_in_use && now >= next_guess_ && may_be_bystander(need.culprit, link, ways, graph)) {
+    next_guess_ = now + kMemory;
+    need.is_proven = false;
+    return false;
+  }
   if (relieves(need.culprit, link, ways, graph) ||
       (!link.is_in_use && ways.loses_over(need.culprit, harm_of(link)))) {
     // An overrun is still flooded for a while after it has ended.
@@ -98,9 +115,10 @@ bool NeedWatch::lasts(Need& need, const LossyLink& link, const WaysRound& ways, 
 // other end.
 bool NeedWatch::way_round_lacks_room(const LossyLink& link, const WaysRound& ways, const Graph& graph) {
   const auto is_too_small = [&](Address other, Heading heading) {
-    return room_wanted(link, heading) > ways.room_on(other) &&
+    const bool is_thin = ways.room_on(other) > 0;  // One that TCP fills has no room, and loses little.
+    return room_wanted(link, heading) > ways.room_on(other) && (is_thin || !acquitted_.contains(other)) &&
            (other == last_proven_ || ways.is_awaited_by(link.neighbor, other) ||
-            !ways.may_miss(link.address, link.cost, other, heading, graph));
+            (is_thin && !ways.may_miss(link.address, link.cost, other, heading, graph)));
   };
   return ways.search(link.address, Remedy::kLastResort, graph, absence_, is_too_small) == WayRound::kWorse;
 }
@@ -116,6 +134,8 @@ bool NeedWatch::way_round_loses(const LossyLink& link, const WaysRound& ways, co
     // A link that is lossy too slows down for moments, to see whether that helps.
     const Instant since = ways.overrun_of(other).since;
     if (is_costed_out(other, graph) && since != kNever && now < since + kTrialTime) return false;
+    // One that has shrunk is about to be left, perhaps for a sound way.
+    if (ways.overrun_of(other).fact.has_shrunk && now - kSettling / 2 < since) return false;
     return ways.loses_over(other, harm) && !is_acquitted(other, ways);
   };
   return ways.search(link.address, Remedy::kLastResort, graph, absence_, loses) == WayRound::kWorse;

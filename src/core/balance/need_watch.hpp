@@ -47,6 +47,8 @@ class NeedWatch {
   };
 
   static bool does_more_harm(const Need& need, const LossyLink& link);
+  bool may_be_bystander(Address culprit, const LossyLink& link, const WaysRound& ways,
+                        const Graph& graph) const;
   bool lasts(Need& need, const LossyLink& link, const WaysRound& ways, const Graph& graph, Instant now);
   bool way_round_lacks_room(const LossyLink& link, const WaysRound& ways, const Graph& graph);
   bool way_round_loses(const LossyLink& link, const WaysRound& ways, const Graph& graph, Instant now);
@@ -57,6 +59,7 @@ class NeedWatch {
   std::optional<Need> need_;
   std::optional<Address> last_proven_;  // Its culprit. A slight grade comes and goes.
   absl::btree_map<Address, Acquittal> acquitted_;
+  Instant next_guess_{};
 };
 
 }  // namespace plantain

@@ -6,6 +6,7 @@
 
 #include "common/base/invariant.hpp"
 #include "core/balance/overrun_watch.hpp"
+#include "core/link/rate_controller.hpp"
 
 namespace plantain {
 namespace {
@@ -13,6 +14,10 @@ namespace {
 constexpr std::size_t kSpan = 6;  // Readings: longer than a stall.
 constexpr std::size_t kReadingsToShow = 4;
 constexpr std::size_t kReadingsToPrice = 24;
+constexpr std::size_t kReadingsToBeSteady = 30;
+// An underlay's own headers take less than the rest.
+constexpr double kSlightlyShrunkShare = 0.9;
+constexpr std::size_t kLongSpan = 9;
 // The search for the rate of a sound link may halve it for a moment.
 constexpr double kCollapsedShare = 0.5;
 
@@ -49,9 +54,10 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
     shown_rate_ = std::max({shown_rate_, log.usual_rate(2 * kReadingsToShow),
                             log.usual_rate(kReadingsToShow) * kCollapsedShare / kShrunkShare});
     proven_rate_ = std::max(proven_rate_, log.usual_rate(kReadingsToProve, ++readings_in_use_));
+    steady_rate_ = std::max(steady_rate_, log.usual_rate(kReadingsToBeSteady, readings_in_use_));
     // However small a part of the traffic the class is. Its pace hides the loss that would cost the link out.
     fails_a_class_ = log.is_overrun(kSpan, waits_for_class_pace) && log.has_refused(kSpan);
-    if (fails_a_class_ || has_shrunk(log)) consider_leaving(log, ways, now);
+    if (fails_a_class_ || has_shrunk(log) || has_shrunk_slightly(log)) consider_leaving(log, ways, now);
   }
   PLANTAIN_INVARIANT(remedy_ == Remedy::kNone ? probe_.rate == 0 : now < left_ + kMemory);
 }
@@ -86,6 +92,15 @@ bool ShrinkWatch::has_shrunk(const DeliveryLog& log) const {
   // Hosts that stall leave a sound link partly unused, but teach it no lower rate.
   const double learnt = log.latest().rate == stated_rate_ ? 0 : log.latest().rate;
   return learnt > 0 ? std::max(learnt, carriage.delivered) < limit : has_collapsed;
+}
+
+// This takes longer evidence of both rates, and none from a link whose probes may pass on a bucket.
+bool ShrinkWatch::has_shrunk_slightly(const DeliveryLog& log) const {
+  const double learnt = log.latest().rate;
+  if (learnt == stated_rate_ || log.latest().has_busy_host || !log.is_overrun(kLongSpan, waits_for_pace))
+    return false;
+  const double former = stated_rate_ > 0 || has_come_back_ ? stated_rate_ : steady_rate_;
+  return std::max(learnt, log.sent_rate(kLongSpan)) + kRateDoubt < kSlightlyShrunkShare * former;
 }
 
 void ShrinkWatch::consider_leaving(const DeliveryLog& log, Ways ways, Instant now) {
@@ -166,14 +181,17 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   if (now < left_ + kSettling) return;
 
   const double load = latest.delivered;
-  ProbeOrder wanted = fails_a_class_ ? probe_for(kProbedMargin * traffic_, 0, kUnpaced, 0)
-                                     : probe_for(kProbedMargin * traffic_ - load, load, expected_rate(),
-                                                 before_leaving_.delivered);
+  const double shrunk_rate = std::min(before_leaving_.delivered, kSlightlyShrunkShare * expected_rate());
+  // A probe passes on a link that is a tenth too slow for it.
+  const double most = std::max(expected_rate(), shrunk_rate / kShrunkShare);
+  ProbeOrder wanted = fails_a_class_
+                          ? probe_for(kProbedMargin * traffic_, 0, kUnpaced, 0)
+                          : probe_for(kProbedMargin * traffic_ - load, load, most, before_leaving_.delivered);
   has_come_back_ |= has_passed_;
   // TCP on explicit paths overruns a mended link too, and leaves no room for a probe. It must then deliver
   // clearly more than would get it left again.
   const bool carries_enough =
-      is_overrun ? std::min(load, present.delivered) >= (kShrunkShare + kProbedShare) / 2 * expected_rate()
+      is_overrun ? std::min(load, present.delivered) >= (kShrunkShare + kProbedShare) / 2 * most
                  : load >= std::min(kShrunkShare * expected_rate(), kProbedMargin * traffic_);
   if (has_passed_ || (carries_enough && !fails_a_class_)) return come_back(now);
   if (is_overrun || now < left_ + departures_.hold(kSettling / 2, kMemory, now)) wanted.rate = 0;

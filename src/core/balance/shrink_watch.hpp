@@ -42,6 +42,7 @@ class ShrinkWatch {
   static constexpr Duration kMemory = 10min;
 
   bool has_shrunk(const DeliveryLog& log) const;
+  bool has_shrunk_slightly(const DeliveryLog& log) const;
   void consider_leaving(const DeliveryLog& log, Ways ways, Instant now);
   void review(const DeliveryLog& log, Ways ways, Instant now);
   // It stays in use until then.
@@ -50,6 +51,7 @@ class ShrinkWatch {
   double stated_rate_ = 0;
   double shown_rate_ = 0;
   double proven_rate_ = 0;
+  double steady_rate_ = 0;
   std::size_t readings_in_use_ = 0;
   bool has_come_back_ = false;  // By a probe.
   Instant short_until_{};
