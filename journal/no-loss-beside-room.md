@@ -9,4 +9,15 @@ Of the first 400 stories, 27 failed on 0.9.0. Now 5 do. Of 600 fresh ones, 40 fa
 
 **What it found in the fixes.** A lossy way round that counted as none, a need foreseen for a hop that no traffic took, and [a shrunken link that lay idle](bug-shrunken-link-lies-idle.md).
 
+**A second tracing** found [links that the traffic would not take](bug-way-round-judged-by-unused-links.md), [wrong returns](bug-shrunken-link-returns-wrongly.md), [slight shrinking](bug-slightly-shrunken-link-kept.md) and [wrong needs](bug-lossy-link-needed-wrongly.md).
+Of seeds 2001 to 3000, 18 failed before and 7 do now. Of 3001 to 4000, 10 do.
+
+| What is left | Seeds |
+| --- | --- |
+| Several slightly lossy links and a thin one, or a slight loss that is graded late | 2050, 2400, 2699, 3185, 3211, 3991 |
+| Several shrunken links that prices must share. Each leaving and return moves all shares at once. | 2340, 2622, 3054 |
+| Slow links whose prices settle late | 2512, 3598, 3818 |
+
+Keeping a returned link while both ways have a price mended two seeds of 2,000 and broke one. On one such story it lost 1.1% against 0.8%. It is in `experiments/left-to-prices/`.
+
 **What it leaves out.** TCP is only a surge, never the judged traffic. Ways share no link. Legacy routers are not expected to pass over a sound way that is thin.
