@@ -25,8 +25,9 @@ InstalledTable::InstalledTable(std::uint32_t table, RouterId router, int device,
       routes_(has_igp),
       fence_(fence_table_of(router)),
       held_(held_table_of(router), device),
-      installed_(table, device),
-      igp_routes_(has_igp ? std::make_unique<IgpRoutes>(router, device, installed_) : nullptr) {}
+      installed_(table, device) {
+  if (has_igp) igp_routes_ = std::make_unique<IgpRoutes>(router, device, installed_);
+}
 
 void InstalledTable::set_surroundings(const Surroundings& surroundings) {
   if (surroundings == surroundings_) return;

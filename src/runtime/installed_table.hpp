@@ -63,8 +63,8 @@ class InstalledTable {
   PrefixRoutes routes_;
   RouteWriter fence_;
   RouteWriter held_;
-  RouteWriter installed_;
   std::unique_ptr<IgpRoutes> igp_routes_;  // Only beside an IGP.
+  RouteWriter installed_;                  // After that, so that its routes go first.
   std::set<IpPrefix> everything_;          // All that is captured, while that is held.
   LinkEnds link_ends_;
   Instant look_at_links_at_{};

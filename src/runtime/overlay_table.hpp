@@ -12,15 +12,18 @@ class OverlayTable {
 
   void set(const IpPrefix& prefix, const std::optional<WrittenRoute>& route);
   void follow(std::span<const ExitEditor::Change> changes_beneath);
-  // As RouteWriter::mend().
-  Instant mend() { return writer_.mend(); }
+  // Writes a few of the throws that wait, or is as RouteWriter::mend().
+  Instant mend();
 
  private:
   bool is_thrown(const IpPrefix& prefix) const;
   void place(const IpPrefix& prefix);
+  void place_some();
 
   TableExits& beneath_;
   absl::btree_map<IpPrefix, WrittenRoute> routes_;
+  absl::btree_set<IpPrefix> backlog_;
+  absl::btree_set<IpPrefix> awaiting_throws_;  // Of routes_, until the backlog has gone.
   RouteWriter writer_;
 };
 

@@ -204,7 +204,7 @@ def test_a_firewalls_reload_leaves_a_frozen_boxs_traffic_with_the_igp(start):
     network.run_in(FIRST, "nft flush ruleset")
     time.sleep(1)
     assert network.run_in(FIRST, "nft list tables") == ""
-    wait_for(lambda: way_of_customers(network) == "e0", "the IGP's route", 2)
+    wait_for(lambda: way_of_customers(network) == "e0", "the IGP's route", 0.8)
     wait_for(lambda: delivers(network), "the far box to give way too")
     network.plantainds[FIRST].send_signal(signal.SIGCONT)
     wait_for(lambda: way_of_customers(network) == "pl0", "the capture")
@@ -220,3 +220,14 @@ def test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_
     wait_for(lambda: way_of_customers(network) == "e0", "the IGP's route", 2)
     network.run_in(SECOND, "ip link set cust1 up")
     wait_for(lambda: way_of_customers(network) == "pl0", "its return")
+
+
+def test_an_aggregate_that_the_host_discards_takes_nothing_from_the_igps_longer_routes(make_network):
+    network = make_network([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
+    network.run_in(FIRST, "ip route add blackhole 172.0.0.0/8")
+    upgrade(network, FIRST, patient)
+    upgrade(network, SECOND, lambda text: patient(text).replace('["172', '["172.0.0.0/8", "172'))
+    network.await_igp()
+    wait_for(lambda: "suppress_prefixlength 7 " in network.run_in(FIRST, "ip rule"), "the aggregate's rule")
+    time.sleep(1)
+    assert way_of_customers(network, 3) == "e0"

@@ -171,6 +171,7 @@ def test_a_hidden_exit_may_have_an_encapsulation(borders):
 
 
 def test_a_route_may_share_its_flows_between_an_own_exit_and_another_border(borders):
+    """What the backbone has brought to this border leaves by its own next hop."""
     route(borders, "edge", DEFAULT, "south")
     leaves_by(borders, "second")
     borders.hosts["south"].sh("sysctl -qw net.ipv4.fib_multipath_hash_policy=1")
@@ -188,7 +189,9 @@ def test_a_route_may_select_by_source(borders):
                  f"the packets to reach {station}")
 
     route(borders, "edge", DEFAULT, "south")
-    select("2001:db8:d::/48", "north", "second")
+    leaves_by(borders, "second")
+    add_route(borders, "edge", f"{INTERNET[1]} from 2001:db8:d::/48 via {GATEWAYS['north'][1]}")
+    assert borders.send("customer", CUSTOMER[1], NEAR_NORTH[1]) == {"second": 40}
     select("2001:db8::/32", "north", "first")
     select(CUSTOMER[1], "south", "second")
 

@@ -1,0 +1,50 @@
+#include "runtime/overlay_table.hpp"
+
+#include <gtest/gtest.h>
+
+#include "runtime/loopback.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr std::uint32_t kOverlay = 7;
+
+// By whether they throw.
+std::map<bool, int> count_routes() {
+  std::map<bool, int> counts;
+  RouteDump dump(kOverlay, IpFamily::kV4, RouteDump::kLongestBatch);
+  for (RouteDump::Batch batch; !batch.is_last;) {
+    batch = dump.next();
+    for (const RouteMessage& entry : batch.entries) ++counts[entry.routes.front().is_throw];
+  }
+  return counts;
+}
+
+TEST(OverlayTable, WritesManyThrowsInStepsAndTheirRouteLast) {
+  std::jthread([] {
+    const char* const fill =
+        "for n in $(seq 1000); do echo route add blackhole 10.$((n / 256)).$((n % 256)).0/24 table 100; done"
+        " | ip -batch -";
+    if (!enter_network_with_mtu(1500) || std::system(fill) != 0)
+      GTEST_SKIP() << "needs a network namespace and iproute2";
+    TableExits beneath(100, [](std::optional<TableCopy::Via> /*lost*/) {});
+    ASSERT_TRUE(eventually([&] {
+      beneath.update(0);
+      return beneath.exits().size() == 1000;
+    }));
+    OverlayTable overlay(kOverlay, beneath);
+    const IpPrefix outer{{IpFamily::kV4, {10}}, 8};
+    overlay.set(outer, WrittenRoute{1});
+    EXPECT_LT(count_routes()[true], 500);
+    EXPECT_EQ(count_routes()[false], 0);
+    for (int step = 0; step < 4; ++step) overlay.mend();
+    EXPECT_EQ(count_routes(), (std::map<bool, int>{{false, 1}, {true, 1000}}));
+    overlay.set(outer, std::nullopt);
+    EXPECT_EQ(count_routes()[false], 0);
+    for (int step = 0; step < 4; ++step) overlay.mend();
+    EXPECT_TRUE(count_routes().empty());
+  }).join();
+}
+
+}  // namespace
+}  // namespace plantain
