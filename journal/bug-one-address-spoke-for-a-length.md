@@ -6,3 +6,5 @@
 - **Fix.** The rules always ask the main table. A prefix that a discarding route covers also stands in an earlier table, which throws each longer route of the main table. The probing is gone. Throws for every prefix would have needed no rules by length, but would follow the IGP late on every host.
 - **Test.** `test_a_box_among_stock_routers_captures_what_one_table_of_all_routes_would_give_it`; both seeds failed before. The older comparison with `ip route get` drew only borders, so it could not have found this.
 - **Cost.** One more rule for each circuit, and a copy of the main table. A box's default route now wins a tie with a discarding default, as in 0.9.0.
+
+An independent model-run reading then saw that all of a prefix's throws were written in one step, on the thread that withdraws a dead box's routes. They now go 256 at a time (`OverlayTable.WritesManyThrowsInStepsAndTheirRouteLast`).
