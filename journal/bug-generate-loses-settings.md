@@ -12,3 +12,4 @@ An independent model-run test of the first fix found that later values in the ma
 That let an edited map replace the inventory's values in a run without it, as the next such test found. The record now also says what the last inventory gave, and only a run with an inventory changes that. It also found that a returning router's ports lost the inventory's capacity, and all their settings if they had no `neighbor_id`. `KeyHistory.DrawnRunsWithoutTheInventoryEndAsWithIt` and `APortThatNamedNoNeighbor…` show these.
 
 A link that left the map alone, and came back, still lost its settings, `encrypt` among them. Every removed port is now kept (`KeyHistory.AReturningRouter…`).
+An independent model-run review found that two kept ports could then have one far end, which made their file unreadable (`KeyHistory.ACircuitMayMove…`).

@@ -372,6 +372,15 @@ TEST_F(KeyHistory, APortThatNamedNoNeighborReturnsWithTheInventorysCapacity) {
   EXPECT_EQ(config(2).router.ports.back().capacity_mbps, 100);
 }
 
+TEST_F(KeyHistory, ACircuitMayMoveFromRouterToRouterWithItsAddresses) {
+  for (const RouterIndex far : {1, 2, 3, 1, 2}) {
+    links = {{0, far}};
+    generate({}, fmt::format("link = [{{ name = ['a', '{}'], addresses = ['10.0.0.0', '10.0.0.1'] }}]",
+                             names[far]));
+    EXPECT_EQ(config(0).router.ports.at(0).neighbor_port, PortNumber{1});
+  }
+}
+
 TEST_F(KeyHistory, RunsThatOverlapTakeTurns) {
   for (const RollStep step : {kNone, kAdd, kUse, kDrop, kAdd}) {
     auto other = std::async(std::launch::async, [&] {
