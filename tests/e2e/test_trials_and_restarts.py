@@ -9,8 +9,8 @@ import time
 
 import pytest
 
-from routers import wait_for
-from test_safe_changes import try_for
+from routers import SECRET, wait_for
+from test_safe_changes import try_for, use_key
 from wired_hosts import Host
 
 
@@ -116,6 +116,7 @@ def test_an_edit_before_the_deadline_stays_undone_with_the_trial(a):
     a.write()
     a.write = lambda: None
     wait_for((a.state / "undone").exists, "the trial to be marked as undone")
+    a.file.chmod(0o400)
     for _ in range(2):
         a.kill()
         a.start()
@@ -131,6 +132,32 @@ def test_an_older_file_that_is_put_in_place_after_an_undo_is_an_edit(a):
     os.utime(a.file, (1e9, 1e9))
     a.start()
     assert a.port(1)["cost"] == 30
+
+
+def test_a_link_to_an_older_file_after_an_undo_is_an_edit(a):
+    older = a.network.folder / "older"
+    older.write_text(a.file.read_text().replace("cost = 10", "cost = 30"))
+    undo(a)
+    a.kill()
+    a.file.unlink()
+    a.file.symlink_to(older)
+    a.write = lambda: None
+    a.start()
+    assert a.port(1)["cost"] == 30
+
+
+def test_an_undo_outlasts_a_start_without_the_key_file(a):
+    use_key(a, SECRET)
+    try_for(600, a)
+    a.kill()
+    a.write = lambda: None
+    (a.network.folder / "a.keys").unlink()
+    a.start()
+    wait_for((a.state / "undone").exists, "the trial to be marked as undone")
+    a.kill()
+    use_key(a, SECRET)
+    a.start()
+    assert a.port(1)["cost"] == 10
 
 
 @pytest.mark.root

@@ -96,14 +96,14 @@ std::string text_if_any(const fs::path& file) {
   return fs::exists(file) ? read_text_file(file, kMebibyte) : "";
 }
 
-// Of files that have the fingerprint `print`, and were written at `edited`. An edit during the trial is as
+// Of files that have the fingerprint `print`, unless they do not load. An edit during the trial is as
 // unconfirmed as the trial. A fallback that was put back from a backup cannot know what was confirmed since.
-bool is_unconfirmed(const fs::path& state_dir, const std::string& fallback_text, const std::string& print,
-                    const FileTimes& edited) {
+bool is_unconfirmed(const fs::path& state_dir, const std::string& fallback_text,
+                    const std::optional<std::string>& print, const FileTimes& edited) {
   const FileTimes fallback = times_of(state_dir / kFallbackFile);
   const bool is_undone = fs::exists(state_dir / kUndoneFile);
   const fs::path mark = state_dir / (is_undone ? kUndoneFile : kTriedFile);
-  const bool was_tried = text_if_any(mark).starts_with(print);
+  const bool was_tried = print && text_if_any(mark).starts_with(*print);
   // 0.9.0 writes no checksum, and leaves an earlier trial's deadline lying.
   std::istringstream record(fallback_text.starts_with(kChecksumLead) ? text_if_any(state_dir / kDeadlineFile)
                                                                      : "");
@@ -114,6 +114,7 @@ bool is_unconfirmed(const fs::path& state_dir, const std::string& fallback_text,
     return is_undone ? was_tried : edited.written <= fallback.written || edited.written >= fallback.made;
   const bool is_copy = fallback_made != fallback.made && mark_made != times_of(mark).made;
   if (is_copy) return was_tried && !fallback.knows_birth;
+  if (is_undone && print) return was_tried || text_if_any(state_dir / kTriedFile).starts_with(*print);
   if (is_undone) end = std::min(end, times_of(mark).written);
   return was_tried || edited.changed < end;  // An older file may have been put in place since.
 }
@@ -171,6 +172,18 @@ std::string store_fallback(const RouterConfig& known_good, const RouterConfig& t
   return print;
 }
 
+std::optional<std::string> unconfirmed_files(const fs::path& file) try {
+  const RouterConfig in_files = load_config(file);
+  const fs::path stored = in_files.state_dir / kFallbackFile;
+  const std::string text = read_text_file(stored, kMaxTomlBytes);
+  std::string print = fingerprint(with_places_of(parse_fallback(text, stored), in_files));
+  if (!is_unconfirmed(in_files.state_dir, text, print, last_edit(file, in_files.key_file)))
+    return std::nullopt;
+  return print;
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
 void mark_undone(const fs::path& state_dir, const std::string& fingerprint) {
   const fs::path tried = state_dir / kTriedFile;
   // A full disk still allows this.
@@ -193,12 +206,14 @@ std::optional<FallbackStart> fallback_for_bad_files(const fs::path& file) try {
   const RouterConfig places = places_in(file);
   if (!has_fallback(places.state_dir)) return std::nullopt;
   const std::string text = read_text_file(places.state_dir / kFallbackFile, kMaxTomlBytes);
-  const std::string print = hash_of("");
-  if (!is_unconfirmed(places.state_dir, text, print, last_edit(file, places.key_file))) return std::nullopt;
+  if (!is_unconfirmed(places.state_dir, text, std::nullopt, last_edit(file, places.key_file)))
+    return std::nullopt;
   RouterConfig fallback = parse_fallback(text, places.state_dir / kFallbackFile);
   fallback.state_dir = places.state_dir;
   fallback.control_socket = places.control_socket;
-  return FallbackStart{std::move(fallback), print};
+  const fs::path undone = places.state_dir / kUndoneFile;
+  const std::string mark = text_if_any(fs::exists(undone) ? undone : places.state_dir / kTriedFile);
+  return FallbackStart{std::move(fallback), mark.substr(0, mark.find('\n'))};
 } catch (const std::exception&) {
   return std::nullopt;  // The files' own fault is the one to tell of.
 }

@@ -15,7 +15,9 @@ void require_room_for_fallback(const RouterConfig& known_good);
 // From now on the router starts from `known_good`, unless its files are edited after `patience`. Returns the
 // fingerprint of `tried`.
 std::string store_fallback(const RouterConfig& known_good, const RouterConfig& tried, Duration patience);
-// From now on it does so only while its files have this fingerprint, or are not edited again.
+// Their fingerprint, if they load and have not been edited since the trial's deadline.
+std::optional<std::string> unconfirmed_files(const std::filesystem::path& file);
+// From now on it does so only while its files have this fingerprint, or that which was tried.
 void mark_undone(const std::filesystem::path& state_dir, const std::string& fingerprint);
 void discard_fallback(const std::filesystem::path& state_dir);
 

@@ -44,7 +44,7 @@ Reloader::Reloader(Router& router, std::filesystem::path file, RouterConfig load
         while (std::optional<Job> job = wait_for_job()) job->task();
         retry_store();
       }) {
-  if (undone) note_undone(std::move(*undone));
+  if (undone) note_undone(std::move(*undone), false);
 }
 
 Reloader::~Reloader() {
@@ -264,18 +264,19 @@ void Reloader::undo(Trial trial) {
   });
   loaded_ = std::move(trial.loaded_before);
   router_.set_device_mtu(loaded_);
-  note_undone(std::move(trial.tried));
+  note_undone(std::move(trial.tried), true);
 }
 
-void Reloader::note_undone(std::string fingerprint) {
+void Reloader::note_undone(std::string fingerprint, bool may_be_edited) {
   router_.inbox().post([&router = router_] { router.note(Kind::kReloadUndone); });
   spdlog::warn(
       "a reload was not confirmed, so the configuration from before it is in force; mend {}, and reload",
       printable(file_.native()));
-  queue("mark", [this, fingerprint = std::move(fingerprint)] {
+  queue("mark", [this, tried = std::move(fingerprint), may_be_edited] {
     if (const std::lock_guard lock(config_mutex_); trial_) return json();
     try {
-      store_or_retry([this, fingerprint] { mark_undone(state_dir_, fingerprint); });
+      const std::string files = may_be_edited ? unconfirmed_files(file_).value_or(tried) : tried;
+      store_or_retry([this, files] { mark_undone(state_dir_, files); });
     } catch (const std::exception& error) {
       spdlog::error("until the disk takes the undo, a restart may ignore edits of the files: {}",
                     error.what());

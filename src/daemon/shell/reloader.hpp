@@ -67,7 +67,7 @@ class Reloader {
   void forget_fallback(std::string_view done);
   void undo_when_due(const std::stop_token& stop);
   void undo(Trial trial);
-  void note_undone(std::string fingerprint);
+  void note_undone(std::string fingerprint, bool may_be_edited);
   void store_or_retry(std::function<void()> write);
   void retry_store();
   void heed_late_fallback();
