@@ -11,6 +11,6 @@
 
 **What went wrong first.** An overrun's figures came from three readings, and were now and then off by a tenth. That passed for the traffic's arrival. A lasting overrun now uses ten.
 
-**Cost.** Where the traffic does need the thin link, a failed trial of about 0.4 s is repeated once a minute, even if `capacity_mbps` is stated.
+**Cost.** Where the traffic does need the thin link, a failed trial of about 0.4 s is repeated once a minute, even if `capacity_mbps` is stated. A lossy link's can take about 2 s.
 
 **What is left.** Traffic that is TCP, or under 15% of an overrun link's load, cannot be seen there, and so is taken to cross it.

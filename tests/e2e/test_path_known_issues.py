@@ -44,6 +44,9 @@ def test_a_link_of_1_mbps_sheds_a_small_excess_within_two_seconds(simulate):
              {"a": "a", "b": "z", "cost": 5, "capacity_mbps": 1, "delay_ms": 2}]
     scenario = ("duration_s = 14\nupgraded = 1.0\ncapacity = { load = 0.3667 }\n"
                 + traffic(509) + "traced = 0\nrests = [{ from = 0.1, to = 9 }]")
+    losses = [loss_from(11, simulate(links, scenario, seed)) for seed in range(1, 49)]
+    # One seed in 25 fails, by under 1%. More than chance adds to that is another fault.
+    assert sum(loss > 0.001 for loss in losses) <= 7 and max(losses) < 0.02
     for seed in range(1, 601):
         if (loss := loss_from(11, simulate(links, scenario, seed))) > 0.001:
             raise Owed(f"{loss:.2%} was lost from 2 to 5 s after the traffic began")
