@@ -1,10 +1,10 @@
 # Pairs stopped spreading beside a path that others overload
 
-**Found by** an independent model-run test of [the fix for thin second paths](bug-thin-second-path.md). 11 of 32 pairs with 300 flows used one path, against none of 16 on 0.9.0.
+**Found by** an independent model-run test of [the fix for thin second paths](bug-thin-second-path.md). 11 of 32 pairs with 300 flows used one path, against none of 16 on 0.9.0. **Open.**
 
-**Cause.** A floor fell with its link's price. Where the load cannot move, the price goes to its cap, and so every pair kept one flow in 256 there for no gain.
+**Cause.** A floor fell with its link's price. Where the load cannot move, the price goes to its cap, and so every pair kept one flow in 256 there.
 
-**Fix** (rule B4). A floor stops at a twentieth, unless the link floods that it thins floors. `FloorWatch` ends that when the link still drops without them, and compares its load with and without. Any later change of the load starts a new comparison.
+**Built, and undone** (`experiments/spared-floors/`). A floor stops at a twentieth, unless the link floods that it thins floors. `FloorWatch` ends that when the link still drops without them, and compares its load with and without. Any later change of the load starts a new comparison.
 
 | Not built | Why |
 | --- | --- |
@@ -12,11 +12,11 @@
 | A twentieth again at the highest price | The twentieths can then hold the price there after the others have gone. |
 | Counting pairs' packets on the link | Other pairs with no room look the same, and it adds work for each packet. |
 
-**Tests.** `Room.APairKeepsATwentiethOnAPathThatOthersOverload`, also beside TCP, and `Room.ASecondPathThatOthersOverloaded…`. On real routers, `test_a_pair_keeps_a_twentieth_on_a_path_that_others_overload`.
+Pairs then kept a twentieth, in the simulator and on real routers. But the guess that thinning gains nothing there was wrong, as an independent model-run review pointed out.
+Beside an overload of 15%, a twentieth loses 0.7% of the pair's packets, and one bucket 0.05%, which keeps promise 3. Delivery comes first, so the thin floor is back.
 
-**What went wrong first.** The second test lost 0.1 to 0.2%, for faults that a thin path always had. A link of 1 Mbit/s aimed at 96% of its rate and was paced at 93%. Its price fell halfway to 6.5 on a count that was low by chance, and rose again with a gain that had collapsed.
-All three are mended, and none of 144 simulated runs with such a second path now loses 0.1%.
+No share can give both: 300 flows need 4.5% to spread surely. Pinning one live flow to the second path could, and is untried.
 
-**Cost.** A pair's twentieth loses packets on the overloaded path, as on 0.9.0. A link of an older router never thins floors.
+**What was kept.** Its tests found three faults of any thin second path. A link of 1 Mbit/s aimed at 96% of its rate and was paced at 93%. Its price fell halfway to 6.5 on a count that was low by chance. And it rose again with a gain that had collapsed.
 
-**What is left.** A link that TCP holds at a price between 6.5 and 8 keeps floors at 1 to 5%.
+**Tests.** `Room.APairLosesNextToNothing…` and `Room.ASecondPathThatOthersOverloaded…`. `Balancer.StillLeavesTooFewFlowsToSpreadOnAPathThatOthersFill` shows what is open.

@@ -8,7 +8,7 @@
 
 **Test.** `Room.AThinSecondPathGetsNoMoreThanItCarries`. Real routers lost 13 and 10 of 33,482 packets from 5 s on, and 47 on crowded cores, which is over the limit.
 
-**Cost.** A pair whose second path is overloaded may need far more than 300 flows to be seen spreading. An independent model-run test of this fix found 11 of 32 such pairs with 300 flows on one path, against none of 16 on 0.9.0. That is [mended](bug-full-path-stops-spreading.md). None of 1,000 drawn schedules with transfers broke spreading.
+**Cost.** A pair whose second path is overloaded may need far more than 300 flows to be seen spreading. An independent model-run test of this fix found 11 of 32 such pairs with 300 flows on one path, against none of 16 on 0.9.0. That is [open](bug-full-path-stops-spreading.md). None of 1,000 drawn schedules with transfers broke spreading.
 
 **What went wrong first.** Divided among several pairs, the one bucket could round to none. Changing the draws of the test of floors had hidden that; its earlier draws are back.
 

@@ -2,6 +2,7 @@
 #include "core/balance/balancer.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
@@ -25,14 +26,12 @@ class Source {
     keeper_.retarget(views_[kLatest], views_[kSettled], now_);
     advance();
   }
-  void hear(Address link, double price, bool thins_floors = false) {
+  void hear(Address link, double price) {
     LoadReport report;
-    const auto steps = static_cast<std::uint16_t>(price * LinkPrice::kStepsPerUnit);
     if (price > 0)
-      report.push_back(
-          {.port = link.port, .fullness_percent = 90, .steps = steps, .thins_floors = thins_floors});
+      report.push_back({link.port, 90, static_cast<std::uint16_t>(price * LinkPrice::kStepsPerUnit)});
     balancer_.hear(link.router, report);
-    prices[link.router] = {link.port, thins_floors ? price : std::min(price, kPriceOfThinFloor)};
+    prices[link.router] = {link.port, price};
     now_ += 50ms;
     advance();
   }
@@ -65,7 +64,7 @@ class Source {
   const PathTable& table() const { return *balancer_.table(); }
   bool is_as_planned() const { return balancer_.table() == keeper_.table(); }
 
-  std::map<RouterId, std::pair<PortNumber, double>> prices;  // As far as they lower floors.
+  std::map<RouterId, std::pair<PortNumber, double>> prices;
 
  private:
   void advance() { balancer_.advance(views_, keeper_.table(), now_); }
@@ -152,7 +151,7 @@ TEST(Balancer, WhateverChangesEveryPathIsCarriableAndPairsKeepTheirFloors) {
       const NodeIndex node = draws.below(latest.modes.size());
       if (kind < 14) {
         const double price = std::array{0.0, 0.1, 0.5, 2.0, 4.0, top_price}[draws.below(6)];
-        source.hear(latest.shape->near_end(draws.below(latest.costs.size())), price, seed % 8 < 4);
+        source.hear(latest.shape->near_end(draws.below(latest.costs.size())), price);
       } else if (kind < 20) {
         source.start_search();
       } else if (kind < 28) {
@@ -262,31 +261,21 @@ TEST(Balancer, NoPriceBuysADetourPastTheBound) {
   EXPECT_EQ(paths_when_first_link_costs(16, two_links(21, Mode::kLegacy), {.max_detour = 2}).size(), 2);
 }
 
-TEST(Balancer, LeavesEnoughFlowsToSpreadOnAPathThatOthersFill) {
+// A known issue: 300 flows are owed two paths, and with so small a share they often all miss one.
+TEST(Balancer, StillLeavesTooFewFlowsToSpreadOnAPathThatOthersFill) {
   const double share =
       paths_when_first_link_costs(kHighestPrice, two_links(10, Mode::kMultipath)).at(0).share;
-  EXPECT_LT(std::pow(1 - share, 300), 1e-6);
+  ASSERT_GT(share, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(std::pow(1 - share, 300), 1e-6), "share");
 }
 
-TEST(Balancer, APairKeepsAQuarterUntilItsLinkIsFullAndThenATwentieth) {
+TEST(Balancer, APairKeepsAQuarterUntilItsLinkIsFullAndSomeFlowsAtAnyPrice) {
   const Graph graph = two_links(10, Mode::kMultipath);
   EXPECT_NEAR(paths_when_first_link_costs(kPriceWhenFull, graph).at(0).share, 0.25, 0.005);
   EXPECT_NEAR(paths_when_first_link_costs(kPriceOfThinFloor, graph).at(0).share, 0.055, 0.005);
   const PathInfo full = paths_when_first_link_costs(kHighestPrice, graph).at(0);
-  EXPECT_NEAR(full.share, 0.055, 0.005);
+  EXPECT_EQ(full.share, 1.0 / 256);
   EXPECT_EQ(full.transit_share, 0);
-}
-
-TEST(Balancer, OneBucketStaysForAsLongAsALinkThinsFloors) {
-  const Graph graph = two_links(10, Mode::kMultipath);
-  Source source(graph, {});
-  source.retarget(graph, graph);
-  source.plan();
-  for (const bool thins : {true, false, true}) {
-    source.hear({RouterId{1}, PortNumber{1}}, kHighestPrice, thins);
-    source.search();
-    EXPECT_NEAR(source.table().paths(RouterId{2}).at(0).share, thins ? 1.0 / 256 : 0.055, thins ? 0 : 0.005);
-  }
 }
 
 }  // namespace

@@ -101,7 +101,6 @@ TEST(LoadReport, EveryPortsPriceFitsTheAdvertisementBesideTheFullestLinksRates) 
   LoadReport report;
   for (int port = 1; port <= 200; ++port)
     report.push_back({PortNumber(port), std::uint8_t(port), 7, 1 << 30, true});
-  report.back().thins_floors = true;
   const Advert advert({RouterId{1}, kLoadPart}, {}, encode_load_report(report));
   const LoadReport heard = decode_load_report(Advert::decode(advert.bytes()).value().content());
   EXPECT_EQ(std::ranges::count(heard, 7, &LinkPrice::steps), 200);

@@ -28,16 +28,5 @@ def test_show_paths_and_the_metrics_say_why_a_share_is_what_it_is(network):
     assert metrics["plantain_steered_destinations"] == 2, "b, and c, whose second path is by b"
 
 
-def test_a_pair_keeps_a_twentieth_on_a_path_that_others_overload(network):
-    """The second path from a to b is by c, whose own traffic cannot leave it."""
-    a, b, c = network.build("ab ac cb", legacy="c")
-    c.config["port"][1]["capacity_mbps"] = 1
-    network.start()
-    network.own(Load(Customer(c), Customer(b)))
-    wait_for(lambda: any(path["price"] == 12 and 0.05 < path["share"] < 0.06
-                         for path in a.json("show", "paths", "b")["paths"]),
-             "a twentieth at the highest price", timeout=30)
-
-
 def test_large_flows_come_to_rest_on_a_link_each(simulate):
     assert max(loss_from(39, simulate(*two_large_flows(90), seed)) for seed in (1, 2, 3)) <= 0.001

@@ -39,7 +39,7 @@ class Player {
         senders_(story.demands.size()),
         gaps_(story.demands.size()) {}
 
-  StoryOutcome play() {
+  double play() {
     for (LinkIndex link = 0; link < story_.links.size(); ++link) {
       for (const unsigned side : {0U, 1U}) {
         line({link, side})
@@ -56,7 +56,7 @@ class Player {
     }
     send_until(zero_ + scenario_.duration);
     network_.run_until(network_.now() + kLatest);
-    return outcome_;
+    return 1 - delivered_ / sent_;
   }
 
  private:
@@ -119,7 +119,7 @@ class Player {
     store(&packet[kIpv4HeaderSize], static_cast<std::uint32_t>(ports_.next()));
     store_be16(&packet[kIpv4HeaderSize + 4], kPacketSize - kIpv4HeaderSize);
     store(&packet[kBodyOffset], (network_.now() - zero_).count());
-    outcome_.sent += demand == 0 && network_.now() >= zero_ + from_ ? 1 : 0;
+    sent_ += demand == 0 && network_.now() >= zero_ + from_ ? 1 : 0;
     network_.fabric().offer(source, std::move(packet));
   }
 
@@ -127,8 +127,7 @@ class Player {
     if (packet.size() != kPacketSize || packet[kIpv4SourceOffset + 4] != kFirstByte) return false;
     const Duration sent(load<Duration::rep>(&packet[kBodyOffset]));
     const bool is_judged = packet[kIpv4SourceOffset + 6] == 0 && sent >= from_;
-    const Duration delay = network_.now() - zero_ - sent;
-    if (is_judged && delay <= kLatest) outcome_.delays.push_back(delay);
+    delivered_ += is_judged && network_.now() <= zero_ + sent + kLatest ? 1 : 0;
     return true;
   }
 
@@ -140,7 +139,8 @@ class Player {
   std::vector<Duration> gaps_;
   Random ports_{story_.seed};
   Instant zero_{};
-  StoryOutcome outcome_;
+  double sent_ = 0;
+  double delivered_ = 0;
 };
 
 std::string words_for(const LoadStory::Offer& offer) {
@@ -158,7 +158,7 @@ std::string words_for(const LoadStory::Restart& restart) {
 
 }  // namespace
 
-StoryOutcome outcome_after(const LoadStory& story, Duration grace, Duration span, std::ostream* log) {
+double loss_after(const LoadStory& story, Duration grace, Duration span, std::ostream* log) {
   const Duration from = story.steps.back().at + grace;
   return Player(story, from, from + span, log).play();
 }

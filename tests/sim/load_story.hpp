@@ -58,19 +58,9 @@ struct LoadStory {
 // What a link adds to customers' packets.
 inline constexpr double kWireFactor = 1.09;
 
-// What becomes of all that the first demand sends for `span`, from `grace` after the last step.
-struct StoryOutcome {
-  double sent = 0;
-  std::vector<Duration> delays;  // Of the packets that arrive within a second.
-
-  double loss() const { return 1 - static_cast<double>(delays.size()) / sent; }
-};
-StoryOutcome outcome_after(const LoadStory& story, Duration grace, Duration span,
-                           std::ostream* log = nullptr);
-
-inline double loss_after(const LoadStory& story, Duration grace, Duration span, std::ostream* log = nullptr) {
-  return outcome_after(story, grace, span, log).loss();
-}
+// The share that the first demand loses, or gets over a second late, of what it sends for `span`, from
+// `grace` after the last step.
+double loss_after(const LoadStory& story, Duration grace, Duration span, std::ostream* log = nullptr);
 
 std::string to_string(const LoadStory& story);
 

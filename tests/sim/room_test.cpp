@@ -139,7 +139,7 @@ TEST(Room, AThinSecondPathGetsNoMoreThanItCarries) {
   expect_no_loss(story, 5s);
 }
 
-// The pair's second path is by c, and much the slower.
+// The pair's second path is by c.
 LoadStory pair_beside_others(double narrow, bool is_stated, std::vector<LoadStory::Step> steps) {
   LoadStory story = triangle({kA, kB}, narrow, is_stated, std::move(steps));
   story.modes[kA] = story.modes[kB] = Mode::kMultipath;
@@ -147,22 +147,9 @@ LoadStory pair_beside_others(double narrow, bool is_stated, std::vector<LoadStor
   return story;
 }
 
-double share_by_second_path(const LoadStory& story) {
-  const StoryOutcome outcome = outcome_after(story, 5s, 15s);
-  const auto direct = std::ranges::count_if(outcome.delays, [](Duration delay) { return delay < 15ms; });
-  return 1 - static_cast<double>(direct) / outcome.sent;
-}
-
-TEST(Room, APairKeepsATwentiethOnAPathThatOthersOverload) {
-  for (const bool is_stated : {kUnstated, kStated}) {
-    for (const double others : {5.0, 7.0, 15.0}) {
-      const LoadStory story = pair_beside_others(5, is_stated, {{0s, Offer{0, 3}}, {1s, Offer{1, others}}});
-      EXPECT_GT(share_by_second_path(story), 0.045) << to_string(story);
-    }
-    LoadStory story = pair_beside_others(5, is_stated, {{0s, Offer{0, 3}}});
-    story.transfers.push_back({{kC, kB}, 8, 0s, 30s});
-    EXPECT_GT(share_by_second_path(story), 0.045) << to_string(story);
-  }
+TEST(Room, APairLosesNextToNothingOnASecondPathThatOthersOverload) {
+  for (const bool is_stated : {kUnstated, kStated})
+    expect_no_loss(pair_beside_others(5, is_stated, {{0s, Offer{0, 12}}, {1s, Offer{1, 5}}}), 5s);
 }
 
 TEST(Room, ASecondPathThatOthersOverloadedGetsNoMoreThanItCarriesAfterwards) {

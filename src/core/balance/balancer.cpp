@@ -68,9 +68,7 @@ void Balancer::hear(RouterId origin, LoadReport report) {
   if (report.empty()) {
     has_new_prices_ |= reports_.erase(origin) != 0;
   } else {
-    const auto price = [](const LinkPrice& link) {
-      return std::tuple(link.port, link.steps, link.thins_floors);
-    };
+    const auto price = [](const LinkPrice& link) { return std::pair(link.port, link.steps); };
     has_new_prices_ |= !std::ranges::equal(std::exchange(reports_[origin], report), report, {}, price, price);
   }
 }
@@ -151,13 +149,10 @@ SteeredSet& Balancer::steer(RouterId egress) {
 void Balancer::reprice(Instant now) {
   const GraphShape& shape = *context_.views[kLatest]->shape;
   auto prices = std::make_shared<EdgePrices>(shape.edges().size());
-  context_.thinning.clear();
   for (const auto& [origin, report] : reports_) {
     for (const LinkPrice& link : report) {
       const EdgeIndex edge = shape.edge_at({origin, link.port});
-      if (edge == kNoEdge) continue;
-      (*prices)[edge] = static_cast<float>(std::min(link.price(), kHighestPrice));
-      if (link.thins_floors) context_.thinning.insert(edge);
+      if (edge != kNoEdge) (*prices)[edge] = static_cast<float>(std::min(link.price(), kHighestPrice));
     }
   }
   if (!context_.prices || prices_more_links(*context_.prices, *prices)) search_all_at_ = now;

@@ -27,10 +27,10 @@ class LinkPricer {
   void note_rise_elsewhere() { is_contested_ = true; }
 
   bool has_price() const { return steps_ != 0; }
-  double price() const { return steps_ / LinkPrice::kStepsPerUnit; }
   LinkPrice price_for(PortNumber port) const { return {port, fullness_percent_, steps_}; }
 
  private:
+  double price() const { return steps_ / LinkPrice::kStepsPerUnit; }
   double highest_aim() const;
   std::optional<LinkLoad> load_if_deserted(Instant now) const;
   std::optional<LinkLoad> load_if_too_high() const;

@@ -42,8 +42,8 @@ class LoadHistory {
             kDeviationsOfDoubt * std::sqrt(kUsualDatagram / room)};
   }
   LinkLoad in_last(std::size_t count) const { return between(intervals() - count, intervals()); }
-  bool has_refused_in_last(std::size_t count, std::size_t ago = 0) const {
-    return samples_[intervals() - ago].refused_bytes > samples_[intervals() - ago - count].refused_bytes;
+  bool has_refused_in_last(std::size_t count) const {
+    return samples_.back().refused_bytes > samples_[intervals() - count].refused_bytes;
   }
 
  private:

@@ -18,7 +18,6 @@ bool LoadReporter::note(Address link, const LinkReading& reading, const Graph& g
   Port& port = ports_[link.port];
   port.was_read = true;
   bool is_repriced = false;
-  const bool thinned = port.floors.thins();
   if (reading.rate > 0 || port.pricer.has_price()) {
     // A learnt rate is forgotten for a moment when it changes, and all flows must not rush back then.
     LinkReading priced = reading;
@@ -29,13 +28,11 @@ bool LoadReporter::note(Address link, const LinkReading& reading, const Graph& g
         priced.rate == priced.stated_rate ? pace_for(priced.rate) / kPacedShare : priced.rate - kRateDoubt;
     is_repriced = port.pricer.note(priced, now, [&] { return ways_.round(link, graph); });
     if (is_repriced) port.pricer.expect_delay(ways_.delay_to(link.router, priced.rate, graph));
-    port.floors.note(priced, port.pricer.price(), now);
   } else {
     port.pricer.note_unrated(reading, now);
   }
   const bool is_longer = port.length.note(reading, now);
-  return port.gauge.note(reading, port.pricer.price_for(link.port), is_repriced, now) || is_longer ||
-         port.floors.thins() != thinned;
+  return port.gauge.note(reading, port.pricer.price_for(link.port), is_repriced, now) || is_longer;
 }
 
 bool LoadReporter::advance(const RouterSettings& router, const Graph& graph, Readings read, Instant now) {
@@ -58,7 +55,6 @@ bool LoadReporter::advance(const RouterSettings& router, const Graph& graph, Rea
     if (!port.is_reported()) continue;
     port.length.add_to(report_.emplace_back(port.gauge.told()));
     report_.back().port = number;
-    report_.back().thins_floors = port.floors.thins();
     has_price_ |= port.pricer.has_price();
   }
   return true;

@@ -4,7 +4,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
-#include "core/balance/floor_watch.hpp"
 #include "core/balance/link_pricer.hpp"
 #include "core/balance/load_gauge.hpp"
 #include "core/balance/long_link_gauge.hpp"
@@ -32,7 +31,6 @@ class LoadReporter {
  private:
   struct Port {
     LinkPricer pricer;
-    FloorWatch floors;
     LoadGauge gauge;
     LongLinkGauge length;
     bool was_read = false;

@@ -61,7 +61,7 @@ Shares split_among_paths(std::span<const Offer> offers, const Shares& usual) {
 
 // A price rises only while its link is too full, so a path keeps all of its quarter that it can carry.
 double floor_of(const Offer& offer) {
-  return std::clamp(kPairShare * std::exp(kPriceWhenFull - offer.floor_price), kLeastShare, kPairShare);
+  return std::clamp(kPairShare * std::exp(kPriceWhenFull - offer.dearest_link), kLeastShare, kPairShare);
 }
 
 // Any mixture of disjoint pairs spreads flows as surely as one pair does, so the floors can leave a dear pair

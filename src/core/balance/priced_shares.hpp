@@ -15,8 +15,8 @@ inline constexpr std::size_t kMostOffers = kMaxPaths + 4;
 inline constexpr double kLeastShare = 1.01 / FlowSteering::kBuckets;
 
 struct Offer {
-  double price = 0;          // The sum of its links'.
-  double floor_price = 0;    // The highest of its links', as far as each may lower a floor.
+  double price = 0;  // The sum of its links'.
+  double dearest_link = 0;
   double length = 0;         // What it costs more than the default route, in units of price.
   double planned_share = 0;  // Of this router's own flows, at no price.
   bool in_planned_pair = false;
@@ -29,7 +29,7 @@ using Shares = absl::InlinedVector<double, kMostOffers>;
 // For flows that entered the network at another router. The first offer is the default route.
 Shares transit_shares(std::span<const Offer> offers);
 // If a pair is planned, every set of paths that leaves no two disjoint ones has at least a quarter of the
-// flows: a twentieth where a link is full, and one bucket where it thins floors.
+// flows, or one bucket where a link is full.
 Shares own_shares(std::span<const Offer> offers);
 
 }  // namespace plantain

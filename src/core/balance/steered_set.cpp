@@ -28,15 +28,6 @@ double burden(EdgeSpan path, Cost cost, const SteeringContext& context) {
   return price_of(*context.prices, path) + static_cast<double>(cost) / context.cost_per_price;
 }
 
-double floor_price_of(EdgeSpan path, const SteeringContext& context) {
-  double dearest = 0;
-  for (const EdgeIndex edge : path) {
-    const double most = context.thinning.contains(edge) ? kHighestPrice : kPriceOfThinFloor;
-    dearest = std::max(dearest, std::min<double>((*context.prices)[edge], most));
-  }
-  return dearest;
-}
-
 std::size_t most_carriers(const SteeringContext& context) {
   return std::clamp<std::size_t>(context.settings.max_paths, 2, kMaxPaths);
 }
@@ -231,7 +222,7 @@ SteeredSet::Division SteeredSet::divide(Indexes carriers, const SteeringContext&
   for (const std::uint8_t index : carriers) {
     const Candidate& path = held_[index];
     Offer offer{.price = path.price,
-                .floor_price = path.floor_price,
+                .dearest_link = dearest_price(*context.prices, path.edges),
                 .length = static_cast<double>(path.cost - held_[carriers[0]].cost) / context.cost_per_price,
                 .planned_share = path.planned_share,
                 .in_planned_pair = path.in_planned_pair};
@@ -336,8 +327,6 @@ bool SteeredSet::share(const SteeringContext& context) {
     const double price = price_of(*context.prices, path.edges);
     wants_search_ |= path.was_default && path.price < kPriceWhenFull && price >= kPriceWhenFull;
     is_news |= std::exchange(path.price, price) != price;
-    const double floor_price = floor_price_of(path.edges, context);
-    is_news |= std::exchange(path.floor_price, floor_price) != floor_price;
   }
   if (!is_news) return false;
   note_burdens(context);

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <limits>
 #include <memory>
@@ -18,7 +17,6 @@ namespace plantain {
 struct SteeringContext : PathContext {
   NodeIndex source = 0;
   std::shared_ptr<const EdgePrices> prices;
-  absl::btree_set<EdgeIndex> thinning;  // See LinkPrice::thins_floors.
   double cost_per_price = 1;
 };
 
@@ -75,7 +73,6 @@ class SteeredSet {
   struct Candidate : HeldPath {
     Cost cost = kUnusable;  // Unless it is carriable in both views.
     double price = 0;
-    double floor_price = 0;
     double planned_share = 0;
     bool in_planned_pair = false;
     bool is_carrier = false;

@@ -9,9 +9,8 @@ namespace {
 constexpr std::uint8_t kPriceItem = 2;
 constexpr std::uint8_t kLoadItem = 8;
 constexpr std::uint8_t kLongLinkItem = 12;
-constexpr std::uint8_t kThinningItem = 15;
 constexpr std::size_t kEntrySize = 4;
-constexpr std::size_t kMostBytes = kMaxAdvertSize - 196;  // Beside headers and other items.
+constexpr std::size_t kMostEntries = (kMaxAdvertSize - 192) / kEntrySize;  // Beside headers and other items.
 
 constexpr std::uint16_t kFullBit = 0x8000;
 constexpr double kCodesPerDoubling = 512;
@@ -25,17 +24,13 @@ std::uint16_t rate_and_flag_of(const LinkPrice& link) {
 
 AdvertContent encode_load_report(const LoadReport& report) {
   Bytes prices;
-  Bytes thinning;
   LoadReport rated;
   for (const LinkPrice& link : report) {
     if (link.steps != 0) append(prices, link.port, link.fullness_percent, link.steps);
-    if (link.thins_floors) append(thinning, link.port);
     if (link.rate > 0) rated.push_back(link);
   }
-  std::size_t space = kMostBytes - std::min(prices.size(), kMostBytes);
-  thinning.resize(std::min(thinning.size(), space));
-  space -= thinning.size();
-  if (const std::size_t most = space / kEntrySize; rated.size() > most) {
+  if (const std::size_t most = kMostEntries - std::min(prices.size() / kEntrySize, kMostEntries);
+      rated.size() > most) {
     std::ranges::stable_sort(rated, std::greater(), &LinkPrice::fullness_percent);
     rated.resize(most);
   }
@@ -44,7 +39,8 @@ AdvertContent encode_load_report(const LoadReport& report) {
 
   Bytes long_links;
   for (const LinkPrice& link : report) {
-    if (link.round_trip_ms != 0 && loads.size() + long_links.size() + kEntrySize <= space)
+    if (link.round_trip_ms != 0 &&
+        prices.size() + loads.size() + long_links.size() < kMostEntries * kEntrySize)
       append(long_links, link.port, link.traffic_bits, link.round_trip_ms);
   }
 
@@ -52,7 +48,6 @@ AdvertContent encode_load_report(const LoadReport& report) {
   if (!prices.empty()) content.items.push_back({kPriceItem, PortNumber::kNone, std::move(prices)});
   if (!loads.empty()) content.items.push_back({kLoadItem, PortNumber::kNone, std::move(loads)});
   if (!long_links.empty()) content.items.push_back({kLongLinkItem, PortNumber::kNone, std::move(long_links)});
-  if (!thinning.empty()) content.items.push_back({kThinningItem, PortNumber::kNone, std::move(thinning)});
   return content;
 }
 
@@ -77,10 +72,6 @@ LoadReport decode_load_report(const AdvertContent& content) {
         link->is_full = (value & kFullBit) != 0;
       }
     }
-  }
-  for (const AdvertItem& item : content.items) {
-    if (item.type != kThinningItem) continue;
-    for (LinkPrice& link : report) link.thins_floors = std::ranges::count(item.value, raw(link.port)) > 0;
   }
   return report;
 }

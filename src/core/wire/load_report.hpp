@@ -23,7 +23,6 @@ struct LinkPrice {
   // Only for a long link.
   std::uint16_t round_trip_ms = 0;
   std::uint8_t traffic_bits = 0;  // It has carried about 2 to this power of bytes a second.
-  bool thins_floors = false;      // Its price may take a pair's path below a twentieth of the flows.
 
   // One unit asks sources to keep 1/e of the flows that they can move on the link.
   double price() const { return steps / kStepsPerUnit; }

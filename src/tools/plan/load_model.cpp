@@ -92,7 +92,6 @@ struct LoadModel::State {
         if (pricers[edge].price_for({}).steps > before) risen.push_back(edge);
         if (!pricers[edge].has_price()) continue;
         report.push_back(pricers[edge].price_for(graph->shape->edges()[edge].port));
-        report.back().thins_floors = pricers[edge].price() > kPriceOfThinFloor;
       }
       if (changed) reports.emplace_back(graph->shape->id_of(node), std::move(report));
     }
