@@ -192,21 +192,11 @@ TEST(Room, AThinWayToTheNeighborDoesNotKeepTrafficThatHasAnotherOwner) {
   }
 }
 
-TEST(Room, WhatIsLeftOfALegacyRoutersLinkIsUsedIfItsWayRoundIsTooSmall) {
-  LoadStory story = triangle({kA, kB, 6, kStated, 22}, 20, kStated, {{0s, Offer{0, 7}}, {2s, SetRate{2, 4}}});
-  story.modes[kA] = Mode::kMultipath;
-  expect_no_loss(story, 6s);
-}
-
 TEST(Room, AMomentsOverloadOfItsWayRoundBringsNoShrunkenLinkBack) {
   expect_no_loss(
       triangle({kA, kB, 20}, 10, kStated,
                {{0s, Offer{0, 4}}, {2s, SetRate{0, 3.5}}, {8s, Offer{1, 10}}, {8250ms, Offer{1, 0}}}),
       500ms);
-}
-
-TEST(Room, ASlightLossCostsNoTrialOfAWayThatIsKnownToBeTooSmall) {
-  expect_no_loss(triangle({kA, kB, 10}, 2, kStated, {{0s, Offer{0, 5}}, {2s, SetLoss{0, 0.012}}}), 0s);
 }
 
 TEST(Room, ALinkThatHasShrunkByAnEighthIsLeft) {
@@ -256,6 +246,20 @@ TEST(Room, StillSettlesLateAmongSeveralShrunkenLinks) {
   for (story.seed = 1; story.seed <= 10; ++story.seed) lost += loss_after(story, 5s, 10s) / 10;
   EXPECT_LT(lost, 0.05);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
+}
+
+TEST(Room, StillLeavesALegacyRoutersShrunkenLinkIdleBesideTooSmallAWay) {
+  LoadStory story = triangle({kA, kB, 6, kStated, 22}, 20, kStated, {{0s, Offer{0, 7}}, {2s, SetRate{2, 4}}});
+  story.modes[kA] = Mode::kMultipath;
+  expect_known_loss(story, 5s, 5s, 0.3);
+}
+
+TEST(Room, StillTriesAWayThatIsTooSmallSecondsAfterASlightLossBegins) {
+  LoadStory story = triangle({kA, kB, 10}, 2, kStated, {{0s, Offer{0, 5}}, {2s, SetLoss{0, 0.01}}});
+  double worst = 0;
+  for (story.seed = 1; story.seed <= 20; ++story.seed) worst = std::max(worst, loss_after(story, 2s, 10s));
+  EXPECT_LT(worst, 0.1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, kMostLoss), "worst");
 }
 
 TEST(Room, StillLeavesALongLossyLinkLate) {

@@ -111,14 +111,12 @@ bool NeedWatch::lasts(Need& need, const LossyLink& link, const WaysRound& ways, 
   return now < std::max(need.trial_ends, need.last_borne_out + patience);
 }
 
-// Where the traffic has a choice, only a trial shows its way. An earlier one will do, or that of the link's
-// other end.
+// Only a trial shows where the traffic goes. An earlier one will do, or that of the link's other end.
 bool NeedWatch::way_round_lacks_room(const LossyLink& link, const WaysRound& ways, const Graph& graph) {
   const auto is_too_small = [&](Address other, Heading heading) {
-    const bool is_thin = ways.room_on(other) > 0;  // One that TCP fills has no room, and loses little.
-    return room_wanted(link, heading) > ways.room_on(other) && (is_thin || !acquitted_.contains(other)) &&
-           (other == last_proven_ || ways.is_awaited_by(link.neighbor, other) ||
-            (is_thin && !ways.may_miss(link.address, link.cost, other, heading, graph)));
+    const double room = ways.room_on(other);
+    return (other == last_proven_ || ways.is_awaited_by(link.neighbor, other)) &&
+           room_wanted(link, heading) > room && (room > 0 || !acquitted_.contains(other));
   };
   return ways.search(link.address, Remedy::kLastResort, graph, absence_, is_too_small) == WayRound::kWorse;
 }

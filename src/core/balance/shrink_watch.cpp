@@ -134,12 +134,6 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
     if (now > left_ + kTrialTime) departures_ = DecayingPenalty(kMemory);  // No trial has failed.
     return come_back(now + departures_.hold(kTrialTime, kLongestHold, now));
   }
-  // The prices of both ways need time to settle.
-  if (way == WayRound::kShort && !fails_a_class_ && now >= next_offer_ &&
-      log.offered_rate(kSpan) < kLeastTraffic) {
-    next_offer_ = now + kLongestHold;
-    return come_back(now + 2 * kTrialTime);
-  }
   // The class's limit may be the link's own, which no probe will exceed, unless another class gets more.
   has_room_beyond_class_ |=
       before_leaving_.delivered + kProbedMargin * traffic_ < kProbedShare * stated_rate_ ||
@@ -170,8 +164,7 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   const bool has_no_way = now > last_way_round_ + kSettling;
   if (remedy_ == Remedy::kDearer &&
       (has_no_way || (!awaits_prices && (stays_backlogged || (is_overrun && loses_much)))) &&
-      (has_no_way ? ways(before_leaving_, Remedy::kLastResort) <= WayRound::kShort
-                  : ways(present, Remedy::kLastResort) <= WayRound::kOpen)) {
+      ways(has_no_way ? before_leaving_ : present, Remedy::kLastResort) <= WayRound::kOpen) {
     remedy_ = Remedy::kLastResort;
     if (!has_no_way) before_leaving_ = present;
     last_way_round_ = now;

@@ -70,7 +70,6 @@ class ShrinkWatch {
   // trials that keep failing.
   DecayingPenalty departures_{kMemory};
   Instant returned_{-1h};
-  Instant next_offer_{};  // Of what is left of it, to a way round that is short of room.
 };
 
 }  // namespace plantain

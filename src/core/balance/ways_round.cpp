@@ -18,11 +18,6 @@ constexpr std::size_t kMostFurtherWays = 3;
 // A price outlasts its load by seconds.
 bool is_priced_for_load(const LinkPrice& link) { return link.steps > 0 && link.fullness_percent > 50; }
 
-bool is_upgraded(RouterId router, const Graph& graph) {
-  const std::optional<NodeIndex> node = graph.shape->node_of(router);
-  return node && graph.modes[*node] == Mode::kMultipath;
-}
-
 // Removes that router's entries, and returns them.
 template <typename Map>
 Map take_entries(Map& map, RouterId origin) {
@@ -195,18 +190,6 @@ bool WaysRound::is_missed(Address link, Address other, const Carriage& carriage,
   return true;
 }
 
-bool WaysRound::is_short(const Graph& graph, const Absence& absence, Instant now) const {
-  bool may_steer = false;
-  for (const auto& [other, heading] : absence.route) {
-    if (heading != Heading::kOnward) continue;
-    may_steer |= is_upgraded(other.router, graph);
-    if (may_steer && load_of(other).price() > kPriceOfThinFloor &&
-        now - kTrialTime >= std::max(absence.since, overrun_of(other).since) && loses_over(other, kLoadBand))
-      return true;
-  }
-  return false;
-}
-
 WayRound WaysRound::round(Address link, const Carriage& carriage, Remedy remedy, const Graph& graph,
                           Absence& absence, Instant now) const {
   const auto is_worse = [&](Address other, Heading heading) {
@@ -222,10 +205,6 @@ WayRound WaysRound::round(Address link, const Carriage& carriage, Remedy remedy,
   const WayRound first = search(link, remedy, graph, absence, is_worse);
   if (is_out && first == WayRound::kWorse && now <= absence.since + kTrialTime)
     absence.next_guess = now + kBlindRetry;
-  // No detour reaches a last resort, or a legacy router's link that default routes avoid.
-  if (is_out && first == WayRound::kOpen &&
-      (remedy == Remedy::kLastResort || !is_upgraded(link.router, graph)) && is_short(graph, absence, now))
-    return WayRound::kShort;
   if (!absence.culprit || first == WayRound::kNone) return first;
   const bool is_onward = absence.heading == Heading::kOnward;
   absence.wanted = is_onward ? carriage.delivered : absence.traffic_back;

@@ -17,7 +17,6 @@ namespace plantain {
 enum class WayRound : std::uint8_t {
   kCleared,  // The link that was to blame now shows room for all of the traffic.
   kOpen,     // It has room, or nothing says that it has none.
-  kShort,    // It is no worse, but stays overloaded, and an upgraded router on it could use both.
   kWorse,
   kNone,
 };
@@ -88,7 +87,6 @@ class WaysRound {
   bool does_worse_back(Address other, const Absence& absence) const;
   bool is_missed(Address link, Address other, const Carriage& carriage, const Graph& graph, Absence& absence,
                  Instant now) const;
-  bool is_short(const Graph& graph, const Absence& absence, Instant now) const;
   bool may_be_left(Address other, const Absence& absence, Instant now) const;
   bool is_full_by_price(Address other) const;
   // With no rate and no price, if none is flooded.
