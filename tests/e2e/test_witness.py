@@ -46,10 +46,15 @@ def test_a_cut_is_proved_by_a_way_round_and_loses_nothing(network):
 
 def test_a_paused_router_is_lost_by_all_its_neighbours_and_no_link_is_blamed(network):
     a, b, c = build(network, "ab ac bc", timers={})
-    pause, resume = (lambda which=which: b.router.process.send_signal(which)
-                     for which in (signal.SIGSTOP, signal.SIGCONT))
-    try:
-        assert any("neighbor_lost" in reasons for reasons in reasons_for_failures(a, b, [c], pause, resume))
-    finally:
-        resume()
+
+    def pause():
+        b.router.pause()
+        wait_for(lambda: c.port(b)["status"] != "up", "the other neighbour to find it")
+
+    def resume():
+        # A quicker return would refute a proof, and none would be believed for a minute (rule L13).
+        wait_for(lambda: a.port(b)["status"] == c.port(b)["status"] == "down", "the sessions to end")
+        b.router.process.send_signal(signal.SIGCONT)
+
+    assert any("neighbor_lost" in reasons for reasons in reasons_for_failures(a, b, [c], pause, resume))
     assert "still answers by a way round" not in a.router.log() + c.router.log()
