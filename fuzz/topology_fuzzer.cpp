@@ -31,7 +31,8 @@ std::vector<Bytes> seeds() {
       to_bytes(std::string("j").append(to_json(parse('r', kRepetita)))),
       to_bytes(R"(m{"from":"a","demands":[{"to":"b","mbps":1,"pps":2}]})"),
       to_bytes(R"(j{"seen_from":"a","routers":[{"name":"a","mode":"legacy","drained":true},)"
-               R"({"name":"b","mode":"","drained":false}],"links":[{"a":"a","b":"b","a_port":1,"b_port":2,)"
+               R"({"name":"b","mode":"multipath","drained":false}],)"
+               R"("links":[{"a":"a","b":"b","a_port":1,"b_port":2,)"
                R"("state":"up","standby":false,"cost":1,"cost_ba":2,"capacity_mbps":1,)"
                R"("capacity_ba_mbps":null,"tags":[],"risk_groups":["g"]}]})"),
       to_bytes("x<graphml><key attr.name='Latitude' id='y'/><key attr.name='Longitude' "
