@@ -27,5 +27,20 @@ TEST(Restart, StillTakesOverTwoSecondsAtTimesBehindTheLongestLossyLink) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 2s), "longest");
 }
 
+// As when TCP starts into a shaper with a large bucket.
+TEST(Session, StillEndsInAQueueOfTwoSecondsThatFillsAtOnce) {
+  FakeNetwork net(2, {{0, 1}});
+  net.carries_data = true;
+  net.start_all();
+  net.run(2s);
+  ASSERT_EQ(net[0].status(1), LinkStatus::kUp);
+  for (int step = 0; step < 100; ++step) {
+    net.delay += 20ms;
+    net.run(1ms);
+  }
+  net.run(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(net[0].plane->ports()[0].counters.times_down, 0U), "times_down");
+}
+
 }  // namespace
 }  // namespace plantain
