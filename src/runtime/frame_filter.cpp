@@ -13,11 +13,14 @@ namespace {
 using namespace bpf;
 
 constexpr Register kQueue = kHash;
+constexpr Register kIsExpedited = kOffset;
+constexpr std::int32_t kMostCredit = 256;
 
 struct alignas(64) QueueMemory {  // A cache line.
   std::atomic<std::uint64_t> offered;
   std::atomic<std::uint64_t> most_offered;
   std::atomic<std::uint64_t> limited_until;  // In nanoseconds of the steady clock.
+  std::uint64_t credit;                      // Only the filter uses it, and a race costs a frame at most.
 };
 
 Code read_field(Register target, std::int16_t place) {
@@ -57,7 +60,7 @@ Code count_and_pass() {
 }
 
 // The DSCP is four bits further left in IPv6 than in IPv4.
-Code pass_only_expedited() {
+Code find_class() {
   Code code = joined({{{BPF_LD | BPF_ABS | BPF_H, 0, 0, 0, 0}},
                       with_register(BPF_MOV, kProtocol, kValue),
                       with_number(BPF_RSH, kProtocol, 12),
@@ -65,18 +68,33 @@ Code pass_only_expedited() {
                       with_number(BPF_AND, kValue, 0xfc)});
   for (int tos = 0; tos <= UINT8_MAX; tos += 4) {
     if (class_of(tos) == TrafficClass::kExpedited)
-      code = joined({code, if_equal(kValue, tos, count_and_pass())});
+      code = joined({code, if_equal(kValue, tos, with_number(BPF_MOV, kIsExpedited, 1))});
   }
-  return joined({code, keep_bytes(with_number(BPF_MOV, kValue, 0))});
+  return joined({with_number(BPF_MOV, kIsExpedited, 0), code});
 }
 
+// From what is in kValue.
+Code change_credit(std::int32_t change) {
+  return joined({with_number(BPF_ADD, kValue, change),
+                 {{BPF_STX | BPF_MEM | BPF_DW, kQueue, kValue, offsetof(QueueMemory, credit), 0}}});
+}
+
+// Each other frame that passes lets one expedited frame exceed the limit, so a flood of those shuts nobody
+// out.
 Code filter_with(const FileDescriptor& map) {
-  const Code heed_limit = joined({read_shared(kValue, offsetof(QueueMemory, offered)),
-                                  read_shared(kArgument, offsetof(QueueMemory, most_offered)),
-                                  if_less(kValue, kArgument, count_and_pass()), call(BPF_FUNC_ktime_get_ns),
-                                  read_shared(kArgument, offsetof(QueueMemory, limited_until)),
-                                  if_less(kValue, kArgument, pass_only_expedited())});
-  return joined({with_register(BPF_MOV, kPacket, kArgument), find_queue(map), heed_limit, count_and_pass()});
+  const Code drop = keep_bytes(with_number(BPF_MOV, kValue, 0));
+  const Code read_credit = read_shared(kValue, offsetof(QueueMemory, credit));
+  const Code earn = joined({read_credit, with_number(BPF_MOV, kArgument, kMostCredit),
+                            if_less(kValue, kArgument, change_credit(1))});
+  const Code within_limit = joined({if_equal(kIsExpedited, 0, earn), count_and_pass()});
+  const Code beyond_limit = joined({if_equal(kIsExpedited, 0, drop), read_credit, if_equal(kValue, 0, drop),
+                                    change_credit(-1), count_and_pass()});
+  return joined({with_register(BPF_MOV, kPacket, kArgument), find_queue(map), find_class(),
+                 read_shared(kValue, offsetof(QueueMemory, offered)),
+                 read_shared(kArgument, offsetof(QueueMemory, most_offered)),
+                 if_less(kValue, kArgument, within_limit), call(BPF_FUNC_ktime_get_ns),
+                 read_shared(kArgument, offsetof(QueueMemory, limited_until)),
+                 if_less(kValue, kArgument, beyond_limit), within_limit});
 }
 
 }  // namespace

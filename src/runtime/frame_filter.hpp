@@ -19,7 +19,7 @@ class FrameFilter {
   const FileDescriptor& program() const { return program_; }
   // The frames that it has passed, those that then found no room too.
   std::optional<std::uint64_t> offered_to(unsigned queue) const;
-  // Beyond so many, only expedited frames pass. That must lapse, since a device can outlive the router.
+  // Beyond so many, only some expedited frames pass. That must lapse, since a device can outlive the router.
   void limit(unsigned queue, std::uint64_t most_offered, Instant until) const;
 
  private:

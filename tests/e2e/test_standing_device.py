@@ -18,7 +18,7 @@ EXPEDITED = 46 << 2
 STANDING_FRAMES = 1500
 
 
-def start_ingress(network, is_moved):
+def start_ingress(network, is_moved, tos=0):
     host, router = Host(network), network.add("a", access={"tun": "pl0"})
     host.start(router)
     if is_moved:
@@ -27,6 +27,7 @@ def start_ingress(network, is_moved):
         host.sh("ip link set pl0 up; ip address add 10.1.0.1/8 dev pl0")
     sender = open_socket(network, host, socket.AF_INET)
     sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, 8)
+    sender.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, tos)
 
     def send(frames):
         for _ in range(frames):
@@ -109,3 +110,26 @@ def test_an_overloaded_ingress_keeps_room_for_voice(network):
 
     assert any(voice_delivered() == 40 for _ in range(5))  # On a host that stalls, frames grow stale.
     wait_for(lambda: router.counter("io", "access_overflow") > 10_000, "the others' drops to be counted")
+
+
+def test_a_flood_of_voice_shuts_out_no_other_packet(network):
+    """Each other packet comes when the router has read a few frames, but fewer than are kept for voice."""
+    host, router, send = start_ingress(network, is_moved=False, tos=EXPEDITED)
+    host.sh("sysctl -qw net.ipv4.ip_forward=0; ip link set pl0 txqueuelen 16000")
+    other = open_socket(network, host, socket.AF_INET)
+    time.sleep(0.5)  # For the router to see the length.
+
+    def others_delivered():
+        before, room = router.counter("data", "delivered"), 16_000
+        for turn in range(80):
+            with paused(router):
+                if turn >= 40:
+                    other.sendto(b"other", ("10.1.0.2", 9))
+                send(room + 200)
+                read, deadline = frames_read(host), time.monotonic() + 1
+            while (room := frames_read(host) - read) < 400 and time.monotonic() < deadline:
+                continue
+        time.sleep(1)  # No frame waits longer.
+        return router.counter("data", "delivered") - before
+
+    assert any(others_delivered() >= 10 for _ in range(5))  # On a host that stalls, frames grow stale.
