@@ -5,6 +5,7 @@
 - **Cause.** A repaired piece comes a round trip late. Linux discards a datagram's pieces once 64 others of their sender have come between them, and the late ones then fill its memory.
 - **Fix.** The link's receiver holds the IPv4 fragments that come behind a gap until the gap is filled or given up. Other packets pass as before.
   Unlike [the gate](fragments-pass-unheld.md), this knows nothing of datagrams. It only restores the sender's order and drops nothing, so it cannot bring two datagrams' pieces together.
+- **A fault of the fix,** found by an independent model-run reading: a round trip's fragments left at once, which could overflow their receiver's socket. They now leave twice as fast as they came.
 - **Not chosen.** Letting the first few fragments pass a gap would spare slow senders the wait. But the distances would add up over several lossy links.
 - **Tests.** `test_a_repaired_fragment_stays_near_enough_for_linux_to_join_it`, which was an expected failure, and the `FragmentOrder` tests.
 - **Cost.** On a link that loses, IPv4 fragments are delayed by other packets' repairs too, by up to 700 ms. A repair that takes longer, or that 16 MiB of fragments pass, still comes too late.

@@ -1,5 +1,6 @@
 // Rule P5: a full queue drops whole datagrams, and otherwise fragments pass like any packet.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -153,6 +154,32 @@ TEST_P(Fragments, WhateverWasLostBeforeEachPieceLeavesAtOnce) {
 
 INSTANTIATE_TEST_SUITE_P(Versions, Fragments, testing::Values(IpFamily::kV4, IpFamily::kV6));
 
+TEST(FragmentAdmission, StillUnderestimatesTheFirstBurstOfDatagramsThatStateNoSize) {
+  constexpr std::size_t kPieces = 25;
+  WiredRouters network(3);
+  network.routers[1].ports[2].capacity = 1.25e6;
+  network.install();
+  const auto orphans_of_burst = [&](std::uint16_t first_id) {
+    for (std::size_t place = 0; place < kPieces; ++place) {
+      for (std::uint16_t sender = 0; sender < 60; ++sender) {
+        Bytes piece = pieces_of(IpFamily::kV4, first_id + sender, kPieces)[place];
+        piece[9] = IPPROTO_ESP;
+        set_ipv4_checksum(piece);
+        network.inject(1, piece);
+      }
+      network.run_for(4ms);
+    }
+    network.run_for(3s);
+    Reassembly host;
+    for (const auto& delivery : std::exchange(network.deliveries, {})) host.take(delivery.packet);
+    EXPECT_GE(host.pieces.size(), 19U);
+    return host.orphans(kPieces);
+  };
+  const std::size_t of_first = orphans_of_burst(0);
+  EXPECT_EQ(orphans_of_burst(100), 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(of_first, 0U), "of_first");
+}
+
 TEST(FragmentOrder, RepairsOnTwoLinksLeaveEveryPieceInItsPlace) {
   WiredRouters network(3);
   std::mt19937 random(1);
@@ -187,6 +214,21 @@ TEST(FragmentOrder, PiecesBehindARepairThatNeverComesLeaveInTimeAndHoldUpNoOther
   EXPECT_EQ(network.deliveries.size(), 1U);
   network.run_for(FragmentOrder::kLongestWait);
   EXPECT_EQ(network.deliveries.size(), 4U);
+}
+
+TEST(FragmentOrder, WhatWaitedForARepairLeavesInNoBurst) {
+  FragmentOrder order;
+  std::uint64_t passed = 1;
+  const auto pass = [&](ByteView, const Crossing& crossing) { EXPECT_EQ(crossing.begins_in, ++passed); };
+  Instant now{1h};
+  for (std::uint64_t counter = 2; counter < 210; ++counter, now += 1ms) {
+    const std::uint64_t before = passed;
+    const Crossing crossing{.begins_in = counter, .progress = {.settled = counter < 100 ? 0 : counter}};
+    order.must_hold(crossing) ? order.hold({}, crossing, true, now, pass) : pass({}, crossing);
+    order.release(crossing.progress, now, pass);
+    ASSERT_LE(passed - before, 2U);
+  }
+  EXPECT_EQ(passed, 209U);
 }
 
 TEST(FragmentOrder, ItsMemoryIsBoundedAndItDropsNothing) {

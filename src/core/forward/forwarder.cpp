@@ -89,7 +89,9 @@ class Forwarder::Engine {
 
   [[gnu::flatten]] void receive(ByteView datagrams, std::size_t segment_size, std::uint8_t tos,
                                 Duration waited) {
-    const auto handle = [this](ByteView bytes, const Crossing& crossing) { take_record(bytes, crossing); };
+    const auto handle = [this](ByteView bytes, const Crossing& crossing) {
+      take_record(true, bytes, crossing);
+    };
     departures_.begin(datagrams);
     do {  // An empty one is counted too.
       const ByteView datagram = datagrams.first(std::min(segment_size, datagrams.size()));
@@ -140,10 +142,11 @@ class Forwarder::Engine {
     });
   }
 
-  void take_record(ByteView bytes, const Crossing& crossing) {
+  void take_record(bool may_hold, ByteView bytes, const Crossing& crossing) {
     Record record;
     if (!parse_record(bytes, record)) return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
-    if (crossing.has_passed_a_gap() && is_ipv4_fragment(record)) return keep_in_order(bytes, crossing);
+    if (may_hold && order_.must_hold(crossing) && is_ipv4_fragment(record))
+      return keep_in_order(bytes, crossing);
     if (crossing.has_signal)
       record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
     if (record.header.kind == RecordKind::kLinkReport) return courier_.carry(record);
@@ -577,7 +580,7 @@ class Forwarder::Engine {
   FragmentAdmission fragments_;
   FragmentOrder order_;
   const std::function<void(ByteView, const Crossing&)> take_ordered_ =
-      std::bind_front(&Engine::take_record, this);
+      std::bind_front(&Engine::take_record, this, false);
   Departures departures_;
   SenderSignals signals_;
   // With their egresses. They leave later, since one may arise while the held packets are being sifted.

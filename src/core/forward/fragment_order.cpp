@@ -1,47 +1,53 @@
 #include "core/forward/fragment_order.hpp"
 
-#include <vector>
-
 namespace plantain {
 
 void FragmentOrder::hold(ByteView record, const Crossing& crossing, bool may_grow, Instant now, Pass pass) {
   Held held{{record.begin(), record.end()}, crossing, now};
   bytes_ += held.size();
-  streams_[crossing.progress.stream].emplace(std::pair(crossing.begins_in, crossing.is_joined),
-                                             std::move(held));
-  if (bytes_ > kMostBytes || !may_grow) release({crossing.progress.stream, UINT64_MAX}, now, pass);
+  Stream& stream = streams_[crossing.progress.stream];
+  stream.waiting.emplace(std::pair(crossing.begins_in, crossing.is_joined), std::move(held));
+  while (!stream.waiting.empty() && (bytes_ > kMostBytes || !may_grow)) release_first(stream, now, pass);
 }
 
 void FragmentOrder::release(StreamProgress progress, Instant now, Pass pass) {
   const auto stream = streams_.find(progress.stream);
   if (stream == streams_.end()) return;
-  auto& waiting = stream->second;
-  while (!waiting.empty() && waiting.begin()->first.first <= progress.settled) {
-    Held held = std::move(waiting.extract(waiting.begin()).mapped());
-    bytes_ -= held.size();
-    held.crossing.repair_delay += now - held.since;
-    held.crossing.progress = progress;
-    pass(held.record, held.crossing);
-  }
-  if (waiting.empty()) streams_.erase(stream);
+  stream->second.settled = progress.settled;
+  if (release_due(stream->second, now, pass) == kNever) streams_.erase(stream);
 }
 
-// A record's gap opened when the first record behind it came, so the foremost has been delayed longest.
 Instant FragmentOrder::age(Instant now, Pass pass) {
   Instant next = kNever;
-  std::vector<StreamProgress> overdue;
-  for (const auto& [stream, waiting] : streams_) {
-    for (const auto& [place, held] : waiting) {
-      const Instant deadline = held.since - held.crossing.repair_delay + kLongestWait;
-      if (now < deadline) {
-        next = std::min(next, deadline);
-        break;
-      }
-      overdue.push_back({stream, place.first});
-    }
-  }
-  for (const StreamProgress& progress : overdue) release(progress, now, pass);
+  for (auto& [name, stream] : streams_) next = std::min(next, release_due(stream, now, pass));
+  absl::erase_if(streams_, [](const auto& entry) { return entry.second.waiting.empty(); });
   return next;
+}
+
+// They leave twice as fast as they came. A round trip's worth at once would overflow their receiver's socket.
+Instant FragmentOrder::release_due(Stream& stream, Instant now, Pass pass) {
+  for (; !stream.waiting.empty(); release_first(stream, now, pass)) {
+    const auto& [place, held] = *stream.waiting.begin();
+    Instant due = held.but_for_repair() + kLongestWait;
+    if (place.first > stream.settled) {
+      stream.resumed = kNever;
+    } else {
+      if (stream.resumed == kNever) {
+        stream.resumed = now;
+        stream.resumed_from = held.but_for_repair();
+      }
+      due = std::min(due, stream.resumed + (held.but_for_repair() - stream.resumed_from) / 2);
+    }
+    if (now < due) return due;
+  }
+  return kNever;
+}
+
+void FragmentOrder::release_first(Stream& stream, Instant now, Pass pass) {
+  Held held = std::move(stream.waiting.extract(stream.waiting.begin()).mapped());
+  bytes_ -= held.size();
+  held.crossing.repair_delay += now - held.since;
+  pass(held.record, held.crossing);
 }
 
 }  // namespace plantain

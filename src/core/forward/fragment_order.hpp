@@ -22,7 +22,10 @@ class FragmentOrder {
   using Pass = absl::FunctionRef<void(ByteView record, const Crossing& crossing)>;
 
   bool empty() const { return streams_.empty(); }
-  // For a record that has come past a gap. Without room, it leaves at once, among all of its stream.
+  bool must_hold(const Crossing& crossing) const {
+    return crossing.has_passed_a_gap() || (!empty() && streams_.contains(crossing.progress.stream));
+  }
+  // Without room, the record leaves at once, among all of its stream.
   void hold(ByteView record, const Crossing& crossing, bool may_grow, Instant now, Pass pass);
   void release(StreamProgress progress, Instant now, Pass pass);
   // Returns when to call again, if ever.
@@ -35,10 +38,22 @@ class FragmentOrder {
     Instant since;
 
     std::size_t size() const { return sizeof(Held) + record.size(); }
+    Instant but_for_repair() const { return since - crossing.repair_delay; }
   };
 
-  // By stream, and then by the datagram in which each begins, and whether it goes on in the next.
-  absl::btree_map<StreamName, std::multimap<std::pair<std::uint64_t, bool>, Held>> streams_;
+  struct Stream {
+    // By the datagram in which each begins, and whether it goes on in the next.
+    std::multimap<std::pair<std::uint64_t, bool>, Held> waiting;
+    std::uint64_t settled = 0;
+    Instant resumed = kNever;  // Since the last gap was filled.
+    Instant resumed_from{};    // When the first to leave then should have come.
+  };
+
+  // Returns when the next is due.
+  Instant release_due(Stream& stream, Instant now, Pass pass);
+  void release_first(Stream& stream, Instant now, Pass pass);
+
+  absl::btree_map<StreamName, Stream> streams_;
   std::size_t bytes_ = 0;
 };
 
