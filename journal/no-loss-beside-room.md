@@ -10,7 +10,7 @@ Of the first 400 stories, 27 failed on 0.9.0. Now 5 do. Of 600 fresh ones, 40 fa
 **What it found in the fixes.** A lossy way round that counted as none, a need foreseen for a hop that no traffic took, and [a shrunken link that lay idle](bug-shrunken-link-lies-idle.md).
 
 **A second tracing** found [links that the traffic would not take](bug-way-round-judged-by-unused-links.md), [wrong returns](bug-shrunken-link-returns-wrongly.md), [slight shrinking](bug-slightly-shrunken-link-kept.md) and [wrong needs](bug-lossy-link-needed-wrongly.md).
-Of seeds 2001 to 3000, 18 failed before and 7 do now. Of 3001 to 4000, 10 do.
+Of 1,000 fresh seeds from 5001 on, 18 failed before and 12 do now. Four of those had passed: 5008, 5048, 5352 and 5522.
 
 | What is left | Seeds |
 | --- | --- |
