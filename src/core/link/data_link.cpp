@@ -131,8 +131,6 @@ bool DataLink::is_shed(const Record& record, std::uint8_t tos) {
 bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
   if (is_shed(record, tos)) {
     ++context_.packets_shed;
-    if (context_.grantor != nullptr && record.header.hops > 0)
-      context_.grantor->note_shed(record.header.size);
     figures_.events[LinkEvent::kQueueDrops].add();
     due_ = {};
     return false;
@@ -172,9 +170,6 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   // Voice has a socket of its own.
   if (class_in(header.kind) != TrafficClass::kExpedited)
     lane.grantor.note_wait(context_.now - context_.arrived);
-  // A lower grant holds back packets for sound destinations too. That is worth it only if an end needs the
-  // time.
-  context_.grantor = lateness_ > 0ns ? &lane.grantor : nullptr;
   const Admission admission{
       .stream = &stream, .repair_delay = *delay, .ecn = heed_ecn(), .counter = counter, .body = body};
 

@@ -31,7 +31,6 @@ void Grantor::review(const Worker& worker, Instant now) {
   const bool has_overflowed = worker.socket_dropped > last_review_;
   const double seconds = std::min(now - std::exchange(last_review_, now), kSheddingLasts) / 1.0s;
   const auto read = static_cast<double>(std::exchange(bytes_read_, 0));
-  const double shed = std::min(static_cast<double>(std::exchange(bytes_shed_, 0)), read);
   const Duration least_wait = std::exchange(least_wait_, Duration::max());
   const double wait = least_wait == Duration::max() ? 0 : least_wait / 1.0s;
   const bool stands = wait > kAllowedWaitSeconds;
@@ -39,13 +38,13 @@ void Grantor::review(const Worker& worker, Instant now) {
 
   // What it read while it had time to spare is no measure of what it can.
   const double kept = grant_ > 0 || still_stands ? std::exp(-seconds / kMemorySeconds) : 0.5;
-  recent_bytes_ = recent_bytes_ * kept + read - shed;
+  recent_bytes_ = recent_bytes_ * kept + read;
   recent_seconds_ = recent_seconds_ * kept + seconds;
 
   if (worker.is_behind && now >= std::exchange(last_behind_, now) + kSheddingLasts) behind_since_ = now;
   const bool is_no_hiccup =
       worker.is_behind && (wait > kLongestWaitSeconds || now >= behind_since_ + kLongestHiccup);
-  if (is_no_hiccup || shed > 0 || (grant_ > 0 && (still_stands || has_overflowed))) last_excess_ = now;
+  if (is_no_hiccup || (grant_ > 0 && (still_stands || has_overflowed))) last_excess_ = now;
   // A limit that is lifted while the sender presses on it would bring the whole overload back at once.
   const bool is_used = grant_ > 0 && read > kUsedShare * seconds * static_cast<double>(grant_);
   grant_ = 0;

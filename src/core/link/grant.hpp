@@ -1,5 +1,5 @@
-// How much a worker that is short of CPU lets each lane send it (rule L9). Only it knows what it reads and
-// passes on: by the time that acknowledgements have told the sender, a second's packets are too late.
+// How much a worker that is short of CPU lets each lane send it (rule L9). Only it knows what it
+// reads: by the time that acknowledgements have told the sender, a second's packets are too late.
 #pragma once
 
 #include <optional>
@@ -19,8 +19,6 @@ class Grantor {
  public:
   void note_read(std::size_t bytes) { bytes_read_ += bytes; }
   void note_wait(Duration waited) { least_wait_ = std::min(least_wait_, waited); }
-  // Of what was read, by the next link.
-  void note_shed(std::size_t bytes) { bytes_shed_ += bytes; }
 
   struct Worker {
     bool is_behind = false;
@@ -32,12 +30,11 @@ class Grantor {
   std::uint64_t grant() const { return grant_; }
 
  private:
-  std::size_t bytes_read_ = 0;  // These three are since the last review.
-  std::size_t bytes_shed_ = 0;
+  std::size_t bytes_read_ = 0;  // These two are since the last review.
   Duration least_wait_ = Duration::max();
   Instant last_review_{};
   bool had_standing_queue_ = false;
-  double recent_bytes_ = 0;  // Passed on. Both fade.
+  double recent_bytes_ = 0;  // Both fade.
   double recent_seconds_ = 0;
   Instant behind_since_{};
   Instant last_behind_ = Instant::min();

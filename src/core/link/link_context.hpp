@@ -59,8 +59,6 @@ struct DetouredReport {
   std::uint64_t inquiry = 0;  // The stamp of the one that it holds.
 };
 
-class Grantor;
-
 struct LinkContext {
   LinkSettings settings;
   LinkShell& shell;
@@ -71,7 +69,6 @@ struct LinkContext {
   Instant overloaded_until{};
   Instant behind_until{};
   std::uint64_t packets_shed = 0;
-  Grantor* grantor = nullptr;  // Of the lane that last brought data in this round, if it counts what is shed.
   Instant last_paced = Instant::min();
   Instant socket_dropped = Instant::min();  // When this worker last read past a drop.
 

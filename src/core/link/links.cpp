@@ -76,7 +76,6 @@ DataLink::Admission Links::admit(ByteView datagram, bool is_detoured, bool may_b
 Instant Links::advance() {
   const bool was_stalled = due_ != kNever && context_.now > due_ + kOwnStall;
   due_ = kNever;
-  context_.grantor = nullptr;
   std::erase_if(links_, [&](const std::unique_ptr<DataLink>& link) {
     if (was_stalled) link->excuse_silence();
     const Instant due = link->advance();
