@@ -88,6 +88,12 @@ TEST_F(DowngradedRoute, MayFollowAMixtureOfOldAndNewCosts) {
   EXPECT_EQ(violations(), 0);
 }
 
+TEST_F(DowngradedRoute, IsNotJudgedIfTheSearchGivesUp) {
+  const Report report = plantain::check(record(), {.max_mixtures = 0});
+  EXPECT_EQ(report.verdict(), Verdict::kNotJudged);
+  EXPECT_THAT(report.problems, testing::ElementsAre(testing::HasSubstr("too many costs had changed")));
+}
+
 TEST_F(DowngradedRoute, MayFollowACostThatARouterRaisedByItself) {
   ASSERT_EQ(violations(), 1);
   advertise_links(*logs['c'], 'c', -9s);

@@ -34,7 +34,7 @@ TEST(Checker, PassesAFaultlessRunAndSaysWhatItDidNotTest) {
   EXPECT_EQ(json["promises"], nlohmann::json::parse(R"({
       "no_revisit": {"checked": 1600, "violations": 0}, "exact_path": {"checked": 1600, "violations": 0},
       "recovery": {"checked": 1, "violations": 0}, "restart": {"checked": 0, "violations": 0},
-      "spreading": {"checked": 1, "violations": 0, "uncarriable": 0, "undecided": 0}})"));
+      "spreading": {"checked": 1, "violations": 0, "uncarriable": 0, "undecided": 0, "sharing_risk": 0}})"));
   EXPECT_GT(json["path_id_bytes_mean"], 6);
 }
 

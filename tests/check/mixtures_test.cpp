@@ -40,7 +40,9 @@ TEST(Mixtures, TheSearchFindsExactlyThePortsThatTryingEachDoes) {
       costs[random.below(costs.size())][0].include(random.chance(0.3) ? kFar : 1 + random.below(8));
     const std::set<PortNumber> ports = ports_in_any_mixture(topology, costs, kDestination);
     for (const LinkIndex link : topology.links_of(0)) {
-      const bool found = begins_a_default_route(topology, costs, {link, 0}, kDestination);
+      const bool found =
+          begins_a_default_route(topology, costs, {link, 0}, kDestination, CheckOptions{}.max_mixtures)
+              .value();
       EXPECT_EQ(found, ports.contains(topology.links()[link].port_a)) << "seed " << seed << ", link " << link;
       ++answers.at(found ? 1 : 0);
     }

@@ -283,5 +283,19 @@ TEST_F(Outage, AFalseAlarmIsALinkGivenUpWhileItWasHealthy) {
   EXPECT_EQ(report.false_link_downs, 1);
 }
 
+TEST_F(Outage, ASoundLinkThatItsRouterMakesDearerIsAFalseAlarmToo) {
+  ControlWriter& log = start_router('b', -10s);
+  advertise_links(log, 'b', -9s);
+  advertise_links(log, 'b', 2s, "d8");
+  advertise_links(log, 'b', 3s, "d9");
+  EXPECT_EQ(check().false_cost_outs, 1);
+  Event& cause = add_event(1900ms, EventKind::kCost, "bd");
+  cause.cost = 9;
+  EXPECT_EQ(check().false_cost_outs, 0);
+  cause.kind = EventKind::kImpair;
+  cause.impairment.rate_mbps = 100;
+  EXPECT_EQ(check().false_cost_outs, 0);
+}
+
 }  // namespace
 }  // namespace plantain

@@ -44,6 +44,7 @@ TEST_F(Spreading, CatchesTwoPathsThatShareALink) {
 TEST_F(Spreading, CatchesTwoPathsInOneTrenchIfAThirdIsOutsideIt) {
   scenario.topology = regrouped(scenario.topology, [](const TopologyLink&) { return GroupNames{"trench"}; });
   EXPECT_EQ(result().violations, 0);
+  EXPECT_THAT(summary_text(check()), testing::HasSubstr("1 must share a risk group"));
   scenario.topology.add_link({.a = 0, .b = 3, .cost_ab = 9, .cost_ba = 9});
   EXPECT_THAT(result().offences,
               testing::ElementsAre(testing::HasSubstr("no two paths that share no risk group")));

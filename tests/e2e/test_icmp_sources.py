@@ -64,11 +64,11 @@ def test_errors_pass_a_legacy_filter_that_the_router_may_not_read(network, bin_d
 
 
 def test_an_idle_router_makes_no_martians(ends):
-    def martians():
+    def martians(source="10.1.0.0"):
         log = subprocess.run(["dmesg"], capture_output=True, text=True, errors="replace")
         if log.returncode != 0:
             pytest.skip("needs to read the kernel's log")
-        return {line for line in log.stdout.splitlines() if "martian source" in line and "10.1.0.0" in line}
+        return {line for line in log.stdout.splitlines() if "martian source" in line and source in line}
 
     host, customer = ends
     host.sh("sysctl -qw net.ipv4.conf.all.rp_filter=1")
@@ -77,3 +77,11 @@ def test_an_idle_router_makes_no_martians(ends):
     host.sh("sysctl -qw net.ipv4.conf.all.log_martians=1")
     time.sleep(2)
     assert martians() <= before
+
+    def logs_a_real_one():
+        customer.sh("ping -n -c1 -W0.1 -I 10.66.0.1 10.1.0.2 || true")
+        return martians("10.66.0.1") - earlier
+
+    earlier = martians("10.66.0.1")
+    customer.sh("ip address add 10.66.0.1/32 dev lo")
+    wait_for(logs_a_real_one, "the kernel to log a martian")

@@ -179,9 +179,10 @@ Report check(const Run& run, const CheckOptions& options) {
   look_for_missing_records(evidence, report);
   note_clock_errors(evidence, report);
   note_doubtful_times(run, report);
-  judge_packets(evidence, report);
+  const Advertised advertised(evidence);
+  judge_packets(evidence, advertised, report);
   report[Promise::kRestart] = judge_restarts(evidence);
-  count_false_alarms(evidence, report);
+  count_false_alarms(evidence, advertised, report);
   report.capacity.fullest_link = evidence.link_loads.fullest_share(capacity_counts_from(run.scenario));
   report.fullness = evidence.link_loads.fullness();
   if (report.packets.sent == 0) report.problems.emplace_back("no packet was sent");

@@ -13,12 +13,14 @@ namespace {
 constexpr Duration kTimeToKill = 100ms;
 
 constexpr std::string_view kRecordsLost = "trace records were lost, as in this journey:\n";
+constexpr std::string_view kTooManyMixtures =
+    "too many costs had changed to judge the route of this downgraded packet:\n";
 
 }  // namespace
 
 JourneyJudge::JourneyJudge(const Evidence& evidence, const PossibleViews& views)
     : evidence_(evidence),
-      default_routes_(evidence.topology, views),
+      default_routes_(evidence, views),
       last_visitor_(evidence.topology.routers().size()) {}
 
 void JourneyJudge::see(const Packet& packet) {
@@ -73,9 +75,12 @@ void JourneyJudge::judge_path(const Packet& packet) {
     const Hop& hop = hops[number];
     if (number > 0 && hop.visit.stamps()) return blame(hop, "stamped a packet that had been stamped before");
     if (hop.visit.drop != 0) return;
-    if (hop.visit.marked_out && hop.forwards() && !evidence_.run.scenario.fast_reroute &&
-        !default_routes_.allows(hop, packet.plan.destination))
-      return blame(hop, "sent a downgraded packet by no default route, present or recent");
+    if (hop.visit.marked_out && hop.forwards() && !evidence_.run.scenario.fast_reroute) {
+      const std::optional<bool> is_allowed = default_routes_.allows(hop, packet.plan.destination);
+      if (is_allowed == false)
+        return blame(hop, "sent a downgraded packet by no default route, present or recent");
+      if (!is_allowed) undecided_journey_ = packet.plan.id;
+    }
     left_path |=
         number < stamped_ports_.size() ? hop.visit.out != stamped_ports_[number] : hop.forwards() && !is_open;
     if (!left_path || hop.visit.marked_out) continue;
@@ -107,11 +112,14 @@ bool JourneyJudge::lacks_records(const Packet& packet) const {
 void JourneyJudge::add_to(Report& report) const {
   add_result(report[Promise::kNoRevisit], no_revisit_, evidence_.options);
   add_result(report[Promise::kExactPath], exact_path_, evidence_.options);
-  const auto says_so = [](const std::string& problem) { return problem.starts_with(kRecordsLost); };
-  if (broken_journey_ && std::none_of(report.problems.begin(), report.problems.end(), says_so)) {
-    report.doubts.records = true;
-    report.problems.push_back(std::string(kRecordsLost) + journey_text(evidence_, *broken_journey_));
-  }
+  const auto show_once = [&](std::string_view problem, std::optional<std::uint64_t> packet) {
+    const auto says_so = [&](const std::string& known) { return known.starts_with(problem); };
+    if (packet && std::ranges::none_of(report.problems, says_so))
+      report.problems.push_back(std::string(problem) + journey_text(evidence_, *packet));
+  };
+  report.doubts.records |= broken_journey_.has_value();
+  show_once(kRecordsLost, broken_journey_);
+  show_once(kTooManyMixtures, undecided_journey_);
 }
 
 }  // namespace plantain

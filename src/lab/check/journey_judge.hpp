@@ -25,6 +25,7 @@ class JourneyJudge {
   PromiseResult no_revisit_;
   PromiseResult exact_path_;
   std::optional<std::uint64_t> broken_journey_;
+  std::optional<std::uint64_t> undecided_journey_;
   std::vector<std::uint64_t> last_visitor_;  // By router: no_revisit_.checked at its last visit.
   std::vector<PortNumber> stamped_ports_;
 };

@@ -3,8 +3,6 @@
 namespace plantain {
 namespace {
 
-constexpr int kMostMixtures = 2000;
-
 std::vector<std::uint64_t> distances_to(const Topology& topology, const CostRanges& costs,
                                         std::uint64_t CostRange::*bound, RouterIndex destination) {
   return distances_from(topology, destination,
@@ -15,12 +13,13 @@ std::vector<std::uint64_t> distances_to(const Topology& topology, const CostRang
 // others at their highest. That holds for each beginning of it too, so it can be grown link by link.
 class Search {
  public:
-  Search(const Topology& topology, CostRanges costs, LinkEnd hop, RouterIndex destination)
+  Search(const Topology& topology, CostRanges costs, LinkEnd hop, RouterIndex destination, int max_mixtures)
       : topology_(topology),
         costs_(std::move(costs)),
         source_(router_at(topology, hop)),
         destination_(destination),
-        least_(distances_to(topology, costs_, &CostRange::lowest, destination)) {
+        least_(distances_to(topology, costs_, &CostRange::lowest, destination)),
+        mixtures_left_(max_mixtures) {
     // A lower port wins a tie (T3).
     for (const LinkIndex link : topology.links_of(source_).first(raw(port_at(topology, hop)) - 1)) {
       std::uint64_t& cost = costs_[link][end_at(topology, link, source_).side].highest;
@@ -37,6 +36,8 @@ class Search {
     range.highest = highest;
     return found;
   }
+
+  bool gave_up() const { return mixtures_left_ < 0; }
 
  private:
   bool leads_on_from(RouterIndex start, std::uint64_t cost) {
@@ -73,7 +74,7 @@ class Search {
   RouterIndex source_;
   RouterIndex destination_;
   std::vector<std::uint64_t> least_;
-  int mixtures_left_ = kMostMixtures;
+  int mixtures_left_;
 };
 
 }  // namespace
@@ -94,9 +95,11 @@ std::vector<PortNumber> default_ports(const Topology& topology, const CostRanges
   return ports;
 }
 
-bool begins_a_default_route(const Topology& topology, CostRanges costs, LinkEnd hop,
-                            RouterIndex destination) {
-  return Search(topology, std::move(costs), hop, destination).leads_on_by(hop, 0);
+std::optional<bool> begins_a_default_route(const Topology& topology, CostRanges costs, LinkEnd hop,
+                                           RouterIndex destination, int max_mixtures) {
+  Search search(topology, std::move(costs), hop, destination, max_mixtures);
+  const bool found = search.leads_on_by(hop, 0);
+  return search.gave_up() ? std::nullopt : std::optional(found);
 }
 
 }  // namespace plantain

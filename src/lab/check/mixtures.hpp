@@ -9,7 +9,8 @@ namespace plantain {
 std::vector<PortNumber> default_ports(const Topology& topology, const CostRanges& costs,
                                       std::uint64_t CostRange::*bound, RouterIndex destination);
 
-// Also true if there are too many mixtures to try.
-bool begins_a_default_route(const Topology& topology, CostRanges costs, LinkEnd hop, RouterIndex destination);
+// Nothing if `max_mixtures` do not settle it.
+std::optional<bool> begins_a_default_route(const Topology& topology, CostRanges costs, LinkEnd hop,
+                                           RouterIndex destination, int max_mixtures);
 
 }  // namespace plantain

@@ -174,8 +174,7 @@ void gather(std::deque<Panel>& panels, Report& report) {
 
 }  // namespace
 
-void judge_packets(const Evidence& evidence, Report& report) {
-  const Advertised advertised(evidence);
+void judge_packets(const Evidence& evidence, const Advertised& advertised, Report& report) {
   const SpreadingDuties duties = find_spreading_duties(evidence.timeline, advertised);
   const PossibleViews views(evidence, advertised);
   const std::vector<Source> sources = sources_of(evidence);

@@ -60,7 +60,7 @@ CostRange PossibleViews::true_range(LinkEnd end, Duration from, Duration to) con
   return range;
 }
 
-bool PossibleRoutes::allows(const Hop& hop, RouterIndex destination) {
+std::optional<bool> PossibleRoutes::allows(const Hop& hop, RouterIndex destination) {
   if (known_.size() == kMostKept) known_.clear();
   const std::optional<HeardViews::Period> heard = views_.heard().period_behind(hop.router, hop.time);
   const Question question{heard, heard ? 0 : hop.time / kTimeStep, destination};
@@ -77,8 +77,8 @@ bool PossibleRoutes::allows(const Hop& hop, RouterIndex destination) {
     return true;
   const auto [searched, is_first] = answers.searched.try_emplace(end_at(topology_, hop.link, hop.router));
   if (is_first)
-    searched->second =
-        begins_a_default_route(topology_, costs_for(question).by_link, searched->first, destination);
+    searched->second = begins_a_default_route(topology_, costs_for(question).by_link, searched->first,
+                                              destination, max_mixtures_);
   return searched->second;
 }
 

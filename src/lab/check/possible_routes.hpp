@@ -35,9 +35,11 @@ class PossibleViews {
 // For one thread.
 class PossibleRoutes {
  public:
-  PossibleRoutes(const Topology& topology, const PossibleViews& views) : topology_(topology), views_(views) {}
+  PossibleRoutes(const Evidence& evidence, const PossibleViews& views)
+      : topology_(evidence.topology), max_mixtures_(evidence.options.max_mixtures), views_(views) {}
 
-  bool allows(const Hop& hop, RouterIndex destination);
+  // Nothing if the search gave up.
+  std::optional<bool> allows(const Hop& hop, RouterIndex destination);
 
  private:
   // One router's own view, or else anyone's in a step of time.
@@ -52,12 +54,13 @@ class PossibleRoutes {
     std::vector<bool> is_informed;
     std::vector<PortNumber> at_lowest;  // By router, like the next. Most hops take one of the two.
     std::vector<PortNumber> at_highest;
-    std::map<LinkEnd, bool> searched;
+    std::map<LinkEnd, std::optional<bool>> searched;
   };
 
   PossibleViews::Costs costs_for(const Question& question) const;
 
   const Topology& topology_;
+  int max_mixtures_;
   const PossibleViews& views_;
   std::map<Question, Answers> known_;
 };

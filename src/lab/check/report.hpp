@@ -199,7 +199,8 @@ struct Report {
   std::array<PromiseResult, kPromises.size()> promises;
   std::uint64_t failed_links_used = 0;  // Among the violations of recovery.
   std::uint64_t uncarriable = 0;
-  std::uint64_t undecided = 0;  // Among the violations of spreading.
+  std::uint64_t sharing_risk = 0;  // Pairs that spread, and provably cannot leave a common risk group.
+  std::uint64_t undecided = 0;     // Among the violations of spreading.
   std::vector<RouterPair> uncarriable_pairs;
   ThinPairs thin_pairs;
   std::vector<std::string> deaths;    // Of routers that nobody had asked to stop.

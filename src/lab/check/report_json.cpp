@@ -45,6 +45,7 @@ Json promises_json(const Report& report) {
                                                  {"violations", report[promise].violations}};
   }
   promises["spreading"]["uncarriable"] = report.uncarriable;
+  promises["spreading"]["sharing_risk"] = report.sharing_risk;
   promises["spreading"]["undecided"] = report.undecided;
   return promises;
 }

@@ -42,6 +42,8 @@ std::string promises_text(const Report& report) {
     if (hops > 0) detail += fmt::format("; {} hops off default routes", count_text(hops));
     if (promise == Promise::kSpreading && result.checked > 0)
       detail += fmt::format(" ({} uncarriable)", count_text(report.uncarriable));
+    if (promise == Promise::kSpreading && report.sharing_risk > 0)
+      detail += fmt::format("; {} must share a risk group", count_text(report.sharing_risk));
     table.add_row({std::string(to_string(promise)), verdict, detail});
   }
   return table.to_string();

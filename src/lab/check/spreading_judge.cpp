@@ -148,6 +148,7 @@ void SpreadingJudge::judge(std::size_t window, RouterPair pair, const Use& use, 
   const Carriable carriable = duties_[window]->search(pair, apart);
   if (carriable == Carriable::kImpossible) {
     if (apart == Apart::kLinks) uncarriable_.push_back(pair);
+    sharing_risk_ += apart == Apart::kLinksAndRiskGroups;
     return;
   }
 
@@ -196,6 +197,7 @@ void SpreadingJudge::add_to(Report& report) const {
     report.thin_pairs.*count += thin_.*count;
   add_result(report[Promise::kSpreading], result_, evidence_.options);
   report.undecided += undecided_;
+  report.sharing_risk += sharing_risk_;
   report.uncarriable += uncarriable_.size();
   report.uncarriable_pairs.insert(report.uncarriable_pairs.end(), uncarriable_.begin(), uncarriable_.end());
 }

@@ -77,6 +77,7 @@ class SpreadingJudge {
   std::map<std::pair<std::size_t, RouterIndex>, Use> uses_;  // By window and destination.
   PromiseResult result_;
   std::uint64_t undecided_ = 0;
+  std::uint64_t sharing_risk_ = 0;
   ThinPairs thin_;
   std::vector<RouterPair> uncarriable_;
 };
