@@ -37,14 +37,11 @@ std::size_t Access::tun_capacity() const {
   return device_->queue_length() + tun_->frames_read() - tun_->frames_taken();
 }
 
-void Access::keep_places_for_voice() const {
-  device_->filter().limit(worker_, tun_backlog_.most_to_offer(tun_capacity()),
-                          tun_backlog_.keeps_places_until());
-}
+void Access::keep_places() const { device_->filter().limit(worker_, tun_backlog_.limit(tun_capacity())); }
 
 void Access::note_tun_empty(Instant when) {
   tun_backlog_.note_empty(when);
-  if (tun_) keep_places_for_voice();
+  if (tun_) keep_places();
 }
 
 Access::Read Access::read_tun(Instant now, const Accept& accept) {
@@ -55,7 +52,7 @@ Access::Read Access::read_tun(Instant now, const Accept& accept) {
                                   : tun_->read([&](MutableByteView packets) { admit(packets, accept); });
   tun_backlog_.note_taken(tun_->frames_taken());
   if (!read.has_more) tun_backlog_.note_empty(now);
-  keep_places_for_voice();
+  keep_places();
   return {read.frames, read.has_more, tun_backlog_.longest_wait(now)};
 }
 

@@ -58,7 +58,7 @@ class Access {
  private:
   void take_new_queue();
   std::size_t tun_capacity() const;
-  void keep_places_for_voice() const;
+  void keep_places() const;
   Read read_tun(Instant now, const Accept& accept);
   bool is_refused(ByteView packet);
   void admit(MutableByteView packets, const Accept& accept);

@@ -1,8 +1,15 @@
 #include "runtime/device_backlog.hpp"
 
+#include <utility>
+
 #include "runtime/socket_group.hpp"
 
 namespace plantain {
+namespace {
+
+constexpr std::int64_t kLongerThanAnyDevice = 1 << 20;
+
+}  // namespace
 
 // It discards well below the limit, or the queue would stand there for as long as an overload lasts.
 bool DeviceBacklog::must_discard(const Queue& queue, Instant now) {
@@ -17,15 +24,31 @@ bool DeviceBacklog::must_discard(const Queue& queue, Instant now) {
   stands_since_ = std::min(stands_since_, now);
   if (now >= stands_since_ + kBetweenMarks) keeps_places_until_ = now + kLongestWaitToEnter;
   if (longest_wait(now) > kLongestWaitToEnter) discards_until_ = now - kLongestWaitToEnter / 2;
-  return taken_until_ < discards_until_;
+  count_reads(now);
+  // Discarding spares no kind, so a queue that is too long for its reader is shortened at the entrance.
+  is_kept_short_ |= is_discarding() && now >= stands_since_ + kLongestWaitToEnter / 2;
+  return is_discarding();
 }
 
-std::uint64_t DeviceBacklog::most_to_offer(std::size_t capacity) const {
-  constexpr std::size_t kKeptPart = 8;
-  return likely_never_queued_ + taken_ + capacity - capacity / kKeptPart;
+void DeviceBacklog::count_reads(Instant now) {
+  // A starved reader's pace varies severalfold.
+  constexpr Duration kTimely = kLongestWaitToEnter / 8;
+  constexpr std::int64_t kShortest = 32;
+  if (now < counted_since_ + 3 * kTimely) return;
+  const Duration time = now - std::exchange(counted_since_, now);
+  timely_length_ = std::max(std::exchange(read_, 0) * kTimely / time, kShortest);
+}
+
+DeviceBacklog::Limit DeviceBacklog::limit(std::size_t capacity) const {
+  const std::uint64_t kept = capacity / 16;
+  const std::uint64_t length =
+      std::min<std::uint64_t>(capacity - 2 * kept, is_kept_short_ ? timely_length_ : capacity);
+  const std::uint64_t gone = likely_never_queued_ + taken_;
+  return {gone + length, gone + capacity - kept, keeps_places_until_};
 }
 
 void DeviceBacklog::note_taken(std::uint64_t frames) {
+  if (!is_discarding()) read_ += std::int64_t(frames) - taken_;
   taken_ = std::int64_t(frames);
   while (!marks_.empty() && taken_ >= marks_.front().most_queued) {
     taken_until_ = marks_.front().time;
@@ -37,6 +60,10 @@ void DeviceBacklog::note_empty(Instant when) {
   taken_until_ = discards_until_ = when;
   likely_never_queued_ = never_queued_ = offered_ - taken_;
   stands_since_ = kNever;
+  counted_since_ = when;
+  read_ = 0;
+  if (is_kept_short_) timely_length_ *= 2;
+  is_kept_short_ &= timely_length_ < kLongerThanAnyDevice;
   marks_.clear();
 }
 

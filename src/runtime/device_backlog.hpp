@@ -28,16 +28,23 @@ class DeviceBacklog {
   void note_empty(Instant when);
 
   Duration longest_wait(Instant now) const { return now - taken_until_; }
-  // While the queue stands, and a little longer, its last places are for expedited frames. Others should not
-  // be offered beyond this count.
-  std::uint64_t most_to_offer(std::size_t capacity) const;
-  Instant keeps_places_until() const { return keeps_places_until_; }
+  // While the queue stands, and a little longer, its last places are kept for what is not the overload's
+  // cause.
+  struct Limit {
+    std::uint64_t most_offered;          // Beyond this count only voice, TCP and light pairs are offered,
+    std::uint64_t most_with_minorities;  // and beyond this only voice.
+    Instant until;                       // It must lapse, since a device can outlive the router.
+  };
+  Limit limit(std::size_t capacity) const;
 
  private:
   struct Mark {
     Instant time;
     std::int64_t most_queued;  // Of all frames until then.
   };
+
+  void count_reads(Instant now);
+  bool is_discarding() const { return taken_until_ < discards_until_; }
 
   Instant taken_until_;  // All that came earlier is gone.
   Instant discards_until_{};
@@ -48,6 +55,11 @@ class DeviceBacklog {
   std::int64_t never_queued_ = 0;         // Of those offered, at least.
   std::int64_t likely_never_queued_ = 0;  // Too high if the queue is longer than was last seen.
   std::vector<Mark> marks_;               // Since taken_until_, oldest first.
+
+  Instant counted_since_{};
+  std::int64_t read_ = 0;           // Since then, and not discarded.
+  std::int64_t timely_length_ = 0;  // As many as are read well before they are stale.
+  bool is_kept_short_ = false;      // To that length.
 };
 
 }  // namespace plantain

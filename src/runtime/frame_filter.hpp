@@ -1,5 +1,6 @@
 // A filter at the entrance to a TUN device's queues, whose memory the router shares. It counts each queue's
-// frames, since Linux does not say how many wait, and can keep a queue's last places for expedited ones.
+// frames, since Linux does not say how many wait, and can keep a queue's last places for voice, TCP and light
+// pairs of addresses.
 #pragma once
 
 #include <cstdint>
@@ -7,7 +8,7 @@
 #include <optional>
 
 #include "common/base/file_descriptor.hpp"
-#include "common/base/time.hpp"
+#include "runtime/device_backlog.hpp"
 
 namespace plantain {
 
@@ -19,8 +20,7 @@ class FrameFilter {
   const FileDescriptor& program() const { return program_; }
   // The frames that it has passed, those that then found no room too.
   std::optional<std::uint64_t> offered_to(unsigned queue) const;
-  // Beyond so many, only some expedited frames pass. That must lapse, since a device can outlive the router.
-  void limit(unsigned queue, std::uint64_t most_offered, Instant until) const;
+  void limit(unsigned queue, const DeviceBacklog::Limit& limit) const;
 
  private:
   struct Shared;

@@ -7,7 +7,9 @@ from pathlib import Path
 import pytest
 
 from circuits import open_socket, paused
+from known_issues import expect_owed, known_issue
 from routers import wait_for
+from test_like_linux import WITHOUT_BPF
 from wired_hosts import Host
 
 pytestmark = pytest.mark.root
@@ -18,9 +20,10 @@ EXPEDITED = 46 << 2
 STANDING_FRAMES = 1500
 
 
-def start_ingress(network, is_moved, tos=0):
+def start_ingress(network, is_moved, tos=0, wrapper=()):
     host, router = Host(network), network.add("a", access={"tun": "pl0"})
-    host.start(router)
+    router.start(wrapper=[*host.wrapper, *wrapper])
+    host.sh("ip address add 10.1.0.1/16 dev pl0; ip route add 10.0.0.0/8 dev pl0")
     if is_moved:
         first, host = host, Host(network)
         first.sh(f"ip link set pl0 netns {host.pid}")
@@ -81,13 +84,16 @@ def test_what_overflows_a_device_in_another_namespace_is_counted(network):
     wait_for(lambda: router.counter("io", "access_overflow") >= 1000, "the drops to be counted", timeout=10)
 
 
-def test_an_overloaded_ingress_keeps_room_for_voice(network):
-    host, router, send = start_ingress(network, is_moved=False)
+def calls_delivered(network, tos, other_addresses=0, wrapper=()):
+    """Of 40 packets, each of which comes just after a flood has filled the device. The best of a few tries,
+    since frames grow stale on a host that stalls."""
+    host, router, send = start_ingress(network, is_moved=False, wrapper=wrapper)
     host.sh("ip address add fd00:1::1/32 dev pl0")
     calls = {"10.1.0.2": open_socket(network, host, socket.AF_INET),
              "fd00:1::2": open_socket(network, host, socket.AF_INET6)}
-    calls["10.1.0.2"].setsockopt(socket.IPPROTO_IP, socket.IP_TOS, EXPEDITED)
-    calls["fd00:1::2"].setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, EXPEDITED)
+    calls["10.1.0.2"].setsockopt(socket.IPPROTO_IP, socket.IP_TOS, tos)
+    calls["fd00:1::2"].setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, tos)
+    scatterer = open_socket(network, host, socket.AF_INET)
     host.sh("sysctl -qw net.ipv4.ip_forward=0")  # Or it would hand them back.
 
     def overload(turns, voice):
@@ -95,21 +101,36 @@ def test_an_overloaded_ingress_keeps_room_for_voice(network):
             with paused(router):
                 read, deadline = frames_read(host), time.monotonic() + 1
                 send(2100)
+                for number in range(other_addresses):
+                    scatterer.sendto(b"flood", (f"10.78.0.{number}", 9))
                 for address, call in voice.items():
                     call.sendto(b"voice", (address, 9))
                 time.sleep(0.02)
             while frames_read(host) < read + 400 and time.monotonic() < deadline:
                 continue
 
-    def voice_delivered():
+    for _ in range(5):
         before = router.counter("data", "delivered")
         overload(5, {})
         overload(20, calls)
         overload(10, {})
-        return router.counter("data", "delivered") - before
-
-    assert any(voice_delivered() == 40 for _ in range(5))  # On a host that stalls, frames grow stale.
+        if (delivered := router.counter("data", "delivered") - before) in (0 if wrapper else 40, 40):
+            break
     wait_for(lambda: router.counter("io", "access_overflow") > 10_000, "the others' drops to be counted")
+    return delivered
+
+
+def test_an_overloaded_ingress_keeps_room_for_voice(network):
+    assert calls_delivered(network, EXPEDITED, other_addresses=250) == 40
+
+
+def test_an_overloaded_ingress_keeps_room_for_other_customers(network):
+    assert calls_delivered(network, tos=0) == 40
+
+
+@known_issue("nothing else can choose what a TUN device drops")
+def test_an_overloaded_ingress_keeps_room_for_voice_without_cap_bpf(network):
+    expect_owed(calls_delivered(network, EXPEDITED, wrapper=WITHOUT_BPF), owed=40, known=0)
 
 
 def test_a_flood_of_voice_shuts_out_no_other_packet(network):

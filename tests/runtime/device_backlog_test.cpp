@@ -15,8 +15,10 @@ namespace {
 struct Device {
   void pass(Duration time) {
     for (now += time; next_arrival <= now; next_arrival += between_arrivals) {
+      const DeviceBacklog::Limit limit = backlog.limit(capacity);
+      if (heeds_limit && now < limit.until && offered >= limit.most_offered) continue;
       if (offered) ++*offered;
-      if (arrivals.size() < capacity) arrivals.push_back(next_arrival);
+      arrivals.size() < capacity ? arrivals.push_back(next_arrival) : void(++overflowed);
     }
   }
 
@@ -39,6 +41,7 @@ struct Device {
   std::size_t capacity = 0;
   Duration between_arrivals{};
   std::optional<std::uint64_t> offered;  // If the host counts them.
+  bool heeds_limit = false;
   Instant now{1h};
   Instant next_arrival = now;
   std::deque<Instant> arrivals;
@@ -47,6 +50,7 @@ struct Device {
   Duration freshest_discarded = Duration::max();
   std::size_t admitted = 0;
   std::size_t discarded = 0;
+  std::size_t overflowed = 0;
 };
 
 TEST(DeviceBacklog, NothingOldIsAdmittedWhateverTheQueueTheLoadAndTheStalls) {
@@ -93,6 +97,27 @@ TEST(DeviceBacklog, AnOverloadCostsNoFreshFrameEvenAfterAnOverflow) {
   device.work_for(10s, 80us);
   EXPECT_GT(device.freshest_discarded, 400ms);
   EXPECT_LT(device.freshest_discarded, kLongestWaitToEnter);
+}
+
+TEST(DeviceBacklog, AQueueThatIsTooLongForItsReaderIsKeptShortWhileTheOverloadLasts) {
+  Device device{.capacity = 2000, .between_arrivals = 100us, .offered = 0, .heeds_limit = true};
+  device.work_for(2s, 2ms);
+  const std::size_t discarded = device.discarded;
+  const std::size_t admitted = device.admitted;
+  device.work_for(10s, 2ms);
+  EXPECT_EQ(device.discarded, discarded);
+  EXPECT_EQ(device.admitted, admitted + 5000);
+  device.work_for(100ms, 10us);
+  EXPECT_EQ(device.backlog.limit(2000).most_offered,
+            device.admitted + device.discarded + 1750 + device.overflowed);
+}
+
+TEST(DeviceBacklog, AStallDoesNotShortenTheQueue) {
+  Device device{.capacity = 30'000, .between_arrivals = 100us, .offered = 0, .heeds_limit = true};
+  device.pass(1500ms);
+  device.work_for(100ms, 50us);
+  EXPECT_GT(device.discarded, 0U);
+  EXPECT_EQ(device.offered, (device.next_arrival - Instant{1h}) / 100us);
 }
 
 TEST(DeviceBacklog, StillDiscardsAShortQueueInAVeryLongDeviceThatIsNotCounted) {
