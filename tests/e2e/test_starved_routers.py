@@ -6,7 +6,6 @@ import pytest
 
 from circuits import paused
 from customers import Background
-from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_link_faults import build
 
@@ -15,12 +14,14 @@ pytestmark = pytest.mark.root
 # Up to a million packets a second. The kernel passes 64 as one.
 FLOOD = """
 import socket, sys, time
-client, end = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), time.monotonic() + 90
-client.setsockopt(socket.IPPROTO_UDP, 103, 20)  # UDP_SEGMENT
+flows = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(32)]
+for flow in flows:
+    flow.setsockopt(socket.IPPROTO_UDP, 103, 20)  # UDP_SEGMENT
 print(flush=True)
+end = time.monotonic() + 90
 while time.monotonic() < end:
-    for _ in range(32):
-        client.sendto(bytes(64 * 20), (sys.argv[1], 9))
+    for flow in flows:
+        flow.sendto(bytes(64 * 20), (sys.argv[1], 9))
     time.sleep(0.002)
 """
 TAKE = """
@@ -76,15 +77,27 @@ def test_tcp_keeps_a_share_beside_a_flood(network):
         assert taker.wait(60) == 0
 
 
-@known_issue("no route leaves a starved router whose links deliver")
-def test_traffic_leaves_a_starved_router_for_a_way_with_room(network):
-    a, b, _, d, z = build(network, "ab bz ac cd dz", mode="legacy")
+def test_tcp_keeps_a_share_beside_a_flood_at_the_ingress_of_both(network):
+    a, b = build(network, "ab")
+    taker = b.serve(sys.executable, "-c", TAKE)
+    with Starvation(a.router):
+        flood(a, b)
+        wait_for(lambda: a.router.counter("io", "stale"), "an overload")
+        a.serve(sys.executable, "-c", GIVE, b.address)
+        assert taker.wait(60) == 0
+
+
+@pytest.mark.parametrize("mode", ["legacy", "multipath"])
+def test_traffic_leaves_a_starved_router_for_a_way_with_room(network, mode):
+    a, b, _, _, z = build(network, "ab bz ac cd dz", mode=mode)
+
+    def sheds_nothing_for_a_second():
+        shed = shed_by(a)
+        time.sleep(1)
+        return shed_by(a) == shed and a.router.route_to(z.router) == ["a", "c", "d"]
+
     with Starvation(b.router):
         flood(a, z)
-        wait_for(lambda: shed_by(a), "an overload")
-        time.sleep(2)
-        shed, end = shed_by(a), time.monotonic() + 20
-        while shed_by(a) == shed and time.monotonic() < end:
-            time.sleep(0.1)
-        expect_owed(shed_by(a) > shed, owed=False, known=True)
-    assert sum(port["counters"]["packets_out"] for port in d.router.ask("neighbors")) > 0
+        a.router.wait_for_log("(shrunk)")
+        wait_for(sheds_nothing_for_a_second, "the loss to end")
+    wait_for(lambda: a.router.route_to(z.router) == ["a", "b"], "the link to return")

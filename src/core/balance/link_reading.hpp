@@ -22,6 +22,7 @@ struct LinkReading {
   bool has_busy_host = false;
   bool waits_for_pace = false;
   bool waits_for_class_pace = false;
+  bool sheds = false;     // See ShedLoad.
   bool is_lossy = false;  // And so costed out.
   Duration round_trip{};
   std::uint64_t probes_passed = 0;

@@ -21,7 +21,7 @@ Overrun statement_of(const Carriage& carriage, double other_load) {
           .room = static_cast<float>(std::max(carriage.delivered - other_load, 0.0))};
 }
 
-bool has_queue(const LinkReading& reading) { return reading.queued_bytes > 0; }
+bool has_queue(const LinkReading& reading) { return reading.queued_bytes > 0 || reading.waits_for_pace; }
 bool waits_for_a_pace(const LinkReading& reading) {
   return reading.waits_for_pace || reading.waits_for_class_pace;
 }

@@ -31,6 +31,7 @@ constexpr Duration kSettling = 900ms;
 constexpr Duration kRelapseWithin = 10s;
 constexpr Duration kLongestHold = 60s;
 
+bool sheds(const LinkReading& reading) { return reading.sheds; }
 bool waits_for_pace(const LinkReading& reading) { return reading.waits_for_pace; }
 bool waits_for_class_pace(const LinkReading& reading) { return reading.waits_for_class_pace; }
 
@@ -55,6 +56,7 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
                             log.usual_rate(kReadingsToShow) * kCollapsedShare / kShrunkShare});
     proven_rate_ = std::max(proven_rate_, log.usual_rate(kReadingsToProve, ++readings_in_use_));
     steady_rate_ = std::max(steady_rate_, log.usual_rate(kReadingsToBeSteady, readings_in_use_));
+    shed_traffic_ = log.is_overrun(kSpan, sheds) ? log.carriage(kSpan).offered() : 0;
     // However small a part of the traffic the class is. Its pace hides the loss that would cost the link out.
     fails_a_class_ = log.is_overrun(kSpan, waits_for_class_pace) && log.has_refused(kSpan);
     if (fails_a_class_ || has_shrunk(log) || has_shrunk_slightly(log)) consider_leaving(log, ways, now);
@@ -72,10 +74,11 @@ void ShrinkWatch::recall(double rate) {
 // has come back is held only to what it has carried for over a second.
 double ShrinkWatch::expected_rate() const {
   if (stated_rate_ > 0) return stated_rate_;
-  return has_come_back_ ? proven_rate_ : shown_rate_;
+  return std::max(has_come_back_ ? proven_rate_ : shown_rate_, shed_traffic_);
 }
 
 bool ShrinkWatch::has_shrunk(const DeliveryLog& log) const {
+  if (shed_traffic_ > 0) return true;
   const Carriage carriage = log.carriage(kSpan);
   const double limit = kShrunkShare * expected_rate();
   const bool has_collapsed = carriage.delivered > 0 && carriage.delivered < kCollapsedShare * expected_rate();

@@ -52,6 +52,8 @@ class ShrinkWatch {
   double shown_rate_ = 0;
   double proven_rate_ = 0;
   double steady_rate_ = 0;
+  // What it is offered while it sheds. A starved neighbour may never have let it show more.
+  double shed_traffic_ = 0;
   std::size_t readings_in_use_ = 0;
   bool has_come_back_ = false;  // By a probe.
   Instant short_until_{};

@@ -50,7 +50,9 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     if (!reads) {
       if (port.shrink.remedy() != Remedy::kNone) review(port, link, graph, now);
     } else if (adjacency->status() == LinkStatus::kUp || adjacency->status() == LinkStatus::kLossy) {
-      LinkReading reading = reading_of(shell.link_figures(number), adjacency->settings().capacity_mbps);
+      const LinkFigures figures = shell.link_figures(number);
+      LinkReading reading = reading_of(figures, adjacency->settings().capacity_mbps);
+      port.shed.add_to(reading, figures.gauges(LinkGauge::kShedBytes), shell.workers_lateness() > 0ns);
       reading.is_lossy = is_costed_out(link, graph);
       watch(port, link, reading, graph, now);
     } else {

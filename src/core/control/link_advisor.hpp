@@ -6,6 +6,7 @@
 #include "core/balance/need_watch.hpp"
 #include "core/balance/overrun_watch.hpp"
 #include "core/balance/rate_reminder.hpp"
+#include "core/balance/shed_load.hpp"
 #include "core/balance/shrink_watch.hpp"
 #include "core/control/shared_prefixes.hpp"
 #include "core/linkstate/link_state.hpp"
@@ -29,6 +30,7 @@ class LinkAdvisor {
  private:
   struct Port {
     Address far_end;
+    ShedLoad shed;
     DeliveryLog log;
     OverrunWatch overrun;
     ShrinkWatch shrink;

@@ -131,6 +131,7 @@ bool DataLink::is_shed(const Record& record, std::uint8_t tos) {
 bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
   if (is_shed(record, tos)) {
     ++context_.packets_shed;
+    figures_.gauges[LinkGauge::kShedBytes].add(record.header.size);
     figures_.events[LinkEvent::kQueueDrops].add();
     due_ = {};
     return false;

@@ -54,6 +54,7 @@ enum class LinkGauge : std::uint8_t {
   kDeliveredBytes,    // In this session.
   kUndeliveredBytes,  // The rest of what it has taken on: queued, on its way, or given up.
   kReceivedBytes,     // In this session, of the data that it accepted from the neighbour.
+  kShedBytes,         // In this session, for a neighbour that was short of CPU.
   kBusyHosts,         // Not 0 while either end is short of CPU.
   kCount
 };

@@ -1,0 +1,67 @@
+#include "core/balance/shed_load.hpp"
+
+#include <gtest/gtest.h>
+
+#include "core/balance/overrun_watch.hpp"
+#include "core/balance/shrink_watch.hpp"
+
+namespace plantain {
+namespace {
+
+// Its link has a way round with room, and has never carried more.
+struct StarvedNeighbor : testing::Test {
+  void run(Duration time, double share_shed, bool is_router_late) {
+    constexpr double kBytesInAReading = 1e6;
+    for (const Instant end = now + time; now < end; now += 100ms) {
+      shed += kBytesInAReading * share_shed;
+      sent += kBytesInAReading * (1 - share_shed);
+      LinkReading reading{.offered_bytes = sent, .delivered_bytes = sent, .has_busy_host = true};
+      load.add_to(reading, static_cast<std::uint64_t>(shed), is_router_late);
+      log.note(reading, now);
+      overrun.note(log, std::nullopt, now);
+      const auto ways = [](const Carriage&, Remedy) { return WayRound::kOpen; };
+      shrink.note(log, ways, now);
+    }
+  }
+
+  Instant now{1h};
+  double sent = 0;
+  double shed = 0;
+  ShedLoad load;
+  DeliveryLog log;
+  OverrunWatch overrun;
+  ShrinkWatch shrink;
+};
+
+TEST_F(StarvedNeighbor, IsLeftWithinASecond) {
+  run(1s, 0.3, false);
+  EXPECT_EQ(shrink.remedy(), Remedy::kDearer);
+  EXPECT_TRUE(overrun.statement().has_value());
+}
+
+TEST_F(StarvedNeighbor, ThatLosesNothingMovesNoRoute) {
+  run(10s, 0, false);
+  EXPECT_EQ(shrink.remedy(), Remedy::kNone);
+}
+
+TEST_F(StarvedNeighbor, OfAStarvedRouterMovesNoRouteAndFloodsNothing) {
+  run(3s, 0, false);
+  run(10s, 0.9, true);
+  EXPECT_EQ(shrink.remedy(), Remedy::kNone);
+  EXPECT_FALSE(overrun.statement().has_value());
+}
+
+TEST_F(StarvedNeighbor, IsLeftThoughItCostsOnlyATenth) {
+  run(1s, 0.1, false);
+  EXPECT_EQ(shrink.remedy(), Remedy::kDearer);
+}
+
+TEST_F(StarvedNeighbor, ThatShedsForAMomentMovesNoRoute) {
+  run(3s, 0, false);
+  run(300ms, 0.5, false);
+  run(3s, 0, false);
+  EXPECT_EQ(shrink.remedy(), Remedy::kNone);
+}
+
+}  // namespace
+}  // namespace plantain
