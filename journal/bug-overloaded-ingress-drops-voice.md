@@ -8,4 +8,4 @@
 - **Not chosen.** A queue of its own would spare voice the wait too. It needs a `multi_queue` device, which one that was made for a single worker is not.
 - **Test.** `test_an_overloaded_ingress_keeps_room_for_voice`, which fails without the fix.
 - **Cost.** A stall that comes within 0.9 s of such a queue finds an eighth less room in it.
-- **Left.** Voice still waits in the queue, and is dropped with the rest if that takes 0.9 s. Nothing is kept for it at the access port, or without `CAP_BPF`.
+- **Left.** Voice still waits in the queue, and is dropped with the rest once if that takes 0.9 s; the queue is [then kept short](bug-tcp-starves-beside-a-flood.md). Nothing is kept for it at the access port, or without `CAP_BPF`.

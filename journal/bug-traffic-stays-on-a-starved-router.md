@@ -3,19 +3,21 @@
 - **Found by** a run of 4,200 routers, in which one machine was 80% stolen, and traced by an independent model-run review of the design.
 - **It showed** on five real routers with two ways. One router was stopped for 50 ms of every 51, and its neighbour went on shedding while the other way stood idle.
 - **Cause.** A starved router's links deliver, so rule L9 kept them up and shed the excess. No rule read that.
-- **Tried, and [not yet in use](../experiments/unfinished/starved-routers.md).** A router that is not late itself reads what it sheds as loss behind a pace. Rules B6 and B7 then do the rest: they compare the way round, try it, probe, and back off.
+- **Fix.** A router that is not late itself reads what it sheds as loss behind a pace. Rules B6 and B7 then do the rest: they compare the way round, try it, probe, and back off.
   A late router counts nothing, so a host on which all are starved moves no route.
 - **Not built.** A starved router could drain itself, as with the overload bit of IS-IS. It would not know whether the other way has room, nor, once idle, whether it is still starved.
-- **Test.** `test_traffic_leaves_a_starved_router_for_a_way_with_room` is expected to fail.
+- **Test.** `test_traffic_leaves_a_starved_router_for_a_way_with_room`, which was an expected failure, and now also sees the link return; `StarvedNeighbor.*`.
 
-With the patch, percent delivered in each second from the start of the starvation, one run each:
+With a first version, percent delivered in each second from the start of the starvation, one run each:
 
 | Starved | | Times left |
 | --- | --- | --- |
 | One legacy router, by signals | 43, 70, then 100 | |
 | One legacy router, by 40 busy loops on its core | 43, 18, 57, then 100 | 1 in 20 s |
 | One upgraded router, by signals | 39, 80, then 100 | 1 in 14 s |
-| A router on each way | 18, then 27 to 41; without the patch 20, then 30 to 41 | 3 in 14 s, for 1.1 s at most |
+| A router on each way | 18, then 27 to 41; without the fix 20, then 30 to 41 | 3 in 14 s, for 1.1 s at most |
 | The egress | 1 to 3 | 1 in 14 s, for 0.8 s |
 
-**Left.** Leaving can take 3 s, since a grant first waits out a hiccup. A neighbour that costs under a fifth of the traffic is kept, and so is one whose sender is late too.
+That version kept a neighbour that cost under a fifth of the traffic, as B6 keeps a link that is only full. But no router has a rate that it ought to be full at, so any lasting shedding now counts.
+
+**Left.** Leaving can take 3 s, since a grant first waits out a hiccup. A starved neighbour is kept if its sender is late too.
