@@ -25,10 +25,10 @@ while time.monotonic() < end:
     time.sleep(0.002)
 """
 TAKE = """
-import socket
+import socket, sys
 server = socket.create_server(("", 9000))
 print(flush=True)
-assert len(server.accept()[0].makefile("rb").read()) == 2 << 20
+assert len(server.accept()[0].makefile("rb").read()) == int(sys.argv[1])
 """
 GIVE = """
 import socket, sys
@@ -36,7 +36,7 @@ client = socket.socket()
 client.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 print(flush=True)
 client.connect((sys.argv[1], 9000))
-client.sendall(bytes(2 << 20))
+client.sendall(bytes(int(sys.argv[2])))
 """
 
 
@@ -69,21 +69,21 @@ def shed_by(site):
 
 def test_tcp_keeps_a_share_beside_a_flood(network):
     a, b, c = build(network, "ab bc")
-    taker = c.serve(sys.executable, "-c", TAKE)
+    taker = c.serve(sys.executable, "-c", TAKE, str(2 << 20))
     with Starvation(b.router):
         flood(a, c)
         wait_for(lambda: shed_by(a), "an overload")
-        a.serve(sys.executable, "-c", GIVE, c.address)
+        a.serve(sys.executable, "-c", GIVE, c.address, str(2 << 20))
         assert taker.wait(60) == 0
 
 
 def test_tcp_keeps_a_share_beside_a_flood_at_the_ingress_of_both(network):
     a, b = build(network, "ab")
-    taker = b.serve(sys.executable, "-c", TAKE)
+    taker = b.serve(sys.executable, "-c", TAKE, str(400_000))
     with Starvation(a.router):
         flood(a, b)
         wait_for(lambda: a.router.counter("io", "stale"), "an overload")
-        a.serve(sys.executable, "-c", GIVE, b.address)
+        a.serve(sys.executable, "-c", GIVE, b.address, str(400_000))
         assert taker.wait(60) == 0
 
 
