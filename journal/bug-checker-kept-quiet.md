@@ -13,5 +13,5 @@ The search gave up in none of 1,000 drawn schedules.
 
 `test_an_idle_router_makes_no_martians` read the kernel's log with nothing to show that a martian would appear there. It now sends one.
 
-**Left.** A second path passes with one flow of 64. Its planned share is a quarter, but a standing queue may rightly lower that, and traces do not show queues. The planner's own tests hold it to the quarter.
+**Left.** A second path passes with one flow of 64. Its planned share is a quarter, but a standing queue may rightly lower that, and traces do not show queues. `Balancer.APairKeepsAQuarterUntilItsLinkIsFull…` holds the router to it.
 A run whose generators lagged is not judged for lost packets, even if the routers took the CPU; it never passes.
