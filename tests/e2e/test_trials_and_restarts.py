@@ -9,6 +9,7 @@ import time
 
 import pytest
 
+from known_issues import expect_owed, known_issue
 from routers import SECRET, wait_for
 from test_safe_changes import try_for, use_key
 from wired_hosts import Host
@@ -108,6 +109,46 @@ def test_a_backup_from_an_undo_does_not_override_the_same_files_once_confirmed(a
     shutil.copytree(backup, a.state)
     a.start()
     assert a.port(1)["cost"] == 20
+
+
+def move_by_copying(folder):
+    time.sleep(0.05)  # Files' times are coarse.
+    copy = shutil.copytree(folder, folder.with_name("copy"))
+    shutil.rmtree(folder)
+    copy.rename(folder)
+
+
+@pytest.mark.parametrize("end_trial", [undo, lambda router: try_for(600, router)], ids=["undone", "on"])
+def test_a_state_folder_that_is_moved_by_copying_keeps_its_undo(a, end_trial):
+    try_for(600, a)
+    a.run("confirm")
+    a.config["port"][0]["cost"] = 30
+    end_trial(a)
+    a.write = lambda: None
+    for _ in range(2):
+        a.kill()
+        move_by_copying(a.state)
+        a.start()
+        assert a.port(1)["cost"] == 20
+    a.reload()
+    a.kill()
+    a.start()
+    assert a.port(1)["cost"] == 30
+
+
+@known_issue("it then looks the same as a folder that has been moved")
+def test_a_backup_from_an_undo_overrides_no_confirmed_files_after_a_reboot(a):
+    undo(a)
+    backup = shutil.copytree(a.state, a.network.folder / "backup")
+    a.write = lambda: None
+    a.reload()
+    a.stop()
+    for file in a.network.folder.glob("*.settled"):  # As when /run is emptied.
+        file.unlink()
+    shutil.rmtree(a.state)
+    shutil.copytree(backup, a.state)
+    a.start()
+    expect_owed(a.port(1)["cost"], 20, known=10)
 
 
 def test_an_edit_before_the_deadline_stays_undone_with_the_trial(a):

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <fstream>
 #include <sstream>
 #include <thread>
 
@@ -29,7 +30,6 @@ struct FileTimes {
   std::int64_t written;
   std::int64_t changed;
   std::int64_t made;  // Or last changed, where the file system does not say.
-  bool knows_birth;
 };
 
 FileTimes times_of(const fs::path& file) {
@@ -39,7 +39,7 @@ FileTimes times_of(const fs::path& file) {
   const auto count = [](statx_timestamp time) { return (time.tv_sec * 1s + time.tv_nsec * 1ns) / 1ns; };
   const bool knows_birth = (status.stx_mask & STATX_BTIME) != 0;
   return {count(status.stx_mtime), count(status.stx_ctime),
-          count(knows_birth ? status.stx_btime : status.stx_ctime), knows_birth};
+          count(knows_birth ? status.stx_btime : status.stx_ctime)};
 }
 
 std::string text_with_keys(RouterConfig config) {
@@ -96,14 +96,34 @@ std::string text_if_any(const fs::path& file) {
   return fs::exists(file) ? read_text_file(file, kMebibyte) : "";
 }
 
+// It says when the last fallback that was discarded had been made. Only something outside the state folder
+// can tell a backup from a folder that has been moved.
+fs::path settled_file(const RouterConfig& places) { return places.control_socket.native() + ".settled"; }
+
+bool is_settled(const RouterConfig& places, std::int64_t fallback_made) {
+  std::int64_t settled = 0;
+  return std::ifstream(settled_file(places)) >> settled && settled >= fallback_made;
+}
+
+void note_settled(const RouterConfig& places) try {
+  std::int64_t end = 0;
+  std::int64_t fallback_made = 0;
+  if (std::ifstream(places.state_dir / kDeadlineFile) >> end >> fallback_made &&
+      !is_settled(places, fallback_made))
+    write_text_file(settled_file(places), fmt::format("{}\n", fallback_made), Readers::kOwnerOnly);
+} catch (const std::system_error& error) {
+  spdlog::warn("an older backup of the state folder could undo this reload: {}", error.what());
+}
+
 // Of files that have the fingerprint `print`, unless they do not load. An edit during the trial is as
-// unconfirmed as the trial. A fallback that was put back from a backup cannot know what was confirmed since.
-bool is_unconfirmed(const fs::path& state_dir, const std::string& fallback_text,
+// unconfirmed as the trial. A copy of the folder is believed only about the very files that it names.
+bool is_unconfirmed(const RouterConfig& places, const std::string& fallback_text,
                     const std::optional<std::string>& print, const FileTimes& edited) {
+  const fs::path& state_dir = places.state_dir;
   const FileTimes fallback = times_of(state_dir / kFallbackFile);
   const bool is_undone = fs::exists(state_dir / kUndoneFile);
   const fs::path mark = state_dir / (is_undone ? kUndoneFile : kTriedFile);
-  const bool was_tried = print && text_if_any(mark).starts_with(*print);
+  const bool is_marked = print && text_if_any(mark).starts_with(*print);
   // 0.9.0 writes no checksum, and leaves an earlier trial's deadline lying.
   std::istringstream record(fallback_text.starts_with(kChecksumLead) ? text_if_any(state_dir / kDeadlineFile)
                                                                      : "");
@@ -111,10 +131,11 @@ bool is_unconfirmed(const fs::path& state_dir, const std::string& fallback_text,
   std::int64_t fallback_made = 0;
   std::int64_t mark_made = 0;
   if (!(record >> end >> fallback_made >> mark_made))
-    return is_undone ? was_tried : edited.written <= fallback.written || edited.written >= fallback.made;
+    return is_undone ? is_marked : edited.written <= fallback.written || edited.written >= fallback.made;
   const bool is_copy = fallback_made != fallback.made && mark_made != times_of(mark).made;
-  if (is_copy) return was_tried && !fallback.knows_birth;
-  if (is_undone && print) return was_tried || text_if_any(state_dir / kTriedFile).starts_with(*print);
+  const bool was_tried = is_marked || (print && text_if_any(state_dir / kTriedFile).starts_with(*print));
+  if (is_copy) return (was_tried || (!print && edited.written < end)) && !is_settled(places, fallback_made);
+  if (is_undone && print) return was_tried;
   if (is_undone) end = std::min(end, times_of(mark).written);
   return was_tried || edited.changed < end;  // An older file may have been put in place since.
 }
@@ -124,10 +145,10 @@ std::optional<FallbackStart> read_fallback(const fs::path& file, const RouterCon
   const std::string text = read_text_file(in_files.state_dir / kFallbackFile, kMaxTomlBytes);
   const RouterConfig fallback = parse_fallback(text, in_files.state_dir / kFallbackFile);
   const std::string print = fingerprint(with_places_of(fallback, in_files));
-  if (is_unconfirmed(in_files.state_dir, text, print, last_edit(file, in_files.key_file)) &&
+  if (is_unconfirmed(in_files, text, print, last_edit(file, in_files.key_file)) &&
       print != fingerprint(fallback))
     return FallbackStart{with_places_of(in_files, fallback), print};
-  discard_fallback(in_files.state_dir);
+  discard_fallback(in_files);
   return std::nullopt;
 }
 
@@ -166,7 +187,7 @@ std::string store_fallback(const RouterConfig& known_good, const RouterConfig& t
                     Readers::kOwnerOnly, Outlasts::kPowerCut);
     if (fs::remove(folder / kUndoneFile)) sync_folder(folder);
   } catch (const std::exception&) {
-    if (is_first) discard_fallback(folder);
+    if (is_first) discard_fallback(known_good);
     throw;
   }
   return print;
@@ -177,8 +198,7 @@ std::optional<std::string> unconfirmed_files(const fs::path& file) try {
   const fs::path stored = in_files.state_dir / kFallbackFile;
   const std::string text = read_text_file(stored, kMaxTomlBytes);
   std::string print = fingerprint(with_places_of(parse_fallback(text, stored), in_files));
-  if (!is_unconfirmed(in_files.state_dir, text, print, last_edit(file, in_files.key_file)))
-    return std::nullopt;
+  if (!is_unconfirmed(in_files, text, print, last_edit(file, in_files.key_file))) return std::nullopt;
   return print;
 } catch (const std::exception&) {
   return std::nullopt;
@@ -195,8 +215,10 @@ void mark_undone(const fs::path& state_dir, const std::string& fingerprint) {
   write_text_file(state_dir / kUndoneFile, fingerprint + '\n', Readers::kOwnerOnly, Outlasts::kPowerCut);
 }
 
-void discard_fallback(const fs::path& state_dir) {
+void discard_fallback(const RouterConfig& places) {
+  const fs::path& state_dir = places.state_dir;
   if (!has_fallback(state_dir)) return;
+  note_settled(places);
   for (const char* name : {kFallbackFile, kTriedFile, kUndoneFile, kDeadlineFile})
     fs::remove(state_dir / name);
   sync_folder(state_dir);
@@ -206,8 +228,7 @@ std::optional<FallbackStart> fallback_for_bad_files(const fs::path& file) try {
   const RouterConfig places = places_in(file);
   if (!has_fallback(places.state_dir)) return std::nullopt;
   const std::string text = read_text_file(places.state_dir / kFallbackFile, kMaxTomlBytes);
-  if (!is_unconfirmed(places.state_dir, text, std::nullopt, last_edit(file, places.key_file)))
-    return std::nullopt;
+  if (!is_unconfirmed(places, text, std::nullopt, last_edit(file, places.key_file))) return std::nullopt;
   RouterConfig fallback = parse_fallback(text, places.state_dir / kFallbackFile);
   fallback.state_dir = places.state_dir;
   fallback.control_socket = places.control_socket;

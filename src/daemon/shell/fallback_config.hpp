@@ -19,7 +19,7 @@ std::string store_fallback(const RouterConfig& known_good, const RouterConfig& t
 std::optional<std::string> unconfirmed_files(const std::filesystem::path& file);
 // From now on it does so only while its files have this fingerprint, or that which was tried.
 void mark_undone(const std::filesystem::path& state_dir, const std::string& fingerprint);
-void discard_fallback(const std::filesystem::path& state_dir);
+void discard_fallback(const RouterConfig& places);
 
 struct FallbackStart {
   RouterConfig config;

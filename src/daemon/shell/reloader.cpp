@@ -36,7 +36,7 @@ Reloader::Reloader(Router& router, std::filesystem::path file, RouterConfig load
                    std::optional<std::string> undone, std::future<bool> has_fallback)
     : router_(router),
       file_(std::move(file)),
-      state_dir_(loaded.state_dir),
+      places_{.state_dir = loaded.state_dir, .control_socket = loaded.control_socket},
       loaded_(std::move(loaded)),
       has_fallback_(std::move(has_fallback)),
       worker_([this] {
@@ -205,7 +205,7 @@ json Reloader::keep_trial() {
 }
 
 void Reloader::forget_fallback(std::string_view done) try {
-  store_or_retry([this] { discard_fallback(state_dir_); });
+  store_or_retry([this] { discard_fallback(places_); });
 } catch (const std::exception& error) {
   const std::string trouble =
       fmt::format("{}, but a restart may undo that ({}); the router keeps trying to store it", done,
@@ -276,7 +276,7 @@ void Reloader::note_undone(std::string fingerprint, bool may_be_edited) {
     if (const std::lock_guard lock(config_mutex_); trial_) return json();
     try {
       const std::string files = may_be_edited ? unconfirmed_files(file_).value_or(tried) : tried;
-      store_or_retry([this, files] { mark_undone(state_dir_, files); });
+      store_or_retry([this, files] { mark_undone(places_.state_dir, files); });
     } catch (const std::exception& error) {
       spdlog::error("until the disk takes the undo, a restart may ignore edits of the files: {}",
                     error.what());

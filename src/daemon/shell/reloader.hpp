@@ -74,7 +74,7 @@ class Reloader {
 
   Router& router_;
   const std::filesystem::path file_;
-  const std::filesystem::path state_dir_;
+  const RouterConfig places_;  // Of the state folder and the control socket, which no reload moves.
 
   std::mutex config_mutex_;  // Guards the next two. It is never held while waiting for the disk.
   RouterConfig loaded_;

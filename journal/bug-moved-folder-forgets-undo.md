@@ -1,0 +1,10 @@
+# A state folder that was moved by copying forgot an undo
+
+- **Found by** an independent model-run test of [an earlier fix](bug-start-after-a-trial.md).
+- **It showed** when a wrong key was tried and undone, and the state folder was then moved with `cp -a`. The next start took the wrong key: 0 of 2 links.
+- **Cause.** No copy was believed, since a backup cannot know what was confirmed later. But a moved folder is a copy too, and nothing inside it tells the two apart.
+- **Fix.** When a trial's fallback is discarded, the router notes its time of birth beside the control socket. A copy is believed unless that note covers it. The systemd unit now keeps its runtime folder over a stop.
+- **Not chosen.** A mark for a clean stop misses a folder that is copied while the router runs. Trying one configuration and then the other accepts a withdrawn key for a while, and decides wrongly when the neighbours are down.
+- **Test.** `test_a_state_folder_that_is_moved_by_copying_keeps_its_undo`.
+- **Left.** A reboot empties `/run`. After one, a backup from a trial undoes that trial's very files, even if they have been confirmed since. The service can write nowhere else. Moving a host is the likelier of the two, and an undo is logged and raises an alert.
+  `test_a_backup_from_an_undo_overrides_no_confirmed_files_after_a_reboot` is expected to fail.
