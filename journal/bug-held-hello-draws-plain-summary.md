@@ -19,3 +19,5 @@ An independent model-run test of the first fix found that an end with a long `de
 | --- | --- |
 | `veil.patch`: an end that opens on an answer hides its control datagrams under a key derived from the session's, until the neighbour speaks in plain text. | It costs no time. But no plain link can then be read from its start: 41 tests of the independent wire checker failed, as any monitor written for 0.9.0 would. |
 | `wait.patch`: that end sends no summary until it has heard the neighbour. | Every plain session opens later. On a link of 300 ms, the ends had routes after 1,862 ms in place of 1,548, at worst of ten. That leaves routers further away too little of their 2 s. The patch also stops waiting too soon, at the first note. |
+
+No cure by waiting can work. Whatever word the deceived end waits for, its neighbour may send just before the setting changes, and the same hands may hold that. Only hiding every session's first datagrams would do, which is the first cure.
