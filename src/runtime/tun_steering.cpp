@@ -26,15 +26,8 @@ Code mix_words(std::int32_t place, std::int32_t count) {
   return code;
 }
 
-// Or ESP's SPI, which lies where they would.
-Code mix_ports() {
-  Code code;
-  for (int protocol = 0; protocol <= UINT8_MAX; ++protocol) {
-    if (has_ports(protocol) || protocol == IPPROTO_ESP)
-      code = joined({code, if_equal(kProtocol, protocol, mix_words(0, 1))});
-  }
-  return code;
-}
+// Fragments have none, and TCP alone never mixes them with whole packets.
+Code mix_ports() { return if_equal(kProtocol, IPPROTO_TCP, mix_words(0, 1)); }
 
 Code read_protocol(std::int32_t place) {
   return joined({read(BPF_B, place), with_register(BPF_MOV, kProtocol, kValue)});

@@ -1,10 +1,13 @@
-"""A link's repairs leave IPv4 fragments in an order in which Linux joins them."""
+"""Fragments arrive, and in an order in which Linux joins them."""
 from itertools import pairwise
 
-from circuits import paused
-from customers import Customer, Relay
+import pytest
+
+from circuits import Circuit, paused, receive, start_edge
+from customers import Customer, Relay, ip_packet
 from raw_packets import UDP, Ends
 from routers import wait_for
+from test_tun_device import two_hosts
 
 
 def test_a_repaired_fragment_stays_near_enough_for_linux_to_join_it(network):
@@ -25,3 +28,32 @@ def test_a_repaired_fragment_stays_near_enough_for_linux_to_join_it(network):
         wait_for(lambda: len(receiver.received) == len(pieces), "every piece")
         places = [n for n, piece in enumerate(receiver.received) if b"<7>" in piece or b"[7]" in piece]
         assert max(later - earlier for earlier, later in pairwise(places)) <= 64  # ipfrag_max_dist
+
+
+def test_a_fresh_middle_fragment_arrives_though_it_comes_before_both_ends(network):
+    a = network.add("a")
+    network.start()
+    customer, ends = Customer(a), Ends("10.1.0.1", "10.1.0.2")
+    _, later, _ = ends.fragments(UDP, ends.udp(1, bytes(3000)), 0, 1200)
+    customer.send_raw(ip_packet(*ends, b"other" * 50, ttl=128) * 100 + later)
+    wait_for(lambda: a.counter("data", "delivered") + a.counter("drops", "handed_back") > 100, "all of them")
+    assert a.counter("drops", "handed_back") == 0
+
+
+@pytest.mark.root
+def test_a_flow_stays_in_order_though_only_some_of_it_is_fragmented(network):
+    hosts, routers = two_hosts(network)
+    routers[0].config["workers"] = 4
+    for host, router in zip(hosts, routers):
+        start_edge(host, router)
+    near, far = Circuit(network, hosts[0], 1), Circuit(network, hosts[1], 2)
+    application, ends = far.application(), Ends("10.1.0.2", "10.2.0.2")
+    network.converge()
+    payloads = [bytes([n]) * (2000 if n % 2 else 100) for n in range(60)]
+    for port in range(1, 21):
+        with paused(routers[0]):
+            for n, payload in enumerate(payloads):
+                body = ends.udp(port, payload)
+                near.send(ends.fragments(UDP, body, 60 * port + n, 1200) if n % 2 else
+                          [ends.packet(UDP, body)])
+        assert receive(application, len(payloads)) == payloads

@@ -2,6 +2,7 @@
 import json
 import os
 import signal
+import socket
 import sys
 import time
 
@@ -19,15 +20,26 @@ for _ in range(10_000):
     client.sendto(bytes(100), ("10.77.0.1", 9))
 """
 # Each of 24 flows is answered three times.
+# TCP's flows differ in their ports, and UDP's in their addresses too.
 TALK = """
-import socket
+import socket, sys
 for flow in range(24):
-    client = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    client.bind(("", 20000 + flow))
+    client = socket.socket(socket.AF_INET, int(sys.argv[1]))
+    client.bind((f"10.1.0.{2 + flow * (client.type == socket.SOCK_DGRAM)}", 20000 + flow))
     client.settimeout(10)
+    client.connect(("10.2.0.1", 9000))
     for _ in range(3):
-        client.sendto(b"<flow %d>" % flow, ("10.2.0.1", 9000))
+        client.send(b"<flow %d>" % flow)
         client.recv(100)
+    client.close()
+"""
+TCP_ECHO = """
+import socket
+server = socket.create_server(("10.2.0.1", 9000))
+print(flush=True)
+while client := server.accept()[0]:
+    while text := client.recv(100):
+        client.send(text)
 """
 # Prints the lanes, one for each of the sender's workers, by which each of those flows arrived.
 LANES = """
@@ -152,15 +164,18 @@ def two_hosts(network):
     return hosts, routers
 
 
-def test_a_flow_keeps_its_worker_when_it_is_answered(network):
+@pytest.mark.parametrize("kind", [socket.SOCK_DGRAM, socket.SOCK_STREAM], ids=["udp", "tcp"])
+def test_a_flow_keeps_its_worker_when_it_is_answered(network, kind):
     hosts, (a, b) = two_hosts(network)
     a.config["workers"] = 4
     for host, router in zip(hosts, (a, b)):
         host.start(router)
     network.converge()
     hosts[1].echo("10.2.0.1")
+    hosts[1].serve(sys.executable, "-c", TCP_ECHO)
+    hosts[0].sh("for n in $(seq 2 25); do ip address add 10.1.0.$n/32 dev lo; done")
     tap = hosts[1].serve(sys.executable, "-c", LANES)
-    hosts[0].run(sys.executable, "-c", TALK)
+    hosts[0].run(sys.executable, "-c", TALK, str(int(kind)))
     lanes = json.loads(tap.stdout.readline())
     assert [len(used) for used in lanes.values()] == [1] * 24
     assert len({used[0] for used in lanes.values()}) > 1
