@@ -13,5 +13,13 @@
 - **Cost.** A pause of about 0.9 s now empties the ingress's device, where it took 1.5 s. Workers of a router that has several wake ten times a second when idle.
 - **A fault of the fix.** An independent model-run test found it discarding fresh packets: beside 128 TCP streams, at a `txqueuelen` of 10,000, voice lost 3 to 4%. A short queue that never empties cannot be told from a full one.
   The first bound was also up to twice too high, and a standing queue was allowed only 0.6 s. Both are mended. The rest has [its own entry](bug-fresh-packets-taken-for-stale.md).
-- **Left.** A packet whose whole way back by another router takes over a second still looks new, though its customer kept it for less. That breaks promise 1: `test_a_packet_that_a_customer_kept_for_half_a_second_is_known_after_a_stall` is expected to fail.
-  A longer memory would refuse honest repeats for as long. The egress could tell the two apart if each packet carried all its waits, but it carries only those for repairs.
+
+## A return by another router
+
+A packet whose whole way back took over a second looked new, though its customer had kept it for less.
+
+- **Fix.** A router flags a packet that has waited 50 ms in its input, that it holds, or that joins a standing queue. An egress keeps deliveries for 2 s, and consults the second one only for a flagged or repaired packet. So honest repeats pass after a second as before, unless they have waited too.
+- **Not chosen.** Adding all waits to the record's `waited` would be exact. But routers drop a packet once that reaches a second, so two stalls would lose what they now deliver.
+- **Tests.** `test_a_packet_that_a_customer_kept_for_half_a_second_is_known_after_a_stall`, an expected failure before, and `OnlyAPacketThatHasWaitedIsKnownForTwoSeconds`.
+- **Cost.** The memory of deliveries is twice as large.
+- **Left.** Waits of over a second in all, the fibre's own delay, and waits in routers of 0.9.0 are not allowed for: `Edge.StillDeliversAPacketAgainWhoseWayBackTakesOverTwoSeconds`.

@@ -9,3 +9,12 @@
 - **Not chosen.** Letting the first few fragments pass a gap would spare slow senders the wait. But the distances would add up over several lossy links.
 - **Tests.** `test_a_repaired_fragment_stays_near_enough_for_linux_to_join_it`, which was an expected failure, and the `FragmentOrder` tests.
 - **Cost.** On a link that loses, IPv4 fragments are delayed by other packets' repairs too, by up to 700 ms. A repair that takes longer, or that 16 MiB of fragments pass, still comes too late.
+
+## The waits added up
+
+An independent model-run test sent 300 datagrams of 3,000 bytes a second over two links of 200 ms that lose 0.3%. Nearly every fragment waited for a repair at each hop: 70 to 80% came over a second late, and 2 to 5% were lost, where 0.9.0 lost 1.7%.
+
+What a fragment has waited already now counts double against its 700 ms, which allows for the length of those links. In one run each, none came late, and 0.6% were lost; over four links of 90 ms, 1.5% (0.9.0: 6.5%).
+The test is `APieceThatHasWaitedOnAnEarlierLinkWaitsLessAndPassesNoOther`. What is still lost had its repair overtaken: `StillLetsPiecesPassARepairOnASecondLongLink`.
+
+The case of the burst was rerun with a default socket, and lost none of 3,600 (one run).

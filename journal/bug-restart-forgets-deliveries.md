@@ -7,4 +7,6 @@
 - **Not chosen.** Keeping the memory in a shared file would cost no traffic, but would tie its layout to every later release, and fail with an empty disk.
 - **Test.** `test_a_packet_that_returns_after_a_restart_is_not_delivered_again`.
 - **Cost.** Traffic between two customers of one router returns 1 s after its restart, where it took as long as its links.
-- **Left.** A copy that is handed in at another router in that second is delivered. To refuse it, the router would have to deliver nothing at all.
+- **By another router.** In that second it also refuses what entered by a router that does not own the source's longest prefix: `test_a_packet_that_returns_by_another_router_is_known_after_a_restart`, an expected failure before. Honest traffic that enters so, as by `extra_sources`, returns up to 1 s later.
+- **Left.** A copy that enters by an owner of its source, such as a packet from the Internet by a border, is delivered: `test_a_packet_from_the_internet_that_returns_by_a_border_is_known_after_a_restart` is expected to fail.
+  To refuse it, the router would have to deliver nothing at all for a second after every restart. A memory in a shared file would end the router with SIGBUS when its file system is full. Neither was built.

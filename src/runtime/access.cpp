@@ -58,9 +58,11 @@ Access::Read Access::read_tun(Instant now, const Accept& accept) {
 
 Access::Read Access::read(Way way, ReceiveBatch& batch, Instant now, const Accept& accept) {
   last_read_ = way;
+  waited_ = tun_backlog_.longest_wait(now);
   if (way == Way::kTun) return read_tun(now, accept);
   const Received received = port_->socket().receive(batch);
   for (const ReceivedMessage& message : received.messages) {
+    waited_ = received.waited + (received.messages.back().arrival - message.arrival);
     for_each_segment(message.bytes, message.segment_size, std::cref(accept));
   }
   return {received.messages.size(), received.has_more, received.waited};

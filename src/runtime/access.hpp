@@ -33,6 +33,8 @@ class Access {
   int descriptor(Way way) const;
   // Reads one batch from a way that has polled as readable.
   Read read(Way way, ReceiveBatch& batch, Instant now, const Accept& accept);
+  // By what is being accepted, at most.
+  Duration waited() const { return waited_; }
   // It had nothing to read at that time or later.
   void note_tun_empty(Instant when);
   bool has_read_tun_ahead() const { return tun_ && tun_->has_read_ahead(); }
@@ -73,6 +75,7 @@ class Access {
   unsigned worker_;
   DeviceBacklog tun_backlog_{Instant::clock::now()};
   Way last_read_ = Way::kPort;
+  Duration waited_{};
   PrefixCover tun_prefixes_;
 };
 

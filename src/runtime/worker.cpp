@@ -248,7 +248,7 @@ bool Worker::read_access(Access::Way way, Instant now) {
   const std::uint64_t shed = forwarder_.packets_shed();
   const Access::Read read = access_.read(way, batch_, now, [this](MutableByteView packets) {
     round_bytes_ += packets.size();
-    forwarder_.inject(packets);
+    forwarder_.inject(packets, access_.waited());
   });
   round_bytes_ += read.messages * kMessageOverhead;
   read_until_[source] = read.has_more ? now - read.waited : now;

@@ -103,3 +103,53 @@ def test_a_fresh_fragment_arrives_though_it_comes_before_its_first(network):
     customer.send_raw(ip_packet(*ends, b"other" * 50, ttl=128) * 100 + later)
     wait_for(lambda: a.counter("data", "delivered") + a.counter("drops", "handed_back") > 100, "all of them")
     assert a.counter("drops", "handed_back") == 0
+
+
+def is_delivered_again_after_a_restart(network, source):
+    a, b, border = network.build("ab bc")
+    border.config["prefixes"].append("0.0.0.0/0")
+    network.start()
+    receiver, upstream = Customer(b), Customer(border)
+    sender = Customer(a) if source.startswith("10.1.") else upstream
+    for attempt in range(5):  # A busy host may not restart it in time.
+        payload = b"once %d" % attempt
+        wait_for(lambda: sender.send(receiver.address, b"ready " + payload, source) or
+                 b"ready " + payload in receiver.received, "a way")
+        deadline = time.monotonic() + 0.9
+        sender.send(receiver.address, payload, source)
+        receiver.wait_for(payload)
+        b.kill()
+        b.start()
+        while time.monotonic() < deadline:
+            upstream.send_raw(ip_packet(source, receiver.address, payload, ttl=62))
+            time.sleep(0.01)
+        if receiver.received.count(payload) > 1:
+            return True
+        if b.counter("drops", "restarting") > 0:
+            break
+    return False
+
+
+def test_a_packet_that_returns_by_another_router_is_known_after_a_restart(network):
+    assert not is_delivered_again_after_a_restart(network, "10.1.0.1")
+
+
+def test_a_packet_that_a_customer_kept_for_half_a_second_is_known_after_a_stall(network):
+    a, b, border = network.build("ab bc")
+    border.config["prefixes"].append("0.0.0.0/0")
+    network.start()
+    sender, receiver, upstream = Customer(a), Customer(b), Customer(border)
+    for attempt in range(5):  # On a busy host it may wait so long that it is dropped as stale.
+        payload, began = b"once %d" % attempt, time.monotonic()
+        sender.send(receiver.address, payload)
+        receiver.wait_for(payload)
+        time.sleep(0.6)
+        with paused(border):
+            upstream.send_raw(ip_packet(sender.address, receiver.address, payload, ttl=62))
+            time.sleep(0.7)
+        wait_for(lambda: upstream.send(receiver.address, b"after " + payload) or
+                 b"after " + payload in receiver.received, "a later packet")
+        assert receiver.received.count(payload) == 1 or time.monotonic() > began + 2
+        if b.counter("drops", "handed_back") > 0:
+            return
+    pytest.fail("it never came back in time")

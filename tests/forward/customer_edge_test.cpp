@@ -1,5 +1,6 @@
 // Rule P3, and the duties of a router to its customers.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 
 #include <thread>
@@ -238,6 +239,22 @@ TEST(RecentDeliveries, ABurstIsAllKnownThoughAnotherWorkerFreesTheLastOnesMemory
   }
 }
 
+TEST_F(Edge, StillDeliversAPacketAgainWhoseWayBackTakesOverTwoSeconds) {
+  advertise(1, "0.0.0.0/0");
+  const auto copies_after = [&](Duration in_ingress, Duration in_transit) {
+    EXPECT_THAT(offer(2, packet_between("10.2.0.1", "10.3.0.1")), ElementsAre(3));
+    Bytes back = delivered();
+    network.deliveries.clear();
+    network.run_for(900ms + in_ingress + in_transit);
+    network.at(1).inject(back, in_ingress + in_transit);
+    network.run_for(3s);
+    return network.deliveries.size();
+  };
+  EXPECT_EQ(copies_after(800ms, 0ms), 0U);
+  const std::size_t copies = copies_after(800ms, 700ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies, 0U), "copies");
+}
+
 TEST_F(Edge, ASendersExactRepeatsAllArrive) {
   advertise(3, "10.1.0.0/16");
   for (const int ingress : {1, 1, 3, 3, 1, 3})
@@ -291,6 +308,33 @@ TEST(RecentDeliveries, APacketIsKnownForAsMuchLongerAsTheRoutersInputsLag) {
       deliveries.age(Instant{time}, lag);
       EXPECT_EQ(deliveries.is_handed_back(packet_from(1, 2)), time <= known_for) << time / 1ms;
     }
+  }
+}
+
+TEST(RecentDeliveries, OnlyAPacketThatHasWaitedIsKnownForTwoSeconds) {
+  RecentDeliveries deliveries(1);
+  const Bytes back = with_ttl(packet_from(1, 2), 5);
+  deliveries.add(with_ttl(back, 7), false);
+  for (Duration time = RecentDeliveries::kTick; time < 3s; time += RecentDeliveries::kTick) {
+    deliveries.age(Instant{time});
+    EXPECT_EQ(deliveries.fall_in_ttl(deliveries.print(back), false), time <= 1s ? 2U : 0U) << time / 1ms;
+    EXPECT_EQ(deliveries.fall_in_ttl(deliveries.print(back), true), time <= 2s ? 2U : 0U) << time / 1ms;
+  }
+}
+
+TEST(RecentDeliveries, AMiddleFragmentIsKnownByItsBytesHoweverItIsCut) {
+  const Bytes whole = ip_packet({address("10.1.0.1"), address("10.3.0.1"), IPPROTO_UDP, 1000, 80}, 4000);
+  Bytes other = whole;
+  for (std::size_t at = kIpv4HeaderSize; at < other.size(); ++at) ++other[at];
+  for (std::size_t mtu = 576; mtu <= kCustomerMtu; mtu += 44) {
+    RecentDeliveries deliveries(1);
+    for_each_fragment(whole, kCustomerMtu, [&](ByteView piece) { deliveries.add(piece, true); });
+    for_each_fragment(other, mtu, [&](ByteView piece) {
+      const Fragment place = as_fragment(piece).value();
+      EXPECT_FALSE(place.begin != 0 && !place.is_last && deliveries.is_handed_back(piece)) << mtu;
+    });
+    for_each_fragment(whole, mtu,
+                      [&](ByteView piece) { EXPECT_TRUE(deliveries.is_handed_back(piece)) << mtu; });
   }
 }
 

@@ -216,6 +216,32 @@ TEST(FragmentOrder, PiecesBehindARepairThatNeverComesLeaveInTimeAndHoldUpNoOther
   EXPECT_EQ(network.deliveries.size(), 4U);
 }
 
+TEST(FragmentOrder, APieceThatHasWaitedOnAnEarlierLinkWaitsLessAndPassesNoOther) {
+  FragmentOrder order;
+  std::uint64_t passed = 0;
+  const auto pass = [&](ByteView, const Crossing& crossing) { EXPECT_EQ(crossing.begins_in, ++passed); };
+  const Instant start{1h};
+  order.hold({}, {.begins_in = 1}, true, start, pass);
+  order.hold({}, {.begins_in = 2}, true, start, pass, 300ms);
+  order.hold({}, {.begins_in = 3}, true, start, pass);
+  EXPECT_EQ(order.age(start, pass), start + 100ms);
+  EXPECT_EQ(order.age(start + 100ms, pass), start + FragmentOrder::kLongestWait);
+  EXPECT_EQ(passed, 2U);
+}
+
+// Linux then gives the repaired piece's datagram up. Waiting would make all the others over a second late.
+TEST(FragmentOrder, StillLetsPiecesPassARepairOnASecondLongLink) {
+  FragmentOrder order;
+  std::size_t passed_the_gap = 0;
+  const auto pass = [&](ByteView, const Crossing&) { ++passed_the_gap; };
+  const Instant start{1h};
+  const Duration round_trip = 400ms;
+  for (std::uint64_t counter = 2; counter < 100; ++counter)
+    order.hold({}, {.begins_in = counter}, true, start, pass, round_trip);
+  order.age(start + round_trip, pass);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(passed_the_gap, 64U), "passed_the_gap");
+}
+
 TEST(FragmentOrder, WhatWaitedForARepairLeavesInNoBurst) {
   FragmentOrder order;
   std::uint64_t passed = 1;

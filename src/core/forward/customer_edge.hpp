@@ -49,14 +49,21 @@ class CustomerEdge {
   }
 
   // Why it may not leave here, or kNone once it has been remembered.
-  PacketDrop register_delivery(const Leaving& leaving) {
+  PacketDrop register_delivery(const Leaving& leaving, bool is_delayed) {
     if (!leaving.owned.destination &&
         !table_.prefixes->may_be_exit_for(destination_of(leaving.packet.bytes), *table_.routes))
       return PacketDrop::kForeignDestination;
-    if (has_gone_round(leaving.packet)) return PacketDrop::kHandedBack;
+    if (has_gone_round(leaving.packet, is_delayed)) return PacketDrop::kHandedBack;
     const bool has_room =
         !table_.edge || table_.edge->deliveries().add(leaving.packet, may_enter_here(leaving));
     return has_room ? PacketDrop::kNone : PacketDrop::kQueueFull;
+  }
+
+  // For a whole IP packet that is to leave here. One that has entered by another router than its source's may
+  // be what this router's last life delivered.
+  bool may_return_to_last_life(const Record& record) const {
+    return table_.prefixes->owners().start.lacks_deliveries && record.header.hops != 0 &&
+           table_.prefixes->belongs_to_others(source_of(record.payload), record.trail[0].router);
   }
 
   // For a well-formed packet that entered at `ingress`, and does not fit where it must go next.
@@ -170,8 +177,8 @@ class CustomerEdge {
 
   // The router by which it entered again has lowered its TTL, and so has the host, if that routed it. After a
   // smaller fall it can only be its sender's repeat.
-  bool has_gone_round(const PrintedPacket& packet) const {
-    const unsigned fall = table_.edge ? table_.edge->deliveries().fall_in_ttl(packet) : 0;
+  bool has_gone_round(const PrintedPacket& packet, bool is_delayed) const {
+    const unsigned fall = table_.edge ? table_.edge->deliveries().fall_in_ttl(packet, is_delayed) : 0;
     return fall > 1 || (fall == 1 && !shell_.is_routed_by_host(packet.bytes));
   }
 

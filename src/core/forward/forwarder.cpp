@@ -24,6 +24,8 @@ namespace {
 
 // Nothing wakes a forwarder for a new table, so it looks for one while it holds packets.
 constexpr Duration kLookInterval = 1ms;
+// Shorter waits are allowed for by how coarsely deliveries age.
+constexpr Duration kNotableWait = RecentDeliveries::kTick / 2;
 constexpr std::size_t kFewDatagrams = 128;
 constexpr std::size_t kMostHeldBytes = 256 << 10;
 constexpr std::size_t kMostWaitingBytes = 1 << 20;
@@ -92,6 +94,7 @@ class Forwarder::Engine {
     const auto handle = [this](ByteView bytes, const Crossing& crossing) {
       take_record(true, bytes, crossing);
     };
+    note_input_wait(waited);
     departures_.begin(datagrams);
     do {  // An empty one is counted too.
       const ByteView datagram = datagrams.first(std::min(segment_size, datagrams.size()));
@@ -103,7 +106,8 @@ class Forwarder::Engine {
     deliver_departures();
   }
 
-  [[gnu::flatten]] void inject(MutableByteView packets) {
+  [[gnu::flatten]] void inject(MutableByteView packets, Duration waited) {
+    note_input_wait(waited);
     edge_.admit(packets, [this](ByteView packet, RouterId egress, std::optional<Stamp>* kept) {
       originate_packet(packet, egress, kept);
     });
@@ -142,15 +146,20 @@ class Forwarder::Engine {
     });
   }
 
+  void note_input_wait(Duration waited) {
+    input_flags_ = waited >= kNotableWait ? RecordHeader::kDelayed : 0;
+  }
+
   void take_record(bool may_hold, ByteView bytes, const Crossing& crossing) {
     Record record;
     if (!parse_record(bytes, record)) return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
     if (may_hold && order_.must_hold(crossing) && is_ipv4_fragment(record))
-      return keep_in_order(bytes, crossing);
+      return keep_in_order(bytes, crossing, record.header.waited * RecordHeader::kWaitedUnit);
     if (crossing.has_signal)
       record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
     if (record.header.kind == RecordKind::kLinkReport) return courier_.carry(record);
     count_in(crossing.port, record.payload);
+    record.header.flags |= input_flags_;
     if (crossing.repair_delay > 0ns) record.header.add_wait(crossing.repair_delay);
     signal_if_due(record);
     if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
@@ -162,8 +171,8 @@ class Forwarder::Engine {
            is_ipv4(record.payload);
   }
 
-  [[gnu::noinline]] void keep_in_order(ByteView bytes, const Crossing& crossing) {
-    order_.hold(bytes, crossing, !is_short_of_memory_, links_.now(), take_ordered_);
+  [[gnu::noinline]] void keep_in_order(ByteView bytes, const Crossing& crossing, Duration waited) {
+    order_.hold(bytes, crossing, !is_short_of_memory_, links_.now(), take_ordered_, waited);
   }
 
   void count_in(PortNumber port, ByteView packet) {
@@ -173,7 +182,7 @@ class Forwarder::Engine {
 
   void originate_packet(ByteView packet, RouterId egress, std::optional<Stamp>* kept = nullptr) {
     counters_.demands.add(egress, packet.size());
-    Record record{{.egress = egress}, {}, packet};
+    Record record{{.egress = egress, .flags = input_flags_}, {}, packet};
     begin(record);
     signal_if_due(record);
     if (is_steerable(record)) steer(record, PacketTotal::kStamped, kept);
@@ -320,6 +329,7 @@ class Forwarder::Engine {
   // Rule M7. If there is no room, all that wait go on, so that this one passes none of them.
   [[gnu::noinline]] bool wait(Record record, Arrival arrival) {
     const Instant deadline = links_.now() + kLongestHold;
+    record.header.flags |= RecordHeader::kDelayed;
     if (!waiting_.add(record, arrival, deadline)) return review_waiting(kNever), false;
     counters_.packets[PacketTotal::kHeld].add();
     waiting_due_ = std::min(waiting_due_, deadline);
@@ -365,6 +375,7 @@ class Forwarder::Engine {
   }
 
   [[gnu::noinline]] bool hold(Record record, Arrival arrival) {
+    record.header.flags |= RecordHeader::kDelayed;
     const bool is_held = held_.add(record, arrival);
     counters_.packets[PacketTotal::kHeld].add(is_held);
     return is_held;
@@ -426,14 +437,18 @@ class Forwarder::Engine {
         queue = nullptr;
       if (queue == nullptr) decision.drop = PacketDrop::kQueueFull;
     } else if (is_for_this_router(decision)) {
-      if (is_customers && !record.payload.empty() &&
-          ip_packet_size(record.payload) == record.payload.size()) {
+      if (!is_customers || record.payload.empty() ||
+          ip_packet_size(record.payload) != record.payload.size()) {
+        decision.drop = is_customers ? PacketDrop::kMalformedIp : PacketDrop::kMalformedRecord;
+      } else if (edge_.may_return_to_last_life(record)) {
+        decision.drop = PacketDrop::kRestarting;
+      } else {
         if (departures_.add(record, arrival)) deliver_departures();
         return;
       }
-      decision.drop = is_customers ? PacketDrop::kMalformedIp : PacketDrop::kMalformedRecord;
     }
     if (!account_for(record, arrival, decision)) return;
+    if (queue->is_guarded) record.header.flags |= RecordHeader::kDelayed;
     counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
     if (settings_.links.has_strands) {
       const bool has_flow = is_customers && ip_packet_size(record.payload) != 0;
@@ -507,7 +522,8 @@ class Forwarder::Engine {
   PacketDrop register_delivery(const Record& record, const CustomerEdge::Leaving& leaving) {
     if (table_.edge && record.header.hops != 0 && table_.edge->poses_as_host(record.payload))
       return PacketDrop::kForeignSource;
-    return edge_.register_delivery(leaving);
+    const bool is_delayed = (record.header.flags & RecordHeader::kDelayed) != 0 || record.header.waited != 0;
+    return edge_.register_delivery(leaving, is_delayed && record.header.hops != 0);
   }
 
   void deliver(const Record& record, Arrival arrival, const CustomerEdge::Leaving& leaving) {
@@ -577,6 +593,7 @@ class Forwarder::Engine {
   unsigned packets_to_sample_ = 1;
   Instant waiting_due_ = kNever;
   bool is_short_of_memory_ = false;
+  std::uint8_t input_flags_ = 0;  // For all that is being received or injected.
   FragmentAdmission fragments_;
   FragmentOrder order_;
   const std::function<void(ByteView, const Crossing&)> take_ordered_ =
@@ -601,7 +618,7 @@ void Forwarder::receive_burst(ByteView datagrams, std::size_t segment_size, std:
 void Forwarder::receive_report(ByteView report, bool is_detoured) {
   engine_->links().receive_report(report, is_detoured);
 }
-void Forwarder::inject(MutableByteView ip_packets) { engine_->inject(ip_packets); }
+void Forwarder::inject(MutableByteView ip_packets, Duration waited) { engine_->inject(ip_packets, waited); }
 void Forwarder::send_probe(const Probe& probe) { engine_->send_probe(probe); }
 Instant Forwarder::advance() { return engine_->advance(); }
 

@@ -92,7 +92,7 @@ class Forwarder {
   // One that another worker has passed on.
   void receive_report(ByteView report, bool is_detoured);
   // A customer's IP packet, or several back to back. Their TTLs are lowered in place.
-  void inject(MutableByteView ip_packets);
+  void inject(MutableByteView ip_packets, Duration waited = {});
   void send_probe(const Probe& probe);
   // Polls the neighbour at once, to find out whether it still answers.
   void check_link(PortNumber port);

@@ -1,12 +1,22 @@
 #include "core/forward/fragment_order.hpp"
 
 namespace plantain {
+namespace {
 
-void FragmentOrder::hold(ByteView record, const Crossing& crossing, bool may_grow, Instant now, Pass pass) {
+// Deadlines that fall by little are not passed forward, so that each record's is lowered only a few times.
+constexpr Duration kDeadlineSlack = 20ms;
+
+}  // namespace
+
+void FragmentOrder::hold(ByteView record, const Crossing& crossing, bool may_grow, Instant now, Pass pass,
+                         Duration waited_before) {
   Held held{{record.begin(), record.end()}, crossing, now};
+  const Instant deadline = held.deadline = held.but_for_repair() + kLongestWait - 2 * waited_before;
   bytes_ += held.size();
   Stream& stream = streams_[crossing.progress.stream];
-  stream.waiting.emplace(std::pair(crossing.begins_in, crossing.is_joined), std::move(held));
+  auto ahead = stream.waiting.emplace(std::pair(crossing.begins_in, crossing.is_joined), std::move(held));
+  while (ahead != stream.waiting.begin() && (--ahead)->second.deadline > deadline + kDeadlineSlack)
+    ahead->second.deadline = deadline;
   while (!stream.waiting.empty() && (bytes_ > kMostBytes || !may_grow)) release_first(stream, now, pass);
 }
 
@@ -28,7 +38,7 @@ Instant FragmentOrder::age(Instant now, Pass pass) {
 Instant FragmentOrder::release_due(Stream& stream, Instant now, Pass pass) {
   for (; !stream.waiting.empty(); release_first(stream, now, pass)) {
     const auto& [place, held] = *stream.waiting.begin();
-    Instant due = held.but_for_repair() + kLongestWait;
+    Instant due = held.deadline;
     if (place.first > stream.settled) {
       stream.resumed = kNever;
     } else {

@@ -14,7 +14,7 @@ namespace plantain {
 
 class FragmentOrder {
  public:
-  // One repair on the longest link.
+  // One repair on the longest link. Waits on earlier links count double against it, for those links' length.
   static constexpr Duration kLongestWait = 700ms;
   static constexpr std::size_t kMostBytes = 16 << 20;
 
@@ -26,7 +26,8 @@ class FragmentOrder {
     return crossing.has_passed_a_gap() || (!empty() && streams_.contains(crossing.progress.stream));
   }
   // Without room, the record leaves at once, among all of its stream.
-  void hold(ByteView record, const Crossing& crossing, bool may_grow, Instant now, Pass pass);
+  void hold(ByteView record, const Crossing& crossing, bool may_grow, Instant now, Pass pass,
+            Duration waited_before = {});
   void release(StreamProgress progress, Instant now, Pass pass);
   // Returns when to call again, if ever.
   Instant age(Instant now, Pass pass);
@@ -36,6 +37,7 @@ class FragmentOrder {
     Bytes record;
     Crossing crossing;
     Instant since;
+    Instant deadline;  // Hardly later than that of any behind it.
 
     std::size_t size() const { return sizeof(Held) + record.size(); }
     Instant but_for_repair() const { return since - crossing.repair_delay; }

@@ -64,6 +64,16 @@ std::optional<std::uint64_t> tail_print(ByteView packet, std::uint64_t datagram_
               datagram_print + transport.fragment_offset + transport.fragment_size);
 }
 
+std::optional<std::uint64_t> middle_print(ByteView packet, std::uint64_t datagram_print, std::size_t n) {
+  constexpr std::size_t kApart = 512;
+  constexpr std::size_t kSize = 8;
+  const Transport transport = transport_of(packet);
+  const std::size_t begin = transport.fragment_offset;
+  const std::size_t place = ((std::max<std::size_t>(begin, 1) - 1) / kApart + 1 + n) * kApart;
+  if (place + kSize > begin + transport.fragment_size) return std::nullopt;
+  return hash(packet.last(transport.fragment_size).subspan(place - begin, kSize), ~datagram_print + place);
+}
+
 std::uint64_t siblings_print(ByteView fragment, std::uint64_t seed) {
   const Transport transport = transport_of(fragment);
   return hash(bytes_of(transport.fragment_id), hash(addresses_of(fragment), ~seed) ^ transport.protocol);

@@ -16,6 +16,9 @@ std::uint64_t packet_print(ByteView packet, std::uint64_t seed);
 std::optional<std::uint64_t> datagram_print(ByteView packet, std::uint64_t seed);
 // What it also shares with its last fragment, however it is cut. Null for any other fragment.
 std::optional<std::uint64_t> tail_print(ByteView packet, std::uint64_t datagram_print);
+// What it shares with whichever fragment holds a certain place, however it is cut: the n-th such place in
+// this packet. Null if it has no more. Each piece that a link of 576 bytes or more has cut holds one.
+std::optional<std::uint64_t> middle_print(ByteView packet, std::uint64_t datagram_print, std::size_t n);
 // For a fragment of either IP version: what it shares with the others that were cut with it.
 std::uint64_t siblings_print(ByteView fragment, std::uint64_t seed);
 

@@ -310,6 +310,15 @@ RouterId PrefixTable::owner_of(const IpAddress& address) const {
       address, [&](const auto& family, auto key) { return first_owner(family.all, family.all.find(key)); });
 }
 
+bool PrefixTable::belongs_to_others(const IpAddress& address, RouterId router) const {
+  return in_family_of(address, [&](const auto& family, auto key) {
+    const auto* claim = family.all.find(key);
+    if (claim == nullptr) return false;
+    while (claim->owner != router && !claim->is_first) --claim;
+    return claim->owner != router;
+  });
+}
+
 std::vector<RouterId> PrefixTable::owners_of(const IpPrefix& prefix) const {
   return in_family_of(prefix.address, [&](const auto& family, auto key) {
     std::vector<RouterId> owners;

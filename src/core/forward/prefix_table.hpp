@@ -59,6 +59,8 @@ class PrefixTable {
   RouterId egress_for_packet(ByteView packet, const RouteTable& routes) const;
   // An owner of the longest prefix, whether or not it can be reached, or kNone.
   RouterId owner_of(const IpAddress& address) const;
+  // Whether it has a longest prefix, and `router` does not claim that, in whatever state.
+  bool belongs_to_others(const IpAddress& address, RouterId router) const;
   // All that claim exactly this prefix, in whatever state, the highest id first.
   std::vector<RouterId> owners_of(const IpPrefix& prefix) const;
   // Whether this router has a prefix, of any length, that holds the address.

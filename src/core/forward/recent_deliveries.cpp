@@ -14,6 +14,8 @@ constexpr std::size_t kBucketSize = 7;
 // Each bucket is swept this often, or an old entry would seem new when the ticks come round.
 constexpr std::size_t kSweepTicks = 1 << 13;
 constexpr std::size_t kSampledBuckets = 1024;
+constexpr unsigned kAllTicks = RecentDeliveries::kTicksKept + RecentDeliveries::kTicksForDelays;
+constexpr std::uint16_t kSampledTicks = 5;
 
 // 16 KiB, 256 KiB, 2 MiB, 16 MiB, and then twice the last. Each step costs look-ups a cache line for a
 // second, so the steps are long while the memory is little.
@@ -29,7 +31,7 @@ constexpr unsigned longest_chain(unsigned table) { return table < 2 ? 4 : 16; }
 // The first that would last, at the rate that has filled `table` within these ticks.
 unsigned successor_of(unsigned table, unsigned ticks) {
   unsigned next = table + 1;
-  while (buckets_in(next) * (ticks + 1) < buckets_in(table) * (RecentDeliveries::kTicksKept + 1)) ++next;
+  while (buckets_in(next) * (ticks + 1) < buckets_in(table) * (kAllTicks + 1)) ++next;
   return next;
 }
 
@@ -125,16 +127,19 @@ void RecentDeliveries::note_now_in(Tick& latest) const {
 // A lower TTL gets an entry of its own, so that it does not keep a higher one alive. But no print gets a
 // third, or one alone could fill its buckets in every table.
 bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, std::uint8_t ttl) {
+  const auto fresh_ttl = [this](Entry entry) {
+    return is_fresh(tick_in(entry)) ? ttl_in(entry) : std::uint8_t{0};
+  };
   for (;;) {
     const Clock now = clock_;
     if (!renew(tables_[table].newest)) take_into_use(table);
     Place place;
     unsigned entries = 0;
     for_each_entry_of(print, table, [&](const Place& own) {
-      if (entries++ == 0 || ttl_in(own.seen) < ttl_in(place.seen)) place = own;
+      if (entries++ == 0 || fresh_ttl(own.seen) < fresh_ttl(place.seen)) place = own;
     });
     if (entries == 1 && ttl_in(place.seen) > ttl) place = {};
-    const Entry entry = entry_of(print, std::max(ttl, ttl_in(place.seen)), now.tick);
+    const Entry entry = entry_of(print, std::max(ttl, fresh_ttl(place.seen)), now.tick);
     const bool is_new = place.slot == nullptr;
     for (unsigned step = 0; place.slot == nullptr; ++step) {
       if (step == longest_chain(table)) return false;
@@ -172,11 +177,12 @@ bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, std::uint8_t 
   return true;
 }
 
-[[gnu::flatten]] int RecentDeliveries::highest_ttl(std::uint64_t print) const {
+[[gnu::flatten]] int RecentDeliveries::highest_ttl(std::uint64_t print, bool is_delayed) const {
   int highest = -1;
   for_each_table_in_use([&](unsigned table) {
-    for_each_entry_of(print, table,
-                      [&](const Place& own) { highest = std::max<int>(highest, ttl_in(own.seen)); });
+    for_each_entry_of(print, table, [&](const Place& own) {
+      if (is_delayed || is_fresh(tick_in(own.seen))) highest = std::max<int>(highest, ttl_in(own.seen));
+    });
   });
   return highest;
 }
@@ -187,23 +193,27 @@ bool RecentDeliveries::add(const PrintedPacket& packet, bool may_enter_here) {
   if (!may_enter_here) return true;
   note_now_in(newest_admissible_);
   const std::optional<std::uint64_t> datagram = datagram_print(packet.bytes, seed_);
-  const std::optional<std::uint64_t> tail = datagram ? tail_print(packet.bytes, *datagram) : std::nullopt;
-  return (!datagram || put(*datagram, ttl)) && (!tail || put(*tail, ttl));
+  if (!datagram) return true;
+  for (std::size_t n = 0; const auto middle = middle_print(packet.bytes, *datagram, n); ++n) {
+    if (!put(*middle, ttl)) return false;
+  }
+  const std::optional<std::uint64_t> tail = tail_print(packet.bytes, *datagram);
+  return put(*datagram, ttl) && (!tail || put(*tail, ttl));
 }
 
 // The TTL with which it was delivered. A host may have cut it anew, with a new identification, so a first
 // fragment that is known makes its siblings known too.
-int RecentDeliveries::recognise(const PrintedPacket& packet) {
+int RecentDeliveries::recognise(const PrintedPacket& packet, bool is_delayed) {
   const ByteView bytes = packet.bytes;
-  const int ttl = highest_ttl(packet.print);
+  const int ttl = highest_ttl(packet.print, is_delayed);
   if (!may_be_fragment(bytes)) return ttl;
-  if (is_later_fragment(bytes)) return std::max(ttl, highest_ttl(siblings_print(bytes, seed_)));
+  if (is_later_fragment(bytes)) return std::max(ttl, highest_ttl(siblings_print(bytes, seed_), is_delayed));
   if (ttl >= 0 && transport_of(bytes).is_fragment) put(siblings_print(bytes, seed_), ttl);
   return ttl;
 }
 
-// A middle IPv4 fragment that was cut anew shares only 16 bits with what was delivered, and so may a fresh
-// one. A first or last fragment that is fresh therefore vouches for those that follow with its TTL.
+// A middle IPv4 fragment that was cut anew shares only a few bytes with what was delivered, and so may a
+// fresh one. A first or last fragment that is fresh therefore vouches for those that follow with its TTL.
 bool RecentDeliveries::is_handed_back(const PrintedPacket& packet) {
   const ByteView bytes = packet.bytes;
   const std::uint8_t ttl = bytes[ttl_offset(bytes)];
@@ -211,25 +221,28 @@ bool RecentDeliveries::is_handed_back(const PrintedPacket& packet) {
   if (!datagram) return recognise(packet) >= ttl;
   const std::uint64_t voucher = siblings_print(bytes, *datagram + ttl);
   const std::optional<std::uint64_t> tail = tail_print(bytes, *datagram);
-  if (is_later_fragment(bytes) && !tail) return highest_ttl(*datagram) >= ttl && highest_ttl(voucher) < 0;
+  if (is_later_fragment(bytes) && !tail)
+    return highest_ttl(middle_print(bytes, *datagram, 0).value_or(*datagram)) >= ttl &&
+           highest_ttl(voucher) < 0;
   const bool is_back = (tail ? highest_ttl(*tail) : recognise(packet)) >= ttl;
   if (!is_back) put(voucher, ttl);
   return is_back;
 }
 
-unsigned RecentDeliveries::fall_in_ttl(const PrintedPacket& packet) {
-  return std::max(recognise(packet) - packet.bytes[ttl_offset(packet.bytes)], 0);
+unsigned RecentDeliveries::fall_in_ttl(const PrintedPacket& packet, bool is_delayed) {
+  return std::max(recognise(packet, is_delayed) - packet.bytes[ttl_offset(packet.bytes)], 0);
 }
 
-// By a sample: the first of which this one's entries would fill under a quarter.
+// By a sample: the first of which the present rate would fill under a quarter.
 unsigned RecentDeliveries::smallest_to_replace(unsigned table) const {
   if (table == 0 || tables_[table].newest == 0) return 0;
+  const Clock lately{present_tick(), kSampledTicks};
   std::size_t entries = 0;
   for (std::size_t index = 0; index < kSampledBuckets; ++index) {
     for (Entry& slot : bucket(table, index).entries)
-      entries += is_recent(tick_in(std::atomic_ref(slot).load()));
+      entries += is_recent(tick_in(std::atomic_ref(slot).load()), lately);
   }
-  entries *= buckets_in(table) / kSampledBuckets;
+  entries *= buckets_in(table) / kSampledBuckets * clock_.load().ticks_kept / kSampledTicks;
   unsigned smaller = 0;
   while (smaller < table && 4 * entries > buckets_in(smaller) * kBucketSize) ++smaller;
   return smaller;
@@ -260,12 +273,12 @@ void RecentDeliveries::age(Instant now, Duration lag) {
   Instant due = next_tick_;
   if (now < due || !next_tick_.compare_exchange_strong(due, now + kTick)) return;
   const Clock clock = clock_;
-  const unsigned wanted = kTicksKept + (std::clamp(lag, Duration{}, kLongestLag) + kTick - 1ns) / kTick;
+  const unsigned wanted = kAllTicks + (std::clamp(lag, Duration{}, kLongestLag) + kTick - 1ns) / kTick;
   // No faster than time passes, so that what has been forgotten stays so.
   clock_ = {std::uint16_t(clock.tick + 2), std::uint16_t(std::min(wanted, clock.ticks_kept + 1U))};
   for (unsigned table = 0; table < tables_made_; ++table) tidy(table);
-  // A table that has just taken over does not yet hold a whole second's packets.
-  if (unsigned table = filling_; ++ticks_filling_ > kTicksKept || empty())
+  // A table that has just taken over does not yet hold a whole sample.
+  if (unsigned table = filling_; ++ticks_filling_ > kSampledTicks || empty())
     filling_.compare_exchange_strong(table, smallest_to_replace(table));
 }
 

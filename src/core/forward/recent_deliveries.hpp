@@ -27,6 +27,8 @@ class RecentDeliveries {
  public:
   static constexpr Duration kTick = 100ms;
   static constexpr std::uint32_t kTicksKept = 10;
+  // More, for a packet that says that it has waited in other routers.
+  static constexpr std::uint32_t kTicksForDelays = 10;
   // The router's inputs drop what has waited longer.
   static constexpr Duration kLongestLag = 1500ms;
 
@@ -47,11 +49,11 @@ class RecentDeliveries {
   bool add(const PrintedPacket& packet, bool may_enter_here);
   bool add(ByteView packet, bool may_enter_here) { return add(print(packet), may_enter_here); }
   // For a packet that a customer hands in.
-  bool may_any_enter_here() const { return is_recent(newest_admissible_); }
+  bool may_any_enter_here() const { return is_fresh(newest_admissible_); }
   bool is_handed_back(const PrintedPacket& packet);
   bool is_handed_back(ByteView packet) { return may_any_enter_here() && is_handed_back(print(packet)); }
   // For one that is about to be delivered: by how much its TTL is lower than when it last was, if at all.
-  unsigned fall_in_ttl(const PrintedPacket& packet);
+  unsigned fall_in_ttl(const PrintedPacket& packet, bool is_delayed = false);
   // A stall counts as one tick, so what came back during it is still known afterwards. What came back up to
   // `lag` ago may yet be unread, so all is kept that much longer.
   void age(Instant now, Duration lag = {});
@@ -78,6 +80,11 @@ class RecentDeliveries {
     return std::rotr<std::uint16_t>(clock.tick - tick, 1) <= clock.ticks_kept;
   }
   bool is_recent(std::uint16_t tick) const { return is_recent(tick, clock_); }
+  // Recent enough for a packet that has not waited.
+  bool is_fresh(std::uint16_t tick) const {
+    const Clock clock = clock_;
+    return is_recent(tick, {clock.tick, std::uint16_t(clock.ticks_kept - kTicksForDelays)});
+  }
   std::uint16_t present_tick() const { return clock_.load().tick; }
   Bucket& bucket(unsigned table, std::uint64_t index) const;
   template <typename Visit>
@@ -92,8 +99,8 @@ class RecentDeliveries {
   bool put(std::uint64_t print, std::uint8_t ttl);
   bool put_in(unsigned table, std::uint64_t print, std::uint8_t ttl);
   // These give -1 for what is not known.
-  int recognise(const PrintedPacket& packet);
-  int highest_ttl(std::uint64_t print) const;
+  int recognise(const PrintedPacket& packet, bool is_delayed = false);
+  int highest_ttl(std::uint64_t print, bool is_delayed = false) const;
   unsigned smallest_to_replace(unsigned table) const;
   void erase_old(unsigned table, std::size_t first_bucket, std::size_t step);
   void tidy(unsigned table);
@@ -104,7 +111,7 @@ class RecentDeliveries {
   std::atomic<unsigned> tables_made_ = 0;  // None from here on is in use.
   std::atomic<unsigned> filling_ = 0;
   std::atomic<unsigned> ticks_filling_ = 0;
-  std::atomic<Clock> clock_{{1, kTicksKept}};
+  std::atomic<Clock> clock_{{1, kTicksKept + kTicksForDelays}};
   Tick newest_ = 0;
   Tick newest_admissible_ = 0;
   std::atomic<Instant> next_tick_{};
