@@ -7,3 +7,5 @@
 **Fix.** `show links` gives the figure with the fewest digits that floods as the same step.
 
 **Test.** `test_a_stated_capacity_is_shown_as_it_was_stated`, an expected failure before.
+
+**2.048 showed as 2.047,** as a later independent model-run test found. Both flood as one step. Where three digits do not suffice, a multiple of 8 kbit/s now goes first, so a stated 2.047 shows as 2.048.

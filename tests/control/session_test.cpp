@@ -142,6 +142,19 @@ TEST(Session, ALinksOwnKeyOpensNoOtherPort) {
   EXPECT_EQ(net[0].plane->ports()[0].counters.times_down, 0U);
 }
 
+TEST(Session, LastsThoughOneEndIsFarQuickerToGiveUp) {
+  for (const Duration dead : {20ms, 30ms, 45ms, 70ms}) {
+    FakeNetwork net(2, {{0, 1}});
+    net[0].settings.timers.dead = dead;
+    net.start(0);
+    net.start(1);
+    net.run(5s);
+    EXPECT_EQ(net[0].status(1), LinkStatus::kUp);
+    for (const LinkChanged& change : net[0].seen<LinkChanged>())
+      ASSERT_NE(change.to, LinkStatus::kDown) << dead / 1ms;
+  }
+}
+
 TEST(Session, RewiredPortWaitsForOldPathIdsToDieOut) {
   FakeNetwork net(2, {{0, 1}});
   net.start_all();

@@ -150,6 +150,7 @@ def test_events_are_chosen_by_time_router_and_number(network):
         assert costs("--since", since) == [30, 40], since
     assert costs("--since", "1h") == costs("--since", "3600") == [20, 30, 40]
     assert costs("--until", between.isoformat()) == [20]
+    assert costs("--until", f"{between + timedelta(minutes=10):%H:%M}") == [20, 30, 40]
     assert costs("--router", "c") == [30]
     assert costs("--last", 1) == [40]
     assert a.run("show", "events", "--since", "0s").stdout == "no events\n"

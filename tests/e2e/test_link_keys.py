@@ -1,5 +1,6 @@
 """The commands of docs/link-keys.md, on a running chain of three routers."""
 import json
+import os
 import re
 
 import pytest
@@ -53,3 +54,20 @@ def test_a_network_moves_to_link_keys_rolls_them_and_shuts_a_router_out(network,
     b.reload()
     wait_for(lambda: a.ask("status")["reachable_routers"] == 2, "c to be shut out")
     assert stolen not in (folder / "b.toml.keys").read_text()
+
+
+@pytest.mark.root
+def test_a_roll_leaves_a_key_file_with_its_owner(network):
+    write_map(network.folder, "ab")
+    generate = ["config", "generate", "map.json", "-o", "."]
+    network.plantain(*generate, "--link-keys", cwd=network.folder)
+    private, public = (network.folder / f"{name}.toml.keys" for name in "ab")
+    os.chown(private, 1234, 5678)
+    private.chmod(0o640)
+    public.chmod(0o644)
+    before = private.read_text()
+    network.plantain(*generate, "--roll-keys", "add", cwd=network.folder)
+    assert private.read_text() != before
+    status = private.stat()
+    assert (status.st_uid, status.st_gid, status.st_mode & 0o777) == (1234, 5678, 0o640)
+    assert public.stat().st_mode & 0o777 == 0o600

@@ -192,3 +192,12 @@ def test_the_watchdog_is_fed_only_while_the_router_works(network):
         assert a.ask("status")
     systemd.settimeout(30)
     assert systemd.recv(100) == b"WATCHDOG=1"
+
+
+def test_show_config_tells_of_drained_prefixes(network):
+    a = network.add("a")
+    network.start()
+    for command, is_drained in ("drain", True), ("undrain", False):
+        a.run(command, "--prefixes", "--no-wait")
+        assert ("prefixes are drained" in a.run("show", "config").stdout) == is_drained
+        assert a.json("show", "config").get("prefixes_drained", False) == is_drained

@@ -1,15 +1,27 @@
 """A router that nears a limit on its memory drops packets, and goes on."""
 import contextlib
+import os
 import re
 import resource
 import subprocess
+import sys
 import time
 from pathlib import Path
+
+import pytest
 
 from circuits import paused
 from customers import Customer, ip_packet
 from known_issues import expect_owed, known_issue
 from routers import wait_for
+
+FIFTY_THREADS = """
+import sys, threading
+for _ in range(50):
+    threading.Thread(target=threading.Event().wait, daemon=True).start()
+print(flush=True)
+sys.stdin.read()
+"""
 
 
 def limit_memory(router, more_bytes):
@@ -59,6 +71,18 @@ def test_what_an_egress_has_no_room_to_remember_is_dropped(network):
             customer.send_raw(bundle)
     assert a.counter("drops", "queue_full") > 0
     wait_until_it_carries(customer, customer)
+
+
+@pytest.mark.root
+def test_a_router_that_can_start_no_thread_still_takes_commands(network):
+    a = network.add("a")
+    as_user = ["setpriv", f"--ruid={100_000 + os.getpid()}", "--bounding-set=-sys_admin,-sys_resource"]
+    a.start(wrapper=["prlimit", "--nproc=50", *as_user])
+    with subprocess.Popen([*as_user, sys.executable, "-c", FIFTY_THREADS], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as others:
+        assert others.stdout.readline()
+        a.run("drain", "--no-wait")
+        assert a.ask("status")["drained"]
 
 
 def many_prefixes(count):

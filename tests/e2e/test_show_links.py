@@ -85,7 +85,7 @@ def test_a_paused_router_does_not_blame_its_neighbours_operator(network):
 
 
 def test_a_stated_capacity_is_shown_as_it_was_stated(network):
-    rates = [1, 2.5, 10, 155, 997, 1000, 10_000, 100_000]
+    rates = [1, 1.544, 2.048, 2.5, 10, 155, 997, 1000, 10_000, 100_000]
     a, b = network.build("ab " * len(rates))
     for router in a, b:
         for port, rate in zip(router.config["port"], rates):

@@ -486,6 +486,16 @@ TEST_F(Generate, ADeviceComesWithACaptureThatTheInventoryCanChange) {
   EXPECT_THAT(config("b").capture.destinations, testing::ElementsAre(IpPrefix::parse("10.0.0.0/8")));
 }
 
+TEST_F(Generate, DeviceAddressesThatAFileTurnsOffStayOff) {
+  generate({{"a", "b"}}, R"(router = [{ name = "a", tun = "tun0" }])");
+  for (const char* capture : {"device_addresses = false", "circuits = []", R"(circuits = ["eth1"])"}) {
+    generate({{"a", "b"}}, fmt::format(R"(router = [{{ name = "a", tun = "tun0", capture.{} }}])", capture));
+    EXPECT_FALSE(config("a").capture.device_addresses) << capture;
+  }
+  generate({{"a", "b"}}, R"(router = [{ name = "a", tun = "tun0", capture.device_addresses = true }])");
+  EXPECT_TRUE(config("a").capture.device_addresses);
+}
+
 constexpr const char* kTwoWires = R"(link = [
   { name = ["a", "b"], addresses = ["192.0.2.0/31", "192.0.2.1/31"], interfaces = ["a0", "b0"] },
   { name = ["b", "a", 1], addresses = ["192.0.2.3", "192.0.2.2"], interfaces = ["b1", "a1"] }]

@@ -388,7 +388,9 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   session.heard = std::min(session.heard + own_lateness, now);
   session.heard_beside_pulses = std::min(session.heard_beside_pulses + own_lateness, now);
   // Rule S2. Any later, the neighbour might refuse the confirm.
-  const Duration dead = session.confirm ? std::min<Duration>(timers.dead, 2s) : timers.dead;
+  const Duration wanted = session.confirm ? std::min<Duration>(timers.dead, 2s) : timers.dead;
+  // Rule F8. A neighbour with slower timers must be asked for a beat before it is given up.
+  const Duration dead = std::max(wanted, std::min(timers.quiet_beat() * 5, 2 * Timers{}.quiet_beat()));
   const Duration patience = dead + session.round_trip + std::min(lateness(), timers.dead);
   const bool have_beats_stopped =
       now >= session.heard + patience &&

@@ -1,6 +1,7 @@
 // The answer to `show links`. It names routers and links as a map file does, so that it can be read as one.
 #include <fmt/core.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "daemon/config/words.hpp"
@@ -35,12 +36,17 @@ double mbps_of(double bytes_per_second, int digits) {
   return std::stod(fmt::format("{:.{}g}", bytes_per_second * 8 / 1e6, digits));
 }
 
-// The roundest figure that floods as this rate does.
+// The roundest figure that floods as this rate does. Four digits no longer tell neighbours apart, and the
+// rates of telephone circuits, such as 2.048, are multiples of 8 kbit/s.
 double capacity_of(float rate) {
-  for (int digits = 1;; ++digits) {
-    const double mbps = mbps_of(rate, digits);
+  const auto floods_alike = [&](double mbps) {
     const LinkPrice stated{.rate = static_cast<float>(mbps * 1e6 / 8)};
-    if (decode_load_report(encode_load_report({stated})).at(0).rate == rate) return mbps;
+    return decode_load_report(encode_load_report({stated})).at(0).rate == rate;
+  };
+  for (int digits = 1;; ++digits) {
+    if (const double circuit = mbps_of(std::round(rate / 1e3) * 1e3, 4); digits == 4 && floods_alike(circuit))
+      return circuit;
+    if (const double mbps = mbps_of(rate, digits); floods_alike(mbps)) return mbps;
   }
 }
 

@@ -336,8 +336,13 @@ json Requests::reload(const json& request) {
 
 json Requests::config(const json& request) {
   const RouterConfig config = reloader_.in_force();
-  return flag_of(request, "as_toml") ? json(config_text(config, Secrets::kLeftOut))
-                                     : config_json(config, Secrets::kLeftOut);
+  const bool is_drained = config.router.prefixes_drained;  // No file can say so.
+  if (flag_of(request, "as_toml"))
+    return (is_drained ? "# Its prefixes are drained, until `undrain --prefixes`.\n" : "") +
+           config_text(config, Secrets::kLeftOut);
+  json settings = config_json(config, Secrets::kLeftOut);
+  if (is_drained) settings["prefixes_drained"] = true;
+  return settings;
 }
 
 json Requests::await(const Reloader::Outcome& outcome, std::string_view deed) {

@@ -112,23 +112,27 @@ class StreamServer::Loop {
   void start_handler(const ClientPtr& client) {
     stop_awaiting(client);
     client->request.number = ++requests_;
+    ++handlers_;
     try {
       client->handler = std::thread([this, client = client, running = asio::make_work_guard(io_)]() mutable {
-        try {
-          client->reply = handler_(client->request);
-        } catch (const std::exception&) {
-          client->reply.clear();
-        }
-        asio::post(io_, [this, client = std::move(client)] { write_reply(client); });
+        handle(std::move(client));
       });
-      ++handlers_;
     } catch (const std::system_error&) {
-      hang_up(client);
+      handle(client);  // With no thread to spare, other clients wait for this one.
     }
   }
 
+  void handle(ClientPtr client) {
+    try {
+      client->reply = handler_(client->request);
+    } catch (const std::exception&) {
+      client->reply.clear();
+    }
+    asio::post(io_, [this, client = std::move(client)] { write_reply(client); });
+  }
+
   void write_reply(const ClientPtr& client) {
-    client->handler.join();
+    if (client->handler.joinable()) client->handler.join();
     --handlers_;
     await(client);
     asio::async_write(client->socket, asio::buffer(client->reply),

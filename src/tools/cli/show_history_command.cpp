@@ -69,7 +69,9 @@ void define_listing(CLI::App& show, const std::string& name, const std::string& 
     command
         .add_option_function<std::string>(
             "--" + key,
-            [=](const std::string& text) { (*request)[key + "_unix_s"] = parse_time_argument(text); },
+            [=](const std::string& text) {
+              (*request)[key + "_unix_s"] = parse_time_argument(text, key == "until");
+            },
             description)
         ->type_name("WHEN");
   };

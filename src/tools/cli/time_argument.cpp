@@ -12,6 +12,7 @@ namespace plantain {
 namespace {
 
 constexpr absl::Duration kLongestAge = absl::Seconds(1'000'000'000);
+constexpr absl::Duration kJustAhead = absl::Hours(1);
 
 std::optional<absl::Time> parse_date(const std::string& text) {
   for (const char* format :
@@ -23,19 +24,20 @@ std::optional<absl::Time> parse_date(const std::string& text) {
   return std::nullopt;
 }
 
-std::optional<absl::Time> parse(std::string text, absl::Time now) {
+std::optional<absl::Time> parse(std::string text, absl::Time now, absl::Time latest) {
   if (text.ends_with(" ago")) text.resize(text.rfind(' '));
   if (absl::Duration age; absl::ParseDuration(text, &age) || absl::ParseDuration(text + 's', &age))
     return age < kLongestAge ? now - absl::AbsDuration(age) : absl::UnixEpoch() + age;
   if (const auto today = parse_date(absl::FormatTime("%Y-%m-%d ", now, absl::UTCTimeZone()) + text))
-    return now - ((now - *today) % absl::Hours(24) + absl::Hours(24)) % absl::Hours(24);
+    return latest - ((latest - *today) % absl::Hours(24) + absl::Hours(24)) % absl::Hours(24);
   return parse_date(text);
 }
 
 }  // namespace
 
-double parse_time_argument(const std::string& text) {
-  const std::optional<absl::Time> time = parse(text, absl::Now());
+double parse_time_argument(const std::string& text, bool is_end) {
+  const absl::Time now = absl::Now();
+  const std::optional<absl::Time> time = parse(text, now, is_end ? now + kJustAhead : now);
   if (!time || *time < absl::UnixEpoch() || *time > absl::FromUnixSeconds(UINT32_MAX))
     throw InputError(fmt::format("{} is not a time; give one such as {}", in_quotes(text), kTimeForms));
   return absl::ToDoubleSeconds(*time - absl::UnixEpoch());

@@ -140,6 +140,13 @@ void require_generated(const fs::path& file, const RouterConfig& config, const s
   }
 }
 
+bool forgoes_device_addresses(const Draft& draft) {
+  const TomlEditor editor(draft.text, draft.file);
+  const std::optional<TomlValue> capture = editor.document().member("capture");
+  const std::optional<TomlValue> stated = capture ? capture->member("device_addresses") : std::nullopt;
+  return stated && !stated->boolean();
+}
+
 Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, const Numbering& earlier,
                   const GenerateOptions& options) {
   const std::string& name = topology.routers()[router].name;
@@ -155,6 +162,8 @@ Draft start_draft(const Topology& topology, RouterIndex router, RouterId id, con
   if (options.inventory.igp) apply(*options.inventory.igp, options.inventory.igp_keys, draft.config);
   apply(options.inventory.defaults, draft.config);
   if (options.inventory.routers.contains(router)) apply(options.inventory.routers.at(router), draft.config);
+  if (draft.before && draft.config.capture != draft.before->capture)
+    draft.config.capture.device_addresses &= !forgoes_device_addresses(draft);
   if (options.for_service) {
     draft.config.state_dir = "/var/lib/plantain";
     draft.config.control_socket = "/run/plantain/plantaind.sock";

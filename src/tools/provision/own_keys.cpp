@@ -308,7 +308,10 @@ void OwnKeys::Holder::save(const Keys& keys, const fs::path& to) const {
   std::ostringstream text;
   text << key_file_text(keys);
   if (!source.empty()) text << '\n' << kSourceLead << source << '\n';
-  write_text_file(to, text.str(), Readers::kOwnerOnly, Outlasts::kPowerCut);
+  // The router's user must go on reading it, but everyone must not.
+  const bool is_private =
+      fs::exists(to) && (fs::status(to).permissions() & fs::perms::others_all) == fs::perms::none;
+  write_text_file(to, text.str(), is_private ? Readers::kAsBefore : Readers::kOwnerOnly, Outlasts::kPowerCut);
 }
 
 OwnKeys::OwnKeys(std::vector<Holder> holders, const fs::path& network_file) : holders_(std::move(holders)) {
