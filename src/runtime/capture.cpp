@@ -313,10 +313,13 @@ void use_own_names(std::vector<std::string>& circuits) {
 
 Capture::Capture(RouterId router, CaptureSettings settings, KernelSettings tables)
     : router_(router), settings_(std::move(settings)), tables_(tables), has_work_(true) {
-  const bool is_beside_igp = tables.install_table == capture_table_of(router);
-  if (!is_beside_igp && !has_fence(tables)) return;
+  if (!is_beside_igp() && !has_fence(tables)) return;
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6})
-    lengths_.try_emplace(family, is_beside_igp ? capture_table_of(router) : fence_table_of(router), family);
+    lengths_.try_emplace(family, is_beside_igp() ? capture_table_of(router) : fence_table_of(router), family);
+}
+
+void Capture::end() const {
+  if (is_beside_igp()) keep_rules({}, router_, false);
 }
 
 void Capture::remove_stray_routes(int device) const {
@@ -346,17 +349,16 @@ void Capture::keep(int device) {
   if (wanted.device_addresses)
     std::ranges::copy_if(kernel_addresses(device), std::back_inserter(wanted.host_addresses), is_routable);
   const std::set<IpPrefix> destinations = destinations_for(wanted, interface->has_ipv6);
-  const bool is_beside_igp = tables_.install_table == capture_table_of(router_);
-  if (!is_beside_igp) keep_routes(destinations, capture_table_of(router_), device);
+  if (!is_beside_igp()) keep_routes(destinations, capture_table_of(router_), device);
   std::map<IpFamily, TableLengths::Lengths> lengths;
   for (auto& [family, table] : lengths_) lengths[family] = table.read_on();
   Rules rules;
   for (Selector selector : selectors_for(wanted, destinations)) {
-    selector.skips_marked = is_beside_igp || selector.source;
+    selector.skips_marked = is_beside_igp() || selector.source;
     const TableLengths::Lengths& found = lengths[selector.family];
     const unsigned shortest = found.empty() ? IpAddress{selector.family}.bits() : *found.begin();
-    rules[selector] =
-        is_beside_igp ? lookups_beside_igp(router_, found) : lookups_into_device(router_, tables_, shortest);
+    rules[selector] = is_beside_igp() ? lookups_beside_igp(router_, found)
+                                      : lookups_into_device(router_, tables_, shortest);
   }
   // The router may choose this host's own exit for what the host sends, so the host must take that back.
   has_lifted_source_check_ = accept_own_sources(*interface, tables_.follow_table.has_value());

@@ -2,8 +2,8 @@
 //
 // A route in the main table would catch whatever has lost its own, such as the tunnel under a link. A rule
 // takes only what it names. Each comes after one that tries the main table's routes other than its default,
-// so the host's own networks are reached as before. They stay when the router ends, so a restart finds them
-// in place.
+// so the host's own networks are reached as before. Except beside an IGP they stay when the router ends, so a
+// restart finds them in place.
 //
 // Beside BGP, other rules keep what has left the device from entering it again. Beside an IGP the router's
 // table is its install_table, and the longest prefix of that and the main one wins.
@@ -24,12 +24,16 @@ class Capture {
   // Adds what the kernel lacks and removes what is no longer wanted, of this router's alone. `device` is the
   // index of one that is up. Throws std::runtime_error.
   void keep(int device);
+  // For a router that ends. Only beside an IGP does it remove the rules, since they hold nothing back there.
+  void end() const;
   // Those that an earlier life put in tables that are no longer in the settings.
   void remove_stray_routes(int device) const;
   // Whether keep() has made the host accept its own sources from the device, which it would not otherwise.
   bool has_lifted_source_check() const { return has_lifted_source_check_; }
 
  private:
+  bool is_beside_igp() const { return tables_.install_table == capture_table_of(router_); }
+
   RouterId router_{};
   CaptureSettings settings_;
   KernelSettings tables_;

@@ -3,12 +3,20 @@
 #include "runtime/kernel_settings.hpp"
 
 namespace plantain {
+namespace {
+
+// Longer than a box takes to restart, or the IGP to converge.
+constexpr Duration kThrowsLinger = 60s;
+
+}  // namespace
 
 IgpRoutes::IgpRoutes(RouterId router, int device, const RouteWriter& installed)
     : device_(device),
       installed_(installed),
       main_(kMainTable, [](std::optional<TableCopy::Via> /*lost*/) {}),
-      bypass_(inward_bypass_of(router), main_) {}
+      bypass_(inward_bypass_of(router), main_, kThrowsLinger) {
+  remove_routers_routes_by(device, inward_bypass_of(router));
+}
 
 void IgpRoutes::place(const IpPrefix& prefix) {
   const bool is_discarded = !unread_.contains(prefix.address.family) && installed_.has(prefix) &&
@@ -32,7 +40,8 @@ Instant IgpRoutes::step(const std::function<void(const IpPrefix&)>& changed) {
     changed(change.prefix);
     for (const IpPrefix& prefix : installed_.prefixes_within(change.prefix)) place(prefix);
   }
-  const Instant due = bypass_.mend();
+  // Until the main table is known, a check would only remove an earlier life's throws.
+  const Instant due = unread_.empty() || bypass_.has_backlog() ? bypass_.mend() : kNever;
   return main_.copy().is_reading() ? Instant::clock::now() : due;
 }
 

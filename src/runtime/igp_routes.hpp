@@ -17,6 +17,8 @@ class IgpRoutes {
 
   // For one that `installed` may have gained or lost.
   void place(const IpPrefix& prefix);
+  // For when somebody may have removed the routes by the device.
+  void put_back() { bypass_.put_back_routes(); }
   // For exactly this prefix.
   bool has_route(const IpPrefix& prefix);
   // Tells of each prefix whose routes may have changed. Returns when there is more to do. Throws
@@ -25,6 +27,7 @@ class IgpRoutes {
   // Readable when a step is due sooner.
   int descriptor() { return main_.copy().descriptor(); }
   bool has_read_main() const { return unread_.empty(); }
+  bool has_backlog() const { return bypass_.has_backlog(); }
 
  private:
   const int device_;

@@ -37,13 +37,18 @@ void InstalledTable::set_surroundings(const Surroundings& surroundings) {
   look_at_links_at_ = {};
 }
 
+void InstalledTable::check_now() {
+  installed_.check_now();
+  if (igp_routes_) igp_routes_->put_back();
+}
+
 // When the device goes down or loses its last address, Linux deletes the IPv4 routes by it without notice,
 // BGP's too. FRR writes those again only if their next hop changes, so the metrics do for a moment.
 Instant InstalledTable::step() {
   const Instant now = Instant::clock::now();
   const bool was_flushed = may_have_lost_routes();
   if (installed_.take_loss() || was_flushed) {
-    installed_.check_now();
+    check_now();
     if (!has_igp_) shift_metrics(1 + losses_++ % kShifts);
   } else if (now >= shifted_until_) {
     shift_metrics(0);
@@ -57,7 +62,7 @@ Instant InstalledTable::step() {
   if (routes_.may_lack_routes()) hold_everything(true);
   for (const IpPrefix& prefix : changed) place(prefix);
   hold_everything(routes_.may_lack_routes());
-  const bool has_backlog = changed.size() == kRoutesPerStep;
+  const bool has_backlog = changed.size() == kRoutesPerStep || (igp_routes_ && igp_routes_->has_backlog());
   // An earlier life's fence stands until this one knows its prefixes.
   const bool checks_fence = surroundings_.follows_table && !routes_.may_lack_routes();
   const Instant due = std::min({checks_fence ? fence_.mend() : kNever, installed_.mend(),
@@ -110,9 +115,7 @@ void InstalledTable::hold_everything(bool holds) {
 // What a crash has left goes even if it is about to return: FRR has forgotten it, and needs the notice.
 void InstalledTable::remove_leftovers() {
   if (!may_have_leftovers_) return;
-  remove_routers_routes(table_, [this](std::uint32_t /*table*/, const KernelRoute& route) {
-    return route.next_hops.front().interface == device_;
-  });
+  remove_routers_routes_by(device_, table_);
   may_have_leftovers_ = false;
 }
 

@@ -36,7 +36,7 @@ class InstalledTable {
   void follow(const ForwardingTable& forwarding) { routes_.follow(forwarding); }
   void set_surroundings(const Surroundings& surroundings);
   // Somebody has removed some of its routes.
-  void check_now() { installed_.check_now(); }
+  void check_now();
   // A few milliseconds of work. Returns when there is more. Throws std::runtime_error.
   Instant step();
   // Readable when a step is due sooner.

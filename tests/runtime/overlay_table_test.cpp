@@ -20,8 +20,8 @@ std::map<bool, int> count_routes() {
   return counts;
 }
 
-TEST(OverlayTable, WritesManyThrowsInStepsAndTheirRouteLast) {
-  std::jthread([] {
+void over_a_thousand_routes(const std::function<void(TableExits&)>& check) {
+  std::jthread([&] {
     const char* const fill =
         "for n in $(seq 1000); do echo route add blackhole 10.$((n / 256)).$((n % 256)).0/24 table 100; done"
         " | ip -batch -";
@@ -32,6 +32,12 @@ TEST(OverlayTable, WritesManyThrowsInStepsAndTheirRouteLast) {
       beneath.update(0);
       return beneath.exits().size() == 1000;
     }));
+    check(beneath);
+  }).join();
+}
+
+TEST(OverlayTable, WritesManyThrowsInStepsAndTheirRouteLast) {
+  over_a_thousand_routes([](TableExits& beneath) {
     OverlayTable overlay(kOverlay, beneath);
     const IpPrefix outer{{IpFamily::kV4, {10}}, 8};
     overlay.set(outer, WrittenRoute{1});
@@ -43,7 +49,23 @@ TEST(OverlayTable, WritesManyThrowsInStepsAndTheirRouteLast) {
     EXPECT_EQ(count_routes()[false], 0);
     for (int step = 0; step < 4; ++step) overlay.mend();
     EXPECT_TRUE(count_routes().empty());
-  }).join();
+  });
+}
+
+TEST(OverlayTable, NoRouteWaitsForAnothersThrowsNorTwiceForItsOwn) {
+  over_a_thousand_routes([](TableExits& beneath) {
+    OverlayTable overlay(kOverlay, beneath, 1h);
+    const IpPrefix outer{{IpFamily::kV4, {10}}, 8};
+    overlay.set(outer, WrittenRoute{1});
+    overlay.set({{IpFamily::kV4, {11}}, 8}, WrittenRoute{1});
+    EXPECT_EQ(count_routes()[false], 1);
+    for (int step = 0; step < 4; ++step) overlay.mend();
+    overlay.set(outer, std::nullopt);
+    for (int step = 0; step < 4; ++step) overlay.mend();
+    EXPECT_EQ(count_routes()[false], 1);
+    overlay.set(outer, WrittenRoute{1});
+    EXPECT_EQ(count_routes(), (std::map<bool, int>{{false, 2}, {true, 1000}}));
+  });
 }
 
 }  // namespace

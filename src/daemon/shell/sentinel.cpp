@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <csignal>
 
 #include "runtime/route_writer.hpp"
@@ -35,11 +36,8 @@ bool hears_router_within(std::chrono::milliseconds time) {
 }
 
 void remove_routes(const SignOfLife& last, const std::function<bool()>& is_called_off) {
-  const auto is_by_device = [&](std::uint32_t /*table*/, const KernelRoute& route) {
-    return route.is_unicast && route.next_hops.front().interface == last.device;
-  };
-  for (const std::uint32_t table : last.order.tables) {
-    if (table != 0) remove_routers_routes(table, is_by_device, is_called_off);
+  for (const std::uint32_t table : {last.order.installed, last.order.bypass}) {
+    if (table != 0) remove_routers_routes_by(static_cast<int>(last.device), table, is_called_off);
   }
 }
 
@@ -65,7 +63,11 @@ int run_sentinel() try {
   const SignOfLife last = watch_until_router_ends();
   for (Duration waited{}; waited < kLongestExit && is_device_open(last); waited += kExitPollInterval)
     std::this_thread::sleep_for(kExitPollInterval);
-  remove_routes(last, [&] { return is_device_open(last); });
+  const auto has_successor = [&] { return is_device_open(last); };
+  remove_routes(last, has_successor);
+  if (last.order.bypass != 0)
+    remove_routers_routes(
+        last.order.bypass, [](const auto&... /*route*/) { return true; }, has_successor);
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s: %s\n", kSentinelName.data(), error.what());

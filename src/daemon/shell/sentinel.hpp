@@ -4,8 +4,6 @@
 
 #include <sys/types.h>
 
-#include <array>
-
 #include "common/base/file_descriptor.hpp"
 #include "daemon/shell/step_thread.hpp"
 #include "runtime/tun_device.hpp"
@@ -21,7 +19,9 @@ int run_sentinel();
 class Sentinel {
  public:
   struct Order {
-    std::array<std::uint32_t, 2> tables{};  // 0 for none.
+    // Tables, or 0 for none.
+    std::uint32_t installed = 0;
+    std::uint32_t bypass = 0;  // It may have more throws than a router has time to remove as it ends.
     Duration patience{};
   };
 

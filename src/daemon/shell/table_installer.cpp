@@ -18,7 +18,7 @@ void TableInstaller::set_surroundings(InstalledTable::Surroundings surroundings)
 
 // A border's withdrawal reaches other networks, so it waits longer.
 void TableInstaller::guard(std::optional<std::uint32_t> table, RouterId router, Duration dead) {
-  sentinel_.guard({{table.value_or(0), has_igp_ ? inward_bypass_of(router) : 0},
+  sentinel_.guard({table.value_or(0), has_igp_ ? inward_bypass_of(router) : 0,
                    CaptureLease::kLength + (has_igp_ ? Duration{} : dead)});
 }
 
