@@ -15,4 +15,6 @@ A wrong guess about the last was that losing the address and then the carrier is
 
 **Cost.** Two pointers for each route that is followed.
 
-**Left.** A route by source is not copied for packets that skip another border's route, and is not looked up while the table is first read.
+**Later** routes by source were also copied for the packets that skip another border's route (`test_a_hidden_exit_may_select_by_source`, which was an expected failure).
+
+**Left.** Such a route is not looked up while the table is first read. Asking for each pair of addresses would use up the look-ups that every other table needs.

@@ -74,13 +74,22 @@ void FollowedTable::keep_own_exits(const ExitEditor::Change& change) {
   const auto& [prefix, found] = change;
   const bool is_hidden =
       has_kind(found, kThrow) || (concerns_host(found) && exits().leads_into_backbone(prefix));
-  own_exits_.set(prefix, is_hidden ? routes_.own_route_for(prefix) : std::nullopt);
+  copy_own_exits(prefix, is_hidden ? found : Exits{});
   if (!has_kind(found, kBackbone)) return;
   for (auto match = exits().find(prefix.address, prefix.length); match.exits != nullptr;
        match = exits().find(prefix.address, match.length)) {
     const IpPrefix outer{prefix.address.masked(match.length), match.length};
-    if (concerns_host(*match.exits) && !own_exits_.has(outer))
-      own_exits_.set(outer, routes_.own_route_for(outer));
+    if (concerns_host(*match.exits) && own_exits_.sources_of(outer).empty())
+      copy_own_exits(outer, *match.exits);
+  }
+}
+
+void FollowedTable::copy_own_exits(const IpPrefix& prefix, const Exits& wanted) {
+  for (const Exit& exit : wanted)
+    own_exits_.set({prefix, exit.sources}, routes_.own_route_for(prefix, exit.sources));
+  for (const IpPrefix& sources : own_exits_.sources_of(prefix)) {
+    if (std::ranges::count(wanted, sources, &Exit::sources) == 0)
+      own_exits_.set({prefix, sources}, std::nullopt);
   }
 }
 

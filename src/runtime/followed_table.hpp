@@ -25,6 +25,7 @@ class FollowedTable {
 
  private:
   void keep_own_exits(const ExitEditor::Change& change);
+  void copy_own_exits(const IpPrefix& prefix, const Exits& wanted);
   void keep_own_hops();
 
   UnreadRoutes unread_;

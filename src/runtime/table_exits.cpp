@@ -95,8 +95,9 @@ void TableExits::take_in(const KernelRoute& route, IpFamily family, std::uint16_
   }
 }
 
-std::optional<WrittenRoute> TableExits::own_route_for(const IpPrefix& prefix) const {
-  Reading reading = read(DumpPosition::of(prefix));
+std::optional<WrittenRoute> TableExits::own_route_for(const IpPrefix& prefix, const IpPrefix& sources) const {
+  Reading reading =
+      read(sources.length != 0 ? DumpPosition::by_source(prefix) : DumpPosition::of(prefix), sources);
   if (!concerns_host(reading.exits)) return std::nullopt;
   const bool is_throw = !has_kind(reading.exits, kOwn) && has_kind(reading.exits, kThrow);
   return WrittenRoute{kOwnExitMetric, std::move(reading.own), is_throw};

@@ -21,7 +21,7 @@ class TableExits {
   TableCopy& copy() { return copy_; }
   ExitTable& exits() { return editor_.table(); }
   // What the host does with the prefix's packets if it passes over the routes by the device.
-  std::optional<WrittenRoute> own_route_for(const IpPrefix& prefix) const;
+  std::optional<WrittenRoute> own_route_for(const IpPrefix& prefix, const IpPrefix& sources = {}) const;
 
  private:
   struct Reading {

@@ -6,7 +6,7 @@ import pytest
 from borders import CUSTOMER, NEAR_NORTH
 from known_issues import expect_owed, known_issue
 from routers import wait_for
-from test_bgp_tables import DEFAULT, INTERNET, borders, leaves_by, route
+from test_bgp_tables import INTERNET, borders, leaves_by, route
 from test_links_through_the_network import TUNNEL
 from test_tun_device import two_hosts
 from test_wrong_exits import enter_at_south
@@ -44,14 +44,3 @@ def test_a_stopped_border_gives_none_of_the_backbones_packets_to_a_route_of_midd
              "the rules")
     borders.routers["south"].stop()
     expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0]), {}, {"second": 40})
-
-
-@known_issue("a route by source is not copied for the packets that skip another border's route")
-def test_a_hidden_exit_may_select_by_source(borders):
-    route(borders, "edge", DEFAULT, "south")
-    route(borders, "south", INTERNET, "north")
-    leaves_by(borders, "second")
-    borders.hosts["south"].sh(f"ip route add 3fff::/20 from {CUSTOMER[1]} via fd00:16:2::2 table 102;"
-                              "ip route del ::/0 table 102")
-    wait_for(lambda: "default" not in borders.hosts["south"].sh("ip -6 route show table 200002"), "no copy")
-    expect_owed(borders.send("customer", CUSTOMER[1], NEAR_NORTH[1], patience=1), {"second": 40}, {})

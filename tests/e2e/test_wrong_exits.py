@@ -42,13 +42,19 @@ def wait_until_discarded(borders, destinations=NEAR_NORTH):
 def test_an_owner_that_stops_and_starts_leaves_nothing_to_another_borders_upstream(borders):
     def restart():
         borders.routers["north"].stop()
+        stopped = time.monotonic()
         time.sleep(0.2)
         borders.start("north")
+        gaps.append(time.monotonic() - stopped)
 
     borders.add_prefixes("north", *INTERNET)
     enter_at_south(borders)
-    leaves_by(borders, "first")
-    assert upstreams_during(borders, restart) == {"first"}
+    gaps = []
+    while not gaps or gaps[-1] > 0.9:  # Its prefixes are held for a second, which a busy host can exceed.
+        assert len(gaps) < 5, gaps
+        leaves_by(borders, "first")
+        reached = upstreams_during(borders, restart)
+    assert reached == {"first"}
     leaves_by(borders, "first")
 
 
@@ -234,3 +240,18 @@ def test_a_reload_that_ends_install_table_leaks_nothing(borders):
     enter_at_south(borders)
     leaves_by(borders, "first")
     assert upstreams_during(borders, reload) == {"first"}
+
+
+def test_a_hidden_exit_may_select_by_source(borders):
+    def copies():
+        return borders.hosts["south"].sh("ip -6 route show table 200002")
+
+    route(borders, "edge", DEFAULT, "south")
+    route(borders, "south", INTERNET, "north")
+    leaves_by(borders, "second")
+    borders.hosts["south"].sh(f"ip route add 3fff::/20 from {CUSTOMER[1]} via fd00:16:2::2 table 102;"
+                              "ip route del ::/0 table 102")
+    wait_for(lambda: "default" not in copies(), "no copy")
+    assert borders.send("customer", CUSTOMER[1], NEAR_NORTH[1]) == {"second": 40}
+    borders.hosts["south"].sh(f"ip route del 3fff::/20 from {CUSTOMER[1]} table 102")
+    wait_for(lambda: not copies(), "no copy")

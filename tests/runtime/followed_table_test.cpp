@@ -124,6 +124,18 @@ TEST(FollowedTable, StillHasNoRouteToFallBackOnUntilTheReadingReachesIt) {
   });
 }
 
+// A known issue: a look-up names no source.
+TEST(FollowedTable, StillPassesOverARouteBySourceUntilTheReadingReachesIt) {
+  with_long_table([] {
+    ASSERT_TRUE(run_ip("route add fd30:4::/32 from fd99::/16 dev c0 table 100\n"));
+    const IpAddress address = IpAddress::parse("fd30:4::1").value();
+    const ExitTable exits = read_a_little(address);
+    EXPECT_NONFATAL_FAILURE(
+        EXPECT_TRUE(exits.may_lack(address, 17, ExitTable::Lack::kExit) || exits.find(address).length == 32),
+        "may_lack");
+  });
+}
+
 TEST(FollowedTable, LetsNoFloodedPrefixHideAnUnreadBlackHole) {
   with_long_table([] {
     const IpAddress address{IpFamily::kV4, {200, 3, 0, 1}};
