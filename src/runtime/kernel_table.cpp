@@ -11,6 +11,10 @@ KernelTable::KernelTable(std::uint32_t table, std::size_t limit, Withdraw withdr
         if (lost) ungrouped_.erase(*lost);
       }) {}
 
+void KernelTable::set_takes_ipv6(bool takes_ipv6) {
+  if (std::exchange(takes_ipv6_, takes_ipv6) != takes_ipv6) copy_.touch_ipv6_routes();
+}
+
 // Only the usual way of taking in every source counts: a route for each half.
 bool KernelTable::can_deliver_by_source(const KernelRoutes& routes) const {
   const auto covers = [&](std::uint8_t half) {
@@ -28,6 +32,7 @@ bool KernelTable::can_deliver_by_source(const KernelRoutes& routes) const {
 KernelTable::Delivery KernelTable::delivery_of(const DumpPosition& position) const {
   const IpFamily family = position.address.family;
   if (family == IpFamily::kV6) {
+    if (!takes_ipv6_) return Delivery::kNone;
     if (const KernelRoutes* found = copy_.routes_at(DumpPosition::by_source(position.prefix()))) {
       if (can_deliver_by_source(*found)) return Delivery::kAll;
       if (position.prefix().length != 0) return Delivery::kNone;

@@ -22,6 +22,8 @@ class KernelTable {
 
   TableCopy& copy() { return copy_; }
   bool is_over_limit() const { return !waiting_.empty(); }
+  // Whether the host takes IPv6 packets from the router's device. Otherwise it delivers none.
+  void set_takes_ipv6(bool takes_ipv6);
   // Updates the copy. The changes are those since the last call.
   Changes update();
 
@@ -40,6 +42,7 @@ class KernelTable {
   std::size_t limit_;
   Withdraw withdraw_;
   TableCopy copy_;
+  bool takes_ipv6_ = true;
   CircuitGroups circuits_;
   std::map<Via, std::size_t> ungrouped_;  // How often a prefix of each has found it without a group.
   absl::btree_map<DumpPosition, PrefixGroup> reported_;

@@ -423,6 +423,11 @@ bool TableCopy::is_used(Via via, IpFamily from) const {
 
 void TableCopy::touch_users_of(Via via) { std::ranges::copy(users_of(via), std::back_inserter(touched_)); }
 
+void TableCopy::touch_ipv6_routes() {
+  for (auto next = routes_.lower_bound(DumpPosition::start_of(IpFamily::kV6)); next != routes_.end(); ++next)
+    touched_.push_back(next->first);
+}
+
 void TableCopy::touch_expired() {
   const Instant before = std::exchange(now_, Instant::clock::now());
   for (auto ending = endings_.upper_bound({before, kLast}); ending != endings_.end() && ending->first <= now_;

@@ -45,6 +45,7 @@ class TableCopy {
   std::vector<DumpPosition> update();
   // Adds the places of its routes to those.
   void touch_users_of(Via via);
+  void touch_ipv6_routes();
   // Takes a route that has just been found otherwise, if the reading has yet to reach its prefix.
   void add_unread(const RouteMessage& found);
 

@@ -26,6 +26,16 @@ void add_icmp_sources(const PrefixSet& prefixes, std::vector<IpAddress>& sources
   }
 }
 
+// But for the IPv6 prefixes among `kept`.
+PrefixSet without_ipv6(const PrefixSet& prefixes, const PrefixSet& kept) {
+  const auto is_ipv4 = [](const IpPrefix& prefix) { return prefix.address.family == IpFamily::kV4; };
+  const auto ipv6 = std::ranges::partition_point(prefixes.sorted(), is_ipv4);
+  if (ipv6 == prefixes.sorted().end()) return prefixes;
+  std::vector<IpPrefix> left(prefixes.sorted().begin(), ipv6);
+  left.insert(left.end(), std::ranges::partition_point(kept.sorted(), is_ipv4), kept.sorted().end());
+  return PrefixSet(std::move(left));
+}
+
 KernelSettings tables_of(const RouterConfig& config) {
   return config.igp ? KernelSettings{.install_table = capture_table_of(config.router.id)} : config.kernel;
 }
@@ -86,10 +96,16 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
       exits_changed();
     });
   };
+  const auto ipv6_changed = [=, this](bool has_ipv6) {
+    inbox->post([=, this] {
+      has_ipv6_ = has_ipv6;
+      if (!without_ipv6_.shares_with(configured_)) prefixes_changed();
+    });
+  };
   if (table_) plane.begin_first_reading();
   watch_.emplace(device_, table_,
                  HostWatch::Listener{device_changed, routes_changed, circuits_failed, table_read,
-                                     limit_crossed, take_tunnels, take_own_sources});
+                                     limit_crossed, take_tunnels, take_own_sources, ipv6_changed});
   brief_watch();
   const auto newest_exits = std::make_shared<LatestBox<std::shared_ptr<const ExitTable>>>();
   post_exits_ = [=, this](const std::shared_ptr<const ExitTable>& exits) {
@@ -149,6 +165,7 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   configured_ = config.router.prefixes;
   if (!device_prefixes_.empty())
     without_device_ = PrefixSet(device_prefixes_.not_covered(configured_.sorted()));
+  without_ipv6_ = device_ ? without_ipv6(configured_, without_device_) : configured_;
   edge_ = config.edge;
   configured_icmp_sources_ = edge_.icmp_sources;
   add_icmp_sources(configured_, edge_.icmp_sources);
@@ -167,7 +184,8 @@ void CustomerSide::set_device_mtu(const RouterConfig& config) const {
 }
 
 PrefixSet CustomerSide::prefixes() const {
-  return is_device_up_ || device_prefixes_.empty() ? configured_ : without_device_;
+  if (!is_device_up_ && !device_prefixes_.empty()) return without_device_;
+  return has_ipv6_ ? configured_ : without_ipv6_;
 }
 
 std::shared_ptr<const ForwardingTable> CustomerSide::with_policy(ForwardingTable table) const {

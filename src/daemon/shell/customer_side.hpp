@@ -36,7 +36,7 @@ class CustomerSide {
   bool leaves_routes_out() const { return leaves_routes_out_; }
   void reconfigure(const RouterConfig& config);
 
-  // The configured ones, but for any that a device shared with the access port cannot deliver.
+  // The configured ones, but for any that the device cannot deliver while the router has others.
   PrefixSet prefixes() const;
   std::shared_ptr<const ForwardingTable> with_policy(ForwardingTable table) const;
   // For each table that the control plane publishes. With `steps_aside`, the host gets no routes.
@@ -57,6 +57,7 @@ class CustomerSide {
   const std::shared_ptr<RecentDeliveries> deliveries_;
   PrefixSet configured_;
   PrefixSet without_device_;
+  PrefixSet without_ipv6_;
   EdgePolicy::Settings edge_;
   PrefixCover own_sources_;
   std::shared_ptr<const EdgePolicy> policy_;
@@ -73,6 +74,7 @@ class CustomerSide {
   std::shared_ptr<const DetourTest> is_detour_;
   bool leaves_routes_out_ = false;
   bool is_device_up_ = true;
+  bool has_ipv6_ = true;  // The device.
   std::optional<HostWatch> watch_;
   // Each from when it is first needed. The installer ends first, since an exit has little time.
   std::unique_ptr<TableFollower> follower_;

@@ -58,6 +58,11 @@ void HostWatch::run() {
     }
     ::poll(sources.data(), sources.size(), table_ && table_->copy().is_reading() ? 0 : kPollInterval.count());
   }
+  try {
+    if (capture_) capture_->end();
+  } catch (const std::runtime_error& error) {
+    spdlog::error("rules are left: {}", error.what());
+  }
 }
 
 void HostWatch::look_at_table() {
@@ -127,6 +132,7 @@ void HostWatch::check_device() {
   check_at_ = now + kCheckInterval;
   const Duration spent = cpu_spent();
   device_->count_drops();
+  check_ipv6();
   if (state_ == TunDevice::State::kUp) icmp_source_.run(*device_, firewall_);
   const std::set<PortNumber> before = std::exchange(tunnelled_, tunnelled_through(*device_, links_));
   check_at_ =
@@ -139,6 +145,17 @@ void HostWatch::check_device() {
         "port {}: the host routes its tunnel into the TUN device, so it is down until there is another route",
         raw(port));
   }
+}
+
+// Nothing can be seen of a device in another namespace.
+void HostWatch::check_ipv6() {
+  const std::optional<KernelInterface> found = kernel_interface(device_->index());
+  const bool has_ipv6 = !found || !found->is_tun || found->has_ipv6;
+  if (std::exchange(has_ipv6_, has_ipv6) == has_ipv6) return;
+  if (table_) table_->set_takes_ipv6(has_ipv6);
+  listener_.ipv6_changed(has_ipv6);
+  if (has_ipv6) return spdlog::info("the TUN device {} has IPv6 again", device_->name());
+  spdlog::info("the TUN device {} has no IPv6, so no IPv6 prefix is advertised for it", device_->name());
 }
 
 void HostWatch::keep_capture() {

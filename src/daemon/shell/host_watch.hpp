@@ -27,6 +27,7 @@ class HostWatch {
     std::function<void(std::set<PortNumber>)> tunnels_changed;  // See tunnelled_through().
     // The host's addresses, while the host itself no longer refuses them as sources at the device.
     std::function<void(std::vector<IpPrefix>)> own_sources_changed;
+    std::function<void(bool has_ipv6)> ipv6_changed;  // Of the device, which counts as having it until then.
   };
 
   // Either may be missing.
@@ -44,6 +45,7 @@ class HostWatch {
   void end_first_reading();
   void look_at_device();
   void check_device();
+  void check_ipv6();
   void keep_capture();
   void complain(const std::exception& error);
 
@@ -51,6 +53,7 @@ class HostWatch {
   std::optional<KernelTable> table_;
   Listener listener_;
   TunDevice::State state_ = TunDevice::State::kUp;
+  bool has_ipv6_ = true;
   bool is_bare_ = false;  // Opened again, but with no address or route yet. It still counts as gone.
   Instant look_again_at_ = kNever;
   std::set<IpFamily> unread_{IpFamily::kV4, IpFamily::kV6};
