@@ -19,4 +19,4 @@ After a crash the process stops as soon as the device has a carrier again, since
 
 **Cost.** 1 MB of memory, 6.4 MB with the shared libraries. BGP now sees every crash, also one that is followed by a restart at once.
 
-**Left.** Freezing a whole control group stops both processes (`test_stock_known_issues.py`).
+**Left.** Freezing a whole control group stops both processes. [A border has a backstop for that](bug-frozen-service-draws-traffic.md).

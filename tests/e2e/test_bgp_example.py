@@ -1,13 +1,16 @@
 """Runs docs/bgp.md with Debian's BIRD and FRR. The upstreams and the customer run BIRD."""
+import os
+import re
 import signal
 import time
 
 import pytest
 
 from bgp_speakers import Bird, Frr
-from borders import CIRCUITS, CUSTOMER, NEAR_NORTH, NEAR_SOUTH, SPEAKERS, Borders
+from borders import CIRCUITS, CUSTOMER, NEAR_NORTH, NEAR_SOUTH, PAGE, SPEAKERS, Borders
 from known_issues import expect_owed, known_issue
 from routers import wait_for
+from test_sentinel import sentinel_of
 
 pytestmark = pytest.mark.root
 
@@ -123,12 +126,65 @@ def test_a_border_that_stays_crashed_draws_no_traffic(borders):
 def test_a_border_that_stands_still_draws_no_traffic(borders):
     """The sentinel waits 0.6 s longer than the neighbours' 4 s."""
     wait_until_all_is_well(borders)
+    borders.hosts["north"].sh("nft delete table backstop")
     borders.routers["north"].pause()
     try:
         wait_until_north_draws_no_traffic(borders, timeout=10)
         borders.wait_for_delivery("customer", CUSTOMER, NEAR_NORTH, "second")
     finally:
         borders.routers["north"].process.send_signal(signal.SIGCONT)
+    wait_until_all_is_well(borders)
+
+
+def signal_service(router, number):
+    """The sentinel first, or it would act."""
+    processes = sentinel_of(router.process), router.process.pid
+    for process in processes:
+        os.kill(process, number)
+    return processes
+
+
+def test_a_border_whose_whole_service_stands_still_draws_no_traffic(borders):
+    wait_until_all_is_well(borders)
+    processes = signal_service(borders.routers["north"], signal.SIGSTOP)
+    try:
+        wait_until_north_draws_no_traffic(borders, timeout=10)
+    finally:
+        for process in processes:
+            os.kill(process, signal.SIGCONT)
+    wait_until_all_is_well(borders)
+
+
+@pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
+def test_a_border_whose_whole_unit_is_killed_draws_no_traffic(borders):
+    wait_until_all_is_well(borders)
+    signal_service(borders.routers["north"], signal.SIGKILL)
+    borders.routers["north"].kill()
+    unit = (PAGE.parents[1] / "packaging" / "plantaind.service.in").read_text()
+    borders.hosts["north"].sh(";".join(re.findall("^ExecStopPost=-(.*)", unit, re.M)))
+    wait_until_north_draws_no_traffic(borders, timeout=10)
+
+
+@known_issue("FRR uses routes that have no carrier, and nothing is left to remove them")
+@pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
+def test_a_border_whose_processes_are_killed_with_no_service_manager_draws_no_traffic(borders):
+    wait_until_all_is_well(borders)
+    signal_service(borders.routers["north"], signal.SIGKILL)
+    borders.routers["north"].kill()
+    time.sleep(3)
+    expect_owed("via" in borders.hosts["first"].sh("ip route"), False, True)
+
+
+def test_no_packet_for_a_border_that_is_away_leaves_tcp_waiting(borders):
+    """What TCP has sent, it sends again only after waits that double."""
+    def way():
+        return borders.hosts["south"].sh("ip route get 10.255.0.1 from 10.255.0.2 2>&1 || true")
+
+    wait_until_all_is_well(borders)
+    borders.set_norths_links("down")
+    wait_for(lambda: " dev " not in way(), "south to refuse its packets for north", timeout=10)
+    borders.hosts["customer"].sh("ip link set edge down")
+    borders.set_norths_links("up")
     wait_until_all_is_well(borders)
 
 
