@@ -9,4 +9,6 @@
 
 **Later** the map got OSPF's summaries and external routes, and IS-IS's IPv6 prefixes (`test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_box`; the other kinds are tested only as text).
 FRR does nothing else while it prints, so a kind with over 5,000 is not read. A flushed LSA changes no checksum, so such a database is read every 5 s. Forwarding addresses are ignored.
-An IPv6 prefix is left only to a host that has a route for it, since the stock routers between may have no IPv6. OSPFv3 is another daemon, which is still not read.
+An IPv6 prefix is left only to a host that has a route for it, since the stock routers between may have no IPv6.
+
+**Later still** OSPFv3's database was read too, for its prefixes alone; the links are taken from OSPFv2. Comparing the host's first hops for the prefix and for its box would have needed no daemon, but misses a move along the same way, which is the case of `test_an_ipv6_prefix_that_has_moved_beside_ospf_is_not_carried_to_its_old_box`. That test now runs `ospf6d`, and failed before.

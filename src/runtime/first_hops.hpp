@@ -3,6 +3,10 @@
 // One rule leads them to a table with a default route for each interface. It knows them by their mark and the
 // ports that they go to, since they may come from any. A datagram names its interface, and Linux passes over
 // the routes by the others.
+//
+// A second rule lets a loose reverse path filter find a way back there too. The IGP may have none to a
+// tunnel's far end for many seconds after another link has failed. The filter sees a datagram's ports only if
+// some rule names a protocol and not the loopback interface, so a third does that, and nothing else.
 #pragma once
 
 #include <map>
@@ -22,7 +26,10 @@ class FirstHops {
   void keep(std::map<int, IpAddress> gateways);
 
  private:
-  int change_rule(int type, int flags) const;
+  enum class Rule : std::uint8_t { kSending, kWayBack, kShowingPorts };
+  static constexpr std::array kRules{Rule::kSending, Rule::kWayBack, Rule::kShowingPorts};
+
+  int change_rule(Rule rule, int type, int flags) const;
 
   const std::array<std::uint16_t, 2> ports_;
   bool has_rule_ = false;

@@ -10,7 +10,7 @@ from borders import CUSTOMER
 from routers import wait_for
 from test_bgp_tables import DEFAULT, GATEWAYS, borders
 from test_stock_routers import FIRST, SECOND, stock
-from test_stock_upgrades import make_network, upgrade
+from test_stock_upgrades import make_network, route_ipv6, upgrade
 from test_wrong_exits import enter_at_south
 from wired_hosts import Host
 
@@ -145,7 +145,7 @@ def ways_at_first_box(network, selector):
 def test_a_box_among_stock_routers_captures_what_one_table_of_all_routes_would_give_it(make_network, seed):
     draw, network = random.Random(seed), make_network([(1, 3, 10), (3, 2, 10)])
     carried = sorted({*draw_nested_prefixes(draw, 14), *DEFAULT[:2 * seed]})
-    network.run_in(FIRST, "sysctl -qw net.ipv6.conf.all.disable_ipv6=0 net.ipv6.conf.all.forwarding=1")
+    route_ipv6(network)
     for version in 4, 6:
         network.run_in(FIRST, f"ip -{version} rule add fwmark 1 lookup 1 priority 1")
         network.run_in(FIRST, f"ip -{version} rule add fwmark 1 unreachable priority 2")

@@ -3,6 +3,7 @@ import contextlib
 import json
 import signal
 import socket
+import subprocess
 import time
 
 import pytest
@@ -33,6 +34,11 @@ def upgrade(network, router, edit=lambda text: text):
                   prefix=f"{stock.customer_address(stock.CARRIED, router, 0)}/28")
     (folder / "router.toml").write_text(edit((folder / "router.toml").read_text()))
     network.start_plantaind(router)
+
+
+def route_ipv6(network, routers=(FIRST, SECOND)):
+    for router in routers:
+        network.run_in(router, "sysctl -qw net.ipv6.conf.all.disable_ipv6=0 net.ipv6.conf.all.forwarding=1")
 
 
 def patient(text):
@@ -174,7 +180,7 @@ def test_the_lease_that_an_earlier_id_left_is_removed(make_network):
 @pytest.mark.parametrize("kind", ["blackhole", "unreachable"])
 def test_a_discarding_aggregate_hides_no_ipv6_prefix_that_the_igp_lacks(make_network, kind):
     network = make_network([(1, 3, 10), (3, 2, 10)])
-    network.run_in(FIRST, "sysctl -qw net.ipv6.conf.all.disable_ipv6=0 net.ipv6.conf.all.forwarding=1")
+    route_ipv6(network)
     network.run_in(FIRST, f"ip route add {kind} fd00::/16")
     upgrade(network, FIRST)
     upgrade(network, SECOND, lambda text: text.replace('["172', '["fd00:2::/32", "172'))
@@ -231,3 +237,103 @@ def test_an_aggregate_that_the_host_discards_takes_nothing_from_the_igps_longer_
     wait_for(lambda: "suppress_prefixlength 7 " in network.run_in(FIRST, "ip rule"), "the aggregate's rule")
     time.sleep(1)
     assert way_of_customers(network, 3) == "e0"
+
+
+def test_a_box_whose_device_has_no_ipv6_draws_none(make_network):
+    def carried():
+        return {each["dst"] for version in (4, 6) for each in json.loads(
+            network.run_in(FIRST, f"ip -j -{version} route show table all dev pl0 proto 112"))}
+
+    network = make_network([(1, 3, 10), (3, 2, 10)])
+    route_ipv6(network)
+    upgrade(network, FIRST, patient)
+    upgrade(network, SECOND, lambda text: patient(text).replace('["172', '["fd00:2::/32", "172'))
+    ipv4 = {f"{stock.customer_address(stock.CARRIED, SECOND, 0)}/28"}
+    for is_off in 0, 1, 0:
+        network.run_in(SECOND, f"sysctl -qw net.ipv6.conf.pl0.disable_ipv6={is_off}")
+        wait_for(lambda: carried() == ipv4 | (set() if is_off else {"fd00:2::/32"}), "the prefixes")
+
+
+def test_a_box_with_many_routes_behind_a_discarding_default_resumes_at_once_and_leaves_nothing(make_network):
+    """The first box throws each of those routes before it takes the second's default."""
+    def is_captured():
+        return all("pl0" in network.run_in(FIRST, "sh", f"ip route get {to} from 1.1.1.1 iif cust1 2>&1 || :")
+                   for to in ("172.18.0.1", "192.0.2.1"))
+
+    network = make_network([(1, 3, 10), (3, 2, 10)])
+    many = (f"route add {30 + (n >> 16)}.{n >> 8 & 255}.{n & 255}.0/24 dev e0 proto kernel\n"
+            for n in range(100_000))
+    network.run_in(FIRST, "ip -batch -", "".join(["route add unreachable default\n", *many]))
+    network.run_in(FIRST, "ip route add 1.1.1.1 dev cust1")
+    upgrade(network, FIRST, patient)
+    upgrade(network, SECOND, lambda text: patient(text).replace('["172', '["0.0.0.0/0", "172.18.0.0/24", "172'))
+    wait_for(is_captured, "the capture")
+    router = network.plantainds[FIRST]
+    for _ in range(2):
+        router.send_signal(signal.SIGSTOP)
+        wait_for(lambda: not network.run_in(FIRST, "ip route show table all dev pl0 proto 112"), "no routes")
+        router.send_signal(signal.SIGCONT)
+        wait_for(is_captured, "the capture", 2)
+    router.terminate()
+    router.wait()
+    wait_for(lambda: not network.run_in(FIRST, "ip route show table all proto 112"), "the throws to go")
+    assert "proto 112" not in network.run_in(FIRST, "ip rule")
+
+
+def start_ospf3(network, router):
+    frr = network.frrs[router]
+    for link, _ in network.topology.ports[router]:  # Both ends have the same Ethernet address.
+        network.run_in(router, f"ip -6 address flush dev e{link}")
+        network.run_in(router, f"ip address add fe80::{router + 1}/64 dev e{link} nodad")
+    links = (f"interface e{link}\n ipv6 ospf6 network point-to-point\n ipv6 ospf6 hello-interval 1\n"
+             " ipv6 ospf6 retransmit-interval 1\n ipv6 ospf6 area 0.0.0.0\n"
+             for link, _ in network.topology.ports[router])
+    (frr.folder / "ospf6d.conf").write_text(
+        f"router ospf6\n ospf6 router-id {network.name_in_igp(router)}\n timers lsa min-arrival 0\nexit\n"
+        f"interface cust1\n ipv6 ospf6 passive\n ipv6 ospf6 area 0.0.0.0\n{''.join(links)}")
+    frr.daemons.append(frr.spawn("/usr/lib/frr/ospf6d", "-f", "/run/frr/ospf6d.conf", "-P0"))
+
+
+def test_an_ipv6_prefix_that_has_moved_beside_ospf_is_not_carried_to_its_old_box(make_network):
+    """It moves to the stock router between the boxes, so the first box's route for it stays as it was."""
+    def way():
+        return network.run_in(FIRST, "sh", "ip route get fd00:2::1 iif cust1 2>&1 || :")
+
+    network = make_network([(1, 3, 10), (3, 2, 10)])
+    route_ipv6(network, range(3))
+    network.run_in(SECOND, "ip address add fd00:2::1/64 dev cust1")
+    for router in range(3):
+        start_ospf3(network, router)
+    upgrade(network, FIRST, patient)
+    upgrade(network, SECOND, lambda text: patient(text).replace('["172', '["fd00:2::/64", "172'))
+    wait_for(lambda: network.run_in(FIRST, "ip -6 route show fd00:2::/64") and "pl0" in way(), "both routes")
+    network.run_in(2, "ip address add fd00:2::1/64 dev cust1")
+    network.run_in(SECOND, "ip address del fd00:2::1/64 dev cust1")
+    wait_for(lambda: "dev e0" in way(), "the IGP's route")
+    assert way_of_customers(network) == "pl0"
+
+
+def test_a_loose_source_filter_ends_no_tunnel_while_the_igp_has_no_route_back(start):
+    def refused():
+        return json.loads(network.run_in(SECOND, "nstat -jzsa TcpExtIPReversePathFilter"))["kernel"]
+
+    network = start([(1, 3, 10), (3, 2, 10)])
+    assert network.run_in(SECOND, "sysctl -n net.ipv4.conf.all.rp_filter").strip() == "0"
+    network.run_in(SECOND, "sysctl -w net.ipv4.conf.all.rp_filter=2")
+    network.run_in(SECOND, f"ip route add throw {stock.link_address(0, 0)}/32")
+    before = refused()
+    time.sleep(0.5)
+    assert refused() == before
+    wait_for(lambda: delivers(network), "every packet to arrive")
+
+
+def test_boxes_carry_the_jumbo_packets_that_the_igp_did(start):
+    network = start([(1, 3, 10), (3, 2, 10)])
+    for router in FIRST, SECOND:
+        network.run_in(router, "ip link set cust1 mtu 9000")
+        with network.customers[router].entered():
+            subprocess.run(["ip", "link", "set", "cust1", "mtu", "9000"], check=True)
+    wait_for(lambda: is_carried(network, SECOND, FIRST), "the way back")
+    with network.customers[FIRST].entered():
+        subprocess.run(["ping", "-Mdo", "-s8000", "-c1", "-w10", stock.customer_address(stock.CARRIED, SECOND),
+                        "-I", stock.customer_address(stock.CARRIED, FIRST)], check=True)

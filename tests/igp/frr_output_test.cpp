@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/input/input_error.hpp"
 #include "igp/frr_samples.hpp"
@@ -64,6 +65,39 @@ TEST(FrrOspf, GivesARouterTheRoutesOfOtherAreasThatItLeadsToInOrderOfPreference)
   const auto is = [](const char* text) { return testing::Field(&FurtherPrefix::prefix, prefix(text)); };
   EXPECT_THAT(found, ElementsAre(is("1.0.0.0/8"), is("2.0.0.0/8"), is("3.0.0.0/8")));
   EXPECT_TRUE(std::ranges::is_sorted(found, {}, &FurtherPrefix::cost));
+}
+
+// A known issue: the daemon does nothing else while it prints them.
+TEST(FrrOspf, StillReadsNoExternalRoutesWhereThereAreOverFiveThousand) {
+  const auto count_read_among = [](int externals) {
+    const std::map<std::string_view, std::string> answers{
+        {"show ip ospf json",
+         R"({"areas":{"0.0.0.0":{}},"lsaExternalCounter":)" + std::to_string(externals) + "}"},
+        {"show ip ospf database external json",
+         R"({"asExternalLinkStates":[{"networkMask":8,"linkStateId":"3.0.0.0","advertisingRouter":"10.0.0.2",)"
+         R"("lsaAge":1,"metricType":"E2","metric":1}]})"}};
+    const std::vector<IgpArea> areas = kFrrOspf.database([&](std::string_view command) {
+      return answers.contains(command) ? answers.at(command) : std::string(kOspfDatabase);
+    });
+    return areas.at(0).routers.at(1).further_prefixes.size();
+  };
+  EXPECT_EQ(count_read_among(5000), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_read_among(5001), 1U), "Which is: 0");
+}
+
+TEST(FrrOspf, ReadsTheLivingPrefixesOfOspf3InOrderOfPreference) {
+  const PrefixesByRouter found =
+      ospf3_prefixes(answering(R"({"areaScopedLinkStateDb":[{"areaId":"0.0.0.0","lsa":[
+    {"type":"Rtr","advRouter":"10.0.0.1","age":8,"payload":"10.0.0.2/0.0.0.2"},
+    {"type":"INP","advRouter":"10.0.0.1","age":3600,"payload":"fd00:1::/64"},
+    {"type":"INP","advRouter":"10.0.0.2","age":9,"payload":"fd00:2::/64"},
+    {"type":"IAP","advRouter":"10.0.0.2","age":4,"payload":"fd00:3::/64"}]}],
+    "asScopedLinkStateDb":[{"lsa":[{"type":"ASE","advRouter":"10.0.0.2","age":9,"payload":"fd00:4::/32"}]}]})"));
+  ASSERT_EQ(found.size(), 1U);
+  const auto is = [](const char* text) { return testing::Field(&FurtherPrefix::prefix, prefix(text)); };
+  EXPECT_THAT(found.at("10.0.0.2"), ElementsAre(is("fd00:2::/64"), is("fd00:3::/64"), is("fd00:4::/32")));
+  EXPECT_TRUE(std::ranges::is_sorted(found.at("10.0.0.2"), {}, &FurtherPrefix::cost));
+  EXPECT_TRUE(ospf3_prefixes(answering("")).empty());
 }
 
 TEST(FrrIsis, ReadsIpv6PrefixesOfEitherTopology) {

@@ -22,6 +22,11 @@ TEST(IgpConfig, AdmitsAnySourceAsTheIgpWouldUnlessToldOtherwise) {
             SourceCheck::kFeasible);
 }
 
+TEST(IgpConfig, CarriesJumboPacketsAsTheIgpMayUnlessToldOtherwise) {
+  EXPECT_EQ(config_with(kIgp).router.largest_packet, kLargestJumbo);
+  EXPECT_EQ(config_with(kIgp + std::string("access.mtu_bytes = 1500")).router.largest_packet, 1500);
+}
+
 TEST(IgpConfig, ReroutesFastUnlessToldOtherwise) {
   EXPECT_TRUE(config_with(kIgp).router.fast_reroute);
   EXPECT_FALSE(config_with(kIgp + std::string("fast_reroute = false")).router.fast_reroute);
@@ -32,7 +37,7 @@ TEST(IgpConfig, IsSavedWhole) {
   const RouterConfig config = config_with(
       "igp = { protocol = 'ospf', markers = '10.255.0.0/16', frr_sockets = 'frr', encrypt = true, mtu_bytes "
       "= 9000 "
-      "}\naccess.source_check = 'feasible'");
+      "}\naccess.source_check = 'feasible'\naccess.mtu_bytes = 1500");
   save_config(config, file);
   EXPECT_EQ(parse_config_alone(read_text_file(file, kMebibyte), file), config);
   std::filesystem::remove(file);

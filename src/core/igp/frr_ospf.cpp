@@ -215,4 +215,22 @@ std::vector<IgpArea> database(const AskFrr& ask) {
 
 const FrrDialect kFrrOspf{"ospfd", version, database};
 
+PrefixesByRouter ospf3_prefixes(const AskFrr& ask) {
+  const std::map<std::string, std::uint64_t> kinds{
+      {"INP", 0}, {"IAP", kExternalType1}, {"ASE", kExternalType2}, {"NSSA", kExternalType2}};
+  PrefixesByRouter prefixes;
+  const auto take = [&](const std::string& /*index*/, const json& scope, const json& /*all*/) {
+    for (const json& lsa : scope.at("lsa")) {
+      const auto kind = kinds.find(lsa.at("type"));
+      if (kind == kinds.end() || (number_in(lsa, "age") & ~kDoNotAge) >= kMaxAge) continue;
+      if (const std::optional<IpPrefix> prefix = IpPrefix::parse(lsa.value("payload", "")))
+        prefixes[to_string(address_in(lsa, "advRouter"))].push_back({*prefix, kind->second});
+    }
+  };
+  const std::string answer = ask("show ipv6 ospf6 database json");
+  for (const char* scopes : {"/areaScopedLinkStateDb", "/asScopedLinkStateDb"})
+    for_each_area(answer, scopes, take);
+  return prefixes;
+}
+
 }  // namespace plantain

@@ -49,8 +49,9 @@ void fit_to_igp(const TomlTable& top, const IgpConfig& igp, RouterConfig& config
   if (config.access.tun.empty() && (!config.router.prefixes.sorted().empty() || config.advertise_table))
     fail(top, "igp", "with [igp], a router that has prefixes needs an access.tun to deliver to them");
   config.router.fast_reroute = top.boolean_or("fast_reroute", true);
-  if (const auto access = top.optional("access"); !access || !access->member("source_check"))
-    config.edge.source_check = SourceCheck::kOff;
+  const auto access = top.optional("access");
+  if (!access || !access->member("source_check")) config.edge.source_check = SourceCheck::kOff;
+  if (!access || !access->member("mtu_bytes")) config.router.largest_packet = kLargestJumbo;
 }
 
 std::vector<std::pair<const char*, std::string>> igp_as_toml(const IgpConfig& igp) {

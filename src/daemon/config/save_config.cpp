@@ -151,10 +151,10 @@ std::string config_text(const RouterConfig& config, Secrets secrets) {
     out.section("[[class]]");
     for (const auto& [key, value] : class_as_toml(settings)) out.value(key, value);
   }
-  const bool takes_jumbos = config.router.largest_packet != kCustomerMtu;
-  if (config.access != AccessConfig{} || config.edge != EdgePolicy::Settings{} || takes_jumbos)
+  const bool states_mtu = config.router.largest_packet != kCustomerMtu || config.igp;
+  if (config.access != AccessConfig{} || config.edge != EdgePolicy::Settings{} || states_mtu)
     write_access(out, config.access, config.edge, config.igp.has_value());
-  if (takes_jumbos) out.value("mtu_bytes", config.router.largest_packet);
+  if (states_mtu) out.value("mtu_bytes", config.router.largest_packet);
   if (config.capture != CaptureSettings{}) {
     out.section("[capture]");
     for (const auto& [key, value] : capture_as_toml(config.capture)) out.value(key, value);

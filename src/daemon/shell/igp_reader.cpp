@@ -1,9 +1,8 @@
 #include "daemon/shell/igp_reader.hpp"
 
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "common/input/input_error.hpp"
-#include "core/igp/frr_output.hpp"
 #include "core/igp/link_addresses.hpp"
 
 namespace plantain {
@@ -13,6 +12,9 @@ namespace {
 constexpr Duration kLongestTrust = 60s;
 // The withdrawal of an external route leaves it so for a minute.
 constexpr Duration kLongestTrustInFurtherPrefixes = 5s;
+// OSPFv3's database has no version. The factor spares a daemon that is slow to print it, or hangs.
+constexpr Duration kOspf3Interval = 750ms;
+constexpr int kOspf3RestFactor = 30;
 
 const FrrDialect& dialect_of(const IgpConfig& config) {
   return config.protocol == IgpProtocol::kOspf ? kFrrOspf : kFrrIsis;
@@ -27,6 +29,7 @@ std::shared_ptr<const IgpMap> IgpReader::read(Instant now) try {
     terminal.emplace(config_.frr_sockets / fmt::format("{}.vty", dialect.daemon));
     read_anyway_at_ = now;
   }
+  if (config_.protocol == IgpProtocol::kOspf && now >= read_ospf3_at_) read_ospf3(now);
   std::string version = dialect.version(std::bind_front(&FrrTerminal::ask, &*terminal));
   if (version != version_ || now >= read_anyway_at_) {
     read_database(*terminal);
@@ -45,6 +48,21 @@ std::shared_ptr<const IgpMap> IgpReader::read(Instant now) try {
   throw std::runtime_error(fmt::format("cannot understand FRR's database: {}", error.what()));
 }
 
+// Tunnels do not need it, and many hosts run none.
+void IgpReader::read_ospf3(Instant now) {
+  PrefixesByRouter found;
+  const Instant began = Instant::clock::now();
+  try {
+    FrrTerminal terminal(config_.frr_sockets / "ospf6d.vty");
+    found = ospf3_prefixes(std::bind_front(&FrrTerminal::ask, &terminal));
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("igp: {}", error.what());
+  }
+  read_ospf3_at_ = now + std::max(kOspf3Interval, kOspf3RestFactor * (Instant::clock::now() - began));
+  if (found != ospf3_prefixes_) read_anyway_at_ = now;
+  ospf3_prefixes_ = std::move(found);
+}
+
 void IgpReader::read_database(FrrTerminal& terminal) {
   const std::vector<IgpArea> areas =
       dialect_of(config_).database(std::bind_front(&FrrTerminal::ask, &terminal));
@@ -52,6 +70,10 @@ void IgpReader::read_database(FrrTerminal& terminal) {
   other_areas_.clear();
   if (chosen == nullptr) return map_.reset();
   std::vector<IgpArea> used{*chosen};
+  for (IgpRouter& router : used.front().routers) {
+    if (const auto found = ospf3_prefixes_.find(router.id); found != ospf3_prefixes_.end())
+      std::ranges::copy(found->second, std::back_inserter(router.further_prefixes));
+  }
   for (const IgpArea& area : areas) {
     if (&area == chosen) continue;
     const bool is_used = area.is_preferred && !used.back().is_preferred;

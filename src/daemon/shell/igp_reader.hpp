@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/base/time.hpp"
+#include "core/igp/frr_output.hpp"
 #include "core/igp/igp_map.hpp"
 #include "daemon/config/igp_config.hpp"
 #include "daemon/shell/frr_terminal.hpp"
@@ -20,6 +21,7 @@ class IgpReader {
   const std::vector<std::string>& other_areas() const { return other_areas_; }
 
  private:
+  void read_ospf3(Instant now);
   void read_database(FrrTerminal& terminal);
 
   RouterId self_;
@@ -27,6 +29,8 @@ class IgpReader {
   std::optional<FrrTerminal> terminal_;
   std::string version_;
   Instant read_anyway_at_{};
+  PrefixesByRouter ospf3_prefixes_;
+  Instant read_ospf3_at_{};
   std::vector<IgpArea> areas_;  // The map's, and the preferred level if there is one.
   std::unique_ptr<const IgpMap> preferred_;
   std::shared_ptr<const IgpMap> map_;
