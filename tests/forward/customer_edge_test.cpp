@@ -122,6 +122,14 @@ TEST_F(Edge, LocalAndGroupAddressesAreNeitherForwardedNorAnswered) {
   EXPECT_EQ(network.drops(1, PacketDrop::kUnroutable), 24);
 }
 
+TEST_F(Edge, WhatTheHostSaysToItsOwnLinkIsNoLoss) {
+  EXPECT_THAT(offer(1, packet_between("fe80::1", "ff02::2")), IsEmpty());
+  EXPECT_THAT(offer(1, packet_between("::", "ff02::16")), IsEmpty());
+  EXPECT_EQ(network.drops(1, PacketDrop::kUnroutable), 0);
+  EXPECT_THAT(offer(1, packet_between("fe80::1", "ff05::2")), IsEmpty());
+  EXPECT_EQ(network.drops(1, PacketDrop::kUnroutable), 1);
+}
+
 TEST_F(Edge, ADeliveredPacketCannotComeBackThoughItsDestinationHasMoved) {
   advertise(3, "0.0.0.0/0");
   ASSERT_THAT(offer(1, packet_between("10.1.0.1", "10.3.0.1")), ElementsAre(3));

@@ -28,6 +28,13 @@ std::optional<IcmpError> error_for(PacketDrop reason) {
   }
 }
 
+// What a host says on every interface, such as router solicitations and reports of its groups.
+bool is_for_the_link_alone(ByteView packet) {
+  return IpPrefix{{IpFamily::kV6, {0xff, 0x02}}, 16}.contains(destination_of(packet))
+             ? !is_routable(source_of(packet))
+             : first_protocol(packet) == IPPROTO_IGMP;
+}
+
 }  // namespace
 
 bool CustomerEdge::passes_source_check(ByteView packet) const {
@@ -56,6 +63,7 @@ PacketDrop CustomerEdge::judge(ByteView packet, RouterId egress) const {
 void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, const Send& originate) {
   const std::size_t mtu = table_.largest_packet_to(egress);
   if (const PacketDrop reason = judge(packet, egress); reason != PacketDrop::kNone) {
+    if (reason == PacketDrop::kUnroutable && is_for_the_link_alone(packet)) return;
     refuse(packet, reason);
     if (const auto error = error_for(reason)) tell_sender(packet, *error, mtu, originate);
     return;
