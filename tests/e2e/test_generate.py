@@ -1,5 +1,6 @@
 """Routers run from the files that `plantain config generate` writes."""
 import json
+import re
 import subprocess
 
 import pytest
@@ -78,3 +79,24 @@ def test_a_live_maps_drain_becomes_no_lasting_cost(plantain, tmp_path):
     for command in ("topology", "convert"), ("config", "generate"):
         result = plantain(*command, file, check=False, cwd=tmp_path)
         assert result.returncode == 2 and "drain" in result.stderr.replace(str(file), "")
+
+
+def test_a_port_number_that_is_given_anew_inherits_nothing(network):
+    generate(network, "ab bc cd ac")
+    file, numbering = network.folder / "a.toml", network.folder / "network.numbering"
+    file.write_text(file.read_text().replace("number = 2\n", "number = 2\ndrained = true\n"))
+    generate(network, "ab bc cd")
+    lines = numbering.read_text().splitlines(keepends=True)
+    numbering.write_text("".join(line for line in lines if not re.search(r"(\w) = 4, \1_port = 2", line)))
+    generate(network, "ab bc cd ad")
+    assert "number = 2\n" in file.read_text() and "drained = true" not in file.read_text()
+
+
+def test_a_capacity_may_move_from_the_inventory_to_the_map(network):
+    topology, inventory = network.folder / "net.json", network.folder / "inventory"
+    for in_map, given in ({}, 1000), ({}, 100), ({"capacity_mbps": 1000}, None):
+        topology.write_text(json.dumps({"routers": [{"name": "a"}, {"name": "b"}],
+                                        "links": [{"a": "a", "b": "b", **in_map}]}))
+        inventory.write_text("[[link]]\nname = ['a', 'b']\n" + (f"capacity_mbps = {given}" if given else ""))
+        network.plantain("config", "generate", topology, "--inventory", inventory, "-o", network.folder)
+    assert "capacity_mbps = 1000" in (network.folder / "a.toml").read_text()

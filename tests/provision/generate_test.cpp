@@ -501,6 +501,42 @@ constexpr const char* kTwoWires = R"(link = [
   { name = ["b", "a", 1], addresses = ["192.0.2.3", "192.0.2.2"], interfaces = ["b1", "a1"] }]
 )";
 
+TEST_F(Generate, OneOfTwoParallelLinksReturnsWithItsOwnSettings) {
+  const std::string leased = R"({ name = ["a", "b", 1], interfaces = ["a1", "b1"], encrypt = true })";
+  generate({{"a", "b"}, {"a", "b"}, {"b", "c"}, {"a", "c"}},
+           R"(link = [{ name = ["a", "b"], interfaces = ["a0", "b0"] }, )" + leased + "]");
+  generate({{"b", "c"}, {"a", "c"}});
+  const Pairs with_one{{"a", "b"}, {"b", "c"}, {"a", "c"}};
+  EXPECT_THROW(generate(with_one), InputError);
+  generate(with_one, R"(link = [{ name = ["a", "b"], interfaces = ["a1", "b1"] }])");
+  EXPECT_EQ(config("a").router.ports.back().number, PortNumber{2});
+  EXPECT_TRUE(config("a").router.ports.back().encrypt);
+}
+
+TEST_F(Generate, ALinkThatHadItsOwnKeyReturnsWithANewOne) {
+  const Pairs all{{"a", "b"}, {"b", "c"}, {"a", "c"}};
+  generate(all, R"(link = [{ name = ["a", "b"], key_ids = [3] }])");
+  const std::vector<SharedKey> before = keys("a");
+  generate({{"b", "c"}, {"a", "c"}});
+  generate(all);
+  const std::vector<SharedKey> after = keys("a", 1);
+  EXPECT_EQ(after, keys("b", 1));
+  ASSERT_EQ(after.size(), 1U);
+  EXPECT_NE(after[0].secret, before.at(0).secret);
+  EXPECT_NE(after[0].secret, keys("c").at(0).secret);
+}
+
+TEST_F(Generate, AReplacementOfKeysThatWasCutShortCanBeRepeated) {
+  generate({{"a", "b"}}, R"(link = [{ name = ["a", "b"], key_ids = [3] }])");
+  const std::map<fs::path, std::string> before = contents();
+  const std::string replacement = R"(link = [{ name = ["a", "b"], key_ids = [4] }])";
+  generate({{"a", "b"}}, replacement);
+  for (const char* name : {"a.toml", "b.toml"}) write_text_file(folder / name, before.at(folder / name));
+  generate({{"a", "b"}}, replacement);
+  EXPECT_EQ(keys("a"), keys("b"));
+  EXPECT_EQ(keys("a").at(0).id, KeyId{4});
+}
+
 TEST_F(Generate, TheInventoryGivesEachLinkItsAddressesAndInterfaces) {
   generate({{"a", "b"}, {"a", "b"}}, kTwoWires);
   const RouterConfig a = config("a");

@@ -39,7 +39,8 @@ struct Draft {
   std::string text;  // Like `before`, only if the file exists.
   std::optional<RouterConfig> before;
   RouterConfig config;
-  std::vector<PortSettings> unwired_ports;  // Before the map has had its say.
+  std::vector<PortSettings> unwired_ports;                  // Before the map has had its say.
+  std::map<PortNumber, std::vector<KeyId>> former_key_ids;  // Of removed ports that had some.
   GivenSettings given;
   ConfigUpdate update;
   bool was_retired = false;
@@ -228,6 +229,45 @@ PresentFiles present_files(const std::vector<Draft>& drafts, const std::vector<R
   return files;
 }
 
+std::vector<RouterConfig> with_removed_ports(const fs::path& folder, const PresentFiles& files) {
+  std::vector<RouterConfig> configs;
+  for (const auto& [id, config] : files) recall_removed_ports(folder, configs.emplace_back(*config));
+  return configs;
+}
+
+// A number whose line has been taken out of the numbering is free for another link.
+void recall_ports(const fs::path& folder, const Numbering& earlier, Draft& draft) {
+  RouterConfig& config = draft.config;
+  recall_removed_ports(folder, config);
+  const auto is_recalled = [&](const PortSettings& port) {
+    return find_port(*draft.before, port.number) == nullptr;
+  };
+  std::erase_if(config.router.ports, [&](const PortSettings& port) {
+    const bool is_free = is_recalled(port) && !earlier.far_end({config.router.id, port.number});
+    if (is_free) config.interfaces.erase(port.number);
+    return is_free;
+  });
+  for (PortSettings& port : config.router.ports) {
+    if (is_recalled(port) && !port.key_ids.empty())
+      draft.former_key_ids[port.number] = std::exchange(port.key_ids, {});
+  }
+}
+
+// What the map alone says of each port.
+std::map<Address, PortSettings> ports_in_map(const Topology& topology, const NumberedTopology& numbered) {
+  std::map<Address, PortSettings> ports;
+  for (LinkIndex index = 0; index < topology.links().size(); ++index) {
+    const TopologyLink& link = topology.links()[index];
+    for (const Address end : {numbered.links[index].a, numbered.links[index].b}) {
+      PortSettings& port = ports[end];
+      port.capacity_mbps = link.capacity_mbps.value_or(0);
+      port.tags = link.tags;
+      port.risk_groups = link.risk_groups;
+    }
+  }
+  return ports;
+}
+
 std::set<Endpoint> addresses_of(const RouterConfig& config) {
   std::set<Endpoint> addresses{config.listen};
   for (const PortSettings& port : config.router.ports) addresses.insert(own_endpoint(config, port));
@@ -391,7 +431,7 @@ std::vector<OwnKeys::Holder> key_holders(std::vector<Draft>& drafts) {
   holders.reserve(drafts.size());
   for (Draft& draft : drafts) {
     holders.push_back({&draft.config, draft.before && !draft.was_retired ? &*draft.before : nullptr,
-                       draft.file.native() + kOwnKeysEnding, &draft.given});
+                       draft.file.native() + kOwnKeysEnding, &draft.given, draft.former_key_ids});
   }
   return holders;
 }
@@ -522,10 +562,12 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   require_no_prefix_left_behind(drafts, options.inventory);
   const std::vector<RouterConfig> departed = configs_of_departed(folder, topology, earlier);
   const PresentFiles present = present_files(drafts, departed);
-  const NumberedTopology numbered =
-      numbering.assign(topology, recognise_links(topology, options.inventory, ids, earlier, present));
+  const std::vector<RouterConfig> remembered = with_removed_ports(folder, present);
+  const NumberedTopology numbered = numbering.assign(
+      topology,
+      recognise_links(topology, options.inventory, ids, earlier, present, present_files({}, remembered)));
   for (Draft& draft : drafts) {
-    if (draft.before) recall_removed_ports(folder, draft.config);
+    if (draft.before) recall_ports(folder, earlier, draft);
     draft.unwired_ports = draft.config.router.ports;
   }
   wire(topology, numbered, options.inventory, drafts);
@@ -543,8 +585,9 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
                      : is_blind && is_for_keys      ? kAll
                                                     : kLastInventory;
   std::vector<std::string> warnings;
+  const std::map<Address, PortSettings> in_map = ports_in_map(topology, numbered);
   for (Draft& draft : drafts)
-    std::ranges::move(record.keep_given(draft.unwired_ports, draft.config, keeps),
+    std::ranges::move(record.keep_given(draft.unwired_ports, in_map, draft.config, keeps),
                       std::back_inserter(warnings));
   apply_other_settings(topology, numbered, options.inventory, drafts);
   for (const Draft& draft : drafts) record.note(draft.config.router.id, draft.given);

@@ -42,13 +42,15 @@ GivenRecord::GivenRecord(const std::filesystem::path& folder) : file_(folder / "
 }
 
 std::vector<std::string> GivenRecord::keep_given(const std::vector<PortSettings>& before,
+                                                 const std::map<Address, PortSettings>& in_map,
                                                  RouterConfig& config, Keeps keeps) {
   std::vector<std::string> warnings;
   for (PortSettings& port : config.router.ports) {
     const auto earlier = std::ranges::find(before, port.number, &PortSettings::number);
     for_each_setting_of_maps([&](const char* name, auto setting) {
       const Address place{config.router.id, port.number};
-      const std::string entry = in_map_[{place, name}] = fmt::format("{}={}", name, word_for(port.*setting));
+      const std::string entry = in_map_[{place, name}] =
+          fmt::format("{}={}", name, word_for(in_map.at(place).*setting));
       const bool is_map_as_before = entries_.contains({place, entry});
       const bool differs = earlier != before.end() && *earlier.*setting != port.*setting;
       if (keeps == Keeps::kLastInventory && earlier != before.end() && entries_.contains({place, name})) {

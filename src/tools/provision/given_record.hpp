@@ -23,7 +23,8 @@ class GivenRecord {
 
   // `config` has the map's values, and gets back some of `before`. Returns a warning for each edit of the map
   // that has no effect.
-  std::vector<std::string> keep_given(const std::vector<PortSettings>& before, RouterConfig& config,
+  std::vector<std::string> keep_given(const std::vector<PortSettings>& before,
+                                      const std::map<Address, PortSettings>& in_map, RouterConfig& config,
                                       Keeps keeps);
   void note(RouterId router, const GivenSettings& given);
 

@@ -68,6 +68,20 @@ class KeyedLink {
     return names_keys() && (ends_[0].holder.has_file || ends_[1].holder.has_file);
   }
 
+  // Those that it had before it left the map.
+  std::vector<KeyId> former_ids() const {
+    for (const End& end : ends_) {
+      const auto ids = end.holder.former_key_ids.find(end.port.number);
+      if (ids != end.holder.former_key_ids.end()) return ids->second;
+    }
+    return {};
+  }
+  bool are_free(const std::vector<KeyId>& ids) const {
+    return std::ranges::none_of(ends_, [&](const End& end) {
+      return std::ranges::any_of(ids, [&](KeyId id) { return names_key(end.holder.config->router, id); });
+    });
+  }
+
   // By `port.key_ids` or in `ends`, which draw no secret.
   bool has_given_ids() const {
     return std::ranges::any_of(ends_, [](const End& end) {
@@ -88,7 +102,7 @@ class KeyedLink {
 
   // Returns whether the link keeps a key that it has in service, if it has any.
   bool give(const std::vector<KeyId>& ids) {
-    const Keys present = present_keys();
+    const Keys present = has_lost_keys_for(ids) ? Keys{} : present_keys();
     const Keys shared = common_keys();
     bool keeps_a_key = is_new();
     Keys keys;
@@ -157,6 +171,14 @@ class KeyedLink {
     std::erase_if(keys,
                   [&](const SharedKey& key) { return std::ranges::count(ends_[1].holder.shared, key) == 0; });
     return keys;
+  }
+
+  // A run that was cut short has replaced them in the key files, and not yet in the configurations.
+  bool has_lost_keys_for(const std::vector<KeyId>& ids) const {
+    return std::ranges::all_of(ends_, [&](const End& end) {
+      const auto is_held = [&](KeyId id) { return find_key(end.holder.held, id) != nullptr; };
+      return std::ranges::none_of(end.port.key_ids, is_held) && std::ranges::all_of(ids, is_held);
+    });
   }
 
   // The ends differ only after a run that was cut short.
@@ -396,7 +418,11 @@ std::vector<std::string> OwnKeys::provide(const Topology& topology, const Number
       const Address port = std::min(numbered.links[index].a, numbered.links[index].b);
       const bool was_given =
           !link.is_new() && link.names_keys() && (has_record ? record.has_keys_of(port) : link.seems_given());
-      const bool is_given = from_inventory || link.has_given_ids() || (was_given && !inventory.is_from_file);
+      const std::vector<KeyId> former = link.names_keys() ? std::vector<KeyId>{} : link.former_ids();
+      const bool returns_as_given =
+          !former.empty() && !inventory.is_from_file && record.has_keys_of(port) && link.are_free(former);
+      const bool is_given = from_inventory || returns_as_given || link.has_given_ids() ||
+                            (was_given && !inventory.is_from_file);
       record.note_keys_of(port, is_given);
       if (is_given && order.step != RollStep::kNone)
         warnings.push_back(link.sentence("is not rolled, since the inventory gives its `key_ids`"));
@@ -404,9 +430,11 @@ std::vector<std::string> OwnKeys::provide(const Topology& topology, const Number
         if (!link.give(given->second.key_ids.value()))
           warnings.push_back(
               link.sentence("keeps none of its keys, so it is down until both ends are reloaded"));
+      } else if (returns_as_given) {
+        link.give(former);
       } else if (is_given && !link.is_new()) {
         if (link.has_generated_keys()) link.roll({});
-      } else if (order.for_every_link || link.has_generated_keys() ||
+      } else if (order.for_every_link || link.has_generated_keys() || !former.empty() ||
                  (link.names_keys() && order.step != RollStep::kNone) ||
                  (link.is_new() && has_own_keys && !has_shared_keys)) {
         link.roll(order);

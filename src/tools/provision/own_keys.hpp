@@ -34,6 +34,7 @@ class OwnKeys {
     const RouterConfig* deployed;  // Null for a router that is new, or was retired.
     std::filesystem::path file;    // Its own, whether or not it has one.
     const GivenSettings* given;
+    std::map<PortNumber, std::vector<KeyId>> former_key_ids;  // Of ports whose links may return.
 
     bool has_file = false;
     std::filesystem::path earlier_file;  // Its own under the name that it had, if it has been renamed.

@@ -22,8 +22,18 @@ class Bundle {
         links_(topology.links_between(routers[0], routers[1])),
         spare_(std::move(recorded)) {}
 
-  std::map<LinkIndex, Link> recognise() {
+  // `remembered` are the files with their removed ports too.
+  std::map<LinkIndex, Link> recognise(const PresentFiles& remembered) {
     pair_where_one_fits_best();
+    Bundle removed(topology_, inventory_, remembered, routers_, {});
+    std::ranges::copy_if(spare_, std::back_inserter(removed.spare_), [&](const Link& each) {
+      return ends_in_files(each) == 0 && removed.ends_in_files(each) > 0;
+    });
+    removed.links_ = links_;
+    if (links_.size() > static_cast<std::size_t>(std::ranges::count_if(
+                            spare_, [&](const Link& each) { return ends_in_files(each) > 0; })))
+      removed.pair_where_one_fits_best();
+    for (const auto& [link, ports] : removed.recognised_) pair(link, ports);
     // A run that was cut short leaves a link in one file only, and a retired router's file does too.
     std::vector<Link> halves;
     std::ranges::copy_if(spare_, std::back_inserter(halves),
@@ -33,6 +43,11 @@ class Bundle {
     if (!links_.empty() && links_.size() < spare_.size()) require_spares_alike();
     spare_.insert(spare_.end(), halves.begin(), halves.end());
     while (!links_.empty() && !spare_.empty()) pair(links_.front(), spare_.front());
+    removed.links_ = links_;
+    if (removed.links_.size() < removed.spare_.size()) removed.pair_by_costs();
+    if (!removed.links_.empty() && removed.links_.size() < removed.spare_.size())
+      removed.require_same_secrecy();
+    recognised_.merge(removed.recognised_);
     return recognised_;
   }
 
@@ -128,6 +143,25 @@ class Bundle {
         in_quotes(topology_.routers()[routers_[0]].name), in_quotes(topology_.routers()[routers_[1]].name)));
   }
 
+  bool is_encrypted(const Link& link) const {
+    return std::ranges::any_of(std::array{link.a, link.b}, [&](Address end) {
+      const PortSettings* port = find_port(files_, end);
+      return port != nullptr && port->encrypt;
+    });
+  }
+
+  void require_same_secrecy() const {
+    if (std::ranges::all_of(
+            spare_, [&](const Link& each) { return is_encrypted(each) == is_encrypted(spare_.front()); }))
+      return;
+    throw InputError(fmt::format(
+        "nothing tells which of the links between {} and {} has returned, and only some were encrypted; give "
+        "it its "
+        "`addresses` or `interfaces` in the inventory, or take the others' ports out of both .removed-ports "
+        "files",
+        in_quotes(topology_.routers()[routers_[0]].name), in_quotes(topology_.routers()[routers_[1]].name)));
+  }
+
   const Topology& topology_;
   const Inventory& inventory_;
   const PresentFiles& files_;
@@ -141,14 +175,14 @@ class Bundle {
 
 std::map<LinkIndex, Link> recognise_links(const Topology& topology, const Inventory& inventory,
                                           const std::vector<RouterId>& ids, const Numbering& numbering,
-                                          const PresentFiles& files) {
+                                          const PresentFiles& files, const PresentFiles& remembered) {
   std::map<LinkIndex, Link> recognised;
   for (LinkIndex index = 0; index < topology.links().size(); ++index) {
     if (topology.ordinal_of(index) != 0) continue;
     const TopologyLink& link = topology.links()[index];
     Bundle bundle(topology, inventory, files, {link.a, link.b},
                   numbering.links_between(ids[link.a], ids[link.b]));
-    recognised.merge(bundle.recognise());
+    recognised.merge(bundle.recognise(remembered));
   }
   return recognised;
 }

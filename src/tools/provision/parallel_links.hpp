@@ -9,10 +9,10 @@
 namespace plantain {
 
 // A link is known by the addresses and interfaces that the inventory gives it. If links came or went it is
-// next known by its costs and capacity, and last by its order. `ids` is by router. Throws InputError if
-// nothing tells which link was removed.
+// next known by its costs and capacity, and last by its order. `ids` is by router, and `remembered` has
+// removed ports too. Throws InputError if nothing tells which link was removed.
 std::map<LinkIndex, Link> recognise_links(const Topology& topology, const Inventory& inventory,
                                           const std::vector<RouterId>& ids, const Numbering& numbering,
-                                          const PresentFiles& files);
+                                          const PresentFiles& files, const PresentFiles& remembered);
 
 }  // namespace plantain

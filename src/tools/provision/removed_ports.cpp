@@ -17,7 +17,6 @@ fs::path file_of(const fs::path& folder, const RouterConfig& config) {
 
 void copy_port(const RouterConfig& from, PortSettings port, RouterConfig& to) {
   if (!port.roams && port.neighbor_address.address.family != to.listen.address.family) return;
-  port.key_ids.clear();
   port.neighbor_port = port.number;  // Two may have had the same far end. The numbering gives it back.
   if (from.listen.address != to.listen.address) port.outlet.address.reset();
   if (from.interfaces.contains(port.number)) to.interfaces[port.number] = from.interfaces.at(port.number);

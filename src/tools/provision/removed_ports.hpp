@@ -5,7 +5,7 @@
 
 namespace plantain {
 
-// Adds those whose numbers `config` lacks. They have no keys. Throws InputError.
+// Adds those whose numbers `config` lacks. Their `key_ids` name keys that are gone. Throws InputError.
 void recall_removed_ports(const std::filesystem::path& folder, RouterConfig& config);
 
 // Stores the ports of `before` that `after` lacks, and forgets those that it has back.
