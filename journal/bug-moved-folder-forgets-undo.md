@@ -8,3 +8,8 @@
 - **Test.** `test_a_state_folder_that_is_moved_by_copying_keeps_its_undo`.
 - **Left.** A reboot empties `/run`. After one, a backup from a trial undoes that trial's very files, even if they have been confirmed since. The service can write nowhere else. Moving a host is the likelier of the two, and an undo is logged and raises an alert.
   `test_a_backup_from_an_undo_overrides_no_confirmed_files_after_a_reboot` is expected to fail.
+
+A later independent model-run test found two more, with tests in `test_trials_and_restarts.py`:
+
+- A backup of hard links kept its times of birth, and brought a withdrawn key back. The note now counts for any folder, so for a snapshot too.
+- One bad line among those that name places hid the others, and a crashed router then stayed down. Each is now read alone, and where none gives the state folder, systemd's `STATE_DIRECTORY` does. Without systemd, a file that names none cannot lead to it.

@@ -10,3 +10,5 @@
 | `dead_ms = 30` at one end made its links flap. | The other end beats every 100 ms, and was given up before it had been asked for a beat. | Beats are awaited for five of this end's own intervals, up to 200 ms, if that is longer than `dead_ms`. | `Session.LastsThoughOneEndIsFarQuickerToGiveUp` |
 | `show config` said nothing of `drain --prefixes`. | It is no setting. | A comment, and a JSON key. | `test_show_config_tells_of_drained_prefixes` |
 | `--until` with a time just ahead found nothing. | A time of day meant the last such. | It may lie an hour ahead. | `test_events_are_chosen_by_time_router_and_number` |
+
+`show events` also took an orderly stop for a new session, since a neighbour's advertisement says the same of both; the line now names both. And `--last` could miss the last event, since news of prefixes is added late; it no longer counts those when it chooses where to begin.

@@ -229,6 +229,32 @@ def test_a_slip_during_a_trial_does_not_keep_a_router_from_starting(a, slip):
     assert a.port(1)["cost"] == 20
 
 
+@pytest.mark.parametrize("slip", ["key_file = new.keys\n{}", ""], ids=["beside the folder's line", "no line"])
+def test_a_slip_during_a_trial_does_not_hide_the_state_folder(network, slip):
+    state = network.folder / "elsewhere"
+    a = network.add("a", state_dir=str(state), prefixes=[])
+    a.start()
+    a.config["name"] = "tried"
+    try_for(600, a)
+    a.file.write_text(slip.format(a.file.read_text()))
+    a.write = lambda: None
+    a.kill()
+    a.start(env=None if slip else {**os.environ, "STATE_DIRECTORY": str(state)})
+    assert a.json("show", "config")["name"] == "a"
+
+
+def test_a_backup_of_hard_links_does_not_override_confirmed_files(a):
+    try_for(600, a)
+    backup = shutil.copytree(a.state, a.network.folder / "backup", copy_function=os.link)
+    a.run("confirm")
+    a.stop()
+    a.write = lambda: None
+    shutil.rmtree(a.state)
+    backup.rename(a.state)
+    a.start()
+    assert a.port(1)["cost"] == 20
+
+
 def test_an_undo_that_the_disk_refuses_is_stored_later(a):
     try_for(3, a)
     (a.state / "undone").mkdir()

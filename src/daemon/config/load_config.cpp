@@ -2,6 +2,8 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <fstream>
+#include <map>
 #include <set>
 #include <sstream>
 
@@ -319,15 +321,23 @@ RouterConfig load_config(const fs::path& file) {
 }
 
 RouterConfig places_in(const fs::path& file) {
-  const std::vector<std::string_view> keys{"key_file", "state_dir", "control_socket"};
-  std::istringstream lines(read_text_file(file, kMaxTomlBytes));
-  std::string text;
+  RouterConfig places;
+  const std::map<std::string, fs::path*> keys{{"key_file", &places.key_file},
+                                              {"state_dir", &places.state_dir},
+                                              {"control_socket", &places.control_socket}};
+  std::ifstream lines(file);
   for (std::string line; std::getline(lines >> std::ws, line);) {
-    if (std::ranges::count(keys, line.substr(0, line.find_first_of(" \t="))) != 0) text += line + '\n';
+    if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
+    const auto key = keys.find(line.substr(0, line.find_first_of(" \t=")));
+    if (key == keys.end()) continue;
+    try {
+      *key->second =
+          read_path(parse_toml(line + '\n', file).table({key->first}), key->first, fs::absolute(file));
+    } catch (const InputError&) {
+      continue;
+    }
   }
-  RouterConfig config;
-  read_places(parse_toml(text, file).table(keys), fs::absolute(file), config);
-  return config;
+  return places;
 }
 
 RouterConfig parse_config_alone(std::string_view text, const fs::path& file) {

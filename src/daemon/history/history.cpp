@@ -236,7 +236,9 @@ std::vector<ReachNews> History::compare_reach() {
 }
 
 std::vector<NetworkEvent> History::since(Instant time, std::size_t most) const {
-  const auto first = events_.end() - static_cast<std::ptrdiff_t>(std::min(most, events_.size()));
+  auto first = events_.end();
+  // News of prefixes is added late, so it may be older than what lies before it.
+  while (first != events_.begin() && most > 0) most -= !std::holds_alternative<PrefixNews>((--first)->news);
   std::vector<NetworkEvent> found;
   const auto is_wanted = [&](const NetworkEvent& event) { return event.heard >= time; };
   std::copy_if(first, events_.end(), std::back_inserter(found), is_wanted);

@@ -12,7 +12,7 @@ std::string why_down(const LinkNews& news, const std::string& near, const std::s
     case LinkCause::kCarrierLost:
       return near + " lost its carrier";
     case LinkCause::kNeighborRestarted:
-      return far + " is opening a new session, as after a restart";
+      return far + " has stopped, or is opening a new session, as after a restart";
     case LinkCause::kNeighborLeft:
       return far + " stopped, or its port was removed or edited";
     case LinkCause::kNeighborGaveUp:

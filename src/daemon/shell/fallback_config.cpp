@@ -132,9 +132,10 @@ bool is_unconfirmed(const RouterConfig& places, const std::string& fallback_text
   std::int64_t mark_made = 0;
   if (!(record >> end >> fallback_made >> mark_made))
     return is_undone ? is_marked : edited.written <= fallback.written || edited.written >= fallback.made;
+  if (is_settled(places, fallback_made)) return false;
   const bool is_copy = fallback_made != fallback.made && mark_made != times_of(mark).made;
   const bool was_tried = is_marked || (print && text_if_any(state_dir / kTriedFile).starts_with(*print));
-  if (is_copy) return (was_tried || (!print && edited.written < end)) && !is_settled(places, fallback_made);
+  if (is_copy) return was_tried || (!print && edited.written < end);
   if (is_undone && print) return was_tried;
   if (is_undone) end = std::min(end, times_of(mark).written);
   return was_tried || edited.changed < end;  // An older file may have been put in place since.
@@ -179,6 +180,8 @@ std::string store_fallback(const RouterConfig& known_good, const RouterConfig& t
     if (const std::string text = with_checksum(text_with_keys(known_good));
         !holds(folder / kFallbackFile, text))
       write_text_file(folder / kFallbackFile, text, Readers::kOwnerOnly, Outlasts::kPowerCut);
+    // As after a step of the clock.
+    if (is_settled(known_good, times_of(folder / kFallbackFile).made)) fs::remove(settled_file(known_good));
     const auto deadline = std::chrono::system_clock::now().time_since_epoch() + patience;
     write_text_file(folder / kTriedFile, print + '\n', Readers::kOwnerOnly, Outlasts::kPowerCut);
     write_text_file(folder / kDeadlineFile,
@@ -225,11 +228,16 @@ void discard_fallback(const RouterConfig& places) {
 }
 
 std::optional<FallbackStart> fallback_for_bad_files(const fs::path& file) try {
-  const RouterConfig places = places_in(file);
+  RouterConfig places = places_in(file);
+  if (places.state_dir.empty()) places.state_dir = fs::path(file).replace_extension(".state");
+  // systemd names the folder too, and a file that was cut off may not.
+  if (const char* folder = std::getenv("STATE_DIRECTORY"); folder != nullptr && !fs::exists(places.state_dir))
+    places.state_dir = folder;
   if (!has_fallback(places.state_dir)) return std::nullopt;
   const std::string text = read_text_file(places.state_dir / kFallbackFile, kMaxTomlBytes);
-  if (!is_unconfirmed(places, text, std::nullopt, last_edit(file, places.key_file))) return std::nullopt;
   RouterConfig fallback = parse_fallback(text, places.state_dir / kFallbackFile);
+  if (places.control_socket.empty()) places.control_socket = fallback.control_socket;
+  if (!is_unconfirmed(places, text, std::nullopt, last_edit(file, places.key_file))) return std::nullopt;
   fallback.state_dir = places.state_dir;
   fallback.control_socket = places.control_socket;
   const fs::path undone = places.state_dir / kUndoneFile;
