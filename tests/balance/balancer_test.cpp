@@ -2,11 +2,12 @@
 #include "core/balance/balancer.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cmath>
+#include <random>
 
 #include "core/balance/price_scale.hpp"
+#include "core/forward/stamping.hpp"
 #include "paths/brute_force.hpp"
 
 namespace plantain {
@@ -58,6 +59,13 @@ class Source {
   void search() {
     start_search();
     finish_search();
+  }
+
+  // A packet of each flow.
+  void send(RouterId egress, std::span<const std::uint64_t> flows) {
+    for (const std::uint64_t flow : flows) balancer_.sampler()->add({flow, 1000, egress});
+    now_ += 100ms;
+    advance();
   }
 
   RouterId id() const { return id_; }
@@ -261,12 +269,59 @@ TEST(Balancer, NoPriceBuysADetourPastTheBound) {
   EXPECT_EQ(paths_when_first_link_costs(16, two_links(21, Mode::kLegacy), {.max_detour = 2}).size(), 2);
 }
 
-// A known issue: 300 flows are owed two paths, and with so small a share they often all miss one.
-TEST(Balancer, StillLeavesTooFewFlowsToSpreadOnAPathThatOthersFill) {
-  const double share =
-      paths_when_first_link_costs(kHighestPrice, two_links(10, Mode::kMultipath)).at(0).share;
-  ASSERT_GT(share, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(std::pow(1 - share, 300), 1e-6), "share");
+// A pair whose first link has the highest price.
+class PairBesideAFullLink {
+ public:
+  PairBesideAFullLink() {
+    source_.retarget(graph_, graph_);
+    source_.plan();
+    source_.hear({RouterId{1}, PortNumber{1}}, kHighestPrice);
+    source_.search();
+  }
+  // Returns how many of them take that link in the end.
+  std::ptrdiff_t send_new_flows(std::size_t count, Duration time) {
+    std::vector<std::uint64_t> flows(count);
+    std::ranges::generate(flows, std::ref(random_));
+    by_buckets = on_full_link(flows);
+    for (; time > 0s; time -= 100ms) source_.send(kEgress, flows);
+    return on_full_link(flows);
+  }
+
+  std::ptrdiff_t by_buckets = 0;  // Of the latest flows, before any was seen.
+
+ private:
+  static constexpr RouterId kEgress{2};
+
+  std::ptrdiff_t on_full_link(std::span<const std::uint64_t> flows) const {
+    const std::vector<PathInfo> paths = source_.table().paths(kEgress);
+    return std::ranges::count_if(flows, [&](std::uint64_t flow) {
+      return paths.at(*path_for(flow, {}, source_.id(), kEgress, source_.table())).hops[0].port ==
+             PortNumber{1};
+    });
+  }
+
+  Graph graph_ = two_links(10, Mode::kMultipath);
+  Source source_{graph_, {}};
+  std::mt19937_64 random_{1};
+};
+
+TEST(Balancer, OneOf300FlowsTakesAPathThatOthersFillIfItsBucketHasNone) {
+  PairBesideAFullLink pair;
+  int empty_buckets = 0;
+  for (int round = 0; round < 50; ++round) {
+    const std::ptrdiff_t flows = pair.send_new_flows(300, 2500ms);
+    EXPECT_EQ(flows, std::max<std::ptrdiff_t>(pair.by_buckets, 1));
+    empty_buckets += pair.by_buckets == 0 ? 1 : 0;
+  }
+  EXPECT_GT(empty_buckets, 5);
+}
+
+TEST(Balancer, NoFlowOfMoreThanABucketsShareIsPutOnAFullPath) {
+  for (std::size_t count = 2; count < 256; count += 23) {
+    PairBesideAFullLink pair;
+    const std::ptrdiff_t flows = pair.send_new_flows(count, 35s);
+    EXPECT_EQ(flows, pair.by_buckets) << count;
+  }
 }
 
 TEST(Balancer, APairKeepsAQuarterUntilItsLinkIsFullAndSomeFlowsAtAnyPrice) {

@@ -24,13 +24,17 @@ constexpr int kMostDoublings = 7;
 bool FlowPlacer::count(Instant now) {
   if (now < counted_at_ + kShortestReadingInterval) return now >= next_move_;
   const std::size_t wanted = ledger_.has_busy_link() || !habits_.empty() ? kSamplesWhileBusy : kSamplesAtRest;
-  census_.count(sampler_->take(wanted), now - std::exchange(counted_at_, now));
+  FlowSampler::Batch batch = sampler_->take(wanted);
+  samples_ = batch.samples;
+  census_.count(std::move(batch), now - std::exchange(counted_at_, now));
   largest_ = census_.largest();
   return true;
 }
 
 void FlowPlacer::forget() {
   habits_.clear();
+  samples_.clear();
+  tokens_.forget();
   next_move_ = kNever;
   query_.reset();
 }
@@ -208,9 +212,9 @@ void FlowPlacer::carry_out(Flow& flow, std::uint8_t way, Instant now) {
 bool FlowPlacer::place(SteeredSets& sets, const PathTable& table, const SteeringContext& context,
                        Instant now) {
   next_move_ = kNever;
-  if (largest_.empty() && habits_.empty()) return false;
+  bool changed = tokens_.count(std::exchange(samples_, {}), sets, table, now);
+  if (largest_.empty() && habits_.empty()) return changed;
   std::vector<Flow> flows = large_flows(sets, table, context, now);
-  bool changed = false;
   absl::erase_if(habits_, [&](const auto& entry) {
     if (now < entry.second.large_at + kRefusalMemory) return false;
     if (const auto set = sets.find(entry.first.egress); set != sets.end())

@@ -12,10 +12,9 @@
 #include "core/balance/flow_census.hpp"
 #include "core/balance/flow_outlook.hpp"
 #include "core/balance/steered_set.hpp"
+#include "core/balance/token_flows.hpp"
 
 namespace plantain {
-
-using SteeredSets = absl::btree_map<RouterId, SteeredSet>;
 
 // A way to `egress` is wanted that has none of the links with a price here.
 struct RoomQuery {
@@ -26,7 +25,7 @@ struct RoomQuery {
 
 class FlowPlacer {
  public:
-  explicit FlowPlacer(RouterId self) : self_(self), random_(raw(self)) {}
+  explicit FlowPlacer(RouterId self) : self_(self), random_(raw(self)), tokens_(self) {}
 
   void hear(RouterId origin, const LoadReport& report) { ledger_.hear(origin, report); }
   void hear(RouterId origin, const MoveNotice& notice, Instant now) {
@@ -94,6 +93,8 @@ class FlowPlacer {
   std::minstd_rand random_;
   std::shared_ptr<FlowSampler> sampler_ = std::make_shared<FlowSampler>();
   Instant counted_at_{};
+  std::vector<FlowSample> samples_;  // Of the last count, until flows are placed.
+  TokenFlows tokens_;
   FlowCensus census_;
   std::vector<SizedFlow> largest_;
   LinkLedger ledger_;

@@ -18,6 +18,8 @@ constexpr double kRiseWorthSearching = 0.2;
 constexpr double kNewcomersWeight = 0.3;
 // Of 64 flows, the other 48 then miss one of its paths once in a million times (promise 4).
 constexpr int kMostTakenFromPair = kPairBuckets;
+// With less, 300 flows all miss a path more than once in a million times.
+constexpr double kThinShare = 0.05;
 // Such a detour takes next to nothing until the other ways are nearly full.
 constexpr double kLengthByShrunkenLink = kPriceWhenFull + 1;
 constexpr double kNoWay = std::numeric_limits<double>::infinity();
@@ -226,7 +228,7 @@ SteeredSet::Division SteeredSet::divide(Indexes carriers, const SteeringContext&
                 .length = static_cast<double>(path.cost - held_[carriers[0]].cost) / context.cost_per_price,
                 .planned_share = path.planned_share,
                 .in_planned_pair = path.in_planned_pair};
-    if (path.planned_share == 0 && crosses_shrunken_link(*context.views[kLatest], path.edges))
+    if (crosses_shrunken_link(*context.views[kLatest], path.edges))
       offer.length = std::min(offer.length, kLengthByShrunkenLink);
     for (const EdgeIndex edge : path.edges) {
       const double price = (*context.prices)[edge];
@@ -310,6 +312,43 @@ bool SteeredSet::may_pin(std::uint64_t draw) const {
   return others_that_thin < kMostTakenFromPair || (own != pins_.end() && thins_pair(draw, own->second));
 }
 
+SteeredSet::Indexes SteeredSet::thin_ways() const {
+  Indexes ways;
+  for (std::size_t index = 0; index < held_.size(); ++index) {
+    if (held_[index].is_thin) ways.push_back(index);
+  }
+  return ways;
+}
+
+bool SteeredSet::give_token(std::uint8_t way, std::optional<std::uint64_t> draw) {
+  const bool is_new = std::exchange(held_[way].token, draw) != draw;
+  is_edited_ |= is_new;
+  return is_new;
+}
+
+// Of the two disjoint paths that are likeliest both to have flows.
+void SteeredSet::mark_thin_ways(const Division& division) {
+  std::array<std::size_t, 2> pair{};
+  double most = 0;
+  for (std::size_t one = 0; one < division.carriers.size() && status_ == PairStatus::kFound; ++one) {
+    for (std::size_t other = 0; other < one; ++other) {
+      const double least = std::min(division.own[one], division.own[other]);
+      if ((held_[division.carriers[one]].disjoint_from >> division.carriers[other] & 1U) == 0 ||
+          least <= most)
+        continue;
+      most = least;
+      pair = {one, other};
+    }
+  }
+  for (Candidate& path : held_) path.is_thin = false;
+  for (const std::size_t place : pair) {
+    if (most > 0) held_[division.carriers[place]].is_thin = division.own[place] < kThinShare;
+  }
+  for (Candidate& path : held_) {
+    if (!path.is_thin) path.token.reset();
+  }
+}
+
 bool SteeredSet::has_pin_on(std::size_t way) const {
   return std::ranges::any_of(pins_, [&](const auto& pin) { return pin.second.way == way; });
 }
@@ -333,9 +372,13 @@ bool SteeredSet::share(const SteeringContext& context) {
   const Indexes carriers = usable();
   wants_search_ |= !std::exchange(meets_price_, would_meet_price(carriers));
   const bool has_pins = keeps_flow_off_plan();
-  if ((!meets_price_ && !has_pins) || carriers.size() < 2) return std::exchange(group_, nullptr) != nullptr;
+  if ((!meets_price_ && !has_pins) || carriers.size() < 2) {
+    mark_thin_ways({});
+    return std::exchange(group_, nullptr) != nullptr;
+  }
 
   const Division division = divide_among_few(carriers, context);
+  mark_thin_ways(division);
   for (std::size_t index = 0; index < held_.size(); ++index)
     held_[index].is_carrier = absl::c_linear_search(division.carriers, index);
   const auto deal = [&](BucketDealer& dealer, const Shares& shares, const FlowSteering::Buckets& home) {
@@ -381,6 +424,10 @@ std::shared_ptr<const PathGroup> SteeredSet::make_group(const Division& division
   }
   for (const auto& [draw, pin] : pins_) {
     if (held_[pin.way].is_carrier) steering.pins.add(draw, slots[pin.way], pin.is_transit);
+  }
+  for (const std::uint8_t way : division.carriers) {
+    const std::optional<std::uint64_t>& token = held_[way].token;
+    if (token && !is_pinned(*token)) steering.pins.add(*token, slots[way], false);
   }
   return std::make_shared<const PathGroup>(status_, members, std::move(steering));
 }

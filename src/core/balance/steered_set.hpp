@@ -6,6 +6,7 @@
 
 #include <limits>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "core/balance/bucket_dealer.hpp"
@@ -69,6 +70,11 @@ class SteeredSet {
   // Only so many flows may be taken off a pair's paths that the rest still spread.
   bool may_pin(std::uint64_t draw) const;
 
+  // Those that the pair needs to spread, and that a few hundred flows could all miss.
+  Indexes thin_ways() const;
+  // That flow takes the way for as long as it is thin, unless it is pinned. Returns whether that is new.
+  bool give_token(std::uint8_t way, std::optional<std::uint64_t> draw);
+
  private:
   struct Candidate : HeldPath {
     Cost cost = kUnusable;  // Unless it is carriable in both views.
@@ -78,6 +84,8 @@ class SteeredSet {
     bool is_carrier = false;
     bool was_default = false;         // At the last search.
     std::uint16_t disjoint_from = 0;  // A bit for each candidate.
+    bool is_thin = false;
+    std::optional<std::uint64_t> token;
   };
   struct Pin {
     std::uint8_t way;
@@ -107,6 +115,7 @@ class SteeredSet {
   Indexes::const_iterator shortest(const Indexes& indexes) const;
   Division divide(Indexes carriers, const SteeringContext& context) const;
   Division divide_among_few(Indexes carriers, const SteeringContext& context) const;
+  void mark_thin_ways(const Division& division);
   std::shared_ptr<const PathGroup> make_group(const Division& division, const Graph& graph) const;
 
   std::vector<Candidate> held_;
@@ -123,5 +132,7 @@ class SteeredSet {
   Burdens least_burdens_;  // Since the last search.
   bool wants_search_ = true;
 };
+
+using SteeredSets = absl::btree_map<RouterId, SteeredSet>;
 
 }  // namespace plantain
