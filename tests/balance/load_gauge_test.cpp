@@ -84,6 +84,17 @@ TEST(LoadGauge, AProbeThatPassesWithdrawsALearntRate) {
   EXPECT_TRUE(link.reporter.report().empty());
 }
 
+TEST(LoadGauge, ARateThatIsNoLongerStatedIsNoLongerTold) {
+  GaugedLink link;
+  link.run(1s, 0.01);
+  link.reading.stated_rate = 4 * kRate;  // The old rate now counts as learnt.
+  link.run(100ms, 0.01);
+  EXPECT_NEAR(link.told().rate, 4 * kRate, kRate / 100);
+  link.reading.stated_rate = link.reading.rate = 0;
+  link.run(100ms, 0.01);
+  EXPECT_TRUE(link.reporter.report().empty());
+}
+
 TEST(LoadReporter, AMendedLinkKeepsItsPriceWhileRoutesComeBack) {
   GaugedLink link;
   link.run(500ms, 1.3);

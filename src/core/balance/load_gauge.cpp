@@ -30,11 +30,13 @@ double LoadGauge::rate_to_tell(const LinkReading& reading, bool has_price, Insta
     rate_known_at_ = Instant::min();
     refused_at_probe_ = reading.refused_bytes;
   }
+  has_new_statement_ |= std::exchange(stated_rate_, reading.stated_rate) != reading.stated_rate;
   if (is_past_learnt_rate(reading)) return reading.stated_rate;
   if (reading.rate > 0 && (has_price || reading.rate == reading.stated_rate)) {
     rate_known_at_ = now;
     return reading.rate;
   }
+  if (has_new_statement_) return reading.stated_rate;
   if (reading.stated_rate > 0) return told_.rate > 0 ? told_.rate : reading.stated_rate;
   const bool is_disproved = told_.fullness_percent > 100 && now > last_refusal_ + kRefusalMemory;
   return now < rate_known_at_ + kToldRateMemory && !is_disproved ? told_.rate : 0;
@@ -68,6 +70,7 @@ bool LoadGauge::note(LinkReading reading, LinkPrice price, bool is_repriced, Ins
   is_news |= load || price.is_full != told_.is_full;
   if (!is_repriced && !(is_news && allowance_.spend(now))) return false;
   told_ = price;
+  has_new_statement_ = false;
   was_caught_changing_ = is_sudden || is_repriced;
   if (has_count && (load || is_repriced)) history_.keep_last();
   return true;

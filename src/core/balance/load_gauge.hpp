@@ -26,6 +26,8 @@ class LoadGauge {
 
   LoadHistory history_;  // Since the load that was told.
   LinkPrice told_;
+  double stated_rate_ = 0;
+  bool has_new_statement_ = false;  // Since `told_`, whose rate it voids.
   Instant rate_known_at_ = Instant::min();
   std::uint64_t probes_passed_ = 0;
   std::optional<double> refused_at_probe_;
