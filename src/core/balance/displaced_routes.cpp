@@ -1,6 +1,7 @@
 #include "core/balance/displaced_routes.hpp"
 
 #include <algorithm>
+#include <queue>
 
 #include "core/paths/ball.hpp"
 #include "core/routing/route_tree.hpp"
@@ -49,6 +50,51 @@ Excess least_excess(const Graph& without, EdgeIndex left, Cost left_cost, EdgeIn
              std::min(least.over_far_end, excess_over(after_left))};
   }
   return least;
+}
+
+// Whether a router before `left` has a way to one after it that is as short without `other` as with it. The
+// two may never have had `left` between them: to be sure of that would take a tree for each router.
+bool has_bypass_from_further_back(const Graph& without, EdgeIndex left, Cost left_cost, EdgeIndex other) {
+  const GraphShape& shape = *without.shape;
+  const auto ball = [&](NodeIndex centre, Ball::Direction direction) {
+    Ball filled;
+    filled.fill(without, centre, direction, kSuspectPenalty);
+    return filled;
+  };
+  const auto took_left = [&](const Ball& by_near_end, const Ball& by_far_end, NodeIndex router) {
+    return by_near_end.distance(router) != kUnusable &&
+           by_near_end.distance(router) + left_cost <= by_far_end.distance(router);
+  };
+  const Edge& ends = shape.edges()[left];
+  const Ball to_near = ball(ends.from, Ball::Direction::kToCentre);
+  const Ball to_far = ball(ends.to, Ball::Direction::kToCentre);
+  const Ball to_other = ball(shape.edges()[other].from, Ball::Direction::kToCentre);
+  const Ball from_near = ball(ends.from, Ball::Direction::kFromCentre);
+  const Ball from_far = ball(ends.to, Ball::Direction::kFromCentre);
+  const Ball from_other = ball(shape.edges()[other].to, Ball::Direction::kFromCentre);
+
+  // By how much a way is longer than its source's way to `other`.
+  using Way = std::pair<std::int64_t, NodeIndex>;
+  std::priority_queue<Way, std::vector<Way>, std::greater<>> ways;
+  for (const NodeIndex source : to_other.members()) {
+    if (took_left(to_near, to_far, source))
+      ways.emplace(-static_cast<std::int64_t>(to_other.distance(source)), source);
+  }
+  std::vector<bool> is_reached(shape.node_count());
+  while (!ways.empty()) {
+    const auto [excess, node] = ways.top();
+    ways.pop();
+    if (is_reached[node]) continue;
+    is_reached[node] = true;
+    if (took_left(from_far, from_near, node) && from_other.distance(node) != kUnusable &&
+        excess <= static_cast<std::int64_t>(without.costs[other] + from_other.distance(node)))
+      return true;
+    for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
+      if (edge != other && without.costs[edge] < kSuspectPenalty)
+        ways.emplace(excess + static_cast<std::int64_t>(without.costs[edge]), shape.edges()[edge].to);
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -105,7 +151,23 @@ bool may_avoid(const Graph& without, EdgeIndex left, Cost left_cost, const Owner
   const Cost back = from_beyond[ends.from].distance;
   if (back < kSuspectPenalty && back + left_cost <= from_beyond[ends.to].distance) return true;
   const std::vector<EdgeIndex> to_owners = ways_to_owners(without, left, left_cost, sets, kLossyPenalty);
-  return !to_owners.empty() && !std::ranges::binary_search(to_owners, other);
+  return (!to_owners.empty() && !std::ranges::binary_search(to_owners, other)) ||
+         (without.costs[other] < kSuspectPenalty &&
+          has_bypass_from_further_back(without, left, left_cost, other));
+}
+
+bool would_draw_steered_traffic(const Graph& graph, Address link, Cost cost,
+                                std::span<const Address> way_round) {
+  const GraphShape& shape = *graph.shape;
+  const EdgeIndex edge = shape.edge_at(link);
+  if (edge == kNoEdge || graph.modes[shape.edges()[edge].from] != Mode::kLegacy) return false;
+  Graph with = graph;
+  with.costs.set(edge, cost);
+  return std::ranges::any_of(way_round, [&](Address hop) {
+    const std::optional<NodeIndex> router = shape.node_of(hop.router);
+    return router && graph.modes[*router] == Mode::kMultipath &&
+           std::ranges::count(RouteTree(with, *router).route_to(shape, shape.edges()[edge].to), edge) > 0;
+  });
 }
 
 }  // namespace plantain

@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <span>
 #include <vector>
 
 #include "core/routing/graph.hpp"
@@ -21,7 +22,12 @@ std::vector<EdgeIndex> ways_to_owners(const Graph& without, EdgeIndex left, Cost
                                       const OwnerSets& sets, Cost limit);
 
 // Whether some of the traffic that has left `left` can do without `other`: what goes further or to another
-// owner, or comes from beyond `other`.
+// owner, or comes from beyond `other` or from a router that has another way.
 bool may_avoid(const Graph& without, EdgeIndex left, Cost left_cost, const OwnerSets& sets, EdgeIndex other);
+
+// Whether `link` is a legacy router's, and at `cost` is on the default route of an upgraded router that
+// `way_round` passes. That router can then divide its traffic between the two.
+bool would_draw_steered_traffic(const Graph& graph, Address link, Cost cost,
+                                std::span<const Address> way_round);
 
 }  // namespace plantain

@@ -26,12 +26,8 @@ double harm_of(const LossyLink& link) {
 
 bool is_harmless(const LossyLink& link) { return harm_of(link) < kSlightHarm; }
 
-// A way round with less would lose more than the link does. A harmless link has the benefit of the doubt.
-double room_wanted(const LossyLink& link, Heading heading) {
-  const double lost_here =
-      harm_of(link) * (link.onward.delivered + link.back.delivered) + link.onward.lost + link.back.lost;
-  const Carriage& traffic = heading == Heading::kOnward ? link.onward : link.back;
-  return traffic.delivered * (is_harmless(link) ? kMargin : 1) + traffic.lost - lost_here;
+const Carriage& traffic_of(const LossyLink& link, Heading heading) {
+  return heading == Heading::kOnward ? link.onward : link.back;
 }
 
 }  // namespace
@@ -46,6 +42,10 @@ void NeedWatch::note(const LossyLink& link, const WaysRound& ways, const Graph& 
   absence_.cost = link.cost;
   absence_.since = std::min(absence_.since, now);
   absl::erase_if(acquitted_, [&](const auto& entry) { return now >= entry.second.until; });
+  if (need_ && need_->is_untried && may_gain_by_leaving(link, ways)) {
+    need_.reset();
+    looks_ahead = link.is_in_use;
+  }
   // Both ends must take the finding, though the first to make it ends the trial.
   const bool has_failed = need_ && need_->was_in_use && !link.is_in_use && !need_->is_proven &&
                           now > need_->last_borne_out + kSettling;
@@ -54,7 +54,7 @@ void NeedWatch::note(const LossyLink& link, const WaysRound& ways, const Graph& 
     if (!has_failed && lasts(*need_, link, ways, graph, now)) return;
     if (!need_->is_proven) {
       acquitted_[need_->culprit] = {ways.overrun_of(need_->culprit), now + kMemory,
-                                    does_more_harm(*need_, link) ? link.onward.lost + link.back.lost : 0};
+                                    does_more_harm(*need_, link) ? overflow_of(link) : 0};
     }
     absence_ = {.cost = link.cost, .since = now, .is_for_loss = true};
     looks_ahead = link.is_in_use;  // Another link may need it.
@@ -62,11 +62,13 @@ void NeedWatch::note(const LossyLink& link, const WaysRound& ways, const Graph& 
 
   need_.reset();
   const bool is_foreseen = looks_ahead && way_round_lacks_room(link, ways, graph);
-  if (!is_foreseen && !way_round_loses(link, ways, graph, now)) absence_.culprit.reset();
+  const bool is_feared =
+      !is_foreseen && link.is_in_use && is_harmless(link) && way_round_may_lack_room(link, ways, graph);
+  if (!is_foreseen && !is_feared && !way_round_loses(link, ways, graph, now)) absence_.culprit.reset();
   if (!absence_.culprit) return;
   // Prices let traffic back slowly, which is worth waiting for if the link does no harm.
   const Duration trial = kSettling + link.round_trip / 2 + (is_harmless(link) ? kTrialTime : 0s);
-  need_ = {*absence_.culprit, now, now + trial, is_foreseen};
+  need_ = {*absence_.culprit, now, now + trial, is_foreseen || is_feared, is_feared};
 }
 
 void NeedWatch::note_clean() {
@@ -74,25 +76,52 @@ void NeedWatch::note_clean() {
   need_.reset();
 }
 
-bool NeedWatch::does_more_harm(const Need& need, const LossyLink& link) {
-  return link.onward.lost + link.back.lost > kMargin * need.lost_there;
+// A direction that has no way round overflows whether or not the link is left.
+double NeedWatch::overflow_of(const LossyLink& link) const {
+  double lost = 0;
+  for (const Heading heading : {Heading::kOnward, Heading::kBack}) {
+    if (std::ranges::any_of(absence_.route, [&](const auto& hop) { return hop.second == heading; }))
+      lost += traffic_of(link, heading).lost;
+  }
+  return lost;
 }
 
-// It was overrun before the link was lossy, and only leaving the link shows whether it gets any more.
-bool NeedWatch::may_be_bystander(Address culprit, const LossyLink& link, const WaysRound& ways,
-                                 const Graph& graph) const {
-  const WaysRound::DatedOverrun overrun = ways.overrun_of(culprit);
+// Its traffic may be what a link before or after it loses, and a way round passes that link backwards.
+bool NeedWatch::may_gain_by_leaving(const LossyLink& link, const WaysRound& ways) const {
+  return !is_harmless(link) || overflow_of(link) > 0 ||
+         std::ranges::any_of(absence_.route, [&](const auto& hop) {
+           return ways.loses_over(hop.first, Carriage::kMostResponsiveLoss / 2);
+         });
+}
+
+// A way round with less would lose more than the link does. A harmless link has the benefit of the doubt.
+double NeedWatch::room_wanted(const LossyLink& link, Heading heading) const {
+  const double lost_here = harm_of(link) * (link.onward.delivered + link.back.delivered) + overflow_of(link);
+  const Carriage& traffic = traffic_of(link, heading);
+  return traffic.delivered * (is_harmless(link) ? kMargin : 1) + traffic.lost - lost_here;
+}
+
+bool NeedWatch::does_more_harm(const Need& need, const LossyLink& link) const {
+  return overflow_of(link) > kMargin * need.lost_there;
+}
+
+// It was overrun before the link was lossy, or it still is since the link's return. Only leaving the
+// link shows whether it gets any more.
+bool NeedWatch::may_be_bystander(const Need& need, const LossyLink& link, const WaysRound& ways,
+                                 const Graph& graph, Instant now) const {
+  const WaysRound::DatedOverrun overrun = ways.overrun_of(need.culprit);
   const Carriage there = carriage_of(overrun.fact);
-  const Carriage& here = absence_.heading == Heading::kOnward ? link.onward : link.back;
-  return !is_harmless(link) && overrun.since < absence_.since && !there.is_responsive() &&
+  const Carriage& here = traffic_of(link, absence_.heading);
+  const bool is_unrelieved = !overrun.fact.is_over && now > need.trial_ends + kTrialTime / 2;
+  return !is_harmless(link) && (overrun.since < absence_.since || is_unrelieved) && !there.is_responsive() &&
          here.offered() > 1.5 * kOverrunCoarseness * there.offered() &&
-         ways.may_miss(link.address, link.cost, culprit, absence_.heading, graph);
+         ways.may_miss(link.address, link.cost, need.culprit, absence_.heading, graph);
 }
 
 bool NeedWatch::lasts(Need& need, const LossyLink& link, const WaysRound& ways, const Graph& graph,
                       Instant now) {
   need.lost_there = std::max<double>(need.lost_there, ways.overrun_of(need.culprit).fact.lost);
-  if (link.is_in_use && now >= next_guess_ && may_be_bystander(need.culprit, link, ways, graph)) {
+  if (link.is_in_use && now >= next_guess_ && may_be_bystander(need, link, ways, graph, now)) {
     next_guess_ = now + kMemory;
     need.is_proven = false;
     return false;
@@ -101,13 +130,14 @@ bool NeedWatch::lasts(Need& need, const LossyLink& link, const WaysRound& ways, 
       (!link.is_in_use && ways.loses_over(need.culprit, harm_of(link)))) {
     // An overrun is still flooded for a while after it has ended.
     need.is_proven |= ways.overrun_of(need.culprit).fact.is_over || now > need.trial_ends + kTrialTime;
-    if (need.is_proven) last_proven_ = need.culprit;
+    if (need.is_proven && !need.is_untried) last_proven_ = need.culprit;
     need.last_borne_out = now;
     return true;
   }
   if (!need.is_proven && does_more_harm(need, link) && now > need.last_borne_out + kSettling) return false;
   // A harmless link outlasts lulls of its traffic, but not a change of its way round.
-  const Duration patience = need.is_proven && absence_.culprit && is_harmless(link) ? kMemory : kSettling / 3;
+  const bool may_lull = need.is_proven && absence_.culprit && !may_gain_by_leaving(link, ways);
+  const Duration patience = may_lull ? kMemory : kSettling / 3;
   return now < std::max(need.trial_ends, need.last_borne_out + patience);
 }
 
@@ -119,6 +149,30 @@ bool NeedWatch::way_round_lacks_room(const LossyLink& link, const WaysRound& way
            room_wanted(link, heading) > room && (room > 0 || !acquitted_.contains(other));
   };
   return ways.search(link.address, Remedy::kLastResort, graph, absence_, is_too_small) == WayRound::kWorse;
+}
+
+// A harmless link costs nothing to keep, so a way that its traffic may not take is reason enough. So is what
+// its other end has found, which knows of other owners.
+bool NeedWatch::way_round_may_lack_room(const LossyLink& link, const WaysRound& ways, const Graph& graph) {
+  const auto is_too_small = [&](Address other, Heading heading) {
+    return traffic_of(link, heading).delivered > kLeastTraffic &&
+           room_wanted(link, heading) > ways.room_on(other);
+  };
+  const WayRound way = ways.search(link.address, Remedy::kLastResort, graph, absence_, is_too_small);
+  if (may_gain_by_leaving(link, ways)) {
+    absence_.culprit.reset();
+    return false;
+  }
+  if (way != WayRound::kOpen) return way == WayRound::kWorse;
+  absence_.heading = link.onward.delivered > link.back.delivered ? Heading::kOnward : Heading::kBack;
+  for (const AwaitedLink& awaited : ways.awaited_by(link.neighbor)) {
+    const bool is_judged =
+        std::ranges::any_of(absence_.route, [&](const auto& hop) { return hop.first == awaited.link; });
+    if (is_judged || !is_too_small(awaited.link, absence_.heading)) continue;
+    absence_.culprit = awaited.link;
+    return true;
+  }
+  return false;
 }
 
 bool NeedWatch::way_round_loses(const LossyLink& link, const WaysRound& ways, const Graph& graph,

@@ -36,6 +36,7 @@ class NeedWatch {
     Instant last_borne_out;
     Instant trial_ends;
     bool is_proven = false;
+    bool is_untried = false;  // That will do only while the link costs nothing.
     bool was_in_use = false;
     double lost_there = 0;  // The most that the culprit has lost.
   };
@@ -46,11 +47,15 @@ class NeedWatch {
     double lost_here = 0;  // If the link overflowed, and lost more.
   };
 
-  static bool does_more_harm(const Need& need, const LossyLink& link);
-  bool may_be_bystander(Address culprit, const LossyLink& link, const WaysRound& ways,
-                        const Graph& graph) const;
+  double overflow_of(const LossyLink& link) const;
+  bool may_gain_by_leaving(const LossyLink& link, const WaysRound& ways) const;
+  double room_wanted(const LossyLink& link, Heading heading) const;
+  bool does_more_harm(const Need& need, const LossyLink& link) const;
+  bool may_be_bystander(const Need& need, const LossyLink& link, const WaysRound& ways, const Graph& graph,
+                        Instant now) const;
   bool lasts(Need& need, const LossyLink& link, const WaysRound& ways, const Graph& graph, Instant now);
   bool way_round_lacks_room(const LossyLink& link, const WaysRound& ways, const Graph& graph);
+  bool way_round_may_lack_room(const LossyLink& link, const WaysRound& ways, const Graph& graph);
   bool way_round_loses(const LossyLink& link, const WaysRound& ways, const Graph& graph, Instant now);
   bool is_acquitted(Address other, const WaysRound& ways) const;
   bool relieves(Address culprit, const LossyLink& link, const WaysRound& ways, const Graph& graph);

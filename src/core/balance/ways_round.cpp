@@ -69,9 +69,13 @@ std::optional<double> WaysRound::room_wanted_on(Address link) const {
   return least;
 }
 
-bool WaysRound::is_awaited_by(RouterId router, Address link) const {
+std::span<const AwaitedLink> WaysRound::awaited_by(RouterId router) const {
   const auto found = awaited_.find(router);
-  return found != awaited_.end() && std::ranges::count(found->second, link, &AwaitedLink::link) > 0;
+  return found != awaited_.end() ? std::span(found->second) : std::span<const AwaitedLink>{};
+}
+
+bool WaysRound::is_awaited_by(RouterId router, Address link) const {
+  return std::ranges::count(awaited_by(router), link, &AwaitedLink::link) > 0;
 }
 
 FormerRates WaysRound::former_rates(Address link) const {
@@ -190,8 +194,34 @@ bool WaysRound::is_missed(Address link, Address other, const Carriage& carriage,
   return true;
 }
 
+bool WaysRound::is_too_small(Address other, const Carriage& carriage, const Absence& absence) const {
+  const LinkPrice load = load_of(other);
+  if (absence.since == kNever) return load.rate > 0 && load.rate - load.load() < carriage.offered();
+  return loses_over(other, 0) && load.price() >= kPriceWhenFull && load.fullness_percent > 100;
+}
+
 WayRound WaysRound::round(Address link, const Carriage& carriage, Remedy remedy, const Graph& graph,
                           Absence& absence, Instant now) const {
+  const WayRound way = compare(link, carriage, remedy, graph, absence, now);
+  if (way != WayRound::kOpen) return way;
+  // Detours take a link that is only dearer, though late, unless a legacy router has to lead them into it.
+  const bool may_be_shared =
+      remedy == Remedy::kLastResort
+          ? std::ranges::count(graph.modes, Mode::kMultipath) > 0
+          : absence.since == kNever && graph.modes[*graph.shape->node_of(link.router)] == Mode::kMultipath;
+  std::vector<Address> before;
+  for (const auto& [other, heading] : absence.route) {
+    if (heading != Heading::kOnward) continue;
+    before.push_back(other);
+    if (!absence.missed.contains(other) && is_too_small(other, carriage, absence) &&
+        (may_be_shared || would_draw_steered_traffic(graph, link, absence.cost, before)))
+      return WayRound::kShort;
+  }
+  return way;
+}
+
+WayRound WaysRound::compare(Address link, const Carriage& carriage, Remedy remedy, const Graph& graph,
+                            Absence& absence, Instant now) const {
   const auto is_worse = [&](Address other, Heading heading) {
     if (absence.since != kNever && is_full_by_price(other)) absence.next_trial = now + kBlindRetry;
     if (other == absence.culprit && now < absence.next_trial) return true;

@@ -17,6 +17,7 @@ namespace plantain {
 enum class WayRound : std::uint8_t {
   kCleared,  // The link that was to blame now shows room for all of the traffic.
   kOpen,     // It has room, or nothing says that it has none.
+  kShort,    // It does better but is too small, and upgraded routers could share the traffic between the two.
   kWorse,
   kNone,
 };
@@ -62,6 +63,7 @@ class WaysRound {
   // The least that any router awaits.
   std::optional<double> room_wanted_on(Address link) const;
   bool is_awaited_by(RouterId router, Address link) const;
+  std::span<const AwaitedLink> awaited_by(RouterId router) const;
   FormerRates former_rates(Address link) const;
   // With no traffic, if none is flooded.
   DatedOverrun overrun_of(Address link) const;
@@ -83,6 +85,9 @@ class WaysRound {
  private:
   class Search;
 
+  WayRound compare(Address link, const Carriage& carriage, Remedy remedy, const Graph& graph,
+                   Absence& absence, Instant now) const;
+  bool is_too_small(Address other, const Carriage& carriage, const Absence& absence) const;
   bool does_worse(Address other, const Carriage& carriage, const Absence& absence, Instant now) const;
   bool does_worse_back(Address other, const Absence& absence) const;
   bool is_missed(Address link, Address other, const Carriage& carriage, const Graph& graph, Absence& absence,
